@@ -1,0 +1,64 @@
+// Package block defines the signed header of a block and how a block is cut into shreds.
+package block
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/larkcast/larkcast/internal/ident"
+)
+
+// MaxSize is the largest block, in bytes. The smallest is one byte.
+const MaxSize = 16 << 20
+
+// MaxBeta is the largest redundancy factor.
+const MaxBeta = 8
+
+// Signature is an Ed25519 signature.
+type Signature [64]byte
+
+// Digest is a SHA-256 cut to 128 bits: a node of the Merkle tree over a block's shreds. It only has
+// to resist second preimages, because a rebuilt block is checked against its full hash.
+type Digest [16]byte
+
+// Header is what a producer signs. It never changes once it is signed.
+type Header struct {
+	Producer ident.Key
+	Seq      uint64     // starts at 1
+	Prev     ident.Hash // Hash of block Seq-1; zero for the first
+	Hash     ident.Hash // SHA-256 of the body
+	Root     Digest     // Merkle root over the shreds
+	Size     uint32
+	Beta     uint8 // redundancy with which the shreds were coded
+	Sig      Signature
+}
+
+// Ref is the short name by which datagrams refer to a header.
+type Ref uint64
+
+// Signed returns the bytes that Sig covers on the named network.
+func (h *Header) Signed(network string) []byte {
+	name := sha256.Sum256([]byte(network))
+	return h.appendFields(append([]byte("larkcast block 1"), name[:]...))
+}
+
+// Ref hashes every field but the signature.
+func (h *Header) Ref() Ref {
+	sum := sha256.Sum256(h.appendFields(make([]byte, 0, 128)))
+	return Ref(binary.BigEndian.Uint64(sum[:]))
+}
+
+// WellFormed reports whether the numbers in h are within their limits.
+func (h *Header) WellFormed() bool {
+	return h.Seq >= 1 && h.Size >= 1 && h.Size <= MaxSize && h.Beta >= 1 && h.Beta <= MaxBeta
+}
+
+func (h *Header) appendFields(b []byte) []byte {
+	b = append(b, h.Producer[:]...)
+	b = binary.BigEndian.AppendUint64(b, h.Seq)
+	b = append(b, h.Prev[:]...)
+	b = append(b, h.Hash[:]...)
+	b = append(b, h.Root[:]...)
+	b = binary.BigEndian.AppendUint32(b, h.Size)
+	return append(b, h.Beta)
+}

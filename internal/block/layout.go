@@ -1,0 +1,59 @@
+package block
+
+const (
+	// MaxShred is the size of a full shred: the largest multiple of 64, which the erasure code
+	// needs, that fits a 1,280-byte IPv6 packet beside the headers.
+	MaxShred = 1152
+	// MaxStripe is the most shreds that travel together.
+	MaxStripe = 16
+
+	shredUnit   = 64
+	maxParity   = 1 << 15 // the most that GF(2^16) can add to the largest block
+	wantStripes = 64      // stripes are shortened until the data shreds fill this many
+	leastStripe = 4       // but not below this, where manifests would outweigh their use
+)
+
+// Layout is how a block is cut up. Shreds 0 to Data-1 are the body itself, and the rest are parity.
+// The last data shred travels without the zeros that pad it for coding.
+type Layout struct {
+	Size      int // bytes in the body
+	ShredSize int
+	Data      int // any this many shreds rebuild the body
+	Total     int
+	StripeLen int
+}
+
+// LayoutOf returns the layout of a body of the given size.
+func LayoutOf(size, beta int) Layout {
+	l := Layout{Size: size, ShredSize: min(MaxShred, ceilDiv(size, shredUnit)*shredUnit)}
+	l.Data = ceilDiv(size, l.ShredSize)
+	l.Total = l.Data + min((beta-1)*l.Data, maxParity)
+	l.StripeLen = min(MaxStripe, max(l.Data/wantStripes, min(leastStripe, ceilDiv(l.Data, leastStripe))))
+	return l
+}
+
+// Layout returns the layout of a well-formed header's block.
+func (h *Header) Layout() Layout { return LayoutOf(int(h.Size), int(h.Beta)) }
+
+// Stripes returns the number of stripes.
+func (l Layout) Stripes() int { return ceilDiv(l.Total, l.StripeLen) }
+
+// Span returns the shreds of a stripe: first up to, but without, end.
+func (l Layout) Span(stripe int) (first, end int) {
+	return stripe * l.StripeLen, min((stripe+1)*l.StripeLen, l.Total)
+}
+
+// ShredLen returns how many bytes shred index has on the wire.
+func (l Layout) ShredLen(index int) int {
+	if index == l.Data-1 {
+		return l.Size - index*l.ShredSize
+	}
+	return l.ShredSize
+}
+
+// DataShred returns the part of body that is shred index, which is below Data.
+func (l Layout) DataShred(body []byte, index int) []byte {
+	return body[index*l.ShredSize:][:l.ShredLen(index)]
+}
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }

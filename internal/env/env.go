@@ -1,0 +1,86 @@
+// Package env is all that the protocol core knows of the outside: a clock that it is told, timers,
+// seeded randomness, jobs for workers and counters. An Env has one owner and no locks.
+package env
+
+import (
+	"log/slog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Time is a reading of the node's monotonic clock, whose zero is arbitrary but not in the future.
+type Time = time.Duration
+
+// Never is later than every deadline.
+const Never Time = math.MaxInt64
+
+// Work says what a job does. Drivers choose a worker by it, and the simulator a duration.
+type Work uint8
+
+// The kinds of job. Write jobs run one at a time, in the order of their start.
+const (
+	Encode      Work = iota // hash, erasure-code and sign a block; Units is bytes
+	Rebuild                 // decode a block and check its hash; Units is bytes
+	VerifyVotes             // Units is votes
+	Read                    // read from the store; Units is bytes
+	Write                   // change the store and sync; Units is bytes
+)
+
+// Job is work too slow for the core's owner.
+type Job struct {
+	Work  Work
+	Units int
+	// Run is called on a worker. It must touch no state of the core.
+	Run func()
+	// Done is called on the owner after Run, and never from inside Start.
+	Done func()
+}
+
+// Counter names a count of events in snake_case. A count of drops starts with "drop_".
+type Counter string
+
+// Env is one node's view of the outside.
+type Env struct {
+	// Rand is the core's only randomness. It is cryptographically strong if its seed is secret.
+	Rand *rand.Rand
+	// Entropy is the source behind Rand, for code that wants bytes.
+	Entropy *rand.ChaCha8
+	Log     *slog.Logger
+	// Start hands a job to the driver and returns at once. Callers bound their outstanding jobs.
+	Start func(Job)
+
+	now    Time
+	wall   time.Time
+	timers timerHeap
+	armed  uint64
+	counts map[Counter]uint64
+}
+
+// New returns an Env whose clocks read now and wall.
+func New(seed [32]byte, now Time, wall time.Time, log *slog.Logger, start func(Job)) *Env {
+	source := rand.NewChaCha8(seed)
+	return &Env{
+		Rand: rand.New(source), Entropy: source, Log: log, Start: start,
+		now: now, wall: wall, counts: map[Counter]uint64{},
+	}
+}
+
+// Now reads the monotonic clock. It stands still while one event is handled.
+func (e *Env) Now() Time { return e.now }
+
+// Wall reads the wall clock, which may be wrong and may jump.
+func (e *Env) Wall() time.Time { return e.wall }
+
+// SetClock moves the clocks without firing timers.
+func (e *Env) SetClock(now Time, wall time.Time) { e.now, e.wall = max(e.now, now), wall }
+
+// Count adds one to a counter.
+func (e *Env) Count(c Counter) { e.counts[c]++ }
+
+// Add adds n to a counter.
+func (e *Env) Add(c Counter, n int) { e.counts[c] += uint64(n) }
+
+// Counts returns a copy of every counter.
+func (e *Env) Counts() map[Counter]uint64 { return maps.Clone(e.counts) }

@@ -1,0 +1,105 @@
+package env
+
+import (
+	"container/heap"
+	"time"
+)
+
+// Timer calls a function on the core's owner. Timers that are due together fire in the order in
+// which they were set.
+type Timer struct {
+	env   *Env
+	fire  func()
+	at    Time
+	order uint64
+	index int // in the heap, or -1
+}
+
+// NewTimer returns a stopped timer.
+func (e *Env) NewTimer(fire func()) *Timer { return &Timer{env: e, fire: fire, index: -1} }
+
+// After calls fire once, d from now.
+func (e *Env) After(d time.Duration, fire func()) *Timer {
+	t := e.NewTimer(fire)
+	t.Reset(d)
+	return t
+}
+
+// Every calls fire once a period, starting at a random phase so that nodes do not act in step.
+func (e *Env) Every(period time.Duration, fire func()) *Timer {
+	var t *Timer
+	t = e.After(time.Duration(e.Rand.Int64N(int64(period))), func() {
+		t.Reset(period)
+		fire()
+	})
+	return t
+}
+
+// Reset makes the timer fire d from now, whatever it was set to.
+func (t *Timer) Reset(d time.Duration) {
+	t.env.armed++
+	t.at, t.order = t.env.now+d, t.env.armed
+	if t.Active() {
+		heap.Fix(&t.env.timers, t.index)
+	} else {
+		heap.Push(&t.env.timers, t)
+	}
+}
+
+// Within makes the timer fire d from now, unless it is set to fire sooner.
+func (t *Timer) Within(d time.Duration) {
+	if !t.Active() || t.env.now+d < t.at {
+		t.Reset(d)
+	}
+}
+
+// Stop cancels the timer if it is set.
+func (t *Timer) Stop() {
+	if t.Active() {
+		heap.Remove(&t.env.timers, t.index)
+	}
+}
+
+// Active reports whether the timer is set.
+func (t *Timer) Active() bool { return t.index >= 0 }
+
+// FireTimers runs every timer that is due.
+func (e *Env) FireTimers() {
+	for e.Deadline() <= e.now {
+		heap.Pop(&e.timers).(*Timer).fire()
+	}
+}
+
+// Deadline returns when the next timer is due, or Never.
+func (e *Env) Deadline() Time {
+	if len(e.timers) == 0 {
+		return Never
+	}
+	return e.timers[0].at
+}
+
+type timerHeap []*Timer
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
+}
+
+func (h timerHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *timerHeap) Push(x any) {
+	t := x.(*Timer)
+	t.index = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h, t.index = nil, (*h)[:last], -1
+	return t
+}

@@ -1,0 +1,59 @@
+// Package network describes a network: who may publish and vote, and how fast.
+package network
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/ident"
+)
+
+// Network is the content of a network file. It is never changed: a reload makes a new one.
+type Network struct {
+	Name      string
+	Beta      int
+	Producers []ident.Key // sorted
+	Voters    []ident.Key // sorted
+	Retired   []Retired
+	Bootstrap []string // HOST:PORT
+	Limits    Limits
+}
+
+// Retired is a producer whose history can be caught up but not extended.
+type Retired struct {
+	Key  ident.Key
+	Seq  uint64
+	Hash ident.Hash
+}
+
+// Limits are the rates allowed to each key. Each allows a burst of several seconds' worth.
+type Limits struct {
+	BlocksPerSecond     float64
+	BlockBytesPerSecond float64
+	VotesPerSecond      float64
+}
+
+// DefaultBeta is the redundancy factor of a network file that names none.
+const DefaultBeta = 3
+
+// DefaultLimits are the limits of a network file that names none.
+var DefaultLimits = Limits{BlocksPerSecond: 100, BlockBytesPerSecond: 32 << 20, VotesPerSecond: 10_000}
+
+// New returns a network with the default limits. It sorts copies of the lists.
+func New(name string, beta int, producers, voters []ident.Key) *Network {
+	sorted := func(keys []ident.Key) []ident.Key {
+		return slices.SortedFunc(slices.Values(keys), ident.Key.Compare)
+	}
+	return &Network{Name: name, Beta: beta, Producers: sorted(producers), Voters: sorted(voters), Limits: DefaultLimits}
+}
+
+// IsProducer reports whether key may publish new blocks.
+func (n *Network) IsProducer(key ident.Key) bool {
+	_, found := slices.BinarySearchFunc(n.Producers, key, ident.Key.Compare)
+	return found
+}
+
+// IsVoter reports whether key may vote.
+func (n *Network) IsVoter(key ident.Key) bool {
+	_, found := slices.BinarySearchFunc(n.Voters, key, ident.Key.Compare)
+	return found
+}

@@ -1,0 +1,87 @@
+// Package peer holds what the parts of the core know in common about another node.
+package peer
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+)
+
+// Peer is a node with which there is a session. One value serves for as long as the peer is known,
+// so its address may key a map.
+type Peer struct {
+	Key  ident.Key
+	ID   ident.ID
+	Addr netip.AddrPort
+	// Session belongs to the session layer.
+	Session any
+
+	// UpKbit and DownKbit are the rates that the peer claims. Zero is unknown.
+	UpKbit, DownKbit uint32
+	// Depth is the depth of the subtree that the peer says it knows completely.
+	Depth uint8
+	// Reachable says that strangers can open a session with the peer: it is not behind NAT.
+	Reachable bool
+	// Gone is set when the peer is forgotten. Nothing more can be sent to it.
+	Gone bool
+
+	// Heard is when its last authentic datagram arrived.
+	Heard env.Time
+	// RTT is the round trip without queueing, as near as it is known.
+	RTT time.Duration
+
+	asked   env.Time // when the oldest request that it left unanswered was found overdue
+	silent  bool
+	doubt   float32
+	shunned env.Time
+}
+
+// Missed notes that an answer from the peer is overdue. It is suspect until it is heard again.
+func (p *Peer) Missed(now env.Time) {
+	if !p.Suspect() {
+		p.asked, p.silent = now, true
+	}
+}
+
+// Suspect reports whether the peer has been silent since it last missed an answer.
+func (p *Peer) Suspect() bool { return p.silent && p.Heard <= p.asked }
+
+// shunFor is how long a peer that sent forged data is given no work.
+const shunFor = 10 * time.Minute
+
+// Forged notes that the peer sent data that no honest node would have passed on.
+func (p *Peer) Forged(now env.Time) { p.shunned = now + shunFor }
+
+// Shunned reports whether the peer recently sent forged data.
+func (p *Peer) Shunned(now env.Time) bool { return now < p.shunned }
+
+// Usable reports whether the peer may be given work now.
+func (p *Peer) Usable(now env.Time) bool { return !p.Gone && !p.Suspect() && !p.Shunned(now) }
+
+// Judge records whether work that the peer accepted was seen to be done.
+func (p *Peer) Judge(done bool) {
+	if done {
+		p.doubt /= 2
+	} else {
+		p.doubt += (1 - p.doubt) * 0.75
+	}
+}
+
+// Trust is 1 for a peer that does the work it accepts, and falls towards 0 for one that does not.
+func (p *Peer) Trust() float64 { return float64(1 - p.doubt) }
+
+// Table is the routing table, as the parts that broadcast read it.
+type Table interface {
+	// Within returns the routing contacts in a subtree, in order of ID. The slice is the table's
+	// own: do not change it, or keep it past the current event.
+	Within(ident.Subtree) []*Peer
+	// Depth is the depth of the neighbourhood: the subtree whose every member is in the table.
+	// A node behind NAT lacks the members that are behind NAT too.
+	Depth() int
+	// Reachable reports whether strangers can open a session with this node.
+	Reachable() bool
+	// Version changes whenever Within or Depth would answer differently, or a contact's claims change.
+	Version() uint64
+}

@@ -1,0 +1,64 @@
+// Package spread is the seam between the rule that pushes new blocks and the rest of the core.
+package spread
+
+import (
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/shred"
+	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// Strategy pushes new blocks. It may fail to: the chain fetches whatever it leaves missing.
+type Strategy interface {
+	// Originate starts the push of this node's own block, which is already on disk.
+	Originate(h *block.Header, coded *shred.Coded)
+	// Handle takes every message of the spread family, and every Chunk and Lack.
+	Handle(from *peer.Peer, m wire.Message)
+	// Announced tells that a peer says it has saved a block.
+	Announced(by *peer.Peer, ref block.Ref)
+	// Receiving reports whether a block is arriving, so that fetching it too would be waste.
+	// It is true only for a bounded time after the last new shred.
+	Receiving(ref block.Ref) bool
+	// Busy reports whether any block is arriving, to which catch-up should yield the downlink.
+	Busy() bool
+	// Saved tells that a block is on disk, however it came.
+	Saved(ref block.Ref)
+}
+
+// Verdict is the ledger's answer to a header that arrives by push.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Wanted  Verdict = iota // genuine, within its producer's limits and not saved yet
+	Held                   // saved already
+	Refused                // unlisted producer, over a limit, or too old; counted by the ledger
+	Forged                 // its signature is false
+)
+
+// Ledger is what a strategy needs of the chain.
+type Ledger interface {
+	// Admit judges a header. A strategy asks once for each block that it starts to collect.
+	Admit(h *block.Header) Verdict
+	// Deliver hands over an admitted block whose hash has been checked, to be saved.
+	Deliver(h *block.Header, body []byte)
+}
+
+// Parts is what a strategy is built from.
+type Parts struct {
+	Env    *env.Env
+	Self   ident.Key
+	Suite  suite.Suite
+	Table  peer.Table
+	Uplink uplink.Sender
+	Ledger Ledger
+	// Handed is called when this node takes on a larger subtree of a block than it had before.
+	Handed func(ref block.Ref, depth int)
+}
+
+// Maker builds a strategy.
+type Maker func(Parts) Strategy

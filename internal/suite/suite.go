@@ -1,0 +1,77 @@
+// Package suite puts the core's costly arithmetic behind one interface, so that a large simulation
+// can do each piece of it once and share the result among its nodes.
+package suite
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/shred"
+)
+
+// Signed is a signature with what it claims.
+type Signed struct {
+	Key     ident.Key
+	Message []byte
+	Sig     block.Signature
+}
+
+// Suite is safe for concurrent use. Nobody changes the bytes that go into it or come out of it.
+type Suite interface {
+	// Sum hashes a block's body.
+	Sum(body []byte) ident.Hash
+	Sign(key ed25519.PrivateKey, message []byte) block.Signature
+	// Verify checks each signature. The verdict on one never depends on the others.
+	Verify(batch []Signed) []bool
+	// Encode cuts a body into shreds and extends them with parity.
+	Encode(body []byte, beta int) *shred.Coded
+	// Rebuild returns the body that shreds encode, if it has the header's hash. shreds is indexed
+	// by shred number, holds nil for the missing ones, and may end after the last one it has.
+	Rebuild(h *block.Header, shreds [][]byte) (body []byte, ok bool)
+}
+
+// Real returns the suite that does all the work.
+func Real() Suite { return actual{cache.NewVerifier(cache.NewLRUCache(cachedKeys))} }
+
+// cachedKeys is how many public keys are kept decompressed, at about 1.5 KB each.
+const cachedKeys = 2048
+
+// zip215 is the one acceptance rule: under it single and batch verification always agree.
+var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
+
+type actual struct{ keys *cache.Verifier }
+
+func (actual) Sum(body []byte) ident.Hash { return sha256.Sum256(body) }
+
+func (actual) Sign(key ed25519.PrivateKey, message []byte) block.Signature {
+	return block.Signature(voi.Sign(voi.PrivateKey(key), message))
+}
+
+func (a actual) Verify(batch []Signed) []bool {
+	if len(batch) == 1 {
+		s := &batch[0]
+		return []bool{a.keys.VerifyWithOptions(s.Key[:], s.Message, s.Sig[:], zip215)}
+	}
+	v := voi.NewBatchVerifierWithCapacity(len(batch))
+	for i := range batch {
+		s := &batch[i]
+		a.keys.AddWithOptions(v, s.Key[:], s.Message, s.Sig[:], zip215)
+	}
+	_, valid := v.Verify(nil)
+	return valid
+}
+
+func (actual) Encode(body []byte, beta int) *shred.Coded { return shred.Encode(body, beta) }
+
+func (a actual) Rebuild(h *block.Header, shreds [][]byte) ([]byte, bool) {
+	body, err := shred.Decode(h.Layout(), shreds)
+	if err != nil || a.Sum(body) != h.Hash {
+		return nil, false
+	}
+	return body, true
+}

@@ -3,6 +3,7 @@ module github.com/larkcast/larkcast
 go 1.26
 
 require (
+	github.com/alecthomas/kong v1.17.0
 	github.com/klauspost/reedsolomon v1.15.0
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 )

@@ -1,0 +1,14 @@
+package main
+
+// scenarioFlags vary a scenario. Both labs embed them.
+type scenarioFlags struct {
+	Nodes    *int    `placeholder:"N" help:"Nodes at the start, in place of the scenario's."`
+	Seed     *uint64 `placeholder:"S" help:"Seed, in place of the scenario's."`
+	Strategy string  `enum:"striped,classic" default:"striped" help:"How blocks are pushed: striped, or classic (textbook Kadcast)."`
+}
+
+// outputFlags say where the results of a run go.
+type outputFlags struct {
+	Out  string `type:"path" placeholder:"DIR" help:"Write the raw record to this folder."`
+	JSON bool   `name:"json" help:"Print the report as one JSON object."`
+}

@@ -1,0 +1,96 @@
+package udp
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket calls recvmmsg and sendmmsg itself. The descriptor never blocks, so the calls are raw:
+// telling the scheduler about each one would wake its monitor thread for every burst.
+type socket struct {
+	port
+	raw syscall.RawConn
+	in  receiver
+	out sender
+}
+
+func newSocket(conn *net.UDPConn) (Socket, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{port: port{conn: conn}, raw: raw}
+	s.in.init()
+	s.out.init()
+	return s, raw.Control(func(fd uintptr) {
+		// A kernel that refuses these options moves the datagrams one by one instead.
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
+		_, err := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)
+		s.out.segmenting = err == nil
+	})
+}
+
+func (s *socket) Stats() Stats {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	_ = s.raw.Control(func(fd uintptr) { // a closed socket reports zeros
+		size := uint32(unsafe.Sizeof(info))
+		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	return Stats{
+		ReceiveDrops: uint64(info[unix.SK_MEMINFO_DROPS]), ReceiveBuffer: int(info[unix.SK_MEMINFO_RCVBUF]),
+		SendDrops: s.sendDrops.Load(), SendErrors: s.sendErrors.Load(),
+	}
+}
+
+// message is struct mmsghdr.
+type message struct {
+	header unix.Msghdr
+	length uint32
+}
+
+// mmsg makes the recvmmsg or sendmmsg call, and returns how many messages it moved.
+func mmsg(call, fd uintptr, messages []message) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
+// segmentOption is the one control message in use. It holds the size of the datagrams in a run:
+// an int coming in (UDP_GRO) and a uint16 going out (UDP_SEGMENT).
+type segmentOption struct {
+	header unix.Cmsghdr
+	size   [4]byte
+}
+
+// sockaddr holds a struct sockaddr_in or sockaddr_in6. A dual-stack socket takes either.
+type sockaddr [unix.SizeofSockaddrInet6]byte
+
+func (s *sockaddr) get() netip.AddrPort {
+	number := binary.BigEndian.Uint16(s[2:])
+	if binary.NativeEndian.Uint16(s[:]) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(s[4:])), number)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(s[8:])).Unmap(), number)
+}
+
+// set stores a and returns its length.
+func (s *sockaddr) set(a netip.AddrPort) uint32 {
+	*s = sockaddr{}
+	binary.BigEndian.PutUint16(s[2:], a.Port())
+	if ip := a.Addr().Unmap(); ip.Is4() {
+		binary.NativeEndian.PutUint16(s[:], unix.AF_INET)
+		*(*[4]byte)(s[4:]) = ip.As4()
+		return unix.SizeofSockaddrInet4
+	}
+	binary.NativeEndian.PutUint16(s[:], unix.AF_INET6)
+	*(*[16]byte)(s[8:]) = a.Addr().As16()
+	return unix.SizeofSockaddrInet6
+}

@@ -1,0 +1,104 @@
+// Package misbehave turns an honest lab node into a mute or a corrupt one, by filtering what it sends.
+package misbehave
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// ownBlocks is how many of its own latest blocks a filter recognises.
+const ownBlocks = 256
+
+// Filter withholds or alters the data that a node passes on for others. The node's own blocks and
+// votes, and all its acknowledgements and control messages, go through untouched. A new Filter is honest.
+type Filter struct {
+	self          ident.Key
+	mute, corrupt atomic.Bool
+	own           []block.Ref // oldest first
+	lastOwn       *wire.Proof
+}
+
+// New returns the filter for the node with the given key.
+func New(self ident.Key) *Filter { return &Filter{self: self} }
+
+// SetMute makes the node forward and serve nothing. It may be called from any goroutine.
+func (f *Filter) SetMute(on bool) { f.mute.Store(on) }
+
+// SetCorrupt makes the node change a byte in all that it forwards or serves. It may be called from
+// any goroutine.
+func (f *Filter) SetCorrupt(on bool) { f.corrupt.Store(on) }
+
+// Intercept is the node's core.Hooks.Intercept. It never changes m, which other nodes may share.
+func (f *Filter) Intercept(_ *peer.Peer, m wire.Message) wire.Message {
+	if manifest, ok := m.(*wire.Manifest); ok && manifest.Proof.Header.Producer == f.self {
+		f.noteOwn(manifest.Proof)
+		return m
+	}
+	switch {
+	case f.mute.Load():
+		return f.withhold(m)
+	case f.corrupt.Load():
+		return f.alter(m)
+	}
+	return m
+}
+
+func (f *Filter) noteOwn(p *wire.Proof) {
+	if f.lastOwn != nil && f.lastOwn.Header == p.Header {
+		return
+	}
+	f.lastOwn = p
+	if ref := p.Header.Ref(); !f.owns(ref) {
+		f.own = append(f.own[max(0, len(f.own)+1-ownBlocks):], ref)
+	}
+}
+
+func (f *Filter) owns(ref block.Ref) bool { return slices.Contains(f.own, ref) }
+
+func (f *Filter) withhold(m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Manifest:
+		return nil
+	case *wire.Shred:
+		if !f.owns(m.Block) {
+			return nil
+		}
+	case *wire.Chunk:
+		if !f.owns(m.Block) {
+			return nil
+		}
+	}
+	return m
+}
+
+func (f *Filter) alter(m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Shred:
+		if !f.owns(m.Block) {
+			altered := *m
+			altered.Data = flipped(m.Data)
+			return &altered
+		}
+	case *wire.Chunk:
+		if !f.owns(m.Block) {
+			altered := *m
+			altered.Data = flipped(m.Data)
+			return &altered
+		}
+	}
+	return m
+}
+
+// flipped returns a copy of data with its middle byte inverted.
+func flipped(data []byte) []byte {
+	data = slices.Clone(data)
+	if len(data) > 0 {
+		data[len(data)/2] ^= 0xff
+	}
+	return data
+}

@@ -1,0 +1,45 @@
+package uplink
+
+import "container/heap"
+
+// waiting is a run in a queue.
+type waiting struct {
+	Run
+	order uint64
+	bytes int // of the messages that have not left
+}
+
+// queue holds the runs of one class, by rank.
+type queue struct {
+	runs  []*waiting
+	bytes int
+	// served is the bytes sent, over the class's weight. The class that is least served goes next.
+	served float64
+}
+
+func (q *queue) push(w *waiting) {
+	q.bytes += w.bytes
+	heap.Push(q, w)
+}
+
+func (q *queue) pop() {
+	q.bytes -= heap.Pop(q).(*waiting).bytes
+}
+
+func (q *queue) Len() int { return len(q.runs) }
+
+func (q *queue) Less(i, j int) bool {
+	a, b := q.runs[i], q.runs[j]
+	return a.Rank < b.Rank || a.Rank == b.Rank && a.order < b.order
+}
+
+func (q *queue) Swap(i, j int) { q.runs[i], q.runs[j] = q.runs[j], q.runs[i] }
+
+func (q *queue) Push(x any) { q.runs = append(q.runs, x.(*waiting)) }
+
+func (q *queue) Pop() any {
+	last := len(q.runs) - 1
+	w := q.runs[last]
+	q.runs[last], q.runs = nil, q.runs[:last]
+	return w
+}

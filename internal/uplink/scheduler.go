@@ -1,0 +1,212 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// ahead is how much sending time may stand in the modem's queue, where no priority applies. More
+	// means fewer wake-ups, and a longer wait for whatever is urgent.
+	ahead = 2 * time.Millisecond
+	// controlAhead is how many bytes further control may run ahead: it passes a turn that just left.
+	controlAhead = 32 << 10
+	// turn is the most messages that leave before the choice is made again: a manifest and its stripe.
+	turn = block.MaxStripe + 1
+)
+
+// policy is each class's share of a full link, and the most that may wait in it. Control is ahead of
+// all shares. The others are far enough apart to act as an order in which nothing starves.
+var policy = [wire.Classes]struct {
+	weight float64
+	limit  int
+	full   env.Counter
+}{
+	wire.Control: {1, 1 << 20, "drop_uplink_control_full"},
+	wire.Live:    {64, 256 << 20, "drop_uplink_live_full"}, // runs share their shreds
+	wire.Votes:   {64, 8 << 20, "drop_uplink_votes_full"},
+	wire.Repair:  {16, 32 << 20, "drop_uplink_repair_full"},
+	wire.CatchUp: {1, 8 << 20, "drop_uplink_catch_up_full"},
+}
+
+// Gauge knows what the link carries.
+type Gauge interface {
+	// Rates returns bytes a second on the wire. Both are positive.
+	Rates() (up, down float64)
+}
+
+// Config is what a scheduler needs.
+type Config struct {
+	Env   *env.Env
+	Gauge Gauge
+	// Seal turns a message into a datagram, whose bytes it appends to buf[:0].
+	Seal func(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool)
+	// Emit puts a datagram on the wire.
+	Emit func(wire.Datagram)
+}
+
+// Scheduler owns the uplink. It implements Sender.
+type Scheduler struct {
+	Config
+	queues  [wire.Classes]queue
+	raw     []wire.Datagram
+	queued  uint64
+	served  float64  // of the class that went last
+	clearAt env.Time // when everything sent so far will have left the modem
+	buf     []byte
+	sent    [wire.Classes]uint64
+}
+
+// New returns an idle scheduler.
+func New(c Config) *Scheduler {
+	return &Scheduler{Config: c, buf: make([]byte, 0, wire.MaxDatagram)}
+}
+
+// Send implements Sender.
+func (s *Scheduler) Send(to *peer.Peer, class wire.Class, m wire.Message) bool {
+	return s.Queue(Run{To: to, Class: class, Messages: []wire.Message{m}})
+}
+
+// Queue implements Sender.
+func (s *Scheduler) Queue(r Run) bool {
+	s.queued++
+	w := &waiting{Run: r, order: s.queued}
+	for _, m := range r.Messages {
+		w.bytes += WireSize(m)
+	}
+	if !s.room(r.Class, w.bytes) {
+		return false
+	}
+	q := &s.queues[r.Class]
+	q.served = max(q.served, s.served) // a class earns nothing while it is idle
+	q.push(w)
+	return true
+}
+
+// SendRaw implements Sender.
+func (s *Scheduler) SendRaw(d wire.Datagram) bool {
+	if !s.room(wire.Control, d.Size) {
+		return false
+	}
+	s.queues[wire.Control].bytes += d.Size
+	s.raw = append(s.raw, d)
+	return true
+}
+
+func (s *Scheduler) room(class wire.Class, bytes int) bool {
+	if s.queues[class].bytes+bytes > policy[class].limit {
+		s.Env.Count(policy[class].full)
+		return false
+	}
+	return true
+}
+
+// Rates implements Sender.
+func (s *Scheduler) Rates() (up, down float64) { return s.Gauge.Rates() }
+
+// Backlog implements Sender.
+func (s *Scheduler) Backlog(class wire.Class) int { return s.queues[class].bytes }
+
+// Sent returns the bytes put on the wire in each class.
+func (s *Scheduler) Sent() [wire.Classes]uint64 { return s.sent }
+
+// Pump sends what the link has room for, and returns when it will have room for more that waits.
+func (s *Scheduler) Pump() env.Time {
+	for {
+		class, found := s.next()
+		if !found {
+			return env.Never
+		}
+		up, _ := s.Rates()
+		lead := ahead
+		if class == wire.Control {
+			lead += Duration(controlAhead, up)
+		}
+		if s.clearAt-lead > s.Env.Now() {
+			return s.clearAt - lead + ahead/2
+		}
+		if len(s.raw) > 0 {
+			d := s.raw[0]
+			s.raw[0], s.raw = wire.Datagram{}, s.raw[1:]
+			s.queues[wire.Control].bytes -= d.Size
+			s.emit(d, up)
+		} else {
+			s.serve(class, up)
+		}
+	}
+}
+
+func (s *Scheduler) next() (best wire.Class, found bool) {
+	if len(s.raw) > 0 || s.queues[wire.Control].Len() > 0 {
+		return wire.Control, true
+	}
+	for class := wire.Live; class < wire.Classes; class++ {
+		if q := &s.queues[class]; q.Len() > 0 && (!found || q.served < s.queues[best].served) {
+			best, found = class, true
+		}
+	}
+	return best, found
+}
+
+// serve gives one turn to the first run of a class.
+func (s *Scheduler) serve(class wire.Class, up float64) {
+	q := &s.queues[class]
+	w := q.runs[0]
+	q.pop() // before any callback, which may queue more
+	if w.To.Gone || w.Wanted != nil && !w.Wanted() {
+		w.left(false)
+		return
+	}
+	if class != wire.Control {
+		s.served = q.served
+	}
+	now := min(turn, len(w.Messages))
+	for _, m := range w.Messages[:now] {
+		if d, ok := s.Seal(w.To, m, s.buf); ok {
+			d.Tag = wire.Tag{Class: class, Block: w.Block, Payload: payload(m)}
+			q.served += float64(d.Size) / policy[class].weight
+			s.emit(d, up)
+		}
+	}
+	if now == len(w.Messages) {
+		w.left(true)
+		return
+	}
+	for _, m := range w.Messages[:now] {
+		w.bytes -= WireSize(m)
+	}
+	w.Messages = w.Messages[now:]
+	q.push(w)
+}
+
+func (s *Scheduler) emit(d wire.Datagram, up float64) {
+	bytes := d.Size + wire.IPOverhead
+	s.clearAt = max(s.clearAt, s.Env.Now()) + Duration(bytes, up)
+	s.sent[d.Tag.Class] += uint64(bytes)
+	s.Emit(d)
+}
+
+func (w *waiting) left(sent bool) {
+	if w.Left != nil {
+		w.Left(sent)
+	}
+}
+
+func payload(m wire.Message) uint16 {
+	switch m := m.(type) {
+	case *wire.Shred:
+		return uint16(len(m.Data))
+	case *wire.Chunk:
+		return uint16(len(m.Data))
+	}
+	return 0
+}
+
+// Duration returns how long bytes take at a rate.
+func Duration(bytes int, perSecond float64) time.Duration {
+	return time.Duration(float64(bytes) / perSecond * float64(time.Second))
+}

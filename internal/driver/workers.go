@@ -1,0 +1,79 @@
+package driver
+
+import (
+	"runtime"
+	"sync"
+
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// readers is how many blocks are read from disk at once.
+const readers = 4
+
+// workers runs jobs. Each kind of work has its own lane, so that a slow disk delays no decoding and
+// a storm of votes delays no block. A lane's goroutines exist only while it has work.
+type workers struct {
+	finished func(done func())
+	running  sync.WaitGroup
+
+	mu     sync.Mutex
+	lanes  [env.Write + 1]lane
+	closed bool
+}
+
+type lane struct {
+	queue []env.Job // bounded by the core, which limits its outstanding jobs
+	spare int       // how many more goroutines may run
+}
+
+func newWorkers(finished func(done func())) *workers {
+	w := &workers{finished: finished}
+	processors := runtime.GOMAXPROCS(0)
+	w.lanes[env.Encode].spare = processors
+	w.lanes[env.Rebuild].spare = processors
+	w.lanes[env.VerifyVotes].spare = max(1, processors-1)
+	w.lanes[env.Read].spare = readers
+	w.lanes[env.Write].spare = 1 // which keeps writes in order
+	return w
+}
+
+func (w *workers) start(job env.Job) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l := &w.lanes[job.Work]
+	l.queue = append(l.queue, job)
+	if l.spare > 0 {
+		l.spare--
+		w.running.Go(func() { w.work(l) })
+	}
+}
+
+func (w *workers) work(l *lane) {
+	for job, ok := w.next(l); ok; job, ok = w.next(l) {
+		job.Run()
+		if job.Done != nil {
+			w.finished(job.Done)
+		}
+	}
+}
+
+// next takes a lane's oldest job, or else gives the caller's place back.
+func (w *workers) next(l *lane) (env.Job, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(l.queue) == 0 || w.closed {
+		l.spare++
+		return env.Job{}, false
+	}
+	job := l.queue[0]
+	l.queue[0], l.queue = env.Job{}, l.queue[1:]
+	return job, true
+}
+
+// close waits for the jobs that are running. Nothing may call start after it.
+func (w *workers) close() {
+	w.mu.Lock()
+	w.closed = true
+	w.mu.Unlock()
+	w.running.Wait()
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/shred"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // Signed is a signature with what it claims.
@@ -28,6 +29,10 @@ type Suite interface {
 	Sign(key ed25519.PrivateKey, message []byte) block.Signature
 	// Verify checks each signature. The verdict on one never depends on the others.
 	Verify(batch []Signed) []bool
+	// SignVote fills in the signature of a vote that is not yet shared. domain is a wire.VoteDomain.
+	SignVote(key ed25519.PrivateKey, domain []byte, v *wire.Vote)
+	// VerifyVotes is Verify for votes, whose Voter is the whole key.
+	VerifyVotes(domain []byte, votes []*wire.Vote) []bool
 	// Encode cuts a body into shreds and extends them with parity.
 	Encode(body []byte, beta int) *shred.Coded
 	// Rebuild returns the body that shreds encode, if it has the header's hash. shreds is indexed
@@ -64,6 +69,24 @@ func (a actual) Verify(batch []Signed) []bool {
 	}
 	_, valid := v.Verify(nil)
 	return valid
+}
+
+func (a actual) SignVote(key ed25519.PrivateKey, domain []byte, v *wire.Vote) {
+	v.Sig = a.Sign(key, v.AppendSigned(nil, domain))
+}
+
+func (a actual) VerifyVotes(domain []byte, votes []*wire.Vote) []bool {
+	size := 0
+	for _, v := range votes {
+		size += len(domain) + v.Size()
+	}
+	batch, signed := make([]Signed, len(votes)), make([]byte, 0, size)
+	for i, v := range votes {
+		start := len(signed)
+		signed = v.AppendSigned(signed, domain)
+		batch[i] = Signed{Key: v.Voter, Message: signed[start:], Sig: v.Sig}
+	}
+	return a.Verify(batch)
 }
 
 func (actual) Encode(body []byte, beta int) *shred.Coded { return shred.Encode(body, beta) }

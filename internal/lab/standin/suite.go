@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/shred"
 	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // Suite is one suite.Suite for all the nodes of a simulation. It hashes and cuts up each block once,
@@ -125,6 +126,20 @@ func (*Suite) Verify(batch []suite.Signed) []bool {
 	valid := make([]bool, len(batch))
 	for i := range batch {
 		valid[i] = batch[i].Sig == checksum(&batch[i].Key, batch[i].Message)
+	}
+	return valid
+}
+
+// SignVote implements suite.Suite. The vote is known from then on by its address.
+func (s *Suite) SignVote(key ed25519.PrivateKey, domain []byte, v *wire.Vote) {
+	v.Sig, v.StandIn = s.Sign(key, v.AppendSigned(nil, domain)), v
+}
+
+// VerifyVotes implements suite.Suite. A copy of a vote is judged by its content.
+func (*Suite) VerifyVotes(domain []byte, votes []*wire.Vote) []bool {
+	valid := make([]bool, len(votes))
+	for i, v := range votes {
+		valid[i] = v.StandIn == v || v.Sig == checksum(&v.Voter, v.AppendSigned(nil, domain))
 	}
 	return valid
 }

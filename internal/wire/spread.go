@@ -6,11 +6,21 @@ import "github.com/larkcast/larkcast/internal/block"
 const (
 	TypeManifest Type = Type(FamilySpread)<<4 + iota
 	TypeShred
+	TypeTaken
+	TypeMore
+	TypeEnough
+	TypeAudit
+	TypeSeen
 )
 
 func init() {
 	register[Manifest]()
 	register[Shred]()
+	register[Taken]()
+	register[More]()
+	register[Enough]()
+	register[Audit]()
+	register[Seen]()
 }
 
 // Leaf is the depth in a manifest whose receiver has nobody to pass the stripe on to.
@@ -40,11 +50,63 @@ type Shred struct {
 	Data  []byte
 }
 
+// Taken acknowledges a stripe that was handed over with a subtree.
+type Taken struct {
+	Block  block.Ref
+	Stripe uint16
+	Shreds uint16 // bit i: the stripe's shred i arrived
+}
+
+// More asks a relay for the stripes below UpTo that it holds back, or is handed later.
+type More struct {
+	Block block.Ref
+	UpTo  uint16
+}
+
+// Advice is how a node wants the last hop of the next blocks.
+type Advice struct {
+	PushPercent uint16 // how many shreds to push, as a share of those that rebuild a block
+	BurstKB     uint16 // how far the push may run ahead of the node's downlink
+}
+
+// Enough says that the sender needs no more of a block. It does not say that the block is saved.
+type Enough struct {
+	Block  block.Ref
+	Advice Advice
+}
+
+// Audit asks which of some stripes were pushed to the receiver.
+type Audit struct {
+	Block   block.Ref
+	Stripes []uint16
+}
+
+// Seen answers an Audit with the stripes that were pushed.
+type Seen struct {
+	Block   block.Ref
+	Stripes []uint16
+}
+
 // Type implements Message.
 func (*Manifest) Type() Type { return TypeManifest }
 
 // Type implements Message.
 func (*Shred) Type() Type { return TypeShred }
+
+// Type implements Message.
+func (*Taken) Type() Type { return TypeTaken }
+
+// Type implements Message.
+func (*More) Type() Type { return TypeMore }
+
+// Type implements Message.
+func (*Enough) Type() Type { return TypeEnough }
+
+// Type implements Message.
+func (*Audit) Type() Type { return TypeAudit }
+
+// Type implements Message.
+func (*Seen) Type() Type { return TypeSeen }
 
 func (m *Manifest) code(c *coder) {
 	u8(c, &m.Depth)
@@ -63,4 +125,31 @@ func (m *Shred) code(c *coder) {
 	u64(c, &m.Block)
 	u16(c, &m.Index)
 	c.rest(&m.Data)
+}
+
+func (m *Taken) code(c *coder) {
+	u64(c, &m.Block)
+	u16(c, &m.Stripe)
+	u16(c, &m.Shreds)
+}
+
+func (m *More) code(c *coder) {
+	u64(c, &m.Block)
+	u16(c, &m.UpTo)
+}
+
+func (m *Enough) code(c *coder) {
+	u64(c, &m.Block)
+	u16(c, &m.Advice.PushPercent)
+	u16(c, &m.Advice.BurstKB)
+}
+
+func (m *Audit) code(c *coder) {
+	u64(c, &m.Block)
+	list(c, &m.Stripes, u16)
+}
+
+func (m *Seen) code(c *coder) {
+	u64(c, &m.Block)
+	list(c, &m.Stripes, u16)
 }

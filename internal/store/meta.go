@@ -1,0 +1,69 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+)
+
+// The small files. Each holds one line of JSON twice, so that damage to one copy loses nothing.
+const (
+	formatFile    = "format"
+	headsFile     = "heads"
+	consumersFile = "consumers"
+	tempSuffix    = ".tmp"
+)
+
+// encodeMeta returns two copies of a payload, each followed by its checksum.
+func encodeMeta(payload []byte) []byte {
+	return bytes.Repeat(appendSum(bytes.Clone(payload), 0), 2)
+}
+
+// decodeMeta returns the payload of an intact copy, or nil, and whether both copies are intact.
+func decodeMeta(data []byte) (payload []byte, whole bool) {
+	// A copy's length is half the file's, or where the file was cut short, that of its first line.
+	half := len(data) / 2
+	line := min(len(data), bytes.IndexByte(data, '\n')+1+sumSize)
+	for _, candidate := range [][]byte{data[:line], data[half:]} {
+		if len(candidate) > sumSize && sumMatches(candidate) {
+			return candidate[:len(candidate)-sumSize], bytes.Equal(data[:half], data[half:])
+		}
+	}
+	return nil, false
+}
+
+// writeMeta replaces a small file durably. After an error the file has the old content or the new.
+func (s *Store) writeMeta(name string, value any) error {
+	payload, err := json.Marshal(value)
+	if err == nil {
+		err = writeFile(s.fs, name+tempSuffix, encodeMeta(append(payload, '\n')), true)
+	}
+	if err == nil {
+		err = s.fs.Rename(name+tempSuffix, name)
+	}
+	if err == nil {
+		err = s.fs.Sync()
+	}
+	return writeError(err)
+}
+
+// readMeta leaves value as it is if the file is not among files.
+func (s *Store) readMeta(files map[string]int64, name string, value any) error {
+	size, exists := files[name]
+	if !exists {
+		return nil
+	}
+	data, err := s.fs.Read(name, 0, int(size))
+	if err != nil && !unreadable(err) {
+		return err
+	}
+	payload, whole := decodeMeta(data)
+	if payload == nil || json.Unmarshal(payload, value) != nil {
+		return fmt.Errorf("%w: both copies in the file %q", ErrDamaged, name)
+	}
+	if !whole {
+		s.stats.DamagedFiles++
+		_ = s.writeMeta(name, json.RawMessage(payload)) // if this fails, the intact copy serves again at the next start
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+)
+
+const (
+	recordMagic = "LKB1"
+	headerSize  = 189
+	sumSize     = 4
+	recordSize  = len(recordMagic) + headerSize + 4*8 + sumSize
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// record stands before each body in a segment. Its checksum protects the header, and the header's
+// hash protects the body.
+type record struct {
+	header *block.Header
+	saved  time.Duration // on the store's clock
+	age    time.Duration // when it was saved
+	offset int64         // of this record in its segment
+	synced int64         // how much of the segment had been synced when this record was written
+}
+
+func (r *record) bodyOffset() int64 { return r.offset + int64(recordSize) }
+func (r *record) end() int64        { return r.bodyOffset() + int64(r.header.Size) }
+
+// ageAt returns the block's age at a reading of the store's clock.
+func (r *record) ageAt(clock time.Duration) time.Duration { return r.age + max(0, clock-r.saved) }
+
+func (r *record) append(b []byte) []byte {
+	start := len(b)
+	b = appendHeader(append(b, recordMagic...), r.header)
+	for _, n := range [...]int64{int64(r.saved), int64(r.age), r.offset, r.synced} {
+		b = binary.BigEndian.AppendUint64(b, uint64(n))
+	}
+	return appendSum(b, start)
+}
+
+func parseRecord(b []byte) (r record, ok bool) {
+	if len(b) != recordSize || string(b[:len(recordMagic)]) != recordMagic || !sumMatches(b) {
+		return r, false
+	}
+	b = b[len(recordMagic):]
+	r.header, ok = parseHeader(b[:headerSize])
+	number := func(i int) int64 { return int64(binary.BigEndian.Uint64(b[headerSize+8*i:])) }
+	r.saved, r.age, r.offset, r.synced = time.Duration(number(0)), time.Duration(number(1)), number(2), number(3)
+	return r, ok && r.saved >= 0 && r.age >= 0 && r.age <= maxAge &&
+		r.synced >= 0 && r.synced <= r.offset && r.offset <= segmentBytes
+}
+
+// appendHeader is the store's own encoding, so that a change to the wire leaves disks readable.
+func appendHeader(b []byte, h *block.Header) []byte {
+	b = append(b, h.Producer[:]...)
+	b = binary.BigEndian.AppendUint64(b, h.Seq)
+	b = append(b, h.Prev[:]...)
+	b = append(b, h.Hash[:]...)
+	b = append(b, h.Root[:]...)
+	b = binary.BigEndian.AppendUint32(b, h.Size)
+	return append(append(b, h.Beta), h.Sig[:]...)
+}
+
+func parseHeader(b []byte) (*block.Header, bool) {
+	if len(b) != headerSize {
+		return nil, false
+	}
+	h := new(block.Header)
+	b = b[copy(h.Producer[:], b):]
+	h.Seq, b = binary.BigEndian.Uint64(b), b[8:]
+	b = b[copy(h.Prev[:], b):]
+	b = b[copy(h.Hash[:], b):]
+	b = b[copy(h.Root[:], b):]
+	h.Size, h.Beta = binary.BigEndian.Uint32(b), b[4]
+	copy(h.Sig[:], b[5:])
+	return h, storable(h)
+}
+
+// storable reports whether h is well-formed and its number has a successor.
+func storable(h *block.Header) bool { return h.WellFormed() && h.Seq <= MaxSeq }
+
+// appendSum appends the checksum of b[start:].
+func appendSum(b []byte, start int) []byte {
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+}
+
+// sumMatches reports whether b ends with the checksum of the rest of it.
+func sumMatches(b []byte) bool {
+	n := len(b) - sumSize
+	return n >= 0 && crc32.Checksum(b[:n], castagnoli) == binary.BigEndian.Uint32(b[n:])
+}

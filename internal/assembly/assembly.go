@@ -124,6 +124,11 @@ func (a *Assembly) remove(s *Stripe, i int) {
 	a.count--
 }
 
+// Unproven reports whether any shred lacks its proof.
+func (a *Assembly) Unproven() bool {
+	return slices.ContainsFunc(a.stripes, func(s *Stripe) bool { return s != nil && s.Proof == nil && s.Have != 0 })
+}
+
 // DropUnproven discards the unproven shreds of the senders that match, and returns those senders.
 func (a *Assembly) DropUnproven(match func(*peer.Peer) bool) (senders []*peer.Peer) {
 	for _, s := range a.stripes {

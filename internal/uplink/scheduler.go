@@ -15,8 +15,8 @@ const (
 	ahead = 2 * time.Millisecond
 	// controlAhead is how many bytes further control may run ahead: it passes a turn that just left.
 	controlAhead = 32 << 10
-	// turn is the most messages that leave before the choice is made again: a manifest and its stripe.
-	turn = block.MaxStripe + 1
+	// turn is the most messages that leave before the choice is made again: a stripe and its manifests.
+	turn = block.MaxStripe + 2
 )
 
 // policy is each class's share of a full link, and the most that may wait in it. Control is ahead of

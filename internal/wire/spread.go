@@ -40,7 +40,9 @@ type Manifest struct {
 	Depth uint8
 	// Passes counts how often the stripe was handed on without its subtree getting smaller.
 	Passes uint8
-	Proof  *Proof
+	// Closing marks the repeat of a handoff's manifest that follows its shreds.
+	Closing bool
+	Proof   *Proof
 }
 
 // Shred is one piece of a coded block.
@@ -75,16 +77,17 @@ type Enough struct {
 	Advice Advice
 }
 
-// Audit asks which of some stripes were pushed to the receiver.
+// Audit asks whether any of some stripes were pushed to the receiver.
 type Audit struct {
 	Block   block.Ref
 	Stripes []uint16
 }
 
-// Seen answers an Audit with the stripes that were pushed.
+// Seen answers an Audit.
 type Seen struct {
-	Block   block.Ref
-	Stripes []uint16
+	Block block.Ref
+	First uint16 // the audit's first stripe
+	Any   bool   // at least one of its stripes was pushed
 }
 
 // Type implements Message.
@@ -111,6 +114,7 @@ func (*Seen) Type() Type { return TypeSeen }
 func (m *Manifest) code(c *coder) {
 	u8(c, &m.Depth)
 	u8(c, &m.Passes)
+	c.flag(&m.Closing)
 	if c.direction == reading {
 		m.Proof = new(Proof)
 	}
@@ -151,5 +155,6 @@ func (m *Audit) code(c *coder) {
 
 func (m *Seen) code(c *coder) {
 	u64(c, &m.Block)
-	list(c, &m.Stripes, u16)
+	u16(c, &m.First)
+	c.flag(&m.Any)
 }

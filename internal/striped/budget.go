@@ -1,0 +1,73 @@
+package striped
+
+import (
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// leastCounted is the size that a smaller block counts as in the upload bound.
+const leastCounted = 64_000
+
+// budget keeps a relay's push within beta block sizes for each non-empty bucket that it was handed.
+type budget struct {
+	depth        int // of the largest subtree handed to this node
+	bound, spent int
+	promised     int // about what waits for its time in the pacing of the last hop
+}
+
+// widen raises the bound to that of a subtree.
+func (f *flight) widen(depth int) {
+	if depth >= f.depth {
+		return
+	}
+	f.depth = depth
+	f.Handed(f.ref, depth)
+	bound := int(f.header.Beta) * f.router.Buckets(depth) * max(f.layout.Size, leastCounted)
+	if bound > f.bound {
+		f.Env.Add("relay_bound_bytes", bound-f.bound)
+		f.bound = bound
+	}
+}
+
+// counted is what messages count in the bound: their bytes on the wire, or with beta 1 their payload.
+func (f *flight) counted(messages []wire.Message) (bytes int) {
+	for _, m := range messages {
+		if f.header.Beta > 1 {
+			bytes += uplink.WireSize(m)
+		} else if shred, ok := m.(*wire.Shred); ok {
+			bytes += len(shred.Data)
+		}
+	}
+	return bytes
+}
+
+// nearBound reports whether copies more stripes would leave too little to hand later ones on.
+func (f *flight) nearBound(copies int) bool {
+	later := (f.layout.Stripes() - len(f.duties)) * f.stripeBytes()
+	return f.spent+f.promised+copies*f.stripeBytes() > f.bound-min(later, f.bound/4)
+}
+
+// push queues block data that nobody asked for, if the bound allows it.
+func (f *flight) push(r uplink.Run) bool {
+	cost, left := f.counted(r.Messages), r.Left
+	if f.spent+cost > f.bound {
+		f.Env.Count("drop_upload_bound")
+		return false
+	}
+	r.Class, r.Block = wire.Live, f.ref
+	r.Left = func(sent bool) {
+		if sent {
+			f.active = max(f.active, f.Env.Now())
+		} else { // a stripe is one turn, so none of it has left
+			f.spent -= cost
+		}
+		if left != nil {
+			left(sent)
+		}
+	}
+	if !f.Uplink.Queue(r) {
+		return false
+	}
+	f.spent += cost
+	return true
+}

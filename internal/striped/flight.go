@@ -1,0 +1,181 @@
+package striped
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/assembly"
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/shred"
+	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// settle is the quiet after which a block's peers are reviewed, and linger the further quiet
+	// after which the block is forgotten.
+	settle = time.Second
+	linger = 1500 * time.Millisecond
+
+	maxFlights     = 1024
+	maxFlightBytes = 512 << 20
+)
+
+// flight is everything about one block while it spreads.
+type flight struct {
+	*strategy
+	header *block.Header
+	ref    block.Ref
+	layout block.Layout
+	parts  *assembly.Assembly
+
+	first, active env.Time
+	expiry        *env.Timer
+	reviewed      bool
+	over          bool
+	// ambiguous is set when two headers share the ref, so that a shred that does not fit blames nobody.
+	ambiguous bool
+
+	receiver
+	relay
+}
+
+func (s *strategy) launch(h *block.Header, ref block.Ref) *flight {
+	now := s.Env.Now()
+	f := &flight{strategy: s, header: h, ref: ref, layout: h.Layout(), first: now, active: now}
+	f.parts = assembly.New(h, f.forged)
+	f.relay = newRelay()
+	f.receiver = newReceiver(f)
+	f.expiry = s.Env.After(settle, f.age)
+	s.flights[ref], s.order = f, append(s.order, f)
+	s.bytes += f.layout.Total * f.layout.ShredSize
+	for len(s.order) > maxFlights || s.bytes > maxFlightBytes {
+		s.Env.Count("drop_too_many_blocks")
+		s.order[0].land()
+	}
+	s.lateness -= s.lateness / 4
+	return f
+}
+
+func (f *flight) age() {
+	quiet := f.Env.Now() - f.active
+	switch {
+	case quiet < settle:
+		f.expiry.Reset(settle - quiet)
+	case quiet < settle+linger:
+		if !f.reviewed {
+			f.reviewed = true
+			f.suspectSilentMembers()
+			f.audit()
+		}
+		f.expiry.Reset(settle + linger - quiet)
+	default:
+		f.land()
+	}
+}
+
+func (f *flight) land() {
+	f.over = true
+	f.expiry.Stop()
+	f.watch.Stop()
+	f.bytes -= f.layout.Total * f.layout.ShredSize
+	delete(f.flights, f.ref)
+	f.order = slices.DeleteFunc(f.order, func(other *flight) bool { return other == f })
+}
+
+func (f *flight) forged(by *peer.Peer) {
+	f.Env.Count("drop_forged_shred")
+	if !f.ambiguous {
+		by.Forged(f.Env.Now())
+	}
+}
+
+// Originate deals each stripe once, in order, so that the network has enough as early as can be.
+func (s *strategy) Originate(h *block.Header, coded *shred.Coded) {
+	ref := h.Ref()
+	if s.flights[ref] != nil {
+		return
+	}
+	f := s.launch(h, ref)
+	f.finish()
+	f.widen(0)
+	everyone := s.router.Cell(ident.Subtree{})
+	if len(everyone.Relays) == 0 {
+		// Nobody else can relay, so the peers are all leaves of this node.
+		for i := range f.layout.Stripes() {
+			f.take(f.newDuty(i, assembly.Cut(h, ref, coded, i)), 0, 0, nil)
+		}
+		return
+	}
+	for i := range f.layout.Stripes() {
+		f.handOff(&handoff{duty: f.newDuty(i, assembly.Cut(h, ref, coded, i)), cell: everyone})
+	}
+}
+
+func (s *strategy) onManifest(from *peer.Peer, m *wire.Manifest) {
+	if m.Proof == nil || !m.Proof.Header.WellFormed() || m.Depth > ident.MaxDepth && m.Depth != wire.Leaf {
+		s.Env.Count("drop_bad_manifest")
+		return
+	}
+	h := &m.Proof.Header
+	ref := h.Ref()
+	f := s.flights[ref]
+	switch {
+	case f != nil && *h != *f.header:
+		s.Env.Count("drop_bad_manifest")
+		f.ambiguous = f.ambiguous || h.Root != f.header.Root
+		return
+	case f != nil && m.Depth == wire.Leaf && f.state != collecting && int(m.Proof.Stripe) < f.layout.Stripes():
+		f.pushed(from, int(m.Proof.Stripe)) // too late to be worth checking
+		return
+	case !shred.Check(m.Proof):
+		s.Env.Count("drop_bad_manifest")
+		from.Forged(s.Env.Now())
+		return
+	case f == nil:
+		if f = s.admit(from, h, ref); f == nil {
+			return
+		}
+	}
+	f.parts.AddProof(m.Proof)
+	f.pushed(from, int(m.Proof.Stripe))
+	if m.Depth != wire.Leaf {
+		f.onHandoff(from, m)
+	}
+}
+
+// admit starts a flight for a new block. One that is saved already is not relayed again, or a replay
+// of its stripes would flood the network anew.
+func (s *strategy) admit(from *peer.Peer, h *block.Header, ref block.Ref) *flight {
+	switch s.Ledger.Admit(h) {
+	case spread.Wanted:
+		header := *h // not the proof's, which would keep it alive
+		f := s.launch(&header, ref)
+		f.watch.Reset(tick)
+		return f
+	case spread.Held:
+		s.Uplink.Send(from, wire.Control, &wire.Enough{Block: ref, Advice: s.advice.wire()})
+	case spread.Forged:
+		from.Forged(s.Env.Now())
+	case spread.Refused:
+	}
+	return nil
+}
+
+func (f *flight) onShred(from *peer.Peer, m *wire.Shred) {
+	if !f.add(from, m) {
+		return
+	}
+	if d := f.duties[int(m.Index)/f.layout.StripeLen]; d != nil {
+		f.onDutyShred(d)
+	}
+}
+
+// stripeBytes is about what one stripe puts on the wire.
+func (f *flight) stripeBytes() int {
+	const manifest, envelope = 600, 64
+	return f.layout.StripeLen*(f.layout.ShredSize+envelope) + manifest
+}

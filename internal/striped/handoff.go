@@ -1,0 +1,166 @@
+package striped
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/assembly"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/route"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	maxDelegates = 6 // tried for one stripe and cell
+	ackSlack     = 10 * time.Millisecond
+	maxLateness  = 300 * time.Millisecond
+	mostCrowd    = 2 << 20 // bytes of a block that pacing lets stand in a downlink
+	// lastResort scales the weight of a delegate that should be picked only when there is no other.
+	lastResort = 1e-9
+)
+
+// handoff is one stripe on its way to the delegate of one cell.
+type handoff struct {
+	duty   *duty
+	cell   route.Cell
+	passes int
+
+	to     *peer.Peer // nil when no delegate was left
+	tried  []*peer.Peer
+	shreds assembly.Mask
+	left   env.Time // when it left for the current delegate
+	missed env.Time // when the previous delegate's answer was due
+	timer  *env.Timer
+	taken  bool
+}
+
+func (f *flight) handOff(h *handoff) {
+	h.duty.handoffs = append(h.duty.handoffs, h)
+	f.dispatch(h)
+}
+
+// choose picks a delegate that is alive, fast and near. Stripes of different lanes fall 1/beta apart
+// on the cell's line of weights, and those of one lane fill it evenly, by steps of the golden ratio.
+// Senders that know the same relays thus share the stripes out among them without a word.
+func (f *flight) choose(h *handoff) *peer.Peer {
+	beta, now := int(f.header.Beta), f.Env.Now()
+	lane, round := h.duty.index%beta, h.duty.index/beta+h.passes*f.layout.Stripes()
+	_, point := math.Modf(float64(f.ref>>32)/(1<<32) + float64(lane)/float64(beta) + float64(round+len(h.tried))*math.Phi)
+	near := f.NearUpper
+	if h.cell.Last() {
+		near = f.NearLast
+	}
+	weight := func(p *peer.Peer) float64 {
+		closeness := p.Trust() * float64(near) / float64(near+p.RTT)
+		return route.Uplink(p) * max(closeness*closeness, lastResort)
+	}
+	fit := func(p *peer.Peer) bool { return !p.Gone && !slices.Contains(h.tried, p) }
+	if p := h.cell.Pick(point, beta, func(p *peer.Peer) float64 {
+		if fit(p) && p.Usable(now) && p.Key != f.header.Producer {
+			return weight(p)
+		}
+		return 0
+	}); p != nil || h.passes > 0 {
+		return p
+	}
+	return h.cell.Pick(point, 1, func(p *peer.Peer) float64 {
+		if fit(p) {
+			return weight(p)
+		}
+		return 0
+	})
+}
+
+func (f *flight) dispatch(h *handoff) {
+	if h.to = nil; len(h.tried) < maxDelegates {
+		h.to = f.choose(h)
+	}
+	if h.to == nil {
+		f.Env.Count("drop_no_delegate")
+		return
+	}
+	d, to := h.duty, h.to
+	h.shreds = d.sent
+	opening := wire.Manifest{Depth: h.cell.Subtree.Depth, Passes: uint8(h.passes), Proof: d.stripe.Proof}
+	closing := opening
+	closing.Closing = true
+	messages := append(make([]wire.Message, 0, h.shreds.Count()+2), &opening)
+	messages = append(d.stripe.Append(messages, h.shreds), &closing)
+	f.push(uplink.Run{
+		To: to, Rank: f.handoffRank(d), Messages: messages,
+		// A delegate that has gone silent while this waited is passed over at once.
+		Wanted: func() bool { return !f.over && !h.taken && (!to.Suspect() || len(h.tried) > 0 || !f.Reroute) },
+		Left: func(sent bool) {
+			switch {
+			case f.over || h.taken || !f.Reroute:
+			case sent:
+				h.left = f.Env.Now()
+				h.timer = f.Env.After(f.patience(to), func() { f.onSilence(h) })
+			default:
+				h.tried = append(h.tried, nil)
+				f.dispatch(h)
+			}
+		},
+	})
+}
+
+// handoffRank puts the stripes that will be pushed ahead of the last hop, for a whole subtree waits
+// on each, and the spare ones behind it.
+func (f *flight) handoffRank(d *duty) int64 {
+	rank := f.first + time.Duration(d.index)
+	if d.index < f.advice.stripes(f.layout) {
+		return int64(rank - time.Minute)
+	}
+	return int64(rank + time.Minute)
+}
+
+// patience is how long an answer from a peer may take while the block crowds both downlinks.
+func (f *flight) patience(p *peer.Peer) time.Duration {
+	up, down := f.Uplink.Rates()
+	crowd := min(f.layout.Size, mostCrowd) / 4
+	return p.RTT + p.RTT/8 + ackSlack + f.lateness + uplink.Duration(2*f.stripeBytes(), up) +
+		uplink.Duration(crowd, down) + uplink.Duration(crowd, downlink(p))
+}
+
+func (f *flight) onSilence(h *handoff) {
+	now := f.Env.Now()
+	switch {
+	case f.over:
+		return
+	case now-h.left > 2*f.patience(h.to):
+		// This node was held up itself, so the answer may be waiting to be read.
+		h.left = now
+		h.timer.Reset(f.patience(h.to))
+		return
+	case h.to.Heard <= h.left:
+		h.to.Missed(now)
+	}
+	f.Env.Count("reroutes")
+	h.tried, h.missed = append(h.tried, h.to), now
+	f.dispatch(h)
+}
+
+func (f *flight) onTaken(from *peer.Peer, m *wire.Taken) {
+	d := f.duties[int(m.Stripe)]
+	if d == nil {
+		return
+	}
+	for _, h := range d.handoffs {
+		late := h.to != from
+		if h.taken || late && (h.missed == 0 || !slices.Contains(h.tried, from)) {
+			continue
+		}
+		if h.taken = true; h.timer != nil {
+			h.timer.Stop()
+		}
+		if late {
+			f.Env.Count("reroutes_needless")
+			f.lateness = min(maxLateness, max(f.lateness, f.Env.Now()-h.missed))
+		} else if lost := h.shreds &^ assembly.Mask(m.Shreds); lost != 0 && f.Reroute {
+			f.push(uplink.Run{To: from, Rank: f.handoffRank(d), Messages: d.stripe.Append(nil, lost)})
+		}
+	}
+}

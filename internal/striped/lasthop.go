@@ -1,0 +1,126 @@
+package striped
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// unknownDownlink stands in, in bytes a second, for the downlink of a peer that has not learnt it.
+	unknownDownlink = 100e6 / 8
+	// paceStep gathers paced stripes into fewer wake-ups.
+	paceStep = 5 * time.Millisecond
+	// secondLook is how long a suspect member has to speak up before it is left out.
+	secondLook = 100 * time.Millisecond
+)
+
+// member is what a relay knows, for one block, about a peer on its last hop.
+type member struct {
+	*peer.Peer
+	// Stripes below unasked are pushed. From there up to limit they were asked for.
+	unasked, limit int
+	burst          int
+	enough         bool
+	pushedAt       env.Time
+	pushed         bool
+}
+
+func (f *flight) member(p *peer.Peer) *member {
+	m := f.members[p]
+	if m == nil {
+		a := f.adviceOf(p)
+		m = &member{Peer: p, unasked: a.stripes(f.layout), burst: int(a.burst)}
+		m.limit = m.unasked
+		f.members[p] = m
+	}
+	return m
+}
+
+func downlink(p *peer.Peer) float64 {
+	if p.DownKbit == 0 {
+		return unknownDownlink
+	}
+	return float64(p.DownKbit) * 125
+}
+
+// offerLeaf sends a stripe to a member when its time has come, if the member wants it. A stripe's
+// time follows from its index alone, so that all of a member's relays together keep to its downlink.
+func (f *flight) offerLeaf(d *duty, m *member) {
+	if m.enough || d.index >= m.limit {
+		return
+	}
+	var wait time.Duration
+	if f.Burst > 0 && d.index < m.unasked {
+		wait = f.first + uplink.Duration(d.index*f.stripeBytes()-m.burst, downlink(m.Peer)).Truncate(paceStep) - f.Env.Now()
+	}
+	if m.Suspect() {
+		wait = max(wait, secondLook)
+	}
+	if wait <= 0 {
+		f.sendLeaf(d, m)
+		return
+	}
+	f.promised += f.stripeBytes()
+	f.active = max(f.active, f.Env.Now()+min(wait, time.Minute))
+	f.Env.After(wait, func() {
+		f.promised -= f.stripeBytes()
+		if !f.over && !m.enough && !m.Suspect() {
+			f.sendLeaf(d, m)
+		}
+	})
+}
+
+func (f *flight) sendLeaf(d *duty, m *member) {
+	if d.leaf == nil {
+		d.leaf = d.stripe.Append([]wire.Message{&wire.Manifest{Depth: wire.Leaf, Proof: d.stripe.Proof}}, d.sent)
+	}
+	if !m.pushed {
+		m.pushed, m.pushedAt, f.pushees = true, f.Env.Now(), append(f.pushees, m)
+	}
+	run := uplink.Run{
+		To: m.Peer, Rank: f.leafRank(d, m.Peer), Messages: d.leaf,
+		Wanted: func() bool { return !f.over && !m.enough },
+	}
+	if d.index < m.unasked {
+		f.push(run)
+		return
+	}
+	if up, _ := f.Uplink.Rates(); !f.repairs.Take(f.Env.Now(), float64(f.stripeBytes()), up/2, up) {
+		f.Env.Count("drop_repair_rate")
+		return
+	}
+	run.Class, run.Block = wire.Repair, f.ref
+	f.Uplink.Queue(run)
+}
+
+// leafRank is the latest time at which a stripe could leave if all members were to finish together:
+// so those that are slow or far go first.
+func (f *flight) leafRank(d *duty, to *peer.Peer) int64 {
+	behind := max(0, f.advice.stripes(f.layout)-d.index) * f.stripeBytes()
+	return int64(f.first - min(uplink.Duration(behind, downlink(to))+to.RTT/2, 10*time.Second))
+}
+
+func (f *flight) onMore(from *peer.Peer, upTo int) {
+	m := f.member(from)
+	before := m.limit
+	m.limit, m.enough = max(before, upTo), false
+	for _, d := range f.inOrder {
+		if d.index >= before && slices.Contains(d.leaves, from) {
+			f.offerLeaf(d, m)
+		}
+	}
+}
+
+// suspectSilentMembers has the overlay check on those who were pushed to and have said nothing since.
+func (f *flight) suspectSilentMembers() {
+	for _, m := range f.pushees {
+		if !m.enough && m.Heard < m.pushedAt {
+			m.Missed(f.Env.Now())
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package striped
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/assembly"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// giveUp is how long after its last new shred a block is left to the chain to fetch.
+const giveUp = 1200 * time.Millisecond
+
+type state uint8
+
+const (
+	collecting state = iota
+	rebuilding
+	finished  // rebuilt, saved or this node's own
+	abandoned // its shreds are not the encoding of its hash
+)
+
+// receiver is a flight's receiving side.
+type receiver struct {
+	state    state
+	progress env.Time
+	seen     []bool       // for each stripe, whether its manifest arrived
+	pushers  []*peer.Peer // all of whom have been told Enough, unless state is collecting
+	repair
+}
+
+func newReceiver(f *flight) receiver {
+	return receiver{progress: f.first, seen: make([]bool, f.layout.Stripes()), repair: newRepair(f)}
+}
+
+func (f *flight) receiving(within time.Duration) bool {
+	return f.state == rebuilding || f.state == collecting && f.Env.Now()-f.progress < within
+}
+
+// pushed notes a stripe's manifest.
+func (f *flight) pushed(from *peer.Peer, stripe int) {
+	f.seen[stripe] = true
+	if slices.Contains(f.pushers, from) {
+		return
+	}
+	f.pushers = append(f.pushers, from)
+	if f.state != collecting {
+		f.sayEnough(from)
+	}
+}
+
+func (f *flight) sayEnough(to ...*peer.Peer) {
+	enough := &wire.Enough{Block: f.ref, Advice: f.advice.wire()}
+	for _, p := range to {
+		if p.Reachable || p.Key == f.header.Producer {
+			f.Uplink.Send(p, wire.Control, enough)
+		}
+	}
+}
+
+// add takes a shred, and reports whether it is new.
+func (f *flight) add(from *peer.Peer, m *wire.Shred) bool {
+	if from.Shunned(f.Env.Now()) && !f.proofFor(m) {
+		f.Env.Count("drop_shred_from_forger")
+		return false
+	}
+	switch f.parts.Add(from, m) {
+	case assembly.Repeated:
+		f.Env.Count("shreds_repeated")
+		return false
+	case assembly.Rejected:
+		f.Env.Count("drop_bad_shred")
+		return false
+	case assembly.Added:
+	}
+	if f.state == collecting {
+		f.progress = f.Env.Now()
+		f.active = max(f.active, f.progress)
+		f.arrived(int(m.Index) / f.layout.StripeLen)
+		if f.parts.Missing() == 0 {
+			f.rebuild()
+		}
+	}
+	return true
+}
+
+func (f *flight) proofFor(m *wire.Shred) bool {
+	if int(m.Index) >= f.layout.Total {
+		return false
+	}
+	s := f.parts.Stripe(int(m.Index) / f.layout.StripeLen)
+	return s != nil && s.Proof != nil
+}
+
+func (f *flight) rebuild() {
+	now := f.Env.Now()
+	if f.parts.DropUnproven(func(p *peer.Peer) bool { return p.Shunned(now) }); f.parts.Missing() > 0 {
+		return
+	}
+	f.state = rebuilding
+	f.watch.Stop()
+	f.learn()
+	f.sayEnough(f.pushers...)
+	shreds := f.parts.Shreds()
+	unproven := f.parts.Unproven()
+	var body []byte
+	var ok bool
+	f.Env.Start(env.Job{
+		Work: env.Rebuild, Units: f.layout.Size,
+		Run: func() { body, ok = f.Suite.Rebuild(f.header, shreds) },
+		Done: func() {
+			switch {
+			case f.state != rebuilding:
+			case ok:
+				f.finish()
+				f.Ledger.Deliver(f.header, body)
+			default:
+				f.retry(unproven)
+			}
+		},
+	})
+}
+
+// retry follows a rebuild that gave the wrong hash. If it used unproven shreds, one of them was false.
+func (f *flight) retry(unproven bool) {
+	if !unproven {
+		f.Env.Count("drop_bad_encoding")
+		f.state = abandoned
+		return
+	}
+	f.Env.Count("drop_unproven_shreds")
+	f.state = collecting
+	for _, p := range f.parts.DropUnproven(func(*peer.Peer) bool { return true }) {
+		f.onLack(p)
+	}
+	if f.parts.Missing() == 0 {
+		f.rebuild()
+	} else if !f.over {
+		f.watch.Reset(0)
+	}
+}
+
+// finish stops collecting, and frees the stripes that this node does not relay.
+func (f *flight) finish() {
+	if f.state == collecting {
+		f.sayEnough(f.pushers...)
+	}
+	if f.state == finished {
+		return
+	}
+	f.state = finished
+	f.watch.Stop()
+	for i := range f.layout.Stripes() {
+		if f.duties[i] == nil {
+			f.parts.Release(i)
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package striped
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/assembly"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/route"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// gap is the silence inside a stripe after which what there is of it is passed on.
+	gap = 20 * time.Millisecond
+	// A stripe is handed on within one subtree at most this often for load, and for the upload bound.
+	maxLoadPasses, maxBoundPasses = 2, 8
+
+	uncovered = ident.MaxDepth + 1
+)
+
+// relay is a flight's sending side.
+type relay struct {
+	duties    map[int]*duty
+	inOrder   []*duty
+	members   map[*peer.Peer]*member
+	pushees   []*member // those that were sent something, in order
+	inquiries []*inquiry
+	budget
+	load int // bytes taken on for the stripes that are pushed
+}
+
+func newRelay() relay {
+	return relay{duties: map[int]*duty{}, members: map[*peer.Peer]*member{}, budget: budget{depth: uncovered}}
+}
+
+// duty is a stripe for which this node was handed a subtree.
+type duty struct {
+	index  int
+	stripe *assembly.Stripe
+	// offers are the handoffs to this node that wait for the stripe's end.
+	offers []offer
+	quiet  *env.Timer
+	// covered is the depth of the largest subtree that this node has divided itself.
+	covered int
+	// sent is the shreds that have been passed on, and so may be again.
+	sent     assembly.Mask
+	leaf     []wire.Message // those shreds, behind a leaf's manifest
+	handoffs []*handoff
+	leaves   []*peer.Peer
+}
+
+type offer struct {
+	from          *peer.Peer
+	depth, passes int
+}
+
+// maxOffers bounds the handoffs of one stripe that wait together.
+const maxOffers = 4
+
+func (f *flight) newDuty(index int, stripe *assembly.Stripe) *duty {
+	d := &duty{index: index, stripe: stripe, covered: uncovered, sent: stripe.Have}
+	d.quiet = f.Env.NewTimer(func() { f.flush(d) })
+	f.duties[index], f.inOrder = d, append(f.inOrder, d)
+	return d
+}
+
+// onHandoff takes a checked manifest that names a subtree. It comes both before and after the
+// shreds, so that one loss costs nothing and the second marks the end.
+func (f *flight) onHandoff(from *peer.Peer, m *wire.Manifest) {
+	index := int(m.Proof.Stripe)
+	d := f.duties[index]
+	if d == nil {
+		d = f.newDuty(index, f.parts.Stripe(index))
+		f.active = max(f.active, f.Env.Now())
+	}
+	o := offer{from, int(m.Depth), int(m.Passes)}
+	switch {
+	case slices.Contains(d.offers, o):
+	case len(d.offers) < maxOffers:
+		d.offers = append(d.offers, o)
+	default:
+		f.Env.Count("drop_handoff_repeated")
+	}
+	if m.Closing {
+		f.flush(d)
+	} else {
+		d.quiet.Reset(gap)
+	}
+}
+
+func (f *flight) onDutyShred(d *duty) {
+	if len(d.offers) == 0 {
+		d.quiet.Within(time.Millisecond) // a straggler
+	} else {
+		d.quiet.Reset(gap)
+	}
+}
+
+// flush passes on what has arrived of a stripe, and acknowledges its handoffs.
+func (f *flight) flush(d *duty) {
+	d.quiet.Stop()
+	if late := d.stripe.Have &^ d.sent; late != 0 {
+		d.sent, d.leaf = d.stripe.Have, nil
+		f.sendStragglers(d, late)
+	}
+	for _, o := range d.offers {
+		f.Uplink.Send(o.from, wire.Control, &wire.Taken{Block: f.ref, Stripe: uint16(d.index), Shreds: uint16(d.sent)})
+		f.widen(o.depth)
+		f.take(d, o.depth, o.passes, o.from)
+	}
+	d.offers = nil
+}
+
+func (f *flight) sendStragglers(d *duty, late assembly.Mask) {
+	if len(d.handoffs)+len(d.leaves) == 0 {
+		return
+	}
+	shreds := d.stripe.Append(nil, late)
+	for _, h := range d.handoffs {
+		if h.to != nil {
+			f.push(uplink.Run{To: h.to, Rank: f.handoffRank(d), Messages: shreds})
+		}
+	}
+	for _, p := range d.leaves {
+		if m := f.member(p); d.index < m.limit && !m.enough {
+			f.push(uplink.Run{To: p, Rank: f.leafRank(d, p), Messages: shreds})
+		}
+	}
+}
+
+// take covers this node's subtree of the given depth for one stripe, but for what it covered before.
+func (f *flight) take(d *duty, depth, passes int, from *peer.Peer) {
+	before := d.covered
+	if depth >= before {
+		f.Env.Count("handoffs_repeated")
+		return
+	}
+	for at := depth; at != route.Done && at < before; {
+		step := f.router.Step(at)
+		if f.shed(d, step, at, passes, from) {
+			if at == depth {
+				return
+			}
+			break
+		}
+		for _, cell := range step.Cells {
+			if f.id.Shared(cell.Relays[0].ID) < before {
+				f.handOff(&handoff{duty: d, cell: cell})
+			}
+		}
+		for _, p := range step.Members {
+			if f.id.Shared(p.ID) < before && p != from && p.Key != f.header.Producer {
+				d.leaves = append(d.leaves, p)
+				f.offerLeaf(d, f.member(p))
+			}
+		}
+		at = step.Next
+	}
+	d.covered = depth
+}
+
+// shed hands a stripe on to another relay of the same subtree, if this one has taken on its share.
+func (f *flight) shed(d *duty, step *route.Step, depth, passes int, from *peer.Peer) bool {
+	copies := len(step.Cells)
+	for _, p := range step.Members {
+		if m := f.member(p); d.index < m.limit && !m.enough {
+			copies++
+		}
+	}
+	cost := copies * f.stripeBytes()
+	urgent := d.index < f.advice.stripes(f.layout) || len(step.Cells) == 0
+	overloaded := urgent && passes < maxLoadPasses && f.overloaded(cost)
+	if copies > 1 && (overloaded || passes < maxBoundPasses && f.nearBound(copies)) {
+		h := &handoff{duty: d, cell: f.router.Cell(f.id.Subtree(depth)), passes: passes + 1, tried: []*peer.Peer{from}}
+		if f.choose(h) != nil {
+			f.Env.Count("stripes_handed_on")
+			f.handOff(h)
+			return true
+		}
+	}
+	if urgent {
+		f.load += cost
+	}
+	return false
+}
+
+// overloaded reports whether cost more bytes would keep this node sending for much longer than its
+// neighbours, were the last hop shared out by uplink.
+func (f *flight) overloaded(cost int) bool {
+	up, _ := f.Uplink.Rates()
+	if uplink.Duration(f.Uplink.Backlog(wire.Live)+cost, up) <= f.Allowance/2 {
+		return false
+	}
+	neighbours, capacity := f.neighbours(), up
+	for _, p := range neighbours {
+		if p.Reachable && p.Usable(f.Env.Now()) {
+			capacity += route.Uplink(p)
+		}
+	}
+	fair := uplink.Duration(len(neighbours)*f.advice.stripes(f.layout)*f.stripeBytes(), capacity)
+	return uplink.Duration(f.load+cost, up) > max(f.Allowance, fair*5/4)
+}

@@ -1,0 +1,34 @@
+package striped
+
+import "time"
+
+// Tuning holds the choices that nodes need not agree on. The journal has the measurements behind them.
+type Tuning struct {
+	// FirstPush and LeastPush are how much of a block, in block sizes, a node asks its last hop to
+	// push at first and at least. More saves a round trip when stripes are lost, and costs upload.
+	FirstPush, LeastPush float64
+	// Burst is the most bytes by which a node lets the push run ahead of its downlink. Less spares
+	// shallow buffers, and leaves the link idle when stripes come unevenly. Zero turns pacing off.
+	Burst float64
+	// Overdue is how many far neighbours' round trips after the last pushed stripes began to arrive a
+	// node asks for what it lacks. Sooner is faster under loss, and asks for what is still on its way.
+	Overdue float64
+	// Allowance is how much sending time a relay takes on for one block before it hands stripes on,
+	// unless its fair share is more. Handing on costs a hop.
+	Allowance time.Duration
+	// NearUpper and NearLast are the round trips at which a delegate's weight is down to a quarter,
+	// above the last hop and for it. Less saves distance, and loads fewer relays.
+	NearUpper, NearLast time.Duration
+	// Reroute, AskMore, Pull and Audit turn the recovery mechanisms on.
+	Reroute, AskMore, Pull, Audit bool
+}
+
+// Defaults serves every network.
+var Defaults = Tuning{
+	FirstPush: 1.25, LeastPush: 1.2,
+	Burst:     1_500_000,
+	Overdue:   0.7,
+	Allowance: 150 * time.Millisecond,
+	NearUpper: 15 * time.Millisecond, NearLast: 200 * time.Millisecond,
+	Reroute: true, AskMore: true, Pull: true, Audit: true,
+}

@@ -1,0 +1,76 @@
+package link
+
+import (
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// Drop is why a packet did not arrive.
+type Drop uint8
+
+// The causes. The first means that the packet was not dropped.
+const (
+	Passed Drop = iota
+	DropMTU
+	DropUpQueue
+	DropUpLoss
+	DropPartition
+	DropNAT
+	DropDownQueue
+	DropDownLoss
+	Drops // the number of causes
+)
+
+func (d Drop) String() string {
+	return [Drops]string{"passed", "mtu", "up_queue", "up_loss", "partition", "nat", "down_queue", "down_loss"}[d]
+}
+
+// Sent is what a node handed to its link, by class, whether or not it arrived.
+type Sent struct {
+	Wire    [wire.Classes]int64 // with IP and UDP headers
+	Payload [wire.Classes]int64 // shred and chunk data alone
+}
+
+// Add adds other to s.
+func (s *Sent) Add(other Sent) {
+	for c := range wire.Classes {
+		s.Wire[c] += other.Wire[c]
+		s.Payload[c] += other.Payload[c]
+	}
+}
+
+func (s *Sent) count(size int, tag wire.Tag) {
+	s.Wire[tag.Class] += int64(size)
+	s.Payload[tag.Class] += int64(tag.Payload)
+}
+
+// Counts is what one node's link carried and dropped.
+type Counts struct {
+	Sent    Sent                // everything
+	Blocks  map[block.Ref]*Sent // the part that is tagged with a block
+	Packets int64               // sent
+	Drops   [Drops]int64        // packets, in both directions
+}
+
+// Block returns the counts of one block, which it adds if they are missing.
+func (c *Counts) Block(ref block.Ref) *Sent {
+	if c.Blocks == nil {
+		c.Blocks = map[block.Ref]*Sent{}
+	}
+	if c.Blocks[ref] == nil {
+		c.Blocks[ref] = new(Sent)
+	}
+	return c.Blocks[ref]
+}
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	c.Sent.Add(other.Sent)
+	c.Packets += other.Packets
+	for cause, n := range other.Drops {
+		c.Drops[cause] += n
+	}
+	for ref, sent := range other.Blocks {
+		c.Block(ref).Add(*sent)
+	}
+}

@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"math"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// The kinds of fault that no scenario file can name. Duplication and reordering are a Degrade.
+const (
+	ClockJump scenario.Kind = "clock_jump" // the wall clock is wrong by Offset
+	FullDisk  scenario.Kind = "full_disk"  // writes that need room fail
+	BitRot    scenario.Kind = "bit_rot"    // a stored byte changes, once
+	AppCrash  scenario.Kind = "app_crash"  // the application loses what it has not committed, and is down
+)
+
+// Forever is later than any run's end.
+const Forever = time.Duration(math.MaxInt64 / 4)
+
+// Fault is an event with its nodes drawn. Churn is Kill and Join faults of one node each.
+type Fault struct {
+	At    time.Duration
+	For   time.Duration // zero: it lasts
+	Kind  scenario.Kind // any but scenario.VoteRate, which is in Votes.Phases
+	Nodes []int
+	Churn bool
+
+	Disk   scenario.Disk   // Kill, PowerLoss
+	OneWay bool            // Partition
+	Link   link.Conditions // Degrade; without Cuts
+	Fsync  time.Duration   // SlowDisk
+	Offset time.Duration   // ClockJump
+}
+
+// Until returns when the fault is undone, or Forever.
+func (f *Fault) Until() time.Duration {
+	if f.For == 0 {
+		return Forever
+	}
+	return f.At + f.For
+}
+
+// Step is what a driver does to a node.
+type Step string
+
+// The steps. A node that is killed while paused starts again unpaused.
+const (
+	Start    Step = "start" // a joiner's first start, or a restart with Action.Disk
+	Kill     Step = "kill"
+	CutPower Step = "cut_power" // it may also hit a node that is down
+	Pause    Step = "pause"
+	Resume   Step = "resume"
+	Rot      Step = "rot" // damage one stored byte
+	Set      Step = "set" // only State changes; the node may be down
+)
+
+// Action is one step on one node.
+type Action struct {
+	At    time.Duration
+	Node  int
+	Do    Step
+	Disk  scenario.Disk `json:",omitzero"` // for Start; Empty for a joiner's first
+	State State         `json:",omitzero"` // in force from now on, whatever the step
+}
+
+// State is the sum of the lasting faults on a node. The zero value is a healthy node.
+type State struct {
+	Link        link.Conditions `json:",omitzero"`
+	Fsync       time.Duration   `json:",omitzero"` // if not zero, what each sync takes
+	ClockOffset time.Duration   `json:",omitzero"` // added to the wall clock
+	DiskFull    bool            `json:",omitzero"`
+	AppDown     bool            `json:",omitzero"`
+	Mute        bool            `json:",omitzero"`
+	Corrupt     bool            `json:",omitzero"`
+}

@@ -1,0 +1,133 @@
+// Package plan turns a scenario and its seed into everything that a run will do. A Plan is plain
+// data, so a test may build or edit one by hand.
+//
+// All times count from the start of measuring. A driver starts the nodes that are not joiners, waits
+// until they are ready, calls that moment -Warmup, and stops at End.
+package plan
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/network"
+)
+
+// Plan is one concrete run.
+type Plan struct {
+	Seed     uint64
+	Beta     int
+	Warmup   time.Duration
+	Duration time.Duration // traffic stops here
+	End      time.Duration // the drain ends here
+	Classes  []scenario.Link
+	Regions  []scenario.Region
+	Nodes    []Node // those of the start, then the joiners
+	Slots    []Slot // in order of time
+	Votes    Votes
+	Faults   []Fault // in any order; Actions resolves them
+}
+
+// Node is one node's identity, link and roles.
+type Node struct {
+	Private ed25519.PrivateKey
+	Key     ident.Key
+	link.Place
+	UpMbit, DownMbit float64 // what the node is told; zero if nothing
+	Producer         bool
+	Voter            bool
+	Bootstrap        bool
+	Joiner           bool // it is down until a Join fault names it
+}
+
+// Slot is one block to publish. It is skipped if its producer is down, paused or not ready.
+type Slot struct {
+	At       time.Duration // negative during the warm-up
+	Producer int           // node index
+	Size     int
+	Seed     uint64
+}
+
+// Measured reports whether the slot counts in the figures.
+func (s Slot) Measured() bool { return s.At >= 0 }
+
+// Body returns the block's bytes in a new slice.
+func (s Slot) Body() []byte { return randomBytes(s.Seed, "body", s.Size) }
+
+// Network returns the network file's content, without the bootstrap addresses, which the driver chooses.
+func (p *Plan) Network() *network.Network {
+	var producers, voters []ident.Key
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		if n.Producer {
+			producers = append(producers, n.Key)
+		}
+		if n.Voter {
+			voters = append(voters, n.Key)
+		}
+	}
+	return network.New("larklab", p.Beta, producers, voters)
+}
+
+// Select returns the indexes of the nodes that match.
+func (p *Plan) Select(match func(*Node) bool) []int {
+	var nodes []int
+	for i := range p.Nodes {
+		if match(&p.Nodes[i]) {
+			nodes = append(nodes, i)
+		}
+	}
+	return nodes
+}
+
+// Bootstrap returns the indexes of the bootstrap nodes.
+func (p *Plan) Bootstrap() []int { return p.Select(func(n *Node) bool { return n.Bootstrap }) }
+
+// Initial returns the indexes of the nodes that are up from the start.
+func (p *Plan) Initial() []int { return p.Select(func(n *Node) bool { return !n.Joiner }) }
+
+// Topology returns what the link model needs. Its cuts are the Partition faults, in their order.
+func (p *Plan) Topology() *link.Topology {
+	t := &link.Topology{Seed: p.Seed, Classes: p.Classes, Regions: p.Regions, Places: make([]link.Place, len(p.Nodes))}
+	for i := range p.Nodes {
+		t.Places[i] = p.Nodes[i].Place
+	}
+	for _, f := range p.Partitions() {
+		cut := link.Cut{Picked: make([]bool, len(p.Nodes)), OneWay: f.OneWay}
+		for _, node := range f.Nodes {
+			cut.Picked[node] = true
+		}
+		t.Cuts = append(t.Cuts, cut)
+	}
+	return t
+}
+
+// Partitions returns the faults behind the topology's cuts.
+func (p *Plan) Partitions() []*Fault {
+	var partitions []*Fault
+	for i := range p.Faults {
+		if p.Faults[i].Kind == scenario.Partition {
+			partitions = append(partitions, &p.Faults[i])
+		}
+	}
+	return partitions
+}
+
+// Source returns the random stream that a seed gives for one purpose. Streams are independent, so
+// that a change to one part of a scenario leaves the draws of the others as they were.
+func Source(seed uint64, purpose string) *rand.ChaCha8 {
+	return rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64([]byte(purpose), seed)))
+}
+
+func newRand(seed uint64, purpose string) *rand.Rand { return rand.New(Source(seed, purpose)) }
+
+func randomBytes(seed uint64, purpose string, n int) []byte {
+	b := make([]byte, n)
+	_, _ = Source(seed, purpose).Read(b) // it never fails
+	return b
+}

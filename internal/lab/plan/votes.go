@@ -1,0 +1,162 @@
+package plan
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math"
+	"sort"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/ident"
+)
+
+// Votes describes the vote traffic. Plan.Schedule expands it.
+type Votes struct {
+	Size     int
+	Skew     float64
+	Phases   []Phase       // in order; the last runs until Plan.Duration
+	Spread   time.Duration // if not zero, each Interval's votes are squeezed into this time
+	Interval time.Duration
+}
+
+// Phase is a stretch of time with one vote rate.
+type Phase struct {
+	From time.Duration
+	Rate float64 // votes a second, over all voters
+}
+
+// Vote is one vote to cast. It is skipped if its voter is down or paused.
+type Vote struct {
+	ID    int // its place among all votes, which are in order of time
+	Nth   int // its place among its voter's
+	Voter int // node index
+	At    time.Duration
+}
+
+const (
+	// idBytes of a payload hold the vote's ID. A shorter payload holds only the ID's low bytes.
+	idBytes = 4
+	// fillers is how many different runs of random bytes follow the ID. They overlap in one small
+	// table, so that checking a payload is one comparison within the cache.
+	fillers = 4093
+)
+
+// Schedule is every vote of a plan, at 20 bytes each; payloads are made on demand. It never changes,
+// so any number of goroutines may share it.
+type Schedule struct {
+	size    int
+	votes   []scheduled
+	byVoter map[int][]int32
+	keys    []ident.Key
+	filler  []byte
+}
+
+type scheduled struct {
+	at         time.Duration
+	voter, nth int32
+}
+
+// Schedule draws the voter and time of every vote. Call it once and share the result.
+func (p *Plan) Schedule() *Schedule {
+	v, r := &p.Votes, newRand(p.Seed, "votes")
+	s := &Schedule{size: v.Size, byVoter: map[int][]int32{}, filler: randomBytes(p.Seed, "filler", fillers+v.Size)}
+	for i := range p.Nodes {
+		s.keys = append(s.keys, p.Nodes[i].Key)
+	}
+	voters := sample(r, p.Select(func(n *Node) bool { return n.Voter }), len(p.Nodes))
+	if len(voters) == 0 {
+		return s
+	}
+	turns := zipf(len(voters), v.Skew)
+	for i, phase := range v.Phases {
+		until := p.Duration
+		if i+1 < len(v.Phases) {
+			until = v.Phases[i+1].From
+		}
+		for n := range int(math.Ceil((until - phase.From).Seconds() * phase.Rate)) {
+			at := v.squeeze(phase.From + time.Duration(float64(n)*float64(time.Second)/phase.Rate))
+			voter := voters[turns.draw(r)]
+			s.votes = append(s.votes, scheduled{max(at, -p.Warmup), int32(voter), int32(len(s.byVoter[voter]))})
+			s.byVoter[voter] = append(s.byVoter[voter], int32(len(s.votes)-1))
+		}
+	}
+	return s
+}
+
+func (v *Votes) squeeze(at time.Duration) time.Duration {
+	if v.Spread == 0 {
+		return at
+	}
+	into := (at%v.Interval + v.Interval) % v.Interval
+	return at - into + time.Duration(float64(into)*float64(v.Spread)/float64(v.Interval))
+}
+
+// Len returns the number of votes, those of the warm-up included.
+func (s *Schedule) Len() int { return len(s.votes) }
+
+// Vote returns the vote with an ID below Len.
+func (s *Schedule) Vote(id int) Vote {
+	v := &s.votes[id]
+	return Vote{ID: id, Nth: int(v.nth), Voter: int(v.voter), At: v.at}
+}
+
+// Before returns how many votes are scheduled before a time.
+func (s *Schedule) Before(at time.Duration) int {
+	return sort.Search(len(s.votes), func(id int) bool { return s.votes[id].at >= at })
+}
+
+// Nth returns a node's vote number nth, counting from 0, if it has that many.
+func (s *Schedule) Nth(node, nth int) (Vote, bool) {
+	if ids := s.byVoter[node]; nth < len(ids) {
+		return s.Vote(int(ids[nth])), true
+	}
+	return Vote{}, false
+}
+
+// Of yields a node's votes in order of time.
+func (s *Schedule) Of(node int) iter.Seq[Vote] {
+	return func(yield func(Vote) bool) {
+		for _, id := range s.byVoter[node] {
+			if !yield(s.Vote(int(id))) {
+				return
+			}
+		}
+	}
+}
+
+// Payload returns a vote's bytes in a new slice.
+func (s *Schedule) Payload(id int) []byte {
+	b := binary.LittleEndian.AppendUint32(make([]byte, 0, max(idBytes, s.size)), uint32(id))
+	return append(b, s.fillerOf(id)...)[:s.size]
+}
+
+func (s *Schedule) fillerOf(id int) []byte { return s.filler[id%fillers:][:max(0, s.size-idBytes)] }
+
+// Identify returns the ID of the last vote below the given ID that has this voter and payload, or -1.
+// Only payloads under four bytes can match more than one.
+func (s *Schedule) Identify(voter *ident.Key, data []byte, below int) int {
+	if len(data) != s.size {
+		return -1
+	}
+	below = min(below, len(s.votes))
+	if len(data) >= idBytes {
+		id := int(binary.LittleEndian.Uint32(data))
+		if id < below && s.keys[s.votes[id].voter] == *voter && bytes.Equal(data[idBytes:], s.fillerOf(id)) {
+			return id
+		}
+		return -1
+	}
+	var low [idBytes]byte
+	copy(low[:], data)
+	period := 1 << (8 * len(data))
+	for id := below - 1 - (below-1-int(binary.LittleEndian.Uint32(low[:])))&(period-1); id >= 0; id -= period {
+		if s.keys[s.votes[id].voter] == *voter {
+			return id
+		}
+	}
+	return -1
+}
+
+// Ambiguous reports whether payloads are too short to tell all votes apart.
+func (s *Schedule) Ambiguous() bool { return s.size < idBytes }

@@ -1,0 +1,142 @@
+// Package record holds what happened in a run: what clients sent and got, and what the links counted.
+// Its times are the plan's: they count from the start of measuring.
+package record
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// Mode says what kind of run a record is of.
+type Mode string
+
+// The modes.
+const (
+	Simulated Mode = "sim"
+	Real      Mode = "run"
+)
+
+// Record is a whole run, or one machine's part of it.
+type Record struct {
+	Mode     Mode
+	Strategy string
+	// Scenario, with the size and seed of the run, gives the plan. It is nil for a plan made by hand.
+	Scenario *scenario.Scenario
+	// Tolerance is how far apart two times must be before their order proves anything: zero in a
+	// simulation, and on real machines the lag between an event and its time stamp.
+	Tolerance time.Duration
+	Hosts     []Host  // one for each machine of a real run
+	Nodes     []*Node // in a whole run, one for each node of the plan, in order
+}
+
+// Host is one machine of a real run.
+type Host struct {
+	Name string
+	// ClockOffset is how far this machine's times were ahead of the common clock, give or take
+	// ClockError. Merge takes it off the times of the machine's nodes.
+	ClockOffset, ClockError time.Duration
+	// Limits says in plain words where the machine, and not the protocol, was the limit.
+	Limits []string `json:",omitempty"`
+}
+
+// Block names one version of a block.
+type Block struct {
+	Producer ident.Key
+	Seq      uint64
+	Hash     ident.Hash
+}
+
+// BlockOf returns the block that a header names.
+func BlockOf(h *block.Header) Block { return Block{h.Producer, h.Seq, h.Hash} }
+
+// Node is everything that was seen of one node and its application, over all its restarts.
+type Node struct {
+	Index int
+	// History is what was done to the node, with the times at which it really was. It gives the
+	// spans in which the node was up and honest.
+	History     []plan.Action     `json:",omitempty"`
+	Failures    []Failure         `json:",omitempty"`
+	Readiness   []Readiness       `json:",omitempty"`
+	Publishes   []Publish         `json:",omitempty"`
+	Saves       []Save            `json:",omitempty"`
+	Inventories []Inventory       `json:",omitempty"`
+	Stream      []Event           `json:",omitempty"`
+	Handed      map[block.Ref]int `json:",omitempty"` // the least depth, which is the largest subtree
+	// Traffic has totals from the start of measuring, and the counts of each block from its publish.
+	Traffic  link.Counts
+	Votes    Votes
+	Counters map[env.Counter]uint64 `json:",omitempty"`
+	Cost     Cost
+}
+
+// Failure is something that no fault explains, such as a process that exited by itself.
+type Failure struct {
+	At     time.Duration
+	Reason string
+}
+
+// Readiness is a change of a node's readiness. A node starts out not ready.
+type Readiness struct {
+	At    time.Duration
+	Ready bool
+}
+
+// Publish is a slot that was offered to its producer. A skipped slot has none.
+type Publish struct {
+	Slot        int
+	At          time.Duration // of the first call
+	Sent        ident.Hash    // of the bytes that the client sent
+	Answer      Block         `json:",omitzero"` // the producer's name for it; zero if it gave none
+	Confirmed   bool
+	ConfirmedAt time.Duration
+	Error       string `json:",omitempty"` // why the last call failed
+}
+
+// Save is a node's claim that a block is checked and on its disk.
+type Save struct {
+	At time.Duration
+	Block
+	Prev ident.Hash
+	Ref  block.Ref
+}
+
+// Inventory is all that could be read back from a node's disk at one time.
+type Inventory struct {
+	At     time.Duration
+	Blocks []Block
+}
+
+// EventKind says what an application got.
+type EventKind string
+
+// The kinds of event.
+const (
+	Delivery   EventKind = "block"
+	Conflict   EventKind = "conflict"
+	Gap        EventKind = "gap"        // blocks Seq to Last are gone
+	Start      EventKind = "start"      // the node says that the producer's stream begins at Seq
+	Checkpoint EventKind = "checkpoint" // the application chooses to go on after Block
+)
+
+// Event is one entry in an application's own log.
+type Event struct {
+	At   time.Duration
+	Kind EventKind
+	Block
+	Got  ident.Hash `json:",omitzero"` // Delivery: the hash of the bytes received
+	ID   string     `json:",omitzero"` // Conflict
+	Last uint64     `json:",omitzero"` // Gap
+}
+
+// Cost is what a node used. A driver leaves zero what it does not measure.
+type Cost struct {
+	CPU    time.Duration // from the start of measuring, over all its processes
+	Memory int64         // bytes: the peak resident size, or a simulated node's share of the heap
+	Peers  int           // at the end
+}

@@ -1,0 +1,147 @@
+package record
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+)
+
+// Recorder fills in one Node, across its restarts. It is not safe for concurrent use, but the
+// recorders of different nodes share nothing that changes.
+//
+// A node that is not a joiner counts as up since long before the warm-up. What happens before the
+// driver knows the plan's clock can be recorded at -Warmup.
+type Recorder struct {
+	Node
+	schedule *plan.Schedule
+	started  time.Duration
+}
+
+// NewRecorder returns the recorder of one node of the plan that has this schedule.
+func NewRecorder(node int, schedule *plan.Schedule) *Recorder {
+	return &Recorder{Node: Node{Index: node}, schedule: schedule, started: -plan.Forever}
+}
+
+// Did notes that an action was carried out. Its time is just before a start or a kill, so that
+// nothing that the new process does comes earlier.
+func (r *Recorder) Did(at time.Duration, a plan.Action) {
+	a.At = at
+	r.History = append(r.History, a)
+	switch a.Do {
+	case plan.Start:
+		r.started = at
+	case plan.Kill, plan.CutPower:
+		r.Ready(at, false)
+	}
+}
+
+// Failed notes a failure that no fault explains. It counts as a violation.
+func (r *Recorder) Failed(at time.Duration, reason string) {
+	r.Failures = append(r.Failures, Failure{at, reason})
+}
+
+// Ready notes the node's readiness. Only changes are kept, so it may be called at every poll.
+func (r *Recorder) Ready(at time.Duration, ready bool) {
+	if was := len(r.Readiness) > 0 && r.Readiness[len(r.Readiness)-1].Ready; was != ready {
+		r.Readiness = append(r.Readiness, Readiness{at, ready})
+	}
+}
+
+// Offered notes a publish call, with the hash of its body. A repeat keeps the first call's time.
+func (r *Recorder) Offered(at time.Duration, slot int, sent ident.Hash) {
+	if r.publish(slot) == nil {
+		r.Publishes = append(r.Publishes, Publish{Slot: slot, At: at, Sent: sent})
+	}
+}
+
+// Accepted notes that an offered slot is pending. A driver that cannot see this may leave it out.
+func (r *Recorder) Accepted(slot int, answer Block) { r.publish(slot).Answer = answer }
+
+// Confirmed notes that the publish of an offered slot succeeded.
+func (r *Recorder) Confirmed(at time.Duration, slot int, answer Block) {
+	if p := r.publish(slot); !p.Confirmed {
+		p.Answer, p.Confirmed, p.ConfirmedAt, p.Error = answer, true, at, ""
+	}
+}
+
+// Refused notes that the publish of an offered slot ended in an error.
+func (r *Recorder) Refused(slot int, err error) { r.publish(slot).Error = err.Error() }
+
+func (r *Recorder) publish(slot int) *Publish {
+	for i := range slices.Backward(r.Publishes) {
+		if r.Publishes[i].Slot == slot {
+			return &r.Publishes[i]
+		}
+	}
+	return nil
+}
+
+// Saved notes that the node says it has saved a block, its own included.
+func (r *Recorder) Saved(at time.Duration, h *block.Header) {
+	r.Saves = append(r.Saves, Save{at, BlockOf(h), h.Prev, h.Ref()})
+}
+
+// Holds notes what is on the node's disk. Call it after each restart and at the end, with a time
+// from before the reading began. Where bodies are read, the hashes are those of the bytes.
+func (r *Recorder) Holds(at time.Duration, blocks []Block) {
+	r.Inventories = append(r.Inventories, Inventory{at, blocks})
+}
+
+// Delivered notes a block that the application committed, and the hash of the bytes that it got.
+func (r *Recorder) Delivered(at time.Duration, b Block, got ident.Hash) {
+	r.Stream = append(r.Stream, Event{At: at, Kind: Delivery, Block: b, Got: got})
+}
+
+// Conflict notes a conflict event.
+func (r *Recorder) Conflict(at time.Duration, producer ident.Key, seq uint64, id string) {
+	r.Stream = append(r.Stream, Event{At: at, Kind: Conflict, Block: Block{Producer: producer, Seq: seq}, ID: id})
+}
+
+// Gap notes a gap event, which says that the blocks from first to last are gone.
+func (r *Recorder) Gap(at time.Duration, producer ident.Key, first, last uint64) {
+	r.Stream = append(r.Stream, Event{At: at, Kind: Gap, Block: Block{Producer: producer, Seq: first}, Last: last})
+}
+
+// StartsAt notes that a node says where a producer's stream begins. Without it that is block 1.
+func (r *Recorder) StartsAt(at time.Duration, producer ident.Key, first uint64) {
+	r.Stream = append(r.Stream, Event{At: at, Kind: Start, Block: Block{Producer: producer, Seq: first}})
+}
+
+// Checkpoint notes that the application chose to go on after a block that it was not given.
+func (r *Recorder) Checkpoint(at time.Duration, after Block) {
+	r.Stream = append(r.Stream, Event{At: at, Kind: Checkpoint, Block: after})
+}
+
+// Hand notes that the node took on its own subtree of the given depth for a block.
+func (r *Recorder) Hand(ref block.Ref, depth int) {
+	if r.Handed == nil {
+		r.Handed = map[block.Ref]int{}
+	}
+	if was, known := r.Handed[ref]; !known || depth < was {
+		r.Handed[ref] = depth
+	}
+}
+
+// AddTraffic adds what link.Port.Take returned. Take it when measuring starts, with measured false,
+// and at the end; and in between as often as is convenient.
+func (r *Recorder) AddTraffic(c link.Counts, measured bool) {
+	if !measured {
+		c = link.Counts{Blocks: c.Blocks}
+	}
+	r.Traffic.Add(c)
+}
+
+// AddCounters adds the last counters of one of the node's lives.
+func (r *Recorder) AddCounters(counters map[env.Counter]uint64) {
+	if r.Counters == nil {
+		r.Counters = map[env.Counter]uint64{}
+	}
+	for name, n := range counters {
+		r.Counters[name] += n
+	}
+}

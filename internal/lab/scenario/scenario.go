@@ -1,0 +1,193 @@
+// Package scenario reads the files that describe a network, its traffic and its faults.
+// scenarios/README.md defines every key.
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Scenario is a file's content, with the files that it extends and all defaults merged in.
+type Scenario struct {
+	Name     string   `toml:"-"` // of the file, without its extension
+	Seed     uint64   `toml:"seed"`
+	Nodes    int      `toml:"nodes"`
+	Warmup   Duration `toml:"warmup"`
+	Duration Duration `toml:"duration"`
+	Drain    Duration `toml:"drain"`
+	Beta     int      `toml:"beta"`
+	Blocks   Blocks   `toml:"blocks"`
+	Votes    Votes    `toml:"votes"`
+	Churn    Churn    `toml:"churn"`
+	Links    []Link   `toml:"-"`
+	Regions  []Region `toml:"-"`
+	Events   []Event  `toml:"-"`
+}
+
+// Blocks is the [blocks] table.
+type Blocks struct {
+	Size         Sizes    `toml:"size"`
+	Interval     Duration `toml:"interval"`
+	Producers    int      `toml:"producers"`
+	ProducerLink Names    `toml:"producer_link"`
+	Skew         float64  `toml:"skew"`
+}
+
+// Votes is the [votes] table.
+type Votes struct {
+	Rate   float64  `toml:"rate"`
+	Size   int      `toml:"size"`
+	Voters float64  `toml:"voters"`
+	Skew   float64  `toml:"skew"`
+	Spread Duration `toml:"spread"`
+}
+
+// Churn is the [churn] table.
+type Churn struct {
+	PerHour float64 `toml:"per_hour"`
+}
+
+// Link is a class of access link.
+type Link struct {
+	Name       string  `toml:"name"`
+	Share      float64 `toml:"share"`
+	UpMbit     float64 `toml:"up_mbit"`
+	DownMbit   float64 `toml:"down_mbit"`
+	AccessMs   float64 `toml:"access_ms"`
+	JitterMs   float64 `toml:"jitter_ms"`
+	Loss       float64 `toml:"loss"`
+	LossBurst  float64 `toml:"loss_burst"`
+	QueueMs    float64 `toml:"queue_ms"`
+	NAT        float64 `toml:"nat"`
+	Declared   float64 `toml:"declared"`
+	Undeclared float64 `toml:"undeclared"`
+	MTU        int     `toml:"mtu"`
+}
+
+// Region is a part of the world.
+type Region struct {
+	Name  string    `toml:"name"`
+	Share float64   `toml:"share"`
+	RTTMs []float64 `toml:"rtt_ms"`
+}
+
+// Kind is what an event does.
+type Kind string
+
+// The kinds of event that a file can name.
+const (
+	Kill      Kind = "kill"
+	PowerLoss Kind = "power_loss"
+	Pause     Kind = "pause"
+	Partition Kind = "partition"
+	Join      Kind = "join"
+	Degrade   Kind = "degrade"
+	SlowDisk  Kind = "slow_disk"
+	Mute      Kind = "mute"
+	Corrupt   Kind = "corrupt"
+	VoteRate  Kind = "votes"
+)
+
+// Disk is what a node finds on its disk when it starts again. The zero value means Keep.
+type Disk string
+
+// The states of a disk.
+const (
+	Keep  Disk = "keep"
+	Old   Disk = "old"   // as it was when measuring began
+	Empty Disk = "empty" // only the key is left
+)
+
+// The roles by which an event can pick nodes.
+const (
+	RoleProducer  = "producer"
+	RoleBootstrap = "bootstrap"
+)
+
+// Event is a fault or another change. A pointer is nil where the file leaves its key out.
+type Event struct {
+	At       Duration `toml:"at"`
+	For      Duration `toml:"for"` // zero: it lasts
+	Do       Kind     `toml:"do"`
+	Share    *float64 `toml:"share"`
+	Link     Names    `toml:"link"`
+	Region   Names    `toml:"region"`
+	Prefix   string   `toml:"prefix"`
+	Role     string   `toml:"role"`
+	Disk     Disk     `toml:"disk"`
+	OneWay   bool     `toml:"one_way"`
+	UpMbit   *float64 `toml:"up_mbit"`
+	DownMbit *float64 `toml:"down_mbit"`
+	Loss     *float64 `toml:"loss"`
+	FsyncMs  *float64 `toml:"fsync_ms"`
+	Rate     *float64 `toml:"rate"`
+}
+
+// Filtered reports whether the event narrows the nodes that it picks from.
+func (e *Event) Filtered() bool {
+	return len(e.Link) > 0 || len(e.Region) > 0 || e.Prefix != "" || e.Role != ""
+}
+
+// Duration is a time written with its unit, such as "1500ms".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
+		return fmt.Errorf(`%q is not a time with a unit, such as "3s" or "250ms"`, text)
+	}
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// Milliseconds converts the value of a key that ends in _ms.
+func Milliseconds(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
+
+// Sizes is a range of bytes, written as one number or as [min, max].
+type Sizes struct{ Min, Max int }
+
+// UnmarshalTOML implements toml.Unmarshaler.
+func (s *Sizes) UnmarshalTOML(value any) error {
+	sizes, ok := oneOrMany[int64](value)
+	if !ok || len(sizes) < 1 || len(sizes) > 2 {
+		return errors.New("must be a whole number of bytes, or [min, max]")
+	}
+	s.Min, s.Max = int(sizes[0]), int(sizes[len(sizes)-1])
+	return nil
+}
+
+// Names is a filter, written as one name or as a list.
+type Names []string
+
+// UnmarshalTOML implements toml.Unmarshaler.
+func (n *Names) UnmarshalTOML(value any) error {
+	names, ok := oneOrMany[string](value)
+	if !ok || len(names) == 0 {
+		return errors.New("must be a name in quotes, or a list of them")
+	}
+	*n = names
+	return nil
+}
+
+// Admit reports whether name passes the filter. An empty filter admits all.
+func (n Names) Admit(name string) bool { return len(n) == 0 || slices.Contains(n, name) }
+
+func oneOrMany[T any](value any) ([]T, bool) {
+	list, isList := value.([]any)
+	if !isList {
+		list = []any{value}
+	}
+	items := make([]T, len(list))
+	for i := range list {
+		item, ok := list[i].(T)
+		if !ok {
+			return nil, false
+		}
+		items[i] = item
+	}
+	return items, true
+}

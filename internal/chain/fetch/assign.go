@@ -1,0 +1,209 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	helpers    = 12 // peers asked for old blocks on the chance that they have them
+	maxSources = 48
+	// mostFailures in a row cost a helper its place.
+	mostFailures = 3
+	// rotateEvery is how often the slowest helper makes way for a peer not tried yet.
+	rotateEvery = 2 * time.Second
+	// reviewEvery is the longest wait between looks at the timeouts.
+	reviewEvery = 50 * time.Millisecond
+	// idleFor is how long what was learnt about a peer is kept unused.
+	idleFor = 10 * time.Second
+	// pieceTime is the share of the downlink that one request asks for, within the two bounds in chunks.
+	pieceTime             = 2 * time.Millisecond
+	leastPiece, mostPiece = 16, 128
+)
+
+// review expires requests, gives up on what nobody delivers, and asks for more.
+func (f *Fetcher) review() {
+	now := f.Env.Now()
+	for _, s := range f.sources {
+		s.expire(now)
+	}
+	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool {
+		return len(s.requests) == 0 && (s.peer.Gone || s.peer.Shunned(now) || now-s.used > idleFor)
+	})
+	if len(f.transfers) == 0 {
+		if len(f.sources) > 0 {
+			f.timer.Reset(idleFor)
+		}
+		return
+	}
+	f.timer.Reset(reviewEvery)
+	f.recruit(now)
+	for _, t := range slices.Clone(f.transfers) {
+		f.tend(now, t)
+	}
+	f.assign(now)
+}
+
+// tend makes sources of a transfer's holders, or ends it when there is nobody left to ask.
+func (f *Fetcher) tend(now env.Time, t *transfer) {
+	if t.over || t.open() == 0 {
+		return
+	}
+	if t.sole != nil && t.pending == 0 && (t.exhausted(t.sole, now) || t.strikes[t.sole] >= patience/3) {
+		t.reset()
+	}
+	hope := t.pending > 0
+	for _, p := range t.holders {
+		if !t.exhausted(p, now) {
+			hope = true
+			f.enlist(p, now)
+		}
+	}
+	// Helpers come and go, so the number of peers tried is what ends a hopeless search.
+	if hope || now-t.Born < commonAfter || len(t.strikes) < len(t.holders)+helpers &&
+		slices.ContainsFunc(f.sources, func(s *source) bool { return s.helper && !t.exhausted(s.peer, now) }) {
+		return
+	}
+	f.end(t)
+	f.Env.Count("drop_block_unserved")
+	f.Failed(t.Target, t.refuted(now))
+}
+
+func (f *Fetcher) source(p *peer.Peer) *source {
+	for _, s := range f.sources {
+		if s.peer == p {
+			return s
+		}
+	}
+	return nil
+}
+
+// enlist returns the source for a peer, or nil if there is no room for another.
+func (f *Fetcher) enlist(p *peer.Peer, now env.Time) *source {
+	if s := f.source(p); s != nil {
+		return s
+	}
+	if len(f.sources) >= maxSources {
+		idle := slices.IndexFunc(f.sources, func(s *source) bool {
+			return !s.helper && len(s.requests) == 0 && now-s.used > time.Second
+		})
+		if idle < 0 {
+			return nil
+		}
+		f.sources = slices.Delete(f.sources, idle, idle+1)
+	}
+	s := newSource(p, now)
+	f.sources = append(f.sources, s)
+	return s
+}
+
+// recruit keeps up the helpers while there are old blocks to fetch. Failing and slow ones are
+// replaced, so the set drifts towards the peers that deliver fastest.
+func (f *Fetcher) recruit(now env.Time) {
+	if now-f.recruited < reviewEvery ||
+		!slices.ContainsFunc(f.transfers, func(t *transfer) bool { return now-t.Born >= commonAfter }) {
+		return
+	}
+	rotate := now/rotateEvery != f.recruited/rotateEvery
+	f.recruited = now
+	var kept []*source
+	for _, s := range f.sources {
+		if s.helper = s.helper && s.failures < mostFailures; s.helper {
+			kept = append(kept, s)
+		}
+	}
+	missing := helpers - len(kept)
+	if rotate && missing == 0 {
+		slices.MinFunc(kept, func(a, b *source) int { return cmp.Compare(a.speed(), b.speed()) }).helper = false
+		missing++
+	}
+	contacts := f.Table.Within(ident.Subtree{})
+	for range min(2*missing, 2*len(contacts)) {
+		// The better of two: it favours fast peers, and leaves a boaster most of its peers' custom.
+		p, other := contacts[f.Env.Rand.IntN(len(contacts))], contacts[f.Env.Rand.IntN(len(contacts))]
+		if float64(other.UpKbit)*other.Trust() > float64(p.UpKbit)*p.Trust() {
+			p = other
+		}
+		if missing == 0 || !p.Usable(now) {
+			continue
+		}
+		if s := f.enlist(p, now); s != nil && !s.helper && s.failures < mostFailures {
+			s.helper = true
+			missing--
+		}
+	}
+}
+
+// assign sends requests while the pace and the windows allow: for live blocks first, and to the
+// fastest peer with room first.
+func (f *Fetcher) assign(now env.Time) {
+	_, down := f.Uplink.Rates()
+	down = max(down, probe*f.pace.measured(now))
+	most := min(max(int(down*pieceTime.Seconds())/block.MaxShred, leastPiece), mostPiece)
+	slices.SortStableFunc(f.sources, func(a, b *source) int {
+		return cmp.Or(cmp.Compare(a.failures, b.failures), cmp.Compare(b.speed(), a.speed()))
+	})
+	for _, live := range []bool{true, false} {
+		if !live && f.Yield() {
+			down *= yielded
+		}
+		for _, s := range f.sources {
+			for s.piece(most) > 0 && now >= s.restUntil {
+				t := f.choose(now, s, live)
+				if t == nil {
+					break
+				}
+				if wait := f.pace.wait(now); wait > 0 {
+					f.timer.Within(wait + burst/2)
+					return
+				}
+				f.pace.spend(now, uplink.Duration(f.ask(now, s, t, s.piece(most)), down))
+			}
+		}
+	}
+}
+
+// choose picks what to ask a source for. Live blocks go oldest first, from everybody. Old ones go
+// one to a peer while there are enough of them, since each peer must read the whole block.
+func (f *Fetcher) choose(now env.Time, s *source, live bool) (best *transfer) {
+	for _, t := range f.transfers {
+		if t.live(now) != live || t.open() == 0 || t.sole != nil && t.sole != s.peer || t.exhausted(s.peer, now) {
+			continue
+		}
+		if common := s.helper && now-t.Born >= commonAfter; !common && !slices.Contains(t.holders, s.peer) {
+			continue
+		}
+		if live || t == s.current {
+			return t
+		}
+		if best == nil || t.pending < best.pending {
+			best = t
+		}
+	}
+	return best
+}
+
+// ask sends one request, and returns the bytes that its answer will put on the wire.
+func (f *Fetcher) ask(now env.Time, s *source, t *transfer, n int) int {
+	indexes := t.take(s.peer, n)
+	pull := &wire.Pull{Block: t.Ref, Live: t.live(now)}
+	for _, i := range indexes {
+		if last := len(pull.Ranges) - 1; last >= 0 && pull.Ranges[last].First+pull.Ranges[last].Count == i {
+			pull.Ranges[last].Count++
+		} else {
+			pull.Ranges = append(pull.Ranges, wire.Range{First: i, Count: 1})
+		}
+	}
+	s.requests = append(s.requests, &request{transfer: t, indexes: indexes, sent: now})
+	s.flying, s.current, s.used = s.flying+len(indexes), t, now
+	f.Uplink.Send(s.peer, wire.Control, pull)
+	return len(indexes) * (t.layout.ShredSize + uplink.WireSize(&wire.Chunk{}))
+}

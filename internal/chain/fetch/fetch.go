@@ -1,0 +1,189 @@
+// Package fetch pulls the bodies of blocks from the peers that have saved them.
+//
+// The receiver drives everything: it asks for short runs of chunks, keeps a window for each peer
+// that follows that peer's delay and loss, and paces its requests to its own downlink.
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// LiveFor is the age up to which a block is fetched ahead of catch-up, on both ends.
+	LiveFor = 5 * time.Second
+	// commonAfter is the age from which a block is asked of peers that have not claimed it.
+	commonAfter = 3 * time.Second
+	// maxHolders is how many claimants of one block are remembered.
+	maxHolders = 12
+)
+
+// Target is a block to fetch. Its owner may add holders at any time.
+type Target struct {
+	Header *block.Header
+	Ref    block.Ref
+	Born   env.Time // when it was published
+	// Dogged doubles the patience with holders that do not deliver.
+	Dogged  bool
+	holders []*peer.Peer
+}
+
+// Offer notes that a peer claims to have the block. Once the list is full, a newcomer takes a random
+// place in it, so that early false claims cannot keep true ones out.
+func (t *Target) Offer(p *peer.Peer, e *env.Env) {
+	switch {
+	case slices.Contains(t.holders, p):
+	case len(t.holders) < maxHolders:
+		t.holders = append(t.holders, p)
+	default:
+		t.holders[e.Rand.IntN(maxHolders)] = p
+	}
+}
+
+// Offered reports whether any peer has claimed the block.
+func (t *Target) Offered() bool { return len(t.holders) > 0 }
+
+// Config is what a Fetcher needs.
+type Config struct {
+	Env    *env.Env
+	Suite  suite.Suite
+	Table  peer.Table
+	Uplink uplink.Sender
+	// Yield reports whether catch-up should leave most of the downlink to a push.
+	Yield func() bool
+	// Fetched takes a body whose hash is its header's.
+	Fetched func(t *Target, body []byte)
+	// Failed tells that nobody delivered. If refuted, a holder that was still in touch failed to,
+	// so the fault is not this node's link.
+	Failed func(t *Target, refuted bool)
+}
+
+// Fetcher runs the transfers that it is given. The caller bounds their number and size.
+type Fetcher struct {
+	Config
+	transfers []*transfer // in order of their start
+	sources   []*source
+	timer     *env.Timer
+	pace      pacer
+	recruited env.Time
+}
+
+// New returns an idle Fetcher.
+func New(c Config) *Fetcher {
+	f := &Fetcher{Config: c}
+	f.timer = c.Env.NewTimer(f.review)
+	return f
+}
+
+// Start begins a transfer, which ends with Fetched, Failed or Cancel.
+func (f *Fetcher) Start(t *Target) {
+	f.transfers = append(f.transfers, newTransfer(t))
+	f.timer.Within(0)
+}
+
+// Cancel ends a transfer in silence.
+func (f *Fetcher) Cancel(ref block.Ref) {
+	if t := f.transfer(ref); t != nil {
+		f.end(t)
+	}
+}
+
+// Rate returns the bytes a second that have been arriving lately.
+func (f *Fetcher) Rate() float64 { return f.pace.measured(f.Env.Now()) }
+
+// Chunk takes one chunk. Those that answer another part's requests are ignored.
+func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
+	t := f.transfer(m.Block)
+	if t == nil {
+		return
+	}
+	index := int(m.Index)
+	if !t.expects(index, from) {
+		f.Env.Count("drop_chunk_not_awaited")
+		return
+	}
+	if len(m.Data) != t.layout.ShredLen(index) {
+		f.forged(from)
+		return
+	}
+	now := f.Env.Now()
+	t.accept(index, m.Data)
+	f.pace.arrived(now, len(m.Data))
+	f.Env.Add("fetched_bytes", len(m.Data))
+	if s := f.source(from); s != nil && s.arrived(now, t, index) {
+		f.timer.Within(0)
+	}
+	if t.have == t.layout.Data {
+		f.rebuild(t)
+	}
+}
+
+// Lack takes a peer's refusal.
+func (f *Fetcher) Lack(from *peer.Peer, m *wire.Lack) {
+	t, s := f.transfer(m.Block), f.source(from)
+	if t == nil || s == nil || !s.refused(f.Env.Now(), t, m.Busy) {
+		return
+	}
+	f.timer.Within(0)
+}
+
+func (f *Fetcher) transfer(ref block.Ref) *transfer {
+	for _, t := range f.transfers {
+		if t.Ref == ref {
+			return t
+		}
+	}
+	return nil
+}
+
+func (f *Fetcher) end(t *transfer) {
+	t.over = true
+	f.transfers = slices.DeleteFunc(f.transfers, func(other *transfer) bool { return other == t })
+	for _, s := range f.sources {
+		s.withdraw(t)
+	}
+}
+
+func (f *Fetcher) forged(p *peer.Peer) {
+	f.Env.Count("drop_chunk_forged")
+	p.Forged(f.Env.Now())
+}
+
+// rebuild checks a complete transfer. Chunks carry no proof, so a wrong hash blames nobody in
+// particular: the block is then taken from one peer at a time, and the good copy shows who lied.
+func (f *Fetcher) rebuild(t *transfer) {
+	var (
+		body   []byte
+		ok     bool
+		chunks = t.chunks
+	)
+	f.Env.Start(env.Job{
+		Work: env.Rebuild, Units: t.layout.Size,
+		Run: func() { body, ok = f.Suite.Rebuild(t.Header, chunks) },
+		Done: func() {
+			if t.over {
+				return
+			}
+			if !ok {
+				f.Env.Count("drop_fetched_block_wrong")
+				if liar := t.spoil(); liar != nil {
+					f.forged(liar)
+				}
+				f.timer.Within(0)
+				return
+			}
+			for _, liar := range t.liars(body) {
+				f.forged(liar)
+			}
+			f.end(t)
+			f.Fetched(t.Target, body)
+		},
+	})
+}

@@ -1,0 +1,190 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+)
+
+// Windows are in chunks.
+const (
+	leastWindow = 4
+	firstWindow = 32
+	mostWindow  = 4096
+	// queueTarget is the delay that a window may add, in the peer's queue or in this node's downlink.
+	// It is what a vote or a live block that arrives during catch-up waits.
+	queueTarget = 40 * time.Millisecond
+	// lossTolerated is the share of chunks that may go missing before loss is taken for congestion.
+	lossTolerated = 0.1
+	// slack is the wait for an answer beyond twice its usual time.
+	slack    = 250 * time.Millisecond
+	busyRest = 250 * time.Millisecond
+)
+
+// request is one Pull that has not been answered in full.
+type request struct {
+	transfer *transfer
+	indexes  []uint16 // ascending
+	got      int
+	sent     env.Time
+}
+
+// source is a peer that is being fetched from.
+type source struct {
+	peer     *peer.Peer
+	helper   bool       // asked also for blocks that it has not claimed
+	requests []*request // oldest first
+	current  *transfer  // the last one asked for: staying with it spares the peer's disk
+
+	window    float64
+	growing   bool // doubling each round trip, until the first sign of a queue
+	flying    int
+	base      time.Duration // the least time to a first chunk
+	delay     time.Duration // and its running mean
+	loss      float64
+	shrunk    env.Time
+	restUntil env.Time
+	failures  int // in a row
+	used      env.Time
+}
+
+func newSource(p *peer.Peer, now env.Time) *source {
+	return &source{peer: p, window: firstWindow, growing: true, delay: max(p.RTT, 50*time.Millisecond), used: now}
+}
+
+// speed is the chunks a second that the window yields.
+func (s *source) speed() float64 { return s.window / s.delay.Seconds() }
+
+// piece returns how many chunks to ask for next, or zero if the window has no room for them.
+func (s *source) piece(most int) int {
+	n := min(most, int(s.window)/2)
+	if s.flying+n > int(s.window) {
+		return 0
+	}
+	return n
+}
+
+// due returns when a request is given up on. Each chunk gets a little time, for the slowest links.
+func (s *source) due(r *request) env.Time {
+	return r.sent + 2*s.delay + slack + time.Duration(r.got)*20*time.Millisecond
+}
+
+// arrived credits a chunk to its request, and reports whether that made room in the window.
+func (s *source) arrived(now env.Time, t *transfer, index int) bool {
+	at := slices.IndexFunc(s.requests, func(r *request) bool {
+		_, found := slices.BinarySearch(r.indexes, uint16(index))
+		return r.transfer == t && found
+	})
+	if at < 0 {
+		// The request timed out, so answers take longer than was thought.
+		s.delay = min(s.delay+s.delay/8, 2*time.Second)
+		delete(t.strikes, s.peer)
+		return false
+	}
+	r := s.requests[at]
+	if r.got++; r.got == 1 {
+		s.timed(now-r.sent, len(r.indexes))
+	}
+	if uint16(index) != r.indexes[len(r.indexes)-1] {
+		return false
+	}
+	// A peer answers the requests for one block in order, so what is still missing of these is lost.
+	for _, earlier := range slices.Clone(s.requests[:at+1]) {
+		if earlier.transfer == t {
+			s.settle(now, earlier)
+		}
+	}
+	return true
+}
+
+// timed steers the window by the time that a request for n chunks took to its first.
+func (s *source) timed(took time.Duration, n int) {
+	if s.base == 0 {
+		s.base, s.delay = took, took
+	}
+	s.base = max(min(s.base, took), time.Microsecond)
+	s.delay = max(s.delay+(took-s.delay)/4, time.Microsecond)
+	room := max(-1, float64(queueTarget-(took-s.base))/float64(queueTarget))
+	s.growing = s.growing && room > 0
+	step := float64(n) * room / 4
+	if s.growing {
+		step = float64(n)
+	}
+	if step < 0 || float64(s.flying) > s.window/2 { // a window that is not used proves nothing
+		s.window = min(max(s.window+step, leastWindow), mostWindow)
+	}
+}
+
+// settle closes a request with whatever has arrived of it.
+func (s *source) settle(now env.Time, r *request) {
+	s.remove(r)
+	asked := float64(len(r.indexes))
+	s.loss += (1 - float64(r.got)/asked - s.loss) * min(1, asked/256)
+	if s.loss > lossTolerated && r.got < len(r.indexes) && now-s.shrunk > s.delay {
+		s.window, s.growing, s.shrunk = max(s.window*0.7, leastWindow), false, now
+	}
+	if 2*r.got >= len(r.indexes) {
+		s.failures = 0
+		delete(r.transfer.strikes, s.peer)
+	}
+}
+
+// expire settles the requests that are overdue. Together they count as one failure.
+func (s *source) expire(now env.Time) {
+	var struck []*transfer
+	for _, r := range slices.Clone(s.requests) {
+		if now < s.due(r) {
+			continue
+		}
+		s.settle(now, r)
+		if 2*r.got < len(r.indexes) && !slices.Contains(struck, r.transfer) {
+			struck = append(struck, r.transfer)
+			r.transfer.strike(s.peer)
+		}
+	}
+	if len(struck) > 0 {
+		if s.failures++; s.failures > 1 {
+			s.window = max(s.window/4, leastWindow)
+		}
+	}
+}
+
+// refused takes a Lack, and reports whether it answers a request.
+func (s *source) refused(now env.Time, t *transfer, busy bool) bool {
+	// A refusal overtakes queued chunks and names no range. The latest request is the likeliest.
+	for _, r := range slices.Backward(s.requests) {
+		if r.transfer != t || r.got > 0 {
+			continue
+		}
+		s.remove(r)
+		if !busy {
+			s.failures++
+			t.strikes[s.peer] = patience
+		} else if now >= s.restUntil {
+			s.window, s.growing, s.restUntil = max(s.window/2, leastWindow), false, now+busyRest
+			t.strikes[s.peer] += busyStrike
+		}
+		return true
+	}
+	return false
+}
+
+// withdraw forgets the requests for one transfer.
+func (s *source) withdraw(t *transfer) {
+	for _, r := range slices.Clone(s.requests) {
+		if r.transfer == t {
+			s.remove(r)
+		}
+	}
+	if s.current == t {
+		s.current = nil
+	}
+}
+
+func (s *source) remove(r *request) {
+	s.requests = slices.DeleteFunc(s.requests, func(other *request) bool { return other == r })
+	s.flying -= len(r.indexes)
+	r.transfer.release(s.peer, r.indexes)
+}

@@ -1,0 +1,153 @@
+package fetch
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+)
+
+// A peer is given up on, for one block, when its strikes reach the patience. An answer with at least
+// half of what was asked for clears them.
+const (
+	patience       = 60
+	holderStrike   = 10 // a request left unanswered by a peer that claims the block
+	strangerStrike = 30 // and by one that does not
+	busyStrike     = 1  // with the rest after each, about 15 s of being told to wait
+	// inTouch is how lately a failing holder must have been heard for the failure to be its own.
+	inTouch = 3 * time.Second
+)
+
+// transfer is one block on its way in.
+type transfer struct {
+	*Target
+	layout block.Layout
+
+	// The three slices are indexed by chunk, and made with the first request.
+	chunks  [][]byte
+	from    []*peer.Peer // who sent the chunk, or else who was last asked for it
+	flying  []bool       // asked for, and neither here nor given up on
+	have    int
+	pending int // chunks in flight
+	cursor  int // every chunk below it is here or in flight
+
+	strikes map[*peer.Peer]int
+	spoiled *attempt   // the first complete attempt, if its hash was wrong
+	sole    *peer.Peer // after that, the only peer being asked
+	over    bool
+}
+
+// attempt is a full set of chunks, with their senders.
+type attempt struct {
+	chunks [][]byte
+	from   []*peer.Peer
+}
+
+func newTransfer(t *Target) *transfer {
+	return &transfer{Target: t, layout: t.Header.Layout(), strikes: map[*peer.Peer]int{}}
+}
+
+func (t *transfer) live(now env.Time) bool { return now-t.Born < LiveFor }
+
+// open counts the chunks that are neither here nor in flight.
+func (t *transfer) open() int { return t.layout.Data - t.have - t.pending }
+
+func (t *transfer) exhausted(p *peer.Peer, now env.Time) bool {
+	return p.Gone || p.Shunned(now) || t.strikes[p] >= patience
+}
+
+// strike notes a request that a peer left mostly unanswered.
+func (t *transfer) strike(p *peer.Peer) {
+	switch {
+	case !slices.Contains(t.holders, p):
+		t.strikes[p] += strangerStrike
+	case t.Dogged:
+		t.strikes[p] += holderStrike / 2
+	default:
+		t.strikes[p] += holderStrike
+	}
+}
+
+// refuted reports whether the holders' failure cannot be put down to this node's link.
+func (t *transfer) refuted(now env.Time) bool {
+	return slices.ContainsFunc(t.holders, func(p *peer.Peer) bool { return now-p.Heard < inTouch })
+}
+
+// take marks up to n open chunks as asked of p, and returns them in order.
+func (t *transfer) take(p *peer.Peer, n int) []uint16 {
+	if t.chunks == nil {
+		t.reset()
+	}
+	if t.spoiled != nil {
+		t.sole = p
+	}
+	taken := make([]uint16, 0, n)
+	for ; t.cursor < t.layout.Data && len(taken) < n; t.cursor++ {
+		if i := t.cursor; t.chunks[i] == nil && !t.flying[i] {
+			t.from[i], t.flying[i] = p, true
+			taken = append(taken, uint16(i))
+		}
+	}
+	t.pending += len(taken)
+	return taken
+}
+
+// release opens again the chunks that p was asked for and has not sent.
+func (t *transfer) release(p *peer.Peer, indexes []uint16) {
+	for _, i := range indexes {
+		if t.chunks != nil && t.flying[i] && t.from[i] == p {
+			t.flying[i] = false
+			t.pending--
+			t.cursor = min(t.cursor, int(i))
+		}
+	}
+}
+
+// expects reports whether a chunk is missing and p is the last peer that was asked for it.
+func (t *transfer) expects(index int, p *peer.Peer) bool {
+	return index < len(t.chunks) && t.chunks[index] == nil && t.from[index] == p
+}
+
+func (t *transfer) accept(index int, data []byte) {
+	if t.flying[index] {
+		t.flying[index] = false
+		t.pending--
+	}
+	t.chunks[index] = data
+	t.have++
+}
+
+func (t *transfer) reset() {
+	n := t.layout.Data
+	t.chunks, t.from, t.flying = make([][]byte, n), make([]*peer.Peer, n), make([]bool, n)
+	t.have, t.pending, t.cursor, t.sole = 0, 0, 0, nil
+}
+
+// spoil starts over after a wrong hash. It returns the sender if there was only one.
+func (t *transfer) spoil() *peer.Peer {
+	liar := t.from[0]
+	if slices.ContainsFunc(t.from, func(p *peer.Peer) bool { return p != liar }) {
+		liar = nil
+	}
+	if t.spoiled == nil {
+		t.spoiled = &attempt{t.chunks, t.from}
+	}
+	t.reset()
+	return liar
+}
+
+// liars returns who sent chunks that are not part of the true body.
+func (t *transfer) liars(body []byte) (found []*peer.Peer) {
+	if t.spoiled == nil {
+		return nil
+	}
+	for i, chunk := range t.spoiled.chunks {
+		if p := t.spoiled.from[i]; !slices.Contains(found, p) && !bytes.Equal(chunk, t.layout.DataShred(body, i)) {
+			found = append(found, p)
+		}
+	}
+	return found
+}

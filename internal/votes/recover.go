@@ -1,0 +1,125 @@
+package votes
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// ripeAfter is how long after a slot's end the push is taken to have done all it will. Asking
+	// sooner fetches votes that are still on their way.
+	ripeAfter = 500 * time.Millisecond
+	// A node polls a peer every eagerPoll, or calmPoll after one that had nothing to offer.
+	eagerPoll = 200 * time.Millisecond
+	calmPoll  = 400 * time.Millisecond
+	// pollSample is how many random contacts the peer to poll is picked from.
+	pollSample = 4
+	// maxFetch is about the most votes asked for in one round. It keeps recovery, on top of a full
+	// load, from looking like an overload.
+	maxFetch = 1500
+	// fetchShare is the most of the downlink that recovery asks for.
+	fetchShare = 0.3
+	// wantsWhileShedding is how often a slot is asked for while tallies cannot be expected to agree.
+	wantsWhileShedding = 2
+)
+
+// recovery finds and fetches the votes that the push missed.
+type recovery struct {
+	*Votes
+	timer  *env.Timer
+	polled [4]*peer.Peer // whose tallies are awaited
+	round  int
+	budget env.Bucket // bytes served to all peers
+	effort env.Bucket // votes looked at for them
+}
+
+func (r *recovery) init(v *Votes) {
+	r.Votes, r.timer = v, v.Env.NewTimer(r.poll)
+	r.timer.Reset(time.Duration(v.Env.Rand.Int64N(int64(calmPoll))))
+}
+
+// ripe returns the slots in [first, end) that are worth comparing with a node of the given uptime.
+// first is where that node started, since the slot before holds votes that it must not have.
+func (v *Votes) ripe(uptime time.Duration) (first, end uint64) {
+	now := v.window.now()
+	return before(now, min(uptime, Window))>>slotBits + 1, before(now, ripeAfter) >> slotBits
+}
+
+// poll asks a peer for its tally. Peers are drawn from the whole table, since the neighbourhood
+// lacks the same votes when a relay above it fails.
+func (r *recovery) poll() {
+	r.window.expire()
+	contacts := r.Table.Within(ident.Subtree{})
+	if len(contacts) == 0 || len(r.Network.Voters) == 0 {
+		r.timer.Reset(time.Second)
+		return
+	}
+	r.timer.Reset(eagerPoll)
+	var sample [pollSample]*peer.Peer
+	for i := range sample {
+		sample[i] = contacts[r.Env.Rand.IntN(len(contacts))]
+	}
+	if p := r.relay.pick(sample[:], r.polled[:]); p != nil {
+		r.round++
+		r.polled[r.round%len(r.polled)] = p
+		r.sendControl(p, &wire.VotePoll{UptimeMs: uint16(min(r.window.uptime().Milliseconds(), math.MaxUint16))})
+	}
+}
+
+// compare asks a polled peer for the slots in which it may have more, oldest first.
+func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
+	i := slices.Index(r.polled[:], from)
+	if i < 0 {
+		r.Env.Count("drop_vote_tally_unasked")
+		return
+	}
+	r.polled[i] = nil
+	allowance, differs := r.allowance(), false
+	first, end := r.ripe(r.window.uptime())
+	first = max(first, r.window.open().first>>slotBits)
+	for i, theirs := range tally.Slots {
+		index := tally.First + uint64(i)
+		if index < first || index >= end || theirs.Count == 0 {
+			continue
+		}
+		s := r.window.ensure(index)
+		if s.sum == theirs {
+			s.agreed = true
+			continue
+		}
+		if s.agreed && theirs.Count < s.sum.Count || r.load.shedding() && s.wants >= wantsWhileShedding {
+			continue
+		}
+		if differs = true; allowance > 0 && r.Env.Now() >= s.quietUntil {
+			allowance -= max(0, int(theirs.Count)-int(s.sum.Count))
+			r.want(from, s)
+		}
+	}
+	if !differs {
+		r.timer.Reset(calmPoll)
+	}
+}
+
+// allowance returns about how many votes may be asked for in this round.
+func (r *recovery) allowance() int {
+	_, down := r.Uplink.Rates()
+	if r.patient.behind() || r.relay.congested() || r.load.bytesPerSecond > down*downlinkShare {
+		return 0
+	}
+	size := float64(r.window.bytes+MaxSize) / float64(r.window.count+1)
+	return int(min(maxFetch, 1+down*fetchShare*eagerPoll.Seconds()/size))
+}
+
+func (r *recovery) want(from *peer.Peer, s *slot) {
+	s.wants++
+	s.quietUntil = r.Env.Now() + min(roundTrip(from), calmPoll) + 2*patientWait
+	for _, w := range wantsFor(s, r.Env.Rand.Uint32(), r.load.ceiling) {
+		r.sendControl(from, w)
+	}
+}

@@ -1,0 +1,137 @@
+package votes
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// Window is how far a vote's time may be from a node's wall clock, either way.
+const Window = 5 * time.Second
+
+const (
+	// slotBits makes a slot 2^17 microseconds long: about 131 ms.
+	slotBits = 17
+	// ringSlots is more than the slots in two windows.
+	ringSlots = 128
+	// startTrusted is how long the clock's reading at the start outranks later ones. After that a
+	// clock that is set back is taken to have been wrong, or it could deafen the node for hours.
+	startTrusted = time.Minute
+
+	// The most that is remembered. Shedding keeps well below both.
+	maxHeld      = 128 << 10
+	maxHeldBytes = 96 << 20
+)
+
+// window remembers every vote whose time is still acceptable. Invariant: another node's vote that was
+// ever added is either in the ring or before floor, whatever the wall clock does.
+type window struct {
+	env       *env.Env
+	ring      [ringSlots]*slot
+	floor     uint64
+	started   env.Time
+	startWall uint64
+
+	count, bytes int
+}
+
+func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
+
+// before returns the time d earlier than t, or zero.
+func before(t uint64, d time.Duration) uint64 { return t - min(t, micros(d)) }
+
+func (w *window) init(e *env.Env) {
+	w.env, w.started = e, e.Now()
+	w.startWall = w.now()
+}
+
+func (w *window) now() uint64 { return uint64(max(w.env.Wall().UnixMicro(), 0)) }
+
+func (w *window) uptime() time.Duration { return w.env.Now() - w.started }
+
+// span is a stretch of vote times, both ends included.
+type span struct{ first, last uint64 }
+
+func (s span) contains(t uint64) bool { return t >= s.first && t <= s.last }
+
+// open returns the times that are acceptable now.
+func (w *window) open() span {
+	now, uptime := w.now(), w.uptime()
+	first := max(w.floor, before(now, min(Window, uptime)))
+	if uptime < startTrusted {
+		first = max(first, w.startWall)
+	}
+	return span{first, now + micros(Window)}
+}
+
+// slot returns the slot with an index, or nil if it is empty.
+func (w *window) slot(index uint64) *slot {
+	if s := w.ring[index%ringSlots]; s != nil && s.index == index {
+		return s
+	}
+	return nil
+}
+
+func (w *window) slotOf(v *wire.Vote) *slot { return w.slot(v.Time >> slotBits) }
+
+// find returns the genuine vote of which v claims to be a copy, or nil.
+func (w *window) find(v *wire.Vote) *wire.Vote {
+	if s := w.slotOf(v); s != nil {
+		return s.find(v.ID())
+	}
+	return nil
+}
+
+func (w *window) full() bool { return w.count >= maxHeld || w.bytes >= maxHeldBytes }
+
+// ensure returns the slot with an index, which it makes if need be.
+func (w *window) ensure(index uint64) *slot {
+	if s := w.slot(index); s != nil {
+		return s
+	}
+	w.retire(w.ring[index%ringSlots]) // only there if the clock jumped
+	// The slot of half a second before is nearly complete, and so a fair guess at this one's size.
+	size := 8
+	if earlier := w.slot(index - 4); earlier != nil {
+		size += int(earlier.sum.Count) * 3 / 2
+	}
+	s := &slot{index: index, opened: w.env.Now(), secret: w.env.Rand.Uint64() | 1}
+	s.resize(size)
+	w.ring[index%ringSlots] = s
+	return s
+}
+
+// add remembers a genuine vote that find does not know.
+func (w *window) add(v *wire.Vote, foreign bool) *slot {
+	s := w.ensure(v.Time >> slotBits)
+	s.add(v)
+	s.foreign = s.foreign || foreign
+	w.count++
+	w.bytes += v.Size()
+	return s
+}
+
+// expire forgets the slots that are past by either clock.
+func (w *window) expire() {
+	past := before(w.now(), Window) >> slotBits
+	for _, s := range w.ring {
+		if s != nil && (s.index < past || w.env.Now()-s.opened > 2*Window+time.Second) {
+			w.retire(s)
+		}
+	}
+}
+
+// retire forgets a slot. The node's own votes do not raise the floor: it never accepts them from
+// others, and one cast while its clock was far ahead would shut out everyone else's.
+func (w *window) retire(s *slot) {
+	if s == nil {
+		return
+	}
+	if s.foreign {
+		w.floor = max(w.floor, (s.index+1)<<slotBits)
+	}
+	w.count -= int(s.sum.Count)
+	w.bytes -= s.bytes
+	w.ring[s.index%ringSlots] = nil
+}

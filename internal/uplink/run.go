@@ -15,6 +15,8 @@ type Run struct {
 	// Rank orders the runs of one class, lowest first. Equal ranks leave in the order of queueing.
 	Rank     int64
 	Messages []wire.Message // not changed, so many runs may share one slice
+	// Unpaced sends all the messages in one turn, however many they are.
+	Unpaced bool
 	// Wanted, if set, is asked when the run's turn comes. If it says no, the run is discarded.
 	Wanted func() bool
 	// Left, if set, is called when the last message has left, or with false if it never will.

@@ -37,6 +37,8 @@ var policy = [wire.Classes]struct {
 type Gauge interface {
 	// Rates returns bytes a second on the wire. Both are positive.
 	Rates() (up, down float64)
+	// Sent is told of the bytes of each turn of data. It may queue messages.
+	Sent(bytes int)
 }
 
 // Config is what a scheduler needs.
@@ -164,13 +166,19 @@ func (s *Scheduler) serve(class wire.Class, up float64) {
 	if class != wire.Control {
 		s.served = q.served
 	}
-	now := min(turn, len(w.Messages))
+	now, before := min(turn, len(w.Messages)), s.sent[class]
+	if w.Unpaced {
+		now = len(w.Messages)
+	}
 	for _, m := range w.Messages[:now] {
 		if d, ok := s.Seal(w.To, m, s.buf); ok {
 			d.Tag = wire.Tag{Class: class, Block: w.Block, Payload: payload(m)}
 			q.served += float64(d.Size) / policy[class].weight
 			s.emit(d, up)
 		}
+	}
+	if class != wire.Control {
+		s.Gauge.Sent(int(s.sent[class] - before))
 	}
 	if now == len(w.Messages) {
 		w.left(true)

@@ -1,0 +1,54 @@
+package gauge
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/peer"
+)
+
+const (
+	keptSamples = 5
+	leastRate   = 0.25 * mbit
+	// doubt is the share of a configured rate below which measurements overrule it. They are too
+	// coarse to correct a smaller error, which the marks catch.
+	doubt = 0.6
+	// margin keeps the node's pace just under what was measured, so that the modem's queue drains.
+	margin = 0.95
+)
+
+// estimate is the rate of one direction of the link, in bytes a second.
+type estimate struct {
+	rate       float64
+	configured float64
+	samples    []float64  // newest last
+	via        *peer.Peer // with whom a measurement is under way
+	count      int        // datagrams in the next train
+}
+
+func newEstimate(configured, guess float64) estimate {
+	e := estimate{rate: guess, configured: configured, count: shortTrain}
+	if configured > 0 {
+		e.rate = configured
+	}
+	return e
+}
+
+// add takes one train's rate. If that was all that the far end could do, the link may be faster.
+func (e *estimate) add(sample float64, farEndLimited bool) {
+	if farEndLimited {
+		sample = max(sample, e.rate/margin)
+	}
+	e.samples = append(e.samples, sample)
+	e.samples = e.samples[max(0, len(e.samples)-keptSamples):]
+
+	// Other traffic makes a train look slow, and a late reader now and then makes one look fast.
+	sorted := slices.Sorted(slices.Values(e.samples))
+	measured := sorted[len(sorted)-1]
+	if len(sorted) > 2 {
+		measured = sorted[len(sorted)-2]
+	}
+	e.rate = max(leastRate, measured*margin)
+	if e.configured > 0 && measured > doubt*e.configured {
+		e.rate = e.configured
+	}
+}

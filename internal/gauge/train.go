@@ -1,0 +1,148 @@
+package gauge
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// The pause between measurements doubles from firstPause, and starts again at any surprise.
+	firstPause = 400 * time.Millisecond
+	lastPause  = 5 * time.Minute
+
+	// A short train fits a 64 KB buffer. A faster link gets one that lasts about trainTime.
+	shortTrain, longTrain = 40, 360
+	trainTime             = 5 * time.Millisecond
+	carBytes              = wire.MaxDatagram + wire.IPOverhead
+	// trainEnd is the silence that ends a train whose last datagram was lost.
+	trainEnd = 100 * time.Millisecond
+	// resolution keeps a train that arrived all at once from reading as infinitely fast.
+	resolution  = 200 * time.Microsecond
+	maxArriving = 16
+)
+
+var fill = make([]byte, wire.MaxMessage-3)
+
+type trains struct {
+	next     *env.Timer
+	pause    time.Duration
+	arriving map[*peer.Peer]*arrival
+	served   env.Bucket
+}
+
+// arrival is a train on its way in.
+type arrival struct {
+	times []env.Time
+	asked bool
+	end   *env.Timer
+}
+
+func (g *Gauge) crowded() bool { return g.busy() || g.uplink.Backlog(wire.Live) > 0 }
+
+// measure sends one train and asks for one.
+func (g *Gauge) measure() {
+	to := g.fastPeer(func(p *peer.Peer) float64 { return float64(min(p.DownKbit, 4*p.UpKbit)) })
+	from := g.fastPeer(func(p *peer.Peer) float64 { return float64(p.UpKbit) })
+	// A link that is never quiet is measured all the same, once the wait has grown long.
+	if to == nil || from == nil || g.crowded() && g.env.Rand.IntN(8) > 0 {
+		g.next.Reset(g.jitter(firstPause))
+		return
+	}
+	g.up.via, g.down.via = to, from
+	g.uplink.Send(from, wire.Control, &wire.TrainAsk{Count: uint16(g.down.count)})
+	g.sendTrain(to, g.up.count, false)
+	if g.next.Reset(g.jitter(g.pause)); len(g.up.samples) >= keptSamples-2 {
+		g.pause = min(lastPause, 4*g.pause)
+	} else {
+		g.pause = min(lastPause, g.pause*5/4)
+	}
+}
+
+func (g *Gauge) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(g.env.Rand.Int64N(int64(d/2)))
+}
+
+// hurry measures again soon, and then at growing intervals.
+func (g *Gauge) hurry() {
+	g.pause = firstPause
+	g.next.Within(g.jitter(firstPause))
+}
+
+func (g *Gauge) sendTrain(to *peer.Peer, count int, asked bool) {
+	g.env.Count("link_trains")
+	cars, car := make([]wire.Message, count), &wire.Train{Asked: asked, Fill: fill}
+	for i := range cars {
+		cars[i] = car
+	}
+	cars[count-1] = &wire.Train{Asked: asked, Last: true, Fill: fill}
+	g.uplink.Queue(uplink.Run{To: to, Class: wire.Control, Messages: cars, Unpaced: true})
+}
+
+func (g *Gauge) onAsk(from *peer.Peer, count int) {
+	// A thirtieth of the uplink goes to trains for others at most, and none of it during a block.
+	share := g.up.rate / 30
+	count = min(max(count, shortTrain), g.up.count)
+	if g.crowded() || !g.served.Take(g.env.Now(), float64(count*carBytes), share, max(4*share, 2*shortTrain*carBytes)) {
+		g.env.Count("link_trains_declined")
+		return
+	}
+	g.sendTrain(from, count, true)
+}
+
+func (g *Gauge) onTrain(from *peer.Peer, m *wire.Train) {
+	a := g.arriving[from]
+	if a == nil {
+		if len(g.arriving) >= maxArriving {
+			g.env.Count("drop_too_many_trains")
+			return
+		}
+		a = &arrival{asked: m.Asked}
+		a.end = g.env.NewTimer(func() { g.arrived(from, a) })
+		g.arriving[from] = a
+	}
+	a.times = append(a.times, g.env.Now())
+	if a.end.Reset(trainEnd); m.Last || len(a.times) == longTrain {
+		g.arrived(from, a)
+	}
+}
+
+func (g *Gauge) arrived(from *peer.Peer, a *arrival) {
+	a.end.Stop()
+	delete(g.arriving, from)
+	if len(a.times) < shortTrain/2 {
+		return
+	}
+	// The head of a train is stretched by jitter or squeezed by a burst allowance, so skip it, up to
+	// the end of a batch that was read at once.
+	start := len(a.times) / 4
+	for start < len(a.times)/2 && a.times[start+1] == a.times[start] {
+		start++
+	}
+	took := max(a.times[len(a.times)-1]-a.times[start], resolution)
+	rate := float64((len(a.times)-1-start)*carBytes) / took.Seconds()
+	if a.asked {
+		g.sample(&g.down, from, rate, from.UpKbit)
+	} else {
+		g.uplink.Send(from, wire.Control, &wire.TrainRate{Kbit: uint32(rate / kbit)})
+	}
+}
+
+// sample takes the result of this node's own measurement. farKbit is what the far end claims to carry.
+func (g *Gauge) sample(e *estimate, via *peer.Peer, rate float64, farKbit uint32) {
+	if e.via != via {
+		return
+	}
+	fits := min(longTrain, max(shortTrain, int(rate*trainTime.Seconds())/carBytes))
+	tooShort := fits > 2*e.count
+	e.via, e.count = nil, fits
+	if tooShort || rate > 1.5*e.rate && e.rate != e.configured {
+		g.hurry()
+	}
+	if !tooShort {
+		e.add(rate, rate > doubt*float64(farKbit)*kbit)
+	}
+}

@@ -21,6 +21,9 @@ var (
 	ErrTooManyConsumers = fmt.Errorf("a node has at most %d consumers", MaxConsumers)
 )
 
+// reserve is the content of reserveFile, which only holds space for changing the consumers file.
+var reserve [1 << 20]byte
+
 var consumerName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Positions has at most one position for each producer, sorted by producer. A producer that it
@@ -127,10 +130,23 @@ func (s *Store) editConsumers(name string, edit func(all []Consumer, i int, foun
 	i, found := findConsumer(all, name)
 	all, err := edit(all, i, found)
 	if err == nil {
-		err = s.writeMeta(consumersFile, all)
+		err = s.writeConsumers(all)
 	}
 	if err == nil {
 		s.update(func() { s.consumers = all })
+	}
+	return err
+}
+
+// writeConsumers works on a full disk too, where acknowledging is the way to make room.
+func (s *Store) writeConsumers(all []Consumer) error {
+	err := s.writeMeta(consumersFile, all)
+	if errors.Is(err, ErrFull) && s.fs.Remove(reserveFile) == nil {
+		s.reserved = false
+		err = s.writeMeta(consumersFile, all)
+	}
+	if !s.reserved {
+		s.reserved = writeFile(s.fs, reserveFile, reserve[:], false) == nil
 	}
 	return err
 }

@@ -143,12 +143,16 @@ func (s *Store) Ranges(producer ident.Key) []Range {
 	return slices.Clone(s.of(producer).ranges)
 }
 
-// Floor returns the sequence number at which this node's history begins.
-func (s *Store) Floor(producer ident.Key) uint64 {
+// Base returns the position after which this node's history begins.
+func (s *Store) Base(producer ident.Key) Position {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.of(producer).floor.Seq + 1
+	floor := s.of(producer).floor
+	return Position{producer, floor.Seq, floor.Hash}
 }
+
+// Floor returns the sequence number at which this node's history begins.
+func (s *Store) Floor(producer ident.Key) uint64 { return s.Base(producer).Seq + 1 }
 
 // Head returns the number up to which every block from the floor on is held.
 func (s *Store) Head(producer ident.Key) uint64 {

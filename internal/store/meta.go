@@ -14,6 +14,8 @@ const (
 	tempSuffix    = ".tmp"
 )
 
+const reserveFile = "reserve"
+
 // encodeMeta returns two copies of a payload, each followed by its checksum.
 func encodeMeta(payload []byte) []byte {
 	return bytes.Repeat(appendSum(bytes.Clone(payload), 0), 2)

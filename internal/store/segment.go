@@ -101,6 +101,13 @@ func (s *Store) openTail() error {
 		}
 		s.seal()
 	}
+	if g := s.tainted; g != nil {
+		// A producer may be about to save other bytes under the number whose save failed.
+		if err := writeFile(s.fs, g.file(tableSuffix), encodeTable(g.entries), true); err != nil {
+			return err
+		}
+		s.tainted, g.entries = nil, nil
+	}
 	s.lastID++
 	g := &segment{id: s.lastID}
 	f, err := s.fs.Append(g.file(segmentSuffix))
@@ -113,16 +120,17 @@ func (s *Store) openTail() error {
 
 // abandonTail takes back a failed append. After a failed sync the kernel may show bytes that will
 // never reach the disk, so they are cut off and the file takes no more. Should the cutting fail
-// too, the table leaves them out.
+// too, no save succeeds until a table that leaves them out is durable.
 func (s *Store) abandonTail() {
 	if s.tail == nil {
 		return
 	}
 	g := s.lastSegment()
-	if s.tail.Truncate(g.size) == nil {
-		_ = s.tail.Sync() // the caller reports the first failure
-	}
+	entries, cut := g.entries, s.tail.Truncate(g.size) == nil && s.tail.Sync() == nil
 	s.seal()
+	if !cut {
+		s.tainted, g.entries = g, entries
+	}
 	if g.size == 0 {
 		_ = s.removeSegment(g) // Prune tries again
 	}
@@ -135,6 +143,9 @@ func (s *Store) removeSegment(g *segment) error {
 		return err
 	}
 	s.segments = slices.DeleteFunc(s.segments, func(other *segment) bool { return other == g })
+	if s.tainted == g {
+		s.tainted = nil // the removal is synced when the next segment is begun
+	}
 	s.mu.Lock()
 	s.stats.Bytes -= g.size
 	s.mu.Unlock()

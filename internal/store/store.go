@@ -89,14 +89,16 @@ type Store struct {
 	// writing orders the changes to segments and to the heads file, and guards the fields below it.
 	writing  sync.Mutex
 	segments []*segment
-	tail     File // the last segment, while it takes more blocks
+	tail     File     // the last segment, while it takes more blocks
+	tainted  *segment // may still hold a failed append
 	lastID   uint64
 	clock    time.Duration // the latest reading
 	onDisk   time.Duration // the latest reading that is durable
 	closed   bool          // set under acking too
 
 	// acking orders the changes to the consumers file, so that they never delay a save.
-	acking sync.Mutex
+	acking   sync.Mutex
+	reserved bool // the reserve file is whole
 
 	// mu guards the index. It is taken last.
 	mu        sync.RWMutex
@@ -108,6 +110,7 @@ type Store struct {
 	consumers []Consumer // sorted, and replaced when it changes
 	damaged   []*block.Header
 	begun     bool
+	crowd     int
 	stats     Stats
 	changed   chan struct{}
 }

@@ -1,0 +1,85 @@
+package votes
+
+import (
+	"testing"
+	"time"
+)
+
+// Each case does something to a node that has delivered a vote, which is replayed to it throughout.
+func TestReplayedVoteIsNeverDeliveredAgain(t *testing.T) {
+	type step func(n *node)
+	wait := func(d time.Duration) step { return func(n *node) { n.w.run(d) } }
+	jump := func(d time.Duration) step { return func(n *node) { n.skew += d } }
+	restart := (*node).start
+	for name, steps := range map[string][]step{
+		"while remembered":             {wait(time.Second)},
+		"once forgotten":               {wait(3 * Window)},
+		"after a restart":              {restart},
+		"forgotten, clock set back":    {wait(3 * Window), jump(-3 * Window)},
+		"clock ahead, then back":       {jump(time.Hour), wait(time.Second), jump(-time.Hour)},
+		"clock behind, then forward":   {jump(-time.Hour), wait(3 * Window), jump(time.Hour - 3*Window)},
+		"restart, then clock set back": {restart, wait(time.Second), jump(-3 * time.Second)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 2, 0)
+			voter, n := w.nodes[0], w.nodes[1]
+			replay := batch(voter.sign("once", voter.wall()))
+			for _, step := range append([]step{wait(0)}, append(steps, wait(0))...) {
+				step(n)
+				n.hear(voter, replay)
+				w.run(100 * time.Millisecond)
+			}
+			w.expect(w.nodes[1:], []string{"once"}, 1)
+		})
+	}
+}
+
+func TestVoteFromAFastClockWaitsSoThatARestartCannotRepeatIt(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	voter, n := w.nodes[0], w.nodes[1]
+	early := batch(voter.sign("early", voter.wall().Add(3*time.Second)))
+	n.hear(voter, early)
+	w.run(time.Second)
+	n.start()
+	n.hear(voter, early)
+	w.run(Window)
+	w.expect(w.nodes[1:], []string{"early"}, 1)
+}
+
+func TestRestartWithTheClockSetBackRecoversNoOldVotes(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	cast := w.vote(w.nodes[:1], 20, time.Second)
+	w.run(200 * time.Millisecond)
+	w.nodes[3].skew = -2 * time.Second
+	w.nodes[3].start()
+	w.run(2 * Window)
+	w.expect(w.nodes, cast, 1)
+}
+
+func TestNodeHearsVotesAgainOnceItsClockIsPutRight(t *testing.T) {
+	for name, skew := range map[string]time.Duration{"ahead": time.Hour, "behind": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].skew = skew })
+			_ = w.nodes[2].cast("untimely")
+			w.run(startTrusted)
+			w.nodes[2].skew = 0
+			cast := w.vote(w.nodes, 20, time.Second)
+			w.run(time.Second)
+			w.expect(w.nodes, cast, 1)
+			w.expect(w.nodes[:2], []string{"untimely"}, 0)
+		})
+	}
+}
+
+func TestClocksThatDifferBySecondsLoseNothing(t *testing.T) {
+	w := newWorld(t, 12, 0, func(w *world) {
+		w.loss = 0.02
+		for i, n := range w.nodes {
+			n.skew = time.Duration(i%3-1) * time.Second
+		}
+	})
+	w.run(2 * time.Second)
+	cast := w.vote(w.nodes, 100, 2*time.Second)
+	w.run(2 * Window)
+	w.expect(w.nodes, cast, 1)
+}

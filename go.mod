@@ -15,4 +15,5 @@ require (
 	github.com/gofrs/flock v0.13.2 // indirect
 	github.com/klauspost/cpuid/v2 v2.4.2 // indirect
 	golang.org/x/crypto v0.0.0-20220321153916-2c7772ba3064 // indirect
+	pgregory.net/rapid v1.3.0 // indirect
 )

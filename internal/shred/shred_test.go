@@ -1,0 +1,93 @@
+package shred_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/shred"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+func randomBody(size int) []byte {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(body)
+	return body
+}
+
+// anyOf keeps count of the first among shreds, at random.
+func anyOf(shreds [][]byte, among, count int) [][]byte {
+	kept := make([][]byte, len(shreds))
+	for _, i := range rand.New(rand.NewPCG(1, uint64(count))).Perm(among)[:count] {
+		kept[i] = shreds[i]
+	}
+	return kept
+}
+
+func TestAnyDataShredsWorthRebuildsTheBodyAndOneFewerDoesNot(t *testing.T) {
+	cases := [][2]int{{block.MaxSize, block.MaxBeta}}
+	for _, size := range []int{1, 63, 64, 65, 1152, 1153, 5000, 100_001, 1_500_000} {
+		for _, beta := range []int{1, 2, 3, block.MaxBeta} {
+			cases = append(cases, [2]int{size, beta})
+		}
+	}
+	for _, c := range cases {
+		body := randomBody(c[0])
+		coded := shred.Encode(body, c[1])
+		l := coded.Layout
+		if got, err := shred.Decode(l, anyOf(coded.Shreds, l.Total, l.Data)); err != nil || !bytes.Equal(got, body) {
+			t.Errorf("%d bytes at beta %d were not rebuilt: %v", c[0], c[1], err)
+		}
+		if _, err := shred.Decode(l, anyOf(coded.Shreds, l.Total, l.Data-1)); !errors.Is(err, shred.ErrTooFew) {
+			t.Errorf("%d bytes at beta %d from too few shreds: %v", c[0], c[1], err)
+		}
+		h := &block.Header{Seq: 1 << 63, Size: uint32(c[0]), Beta: uint8(c[1]), Root: coded.Root()}
+		for _, stripe := range []int{0, l.Stripes() - 1} {
+			if p := coded.Prove(h, stripe); !shred.Check(p) || wire.Size(&wire.Manifest{Proof: p}) > wire.MaxMessage {
+				t.Errorf("%d bytes at beta %d: stripe %d has no proof that fits", c[0], c[1], stripe)
+			}
+		}
+	}
+}
+
+func TestAnAlteredProofFails(t *testing.T) {
+	coded := shred.Encode(randomBody(200_000), 3)
+	h := &block.Header{Seq: 1, Size: 200_000, Beta: 3, Root: coded.Root()}
+	for name, alter := range map[string]func(*wire.Proof){
+		"digest":       func(p *wire.Proof) { p.Digests[1][0]++ },
+		"path":         func(p *wire.Proof) { p.Path[2][0]++ },
+		"other stripe": func(p *wire.Proof) { p.Stripe++ },
+		"no stripe":    func(p *wire.Proof) { p.Stripe += 1 << len(p.Path) },
+		"inner node":   func(p *wire.Proof) { p.Digests, p.Path = p.Path[:2], p.Path[1:] },
+	} {
+		p := coded.Prove(h, 5)
+		p.Digests = slices.Clone(p.Digests)
+		if alter(p); shred.Check(p) {
+			t.Errorf("a proof passed with an altered %s", name)
+		}
+	}
+}
+
+func BenchmarkCode(b *testing.B) {
+	for _, size := range []int{1000, 1_500_000, block.MaxSize} {
+		body := randomBody(size)
+		coded := shred.Encode(body, 3)
+		some := anyOf(coded.Shreds, coded.Layout.Data*5/4, coded.Layout.Data)
+		b.Run(fmt.Sprint("encode/", size), func(b *testing.B) {
+			for b.Loop() {
+				shred.Encode(body, 3)
+			}
+		})
+		b.Run(fmt.Sprint("decode/", size), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := shred.Decode(coded.Layout, some); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

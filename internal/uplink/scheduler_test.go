@@ -1,0 +1,98 @@
+package uplink_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const rate = 1e6
+
+type steady struct{}
+
+func (steady) Rates() (up, down float64) { return rate, rate }
+func (steady) Sent(int)                  {}
+
+type link struct {
+	*uplink.Scheduler
+	to  *peer.Peer
+	out []wire.Tag
+}
+
+func newLink() *link {
+	l := &link{to: new(peer.Peer)}
+	l.Scheduler = uplink.New(uplink.Config{
+		Env: env.New([32]byte{}, 0, time.Time{}, nil, nil), Gauge: steady{},
+		Seal: func(_ *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
+			return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
+		},
+		Emit: func(d wire.Datagram) { l.out = append(l.out, d.Tag) },
+	})
+	return l
+}
+
+func (l *link) runUntil(end env.Time) {
+	for next := l.Pump(); next <= end; next = l.Pump() {
+		l.Env.SetClock(next, time.Time{})
+	}
+}
+
+var full = &wire.Shred{Data: make([]byte, 933)} // 1,000 bytes on the wire
+
+func TestAFullLinkIsPacedAndSharedWithNoClassStarved(t *testing.T) {
+	l := newLink()
+	for class := wire.Live; class < wire.Classes; class++ {
+		for range 1000 {
+			l.Send(l.to, class, full)
+		}
+	}
+	l.runUntil(time.Second)
+	sent := l.Sent()
+	if len(l.out) < 995 || len(l.out) > 1005 {
+		t.Errorf("%d datagrams left in a second, want 1,000", len(l.out))
+	}
+	if live, votes := sent[wire.Live], sent[wire.Votes]; max(live, votes)-min(live, votes) > 2000 ||
+		live < 3*sent[wire.Repair] || sent[wire.Repair] < 8*sent[wire.CatchUp] || sent[wire.CatchUp] < 5000 {
+		t.Errorf("the classes got %v", sent)
+	}
+	l.Send(l.to, wire.Control, &wire.Mark{})
+	if l.Pump(); l.out[len(l.out)-1].Class != wire.Control {
+		t.Error("control waited behind data")
+	}
+}
+
+func TestRunsLeaveByRankUnlessNoLongerWanted(t *testing.T) {
+	l := newLink()
+	var left, dropped []int64
+	for _, rank := range []int64{3, 1, 4, 2} {
+		l.Queue(uplink.Run{
+			To: l.to, Class: wire.Live, Rank: rank, Messages: slices.Repeat([]wire.Message{full}, 40),
+			Wanted: func() bool { return rank != 2 },
+			Left: func(sent bool) {
+				if sent {
+					left = append(left, rank)
+				} else {
+					dropped = append(dropped, rank)
+				}
+			},
+		})
+	}
+	l.runUntil(time.Second)
+	if !slices.Equal(left, []int64{1, 3, 4}) || !slices.Equal(dropped, []int64{2}) || len(l.out) != 120 || l.Backlog(wire.Live) != 0 {
+		t.Fatalf("left %v, dropped %v, %d datagrams, backlog %d", left, dropped, len(l.out), l.Backlog(wire.Live))
+	}
+}
+
+func TestAFullQueueRefusesAndCounts(t *testing.T) {
+	l := newLink()
+	for l.Send(l.to, wire.CatchUp, full) {
+	}
+	if l.Env.Counts()["drop_uplink_catch_up_full"] != 1 || !l.Send(l.to, wire.Live, full) {
+		t.Fatalf("counted %v, or refused another class too", l.Env.Counts())
+	}
+}

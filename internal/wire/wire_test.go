@@ -1,0 +1,66 @@
+package wire_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+var manifest = &wire.Manifest{Depth: 4, Closing: true, Proof: &wire.Proof{
+	Header: block.Header{Seq: 300, Size: 1, Beta: 3}, Stripe: 2,
+	Digests: []block.Digest{{1}}, Path: []block.Digest{{2}, {3}},
+}}
+
+// The examples in docs/protocol/README.md.
+var vectors = map[string]wire.Message{
+	"3101020304050607080009616263":         &wire.Shred{Block: 0x0102030405060708, Index: 9, Data: []byte("abc")},
+	"340102030405060708007805dc":           &wire.Enough{Block: 0x0102030405060708, Advice: wire.Advice{PushPercent: 120, BurstKB: 1500}},
+	"40010203040506070801020000030100ac02": &wire.Pull{Block: 0x0102030405060708, Live: true, Ranges: []wire.Range{{0, 3}, {256, 300}}},
+}
+
+func TestMessagesHaveTheDocumentedBytes(t *testing.T) {
+	for want, m := range vectors {
+		encoded := wire.Append(nil, m)
+		parsed, err := wire.Parse(encoded)
+		if hex.EncodeToString(encoded) != want || err != nil || !reflect.DeepEqual(parsed, m) {
+			t.Errorf("%T is %x and reads as %v, %v; want %s", m, encoded, parsed, err, want)
+		}
+	}
+}
+
+func TestACutOrPaddedMessageIsMalformed(t *testing.T) {
+	whole := wire.Append(nil, manifest)
+	for n := range len(whole) + 2 {
+		_, err := wire.Parse(append(whole, 0)[:n])
+		if errors.Is(err, wire.ErrMalformed) == (n == len(whole)) {
+			t.Fatalf("%d of %d bytes: %v", n, len(whole), err)
+		}
+	}
+}
+
+// FuzzParse checks that whatever is accepted has the size and meaning of its own encoding.
+func FuzzParse(f *testing.F) {
+	f.Add(wire.Append(nil, manifest))
+	for _, m := range vectors {
+		f.Add(wire.Append(nil, m))
+	}
+	for first := range 0x60 {
+		f.Add(append([]byte{byte(first)}, make([]byte, first%24)...))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := wire.Parse(bytes.Clone(data))
+		if err != nil {
+			return
+		}
+		encoded := wire.Append(nil, m)
+		again, err := wire.Parse(encoded)
+		if err != nil || wire.Size(m) != len(encoded) || len(encoded) > len(data) || !bytes.Equal(wire.Append(nil, again), encoded) {
+			t.Fatalf("%x reads as %#v, is written as %x and then gives %v", data, m, encoded, err)
+		}
+	})
+}

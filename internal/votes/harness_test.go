@@ -118,6 +118,7 @@ func (n *node) start() {
 func (n *node) wall() time.Time           { return epoch.Add(n.w.clock.Now() + n.skew) }
 func (n *node) Rates() (up, down float64) { return n.up, n.down }
 func (n *node) Depth() int                { return n.w.depth }
+func (n *node) Sent(int)                  {}
 func (n *node) Reachable() bool           { return true }
 func (n *node) Version() uint64           { return 1 }
 

@@ -34,28 +34,40 @@ func (d *FS) revive() {
 func (d *FS) PowerLoss(r *rand.Rand) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.names = d.survivors(r)
+	d.durable, d.pending = maps.Clone(d.names), nil
+	d.revive()
+}
+
+// AfterPowerLoss returns a new disk that holds what PowerLoss would leave, and lets this one run on.
+func (d *FS) AfterPowerLoss(r *rand.Rand) *FS {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return holding(d.survivors(r))
+}
+
+func (d *FS) survivors(r *rand.Rand) map[string]*inode {
+	names := maps.Clone(d.durable)
 	for _, change := range d.pending {
 		if r.IntN(2) == 0 {
-			change.apply(d.durable)
+			change.apply(names)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(d.durable)) {
-		d.durable[name] = d.durable[name].afterPowerLoss(r)
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		names[name] = names[name].afterPowerLoss(r)
 	}
-	d.names, d.pending = maps.Clone(d.durable), nil
-	d.revive()
+	return names
 }
 
 // Clone returns a healthy disk with a copy of the files as they read now. It shares their bytes.
 func (d *FS) Clone() *FS {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	clone := New()
+	names := make(map[string]*inode, len(d.names))
 	for name, node := range d.names {
-		clone.names[name] = settled(node.data)
+		names[name] = settled(node.data)
 	}
-	clone.durable = maps.Clone(clone.names)
-	return clone
+	return holding(names)
 }
 
 // SetCapacity makes writes beyond a total of bytes fail with ENOSPC. A negative one is no limit.

@@ -130,13 +130,16 @@ func settled(data content) *inode {
 	return &inode{data: data, synced: data, clean: data.size()}
 }
 
+// sector is the most noise that a torn write leaves.
+const sector = 512
+
 func tear(written []byte, r *rand.Rand) []byte {
 	torn := slices.Clone(written)
 	first := r.IntN(len(torn))
 	lost := torn[first : first+1+r.IntN(len(torn)-first)]
 	clear(lost)
 	if r.IntN(2) == 0 {
-		for i := range lost {
+		for i := range lost[:min(len(lost), sector)] {
 			lost[i] = byte(r.Uint32())
 		}
 	}

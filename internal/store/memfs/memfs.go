@@ -46,8 +46,10 @@ func (r rename) apply(names map[string]*inode) {
 }
 
 // New returns an empty disk without a limit.
-func New() *FS {
-	return &FS{names: map[string]*inode{}, durable: map[string]*inode{}, capacity: -1, opsLeft: -1}
+func New() *FS { return holding(map[string]*inode{}) }
+
+func holding(names map[string]*inode) *FS {
+	return &FS{names: names, durable: maps.Clone(names), capacity: -1, opsLeft: -1}
 }
 
 // change runs an operation that changes the disk.

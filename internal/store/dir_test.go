@@ -1,0 +1,121 @@
+package store_test
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/store"
+	st "github.com/larkcast/larkcast/internal/store/storetest"
+)
+
+var writeGolden = flag.String("write-golden", "", "write the sample store of the current format to this new directory")
+
+func openDir(t st.T, path string) *store.Store {
+	t.Helper()
+	disk, err := store.Dir(path)
+	st.Must(t, err)
+	return st.Open(t, disk)
+}
+
+// sample is the content of every golden store.
+type sample struct {
+	chain      []store.Item
+	fork, idle store.Item
+}
+
+func newSample() sample {
+	chain := st.Chain(st.Alice, 6)
+	for i := range chain {
+		chain[i].Header.Root[15], chain[i].Header.Sig[63] = byte(i+1), byte(i+101)
+	}
+	chain[1].Age = time.Minute
+	return sample{chain, st.Extend(st.After(chain[2]), "fork", 1)[0], st.Chain(st.Bob, 7)[6]}
+}
+
+// write leaves a sealed segment, and one that a crash has torn in its third block.
+func (g sample) write(t *testing.T, path string) {
+	s := openDir(t, path)
+	st.Save(t, s, time.Minute, g.chain[1], g.chain[2], g.fork)
+	st.Must(t, errors.Join(s.SaveHeader(g.idle.Header), s.SetFloors(st.After(g.chain[0]), st.After(g.idle)), s.SetCrowd(9),
+		s.CreateConsumer("app", []store.Position{st.After(g.chain[1])})))
+	st.Save(t, s, 20*time.Minute, g.chain[3:]...)
+	st.Must(t, os.Truncate(filepath.Join(path, "0000000000000002.seg"), int64(3*(recordSize+len(g.chain[5].Body))-1)))
+	st.Must(t, os.Remove(filepath.Join(path, "reserve")))
+}
+
+func (g sample) check(t *testing.T, path string) {
+	s := openDir(t, path)
+	wantRanges(t, s, st.Alice, "[{2 5}]")
+	wantHeld(t, s, g.chain[1], g.chain[2], g.chain[3], g.chain[4], g.fork)
+	age, _ := s.Age(g.chain[1].Header, 0)
+	wantEqual(t, "the oldest block's age", age, 20*time.Minute)
+	wantEqual(t, "the latest header", *s.Latest(st.Alice), *g.chain[4].Header)
+	wantEqual(t, "the idle producer's header", *s.Latest(st.Bob), *g.idle.Header)
+	wantEqual(t, "the base", s.Base(st.Alice), st.After(g.chain[0]))
+	wantEqual(t, "the crowd", s.Crowd(), 9)
+	c, _ := s.Consumer("app")
+	wantEqual(t, "the consumer's position", c.Acked.At(st.Alice), st.After(g.chain[1]))
+
+	st.Save(t, s, 0, g.chain[5])
+	st.Must(t, s.Close())
+	wantHeld(t, openDir(t, path), g.chain[1:]...)
+}
+
+func TestARealDirectoryKeepsEverythingAcrossACrash(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "new", "store")
+	newSample().write(t, path)
+	newSample().check(t, path)
+	if *writeGolden != "" {
+		newSample().write(t, *writeGolden)
+	}
+}
+
+// The files under testdata/format1 are never regenerated: every release has to open them.
+func TestAStoreOfFormat1Opens(t *testing.T) {
+	path := t.TempDir()
+	st.Must(t, os.CopyFS(path, os.DirFS("testdata/format1")))
+	newSample().check(t, path)
+}
+
+func TestAStoreOfANewerFormatIsRefusedUntouched(t *testing.T) {
+	path := t.TempDir()
+	st.Must(t, os.WriteFile(filepath.Join(path, "format"), store.EncodeMeta([]byte("{\"larkcast_store\":2}\n")), 0o600))
+	st.Must(t, os.WriteFile(filepath.Join(path, firstSegment), []byte("unknown"), 0o600))
+	disk, err := store.Dir(path)
+	st.Must(t, err)
+	_, err = store.Open(disk, st.Options())
+	wantErr(t, err, store.ErrFormat)
+	files, err := disk.List()
+	st.Must(t, err)
+	wantEqual(t, "the count of files", len(files), 2)
+}
+
+func TestASegmentDeletedUnderARunningStoreIsDamage(t *testing.T) {
+	path, item := t.TempDir(), st.Chain(st.Alice, 1)[0]
+	s := openDir(t, path)
+	st.Save(t, s, 0, item)
+	st.Must(t, os.Remove(filepath.Join(path, firstSegment)))
+	_, err := s.Read(item.Header)
+	wantErr(t, err, store.ErrDamaged)
+	st.Save(t, s, 0, item)
+	wantHeld(t, s, item)
+}
+
+func TestPruningDeletesItsOwnFilesAndNoOthers(t *testing.T) {
+	path := t.TempDir()
+	st.Must(t, os.WriteFile(filepath.Join(path, "1.seg"), []byte("not ours"), 0o600))
+	s := openDir(t, path)
+	st.Save(t, s, 0, st.Chain(st.Alice, 2)...)
+	st.Must(t, s.Prune(st.Retention))
+	entries, err := os.ReadDir(path)
+	st.Must(t, err)
+	var names string
+	for _, entry := range entries {
+		names += entry.Name() + " "
+	}
+	wantEqual(t, "the list of files", names, "1.seg format heads ")
+}

@@ -1,0 +1,178 @@
+package store_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/store/memfs"
+	st "github.com/larkcast/larkcast/internal/store/storetest"
+)
+
+func TestAFailedSyncIsReportedAndTheStoreGoesOn(t *testing.T) {
+	for seed := range 60 {
+		disk, chain := memfs.New(), st.Chain(st.Alice, 3)
+		s := st.Open(t, disk)
+		st.Save(t, s, 0, chain[0])
+		disk.FailSyncs(1 + seed%4)
+		refused := st.Block(st.Alice, 2, chain[0].Header.Hash, []byte("refused"))
+		wantErr(t, save(s, refused), syscall.EIO)
+		wantErr(t, s.Stats().Err, syscall.EIO)
+		wantEqual(t, "the latest number", s.Latest(st.Alice).Seq, 1)
+
+		for save(s, chain[1]) != nil {
+			wantRanges(t, s, st.Alice, "[{1 1}]")
+		}
+		st.Save(t, s, 0, chain[2])
+		st.Must(t, s.Stats().Err)
+		s = afterPowerLoss(t, disk, seed)
+		wantHeld(t, s, chain...)
+		wantEqual(t, "the refused block's return", s.Has(refused.Header), false)
+	}
+}
+
+func TestAFailedSaveThatCannotBeCutOffDoesNotComeBack(t *testing.T) {
+	for seed := range 60 {
+		disk, chain := memfs.New(), st.Chain(st.Alice, 2)
+		s := st.Open(t, disk)
+		st.Save(t, s, 0, chain[0])
+		disk.CutPowerAfter(2) // the record and the body are written, and all else fails
+		refused := st.Block(st.Alice, 2, chain[0].Header.Hash, []byte("refused"))
+		wantErr(t, save(s, refused), memfs.ErrOff)
+		disk.Revive()
+		st.Save(t, s, 0, chain[1])
+		wantEqual(t, "the refused block's return", afterPowerLoss(t, disk, seed).Has(refused.Header), false)
+	}
+}
+
+func TestWhatAKilledProcessLeftIsSyncedBeforeItShows(t *testing.T) {
+	for seed := range 30 {
+		disk, item := memfs.New(), st.Chain(st.Alice, 1)[0]
+		s := st.Open(t, disk)
+		disk.CutPowerAfter(4)
+		wantErr(t, save(s, item), memfs.ErrOff)
+		disk.Revive()
+		wantHeld(t, st.Open(t, disk), item)
+		wantHeld(t, afterPowerLoss(t, disk, seed), item)
+	}
+}
+
+func TestAFullDiskRefusesOpensAndRecovers(t *testing.T) {
+	for room := int64(0); room < recordSize+20; room += 31 {
+		disk, chain := memfs.New(), st.Chain(st.Alice, 3)
+		s := st.Open(t, disk)
+		st.Save(t, s, 0, chain[0])
+		disk.SetCapacity(disk.Used() + room)
+		wantErr(t, save(s, chain[1]), store.ErrFull)
+		wantErr(t, save(s, chain[1]), store.ErrFull)
+
+		s = afterPowerLoss(t, disk, int(room))
+		wantRanges(t, s, st.Alice, "[{1 1}]")
+		disk.SetCapacity(-1)
+		st.Save(t, s, 0, chain[1:]...)
+		wantHeld(t, afterPowerLoss(t, disk, 0), chain...)
+	}
+}
+
+func TestADamagedBodyIsFoundOnReadAndHealedBySavingIt(t *testing.T) {
+	disk, chain := memfs.New(), st.Chain(st.Alice, 3)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, chain...)
+	disk.Flip(firstSegment, int64(2*recordSize+len(chain[0].Body)))
+
+	_, err := s.Read(chain[1].Header)
+	wantErr(t, err, store.ErrDamaged)
+	wantRanges(t, s, st.Alice, "[{1 1} {3 3}]")
+	if damaged := s.TakeDamaged(); len(damaged) != 1 || damaged[0] != chain[1].Header || s.TakeDamaged() != nil {
+		t.Fatalf("the damaged blocks are %v", damaged)
+	}
+	st.Save(t, s, 0, chain[1])
+	wantHeld(t, afterPowerLoss(t, disk, 1), chain...)
+}
+
+// Each byte of a closed store is damaged in turn. That costs at most the one body that it is in.
+func TestNoDamagedByteGivesAWrongAnswer(t *testing.T) {
+	disk, chain := memfs.New(), st.Chain(st.Alice, 3)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, chain...)
+	idle := st.Chain(st.Bob, 5)[4]
+	st.Must(t, errors.Join(s.SaveHeader(idle.Header), s.SetFloors(st.After(idle)),
+		s.CreateConsumer("app", []store.Position{st.After(chain[0])}), s.Close(), disk.Remove("reserve")))
+	files, err := disk.List()
+	st.Must(t, err)
+	for name, size := range files {
+		for offset := range size {
+			rotten := disk.Clone()
+			rotten.Flip(name, offset)
+			s := st.Open(t, rotten)
+			lost := 0
+			for _, item := range chain {
+				if _, err := s.Read(item.Header); errors.Is(err, store.ErrDamaged) && lost == 0 && name == firstSegment {
+					lost++
+					continue
+				}
+				wantHeld(t, s, item)
+			}
+			c, _ := s.Consumer("app")
+			wantEqual(t, "the consumer's position", c.Acked.At(st.Alice), st.After(chain[0]))
+			wantEqual(t, "the idle producer's header", *s.Latest(st.Bob), *idle.Header)
+			wantEqual(t, "its base", s.Base(st.Bob), st.After(idle))
+		}
+	}
+}
+
+func TestABodyCannotPoseAsARecord(t *testing.T) {
+	// The forged record stands at the very offset that it names.
+	forgery, filler := memfs.New(), st.Block(st.Alice, 1, ident.Hash{}, []byte{0})
+	forged := st.Chain(st.Bob, 1)[0]
+	st.Save(t, st.Open(t, forgery), 0, filler, forged)
+	body, err := forgery.Read(firstSegment, recordSize, 1+recordSize+len(forged.Body))
+	st.Must(t, err)
+
+	disk := memfs.New()
+	st.Save(t, st.Open(t, disk), 0, st.Block(st.Alice, 1, ident.Hash{}, body))
+	disk.Flip(firstSegment, 10)
+	stats := afterPowerLoss(t, disk, 1).Stats()
+	wantEqual(t, "the count of blocks", stats.Blocks, 0)
+	wantEqual(t, "the dropped bytes", stats.DroppedBytes, int64(recordSize+len(body)))
+}
+
+func cut(t *testing.T, disk store.FS, name string, size int64) {
+	t.Helper()
+	f, err := disk.Append(name)
+	st.Must(t, err)
+	st.Must(t, errors.Join(f.Truncate(size), f.Close()))
+}
+
+func TestBlocksCutOffASegmentAreReportedAtOpen(t *testing.T) {
+	disk, chain := memfs.New(), st.Chain(st.Alice, 3)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, chain...)
+	st.Must(t, s.Close())
+	cut(t, disk, firstSegment, recordSize+100)
+
+	s = st.Open(t, disk)
+	wantRanges(t, s, st.Alice, "[{1 1}]")
+	wantEqual(t, "the count of damaged blocks", len(s.TakeDamaged()), 2)
+	wantEqual(t, "the latest number", s.Latest(st.Alice).Seq, 3)
+}
+
+func TestLostHeadsAreSurvivedButLostConsumersAreNotIgnored(t *testing.T) {
+	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, chain...)
+	st.Must(t, errors.Join(s.SetFloors(), s.CreateConsumer("app", nil)))
+
+	cut(t, disk, "heads", 5)
+	s = st.Open(t, disk)
+	wantHeld(t, s, chain...)
+	wantEqual(t, "the count of damaged files", s.Stats().DamagedFiles, 1)
+
+	cut(t, disk, "consumers", 5)
+	_, err := store.Open(disk, st.Options())
+	wantErr(t, err, store.ErrDamaged)
+	st.Must(t, disk.Remove("consumers"))
+	wantHeld(t, st.Open(t, disk), chain...)
+}

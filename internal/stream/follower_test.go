@@ -1,0 +1,235 @@
+package stream_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/store/memfs"
+	st "github.com/larkcast/larkcast/internal/store/storetest"
+	"github.com/larkcast/larkcast/internal/stream"
+)
+
+var (
+	alice, bob = st.Chain(st.Alice, 9), st.Chain(st.Bob, 9)
+	// fork leaves Alice's chain after her first block: fork[0] is a second block 2.
+	fork = st.Extend(st.After(alice[0]), "fork", 4)
+)
+
+func storeWith(t *testing.T, items ...store.Item) *store.Store {
+	t.Helper()
+	s := st.Open(t, memfs.New())
+	st.Save(t, s, 0, items...)
+	return s
+}
+
+func after(item store.Item) stream.Cursor { return stream.Cursor{st.After(item)} }
+
+// expect drains a follower. "a2" is Alice's block 2, and "a2'" the fork's.
+func expect(t *testing.T, f *stream.Follower, want string) (events []stream.Event) {
+	t.Helper()
+	var got []string
+	for len(got) < 100 {
+		e, ok, err := f.NextBody()
+		st.Must(t, err)
+		if !ok {
+			break
+		}
+		name := fmt.Sprint(map[ident.Key]string{st.Alice: "a", st.Bob: "b"}[e.Producer], e.Seq)
+		switch e.Kind {
+		case stream.Start:
+			name = "start"
+		case stream.Block:
+			if bytes.HasSuffix(e.Body, []byte("fork")) {
+				name += "'"
+			}
+		case stream.Conflict:
+			name = fmt.Sprintf("%s(%s)", e.Kind, name)
+		case stream.Gap:
+			name = fmt.Sprintf("%s(%s-%d)", e.Kind, name, e.Last)
+		}
+		got, events = append(got, name), append(events, e)
+	}
+	if strings.Join(got, " ") != want {
+		t.Fatalf("the stream says %q, want %q", strings.Join(got, " "), want)
+	}
+	return events
+}
+
+func expectWanted(t *testing.T, s *store.Store, seqs ...uint64) {
+	t.Helper()
+	if got := s.Wanted(); !slices.EqualFunc(got, seqs, func(p store.Position, seq uint64) bool { return p.Seq == seq }) {
+		t.Fatalf("the store wants %v, want %v", got, seqs)
+	}
+}
+
+func TestAHoleHoldsUpOnlyItsOwnProducer(t *testing.T) {
+	s := storeWith(t, alice[0], alice[2], alice[3], bob[0], bob[1], bob[2])
+	f := stream.Follow(s, nil)
+	expect(t, f, "a1 b1 b2 b3")
+	st.Save(t, s, 0, alice[1], bob[3], bob[4])
+	expect(t, f, "a2 b4 a3 b5 a4")
+}
+
+func TestACursorAheadOfTheNodeWaits(t *testing.T) {
+	s := storeWith(t)
+	f := stream.Follow(s, stream.Cursor{st.After(alice[3]), st.After(bob[1])})
+	st.Save(t, s, 0, alice[:4]...)
+	expect(t, f, "")
+	st.Save(t, s, 0, alice[4])
+	if c := expect(t, f, "a5")[0].Cursor; c.At(st.Bob) != st.After(bob[1]) {
+		t.Fatalf("the cursor forgets a producer that the node has not heard of: %v", c.At(st.Bob))
+	}
+}
+
+func TestAStreamWithoutACursorWaitsForTheStartAndSaysWhereItIs(t *testing.T) {
+	s := storeWith(t, alice[6], bob[0])
+	f := stream.FollowFromStart(s)
+	expect(t, f, "")
+	st.Must(t, s.SetFloors(st.After(alice[4])))
+	if start := expect(t, f, "start b1")[0].Cursor; !slices.Equal(start, after(alice[4])) {
+		t.Fatalf("the stream starts at %v", start)
+	}
+	st.Save(t, s, 0, alice[5])
+	expect(t, f, "a6 a7")
+}
+
+func TestBlocksBelowTheFloorAreAskedForAndDelivered(t *testing.T) {
+	s := storeWith(t, alice[4])
+	st.Must(t, s.SetFloors(st.After(alice[3])))
+	f := stream.Follow(s, after(alice[1]))
+	expect(t, f, "")
+	expectWanted(t, s, 3)
+	st.Save(t, s, 0, alice[2])
+	expectWanted(t, s, 4)
+	st.Save(t, s, 0, alice[3])
+	expectWanted(t, s)
+	expect(t, f, "a3 a4 a5")
+}
+
+func TestAGapNamesItsRangeEndsTheStreamAndOffersACheckpoint(t *testing.T) {
+	s := storeWith(t, alice[0], alice[1], alice[7], bob[0], bob[1], bob[2], bob[3])
+	st.Must(t, s.SetFloors(st.After(alice[6])))
+	s.SetGone(st.Alice, 8)
+	f := stream.Follow(s, nil)
+	gap := expect(t, f, "a1 b1 a2 b2 b3 b4 gap(a3-7)")[6]
+	st.Save(t, s, 0, bob[4])
+	expect(t, f, "")
+	expect(t, stream.Follow(s, gap.Cursor), "b5 gap(a3-7)")
+	expect(t, stream.Follow(s, gap.Checkpoint), "a8 b5")
+}
+
+func TestAProducerThatTheCursorOmitsIsNotJumpedOver(t *testing.T) {
+	s := storeWith(t, alice[0], bob[5])
+	st.Must(t, s.SetFloors(st.After(bob[4])))
+	behind, nearer := stream.Follow(s, after(alice[0])), stream.Follow(s, stream.Cursor{st.After(alice[0]), st.After(bob[3])})
+	expect(t, behind, "")
+	expect(t, nearer, "")
+	expectWanted(t, s, 1)
+	s.SetGone(st.Bob, 4)
+	expect(t, behind, "gap(b1-3)")
+	expect(t, nearer, "")
+	expectWanted(t, s, 5)
+}
+
+func TestAnOldFindingThatBlocksAreGoneIsCheckedAgain(t *testing.T) {
+	s := storeWith(t)
+	st.Must(t, s.SetFloors(st.After(alice[3])))
+	s.SetGone(st.Alice, 5)
+	st.Must(t, s.Prune(0))
+	expect(t, stream.Follow(s, nil), "gap(a1-4)")
+	st.Must(t, s.Prune(0))
+	expect(t, stream.Follow(s, nil), "")
+	expectWanted(t, s, 1)
+}
+
+func TestADamagedBlockIsWaitedFor(t *testing.T) {
+	disk := memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, alice[0], alice[1], bob[0])
+	disk.Flip("0000000000000001.seg", 230)
+	f := stream.Follow(s, nil)
+	expect(t, f, "b1")
+	st.Save(t, s, 0, alice[0])
+	expect(t, f, "a1 a2")
+}
+
+func TestOfTwoVersionsOneIsDeliveredAfterTheConflict(t *testing.T) {
+	expect(t, stream.Follow(storeWith(t, alice[0], alice[1], fork[0]), nil), "a1 conflict(a2) a2")
+	// The version that a later block names is the better guess.
+	expect(t, stream.Follow(storeWith(t, alice[0], alice[1], fork[0], fork[1]), nil), "a1 conflict(a2) a2' a3'")
+	// But a stream stays on the branch of its cursor for as long as that goes on.
+	s := storeWith(t, slices.Concat(fork[:3], alice[:3])...)
+	expect(t, stream.Follow(s, after(alice[1])), "conflict(a2) conflict(a3) a3 a4'")
+}
+
+func TestALateVersionIsToldToOpenAndResumedStreamsUnderOneID(t *testing.T) {
+	s := storeWith(t, alice[:4]...)
+	f := stream.Follow(s, nil)
+	expect(t, f, "a1 a2 a3 a4")
+	st.Save(t, s, 0, fork[0])
+	open := expect(t, f, "conflict(a2)")[0]
+	resumed := expect(t, stream.Follow(storeWith(t, fork[0], alice[1]), open.Cursor), "conflict(a2)")[0]
+	if open.ID != resumed.ID || open.ID == stream.ConflictID(st.Alice, 3) ||
+		len(open.Hashes) != 2 || !slices.Equal(open.Hashes, resumed.Hashes) {
+		t.Fatalf("one conflict is told as %+v and %+v", open, resumed)
+	}
+}
+
+func TestAConflictComesBeforeABlockThatDoesNotExtendTheCursor(t *testing.T) {
+	s := storeWith(t, alice[0], alice[1], fork[1])
+	f := stream.Follow(s, nil)
+	if hashes := expect(t, f, "a1 a2 conflict(a2) a3'")[2].Hashes; !slices.Contains(hashes, fork[0].Header.Hash) {
+		t.Fatalf("the conflict leaves out the named version: %v", hashes)
+	}
+	st.Save(t, s, 0, fork[0], fork[2])
+	expect(t, f, "a4'")
+}
+
+func TestACursorThatNamesAnotherVersionIsAConflict(t *testing.T) {
+	expect(t, stream.Follow(storeWith(t, alice[:2]...), after(fork[0])), "conflict(a2)")
+	expect(t, stream.Follow(storeWith(t, alice[2]), after(fork[0])), "conflict(a2) a3")
+}
+
+func TestTwoHeadersForOneBodyAreOneDelivery(t *testing.T) {
+	twin := st.Block(st.Alice, 2, alice[0].Header.Hash, alice[1].Body)
+	twin.Header.Beta++
+	expect(t, stream.Follow(storeWith(t, alice[0], alice[1], twin, alice[2]), nil), "a1 a2 a3")
+}
+
+func TestWaitingConsumersMissNothingWhileTheStoreSavesAndPrunes(t *testing.T) {
+	s, chain := storeWith(t), st.Chain(st.Alice, 300)
+	var consumers sync.WaitGroup
+	for _, name := range []string{"one", "two", "three"} {
+		st.Must(t, s.CreateConsumer(name, nil))
+		consumers.Go(func() {
+			f := stream.Follow(s, nil)
+			for seen := 0; seen < len(chain); {
+				changed := s.Changed()
+				e, ok, err := f.NextBody()
+				if !ok && err == nil {
+					<-changed
+					continue
+				}
+				if err = errors.Join(err, s.Ack(name, e.Cursor)); err != nil || !bytes.Equal(e.Body, chain[seen].Body) {
+					t.Errorf("delivery %d is %+v, %v", seen+1, e, err)
+					return
+				}
+				seen++
+			}
+		})
+	}
+	now := st.Retention
+	for _, item := range chain {
+		st.Save(t, s, now, item)
+		now += st.Retention
+		st.Must(t, s.Prune(now))
+	}
+	consumers.Wait()
+}

@@ -49,6 +49,7 @@ func (s *Store) dropDamaged(e *entry) (dropped bool) {
 		}
 		h.delete(e)
 		s.release(e)
+		e.segment.damaged.Store(true)
 		s.stats.DamagedBlocks++
 		if len(s.damaged) < maxDamaged {
 			s.damaged = append(s.damaged, e.header)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,8 @@ type segment struct {
 	size    int64
 	entries []*entry // until it is sealed
 	live    int      // blocks in the index; guarded by mu
+	// damaged ends the appending, since the open file may have been deleted or cut short.
+	damaged atomic.Bool
 }
 
 func (g *segment) file(suffix string) string { return fmt.Sprintf("%016x%s", g.id, suffix) }
@@ -96,7 +99,8 @@ func (s *Store) room() (bytes int64, records int) {
 func (s *Store) openTail() error {
 	if s.tail != nil {
 		bytes, records := s.room()
-		if bytes > 0 && records > 0 && s.clock-s.lastSegment().entries[0].saved < segmentSpan {
+		g := s.lastSegment()
+		if bytes > 0 && records > 0 && s.clock-g.entries[0].saved < segmentSpan && !g.damaged.Load() {
 			return nil
 		}
 		s.seal()

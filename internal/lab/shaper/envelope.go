@@ -1,0 +1,56 @@
+package shaper
+
+import (
+	"encoding/binary"
+	"iter"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// A real packet is an envelope: a header, then one or more frames.
+//
+//	header: run (4 bytes), sending node (4), serial number on this path (4)
+//	frame:  modelled arrival in nanoseconds (8), length (2), the node's datagram
+const (
+	headerSize = 12
+	stampSize  = 10
+	// MinPacket is the real packet that the largest datagram needs.
+	MinPacket = headerSize + stampSize + wire.MaxDatagram
+)
+
+type header struct{ run, from, serial uint32 }
+
+func (h header) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint32(b, h.run)
+	b = binary.BigEndian.AppendUint32(b, h.from)
+	return binary.BigEndian.AppendUint32(b, h.serial)
+}
+
+func appendFrame(b []byte, at time.Duration, datagram []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, uint64(at))
+	b = binary.BigEndian.AppendUint16(b, uint16(len(datagram)))
+	return append(b, datagram...)
+}
+
+// cutHeader splits an envelope into its header and its frames.
+func cutHeader(b []byte) (h header, rest []byte, ok bool) {
+	if len(b) < headerSize {
+		return h, nil, false
+	}
+	h = header{binary.BigEndian.Uint32(b), binary.BigEndian.Uint32(b[4:]), binary.BigEndian.Uint32(b[8:])}
+	return h, b[headerSize:], true
+}
+
+// frames yields each frame's time and datagram, up to the first that is malformed.
+func frames(b []byte) iter.Seq2[time.Duration, []byte] {
+	return func(yield func(time.Duration, []byte) bool) {
+		for len(b) >= stampSize {
+			at, size := time.Duration(binary.BigEndian.Uint64(b)), int(binary.BigEndian.Uint16(b[8:]))
+			if b = b[stampSize:]; size > min(len(b), wire.MaxDatagram) || !yield(at, b[:size]) {
+				return
+			}
+			b = b[size:]
+		}
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
-const minQueueBytes = 64 << 10
+const minQueueBytes = 64_000
 
 // pipe is one direction of an access link: a drop-tail queue, then a lossy wire.
 type pipe struct {

@@ -33,6 +33,7 @@ func Merge(parts []*Record) (*Record, error) {
 			}
 		}
 		whole.Tolerance = max(whole.Tolerance, part.Tolerance)
+		whole.Outside = append(whole.Outside, part.Outside...)
 		whole.Hosts = append(whole.Hosts, part.Hosts...)
 		whole.Nodes = append(whole.Nodes, part.Nodes...)
 	}

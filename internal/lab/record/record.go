@@ -31,8 +31,10 @@ type Record struct {
 	// Tolerance is how far apart two times must be before their order proves anything: zero in a
 	// simulation, and on real machines the lag between an event and its time stamp.
 	Tolerance time.Duration
-	Hosts     []Host  // one for each machine of a real run
-	Nodes     []*Node // in a whole run, one for each node of the plan, in order
+	// Outside is partitions that were made from outside the lab, and so are in no plan.
+	Outside []plan.Fault `json:",omitempty"`
+	Hosts   []Host       // one for each machine of a real run
+	Nodes   []*Node      // in a whole run, one for each node of the plan, in order
 }
 
 // Host is one machine of a real run.

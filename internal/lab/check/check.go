@@ -1,0 +1,99 @@
+// Package check judges a record against the five promises and works out a run's figures. It is the
+// same for simulated and real runs.
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// These times are the promises' own. They are not taken from the product, which they test.
+const (
+	deadline  = 10 * time.Second // for a block to reach a node
+	settling  = 5 * time.Second  // for which a node must have been up to give a sample
+	retention = time.Hour
+)
+
+// maxDetails is how many violations of one rule are spelt out.
+const maxDetails = 10
+
+type checker struct {
+	plan     *plan.Plan
+	record   *record.Record
+	topology *link.Topology
+	result   *Result
+	cuts     []span // when each of the topology's cuts is in force
+	nodes    []*node
+	catalogue
+}
+
+// Run judges the whole record of a plan's run. It fails only if the two do not belong together.
+func Run(p *plan.Plan, r *record.Record) (*Result, error) {
+	if err := belongTogether(p, r); err != nil {
+		return nil, err
+	}
+	whole := *p
+	whole.Faults = slices.Concat(p.Faults, r.Outside)
+	c := &checker{plan: &whole, record: r, topology: whole.Topology(), result: &Result{
+		Mode: r.Mode, Strategy: r.Strategy, Seed: p.Seed, Beta: p.Beta, Nodes: len(p.Initial()), Plan: &whole,
+		Violations: []Violation{}, Broken: map[Rule]int{}, PerBlock: []BlockFigures{},
+	}}
+	if r.Scenario != nil {
+		c.result.Scenario = r.Scenario.Name
+	}
+	c.tracePresence()
+	c.catalogueBlocks()
+	for _, n := range c.nodes {
+		c.traceDisk(n)
+	}
+	c.checkPublishes()
+	c.checkStreams()
+	c.checkArrivals()
+	c.checkReadiness()
+	c.checkUpload()
+	c.checkVotes()
+	c.sumCosts()
+	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
+	return c.result, nil
+}
+
+func belongTogether(p *plan.Plan, r *record.Record) error {
+	if len(r.Nodes) != len(p.Nodes) {
+		return fmt.Errorf("the record has %d nodes and its plan %d", len(r.Nodes), len(p.Nodes))
+	}
+	for i, n := range r.Nodes {
+		if n.Index != i {
+			return fmt.Errorf("the record has node %d in place %d", n.Index, i)
+		}
+		for _, publish := range n.Publishes {
+			if publish.Slot < 0 || publish.Slot >= len(p.Slots) || p.Slots[publish.Slot].Producer != i {
+				return fmt.Errorf("node %d published slot %d, which the plan does not give it", i, publish.Slot)
+			}
+		}
+	}
+	for _, f := range r.Outside {
+		if f.Kind != scenario.Partition || slices.ContainsFunc(f.Nodes, func(i int) bool { return i < 0 || i >= len(p.Nodes) }) {
+			return fmt.Errorf("a fault from outside must be a partition of nodes 0 to %d", len(p.Nodes)-1)
+		}
+	}
+	return nil
+}
+
+func (c *checker) violate(rule Rule, format string, args ...any) {
+	if c.result.Broken[rule]++; c.result.Broken[rule] <= maxDetails {
+		c.result.Violations = append(c.result.Violations, Violation{rule.Promise(), rule, fmt.Sprintf(format, args...)})
+	}
+}
+
+// dueBy returns the end of the ten seconds that begin at a time, or of the run if that comes first.
+func (c *checker) dueBy(at time.Duration) time.Duration { return min(at+deadline, c.plan.End) }
+
+// stamp prints a time.
+func stamp(at time.Duration) string { return fmt.Sprintf("%.3f s", at.Seconds()) }

@@ -1,0 +1,94 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// keptVersions is how many versions of one sequence number a node must keep.
+const keptVersions = 2
+
+// traceDisk replays a node's restarts, saves and inventories, to find when it held each block and
+// whether it lost any that it had saved.
+func (c *checker) traceDisk(n *node) {
+	type change struct {
+		at    time.Duration
+		apply func()
+	}
+	var changes []change
+	for _, a := range n.History {
+		if a.Do == plan.Start && losesDisk(a) {
+			changes = append(changes, change{a.At, func() { c.replaceDisk(n, a) }})
+		}
+	}
+	saved := map[*version]bool{}
+	save := func(at time.Duration, v *version) {
+		saved[v] = true
+		changes = append(changes, change{at, func() { v.held[n.Index].set(at, true) }})
+	}
+	for _, s := range n.Saves {
+		if v := c.byName[s.Block]; v != nil {
+			save(s.At, v)
+		} else {
+			c.violate(SavedFalse, "%v saved a block %d at %s that was never published", n, s.Seq, stamp(s.At))
+		}
+	}
+	for _, p := range n.Publishes { // an answer is the producer's claim that it has saved the block
+		if v := c.byName[p.Answer]; v != nil && !saved[v] {
+			save(p.At, v)
+		}
+	}
+	for _, inventory := range n.Inventories {
+		changes = append(changes, change{inventory.At, func() { c.compareDisk(n, inventory) }})
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	for _, change := range changes {
+		change.apply()
+	}
+}
+
+func losesDisk(a plan.Action) bool { return a.Disk == scenario.Empty || a.Disk == scenario.Old }
+
+func (c *checker) replaceDisk(n *node, a plan.Action) {
+	for _, v := range c.versions {
+		held := &v.held[n.Index]
+		held.set(a.At, a.Disk == scenario.Old && held.contains(-c.record.Tolerance-1))
+	}
+}
+
+func (c *checker) compareDisk(n *node, inventory record.Inventory) {
+	at, rotten := inventory.At, n.rotted <= inventory.At
+	found := map[*version]bool{}
+	for _, b := range inventory.Blocks {
+		if v := c.byName[b]; v != nil {
+			found[v] = true
+		} else if !rotten {
+			c.violate(SavedFalse, "%v holds a block %d at %s that was never published", n, b.Seq, stamp(at))
+		}
+	}
+	for _, v := range c.versions {
+		held := &v.held[n.Index]
+		switch {
+		case found[v]:
+			held.set(at, true)
+		case !held.covers(at-c.record.Tolerance, at): // not saved, or saved during the reading
+		case rotten && at+deadline > c.plan.End: // damage found too late to fetch the block again
+		default:
+			held.set(at, false)
+			if !rotten && v.retained(at) && len(c.byPlace[positionOf(v.Block)]) <= keptVersions {
+				c.violate(SavedLost, "%v saved %v, but it is not on its disk at %s", n, v, stamp(at))
+			}
+		}
+	}
+}
+
+// unreported reports whether a real process was killed so soon after a time that the news of a save
+// may have died with it.
+func (c *checker) unreported(n *node, at time.Duration) bool {
+	return c.record.Tolerance > 0 && !n.online.covers(at-c.record.Tolerance, at+c.record.Tolerance)
+}

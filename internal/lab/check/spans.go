@@ -1,0 +1,78 @@
+package check
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/plan"
+)
+
+// span runs from one time up to, but without, another.
+type span struct{ from, to time.Duration }
+
+// meets reports whether any moment from first to last lies in s.
+func (s span) meets(first, last time.Duration) bool { return s.from <= last && first < s.to }
+
+// spans is a set of times. Its parts are in order, and none touch.
+type spans []span
+
+// set puts every time from at on into the set or out of it. Calls come in order of time.
+func (s *spans) set(at time.Duration, in bool) {
+	switch last := len(*s) - 1; {
+	case in && !s.open():
+		*s = append(*s, span{at, plan.Forever})
+	case !in && s.open():
+		(*s)[last].to = at
+	}
+}
+
+// open reports whether the set runs on for ever.
+func (s spans) open() bool { return len(s) > 0 && s[len(s)-1].to == plan.Forever }
+
+// covers reports whether every moment from first to last is in the set.
+func (s spans) covers(first, last time.Duration) bool {
+	for _, part := range s {
+		if part.from <= first && last < part.to {
+			return true
+		}
+	}
+	return false
+}
+
+func (s spans) contains(at time.Duration) bool { return s.covers(at, at) }
+
+// next returns the first time in the set that is not before at, or plan.Forever.
+func (s spans) next(at time.Duration) time.Duration {
+	for _, part := range s {
+		if at < part.to {
+			return max(at, part.from)
+		}
+	}
+	return plan.Forever
+}
+
+func (s spans) and(other spans) spans {
+	var both spans
+	for _, a := range s {
+		for _, b := range other {
+			if part := (span{max(a.from, b.from), min(a.to, b.to)}); part.from < part.to {
+				both = append(both, part)
+			}
+		}
+	}
+	return both
+}
+
+func (s spans) not() spans {
+	var rest spans
+	from := -plan.Forever
+	for _, part := range s {
+		if from < part.from {
+			rest = append(rest, span{from, part.from})
+		}
+		from = part.to
+	}
+	if from < plan.Forever {
+		rest = append(rest, span{from, plan.Forever})
+	}
+	return rest
+}

@@ -1,0 +1,143 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+// deliveryLag is how long before the end a block must be saved for its delivery to be owed.
+const deliveryLag = 2 * time.Second
+
+// application is one node's consumer, as far as its log has been read.
+type application struct {
+	*checker
+	n           *node
+	cursor      map[ident.Key]record.Block
+	seen        map[record.Block]bool
+	told        map[position]bool   // conflicts
+	conflictIDs map[position]string // shared by all applications
+	ended       bool                // by a gap, and not resumed
+	leftOut     map[ident.Key]uint64
+}
+
+func (c *checker) checkStreams() {
+	conflictIDs := map[position]string{}
+	for _, n := range c.nodes {
+		a := application{
+			checker: c, n: n, cursor: map[ident.Key]record.Block{}, seen: map[record.Block]bool{},
+			told: map[position]bool{}, conflictIDs: conflictIDs, leftOut: map[ident.Key]uint64{},
+		}
+		n.delivered = map[position]time.Duration{}
+		for _, e := range n.Stream {
+			a.read(e)
+		}
+		a.checkEnd()
+	}
+}
+
+func (a *application) read(e record.Event) {
+	switch e.Kind {
+	case record.Delivery:
+		a.ended = false
+		a.checkBytes(e)
+		a.checkOrder(e)
+	case record.Conflict:
+		a.checkConflict(e)
+	case record.Gap:
+		a.ended = true
+		a.checkGone(e, e.Seq, e.Last)
+	case record.Start:
+		if at := a.cursor[e.Producer].Seq; e.Seq > at+1 {
+			if len(a.seen) > 0 {
+				a.violate(OutOfOrder, "the stream at %v began again at %s, and jumped to block %d", a.n, stamp(e.At), e.Seq)
+			}
+			a.checkGone(e, at+1, e.Seq-1)
+			a.jump(record.Block{Producer: e.Producer, Seq: e.Seq - 1})
+		}
+	case record.Checkpoint:
+		if a.ended = false; e.Seq > a.cursor[e.Producer].Seq {
+			a.jump(e.Block)
+		}
+	}
+}
+
+func (a *application) jump(to record.Block) {
+	a.cursor[to.Producer], a.leftOut[to.Producer] = to, to.Seq
+}
+
+func (a *application) checkBytes(e record.Event) {
+	switch v := a.byName[e.Block]; {
+	case v == nil:
+		a.violate(Corrupt, "%v delivered a block %d at %s that was never published", a.n, e.Seq, stamp(e.At))
+	case e.Got != v.Hash:
+		a.violate(Corrupt, "%v delivered %v with other bytes at %s", a.n, v, stamp(e.At))
+	case v.savedAt(a.n) > e.At+a.record.Tolerance && !a.unreported(a.n, e.At):
+		a.violate(ShownUnsaved, "%v delivered %v at %s, before it had saved it", a.n, v, stamp(e.At))
+	}
+}
+
+func (a *application) checkOrder(e record.Event) {
+	at, place, v := a.cursor[e.Producer], positionOf(e.Block), a.byName[e.Block]
+	_, known := a.n.delivered[place]
+	switch {
+	case v == nil: // reported as corrupt
+	case a.seen[e.Block]:
+		a.violate(Repeated, "%v delivered %v again at %s", a.n, v, stamp(e.At))
+	case known && a.told[place]: // the other side of a conflict
+	case e.Seq != at.Seq+1:
+		a.violate(OutOfOrder, "%v delivered %v at %s, after block %d", a.n, v, stamp(e.At), at.Seq)
+	case at.Hash != ident.Hash{} && len(v.prevs) > 0 && !slices.Contains(v.prevs, at.Hash) && !a.told[positionOf(at)]:
+		a.violate(ConflictUntold, "%v delivered %v, whose predecessor is not the cursor's, with no conflict event", a.n, v)
+	}
+	if a.seen[e.Block] = true; !known {
+		a.n.delivered[place] = e.At
+	}
+	if e.Seq >= at.Seq {
+		a.cursor[e.Producer] = e.Block
+	}
+}
+
+func (a *application) checkConflict(e record.Event) {
+	place := positionOf(e.Block)
+	a.told[place], a.conflictIDs[place] = true, cmp.Or(a.conflictIDs[place], e.ID)
+	if len(a.byPlace[place]) < 2 {
+		a.violate(FalseConflict, "%v told of a conflict over number %d at %s, but no two such blocks were saved", a.n, e.Seq, stamp(e.At))
+	} else if e.ID == "" || e.ID != a.conflictIDs[place] {
+		a.violate(FalseConflict, "%v called the conflict over number %d %q, and it was %q before", a.n, e.Seq, e.ID, a.conflictIDs[place])
+	}
+}
+
+// checkGone holds that a range which the stream passes over has no retained block that was to be had.
+func (a *application) checkGone(e record.Event, first, last uint64) {
+	for _, v := range a.versions {
+		if v.Producer == e.Producer && first <= v.Seq && v.Seq <= last && v.retained(e.At) &&
+			(v.held[a.n.Index].contains(e.At) && a.n.rotted > e.At || a.obtainable(v, a.n, max(e.At-deadline, v.publish.At+settling), e.At)) {
+			a.violate(FalseGap, "%v passed over %v at %s, though it was retained and to be had", a.n, v, stamp(e.At))
+			return
+		}
+	}
+}
+
+// checkEnd holds that the application has all that its node could have given it.
+func (a *application) checkEnd() {
+	n, end := a.n, a.plan.End
+	if a.ended || !n.saves.and(n.app).covers(end-deliveryLag, end) {
+		return
+	}
+	held := func(v *version) bool { return v.held[n.Index].covers(end-deliveryLag, end) && v.retained(end) }
+	for _, v := range a.versions {
+		place, at := positionOf(v.Block), a.cursor[v.Producer].Seq
+		rivals := a.byPlace[place]
+		switch {
+		case !held(v):
+		case v.Seq == at+1:
+			a.violate(Undelivered, "%v saved %v, but never delivered it", n, v)
+		case v.Seq <= at && v.Seq > a.leftOut[v.Producer] && v != rivals[0] && held(rivals[0]) && !a.told[place]:
+			a.violate(ConflictUntold, "%v holds %v and its rival, but never told of the conflict", n, v)
+		}
+	}
+}

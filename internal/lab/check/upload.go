@@ -1,0 +1,183 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// leastCounted is the size that a smaller block counts as in the bounds.
+const leastCounted = 64_000
+
+// duty is what one node was handed, and what it sent, of one block.
+type duty struct {
+	n      *node
+	sent   link.Sent
+	handed bool
+	depth  int
+}
+
+func (c *checker) checkUpload() {
+	duties := map[*version][]*duty{}
+	for _, n := range c.nodes {
+		if n.cheats {
+			continue
+		}
+		of := func(v *version) *duty {
+			if last := len(duties[v]) - 1; last < 0 || duties[v][last].n != n {
+				duties[v] = append(duties[v], &duty{n: n, depth: ident.MaxDepth})
+			}
+			return duties[v][len(duties[v])-1]
+		}
+		for ref, sent := range n.Traffic.Blocks {
+			if v := c.byRef[ref]; v != nil && sent != nil {
+				of(v).sent.Add(*sent)
+			}
+		}
+		for ref, depth := range n.Handed {
+			if v := c.byRef[ref]; v != nil {
+				d := of(v)
+				d.handed, d.depth = true, min(d.depth, max(0, depth))
+			}
+		}
+	}
+	space := c.idSpace()
+	for _, v := range c.measured {
+		c.checkBlockUpload(v, duties[v], space)
+	}
+	c.averageUpload()
+}
+
+func (c *checker) checkBlockUpload(v *version, duties []*duty, space idSpace) {
+	unit, u := float64(max(v.slot.Size, leastCounted)), &c.result.Upload
+	relays, sum := 0, 0.0
+	for _, d := range duties {
+		rule, most := RelayBound, &u.MaxRelay
+		if d.n == v.producer {
+			rule, most, d.handed, d.depth = ProducerBound, &u.MaxProducer, true, 0
+		}
+		buckets := space.buckets(d.n, d.depth, c.dueBy(v.publish.At))
+		// A subtree that holds only the node itself gives it no work, and must not thin out the mean.
+		if buckets == 0 && total(d.sent.Payload) == 0 {
+			continue
+		}
+		all := float64(total(d.sent.Wire)) / unit
+		relays, sum, *most = relays+1, sum+all, max(*most, all)
+
+		pushed := unasked(d.sent.Wire)
+		if c.plan.Beta == 1 {
+			pushed = unasked(d.sent.Payload)
+		}
+		switch bound := c.plan.Beta * buckets; {
+		case unasked(d.sent.Payload) == 0:
+		case !d.handed:
+			c.violate(UnhandedPush, "%v was handed no subtree of %v, but pushed %d bytes of it", d.n, v, pushed)
+		case float64(pushed) > float64(bound)*unit:
+			c.violate(rule, "%v pushed %.3f block sizes of %v; its %d non-empty buckets from depth %d allow %d",
+				d.n, float64(pushed)/unit, v, buckets, d.depth, bound)
+		}
+	}
+	mean := ratio(sum, float64(relays))
+	v.figures.Relays, v.figures.RelayMean, u.RelayMeanWorstBlock = relays, mean, max(u.RelayMeanWorstBlock, mean)
+	if limit := c.plan.Beta + 2; mean > float64(limit) {
+		c.violate(RelayMean, "the %d nodes that relayed %v uploaded %.2f block sizes on average; %d are allowed", relays, v, mean, limit)
+	}
+}
+
+func total(bytes [wire.Classes]int64) (sum int64) {
+	for _, n := range bytes {
+		sum += n
+	}
+	return sum
+}
+
+// asked is repair as the promise defines it: whatever its receiver asked for, live or old.
+func asked(bytes [wire.Classes]int64) int64   { return bytes[wire.Repair] + bytes[wire.CatchUp] }
+func unasked(bytes [wire.Classes]int64) int64 { return total(bytes) - asked(bytes) }
+
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return a / b
+}
+
+// load returns the measured blocks that a node had a part in: it ran at the publish, or saved them
+// later. Dividing by all blocks would let the dead thin out every mean.
+func (c *checker) load(n *node) (blocks int, bytes float64) {
+	for _, v := range c.measured {
+		if n.running.contains(v.publish.At) || v.savedAt(n) < plan.Forever {
+			blocks, bytes = blocks+1, bytes+float64(v.slot.Size)
+		}
+	}
+	return blocks, bytes
+}
+
+func (c *checker) averageUpload() {
+	var all link.Sent
+	var load float64
+	sentBy, loadOf := map[string]float64{}, map[string]float64{}
+	for _, n := range c.nodes {
+		if !n.cheats {
+			_, bytes := c.load(n)
+			sent := n.Traffic.Sent
+			sent.Wire[wire.Votes] = 0
+			all.Add(sent)
+			sentBy[n.class] += float64(total(sent.Wire))
+			load, loadOf[n.class] = load+bytes, loadOf[n.class]+bytes
+		}
+	}
+	u := &c.result.Upload
+	u.Mean, u.RepairMean = ratio(float64(total(all.Wire)), load), ratio(float64(asked(all.Wire)), load)
+	u.ByLink, u.ByClass = map[string]float64{}, map[string]float64{}
+	for class, sent := range sentBy {
+		u.ByLink[class] = ratio(sent, loadOf[class])
+	}
+	for class := range wire.Classes {
+		if class != wire.Votes {
+			u.ByClass[class.String()] = ratio(float64(all.Wire[class]), load)
+		}
+	}
+}
+
+// idSpace is every node of the run, in order of ID.
+type idSpace []resident
+
+type resident struct {
+	id    ident.ID
+	since time.Duration
+}
+
+func (c *checker) idSpace() idSpace {
+	space := make(idSpace, len(c.nodes))
+	for i, n := range c.nodes {
+		space[i] = resident{n.spec.Key.ID(), n.firstUp}
+	}
+	slices.SortFunc(space, func(a, b resident) int { return a.id.Compare(b.id) })
+	return space
+}
+
+func (s idSpace) within(subtree ident.Subtree) idSpace {
+	s = s[sort.Search(len(s), func(i int) bool { return s[i].id.Top() >= subtree.Bits }):]
+	return s[:sort.Search(len(s), func(i int) bool { return s[i].id.Top() > subtree.Last() })]
+}
+
+// buckets counts n's buckets, from a depth down, that hold a node which had started by a time. Dead
+// nodes count, since a relay cannot know of a death at once.
+func (s idSpace) buckets(n *node, depth int, by time.Duration) (count int) {
+	id := n.spec.Key.ID()
+	for ; depth < ident.MaxDepth; depth++ {
+		if s = s.within(id.Subtree(depth)); len(s) == 1 {
+			break
+		}
+		if slices.ContainsFunc(s.within(id.Bucket(depth)), func(r resident) bool { return r.since <= by }) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,223 @@
+package check
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/network"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	promisedVoteRate = 5000 // votes a second that must cause no loss
+	// One in so many may be refused at a voter, lost over all nodes, and lost at one node.
+	refusedOneIn, lostOneIn, unluckyOneIn = 1000, 1000, 100
+	// voteLag is how long before the end a vote must be cast to be owed.
+	voteLag = 2 * time.Second
+)
+
+// ballot is the votes of a run, sorted into sets.
+type ballot struct {
+	*checker
+	schedule *plan.Schedule
+	accepted voteSet // measured, and taken by their voter's node
+	owed     voteSet // of those, the ones that must reach every node that is there to get them
+	promised voteSet // not near a time with more votes than promised
+	// byCut holds, for each cut, the votes of unpicked and of picked voters that it may have stopped.
+	byCut [][2]voteSet
+}
+
+func (c *checker) checkVotes() {
+	b := &ballot{checker: c, schedule: c.plan.Schedule()}
+	b.accepted, b.promised = b.between(0, 0), b.between(-plan.Forever, plan.Forever)
+	for i, phase := range c.plan.Votes.Phases {
+		until := c.plan.Duration
+		if i+1 < len(c.plan.Votes.Phases) {
+			until = c.plan.Votes.Phases[i+1].From
+		}
+		if phase.Rate > promisedVoteRate {
+			b.promised.remove(b.between(phase.From-deadline, until+deadline))
+		}
+	}
+	for _, n := range c.nodes {
+		b.checkCasts(n)
+		b.checkDeliveries(n)
+	}
+	b.findOwed()
+	b.checkLoss()
+	b.averageUpload()
+	if v := &c.result.Votes; v.Offered == 0 {
+		v.Accepted, v.Delivered, v.WorstNode, v.P95 = 1, 1, 1, 0
+	} else {
+		v.Accepted = float64(b.accepted.size()) / float64(v.Offered)
+	}
+}
+
+// between returns the votes that are scheduled from one time up to, but without, another.
+func (b *ballot) between(from, to time.Duration) voteSet {
+	s := newVoteSet(b.schedule.Len())
+	s.addRange(b.schedule.Before(from), b.schedule.Before(to))
+	return s
+}
+
+// checkCasts judges what a voter's node took. While no fault has hit the node, a vote that the
+// driver never offered counts as refused.
+func (b *ballot) checkCasts(n *node) {
+	var limit env.Bucket
+	healthy, refused := 0, 0
+	for v := range b.schedule.Of(n.Index) {
+		if v.At < 0 {
+			continue
+		}
+		accepted, spared := n.Votes.Accepted.Has(v.Nth), n.hit > v.At+voteLag
+		if accepted {
+			b.accepted.add(v.ID)
+		}
+		if accepted || spared || n.Votes.Refused.Has(v.Nth) {
+			b.result.Votes.Offered++
+		}
+		rate := network.DefaultLimits.VotesPerSecond
+		// An event that raises the rate beyond the promised one hits every voter.
+		flooded := !b.promised.has(v.ID) && b.plan.Votes.Phases[0].Rate <= promisedVoteRate
+		if limit.Take(v.At, 1, rate, rate) && spared && !flooded {
+			if healthy++; !accepted {
+				refused++
+			}
+		}
+	}
+	if refused*refusedOneIn > healthy {
+		b.violate(VotesRefused, "no fault had hit %v, but it refused %d of its %d votes", n, refused, healthy)
+	}
+}
+
+func (b *ballot) checkDeliveries(n *node) {
+	if n.Votes.Repeated > 0 {
+		b.violate(VoteRepeated, "%v delivered votes again %d times", n, n.Votes.Repeated)
+	}
+	if n.Votes.Forged > 0 {
+		b.violate(VoteForged, "%v delivered %d votes that no voter had cast", n, n.Votes.Forged)
+	}
+	for _, id := range n.Votes.Stale {
+		if id < 0 || id >= b.schedule.Len() {
+			continue
+		}
+		// A paused voter signs late, and a wrong clock moves the times that a node compares.
+		v := b.schedule.Vote(id)
+		if b.nodes[v.Voter].hears.covers(v.At, v.At+voteLag) && !n.wrongClock() {
+			b.violate(VoteStale, "%v delivered a vote of %s after it had started again", n, stamp(v.At))
+			return
+		}
+	}
+}
+
+func (n *node) wrongClock() bool {
+	return slices.ContainsFunc(n.History, func(a plan.Action) bool { return a.State.ClockOffset != 0 })
+}
+
+// present returns the votes for whose whole window n is there: from 5 s before to 10 s after.
+func (b *ballot) present(n *node) voteSet {
+	s := newVoteSet(b.schedule.Len())
+	for _, part := range n.hears {
+		s.addRange(b.schedule.Before(part.from+settling), b.schedule.Before(part.to-deadline))
+	}
+	for v := range b.schedule.Of(n.Index) {
+		s.drop(v.ID)
+	}
+	return s
+}
+
+// findOwed keeps a vote whose voter stayed, or that got out to a node which stayed. Votes are not
+// confirmed, so one that died with its voter is owed to nobody.
+func (b *ballot) findOwed() {
+	b.owed = b.between(0, 0)
+	for _, n := range b.nodes {
+		got := b.present(n)
+		got.keep(b.got(n))
+		b.owed.merge(got)
+	}
+	b.byCut = make([][2]voteSet, len(b.cuts))
+	for k := range b.byCut {
+		b.byCut[k] = [2]voteSet{b.between(0, 0), b.between(0, 0)}
+	}
+	for id := range b.schedule.Len() {
+		v := b.schedule.Vote(id)
+		voter, from, to := b.nodes[v.Voter], v.At-settling, b.dueBy(v.At)
+		if voter.hears.covers(from, to) {
+			b.owed.add(id)
+		} else if voter.wrongClock() {
+			b.owed.drop(id)
+		}
+		for k, cut := range b.cuts {
+			if cut.meets(from, to) {
+				b.byCut[k][b.side(k, voter)].add(id)
+			}
+		}
+	}
+	b.owed.keep(b.accepted)
+	b.owed.keep(b.between(0, b.plan.End-voteLag))
+}
+
+func (b *ballot) got(n *node) voteSet { return voteSetOf(n.Votes.Got, b.schedule.Len()) }
+
+func (b *ballot) side(cut int, n *node) int {
+	if b.topology.Cuts[cut].Picked[n.Index] {
+		return 1
+	}
+	return 0
+}
+
+func (b *ballot) checkLoss() {
+	v := &b.result.Votes
+	var latency record.Histogram
+	var promisedDue, promisedLost int64
+	v.WorstNode = 1
+	for _, n := range b.nodes {
+		due := b.present(n)
+		due.keep(b.owed)
+		for k := range b.byCut {
+			due.remove(b.byCut[k][1-b.side(k, n)])
+		}
+		lost := slices.Clone(due)
+		lost.remove(b.got(n))
+		if due.size() == 0 {
+			continue
+		}
+		latency.Merge(n.Votes.Latency, 0)
+		v.Pairs, v.Lost = v.Pairs+due.size(), v.Lost+lost.size()
+		v.WorstNode = min(v.WorstNode, 1-float64(lost.size())/float64(due.size()))
+
+		due.keep(b.promised)
+		lost.keep(b.promised)
+		promisedDue, promisedLost = promisedDue+due.size(), promisedLost+lost.size()
+		if lost.size()*unluckyOneIn > due.size() {
+			b.violate(UnluckyNode, "%v never got %d of the %d votes that it was due", n, lost.size(), due.size())
+		}
+	}
+	if promisedLost*lostOneIn > promisedDue {
+		b.violate(VotesLost, "%d of %d (vote, live node) pairs were never delivered", promisedLost, promisedDue)
+	}
+	v.Delivered = ratio(float64(v.Pairs-v.Lost), float64(v.Pairs))
+	v.WorstNode = min(v.WorstNode, v.Delivered)
+	v.P95 = seconds(latency.Rank(nthOf(latency.Count()+v.Lost, 95)))
+}
+
+// averageUpload divides by the votes that were cast while each node ran.
+func (b *ballot) averageUpload() {
+	var sent, votes int64
+	for _, n := range b.nodes {
+		if n.cheats {
+			continue
+		}
+		sent += n.Traffic.Sent.Wire[wire.Votes]
+		for _, life := range n.running {
+			during := b.between(life.from, life.to)
+			during.keep(b.accepted)
+			votes += during.size()
+		}
+	}
+	b.result.Votes.Upload = ratio(float64(sent), float64(votes)*float64(b.plan.Votes.Size+ed25519.SignatureSize))
+}

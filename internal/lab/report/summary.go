@@ -1,0 +1,160 @@
+// Package report presents the checker's results as text, JSON, HTML and SVG.
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+var promiseNames = [check.Promises]string{
+	"Saved means saved", "Everyone gets it", "Once, in order, no gaps", "No flooding", "Bursts and votes",
+}
+
+// verdict is the outcome for one promise.
+type verdict struct {
+	Number   int
+	Name     string
+	Breaches int
+	Outcome  string
+	Details  []string
+}
+
+// detailsShown is how many violations of one rule a reader is shown. The JSON has more.
+const detailsShown = 3
+
+func verdicts(r *check.Result) []verdict {
+	all := make([]verdict, check.Promises)
+	for i := range all {
+		all[i] = verdict{Number: i + 1, Name: promiseNames[i], Breaches: r.Breaches(i + 1), Outcome: "kept"}
+		if n := all[i].Breaches; n > 0 {
+			all[i].Outcome = "BROKEN: " + plural(n, "violation")
+		}
+	}
+	shown := map[check.Rule]int{}
+	for _, v := range r.Violations {
+		details := &all[v.Promise-1].Details
+		if shown[v.Rule]++; shown[v.Rule] <= detailsShown {
+			*details = append(*details, v.Detail)
+		} else if shown[v.Rule] == detailsShown+1 {
+			*details = append(*details, fmt.Sprintf("and %d more of the kind %q", r.Broken[v.Rule]-detailsShown, v.Rule))
+		}
+	}
+	return all
+}
+
+func plural(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
+
+// title names a run.
+func title(r *check.Result) string {
+	mode := "simulated nodes"
+	if r.Mode == record.Real {
+		mode = "real processes"
+	}
+	return fmt.Sprintf("%s, %s: %d %s, seed %d", printable(cmp.Or(r.Scenario, "a plan")), printable(r.Strategy), r.Nodes, mode, r.Seed)
+}
+
+// printable keeps control characters in a user's names away from the terminal.
+func printable(name string) string {
+	quoted := fmt.Sprintf("%q", name)
+	return quoted[1 : len(quoted)-1]
+}
+
+// figure is one line of the summary that text and HTML share.
+type figure struct{ Name, Value string }
+
+func figures(r *check.Result) []figure {
+	l, u, v, p, c := &r.Latency, &r.Upload, &r.Votes, &r.Publishes, &r.Cost
+	limit := "within"
+	if l.P95 > check.LatencyLimit {
+		limit = "OVER"
+	}
+	latency, votes, voteSpeed := "no samples", "none", "none"
+	if r.Samples > 0 {
+		latency = fmt.Sprintf("p50 %s, p95 %s, p99 %s: %s the %v s limit", secs(l.P50), secs(l.P95), secs(l.P99), limit, check.LatencyLimit)
+	}
+	if v.Offered > 0 {
+		votes = fmt.Sprintf("%d offered, %s accepted, %s delivered, %s at the worst node",
+			v.Offered, percent(v.Accepted), percent(v.Delivered), percent(v.WorstNode))
+		voteSpeed = fmt.Sprintf("p95 %s, upload %.2f times the signed bytes", secs(v.P95), v.Upload)
+	}
+	cost := fmt.Sprintf("%.0f peers (at most %d)", c.PeersMean, c.PeersMax)
+	if r.Mode == record.Real {
+		cost += fmt.Sprintf(", %.1f ms of CPU a block, %.0f MB resident at p95", c.CPUMsPerNodeBlock, c.RSSMBP95)
+	} else if c.MemoryMBMean > 0 {
+		cost += fmt.Sprintf(", %.2f MB of the simulator's memory", c.MemoryMBMean)
+	}
+	return []figure{
+		{"Blocks", fmt.Sprintf("%d offered, %d accepted, %d confirmed, %d skipped", p.Offered, p.Accepted, p.Confirmed, p.Skipped)},
+		{"Arrivals", fmt.Sprintf("%s, %d missed", plural(r.Samples, "sample"), r.Missed)},
+		{"Latency", latency},
+		{"Other p95s", fmt.Sprintf("floor %s, delivery %s, worst block %s, %s over %v s",
+			secs(l.FloorP95), secs(l.DeliveryP95), secs(l.WorstBlockP95), plural(l.SlowNodes, "node"), check.LatencyLimit)},
+		{"Upload", fmt.Sprintf("%.2f block sizes a node, of which repair %.2f and control %.2f", u.Mean, u.RepairMean, u.ByClass["control"])},
+		{"Relays", fmt.Sprintf("mean %.2f in the worst block (%d allowed), busiest %.1f, busiest producer %.1f",
+			u.RelayMeanWorstBlock, r.Beta+2, u.MaxRelay, u.MaxProducer)},
+		{"Votes", votes},
+		{"Vote cost", voteSpeed},
+		{"Each node", cost},
+		{"Link drops", counts(r.Drops, "")},
+		{"Node drops", counts(r.Counters, "drop_")},
+	}
+}
+
+// hostNotes says how good the clocks were and where the machines were the limit.
+func hostNotes(r *check.Result) (notes []string) {
+	const shown = 10
+	var offset, clockError check.Seconds
+	for _, h := range r.Hosts {
+		offset, clockError = max(offset, h.ClockOffset, -h.ClockOffset), max(clockError, h.ClockError)
+		for _, limit := range h.Limits {
+			notes = append(notes, printable(fmt.Sprintf("The host %s was a limit: %s", h.Name, limit)))
+		}
+	}
+	if len(notes) > shown {
+		notes = append(notes[:shown], fmt.Sprintf("--json lists %d more such limits.", len(notes)-shown))
+	}
+	if len(r.Hosts) > 1 {
+		notes = append(notes, fmt.Sprintf("%d machines; clock offsets of up to %.1f ms were corrected, to within %.1f ms.",
+			len(r.Hosts), offset*1000, clockError*1000))
+	}
+	return notes
+}
+
+func secs(s check.Seconds) string {
+	if s == check.Never {
+		return "never"
+	}
+	return fmt.Sprintf("%.3f s", s)
+}
+
+// percent shows 100% only for the whole.
+func percent(share float64) string {
+	if share == 1 {
+		return "100%"
+	}
+	return fmt.Sprintf("%.4f%%", min(100*share, 99.9999))
+}
+
+// counts lists those above zero whose names have a prefix, largest first.
+func counts[N int64 | uint64](all map[string]N, prefix string) string {
+	names := slices.Sorted(maps.Keys(all))
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(all[b], all[a]) })
+	var parts []string
+	for _, name := range names {
+		if short, ok := strings.CutPrefix(name, prefix); ok && all[name] > 0 {
+			parts = append(parts, fmt.Sprint(printable(short), " ", all[name]))
+		}
+	}
+	return cmp.Or(strings.Join(parts, ", "), "none")
+}

@@ -135,12 +135,15 @@ func (f *Follower) lateConflict() (Event, bool) {
 // step returns what follows one producer's position.
 func (f *Follower) step(at store.Position) (Event, bool) {
 	next := f.choose(at)
-	var named ident.Hash
+	known := make([]ident.Hash, 0, 2+store.MaxVersions)
+	if at.Hash != (ident.Hash{}) { // a checkpoint may not know the hash
+		known = append(known, at.Hash)
+	}
 	if next != nil {
-		named = next.Prev
+		known = append(known, next.Prev)
 	}
 	if at.Seq > 0 {
-		if e, ok := f.conflict(at.Producer, at.Seq, at.Hash, named); ok {
+		if e, ok := f.conflict(at.Producer, at.Seq, known...); ok {
 			return e, true
 		}
 	}
@@ -183,7 +186,6 @@ func (f *Follower) conflict(producer ident.Key, seq uint64, known ...ident.Hash)
 	for _, h := range f.store.Versions(producer, seq) {
 		known = append(known, h.Hash)
 	}
-	known = slices.DeleteFunc(known, func(h ident.Hash) bool { return h == ident.Hash{} })
 	if !slices.ContainsFunc(known, func(h ident.Hash) bool { return h != known[0] }) {
 		return Event{}, false
 	}

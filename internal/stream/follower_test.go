@@ -192,6 +192,11 @@ func TestAConflictComesBeforeABlockThatDoesNotExtendTheCursor(t *testing.T) {
 	expect(t, f, "a4'")
 }
 
+func TestABlockThatNamesNoPredecessorIsAConflict(t *testing.T) {
+	orphan := st.Block(st.Alice, 2, ident.Hash{}, []byte("orphan"))
+	expect(t, stream.Follow(storeWith(t, alice[0], orphan), nil), "a1 conflict(a1) a2")
+}
+
 func TestACursorThatNamesAnotherVersionIsAConflict(t *testing.T) {
 	expect(t, stream.Follow(storeWith(t, alice[:2]...), after(fork[0])), "conflict(a2)")
 	expect(t, stream.Follow(storeWith(t, alice[2]), after(fork[0])), "conflict(a2) a3")

@@ -186,7 +186,7 @@ func (b *ballot) checkLoss() {
 		if due.size() == 0 {
 			continue
 		}
-		latency.Merge(n.Votes.Latency, 0)
+		latency.Merge(n.Votes.Latency)
 		v.Pairs, v.Lost = v.Pairs+due.size(), v.Lost+lost.size()
 		v.WorstNode = min(v.WorstNode, 1-float64(lost.size())/float64(due.size()))
 

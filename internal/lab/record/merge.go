@@ -14,8 +14,8 @@ func (r *Record) SameRun(other *Record) bool {
 	return r.Mode == other.Mode && r.Strategy == other.Strategy && reflect.DeepEqual(r.Scenario, other.Scenario)
 }
 
-// Merge joins the machines' parts of one run, and moves their times to the common clock. It takes
-// over the parts' nodes. The tolerance grows by the error between the two worst clocks.
+// Merge joins the machines' parts of one run, whose times are on a common clock already. It takes
+// over the parts' nodes. The tolerance grows by twice the worst clock's error.
 func Merge(parts []*Record) (*Record, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("there are no records to merge")
@@ -26,11 +26,8 @@ func Merge(parts []*Record) (*Record, error) {
 		if !whole.SameRun(part) {
 			return nil, errors.New("the records are of different runs")
 		}
-		if len(part.Hosts) == 1 && len(parts) > 1 {
-			clockError = max(clockError, part.Hosts[0].ClockError)
-			for _, n := range part.Nodes {
-				n.shift(-part.Hosts[0].ClockOffset)
-			}
+		for _, h := range part.Hosts {
+			clockError = max(clockError, h.ClockError)
 		}
 		whole.Tolerance = max(whole.Tolerance, part.Tolerance)
 		whole.Outside = append(whole.Outside, part.Outside...)
@@ -49,33 +46,32 @@ func Merge(parts []*Record) (*Record, error) {
 	return whole, nil
 }
 
-func (n *Node) shift(by time.Duration) {
-	if by == 0 {
-		return
+// ReadRuns reads folders and sorts their records into runs, each a list of parts. Records that would
+// be one run but share a node are repeats of it, and stay apart.
+func ReadRuns(dirs []string) ([][]*Record, error) {
+	var runs [][]*Record
+	for _, dir := range dirs {
+		parts, err := ReadDir(dir)
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range parts {
+			if i := slices.IndexFunc(runs, part.belongsTo); i >= 0 {
+				runs[i] = append(runs[i], part)
+			} else {
+				runs = append(runs, []*Record{part})
+			}
+		}
 	}
-	for i := range n.History {
-		n.History[i].At += by
+	return runs, nil
+}
+
+func (r *Record) belongsTo(run []*Record) bool {
+	own := map[int]bool{}
+	for _, n := range r.Nodes {
+		own[n.Index] = true
 	}
-	for i := range n.Failures {
-		n.Failures[i].At += by
-	}
-	for i := range n.Readiness {
-		n.Readiness[i].At += by
-	}
-	for i := range n.Publishes {
-		n.Publishes[i].At += by
-		n.Publishes[i].ConfirmedAt += by
-	}
-	for i := range n.Saves {
-		n.Saves[i].At += by
-	}
-	for i := range n.Inventories {
-		n.Inventories[i].At += by
-	}
-	for i := range n.Stream {
-		n.Stream[i].At += by
-	}
-	var latency Histogram
-	latency.Merge(n.Votes.Latency, by)
-	n.Votes.Latency = latency
+	return r.SameRun(run[0]) && !slices.ContainsFunc(run, func(part *Record) bool {
+		return slices.ContainsFunc(part.Nodes, func(n *Node) bool { return own[n.Index] })
+	})
 }

@@ -40,8 +40,8 @@ type Record struct {
 // Host is one machine of a real run.
 type Host struct {
 	Name string
-	// ClockOffset is how far this machine's times were ahead of the common clock, give or take
-	// ClockError. Merge takes it off the times of the machine's nodes.
+	// ClockOffset is how far this machine's clock was ahead of the common one, give or take
+	// ClockError. The driver has taken it off every time that it recorded.
 	ClockOffset, ClockError time.Duration
 	// Limits says in plain words where the machine, and not the protocol, was the limit.
 	Limits []string `json:",omitempty"`

@@ -95,25 +95,23 @@ type Histogram []int64
 const histogramBits = 6
 
 // Add counts one duration.
-func (h *Histogram) Add(d time.Duration) { h.AddN(d, 1) }
-
-// AddN counts a duration n times.
-func (h *Histogram) AddN(d time.Duration, n int64) {
+func (h *Histogram) Add(d time.Duration) {
 	ms := uint64(max(0, d) / time.Millisecond)
 	shift := max(0, bits.Len64(ms)-histogramBits-1)
-	i := shift<<histogramBits + int(ms>>shift)
+	h.add(shift<<histogramBits+int(ms>>shift), 1)
+}
+
+func (h *Histogram) add(i int, n int64) {
 	for i >= len(*h) {
 		*h = append(*h, 0)
 	}
 	(*h)[i] += n
 }
 
-// Merge adds other's counts, with offset added to their durations.
-func (h *Histogram) Merge(other Histogram, offset time.Duration) {
+// Merge adds other's counts.
+func (h *Histogram) Merge(other Histogram) {
 	for i, n := range other {
-		if n > 0 {
-			h.AddN((bucketStart(i)+bucketStart(i+1))/2+offset, n)
-		}
+		h.add(i, n)
 	}
 }
 

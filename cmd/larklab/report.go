@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/report"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// reportCommand is `larklab report`.
+type reportCommand struct {
+	Dirs []string `arg:"" name:"dir" type:"existingdir" help:"Folders that --out wrote. The parts of one run are merged."`
+	JSON bool     `name:"json" help:"Print each run's report as one JSON object."`
+}
+
+// Run merges, checks and prints the records.
+func (c *reportCommand) Run(context.Context) error {
+	runs, err := record.ReadRuns(c.Dirs)
+	if err != nil {
+		return err
+	}
+	var results []*check.Result
+	for _, parts := range runs {
+		result, err := c.judge(parts)
+		if err != nil {
+			return err
+		}
+		results = append(results, result)
+	}
+	return printResults(os.Stdout, c.JSON, results...)
+}
+
+func (c *reportCommand) judge(parts []*record.Record) (*check.Result, error) {
+	if parts[0].Scenario == nil {
+		return nil, errors.New("the record names no scenario")
+	}
+	p, err := plan.New(parts[0].Scenario)
+	if err != nil {
+		return nil, fmt.Errorf("the record's scenario: %w", err)
+	}
+	whole, err := record.Merge(parts)
+	if err != nil {
+		return nil, err
+	}
+	return check.Run(p, whole)
+}
+
+// plan loads a scenario, or the built-in one if path is empty, and applies the flags to it.
+func (f *scenarioFlags) plan(path string) (s *scenario.Scenario, p *plan.Plan, err error) {
+	if path == "" {
+		s = scenario.Builtin()
+	} else if s, err = scenario.Load(path); err != nil {
+		return nil, nil, err
+	}
+	if f.Nodes != nil {
+		s.Nodes = *f.Nodes
+	}
+	if f.Seed != nil {
+		s.Seed = *f.Seed
+	}
+	p, err = plan.New(s)
+	return s, p, err
+}
+
+// finish checks, stores and prints the record of a whole run. A folder that cannot be written does
+// not cost the report, nor a record that cannot be checked the folder.
+func (f *outputFlags) finish(p *plan.Plan, r *record.Record) error {
+	var stored error
+	if f.Out != "" {
+		stored = r.Write(f.Out)
+	}
+	result, err := check.Run(p, r)
+	if err != nil {
+		return errors.Join(err, stored)
+	}
+	if err := printResults(os.Stdout, f.JSON, result); stored == nil {
+		return err
+	}
+	return stored
+}
+
+// printResults returns errBroken if any run broke a promise.
+func printResults(w io.Writer, asJSON bool, results ...*check.Result) error {
+	write := report.Text
+	if asJSON {
+		write = report.JSON
+	}
+	for i, result := range results {
+		if i > 0 && !asJSON {
+			fmt.Fprintln(w)
+		}
+		if err := write(w, result); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(results, func(r *check.Result) bool { return len(r.Violations) > 0 }) {
+		return errBroken
+	}
+	return nil
+}

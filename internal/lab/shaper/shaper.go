@@ -48,7 +48,7 @@ type Health struct {
 
 // Add adds other to h.
 func (h *Health) Add(other Health) {
-	h.Lateness.Merge(other.Lateness, 0)
+	h.Lateness.Merge(other.Lateness)
 	h.Overdue += other.Overdue
 	h.Received += other.Received
 	h.Lost += other.Lost

@@ -1,9 +1,11 @@
-// Package overlay finds peers and keeps the routing table.
+// Package overlay finds peers, keeps sessions with the right ones, and presents them as a routing
+// table. docs/protocol/overlay.md describes the table's shape and the rules.
 package overlay
 
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
@@ -13,33 +15,161 @@ import (
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
-// Config is what an Overlay is made of. New sends nothing and calls none of it: work starts on a timer.
+const (
+	// tickPeriod is how often everything that has no timer of its own is looked at.
+	tickPeriod = time.Second
+	// A tick that comes pausedAfter after the last one shows that the process was not running.
+	pausedAfter = 3 * time.Second
+	// Each peer's requests are answered at this rate. A list of contacts counts once a datagram.
+	requestsPerSecond, requestBurst = 20, 100
+)
+
+// Config is what an Overlay is made of.
 type Config struct {
-	Env                   *env.Env
-	Key                   ed25519.PrivateKey
-	Network               string
-	Crypto                session.Crypto
-	Uplink                uplink.Sender
-	Bootstrap, Remembered []netip.AddrPort
-	Opened, Closed        func(*peer.Peer)
+	Env     *env.Env
+	Key     ed25519.PrivateKey
+	Network string
+	Crypto  session.Crypto
+	Uplink  uplink.Sender
+	// Bootstrap is tried for as long as the node runs, and may hold the node's own address.
+	Bootstrap []netip.AddrPort
+	// Remembered is what Remember returned in an earlier run.
+	Remembered []netip.AddrPort
+	// Opened comes before a peer's first message, when its claims are not known yet. Closed comes
+	// after its last. A peer that restarts is closed, and opened as a new value.
+	Opened, Closed func(*peer.Peer)
 }
 
-// Overlay implements peer.Table. So far it is only its interface.
-type Overlay struct{}
+// Overlay is one node's place in the network. It implements peer.Table.
+type Overlay struct {
+	env            *env.Env
+	self           ident.ID
+	key            ident.Key
+	uplink         uplink.Sender
+	sessions       *session.Layer
+	opened, closed func(*peer.Peer)
+	salt           uint64 // makes this node's sample of a cell differ from every other node's
+	ticked         env.Time
 
-func New(Config) *Overlay                                      { return &Overlay{} }
-func (*Overlay) Open(wire.Datagram) (*peer.Peer, wire.Message) { return nil, nil }
-func (*Overlay) Seal(*peer.Peer, wire.Message, []byte) (wire.Datagram, bool) {
-	return wire.Datagram{}, false
+	roster     roster
+	table      table
+	cells      []*cell
+	claims     claims
+	live       liveness
+	finder     finder
+	neighbours neighbours
+	join       joining
+	reach      reachability
 }
-func (*Overlay) Handle(*peer.Peer, wire.Message)   {}
-func (*Overlay) Probe(*peer.Peer)                  {}
-func (*Overlay) Peers() []*peer.Peer               { return nil }
-func (*Overlay) Joined() bool                      { return false }
-func (*Overlay) SetBootstrap([]netip.AddrPort)     {}
-func (*Overlay) Remember() []netip.AddrPort        { return nil }
-func (*Overlay) Status() Status                    { return Status{} }
-func (*Overlay) Within(ident.Subtree) []*peer.Peer { return nil }
-func (*Overlay) Depth() int                        { return 0 }
-func (*Overlay) Reachable() bool                   { return false }
-func (*Overlay) Version() uint64                   { return 0 }
+
+// New returns an Overlay that starts to join when the Env's timers next fire.
+func New(c Config) *Overlay {
+	e := c.Env
+	o := &Overlay{
+		env: e, key: ident.KeyOf(c.Key), uplink: c.Uplink, opened: c.Opened, closed: c.Closed,
+		salt: e.Rand.Uint64(), ticked: e.Now(),
+		roster: roster{byAddr: map[netip.AddrPort]*contact{}, avoided: map[uint64]grudge{}},
+		finder: finder{queries: map[uint32]*query{}, dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{}},
+		join:   joining{started: e.Now()},
+		reach:  reachability{state: ReachUnknown},
+	}
+	o.self = o.key.ID()
+	o.sessions = session.New(session.Config{
+		Env: e, Key: c.Key, Network: c.Network, Crypto: c.Crypto, Host: host{o},
+		Send: func(d wire.Datagram) bool { return o.uplink.SendRaw(d) },
+	})
+	o.table.timer = e.NewTimer(o.plan)
+	o.live.sweep, o.live.retry = e.NewTimer(o.sweep), e.NewTimer(o.retryPings)
+	o.reach.timer = e.NewTimer(o.checkReach)
+	o.SetBootstrap(c.Bootstrap)
+	for _, addr := range c.Remembered {
+		o.lose(session.Canonical(addr))
+	}
+	e.After(0, func() {
+		o.reviseRates()
+		o.seekPeers()
+	})
+	e.Every(tickPeriod, o.tick)
+	return o
+}
+
+func (o *Overlay) tick() {
+	if o.env.Now()-o.ticked > pausedAfter {
+		o.wake()
+	}
+	o.ticked = o.env.Now()
+	o.reviseRates()
+	o.sweep()
+	o.seekPeers()
+	o.refreshNeighbours()
+	o.refreshCells()
+	o.forgetFailures()
+	o.settle()
+}
+
+// Open returns the message in a datagram and its sender. The message is nil if the datagram was part
+// of a handshake, or was dropped and counted.
+func (o *Overlay) Open(d wire.Datagram) (*peer.Peer, wire.Message) {
+	s, m := o.sessions.Open(d)
+	if m == nil {
+		return nil, nil
+	}
+	if t := m.Type(); t != wire.TypePing && t != wire.TypePong {
+		contactOf(&s.Peer).used = o.env.Now()
+	}
+	return &s.Peer, m
+}
+
+// Seal turns a message into a datagram, whose bytes are appended to buf[:0]. It counts a drop and
+// returns false if the peer is gone.
+func (o *Overlay) Seal(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
+	return o.sessions.Seal(&contactOf(to).Session, m, buf)
+}
+
+// Handle takes a message of wire.FamilyOverlay.
+func (o *Overlay) Handle(from *peer.Peer, m wire.Message) {
+	c := contactOf(from)
+	switch m := m.(type) {
+	case *wire.Ping:
+		o.onPing(c, m)
+	case *wire.Pong:
+		o.onPong(c, m)
+	case *wire.Find:
+		o.onFind(c, m)
+	case *wire.Nodes:
+		o.onNodes(c, m)
+	case *wire.Bye:
+		o.sessions.Close(&c.Session)
+	case *wire.Check:
+		o.onCheck(c)
+	case *wire.Knock:
+		o.onKnock(c, m)
+	case *wire.Knocked:
+		o.onKnocked(c, m)
+	}
+}
+
+// Peers returns a new slice of all peers with a session, in order of ID.
+func (o *Overlay) Peers() []*peer.Peer {
+	peers := make([]*peer.Peer, len(o.roster.items))
+	for i, c := range o.roster.items {
+		peers[i] = &c.Peer
+	}
+	return peers
+}
+
+func (o *Overlay) send(to *contact, m wire.Message) { o.uplink.Send(&to.Peer, wire.Control, m) }
+
+// afford charges a peer for a request, or counts a drop.
+func (o *Overlay) afford(c *contact, cost int) bool {
+	ok := c.requests.Take(o.env.Now(), float64(cost), requestsPerSecond, requestBurst)
+	if !ok {
+		o.env.Count("drop_overlay_rate")
+	}
+	return ok
+}
+
+// around returns a random duration within a quarter of d, so that nodes do not act in step.
+func (o *Overlay) around(d time.Duration) time.Duration {
+	return time.Duration(float64(d) * (0.75 + o.env.Rand.Float64()/2))
+}

@@ -2,16 +2,6 @@ package overlay
 
 import "github.com/larkcast/larkcast/internal/ident"
 
-// Reach is what a node knows about whether strangers can open a session with it.
-type Reach string
-
-// The states of Reach.
-const (
-	ReachUnknown Reach = "unknown"
-	ReachOpen    Reach = "reachable"
-	ReachNAT     Reach = "nat"
-)
-
 // Status is a snapshot of the overlay for operators.
 type Status struct {
 	Key       ident.Key `json:"key"`
@@ -24,4 +14,22 @@ type Status struct {
 	Neighbors int       `json:"neighbors"`
 	Suspects  int       `json:"suspects"`
 	Buckets   []int     `json:"buckets"` // contacts in each bucket above the neighbourhood
+}
+
+// Status returns a snapshot.
+func (o *Overlay) Status() Status {
+	s := Status{
+		Key: o.key, Joined: o.Joined(), CutOff: o.live.cutOff, Reach: o.reach.state, Depth: o.Depth(),
+		Sessions: len(o.roster.items), Contacts: len(o.table.items),
+		Neighbors: len(o.Within(o.self.Subtree(o.Depth()))), Buckets: make([]int, o.Depth()),
+	}
+	for _, p := range o.table.items {
+		if p.Suspect() {
+			s.Suspects++
+		}
+	}
+	for i := range s.Buckets {
+		s.Buckets[i] = len(o.Within(o.self.Bucket(i)))
+	}
+	return s
 }

@@ -1,6 +1,120 @@
 package standin
 
-import "github.com/larkcast/larkcast/internal/session"
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"net/netip"
 
-// Sessions returns a session.Crypto with the real datagram sizes and no cryptography or encoding.
-func Sessions() session.Crypto { return nil }
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// Sessions returns a session.Crypto with no cryptography or encoding. Its datagrams have the real
+// sizes, and it draws as much entropy as the real one, so a seed gives the same run with either.
+// Data travels in Datagram.StandIn; handshakes and other small datagrams in Datagram.Bytes.
+func Sessions() session.Crypto { return sessions{} }
+
+type sessions struct{}
+
+// parcel is a data datagram.
+type parcel struct {
+	header  session.Header
+	message wire.Message
+}
+
+// parcelBatch is how many parcels share one allocation.
+const parcelBatch = 32
+
+// endpoint is a session.Identity, and the session.Cipher of all its sessions.
+type endpoint struct {
+	self    session.Remote
+	network uint32
+	entropy io.Reader
+	drawn   [32]byte
+	parcels []parcel
+}
+
+func (sessions) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.Reader) session.Identity {
+	e := &endpoint{network: crc32.ChecksumIEEE(prologue), entropy: entropy}
+	e.self = session.Remote{Key: ident.KeyOf(key), Run: e.drawKey()} // the static key
+	e.drawKey()                                                      // the cookie secret
+	return e
+}
+
+func (e *endpoint) drawKey() uint64 {
+	if _, err := io.ReadFull(e.entropy, e.drawn[:]); err != nil {
+		panic(err)
+	}
+	return binary.BigEndian.Uint64(e.drawn[:])
+}
+
+func (e *endpoint) Handshake(bool) session.Handshake { return &greeting{endpoint: e} }
+
+func (e *endpoint) Cookie(addr netip.AddrPort, epoch uint64) session.Cookie {
+	cookie := session.Cookie(addr.Addr().As16())
+	binary.BigEndian.PutUint64(cookie[:], e.self.Run+epoch<<16+uint64(addr.Port()))
+	return cookie
+}
+
+func (*endpoint) Header(d wire.Datagram) (session.Header, bool) {
+	if p, ok := d.StandIn.(*parcel); ok {
+		return p.header, true
+	}
+	return session.Header{}, false
+}
+
+func (e *endpoint) Seal(h session.Header, m wire.Message, _ []byte) wire.Datagram {
+	if len(e.parcels) == 0 {
+		e.parcels = make([]parcel, parcelBatch)
+	}
+	p := &e.parcels[0]
+	*p, e.parcels = parcel{h, m}, e.parcels[1:]
+	return wire.Datagram{Size: session.Envelope + wire.Size(m), StandIn: p}
+}
+
+func (*endpoint) Open(_ session.Header, d wire.Datagram) (wire.Message, error) {
+	return d.StandIn.(*parcel).message, nil
+}
+
+// greeting is a handshake whose second and third messages name their sender in the clear.
+type greeting struct {
+	endpoint *endpoint
+	step     int
+	remote   session.Remote
+}
+
+var errOtherNetwork = errors.New("the prologues differ")
+
+func (g *greeting) Write(out []byte) ([]byte, error) {
+	e, start := g.endpoint, len(out)
+	out = append(out, make([]byte, session.HandshakeSizes()[g.step])...)
+	if g.step < 2 {
+		e.drawKey() // the ephemeral key
+	}
+	if g.step > 0 {
+		body := out[start:]
+		binary.BigEndian.PutUint32(body, e.network)
+		binary.BigEndian.PutUint64(body[4:], e.self.Run)
+		copy(body[12:], e.self.Key[:])
+	}
+	g.step++
+	return out, nil
+}
+
+func (g *greeting) Read(message []byte) error {
+	if g.step++; g.step == 1 {
+		return nil
+	}
+	if binary.BigEndian.Uint32(message) != g.endpoint.network {
+		return errOtherNetwork
+	}
+	g.remote = session.Remote{Run: binary.BigEndian.Uint64(message[4:]), Key: ident.Key(message[12:])}
+	return nil
+}
+
+func (g *greeting) Remote() session.Remote { return g.remote }
+func (g *greeting) Cipher() session.Cipher { return g.endpoint }

@@ -1,0 +1,95 @@
+package overlay
+
+import (
+	"flag"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/ident"
+)
+
+var (
+	seedFlag  = flag.Uint64("seed", 1, "seed of the test networks")
+	nodesFlag = flag.Int("nodes", 300, "size of the larger test networks")
+)
+
+// faults counts the ways in which tables differ from what an all-knowing observer would make them.
+type faults struct {
+	Unjoined, FalselyReachable, WrongDepth int
+	MissingMembers, EmptyCells, Dead       int
+}
+
+// audit judges the tables of the given nodes, taking them for the whole network.
+func audit(nodes []*testNode) (f faults) {
+	var all, reachable sorted[*testNode]
+	for _, node := range nodes {
+		all.insert(node.id.Top(), node)
+		if node.Reachable() {
+			reachable.insert(node.id.Top(), node)
+		}
+	}
+	depthAt := func(top uint64) (depth int) {
+		for len(reachable.within(subtreeAt(top, depth))) > neighbourhoodSize {
+			depth++
+		}
+		return depth
+	}
+	count := func(counter *int, fault bool) {
+		if fault {
+			*counter++
+		}
+	}
+	for _, node := range nodes {
+		depth := depthAt(node.id.Top())
+		count(&f.Unjoined, !node.Joined())
+		count(&f.FalselyReachable, node.nat && node.Reachable())
+		count(&f.WrongDepth, node.Depth() != depth)
+		for _, member := range all.within(node.id.Subtree(depth)) {
+			if p := node.peerFor(member); member != node && (node.Reachable() || member.Reachable()) {
+				count(&f.MissingMembers, p == nil || p.Reachable != member.Reachable())
+			}
+		}
+		for _, p := range node.Within(ident.Subtree{}) {
+			count(&f.Dead, all.get(p.ID.Top()) == nil)
+		}
+		for bucket := range depth {
+			cells := map[ident.Subtree]bool{}
+			for _, other := range reachable.within(node.id.Bucket(bucket)) {
+				cell := other.id.Subtree(max(bucket+1, min(bucket/4*4+4, other.Depth())))
+				cells[cell] = cells[cell] || node.peerFor(other) != nil
+			}
+			for _, covered := range cells {
+				count(&f.EmptyCells, !covered)
+			}
+		}
+	}
+	return f
+}
+
+// converge runs until the tables of the running nodes are faultless, which must be within a limit.
+func (n *testNet) converge(limit time.Duration) {
+	n.t.Helper()
+	n.convergeAmong(n.running(), limit)
+}
+
+func (n *testNet) convergeAmong(nodes []*testNode, limit time.Duration) {
+	n.t.Helper()
+	start := n.now
+	for f := audit(nodes); f != (faults{}); f = audit(nodes) {
+		if n.now-start >= limit {
+			n.t.Fatalf("after %v: %+v", limit, f)
+		}
+		n.run(500 * time.Millisecond)
+	}
+	n.t.Logf("%d tables faultless after %v", len(nodes), n.now-start)
+}
+
+// spread returns the median and the greatest of a measure over the running nodes.
+func (n *testNet) spread(measure func(*testNode) int) (median, most int) {
+	var values []int
+	for _, node := range n.running() {
+		values = append(values, measure(node))
+	}
+	slices.Sort(values)
+	return values[len(values)/2], values[len(values)-1]
+}

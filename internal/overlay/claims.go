@@ -1,0 +1,92 @@
+package overlay
+
+import (
+	"math"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// A rate is claimed anew when it is off by a factor of materialChange. Each time costs a ping to
+	// hundreds of peers, hence the limit.
+	materialChange                    = 1.4
+	revisionsPerSecond, revisionBurst = 1.0 / 15, 4
+)
+
+// claims is what this node says of itself.
+type claims struct {
+	wire.Claims
+	revisions env.Bucket
+}
+
+func (o *Overlay) claimsFor(c *contact) wire.Claims {
+	told := o.claims.Claims
+	told.Flags |= flagIf(o.Reachable(), wire.Reachable) | flagIf(o.join.settled, wire.Settled) |
+		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded)
+	// A node that is dialed for the table is told so at once, which saves a second ping.
+	c.toldKeep = c.chosen || !c.introduced && o.finder.dialing[c.Addr]
+	told.Flags |= flagIf(c.toldKeep, wire.Keep)
+	return told
+}
+
+func flagIf(set bool, flag wire.ClaimFlags) wire.ClaimFlags {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// tellKeepers sends the claims soon to the peers that have this node in their tables.
+func (o *Overlay) tellKeepers() {
+	for _, c := range o.roster.items {
+		if c.flags.Has(wire.Keep) || !c.introduced {
+			o.pingSoon(c)
+		}
+	}
+}
+
+func (o *Overlay) reviseRates() {
+	kbit := func(bytesPerSecond float64) uint32 { return uint32(min(bytesPerSecond/125, math.MaxUint32)) }
+	differs := func(a, b uint32) bool { return float64(max(a, b)) > materialChange*float64(min(a, b)) }
+	upRate, downRate := o.uplink.Rates()
+	up, down, told := kbit(upRate), kbit(downRate), &o.claims
+	if (differs(up, told.UpKbit) || differs(down, told.DownKbit)) &&
+		told.revisions.Take(o.env.Now(), 1, revisionsPerSecond, revisionBurst) {
+		told.UpKbit, told.DownKbit = up, down
+		o.tellKeepers()
+		o.replan()
+	}
+}
+
+func (o *Overlay) reviseNeighbourhoodClaims() {
+	digest, members := o.digest(o.self.Subtree(o.table.depth))
+	if depth := uint8(o.table.depth); depth != o.claims.Depth {
+		o.claims.Depth = depth
+		if o.join.settled {
+			o.tellKeepers()
+		}
+	} else if digest != o.claims.Digest && members >= o.neighbours.members && o.Reachable() && o.join.settled {
+		o.announce()
+	}
+	o.claims.Digest, o.neighbours.members = digest, members
+}
+
+// believe takes in a peer's claims.
+func (o *Overlay) believe(c *contact, told wire.Claims) {
+	depth, reachable := min(told.Depth, maxDepth), told.Flags.Has(wire.Reachable)
+	changed := c.UpKbit != told.UpKbit || c.DownKbit != told.DownKbit || c.Depth != depth || c.Reachable != reachable
+	if changed && c.chosen {
+		o.table.version++
+	}
+	eligible := reachable || c.chosen || o.self.Shared(c.ID) >= o.table.depth-hiddenReach
+	if eligible && (changed || !c.introduced || c.flags != told.Flags) {
+		o.replan()
+	}
+	if c.UpKbit != told.UpKbit {
+		c.speed = speed(told.UpKbit)
+	}
+	c.UpKbit, c.DownKbit, c.Depth, c.Reachable = told.UpKbit, told.DownKbit, depth, reachable
+	c.flags, c.introduced = told.Flags, true
+	o.compareDigest(c, told.Digest)
+}

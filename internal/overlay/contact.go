@@ -1,0 +1,197 @@
+package overlay
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	maxSessions       = 2048
+	crowdedSessions   = maxSessions * 3 / 4
+	maxSubnetSessions = 128
+
+	// A session that neither end keeps is closed once it is idle, and after lingerFor in any case.
+	idleAfter = 4 * time.Second
+	lingerFor = time.Minute
+
+	// A peer whose Trust is under minTrust gives way to any other, and is not sought for avoidFor.
+	minTrust   = 0.2
+	avoidFor   = 10 * time.Minute
+	maxAvoided = 512
+)
+
+// contact is a peer with a session. It is in the routing table while it is chosen.
+type contact struct {
+	flags      wire.ClaimFlags
+	introduced bool // its claims have arrived
+	dialed     bool // this node opened the session
+	chosen     bool
+	picked     bool // what plan is about to set chosen to
+	toldKeep   bool // the last claims sent to it had wire.Keep
+	wasFit     bool // what plan last saw of fit
+	ping       pingState
+	session.Session
+
+	listedAt    netip.AddrPort // its key in roster.byAddr
+	subnet      session.Subnet
+	speed, luck float32 // see score.go
+	opened      env.Time
+	kept        env.Time // when either end was last seen to keep it
+	used        env.Time // when it last carried more than pings
+	requests    env.Bucket
+}
+
+func contactOf(p *peer.Peer) *contact { return p.Session.(*contact) }
+
+// fit reports whether the contact answers and does the work that it accepts.
+func (c *contact) fit(now env.Time) bool {
+	return !c.silent() && !c.Shunned(now) && c.Trust() >= minTrust
+}
+
+// roster is every session, in the table or not.
+type roster struct {
+	sorted[*contact]
+	byAddr  map[netip.AddrPort]*contact
+	avoided map[uint64]grudge // by leading ID bits
+}
+
+// grudge outlives the session of a peer that misbehaved.
+type grudge struct {
+	until  env.Time
+	forged bool
+}
+
+// host is the Overlay as its sessions see it.
+type host struct{ *Overlay }
+
+func (h host) Session(id ident.ID) *session.Session {
+	if c := h.roster.get(id.Top()); c != nil && c.ID == id {
+		return &c.Session
+	}
+	return nil
+}
+
+func (h host) SessionAt(addr netip.AddrPort) *session.Session {
+	if c := h.roster.byAddr[addr]; c != nil {
+		return &c.Session
+	}
+	return nil
+}
+
+func (h host) Admit(id ident.ID, addr netip.AddrPort) *session.Session {
+	subnet := session.SubnetOf(addr)
+	if h.roster.get(id.Top()) != nil || id.Top() == h.self.Top() || h.subnetFull(subnet) ||
+		len(h.roster.items) >= maxSessions && !h.makeRoom() {
+		return nil
+	}
+	now := h.env.Now()
+	c := &contact{subnet: subnet, luck: luck(h.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now}
+	c.Peer.Session = c
+	return &c.Session
+}
+
+func (h host) Opened(s *session.Session, dialed bool) {
+	c, now := contactOf(&s.Peer), h.env.Now()
+	c.dialed = dialed
+	h.roster.insert(c.ID.Top(), c)
+	if g := h.roster.avoided[c.ID.Top()]; now < g.until {
+		c.Judge(false)
+		c.Judge(false)
+		if g.forged {
+			c.Forged(now)
+		}
+	}
+	h.opened(&c.Peer)
+	h.Renewed(s, dialed)
+}
+
+func (h host) Renewed(s *session.Session, dialed bool) {
+	c := contactOf(&s.Peer)
+	if old := h.roster.byAddr[c.Addr]; old != nil && old != c && old.Addr == c.Addr {
+		h.sessions.Close(&old.Session) // one address holds one node
+	}
+	if h.roster.byAddr[c.listedAt] == c {
+		delete(h.roster.byAddr, c.listedAt)
+	}
+	h.roster.byAddr[c.Addr], c.listedAt = c, c.Addr
+	if dialed {
+		h.ping(c)
+	} else {
+		c.ping.due = h.env.Now() + tickPeriod // unless the dialer's Ping comes first
+	}
+}
+
+func (h host) Closed(s *session.Session) {
+	c, now := contactOf(&s.Peer), h.env.Now()
+	h.roster.remove(c.ID.Top())
+	if h.roster.byAddr[c.listedAt] == c {
+		delete(h.roster.byAddr, c.listedAt)
+	}
+	if (c.Shunned(now) || c.Trust() < minTrust) && len(h.roster.avoided) < maxAvoided {
+		h.roster.avoided[c.ID.Top()] = grudge{until: now + avoidFor, forged: c.Shunned(now)}
+	}
+	if c.chosen {
+		h.setChosen(c, false)
+		h.replan()
+	}
+	h.closed(&c.Peer)
+}
+
+func (o *Overlay) subnetFull(subnet session.Subnet) bool {
+	if subnet == 0 {
+		return false
+	}
+	count := 0
+	for _, c := range o.roster.items {
+		if c.subnet == subnet {
+			count++
+		}
+	}
+	return count >= maxSubnetSessions
+}
+
+// makeRoom closes the session that is least missed: the oldest that neither end keeps, or else the
+// youngest that only the peer keeps. The table's own are never closed.
+func (o *Overlay) makeRoom() bool {
+	var idle, young *contact
+	for _, c := range o.roster.items {
+		switch {
+		case c.chosen:
+		case !c.flags.Has(wire.Keep) && (idle == nil || c.opened < idle.opened):
+			idle = c
+		case c.flags.Has(wire.Keep) && (young == nil || c.opened > young.opened):
+			young = c
+		}
+	}
+	if idle == nil {
+		idle = young
+	}
+	if idle != nil {
+		o.env.Count("sessions_displaced")
+		o.dismiss(idle)
+	}
+	return idle != nil
+}
+
+// unwanted reports whether neither end has a use for a session.
+func (c *contact) unwanted(now env.Time) bool {
+	if c.chosen || c.flags.Has(wire.Keep) {
+		c.kept = now
+		return false
+	}
+	return now-max(c.used, c.kept) > idleAfter || now-c.kept > lingerFor
+}
+
+// dismiss closes a session and says so. The Bye is sealed at once, while there are keys.
+func (o *Overlay) dismiss(c *contact) {
+	if d, ok := o.sessions.Seal(&c.Session, &wire.Bye{}, nil); ok {
+		o.uplink.SendRaw(d)
+	}
+	o.sessions.Close(&c.Session)
+}

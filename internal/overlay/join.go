@@ -1,0 +1,234 @@
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/session"
+)
+
+const (
+	// seedsAtOnce is how many bootstrap addresses are dialed at a time.
+	seedsAtOnce = 3
+	// A joined node visits each bootstrap address every seedRevisit, in case the network has split. It
+	// retries a silent one after seedRetry for each level of its depth, so large networks go easy on it.
+	seedRevisit = 10 * time.Minute
+	seedRetry   = 3 * time.Second
+	// settleWithin is how long joining waits for nodes that do not answer.
+	settleWithin = 3 * time.Second
+
+	maxLost       = 128
+	lostFor       = 24 * time.Hour
+	lostGap       = 2 * time.Second
+	lostWhenAlone = 8
+	// Each lost node that turns up has lostFanOut more tried at once.
+	lostFanOut    = 4
+	lookAroundGap = 3 * time.Second
+	maxRemembered = 32
+)
+
+type joining struct {
+	seeds []*seed
+	// lost is where reachable peers were before they fell silent, and those of the last run, oldest
+	// first. Dialing them is what merges the sides of a partition.
+	lost []*lostPeer
+
+	started, locatedAt, lookedAround env.Time
+	located                          bool // the first lookup of the node's own ID has ended
+	settled                          bool
+}
+
+type seed struct {
+	addr          netip.AddrPort
+	tried, next   env.Time
+	dialing, self bool
+	foreign       bool // that it is of another network has been logged
+}
+
+type lostPeer struct {
+	addr        netip.AddrPort
+	since, next env.Time
+}
+
+// Joined reports whether the node has filled its table once, or has nobody to join. It stays true.
+func (o *Overlay) Joined() bool { return o.join.settled }
+
+// SetBootstrap replaces the bootstrap addresses.
+func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
+	var seeds []*seed
+	for _, addr := range addrs {
+		addr = session.Canonical(addr)
+		same := func(s *seed) bool { return s.addr == addr }
+		if i := slices.IndexFunc(o.join.seeds, same); i >= 0 && !slices.ContainsFunc(seeds, same) {
+			seeds = append(seeds, o.join.seeds[i])
+		} else if !slices.ContainsFunc(seeds, same) {
+			seeds = append(seeds, &seed{addr: addr})
+		}
+	}
+	o.env.Rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	o.join.seeds = seeds
+}
+
+// Remember returns addresses for Config.Remembered: the longest-lived reachable contacts, and the
+// node's own if it is reachable, so that it need not prove that again.
+func (o *Overlay) Remember() []netip.AddrPort {
+	known := slices.DeleteFunc(slices.Clone(o.roster.items), func(c *contact) bool { return !c.chosen || !c.Reachable })
+	slices.SortStableFunc(known, func(a, b *contact) int { return cmp.Compare(a.opened, b.opened) })
+	var addrs []netip.AddrPort
+	if o.Reachable() && o.reach.address.IsValid() {
+		addrs = append(addrs, o.reach.address)
+	}
+	for _, c := range known {
+		addrs = append(addrs, c.Addr)
+	}
+	for _, p := range slices.Backward(o.join.lost) {
+		if !slices.Contains(addrs, p.addr) {
+			addrs = append(addrs, p.addr)
+		}
+	}
+	return slices.Clone(addrs[:min(len(addrs), maxRemembered)])
+}
+
+// alone reports whether the node has nobody who could lead it to the rest of the network.
+func (o *Overlay) alone() bool {
+	return !o.join.located || o.live.cutOff || !slices.ContainsFunc(o.roster.items, (*contact).vouchable)
+}
+
+// seekPeers dials the bootstrap and lost addresses that are due.
+func (o *Overlay) seekPeers() {
+	now, alone, free := o.env.Now(), o.alone(), seedsAtOnce
+	slices.SortStableFunc(o.join.seeds, func(a, b *seed) int { return cmp.Compare(a.tried, b.tried) })
+	for _, s := range o.join.seeds {
+		if c := o.roster.byAddr[s.addr]; free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && (alone || now >= s.next) {
+			free--
+			o.dialSeed(s)
+		}
+	}
+	if alone {
+		o.dialLost(lostWhenAlone)
+	} else {
+		o.dialLost(1)
+	}
+}
+
+func (o *Overlay) dialSeed(s *seed) {
+	s.tried = o.env.Now() + 1
+	s.dialing = o.sessions.Dial(s.addr, session.Attempts-1, func(found *session.Session, err error) {
+		s.dialing = false
+		s.next = o.env.Now() + o.around(seedRetry*time.Duration(o.table.depth))
+		switch {
+		case err == nil:
+			s.next = o.env.Now() + o.around(seedRevisit)
+			o.enterThrough(contactOf(&found.Peer))
+		case errors.Is(err, session.ErrSelf):
+			s.self = true
+			o.presumeReachable()
+			o.settle()
+		case errors.Is(err, session.ErrForeign) && !s.foreign:
+			s.foreign = true
+			o.env.Log.Warn("cannot join through a bootstrap address", "address", s.addr, "reason", err)
+		}
+	})
+}
+
+func (o *Overlay) enterThrough(c *contact) {
+	if o.reach.state == ReachUnknown {
+		o.askForKnocks(c)
+	}
+	o.locate(c)
+}
+
+func (o *Overlay) lose(addr netip.AddrPort) {
+	j := &o.join
+	j.lost = slices.DeleteFunc(j.lost, func(p *lostPeer) bool { return p.addr == addr })
+	if len(j.lost) == maxLost {
+		j.lost = slices.Delete(j.lost, 0, 1)
+	}
+	j.lost = append(j.lost, &lostPeer{addr: addr, since: o.env.Now()})
+}
+
+// dialLost sends one Hello each to up to count lost addresses, more likely to the recently lost.
+func (o *Overlay) dialLost(count int) {
+	j, now := &o.join, o.env.Now()
+	if len(j.lost) == 0 {
+		return
+	}
+	var due []*lostPeer
+	j.lost = slices.DeleteFunc(j.lost, func(p *lostPeer) bool {
+		c := o.roster.byAddr[p.addr]
+		over := c != nil && !c.silent() || now-p.since > lostFor && len(o.roster.items) > 0
+		if !over && now >= p.next {
+			due = append(due, p)
+		}
+		return over
+	})
+	for ; count > 0 && len(due) > 0; count-- {
+		i := max(o.env.Rand.IntN(len(due)), o.env.Rand.IntN(len(due)))
+		p := due[i]
+		due = slices.Delete(due, i, i+1)
+		p.next = now + lostGap
+		o.sessions.Dial(p.addr, 1, func(s *session.Session, err error) { o.onLostDialed(p, s, err) })
+	}
+}
+
+func (o *Overlay) onLostDialed(p *lostPeer, s *session.Session, err error) {
+	if errors.Is(err, session.ErrSilent) {
+		return
+	}
+	o.join.lost = slices.DeleteFunc(o.join.lost, func(other *lostPeer) bool { return other == p })
+	if errors.Is(err, session.ErrSelf) {
+		o.presumeReachable()
+	}
+	if err != nil {
+		return
+	}
+	if o.lookAround() || !o.join.located {
+		o.enterThrough(contactOf(&s.Peer))
+	}
+	o.dialLost(lostFanOut)
+}
+
+// lookAround has the whole table searched again, since more of the network may be in reach than was.
+// It returns false if that was done a moment ago.
+func (o *Overlay) lookAround() bool {
+	now := o.env.Now()
+	if now < o.join.lookedAround {
+		return false
+	}
+	o.join.lookedAround = now + lookAroundGap
+	clear(o.finder.failed)
+	o.refreshNeighboursSoon()
+	for _, c := range o.cells {
+		if c.fit < o.quota(c) {
+			c.searchSoon()
+		}
+	}
+	return true
+}
+
+// settle ends joining when the neighbours are met and each cell has a contact or was searched in vain.
+func (o *Overlay) settle() {
+	j, now := &o.join, o.env.Now()
+	if j.settled {
+		return
+	}
+	if j.located {
+		unfinished := func(c *cell) bool {
+			return c.fit == 0 && (c.searches == 0 || c.searching || c.dialing > 0 || o.arriving(c.tree))
+		}
+		busy := o.neighbours.busy > 0 || o.arriving(o.self.Subtree(o.wideDepth())) ||
+			o.table.timer.Active() && len(o.table.items) == 0 || slices.ContainsFunc(o.cells, unfinished)
+		j.settled = !busy || now-j.locatedAt >= settleWithin
+	} else {
+		founder := !slices.ContainsFunc(j.seeds, func(s *seed) bool { return !s.self })
+		j.settled = founder && (len(j.lost) == 0 || now-j.started >= settleWithin)
+	}
+	if j.settled {
+		o.tellKeepers()
+		o.replan()
+	}
+}

@@ -1,0 +1,265 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// The end that sent the last Ping waits longer than the end that answered it, so they take turns,
+	// and both learn the round trip. With the sweep's delay a path is never idle for 25 s.
+	afterAnswering, afterAsking = 18 * time.Second, 22 * time.Second
+	keepaliveSpread             = 2 * time.Second
+
+	// sweepPings is the most pings in one sweep. If more are due, the next comes after sweepGap.
+	sweepPings = 128
+	sweepGap   = 100 * time.Millisecond
+
+	// After so many unanswered pings a contact is suspect, is replaced in its cell, and is evicted.
+	// Only pings sent while other peers did answer count towards eviction.
+	suspectAfter, silentAfter, evictAfter = 2, 3, 6
+	// When alarmSilences contacts fall silent within alarmFor, the whole table is probed, and eviction
+	// waits longer, because the fault may be this node's.
+	alarmSilences     = 5
+	alarmFor          = 10 * time.Second
+	evictAfterInAlarm = 10
+
+	// A node that has had no Pong for cutOffAfter of asking is cut off. It then sends about
+	// cutOffPings pings a second in all.
+	cutOffAfter = 3 * time.Second
+	cutOffPings = 25
+	// congested is a wait in the node's own control queue at which it blames nobody.
+	congested = 200 * time.Millisecond
+)
+
+type pingState struct {
+	due      env.Time // of the next ping, or of the retry while waiting
+	sent     env.Time
+	nonce    uint16
+	waiting  bool  // for a Pong
+	watched  bool  // it is in liveness.watched
+	outdated bool  // the claims changed after the ping was sent
+	tries    uint8 // pings since the last Pong
+	misses   uint8 // pings after which nothing at all was heard
+	strikes  uint8 // misses for which this node is not to blame
+}
+
+type liveness struct {
+	sweep, retry *env.Timer
+	watched      []*contact
+	answered     env.Time // the last Pong from anybody
+	askingSince  env.Time // the first Ping after it
+	witnessed    env.Time
+	cutOff       bool
+	silences     env.Bucket
+	alarmUntil   env.Time
+}
+
+// silent reports whether the contact has ignored several pings, and sent nothing since.
+func (c *contact) silent() bool { return c.ping.misses >= silentAfter && c.Suspect() }
+
+// patience is how long an answer from the contact is waited for.
+func (c *contact) patience() time.Duration { return min(2*c.RTT, 3*time.Second) + 200*time.Millisecond }
+
+// Probe pings a peer now, unless a ping is already under way.
+func (o *Overlay) Probe(p *peer.Peer) {
+	if c := contactOf(p); !c.Gone && !c.ping.waiting {
+		o.ping(c)
+	}
+}
+
+// pingSoon has the node's present claims sent to a contact.
+func (o *Overlay) pingSoon(c *contact) {
+	if c.ping.waiting {
+		c.ping.outdated = true
+		return
+	}
+	c.ping.due = 0
+	o.live.sweep.Within(0)
+}
+
+func (o *Overlay) ping(c *contact) {
+	l, p, now := &o.live, &c.ping, o.env.Now()
+	wait := c.patience() + min(time.Duration(p.misses)*150*time.Millisecond, time.Second)
+	if l.cutOff {
+		round := min(2*time.Second*time.Duration(len(l.watched))/cutOffPings, afterAnswering)
+		wait += time.Duration(o.env.Rand.Float64() * float64(round))
+	}
+	p.sent, p.due, p.nonce, p.waiting, p.outdated = now, now+wait, uint16(o.env.Rand.Uint32()), true, false
+	if !p.watched {
+		p.watched, l.watched = true, append(l.watched, c)
+	}
+	if l.askingSince <= l.answered {
+		l.askingSince = now + 1
+	}
+	l.retry.Within(max(wait, sweepGap))
+	o.send(c, &wire.Ping{Nonce: p.nonce, Claims: o.claimsFor(c)})
+}
+
+func (o *Overlay) onPing(c *contact, m *wire.Ping) {
+	if !o.afford(c, 1) {
+		return
+	}
+	if !c.ping.waiting && c.ping.due != 0 {
+		o.rest(c, afterAnswering)
+	}
+	o.believe(c, m.Claims)
+	o.send(c, &wire.Pong{Nonce: m.Nonce, Claims: o.claimsFor(c), Observed: c.Addr})
+}
+
+func (o *Overlay) onPong(c *contact, m *wire.Pong) {
+	p, now := &c.ping, o.env.Now()
+	if !p.waiting {
+		return
+	}
+	if sample := max(now-p.sent, time.Microsecond); m.Nonce == p.nonce {
+		c.RTT = min(sample, c.RTT+(sample-c.RTT)/16)
+	} else {
+		p.outdated = true // it answers an earlier ping, perhaps because the round trip has grown
+		c.RTT += c.RTT / 8
+	}
+	o.stopWaiting(c)
+	o.live.answered = now
+	if o.live.cutOff {
+		o.wake()
+	}
+	o.believe(c, m.Claims)
+	o.observed(c, m.Observed)
+}
+
+func (o *Overlay) stopWaiting(c *contact) {
+	p := &c.ping
+	p.waiting, p.tries, p.misses, p.strikes = false, 0, 0, 0
+	o.rest(c, afterAsking)
+	if p.outdated {
+		p.due = 0
+		o.live.sweep.Within(sweepGap)
+	}
+}
+
+func (o *Overlay) rest(c *contact, atLeast time.Duration) {
+	c.ping.due = o.env.Now() + atLeast + time.Duration(o.env.Rand.Int64N(int64(keepaliveSpread*3/4)))
+}
+
+// sweep sends the pings that are due, and closes the sessions that nobody wants.
+func (o *Overlay) sweep() {
+	now, budget := o.env.Now(), sweepPings
+	var unwanted []*contact
+	for _, c := range o.roster.items {
+		if c.chosen && c.wasFit != c.fit(now) {
+			o.replan()
+		}
+		switch {
+		case c.unwanted(now) && c.ping.misses == 0:
+			unwanted = append(unwanted, c)
+		case c.ping.waiting || now < c.ping.due && !c.Suspect():
+		case budget == 0:
+			o.live.sweep.Within(sweepGap)
+		default:
+			budget--
+			o.ping(c)
+		}
+	}
+	for _, c := range unwanted {
+		o.dismiss(c)
+	}
+}
+
+// retryPings deals with the pings whose Pongs are overdue.
+func (o *Overlay) retryPings() {
+	l, now := &o.live, o.env.Now()
+	if l.askingSince > l.answered && now-l.askingSince > cutOffAfter {
+		l.cutOff = true
+	}
+	for _, c := range l.watched { // those that are added meanwhile are not due
+		if !c.Gone && c.ping.waiting && now >= c.ping.due {
+			o.overdue(c)
+		}
+	}
+	l.watched = slices.DeleteFunc(l.watched, func(c *contact) bool {
+		if c.ping.watched = c.ping.waiting && !c.Gone; c.ping.watched {
+			l.retry.Within(max(c.ping.due-now, sweepGap))
+		}
+		return !c.ping.watched
+	})
+}
+
+func (o *Overlay) overdue(c *contact) {
+	l, p, now := &o.live, &c.ping, o.env.Now()
+	if c.Heard > p.sent {
+		p.misses, p.strikes = 0, 0
+		if p.tries++; p.tries < evictAfter {
+			o.ping(c)
+		} else {
+			o.stopWaiting(c)
+		}
+		return
+	}
+	up, _ := o.uplink.Rates()
+	if float64(o.uplink.Backlog(wire.Control)) > up*congested.Seconds() {
+		p.due = now + c.patience()
+		return
+	}
+	p.misses = min(p.misses+1, 2*evictAfter)
+	if l.answered > p.sent {
+		p.strikes++
+	}
+	if p.misses >= suspectAfter {
+		c.Missed(now)
+		o.callWitness()
+	}
+	if p.misses == silentAfter && c.chosen {
+		o.replan()
+		o.noteSilence()
+	}
+	if p.strikes >= evictAfterInAlarm || p.strikes >= evictAfter && now >= l.alarmUntil {
+		o.evict(c)
+	} else {
+		o.ping(c)
+	}
+}
+
+// callWitness pings a contact in good standing. Its answer shows that this node's link works.
+func (o *Overlay) callWitness() {
+	if now := o.env.Now(); now-o.live.witnessed >= sweepGap {
+		o.live.witnessed = now
+		if c := o.randomContact(func(c *contact) bool { return !c.ping.waiting }); c != nil {
+			o.ping(c)
+		}
+	}
+}
+
+func (o *Overlay) noteSilence() {
+	l, now := &o.live, o.env.Now()
+	if l.silences.Take(now, 1, alarmSilences/alarmFor.Seconds(), alarmSilences-1) || now < l.alarmUntil {
+		return
+	}
+	l.alarmUntil = now + alarmFor
+	for _, c := range o.roster.items {
+		if c.chosen && !c.ping.waiting && now-c.Heard > cutOffAfter {
+			o.pingSoon(c)
+		}
+	}
+}
+
+func (o *Overlay) evict(c *contact) {
+	o.env.Count("peers_evicted")
+	if c.Reachable {
+		o.lose(c.Addr)
+	}
+	o.sessions.Close(&c.Session)
+}
+
+// wake starts afresh after a time in which this node heard nothing through no fault of its peers.
+func (o *Overlay) wake() {
+	o.live.cutOff, o.live.answered = false, o.env.Now()
+	for _, c := range o.roster.items {
+		c.ping.outdated = true
+		o.stopWaiting(c)
+	}
+	o.lookAround()
+}

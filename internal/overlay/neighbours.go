@@ -1,0 +1,242 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// neighbourhoodSize is the most reachable nodes in a neighbourhood.
+	neighbourhoodSize = 48
+	// countedPerSubnet keeps one public subnet from deciding the depth.
+	countedPerSubnet = 12
+	// maxDepth is enough for ten billion nodes. A deeper claim counts as this.
+	maxDepth = 32
+	// The table takes at most this many reachable nodes from the neighbourhood's sibling, and this many
+	// nodes behind NAT.
+	maxSiblings, maxHidden = 192, 1024
+	// hiddenReach is how many levels above the neighbourhood a node behind NAT is kept, if it asks.
+	hiddenReach = 3
+	// announcers is how many members tell a node behind NAT of a newcomer.
+	announcers = 3
+	// The neighbourhood is looked up again after firstSurvey, then twice as late each time.
+	firstSurvey, lastSurvey = time.Second, 2 * time.Minute
+	// A digest that differs is followed up at this rate, and the same one not again for sameDigestFor.
+	comparisonsPerSecond, comparisonBurst = 2, 6
+	sameDigestFor                         = 3 * time.Second
+)
+
+// neighbours is the upkeep of the wide zone: the neighbourhood and its sibling. A node has a session
+// with every reachable node there. That lets it count them itself, so its depth rests on no claim.
+type neighbours struct {
+	lookup    *lookup // of the node's own ID, while one runs
+	busy      int     // the questions and dials that are under way
+	wait      time.Duration
+	refreshAt env.Time
+	members   int // reachable ones, when the digest was last made
+
+	comparisons env.Bucket
+	compared    uint32
+	comparedAt  env.Time
+}
+
+func (o *Overlay) wideDepth() int { return max(0, o.table.depth-1) }
+
+// measureDepth returns the least depth at which the node's subtree is small enough. While joining, the
+// node knows too few others to tell, and takes the word of the closest.
+func (o *Overlay) measureDepth() int {
+	depth := 0
+	for depth < maxDepth && o.tooLarge(o.self.Subtree(depth)) {
+		depth++
+	}
+	if !o.join.settled {
+		for _, c := range o.closest(o.self.Top(), 0, 1, (*contact).vouchable) {
+			depth = max(depth, int(c.Depth))
+		}
+	}
+	return depth
+}
+
+func (o *Overlay) tooLarge(tree ident.Subtree) bool {
+	count, bySubnet := 0, map[session.Subnet]int{}
+	if o.Reachable() {
+		count++
+	}
+	for _, c := range o.roster.within(tree) {
+		if !c.Reachable {
+			continue
+		}
+		if c.subnet != 0 {
+			if bySubnet[c.subnet]++; bySubnet[c.subnet] > countedPerSubnet {
+				continue
+			}
+		}
+		if count++; count > neighbourhoodSize {
+			return true
+		}
+	}
+	return false
+}
+
+// pickNeighbours picks the wide zone, and the nodes behind NAT that count this one in theirs.
+func (o *Overlay) pickNeighbours() {
+	depth, siblings, hidden := o.table.depth, 0, 0
+	candidates := o.roster.within(o.self.Subtree(max(0, depth-hiddenReach)))
+	for _, incumbents := range []bool{true, false} {
+		for _, c := range candidates {
+			if !c.introduced || c.chosen != incumbents {
+				continue
+			}
+			switch shared := o.self.Shared(c.ID); {
+			case c.Reachable && shared >= depth:
+				c.picked = true
+			case c.Reachable && shared == depth-1:
+				siblings++
+				c.picked = siblings <= maxSiblings
+			case !c.Reachable && (shared >= depth || c.flags.Has(wire.Keep) && shared >= min(depth, int(c.Depth))-1):
+				hidden++
+				c.picked = hidden <= maxHidden
+			}
+		}
+	}
+}
+
+// digest sums up the reachable nodes that this one knows in a subtree, itself included.
+func (o *Overlay) digest(tree ident.Subtree) (digest uint32, count int) {
+	if o.Reachable() && tree.Contains(o.self) {
+		digest, count = uint32(o.self.Top()), 1
+	}
+	for _, c := range o.roster.within(tree) {
+		if c.Reachable {
+			digest ^= uint32(c.ID.Top())
+			count++
+		}
+	}
+	return digest, count
+}
+
+// compareDigest asks a neighbour for its members if they differ from those known here.
+func (o *Overlay) compareDigest(c *contact, theirs uint32) {
+	n, now, wide := &o.neighbours, o.env.Now(), o.wideDepth()
+	if !o.join.located || !c.flags.Has(wire.Settled) || !c.Reachable || o.self.Shared(c.ID) < wide || int(c.Depth) < wide {
+		return
+	}
+	tree := c.ID.Subtree(int(c.Depth))
+	if ours, _ := o.digest(tree); ours == theirs || theirs == n.compared && now < n.comparedAt+sameDigestFor {
+		return
+	}
+	if n.comparisons.Take(now, 1, comparisonsPerSecond, comparisonBurst) {
+		n.compared, n.comparedAt = theirs, now
+		o.meet(c, tree)
+	}
+}
+
+// announce pings the members behind NAT to which this node is among the closest. A newcomer cannot
+// reach them, but they will find it through the changed digest.
+func (o *Overlay) announce() {
+	zone := o.roster.within(o.self.Subtree(o.table.depth))
+	for _, hidden := range zone {
+		if hidden.Reachable || !hidden.chosen {
+			continue
+		}
+		closer, top := 0, hidden.ID.Top()
+		for _, c := range zone {
+			if c.vouchable() && c.ID.Top()^top < o.self.Top()^top {
+				closer++
+			}
+		}
+		if closer < announcers {
+			o.pingSoon(hidden)
+		}
+	}
+}
+
+// meet dials every node that a contact knows in a subtree.
+func (o *Overlay) meet(source *contact, tree ident.Subtree) {
+	n := &o.neighbours
+	n.busy++
+	target := tree.Bits | o.self.Top()&(^uint64(0)>>tree.Depth)
+	o.ask(source, wire.Find{Target: target, Depth: tree.Depth, Order: wire.Closest, Limit: maxFound}, func(found []wire.Contact, _ bool) {
+		n.busy--
+		for i := range found {
+			if h := &found[i]; subtreeAt(h.Top, o.wideDepth()).Contains(o.self) && o.worthDialing(h) {
+				o.connect(h, &n.busy)
+			}
+		}
+	})
+}
+
+// locate looks up the node's own ID from a given contact. It leaves the table aside, so that it can
+// find neighbours that the known ones have never heard of.
+func (o *Overlay) locate(from *contact) {
+	n := &o.neighbours
+	if n.lookup != nil {
+		n.lookup.consult(from)
+		return
+	}
+	n.lookup = o.lookUp(o.self.Top(), []*contact{from}, func() {
+		best := n.lookup.best()
+		n.lookup = nil
+		if best != nil {
+			o.survey(best)
+		}
+	})
+}
+
+// survey meets the wide zone through a contact close to this node.
+func (o *Overlay) survey(closest *contact) {
+	n, depth := &o.neighbours, o.table.depth
+	o.meet(closest, o.self.Subtree(min(o.self.Shared(closest.ID), max(depth, int(closest.Depth), 1)-1)))
+	if depth > 0 && o.join.located {
+		if sibling := o.nearPeer(o.self.Bucket(depth - 1)); sibling != nil {
+			o.meet(sibling, o.self.Subtree(depth-1))
+		}
+	}
+	if !o.join.located {
+		o.join.located, o.join.locatedAt = true, o.env.Now()
+		n.wait, n.refreshAt = firstSurvey, o.env.Now()+firstSurvey
+		o.replan()
+	}
+}
+
+func (o *Overlay) refreshNeighboursSoon() {
+	n := &o.neighbours
+	n.wait, n.refreshAt = firstSurvey, min(n.refreshAt, o.env.Now())
+}
+
+func (o *Overlay) refreshNeighbours() {
+	n := &o.neighbours
+	if o.env.Now() < n.refreshAt || n.lookup != nil || o.live.cutOff {
+		return
+	}
+	from := o.randomContact((*contact).vouchable)
+	if from == nil {
+		from = o.randomContact(func(c *contact) bool { return !c.silent() })
+	}
+	if from != nil {
+		if o.join.located {
+			n.wait = min(2*n.wait, lastSurvey)
+		}
+		n.refreshAt = o.env.Now() + o.around(n.wait)
+		o.locate(from)
+	}
+}
+
+// randomContact returns one of the contacts that pass a test, or nil.
+func (o *Overlay) randomContact(pass func(*contact) bool) *contact {
+	all := o.roster.items
+	if len(all) == 0 {
+		return nil
+	}
+	start := o.env.Rand.IntN(len(all))
+	for i := range all {
+		if c := all[(start+i)%len(all)]; pass(c) {
+			return c
+		}
+	}
+	return nil
+}

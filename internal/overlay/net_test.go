@@ -1,0 +1,244 @@
+package overlay
+
+import (
+	"container/heap"
+	"crypto/ed25519"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/standin"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const natTimeout = 30 * time.Second
+
+// testNet is a network in memory and in virtual time, with delay, loss, NAT and partitions.
+type testNet struct {
+	t         testing.TB
+	rand      *rand.Rand
+	crypto    session.Crypto
+	now       env.Time
+	events    eventHeap
+	order     uint64
+	nodes     []*testNode
+	byAddr    map[netip.AddrPort]*testNode
+	bootstrap []netip.AddrPort
+	loss      float64
+	blocked   func(from, to *testNode) bool
+	lastSent  map[[2]netip.AddrPort]env.Time // by nodes behind NAT
+}
+
+type testNode struct {
+	*Overlay
+	net        *testNet
+	private    ed25519.PrivateKey
+	id         ident.ID
+	addr       netip.AddrPort
+	nat        bool
+	region     int
+	upMbit     float64
+	up, paused bool
+	wakeAt     env.Time
+	open       map[*peer.Peer]bool
+	queue      []func() (wire.Datagram, bool)
+	packets    int
+	bytes      int
+}
+
+type event struct {
+	at    env.Time
+	order uint64
+	to    *testNode
+	d     *wire.Datagram // nil for a timer
+}
+
+type eventHeap []event
+
+func (h eventHeap) Len() int { return len(h) }
+func (h eventHeap) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
+}
+func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *eventHeap) Push(x any)   { *h = append(*h, x.(event)) }
+func (h *eventHeap) Pop() any {
+	e := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return e
+}
+
+func newNet(t testing.TB) *testNet {
+	return &testNet{
+		t: t, rand: rand.New(rand.NewPCG(*seedFlag, 0)), crypto: standin.Sessions(), now: time.Hour,
+		byAddr: map[netip.AddrPort]*testNode{}, lastSent: map[[2]netip.AddrPort]env.Time{},
+	}
+}
+
+func (n *testNet) seed() (seed [32]byte) {
+	binary.BigEndian.PutUint64(seed[:], n.rand.Uint64())
+	return seed
+}
+
+// add makes a node that is not started yet.
+func (n *testNet) add(nat bool) *testNode {
+	i := len(n.nodes) + 1
+	return n.addAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 7000), nat)
+}
+
+func (n *testNet) addAt(addr netip.AddrPort, nat bool) *testNode {
+	seed := n.seed()
+	node := &testNode{net: n, private: ed25519.NewKeyFromSeed(seed[:]), addr: addr, nat: nat, region: n.rand.IntN(5)}
+	node.id = ident.KeyOf(node.private).ID()
+	node.upMbit = []float64{1000, 250, 100, 20, 20, 10}[n.rand.IntN(6)]
+	n.nodes, n.byAddr[addr] = append(n.nodes, node), node
+	return node
+}
+
+// found starts bootstrap nodes, each of which is given all their addresses.
+func (n *testNet) found(count int) {
+	for range count {
+		node := n.add(false)
+		node.upMbit = 1000
+		n.bootstrap = append(n.bootstrap, node.addr)
+	}
+	for _, node := range n.nodes {
+		node.start()
+	}
+}
+
+// grow starts nodes evenly over a time, 28% of them behind NAT.
+func (n *testNet) grow(count int, over time.Duration) {
+	for range count {
+		n.add(n.rand.Float64() < 0.28).start()
+		n.run(over / time.Duration(count))
+	}
+}
+
+func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
+	n := node.net
+	node.up, node.wakeAt, node.open = true, env.Never, map[*peer.Peer]bool{}
+	node.Overlay = New(Config{
+		Env: env.New(n.seed(), n.now, time.Time{}, slog.New(slog.DiscardHandler), nil),
+		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered,
+		Opened: func(p *peer.Peer) { node.open[p] = true },
+		Closed: func(p *peer.Peer) {
+			if !node.open[p] || !p.Gone {
+				n.t.Fatal("a peer was closed that was not open, or is not gone")
+			}
+			delete(node.open, p)
+		},
+	})
+	node.flush()
+	return node
+}
+
+func (node *testNode) resume() {
+	node.paused, node.wakeAt = false, env.Never
+	node.flush()
+}
+
+func (node *testNode) Send(to *peer.Peer, _ wire.Class, m wire.Message) bool {
+	node.queue = append(node.queue, func() (wire.Datagram, bool) { return node.Seal(to, m, nil) })
+	return true
+}
+
+func (node *testNode) SendRaw(d wire.Datagram) bool {
+	node.queue = append(node.queue, func() (wire.Datagram, bool) { return d, true })
+	return true
+}
+
+func (*testNode) Queue(uplink.Run) bool          { panic("the overlay sends no runs") }
+func (*testNode) Backlog(wire.Class) int         { return 0 }
+func (node *testNode) Rates() (up, down float64) { return node.upMbit * 125e3, 1000 * 125e3 }
+
+func (node *testNode) flush() {
+	n := node.net
+	node.env.SetClock(n.now, time.Time{})
+	node.env.FireTimers()
+	for i := 0; i < len(node.queue); i++ {
+		if d, ok := node.queue[i](); ok {
+			n.carry(node, d)
+		}
+	}
+	clear(node.queue)
+	node.queue = node.queue[:0]
+	if at := node.env.Deadline(); at < node.wakeAt {
+		node.wakeAt = at
+		n.schedule(event{at: at, to: node})
+	}
+}
+
+func (n *testNet) schedule(e event) {
+	n.order++
+	e.order = n.order
+	heap.Push(&n.events, e)
+}
+
+func oneWay(a, b *testNode) time.Duration {
+	return time.Duration(10+35*max(a.region-b.region, b.region-a.region)) * time.Millisecond
+}
+
+func (n *testNet) carry(from *testNode, d wire.Datagram) {
+	from.packets++
+	from.bytes += d.Size + wire.IPOverhead
+	if from.nat {
+		n.lastSent[[2]netip.AddrPort{from.addr, d.Addr}] = n.now
+	}
+	to := n.byAddr[d.Addr]
+	if to == nil || n.rand.Float64() < n.loss || n.blocked != nil && n.blocked(from, to) {
+		return
+	}
+	d.Addr = from.addr
+	n.schedule(event{at: n.now + oneWay(from, to), to: to, d: &d})
+}
+
+func (n *testNet) run(d time.Duration) {
+	end := n.now + d
+	for len(n.events) > 0 && n.events[0].at <= end {
+		e := heap.Pop(&n.events).(event)
+		n.now = max(n.now, e.at)
+		switch node := e.to; {
+		case !node.up || node.paused:
+		case e.d != nil:
+			node.receive(*e.d)
+		case e.at == node.wakeAt:
+			node.wakeAt = env.Never
+			node.flush()
+		}
+	}
+	n.now = end
+}
+
+func (node *testNode) receive(d wire.Datagram) {
+	n := node.net
+	if node.nat && n.now-n.lastSent[[2]netip.AddrPort{node.addr, d.Addr}] > natTimeout {
+		return
+	}
+	node.env.SetClock(n.now, time.Time{})
+	if from, m := node.Open(d); m != nil {
+		node.Handle(from, m)
+	}
+	node.flush()
+}
+
+func (n *testNet) running() []*testNode {
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return !node.up || node.paused })
+}
+
+// pick returns a random share of the running nodes.
+func (n *testNet) pick(share float64) []*testNode {
+	nodes := n.running()
+	n.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:int(share*float64(len(nodes)))]
+}
+
+func (node *testNode) peerFor(other *testNode) *peer.Peer { return node.table.get(other.id.Top()) }

@@ -1,0 +1,255 @@
+// Package session keeps authenticated, encrypted sessions between nodes over one datagram socket.
+// It does not decide whom to talk to, or notice that a peer is dead: its Host does.
+package session
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// rekeyAfter is the counter at which a sender asks for new keys. At the greatest it stops.
+	rekeyAfter = 1 << 28
+	// natMemory is how long a NAT is assumed to keep an idle mapping, at most.
+	natMemory = 3 * time.Minute
+)
+
+// Host owns the sessions of a Layer.
+type Host interface {
+	// Session returns the open session with a node, or nil.
+	Session(ident.ID) *Session
+	// SessionAt returns the session that was last opened or renewed at an address, or nil.
+	SessionAt(netip.AddrPort) *Session
+	// Admit returns a zero Session for a node that has none, or nil to refuse it.
+	Admit(ident.ID, netip.AddrPort) *Session
+	// Opened follows Admit, once the session can be used.
+	Opened(s *Session, dialed bool)
+	// Renewed says that an open session has new keys, and perhaps a new address. The peer may have
+	// forgotten all that it was told.
+	Renewed(s *Session, dialed bool)
+	// Closed is the last call about a session.
+	Closed(*Session)
+	// Visited reports a Knock, or a Hello to an address believed open. If it is from a stranger,
+	// no NAT can have let it in as an answer.
+	Visited(from netip.AddrPort, stranger bool)
+}
+
+// Session is the state kept for one peer.
+type Session struct {
+	peer.Peer
+	run uint64
+	// Datagrams are sent with current and accepted with either, so that two ends that open at the
+	// same time need not agree on a winner.
+	current, previous *keys
+	renewAt           env.Time // no new handshake is started before this
+}
+
+// keys is the outcome of one handshake. Its address is proven.
+type keys struct {
+	session       *Session
+	cipher        Cipher
+	window        window
+	addr          netip.AddrPort
+	local, remote uint32
+	counter       uint32
+}
+
+// Config is what a Layer is made of.
+type Config struct {
+	Env     *env.Env
+	Key     ed25519.PrivateKey
+	Network string
+	Crypto  Crypto
+	Host    Host
+	// Send queues a datagram that is not data, and may keep its bytes.
+	Send func(wire.Datagram) bool
+}
+
+// Layer is one node's end of all its sessions.
+type Layer struct {
+	env      *env.Env
+	self     ident.Key
+	identity Identity
+	host     Host
+	send     func(wire.Datagram) bool
+
+	keys       map[uint32]*keys
+	dials      map[netip.AddrPort]*dial
+	acceptor   acceptor
+	resets     resets
+	acquainted acquaintances
+}
+
+// New returns a Layer with no sessions.
+func New(c Config) *Layer {
+	l := &Layer{
+		env: c.Env, self: ident.KeyOf(c.Key), host: c.Host, send: c.Send,
+		identity: c.Crypto.Identity(c.Key, prologue(c.Network), c.Env.Entropy),
+		keys:     map[uint32]*keys{}, dials: map[netip.AddrPort]*dial{},
+	}
+	l.acceptor.expiry = c.Env.NewTimer(l.expireHalfOpen)
+	c.Env.Every(natMemory, func() {
+		l.acquainted.age()
+		for _, k := range l.keys {
+			l.acquainted.add(k.addr)
+		}
+	})
+	return l
+}
+
+// Seal turns a message into a datagram, whose bytes are appended to buf[:0].
+func (l *Layer) Seal(s *Session, m wire.Message, buf []byte) (wire.Datagram, bool) {
+	k := s.current
+	if k != nil && k.counter >= rekeyAfter {
+		l.renew(s)
+	}
+	if k == nil || k.counter == math.MaxUint32 {
+		l.env.Count("drop_no_session")
+		return wire.Datagram{}, false
+	}
+	d := k.cipher.Seal(Header{Index: k.remote, Counter: k.counter}, m, buf)
+	k.counter++
+	if d.Size > wire.MaxDatagram {
+		l.env.Count("drop_oversized")
+		return wire.Datagram{}, false
+	}
+	d.Addr = k.addr
+	return d, true
+}
+
+// Open returns the message in a datagram and its sender. The message is nil if the datagram was the
+// Layer's own business, or was dropped and counted.
+func (l *Layer) Open(d wire.Datagram) (*Session, wire.Message) {
+	from := Canonical(d.Addr)
+	if h, ok := l.identity.Header(d); ok {
+		return l.onData(from, h, d)
+	}
+	is := func(k kind, size int) bool { return len(d.Bytes) == size && kind(d.Bytes[0]) == k }
+	switch {
+	case ScopeOf(from) == Unusable:
+		l.env.Count("drop_bad_address")
+	case is(kindHello, helloSize):
+		l.onHello(from, d.Bytes)
+	case is(kindWelcome, welcomeSize):
+		l.onWelcome(from, d.Bytes)
+	case is(kindFinish, finishSize):
+		l.onFinish(from, d.Bytes)
+	case is(kindCookie, cookieSize):
+		l.onCookie(from, d.Bytes)
+	case is(kindReset, prefixSize):
+		l.onReset(from, index(d.Bytes))
+	case is(kindKnock, prefixSize):
+		l.host.Visited(from, !l.acquainted.has(from))
+	default:
+		l.env.Count("drop_malformed")
+	}
+	return nil, nil
+}
+
+func (l *Layer) onData(from netip.AddrPort, h Header, d wire.Datagram) (*Session, wire.Message) {
+	k := l.keys[h.Index]
+	if k == nil {
+		l.env.Count("drop_unknown_session")
+		if l.acceptor.byIndex[h.Index] == nil { // else it overtook its Finish
+			l.sendReset(from, h.Index)
+		}
+		return nil, nil
+	}
+	if !k.window.fresh(h.Counter) {
+		l.env.Count("drop_replay")
+		return nil, nil
+	}
+	m, err := k.cipher.Open(h, d)
+	if errors.Is(err, wire.ErrMalformed) {
+		l.env.Count("drop_malformed")
+		return nil, nil
+	} else if err != nil {
+		l.env.Count("drop_unauthentic")
+		return nil, nil
+	}
+	k.window.mark(h.Counter)
+	if from != k.addr {
+		// The peer may have moved, or the source may be forged. Only a handshake proves which.
+		l.sendReset(from, h.Index)
+	}
+	k.session.Heard = l.env.Now()
+	return k.session, m
+}
+
+// Close forgets a session without telling the peer.
+func (l *Layer) Close(s *Session) {
+	if s.Gone {
+		return
+	}
+	l.discard(s.current)
+	l.discard(s.previous)
+	s.current, s.previous, s.Gone = nil, nil, true
+	l.host.Closed(s)
+}
+
+// Knock shows the node at an address whether a stranger can reach it. It returns false, and sends
+// nothing, if this node is no stranger there.
+func (l *Layer) Knock(addr netip.AddrPort) bool {
+	if l.acquainted.has(addr) {
+		return false
+	}
+	l.acquainted.add(addr)
+	return l.sendPacket(addr, newPacket(kindKnock, 0, prefixSize))
+}
+
+// establish puts the keys of a finished handshake to use. It returns nil if the host refuses.
+func (l *Layer) establish(who Remote, k *keys, rtt time.Duration, dialed bool) *Session {
+	id := who.Key.ID()
+	s := l.host.Session(id)
+	if s != nil && (s.run != who.Run || SubnetOf(s.Addr) != SubnetOf(k.addr)) {
+		// A restarted peer shares no state with us, and one in a new subnet must pass its limits.
+		l.Close(s)
+		s = nil
+	}
+	known := s != nil
+	if !known {
+		if s = l.host.Admit(id, k.addr); s == nil {
+			l.env.Count("drop_session_limit")
+			return nil
+		}
+		s.Key, s.ID, s.run, s.RTT = who.Key, id, who.Run, max(rtt, time.Microsecond)
+	}
+	l.env.Count("handshakes")
+	l.discard(s.previous)
+	k.session, l.keys[k.local] = s, k
+	s.current, s.previous, s.Addr, s.Heard = k, s.current, k.addr, l.env.Now()
+	l.acquainted.add(k.addr)
+	if known {
+		l.host.Renewed(s, dialed)
+	} else {
+		l.host.Opened(s, dialed)
+	}
+	return s
+}
+
+func (l *Layer) discard(k *keys) {
+	if k != nil && l.keys[k.local] == k {
+		delete(l.keys, k.local)
+	}
+}
+
+// newIndex returns an index that an observer off the path cannot guess.
+func (l *Layer) newIndex() uint32 {
+	for {
+		if i := l.env.Rand.Uint32(); l.keys[i] == nil && l.acceptor.byIndex[i] == nil {
+			return i
+		}
+	}
+}
+
+func (l *Layer) sendPacket(to netip.AddrPort, packet []byte) bool {
+	return l.send(wire.Datagram{Addr: to, Size: len(packet), Bytes: packet})
+}

@@ -1,0 +1,223 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/chain/fetch"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/network"
+	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/suite"
+)
+
+const (
+	// A producer may send ownBurst's worth of its rate limits at once. Other nodes allow more, since
+	// the network bunches blocks up.
+	ownBurst  = 4 * time.Second
+	liveBurst = 10 * time.Second
+	// historyBurst is the most that there can be to catch up.
+	historyBurst = 2 * time.Hour
+	// lateAfter is the age by which every connected node should have a block.
+	lateAfter = 10 * time.Second
+
+	// maxWants bounds the headers of one producer whose bodies are awaited. The nextInLine numbers
+	// after the last one held are let in regardless, so that the far ones cannot shut them out.
+	maxWants   = 512
+	nextInLine = 16
+	// maxRivals bounds the headers awaited for one number.
+	maxRivals = 2 * store.MaxVersions
+)
+
+// want is a genuine header whose body is not on disk yet.
+type want struct {
+	fetch.Target
+	log      *log
+	noted    env.Time
+	due      env.Time // it is not fetched before
+	fetching bool
+	fetched  bool   // its body came by fetch, not by push
+	body     []byte // set from its arrival until it is saved
+	// doubted is set once its holders have failed to deliver it. It no longer holds up readiness.
+	doubted bool
+}
+
+// owed reports whether peers are believed to serve the block.
+func (w *want) owed() bool { return w.body != nil || w.Offered() && !w.doubted }
+
+// allowance is one producer's use of its rate limits.
+type allowance struct{ blocks, bytes env.Bucket }
+
+// after returns the allowance that is left after one more block, and whether there was enough.
+func (a allowance) after(now env.Time, size uint32, limits network.Limits, burst time.Duration) (allowance, bool) {
+	blocks, bytes := limits.BlocksPerSecond, limits.BlockBytesPerSecond
+	least := float64(burst) / float64(ownBurst)
+	ok := a.blocks.Take(now, 1, blocks, max(blocks*burst.Seconds(), least)) &&
+		a.bytes.Take(now, float64(size), bytes, max(bytes*burst.Seconds(), least*block.MaxSize))
+	return a, ok
+}
+
+// Admit implements spread.Ledger.
+func (c *Chain) Admit(h *block.Header) spread.Verdict {
+	if int(h.Beta) > c.Network.Beta {
+		return c.refuse("drop_block_beta")
+	}
+	_, verdict := c.consider(h, 0)
+	return verdict
+}
+
+// Deliver implements spread.Ledger.
+func (c *Chain) Deliver(h *block.Header, body []byte) {
+	w, verdict := c.consider(h, 0)
+	if verdict != spread.Wanted || w.body != nil {
+		return
+	}
+	if c.saver.bytes+len(body) > maxUnsaved {
+		c.Env.Count("drop_block_disk_behind") // it stays wanted, and is fetched later
+		return
+	}
+	c.fetcher.Cancel(w.Ref)
+	c.save(w, body)
+}
+
+func (c *Chain) refuse(cause env.Counter) spread.Verdict {
+	c.Env.Count(cause)
+	return spread.Refused
+}
+
+// consider judges a header that is said to be of a given age. If it is Wanted, it is now among the
+// wants. Every check that can refuse it comes before the signature's, so repeats cost little.
+func (c *Chain) consider(h *block.Header, age time.Duration) (*want, spread.Verdict) {
+	l, now, ref := c.log(h.Producer), c.Env.Now(), h.Ref()
+	if l == nil || !h.WellFormed() {
+		return nil, c.refuse("drop_block_unlisted")
+	}
+	if known := c.Store.ByRef(ref); known != nil {
+		return nil, c.recognise(h, known, spread.Held)
+	}
+	if w := c.wants[ref]; w != nil {
+		return w, c.recognise(h, w.Header, spread.Wanted)
+	}
+	if cause := c.objection(l, h); cause != "" {
+		return nil, c.refuse(cause)
+	}
+	// A block over the live limit is not lost: it is fetched once it is old.
+	live, history, ok := l.live, l.history, true
+	if age < lateAfter {
+		live, ok = live.after(now, h.Size, c.Network.Limits, liveBurst)
+	}
+	if ok {
+		history, ok = history.after(now, h.Size, c.Network.Limits, historyBurst)
+	}
+	if !ok {
+		return nil, c.refuse("drop_block_rate")
+	}
+	if !c.genuine(h) {
+		return nil, spread.Forged
+	}
+	l.live, l.history = live, history
+	return c.want(l, h, ref, age), spread.Wanted
+}
+
+// recognise returns same for a header that says what a known one with its Ref does.
+func (c *Chain) recognise(h, known *block.Header, same spread.Verdict) spread.Verdict {
+	resigned := *known
+	resigned.Sig = h.Sig
+	switch {
+	case *h == *known:
+		return same
+	case *h != resigned:
+		return c.refuse("drop_block_ref_taken")
+	case c.genuine(h):
+		return same
+	}
+	return spread.Forged
+}
+
+// objection returns why a new header is of no use, if it is not.
+func (c *Chain) objection(l *log, h *block.Header) env.Counter {
+	rivals, _ := l.wantsOf(h.Seq, h.Seq)
+	switch {
+	case !l.permits(h):
+		return "drop_block_retired"
+	case h.Seq < l.floor && (l.below == 0 || h.Seq < l.below):
+		return "drop_block_too_old"
+	case h.Seq > c.horizon(l):
+		return "drop_block_far_future"
+	case c.named(l, h):
+		return ""
+	case !c.Store.Accepts(h) || len(rivals) >= maxRivals || l.retired != nil && len(c.Store.Versions(l.key, h.Seq)) > 0:
+		return "drop_block_versions"
+	case len(l.wants) >= maxWants && (h.Seq <= l.through || h.Seq > l.through+nextInLine):
+		return "drop_block_too_many_awaited"
+	}
+	return ""
+}
+
+// horizon is the highest number that a producer within its limits can have reached.
+func (c *Chain) horizon(l *log) uint64 {
+	return min(maxSeq, l.through+nextInLine+uint64(min(c.Network.Limits.BlocksPerSecond*historyBurst.Seconds(), 1<<40)))
+}
+
+// named reports whether h has a body that is not held or awaited, and that a held successor or the
+// network file names. No bound on versions keeps such a block out.
+func (c *Chain) named(l *log, h *block.Header) bool {
+	if !l.ends(h) && !slices.ContainsFunc(c.Store.Versions(l.key, h.Seq+1), func(next *block.Header) bool { return next.Prev == h.Hash }) {
+		return false
+	}
+	rivals, _ := l.wantsOf(h.Seq, h.Seq)
+	return c.Store.Find(l.key, h.Seq, h.Hash) == nil &&
+		!slices.ContainsFunc(rivals, func(w *want) bool { return w.Header.Hash == h.Hash })
+}
+
+// ends reports whether h is the last block of a retired producer.
+func (l *log) ends(h *block.Header) bool {
+	return l.retired != nil && h.Seq == l.retired.Seq && h.Hash == l.retired.Hash
+}
+
+func (c *Chain) genuine(h *block.Header) bool {
+	ok := c.Suite.Verify([]suite.Signed{{Key: h.Producer, Message: h.Signed(c.Network.Name), Sig: h.Sig}})[0]
+	if !ok {
+		c.Env.Count("drop_block_signature")
+	}
+	return ok
+}
+
+// wantsOf returns the wants from first to last, and the index after them.
+func (l *log) wantsOf(first, last uint64) ([]*want, int) {
+	bySeq := func(w *want, seq uint64) int { return cmp.Compare(w.Header.Seq, seq) }
+	from, _ := slices.BinarySearchFunc(l.wants, first, bySeq)
+	end, _ := slices.BinarySearchFunc(l.wants, min(last, maxSeq)+1, bySeq)
+	return l.wants[min(from, end):end], end
+}
+
+// owes reports whether peers are believed to serve an awaited block from first to last.
+func (l *log) owes(first, last uint64) bool {
+	wants, _ := l.wantsOf(first, last)
+	return slices.ContainsFunc(wants, (*want).owed)
+}
+
+func (c *Chain) want(l *log, h *block.Header, ref block.Ref, age time.Duration) *want {
+	now, header := c.Env.Now(), *h // a copy, so that the store does not keep a whole message alive
+	w := &want{
+		Target: fetch.Target{Header: &header, Ref: ref, Born: now - age, Dogged: l.key == c.self},
+		log:    l, noted: now, due: now - age + pushGrace, doubted: slices.Contains(l.unserved, ref),
+	}
+	_, end := l.wantsOf(h.Seq, h.Seq)
+	l.wants, c.wants[ref] = slices.Insert(l.wants, end, w), w
+	c.adoptRumour(w)
+	c.scheduler.Within(max(0, w.due-now))
+	return w
+}
+
+func (c *Chain) unwant(w *want) {
+	c.fetcher.Cancel(w.Ref)
+	delete(c.wants, w.Ref)
+	w.log.wants = slices.DeleteFunc(w.log.wants, func(other *want) bool { return other == w })
+	if len(c.wants) > 0 || w.log.lead != nil {
+		c.scheduler.Within(scheduleSoon)
+	}
+}

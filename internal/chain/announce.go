@@ -1,0 +1,148 @@
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// maxNeighbours bounds the announcements of one block within the neighbourhood.
+	maxNeighbours = 128
+	// farAnnouncements go to contacts outside it. They carry a block whose push has failed.
+	farAnnouncements = 4
+
+	maxRumours    = 512
+	rumourTellers = 4
+	rumourRetry   = 400 * time.Millisecond
+	// rumourCost is what a new rumour takes from its teller's budget.
+	rumourCost = 200
+)
+
+// rumour is a block that was announced, and whose header has not been seen.
+type rumour struct {
+	ref     block.Ref
+	tellers []*peer.Peer
+	due     env.Time // when the next teller is asked for the header
+	asked   int
+}
+
+type rumours struct {
+	byRef map[block.Ref]*rumour
+	order []*rumour
+	timer *env.Timer
+}
+
+func (c *Chain) neighbours() []*peer.Peer {
+	return c.Table.Within(c.id.Subtree(c.Table.Depth()))
+}
+
+// farContact draws a bucket outside the neighbourhood and a contact in it, or returns nil. The wide
+// buckets, which hold most of the network, are drawn most.
+func (c *Chain) farContact() *peer.Peer {
+	depth := c.Table.Depth()
+	if depth == 0 {
+		return nil
+	}
+	return c.pick(c.Table.Within(c.id.Bucket(min(c.Env.Rand.IntN(depth), c.Env.Rand.IntN(depth)))))
+}
+
+// pick draws one of the given peers, trying a few times for a usable one. It returns nil for none.
+func (c *Chain) pick(from []*peer.Peer) (p *peer.Peer) {
+	for range min(len(from), 3) {
+		if p = from[c.Env.Rand.IntN(len(from))]; p.Usable(c.Env.Now()) {
+			break
+		}
+	}
+	return p
+}
+
+func (c *Chain) announce(ref block.Ref, late bool) {
+	have, near := &wire.Have{Block: ref, Late: late}, c.neighbours()
+	if len(near) > maxNeighbours {
+		near = c.sample(near, maxNeighbours, nil)
+	}
+	for _, p := range near {
+		c.Uplink.Send(p, wire.Control, have)
+	}
+	for range farAnnouncements {
+		if p := c.farContact(); p != nil {
+			c.Uplink.Send(p, wire.Control, have)
+		}
+	}
+}
+
+func (c *Chain) onHave(from *peer.Peer, m *wire.Have) {
+	c.strategy.Announced(from, m.Block)
+	c.noteHolder(from, m.Block, m.Late)
+}
+
+// noteHolder takes a peer's claim to have saved a block.
+func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
+	now := c.Env.Now()
+	if w := c.wants[ref]; w != nil {
+		c.offer(w, p)
+		return
+	}
+	if c.Store.ByRef(ref) != nil || p.Shunned(now) {
+		return
+	}
+	r := c.rumours.byRef[ref]
+	if r == nil {
+		if len(c.rumours.order) >= maxRumours || !c.charge(p, rumourCost) {
+			c.Env.Count("drop_have_too_many")
+			return
+		}
+		// The header comes with the push, unless that misses this node altogether.
+		r = &rumour{ref: ref, due: now + pushGrace/2}
+		c.rumours.byRef[ref], c.rumours.order = r, append(c.rumours.order, r)
+	}
+	if len(r.tellers) < rumourTellers && !slices.Contains(r.tellers, p) {
+		r.tellers = append(r.tellers, p)
+	}
+	if late && r.asked == 0 {
+		r.due = now
+	}
+	c.rumours.timer.Within(r.due - now)
+}
+
+// offer notes a holder of an awaited block.
+func (c *Chain) offer(w *want, p *peer.Peer) {
+	if p.Shunned(c.Env.Now()) {
+		return
+	}
+	if !w.Offered() {
+		c.scheduler.Within(max(0, w.due-c.Env.Now()))
+	}
+	w.Offer(p, c.Env)
+}
+
+// adoptRumour makes holders of those who announced a block before its header was seen.
+func (c *Chain) adoptRumour(w *want) {
+	if r := c.rumours.byRef[w.Ref]; r != nil {
+		for _, p := range r.tellers {
+			c.offer(w, p)
+		}
+	}
+}
+
+// followRumours asks for the headers that are overdue, of one teller after another.
+func (c *Chain) followRumours() {
+	now, rs := c.Env.Now(), &c.rumours
+	rs.order = slices.DeleteFunc(rs.order, func(r *rumour) bool {
+		if now >= r.due {
+			if r.asked >= max(2, len(r.tellers)) || c.wants[r.ref] != nil || c.Store.ByRef(r.ref) != nil {
+				delete(rs.byRef, r.ref)
+				return true
+			}
+			c.Uplink.Send(r.tellers[r.asked%len(r.tellers)], wire.Control, &wire.Describe{Block: r.ref})
+			r.asked, r.due = r.asked+1, now+rumourRetry
+		}
+		rs.timer.Within(r.due - now)
+		return false
+	})
+}

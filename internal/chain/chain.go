@@ -1,0 +1,262 @@
+// Package chain keeps a node's blocks in step with the network's. It judges and saves what a push
+// delivers, publishes the node's own blocks, finds out what the node lacks, fetches that, and says
+// whether the node is ready. docs/protocol/chain.md describes the protocol.
+package chain
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/chain/fetch"
+	"github.com/larkcast/larkcast/internal/chain/serve"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/network"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// tickEvery is the period of digests and of all other routine work.
+	tickEvery  = time.Second
+	pruneEvery = 30 * time.Second
+)
+
+// Config is what a Chain needs.
+type Config struct {
+	Env     *env.Env
+	Key     ed25519.PrivateKey
+	Network *network.Network
+	Suite   suite.Suite
+	Store   *store.Store
+	Table   peer.Table
+	Uplink  uplink.Sender
+	// Joined reports whether the overlay has found its place.
+	Joined func() bool
+	// Alone says that no bootstrap address but the node's own is configured.
+	Alone bool
+	// Saved, if set, is called for each block once it is on disk.
+	Saved func(*block.Header)
+}
+
+// Chain is one node's side of the chain protocol. It implements spread.Ledger.
+type Chain struct {
+	Config
+	self     ident.Key
+	id       ident.ID
+	strategy spread.Strategy
+	fetcher  *fetch.Fetcher
+	server   *serve.Server
+
+	logs      []*log // in order of producer
+	sums      [maxGroups]uint32
+	conflicts uint64 // serial of the last conflict taken from the store
+	wants     map[block.Ref]*want
+	scheduler *env.Timer
+	turn      int // the log that is first in line for a transfer
+
+	saver     saver
+	rumours   rumours
+	budgets   budgets
+	readiness readiness
+	publisher publisher
+
+	crowd   int // the most other nodes known of, up to block.MaxBeta
+	ticked  env.Time
+	pruned  env.Time
+	keeping bool // a job is writing floors, pruning or the like
+	fetched uint64
+}
+
+var _ spread.Ledger = (*Chain)(nil)
+
+// New returns a Chain that is not ready yet. Call SetStrategy before any event reaches it.
+func New(config Config) *Chain {
+	e := config.Env
+	c := &Chain{
+		Config: config, self: ident.KeyOf(config.Key), wants: map[block.Ref]*want{},
+		server: serve.New(serve.Config{Env: e, Store: config.Store, Uplink: config.Uplink}),
+		crowd:  config.Store.Crowd(), ticked: e.Now(), pruned: e.Now(),
+	}
+	c.id = c.self.ID()
+	c.fetcher = fetch.New(fetch.Config{
+		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink,
+		Yield: func() bool { return c.strategy.Busy() }, Fetched: c.onFetched, Failed: c.onUnserved,
+	})
+	c.scheduler = e.NewTimer(c.schedule)
+	c.saver.retry = e.NewTimer(c.saveNext)
+	c.rumours = rumours{byRef: map[block.Ref]*rumour{}, timer: e.NewTimer(c.followRumours)}
+	c.budgets.peers = map[*peer.Peer]*env.Bucket{}
+	c.readiness = readiness{timer: e.NewTimer(c.reviewReadiness), awake: e.Now(), inTouch: e.Now()}
+	c.publisher.timer = e.NewTimer(c.chaseReceipts)
+	c.SetNetwork(config.Network)
+	c.unready(Starting)
+	e.Every(tickEvery, c.tick)
+	return c
+}
+
+// SetStrategy names the rule that pushes new blocks.
+func (c *Chain) SetStrategy(s spread.Strategy) { c.strategy = s }
+
+// SetNetwork takes a new network file.
+func (c *Chain) SetNetwork(n *network.Network) {
+	c.Network = n
+	var logs []*log
+	keep := func(key ident.Key, retired *network.Retired) {
+		l := c.log(key)
+		if l == nil {
+			l = &log{key: key, name: wire.ProducerOf(key)}
+		}
+		l.retired = retired
+		if !slices.ContainsFunc(logs, func(other *log) bool { return other.name == l.name }) {
+			logs = append(logs, l)
+		}
+	}
+	for i := range n.Retired {
+		keep(n.Retired[i].Key, &n.Retired[i])
+	}
+	for _, key := range n.Producers {
+		keep(key, nil)
+	}
+	slices.SortFunc(logs, func(a, b *log) int { return cmp.Compare(a.name, b.name) })
+	for _, l := range c.logs {
+		for _, w := range slices.Clone(l.wants) {
+			if w.body == nil && (!slices.Contains(logs, l) || !l.permits(w.Header)) {
+				c.unwant(w)
+			}
+		}
+		if !slices.Contains(logs, l) {
+			c.sums[l.group(maxGroups)] ^= l.sum
+			l.sum, l.unlisted = 0, true
+		}
+	}
+	c.logs, c.conflicts = logs, 0
+	c.takeConflicts()
+	for _, l := range logs {
+		c.refresh(l)
+	}
+}
+
+// Handle takes a message of the chain family.
+func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Pull:
+		c.server.Pull(from, m)
+	case *wire.Chunk:
+		c.fetcher.Chunk(from, m)
+	case *wire.Lack:
+		c.fetcher.Lack(from, m)
+	case *wire.Have:
+		c.onHave(from, m)
+	case *wire.Describe:
+		c.onDescribe(from, m)
+	case *wire.Digest:
+		c.onDigest(from, m)
+	case *wire.Survey:
+		c.onSurvey(from, m)
+	case *wire.Heads:
+		c.onHeads(from, m)
+	case *wire.List:
+		c.onList(from, m)
+	case *wire.Headers:
+		c.onHeaders(from, m)
+	case *wire.Confirm:
+		c.onConfirm(from, m)
+	case *wire.Receipt:
+		c.onReceipt(from, m)
+	case *wire.Inquiry:
+		c.onInquiry(from, m)
+	case *wire.Fate:
+		c.onFate(from, m)
+	}
+}
+
+// Forget drops what is kept about a peer.
+func (c *Chain) Forget(p *peer.Peer) {
+	c.server.Forget(p)
+	delete(c.budgets.peers, p)
+}
+
+func (c *Chain) tick() {
+	c.watchReadiness()
+	c.ticked = c.Env.Now()
+	c.noteCrowd(len(c.contacts()))
+	c.server.Expire()
+	c.refetchDamaged()
+	c.seekWanted()
+	c.sendDigests()
+	c.keepHouse()
+}
+
+func (c *Chain) contacts() []*peer.Peer { return c.Table.Within(ident.Subtree{}) }
+
+// sample returns up to n of the given peers that skip does not rule out, drawn at random. Suspects
+// come only after all others, and the shunned not at all.
+func (c *Chain) sample(from []*peer.Peer, n int, skip func(*peer.Peer) bool) []*peer.Peer {
+	var picked, suspects []*peer.Peer
+	for _, i := range c.Env.Rand.Perm(len(from)) {
+		switch p := from[i]; {
+		case len(picked) >= n:
+			return picked
+		case p.Gone || p.Shunned(c.Env.Now()) || skip != nil && skip(p):
+		case p.Suspect():
+			suspects = append(suspects, p)
+		default:
+			picked = append(picked, p)
+		}
+	}
+	return append(picked, suspects[:max(0, min(len(suspects), n-len(picked)))]...)
+}
+
+// noteCrowd takes evidence that this many other nodes exist. The figure never falls: a node cannot
+// tell a network that has shrunk from a partition.
+func (c *Chain) noteCrowd(n int) { c.crowd = max(c.crowd, min(n, block.MaxBeta)) }
+
+// keepHouse runs the store's changes other than saves, one job at a time. Whatever fails is still
+// to be done at the next tick.
+func (c *Chain) keepHouse() {
+	if c.keeping {
+		return
+	}
+	now, crowd := c.Env.Now(), c.crowd
+	var change func() error
+	switch floors := c.unsavedFloors(); {
+	case crowd > c.Store.Crowd():
+		change = func() error { return c.Store.SetCrowd(crowd) }
+	case floors != nil:
+		change = floors
+	}
+	// A full disk must not keep the node from the pruning that would cure it.
+	if now-c.pruned >= pruneEvery && (c.readiness.why == "" || c.saver.failing()) {
+		keep := c.unconfirmed()
+		c.pruned, change = now, func() error { return c.Store.Prune(now, keep...) }
+	}
+	if change == nil {
+		return
+	}
+	var err error
+	c.keeping = true
+	c.Env.Start(env.Job{
+		Work: env.Write,
+		Run:  func() { err = change() },
+		Done: func() {
+			c.keeping = false
+			for _, l := range c.logs {
+				c.refresh(l)
+			}
+			if err != nil {
+				c.Env.Count("store_upkeep_failed")
+				c.Env.Log.Debug("cannot update the block store", "error", err)
+				return
+			}
+			c.keepHouse()
+		},
+	})
+}

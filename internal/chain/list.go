@@ -1,0 +1,185 @@
+package chain
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	maxSpans = 24
+	// entriesPerDatagram is how many headers always fit, and maxEntries how many one answer has.
+	entriesPerDatagram = 6
+	maxEntries         = 8 * entriesPerDatagram
+	// listBacklog is the wait in the catch-up class beyond which an answer is cut to one datagram.
+	listBacklog = 500 * time.Millisecond
+
+	// More headers are asked for while a producer has fewer wants than listAhead. Once all together
+	// have manyWants, the limit is nextInLine.
+	listAhead = 128
+	manyWants = 4096
+	// branchBack is how far below a missing named version its branch is listed.
+	branchBack = 8
+)
+
+func (c *Chain) roomToList(l *log) bool {
+	return len(l.wants) < nextInLine || len(l.wants) < listAhead && len(c.wants) < manyWants
+}
+
+// missing returns the numbers from first to last that the node needs and knows no holder of,
+// followed by those of which it needs another version.
+func (c *Chain) missing(l *log, first, last uint64) (spans []wire.Span) {
+	next := l.floor
+	if l.below != 0 {
+		next = min(next, l.below)
+	}
+	next, last = max(next, first), min(last, c.horizon(l))
+	if !c.roomToList(l) {
+		last = min(last, l.through+nextInLine)
+	}
+	skip := func(known store.Range) {
+		if next < known.First && next <= last && len(spans) < maxSpans/2 {
+			spans = append(spans, wire.Span{First: next, Last: min(known.First-1, last)})
+		}
+		next = max(next, known.Last+1)
+	}
+	held := c.Store.Ranges(l.key)
+	for _, w := range l.wants {
+		for ; len(held) > 0 && held[0].First <= w.Header.Seq; held = held[1:] {
+			skip(held[0])
+		}
+		if w.owed() {
+			skip(store.Range{First: w.Header.Seq, Last: w.Header.Seq})
+		}
+	}
+	for _, r := range append(held, store.Range{First: last + 1, Last: last + 1}) {
+		skip(r)
+	}
+	named := c.Store.MissingNamed(l.key)
+	if r := l.retired; r != nil && r.Seq <= l.through && c.Store.Find(l.key, r.Seq, r.Hash) == nil {
+		named = append(named, store.Position{Seq: r.Seq, Hash: r.Hash})
+	}
+	for _, p := range named[:min(len(named), maxSpans/4)] {
+		awaited, _ := l.wantsOf(p.Seq, p.Seq)
+		if p.Seq >= l.floor && !slices.ContainsFunc(awaited, func(w *want) bool { return w.owed() && w.Header.Hash == p.Hash }) {
+			// The number itself goes first, in case the answer is cut short.
+			spans = append(spans, wire.Span{First: p.Seq, Last: p.Seq})
+			if p.Seq > l.floor {
+				spans = append(spans, wire.Span{First: max(p.Seq, l.floor+branchBack) - branchBack, Last: p.Seq - 1})
+			}
+		}
+	}
+	return spans
+}
+
+// requestHeaders reports whether there was anything to ask for.
+func (c *Chain) requestHeaders(l *log, of *peer.Peer, spans []wire.Span, forks bool) bool {
+	if len(spans) == 0 && !forks {
+		return false
+	}
+	c.answer(of, &wire.List{Producer: l.name, Forks: forks, Spans: spans[:min(len(spans), maxSpans)]})
+	return true
+}
+
+func (c *Chain) onDescribe(from *peer.Peer, m *wire.Describe) {
+	if h := c.Store.ByRef(m.Block); h != nil {
+		c.answer(from, &wire.Headers{Producer: wire.ProducerOf(h.Producer), Entries: []wire.Entry{c.entry(h)}})
+	}
+}
+
+func (c *Chain) entry(h *block.Header) wire.Entry {
+	age, _ := c.Store.Age(h, c.Env.Now())
+	return wire.Entry{Header: *h, AgeMs: uint32(min(age.Milliseconds(), math.MaxUint32))}
+}
+
+// onList sends the first datagram of its answer as control and the rest as catch-up.
+func (c *Chain) onList(from *peer.Peer, m *wire.List) {
+	if len(m.Spans) > maxSpans {
+		c.Env.Count("drop_list_malformed")
+		return
+	}
+	limit := maxEntries
+	if up, _ := c.Uplink.Rates(); uplink.Duration(c.Uplink.Backlog(wire.CatchUp), up) > listBacklog {
+		limit = entriesPerDatagram
+	}
+	entries, more := c.list(m, limit)
+	var messages []wire.Message
+	for len(messages) == 0 || len(entries) > 0 {
+		n := min(len(entries), entriesPerDatagram)
+		end := n == len(entries)
+		messages = append(messages, &wire.Headers{Producer: m.Producer, End: end, More: end && more, Entries: entries[:n]})
+		entries = entries[n:]
+	}
+	if c.answer(from, messages[0]) && len(messages) > 1 {
+		c.Uplink.Queue(uplink.Run{To: from, Class: wire.CatchUp, Rank: -1, Messages: messages[1:]})
+	}
+}
+
+// list returns up to limit of the headers that m asks for, and whether there are more.
+func (c *Chain) list(m *wire.List, limit int) (entries []wire.Entry, more bool) {
+	l := c.logNamed(m.Producer)
+	if l == nil {
+		return nil, false
+	}
+	spans := slices.Clip(m.Spans)
+	if m.Forks && len(l.forks) > 0 {
+		start := c.Env.Rand.IntN(len(l.forks)) // they may not all fit
+		for _, seq := range slices.Concat(l.forks[start:], l.forks[:start]) {
+			spans = append(spans, wire.Span{First: seq, Last: seq})
+		}
+	}
+	held := c.Store.Ranges(l.key)
+	for _, s := range spans {
+		for _, r := range held {
+			for seq := max(s.First, r.First); seq <= min(s.Last, r.Last); seq++ {
+				for _, h := range c.Store.Versions(l.key, seq) {
+					if len(entries) == limit {
+						return entries, true
+					}
+					entries = append(entries, c.entry(h))
+				}
+			}
+		}
+	}
+	return entries, false
+}
+
+func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
+	l, now := c.logNamed(m.Producer), c.Env.Now()
+	if l == nil || from.Shunned(now) {
+		return
+	}
+	news := false
+	for i := range m.Entries {
+		h, age := &m.Entries[i].Header, time.Duration(m.Entries[i].AgeMs)*time.Millisecond
+		w, verdict := c.consider(h, age)
+		if verdict == spread.Forged {
+			from.Forged(now)
+			return
+		}
+		if verdict != spread.Wanted {
+			continue
+		}
+		if w.noted == now && !w.Offered() {
+			news = true
+		}
+		// The lowest age counts: too low a one costs disk for a while, too high a one could cost a block.
+		w.Born, w.due = max(w.Born, now-age), min(w.due, now-age+pushGrace)
+		c.offer(w, from)
+		c.scheduler.Within(max(0, w.due-now))
+	}
+	if m.More && news {
+		l.lead = from
+		c.scheduler.Within(scheduleSoon)
+	}
+	if m.End {
+		c.onListed(from, l)
+	}
+}

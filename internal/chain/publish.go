@@ -1,0 +1,253 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/shred"
+	"github.com/larkcast/larkcast/internal/store"
+)
+
+// The causes of a refused publish. A failed save is reported with the store's error instead.
+var (
+	ErrNotProducer = errors.New("this node's key is not among the network's producers")
+	ErrSize        = fmt.Errorf("a block is 1 to %d bytes", block.MaxSize)
+	ErrNotReady    = errors.New("the node is not ready")
+	ErrSeq         = errors.New("not the next sequence number")
+	ErrOtherBytes  = errors.New("that sequence number is taken by other bytes")
+	ErrBusy        = errors.New("too many blocks are waiting to be published or confirmed")
+	ErrRate        = errors.New("over the network's rate limit for one producer")
+)
+
+const (
+	maxDrafts     = 256
+	maxDraftBytes = 64 << 20
+	// maxEncoding bounds the drafts whose shreds, several times their size, are in memory.
+	maxEncoding = 3
+	// holeWait is how long peers get to supply a missing block of this node's key, below ones that
+	// it holds, before the number is used again.
+	holeWait = 5 * time.Second
+)
+
+// Progress is one step of a publish. Either Err is set and nothing was published, or the block is
+// reported twice: when it is on this node's disk and spreading, and when it is confirmed.
+type Progress struct {
+	Err       error
+	Header    *block.Header
+	Confirmed bool
+}
+
+// draft is a block that has no number yet.
+type draft struct {
+	body     []byte
+	seq      uint64
+	report   func(Progress)
+	encoding bool
+	hash     ident.Hash
+	coded    *shred.Coded
+	beta     int
+}
+
+type publisher struct {
+	drafts  []*draft // in order of their calls, which is the order of their numbers
+	bytes   int
+	writing bool
+	rate    allowance
+	last    *block.Header // the last block that this run published
+	foreign env.Time      // when a block of this key last came from a peer
+
+	pending   []*pending // by sequence number
+	reporters int
+	confirmed uint64
+	timer     *env.Timer
+}
+
+// Publish signs body as this node's next block, saves it and spreads it. seq is the number that it
+// must get, or zero for the next. Repeating an earlier number with the same bytes only waits for the
+// confirmation again. report may be called before Publish returns, and must not call the Chain.
+func (c *Chain) Publish(body []byte, seq uint64, report func(Progress)) {
+	p := &c.publisher
+	err := c.mayPublish()
+	switch {
+	case len(body) == 0 || len(body) > block.MaxSize:
+		err = ErrSize
+	case err == nil && (len(p.drafts) >= maxDrafts || p.bytes+len(body) > maxDraftBytes):
+		err = ErrBusy
+	}
+	if err != nil {
+		c.Env.Count("publish_refused")
+		report(Progress{Err: err})
+		return
+	}
+	p.drafts, p.bytes = append(p.drafts, &draft{body: body, seq: seq, report: report}), p.bytes+len(body)
+	c.publishNext()
+}
+
+func (c *Chain) mayPublish() error {
+	if l := c.log(c.self); l == nil || l.retired != nil {
+		return ErrNotProducer
+	}
+	if why := c.why(); why != "" {
+		return fmt.Errorf("%w: %s", ErrNotReady, why)
+	}
+	return nil
+}
+
+// publishNext moves the drafts on. They are encoded side by side but numbered and saved one at a
+// time, so that a failed save leaves no hole.
+func (c *Chain) publishNext() {
+	p := &c.publisher
+	for !p.writing && len(p.drafts) > 0 && p.drafts[0].coded != nil {
+		d := p.drafts[0]
+		p.drafts, p.bytes = slices.Delete(p.drafts, 0, 1), p.bytes-len(d.body)
+		if err := c.number(d); err != nil {
+			c.Env.Count("publish_refused")
+			d.report(Progress{Err: err})
+		}
+	}
+	for _, d := range p.drafts[:min(len(p.drafts), maxEncoding)] {
+		if d.encoding {
+			continue
+		}
+		d.encoding = true
+		var coded *shred.Coded
+		beta := c.Network.Beta
+		c.Env.Start(env.Job{
+			Work: env.Encode, Units: len(d.body),
+			Run: func() { d.hash, coded = c.Suite.Sum(d.body), c.Suite.Encode(d.body, beta) },
+			Done: func() {
+				d.coded, d.beta = coded, beta
+				c.publishNext()
+			},
+		})
+	}
+}
+
+// number gives a draft its place in the chain, or says why it has none.
+func (c *Chain) number(d *draft) error {
+	if err := c.mayPublish(); err != nil {
+		return err
+	}
+	p, l := &c.publisher, c.log(c.self)
+	tip := c.tip(l)
+	if p.reporters >= maxReporters {
+		return ErrBusy
+	}
+	if d.seq != 0 && d.seq <= tip.Seq {
+		return c.repeat(l, d, tip.Seq+1)
+	}
+	if d.seq > tip.Seq+1 {
+		return fmt.Errorf("%w: %d was given, and the next is %d", ErrSeq, d.seq, tip.Seq+1)
+	}
+	rate, ok := p.rate.after(c.Env.Now(), uint32(len(d.body)), c.Network.Limits, ownBurst)
+	if !ok {
+		return ErrRate
+	}
+	p.rate = rate
+	h := &block.Header{
+		Producer: c.self, Seq: tip.Seq + 1, Prev: tip.Hash, Hash: d.hash,
+		Root: d.coded.Root(), Size: uint32(len(d.body)), Beta: uint8(d.beta),
+	}
+	h.Sig = c.Suite.Sign(c.Key, h.Signed(c.Network.Name))
+	c.originate(l, d, h)
+	return nil
+}
+
+func (c *Chain) repeat(l *log, d *draft, next uint64) error {
+	h := c.Store.Find(l.key, d.seq, d.hash)
+	switch last := c.publisher.last; {
+	case h != nil:
+		d.report(Progress{Header: h})
+		c.awaitReceipts(h, d.body, d.report)
+	case last != nil && last.Seq == d.seq && last.Hash == d.hash && d.seq >= l.floor:
+		c.originate(l, d, last) // the copy on disk was damaged
+	case len(c.Store.Versions(l.key, d.seq)) > 0:
+		return fmt.Errorf("%w: number %d; the next is %d", ErrOtherBytes, d.seq, next)
+	default:
+		return fmt.Errorf("%w: block %d is no longer kept, and the next is %d", ErrSeq, d.seq, next)
+	}
+	return nil
+}
+
+// originate saves a block, and only then lets it out.
+func (c *Chain) originate(l *log, d *draft, h *block.Header) {
+	p, now := &c.publisher, c.Env.Now()
+	var err error
+	p.writing = true
+	c.Env.Start(env.Job{
+		Work: env.Write, Units: len(d.body),
+		Run: func() { err = c.Store.SaveAll([]store.Item{{Header: h, Body: d.body, Named: true}}, now)[0] },
+		Done: func() {
+			p.writing = false
+			defer c.publishNext()
+			if err != nil {
+				c.Env.Count("save_failed")
+				c.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
+				d.report(Progress{Err: err})
+				return
+			}
+			p.last = h
+			ref := h.Ref()
+			if w := c.wants[ref]; w != nil && w.body == nil {
+				c.unwant(w)
+			}
+			if d.coded.Root() == h.Root {
+				c.strategy.Originate(h, d.coded)
+			}
+			c.saved(l, h, ref, d.body, 0)
+			c.Env.Count("published_blocks")
+			d.report(Progress{Header: h})
+			c.awaitReceipts(h, d.body, d.report)
+		},
+	})
+}
+
+// tip returns the block that this node's next must follow: the highest one with an unbroken line of
+// predecessors. Blocks above a hole that nobody can fill are left behind, as a branch.
+func (c *Chain) tip(l *log) store.Position {
+	var at uint64
+	last := c.publisher.last
+	if last != nil {
+		at = last.Seq
+	}
+	for seq := l.through; seq >= l.floor && seq > at; seq-- {
+		for _, h := range slices.Backward(c.Store.Versions(l.key, seq)) {
+			if c.whole(l, h) {
+				return store.Position{Producer: l.key, Seq: seq, Hash: h.Hash}
+			}
+		}
+	}
+	if last != nil && at+1 >= l.floor {
+		return store.Position{Producer: l.key, Seq: at, Hash: last.Hash}
+	}
+	if latest := c.Store.Latest(l.key); latest != nil && latest.Seq+1 == l.floor {
+		return store.Position{Producer: l.key, Seq: latest.Seq, Hash: latest.Hash}
+	}
+	if l.newFloor != nil {
+		return l.newFloor.Position
+	}
+	return c.Store.Base(l.key)
+}
+
+// noteForeign notes that peers have changed a log, which matters if it is this node's own.
+func (c *Chain) noteForeign(l *log) {
+	if l.key == c.self {
+		c.publisher.foreign = c.Env.Now()
+	}
+}
+
+// seekingPlace reports whether peers may serve the number that this node would use next.
+func (c *Chain) seekingPlace() bool {
+	l, p := c.log(c.self), &c.publisher
+	if l == nil || l.retired != nil || len(l.wants) == 0 && p.last != nil && p.last.Seq == l.top {
+		return false
+	}
+	tip := c.tip(l).Seq
+	return l.owes(tip+1, maxSeq) ||
+		l.top > tip && (l.poll != nil || c.Env.Now()-max(p.foreign, c.readiness.since) < holeWait)
+}

@@ -1,0 +1,53 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+)
+
+const (
+	// crowded is the backlog from which the number of guests is limited.
+	crowded = 25 * time.Millisecond
+	// A guest's place lapses when it is idle for guestIdle, and in any case after guestTenure.
+	guestIdle   = 600 * time.Millisecond
+	guestTenure = 5 * time.Second
+	// The limit is leastGuests, and one more for each guestRate bytes a second of uplink.
+	leastGuests = 2
+	guestRate   = 5 << 20
+	mostGuests  = 32
+)
+
+// guests are the peers that one class is serving. A full uplink serves a few at a time, because a
+// peer with a whole block can serve others while many with a part each cannot.
+type guests []guest
+
+type guest struct {
+	peer        *peer.Peer
+	since, last env.Time
+}
+
+func (g *guests) index(p *peer.Peer) int {
+	return slices.IndexFunc(*g, func(other guest) bool { return other.peer == p })
+}
+
+// welcome reports whether p may be served by an uplink with the given backlog and rate. While there
+// is a backlog, places go to those who came first.
+func (g *guests) welcome(now env.Time, p *peer.Peer, backlog time.Duration, up float64) bool {
+	*g = slices.DeleteFunc(*g, func(g guest) bool { return now-g.last > guestIdle || now-g.since > guestTenure })
+	place := g.index(p)
+	if place < 0 {
+		place = len(*g)
+	}
+	return backlog < crowded || place < min(leastGuests+int(up/guestRate), mostGuests)
+}
+
+func (g *guests) admit(now env.Time, p *peer.Peer) {
+	if i := g.index(p); i >= 0 {
+		(*g)[i].last = now
+	} else if len(*g) < mostGuests {
+		*g = append(*g, guest{p, now, now})
+	}
+}

@@ -1,0 +1,218 @@
+// Package serve answers the requests of peers for the bytes of saved blocks, within limits that keep
+// live traffic first and a flood of requests harmless.
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// MaxChunks is the most that one Pull may ask for.
+	MaxChunks = 1024
+
+	// A request is refused if its last chunk would leave later than this.
+	repairWait  = 150 * time.Millisecond
+	catchUpWait = 400 * time.Millisecond
+	// anyLink is a backlog in bytes that is accepted however slow the uplink.
+	anyLink = 24 << 10
+	// stale is how long queued chunks remain of use: by then they have been asked for elsewhere.
+	stale = 2 * time.Second
+	// repairShare is the part of the uplink that repair may take, averaged over a second or more.
+	repairShare = 0.5
+
+	// A peer may ask for this many bytes a second, a request counting at least leastCharge, and a
+	// read from disk a quarter of its size.
+	peerRate    = 64 << 20
+	leastCharge = 16 << 10
+)
+
+// Config is what a Server needs.
+type Config struct {
+	Env    *env.Env
+	Store  *store.Store
+	Uplink uplink.Sender
+}
+
+// Server serves one node's blocks.
+type Server struct {
+	Config
+	recent, read shelf
+	reading      map[block.Ref][]func([]byte)
+	clients      map[*peer.Peer]*client
+	repair       env.Bucket
+	guests       [wire.Classes]guests
+}
+
+// New returns a Server with an empty cache.
+func New(c Config) *Server {
+	return &Server{Config: c, reading: map[block.Ref][]func([]byte){}, clients: map[*peer.Peer]*client{}}
+}
+
+// Forget drops what is kept about a peer.
+func (s *Server) Forget(p *peer.Peer) { delete(s.clients, p) }
+
+// Pull answers a request with chunks, or at once with Lack.
+func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
+	now, c := s.Env.Now(), s.clients[from]
+	if c == nil {
+		c = new(client)
+		s.clients[from] = c
+	}
+	if !c.rate.Take(now, leastCharge, peerRate, peerRate/4) {
+		s.Env.Count("drop_pull_flood")
+		return
+	}
+	h := s.Store.ByRef(m.Block)
+	if h == nil {
+		s.Uplink.Send(from, wire.Control, &wire.Lack{Block: m.Block})
+		return
+	}
+	layout := h.Layout()
+	chunks, ok := count(m.Ranges, layout.Data)
+	if !ok {
+		s.Env.Count("drop_pull_malformed")
+		return
+	}
+	class, inMemory := wire.CatchUp, s.cached(m.Block) != nil
+	if age, _ := s.Store.Age(h, now); m.Live && age < keepRecent {
+		class = wire.Repair
+	}
+	bytes := chunks * (layout.ShredSize + uplink.WireSize(&wire.Chunk{}))
+	charge := bytes
+	if !inMemory && s.reading[m.Block] == nil {
+		charge += layout.Size / 4
+	}
+	up, _ := s.Uplink.Rates()
+	switch {
+	case !s.hasRoom(from, class, bytes):
+		s.busy(from, m, "drop_pull_uplink_busy")
+	case !c.rate.Take(now, float64(charge), peerRate, peerRate/4) || !c.mayHave(now, m.Block, chunks, layout.Data):
+		s.busy(from, m, "drop_pull_peer_limit")
+	case class == wire.Repair && !inMemory:
+		s.busy(from, m, "drop_pull_not_in_memory")
+		s.WithBody(h, m.Block, func([]byte) {})
+	case class == wire.Repair && !s.repair.Take(now, float64(bytes), up*repairShare, max(up*repairShare, anyLink)):
+		s.busy(from, m, "drop_pull_repair_limit")
+	default:
+		s.guests[class].admit(now, from)
+		if !s.WithBody(h, m.Block, func(body []byte) { s.send(from, m, class, layout, body) }) {
+			s.busy(from, m, "drop_pull_disk_busy")
+		}
+	}
+}
+
+// count returns how many chunks ranges ask for, and whether that is a valid request.
+func count(ranges []wire.Range, data int) (chunks int, ok bool) {
+	for _, r := range ranges {
+		if int(r.First)+int(r.Count) > data {
+			return 0, false
+		}
+		chunks += int(r.Count)
+	}
+	return chunks, chunks > 0 && chunks <= MaxChunks
+}
+
+// hasRoom reports whether bytes more would leave in time, and p is among those being served.
+func (s *Server) hasRoom(p *peer.Peer, class wire.Class, bytes int) bool {
+	up, _ := s.Uplink.Rates()
+	queued, limit := s.Uplink.Backlog(class), catchUpWait
+	if !s.guests[class].welcome(s.Env.Now(), p, uplink.Duration(queued, up), up) {
+		return false
+	}
+	if class == wire.Repair {
+		queued, limit = queued+s.Uplink.Backlog(wire.Live), repairWait
+	}
+	return queued+bytes <= anyLink || uplink.Duration(queued+bytes, up) <= limit
+}
+
+func (s *Server) busy(to *peer.Peer, m *wire.Pull, cause env.Counter) {
+	s.Env.Count(cause)
+	s.Uplink.Send(to, wire.Control, &wire.Lack{Block: m.Block, Busy: true})
+}
+
+func (s *Server) send(to *peer.Peer, m *wire.Pull, class wire.Class, layout block.Layout, body []byte) {
+	if body == nil {
+		s.Uplink.Send(to, wire.Control, &wire.Lack{Block: m.Block})
+		return
+	}
+	n, _ := count(m.Ranges, layout.Data)
+	chunks, messages := make([]wire.Chunk, 0, n), make([]wire.Message, 0, n)
+	for _, r := range m.Ranges {
+		for i := range r.Count {
+			index := r.First + i
+			chunks = append(chunks, wire.Chunk{Block: m.Block, Index: index, Data: layout.DataShred(body, int(index))})
+			messages = append(messages, &chunks[len(chunks)-1])
+		}
+	}
+	deadline := s.Env.Now() + stale
+	if !s.Uplink.Queue(uplink.Run{
+		To: to, Class: class, Block: m.Block, Messages: messages,
+		Wanted: func() bool {
+			if s.Env.Now() > deadline {
+				s.Env.Count("drop_pull_stale")
+			}
+			return s.Env.Now() <= deadline
+		},
+	}) {
+		s.busy(to, m, "drop_pull_uplink_busy")
+		return
+	}
+	s.clients[to].served(s.Env.Now(), m.Block, n)
+}
+
+const (
+	// A peer gets one block this many times over, plus spareChunks, within quotaTime. It is enough
+	// for heavy loss and for one retry after a wrong hash.
+	quotaCopies = 3
+	spareChunks = 64
+	quotaTime   = 30 * time.Second
+	quotaBlocks = 16
+)
+
+// client is what is kept about a peer that pulls.
+type client struct {
+	rate   env.Bucket
+	quotas []quota // oldest first
+}
+
+type quota struct {
+	ref    block.Ref
+	chunks int
+	since  env.Time
+}
+
+func (c *client) quota(now env.Time, ref block.Ref) *quota {
+	for i := range c.quotas {
+		if q := &c.quotas[i]; q.ref == ref && now-q.since < quotaTime {
+			return q
+		}
+	}
+	return nil
+}
+
+func (c *client) mayHave(now env.Time, ref block.Ref, chunks, data int) bool {
+	if q := c.quota(now, ref); q != nil {
+		chunks += q.chunks
+	}
+	return chunks <= quotaCopies*data+spareChunks
+}
+
+// served is safe on a nil client, which is one that was forgotten during a read.
+func (c *client) served(now env.Time, ref block.Ref, chunks int) {
+	if c == nil {
+		return
+	}
+	if q := c.quota(now, ref); q != nil {
+		q.chunks += chunks
+		return
+	}
+	c.quotas = append(slices.Delete(c.quotas, 0, max(0, len(c.quotas)+1-quotaBlocks)), quota{ref, chunks, now})
+}

@@ -1,0 +1,182 @@
+// Package core joins the parts of the protocol into one state machine. It has no sockets, disks,
+// clocks or goroutines: the real node and the simulator are two drivers of it.
+//
+// A driver sets the Env's clock, makes one or more calls, and then calls Flush.
+package core
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/gauge"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/network"
+	"github.com/larkcast/larkcast/internal/overlay"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/striped"
+	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/votes"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// Config is what a node is made of.
+type Config struct {
+	Env     *env.Env
+	Key     ed25519.PrivateKey
+	Network *network.Network
+	// Bootstrap and Remembered are addresses to join through.
+	Bootstrap, Remembered []netip.AddrPort
+	// Alone says that no bootstrap address but the node's own is configured.
+	Alone bool
+	// UpMbit and DownMbit are a hint and a cap. Zero is unknown.
+	UpMbit, DownMbit float64
+	Store            *store.Store
+	Suite            suite.Suite
+	Crypto           session.Crypto
+	// Send puts a datagram on the wire. It is called only from Flush.
+	Send         func(wire.Datagram)
+	OnVote       func(*wire.Vote)
+	ValidateVote func(voter ident.Key, data []byte) bool
+	Hooks        Hooks
+}
+
+// Hooks let the lab watch and change a node. Each is optional.
+type Hooks struct {
+	Strategy spread.Maker
+	// Intercept sees each message as it leaves, and returns what to send instead, or nil.
+	Intercept func(to *peer.Peer, m wire.Message) wire.Message
+	// Saved is called when a block is on disk.
+	Saved func(*block.Header)
+	// Handed is called when the node takes on a larger subtree of a block than before.
+	Handed func(ref block.Ref, depth int)
+}
+
+// Node is the whole protocol state of one node.
+type Node struct {
+	Overlay *overlay.Overlay
+	Chain   *chain.Chain
+	Votes   *votes.Votes
+	Uplink  *uplink.Scheduler
+
+	env      *env.Env
+	hooks    Hooks
+	gauge    *gauge.Gauge
+	strategy spread.Strategy
+}
+
+// New builds a node. It starts to join at the first Flush.
+func New(c Config) *Node {
+	n := &Node{env: c.Env, hooks: c.Hooks.orDefaults()}
+	n.gauge = gauge.New(gauge.Config{Env: c.Env, UpMbit: c.UpMbit, DownMbit: c.DownMbit})
+	n.Uplink = uplink.New(uplink.Config{Env: c.Env, Gauge: n.gauge, Seal: n.seal, Emit: c.Send})
+	n.Overlay = overlay.New(overlay.Config{
+		Env: c.Env, Key: c.Key, Network: c.Network.Name, Crypto: c.Crypto, Uplink: n.Uplink,
+		Bootstrap: c.Bootstrap, Remembered: c.Remembered, Opened: func(*peer.Peer) {}, Closed: n.forget,
+	})
+	n.Chain = chain.New(chain.Config{
+		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
+		Uplink: n.Uplink, Joined: n.Overlay.Joined, Alone: c.Alone, Saved: n.hooks.Saved,
+	})
+	n.strategy = n.hooks.Strategy(spread.Parts{
+		Env: c.Env, Self: ident.KeyOf(c.Key), Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,
+		Ledger: n.Chain, Handed: n.hooks.Handed,
+	})
+	n.Chain.SetStrategy(n.strategy)
+	n.Votes = votes.New(votes.Config{
+		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,
+		Probe: n.Overlay.Probe, Validate: c.ValidateVote, Deliver: c.OnVote,
+	})
+	n.gauge.Start(n.Overlay, n.Uplink, n.strategy.Busy)
+	return n
+}
+
+func (h Hooks) orDefaults() Hooks {
+	if h.Strategy == nil {
+		h.Strategy = striped.New
+	}
+	if h.Saved == nil {
+		h.Saved = func(*block.Header) {}
+	}
+	if h.Handed == nil {
+		h.Handed = func(block.Ref, int) {}
+	}
+	return h
+}
+
+func (n *Node) seal(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
+	if n.hooks.Intercept != nil {
+		if m = n.hooks.Intercept(to, m); m == nil {
+			return wire.Datagram{}, false
+		}
+	}
+	return n.Overlay.Seal(to, m, buf)
+}
+
+func (n *Node) forget(p *peer.Peer) {
+	n.Chain.Forget(p)
+	n.Votes.Forget(p)
+}
+
+// Receive handles one datagram.
+func (n *Node) Receive(d wire.Datagram) {
+	from, m := n.Overlay.Open(d)
+	if m == nil {
+		return
+	}
+	switch m.Type().Family() {
+	case wire.FamilyOverlay:
+		n.Overlay.Handle(from, m)
+	case wire.FamilyLink:
+		n.gauge.Handle(from, m)
+	case wire.FamilySpread:
+		n.strategy.Handle(from, m)
+	case wire.FamilyChain:
+		// Live repair and the chain's fetch ask with the same message, so both hear the answers.
+		if t := m.Type(); t == wire.TypeChunk || t == wire.TypeLack {
+			n.strategy.Handle(from, m)
+		}
+		n.Chain.Handle(from, m)
+	case wire.FamilyVotes:
+		n.Votes.Handle(from, m)
+	}
+}
+
+// Flush fires the timers that are due, sends what may leave, and returns when to call it again.
+func (n *Node) Flush() env.Time {
+	for {
+		n.env.FireTimers()
+		room := n.Uplink.Pump()
+		if deadline := n.env.Deadline(); deadline > n.env.Now() {
+			return min(room, deadline)
+		}
+	}
+}
+
+// Publish publishes a block with the given sequence number, or with the next if that is zero.
+func (n *Node) Publish(body []byte, seq uint64, report func(chain.Progress)) {
+	n.Chain.Publish(body, seq, report)
+}
+
+// ErrNotReady is Cast's answer until the node has caught up.
+var ErrNotReady = chain.ErrNotReady
+
+// Cast broadcasts a vote.
+func (n *Node) Cast(data []byte) error {
+	if !n.Chain.Ready() {
+		return ErrNotReady
+	}
+	return n.Votes.Cast(data)
+}
+
+// SetNetwork changes the lists of producers and voters, and their limits.
+func (n *Node) SetNetwork(nw *network.Network) {
+	n.Chain.SetNetwork(nw)
+	n.Votes.SetNetwork(nw)
+}

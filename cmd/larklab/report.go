@@ -19,6 +19,8 @@ import (
 type reportCommand struct {
 	Dirs []string `arg:"" name:"dir" type:"existingdir" help:"Folders that --out wrote. The parts of one run are merged."`
 	JSON bool     `name:"json" help:"Print each run's report as one JSON object."`
+
+	Partition []string `sep:"none" placeholder:"MACHINES@FROM..TO" help:"A partition of whole machines that was made from outside, such as 0-9,12@10s..40s. Times are Unix seconds, or have a unit and count from the start of measuring. End with /one-way if only what those machines sent was lost. Repeatable."`
 }
 
 // Run merges, checks and prints the records.
@@ -46,9 +48,14 @@ func (c *reportCommand) judge(parts []*record.Record) (*check.Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the record's scenario: %w", err)
 	}
-	whole, err := record.Merge(parts)
+	whole, err := record.Merge(append(parts, record.Missing(parts, len(p.Nodes))...))
 	if err != nil {
 		return nil, err
+	}
+	for _, partition := range c.Partition {
+		if err := whole.DeclarePartition(partition); err != nil {
+			return nil, err
+		}
 	}
 	return check.Run(p, whole)
 }

@@ -14,7 +14,7 @@ import (
 // socket makes one system call for each datagram.
 type socket struct {
 	port
-	buf [wire.MaxDatagram + 1]byte // one more, so that an oversized datagram is seen to be so
+	buf [64 << 10]byte // the longest datagram, since the lab adds to what a node sends
 	got [1]wire.Datagram
 }
 

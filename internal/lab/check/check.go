@@ -49,6 +49,7 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 		c.result.Scenario = r.Scenario.Name
 	}
 	c.tracePresence()
+	c.traceUnseen()
 	c.catalogueBlocks()
 	for _, n := range c.nodes {
 		c.traceDisk(n)
@@ -60,6 +61,7 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 	c.checkUpload()
 	c.checkVotes()
 	c.sumCosts()
+	c.describeHosts()
 	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
 	return c.result, nil
 }

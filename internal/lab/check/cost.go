@@ -36,7 +36,4 @@ func (c *checker) sumCosts() {
 	if slices.Sort(megabytes); len(megabytes) > 0 && r.Mode == record.Real {
 		r.Cost.RSSMBP95 = rank(megabytes, 95)
 	}
-	for _, h := range c.record.Hosts {
-		r.Hosts = append(r.Hosts, Host{h.Name, seconds(h.ClockOffset), seconds(h.ClockError), h.Limits})
-	}
 }

@@ -24,6 +24,7 @@ type node struct {
 	saves   spans // it serves and has room on its disk: blocks are owed to it
 	hears   spans // it serves, its clock is right and its application runs: votes are owed to it
 	app     spans // its application is not crashed
+	unseen  spans // its record is lost: it counts as dead, but may have run
 
 	cheats  bool          // it was dishonest at some time
 	firstUp time.Duration // or plan.Forever

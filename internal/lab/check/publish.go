@@ -80,7 +80,8 @@ func (c *checker) checkConfirmation(v *version, at time.Duration) {
 
 // savedChain reports whether n had saved v, and a version of each retained predecessor, by a time.
 func (c *checker) savedChain(n *node, v *version, by time.Duration) bool {
-	if v.savedAt(n) > by {
+	had := func(v *version) bool { return v.savedAt(n) <= by || n.unseen.meets(v.publish.At, by) }
+	if !had(v) {
 		return false
 	}
 	for seq := v.Seq - 1; seq > 0; seq-- {
@@ -88,7 +89,7 @@ func (c *checker) savedChain(n *node, v *version, by time.Duration) bool {
 		if len(versions) == 0 || !versions[0].retained(by) {
 			break
 		}
-		if !slices.ContainsFunc(versions, func(p *version) bool { return p.savedAt(n) <= by }) {
+		if !slices.ContainsFunc(versions, had) {
 			return false
 		}
 	}

@@ -39,6 +39,7 @@ type Result struct {
 	Drops    map[string]int64  `json:"link_drops"` // packets, by cause
 	Counters map[string]uint64 `json:"counters"`   // summed over all nodes
 	Hosts    []Host            `json:"hosts,omitempty"`
+	HostLoad *HostLoad         `json:"host_load,omitempty"`
 
 	Plan   *plan.Plan `json:"-"`
 	Spread Spread     `json:"-"`
@@ -155,14 +156,6 @@ type BlockFigures struct {
 	P95       Seconds `json:"p95_s"`
 	Relays    int     `json:"relays"`
 	RelayMean float64 `json:"relay_mean"`
-}
-
-// Host is one machine of a real run.
-type Host struct {
-	Name        string   `json:"name"`
-	ClockOffset Seconds  `json:"clock_offset_s"`
-	ClockError  Seconds  `json:"clock_error_s"`
-	Limits      []string `json:"limits,omitempty"`
 }
 
 // Spread is every sample of the block with the median p95.

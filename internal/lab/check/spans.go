@@ -38,6 +38,9 @@ func (s spans) covers(first, last time.Duration) bool {
 	return false
 }
 
+// meets reports whether any moment from first to last is in the set.
+func (s spans) meets(first, last time.Duration) bool { return s.next(first) <= last }
+
 func (s spans) contains(at time.Duration) bool { return s.covers(at, at) }
 
 // next returns the first time in the set that is not before at, or plan.Forever.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/larkcast/larkcast/internal/durable"
 )
 
 const (
@@ -31,12 +34,12 @@ func (r *Record) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err
 	}
-	f, err := os.Create(filepath.Join(dir, fmt.Sprintf("nodes-%d%s", r.Nodes[0].Index, suffix)))
-	if err != nil {
+	var packed bytes.Buffer
+	z := gzip.NewWriter(&packed)
+	if err := errors.Join(json.NewEncoder(z).Encode(file{format, r}), z.Close()); err != nil {
 		return err
 	}
-	z := gzip.NewWriter(f)
-	return errors.Join(json.NewEncoder(z).Encode(file{format, r}), z.Close(), f.Close())
+	return durable.Replace(filepath.Join(dir, fmt.Sprintf("nodes-%d%s", r.Nodes[0].Index, suffix)), packed.Bytes())
 }
 
 // ReadDir reads every record in a folder and the folders below it.

@@ -9,9 +9,15 @@ import (
 	"time"
 )
 
-// SameRun reports whether two records have one scenario, size, seed, mode and strategy.
+// SameRun reports whether two records have one scenario, size, seed, mode and strategy, and one start.
 func (r *Record) SameRun(other *Record) bool {
-	return r.Mode == other.Mode && r.Strategy == other.Strategy && reflect.DeepEqual(r.Scenario, other.Scenario)
+	return r.Mode == other.Mode && r.Strategy == other.Strategy && r.Machines == other.Machines &&
+		r.Origin.Equal(other.Origin) && reflect.DeepEqual(r.Scenario, other.Scenario)
+}
+
+// blank returns an empty record of the same run.
+func (r *Record) blank() *Record {
+	return &Record{Mode: r.Mode, Strategy: r.Strategy, Scenario: r.Scenario, Machines: r.Machines, Origin: r.Origin}
 }
 
 // Merge joins the machines' parts of one run, whose times are on a common clock already. It takes
@@ -20,7 +26,7 @@ func Merge(parts []*Record) (*Record, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("there are no records to merge")
 	}
-	whole := &Record{Mode: parts[0].Mode, Strategy: parts[0].Strategy, Scenario: parts[0].Scenario}
+	whole := parts[0].blank()
 	var clockError time.Duration
 	for _, part := range parts {
 		if !whole.SameRun(part) {

@@ -31,20 +31,13 @@ type Record struct {
 	// Tolerance is how far apart two times must be before their order proves anything: zero in a
 	// simulation, and on real machines the lag between an event and its time stamp.
 	Tolerance time.Duration
+	// Machines is how many a real run was dealt over, and Origin when it began to measure.
+	Machines int       `json:",omitzero"`
+	Origin   time.Time `json:",omitzero"`
 	// Outside is partitions that were made from outside the lab, and so are in no plan.
 	Outside []plan.Fault `json:",omitempty"`
 	Hosts   []Host       // one for each machine of a real run
 	Nodes   []*Node      // in a whole run, one for each node of the plan, in order
-}
-
-// Host is one machine of a real run.
-type Host struct {
-	Name string
-	// ClockOffset is how far this machine's clock was ahead of the common one, give or take
-	// ClockError. The driver has taken it off every time that it recorded.
-	ClockOffset, ClockError time.Duration
-	// Limits says in plain words where the machine, and not the protocol, was the limit.
-	Limits []string `json:",omitempty"`
 }
 
 // Block names one version of a block.

@@ -111,26 +111,6 @@ func figures(r *check.Result) []figure {
 	}
 }
 
-// hostNotes says how good the clocks were and where the machines were the limit.
-func hostNotes(r *check.Result) (notes []string) {
-	const shown = 10
-	var offset, clockError check.Seconds
-	for _, h := range r.Hosts {
-		offset, clockError = max(offset, h.ClockOffset, -h.ClockOffset), max(clockError, h.ClockError)
-		for _, limit := range h.Limits {
-			notes = append(notes, printable(fmt.Sprintf("The host %s was a limit: %s", h.Name, limit)))
-		}
-	}
-	if len(notes) > shown {
-		notes = append(notes[:shown], fmt.Sprintf("--json lists %d more such limits.", len(notes)-shown))
-	}
-	if len(r.Hosts) > 1 {
-		notes = append(notes, fmt.Sprintf("%d machines; clock offsets of up to %.1f ms were corrected, to within %.1f ms.",
-			len(r.Hosts), offset*1000, clockError*1000))
-	}
-	return notes
-}
-
 func secs(s check.Seconds) string {
 	if s == check.Never {
 		return "never"

@@ -24,6 +24,7 @@ var errBroken = errors.New("a promise was broken")
 
 // commands lists the subcommands. Each has a file, and a method Run(context.Context) error.
 type commands struct {
+	Sim    simCommand    `cmd:"" help:"Run a scenario in virtual time."`
 	Report reportCommand `cmd:"" help:"Merge, check and report stored records."`
 }
 

@@ -67,6 +67,11 @@ func (f *scenarioFlags) plan(path string) (s *scenario.Scenario, p *plan.Plan, e
 	} else if s, err = scenario.Load(path); err != nil {
 		return nil, nil, err
 	}
+	for _, setting := range f.Set {
+		if err := s.Override(setting); err != nil {
+			return nil, nil, fmt.Errorf("--set: %w", err)
+		}
+	}
 	if f.Nodes != nil {
 		s.Nodes = *f.Nodes
 	}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/stream"
+)
+
+// consumer is the application that follows a node's blocks. It commits each with its cursor, on a
+// disk of its own, and resumes from there after either has crashed. It accepts the loss in a gap.
+type consumer struct {
+	cursor stream.Cursor
+	begun  bool        // cursor is committed
+	link   *connection // nil while the application or the node is down
+}
+
+// connection is one stream. What was read from it and not committed ends with it.
+type connection struct {
+	follower Follower
+	changed  <-chan struct{} // if not nil, the follower has nothing to say until it is closed
+	reading  bool
+}
+
+func (c *consumer) hangUp() { c.link = nil }
+
+// consume reads the next event, if there is one, and commits it once the reading has taken its time.
+func (h *host) consume() {
+	c, p := &h.consumer, h.process
+	if h.state.AppDown || !h.running() {
+		return
+	}
+	if c.link == nil && c.begun {
+		c.link = &connection{follower: p.client.Follow(c.cursor)}
+	} else if c.link == nil {
+		c.link = &connection{follower: p.client.FollowFromStart()}
+	}
+	link := c.link
+	if link.reading || link.changed != nil && !closed(link.changed) {
+		return
+	}
+	link.changed = p.store.Changed()
+	event, ok, err := link.follower.NextBody()
+	if err != nil {
+		p.env.Log.Warn("the application's stream failed", "error", err)
+		c.hangUp()
+	}
+	if !ok {
+		return
+	}
+	link.reading, link.changed = true, nil
+	h.at(h.now+jobCost(env.Read, len(event.Body)), func() {
+		if c.link == link {
+			link.reading = false
+			h.commit(&event)
+			h.consume()
+		}
+	})
+}
+
+func (h *host) commit(e *stream.Event) {
+	c, r, now := &h.consumer, h.recorder, h.clock()
+	c.cursor, c.begun = e.Cursor, true
+	switch e.Kind {
+	case stream.Start:
+		for _, position := range e.Cursor {
+			r.StartsAt(now, position.Producer, position.Seq+1)
+		}
+	case stream.Block:
+		r.Delivered(now, record.BlockOf(e.Header), h.world.suite.Sum(e.Body))
+	case stream.Conflict:
+		r.Conflict(now, e.Producer, e.Seq, e.ID)
+	case stream.Gap:
+		r.Gap(now, e.Producer, e.Seq, e.Last)
+		r.Checkpoint(now, record.Block{Producer: e.Producer, Seq: e.Last})
+		c.cursor = e.Checkpoint
+		c.hangUp()
+	}
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"io"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/session"
+)
+
+// The virtual time that work takes. It is fixed here so that a seed gives one result on any machine.
+// The figures are rounded from the BenchmarkCost benchmarks on one Zen 5 core of a virtual machine:
+//
+//	go test ./internal/lab/sim -run '^$' -bench Cost
+const (
+	// wakeCost is how long after a datagram's arrival an idle owner runs.
+	wakeCost = 30 * time.Microsecond
+	// callCost is one system call that sends a run of datagrams to one peer, or reads a turn's.
+	callCost = 3 * time.Microsecond
+	// receiveCost and sendCost are the owner's time for one datagram, its cryptography included.
+	receiveCost = 2 * time.Microsecond
+	sendCost    = 1 * time.Microsecond
+	// handshakeCost is one side's share of opening a session.
+	handshakeCost = 200 * time.Microsecond
+	// signCost is the owner's time for casting a vote.
+	signCost = 15 * time.Microsecond
+	// syncCost is one fsync on a healthy disk, apart from the time for the bytes.
+	syncCost = 400 * time.Microsecond
+	// transitCost is a datagram's way through two kernels. It also keeps every delay above zero.
+	transitCost = 10 * time.Microsecond
+)
+
+// jobCosts gives each kind of job a fixed time, and nanoseconds for each of its units.
+var jobCosts = [...]struct {
+	fixed   time.Duration
+	perUnit float64
+}{
+	env.Encode:      {35 * time.Microsecond, 4.3},
+	env.Rebuild:     {600 * time.Microsecond, 5.0},
+	env.VerifyVotes: {15 * time.Microsecond, 13_500},
+	env.Read:        {10 * time.Microsecond, 0.8},
+	env.Write:       {10 * time.Microsecond, 1.1},
+}
+
+func jobCost(work env.Work, units int) time.Duration {
+	return jobCosts[work].fixed + time.Duration(jobCosts[work].perUnit*float64(units))
+}
+
+// metered charges a process for each handshake that it begins.
+type metered struct {
+	session.Crypto
+	process *process
+}
+
+type meteredIdentity struct {
+	session.Identity
+	process *process
+}
+
+func (m metered) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.Reader) session.Identity {
+	return meteredIdentity{m.Crypto.Identity(key, prologue, entropy), m.process}
+}
+
+func (m meteredIdentity) Handshake(initiator bool) session.Handshake {
+	m.process.busy += handshakeCost
+	return m.Identity.Handshake(initiator)
+}

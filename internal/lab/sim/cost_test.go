@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/udp"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// These benchmarks are the source of the table in cost.go.
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func onBodies(b *testing.B, bench func(b *testing.B, body []byte)) {
+	for name, size := range map[string]int{"1KB": 1000, "1.5MB": 1_500_000} {
+		body := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(body)
+		b.Run(name, func(b *testing.B) { bench(b, body) })
+	}
+}
+
+var costKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func BenchmarkCostEncode(b *testing.B) {
+	onBodies(b, func(b *testing.B, body []byte) {
+		s := suite.Real()
+		for b.Loop() {
+			h := block.Header{Hash: s.Sum(body), Root: s.Encode(body, 3).Root()}
+			s.Sign(costKey, h.Signed("cost"))
+		}
+	})
+}
+
+func BenchmarkCostRebuild(b *testing.B) {
+	onBodies(b, func(b *testing.B, body []byte) {
+		s := suite.Real()
+		h := &block.Header{Hash: s.Sum(body), Size: uint32(len(body)), Beta: 3}
+		shreds := slices.Clone(s.Encode(body, 3).Shreds)
+		for i := 0; i < len(shreds); i += 2 {
+			shreds[i] = nil
+		}
+		for b.Loop() {
+			if _, ok := s.Rebuild(h, shreds); !ok {
+				b.Fatal("the block was not rebuilt")
+			}
+		}
+	})
+}
+
+func BenchmarkCostVerify(b *testing.B) {
+	s, message := suite.Real(), make([]byte, 200)
+	signed := suite.Signed{Key: ident.KeyOf(costKey), Message: message, Sig: s.Sign(costKey, message)}
+	for name, size := range map[string]int{"1": 1, "4": 4, "64": 64} {
+		b.Run(name, func(b *testing.B) {
+			for batch := slices.Repeat([]suite.Signed{signed}, size); b.Loop(); {
+				s.Verify(batch)
+			}
+		})
+	}
+}
+
+func BenchmarkCostWrite(b *testing.B) {
+	onBodies(b, func(b *testing.B, body []byte) {
+		f := must(os.Create(filepath.Join(b.TempDir(), "blocks")))
+		defer f.Close()
+		for b.Loop() {
+			must(f.Write(body))
+			must(0, f.Sync())
+		}
+	})
+}
+
+func BenchmarkCostRead(b *testing.B) {
+	onBodies(b, func(b *testing.B, body []byte) {
+		path, s := filepath.Join(b.TempDir(), "block"), suite.Real()
+		must(0, os.WriteFile(path, body, 0o600))
+		for b.Loop() {
+			s.Sum(must(os.ReadFile(path)))
+		}
+	})
+}
+
+// BenchmarkCostSocket sends and reads a run of full datagrams on loopback.
+func BenchmarkCostSocket(b *testing.B) {
+	for name, size := range map[string]int{"1": 1, "16": 16} {
+		b.Run(name, func(b *testing.B) {
+			s := must(udp.Listen("127.0.0.1:0", udp.DefaultBuffer))
+			defer s.Close()
+			d := wire.Datagram{Addr: s.Addr(), Size: wire.MaxDatagram, Bytes: make([]byte, wire.MaxDatagram)}
+			for run := slices.Repeat([]wire.Datagram{d}, size); b.Loop(); {
+				s.Write(run)
+				for got := 0; got < size; {
+					got += len(must(s.Read()))
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/store/memfs"
+)
+
+const (
+	// saveChanges is a little more than the changes to the disk that one save makes. A crash in the
+	// middle of a write comes after a random number of them, up to this.
+	saveChanges = 6
+	// restartDelay is how long a supervisor waits before it again starts a node that had no room.
+	restartDelay = time.Second
+)
+
+// disk is a node's data folder.
+type disk struct {
+	files *memfs.FS
+	peers []netip.AddrPort // remembered for the next start
+}
+
+func emptyDisk() disk { return disk{files: memfs.New()} }
+
+// snapshot returns a copy of the disk as it is now.
+func (h *host) snapshot() disk {
+	d := disk{h.disk.files.Clone(), h.disk.peers}
+	if h.process != nil {
+		d.peers = h.process.core.Overlay.Remember()
+	}
+	return d
+}
+
+// act carries out one of the plan's actions.
+func (h *host) act(a plan.Action) {
+	if h.doom != nil {
+		h.strike()
+	}
+	h.state = a.State
+	h.port.Set(a.State.Link)
+	h.enforce()
+	if (a.Do == plan.Kill || a.Do == plan.CutPower) && h.world.Ambush > 0 && h.running() {
+		h.doom = &a
+		h.process.after(h.world.Ambush, h.strike)
+		return
+	}
+	h.carryOut(a)
+}
+
+// strike carries out the crash that was waiting.
+func (h *host) strike() {
+	a := *h.doom
+	h.doom = nil
+	h.carryOut(a)
+}
+
+func (h *host) carryOut(a plan.Action) {
+	h.recorder.Did(h.clock(), a)
+	switch a.Do {
+	case plan.Start:
+		switch a.Disk {
+		case scenario.Empty:
+			h.disk = emptyDisk()
+		case scenario.Old:
+			h.disk = disk{h.oldDisk.files.Clone(), h.oldDisk.peers}
+		}
+		h.enforce()
+		h.takeInventory()
+		h.boot()
+	case plan.Kill:
+		h.crash()
+		h.disk.files.Revive()
+	case plan.CutPower:
+		h.crash()
+		h.disk.files.PowerLoss(h.chance("power loss"))
+	case plan.Pause, plan.Resume:
+		if p := h.process; p != nil {
+			p.socket.fill(h.now, p.paused)
+			p.paused = a.Do == plan.Pause
+		}
+	case plan.Rot:
+		h.disk.files.Rot(h.chance("rot"))
+	}
+}
+
+// chance returns the random numbers for one fault.
+func (h *host) chance(purpose string) *rand.Rand {
+	return rand.New(plan.Source(h.world.plan.Seed, fmt.Sprint(purpose, h.index, len(h.recorder.History))))
+}
+
+// enforce brings the disk, the process and the application in line with the host's state.
+func (h *host) enforce() {
+	if h.state.DiskFull {
+		h.disk.files.SetCapacity(h.disk.files.Used())
+	} else {
+		h.disk.files.SetCapacity(-1)
+	}
+	if h.state.AppDown {
+		h.consumer.hangUp()
+	}
+	if p := h.process; p != nil {
+		p.filter.SetMute(h.state.Mute)
+		p.filter.SetCorrupt(h.state.Corrupt)
+		p.do(nil) // a turn, in which an application that is back connects
+	}
+}
+
+// crash ends the process. A write that is under way gets only part of the way.
+func (h *host) crash() {
+	p := h.process
+	if p == nil {
+		return
+	}
+	if p.writing {
+		h.disk.files.CutPowerAfter(h.chance("crash").IntN(saveChanges))
+		p.writes[0].Run()
+	}
+	h.recorder.AddCounters(p.counts())
+	h.disk.peers = p.core.Overlay.Remember()
+	h.stop()
+}
+
+// stop forgets the process, and the application's connections to it.
+func (h *host) stop() {
+	h.process = nil
+	h.consumer.hangUp()
+	h.producer.hangUp()
+}
+
+// failToBoot notes that the store did not open. Only a full disk excuses that.
+func (h *host) failToBoot(err error) {
+	if !h.state.DiskFull || !errors.Is(err, store.ErrFull) {
+		h.recorder.Failed(h.clock(), "cannot open the store: "+err.Error())
+		return
+	}
+	boots := h.boots
+	h.at(h.now+restartDelay, func() {
+		if h.boots == boots && !h.killed() {
+			h.boot()
+		}
+	})
+}
+
+// killed reports whether the plan wants the node down.
+func (h *host) killed() (killed bool) {
+	for _, a := range h.recorder.History {
+		killed = a.Do == plan.Kill || a.Do == plan.CutPower || killed && a.Do != plan.Start
+	}
+	return killed
+}
+
+// takeInventory records the blocks that a restart could read from the disk. It reads a copy, so that
+// the node has to find any damage by itself.
+func (h *host) takeInventory() {
+	s, err := store.Open(h.disk.files.Clone(), store.Options{Suite: h.world.suite})
+	if err != nil {
+		h.recorder.Failed(h.clock(), "cannot open a copy of the store: "+err.Error())
+		return
+	}
+	var blocks []record.Block
+	for _, producer := range s.Producers() {
+		for _, r := range s.Ranges(producer) {
+			for seq := r.First; seq <= r.Last; seq++ {
+				for _, header := range s.Versions(producer, seq) {
+					if body, err := s.Read(header); err == nil {
+						blocks = append(blocks, record.Block{Producer: producer, Seq: seq, Hash: h.world.suite.Sum(body)})
+					}
+				}
+			}
+		}
+	}
+	h.recorder.Holds(h.clock(), blocks)
+}

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"runtime/debug"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// host is one node's machine: all that outlasts its process. Only the worker that runs it touches it.
+type host struct {
+	world    *world
+	worker   *worker
+	index    int
+	now      time.Duration
+	process  *process // nil while the node is down
+	inFlight queue[packet]
+	agenda   queue[func()]
+	serial   uint64 // breaks ties among this host's events, and among its packets
+	port     *link.Port
+	recorder *record.Recorder
+	state    plan.State
+
+	// The last destination, since datagrams leave in runs.
+	lastAddress netip.AddrPort
+	lastIndex   int
+
+	disk, oldDisk disk
+	boots         int
+	doom          *plan.Action // a crash that waits for a write to interrupt
+	cpu           time.Duration
+	consumer      consumer
+	producer      producer
+}
+
+// packet is a datagram between two hosts.
+type packet struct {
+	content any // its bytes, or their stand-in
+	from    int32
+	size    int32
+}
+
+// senderShift puts the sender's index above its serial number in a packet's order.
+const senderShift = 40
+
+func newHost(w *world, index int) *host {
+	return &host{
+		world: w, index: index, port: link.NewPort(w.topology, index),
+		recorder: record.NewRecorder(index, w.schedule), disk: emptyDisk(), oldDisk: emptyDisk(), lastIndex: -1,
+	}
+}
+
+// clock returns the plan's time.
+func (h *host) clock() time.Duration { return max(h.now-h.world.origin, -h.world.plan.Warmup) }
+
+// at adds an event to the agenda. It happens whether or not the node is up.
+func (h *host) at(when time.Duration, do func()) {
+	h.serial++
+	h.agenda.push(entry[func()]{when, h.serial, do})
+}
+
+// next returns when the host has something to do.
+func (h *host) next() time.Duration {
+	next := min(h.agenda.next(), h.inFlight.next())
+	if h.process != nil {
+		next = min(next, h.process.nextTurn())
+	}
+	return max(next, h.now)
+}
+
+// runUntil handles the events before end, and returns how many there were.
+func (h *host) runUntil(end time.Duration) (steps int) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			h.recorder.Failed(h.clock(), fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
+			h.recorder.Ready(h.clock(), false)
+			h.stop()
+			steps += h.runUntil(end)
+		}
+	}()
+	for next := h.next(); next < end; next = h.next() {
+		switch h.now = next; next {
+		case h.agenda.next():
+			h.agenda.pop().value()
+		case h.inFlight.next():
+			h.arrive(h.inFlight.pop().value)
+		default:
+			h.process.turn()
+		}
+		steps++
+	}
+	return steps
+}
+
+// arrive takes a packet through the downlink.
+func (h *host) arrive(p packet) {
+	if at, drop := h.port.Receive(h.now, int(p.from), int(p.size)); drop == link.Passed && h.process != nil {
+		h.process.socket.expect(at, p)
+		if h.process.paused {
+			h.process.socket.fill(h.now, true)
+		}
+	}
+}
+
+// transmit puts a datagram on the uplink at a time that is not before now.
+func (h *host) transmit(at time.Duration, d *wire.Datagram) {
+	if d.Addr != h.lastAddress {
+		h.lastAddress, h.lastIndex = d.Addr, -1
+		if index, known := h.world.indexes[d.Addr]; known {
+			h.lastIndex = index
+		}
+	}
+	if h.lastIndex < 0 {
+		h.process.env.Count("drop_no_route")
+		return
+	}
+	flight := h.port.Send(at, h.lastIndex, d.Size, d.Tag)
+	if flight.Drop != link.Passed {
+		return
+	}
+	h.post(flight.At, d)
+	if flight.Twice {
+		h.post(flight.Again, d)
+	}
+}
+
+func (h *host) post(at time.Duration, d *wire.Datagram) {
+	p := packet{content: d.StandIn, from: int32(h.index), size: int32(d.Size)}
+	if d.StandIn == nil {
+		p.content = append([]byte(nil), d.Bytes...)
+	}
+	h.serial++
+	h.worker.post(h.lastIndex, entry[packet]{at + transitCost, uint64(h.index)<<senderShift | h.serial, p})
+}
+
+// datagram returns a packet as the core receives it.
+func (w *world) datagram(p packet) wire.Datagram {
+	d := wire.Datagram{Addr: w.addresses[p.from], Size: int(p.size)}
+	if bytes, ok := p.content.([]byte); ok {
+		d.Bytes = bytes
+	} else {
+		d.StandIn = p.content
+	}
+	return d
+}
+
+func (h *host) ready() bool { return h.process != nil && h.process.core.Chain.Ready() }
+
+// running reports whether the node would answer its application.
+func (h *host) running() bool { return h.process != nil && !h.process.paused }
+
+func (h *host) beginMeasuring() {
+	h.recorder.AddTraffic(h.port.Take(), false)
+	h.oldDisk, h.cpu = h.snapshot(), 0
+}
+
+// finish completes the record. The process stays, for Options.Inspect.
+func (h *host) finish() {
+	h.recorder.AddTraffic(h.port.Take(), true)
+	h.recorder.Cost.CPU = h.cpu
+	if p := h.process; p != nil {
+		h.recorder.AddCounters(p.counts())
+		h.recorder.Cost.Peers = len(p.core.Overlay.Peers())
+		h.takeInventory()
+		p.paused = true
+	}
+}

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/store/memfs"
+	"github.com/larkcast/larkcast/internal/stream"
+	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// Client is what an application asks of its node.
+type Client interface {
+	Follow(after stream.Cursor) Follower
+	FollowFromStart() Follower
+	Publish(body []byte, seq uint64, report func(chain.Progress))
+}
+
+// Follower is a stream of blocks, as *stream.Follower gives it.
+type Follower interface {
+	NextBody() (stream.Event, bool, error)
+}
+
+type client struct{ p *process }
+
+func (c client) Follow(after stream.Cursor) Follower { return stream.Follow(c.p.store, after) }
+
+func (c client) FollowFromStart() Follower { return stream.FollowFromStart(c.p.store) }
+
+func (c client) Publish(body []byte, seq uint64, report func(chain.Progress)) {
+	c.p.core.Publish(body, seq, report)
+}
+
+// Call is a test's own event on one node. If the node is running, Do is called on the core's owner
+// and may use the core: Core().Uplink.Send sends any message to any of Core().Overlay.Peers().
+type Call struct {
+	At   time.Duration // the plan's time
+	Node int
+	Do   func(*Node)
+}
+
+func (h *host) call(do func(*Node)) {
+	if h.running() {
+		h.process.do(func() { do(&Node{h}) })
+	} else {
+		do(&Node{h})
+	}
+}
+
+// Node is a simulated node, as a Call or Options.Inspect sees it.
+type Node struct{ host *host }
+
+// Index returns the node's index in the plan.
+func (n *Node) Index() int { return n.host.index }
+
+// Now returns the plan's time.
+func (n *Node) Now() time.Duration { return n.host.clock() }
+
+// Up reports whether the node has a process. Core, Env, Store and Transmit need one.
+func (n *Node) Up() bool { return n.host.process != nil }
+
+// Core returns the node's protocol state.
+func (n *Node) Core() *core.Node { return n.host.process.core }
+
+// Env returns the clock, timers and counters of the node's present life.
+func (n *Node) Env() *env.Env { return n.host.process.env }
+
+// Store returns the node's open store.
+func (n *Node) Store() *store.Store { return n.host.process.store }
+
+// Disk returns the node's disk.
+func (n *Node) Disk() *memfs.FS { return n.host.disk.files }
+
+// Suite returns the suite with which the simulation's nodes sign, hash and encode.
+func (n *Node) Suite() suite.Suite { return n.host.world.suite }
+
+// AddressOf returns any node's address.
+func (n *Node) AddressOf(node int) netip.AddrPort { return n.host.world.addresses[node] }
+
+// Transmit puts a datagram on the node's link, past its sessions and its scheduler.
+func (n *Node) Transmit(d wire.Datagram) { n.host.process.send(d) }
+
+// After makes another Call on this node.
+func (n *Node) After(d time.Duration, do func(*Node)) {
+	n.host.at(n.host.now+d, func() { n.host.call(do) })
+}

@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/misbehave"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// epoch is what a true wall clock reads when the first node starts.
+var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// process is one life of a node, and the simulator's counterpart of the real driver. The core's
+// owner has a processor to itself, and so has each kind of job.
+type process struct {
+	host     *host
+	core     *core.Node
+	env      *env.Env
+	started  time.Duration
+	busy     time.Duration // the owner is at work until then
+	deadline time.Duration // of the core's next timer
+	paused   bool
+	ready    bool
+	socket   socket
+	finished queue[env.Job] // by the time at which each is handed back; Run is nil if it has run
+	calling  netip.AddrPort // where this turn's last datagram went
+
+	lanes  [env.Write]time.Duration // when each kind's worker is free
+	writes []env.Job                // the first is under way
+	// writing says that the first of writes has begun and has not touched the disk yet.
+	writing bool
+
+	store  *store.Store
+	filter *misbehave.Filter
+	client Client
+}
+
+// boot starts the node on its disk.
+func (h *host) boot() {
+	w, node := h.world, &h.world.plan.Nodes[h.index]
+	h.boots++
+	p := &process{host: h, started: h.now, busy: h.now, filter: misbehave.New(node.Key)}
+	var files store.FS = h.disk.files
+	if w.WrapFS != nil {
+		files = w.WrapFS(h.index, files)
+	}
+	var err error
+	if p.store, err = store.Open(files, store.Options{Suite: w.suite}); err != nil {
+		h.failToBoot(err)
+		return
+	}
+	var seed [32]byte
+	_, _ = plan.Source(w.plan.Seed, fmt.Sprint("node ", h.index, h.boots)).Read(seed[:]) // it never fails
+	p.env = env.New(seed, 0, h.wall(), h.logger(), p.start)
+	bootstrap := slices.DeleteFunc(slices.Clone(w.bootstrap), func(a netip.AddrPort) bool { return a == w.addresses[h.index] })
+	config := core.Config{
+		Env: p.env, Key: node.Private, Network: w.network,
+		Bootstrap: bootstrap, Alone: len(bootstrap) == 0, Remembered: h.disk.peers,
+		UpMbit: node.UpMbit, DownMbit: node.DownMbit, Store: p.store, Suite: w.suite, Crypto: metered{w.crypto, p}, Send: p.send,
+		OnVote: func(v *wire.Vote) { h.recorder.GotVote(h.clock(), &v.Voter, v.Data) },
+		Hooks: core.Hooks{
+			Strategy: w.Strategy, Intercept: p.filter.Intercept, Handed: h.recorder.Hand,
+			Saved: func(header *block.Header) { h.recorder.Saved(h.clock(), header) },
+		},
+	}
+	if w.Configure != nil {
+		w.Configure(h.index, &config)
+	}
+	h.process = p
+	p.core, p.client = core.New(config), client{p}
+	if w.WrapClient != nil {
+		p.client = w.WrapClient(h.index, p.client)
+	}
+	h.enforce()
+}
+
+func (h *host) wall() time.Time { return epoch.Add(h.now + h.state.ClockOffset) }
+
+func (h *host) logger() *slog.Logger {
+	if h.world.Log != nil {
+		if handler := h.world.Log(h.index); handler != nil {
+			return slog.New(stamped{handler, h})
+		}
+	}
+	return slog.New(slog.DiscardHandler)
+}
+
+// nextTurn returns when the owner will next run.
+func (p *process) nextTurn() time.Duration {
+	if p.paused {
+		return env.Never
+	}
+	return max(p.busy, min(p.deadline, p.socket.next(), p.finished.next()))
+}
+
+// turn does what the real driver does when it wakes: datagrams, then jobs and calls, then timers.
+func (p *process) turn() {
+	h := p.host
+	p.busy, p.calling = h.now+callCost, netip.AddrPort{}
+	p.env.SetClock(h.now-p.started, h.wall())
+	p.socket.fill(h.now, false)
+	for _, waiting := range p.socket.waiting {
+		p.busy += receiveCost
+		p.core.Receive(h.world.datagram(waiting))
+	}
+	p.socket.empty()
+	// Most turns only move datagrams, and can leave the slower-moving parts out of the cache.
+	eventful := !p.ready || p.deadline <= h.now || p.finished.next() <= h.now
+	for p.finished.next() <= h.now {
+		job := p.finished.pop().value
+		if job.Run != nil {
+			job.Run()
+		}
+		if job.Done != nil {
+			job.Done()
+		}
+	}
+	p.deadline = p.started + min(p.core.Flush(), plan.Forever)
+	h.cpu += p.busy - h.now
+	if eventful {
+		p.attend()
+	}
+}
+
+// attend lets the application see what has changed.
+func (p *process) attend() {
+	h := p.host
+	if ready := p.core.Chain.Ready(); ready != p.ready {
+		p.ready = ready
+		h.recorder.Ready(h.clock(), ready)
+		h.publishNext()
+	}
+	h.consume()
+}
+
+func (p *process) send(d wire.Datagram) {
+	if p.busy += sendCost; d.Addr != p.calling {
+		p.busy, p.calling = p.busy+callCost, d.Addr
+	}
+	p.host.transmit(p.busy, &d)
+}
+
+// do runs f on the owner, in its next turn.
+func (p *process) do(f func()) { p.finish(p.host.now, env.Job{Done: f}) }
+
+// after runs f later, unless the process has died by then.
+func (p *process) after(d time.Duration, f func()) {
+	p.host.at(p.host.now+d, func() {
+		if p.host.process == p {
+			f()
+		}
+	})
+}
+
+func (p *process) finish(at time.Duration, job env.Job) {
+	p.host.serial++
+	p.finished.push(entry[env.Job]{at, p.host.serial, job})
+}
+
+// start is the core's env.Start. A job runs at the end of the time that it takes, so that nothing
+// sees its result early.
+func (p *process) start(job env.Job) {
+	cost := jobCost(job.Work, job.Units)
+	p.host.cpu += cost
+	if job.Work != env.Write {
+		p.lanes[job.Work] = max(p.lanes[job.Work], p.busy) + cost
+		p.finish(p.lanes[job.Work], job)
+	} else if p.writes = append(p.writes, job); len(p.writes) == 1 {
+		p.beginWrite()
+	}
+}
+
+// beginWrite waits out the first write. How often it syncs is known only once it has run, so one
+// sync is charged before and any others after.
+func (p *process) beginWrite() {
+	h, job := p.host, p.writes[0]
+	sync := cmp.Or(h.state.Fsync, syncCost)
+	p.writing = true
+	p.after(jobCost(job.Work, job.Units)+sync, func() {
+		if h.doom != nil {
+			h.strike()
+			return
+		}
+		before := h.disk.files.Syncs()
+		p.writing = false
+		job.Run()
+		p.after(time.Duration(max(0, h.disk.files.Syncs()-before-1))*sync, func() {
+			p.do(job.Done)
+			p.writes[0] = env.Job{}
+			if p.writes = p.writes[1:]; len(p.writes) > 0 {
+				p.beginWrite()
+			}
+		})
+	})
+}
+
+// counts returns the core's counters and the socket's.
+func (p *process) counts() map[env.Counter]uint64 {
+	counts := p.env.Counts()
+	for name, n := range map[env.Counter]uint64{"drop_kernel": p.socket.kernelDrops, "drop_receive_queue": p.socket.queueDrops} {
+		if n > 0 {
+			counts[name] += n
+		}
+	}
+	return counts
+}

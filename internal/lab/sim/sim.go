@@ -1,0 +1,223 @@
+// Package sim runs a plan in virtual time. Every node is the production core and store; only the
+// clock, the network, the disk and the application are models. One plan gives one record, whatever
+// the number of workers.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/netip"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/standin"
+	"github.com/larkcast/larkcast/internal/network"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/suite"
+)
+
+const (
+	// stagger spaces the first starts: the nth comes √n times this after the first, so that the rate
+	// of joins grows with the network that takes them in.
+	stagger = 100 * time.Millisecond
+	// joinPatience is how long after the last start the warm-up waits for every node to be ready.
+	joinPatience = 2 * time.Minute
+	// stride is how far time moves between looks at readiness, the context and progress.
+	stride = 250 * time.Millisecond
+)
+
+// Options vary a run. The zero value runs the default strategy on stand-ins, on every processor.
+//
+// Functions that are given a node run on several goroutines at once, though one at a time for each
+// node. They keep the run repeatable if they change no state that two nodes share.
+type Options struct {
+	// Strategy replaces the default way of pushing blocks.
+	Strategy spread.Maker
+	// Real makes nodes encode, encrypt, hash, sign and decode as they do in production.
+	Real bool
+	// Workers is the most processors to use.
+	Workers int
+	// Ambush lets a kill or power loss wait up to this long for a write that it can interrupt.
+	Ambush time.Duration
+	// Address replaces the nodes' addresses, which are otherwise in 10.0.0.0/8. No socket is opened.
+	Address func(node int) netip.AddrPort
+	// Log returns where a node logs to, or nil. Each line gets the plan's time as its first attribute.
+	Log func(node int) slog.Handler
+	// Progress is told how far the run has come.
+	Progress func(Progress)
+
+	// WrapFS stands between a node's store and its disk. It is called at each start.
+	WrapFS func(node int, disk store.FS) store.FS
+	// Configure may change a node's configuration, hooks included, at each start.
+	Configure func(node int, config *core.Config)
+	// WrapClient stands between a node and its application. It is called at each start.
+	WrapClient func(node int, client Client) Client
+	// Calls are extra events.
+	Calls []Call
+	// Inspect is called for every node when the run has ended, one at a time and in order.
+	Inspect func(*Node)
+}
+
+// Progress is a moment of a run.
+type Progress struct {
+	Joining bool
+	Ready   int           // nodes, while Joining
+	At      time.Duration // the plan's time, or while Joining the time since the first start
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	// Record is for the checker. Its Scenario and Strategy are the caller's to fill in.
+	Record *record.Record
+	// Joining is how long it took until every node was ready, or until the wait was given up.
+	Joining time.Duration
+	// Unready is the nodes that the warm-up began without.
+	Unready []int
+}
+
+// world is what all hosts share. It changes only between windows.
+type world struct {
+	Options
+	plan      *plan.Plan
+	schedule  *plan.Schedule
+	topology  *link.Topology
+	network   *network.Network
+	suite     suite.Suite
+	crypto    session.Crypto
+	addresses []netip.AddrPort
+	indexes   map[netip.AddrPort]int
+	bootstrap []netip.AddrPort
+
+	hosts  []*host
+	engine *engine
+	// origin is the engine's time at the plan's zero. Until all have joined it is far ahead.
+	origin time.Duration
+}
+
+// Run carries out a plan. A node that panics or cannot start is a Failure in the record, not an error.
+func Run(ctx context.Context, p *plan.Plan, options Options) (*Result, error) {
+	w, err := newWorld(p, options)
+	if err != nil {
+		return nil, err
+	}
+	defer w.engine.close()
+	result := &Result{Record: &record.Record{Mode: record.Simulated}}
+	if result.Unready, err = w.join(ctx); err != nil {
+		return nil, err
+	}
+	result.Joining, w.origin = w.engine.now, w.engine.now+p.Warmup
+	w.script()
+	for end := w.origin + p.End + 1; w.engine.now < end; {
+		if err := w.step(ctx, end, Progress{At: w.engine.now - w.origin}); err != nil {
+			return nil, err
+		}
+	}
+	for _, h := range w.hosts {
+		result.Record.Nodes = append(result.Record.Nodes, &h.recorder.Node)
+		if w.Inspect != nil {
+			w.Inspect(&Node{h})
+		}
+	}
+	return result, nil
+}
+
+func newWorld(p *plan.Plan, options Options) (*world, error) {
+	w := &world{
+		Options: options, plan: p, schedule: p.Schedule(), topology: p.Topology(), network: p.Network(),
+		suite: standin.NewSuite(), crypto: standin.Sessions(), indexes: map[netip.AddrPort]int{}, origin: plan.Forever,
+	}
+	if w.Real {
+		w.suite, w.crypto = suite.Real(), session.Noise()
+	}
+	if w.Address == nil {
+		w.Address = privateAddress
+	}
+	for i := range p.Nodes {
+		address := w.Address(i)
+		if other, taken := w.indexes[address]; taken {
+			return nil, fmt.Errorf("nodes %d and %d both have the address %s", other, i, address)
+		}
+		w.addresses, w.indexes[address] = append(w.addresses, address), i
+		if p.Nodes[i].Bootstrap {
+			w.bootstrap = append(w.bootstrap, address)
+		}
+		w.hosts = append(w.hosts, newHost(w, i))
+	}
+	for _, c := range w.Calls {
+		if c.Node < 0 || c.Node >= len(p.Nodes) {
+			return nil, fmt.Errorf("a call names node %d, and the plan has %d", c.Node, len(p.Nodes))
+		}
+	}
+	workers := cmp.Or(max(0, w.Workers), runtime.GOMAXPROCS(0))
+	w.engine = newEngine(w.hosts, w.topology.MinDelay()+transitCost, min(workers, len(w.hosts)))
+	return w, nil
+}
+
+func privateAddress(node int) netip.AddrPort {
+	n := node + 1
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 7400)
+}
+
+// join starts the first nodes, bootstrap nodes first, and returns those that did not get ready in time.
+func (w *world) join(ctx context.Context) (unready []int, err error) {
+	order := slices.Concat(
+		w.plan.Select(func(n *plan.Node) bool { return !n.Joiner && n.Bootstrap }),
+		w.plan.Select(func(n *plan.Node) bool { return !n.Joiner && !n.Bootstrap }))
+	var last time.Duration
+	for nth, i := range order {
+		last = time.Duration(math.Sqrt(float64(nth)) * float64(stagger))
+		w.engine.schedule(w.hosts[i], last, w.hosts[i].boot)
+	}
+	for {
+		unready = slices.DeleteFunc(slices.Clone(order), func(i int) bool { return w.hosts[i].ready() })
+		if len(unready) == 0 || w.engine.now >= last+joinPatience {
+			return unready, nil
+		}
+		if err := w.step(ctx, plan.Forever, Progress{true, len(order) - len(unready), w.engine.now}); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (w *world) step(ctx context.Context, end time.Duration, p Progress) error {
+	if w.Progress != nil {
+		w.Progress(p)
+	}
+	w.engine.advance(min(w.engine.now+stride, end))
+	return ctx.Err()
+}
+
+// script puts all that the plan does on the hosts' agendas. Nothing in it involves two hosts, so no
+// event needs the engine to stop. Events of one time come in the order in which they are added here.
+func (w *world) script() {
+	at := func(node int, when time.Duration, do func(*host)) {
+		h := w.hosts[node]
+		w.engine.schedule(h, w.origin+when, func() { do(h) })
+	}
+	for i := range w.hosts {
+		at(i, -w.plan.Warmup, func(h *host) { h.awaitVote(0) })
+		at(i, 0, (*host).beginMeasuring)
+	}
+	for _, a := range w.plan.Actions() {
+		at(a.Node, a.At, func(h *host) { h.act(a) })
+	}
+	for i, slot := range w.plan.Slots {
+		at(slot.Producer, slot.At, func(h *host) { h.offer(i) })
+	}
+	for _, c := range w.Calls {
+		at(c.Node, c.At, func(h *host) { h.call(c.Do) })
+	}
+	for i := range w.hosts {
+		at(i, w.plan.End, (*host).finish)
+	}
+}

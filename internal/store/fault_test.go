@@ -59,6 +59,21 @@ func TestWhatAKilledProcessLeftIsSyncedBeforeItShows(t *testing.T) {
 	}
 }
 
+func TestAHeaderThatAKilledProcessLeftIsSyncedBeforeItShows(t *testing.T) {
+	for steps := range 7 {
+		disk := memfs.New()
+		s := st.Open(t, disk)
+		disk.CutPowerAfter(steps)
+		err := s.SaveHeader(st.Chain(st.Alice, 1)[0].Header)
+		disk.Revive()
+		shown := st.Open(t, disk).Latest(st.Alice) != nil
+		for seed := range 10 {
+			kept := st.Open(t, disk.AfterPowerLoss(seeded(seed))).Latest(st.Alice) != nil
+			wantEqual(t, "the header's survival", kept, shown || err == nil)
+		}
+	}
+}
+
 func TestAFullDiskRefusesOpensAndRecovers(t *testing.T) {
 	for room := int64(0); room < recordSize+20; room += 31 {
 		disk, chain := memfs.New(), st.Chain(st.Alice, 3)

@@ -1,0 +1,88 @@
+# The store
+
+All figures are real, from one virtual machine (AMD EPYC, ext4 on a virtual disk that other jobs shared).
+
+## The problem
+
+A block counts as received only when it is on disk, so the save is part of every latency sample, and a slow
+disk multiplies it by the number of syncs. The same code has to run on 10,000 simulated disks that share one
+copy of each body. That second need ruled out bbolt and pebble for bodies before any measuring; neither was
+benchmarked. The index is 1,800 headers at the reference rate, so it lives in memory.
+
+## Layout: segments, with the header beside the body
+
+`journal/alternatives/layouts` saves with three layouts in turn, so that all meet the same load.
+Medians in ms, over three runs of 200 saves:
+
+| layout | syncs | 1 KB | 1.5 MB | 1.5 MB, p95 |
+| --- | --- | --- | --- | --- |
+| append record and body to a segment | 1 | 0.24 to 0.25 | 1.12 to 1.40 | 1.7 to 5.6 |
+| body to a segment, then record to a log | 2 | 0.46 to 0.48 | 1.34 to 1.73 | 1.9 to 5.9 |
+| a file for each block, then sync the directory | 2 | 0.68 to 1.09 | 1.58 to 1.75 | 2.3 to 4.2 |
+
+On this disk the choice hardly matters for large blocks: under 0.5 ms, and the tails are the disk's noise
+(the file layout had the best p95 in two runs of three). Segments won on the count of syncs, which is what a
+slow disk charges for, on small blocks, and because a batch of catch-up blocks shares one sync. A file for
+each block would be simpler to prune, but means 540,000 files at 100 blocks a second.
+
+The store itself saves 1 KB in 0.24 ms and 1.5 MB in 1.36 ms (means of 200, `BenchmarkSave`). One save in 45
+of the large size begins a segment and pays a second sync, of the directory.
+
+## Opening
+
+With one sync, a record can be on disk while its body is torn. Each record therefore says how much of the
+segment was synced when it was written, and only the bodies after the last such mark are hashed. A finished
+segment gets a table of its records. The table is never synced, since it can be rebuilt, and it doubles as a
+second copy of each header.
+
+`BenchmarkOpen`, after a crash, with the files evicted from the guest's page cache (the host's cache and the
+inode cache were out of reach), means of three:
+
+| store | open | heap |
+| --- | --- | --- |
+| 1,200 blocks of 1.5 MB | 64 ms | 1.8 MB, of which 1.5 is the benchmark's body |
+| 540,000 blocks of 200 bytes | 1.19 s | 174 MB |
+
+The second is one producer at its default rate limit for 90 minutes. It is flat but not small; an index that
+keeps only offsets for old blocks would be the cure.
+
+Recovery stops at a damaged record and does not search for the next. A search would find records that a
+producer had put in a body, checksum and all, and the store does not check signatures. The price is that rot
+in one record of the open segment, followed by a crash, costs the rest of that segment, to be fetched again.
+
+## Age without a wall clock
+
+No rule that uses the wall clock survives a jump forwards: after a restart, a clock that is two hours fast
+looks exactly like two hours of downtime. So the store counts only the time for which it is open. It errs
+towards keeping, by the downtime.
+
+Ages from peers can be false too. The first rule was "drop the oldest block when its age is up". Thinking it
+through gave two attacks, each now a test: a peer gives a high block a huge age while the node is catching
+up, and the floor jumps over the hole below it; or a producer releases one older block every 89 minutes, and
+nothing is ever pruned. Now a told age expires only that block, and time spent on this disk expires all
+predecessors.
+
+Grace is 30 minutes by arithmetic, not measurement. After 59 minutes away at 4 Mbit/s the backlog is
+14,160 Mbit, and its newest block lives 5,400 s more: 2.6 Mbit/s of spare downlink is enough for that one.
+An hour of grace would have made a node away for two hours a borderline case.
+
+## What went wrong
+
+- A full disk could not be freed. Acknowledging writes a file, and pruning wrote the heads before it deleted
+  anything. Found by reasoning; now there is a reserve file, and a segment that holds no latest header is
+  deleted even if the heads cannot be written.
+- A save whose sync failed could come back after a power loss if cutting it off failed too. A producer that
+  had published other bytes under that number would have been in conflict with itself. Now no save succeeds
+  until the failed one is durably hidden. That memory does not outlive the process: a restart in between
+  may list the block, and if its bytes never reach the disk, a later read finds it damaged.
+- Found by a test on a real directory: when the open segment was deleted, the block was found damaged, fetched
+  again, and appended to the same unlinked file. Damage now ends a segment.
+
+## Do the tests catch bugs?
+
+The state-machine test strikes each operation with a failed sync, a full disk, a kill or a power loss at a
+random step, and after every operation checks a copy of the disk that lost power. 10,000 sequences passed.
+Eleven bugs were planted in the store, one at a time: each of six syncs removed, torn bodies not checked,
+the latest header's segment deleted, a consumer off by one, a failed save not hidden, no reserve. Ten were
+caught. The survivor was the directory sync at open, which matters only for a kill between a rename and its
+sync, followed by a power loss; it has its own test now.

@@ -56,21 +56,20 @@ No rule that uses the wall clock survives a jump forwards: after a restart, a cl
 looks exactly like two hours of downtime. So the store counts only the time for which it is open. It errs
 towards keeping, by the downtime.
 
-Ages from peers can be false too. The first rule was "drop the oldest block when its age is up". Thinking it
+Ages from peers can be false too. The first idea was "drop the oldest block when its age is up". Thinking it
 through gave two attacks, each now a test: a peer gives a high block a huge age while the node is catching
 up, and the floor jumps over the hole below it; or a producer releases one older block every 89 minutes, and
 nothing is ever pruned. Now a told age expires only that block, and time spent on this disk expires all
 predecessors.
 
 Grace is 30 minutes by arithmetic, not measurement. After 59 minutes away at 4 Mbit/s the backlog is
-14,160 Mbit, and its newest block lives 5,400 s more: 2.6 Mbit/s of spare downlink is enough for that one.
+14,160 Mbit, and its newest block lives 5,400 s more: 2.6 Mbit/s of spare downlink is enough, oldest first.
 An hour of grace would have made a node away for two hours a borderline case.
 
 ## What went wrong
 
-- A full disk could not be freed. Acknowledging writes a file, and pruning wrote the heads before it deleted
-  anything. Found by reasoning; now there is a reserve file, and a segment that holds no latest header is
-  deleted even if the heads cannot be written.
+- A full disk could not be freed. Pruning was built to delete segments even when it cannot write the heads,
+  but a consumer's acknowledgement needs a write too. Found by reasoning; now there is a reserve file.
 - A save whose sync failed could come back after a power loss if cutting it off failed too. A producer that
   had published other bytes under that number would have been in conflict with itself. Now no save succeeds
   until the failed one is durably hidden. That memory does not outlive the process: a restart in between

@@ -101,7 +101,11 @@ func (c *Chain) refresh(l *log) {
 		l.forkSum ^= c.fingerprint(l, seq)
 	}
 	if !l.unlisted {
-		sum := uint32(mix(mix(mix(mix(uint64(l.name))^l.through)^l.top) ^ uint64(l.tip)<<32 ^ uint64(l.forkSum)))
+		state := uint64(l.name)
+		for _, field := range [...]uint64{l.through, l.top, uint64(l.tip), uint64(l.forkSum), uint64(len(c.Store.MissingNamed(l.key)))} {
+			state = mix(state ^ field)
+		}
+		sum := uint32(state)
 		c.sums[l.group(maxGroups)] ^= l.sum ^ sum
 		l.sum = sum
 	}

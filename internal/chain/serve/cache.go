@@ -17,7 +17,8 @@ const (
 	keepRecent = 8 * time.Second
 	keepRead   = 2 * time.Second
 
-	maxReads   = 4
+	// Reads under way are limited in number, and together to shelfBytes.
+	maxReads   = 64
 	maxWaiting = 64 // callers for each read
 )
 
@@ -87,7 +88,7 @@ func (s *Server) WithBody(h *block.Header, ref block.Ref, use func(body []byte))
 		return true
 	}
 	waiting, started := s.reading[ref]
-	if len(waiting) >= maxWaiting || !started && len(s.reading) >= maxReads {
+	if len(waiting) >= maxWaiting || !started && (len(s.reading) >= maxReads || s.readingBytes+int(h.Size) > shelfBytes) {
 		s.Env.Count("drop_read_queue_full")
 		return false
 	}
@@ -95,6 +96,7 @@ func (s *Server) WithBody(h *block.Header, ref block.Ref, use func(body []byte))
 	if started {
 		return true
 	}
+	s.readingBytes += int(h.Size)
 	var (
 		body []byte
 		err  error
@@ -110,6 +112,7 @@ func (s *Server) WithBody(h *block.Header, ref block.Ref, use func(body []byte))
 			}
 			waiting := s.reading[ref]
 			delete(s.reading, ref)
+			s.readingBytes -= int(h.Size)
 			for _, use := range waiting {
 				use(body)
 			}

@@ -46,6 +46,7 @@ type Server struct {
 	Config
 	recent, read shelf
 	reading      map[block.Ref][]func([]byte)
+	readingBytes int
 	clients      map[*peer.Peer]*client
 	repair       env.Bucket
 	guests       [wire.Classes]guests

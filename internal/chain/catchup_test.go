@@ -1,0 +1,223 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/store/memfs"
+	"github.com/larkcast/larkcast/internal/stream"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// history has each of the first producers publish some blocks at once, and waits until they have spread.
+func (w *world) history(producers, each, size int) (headers []*block.Header) {
+	w.t.Helper()
+	for range each {
+		for _, n := range w.nodes[:producers] {
+			headers = append(headers, n.answer(w.body(size), 0).Header)
+		}
+	}
+	w.spread(headers...)
+	return headers
+}
+
+func TestANodeIsReadyOnlyOnceItHasCaughtUpThroughLoss(t *testing.T) {
+	w := newWorld(t, 6, 2)
+	n := w.nodes[5]
+	n.kill()
+	headers := w.history(2, 150, 3000)
+	w.run(time.Minute)
+	w.loss = 0.15
+	n.restart(nil)
+	w.until(20*time.Second, "it reports a backlog", func() bool {
+		s := n.Status()
+		return s.Why == chain.Behind && s.BacklogBlocks > 200 && s.BacklogBytes > 200*3000
+	})
+	w.ready(n)
+	if !n.holds(headers...) {
+		t.Fatal("it was ready too early")
+	}
+	if age, _ := n.Store.Age(headers[0], n.env.Now()); age < time.Minute {
+		t.Errorf("a block that was a minute old is now %v old", age)
+	}
+}
+
+func TestANetworkThatWasAllDownStartsAgainAndHeals(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	headers := w.history(1, 3, 100)
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	for i, n := range w.nodes {
+		if i != 3 {
+			n.disk = memfs.New()
+		}
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(headers...)
+	if h := w.nodes[0].publish(1); h.Seq != 4 {
+		t.Errorf("the next block is %d", h.Seq)
+	}
+}
+
+func TestAPausedOrCutOffNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n := w.nodes[5]
+	for _, away := range []func(bool){n.pause, func(on bool) { w.parted = func(a, b int) bool { return on && (a == 5 || b == 5) } }} {
+		away(true)
+		h := w.nodes[0].publish(50_000)
+		w.run(20 * time.Second)
+		away(false)
+		if n.env.SetClock(w.clock.Now(), time.Time{}); n.Ready() {
+			t.Fatal("it is ready at its return")
+		}
+		if w.ready(n); !n.holds(h) {
+			t.Fatal("it was ready too early")
+		}
+	}
+}
+
+func TestLagOnTwoProducersMakesANodeUnreadyAndLagOnOneDoesNot(t *testing.T) {
+	for lagging, wantUnready := range map[int]uint64{1: 0, 2: 1} {
+		w := newWorld(t, 8, 2)
+		w.isolate(6, 7)
+		var headers []*block.Header
+		for i := range 200 {
+			headers = append(headers, w.nodes[i%lagging].answer(w.body(2000), 0).Header)
+		}
+		w.run(20 * time.Second)
+		w.isolate()
+		w.spread(headers...)
+		if w.ready(w.nodes...); w.nodes[7].count("became_unready") != wantUnready {
+			t.Errorf("behind on %d producers it became unready %d times", lagging, w.nodes[7].count("became_unready"))
+		}
+	}
+}
+
+func TestAJoinerStartsInsideTheWindowAndAnOldCursorGetsWhatIsLeft(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	for _, n := range w.nodes[:5] {
+		n.start()
+	}
+	w.ready(w.nodes[:5]...)
+	producer, joiner := w.nodes[0], w.nodes[5]
+	w.history(1, 2, 100)
+	w.run(grace + time.Minute)
+	w.history(1, 2, 100)
+	w.run(window + time.Minute)
+	w.history(1, 2, 100)
+
+	joiner.start()
+	w.ready(joiner)
+	if got := events(stream.FollowFromStart(joiner.Store)); len(got) != 3 || got[0].Kind != stream.Start || got[1].Seq != 5 {
+		t.Fatalf("a new stream gave %+v", got)
+	}
+	follow := func(after uint64) (got []stream.Event) {
+		f := stream.Follow(joiner.Store, stream.Cursor{}.Advance(store.Position{Producer: producer.key, Seq: after}))
+		w.until(10*time.Second, "the stream ends or reaches the head", func() bool {
+			got = append(got, events(f)...)
+			return f.Ended() || f.Cursor().At(producer.key).Seq == 6
+		})
+		return got
+	}
+	if got := follow(0); len(got) != 1 || got[0].Kind != stream.Gap || got[0].Seq != 1 || got[0].Last != 2 {
+		t.Fatalf("a cursor before the pruned blocks gave %+v", got)
+	}
+	if got := follow(2); len(got) != 4 {
+		t.Fatalf("a cursor before the blocks in grace gave %+v", got)
+	}
+}
+
+func TestAMajorityThatMissedAWholeWindowStepsOverTheGap(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	w.history(1, 1, 100)
+	w.isolate(0, 1, 2, 3)
+	w.nodes[0].publish(100)
+	w.run(window + grace + time.Minute)
+	h := w.nodes[0].publish(100)
+	w.isolate()
+	w.until(20*time.Second, "every head is at the last block", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.Store.Head(h.Producer) != 3 })
+	})
+}
+
+func TestADamagedBlockIsFetchedAgain(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	h := w.history(1, 3, 5000)[0]
+	n := w.nodes[2]
+	n.disk.Flip("0000000000000001.seg", 1000)
+	if _, err := n.Store.Read(h); err == nil || n.holds(h) {
+		t.Fatal("the damage was not found")
+	}
+	w.spread(h)
+	if _, err := n.Store.Read(h); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestBothBranchesOfAConflictReachEveryone(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	for _, n := range w.nodes[1:] {
+		n.start()
+	}
+	w.ready(w.nodes[1:]...)
+	w.isolate(1, 2, 3)
+	var headers []*block.Header
+	for side, length := range []uint64{1: 25, 4: 20} {
+		prev := ident.Hash{}
+		for seq := range length {
+			body := []byte{byte(side), byte(seq)}
+			h := w.sign(0, seq+1, prev, body)
+			w.nodes[side].push(h, body)
+			headers, prev = append(headers, h), h.Hash
+		}
+	}
+	w.run(15 * time.Second)
+	w.isolate()
+	w.spread(headers...)
+}
+
+func TestHundredsOfProducersAreComparedCheaply(t *testing.T) {
+	const producers = 400
+	w := idleWorld(t, 5, producers)
+	for _, n := range w.nodes[:4] {
+		n.start()
+	}
+	w.ready(w.nodes[:4]...)
+	var headers []*block.Header
+	for i := 5; i < producers; i++ {
+		body := w.body(10)
+		headers = append(headers, w.sign(i, 1, ident.Hash{}, body))
+		for _, n := range w.nodes[:4] {
+			n.push(headers[len(headers)-1], body)
+		}
+	}
+	w.run(15 * time.Second)
+	joiner := w.nodes[4]
+	joiner.start()
+	if w.ready(joiner); !joiner.holds(headers...) {
+		t.Fatal("the joiner was ready too early")
+	}
+	w.run(5 * time.Second)
+	before := joiner.sent[wire.Control]
+	w.run(time.Minute)
+	if idle := (joiner.sent[wire.Control] - before) / 60; idle > 700 {
+		t.Errorf("an idle node sends %d bytes a second", idle)
+	}
+	body := w.body(10)
+	next := w.sign(7, 2, headers[2].Hash, body)
+	w.nodes[0].alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeHave {
+			return nil
+		}
+		return m
+	}
+	w.nodes[0].push(next, body)
+	w.spread(next)
+}

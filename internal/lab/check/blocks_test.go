@@ -1,0 +1,232 @@
+package check_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// unpublish makes the last slot one that was offered and got no answer.
+func (w *world) unpublish() {
+	w.lose(4, 0, 1, 2, 3, 4, 5, 6, 7)
+	p := &w.nodes[producer].Publishes[3]
+	p.Confirmed, p.Answer = false, record.Block{}
+}
+
+// fork publishes a second block 4 at 35 s, which every node saves. Each is told, but for the deaf.
+func (w *world) fork(deaf ...int) *block.Header {
+	w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 35 * sec, Producer: producer, Size: size, Seed: 99})
+	h := w.offer(4, 4)
+	for i, n := range w.nodes {
+		if n.Saved(35*sec, h); !slices.Contains(deaf, i) {
+			n.Conflict(35*sec, h.Producer, 4, "id")
+		}
+	}
+	w.nodes[producer].Confirmed(36*sec, 4, record.BlockOf(h))
+	return h
+}
+
+// amnesia restarts the producer with an empty disk, on which it gets block 4 back only at 37 s.
+func (w *world) amnesia(more ...plan.Fault) {
+	w.suffer(append(more, wipe(scenario.Empty, 30*sec, sec, producer))...)
+	w.nodes[producer].Readiness = w.nodes[producer].Readiness[:2]
+	w.nodes[producer].Ready(38*sec, true)
+	for _, h := range w.headers[1:4] {
+		w.nodes[producer].Saved(32*sec, h)
+	}
+	w.nodes[producer].Saved(37*sec, w.headers[4])
+}
+
+func TestSavedMeansSaved(t *testing.T) {
+	tell(t, []story{
+		{"a confirmation when only two others have the block", func(w *world) {
+			w.nodes[producer].Publishes[1].ConfirmedAt = 3*sec + 299*ms
+		}, breaks(check.EarlyConfirmation)},
+		{"the same within a real run's tolerance", func(w *world) {
+			w.nodes[producer].Publishes[1].ConfirmedAt, w.record.Tolerance = 3*sec+299*ms, 5*ms
+		}, nil},
+		{"a confirmation by a node that lacks the predecessor", func(w *world) {
+			w.nodes[3].Saves[0].At = 4 * sec
+			w.nodes[3].Stream[0].At, w.nodes[producer].Publishes[0].ConfirmedAt = 4*sec, sec
+		}, breaks(check.EarlyConfirmation)},
+		{"a confirmation by all that are left of the network", func(w *world) {
+			w.suffer(fault(scenario.Kill, 8*sec, 0, 3, 4, 5, 6, 7))
+			w.lose(4, 3, 4, 5, 6, 7)
+		}, nil},
+		{"a saved block is gone after a crash", func(w *world) {
+			w.suffer(fault(scenario.PowerLoss, 15*sec, sec, 5))
+			w.holds(5, 16*sec, 1, 2, 3)
+			w.nodes[5].Saved(17*sec, w.headers[4])
+		}, breaks(check.SavedLost)},
+		{"an old disk lacks what was saved since measuring began", func(w *world) {
+			w.suffer(wipe(scenario.Old, 15*sec, sec, 5))
+			w.holds(5, 16*sec)
+			w.holds(5, 20*sec, 1, 2, 3, 4)
+		}, nil},
+		{"bit rot costs a block, which is fetched again", func(w *world) {
+			w.suffer(fault(plan.BitRot, 15*sec, 0, 5))
+			w.holds(5, 16*sec, 1, 2, 3)
+			w.holds(5, 40*sec, 1, 2, 3, 4)
+		}, nil},
+		{"bit rot costs a block for good", func(w *world) {
+			w.suffer(fault(plan.BitRot, 15*sec, 0, 5))
+			w.holds(5, 16*sec, 1, 2, 3)
+		}, breaks(check.Lacking)},
+		{"a block is shown before it is saved", func(w *world) { w.nodes[5].Stream[0].At = 499 * ms }, breaks(check.ShownUnsaved)},
+		{"a block leaves before its producer has saved it", func(w *world) {
+			w.nodes[producer].Saves[0].At, w.nodes[producer].Stream[0].At = 150*ms, 150*ms
+		}, breaks(check.SentUnsaved)},
+		{"a node saves a block that nobody published", func(w *world) {
+			w.nodes[5].Saved(sec, &block.Header{Producer: w.headers[1].Producer, Seq: 9})
+		}, breaks(check.SavedFalse)},
+		{"a producer signs a number that is on its disk", func(w *world) { w.fork() }, breaks(check.SeqReused)},
+		{"a producer that lost its disk does not find its place", func(w *world) {
+			w.amnesia()
+			w.fork()
+		}, breaks(check.SeqReused)},
+		{"it cannot find it inside a partition", func(w *world) {
+			w.amnesia(fault(scenario.Partition, 30*sec, 4*sec, producer))
+			w.fork()
+		}, nil},
+	})
+}
+
+func TestRefusingWorkIsNoWayToPass(t *testing.T) {
+	tell(t, []story{
+		{"a healthy producer refuses", func(w *world) {
+			w.unpublish()
+			w.nodes[producer].Refused(3, errors.New("busy"))
+		}, breaks(check.PublishRefused)},
+		{"a healthy producer is skipped", func(w *world) {
+			w.unpublish()
+			w.nodes[producer].Publishes = w.nodes[producer].Publishes[:3]
+		}, breaks(check.PublishRefused)},
+		{"a fault long after the slot is no excuse", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Kill, 30*sec, 0, producer))
+		}, breaks(check.PublishRefused)},
+		{"nor is a partition of other nodes", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 8*sec, 5*sec, 6, 7))
+		}, breaks(check.PublishRefused)},
+		{"unless it leaves too few to confirm", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 8*sec, 0, 3, 4, 5, 6, 7))
+		}, nil},
+		{"a producer dies with only its header sent", func(w *world) {
+			w.unpublish()
+			w.nodes[producer].Saved(9*sec, w.headers[4])
+			w.suffer(fault(scenario.Kill, 9*sec+ms, 0, producer))
+		}, nil},
+		{"a healthy voter has 3 of 3,000 votes refused", func(w *world) { w.nodes[voter].Votes.Accepted[0] = 0xf8 }, nil},
+		{"or 4", func(w *world) { w.nodes[voter].Votes.Accepted[0] = 0xf0 }, breaks(check.VotesRefused)},
+	})
+}
+
+func TestEveryoneGetsIt(t *testing.T) {
+	tell(t, []story{
+		{"a block takes exactly 10 s", func(w *world) { w.delay(4, 5, 19*sec) }, nil},
+		{"a block is late", func(w *world) { w.delay(4, 5, 19*sec+ms) }, breaks(check.Late)},
+		{"a block is lost", func(w *world) { w.lose(4, 5) }, breaks(check.Late)},
+		{"the producer's death after the confirmation is no excuse", func(w *world) {
+			w.suffer(fault(scenario.Kill, 10*sec, 0, producer))
+			w.lose(4, 5)
+		}, breaks(check.Late)},
+		{"nor is having started just before the publish", func(w *world) {
+			w.suffer(fault(scenario.Kill, 7*sec, sec, 5))
+			w.delay(4, 5, 20*sec)
+		}, breaks(check.Late)},
+		{"a paused node catches up", func(w *world) {
+			w.suffer(fault(scenario.Pause, 8*sec, 20*sec, 5))
+			w.delay(4, 5, 30*sec)
+		}, nil},
+		{"a partitioned node never does", func(w *world) {
+			w.suffer(fault(scenario.Partition, 8*sec, 20*sec, 5))
+			w.lose(4, 5)
+		}, breaks(check.Lacking)},
+		{"a partition that never heals", func(w *world) {
+			w.record.Outside = []plan.Fault{fault(scenario.Partition, 8*sec, 0, 5)}
+			w.lose(4, 5)
+		}, nil},
+		{"a partition is no excuse on the producer's side", func(w *world) {
+			w.suffer(fault(scenario.Partition, 8*sec, 20*sec, 6, 7))
+			w.delay(4, 5, 30*sec)
+		}, breaks(check.Late)},
+		{"nothing is owed to the dead or the mute", func(w *world) {
+			w.suffer(fault(scenario.Kill, 8*sec, 0, 5), fault(scenario.Mute, 0, 0, 6))
+			w.lose(4, 5, 6)
+		}, nil},
+		{"an emptied disk is never refilled", func(w *world) {
+			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5))
+		}, breaks(check.Lacking)},
+		{"nor can it be, with the bootstrap node dead", func(w *world) {
+			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5), fault(scenario.Kill, 24*sec, 0, bootstrap))
+		}, nil},
+		{"a node is ready before it has caught up", func(w *world) {
+			w.suffer(fault(scenario.Kill, 8*sec, 4*sec, 5))
+			w.delay(4, 5, 33*sec)
+		}, breaks(check.ReadyEarly)},
+		{"a node is never ready", func(w *world) { w.nodes[5].Readiness = nil }, breaks(check.NeverReady)},
+		{"a process exits by itself", func(w *world) { w.nodes[5].Failed(20*sec, "exit status 2") }, breaks(check.NodeFailed)},
+	})
+}
+
+func TestOnceInOrderNoGaps(t *testing.T) {
+	isolated := fault(scenario.Partition, 30*sec, 4*sec, producer)
+	tell(t, []story{
+		{"corrupt", func(w *world) { w.nodes[5].Stream[1].Got[0]++ }, breaks(check.Corrupt)},
+		{"corrupt, under the hash of the wrong bytes", func(w *world) {
+			e := &w.nodes[5].Stream[3]
+			e.Hash[0]++
+			e.Got = e.Hash
+		}, breaks(check.Corrupt)},
+		{"repeated", func(w *world) { w.arrive(5, w.headers[4], 20*sec) }, breaks(check.Repeated)},
+		{"reordered", func(w *world) {
+			s := w.nodes[5].Stream
+			s[1], s[2] = s[2], s[1]
+		}, breaks(check.OutOfOrder)},
+		{"skipped", func(w *world) { w.nodes[5].Stream = slices.Delete(w.nodes[5].Stream, 1, 2) }, breaks(check.OutOfOrder)},
+		{"the first one skipped", func(w *world) { w.nodes[5].Stream = w.nodes[5].Stream[1:] }, breaks(check.OutOfOrder)},
+		{"the last one withheld", func(w *world) { w.nodes[5].Stream = w.nodes[5].Stream[:3] }, breaks(check.Undelivered)},
+		{"a start past retained blocks", func(w *world) {
+			w.nodes[5].Stream[0] = record.Event{At: sec, Kind: record.Start, Block: record.BlockOf(w.headers[2])}
+		}, breaks(check.FalseGap)},
+		{"a start at the application's checkpoint", func(w *world) { w.nodes[5].Stream[0].Kind = record.Checkpoint }, nil},
+		{"a gap over retained blocks", func(w *world) {
+			w.nodes[5].Stream = w.nodes[5].Stream[:2]
+			w.nodes[5].Gap(20*sec, w.headers[1].Producer, 3, 4)
+		}, breaks(check.FalseGap)},
+		{"a gap after two hours away", func(w *world) {
+			w.plan.End = 3 * time.Hour
+			w.suffer(fault(scenario.Kill, 5*sec, 2*time.Hour, 5))
+			w.lose(3, 5)
+			w.nodes[5].Gap(2*time.Hour+9*sec, w.headers[1].Producer, 3, 4)
+		}, nil},
+		{"a conflict that is none", func(w *world) { w.nodes[5].Conflict(sec, w.headers[1].Producer, 1, "id") }, breaks(check.FalseConflict)},
+		{"a conflict under two IDs", func(w *world) {
+			w.amnesia(isolated)
+			w.nodes[5].Conflict(36*sec, w.fork().Producer, 4, "another")
+		}, breaks(check.FalseConflict)},
+		{"a conflict that is never told", func(w *world) {
+			w.amnesia(isolated)
+			w.fork(5)
+		}, breaks(check.ConflictUntold)},
+		{"a conflict told after the block that names the other side", func(w *world) {
+			w.amnesia(isolated)
+			w.headers[4] = w.fork(5)
+			w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 37 * sec, Producer: producer, Size: size, Seed: 100})
+			next := w.offer(5, 5)
+			for i := range w.nodes {
+				w.arrive(i, next, 37*sec)
+			}
+			w.nodes[5].Conflict(38*sec, next.Producer, 4, "id")
+		}, breaks(check.ConflictUntold)},
+	})
+}

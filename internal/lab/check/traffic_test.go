@@ -1,0 +1,181 @@
+package check_test
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// In a world the producer has three buckets and sends 4 block sizes. So does node 4, which is handed
+// the two buckets from depth 1.
+func TestNoFlooding(t *testing.T) {
+	spread := func(w *world) { // three more relays keep the mean down
+		for _, node := range []int{2, 3, 6} {
+			w.nodes[node].Hand(w.headers[1].Ref(), 2)
+		}
+	}
+	tell(t, []story{
+		{"the relays average exactly 5", func(w *world) { w.send(4, 1, wire.Repair, 2) }, nil},
+		{"or more, through repair", func(w *world) { w.send(4, 1, wire.Repair, 2.01) }, breaks(check.RelayMean)},
+		{"subtrees without other nodes do not thin out the mean", func(w *world) {
+			w.send(4, 1, wire.Repair, 2.01)
+			w.nodes[6].Hand(w.headers[1].Ref(), 3)
+		}, breaks(check.RelayMean)},
+		{"a relay pushes beta for each bucket, plus repair", func(w *world) {
+			spread(w)
+			w.send(4, 1, wire.Live, 2)
+			w.send(4, 1, wire.CatchUp, 5)
+		}, nil},
+		{"or more", func(w *world) {
+			spread(w)
+			w.send(4, 1, wire.Live, 2.01)
+		}, breaks(check.RelayBound)},
+		{"a bucket whose nodes have not started is empty", func(w *world) {
+			w.plan.Nodes[5].Joiner = true
+		}, breaks(check.RelayBound)},
+		{"the producer pushes beta for each bucket", func(w *world) {
+			spread(w)
+			w.send(producer, 1, wire.Live, 5)
+		}, nil},
+		{"or more", func(w *world) {
+			spread(w)
+			w.send(producer, 1, wire.Live, 5.01)
+		}, breaks(check.ProducerBound)},
+		{"a node that was handed nothing repairs", func(w *world) { w.send(5, 1, wire.Repair, 1) }, nil},
+		{"or pushes", func(w *world) { w.send(5, 1, wire.Live, 0.01) }, breaks(check.UnhandedPush)},
+		{"a dishonest node is not judged", func(w *world) {
+			w.suffer(fault(scenario.Corrupt, 0, 0, 5))
+			w.send(5, 1, wire.Live, 100)
+		}, nil},
+		{"a small block counts as 64 KB", func(w *world) {
+			spread(w)
+			w.plan.Slots[0].Size = 1
+			w.nodes[4].Hand(w.headers[1].Ref(), 0) // it sends 6.25 times 64 KB, of 9
+		}, nil},
+		{"and as no more", func(w *world) { w.plan.Slots[0].Size = 1 }, breaks(check.RelayMean, check.RelayBound)},
+	})
+}
+
+func TestWithBetaOneTheBoundCountsPayload(t *testing.T) {
+	for wireBytes, rules := range map[float64][]check.Rule{2.2: nil, 2.3: {check.RelayBound}} {
+		w := newWorld(t)
+		w.plan.Beta, w.nodes[producer].Traffic, w.nodes[4].Traffic = 1, link.Counts{}, link.Counts{}
+		w.send(4, 1, wire.Live, wireBytes)
+		w.expect(rules...)
+	}
+}
+
+// A world has 3,000 votes, each due at 7 nodes.
+func TestVotes(t *testing.T) {
+	key := func(w *world, node int) *plan.Node { return &w.plan.Nodes[node] }
+	tell(t, []story{
+		{"repeated", func(w *world) { w.nodes[5].GotVote(sec, &key(w, voter).Key, w.schedule.Payload(7)) }, breaks(check.VoteRepeated)},
+		{"altered", func(w *world) {
+			data := w.schedule.Payload(7)
+			data[63]++
+			w.nodes[5].GotVote(sec, &key(w, voter).Key, data)
+		}, breaks(check.VoteForged)},
+		{"under another's name", func(w *world) { w.nodes[5].GotVote(sec, &key(w, 6).Key, w.schedule.Payload(7)) }, breaks(check.VoteForged)},
+		{"from before the node's start", func(w *world) {
+			w.suffer(fault(scenario.Kill, 12*sec, sec, 5))
+			w.loseVotes(5, 7, 8)
+			w.nodes[5].GotVote(14*sec, &key(w, voter).Key, w.schedule.Payload(7))
+		}, breaks(check.VoteStale)},
+		{"one pair in a thousand is lost", func(w *world) { w.loseVotes(5, 0, 21) }, nil},
+		{"or more", func(w *world) { w.loseVotes(5, 0, 22) }, breaks(check.VotesLost)},
+		{"one node loses over 1%", func(w *world) { w.loseVotes(5, 0, 31) }, breaks(check.VotesLost, check.UnluckyNode)},
+		{"none cross a partition", func(w *world) {
+			w.suffer(fault(scenario.Partition, 11*sec, 5*sec, 5))
+			w.loseVotes(5, 250, 3000)
+		}, nil},
+		{"votes die with their voter", func(w *world) {
+			w.suffer(fault(scenario.Kill, 12*sec, 0, voter))
+			for i := range w.nodes {
+				w.loseVotes(i, 2900, 3000)
+			}
+		}, nil},
+		{"but those that got out are owed to all", func(w *world) {
+			w.suffer(fault(scenario.Kill, 12*sec, 0, voter))
+			w.loseVotes(5, 2900, 3000)
+		}, breaks(check.VotesLost, check.UnluckyNode)},
+	})
+}
+
+func near(t *testing.T, name string, got, want float64) {
+	t.Helper()
+	if math.Abs(got-want) > 1e-9 {
+		t.Errorf("%s is %v, want %v", name, got, want)
+	}
+}
+
+func TestFigures(t *testing.T) {
+	w := newWorld(t)
+	w.send(5, 2, wire.Repair, 0.8)
+	w.delay(4, 7, 11*sec)
+	w.loseVotes(5, 0, 3)
+	w.nodes[5].Traffic.Sent.Wire[wire.Votes] = 8 * 3000 * 128
+	r := w.expect()
+	if r.Nodes != 8 || r.Blocks != 4 || r.Samples != 28 || r.Missed != 0 || r.Latency.SlowNodes != 1 ||
+		r.Publishes != (check.Publishes{Offered: 4, Accepted: 4, Confirmed: 4}) {
+		t.Errorf("counts: %+v", r)
+	}
+	near(t, "p50", float64(r.Latency.P50), 0.4)
+	near(t, "p95", float64(r.Latency.P95), 0.7)
+	near(t, "p99", float64(r.Latency.P99), 2)
+	near(t, "the worst block", float64(r.Latency.WorstBlockP95), 2)
+	near(t, "delivery", float64(r.Latency.DeliveryP95), 0.71)
+	near(t, "the floor", float64(r.Latency.FloorP95), 0.020+0.010)
+	near(t, "mean upload", r.Upload.Mean, (4*8+0.8)/(4*8))
+	near(t, "repair", r.Upload.RepairMean, 0.8/(4*8))
+	near(t, "the relays' mean", r.Upload.RelayMeanWorstBlock, 4)
+	near(t, "the busiest relay", r.Upload.MaxRelay, 4)
+	near(t, "votes delivered", r.Votes.Delivered, 1-3.0/21000)
+	near(t, "votes at the worst node", r.Votes.WorstNode, 0.999)
+	near(t, "vote p95", float64(r.Votes.P95), 0.051)
+	near(t, "vote upload", r.Votes.Upload, 1)
+}
+
+func TestTheDeadAndTheNewlyStartedGiveNoSamples(t *testing.T) {
+	w := newWorld(t)
+	w.suffer(fault(scenario.Kill, 14*sec, 0, 6), fault(scenario.Kill, sec, sec, 7), fault(scenario.Kill, -sec, 0, 5))
+	w.lose(1, 5)
+	r := w.expect()
+	if want := 4*4 + 2 + 1; r.Samples != want { // node 6 gives blocks 1 and 2, node 7 block 4
+		t.Errorf("%d samples, want %d", r.Samples, want)
+	}
+	near(t, "mean upload, which the dead must not thin out", r.Upload.Mean, 8.0/7)
+}
+
+func TestABlockThatNeverArrivesIsNull(t *testing.T) {
+	w := newWorld(t)
+	w.lose(4, 6, 7)
+	text, err := json.Marshal(w.expect(check.Late))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{`"missed":2`, `"p95":null`, `"worst_block_p95":null`, `{"promise":2,`} {
+		if !strings.Contains(string(text), want) {
+			t.Errorf("no %s in %s", want, text)
+		}
+	}
+}
+
+func TestARecordOfAnotherPlanIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.expect()
+	w.plan.Slots = w.plan.Slots[:2]
+	if _, err := check.Run(w.plan, &w.record); err == nil {
+		t.Error("publishes outside the plan were judged")
+	}
+	w.record.Nodes = w.record.Nodes[:7]
+	if _, err := check.Run(w.plan, &w.record); err == nil {
+		t.Error("a record without one of the nodes was judged")
+	}
+}

@@ -1,0 +1,183 @@
+package check_test
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	sec  = time.Second
+	ms   = time.Millisecond
+	size = 100_000
+
+	producer, voter, bootstrap = 0, 1, 2
+)
+
+// world is a run in which nothing went wrong, for a test to spoil. It has eight nodes, and node i's
+// ID begins with the three bits of i. Blocks 1 to 4 are published at 0, 3, 6 and 9 s, reach node i
+// after i × 100 ms and are confirmed after 350 ms. The run ends at 40 s.
+type world struct {
+	t        *testing.T
+	plan     *plan.Plan
+	schedule *plan.Schedule
+	nodes    []*record.Recorder
+	headers  []*block.Header // by sequence number
+	record   record.Record
+}
+
+func newWorld(t *testing.T) *world {
+	p := &plan.Plan{
+		Seed: 1, Beta: 3, Duration: 12 * sec, End: 40 * sec,
+		Classes: []scenario.Link{{Name: "fibre", UpMbit: 80, DownMbit: 100, AccessMs: 5, MTU: 1500}},
+		Regions: []scenario.Region{{Name: "here", RTTMs: []float64{20}}},
+		Votes:   plan.Votes{Size: 64, Phases: []plan.Phase{{Rate: 250}}},
+	}
+	for i := range uint64(8) {
+		p.AddNode(link.Place{}, ident.Subtree{Bits: i << 61, Depth: 3})
+	}
+	p.Nodes[producer].Producer, p.Nodes[voter].Voter, p.Nodes[bootstrap].Bootstrap = true, true, true
+	for i := range 4 {
+		p.Slots = append(p.Slots, plan.Slot{At: time.Duration(i) * 3 * sec, Producer: producer, Size: size, Seed: uint64(i)})
+	}
+	w := &world{t: t, plan: p, schedule: p.Schedule(), headers: []*block.Header{{}}, record: record.Record{Mode: record.Simulated}}
+	for i := range p.Nodes {
+		w.nodes = append(w.nodes, record.NewRecorder(i, w.schedule))
+		w.nodes[i].Ready(-sec, true)
+	}
+	for slot := range p.Slots {
+		h := w.offer(slot, uint64(slot+1))
+		w.headers = append(w.headers, h)
+		for i := range w.nodes {
+			w.arrive(i, h, p.Slots[slot].At+time.Duration(i)*100*ms)
+		}
+		w.nodes[producer].Confirmed(p.Slots[slot].At+350*ms, slot, record.BlockOf(h))
+		w.send(producer, slot+1, wire.Live, 4)
+		w.nodes[4].Hand(h.Ref(), 1)
+		w.send(4, slot+1, wire.Live, 4)
+	}
+	for v := range w.schedule.Of(voter) {
+		w.nodes[voter].Cast(v, true)
+		for i := range w.nodes {
+			w.nodes[i].GotVote(v.At+50*ms, &p.Nodes[voter].Key, w.schedule.Payload(v.ID))
+		}
+	}
+	return w
+}
+
+// offer publishes a slot's bytes as the successor of block seq-1.
+func (w *world) offer(slot int, seq uint64) *block.Header {
+	s := w.plan.Slots[slot]
+	h := &block.Header{Producer: w.plan.Nodes[producer].Key, Seq: seq, Prev: w.headers[seq-1].Hash, Hash: sha256.Sum256(s.Body())}
+	w.nodes[producer].Offered(s.At, slot, h.Hash)
+	return h
+}
+
+func (w *world) arrive(node int, h *block.Header, at time.Duration) {
+	w.nodes[node].Saved(at, h)
+	w.nodes[node].Delivered(at+10*ms, record.BlockOf(h), h.Hash)
+}
+
+// send adds upload, in block sizes on the wire, of which nine tenths are payload.
+func (w *world) send(node, seq int, class wire.Class, blocks float64) {
+	var c link.Counts
+	c.Sent.Wire[class], c.Sent.Payload[class] = int64(blocks*size), int64(blocks*size*0.9)
+	*c.Block(w.headers[seq].Ref()) = c.Sent
+	w.nodes[node].AddTraffic(c, true)
+}
+
+// lose takes blocks from a sequence number on out of what some nodes saved and delivered.
+func (w *world) lose(from uint64, nodes ...int) {
+	for _, i := range nodes {
+		n := w.nodes[i]
+		n.Saves = slices.DeleteFunc(n.Saves, func(s record.Save) bool { return s.Seq >= from })
+		n.Stream = slices.DeleteFunc(n.Stream, func(e record.Event) bool { return e.Seq >= from })
+	}
+}
+
+// delay makes the blocks from a sequence number on reach a node at one time.
+func (w *world) delay(from uint64, node int, at time.Duration) {
+	w.lose(from, node)
+	for _, h := range w.headers[from:] {
+		w.arrive(node, h, at)
+	}
+}
+
+func (w *world) loseVotes(node, first, end int) {
+	for id := first; id < end; id++ {
+		w.nodes[node].Votes.Got[id/8] &^= 1 << (id % 8)
+	}
+}
+
+func (w *world) holds(node int, at time.Duration, seqs ...int) {
+	var blocks []record.Block
+	for _, seq := range seqs {
+		blocks = append(blocks, record.BlockOf(w.headers[seq]))
+	}
+	w.nodes[node].Holds(at, blocks)
+}
+
+// suffer adds faults to the plan and to the nodes' histories. A node is ready 20 s after a start.
+func (w *world) suffer(faults ...plan.Fault) {
+	w.plan.Faults = faults
+	for _, a := range w.plan.Actions() {
+		if w.nodes[a.Node].Did(a.At, a); a.Do == plan.Start && a.At+20*sec < w.plan.End {
+			w.nodes[a.Node].Ready(a.At+20*sec, true)
+		}
+	}
+}
+
+func fault(kind scenario.Kind, at, lasting time.Duration, nodes ...int) plan.Fault {
+	return plan.Fault{Kind: kind, At: at, For: lasting, Nodes: nodes}
+}
+
+func wipe(disk scenario.Disk, at, lasting time.Duration, nodes ...int) plan.Fault {
+	return plan.Fault{Kind: scenario.Kill, At: at, For: lasting, Nodes: nodes, Disk: disk}
+}
+
+// expect runs the checker, and fails unless exactly these rules are broken.
+func (w *world) expect(rules ...check.Rule) *check.Result {
+	w.t.Helper()
+	w.record.Nodes = nil
+	for _, n := range w.nodes {
+		w.record.Nodes = append(w.record.Nodes, &n.Node)
+	}
+	r, err := check.Run(w.plan, &w.record)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if slices.Sort(rules); !slices.Equal(slices.Sorted(maps.Keys(r.Broken)), rules) {
+		w.t.Errorf("want %v broken, got %+v", rules, r.Violations)
+	}
+	return r
+}
+
+// story is one way to spoil a world, and the rules that it breaks.
+type story struct {
+	name   string
+	spoil  func(w *world)
+	breaks []check.Rule
+}
+
+func tell(t *testing.T, stories []story) {
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) {
+			w := newWorld(t)
+			s.spoil(w)
+			w.expect(s.breaks...)
+		})
+	}
+}
+
+func breaks(rules ...check.Rule) []check.Rule { return rules }

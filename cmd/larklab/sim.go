@@ -22,6 +22,10 @@ import (
 const (
 	// realNodes is the largest network that gets real cryptography unless --crypto says otherwise.
 	realNodes = 32
+	// heapPerNode is about what the heap grows to for each node, garbage included.
+	heapPerNode = 1500 << 10
+	// maxHugeNodes bounds the address space that is reserved for huge pages.
+	maxHugeNodes = 10_000
 	// progressEvery is the real time between two lines of progress.
 	progressEvery = 5 * time.Second
 )
@@ -59,6 +63,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	if c.Workers > 0 { // the garbage collector is to keep to them too
 		runtime.GOMAXPROCS(min(int(c.Workers), runtime.NumCPU()))
 	}
+	preferHugePages(min(len(p.Nodes), maxHugeNodes) * heapPerNode)
 	stopProfile, writeHeap, err := c.profiles()
 	if err != nil {
 		return err

@@ -33,14 +33,15 @@ type Assembly struct {
 	// Forged is called with each sender of a shred that contradicts its proof.
 	Forged func(*peer.Peer)
 
+	digest  shred.Digester
 	stripes []*Stripe
 	count   int
 }
 
 // New starts to collect the block of a header whose signature is good.
-func New(h *block.Header, forged func(*peer.Peer)) *Assembly {
+func New(h *block.Header, digest shred.Digester, forged func(*peer.Peer)) *Assembly {
 	l := h.Layout()
-	return &Assembly{Header: h, Layout: l, Forged: forged, stripes: make([]*Stripe, l.Stripes())}
+	return &Assembly{Header: h, Layout: l, Forged: forged, digest: digest, stripes: make([]*Stripe, l.Stripes())}
 }
 
 // Missing returns how many more shreds a rebuild needs.
@@ -76,7 +77,7 @@ func (a *Assembly) AddProof(p *wire.Proof) {
 	}
 	s.Proof = p
 	for i, m := range s.Shreds {
-		if m != nil && shred.DigestOf(m.Data) != p.Digests[i] {
+		if m != nil && a.digest(int(m.Index), m.Data) != p.Digests[i] {
 			a.remove(s, i)
 			a.Forged(s.from[i])
 		}
@@ -110,7 +111,7 @@ func (a *Assembly) Add(from *peer.Peer, m *wire.Shred) Outcome {
 			s.from = new([block.MaxStripe]*peer.Peer)
 		}
 		s.from[i] = from
-	case shred.DigestOf(m.Data) != s.Proof.Digests[i]:
+	case a.digest(int(m.Index), m.Data) != s.Proof.Digests[i]:
 		a.Forged(from)
 		return Rejected
 	}

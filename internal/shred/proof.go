@@ -41,6 +41,12 @@ func Commit(l block.Layout, shreds [][]byte) *Coded {
 // Root returns the digest that the header signs.
 func (c *Coded) Root() block.Digest { return c.tree.levels[len(c.tree.levels)-1][0] }
 
+// Digest returns the digest of one shred.
+func (c *Coded) Digest(index int) block.Digest { return c.tree.shreds[index] }
+
+// Digester returns DigestOf(data), where data is said to be the shred of the given index.
+type Digester func(index int, data []byte) block.Digest
+
 // Prove returns the proof for one stripe.
 func (c *Coded) Prove(h *block.Header, stripe int) *wire.Proof {
 	first, end := c.Layout.Span(stripe)

@@ -46,7 +46,7 @@ type flight struct {
 func (s *strategy) launch(h *block.Header, ref block.Ref) *flight {
 	now := s.Env.Now()
 	f := &flight{strategy: s, header: h, ref: ref, layout: h.Layout(), first: now, active: now}
-	f.parts = assembly.New(h, f.forged)
+	f.parts = assembly.New(h, s.Suite.Digester(h), f.forged)
 	f.relay = newRelay()
 	f.receiver = newReceiver(f)
 	f.expiry = s.Env.After(settle, f.age)

@@ -1,12 +1,26 @@
 package uplink
 
-import "container/heap"
+import (
+	"container/heap"
+	"sync"
+
+	"github.com/larkcast/larkcast/internal/wire"
+)
 
 // waiting is a run in a queue.
 type waiting struct {
 	Run
 	order uint64
-	bytes int // of the messages that have not left
+	bytes int             // of the messages that have not left
+	lone  [1]wire.Message // holds the message of a Send
+}
+
+// spare holds the waiting values that are not in use, since a node goes through one for most datagrams.
+var spare = sync.Pool{New: func() any { return new(waiting) }}
+
+func (w *waiting) release() {
+	*w = waiting{}
+	spare.Put(w)
 }
 
 // queue holds the runs of one class, by rank.

@@ -70,20 +70,29 @@ func New(c Config) *Scheduler {
 
 // Send implements Sender.
 func (s *Scheduler) Send(to *peer.Peer, class wire.Class, m wire.Message) bool {
-	return s.Queue(Run{To: to, Class: class, Messages: []wire.Message{m}})
+	w := spare.Get().(*waiting)
+	w.lone[0], w.Run = m, Run{To: to, Class: class, Messages: w.lone[:]}
+	return s.admit(w)
 }
 
 // Queue implements Sender.
 func (s *Scheduler) Queue(r Run) bool {
+	w := spare.Get().(*waiting)
+	w.Run = r
+	return s.admit(w)
+}
+
+func (s *Scheduler) admit(w *waiting) bool {
 	s.queued++
-	w := &waiting{Run: r, order: s.queued}
-	for _, m := range r.Messages {
+	w.order = s.queued
+	for _, m := range w.Messages {
 		w.bytes += WireSize(m)
 	}
-	if !s.room(r.Class, w.bytes) {
+	if !s.room(w.Class, w.bytes) {
+		w.release()
 		return false
 	}
-	q := &s.queues[r.Class]
+	q := &s.queues[w.Class]
 	q.served = max(q.served, s.served) // a class earns nothing while it is idle
 	q.push(w)
 	return true
@@ -202,6 +211,7 @@ func (w *waiting) left(sent bool) {
 	if w.Left != nil {
 		w.Left(sent)
 	}
+	w.release()
 }
 
 func payload(m wire.Message) uint16 {

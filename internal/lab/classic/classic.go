@@ -90,7 +90,7 @@ func (s *strategy) onManifest(m *wire.Manifest) {
 			return
 		}
 		t = s.remember(ref)
-		t.parts = assembly.New(h, func(*peer.Peer) { s.Env.Count("drop_forged_shred") })
+		t.parts = assembly.New(h, s.Suite.Digester(h), func(*peer.Peer) { s.Env.Count("drop_forged_shred") })
 	}
 	t.parts.AddProof(m.Proof)
 	if int(m.Depth) < t.depth {

@@ -75,6 +75,17 @@ func (t *Topology) MinDelay() time.Duration {
 	return least
 }
 
+// MinDelayTo returns a time in which no packet gets to a node from any other. It may be zero.
+func (t *Topology) MinDelayTo(node int) time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for class := range t.Classes {
+		for region := range t.Regions {
+			least = min(least, t.delay(Place{Class: class, Region: region}, t.Places[node]))
+		}
+	}
+	return least
+}
+
 // Floor returns how long a direct, lossless transfer of size bytes without headers would take.
 func (t *Topology) Floor(from, to, size int) time.Duration {
 	mbit := min(t.Class(from).UpMbit, t.Class(to).DownMbit)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,14 +23,12 @@ const (
 // whole simulation to itself.
 type engine struct {
 	now       time.Duration
-	lookahead time.Duration
+	lookahead time.Duration // the least of any host
 	shards    []shard
 	workers   []*worker // the first is the caller of advance
 	wake      chan *window
 	stopped   sync.WaitGroup
-
-	windows   uint64 // its low bit picks the outboxes that are being filled
-	lastSteps int
+	active    []*shard // those with work in this window
 }
 
 // shard is the hosts that one worker takes at a time: those whose index has the same remainder.
@@ -37,44 +36,28 @@ type shard struct {
 	hosts []*host
 	due   []time.Duration // each host's next event
 	next  time.Duration   // the least of due, and of the mail's arrivals
-	mail  bool
-	steps int
+	mail  []bundle        // sent in the last window
+	load  int             // the events of its last window, as a guess at the next
 }
 
 // window is the work of one window.
 type window struct {
-	end    time.Duration
-	shards []int
-	taken  atomic.Int32
-	left   sync.WaitGroup
+	start, until time.Duration
+	shards       []*shard
+	taken        atomic.Int32
+	left         sync.WaitGroup
 }
 
-// worker holds what the hosts that it runs send, until the next window.
-type worker struct {
-	engine   *engine
-	outboxes [2][][]letter   // by the window's parity, then by the receiver's shard
-	earliest []time.Duration // by shard, the first arrival that was posted in this window
-	posted   []int           // the shards for which earliest is set
-}
-
-// letter is a packet on its way to a host in some shard.
-type letter struct {
-	slot   int32
-	packet entry[packet]
-}
-
-func newEngine(hosts []*host, lookahead time.Duration, workers int) *engine {
+func newEngine(hosts []*host, workers int) *engine {
 	count := min(len(hosts), workers*shardsPerWorker)
-	e := &engine{lookahead: lookahead, shards: make([]shard, count), wake: make(chan *window, workers)}
+	e := &engine{lookahead: env.Never, shards: make([]shard, count), wake: make(chan *window, workers)}
 	for i, h := range hosts {
 		s := &e.shards[i%count]
 		s.hosts, s.due, s.next = append(s.hosts, h), append(s.due, env.Never), env.Never
+		e.lookahead = min(e.lookahead, h.lookahead)
 	}
 	for i := range workers {
-		w := &worker{engine: e, outboxes: [2][][]letter{make([][]letter, count), make([][]letter, count)}}
-		for range count {
-			w.earliest = append(w.earliest, env.Never)
-		}
+		w := &worker{engine: e, bundles: make([]bundle, count)}
 		e.workers = append(e.workers, w)
 		if i > 0 {
 			e.stopped.Go(func() {
@@ -117,40 +100,35 @@ func (e *engine) advance(until time.Duration) {
 			e.now = max(e.now, until)
 			return
 		}
-		e.run(min(start+e.lookahead, until))
+		e.run(start, until)
 	}
 }
 
 // run does one window. It waits only for workers that have taken a shard, and never spins, so a
 // worker that gets no processor delays nobody.
-func (e *engine) run(end time.Duration) {
-	e.windows++
-	win := &window{end: end, shards: make([]int, 0, len(e.shards))}
+func (e *engine) run(start, until time.Duration) {
+	e.active = e.active[:0]
+	load := 0
 	for i := range e.shards {
-		if s := &e.shards[i]; s.mail || s.next < end {
-			win.shards = append(win.shards, i)
+		if s := &e.shards[i]; len(s.mail) > 0 || s.next < min(start+e.lookahead, until) {
+			e.active, load = append(e.active, s), load+s.load
 		}
 	}
+	win := &window{start: start, until: until, shards: e.active}
 	win.left.Add(len(win.shards))
-	for range min(len(e.workers), len(win.shards), e.lastSteps/stepsPerWorker) - 1 {
-		select {
-		case e.wake <- win:
-		default:
+	if helpers := min(len(e.workers), len(win.shards), load/stepsPerWorker) - 1; helpers > 0 {
+		slices.SortFunc(win.shards, func(a, b *shard) int { return b.load - a.load }) // so that all end together
+		for range helpers {
+			select {
+			case e.wake <- win:
+			default:
+			}
 		}
 	}
 	e.workers[0].join(win)
 	win.left.Wait()
-
-	e.lastSteps = 0
-	for _, i := range win.shards {
-		e.lastSteps += e.shards[i].steps
-	}
 	for _, w := range e.workers {
-		for _, i := range w.posted {
-			s := &e.shards[i]
-			s.mail, s.next, w.earliest[i] = true, min(s.next, w.earliest[i]), env.Never
-		}
-		w.posted = w.posted[:0]
+		w.handOver()
 	}
 }
 
@@ -161,50 +139,22 @@ func (w *worker) join(win *window) {
 		if turn >= len(win.shards) {
 			return
 		}
-		w.runShard(win.shards[turn], win.end)
+		w.runShard(win.shards[turn], win)
 		win.left.Done()
 	}
 }
 
-func (w *worker) runShard(index int, end time.Duration) {
-	s := &w.engine.shards[index]
-	if s.mail {
-		for _, sender := range w.engine.workers {
-			s.collect(&sender.outboxes[(w.engine.windows-1)&1][index])
-		}
-	}
-	steps, next := 0, env.Never
+func (w *worker) runShard(s *shard, win *window) {
+	s.collect()
+	steps, next, end := 0, env.Never, min(win.start+w.engine.lookahead, win.until)
 	for slot, h := range s.hosts {
 		if s.due[slot] < end {
+			// A host on a slow link is safe for longer. Going that far saves a return to cold memory.
 			h.worker = w
-			steps += h.runUntil(end)
+			steps += h.runUntil(min(win.start+h.lookahead, win.until))
 			s.due[slot] = h.next()
 		}
 		next = min(next, s.due[slot])
 	}
-	s.mail, s.steps, s.next = false, steps, next
-}
-
-func (s *shard) collect(outbox *[]letter) {
-	if len(*outbox) == 0 {
-		return
-	}
-	for i := range *outbox {
-		l := &(*outbox)[i]
-		s.hosts[l.slot].inFlight.push(l.packet)
-		s.due[l.slot] = min(s.due[l.slot], l.packet.at)
-	}
-	clear(*outbox)
-	*outbox = (*outbox)[:0]
-}
-
-// post sends a packet to a host. It must arrive at least the lookahead after the sender's clock.
-func (w *worker) post(to int, p entry[packet]) {
-	index, slot := w.engine.place(to)
-	outbox := &w.outboxes[w.engine.windows&1][index]
-	if len(*outbox) == 0 {
-		w.posted = append(w.posted, index)
-	}
-	*outbox = append(*outbox, letter{int32(slot), p})
-	w.earliest[index] = min(w.earliest[index], p.at)
+	s.load, s.next = steps, next
 }

@@ -14,17 +14,18 @@ import (
 
 // host is one node's machine: all that outlasts its process. Only the worker that runs it touches it.
 type host struct {
-	world    *world
-	worker   *worker
-	index    int
-	now      time.Duration
-	process  *process // nil while the node is down
-	inFlight queue[packet]
-	agenda   queue[func()]
-	serial   uint64 // breaks ties among this host's events, and among its packets
-	port     *link.Port
-	recorder *record.Recorder
-	state    plan.State
+	world     *world
+	worker    *worker
+	index     int
+	now       time.Duration
+	lookahead time.Duration // no packet reaches it sooner after it was sent
+	process   *process      // nil while the node is down
+	inFlight  queue[packet]
+	agenda    queue[func()]
+	serial    uint64 // breaks ties among this host's events, and among its packets
+	port      *link.Port
+	recorder  *record.Recorder
+	state     plan.State
 
 	// The last destination, since datagrams leave in runs.
 	lastAddress netip.AddrPort
@@ -50,7 +51,7 @@ const senderShift = 40
 
 func newHost(w *world, index int) *host {
 	return &host{
-		world: w, index: index, port: link.NewPort(w.topology, index),
+		world: w, index: index, port: link.NewPort(w.topology, index), lookahead: w.topology.MinDelayTo(index) + transitCost,
 		recorder: record.NewRecorder(index, w.schedule), disk: emptyDisk(), oldDisk: emptyDisk(), lastIndex: -1,
 	}
 }

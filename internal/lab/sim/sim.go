@@ -159,7 +159,7 @@ func newWorld(p *plan.Plan, options Options) (*world, error) {
 		}
 	}
 	workers := cmp.Or(max(0, w.Workers), runtime.GOMAXPROCS(0))
-	w.engine = newEngine(w.hosts, w.topology.MinDelay()+transitCost, min(workers, len(w.hosts)))
+	w.engine = newEngine(w.hosts, min(workers, len(w.hosts)))
 	return w, nil
 }
 

@@ -85,6 +85,20 @@ func (s *Suite) Encode(body []byte, beta int) *shred.Coded {
 	return k.(*known).coded
 }
 
+// Digester implements suite.Suite.
+func (s *Suite) Digester(h *block.Header) shred.Digester {
+	coded := new(shred.Coded)
+	if k, ok := s.blocks.Load(name{h.Hash, int(h.Beta)}); ok {
+		coded = k.(*known).coded
+	}
+	return func(index int, data []byte) block.Digest {
+		if index < len(coded.Shreds) && placeOf(data) == placeOf(coded.Shreds[index]) {
+			return coded.Digest(index)
+		}
+		return shred.DigestOf(data)
+	}
+}
+
 // Rebuild implements suite.Suite. Like the real decoder, it uses the parity only if a data shred is
 // missing, and fails if any shred that it uses is wrong.
 func (s *Suite) Rebuild(h *block.Header, shreds [][]byte) ([]byte, bool) {

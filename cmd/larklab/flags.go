@@ -10,6 +10,6 @@ type scenarioFlags struct {
 
 // outputFlags say where the results of a run go.
 type outputFlags struct {
-	Out  string `type:"path" placeholder:"DIR" help:"Write the raw record to this folder."`
+	Out  string `type:"path" placeholder:"DIR" help:"Write the raw record and report.html to this folder."`
 	JSON bool   `name:"json" help:"Print the report as one JSON object."`
 }

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
@@ -15,10 +18,14 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
+const pageName = "report.html"
+
 // reportCommand is `larklab report`.
 type reportCommand struct {
 	Dirs []string `arg:"" name:"dir" type:"existingdir" help:"Folders that --out wrote. The parts of one run are merged."`
 	JSON bool     `name:"json" help:"Print each run's report as one JSON object."`
+	HTML string   `name:"html" type:"path" placeholder:"FILE" help:"Where to write the HTML report (default: report.html in the first folder, or comparison.html for several runs)."`
+	SVG  string   `name:"svg" type:"path" placeholder:"FILE" help:"Also write the latency curves alone."`
 
 	Partition []string `sep:"none" placeholder:"MACHINES@FROM..TO" help:"A partition of whole machines that was made from outside, such as 0-9,12@10s..40s. Times are Unix seconds, or have a unit and count from the start of measuring. End with /one-way if only what those machines sent was lost. Repeatable."`
 }
@@ -37,7 +44,15 @@ func (c *reportCommand) Run(context.Context) error {
 		}
 		results = append(results, result)
 	}
-	return printResults(os.Stdout, c.JSON, results...)
+	name := pageName
+	if len(results) > 1 {
+		name = "comparison.html"
+	}
+	stored := store(cmp.Or(c.HTML, filepath.Join(c.Dirs[0], name)), report.HTML, results...)
+	if c.SVG != "" {
+		stored = errors.Join(stored, store(c.SVG, report.SVG, results...))
+	}
+	return cmp.Or(stored, printResults(os.Stdout, c.JSON, results...))
 }
 
 func (c *reportCommand) judge(parts []*record.Record) (*check.Result, error) {
@@ -93,10 +108,22 @@ func (f *outputFlags) finish(p *plan.Plan, r *record.Record) error {
 	if err != nil {
 		return errors.Join(err, stored)
 	}
-	if err := printResults(os.Stdout, f.JSON, result); stored == nil {
+	if f.Out != "" && stored == nil {
+		stored = store(filepath.Join(f.Out, pageName), report.HTML, result)
+	}
+	return cmp.Or(stored, printResults(os.Stdout, f.JSON, result))
+}
+
+func store(path string, draw func(io.Writer, ...*check.Result) error, results ...*check.Result) error {
+	var content bytes.Buffer
+	if err := draw(&content, results...); err != nil {
 		return err
 	}
-	return stored
+	if err := os.WriteFile(path, content.Bytes(), 0o644); err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "wrote", path)
+	return nil
 }
 
 // printResults returns errBroken if any run broke a promise.

@@ -75,13 +75,13 @@ type figure struct{ Name, Value string }
 
 func figures(r *check.Result) []figure {
 	l, u, v, p, c := &r.Latency, &r.Upload, &r.Votes, &r.Publishes, &r.Cost
-	limit := "within"
+	standing := "within"
 	if l.P95 > check.LatencyLimit {
-		limit = "OVER"
+		standing = "OVER"
 	}
 	latency, votes, voteSpeed := "no samples", "none", "none"
 	if r.Samples > 0 {
-		latency = fmt.Sprintf("p50 %s, p95 %s, p99 %s: %s the %v s limit", secs(l.P50), secs(l.P95), secs(l.P99), limit, check.LatencyLimit)
+		latency = fmt.Sprintf("p50 %s, p95 %s, p99 %s: %s the %v s limit", secs(l.P50), secs(l.P95), secs(l.P99), standing, check.LatencyLimit)
 	}
 	if v.Offered > 0 {
 		votes = fmt.Sprintf("%d offered, %s accepted, %s delivered, %s at the worst node",

@@ -46,6 +46,8 @@ type Driver struct {
 
 	mu      sync.Mutex
 	waiting mail
+	// received counts the bytes on the wire of every datagram that was read.
+	received uint64
 
 	wake    chan struct{} // holds a token whenever waiting may not be empty
 	stop    chan struct{}
@@ -121,6 +123,23 @@ func (d *Driver) Close() error {
 	return err
 }
 
+// Stats is what a driver measures.
+type Stats struct {
+	udp.Stats
+	ReceivedBytes uint64
+	// WriteTime is how long Write jobs have lately taken, or the running one so far if that is longer.
+	WriteTime time.Duration
+}
+
+// Stats may be called from any goroutine.
+func (d *Driver) Stats() Stats {
+	s := Stats{Stats: d.socket.Stats(), WriteTime: d.workers.takes(env.Write)}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s.ReceivedBytes = d.received
+	return s
+}
+
 func (d *Driver) post(f func()) {
 	d.mu.Lock()
 	d.waiting.calls = append(d.waiting.calls, f)
@@ -154,6 +173,9 @@ func (d *Driver) read() {
 			d.waiting.datagrams.add(datagram)
 		}
 		d.waiting.dropped += len(got) - room
+		for i := range got {
+			d.received += uint64(got[i].Size + wire.IPOverhead)
+		}
 		d.mu.Unlock()
 		d.signal()
 	}

@@ -3,6 +3,7 @@ package driver
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 )
@@ -24,6 +25,10 @@ type workers struct {
 type lane struct {
 	queue []env.Job // bounded by the core, which limits its outstanding jobs
 	spare int       // how many more goroutines may run
+	// began is when the latest job began, or zero once one has ended, and mean is a moving mean of
+	// their times. They are exact only in a lane of one goroutine.
+	began time.Time
+	mean  time.Duration
 }
 
 func newWorkers(finished func(done func())) *workers {
@@ -61,13 +66,28 @@ func (w *workers) work(l *lane) {
 func (w *workers) next(l *lane) (env.Job, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if !l.began.IsZero() {
+		l.mean += (time.Since(l.began) - l.mean) / 4
+		l.began = time.Time{}
+	}
 	if len(l.queue) == 0 || w.closed {
 		l.spare++
 		return env.Job{}, false
 	}
 	job := l.queue[0]
 	l.queue[0], l.queue = env.Job{}, l.queue[1:]
+	l.began = time.Now()
 	return job, true
+}
+
+func (w *workers) takes(work env.Work) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	l := &w.lanes[work]
+	if l.began.IsZero() {
+		return l.mean
+	}
+	return max(l.mean, time.Since(l.began))
 }
 
 // close waits for the jobs that are running. Nothing may call start after it.

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/larkcast/larkcast/internal/tomlfile"
+)
+
+// Folder is the flags that every command takes.
+type Folder struct {
+	Data   string `env:"LARKCAST_DATA" toml:"data" type:"path" placeholder:"DIR" help:"The node's data folder (required)."`
+	Config string `env:"LARKCAST_CONFIG" toml:"-" placeholder:"FILE" help:"A TOML file with the flags of the node command, written like up_mbit. Flags and the environment override it."`
+}
+
+// BeforeResolve lets the config file, if one is named, supply what flags and the environment do not.
+func (*Folder) BeforeResolve(ctx *kong.Context) error {
+	flags := ctx.Flags()
+	path, _ := ctx.FlagValue(flags[slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == "config" })]).(string)
+	if path == "" {
+		return nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("config file: %w", err)
+	}
+	settings, err := parseConfig(text, filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("config file %s: %w", path, err)
+	}
+	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+			return nil, nil
+		}
+		return settings[flag.Name], nil
+	}))
+	return nil
+}
+
+// AfterApply requires a data folder from one of the three sources.
+func (f *Folder) AfterApply() error {
+	if f.Data == "" {
+		return errors.New("no data folder: pass --data DIR, set LARKCAST_DATA, or put data in the config file")
+	}
+	return nil
+}
+
+// parseConfig returns a config file's values by flag name. Relative paths in it start at dir.
+func parseConfig(text []byte, dir string) (map[string]any, error) {
+	var values map[string]any
+	if err := tomlfile.Decode(text, new(nodeCommand)); err != nil { // which judges the keys and their types
+		return nil, err
+	}
+	if err := tomlfile.Decode(text, &values); err != nil {
+		return nil, err
+	}
+	settings := map[string]any{}
+	for key, value := range values {
+		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
+		path, _ := value.(string)
+		if (name == "data" || name == "network") && path != "" && !filepath.IsAbs(path) && !strings.HasPrefix(path, "~/") {
+			value = filepath.Join(dir, path)
+		}
+		settings[name] = value
+	}
+	return settings, nil
+}

@@ -1,0 +1,69 @@
+// Command larkcast runs a Larkcast node and talks to it.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/larkcast/larkcast"
+)
+
+// The exit codes, besides 0.
+const (
+	exitFailed  = 1
+	exitUsage   = 2
+	exitPending = 3
+)
+
+type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
+	Init    initCommand    `cmd:"" help:"Create the node's key if there is none, and print the public key."`
+	Node    nodeCommand    `cmd:"" help:"Run a node."`
+	Publish publishCommand `cmd:"" help:"Publish a block through the node. Exits 3 if it is still pending."`
+	Follow  followCommand  `cmd:"" help:"Print one JSON line for each delivered block."`
+	Status  statusCommand  `cmd:"" help:"Show readiness, heads, peers and traffic."`
+}
+
+func main() { os.Exit(run()) }
+
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	parser := kong.Must(new(commands),
+		kong.Name("larkcast"),
+		kong.Description("Larkcast carries blocks and votes to every node of a network."),
+		kong.Vars{"version": "larkcast " + larkcast.Version(), "listen": larkcast.DefaultListen},
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command, err := parser.Parse(os.Args[1:])
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "larkcast: %v\nRun larkcast --help for usage.\n", err)
+		return exitUsage
+	}
+	if err = command.Run(); err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "larkcast:", err)
+	if errors.Is(err, larkcast.ErrPending) {
+		return exitPending
+	}
+	return exitFailed
+}
+
+type initCommand struct{ Folder }
+
+func (c *initCommand) Run() error {
+	key, err := larkcast.Init(c.Data)
+	if err == nil {
+		_, err = fmt.Println(key)
+	}
+	return err
+}

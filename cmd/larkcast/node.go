@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/daemon"
+)
+
+// nodeCommand is also the shape of the config file.
+type nodeCommand struct {
+	Folder
+	Network   string   `env:"LARKCAST_NETWORK" toml:"network" type:"path" placeholder:"FILE" help:"The network file (required). It is read again when it changes, and on SIGHUP."`
+	Listen    string   `env:"LARKCAST_LISTEN" toml:"listen" default:"${listen}" help:"The UDP HOST:PORT. With no host, every IPv4 and IPv6 address."`
+	Bootstrap []string `env:"LARKCAST_BOOTSTRAP" toml:"bootstrap" placeholder:"HOST:PORT" help:"Nodes to join through, besides the network file's. Repeatable."`
+	UpMbit    float64  `env:"LARKCAST_UP_MBIT" toml:"up_mbit" placeholder:"N" help:"The uplink in Mbit/s, as a hint and a cap. By default the node learns it."`
+	DownMbit  float64  `env:"LARKCAST_DOWN_MBIT" toml:"down_mbit" placeholder:"N" help:"The downlink, likewise."`
+	API       string   `env:"LARKCAST_API" toml:"api" placeholder:"HOST:PORT" help:"Serve the API on TCP too, to holders of the token in DIR/api.token."`
+
+	Checkpoint   string     `env:"LARKCAST_CHECKPOINT" toml:"checkpoint" placeholder:"CURSOR" help:"Begin this node's history after a cursor."`
+	DiskLimitMB  int64      `env:"LARKCAST_DISK_LIMIT_MB" toml:"disk_limit_mb" name:"disk-limit-mb" placeholder:"N" help:"The most MiB that blocks may take. By default, the whole disk."`
+	SocketBuffer int        `env:"LARKCAST_SOCKET_BUFFER" toml:"socket_buffer" placeholder:"BYTES" help:"The UDP buffers to ask the kernel for: 4 MiB by default, or -1 for the host's default."`
+	LogLevel     slog.Level `env:"LARKCAST_LOG_LEVEL" toml:"log_level" default:"info" help:"debug, info, warn or error."`
+	LogFormat    string     `env:"LARKCAST_LOG_FORMAT" toml:"log_format" default:"text" enum:"text,json" help:"text or json. Logs go to standard error."`
+	Pprof        bool       `env:"LARKCAST_PPROF" toml:"pprof" help:"Add Go's profiler to the API, under /debug/pprof/."`
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	if c.Network == "" {
+		return errors.New("no network file: pass --network FILE, set LARKCAST_NETWORK, or put network in the config file")
+	}
+	if c.DiskLimitMB < 0 || c.DiskLimitMB > 1<<40 {
+		return errors.New("disk_limit_mb is out of range: give a number of MiB, or 0 for the whole disk")
+	}
+	reload := make(chan os.Signal, 1)
+	signal.Notify(reload, syscall.SIGHUP)
+	defer signal.Stop(reload)
+	return daemon.Run(ctx, daemon.Config{
+		Node: larkcast.Config{
+			DataDir: c.Data, NetworkFile: c.Network, Listen: c.Listen, Bootstrap: c.Bootstrap,
+			UpMbit: c.UpMbit, DownMbit: c.DownMbit, Checkpoint: larkcast.Cursor(c.Checkpoint),
+			DiskLimit: c.DiskLimitMB << 20, SocketBuffer: c.SocketBuffer, Logger: c.logger(),
+		},
+		API: c.API, Pprof: c.Pprof, Reload: reload,
+	})
+}
+
+func (c *nodeCommand) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/client"
+)
+
+type publishCommand struct {
+	Folder
+	File string        `arg:"" help:"The block, of 1 byte to 16 MiB. - is standard input."`
+	Seq  *uint64       `placeholder:"N" help:"The sequence number. With it, repeating the command is safe. By default, the next."`
+	Wait time.Duration `default:"30s" help:"How long to wait for the confirmation."`
+}
+
+func (c *publishCommand) Run(ctx context.Context) error {
+	seq := larkcast.NextSeq
+	if c.Seq != nil {
+		if seq = *c.Seq; seq == 0 {
+			return errors.New("--seq starts at 1")
+		}
+	}
+	body, err := c.read()
+	if err != nil {
+		return err
+	}
+	node := client.Unix(c.Data)
+	defer node.Close()
+	id, err := node.Publish(ctx, body, seq, c.Wait)
+	if errors.Is(err, larkcast.ErrPending) {
+		return fmt.Errorf("%w: it has hash %s; to wait again, repeat the command with --seq %d", err, id.Hash, id.Seq)
+	} else if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(id)
+}
+
+func (c *publishCommand) read() (_ []byte, err error) {
+	source := os.Stdin
+	if c.File != "-" {
+		if source, err = os.Open(c.File); err != nil {
+			return nil, err
+		}
+		defer source.Close()
+	}
+	var body bytes.Buffer
+	if info, err := source.Stat(); err == nil {
+		body.Grow(int(min(info.Size(), larkcast.MaxBlockSize)) + bytes.MinRead)
+	}
+	if n, err := body.ReadFrom(io.LimitReader(source, larkcast.MaxBlockSize+1)); err != nil {
+		return nil, err
+	} else if n > larkcast.MaxBlockSize {
+		return nil, fmt.Errorf("%s is too large: a block holds at most %d bytes", source.Name(), larkcast.MaxBlockSize)
+	}
+	return body.Bytes(), nil
+}

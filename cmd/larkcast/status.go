@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/client"
+)
+
+// readyPoll is how often --wait asks.
+const readyPoll = 10 * time.Millisecond
+
+type statusCommand struct {
+	Folder
+	JSON bool          `help:"Print the status as JSON."`
+	Wait time.Duration `placeholder:"TIME" help:"First wait this long for the node to start and be ready, and exit 1 if it is not."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	node := client.Unix(c.Data)
+	defer node.Close()
+	for deadline := time.Now().Add(c.Wait); time.Now().Before(deadline) && node.Ready(ctx) != nil && ctx.Err() == nil; {
+		time.Sleep(readyPoll)
+	}
+	status, err := node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(status)
+	} else {
+		err = printStatus(os.Stdout, &status)
+	}
+	if err == nil && c.Wait > 0 && !status.Ready {
+		return fmt.Errorf("%w after %v", larkcast.ErrNotReady, c.Wait)
+	}
+	return err
+}
+
+func printStatus(to io.Writer, s *larkcast.Status) error {
+	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	line := func(label, format string, args ...any) { fmt.Fprintf(w, label+"\t"+format+"\n", args...) }
+
+	line("ready", "%s", map[bool]string{true: "yes", false: "no"}[s.Ready])
+	for _, note := range s.Notes {
+		line("note", "%s", note.Text)
+	}
+	if c := s.CatchUp; c.BlocksLeft > 0 {
+		left := "time left not known yet"
+		if c.SecondsLeft != nil {
+			left = fmt.Sprintf("about %v left", seconds(*c.SecondsLeft))
+		}
+		all := c.BlocksDone + c.BlocksLeft
+		line("catch-up", "%d of %d blocks (%d%%), %s", c.BlocksDone, all, 100*c.BlocksDone/all, left)
+	}
+	line("node", "%s (%s)", s.Key, roles(s))
+	line("network", "%q on %s, %s, up %v", s.Network, s.Listen, s.Version, seconds(s.UptimeSeconds))
+	for _, head := range s.Heads {
+		line("head", "%s %s", head.Producer, span(head))
+	}
+	if s.Unconfirmed > 0 {
+		line("pending", "%d of this node's blocks wait for other nodes to save them", s.Unconfirmed)
+	}
+	if l := s.BlockLatency; l.Count > 0 {
+		line("latency", "%.0f ms on average from first sign to disk, over %d blocks", 1000*l.SumSeconds/float64(l.Count), l.Count)
+	}
+	p, t := &s.Peers, &s.Traffic
+	line("peers", "%d connected, %d neighbours, %d silent; reach: %s", p.Connected, p.Neighbors, p.Silent, p.Reach)
+	line("link", "%.4g Mbit/s up, %.4g down", t.UpMbit, t.DownMbit)
+	line("sent", "%s", tally(t.SentBytes, humanize.Bytes))
+	line("received", "%s", humanize.Bytes(t.ReceivedBytes))
+	line("votes", "%d delivered, %d cast, %.0f a second", s.Votes.Delivered, s.Votes.Cast, s.Votes.PerSecond)
+	line("disk", "%d blocks, %s", s.Disk.Blocks, humanize.Bytes(uint64(s.Disk.Bytes)))
+	line("drops", "%s", tally(s.Drops, func(n uint64) string { return fmt.Sprint(n) }))
+	return w.Flush()
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }
+
+func roles(s *larkcast.Status) string {
+	names := "relay"
+	if s.Producer {
+		names += ", producer"
+	}
+	if s.Voter {
+		names += ", voter"
+	}
+	return names
+}
+
+func span(head larkcast.Head) string {
+	text := fmt.Sprintf("blocks %d to %d", head.First, head.Seq)
+	if head.Seq < head.First {
+		text = fmt.Sprintf("no blocks held, next is %d", head.First)
+	}
+	if head.Known > head.Seq {
+		text += fmt.Sprintf(" (peers have up to %d)", head.Known)
+	}
+	return text
+}
+
+// tally lists the counts that are not zero, by name.
+func tally(counts map[string]uint64, format func(uint64) string) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		if counts[name] > 0 {
+			parts = append(parts, name+" "+format(counts[name]))
+		}
+	}
+	if len(parts) == 0 {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,81 @@
+package larkcast
+
+import (
+	"cmp"
+	"log/slog"
+	"math"
+
+	"github.com/larkcast/larkcast/internal/network"
+	"github.com/larkcast/larkcast/internal/udp"
+)
+
+// DefaultListen is the UDP address of a node whose [Config] names none.
+const DefaultListen = ":7400"
+
+// Config is the settings of one node. Only DataDir and NetworkFile are required.
+type Config struct {
+	// DataDir holds the node's key, its blocks and the peers that it remembers. It and the key are
+	// created if they are missing.
+	DataDir string
+	// NetworkFile is the path of the TOML file that is the same on every node of the network.
+	NetworkFile string
+	// Listen is the UDP HOST:PORT. With no host the node takes every IPv4 and IPv6 address, and with
+	// port 0 any free port.
+	Listen string
+	// Bootstrap lists HOST:PORT addresses to join through, besides those in the network file. They are
+	// tried until one answers. A node with none at all starts a new network.
+	Bootstrap []string
+
+	// UpMbit and DownMbit are the link's rates, as a hint and a cap. With 0 the node learns them,
+	// which makes its first blocks slower.
+	UpMbit, DownMbit float64
+	// SocketBuffer is the size in bytes of the kernel's UDP buffers to ask for: 4 MiB if 0, and the
+	// host's default if -1. Small buffers lose the ends of bursts, which then need repair.
+	SocketBuffer int
+	// DiskLimit is the most bytes that blocks may take, or 0 for the whole disk. At the limit the node
+	// says so and stops saving.
+	DiskLimit int64
+	// Checkpoint makes the node's history begin after a cursor, and not at the oldest block that its
+	// peers retain. It never moves a history back.
+	Checkpoint Cursor
+
+	// ValidateVote, if set, judges other nodes' votes before they are relayed or delivered. It must be
+	// quick and safe for concurrent use, and must not change the vote or call the node.
+	ValidateVote func(Vote) bool
+	// Logger receives the node's logs. With nil they are discarded.
+	Logger *slog.Logger
+}
+
+// settled checks c and fills in its defaults. Its errors name settings as the config file does.
+func (c Config) settled() (Config, error) {
+	badRate := func(mbit float64) bool { return mbit != 0 && !(mbit >= 0.1 && mbit <= 1e6) }
+	const rateFix = "give 0.1 to 1000000 Mbit/s, or 0 to let the node learn it"
+	switch {
+	case c.DataDir == "":
+		return c, errorOf(ErrInvalid, "data: name the node's data folder")
+	case c.NetworkFile == "":
+		return c, errorOf(ErrInvalid, "network: name the network file")
+	case badRate(c.UpMbit):
+		return c, errorOf(ErrInvalid, "up_mbit is %v: %s", c.UpMbit, rateFix)
+	case badRate(c.DownMbit):
+		return c, errorOf(ErrInvalid, "down_mbit is %v: %s", c.DownMbit, rateFix)
+	case c.SocketBuffer < -1 || c.SocketBuffer > math.MaxInt32/2:
+		return c, errorOf(ErrInvalid, "socket_buffer is %d: give bytes up to 1 GiB, 0 for 4 MiB, or -1 for the host's default", c.SocketBuffer)
+	case c.DiskLimit < 0:
+		return c, errorOf(ErrInvalid, "the disk limit is negative: give 0 for the whole disk")
+	}
+	for _, address := range c.Bootstrap {
+		if err := network.CheckAddress(address); err != nil {
+			return c, errorOf(ErrInvalid, "bootstrap: %w", err)
+		}
+	}
+	if c.Checkpoint != "" {
+		if _, err := c.Checkpoint.parse(); err != nil {
+			return c, errorOf(ErrInvalid, "checkpoint: %w: copy a whole cursor", err)
+		}
+	}
+	c.Listen = cmp.Or(c.Listen, DefaultListen)
+	c.SocketBuffer = max(0, cmp.Or(c.SocketBuffer, udp.DefaultBuffer))
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	return c, nil
+}

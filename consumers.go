@@ -1,0 +1,73 @@
+package larkcast
+
+import (
+	"errors"
+
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/stream"
+)
+
+// Consumer is a named reader, for whom the node keeps every block that it has not acknowledged, even
+// past the retention window. If that fills the disk, the node stops saving rather than discard them.
+type Consumer struct {
+	Name string `json:"name"`
+	// Cursor follows the last acknowledged block. Pass it to [Node.Follow].
+	Cursor Cursor `json:"cursor"`
+}
+
+// CreateConsumer durably adds a consumer that has seen everything up to a cursor, or returns the one
+// of that name unchanged. The empty cursor is where the node's history begins, and is [ErrNotReady]
+// until a new node has learnt where that is.
+//
+// A name is 1 to 64 letters, digits, '.', '_' or '-'. A node has at most 64 consumers.
+func (n *Node) CreateConsumer(name string, after Cursor) (_ Consumer, err error) {
+	cursor, begun := stream.Origin(n.store)
+	if after != "" {
+		if cursor, err = after.parse(); err != nil {
+			return Consumer{}, err
+		}
+	}
+	if consumer, err := n.Consumer(name); err == nil {
+		return consumer, nil
+	} else if after == "" && !begun {
+		return Consumer{}, errorOf(ErrNotReady, "%v: it has yet to learn where its history begins", ErrNotReady)
+	}
+	if err := n.store.CreateConsumer(name, cursor); err != nil && !errors.Is(err, store.ErrConsumerExists) {
+		return Consumer{}, translate(err)
+	}
+	return n.Consumer(name)
+}
+
+// Consumer returns the consumer of a name, or [ErrNotFound].
+func (n *Node) Consumer(name string) (Consumer, error) {
+	consumer, found := n.store.Consumer(name)
+	if !found {
+		return Consumer{}, translate(store.ErrNoConsumer)
+	}
+	return consumerOf(consumer), nil
+}
+
+// Consumers returns every consumer, sorted by name.
+func (n *Node) Consumers() []Consumer {
+	all := []Consumer{}
+	for _, consumer := range n.store.Consumers() {
+		all = append(all, consumerOf(consumer))
+	}
+	return all
+}
+
+// Ack durably releases a consumer's blocks up to a cursor. It never moves a consumer back.
+func (n *Node) Ack(name string, through Cursor) error {
+	cursor, err := through.parse()
+	if err != nil {
+		return err
+	}
+	return translate(n.store.Ack(name, cursor))
+}
+
+// DeleteConsumer durably removes a consumer, and with it its claim on blocks.
+func (n *Node) DeleteConsumer(name string) error { return translate(n.store.DeleteConsumer(name)) }
+
+func consumerOf(c store.Consumer) Consumer {
+	return Consumer{Name: c.Name, Cursor: Cursor(stream.Cursor(c.Acked).String())}
+}

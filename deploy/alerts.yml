@@ -1,0 +1,66 @@
+# Prometheus alert rules. `larkcast status` on the node explains each in plain words.
+groups:
+  - name: larkcast
+    rules:
+      - alert: LarkcastDown
+        expr: up{job="larkcast"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+
+      - alert: LarkcastNotReady
+        expr: larkcast_ready == 0
+        for: 10m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} neither publishes nor votes." }
+
+      - alert: LarkcastNoPeers
+        expr: larkcast_contacts - larkcast_silent_contacts == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "No peer answers {{ $labels.instance }}." }
+
+      - alert: LarkcastCannotSave
+        expr: increase(larkcast_failed_saves_total[2m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "The disk of {{ $labels.instance }} is full or failing." }
+
+      - alert: LarkcastUploadOverBound
+        expr: increase(larkcast_sent_bytes_total{class="live"}[10m]) > ignoring(class) 1.1 * increase(larkcast_live_bound_bytes_total[10m]) + 10e6
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} pushes more than its bound." }
+
+      - alert: LarkcastBlocksLate
+        expr: histogram_quantile(0.95, rate(larkcast_block_latency_seconds_bucket[5m])) > 1.5
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Blocks take {{ $labels.instance }} more than 1.5 s at the 95th percentile." }
+
+      - alert: LarkcastNotCatchingUp
+        expr: larkcast_catch_up_backlog_blocks > 10 and deriv(larkcast_catch_up_backlog_blocks[5m]) >= 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is behind and not gaining." }
+
+      - alert: LarkcastDropsDatagrams
+        expr: rate(larkcast_drops_total{cause=~"kernel_receive|receive_queue|kernel_send"}[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} loses datagrams: {{ $labels.cause }}." }
+
+      - alert: LarkcastDamagedBlocks
+        expr: increase(larkcast_damaged_blocks_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The disk of {{ $labels.instance }} returned damaged blocks." }
+
+      - alert: LarkcastDiskNearLimit
+        expr: larkcast_disk_bytes > 0.9 * (larkcast_disk_limit_bytes > 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has used 90% of its disk limit." }
+
+      - alert: LarkcastUnhealthy
+        expr: larkcast_note{code=~"clock|slow_disk|slow_uplink|votes_shed"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }

@@ -1,0 +1,395 @@
+openapi: 3.0.3
+info:
+  title: Larkcast local API
+  version: "1"
+  description: >-
+    Served on the Unix socket DATA/api.sock, for its owner only, and with --api on TCP too, where
+    every request needs the bearer token in DATA/api.token. An unknown query parameter is an error.
+security: [{}, { token: [] }]
+
+paths:
+  /v1/blocks:
+    post:
+      operationId: publish
+      summary: Publish a block, and answer once other nodes have saved it.
+      parameters:
+        - name: seq
+          in: query
+          description: The block's sequence number. With it, repeating the request is safe. By default, the next.
+          schema: { $ref: "#/components/schemas/Seq" }
+        - name: wait
+          in: query
+          description: How long to wait for the confirmation, such as 0, 500ms or 2m.
+          schema: { type: string, default: 30s }
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: { type: string, format: binary, minLength: 1, maxLength: 16777216 }
+      responses:
+        "200":
+          description: Confirmed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/BlockID" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/NotListed" }
+        "409": { $ref: "#/components/responses/WrongSeq" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Later" }
+        "504": { $ref: "#/components/responses/Pending" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+
+  /v1/blocks/{producer}/{seq}:
+    get:
+      operationId: fetch
+      summary: Read a block from the node's disk.
+      parameters:
+        - { name: producer, in: path, required: true, schema: { $ref: "#/components/schemas/Hex" } }
+        - { name: seq, in: path, required: true, schema: { $ref: "#/components/schemas/Seq" } }
+        - { name: hash, in: query, description: Picks one version of a conflict., schema: { $ref: "#/components/schemas/Hex" } }
+      responses:
+        "200":
+          description: The block's bytes, checked against their hash.
+          headers: { ETag: { description: The hash in quotes., schema: { type: string } } }
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "410": { $ref: "#/components/responses/Expired" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Later" }
+
+  /v1/events/blocks:
+    get:
+      operationId: follow
+      summary: Stream each producer's blocks once, in order and with no gaps.
+      parameters:
+        - { name: after, in: query, description: By default the stream begins where the node's history does., schema: { type: string } }
+        - { name: consumer, in: query, description: Begin at this consumer's cursor unless another is given., schema: { type: string } }
+        - { name: Last-Event-ID, in: header, description: A cursor that overrides after., schema: { type: string } }
+      responses:
+        "200":
+          description: >-
+            Server-sent events, whose id is their cursor. The data of start is a Place, of block a
+            BlockEvent, of conflict a ConflictEvent, and of gap, which ends the stream, a GapEvent.
+          content: { text/event-stream: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+
+  /v1/checkpoint:
+    get:
+      operationId: checkpoint
+      summary: Get the cursor that follows every block that the node can deliver now.
+      responses:
+        "200":
+          description: The cursor.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Place" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Later" }
+
+  /v1/consumers:
+    get:
+      operationId: listConsumers
+      summary: List the named consumers.
+      responses:
+        "200":
+          description: The consumers, by name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [consumers]
+                properties: { consumers: { type: array, items: { $ref: "#/components/schemas/Consumer" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+
+  /v1/consumers/{name}:
+    parameters: [{ $ref: "#/components/parameters/ConsumerName" }]
+    put:
+      operationId: createConsumer
+      summary: Create a consumer, whose unacknowledged blocks are kept. One that exists is returned unchanged.
+      parameters:
+        - { name: after, in: query, description: By default where the node's history begins., schema: { type: string } }
+      responses:
+        "200":
+          description: The consumer.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Consumer" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Later" }
+        "507": { $ref: "#/components/responses/DiskFull" }
+    delete:
+      operationId: deleteConsumer
+      summary: Remove a consumer, and its claim on blocks.
+      responses:
+        "204": { description: Removed. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "500": { $ref: "#/components/responses/Internal" }
+
+  /v1/consumers/{name}/ack:
+    parameters: [{ $ref: "#/components/parameters/ConsumerName" }]
+    post:
+      operationId: ack
+      summary: Release a consumer's blocks up to a cursor. It never moves back.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Place" } } }
+      responses:
+        "204": { description: On disk. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "500": { $ref: "#/components/responses/Internal" }
+
+  /v1/votes:
+    post:
+      operationId: vote
+      summary: Cast a vote.
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: { type: string, format: binary, minLength: 1, maxLength: 1024 }
+      responses: &voteResponses
+        "202":
+          description: Taken.
+          content:
+            application/json:
+              schema: { type: object, required: [accepted], properties: { accepted: { type: integer } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/NotListed" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Later" }
+
+  /v1/votes/batch:
+    post:
+      operationId: voteBatch
+      summary: Cast votes in order. A refusal says how many leading ones were accepted.
+      requestBody:
+        required: true
+        description: At most 4 MiB.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [votes]
+              properties: { votes: { type: array, minItems: 1, items: { type: string, format: byte } } }
+      responses: *voteResponses
+
+  /v1/events/votes:
+    get:
+      operationId: votes
+      summary: Stream the votes that arrive from now on, each at most once.
+      responses:
+        "200":
+          description: Server-sent events. The data of vote is a VoteEvent, and of missed a MissedEvent.
+          content: { text/event-stream: { schema: { type: string } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Get readiness, heads, peers and traffic.
+      responses:
+        "200":
+          description: A snapshot. Counts start when the node does.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Later" }
+
+  /readyz:
+    get:
+      operationId: ready
+      summary: Ask whether the node is ready.
+      responses:
+        "200":
+          description: It is.
+          content:
+            application/json:
+              schema: { type: object, required: [ready], properties: { ready: { type: boolean } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Later" }
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Get Prometheus metrics.
+      responses:
+        "200":
+          description: The text format.
+          content: { text/plain: { schema: { type: string } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  parameters:
+    ConsumerName:
+      { name: name, in: path, required: true, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$" } }
+
+  responses:
+    Invalid:
+      description: "`invalid`: the request is malformed."
+      content: &problem { application/json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Unauthorized: { description: "`unauthorized`: a TCP request lacks the token.", content: *problem }
+    NotListed: { description: "`not_listed`: the network file does not allow this node's key.", content: *problem }
+    NotFound: { description: "`not_found`: no such consumer, or a ready node knows no such block.", content: *problem }
+    WrongSeq: { description: "`wrong_seq`: seq is not the next, or is taken by other bytes.", content: *problem }
+    Conflict: { description: "`conflict`: several blocks have this number, so pass a hash.", content: *problem }
+    Expired: { description: "`expired`: the block is older than this node's history.", content: *problem }
+    TooLarge: { description: "`too_large`.", content: *problem }
+    Busy: { description: "`busy`: a rate limit is reached or a queue is full. Try again.", content: *problem }
+    Internal: { description: "`internal`: as for a failed disk.", content: *problem }
+    Later: { description: "`not_ready`, `unavailable` (being fetched) or `stopping`. Try again.", content: *problem }
+    Pending: { description: "`pending`: the named block is saved and spreading, but not confirmed yet.", content: *problem }
+    DiskFull: { description: "`disk_full`.", content: *problem }
+
+  schemas:
+    Hex: { type: string, pattern: "^(0[xX])?[0-9a-fA-F]{64}$", description: Answers are in lower case without 0x. }
+    Seq: { type: integer, format: int64, minimum: 1 }
+    Cursor: { type: string, minLength: 1, description: Opaque URL-safe text that means the same on every node. }
+    Counts: { type: object, additionalProperties: { type: integer } }
+
+    Problem:
+      type: object
+      required: [code, error]
+      additionalProperties: false
+      properties:
+        code: { type: string }
+        error: { type: string }
+        producer: &hex { $ref: "#/components/schemas/Hex" }
+        seq: &seq { $ref: "#/components/schemas/Seq" }
+        hash: *hex
+        accepted: &count { type: integer }
+
+    BlockID:
+      type: object
+      required: [producer, seq, hash]
+      additionalProperties: false
+      properties: { producer: *hex, seq: *seq, hash: *hex }
+
+    Place:
+      type: object
+      required: [cursor]
+      properties: { cursor: &cursor { $ref: "#/components/schemas/Cursor" } }
+
+    Consumer:
+      type: object
+      required: [name, cursor]
+      additionalProperties: false
+      properties: { name: &text { type: string }, cursor: *cursor }
+
+    BlockEvent:
+      type: object
+      required: [producer, seq, hash, size, cursor]
+      additionalProperties: false
+      properties: { producer: *hex, seq: *seq, hash: *hex, size: *count, cursor: *cursor }
+
+    ConflictEvent:
+      type: object
+      required: [id, producer, seq, hashes, cursor]
+      additionalProperties: false
+      properties: { id: *text, producer: *hex, seq: *seq, hashes: { type: array, items: *hex }, cursor: *cursor }
+
+    GapEvent:
+      type: object
+      required: [producer, first, last, checkpoint]
+      additionalProperties: false
+      properties: { producer: *hex, first: *seq, last: *seq, checkpoint: *cursor }
+
+    VoteEvent:
+      type: object
+      required: [voter, data]
+      additionalProperties: false
+      properties: { voter: *hex, data: { type: string, format: byte } }
+
+    MissedEvent:
+      type: object
+      required: [count]
+      additionalProperties: false
+      properties: { count: *count }
+
+    Status:
+      type: object
+      required: [key, ready, notes, heads, catch_up, peers, traffic, disk, votes, block_latency, drops, events]
+      additionalProperties: false
+      properties:
+        version: *text
+        network: *text
+        key: *hex
+        listen: *text
+        producer: &flag { type: boolean }
+        voter: *flag
+        uptime_seconds: &number { type: number }
+        ready: *flag
+        unconfirmed: *count
+        notes:
+          type: array
+          items: { type: object, additionalProperties: false, properties: { code: *text, text: *text } }
+        heads:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties: { producer: *hex, seq: *count, hash: *hex, first: *count, known: *count }
+        catch_up:
+          type: object
+          additionalProperties: false
+          properties: { blocks_left: *count, blocks_done: *count, seconds_left: { type: number, nullable: true } }
+        peers:
+          type: object
+          additionalProperties: false
+          properties:
+            connected: *count
+            contacts: *count
+            silent: *count
+            neighbors: *count
+            buckets: { type: array, items: *count }
+            reach: { type: string, enum: [reachable, nat, unknown] }
+        traffic:
+          type: object
+          additionalProperties: false
+          properties:
+            up_mbit: *number
+            down_mbit: *number
+            sent_bytes: &counts { $ref: "#/components/schemas/Counts" }
+            queued_bytes: *counts
+            received_bytes: *count
+            live_bound_bytes: *count
+            socket_buffer: *count
+        disk:
+          type: object
+          additionalProperties: false
+          properties:
+            blocks: *count
+            bytes: *count
+            limit: *count
+            saved_blocks: *count
+            saved_bytes: *count
+            write_seconds: *number
+            failed_saves: *count
+            damaged_blocks: *count
+            error: *text
+        votes:
+          type: object
+          additionalProperties: false
+          properties: { cast: *count, delivered: *count, per_second: *number, shedding: *flag }
+        block_latency:
+          type: object
+          additionalProperties: false
+          properties:
+            count: *count
+            sum_seconds: *number
+            bounds_seconds: { type: array, items: *number }
+            within: { type: array, items: *count }
+        drops: *counts
+        events: *counts

@@ -1,0 +1,107 @@
+package larkcast
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/datadir"
+	"github.com/larkcast/larkcast/internal/driver"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/votes"
+)
+
+// Errors that pass: the same call may succeed later.
+var (
+	// ErrNotReady means that the node has not yet checked its heads with its peers and caught up.
+	ErrNotReady = errors.New("the node is not ready")
+	// ErrBusy is backpressure: a rate limit is reached or a queue is full, and nothing was taken.
+	ErrBusy = errors.New("the node is busy")
+	// ErrPending means that a block is on this node's disk and spreading, but is not confirmed yet.
+	ErrPending = errors.New("the block is saved and spreading, but not confirmed yet")
+	// ErrUnavailable means that a block exists, and the node is still fetching it.
+	ErrUnavailable = errors.New("the block is being fetched from peers")
+	// ErrDiskFull means that the disk, or [Config.DiskLimit], has no room for the block.
+	ErrDiskFull = errors.New("no room on disk")
+)
+
+// Errors that last until the caller or the operator changes something.
+var (
+	// ErrInvalid is the cause of every error about a malformed setting or argument.
+	ErrInvalid = errors.New("invalid input")
+	// ErrTooLarge means that a block or a vote is over [MaxBlockSize] or [MaxVoteSize].
+	ErrTooLarge = errors.New("too large")
+	// ErrNotListed means that the network file does not let this node's key publish, or vote.
+	ErrNotListed = errors.New("this node's key is not listed in the network file")
+	// ErrSequence means that a sequence number is not the next, or is taken by other bytes.
+	ErrSequence = errors.New("wrong sequence number")
+	// ErrNotFound means that a ready node knows of no such block, or has no such consumer.
+	ErrNotFound = errors.New("not found")
+	// ErrExpired means that a block is older than this node's history.
+	ErrExpired = errors.New("the block is older than this node's history")
+	// ErrConflict means that a producer signed several blocks with one number, so a hash must pick one.
+	ErrConflict = errors.New("several blocks have this sequence number")
+	// ErrLocked means that another node runs in the data folder.
+	ErrLocked = datadir.ErrLocked
+	// ErrClosed means that the node has been closed.
+	ErrClosed = driver.ErrStopped
+)
+
+// GapError ends a stream whose cursor points at blocks that no node has any more.
+type GapError struct {
+	Producer Key    `json:"producer"`
+	First    uint64 `json:"first"`
+	Last     uint64 `json:"last"`
+	// Checkpoint is the cursor from which an application that accepts the loss goes on.
+	Checkpoint Cursor `json:"checkpoint"`
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("gap: blocks %d to %d of producer %s are no longer kept by any peer", e.First, e.Last, e.Producer)
+}
+
+// explained is an error with its own words, which errors.Is finds to be of a kind.
+type explained struct {
+	error
+	kind error
+}
+
+func (e explained) Unwrap() []error { return []error{e.kind, e.error} }
+
+func errorOf(kind error, format string, args ...any) error {
+	return explained{fmt.Errorf(format, args...), kind}
+}
+
+// translate gives an error of the core or the store its public kind.
+func translate(err error) error {
+	for _, pair := range [][2]error{
+		{chain.ErrNotReady, ErrNotReady},
+		{chain.ErrBusy, ErrBusy},
+		{chain.ErrRate, ErrBusy},
+		{chain.ErrNotProducer, ErrNotListed},
+		{chain.ErrSeq, ErrSequence},
+		{chain.ErrOtherBytes, ErrSequence},
+		{votes.ErrBusy, ErrBusy},
+		{votes.ErrNotVoter, ErrNotListed},
+		{store.ErrFull, ErrDiskFull},
+		{store.ErrClosed, ErrClosed},
+		{store.ErrNoConsumer, ErrNotFound},
+		{store.ErrConsumerName, ErrInvalid},
+		{store.ErrTooManyConsumers, ErrInvalid},
+	} {
+		if errors.Is(err, pair[0]) {
+			return explained{err, pair[1]}
+		}
+	}
+	return err
+}
+
+// checkSize judges the length of a block or a vote.
+func checkSize(what string, size, limit int) error {
+	if size == 0 {
+		return errorOf(ErrInvalid, "a %s cannot be empty", what)
+	} else if size > limit {
+		return errorOf(ErrTooLarge, "a %s holds at most %d bytes", what, limit)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package larkcast
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/store"
+)
+
+// Fetch reads a block from the node's disk and checks its hash. id.Hash may be zero, unless the
+// producer signed several blocks with that number ([ErrConflict]).
+//
+// A block that the node lacks is [ErrNotReady] until the node is ready. From then on it is
+// [ErrUnavailable] if it is on its way, [ErrExpired] if it is too old, and else [ErrNotFound].
+func (n *Node) Fetch(id BlockID) (Block, error) {
+	if id.Seq == 0 {
+		return Block{}, errorOf(ErrInvalid, "sequence numbers start at 1")
+	} else if n.life.Err() != nil {
+		return Block{}, ErrClosed
+	}
+	h, err := n.find(id)
+	if h == nil && err == nil {
+		// The second look is on the owner, so that the block cannot arrive between it and the verdict.
+		if closed := n.driver.Do(func() {
+			if h, err = n.find(id); h == nil && err == nil {
+				err = n.whyLacking(id)
+			}
+		}); closed != nil {
+			return Block{}, closed
+		}
+	}
+	if err != nil {
+		return Block{}, err
+	}
+	body, err := n.store.Read(h)
+	if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrNotFound) {
+		return Block{}, errorOf(ErrUnavailable, "%w: try again shortly", err)
+	} else if err != nil {
+		return Block{}, err
+	}
+	return blockOf(h, body), nil
+}
+
+// find returns the header that id picks, or nil if none is held.
+func (n *Node) find(id BlockID) (*block.Header, error) {
+	if id.Hash != (Hash{}) {
+		return n.store.Find(id.Producer, id.Seq, id.Hash), nil
+	}
+	versions := n.store.Versions(id.Producer, id.Seq)
+	if len(versions) == 0 {
+		return nil, nil
+	}
+	for _, other := range versions {
+		if other.Hash != versions[0].Hash {
+			return nil, errorOf(ErrConflict, "%v: pick one by its hash, such as %s or %s", ErrConflict, versions[0].Hash, other.Hash)
+		}
+	}
+	return versions[0], nil
+}
+
+// whyLacking explains a block that is not held. It runs on the owner.
+func (n *Node) whyLacking(id BlockID) error {
+	if err := n.readiness(); err != nil {
+		return err
+	}
+	var known uint64
+	heads := n.core.Chain.Status().Heads
+	if i := slices.IndexFunc(heads, func(h chain.Head) bool { return h.Producer == id.Producer }); i >= 0 {
+		known = heads[i].Known
+	}
+	if latest := n.store.Latest(id.Producer); latest != nil {
+		known = max(known, latest.Seq)
+	}
+	switch others := len(n.store.Versions(id.Producer, id.Seq)) > 0; {
+	case others && slices.Contains(n.store.MissingNamed(id.Producer), store.Position(id)):
+		return ErrUnavailable
+	case others:
+		return errorOf(ErrNotFound, "block %d of %s has another hash", id.Seq, id.Producer)
+	case id.Seq < n.store.Floor(id.Producer):
+		return errorOf(ErrExpired, "%v, which begins at block %d", ErrExpired, n.store.Floor(id.Producer))
+	case id.Seq <= known:
+		return ErrUnavailable
+	}
+	return errorOf(ErrNotFound, "no block %d of %s is known", id.Seq, id.Producer)
+}

@@ -1,0 +1,101 @@
+// Package bootstrap turns the HOST:PORT names of bootstrap nodes into addresses, and keeps them fresh.
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	// patience bounds one round of lookups, and so the delay of a node's start.
+	patience = 2 * time.Second
+	// A round that failed is repeated after firstRetry, then ever more slowly up to lastRetry.
+	firstRetry = time.Second
+	lastRetry  = time.Minute
+	// refresh is how often good names are looked up again, in case they have moved.
+	refresh = 10 * time.Minute
+)
+
+// Resolver remembers each name's last good answer. It is for one goroutine at a time.
+type Resolver struct {
+	// Self is the node's own address, which is left out of every result.
+	Self netip.AddrPort
+	// Lookup is net.Resolver's LookupNetIP.
+	Lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+	known map[string][]netip.AddrPort
+	pause time.Duration
+}
+
+// Resolve returns the addresses of names, in order and without repeats. A name that fails adds to
+// the error, and stands for what it did before.
+func (r *Resolver) Resolve(ctx context.Context, names []string) ([]netip.AddrPort, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	found, errs := make([][]netip.AddrPort, len(names)), make([]error, len(names))
+	var lookups sync.WaitGroup
+	for i, name := range names {
+		lookups.Go(func() {
+			if found[i], errs[i] = r.lookup(ctx, name); errs[i] != nil {
+				found[i] = r.known[name]
+			}
+		})
+	}
+	lookups.Wait()
+
+	r.known = map[string][]netip.AddrPort{}
+	for i, name := range names {
+		r.known[name] = found[i]
+	}
+	err := errors.Join(errs...)
+	if err == nil {
+		r.pause = 0
+	} else {
+		r.pause = min(max(2*r.pause, firstRetry), lastRetry)
+	}
+	all := slices.Concat(found...)
+	slices.SortFunc(all, netip.AddrPort.Compare)
+	return slices.DeleteFunc(slices.Compact(all), r.isSelf), err
+}
+
+// Pause returns how long to wait before the next Resolve.
+func (r *Resolver) Pause() time.Duration {
+	if r.pause == 0 {
+		return refresh
+	}
+	return r.pause
+}
+
+func (r *Resolver) lookup(ctx context.Context, name string) ([]netip.AddrPort, error) {
+	host, digits, err := net.SplitHostPort(name)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := r.Lookup(ctx, "ip", host)
+	addresses := make([]netip.AddrPort, len(ips))
+	for i, ip := range ips {
+		addresses[i] = netip.AddrPortFrom(ip.Unmap(), uint16(port))
+	}
+	return addresses, err
+}
+
+func (r *Resolver) isSelf(a netip.AddrPort) bool {
+	if a.Port() != r.Self.Port() || !r.Self.Addr().IsUnspecified() {
+		return a == r.Self
+	}
+	local, _ := net.InterfaceAddrs() // without them the node only greets itself in vain
+	return a.Addr().IsLoopback() || slices.ContainsFunc(local, func(address net.Addr) bool {
+		subnet, ok := address.(*net.IPNet)
+		return ok && subnet.IP.Equal(a.Addr().AsSlice())
+	})
+}

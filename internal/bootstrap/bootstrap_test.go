@@ -1,0 +1,36 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func TestNamesAreRetriedAndKeepTheirLastAnswer(t *testing.T) {
+	dns := map[string]string{"me": "127.0.0.1", "twin": "::ffff:192.0.2.1"}
+	r := Resolver{
+		Self: netip.MustParseAddrPort("[::]:7400"),
+		Lookup: func(_ context.Context, _, host string) ([]netip.Addr, error) {
+			if ip, known := dns[host]; known {
+				return []netip.Addr{netip.MustParseAddr(ip)}, nil
+			}
+			return nil, errors.New("no such host")
+		},
+	}
+	expect := func(want string, fails bool, pause time.Duration) {
+		t.Helper()
+		got, err := r.Resolve(t.Context(), []string{"seed:1", "me:7400", "me:7401", "twin:2", "twin:2"})
+		if fmt.Sprint(got) != want || (err != nil) != fails || r.Pause() != pause {
+			t.Fatalf("got %v, %v and a pause of %v", got, err, r.Pause())
+		}
+	}
+	expect("[127.0.0.1:7401 192.0.2.1:2]", true, time.Second)
+	expect("[127.0.0.1:7401 192.0.2.1:2]", true, 2*time.Second)
+	dns["seed"] = "2001:db8::1"
+	expect("[127.0.0.1:7401 192.0.2.1:2 [2001:db8::1]:1]", false, refresh)
+	delete(dns, "seed")
+	expect("[127.0.0.1:7401 192.0.2.1:2 [2001:db8::1]:1]", true, time.Second)
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/httpapi"
+)
+
+// ErrEnded means that the node ended a stream, because it stopped or crashed.
+var ErrEnded = errors.New("the node ended the stream")
+
+// maxLine bounds one line of a stream. The longest holds a cursor.
+const maxLine = 4 << 20
+
+// Follow calls each with every event after a cursor, until it, ctx or the node ends the stream.
+// Blocks come without their bodies. A gap is a *larkcast.GapError.
+func (c *Client) Follow(ctx context.Context, after larkcast.Cursor, each func(larkcast.Event) error) error {
+	return c.stream(ctx, "/v1/events/blocks"+afterQuery(after), nil, func(name string, data []byte) error {
+		e := larkcast.Event{Kind: larkcast.EventKind(name)}
+		var err error
+		switch e.Kind {
+		case larkcast.EventBlock:
+			var b httpapi.BlockEvent
+			err = json.Unmarshal(data, &b)
+			e.Block, e.Cursor = larkcast.Block{BlockID: b.BlockID, Size: b.Size}, b.Cursor
+		case larkcast.EventConflict:
+			var conflict httpapi.ConflictEvent
+			err = json.Unmarshal(data, &conflict)
+			e.Conflict, e.Cursor = conflict.Conflict, conflict.Cursor
+		case larkcast.EventStart:
+			var place httpapi.Place
+			err = json.Unmarshal(data, &place)
+			e.Cursor = place.Cursor
+		case "gap":
+			gap := new(larkcast.GapError)
+			err = cmp.Or[error](json.Unmarshal(data, gap), gap)
+		default:
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return each(e)
+	})
+}
+
+// Votes calls each with every vote until ctx or the node ends the stream. It calls opened once no
+// further vote can pass unseen, and missed when it was too slow for some. Those two may be nil.
+func (c *Client) Votes(ctx context.Context, opened func(), each func(larkcast.Vote), missed func(uint64)) error {
+	return c.stream(ctx, "/v1/events/votes", opened, func(name string, data []byte) error {
+		switch {
+		case name == "vote":
+			var vote larkcast.Vote
+			if err := json.Unmarshal(data, &vote); err != nil {
+				return err
+			}
+			each(vote)
+		case name == "missed" && missed != nil:
+			var lost httpapi.Missed
+			if err := json.Unmarshal(data, &lost); err != nil {
+				return err
+			}
+			missed(lost.Count)
+		}
+		return nil
+	})
+}
+
+func (c *Client) stream(ctx context.Context, path string, opened func(), each func(name string, data []byte) error) error {
+	answer, err := c.open(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if opened != nil {
+		opened()
+	}
+	err = readEvents(answer.Body, each)
+	if errors.Is(err, ErrEnded) && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+// readEvents parses server-sent events as the node writes them, with one line of data each.
+// An event that the end of the stream cuts short is not delivered.
+func readEvents(r io.Reader, each func(name string, data []byte) error) error {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(make([]byte, 32<<10), maxLine)
+	var (
+		name string
+		data []byte
+	)
+	for lines.Scan() {
+		field, value, _ := bytes.Cut(lines.Bytes(), []byte(": "))
+		switch {
+		case string(field) == "event" && string(value) != name:
+			name = string(value)
+		case string(field) == "data":
+			data = append(data[:0], value...)
+		case len(lines.Bytes()) == 0 && len(data) > 0:
+			if err := each(name, data); err != nil {
+				return err
+			}
+			data = data[:0]
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return fmt.Errorf("%w: %w", ErrEnded, err)
+	}
+	return ErrEnded
+}

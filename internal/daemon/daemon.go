@@ -1,0 +1,153 @@
+// Package daemon runs a node as a service: with its HTTP API and its metrics, and following changes
+// to its network file.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/datadir"
+	"github.com/larkcast/larkcast/internal/httpapi"
+	"github.com/larkcast/larkcast/internal/metrics"
+)
+
+const (
+	// stopPatience is how long requests get to finish once the node is told to stop.
+	stopPatience = time.Second
+	// watchEvery is how often the network file is looked at. Polling also sees a change to a link's
+	// target or on a network file system, which notifications miss.
+	watchEvery = 2 * time.Second
+)
+
+// Config is what a service needs.
+type Config struct {
+	Node larkcast.Config
+	// API is the HOST:PORT of a TCP listener for the API, or empty for none.
+	API string
+	// Pprof adds Go's profiler to the API.
+	Pprof bool
+	// Reload, if set, makes the node read its network file again.
+	Reload <-chan os.Signal
+}
+
+// Run serves until ctx ends, and returns nil after a clean stop.
+func Run(ctx context.Context, c Config) (err error) {
+	if c.Node.Logger == nil {
+		c.Node.Logger = slog.New(slog.DiscardHandler)
+	}
+	log, seen := c.Node.Logger, stampOf(c.Node.NetworkFile)
+	node, err := larkcast.Start(ctx, c.Node)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, node.Close()) }()
+
+	// Ending ctx ends every stream and every wait for a confirmation.
+	ctx, end := context.WithCancelCause(ctx)
+	s := servers{ctx: ctx, fail: end, log: log}
+	defer s.stop()
+	if err := s.open(c, httpapi.New(node, httpapi.Options{Metrics: metrics.Handler(node), Pprof: c.Pprof})); err != nil {
+		return err
+	}
+
+	watch := time.NewTicker(watchEvery)
+	defer watch.Stop()
+	for last := seen; ; {
+		select {
+		case <-ctx.Done():
+			if failure, ok := errors.AsType[serveError](context.Cause(ctx)); ok {
+				return failure
+			}
+			return nil
+		case <-c.Reload:
+			last = stampOf(c.Node.NetworkFile)
+		case <-watch.C:
+			// A file that is being written may parse and yet lack keys, so it must first stand still.
+			before := last
+			if last = stampOf(c.Node.NetworkFile); last == seen || last != before {
+				continue
+			}
+		}
+		seen = last
+		if err := node.Reload(); err != nil {
+			log.Error("the network file was not reloaded, and the node keeps the last good one", "error", err)
+		}
+	}
+}
+
+// stamp changes when a file does.
+type stamp struct{ modified, size int64 }
+
+func stampOf(path string) stamp {
+	info, err := os.Stat(path)
+	if err != nil {
+		return stamp{}
+	}
+	return stamp{info.ModTime().UnixNano(), info.Size()}
+}
+
+type serveError struct{ error }
+
+// servers is the API's listeners.
+type servers struct {
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	log     *slog.Logger
+	all     []*http.Server
+	running sync.WaitGroup
+}
+
+// open starts the listeners. The Unix socket comes last, so that once it answers all is up.
+func (s *servers) open(c Config, api http.Handler) error {
+	if c.API != "" {
+		token, err := datadir.Token(c.Node.DataDir)
+		if err != nil {
+			return err
+		}
+		l, err := net.Listen("tcp", c.API)
+		if err != nil {
+			return fmt.Errorf("api: %w: give a free HOST:PORT, such as 127.0.0.1:7401", err)
+		}
+		s.serve(l, httpapi.RequireToken(token, api))
+		s.log.Info("the API listens on TCP", "address", l.Addr().String())
+	}
+	l, err := httpapi.ListenUnix(c.Node.DataDir)
+	if err != nil {
+		return fmt.Errorf("the API's socket: %w", err)
+	}
+	s.serve(l, api)
+	return nil
+}
+
+func (s *servers) serve(l net.Listener, handler http.Handler) {
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second,
+		BaseContext: func(net.Listener) context.Context { return s.ctx },
+		ErrorLog:    slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	if l.Addr().Network() == "tcp" {
+		server.IdleTimeout = 2 * time.Minute // strangers can connect, so they must not be able to stay
+	}
+	s.all = append(s.all, server)
+	s.running.Go(func() { s.fail(serveError{fmt.Errorf("serving the API: %w", server.Serve(l))}) })
+}
+
+func (s *servers) stop() {
+	s.fail(nil)
+	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
+	defer cancel()
+	for _, server := range s.all {
+		if server.Shutdown(ctx) != nil {
+			server.Close()
+		}
+	}
+	s.running.Wait()
+}

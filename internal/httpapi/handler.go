@@ -1,0 +1,163 @@
+// Package httpapi serves a node's local HTTP API, as docs/openapi.yaml describes it.
+package httpapi
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/larkcast/larkcast"
+)
+
+// Options are the parts of the API that do not come from the node.
+type Options struct {
+	// Metrics serves /metrics.
+	Metrics http.Handler
+	// Pprof adds Go's profiler under /debug/pprof/.
+	Pprof bool
+}
+
+type api struct{ node *larkcast.Node }
+
+// endpoint answers a request, or returns an error before it has written anything.
+type endpoint func(w http.ResponseWriter, r *http.Request) error
+
+// New returns the API of a node.
+func New(node *larkcast.Node, options Options) http.Handler {
+	a, mux := api{node}, http.NewServeMux()
+	methods := map[string][]string{}
+	route := func(method, path string, e endpoint, parameters ...string) {
+		mux.Handle(method+" "+path, e.taking(parameters))
+		methods[path] = append(methods[path], method)
+	}
+	route("POST", "/v1/blocks", a.publish, "seq", "wait")
+	route("GET", "/v1/blocks/{producer}/{seq}", a.fetch, "hash")
+	route("GET", "/v1/events/blocks", a.follow, "after", "consumer")
+	route("GET", "/v1/checkpoint", a.checkpoint)
+	route("GET", "/v1/consumers", a.consumers)
+	route("PUT", "/v1/consumers/{name}", a.createConsumer, "after")
+	route("DELETE", "/v1/consumers/{name}", a.deleteConsumer)
+	route("POST", "/v1/consumers/{name}/ack", a.ack)
+	route("POST", "/v1/votes", a.vote)
+	route("POST", "/v1/votes/batch", a.voteBatch)
+	route("GET", "/v1/events/votes", a.votes)
+	route("GET", "/v1/status", a.status)
+	route("GET", "/readyz", a.ready)
+	mux.Handle("GET /metrics", options.Metrics)
+	if options.Pprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	for path, allowed := range methods {
+		mux.Handle(path, endpoint(func(w http.ResponseWriter, _ *http.Request) error {
+			w.Header().Set("Allow", strings.Join(allowed, ", "))
+			return errMethod
+		}))
+	}
+	mux.Handle("/", endpoint(func(_ http.ResponseWriter, r *http.Request) error {
+		return fmt.Errorf("the API has no path %q: %w", r.URL.Path, larkcast.ErrNotFound)
+	}))
+	return mux
+}
+
+// RequireToken lets through only the requests that carry the bearer token.
+func RequireToken(token string, next http.Handler) http.Handler {
+	return endpoint(func(w http.ResponseWriter, r *http.Request) error {
+		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			return ErrUnauthorized
+		}
+		next.ServeHTTP(w, r)
+		return nil
+	})
+}
+
+func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if err := e(w, r); err != nil {
+		problem, status := problemOf(err)
+		if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+			w.Header().Set("Retry-After", "1")
+		}
+		_ = reply(w, status, problem)
+	}
+}
+
+// taking refuses any other query parameter, and puts the query in r.Form. A misspelt seq or after
+// that was ignored would publish or deliver a block twice.
+func (e endpoint) taking(parameters []string) endpoint {
+	return func(w http.ResponseWriter, r *http.Request) (err error) {
+		if r.Form, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+			return invalid("malformed query: %v", err)
+		}
+		for name, values := range r.Form {
+			if !slices.Contains(parameters, name) {
+				return invalid("unknown query parameter %q: this request takes %q", name, parameters)
+			} else if len(values) > 1 {
+				return invalid("query parameter %q is given more than once", name)
+			}
+		}
+		return e(w, r)
+	}
+}
+
+// reply sends a JSON answer. It returns nil, since a client that has gone can be told nothing more.
+func reply(w http.ResponseWriter, status int, body any) error {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body)
+	return nil
+}
+
+// readBody returns a request's whole body, which holds at most limit bytes.
+func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
+	tooLarge := &Problem{Code: "too_large", Message: fmt.Sprintf("a %s holds at most %d bytes", what, limit)}
+	if r.ContentLength > limit {
+		return nil, tooLarge
+	}
+	body := bytes.NewBuffer(make([]byte, 0, max(0, r.ContentLength)+bytes.MinRead))
+	if n, err := body.ReadFrom(io.LimitReader(r.Body, limit+1)); err != nil {
+		return nil, invalid("the %s was cut short: %v", what, err)
+	} else if n > limit {
+		return nil, tooLarge
+	}
+	return body.Bytes(), nil
+}
+
+// maxJSON bounds a JSON request, and so a batch of votes.
+const maxJSON = 4 << 20
+
+func readJSON(r *http.Request, into any) error {
+	body, err := readBody(r, "JSON request", maxJSON)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(body, into); err != nil {
+		return invalid("malformed JSON: %v", err)
+	}
+	return nil
+}
+
+func (a api) status(w http.ResponseWriter, _ *http.Request) error {
+	status, err := a.node.Status()
+	if err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, status)
+}
+
+func (a api) ready(w http.ResponseWriter, _ *http.Request) error {
+	if err := a.node.Ready(); err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, map[string]bool{"ready": true})
+}

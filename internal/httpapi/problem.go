@@ -1,0 +1,80 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/larkcast/larkcast"
+)
+
+// Problem is the body of every answer that is not a success.
+type Problem struct {
+	// Code is stable, for programs. Message is for people.
+	Code    string `json:"code"`
+	Message string `json:"error"`
+	// BlockID is the block of a publish that is pending.
+	*larkcast.BlockID
+	// Accepted is how many leading votes of a batch were taken before the rest was refused.
+	Accepted *int `json:"accepted,omitempty"`
+}
+
+// ErrUnauthorized is the answer to a TCP request without the bearer token.
+var ErrUnauthorized = errors.New("send the header Authorization: Bearer, with the token in the data folder's api.token")
+
+var errMethod = errors.New("this path does not take that method")
+
+// kinds maps each error of the node to HTTP, and back.
+var kinds = []struct {
+	err    error
+	code   string
+	status int
+}{
+	// Pending is no 2xx, so that a script which checks only the status never takes it for confirmed.
+	{larkcast.ErrPending, "pending", http.StatusGatewayTimeout},
+	{larkcast.ErrNotReady, "not_ready", http.StatusServiceUnavailable},
+	{larkcast.ErrUnavailable, "unavailable", http.StatusServiceUnavailable},
+	{larkcast.ErrClosed, "stopping", http.StatusServiceUnavailable},
+	{larkcast.ErrBusy, "busy", http.StatusTooManyRequests},
+	{larkcast.ErrDiskFull, "disk_full", http.StatusInsufficientStorage},
+	{larkcast.ErrInvalid, "invalid", http.StatusBadRequest},
+	{larkcast.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
+	{larkcast.ErrNotListed, "not_listed", http.StatusForbidden},
+	{larkcast.ErrSequence, "wrong_seq", http.StatusConflict},
+	{larkcast.ErrConflict, "conflict", http.StatusConflict},
+	{larkcast.ErrNotFound, "not_found", http.StatusNotFound},
+	{larkcast.ErrExpired, "expired", http.StatusGone},
+	{ErrUnauthorized, "unauthorized", http.StatusUnauthorized},
+	{errMethod, "method_not_allowed", http.StatusMethodNotAllowed},
+}
+
+func (p *Problem) Error() string { return p.Message }
+
+// Unwrap returns the node's error that Code stands for, if any.
+func (p *Problem) Unwrap() error {
+	for _, kind := range kinds {
+		if kind.code == p.Code {
+			return kind.err
+		}
+	}
+	return nil
+}
+
+// problemOf returns the body and the status that tell of err.
+func problemOf(err error) (*Problem, int) {
+	p := &Problem{Code: "internal", Message: err.Error()}
+	if known, ok := errors.AsType[*Problem](err); ok {
+		p = known
+	}
+	for _, kind := range kinds {
+		if errors.Is(err, kind.err) {
+			p.Code = kind.code
+			return p, kind.status
+		}
+	}
+	return p, http.StatusInternalServerError
+}
+
+func invalid(format string, args ...any) error {
+	return &Problem{Code: "invalid", Message: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,234 @@
+package larkcast
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/bootstrap"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/datadir"
+	"github.com/larkcast/larkcast/internal/driver"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/network"
+	"github.com/larkcast/larkcast/internal/seam"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/udp"
+)
+
+// readyPoll is how often WaitReady asks the core.
+const readyPoll = 5 * time.Millisecond
+
+// Node is a running member of a network.
+type Node struct {
+	config Config
+	key    Key
+	addr   netip.AddrPort
+	lock   io.Closer
+	store  *store.Store
+	driver *driver.Driver
+	feed   voteFeed
+
+	// These belong to the driver's owner.
+	core    *core.Node
+	network *network.Network
+	watch   *watch
+
+	life      context.Context // ends with Close
+	end       context.CancelFunc
+	upkeep    sync.WaitGroup
+	reloading sync.Mutex
+	reloaded  chan struct{} // holds a token when the bootstrap names may have changed
+	close     func() error
+}
+
+// Init returns the public key of the node in a data folder, and first creates the folder and the
+// key if they are missing. The key is what a network file lists.
+func Init(dataDir string) (Key, error) {
+	private, err := datadir.Key(dataDir)
+	if err != nil {
+		return Key{}, err
+	}
+	return ident.KeyOf(private), nil
+}
+
+// Start opens a data folder, binds the UDP port and begins to join the network. It does not wait
+// for peers: see [Node.WaitReady]. ctx bounds only the start; the node runs until it is closed.
+func Start(ctx context.Context, config Config) (_ *Node, err error) {
+	n := &Node{reloaded: make(chan struct{}, 1)}
+	if n.config, err = config.settled(); err != nil {
+		return nil, err
+	}
+	if n.network, err = network.Load(config.NetworkFile); err != nil {
+		return nil, explained{err, ErrInvalid}
+	}
+	if n.lock, err = datadir.Lock(config.DataDir); err != nil {
+		return nil, err
+	}
+	defer closeOnError(&err, n.lock)
+	private, err := datadir.Key(config.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := udp.Listen(n.config.Listen, n.config.SocketBuffer)
+	if err != nil {
+		return nil, fmt.Errorf("listen: %w: give a free HOST:PORT, such as 0.0.0.0:7400", err)
+	}
+	if wrap := seam.From(ctx).Socket; wrap != nil {
+		socket = wrap(socket)
+	}
+	defer closeOnError(&err, socket)
+	n.key, n.addr = ident.KeyOf(private), socket.Addr()
+
+	arithmetic := suite.Real()
+	if err := n.openStore(ctx, arithmetic); err != nil {
+		return nil, fmt.Errorf("the store in %s: %w", config.DataDir, err)
+	}
+	n.run(ctx, private, socket, arithmetic)
+	return n, nil
+}
+
+func closeOnError(err *error, c io.Closer) {
+	if *err != nil {
+		c.Close()
+	}
+}
+
+func (n *Node) openStore(ctx context.Context, arithmetic suite.Suite) (err error) {
+	disk, err := store.Dir(filepath.Join(n.config.DataDir, datadir.StoreDir))
+	if err != nil {
+		return err
+	}
+	if wrap := seam.From(ctx).FS; wrap != nil {
+		disk = wrap(disk)
+	}
+	if n.store, err = store.Open(disk, store.Options{Suite: arithmetic, Limit: n.config.DiskLimit}); err != nil {
+		return err
+	}
+	defer closeOnError(&err, n.store)
+	if n.config.Checkpoint == "" {
+		return nil
+	}
+	checkpoint, err := n.config.Checkpoint.parse()
+	if err != nil {
+		return err
+	}
+	return n.store.SetFloors(store.Positions(n.store.Floors()).Advance(checkpoint...)...)
+}
+
+// run builds the core and starts every goroutine.
+func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.Socket, arithmetic suite.Suite) {
+	log := n.config.Logger
+	resolver := &bootstrap.Resolver{Self: n.addr, Lookup: net.DefaultResolver.LookupNetIP}
+	addresses, resolved := n.resolve(ctx, resolver, n.network)
+
+	n.driver = driver.New(socket, log)
+	n.watch = newWatch(n)
+	c := core.Config{
+		Env: n.driver.Env, Key: private, Network: n.network, Store: n.store, Suite: arithmetic, Crypto: session.Noise(),
+		Bootstrap: addresses, Remembered: datadir.Peers(n.config.DataDir), Alone: resolved && len(addresses) == 0,
+		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
+		Send: n.driver.Send, OnVote: n.feed.add, Hooks: n.watch.hooks(seam.From(ctx).Hooks),
+	}
+	if validate := n.config.ValidateVote; validate != nil {
+		c.ValidateVote = func(voter Key, data []byte) bool { return validate(Vote{voter, data}) }
+	}
+	n.core = core.New(c)
+	log.Info("node started", "version", Version(), "network", n.network.Name, "key", n.key, "listen", n.addr,
+		"producer", n.network.IsProducer(n.key), "voter", n.network.IsVoter(n.key), "blocks", n.store.Stats().Blocks)
+
+	n.life, n.end = context.WithCancel(context.Background())
+	n.close = sync.OnceValue(n.stop)
+	n.driver.Start(n.core)
+	n.upkeep.Go(func() { n.keepResolving(resolver) })
+	n.upkeep.Go(n.keepRemembering)
+}
+
+// Close stops the node and frees its port and its data folder. Nothing that it has saved depends on
+// Close being called. Calls that are waiting return [ErrClosed], or [ErrPending] for a publish.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) stop() error {
+	n.end()
+	n.upkeep.Wait()
+	err := errors.Join(n.driver.Close(), n.store.Close(), n.lock.Close())
+	n.config.Logger.Info("node stopped")
+	return err
+}
+
+// Key returns the node's public key.
+func (n *Node) Key() Key { return n.key }
+
+// Addr returns the local address of the node's UDP port.
+func (n *Node) Addr() netip.AddrPort { return n.addr }
+
+// Ready returns nil once the node has checked its heads with its peers and caught up. Until then
+// it returns [ErrNotReady] with the reason, and the node neither publishes nor votes.
+func (n *Node) Ready() (err error) {
+	if closed := n.driver.Do(func() { err = n.readiness() }); closed != nil {
+		return closed
+	}
+	return err
+}
+
+// WaitReady waits until the node is ready. If ctx ends first, the error says why it is not.
+func (n *Node) WaitReady(ctx context.Context) error {
+	for {
+		err := n.Ready()
+		if !errors.Is(err, ErrNotReady) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w (%w)", err, ctx.Err())
+		case <-time.After(readyPoll):
+		}
+	}
+}
+
+// Reload reads the network file again, and applies its producers, voters, limits and bootstrap
+// addresses. If the file is wrong, or names another network, nothing changes.
+func (n *Node) Reload() error {
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
+	fresh, err := network.Load(n.config.NetworkFile)
+	if err != nil {
+		return explained{err, ErrInvalid}
+	}
+	if closed := n.driver.Do(func() {
+		if fresh.Name != n.network.Name {
+			err = errorOf(ErrInvalid, "network file %s: name changed from %q to %q: another network needs another data folder",
+				n.config.NetworkFile, n.network.Name, fresh.Name)
+			return
+		}
+		n.network = fresh
+		n.core.SetNetwork(fresh)
+	}); closed != nil {
+		return closed
+	} else if err != nil {
+		return err
+	}
+	select {
+	case n.reloaded <- struct{}{}:
+	default:
+	}
+	n.config.Logger.Info("network file reloaded", "producers", len(fresh.Producers), "voters", len(fresh.Voters))
+	return nil
+}
+
+// interrupted returns why a wait must end, or nil.
+func (n *Node) interrupted(ctx context.Context) error {
+	if n.life.Err() != nil {
+		return ErrClosed
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,126 @@
+package larkcast_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"go.uber.org/goleak"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/nodetest"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var must = nodetest.Must
+
+func wantError(t *testing.T, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Fatalf("got error %v, want %v", got, want)
+	}
+}
+
+func TestAWrongSettingIsNamedAndLeavesTheFolderFree(t *testing.T) {
+	t.Parallel()
+	m := nodetest.New(t, 1).Members[0]
+	for want, spoil := range map[string]func(*larkcast.Config){
+		"data:":          func(c *larkcast.Config) { c.DataDir = "" },
+		"network file:":  func(c *larkcast.Config) { c.NetworkFile += ".missing" },
+		"up_mbit is -1:": func(c *larkcast.Config) { c.UpMbit = -1 },
+		"bootstrap:":     func(c *larkcast.Config) { c.Bootstrap = []string{"no-port"} },
+		"checkpoint:":    func(c *larkcast.Config) { c.Checkpoint = "c1cut" },
+		"listen:":        func(c *larkcast.Config) { c.Listen = nodetest.Silent(t) },
+	} {
+		config := m.Config
+		spoil(&config)
+		if _, err := larkcast.Start(t.Context(), config); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("got %v, want an error that starts with %q", err, want)
+		}
+	}
+	m.Start()
+	_, err := larkcast.Start(t.Context(), m.Config)
+	wantError(t, err, larkcast.ErrLocked)
+}
+
+func TestANodeWithoutPeersRefusesWorkAndDeniesNoBlock(t *testing.T) {
+	t.Parallel()
+	m := nodetest.New(t, 1).Members[0]
+	m.Config.Bootstrap = []string{nodetest.Silent(t)}
+	m.Start()
+
+	_, err := m.Publish(t.Context(), larkcast.NextSeq, []byte("block"))
+	wantError(t, err, larkcast.ErrNotReady)
+	wantError(t, m.Vote([]byte("vote")), larkcast.ErrNotReady)
+	_, err = m.Fetch(larkcast.BlockID{Producer: m.Key(), Seq: 1})
+	wantError(t, err, larkcast.ErrNotReady)
+	_, err = m.Checkpoint()
+	wantError(t, err, larkcast.ErrNotReady)
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := m.WaitReady(ended); !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "bootstrap") {
+		t.Fatalf("the reason is %v", err)
+	}
+	status, err := m.Status()
+	if must(t, err); status.Ready || status.Notes[0].Code != "no_peers" {
+		t.Fatalf("the status is %+v", status)
+	}
+}
+
+func TestCloseEndsEveryWait(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	now, err := m.Checkpoint()
+	must(t, err)
+	blocks, err := m.Follow(now)
+	must(t, err)
+	votes, ended := m.Votes(), make(chan error)
+	go func() { _, err := blocks.Next(t.Context()); ended <- err }()
+	go func() { _, _, err := votes.Next(t.Context()); ended <- err }()
+
+	must(t, m.Close())
+	wantError(t, <-ended, larkcast.ErrClosed)
+	wantError(t, <-ended, larkcast.ErrClosed)
+	_, err = m.Publish(t.Context(), larkcast.NextSeq, []byte("late"))
+	wantError(t, err, larkcast.ErrClosed)
+	wantError(t, m.Vote([]byte("late")), larkcast.ErrClosed)
+}
+
+func TestARestartedNodeFindsItsPeersWithoutItsBootstrap(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 2)
+	a, b := members[0], members[1]
+	must(t, b.Close())
+	b.Config.Bootstrap, b.Config.Listen = []string{nodetest.Silent(t)}, "127.0.0.1:0"
+	must(t, b.Start().WaitReady(nodetest.Context(t)))
+	_, err := a.Fetch(b.MustPublish([]byte("back")))
+	must(t, err)
+}
+
+func TestReloadChangesWhoMayPublishAndKeepsTheLastGoodFile(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 1)
+	producers := net.Network.Producers
+	net.Network.Producers = nil
+	net.Write()
+	m := net.StartAll()[0]
+	_, err := m.Publish(t.Context(), larkcast.NextSeq, []byte("block"))
+	wantError(t, err, larkcast.ErrNotListed)
+
+	net.Network.Producers, net.Network.Voters = producers, nil
+	net.Write()
+	must(t, m.Reload())
+	m.MustPublish([]byte("block"))
+	wantError(t, m.Vote([]byte("vote")), larkcast.ErrNotListed)
+
+	net.Network.Name = "another"
+	net.Write()
+	wantError(t, m.Reload(), larkcast.ErrInvalid)
+	must(t, os.WriteFile(m.Config.NetworkFile, []byte("name ="), 0o600))
+	wantError(t, m.Reload(), larkcast.ErrInvalid)
+	m.MustPublish([]byte("another block"))
+}

@@ -1,0 +1,90 @@
+package larkcast
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/overlay"
+)
+
+// The thresholds of the notes, in seconds. They decide nothing else.
+const (
+	lateBlock = 1.5
+	slowWrite = 0.25
+	longQueue = 1.0
+)
+
+// fewVotes is how many stale votes a restart or a stray replay explains.
+const fewVotes = 20
+
+// unreadyNote says why a node is not ready.
+func unreadyNote(why chain.Reason) Note {
+	switch why {
+	case chain.NoPeers, chain.CutOff:
+		return Note{"no_peers", "No peer answers. Check the bootstrap addresses, that the network file's name is " +
+			"the same on every node, and that the firewall lets UDP through."}
+	case chain.Behind:
+		return Note{"catching_up", "The node is fetching the blocks that it missed."}
+	default:
+		return Note{"not_ready", fmt.Sprintf("The node waits because %s.", why)}
+	}
+}
+
+// diagnose explains a status by itself, and by what has changed since an earlier one.
+// why is empty if the node is ready.
+func diagnose(s, earlier *Status, why chain.Reason) []Note {
+	notes := []Note{}
+	note := func(when bool, code, format string, args ...any) {
+		if when {
+			notes = append(notes, Note{code, fmt.Sprintf(format, args...)})
+		}
+	}
+	dropped := func(cause string) uint64 { return s.Drops[cause] - earlier.Drops[cause] }
+
+	alone := s.Peers.Contacts == s.Peers.Silent
+	if why != "" {
+		notes = append(notes, unreadyNote(why))
+	} else {
+		note(alone, "alone", "No other node is in touch, so new blocks stay on this disk until one is.")
+	}
+	note(s.Disk.Error != "", "cannot_save", "Blocks cannot be saved: %s.", s.Disk.Error)
+
+	blocks := s.BlockLatency.Count - earlier.BlockLatency.Count
+	late := s.BlockLatency.over(lateBlock) - earlier.BlockLatency.over(lateBlock)
+	note(late > 0, "late", "%d of the last %d blocks took over %v s to arrive.", late, blocks, lateBlock)
+
+	t := &s.Traffic
+	received := (s.Disk.SavedBytes - earlier.Disk.SavedBytes) / max(1, s.Disk.SavedBlocks-earlier.Disk.SavedBlocks)
+	note(late > 0 && secondsAt(received, t.DownMbit) > lateBlock/2, "slow_downlink",
+		"One block takes %.1f s of the %.3g Mbit/s downlink. If the link is faster, raise down_mbit.",
+		secondsAt(received, t.DownMbit), t.DownMbit)
+	queued := secondsAt(t.QueuedBytes["live"]+t.QueuedBytes["votes"], t.UpMbit)
+	note(queued > longQueue, "slow_uplink",
+		"%.1f s of data waits for the %.3g Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, t.UpMbit)
+	note(s.Disk.WriteSeconds > slowWrite, "slow_disk",
+		"A write and its sync take %.2f s, which adds to every block's delay. Use a faster disk.", s.Disk.WriteSeconds)
+	note(dropped("kernel_receive") > 0, "small_buffer",
+		"The kernel lately dropped %d packets because the socket's %d KiB buffer was full. Raise net.core.rmem_max to 4194304.",
+		dropped("kernel_receive"), t.SocketBuffer>>10)
+	note(dropped("receive_queue") > 0, "busy_cpu",
+		"The node lately dropped %d datagrams because it could not keep up. Give it more processor time.", dropped("receive_queue"))
+
+	stale := dropped("vote_outside_window")
+	note(stale > max(fewVotes, s.Votes.Delivered-earlier.Votes.Delivered) && earlier.UptimeSeconds > 0, "clock",
+		"Most votes carry a time far from this machine's clock, and are dropped. Set the clock, as with NTP.")
+	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so some are shed.")
+	note(s.Peers.Reach == string(overlay.ReachNAT), "nat",
+		"The node is behind NAT or a firewall. It works, but relays nothing; to help, forward its UDP port.")
+	return notes
+}
+
+func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) * 8 / 1e6 / mbit }
+
+// over counts the times above one of the bounds.
+func (h *Histogram) over(bound float64) uint64 {
+	if i := slices.Index(h.BoundsSeconds, bound); i >= 0 {
+		return h.Count - h.Within[i]
+	}
+	return 0
+}

@@ -1,0 +1,107 @@
+package larkcast
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/driver"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// Status returns a snapshot of the node.
+func (n *Node) Status() (Status, error) {
+	var s Status
+	err := n.driver.Do(func() { s = n.snapshot() })
+	return s, err
+}
+
+// readiness returns nil or ErrNotReady with its reason. Like the rest of this file, it runs on the owner.
+func (n *Node) readiness() error {
+	if n.core.Chain.Ready() {
+		return nil
+	}
+	return errorOf(ErrNotReady, "%v: %s", ErrNotReady, unreadyNote(n.core.Chain.Status().Why).Text)
+}
+
+func (n *Node) snapshot() Status {
+	blocks, overlay, votes := n.core.Chain.Status(), n.core.Overlay.Status(), n.core.Votes.Status()
+	measured := n.driver.Stats()
+	s := Status{
+		Version: version(), Network: n.network.Name, Key: n.key, Listen: n.addr.String(),
+		Producer: n.network.IsProducer(n.key), Voter: n.network.IsVoter(n.key),
+		UptimeSeconds: n.driver.Env.Now().Seconds(),
+		Ready:         blocks.Ready, Unconfirmed: blocks.Unconfirmed,
+		Heads: []Head{}, CatchUp: n.catchUp(&blocks), Disk: n.disk(&measured),
+		Peers: PeerStatus{
+			Connected: overlay.Sessions, Contacts: overlay.Contacts, Silent: overlay.Suspects,
+			Neighbors: overlay.Neighbors, Buckets: append([]int{}, overlay.Buckets...), Reach: string(overlay.Reach),
+		},
+		Votes:        VoteStatus{Cast: votes.Cast, Delivered: votes.Delivered, PerSecond: votes.Rate, Shedding: votes.Shedding},
+		BlockLatency: n.watch.latency,
+	}
+	s.BlockLatency.BoundsSeconds, s.BlockLatency.Within = slices.Clone(latencyBounds), slices.Clone(s.BlockLatency.Within)
+	for _, h := range blocks.Heads {
+		head := n.head(h.Producer)
+		s.Heads = append(s.Heads, Head{BlockID: BlockID(head), First: n.store.Floor(h.Producer), Known: max(h.Known, head.Seq)})
+	}
+	s.Drops, s.Events = n.counts(&measured)
+	s.Traffic = n.traffic(&measured, s.Events["relay_bound_bytes"])
+	s.Notes = diagnose(&s, n.watch.earlier(), blocks.Why)
+	return s
+}
+
+func (n *Node) catchUp(s *chain.Status) CatchUpStatus {
+	if s.BacklogBlocks == 0 {
+		n.watch.fetchedBefore = s.Fetched
+	}
+	c := CatchUpStatus{BlocksLeft: s.BacklogBlocks, BlocksDone: s.Fetched - n.watch.fetchedBefore}
+	if left := s.TimeLeft(); left > 0 && c.BlocksLeft > 0 {
+		c.SecondsLeft = new(left.Seconds())
+	}
+	return c
+}
+
+func (n *Node) disk(measured *driver.Stats) DiskStatus {
+	s := n.store.Stats()
+	d := DiskStatus{
+		Blocks: s.Blocks, Bytes: s.Bytes, Limit: s.Limit, SavedBlocks: n.watch.savedBlocks, SavedBytes: n.watch.savedBytes,
+		WriteSeconds: measured.WriteTime.Seconds(), FailedSaves: s.FailedSaves, DamagedBlocks: s.DamagedBlocks,
+	}
+	if s.Err != nil {
+		d.Error = s.Err.Error()
+	}
+	return d
+}
+
+func (n *Node) traffic(measured *driver.Stats, liveBound uint64) TrafficStatus {
+	const mbitPerByte = 8 / 1e6
+	up, down := n.core.Uplink.Rates()
+	t := TrafficStatus{
+		UpMbit: up * mbitPerByte, DownMbit: down * mbitPerByte,
+		SentBytes: map[string]uint64{}, QueuedBytes: map[string]uint64{},
+		ReceivedBytes: measured.ReceivedBytes, LiveBoundBytes: liveBound, SocketBuffer: measured.ReceiveBuffer,
+	}
+	for i, sent := range n.core.Uplink.Sent() {
+		class := wire.Class(i)
+		t.SentBytes[class.String()], t.QueuedBytes[class.String()] = sent, uint64(n.core.Uplink.Backlog(class))
+	}
+	return t
+}
+
+// counts sorts the core's counters, and adds the drops that happen outside it.
+func (n *Node) counts(measured *driver.Stats) (drops, events map[string]uint64) {
+	drops = map[string]uint64{
+		"kernel_receive": measured.ReceiveDrops, "kernel_send": measured.SendDrops, "send_error": measured.SendErrors,
+		"receive_queue": 0, "slow_vote_reader": n.feed.missedByReaders(),
+	}
+	events = map[string]uint64{}
+	for name, count := range n.driver.Env.Counts() {
+		if cause, dropped := strings.CutPrefix(string(name), "drop_"); dropped {
+			drops[cause] = count
+		} else {
+			events[string(name)] = count
+		}
+	}
+	return drops, events
+}

@@ -1,0 +1,119 @@
+package larkcast
+
+// Status is a snapshot of a node. Its counts start when the node does.
+type Status struct {
+	Version       string  `json:"version"`
+	Network       string  `json:"network"`
+	Key           Key     `json:"key"`
+	Listen        string  `json:"listen"`
+	Producer      bool    `json:"producer"`
+	Voter         bool    `json:"voter"`
+	UptimeSeconds float64 `json:"uptime_seconds"`
+
+	Ready bool `json:"ready"`
+	// Notes say in plain words why the node is not ready, or may be late.
+	Notes []Note `json:"notes"`
+	// Unconfirmed counts this node's own blocks that are pending.
+	Unconfirmed int `json:"unconfirmed"`
+
+	Heads   []Head        `json:"heads"`
+	CatchUp CatchUpStatus `json:"catch_up"`
+	Peers   PeerStatus    `json:"peers"`
+	Traffic TrafficStatus `json:"traffic"`
+	Disk    DiskStatus    `json:"disk"`
+	Votes   VoteStatus    `json:"votes"`
+	// BlockLatency is the time from the first sign of a pushed block until it is on disk.
+	BlockLatency Histogram `json:"block_latency"`
+
+	// Drops counts what was discarded, by cause, and Events everything else that the protocol counts.
+	// A name that is missing counts zero.
+	Drops  map[string]uint64 `json:"drops"`
+	Events map[string]uint64 `json:"events"`
+}
+
+// Note is one finding about a node's health.
+type Note struct {
+	// Code is stable, for programs. docs/operations.md lists the codes.
+	Code string `json:"code"`
+	Text string `json:"text"`
+}
+
+// Head is how far a node has one producer's blocks: every one from First to Seq.
+type Head struct {
+	BlockID
+	First uint64 `json:"first"`
+	// Known is the highest sequence number that this node holds or that its peers offer.
+	Known uint64 `json:"known"`
+}
+
+// CatchUpStatus is the progress of fetching what a node missed.
+type CatchUpStatus struct {
+	// BlocksLeft is 0 when the node is not behind. BlocksDone counts those fetched since it fell behind.
+	BlocksLeft uint64 `json:"blocks_left"`
+	BlocksDone uint64 `json:"blocks_done"`
+	// SecondsLeft is nil while it cannot be estimated.
+	SecondsLeft *float64 `json:"seconds_left"`
+}
+
+// PeerStatus describes the routing table.
+type PeerStatus struct {
+	// Connected counts sessions, Contacts those of them in the table, and Silent the contacts that
+	// have missed an answer.
+	Connected int `json:"connected"`
+	Contacts  int `json:"contacts"`
+	Silent    int `json:"silent"`
+	// Neighbors counts the nearest nodes, which are all known, and Buckets the contacts in each farther bucket.
+	Neighbors int   `json:"neighbors"`
+	Buckets   []int `json:"buckets"`
+	// Reach is "reachable", "nat" or "unknown".
+	Reach string `json:"reach"`
+}
+
+// TrafficStatus describes the link. Bytes include IP and UDP headers.
+type TrafficStatus struct {
+	// UpMbit and DownMbit are what the node believes that its link carries.
+	UpMbit   float64 `json:"up_mbit"`
+	DownMbit float64 `json:"down_mbit"`
+	// SentBytes and QueuedBytes are by class: control, live, votes, repair and catch_up.
+	SentBytes     map[string]uint64 `json:"sent_bytes"`
+	QueuedBytes   map[string]uint64 `json:"queued_bytes"`
+	ReceivedBytes uint64            `json:"received_bytes"`
+	// LiveBoundBytes is the most that the promise on upload allowed for the live class so far.
+	LiveBoundBytes uint64 `json:"live_bound_bytes"`
+	// SocketBuffer is the receive buffer that the kernel granted, in bytes, or 0 if it does not say.
+	SocketBuffer int `json:"socket_buffer"`
+}
+
+// DiskStatus describes the store.
+type DiskStatus struct {
+	Blocks int   `json:"blocks"`
+	Bytes  int64 `json:"bytes"`
+	Limit  int64 `json:"limit"`
+	// SavedBlocks and SavedBytes count what was saved, however it came.
+	SavedBlocks uint64 `json:"saved_blocks"`
+	SavedBytes  uint64 `json:"saved_bytes"`
+	// WriteSeconds is how long a write and its sync have lately taken.
+	WriteSeconds  float64 `json:"write_seconds"`
+	FailedSaves   uint64  `json:"failed_saves"`
+	DamagedBlocks uint64  `json:"damaged_blocks"`
+	// Error is why the latest save failed, or empty if it did not.
+	Error string `json:"error"`
+}
+
+// VoteStatus describes the flow of votes.
+type VoteStatus struct {
+	Cast      uint64  `json:"cast"`
+	Delivered uint64  `json:"delivered"`
+	PerSecond float64 `json:"per_second"`
+	// Shedding says that the network is offered more votes than it carries.
+	Shedding bool `json:"shedding"`
+}
+
+// Histogram is a distribution of times.
+type Histogram struct {
+	Count      uint64  `json:"count"`
+	SumSeconds float64 `json:"sum_seconds"`
+	// Within[i] counts the times of at most BoundsSeconds[i].
+	BoundsSeconds []float64 `json:"bounds_seconds"`
+	Within        []uint64  `json:"within"`
+}

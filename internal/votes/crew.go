@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
@@ -77,30 +76,4 @@ func (r *relay) chooseCrew(depth uint8) *crew {
 		}
 	}
 	return c
-}
-
-// eligible reports whether a peer may be passed votes.
-func (r *relay) eligible(p *peer.Peer) bool {
-	s := r.peers[p]
-	return p.Usable(r.Env.Now()) && (s == nil || r.Env.Now() >= s.benchedUntil)
-}
-
-// pick draws one of some peers, favouring the fast, the near and the trusted. It takes a suspect, or
-// one that has been tried, only for want of any other.
-func (r *relay) pick(peers, tried []*peer.Peer) *peer.Peer {
-	const lastResort, nearEnough = 1e-6, 40 * time.Millisecond
-	return route.Cell{Relays: peers}.Pick(r.Env.Rand.Float64(), 1, func(p *peer.Peer) float64 {
-		if p.Gone || p.Shunned(r.Env.Now()) {
-			return 0
-		}
-		distance := (p.RTT + nearEnough).Seconds()
-		weight := route.Uplink(p) * max(p.Trust(), 0.01) / (distance * distance)
-		if !r.eligible(p) {
-			weight *= lastResort
-		}
-		if slices.Contains(tried, p) {
-			weight *= lastResort
-		}
-		return weight
-	})
 }

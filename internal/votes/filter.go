@@ -34,7 +34,7 @@ func partOf(id uint64, parts uint8) uint8 {
 
 // wantsFor returns requests that together ask for every vote that a slot lacks.
 func wantsFor(s *slot, salt uint32, maxRank uint16) []*wire.VoteWant {
-	words := (int(s.sum.Count)*filterBits + 63) / 64
+	words := (s.count*filterBits + 63) / 64
 	wants := make([]*wire.VoteWant, max(1, (words+maxFilterWords-1)/maxFilterWords))
 	parts := uint8(len(wants)) // maxHeld keeps it in range
 	for i := range wants {

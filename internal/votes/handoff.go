@@ -27,9 +27,6 @@ const (
 	unknownRTT = 200 * time.Millisecond
 	// echoWait is how long after its acknowledgement a pass may take to come back.
 	echoWait = 400 * time.Millisecond
-	// benchFor is how long a peer is passed nothing after two lost echoes. Each further one doubles it.
-	benchFor     = 5 * time.Second
-	maxBenchings = 6
 )
 
 // handoff is one datagram of votes that another node has yet to take over.
@@ -149,7 +146,7 @@ func (r *relay) overdue(h *handoff) {
 	switch p := h.to(); {
 	case p.Gone:
 	case h.acked:
-		r.strike(p)
+		r.strike(p, 1)
 	case p.Heard <= h.left && !p.Suspect():
 		if p.Missed(r.Env.Now()); r.Probe != nil {
 			r.Probe(p)
@@ -168,25 +165,10 @@ func (r *relay) overdue(h *handoff) {
 	r.send(h, r.pick(candidates, h.tried))
 }
 
-// strike notes that a peer acknowledged a pass of which nothing came.
-func (r *relay) strike(p *peer.Peer) {
-	s, now := r.state(p), r.Env.Now()
-	if now < s.benchedUntil {
-		return
-	}
-	if s.strikes = min(s.strikes+1, maxBenchings+1); s.strikes >= 2 {
-		s.benchedUntil = now + benchFor<<(s.strikes-2)
-		r.Env.Count("vote_relays_benched")
-		clear(r.crews)
-	}
-}
-
 // echoed notes that a vote that the node holds has come again.
 func (r *relay) echoed(vote *wire.Vote) {
 	if h := r.echoes[vote]; h != nil {
-		if s := r.peers[h.to()]; s != nil {
-			s.strikes = 0
-		}
+		r.acquit(h.to())
 		r.settle(h)
 	}
 }

@@ -105,7 +105,7 @@ func (v *Votes) accept(b *checkBatch) {
 		v.load.note(vote)
 		if b.valid != nil && !b.valid[i] {
 			v.Env.Count("drop_vote_invalid")
-			s.setMark(vote.ID(), mark{rejected: true})
+			s.reject(vote)
 			continue
 		}
 		if a.relay {

@@ -25,6 +25,10 @@ const (
 	maxFetch = 1500
 	// fetchShare is the most of the downlink that recovery asks for.
 	fetchShare = 0.3
+	// answerWait is how long the answer to a want may wait in queues.
+	answerWait = 300 * time.Millisecond
+	// manyVotes is more than one lost packet is likely to explain.
+	manyVotes = 20
 	// wantsWhileShedding is how often a slot is asked for while tallies cannot be expected to agree.
 	wantsWhileShedding = 2
 )
@@ -35,8 +39,17 @@ type recovery struct {
 	timer  *env.Timer
 	polled [4]*peer.Peer // whose tallies are awaited
 	round  int
+	debts  []debt
 	budget env.Bucket // bytes served to all peers
 	effort env.Bucket // votes looked at for them
+}
+
+// debt is a peer that was asked for votes which, by its own tally, it has and this node lacks. This is
+// how a node learns which of its contacts swallow votes, before it hands them any.
+type debt struct {
+	peer  *peer.Peer
+	votes int
+	due   env.Time
 }
 
 func (r *recovery) init(v *Votes) {
@@ -55,6 +68,7 @@ func (v *Votes) ripe(uptime time.Duration) (first, end uint64) {
 // lacks the same votes when a relay above it fails.
 func (r *recovery) poll() {
 	r.window.expire()
+	r.collect()
 	contacts := r.Table.Within(ident.Subtree{})
 	if len(contacts) == 0 || len(r.Network.Voters) == 0 {
 		r.timer.Reset(time.Second)
@@ -80,8 +94,8 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		return
 	}
 	r.polled[i] = nil
-	allowance, differs := r.allowance(), false
-	first, end := r.ripe(r.window.uptime())
+	allowance, owed, differs := r.allowance(), 0, false
+	first, end := r.ripe(min(r.window.uptime(), Window-answerWait))
 	first = max(first, r.window.open().first>>slotBits)
 	for i, theirs := range tally.Slots {
 		index := tally.First + uint64(i)
@@ -96,14 +110,36 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		if s.agreed && theirs.Count < s.sum.Count || r.load.shedding() && s.wants >= wantsWhileShedding {
 			continue
 		}
-		if differs = true; allowance > 0 && r.Env.Now() >= s.quietUntil {
-			allowance -= max(0, int(theirs.Count)-int(s.sum.Count))
+		if differs = true; owed < allowance && r.Env.Now() >= s.quietUntil {
+			owed += max(0, int(theirs.Count)-s.count)
 			r.want(from, s)
 		}
+	}
+	if owed > 0 {
+		r.debts = append(r.debts, debt{from, owed, r.Env.Now() + min(roundTrip(from), calmPoll) + answerWait})
 	}
 	if !differs {
 		r.timer.Reset(calmPoll)
 	}
+}
+
+// answered notes that a peer sent votes.
+func (r *recovery) answered(from *peer.Peer) {
+	if i := slices.IndexFunc(r.debts, func(d debt) bool { return d.peer == from }); i >= 0 {
+		r.debts = slices.Delete(r.debts, i, i+1)
+		r.relay.acquit(from)
+	}
+}
+
+// collect holds the debts that are overdue against their peers.
+func (r *recovery) collect() {
+	r.debts = slices.DeleteFunc(r.debts, func(d debt) bool {
+		if r.Env.Now() < d.due {
+			return false
+		}
+		r.relay.strike(d.peer, uint8(min(benchAt, 1+d.votes/manyVotes)))
+		return true
+	})
 }
 
 // allowance returns about how many votes may be asked for in this round.

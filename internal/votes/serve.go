@@ -68,7 +68,7 @@ func (v *Votes) answerWant(from *peer.Peer, w *wire.VoteWant) {
 	if !v.mayAsk(from) || s == nil {
 		return
 	}
-	if !v.recovery.effort.Take(v.Env.Now(), float64(s.sum.Count), scansPerSecond, scansPerSecond/4) {
+	if !v.recovery.effort.Take(v.Env.Now(), float64(s.count), scansPerSecond, scansPerSecond/4) {
 		v.Env.Count("drop_vote_request_limit")
 		return
 	}

@@ -17,7 +17,8 @@ type slot struct {
 	votes  []*wire.Vote
 	marks  map[uint64]mark // only for the few votes that were relayed or rejected
 
-	sum     wire.SlotSum
+	count   int
+	sum     wire.SlotSum // of the votes that the node would serve
 	bytes   int
 	foreign bool // it holds a vote of another node
 
@@ -68,13 +69,21 @@ func (s *slot) put(v *wire.Vote) {
 
 // add takes a vote that the slot does not hold.
 func (s *slot) add(v *wire.Vote) {
-	if 5*int(s.sum.Count+1) > 4*len(s.tags) {
+	if 5*(s.count+1) > 4*len(s.tags) {
 		s.resize(2 * len(s.tags))
 	}
 	s.put(v)
+	s.count++
 	s.sum.Count++
 	s.sum.Sum += uint32(v.ID())
 	s.bytes += v.Size()
+}
+
+// reject keeps a vote that was just added only so that it is not checked or fetched again.
+func (s *slot) reject(v *wire.Vote) {
+	s.setMark(v.ID(), mark{rejected: true})
+	s.sum.Count--
+	s.sum.Sum -= uint32(v.ID())
 }
 
 func (s *slot) setMark(id uint64, m mark) {

@@ -71,8 +71,8 @@ type Votes struct {
 type peerState struct {
 	requests, served env.Bucket
 	silencedUntil    env.Time // it forged a vote in its own name
-	benchedUntil     env.Time // it is passed no votes until then
-	strikes          uint8    // passes in a row that brought no echo
+	benchedUntil     env.Time // it is avoided until then
+	strikes          uint8    // times in a row that it failed to send votes that it owed
 }
 
 // Status describes the vote broadcast. Drops are in the Env's counters.
@@ -114,6 +114,7 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.VoteBatch:
 		v.receive(from, m.Votes, nil)
+		v.recovery.answered(from)
 	case *wire.VoteHandoff:
 		if m.Depth > ident.MaxDepth || m.Passes > maxPasses {
 			v.Env.Count("drop_vote_malformed")

@@ -94,7 +94,7 @@ func (w *window) ensure(index uint64) *slot {
 	// The slot of half a second before is nearly complete, and so a fair guess at this one's size.
 	size := 8
 	if earlier := w.slot(index - 4); earlier != nil {
-		size += int(earlier.sum.Count) * 3 / 2
+		size += earlier.count * 3 / 2
 	}
 	s := &slot{index: index, opened: w.env.Now(), secret: w.env.Rand.Uint64() | 1}
 	s.resize(size)
@@ -131,7 +131,7 @@ func (w *window) retire(s *slot) {
 	if s.foreign {
 		w.floor = max(w.floor, (s.index+1)<<slotBits)
 	}
-	w.count -= int(s.sum.Count)
+	w.count -= s.count
 	w.bytes -= s.bytes
 	w.ring[s.index%ringSlots] = nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/chain/serve"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/route"
@@ -160,7 +161,7 @@ func (f *flight) pull(missing int) bool {
 	var slowest time.Duration
 	for _, h := range able {
 		share := max(f.layout.StripeLen, int(route.Uplink(h.Peer)*pullShare.Seconds())/f.layout.ShredSize)
-		ranges, count := f.gaps(&next, min(share, want-asked))
+		ranges, count := f.gaps(&next, min(share, want-asked, serve.MaxChunks))
 		if count == 0 {
 			break
 		}

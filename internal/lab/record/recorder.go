@@ -59,6 +59,10 @@ func (r *Recorder) Offered(at time.Duration, slot int, sent ident.Hash) {
 	}
 }
 
+// Postponed moves an offered slot's call to a later time. It is for a block that a fault kept from
+// being published at all, since a block's ten seconds cannot begin before it exists.
+func (r *Recorder) Postponed(at time.Duration, slot int) { r.publish(slot).At = at }
+
 // Accepted notes that an offered slot is pending. A driver that cannot see this may leave it out.
 func (r *Recorder) Accepted(slot int, answer Block) { r.publish(slot).Answer = answer }
 

@@ -39,6 +39,8 @@ type process struct {
 	writes []env.Job                // the first is under way
 	// writing says that the first of writes has begun and has not touched the disk yet.
 	writing bool
+	// unreported counts the writes that have run and that the core, and so the record, has not heard of.
+	unreported int
 
 	store  *store.Store
 	filter *misbehave.Filter
@@ -193,9 +195,13 @@ func (p *process) beginWrite() {
 		}
 		before := h.disk.files.Syncs()
 		p.writing = false
+		p.unreported++
 		job.Run()
 		p.after(time.Duration(max(0, h.disk.files.Syncs()-before-1))*sync, func() {
-			p.do(job.Done)
+			p.do(func() {
+				p.unreported--
+				job.Done()
+			})
 			p.writes[0] = env.Job{}
 			if p.writes = p.writes[1:]; len(p.writes) > 0 {
 				p.beginWrite()

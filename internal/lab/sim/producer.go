@@ -19,16 +19,18 @@ type producer struct {
 	last    uint64
 	pending []*offer // the unconfirmed blocks, in order
 	waiting bool     // for the node's first answer to a call, or to repeat one
+	stalled bool     // a fault has kept the node from taking some of pending
 }
 
 type offer struct {
 	slot     int
 	seq      uint64
 	accepted bool // by the process that is running now
+	open     int  // calls that were not refused, any of which may have published it
 }
 
 func (p *producer) hangUp() {
-	p.waiting = false
+	p.waiting, p.stalled = false, true
 	for _, o := range p.pending {
 		o.accepted = false
 	}
@@ -49,11 +51,15 @@ func (h *host) offer(slot int) {
 func (h *host) publishNext() {
 	app, p := &h.producer, h.process
 	i := slices.IndexFunc(app.pending, func(o *offer) bool { return !o.accepted })
+	app.stalled = app.stalled && i >= 0
 	if i < 0 || app.waiting || !h.ready() {
 		return
 	}
 	o, first := app.pending[i], true
 	app.waiting = true
+	if o.open++; o.open == 1 && app.stalled {
+		h.recorder.Postponed(h.clock(), o.slot)
+	}
 	p.do(func() {
 		p.client.Publish(h.world.plan.Slots[o.slot].Body(), o.seq, func(progress chain.Progress) {
 			h.answered(o, progress)
@@ -74,6 +80,8 @@ func (h *host) answered(o *offer, progress chain.Progress) {
 	switch o.accepted = progress.Err == nil; {
 	case progress.Err != nil:
 		h.recorder.Refused(o.slot, progress.Err)
+		o.open--
+		h.producer.stalled = h.producer.stalled || len(h.recorder.History) > 0
 		// A block that has passed out of retention can never be confirmed, and must not hold up the next.
 		latest := h.process.store.Latest(h.world.plan.Nodes[h.index].Key)
 		done = errors.Is(progress.Err, chain.ErrSeq) && latest != nil && latest.Seq >= o.seq &&

@@ -1,0 +1,79 @@
+package faults_test
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/faults"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 0, "how many random schedules to run, in place of the quick set")
+	first     = flag.Uint64("first", 1, "the seed of the first schedule")
+	fullSize  = flag.Bool("full-size", false, "give the schedules 1.5 MB blocks")
+	logs      = flag.Bool("logs", false, "print the faults and what the nodes log")
+	long      = flag.Bool("long", false, "run the tests that take minutes")
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func run(t testing.TB, trial *faults.Trial) *faults.Outcome {
+	t.Helper()
+	if *logs {
+		for _, f := range trial.Plan.Faults {
+			t.Logf("%s at %v for %v: nodes %v, disk %q, one way %v", f.Kind, f.At, f.For, f.Nodes, f.Disk, f.OneWay)
+		}
+		trial.Options.Log = func(node int) slog.Handler {
+			return slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{Level: slog.LevelDebug}).WithAttrs([]slog.Attr{slog.Int("node", node)})
+		}
+	}
+	outcome, err := trial.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return outcome
+}
+
+// keeps fails the test if any of the promises up to last was broken.
+func keeps(t testing.TB, o *faults.Outcome, last int) {
+	t.Helper()
+	var details []string
+	for _, v := range o.Breaking(last) {
+		details = append(details, fmt.Sprintf("%s: %s", v.Rule, v.Detail))
+	}
+	if len(details) > 0 {
+		t.Errorf("%d nodes, beta %d:\n%s", o.Nodes, o.Beta, strings.Join(details, "\n"))
+	}
+}
+
+func TestRandomSchedules(t *testing.T) {
+	counts := [...]uint64{faults.Small: 16, faults.Full: 2}
+	if *schedules > 0 && *fullSize {
+		counts = [...]uint64{faults.Full: *schedules}
+	} else if *schedules > 0 {
+		counts = [...]uint64{faults.Small: *schedules, faults.Full: 0}
+	}
+	for load, count := range counts {
+		for seed := *first; seed < *first+count; seed++ {
+			full := faults.Load(load) == faults.Full
+			t.Run(fmt.Sprintf("seed=%d,full-size=%v", seed, full), func(t *testing.T) {
+				t.Parallel()
+				defer func() {
+					if t.Failed() {
+						t.Logf("replay: go test ./internal/lab/faults -run RandomSchedules -schedules 1 -first %d -full-size=%v -logs -v", seed, full)
+					}
+				}()
+				keeps(t, run(t, must(faults.Draw(seed, faults.Load(load)))), 3)
+			})
+		}
+	}
+}

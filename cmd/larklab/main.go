@@ -24,8 +24,12 @@ var errBroken = errors.New("a promise was broken")
 
 // commands lists the subcommands. Each has a file, and a method Run(context.Context) error.
 type commands struct {
+	Run    runCommand    `cmd:"" help:"Run a scenario with one real process for each node."`
 	Sim    simCommand    `cmd:"" help:"Run a scenario in virtual time."`
 	Report reportCommand `cmd:"" help:"Merge, check and report stored records."`
+	Up     upCommand     `cmd:"" help:"Keep a small local network running, to try clients against."`
+	Node   nodeCommand   `cmd:"" hidden:""`
+	Sweep  sweepCommand  `cmd:"" hidden:""`
 }
 
 func main() { os.Exit(execute(os.Args[1:])) }

@@ -1,0 +1,159 @@
+package run
+
+import (
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/daemon"
+	"github.com/larkcast/larkcast/internal/lab/classic"
+	"github.com/larkcast/larkcast/internal/lab/clock"
+	"github.com/larkcast/larkcast/internal/lab/misbehave"
+	"github.com/larkcast/larkcast/internal/lab/shaper"
+	"github.com/larkcast/larkcast/internal/seam"
+)
+
+// usageEvery bounds how much of a node's traffic goes uncounted when it is killed.
+const usageEvery = 250 * time.Millisecond
+
+// child is the lab's side of a node's process.
+type child struct {
+	clock  *clock.Clock
+	shaper *shaper.Socket
+	filter *misbehave.Filter
+	disk   syncTimer
+
+	measuring bool
+	cpu       time.Duration // at the last report
+
+	mu      sync.Mutex
+	reports *gob.Encoder
+	handed  []handed
+}
+
+// Serve is a child's program: the product's node and HTTP server behind a shaped link. It returns
+// without stopping the node, as a crash would, when ctx or the lab's end of control ends.
+func Serve(ctx context.Context, control io.Reader, reports io.Writer) error {
+	orders := json.NewDecoder(control)
+	var s setup
+	if err := orders.Decode(&s); err != nil || s.Topology == nil {
+		return fmt.Errorf("only the lab starts this command (%v)", err) //nolint:errorlint // err may be nil
+	}
+	config, err := s.daemon()
+	if err != nil {
+		return err
+	}
+	c := newChild(&s, reports)
+	stopped := make(chan error, 1)
+	go func() { stopped <- daemon.Run(seam.With(ctx, c.seam(&s)), config) }()
+	changes := make(chan settings)
+	go func() {
+		defer close(changes)
+		for next := (settings{}); orders.Decode(&next) == nil; next = (settings{}) {
+			changes <- next
+		}
+	}()
+
+	ticker := time.NewTicker(usageEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case due := <-ticker.C:
+			c.reportUsage(time.Since(due))
+		case next, open := <-changes:
+			if !open {
+				return nil
+			}
+			c.reportUsage(0)
+			c.apply(next)
+		case err := <-stopped:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *setup) daemon() (daemon.Config, error) {
+	config := daemon.Config{Pprof: true, Node: larkcast.Config{
+		DataDir: s.Folder, NetworkFile: s.NetworkFile, Listen: s.Layout.bind(s.Layout.Address(s.Node)).String(),
+		UpMbit: s.UpMbit, DownMbit: s.DownMbit, SocketBuffer: s.SocketBuffer,
+	}}
+	if s.LogFile == "" {
+		return config, nil
+	}
+	log, err := os.OpenFile(s.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600) // for the life of the process
+	config.Node.Logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	return config, err
+}
+
+func newChild(s *setup, reports io.Writer) *child {
+	c := &child{clock: clock.New(s.Zero), filter: misbehave.New(s.Key), reports: gob.NewEncoder(reports)}
+	c.shaper = shaper.New(shaper.Config{
+		Topology: s.Topology, Node: s.Node, Directory: newDirectory(s.Layout),
+		Run: uint32(s.Zero.UnixMicro()), Now: c.clock.Now, MaxPacket: s.MaxPacket,
+	})
+	c.apply(s.Settings)
+	return c
+}
+
+func (c *child) seam(s *setup) seam.Lab {
+	hooks := core.Hooks{Intercept: c.filter.Intercept, Saved: c.reportSaved, Handed: c.noteHanded}
+	if s.Classic {
+		hooks.Strategy = classic.New
+	}
+	return seam.Lab{Socket: c.shaper.Wrap, FS: c.disk.wrap, Hooks: hooks}
+}
+
+func (c *child) apply(s settings) {
+	c.measuring = s.Measuring
+	c.clock.SetOffset(s.ClockOffset)
+	c.shaper.Set(s.State.Link)
+	c.filter.SetMute(s.State.Mute)
+	c.filter.SetCorrupt(s.State.Corrupt)
+	c.disk.slowTo(s.State.Fsync)
+}
+
+// reportSaved returns only when the report is in the pipe, so that a save which the node goes on to
+// announce is in the record even if the node is killed next.
+func (c *child) reportSaved(h *block.Header) { c.send(report{Saved: &saved{c.clock.Now(), *h}}) }
+
+func (c *child) noteHanded(ref block.Ref, depth int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.handed = append(c.handed, handed{ref, depth})
+}
+
+func (c *child) reportUsage(stall time.Duration) {
+	u, cpu := usage{Measuring: c.measuring, Syncs: c.disk.take(), Stall: stall}, ownCPU()
+	u.CPU, c.cpu = cpu-c.cpu, cpu
+	u.Traffic, u.Shaper = c.shaper.Take()
+	// Taken after the traffic, so that no upload is reported before the handoff that allows it.
+	c.mu.Lock()
+	u.Handed, c.handed = c.handed, nil
+	c.mu.Unlock()
+	c.send(report{Usage: &u})
+}
+
+func (c *child) send(r report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = c.reports.Encode(r) // fails only when the lab is gone, which ends control too
+}
+
+// ownCPU returns the processor time of this process, in the kernel and out of it.
+func ownCPU() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // cannot fail with these arguments
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}

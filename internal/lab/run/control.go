@@ -1,0 +1,77 @@
+package run
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/shaper"
+)
+
+// The hidden subcommands of the lab's own program.
+const (
+	// NodeCommand calls Serve on its standard input and output.
+	NodeCommand = "node"
+	// SweepCommand takes --keep-until and a folder, and calls Sweep on its standard input.
+	SweepCommand = "sweep"
+)
+
+// The lab writes JSON to a child's standard input: one setup, and then settings at every change.
+// The child writes reports to its standard output with gob, which is cheaper but would lose the
+// difference between a loss of zero and none.
+
+// setup is what stays the same for a child's life.
+type setup struct {
+	Node             int
+	Key              ident.Key
+	Layout           layout
+	Topology         *link.Topology
+	Zero             time.Time // of the clock
+	Folder           string
+	NetworkFile      string
+	LogFile          string
+	UpMbit, DownMbit float64
+	Classic          bool
+	SocketBuffer     int
+	MaxPacket        int
+	Settings         settings
+}
+
+// settings is what the lab changes in a running child.
+type settings struct {
+	State       plan.State
+	ClockOffset time.Duration
+	// Measuring is true from the start of measuring to the end of the drain.
+	Measuring bool
+}
+
+// report has one of its fields set.
+type report struct {
+	Saved *saved
+	Usage *usage
+}
+
+type saved struct {
+	At     time.Duration // on the common clock
+	Header block.Header
+}
+
+// usage is what a child did since its last usage. It comes often, because a child may be killed.
+type usage struct {
+	Measuring bool
+	Traffic   link.Counts
+	Handed    []handed
+	CPU       time.Duration
+	// The rest describes the host.
+	Shaper shaper.Health
+	Syncs  record.Histogram
+	Stall  time.Duration // how late this report is
+}
+
+type handed struct {
+	Block block.Ref
+	Depth int
+}

@@ -1,0 +1,126 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/cpu"
+	ps "github.com/shirou/gopsutil/v4/process"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+// Beyond these a host is named as a limit. Each is about where it begins to show in a block's latency.
+const (
+	lateLimit    check.Seconds = 0.020 // at p99
+	overdueLimit               = 0.01
+	lostLimit                  = 0.001
+	syncLimit    check.Seconds = 0.050 // at p99
+	busyLimit                  = 0.85  // at p95
+)
+
+// maxStall bounds what a stalled host adds to the checker's tolerance, so that it excuses no real delay.
+const maxStall = 500 * time.Millisecond
+
+// loadMeter gathers how well this machine keeps up.
+type loadMeter struct {
+	mu sync.Mutex
+	metered
+	childCPU time.Duration
+}
+
+// metered is the part of a loadMeter that outlives a crash.
+type metered struct {
+	Load   record.Load
+	Stall  time.Duration // the longest that a process was seen not to run
+	Unseen []record.Span
+}
+
+func (m *loadMeter) add(u *usage) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Load.Add(&record.Load{
+		Lateness: u.Shaper.Lateness, Overdue: u.Shaper.Overdue, Received: u.Shaper.Received, Lost: u.Shaper.Lost, Syncs: u.Syncs,
+	})
+	m.Stall, m.childCPU = max(m.Stall, u.Stall), m.childCPU+u.CPU
+}
+
+// read returns a copy.
+func (m *loadMeter) read() metered {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	copied := metered{Stall: m.Stall, Unseen: slices.Clone(m.Unseen)}
+	copied.Load.Add(&m.Load)
+	return copied
+}
+
+// gauge samples memory and processors every second until the end of the plan.
+func (l *Lab) gauge(ctx context.Context) {
+	_, _ = cpu.Percent(0, false) // later calls measure from here
+	then, used := time.Now(), ownCPU()
+	for l.now() < l.plan.End {
+		due := min(l.now()+time.Second, l.plan.End)
+		if !l.until(ctx, due) {
+			return
+		}
+		stall := l.now() - due
+		// The machine's own figure includes other programs; the lab's sees a limit on its processors.
+		machine, _ := cpu.Percent(0, false) // empty where the system does not tell
+		l.load.mu.Lock()
+		now, usedNow := time.Now(), ownCPU()+l.load.childCPU
+		busy := float64(usedNow-used) / float64(now.Sub(then)) / float64(runtime.NumCPU())
+		if len(machine) == 1 {
+			busy = max(busy, machine[0]/100)
+		}
+		l.load.Load.Busy, l.load.Stall = append(l.load.Load.Busy, float32(min(1, busy))), max(l.load.Stall, stall)
+		l.load.mu.Unlock()
+		then, used = now, usedNow
+		for _, m := range l.members {
+			m.weigh()
+		}
+	}
+}
+
+// weigh keeps the greatest resident size. The kernel's own peak will not do: a child inherits its parent's.
+func (m *member) weigh() {
+	p, _ := m.awake()
+	if p == nil {
+		return
+	}
+	if memory, err := (&ps.Process{Pid: int32(p.cmd.Process.Pid)}).MemoryInfo(); err == nil {
+		m.during(p, func(r *record.Recorder, _ time.Duration) { r.Cost.Memory = max(r.Cost.Memory, int64(memory.RSS)) })
+	}
+}
+
+// host describes this machine.
+func (l *Lab) host(m metered) record.Host {
+	estimate := l.sync.Estimate()
+	name := l.layout.Hosts[l.layout.Self].String()
+	if own, err := os.Hostname(); err == nil && l.options.Span == nil {
+		name = own
+	}
+	return record.Host{
+		Index: l.layout.Self, Name: name, ClockOffset: -estimate.Offset, ClockError: estimate.Error, ClockRoot: estimate.Root,
+		Load: m.Load, Limits: limits(check.SummarizeLoad(&m.Load)), Unseen: m.Unseen,
+	}
+}
+
+func limits(l check.HostLoad) (found []string) {
+	note := func(exceeded bool, format string, figure float64) {
+		if exceeded {
+			found = append(found, fmt.Sprintf(format, figure))
+		}
+	}
+	note(l.BusyP95 > busyLimit, "its processors were %.0f%% busy at p95", float64(l.BusyP95)*100)
+	note(l.LateP99 > lateLimit, "the shaper was %.0f ms late at p99", float64(l.LateP99)*1000)
+	note(l.Overdue > overdueLimit, "%.1f%% of datagrams took longer in transit than their modelled delay", l.Overdue*100)
+	note(l.Lost > lostLimit, "%.2f%% of the real packets to it were lost on the way or in a socket's buffer", l.Lost*100)
+	note(l.SyncP99 > syncLimit, "its disk took %.0f ms to sync at p99", float64(l.SyncP99)*1000)
+	return found
+}

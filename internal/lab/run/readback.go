@@ -1,0 +1,77 @@
+package run
+
+import (
+	"crypto/sha256"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+// readBuffers are large enough to empty a local socket in one call.
+var readBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+// bulk is a writer that io.Copy fills through a large buffer.
+type bulk struct{ io.Writer }
+
+func (b bulk) ReadFrom(r io.Reader) (int64, error) {
+	buffer := readBuffers.Get().(*[256 << 10]byte)
+	defer readBuffers.Put(buffer)
+	return io.CopyBuffer(b.Writer, r, buffer[:])
+}
+
+// hash fetches a block and returns the hash of the bytes that came.
+func (p *process) hash(b record.Block) (ident.Hash, error) {
+	digest := sha256.New()
+	err := p.client.Fetch(p.ctx, larkcast.BlockID(b), bulk{digest})
+	return ident.Hash(digest.Sum(nil)), err
+}
+
+// takeInventory reads blocks back, and records those that the node has as held at a time just past.
+// If the node dies meanwhile, nothing is recorded.
+func (m *member) takeInventory(p *process, at time.Duration, heads []larkcast.Head) {
+	var held []record.Block
+	claimed := m.claimed(heads)
+	for _, b := range claimed {
+		var err error
+		if b.Hash, err = p.hash(b); err == nil {
+			held = append(held, b)
+		} else if !refusal(err) {
+			return
+		}
+	}
+	if len(claimed) > 0 {
+		m.note(func(r *record.Recorder, _ time.Duration) { r.Holds(at, held) })
+	}
+}
+
+// claimed lists every block that the node ever saved or delivered, and without a hash every other
+// that its heads cover: it may have died between a sync and the news of it.
+func (m *member) claimed(heads []larkcast.Head) (blocks []record.Block) {
+	listed := map[record.Block]bool{}
+	claim := func(b record.Block) {
+		if !listed[b] {
+			blocks = append(blocks, b)
+			listed[b], listed[record.Block{Producer: b.Producer, Seq: b.Seq}] = true, true
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, save := range m.recorder.Saves {
+		claim(save.Block)
+	}
+	for _, e := range m.recorder.Stream {
+		if e.Kind == record.Delivery {
+			claim(e.Block)
+		}
+	}
+	for _, h := range heads {
+		for seq := max(1, h.First); seq <= min(max(h.Seq, h.Known), uint64(len(m.lab.plan.Slots))); seq++ {
+			claim(record.Block{Producer: h.Producer, Seq: seq})
+		}
+	}
+	return blocks
+}

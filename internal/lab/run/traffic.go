@@ -1,0 +1,115 @@
+package run
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/clock"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+const (
+	// bodyLead is how long before its slot a body is made, so that making it is not timed.
+	bodyLead = 200 * time.Millisecond
+	// confirmWait is how long one publish call waits before it reports the block as pending.
+	confirmWait = 3 * time.Second
+	// castEvery is the least time between two of a voter's calls. A busy voter's votes are batched,
+	// and the wait counts in their latency.
+	castEvery = 10 * time.Millisecond
+	maxBatch  = 256
+)
+
+// produce offers the node its slots from a time on. A slot does not wait for the one before.
+func (m *member) produce(ctx context.Context, from time.Duration) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for i, slot := range m.lab.plan.Slots {
+		if slot.Producer != m.index || slot.At < from {
+			continue
+		}
+		if !m.lab.until(ctx, slot.At-bodyLead) {
+			return
+		}
+		calls.Go(func() {
+			body := slot.Body()
+			sent := sha256.Sum256(body)
+			if !m.lab.until(ctx, slot.At) {
+				return
+			}
+			if p, ready := m.awake(); ready {
+				m.note(func(r *record.Recorder, now time.Duration) { r.Offered(now, i, sent) })
+				m.publish(ctx, p, i, body)
+			}
+		})
+	}
+}
+
+// publish calls until the block is confirmed or refused, or the node's life ends.
+func (m *member) publish(ctx context.Context, p *process, slot int, body []byte) {
+	for seq, again := uint64(larkcast.NextSeq), true; again; {
+		id, err := p.client.Publish(ctx, body, seq, confirmWait)
+		pending := errors.Is(err, larkcast.ErrPending)
+		m.note(func(r *record.Recorder, now time.Duration) {
+			if err == nil {
+				r.Confirmed(now, slot, record.Block(id))
+				return
+			}
+			if r.Refused(slot, err); pending {
+				r.Accepted(slot, record.Block(id))
+				seq = id.Seq
+			}
+		})
+		again = (pending || errors.Is(err, larkcast.ErrBusy)) && clock.Sleep(p.ctx, retryEvery)
+	}
+}
+
+// vote casts the node's votes from a time on.
+func (m *member) vote(ctx context.Context, from time.Duration) {
+	var due []plan.Vote
+	for v := range m.lab.schedule.Of(m.index) {
+		if v.At < from {
+			continue
+		}
+		if len(due) > 0 && (v.At > m.lab.now() || len(due) == maxBatch) {
+			next := m.lab.now() + castEvery
+			full := len(due) == maxBatch
+			if m.cast(due); !full {
+				m.lab.until(ctx, next)
+			}
+			due = due[:0]
+		}
+		if !m.lab.until(ctx, v.At) {
+			return
+		}
+		due = append(due, v)
+	}
+	m.cast(due)
+}
+
+// cast skips the votes of a node that is down or paused, and those of a call that its death cut short.
+func (m *member) cast(votes []plan.Vote) {
+	m.casting.Lock()
+	defer m.casting.Unlock()
+	p, _ := m.awake()
+	if p == nil || len(votes) == 0 {
+		return
+	}
+	payloads := make([][]byte, len(votes))
+	for i, v := range votes {
+		payloads[i] = m.lab.schedule.Payload(v.ID)
+	}
+	accepted, err := p.client.Vote(p.ctx, payloads...)
+	if err != nil && !refusal(err) {
+		return
+	}
+	m.note(func(r *record.Recorder, _ time.Duration) {
+		for i, v := range votes {
+			r.Cast(v, i < accepted)
+		}
+	})
+}

@@ -1,0 +1,153 @@
+package run
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/httpapi"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/clock"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/stream"
+)
+
+const (
+	// dialEvery is short, because a vote that arrives before its stream is open is not seen.
+	dialEvery   = 20 * time.Millisecond
+	retryEvery  = 100 * time.Millisecond
+	statusEvery = 3 * time.Second
+)
+
+// attend is the node's application for one life: it reads all that the node offers.
+func (m *member) attend(p *process) {
+	first, err := m.poll(p)
+	for ; err != nil; first, err = m.poll(p) {
+		if !clock.Sleep(p.ctx, dialEvery) {
+			return
+		}
+	}
+	if now := m.lab.now(); !m.lab.idle {
+		p.tasks.Go(func() { m.readVotes(p) })
+		p.tasks.Go(func() { m.follow(p) })
+		p.tasks.Go(func() { m.takeInventory(p, now, first.Heads) })
+	}
+	for {
+		wait := retryEvery
+		if _, ready := m.awake(); ready {
+			wait = statusEvery
+		}
+		if !clock.Sleep(p.ctx, wait) {
+			return
+		}
+		_, _ = m.poll(p) // a node that does not answer has died, and its watcher says so
+	}
+}
+
+// during is note for what is true only while this life lasts.
+func (m *member) during(p *process, f func(r *record.Recorder, now time.Duration)) {
+	m.note(func(r *record.Recorder, now time.Duration) {
+		if p.ctx.Err() == nil {
+			f(r, now)
+		}
+	})
+}
+
+// poll notes the node's readiness and counters.
+func (m *member) poll(p *process) (larkcast.Status, error) {
+	status, err := p.client.Status(p.ctx)
+	if err != nil {
+		return status, err
+	}
+	counters := map[env.Counter]uint64{}
+	for name, n := range status.Events {
+		counters[env.Counter(name)] = n
+	}
+	for cause, n := range status.Drops {
+		counters[env.Counter("drop_"+cause)] = n
+	}
+	m.during(p, func(r *record.Recorder, now time.Duration) {
+		r.Ready(now, status.Ready)
+		r.Cost.Peers = status.Peers.Connected
+		m.ready, p.counters = status.Ready, counters
+	})
+	return status, nil
+}
+
+func (m *member) readVotes(p *process) {
+	got := func(v larkcast.Vote) {
+		m.note(func(r *record.Recorder, now time.Duration) { r.GotVote(now, &v.Voter, v.Data) })
+	}
+	missed := func(n uint64) {
+		m.note(func(r *record.Recorder, _ time.Duration) {
+			r.AddCounters(map[env.Counter]uint64{"drop_vote_unread_by_lab": n})
+		})
+	}
+	for again := true; again; again = clock.Sleep(p.ctx, retryEvery) {
+		_ = p.client.Votes(p.ctx, nil, got, missed) // what a broken stream costs shows as votes not delivered
+	}
+}
+
+// follow reads the stream of blocks from the member's cursor, which moves only with the record.
+func (m *member) follow(p *process) {
+	for again := true; again; again = clock.Sleep(p.ctx, retryEvery) {
+		m.mu.Lock()
+		cursor := m.cursor
+		m.mu.Unlock()
+		err := p.client.Follow(p.ctx, cursor, func(e larkcast.Event) error { return m.commit(p, e) })
+		if gap, ok := errors.AsType[*larkcast.GapError](err); ok {
+			m.note(func(r *record.Recorder, now time.Duration) { r.Gap(now, gap.Producer, gap.First, gap.Last) })
+			return
+		}
+		if refusal(err) && !passing(err) {
+			m.fail(fmt.Errorf("following blocks: %w", err))
+			return
+		}
+	}
+}
+
+// refusal reports whether err is the node's answer, and not a broken connection.
+func refusal(err error) bool {
+	_, answered := errors.AsType[*httpapi.Problem](err)
+	return answered
+}
+
+// passing reports whether a refusal asks the client to try again.
+func passing(err error) bool {
+	return errors.Is(err, larkcast.ErrNotReady) || errors.Is(err, larkcast.ErrUnavailable) ||
+		errors.Is(err, larkcast.ErrBusy) || errors.Is(err, larkcast.ErrClosed)
+}
+
+// commit records one event together with its cursor.
+func (m *member) commit(p *process, e larkcast.Event) (err error) {
+	var (
+		at     = m.lab.now()
+		got    ident.Hash
+		origin stream.Cursor
+	)
+	switch e.Kind {
+	case larkcast.EventBlock:
+		got, err = p.hash(record.Block(e.Block.BlockID))
+	case larkcast.EventStart:
+		origin, err = stream.Parse(string(e.Cursor))
+	}
+	if err != nil {
+		return err
+	}
+	m.note(func(r *record.Recorder, _ time.Duration) {
+		switch e.Kind {
+		case larkcast.EventBlock:
+			r.Delivered(at, record.Block(e.Block.BlockID), got)
+		case larkcast.EventConflict:
+			r.Conflict(at, e.Conflict.Producer, e.Conflict.Seq, e.Conflict.ID)
+		case larkcast.EventStart:
+			for _, last := range origin {
+				r.StartsAt(at, last.Producer, last.Seq+1)
+			}
+		}
+		m.cursor = e.Cursor
+	})
+	return nil
+}

@@ -10,11 +10,12 @@ import (
 // Clock reads the time since an instant that all machines were told. It is safe for concurrent use.
 type Clock struct {
 	zero   int64 // Unix nanoseconds
+	wall   func() time.Time
 	offset atomic.Int64
 }
 
 // New returns a clock that reads zero at the given instant, and has no offset yet.
-func New(zero time.Time) *Clock { return &Clock{zero: zero.UnixNano()} }
+func New(zero time.Time) *Clock { return &Clock{zero: zero.UnixNano(), wall: time.Now} }
 
 // Now returns the corrected time. It steps, by little, when the offset changes.
 func (c *Clock) Now() time.Duration { return c.local() + c.Offset() }
@@ -25,4 +26,4 @@ func (c *Clock) Offset() time.Duration { return time.Duration(c.offset.Load()) }
 // SetOffset replaces the offset.
 func (c *Clock) SetOffset(d time.Duration) { c.offset.Store(int64(d)) }
 
-func (c *Clock) local() time.Duration { return time.Duration(time.Now().UnixNano() - c.zero) }
+func (c *Clock) local() time.Duration { return time.Duration(c.wall().UnixNano() - c.zero) }

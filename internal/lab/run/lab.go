@@ -192,7 +192,11 @@ func (l *Lab) prepare() (err error) {
 	for _, node := range l.plan.Bootstrap() {
 		network.Bootstrap = append(network.Bootstrap, l.layout.Address(node).String())
 	}
-	if err := durable.Replace(l.networkFile(), []byte(network.Text())); err != nil {
+	text, err := network.Text()
+	if err != nil {
+		return err
+	}
+	if err := durable.Replace(l.networkFile(), text); err != nil {
 		return err
 	}
 	l.gather()

@@ -39,13 +39,16 @@ type inbox struct {
 	flying   byTime
 	arrived  time.Duration // of the last packet to enter the downlink
 	downlink []*packet     // in order of delivery
-	serials  map[uint32]uint32
+	serials  map[uint32]serials
 
 	handed []*packet // the last batch, which the node may still be reading
 	batch  []wire.Datagram
 }
 
-func newInbox() inbox { return inbox{arrived: -never, serials: map[uint32]uint32{}} }
+// serials is the range of numbers in which a sender's missing envelopes have been counted.
+type serials struct{ first, last uint32 }
+
+func newInbox() inbox { return inbox{arrived: -never, serials: map[uint32]serials{}} }
 
 type byTime []*packet
 
@@ -104,16 +107,16 @@ func (s *Socket) open(now time.Duration, envelope []byte) {
 
 func (s *Socket) countSerial(h header) {
 	s.health.Received++
-	last, known := s.in.serials[h.from]
-	switch gap := int64(int32(h.serial - last)); {
+	seen, known := s.in.serials[h.from]
+	switch gap := int64(int32(h.serial - seen.last)); {
 	case !known || gap > maxSerialGap || gap < -maxSerialGap:
+		seen = serials{h.serial, h.serial}
 	case gap > 0:
-		s.health.Lost += gap - 1
-	default:
+		s.health.Lost, seen.last = s.health.Lost+gap-1, h.serial
+	case gap < 0 && int32(h.serial-seen.first) > 0:
 		s.health.Lost-- // it was overtaken, and counted as lost then
-		return
 	}
-	s.in.serials[h.from] = h.serial
+	s.in.serials[h.from] = seen
 }
 
 // setAlarm makes Read wake when the next packet is due, but not before earliest.

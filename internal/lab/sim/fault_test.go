@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/stream"
+)
+
+// hit returns a small plan in which one relay suffers a fault from 2.5 s on, between two blocks.
+func hit(f plan.Fault, settings ...string) (p *plan.Plan, node int) {
+	p = small(append([]string{"drain=20s"}, settings...)...)
+	f.At, f.Nodes = 2500*time.Millisecond, relays(p)[:1]
+	p.Faults = []plan.Fault{f}
+	return p, f.Nodes[0]
+}
+
+func TestASlowDiskDelaysEverySaveByItsSync(t *testing.T) {
+	const sync = 300 * time.Millisecond
+	p, node := hit(plan.Fault{Kind: scenario.SlowDisk, Fsync: sync}, "blocks.size=1000")
+	r, _ := simulateClean(t, p, Options{})
+	for i, save := range r.Nodes[node].Saves {
+		if slot := p.Slots[i]; (save.At-slot.At >= sync) != (slot.At > p.Faults[0].At) {
+			t.Errorf("the block of %v was saved at %v", slot.At, save.At)
+		}
+	}
+}
+
+func TestAPausedNodeOverflowsItsSocketAndCatchesUp(t *testing.T) {
+	p, node := hit(plan.Fault{Kind: scenario.Pause, For: 4 * second}, "blocks.size=400000", "votes.rate=0")
+	r, _ := simulateClean(t, p, Options{})
+	n := r.Nodes[node]
+	if n.Counters["drop_kernel"] == 0 || len(deliveries(n)) != len(p.Slots) {
+		t.Errorf("%d drops and %d deliveries", n.Counters["drop_kernel"], len(deliveries(n)))
+	}
+	wantSilence(t, n, p.Faults[0])
+}
+
+func TestAnApplicationMissesNothingAcrossAnOutage(t *testing.T) {
+	for _, f := range []plan.Fault{
+		{Kind: plan.AppCrash},
+		{Kind: plan.FullDisk},
+		{Kind: scenario.Kill, Disk: scenario.Old},
+		{Kind: scenario.Kill, Disk: scenario.Empty},
+	} {
+		f.For = 4 * second
+		p, node := hit(f, "votes.rate=0")
+		r, _ := simulateClean(t, p, Options{})
+		if got := len(deliveries(r.Nodes[node])); got != len(p.Slots) {
+			t.Errorf("%s %s: %d of %d blocks were delivered", f.Kind, f.Disk, got, len(p.Slots))
+		}
+		wantSilence(t, r.Nodes[node], p.Faults[0])
+	}
+}
+
+func wantSilence(t *testing.T, n *record.Node, f plan.Fault) {
+	t.Helper()
+	for _, e := range n.Stream {
+		if e.At > f.At && e.At < f.Until() {
+			t.Errorf("a %s was delivered at %v, during the %s", e.Kind, e.At, f.Kind)
+		}
+	}
+}
+
+func TestARestartFindsTheDiskThatThePlanNames(t *testing.T) {
+	for disk, want := range map[scenario.Disk]int{scenario.Keep: 4, scenario.Old: 1, scenario.Empty: 0} {
+		p, node := hit(plan.Fault{Kind: scenario.Kill, For: second, Disk: disk}, "votes.rate=0")
+		r, _ := simulateClean(t, p, Options{})
+		if got := len(r.Nodes[node].Inventories[0].Blocks); got != want {
+			t.Errorf("the %s disk holds %d blocks, want %d", disk, got, want)
+		}
+	}
+}
+
+func TestAnAmbushTearsSavesAndLosesNoBlock(t *testing.T) {
+	p := small("nodes=20", "drain=20s", "votes.rate=0")
+	p.Faults = []plan.Fault{{At: 2500 * time.Millisecond, For: 2 * second, Kind: scenario.PowerLoss, Nodes: relays(p)}}
+	tornRecords := func(ambush time.Duration) (count int) {
+		simulateClean(t, p, Options{Ambush: ambush, Inspect: func(n *Node) {
+			if n.Store().Stats().DroppedBytes > 0 {
+				count++
+			}
+		}})
+		return count
+	}
+	if idle, saving := tornRecords(0), tornRecords(second); idle != 0 || saving == 0 {
+		t.Errorf("%d nodes found a torn record after losing power while idle, and %d while saving", idle, saving)
+	}
+}
+
+type forgetfulFS struct{ store.FS }
+
+type forgetfulFile struct{ store.File }
+
+func (d forgetfulFS) Append(name string) (store.File, error) {
+	f, err := d.FS.Append(name)
+	return forgetfulFile{f}, err
+}
+
+func (forgetfulFile) Sync() error { return nil }
+
+func TestPowerLossExposesASkippedSync(t *testing.T) {
+	p := small("drain=20s", "votes.rate=0")
+	p.Faults = []plan.Fault{{At: 5500 * time.Millisecond, For: second, Kind: scenario.PowerLoss, Nodes: relays(p)}}
+	simulateClean(t, p, Options{})
+	_, verdict := simulate(t, p, Options{WrapFS: func(_ int, disk store.FS) store.FS { return forgetfulFS{disk} }})
+	if verdict.Broken[check.SavedLost] == 0 {
+		t.Errorf("the broken rules are %v", verdict.Broken)
+	}
+}
+
+type hastyClient struct{ Client }
+
+func (c hastyClient) Follow(after stream.Cursor) Follower {
+	return c.Client.Follow(after.Advance(store.Position{Producer: after[0].Producer, Seq: after[0].Seq + 1}))
+}
+
+func TestAnApplicationCrashExposesACursorThatIsOffByOne(t *testing.T) {
+	p, _ := hit(plan.Fault{Kind: plan.AppCrash, For: second}, "votes.rate=0")
+	_, verdict := simulate(t, p, Options{WrapClient: func(_ int, c Client) Client { return hastyClient{c} }})
+	if verdict.Broken[check.OutOfOrder] == 0 {
+		t.Errorf("the broken rules are %v", verdict.Broken)
+	}
+}
+
+func TestAProducerRepeatsThePublishThatItsCrashCutShort(t *testing.T) {
+	p := small("drain=20s", "votes.rate=0", "blocks.producers=1")
+	producer := p.Slots[0].Producer
+	p.Faults = []plan.Fault{{At: 2*second + time.Microsecond, For: 2 * second, Kind: scenario.Kill, Disk: scenario.Empty, Nodes: []int{producer}}}
+	r, _ := simulateClean(t, p, Options{})
+	for i, publish := range r.Nodes[producer].Publishes {
+		cutShort := publish.At == 2*second
+		if !publish.Confirmed || publish.Answer.Seq != uint64(i+1) || cutShort && publish.ConfirmedAt < 4*second {
+			t.Errorf("publish %d is %+v", i+1, publish)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package larkcast
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/chain"
+)
+
+func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
+	healthy := func() *Status {
+		return &Status{
+			UptimeSeconds: 100, Peers: PeerStatus{Contacts: 30}, Drops: map[string]uint64{"kernel_receive": 7},
+			Traffic:      TrafficStatus{UpMbit: 10, DownMbit: 100, QueuedBytes: map[string]uint64{}},
+			BlockLatency: Histogram{Count: 5, BoundsSeconds: []float64{lateBlock}, Within: []uint64{4}},
+		}
+	}
+	for _, c := range []struct {
+		want   string
+		why    chain.Reason
+		change func(*Status)
+	}{
+		{"", "", func(*Status) {}}, // old drops and an old late block are no news
+		{"no_peers", chain.CutOff, func(s *Status) { s.Peers.Silent = 30 }},
+		{"catching_up", chain.Behind, func(*Status) {}},
+		{"not_ready cannot_save", chain.CannotSave, func(s *Status) { s.Disk.Error = "no room" }},
+		{"alone", "", func(s *Status) { s.Peers.Contacts = 0 }},
+		{"nat", "", func(s *Status) { s.Peers.Reach = "nat" }},
+		{"slow_uplink", "", func(s *Status) { s.Traffic.QueuedBytes["live"] = 2e6 }},
+		{"late slow_disk", "", func(s *Status) { s.BlockLatency.Count, s.Disk.WriteSeconds = 6, 2 }},
+		{"late slow_downlink", "", func(s *Status) {
+			s.BlockLatency.Count, s.Disk.SavedBlocks, s.Disk.SavedBytes, s.Traffic.DownMbit = 6, 1, 1.5e6, 5
+		}},
+		{"small_buffer busy_cpu", "", func(s *Status) { s.Drops["kernel_receive"], s.Drops["receive_queue"] = 8, 1 }},
+		{"clock", "", func(s *Status) { s.Drops["vote_outside_window"] = 500 }},
+		{"", "", func(s *Status) { s.Drops["vote_outside_window"], s.Votes.Delivered = 500, 9000 }},
+	} {
+		now := healthy()
+		c.change(now)
+		var codes []string
+		for _, note := range diagnose(now, healthy(), c.why) {
+			codes = append(codes, note.Code)
+		}
+		if got := strings.Join(codes, " "); got != c.want {
+			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}

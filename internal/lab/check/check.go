@@ -62,7 +62,9 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 	c.checkVotes()
 	c.sumCosts()
 	c.describeHosts()
-	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
+	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int {
+		return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Rule, b.Rule))
+	})
 	return c.result, nil
 }
 

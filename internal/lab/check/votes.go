@@ -35,12 +35,8 @@ func (c *checker) checkVotes() {
 	b := &ballot{checker: c, schedule: c.plan.Schedule()}
 	b.accepted, b.promised = b.between(0, 0), b.between(-plan.Forever, plan.Forever)
 	for i, phase := range c.plan.Votes.Phases {
-		until := c.plan.Duration
-		if i+1 < len(c.plan.Votes.Phases) {
-			until = c.plan.Votes.Phases[i+1].From
-		}
 		if phase.Rate > promisedVoteRate {
-			b.promised.remove(b.between(phase.From-deadline, until+deadline))
+			b.promised.remove(b.between(phase.From-deadline, c.plan.PhaseEnd(i)+deadline))
 		}
 	}
 	for _, n := range c.nodes {

@@ -25,7 +25,7 @@ type draft struct {
 func (b builder) drawFaults() {
 	drafts := b.churn()
 	for i := range b.s.Events {
-		if e := &b.s.Events[i]; e.Do != scenario.VoteRate {
+		if e := &b.s.Events[i]; e.Do != scenario.VoteRate && e.At.Duration < b.End {
 			drafts = append(drafts, draft{faultOf(e), e, b.rand(fmt.Sprint("event ", i))})
 		}
 	}

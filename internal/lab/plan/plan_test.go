@@ -174,3 +174,30 @@ func BenchmarkNew10000(b *testing.B) {
 		build(b, "larkspur", 10_000)
 	}
 }
+
+// FuzzNew holds that every scenario which passes validation has a plan.
+func FuzzNew(f *testing.F) {
+	const base = "nodes=5\nduration='9s'\nwarmup='2s'\nblocks={size=[1,9],interval='2s',producers=9}\n" +
+		"votes={rate=9,size=2,spread='1s'}\nchurn={per_hour=900}\nlink=[{name='a',share=1,up_mbit=1,down_mbit=1,nat=1}]\n"
+	f.Add([]byte(base))
+	f.Add([]byte(base + "event=[{at='1s',for='2s',do='join',share=2,prefix='01'},{at='2s',do='votes',rate=0},{do='kill',role='bootstrap'}]"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		s, err := scenario.Parse("fuzz", text)
+		if err != nil || s.Nodes > 50 || s.Warmup.Duration+s.Duration.Duration > time.Minute || s.Churn.PerHour > 1000 ||
+			slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Share != nil && *e.Share > 2 || len(e.Prefix) > 4 }) {
+			return // refused, or too large to try quickly
+		}
+		p, err := plan.New(s)
+		if err != nil || len(p.Slots) == 0 || len(p.Bootstrap()) == 0 {
+			t.Fatal(p, err)
+		}
+		if !slices.IsSortedFunc(p.Actions(), func(a, b plan.Action) int { return int(a.At - b.At) }) {
+			t.Error("actions are out of order")
+		}
+		for votes, id := p.Schedule(), 1; id < votes.Len(); id++ {
+			if votes.Vote(id).At < votes.Vote(id-1).At {
+				t.Fatal("votes are out of order")
+			}
+		}
+	})
+}

@@ -26,6 +26,14 @@ type Phase struct {
 	Rate float64 // votes a second, over all voters
 }
 
+// PhaseEnd returns when the votes' phase i gives way to the next.
+func (p *Plan) PhaseEnd(i int) time.Duration {
+	if i+1 < len(p.Votes.Phases) {
+		return p.Votes.Phases[i+1].From
+	}
+	return p.Duration
+}
+
 // Vote is one vote to cast. It is skipped if its voter is down or paused.
 type Vote struct {
 	ID    int // its place among all votes, which are in order of time
@@ -70,11 +78,7 @@ func (p *Plan) Schedule() *Schedule {
 	}
 	turns := zipf(len(voters), v.Skew)
 	for i, phase := range v.Phases {
-		until := p.Duration
-		if i+1 < len(v.Phases) {
-			until = v.Phases[i+1].From
-		}
-		for n := range int(math.Ceil((until - phase.From).Seconds() * phase.Rate)) {
+		for n := range int(math.Ceil((p.PhaseEnd(i) - phase.From).Seconds() * phase.Rate)) {
 			at := v.squeeze(phase.From + time.Duration(float64(n)*float64(time.Second)/phase.Rate))
 			voter := voters[turns.draw(r)]
 			s.votes = append(s.votes, scheduled{max(at, -p.Warmup), int32(voter), int32(len(s.byVoter[voter]))})

@@ -61,7 +61,11 @@ func newChart(title string, height float64, legend ...key) *chart {
 		if x+width > chartWidth && x > plotLeft {
 			x, y = plotLeft, y+legendLine
 		}
-		c.line(k.stroke, point{x, y - 4}, point{x + 18, y - 4})
+		if k.Round {
+			c.dots(k.stroke, point{x + 14, y - 4})
+		} else {
+			c.line(k.stroke, point{x, y - 4}, point{x + 18, y - 4})
+		}
 		c.text(point{x + 24, y}, "start", ink, k.name)
 		x += width
 	}
@@ -70,6 +74,8 @@ func newChart(title string, height float64, legend ...key) *chart {
 	c.Height = c.bottom + axisRoom
 	return c
 }
+
+func dot(colour string) stroke { return stroke{Colour: colour, Width: 6, Round: true} }
 
 func (c *chart) line(s stroke, points ...point) { c.draw(s, points, "L%.1f %.1f") }
 
@@ -98,7 +104,7 @@ func (c *chart) text(at point, anchor, colour, text string) {
 // xAxis draws an axis under the plot and returns where values lie along it.
 func (c *chart) xAxis(s scale, left float64, title string) func(float64) float64 {
 	at := func(v float64) float64 { return left + s.share(v)*(plotRight-left) }
-	for _, v := range s.ticks() {
+	for _, v := range s.ticks(9) {
 		c.line(stroke{Colour: grid, Width: 1}, point{at(v), c.top}, point{at(v), c.bottom})
 		c.text(point{at(v), c.bottom + 16}, "middle", faint, s.name(v))
 	}
@@ -109,7 +115,7 @@ func (c *chart) xAxis(s scale, left float64, title string) func(float64) float64
 // yAxis draws an axis up from bottom and returns where values lie along it.
 func (c *chart) yAxis(s scale, bottom float64) func(float64) float64 {
 	at := func(v float64) float64 { return bottom - s.share(v)*(bottom-c.top) }
-	for _, v := range s.ticks() {
+	for _, v := range s.ticks(6) {
 		c.line(stroke{Colour: grid, Width: 1}, point{plotLeft, at(v)}, point{plotRight, at(v)})
 		c.text(point{plotLeft - 6, at(v) + 4}, "end", faint, s.name(v))
 	}
@@ -137,7 +143,8 @@ func (s scale) name(v float64) string {
 	return strconv.FormatFloat(math.Round(v*1e6)/1e6, 'f', -1, 64) + s.unit
 }
 
-func (s scale) ticks() (ticks []float64) {
+// ticks returns round values, which on a linear scale make at most so many steps.
+func (s scale) ticks(steps float64) (ticks []float64) {
 	if s.log {
 		for v := roundUp(s.low); v <= s.high; v = roundUp(v * 1.5) {
 			ticks = append(ticks, v)
@@ -146,7 +153,7 @@ func (s scale) ticks() (ticks []float64) {
 	}
 	step := s.step
 	if step == 0 {
-		step = roundUp((s.high - s.low) / 9)
+		step = roundUp((s.high - s.low) / steps)
 	}
 	for i := int(math.Ceil(s.low / step)); float64(i)*step <= s.high+step/1e6; i++ {
 		ticks = append(ticks, float64(i)*step)

@@ -1,9 +1,11 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -54,17 +56,10 @@ const maxFaultRows = 24
 
 // timeline draws each block's latency above the faults of its time.
 func timeline(r *check.Result) *chart {
-	var events, churn []plan.Fault
-	for _, f := range r.Plan.Faults {
-		if f.Churn {
-			churn = append(churn, f)
-		} else if f.At < r.Plan.End && len(events) < maxFaultRows {
-			events = append(events, f)
-		}
-	}
+	events, churn := episodes(r.Plan)
 	const height = 150
-	p50, p95 := key{"a block's p50", stroke{Colour: colour(4), Width: 6}}, key{"its p95", stroke{Colour: ink, Width: 6}}
-	missed := key{"p95 of a block that a node missed", stroke{Colour: warning, Width: 6}}
+	p50, p95 := key{"a block's p50", dot(colour(4))}, key{"its p95", dot(ink)}
+	missed := key{"p95, with a miss", dot(warning)}
 	rows := len(events) + min(1, len(churn))
 	c := newChart("Blocks and faults over time", height+8+(rowHeight+6)*float64(rows), p50, p95, missed, limitKey)
 	x := c.xAxis(scale{high: r.Plan.End.Seconds(), unit: " s"}, plotLeft, "time from the start of measuring")
@@ -92,20 +87,47 @@ func timeline(r *check.Result) *chart {
 		c.text(point{max(plotLeft, min(from, plotRight-letterWidth*float64(len(text)))), row - 13}, "start", ink, text)
 		return row - 6
 	}
-	for _, f := range events {
-		from := x(f.At.Seconds())
-		y := caption(from, describe(&f))
-		c.line(stroke{Colour: colour(5), Width: 6}, point{from, y}, point{max(from+2, x(f.Until().Seconds())), y})
+	for _, e := range events {
+		from := x(e.from.Seconds())
+		y := caption(from, e.text)
+		c.line(stroke{Colour: colour(5), Width: 6}, point{from, y}, point{max(from+2, x(e.to.Seconds())), y})
 	}
 	if len(churn) > 0 {
 		y := caption(plotLeft, "churn: "+plural(len(churn), "node")+" left or joined")
 		var points []point
-		for _, f := range churn {
-			points = append(points, point{x(f.At.Seconds()), y})
+		for _, at := range churn {
+			points = append(points, point{x(at.Seconds()), y})
 		}
 		c.dots(stroke{Colour: colour(5), Width: 4}, points...)
 	}
 	return c
+}
+
+// episode is one row of a timeline.
+type episode struct {
+	from, to time.Duration
+	text     string
+}
+
+// episodes returns a plan's events in order, and the times of its churn.
+func episodes(p *plan.Plan) (events []episode, churn []time.Duration) {
+	for _, f := range p.Faults {
+		if f.Churn {
+			churn = append(churn, f.At)
+		} else if f.At < p.End {
+			events = append(events, episode{f.At, f.Until(), describe(&f)})
+		}
+	}
+	for i, phase := range p.Votes.Phases {
+		if phase.Rate != p.Votes.Phases[0].Rate {
+			events = append(events, episode{phase.From, p.PhaseEnd(i), fmt.Sprintf("votes: %v a second", phase.Rate)})
+		}
+	}
+	slices.SortStableFunc(events, func(a, b episode) int { return cmp.Compare(a.from, b.from) })
+	if more := len(events) - maxFaultRows; more > 0 {
+		events = append(events[:maxFaultRows], episode{events[maxFaultRows].from, p.End, plural(more, "more event")})
+	}
+	return events, churn
 }
 
 func describe(f *plan.Fault) string {
@@ -128,10 +150,10 @@ func spread(r *check.Result) *chart {
 	b := r.PerBlock[r.Spread.Block]
 	var legend []key
 	for i, class := range r.Plan.Classes {
-		legend = append(legend, key{printable(class.Name), stroke{Colour: colour(i), Width: 6}})
+		legend = append(legend, key{printable(class.Name), dot(colour(i))})
 	}
 	origin := key{"producer", stroke{Colour: ink, Width: 1.5, Dashed: true}}
-	c := newChart(fmt.Sprintf("The median block, published at %.0f s, spreads over the ID space", b.At), 230, append(legend, origin)...)
+	c := newChart(fmt.Sprintf("A typical block (at %.0f s) over the ID space", b.At), 230, append(legend, origin)...)
 	high := 0.01
 	for _, a := range arrivals {
 		if a.Latency != check.Never {

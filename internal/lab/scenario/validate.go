@@ -59,7 +59,7 @@ func (s *Scenario) Validate() error {
 	joining, voting := 0.0, s.Votes.Rate > 0
 	for i := range s.Events {
 		e, at := &s.Events[i], fmt.Sprintf("event %d: ", i+1)
-		within(&v, at+"at", e.At.Duration, 0, s.Duration.Duration+s.Drain.Duration)
+		within(&v, at+"at", e.At.Duration, 0, maxTime)
 		within(&v, at+"for", e.For.Duration, 0, maxTime)
 		v.among(at+"link", links, e.Link...)
 		v.among(at+"region", regions, e.Region...)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ const (
 	realNodes = 32
 	// heapPerNode is about what the heap grows to for each node, garbage included.
 	heapPerNode = 1500 << 10
+	// evenNodes is the size of network whose garbage may grow as large as its live heap.
+	evenNodes = 5000
 	// maxHugeNodes bounds the address space that is reserved for huge pages.
 	maxHugeNodes = 10_000
 	// progressEvery is the real time between two lines of progress.
@@ -63,7 +66,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	if c.Workers > 0 { // the garbage collector is to keep to them too
 		runtime.GOMAXPROCS(min(int(c.Workers), runtime.NumCPU()))
 	}
-	preferHugePages(min(len(p.Nodes), maxHugeNodes) * heapPerNode)
+	tuneHeap(len(p.Nodes))
 	stopProfile, writeHeap, err := c.profiles()
 	if err != nil {
 		return err
@@ -87,6 +90,14 @@ func (c *simCommand) Run(ctx context.Context) error {
 	}
 	result.Record.Scenario, result.Record.Strategy = s, c.Strategy
 	return c.finish(p, result.Record)
+}
+
+// tuneHeap trades memory for speed in a small run, and the other way in a large one. GOGC overrides it.
+func tuneHeap(nodes int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(min(max(100*evenNodes/nodes, 25), 200))
+	}
+	preferHugePages(min(nodes, maxHugeNodes) * heapPerNode)
 }
 
 func (c *simCommand) logs(nodes int) (func(int) slog.Handler, error) {

@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/shred"
 	"github.com/larkcast/larkcast/internal/suite"
 	"github.com/larkcast/larkcast/internal/udp"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -108,4 +111,80 @@ func BenchmarkCostSocket(b *testing.B) {
 			}
 		})
 	}
+}
+
+func BenchmarkCostSign(b *testing.B) {
+	for s, message := suite.Real(), make([]byte, 200); b.Loop(); {
+		s.Sign(costKey, message)
+	}
+}
+
+func shakeHands(a, b session.Identity) (initiator, responder session.Handshake) {
+	initiator, responder = a.Handshake(true), b.Handshake(false)
+	must(0, responder.Read(must(initiator.Write(nil))))
+	must(0, initiator.Read(must(responder.Write(nil))))
+	must(0, responder.Read(must(initiator.Write(nil))))
+	return initiator, responder
+}
+
+func identity() session.Identity {
+	return session.Noise().Identity(costKey, nil, rand.NewChaCha8([32]byte{}))
+}
+
+// BenchmarkCostHandshake times both sides.
+func BenchmarkCostHandshake(b *testing.B) {
+	for one, other := identity(), identity(); b.Loop(); {
+		shakeHands(one, other)
+	}
+}
+
+// BenchmarkCostShred times the cryptography and encoding of a full datagram, which stand-ins skip.
+func BenchmarkCostShred(b *testing.B) {
+	initiator, responder := shakeHands(identity(), identity())
+	out, in := initiator.Cipher(), responder.Cipher()
+	m, buf := &wire.Shred{Data: make([]byte, block.MaxShred)}, make([]byte, 0, wire.MaxDatagram)
+	b.Run("out", func(b *testing.B) {
+		for b.Loop() {
+			out.Seal(session.Header{}, m, buf)
+		}
+	})
+	b.Run("in", func(b *testing.B) {
+		for d := out.Seal(session.Header{}, m, buf); b.Loop(); {
+			shred.DigestOf(must(in.Open(session.Header{}, d)).(*wire.Shred).Data)
+		}
+	})
+}
+
+// BenchmarkCostProtocol times the rest of a datagram's sending and receiving. The network is small
+// enough to stay in the cache, as one real node does. The simulator's own work is included.
+func BenchmarkCostProtocol(b *testing.B) {
+	p := small("warmup=0s", "duration=60s", "drain=1s", "blocks.size=1500000", "blocks.interval=3s", "votes.rate=0", "nodes=30")
+	var datagrams int64
+	for b.Loop() {
+		for _, n := range must(Run(b.Context(), p, Options{Workers: 1})).Record.Nodes {
+			datagrams += n.Traffic.Packets
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(datagrams), "ns/datagram")
+}
+
+// BenchmarkCostWake times a datagram from its sending until an idle goroutine has it from the reader.
+func BenchmarkCostWake(b *testing.B) {
+	s := must(udp.Listen("127.0.0.1:0", 0))
+	defer s.Close()
+	read := make(chan struct{})
+	go func() {
+		for _, err := s.Read(); err == nil; _, err = s.Read() {
+			read <- struct{}{}
+		}
+	}()
+	var waited time.Duration
+	for b.Loop() {
+		time.Sleep(time.Millisecond)
+		sent := time.Now()
+		s.Write([]wire.Datagram{{Addr: s.Addr(), Size: 1, Bytes: []byte{0}}})
+		<-read
+		waited += time.Since(sent)
+	}
+	b.ReportMetric(float64(waited)/float64(b.N), "ns/wake")
 }

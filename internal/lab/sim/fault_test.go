@@ -35,8 +35,8 @@ func TestAPausedNodeOverflowsItsSocketAndCatchesUp(t *testing.T) {
 	p, node := hit(plan.Fault{Kind: scenario.Pause, For: 4 * second}, "blocks.size=400000", "votes.rate=0")
 	r, _ := simulateClean(t, p, Options{})
 	n := r.Nodes[node]
-	if n.Counters["drop_kernel"] == 0 || len(deliveries(n)) != len(p.Slots) {
-		t.Errorf("%d drops and %d deliveries", n.Counters["drop_kernel"], len(deliveries(n)))
+	if n.Counters["drop_kernel"] == 0 || deliveries(n) != len(p.Slots) {
+		t.Errorf("%d drops and %d deliveries", n.Counters["drop_kernel"], deliveries(n))
 	}
 	wantSilence(t, n, p.Faults[0])
 }
@@ -51,11 +51,20 @@ func TestAnApplicationMissesNothingAcrossAnOutage(t *testing.T) {
 		f.For = 4 * second
 		p, node := hit(f, "votes.rate=0")
 		r, _ := simulateClean(t, p, Options{})
-		if got := len(deliveries(r.Nodes[node])); got != len(p.Slots) {
+		if got := deliveries(r.Nodes[node]); got != len(p.Slots) {
 			t.Errorf("%s %s: %d of %d blocks were delivered", f.Kind, f.Disk, got, len(p.Slots))
 		}
 		wantSilence(t, r.Nodes[node], p.Faults[0])
 	}
+}
+
+func deliveries(n *record.Node) (count int) {
+	for _, e := range n.Stream {
+		if e.Kind == record.Delivery {
+			count++
+		}
+	}
+	return count
 }
 
 func wantSilence(t *testing.T, n *record.Node, f plan.Fault) {

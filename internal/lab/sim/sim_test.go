@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -96,42 +95,19 @@ func TestAnotherSeedGivesAnotherRun(t *testing.T) {
 	}
 }
 
-// Signatures and parity differ between the modes, and with them a block's ref and a vote's ID, so the
-// two runs need not take the same paths. They must end with the same.
-func TestStandInsDeliverWhatRealCryptographyDoes(t *testing.T) {
-	p := small("drain=15s")
-	nodes := relays(p)
-	p.Faults = []plan.Fault{
-		{At: second, Kind: scenario.Corrupt, Nodes: p.Bootstrap()[:1]},
-		{At: 2500 * time.Millisecond, For: 3 * second, Kind: scenario.Kill, Disk: scenario.Empty, Nodes: nodes[:1]},
+func TestStandInsGiveTheRecordThatRealCryptographyDoes(t *testing.T) {
+	p := stormy()
+	p.Faults = append(p.Faults, plan.Fault{At: 7 * second, Kind: scenario.Corrupt, Nodes: p.Bootstrap()[:1]})
+	actual, figures := simulate(t, p, Options{Real: true, Ambush: second})
+	if figures.Samples == 0 || figures.Counters["drop_forged_shred"] == 0 || figures.Counters["drop_vote_forged"] == 0 {
+		t.Errorf("the run proves too little: %d samples, and the counters %v", figures.Samples, figures.Counters)
 	}
-	actual, actualFigures := simulateClean(t, p, Options{Real: true})
-	standIn, standInFigures := simulateClean(t, p, Options{})
+	standIn, _ := simulate(t, p, Options{Ambush: second})
 	for i := range p.Nodes {
-		got, want := deliveries(standIn.Nodes[i]), deliveries(actual.Nodes[i])
-		if len(want) != len(p.Slots) || !slices.Equal(got, want) {
-			t.Errorf("node %d got %d blocks with stand-ins and %d without, or other ones", i, len(got), len(want))
-		}
-		if len(actual.Nodes[i].History) == 0 && !bytes.Equal(standIn.Nodes[i].Votes.Got, actual.Nodes[i].Votes.Got) {
-			t.Errorf("node %d got other votes with stand-ins", i)
+		if !reflect.DeepEqual(standIn.Nodes[i], actual.Nodes[i]) {
+			t.Errorf("node %d has another record with stand-ins", i)
 		}
 	}
-	for _, figures := range []*check.Result{actualFigures, standInFigures} {
-		if figures.Counters["drop_forged_shred"] == 0 {
-			t.Error("no altered shred was caught")
-		}
-	}
-}
-
-// deliveries returns what a node's application got, by producer and then in the order of delivery.
-func deliveries(n *record.Node) (events []record.Event) {
-	for _, e := range n.Stream {
-		if e.At = 0; e.Kind == record.Delivery {
-			events = append(events, e)
-		}
-	}
-	slices.SortStableFunc(events, func(a, b record.Event) int { return a.Producer.Compare(b.Producer) })
-	return events
 }
 
 func TestANetworkWithoutDelayRuns(t *testing.T) {

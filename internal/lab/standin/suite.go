@@ -3,11 +3,8 @@ package standin
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/binary"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
+	"sync/atomic"
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/ident"
@@ -16,13 +13,22 @@ import (
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
-// Suite is one suite.Suite for all the nodes of a simulation. It hashes and cuts up each block once,
-// and then recognises the body and its shreds by their addresses. Bytes at any other address are
-// judged by their content, so altered data fails as it does with the real suite. It keeps every
-// body that it has encoded, and needs messages to be passed by reference.
+// keptCoded is how many bytes of the latest blocks keep their parity in memory.
+const keptCoded = 128 << 20
+
+// Suite is one suite.Suite for all the nodes of a simulation. It really hashes, encodes and signs each
+// block and vote, once, and from then on recognises the results, mostly by their addresses. What it
+// does not recognise goes to the real suite, so every answer is the real one. It keeps every body
+// that it has encoded.
 type Suite struct {
+	actual suite.Suite
 	hashes sync.Map // place to ident.Hash
 	blocks sync.Map // name to *known
+	signed sync.Map // signature to struct{}
+
+	mu         sync.Mutex
+	recent     []*known // those that are still coded, oldest first
+	recentSize int
 }
 
 var _ suite.Suite = (*Suite)(nil)
@@ -47,50 +53,57 @@ type name struct {
 
 type known struct {
 	body  []byte
-	coded *shred.Coded
+	coded atomic.Pointer[shred.Coded] // nil once the block is old
+}
+
+type signature struct {
+	key     ident.Key
+	sig     block.Signature
+	message string
 }
 
 // NewSuite returns a suite that knows no block yet.
-func NewSuite() *Suite { return new(Suite) }
+func NewSuite() *Suite { return &Suite{actual: suite.Real()} }
 
 // Sum implements suite.Suite.
 func (s *Suite) Sum(body []byte) ident.Hash {
 	if hash, ok := s.hashes.Load(placeOf(body)); ok {
 		return hash.(ident.Hash)
 	}
-	return sha256.Sum256(body)
+	return s.actual.Sum(body)
 }
 
-// Encode implements suite.Suite. A parity shred is a stretch of the body, so that it takes no memory.
+// Encode implements suite.Suite.
 func (s *Suite) Encode(body []byte, beta int) *shred.Coded {
-	n := name{s.Sum(body), beta}
-	if k, ok := s.blocks.Load(n); ok {
-		return k.(*known).coded
-	}
-	l := block.LayoutOf(len(body), beta)
-	whole := body
-	if len(whole) < l.ShredSize {
-		whole = append(make([]byte, 0, l.ShredSize), body...)[:l.ShredSize]
-	}
-	shreds := make([][]byte, l.Total)
-	for i := range shreds {
-		if i < l.Data {
-			shreds[i] = l.DataShred(body, i)
-		} else {
-			shreds[i] = whole[i%(len(whole)-l.ShredSize+1):][:l.ShredSize]
-		}
-	}
+	n, k, coded := name{s.Sum(body), beta}, &known{body: body}, s.actual.Encode(body, beta)
+	k.coded.Store(coded)
 	s.hashes.Store(placeOf(body), n.hash)
-	k, _ := s.blocks.LoadOrStore(n, &known{body, shred.Commit(l, shreds)})
-	return k.(*known).coded
+	s.blocks.Store(n, k)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent, s.recentSize = append(s.recent, k), s.recentSize+len(body)
+	for s.recentSize > keptCoded {
+		s.recent[0].coded.Store(nil)
+		s.recent, s.recentSize = s.recent[1:], s.recentSize-len(s.recent[0].body)
+	}
+	return coded
+}
+
+// find returns what is known of a header's block. The shreds are none if it is old.
+func (s *Suite) find(h *block.Header) (body []byte, coded *shred.Coded) {
+	if found, ok := s.blocks.Load(name{h.Hash, int(h.Beta)}); ok && len(found.(*known).body) == int(h.Size) {
+		body, coded = found.(*known).body, found.(*known).coded.Load()
+	}
+	if coded == nil {
+		coded = new(shred.Coded)
+	}
+	return body, coded
 }
 
 // Digester implements suite.Suite.
 func (s *Suite) Digester(h *block.Header) shred.Digester {
-	coded := new(shred.Coded)
-	if k, ok := s.blocks.Load(name{h.Hash, int(h.Beta)}); ok {
-		coded = k.(*known).coded
-	}
+	_, coded := s.find(h)
 	return func(index int, data []byte) block.Digest {
 		if index < len(coded.Shreds) && placeOf(data) == placeOf(coded.Shreds[index]) {
 			return coded.Digest(index)
@@ -99,71 +112,72 @@ func (s *Suite) Digester(h *block.Header) shred.Digester {
 	}
 }
 
-// Rebuild implements suite.Suite. Like the real decoder, it uses the parity only if a data shred is
-// missing, and fails if any shred that it uses is wrong.
+// Rebuild implements suite.Suite. It skips the decoding if all the shreds are the block's own.
 func (s *Suite) Rebuild(h *block.Header, shreds [][]byte) ([]byte, bool) {
-	found, ok := s.blocks.Load(name{h.Hash, int(h.Beta)})
-	if !ok {
-		return nil, false
+	body, coded := s.find(h)
+	if body == nil {
+		return s.actual.Rebuild(h, shreds)
 	}
-	k, l := found.(*known), h.Layout()
-	if l != k.coded.Layout {
-		return nil, false
-	}
-	right := 0
-	for i, given := range shreds[:min(len(shreds), l.Total)] {
-		want := k.coded.Shreds[i]
-		switch {
-		case i == l.Data && right == l.Data:
-			return k.body, true
-		case len(given) != len(want):
-		case &given[0] == &want[0] || bytes.Equal(given, want):
-			right++
-		default:
+	if !enoughOf(h.Layout(), body, coded, shreds) {
+		if _, ok := s.actual.Rebuild(h, shreds); !ok {
 			return nil, false
 		}
 	}
-	if right < l.Data {
-		return nil, false
-	}
-	return k.body, true
+	return body, true
 }
 
-// Sign implements suite.Suite with a checksum, which anybody could forge but no alteration survives.
-func (*Suite) Sign(key ed25519.PrivateKey, message []byte) block.Signature {
-	public := ident.KeyOf(key)
-	return checksum(&public, message)
+// enoughOf reports whether shreds are enough to rebuild body, and are all known to be its own.
+func enoughOf(l block.Layout, body []byte, coded *shred.Coded, shreds [][]byte) bool {
+	right := 0
+	for i, given := range shreds {
+		var want []byte
+		switch {
+		case given == nil:
+			continue
+		case i < l.Data:
+			want = l.DataShred(body, i)
+		case i < len(coded.Shreds):
+			want = coded.Shreds[i]
+		default:
+			return false
+		}
+		if !bytes.Equal(given, want) { // which looks at the addresses first
+			return false
+		}
+		right++
+	}
+	return right >= l.Data
+}
+
+// Sign implements suite.Suite.
+func (s *Suite) Sign(key ed25519.PrivateKey, message []byte) block.Signature {
+	sig := s.actual.Sign(key, message)
+	s.signed.Store(signature{ident.KeyOf(key), sig, string(message)}, struct{}{})
+	return sig
 }
 
 // Verify implements suite.Suite.
-func (*Suite) Verify(batch []suite.Signed) []bool {
+func (s *Suite) Verify(batch []suite.Signed) []bool {
 	valid := make([]bool, len(batch))
-	for i := range batch {
-		valid[i] = batch[i].Sig == checksum(&batch[i].Key, batch[i].Message)
+	for i, claim := range batch {
+		_, made := s.signed.Load(signature{claim.Key, claim.Sig, string(claim.Message)})
+		valid[i] = made || s.actual.Verify(batch[i : i+1])[0]
 	}
 	return valid
 }
 
 // SignVote implements suite.Suite. The vote is known from then on by its address.
 func (s *Suite) SignVote(key ed25519.PrivateKey, domain []byte, v *wire.Vote) {
-	v.Sig, v.StandIn = s.Sign(key, v.AppendSigned(nil, domain)), v
+	if s.actual.SignVote(key, domain, v); v.Voter == ident.KeyOf(key) {
+		v.StandIn = v
+	}
 }
 
-// VerifyVotes implements suite.Suite. A copy of a vote is judged by its content.
-func (*Suite) VerifyVotes(domain []byte, votes []*wire.Vote) []bool {
+// VerifyVotes implements suite.Suite. All nodes are taken to be on one network, and so in one domain.
+func (s *Suite) VerifyVotes(domain []byte, votes []*wire.Vote) []bool {
 	valid := make([]bool, len(votes))
 	for i, v := range votes {
-		valid[i] = v.StandIn == v || v.Sig == checksum(&v.Voter, v.AppendSigned(nil, domain))
+		valid[i] = v.StandIn == v || s.actual.VerifyVotes(domain, votes[i:i+1])[0]
 	}
 	return valid
-}
-
-func checksum(key *ident.Key, message []byte) (sig block.Signature) {
-	const odd = 0x9e3779b97f4a7c15
-	word := xxhash.Sum64(message) ^ xxhash.Sum64(key[:])*odd
-	for i := 0; i < len(sig); i += 8 {
-		word = (word ^ word>>32) * odd
-		binary.LittleEndian.PutUint64(sig[i:], word)
-	}
-	return sig
 }

@@ -16,7 +16,7 @@ const (
 	// handoffGap is the least time between two flushes for one duty, so that busy ones share datagrams.
 	handoffGap = 10 * time.Millisecond
 	// lastHopTick is how often full datagrams leave on the last hop. A vote waits two ticks at most.
-	lastHopTick = 20 * time.Millisecond
+	lastHopTick = 40 * time.Millisecond
 	// maxPasses is how often votes may be handed on without their subtree getting smaller.
 	maxPasses = 2
 	// relayShare is the share of its uplink beyond which a relay passes its work on.
@@ -117,7 +117,7 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 			r.delegate(cell, packs)
 		}
 		r.sendToMembers(step.Members, packs)
-		d.depth, d.passes = uint8(step.Next), 0
+		d = duty{depth: uint8(step.Next)}
 	}
 }
 

@@ -88,7 +88,7 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		c.offer(w, p)
 		return
 	}
-	if c.Store.ByRef(ref) != nil || p.Shunned(now) {
+	if c.Store.ByRef(ref) != nil {
 		return
 	}
 	r := c.rumours.byRef[ref]
@@ -112,9 +112,6 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 
 // offer notes a holder of an awaited block.
 func (c *Chain) offer(w *want, p *peer.Peer) {
-	if p.Shunned(c.Env.Now()) {
-		return
-	}
 	if !w.Offered() {
 		c.scheduler.Within(max(0, w.due-c.Env.Now()))
 	}

@@ -197,16 +197,16 @@ func (c *Chain) tick() {
 
 func (c *Chain) contacts() []*peer.Peer { return c.Table.Within(ident.Subtree{}) }
 
-// sample returns up to n of the given peers that skip does not rule out, drawn at random. Suspects
-// come only after all others, and the shunned not at all.
+// sample returns up to n of the given peers that skip does not rule out, drawn at random. Suspect
+// and shunned ones come only after all others.
 func (c *Chain) sample(from []*peer.Peer, n int, skip func(*peer.Peer) bool) []*peer.Peer {
 	var picked, suspects []*peer.Peer
 	for _, i := range c.Env.Rand.Perm(len(from)) {
 		switch p := from[i]; {
 		case len(picked) >= n:
 			return picked
-		case p.Gone || p.Shunned(c.Env.Now()) || skip != nil && skip(p):
-		case p.Suspect():
+		case p.Gone || skip != nil && skip(p):
+		case !p.Usable(c.Env.Now()):
 			suspects = append(suspects, p)
 		default:
 			picked = append(picked, p)

@@ -123,7 +123,7 @@ func (c *Chain) onDisproved(l *log, denied bool) {
 func (c *Chain) runChecks() (t tally) {
 	r, now := &c.readiness, c.Env.Now()
 	r.checks = slices.DeleteFunc(r.checks, func(k *check) bool {
-		return k.peer.Gone || k.peer.Shunned(now) || k.unheeded >= checkTries && now-k.asked >= checkRetry
+		return k.peer.Gone || k.unheeded >= checkTries && now-k.asked >= checkRetry
 	})
 	for _, k := range r.checks {
 		retry := now-k.asked >= checkRetry+k.peer.RTT

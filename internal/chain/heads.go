@@ -95,9 +95,6 @@ func (p *page) add(h wire.Head) bool {
 }
 
 func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
-	if from.Shunned(c.Env.Now()) {
-		return
-	}
 	c.noteCrowd(int(m.Crowd))
 	var ahead []*log
 	for _, h := range m.Heads {

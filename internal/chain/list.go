@@ -153,7 +153,9 @@ func (c *Chain) list(m *wire.List, limit int) (entries []wire.Entry, more bool) 
 
 func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 	l, now := c.logNamed(m.Producer), c.Env.Now()
-	if l == nil || from.Shunned(now) {
+	// A peer that has forged something pays for the signatures that it makes this node check.
+	if l == nil || from.Shunned(now) && !c.charge(from, rumourCost) {
+		c.Env.Count("drop_headers_unwelcome")
 		return
 	}
 	news := false

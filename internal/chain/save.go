@@ -53,7 +53,8 @@ func (c *Chain) saveNext() {
 		errs     []error
 	)
 	s.queue = slices.DeleteFunc(s.queue, func(w *want) bool {
-		if bytes >= batchBytes || onlyLive && !live(w) {
+		// A failing disk may sync for each block that it refuses, so it is tried with one.
+		if bytes >= batchBytes || s.failing() && bytes > 0 || onlyLive && !live(w) {
 			return false
 		}
 		batch, bytes = append(batch, w), bytes+len(w.body)

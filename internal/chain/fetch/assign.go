@@ -36,7 +36,7 @@ func (f *Fetcher) review() {
 		s.expire(now)
 	}
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool {
-		return len(s.requests) == 0 && (s.peer.Gone || s.peer.Shunned(now) || now-s.used > idleFor)
+		return len(s.requests) == 0 && (s.peer.Gone || now-s.used > idleFor)
 	})
 	if len(f.transfers) == 0 {
 		if len(f.sources) > 0 {
@@ -70,6 +70,10 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 	// Helpers come and go, so the number of peers tried is what ends a hopeless search.
 	if hope || now-t.Born < commonAfter || len(t.strikes) < len(t.holders)+helpers &&
 		slices.ContainsFunc(f.sources, func(s *source) bool { return s.helper && !t.exhausted(s.peer, now) }) {
+		return
+	}
+	if !t.desperate && now >= f.waryUntil {
+		t.desperate = true
 		return
 	}
 	f.end(t)
@@ -116,7 +120,7 @@ func (f *Fetcher) recruit(now env.Time) {
 	f.recruited = now
 	var kept []*source
 	for _, s := range f.sources {
-		if s.helper = s.helper && s.failures < mostFailures; s.helper {
+		if s.helper = s.helper && s.failures < mostFailures && !s.peer.Shunned(now); s.helper {
 			kept = append(kept, s)
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	LiveFor = 5 * time.Second
 	// commonAfter is the age from which a block is asked of peers that have not claimed it.
 	commonAfter = 3 * time.Second
+	// waryFor is how long no shunned peer is turned to after one has forged data again.
+	waryFor = 2 * time.Second
 	// maxHolders is how many claimants of one block are remembered.
 	maxHolders = 12
 )
@@ -73,6 +75,7 @@ type Fetcher struct {
 	timer     *env.Timer
 	pace      pacer
 	recruited env.Time
+	waryUntil env.Time
 }
 
 // New returns an idle Fetcher.
@@ -110,7 +113,7 @@ func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
 		return
 	}
 	if len(m.Data) != t.layout.ShredLen(index) {
-		f.forged(from)
+		f.forged(t, from)
 		return
 	}
 	now := f.Env.Now()
@@ -151,7 +154,10 @@ func (f *Fetcher) end(t *transfer) {
 	}
 }
 
-func (f *Fetcher) forged(p *peer.Peer) {
+func (f *Fetcher) forged(t *transfer, p *peer.Peer) {
+	if t.strikes[p] = patience; t.desperate {
+		f.waryUntil = f.Env.Now() + waryFor
+	}
 	f.Env.Count("drop_chunk_forged")
 	p.Forged(f.Env.Now())
 }
@@ -174,13 +180,13 @@ func (f *Fetcher) rebuild(t *transfer) {
 			if !ok {
 				f.Env.Count("drop_fetched_block_wrong")
 				if liar := t.spoil(); liar != nil {
-					f.forged(liar)
+					f.forged(t, liar)
 				}
 				f.timer.Within(0)
 				return
 			}
 			for _, liar := range t.liars(body) {
-				f.forged(liar)
+				f.forged(t, liar)
 			}
 			f.end(t)
 			f.Fetched(t.Target, body)

@@ -37,6 +37,9 @@ type transfer struct {
 	strikes map[*peer.Peer]int
 	spoiled *attempt   // the first complete attempt, if its hash was wrong
 	sole    *peer.Peer // after that, the only peer being asked
+	// desperate is set once only shunned holders are left. A peer that forged data once may be the
+	// only one with the block, and the hash keeps out whatever it forges now.
+	desperate bool
 	over    bool
 }
 
@@ -56,7 +59,7 @@ func (t *transfer) live(now env.Time) bool { return now-t.Born < LiveFor }
 func (t *transfer) open() int { return t.layout.Data - t.have - t.pending }
 
 func (t *transfer) exhausted(p *peer.Peer, now env.Time) bool {
-	return p.Gone || p.Shunned(now) || t.strikes[p] >= patience
+	return p.Gone || p.Shunned(now) && !t.desperate || t.strikes[p] >= patience
 }
 
 // strike notes a request that a peer left mostly unanswered.

@@ -59,9 +59,9 @@ func (c *checker) checkSyncedFirst(v *version) {
 }
 
 // quorum returns how many other nodes must hold a block that is confirmed at a time. Nodes that have
-// left for good, or joined too lately for the producer to know, are not part of the network.
+// left for good, or first met the others too lately for the producer to know, are not part of the network.
 func (c *checker) quorum(producer *node, at time.Duration) int {
-	others := c.count(producer, func(n *node) bool { return n.firstUp <= at-deadline && n.running.next(at) < plan.Forever })
+	others := c.count(producer, func(n *node) bool { return n.online.next(-plan.Forever) <= at-deadline && n.running.next(at) < plan.Forever })
 	return max(1, min(c.plan.Beta, others))
 }
 
@@ -100,6 +100,9 @@ func (c *checker) savedChain(n *node, v *version, by time.Duration) bool {
 // with its disk, and its peers could not have told it.
 func (c *checker) checkNumber(v *version) {
 	n, at := v.producer, v.publish.At
+	if signed := v.savedAt(n); signed < plan.Forever {
+		at = max(at, signed) // the first call may have died with an earlier disk
+	}
 	for _, first := range c.byPlace[positionOf(v.Block)] {
 		if first == v {
 			return

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/plan"
 )
 
 var (
@@ -29,6 +30,9 @@ func must[T any](v T, err error) T {
 func run(t testing.TB, trial *faults.Trial) *faults.Outcome {
 	t.Helper()
 	if *logs {
+		p := trial.Plan
+		t.Logf("bootstrap %v, producers %v, behind NAT %v", p.Bootstrap(),
+			p.Select(func(n *plan.Node) bool { return n.Producer }), p.Select(func(n *plan.Node) bool { return n.NAT }))
 		for _, f := range trial.Plan.Faults {
 			t.Logf("%s at %v for %v: nodes %v, disk %q, one way %v", f.Kind, f.At, f.For, f.Nodes, f.Disk, f.OneWay)
 		}

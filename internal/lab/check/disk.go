@@ -78,6 +78,7 @@ func (c *checker) compareDisk(n *node, inventory record.Inventory) {
 			held.set(at, true)
 		case !held.covers(at-c.record.Tolerance, at): // not saved, or saved during the reading
 		case rotten && at+deadline > c.plan.End: // damage found too late to fetch the block again
+			n.damaged = append(n.damaged, v)
 		default:
 			held.set(at, false)
 			if !rotten && v.retained(at) && len(c.byPlace[positionOf(v.Block)]) <= keptVersions {

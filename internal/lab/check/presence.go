@@ -31,6 +31,7 @@ type node struct {
 	hit     time.Duration // when a fault first hit it, or plan.Forever
 	rotted  time.Duration // likewise, for bit rot
 
+	damaged   []*version // unreadable at the end, which is excused, but makes the node no source of them
 	delivered map[position]time.Duration
 }
 

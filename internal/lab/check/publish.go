@@ -61,7 +61,9 @@ func (c *checker) checkSyncedFirst(v *version) {
 // quorum returns how many other nodes must hold a block that is confirmed at a time. Nodes that have
 // left for good, or first met the others too lately for the producer to know, are not part of the network.
 func (c *checker) quorum(producer *node, at time.Duration) int {
-	others := c.count(producer, func(n *node) bool { return n.online.next(-plan.Forever) <= at-deadline && n.running.next(at) < plan.Forever })
+	others := c.count(producer, func(n *node) bool {
+		return n.online.next(-plan.Forever) <= at-deadline && n.running.next(at) < plan.Forever
+	})
 	return max(1, min(c.plan.Beta, others))
 }
 

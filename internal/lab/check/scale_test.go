@@ -48,7 +48,15 @@ func BenchmarkRun(b *testing.B) {
 	}
 	for _, a := range p.Actions() {
 		if recorders[a.Node].Did(a.At, a); a.Do == plan.Start {
-			recorders[a.Node].Ready(a.At+sec, true)
+			r := recorders[a.Node]
+			var caughtUp []record.Block
+			for _, save := range r.Saves {
+				if save.At <= a.At+sec {
+					caughtUp = append(caughtUp, save.Block)
+				}
+			}
+			r.Holds(a.At+sec, caughtUp)
+			r.Ready(a.At+sec, true)
 		}
 	}
 	for b.Loop() {

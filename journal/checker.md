@@ -1,0 +1,83 @@
+# The checker: how the promises are read
+
+The promises are prose, and the checker has to be a function. It can be wrong in two ways: pass a
+run that broke a promise, or report a breach that no implementation could avoid. This page lists the
+places where the prose left a choice. Each rule has a test that breaks it, most beside the nearest
+case that keeps it (`internal/lab/check/*_test.go`). The readings were fixed before the first run of
+the product, and none has been changed to make a run pass.
+
+The checker takes its times and sizes (10 s, one hour, 64 KB) from the promises and not from the
+product's constants, so a wrong constant in the product cannot excuse itself.
+
+## Who is owed what
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| When was a node up? | From the plan; from the record | The record. Real kills and starts are late. A process that exits by itself is a violation, or crashing would be a way to be owed nothing. |
+| Is the 10 s promise judged on the latency samples only? | Yes; on every node up from the publish on | The second. Samples need 5 s of uptime before the publish, and the promise does not. A node that started 1 s before a block is owed it and gives no sample. |
+| A block whose producer died | Owed if confirmed; owed if it can be had | Owed if an honest node saved it within 5 s and served until 10 s. That covers confirmed blocks and pending ones that got out, and spares a header without a body. |
+| "Connected" | Same side as the producer; on the larger side | Same side of every partition for the whole window, however small the side. One-way partitions count as partitions. Also not connected: 100% loss, NAT with no reachable node on its side, and an empty disk until a bootstrap node can be reached. |
+| When does the run end? | `duration + drain`; last publish + `drain` | The second, which is the text and is 3 s stricter on larkspur. Churn keeps its full count and is drawn before the last publish, so every joiner has the whole drain. |
+| Warm-up blocks | Ignored; judged | Judged for safety and at the end of the drain. Not for the 10 s, upload or any figure. |
+
+## Promises 1 and 3
+
+- **Confirmation** needs beta other nodes with the block and a version of each predecessor under an
+  hour old. "A network smaller than that" leaves out nodes that are gone for good or joined in the
+  last 10 s. Partitioned, paused and restarting nodes still count, so a producer that is cut off
+  cannot confirm alone. At least one is always needed.
+- **Survival** is judged from what the driver reads off the disk after each restart. Bit rot excuses
+  a loss, but not leaving the block unfetched once it was seen missing.
+- **A reused number** is a violation if the first block was on the producer's disk, or if the network
+  was whole and nine in ten of the running nodes held it. **Ready too early** uses the same nine in
+  ten. This is lenient on purpose: with fewer holders, "several peers" can honestly all be behind.
+  In a schedule with constant faults these two rules seldom apply.
+- **Never ready** has no time in the promises. It is reported after 30 s connected with nothing lacking.
+- A block saved 2 s before the end must have been delivered, if it is the next.
+
+## Promise 4
+
+- The mean over all nodes could divide by every node and block. Then the dead lower it, by about a
+  fifth in dead-delegates. It divides by the blocks that each node ran for or saved later.
+- The relays' mean includes the producer, repair and catch-up. A node whose subtree holds only itself
+  is left out: otherwise handing every leaf its own subtree would pad the denominator.
+- Buckets come from the real IDs, dead nodes included, since a relay cannot know of a death at once.
+  The per-relay bound counts all that is tagged with the block and was not asked for.
+- 64 KB is 64,000 bytes, the stricter reading and the one that matches "1.5 MB".
+- Bytes that the sender's own modem drops are counted: the node sent them.
+- Limit: the link trusts the node's tags. Bytes without a block's tag count only in the all-node mean.
+
+## Promise 5 and refused work
+
+"No silent loss" has no number, and the targets accept some loss: 99.9% delivered among free riders
+is the loosest. So the checker reports more than 0.1% of due pairs lost, or 1% at one node. **These
+two thresholds are the checker's own.** They do not apply within 10 s of a rate above 5,000 a second.
+The exact shares are always in the figures.
+
+The rule applies inside partitions too. Its first finding was there: outages at 100 nodes, seed 1,
+simulated, gave 99.93% over all and 97.3% at the worst node. The three unlucky nodes were all among the
+five that a one-way partition had cut off, and were due the votes of voters cut off with them. One can
+argue that promise 5 is about bursts and says nothing of this. The rule was not loosened after it failed.
+
+A fault excuses a producer's slot only if it hit that producer before the slot's 10 s were over, or
+left it fewer than beta nodes. A kill at 66 s does not excuse the slot at 3 s, and a partition hits
+only the nodes that it picks. A vote that the driver never offered to a healthy voter counts as refused.
+
+## The record and the link
+
+- **Votes are one bit for each node and vote.** Tallies would be smaller, but cannot tell a duplicate
+  from a loss, or say afterwards which votes were due. The bits are nearly all ones and compress well:
+  ten nodes for one larkspur minute, with 0.1% lost, take 23 KB as gzipped JSON.
+- A payload is its vote's number and a slice of one 4 KB table, so checking all its bytes is one
+  comparison. Recording a vote takes 20 to 28 ns, against an aim of a few (`BenchmarkGotVote`, on a busy
+  machine); the comparison is the largest part, and it stays. Payloads under 4 bytes cannot name their
+  vote, and are matched to the latest that fits.
+- Vote latency counts from the scheduled time, so a driver that falls behind cannot hide it.
+- Loss is a two-state chain with the stated mean and run length. Runs of length 1 cannot make up more
+  than 50% loss, so there the mean is kept and the runs grow.
+- A degraded link's buffer is `queue_ms` at the new rate, not the old number of bytes.
+- Clock offsets were first taken off when records were merged. That blurs vote histograms, which are
+  already binned, so the driver now corrects each time as it records it.
+- The checker is quadratic in one case: many nodes that claim readiness while lacking blocks which just
+  under nine in ten hold. Such a record of 10,000 nodes took 24 s, and stopping the count early only
+  brought it to 22 s, so that change was dropped.

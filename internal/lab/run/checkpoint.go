@@ -42,7 +42,7 @@ func (l *Lab) checkpointFile() string { return filepath.Join(l.scratch, "checkpo
 
 func (l *Lab) keepCheckpoints(ctx context.Context) error {
 	for n := 1; clock.Sleep(ctx, checkpointEvery); n++ {
-		if l.now() < -l.plan.Warmup-checkpointEvery {
+		if l.Now() < -l.plan.Warmup-checkpointEvery {
 			continue
 		}
 		if err := l.writeCheckpoint(); err != nil {
@@ -71,7 +71,7 @@ func (l *Lab) writeCheckpoint() error {
 		}
 		encoded.Members = append(encoded.Members, state)
 	}
-	encoded.checkpoint = checkpoint{At: l.now(), Offset: l.clock.Offset(), Metered: l.load.read()}
+	encoded.checkpoint = checkpoint{At: l.Now(), Offset: l.clock.Offset(), Metered: l.load.read()}
 	text, err := json.Marshal(encoded)
 	if err != nil {
 		return err

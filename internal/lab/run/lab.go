@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/durable"
@@ -60,8 +61,9 @@ type Span struct {
 
 const (
 	// ipOverhead is the most that IP and UDP add to a real packet.
-	ipOverhead = 48
-	maxHostMTU = 65535
+	ipOverhead   = 48
+	maxHostMTU   = 65535
+	portPatience = 3 * time.Second
 	// resumeGrace is how long after a run's end a crashed machine's data waits for its lab to come back.
 	resumeGrace = 5 * time.Minute
 	// unknown is the origin of a run on one machine until its nodes are ready.
@@ -150,7 +152,11 @@ func (l *Lab) claimPorts() (err error) {
 	if l.layout.BasePort == 0 {
 		l.layout.BasePort, err = l.layout.freeBasePort()
 	} else {
-		err = l.layout.checkPorts()
+		// The nodes of a lab that has just crashed may still be on their way out.
+		deadline := time.Now().Add(portPatience)
+		for err = l.layout.checkPorts(); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); err = l.layout.checkPorts() {
+			time.Sleep(retryEvery)
+		}
 	}
 	if err != nil {
 		return err
@@ -243,8 +249,8 @@ func (l *Lab) each(f func(*member)) {
 	all.Wait()
 }
 
-// now returns the plan's time.
-func (l *Lab) now() time.Duration { return l.planTime(l.clock.Now()) }
+// Now returns the plan's time. On one machine it stands at the start of the warm-up until the nodes are ready.
+func (l *Lab) Now() time.Duration { return l.planTime(l.clock.Now()) }
 
 func (l *Lab) planTime(reading time.Duration) time.Duration {
 	origin := time.Duration(l.origin.Load())
@@ -257,7 +263,7 @@ func (l *Lab) planTime(reading time.Duration) time.Duration {
 // until waits for a time of the plan, and reports whether ctx is still alive.
 func (l *Lab) until(ctx context.Context, at time.Duration) bool {
 	// No sleep is long, since the clock's offset may be corrected meanwhile.
-	for left := at - l.now(); left > 0; left = at - l.now() {
+	for left := at - l.Now(); left > 0; left = at - l.Now() {
 		if !clock.Sleep(ctx, min(left, time.Second)) {
 			break
 		}

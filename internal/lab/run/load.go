@@ -64,12 +64,12 @@ func (m *loadMeter) read() metered {
 func (l *Lab) gauge(ctx context.Context) {
 	_, _ = cpu.Percent(0, false) // later calls measure from here
 	then, used := time.Now(), ownCPU()
-	for l.now() < l.plan.End {
-		due := min(l.now()+time.Second, l.plan.End)
+	for l.Now() < l.plan.End {
+		due := min(l.Now()+time.Second, l.plan.End)
 		if !l.until(ctx, due) {
 			return
 		}
-		stall := l.now() - due
+		stall := l.Now() - due
 		// The machine's own figure includes other programs; the lab's sees a limit on its processors.
 		machine, _ := cpu.Percent(0, false) // empty where the system does not tell
 		l.load.mu.Lock()

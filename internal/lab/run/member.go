@@ -58,7 +58,7 @@ func newMember(l *Lab, index int) *member {
 func (m *member) note(f func(r *record.Recorder, now time.Duration)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	f(m.recorder, m.lab.now())
+	f(m.recorder, m.lab.Now())
 }
 
 // fail records a failure that no event explains.
@@ -83,7 +83,7 @@ func (m *member) awake() (p *process, ready bool) {
 
 // perform carries out the node's actions at their times. An error means that the lab could not.
 func (m *member) perform(ctx context.Context) error {
-	if m.needsSnapshot() && m.lab.now() < 0 && m.lab.until(ctx, -snapshotLead) {
+	if m.needsSnapshot() && m.lab.Now() < 0 && m.lab.until(ctx, -snapshotLead) {
 		if err := m.snapshot(); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (l *Lab) showProgress(ctx context.Context) {
 }
 
 func (l *Lab) phase() string {
-	now, p := l.now(), l.plan
+	now, p := l.Now(), l.plan
 	switch {
 	case l.clock.Now() < 0:
 		return fmt.Sprintf("starting in %.0f s", -l.clock.Now().Seconds())

@@ -169,7 +169,7 @@ func (l *Lab) conclude(ctx context.Context) {
 		})
 		defer hung.Stop()
 		if status, err := m.poll(p); err == nil {
-			m.takeInventory(p, l.now(), status.Heads)
+			m.takeInventory(p, l.Now(), status.Heads)
 		}
 	})
 	clock.Sleep(ctx, usageEvery) // for each child's last measured report

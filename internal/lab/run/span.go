@@ -27,7 +27,7 @@ func (l *Lab) enter(ctx context.Context, abort func(error)) (from time.Duration,
 	if crashed {
 		l.clock.SetOffset(last.Offset)
 	}
-	switch from = l.now(); {
+	switch from = l.Now(); {
 	case from < -l.plan.Warmup:
 		for _, m := range l.members {
 			m.arrive = m.arriveInTime

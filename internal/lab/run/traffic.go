@@ -75,8 +75,8 @@ func (m *member) vote(ctx context.Context, from time.Duration) {
 		if v.At < from {
 			continue
 		}
-		if len(due) > 0 && (v.At > m.lab.now() || len(due) == maxBatch) {
-			next := m.lab.now() + castEvery
+		if len(due) > 0 && (v.At > m.lab.Now() || len(due) == maxBatch) {
+			next := m.lab.Now() + castEvery
 			full := len(due) == maxBatch
 			if m.cast(due); !full {
 				m.lab.until(ctx, next)

@@ -29,7 +29,7 @@ func (m *member) attend(p *process) {
 			return
 		}
 	}
-	if now := m.lab.now(); !m.lab.idle {
+	if now := m.lab.Now(); !m.lab.idle {
 		p.tasks.Go(func() { m.readVotes(p) })
 		p.tasks.Go(func() { m.follow(p) })
 		p.tasks.Go(func() { m.takeInventory(p, now, first.Heads) })
@@ -123,7 +123,7 @@ func passing(err error) bool {
 // commit records one event together with its cursor.
 func (m *member) commit(p *process, e larkcast.Event) (err error) {
 	var (
-		at     = m.lab.now()
+		at     = m.lab.Now()
 		got    ident.Hash
 		origin stream.Cursor
 	)

@@ -10,7 +10,8 @@ const (
 	shredUnit   = 64
 	maxParity   = 1 << 15 // the most that GF(2^16) can add to the largest block
 	wantStripes = 64      // stripes are shortened until the data shreds fill this many
-	leastStripe = 4       // but not below this, where manifests would outweigh their use
+	shortStripe = 4       // below which manifests weigh in,
+	fewStripes  = 24      // so that they get shorter still only to fill this many
 )
 
 // Layout is how a block is cut up. Shreds 0 to Data-1 are the body itself, and the rest are parity.
@@ -28,7 +29,7 @@ func LayoutOf(size, beta int) Layout {
 	l := Layout{Size: size, ShredSize: min(MaxShred, ceilDiv(size, shredUnit)*shredUnit)}
 	l.Data = ceilDiv(size, l.ShredSize)
 	l.Total = l.Data + min((beta-1)*l.Data, maxParity)
-	l.StripeLen = min(MaxStripe, max(l.Data/wantStripes, min(leastStripe, ceilDiv(l.Data, leastStripe))))
+	l.StripeLen = min(MaxStripe, max(l.Data/wantStripes, min(shortStripe, l.Data/fewStripes), 1))
 	return l
 }
 

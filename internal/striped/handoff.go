@@ -50,18 +50,15 @@ func (f *flight) choose(h *handoff) *peer.Peer {
 	lane, round := h.duty.index%beta, h.duty.index/beta+h.passes*f.layout.Stripes()
 	_, point := math.Modf(float64(f.ref>>32)/(1<<32) + float64(lane)/float64(beta) + float64(round+len(h.tried))*math.Phi)
 	near, last := f.NearUpper, h.cell.Last()
-	even := last && len(h.tried) == 0 && f.dealtEvenly(h.duty.index)
 	if last {
 		near = f.NearLast
 	}
+	ample := float64(min(f.layout.Size, mostCrowd)) / f.Ample.Seconds()
 	weight := func(p *peer.Peer) float64 {
 		closeness := p.Trust() * float64(near) / float64(near+p.RTT)
-		if even {
-			return max(p.Trust()*p.Trust(), lastResort)
-		}
 		up := route.Uplink(p)
 		if last {
-			up *= f.Ample / (up + f.Ample)
+			up *= ample / (up + ample)
 		}
 		return up * max(closeness*closeness, lastResort)
 	}
@@ -80,12 +77,6 @@ func (f *flight) choose(h *handoff) *peer.Peer {
 		}
 		return 0
 	})
-}
-
-// dealtEvenly reports whether a stripe's last hop goes to any relay, whatever it claims. That is some
-// of the parity, which is seldom urgent: so slow nodes take a part, and boasting cannot win it all.
-func (f *flight) dealtEvenly(stripe int) bool {
-	return f.EvenEvery > 0 && stripe*f.layout.StripeLen >= f.layout.Data && stripe%f.EvenEvery == 0
 }
 
 func (f *flight) dispatch(h *handoff) {

@@ -24,6 +24,8 @@ type member struct {
 	*peer.Peer
 	// Stripes below unasked are pushed. From there up to limit they were asked for.
 	unasked, limit int
+	askedFrom      int // the limit before the latest request
+	askedAt        env.Time
 	burst          int
 	enough         bool
 	pushedAt       env.Time
@@ -55,8 +57,12 @@ func (f *flight) offerLeaf(d *duty, m *member) {
 		return
 	}
 	var wait time.Duration
-	if f.Burst > 0 && d.index < m.unasked {
-		wait = f.first + uplink.Duration(d.index*f.stripeBytes()-m.burst, downlink(m.Peer)).Truncate(paceStep) - f.Env.Now()
+	if f.Burst > 0 {
+		start, ahead := f.first, d.index
+		if d.index >= m.unasked {
+			start, ahead = m.askedAt, d.index-m.askedFrom
+		}
+		wait = start + uplink.Duration(ahead*f.stripeBytes()-m.burst, downlink(m.Peer)).Truncate(paceStep) - f.Env.Now()
 	}
 	if m.Suspect() {
 		wait = max(wait, secondLook)
@@ -108,7 +114,7 @@ func (f *flight) leafRank(d *duty, to *peer.Peer) int64 {
 func (f *flight) onMore(from *peer.Peer, upTo int) {
 	m := f.member(from)
 	before := m.limit
-	m.limit, m.enough = max(before, upTo), false
+	m.limit, m.askedFrom, m.askedAt, m.enough = max(before, upTo), before, f.Env.Now(), false
 	for _, d := range f.inOrder {
 		if d.index >= before && slices.Contains(d.leaves, from) {
 			f.offerLeaf(d, m)

@@ -173,7 +173,7 @@ func (f *flight) shed(d *duty, step *route.Step, depth, passes int, from *peer.P
 	}
 	cost := copies * f.stripeBytes()
 	urgent := d.index < f.advice.stripes(f.layout) || len(step.Cells) == 0
-	overloaded := urgent && passes < maxLoadPasses && (f.load > 0 || !f.dealtEvenly(d.index)) && f.overloaded(cost)
+	overloaded := urgent && passes < maxLoadPasses && f.overloaded(cost)
 	if copies > 1 && (overloaded || passes < maxBoundPasses && f.nearBound(copies)) {
 		h := &handoff{duty: d, cell: f.router.Cell(f.id.Subtree(depth)), passes: passes + 1, tried: []*peer.Peer{from}}
 		if f.choose(h) != nil {

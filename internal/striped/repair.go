@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	tick = 20 * time.Millisecond
-	// A block is slow if, at its pace over the last rateWindow, it will not be whole within horizon.
-	rateWindow = 3 * tick
-	horizon    = 100 * time.Millisecond
+	tick         = 20 * time.Millisecond
+	rateWindow   = 3 * tick
+	leastHorizon = 100 * time.Millisecond
 	// stall is the silence after which more is asked for even if the producer seems to be dealing still.
 	stall = 250 * time.Millisecond
 	// pullShare is how much of its sending time one holder is asked for at once.
@@ -69,7 +68,7 @@ func (f *flight) check() {
 	f.watch.Reset(tick)
 
 	overdue := f.tailSeen && now-f.tailAt >= f.spreadOfPaths() || now-f.progress >= stall
-	if !overdue || gained*int(horizon/tick) >= missing*len(f.missing) || now < f.nextAsk {
+	if !overdue || now < f.nextAsk || !f.slow(gained, missing) {
 		return
 	}
 	if now-f.progress > giveUp {
@@ -82,6 +81,15 @@ func (f *flight) check() {
 	if !(f.Pull && f.pull(missing)) && f.AskMore {
 		f.askMore(missing)
 	}
+}
+
+// slow reports whether asking would help: the downlink has room, and at the pace of the last
+// rateWindow the rest would take longer than an answer, and than a good part of the time so far.
+func (f *flight) slow(gained, missing int) bool {
+	_, down := f.Uplink.Rates()
+	pace := float64(gained*f.layout.ShredSize) / rateWindow.Seconds()
+	horizon := max(leastHorizon, (f.Env.Now()-f.first)/4)
+	return pace < down/2 && pace*horizon.Seconds() < float64(missing*f.layout.ShredSize)
 }
 
 // spreadOfPaths is how much longer than the first relay's stripes those of a far one may take.

@@ -19,11 +19,9 @@ type Tuning struct {
 	// NearUpper and NearLast are the round trips at which a delegate's weight is down to a quarter,
 	// above the last hop and for it. Less saves distance, and loads fewer relays.
 	NearUpper, NearLast time.Duration
-	// Ample is the uplink, in bytes a second, at which a last-hop relay's weight is half of what is
-	// proportional. Less spreads the work over more nodes, and slower ones.
-	Ample float64
-	// EvenEvery deals the last hop of one in this many parity stripes without regard to speed.
-	EvenEvery int
+	// Ample is the time in which an uplink sends one block, at which a last-hop relay's weight is half
+	// of what is proportional. More spreads the work over more nodes, and slower ones.
+	Ample time.Duration
 	// Reroute, AskMore, Pull and Audit turn the recovery mechanisms on.
 	Reroute, AskMore, Pull, Audit bool
 }
@@ -35,6 +33,6 @@ var Defaults = Tuning{
 	Overdue:   0.7,
 	Allowance: 150 * time.Millisecond,
 	NearUpper: 15 * time.Millisecond, NearLast: 200 * time.Millisecond,
-	Ample: 500e6 / 8, EvenEvery: 4,
+	Ample:   60 * time.Millisecond,
 	Reroute: true, AskMore: true, Pull: true, Audit: true,
 }

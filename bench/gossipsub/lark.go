@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"path/filepath"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/datadir"
+	"github.com/larkcast/larkcast/internal/durable"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/lab/classic"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/seam"
+)
+
+// larkNode is the product's node with its default settings, on an ordinary UDP socket.
+type larkNode struct{ *larkcast.Node }
+
+func startLarkcast(ctx context.Context, m *member) (node, error) {
+	network := m.plan.Network()
+	for _, i := range m.plan.Bootstrap() {
+		network.Bootstrap = append(network.Bootstrap, m.Addresses[i].String())
+	}
+	text, err := network.Text()
+	if err != nil {
+		return nil, err
+	}
+	self, file := m.self(), filepath.Join(m.Folder, "network.toml")
+	if err := errors.Join(datadir.WriteKey(m.Folder, self.Private), durable.Replace(file, text)); err != nil {
+		return nil, err
+	}
+	hooks := core.Hooks{Saved: m.saved}
+	if m.Name == "classic" {
+		hooks.Strategy = classic.New
+	}
+	n, err := larkcast.Start(seam.With(ctx, seam.Lab{Hooks: hooks}), larkcast.Config{
+		DataDir: m.Folder, NetworkFile: file, Listen: m.Addresses[m.Node].String(), UpMbit: self.UpMbit, DownMbit: self.DownMbit,
+	})
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		if err := follow(ctx, n, m); ctx.Err() == nil {
+			m.fail(err)
+		}
+	}()
+	return larkNode{n}, nil
+}
+
+func follow(ctx context.Context, n *larkcast.Node, m *member) error {
+	blocks, err := n.Follow("")
+	for err == nil {
+		var e larkcast.Event
+		if e, err = blocks.Next(ctx); err == nil && e.Kind == larkcast.EventBlock {
+			m.delivered(record.Block(e.Block.BlockID), sha256.Sum256(e.Block.Body))
+		}
+	}
+	return err
+}
+
+func (n larkNode) ready() bool { return n.Ready() == nil }
+
+func (n larkNode) publish(ctx context.Context, body []byte) (record.Block, error) {
+	id, err := n.Publish(ctx, larkcast.NextSeq, body)
+	return record.Block(id), err
+}
+
+func (n larkNode) fetch(b record.Block) ([]byte, error) {
+	got, err := n.Fetch(larkcast.BlockID(b))
+	return got.Body, err
+}
+
+func (n larkNode) status() (int, map[env.Counter]uint64) {
+	status, _ := n.Status() // empty only if the node has stopped, which its stream reports
+	counters := map[env.Counter]uint64{}
+	for name, count := range status.Events {
+		counters[env.Counter(name)] = count
+	}
+	for cause, count := range status.Drops {
+		counters[env.Counter("drop_"+cause)] = count
+	}
+	return status.Peers.Connected, counters
+}

@@ -1,0 +1,159 @@
+// Command gossipsub runs go-libp2p's gossipsub and then Larkcast on one plan, over the same modelled
+// links, and prints their figures side by side.
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/report"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+const gossipName = "gossipsub"
+
+type commands struct {
+	Compare compareCommand `cmd:"" default:"withargs" help:"Run each contender on a scenario, without its votes and churn. The default command."`
+	Node    nodeCommand    `cmd:"" hidden:""`
+}
+
+type compareCommand struct {
+	Scenario  string   `arg:"" type:"path" help:"Scenario file."`
+	Nodes     int      `default:"100" help:"Nodes, in place of the scenario's."`
+	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Override a key of the scenario, such as seed=2 or duration=30s. Repeatable."`
+	Gossipsub []string `sep:"none" default:"best" help:"Changes to the best settings, such as mesh=6,quic=true, or none to skip gossipsub. Each repeat is a run."`
+	Larkcast  []string `enum:"striped,classic,none" default:"striped" help:"Larkcast's strategies to run: striped, classic, both with a comma, or none."`
+	Out       string   `type:"path" placeholder:"DIR" help:"Write each run's record, comparison.html, latency.svg and latency.csv to this folder."`
+	Scratch   string   `type:"existingdir" placeholder:"DIR" help:"Where the nodes' stores are made, and removed again. Default: the system's temporary folder."`
+}
+
+type nodeCommand struct{}
+
+// Run is one node's process.
+func (nodeCommand) Run(ctx context.Context) error { return serve(ctx, os.Stdin, os.Stdout) }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	command := kong.Parse(&commands{}, kong.Name(gossipName), kong.BindTo(ctx, (*context.Context)(nil)))
+	command.FatalIfErrorf(command.Run())
+}
+
+// Run prints the runs that finished, also if a later one fails.
+func (c *compareCommand) Run(ctx context.Context) error {
+	s, p, err := c.plan()
+	if err != nil {
+		return err
+	}
+	contenders, err := c.contenders()
+	if err != nil {
+		return err
+	}
+	if c.Out != "" {
+		if old, _ := os.ReadDir(c.Out); len(old) > 0 {
+			return fmt.Errorf("%s is not empty: give --out a new folder", c.Out)
+		}
+		if err := os.MkdirAll(c.Out, 0o750); err != nil {
+			return err
+		}
+	}
+	var results []*check.Result
+	for i, one := range contenders {
+		fmt.Fprintf(os.Stderr, "running %s for about %v\n", one.Name, settle+p.Warmup+p.End)
+		var r *record.Record
+		var result *check.Result
+		if r, err = (&trial{contender: one, scenario: s, plan: p}).run(ctx, c.Scratch); err == nil {
+			result, err = check.Run(p, r)
+		}
+		if err == nil {
+			if results = append(results, result); c.Out != "" {
+				err = r.Write(filepath.Join(c.Out, fmt.Sprint("run", i+1)))
+			}
+		}
+		if err != nil {
+			err = fmt.Errorf("%s: %w", one.Name, err)
+			break
+		}
+	}
+	if len(results) == 0 {
+		return err
+	}
+	return errors.Join(err, sideBySide(os.Stdout, results...), c.draw(results))
+}
+
+func (c *compareCommand) plan() (*scenario.Scenario, *plan.Plan, error) {
+	s, err := scenario.Load(c.Scenario)
+	if err != nil {
+		return nil, nil, err
+	}
+	s.Nodes, s.Votes.Rate, s.Churn.PerHour = c.Nodes, 0, 0
+	for _, setting := range c.Set {
+		if err := s.Override(setting); err != nil {
+			return nil, nil, fmt.Errorf("--set: %w", err)
+		}
+	}
+	if s.Nodes > maxNodes {
+		return nil, nil, fmt.Errorf("--nodes must be at most %d", maxNodes)
+	}
+	p, err := plan.New(s)
+	if err == nil && (len(p.Faults) > 0 || len(s.Events) > 0 || s.Votes.Rate > 0) {
+		err = errors.New("the comparison runs no events, churn or votes: use a scenario such as known-links.toml")
+	}
+	return s, p, err
+}
+
+func (c *compareCommand) contenders() (all []contender, _ error) {
+	for _, changes := range c.Gossipsub {
+		if changes == "none" {
+			continue
+		}
+		s, err := parseSettings(changes)
+		if err != nil {
+			return nil, fmt.Errorf("--gossipsub %q: %w", changes, err)
+		}
+		name := gossipName
+		if changes != "best" {
+			name += " " + changes
+		}
+		all = append(all, contender{name, &s})
+	}
+	for _, strategy := range c.Larkcast {
+		if strategy != "none" {
+			all = append(all, contender{Name: strategy})
+		}
+	}
+	if len(all) == 0 {
+		return nil, errors.New("--gossipsub and --larkcast are both none")
+	}
+	return all, nil
+}
+
+func (c *compareCommand) draw(results []*check.Result) error {
+	if c.Out == "" {
+		return nil
+	}
+	for name, write := range map[string]func(io.Writer, ...*check.Result) error{
+		"comparison.html": report.HTML, "latency.svg": report.SVG, "latency.csv": curves,
+	} {
+		var content bytes.Buffer
+		if err := write(&content, results...); err != nil {
+			return err
+		}
+		if err := os.WriteFile(filepath.Join(c.Out, name), content.Bytes(), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -86,6 +86,9 @@ func TestSavedMeansSaved(t *testing.T) {
 		{"a node saves a block that nobody published", func(w *world) {
 			w.nodes[5].Saved(sec, &block.Header{Producer: w.headers[1].Producer, Seq: 9})
 		}, breaks(check.SavedFalse)},
+		{"a publish is answered with another hash", func(w *world) {
+			w.nodes[producer].Publishes[3].Answer.Hash[0]++
+		}, breaks(check.WrongAnswer, check.SavedFalse, check.Corrupt)}, // so no block 4 was ever published
 		{"a producer signs a number that is on its disk", func(w *world) { w.fork() }, breaks(check.SeqReused)},
 		{"a producer that lost its disk does not find its place", func(w *world) {
 			w.amnesia()

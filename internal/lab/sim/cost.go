@@ -10,24 +10,25 @@ import (
 )
 
 // The virtual time that work takes. It is fixed here so that a seed gives one result on any machine.
-// The figures are rounded from the BenchmarkCost benchmarks on one Zen 5 core of a virtual machine:
+// The figures are rounded medians of the BenchmarkCost benchmarks on a Zen 5 virtual machine:
 //
-//	go test ./internal/lab/sim -run '^$' -bench Cost
+//	go test ./internal/lab/sim -run '^$' -bench Cost -count 3 -cpu 2
 const (
 	// wakeCost is how long after a datagram's arrival an idle owner runs.
-	wakeCost = 30 * time.Microsecond
+	wakeCost = 60 * time.Microsecond
 	// callCost is one system call that sends a run of datagrams to one peer, or reads a turn's.
 	callCost = 3 * time.Microsecond
-	// receiveCost and sendCost are the owner's time for one datagram, its cryptography included.
-	receiveCost = 2 * time.Microsecond
-	sendCost    = 1 * time.Microsecond
+	// receiveCost and sendCost are the owner's time for one datagram, which is its cryptography
+	// and half of the protocol's time each.
+	receiveCost = 2400 * time.Nanosecond
+	sendCost    = 1000 * time.Nanosecond
 	// handshakeCost is one side's share of opening a session.
-	handshakeCost = 200 * time.Microsecond
+	handshakeCost = 260 * time.Microsecond
 	// signCost is the owner's time for casting a vote.
-	signCost = 15 * time.Microsecond
+	signCost = 11 * time.Microsecond
 	// syncCost is one fsync on a healthy disk, apart from the time for the bytes.
-	syncCost = 400 * time.Microsecond
-	// transitCost is a datagram's way through two kernels. It also keeps every delay above zero.
+	syncCost = 300 * time.Microsecond
+	// transitCost is a datagram's way through two kernels. It is not measured: it keeps every delay above zero.
 	transitCost = 10 * time.Microsecond
 )
 
@@ -36,11 +37,11 @@ var jobCosts = [...]struct {
 	fixed   time.Duration
 	perUnit float64
 }{
-	env.Encode:      {35 * time.Microsecond, 4.3},
-	env.Rebuild:     {600 * time.Microsecond, 5.0},
-	env.VerifyVotes: {15 * time.Microsecond, 13_500},
+	env.Encode:      {20 * time.Microsecond, 4.3},
+	env.Rebuild:     {800 * time.Microsecond, 4.0},
+	env.VerifyVotes: {15 * time.Microsecond, 13_000},
 	env.Read:        {10 * time.Microsecond, 0.8},
-	env.Write:       {10 * time.Microsecond, 1.1},
+	env.Write:       {10 * time.Microsecond, 0.7},
 }
 
 func jobCost(work env.Work, units int) time.Duration {

@@ -97,7 +97,7 @@ func TestAnotherSeedGivesAnotherRun(t *testing.T) {
 
 func TestStandInsGiveTheRecordThatRealCryptographyDoes(t *testing.T) {
 	p := stormy()
-	p.Faults = append(p.Faults, plan.Fault{At: 7 * second, Kind: scenario.Corrupt, Nodes: p.Bootstrap()[:1]})
+	p.Faults = append(p.Faults, plan.Fault{At: 8 * second, For: second, Kind: scenario.Corrupt, Nodes: p.Initial()})
 	actual, figures := simulate(t, p, Options{Real: true, Ambush: second})
 	if figures.Samples == 0 || figures.Counters["drop_forged_shred"] == 0 || figures.Counters["drop_vote_forged"] == 0 {
 		t.Errorf("the run proves too little: %d samples, and the counters %v", figures.Samples, figures.Counters)

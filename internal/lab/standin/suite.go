@@ -13,8 +13,12 @@ import (
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
-// keptCoded is how many bytes of the latest blocks keep their parity in memory.
-const keptCoded = 128 << 20
+const (
+	// keptCoded is how many bytes of the latest blocks keep their parity in memory.
+	keptCoded = 128 << 20
+	// keptVotes is about how many of the latest votes are recognised in a copy.
+	keptVotes = 1 << 17
+)
 
 // Suite is one suite.Suite for all the nodes of a simulation. It really hashes, encodes and signs each
 // block and vote, once, and from then on recognises the results, mostly by their addresses. What it
@@ -22,9 +26,10 @@ const keptCoded = 128 << 20
 // that it has encoded.
 type Suite struct {
 	actual suite.Suite
-	hashes sync.Map // place to ident.Hash
-	blocks sync.Map // name to *known
-	signed sync.Map // signature to struct{}
+	hashes sync.Map                             // place to ident.Hash
+	blocks sync.Map                             // name to *known
+	signed sync.Map                             // signature to struct{}
+	votes  [keptVotes]atomic.Pointer[wire.Vote] // good ones, by their ID
 
 	mu         sync.Mutex
 	recent     []*known // those that are still coded, oldest first
@@ -170,6 +175,7 @@ func (s *Suite) Verify(batch []suite.Signed) []bool {
 func (s *Suite) SignVote(key ed25519.PrivateKey, domain []byte, v *wire.Vote) {
 	if s.actual.SignVote(key, domain, v); v.Voter == ident.KeyOf(key) {
 		v.StandIn = v
+		s.votes[v.ID()%keptVotes].Store(v)
 	}
 }
 
@@ -177,7 +183,20 @@ func (s *Suite) SignVote(key ed25519.PrivateKey, domain []byte, v *wire.Vote) {
 func (s *Suite) VerifyVotes(domain []byte, votes []*wire.Vote) []bool {
 	valid := make([]bool, len(votes))
 	for i, v := range votes {
-		valid[i] = v.StandIn == v || s.actual.VerifyVotes(domain, votes[i:i+1])[0]
+		valid[i] = v.StandIn == v || s.verifyCopy(domain, v)
+	}
+	return valid
+}
+
+func (s *Suite) verifyCopy(domain []byte, v *wire.Vote) bool {
+	slot := &s.votes[v.ID()%keptVotes]
+	if good := slot.Load(); good != nil && good.Voter == v.Voter && good.Sig == v.Sig &&
+		good.Time == v.Time && good.Rank == v.Rank && bytes.Equal(good.Data, v.Data) {
+		return true
+	}
+	valid := s.actual.VerifyVotes(domain, []*wire.Vote{v})[0]
+	if valid {
+		slot.Store(v)
 	}
 	return valid
 }

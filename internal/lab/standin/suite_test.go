@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/shred"
 	"github.com/larkcast/larkcast/internal/suite"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 func onBothSuites(t *testing.T, test func(*testing.T, suite.Suite)) {
@@ -73,6 +74,25 @@ func TestAlteredSignaturesFail(t *testing.T) {
 		batch[2].Key[3]++
 		batch[3].Sig[40]++
 		if got := s.Verify(batch); !slices.Equal(got, []bool{true, false, false, false}) {
+			t.Errorf("verdicts are %v", got)
+		}
+	})
+}
+
+func TestACopyOfAVotePassesUnlessItIsAltered(t *testing.T) {
+	onBothSuites(t, func(t *testing.T, s suite.Suite) {
+		key, domain := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), wire.VoteDomain("test")
+		votes := []*wire.Vote{{Voter: ident.KeyOf(key), Time: 1, Data: []byte("aye")}}
+		s.SignVote(key, domain, votes[0])
+		for range 6 {
+			votes = append(votes, new(*votes[0]))
+		}
+		votes[2].Data = []byte("nay")
+		votes[3].Time++
+		votes[4].Rank++
+		votes[5].Voter[20]++
+		votes[6].Sig[40]++
+		if got := s.VerifyVotes(domain, votes); !slices.Equal(got, []bool{true, true, false, false, false, false, false}) {
 			t.Errorf("verdicts are %v", got)
 		}
 	})

@@ -4,7 +4,7 @@ The promises are prose, and the checker has to be a function. It can be wrong in
 run that broke a promise, or report a breach that no implementation could avoid. This page lists the
 places where the prose left a choice. Each rule has a test that breaks it, most beside the nearest
 case that keeps it (`internal/lab/check/*_test.go`). The readings were fixed before the first run of
-the product, and none has been changed to make a run pass.
+the product. Those changed since are listed at the end.
 
 The checker takes its times and sizes (10 s, one hour, 64 KB) from the promises and not from the
 product's constants, so a wrong constant in the product cannot excuse itself.
@@ -23,8 +23,8 @@ product's constants, so a wrong constant in the product cannot excuse itself.
 ## Promises 1 and 3
 
 - **Confirmation** needs beta other nodes with the block and a version of each predecessor under an
-  hour old. "A network smaller than that" leaves out nodes that are gone for good or joined in the
-  last 10 s. Partitioned, paused and restarting nodes still count, so a producer that is cut off
+  hour old. "A network smaller than that" leaves out nodes that are gone for good or first met the
+  others in the last 10 s. Partitioned, paused and restarting nodes still count, so a producer that is cut off
   cannot confirm alone. At least one is always needed.
 - **Survival** is judged from what the driver reads off the disk after each restart. Bit rot excuses
   a loss, but not leaving the block unfetched once it was seen missing.
@@ -81,3 +81,13 @@ only the nodes that it picks. A vote that the driver never offered to a healthy 
 - The checker is quadratic in one case: many nodes that claim readiness while lacking blocks which just
   under nine in ten hold. Such a record of 10,000 nodes took 24 s, and stopping the count early only
   brought it to 22 s, so that change was dropped.
+
+## Readings that were wrong
+
+Random fault schedules showed three reports that no node could have avoided:
+
+- A joiner counted towards a small network's size from its start, even while it could reach no
+  bootstrap node. The producer cannot know of such a node. It now counts from when it could first connect.
+- A reused number was judged at the time of the first publish call. When that call died with the disk
+  and was repeated, the disk that mattered was the later one. It is now judged when the block was saved.
+- A copy that turned out to be rotten at the end still counted as a source for other nodes.

@@ -60,6 +60,14 @@ func TestSavedMeansSaved(t *testing.T) {
 			w.suffer(fault(scenario.Kill, 8*sec, 0, 3, 4, 5, 6, 7))
 			w.lose(4, 3, 4, 5, 6, 7)
 		}, nil},
+		{"a joiner that can reach no bootstrap node is not yet part of it", func(w *world) {
+			w.plan.Nodes[7].Joiner = true
+			w.suffer(fault(scenario.Kill, -20*sec, 0, bootstrap, 3, 5, 6), fault(scenario.Join, -15*sec, 0, 7))
+			w.lose(1, bootstrap, 3, 5, 6, 7)
+			for i := range w.nodes[producer].Publishes {
+				w.nodes[producer].Publishes[i].ConfirmedAt += 100 * ms // nodes 1 and 4 have it
+			}
+		}, nil},
 		{"a saved block is gone after a crash", func(w *world) {
 			w.suffer(fault(scenario.PowerLoss, 15*sec, sec, 5))
 			w.holds(5, 16*sec, 1, 2, 3)
@@ -171,6 +179,14 @@ func TestEveryoneGetsIt(t *testing.T) {
 		}, breaks(check.Lacking)},
 		{"nor can it be, with the bootstrap node dead", func(w *world) {
 			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5), fault(scenario.Kill, 24*sec, 0, bootstrap))
+		}, nil},
+		{"nor from copies that are all rotten", func(w *world) {
+			others := []int{0, 1, 2, 3, 4, 6, 7}
+			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5), fault(plan.BitRot, 20*sec, 0, others...))
+			for _, i := range others {
+				w.holds(i, 40*sec, 1, 2, 3)
+			}
+			w.holds(5, 40*sec, 1, 2, 3)
 		}, nil},
 		{"a node is ready before it has caught up", func(w *world) {
 			w.suffer(fault(scenario.Kill, 8*sec, 4*sec, 5))

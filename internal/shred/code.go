@@ -91,7 +91,8 @@ func coderFor(l block.Layout) reedsolomon.Encoder {
 	lastCoder.Lock()
 	defer lastCoder.Unlock()
 	if lastCoder.data != l.Data || lastCoder.total != l.Total {
-		coder, err := reedsolomon.New(l.Data, l.Total-l.Data, reedsolomon.WithLeopardGF16(true))
+		coder, err := reedsolomon.New(l.Data, l.Total-l.Data,
+			reedsolomon.WithCheetah(reedsolomon.CheetahTowerLCH), reedsolomon.WithMaxGoroutines(1))
 		if err != nil {
 			panic(err) // layouts stay within the code's limits
 		}

@@ -3,14 +3,16 @@ package overlay
 import (
 	"flag"
 	"slices"
+	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 )
 
 var (
 	seedFlag  = flag.Uint64("seed", 1, "seed of the test networks")
-	nodesFlag = flag.Int("nodes", 300, "size of the larger test networks")
+	nodesFlag = flag.Int("nodes", 100, "size of the test networks; the largest has three times as many")
 )
 
 // faults counts the ways in which tables differ from what an all-knowing observer would make them.
@@ -92,4 +94,31 @@ func (n *testNet) spread(measure func(*testNode) int) (median, most int) {
 	}
 	slices.Sort(values)
 	return values[len(values)/2], values[len(values)-1]
+}
+
+// settledNet returns a network that has had time to join, with 1% loss.
+func settledNet(t testing.TB, nodes int) *testNet {
+	t.Helper()
+	n := newNet(t)
+	n.loss = 0.01
+	n.found(3)
+	n.add(true).start()
+	n.grow(nodes-4, time.Duration(nodes)*2*time.Millisecond)
+	n.converge(10 * time.Second)
+	n.run(10 * time.Second)
+	return n
+}
+
+// total sums a counter over the running nodes.
+func (n *testNet) total(counter env.Counter) (sum uint64) {
+	for _, node := range n.running() {
+		sum += node.env.Counts()[counter]
+	}
+	return sum
+}
+
+// firstNode returns a running node, not a bootstrap node, that is behind NAT or else reachable.
+func (n *testNet) firstNode(nat bool) *testNode {
+	nodes := n.running()[len(n.bootstrap):]
+	return nodes[slices.IndexFunc(nodes, func(node *testNode) bool { return node.nat == nat && node.Reachable() != nat })]
 }

@@ -26,6 +26,8 @@ const (
 type cell struct {
 	tree    ident.Subtree
 	whole   bool           // its nodes each know all of it
+	stale   bool           // its contacts must be picked anew
+	places  int            // its quota when they last were
 	fit     int            // its fit contacts in the table
 	spares  []wire.Contact // replacements, best first
 	dialing int
@@ -53,7 +55,7 @@ func (o *Overlay) layCells() {
 		if i := slices.IndexFunc(old, func(c *cell) bool { return c.tree == tree }); i >= 0 {
 			c = old[i]
 		}
-		c.whole = depth >= theirs
+		c.stale, c.whole = c.stale || c.whole != (depth >= theirs), depth >= theirs
 		o.cells = append(o.cells, c)
 	}
 	for bucket := range o.wideDepth() {
@@ -61,12 +63,13 @@ func (o *Overlay) layCells() {
 	}
 }
 
-// claimedDepth is the median Depth of the reachable contacts in a subtree, or else this node's own.
+// claimedDepth is the median Depth of the table's reachable contacts in a subtree, or else this
+// node's own. Other sessions do not count, since they are not told when a Depth changes.
 func (o *Overlay) claimedDepth(tree ident.Subtree) int {
 	var count [maxDepth + 1]int
 	total := 0
 	for _, c := range o.roster.within(tree) {
-		if c.Reachable {
+		if c.Reachable && c.chosen {
 			count[c.Depth]++
 			total++
 		}
@@ -115,7 +118,10 @@ func (o *Overlay) contest(c *cell, hearsay []wire.Contact) (winners, others []op
 }
 
 func (o *Overlay) pickContacts(c *cell) {
-	winners, _ := o.contest(c, nil)
+	winners, others := o.contest(c, nil)
+	for _, p := range others {
+		p.contact.picked = false
+	}
 	fit := 0
 	for _, w := range winners {
 		w.contact.picked = true
@@ -145,8 +151,8 @@ func (o *Overlay) arriving(tree ident.Subtree) bool {
 func (o *Overlay) recruit(c *cell, hearsay []wire.Contact) {
 	winners, others := o.contest(c, hearsay)
 	for _, w := range winners {
-		if w.hearsay != nil {
-			o.connect(w.hearsay, &c.dialing)
+		if w.hearsay != nil && o.connect(w.hearsay.Addr, func(bool) { c.dialing, c.stale = c.dialing-1, true }) {
+			c.dialing++
 		}
 	}
 	c.spares = nil

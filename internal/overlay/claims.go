@@ -23,7 +23,7 @@ type claims struct {
 func (o *Overlay) claimsFor(c *contact) wire.Claims {
 	told := o.claims.Claims
 	told.Flags |= flagIf(o.Reachable(), wire.Reachable) | flagIf(o.join.settled, wire.Settled) |
-		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded)
+		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded) | flagIf(o.undecided(), wire.Undecided) | c.past
 	// A node that is dialed for the table is told so at once, which saves a second ping.
 	c.toldKeep = c.chosen || !c.introduced && o.finder.dialing[c.Addr]
 	told.Flags |= flagIf(c.toldKeep, wire.Keep)
@@ -46,6 +46,13 @@ func (o *Overlay) tellKeepers() {
 	}
 }
 
+func (o *Overlay) tellEverybody() {
+	for _, c := range o.roster.items {
+		o.pingSoon(c)
+	}
+	o.replan()
+}
+
 func (o *Overlay) reviseRates() {
 	kbit := func(bytesPerSecond float64) uint32 { return uint32(min(bytesPerSecond/125, math.MaxUint32)) }
 	differs := func(a, b uint32) bool { return float64(max(a, b)) > materialChange*float64(min(a, b)) }
@@ -60,16 +67,17 @@ func (o *Overlay) reviseRates() {
 }
 
 func (o *Overlay) reviseNeighbourhoodClaims() {
-	digest, members := o.digest(o.self.Subtree(o.table.depth))
+	digest, _ := o.digest(o.self.Subtree(o.table.depth))
 	if depth := uint8(o.table.depth); depth != o.claims.Depth {
 		o.claims.Depth = depth
 		if o.join.settled {
 			o.tellKeepers()
 		}
-	} else if digest != o.claims.Digest && members >= o.neighbours.members && o.Reachable() && o.join.settled {
+	}
+	if digest != o.claims.Digest && o.listed() && o.join.settled {
 		o.announce()
 	}
-	o.claims.Digest, o.neighbours.members = digest, members
+	o.claims.Digest = digest
 }
 
 // believe takes in a peer's claims.
@@ -81,12 +89,15 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	}
 	eligible := reachable || c.chosen || o.self.Shared(c.ID) >= o.table.depth-hiddenReach
 	if eligible && (changed || !c.introduced || c.flags != told.Flags) {
-		o.replan()
+		o.replanFor(c)
+	}
+	if !c.introduced {
+		o.recall(told.Flags)
 	}
 	if c.UpKbit != told.UpKbit {
 		c.speed = speed(told.UpKbit)
 	}
 	c.UpKbit, c.DownKbit, c.Depth, c.Reachable = told.UpKbit, told.DownKbit, depth, reachable
-	c.flags, c.introduced = told.Flags, true
+	c.flags, c.run, c.introduced = told.Flags, told.Run, true
 	o.compareDigest(c, told.Digest)
 }

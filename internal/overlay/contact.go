@@ -29,12 +29,14 @@ const (
 // contact is a peer with a session. It is in the routing table while it is chosen.
 type contact struct {
 	flags      wire.ClaimFlags
-	introduced bool // its claims have arrived
-	dialed     bool // this node opened the session
+	past       wire.ClaimFlags // what it is told of its last run
+	introduced bool            // its claims have arrived
+	dialed     bool            // this node opened the session
 	chosen     bool
-	picked     bool // what plan is about to set chosen to
-	toldKeep   bool // the last claims sent to it had wire.Keep
-	wasFit     bool // what plan last saw of fit
+	picked     bool   // what plan is about to set chosen to
+	toldKeep   bool   // the last claims sent to it had wire.Keep
+	wasFit     bool   // what fit said when it was last looked at
+	run        uint16 // from its claims
 	ping       pingState
 	session.Session
 
@@ -48,6 +50,9 @@ type contact struct {
 }
 
 func contactOf(p *peer.Peer) *contact { return p.Session.(*contact) }
+
+// listed reports whether others should try to open a session with the contact.
+func (c *contact) listed() bool { return c.Reachable || c.flags.Has(wire.Undecided) }
 
 // fit reports whether the contact answers and does the work that it accepts.
 func (c *contact) fit(now env.Time) bool {
@@ -84,7 +89,7 @@ func (h host) SessionAt(addr netip.AddrPort) *session.Session {
 	return nil
 }
 
-func (h host) Admit(id ident.ID, addr netip.AddrPort) *session.Session {
+func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) *session.Session {
 	subnet := session.SubnetOf(addr)
 	if h.roster.get(id.Top()) != nil || id.Top() == h.self.Top() || h.subnetFull(subnet) ||
 		len(h.roster.items) >= maxSessions && !h.makeRoom() {
@@ -93,6 +98,9 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort) *session.Session {
 	now := h.env.Now()
 	c := &contact{subnet: subnet, luck: luck(h.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now}
 	c.Peer.Session = c
+	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
+		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasHidden)
+	}
 	return &c.Session
 }
 
@@ -138,7 +146,7 @@ func (h host) Closed(s *session.Session) {
 	}
 	if c.chosen {
 		h.setChosen(c, false)
-		h.replan()
+		h.replanFor(c)
 	}
 	h.closed(&c.Peer)
 }

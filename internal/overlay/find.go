@@ -16,7 +16,9 @@ import (
 
 const (
 	maxParts = 4
-	maxFound = maxParts * wire.MaxContacts
+	// samplePool bounds the sessions that are weighed for one answer.
+	samplePool = 64
+	maxFound   = maxParts * wire.MaxContacts
 	// Lists of contacts take at most this share of the uplink, over all peers.
 	answerShare    = 0.25
 	answerBurst    = 512 << 10
@@ -25,7 +27,7 @@ const (
 	// Hearsay can make the node send Hellos to any address, so its dials are limited.
 	dialsPerSecond, dialBurst = 50, 1000
 	// An address that did not answer is not dialed on hearsay for failedFor.
-	failedFor = 8 * time.Second
+	failedFor = 2 * time.Second
 )
 
 // finder asks peers for contacts, answers them, and dials what they tell of. Its maps are bounded by
@@ -41,13 +43,14 @@ type query struct {
 	to    *contact
 	find  *wire.Find
 	found []wire.Contact
-	parts uint8
+	parts uint8 // since the Find was last sent
+	heard bool
 	timer *env.Timer
 	done  func(found []wire.Contact, answered bool)
 }
 
 // vouchable reports whether the contact may be named to others.
-func (c *contact) vouchable() bool { return c.Reachable && !c.Suspect() }
+func (c *contact) vouchable() bool { return c.listed() && !c.Suspect() }
 
 // ask sends a Find, twice if need be. It calls done once, later, with contacts that fit the question.
 // Their round trips are then upper bounds from this node.
@@ -57,11 +60,11 @@ func (o *Overlay) ask(to *contact, find wire.Find, done func(found []wire.Contac
 	}
 	q, repeated := &query{to: to, find: &find, done: done}, false
 	q.timer = o.env.After(to.patience(), func() {
-		if repeated || to.Gone || q.parts > 0 {
+		if repeated || to.Gone {
 			o.finish(q)
 			return
 		}
-		repeated = true
+		repeated, q.parts = true, 0
 		o.Probe(&to.Peer)
 		o.send(to, q.find)
 		q.timer.Reset(to.patience())
@@ -74,7 +77,7 @@ func (o *Overlay) ask(to *contact, find wire.Find, done func(found []wire.Contac
 func (o *Overlay) finish(q *query) {
 	q.timer.Stop()
 	delete(o.finder.queries, q.find.Nonce)
-	q.done(q.found, q.parts > 0)
+	q.done(q.found, q.heard)
 }
 
 func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
@@ -94,6 +97,7 @@ func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
 		h.RTTMillis = millis(from.RTT + time.Duration(h.RTTMillis)*time.Millisecond)
 		q.found = append(q.found, h)
 	}
+	q.heard = true
 	if q.parts++; q.parts >= min(m.Parts, maxParts) {
 		o.finish(q)
 	}
@@ -130,7 +134,7 @@ func (o *Overlay) onFind(from *contact, m *wire.Find) {
 	}
 	contacts := make([]wire.Contact, len(chosen))
 	for i, c := range chosen {
-		contacts[i] = wire.Contact{Top: c.ID.Top(), Addr: c.Addr, UpKbit: c.UpKbit, RTTMillis: millis(c.RTT)}
+		contacts[i] = wire.Contact{Top: c.ID.Top(), Addr: c.Addr, Run: c.run, UpKbit: c.UpKbit, RTTMillis: millis(c.RTT)}
 	}
 	parts := max(1, (len(contacts)+wire.MaxContacts-1)/wire.MaxContacts)
 	for i := range parts {
@@ -158,8 +162,10 @@ func (o *Overlay) closest(target uint64, depth, limit int, eligible func(*contac
 // this node's own favourites do not become everybody's.
 func (o *Overlay) sample(m *wire.Find, eligible func(*contact) bool) []*contact {
 	options := o.table.options[:0]
-	for _, c := range o.roster.within(subtreeAt(m.Target, int(m.Depth))) {
-		if eligible(c) {
+	pool := o.roster.within(subtreeAt(m.Target, int(m.Depth)))
+	start, size := o.env.Rand.IntN(len(pool)+1), max(samplePool, int(m.Limit))
+	for i := 0; i < len(pool) && len(options) < size; i++ {
+		if c := pool[(start+i)%len(pool)]; eligible(c) {
 			p := c.option(o.env.Now())
 			p.luck, p.favour = float32(1/o.env.Rand.ExpFloat64()), 1
 			if c.flags.Has(wire.Crowded) {
@@ -174,7 +180,10 @@ func (o *Overlay) sample(m *wire.Find, eligible func(*contact) bool) []*contact 
 		rank(options, fast)
 	} else {
 		rank(options, fastAndNear)
-		rank(options[limit-limit/4:], anyone)
+		for i := limit - limit/4; i < limit; i++ { // and a few whatever they claim
+			j := i + o.env.Rand.IntN(len(options)-i)
+			options[i], options[j] = options[j], options[i]
+		}
 	}
 	chosen := make([]*contact, 0, limit)
 	for _, p := range options[:limit] {
@@ -189,7 +198,7 @@ func (o *Overlay) sample(m *wire.Find, eligible func(*contact) bool) []*contact 
 // has a session, but the claims known here look out of date, they are fetched.
 func (o *Overlay) worthDialing(h *wire.Contact) bool {
 	if c := o.roster.get(h.Top); c != nil {
-		if !c.Reachable || !c.flags.Has(wire.Settled) && !c.chosen {
+		if !c.listed() || c.run != h.Run || !c.flags.Has(wire.Settled) && !c.chosen {
 			o.Probe(&c.Peer)
 		}
 		return false
@@ -201,20 +210,18 @@ func (o *Overlay) worthDialing(h *wire.Contact) bool {
 	return o.env.Now() >= o.finder.failed[h.Addr]
 }
 
-// connect dials a node for the table, and counts the dial in pending until it ends.
-func (o *Overlay) connect(h *wire.Contact, pending *int) {
-	f, addr := &o.finder, h.Addr
-	if f.dialing[addr] {
-		return
-	}
-	if o.dialHearsay(addr, func(*contact) {
+// connect dials a node for the table, unless that is under way. If it returns true, done is called later.
+func (o *Overlay) connect(addr netip.AddrPort, done func(opened bool)) bool {
+	f := &o.finder
+	started := !f.dialing[addr] && o.dialHearsay(addr, func(c *contact) {
 		delete(f.dialing, addr)
-		*pending--
+		done(c != nil)
 		o.replan()
-	}) {
+	})
+	if started {
 		f.dialing[addr] = true
-		*pending++
 	}
+	return started
 }
 
 // dialHearsay dials an address that a peer named. If it returns true, done gets the contact or nil, later.

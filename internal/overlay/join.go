@@ -76,7 +76,10 @@ func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 // Remember returns addresses for Config.Remembered: the longest-lived reachable contacts, and the
 // node's own if it is reachable, so that it need not prove that again.
 func (o *Overlay) Remember() []netip.AddrPort {
-	known := slices.DeleteFunc(slices.Clone(o.roster.items), func(c *contact) bool { return !c.chosen || !c.Reachable })
+	known := slices.DeleteFunc(slices.Clone(o.roster.items), func(c *contact) bool { return !c.chosen || !c.listed() })
+	if proven := slices.DeleteFunc(slices.Clone(known), func(c *contact) bool { return !c.Reachable }); len(proven) >= scarce {
+		known = proven
+	}
 	slices.SortStableFunc(known, func(a, b *contact) int { return cmp.Compare(a.opened, b.opened) })
 	var addrs []netip.AddrPort
 	if o.Reachable() && o.reach.address.IsValid() {

@@ -32,6 +32,7 @@ const (
 	// cutOffPings pings a second in all.
 	cutOffAfter = 3 * time.Second
 	cutOffPings = 25
+	longestRTT  = 2 * time.Second
 	// congested is a wait in the node's own control queue at which it blames nobody.
 	congested = 200 * time.Millisecond
 )
@@ -63,7 +64,7 @@ type liveness struct {
 func (c *contact) silent() bool { return c.ping.misses >= silentAfter && c.Suspect() }
 
 // patience is how long an answer from the contact is waited for.
-func (c *contact) patience() time.Duration { return min(2*c.RTT, 3*time.Second) + 200*time.Millisecond }
+func (c *contact) patience() time.Duration { return 2*min(c.RTT, longestRTT) + 200*time.Millisecond }
 
 // Probe pings a peer now, unless a ping is already under way.
 func (o *Overlay) Probe(p *peer.Peer) {
@@ -117,12 +118,11 @@ func (o *Overlay) onPong(c *contact, m *wire.Pong) {
 		return
 	}
 	if sample := max(now-p.sent, time.Microsecond); m.Nonce == p.nonce {
-		c.RTT = min(sample, c.RTT+(sample-c.RTT)/16)
-	} else {
-		p.outdated = true // it answers an earlier ping, perhaps because the round trip has grown
-		c.RTT += c.RTT / 8
+		c.RTT = min(sample, c.RTT+(sample-c.RTT)/8)
+		o.stopWaiting(c)
+	} else if p.tries > 1 {
+		c.RTT = min(c.RTT*5/4+time.Millisecond, longestRTT) // Pongs keep coming after the retry has left
 	}
-	o.stopWaiting(c)
 	o.live.answered = now
 	if o.live.cutOff {
 		o.wake()
@@ -151,7 +151,8 @@ func (o *Overlay) sweep() {
 	var unwanted []*contact
 	for _, c := range o.roster.items {
 		if c.chosen && c.wasFit != c.fit(now) {
-			o.replan()
+			c.wasFit = !c.wasFit
+			o.replanFor(c)
 		}
 		switch {
 		case c.unwanted(now) && c.ping.misses == 0:
@@ -213,7 +214,8 @@ func (o *Overlay) overdue(c *contact) {
 		o.callWitness()
 	}
 	if p.misses == silentAfter && c.chosen {
-		o.replan()
+		c.wasFit = false
+		o.replanFor(c)
 		o.noteSilence()
 	}
 	if p.strikes >= evictAfterInAlarm || p.strikes >= evictAfter && now >= l.alarmUntil {
@@ -248,7 +250,7 @@ func (o *Overlay) noteSilence() {
 
 func (o *Overlay) evict(c *contact) {
 	o.env.Count("peers_evicted")
-	if c.Reachable {
+	if c.listed() {
 		o.lose(c.Addr)
 	}
 	o.sessions.Close(&c.Session)

@@ -37,7 +37,6 @@ type neighbours struct {
 	busy      int     // the questions and dials that are under way
 	wait      time.Duration
 	refreshAt env.Time
-	members   int // reachable ones, when the digest was last made
 
 	comparisons env.Bucket
 	compared    uint32
@@ -105,14 +104,15 @@ func (o *Overlay) pickNeighbours() {
 	}
 }
 
-// digest sums up the reachable nodes that this one knows in a subtree, itself included.
+// digest sums up the listed nodes that this one knows in a subtree, itself included. A restart
+// changes it, because the members behind NAT must then open their paths again.
 func (o *Overlay) digest(tree ident.Subtree) (digest uint32, count int) {
-	if o.Reachable() && tree.Contains(o.self) {
-		digest, count = uint32(o.self.Top()), 1
+	if o.listed() && tree.Contains(o.self) {
+		digest, count = uint32(o.self.Top())^uint32(o.claims.Run), 1
 	}
 	for _, c := range o.roster.within(tree) {
-		if c.Reachable {
-			digest ^= uint32(c.ID.Top())
+		if c.listed() {
+			digest ^= uint32(c.ID.Top()) ^ uint32(c.run)
 			count++
 		}
 	}
@@ -122,7 +122,7 @@ func (o *Overlay) digest(tree ident.Subtree) (digest uint32, count int) {
 // compareDigest asks a neighbour for its members if they differ from those known here.
 func (o *Overlay) compareDigest(c *contact, theirs uint32) {
 	n, now, wide := &o.neighbours, o.env.Now(), o.wideDepth()
-	if !o.join.located || !c.flags.Has(wire.Settled) || !c.Reachable || o.self.Shared(c.ID) < wide || int(c.Depth) < wide {
+	if !o.join.located || !c.flags.Has(wire.Settled) || !c.listed() || o.self.Shared(c.ID) < wide || int(c.Depth) < wide {
 		return
 	}
 	tree := c.ID.Subtree(int(c.Depth))
@@ -132,6 +132,8 @@ func (o *Overlay) compareDigest(c *contact, theirs uint32) {
 	if n.comparisons.Take(now, 1, comparisonsPerSecond, comparisonBurst) {
 		n.compared, n.comparedAt = theirs, now
 		o.meet(c, tree)
+	} else {
+		n.refreshAt = min(n.refreshAt, now+firstSurvey)
 	}
 }
 
@@ -145,7 +147,7 @@ func (o *Overlay) announce() {
 		}
 		closer, top := 0, hidden.ID.Top()
 		for _, c := range zone {
-			if c.vouchable() && c.ID.Top()^top < o.self.Top()^top {
+			if c.vouchable() && c.flags.Has(wire.Settled) && c.ID.Top()^top < o.self.Top()^top {
 				closer++
 			}
 		}
@@ -159,12 +161,17 @@ func (o *Overlay) announce() {
 func (o *Overlay) meet(source *contact, tree ident.Subtree) {
 	n := &o.neighbours
 	n.busy++
+	dialed := func(opened bool) {
+		if n.busy--; !opened {
+			n.refreshAt = min(n.refreshAt, o.env.Now()+failedFor)
+		}
+	}
 	target := tree.Bits | o.self.Top()&(^uint64(0)>>tree.Depth)
 	o.ask(source, wire.Find{Target: target, Depth: tree.Depth, Order: wire.Closest, Limit: maxFound}, func(found []wire.Contact, _ bool) {
 		n.busy--
 		for i := range found {
-			if h := &found[i]; subtreeAt(h.Top, o.wideDepth()).Contains(o.self) && o.worthDialing(h) {
-				o.connect(h, &n.busy)
+			if h := &found[i]; subtreeAt(h.Top, o.wideDepth()).Contains(o.self) && o.worthDialing(h) && o.connect(h.Addr, dialed) {
+				n.busy++
 			}
 		}
 	})

@@ -71,9 +71,9 @@ func New(c Config) *Overlay {
 		roster: roster{byAddr: map[netip.AddrPort]*contact{}, avoided: map[uint64]grudge{}},
 		finder: finder{queries: map[uint32]*query{}, dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{}},
 		join:   joining{started: e.Now()},
-		reach:  reachability{state: ReachUnknown},
+		reach:  reachability{state: ReachUnknown, restarted: len(c.Remembered) > 0},
 	}
-	o.self = o.key.ID()
+	o.self, o.claims.Run = o.key.ID(), uint16(e.Rand.Uint32())
 	o.sessions = session.New(session.Config{
 		Env: e, Key: c.Key, Network: c.Network, Crypto: c.Crypto, Host: host{o},
 		Send: func(d wire.Datagram) bool { return o.uplink.SendRaw(d) },

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/session"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -22,12 +23,16 @@ const (
 
 const (
 	// knockers is how many peers are asked to knock for one Check.
-	knockers = 3
+	knockers = 4
+	// convincing is how many strangers' knocks end a check early.
+	convincing = 2
+	// scarce is the number of suitable peers below which less suitable ones must do.
+	scarce = 8
 	// checkCost is what a Check takes from a peer's allowance of requests.
 	checkCost = 5
-	// failedChecks in a row, in which strangers knocked and nothing arrived, mean NAT.
+	// failedChecks in a row, in which most knocks did not arrive, mean NAT.
 	failedChecks = 3
-	checkWait    = 1500 * time.Millisecond
+	checkWait    = time.Second
 	// A check that proves nothing is repeated ever later, up to slowestCheck.
 	slowestCheck = 30 * time.Second
 	recheckAfter = 5 * time.Minute
@@ -36,30 +41,82 @@ const (
 )
 
 type reachability struct {
-	state   Reach
-	timer   *env.Timer
-	address netip.AddrPort // as the peers of the widest scope see it
-	scope   session.Scope
+	state     Reach
+	timer     *env.Timer
+	address   netip.AddrPort // as the peers of the widest scope see it
+	scope     session.Scope
+	restarted bool // the node is known to have run before
+	wasHidden bool // and a peer says that it was not reachable then
+	vouchers  int  // the peers that say it was
+	presumed  bool
+	checked   bool // a check has ended
+	doubted   bool // one has failed by more than a lost packet
 
-	// The present check.
-	asked            *contact
-	knocked, arrived bool
-
+	check    check
 	failures int
 	wait     time.Duration
 }
 
-// Visited takes a datagram from a stranger as proof. One from the node's own LAN proves nothing about
-// the peers that it has beyond.
-func (h host) Visited(from netip.AddrPort, stranger bool) {
-	h.reach.arrived = true
-	if stranger && (h.reach.scope < session.Public || session.ScopeOf(from) == session.Public) {
+// check is one round of knocks. A knock now and then slips through a NAT, by a mapping that an
+// earlier run left, so the majority decides.
+type check struct {
+	asked              []*contact
+	reported           int // knocks that were sent
+	arrived, strangers int
+}
+
+// Visited weighs the arrival of a datagram. One from the node's own LAN says nothing about the peers
+// that it has beyond.
+func (h host) Visited(from netip.AddrPort, how session.Visit) {
+	r := &h.reach
+	if r.scope == session.Public && session.ScopeOf(from) != session.Public {
+		return
+	}
+	r.check.arrived++
+	if how == session.StrangerKnock && !h.justRestarted() {
+		r.check.strangers++
+	}
+	invited := h.justRestarted() && (r.wasHidden || h.undecided())
+	if how == session.StrangerHello && !invited || r.check.strangers >= convincing && len(r.check.asked) > 0 {
 		h.proveReachable()
 	}
 }
 
+// justRestarted reports whether a NAT may still hold mappings that this run knows nothing of.
+func (o *Overlay) justRestarted() bool {
+	return o.reach.restarted && o.env.Now()-o.join.started < youngFor
+}
+
+// recall takes in what a peer says of this node's last run, which an empty disk does not tell.
+func (o *Overlay) recall(flags wire.ClaimFlags) {
+	r := &o.reach
+	if !flags.Has(wire.WasReachable|wire.WasHidden) || r.presumed {
+		return
+	}
+	if r.restarted = true; !o.justRestarted() {
+		return
+	}
+	if flags.Has(wire.WasHidden) {
+		r.wasHidden, r.check.strangers = true, 0
+		if o.Reachable() {
+			o.setReach(ReachUnknown)
+		}
+	} else if r.vouchers++; r.vouchers >= convincing && !r.wasHidden {
+		o.presumeReachable()
+	}
+}
+
+// undecided reports whether the node asks to be dialed without proof. In a small network no stranger
+// may be left to give one, and two nodes that both wait for it would never meet.
+func (o *Overlay) undecided() bool {
+	return o.reach.state == ReachUnknown && o.reach.checked && !o.reach.doubted && o.table.depth == 0
+}
+
+func (o *Overlay) listed() bool { return o.Reachable() || o.undecided() }
+
 // presumeReachable takes the word of the operator, or of the last run, that the node's address is open.
 func (o *Overlay) presumeReachable() {
+	o.reach.presumed = true
 	if o.reach.state == ReachUnknown {
 		o.proveReachable()
 	}
@@ -67,7 +124,7 @@ func (o *Overlay) presumeReachable() {
 
 func (o *Overlay) proveReachable() {
 	r := &o.reach
-	r.asked, r.failures, r.wait = nil, 0, 0
+	r.check, r.failures, r.wait = check{}, 0, 0
 	if age := o.env.Now() - o.join.started; age < youngFor {
 		r.timer.Reset(youngFor - age)
 	} else {
@@ -82,13 +139,10 @@ func (o *Overlay) setReach(state Reach) {
 		return
 	}
 	o.table.version++
-	for _, c := range o.roster.items {
-		o.pingSoon(c)
-	}
+	o.tellEverybody()
 	for _, c := range o.cells {
 		c.searchSoon()
 	}
-	o.replan()
 }
 
 func (o *Overlay) observed(by *contact, addr netip.AddrPort) {
@@ -102,16 +156,19 @@ func (o *Overlay) observed(by *contact, addr netip.AddrPort) {
 }
 
 func (o *Overlay) askForKnocks(c *contact) {
-	o.reach.asked = c
-	o.reach.timer.Reset(checkWait)
+	r := &o.reach
+	if len(r.check.asked) == 0 {
+		r.check = check{}
+		r.timer.Reset(checkWait + c.RTT)
+	}
+	r.check.asked = append(r.check.asked, c)
 	o.send(c, &wire.Check{})
 }
 
-// checkReach judges the present check, which brought no proof, or starts the next.
+// checkReach judges the present check, or starts the next.
 func (o *Overlay) checkReach() {
 	r := &o.reach
-	if r.asked == nil {
-		r.knocked, r.arrived = false, false
+	if len(r.check.asked) == 0 {
 		if c := o.randomContact(func(c *contact) bool { return !c.Suspect() && session.ScopeOf(c.Addr) >= r.scope }); c != nil {
 			o.askForKnocks(c)
 		} else {
@@ -119,10 +176,21 @@ func (o *Overlay) checkReach() {
 		}
 		return
 	}
-	r.asked = nil
-	failed := r.knocked && !r.arrived
+	last := r.check
+	r.check = check{}
+	if last.strangers > 0 && 2*last.arrived > last.reported {
+		o.proveReachable()
+		return
+	}
+	failed := 2*last.arrived < last.reported
+	listed := o.listed()
+	if r.checked, r.doubted = true, r.doubted || failed && last.reported > 1; listed != o.listed() {
+		o.tellEverybody()
+	}
 	if failed {
 		r.failures++
+	} else if o.Reachable() && last.reported > 0 {
+		r.failures = 0
 	}
 	switch {
 	case r.failures >= failedChecks:
@@ -143,21 +211,44 @@ func (o *Overlay) onCheck(from *contact) {
 	if !o.afford(from, checkCost) {
 		return
 	}
-	var asked [knockers]*contact
-	for i := range asked {
-		asked[i] = o.randomContact(func(c *contact) bool {
-			return c != from && !c.Suspect() && !slices.Contains(asked[:i], c) &&
-				c.Addr.Addr().Is4() == from.Addr.Addr().Is4() && meaningful(from.Addr, c.Addr)
-		})
-		if asked[i] == nil {
-			return
+	// If the asker has just restarted, only a peer that has not can tell whether it is a stranger to it.
+	now, old := o.env.Now(), 0
+	young := func(c *contact) bool { return now-c.opened < min(youngFor, (now-o.join.started)/2) }
+	for _, c := range o.roster.items {
+		if !young(c) {
+			old++
 		}
-		o.send(asked[i], &wire.Knock{Addr: from.Addr})
+	}
+	onlyOld := young(from) && old >= scarce
+	hidden := knockers / 2
+	if !from.Reachable && young(from) {
+		hidden = 1
+	}
+	var asked [knockers]*contact
+	able := func(c *contact) bool {
+		return c != from && !c.Suspect() && !(onlyOld && young(c)) && !slices.Contains(asked[:], c) &&
+			c.Addr.Addr().Is4() == from.Addr.Addr().Is4() && meaningful(from.Addr, c.Addr)
+	}
+	for i := range asked {
+		// Reachable nodes give the best proof. Those behind NAT are the least likely to have a session.
+		asked[i] = o.randomContact(func(c *contact) bool { return c.Reachable == (i >= hidden) && able(c) })
+		if asked[i] == nil {
+			asked[i] = o.randomContact(able)
+		}
+		if asked[i] != nil {
+			o.send(asked[i], &wire.Knock{Addr: from.Addr})
+		}
 	}
 }
 
 func (o *Overlay) onKnock(from *contact, m *wire.Knock) {
-	if o.afford(from, 1) && meaningful(m.Addr, from.Addr) && o.sessions.Knock(m.Addr) {
+	if !o.afford(from, 1) || !meaningful(m.Addr, from.Addr) || o.roster.byAddr[m.Addr] != nil {
+		return
+	}
+	// Behind NAT, this node does not see who has sent to it, so it cannot be sure to be a stranger. It
+	// vouches only where reachable nodes are scarce.
+	_, reachable := o.digest(ident.Subtree{})
+	if o.sessions.Knock(m.Addr, (o.Reachable() || reachable < scarce) && !o.justRestarted()) {
 		o.send(from, &wire.Knocked{Addr: m.Addr})
 	}
 }
@@ -167,7 +258,7 @@ func (o *Overlay) onKnocked(from *contact, m *wire.Knocked) {
 		if o.afford(from, 1) {
 			o.send(c, m)
 		}
-	} else if from == o.reach.asked {
-		o.reach.knocked = true
+	} else if check := &o.reach.check; slices.Contains(check.asked, from) {
+		check.reported = min(check.reported+1, knockers*len(check.asked))
 	}
 }

@@ -35,17 +35,28 @@ func (o *Overlay) Version() uint64 { return o.table.version }
 // replan has the table revised soon.
 func (o *Overlay) replan() { o.table.timer.Within(planDelay) }
 
+// replanFor is replan after a change in one contact.
+func (o *Overlay) replanFor(c *contact) {
+	for _, cell := range o.cells {
+		cell.stale = cell.stale || cell.tree.Contains(c.ID)
+	}
+	o.replan()
+}
+
 // plan derives the table from the open sessions. It is the only place where a contact is chosen.
 func (o *Overlay) plan() {
-	now, before := o.env.Now(), o.table.depth
+	before := o.table.depth
 	o.table.depth = o.measureDepth()
 	for _, c := range o.roster.items {
-		c.picked, c.wasFit = false, c.fit(now)
+		c.picked = c.chosen && o.self.Shared(c.ID) < o.wideDepth() && c.Reachable // until its cell is revised
 	}
 	o.pickNeighbours()
 	o.layCells()
 	for _, cell := range o.cells {
-		o.pickContacts(cell)
+		if quota := o.quota(cell); cell.stale || quota != cell.places {
+			cell.stale, cell.places = false, quota
+			o.pickContacts(cell)
+		}
 	}
 	for _, c := range o.roster.items {
 		if c.picked != c.chosen {
@@ -68,6 +79,7 @@ func (o *Overlay) plan() {
 
 func (o *Overlay) setChosen(c *contact, chosen bool) {
 	if c.chosen = chosen; chosen {
+		c.wasFit = c.fit(o.env.Now())
 		o.table.insert(c.ID.Top(), &c.Peer)
 	} else {
 		o.table.remove(c.ID.Top())

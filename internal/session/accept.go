@@ -69,7 +69,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte) {
 		return
 	}
 	if packet[helloFlags]&flagPublic != 0 {
-		l.host.Visited(from, !l.acquainted.has(from))
+		l.visited(from, StrangerHello, true)
 	}
 	a.add(h)
 	if len(a.order) > maxHalfOpen && a.dropOldest() {

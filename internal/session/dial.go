@@ -72,6 +72,10 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 		l.dials[addr] = d
 		l.acquainted.add(addr)
 		l.sendHello(d)
+	} else if d.attempts == 0 && attempts > 1 {
+		// The last Hello may have left before the reason for this call arose.
+		d.wait, d.attempts = firstWait, attempts
+		l.sendHello(d)
 	}
 	d.waiters = append(d.waiters, done)
 	return true
@@ -116,7 +120,7 @@ func (l *Layer) onCookie(from netip.AddrPort, packet []byte) {
 	d.hello = slices.Clone(d.hello) // the uplink may still hold the old one
 	copy(d.hello[helloCookie:], packet[prefixSize:])
 	d.cookies++
-	d.began, d.wait, d.attempts = l.env.Now(), firstWait, Attempts
+	d.wait, d.attempts = firstWait, Attempts
 	l.sendHello(d)
 }
 

@@ -28,8 +28,9 @@ type Host interface {
 	Session(ident.ID) *Session
 	// SessionAt returns the session that was last opened or renewed at an address, or nil.
 	SessionAt(netip.AddrPort) *Session
-	// Admit returns a zero Session for a node that has none, or nil to refuse it.
-	Admit(ident.ID, netip.AddrPort) *Session
+	// Admit returns a zero Session for a node that has none, or nil to refuse it. If the node has
+	// restarted, earlier is the closed session with its last run.
+	Admit(id ident.ID, addr netip.AddrPort, earlier *Session) *Session
 	// Opened follows Admit, once the session can be used.
 	Opened(s *Session, dialed bool)
 	// Renewed says that an open session has new keys, and perhaps a new address. The peer may have
@@ -37,10 +38,19 @@ type Host interface {
 	Renewed(s *Session, dialed bool)
 	// Closed is the last call about a session.
 	Closed(*Session)
-	// Visited reports a Knock, or a Hello to an address believed open. If it is from a stranger,
-	// no NAT can have let it in as an answer.
-	Visited(from netip.AddrPort, stranger bool)
+	// Visited reports the datagrams that say something about NAT.
+	Visited(from netip.AddrPort, how Visit)
 }
+
+// Visit is what the arrival of a datagram says about NAT.
+type Visit uint8
+
+// A stranger is an address that this run of the node has had no dealings with lately.
+const (
+	Acquaintance  Visit = iota // a NAT may have let it in as an answer
+	StrangerKnock              // and its sender, in its present run, has not heard from this address
+	StrangerHello              // and its sender was told that this address is open
+)
 
 // Session is the state kept for one peer.
 type Session struct {
@@ -147,7 +157,7 @@ func (l *Layer) Open(d wire.Datagram) (*Session, wire.Message) {
 	case is(kindReset, prefixSize):
 		l.onReset(from, index(d.Bytes))
 	case is(kindKnock, prefixSize):
-		l.host.Visited(from, !l.acquainted.has(from))
+		l.visited(from, StrangerKnock, index(d.Bytes) == 1)
 	default:
 		l.env.Count("drop_malformed")
 	}
@@ -195,28 +205,41 @@ func (l *Layer) Close(s *Session) {
 	l.host.Closed(s)
 }
 
-// Knock shows the node at an address whether a stranger can reach it. It returns false, and sends
-// nothing, if this node is no stranger there.
-func (l *Layer) Knock(addr netip.AddrPort) bool {
-	if l.acquainted.has(addr) {
-		return false
+// Knock shows the node at an address whether it can be reached without a session. Its arrival
+// counts as proof only if this node vouches for it and is a stranger there.
+func (l *Layer) Knock(addr netip.AddrPort, vouch bool) bool {
+	stranger := uint32(1)
+	if !vouch || l.acquainted.has(addr) {
+		stranger = 0
 	}
 	l.acquainted.add(addr)
-	return l.sendPacket(addr, newPacket(kindKnock, 0, prefixSize))
+	return l.sendPacket(addr, newPacket(kindKnock, stranger, prefixSize))
+}
+
+func (l *Layer) visited(from netip.AddrPort, how Visit, stranger bool) {
+	if !stranger || l.acquainted.has(from) {
+		how = Acquaintance
+	}
+	l.acquainted.add(from)
+	l.host.Visited(from, how)
 }
 
 // establish puts the keys of a finished handshake to use. It returns nil if the host refuses.
 func (l *Layer) establish(who Remote, k *keys, rtt time.Duration, dialed bool) *Session {
 	id := who.Key.ID()
 	s := l.host.Session(id)
-	if s != nil && (s.run != who.Run || SubnetOf(s.Addr) != SubnetOf(k.addr)) {
+	var earlier *Session
+	if s != nil && s.run != who.Run {
+		earlier = s
+	}
+	if s != nil && (earlier != nil || SubnetOf(s.Addr) != SubnetOf(k.addr)) {
 		// A restarted peer shares no state with us, and one in a new subnet must pass its limits.
 		l.Close(s)
 		s = nil
 	}
 	known := s != nil
 	if !known {
-		if s = l.host.Admit(id, k.addr); s == nil {
+		if s = l.host.Admit(id, k.addr, earlier); s == nil {
 			l.env.Count("drop_session_limit")
 			return nil
 		}

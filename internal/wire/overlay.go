@@ -30,10 +30,13 @@ type ClaimFlags uint8
 
 // The flags. Unknown bits are ignored.
 const (
-	Reachable ClaimFlags = 1 << iota // strangers can open a session with the sender
-	Settled                          // it has finished joining
-	Crowded                          // it is near its limit of sessions
-	Keep                             // it has the receiver in its table
+	Reachable    ClaimFlags = 1 << iota // strangers can open a session with the sender
+	Settled                             // it has finished joining
+	Crowded                             // it is near its limit of sessions
+	Keep                                // it has the receiver in its table
+	Undecided                           // its network is too small to tell whether it is reachable, so try it
+	WasReachable                        // it knew the receiver's last run, as reachable at the same address
+	WasHidden                           // it knew that run, and not as reachable
 )
 
 // Has reports whether a flag is set.
@@ -44,6 +47,7 @@ type Claims struct {
 	UpKbit, DownKbit uint32
 	Depth            uint8
 	Flags            ClaimFlags
+	Run              uint16 // drawn anew each time that the node starts
 	Digest           uint32 // of the reachable members of its neighbourhood
 }
 
@@ -83,12 +87,13 @@ type Find struct {
 type Contact struct {
 	Top       uint64 // the leading bits of its ID
 	Addr      netip.AddrPort
+	Run       uint16 // from its Claims
 	UpKbit    uint32
 	RTTMillis uint16 // from the node that tells of it
 }
 
 // MaxContacts is the most contacts in one Nodes message.
-const MaxContacts = 32
+const MaxContacts = 30
 
 // Nodes is one of Parts messages that answer a Find.
 type Nodes struct {
@@ -103,7 +108,7 @@ type Bye struct{}
 // Check asks the receiver to have other nodes knock at the sender's address.
 type Check struct{}
 
-// Knock asks the receiver to knock at an address, if it is a stranger there.
+// Knock asks the receiver to knock at an address, if it has no session there.
 type Knock struct{ Addr netip.AddrPort }
 
 // Knocked reports a knock at an address: to the node that asked, and from it to the one being checked.
@@ -158,6 +163,7 @@ func (m *Nodes) code(c *coder) {
 	list(c, &m.Contacts, func(c *coder, n *Contact) {
 		u64(c, &n.Top)
 		c.addr(&n.Addr)
+		u16(c, &n.Run)
 		varint(c, &n.UpKbit)
 		varint(c, &n.RTTMillis)
 	})
@@ -173,6 +179,7 @@ func (m *Claims) codeFields(c *coder) {
 	varint(c, &m.DownKbit)
 	u8(c, &m.Depth)
 	u8(c, &m.Flags)
+	u16(c, &m.Run)
 	u32(c, &m.Digest)
 }
 

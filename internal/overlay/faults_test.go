@@ -1,0 +1,176 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/ident"
+)
+
+// healWithin is how soon all tables must be faultless after a fault ends.
+const healWithin = 8 * time.Second
+
+// noticeWithin is a keepalive period, an eviction, and time to fill the gaps.
+const noticeWithin = 50 * time.Second
+
+func (n *testNet) partition(side []*testNode, oneWay bool) (rest []*testNode) {
+	inside := map[*testNode]bool{}
+	for _, node := range side {
+		inside[node] = true
+	}
+	n.blocked = func(from, to *testNode) bool { return inside[from] != inside[to] && (inside[from] || !oneWay) }
+	return slices.DeleteFunc(n.running(), func(node *testNode) bool { return inside[node] })
+}
+
+func TestEachSideOfAPartitionWorksAndTheyMergeWithoutBootstrapNodes(t *testing.T) {
+	n := settledNet(t, *nodesFlag)
+	for _, node := range n.nodes[:3] {
+		node.up = false
+	}
+	side := n.pick(0.3)
+	rest := n.partition(side, false)
+	n.run(noticeWithin)
+	n.convergeAmong(side, 0)
+	n.convergeAmong(rest, 0)
+	n.blocked = nil
+	n.converge(healWithin)
+}
+
+func TestAOneWayPartitionHeals(t *testing.T) {
+	n := settledNet(t, *nodesFlag)
+	n.partition(n.pick(0.05), true)
+	n.run(40 * time.Second)
+	n.blocked = nil
+	n.converge(healWithin)
+}
+
+func TestAPartitionOfHoursHeals(t *testing.T) {
+	n := settledNet(t, 8)
+	n.partition(n.nodes[:4], false)
+	n.run(2 * time.Hour)
+	n.blocked = nil
+	n.converge(healWithin)
+}
+
+func TestANodeThatIsCutOffKeepsItsTableAndComesBack(t *testing.T) {
+	n := settledNet(t, *nodesFlag/2)
+	lonely := []*testNode{n.firstNode(false), n.firstNode(true)}
+	before := []int{lonely[0].Status().Contacts, lonely[1].Status().Contacts}
+	n.blocked = func(from, to *testNode) bool { return slices.Contains(lonely, from) || slices.Contains(lonely, to) }
+	n.run(3 * time.Minute)
+	for i, node := range lonely {
+		if s := node.Status(); !s.CutOff || s.Contacts != before[i] {
+			t.Errorf("it had %d contacts, and now: %+v", before[i], s)
+		}
+	}
+	n.blocked = nil
+	n.converge(healWithin)
+}
+
+func TestPausedNodesComeBack(t *testing.T) {
+	n := settledNet(t, *nodesFlag)
+	for _, pause := range []time.Duration{5 * time.Second, time.Minute} {
+		paused := n.pick(0.1)
+		for _, node := range paused {
+			node.paused = true
+		}
+		n.run(pause)
+		for _, node := range paused {
+			node.resume()
+		}
+		n.converge(healWithin)
+	}
+}
+
+func TestRestartedNodesComeBack(t *testing.T) {
+	n := settledNet(t, *nodesFlag)
+	for _, down := range []time.Duration{0, 10 * time.Second} {
+		killed := n.pick(0.1)
+		for _, node := range killed {
+			node.up = false
+		}
+		n.run(down)
+		for _, node := range killed {
+			node.start()
+		}
+		n.converge(healWithin)
+	}
+}
+
+func TestAWholeNetworkRestarts(t *testing.T) {
+	n := settledNet(t, *nodesFlag/2)
+	for _, node := range n.nodes {
+		node.start(node.Remember()...)
+	}
+	n.converge(healWithin)
+}
+
+func TestDeadContactsAreReplaced(t *testing.T) {
+	n := settledNet(t, *nodesFlag)
+	for _, node := range n.pick(0.4) {
+		node.up = false
+	}
+	n.converge(noticeWithin)
+}
+
+func TestASuspectRecoversOrGoes(t *testing.T) {
+	n := settledNet(t, 10)
+	n.loss = 0
+	node := n.nodes[0]
+	alive, dead := node.peerFor(n.nodes[1]), node.peerFor(n.nodes[2])
+	n.nodes[2].up = false
+	alive.Missed(n.now)
+	dead.Missed(n.now)
+	n.run(1500 * time.Millisecond)
+	if alive.Suspect() || !dead.Suspect() || dead.Gone {
+		t.Fatal("only the dead one should be suspect, and not be gone yet")
+	}
+	n.run(10 * time.Second)
+	if !dead.Gone || alive.Gone {
+		t.Fatal("only the dead one should be gone")
+	}
+}
+
+func TestHeavyLossEvictsNobody(t *testing.T) {
+	n := settledNet(t, 30)
+	n.loss = 0.07
+	n.run(5 * time.Minute)
+	if evicted := n.total("peers_evicted"); evicted > 0 {
+		t.Fatalf("%d evictions", evicted)
+	}
+}
+
+func TestANodeWhoseNATGivesItANewPortCarriesOn(t *testing.T) {
+	n := settledNet(t, 10)
+	node := n.firstNode(true)
+	known := n.nodes[0].peerFor(node)
+	delete(n.byAddr, node.addr)
+	node.addr = netip.AddrPortFrom(node.addr.Addr(), 9999)
+	n.byAddr[node.addr] = node
+	for _, p := range node.Within(ident.Subtree{}) {
+		node.Probe(p)
+	}
+	node.flush()
+	n.run(2 * time.Second)
+	if known.Gone || known.Addr != node.addr {
+		t.Fatalf("the peer is gone, or still at %v", known.Addr)
+	}
+	n.converge(0)
+}
+
+func TestANodeThatEndsUpBehindNATStopsClaimingToBeReachable(t *testing.T) {
+	n := settledNet(t, 20)
+	node := n.firstNode(false)
+	node.nat, node.paused = true, true // or it would open paths to the newcomers by knocking for them
+	for range 12 {
+		n.add(true).start()
+	}
+	n.run(10 * time.Second)
+	node.resume()
+	n.run(2 * recheckAfter)
+	if node.Reachable() {
+		t.Fatal("it still claims so")
+	}
+}

@@ -1,0 +1,10 @@
+package session
+
+const (
+	RekeyAfter  = rekeyAfter
+	MaxHalfOpen = maxHalfOpen
+	WindowSize  = windowSize
+)
+
+func (s *Session) SetCounter(n uint32) { s.current.counter = n }
+func (l *Layer) HalfOpen() int         { return len(l.acceptor.byIndex) }

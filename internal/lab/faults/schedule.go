@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
@@ -189,7 +190,7 @@ func (d drawing) headerOnly() {
 	d.Options.Calls = append(d.Options.Calls,
 		sim.Call{At: slot.At, Node: slot.Producer, Do: withhold(true)},
 		sim.Call{At: death + 1500*time.Millisecond, Node: slot.Producer, Do: withhold(false)})
-	d.Alter(func(node int, m wire.Message) wire.Message {
+	d.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
 		if t := m.Type(); node == slot.Producer && withholding && (t == wire.TypeShred || t == wire.TypeChunk) {
 			return nil
 		}

@@ -47,7 +47,7 @@ func (o *Outcome) Breaking(last int) []check.Violation {
 }
 
 // Alter passes every message that a node sends through alter, which returns what to send instead, or nil.
-func (t *Trial) Alter(alter func(node int, m wire.Message) wire.Message) {
+func (t *Trial) Alter(alter func(node int, to *peer.Peer, m wire.Message) wire.Message) {
 	earlier := t.Options.Configure
 	t.Options.Configure = func(node int, config *core.Config) {
 		if earlier != nil {
@@ -58,7 +58,7 @@ func (t *Trial) Alter(alter func(node int, m wire.Message) wire.Message) {
 			if m = inner(to, m); m == nil {
 				return nil
 			}
-			return alter(node, m)
+			return alter(node, to, m)
 		}
 	}
 }

@@ -22,6 +22,7 @@ const (
 	rotateEvery = 2 * time.Second
 	// reviewEvery is the longest wait between looks at the timeouts.
 	reviewEvery = 50 * time.Millisecond
+	pushDrains  = 100 * time.Millisecond
 	// idleFor is how long what was learnt about a peer is kept unused.
 	idleFor = 10 * time.Second
 	// pieceTime is the share of the downlink that one request asks for, within the two bounds in chunks.
@@ -45,6 +46,7 @@ func (f *Fetcher) review() {
 		return
 	}
 	f.timer.Reset(reviewEvery)
+	f.debug()
 	f.recruit(now)
 	for _, t := range slices.Clone(f.transfers) {
 		f.tend(now, t)
@@ -157,7 +159,7 @@ func (f *Fetcher) assign(now env.Time) {
 	})
 	for _, live := range []bool{true, false} {
 		if !live && f.Yield() {
-			down *= yielded
+			down, f.pushedUntil = down*yielded, now+pushDrains
 		}
 		for _, s := range f.sources {
 			for s.piece(most) > 0 && now >= s.restUntil {
@@ -197,7 +199,7 @@ func (f *Fetcher) choose(now env.Time, s *source, live bool) (best *transfer) {
 
 // ask sends one request, and returns the bytes that its answer will put on the wire.
 func (f *Fetcher) ask(now env.Time, s *source, t *transfer, n int) int {
-	indexes := t.take(s.peer, n)
+	indexes, again := t.take(s.peer, n)
 	pull := &wire.Pull{Block: t.Ref, Live: t.live(now)}
 	for _, i := range indexes {
 		if last := len(pull.Ranges) - 1; last >= 0 && pull.Ranges[last].First+pull.Ranges[last].Count == i {
@@ -206,7 +208,7 @@ func (f *Fetcher) ask(now env.Time, s *source, t *transfer, n int) int {
 			pull.Ranges = append(pull.Ranges, wire.Range{First: i, Count: 1})
 		}
 	}
-	s.requests = append(s.requests, &request{transfer: t, indexes: indexes, sent: now})
+	s.requests = append(s.requests, &request{transfer: t, indexes: indexes, sent: now, live: pull.Live, clean: !again})
 	s.flying, s.current, s.used = s.flying+len(indexes), t, now
 	f.Uplink.Send(s.peer, wire.Control, pull)
 	return len(indexes) * (t.layout.ShredSize + uplink.WireSize(&wire.Chunk{}))

@@ -76,6 +76,8 @@ type Fetcher struct {
 	pace      pacer
 	recruited env.Time
 	waryUntil env.Time
+	// pushedUntil is when the queues behind the last push are taken to have drained.
+	pushedUntil env.Time
 }
 
 // New returns an idle Fetcher.
@@ -120,7 +122,7 @@ func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
 	t.accept(index, m.Data)
 	f.pace.arrived(now, len(m.Data))
 	f.Env.Add("fetched_bytes", len(m.Data))
-	if s := f.source(from); s != nil && s.arrived(now, t, index) {
+	if s := f.source(from); s != nil && s.arrived(now, t, index, now < f.pushedUntil) {
 		f.timer.Within(0)
 	}
 	if t.have == t.layout.Data {

@@ -18,9 +18,11 @@ const (
 	queueTarget = 40 * time.Millisecond
 	// lossTolerated is the share of chunks that may go missing before loss is taken for congestion.
 	lossTolerated = 0.1
-	// slack is the wait for an answer beyond twice its usual time.
-	slack    = 250 * time.Millisecond
-	busyRest = 250 * time.Millisecond
+	// An answer is waited for this long beyond twice its usual time. Catch-up may stand behind a
+	// whole push in the peer's queue.
+	liveSlack = 250 * time.Millisecond
+	oldSlack  = 600 * time.Millisecond
+	busyRest  = 250 * time.Millisecond
 )
 
 // request is one Pull that has not been answered in full.
@@ -29,6 +31,10 @@ type request struct {
 	indexes  []uint16 // ascending
 	got      int
 	sent     env.Time
+	live     bool
+	// clean says that the time to its first chunk tells of the queue that this node's requests cause:
+	// no earlier request can have brought that chunk, and no push was arriving.
+	clean bool
 }
 
 // source is a peer that is being fetched from.
@@ -68,11 +74,15 @@ func (s *source) piece(most int) int {
 
 // due returns when a request is given up on. Each chunk gets a little time, for the slowest links.
 func (s *source) due(r *request) env.Time {
+	slack := oldSlack
+	if r.live {
+		slack = liveSlack
+	}
 	return r.sent + 2*s.delay + slack + time.Duration(r.got)*20*time.Millisecond
 }
 
 // arrived credits a chunk to its request, and reports whether that made room in the window.
-func (s *source) arrived(now env.Time, t *transfer, index int) bool {
+func (s *source) arrived(now env.Time, t *transfer, index int, pushed bool) bool {
 	at := slices.IndexFunc(s.requests, func(r *request) bool {
 		_, found := slices.BinarySearch(r.indexes, uint16(index))
 		return r.transfer == t && found
@@ -84,7 +94,7 @@ func (s *source) arrived(now env.Time, t *transfer, index int) bool {
 		return false
 	}
 	r := s.requests[at]
-	if r.got++; r.got == 1 {
+	if r.got++; r.got == 1 && r.clean && (r.live || !pushed) {
 		s.timed(now-r.sent, len(r.indexes))
 	}
 	if uint16(index) != r.indexes[len(r.indexes)-1] {
@@ -104,7 +114,9 @@ func (s *source) timed(took time.Duration, n int) {
 	if s.base == 0 {
 		s.base, s.delay = took, took
 	}
-	s.base = max(min(s.base, took), time.Microsecond)
+	if s.base = min(s.base, took); s.window == leastWindow {
+		s.base += (took - s.base) / 8 // so small a window causes no queue: the path has grown longer
+	}
 	s.delay = max(s.delay+(took-s.delay)/4, time.Microsecond)
 	room := max(-1, float64(queueTarget-(took-s.base))/float64(queueTarget))
 	s.growing = s.growing && room > 0

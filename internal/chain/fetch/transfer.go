@@ -40,7 +40,7 @@ type transfer struct {
 	// desperate is set once only shunned holders are left. A peer that forged data once may be the
 	// only one with the block, and the hash keeps out whatever it forges now.
 	desperate bool
-	over    bool
+	over      bool
 }
 
 // attempt is a full set of chunks, with their senders.
@@ -79,23 +79,25 @@ func (t *transfer) refuted(now env.Time) bool {
 	return slices.ContainsFunc(t.holders, func(p *peer.Peer) bool { return now-p.Heard < inTouch })
 }
 
-// take marks up to n open chunks as asked of p, and returns them in order.
-func (t *transfer) take(p *peer.Peer, n int) []uint16 {
+// take marks up to n open chunks as asked of p, and returns them in order. It also reports whether
+// p was asked for any of them before.
+func (t *transfer) take(p *peer.Peer, n int) (taken []uint16, again bool) {
 	if t.chunks == nil {
 		t.reset()
 	}
 	if t.spoiled != nil {
 		t.sole = p
 	}
-	taken := make([]uint16, 0, n)
+	taken = make([]uint16, 0, n)
 	for ; t.cursor < t.layout.Data && len(taken) < n; t.cursor++ {
 		if i := t.cursor; t.chunks[i] == nil && !t.flying[i] {
+			again = again || t.from[i] == p
 			t.from[i], t.flying[i] = p, true
 			taken = append(taken, uint16(i))
 		}
 	}
 	t.pending += len(taken)
-	return taken
+	return taken, again
 }
 
 // release opens again the chunks that p was asked for and has not sent.

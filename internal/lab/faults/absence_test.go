@@ -138,18 +138,18 @@ func BenchmarkCatchUp(b *testing.B) {
 		up, down, queue float64
 		rtt, loss, told float64
 	}{
-		{30, 20, 50, 200, 150, 0.01, 1},
-		{30, 20, 50, 200, 150, 0.01, 0},
-		{30, 20, 50, 20, 150, 0.01, 0},
+		{16, 20, 50, 200, 150, 0.01, 1},
+		{16, 20, 50, 200, 150, 0.01, 0},
+		{16, 20, 50, 20, 150, 0.01, 0},
 		{2, 100, 50, 200, 150, 0.01, 1},
-		{30, 20, 50, 200, 150, 0.05, 1},
-		{30, 20, 10, 100, 150, 0.01, 0},
-		{30, 100, 1000, 20, 150, 0.001, 0},
+		{16, 20, 50, 200, 150, 0.05, 1},
+		{16, 20, 10, 100, 150, 0.01, 0},
+		{16, 100, 1000, 20, 150, 0.001, 0},
 	} {
 		name := fmt.Sprintf("peers=%dx%gMbit,down=%gMbit,queue=%gms,rtt=%gms,loss=%g,told=%g", c.nodes, c.up, c.down, c.queue, c.rtt, c.loss, c.told)
 		b.Run(name, func(b *testing.B) {
-			const away = 5 * time.Minute
-			s := reference(c.nodes, away+4*time.Minute)
+			const away = 4 * time.Minute
+			s := reference(c.nodes, away+3*time.Minute)
 			s.Regions, s.Blocks.Producers = []scenario.Region{{Name: "far", Share: 1, RTTMs: []float64{c.rtt}}}, 1
 			s.Links = []scenario.Link{{Name: "peer", Share: 1, UpMbit: c.up, DownMbit: 300, QueueMs: 100, LossBurst: 1, Declared: 1, MTU: 1500}}
 			for b.Loop() {

@@ -42,6 +42,8 @@ type Config struct {
 	Joined func() bool
 	// Alone says that no bootstrap address but the node's own is configured.
 	Alone bool
+	// DownCapped says that the downlink's rate was configured, so that catch-up keeps within it.
+	DownCapped bool
 	// Saved, if set, is called for each block once it is on disk.
 	Saved func(*block.Header)
 }
@@ -87,7 +89,7 @@ func New(config Config) *Chain {
 	}
 	c.id = c.self.ID()
 	c.fetcher = fetch.New(fetch.Config{
-		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink,
+		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Capped: c.DownCapped,
 		Yield: func() bool { return c.strategy.Busy() }, Fetched: c.onFetched, Failed: c.onUnserved,
 	})
 	c.scheduler = e.NewTimer(c.schedule)

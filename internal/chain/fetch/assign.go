@@ -152,17 +152,20 @@ func (f *Fetcher) recruit(now env.Time) {
 // fastest peer with room first.
 func (f *Fetcher) assign(now env.Time) {
 	_, down := f.Uplink.Rates()
-	down = max(down, probe*f.pace.measured(now))
+	if !f.Capped {
+		down = max(down, probe*f.pace.measured(now))
+	}
 	most := min(max(int(down*pieceTime.Seconds())/block.MaxShred, leastPiece), mostPiece)
 	slices.SortStableFunc(f.sources, func(a, b *source) int {
 		return cmp.Or(cmp.Compare(a.failures, b.failures), cmp.Compare(b.speed(), a.speed()))
 	})
 	for _, live := range []bool{true, false} {
+		share := 1.0
 		if !live && f.Yield() {
-			down, f.pushedUntil = down*yielded, now+pushDrains
+			share, f.pushedUntil = yielded, now+pushDrains
 		}
 		for _, s := range f.sources {
-			for s.piece(most) > 0 && now >= s.restUntil {
+			for s.piece(most, share) > 0 && now >= s.restUntil {
 				t := f.choose(now, s, live)
 				if t == nil {
 					break
@@ -171,7 +174,7 @@ func (f *Fetcher) assign(now env.Time) {
 					f.timer.Within(wait + burst/2)
 					return
 				}
-				f.pace.spend(now, uplink.Duration(f.ask(now, s, t, s.piece(most)), down))
+				f.pace.spend(now, uplink.Duration(f.ask(now, s, t, s.piece(most, share)), down*share))
 			}
 		}
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	Suite  suite.Suite
 	Table  peer.Table
 	Uplink uplink.Sender
+	// Capped says that the downlink's rate was configured, and is not to be exceeded.
+	Capped bool
 	// Yield reports whether catch-up should leave most of the downlink to a push.
 	Yield func() bool
 	// Fetched takes a body whose hash is its header's.

@@ -13,7 +13,7 @@ const (
 	// burst is how far requests may run ahead of their pace.
 	burst = 4 * time.Millisecond
 	// probe is how far above the measured rate requests may go when the downlink was underrated.
-	probe = 1.25
+	probe = 2
 	// yielded is the share of the downlink that catch-up keeps while a push is arriving.
 	yielded = 0.25
 )

@@ -63,10 +63,11 @@ func newSource(p *peer.Peer, now env.Time) *source {
 // speed is the chunks a second that the window yields.
 func (s *source) speed() float64 { return s.window / s.delay.Seconds() }
 
-// piece returns how many chunks to ask for next, or zero if the window has no room for them.
-func (s *source) piece(most int) int {
-	n := min(most, int(s.window)/2)
-	if s.flying+n > int(s.window) {
+// piece returns how many chunks to ask for next, or zero if the given share of the window has no room.
+func (s *source) piece(most int, share float64) int {
+	window := max(int(s.window*share), leastWindow)
+	n := min(most, window/2)
+	if s.flying+n > window {
 		return 0
 	}
 	return n
@@ -133,7 +134,9 @@ func (s *source) timed(took time.Duration, n int) {
 func (s *source) settle(now env.Time, r *request) {
 	s.remove(r)
 	asked := float64(len(r.indexes))
-	s.loss += (1 - float64(r.got)/asked - s.loss) * min(1, asked/256)
+	if r.got > 0 { // else it is more likely the request that was lost
+		s.loss += (1 - float64(r.got)/asked - s.loss) * min(1, asked/256)
+	}
 	if s.loss > lossTolerated && r.got < len(r.indexes) && now-s.shrunk > s.delay {
 		s.window, s.growing, s.shrunk = max(s.window*0.7, leastWindow), false, now
 	}

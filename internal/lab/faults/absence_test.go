@@ -139,6 +139,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		rtt, loss, told float64
 	}{
 		{16, 20, 50, 200, 150, 0.01, 1},
+		{16, 250, 50, 200, 150, 0.01, 1},
 		{16, 20, 50, 200, 150, 0.01, 0},
 		{16, 20, 50, 20, 150, 0.01, 0},
 		{2, 100, 50, 200, 150, 0.01, 1},
@@ -148,8 +149,8 @@ func BenchmarkCatchUp(b *testing.B) {
 	} {
 		name := fmt.Sprintf("peers=%dx%gMbit,down=%gMbit,queue=%gms,rtt=%gms,loss=%g,told=%g", c.nodes, c.up, c.down, c.queue, c.rtt, c.loss, c.told)
 		b.Run(name, func(b *testing.B) {
-			const away = 4 * time.Minute
-			s := reference(c.nodes, away+3*time.Minute)
+			away := time.Duration(min(c.down*6, 600)) * time.Second // about half a minute's worth for the link
+			s := reference(c.nodes, away+2*time.Minute)
 			s.Regions, s.Blocks.Producers = []scenario.Region{{Name: "far", Share: 1, RTTMs: []float64{c.rtt}}}, 1
 			s.Links = []scenario.Link{{Name: "peer", Share: 1, UpMbit: c.up, DownMbit: 300, QueueMs: 100, LossBurst: 1, Declared: 1, MTU: 1500}}
 			for b.Loop() {
@@ -160,16 +161,20 @@ func BenchmarkCatchUp(b *testing.B) {
 				o := run(b, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}})
 				keeps(b, o, 3)
 				n := o.Record.Nodes[node]
-				took, blocks, slowest := readyAfter(b, n, away), 0, time.Duration(0)
+				took, blocks := readyAfter(b, n, away), 0
+				var live []time.Duration
 				for _, save := range n.Saves {
 					if published := p.Slots[save.Seq-1].At; save.At <= away+took {
 						if blocks++; published > away+5*time.Second {
-							slowest = max(slowest, save.At-published)
+							live = append(live, save.At-published)
 						}
 					}
 				}
 				b.ReportMetric(100*float64(blocks*s.Blocks.Size.Max)*8/took.Seconds()/(c.down*1e6), "%-of-downlink")
-				b.ReportMetric(slowest.Seconds(), "s-slowest-live-block")
+				if slices.Sort(live); len(live) > 0 {
+					b.ReportMetric(live[len(live)/2].Seconds(), "s-median-live")
+					b.ReportMetric(live[len(live)-1].Seconds(), "s-slowest-live")
+				}
 				b.ReportMetric(took.Seconds(), "s-to-ready")
 			}
 		})

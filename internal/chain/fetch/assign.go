@@ -46,7 +46,6 @@ func (f *Fetcher) review() {
 		return
 	}
 	f.timer.Reset(reviewEvery)
-	f.debug()
 	f.recruit(now)
 	for _, t := range slices.Clone(f.transfers) {
 		f.tend(now, t)
@@ -148,34 +147,37 @@ func (f *Fetcher) recruit(now env.Time) {
 	}
 }
 
-// assign sends requests while the pace and the windows allow: for live blocks first, and to the
-// fastest peer with room first.
+// assign sends requests while the pace and the windows allow: for live blocks first, and each to
+// the peer whose window is least full. Fast peers get more because their windows are larger.
 func (f *Fetcher) assign(now env.Time) {
 	_, down := f.Uplink.Rates()
 	if !f.Capped {
 		down = max(down, probe*f.pace.measured(now))
 	}
 	most := min(max(int(down*pieceTime.Seconds())/block.MaxShred, leastPiece), mostPiece)
-	slices.SortStableFunc(f.sources, func(a, b *source) int {
-		return cmp.Or(cmp.Compare(a.failures, b.failures), cmp.Compare(b.speed(), a.speed()))
-	})
 	for _, live := range []bool{true, false} {
 		share := 1.0
 		if !live && f.Yield() {
 			share, f.pushedUntil = yielded, now+pushDrains
 		}
-		for _, s := range f.sources {
-			for s.piece(most, share) > 0 && now >= s.restUntil {
-				t := f.choose(now, s, live)
-				if t == nil {
-					break
-				}
-				if wait := f.pace.wait(now); wait > 0 {
-					f.timer.Within(wait + burst/2)
-					return
-				}
-				f.pace.spend(now, uplink.Duration(f.ask(now, s, t, s.piece(most, share)), down*share))
+		candidates := slices.DeleteFunc(slices.Clone(f.sources), func(s *source) bool { return now < s.restUntil })
+		for len(candidates) > 0 {
+			s := slices.MinFunc(candidates, func(a, b *source) int {
+				return cmp.Or(cmp.Compare(a.load(), b.load()), cmp.Compare(b.speed(), a.speed()))
+			})
+			var t *transfer
+			if s.piece(most, share) > 0 {
+				t = f.choose(now, s, live)
 			}
+			if t == nil {
+				candidates = slices.DeleteFunc(candidates, func(other *source) bool { return other == s })
+				continue
+			}
+			if wait := f.pace.wait(now); wait > 0 {
+				f.timer.Within(wait + burst/2)
+				return
+			}
+			f.pace.spend(now, uplink.Duration(f.ask(now, s, t, s.piece(most, share)), down*share))
 		}
 	}
 }

@@ -63,6 +63,9 @@ func newSource(p *peer.Peer, now env.Time) *source {
 // speed is the chunks a second that the window yields.
 func (s *source) speed() float64 { return s.window / s.delay.Seconds() }
 
+// load is how full the window is. Each failure counts as half a window.
+func (s *source) load() float64 { return float64(s.flying)/s.window + float64(s.failures)/2 }
+
 // piece returns how many chunks to ask for next, or zero if the given share of the window has no room.
 func (s *source) piece(most int, share float64) int {
 	window := max(int(s.window*share), leastWindow)

@@ -64,6 +64,9 @@ func (m *loadMeter) read() metered {
 func (l *Lab) gauge(ctx context.Context) {
 	_, _ = cpu.Percent(0, false) // later calls measure from here
 	then, used := time.Now(), ownCPU()
+	defer func(began time.Time, before time.Duration) {
+		l.say("the lab's own process used %.1f%% of a core while it measured", 100*float64(ownCPU()-before)/float64(time.Since(began)))
+	}(then, used)
 	for l.Now() < l.plan.End {
 		due := min(l.Now()+time.Second, l.plan.End)
 		if !l.until(ctx, due) {

@@ -34,15 +34,20 @@ func (m *member) attend(p *process) {
 		p.tasks.Go(func() { m.follow(p) })
 		p.tasks.Go(func() { m.takeInventory(p, now, first.Heads) })
 	}
-	for {
+	for polled := time.Now(); ; {
+		_, ready := m.awake()
 		wait := retryEvery
-		if _, ready := m.awake(); ready {
+		if ready {
 			wait = statusEvery
 		}
 		if !clock.Sleep(p.ctx, wait) {
 			return
 		}
-		_, _ = m.poll(p) // a node that does not answer has died, and its watcher says so
+		// The whole status is too dear to ask for ten times a second.
+		if time.Since(polled) >= statusEvery || p.client.Ready(p.ctx) == nil {
+			_, _ = m.poll(p) // a node that does not answer has died, and its watcher says so
+			polled = time.Now()
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -95,6 +97,18 @@ func FuzzACutStream(f *testing.F) {
 		whole, part := eventsIn(text), eventsIn(text[:min(cut, uint(len(text)))])
 		if len(part) > len(whole) || !slices.Equal(part, whole[:len(part)]) {
 			t.Fatalf("%q is not the beginning of %q", part, whole)
+		}
+	})
+}
+
+func FuzzVoteEvent(f *testing.F) {
+	f.Add([]byte("aye"), []byte(`{"voter":"00","data":"`))
+	f.Fuzz(func(t *testing.T, data, garbage []byte) {
+		_, _ = parseVote(garbage) // must not panic
+		want := larkcast.Vote{Voter: sha256.Sum256(data), Data: append([]byte{0}, data...)}
+		event, _ := json.Marshal(want)
+		if got, err := parseVote(event); err != nil || got.Voter != want.Voter || !slices.Equal(got.Data, want.Data) {
+			t.Fatalf("%s gave %+v, %v", event, got, err)
 		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,8 +61,8 @@ func (c *Client) Votes(ctx context.Context, opened func(), each func(larkcast.Vo
 	return c.stream(ctx, "/v1/events/votes", opened, func(name string, data []byte) error {
 		switch {
 		case name == "vote":
-			var vote larkcast.Vote
-			if err := json.Unmarshal(data, &vote); err != nil {
+			vote, err := parseVote(data)
+			if err != nil {
 				return err
 			}
 			each(vote)
@@ -73,6 +75,19 @@ func (c *Client) Votes(ctx context.Context, opened func(), each func(larkcast.Vo
 		}
 		return nil
 	})
+}
+
+// parseVote reads a vote event as the node spells it. There are thousands a second, and encoding/json
+// would take most of a reader's time.
+func parseVote(event []byte) (vote larkcast.Vote, err error) {
+	voter, data, _ := bytes.Cut(bytes.TrimSuffix(bytes.TrimPrefix(event, []byte(`{"voter":"`)), []byte(`"}`)), []byte(`","data":"`))
+	if len(voter) != hex.EncodedLen(len(vote.Voter)) {
+		return vote, fmt.Errorf("malformed vote event %.100q", event)
+	}
+	if _, err = hex.Decode(vote.Voter[:], voter); err == nil {
+		vote.Data, err = base64.StdEncoding.AppendDecode(nil, data)
+	}
+	return vote, err
 }
 
 func (c *Client) stream(ctx context.Context, path string, opened func(), each func(name string, data []byte) error) error {

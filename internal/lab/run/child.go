@@ -126,7 +126,9 @@ func (c *child) apply(s settings) {
 
 // reportSaved returns only when the report is in the pipe, so that a save which the node goes on to
 // announce is in the record even if the node is killed next.
-func (c *child) reportSaved(h *block.Header) { c.send(report{Saved: &saved{c.clock.Now(), *h}}) }
+func (c *child) reportSaved(h *block.Header) {
+	c.send(report{Saved: &saved{c.clock.Now(), *h, c.disk.sinceSync()}})
+}
 
 func (c *child) noteHanded(ref block.Ref, depth int) {
 	c.mu.Lock()

@@ -37,9 +37,10 @@ type loadMeter struct {
 
 // metered is the part of a loadMeter that outlives a crash.
 type metered struct {
-	Load   record.Load
-	Stall  time.Duration // the longest that a process was seen not to run
-	Unseen []record.Span
+	Load    record.Load
+	Stall   time.Duration // the longest that a process was seen to lag
+	Unseen  []record.Span
+	Unready int // nodes, at the start of the warm-up
 }
 
 func (m *loadMeter) add(u *usage) {
@@ -48,14 +49,20 @@ func (m *loadMeter) add(u *usage) {
 	m.Load.Add(&record.Load{
 		Lateness: u.Shaper.Lateness, Overdue: u.Shaper.Overdue, Received: u.Shaper.Received, Lost: u.Shaper.Lost, Syncs: u.Syncs,
 	})
-	m.Stall, m.childCPU = max(m.Stall, u.Stall), m.childCPU+u.CPU
+	m.childCPU += u.CPU
+}
+
+func (m *loadMeter) stalled(d time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Stall = max(m.Stall, d)
 }
 
 // read returns a copy.
 func (m *loadMeter) read() metered {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	copied := metered{Stall: m.Stall, Unseen: slices.Clone(m.Unseen)}
+	copied := metered{Stall: m.Stall, Unready: m.Unready, Unseen: slices.Clone(m.Unseen)}
 	copied.Load.Add(&m.Load)
 	return copied
 }
@@ -72,7 +79,7 @@ func (l *Lab) gauge(ctx context.Context) {
 		if !l.until(ctx, due) {
 			return
 		}
-		stall := l.Now() - due
+		l.load.stalled(l.Now() - due)
 		// The machine's own figure includes other programs; the lab's sees a limit on its processors.
 		machine, _ := cpu.Percent(0, false) // empty where the system does not tell
 		l.load.mu.Lock()
@@ -81,7 +88,7 @@ func (l *Lab) gauge(ctx context.Context) {
 		if len(machine) == 1 {
 			busy = max(busy, machine[0]/100)
 		}
-		l.load.Load.Busy, l.load.Stall = append(l.load.Load.Busy, float32(min(1, busy))), max(l.load.Stall, stall)
+		l.load.Load.Busy = append(l.load.Load.Busy, float32(min(1, busy)))
 		l.load.mu.Unlock()
 		then, used = now, usedNow
 		for _, m := range l.members {
@@ -108,9 +115,13 @@ func (l *Lab) host(m metered) record.Host {
 	if own, err := os.Hostname(); err == nil && l.options.Span == nil {
 		name = own
 	}
+	found := limits(check.SummarizeLoad(&m.Load))
+	if m.Unready > 0 {
+		found = append(found, fmt.Sprintf("%d of its nodes had not finished joining when the warm-up began (see --settle)", m.Unready))
+	}
 	return record.Host{
 		Index: l.layout.Self, Name: name, ClockOffset: -estimate.Offset, ClockError: estimate.Error, ClockRoot: estimate.Root,
-		Load: m.Load, Limits: limits(check.SummarizeLoad(&m.Load)), Unseen: m.Unseen,
+		Load: m.Load, Limits: found, Unseen: m.Unseen,
 	}
 }
 

@@ -129,6 +129,7 @@ func (m *member) readReports(p *process, reports io.Reader) {
 		case m.lab.idle:
 		case r.Saved != nil:
 			m.recorder.Saved(m.lab.planTime(r.Saved.At), &r.Saved.Header)
+			m.stalled(r.Saved.Lag)
 		case r.Usage != nil:
 			m.addUsage(r.Usage)
 		}
@@ -145,8 +146,18 @@ func (m *member) addUsage(u *usage) {
 	if u.Measuring {
 		m.recorder.Cost.CPU += u.CPU
 	}
-	if u.Measuring && !m.paused && m.lab.clock.Now() > m.thawed { // a pause says nothing about the host
+	if m.stalled(u.Stall); u.Measuring && !m.frozen() {
 		m.lab.load.add(u)
+	}
+}
+
+// frozen reports whether a pause still shows in the node's reports, which then say nothing about the
+// host. It is called with mu held, as is stalled.
+func (m *member) frozen() bool { return m.paused || m.lab.clock.Now() < m.thawed }
+
+func (m *member) stalled(d time.Duration) {
+	if !m.frozen() && m.lab.Now() > -m.lab.plan.Warmup {
+		m.lab.load.stalled(d)
 	}
 }
 

@@ -32,6 +32,7 @@ func (l *Lab) enter(ctx context.Context, abort func(error)) (from time.Duration,
 		for _, m := range l.members {
 			m.arrive = m.arriveInTime
 		}
+		l.tasks.Go(func() { l.countUnready(ctx) })
 	case crashed:
 		l.say("resuming after a crash; the record is whole up to %.1f s", last.At.Seconds())
 		l.restore(last, from)
@@ -52,6 +53,19 @@ func (l *Lab) enter(ctx context.Context, abort func(error)) (from time.Duration,
 		l.tasks.Go(func() { l.sync.KeepWarm(ctx, period) })
 	}
 	return from, nil
+}
+
+// countUnready notes the nodes that the warm-up did not wait for, as it would on one machine.
+func (l *Lab) countUnready(ctx context.Context) {
+	l.until(ctx, -l.plan.Warmup)
+	unready := 0
+	for _, m := range l.members {
+		_, ready := m.awake()
+		unready += count(!ready && !m.node.Joiner)
+	}
+	l.load.mu.Lock()
+	defer l.load.mu.Unlock()
+	l.load.Unready = unready
 }
 
 func (l *Lab) passOnOffset(ctx context.Context) {

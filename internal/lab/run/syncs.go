@@ -13,6 +13,7 @@ type syncTimer struct {
 	mu    sync.Mutex
 	least time.Duration
 	took  record.Histogram
+	ended time.Time // the latest sync
 }
 
 // slowTo makes every sync take at least d.
@@ -38,9 +39,16 @@ func (t *syncTimer) run(flush func() error) error {
 	t.mu.Lock()
 	t.took.Add(took)
 	rest := t.least - took
+	t.ended = began.Add(max(took, t.least))
 	t.mu.Unlock()
 	time.Sleep(rest)
 	return err
+}
+
+func (t *syncTimer) sinceSync() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.ended)
 }
 
 func (t *syncTimer) wrap(disk store.FS) store.FS { return timedFS{disk, t} }

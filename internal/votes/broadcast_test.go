@@ -92,6 +92,32 @@ func TestRecoveryCoversMuteRelaysAndLoss(t *testing.T) {
 	w.expect(w.nodes[:80], cast, 1)
 }
 
+// The tables still list everybody, as they do in the first seconds of a partition.
+func TestVotesSpreadOnTheSmallSideOfAPartition(t *testing.T) {
+	w := newWorld(t, 160, 3)
+	island := w.nodes[:10]
+	for _, n := range w.nodes[len(island):] {
+		n.dead = true
+	}
+	cast := w.vote(island[:3], 30, 3*time.Second)
+	w.run(Window)
+	w.expect(island, cast, 1)
+}
+
+func TestPeersThatServeNothingOfTheirTallyAreAvoided(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	asker, honest, swallower := w.nodes[0], w.nodes[1], w.nodes[2]
+	swallower.filter = mute
+	for range 100 {
+		hoard := honest.sign(w.ballot(8), honest.wall())
+		swallower.hear(honest, batch(hoard))
+		w.run(30 * time.Millisecond)
+	}
+	if asker.relay.eligible(asker.view[swallower]) || !asker.relay.eligible(asker.view[honest]) {
+		t.Error("the swallower alone should be avoided")
+	}
+}
+
 // The mute nodes claim the fastest uplinks, so they are the whole crew at first.
 func TestVoterGetsPastAMuteFirstHop(t *testing.T) {
 	w := newWorld(t, 20, 0, pushOnly, func(w *world) {

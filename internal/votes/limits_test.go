@@ -80,11 +80,11 @@ func TestVoterThatIgnoresItsLimitIsCutOffByTheFirstRelay(t *testing.T) {
 }
 
 func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
-	w := newWorld(t, 8, 0)
-	loud, quiet, watcher := w.nodes[:5], w.nodes[5:7], w.nodes[7]
+	w := newWorld(t, 6, 0)
+	loud, quiet, watcher := w.nodes[:4], w.nodes[4:5], w.nodes[5]
 	storm := func(d time.Duration) (quietVotes []string) {
 		for range d / (10 * time.Millisecond) {
-			for i := range 400 {
+			for i := range 320 {
 				_ = loud[i%len(loud)].cast(w.ballot(8))
 			}
 			quietVotes = append(quietVotes, w.vote(quiet, 200, 10*time.Millisecond)...)
@@ -111,7 +111,7 @@ func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
 		t.Error("the shedding shows nowhere")
 	}
 	w.run(Window)
-	w.expect(w.nodes[5:], quietVotes, 1)
+	w.expect(w.nodes[len(loud):], quietVotes, 1)
 
 	after := w.vote(w.nodes, 2000, time.Second)
 	w.run(3 * Window)
@@ -209,7 +209,7 @@ func FuzzHandle(f *testing.F) {
 		w := newWorld(t, 3, 0)
 		cast := w.vote(w.nodes, 10, time.Second)
 		n, from := w.nodes[1], w.nodes[0]
-		n.recovery.polled[0] = n.view[from]
+		n.do(func() { n.recovery.ask(n.view[from]) })
 		n.hear(from, m)
 		w.run(2 * time.Second)
 		w.expect(w.nodes, cast, 1)

@@ -1,12 +1,10 @@
 package votes
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -15,11 +13,6 @@ const (
 	// ripeAfter is how long after a slot's end the push is taken to have done all it will. Asking
 	// sooner fetches votes that are still on their way.
 	ripeAfter = 500 * time.Millisecond
-	// A node polls a peer every eagerPoll, or calmPoll after one that had nothing to offer.
-	eagerPoll = 200 * time.Millisecond
-	calmPoll  = 400 * time.Millisecond
-	// pollSample is how many random contacts the peer to poll is picked from.
-	pollSample = 4
 	// maxFetch is about the most votes asked for in one round. It keeps recovery, on top of a full
 	// load, from looking like an overload.
 	maxFetch = 1500
@@ -36,9 +29,7 @@ const (
 // recovery finds and fetches the votes that the push missed.
 type recovery struct {
 	*Votes
-	timer  *env.Timer
-	polled [4]*peer.Peer // whose tallies are awaited
-	round  int
+	polls
 	debts  []debt
 	budget env.Bucket // bytes served to all peers
 	effort env.Bucket // votes looked at for them
@@ -64,36 +55,12 @@ func (v *Votes) ripe(uptime time.Duration) (first, end uint64) {
 	return before(now, min(uptime, Window))>>slotBits + 1, before(now, ripeAfter) >> slotBits
 }
 
-// poll asks a peer for its tally. Peers are drawn from the whole table, since the neighbourhood
-// lacks the same votes when a relay above it fails.
-func (r *recovery) poll() {
-	r.window.expire()
-	r.collect()
-	contacts := r.Table.Within(ident.Subtree{})
-	if len(contacts) == 0 || len(r.Network.Voters) == 0 {
-		r.timer.Reset(time.Second)
-		return
-	}
-	r.timer.Reset(eagerPoll)
-	var sample [pollSample]*peer.Peer
-	for i := range sample {
-		sample[i] = contacts[r.Env.Rand.IntN(len(contacts))]
-	}
-	if p := r.relay.pick(sample[:], r.polled[:]); p != nil {
-		r.round++
-		r.polled[r.round%len(r.polled)] = p
-		r.sendControl(p, &wire.VotePoll{UptimeMs: uint16(min(r.window.uptime().Milliseconds(), math.MaxUint16))})
-	}
-}
-
 // compare asks a polled peer for the slots in which it may have more, oldest first.
 func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
-	i := slices.Index(r.polled[:], from)
-	if i < 0 {
+	if !r.tallied(from) {
 		r.Env.Count("drop_vote_tally_unasked")
 		return
 	}
-	r.polled[i] = nil
 	allowance, owed, differs := r.allowance(), 0, false
 	first, end := r.ripe(min(r.window.uptime(), Window-answerWait))
 	first = max(first, r.window.open().first>>slotBits)
@@ -118,7 +85,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	if owed > 0 {
 		r.debts = append(r.debts, debt{from, owed, r.Env.Now() + min(roundTrip(from), calmPoll) + answerWait})
 	}
-	if !differs {
+	if !differs && !r.cutOff() {
 		r.timer.Reset(calmPoll)
 	}
 }

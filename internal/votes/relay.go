@@ -96,6 +96,10 @@ func (r *relay) take(vote *wire.Vote, d duty) {
 
 // cover does a duty, step by step, until it is done or has been passed on.
 func (r *relay) cover(votes []*wire.Vote, d duty) {
+	// Most delegates are then out of reach, and recovery needs more than one holder to start from.
+	if d.own && r.recovery.cutOff() && !r.congested() {
+		r.sendToMembers(r.recovery.responders, pack(votes))
+	}
 	for {
 		step := r.router.Step(int(d.depth))
 		if !r.suited(votes, d, step) && r.pass(votes, d) {

@@ -170,7 +170,7 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 	next := c.stream("/v1/events/blocks")
 	origin := next("start")["cursor"].(string)
 	equal(t, next("block"), object{"producer": key, "seq": 1, "hash": hash, "size": 3, "cursor": checkpoint})
-	equal(t, c.stream("/v1/events/blocks?after="+checkpoint)("block")["seq"], 2)
+	equal(t, c.stream("/v1/events/blocks?after=" + checkpoint)("block")["seq"], 2)
 
 	c.call("PUT /v1/consumers/app?after="+origin, "", 200)
 	c.call("POST /v1/consumers/app/ack", `{"cursor": "`+checkpoint+`"}`, 204)
@@ -189,7 +189,7 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 	}
 
 	c.header.Set("Last-Event-ID", checkpoint) // as a browser sends it, beside the URL that it began with
-	equal(t, c.stream("/v1/events/blocks?after="+origin)("block")["seq"], 2)
+	equal(t, c.stream("/v1/events/blocks?after=" + origin)("block")["seq"], 2)
 
 	for _, path := range c.spec.Paths.Map() {
 		for _, operation := range path.Operations() {

@@ -116,3 +116,44 @@ func TestCloseEndsARead(t *testing.T) {
 	}
 	s.Write(datagrams(s.Addr(), 10))
 }
+
+// BenchmarkBlock sends and reads the 100 stripes of a 1.5 MB block over loopback, on one goroutine,
+// beside the same datagrams through the standard library.
+func BenchmarkBlock(b *testing.B) {
+	const stripes = 100
+	b.Run("batched", func(b *testing.B) {
+		from, to := listen(b, "127.0.0.1:0", DefaultBuffer), listen(b, "127.0.0.1:0", DefaultBuffer)
+		run := datagrams(to.Addr(), stripe()...)
+		b.ReportAllocs()
+		for b.Loop() {
+			for range stripes {
+				from.Write(run)
+				for left := len(run); left > 0; {
+					got, err := to.Read()
+					if left -= len(got); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+		}
+	})
+	b.Run("singly", func(b *testing.B) {
+		conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			b.Fatal(err)
+		}
+		defer conn.Close()
+		run, buf := datagrams(Plain(conn.LocalAddr().(*net.UDPAddr).AddrPort()), stripe()...), make([]byte, 2000)
+		b.ReportAllocs()
+		for b.Loop() {
+			for range stripes {
+				for _, d := range run {
+					_, sendErr := conn.WriteToUDPAddrPort(d.Bytes, d.Addr)
+					if _, _, err := conn.ReadFromUDPAddrPort(buf); sendErr != nil || err != nil {
+						b.Fatal(sendErr, err)
+					}
+				}
+			}
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/chain"
 	"github.com/larkcast/larkcast/internal/overlay"
+	"github.com/larkcast/larkcast/internal/udp"
 )
 
 // The thresholds of the notes, in seconds. They decide nothing else.
@@ -64,11 +65,12 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 		"%.1f s of data waits for the %.3g Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, t.UpMbit)
 	note(s.Disk.WriteSeconds > slowWrite, "slow_disk",
 		"A write and its sync take %.2f s, which adds to every block's delay. Use a faster disk.", s.Disk.WriteSeconds)
-	note(dropped("kernel_receive") > 0, "small_buffer",
+	overrun, small := dropped("kernel_receive") > 0, t.SocketBuffer > 0 && t.SocketBuffer < udp.DefaultBuffer
+	note(overrun && small, "small_buffer",
 		"The kernel lately dropped %d packets because the socket's %d KiB buffer was full. Raise net.core.rmem_max to 4194304.",
 		dropped("kernel_receive"), t.SocketBuffer>>10)
-	note(dropped("receive_queue") > 0, "busy_cpu",
-		"The node lately dropped %d datagrams because it could not keep up. Give it more processor time.", dropped("receive_queue"))
+	note(overrun && !small, "busy_cpu",
+		"The node lately dropped %d packets because it could not keep up. Give it more processor time.", dropped("kernel_receive"))
 
 	stale := dropped("vote_outside_window")
 	note(stale > max(fewVotes, s.Votes.Delivered-earlier.Votes.Delivered) && earlier.UptimeSeconds > 0, "clock",

@@ -31,7 +31,8 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 		{"late slow_downlink", "", func(s *Status) {
 			s.BlockLatency.Count, s.Disk.SavedBlocks, s.Disk.SavedBytes, s.Traffic.DownMbit = 6, 1, 1.5e6, 5
 		}},
-		{"small_buffer busy_cpu", "", func(s *Status) { s.Drops["kernel_receive"], s.Drops["receive_queue"] = 8, 1 }},
+		{"small_buffer", "", func(s *Status) { s.Drops["kernel_receive"], s.Traffic.SocketBuffer = 8, 208<<10 }},
+		{"busy_cpu", "", func(s *Status) { s.Drops["kernel_receive"], s.Traffic.SocketBuffer = 8, 8<<20 }},
 		{"clock", "", func(s *Status) { s.Drops["vote_outside_window"] = 500 }},
 		{"", "", func(s *Status) { s.Drops["vote_outside_window"], s.Votes.Delivered = 500, 9000 }},
 	} {

@@ -93,7 +93,7 @@ func (n *Node) traffic(measured *driver.Stats, liveBound uint64) TrafficStatus {
 func (n *Node) counts(measured *driver.Stats) (drops, events map[string]uint64) {
 	drops = map[string]uint64{
 		"kernel_receive": measured.ReceiveDrops, "kernel_send": measured.SendDrops, "send_error": measured.SendErrors,
-		"receive_queue": 0, "slow_vote_reader": n.feed.missedByReaders(),
+		"slow_vote_reader": n.feed.missedByReaders(),
 	}
 	events = map[string]uint64{}
 	for name, count := range n.driver.Env.Counts() {

@@ -134,7 +134,7 @@ func (n *Node) Receive(d wire.Datagram) {
 	case wire.FamilyOverlay:
 		n.Overlay.Handle(from, m)
 	case wire.FamilyLink:
-		n.gauge.Handle(from, m)
+		n.gauge.Handle(from, m, d.Waited)
 	case wire.FamilySpread:
 		n.strategy.Handle(from, m)
 	case wire.FamilyChain:

@@ -1,13 +1,14 @@
-// Package driver runs the protocol core in real time. One goroutine owns the core and feeds it
-// datagrams, finished jobs, calls and the clock; everything that can block happens elsewhere.
+// Package driver runs the protocol core in real time. One goroutine owns the core and the socket, and
+// feeds the core datagrams, finished jobs, calls and the clock; everything that can block happens elsewhere.
 package driver
 
 import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"net"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -26,12 +27,13 @@ type Core interface {
 var ErrStopped = errors.New("the node has stopped")
 
 const (
-	// maxWaiting bounds the datagrams that wait for the core: a few blocks, and 5 MB at most.
-	maxWaiting = 4096
+	// slack is how long a datagram may wait for others to share its turn. Waking the owner costs as
+	// much as handling ten datagrams, and a lone one does not wait.
+	slack = 2 * time.Millisecond
+	// maxIncoming is how many datagrams are read before calls and timers get their turn: a full kernel buffer.
+	maxIncoming = 4096
 	// maxOutgoing is how many datagrams are gathered before they go to the socket.
 	maxOutgoing = 256
-	// readPause keeps a socket that fails every read from taking a whole processor.
-	readPause = 100 * time.Millisecond
 )
 
 // Driver owns a socket, an Env and the goroutines around one Core.
@@ -43,32 +45,21 @@ type Driver struct {
 	started time.Time
 	workers *workers
 	out     batch // the owner's
-
-	mu      sync.Mutex
-	waiting mail
 	// received counts the bytes on the wire of every datagram that was read.
-	received uint64
+	received atomic.Uint64
 
-	wake    chan struct{} // holds a token whenever waiting may not be empty
-	stop    chan struct{}
-	stopped chan struct{} // closed once the owner has returned
-	reading sync.WaitGroup
-}
-
-// mail is what the owner has yet to handle.
-type mail struct {
-	datagrams batch
-	dropped   int // datagrams that found no room
+	mu sync.Mutex
 	// calls is bounded by its writers: the core limits its jobs, and Do waits.
-	calls []func()
+	calls    []func()
+	sleeping bool // the owner has seen that calls is empty, and must be woken for the next
+
+	stop    atomic.Bool
+	stopped chan struct{} // closed once the owner has returned
 }
 
 // New returns a driver that takes over the socket. Build the core on its Env and Send, then Start it.
 func New(socket udp.Socket, log *slog.Logger) *Driver {
-	d := &Driver{
-		socket: socket, started: time.Now(),
-		wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{}),
-	}
+	d := &Driver{socket: socket, started: time.Now(), stopped: make(chan struct{})}
 	d.workers = newWorkers(d.post)
 	var seed [32]byte
 	rand.Read(seed[:])
@@ -77,10 +68,7 @@ func New(socket udp.Socket, log *slog.Logger) *Driver {
 }
 
 // Start begins to run core. From now on only functions passed to Do may touch it.
-func (d *Driver) Start(core Core) {
-	d.reading.Go(d.read)
-	go d.own(core)
-}
+func (d *Driver) Start(core Core) { go d.own(core) }
 
 // Send is the core's way out. Only the owner calls it.
 func (d *Driver) Send(datagram wire.Datagram) {
@@ -114,11 +102,10 @@ func (d *Driver) Do(f func()) error {
 // Close stops a started driver, closes the socket and waits for the jobs that are running.
 // Jobs that have not begun are dropped, as in a crash.
 func (d *Driver) Close() error {
-	close(d.stop)
-	d.signal()
+	d.stop.Store(true)
+	d.post(func() {})
 	<-d.stopped
 	err := d.socket.Close()
-	d.reading.Wait()
 	d.workers.close()
 	return err
 }
@@ -133,106 +120,66 @@ type Stats struct {
 
 // Stats may be called from any goroutine.
 func (d *Driver) Stats() Stats {
-	s := Stats{Stats: d.socket.Stats(), WriteTime: d.workers.takes(env.Write)}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	s.ReceivedBytes = d.received
-	return s
+	return Stats{Stats: d.socket.Stats(), ReceivedBytes: d.received.Load(), WriteTime: d.workers.takes(env.Write)}
 }
 
 func (d *Driver) post(f func()) {
 	d.mu.Lock()
-	d.waiting.calls = append(d.waiting.calls, f)
-	d.mu.Unlock()
-	d.signal()
-}
-
-func (d *Driver) signal() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
+	defer d.mu.Unlock()
+	if d.calls = append(d.calls, f); d.sleeping {
+		d.sleeping = false
+		d.socket.Wake()
 	}
 }
 
-// read empties the socket. It never waits for the core: what finds no room is dropped and counted.
-func (d *Driver) read() {
-	for {
-		got, err := d.socket.Read()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			d.Env.Log.Warn("cannot read from the UDP socket", "error", err)
-			time.Sleep(readPause)
-			continue
-		}
-		d.mu.Lock()
-		room := min(len(got), maxWaiting-len(d.waiting.datagrams.list))
-		for _, datagram := range got[:room] {
-			// One byte too many is enough for the core to refuse it, and bounds the queue's memory.
-			datagram.Bytes = datagram.Bytes[:min(len(datagram.Bytes), wire.MaxDatagram+1)]
-			d.waiting.datagrams.add(datagram)
-		}
-		d.waiting.dropped += len(got) - room
-		for i := range got {
-			d.received += uint64(got[i].Size + wire.IPOverhead)
-		}
-		d.mu.Unlock()
-		d.signal()
-	}
-}
-
-// own is the owner's loop. A turn handles all the mail before any timer fires, so that a node that
-// was held up reads its peers' answers before it finds them overdue.
+// own is the owner's loop. A turn handles what has arrived before any timer fires, so that a node
+// that was held up reads its peers' answers before it finds them overdue.
 func (d *Driver) own(core Core) {
 	defer close(d.stopped)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var (
-		turn  mail
-		armed = env.Never // when timer fires
-	)
-	for {
-		select {
-		case <-d.wake:
-		case <-timer.C:
-			armed = env.Never
-		}
-		select {
-		case <-d.stop:
-			return
-		default:
-		}
+	var calls []func()
+	for !d.stop.Load() {
 		d.mu.Lock()
-		turn, d.waiting = d.waiting, turn
+		calls, d.calls, d.sleeping = d.calls, calls[:0], false
 		d.mu.Unlock()
-		d.handle(core, &turn)
-
+		d.receive(core)
+		for _, call := range calls {
+			call()
+		}
+		clear(calls)
 		next := core.Flush()
 		d.write()
-		// A timer that is set too early stays set: one idle turn costs less than moving it every turn.
-		if next < armed {
-			armed = next
-			timer.Reset(next - time.Since(d.started))
-		}
+		d.sleep(next)
 	}
 }
 
-// handle gives the core one turn's mail, and leaves m empty.
-func (d *Driver) handle(core Core, m *mail) {
-	now := time.Now()
-	d.Env.SetClock(now.Sub(d.started), now.Round(0))
-	if m.dropped > 0 {
-		d.Env.Add("drop_receive_queue", m.dropped)
+// receive sets the clock, and gives the core what the socket holds.
+func (d *Driver) receive(core Core) {
+	for count, more := 0, true; more && count < maxIncoming; {
+		var got []wire.Datagram
+		got, more = d.socket.Read()
+		now, bytes := time.Now(), 0
+		d.Env.SetClock(now.Sub(d.started), now.Round(0))
+		for i := range got {
+			bytes += got[i].Size + wire.IPOverhead
+			core.Receive(got[i])
+		}
+		count += max(1, len(got))
+		d.received.Add(uint64(bytes))
 	}
-	for _, datagram := range m.datagrams.list {
-		core.Receive(datagram)
+}
+
+// sleep waits for the next turn.
+func (d *Driver) sleep(until env.Time) {
+	limit := until - time.Since(d.started)
+	d.mu.Lock()
+	idle := len(d.calls) == 0 && limit > 0 && !d.stop.Load()
+	d.sleeping = idle
+	d.mu.Unlock()
+	if idle {
+		d.socket.Wait(limit, slack)
+	} else {
+		runtime.Gosched() // on one processor the workers run only when the owner lets them
 	}
-	for _, call := range m.calls {
-		call()
-	}
-	m.datagrams.reset()
-	clear(m.calls)
-	m.calls, m.dropped = m.calls[:0], 0
 }
 
 func (d *Driver) write() {

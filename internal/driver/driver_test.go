@@ -3,7 +3,6 @@ package driver
 import (
 	"errors"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -12,20 +11,14 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/udp"
+	"github.com/larkcast/larkcast/internal/udp/udptest"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // pipe is a socket made of channels.
 type pipe struct {
-	in  chan []wire.Datagram
+	*udptest.Inbox
 	out chan string
-}
-
-func (p pipe) Read() ([]wire.Datagram, error) {
-	if batch, open := <-p.in; open {
-		return batch, nil
-	}
-	return nil, net.ErrClosed
 }
 
 func (p pipe) Write(batch []wire.Datagram) {
@@ -36,7 +29,7 @@ func (p pipe) Write(batch []wire.Datagram) {
 
 func (pipe) Addr() netip.AddrPort { return netip.AddrPort{} }
 func (pipe) Stats() udp.Stats     { return udp.Stats{} }
-func (p pipe) Close() error       { close(p.in); return nil }
+func (pipe) Close() error         { return nil }
 
 // rig is a driver whose core notes what it receives.
 type rig struct {
@@ -55,7 +48,7 @@ func (r *rig) Flush() env.Time {
 // scenario runs in virtual time, and fails if the driver leaves a goroutine behind.
 func scenario(t *testing.T, play func(t *testing.T, r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{pipe: pipe{make(chan []wire.Datagram), make(chan string, 1000)}}
+		r := &rig{pipe: pipe{udptest.NewInbox(), make(chan string, 1000)}}
 		r.Driver = New(r.pipe, slog.New(slog.DiscardHandler))
 		r.Start(r)
 		play(t, r)
@@ -106,21 +99,24 @@ func TestSentBytesAreCopiedAndKeepTheirOrder(t *testing.T) {
 	})
 }
 
-func TestAStalledCoreCostsCountedDropsAndNeverBlocksTheReader(t *testing.T) {
+func TestAFloodLetsCallsInAndLosesNothingThatTheSocketKept(t *testing.T) {
 	scenario(t, func(t *testing.T, r *rig) {
-		release := make(chan struct{})
-		go r.do(t, func() { <-release })
-		synctest.Wait()
-		for range maxWaiting + 50 {
-			r.in <- []wire.Datagram{{Bytes: []byte("x")}}
-		}
-		synctest.Wait()
-		close(release)
+		const flood = 3*maxIncoming + 50
 		r.do(t, func() {
-			if dropped := r.Env.Counts()["drop_receive_queue"]; len(r.events) != maxWaiting || dropped != 50 {
-				t.Errorf("%d received and %d dropped", len(r.events), dropped)
+			for range flood {
+				r.Put(wire.Datagram{Size: 1, Bytes: []byte("x")})
+			}
+			r.post(func() { r.events = append(r.events, "call") })
+		})
+		synctest.Wait()
+		r.do(t, func() {
+			if at := slices.Index(r.events, "call"); at != maxIncoming || len(r.events) != flood+1 {
+				t.Errorf("the call came after %d of %d events", at, len(r.events))
 			}
 		})
+		if got := r.Driver.Stats().ReceivedBytes; got != flood*(1+wire.IPOverhead) {
+			t.Errorf("counted %d bytes", got)
+		}
 	})
 }
 
@@ -131,7 +127,7 @@ func TestAnswersThatWaitedAreReadBeforeTheirTimersFire(t *testing.T) {
 			time.Sleep(time.Minute) // virtual: the node is held up
 		})
 		synctest.Wait()
-		r.in <- []wire.Datagram{{Bytes: []byte("answer")}}
+		r.Put(wire.Datagram{Bytes: []byte("answer")})
 		time.Sleep(2 * time.Minute)
 		r.do(t, func() {
 			if want := []string{"answer", "overdue"}; !slices.Equal(r.events, want) {

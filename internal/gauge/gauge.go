@@ -3,6 +3,8 @@
 package gauge
 
 import (
+	"time"
+
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
@@ -62,16 +64,18 @@ func (g *Gauge) Start(table peer.Table, sender uplink.Sender, busy func() bool) 
 func (g *Gauge) Rates() (up, down float64) { return g.up.rate * g.share, g.down.rate }
 
 // Handle takes a message of the link family.
-func (g *Gauge) Handle(from *peer.Peer, m wire.Message) {
+// waited is how long ago the message arrived: a busy node must not take its own delay for the link's.
+func (g *Gauge) Handle(from *peer.Peer, m wire.Message, waited time.Duration) {
+	arrived := g.env.Now() - waited
 	switch m := m.(type) {
 	case *wire.Train:
-		g.onTrain(from, m)
+		g.onTrain(from, m, arrived)
 	case *wire.TrainAsk:
 		g.onAsk(from, int(m.Count))
 	case *wire.TrainRate:
 		g.sample(&g.up, from, float64(m.Kbit)*kbit, from.DownKbit)
 	case *wire.Mark:
-		g.uplink.Send(from, wire.Control, &wire.MarkSeen{ID: m.ID, Clock: uint32(g.env.Now().Microseconds())})
+		g.uplink.Send(from, wire.Control, &wire.MarkSeen{ID: m.ID, Clock: uint32(arrived.Microseconds())})
 	case *wire.MarkSeen:
 		g.onMarkSeen(from, m)
 	}

@@ -93,7 +93,7 @@ func (g *Gauge) onAsk(from *peer.Peer, count int) {
 	g.sendTrain(from, count, true)
 }
 
-func (g *Gauge) onTrain(from *peer.Peer, m *wire.Train) {
+func (g *Gauge) onTrain(from *peer.Peer, m *wire.Train, at env.Time) {
 	a := g.arriving[from]
 	if a == nil {
 		if len(g.arriving) >= maxArriving {
@@ -104,7 +104,7 @@ func (g *Gauge) onTrain(from *peer.Peer, m *wire.Train) {
 		a.end = g.env.NewTimer(func() { g.arrived(from, a) })
 		g.arriving[from] = a
 	}
-	a.times = append(a.times, g.env.Now())
+	a.times = append(a.times, at)
 	if a.end.Reset(trainEnd); m.Last || len(a.times) == longTrain {
 		g.arrived(from, a)
 	}

@@ -2,8 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
-	"os"
-	"unsafe"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +14,10 @@ const (
 	readSlots = 16
 	// slotSize holds the longest run that the kernel can join. Pages that no run reaches stay unmapped.
 	slotSize = 64 << 10
+	// optionsSize holds the control messages in use: a run's datagram size, and the time of arrival.
+	optionsSize = 64
+	// maxWaited is beyond belief as a time in the buffer: the wall clock has jumped.
+	maxWaited = time.Second
 )
 
 // receiver is the memory of Read, set up once so that reading allocates nothing.
@@ -22,13 +25,12 @@ type receiver struct {
 	messages [readSlots]message
 	vectors  [readSlots]unix.Iovec
 	from     [readSlots]sockaddr
-	options  [readSlots]segmentOption
+	options  [readSlots][optionsSize]byte
 	space    []byte
 	got      []wire.Datagram
 
-	call  func(fd uintptr) bool
+	call  func(fd uintptr)
 	count int
-	errno unix.Errno
 }
 
 func (r *receiver) init() {
@@ -37,46 +39,52 @@ func (r *receiver) init() {
 		r.vectors[i].Base = &r.space[i*slotSize]
 		r.vectors[i].SetLen(slotSize)
 		h := &r.messages[i].header
-		h.Name, h.Iov, h.Control = &r.from[i][0], &r.vectors[i], (*byte)(unsafe.Pointer(&r.options[i]))
+		h.Name, h.Iov, h.Control = &r.from[i][0], &r.vectors[i], &r.options[i][0]
 		h.SetIovlen(1)
 	}
-	r.call = func(fd uintptr) bool {
+	r.call = func(fd uintptr) {
 		for i := range r.messages {
 			h := &r.messages[i].header
 			h.Namelen = unix.SizeofSockaddrInet6
-			h.SetControllen(int(unsafe.Sizeof(r.options[i])))
+			h.SetControllen(optionsSize)
 		}
-		r.count, r.errno = mmsg(unix.SYS_RECVMMSG, fd, r.messages[:])
-		return r.errno != unix.EAGAIN
+		// An unconnected socket has no errors to report but that it is empty.
+		r.count, _ = mmsg(unix.SYS_RECVMMSG, fd, r.messages[:])
 	}
 }
 
-func (s *socket) Read() ([]wire.Datagram, error) {
+func (s *socket) Read() (batch []wire.Datagram, more bool) {
 	r := &s.in
-	if err := s.raw.Read(r.call); err != nil {
-		return nil, err
+	if s.raw.Control(r.call) != nil || r.count == 0 {
+		return nil, false
 	}
-	if r.errno != 0 {
-		return nil, os.NewSyscallError("recvmmsg", r.errno)
-	}
-	r.got = r.got[:0]
+	s.fresh, r.got = true, r.got[:0]
+	now := time.Now()
 	for i := range r.count {
-		r.split(i)
+		r.split(i, now)
 	}
-	return r.got, nil
+	return r.got, r.count == readSlots
 }
 
 // split cuts the packet in one slot into the datagrams that the kernel joined.
-func (r *receiver) split(slot int) {
-	m, from := &r.messages[slot], r.from[slot].get()
+func (r *receiver) split(slot int, now time.Time) {
+	m, d := &r.messages[slot], wire.Datagram{Addr: r.from[slot].get()}
 	run := r.space[slot*slotSize:][:m.length]
 	size := len(run)
-	if option := &r.options[slot]; m.header.Controllen > 0 && option.header.Type == unix.UDP_GRO {
-		size = max(1, int(binary.NativeEndian.Uint32(option.size[:])))
+	for options := r.options[slot][:m.header.Controllen]; len(options) >= unix.SizeofCmsghdr; {
+		h, data, rest, err := unix.ParseOneSocketControlMessage(options)
+		switch options = rest; {
+		case err != nil:
+		case h.Level == unix.SOL_UDP && h.Type == unix.UDP_GRO:
+			size = max(1, int(binary.NativeEndian.Uint32(data)))
+		case h.Level == unix.SOL_SOCKET && h.Type == unix.SO_TIMESTAMPNS_NEW:
+			arrived := time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
+			d.Waited = min(max(0, now.Sub(arrived)), maxWaited)
+		}
 	}
 	for more := true; more; more = len(run) > 0 {
-		n := min(size, len(run))
-		r.got = append(r.got, wire.Datagram{Addr: from, Size: n, Bytes: run[:n:n]})
-		run = run[n:]
+		d.Size = min(size, len(run))
+		d.Bytes, run = run[:d.Size:d.Size], run[d.Size:]
+		r.got = append(r.got, d)
 	}
 }

@@ -2,38 +2,56 @@ package udp
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// socket calls recvmmsg and sendmmsg itself. The descriptor never blocks, so the calls are raw:
-// telling the scheduler about each one would wake its monitor thread for every burst.
+// socket calls recvmmsg and sendmmsg itself. The calls never block, so they are raw: telling the
+// scheduler about each one would wake its monitor thread for every burst.
 type socket struct {
 	port
-	raw syscall.RawConn
-	in  receiver
-	out sender
+	waiter
+	file *os.File
+	raw  syscall.RawConn
+	in   receiver
+	out  sender
 }
 
+// newSocket takes conn's descriptor out of Go's poller, and closes conn.
 func newSocket(conn *net.UDPConn) (Socket, error) {
+	defer conn.Close()
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{port: port{conn: conn}, raw: raw}
+	var fd int
+	_ = raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }) // conn is open
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	_ = unix.SetNonblock(fd, false) // so that NewFile does not poll it
+	s := &socket{port: port{addr: localAddr(conn)}, file: os.NewFile(uintptr(fd), "udp")}
+	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
 	s.in.init()
 	s.out.init()
-	return s, raw.Control(func(fd uintptr) {
-		// A kernel that refuses these options moves the datagrams one by one instead.
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1)
-		_, err := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)
-		s.out.segmenting = err == nil
-	})
+	// A kernel that refuses these options moves the datagrams one by one instead, or without their times.
+	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)
+	_, err = unix.GetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	s.out.segmenting = err == nil
+	if err := s.open(fd, s.Stats().ReceiveBuffer); err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	return s, nil
 }
+
+func (s *socket) Close() error { return errors.Join(s.close(), s.file.Close()) }
 
 func (s *socket) Stats() Stats {
 	var info [unix.SK_MEMINFO_VARS]uint32
@@ -56,15 +74,14 @@ type message struct {
 
 // mmsg makes the recvmmsg or sendmmsg call, and returns how many messages it moved.
 func mmsg(call, fd uintptr, messages []message) (int, unix.Errno) {
-	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
 	return int(n), 0
 }
 
-// segmentOption is the one control message in use. It holds the size of the datagrams in a run:
-// an int coming in (UDP_GRO) and a uint16 going out (UDP_SEGMENT).
+// segmentOption is the control message that holds the size of the datagrams in a run going out.
 type segmentOption struct {
 	header unix.Cmsghdr
 	size   [4]byte

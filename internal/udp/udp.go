@@ -13,11 +13,16 @@ import (
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
-// Socket is one UDP port. One goroutine may Read while others Write.
+// Socket is one UDP port. Read, Wait and Close are for one goroutine at a time.
 type Socket interface {
-	// Read waits for at least one datagram. The slice and its bytes are valid until the next Read.
-	// After Close it returns an error that wraps net.ErrClosed.
-	Read() ([]wire.Datagram, error)
+	// Read returns datagrams that have arrived, and whether it may have left some. It never waits.
+	// The slice and its bytes are valid until the next Read.
+	Read() (batch []wire.Datagram, more bool)
+	// Wait returns when limit has passed, Wake is called, or a datagram has waited for Read, which it
+	// may do for as long as slack. It may also return sooner.
+	Wait(limit, slack time.Duration)
+	// Wake ends the Wait that is running, or else the next. Any goroutine may call it.
+	Wake()
 	// Write sends datagrams in order and keeps none of their bytes. What cannot be sent is counted.
 	Write([]wire.Datagram)
 	// Addr returns the local address.
@@ -30,7 +35,7 @@ type Socket interface {
 // Stats is what a socket has lost, and what the host granted it.
 type Stats struct {
 	// ReceiveDrops counts packets that found the kernel's receive buffer full. A run that the kernel
-	// had joined counts once. Only Linux reports it.
+	// had joined counts once. Only Linux reports the kernel's; elsewhere these found the socket's own queue full.
 	ReceiveDrops uint64
 	// SendDrops counts datagrams that found the kernel's send buffer full for too long.
 	SendDrops uint64
@@ -49,7 +54,7 @@ const sendPatience = 10 * time.Millisecond
 
 // port is the part of a Socket that is the same on every system.
 type port struct {
-	conn       *net.UDPConn
+	addr       netip.AddrPort
 	sendDrops  atomic.Uint64
 	sendErrors atomic.Uint64
 }
@@ -71,16 +76,14 @@ func Listen(address string, buffer int) (Socket, error) {
 			return nil, fmt.Errorf("asking for socket buffers of %d bytes: %w", buffer, err)
 		}
 	}
-	s, err := newSocket(conn)
-	if err != nil {
-		conn.Close()
-	}
-	return s, err
+	return newSocket(conn)
 }
 
-func (p *port) Addr() netip.AddrPort { return Plain(p.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
+func localAddr(conn *net.UDPConn) netip.AddrPort {
+	return Plain(conn.LocalAddr().(*net.UDPAddr).AddrPort())
+}
 
-func (p *port) Close() error { return p.conn.Close() }
+func (p *port) Addr() netip.AddrPort { return p.addr }
 
 // Plain returns a without the IPv6 wrapping of an IPv4 address, so that one peer has one address.
 func Plain(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -2,11 +2,10 @@ package udp
 
 import (
 	"bytes"
-	"errors"
-	"net"
 	"net/netip"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -42,10 +41,8 @@ func stripe() []int {
 func expect(t *testing.T, s Socket, from netip.AddrPort, want []wire.Datagram) {
 	t.Helper()
 	for len(want) > 0 {
-		got, err := s.Read()
-		if err != nil {
-			t.Fatal(err)
-		}
+		s.Wait(time.Hour, time.Millisecond)
+		got, _ := s.Read()
 		for _, d := range got {
 			if d.Addr != from || d.Size != want[0].Size || !bytes.Equal(d.Bytes, want[0].Bytes) {
 				t.Fatalf("got %d bytes from %v, want %d bytes from %v", d.Size, d.Addr, want[0].Size, from)
@@ -108,52 +105,32 @@ func TestTheKernelsDropsAreCounted(t *testing.T) {
 	}
 }
 
-func TestCloseEndsARead(t *testing.T) {
+func TestAWaitEndsAtItsLimitOrWhenWokenEvenBeforehand(t *testing.T) {
 	s := listen(t, "127.0.0.1:0", 0)
-	go s.Close()
-	if _, err := s.Read(); !errors.Is(err, net.ErrClosed) {
-		t.Fatal(err)
+	for range 100 {
+		s.Wait(time.Microsecond, 0)
+		s.Wake()
+		s.Wait(time.Hour, 0)
+		go s.Wake()
+		s.Wait(time.Hour, time.Hour)
 	}
-	s.Write(datagrams(s.Addr(), 10))
 }
 
-// BenchmarkBlock sends and reads the 100 stripes of a 1.5 MB block over loopback, on one goroutine,
-// beside the same datagrams through the standard library.
-func BenchmarkBlock(b *testing.B) {
-	const stripes = 100
-	b.Run("batched", func(b *testing.B) {
-		from, to := listen(b, "127.0.0.1:0", DefaultBuffer), listen(b, "127.0.0.1:0", DefaultBuffer)
-		run := datagrams(to.Addr(), stripe()...)
-		b.ReportAllocs()
-		for b.Loop() {
-			for range stripes {
-				from.Write(run)
-				for left := len(run); left > 0; {
-					got, err := to.Read()
-					if left -= len(got); err != nil {
-						b.Fatal(err)
-					}
-				}
-			}
-		}
-	})
-	b.Run("singly", func(b *testing.B) {
-		conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			b.Fatal(err)
-		}
-		defer conn.Close()
-		run, buf := datagrams(Plain(conn.LocalAddr().(*net.UDPAddr).AddrPort()), stripe()...), make([]byte, 2000)
-		b.ReportAllocs()
-		for b.Loop() {
-			for range stripes {
-				for _, d := range run {
-					_, sendErr := conn.WriteToUDPAddrPort(d.Bytes, d.Addr)
-					if _, _, err := conn.ReadFromUDPAddrPort(buf); sendErr != nil || err != nil {
-						b.Fatal(sendErr, err)
-					}
-				}
-			}
-		}
-	})
+func TestNoDatagramIsLeftWaitingWhateverTheirPace(t *testing.T) {
+	a, b := listen(t, "127.0.0.1:0", DefaultBuffer), listen(t, "127.0.0.1:0", DefaultBuffer)
+	for i := range 200 {
+		batch := datagrams(b.Addr(), 100)
+		time.AfterFunc(time.Duration(i%5)*500*time.Microsecond, func() { a.Write(batch) })
+		expect(t, b, a.Addr(), batch)
+	}
+}
+
+func TestAClosedSocketDoesNothing(t *testing.T) {
+	s := listen(t, "127.0.0.1:0", 0)
+	s.Close()
+	s.Write(datagrams(s.Addr(), 10))
+	s.Wake()
+	if got, more := s.Read(); len(got) > 0 || more {
+		t.Fatal(got, more)
+	}
 }

@@ -2,8 +2,6 @@ package udp
 
 import (
 	"encoding/binary"
-	"errors"
-	"os"
 	"sync"
 	"time"
 	"unsafe"
@@ -31,9 +29,9 @@ type sender struct {
 	to       [writeSlots]sockaddr
 	options  [writeSlots]segmentOption
 
-	call     func(fd uintptr) bool
+	call     func(fd uintptr)
 	pending  []message
-	patient  bool // wait for room in the kernel's buffer
+	patience time.Time // until when to wait for room in the kernel's buffer, once it was found full
 	accepted int
 	errno    unix.Errno
 }
@@ -44,9 +42,15 @@ func (w *sender) init() {
 		option.Level, option.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		option.SetLen(unix.CmsgLen(2))
 	}
-	w.call = func(fd uintptr) bool {
-		w.accepted, w.errno = mmsg(unix.SYS_SENDMMSG, fd, w.pending)
-		return w.errno != unix.EAGAIN || !w.patient
+	w.call = func(fd uintptr) {
+		if w.accepted, w.errno = mmsg(unix.SYS_SENDMMSG, fd, w.pending); w.errno != unix.EAGAIN {
+			return
+		}
+		if w.patience.IsZero() {
+			w.patience = time.Now().Add(sendPatience)
+		}
+		left := unix.NsecToTimespec(int64(max(0, time.Until(w.patience))))
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, &left, nil) // the next attempt tells
 	}
 }
 
@@ -54,13 +58,11 @@ func (s *socket) Write(batch []wire.Datagram) {
 	w := &s.out
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.patience = time.Time{}
 	singly := 0 // leading datagrams of a run that the kernel refused whole
 	for len(batch) > 0 {
 		w.pack(batch, singly)
-		if err := s.raw.Write(w.call); errors.Is(err, os.ErrDeadlineExceeded) {
-			s.sendDrops.Add(uint64(len(batch)))
-			break
-		} else if err != nil {
+		if s.raw.Control(w.call) != nil {
 			break // closed
 		}
 		done := 0
@@ -70,8 +72,10 @@ func (s *socket) Write(batch []wire.Datagram) {
 		switch first := int(w.pending[0].header.Iovlen); {
 		case w.errno == 0:
 		case w.errno == unix.EAGAIN:
-			w.patient = true
-			_ = s.conn.SetWriteDeadline(time.Now().Add(sendPatience)) // fails only once closed
+			if !time.Now().Before(w.patience) {
+				s.sendDrops.Add(uint64(len(batch)))
+				return
+			}
 		case first > 1:
 			singly = first
 			w.segmenting = w.errno != unix.EIO // the interface cannot do the checksums of a run
@@ -80,10 +84,6 @@ func (s *socket) Write(batch []wire.Datagram) {
 			done = 1
 		}
 		batch, singly = batch[done:], max(0, singly-done)
-	}
-	if w.patient {
-		w.patient = false
-		_ = s.conn.SetWriteDeadline(time.Time{})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
 )
@@ -124,4 +125,6 @@ type Datagram struct {
 	// StandIn replaces Bytes in large simulations, which pass messages by reference.
 	StandIn any
 	Tag     Tag
+	// Waited is how long a datagram that comes in had been on this host when it was read, if that is known.
+	Waited time.Duration
 }

@@ -2,9 +2,7 @@ package shaper
 
 import (
 	"container/heap"
-	"errors"
 	"math"
-	"net"
 	"sync"
 	"time"
 
@@ -13,11 +11,12 @@ import (
 )
 
 const (
-	// tick is the least time between two batches. A batch includes what is due in the next half
-	// tick, so that batching makes datagrams early about as often as late.
+	// tick is the shaper's resolution. A batch includes what is due in the next half tick.
 	tick = time.Millisecond
 	// maxHeld bounds the datagrams on their way to one node: 40 MB, or 300 ms of a gigabit link.
 	maxHeld = 1 << 15
+	// maxReads keeps a flood of real packets from holding the node for ever.
+	maxReads = 256
 	// maxSerialGap is the greatest jump in a path's serial numbers that is not taken for a restart.
 	maxSerialGap = 1 << 16
 	never        = time.Duration(math.MaxInt64)
@@ -27,6 +26,7 @@ const (
 type packet struct {
 	at     time.Duration // of its arrival at the downlink, and after that of its delivery
 	behind time.Duration // how much later than stamped it entered the downlink
+	came   time.Duration // when it really reached this host
 	from   int
 	size   int
 	bytes  [wire.MaxDatagram]byte
@@ -41,53 +41,71 @@ type inbox struct {
 	downlink []*packet     // in order of delivery
 	serials  map[uint32]serials
 
-	handed []*packet // the last batch, which the node may still be reading
-	batch  []wire.Datagram
+	handedAt time.Duration // of the last batch that was not empty
+	handed   []*packet     // the last batch, which the node may still be reading
+	batch    []wire.Datagram
 }
 
 // serials is the range of numbers in which a sender's missing envelopes have been counted.
 type serials struct{ first, last uint32 }
 
-func newInbox() inbox { return inbox{arrived: -never, serials: map[uint32]serials{}} }
+func newInbox() inbox { return inbox{arrived: -never, handedAt: -never, serials: map[uint32]serials{}} }
 
-type byTime []*packet
+// byTime is a heap. It keeps each time beside its packet, whose memory has long left the cache.
+type byTime []timed
+
+type timed struct {
+	at     time.Duration
+	packet *packet
+}
 
 func (h byTime) Len() int           { return len(h) }
 func (h byTime) Less(i, j int) bool { return h[i].at < h[j].at }
 func (h byTime) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *byTime) Push(p any)        { *h = append(*h, p.(*packet)) }
+func (h *byTime) Push(p any)        { *h = append(*h, timed{p.(*packet).at, p.(*packet)}) }
 
 func (h *byTime) Pop() any {
 	last := len(*h) - 1
-	p := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	p := (*h)[last].packet
+	(*h)[last], *h = timed{}, (*h)[:last]
 	return p
 }
 
-// collect empties the real socket until it is closed.
-func (s *Socket) collect() {
-	defer close(s.closed)
-	for {
-		envelopes, err := s.Socket.Read()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			time.Sleep(tick) // whatever this cost shows as a gap in the serial numbers
-			continue
-		}
+// Read empties the real socket, and returns what the model delivers by now.
+func (s *Socket) Read() (batch []wire.Datagram, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for reads, more := 0, true; more && reads < maxReads; reads++ {
+		var envelopes []wire.Datagram
+		envelopes, more = s.Socket.Read()
 		now := s.config.Now()
-		s.mu.Lock()
-		for _, envelope := range envelopes {
-			s.open(now, envelope.Bytes)
+		for i := range envelopes {
+			s.open(now, &envelopes[i])
 		}
-		s.setAlarm(now, now)
-		s.mu.Unlock()
 	}
+	return s.release(s.config.Now()), false
 }
 
-func (s *Socket) open(now time.Duration, envelope []byte) {
+// Wait is a real socket's Wait for modelled arrivals: a lone datagram ends it at once, and those that
+// follow closely wait for the slack to pass.
+func (s *Socket) Wait(limit, slack time.Duration) {
+	in, next := &s.in, never
+	if len(in.flying) > 0 {
+		next = in.flying[0].at
+	}
+	if len(in.downlink) > 0 {
+		next = in.downlink[0].at // nothing that is still flying can be delivered before it
+	}
+	if next != never {
+		now := s.config.Now()
+		limit = min(limit, max(next, in.handedAt+slack, now)-now)
+	}
+	s.Socket.Wait(limit, s.unwatched)
+}
+
+func (s *Socket) open(now time.Duration, envelope *wire.Datagram) {
 	in := &s.in
-	h, rest, ok := cutHeader(envelope)
+	h, rest, ok := cutHeader(envelope.Bytes)
 	if !ok || h.run != s.config.Run || int64(h.from) >= int64(len(s.config.Topology.Places)) {
 		return
 	}
@@ -100,7 +118,7 @@ func (s *Socket) open(now time.Duration, envelope []byte) {
 			s.health.Overdue++
 		}
 		p := packets.Get().(*packet)
-		p.at, p.from, p.size = at, int(h.from), copy(p.bytes[:], datagram)
+		p.at, p.came, p.from, p.size = at, now-envelope.Waited, int(h.from), copy(p.bytes[:], datagram)
 		heap.Push(&in.flying, p)
 	}
 }
@@ -119,39 +137,8 @@ func (s *Socket) countSerial(h header) {
 	s.in.serials[h.from] = seen
 }
 
-// setAlarm makes Read wake when the next packet is due, but not before earliest.
-func (s *Socket) setAlarm(now, earliest time.Duration) {
-	next := never
-	if len(s.in.flying) > 0 {
-		next = s.in.flying[0].at
-	}
-	if len(s.in.downlink) > 0 {
-		next = s.in.downlink[0].at // nothing that is still flying can be delivered before it
-	}
-	if next = max(next, earliest); next < s.alarm {
-		s.alarm = next
-		s.timer.Reset(next - now)
-	}
-}
-
-// Read waits until the model delivers at least one datagram.
-func (s *Socket) Read() ([]wire.Datagram, error) {
-	for {
-		select {
-		case <-s.timer.C:
-		case <-s.closed:
-			return nil, net.ErrClosed
-		}
-		if batch := s.release(s.config.Now()); len(batch) > 0 {
-			return batch, nil
-		}
-	}
-}
-
 // release runs the downlink up to now, and returns what it delivers.
 func (s *Socket) release(now time.Duration) []wire.Datagram {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	in, horizon := &s.in, now+tick/2
 	for _, p := range in.handed {
 		packets.Put(p)
@@ -166,10 +153,11 @@ func (s *Socket) release(now time.Duration) []wire.Datagram {
 		in.downlink[0], in.downlink = nil, in.downlink[1:]
 		s.health.Lateness.Add(now - p.at + p.behind)
 		in.handed = append(in.handed, p)
-		in.batch = append(in.batch, wire.Datagram{Addr: s.config.Directory.Address(p.from), Size: p.size, Bytes: p.bytes[:p.size]})
+		in.handedAt = now
+		in.batch = append(in.batch, wire.Datagram{
+			Addr: s.config.Directory.Address(p.from), Size: p.size, Bytes: p.bytes[:p.size], Waited: max(0, now-max(p.at, p.came)),
+		})
 	}
-	s.alarm = never
-	s.setAlarm(now, now+tick)
 	return in.batch
 }
 

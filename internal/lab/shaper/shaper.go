@@ -2,8 +2,9 @@
 //
 // The sender runs its half of the link model, stamps each datagram with the time at which it reaches
 // the far downlink, and sends it at once. The receiver holds it until then, runs the downlink in order
-// of those stamps, and hands over what is due about once a millisecond. So the real transit is hidden
-// inside the modelled delay, sending needs no timer, and the receiver knows exactly how late it is.
+// of those stamps, and hands over what is due when the node reads. So the real transit is hidden inside
+// the modelled delay, sending needs no timer, and the receiver knows exactly how late it is.
+// A shaper has no goroutine: all its work is done inside the node's calls.
 package shaper
 
 import (
@@ -66,24 +67,22 @@ type Socket struct {
 	port   *link.Port
 	in     inbox
 	health Health
-	alarm  time.Duration // when Read next looks at the inbox
 
-	timer  *time.Timer
-	closed chan struct{} // once the real socket has no more to give
+	// unwatched is how long the real socket may go unread: half of the least modelled delay to this node.
+	unwatched time.Duration
 }
 
 // New returns the shaper of a healthy link. It can be set and read before it has a socket.
 func New(c Config) *Socket {
 	return &Socket{
 		config: c, port: link.NewPort(c.Topology, c.Node), in: newInbox(), out: newOutbox(),
-		alarm: never, timer: time.NewTimer(never), closed: make(chan struct{}),
+		unwatched: c.Topology.MinDelayTo(c.Node) / 2,
 	}
 }
 
 // Wrap takes over the real socket, and returns s. It is called once.
 func (s *Socket) Wrap(socket udp.Socket) udp.Socket {
 	s.Socket = socket
-	go s.collect()
 	return s
 }
 
@@ -101,11 +100,4 @@ func (s *Socket) Take() (link.Counts, Health) {
 	health := s.health
 	s.health = Health{}
 	return s.port.Take(), health
-}
-
-// Close closes the real socket. What is still on its way is lost.
-func (s *Socket) Close() error {
-	err := s.Socket.Close()
-	<-s.closed
-	return err
 }

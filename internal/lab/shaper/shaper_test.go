@@ -2,7 +2,6 @@ package shaper
 
 import (
 	"bytes"
-	"net"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -11,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/udp"
+	"github.com/larkcast/larkcast/internal/udp/udptest"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
@@ -47,20 +47,12 @@ type hosts struct {
 }
 
 type fakeSocket struct {
-	udp.Socket
-	hosts  *hosts
-	in     chan wire.Datagram
-	closed chan struct{}
+	*udptest.Inbox
+	hosts *hosts
 }
 
-func (f *fakeSocket) Read() ([]wire.Datagram, error) {
-	select {
-	case d := <-f.in:
-		return []wire.Datagram{d}, nil
-	case <-f.closed:
-		return nil, net.ErrClosed
-	}
-}
+func (*fakeSocket) Addr() netip.AddrPort { return netip.AddrPort{} }
+func (*fakeSocket) Stats() udp.Stats     { return udp.Stats{} }
 
 func (f *fakeSocket) Write(batch []wire.Datagram) {
 	h := f.hosts
@@ -68,16 +60,16 @@ func (f *fakeSocket) Write(batch []wire.Datagram) {
 		h.sizes = append(h.sizes, len(d.Bytes))
 		if h.lose--; h.lose < 0 {
 			d.Bytes = bytes.Clone(d.Bytes)
-			if in := h.sockets[d.Addr.Port()].in; h.transit == 0 {
-				in <- d
+			if in := h.sockets[d.Addr.Port()]; h.transit == 0 {
+				in.Put(d)
 			} else {
-				time.AfterFunc(h.transit, func() { in <- d })
+				time.AfterFunc(h.transit, func() { in.Put(d) })
 			}
 		}
 	}
 }
 
-func (f *fakeSocket) Close() error { close(f.closed); return nil }
+func (f *fakeSocket) Close() error { return nil }
 
 func inHosts(t *testing.T, maxPacket int, test func(*testing.T, *hosts)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -91,7 +83,7 @@ func inHosts(t *testing.T, maxPacket int, test func(*testing.T, *hosts)) {
 
 func (h *hosts) start(t *testing.T, node, maxPacket int) {
 	s := New(Config{Topology: topology, Node: node, Directory: ports{}, Run: 7, Now: h.now, MaxPacket: maxPacket})
-	h.shapers[node], h.sockets[node] = s, &fakeSocket{hosts: h, in: make(chan wire.Datagram, 1000), closed: make(chan struct{})}
+	h.shapers[node], h.sockets[node] = s, &fakeSocket{hosts: h, Inbox: udptest.NewInbox()}
 	s.Wrap(h.sockets[node])
 	t.Cleanup(func() { s.Close() })
 }
@@ -115,10 +107,8 @@ type arrival struct {
 func (h *hosts) receive(t *testing.T, node, n int) (got []arrival) {
 	t.Helper()
 	for len(got) < n {
-		batch, err := h.shapers[node].Read()
-		if err != nil {
-			t.Fatal(err)
-		}
+		h.shapers[node].Wait(time.Hour, tick)
+		batch, _ := h.shapers[node].Read()
 		for _, d := range batch {
 			if !bytes.Equal(d.Bytes, bytes.Repeat(d.Bytes[:1], full)) {
 				t.Fatal("a datagram was altered")
@@ -215,7 +205,7 @@ func TestNothingLeavesTheRunAndNoStrayEnters(t *testing.T) {
 			t.Error("a packet went to an address that is not a node's")
 		}
 		for _, stray := range []header{{run: 8, from: far}, {run: 7, from: 99}} {
-			h.sockets[slow].in <- wire.Datagram{Bytes: appendFrame(stray.append(nil), 0, make([]byte, full))}
+			h.sockets[slow].Put(wire.Datagram{Bytes: appendFrame(stray.append(nil), 0, make([]byte, full))})
 		}
 		h.send(near, slow, 1)
 		if got := h.receive(t, slow, 1); got[0].from != near {
@@ -230,7 +220,7 @@ func FuzzEnvelope(f *testing.F) {
 	f.Add(good[:len(good)-4])
 	f.Fuzz(func(t *testing.T, envelope []byte) {
 		s := New(Config{Topology: topology, Directory: ports{}, Run: 7})
-		s.open(0, envelope)
+		s.open(0, &wire.Datagram{Bytes: envelope})
 		size := 0
 		for _, d := range s.release(time.Hour) {
 			size += stampSize + len(d.Bytes)

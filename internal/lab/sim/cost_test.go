@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,7 +107,8 @@ func BenchmarkCostSocket(b *testing.B) {
 			for run := slices.Repeat([]wire.Datagram{d}, size); b.Loop(); {
 				s.Write(run)
 				for got := 0; got < size; {
-					got += len(must(s.Read()))
+					batch, _ := s.Read()
+					got += len(batch)
 				}
 			}
 		})
@@ -168,16 +170,20 @@ func BenchmarkCostProtocol(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(datagrams), "ns/datagram")
 }
 
-// BenchmarkCostWake times a datagram from its sending until an idle goroutine has it from the reader.
+// BenchmarkCostWake times a datagram from its sending until a waiting goroutine has it.
 func BenchmarkCostWake(b *testing.B) {
 	s := must(udp.Listen("127.0.0.1:0", 0))
 	defer s.Close()
-	read := make(chan struct{})
+	read, stop := make(chan struct{}), atomic.Bool{}
 	go func() {
-		for _, err := s.Read(); err == nil; _, err = s.Read() {
-			read <- struct{}{}
+		defer close(read)
+		for ; !stop.Load(); s.Wait(time.Second, 0) {
+			if got, _ := s.Read(); len(got) > 0 {
+				read <- struct{}{}
+			}
 		}
 	}()
+	defer func() { stop.Store(true); s.Wake(); <-read }()
 	var waited time.Duration
 	for b.Loop() {
 		time.Sleep(time.Millisecond)

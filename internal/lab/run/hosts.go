@@ -133,6 +133,10 @@ func ResolveHosts(ctx context.Context, list string) ([]netip.Addr, error) {
 		if other, twice := listed[hosts[i]]; twice {
 			return nil, fmt.Errorf("hosts %q and %q are both %s", other, name, hosts[i])
 		}
+		if hosts[i].IsLoopback() != hosts[0].IsLoopback() {
+			return nil, fmt.Errorf("%q is %s and %q is %s, but other machines cannot reach a loopback address: list addresses",
+				names[0], hosts[0], name, hosts[i])
+		}
 		listed[hosts[i]] = name
 	}
 	return hosts, nil

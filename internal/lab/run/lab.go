@@ -141,8 +141,10 @@ func refuse(p *plan.Plan, o *Options) error {
 		return fmt.Errorf("there are %d hosts for %d nodes: list fewer, or raise --nodes", len(span.Hosts), len(p.Nodes))
 	case o.BasePort == 0 || span.Out == "":
 		return errors.New("a run on several machines needs --base-port and --out")
-	case span.Settle < 0 || span.KeepWarm < 0:
-		return errors.New("--settle and --keep-warm cannot be negative")
+	case span.Settle < 0:
+		return errors.New("--settle cannot be negative")
+	case span.KeepWarm != 0 && span.KeepWarm < time.Second:
+		return errors.New("--keep-warm must be at least 1s")
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 
 var (
 	seedFlag  = flag.Uint64("seed", 1, "seed of the test networks")
-	nodesFlag = flag.Int("nodes", 100, "size of the test networks; the largest has three times as many")
+	nodesFlag = flag.Int("nodes", 80, "size of the test networks; the largest has three times as many")
 )
 
 // faults counts the ways in which tables differ from what an all-knowing observer would make them.

@@ -248,7 +248,10 @@ func (l *Layer) establish(who Remote, k *keys, rtt time.Duration, dialed bool) *
 	l.env.Count("handshakes")
 	l.discard(s.previous)
 	k.session, l.keys[k.local] = s, k
-	s.current, s.previous, s.Addr, s.Heard = k, s.current, k.addr, l.env.Now()
+	s.current, s.previous, s.Addr = k, s.current, k.addr
+	if !known || !dialed { // a peer that answers each Hello may still refuse each Finish
+		s.Heard = l.env.Now()
+	}
 	l.acquainted.add(k.addr)
 	if known {
 		l.host.Renewed(s, dialed)

@@ -108,7 +108,8 @@ func (o *Overlay) contest(c *cell, hearsay []wire.Contact) (winners, others []op
 		}
 	}
 	o.table.options = options
-	quota, taken := o.quota(c), 0
+	var taken int
+	quota := o.quota(c)
 	if c.whole {
 		taken = award(options, 0, quota, fast)
 	} else {

@@ -51,7 +51,7 @@ func TestEveryPairThatCanMeetDoesInASmallNetwork(t *testing.T) {
 		n.run(3 * time.Second)
 		for i, a := range n.nodes {
 			for _, b := range n.nodes[:i] {
-				if !(a.nat && b.nat) && (a.peerFor(b) == nil || b.peerFor(a) == nil) {
+				if (!a.nat || !b.nat) && (a.peerFor(b) == nil || b.peerFor(a) == nil) {
 					t.Fatalf("round %d: %+v has not met %+v", round, a.Status(), b.Status())
 				}
 			}

@@ -22,7 +22,7 @@ func (n *testNet) crowd(count int, over time.Duration, addr func(int) netip.Addr
 		honest[node] = true
 	}
 	n.blocked = func(from, to *testNode) bool {
-		return from != n.nodes[0] && to != n.nodes[0] && !(honest[from] && honest[to])
+		return from != n.nodes[0] && to != n.nodes[0] && (!honest[from] || !honest[to])
 	}
 	for i := range count {
 		node := n.addAt(addr(i), false)

@@ -32,8 +32,8 @@ func plain(*scenario.Link, *link.Topology) {}
 
 func TestAPacketPassesQueuesAndDelays(t *testing.T) {
 	home, far := pair(func(_ *scenario.Link, topology *link.Topology) {
-		if topology.MinDelay() != 3*ms || topology.Floor(0, 1, 100_000) != 151*ms {
-			t.Error(topology.MinDelay(), topology.Floor(0, 1, 100_000))
+		if topology.MinDelayTo(1) != (1+2+1)*ms || topology.Floor(0, 1, 100_000) != 151*ms {
+			t.Error(topology.MinDelayTo(1), topology.Floor(0, 1, 100_000))
 		}
 	})
 	first, second := home.Send(0, 1, full, wire.Tag{}), home.Send(0, 1, full, wire.Tag{})

@@ -59,22 +59,6 @@ func (t *Topology) delay(from, to Place) time.Duration {
 	return scenario.Milliseconds(t.Classes[from.Class].AccessMs + between + t.Classes[to.Class].AccessMs)
 }
 
-// MinDelay returns a time in which no packet gets from one node to another. It may be zero.
-func (t *Topology) MinDelay() time.Duration {
-	nearest, least := 0, time.Duration(math.MaxInt64)
-	for i, class := range t.Classes {
-		if class.AccessMs < t.Classes[nearest].AccessMs {
-			nearest = i
-		}
-	}
-	for from := range t.Regions {
-		for to := range t.Regions {
-			least = min(least, t.delay(Place{Class: nearest, Region: from}, Place{Class: nearest, Region: to}))
-		}
-	}
-	return least
-}
-
 // MinDelayTo returns a time in which no packet gets to a node from any other. It may be zero.
 func (t *Topology) MinDelayTo(node int) time.Duration {
 	least := time.Duration(math.MaxInt64)

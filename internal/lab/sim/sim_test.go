@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"reflect"
 	"strings"
 	"testing"
@@ -98,11 +99,17 @@ func TestAnotherSeedGivesAnotherRun(t *testing.T) {
 func TestStandInsGiveTheRecordThatRealCryptographyDoes(t *testing.T) {
 	p := stormy()
 	p.Faults = append(p.Faults, plan.Fault{At: 8 * second, For: second, Kind: scenario.Corrupt, Nodes: p.Initial()})
-	actual, figures := simulate(t, p, Options{Real: true, Ambush: second})
-	if figures.Samples == 0 || figures.Counters["drop_forged_shred"] == 0 || figures.Counters["drop_vote_forged"] == 0 {
-		t.Errorf("the run proves too little: %d samples, and the counters %v", figures.Samples, figures.Counters)
+	forge := []Call{{Node: p.Bootstrap()[0], Do: func(n *Node) {
+		vote := &wire.Vote{Voter: p.Network().Voters[0], Time: uint64(n.Env().Wall().UnixMicro()), Data: []byte("unsigned")}
+		for _, to := range n.Core().Overlay.Peers() {
+			n.Core().Uplink.Send(to, wire.Votes, &wire.VoteBatch{Votes: []*wire.Vote{vote}})
+		}
+	}}}
+	actual, figures := simulate(t, p, Options{Real: true, Ambush: second, Calls: forge})
+	if figures.Publishes.Confirmed == 0 || figures.Counters["drop_forged_shred"] == 0 || figures.Counters["drop_vote_forged"] == 0 {
+		t.Errorf("the run proves too little: %+v, and the counters %v", figures.Publishes, figures.Counters)
 	}
-	standIn, _ := simulate(t, p, Options{Ambush: second})
+	standIn, _ := simulate(t, p, Options{Ambush: second, Calls: forge})
 	for i := range p.Nodes {
 		if !reflect.DeepEqual(standIn.Nodes[i], actual.Nodes[i]) {
 			t.Errorf("node %d has another record with stand-ins", i)
@@ -167,6 +174,9 @@ func TestOneNodeLogsInThePlansTime(t *testing.T) {
 func TestBadOptionsAndCancellingAreErrors(t *testing.T) {
 	if _, err := Run(t.Context(), small(), Options{Calls: []Call{{Node: 10}}}); err == nil {
 		t.Error("a call on a node that does not exist was taken")
+	}
+	if _, err := Run(t.Context(), small(), Options{Address: func(int) netip.AddrPort { return privateAddress(0) }}); err == nil {
+		t.Error("one address was taken for all nodes")
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

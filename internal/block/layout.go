@@ -11,7 +11,7 @@ const (
 	maxShreds   = 1<<16 - 1 // the length of a codeword over GF(2^16), and the range of an index
 	wantStripes = 64        // stripes are shortened until the data shreds fill this many
 	shortStripe = 4         // below which manifests weigh in,
-	fewStripes  = 24        // so that they get shorter still only to fill this many
+	fewStripes  = 72        // so that they get shorter still only for all the shreds to fill this many
 )
 
 // Layout is how a block is cut up. Shreds 0 to Data-1 are the body itself, and the rest are parity.
@@ -29,7 +29,7 @@ func LayoutOf(size, beta int) Layout {
 	l := Layout{Size: size, ShredSize: min(MaxShred, ceilDiv(size, shredUnit)*shredUnit)}
 	l.Data = ceilDiv(size, l.ShredSize)
 	l.Total = min(beta*l.Data, maxShreds)
-	l.StripeLen = min(MaxStripe, max(l.Data/wantStripes, min(shortStripe, l.Data/fewStripes), 1))
+	l.StripeLen = min(MaxStripe, max(l.Data/wantStripes, min(shortStripe, l.Total/fewStripes), 1))
 	return l
 }
 

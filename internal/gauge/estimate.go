@@ -9,6 +9,8 @@ import (
 const (
 	keptSamples = 5
 	leastRate   = 0.25 * mbit
+	// mostUnproven is how much of a configured rate is believed when no peer is fast enough to test it.
+	mostUnproven = 1000 * mbit
 	// doubt is the share of a configured rate below which measurements overrule it. They are too
 	// coarse to correct a smaller error, which the marks catch.
 	doubt = 0.6
@@ -33,10 +35,18 @@ func newEstimate(configured, guess float64) estimate {
 	return e
 }
 
+// settled reports whether there are enough samples, and none far above the estimate.
+func (e *estimate) settled() bool {
+	return len(e.samples) > 3 && (e.rate == e.configured || doubt*slices.Max(e.samples) < e.rate)
+}
+
 // add takes one train's rate. If that was all that the far end could do, the link may be faster.
 func (e *estimate) add(sample float64, farEndLimited bool) {
 	if farEndLimited {
-		sample = max(sample, e.rate/margin)
+		if e.rate <= mostUnproven && sample*margin < e.rate {
+			return
+		}
+		sample = max(sample, min(e.rate, mostUnproven))
 	}
 	e.samples = append(e.samples, sample)
 	e.samples = e.samples[max(0, len(e.samples)-keptSamples):]

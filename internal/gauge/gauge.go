@@ -19,7 +19,7 @@ const (
 	guessUp, guessDown = 20 * mbit, 100 * mbit
 	// draws is how many contacts are compared to find a fast one. Taking the fastest of all would hand
 	// every measurement to whoever boasts most.
-	draws = 8
+	draws = 16
 )
 
 // Config is what a gauge needs.

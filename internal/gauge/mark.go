@@ -32,6 +32,7 @@ const (
 type marks struct {
 	share     float64 // of the uplink's rate that is used
 	witnesses [2]witness
+	turn      int // the witness that got the last mark
 	sinceMark int
 	lastID    uint16
 	cutAt     env.Time
@@ -55,25 +56,23 @@ func (g *Gauge) Sent(bytes int) {
 	if g.sinceMark += bytes; g.table == nil || g.sinceMark < max(markBytes, int(up*markEvery.Seconds())) {
 		return
 	}
-	g.sinceMark = 0
-	g.lastID++
-	id := g.lastID
-	w, other := &g.witnesses[id%2], &g.witnesses[1-id%2]
+	g.sinceMark, g.turn = 0, 1-g.turn
+	w, other := &g.witnesses[g.turn], &g.witnesses[1-g.turn]
 	if w.Peer == nil || !w.Usable(g.env.Now()) {
 		p := g.fastPeer(func(p *peer.Peer) float64 { return float64(p.DownKbit) / (p.RTT + markLost).Seconds() })
 		if p == nil || p == other.Peer {
 			return
 		}
 		*w = witness{Peer: p, waiting: map[uint16]env.Time{}}
-		// The first mark has to find the link idle, to learn the delay with no queue.
-		g.env.After(time.Second, func() { g.mark(w, id) })
+		// One mark should find the link idle, to learn the delay with no queue.
+		g.env.After(time.Second, func() { g.mark(w) })
 	}
-	g.lastID += 2
-	g.mark(w, g.lastID)
+	g.mark(w)
 }
 
-func (g *Gauge) mark(w *witness, id uint16) {
-	to := w.Peer
+func (g *Gauge) mark(w *witness) {
+	g.lastID++
+	to, id := w.Peer, g.lastID
 	g.uplink.Queue(uplink.Run{To: to, Class: wire.Control, Messages: []wire.Message{&wire.Mark{ID: id}}, Left: func(sent bool) {
 		if !sent || w.Peer != to {
 			return
@@ -93,7 +92,10 @@ func (g *Gauge) mark(w *witness, id uint16) {
 }
 
 func (g *Gauge) onMarkSeen(from *peer.Peer, m *wire.MarkSeen) {
-	w := &g.witnesses[m.ID%2]
+	w := &g.witnesses[0]
+	if w.Peer != from {
+		w = &g.witnesses[1]
+	}
 	left, waited := w.waiting[m.ID]
 	if w.Peer != from || !waited {
 		return

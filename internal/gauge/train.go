@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The pause between measurements doubles from firstPause, and starts again at any surprise.
+	// The pause between measurements grows from firstPause, and starts again at any surprise.
 	firstPause = 400 * time.Millisecond
 	lastPause  = 5 * time.Minute
 
@@ -55,10 +55,10 @@ func (g *Gauge) measure() {
 	g.up.via, g.down.via = to, from
 	g.uplink.Send(from, wire.Control, &wire.TrainAsk{Count: uint16(g.down.count)})
 	g.sendTrain(to, g.up.count, false)
-	if g.next.Reset(g.jitter(g.pause)); len(g.up.samples) >= keptSamples-2 {
-		g.pause = min(lastPause, 4*g.pause)
+	if g.next.Reset(g.jitter(g.pause)); g.up.settled() {
+		g.pause = min(lastPause, 3*g.pause)
 	} else {
-		g.pause = min(lastPause, g.pause*5/4)
+		g.pause = min(lastPause, g.pause*3/2)
 	}
 }
 

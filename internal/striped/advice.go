@@ -62,7 +62,7 @@ func (f *flight) learn() {
 	}
 	sent, arrived := 0, 0
 	for i := range f.layout.Stripes() {
-		if s := f.parts.Stripe(i); s != nil && f.seen[i] {
+		if s := f.parts.Stripe(i); s != nil && f.seen[i] != unseen {
 			sent, arrived = sent+f.parts.Whole(i).Count(), arrived+s.Have.Count()
 		}
 	}

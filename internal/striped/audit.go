@@ -66,7 +66,7 @@ func (f *flight) onAudit(from *peer.Peer, m *wire.Audit) {
 		return
 	}
 	seen := &wire.Seen{Block: f.ref, First: m.Stripes[0]}
-	seen.Any = slices.ContainsFunc(m.Stripes, func(i uint16) bool { return int(i) < len(f.seen) && f.seen[i] })
+	seen.Any = slices.ContainsFunc(m.Stripes, func(i uint16) bool { return int(i) < len(f.seen) && f.seen[i] != unseen })
 	f.Uplink.Send(from, wire.Control, seen)
 }
 

@@ -129,7 +129,7 @@ func (s *strategy) onManifest(from *peer.Peer, m *wire.Manifest) {
 		f.ambiguous = f.ambiguous || h.Root != f.header.Root
 		return
 	case f != nil && m.Depth == wire.Leaf && f.state != collecting && int(m.Proof.Stripe) < f.layout.Stripes():
-		f.pushed(from, int(m.Proof.Stripe)) // too late to be worth checking
+		f.pushed(from, m) // too late to be worth checking
 		return
 	case !shred.Check(m.Proof):
 		s.Env.Count("drop_bad_manifest")
@@ -141,7 +141,7 @@ func (s *strategy) onManifest(from *peer.Peer, m *wire.Manifest) {
 		}
 	}
 	f.parts.AddProof(m.Proof)
-	f.pushed(from, int(m.Proof.Stripe))
+	f.pushed(from, m)
 	if m.Depth != wire.Leaf {
 		f.onHandoff(from, m)
 	}

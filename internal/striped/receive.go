@@ -22,17 +22,26 @@ const (
 	abandoned // its shreds are not the encoding of its hash
 )
 
+type sighting uint8
+
+const (
+	unseen sighting = iota
+	asDelegate
+	asLeaf
+	asLeafInFull // with most of its shreds, which have been released since
+)
+
 // receiver is a flight's receiving side.
 type receiver struct {
 	state    state
 	progress env.Time
-	seen     []bool       // for each stripe, whether its manifest arrived
+	seen     []sighting   // of each stripe's manifest
 	pushers  []*peer.Peer // all of whom have been told Enough, unless state is collecting
 	repair
 }
 
 func newReceiver(f *flight) receiver {
-	return receiver{progress: f.first, seen: make([]bool, f.layout.Stripes()), repair: newRepair(f)}
+	return receiver{progress: f.first, seen: make([]sighting, f.layout.Stripes()), repair: newRepair(f)}
 }
 
 func (f *flight) receiving(within time.Duration) bool {
@@ -40,8 +49,12 @@ func (f *flight) receiving(within time.Duration) bool {
 }
 
 // pushed notes a stripe's manifest.
-func (f *flight) pushed(from *peer.Peer, stripe int) {
-	f.seen[stripe] = true
+func (f *flight) pushed(from *peer.Peer, m *wire.Manifest) {
+	how := asDelegate
+	if m.Depth == wire.Leaf {
+		how = asLeaf
+	}
+	f.seen[m.Proof.Stripe] = max(f.seen[m.Proof.Stripe], how)
 	if slices.Contains(f.pushers, from) {
 		return
 	}
@@ -49,6 +62,12 @@ func (f *flight) pushed(from *peer.Peer, stripe int) {
 	if f.state != collecting {
 		f.sayEnough(from)
 	}
+}
+
+// mostOf reports whether more than half of a stripe's shreds are there.
+func (f *flight) mostOf(stripe int) bool {
+	s := f.parts.Stripe(stripe)
+	return s != nil && 2*s.Have.Count() > f.parts.Whole(stripe).Count()
 }
 
 func (f *flight) sayEnough(to ...*peer.Peer) {
@@ -154,6 +173,9 @@ func (f *flight) finish() {
 	f.watch.Stop()
 	for i := range f.layout.Stripes() {
 		if f.duties[i] == nil {
+			if f.seen[i] == asLeaf && f.mostOf(i) {
+				f.seen[i] = asLeafInFull
+			}
 			f.parts.Release(i)
 		}
 	}

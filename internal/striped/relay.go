@@ -46,16 +46,25 @@ type duty struct {
 	quiet  *env.Timer
 	// covered is the depth of the largest subtree that this node has divided itself.
 	covered int
+	// served is set once most of the stripe has come down the tree to this node. Another handoff of it
+	// is then a needless reroute or an inflated height, and following it would send everything twice.
+	served bool
 	// sent is the shreds that have been passed on, and so may be again.
 	sent     assembly.Mask
 	leaf     []wire.Message // those shreds, behind a leaf's manifest
 	handoffs []*handoff
+	handedOn *handoff // the one of them that gave this node's own subtree away
 	leaves   []*peer.Peer
 }
 
 type offer struct {
 	from          *peer.Peer
 	depth, passes int
+}
+
+// returns reports whether o gives back a subtree that this node handed on, and so still wants covering.
+func (d *duty) returns(o offer) bool {
+	return d.handedOn != nil && o.depth == int(d.handedOn.cell.Subtree.Depth) && o.passes > d.handedOn.passes
 }
 
 // maxOffers bounds the handoffs of one stripe that wait together.
@@ -71,11 +80,21 @@ func (f *flight) newDuty(index int, stripe *assembly.Stripe) *duty {
 // onHandoff takes a checked manifest that names a subtree. It comes both before and after the
 // shreds, so that one loss costs nothing and the second marks the end.
 func (f *flight) onHandoff(from *peer.Peer, m *wire.Manifest) {
+	// Only the producer deals the whole ID space; anybody else can at most hand it on.
+	dealt := m.Depth == 0 && m.Passes == 0
+	if from.Key != f.header.Producer && (dealt || from.Shunned(f.Env.Now())) {
+		f.Env.Count("drop_handoff_unfounded")
+		return
+	}
 	index := int(m.Proof.Stripe)
 	d := f.duties[index]
 	if d == nil {
 		d = f.newDuty(index, f.parts.Stripe(index))
 		f.active = max(f.active, f.Env.Now())
+	}
+	came := f.seen[index] == asLeaf || d.covered != uncovered
+	if f.seen[index] == asLeafInFull || came && len(d.offers) == 0 && f.mostOf(index) {
+		d.served = true
 	}
 	o := offer{from, int(m.Depth), int(m.Passes)}
 	switch {
@@ -109,6 +128,11 @@ func (f *flight) flush(d *duty) {
 	}
 	for _, o := range d.offers {
 		f.Uplink.Send(o.from, wire.Control, &wire.Taken{Block: f.ref, Stripe: uint16(d.index), Shreds: uint16(d.sent)})
+		if (d.served || o.depth >= d.covered) && !d.returns(o) {
+			f.Env.Count("handoffs_repeated")
+			continue
+		}
+		d.handedOn = nil
 		f.widen(o.depth)
 		f.take(d, o.depth, o.passes, o.from)
 	}
@@ -132,14 +156,9 @@ func (f *flight) sendStragglers(d *duty, late assembly.Mask) {
 	}
 }
 
-// take covers this node's subtree of the given depth for one stripe, but for what it covered before.
+// take covers this node's subtree of the given depth for one stripe.
 func (f *flight) take(d *duty, depth, passes int, from *peer.Peer) {
-	before := d.covered
-	if depth >= before {
-		f.Env.Count("handoffs_repeated")
-		return
-	}
-	for at := depth; at != route.Done && at < before; {
+	for at := depth; at != route.Done; {
 		step := f.router.Step(at)
 		if f.shed(d, step, at, passes, from) {
 			if at == depth {
@@ -148,19 +167,17 @@ func (f *flight) take(d *duty, depth, passes int, from *peer.Peer) {
 			break
 		}
 		for _, cell := range step.Cells {
-			if f.id.Shared(cell.Relays[0].ID) < before {
-				f.handOff(&handoff{duty: d, cell: cell})
-			}
+			f.handOff(&handoff{duty: d, cell: cell})
 		}
 		for _, p := range step.Members {
-			if f.id.Shared(p.ID) < before && p != from && p.Key != f.header.Producer {
+			if p != from && p.Key != f.header.Producer {
 				d.leaves = append(d.leaves, p)
 				f.offerLeaf(d, f.member(p))
 			}
 		}
 		at = step.Next
 	}
-	d.covered = depth
+	d.covered = min(d.covered, depth)
 }
 
 // shed hands a stripe on to another relay of the same subtree, if this one has taken on its share.
@@ -173,11 +190,12 @@ func (f *flight) shed(d *duty, step *route.Step, depth, passes int, from *peer.P
 	}
 	cost := copies * f.stripeBytes()
 	urgent := d.index < f.advice.stripes(f.layout) || len(step.Cells) == 0
-	overloaded := urgent && passes < maxLoadPasses && f.overloaded(cost)
+	overloaded := urgent && passes < maxLoadPasses && (f.overloaded(cost) || len(step.Cells) == 0 && f.hogging(cost))
 	if copies > 1 && (overloaded || passes < maxBoundPasses && f.nearBound(copies)) {
 		h := &handoff{duty: d, cell: f.router.Cell(f.id.Subtree(depth)), passes: passes + 1, tried: []*peer.Peer{from}}
 		if f.choose(h) != nil {
 			f.Env.Count("stripes_handed_on")
+			d.handedOn = h
 			f.handOff(h)
 			return true
 		}
@@ -203,4 +221,15 @@ func (f *flight) overloaded(cost int) bool {
 	}
 	fair := uplink.Duration(len(neighbours)*f.advice.stripes(f.layout)*f.stripeBytes(), capacity)
 	return uplink.Duration(f.load+cost, up) > max(f.Allowance, fair*5/4)
+}
+
+// hogging reports whether this node is doing more of the last hop than the mean over relays allows,
+// although the stripe is so small that any neighbour could take it.
+func (f *flight) hogging(cost int) bool {
+	if f.load == 0 || f.load+cost <= int(f.header.Beta+1)*max(f.layout.Size, leastCounted) {
+		return false
+	}
+	return !slices.ContainsFunc(f.neighbours(), func(p *peer.Peer) bool {
+		return p.Reachable && uplink.Duration(cost, route.Uplink(p)) > f.Allowance
+	})
 }

@@ -1,0 +1,113 @@
+package push
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/striped"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+var everyNode = flag.Bool("every-node", false, "make every node the origin, and the lost delegate, in turn")
+
+// some returns how many of a network's nodes take their turn.
+func some(nodes int) int {
+	if *everyNode {
+		return nodes
+	}
+	return min(nodes, 20)
+}
+
+type stripeID struct {
+	block block.Ref
+	index uint16
+}
+
+// A relay that hands a stripe on within its own subtree gives up its duty, and is then a member like
+// any other. So each handing on excuses one more arrival at that relay, and nothing else does.
+func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
+	for _, nodes := range []int{2, 3, 4, 7, 20, 66, 130, 300} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			origins := some(nodes)
+			trial := trial(t, nodes, true, "beta=1", "blocks.size=[1,60000]", "blocks.interval=100ms", fmt.Sprintf("duration=%dms", 100*origins))
+			for i := range trial.Plan.Slots {
+				trial.Plan.Slots[i].At += time.Second // tables lag the last join, which only repair makes up for
+				trial.Plan.Nodes[i].Producer, trial.Plan.Slots[i].Producer = true, i
+			}
+			tuning := striped.Defaults
+			tuning.Reroute, tuning.AskMore, tuning.Pull = false, false, false
+			spies := spyOn(trial, tuning)
+			got, handedOn := make([]map[stripeID]int, nodes), make([]map[stripeID]int, nodes)
+			for i, s := range spies {
+				got[i], handedOn[i] = map[stripeID]int{}, map[stripeID]int{}
+				s.before = func(_ *peer.Peer, m wire.Message) bool {
+					if m, ok := m.(*wire.Manifest); ok && !m.Closing {
+						got[i][stripeID{m.Proof.Header.Ref(), m.Proof.Stripe}]++
+					}
+					return true
+				}
+			}
+			trial.Alter(func(node int, m wire.Message) wire.Message {
+				if m, ok := m.(*wire.Manifest); ok && !m.Closing && m.Passes > 0 {
+					handedOn[node][stripeID{m.Proof.Header.Ref(), m.Proof.Stripe}]++
+				}
+				return m
+			})
+			runClean(t, trial)
+			for origin, s := range spies[:origins] {
+				if len(s.own) != 1 {
+					t.Fatalf("node %d published %d blocks", origin, len(s.own))
+				}
+				for stripe := range s.own[0].Layout().Stripes() {
+					id := stripeID{s.own[0].Ref(), uint16(stripe)}
+					for node := range nodes {
+						if n := got[node][id]; node != origin && (n == 0 || n > 1+handedOn[node][id]) {
+							t.Fatalf("node %d got stripe %d from node %d %d times, and handed it on %d times", node, stripe, origin, n, handedOn[node][id])
+						}
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestWithNoReroutingAndNoPullLosingAnyOneDelegateCutsOffNobody(t *testing.T) {
+	for _, c := range []struct {
+		nodes int
+		size  string
+	}{{8, "1"}, {8, "1500000"}, {40, "[1,4000]"}, {40, "200000"}, {160, "[1,60000]"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			interval := max(200, 8000/c.nodes)
+			trial := trial(t, c.nodes, true, "blocks.size="+c.size, "blocks.producers=1",
+				fmt.Sprintf("blocks.interval=%dms", interval), fmt.Sprintf("duration=%dms", interval*some(c.nodes)))
+			tuning := striped.Defaults
+			tuning.Reroute, tuning.Pull, tuning.Audit = false, false, false
+			spies := spyOn(trial, tuning)
+			for node, s := range spies { // node i swallows what it is handed of block i+1
+				s.before = func(_ *peer.Peer, m wire.Message) bool {
+					manifest, ok := m.(*wire.Manifest)
+					return !ok || manifest.Proof.Header.Seq != uint64(node+1)
+				}
+			}
+			run(t, trial)
+			producer := trial.Plan.Select(func(n *plan.Node) bool { return n.Producer })[0]
+			if len(spies[producer].own) != some(c.nodes) {
+				t.Fatalf("%d blocks were published", len(spies[producer].own))
+			}
+			for lost, h := range spies[producer].own {
+				for node, s := range spies {
+					if node != lost && node != producer && !s.rebuilt[h.Ref()] {
+						t.Errorf("without node %d, node %d could not rebuild %d bytes", lost, node, h.Size)
+					}
+				}
+			}
+		})
+	}
+}

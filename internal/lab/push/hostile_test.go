@@ -1,0 +1,165 @@
+package push
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/shred"
+	"github.com/larkcast/larkcast/internal/striped"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// turn makes one in every few ordinary nodes misbehave from the start, and returns which.
+func turn(trial *faults.Trial, kind scenario.Kind, every int) map[int]bool {
+	turned, fault := map[int]bool{}, plan.Fault{Kind: kind}
+	for i, node := range trial.Plan.Select(func(n *plan.Node) bool { return !n.Producer && !n.Bootstrap }) {
+		if i%every == 0 {
+			turned[node], fault.Nodes = true, append(fault.Nodes, node)
+		}
+	}
+	trial.Plan.Faults = append(trial.Plan.Faults, fault)
+	return turned
+}
+
+func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
+	t.Parallel()
+	const blocks = 24
+	trial := trial(t, 150, false, "blocks.size=600000", "blocks.producers=2", "blocks.interval=2s", "duration=48s")
+	mute := turn(trial, scenario.Mute, 5)
+	spies := spyOn(trial, striped.Defaults)
+	handed := make([][blocks]int, len(spies))
+	for node, s := range spies {
+		began := time.Duration(0)
+		s.before = func(_ *peer.Peer, m wire.Message) bool {
+			if m, ok := m.(*wire.Manifest); ok {
+				if began == 0 {
+					began = s.parts.Env.Now()
+				}
+				if m.Closing {
+					handed[node][min(blocks-1, (s.parts.Env.Now()-began+time.Second)/(2*time.Second))]++
+				}
+			}
+			return true
+		}
+	}
+	trial.Alter(func(node int, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Ping:
+			if boast := *m; mute[node] {
+				boast.Claims.UpKbit = math.MaxUint32
+				return &boast
+			}
+		case *wire.Pong:
+			if boast := *m; mute[node] {
+				boast.Claims.UpKbit = math.MaxUint32
+				return &boast
+			}
+		}
+		return m
+	})
+	o := runClean(t, trial)
+	share := func(from, to int) float64 {
+		swallowed, all := 0, 0
+		for node := range handed {
+			for _, n := range handed[node][from:to] {
+				if all += n; mute[node] {
+					swallowed += n
+				}
+			}
+		}
+		return float64(swallowed) / float64(all)
+	}
+	first, last := share(0, 1), share(blocks-4, blocks)
+	t.Logf("share of handoffs swallowed: %.2f at first, %.2f at last; p95 %.2f s, upload %.2f", first, last, o.Latency.P95, o.Upload.Mean)
+	if first < 0.2 || last > first/3 {
+		t.Errorf("the boasters got %.2f of the handoffs at first and %.2f at last", first, last)
+	}
+}
+
+func TestNoHonestNodePassesOnAnAlteredShred(t *testing.T) {
+	t.Parallel()
+	trial := trial(t, 150, false, "blocks.size=300000", "blocks.interval=1s", "duration=6s")
+	corrupt := turn(trial, scenario.Corrupt, 8)
+	proofs := make([]map[stripeID]*wire.Proof, len(trial.Plan.Nodes))
+	trial.Alter(func(node int, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Manifest:
+			if proofs[node] == nil {
+				proofs[node] = map[stripeID]*wire.Proof{}
+			}
+			proofs[node][stripeID{m.Proof.Header.Ref(), m.Proof.Stripe}] = m.Proof
+		case *wire.Shred:
+			const stripeLen = 4
+			p := proofs[node][stripeID{m.Block, m.Index / stripeLen}]
+			if !corrupt[node] && (p == nil || !shred.Check(p) || p.Digests[m.Index%stripeLen] != shred.DigestOf(m.Data)) {
+				t.Errorf("node %d sent shred %d without a proof that fits it", node, m.Index)
+			}
+		}
+		return m
+	})
+	if o := runClean(t, trial); o.Counters["drop_forged_shred"] == 0 {
+		t.Error("no altered shred was seen")
+	}
+}
+
+// reinject has a few nodes hand each stripe that they see, after a delay, to several peers, with all
+// or half of the ID space as its subtree.
+func reinject(t *testing.T, delays ...time.Duration) *faults.Outcome {
+	t.Helper()
+	trial := trial(t, 150, false, "blocks.size=600000", "duration=12s", "drain=10s")
+	hostile := turn(trial, scenario.Corrupt, 50) // so that the checker does not count their own bytes
+	spies := spyOn(trial, striped.Defaults)
+	trial.Options.Configure = withoutFilter(trial.Options.Configure)
+	for node := range hostile {
+		s, runs := spies[node], map[*peer.Peer][]wire.Message{}
+		s.before = func(from *peer.Peer, m wire.Message) bool {
+			switch m := m.(type) {
+			case *wire.Manifest:
+				if run := runs[from]; len(run) > 1 {
+					for _, delay := range delays {
+						s.parts.Env.After(delay, func() { s.flood(run) })
+					}
+				}
+				runs[from] = []wire.Message{&wire.Manifest{Depth: uint8(m.Proof.Stripe % 2), Passes: uint8(m.Proof.Stripe / 2 % 2), Proof: m.Proof}}
+			case *wire.Shred:
+				runs[from] = append(runs[from], m)
+			}
+			return true
+		}
+	}
+	o := runClean(t, trial)
+	t.Logf("delays %v: p95 %.2f s, upload %.2f, relays' mean %.2f", delays, o.Latency.P95, o.Upload.Mean, o.Upload.RelayMeanWorstBlock)
+	return o
+}
+
+func TestInflatedHeightsBreakNoPromiseAndReplaysCostNoUpload(t *testing.T) {
+	t.Parallel()
+	if inflated := reinject(t, 0); inflated.Counters["handoffs_repeated"] == 0 || inflated.Counters["drop_handoff_unfounded"] == 0 {
+		t.Errorf("no inflated handoff was refused: %v", inflated.Counters)
+	}
+	if calm, replayed := reinject(t), reinject(t, 7*time.Second); replayed.Upload.Mean > calm.Upload.Mean*1.03 {
+		t.Errorf("replays raised the upload from %.2f to %.2f", calm.Upload.Mean, replayed.Upload.Mean)
+	}
+}
+
+func (s *spy) flood(run []wire.Message) {
+	contacts := s.parts.Table.Within(ident.Subtree{})
+	for range 4 {
+		s.parts.Uplink.Queue(uplink.Run{To: contacts[s.parts.Env.Rand.IntN(len(contacts))], Class: wire.Live, Messages: run})
+	}
+}
+
+func withoutFilter(configure func(int, *core.Config)) func(int, *core.Config) {
+	return func(node int, config *core.Config) {
+		configure(node, config)
+		config.Hooks.Intercept = nil
+	}
+}

@@ -1,0 +1,51 @@
+package push
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/classic"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+)
+
+func TestNodesLearnTheirUplinksWhateverTheyAreTold(t *testing.T) {
+	t.Parallel()
+	trial := trial(t, 120, false, "duration=24s")
+	p := trial.Plan
+	want := make([]float64, len(p.Nodes))
+	slowed := plan.Fault{Kind: scenario.Degrade, At: 5 * time.Second, Link: link.Conditions{UpMbit: 10}}
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		up, told := p.Classes[n.Class].UpMbit, []float64{0, 10, 0.25, 1}[n.Key[0]%4]
+		n.UpMbit, n.DownMbit, want[i] = up*told, p.Classes[n.Class].DownMbit*told, up
+		switch {
+		case told == 0.25:
+			want[i] = n.UpMbit // a configured rate is a cap
+		case told == 1 && up >= 250 && !n.Producer:
+			want[i], slowed.Nodes = 10, append(slowed.Nodes, i)
+		}
+	}
+	p.Faults = append(p.Faults, slowed)
+	trial.Options.Inspect = func(n *sim.Node) {
+		up, _ := n.Core().Uplink.Rates()
+		if got, want := up*8/1e6, want[n.Index()]; got < want*0.6 || got > want*1.25 {
+			t.Errorf("node %d, told %v, takes its uplink for %.0f Mbit/s, not %v", n.Index(), p.Nodes[n.Index()].UpMbit, got, want)
+		}
+	}
+	if runClean(t, trial); len(slowed.Nodes) == 0 {
+		t.Error("no uplink was slowed")
+	}
+}
+
+func TestClassicDeliversEveryBlockWithWholeCopies(t *testing.T) {
+	t.Parallel()
+	trial := trial(t, 40, false, "blocks.size=100000", "duration=9s", "drain=10s")
+	trial.Options.Strategy = classic.New
+	o := run(t, trial)
+	if broken := o.Breaking(3); len(broken) > 0 || o.Missed > 0 || o.Upload.Mean < 3 {
+		t.Fatalf("%d missed for %.2f block sizes of upload, and the violations %+v", o.Missed, o.Upload.Mean, broken)
+	}
+}

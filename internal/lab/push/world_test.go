@@ -1,0 +1,103 @@
+package push
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/striped"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// trial returns the reference network at a size, without votes or churn.
+func trial(t *testing.T, nodes int, lossless bool, settings ...string) *faults.Trial {
+	t.Helper()
+	s, err := scenario.Load("../../../scenarios/larkspur.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, setting := range append([]string{fmt.Sprint("nodes=", nodes), "votes.rate=0", "churn.per_hour=0", "warmup=0s", "drain=4s"}, settings...) {
+		if err := s.Override(setting); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range s.Links {
+		if lossless {
+			s.Links[i].Loss, s.Links[i].QueueMs = 0, 5000
+		}
+	}
+	p, err := plan.New(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &faults.Trial{Plan: p}
+}
+
+func run(t *testing.T, trial *faults.Trial) *faults.Outcome {
+	t.Helper()
+	outcome, err := trial.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return outcome
+}
+
+func runClean(t *testing.T, trial *faults.Trial) *faults.Outcome {
+	t.Helper()
+	o := run(t, trial)
+	if len(o.Violations) > 0 || o.Missed > 0 || o.Samples == 0 {
+		t.Fatalf("%d of %d missed, and the violations %+v\n%v", o.Missed, o.Samples, o.Violations[:min(3, len(o.Violations))], o.Counters)
+	}
+	return o
+}
+
+// spy stands around one node's strategy. It keeps the chain from fetching what the push misses.
+type spy struct {
+	spread.Strategy
+	spread.Ledger
+	parts spread.Parts
+	// before sees each message first, and hides it by returning false.
+	before  func(from *peer.Peer, m wire.Message) bool
+	rebuilt map[block.Ref]bool
+	own     []*block.Header
+}
+
+func spyOn(trial *faults.Trial, tuning striped.Tuning) []*spy {
+	spies := make([]*spy, len(trial.Plan.Nodes))
+	for i := range spies {
+		spies[i] = &spy{rebuilt: map[block.Ref]bool{}}
+	}
+	trial.Options.Configure = func(node int, config *core.Config) {
+		s, saved := spies[node], config.Hooks.Saved
+		config.Hooks.Saved = func(h *block.Header) {
+			if saved(h); h.Producer == s.parts.Self {
+				s.own = append(s.own, h)
+			}
+		}
+		config.Hooks.Strategy = func(p spread.Parts) spread.Strategy {
+			s.parts, s.Ledger, p.Ledger = p, p.Ledger, s
+			s.Strategy = striped.With(tuning)(p)
+			return s
+		}
+	}
+	return spies
+}
+
+func (s *spy) Handle(from *peer.Peer, m wire.Message) {
+	if s.before == nil || s.before(from, m) {
+		s.Strategy.Handle(from, m)
+	}
+}
+
+func (*spy) Receiving(block.Ref) bool { return true }
+
+func (s *spy) Deliver(h *block.Header, body []byte) {
+	s.rebuilt[h.Ref()] = true
+	s.Ledger.Deliver(h, body)
+}

@@ -53,7 +53,7 @@ func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
 					return true
 				}
 			}
-			trial.Alter(func(node int, m wire.Message) wire.Message {
+			trial.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
 				if m, ok := m.(*wire.Manifest); ok && !m.Closing && m.Passes > 0 {
 					handedOn[node][stripeID{m.Proof.Header.Ref(), m.Proof.Stripe}]++
 				}

@@ -50,7 +50,7 @@ func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
 			return true
 		}
 	}
-	trial.Alter(func(node int, m wire.Message) wire.Message {
+	trial.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Ping:
 			if boast := *m; mute[node] {
@@ -89,7 +89,7 @@ func TestNoHonestNodePassesOnAnAlteredShred(t *testing.T) {
 	trial := trial(t, 150, false, "blocks.size=300000", "blocks.interval=1s", "duration=6s")
 	corrupt := turn(trial, scenario.Corrupt, 8)
 	proofs := make([]map[stripeID]*wire.Proof, len(trial.Plan.Nodes))
-	trial.Alter(func(node int, m wire.Message) wire.Message {
+	trial.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
 		switch m := m.(type) {
 		case *wire.Manifest:
 			if proofs[node] == nil {

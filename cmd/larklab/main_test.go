@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-"):
+		_ = flag.Set("test.parallel", "8") // as a default: these tests mostly wait
 		os.Exit(m.Run())
 	case os.Args[1] == consumeCommand:
 		consume(os.Args[2], os.Args[3])

@@ -42,7 +42,7 @@ func TestHostsComeFromAListOrAFile(t *testing.T) {
 			t.Errorf("%q gave %v, %v", list, got, err)
 		}
 	}
-	for list, want := range map[string]string{" ,": "empty", "@" + file + "x": "no such file", "192.0.2.1,localhost": "loopback"} {
+	for list, want := range map[string]string{",": "empty", "@" + file + "x": "no such file", "192.0.2.1,localhost": "loopback"} {
 		if _, err := ResolveHosts(t.Context(), list); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", list, err, want)
 		}

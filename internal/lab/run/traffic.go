@@ -51,7 +51,7 @@ func (m *member) produce(ctx context.Context, from time.Duration) {
 
 // publish calls until the block is confirmed or refused, or the node's life ends.
 func (m *member) publish(ctx context.Context, p *process, slot int, body []byte) {
-	for seq, again := uint64(larkcast.NextSeq), true; again; {
+	for seq, again := larkcast.NextSeq, true; again; {
 		id, err := p.client.Publish(ctx, body, seq, confirmWait)
 		pending := errors.Is(err, larkcast.ErrPending)
 		m.note(func(r *record.Recorder, now time.Duration) {

@@ -137,7 +137,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 		Env: n.driver.Env, Key: private, Network: n.network, Store: n.store, Suite: arithmetic, Crypto: session.Noise(),
 		Bootstrap: addresses, Remembered: datadir.Peers(n.config.DataDir), Alone: resolved && len(addresses) == 0,
 		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
-		Send: n.driver.Send, OnVote: n.feed.add, Hooks: n.watch.hooks(seam.From(ctx).Hooks),
+		Send: n.driver.Send, OnVote: n.feed.intake(n.driver.Env), Hooks: n.watch.hooks(seam.From(ctx).Hooks),
 	}
 	if validate := n.config.ValidateVote; validate != nil {
 		c.ValidateVote = func(voter Key, data []byte) bool { return validate(Vote{voter, data}) }

@@ -3,12 +3,17 @@ package larkcast
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // VoteBacklog is how many votes a [VoteStream] may fall behind before it misses some.
 const VoteBacklog = 1 << 15
+
+// wakeGap is the least time between two wakes of the streams, since one costs as much as several votes.
+const wakeGap = 40 * time.Millisecond
 
 // maxVotesAtOnce bounds one result of VoteStream.Next, and so the time for which it holds the feed.
 const maxVotesAtOnce = 1024
@@ -120,6 +125,24 @@ type voteFeed struct {
 	missed  uint64       // by all readers
 }
 
+// intake returns the function by which the core adds a vote and has the streams woken.
+func (f *voteFeed) intake(e *env.Env) func(*wire.Vote) {
+	var quietUntil env.Time
+	waker := e.NewTimer(func() {
+		quietUntil = e.Now() + wakeGap
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for s := range f.readers {
+			s.wake()
+		}
+	})
+	return func(vote *wire.Vote) {
+		if f.add(vote) {
+			waker.Within(max(0, quietUntil-e.Now()))
+		}
+	}
+}
+
 func (f *voteFeed) join(s *VoteStream) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -138,20 +161,18 @@ func (f *voteFeed) leave(s *VoteStream) {
 	s.wake()
 }
 
-// add is called by the core.
-func (f *voteFeed) add(vote *wire.Vote) {
+// add reports whether the vote has any reader.
+func (f *voteFeed) add(vote *wire.Vote) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.ring == nil {
-		return
+		return false
 	}
 	f.ring[f.end%VoteBacklog] = vote
 	if f.end++; f.end-f.first > VoteBacklog {
 		f.first++
 	}
-	for s := range f.readers {
-		s.wake()
-	}
+	return true
 }
 
 func (f *voteFeed) take(s *VoteStream) (votes []Vote, missed uint64, err error) {

@@ -11,7 +11,7 @@ import (
 const (
 	// How long a vote waits for others to share its check. The first wait recurs on every hop.
 	urgentWait  = 4 * time.Millisecond
-	patientWait = 40 * time.Millisecond
+	patientWait = 80 * time.Millisecond
 	// fullBatch is a size beyond which a larger batch saves little.
 	fullBatch = 192
 	// maxChecks is how many jobs one queue has on workers, and maxUnchecked how many batches wait.

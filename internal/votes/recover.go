@@ -12,7 +12,7 @@ import (
 const (
 	// ripeAfter is how long after a slot's end the push is taken to have done all it will. Asking
 	// sooner fetches votes that are still on their way.
-	ripeAfter = 500 * time.Millisecond
+	ripeAfter = 540 * time.Millisecond
 	// maxFetch is about the most votes asked for in one round. It keeps recovery, on top of a full
 	// load, from looking like an overload.
 	maxFetch = 1500
@@ -121,7 +121,7 @@ func (r *recovery) allowance() int {
 
 func (r *recovery) want(from *peer.Peer, s *slot) {
 	s.wants++
-	s.quietUntil = r.Env.Now() + min(roundTrip(from), calmPoll) + 2*patientWait
+	s.quietUntil = r.Env.Now() + min(roundTrip(from), calmPoll) + patientWait*3/2
 	for _, w := range wantsFor(s, r.Env.Rand.Uint32(), r.load.ceiling) {
 		r.sendControl(from, w)
 	}

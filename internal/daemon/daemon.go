@@ -43,6 +43,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if c.Node.Logger == nil {
 		c.Node.Logger = slog.New(slog.DiscardHandler)
 	}
+	relaxTimers()
 	log, seen := c.Node.Logger, stampOf(c.Node.NetworkFile)
 	node, err := larkcast.Start(ctx, c.Node)
 	if err != nil {

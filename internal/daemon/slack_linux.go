@@ -1,0 +1,16 @@
+package daemon
+
+import (
+	"syscall"
+	"time"
+)
+
+// timerSlack is how late the kernel may end a thread's sleep. The core's own timer is not subject to it.
+const timerSlack = time.Millisecond
+
+// relaxTimers is for the Go runtime's monitor thread, which after every system call that may block
+// takes up to fifty naps of 20 µs. A program that is built with cgo cannot reach that thread, and
+// only runs at a higher cost.
+func relaxTimers() {
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+}

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// processors is each node's GOMAXPROCS, unless that is set. Hundreds of processes that each ran
-	// threads for every core of a large machine would spend it on scheduling.
+	// processors bounds each node's GOMAXPROCS, which is its share of the machine unless that is set.
+	// Processes that each ran threads for every core would spend the machine on scheduling.
 	processors = 2
 	// maxLastWords is how much of a dead node's standard error goes into the record.
 	maxLastWords = 2000
@@ -52,7 +52,7 @@ func (m *member) start(ctx context.Context) error {
 	l := m.lab
 	cmd := exec.Command(l.program, NodeCommand)
 	cmd.SysProcAttr = l.janitor.group()
-	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(processors, runtime.NumCPU()))}, os.Environ()...)
+	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(processors, max(1, runtime.NumCPU()/len(l.members))))}, os.Environ()...)
 	var lastWords head
 	cmd.Stderr = &lastWords
 	control, err := cmd.StdinPipe()

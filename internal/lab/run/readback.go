@@ -11,6 +11,25 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/record"
 )
 
+const (
+	// readLag keeps the reading and hashing of a delivered block, which a real application would do on
+	// its own machine, from taking processors that other nodes need to receive that block.
+	readLag = time.Second
+	// readMargin is left for reading back before anything is done to the node, or the run ends.
+	readMargin = 2 * time.Second
+)
+
+// readAt returns when to read back a block that was delivered at a time.
+func (m *member) readAt(delivered time.Duration) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	end := m.lab.plan.End
+	if m.done < len(m.actions) {
+		end = min(end, m.actions[m.done].At)
+	}
+	return min(delivered+readLag, end-readMargin)
+}
+
 // readBuffers are large enough to empty a local socket in one call.
 var readBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 

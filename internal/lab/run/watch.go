@@ -1,6 +1,8 @@
 package run
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -16,8 +18,10 @@ import (
 
 const (
 	// dialEvery is short, because a vote that arrives before its stream is open is not seen.
-	dialEvery   = 20 * time.Millisecond
-	retryEvery  = 100 * time.Millisecond
+	dialEvery  = 20 * time.Millisecond
+	retryEvery = 100 * time.Millisecond
+	// maxUnread is how many events may wait for their blocks to be read back.
+	maxUnread   = 256
 	statusEvery = 3 * time.Second
 )
 
@@ -101,7 +105,7 @@ func (m *member) follow(p *process) {
 		m.mu.Lock()
 		cursor := m.cursor
 		m.mu.Unlock()
-		err := p.client.Follow(p.ctx, cursor, func(e larkcast.Event) error { return m.commit(p, e) })
+		err := m.followFrom(p, cursor)
 		if gap, ok := errors.AsType[*larkcast.GapError](err); ok {
 			m.note(func(r *record.Recorder, now time.Duration) { r.Gap(now, gap.Producer, gap.First, gap.Last) })
 			return
@@ -111,6 +115,33 @@ func (m *member) follow(p *process) {
 			return
 		}
 	}
+}
+
+// followFrom stamps each event as it comes, and commits them in order a little later.
+func (m *member) followFrom(p *process, cursor larkcast.Cursor) error {
+	type stamped struct {
+		larkcast.Event
+		at time.Duration
+	}
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	var ended, failed error
+	events := make(chan stamped, maxUnread)
+	go func() {
+		defer close(events)
+		ended = p.client.Follow(ctx, cursor, func(e larkcast.Event) error {
+			events <- stamped{e, m.lab.Now()}
+			return nil
+		})
+	}()
+	for e := range events {
+		if failed == nil {
+			if failed = m.commit(p, e.Event, e.at); failed != nil {
+				cancel()
+			}
+		}
+	}
+	return cmp.Or(failed, ended)
 }
 
 // refusal reports whether err is the node's answer, and not a broken connection.
@@ -126,14 +157,14 @@ func passing(err error) bool {
 }
 
 // commit records one event together with its cursor.
-func (m *member) commit(p *process, e larkcast.Event) (err error) {
+func (m *member) commit(p *process, e larkcast.Event, at time.Duration) (err error) {
 	var (
-		at     = m.lab.Now()
 		got    ident.Hash
 		origin stream.Cursor
 	)
 	switch e.Kind {
 	case larkcast.EventBlock:
+		clock.Sleep(p.ctx, m.readAt(at)-m.lab.Now())
 		got, err = p.hash(record.Block(e.Block.BlockID))
 	case larkcast.EventStart:
 		origin, err = stream.Parse(string(e.Cursor))

@@ -96,6 +96,7 @@ func (r *relay) pass(votes []*wire.Vote, d duty) bool {
 	for _, votes := range pack(votes) {
 		r.send(&handoff{votes: votes, subtree: r.id.Subtree(int(d.depth)), pass: true, duty: d}, r.pick(others, nil))
 	}
+	r.spend(votes, 1) // a pass goes whatever the budget says, but leaves less for steps
 	r.Env.Add("votes_passed", len(votes))
 	return true
 }
@@ -152,13 +153,17 @@ func (r *relay) overdue(h *handoff) {
 			r.Probe(p)
 		}
 	}
+	// Without this check, retries that fail for want of uplink would take still more of it.
+	if h.acked && r.congested() || r.Uplink.Backlog(wire.Votes) > r.backlogLimit(castBacklog, castBacklogBytes) {
+		r.Env.Add("drop_vote_uplink_busy", len(h.votes))
+		return
+	}
 	r.Env.Add("votes_rerouted", len(h.votes))
 	candidates := r.router.Cell(h.subtree).Relays
 	if h.pass {
 		candidates = r.crew(h.duty.depth).others
 		if len(candidates) == 0 || len(h.tried) == maxTries {
-			h.duty.passes = maxPasses
-			r.cover(h.votes, h.duty)
+			r.cover(h.votes, duty{depth: h.duty.depth, passes: maxPasses})
 			return
 		}
 	}
@@ -177,7 +182,7 @@ func (r *relay) acknowledged(from *peer.Peer, seqs []uint16) {
 	for _, seq := range seqs {
 		switch h := r.pending[seq]; {
 		case h == nil || h.to() != from || h.acked:
-		case h.pass && !r.load.shedding() && r.echoes[h.witness()] == h:
+		case h.pass && !r.strained() && r.echoes[h.witness()] == h:
 			h.acked = true
 			h.timer.Reset(echoWait)
 		default:

@@ -63,6 +63,19 @@ func TestSenderOverItsUplinkIsRefusedAndLosesNothing(t *testing.T) {
 	w.expect(w.nodes, taken, 1)
 }
 
+func TestRetriesDoNotSwampASlowVoter(t *testing.T) {
+	w := newWorld(t, 40, 2, func(w *world) { w.nodes[0].up = 10 * mbit })
+	voter := w.nodes[0]
+	for _, n := range w.nodes[1:] {
+		n.filter = mute
+	}
+	flood(t, voter, MaxSize, 3*time.Second)
+	w.run(time.Second)
+	if backlog := float64(voter.link.Backlog(wire.Votes)) / voter.up; backlog > castBacklog.Seconds() {
+		t.Errorf("%.1f s of votes still wait for the uplink", backlog)
+	}
+}
+
 func TestVoterThatIgnoresItsLimitIsCutOffByTheFirstRelay(t *testing.T) {
 	w := newWorld(t, 5, 0, func(w *world) { w.network.Limits.VotesPerSecond = 10 })
 	voter := w.nodes[0]

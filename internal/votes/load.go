@@ -45,9 +45,6 @@ func (l *load) init(e *env.Env) { l.env, l.timer, l.ceiling = e, e.NewTimer(l.ju
 
 func (l *load) shedding() bool { return l.ceiling < noCeiling }
 
-// strained reports whether the load is over Capacity, even if within the burst.
-func (l *load) strained() bool { return l.excess > 0 || l.shedding() }
-
 func (l *load) rate() float64 { return l.votesPerSecond }
 
 // fairRate returns the votes a second that the ceiling leaves to each voter.
@@ -61,7 +58,7 @@ func (l *load) note(v *wire.Vote) {
 	}
 	l.count++
 	l.bytes += v.Size()
-	if l.strained() && len(l.ranks) < maxRankSample {
+	if (l.excess > 0 || l.shedding()) && len(l.ranks) < maxRankSample {
 		l.ranks = append(l.ranks, v.Rank)
 	}
 }

@@ -131,10 +131,14 @@ func (r *relay) suited(votes []*wire.Vote, d duty, step *route.Step) bool {
 	if step.Next == route.Done && (!r.Table.Reachable() || d.passes == 0 && !r.crew(d.depth).includesSelf) {
 		return false
 	}
+	return !r.congested() && r.spend(votes, len(step.Cells)+len(step.Members))
+}
+
+// spend charges copies of some votes to the relay's share of the uplink, if it has room.
+func (r *relay) spend(votes []*wire.Vote, copies int) bool {
 	up, _ := r.Uplink.Rates()
-	cost := (sizeOf(votes) + packetOverhead) * (len(step.Cells) + len(step.Members))
-	return !r.congested() &&
-		r.budget.Take(r.Env.Now(), float64(cost), up*relayShare, float64(r.backlogLimit(relayBacklog, relayBacklogBytes))/2)
+	cost := (sizeOf(votes) + packetOverhead) * copies
+	return r.budget.Take(r.Env.Now(), float64(cost), up*relayShare, float64(r.backlogLimit(relayBacklog, relayBacklogBytes))/2)
 }
 
 func (r *relay) congested() bool {

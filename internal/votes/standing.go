@@ -16,10 +16,17 @@ const (
 	maxStrikes = benchAt + 4
 )
 
-// strike notes that a peer did not send votes that it said it had. Near overload honest peers fail
-// to as well, so then it counts for nothing.
+// strained reports whether votes are so many that honest peers may be holding some back, for the
+// network's sake or for that of this node's downlink.
+func (r *relay) strained() bool {
+	const near = 0.75
+	_, down := r.Uplink.Rates()
+	return r.load.shedding() || r.load.rate() > near*Capacity || r.load.bytesPerSecond > near*downlinkShare*down
+}
+
+// strike notes that a peer did not send votes that it said it had.
 func (r *relay) strike(p *peer.Peer, strikes uint8) {
-	if p.Gone || r.load.strained() {
+	if p.Gone || r.strained() {
 		return
 	}
 	s, now := r.state(p), r.Env.Now()

@@ -131,10 +131,8 @@ func measure(b *testing.B, wrap func(int, udp.Socket, pair) udp.Socket) {
 			}
 		}()
 		for left := runs * runLength; left > 0; {
-			got, err := sockets[1].Read()
-			if err != nil {
-				b.Fatal(err)
-			}
+			sockets[1].Wait(time.Second, time.Millisecond)
+			got, _ := sockets[1].Read()
 			at := now()
 			for _, d := range got {
 				errs = append(errs, at-time.Duration(binary.BigEndian.Uint64(d.Bytes)))

@@ -115,6 +115,9 @@ func (n *Node) openStore(ctx context.Context, arithmetic suite.Suite) (err error
 		return err
 	}
 	defer closeOnError(&err, n.store)
+	if err := datadir.Bind(n.config.DataDir, n.network.Name, len(n.store.Producers()) > 0); err != nil {
+		return err
+	}
 	if n.config.Checkpoint == "" {
 		return nil
 	}

@@ -46,6 +46,23 @@ func TestAWrongSettingIsNamedAndLeavesTheFolderFree(t *testing.T) {
 	wantError(t, err, larkcast.ErrLocked)
 }
 
+func TestAFolderWithBlocksIsRefusedToAnotherNetwork(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 1)
+	m := net.Members[0]
+	must(t, m.Start().Close())
+	net.Network.Name = "corrected" // which is fine while there are no blocks
+	net.Write()
+	net.StartAll()[0].MustPublish([]byte("block"))
+	must(t, m.Close())
+
+	net.Network.Name = "another"
+	net.Write()
+	if _, err := larkcast.Start(t.Context(), m.Config); err == nil || !strings.Contains(err.Error(), `"corrected", not "another"`) {
+		t.Fatal(err)
+	}
+}
+
 func TestANodeWithoutPeersRefusesWorkAndDeniesNoBlock(t *testing.T) {
 	t.Parallel()
 	m := nodetest.New(t, 1).Members[0]

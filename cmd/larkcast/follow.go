@@ -1,12 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,24 +17,36 @@ import (
 	"github.com/larkcast/larkcast/internal/httpapi"
 )
 
-// refetchPause is the wait before asking again for a block that the node is itself fetching.
-const refetchPause = 250 * time.Millisecond
+const (
+	// savesAhead is how many bodies are saved side by side, so that a backlog shares its syncs.
+	savesAhead = 8
+	// ackEvery is how many lines of a backlog share one acknowledgement, which costs the node two syncs.
+	ackEvery = 64
+	// refetchPause is the wait before asking again for a block that the node is itself fetching.
+	refetchPause = 250 * time.Millisecond
+)
 
-var errEnough = errors.New("--count blocks were printed")
+var errEnough = errors.New("--count blocks were read")
 
 type followCommand struct {
 	Folder
 	After    larkcast.Cursor `placeholder:"CURSOR" help:"Resume after the cursor of an earlier line. By default, start where the node's history does."`
 	Out      string          `type:"path" placeholder:"DIR" help:"Save each body as DIR/PRODUCER-SEQ before its line is printed."`
-	Consumer string          `placeholder:"NAME" help:"Resume from a named consumer, created if need be, and acknowledge each line once it is printed."`
+	Consumer string          `placeholder:"NAME" help:"Resume from a named consumer, created if need be, and acknowledge lines once they are printed."`
 	Count    uint            `placeholder:"N" help:"Stop after this many blocks."`
 
-	node    *client.Client
-	body    bytes.Buffer
-	printed uint
+	node *client.Client
 }
 
-func (c *followCommand) Run(ctx context.Context) error {
+// line is an event that may be printed once saved returns nil.
+type line struct {
+	larkcast.Event
+	saved chan error
+}
+
+func (c *followCommand) Run() error {
+	interrupted, release := untilSignal()
+	defer release()
 	c.node = client.Unix(c.Data)
 	defer c.node.Close()
 	if c.Out != "" {
@@ -43,66 +55,105 @@ func (c *followCommand) Run(ctx context.Context) error {
 		}
 	}
 	if c.Consumer != "" {
-		consumer, err := c.node.CreateConsumer(ctx, c.Consumer, c.After)
+		consumer, err := c.node.CreateConsumer(interrupted, c.Consumer, c.After)
 		if err != nil {
 			return err
 		}
 		c.After = cmp.Or(c.After, consumer.Cursor)
 	}
-	err := c.node.Follow(ctx, c.After, func(e larkcast.Event) error { return c.handle(ctx, e) })
+
+	ctx, stop := context.WithCancel(interrupted)
+	lines, ended := make(chan line, savesAhead-1), make(chan error, 1)
+	go func(after larkcast.Cursor) {
+		ended <- c.read(ctx, after, lines)
+		close(lines)
+	}(c.After)
+	err := c.print(ctx, lines)
+	stop()
+	for unprinted := range lines {
+		<-unprinted.saved // so that no half-written file is left
+	}
+	err = cmp.Or(err, <-ended)
+
 	switch gap, isGap := errors.AsType[*larkcast.GapError](err); {
+	case errors.Is(err, errEnough) || interrupted.Err() != nil:
+		return nil
 	case isGap:
 		return fmt.Errorf("%w: to go on without them, use --after %s", err, gap.Checkpoint)
-	case errors.Is(err, errEnough) || ctx.Err() != nil:
-		return nil
-	case errors.Is(err, client.ErrEnded) && c.After != "":
-		return fmt.Errorf("%w: resume with --after %s", client.ErrEnded, c.After)
+	case c.After != "" && !errors.Is(err, larkcast.ErrInvalid):
+		return fmt.Errorf("%w; resume with --after %s", err, c.After)
 	}
 	return err
 }
 
-func (c *followCommand) handle(ctx context.Context, e larkcast.Event) error {
-	if e.Kind == larkcast.EventStart {
-		fmt.Fprintln(os.Stderr, "larkcast: starting after cursor", e.Cursor)
-		c.After = e.Cursor
-		return nil
-	}
-	if e.Kind == larkcast.EventBlock && c.Out != "" {
-		if err := c.save(ctx, e.Block.BlockID); err != nil {
-			return err
+// read queues the stream's events in order, and starts to save each block.
+func (c *followCommand) read(ctx context.Context, after larkcast.Cursor, lines chan<- line) error {
+	var blocks uint
+	return c.node.Follow(ctx, after, func(e larkcast.Event) error {
+		l := line{e, make(chan error, 1)}
+		lines <- l
+		if e.Kind != larkcast.EventBlock {
+			l.saved <- nil
+			return nil
 		}
-	}
-	data, err := json.Marshal(httpapi.Data(e))
-	if err != nil {
-		return err
-	}
-	if _, err := fmt.Printf(`{"event":%q,%s`+"\n", e.Kind, data[1:]); err != nil {
-		return err
-	}
-	c.After = e.Cursor
-	if c.Consumer != "" {
-		// The line is out, so an interrupt must not stop its acknowledgement.
-		if err := c.node.Ack(context.WithoutCancel(ctx), c.Consumer, e.Cursor); err != nil {
-			return err
-		}
-	}
-	if e.Kind == larkcast.EventBlock {
-		if c.printed++; c.printed == c.Count {
+		go func() { l.saved <- c.save(ctx, e.Block.BlockID) }()
+		if blocks++; blocks == c.Count {
 			return errEnough
+		}
+		return nil
+	})
+}
+
+// print writes lines in order until they end or one fails, and keeps c.After at the last.
+func (c *followCommand) print(ctx context.Context, lines <-chan line) (err error) {
+	unacked := 0
+	ack := func() error {
+		if c.Consumer == "" || unacked == 0 {
+			return nil
+		}
+		unacked = 0
+		// The lines are out, so an interrupt must not stop their acknowledgement.
+		return c.node.Ack(context.WithoutCancel(ctx), c.Consumer, c.After)
+	}
+	defer func() { err = cmp.Or(err, ack()) }()
+	for l := range lines {
+		if err := <-l.saved; err != nil {
+			return err
+		}
+		if err := printEvent(l.Event); err != nil {
+			return err
+		}
+		c.After = l.Cursor
+		if unacked++; unacked == ackEvery || len(lines) == 0 {
+			if err := ack(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
+func printEvent(e larkcast.Event) error {
+	if e.Kind == larkcast.EventStart {
+		fmt.Fprintln(os.Stderr, "larkcast: starting after cursor", e.Cursor)
+		return nil
+	}
+	data, err := json.Marshal(httpapi.Data(e))
+	if err == nil {
+		_, err = fmt.Printf(`{"event":%q,%s`+"\n", e.Kind, data[1:])
+	}
+	return err
+}
+
+// save writes a block's body to --out, if that is set.
 func (c *followCommand) save(ctx context.Context, id larkcast.BlockID) error {
-	for {
-		c.body.Reset()
-		err := c.node.Fetch(ctx, id, &c.body)
-		if err == nil {
-			return durable.Replace(filepath.Join(c.Out, fmt.Sprintf("%s-%d", id.Producer, id.Seq)), c.body.Bytes())
-		} else if !errors.Is(err, larkcast.ErrUnavailable) && !errors.Is(err, larkcast.ErrNotReady) {
+	for c.Out != "" {
+		err := durable.ReplaceFrom(filepath.Join(c.Out, fmt.Sprintf("%s-%d", id.Producer, id.Seq)),
+			func(file io.Writer) error { return c.node.Fetch(ctx, id, file) })
+		if !errors.Is(err, larkcast.ErrUnavailable) && !errors.Is(err, larkcast.ErrNotReady) {
 			return err
 		}
 		time.Sleep(refetchPause)
 	}
+	return nil
 }

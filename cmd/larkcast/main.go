@@ -34,18 +34,13 @@ type commands struct {
 func main() { os.Exit(run()) }
 
 func run() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-
 	parser := kong.Must(new(commands),
 		kong.Name("larkcast"),
 		kong.Description("Larkcast carries blocks and votes to every node of a network."),
-		kong.Vars{"version": "larkcast " + larkcast.Version(), "listen": larkcast.DefaultListen},
-		kong.BindTo(ctx, (*context.Context)(nil)))
+		kong.Vars{"version": "larkcast " + larkcast.Version(), "listen": larkcast.DefaultListen})
 	command, err := parser.Parse(os.Args[1:])
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "larkcast: %v\nRun larkcast --help for usage.\n", err)
+		fmt.Fprintf(os.Stderr, "larkcast: %v (see larkcast --help)\n", err)
 		return exitUsage
 	}
 	if err = command.Run(); err == nil {
@@ -56,6 +51,14 @@ func run() int {
 		return exitPending
 	}
 	return exitFailed
+}
+
+// untilSignal is for the commands that have something to finish when they are told to stop.
+// A second signal ends the process at once.
+func untilSignal() (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
 }
 
 type initCommand struct{ Folder }

@@ -1,11 +1,11 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/larkcast/larkcast"
@@ -22,20 +22,25 @@ type nodeCommand struct {
 	DownMbit  float64  `env:"LARKCAST_DOWN_MBIT" toml:"down_mbit" placeholder:"N" help:"The downlink, likewise."`
 	API       string   `env:"LARKCAST_API" toml:"api" placeholder:"HOST:PORT" help:"Serve the API on TCP too, to holders of the token in DIR/api.token."`
 
-	Checkpoint   string     `env:"LARKCAST_CHECKPOINT" toml:"checkpoint" placeholder:"CURSOR" help:"Begin this node's history after a cursor."`
-	DiskLimitMB  int64      `env:"LARKCAST_DISK_LIMIT_MB" toml:"disk_limit_mb" name:"disk-limit-mb" placeholder:"N" help:"The most MiB that blocks may take. By default, the whole disk."`
-	SocketBuffer int        `env:"LARKCAST_SOCKET_BUFFER" toml:"socket_buffer" placeholder:"BYTES" help:"The UDP buffers to ask the kernel for: 4 MiB by default, or -1 for the host's default."`
-	LogLevel     slog.Level `env:"LARKCAST_LOG_LEVEL" toml:"log_level" default:"info" help:"debug, info, warn or error."`
-	LogFormat    string     `env:"LARKCAST_LOG_FORMAT" toml:"log_format" default:"text" enum:"text,json" help:"text or json. Logs go to standard error."`
-	Pprof        bool       `env:"LARKCAST_PPROF" toml:"pprof" help:"Add Go's profiler to the API, under /debug/pprof/."`
+	Checkpoint   string `env:"LARKCAST_CHECKPOINT" toml:"checkpoint" placeholder:"CURSOR" help:"Begin this node's history after a cursor."`
+	DiskLimitMB  int64  `env:"LARKCAST_DISK_LIMIT_MB" toml:"disk_limit_mb" name:"disk-limit-mb" placeholder:"N" help:"The most MiB that blocks may take. By default, the whole disk."`
+	SocketBuffer int    `env:"LARKCAST_SOCKET_BUFFER" toml:"socket_buffer" placeholder:"BYTES" help:"The UDP buffers to ask the kernel for: 4 MiB by default, or -1 for the host's default."`
+	LogLevel     string `env:"LARKCAST_LOG_LEVEL" toml:"log_level" default:"info" enum:"debug,info,warn,error" help:"debug, info, warn or error."`
+	LogFormat    string `env:"LARKCAST_LOG_FORMAT" toml:"log_format" default:"text" enum:"text,json" help:"text or json. Logs go to standard error."`
+	Pprof        bool   `env:"LARKCAST_PPROF" toml:"pprof" help:"Add Go's profiler to the API, under /debug/pprof/."`
 }
 
-func (c *nodeCommand) Run(ctx context.Context) error {
+func (c *nodeCommand) Run() error {
+	ctx, stop := untilSignal()
+	defer stop()
 	if c.Network == "" {
 		return errors.New("no network file: pass --network FILE, set LARKCAST_NETWORK, or put network in the config file")
 	}
 	if c.DiskLimitMB < 0 || c.DiskLimitMB > 1<<40 {
 		return errors.New("disk_limit_mb is out of range: give a number of MiB, or 0 for the whole disk")
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), daemon.Processors))
 	}
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
@@ -51,7 +56,8 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 }
 
 func (c *nodeCommand) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
+	levels := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}
+	options := &slog.HandlerOptions{Level: levels[c.LogLevel]}
 	if c.LogFormat == "json" {
 		return slog.New(slog.NewJSONHandler(os.Stderr, options))
 	}

@@ -21,7 +21,7 @@ type publishCommand struct {
 	Wait time.Duration `default:"30s" help:"How long to wait for the confirmation."`
 }
 
-func (c *publishCommand) Run(ctx context.Context) error {
+func (c *publishCommand) Run() error {
 	seq := larkcast.NextSeq
 	if c.Seq != nil {
 		if seq = *c.Seq; seq == 0 {
@@ -34,7 +34,7 @@ func (c *publishCommand) Run(ctx context.Context) error {
 	}
 	node := client.Unix(c.Data)
 	defer node.Close()
-	id, err := node.Publish(ctx, body, seq, c.Wait)
+	id, err := node.Publish(context.Background(), body, seq, c.Wait)
 	if errors.Is(err, larkcast.ErrPending) {
 		return fmt.Errorf("%w: it has hash %s; to wait again, repeat the command with --seq %d", err, id.Hash, id.Seq)
 	} else if err != nil {

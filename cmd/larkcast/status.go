@@ -27,10 +27,10 @@ type statusCommand struct {
 	Wait time.Duration `placeholder:"TIME" help:"First wait this long for the node to start and be ready, and exit 1 if it is not."`
 }
 
-func (c *statusCommand) Run(ctx context.Context) error {
-	node := client.Unix(c.Data)
+func (c *statusCommand) Run() error {
+	ctx, node := context.Background(), client.Unix(c.Data)
 	defer node.Close()
-	for deadline := time.Now().Add(c.Wait); time.Now().Before(deadline) && node.Ready(ctx) != nil && ctx.Err() == nil; {
+	for deadline := time.Now().Add(c.Wait); time.Now().Before(deadline) && node.Ready(ctx) != nil; {
 		time.Sleep(readyPoll)
 	}
 	status, err := node.Status(ctx)

@@ -27,6 +27,10 @@ const (
 	watchEvery = 2 * time.Second
 )
 
+// Processors is the GOMAXPROCS for a process that is one node. More would only add to the threads
+// that each burst of datagrams wakes.
+const Processors = 4
+
 // Config is what a service needs.
 type Config struct {
 	Node larkcast.Config

@@ -1,5 +1,5 @@
-// Package datadir keeps the small files of a node's data folder: its lock, its key, its API token
-// and the peers that it remembers. Each is readable by its owner only and is replaced atomically.
+// Package datadir keeps the small files of a node's data folder: its lock, key and API token, its
+// network's name and the peers that it remembers. Each is readable by its owner only and is replaced atomically.
 package datadir
 
 import (
@@ -23,12 +23,13 @@ import (
 
 // The names in a data folder.
 const (
-	KeyFile    = "node.key"
-	TokenFile  = "api.token"
-	SocketFile = "api.sock"
-	PeersFile  = "peers"
-	StoreDir   = "store"
-	lockFile   = "lock"
+	KeyFile     = "node.key"
+	TokenFile   = "api.token"
+	SocketFile  = "api.sock"
+	PeersFile   = "peers"
+	StoreDir    = "store"
+	networkFile = "network"
+	lockFile    = "lock"
 )
 
 // minToken is the length below which a token that an operator chose could be guessed.
@@ -103,6 +104,22 @@ func secret(dir, name, fresh string) (string, error) {
 	}
 	text, err := os.ReadFile(path)
 	return strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff")), err
+}
+
+// Bind notes which network the folder's blocks belong to. Once it has blocks it refuses any other,
+// whose application would otherwise be given them.
+func Bind(dir, network string, hasBlocks bool) error {
+	path := filepath.Join(dir, networkFile)
+	old, err := os.ReadFile(path)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case string(old) == network:
+		return nil
+	case err == nil && hasBlocks:
+		return fmt.Errorf("it holds blocks of the network %q, not %q: correct name in the network file, or use another data folder", old, network)
+	}
+	return durable.Replace(path, []byte(network))
 }
 
 // Peers returns the addresses that SavePeers wrote. They are only hints, so what cannot be read is left out.

@@ -4,15 +4,19 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 )
 
 // Replace gives path the content, whether or not it exists.
-func Replace(path string, content []byte) error { return write(path, content, os.Rename) }
+func Replace(path string, content []byte) error { return ReplaceFrom(path, writing(content)) }
+
+// ReplaceFrom is Replace for content that fill writes. If fill fails, nothing changes.
+func ReplaceFrom(path string, fill func(io.Writer) error) error { return write(path, fill, os.Rename) }
 
 // Create is Replace for a file that must not exist. If it does, the error wraps fs.ErrExist.
-func Create(path string, content []byte) error { return write(path, content, os.Link) }
+func Create(path string, content []byte) error { return write(path, writing(content), os.Link) }
 
 // MakeDir creates a folder and any missing parents.
 func MakeDir(path string) error {
@@ -26,15 +30,21 @@ func MakeDir(path string) error {
 	return syncDir(filepath.Dir(path))
 }
 
-func write(path string, content []byte, place func(from, to string) error) error {
+func writing(content []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	}
+}
+
+func write(path string, fill func(io.Writer) error, place func(from, to string) error) error {
 	dir := filepath.Dir(path)
 	f, err := os.CreateTemp(dir, ".writing-")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(f.Name())
-	_, err = f.Write(content)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(fill(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := place(f.Name(), path); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/BurntSushi/toml"
 
@@ -84,8 +85,8 @@ func (f *file) check() error {
 	switch {
 	case f.Name == "":
 		return errors.New(`name is missing: add a line such as name = "larkspur"`)
-	case f.Name != strings.TrimSpace(f.Name):
-		return fmt.Errorf("name %q starts or ends with a space, which would make it another network: remove the space", f.Name)
+	case f.Name != strings.TrimSpace(f.Name) || strings.ContainsFunc(f.Name, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return fmt.Errorf("name %q has an invisible character or an outer space, which would make it another network: remove it", f.Name)
 	case f.Beta < 1 || f.Beta > block.MaxBeta:
 		return fmt.Errorf("beta is %d: use 1 to %d, or leave it out for %d", f.Beta, block.MaxBeta, DefaultBeta)
 	case len(f.Producers)+len(f.Voters)+len(f.Retired) == 0:

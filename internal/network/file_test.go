@@ -56,11 +56,12 @@ func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 func TestAMistakeNamesTheKeyAndTheFix(t *testing.T) {
 	for _, c := range []struct{ from, to, want string }{
 		{`name = "larkspur"`, "", "name is missing: add"},
-		{`"larkspur"`, `"larkspur "`, "remove the space"},
+		{`"larkspur"`, `"larkspur "`, "outer space"},
+		{`"larkspur"`, "\"lark\u00a0spur\"", `"lark\u00a0spur" has an invisible character`},
 		{"voters", "voter", `unknown key "voter": remove it, or use one of name, beta, producers, voters`},
 		{"votes_per_second", "votes", `"limits.votes": remove it, or use one of blocks_per_second`},
 		{"beta = 2", "beta = 0", "beta is 0: use 1 to 8"},
-		{"beta = 2", `beta = "2"`, `line 2 (last key "beta")`},
+		{"beta = 2", `beta = "2"`, `line 2 (last key "beta"): incompatible types`},
 		{keyA + `", "`, keyA[1:] + `", "`, "producers, entry 1: a key is 64 hex digits, not 63"},
 		{keyA + `", "`, keyB + `", "`, "producers, entry 2: it repeats entry 1"},
 		{"org:7400", "org", `bootstrap, entry 1: "seed.example.org" is not HOST:PORT`},

@@ -19,7 +19,8 @@ func Decode(text []byte, into any) error {
 	}
 	meta, err := toml.Decode(string(text), into)
 	if err != nil {
-		return errors.New(strings.TrimPrefix(err.Error(), "toml: "))
+		return fmt.Errorf(`%s (TOML is written like name = "text", rate = 20 or list = ["a", "b"])`,
+			strings.TrimPrefix(err.Error(), "toml: "))
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
 		return fmt.Errorf("unknown key %q: remove it, or use one of %s",

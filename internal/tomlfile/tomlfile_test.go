@@ -1,0 +1,21 @@
+package tomlfile
+
+import "testing"
+
+func TestAnUnknownKeyIsShownBesideTheKeysOfItsTable(t *testing.T) {
+	type file struct {
+		Name   string `toml:"name"`
+		Hidden string `toml:"-"`
+		Links  []struct {
+			Up int `toml:"up"`
+		} `toml:"link"`
+	}
+	for text, want := range map[string]string{
+		"nmae = 'x'":         `unknown key "nmae": remove it, or use one of name, link`,
+		"[[link]]\ndown = 1": `unknown key "link.down": remove it, or use one of up`,
+	} {
+		if err := Decode([]byte(text), new(file)); err == nil || err.Error() != want {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
@@ -16,8 +17,11 @@ const (
 	// maxNodes is how many nodes addressOf can tell apart.
 	maxNodes  = 1 << 16
 	maxPacket = 1500
-	idle      = time.Hour
+	// tick is how often each link is served. Waking for every packet costs more than carrying it.
+	tick = time.Millisecond
 )
+
+var buffers = sync.Pool{New: func() any { return new([maxPacket]byte) }}
 
 // addressOf gives each node a /24 of its own, as strangers on the Internet have.
 func addressOf(node int) netip.Addr {
@@ -36,30 +40,28 @@ func destination(packet []byte, nodes int) (node int, ok bool) {
 // fabric carries IP packets between the nodes' devices as the link model says. It cannot see what a
 // packet is for, so it counts every byte as live data.
 type fabric struct {
-	zero    time.Time
+	now     func() time.Duration
 	ends    []*end
-	closed  chan struct{}
+	closed  atomic.Bool
 	running sync.WaitGroup
 }
 
-// end is one node's access link.
+// end is one node's access link. One goroutine serves it.
 type end struct {
-	device io.ReadWriteCloser // one packet for each call
-	wake   chan struct{}
+	device io.ReadWriteCloser // one packet for each call; Read fails, and does not wait, if there is none
+	queued []parcel           // in the downlink, in order
 
 	mu       sync.Mutex
 	port     *link.Port
 	flying   flights       // on their way to the downlink
-	queued   []parcel      // in the downlink, in order
-	wakeAt   time.Duration // when deliver next looks
 	admitted time.Duration // of the last packet that reached the downlink
 	load     record.Load
 }
 
 type parcel struct {
-	at     time.Duration
-	from   int
-	packet []byte
+	at         time.Duration
+	from, size int
+	bytes      *[maxPacket]byte
 }
 
 // flights is a min-heap by time.
@@ -76,41 +78,53 @@ func (f *flights) Pop() any {
 	return last
 }
 
-// newFabric starts to carry packets, and takes over the devices.
+// newFabric takes over the devices. It carries nothing until start.
 func newFabric(t *link.Topology, devices []io.ReadWriteCloser) *fabric {
-	f := &fabric{zero: time.Now(), closed: make(chan struct{})}
+	zero := time.Now()
+	f := &fabric{now: func() time.Duration { return time.Since(zero) }}
 	for node, device := range devices {
-		f.ends = append(f.ends, &end{device: device, wake: make(chan struct{}, 1), port: link.NewPort(t, node)})
-	}
-	for node, e := range f.ends {
-		f.running.Go(func() { f.collect(node) })
-		f.running.Go(func() { f.deliver(e) })
+		f.ends = append(f.ends, &end{device: device, port: link.NewPort(t, node)})
 	}
 	return f
 }
 
-func (f *fabric) now() time.Duration { return time.Since(f.zero) }
+func (f *fabric) start() {
+	for node := range f.ends {
+		f.running.Go(func() {
+			for !f.closed.Load() {
+				f.serve(node)
+				time.Sleep(tick - f.now()%tick)
+			}
+		})
+	}
+}
 
-// collect puts all that a node sends on its uplink.
-func (f *fabric) collect(from int) {
-	for e := f.ends[from]; ; {
-		packet := make([]byte, maxPacket)
-		size, err := e.device.Read(packet)
-		if err != nil {
-			return
-		}
-		to, ok := destination(packet[:size], len(f.ends))
-		if !ok {
-			continue
-		}
+// serve moves what is due on one link. The model runs on its own times, so a late turn delays the
+// packets of that turn and takes nothing from the link's rate.
+func (f *fabric) serve(node int) {
+	f.deliver(f.ends[node])
+	for f.collect(node) {
+	}
+}
+
+// collect puts a packet on a node's uplink, and reports whether there was one.
+func (f *fabric) collect(from int) bool {
+	e, bytes := f.ends[from], buffers.Get().(*[maxPacket]byte)
+	size, err := e.device.Read(bytes[:])
+	if err != nil {
+		buffers.Put(bytes)
+		return false
+	}
+	if to, ok := destination(bytes[:size], len(f.ends)); ok {
 		e.mu.Lock()
 		// The model adds the IP and UDP headers to a size, and this packet has its own already.
 		flight := e.port.Send(f.now(), to, size-wire.IPOverhead, wire.Tag{Class: wire.Live})
 		e.mu.Unlock()
 		if flight.Drop == link.Passed {
-			f.ends[to].expect(parcel{flight.At, from, packet[:size]})
+			f.ends[to].expect(parcel{flight.At, from, size, bytes})
 		}
 	}
+	return true
 }
 
 func (e *end) expect(p parcel) {
@@ -120,68 +134,39 @@ func (e *end) expect(p parcel) {
 		p.at = e.admitted
 		e.load.Overdue++
 	}
-	if heap.Push(&e.flying, p); p.at < e.wakeAt {
-		e.wakeAt = p.at
-		select {
-		case e.wake <- struct{}{}:
-		default:
-		}
-	}
+	heap.Push(&e.flying, p)
 }
 
-// deliver hands packets to a node when they are due. The model runs on its own times, so a late turn
-// delays the packets of that turn and takes nothing from the link's rate.
+// deliver hands a node the packets that have left its downlink.
 func (f *fabric) deliver(e *end) {
-	timer := time.NewTimer(idle)
-	defer timer.Stop()
-	for {
-		due, next := e.advance(f.now())
-		var load record.Load
-		for _, p := range due {
-			load.Lateness.Add(f.now() - p.at)
-			if _, err := e.device.Write(p.packet); err != nil {
-				load.Lost++
-			} else {
-				load.Received++
-			}
-		}
+	now := f.now()
+	e.admit(now)
+	for ; len(e.queued) > 0 && e.queued[0].at <= now; e.queued = e.queued[1:] {
+		p := e.queued[0]
+		_, err := e.device.Write(p.bytes[:p.size])
+		buffers.Put(p.bytes)
 		e.mu.Lock()
-		e.load.Add(&load)
-		e.mu.Unlock()
-		timer.Reset(next - f.now())
-		select {
-		case <-timer.C:
-		case <-e.wake:
-		case <-f.closed:
-			return
+		if e.load.Lateness.Add(f.now() - p.at); err != nil {
+			e.load.Lost++
+		} else {
+			e.load.Received++
 		}
+		e.mu.Unlock()
 	}
 }
 
-// advance returns the packets that have left the downlink by now, and when there is more to do.
-func (e *end) advance(now time.Duration) (due []parcel, next time.Duration) {
+// admit puts the packets that have arrived by now in the downlink.
+func (e *end) admit(now time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for len(e.flying) > 0 && e.flying[0].at <= now {
 		p := heap.Pop(&e.flying).(parcel)
 		e.admitted = p.at
-		if at, drop := e.port.Receive(p.at, p.from, len(p.packet)-wire.IPOverhead); drop == link.Passed {
+		if at, drop := e.port.Receive(p.at, p.from, p.size-wire.IPOverhead); drop == link.Passed {
 			p.at = at
 			e.queued = append(e.queued, p)
 		}
 	}
-	count := 0
-	for count < len(e.queued) && e.queued[count].at <= now {
-		count++
-	}
-	due, e.queued, e.wakeAt = e.queued[:count], e.queued[count:], now+idle
-	if len(e.flying) > 0 {
-		e.wakeAt = e.flying[0].at
-	}
-	if len(e.queued) > 0 {
-		e.wakeAt = min(e.wakeAt, e.queued[0].at)
-	}
-	return due, e.wakeAt
 }
 
 // take returns what each link has counted since the last call, and how well the fabric kept up.
@@ -197,9 +182,9 @@ func (f *fabric) take() (counts []link.Counts, load record.Load) {
 }
 
 func (f *fabric) close() {
-	close(f.closed)
+	f.closed.Store(true)
+	f.running.Wait()
 	for _, e := range f.ends {
 		e.device.Close()
 	}
-	f.running.Wait()
 }

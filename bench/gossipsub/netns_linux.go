@@ -26,7 +26,8 @@ func startIsolated(program *exec.Cmd, k kernel) (device io.ReadWriteCloser, err 
 		if device, err = openTUN(); err != nil {
 			return
 		}
-		if err = configure(k); err == nil {
+		// The program inherits this thread's low priority, so that the links never wait for a node.
+		if err = cmp.Or(configure(k), unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19)); err == nil {
 			err = program.Start()
 		}
 		if err != nil {
@@ -40,7 +41,14 @@ func startIsolated(program *exec.Cmd, k kernel) (device io.ReadWriteCloser, err 
 // The main thread never ends, and its namespace is the one that /proc/self shows: keep it out of this.
 func init() { runtime.LockOSThread() }
 
-func openTUN() (*os.File, error) {
+// tun is a device's descriptor. It does not block, and stays out of Go's poller.
+type tun int
+
+func (t tun) Read(p []byte) (int, error)  { return unix.Read(int(t), p) }
+func (t tun) Write(p []byte) (int, error) { return unix.Write(int(t), p) }
+func (t tun) Close() error                { return unix.Close(int(t)) }
+
+func openTUN() (io.ReadWriteCloser, error) {
 	const path = "/dev/net/tun"
 	request, err := unix.NewIfreq(deviceName)
 	if err != nil {
@@ -55,14 +63,15 @@ func openTUN() (*os.File, error) {
 		unix.Close(fd)
 		return nil, fmt.Errorf("making a TUN device: %w", err)
 	}
-	return os.NewFile(uintptr(fd), path), nil
+	return tun(fd), nil
 }
 
 // configure acts on the calling thread's namespace alone.
 func configure(k kernel) error {
 	for name, value := range k.sysctls {
 		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
-			return fmt.Errorf("setting %s to %q: %w", name, value, err)
+			return fmt.Errorf("setting %s to %q: %w (BBR must be in net.ipv4.tcp_allowed_congestion_control; bbr=false does without)",
+				name, value, err)
 		}
 	}
 	commands := []string{

@@ -17,7 +17,7 @@ import (
 // settings is how gossipsub and the kernel under it are tuned. README.md explains each key.
 type settings struct {
 	QUIC        bool    `toml:"quic"`
-	Cubic       bool    `toml:"cubic"`
+	BBR         bool    `toml:"bbr"`
 	PieceKB     int     `toml:"piece_kb"`
 	Topics      int     `toml:"topics"`
 	Mesh        int     `toml:"mesh"`
@@ -34,7 +34,7 @@ type settings struct {
 }
 
 // best is the fastest that the search in journal/gossipsub.md found.
-var best = settings{PieceKB: 32, Topics: 1, Mesh: 4, Slack: 1, SlowMesh: -1, SlowMbit: 50, Dials: 12, Lazy: 6, HeartbeatMs: 700, Window: 10}
+var best = settings{BBR: true, PieceKB: 32, Topics: 1, Mesh: 4, Slack: 1, SlowMesh: -1, SlowMbit: 50, Dials: 12, Lazy: 6, HeartbeatMs: 700, Window: 10}
 
 // parseSettings applies changes such as "mesh=6,quic=true" to the best settings.
 func parseSettings(changes string) (settings, error) {
@@ -101,11 +101,11 @@ func kernelOf(p *plan.Plan, node int, s *settings) kernel {
 	}
 	k.initialWindow, k.paceMbit = s.Window, s.Pace*p.Nodes[node].UpMbit
 	k.sysctls = map[string]string{
-		"tcp_congestion_control": "bbr", "tcp_slow_start_after_idle": "0", "tcp_mtu_probing": "1",
+		"tcp_slow_start_after_idle": "0", "tcp_mtu_probing": "1",
 		"tcp_rmem": "4096 4194304 33554432", "tcp_wmem": "4096 4194304 33554432",
 	}
-	if s.Cubic {
-		k.sysctls["tcp_congestion_control"] = "cubic"
+	if s.BBR {
+		k.sysctls["tcp_congestion_control"] = "bbr"
 	}
 	if s.UnsentKB > 0 {
 		k.sysctls["tcp_notsent_lowat"] = fmt.Sprint(s.UnsentKB << 10)

@@ -24,8 +24,8 @@ import (
 
 const (
 	nodePort = 7400
-	// processors is each node's GOMAXPROCS.
-	processors = 4
+	// processors is each node's GOMAXPROCS, as in the lab.
+	processors = 2
 	// patience bounds the wait for all nodes to be ready, and that for their records.
 	patience = time.Minute
 	// settle lets meshes and tables form between the last node's readiness and the warm-up.
@@ -113,6 +113,7 @@ func (t *trial) start(ctx context.Context) error {
 		t.children = append(t.children, &child{program, json.NewEncoder(control), json.NewDecoder(reports)})
 	}
 	t.fabric = newFabric(t.plan.Topology(), devices)
+	t.fabric.start()
 	return nil
 }
 

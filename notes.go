@@ -58,11 +58,11 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	t := &s.Traffic
 	received := (s.Disk.SavedBytes - earlier.Disk.SavedBytes) / max(1, s.Disk.SavedBlocks-earlier.Disk.SavedBlocks)
 	note(late > 0 && secondsAt(received, t.DownMbit) > lateBlock/2, "slow_downlink",
-		"One block takes %.1f s of the %.3g Mbit/s downlink. If the link is faster, raise down_mbit.",
+		"One block takes %.1f s of the %.1f Mbit/s downlink. If the link is faster, raise down_mbit.",
 		secondsAt(received, t.DownMbit), t.DownMbit)
 	queued := secondsAt(t.QueuedBytes["live"]+t.QueuedBytes["votes"], t.UpMbit)
 	note(queued > longQueue, "slow_uplink",
-		"%.1f s of data waits for the %.3g Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, t.UpMbit)
+		"%.1f s of data waits for the %.1f Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, t.UpMbit)
 	note(s.Disk.WriteSeconds > slowWrite, "slow_disk",
 		"A write and its sync take %.2f s, which adds to every block's delay. Use a faster disk.", s.Disk.WriteSeconds)
 	overrun, small := dropped("kernel_receive") > 0, t.SocketBuffer > 0 && t.SocketBuffer < udp.DefaultBuffer

@@ -77,7 +77,7 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	}
 	p, t := &s.Peers, &s.Traffic
 	line("peers", "%d connected, %d neighbours, %d silent; reach: %s", p.Connected, p.Neighbors, p.Silent, p.Reach)
-	line("link", "%.4g Mbit/s up, %.4g down", t.UpMbit, t.DownMbit)
+	line("link", "%.1f Mbit/s up, %.1f down", t.UpMbit, t.DownMbit)
 	line("sent", "%s", tally(t.SentBytes, humanize.Bytes))
 	line("received", "%s", humanize.Bytes(t.ReceivedBytes))
 	line("votes", "%d delivered, %d cast, %.0f a second", s.Votes.Delivered, s.Votes.Cast, s.Votes.PerSecond)

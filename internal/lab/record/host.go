@@ -31,7 +31,7 @@ type Span struct{ From, To time.Duration }
 // Load is how well a machine kept up while measuring.
 type Load struct {
 	// Lateness is how long after its modelled time each datagram was handed to its node. Overdue counts
-	// those that were not even read from the real socket by their modelled arrival.
+	// those that had not even reached the machine by their modelled arrival.
 	Lateness Histogram `json:",omitempty"`
 	Overdue  int64
 	// Received and Lost count the real packets that were sent to the machine's nodes.

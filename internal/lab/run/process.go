@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/client"
+	"github.com/larkcast/larkcast/internal/daemon"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/clock"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -22,9 +23,6 @@ import (
 )
 
 const (
-	// processors bounds each node's GOMAXPROCS, which is its share of the machine unless that is set.
-	// Processes that each ran threads for every core would spend the machine on scheduling.
-	processors = 2
 	// maxLastWords is how much of a dead node's standard error goes into the record.
 	maxLastWords = 2000
 	// signalSpread is how long a signal that is sent to all of a machine's programs may take to reach the lab.
@@ -52,7 +50,10 @@ func (m *member) start(ctx context.Context) error {
 	l := m.lab
 	cmd := exec.Command(l.program, NodeCommand)
 	cmd.SysProcAttr = l.janitor.group()
-	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(processors, max(1, runtime.NumCPU()/len(l.members))))}, os.Environ()...)
+	// Unless GOMAXPROCS is set, a node gets its share of the machine, up to what the product takes.
+	// Processes that each ran threads for every core would spend the machine on scheduling.
+	processors := min(daemon.Processors, max(1, runtime.NumCPU()/len(l.members)))
+	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", processors)}, os.Environ()...)
 	var lastWords head
 	cmd.Stderr = &lastWords
 	control, err := cmd.StdinPipe()

@@ -114,7 +114,7 @@ func (s *Socket) open(now time.Duration, envelope *wire.Datagram) {
 	}
 	s.countSerial(h)
 	for at, datagram := range frames(rest) {
-		if at < now {
+		if at < now-envelope.Waited {
 			s.health.Overdue++
 		}
 		p := packets.Get().(*packet)

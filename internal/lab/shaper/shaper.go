@@ -41,7 +41,7 @@ type Config struct {
 type Health struct {
 	// Lateness is how long after its modelled time each datagram was handed to the node.
 	Lateness record.Histogram
-	// Overdue counts the datagrams that were read from the real socket after their modelled arrival.
+	// Overdue counts the datagrams that really reached the host after their modelled arrival.
 	Overdue int64
 	// Received and Lost count real packets. Lost ones left a sender's shaper and never reached this one.
 	Received, Lost int64

@@ -2,13 +2,17 @@ package shred_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/shred"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -89,5 +93,28 @@ func BenchmarkCode(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// The example in docs/protocol/blocks.md.
+func TestTheDocumentedBlock(t *testing.T) {
+	body := make([]byte, 2000)
+	for i := range body {
+		body[i] = byte(i % 251)
+	}
+	coded := shred.Encode(body, 3)
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	h := &block.Header{Producer: ident.KeyOf(key), Seq: 1, Hash: sha256.Sum256(body), Root: coded.Root(), Size: 2000, Beta: 3}
+	page, err := os.ReadFile("../../docs/protocol/blocks.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, value := range map[string]any{
+		"shred 2 starts": coded.Shreds[2][:16], "shred 5 starts": coded.Shreds[5][:16],
+		"root": h.Root[:], "ref": uint64(h.Ref()), "signature": ed25519.Sign(key, h.Signed("example")),
+	} {
+		if row := fmt.Sprintf("| %s | `%016x` |", name, value); !bytes.Contains(page, []byte(row)) {
+			t.Errorf("the page lacks %s", row)
+		}
 	}
 }

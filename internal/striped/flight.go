@@ -166,12 +166,11 @@ func (s *strategy) admit(from *peer.Peer, h *block.Header, ref block.Ref) *fligh
 }
 
 func (f *flight) onShred(from *peer.Peer, m *wire.Shred) {
-	if !f.add(from, m) {
+	if !f.credible(from, m) {
+		f.Env.Count("drop_shred_without_proof")
 		return
 	}
-	if d := f.duties[int(m.Index)/f.layout.StripeLen]; d != nil {
-		f.onDutyShred(d)
-	}
+	f.add(from, m)
 }
 
 // stripeBytes is about what one stripe puts on the wire.

@@ -14,7 +14,8 @@ const (
 	// unknownDownlink stands in, in bytes a second, for the downlink of a peer that has not learnt it.
 	unknownDownlink = 100e6 / 8
 	// paceStep gathers paced stripes into fewer wake-ups.
-	paceStep = 5 * time.Millisecond
+	paceStep    = 5 * time.Millisecond
+	longestPace = 20 * time.Second
 	// secondLook is how long a suspect member has to speak up before it is left out.
 	secondLook = 100 * time.Millisecond
 )
@@ -71,8 +72,12 @@ func (f *flight) offerLeaf(d *duty, m *member) {
 		f.sendLeaf(d, m)
 		return
 	}
+	if wait > longestPace {
+		f.Env.Count("drop_member_too_slow") // it will fetch the block instead
+		return
+	}
 	f.promised += f.stripeBytes()
-	f.active = max(f.active, f.Env.Now()+min(wait, time.Minute))
+	f.active = max(f.active, f.Env.Now()+wait)
 	f.Env.After(wait, func() {
 		f.promised -= f.stripeBytes()
 		if !f.over && !m.enough && !m.Suspect() {

@@ -35,8 +35,10 @@ const (
 type receiver struct {
 	state    state
 	progress env.Time
-	seen     []sighting   // of each stripe's manifest
-	pushers  []*peer.Peer // all of whom have been told Enough, unless state is collecting
+	seen     []sighting // of each stripe's manifest
+	pushers  []*peer.Peer
+	told     bool // the pushers have been told Enough
+	fooled   bool // an unproven shred has spoilt a rebuild
 	repair
 }
 
@@ -59,7 +61,7 @@ func (f *flight) pushed(from *peer.Peer, m *wire.Manifest) {
 		return
 	}
 	f.pushers = append(f.pushers, from)
-	if f.state != collecting {
+	if f.told {
 		f.sayEnough(from)
 	}
 }
@@ -68,6 +70,17 @@ func (f *flight) pushed(from *peer.Peer, m *wire.Manifest) {
 func (f *flight) mostOf(stripe int) bool {
 	s := f.parts.Stripe(stripe)
 	return s != nil && 2*s.Have.Count() > f.parts.Whole(stripe).Count()
+}
+
+// stopPush tells the relays that this node has enough, and how it wants the next block.
+func (f *flight) stopPush() {
+	if f.told {
+		return
+	}
+	if f.told = true; f.state == rebuilding {
+		f.learn()
+	}
+	f.sayEnough(f.pushers...)
 }
 
 func (f *flight) sayEnough(to ...*peer.Peer) {
@@ -79,30 +92,34 @@ func (f *flight) sayEnough(to ...*peer.Peer) {
 	}
 }
 
-// add takes a shred, and reports whether it is new.
-func (f *flight) add(from *peer.Peer, m *wire.Shred) bool {
-	if from.Shunned(f.Env.Now()) && !f.proofFor(m) {
-		f.Env.Count("drop_shred_from_forger")
-		return false
-	}
+func (f *flight) add(from *peer.Peer, m *wire.Shred) {
 	switch f.parts.Add(from, m) {
 	case assembly.Repeated:
 		f.Env.Count("shreds_repeated")
-		return false
+		return
 	case assembly.Rejected:
 		f.Env.Count("drop_bad_shred")
-		return false
+		return
 	case assembly.Added:
+	}
+	stripe := int(m.Index) / f.layout.StripeLen
+	if d := f.duties[stripe]; d != nil {
+		f.onDutyShred(d)
 	}
 	if f.state == collecting {
 		f.progress = f.Env.Now()
 		f.active = max(f.active, f.progress)
-		f.arrived(int(m.Index) / f.layout.StripeLen)
+		f.arrived(stripe)
 		if f.parts.Missing() == 0 {
 			f.rebuild()
 		}
 	}
-	return true
+}
+
+// credible reports whether a pushed shred is worth keeping. One with no proof is, until it turns out
+// that its sender, or anybody for this block, has lied.
+func (f *flight) credible(from *peer.Peer, m *wire.Shred) bool {
+	return !f.fooled && !from.Shunned(f.Env.Now()) || f.proofFor(m)
 }
 
 func (f *flight) proofFor(m *wire.Shred) bool {
@@ -120,10 +137,10 @@ func (f *flight) rebuild() {
 	}
 	f.state = rebuilding
 	f.watch.Stop()
-	f.learn()
-	f.sayEnough(f.pushers...)
-	shreds := f.parts.Shreds()
-	unproven := f.parts.Unproven()
+	shreds, unproven := f.parts.Shreds(), f.parts.Unproven()
+	if !unproven {
+		f.stopPush()
+	}
 	var body []byte
 	var ok bool
 	f.Env.Start(env.Job{
@@ -150,7 +167,7 @@ func (f *flight) retry(unproven bool) {
 		return
 	}
 	f.Env.Count("drop_unproven_shreds")
-	f.state = collecting
+	f.state, f.fooled = collecting, true
 	for _, p := range f.parts.DropUnproven(func(*peer.Peer) bool { return true }) {
 		f.onLack(p)
 	}
@@ -163,12 +180,10 @@ func (f *flight) retry(unproven bool) {
 
 // finish stops collecting, and frees the stripes that this node does not relay.
 func (f *flight) finish() {
-	if f.state == collecting {
-		f.sayEnough(f.pushers...)
-	}
 	if f.state == finished {
 		return
 	}
+	f.stopPush()
 	f.state = finished
 	f.watch.Stop()
 	for i := range f.layout.Stripes() {

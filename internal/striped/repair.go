@@ -43,7 +43,7 @@ type repair struct {
 // holder is a peer that says it has saved the block.
 type holder struct {
 	*peer.Peer
-	owes, failed bool
+	asked, owes, failed bool
 }
 
 func newRepair(f *flight) repair {
@@ -175,7 +175,7 @@ func (f *flight) pull(missing int) bool {
 		}
 		f.Env.Count("live_pulls")
 		f.Uplink.Send(h.Peer, wire.Control, &wire.Pull{Block: f.ref, Live: true, Ranges: ranges})
-		h.owes, asked, slowest = true, asked+count, max(slowest, eta(h, count))
+		h.asked, h.owes, asked, slowest = true, true, asked+count, max(slowest, eta(h, count))
 	}
 	f.nextAsk = now + slowest*5/4 + uplink.Duration(asked*f.layout.ShredSize, down) + 2*tick + f.lateness
 	return asked > 0
@@ -199,14 +199,14 @@ func (f *flight) gaps(next *int, most int) (ranges []wire.Range, count int) {
 
 func (f *flight) onChunk(from *peer.Peer, m *wire.Chunk) {
 	h := f.holder(from)
-	if h == nil || f.state != collecting || int(m.Index) >= f.layout.Data {
+	if h == nil || !h.asked || h.failed || f.state != collecting || int(m.Index) >= f.layout.Data {
 		return
 	}
 	if h.owes {
 		h.owes = false
 		h.Judge(true)
 	}
-	f.onShred(from, &wire.Shred{Block: m.Block, Index: m.Index, Data: m.Data})
+	f.add(from, &wire.Shred{Block: m.Block, Index: m.Index, Data: m.Data})
 }
 
 func (f *flight) onLack(from *peer.Peer) {

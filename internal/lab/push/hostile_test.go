@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/lab/faults"
@@ -161,5 +162,38 @@ func withoutFilter(configure func(int, *core.Config)) func(int, *core.Config) {
 	return func(node int, config *core.Config) {
 		configure(node, config)
 		config.Hooks.Intercept = nil
+	}
+}
+
+// A shred whose manifest was lost may be used in a rebuild. The hostile nodes answer each block's
+// first manifest by sending their neighbours a block's worth of such shreds, all false, again and again.
+func TestFalseShredsWithNoProofCostOneRebuild(t *testing.T) {
+	t.Parallel()
+	trial := trial(t, 30, false, "blocks.size=300000", "duration=12s")
+	hostile := turn(trial, scenario.Corrupt, 6)
+	spies := spyOn(trial, striped.Defaults)
+	trial.Options.Configure = withoutFilter(trial.Options.Configure)
+	for node := range hostile {
+		s, attacked := spies[node], map[block.Ref]bool{}
+		s.before = func(_ *peer.Peer, m wire.Message) bool {
+			if m, ok := m.(*wire.Manifest); ok && !attacked[m.Proof.Header.Ref()] {
+				ref, l := m.Proof.Header.Ref(), m.Proof.Header.Layout()
+				attacked[ref] = true
+				var junk []wire.Message
+				for i := range 3 * l.Data {
+					junk = append(junk, &wire.Shred{Block: ref, Index: uint16(l.Total - 1 - i%l.Data), Data: make([]byte, l.ShredSize)})
+				}
+				for _, p := range s.parts.Table.Within(ident.Subtree{})[:6] {
+					s.parts.Uplink.Queue(uplink.Run{To: p, Class: wire.Live, Messages: junk})
+				}
+			}
+			return true
+		}
+	}
+	o := runClean(t, trial)
+	spoilt := o.Counters["drop_unproven_shreds"]
+	t.Logf("%d rebuilds spoilt in %d samples; p95 %.2f s", spoilt, o.Samples, o.Latency.P95)
+	if spoilt == 0 || spoilt > uint64(7*o.Blocks) {
+		t.Errorf("%d rebuilds were spoilt at the 7 nodes attacked in %d blocks", spoilt, o.Blocks)
 	}
 }

@@ -1,0 +1,26 @@
+# Learning the link's rates
+
+**Problem.** Half of home nodes are told nothing about their link, and some are told ten times too
+much. Delegates are weighted by uplink, so a node that under-claims is never handed the work from which
+it could learn better.
+
+**Options.**
+
+| option | verdict |
+| --- | --- |
+| Passive only, from acknowledgements of stripes | Not built. A block is sent in less than a round trip, so the feedback arrives after the loss, and idle nodes never learn. Round trips also include the downlinks, which a block fills on purpose. |
+| Trains only | Right within a second or two of joining, but blind to a link that degrades between trains. |
+| **Trains, and one-way marks to two fast peers while sending** | Chosen. A delay that both peers see is in our own uplink. |
+
+Control traffic of all kinds, trains included, is 0.03 block sizes a block on larkspur (simulated).
+
+**What failed**, in a test of 120 simulated nodes told nothing, a quarter, the truth or ten times it:
+
+- A 1 Gbit/s node told 10 Gbit/s kept believing it, as no peer was fast enough to refute it. A rate that
+  cannot be tested is now believed only up to 1 Gbit/s.
+- Another settled at 286 Mbit/s. It had measured only against slower peers that over-claimed. It now
+  compares 16 contacts instead of 8 and needs four samples before it slows down.
+- Samples limited by the far end pushed out the one good sample. They are now skipped.
+
+All 120 then ended between 0.6 and 1.25 times their true or capped rate, those cut to 10 Mbit/s in
+mid-run included.

@@ -63,7 +63,7 @@ func (s Status) TimeLeft() time.Duration {
 	if s.Rate < 1<<10 {
 		return 0
 	}
-	return time.Duration(min(float64(s.BacklogBytes)/s.Rate, 1e9)) * time.Second
+	return time.Duration(min(float64(s.BacklogBytes)/s.Rate, 1e9) * float64(time.Second))
 }
 
 // backlog counts what is missing of one producer while something of it is being served. Blocks that

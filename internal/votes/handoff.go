@@ -96,7 +96,7 @@ func (r *relay) pass(votes []*wire.Vote, d duty) bool {
 	for _, votes := range pack(votes) {
 		r.send(&handoff{votes: votes, subtree: r.id.Subtree(int(d.depth)), pass: true, duty: d}, r.pick(others, nil))
 	}
-	r.spend(votes, 1) // a pass goes whatever the budget says, but leaves less for steps
+	r.spend(&r.budget, relayShare, votes, 1) // a pass goes whatever the budget says, but leaves less for steps
 	r.Env.Add("votes_passed", len(votes))
 	return true
 }
@@ -114,7 +114,10 @@ func (r *relay) send(h *handoff, to *peer.Peer) {
 	m := &wire.VoteHandoff{Seq: h.seq, Depth: h.subtree.Depth, Votes: h.votes}
 	if r.pending[h.seq] = h; h.pass {
 		m.Passes = h.duty.passes + 1
-		r.echoes[h.witness()] = h
+		// The crew sends a vote only once, so there may honestly be no echo of an old one.
+		if !h.duty.known {
+			r.echoes[h.witness()] = h
+		}
 	}
 	if h.timer == nil {
 		h.timer = r.Env.NewTimer(func() { r.overdue(h) })
@@ -163,7 +166,7 @@ func (r *relay) overdue(h *handoff) {
 	if h.pass {
 		candidates = r.crew(h.duty.depth).others
 		if len(candidates) == 0 || len(h.tried) == maxTries {
-			r.cover(h.votes, duty{depth: h.duty.depth, passes: maxPasses})
+			r.cover(h.votes, duty{depth: h.duty.depth, passes: maxPasses, known: h.duty.known})
 			return
 		}
 	}

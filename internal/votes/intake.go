@@ -73,6 +73,7 @@ func (v *Votes) receive(from *peer.Peer, votes []*wire.Vote, handoff *wire.VoteH
 // relayKnown relays the node's own copy of a vote, so the copy that it was handed needs no check.
 func (v *Votes) relayKnown(vote *wire.Vote, task duty) {
 	if !v.window.slotOf(vote).marks[vote.ID()].rejected {
+		task.known = true
 		v.relay.take(vote, task)
 	}
 }

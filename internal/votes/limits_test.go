@@ -152,6 +152,32 @@ func TestFloodOfWantsGetsABoundedShareOfTheUplink(t *testing.T) {
 	}
 }
 
+func TestReplayedHandoffsCostLittleAndFrameNobody(t *testing.T) {
+	w := newWorld(t, 40, 2, func(w *world) { w.nodes[1].up = 10 * mbit })
+	victim, replayer := w.nodes[1], w.nodes[2]
+	var seen []*wire.Vote
+	deliver := replayer.Deliver
+	replayer.Deliver = func(v *wire.Vote) {
+		seen = append(seen, v)
+		deliver(v)
+	}
+	cast := w.vote(w.nodes[3:], 1000, time.Second)
+	w.run(500 * time.Millisecond)
+	victim.sent = 0
+	for i := range 2000 {
+		victim.hear(replayer, &wire.VoteHandoff{Depth: uint8(i % 3), Votes: seen[i%900:][:5]})
+		w.run(time.Millisecond)
+	}
+	w.run(time.Second)
+	w.expect(w.nodes, cast, 1)
+	if share := float64(victim.sent) / (2 * victim.up); share > 0.2 {
+		t.Errorf("replays took %.2f of the uplink", share)
+	}
+	if n := w.counted("vote_relays_benched"); n > 0 {
+		t.Errorf("%d honest relays were benched", n)
+	}
+}
+
 func TestBadMessagesAreCountedDrops(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	a, b := w.nodes[0], w.nodes[1]

@@ -21,6 +21,8 @@ const (
 	maxPasses = 2
 	// relayShare is the share of its uplink beyond which a relay passes its work on.
 	relayShare = 0.5
+	// replayShare is the most of its uplink that a relay spends on votes that it already had.
+	replayShare = 0.1
 	// A relay that cannot pass work on drops it while this much waits for the uplink.
 	relayBacklog      = 250 * time.Millisecond
 	relayBacklogBytes = 5 << 20
@@ -42,6 +44,7 @@ const (
 type duty struct {
 	depth, passes uint8
 	own           bool // the votes were cast here, so nobody else has them
+	known         bool // the node had them before it was handed them, so this may be a replay
 }
 
 // lane gathers the votes of one duty.
@@ -63,6 +66,7 @@ type relay struct {
 	crews   map[uint8]*crew
 	waiting int // bytes in lanes
 	budget  env.Bucket
+	replays env.Bucket
 }
 
 func (r *relay) init(v *Votes) {
@@ -102,7 +106,13 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 	}
 	for {
 		step := r.router.Step(int(d.depth))
-		if !r.suited(votes, d, step) && r.pass(votes, d) {
+		copies := len(step.Cells) + len(step.Members)
+		if d.known && !r.spend(&r.replays, replayShare, votes, copies) {
+			r.Env.Add("drop_vote_replay_limit", len(votes))
+			return
+		}
+		takesStep := r.suited(d, step) && r.spend(&r.budget, relayShare, votes, copies)
+		if !takesStep && r.pass(votes, d) {
 			return
 		}
 		if !d.own && r.congested() {
@@ -121,24 +131,24 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 			r.delegate(cell, packs)
 		}
 		r.sendToMembers(step.Members, packs)
-		d = duty{depth: uint8(step.Next)}
+		d = duty{depth: uint8(step.Next), known: d.known}
 	}
 }
 
-// suited reports whether the node should take a step itself, and if so charges it to the budget.
-func (r *relay) suited(votes []*wire.Vote, d duty, step *route.Step) bool {
+// suited reports whether the node should take a step itself, if it has the budget.
+func (r *relay) suited(d duty, step *route.Step) bool {
 	// A node behind NAT does not know the members that are behind NAT too.
 	if step.Next == route.Done && (!r.Table.Reachable() || d.passes == 0 && !r.crew(d.depth).includesSelf) {
 		return false
 	}
-	return !r.congested() && r.spend(votes, len(step.Cells)+len(step.Members))
+	return !r.congested()
 }
 
-// spend charges copies of some votes to the relay's share of the uplink, if it has room.
-func (r *relay) spend(votes []*wire.Vote, copies int) bool {
+// spend charges copies of some votes to a share of the uplink, if it has room.
+func (r *relay) spend(b *env.Bucket, share float64, votes []*wire.Vote, copies int) bool {
 	up, _ := r.Uplink.Rates()
 	cost := (sizeOf(votes) + packetOverhead) * copies
-	return r.budget.Take(r.Env.Now(), float64(cost), up*relayShare, float64(r.backlogLimit(relayBacklog, relayBacklogBytes))/2)
+	return b.Take(r.Env.Now(), float64(cost), up*share, float64(r.backlogLimit(relayBacklog, relayBacklogBytes))/2)
 }
 
 func (r *relay) congested() bool {

@@ -48,6 +48,9 @@ type want struct {
 // owed reports whether peers are believed to serve the block.
 func (w *want) owed() bool { return w.body != nil || w.Offered() && !w.doubted }
 
+// late reports whether the block was overdue when the node first heard of it.
+func (w *want) late() bool { return w.noted-w.Born >= lateAfter }
+
 // allowance is one producer's use of its rate limits.
 type allowance struct{ blocks, bytes env.Bucket }
 

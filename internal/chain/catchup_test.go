@@ -100,6 +100,21 @@ func TestLagOnTwoProducersMakesANodeUnreadyAndLagOnOneDoesNot(t *testing.T) {
 	}
 }
 
+func TestANodeStaysReadyWhenItWasTheProducersThatWereCutOff(t *testing.T) {
+	w := newWorld(t, 8, 3)
+	w.isolate(0, 1)
+	var headers []*block.Header
+	for i := range 200 {
+		headers = append(headers, w.nodes[i%2].answer(w.body(2000), 0).Header)
+	}
+	w.run(20 * time.Second)
+	w.nodes[2].publish(100)
+	w.isolate()
+	if w.spread(headers...); w.nodes[7].count("became_unready") > 0 {
+		t.Error("it became unready")
+	}
+}
+
 func TestAJoinerStartsInsideTheWindowAndAnOldCursorGetsWhatIsLeft(t *testing.T) {
 	w := idleWorld(t, 6, 1)
 	for _, n := range w.nodes[:5] {

@@ -46,6 +46,7 @@ type log struct {
 	poll     *poll
 	polled   env.Time
 	lateAt   env.Time // when a block that was overdue last arrived, or zero
+	timelyAt env.Time // and one that was not
 
 	live, history allowance
 	asks          []ask

@@ -104,25 +104,31 @@ func (c *Chain) watchReadiness() {
 	}
 }
 
-// noteFetched takes a fetched block, now on disk, as evidence. Only overdue blocks that really came,
-// of two producers and with more to follow, make a ready node unready.
-func (c *Chain) noteFetched(w *want) {
+// noteArrival takes a block from a peer, now on disk, as evidence. A ready node finds itself behind
+// only by overdue blocks that really came, with more to follow, of several producers and of most
+// that were publishing. If the others' blocks came in time, it is those few that were cut off.
+func (c *Chain) noteArrival(w *want) {
 	now := c.Env.Now()
-	if w.noted-w.Born < lateAfter || w.Header.Seq < w.log.floor {
+	if !w.late() {
+		w.log.timelyAt = now
 		return
 	}
-	w.log.lateAt = now
-	if c.readiness.why != "" {
+	if w.Header.Seq < w.log.floor {
 		return
 	}
-	lagging, more := 0, false
+	if w.log.lateAt = now; c.readiness.why != "" {
+		return
+	}
+	lagging, timely, more := 0, 0, false
 	for _, l := range c.logs {
 		if l.lateAt != 0 && now-l.lateAt < lateAfter {
 			lagging++
-			more = more || slices.ContainsFunc(l.wants, func(w *want) bool { return w.owed() && w.noted-w.Born >= lateAfter })
+			more = more || slices.ContainsFunc(l.wants, func(w *want) bool { return w.owed() && w.late() })
+		} else if l.timelyAt > w.Born {
+			timely++
 		}
 	}
-	if lagging > 1 && more {
+	if lagging > max(1, 2*timely) && more {
 		c.unready(Behind)
 	}
 }

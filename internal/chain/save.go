@@ -91,8 +91,8 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 		c.noteForeign(w.log)
 		if w.fetched {
 			c.fetched++
-			c.noteFetched(w)
 		}
+		c.noteArrival(w)
 	}
 	if failure != nil {
 		c.Env.Count("save_failed")

@@ -26,8 +26,9 @@ const (
 
 	// maxWants bounds the headers of one producer whose bodies are awaited. The nextInLine numbers
 	// after the last one held are let in regardless, so that the far ones cannot shut them out.
-	maxWants   = 512
-	nextInLine = 16
+	maxWants      = 512
+	nextInLine    = 16
+	mostFruitless = 8
 	// maxRivals bounds the headers awaited for one number.
 	maxRivals = 2 * store.MaxVersions
 )
@@ -154,10 +155,18 @@ func (c *Chain) objection(l *log, h *block.Header) env.Counter {
 		return ""
 	case !c.Store.Accepts(h) || len(rivals) >= maxRivals || l.retired != nil && len(c.Store.Versions(l.key, h.Seq)) > 0:
 		return "drop_block_versions"
-	case len(l.wants) >= maxWants && (h.Seq <= l.through || h.Seq > l.through+nextInLine):
+	case len(l.wants) >= l.wantLimit() && (h.Seq <= l.through || h.Seq > l.through+nextInLine):
 		return "drop_block_too_many_awaited"
 	}
 	return ""
+}
+
+// wantLimit is small for a producer whose headers keep turning out to have no body.
+func (l *log) wantLimit() int {
+	if l.fruitless >= mostFruitless {
+		return nextInLine
+	}
+	return maxWants
 }
 
 // horizon is the highest number that a producer within its limits can have reached.
@@ -212,7 +221,7 @@ func (c *Chain) want(l *log, h *block.Header, ref block.Ref, age time.Duration) 
 	_, end := l.wantsOf(h.Seq, h.Seq)
 	l.wants, c.wants[ref] = slices.Insert(l.wants, end, w), w
 	c.adoptRumour(w)
-	c.scheduler.Within(max(0, w.due-now))
+	c.scheduler.Within(max(scheduleSoon, w.due-now))
 	return w
 }
 

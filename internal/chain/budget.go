@@ -14,24 +14,36 @@ const (
 	peerBurst   = 8 << 10
 	sharedShare = 0.05 // of the uplink
 	leastShared = 32 << 10
+	// headsRate is messages a second: what the digests of two nodes that have only each other cause.
+	headsRate = 4
 )
 
 type budgets struct {
-	peers  map[*peer.Peer]*env.Bucket
+	peers  map[*peer.Peer]*budget
 	shared env.Bucket
+}
+
+// budget is what one peer has made this node send, and the heads that it has made it compare.
+type budget struct{ sent, heads env.Bucket }
+
+func (c *Chain) budget(p *peer.Peer) *budget {
+	b := c.budgets.peers[p]
+	if b == nil {
+		if b = new(budget); !p.Gone {
+			c.budgets.peers[p] = b
+		}
+	}
+	return b
 }
 
 // charge takes bytes from a peer's own budget.
 func (c *Chain) charge(p *peer.Peer, bytes int) bool {
-	b := c.budgets.peers[p]
-	if b == nil {
-		if p.Gone {
-			return false
-		}
-		b = new(env.Bucket)
-		c.budgets.peers[p] = b
-	}
-	return b.Take(c.Env.Now(), float64(bytes), peerRate, peerBurst)
+	return c.budget(p).sent.Take(c.Env.Now(), float64(bytes), peerRate, peerBurst)
+}
+
+// mayCompare reports whether a peer is within its rate of Heads that nobody asked for.
+func (c *Chain) mayCompare(p *peer.Peer) bool {
+	return c.budget(p).heads.Take(c.Env.Now(), 1, headsRate, 2*headsRate)
 }
 
 // answer sends a control message that a peer has caused, if the budgets allow.

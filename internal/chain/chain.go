@@ -95,7 +95,7 @@ func New(config Config) *Chain {
 	c.scheduler = e.NewTimer(c.schedule)
 	c.saver.retry = e.NewTimer(c.saveNext)
 	c.rumours = rumours{byRef: map[block.Ref]*rumour{}, timer: e.NewTimer(c.followRumours)}
-	c.budgets.peers = map[*peer.Peer]*env.Bucket{}
+	c.budgets.peers = map[*peer.Peer]*budget{}
 	c.readiness = readiness{timer: e.NewTimer(c.reviewReadiness), awake: e.Now(), inTouch: e.Now()}
 	c.publisher.timer = e.NewTimer(c.chaseReceipts)
 	c.SetNetwork(config.Network)

@@ -18,8 +18,10 @@ const (
 	pollRound   = 400 * time.Millisecond
 	leastRounds = 2
 	mostRounds  = 8
-	// pollRest is the least time from one poll about a producer to the next.
-	pollRest = time.Second
+	// pollRest is the least time from one poll about a producer to the next. On a ready node it
+	// doubles with each claim that turns out false.
+	pollRest      = time.Second
+	mostDoublings = 4
 )
 
 // floor is a place after which peers say that a producer's history begins.
@@ -41,7 +43,11 @@ type poll struct {
 
 // inquire starts a poll about seq, which teller, if there is one, says is gone.
 func (c *Chain) inquire(l *log, seq uint64, teller *peer.Peer) {
-	if l.poll != nil || l.owes(seq, seq) || l.polled != 0 && c.Env.Now()-l.polled < pollRest {
+	rest := pollRest
+	if teller != nil && c.readiness.why == "" {
+		rest <<= min(l.denials, mostDoublings)
+	}
+	if l.poll != nil || l.owes(seq, seq) || l.polled != 0 && c.Env.Now()-l.polled < rest {
 		return
 	}
 	asked := c.sample(c.contacts(), pollSize, nil)
@@ -162,13 +168,14 @@ func (c *Chain) conclude(l *log, p *poll) {
 		against = found[wire.Young]
 	}
 	if seq != l.through+1 || len(p.floors) <= against {
+		l.denials++
 		c.onDisproved(l, against > 0)
 		return
 	}
 	if c.Store.Begun() {
 		c.Env.Log.Warn("peers no longer have some blocks", "producer", l.key, "first", seq, "last", next.Seq)
 	}
-	l.newFloor = &next
+	l.newFloor, l.denials = &next, 0
 	c.refresh(l)
 	for _, w := range slices.Clone(l.wants) {
 		if w.Header.Seq < l.floor && w.body == nil {

@@ -95,6 +95,10 @@ func (p *page) add(h wire.Head) bool {
 }
 
 func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
+	if k := c.checkWith(from); (k == nil || k.survey == nil || k.survey.Nonce != m.Nonce) && !c.mayCompare(from) {
+		c.Env.Count("drop_heads_too_many")
+		return
+	}
 	c.noteCrowd(int(m.Crowd))
 	var ahead []*log
 	for _, h := range m.Heads {

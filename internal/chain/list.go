@@ -175,7 +175,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		// The lowest age counts: too low a one costs disk for a while, too high a one could cost a block.
 		w.Born, w.due = max(w.Born, now-age), min(w.due, now-age+pushGrace)
 		c.offer(w, from)
-		c.scheduler.Within(max(0, w.due-now))
+		c.scheduler.Within(max(scheduleSoon, w.due-now))
 	}
 	if m.More && news {
 		l.lead = from

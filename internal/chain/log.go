@@ -40,13 +40,15 @@ type log struct {
 	newFloor *floor // agreed with peers, and not on disk yet
 	below    uint64 // a follower needs the blocks from here up to the floor, unless it is zero
 
-	wants    []*want     // by sequence number
-	unserved []block.Ref // headers whose holders failed to deliver; oldest first
-	lead     *peer.Peer  // has more headers to list, once there is room for them
-	poll     *poll
-	polled   env.Time
-	lateAt   env.Time // when a block that was overdue last arrived, or zero
-	timelyAt env.Time // and one that was not
+	wants     []*want     // by sequence number
+	unserved  []block.Ref // headers whose holders failed to deliver; oldest first
+	fruitless int         // such failures since a block last arrived
+	lead      *peer.Peer  // has more headers to list, once there is room for them
+	poll      *poll
+	polled    env.Time
+	denials   int      // polls in a row that disproved a peer's claim
+	lateAt    env.Time // when a block that was overdue last arrived, or zero
+	timelyAt  env.Time // and one that was not
 
 	live, history allowance
 	asks          []ask

@@ -88,6 +88,10 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 			continue
 		}
 		c.saved(w.log, w.Header, w.Ref, w.body, now-w.Born)
+		for _, p := range w.Holders() {
+			c.server.Announced(p, w.Ref)
+		}
+		w.log.fruitless = 0
 		c.noteForeign(w.log)
 		if w.fetched {
 			c.fetched++

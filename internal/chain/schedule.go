@@ -126,8 +126,15 @@ func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
 	w := c.wants[t.Ref]
 	l := w.log
 	c.unwant(w)
-	if refuted && !w.doubted {
-		l.unserved = append(l.unserved[max(0, len(l.unserved)+1-maxUnserved):], w.Ref)
+	if !refuted || w.doubted {
+		return
+	}
+	l.unserved = append(l.unserved[max(0, len(l.unserved)+1-maxUnserved):], w.Ref)
+	l.fruitless++
+	for _, far := range slices.Clone(l.wants[min(len(l.wants), l.wantLimit()):]) {
+		if far.body == nil {
+			c.unwant(far)
+		}
 	}
 }
 

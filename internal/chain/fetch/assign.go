@@ -20,6 +20,8 @@ const (
 	mostFailures = 3
 	// rotateEvery is how often the slowest helper makes way for a peer not tried yet.
 	rotateEvery = 2 * time.Second
+	// reviewSoon gathers the events of a moment into one look.
+	reviewSoon = time.Millisecond
 	// reviewEvery is the longest wait between looks at the timeouts.
 	reviewEvery = 50 * time.Millisecond
 	pushDrains  = 100 * time.Millisecond
@@ -147,52 +149,51 @@ func (f *Fetcher) recruit(now env.Time) {
 	}
 }
 
-// assign sends requests while the pace and the windows allow: for live blocks first, and each to
-// the peer whose window is least full. Fast peers get more because their windows are larger.
+// assign sends requests while the pace and the windows allow: for live blocks first, and to
+// the peers whose windows are least full first. Fast peers get more because their windows are larger.
 func (f *Fetcher) assign(now env.Time) {
 	_, down := f.Uplink.Rates()
 	if !f.Capped {
 		down = max(down, probe*f.pace.measured(now))
 	}
 	most := min(max(int(down*pieceTime.Seconds())/block.MaxShred, leastPiece), mostPiece)
+	slices.SortStableFunc(f.sources, func(a, b *source) int {
+		return cmp.Or(cmp.Compare(a.load(), b.load()), cmp.Compare(b.speed(), a.speed()))
+	})
 	for _, live := range []bool{true, false} {
 		share := 1.0
 		if !live && f.Yield() {
 			share, f.pushedUntil = yielded, now+pushDrains
 		}
-		candidates := slices.DeleteFunc(slices.Clone(f.sources), func(s *source) bool { return now < s.restUntil })
-		for len(candidates) > 0 {
-			s := slices.MinFunc(candidates, func(a, b *source) int {
-				return cmp.Or(cmp.Compare(a.load(), b.load()), cmp.Compare(b.speed(), a.speed()))
-			})
-			var t *transfer
-			if s.piece(most, share) > 0 {
-				t = f.choose(now, s, live)
-			}
-			if t == nil {
-				candidates = slices.DeleteFunc(candidates, func(other *source) bool { return other == s })
-				continue
-			}
+		open := slices.DeleteFunc(slices.Clone(f.transfers), func(t *transfer) bool { return t.live(now) != live || t.open() == 0 })
+		// Each source that gets a request goes to the back of the line.
+		for line := slices.Clone(f.sources); len(line) > 0 && len(open) > 0; line = line[1:] {
 			if wait := f.pace.wait(now); wait > 0 {
 				f.timer.Within(wait + burst/2)
 				return
 			}
-			f.pace.spend(now, uplink.Duration(f.ask(now, s, t, s.piece(most, share)), down*share))
+			s := line[0]
+			n := s.piece(most, share)
+			if n == 0 || now < s.restUntil {
+				continue
+			}
+			if t := s.choose(now, open); t != nil {
+				f.pace.spend(now, uplink.Duration(f.ask(now, s, t, n), down*share))
+				line = append(line, s)
+			}
 		}
 	}
 }
 
 // choose picks what to ask a source for. Live blocks go oldest first, from everybody. Old ones go
 // one to a peer while there are enough of them, since each peer must read the whole block.
-func (f *Fetcher) choose(now env.Time, s *source, live bool) (best *transfer) {
-	for _, t := range f.transfers {
-		if t.live(now) != live || t.open() == 0 || t.sole != nil && t.sole != s.peer || t.exhausted(s.peer, now) {
+func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
+	for _, t := range among {
+		common := s.helper && now-t.Born >= commonAfter
+		if t.open() == 0 || t.sole != nil && t.sole != s.peer || !common && !slices.Contains(t.holders, s.peer) || t.exhausted(s.peer, now) {
 			continue
 		}
-		if common := s.helper && now-t.Born >= commonAfter; !common && !slices.Contains(t.holders, s.peer) {
-			continue
-		}
-		if live || t == s.current {
+		if t.live(now) || t == s.current {
 			return t
 		}
 		if best == nil || t.pending < best.pending {

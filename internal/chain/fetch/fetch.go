@@ -49,6 +49,9 @@ func (t *Target) Offer(p *peer.Peer, e *env.Env) {
 	}
 }
 
+// Holders returns the peers that have claimed the block.
+func (t *Target) Holders() []*peer.Peer { return t.holders }
+
 // Offered reports whether any peer has claimed the block.
 func (t *Target) Offered() bool { return len(t.holders) > 0 }
 
@@ -92,7 +95,7 @@ func New(c Config) *Fetcher {
 // Start begins a transfer, which ends with Fetched, Failed or Cancel.
 func (f *Fetcher) Start(t *Target) {
 	f.transfers = append(f.transfers, newTransfer(t))
-	f.timer.Within(0)
+	f.timer.Within(reviewSoon)
 }
 
 // Cancel ends a transfer in silence.
@@ -125,7 +128,7 @@ func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
 	f.pace.arrived(now, len(m.Data))
 	f.Env.Add("fetched_bytes", len(m.Data))
 	if s := f.source(from); s != nil && s.arrived(now, t, index, now < f.pushedUntil) {
-		f.timer.Within(0)
+		f.timer.Within(reviewSoon)
 	}
 	if t.have == t.layout.Data {
 		f.rebuild(t)
@@ -138,7 +141,7 @@ func (f *Fetcher) Lack(from *peer.Peer, m *wire.Lack) {
 	if t == nil || s == nil || !s.refused(f.Env.Now(), t, m.Busy) {
 		return
 	}
-	f.timer.Within(0)
+	f.timer.Within(reviewSoon)
 }
 
 func (f *Fetcher) transfer(ref block.Ref) *transfer {
@@ -186,7 +189,7 @@ func (f *Fetcher) rebuild(t *transfer) {
 				if liar := t.spoil(); liar != nil {
 					f.forged(t, liar)
 				}
-				f.timer.Within(0)
+				f.timer.Within(reviewSoon)
 				return
 			}
 			for _, liar := range t.liars(body) {

@@ -48,6 +48,7 @@ type Server struct {
 	reading      map[block.Ref][]func([]byte)
 	readingBytes int
 	clients      map[*peer.Peer]*client
+	rations      []ration // oldest first
 	repair       env.Bucket
 	guests       [wire.Classes]guests
 }
@@ -100,6 +101,8 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	case class == wire.Repair && !inMemory:
 		s.busy(from, m, "drop_pull_not_in_memory")
 		s.WithBody(h, m.Block, func([]byte) {})
+	case !s.withinRation(from, c, m.Block, bytes, layout.Size):
+		s.busy(from, m, "drop_pull_ration")
 	case class == wire.Repair && !s.repair.Take(now, float64(bytes), up*repairShare, max(up*repairShare, anyLink)):
 		s.busy(from, m, "drop_pull_repair_limit")
 	default:
@@ -180,8 +183,9 @@ const (
 
 // client is what is kept about a peer that pulls.
 type client struct {
-	rate   env.Bucket
-	quotas []quota // oldest first
+	rate, credit env.Bucket
+	barredUntil  env.Time
+	quotas       []quota // oldest first
 }
 
 type quota struct {

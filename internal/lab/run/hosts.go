@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -78,35 +76,6 @@ func (l layout) clocks() []netip.AddrPort {
 
 // ports returns how many ports a machine needs.
 func (l layout) ports() int { return 1 + (l.Nodes+len(l.Hosts)-1)/len(l.Hosts) }
-
-// checkPorts fails unless this machine's ports exist and are free.
-func (l layout) checkPorts() error {
-	last := l.BasePort + l.ports() - 1
-	if l.BasePort < 1 || last > math.MaxUint16 {
-		return fmt.Errorf("ports %d to %d are needed: choose another --base-port", l.BasePort, last)
-	}
-	for port := l.BasePort; port <= last; port++ {
-		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(l.bind(netip.AddrPortFrom(l.Hosts[l.Self], uint16(port)))))
-		if err != nil {
-			return fmt.Errorf("ports %d to %d are needed: %w", l.BasePort, last, err)
-		}
-		conn.Close()
-	}
-	return nil
-}
-
-// freeBasePort finds a free range below the ports that the kernel hands out by itself, so that a
-// killed node finds its port still free. Ranges are aligned, so a lab's clock port guards its range.
-func (l layout) freeBasePort() (port int, err error) {
-	const first, width, ranges = 16384, 512, 32
-	for _, i := range rand.Perm(ranges) {
-		l.BasePort = first + i*width
-		if err = l.checkPorts(); err == nil {
-			return l.BasePort, nil
-		}
-	}
-	return 0, err
-}
 
 // ResolveHosts reads a list of names or addresses, separated by commas or white space, from the
 // argument itself or from the file that it names after an @.

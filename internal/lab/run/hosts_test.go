@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/clock"
 )
 
 func TestEveryNodeHasOneMachineAndOneAddress(t *testing.T) {
@@ -28,6 +31,30 @@ func TestEveryNodeHasOneMachineAndOneAddress(t *testing.T) {
 		if node, known := d.Node(stranger); known {
 			t.Errorf("%v is taken for node %d", stranger, node)
 		}
+	}
+}
+
+func TestLabsThatStartTogetherGetDifferentPorts(t *testing.T) {
+	var labs [6]Lab
+	var claims sync.WaitGroup
+	for i := range labs {
+		l := &labs[i]
+		l.clock, l.layout = clock.New(time.Now()), layout{Hosts: []netip.Addr{netip.MustParseAddr("127.0.0.1")}, Nodes: 50}
+		claims.Go(func() {
+			if err := l.claimPorts(); err != nil {
+				t.Error(err)
+				return
+			}
+			t.Cleanup(func() { l.sync.Close() })
+		})
+	}
+	claims.Wait()
+	bases := map[int]bool{}
+	for i := range labs {
+		bases[labs[i].layout.BasePort] = true
+	}
+	if len(bases) != len(labs) {
+		t.Errorf("%d labs took the ranges at %v", len(labs), bases)
 	}
 }
 

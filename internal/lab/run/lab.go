@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/durable"
@@ -61,9 +60,8 @@ type Span struct {
 
 const (
 	// ipOverhead is the most that IP and UDP add to a real packet.
-	ipOverhead   = 48
-	maxHostMTU   = 65535
-	portPatience = 3 * time.Second
+	ipOverhead = 48
+	maxHostMTU = 65535
 	// resumeGrace is how long after a run's end a crashed machine's data waits for its lab to come back.
 	resumeGrace = 5 * time.Minute
 	// unknown is the origin of a run on one machine until its nodes are ready.
@@ -146,28 +144,6 @@ func refuse(p *plan.Plan, o *Options) error {
 	case span.KeepWarm != 0 && span.KeepWarm < time.Second:
 		return errors.New("--keep-warm must be at least 1s")
 	}
-	return nil
-}
-
-// claimPorts comes before all else, so that a command started twice cannot touch the first one's data.
-func (l *Lab) claimPorts() (err error) {
-	if l.layout.BasePort == 0 {
-		l.layout.BasePort, err = l.layout.freeBasePort()
-	} else {
-		// The nodes of a lab that has just crashed may still be on their way out.
-		deadline := time.Now().Add(portPatience)
-		for err = l.layout.checkPorts(); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); err = l.layout.checkPorts() {
-			time.Sleep(retryEvery)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	clocks := l.layout.clocks()
-	if l.sync, err = clock.Listen(l.clock, l.layout.bind(clocks[l.layout.Self]), clocks, l.layout.Self); err != nil {
-		return err
-	}
-	go l.sync.Serve() // until Close
 	return nil
 }
 

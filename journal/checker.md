@@ -84,10 +84,12 @@ only the nodes that it picks. A vote that the driver never offered to a healthy 
 
 ## Readings that were wrong
 
-Random fault schedules showed three reports that no node could have avoided:
+Random fault schedules showed four reports that no node could have avoided:
 
 - A joiner counted towards a small network's size from its start, even while it could reach no
   bootstrap node. The producer cannot know of such a node. It now counts from when it could first connect.
 - A reused number was judged at the time of the first publish call. When that call died with the disk
   and was repeated, the disk that mattered was the later one. It is now judged when the block was saved.
 - A copy that turned out to be rotten at the end still counted as a source for other nodes.
+- Two nodes on one side of a partition counted as connected although one had started with an empty disk
+  and no bootstrap node had been in reach of both since. They now need one in common for 2 s.

@@ -7,12 +7,15 @@ import (
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
 const (
 	// maxNeighbours bounds the announcements of one block within the neighbourhood.
 	maxNeighbours = 128
+	// Beyond this share of the uplink, as with many small blocks a second, only a few neighbours are told.
+	announceShare, leastAnnounce = 0.02, 16 << 10
 	// farAnnouncements go to contacts outside it. They carry a block whose push has failed.
 	farAnnouncements = 4
 
@@ -65,6 +68,10 @@ func (c *Chain) announce(ref block.Ref, late bool) {
 	have, near := &wire.Have{Block: ref, Late: late}, c.neighbours()
 	if len(near) > maxNeighbours {
 		near = c.sample(near, maxNeighbours, nil)
+	}
+	up, _ := c.Uplink.Rates()
+	if rate := max(up*announceShare, leastAnnounce); !c.budgets.announced.Take(c.Env.Now(), float64(len(near)*uplink.WireSize(have)), rate, rate) {
+		near = c.sample(near, farAnnouncements, nil)
 	}
 	for _, p := range near {
 		c.Uplink.Send(p, wire.Control, have)

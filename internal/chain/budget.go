@@ -19,8 +19,8 @@ const (
 )
 
 type budgets struct {
-	peers  map[*peer.Peer]*budget
-	shared env.Bucket
+	peers             map[*peer.Peer]*budget
+	shared, announced env.Bucket
 }
 
 // budget is what one peer has made this node send, and the heads that it has made it compare.

@@ -236,7 +236,7 @@ func (c *Chain) keepHouse() {
 		change = floors
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
-	if now-c.pruned >= pruneEvery && (c.readiness.why == "" || c.saver.failing()) {
+	if now-c.pruned >= pruneEvery {
 		keep := c.unconfirmed()
 		c.pruned, change = now, func() error { return c.Store.Prune(now, keep...) }
 	}

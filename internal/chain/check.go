@@ -168,9 +168,7 @@ func (c *Chain) runClaims(k *check, retry bool) {
 		if l.owes(l.floor, claim.head.Top) {
 			return l.unlisted
 		}
-		// Own conflicts count too: the next block has to follow the longer branch.
-		met := l.through >= claim.head.Top && (l.key != c.self || len(c.missing(l, 0, claim.head.Top)) == 0)
-		return l.unlisted || met || claim.barren >= refuteAfter && l.poll == nil
+		return l.unlisted || l.through >= claim.head.Top || claim.barren >= refuteAfter && l.poll == nil
 	})
 	for i := range k.claims {
 		claim := &k.claims[i]

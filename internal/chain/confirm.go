@@ -79,6 +79,9 @@ func (c *Chain) awaitReceipts(h *block.Header, body []byte, report func(Progress
 func (c *Chain) requestReceipts(b *pending) {
 	contacts, need := c.contacts(), c.witnessesNeeded()
 	confirm := b.confirm
+	if l := c.log(c.self); l != nil && b.header.Seq <= l.through {
+		confirm.Linked = c.linked(l, b.header)
+	}
 	confirm.Relay = len(c.sample(contacts, need, (*peer.Peer).Suspect)) < need
 	for _, p := range c.sample(contacts, need+spareWitnesses-len(b.witnesses), func(p *peer.Peer) bool {
 		return !confirm.Relay && slices.Contains(b.witnesses, p.Key)
@@ -176,9 +179,10 @@ func (c *Chain) resumeUnconfirmed() {
 	}
 }
 
-// unconfirmed returns the place after which this node's own blocks must not be pruned.
+// unconfirmed returns the place after which this node's own blocks must not be pruned. Until the
+// node is ready, it has not asked again about those of an earlier run.
 func (c *Chain) unconfirmed() []store.Position {
-	if p := &c.publisher; len(p.pending) > 0 {
+	if p := &c.publisher; len(p.pending) > 0 || c.readiness.why != "" && c.log(c.self) != nil {
 		return []store.Position{{Producer: c.self, Seq: p.confirmed}}
 	}
 	return nil

@@ -157,18 +157,16 @@ func (c *Chain) head(l *log) wire.Head {
 	}
 }
 
-// whole reports whether a held block's predecessors are held too, back to the floor, each in the
-// version that its successor names.
-func (c *Chain) whole(l *log, h *block.Header) bool {
-	if h.Seq > l.through {
-		return false
-	}
+// linked returns the number down to which a held block's predecessors are held in the versions that
+// their successors name. It is zero if no named version is missing.
+func (c *Chain) linked(l *log, h *block.Header) uint64 {
 	broken := c.Store.MissingNamed(l.key)
-	if len(broken) == 0 {
-		return true
+	for len(broken) > 0 && h.Seq > max(broken[0].Seq, l.floor) {
+		before := c.Store.Find(l.key, h.Seq-1, h.Prev)
+		if before == nil {
+			return h.Seq
+		}
+		h = before
 	}
-	for h != nil && h.Seq > max(broken[0].Seq, l.floor) {
-		h = c.Store.Find(l.key, h.Seq-1, h.Prev)
-	}
-	return h != nil
+	return 0
 }

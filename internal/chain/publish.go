@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
@@ -29,9 +28,6 @@ const (
 	maxDraftBytes = 64 << 20
 	// maxEncoding bounds the drafts whose shreds, several times their size, are in memory.
 	maxEncoding = 3
-	// holeWait is how long peers get to supply a missing block of this node's key, below ones that
-	// it holds, before the number is used again.
-	holeWait = 5 * time.Second
 )
 
 // Progress is one step of a publish. Either Err is set and nothing was published, or the block is
@@ -205,49 +201,4 @@ func (c *Chain) originate(l *log, d *draft, h *block.Header) {
 			c.awaitReceipts(h, d.body, d.report)
 		},
 	})
-}
-
-// tip returns the block that this node's next must follow: the highest one with an unbroken line of
-// predecessors. Blocks above a hole that nobody can fill are left behind, as a branch.
-func (c *Chain) tip(l *log) store.Position {
-	var at uint64
-	last := c.publisher.last
-	if last != nil {
-		at = last.Seq
-	}
-	for seq := l.through; seq >= l.floor && seq > at; seq-- {
-		for _, h := range slices.Backward(c.Store.Versions(l.key, seq)) {
-			if c.whole(l, h) {
-				return store.Position{Producer: l.key, Seq: seq, Hash: h.Hash}
-			}
-		}
-	}
-	if last != nil && at+1 >= l.floor {
-		return store.Position{Producer: l.key, Seq: at, Hash: last.Hash}
-	}
-	if latest := c.Store.Latest(l.key); latest != nil && latest.Seq+1 == l.floor {
-		return store.Position{Producer: l.key, Seq: latest.Seq, Hash: latest.Hash}
-	}
-	if l.newFloor != nil {
-		return l.newFloor.Position
-	}
-	return c.Store.Base(l.key)
-}
-
-// noteForeign notes that peers have changed a log, which matters if it is this node's own.
-func (c *Chain) noteForeign(l *log) {
-	if l.key == c.self {
-		c.publisher.foreign = c.Env.Now()
-	}
-}
-
-// seekingPlace reports whether peers may serve the number that this node would use next.
-func (c *Chain) seekingPlace() bool {
-	l, p := c.log(c.self), &c.publisher
-	if l == nil || l.retired != nil || len(l.wants) == 0 && p.last != nil && p.last.Seq == l.top {
-		return false
-	}
-	tip := c.tip(l).Seq
-	return l.owes(tip+1, maxSeq) ||
-		l.top > tip && (l.poll != nil || c.Env.Now()-max(p.foreign, c.readiness.since) < holeWait)
 }

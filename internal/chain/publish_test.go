@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/chain"
 	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/store/memfs"
+	"github.com/larkcast/larkcast/internal/stream"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
@@ -221,7 +223,7 @@ func TestANumberWhoseBodyNobodyServesIsUsedAgain(t *testing.T) {
 	}
 }
 
-func TestAHoleThatNobodyCanFillIsPublishedOver(t *testing.T) {
+func TestAHoleThatNobodyCanFillIsPublishedOverAndTheBlockAboveItIsKept(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	n, body := w.nodes[0], w.body(100)
 	n.alter = mute
@@ -230,10 +232,18 @@ func TestAHoleThatNobodyCanFillIsPublishedOver(t *testing.T) {
 	n.alter = nil
 	n.restart(memfs.New())
 	w.ready(n)
-	for seq := uint64(1); seq <= 3; seq++ {
+	for _, seq := range []uint64{1, 3, 4} {
 		if h := n.publish(100); h.Seq != seq {
 			t.Fatalf("block %d got number %d", seq, h.Seq)
 		}
+	}
+	w.run(3 * time.Second)
+	var kinds []stream.Kind
+	for _, e := range events(stream.Follow(w.nodes[2].Store, nil)) {
+		kinds = append(kinds, e.Kind)
+	}
+	if want := []stream.Kind{stream.Block, stream.Conflict, stream.Block, stream.Block, stream.Block}; !slices.Equal(kinds, want) {
+		t.Errorf("the stream gave %v", kinds)
 	}
 }
 

@@ -209,7 +209,7 @@ func (c *Chain) waitAlone() time.Duration {
 
 func (c *Chain) becomeReady() {
 	r := &c.readiness
-	// Streams wait for the floors, and a restart inside a partition needs the crowd.
+	// Streams wait for the floors to be on disk.
 	if c.keepHouse(); !c.Store.Begun() || c.saver.failing() {
 		return
 	}

@@ -36,7 +36,7 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 	l.asks = append(l.asks[max(0, len(l.asks)+1-maxAsks):], a)
 	c.answerAsks(l)
 	if m.Relay && c.charge(from, rumourCost) {
-		onward := &wire.Confirm{Block: m.Block, Salt: m.Salt}
+		onward := &wire.Confirm{Block: m.Block, Salt: m.Salt, Linked: m.Linked}
 		for _, p := range c.sample(c.contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from }) {
 			c.Uplink.Send(p, wire.Control, onward)
 		}
@@ -58,7 +58,7 @@ func (c *Chain) vouch(a ask) bool {
 	if h == nil {
 		return false
 	}
-	if l := c.log(h.Producer); l == nil || !c.whole(l, h) {
+	if l := c.log(h.Producer); l == nil || h.Seq > l.through || c.linked(l, h) > a.confirm.Linked {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.

@@ -24,7 +24,10 @@ func init() {
 type Confirm struct {
 	Block block.Ref
 	Salt  uint64 // picks the bytes of the sample
-	Relay bool   // the producer has too few peers: ask yours too, and pass their receipts back
+	// Linked is the number down to which the predecessors must be the versions that are named. Below
+	// it any will do: the producer has had to publish over a block that was lost.
+	Linked uint64
+	Relay  bool // the producer has too few peers: ask yours too, and pass their receipts back
 }
 
 // Sample is bytes of a block's body, which show that a witness has it.
@@ -80,6 +83,7 @@ func (*Fate) Type() Type { return TypeFate }
 func (m *Confirm) code(c *coder) {
 	u64(c, &m.Block)
 	u64(c, &m.Salt)
+	varint(c, &m.Linked)
 	c.flag(&m.Relay)
 }
 

@@ -10,14 +10,15 @@ import (
 
 const (
 	// Recent bodies and those read for catch-up each have this much room, so that neither evicts the
-	// other. One body always fits.
-	shelfBytes  = 24 << 20
+	// other. Two of the largest fit.
+	shelfBytes  = 2 * block.MaxSize
 	shelfBodies = 256
 	// keepRecent outlasts the time in which a block is pulled as live.
 	keepRecent = 8 * time.Second
 	keepRead   = 2 * time.Second
 
-	// Reads under way are limited in number, and together to shelfBytes.
+	// A body used within inUse is not evicted for a read, or peers would take turns to read theirs anew.
+	inUse      = 300 * time.Millisecond
 	maxReads   = 64
 	maxWaiting = 64 // callers for each read
 )
@@ -51,6 +52,15 @@ func (s *shelf) put(now env.Time, ref block.Ref, body []byte) {
 func (s *shelf) remove(i int) {
 	s.bytes -= len(s.bodies[i].body)
 	s.bodies = slices.Delete(s.bodies, i, i+1)
+}
+
+func (s *shelf) usedSince(since env.Time) (bytes int) {
+	for _, c := range s.bodies {
+		if c.used > since {
+			bytes += len(c.body)
+		}
+	}
+	return bytes
 }
 
 func (s *shelf) expire(before env.Time) {
@@ -92,7 +102,7 @@ func (s *Server) WithBody(h *block.Header, ref block.Ref, use func(body []byte))
 		return true
 	}
 	waiting, started := s.reading[ref]
-	if len(waiting) >= maxWaiting || !started && (len(s.reading) >= maxReads || s.readingBytes+int(h.Size) > shelfBytes) {
+	if len(waiting) >= maxWaiting || !started && (len(s.reading) >= maxReads || s.readingBytes+int(h.Size)+s.read.usedSince(s.Env.Now()-inUse) > shelfBytes) {
 		s.Env.Count("drop_read_queue_full")
 		return false
 	}

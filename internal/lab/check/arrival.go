@@ -56,7 +56,9 @@ func (c *checker) sources(v *version) (sources []*node) {
 func (c *checker) owed(v *version, n *node, sources []*node, from time.Duration) bool {
 	by := c.dueBy(v.publish.At)
 	return n != v.producer && n.saves.covers(from, by) && c.connected(v.producer, n, from, by) &&
-		slices.ContainsFunc(sources, func(source *node) bool { return c.connected(source, n, v.publish.At, by) })
+		slices.ContainsFunc(sources, func(source *node) bool {
+			return c.connected(source, n, v.publish.At, by) && c.acquainted(source, n, v.publish.At, by)
+		})
 }
 
 // checkArrival reports whether the pair is missed.

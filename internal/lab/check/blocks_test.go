@@ -170,6 +170,14 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.suffer(fault(scenario.Partition, 8*sec, 20*sec, 6, 7))
 			w.delay(4, 5, 30*sec)
 		}, breaks(check.Late)},
+		{"unless it kept a node with an emptied disk from meeting anyone there", func(w *world) {
+			w.suffer(wipe(scenario.Empty, 6*sec, sec, 5), fault(scenario.Partition, 8*sec, 20*sec, bootstrap))
+			w.refill(5, 30*sec)
+		}, nil},
+		{"which takes only two seconds", func(w *world) {
+			w.suffer(wipe(scenario.Empty, 5*sec, sec, 5), fault(scenario.Partition, 8*sec, 20*sec, bootstrap))
+			w.refill(5, 30*sec)
+		}, breaks(check.Late)},
 		{"nothing is owed to the dead or the mute", func(w *world) {
 			w.suffer(fault(scenario.Kill, 8*sec, 0, 5), fault(scenario.Mute, 0, 0, 6))
 			w.lose(4, 5, 6)

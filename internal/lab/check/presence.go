@@ -120,6 +120,33 @@ func (c *checker) introduced(n *node, bootstrap []int) spans {
 	return known
 }
 
+// meeting is how long two nodes need a common bootstrap node to learn of each other.
+const meeting = 2 * time.Second
+
+// acquainted reports whether two nodes on one side of a partition can know of each other early in the
+// time from first to last. If either has started with an empty disk, a bootstrap node must have been
+// in reach of both since.
+func (c *checker) acquainted(a, b *node, first, last time.Duration) bool {
+	if !c.partitioned(first, last) {
+		return true
+	}
+	since := -plan.Forever
+	for _, action := range slices.Concat(a.History, b.History) {
+		if action.Do == plan.Start && action.Disk == scenario.Empty && action.At <= last {
+			since = max(since, action.At)
+		}
+	}
+	return since == -plan.Forever || slices.ContainsFunc(c.plan.Bootstrap(), func(i int) bool {
+		together := spans{{since, first + settling}}
+		for _, n := range []*node{a, b} {
+			if n.Index != i {
+				together = together.and(c.reaches(n, []int{i}))
+			}
+		}
+		return slices.ContainsFunc(together, func(s span) bool { return s.to-s.from >= meeting })
+	})
+}
+
 // reaches returns the times at which n is online and can talk to one of the others.
 func (c *checker) reaches(n *node, others []int) spans {
 	alone := n.online

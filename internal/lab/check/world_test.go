@@ -181,3 +181,11 @@ func tell(t *testing.T, stories []story) {
 }
 
 func breaks(rules ...check.Rule) []check.Rule { return rules }
+
+// refill gives a node whose disk was emptied the first two blocks at once, and the others at a later time.
+func (w *world) refill(node int, at time.Duration) {
+	w.delay(3, node, at)
+	for _, h := range w.headers[1:3] {
+		w.nodes[node].Saved(8*sec, h)
+	}
+}

@@ -58,6 +58,7 @@ func (w *workers) work(l *lane) {
 		job.Run()
 		if job.Done != nil {
 			w.finished(job.Done)
+			runtime.Gosched() // on one processor the owner would else wait for the whole queue
 		}
 	}
 }

@@ -13,10 +13,10 @@ const (
 	urgentWait  = 4 * time.Millisecond
 	patientWait = 80 * time.Millisecond
 	// fullBatch is a size beyond which a larger batch saves little.
-	fullBatch = 192
+	fullBatch = 384
 	// maxChecks is how many jobs one queue has on workers, and maxUnchecked how many batches wait.
 	maxChecks    = 4
-	maxUnchecked = 64
+	maxUnchecked = 32
 )
 
 // arrival is how a vote came.

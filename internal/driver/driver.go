@@ -23,13 +23,14 @@ type Core interface {
 	Flush() env.Time
 }
 
+// Slack is how long a datagram may wait for others to share its turn. Waking the owner costs as
+// much as handling ten datagrams. One that comes alone does not wait.
+const Slack = 2 * time.Millisecond
+
 // ErrStopped is the answer of a Driver that has been closed.
 var ErrStopped = errors.New("the node has stopped")
 
 const (
-	// slack is how long a datagram may wait for others to share its turn. Waking the owner costs as
-	// much as handling ten datagrams, and a lone one does not wait.
-	slack = 2 * time.Millisecond
 	// maxIncoming is how many datagrams are read before calls and timers get their turn: a full kernel buffer.
 	maxIncoming = 4096
 	// maxOutgoing is how many datagrams are gathered before they go to the socket.
@@ -176,7 +177,7 @@ func (d *Driver) sleep(until env.Time) {
 	d.sleeping = idle
 	d.mu.Unlock()
 	if idle {
-		d.socket.Wait(limit, slack)
+		d.socket.Wait(limit, Slack)
 	} else {
 		runtime.Gosched() // on one processor the workers run only when the owner lets them
 	}

@@ -15,19 +15,19 @@ import (
 //	go test ./internal/lab/sim -run '^$' -bench Cost -count 3 -cpu 2
 const (
 	// wakeCost is how long after a datagram's arrival an idle owner runs.
-	wakeCost = 60 * time.Microsecond
+	wakeCost = 100 * time.Microsecond
 	// callCost is one system call that sends a run of datagrams to one peer, or reads a turn's.
-	callCost = 3 * time.Microsecond
+	callCost = 4 * time.Microsecond
 	// receiveCost and sendCost are the owner's time for one datagram, which is its cryptography
 	// and half of the protocol's time each.
-	receiveCost = 2400 * time.Nanosecond
-	sendCost    = 1000 * time.Nanosecond
+	receiveCost = 2800 * time.Nanosecond
+	sendCost    = 1300 * time.Nanosecond
 	// handshakeCost is one side's share of opening a session.
-	handshakeCost = 260 * time.Microsecond
+	handshakeCost = 310 * time.Microsecond
 	// signCost is the owner's time for casting a vote.
-	signCost = 11 * time.Microsecond
+	signCost = 15 * time.Microsecond
 	// syncCost is one fsync on a healthy disk, apart from the time for the bytes.
-	syncCost = 300 * time.Microsecond
+	syncCost = 430 * time.Microsecond
 	// transitCost is a datagram's way through two kernels. It is not measured: it keeps every delay above zero.
 	transitCost = 10 * time.Microsecond
 )
@@ -37,11 +37,11 @@ var jobCosts = [...]struct {
 	fixed   time.Duration
 	perUnit float64
 }{
-	env.Encode:      {20 * time.Microsecond, 4.3},
-	env.Rebuild:     {800 * time.Microsecond, 4.0},
-	env.VerifyVotes: {15 * time.Microsecond, 13_000},
-	env.Read:        {10 * time.Microsecond, 0.8},
-	env.Write:       {10 * time.Microsecond, 0.7},
+	env.Encode:      {20 * time.Microsecond, 4.5},
+	env.Rebuild:     {3 * time.Microsecond, 2.5},
+	env.VerifyVotes: {20 * time.Microsecond, 16_000},
+	env.Read:        {10 * time.Microsecond, 1.1},
+	env.Write:       {10 * time.Microsecond, 1.0},
 }
 
 func jobCost(work env.Work, units int) time.Duration {

@@ -113,9 +113,11 @@ func (p *process) turn() {
 	p.socket.fill(h.now, false)
 	for _, waiting := range p.socket.waiting {
 		p.busy += receiveCost
-		p.core.Receive(h.world.datagram(waiting))
+		d := h.world.datagram(waiting.value)
+		d.Waited = h.now - waiting.at
+		p.core.Receive(d)
 	}
-	p.socket.empty()
+	p.socket.empty(h.now)
 	// Most turns only move datagrams, and can leave the slower-moving parts out of the cache.
 	eventful := !p.ready || p.deadline <= h.now || p.finished.next() <= h.now
 	for p.finished.next() <= h.now {
@@ -213,10 +215,8 @@ func (p *process) beginWrite() {
 // counts returns the core's counters and the socket's.
 func (p *process) counts() map[env.Counter]uint64 {
 	counts := p.env.Counts()
-	for name, n := range map[env.Counter]uint64{"drop_kernel": p.socket.kernelDrops, "drop_receive_queue": p.socket.queueDrops} {
-		if n > 0 {
-			counts[name] += n
-		}
+	if p.socket.drops > 0 {
+		counts["drop_kernel"] += p.socket.drops
 	}
 	return counts
 }

@@ -3,11 +3,12 @@ package sim
 import (
 	"time"
 
+	"github.com/larkcast/larkcast/internal/driver"
 	"github.com/larkcast/larkcast/internal/env"
 )
 
 const (
-	// maxWaiting is how many datagrams wait for a busy core: the real driver's queue.
+	// maxWaiting is how many datagrams wait for a busy core: about what the buffer that a node asks for holds.
 	maxWaiting = 4096
 	// kernelBuffer is all that holds datagrams for a paused process: Linux's default, in bytes.
 	kernelBuffer = 208 << 10
@@ -17,11 +18,14 @@ const (
 
 // socket holds the datagrams that have passed the link, until the core reads them.
 type socket struct {
-	coming  line[packet] // by the time at which they leave the downlink
-	waiting []packet
-	bytes   int // of waiting, as the kernel counts them
+	coming  line[packet]    // by the time at which they leave the downlink
+	waiting []entry[packet] // with the times at which they came
+	bytes   int             // of waiting, as the kernel counts them
 
-	kernelDrops, queueDrops uint64
+	// read is the last turn that had datagrams. If it came soon after another, they wake nobody until deafUntil.
+	read, deafUntil time.Duration
+
+	drops uint64
 }
 
 func (s *socket) expect(at time.Duration, p packet) { s.coming.push(entry[packet]{at: at, value: p}) }
@@ -31,19 +35,17 @@ func (s *socket) next() time.Duration {
 	if len(s.waiting) > 0 {
 		return 0
 	}
-	return min(s.coming.next(), env.Never-wakeCost) + wakeCost
+	return max(s.deafUntil, min(s.coming.next(), env.Never-wakeCost)) + wakeCost
 }
 
 // fill moves the datagrams that have come by now into the buffer. Nothing was read since the last
 // call, so it drops the same ones as a buffer that took each as it came.
 func (s *socket) fill(now time.Duration, paused bool) {
 	for s.coming.next() <= now {
-		p := s.coming.pop().value
-		switch size := int(p.size) + kernelOverhead; {
-		case paused && s.bytes+size > kernelBuffer:
-			s.kernelDrops++
-		case len(s.waiting) == maxWaiting:
-			s.queueDrops++
+		p := s.coming.pop()
+		switch size := int(p.value.size) + kernelOverhead; {
+		case paused && s.bytes+size > kernelBuffer, len(s.waiting) == maxWaiting:
+			s.drops++
 		default:
 			s.waiting, s.bytes = append(s.waiting, p), s.bytes+size
 		}
@@ -51,7 +53,14 @@ func (s *socket) fill(now time.Duration, paused bool) {
 }
 
 // empty forgets the waiting datagrams, once they have been read.
-func (s *socket) empty() {
+func (s *socket) empty(now time.Duration) {
+	if s.deafUntil = 0; len(s.waiting) == 0 {
+		return
+	}
+	if now-s.read < driver.Slack*3/2 {
+		s.deafUntil = now + driver.Slack
+	}
+	s.read = now
 	clear(s.waiting)
 	s.waiting, s.bytes = s.waiting[:0], 0
 }

@@ -25,4 +25,4 @@ the bytes that a real node sends.
 because API readers fetch bodies without passing through the core's owner.
 
 **Wrong guess.** We expected the core's own work to dominate a real node's CPU. The first profile had it
-at about a seventh; wake-ups and system calls were half. See `lean.md`.
+at about a seventh; wake-ups and system calls were two fifths. See `lean.md`.

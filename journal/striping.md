@@ -37,8 +37,8 @@ grows with the time so far, and a node whose downlink is half full does not ask:
 **How to ask.** The design has receivers ask for more without saying how. Naming stripes needs to know
 who holds them. Instead a receiver raises one number, the stripe up to which it wants the push. Each
 stripe has one last-hop relay, so nothing comes twice, and the request stands for stripes that the
-relay gets later. Receivers carry the lesson into the next block, which is why 20% mute nodes cost
-one or two slow blocks and then little.
+relay gets later. Receivers carry the lesson into the next block, so with 20% mute nodes (1,000 nodes)
+the first block had a p95 of 0.92 s and the other nine 0.38 to 0.67 s.
 
 **Stripe length.** 8 and 16 tie. 16 halves the manifests and system calls.
 

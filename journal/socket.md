@@ -48,5 +48,4 @@ again arrives as a run, so a home node will lie between the first row and the la
 tell nothing until a later packet gets through. Both count a joined run as one packet.
 
 A full send buffer is waited for, up to 10 ms, and then counted. The caller is the core's owner, so an
-interface that is stuck must not stop the node. No test reaches this path, or the one for an interface that
-refuses GSO: loopback does neither.
+interface that is stuck must not stop the node. No test reaches this path, since loopback never fills.

@@ -165,7 +165,8 @@ func (c *Chain) runClaims(k *check, retry bool) {
 	asked := false
 	k.claims = slices.DeleteFunc(k.claims, func(claim claim) bool {
 		l := claim.log
-		if l.owes(l.floor, claim.head.Top) {
+		switch {
+		case l.owes(l.floor, claim.head.Top):
 			return l.unlisted
 		}
 		return l.unlisted || l.through >= claim.head.Top || claim.barren >= refuteAfter && l.poll == nil
@@ -173,14 +174,15 @@ func (c *Chain) runClaims(k *check, retry bool) {
 	for i := range k.claims {
 		claim := &k.claims[i]
 		l := claim.log
-		if l.owes(l.floor, claim.head.Top) {
+		switch {
+		case l.owes(l.floor, claim.head.Top):
 			claim.barren = 0
 			if next := l.through + 1; claim.head.Start > next {
 				c.inquire(l, next, k.peer)
 			}
-		} else if retry && c.pursue(l, k.peer, claim.head) {
+		case retry && c.pursue(l, k.peer, claim.head):
 			asked = true
-		} else if retry && l.poll == nil && claim.head.Start <= l.through+1 {
+		case retry && l.poll == nil && claim.head.Start <= l.through+1:
 			claim.barren++ // there is nothing to ask for that this node would take
 		}
 	}

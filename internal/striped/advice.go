@@ -66,7 +66,7 @@ func (f *flight) learn() {
 			sent, arrived = sent+f.parts.Whole(i).Count(), arrived+s.Have.Count()
 		}
 	}
-	a := &f.strategy.advice
+	a := &f.advice
 	loss := 1 - float64(arrived)/float64(max(1, sent))
 	switch {
 	case loss > overflowLoss:

@@ -78,7 +78,7 @@ func (f *flight) check() {
 	if f.shortfall == 0 && f.tailSeen {
 		f.shortfall = missing
 	}
-	if !(f.Pull && f.pull(missing)) && f.AskMore {
+	if pulled := f.Pull && f.pull(missing); !pulled && f.AskMore {
 		f.askMore(missing)
 	}
 }

@@ -11,7 +11,7 @@ func TestAnUnknownKeyIsShownBesideTheKeysOfItsTable(t *testing.T) {
 		} `toml:"link"`
 	}
 	for text, want := range map[string]string{
-		"title = 'x'":         `unknown key "title": remove it, or use one of name, link`,
+		"title = 'x'":        `unknown key "title": remove it, or use one of name, link`,
 		"[[link]]\ndown = 1": `unknown key "link.down": remove it, or use one of up`,
 	} {
 		if err := Decode([]byte(text), new(file)); err == nil || err.Error() != want {

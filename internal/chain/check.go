@@ -165,8 +165,7 @@ func (c *Chain) runClaims(k *check, retry bool) {
 	asked := false
 	k.claims = slices.DeleteFunc(k.claims, func(claim claim) bool {
 		l := claim.log
-		switch {
-		case l.owes(l.floor, claim.head.Top):
+		if l.owes(l.floor, claim.head.Top) {
 			return l.unlisted
 		}
 		return l.unlisted || l.through >= claim.head.Top || claim.barren >= refuteAfter && l.poll == nil

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// app is an application that commits each event together with its cursor.
+type app struct {
+	c      *cluster
+	log    *appLog
+	cursor string
+	last   map[int]uint64 // guarded by the recorder
+}
+
+func (c *cluster) newApp(name string, home int) *app {
+	a := &app{c: c, log: &appLog{Name: name, Home: home}, last: map[int]uint64{}}
+	c.edit(func(r *record) { r.Apps = append(r.Apps, a.log) })
+	return a
+}
+
+// commit records an event, and reports whether the stream can go on. The body is that of a block.
+func (a *app) commit(n *node, m message, body func(blockID) answer) bool {
+	if m.Event == "open" {
+		return true
+	}
+	if m.Event == "start" {
+		a.cursor = m.Cursor
+		return true
+	}
+	e := event{blockID: blockID{a.c.byKey[m.Producer], max(m.Seq, m.First), m.Hash}, Kind: m.Event, Node: n.index, At: a.c.now(), ID: m.ID, Hashes: m.Hashes}
+	if m.Event == "block" {
+		switch got := body(e.blockID); got.status {
+		case http.StatusOK:
+			e.BodyHash, e.Size = digest(got.body), m.Size
+		case 0, http.StatusServiceUnavailable:
+			return false
+		default:
+			e.Kind = "denied"
+		}
+	}
+	a.c.edit(func(*record) {
+		a.log.Events = append(a.log.Events, e)
+		if e.Kind == "block" {
+			a.last[e.Producer] = e.Seq
+		}
+	})
+	if e.Kind == "gap" || e.Kind == "denied" {
+		pause(a.c.ctx, 1000)
+		return false
+	}
+	a.cursor = m.Cursor
+	return true
+}
+
+// visit follows one node over one connection.
+func (a *app) visit(ctx context.Context, n *node, byHeader bool) {
+	path, header := "/v1/events/blocks", ""
+	if byHeader {
+		header = a.cursor
+	} else if a.cursor != "" {
+		path += "?after=" + a.cursor
+	}
+	n.listen(ctx, path, header, func(m message) bool { return a.commit(n, m, n.fetch) })
+}
+
+// visitByCommand follows one node with `larkcast follow`, which is killed when the context ends.
+func (a *app) visitByCommand(ctx context.Context, n *node) {
+	out := filepath.Join(a.c.dir, "out")
+	cmd := n.larkcast(ctx, "follow", "--after", a.cursor, "--out", out)
+	pipe, err := cmd.StdoutPipe()
+	must(err)
+	if cmd.Start() != nil {
+		return // The context has ended.
+	}
+	for lines := bufio.NewScanner(pipe); lines.Scan(); {
+		var m message
+		if json.Unmarshal(lines.Bytes(), &m) != nil {
+			break // The kill cut this line short.
+		}
+		a.commit(n, m, func(blockID) answer {
+			path := filepath.Join(out, fmt.Sprintf("%s-%d", m.Producer, m.Seq))
+			defer os.Remove(path)
+			body, _ := os.ReadFile(path) // A missing file has the wrong hash.
+			return answer{status: http.StatusOK, body: body}
+		})
+	}
+	_ = cmd.Wait() // It ends by the kill, or with its node.
+}
+
+// stay follows one node across its restarts.
+func (a *app) stay(ctx context.Context, n *node) {
+	for ok := true; ok; ok = pause(ctx, 50) {
+		a.visit(ctx, n, n.index%2 == 0)
+	}
+}
+
+// rove moves to a random node every second or so.
+func (a *app) rove(ctx context.Context, rng *rand.Rand, byCommand bool) {
+	a.cursor = origin
+	for pause(ctx, 20) {
+		n := a.c.nodes[rng.IntN(len(a.c.nodes))]
+		visit, cancel := context.WithTimeout(ctx, time.Duration(200+rng.IntN(1500))*time.Millisecond)
+		if byCommand {
+			a.visitByCommand(visit, n)
+		} else {
+			a.visit(visit, n, rng.IntN(2) == 0)
+		}
+		cancel()
+	}
+}
+
+// heads returns each producer's last confirmed number.
+func (c *cluster) heads() map[int]uint64 {
+	heads := map[int]uint64{}
+	c.edit(func(r *record) {
+		for _, a := range r.Attempts {
+			if a.Status == http.StatusOK {
+				heads[a.Producer] = max(heads[a.Producer], a.Seq)
+			}
+		}
+	})
+	return heads
+}
+
+// await waits until the application has the heads, and records whether it got them in time.
+func (a *app) await(heads map[int]uint64) {
+	a.c.eventually(2, a.log.Name+" catches up", func() any {
+		lacks := maps.Clone(heads)
+		a.c.edit(func(*record) { maps.DeleteFunc(lacks, func(p int, seq uint64) bool { return a.last[p] >= seq }) })
+		return lacks
+	}, map[int]uint64{})
+}
+
+// settle waits until every node has delivered all that is confirmed now.
+func (c *cluster) settle() {
+	heads := c.heads()
+	c.each(func(n *node) {
+		n.awaitReady()
+		c.residents[n.index].await(heads)
+	})
+}
+
+// replay reads a node's whole history as a new application, from the cursor or with none.
+func (c *cluster) replay(n *node, why, cursor string) {
+	a := c.newApp(fmt.Sprintf("the replay of %v %s", n, why), -1)
+	a.cursor = cursor
+	a.log.Partial = true // it ends while blocks may still come, so the wait below checks its end
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	go a.stay(ctx, n)
+	a.await(c.heads())
+}

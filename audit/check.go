@@ -1,0 +1,197 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// reach is promise 2's time for a block to get to a node that is up and connected.
+	reach = 10 * time.Second
+	// recovery is how long the audit lets a node take to catch up and work again. The promises name no time.
+	recovery = 30 * time.Second
+)
+
+// violation is a broken promise. Promise 0 stands for the interfaces and the manual.
+type violation struct {
+	Promise      int
+	Rule, Detail string
+}
+
+// verdict is the result of a check. Checked counts the cases of each kind, to show that none was empty.
+type verdict struct {
+	Violations []violation
+	Checked    map[string]int
+}
+
+type place struct {
+	producer int
+	seq      uint64
+}
+
+// checker judges one record.
+type checker struct {
+	*record
+	verdict
+	offered   map[blockID]attempt // the first attempt that may have been taken
+	confirmed map[blockID]attempt // the first that was confirmed
+	versions  map[place][]string  // hashes known to have been taken
+}
+
+func check(rec *record) verdict {
+	c := &checker{
+		record: rec, verdict: verdict{Checked: map[string]int{}},
+		offered: map[blockID]attempt{}, confirmed: map[blockID]attempt{}, versions: map[place][]string{},
+	}
+	c.publishes()
+	conflictIDs := map[place]string{}
+	for _, app := range rec.Apps {
+		c.stream(app, conflictIDs)
+		c.arrivals(app)
+	}
+	c.votes()
+	c.uploads()
+	for _, p := range rec.Probes {
+		c.Checked["probes"]++
+		if p.Got != p.Want {
+			c.fail(p.Promise, "probe", "%s, at %.1f s: got %q, want %q", p.What, p.At.Seconds(), p.Got, p.Want)
+		}
+	}
+	return c.verdict
+}
+
+func (c *checker) fail(promise int, rule, format string, args ...any) {
+	c.Violations = append(c.Violations, violation{promise, rule, fmt.Sprintf(format, args...)})
+}
+
+func (b blockID) String() string {
+	return fmt.Sprintf("block %d of node %d (%.8s)", b.Seq, b.Producer, b.Hash)
+}
+
+// troubled returns the end of the last outage that touches the node in a span, and whether there is one.
+// A cut counts if it parts the node from the other node, or with other < 0 if the node is on its small side.
+func (c *checker) troubled(node, other int, from, to moment) (end moment, found bool) {
+	for _, o := range c.Outages {
+		hit := slices.Contains(o.Nodes, node)
+		if o.Cut {
+			hit = hit != slices.Contains(o.Nodes, other)
+		}
+		if hit && o.From <= to && o.To >= from {
+			end, found = max(end, o.To), true
+		}
+	}
+	return end, found
+}
+
+func (c *checker) publishes() {
+	for _, a := range c.Attempts {
+		c.Checked["publish requests"]++
+		taken := a.Status == http.StatusOK || a.Status == http.StatusGatewayTimeout
+		if _, seen := c.offered[a.blockID]; !seen && (taken || a.Status == 0 || a.Code == "stopping") {
+			c.offered[a.blockID] = a
+		}
+		if at := (place{a.Producer, a.Seq}); taken && !slices.Contains(c.versions[at], a.Hash) {
+			if c.versions[at] = append(c.versions[at], a.Hash); len(c.versions[at]) > 1 && a.Prev == "" {
+				c.fail(1, "number_reused", "%v was taken though other bytes had that number", a.blockID)
+			}
+		}
+		_, hit := c.troubled(a.Producer, -1, a.From-recovery, a.To)
+		_, seen := c.confirmed[a.blockID]
+		switch {
+		case a.Status == http.StatusOK && !seen:
+			c.Checked["confirmed blocks"]++
+			c.confirmed[a.blockID] = a
+		case a.Proper && a.Status != http.StatusOK && (a.Code == "wrong_seq" || !hit):
+			c.fail(1, "refused", "%v at %.1f s was answered %d %s", a.blockID, a.From.Seconds(), a.Status, a.Code)
+		}
+	}
+}
+
+// stream checks promise 3 on one application's log.
+func (c *checker) stream(app *appLog, conflictIDs map[place]string) {
+	last := map[int]blockID{}
+	told := map[place][]string{}
+	for _, e := range app.Events {
+		where := fmt.Sprintf("%s on node %d at %.1f s", app.Name, e.Node, e.At.Seconds())
+		at, before := place{e.Producer, e.Seq}, last[e.Producer]
+		switch e.Kind {
+		case "block":
+			c.Checked["deliveries"]++
+			a, ok := c.offered[e.blockID]
+			if !ok {
+				a, ok = c.offered[blockID{e.Producer, 0, e.Hash}]
+			}
+			switch {
+			case !ok:
+				c.fail(3, "invented", "%s: %v was never published, or was refused", where, e.blockID)
+			case e.BodyHash != e.Hash || e.Size != a.Size:
+				c.fail(3, "corrupt", "%s: %v has other bytes", where, e.blockID)
+			case e.Seq != before.Seq+1:
+				c.fail(3, "order", "%s: %v follows number %d", where, e.blockID, before.Seq)
+			case a.Prev != "" && a.Prev != before.Hash && told[place{e.Producer, before.Seq}] == nil:
+				c.fail(3, "silent_fork", "%s: %v does not follow the cursor, and no conflict came first", where, e.blockID)
+			}
+			last[e.Producer] = e.blockID
+		case "conflict":
+			c.Checked["conflict events"]++
+			told[at] = append(told[at], e.Hashes...)
+			if len(c.versions[at]) < 2 {
+				c.fail(3, "false_conflict", "%s: there is only one %v", where, e.blockID)
+			}
+			if id, ok := conflictIDs[at]; e.ID == "" || ok && id != e.ID {
+				c.fail(3, "conflict_id", "%s: the ID is %q, and elsewhere %q", where, e.ID, id)
+			}
+			conflictIDs[at] = e.ID
+		default:
+			c.fail(3, e.Kind, "%s: %s for %v", where, e.Kind, e.blockID)
+		}
+	}
+	for id := range c.confirmed {
+		at := place{id.Producer, id.Seq}
+		switch passed := id.Seq <= last[id.Producer].Seq; {
+		case !passed && !app.Partial:
+			c.fail(2, "missed", "%s never got %v", app.Name, id)
+		case passed && len(c.versions[at]) > 1 && !slices.Contains(told[at], id.Hash):
+			c.fail(3, "conflict_untold", "%s was never told of the rival %v", app.Name, id)
+		}
+	}
+}
+
+// arrivals checks promise 2's times on the log of an application that never leaves its node.
+func (c *checker) arrivals(app *appLog) {
+	if app.Home < 0 {
+		return
+	}
+	got := map[place]moment{}
+	for _, e := range app.Events {
+		if e.Kind == "block" {
+			got[place{e.Producer, e.Seq}] = e.At
+		}
+	}
+	for id, confirmation := range c.confirmed {
+		at, ok := got[place{id.Producer, id.Seq}]
+		if !ok {
+			continue // stream reports it
+		}
+		// A block counts from its first request, or from its confirmation if its producer was in trouble.
+		published := c.offered[id].From
+		if _, hit := c.troubled(id.Producer, -1, published, confirmation.To); hit {
+			published = confirmation.To
+		}
+		rule, deadline := "late", published+reach
+		for {
+			end, hit := c.troubled(app.Home, id.Producer, published, deadline)
+			if !hit || end+recovery <= deadline {
+				break
+			}
+			rule, deadline = "slow_catch_up", end+recovery
+		}
+		c.Checked["arrivals timed for "+rule]++
+		if at > deadline {
+			c.fail(2, rule, "node %d delivered %v, published at %.1f s, at %.1f s and not by %.1f s",
+				app.Home, id, published.Seconds(), at.Seconds(), deadline.Seconds())
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -139,7 +140,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Network: n.network, Store: n.store, Suite: arithmetic, Crypto: session.Noise(),
 		Bootstrap: addresses, Remembered: datadir.Peers(n.config.DataDir), Alone: resolved && len(addresses) == 0,
-		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
+		NewAddress: strings.HasSuffix(n.config.Listen, ":0"), UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
 		Send: n.driver.Send, OnVote: n.feed.intake(n.driver.Env), Hooks: n.watch.hooks(seam.From(ctx).Hooks),
 	}
 	if validate := n.config.ValidateVote; validate != nil {

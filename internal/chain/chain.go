@@ -42,6 +42,8 @@ type Config struct {
 	Joined func() bool
 	// Alone says that no bootstrap address but the node's own is configured.
 	Alone bool
+	// NewAddress says that the port was picked at this start, so that no peer of an earlier run will call.
+	NewAddress bool
 	// DownCapped says that the downlink's rate was configured, so that catch-up keeps within it.
 	DownCapped bool
 	// Saved, if set, is called for each block once it is on disk.

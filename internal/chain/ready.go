@@ -34,8 +34,8 @@ const (
 	// after coldWait. It waits fewWait if it knows of more nodes than it can reach.
 	coldWait = time.Second
 	fewWait  = 5 * time.Second
-	// A first node waits for callers before it takes itself for the whole network: aloneWait, or
-	// fewWait if the network file names other keys.
+	// A first node waits fewWait for callers before it takes itself for the whole network, since it may
+	// have lost its disk. At a new address, in a network file that names no other key, aloneWait will do.
 	aloneWait = 200 * time.Millisecond
 	// minorityWait is how long blocks that only a minority of peers has may delay readiness.
 	minorityWait = 10 * time.Second
@@ -177,7 +177,9 @@ func (c *Chain) reviewReadiness() {
 	if answered < min(c.crowd, several) {
 		wait = fewWait
 	}
-	if t.promised < several && (t.promised < c.crowd || t.waiting > 0) && now-r.first < wait {
+	// A first node joins through nobody, so its first caller says little about the network's size.
+	expectsMore := t.promised < c.crowd || t.waiting > 0 || c.Alone && !r.located
+	if t.promised < several && expectsMore && now-r.first < wait {
 		return
 	}
 	if t.lost == 0 && !r.located {
@@ -201,7 +203,7 @@ func (c *Chain) idleFor(d time.Duration) bool {
 
 func (c *Chain) waitAlone() time.Duration {
 	other := func(key ident.Key) bool { return key != c.self }
-	if slices.ContainsFunc(c.Network.Producers, other) || slices.ContainsFunc(c.Network.Voters, other) {
+	if !c.NewAddress || slices.ContainsFunc(c.Network.Producers, other) || slices.ContainsFunc(c.Network.Voters, other) {
 		return fewWait
 	}
 	return aloneWait

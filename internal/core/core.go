@@ -35,6 +35,8 @@ type Config struct {
 	Bootstrap, Remembered []netip.AddrPort
 	// Alone says that no bootstrap address but the node's own is configured.
 	Alone bool
+	// NewAddress says that the port was picked at this start, so that no peer of an earlier run will call.
+	NewAddress bool
 	// UpMbit and DownMbit are a hint and a cap. Zero is unknown.
 	UpMbit, DownMbit float64
 	Store            *store.Store
@@ -82,7 +84,7 @@ func New(c Config) *Node {
 	})
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
-		Uplink: n.Uplink, Joined: n.Overlay.Joined, Alone: c.Alone, DownCapped: c.DownMbit > 0, Saved: n.hooks.Saved,
+		Uplink: n.Uplink, Joined: n.Overlay.Joined, Alone: c.Alone, NewAddress: c.NewAddress, DownCapped: c.DownMbit > 0, Saved: n.hooks.Saved,
 	})
 	n.strategy = n.hooks.Strategy(spread.Parts{
 		Env: c.Env, Self: ident.KeyOf(c.Key), Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,

@@ -38,7 +38,6 @@ func (a answer) String() string { return strings.TrimSpace(fmt.Sprint(a.status, 
 type status struct {
 	Notes   []struct{ Code string }
 	Peers   struct{ Connected int }
-	Drops   map[string]int64
 	Traffic struct {
 		Sent map[string]int64 `json:"sent_bytes"`
 	}

@@ -61,11 +61,7 @@ func (c *cluster) measureUploads() {
 	read := func() []sent {
 		all := make([]sent, len(c.nodes))
 		c.each(func(n *node) {
-			st := n.status()
-			s := st.Traffic.Sent
-			if st.Drops["kernel_send"]+st.Drops["send_error"] > 0 {
-				log.Print(n, st.Drops)
-			}
+			s := n.status().Traffic.Sent
 			all[n.index] = sent{Wire: c.wireBytes()[n.index], Live: s["live"], Repair: s["repair"] + s["catch_up"], Other: s["control"] + s["votes"]}
 		})
 		return all

@@ -47,6 +47,23 @@ func TestANodeIsReadyOnlyOnceItHasCaughtUpThroughLoss(t *testing.T) {
 	}
 }
 
+func TestTheNewestBlocksComeBeforeALongCatchUp(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	n := w.nodes[2]
+	n.kill()
+	var old []*block.Header
+	for range 3 {
+		old = append(old, w.history(1, 300, 100)...)
+		w.run(15 * time.Second)
+	}
+	live := w.history(1, 5, 100)
+	n.restart(nil)
+	w.until(10*time.Second, "it has the newest blocks", func() bool { return n.holds(live...) })
+	if n.holds(old[300]) {
+		t.Error("old blocks came first")
+	}
+}
+
 func TestANetworkThatWasAllDownStartsAgainAndHeals(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	headers := w.history(1, 3, 100)

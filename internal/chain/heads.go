@@ -145,6 +145,9 @@ func (c *Chain) pursue(l *log, p *peer.Peer, h wire.Head) bool {
 	if h.Start > l.through+1 {
 		c.inquire(l, l.through+1, p)
 	}
+	if h.Start <= h.Top {
+		c.requestHeaders(l, p, c.newest(l, h.Top), false)
+	}
 	spans := c.missing(l, first, h.Top)
 	if h.Tip != 0 && h.Top >= l.floor && h.Tip != c.fingerprint(l, h.Top) &&
 		!slices.ContainsFunc(atTop, func(w *want) bool { return uint32(w.Ref) == h.Tip }) &&

@@ -33,25 +33,22 @@ func (c *Chain) roomToList(l *log) bool {
 	return len(l.wants) < nextInLine || len(l.wants) < listAhead && len(c.wants) < manyWants
 }
 
-// missing returns the numbers from first to last that the node needs and knows no holder of,
-// followed by those of which it needs another version.
-func (c *Chain) missing(l *log, first, last uint64) (spans []wire.Span) {
+// gaps returns the numbers from first to last that the node needs and knows no holder of.
+func (c *Chain) gaps(l *log, first, last uint64) (spans []wire.Span) {
 	next := l.floor
 	if l.below != 0 {
 		next = min(next, l.below)
 	}
 	next, last = max(next, first), min(last, c.horizon(l))
-	if !c.roomToList(l) {
-		last = min(last, l.through+nextInLine)
-	}
 	skip := func(known store.Range) {
-		if next < known.First && next <= last && len(spans) < maxSpans/2 {
+		if next < known.First && next <= last {
 			spans = append(spans, wire.Span{First: next, Last: min(known.First-1, last)})
 		}
 		next = max(next, known.Last+1)
 	}
 	held := c.Store.Ranges(l.key)
-	for _, w := range l.wants {
+	wants, _ := l.wantsOf(next, last)
+	for _, w := range wants {
 		for ; len(held) > 0 && held[0].First <= w.Header.Seq; held = held[1:] {
 			skip(held[0])
 		}
@@ -62,6 +59,31 @@ func (c *Chain) missing(l *log, first, last uint64) (spans []wire.Span) {
 	for _, r := range append(held, store.Range{First: last + 1, Last: last + 1}) {
 		skip(r)
 	}
+	return spans
+}
+
+// newest returns the highest gaps up to top, as far down as they may be live blocks. A node that is
+// far behind lists from the bottom up, and would come to them too late.
+func (c *Chain) newest(l *log, top uint64) (spans []wire.Span) {
+	left := uint64(maxEntries)
+	for _, s := range slices.Backward(c.gaps(l, max(l.old, l.through+nextInLine)+1, top)) {
+		if left == 0 || len(spans) == maxSpans {
+			break
+		}
+		n := min(left, s.Last-s.First+1)
+		spans, left = append(spans, wire.Span{First: s.Last - n + 1, Last: s.Last}), left-n
+	}
+	return spans
+}
+
+// missing returns the lowest gaps from first to last that there is room for, followed by the numbers
+// of which the node needs another version.
+func (c *Chain) missing(l *log, first, last uint64) []wire.Span {
+	if !c.roomToList(l) {
+		last = min(last, l.through+nextInLine)
+	}
+	spans := c.gaps(l, first, last)
+	spans = spans[:min(len(spans), maxSpans/2)]
 	named := c.Store.MissingNamed(l.key)
 	if r := l.retired; r != nil && r.Seq <= l.through && c.Store.Find(l.key, r.Seq, r.Hash) == nil {
 		named = append(named, store.Position{Seq: r.Seq, Hash: r.Hash})
@@ -168,6 +190,9 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		}
 		if verdict != spread.Wanted {
 			continue
+		}
+		if age >= lateAfter {
+			l.old = max(l.old, h.Seq)
 		}
 		if w.noted == now && !w.Offered() {
 			news = true

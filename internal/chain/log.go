@@ -43,6 +43,7 @@ type log struct {
 	wants     []*want     // by sequence number
 	unserved  []block.Ref // headers whose holders failed to deliver; oldest first
 	fruitless int         // such failures since a block last arrived
+	old       uint64      // the highest number that was overdue when it was listed
 	lead      *peer.Peer  // has more headers to list, once there is room for them
 	poll      *poll
 	polled    env.Time

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
-	"github.com/larkcast/larkcast/internal/chain/fetch"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/store"
 )
@@ -44,7 +43,7 @@ func (c *Chain) saveNext() {
 	if s.writing || s.retry.Active() || len(s.queue) == 0 {
 		return
 	}
-	live := func(w *want) bool { return !w.fetched || now-w.Born < fetch.LiveFor }
+	live := func(w *want) bool { return !w.late() }
 	var (
 		onlyLive = slices.ContainsFunc(s.queue, live)
 		batch    []*want

@@ -56,7 +56,7 @@ func (c *Chain) schedule() {
 		var own [2]queue
 		for _, w := range slices.Clone(l.wants) {
 			kind := 0
-			if now-w.Born >= fetch.LiveFor {
+			if w.late() {
 				kind = 1
 			}
 			if w.fetching || w.fetched {

@@ -177,9 +177,7 @@ func (c *Chain) reviewReadiness() {
 	if answered < min(c.crowd, several) {
 		wait = fewWait
 	}
-	// A first node joins through nobody, so its first caller says little about the network's size.
-	expectsMore := t.promised < c.crowd || t.waiting > 0 || c.Alone && !r.located
-	if t.promised < several && expectsMore && now-r.first < wait {
+	if t.promised < several && (t.promised < c.crowd || t.waiting > 0) && now-r.first < wait {
 		return
 	}
 	if t.lost == 0 && !r.located {

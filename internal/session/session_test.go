@@ -257,8 +257,10 @@ func FuzzOpen(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		w, a, b := connectedPair()
-		w.flying = nil
-		b.receive(a.addr, datagram)
+		w.flying, b.got = nil, nil
+		if b.receive(a.addr, datagram); len(b.got) > 0 {
+			t.Fatalf("a forged or replayed datagram gave the message %+v", b.got[0])
+		}
 		if len(w.flying) > 1 || len(w.flying) == 1 && w.flying[0].Size > len(datagram) {
 			t.Fatal("the answer is larger than the datagram")
 		}

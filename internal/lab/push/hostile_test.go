@@ -143,10 +143,14 @@ func reinject(t *testing.T, delays ...time.Duration) *faults.Outcome {
 
 func TestInflatedHeightsBreakNoPromiseAndReplaysCostNoUpload(t *testing.T) {
 	t.Parallel()
-	if inflated := reinject(t, 0); inflated.Counters["handoffs_repeated"] == 0 || inflated.Counters["drop_handoff_unfounded"] == 0 {
+	calm, inflated := reinject(t), reinject(t, 0)
+	if inflated.Upload.Mean > calm.Upload.Mean*1.2 {
+		t.Errorf("inflated heights raised the upload from %.2f to %.2f", calm.Upload.Mean, inflated.Upload.Mean)
+	}
+	if inflated.Counters["handoffs_repeated"] == 0 || inflated.Counters["drop_handoff_unfounded"] == 0 {
 		t.Errorf("no inflated handoff was refused: %v", inflated.Counters)
 	}
-	if calm, replayed := reinject(t), reinject(t, 7*time.Second); replayed.Upload.Mean > calm.Upload.Mean*1.03 {
+	if replayed := reinject(t, 7*time.Second); replayed.Upload.Mean > calm.Upload.Mean*1.03 {
 		t.Errorf("replays raised the upload from %.2f to %.2f", calm.Upload.Mean, replayed.Upload.Mean)
 	}
 }

@@ -64,8 +64,11 @@ vote-storm, 48 processes on one 32-core machine that other work was also using. 
 | the node's default | 74% | 0 | 100% | 100% | 0.36 s | 1.23 | 20% |
 | 208 KB | 90% | 6,037 | 100% | 100% | 0.42 s | 1.24 | 18% |
 | 208 KB, load average over 74 | 98% | 44,284 | 62% | 97.4% | 3.7 s | 1.63 | 13% |
+| 208 KB, load average 111 | 98% | 37,587 | 70% | 87.4% | never | 1.61 | 12% |
+| 208 KB, once the host was half idle | 73% | 976 | 100% | 100% | 0.33 s | 1.23 | 18% |
 
-The third run broke promise 5, and its blocks took 3.3 s. Its nodes got two thirds of the CPU that the
+The last two ran the same binary. The third and fourth broke promise 5, and their blocks took 3.3 and
+4.0 s at p95. Their nodes got two thirds of the CPU that the
 others used. Shedding goes by a fixed rate and not by the CPU to hand, so a starved node falls behind,
 refuses casts and loses votes at the window's edge, all counted.
 

@@ -109,7 +109,7 @@ func (c *Chain) startTransfers(queues []queue, total load) {
 				w := q.waiting[0]
 				q.active, q.waiting, w.fetching = q.active+1, q.waiting[1:], true
 				total.add(w)
-				c.fetcher.Start(&w.Target)
+				c.fetcher.Start(&w.Target, c.strategy.Collected(w.Ref))
 			}
 		}
 	}

@@ -265,6 +265,7 @@ func (noPush) Originate(*block.Header, *shred.Coded) {}
 func (noPush) Handle(*peer.Peer, wire.Message)       {}
 func (noPush) Announced(*peer.Peer, block.Ref)       {}
 func (noPush) Receiving(block.Ref) bool              { return false }
+func (noPush) Collected(block.Ref) [][]byte          { return nil }
 func (noPush) Busy() bool                            { return false }
 func (noPush) Saved(block.Ref)                       {}
 

@@ -23,6 +23,8 @@ type Strategy interface {
 	// Receiving reports whether a block is arriving, so that fetching it too would be waste.
 	// It is true only for a bounded time after the last new shred.
 	Receiving(ref block.Ref) bool
+	// Collected returns the shreds of a block that have arrived, as Suite.Rebuild takes them, or nil.
+	Collected(ref block.Ref) [][]byte
 	// Busy reports whether any block is arriving, to which catch-up should yield the downlink.
 	Busy() bool
 	// Saved tells that a block is on disk, however it came.

@@ -104,6 +104,13 @@ func (s *strategy) Receiving(ref block.Ref) bool {
 	return f != nil && f.receiving(giveUp)
 }
 
+func (s *strategy) Collected(ref block.Ref) [][]byte {
+	if f := s.flights[ref]; f != nil && f.state == collecting {
+		return f.parts.Shreds()
+	}
+	return nil
+}
+
 func (s *strategy) Busy() bool {
 	for _, f := range s.order {
 		if f.receiving(rateWindow) {

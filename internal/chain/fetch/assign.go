@@ -36,7 +36,7 @@ const (
 func (f *Fetcher) review() {
 	now := f.Env.Now()
 	for _, s := range f.sources {
-		s.expire(now)
+		s.expire(now, len(f.sources))
 	}
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool {
 		return len(s.requests) == 0 && (s.peer.Gone || now-s.used > idleFor)

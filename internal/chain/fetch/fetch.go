@@ -92,9 +92,10 @@ func New(c Config) *Fetcher {
 	return f
 }
 
-// Start begins a transfer, which ends with Fetched, Failed or Cancel.
-func (f *Fetcher) Start(t *Target) {
-	f.transfers = append(f.transfers, newTransfer(t))
+// Start begins a transfer, which ends with Fetched, Failed or Cancel. It builds on the shreds that a
+// push has brought, which are indexed by their number and may be nil.
+func (f *Fetcher) Start(t *Target, pushed [][]byte) {
+	f.transfers = append(f.transfers, newTransfer(t, pushed))
 	f.timer.Within(reviewSoon)
 }
 
@@ -130,7 +131,7 @@ func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
 	if s := f.source(from); s != nil && s.arrived(now, t, index, now < f.pushedUntil) {
 		f.timer.Within(reviewSoon)
 	}
-	if t.have == t.layout.Data {
+	if t.complete() {
 		f.rebuild(t)
 	}
 }
@@ -172,6 +173,9 @@ func (f *Fetcher) forged(t *transfer, p *peer.Peer) {
 // rebuild checks a complete transfer. Chunks carry no proof, so a wrong hash blames nobody in
 // particular: the block is then taken from one peer at a time, and the good copy shows who lied.
 func (f *Fetcher) rebuild(t *transfer) {
+	for _, s := range f.sources {
+		s.withdraw(t)
+	}
 	var (
 		body   []byte
 		ok     bool

@@ -48,6 +48,12 @@ type rig struct {
 // run fetches a block of a given age from holders, and returns once that has ended.
 func run(t *testing.T, age time.Duration, yield bool, holders ...holder) *rig {
 	t.Helper()
+	return resume(t, age, yield, func([]byte) [][]byte { return nil }, holders...)
+}
+
+// resume is run after a push that has brought some shreds of the body.
+func resume(t *testing.T, age time.Duration, yield bool, pushed func([]byte) [][]byte, holders ...holder) *rig {
+	t.Helper()
 	r := &rig{body: make([]byte, 600*block.MaxShred-7), holders: holders}
 	r.env = env.New([32]byte{}, time.Hour, time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) {
 		job.Run()
@@ -69,7 +75,7 @@ func run(t *testing.T, age time.Duration, yield bool, holders ...holder) *rig {
 		r.peers = append(r.peers, new(peer.Peer))
 		r.target.Offer(r.peers[len(r.peers)-1], r.env)
 	}
-	for r.fetcher.Start(r.target); r.outcome == ""; r.env.FireTimers() {
+	for r.fetcher.Start(r.target, pushed(r.body)); r.outcome == ""; r.env.FireTimers() {
 		if r.env.SetClock(r.env.Deadline(), time.Time{}); r.env.Now() > time.Hour+time.Minute {
 			t.Fatal("the transfer never ended")
 		}
@@ -110,6 +116,21 @@ func TestEachChunkIsAskedForOnceAndAgainOnlyIfItWasLost(t *testing.T) {
 	}
 	if r := run(t, 0, false, lossy, lossy, lossy); r.outcome != "fetched" || r.asked != 600+len(lost) {
 		t.Errorf("%s after asking for %d chunks, of which %d were lost", r.outcome, r.asked, len(lost))
+	}
+}
+
+func TestOnlyWhatAPushLeftMissingIsFetchedUnlessItsShredsWereWrong(t *testing.T) {
+	for wrong, want := range map[bool]int{false: 10, true: 610} {
+		r := resume(t, 0, false, func(body []byte) [][]byte {
+			shreds := slices.Clone(suite.Real().Encode(body, 3).Shreds[:900])
+			if clear(shreds[:310]); wrong {
+				shreds[700] = make([]byte, block.MaxShred)
+			}
+			return shreds
+		}, honest)
+		if r.outcome != "fetched" || r.asked != want || r.peers[0].Shunned(r.env.Now()) {
+			t.Errorf("%s after asking for %d chunks, not %d", r.outcome, r.asked, want)
+		}
 	}
 }
 

@@ -18,11 +18,14 @@ const (
 	queueTarget = 40 * time.Millisecond
 	// lossTolerated is the share of chunks that may go missing before loss is taken for congestion.
 	lossTolerated = 0.1
+	// Loss alone does not take all windows together below lossyWindows, or a noisy link would stall.
+	lossyWindows = 192
 	// An answer is waited for this long beyond twice its usual time. Catch-up may stand behind a
 	// whole push in the peer's queue.
-	liveSlack = 250 * time.Millisecond
-	oldSlack  = 600 * time.Millisecond
-	busyRest  = 250 * time.Millisecond
+	liveSlack                   = 250 * time.Millisecond
+	oldSlack                    = 600 * time.Millisecond
+	leastDisorder, mostDisorder = 20 * time.Millisecond, 250 * time.Millisecond
+	busyRest                    = 250 * time.Millisecond
 )
 
 // request is one Pull that has not been answered in full.
@@ -31,7 +34,9 @@ type request struct {
 	indexes  []uint16 // ascending
 	got      int
 	sent     env.Time
-	live     bool
+	// overtaken is when a chunk came that should have followed all of these, or zero.
+	overtaken env.Time
+	live      bool
 	// clean says that the time to its first chunk tells of the queue that this node's requests cause:
 	// no earlier request can have brought that chunk, and no push was arriving.
 	clean bool
@@ -49,6 +54,7 @@ type source struct {
 	flying    int
 	base      time.Duration // the least time to a first chunk
 	delay     time.Duration // and its running mean
+	disorder  time.Duration // how long an overtaken chunk is waited for
 	loss      float64
 	shrunk    env.Time
 	restUntil env.Time
@@ -57,7 +63,7 @@ type source struct {
 }
 
 func newSource(p *peer.Peer, now env.Time) *source {
-	return &source{peer: p, window: firstWindow, growing: true, delay: max(p.RTT, 50*time.Millisecond), used: now}
+	return &source{peer: p, window: firstWindow, growing: true, disorder: leastDisorder, delay: max(p.RTT, 50*time.Millisecond), used: now}
 }
 
 // speed is the chunks a second that the window yields.
@@ -78,6 +84,9 @@ func (s *source) piece(most int, share float64) int {
 
 // due returns when a request is given up on. Each chunk gets a little time, for the slowest links.
 func (s *source) due(r *request) env.Time {
+	if r.overtaken != 0 {
+		return r.overtaken + s.disorder
+	}
 	slack := oldSlack
 	if r.live {
 		slack = liveSlack
@@ -101,13 +110,22 @@ func (s *source) arrived(now env.Time, t *transfer, index int, pushed bool) bool
 	if r.got++; r.got == 1 && r.clean && (r.live || !pushed) {
 		s.timed(now-r.sent, len(r.indexes))
 	}
+	if 2*r.got >= len(r.indexes) {
+		s.failures = 0
+		delete(t.strikes, s.peer)
+	}
+	if r.overtaken != 0 {
+		s.disorder = min(max(s.disorder, 2*(now-r.overtaken)), mostDisorder)
+	}
 	if uint16(index) != r.indexes[len(r.indexes)-1] {
 		return false
 	}
-	// A peer answers the requests for one block in order, so what is still missing of these is lost.
-	for _, earlier := range slices.Clone(s.requests[:at+1]) {
-		if earlier.transfer == t {
-			s.settle(now, earlier)
+	// A peer answers the requests for one block in order, so what is still missing of these has left
+	// the network, or soon will.
+	for _, earlier := range s.requests[:at+1] {
+		if earlier.transfer == t && earlier.overtaken == 0 {
+			earlier.overtaken = now
+			s.flying -= len(earlier.indexes)
 		}
 	}
 	return true
@@ -125,7 +143,7 @@ func (s *source) timed(took time.Duration, n int) {
 	room := max(-1, float64(queueTarget-(took-s.base))/float64(queueTarget))
 	s.growing = s.growing && room > 0
 	step := float64(n) * room / 4
-	if s.growing {
+	if s.growing || room > 0 && s.window < firstWindow {
 		step = float64(n)
 	}
 	if step < 0 || float64(s.flying) > s.window/2 { // a window that is not used proves nothing
@@ -133,31 +151,28 @@ func (s *source) timed(took time.Duration, n int) {
 	}
 }
 
-// settle closes a request with whatever has arrived of it.
-func (s *source) settle(now env.Time, r *request) {
+// settle closes a request with whatever has arrived of it. Loss cuts the window down to floor.
+func (s *source) settle(now env.Time, r *request, floor float64) {
 	s.remove(r)
 	asked := float64(len(r.indexes))
 	if r.got > 0 { // else it is more likely the request that was lost
 		s.loss += (1 - float64(r.got)/asked - s.loss) * min(1, asked/256)
 	}
-	if s.loss > lossTolerated && r.got < len(r.indexes) && now-s.shrunk > s.delay {
-		s.window, s.growing, s.shrunk = max(s.window*0.7, leastWindow), false, now
-	}
-	if 2*r.got >= len(r.indexes) {
-		s.failures = 0
-		delete(r.transfer.strikes, s.peer)
+	if s.loss > lossTolerated && r.got < len(r.indexes) && now-s.shrunk > s.delay && s.window > floor {
+		s.window, s.growing, s.shrunk = max(s.window*0.7, floor), false, now
 	}
 }
 
-// expire settles the requests that are overdue. Together they count as one failure.
-func (s *source) expire(now env.Time) {
+// expire settles the requests that are answered or overdue, in a fetcher with so many sources. Those
+// that met with silence count as one failure together.
+func (s *source) expire(now env.Time, sources int) {
 	var struck []*transfer
 	for _, r := range slices.Clone(s.requests) {
-		if now < s.due(r) {
+		if now < s.due(r) && r.got < len(r.indexes) {
 			continue
 		}
-		s.settle(now, r)
-		if 2*r.got < len(r.indexes) && !slices.Contains(struck, r.transfer) {
+		s.settle(now, r, max(lossyWindows/float64(sources), leastWindow))
+		if 2*r.got < len(r.indexes) && r.overtaken == 0 && !slices.Contains(struck, r.transfer) {
 			struck = append(struck, r.transfer)
 			r.transfer.strike(s.peer)
 		}
@@ -203,6 +218,8 @@ func (s *source) withdraw(t *transfer) {
 
 func (s *source) remove(r *request) {
 	s.requests = slices.DeleteFunc(s.requests, func(other *request) bool { return other == r })
-	s.flying -= len(r.indexes)
+	if r.overtaken == 0 {
+		s.flying -= len(r.indexes)
+	}
 	r.transfer.release(s.peer, r.indexes)
 }

@@ -26,7 +26,8 @@ type transfer struct {
 	*Target
 	layout block.Layout
 
-	// The three slices are indexed by chunk, and made with the first request.
+	// The three slices are indexed by chunk, and made with the first request. Pushed shreds have no
+	// sender, and the parity among them makes chunks longer than the others.
 	chunks  [][]byte
 	from    []*peer.Peer // who sent the chunk, or else who was last asked for it
 	flying  []bool       // asked for, and neither here nor given up on
@@ -49,14 +50,29 @@ type attempt struct {
 	from   []*peer.Peer
 }
 
-func newTransfer(t *Target) *transfer {
-	return &transfer{Target: t, layout: t.Header.Layout(), strikes: map[*peer.Peer]int{}}
+func newTransfer(target *Target, pushed [][]byte) *transfer {
+	t := &transfer{Target: target, layout: target.Header.Layout(), strikes: map[*peer.Peer]int{}}
+	count := 0
+	for _, shred := range pushed {
+		if shred != nil {
+			count++
+		}
+	}
+	// Enough shreds that gave no block are not all good.
+	if count > 0 && count < t.layout.Data {
+		t.reset()
+		t.chunks = append(slices.Clone(pushed), t.chunks[min(len(pushed), len(t.chunks)):]...)
+		t.have = count
+	}
+	return t
 }
+
+func (t *transfer) complete() bool { return t.have >= t.layout.Data }
 
 func (t *transfer) live(now env.Time) bool { return now-t.Born < LiveFor }
 
-// open counts the chunks that are neither here nor in flight.
-func (t *transfer) open() int { return t.layout.Data - t.have - t.pending }
+// open counts the chunks that are needed besides those here and in flight.
+func (t *transfer) open() int { return max(0, t.layout.Data-t.have-t.pending) }
 
 func (t *transfer) exhausted(p *peer.Peer, now env.Time) bool {
 	return p.Gone || p.Shunned(now) && !t.desperate || t.strikes[p] >= patience
@@ -88,6 +104,7 @@ func (t *transfer) take(p *peer.Peer, n int) (taken []uint16, again bool) {
 	if t.spoiled != nil {
 		t.sole = p
 	}
+	n = min(n, t.open())
 	taken = make([]uint16, 0, n)
 	for ; t.cursor < t.layout.Data && len(taken) < n; t.cursor++ {
 		if i := t.cursor; t.chunks[i] == nil && !t.flying[i] {
@@ -113,7 +130,7 @@ func (t *transfer) release(p *peer.Peer, indexes []uint16) {
 
 // expects reports whether a chunk is missing and p is the last peer that was asked for it.
 func (t *transfer) expects(index int, p *peer.Peer) bool {
-	return index < len(t.chunks) && t.chunks[index] == nil && t.from[index] == p
+	return !t.complete() && index < len(t.from) && t.chunks[index] == nil && t.from[index] == p
 }
 
 func (t *transfer) accept(index int, data []byte) {
@@ -134,7 +151,7 @@ func (t *transfer) reset() {
 // spoil starts over after a wrong hash. It returns the sender if there was only one.
 func (t *transfer) spoil() *peer.Peer {
 	liar := t.from[0]
-	if slices.ContainsFunc(t.from, func(p *peer.Peer) bool { return p != liar }) {
+	if len(t.chunks) > len(t.from) || slices.ContainsFunc(t.from, func(p *peer.Peer) bool { return p != liar }) {
 		liar = nil
 	}
 	if t.spoiled == nil {
@@ -149,8 +166,8 @@ func (t *transfer) liars(body []byte) (found []*peer.Peer) {
 	if t.spoiled == nil {
 		return nil
 	}
-	for i, chunk := range t.spoiled.chunks {
-		if p := t.spoiled.from[i]; !slices.Contains(found, p) && !bytes.Equal(chunk, t.layout.DataShred(body, i)) {
+	for i, p := range t.spoiled.from {
+		if chunk := t.spoiled.chunks[i]; p != nil && chunk != nil && !slices.Contains(found, p) && !bytes.Equal(chunk, t.layout.DataShred(body, i)) {
 			found = append(found, p)
 		}
 	}

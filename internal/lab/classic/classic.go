@@ -156,6 +156,8 @@ func (s *strategy) Receiving(ref block.Ref) bool {
 	return t != nil && s.Env.Now()-t.progress < patience
 }
 
+func (*strategy) Collected(block.Ref) [][]byte { return nil }
+
 func (s *strategy) Busy() bool { return s.Env.Now()-s.last < patience/10 }
 
 func (*strategy) Announced(*peer.Peer, block.Ref) {}

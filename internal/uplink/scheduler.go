@@ -13,6 +13,9 @@ const (
 	// ahead is how much sending time may stand in the modem's queue, where no priority applies. More
 	// means fewer wake-ups, and a longer wait for whatever is urgent.
 	ahead = 2 * time.Millisecond
+	// maxLate is the most that is added to ahead on a host that calls Pump late. Its next call is likely
+	// to be as late, and the link would stand idle meanwhile.
+	maxLate = 10 * time.Millisecond
 	// controlAhead is how many bytes further control may run ahead: it passes a turn that just left.
 	controlAhead = 32 << 10
 	// turn is the most messages that leave before the choice is made again: a stripe and its manifests.
@@ -59,13 +62,14 @@ type Scheduler struct {
 	queued  uint64
 	served  float64  // of the class that went last
 	clearAt env.Time // when everything sent so far will have left the modem
+	due     env.Time // when Pump asked to be called again
 	buf     []byte
 	sent    [wire.Classes]uint64
 }
 
 // New returns an idle scheduler.
 func New(c Config) *Scheduler {
-	return &Scheduler{Config: c, buf: make([]byte, 0, wire.MaxDatagram)}
+	return &Scheduler{Config: c, due: env.Never, buf: make([]byte, 0, wire.MaxDatagram)}
 }
 
 // Send implements Sender.
@@ -127,6 +131,11 @@ func (s *Scheduler) Sent() [wire.Classes]uint64 { return s.sent }
 
 // Pump sends what the link has room for, and returns when it will have room for more that waits.
 func (s *Scheduler) Pump() env.Time {
+	s.due = s.pump(min(max(s.Env.Now(), s.due)-s.due, maxLate))
+	return s.due
+}
+
+func (s *Scheduler) pump(late time.Duration) env.Time {
 	for {
 		class, found := s.next()
 		if !found {
@@ -137,8 +146,8 @@ func (s *Scheduler) Pump() env.Time {
 		if class == wire.Control {
 			lead += Duration(controlAhead, up)
 		}
-		if s.clearAt-lead > s.Env.Now() {
-			return s.clearAt - lead + ahead/2
+		if s.clearAt-lead-late > s.Env.Now() {
+			return s.clearAt - lead - late + ahead/2
 		}
 		if len(s.raw) > 0 {
 			d := s.raw[0]

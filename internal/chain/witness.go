@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
-	"github.com/larkcast/larkcast/internal/chain/fetch"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -62,7 +61,7 @@ func (c *Chain) vouch(a ask) bool {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.
-	if age, _ := c.Store.Age(h, c.Env.Now()); age > fetch.LiveFor && !c.charge(a.from, rumourCost*4) {
+	if age, _ := c.Store.Age(h, c.Env.Now()); age > lateAfter && !c.charge(a.from, rumourCost*4) {
 		c.Env.Count("drop_chain_answer_budget")
 		return true
 	}

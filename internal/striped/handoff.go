@@ -17,6 +17,7 @@ const (
 	maxDelegates = 6 // tried for one stripe and cell
 	ackSlack     = 10 * time.Millisecond
 	maxLateness  = 300 * time.Millisecond
+	lostAfter    = time.Second
 	mostCrowd    = 2 << 20 // bytes of a block that pacing lets stand in a downlink
 	// lastResort scales the weight of a delegate that should be picked only when there is no other.
 	lastResort = 1e-9
@@ -62,7 +63,7 @@ func (f *flight) choose(h *handoff) *peer.Peer {
 		}
 		return up * max(closeness*closeness, lastResort)
 	}
-	fit := func(p *peer.Peer) bool { return !p.Gone && !slices.Contains(h.tried, p) }
+	fit := func(p *peer.Peer) bool { return !f.lost(p) && !slices.Contains(h.tried, p) }
 	if p := h.cell.Pick(point, beta, func(p *peer.Peer) float64 {
 		if fit(p) && p.Usable(now) && p.Key != f.header.Producer {
 			return weight(p)
@@ -77,6 +78,12 @@ func (f *flight) choose(h *handoff) *peer.Peer {
 		}
 		return 0
 	})
+}
+
+// lost reports whether a delegate is not worth trying even as the last one. Stripes sent to it would
+// fill the uplink, which the nodes that it leaves uncovered need for their pulls.
+func (f *flight) lost(p *peer.Peer) bool {
+	return p.Gone || f.Reroute && p.Suspect() && f.Env.Now()-p.Heard > lostAfter
 }
 
 func (f *flight) dispatch(h *handoff) {
@@ -97,7 +104,9 @@ func (f *flight) dispatch(h *handoff) {
 	f.push(uplink.Run{
 		To: to, Rank: f.handoffRank(d), Messages: messages,
 		// A delegate that has gone silent while this waited is passed over at once.
-		Wanted: func() bool { return !f.over && !h.taken && (!to.Suspect() || len(h.tried) > 0 || !f.Reroute) },
+		Wanted: func() bool {
+			return !f.over && !h.taken && !f.lost(to) && (!to.Suspect() || len(h.tried) > 0 || !f.Reroute)
+		},
 		Left: func(sent bool) {
 			switch {
 			case f.over || h.taken || !f.Reroute:

@@ -57,21 +57,20 @@ func (f *Fetcher) review() {
 
 // tend makes sources of a transfer's holders, or ends it when there is nobody left to ask.
 func (f *Fetcher) tend(now env.Time, t *transfer) {
-	if t.over || t.open() == 0 {
+	if t.over || t.complete() {
 		return
 	}
 	if t.sole != nil && t.pending == 0 && (t.exhausted(t.sole, now) || t.strikes[t.sole] >= patience/3) {
 		t.reset()
 	}
-	hope := t.pending > 0
+	hope := false
 	for _, p := range t.holders {
-		if !t.exhausted(p, now) {
-			hope = true
+		if hope = hope || !t.exhausted(p, now); t.worthAsking(p, now) {
 			f.enlist(p, now)
 		}
 	}
 	// Helpers come and go, so the number of peers tried is what ends a hopeless search.
-	if hope || now-t.Born < commonAfter || len(t.strikes) < len(t.holders)+helpers &&
+	if hope = hope || f.delivering(t, now); hope || now-t.Born < commonAfter || len(t.strikes) < len(t.holders)+helpers &&
 		slices.ContainsFunc(f.sources, func(s *source) bool { return s.helper && !t.exhausted(s.peer, now) }) {
 		return
 	}
@@ -82,6 +81,13 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 	f.end(t)
 	f.Env.Count("drop_block_unserved")
 	f.Failed(t.Target, t.refuted(now))
+}
+
+// delivering reports whether a peer that has not been given up on is answering for a transfer.
+func (f *Fetcher) delivering(t *transfer, now env.Time) bool {
+	return slices.ContainsFunc(f.sources, func(s *source) bool {
+		return !t.exhausted(s.peer, now) && slices.ContainsFunc(s.requests, func(r *request) bool { return r.transfer == t })
+	})
 }
 
 func (f *Fetcher) source(p *peer.Peer) *source {
@@ -190,7 +196,7 @@ func (f *Fetcher) assign(now env.Time) {
 func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
 	for _, t := range among {
 		common := s.helper && now-t.Born >= commonAfter
-		if t.open() == 0 || t.sole != nil && t.sole != s.peer || !common && !slices.Contains(t.holders, s.peer) || t.exhausted(s.peer, now) {
+		if t.open() == 0 || t.sole != nil && t.sole != s.peer || !common && !slices.Contains(t.holders, s.peer) || !t.worthAsking(s.peer, now) {
 			continue
 		}
 		if t.live(now) || t == s.current {

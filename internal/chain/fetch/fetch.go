@@ -18,7 +18,7 @@ import (
 
 const (
 	// LiveFor is the age up to which a block is fetched ahead of catch-up, on both ends.
-	LiveFor = 5 * time.Second
+	LiveFor = 10 * time.Second
 	// commonAfter is the age from which a block is asked of peers that have not claimed it.
 	commonAfter = 3 * time.Second
 	// waryFor is how long no shunned peer is turned to after one has forged data again.
@@ -163,6 +163,7 @@ func (f *Fetcher) end(t *transfer) {
 }
 
 func (f *Fetcher) forged(t *transfer, p *peer.Peer) {
+	delete(t.lacked, p)
 	if t.strikes[p] = patience; t.desperate {
 		f.waryUntil = f.Env.Now() + waryFor
 	}

@@ -102,7 +102,7 @@ func (s *source) arrived(now env.Time, t *transfer, index int, pushed bool) bool
 	})
 	if at < 0 {
 		// The request timed out, so answers take longer than was thought.
-		s.delay = min(s.delay+s.delay/8, 2*time.Second)
+		s.delay = min(s.delay+s.delay/32, 2*time.Second)
 		delete(t.strikes, s.peer)
 		return false
 	}
@@ -194,7 +194,7 @@ func (s *source) refused(now env.Time, t *transfer, busy bool) bool {
 		s.remove(r)
 		if !busy {
 			s.failures++
-			t.strikes[s.peer] = patience
+			t.strikes[s.peer], t.lacked[s.peer] = patience, now
 		} else if now >= s.restUntil {
 			s.window, s.growing, s.restUntil = max(s.window/2, leastWindow), false, now+busyRest
 			t.strikes[s.peer] += busyStrike

@@ -17,6 +17,7 @@ const (
 	holderStrike   = 10 // a request left unanswered by a peer that claims the block
 	strangerStrike = 30 // and by one that does not
 	busyStrike     = 1  // with the rest after each, about 15 s of being told to wait
+	lackFor        = time.Second
 	// inTouch is how lately a failing holder must have been heard for the failure to be its own.
 	inTouch = 3 * time.Second
 )
@@ -36,8 +37,9 @@ type transfer struct {
 	cursor  int // every chunk below it is here or in flight
 
 	strikes map[*peer.Peer]int
-	spoiled *attempt   // the first complete attempt, if its hash was wrong
-	sole    *peer.Peer // after that, the only peer being asked
+	lacked  map[*peer.Peer]env.Time // when a peer last said that it does not have the block
+	spoiled *attempt                // the first complete attempt, if its hash was wrong
+	sole    *peer.Peer              // after that, the only peer being asked
 	// desperate is set once only shunned holders are left. A peer that forged data once may be the
 	// only one with the block, and the hash keeps out whatever it forges now.
 	desperate bool
@@ -51,7 +53,7 @@ type attempt struct {
 }
 
 func newTransfer(target *Target, pushed [][]byte) *transfer {
-	t := &transfer{Target: target, layout: target.Header.Layout(), strikes: map[*peer.Peer]int{}}
+	t := &transfer{Target: target, layout: target.Header.Layout(), strikes: map[*peer.Peer]int{}, lacked: map[*peer.Peer]env.Time{}}
 	count := 0
 	for _, shred := range pushed {
 		if shred != nil {
@@ -78,8 +80,16 @@ func (t *transfer) exhausted(p *peer.Peer, now env.Time) bool {
 	return p.Gone || p.Shunned(now) && !t.desperate || t.strikes[p] >= patience
 }
 
+// worthAsking also gives another chance to a peer that lacked the block, which may have it by now.
+// Such a peer does not keep the transfer going.
+func (t *transfer) worthAsking(p *peer.Peer, now env.Time) bool {
+	at, lacked := t.lacked[p]
+	return !t.exhausted(p, now) || lacked && now-at >= lackFor && p.Usable(now)
+}
+
 // strike notes a request that a peer left mostly unanswered.
 func (t *transfer) strike(p *peer.Peer) {
+	delete(t.lacked, p)
 	switch {
 	case !slices.Contains(t.holders, p):
 		t.strikes[p] += strangerStrike

@@ -14,7 +14,7 @@ const (
 	shelfBytes  = 2 * block.MaxSize
 	shelfBodies = 256
 	// keepRecent outlasts the time in which a block is pulled as live.
-	keepRecent = 8 * time.Second
+	keepRecent = 12 * time.Second
 	keepRead   = 2 * time.Second
 
 	// A body used within inUse is not evicted for a read, or peers would take turns to read theirs anew.

@@ -54,6 +54,12 @@ func (s *Server) Announced(by *peer.Peer, ref block.Ref) {
 	}
 }
 
+// common reports whether enough other nodes have announced a recent block.
+func (s *Server) common(ref block.Ref) bool {
+	r := s.ration(ref)
+	return r != nil && len(r.holders) >= commonHolders
+}
+
 // withinRation reports whether p may have bytes more of a block of the given size, and counts them.
 func (s *Server) withinRation(p *peer.Peer, c *client, ref block.Ref, bytes, size int) bool {
 	r, now := s.ration(ref), s.Env.Now()
@@ -63,7 +69,7 @@ func (s *Server) withinRation(p *peer.Peer, c *client, ref block.Ref, bytes, siz
 	// A holder that asks for the block has lost it, as a whole network may after a mishap.
 	r.holders = slices.DeleteFunc(r.holders, func(h *peer.Peer) bool { return h == p || !h.Usable(now) })
 	copies := float64(bytes) / float64(max(size, leastCopy))
-	if r.free+copies <= freeCopies || len(r.holders) < commonHolders {
+	if r.free+copies <= freeCopies || !s.common(ref) {
 		r.free += copies
 		return true
 	}

@@ -21,6 +21,8 @@ const (
 	// A request is refused if its last chunk would leave later than this.
 	repairWait  = 150 * time.Millisecond
 	catchUpWait = 400 * time.Millisecond
+	// stranded is the age from which a block that few others hold is taken to be scarce.
+	stranded = 2 * time.Second
 	// anyLink is a backlog in bytes that is accepted however slow the uplink.
 	anyLink = 24 << 10
 	// stale is how long queued chunks remain of use: by then they have been asked for elsewhere.
@@ -84,7 +86,8 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		return
 	}
 	class, inMemory := wire.CatchUp, s.cached(m.Block) != nil
-	if age, _ := s.Store.Age(h, now); m.Live && age < keepRecent {
+	age, _ := s.Store.Age(h, now)
+	if m.Live && age < keepRecent {
 		class = wire.Repair
 	}
 	bytes := chunks * (layout.ShredSize + uplink.WireSize(&wire.Chunk{}))
@@ -94,7 +97,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	}
 	up, _ := s.Uplink.Rates()
 	switch {
-	case !s.hasRoom(from, class, bytes):
+	case !s.hasRoom(from, class, bytes, age > stranded && !s.common(m.Block)):
 		s.busy(from, m, "drop_pull_uplink_busy")
 	case !c.rate.Take(now, float64(charge), peerRate, peerRate/4) || !c.mayHave(now, m.Block, chunks, layout.Data):
 		s.busy(from, m, "drop_pull_peer_limit")
@@ -124,14 +127,15 @@ func count(ranges []wire.Range, data int) (chunks int, ok bool) {
 	return chunks, chunks > 0 && chunks <= MaxChunks
 }
 
-// hasRoom reports whether bytes more would leave in time, and p is among those being served.
-func (s *Server) hasRoom(p *peer.Peer, class wire.Class, bytes int) bool {
+// hasRoom reports whether bytes more would leave in time, and p is among those being served. Repair
+// of a scarce block does not make way for pushes: its own has failed, and the asker has nobody else.
+func (s *Server) hasRoom(p *peer.Peer, class wire.Class, bytes int, scarce bool) bool {
 	up, _ := s.Uplink.Rates()
 	queued, limit := s.Uplink.Backlog(class), catchUpWait
 	if !s.guests[class].welcome(s.Env.Now(), p, uplink.Duration(queued, up), up) {
 		return false
 	}
-	if class == wire.Repair {
+	if class == wire.Repair && !scarce {
 		queued, limit = queued+s.Uplink.Backlog(wire.Live), repairWait
 	}
 	return queued+bytes <= anyLink || uplink.Duration(queued+bytes, up) <= limit

@@ -96,6 +96,8 @@ func TestLiveRepairNeverWaitsForTheDiskOrTheUplink(t *testing.T) {
 	}
 	r.backlog[wire.Live] = 400_000
 	want(t, "behind 160 ms of push", r.pull(p, true, 2), "busy")
+	r.wait(3 * time.Second)
+	want(t, "the same, once it is clear that nobody else has the block", r.pull(p, true, 2), "repair")
 	want(t, "beyond the block", r.pull(p, true, chunks+1), "nothing")
 	r.ref++
 	want(t, "another block", r.pull(p, true, 1), "lack")

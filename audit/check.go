@@ -92,7 +92,7 @@ func (c *checker) publishes() {
 		if _, seen := c.offered[a.blockID]; !seen && (taken || a.Status == 0 || a.Code == "stopping") {
 			c.offered[a.blockID] = a
 		}
-		if at := (place{a.Producer, a.Seq}); taken && !slices.Contains(c.versions[at], a.Hash) {
+		if at := (place{a.Producer, a.Seq}); taken && !a.Stranded && !slices.Contains(c.versions[at], a.Hash) {
 			if c.versions[at] = append(c.versions[at], a.Hash); len(c.versions[at]) > 1 && a.Prev == "" {
 				c.fail(1, "number_reused", "%v was taken though other bytes had that number", a.blockID)
 			}
@@ -113,6 +113,7 @@ func (c *checker) publishes() {
 func (c *checker) stream(app *appLog, conflictIDs map[place]string) {
 	last := map[int]blockID{}
 	told := map[place][]string{}
+	stranded := map[place]bool{} // whoever saw such a block on its producer does have a conflict
 	for _, e := range app.Events {
 		where := fmt.Sprintf("%s on node %d at %.1f s", app.Name, e.Node, e.At.Seconds())
 		at, before := place{e.Producer, e.Seq}, last[e.Producer]
@@ -124,7 +125,7 @@ func (c *checker) stream(app *appLog, conflictIDs map[place]string) {
 				a, ok = c.offered[blockID{e.Producer, 0, e.Hash}]
 			}
 			switch {
-			case !ok:
+			case !ok || a.Stranded && e.Node != e.Producer:
 				c.fail(3, "invented", "%s: %v was never published, or was refused", where, e.blockID)
 			case e.BodyHash != e.Hash || e.Size != a.Size:
 				c.fail(3, "corrupt", "%s: %v has other bytes", where, e.blockID)
@@ -133,11 +134,11 @@ func (c *checker) stream(app *appLog, conflictIDs map[place]string) {
 			case a.Prev != "" && a.Prev != before.Hash && told[place{e.Producer, before.Seq}] == nil:
 				c.fail(3, "silent_fork", "%s: %v does not follow the cursor, and no conflict came first", where, e.blockID)
 			}
-			last[e.Producer] = e.blockID
+			last[e.Producer], stranded[at] = e.blockID, a.Stranded
 		case "conflict":
 			c.Checked["conflict events"]++
 			told[at] = append(told[at], e.Hashes...)
-			if len(c.versions[at]) < 2 {
+			if len(c.versions[at]) < 2 && !stranded[at] {
 				c.fail(3, "false_conflict", "%s: there is only one %v", where, e.blockID)
 			}
 			if id, ok := conflictIDs[at]; e.ID == "" || ok && id != e.ID {

@@ -56,7 +56,7 @@ func (c *checker) votes() {
 	}
 	offered, refused := 0, 0
 	for _, v := range c.Casts {
-		if calm(v.Voter, v) {
+		if calm(v.Voter, v) && !v.Excess {
 			offered++
 			if v.Status != http.StatusAccepted {
 				refused++

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -106,11 +105,12 @@ func (c *cluster) lists(producers, voters []int) string {
 		beta, keys(producers), keys(voters), address(seeds[0]), address(seeds[1]))
 }
 
-func (c *cluster) networkFile() string { return filepath.Join(c.dir, "network.toml") }
-
-func (c *cluster) writeNetwork(text string) {
-	must(os.WriteFile(c.networkFile()+".new", []byte(text), 0o600))
-	must(os.Rename(c.networkFile()+".new", c.networkFile()))
+// writeNetwork replaces the network file of the listed nodes, or of all.
+func (c *cluster) writeNetwork(text string, only ...int) {
+	c.each(func(n *node) {
+		must(os.WriteFile(n.networkFile()+".new", []byte(text), 0o600))
+		must(os.Rename(n.networkFile()+".new", n.networkFile()))
+	}, only...)
 }
 
 // direction says which packets a cut loses.

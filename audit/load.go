@@ -87,9 +87,12 @@ func (n *node) produce(ctx context.Context) {
 	}
 }
 
+// voteBurst is how many votes a voter may cast at once, 2 s' worth, under the lowest limit that a scene sets.
+const voteBurst = 2 * 500
+
 // voteBytes is the vote with an ID: mostly small, and now and then as large as allowed.
 func (c *cluster) voteBytes(id int) []byte {
-	size := 4 + id%200
+	size := 4 + id%150
 	if id%97 == 0 {
 		size = 1024
 	}
@@ -103,7 +106,7 @@ func (n *node) vote(count int) (got answer) {
 	c, first := n.c, 0
 	c.edit(func(r *record) {
 		first = len(r.Casts)
-		r.Casts = append(r.Casts, slices.Repeat([]cast{{Voter: n.index, From: c.now(), To: forever}}, count)...)
+		r.Casts = append(r.Casts, slices.Repeat([]cast{{Voter: n.index, From: c.now(), To: forever, Excess: count > voteBurst}}, count)...)
 	})
 	var votes [][]byte
 	for i := range count {

@@ -44,6 +44,8 @@ var faults = []scene{
 	{"consumer", (*cluster).consumer},
 	{"damage", (*cluster).damage},
 	{"full", (*cluster).fullDisks},
+	{"slow", (*cluster).slowLink},
+	{"unsent", (*cluster).unsent},
 }
 
 func main() {
@@ -116,7 +118,7 @@ func run(dir string) *record {
 	c.build(*nodesFlag)
 	play(scene{"boot", (*cluster).boot}, scene{"uploads", (*cluster).measureUploads})
 	stopLoad := c.load()
-	play(scene{"bad input", (*cluster).badInput}, scene{"bursts", (*cluster).bursts})
+	play(scene{"bad input", (*cluster).badInput}, scene{"bursts", (*cluster).bursts}, scene{"token", (*cluster).token})
 	c.rng.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	for _, s := range faults {
 		play(s, scene{"  settle", (*cluster).settle})

@@ -16,10 +16,10 @@ import (
 
 // node is one `larkcast node` process and its data folder. One goroutine at a time starts and stops it.
 type node struct {
-	c        *cluster
-	index    int
-	dir, key string
-	http     *http.Client
+	c           *cluster
+	index, port int
+	dir, key    string
+	http        *http.Client
 
 	process  *os.Process
 	exited   chan struct{}
@@ -29,10 +29,12 @@ type node struct {
 
 func newNode(c *cluster, index int) *node {
 	dir := filepath.Join(c.dir, fmt.Sprint("n", index))
-	return &node{c: c, index: index, dir: dir, http: socketClient(filepath.Join(dir, "api.sock")), back: c.outage(false, index)}
+	return &node{c: c, index: index, port: 7400, dir: dir, http: socketClient(filepath.Join(dir, "api.sock")), back: c.outage(false, index)}
 }
 
 func (n *node) String() string { return fmt.Sprint("node ", n.index) }
+
+func (n *node) networkFile() string { return n.dir + ".toml" }
 
 // larkcast prepares the product's command, inside the node's namespace.
 func (n *node) larkcast(ctx context.Context, verb string, args ...string) *exec.Cmd {
@@ -55,7 +57,7 @@ func (n *node) start(flags ...string) {
 	logFile, err := os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer logFile.Close()
-	cmd := n.larkcast(n.c.ctx, "node", append([]string{"--network", n.c.networkFile(), "--listen", address(n.index) + ":7400"}, flags...)...)
+	cmd := n.larkcast(n.c.ctx, "node", append([]string{"--network", n.networkFile(), "--listen", fmt.Sprint(address(n.index), ":", n.port)}, flags...)...)
 	cmd.Stderr = logFile
 	n.c.edit(func(r *record) { r.Starts = append(r.Starts, start{n.index, n.c.now()}) })
 	must(cmd.Start())

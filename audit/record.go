@@ -37,6 +37,7 @@ type attempt struct {
 	Size     int
 	Prev     string // the predecessor's hash, where the audit made a fork
 	Proper   bool   // the producer had no reason to refuse it, and time to confirm it
+	Stranded bool   // its body cannot have left the producer, whose disk was then lost
 	From, To moment
 	Status   int // 0 if the connection broke
 	Code     string
@@ -80,6 +81,7 @@ type cast struct {
 	Voter    int
 	From, To moment
 	Status   int
+	Excess   bool // over the voter's rate limit, so that it may be refused
 }
 
 // hearing is one connection to a node's vote stream.

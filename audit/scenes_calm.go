@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -39,6 +40,7 @@ func (c *cluster) boot() {
 		c.nodes[i].start()
 	}
 	c.settle()
+	c.each((*node).stall, c.relays(4)...)
 }
 
 // buckets counts a node's non-empty buckets. An ID is the SHA-256 of the key.
@@ -152,7 +154,7 @@ func (c *cluster) badInput() {
 	wrongKey := filepath.Join(c.dir, "wrong.toml")
 	must(os.WriteFile(wrongKey, []byte("up_mbits = 20\n"), 0o600))
 	for what, words := range map[string][]string{
-		"a data folder in use": {"node", "--network", c.networkFile(), "--listen", "127.0.0.1:0"},
+		"a data folder in use": {"node", "--network", p.networkFile(), "--listen", "127.0.0.1:0"},
 		"a wrong config key":   {"status", "--config", wrongKey},
 		"an empty block":       {"publish", "-"},
 		"a missing file":       {"publish", filepath.Join(c.dir, "absent")},
@@ -208,6 +210,18 @@ func (c *cluster) bursts() {
 	}
 	c.settle()
 
+	// Two producers at once, each with large blocks back to back.
+	for _, n := range []*node{p, c.nodes[forker]} {
+		seq, body := n.draft(8 << 20)
+		next, more := n.draft(4 << 20)
+		wg.Go(func() {
+			n.publish(numbered(seq), body, "0")
+			n.confirm(numbered(next), more)
+		})
+	}
+	wg.Wait()
+	c.settle()
+
 	for _, i := range voters {
 		wg.Go(func() {
 			tick := time.NewTicker(30 * time.Millisecond)
@@ -226,6 +240,29 @@ func (c *cluster) bursts() {
 	pause(c.ctx, int(voteWindow.Milliseconds()))
 }
 
+// token restarts a node with a TCP listener, inside the audit's namespaces.
+func (c *cluster) token() {
+	n := c.nodes[c.relays(1)[0]]
+	n.stop(syscall.SIGTERM)
+	n.start("--api", address(n.index)+":7399")
+	token, err := os.ReadFile(filepath.Join(n.dir, "api.token"))
+	must(err)
+	direct := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: recovery}
+	for header, want := range map[string]int{"": 401, "Bearer ": 401, "Bearer wrong": 401, "Bearer " + strings.TrimSpace(string(token)): 200} {
+		for _, path := range []string{"/v1/status", "/metrics"} {
+			request, err := http.NewRequest(http.MethodGet, "http://"+address(n.index)+":7399"+path, nil)
+			must(err)
+			request.Header.Set("Authorization", header)
+			got := 0
+			if response, err := direct.Do(request); err == nil {
+				got = response.StatusCode
+				response.Body.Close()
+			}
+			c.expect(0, fmt.Sprintf("%s over TCP with %.9q", path, header), got, want)
+		}
+	}
+}
+
 // changeLists retires a producer and lists a new one, on running nodes, after a file with a mistake.
 func (c *cluster) changeLists() {
 	old, fresh, joiner := c.nodes[forker], c.nodes[newcomer], c.nodes[c.relays(1)[0]]
@@ -234,13 +271,20 @@ func (c *cluster) changeLists() {
 	pause(c.ctx, 4500)
 	c.nodes[scripted].emit(100)
 
-	c.writeNetwork(c.lists(append([]int{scripted, newcomer}, steady...), append([]int{newcomer}, voters...)) +
-		fmt.Sprintf("[[retired]]\nkey = %q\nseq = %d\nhash = %q\n", old.key, last.Seq, last.Hash))
+	// The new file reaches the relays only after the new producer's first block.
+	text := c.lists(append([]int{scripted, newcomer}, steady...), append([]int{newcomer}, voters...)) +
+		fmt.Sprintf("[limits]\nvotes_per_second = %d\n[[retired]]\nkey = %q\nseq = %d\nhash = %q\n", voteBurst/2, old.key, last.Seq, last.Hash)
+	c.writeNetwork(text, 0, 1, 2, 3, 4, 5, 6, 7)
+	pause(c.ctx, 4500)
+	fresh.emit(100_000)
+	c.writeNetwork(text)
 	pause(c.ctx, 4500)
 	_, got := old.publish(numbered(last.Seq+1), []byte("more"), "2s")
 	c.expect(3, "a retired producer publishes", got, "403 not_listed")
 	c.expect(0, "a new voter votes", fresh.vote(3), "202")
-	fresh.emit(100_000)
+	got = fresh.vote(10 * voteBurst)
+	c.expect(5, "a batch over the limit", fmt.Sprint(got, got.Accepted >= voteBurst-3), "429 busy true")
+	pause(c.ctx, int(voteWindow.Milliseconds()))
 
 	joiner.kill()
 	joiner.wipe()

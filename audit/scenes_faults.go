@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -41,6 +42,9 @@ func (c *cluster) chaos() {
 					n.restore()
 				case 4:
 					n.wipe()
+				}
+				if !slices.Contains(seeds, i) {
+					n.port += span % 2 // Half come back at another port.
 				}
 				pause(c.ctx, span/2)
 				n.start()
@@ -177,8 +181,13 @@ func (c *cluster) conflict() {
 	healed()
 	p.start()
 	rival := p.confirm(attempt{blockID: blockID{Seq: first.Seq}, Prev: base.Hash}, c.noise(150_000, -4, 0))
-	seq, body := p.draft(3000)
-	p.confirm(attempt{blockID: blockID{Seq: seq}, Prev: rival.Hash}, body)
+	// The branch of the small side grows before the two meet, or after.
+	if c.rng.IntN(2) == 0 {
+		seq, body := p.draft(3000)
+		p.confirm(attempt{blockID: blockID{Seq: seq}, Prev: rival.Hash}, body)
+	} else {
+		defer p.emit(3000)
+	}
 	heal()
 
 	c.each(func(n *node) {
@@ -264,7 +273,7 @@ func (c *cluster) founder() {
 	c.each((*node).kill)
 	for _, size := range []int{2, 8} {
 		members := append(c.relays(min(size-1, 5)), []int{scripted, 0, 1}[:max(1, size-5)]...)
-		c.writeNetwork(fmt.Sprintf("name = \"small\"\nproducers = [%q]\nbootstrap = [\"%s:7400\"]\n", p.key, address(scripted)))
+		c.writeNetwork(fmt.Sprintf("name = \"small\"\nproducers = [%q]\nbootstrap = [\"%s:%d\"]\n", p.key, address(scripted), p.port))
 		c.each(func(n *node) {
 			n.wipe()
 			n.start()

@@ -34,7 +34,10 @@ type settings struct {
 }
 
 // best is the fastest that the search in journal/gossipsub.md found.
-var best = settings{BBR: true, PieceKB: 32, Topics: 1, Mesh: 4, Slack: 1, SlowMesh: -1, SlowMbit: 50, Dials: 12, Lazy: 6, HeartbeatMs: 700, Window: 10}
+var best = settings{
+	BBR: true, PieceKB: 32, Topics: 1, Mesh: 10, Slack: 1, SlowMesh: 2, SlowMbit: 200, Dials: 25,
+	Lazy: 1, HeartbeatMs: 700, Pace: 0.95, Window: 10,
+}
 
 // parseSettings applies changes such as "mesh=6,quic=true" to the best settings.
 func parseSettings(changes string) (settings, error) {

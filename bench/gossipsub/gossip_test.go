@@ -1,0 +1,150 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/clock"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+const knownLinks = "../../scenarios/known-links.toml"
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func await(ctx context.Context, t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for !done() {
+		if !clock.Sleep(ctx, 5*time.Millisecond) {
+			t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+// freeAddresses are on loopback, and hold their ports until all are chosen.
+func freeAddresses(count int) (all []netip.AddrPort) {
+	for range count {
+		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer l.Close()
+		all = append(all, netip.MustParseAddrPort(l.Addr().String()))
+	}
+	return all
+}
+
+func TestGossipsubOnLoopbackSatisfiesTheChecker(t *testing.T) {
+	for _, changes := range []string{"piece_kb=8,topics=2", "piece_kb=0"} {
+		t.Run(changes, func(t *testing.T) {
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			command := compareCommand{Scenario: knownLinks, Nodes: 6, Set: []string{
+				"warmup=0s", "duration=3ms", "blocks.interval=1ms", "blocks.size=50000", "blocks.producers=1", "drain=1m",
+			}}
+			s, p, err := command.plan()
+			if err != nil {
+				t.Fatal(err)
+			}
+			// Flooding needs no mesh, so the test need not wait for one.
+			tuning, addresses := must(parseSettings(changes+",flood=true")), freeAddresses(len(p.Nodes))
+			r := &record.Record{Mode: record.Real, Strategy: gossipName, Scenario: s, Hosts: []record.Host{{}}}
+			members, nodes, started := make([]*member, len(p.Nodes)), make([]node, len(p.Nodes)), make(chan error)
+			common := clock.New(time.Now())
+			for i := range members {
+				members[i] = &member{
+					setup: setup{contender{gossipName, &tuning}, s, i, addresses, t.TempDir()},
+					plan:  p, clock: common, recorder: record.NewRecorder(i, p.Schedule()),
+				}
+				go func() {
+					var err error
+					nodes[i], err = startGossip(ctx, members[i])
+					started <- err
+				}()
+			}
+			for range members {
+				err = errors.Join(err, <-started)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			producer := p.Slots[0].Producer
+			for _, topic := range nodes[producer].(*gossipNode).topics {
+				await(ctx, t, "subscriptions", func() bool { return len(topic.ListPeers()) == len(nodes)-1 })
+			}
+			for slot := range p.Slots {
+				members[producer].offer(ctx, nodes[producer], slot)
+			}
+			for i, m := range members {
+				defer nodes[i].Close()
+				await(ctx, t, "deliveries", func() (all bool) {
+					m.note(func(r *record.Recorder, _ time.Duration) { all = len(r.Stream) == len(p.Slots) })
+					return all
+				})
+				m.conclude(nodes[i])
+				m.note(func(own *record.Recorder, _ time.Duration) {
+					own.Ready(0, true)
+					n := own.Node
+					n.Counters = nil // duplicates are still being counted
+					r.Nodes = append(r.Nodes, &n)
+				})
+			}
+			result := must(check.Run(p, r))
+			if result.Samples != 15 || result.Missed != 0 || len(result.Broken) != 1 || result.Broken[check.PublishRefused] != 3 {
+				t.Errorf("want 15 samples and no fault but the want of confirmations, got %d and %+v", result.Samples, result.Violations)
+			}
+			var table, data strings.Builder
+			if err := errors.Join(sideBySide(&table, result), curves(&data, result)); err != nil ||
+				strings.Count(table.String(), "\n") != 3 || strings.Count(data.String(), "\n") != 102 {
+				t.Errorf("want one row and 101 percentiles, got %v:\n%s%s", err, &table, &data)
+			}
+		})
+	}
+}
+
+func TestMistakesAreNamedBeforeAnythingRuns(t *testing.T) {
+	for want, c := range map[string]compareCommand{
+		"mash":          {Gossipsub: []string{"mash=4"}},
+		"mesh must":     {Gossipsub: []string{"best", "mesh=1"}},
+		"pace":          {Gossipsub: []string{"pace=nan"}},
+		"both none":     {Gossipsub: []string{"none"}, Larkcast: []string{"none"}},
+		"no events":     {Set: []string{"votes.rate=5"}},
+		"is not empty":  {Larkcast: []string{"striped"}, Out: "."},
+		"--nodes must ": {Set: []string{"nodes=70000"}},
+	} {
+		c.Scenario, c.Nodes = knownLinks, 20
+		if err := c.Run(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func FuzzPieces(f *testing.F) {
+	f.Add([]byte("a block of a few pieces"), uint8(4))
+	f.Add(cut(&block.Header{Seq: 1, Size: 2}, []byte("too long"), 8)[0], uint8(200))
+	f.Fuzz(func(t *testing.T, body []byte, size uint8) {
+		if h, got, _ := (puzzles{}).add(ident.Key{}, body); h != nil && len(got) != int(h.Size) {
+			t.Fatalf("a message gave %d bytes for a block of %d", len(got), h.Size)
+		}
+		want, all := block.Header{Seq: 1, Hash: sha256.Sum256(body), Size: uint32(len(body)), Beta: 1}, puzzles{}
+		messages := cut(&want, body, int(size)+1)
+		for i := len(messages) - 1; i >= 0; i-- {
+			h, got, err := all.add(want.Producer, messages[i])
+			if err != nil || (h != nil) != (i == 0) || i == 0 && (*h != want || !bytes.Equal(got, body) || len(all) > 0) {
+				t.Fatalf("piece %d of %d, in reverse, gave %v, %q, %v", i, len(messages), h, got, err)
+			}
+		}
+	})
+}

@@ -96,3 +96,22 @@ func TestAFullQueueRefusesAndCounts(t *testing.T) {
 		t.Fatalf("counted %v, or refused another class too", l.Env.Counts())
 	}
 }
+
+func TestAHostThatRunsLateStillFillsTheLinkWithABoundedQueue(t *testing.T) {
+	for late, want := range map[time.Duration]int{8 * time.Millisecond: 980, 100 * time.Millisecond: 100} {
+		l := newLink()
+		for range 2000 {
+			l.Send(l.to, wire.Live, full)
+		}
+		for l.Env.Now() < time.Second {
+			before := len(l.out)
+			l.Env.SetClock(l.Pump()+late, time.Time{})
+			if burst := len(l.out) - before; burst > 13 {
+				t.Fatalf("%v late, %d ms of data left at once", late, burst)
+			}
+		}
+		if len(l.out) < want || len(l.out) > 1013 {
+			t.Errorf("%v late, %d datagrams left in a second, want %d to 1,013", late, len(l.out), want)
+		}
+	}
+}

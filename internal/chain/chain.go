@@ -99,7 +99,7 @@ func New(config Config) *Chain {
 	c.rumours = rumours{byRef: map[block.Ref]*rumour{}, timer: e.NewTimer(c.followRumours)}
 	c.budgets.peers = map[*peer.Peer]*budget{}
 	c.readiness = readiness{timer: e.NewTimer(c.reviewReadiness), awake: e.Now(), inTouch: e.Now()}
-	c.publisher.timer = e.NewTimer(c.chaseReceipts)
+	c.publisher.timer, c.publisher.resume = e.NewTimer(c.chaseReceipts), e.NewTimer(c.publishNext)
 	c.SetNetwork(config.Network)
 	c.unready(Starting)
 	e.Every(tickEvery, c.tick)

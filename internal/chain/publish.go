@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/shred"
 	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/uplink"
 )
 
 // The causes of a refused publish. A failed save is reported with the store's error instead.
@@ -28,6 +30,10 @@ const (
 	maxDraftBytes = 64 << 20
 	// maxEncoding bounds the drafts whose shreds, several times their size, are in memory.
 	maxEncoding = 3
+	// Until it is confirmed, a block is taken to need the uplink for pushCopies copies. The next waits
+	// while over pushAhead of that is left, or a burst would make all its blocks late together.
+	pushCopies = 2.5
+	pushAhead  = time.Second
 )
 
 // Progress is one step of a publish. Either Err is set and nothing was published, or the block is
@@ -54,6 +60,8 @@ type publisher struct {
 	bytes   int
 	writing bool
 	rate    allowance
+	clearAt env.Time // when the unconfirmed blocks should have left
+	resume  *env.Timer
 	last    *block.Header // the last block that this run published
 	foreign env.Time      // when a block of this key last came from a peer
 
@@ -99,6 +107,10 @@ func (c *Chain) mayPublish() error {
 func (c *Chain) publishNext() {
 	p := &c.publisher
 	for !p.writing && len(p.drafts) > 0 && p.drafts[0].coded != nil {
+		if wait := p.clearAt - pushAhead - c.Env.Now(); wait > 0 {
+			p.resume.Within(wait)
+			break
+		}
 		d := p.drafts[0]
 		p.drafts, p.bytes = slices.Delete(p.drafts, 0, 1), p.bytes-len(d.body)
 		if err := c.number(d); err != nil {
@@ -187,7 +199,8 @@ func (c *Chain) originate(l *log, d *draft, h *block.Header) {
 				d.report(Progress{Err: err})
 				return
 			}
-			p.last = h
+			up, _ := c.Uplink.Rates()
+			p.last, p.clearAt = h, max(p.clearAt, c.Env.Now())+uplink.Duration(len(d.body), up/pushCopies)
 			ref := h.Ref()
 			if w := c.wants[ref]; w != nil && w.body == nil {
 				c.unwant(w)

@@ -48,6 +48,19 @@ func TestPublishesMadeAtOnceAreNumberedInOrder(t *testing.T) {
 	}
 }
 
+func TestABurstOfLargeBlocksWaitsForTheUplinkButNotForEver(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	w.isolate(0)
+	var last *chain.Progress
+	for range 4 {
+		last = w.nodes[0].offer(w.body(3<<20), 0)
+	}
+	if w.run(500 * time.Millisecond); last.Header != nil {
+		t.Error("the whole burst was let out at once")
+	}
+	w.until(2*time.Second, "the last is pending", func() bool { return last.Header != nil })
+}
+
 func TestBadPublishesAreRefusedAndARepeatIsNot(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)

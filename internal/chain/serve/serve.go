@@ -95,9 +95,9 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	if !inMemory && s.reading[m.Block] == nil {
 		charge += layout.Size / 4
 	}
-	up, _ := s.Uplink.Rates()
+	scarce := age > stranded && !s.common(m.Block)
 	switch {
-	case !s.hasRoom(from, class, bytes, age > stranded && !s.common(m.Block)):
+	case !s.hasRoom(from, class, bytes, scarce):
 		s.busy(from, m, "drop_pull_uplink_busy")
 	case !c.rate.Take(now, float64(charge), peerRate, peerRate/4) || !c.mayHave(now, m.Block, chunks, layout.Data):
 		s.busy(from, m, "drop_pull_peer_limit")
@@ -106,7 +106,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.WithBody(h, m.Block, func([]byte) {})
 	case !s.withinRation(from, c, m.Block, bytes, layout.Size):
 		s.busy(from, m, "drop_pull_ration")
-	case class == wire.Repair && !s.repair.Take(now, float64(bytes), up*repairShare, max(up*repairShare, anyLink)):
+	case class == wire.Repair && !s.withinRepairLimit(bytes, scarce):
 		s.busy(from, m, "drop_pull_repair_limit")
 	default:
 		s.guests[class].admit(now, from)
@@ -139,6 +139,16 @@ func (s *Server) hasRoom(p *peer.Peer, class wire.Class, bytes int, scarce bool)
 		queued, limit = queued+s.Uplink.Backlog(wire.Live), repairWait
 	}
 	return queued+bytes <= anyLink || uplink.Duration(queued+bytes, up) <= limit
+}
+
+// withinRepairLimit counts bytes against the limit. Those of a scarce block may fill the uplink.
+func (s *Server) withinRepairLimit(bytes int, scarce bool) bool {
+	up, _ := s.Uplink.Rates()
+	cost := float64(bytes)
+	if scarce {
+		cost *= repairShare
+	}
+	return s.repair.Take(s.Env.Now(), cost, up*repairShare, max(up*repairShare, anyLink))
 }
 
 func (s *Server) busy(to *peer.Peer, m *wire.Pull, cause env.Counter) {

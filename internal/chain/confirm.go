@@ -161,7 +161,7 @@ func (c *Chain) settle(b *pending) {
 	if len(p.pending) > 0 {
 		p.timer.Within(0)
 	} else {
-		p.clearAt = 0
+		p.unsent = 0
 		p.resume.Within(0)
 	}
 }

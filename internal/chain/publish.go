@@ -56,14 +56,15 @@ type draft struct {
 }
 
 type publisher struct {
-	drafts  []*draft // in order of their calls, which is the order of their numbers
-	bytes   int
-	writing bool
-	rate    allowance
-	clearAt env.Time // when the unconfirmed blocks should have left
-	resume  *env.Timer
-	last    *block.Header // the last block that this run published
-	foreign env.Time      // when a block of this key last came from a peer
+	drafts   []*draft // in order of their calls, which is the order of their numbers
+	bytes    int
+	writing  bool
+	rate     allowance
+	unsent   float64 // bytes that the unconfirmed blocks were taken to need at unsentAt
+	unsentAt env.Time
+	resume   *env.Timer
+	last     *block.Header // the last block that this run published
+	foreign  env.Time      // when a block of this key last came from a peer
 
 	pending   []*pending // by sequence number
 	reporters int
@@ -107,8 +108,8 @@ func (c *Chain) mayPublish() error {
 func (c *Chain) publishNext() {
 	p := &c.publisher
 	for !p.writing && len(p.drafts) > 0 && p.drafts[0].coded != nil {
-		if wait := p.clearAt - pushAhead - c.Env.Now(); wait > 0 {
-			p.resume.Within(wait)
+		if c.drainUnsent() > pushAhead {
+			p.resume.Within(pushAhead / 20)
 			break
 		}
 		d := p.drafts[0]
@@ -134,6 +135,14 @@ func (c *Chain) publishNext() {
 			},
 		})
 	}
+}
+
+// drainUnsent returns how much longer the unconfirmed blocks need the uplink, at its present rate.
+func (c *Chain) drainUnsent() time.Duration {
+	p, now := &c.publisher, c.Env.Now()
+	up, _ := c.Uplink.Rates()
+	p.unsent, p.unsentAt = max(0, p.unsent-up*(now-p.unsentAt).Seconds()), now
+	return uplink.Duration(int(p.unsent), up)
 }
 
 // number gives a draft its place in the chain, or says why it has none.
@@ -199,8 +208,7 @@ func (c *Chain) originate(l *log, d *draft, h *block.Header) {
 				d.report(Progress{Err: err})
 				return
 			}
-			up, _ := c.Uplink.Rates()
-			p.last, p.clearAt = h, max(p.clearAt, c.Env.Now())+uplink.Duration(len(d.body), up/pushCopies)
+			p.last, p.unsent = h, p.unsent+pushCopies*float64(len(d.body))
 			ref := h.Ref()
 			if w := c.wants[ref]; w != nil && w.body == nil {
 				c.unwant(w)

@@ -116,6 +116,7 @@ func (g *Gauge) arrived(from *peer.Peer, a *arrival) {
 	if len(a.times) < shortTrain/2 {
 		return
 	}
+	a.times = withoutStragglers(a.times)
 	// The head of a train is stretched by jitter or squeezed by a burst allowance, so skip it, up to
 	// the end of a batch that was read at once.
 	start := len(a.times) / 4
@@ -129,6 +130,22 @@ func (g *Gauge) arrived(from *peer.Peer, a *arrival) {
 	} else {
 		g.uplink.Send(from, wire.Control, &wire.TrainRate{Kbit: uint32(rate / kbit)})
 	}
+}
+
+// withoutStragglers cuts a train at a gap in its second half that is over twice as long as all of it
+// before. That is datagrams which the path held back, unless the train was merely read in a few batches.
+func withoutStragglers(times []env.Time) []env.Time {
+	batches := 1
+	for i := 1; i < len(times); i++ {
+		gap := times[i] - times[i-1]
+		if i >= len(times)/2 && batches >= shortTrain/4 && gap > 2*(times[i-1]-times[0]) {
+			return times[:i]
+		}
+		if gap > 0 {
+			batches++
+		}
+	}
+	return times
 }
 
 // sample takes the result of this node's own measurement. farKbit is what the far end claims to carry.

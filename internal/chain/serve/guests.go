@@ -17,7 +17,9 @@ const (
 	// The limit is leastGuests, and one more for each guestRate bytes a second of uplink.
 	leastGuests = 2
 	guestRate   = 5 << 20
-	mostGuests  = 32
+	// Peers that claim an uplink this much faster have a few more places: they pass blocks on sooner.
+	faster     = 4
+	mostGuests = 32
 )
 
 // guests are the peers that one class is serving. A full uplink serves a few at a time, because a
@@ -41,7 +43,11 @@ func (g *guests) welcome(now env.Time, p *peer.Peer, backlog time.Duration, up f
 	if place < 0 {
 		place = len(*g)
 	}
-	return backlog < crowded || place < min(leastGuests+int(up/guestRate), mostGuests)
+	places := leastGuests + int(up/guestRate)
+	if float64(p.UpKbit)*1000/8 >= faster*up {
+		places += leastGuests
+	}
+	return backlog < crowded || place < min(places, mostGuests)
 }
 
 func (g *guests) admit(now env.Time, p *peer.Peer) {

@@ -26,7 +26,7 @@ func decodeMeta(data []byte) (payload []byte, whole bool) {
 	// A copy's length is half the file's, or where the file was cut short, that of its first line.
 	half := len(data) / 2
 	line := min(len(data), bytes.IndexByte(data, '\n')+1+sumSize)
-	for _, candidate := range [][]byte{data[:line], data[half:]} {
+	for _, candidate := range [][]byte{data[half:], data[:half], data[:line]} {
 		if len(candidate) > sumSize && sumMatches(candidate) {
 			return candidate[:len(candidate)-sumSize], bytes.Equal(data[:half], data[half:])
 		}

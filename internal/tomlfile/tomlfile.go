@@ -34,11 +34,16 @@ func keysBeside(t reflect.Type, key toml.Key) []string {
 	for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice {
 		t = t.Elem()
 	}
+	if t.Kind() != reflect.Struct {
+		return nil
+	}
 	var names []string
 	for _, field := range reflect.VisibleFields(t) {
 		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 		if len(key) > 1 && strings.EqualFold(name, key[0]) {
-			return keysBeside(field.Type, key[1:])
+			if inner := keysBeside(field.Type, key[1:]); inner != nil {
+				return inner
+			}
 		}
 		names = append(names, name)
 	}

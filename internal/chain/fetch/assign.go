@@ -60,8 +60,8 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 	if t.over || t.complete() {
 		return
 	}
-	if t.sole != nil && t.pending == 0 && (t.exhausted(t.sole, now) || t.strikes[t.sole] >= patience/3) {
-		t.reset()
+	if t.sole != nil && t.pending == 0 && (t.strikes[t.sole] > busyStrike || t.exhausted(t.sole, now) || f.enlist(t.sole, now) == nil) {
+		t.sole = nil // another takes over where it stopped
 	}
 	hope := false
 	for _, p := range t.holders {
@@ -195,7 +195,7 @@ func (f *Fetcher) assign(now env.Time) {
 // one to a peer while there are enough of them, since each peer must read the whole block.
 func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
 	for _, t := range among {
-		common := s.helper && now-t.Born >= commonAfter
+		common := t.sole == s.peer || s.helper && now-t.Born >= commonAfter
 		if t.open() == 0 || t.sole != nil && t.sole != s.peer || !common && !slices.Contains(t.holders, s.peer) || !t.worthAsking(s.peer, now) {
 			continue
 		}

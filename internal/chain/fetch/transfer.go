@@ -166,6 +166,13 @@ func (t *transfer) spoil() *peer.Peer {
 	}
 	if t.spoiled == nil {
 		t.spoiled = &attempt{t.chunks, t.from}
+	} else {
+		// Those who left off halfway are not asked again, or one of them could spoil every attempt.
+		for _, p := range t.from {
+			if p != t.sole {
+				t.strikes[p] = patience
+			}
+		}
 	}
 	t.reset()
 	return liar

@@ -3,6 +3,8 @@
 Figures are real CPU times from the 24-process setup of [socket.md](socket.md#in-a-whole-node), on a loaded
 host, in three alternating runs.
 
+The separate reader that this page chose was later removed: see [lean.md](lean.md).
+
 ## The problem
 
 The core has one owner and no locks. The driver has to feed it datagrams, finished jobs, API calls and the

@@ -83,8 +83,8 @@ The price is memory: parity for the latest 128 MB of blocks, and every body for 
 
 ## What is charged
 
-`go test ./internal/lab/sim -run '^$' -bench Cost -count 3 -cpu 2` gave these medians, and `cost.go` holds
-them rounded. They are constants so that a seed means the same run on every machine.
+`go test ./internal/lab/sim -run '^$' -bench Cost -count 3 -cpu 2` gave these medians, and `cost.go` held
+them rounded until they were [measured again](lean.md#the-simulators-costs). They are constants so that a seed means the same run on every machine.
 
 | work | measured | charged |
 | --- | --- | --- |

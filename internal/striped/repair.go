@@ -147,6 +147,10 @@ func (f *flight) holder(p *peer.Peer) *holder {
 // pull asks the holders that can answer soonest for missing data shreds, and reports whether there were any.
 func (f *flight) pull(missing int) bool {
 	now := f.Env.Now()
+	if now < f.pulledUntil { // Blocks take turns: each alone asks for all that the downlink carries.
+		f.watch.Within(f.pulledUntil - now)
+		return true
+	}
 	var able []*holder
 	for _, h := range f.holders {
 		if h.owes {
@@ -177,6 +181,7 @@ func (f *flight) pull(missing int) bool {
 		f.Uplink.Send(h.Peer, wire.Control, &wire.Pull{Block: f.ref, Live: true, Ranges: ranges})
 		h.asked, h.owes, asked, slowest = true, true, asked+count, max(slowest, eta(h, count))
 	}
+	f.pulledUntil = now + uplink.Duration(asked*f.layout.ShredSize, down)
 	f.nextAsk = now + slowest*5/4 + uplink.Duration(asked*f.layout.ShredSize, down) + 2*tick + f.lateness
 	return asked > 0
 }

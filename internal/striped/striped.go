@@ -33,6 +33,8 @@ type strategy struct {
 	// lateness is how much later than expected acknowledgements have come of late.
 	lateness time.Duration
 	repairs  env.Bucket
+	// pulledUntil is when all that was pulled, of any block, can have passed the downlink.
+	pulledUntil env.Time
 }
 
 // New is the spread.Maker with the default tuning.
@@ -113,7 +115,7 @@ func (s *strategy) Collected(ref block.Ref) [][]byte {
 
 func (s *strategy) Busy() bool {
 	for _, f := range s.order {
-		if f.receiving(rateWindow) {
+		if f.receiving(2 * stall) { // which spans the pauses between a block's pulls
 			return true
 		}
 	}

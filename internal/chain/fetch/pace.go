@@ -15,7 +15,7 @@ const (
 	// probe is how far above the measured rate requests may go when the downlink was underrated.
 	probe = 2
 	// yielded is the share of the downlink that catch-up keeps while a push is arriving.
-	yielded = 0.25
+	yielded = 0.1
 )
 
 // pacer spaces requests so that their answers, from however many peers, fit the downlink.

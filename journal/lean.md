@@ -47,12 +47,15 @@ Then, old and new side by side on the same eight cores, at loads of 72 to 112, b
 | 40 nodes, 500 votes a second | 190, 197, 203 | 145, 146, 148 | 892 to 1,054 | 332 to 380 |
 | 16 nodes, 5,000 votes a second | 545, 590, 649 | 435, 513, 511 | 930 to 2,085 | 474 to 858 |
 
+Ten nodes pinned to one core, with votes, in two rounds: 106 and 125 ms a block became 96 and 104, and a p95
+of 0.494 and 0.475 s became 0.459 and 0.442 s.
+
 ## Cheaper, and slower
 
 In the last row the new node's blocks had a p95 of 2.9, 1.9 and 1.4 s, against 1.2, 1.5 and 1.0 s, and it
 lost up to 0.4% of the votes. With 500 votes it was slower in two rounds of three. Part of that is likely
-the contest, since one thread gets less of an overloaded machine than two: with ten nodes on two cores of
-their own, old and new were alike (1.09, 0.83, 0.93 s against 0.94, 0.84, 0.87 s).
+the contest, since one thread gets less of an overloaded machine than two: with each version's ten nodes pinned
+to a different pair of cores, their p95s were alike (1.09, 0.83, 0.93 s against 0.94, 0.84, 0.87 s).
 
 But the drops were `vote_uplink_busy`. The uplink kept 2 ms of data in the modem, so a node whose turns came
 10 ms apart used a fraction of its link. It now adds the lateness of each turn to its lead, up to 10 ms.

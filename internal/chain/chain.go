@@ -44,8 +44,8 @@ type Config struct {
 	Alone bool
 	// NewAddress says that the port was picked at this start, so that no peer of an earlier run will call.
 	NewAddress bool
-	// DownCapped says that the downlink's rate was configured, so that catch-up keeps within it.
-	DownCapped bool
+	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.
+	DownMbit float64
 	// Saved, if set, is called for each block once it is on disk.
 	Saved func(*block.Header)
 }
@@ -91,7 +91,7 @@ func New(config Config) *Chain {
 	}
 	c.id = c.self.ID()
 	c.fetcher = fetch.New(fetch.Config{
-		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Capped: c.DownCapped,
+		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * 1e6 / 8,
 		Yield: func() bool { return c.strategy.Busy() }, Fetched: c.onFetched, Failed: c.onUnserved,
 	})
 	c.scheduler = e.NewTimer(c.schedule)

@@ -84,7 +84,7 @@ func New(c Config) *Node {
 	})
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
-		Uplink: n.Uplink, Joined: n.Overlay.Joined, Alone: c.Alone, NewAddress: c.NewAddress, DownCapped: c.DownMbit > 0, Saved: n.hooks.Saved,
+		Uplink: n.Uplink, Joined: n.Overlay.Joined, Alone: c.Alone, NewAddress: c.NewAddress, DownMbit: c.DownMbit, Saved: n.hooks.Saved,
 	})
 	n.strategy = n.hooks.Strategy(spread.Parts{
 		Env: c.Env, Self: ident.KeyOf(c.Key), Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,

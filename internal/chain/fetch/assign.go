@@ -159,8 +159,8 @@ func (f *Fetcher) recruit(now env.Time) {
 // the peers whose windows are least full first. Fast peers get more because their windows are larger.
 func (f *Fetcher) assign(now env.Time) {
 	_, down := f.Uplink.Rates()
-	if !f.Capped {
-		down = max(down, probe*f.pace.measured(now))
+	if down = max(down, probe*f.pace.measured(now)); f.Cap > 0 {
+		down = min(down, f.Cap)
 	}
 	most := min(max(int(down*pieceTime.Seconds())/block.MaxShred, leastPiece), mostPiece)
 	slices.SortStableFunc(f.sources, func(a, b *source) int {

@@ -61,8 +61,8 @@ type Config struct {
 	Suite  suite.Suite
 	Table  peer.Table
 	Uplink uplink.Sender
-	// Capped says that the downlink's rate was configured, and is not to be exceeded.
-	Capped bool
+	// Cap is the downlink's configured rate in bytes a second, which is not exceeded, or zero.
+	Cap float64
 	// Yield reports whether catch-up should leave most of the downlink to a push.
 	Yield func() bool
 	// Fetched takes a body whose hash is its header's.

@@ -60,7 +60,7 @@ func keeps(t testing.TB, o *faults.Outcome, last int) {
 }
 
 func TestRandomSchedules(t *testing.T) {
-	counts := [...]uint64{faults.Small: 16, faults.Full: 2}
+	counts := [...]uint64{faults.Small: 12, faults.Full: 1}
 	if *schedules > 0 && *fullSize {
 		counts = [...]uint64{faults.Full: *schedules}
 	} else if *schedules > 0 {

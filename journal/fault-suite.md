@@ -1,0 +1,41 @@
+# What the random fault schedules found
+
+All runs are simulated. docs/fault-suite.md says what a seed draws.
+
+## Small blocks
+
+The first 200 seeds gave 80 failures, nearly all in the lab and not the node:
+
+- The simulated application read the store between a sync and the moment that the record heard of it.
+- A block that a full disk kept from being published was timed from the first refused call.
+- Bit rot in a block that nobody read was expected to heal. The promise is "found on read", so a schedule
+  now reads those nodes' blocks once the faults are over.
+
+Four readings of the checker were also impossible to meet; they are in checker.md. The next 2,000 seeds then
+had 39 failures, which came to these faults of the node:
+
+| seeds | fault | fix |
+| --- | --- | --- |
+| 225, 250 | A peer that had altered bytes was shunned for 10 minutes, also when it was the only holder. | It is the last resort. The hash protects the node anyway. |
+| 1621 | After a full disk, a batch of 40 blocks was retried with several slow syncs each: 20 s. | A failing disk is tried with one block. |
+| 317, 1259, 1452 | Two nodes of a tiny network never met, and were alone when the bootstrap nodes died. | The overlay meshes small networks. |
+| 311, 541 | A producer signed numbers again above a hole. | See confirmation.md. |
+
+## Full-size blocks
+
+With 2,000 small seeds clean I expected little more. 95 of the first 800 full-size seeds failed, almost all by
+lateness, and most with beta 1 or a producer on 20 Mbit/s. Small blocks had hidden every weakness in throughput.
+
+| fix | of the 95, still failing |
+| --- | --- |
+| Keep the shreds that the push brought, and bear reordering and random loss. | 22 |
+| Send no stripes to a delegate that has been silent for a second. Serve a scarce block beside pushes. Ask again a peer that lacked a block. | 11 |
+| Hold a burst of publishes to the uplink, and let a scarce block use all of it. | 3 |
+
+Runs are chaotic, so each later change moved a few seeds in and out. One that came in, 458, was a real
+fault: after a wrong hash the one chosen source hit its ration, and the block was begun again from nothing.
+
+Seeds 593, 669 and 789 still fail, with a block after 10.06 to 11.65 s. In each, a 20 Mbit/s producer is the only
+holder of a block while its uplink is full of pushes, beside which repair gets a fifth. Giving repair the same
+weight as pushes passed all three and left larkspur's p95 at 300 nodes as it was (0.398 s against 0.399 s). It
+gives up the order of the scheduler's classes, and was not adopted with this work.

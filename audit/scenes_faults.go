@@ -91,7 +91,7 @@ func (c *cluster) witnesses() {
 	c.expect(1, "a producer with an empty disk is offered a used number", got, "409 wrong_seq")
 
 	// The same with no partition: the last block before a silence, and a disk lost at once.
-	id = p.emit(3_000_000)
+	p.emit(3_000_000)
 	p.kill()
 	p.wipe()
 	c.residents[seeds[0]].await(c.heads())

@@ -179,6 +179,20 @@ func TestAMajorityThatMissedAWholeWindowStepsOverTheGap(t *testing.T) {
 	})
 }
 
+func TestBlocksAboveAHoleThatNobodyCanFillStillSpread(t *testing.T) {
+	w := newWorld(t, 3, 4)
+	body := w.body(10)
+	middle, top := w.sign(3, 2, ident.Hash{}, body), w.sign(3, 3, ident.Hash{}, body)
+	w.isolate(0)
+	w.nodes[0].push(middle, body)
+	for _, n := range w.nodes {
+		n.push(top, body)
+	}
+	w.run(5 * time.Second)
+	w.isolate()
+	w.spread(middle)
+}
+
 func TestADamagedBlockIsFetchedAgain(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	h := w.history(1, 3, 5000)[0]

@@ -90,9 +90,12 @@ func (c *Chain) refresh(l *log) {
 		l.floor = f.Seq + 1
 	}
 	l.through = l.floor - 1
+	var beyond uint64 // numbers held above the first hole, which may never be filled
 	for _, r := range c.Store.Ranges(l.key) {
 		if r.First <= l.through+1 {
 			l.through = max(l.through, r.Last)
+		} else {
+			beyond += r.Last - r.First + 1
 		}
 	}
 	l.top = l.through
@@ -106,7 +109,7 @@ func (c *Chain) refresh(l *log) {
 	}
 	if !l.unlisted {
 		state := uint64(l.name)
-		for _, field := range [...]uint64{l.through, l.top, uint64(l.tip), uint64(l.forkSum), uint64(len(c.Store.MissingNamed(l.key)))} {
+		for _, field := range [...]uint64{l.through, l.top, beyond, uint64(l.tip), uint64(l.forkSum), uint64(len(c.Store.MissingNamed(l.key)))} {
 			state = mix(state ^ field)
 		}
 		sum := uint32(state)

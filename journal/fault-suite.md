@@ -11,8 +11,8 @@ The first 200 seeds gave 80 failures, nearly all in the lab and not the node:
 - Bit rot in a block that nobody read was expected to heal. The promise is "found on read", so a schedule
   now reads those nodes' blocks once the faults are over.
 
-Four readings of the checker were also impossible to meet; they are in checker.md. The next 2,000 seeds then
-had 39 failures, which came to these faults of the node:
+Four readings of the checker were also impossible to meet; they are in checker.md. With the lab's faults out of the way,
+2,000 seeds had 39 failures: those readings, and these faults of the node:
 
 | seeds | fault | fix |
 | --- | --- | --- |
@@ -20,6 +20,13 @@ had 39 failures, which came to these faults of the node:
 | 1621 | After a full disk, a batch of 40 blocks was retried with several slow syncs each: 20 s. | A failing disk is tried with one block. |
 | 317, 1259, 1452 | Two nodes of a tiny network never met, and were alone when the bootstrap nodes died. | The overlay meshes small networks. |
 | 311, 541 | A producer signed numbers again above a hole. | See confirmation.md. |
+
+A later run of the same seeds, after other changes had shifted their timing, found two more:
+
+| seeds | fault | fix |
+| --- | --- | --- |
+| 1500 | With one block lost everywhere, digests did not cover the blocks above it, so a second hole was never filled. | The digest counts them. |
+| 1554 | After a pause the uplink was rated at 0.2 Mbit/s for a moment. What it sent then blocked it for 13 s, at any rate. | The wait shrinks when the rate is corrected. |
 
 ## Full-size blocks
 
@@ -39,3 +46,6 @@ Seeds 593, 669 and 789 still fail, with a block after 10.06 to 11.65 s. In each,
 holder of a block while its uplink is full of pushes, beside which repair gets a fifth. Giving repair the same
 weight as pushes passed all three and left larkspur's p95 at 300 nodes as it was (0.398 s against 0.399 s). It
 gives up the order of the scheduler's classes, and was not adopted with this work.
+
+Of 400 fresh full-size seeds (801 to 1200), two failed, both with beta 1 and by lateness: 840 (12.0 s) and 914
+(17.2 s). They have not been examined.

@@ -57,14 +57,15 @@ type Config struct {
 // Scheduler owns the uplink. It implements Sender.
 type Scheduler struct {
 	Config
-	queues  [wire.Classes]queue
-	raw     []wire.Datagram
-	queued  uint64
-	served  float64  // of the class that went last
-	clearAt env.Time // when everything sent so far will have left the modem
-	due     env.Time // when Pump asked to be called again
-	buf     []byte
-	sent    [wire.Classes]uint64
+	queues    [wire.Classes]queue
+	raw       []wire.Datagram
+	queued    uint64
+	served    float64  // of the class that went last
+	clearAt   env.Time // when everything sent so far will have left the modem
+	clearRate float64  // the rate at which that was reckoned
+	due       env.Time // when Pump asked to be called again
+	buf       []byte
+	sent      [wire.Classes]uint64
 }
 
 // New returns an idle scheduler.
@@ -131,6 +132,12 @@ func (s *Scheduler) Sent() [wire.Classes]uint64 { return s.sent }
 
 // Pump sends what the link has room for, and returns when it will have room for more that waits.
 func (s *Scheduler) Pump() env.Time {
+	// What was sent at a rate that has since proved too low must not go on holding up the link.
+	rate, _ := s.Rates()
+	if left := s.clearAt - s.Env.Now(); left > 0 && rate > 2*s.clearRate {
+		s.clearAt = s.Env.Now() + time.Duration(float64(left)*s.clearRate/rate)
+	}
+	s.clearRate = rate
 	s.due = s.pump(min(max(s.Env.Now(), s.due)-s.due, maxLate))
 	return s.due
 }

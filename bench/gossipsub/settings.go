@@ -33,7 +33,7 @@ type settings struct {
 	Window      int     `toml:"window"`
 }
 
-// best is the fastest that the search in journal/gossipsub.md found.
+// best is what the search in journal/gossipsub.md chose.
 var best = settings{
 	BBR: true, PieceKB: 32, Topics: 1, Mesh: 10, Slack: 1, SlowMesh: 2, SlowMbit: 200, Dials: 25,
 	Lazy: 1, HeartbeatMs: 700, Pace: 0.95, Window: 10,

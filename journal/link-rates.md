@@ -24,3 +24,11 @@ Control traffic of all kinds, trains included, is 0.03 block sizes a block on la
 
 All 120 then ended between 0.6 and 1.25 times their true or capped rate, those cut to 10 Mbit/s in
 mid-run included.
+
+**What real machines showed.** 500 processes on 40 two-core machines spent 0.24 block sizes on control,
+eight times the simulator's figure. A busy host holds up marks just as a queue does. Each of 1,246 false
+alarms threw away the samples and began a new series of trains, which the same busy host then made look
+slow. Now an alarm is checked before anything is forgotten, false ones make the node more patient, one
+good train confirms a configured rate, and trains have a budget. The next run, of 400 processes on the
+same machines, had 159 alarms and 0.02 of control. On simulated bad-links, where links really do slow
+down, the p95 of three seeds moved by 5 ms at most.

@@ -25,6 +25,9 @@ type estimate struct {
 	samples    []float64  // newest last
 	via        *peer.Peer // with whom a measurement is under way
 	count      int        // datagrams in the next train
+	// doubted is set while congestion is being looked into, and low is a first slow train since.
+	doubted bool
+	low     float64
 }
 
 func newEstimate(configured, guess float64) estimate {
@@ -35,9 +38,12 @@ func newEstimate(configured, guess float64) estimate {
 	return e
 }
 
+// confirmed reports whether a measurement has borne out the configured rate.
+func (e *estimate) confirmed() bool { return len(e.samples) > 0 && e.rate == e.configured }
+
 // settled reports whether there are enough samples, and none far above the estimate.
 func (e *estimate) settled() bool {
-	return len(e.samples) > 3 && (e.rate == e.configured || doubt*slices.Max(e.samples) < e.rate)
+	return len(e.samples) > 3 && doubt*slices.Max(e.samples) < e.rate
 }
 
 // add takes one train's rate. If that was all that the far end could do, the link may be faster.
@@ -54,7 +60,7 @@ func (e *estimate) add(sample float64, farEndLimited bool) {
 	// Other traffic makes a train look slow, and a late reader now and then makes one look fast.
 	sorted := slices.Sorted(slices.Values(e.samples))
 	measured := sorted[len(sorted)-1]
-	if len(sorted) > 2 {
+	if len(sorted) > 2 && e.rate != e.configured {
 		measured = sorted[len(sorted)-2]
 	}
 	e.rate = max(leastRate, measured*margin)

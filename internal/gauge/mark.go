@@ -23,21 +23,25 @@ const (
 	backOff, recovery, leastShare = 0.7, 1.1, 0.1
 	// calm is how long after backing off the full rate is tried again, if no marks have restored it.
 	calm = 3 * time.Second
-	// remeasure is the least time between the measurements that congestion sets off.
-	remeasure = 4 * time.Second
+	// Congestion sets off a measurement at most every firstDoubt. Each false alarm doubles that, and
+	// adds to the delay that marks may have, for a busy host holds up marks as a queue would.
+	firstDoubt, lastDoubt        = 2 * time.Second, time.Minute
+	toleranceStep, mostTolerance = 25 * time.Millisecond, 100 * time.Millisecond
 )
 
 // marks watch the one-way delay to two fast peers. Each has its own downlink, so a queue that both
 // see is in this node's uplink.
 type marks struct {
-	share     float64 // of the uplink's rate that is used
-	witnesses [2]witness
-	turn      int // the witness that got the last mark
-	sinceMark int
-	lastID    uint16
-	cutAt     env.Time
-	doubtedAt env.Time
-	restore   *env.Timer
+	share      float64 // of the uplink's rate that is used
+	witnesses  [2]witness
+	turn       int // the witness that got the last mark
+	sinceMark  int
+	lastID     uint16
+	cutAt      env.Time
+	doubtAt    env.Time // congestion before this sets off no measurement
+	doubtEvery time.Duration
+	tolerance  time.Duration
+	restore    *env.Timer
 }
 
 type witness struct {
@@ -107,7 +111,7 @@ func (g *Gauge) onMarkSeen(from *peer.Peer, m *wire.MarkSeen) {
 		w.base, w.baseAt, w.hasBase, excess = delay, left, true, 0
 	}
 	up, _ := g.Rates()
-	g.judge(w, left, excess > queued+uplink.Duration(markBytes, up))
+	g.judge(w, left, excess > queued+g.tolerance+uplink.Duration(markBytes, up))
 }
 
 // judge takes the fate of a mark that left at the given time.
@@ -126,8 +130,28 @@ func (g *Gauge) judge(w *witness, left env.Time, troubled bool) {
 		g.restore = g.env.NewTimer(func() { g.share = 1 })
 	}
 	g.restore.Reset(calm)
-	if g.doubtedAt == 0 || now-g.doubtedAt > remeasure {
-		g.doubtedAt, g.up.samples = now, nil
-		g.hurry()
+	if now >= g.doubtAt {
+		g.doubtAt, g.up.doubted, g.up.low = now+max(firstDoubt, g.doubtEvery), true, 0
+		g.next.Within(g.jitter(firstPause))
 	}
+}
+
+// resolve takes a train that was sent because of congestion, and reports whether the rate has fallen.
+// That takes two slow trains in a row.
+func (g *Gauge) resolve(rate float64, slow bool) bool {
+	e := &g.up
+	switch {
+	case !slow:
+		e.doubted, g.share = false, 1
+		g.doubtEvery = min(lastDoubt, 2*max(firstDoubt, g.doubtEvery))
+		g.tolerance = min(mostTolerance, g.tolerance+toleranceStep)
+	case e.low == 0:
+		e.low = rate
+		g.next.Within(g.jitter(firstPause / 2))
+	default:
+		e.doubted, e.samples = false, []float64{e.low}
+		g.doubtEvery, g.tolerance = 0, 0
+		return true
+	}
+	return false
 }

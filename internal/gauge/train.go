@@ -11,12 +11,15 @@ import (
 
 const (
 	// The pause between measurements grows from firstPause, and starts again at any surprise.
-	firstPause = 400 * time.Millisecond
-	lastPause  = 5 * time.Minute
+	firstPause     = 400 * time.Millisecond
+	lastPause      = 5 * time.Minute
+	confirmedPause = time.Minute
+	// However noisy the results, trains take at most trainRate bytes a second after trainBurst.
+	trainRate, trainBurst = 8 << 10, 8 << 20
 
 	// A short train fits a 64 KB buffer. A faster link gets one that lasts about trainTime.
 	shortTrain, longTrain = 40, 360
-	trainTime             = 5 * time.Millisecond
+	trainTime             = 8 * time.Millisecond
 	carBytes              = wire.MaxDatagram + wire.IPOverhead
 	// trainEnd is the silence that ends a train whose last datagram was lost.
 	trainEnd = 100 * time.Millisecond
@@ -28,10 +31,10 @@ const (
 var fill = make([]byte, wire.MaxMessage-3)
 
 type trains struct {
-	next     *env.Timer
-	pause    time.Duration
-	arriving map[*peer.Peer]*arrival
-	served   env.Bucket
+	next          *env.Timer
+	pause         time.Duration
+	arriving      map[*peer.Peer]*arrival
+	served, spent env.Bucket
 }
 
 // arrival is a train on its way in.
@@ -52,14 +55,37 @@ func (g *Gauge) measure() {
 		g.next.Reset(g.jitter(firstPause))
 		return
 	}
-	g.up.via, g.down.via = to, from
-	g.uplink.Send(from, wire.Control, &wire.TrainAsk{Count: uint16(g.down.count)})
-	g.sendTrain(to, g.up.count, false)
-	if g.next.Reset(g.jitter(g.pause)); g.up.settled() {
-		g.pause = min(lastPause, 3*g.pause)
-	} else {
-		g.pause = min(lastPause, g.pause*3/2)
+	if g.up.doubted {
+		// A short train is enough to show that a link has slowed down, and is always affordable.
+		if !g.spend(g.up.count) {
+			g.up.count = shortTrain
+		}
+		g.up.via = to
+		g.sendTrain(to, g.up.count, false)
+		g.next.Reset(g.jitter(max(firstDoubt, g.pause/8)))
+		g.pause = min(lastPause, 2*g.pause)
+		return
 	}
+	if g.spend(g.up.count + g.down.count) {
+		g.up.via, g.down.via = to, from
+		g.uplink.Send(from, wire.Control, &wire.TrainAsk{Count: uint16(g.down.count)})
+		g.sendTrain(to, g.up.count, false)
+	}
+	switch {
+	case g.up.confirmed() && g.down.confirmed():
+		g.pause = max(confirmedPause, 3*g.pause)
+	case g.up.settled() || g.up.confirmed():
+		g.pause *= 3
+	default:
+		g.pause += g.pause / 2
+	}
+	g.pause = min(lastPause, g.pause)
+	g.next.Reset(g.jitter(g.pause))
+}
+
+// spend reports whether the node can afford this many more datagrams for measuring.
+func (g *Gauge) spend(count int) bool {
+	return g.spent.Take(g.env.Now(), float64(count*carBytes), trainRate, trainBurst)
 }
 
 func (g *Gauge) jitter(d time.Duration) time.Duration {
@@ -154,12 +180,18 @@ func (g *Gauge) sample(e *estimate, via *peer.Peer, rate float64, farKbit uint32
 		return
 	}
 	fits := min(longTrain, max(shortTrain, int(rate*trainTime.Seconds())/carBytes))
-	tooShort := fits > 2*e.count
+	tooShort, farEndLimited := fits > 2*e.count, rate > doubt*float64(farKbit)*kbit
 	e.via, e.count = nil, fits
-	if tooShort || rate > 1.5*e.rate && e.rate != e.configured {
+	fallen := false
+	if e.doubted {
+		if fallen = g.resolve(rate, rate < doubt*e.rate && !tooShort && !farEndLimited); !fallen {
+			return
+		}
+	}
+	if fallen || !e.confirmed() && (tooShort || rate > 1.5*e.rate) {
 		g.hurry()
 	}
 	if !tooShort {
-		e.add(rate, rate > doubt*float64(farKbit)*kbit)
+		e.add(rate, farEndLimited)
 	}
 }

@@ -56,7 +56,7 @@ func (s *strategy) launch(h *block.Header, ref block.Ref) *flight {
 		s.Env.Count("drop_too_many_blocks")
 		s.order[0].land()
 	}
-	s.lateness -= s.lateness / 4
+	s.lateness -= s.lateness / 8
 	return f
 }
 

@@ -29,13 +29,14 @@ type handoff struct {
 	cell   route.Cell
 	passes int
 
-	to     *peer.Peer // nil when no delegate was left
-	tried  []*peer.Peer
-	shreds assembly.Mask
-	left   env.Time // when it left for the current delegate
-	missed env.Time // when the previous delegate's answer was due
-	timer  *env.Timer
-	taken  bool
+	to      *peer.Peer // nil when no delegate was left
+	tried   []*peer.Peer
+	shreds  assembly.Mask
+	left    env.Time      // when it left for the current delegate
+	missed  env.Time      // when the previous delegate's answer was due
+	allowed time.Duration // the lateness that was allowed for then
+	timer   *env.Timer
+	taken   bool
 }
 
 func (f *flight) handOff(h *handoff) {
@@ -153,7 +154,7 @@ func (f *flight) onSilence(h *handoff) {
 		h.to.Missed(now)
 	}
 	f.Env.Count("reroutes")
-	h.tried, h.missed = append(h.tried, h.to), now
+	h.tried, h.missed, h.allowed = append(h.tried, h.to), now, f.lateness
 	f.dispatch(h)
 }
 
@@ -172,7 +173,7 @@ func (f *flight) onTaken(from *peer.Peer, m *wire.Taken) {
 		}
 		if late {
 			f.Env.Count("reroutes_needless")
-			f.lateness = min(maxLateness, max(f.lateness, f.Env.Now()-h.missed))
+			f.lateness = min(maxLateness, max(f.lateness, h.allowed+f.Env.Now()-h.missed))
 		} else if lost := h.shreds &^ assembly.Mask(m.Shreds); lost != 0 && f.Reroute {
 			f.push(uplink.Run{To: from, Rank: f.handoffRank(d), Messages: d.stripe.Append(nil, lost)})
 		}

@@ -94,7 +94,7 @@ func (f *flight) slow(gained, missing int) bool {
 
 // spreadOfPaths is how much longer than the first relay's stripes those of a far one may take.
 func (f *flight) spreadOfPaths() time.Duration {
-	return time.Duration(f.Overdue * float64(f.farRoundTrip()))
+	return time.Duration(f.Overdue*float64(f.farRoundTrip())) + f.lateness/2
 }
 
 // farRoundTrip is the round trip that four in five neighbours are within.

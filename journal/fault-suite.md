@@ -49,3 +49,6 @@ gives up the order of the scheduler's classes, and was not adopted with this wor
 
 Of 400 fresh full-size seeds (801 to 1200), two failed, both with beta 1 and by lateness: 840 (12.0 s) and 914
 (17.2 s). They have not been examined.
+
+After the two fixes for 1500 and 1554, 669, 840 and 914 passed, which may be luck of timing. 593 took 11.6 s and 789
+26 s. Of the 2,000 small seeds one failed: 1738, with a block after 10.04 s. Its cause is not known.

@@ -26,7 +26,8 @@ field of `striped.Tuning`; the others are in `alternatives/`.
 **Pacing.** With 1.5 MB blocks tight pacing only loses. With 8 to 16 MB blocks (`big-blocks`, 200
 nodes) no pacing gave 2.77 s / 2.03 against 2.24 s / 1.45. So the last hop is paced, behind a burst of
 1.5 MB that each receiver shrinks when it sees its buffer overflow. Relays need not talk to each other:
-a stripe's time follows from its number.
+a stripe's time follows from its number. A fixed first burst cost 15 Mbit/s downlinks their first block
+(2.03 s, then 1.01 s), so it is now also capped at 250 ms of the link.
 
 **When to ask.** Early costs 0.4 block sizes for nothing, twice the coarse model's guess. Late raises
 bad-links' p99 from 0.51 s to 0.75 s. Home links alone would prefer late, since their stripes are slow

@@ -13,6 +13,8 @@ import (
 const (
 	// unknownDownlink stands in, in bytes a second, for the downlink of a peer that has not learnt it.
 	unknownDownlink = 100e6 / 8
+	// deepestBuffer is the most of a downlink's time that a burst may take, whatever was advised.
+	deepestBuffer = 250 * time.Millisecond
 	// paceStep gathers paced stripes into fewer wake-ups.
 	paceStep    = 5 * time.Millisecond
 	longestPace = 20 * time.Second
@@ -37,7 +39,7 @@ func (f *flight) member(p *peer.Peer) *member {
 	m := f.members[p]
 	if m == nil {
 		a := f.adviceOf(p)
-		m = &member{Peer: p, unasked: a.stripes(f.layout), burst: int(a.burst)}
+		m = &member{Peer: p, unasked: a.stripes(f.layout), burst: int(min(a.burst, downlink(p)*deepestBuffer.Seconds()))}
 		m.limit = m.unasked
 		f.members[p] = m
 	}

@@ -92,6 +92,21 @@ func (c *Chain) fetchable(now env.Time, w *want) bool {
 	return false
 }
 
+// pushLags reports whether a block is still arriving by push after the time that a push gets.
+func (c *Chain) pushLags() bool {
+	for _, l := range c.logs {
+		for _, w := range slices.Backward(l.wants) {
+			if w.late() {
+				break
+			}
+			if w.body == nil && c.Env.Now() >= w.due && c.strategy.Receiving(w.Ref) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // startTransfers gives each producer one more transfer in turn. A producer with none may go beyond
 // the limits, up to twice over, so that another's slow blocks do not hold up its own.
 func (c *Chain) startTransfers(queues []queue, total load) {

@@ -115,7 +115,7 @@ func (s *strategy) Collected(ref block.Ref) [][]byte {
 
 func (s *strategy) Busy() bool {
 	for _, f := range s.order {
-		if f.receiving(2 * stall) { // which spans the pauses between a block's pulls
+		if f.receiving(rateWindow) {
 			return true
 		}
 	}

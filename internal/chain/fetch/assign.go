@@ -168,7 +168,9 @@ func (f *Fetcher) assign(now env.Time) {
 	})
 	for _, live := range []bool{true, false} {
 		share := 1.0
-		if !live && f.Yield() {
+		if !live && f.Lagging != nil && f.Lagging() {
+			share, f.pushedUntil = pressed, now+pushDrains
+		} else if !live && f.Yield() {
 			share, f.pushedUntil = yielded, now+pushDrains
 		}
 		open := slices.DeleteFunc(slices.Clone(f.transfers), func(t *transfer) bool { return t.live(now) != live || t.open() == 0 })

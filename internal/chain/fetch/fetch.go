@@ -65,6 +65,8 @@ type Config struct {
 	Cap float64
 	// Yield reports whether catch-up should leave most of the downlink to a push.
 	Yield func() bool
+	// Lagging, if set, reports whether a push is taking so long that catch-up should leave it nearly all.
+	Lagging func() bool
 	// Fetched takes a body whose hash is its header's.
 	Fetched func(t *Target, body []byte)
 	// Failed tells that nobody delivered. If refuted, a holder that was still in touch failed to,

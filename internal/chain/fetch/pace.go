@@ -14,8 +14,9 @@ const (
 	burst = 4 * time.Millisecond
 	// probe is how far above the measured rate requests may go when the downlink was underrated.
 	probe = 2
-	// yielded is the share of the downlink that catch-up keeps while a push is arriving.
-	yielded = 0.1
+	// yielded is the share of the downlink that catch-up keeps while a push is arriving, and
+	// pressed its share while one is lagging.
+	yielded, pressed = 0.25, 0.1
 )
 
 // pacer spaces requests so that their answers, from however many peers, fit the downlink.

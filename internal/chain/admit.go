@@ -215,7 +215,7 @@ func (l *log) owes(first, last uint64) bool {
 func (c *Chain) want(l *log, h *block.Header, ref block.Ref, age time.Duration) *want {
 	now, header := c.Env.Now(), *h // a copy, so that the store does not keep a whole message alive
 	w := &want{
-		Target: fetch.Target{Header: &header, Ref: ref, Born: now - age, Dogged: l.key == c.self},
+		Target: fetch.Target{Header: &header, Ref: ref, Born: now - age, Dogged: l.key == c.self, Missed: now-age < c.readiness.awake},
 		log:    l, noted: now, due: now - age + pushGrace, doubted: slices.Contains(l.unserved, ref),
 	}
 	_, end := l.wantsOf(h.Seq, h.Seq)

@@ -56,7 +56,7 @@ func (c *Chain) schedule() {
 		var own [2]queue
 		for _, w := range slices.Clone(l.wants) {
 			kind := 0
-			if w.late() {
+			if !w.Live(now) {
 				kind = 1
 			}
 			if w.fetching || w.fetched {

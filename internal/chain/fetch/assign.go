@@ -173,7 +173,7 @@ func (f *Fetcher) assign(now env.Time) {
 		} else if !live && f.Yield() {
 			share, f.pushedUntil = yielded, now+pushDrains
 		}
-		open := slices.DeleteFunc(slices.Clone(f.transfers), func(t *transfer) bool { return t.live(now) != live || t.open() == 0 })
+		open := slices.DeleteFunc(slices.Clone(f.transfers), func(t *transfer) bool { return t.Live(now) != live || t.open() == 0 })
 		// Each source that gets a request goes to the back of the line.
 		for line := slices.Clone(f.sources); len(line) > 0 && len(open) > 0; line = line[1:] {
 			if wait := f.pace.wait(now); wait > 0 {
@@ -201,7 +201,7 @@ func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
 		if t.open() == 0 || t.sole != nil && t.sole != s.peer || !common && !slices.Contains(t.holders, s.peer) || !t.worthAsking(s.peer, now) {
 			continue
 		}
-		if t.live(now) || t == s.current {
+		if t.Live(now) || t == s.current {
 			return t
 		}
 		if best == nil || t.pending < best.pending {
@@ -214,7 +214,7 @@ func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
 // ask sends one request, and returns the bytes that its answer will put on the wire.
 func (f *Fetcher) ask(now env.Time, s *source, t *transfer, n int) int {
 	indexes, again := t.take(s.peer, n)
-	pull := &wire.Pull{Block: t.Ref, Live: t.live(now)}
+	pull := &wire.Pull{Block: t.Ref, Live: t.Live(now)}
 	for _, i := range indexes {
 		if last := len(pull.Ranges) - 1; last >= 0 && pull.Ranges[last].First+pull.Ranges[last].Count == i {
 			pull.Ranges[last].Count++

@@ -33,9 +33,14 @@ type Target struct {
 	Ref    block.Ref
 	Born   env.Time // when it was published
 	// Dogged doubles the patience with holders that do not deliver.
-	Dogged  bool
+	Dogged bool
+	// Missed says that it was published before the node was there to get it, which makes it history.
+	Missed  bool
 	holders []*peer.Peer
 }
+
+// Live reports whether the block goes ahead of catch-up.
+func (t *Target) Live(now env.Time) bool { return now-t.Born < LiveFor && !t.Missed }
 
 // Offer notes that a peer claims to have the block. Once the list is full, a newcomer takes a random
 // place in it, so that early false claims cannot keep true ones out.

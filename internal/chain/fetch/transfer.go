@@ -71,8 +71,6 @@ func newTransfer(target *Target, pushed [][]byte) *transfer {
 
 func (t *transfer) complete() bool { return t.have >= t.layout.Data }
 
-func (t *transfer) live(now env.Time) bool { return now-t.Born < LiveFor }
-
 // open counts the chunks that are needed besides those here and in flight.
 func (t *transfer) open() int { return max(0, t.layout.Data-t.have-t.pending) }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/chain"
 	"github.com/larkcast/larkcast/internal/overlay"
 	"github.com/larkcast/larkcast/internal/udp"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // The thresholds of the notes, in seconds. They decide nothing else.
@@ -81,7 +82,7 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	return notes
 }
 
-func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) * 8 / 1e6 / mbit }
+func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) / wire.Mbit / mbit }
 
 // over counts the times above one of the bounds.
 func (h *Histogram) over(bound float64) uint64 {

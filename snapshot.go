@@ -75,10 +75,9 @@ func (n *Node) disk(measured *driver.Stats) DiskStatus {
 }
 
 func (n *Node) traffic(measured *driver.Stats, liveBound uint64) TrafficStatus {
-	const mbitPerByte = 8 / 1e6
 	up, down := n.core.Uplink.Rates()
 	t := TrafficStatus{
-		UpMbit: up * mbitPerByte, DownMbit: down * mbitPerByte,
+		UpMbit: up / wire.Mbit, DownMbit: down / wire.Mbit,
 		SentBytes: map[string]uint64{}, QueuedBytes: map[string]uint64{},
 		ReceivedBytes: measured.ReceivedBytes, LiveBoundBytes: liveBound, SocketBuffer: measured.ReceiveBuffer,
 	}

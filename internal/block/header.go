@@ -11,6 +11,9 @@ import (
 // MaxSize is the largest block, in bytes. The smallest is one byte.
 const MaxSize = 16 << 20
 
+// LeastCounted is the size that a smaller block counts as in the bounds on upload.
+const LeastCounted = 64_000
+
 // MaxBeta is the largest redundancy factor.
 const MaxBeta = 8
 

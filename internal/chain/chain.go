@@ -91,7 +91,7 @@ func New(config Config) *Chain {
 	}
 	c.id = c.self.ID()
 	c.fetcher = fetch.New(fetch.Config{
-		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * 1e6 / 8,
+		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Yield: func() bool { return c.strategy.Busy() }, Lagging: c.pushLags, Fetched: c.onFetched, Failed: c.onUnserved,
 	})
 	c.scheduler = e.NewTimer(c.schedule)

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 const (
 	keptSamples = 5
-	leastRate   = 0.25 * mbit
+	leastRate   = 0.25 * wire.Mbit
 	// mostUnproven is how much of a configured rate is believed when no peer is fast enough to test it.
-	mostUnproven = 1000 * mbit
+	mostUnproven = 1000 * wire.Mbit
 	// doubt is the share of a configured rate below which measurements overrule it. They are too
 	// coarse to correct a smaller error, which the marks catch.
 	doubt = 0.6

@@ -13,10 +13,7 @@ import (
 )
 
 const (
-	mbit = 1e6 / 8 // bytes a second
-	kbit = 1e3 / 8
-
-	guessUp, guessDown = 20 * mbit, 100 * mbit
+	guessUp, guessDown = 20 * wire.Mbit, 100 * wire.Mbit
 	// draws is how many contacts are compared to find a fast one. Taking the fastest of all would hand
 	// every measurement to whoever boasts most.
 	draws = 16
@@ -46,8 +43,8 @@ type Gauge struct {
 func New(c Config) *Gauge {
 	return &Gauge{
 		env:   c.Env,
-		up:    newEstimate(c.UpMbit*mbit, guessUp),
-		down:  newEstimate(c.DownMbit*mbit, guessDown),
+		up:    newEstimate(c.UpMbit*wire.Mbit, guessUp),
+		down:  newEstimate(c.DownMbit*wire.Mbit, guessDown),
 		marks: marks{share: 1},
 	}
 }
@@ -73,7 +70,7 @@ func (g *Gauge) Handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.TrainAsk:
 		g.onAsk(from, int(m.Count))
 	case *wire.TrainRate:
-		g.sample(&g.up, from, float64(m.Kbit)*kbit, from.DownKbit)
+		g.sample(&g.up, from, float64(m.Kbit)*wire.Kbit, from.DownKbit)
 	case *wire.Mark:
 		g.uplink.Send(from, wire.Control, &wire.MarkSeen{ID: m.ID, Clock: uint32(arrived.Microseconds())})
 	case *wire.MarkSeen:

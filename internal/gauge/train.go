@@ -154,7 +154,7 @@ func (g *Gauge) arrived(from *peer.Peer, a *arrival) {
 	if a.asked {
 		g.sample(&g.down, from, rate, from.UpKbit)
 	} else {
-		g.uplink.Send(from, wire.Control, &wire.TrainRate{Kbit: uint32(rate / kbit)})
+		g.uplink.Send(from, wire.Control, &wire.TrainRate{Kbit: uint32(rate / wire.Kbit)})
 	}
 }
 
@@ -180,7 +180,7 @@ func (g *Gauge) sample(e *estimate, via *peer.Peer, rate float64, farKbit uint32
 		return
 	}
 	fits := min(longTrain, max(shortTrain, int(rate*trainTime.Seconds())/carBytes))
-	tooShort, farEndLimited := fits > 2*e.count, rate > doubt*float64(farKbit)*kbit
+	tooShort, farEndLimited := fits > 2*e.count, rate > doubt*float64(farKbit)*wire.Kbit
 	e.via, e.count = nil, fits
 	fallen := false
 	if e.doubted {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // Source is a node.
@@ -88,7 +89,6 @@ func (w writer) blocks(s *larkcast.Status) {
 }
 
 func (w writer) link(s *larkcast.Status) {
-	const bytesPerMbit = 1e6 / 8
 	t := &s.Traffic
 	for class, sent := range t.SentBytes {
 		w.counter("sent_bytes_total", "Bytes put on the wire, by class.", sent, "class", class)
@@ -97,8 +97,8 @@ func (w writer) link(s *larkcast.Status) {
 	w.counter("live_bound_bytes_total", "The most that the promise on upload allowed for the live class.", t.LiveBoundBytes)
 	w.counter("received_bytes_total", "Bytes read from the socket.", t.ReceivedBytes)
 	const help = "What the node believes that its link carries."
-	w.gauge("link_bytes_per_second", help, t.UpMbit*bytesPerMbit, "direction", "up")
-	w.gauge("link_bytes_per_second", help, t.DownMbit*bytesPerMbit, "direction", "down")
+	w.gauge("link_bytes_per_second", help, t.UpMbit*wire.Mbit, "direction", "up")
+	w.gauge("link_bytes_per_second", help, t.DownMbit*wire.Mbit, "direction", "down")
 }
 
 func (w writer) peers(p *larkcast.PeerStatus) {

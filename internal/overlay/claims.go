@@ -54,7 +54,7 @@ func (o *Overlay) tellEverybody() {
 }
 
 func (o *Overlay) reviseRates() {
-	kbit := func(bytesPerSecond float64) uint32 { return uint32(min(bytesPerSecond/125, math.MaxUint32)) }
+	kbit := func(bytesPerSecond float64) uint32 { return uint32(min(bytesPerSecond/wire.Kbit, math.MaxUint32)) }
 	differs := func(a, b uint32) bool { return float64(max(a, b)) > materialChange*float64(min(a, b)) }
 	upRate, downRate := o.uplink.Rates()
 	up, down, told := kbit(upRate), kbit(downRate), &o.claims

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/session"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 const (
@@ -61,7 +62,7 @@ func (o *Overlay) Joined() bool { return o.join.settled }
 func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 	var seeds []*seed
 	for _, addr := range addrs {
-		addr = session.Canonical(addr)
+		addr = wire.Canonical(addr)
 		same := func(s *seed) bool { return s.addr == addr }
 		if i := slices.IndexFunc(o.join.seeds, same); i >= 0 && !slices.ContainsFunc(seeds, same) {
 			seeds = append(seeds, o.join.seeds[i])

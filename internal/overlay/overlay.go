@@ -83,7 +83,7 @@ func New(c Config) *Overlay {
 	o.reach.timer = e.NewTimer(o.checkReach)
 	o.SetBootstrap(c.Bootstrap)
 	for _, addr := range c.Remembered {
-		o.lose(session.Canonical(addr))
+		o.lose(wire.Canonical(addr))
 	}
 	e.After(0, func() {
 		o.reviseRates()

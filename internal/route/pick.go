@@ -1,6 +1,9 @@
 package route
 
-import "github.com/larkcast/larkcast/internal/peer"
+import (
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
 
 const (
 	// unknownKbit stands in for the uplink of a peer that has not learnt its own yet.
@@ -12,9 +15,9 @@ const (
 // Uplink returns the bytes a second that a peer is taken to be able to send.
 func Uplink(p *peer.Peer) float64 {
 	if p.UpKbit == 0 {
-		return unknownKbit * 125
+		return unknownKbit * wire.Kbit
 	}
-	return float64(min(p.UpKbit, believedKbit)) * 125
+	return float64(min(p.UpKbit, believedKbit)) * wire.Kbit
 }
 
 // Pick lays the cell's relays end to end on [0, 1), each as long as its weight, and returns the one

@@ -58,11 +58,6 @@ func SubnetOf(addr netip.AddrPort) Subnet {
 	return s
 }
 
-// Canonical gives an IPv4 address one form, whichever kind of socket reported it.
-func Canonical(addr netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
-}
-
 const acquaintanceBits = 1 << 15
 
 // acquaintances is the addresses that a NAT in front of either end may still have a mapping for.

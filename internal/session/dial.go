@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 const (
@@ -48,7 +49,7 @@ type dial struct {
 // Dial opens a session with the node at an address that is believed open to anybody, sending at most
 // attempts Hellos. If it returns true, done is called once, later.
 func (l *Layer) Dial(addr netip.AddrPort, attempts int, done func(*Session, error)) bool {
-	return l.dial(Canonical(addr), attempts, true, done)
+	return l.dial(wire.Canonical(addr), attempts, true, done)
 }
 
 func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*Session, error)) bool {

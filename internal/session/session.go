@@ -138,7 +138,7 @@ func (l *Layer) Seal(s *Session, m wire.Message, buf []byte) (wire.Datagram, boo
 // Open returns the message in a datagram and its sender. The message is nil if the datagram was the
 // Layer's own business, or was dropped and counted.
 func (l *Layer) Open(d wire.Datagram) (*Session, wire.Message) {
-	from := Canonical(d.Addr)
+	from := wire.Canonical(d.Addr)
 	if h, ok := l.identity.Header(d); ok {
 		return l.onData(from, h, d)
 	}

@@ -1,12 +1,10 @@
 package striped
 
 import (
+	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
 )
-
-// leastCounted is the size that a smaller block counts as in the upload bound.
-const leastCounted = 64_000
 
 // budget keeps a relay's push within beta block sizes for each non-empty bucket that it was handed.
 type budget struct {
@@ -22,7 +20,7 @@ func (f *flight) widen(depth int) {
 	}
 	f.depth = depth
 	f.Handed(f.ref, depth)
-	bound := int(f.header.Beta) * f.router.Buckets(depth) * max(f.layout.Size, leastCounted)
+	bound := int(f.header.Beta) * f.router.Buckets(depth) * max(f.layout.Size, block.LeastCounted)
 	if bound > f.bound {
 		f.Env.Add("relay_bound_bytes", bound-f.bound)
 		f.bound = bound

@@ -12,7 +12,7 @@ import (
 
 const (
 	// unknownDownlink stands in, in bytes a second, for the downlink of a peer that has not learnt it.
-	unknownDownlink = 100e6 / 8
+	unknownDownlink = 100 * wire.Mbit
 	// deepestBuffer is the most of a downlink's time that a burst may take, whatever was advised.
 	deepestBuffer = 250 * time.Millisecond
 	// paceStep gathers paced stripes into fewer wake-ups.
@@ -50,7 +50,7 @@ func downlink(p *peer.Peer) float64 {
 	if p.DownKbit == 0 {
 		return unknownDownlink
 	}
-	return float64(p.DownKbit) * 125
+	return float64(p.DownKbit) * wire.Kbit
 }
 
 // offerLeaf sends a stripe to a member when its time has come, if the member wants it. A stripe's

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/assembly"
+	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
@@ -226,7 +227,7 @@ func (f *flight) overloaded(cost int) bool {
 // hogging reports whether this node is doing more of the last hop than the mean over relays allows,
 // although the stripe is so small that any neighbour could take it.
 func (f *flight) hogging(cost int) bool {
-	if f.load == 0 || f.load+cost <= int(f.header.Beta+1)*max(f.layout.Size, leastCounted) {
+	if f.load == 0 || f.load+cost <= int(f.header.Beta+1)*max(f.layout.Size, block.LeastCounted) {
 		return false
 	}
 	return !slices.ContainsFunc(f.neighbours(), func(p *peer.Peer) bool {

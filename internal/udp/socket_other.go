@@ -49,7 +49,7 @@ func (s *socket) collect() {
 		case len(s.arrived) == maxWaiting:
 			s.receiveDrops.Add(1)
 		default:
-			s.arrived <- wire.Datagram{Addr: Plain(from), Size: n, Bytes: bytes.Clone(buf[:n])}
+			s.arrived <- wire.Datagram{Addr: wire.Canonical(from), Size: n, Bytes: bytes.Clone(buf[:n])}
 			s.Wake()
 		}
 	}

@@ -80,10 +80,7 @@ func Listen(address string, buffer int) (Socket, error) {
 }
 
 func localAddr(conn *net.UDPConn) netip.AddrPort {
-	return Plain(conn.LocalAddr().(*net.UDPAddr).AddrPort())
+	return wire.Canonical(conn.LocalAddr().(*net.UDPAddr).AddrPort())
 }
 
 func (p *port) Addr() netip.AddrPort { return p.addr }
-
-// Plain returns a without the IPv6 wrapping of an IPv4 address, so that one peer has one address.
-func Plain(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/route"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 const (
@@ -50,7 +51,7 @@ func (r *relay) chooseCrew(depth uint8) *crew {
 		speed int // coarse, so that a learnt rate's wobble does not change the order
 	}
 	up, _ := r.Uplink.Rates()
-	self := &peer.Peer{ID: r.id, UpKbit: uint32(up / 125), Reachable: r.Table.Reachable()}
+	self := &peer.Peer{ID: r.id, UpKbit: uint32(up / wire.Kbit), Reachable: r.Table.Reachable()}
 	members := r.Table.Within(r.id.Subtree(int(depth)))
 	var candidates []candidate
 	for _, p := range append(slices.Clip(members), self) {

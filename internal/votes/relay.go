@@ -212,7 +212,7 @@ func (r *relay) sendToMembers(members []*peer.Peer, packs [][]*wire.Vote) {
 	}
 	messages, count := batches(packs)
 	for _, p := range members {
-		room := float64(p.DownKbit) * 125 * downlinkShare
+		room := float64(p.DownKbit) * wire.Kbit * downlinkShare
 		if room > 0 && room < r.load.bytesPerSecond && room < r.load.bytesPerSecond*r.Env.Rand.Float64() {
 			r.Env.Add("drop_vote_member_downlink", count)
 			continue

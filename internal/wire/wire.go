@@ -22,6 +22,12 @@ const (
 	IPOverhead = 28
 )
 
+// Rates are in bytes a second. These are one kilobit and one megabit a second.
+const (
+	Kbit = 1000 / 8
+	Mbit = 1000 * Kbit
+)
+
 // Type is a message's first byte. Its high four bits are its Family.
 type Type uint8
 
@@ -127,4 +133,9 @@ type Datagram struct {
 	Tag     Tag
 	// Waited is how long a datagram that comes in had been on this host when it was read, if that is known.
 	Waited time.Duration
+}
+
+// Canonical gives an IPv4 address one form, whichever kind of socket reported it.
+func Canonical(a netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(a.Addr().Unmap(), a.Port())
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 const (
@@ -44,7 +45,7 @@ func (g *guests) welcome(now env.Time, p *peer.Peer, backlog time.Duration, up f
 		place = len(*g)
 	}
 	places := leastGuests + int(up/guestRate)
-	if float64(p.UpKbit)*1000/8 >= faster*up {
+	if float64(p.UpKbit)*wire.Kbit >= faster*up {
 		places += leastGuests
 	}
 	return backlog < crowded || place < min(places, mostGuests)

@@ -10,9 +10,8 @@ import (
 )
 
 // A recent block that other nodes hold too is rationed, so that requests cannot push the relays' mean
-// upload over its bound. Amounts are in copies of the block, which counts as at least leastCopy bytes.
+// upload over its bound. Amounts are in copies of the block, of at least block.LeastCounted bytes each.
 const (
-	leastCopy = 64_000
 	// freeCopies go to whoever asks first.
 	freeCopies = 1.5
 	// The reserve is for peers that seldom ask once those are gone. One that asks beyond its credit or
@@ -68,7 +67,7 @@ func (s *Server) withinRation(p *peer.Peer, c *client, ref block.Ref, bytes, siz
 	}
 	// A holder that asks for the block has lost it, as a whole network may after a mishap.
 	r.holders = slices.DeleteFunc(r.holders, func(h *peer.Peer) bool { return h == p || !h.Usable(now) })
-	copies := float64(bytes) / float64(max(size, leastCopy))
+	copies := float64(bytes) / float64(max(size, block.LeastCounted))
 	if r.free+copies <= freeCopies || !s.common(ref) {
 		r.free += copies
 		return true

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/udp"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 const (
@@ -116,7 +116,7 @@ func (s *Sync) Serve() {
 		}
 		received := s.clock.local()
 		var p probe
-		if _, err := binary.Decode(buf[:n], binary.BigEndian, &p); err != nil || p.Run != s.clock.zero || !known[udp.Plain(from)] {
+		if _, err := binary.Decode(buf[:n], binary.BigEndian, &p); err != nil || p.Run != s.clock.zero || !known[wire.Canonical(from)] {
 			continue
 		}
 		switch {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // MaxMTU is the largest packet, headers included, that any link carries.
@@ -20,7 +21,6 @@ const (
 	maxTime       = 1000 * time.Hour
 	maxBlocks     = 1_000_000
 	maxVotes      = 50_000_000
-	maxVoteSize   = 1024
 	maxMillis     = 600_000
 	minMbit       = 0.001
 	maxMbit       = 1_000_000
@@ -50,7 +50,7 @@ func (s *Scenario) Validate() error {
 
 	maxRate := math.Floor(maxVotes / traffic.Seconds())
 	within(&v, "votes.rate", s.Votes.Rate, 0, maxRate)
-	within(&v, "votes.size", s.Votes.Size, 1, maxVoteSize)
+	within(&v, "votes.size", s.Votes.Size, 1, wire.MaxVoteSize)
 	within(&v, "votes.voters", s.Votes.Voters, 0, 1)
 	within(&v, "votes.skew", s.Votes.Skew, 0, maxSkew)
 	within(&v, "votes.spread", s.Votes.Spread.Duration, 0, b.Interval.Duration)

@@ -51,6 +51,13 @@ func (h *Header) Ref() Ref {
 	return Ref(binary.BigEndian.Uint64(sum[:]))
 }
 
+// SameBlock reports whether two headers sign the same thing. A producer can sign it in many ways.
+func (h *Header) SameBlock(other *Header) bool {
+	resigned := *h
+	resigned.Sig = other.Sig
+	return resigned == *other
+}
+
 // WellFormed reports whether the numbers in h are within their limits.
 func (h *Header) WellFormed() bool {
 	return h.Seq >= 1 && h.Size >= 1 && h.Size <= MaxSize && h.Beta >= 1 && h.Beta <= MaxBeta

@@ -128,12 +128,10 @@ func (c *Chain) consider(h *block.Header, age time.Duration) (*want, spread.Verd
 
 // recognise returns same for a header that says what a known one with its Ref does.
 func (c *Chain) recognise(h, known *block.Header, same spread.Verdict) spread.Verdict {
-	resigned := *known
-	resigned.Sig = h.Sig
 	switch {
 	case *h == *known:
 		return same
-	case *h != resigned:
+	case !h.SameBlock(known):
 		return c.refuse("drop_block_ref_taken")
 	case c.genuine(h):
 		return same

@@ -27,7 +27,7 @@ func MakeDir(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncDir(filepath.Dir(path))
 }
 
 func writing(content []byte) func(io.Writer) error {
@@ -50,10 +50,11 @@ func write(path string, fill func(io.Writer) error, place func(from, to string) 
 	if err := place(f.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(dir)
+	return SyncDir(dir)
 }
 
-func syncDir(path string) error {
+// SyncDir makes the creations, renames and removals in a folder durable.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

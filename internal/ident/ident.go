@@ -77,10 +77,13 @@ type Subtree struct {
 	Depth uint8
 }
 
-// Subtree returns the subtree of the given depth that holds id.
-func (id ID) Subtree(depth int) Subtree {
-	return Subtree{Bits: id.Top() &^ (^uint64(0) >> depth), Depth: uint8(depth)}
+// SubtreeAt returns the subtree of the given depth that holds the IDs with the leading bits top.
+func SubtreeAt(top uint64, depth int) Subtree {
+	return Subtree{Bits: top &^ (^uint64(0) >> depth), Depth: uint8(depth)}
 }
+
+// Subtree returns the subtree of the given depth that holds id.
+func (id ID) Subtree(depth int) Subtree { return SubtreeAt(id.Top(), depth) }
 
 // Bucket returns the IDs that share exactly index leading bits with id.
 func (id ID) Bucket(index int) Subtree {

@@ -31,7 +31,7 @@ func audit(nodes []*testNode) (f faults) {
 		}
 	}
 	depthAt := func(top uint64) (depth int) {
-		for len(reachable.within(subtreeAt(top, depth))) > neighbourhoodSize {
+		for len(reachable.within(ident.SubtreeAt(top, depth))) > neighbourhoodSize {
 			depth++
 		}
 		return depth

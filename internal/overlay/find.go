@@ -86,11 +86,11 @@ func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
 		o.env.Count("drop_stray_nodes")
 		return
 	}
-	tree := subtreeAt(q.find.Target, int(q.find.Depth))
+	tree := ident.SubtreeAt(q.find.Target, int(q.find.Depth))
 	q.found = slices.Grow(q.found, len(m.Contacts))
 	for _, h := range m.Contacts {
 		repeated := slices.ContainsFunc(q.found, func(f wire.Contact) bool { return f.Top == h.Top })
-		if repeated || len(q.found) == int(q.find.Limit) || subtreeAt(h.Top, int(tree.Depth)) != tree ||
+		if repeated || len(q.found) == int(q.find.Limit) || ident.SubtreeAt(h.Top, int(tree.Depth)) != tree ||
 			h.Top == o.self.Top() || !meaningful(h.Addr, from.Addr) {
 			continue
 		}
@@ -147,7 +147,7 @@ func (o *Overlay) onFind(from *contact, m *wire.Find) {
 func (o *Overlay) closest(target uint64, depth, limit int, eligible func(*contact) bool) []*contact {
 	var found []*contact
 	for d := max(depth, maxDepth); ; d-- {
-		if candidates := o.roster.within(subtreeAt(target, d)); len(candidates) >= limit || d == depth {
+		if candidates := o.roster.within(ident.SubtreeAt(target, d)); len(candidates) >= limit || d == depth {
 			found = slices.DeleteFunc(append(found[:0], candidates...), func(c *contact) bool { return !eligible(c) })
 		}
 		if len(found) >= limit || d == depth {
@@ -162,7 +162,7 @@ func (o *Overlay) closest(target uint64, depth, limit int, eligible func(*contac
 // this node's own favourites do not become everybody's.
 func (o *Overlay) sample(m *wire.Find, eligible func(*contact) bool) []*contact {
 	options := o.table.options[:0]
-	pool := o.roster.within(subtreeAt(m.Target, int(m.Depth)))
+	pool := o.roster.within(ident.SubtreeAt(m.Target, int(m.Depth)))
 	start, size := o.env.Rand.IntN(len(pool)+1), max(samplePool, int(m.Limit))
 	for i := 0; i < len(pool) && len(options) < size; i++ {
 		if c := pool[(start+i)%len(pool)]; eligible(c) {

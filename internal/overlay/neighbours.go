@@ -170,7 +170,7 @@ func (o *Overlay) meet(source *contact, tree ident.Subtree) {
 	o.ask(source, wire.Find{Target: target, Depth: tree.Depth, Order: wire.Closest, Limit: maxFound}, func(found []wire.Contact, _ bool) {
 		n.busy--
 		for i := range found {
-			if h := &found[i]; subtreeAt(h.Top, o.wideDepth()).Contains(o.self) && o.worthDialing(h) && o.connect(h.Addr, dialed) {
+			if h := &found[i]; ident.SubtreeAt(h.Top, o.wideDepth()).Contains(o.self) && o.worthDialing(h) && o.connect(h.Addr, dialed) {
 				n.busy++
 			}
 		}

@@ -40,8 +40,3 @@ func (s *sorted[T]) remove(top uint64) {
 		s.tops, s.items = slices.Delete(s.tops, i, i+1), slices.Delete(s.items, i, i+1)
 	}
 }
-
-// subtreeAt returns the subtree of the given depth around a point of the ID space.
-func subtreeAt(top uint64, depth int) ident.Subtree {
-	return ident.Subtree{Bits: top &^ (^uint64(0) >> depth), Depth: uint8(depth)}
-}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/larkcast/larkcast/internal/durable"
 )
 
 // FS is one flat directory. It is safe for concurrent use. A full disk is reported as
@@ -42,7 +44,7 @@ func Dir(path string) (FS, error) {
 		return nil, err
 	}
 	// The directory's own name has to be durable before anything in it can be.
-	if err := dir(filepath.Dir(path)).Sync(); err != nil {
+	if err := durable.SyncDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	return dir(path), nil
@@ -90,13 +92,7 @@ func (d dir) Rename(from, to string) error { return os.Rename(d.path(from), d.pa
 
 func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
 
-func (d dir) Sync() error {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+func (d dir) Sync() error { return durable.SyncDir(string(d)) }
 
 // writeFile gives a file new content, and syncs it if asked to.
 func writeFile(disk FS, name string, data []byte, sync bool) error {

@@ -65,18 +65,11 @@ func (h *history) withHash(seq uint64, hash ident.Hash) *entry {
 // find returns the entry of exactly this header, or nil.
 func (h *history) find(header *block.Header) *entry {
 	for _, e := range h.versions(header.Seq) {
-		if sameBlock(e.header, header) {
+		if e.header.SameBlock(header) {
 			return e
 		}
 	}
 	return nil
-}
-
-// sameBlock compares what is signed, since a producer can sign one header in many ways.
-func sameBlock(a, b *block.Header) bool {
-	unsigned := *a
-	unsigned.Sig = b.Sig
-	return unsigned == *b
 }
 
 // accepts applies the bound on versions to a header that is not held. Headers that repeat a held

@@ -189,15 +189,9 @@ func (f *flight) pull(missing int) bool {
 // gaps lists up to most missing data shreds, from *next on.
 func (f *flight) gaps(next *int, most int) (ranges []wire.Range, count int) {
 	for ; *next < f.layout.Data && count < most && len(ranges) < maxRanges; *next++ {
-		if f.parts.Has(*next) {
-			continue
+		if !f.parts.Has(*next) {
+			ranges, count = wire.AppendIndex(ranges, uint16(*next)), count+1
 		}
-		if last := len(ranges) - 1; last >= 0 && int(ranges[last].First+ranges[last].Count) == *next {
-			ranges[last].Count++
-		} else {
-			ranges = append(ranges, wire.Range{First: uint16(*next), Count: 1})
-		}
-		count++
 	}
 	return ranges, count
 }

@@ -18,6 +18,15 @@ func init() {
 // Range is Count consecutive shreds.
 type Range struct{ First, Count uint16 }
 
+// AppendIndex adds one shred to ranges, by lengthening the last if the shred follows it.
+func AppendIndex(ranges []Range, index uint16) []Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].First+ranges[last].Count == index {
+		ranges[last].Count++
+		return ranges
+	}
+	return append(ranges, Range{First: index, Count: 1})
+}
+
 // Pull asks a node that has saved a block for some of its data shreds.
 type Pull struct {
 	Block  block.Ref

@@ -216,11 +216,7 @@ func (f *Fetcher) ask(now env.Time, s *source, t *transfer, n int) int {
 	indexes, again := t.take(s.peer, n)
 	pull := &wire.Pull{Block: t.Ref, Live: t.Live(now)}
 	for _, i := range indexes {
-		if last := len(pull.Ranges) - 1; last >= 0 && pull.Ranges[last].First+pull.Ranges[last].Count == i {
-			pull.Ranges[last].Count++
-		} else {
-			pull.Ranges = append(pull.Ranges, wire.Range{First: i, Count: 1})
-		}
+		pull.Ranges = wire.AppendIndex(pull.Ranges, i)
 	}
 	s.requests = append(s.requests, &request{transfer: t, indexes: indexes, sent: now, live: pull.Live, clean: !again})
 	s.flying, s.current, s.used = s.flying+len(indexes), t, now

@@ -75,23 +75,7 @@ func (d drawing) reread() {
 	for _, f := range d.Plan.Faults {
 		for _, node := range f.Nodes {
 			if f.Kind == plan.BitRot {
-				d.Options.Calls = append(d.Options.Calls, sim.Call{At: storm + longestFault + calm, Node: node, Do: readAll})
-			}
-		}
-	}
-}
-
-func readAll(n *sim.Node) {
-	if !n.Up() {
-		return
-	}
-	s := n.Store()
-	for _, producer := range s.Producers() {
-		for _, r := range s.Ranges(producer) {
-			for seq := r.First; seq <= r.Last; seq++ {
-				for _, h := range s.Versions(producer, seq) {
-					_, _ = s.Read(h) // the store remembers the damage
-				}
+				d.Options.Calls = append(d.Options.Calls, sim.Call{At: storm + longestFault + calm, Node: node, Do: (*sim.Node).ReadAll})
 			}
 		}
 	}

@@ -165,7 +165,11 @@ func (h *host) takeInventory() {
 		h.recorder.Failed(h.clock(), "cannot open a copy of the store: "+err.Error())
 		return
 	}
-	var blocks []record.Block
+	h.recorder.Holds(h.clock(), h.readAll(s))
+}
+
+// readAll reads every block in a store, and returns those that are whole.
+func (h *host) readAll(s *store.Store) (blocks []record.Block) {
 	for _, producer := range s.Producers() {
 		for _, r := range s.Ranges(producer) {
 			for seq := r.First; seq <= r.Last; seq++ {
@@ -177,5 +181,5 @@ func (h *host) takeInventory() {
 			}
 		}
 	}
-	h.recorder.Holds(h.clock(), blocks)
+	return blocks
 }

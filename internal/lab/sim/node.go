@@ -73,6 +73,13 @@ func (n *Node) Env() *env.Env { return n.host.process.env }
 // Store returns the node's open store.
 func (n *Node) Store() *store.Store { return n.host.process.store }
 
+// ReadAll reads every block, if the node is up, so that its store finds any damage.
+func (n *Node) ReadAll() {
+	if n.Up() {
+		n.host.readAll(n.Store())
+	}
+}
+
 // Disk returns the node's disk.
 func (n *Node) Disk() *memfs.FS { return n.host.disk.files }
 

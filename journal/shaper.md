@@ -69,3 +69,8 @@ tolerance, up to 500 ms. The violation has not been seen since, but it was never
 Real packets reach the kernel's buffer before the modelled downlink has spread them out, so a small buffer
 overflows sooner than on a real link. The datagrams in flight are in the receiver's resident memory, and the
 shaper's CPU is in the node's. All three make the product look worse, not better.
+
+It came back twice in `outages` on 40 real machines, at two fast nodes that were serving a healed
+partition. A save was stamped when the core's owner heard of it, and those owners ran a second behind
+the disk's worker. Widening the tolerance had been the wrong cure. A save now carries the time at which
+its sync returned, and that lag no longer adds to the tolerance.

@@ -125,9 +125,10 @@ func (c *child) apply(s settings) {
 }
 
 // reportSaved returns only when the report is in the pipe, so that a save which the node goes on to
-// announce is in the record even if the node is killed next.
+// announce is in the record even if the node is killed next. The save's time is that of the latest sync,
+// which is the block's or a later one: on a busy host this call can lag it by a second.
 func (c *child) reportSaved(h *block.Header) {
-	c.send(report{Saved: &saved{c.clock.Now(), *h, c.disk.sinceSync()}})
+	c.send(report{Saved: &saved{c.clock.Now() - c.disk.sinceSync(), *h}})
 }
 
 func (c *child) noteHanded(ref block.Ref, depth int) {

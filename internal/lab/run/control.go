@@ -57,8 +57,6 @@ type report struct {
 type saved struct {
 	At     time.Duration // on the common clock
 	Header block.Header
-	// Lag is how long the node took from its latest sync to this news. It may show the block meanwhile.
-	Lag time.Duration
 }
 
 // usage is what a child did since its last usage. It comes often, because a child may be killed.

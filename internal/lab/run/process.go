@@ -130,7 +130,6 @@ func (m *member) readReports(p *process, reports io.Reader) {
 		case m.lab.idle:
 		case r.Saved != nil:
 			m.recorder.Saved(m.lab.planTime(r.Saved.At), &r.Saved.Header)
-			m.stalled(r.Saved.Lag)
 		case r.Usage != nil:
 			m.addUsage(r.Usage)
 		}

@@ -1,0 +1,91 @@
+# The audit: what a check from outside found
+
+The lab's client and checker grew up beside the product, so they could share its blind spots. `audit/`
+was written from the promises and the manual, before reading the product's code or tests. Its scenes for
+founders and slow links came afterwards. [docs/audit.md](../docs/audit.md) lists what it checks.
+
+Each node has a network namespace, because on loopback neither a one-way partition nor a node's bytes can
+be had without the product's help. On quiet links the nodes' own byte counts matched the kernel's to
+within 700 bytes a node and block. In the general scenes (kills, disks, partitions, damage, conflict,
+retirement, votes) no run found a fault of the product. These did.
+
+## A founder that lost its disk signed number 1 again
+
+With one producer that is also the only bootstrap node, as in the manual's own example, that node with an
+empty disk took itself for a new network after 200 ms. Its peers called after 0.5 to 1.1 s. By then it had
+published number 1 and confirmed it with no witness. Seen on real processes, with 2, 6 and 8 nodes.
+
+| option | outcome |
+| --- | --- |
+| A mark that the key was never used | Not built: a backup made just after `init` would bring the mark back. |
+| Always wait 5 s | Right, but every one-node demo and test would pay for it. |
+| Wait 5 s unless the port was picked at this start | **Chosen.** Nobody can call a port that did not exist. |
+
+I also added a wait after the first caller, so that one peer would not pass for the whole network. Its test
+passed without it, since peers tell how many nodes they know of, and I took it out again.
+
+**Limit.** A sole bootstrap node that loses its disk while nobody can reach it still founds a new network.
+It cannot tell that from a first start. Two bootstrap nodes close the hole.
+
+## Live blocks were late on a slow node that was catching up
+
+An emptied node behind 15 Mbit/s took 3.5 s, over 10 s and 9.0 s for three blocks of 1.5 MB (real). Its
+link dropped up to 17,000 packets a second and carried 1,500. The simulator reproduced it on 16 nodes.
+
+**First: blocks published together.** The time to the last block, simulated, on three seeds:
+
+| change, each added to the last | one of 1.5 MB | four of 1.5 MB | one of 12 MB |
+| --- | --- | --- | --- |
+| none | 2.9 to 5.0 s | 7.3 to 23 s | 9.9 to 10.7 s |
+| Catch-up also yields in the pauses between pulls | 2.5 to 2.8 s | 6.7 to 11.2 s | 9.8 to 10.4 s |
+| Blocks take turns to pull: each had asked for the whole downlink | same | 4.8 to 5.6 s | same |
+| Catch-up keeps a tenth, not a quarter | 2.5 to 2.7 s | 4.8 to 5.7 s | 8.0 s |
+
+The tenth cost a long catch-up 2% (5 min 53 s became 6 min 0 s after 59 minutes away), and the long test of
+two hours away then failed: it passes with only seconds to spare. So the tenth, and yielding in pauses, now
+apply only once a push has taken 1 s. That test takes 9 min 0 s, against 9 min 2 s before.
+
+**Second: a steady load.** A real run still showed 10.0 s. With six blocks a second filling over half the
+link, the simulator left some live block unfetched until the run's end on 6 of 8 seeds. I guessed four
+causes, and none of the cures removed it: the oldest block pulls first, the smallest is fetched first,
+shorter pulls, larger windows for live blocks. One trace then showed it. Blocks from the 10 s before the
+restart counted as live, took all 24 MB of live transfers, and kept those places when they had aged.
+
+| change, each added to the last | seeds of 8 with a block over 10 s | p95 |
+| --- | --- | --- |
+| none | 6 | 2.1 s to never |
+| A transfer's kind follows the block's present age | 3 | 2.1 to 8.9 s |
+| A block from before the node's start is history | 2 | 1.9 to 2.8 s |
+| An overflowing node does not ask for a larger push | 1, at 10.1 s | 2.4 to 4.8 s |
+
+The last also cut the dropped packets by about a third. On 300 simulated nodes without votes it left larkspur
+and home-only as they were, and moved bad-links' p95 from 0.437 to 0.449 s on one seed.
+
+**Limit.** The sixth of those seeds still misses the promise by 0.1 s; the regression test runs the first
+two. Blocks in flight together are each pushed at the receiver's whole rate, and a new node's burst of
+1.5 MB is not scaled to its link.
+
+## Where the audit itself was wrong
+
+| report | cause | change |
+| --- | --- | --- |
+| Votes refused by a healthy voter | The scene had left it running with no other node up. | That time is recorded as an outage. |
+| 452 KB counted but not on the wire | Not proven. It was one link measurement, and there was a gap between two readings. | Each reading now begins the next span. It has not come back. |
+| An invented block and a false conflict | The producer's own application rightly saw a block that never got out. | Allowed for that case, and on that node only. |
+| 22,000 votes at once were all taken | The limit refills while they are signed. | The scene lowers the limit. |
+
+## Tests that were changed after they had failed or been written
+
+Several of the changes came before the first commit, so only the present form could be judged.
+
+| test | finding |
+| --- | --- |
+| Real against stand-in cryptography | Stricter: whole records must be equal. It no longer asks for a clean run or latency samples, which is fair with every node corrupt. Guards show that blocks were confirmed and forgeries caught. |
+| `MinDelayTo` | Another function, with an exact value as before. |
+| NAT nodes are not named, on 80 nodes | A narrower claim. On 20, 40 and 60 nodes they are named, by the documented rule for undecided nodes, and the test's name says so. It holds on seven seeds. |
+| A node that ends up behind NAT | Weaker, for the reason given: not paused, it keeps its claim on one seed of three. |
+| Overlay networks of 80, not 100 | Less coverage, with the same assertions. The package passes with 100 on two seeds. |
+| `FuzzOpen` | It did not check that no message comes out. **Tightened.** |
+| The checker's four corrected readings | Each excuses what no node could avoid. The reused-number reading has no test of its own. The rotten copy is no source for the whole run, even before it rotted, which is slightly lenient. |
+| The first block waits 1 s in the exactly-once test | Fair, since repair is off. It also passes with no wait. |
+| Inflated heights | The comparison with a calm run covered replays only. **Tightened:** at most 1.2 times the calm upload; measured 2.02 against 1.86. |

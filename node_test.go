@@ -3,6 +3,7 @@ package larkcast_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"os"
 	"strings"
 	"testing"
@@ -13,7 +14,10 @@ import (
 	"github.com/larkcast/larkcast/internal/nodetest"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "8") // as a default: these tests mostly wait
+	goleak.VerifyTestMain(m)
+}
 
 var must = nodetest.Must
 

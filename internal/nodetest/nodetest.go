@@ -92,8 +92,9 @@ func (n *Net) Write() {
 	Must(n.t, os.WriteFile(n.Members[0].Config.NetworkFile, text, 0o600))
 }
 
-// Start starts the node, on its old port if it had one. Unless it is the first member, or has
-// bootstrap addresses of its own, it joins through the first. It is closed when the test ends.
+// Start starts the node. It keeps its old port if it has other members to be found by; a sole one
+// would only wait there for callers. Unless it is the first member, or has bootstrap addresses of
+// its own, it joins through the first. It is closed when the test ends.
 func (m *Member) Start() *Member {
 	t := m.net.t
 	t.Helper()
@@ -103,7 +104,9 @@ func (m *Member) Start() *Member {
 	node, err := larkcast.Start(seam.With(t.Context(), m.Lab), m.Config)
 	Must(t, err)
 	t.Cleanup(func() { Must(t, node.Close()) })
-	m.Node, m.Config.Listen = node, node.Addr().String()
+	if m.Node = node; len(m.net.Members) > 1 {
+		m.Config.Listen = node.Addr().String()
+	}
 	return m
 }
 

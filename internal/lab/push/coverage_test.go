@@ -34,6 +34,9 @@ func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
 	for _, nodes := range []int{2, 3, 4, 7, 20, 66, 130, 300} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
+			if nodes > 130 {
+				costly(t)
+			}
 			origins := some(nodes)
 			trial := trial(t, nodes, true, "beta=1", "blocks.size=[1,60000]", "blocks.interval=100ms", fmt.Sprintf("duration=%dms", 100*origins))
 			for i := range trial.Plan.Slots {
@@ -84,6 +87,9 @@ func TestWithNoReroutingAndNoPullLosingAnyOneDelegateCutsOffNobody(t *testing.T)
 	}{{8, "1"}, {8, "1500000"}, {40, "[1,4000]"}, {40, "200000"}, {160, "[1,60000]"}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
+			if c.nodes > 40 {
+				costly(t)
+			}
 			interval := max(200, 8000/c.nodes)
 			trial := trial(t, c.nodes, true, "blocks.size="+c.size, "blocks.producers=1",
 				fmt.Sprintf("blocks.interval=%dms", interval), fmt.Sprintf("duration=%dms", interval*some(c.nodes)))

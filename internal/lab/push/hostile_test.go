@@ -32,6 +32,7 @@ func turn(trial *faults.Trial, kind scenario.Kind, every int) map[int]bool {
 
 func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
 	t.Parallel()
+	costly(t)
 	const blocks = 24
 	trial := trial(t, 150, false, "blocks.size=600000", "blocks.producers=2", "blocks.interval=2s", "duration=48s")
 	mute := turn(trial, scenario.Mute, 5)
@@ -143,6 +144,7 @@ func reinject(t *testing.T, delays ...time.Duration) *faults.Outcome {
 
 func TestInflatedHeightsBreakNoPromiseAndReplaysCostNoUpload(t *testing.T) {
 	t.Parallel()
+	costly(t)
 	calm, inflated := reinject(t), reinject(t, 0)
 	if inflated.Upload.Mean > calm.Upload.Mean*1.2 {
 		t.Errorf("inflated heights raised the upload from %.2f to %.2f", calm.Upload.Mean, inflated.Upload.Mean)

@@ -35,9 +35,12 @@ func narrow(t *testing.T, seed int, lostAt time.Duration, settings ...string) *f
 
 // The history takes half a minute. The last blocks are published together, and fit the link in 7 s.
 func TestLiveBlocksThatShareASlowDownlinkComeBeforeCatchUp(t *testing.T) {
-	for _, c := range []struct{ seed, together, size int }{{2, 4, 1_500_000}, {3, 4, 1_500_000}, {1, 1, 12_000_000}} {
+	for i, c := range []struct{ seed, together, size int }{{2, 4, 1_500_000}, {3, 4, 1_500_000}, {1, 1, 12_000_000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
+			if i > 0 {
+				costly(t)
+			}
 			trial := narrow(t, c.seed, 20*time.Second, "blocks.size=3000000", "blocks.interval=500ms", "duration=10s", "drain=75s")
 			slots := trial.Plan.Slots
 			for i := len(slots) - c.together; i < len(slots); i++ {
@@ -53,6 +56,9 @@ func TestBlocksFromJustBeforeARestartDoNotHoldUpLiveOnes(t *testing.T) {
 	for seed := 1; seed <= 2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if seed > 1 {
+				costly(t)
+			}
 			trial := narrow(t, seed, 10*time.Second, "blocks.interval=170ms", "duration=25s", "drain=60s")
 			for i := range trial.Plan.Classes {
 				trial.Plan.Classes[i].AccessMs, trial.Plan.Classes[i].JitterMs = 0.1, 0

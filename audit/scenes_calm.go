@@ -63,8 +63,15 @@ func (c *cluster) measureUploads() {
 	read := func() []sent {
 		all := make([]sent, len(c.nodes))
 		c.each(func(n *node) {
-			s := n.status().Traffic.Sent
-			all[n.index] = sent{Wire: c.wireBytes()[n.index], Live: s["live"], Repair: s["repair"] + s["catch_up"], Other: s["control"] + s["votes"]}
+			// The two counts cannot be read at one instant, so they are read while the node sends next to nothing.
+			for range 100 {
+				wire := c.wireBytes()[n.index]
+				s := n.status().Traffic.Sent
+				all[n.index] = sent{Wire: wire, Live: s["live"], Repair: s["repair"] + s["catch_up"], Other: s["control"] + s["votes"]}
+				if pause(c.ctx, 20); c.wireBytes()[n.index]-wire < 2000 {
+					return
+				}
+			}
 		})
 		return all
 	}

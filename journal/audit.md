@@ -5,8 +5,8 @@ was written from the promises and the manual, before reading the product's code 
 founders and slow links came afterwards. [docs/audit.md](../docs/audit.md) lists what it checks.
 
 Each node has a network namespace, because on loopback neither a one-way partition nor a node's bytes can
-be had without the product's help. On quiet links the nodes' own byte counts matched the kernel's to
-within 700 bytes a node and block. In the general scenes (kills, disks, partitions, damage, conflict,
+be had without the product's help. The nodes' own byte counts matched the kernel's to
+within 700 bytes a node and block, but for the case under "Where the audit itself was wrong". In the general scenes (kills, disks, partitions, damage, conflict,
 retirement, votes) no run found a fault of the product. These did.
 
 ## A founder that lost its disk signed number 1 again
@@ -70,7 +70,7 @@ two. Blocks in flight together are each pushed at the receiver's whole rate, and
 | report | cause | change |
 | --- | --- | --- |
 | Votes refused by a healthy voter | The scene had left it running with no other node up. | That time is recorded as an outage. |
-| 452 KB counted but not on the wire | Not proven. It was one link measurement, and there was a gap between two readings. | Each reading now begins the next span. It has not come back. |
+| One or two link measurements of 452 KB were counted but not on the wire, in 3 runs | Most likely they left between the reading of the node and that of the kernel. Running totals of 54 nodes showed no lasting difference and no drop. | Chaining the readings did not cure it. They are now repeated until the node is quiet round them. The limit is unchanged. |
 | An invented block and a false conflict | The producer's own application rightly saw a block that never got out. | Allowed for that case, and on that node only. |
 | 22,000 votes at once were all taken | The limit refills while they are signed. | The scene lowers the limit. |
 

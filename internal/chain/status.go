@@ -19,8 +19,8 @@ type Status struct {
 	// Fetched counts the blocks that came by fetch since the start.
 	Fetched uint64
 
-	// Unconfirmed counts this node's blocks that wait for Witnesses other nodes to save them.
-	Unconfirmed, Witnesses int
+	// Unconfirmed counts this node's blocks that wait for other nodes to save them.
+	Unconfirmed int
 	// SaveErr is why blocks cannot be saved, or nil.
 	SaveErr error
 }
@@ -28,9 +28,6 @@ type Status struct {
 // Head is how far the node has come with one producer.
 type Head struct {
 	Producer ident.Key
-	Retired  bool
-	Floor    uint64 // the node's history begins here
-	Seq      uint64 // it holds every block from Floor to here
 	Known    uint64 // the highest number that it holds or is fetching
 }
 
@@ -38,7 +35,7 @@ type Head struct {
 func (c *Chain) Status() Status {
 	s := Status{
 		Why: c.why(), Rate: c.fetcher.Rate(), Fetched: c.fetched,
-		Unconfirmed: len(c.publisher.pending), Witnesses: c.witnessesNeeded(), SaveErr: c.saver.err,
+		Unconfirmed: len(c.publisher.pending), SaveErr: c.saver.err,
 	}
 	s.Ready = s.Why == ""
 	for _, l := range c.logs {
@@ -69,7 +66,7 @@ func (s Status) TimeLeft() time.Duration {
 // backlog counts what is missing of one producer while something of it is being served. Blocks that
 // have not been listed yet are taken to be like those that have.
 func (c *Chain) backlog(l *log) (head Head, blocks, bytes uint64) {
-	head = Head{Producer: l.key, Retired: l.retired != nil, Floor: l.floor, Seq: l.through, Known: l.top}
+	head = Head{Producer: l.key, Known: l.top}
 	var owed uint64
 	for _, w := range l.wants {
 		if w.owed() {

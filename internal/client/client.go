@@ -96,13 +96,6 @@ func (c *Client) Ready(ctx context.Context) error {
 	return c.call(ctx, http.MethodGet, "/readyz", nil, nil)
 }
 
-// Checkpoint returns the cursor that follows every block that the node has delivered.
-func (c *Client) Checkpoint(ctx context.Context) (larkcast.Cursor, error) {
-	var place httpapi.Place
-	err := c.call(ctx, http.MethodGet, "/v1/checkpoint", nil, &place)
-	return place.Cursor, err
-}
-
 // CreateConsumer returns the named consumer, which it creates at after if there is none.
 func (c *Client) CreateConsumer(ctx context.Context, name string, after larkcast.Cursor) (larkcast.Consumer, error) {
 	var consumer larkcast.Consumer
@@ -113,11 +106,6 @@ func (c *Client) CreateConsumer(ctx context.Context, name string, after larkcast
 // Ack tells the node that a consumer is done with every block up to a cursor.
 func (c *Client) Ack(ctx context.Context, name string, cursor larkcast.Cursor) error {
 	return c.send(ctx, consumerPath(name)+"/ack", httpapi.Place{Cursor: cursor}, nil)
-}
-
-// DeleteConsumer removes a consumer.
-func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
-	return c.call(ctx, http.MethodDelete, consumerPath(name), nil, nil)
 }
 
 func consumerPath(name string) string { return "/v1/consumers/" + url.PathEscape(name) }

@@ -49,7 +49,7 @@ func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 	}
 	s := target.Status()
 	t.Logf("%d sessions, %d handshakes, %d KB sent for %d KB received", s.Sessions, target.env.Counts()["handshakes"], target.bytes>>10, sent>>10)
-	if s.Sessions > len(honest)+maxSubnetSessions || s.Depth != 0 || target.bytes > sent {
+	if s.Sessions > len(honest)+maxSubnetSessions || target.Depth() != 0 || target.bytes > sent {
 		t.Errorf("the crowd took too much: %+v", s)
 	}
 	for _, node := range honest[1:] {

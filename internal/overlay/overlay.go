@@ -44,7 +44,6 @@ type Config struct {
 type Overlay struct {
 	env            *env.Env
 	self           ident.ID
-	key            ident.Key
 	uplink         uplink.Sender
 	sessions       *session.Layer
 	opened, closed func(*peer.Peer)
@@ -66,14 +65,14 @@ type Overlay struct {
 func New(c Config) *Overlay {
 	e := c.Env
 	o := &Overlay{
-		env: e, key: ident.KeyOf(c.Key), uplink: c.Uplink, opened: c.Opened, closed: c.Closed,
+		env: e, self: ident.KeyOf(c.Key).ID(), uplink: c.Uplink, opened: c.Opened, closed: c.Closed,
 		salt: e.Rand.Uint64(), ticked: e.Now(),
 		roster: roster{byAddr: map[netip.AddrPort]*contact{}, avoided: map[uint64]grudge{}},
 		finder: finder{queries: map[uint32]*query{}, dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{}},
 		join:   joining{started: e.Now()},
 		reach:  reachability{state: ReachUnknown, restarted: len(c.Remembered) > 0},
 	}
-	o.self, o.claims.Run = o.key.ID(), uint16(e.Rand.Uint32())
+	o.claims.Run = uint16(e.Rand.Uint32())
 	o.sessions = session.New(session.Config{
 		Env: e, Key: c.Key, Network: c.Network, Crypto: c.Crypto, Host: host{o},
 		Send: func(d wire.Datagram) bool { return o.uplink.SendRaw(d) },

@@ -81,18 +81,6 @@ func Parse(text string) (Cursor, error) {
 	return c, nil
 }
 
-// MarshalText implements encoding.TextMarshaler.
-func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (c *Cursor) UnmarshalText(text []byte) error {
-	parsed, err := Parse(string(text))
-	if err == nil {
-		*c = parsed
-	}
-	return err
-}
-
 // Origin returns the cursor at which a node's history begins, once the node has settled that.
 func Origin(s *store.Store) (Cursor, bool) {
 	if !s.Begun() {

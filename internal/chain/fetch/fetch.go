@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// LiveFor is the age up to which a block is fetched ahead of catch-up, on both ends.
-	LiveFor = 10 * time.Second
+	// liveFor is the age up to which a block is fetched ahead of catch-up.
+	liveFor = 10 * time.Second
 	// commonAfter is the age from which a block is asked of peers that have not claimed it.
 	commonAfter = 3 * time.Second
 	// waryFor is how long no shunned peer is turned to after one has forged data again.
@@ -40,7 +40,7 @@ type Target struct {
 }
 
 // Live reports whether the block goes ahead of catch-up.
-func (t *Target) Live(now env.Time) bool { return now-t.Born < LiveFor && !t.Missed }
+func (t *Target) Live(now env.Time) bool { return now-t.Born < liveFor && !t.Missed }
 
 // Offer notes that a peer claims to have the block. Once the list is full, a newcomer takes a random
 // place in it, so that early false claims cannot keep true ones out.

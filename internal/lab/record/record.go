@@ -132,6 +132,6 @@ type Event struct {
 // Cost is what a node used. A driver leaves zero what it does not measure.
 type Cost struct {
 	CPU    time.Duration // from the start of measuring, over all its processes
-	Memory int64         // bytes: the peak resident size, or a simulated node's share of the heap
+	Memory int64         // bytes: the peak resident size of a real process
 	Peers  int           // at the end
 }

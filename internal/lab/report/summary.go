@@ -91,8 +91,6 @@ func figures(r *check.Result) []figure {
 	cost := fmt.Sprintf("%.0f peers (at most %d)", c.PeersMean, c.PeersMax)
 	if r.Mode == record.Real {
 		cost += fmt.Sprintf(", %.1f ms of CPU a block, %.0f MB resident at p95", c.CPUMsPerNodeBlock, c.RSSMBP95)
-	} else if c.MemoryMBMean > 0 {
-		cost += fmt.Sprintf(", %.2f MB of the simulator's memory", c.MemoryMBMean)
 	}
 	return []figure{
 		{"Blocks", fmt.Sprintf("%d offered, %d accepted, %d confirmed, %d skipped", p.Offered, p.Accepted, p.Confirmed, p.Skipped)},

@@ -47,14 +47,6 @@ type Health struct {
 	Received, Lost int64
 }
 
-// Add adds other to h.
-func (h *Health) Add(other Health) {
-	h.Lateness.Merge(other.Lateness)
-	h.Overdue += other.Overdue
-	h.Received += other.Received
-	h.Lost += other.Lost
-}
-
 // Socket is a udp.Socket behind a modelled link.
 type Socket struct {
 	udp.Socket // the real one

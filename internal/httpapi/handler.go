@@ -2,11 +2,8 @@
 package httpapi
 
 import (
-	"bytes"
 	"crypto/subtle"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
@@ -108,56 +105,4 @@ func (e endpoint) taking(parameters []string) endpoint {
 		}
 		return e(w, r)
 	}
-}
-
-// reply sends a JSON answer. It returns nil, since a client that has gone can be told nothing more.
-func reply(w http.ResponseWriter, status int, body any) error {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body)
-	return nil
-}
-
-// readBody returns a request's whole body, which holds at most limit bytes.
-func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
-	tooLarge := &Problem{Code: "too_large", Message: fmt.Sprintf("a %s holds at most %d bytes", what, limit)}
-	if r.ContentLength > limit {
-		return nil, tooLarge
-	}
-	body := bytes.NewBuffer(make([]byte, 0, max(0, r.ContentLength)+bytes.MinRead))
-	if n, err := body.ReadFrom(io.LimitReader(r.Body, limit+1)); err != nil {
-		return nil, invalid("the %s was cut short: %v", what, err)
-	} else if n > limit {
-		return nil, tooLarge
-	}
-	return body.Bytes(), nil
-}
-
-// maxJSON bounds a JSON request, and so a batch of votes.
-const maxJSON = 4 << 20
-
-func readJSON(r *http.Request, into any) error {
-	body, err := readBody(r, "JSON request", maxJSON)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(body, into); err != nil {
-		return invalid("malformed JSON: %v", err)
-	}
-	return nil
-}
-
-func (a api) status(w http.ResponseWriter, _ *http.Request) error {
-	status, err := a.node.Status()
-	if err != nil {
-		return err
-	}
-	return reply(w, http.StatusOK, status)
-}
-
-func (a api) ready(w http.ResponseWriter, _ *http.Request) error {
-	if err := a.node.Ready(); err != nil {
-		return err
-	}
-	return reply(w, http.StatusOK, map[string]bool{"ready": true})
 }

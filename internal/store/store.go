@@ -55,14 +55,6 @@ type Options struct {
 	Window, Grace time.Duration
 }
 
-// Position is a place in one producer's history: just after block Seq, whose body has Hash.
-// A zero Hash is unknown, and Seq 0 is before the first block.
-type Position struct {
-	Producer ident.Key  `json:"producer"`
-	Seq      uint64     `json:"seq"`
-	Hash     ident.Hash `json:"hash"`
-}
-
 // Stats describe a store. The counts start at Open.
 type Stats struct {
 	Blocks       int

@@ -26,7 +26,7 @@ func TestAFirstNodeThatLostItsDiskWaitsForItsPeersToCall(t *testing.T) {
 			w.isolate(0)
 			founder.restart(memfs.New())
 			for i, wait := range c.calls {
-				if w.advance(w.clock.Now()+wait, founder.Ready) {
+				if w.clock.RunUntil(wait, founder.Ready) {
 					t.Fatalf("it is ready with %d peers", i)
 				}
 				w.parted = func(a, b int) bool { return min(a, b) == 0 && max(a, b) > 1+i }

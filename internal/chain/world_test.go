@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/chain"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/env/envtest"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/network"
 	"github.com/larkcast/larkcast/internal/peer"
@@ -37,7 +38,7 @@ var crypto = suite.Real()
 // the real codec and scheduler, and nothing is pushed: blocks travel by fetch alone.
 type world struct {
 	t       *testing.T
-	clock   *env.Env
+	clock   envtest.Clock
 	network *network.Network
 	nodes   []*node
 	// parted says whether two nodes cannot reach each other.
@@ -75,7 +76,7 @@ func newWorld(t *testing.T, size, producers int) *world {
 }
 
 func idleWorld(t *testing.T, size, producers int) *world {
-	w := &world{t: t, clock: env.New([32]byte{}, time.Second, time.Time{}, nil, nil), parted: func(int, int) bool { return false }}
+	w := &world{t: t, clock: envtest.NewClock(time.Second), parted: func(int, int) bool { return false }}
 	var keys []ident.Key
 	for i := range size {
 		private := keyOf(i)
@@ -93,26 +94,12 @@ func keyOf(i int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func (w *world) run(d time.Duration) {
-	w.advance(w.clock.Now()+d, func() bool { return false })
-}
-
-func (w *world) advance(end env.Time, done func() bool) bool {
-	for !done() {
-		if w.clock.Deadline() > end {
-			w.clock.SetClock(end, time.Time{})
-			return false
-		}
-		w.clock.SetClock(w.clock.Deadline(), time.Time{})
-		w.clock.FireTimers()
-	}
-	return true
-}
+func (w *world) run(d time.Duration) { w.clock.Run(d) }
 
 // until runs until a condition holds, which must be within d of virtual time.
 func (w *world) until(d time.Duration, what string, done func() bool) {
 	w.t.Helper()
-	if !w.advance(w.clock.Now()+d, done) {
+	if !w.clock.RunUntil(d, done) {
 		for _, n := range w.nodes {
 			if n.env != nil {
 				w.t.Logf("node %d: %+v %v", n.index, n.Status(), n.env.Counts())

@@ -76,14 +76,14 @@ func (n *testNet) converge(limit time.Duration) {
 
 func (n *testNet) convergeAmong(nodes []*testNode, limit time.Duration) {
 	n.t.Helper()
-	start := n.now
+	start := n.clock.Now()
 	for f := audit(nodes); f != (faults{}); f = audit(nodes) {
-		if n.now-start >= limit {
+		if n.clock.Now()-start >= limit {
 			n.t.Fatalf("after %v: %+v", limit, f)
 		}
 		n.run(500 * time.Millisecond)
 	}
-	n.t.Logf("%d tables faultless after %v", len(nodes), n.now-start)
+	n.t.Logf("%d tables faultless after %v", len(nodes), n.clock.Now()-start)
 }
 
 // spread returns the median and the greatest of a measure over the running nodes.

@@ -121,8 +121,8 @@ func TestASuspectRecoversOrGoes(t *testing.T) {
 	node := n.nodes[0]
 	alive, dead := node.peerFor(n.nodes[1]), node.peerFor(n.nodes[2])
 	n.nodes[2].up = false
-	alive.Missed(n.now)
-	dead.Missed(n.now)
+	alive.Missed(n.clock.Now())
+	dead.Missed(n.clock.Now())
 	n.run(1500 * time.Millisecond)
 	if alive.Suspect() || !dead.Suspect() || dead.Gone {
 		t.Fatal("only the dead one should be suspect, and not be gone yet")

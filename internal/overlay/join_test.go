@@ -147,8 +147,8 @@ func TestALargeNetwork(t *testing.T) {
 		}
 		for _, node := range n.nodes {
 			for _, p := range node.Within(ident.Subtree{}) {
-				if want := 2 * oneWay(node, n.byAddr[p.Addr]); n.now-p.Heard > 27*time.Second || p.RTT != want {
-					t.Fatalf("a contact was heard %v ago and has RTT %v, not %v", n.now-p.Heard, p.RTT, want)
+				if want := 2 * oneWay(node, n.byAddr[p.Addr]); n.clock.Now()-p.Heard > 27*time.Second || p.RTT != want {
+					t.Fatalf("a contact was heard %v ago and has RTT %v, not %v", n.clock.Now()-p.Heard, p.RTT, want)
 				}
 			}
 		}

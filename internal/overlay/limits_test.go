@@ -28,7 +28,7 @@ func (n *testNet) crowd(count int, over time.Duration, addr func(int) netip.Addr
 		node := n.addAt(addr(i), false)
 		node.upMbit = 1000
 		node.start().proveReachable()
-		node.finder.dials.Take(n.now, 1e9, 0, 1e9) // they spend no time on each other
+		node.finder.dials.Take(n.clock.Now(), 1e9, 0, 1e9) // they spend no time on each other
 		n.run(over / time.Duration(count))
 	}
 }

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"container/heap"
 	"crypto/ed25519"
 	"encoding/binary"
 	"log/slog"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/env/envtest"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/lab/standin"
 	"github.com/larkcast/larkcast/internal/peer"
@@ -27,9 +27,7 @@ type testNet struct {
 	t         testing.TB
 	rand      *rand.Rand
 	crypto    session.Crypto
-	now       env.Time
-	events    eventHeap
-	order     uint64
+	clock     envtest.Clock
 	nodes     []*testNode
 	byAddr    map[netip.AddrPort]*testNode
 	bootstrap []netip.AddrPort
@@ -55,30 +53,9 @@ type testNode struct {
 	bytes      int
 }
 
-type event struct {
-	at    env.Time
-	order uint64
-	to    *testNode
-	d     *wire.Datagram // nil for a timer
-}
-
-type eventHeap []event
-
-func (h eventHeap) Len() int { return len(h) }
-func (h eventHeap) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
-}
-func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *eventHeap) Push(x any)   { *h = append(*h, x.(event)) }
-func (h *eventHeap) Pop() any {
-	e := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return e
-}
-
 func newNet(t testing.TB) *testNet {
 	return &testNet{
-		t: t, rand: rand.New(rand.NewPCG(*seedFlag, 0)), crypto: standin.Sessions(), now: time.Hour,
+		t: t, rand: rand.New(rand.NewPCG(*seedFlag, 0)), crypto: standin.Sessions(), clock: envtest.NewClock(time.Hour),
 		byAddr: map[netip.AddrPort]*testNode{}, lastSent: map[[2]netip.AddrPort]env.Time{},
 	}
 }
@@ -127,7 +104,7 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 	n := node.net
 	node.up, node.wakeAt, node.open = true, env.Never, map[*peer.Peer]bool{}
 	node.Overlay = New(Config{
-		Env: env.New(n.seed(), n.now, time.Time{}, slog.New(slog.DiscardHandler), nil),
+		Env: env.New(n.seed(), n.clock.Now(), time.Time{}, slog.New(slog.DiscardHandler), nil),
 		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered,
 		Opened: func(p *peer.Peer) { node.open[p] = true },
 		Closed: func(p *peer.Peer) {
@@ -140,6 +117,8 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 	node.flush()
 	return node
 }
+
+func (node *testNode) running() bool { return node.up && !node.paused }
 
 func (node *testNode) resume() {
 	node.paused, node.wakeAt = false, env.Never
@@ -158,11 +137,11 @@ func (node *testNode) SendRaw(d wire.Datagram) bool {
 
 func (*testNode) Queue(uplink.Run) bool          { panic("the overlay sends no runs") }
 func (*testNode) Backlog(wire.Class) int         { return 0 }
-func (node *testNode) Rates() (up, down float64) { return node.upMbit * 125e3, 1000 * 125e3 }
+func (node *testNode) Rates() (up, down float64) { return node.upMbit * wire.Mbit, 1000 * wire.Mbit }
 
 func (node *testNode) flush() {
 	n := node.net
-	node.env.SetClock(n.now, time.Time{})
+	node.env.SetClock(n.clock.Now(), time.Time{})
 	node.env.FireTimers()
 	for i := 0; i < len(node.queue); i++ {
 		if d, ok := node.queue[i](); ok {
@@ -173,14 +152,13 @@ func (node *testNode) flush() {
 	node.queue = node.queue[:0]
 	if at := node.env.Deadline(); at < node.wakeAt {
 		node.wakeAt = at
-		n.schedule(event{at: at, to: node})
+		n.clock.After(at-n.clock.Now(), func() {
+			if node.running() && at == node.wakeAt {
+				node.wakeAt = env.Never
+				node.flush()
+			}
+		})
 	}
-}
-
-func (n *testNet) schedule(e event) {
-	n.order++
-	e.order = n.order
-	heap.Push(&n.events, e)
 }
 
 func oneWay(a, b *testNode) time.Duration {
@@ -191,39 +169,24 @@ func (n *testNet) carry(from *testNode, d wire.Datagram) {
 	from.packets++
 	from.bytes += d.Size + wire.IPOverhead
 	if from.nat {
-		n.lastSent[[2]netip.AddrPort{from.addr, d.Addr}] = n.now
+		n.lastSent[[2]netip.AddrPort{from.addr, d.Addr}] = n.clock.Now()
 	}
 	to := n.byAddr[d.Addr]
 	if to == nil || n.rand.Float64() < n.loss || n.blocked != nil && n.blocked(from, to) {
 		return
 	}
 	d.Addr = from.addr
-	n.schedule(event{at: n.now + oneWay(from, to), to: to, d: &d})
+	n.clock.After(oneWay(from, to), func() { to.receive(d) })
 }
 
-func (n *testNet) run(d time.Duration) {
-	end := n.now + d
-	for len(n.events) > 0 && n.events[0].at <= end {
-		e := heap.Pop(&n.events).(event)
-		n.now = max(n.now, e.at)
-		switch node := e.to; {
-		case !node.up || node.paused:
-		case e.d != nil:
-			node.receive(*e.d)
-		case e.at == node.wakeAt:
-			node.wakeAt = env.Never
-			node.flush()
-		}
-	}
-	n.now = end
-}
+func (n *testNet) run(d time.Duration) { n.clock.Run(d) }
 
 func (node *testNode) receive(d wire.Datagram) {
 	n := node.net
-	if node.nat && n.now-n.lastSent[[2]netip.AddrPort{node.addr, d.Addr}] > natTimeout {
+	if !node.running() || node.nat && n.clock.Now()-n.lastSent[[2]netip.AddrPort{node.addr, d.Addr}] > natTimeout {
 		return
 	}
-	node.env.SetClock(n.now, time.Time{})
+	node.env.SetClock(n.clock.Now(), time.Time{})
 	if from, m := node.Open(d); m != nil {
 		node.Handle(from, m)
 	}
@@ -231,7 +194,7 @@ func (node *testNode) receive(d wire.Datagram) {
 }
 
 func (n *testNet) running() []*testNode {
-	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return !node.up || node.paused })
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return !node.running() })
 }
 
 // pick returns a random share of the running nodes.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/env/envtest"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/lab/standin"
 	"github.com/larkcast/larkcast/internal/network"
@@ -21,7 +22,7 @@ import (
 
 const (
 	oneWay = 30 * time.Millisecond
-	mbit   = 125_000
+	mbit   = wire.Mbit
 )
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -29,7 +30,7 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 // world is nodes that all know each other, on a virtual clock. Every message is encoded and parsed.
 type world struct {
 	t       testing.TB
-	clock   *env.Env // its timers are the world's events
+	clock   envtest.Clock
 	rand    *rand.Rand
 	suite   suite.Suite
 	network *network.Network
@@ -61,7 +62,7 @@ type node struct {
 // newWorld starts n nodes, all of them voters, after setup has adjusted them.
 func newWorld(t testing.TB, n, depth int, setup ...func(*world)) *world {
 	w := &world{t: t, depth: depth, rand: rand.New(rand.NewPCG(1, 2)), suite: standin.NewSuite()}
-	w.clock = env.New([32]byte{}, 0, epoch, nil, nil)
+	w.clock = envtest.NewClock(0)
 	var keys []ident.Key
 	for i := range n {
 		key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, 24), uint64(i)))
@@ -95,7 +96,7 @@ func (n *node) start() {
 		if o != n {
 			n.view[o] = &peer.Peer{
 				Key: ident.KeyOf(o.key), ID: o.id, Session: o, Reachable: true, Depth: uint8(w.depth),
-				UpKbit: uint32(o.up / 125), DownKbit: uint32(o.down / 125), RTT: 2 * oneWay,
+				UpKbit: uint32(o.up / wire.Kbit), DownKbit: uint32(o.down / wire.Kbit), RTT: 2 * oneWay,
 			}
 			n.contacts = append(n.contacts, n.view[o])
 		}
@@ -184,14 +185,7 @@ func (n *node) sign(data string, at time.Time) *wire.Vote {
 	return v
 }
 
-func (w *world) run(d time.Duration) {
-	end := w.clock.Now() + d
-	for w.clock.Deadline() <= end {
-		w.clock.SetClock(w.clock.Deadline(), epoch)
-		w.clock.FireTimers()
-	}
-	w.clock.SetClock(end, epoch)
-}
+func (w *world) run(d time.Duration) { w.clock.Run(d) }
 
 // ballot returns data that no other call returns.
 func (w *world) ballot(size int) string {

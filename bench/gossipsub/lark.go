@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"net/netip"
 	"path/filepath"
 
 	"github.com/larkcast/larkcast"
@@ -20,11 +21,7 @@ import (
 type larkNode struct{ *larkcast.Node }
 
 func startLarkcast(ctx context.Context, m *member) (node, error) {
-	network := m.plan.Network()
-	for _, i := range m.plan.Bootstrap() {
-		network.Bootstrap = append(network.Bootstrap, m.Addresses[i].String())
-	}
-	text, err := network.Text()
+	text, err := m.plan.NetworkFile(func(node int) netip.AddrPort { return m.Addresses[node] })
 	if err != nil {
 		return nil, err
 	}
@@ -75,12 +72,5 @@ func (n larkNode) fetch(b record.Block) ([]byte, error) {
 
 func (n larkNode) status() (int, map[env.Counter]uint64) {
 	status, _ := n.Status() // empty only if the node has stopped, which its stream reports
-	counters := map[env.Counter]uint64{}
-	for name, count := range status.Events {
-		counters[env.Counter(name)] = count
-	}
-	for cause, count := range status.Drops {
-		counters[env.Counter("drop_"+cause)] = count
-	}
-	return status.Peers.Connected, counters
+	return status.Peers.Connected, record.Counters(status.Events, status.Drops)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/chain/serve"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/route"
@@ -173,7 +172,7 @@ func (f *flight) pull(missing int) bool {
 	var slowest time.Duration
 	for _, h := range able {
 		share := max(f.layout.StripeLen, int(route.Uplink(h.Peer)*pullShare.Seconds())/f.layout.ShredSize)
-		ranges, count := f.gaps(&next, min(share, want-asked, serve.MaxChunks))
+		ranges, count := f.gaps(&next, min(share, want-asked, wire.MaxChunks))
 		if count == 0 {
 			break
 		}

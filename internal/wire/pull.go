@@ -15,6 +15,9 @@ func init() {
 	register[Lack]()
 }
 
+// MaxChunks is the most that one Pull may ask for.
+const MaxChunks = 1024
+
 // Range is Count consecutive shreds.
 type Range struct{ First, Count uint16 }
 

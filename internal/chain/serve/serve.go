@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// MaxChunks is the most that one Pull may ask for.
-	MaxChunks = 1024
 
 	// A request is refused if its last chunk would leave later than this.
 	repairWait  = 150 * time.Millisecond
@@ -123,7 +121,7 @@ func count(ranges []wire.Range, data int) (chunks int, ok bool) {
 		}
 		chunks += int(r.Count)
 	}
-	return chunks, chunks > 0 && chunks <= MaxChunks
+	return chunks, chunks > 0 && chunks <= wire.MaxChunks
 }
 
 // hasRoom reports whether bytes more would leave in time, and p is among those being served. Repair

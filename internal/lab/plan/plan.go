@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/ident"
@@ -72,6 +73,15 @@ func (p *Plan) Network() *network.Network {
 		}
 	}
 	return network.New("larklab", p.Beta, producers, voters)
+}
+
+// NetworkFile returns the text of the network file, given where each node is reached.
+func (p *Plan) NetworkFile(address func(node int) netip.AddrPort) ([]byte, error) {
+	n := p.Network()
+	for _, node := range p.Bootstrap() {
+		n.Bootstrap = append(n.Bootstrap, address(node).String())
+	}
+	return n.Text()
 }
 
 // Select returns the indexes of the nodes that match.

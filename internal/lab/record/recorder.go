@@ -149,3 +149,15 @@ func (r *Recorder) AddCounters(counters map[env.Counter]uint64) {
 		r.Counters[name] += n
 	}
 }
+
+// Counters undoes the sorting of a real node's counters into the events and drops of its status.
+func Counters(events, drops map[string]uint64) map[env.Counter]uint64 {
+	counters := map[env.Counter]uint64{}
+	for name, n := range events {
+		counters[env.Counter(name)] = n
+	}
+	for cause, n := range drops {
+		counters[env.Counter("drop_"+cause)] = n
+	}
+	return counters
+}

@@ -172,11 +172,7 @@ func (l *Lab) prepare() (err error) {
 			return err
 		}
 	}
-	network := l.plan.Network()
-	for _, node := range l.plan.Bootstrap() {
-		network.Bootstrap = append(network.Bootstrap, l.layout.Address(node).String())
-	}
-	text, err := network.Text()
+	text, err := l.plan.NetworkFile(l.layout.Address)
 	if err != nil {
 		return err
 	}

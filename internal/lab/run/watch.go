@@ -70,13 +70,7 @@ func (m *member) poll(p *process) (larkcast.Status, error) {
 	if err != nil {
 		return status, err
 	}
-	counters := map[env.Counter]uint64{}
-	for name, n := range status.Events {
-		counters[env.Counter(name)] = n
-	}
-	for cause, n := range status.Drops {
-		counters[env.Counter("drop_"+cause)] = n
-	}
+	counters := record.Counters(status.Events, status.Drops)
 	m.during(p, func(r *record.Recorder, now time.Duration) {
 		r.Ready(now, status.Ready)
 		r.Cost.Peers = status.Peers.Connected

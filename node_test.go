@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"go.uber.org/goleak"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/datadir"
 	"github.com/larkcast/larkcast/internal/nodetest"
 )
 
@@ -144,4 +147,24 @@ func TestReloadChangesWhoMayPublishAndKeepsTheLastGoodFile(t *testing.T) {
 	must(t, os.WriteFile(m.Config.NetworkFile, []byte("name ="), 0o600))
 	wantError(t, m.Reload(), larkcast.ErrInvalid)
 	m.MustPublish([]byte("another block"))
+}
+
+func TestDamageFoundAtTheStartIsLogged(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	m.MustPublish([]byte("block"))
+	must(t, m.Close())
+	restart := func() string {
+		var log strings.Builder
+		m.Config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		must(t, m.Start().Close())
+		return log.String()
+	}
+	if log := restart(); strings.Contains(log, "damaged_files") {
+		t.Fatalf("a sound store was called damaged: %s", log)
+	}
+	must(t, os.WriteFile(filepath.Join(m.Config.DataDir, datadir.StoreDir, "heads"), []byte("noise"), 0o600))
+	if log := restart(); !strings.Contains(log, "damaged_files=1") {
+		t.Fatalf("the log says %s", log)
+	}
 }

@@ -102,8 +102,8 @@ func (f *flight) dispatch(h *handoff) {
 	closing.Closing = true
 	messages := append(make([]wire.Message, 0, h.shreds.Count()+2), &opening)
 	messages = append(d.stripe.Append(messages, h.shreds), &closing)
-	f.push(uplink.Run{
-		To: to, Rank: f.handoffRank(d), Messages: messages,
+	f.pushDown(d, uplink.Run{
+		To: to, Messages: messages,
 		// A delegate that has gone silent while this waited is passed over at once.
 		Wanted: func() bool {
 			return !f.over && !h.taken && !f.lost(to) && (!to.Suspect() || len(h.tried) > 0 || !f.Reroute)
@@ -122,14 +122,12 @@ func (f *flight) dispatch(h *handoff) {
 	})
 }
 
-// handoffRank puts the stripes that will be pushed ahead of the last hop, for a whole subtree waits
-// on each, and the spare ones behind it.
-func (f *flight) handoffRank(d *duty) int64 {
-	rank := f.first + time.Duration(d.index)
-	if d.index < f.advice.stripes(f.layout) {
-		return int64(rank - time.Minute)
-	}
-	return int64(rank + time.Minute)
+// pushDown queues part of a stripe for a delegate. A stripe that will be pushed goes ahead of the
+// last hop, for a whole subtree waits on it. The others are spare until somebody asks for more.
+func (f *flight) pushDown(d *duty, r uplink.Run) {
+	r.Rank = int64(f.first + time.Duration(d.index) - time.Minute)
+	r.Spare = d.index >= f.advice.stripes(f.layout)
+	f.push(r)
 }
 
 // patience is how long an answer from a peer may take while the block crowds both downlinks.
@@ -175,7 +173,7 @@ func (f *flight) onTaken(from *peer.Peer, m *wire.Taken) {
 			f.Env.Count("reroutes_needless")
 			f.lateness = min(maxLateness, max(f.lateness, h.allowed+f.Env.Now()-h.missed))
 		} else if lost := h.shreds &^ assembly.Mask(m.Shreds); lost != 0 && f.Reroute {
-			f.push(uplink.Run{To: from, Rank: f.handoffRank(d), Messages: d.stripe.Append(nil, lost)})
+			f.pushDown(d, uplink.Run{To: from, Messages: d.stripe.Append(nil, lost)})
 		}
 	}
 }

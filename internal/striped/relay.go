@@ -147,7 +147,7 @@ func (f *flight) sendStragglers(d *duty, late assembly.Mask) {
 	shreds := d.stripe.Append(nil, late)
 	for _, h := range d.handoffs {
 		if h.to != nil {
-			f.push(uplink.Run{To: h.to, Rank: f.handoffRank(d), Messages: shreds})
+			f.pushDown(d, uplink.Run{To: h.to, Messages: shreds})
 		}
 	}
 	for _, p := range d.leaves {

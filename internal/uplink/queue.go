@@ -15,19 +15,19 @@ type waiting struct {
 	lone  [1]wire.Message // holds the message of a Send
 }
 
-// spare holds the waiting values that are not in use, since a node goes through one for most datagrams.
-var spare = sync.Pool{New: func() any { return new(waiting) }}
+// unused holds the waiting values that are free, since a node goes through one for most datagrams.
+var unused = sync.Pool{New: func() any { return new(waiting) }}
 
 func (w *waiting) release() {
 	*w = waiting{}
-	spare.Put(w)
+	unused.Put(w)
 }
 
-// queue holds the runs of one class, by rank.
+// queue holds the runs of one lane, by rank.
 type queue struct {
 	runs  []*waiting
 	bytes int
-	// served is the bytes sent, over the class's weight. The class that is least served goes next.
+	// served is the bytes sent, over the lane's weight. The lane that is least served goes next.
 	served float64
 }
 

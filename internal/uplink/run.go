@@ -12,9 +12,12 @@ type Run struct {
 	To    *peer.Peer
 	Class wire.Class
 	Block block.Ref // the block whose data this is, or zero
-	// Rank orders the runs of one class, lowest first. Equal ranks leave in the order of queueing.
+	// Rank orders the runs of one queue, lowest first. Equal ranks leave in the order of queueing.
 	Rank     int64
 	Messages []wire.Message // not changed, so many runs may share one slice
+	// Spare marks Live data that nobody needs unless other data is lost. It waits in a queue of its
+	// own, which waits for all other Live data, yields to Repair and is no part of any Backlog.
+	Spare bool
 	// Unpaced sends all the messages in one turn, however many they are.
 	Unpaced bool
 	// Wanted, if set, is asked when the run's turn comes. If it says no, the run is discarded.

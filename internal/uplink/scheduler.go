@@ -22,9 +22,24 @@ const (
 	turn = block.MaxStripe + 2
 )
 
-// policy is each class's share of a full link, and the most that may wait in it. Control is ahead of
+// lane names a queue. Each class has the one of its own number, and spare runs have one more.
+type lane = wire.Class
+
+const (
+	spare lane = wire.Classes
+	lanes      = spare + 1
+)
+
+func (r *Run) lane() lane {
+	if r.Spare {
+		return spare
+	}
+	return r.Class
+}
+
+// policy is each lane's share of a full link, and the most that may wait in it. Control is ahead of
 // all shares. The others are far enough apart to act as an order in which nothing starves.
-var policy = [wire.Classes]struct {
+var policy = [lanes]struct {
 	weight float64
 	limit  int
 	full   env.Counter
@@ -33,6 +48,7 @@ var policy = [wire.Classes]struct {
 	wire.Live:    {64, 256 << 20, "drop_uplink_live_full"}, // runs share their shreds
 	wire.Votes:   {64, 8 << 20, "drop_uplink_votes_full"},
 	wire.Repair:  {16, 32 << 20, "drop_uplink_repair_full"},
+	spare:        {4, 256 << 20, "drop_uplink_spare_full"},
 	wire.CatchUp: {1, 8 << 20, "drop_uplink_catch_up_full"},
 }
 
@@ -57,10 +73,10 @@ type Config struct {
 // Scheduler owns the uplink. It implements Sender.
 type Scheduler struct {
 	Config
-	queues    [wire.Classes]queue
+	queues    [lanes]queue
 	raw       []wire.Datagram
 	queued    uint64
-	served    float64  // of the class that went last
+	served    float64  // of the lane that went last
 	clearAt   env.Time // when everything sent so far will have left the modem
 	clearRate float64  // the rate at which that was reckoned
 	due       env.Time // when Pump asked to be called again
@@ -75,14 +91,14 @@ func New(c Config) *Scheduler {
 
 // Send implements Sender.
 func (s *Scheduler) Send(to *peer.Peer, class wire.Class, m wire.Message) bool {
-	w := spare.Get().(*waiting)
+	w := unused.Get().(*waiting)
 	w.lone[0], w.Run = m, Run{To: to, Class: class, Messages: w.lone[:]}
 	return s.admit(w)
 }
 
 // Queue implements Sender.
 func (s *Scheduler) Queue(r Run) bool {
-	w := spare.Get().(*waiting)
+	w := unused.Get().(*waiting)
 	w.Run = r
 	return s.admit(w)
 }
@@ -93,12 +109,12 @@ func (s *Scheduler) admit(w *waiting) bool {
 	for _, m := range w.Messages {
 		w.bytes += WireSize(m)
 	}
-	if !s.room(w.Class, w.bytes) {
+	if !s.room(w.lane(), w.bytes) {
 		w.release()
 		return false
 	}
-	q := &s.queues[w.Class]
-	q.served = max(q.served, s.served) // a class earns nothing while it is idle
+	q := &s.queues[w.lane()]
+	q.served = max(q.served, s.served) // a lane earns nothing while it is idle
 	q.push(w)
 	return true
 }
@@ -113,9 +129,9 @@ func (s *Scheduler) SendRaw(d wire.Datagram) bool {
 	return true
 }
 
-func (s *Scheduler) room(class wire.Class, bytes int) bool {
-	if s.queues[class].bytes+bytes > policy[class].limit {
-		s.Env.Count(policy[class].full)
+func (s *Scheduler) room(l lane, bytes int) bool {
+	if s.queues[l].bytes+bytes > policy[l].limit {
+		s.Env.Count(policy[l].full)
 		return false
 	}
 	return true
@@ -144,13 +160,13 @@ func (s *Scheduler) Pump() env.Time {
 
 func (s *Scheduler) pump(late time.Duration) env.Time {
 	for {
-		class, found := s.next()
+		l, found := s.next()
 		if !found {
 			return env.Never
 		}
 		up, _ := s.Rates()
 		lead := ahead
-		if class == wire.Control {
+		if l == wire.Control {
 			lead += Duration(controlAhead, up)
 		}
 		if s.clearAt-lead-late > s.Env.Now() {
@@ -162,27 +178,33 @@ func (s *Scheduler) pump(late time.Duration) env.Time {
 			s.queues[wire.Control].bytes -= d.Size
 			s.emit(d, up)
 		} else {
-			s.serve(class, up)
+			s.serve(l, up)
 		}
 	}
 }
 
-func (s *Scheduler) next() (best wire.Class, found bool) {
+func (s *Scheduler) next() (best lane, found bool) {
 	if len(s.raw) > 0 || s.queues[wire.Control].Len() > 0 {
 		return wire.Control, true
 	}
-	for class := wire.Live; class < wire.Classes; class++ {
-		if q := &s.queues[class]; q.Len() > 0 && (!found || q.served < s.queues[best].served) {
-			best, found = class, true
+	last := spare
+	if q := &s.queues[spare]; s.queues[wire.Live].Len() > 0 {
+		// Even a small share for spare runs would delay every block of a producer with a slow uplink.
+		last, q.served = spare-1, max(q.served, s.served)
+	}
+	for l := wire.Live; l <= last; l++ {
+		if q := &s.queues[l]; q.Len() > 0 && (!found || q.served < s.queues[best].served) {
+			best, found = l, true
 		}
 	}
 	return best, found
 }
 
-// serve gives one turn to the first run of a class.
-func (s *Scheduler) serve(class wire.Class, up float64) {
-	q := &s.queues[class]
+// serve gives one turn to the first run of a lane.
+func (s *Scheduler) serve(l lane, up float64) {
+	q := &s.queues[l]
 	w := q.runs[0]
+	class := w.Class
 	q.pop() // before any callback, which may queue more
 	if w.To.Gone || w.Wanted != nil && !w.Wanted() {
 		w.left(false)
@@ -198,7 +220,7 @@ func (s *Scheduler) serve(class wire.Class, up float64) {
 	for _, m := range w.Messages[:now] {
 		if d, ok := s.Seal(w.To, m, s.buf); ok {
 			d.Tag = wire.Tag{Class: class, Block: w.Block, Payload: payload(m)}
-			q.served += float64(d.Size) / policy[class].weight
+			q.served += float64(d.Size) / policy[l].weight
 			s.emit(d, up)
 		}
 	}

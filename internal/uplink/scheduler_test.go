@@ -13,21 +13,23 @@ import (
 
 const rate = 1e6
 
-type steady struct{}
+// gauge reports whatever uplink a test has set.
+type gauge struct{ up *float64 }
 
-func (steady) Rates() (up, down float64) { return rate, rate }
-func (steady) Sent(int)                  {}
+func (g gauge) Rates() (up, down float64) { return *g.up, rate }
+func (gauge) Sent(int)                    {}
 
 type link struct {
 	*uplink.Scheduler
 	to  *peer.Peer
+	up  float64
 	out []wire.Tag
 }
 
 func newLink() *link {
-	l := &link{to: new(peer.Peer)}
+	l := &link{to: new(peer.Peer), up: rate}
 	l.Scheduler = uplink.New(uplink.Config{
-		Env: env.New([32]byte{}, 0, time.Time{}, nil, nil), Gauge: steady{},
+		Env: env.New([32]byte{}, 0, time.Time{}, nil, nil), Gauge: gauge{&l.up},
 		Seal: func(_ *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
 			return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
 		},
@@ -112,6 +114,54 @@ func TestAHostThatRunsLateStillFillsTheLinkWithABoundedQueue(t *testing.T) {
 		}
 		if len(l.out) < want || len(l.out) > 1013 {
 			t.Errorf("%v late, %d datagrams left in a second, want %d to 1,013", late, len(l.out), want)
+		}
+	}
+}
+
+func TestSpareRunsWaitForLiveDataAndYieldToRepair(t *testing.T) {
+	l := newLink()
+	spares := 0
+	for range 1000 {
+		l.Queue(uplink.Run{To: l.to, Class: wire.Live, Spare: true, Messages: []wire.Message{full}, Left: func(bool) { spares++ }})
+		l.Send(l.to, wire.Repair, full)
+		l.Send(l.to, wire.CatchUp, full)
+	}
+	if backlog := l.Backlog(wire.Live); backlog != 0 {
+		t.Errorf("%d spare bytes count as backlog", backlog)
+	}
+	for range 400 {
+		l.Send(l.to, wire.Live, full)
+	}
+	l.runUntil(450 * time.Millisecond)
+	if spares > 0 {
+		t.Errorf("%d spare runs passed live data", spares)
+	}
+
+	l.runUntil(510 * time.Millisecond)
+	before, sparesBefore := l.Sent(), spares
+	l.runUntil(930 * time.Millisecond)
+	for class, want := range map[wire.Class]int{wire.Repair: 320, wire.Live: 80, wire.CatchUp: 20} {
+		if got := int(l.Sent()[class]-before[class]) / 1000; got < want-2 || got > want+2 {
+			t.Errorf("%v got %d of 420 datagrams, want %d", class, got, want)
+		}
+	}
+	if sparesBefore > 3 {
+		t.Errorf("%d spare runs left at once, on credit from their wait", sparesBefore)
+	}
+}
+
+func TestWhatLeftAtAnUnderratedRateDoesNotHoldUpTheLinkOnceItIsCorrected(t *testing.T) {
+	for corrected, want := range map[float64]time.Duration{rate: 38 * time.Millisecond, rate / 80: 4 * time.Second} {
+		l := newLink()
+		l.up = rate / 100
+		l.Queue(uplink.Run{To: l.to, Class: wire.Live, Messages: slices.Repeat([]wire.Message{full}, 40), Unpaced: true})
+		l.Send(l.to, wire.Live, full)
+		if next := l.Pump(); next < 3900*time.Millisecond || len(l.out) != 40 {
+			t.Fatalf("%d datagrams left, and the next is due at %v, want 40 and 4 s", len(l.out), next)
+		}
+		l.up = corrected
+		if next := l.Pump(); (next - want).Abs() > 2*time.Millisecond {
+			t.Errorf("at %.0f bytes a second the next datagram is due at %v, want %v", corrected, next, want)
 		}
 	}
 }

@@ -40,7 +40,7 @@ Measured with fastest-first, from 16 peers at 250 Mbit/s:
 | all | 87% | 0.72 s | 0.86 s |
 
 With 20 Mbit/s peers the share made no difference (70% each time), against my guess. Those peers are
-themselves busy relaying during a push.
+themselves busy relaying during a push. The quarter later became a tenth for slow pushes: see [audit.md](audit.md).
 
 Still short of the target: 69% with a 20 ms buffer, slow peers and no configured rate.
 

@@ -7,7 +7,7 @@ kept between 45 and 120. They are CPU times, which that load inflates; compare t
 
 A 1.5 MB block is about 1,700 datagrams in, in runs of one short manifest and 16 equal shreds, and the node
 has 25 ms of CPU for all of it. Through the standard library, sending and reading those datagrams alone
-took 9.7 to 11.1 ms (`BenchmarkBlock/singly` in `internal/udp`, three runs).
+took 9.7 to 11.1 ms (`BenchmarkBlock/singly` in `internal/udp` at commit `cf7c05c`, three runs).
 
 ## The choice: recvmmsg and sendmmsg with GSO and GRO, called directly
 

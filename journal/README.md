@@ -1,0 +1,64 @@
+# The journal
+
+One page for each design decision: the problem, the options with their numbers, and what went wrong. The
+figures are those of the day. [docs/](../docs) describes the product as it is, and
+[performance.md](../docs/performance.md) has the current figures.
+
+| page | subject |
+| --- | --- |
+| **Blocks** | |
+| [baseline](baseline.md) | textbook Kadcast, against which the rest is measured |
+| [striping](striping.md) | pacing, when to ask for more, stripe length and proofs |
+| [relay-load](relay-load.md) | spreading the last hop so that the relays' mean keeps its bound |
+| [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
+| [link-rates](link-rates.md) | how a node learns what its link carries |
+| **History** | |
+| [store](store.md) | the layout on disk, opening it, and age without a wall clock |
+| [confirmation](confirmation.md) | telling a small network from a partition; holes and bursts |
+| [readiness](readiness.md) | when a node has caught up, and when it gives up on a block |
+| [catch-up](catch-up.md) | filling a downlink from many peers; floods of requests |
+| [delivery](delivery.md) | what cursors, conflicts and gaps mean |
+| **Votes** | |
+| [votes-push](votes-push.md) | crews of relays, since packets cost more than bytes |
+| [votes-recovery](votes-recovery.md) | tallies and filters, mute peers, and delivering at most once |
+| [votes-overload](votes-overload.md) | which votes to shed, and who decides |
+| **The node** | |
+| [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
+| [transport](transport.md) | Noise sessions over one UDP port |
+| [routing-table](routing-table.md) | the table's shape, and five tries at detecting NAT |
+| [socket](socket.md) | batched system calls with GSO and GRO |
+| [driver](driver.md) | which goroutine runs the core |
+| [lean](lean.md) | cutting the processor time and memory of a node |
+| [api](api.md) | timing the interfaces; why a pending publish is 504 |
+| **Evidence** | |
+| [checker](checker.md) | how the promises are read |
+| [simulator](simulator.md) | 10,000 cores in virtual time, with one result for each seed |
+| [shaper](shaper.md) | modelled links for real processes |
+| [clocks](clocks.md) | one time and one record for many machines |
+| [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |
+| [audit](audit.md) | what a check from outside found |
+| [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |
+
+## The designs that lost
+
+They are in [alternatives/](alternatives). Try a patch in a checkout of its commit, which is close to the
+code that was measured. Nothing keeps the patches in step with later changes.
+
+```sh
+git worktree add ../try COMMIT
+cd ../try && git apply journal/alternatives/NAME.patch
+```
+
+| patch | commit | page |
+| --- | --- | --- |
+| `path-in-each-shred` | `49d283e` | [striping](striping.md) |
+| `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
+| `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
+| `votes-no-shedding` | `32740bf` | [votes-overload](votes-overload.md) |
+| `one-shard-a-worker`, `one-lookahead-for-all` | `f55caad` | [simulator](simulator.md) |
+| `reader-takes-the-turn` | `de963db`; the driver has since been rewritten | [driver](driver.md) |
+| `deal-parity-evenly` | `acf66bb` has it applied already; `git apply -R` there takes it out | [relay-load](relay-load.md) |
+
+The last two do not apply to the present code. The folders are benchmarks that run on it, and each file's
+head gives its command: `codes` ([erasure-code](erasure-code.md)), `layouts` ([store](store.md)) and
+`shaper` ([shaper](shaper.md)).

@@ -60,3 +60,24 @@ Clocks were the hard part.
 - A node cannot tell a clock that was wrong at its start from one that is wrong now. It trusts the first
   reading for a minute. What remains open, a hostile replay after the clock was set back to before the
   start, needs a mark on disk, and the protocol page says so.
+
+### Why there is no mark on disk
+
+We looked at that mark and did not build it; the reasons are argument, not measurement. To be sound, a time
+*M* must be on disk before any vote up to *M* is delivered, and a restarted node must refuse all up to *M*.
+Say *M* is written *L* ahead. A node that restarts and reads a time within *L* before *M* cannot tell a quick
+restart with a right clock from a clock that was set back. Its peers could tell it, but they are who lies.
+So it must refuse, and every crash with a right clock costs up to *L* of votes, less the time it was down.
+
+| design | cost |
+| --- | --- |
+| *L* of a minute, so written rarely | A crashed validator is deaf for up to a minute. An exact mark at a clean stop does not help a crash. |
+| *L* of about a second | Loses next to nothing, but takes two syncs (file and directory) twice a second on every node, for ever. Votes then wait whenever a block's sync holds the disk for half a second, and stop on a full disk, unless the mark is skipped and the hole reopened. |
+| A mark written afterwards | Free, and unsound: a clock that was set back runs through the seconds between the mark and the crash again. |
+| Votes name a fresh nonce of each receiver | Sound with no disk, but a vote is signed once for all receivers. |
+
+Any mark also makes lasting what a restart now cures: a node whose clock ran a day ahead and accepted one
+vote from a voter with the same error would be deaf for a day. And a lost disk loses the mark.
+
+The hole is narrower than the page used to say. Once a node has accepted any vote since its start, its floor
+passes that vote and a later setting back is harmless (`TestOneVoteHeardSinceTheStartShutsOutAllBeforeIt`).

@@ -17,6 +17,11 @@ const (
 	doubt = 0.6
 	// margin keeps the node's pace just under what was measured, so that the modem's queue drains.
 	margin = 0.95
+	// A peer may lie about a train. So it takes opinions slow ones in a row to lower the rate, and
+	// steepOpinions to cut it by more than steep.
+	opinions, steepOpinions, steep = 3, 6, 64
+	// ample is how many times a rate a far end has to carry to test it as well as any other.
+	ample = 4
 )
 
 // estimate is the rate of one direction of the link, in bytes a second.
@@ -26,9 +31,9 @@ type estimate struct {
 	samples    []float64  // newest last
 	via        *peer.Peer // with whom a measurement is under way
 	count      int        // datagrams in the next train
-	// doubted is set while congestion is being looked into, and low is a first slow train since.
-	doubted bool
-	low     float64
+	doubted    bool       // congestion is being looked into
+	lows       []float64  // the latest trains, while all were slow and they are too few to be believed
+	expected   float64    // the rate at the start
 }
 
 func newEstimate(configured, guess float64) estimate {
@@ -36,6 +41,7 @@ func newEstimate(configured, guess float64) estimate {
 	if configured > 0 {
 		e.rate = configured
 	}
+	e.expected = e.rate
 	return e
 }
 
@@ -45,6 +51,29 @@ func (e *estimate) confirmed() bool { return len(e.samples) > 0 && e.rate == e.c
 // settled reports whether there are enough samples, and none far above the estimate.
 func (e *estimate) settled() bool {
 	return len(e.samples) > 3 && doubt*slices.Max(e.samples) < e.rate
+}
+
+// worth scores a far end by the rate that it claims. While a low rate is in question all that are fast
+// enough to refute it tie, so that boasting does not make a liar the one who is asked.
+func (e *estimate) worth(claimedKbit float64) float64 {
+	switch {
+	case len(e.lows) > 0:
+		return min(claimedKbit*wire.Kbit, ample*max(leastRate, slices.Max(e.lows)))
+	case e.rate < doubt*e.expected:
+		return min(claimedKbit*wire.Kbit, ample*e.rate)
+	}
+	return claimedKbit * wire.Kbit
+}
+
+// fell takes a slow train, and reports whether it is the last of enough in a row. The earlier ones
+// then replace the samples.
+func (e *estimate) fell(sample float64) bool {
+	e.lows = append(e.lows, sample)
+	if len(e.lows) < opinions || len(e.lows) < steepOpinions && steep*slices.Min(e.lows) < e.rate {
+		return false
+	}
+	e.samples, e.lows = e.lows[:len(e.lows)-1], nil
+	return true
 }
 
 // add takes one train's rate. If that was all that the far end could do, the link may be faster.

@@ -131,27 +131,18 @@ func (g *Gauge) judge(w *witness, left env.Time, troubled bool) {
 	}
 	g.restore.Reset(calm)
 	if now >= g.doubtAt {
-		g.doubtAt, g.up.doubted, g.up.low = now+max(firstDoubt, g.doubtEvery), true, 0
+		g.doubtAt, g.up.doubted = now+max(firstDoubt, g.doubtEvery), true
 		g.next.Within(g.jitter(firstPause))
 	}
 }
 
-// resolve takes a train that was sent because of congestion, and reports whether the rate has fallen.
-// That takes two slow trains in a row.
-func (g *Gauge) resolve(rate float64, slow bool) bool {
-	e := &g.up
-	switch {
-	case !slow:
-		e.doubted, g.share = false, 1
-		g.doubtEvery = min(lastDoubt, 2*max(firstDoubt, g.doubtEvery))
-		g.tolerance = min(mostTolerance, g.tolerance+toleranceStep)
-	case e.low == 0:
-		e.low = rate
-		g.next.Within(g.jitter(firstPause / 2))
-	default:
-		e.doubted, e.samples = false, []float64{e.low}
+// resolve ends an alarm, once trains have shown whether the rate has fallen.
+func (g *Gauge) resolve(fallen bool) {
+	g.up.doubted, g.share = false, 1
+	if fallen {
 		g.doubtEvery, g.tolerance = 0, 0
-		return true
+		return
 	}
-	return false
+	g.doubtEvery = min(lastDoubt, 2*max(firstDoubt, g.doubtEvery))
+	g.tolerance = min(mostTolerance, g.tolerance+toleranceStep)
 }

@@ -48,8 +48,8 @@ func (g *Gauge) crowded() bool { return g.busy() || g.uplink.Backlog(wire.Live) 
 
 // measure sends one train and asks for one.
 func (g *Gauge) measure() {
-	to := g.fastPeer(func(p *peer.Peer) float64 { return float64(min(p.DownKbit, 4*p.UpKbit)) })
-	from := g.fastPeer(func(p *peer.Peer) float64 { return float64(p.UpKbit) })
+	to := g.fastPeer(func(p *peer.Peer) float64 { return g.up.worth(min(float64(p.DownKbit), 4*float64(p.UpKbit))) })
+	from := g.fastPeer(func(p *peer.Peer) float64 { return g.down.worth(float64(p.UpKbit)) })
 	// A link that is never quiet is measured all the same, once the wait has grown long.
 	if to == nil || from == nil || g.crowded() && g.env.Rand.IntN(8) > 0 {
 		g.next.Reset(g.jitter(firstPause))
@@ -122,7 +122,7 @@ func (g *Gauge) onAsk(from *peer.Peer, count int) {
 func (g *Gauge) onTrain(from *peer.Peer, m *wire.Train, at env.Time) {
 	a := g.arriving[from]
 	if a == nil {
-		if len(g.arriving) >= maxArriving {
+		if len(g.arriving) >= maxArriving && from != g.down.via {
 			g.env.Count("drop_too_many_trains")
 			return
 		}
@@ -182,13 +182,17 @@ func (g *Gauge) sample(e *estimate, via *peer.Peer, rate float64, farKbit uint32
 	fits := min(longTrain, max(shortTrain, int(rate*trainTime.Seconds())/carBytes))
 	tooShort, farEndLimited := fits > 2*e.count, rate > doubt*float64(farKbit)*wire.Kbit
 	e.via, e.count = nil, fits
-	fallen := false
-	if e.doubted {
-		if fallen = g.resolve(rate, rate < doubt*e.rate && !tooShort && !farEndLimited); !fallen {
+	slow := rate < doubt*e.rate && !tooShort && !farEndLimited
+	if slow && !e.fell(rate) {
+		g.next.Within(g.jitter(firstPause / 2))
+		return
+	}
+	if e.lows = nil; e.doubted {
+		if g.resolve(slow); !slow {
 			return
 		}
 	}
-	if fallen || !e.confirmed() && (tooShort || rate > 1.5*e.rate) {
+	if slow || !e.confirmed() && (tooShort || rate > 1.5*e.rate) {
 		g.hurry()
 	}
 	if !tooShort {

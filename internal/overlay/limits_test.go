@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/footprint"
 	"github.com/larkcast/larkcast/internal/session"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -42,6 +43,7 @@ func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 	n.converge(10 * time.Second)
 	honest, target := n.running(), n.nodes[0]
 	target.bytes = 0
+	before := footprint.Of(target.Overlay, target)
 	n.crowd(2000, 10*time.Second, func(i int) netip.AddrPort { return publicAddr(0, i) })
 	sent := 0
 	for _, node := range n.nodes[len(honest):] {
@@ -49,6 +51,10 @@ func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 	}
 	s := target.Status()
 	t.Logf("%d sessions, %d handshakes, %d KB sent for %d KB received", s.Sessions, target.env.Counts()["handshakes"], target.bytes>>10, sent>>10)
+	after := footprint.Of(target.Overlay, target)
+	if t.Logf("memory grew from %d KB to %d KB", before>>10, after>>10); after > 1<<20 {
+		t.Error("that is over a megabyte")
+	}
 	if s.Sessions > len(honest)+maxSubnetSessions || target.Depth() != 0 || target.bytes > sent {
 		t.Errorf("the crowd took too much: %+v", s)
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/footprint"
 	"github.com/larkcast/larkcast/internal/session"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -227,6 +228,10 @@ func TestAFloodOfHellosFromForgedSourcesCostsLittleAndKeepsNobodyOut(t *testing.
 			a.dial(b)
 		}
 		mostHalfOpen = max(mostHalfOpen, b.HalfOpen())
+	}
+	memory := footprint.Of(b.Layer, b)
+	if t.Logf("%d KB held at the end of the flood", memory>>10); memory > 4<<20 {
+		t.Error("that is too much")
 	}
 	mustTalk(t, a, b)
 	sentTo, total, exchanges := map[netip.AddrPort]int{}, 0, 0

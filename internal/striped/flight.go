@@ -51,13 +51,26 @@ func (s *strategy) launch(h *block.Header, ref block.Ref) *flight {
 	f.receiver = newReceiver(f)
 	f.expiry = s.Env.After(settle, f.age)
 	s.flights[ref], s.order = f, append(s.order, f)
-	s.bytes += f.layout.Total * f.layout.ShredSize
+	s.bytes += f.room()
 	for len(s.order) > maxFlights || s.bytes > maxFlightBytes {
 		s.Env.Count("drop_too_many_blocks")
-		s.order[0].land()
+		s.crowder().land()
 	}
 	s.lateness -= s.lateness / 8
 	return f
+}
+
+// room is the most bytes of shreds that the flight can come to hold.
+func (f *flight) room() int { return f.layout.Total * f.layout.ShredSize }
+
+// crowder returns the oldest flight of the producer that takes most of the limits, so that one
+// producer's headers cannot push out another's block. It is never the newest, which is being launched.
+func (s *strategy) crowder() *flight {
+	older, taken := s.order[:len(s.order)-1], map[ident.Key]int{}
+	for _, f := range older {
+		taken[f.header.Producer] += max(f.room(), maxFlightBytes/maxFlights)
+	}
+	return slices.MaxFunc(older, func(a, b *flight) int { return taken[a.header.Producer] - taken[b.header.Producer] })
 }
 
 func (f *flight) age() {
@@ -81,7 +94,7 @@ func (f *flight) land() {
 	f.over = true
 	f.expiry.Stop()
 	f.watch.Stop()
-	f.bytes -= f.layout.Total * f.layout.ShredSize
+	f.bytes -= f.room()
 	delete(f.flights, f.ref)
 	f.order = slices.DeleteFunc(f.order, func(other *flight) bool { return other == f })
 }
@@ -150,6 +163,10 @@ func (s *strategy) onManifest(from *peer.Peer, m *wire.Manifest) {
 // admit starts a flight for a new block. One that is saved already is not relayed again, or a replay
 // of its stripes would flood the network anew.
 func (s *strategy) admit(from *peer.Peer, h *block.Header, ref block.Ref) *flight {
+	if from.Shunned(s.Env.Now()) && from.Key != h.Producer { // or each of its forgeries would cost a signature check
+		s.Env.Count("drop_manifest_shunned_sender")
+		return nil
+	}
 	switch s.Ledger.Admit(h) {
 	case spread.Wanted:
 		header := *h // not the proof's, which would keep it alive
@@ -157,7 +174,7 @@ func (s *strategy) admit(from *peer.Peer, h *block.Header, ref block.Ref) *fligh
 		f.watch.Reset(tick)
 		return f
 	case spread.Held:
-		s.Uplink.Send(from, wire.Control, &wire.Enough{Block: ref, Advice: s.advice.wire()})
+		s.replies.Send(s.Env, s.Uplink, from, &wire.Enough{Block: ref, Advice: s.advice.wire()})
 	case spread.Forged:
 		from.Forged(s.Env.Now())
 	case spread.Refused:

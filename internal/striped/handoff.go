@@ -131,11 +131,12 @@ func (f *flight) pushDown(d *duty, r uplink.Run) {
 }
 
 // patience is how long an answer from a peer may take while the block crowds both downlinks.
+// The peer's is only its claim, which must not buy it unlimited time.
 func (f *flight) patience(p *peer.Peer) time.Duration {
 	up, down := f.Uplink.Rates()
 	crowd := min(f.layout.Size, mostCrowd) / 4
 	return p.RTT + p.RTT/8 + ackSlack + f.lateness + uplink.Duration(2*f.stripeBytes(), up) +
-		uplink.Duration(crowd, down) + uplink.Duration(crowd, downlink(p))
+		uplink.Duration(crowd, down) + min(uplink.Duration(crowd, downlink(p)), lostAfter)
 }
 
 func (f *flight) onSilence(h *handoff) {

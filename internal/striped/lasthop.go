@@ -123,7 +123,7 @@ func (f *flight) onMore(from *peer.Peer, upTo int) {
 	before := m.limit
 	m.limit, m.askedFrom, m.askedAt, m.enough = max(before, upTo), before, f.Env.Now(), false
 	for _, d := range f.inOrder {
-		if d.index >= before && slices.Contains(d.leaves, from) {
+		if d.index >= before && d.index < m.limit && slices.Contains(d.leaves, from) {
 			f.offerLeaf(d, m)
 		}
 	}

@@ -7,11 +7,18 @@ import (
 	"github.com/larkcast/larkcast/internal/assembly"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
-// giveUp is how long after its last new shred a block is left to the chain to fetch.
-const giveUp = 1200 * time.Millisecond
+const (
+	// giveUp is how long after its last new shred a block is left to the chain to fetch.
+	giveUp = 1200 * time.Millisecond
+	// So is a block that falls dripGrace behind a pace of leastPace bytes a second, or of paceShare of
+	// the downlink if that is less. A peer could otherwise hold off the fetch with a shred now and then.
+	dripGrace            = 3 * time.Second
+	leastPace, paceShare = 500_000, 1.0 / 8
+)
 
 type state uint8
 
@@ -47,7 +54,13 @@ func newReceiver(f *flight) receiver {
 }
 
 func (f *flight) receiving(within time.Duration) bool {
-	return f.state == rebuilding || f.state == collecting && f.Env.Now()-f.progress < within
+	return f.state == rebuilding || f.state == collecting && f.Env.Now()-f.progress < within && !f.dripping()
+}
+
+func (f *flight) dripping() bool {
+	_, down := f.Uplink.Rates()
+	got := (f.layout.Data - f.parts.Missing()) * f.layout.ShredSize
+	return f.Env.Now()-f.first > dripGrace+uplink.Duration(got, min(leastPace, down*paceShare))
 }
 
 // pushed notes a stripe's manifest.

@@ -68,6 +68,12 @@ func (d *duty) returns(o offer) bool {
 	return d.handedOn != nil && o.depth == int(d.handedOn.cell.Subtree.Depth) && o.passes > d.handedOn.passes
 }
 
+// repeats reports whether all that o asks for is done, or in other hands.
+func (d *duty) repeats(o offer) bool {
+	handedOn := d.handedOn != nil && o.depth >= int(d.handedOn.cell.Subtree.Depth)
+	return (d.served || o.depth >= d.covered || handedOn) && !d.returns(o)
+}
+
 // maxOffers bounds the handoffs of one stripe that wait together.
 const maxOffers = 4
 
@@ -128,11 +134,13 @@ func (f *flight) flush(d *duty) {
 		f.sendStragglers(d, late)
 	}
 	for _, o := range d.offers {
-		f.Uplink.Send(o.from, wire.Control, &wire.Taken{Block: f.ref, Stripe: uint16(d.index), Shreds: uint16(d.sent)})
-		if (d.served || o.depth >= d.covered) && !d.returns(o) {
+		taken := &wire.Taken{Block: f.ref, Stripe: uint16(d.index), Shreds: uint16(d.sent)}
+		if d.repeats(o) {
 			f.Env.Count("handoffs_repeated")
+			f.replies.Send(f.Env, f.Uplink, o.from, taken)
 			continue
 		}
+		f.Uplink.Send(o.from, wire.Control, taken)
 		d.handedOn = nil
 		f.widen(o.depth)
 		f.take(d, o.depth, o.passes, o.from)
@@ -159,6 +167,7 @@ func (f *flight) sendStragglers(d *duty, late assembly.Mask) {
 
 // take covers this node's subtree of the given depth for one stripe.
 func (f *flight) take(d *duty, depth, passes int, from *peer.Peer) {
+	earlier := d.leaves // of a smaller subtree
 	for at := depth; at != route.Done; {
 		step := f.router.Step(at)
 		if f.shed(d, step, at, passes, from) {
@@ -171,7 +180,7 @@ func (f *flight) take(d *duty, depth, passes int, from *peer.Peer) {
 			f.handOff(&handoff{duty: d, cell: cell})
 		}
 		for _, p := range step.Members {
-			if p != from && p.Key != f.header.Producer {
+			if p != from && p.Key != f.header.Producer && !slices.Contains(earlier, p) {
 				d.leaves = append(d.leaves, p)
 				f.offerLeaf(d, f.member(p))
 			}

@@ -70,7 +70,7 @@ func (f *flight) check() {
 	if !overdue || now < f.nextAsk || !f.slow(gained, missing) {
 		return
 	}
-	if now-f.progress > giveUp {
+	if now-f.progress > giveUp || f.dripping() {
 		f.watch.Reset(stall) // the chain has taken over, but the push may yet resume
 		return
 	}

@@ -147,8 +147,9 @@ func TestFloodOfWantsGetsABoundedShareOfTheUplink(t *testing.T) {
 		server.hear(greedy, &wire.VoteWant{Slot: slot, Parts: 1, MaxRank: noCeiling})
 		w.run(time.Millisecond)
 	}
-	if share := float64(server.sent) / (2 * server.up); share < 0.1 || share > 0.2 {
-		t.Errorf("answers took %.2f of the uplink", share)
+	share := float64(server.sent) / (2 * server.up)
+	if t.Logf("answers took %.2f of the uplink", share); share < 0.1 || share > 0.2 {
+		t.Error("want 0.1 to 0.2")
 	}
 }
 
@@ -170,8 +171,9 @@ func TestReplayedHandoffsCostLittleAndFrameNobody(t *testing.T) {
 	}
 	w.run(time.Second)
 	w.expect(w.nodes, cast, 1)
-	if share := float64(victim.sent) / (2 * victim.up); share > 0.2 {
-		t.Errorf("replays took %.2f of the uplink", share)
+	share := float64(victim.sent) / (2 * victim.up)
+	if t.Logf("replays took %.2f of the uplink", share); share > 0.2 {
+		t.Error("want at most 0.2")
 	}
 	if n := w.counted("vote_relays_benched"); n > 0 {
 		t.Errorf("%d honest relays were benched", n)

@@ -83,3 +83,18 @@ func TestClocksThatDifferBySecondsLoseNothing(t *testing.T) {
 	w.run(2 * Window)
 	w.expect(w.nodes, cast, 1)
 }
+
+func TestOneVoteHeardSinceTheStartShutsOutAllBeforeIt(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	voter, n := w.nodes[0], w.nodes[1]
+	replay := batch(voter.sign("once", voter.wall()))
+	n.hear(voter, replay)
+	w.run(time.Second)
+	n.start()
+	w.vote(w.nodes[:1], 1, time.Second)
+	w.run(2 * startTrusted)
+	n.skew = -2*startTrusted - 2*time.Second
+	n.hear(voter, replay)
+	w.run(Window)
+	w.expect(w.nodes[1:], []string{"once"}, 1)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/footprint"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -111,7 +112,7 @@ func TestDiskMemoryAndCatchUpStayFlatOverThreeHoursOfChurn(t *testing.T) {
 	for i, at := range times {
 		samples[i].joiner = addJoiner(p, "cable", at)
 		trial.Options.Calls = append(trial.Options.Calls, sim.Call{At: at, Node: p.Slots[0].Producer, Do: func(n *sim.Node) {
-			samples[i].disk, samples[i].heap = float64(n.Disk().Used()), float64(footprint(n.Core()))
+			samples[i].disk, samples[i].heap = float64(n.Disk().Used()), float64(footprint.Of(n.Core()))
 		}})
 	}
 	o := run(t, trial)

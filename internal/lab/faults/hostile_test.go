@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/footprint"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
@@ -124,7 +125,7 @@ func TestHostilePeersCostLittleAndBreakNoPromise(t *testing.T) {
 			memory := 0
 			trial.Options.Inspect = func(n *sim.Node) {
 				if n.Index() < honest {
-					memory = max(memory, footprint(n.Core()))
+					memory = max(memory, footprint.Of(n.Core()))
 				}
 			}
 			o := run(t, trial)

@@ -9,8 +9,10 @@ import (
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/footprint"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/shred"
 	"github.com/larkcast/larkcast/internal/striped"
@@ -28,6 +30,23 @@ func turn(trial *faults.Trial, kind scenario.Kind, every int) map[int]bool {
 	}
 	trial.Plan.Faults = append(trial.Plan.Faults, fault)
 	return turned
+}
+
+// runCosted is runClean, and reports what the run cost the nodes that are not hostile.
+func runCosted(t *testing.T, trial *faults.Trial, hostile map[int]bool) *faults.Outcome {
+	t.Helper()
+	memory := 0
+	trial.Options.Inspect = func(n *sim.Node) {
+		if !hostile[n.Index()] {
+			memory = max(memory, footprint.Of(n.Core()))
+		}
+	}
+	o := runClean(t, trial)
+	t.Logf("p95 %.2f s, upload %.2f, most memory at the end %.2f MB, CPU %.0f ms a block", o.Latency.P95, o.Upload.Mean, float64(memory)/1e6, o.Cost.CPUMsPerNodeBlock)
+	if memory > 8e6 {
+		t.Error("that is too much memory")
+	}
+	return o
 }
 
 func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
@@ -53,21 +72,12 @@ func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
 		}
 	}
 	trial.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
-		switch m := m.(type) {
-		case *wire.Ping:
-			if boast := *m; mute[node] {
-				boast.Claims.UpKbit = math.MaxUint32
-				return &boast
-			}
-		case *wire.Pong:
-			if boast := *m; mute[node] {
-				boast.Claims.UpKbit = math.MaxUint32
-				return &boast
-			}
+		if mute[node] {
+			return boasting(m, func(c *wire.Claims) { c.UpKbit = math.MaxUint32 })
 		}
 		return m
 	})
-	o := runClean(t, trial)
+	runCosted(t, trial, mute)
 	share := func(from, to int) float64 {
 		swallowed, all := 0, 0
 		for node := range handed {
@@ -80,7 +90,7 @@ func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {
 		return float64(swallowed) / float64(all)
 	}
 	first, last := share(0, 1), share(blocks-4, blocks)
-	t.Logf("share of handoffs swallowed: %.2f at first, %.2f at last; p95 %.2f s, upload %.2f", first, last, o.Latency.P95, o.Upload.Mean)
+	t.Logf("share of handoffs swallowed: %.2f at first, %.2f at last", first, last)
 	if first < 0.2 || last > first/3 {
 		t.Errorf("the boasters got %.2f of the handoffs at first and %.2f at last", first, last)
 	}
@@ -107,7 +117,7 @@ func TestNoHonestNodePassesOnAnAlteredShred(t *testing.T) {
 		}
 		return m
 	})
-	if o := runClean(t, trial); o.Counters["drop_forged_shred"] == 0 {
+	if o := runCosted(t, trial, corrupt); o.Counters["drop_forged_shred"] == 0 {
 		t.Error("no altered shred was seen")
 	}
 }
@@ -137,8 +147,8 @@ func reinject(t *testing.T, delays ...time.Duration) *faults.Outcome {
 			return true
 		}
 	}
-	o := runClean(t, trial)
-	t.Logf("delays %v: p95 %.2f s, upload %.2f, relays' mean %.2f", delays, o.Latency.P95, o.Upload.Mean, o.Upload.RelayMeanWorstBlock)
+	o := runCosted(t, trial, hostile)
+	t.Logf("delays %v: relays' mean %.2f", delays, o.Upload.RelayMeanWorstBlock)
 	return o
 }
 
@@ -202,4 +212,47 @@ func TestFalseShredsWithNoProofCostOneRebuild(t *testing.T) {
 	if spoilt == 0 || spoilt > uint64(7*o.Blocks) {
 		t.Errorf("%d rebuilds were spoilt at the 7 nodes attacked in %d blocks", spoilt, o.Blocks)
 	}
+}
+
+// A tenth of the nodes boast, so as to be asked to measure, and say that every train crawled.
+func TestFalseMeasurementsThrottleFewUplinks(t *testing.T) {
+	t.Parallel()
+	costly(t)
+	trial := trial(t, 100, false, "blocks.size=300000", "warmup=20s", "duration=12s")
+	liars := turn(trial, scenario.Mute, 10)
+	trial.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
+		if !liars[node] {
+			return m
+		}
+		if m.Type() == wire.TypeTrainRate {
+			return &wire.TrainRate{Kbit: 1}
+		}
+		return boasting(m, func(c *wire.Claims) { c.UpKbit, c.DownKbit = math.MaxUint32, math.MaxUint32 })
+	})
+	throttled := 0
+	trial.Options.Inspect = func(n *sim.Node) {
+		if up, _ := n.Core().Uplink.Rates(); !liars[n.Index()] && up < 125_000 {
+			throttled++
+		}
+	}
+	o := run(t, trial)
+	t.Logf("%d uplinks believed to be under 1 Mbit/s; p95 %.2f s, %d missed", throttled, o.Latency.P95, o.Missed)
+	if throttled > 3 || o.Missed > 0 || len(o.Violations) > 0 {
+		t.Errorf("too many, or a promise was broken: %+v", o.Violations[:min(3, len(o.Violations))])
+	}
+}
+
+// boasting returns m with its claims changed, if it has any.
+func boasting(m wire.Message, change func(*wire.Claims)) wire.Message {
+	switch m := m.(type) {
+	case *wire.Ping:
+		boast := *m
+		change(&boast.Claims)
+		return &boast
+	case *wire.Pong:
+		boast := *m
+		change(&boast.Claims)
+		return &boast
+	}
+	return m
 }

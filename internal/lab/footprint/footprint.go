@@ -1,15 +1,21 @@
-package faults_test
+// Package footprint measures the memory of one node among many that share a process.
+package footprint
 
 import (
 	"reflect"
 	"strings"
 )
 
-// footprint estimates the bytes that a node's protocol state and store index keep alive. It leaves
+// Of estimates the bytes that a node's protocol state and store index keep alive. It leaves
 // out the lab's own objects and large byte slices, which are block data that simulated nodes share.
-// Functions are opaque, so it does not follow the hooks into the simulator.
-func footprint(root any) int {
-	return walker{map[uintptr]bool{}}.walk(reflect.ValueOf(root))
+// Functions are opaque, so it does not follow the hooks into the simulator. Nor does it follow the
+// pointers in outside.
+func Of(root any, outside ...any) int {
+	w := walker{map[uintptr]bool{}}
+	for _, pointer := range outside {
+		w.first(reflect.ValueOf(pointer))
+	}
+	return w.walk(reflect.ValueOf(root))
 }
 
 type walker struct{ seen map[uintptr]bool }

@@ -12,6 +12,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [relay-load](relay-load.md) | spreading the last hop so that the relays' mean keeps its bound |
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
 | [link-rates](link-rates.md) | how a node learns what its link carries |
+| [hostile-push](hostile-push.md) | eight cheap ways to stall a node, and what closed them |
 | **History** | |
 | [store](store.md) | the layout on disk, opening it, and age without a wall clock |
 | [confirmation](confirmation.md) | telling a small network from a partition; holes and bursts |

@@ -34,6 +34,8 @@ measurements, and one answer could set the rate to its floor.
    trains used up the budget for measuring.
 4. Six for more than 64-fold. No node was throttled on 12 seeds, and honest nodes learnt their rates on 20 of 20.
 
-Liars can still cut a rate by less than that, with three draws in a row. Lying about marks was not tested.
+Liars can still cut a rate by less than that, with three draws in a row. Lying about marks is not defended: in one
+run with 1.5 MB blocks, ten boasters that reported ever longer delays raised the p95 from 0.60 to 0.67 s, and no
+block was missed.
 
 The fuzz target found nothing, before or after. None of these is a panic or a wrong byte, which is what it sees.

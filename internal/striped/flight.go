@@ -19,6 +19,8 @@ const (
 	// after which the block is forgotten.
 	settle = time.Second
 	linger = 1500 * time.Millisecond
+	// lingerUnfinished keeps a block's shreds for the stripes that slow relays have yet to send.
+	lingerUnfinished = 9 * time.Second
 
 	maxFlights     = 1024
 	maxFlightBytes = 512 << 20
@@ -74,7 +76,10 @@ func (s *strategy) crowder() *flight {
 }
 
 func (f *flight) age() {
-	quiet := f.Env.Now() - f.active
+	quiet, linger := f.Env.Now()-f.active, linger
+	if f.state == collecting {
+		linger = lingerUnfinished
+	}
 	switch {
 	case quiet < settle:
 		f.expiry.Reset(settle - quiet)

@@ -104,7 +104,13 @@ func (f *flight) sendLeaf(d *duty, m *member) {
 		return
 	}
 	if up, _ := f.Uplink.Rates(); !f.repairs.Take(f.Env.Now(), float64(f.stripeBytes()), up/2, up) {
-		f.Env.Count("drop_repair_rate")
+		// The request is not repeated, so the stripe waits for as long as the block is in flight.
+		f.Env.Count("repairs_deferred")
+		f.Env.After(secondLook, func() {
+			if !f.over && !m.enough {
+				f.sendLeaf(d, m)
+			}
+		})
 		return
 	}
 	run.Class, run.Block = wire.Repair, f.ref

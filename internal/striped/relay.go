@@ -201,9 +201,11 @@ func (f *flight) shed(d *duty, step *route.Step, depth, passes int, from *peer.P
 	cost := copies * f.stripeBytes()
 	urgent := d.index < f.advice.stripes(f.layout) || len(step.Cells) == 0
 	overloaded := urgent && passes < maxLoadPasses && (f.overloaded(cost) || len(step.Cells) == 0 && f.hogging(cost))
-	if copies > 1 && (overloaded || passes < maxBoundPasses && f.nearBound(copies)) {
+	bound := passes < maxBoundPasses && f.nearBound(copies)
+	if copies > 1 && (overloaded || bound) {
 		h := &handoff{duty: d, cell: f.router.Cell(f.id.Subtree(depth)), passes: passes + 1, tried: []*peer.Peer{from}}
-		if f.choose(h) != nil {
+		// Among few relays, handing on for load would pile the stripes on one that could not be lost.
+		if (bound || len(h.cell.Relays)-passes > int(f.header.Beta)) && f.choose(h) != nil {
 			f.Env.Count("stripes_handed_on")
 			d.handedOn = h
 			f.handOff(h)

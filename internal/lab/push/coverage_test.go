@@ -84,14 +84,15 @@ func TestWithNoReroutingAndNoPullLosingAnyOneDelegateCutsOffNobody(t *testing.T)
 	for _, c := range []struct {
 		nodes int
 		size  string
-	}{{8, "1"}, {8, "1500000"}, {40, "[1,4000]"}, {40, "200000"}, {160, "[1,60000]"}} {
+		seed  int
+	}{{8, "1", 1}, {8, "1500000", 1}, {8, "1500000", 6}, {40, "[1,4000]", 1}, {40, "200000", 1}, {160, "[1,60000]", 1}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			if c.nodes > 40 {
 				costly(t)
 			}
 			interval := max(200, 8000/c.nodes)
-			trial := trial(t, c.nodes, true, "blocks.size="+c.size, "blocks.producers=1",
+			trial := trial(t, c.nodes, true, "blocks.size="+c.size, "blocks.producers=1", fmt.Sprint("seed=", c.seed),
 				fmt.Sprintf("blocks.interval=%dms", interval), fmt.Sprintf("duration=%dms", interval*some(c.nodes)))
 			tuning := striped.Defaults
 			tuning.Reroute, tuning.Pull, tuning.Audit = false, false, false

@@ -54,9 +54,9 @@ downwards, and we stopped there.
 that took it for a repeat; we saw that by reading while chasing a miss, and it was not the miss's
 cause. The cause was a table that lagged the last join by half a second, which repair covers.
 
-Another seed of the test that loses one delegate failed with eight nodes. Three slow relays each handed
-their stripes on, and the one fast relay ended with 163 of 245, so it could not be lost. A relay now hands
-on for load only where more than beta others remain. From 3 to 12 nodes that moved the p95 by up to 0.14 s,
-either way. That was not all: the slow relays were seconds behind, and receivers had thrown their shreds
-away after 2.5 s of quiet. An unfinished block is now kept for 10 s, and a stripe over the repair limit
-waits instead of being dropped.
+Another seed of the test that loses one delegate failed with eight nodes, and took three tries. Three slow
+relays each handed their stripes on, and the one fast relay ended with 163 of 245, so it could not be lost.
+Allowing one pass fewer was not enough: the slow relays were then seconds behind, and both they and their
+receivers forgot the block after 2.5 s of quiet. An unfinished block is now kept for 10 s, a stripe over
+the repair limit waits instead of being dropped, and a relay hands on for load only where more than
+beta + 1 others remain. From 3 to 12 nodes the p95 moved by up to 0.19 s, either way.

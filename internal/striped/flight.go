@@ -19,7 +19,7 @@ const (
 	// after which the block is forgotten.
 	settle = time.Second
 	linger = 1500 * time.Millisecond
-	// lingerUnfinished keeps a block's shreds for the stripes that slow relays have yet to send.
+	// lingerUnfinished keeps a block while this node, or a member that asked it, waits for stripes.
 	lingerUnfinished = 9 * time.Second
 
 	maxFlights     = 1024
@@ -77,7 +77,7 @@ func (s *strategy) crowder() *flight {
 
 func (f *flight) age() {
 	quiet, linger := f.Env.Now()-f.active, linger
-	if f.state == collecting {
+	if f.state == collecting || slices.ContainsFunc(f.pushees, (*member).waiting) {
 		linger = lingerUnfinished
 	}
 	switch {

@@ -46,6 +46,9 @@ func (f *flight) member(p *peer.Peer) *member {
 	return m
 }
 
+// waiting reports whether the member has asked for more and not had enough.
+func (m *member) waiting() bool { return m.limit > m.unasked && !m.enough }
+
 func downlink(p *peer.Peer) float64 {
 	if p.DownKbit == 0 {
 		return unknownDownlink

@@ -205,7 +205,7 @@ func (f *flight) shed(d *duty, step *route.Step, depth, passes int, from *peer.P
 	if copies > 1 && (overloaded || bound) {
 		h := &handoff{duty: d, cell: f.router.Cell(f.id.Subtree(depth)), passes: passes + 1, tried: []*peer.Peer{from}}
 		// Among few relays, handing on for load would pile the stripes on one that could not be lost.
-		if (bound || len(h.cell.Relays)-passes > int(f.header.Beta)) && f.choose(h) != nil {
+		if (bound || len(h.cell.Relays)-passes > int(f.header.Beta)+1) && f.choose(h) != nil {
 			f.Env.Count("stripes_handed_on")
 			d.handedOn = h
 			f.handOff(h)

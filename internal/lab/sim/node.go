@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/chain"
@@ -11,7 +10,6 @@ import (
 	"github.com/larkcast/larkcast/internal/store/memfs"
 	"github.com/larkcast/larkcast/internal/stream"
 	"github.com/larkcast/larkcast/internal/suite"
-	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // Client is what an application asks of its node.
@@ -58,10 +56,7 @@ type Node struct{ host *host }
 // Index returns the node's index in the plan.
 func (n *Node) Index() int { return n.host.index }
 
-// Now returns the plan's time.
-func (n *Node) Now() time.Duration { return n.host.clock() }
-
-// Up reports whether the node has a process. Core, Env, Store and Transmit need one.
+// Up reports whether the node has a process. Core, Env and Store need one.
 func (n *Node) Up() bool { return n.host.process != nil }
 
 // Core returns the node's protocol state.
@@ -85,12 +80,6 @@ func (n *Node) Disk() *memfs.FS { return n.host.disk.files }
 
 // Suite returns the suite with which the simulation's nodes sign, hash and encode.
 func (n *Node) Suite() suite.Suite { return n.host.world.suite }
-
-// AddressOf returns any node's address.
-func (n *Node) AddressOf(node int) netip.AddrPort { return n.host.world.addresses[node] }
-
-// Transmit puts a datagram on the node's link, past its sessions and its scheduler.
-func (n *Node) Transmit(d wire.Datagram) { n.host.process.send(d) }
 
 // After makes another Call on this node.
 func (n *Node) After(d time.Duration, do func(*Node)) {

@@ -10,6 +10,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [baseline](baseline.md) | textbook Kadcast, against which the rest is measured |
 | [striping](striping.md) | pacing, when to ask for more, stripe length and proofs |
 | [relay-load](relay-load.md) | spreading the last hop so that the relays' mean keeps its bound |
+| [spare-stripes](spare-stripes.md) | where stripes that nobody asked for wait, so that repair gets past them |
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
 | [link-rates](link-rates.md) | how a node learns what its link carries |
 | [hostile-push](hostile-push.md) | eight cheap ways to stall a node, and what closed them |
@@ -47,12 +48,13 @@ code that was measured. Nothing keeps the patches in step with later changes.
 
 ```sh
 git worktree add ../try COMMIT
-cd ../try && git apply journal/alternatives/NAME.patch
+git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 ```
 
 | patch | commit | page |
 | --- | --- | --- |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
+| `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `votes-no-shedding` | `32740bf` | [votes-overload](votes-overload.md) |
@@ -60,6 +62,7 @@ cd ../try && git apply journal/alternatives/NAME.patch
 | `reader-takes-the-turn` | `de963db`; the driver has since been rewritten | [driver](driver.md) |
 | `deal-parity-evenly` | `acf66bb` has it applied already; `git apply -R` there takes it out | [relay-load](relay-load.md) |
 
-The last two do not apply to the present code. The folders are benchmarks that run on it, and each file's
+`repair-weighs-as-live` and the last two do not apply to the present code.
+The folders are benchmarks that run on it, and each file's
 head gives its command: `codes` ([erasure-code](erasure-code.md)), `layouts` ([store](store.md)) and
 `shaper` ([shaper](shaper.md)).

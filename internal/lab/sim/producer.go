@@ -25,8 +25,9 @@ type producer struct {
 type offer struct {
 	slot     int
 	seq      uint64
-	accepted bool // by the process that is running now
-	open     int  // calls that were not refused, any of which may have published it
+	body     []byte // made once, since the stand-in suite keeps every copy that it is shown
+	accepted bool   // by the process that is running now
+	open     int    // calls that were not refused, any of which may have published it
 }
 
 func (p *producer) hangUp() {
@@ -42,8 +43,9 @@ func (h *host) offer(slot int) {
 		return
 	}
 	h.producer.last++
-	h.producer.pending = append(h.producer.pending, &offer{slot: slot, seq: h.producer.last})
-	h.recorder.Offered(h.clock(), slot, h.world.suite.Sum(h.world.plan.Slots[slot].Body()))
+	body := h.world.plan.Slots[slot].Body()
+	h.producer.pending = append(h.producer.pending, &offer{slot: slot, seq: h.producer.last, body: body})
+	h.recorder.Offered(h.clock(), slot, h.world.suite.Sum(body))
 	h.publishNext()
 }
 
@@ -61,7 +63,7 @@ func (h *host) publishNext() {
 		h.recorder.Postponed(h.clock(), o.slot)
 	}
 	p.do(func() {
-		p.client.Publish(h.world.plan.Slots[o.slot].Body(), o.seq, func(progress chain.Progress) {
+		p.client.Publish(o.body, o.seq, func(progress chain.Progress) {
 			h.answered(o, progress)
 			delay, holdsUp := time.Duration(0), first
 			if first = false; progress.Err != nil {

@@ -80,7 +80,13 @@ func (s *Suite) Sum(body []byte) ident.Hash {
 
 // Encode implements suite.Suite.
 func (s *Suite) Encode(body []byte, beta int) *shred.Coded {
-	n, k, coded := name{s.Sum(body), beta}, &known{body: body}, s.actual.Encode(body, beta)
+	n, k := name{s.Sum(body), beta}, &known{body: body}
+	if found, ok := s.blocks.Load(n); ok && placeOf(found.(*known).body) == placeOf(body) {
+		if coded := found.(*known).coded.Load(); coded != nil {
+			return coded // a publish is being repeated
+		}
+	}
+	coded := s.actual.Encode(body, beta)
 	k.coded.Store(coded)
 	s.hashes.Store(placeOf(body), n.hash)
 	s.blocks.Store(n, k)

@@ -174,3 +174,34 @@ func TestANodeThatEndsUpBehindNATStopsClaimingToBeReachable(t *testing.T) {
 		t.Fatal("it still claims so")
 	}
 }
+
+func TestANodeThatJoinedInsideAPartitionFindsThoseThatItOnlyHeardOf(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	other := n.add(false).start()
+	n.add(false).start()
+	n.run(10 * time.Second)
+	joiner := n.add(false)
+	n.partition([]*testNode{n.nodes[0], joiner}, false)
+	joiner.start()
+	n.run(15 * time.Second)
+	n.nodes[0].up, n.blocked = false, nil
+	if n.run(healWithin); joiner.peerFor(other) == nil {
+		t.Fatal("it is stranded")
+	}
+}
+
+func TestAnAddressThatWasOnlyHeardOfIsGivenUp(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	dead := n.add(false).start()
+	n.run(10 * time.Second)
+	dead.up = false
+	joiner := n.add(false).start()
+	if n.run(10 * time.Second); len(joiner.join.leads) != 1 || slices.Contains(joiner.Remember(), dead.addr) {
+		t.Fatalf("it has %d leads, and remembers %v", len(joiner.join.leads), joiner.Remember())
+	}
+	if n.run(leadFor + time.Minute); len(joiner.join.leads) != 0 {
+		t.Fatal("it is still being dialed")
+	}
+}

@@ -233,6 +233,7 @@ func (o *Overlay) dialHearsay(addr netip.AddrPort, done func(*contact)) bool {
 	return o.sessions.Dial(addr, session.Attempts, func(s *session.Session, err error) {
 		if err != nil {
 			o.finder.failed[addr] = o.env.Now() + failedFor
+			o.keepLead(addr)
 			done(nil)
 			return
 		}

@@ -37,6 +37,8 @@ type joining struct {
 	// lost is where reachable peers were before they fell silent, and those of the last run, oldest
 	// first. Dialing them is what merges the sides of a partition.
 	lost []*lostPeer
+	// leads is addresses that peers named and that did not answer, in the order of their next try.
+	leads []*lostPeer
 
 	started, locatedAt, lookedAround env.Time
 	located                          bool // the first lookup of the node's own ID has ended
@@ -117,6 +119,7 @@ func (o *Overlay) seekPeers() {
 	} else {
 		o.dialLost(1)
 	}
+	o.dialLead()
 }
 
 func (o *Overlay) dialSeed(s *seed) {

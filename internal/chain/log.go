@@ -145,7 +145,7 @@ func (c *Chain) takeConflicts() {
 			return
 		}
 		c.conflicts = conflict.Serial
-		if l := c.log(conflict.Producer); l != nil {
+		if l := c.log(conflict.Producer); l != nil && !conflict.Named {
 			if i, known := slices.BinarySearch(l.forks, conflict.Seq); !known {
 				l.forks = slices.Insert(l.forks, i, conflict.Seq)
 				l.forks = l.forks[max(0, len(l.forks)-maxForks):]

@@ -16,6 +16,8 @@ type Conflict struct {
 	Serial   uint64 // rises with each conflict, and starts again at Open
 	Producer ident.Key
 	Seq      uint64
+	// Named says that the other body is not held, and is known only as the one that a held successor names.
+	Named bool
 }
 
 // of returns a producer's history for reading.
@@ -48,7 +50,12 @@ func (s *Store) add(e *entry) {
 		s.release(old)
 	} else if len(h.versions(header.Seq)) > 0 && h.withHash(header.Seq, header.Hash) == nil {
 		s.serial++
-		s.conflicts = append(s.conflicts, Conflict{s.serial, header.Producer, header.Seq})
+		s.conflicts = append(s.conflicts, Conflict{s.serial, header.Producer, header.Seq, false})
+	} else if len(h.versions(header.Seq)) == 0 && slices.ContainsFunc(h.versions(header.Seq+1), func(next *entry) bool {
+		return next.header.Prev != header.Hash
+	}) {
+		s.serial++
+		s.conflicts = append(s.conflicts, Conflict{s.serial, header.Producer, header.Seq, true})
 	}
 	h.insert(e)
 	h.noteLatest(header, e.segment)

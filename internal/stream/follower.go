@@ -126,7 +126,13 @@ func (f *Follower) lateConflict() (Event, bool) {
 		if c.Seq > f.cursor.At(c.Producer).Seq {
 			continue // told on the way there
 		}
-		if e, ok := f.conflict(c.Producer, c.Seq); ok {
+		var named []ident.Hash
+		if c.Named {
+			for _, next := range f.store.Versions(c.Producer, c.Seq+1) {
+				named = append(named, next.Prev)
+			}
+		}
+		if e, ok := f.conflict(c.Producer, c.Seq, named...); ok {
 			return e, true
 		}
 	}

@@ -238,3 +238,9 @@ func TestWaitingConsumersMissNothingWhileTheStoreSavesAndPrunes(t *testing.T) {
 	}
 	consumers.Wait()
 }
+
+func TestARivalThatTakesThePlaceOfALostBlockBehindTheCursorIsAConflict(t *testing.T) {
+	s := storeWith(t, alice[0], alice[2], fork[0])
+	expect(t, stream.Follow(s, after(alice[3])), "conflict(a2)")
+	expect(t, stream.Follow(storeWith(t, alice[0], alice[2], alice[1]), after(alice[3])), "")
+}

@@ -12,7 +12,7 @@ eight were real. The figures are in virtual time, on one node unless they say ot
 | A delegate claims a downlink of 1 kbit/s, which stretches the wait for its answer | 29 of 196 stripes not rerouted in 3 s | none | the claim buys 1 s at most |
 | One handoff, repeated 1,000 times to a relay that hands on | 1,000 handoffs kept | 1 | handed on counts as covered |
 | One stripe, handed with ever larger subtrees | up to 4 copies to a member | 1 | members are not listed twice |
-| 1,000 forged headers from one peer | 1,000 signature checks | 1 | shunned peers start no block |
+| 1,000 forged headers from one peer | 1,000 signature checks | 1 | such a peer starts no block; at first no shunned peer did, until fault seed 789 (fault-suite.md) |
 | 10 of 100 nodes boast, and report every train as 1 kbit/s | 75 uplinks taken for under 1 Mbit/s, 251 blocks missed | none, on 12 seeds | second opinions |
 
 Calm runs did not move (simulated, 200 nodes, no votes, one seed, before the last change to the gauge): p95

@@ -26,6 +26,8 @@ type Peer struct {
 	Reachable bool
 	// Gone is set when the peer is forgotten. Nothing more can be sent to it.
 	Gone bool
+	// ForgedHeader is set once the peer has pushed a header with a false signature.
+	ForgedHeader bool
 
 	// Heard is when its last authentic datagram arrived.
 	Heard env.Time

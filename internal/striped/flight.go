@@ -168,7 +168,9 @@ func (s *strategy) onManifest(from *peer.Peer, m *wire.Manifest) {
 // admit starts a flight for a new block. One that is saved already is not relayed again, or a replay
 // of its stripes would flood the network anew.
 func (s *strategy) admit(from *peer.Peer, h *block.Header, ref block.Ref) *flight {
-	if from.Shunned(s.Env.Now()) && from.Key != h.Producer { // or each of its forgeries would cost a signature check
+	// Each further forgery would cost a signature check. A peer that has altered only shreds is still
+	// heard: its stripes prove themselves, and in a small network there may be no others.
+	if from.ForgedHeader && from.Shunned(s.Env.Now()) && from.Key != h.Producer {
 		s.Env.Count("drop_manifest_shunned_sender")
 		return nil
 	}
@@ -182,6 +184,7 @@ func (s *strategy) admit(from *peer.Peer, h *block.Header, ref block.Ref) *fligh
 		s.replies.Send(s.Env, s.Uplink, from, &wire.Enough{Block: ref, Advice: s.advice.wire()})
 	case spread.Forged:
 		from.Forged(s.Env.Now())
+		from.ForgedHeader = true
 	case spread.Refused:
 	}
 	return nil

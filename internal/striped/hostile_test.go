@@ -149,3 +149,15 @@ func TestFloodsOfSmallQuestionsTakeLittleOfTheUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatOnceAlteredAShredCanStillPushABlock(t *testing.T) {
+	r, b := newRig(2, 0), newSample(0, 100_000, 3)
+	r.peers[0].Forged(r.Env.Now())
+	for stripe := range b.Layout().Stripes() {
+		r.hear(r.peers[0], b.manifest(stripe, wire.Leaf))
+		r.hear(r.peers[0], b.shreds(stripe)...)
+	}
+	if r.run(time.Second); !bytes.Equal(r.delivered[b.Ref()], b.body) {
+		t.Error("it was not delivered")
+	}
+}

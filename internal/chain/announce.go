@@ -132,6 +132,8 @@ func (c *Chain) adoptRumour(w *want) {
 		for _, p := range r.tellers {
 			c.offer(w, p)
 		}
+		r.due = c.Env.Now()
+		c.rumours.timer.Within(0)
 	}
 }
 
@@ -141,6 +143,9 @@ func (c *Chain) followRumours() {
 	rs.order = slices.DeleteFunc(rs.order, func(r *rumour) bool {
 		if now >= r.due {
 			if r.asked >= max(2, len(r.tellers)) || c.wants[r.ref] != nil || c.Store.ByRef(r.ref) != nil {
+				for _, p := range r.tellers {
+					c.strategy.Announced(p, r.ref) // a push that began since has not heard of them
+				}
 				delete(rs.byRef, r.ref)
 				return true
 			}

@@ -181,7 +181,7 @@ func (f *Fetcher) assign(now env.Time) {
 				return
 			}
 			s := line[0]
-			n := s.piece(most, share)
+			n := s.piece(most, s.least(now, open), share)
 			if n == 0 || now < s.restUntil {
 				continue
 			}
@@ -191,6 +191,17 @@ func (f *Fetcher) assign(now env.Time) {
 			}
 		}
 	}
+}
+
+// least returns the smallest window that a source gets. A window yields to any queue, the peer's own
+// push included, which the few holders of an overdue live block cannot be allowed to do.
+func (s *source) least(now env.Time, among []*transfer) int {
+	for _, t := range among {
+		if t.Live(now) && now-t.Born >= commonAfter && slices.Contains(t.holders, s.peer) {
+			return lossyWindows / len(t.holders)
+		}
+	}
+	return leastWindow
 }
 
 // choose picks what to ask a source for. Live blocks go oldest first, from everybody. Old ones go

@@ -159,3 +159,19 @@ func TestAFailureIsAHoldersFaultOnlyIfItWasInTouch(t *testing.T) {
 		t.Errorf("a lone liar: %s", r.outcome)
 	}
 }
+
+func TestALiveRequestWhoseLastChunkIsLostIsSoonRepeated(t *testing.T) {
+	const last = 599
+	lost := false
+	prompt := run(t, 0, false, honest).env.Now()
+	r := run(t, 0, false, func(index int, data []byte) []byte {
+		if index == last && !lost {
+			lost = true
+			return nil
+		}
+		return data
+	})
+	if cost := r.env.Now() - prompt; r.outcome != "fetched" || cost > 500*time.Millisecond {
+		t.Errorf("%s, and the loss cost %v of virtual time", r.outcome, cost)
+	}
+}

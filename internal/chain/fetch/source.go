@@ -34,6 +34,7 @@ type request struct {
 	indexes  []uint16 // ascending
 	got      int
 	sent     env.Time
+	heard    env.Time // when its latest chunk came
 	// overtaken is when a chunk came that should have followed all of these, or zero.
 	overtaken env.Time
 	live      bool
@@ -72,9 +73,10 @@ func (s *source) speed() float64 { return s.window / s.delay.Seconds() }
 // load is how full the window is. Each failure counts as half a window.
 func (s *source) load() float64 { return float64(s.flying)/s.window + float64(s.failures)/2 }
 
-// piece returns how many chunks to ask for next, or zero if the given share of the window has no room.
-func (s *source) piece(most int, share float64) int {
-	window := max(int(s.window*share), leastWindow)
+// piece returns how many chunks to ask for next, or zero if the given share of the window has no
+// room. That share counts as least chunks if it is fewer.
+func (s *source) piece(most, least int, share float64) int {
+	window := max(int(s.window*share), least)
 	n := min(most, window/2)
 	if s.flying+n > window {
 		return 0
@@ -87,11 +89,11 @@ func (s *source) due(r *request) env.Time {
 	if r.overtaken != 0 {
 		return r.overtaken + s.disorder
 	}
-	slack := oldSlack
-	if r.live {
-		slack = liveSlack
+	progress := r.sent + time.Duration(r.got)*20*time.Millisecond
+	if r.live { // or the loss of its last chunk would keep a long request in the window for seconds
+		return min(progress, max(r.sent, r.heard)) + 2*s.delay + liveSlack
 	}
-	return r.sent + 2*s.delay + slack + time.Duration(r.got)*20*time.Millisecond
+	return progress + 2*s.delay + oldSlack
 }
 
 // arrived credits a chunk to its request, and reports whether that made room in the window.
@@ -107,6 +109,7 @@ func (s *source) arrived(now env.Time, t *transfer, index int, pushed bool) bool
 		return false
 	}
 	r := s.requests[at]
+	r.heard = now
 	if r.got++; r.got == 1 && r.clean && (r.live || !pushed) {
 		s.timed(now-r.sent, len(r.indexes))
 	}

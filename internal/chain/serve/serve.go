@@ -98,7 +98,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.busy(from, m, "drop_pull_uplink_busy")
 	case !c.rate.Take(now, float64(charge), peerRate, peerRate/4) || !c.mayHave(now, m.Block, chunks, layout.Data):
 		s.busy(from, m, "drop_pull_peer_limit")
-	case class == wire.Repair && !inMemory:
+	case class == wire.Repair && !inMemory && !scarce: // another holder will be quicker than the disk
 		s.busy(from, m, "drop_pull_not_in_memory")
 		s.WithBody(h, m.Block, func([]byte) {})
 	case !s.withinRation(from, c, m.Block, bytes, layout.Size):

@@ -161,3 +161,12 @@ func TestAFloodLeavesTheReserveToOthers(t *testing.T) {
 	want(t, "the flooder", r.pull(flooder, false, chunks/2), "busy")
 	want(t, "another peer", r.pull(new(peer.Peer), false, chunks/2), "catch_up")
 }
+
+func TestALiveBlockThatNobodyElseHoldsIsWorthARead(t *testing.T) {
+	r := newRig(t)
+	r.wait(3 * time.Second)
+	want(t, "before the read", r.pull(new(peer.Peer), true, 2), "nothing")
+	r.jobs[0].Run()
+	r.jobs[0].Done()
+	want(t, "after it", r.answer(), "repair")
+}

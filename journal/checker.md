@@ -92,4 +92,6 @@ Random fault schedules showed four reports that no node could have avoided:
   and was repeated, the disk that mattered was the later one. It is now judged when the block was saved.
 - A copy that turned out to be rotten at the end still counted as a source for other nodes.
 - Two nodes on one side of a partition counted as connected although one had started with an empty disk
-  and no bootstrap node had been in reach of both since. They now need one in common for 2 s.
+  and no bootstrap node had been in reach of both since. They now need one in common for 2 s. A review found
+  that too lenient: the other node still knows the emptied one's address. The excuse now holds only if neither
+  can dial the other, and 2,000 small seeds passed under the stricter rule.

@@ -51,4 +51,38 @@ Of 400 fresh full-size seeds (801 to 1200), two failed, both with beta 1 and by 
 (17.2 s). They have not been examined.
 
 After the two fixes for 1500 and 1554, 669, 840 and 914 passed, which may be luck of timing. 593 took 11.6 s and 789
-26 s. Of the 2,000 small seeds one failed: 1738, with a block after 10.04 s. Its cause is not known.
+26 s. Of the 2,000 small seeds one failed: 1738, with a block after 10.04 s. Its cause was not known then.
+
+## The second round
+
+593 and 789 led to [a queue for spare stripes](spare-stripes.md). Then 2,000 seeds of each size were run after
+each batch of fixes. Any change reshuffles the timing, so each full-size pass brought two to four new seeds. They
+were traced message by message, with a tracer that adds no events: the first one did, and the failures vanished
+under it. For that reason 431 (12.6 s) and 1453 (12.8 s), which failed in one pass only, were never explained.
+
+| seed | fault | fix |
+| --- | --- | --- |
+| small 1738 | Syncs of 463 ms had kept the block in its application's queue for 7.8 s. Then its manifest came after every Have, so the push knew no holder to pull from, and the chain waited 1.2 s for the push. | The push is told who announced a block before it began. The last 2.2 s became 0.08 s. |
+| 840 | A node joined inside a partition. The two nodes that it had met died, and it never again tried those that it had only heard of. | A node with few peers keeps such addresses for two minutes. |
+| 789, again | A defence against forged headers ignored pushes from every shunned peer. In a network of three, that left a 20 Mbit/s producer to feed both others: 42 s. | Only a peer that forged a header is ignored. |
+| 610 | A delivered block rotted on its last disk, and its producer used the number again. The application was not told, though the held successor named the old block. | That is a conflict too. |
+| 118 | A request's timeout grew by 20 ms with each chunk, so losing the last of 80 closed the window for 2 s. | A live request times out from its latest chunk. |
+| 1642 | The fetch window yielded to the queue that the producer's own push made, and fell to about ten chunks. | The holders of an overdue live block keep 192 chunks among them. Dividing that by all sources was too little: 10.7 s. |
+| small 1849 | A restarted holder answered `busy` once for each young block, to read it first: 48 blocks took 12 s. | A scarce block is read and served. |
+
+The first 7.8 s of 1738 remain. The simulated application makes one call at a time, and the ten seconds run
+from when it had the block, so a long enough slow disk under a fast enough producer would fail whatever the node did.
+
+**Small seed 475 fails.** Three of four producers return from a partition. The other nodes are then behind on three
+producers and stop being ready, as promise 2 asks, and the fourth producer skips a slot in those 0.3 s. The checker
+reports a refusal by a node that no fault hit. Counting a node's own confirmed blocks as timely did not change
+that, and was dropped. The checker's reading looks too strict here, and has been left as it is.
+
+**The suite itself** ran out of memory at 120 GB on full-size seeds. A producer that was refused all through a
+100-minute silence made its body anew for each call, and the stand-in suite keeps every body it is shown.
+
+**A producer that a fault had hit was never asked to publish again.** The suite now requires every offered block
+to be confirmed. Of 2,000 small seeds, 65 have a producer that fails this because every copy of one of its blocks
+was wiped or rotted, which is excused. A draft also required slots 10 s clear of any fault to be confirmed within
+10 s. That found 1849, and then failed 24 full-size seeds; in two of the four that were looked at, the node was still
+catching up. The promises set no time for that, so the clause was dropped.

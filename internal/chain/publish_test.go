@@ -241,7 +241,8 @@ func TestAHoleThatNobodyCanFillIsPublishedOverAndTheBlockAboveItIsKept(t *testin
 	n, body := w.nodes[0], w.body(100)
 	n.alter = mute
 	n.answer(w.body(100), 0)
-	w.nodes[1].push(n.answer(body, 0).Header, body)
+	survivor := n.answer(body, 0).Header
+	w.nodes[1].push(survivor, body)
 	n.alter = nil
 	n.restart(memfs.New())
 	w.ready(n)
@@ -254,6 +255,10 @@ func TestAHoleThatNobodyCanFillIsPublishedOverAndTheBlockAboveItIsKept(t *testin
 	var kinds []stream.Kind
 	for _, e := range events(stream.Follow(w.nodes[2].Store, nil)) {
 		kinds = append(kinds, e.Kind)
+		if e.Kind == stream.Conflict && e.Seq != 1 || e.Kind == stream.Block &&
+			(e.Seq == 2 && *e.Header != *survivor || e.Seq == 3 && e.Header.Prev != survivor.Hash) {
+			t.Errorf("the stream gave %+v", e)
+		}
 	}
 	if want := []stream.Kind{stream.Block, stream.Conflict, stream.Block, stream.Block, stream.Block}; !slices.Equal(kinds, want) {
 		t.Errorf("the stream gave %v", kinds)

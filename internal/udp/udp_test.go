@@ -100,8 +100,14 @@ func TestTheKernelsDropsAreCounted(t *testing.T) {
 	for range 100 {
 		a.Write(datagrams(b.Addr(), 1200))
 	}
-	if stats := b.Stats(); stats.ReceiveDrops < 80 || stats.ReceiveBuffer != 2*4096 {
-		t.Fatalf("100 datagrams into a buffer of 4 KB gave %+v", stats)
+	kept := uint64(0)
+	for tries := 0; tries < 100 && kept+b.Stats().ReceiveDrops < 100; tries++ {
+		b.Wait(100*time.Millisecond, time.Millisecond)
+		got, _ := b.Read()
+		kept += uint64(len(got))
+	}
+	if stats := b.Stats(); stats.ReceiveDrops < 80 || kept+stats.ReceiveDrops != 100 || stats.ReceiveBuffer != 2*4096 {
+		t.Fatalf("of 100 datagrams into a buffer of 4 KB, %d were read: %+v", kept, stats)
 	}
 }
 

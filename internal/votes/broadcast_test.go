@@ -158,6 +158,14 @@ func TestAlteredCopyIsNotRelayedAndDoesNotShadowTheVote(t *testing.T) {
 	genuine := voter.sign("genuine", voter.wall())
 	altered := *genuine
 	altered.Data = []byte("altered")
+	for _, n := range w.nodes { // recovery would make up for a vote that was shadowed
+		n.filter = func(m wire.Message) wire.Message {
+			if _, asks := m.(*wire.VoteWant); asks {
+				return nil
+			}
+			return m
+		}
+	}
 
 	relay.hear(forger, &wire.VoteHandoff{Votes: []*wire.Vote{&altered}})
 	relay.hear(voter, &wire.VoteHandoff{Votes: []*wire.Vote{genuine}})

@@ -170,11 +170,17 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.suffer(fault(scenario.Partition, 8*sec, 20*sec, 6, 7))
 			w.delay(4, 5, 30*sec)
 		}, breaks(check.Late)},
-		{"unless it kept a node with an emptied disk from meeting anyone there", func(w *world) {
+		{"nor for a node with an emptied disk, whose address the others still know", func(w *world) {
+			w.suffer(wipe(scenario.Empty, 6*sec, sec, 5), fault(scenario.Partition, 8*sec, 20*sec, bootstrap))
+			w.refill(5, 30*sec)
+		}, breaks(check.Late)},
+		{"unless it is behind NAT, and the partition kept it from meeting anyone", func(w *world) {
+			w.plan.Nodes[5].NAT = true
 			w.suffer(wipe(scenario.Empty, 6*sec, sec, 5), fault(scenario.Partition, 8*sec, 20*sec, bootstrap))
 			w.refill(5, 30*sec)
 		}, nil},
 		{"which takes only two seconds", func(w *world) {
+			w.plan.Nodes[5].NAT = true
 			w.suffer(wipe(scenario.Empty, 5*sec, sec, 5), fault(scenario.Partition, 8*sec, 20*sec, bootstrap))
 			w.refill(5, 30*sec)
 		}, breaks(check.Late)},

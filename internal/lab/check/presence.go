@@ -124,19 +124,31 @@ func (c *checker) introduced(n *node, bootstrap []int) spans {
 const meeting = 2 * time.Second
 
 // acquainted reports whether two nodes on one side of a partition can know of each other early in the
-// time from first to last. If either has started with an empty disk, a bootstrap node must have been
-// in reach of both since.
+// time from first to last. An empty disk forgets the others, but they do not forget its address: it is
+// enough that one of the two knows the other and can dial it.
 func (c *checker) acquainted(a, b *node, first, last time.Duration) bool {
 	if !c.partitioned(first, last) {
 		return true
 	}
+	sinceA, sinceB := a.emptied(last), b.emptied(last)
+	return c.met(a, b, max(sinceA, sinceB), first) ||
+		!b.spec.NAT && c.met(a, b, sinceA, first) || !a.spec.NAT && c.met(a, b, sinceB, first)
+}
+
+// emptied returns the node's last start with an empty disk up to a time, or -plan.Forever.
+func (n *node) emptied(by time.Duration) time.Duration {
 	since := -plan.Forever
-	for _, action := range slices.Concat(a.History, b.History) {
-		if action.Do == plan.Start && action.Disk == scenario.Empty && action.At <= last {
-			since = max(since, action.At)
+	for _, action := range n.History {
+		if action.Do == plan.Start && action.Disk == scenario.Empty && action.At <= by {
+			since = action.At
 		}
 	}
-	return since == -plan.Forever || slices.ContainsFunc(c.plan.Bootstrap(), func(i int) bool {
+	return since
+}
+
+// met reports whether a bootstrap node was in reach of two nodes at once, from since until soon after first.
+func (c *checker) met(a, b *node, since, first time.Duration) bool {
+	return since == -plan.Forever && !a.spec.Joiner && !b.spec.Joiner || slices.ContainsFunc(c.plan.Bootstrap(), func(i int) bool {
 		together := spans{{since, first + settling}}
 		for _, n := range []*node{a, b} {
 			if n.Index != i {

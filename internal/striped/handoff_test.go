@@ -1,0 +1,39 @@
+package striped
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+func TestTheOnlyDelegateIsTriedWhileSuspectButNotOnceLost(t *testing.T) {
+	b := newSample(0, 1_500_000, 3)
+	// dealt returns how many stripes go to a peer that last spoke so long ago, and answers nothing.
+	dealt := func(silence time.Duration, suspect bool) (stripes int) {
+		r := newRig(1, 0)
+		r.hear(r.peers[0])
+		if r.run(silence); suspect {
+			r.peers[0].Missed(r.Env.Now())
+		}
+		r.onSend = func(_ *peer.Peer, m wire.Message) {
+			if m, ok := m.(*wire.Manifest); ok && m.Closing {
+				stripes++
+			}
+		}
+		r.Originate(b.Header, b.coded)
+		r.run(5 * time.Second)
+		return stripes
+	}
+	inOneSecond := int(rigUpMbit*wire.Mbit) / (b.Layout().StripeLen * b.Layout().ShredSize)
+	if got := dealt(0, true); got == 0 || got > inOneSecond {
+		t.Errorf("a fresh suspect got %d stripes, want some, and no more than the %d that leave until it is lost", got, inOneSecond)
+	}
+	if got := dealt(2*lostAfter, true); got != 0 {
+		t.Errorf("a lost delegate got %d stripes", got)
+	}
+	if dealt(2*lostAfter, false) == 0 {
+		t.Error("a peer that was merely idle got nothing")
+	}
+}

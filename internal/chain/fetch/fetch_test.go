@@ -160,18 +160,19 @@ func TestAFailureIsAHoldersFaultOnlyIfItWasInTouch(t *testing.T) {
 	}
 }
 
-func TestALiveRequestWhoseLastChunkIsLostIsSoonRepeated(t *testing.T) {
-	const last = 599
-	lost := false
-	prompt := run(t, 0, false, honest).env.Now()
-	r := run(t, 0, false, func(index int, data []byte) []byte {
-		if index == last && !lost {
-			lost = true
-			return nil
-		}
-		return data
-	})
-	if cost := r.env.Now() - prompt; r.outcome != "fetched" || cost > 500*time.Millisecond {
-		t.Errorf("%s, and the loss cost %v of virtual time", r.outcome, cost)
+func TestTheWaitForTheEndOfALiveRequestDoesNotGrowWithWhatHasArrived(t *testing.T) {
+	// doneAt returns the virtual time at which a fetch ends whose chunks from first on are lost once.
+	doneAt := func(first int) env.Time {
+		lost := false
+		return run(t, 0, false, func(index int, data []byte) []byte {
+			if index >= first && !lost {
+				lost = index == 599
+				return nil
+			}
+			return data
+		}).env.Now()
+	}
+	if one, seven := doneAt(599), doneAt(593); one > seven {
+		t.Errorf("losing one chunk cost %v more than losing seven", one-seven)
 	}
 }

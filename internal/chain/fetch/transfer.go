@@ -27,8 +27,9 @@ type transfer struct {
 	*Target
 	layout block.Layout
 
-	// The three slices are indexed by chunk, and made with the first request. Pushed shreds have no
-	// sender, and the parity among them makes chunks longer than the others.
+	// The three slices are indexed by chunk. The largest waits for the first chunk and the others for the
+	// first request, so that false claims cost little. Pushed shreds have no sender, and the parity
+	// among them makes chunks longer than the others.
 	chunks  [][]byte
 	from    []*peer.Peer // who sent the chunk, or else who was last asked for it
 	flying  []bool       // asked for, and neither here nor given up on
@@ -63,13 +64,16 @@ func newTransfer(target *Target, pushed [][]byte) *transfer {
 	// Enough shreds that gave no block are not all good.
 	if count > 0 && count < t.layout.Data {
 		t.reset()
-		t.chunks = append(slices.Clone(pushed), t.chunks[min(len(pushed), len(t.chunks)):]...)
+		t.chunks = make([][]byte, max(len(pushed), t.layout.Data))
+		copy(t.chunks, pushed)
 		t.have = count
 	}
 	return t
 }
 
 func (t *transfer) complete() bool { return t.have >= t.layout.Data }
+
+func (t *transfer) lacks(index int) bool { return t.chunks == nil || t.chunks[index] == nil }
 
 // open counts the chunks that are needed besides those here and in flight.
 func (t *transfer) open() int { return max(0, t.layout.Data-t.have-t.pending) }
@@ -106,7 +110,7 @@ func (t *transfer) refuted(now env.Time) bool {
 // take marks up to n open chunks as asked of p, and returns them in order. It also reports whether
 // p was asked for any of them before.
 func (t *transfer) take(p *peer.Peer, n int) (taken []uint16, again bool) {
-	if t.chunks == nil {
+	if t.from == nil {
 		t.reset()
 	}
 	if t.spoiled != nil {
@@ -115,7 +119,7 @@ func (t *transfer) take(p *peer.Peer, n int) (taken []uint16, again bool) {
 	n = min(n, t.open())
 	taken = make([]uint16, 0, n)
 	for ; t.cursor < t.layout.Data && len(taken) < n; t.cursor++ {
-		if i := t.cursor; t.chunks[i] == nil && !t.flying[i] {
+		if i := t.cursor; t.lacks(i) && !t.flying[i] {
 			again = again || t.from[i] == p
 			t.from[i], t.flying[i] = p, true
 			taken = append(taken, uint16(i))
@@ -128,7 +132,7 @@ func (t *transfer) take(p *peer.Peer, n int) (taken []uint16, again bool) {
 // release opens again the chunks that p was asked for and has not sent.
 func (t *transfer) release(p *peer.Peer, indexes []uint16) {
 	for _, i := range indexes {
-		if t.chunks != nil && t.flying[i] && t.from[i] == p {
+		if t.from != nil && t.flying[i] && t.from[i] == p {
 			t.flying[i] = false
 			t.pending--
 			t.cursor = min(t.cursor, int(i))
@@ -138,7 +142,7 @@ func (t *transfer) release(p *peer.Peer, indexes []uint16) {
 
 // expects reports whether a chunk is missing and p is the last peer that was asked for it.
 func (t *transfer) expects(index int, p *peer.Peer) bool {
-	return !t.complete() && index < len(t.from) && t.chunks[index] == nil && t.from[index] == p
+	return !t.complete() && index < len(t.from) && t.lacks(index) && t.from[index] == p
 }
 
 func (t *transfer) accept(index int, data []byte) {
@@ -146,13 +150,16 @@ func (t *transfer) accept(index int, data []byte) {
 		t.flying[index] = false
 		t.pending--
 	}
+	if t.chunks == nil {
+		t.chunks = make([][]byte, t.layout.Data)
+	}
 	t.chunks[index] = data
 	t.have++
 }
 
 func (t *transfer) reset() {
 	n := t.layout.Data
-	t.chunks, t.from, t.flying = make([][]byte, n), make([]*peer.Peer, n), make([]bool, n)
+	t.chunks, t.from, t.flying = nil, make([]*peer.Peer, n), make([]bool, n)
 	t.have, t.pending, t.cursor, t.sole = 0, 0, 0, nil
 }
 

@@ -114,3 +114,36 @@ A crash during a write runs the job on a disk that dies after a random number of
 loses or tears what was not synced. A save lasts about a millisecond, so a crash at a random time
 hardly ever meets one: in the test, no node that lost power between blocks found a torn record.
 `Options.Ambush` makes a crash wait for the node's next write.
+
+## Against real processes
+
+`larklab sim` and `larklab run`, each with `scenarios/larkspur.toml --nodes N --set duration=30s`, seed 1.
+The real runs had an otherwise idle 32-core AMD EPYC virtual machine with one disk. A cell lists every run.
+None missed a block or broke a promise.
+
+| nodes | commit | how | p50, s | p95, s | p99, s | upload | sync at p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 200 | `c80b8f7` | simulated | 0.261 | 0.395 | 0.436 | 1.397 | |
+| | | real, disk | 0.387, 0.387, 0.433 | 0.422, 0.445, 0.483 | 0.448, 0.449, 0.486 | 1.393, 1.388, 1.391 | 119, 128, 178 |
+| 200 | `e64c55c` | simulated | 0.259 | 0.395 | 0.437 | 1.398 | |
+| | | real, tmpfs | 0.295, 0.300, 0.308 | 0.396, 0.398, 0.396 | 0.443, 0.441, 0.445 | 1.394, 1.387, 1.389 | 1, 1, 1 |
+| 200 | `e6abd6b` | simulated | 0.255 | 0.391 | 0.436 | 1.392 | |
+| | | real, disk | 0.368, 0.382, 0.377 | 0.439, 0.423, 0.446 | 0.447, 0.446, 0.453 | 1.387, 1.393, 1.394 | 125, 132, 134 |
+| | | real, tmpfs | 0.304, 0.298, 0.302 | 0.401, 0.401, 0.403 | 0.444, 0.444, 0.445 | 1.398, 1.389, 1.383 | 1, 1, 1 |
+| 100 | `e6abd6b` | simulated | 0.261 | 0.393 | 0.431 | 1.381 | |
+| | | real, disk | 0.281, 0.285, 0.288 | 0.400, 0.401, 0.401 | 0.440, 0.442, 0.442 | 1.376, 1.374, 1.370 | 27, 42, 62 |
+
+Upload agrees within 1% everywhere. At 200 nodes on the disk, p95 is 7 to 22% higher in reality (five runs
+of six are within 15%), and the median is 44 to 66% higher.
+
+The first sign of the cause was that cloud, fibre and cable nodes all had the same real p95, 0.42 s, where the model
+has 0.30 to 0.33 s. Two hundred nodes finish a block at nearly the same moment and sync 300 MB to one disk, while
+the model, like a real network, gives each its own. With `--scratch /dev/shm` on the same commit, p95 and p99
+agree within 3%. So the fault is the one-machine lab's, whose report names the disk as a limit, and we changed
+neither the model nor the node. A tmpfs flatters a node by one uncontended save, about 2 ms.
+
+The median on tmpfs is still 14 to 19% higher. The likely cause is that 200 nodes also decode at once on 32
+cores: the shaper ran 14 to 22 ms late at p99, and at 100 nodes the gap is 8 to 11%. We did not isolate it.
+
+On `vote-storm` with 48 nodes at `e64c55c`, the model gave a block p95 of 0.417 s, a vote p95 of 0.308 s and a vote
+upload of 1.23. [The real runs](baseline.md#striped-on-both-commits) gave 0.432 to 0.441 s, 0.324 s and 1.23.

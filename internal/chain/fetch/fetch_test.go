@@ -172,7 +172,7 @@ func TestTheWaitForTheEndOfALiveRequestDoesNotGrowWithWhatHasArrived(t *testing.
 			return data
 		}).env.Now()
 	}
-	if one, seven := doneAt(599), doneAt(593); one > seven {
-		t.Errorf("losing one chunk cost %v more than losing seven", one-seven)
+	if one, four := doneAt(599), doneAt(596); one > four {
+		t.Errorf("losing one chunk cost %v more than losing four", one-four)
 	}
 }

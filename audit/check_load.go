@@ -10,7 +10,7 @@ const (
 	// voteWindow is the documented time for which a vote may travel.
 	voteWindow = 5 * time.Second
 	// smallBlock is the least that a block counts as in the upload bounds.
-	smallBlock = 64 << 10
+	smallBlock = 64_000
 )
 
 // votes checks promise 5: never twice, never from before the node's start, and no loss between healthy nodes.

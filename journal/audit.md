@@ -89,3 +89,20 @@ Several of the changes came before the first commit, so only the present form co
 | The checker's four corrected readings | Each excuses what no node could avoid. The reused-number reading has no test of its own. The rotten copy is no source for the whole run, even before it rotted, which is slightly lenient. |
 | The first block waits 1 s in the exactly-once test | Fair, since repair is off. It also passes with no wait. |
 | Inflated heights | The comparison with a calm run covered replays only. **Tightened:** at most 1.2 times the calm upload; measured 2.02 against 1.86. |
+
+## A second look at the checks that changed
+
+| change | as strict as before? |
+| --- | --- |
+| The lone voter's time is an outage | Nearly. It lasts to the scene's end, so it also covers the seconds in which the others start. The refusal that is due there has its own probe. |
+| Byte counts read while the node is quiet | Yes. The limit stands, no byte falls between two spans, and a node that is never quiet is judged on its last reading. |
+| The stranded block | Yes for the block, which only its producer may show. The conflict is allowed to any application that saw the block there, also after it has moved to another node. |
+| The lowered vote limit | Yes for backpressure. The default limit is not tested from outside, and neither is how far a node overshoots. |
+| A real save is stamped with the latest sync | Stricter for a block shown before its sync, since the core's lag no longer widens the tolerance. Looser for latency and the 10 s, which now end at the disk and leave that lag out. A save with no sync would get an earlier sync's time; only the fault suite catches that, as before. |
+| A sole test node restarts on a new port | The assertions are the same, but those tests no longer bind the old port again or wait 5 s. The root, `httpapi` and `cmd/larkcast` tests also pass with the change undone. `chain`'s founder test and the audit cover the wait. |
+| Push cases behind `-long` | Yes in CI, which runs them unchanged; they pass. Plain `go test ./...` is weaker: it has lost the tests of swallowing delegates and of inflated heights altogether. |
+
+The audit counted a small block as 65,536 bytes. It now counts 64,000, as the product and the lab do.
+
+Its upload bounds leave out what a node calls control traffic, and in a network only seconds old that is most
+of the bytes round a small block. With it, seed 21's mean for 1,200 bytes was 7.2 times 64,000.

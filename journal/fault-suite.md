@@ -86,3 +86,20 @@ to be confirmed. Of 2,000 small seeds, 65 have a producer that fails this becaus
 was wiped or rotted, which is excused. A draft also required slots 10 s clear of any fault to be confirmed within
 10 s. That found 1849, and then failed 24 full-size seeds; in two of the four that were looked at, the node was still
 catching up. The promises set no time for that, so the clause was dropped.
+
+## Where it stands
+
+At 3aa02cb, seeds 1 to 2,000 pass at full size, and all but 475 with small blocks. Those are the seeds that the
+fixes came from. Seeds 2,001 to 4,000, run once and for the first time, give the true rate: 2 full-size and 6 small
+ones fail. None has been traced. The last column is from reading the schedule alone.
+
+| seed | report | also before this round's fixes | guess |
+| --- | --- | --- | --- |
+| full-size 2255 | `late`, 11.4 s | no | |
+| full-size 2558 | `late`, 21.9 s | no | |
+| small 2032 | `publish_refused`, a skipped slot | yes | the same as 475 |
+| small 2171 | `lacking` | yes | |
+| small 2658 | never confirmed | the rule is new | |
+| small 3061 | `late`, 18.4 s | yes | |
+| small 3415 | `ready_early` | yes | The only bootstrap node of two lost its disk, and was not called within 5 s. |
+| small 3576 | `early_confirmation`, one witness for three | yes | The producer and its only peer had lost their disks in a partition, and with them the size of the network. |

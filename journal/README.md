@@ -37,6 +37,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [simulator](simulator.md) | 10,000 cores in virtual time, with one result for each seed |
 | [shaper](shaper.md) | modelled links for real processes |
 | [clocks](clocks.md) | one time and one record for many machines |
+| [real-machines](real-machines.md) | from 500 to 10,000 real processes, and where they collapsed |
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |
 | [audit](audit.md) | what a check from outside found |
 | [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |

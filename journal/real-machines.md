@@ -1,0 +1,36 @@
+# Stepping up on real machines
+
+**Problem.** The simulator's 0.44 s at 10,000 nodes counts only as far as real machines bear it out. The
+plan was 1,000 machines with ten nodes each. We got 40, then 179, and 566 at the most, each with two cores.
+
+| step | nodes a machine | p95, s | what it showed |
+| --- | --- | --- | --- |
+| 500 on 40 | 12.5 | 0.859 | Busy hosts set off false congestion alarms: 0.24 block sizes of control. See `link-rates.md`. |
+| 400 on 40, after that fix | 10 | 0.650 | |
+| `outages`, 500 on 40 | 12.5 | 0.988 | Two `shown_unsaved`: the lab stamped saves late. See `shaper.md`. Clean on 54 machines afterwards. |
+| 2,000 on 179 | 11.2 | 0.741 | |
+| 200 on 179 | 1.1 | 0.400 | The simulator says 0.391 s, so the rest of the gap is the hosts. |
+| 5,660 on 566 | 10 | 0.716 | At one density, size costs nothing. |
+| 10,000 on 566, no votes | 17.7 | 1.053 | Every promise kept. |
+| 10,000 on 566 | 17.7 | 11.1 | Collapse. |
+| `dead-delegates`, the same | 17.7 | 38.2 | Collapse. |
+
+**Wrong guess.** From 39% of the CPU at 11 nodes a machine we expected 62% and a p95 near 1.3 s at 18. It was
+90%, because a node that is late makes more work. In the larkspur run, nodes received 138 million duplicate votes
+and were served 70 million, against 142 million wanted; 413,000 stripes were rerouted. Vote upload rose
+from 1.25 to 2.08 times the signed bytes. Both runs were recovering when they ended: their last blocks had p95s of 2.3
+and 2.2 s. That the same 10,000 nodes were clean without votes points at vote rerouting and recovery as the
+feedback, but we did not isolate it.
+
+**What is needed.** Votes are shed by rate, and nothing looks at the node's own lateness. A node that runs late
+should stop rerouting and recovering votes, and shed them, before it delays a block. That is not built.
+
+**The violations of the two collapsed runs.**
+
+| rule | larkspur | dead-delegates | reading |
+| --- | --- | --- | --- |
+| `late`, `lacking`, `undelivered` | 9,144, 20, 0 | 23,760, 4, 4 | Real. The runs ended 10 s after the last publish, with nodes still behind. |
+| `publish_refused` | 4 | 0 | Real: a starved producer took itself for paused. |
+| `votes_lost`, `unlucky_node`, `votes_refused` | 1, 10,000, 82 | 1, 3,221, 20 | Real. |
+| `shown_unsaved` | 0 | 19 | The three that we looked at were killed 1 to 2 s after the delivery, before their lagging owners had told the lab of the save. |
+| `vote_stale` | 5 | 3 | Not traced. The checker allows a cast to be 1 s behind its schedule, and these hosts were up to 5 s behind. |

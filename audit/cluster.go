@@ -62,7 +62,7 @@ func system(input string, words ...string) {
 	}
 }
 
-func address(node int) string { return fmt.Sprintf("10.77.%d.2", node) }
+func address(node int) string { return fmt.Sprintf("10.42.%d.2", node) }
 
 // build gives each node a key and a namespace, joined to this one by a link of 1,280 bytes without offload,
 // so that the link's counters see every packet as a real wire would.
@@ -72,13 +72,13 @@ func (c *cluster) build(count int) {
 	for i := range count {
 		system(fmt.Sprintf(`netns add n%[1]d
 link add name v%[1]d mtu 1280 type veth peer name eth0 mtu 1280 gso_max_segs 1 netns n%[1]d
-addr add 10.77.%[1]d.1/24 dev v%[1]d
+addr add 10.42.%[1]d.1/24 dev v%[1]d
 link set v%[1]d up
 `, i), "ip", "-batch", "-")
-		system(fmt.Sprintf(`addr add 10.77.%[1]d.2/24 dev eth0
+		system(fmt.Sprintf(`addr add 10.42.%[1]d.2/24 dev eth0
 link set lo up
 link set eth0 up
-route add default via 10.77.%[1]d.1
+route add default via 10.42.%[1]d.1
 `, i), "ip", "-n", fmt.Sprint("n", i), "-batch", "-")
 		n := newNode(c, i)
 		must(os.MkdirAll(n.dir, 0o700))

@@ -91,15 +91,31 @@ catching up. The promises set no time for that, so the clause was dropped.
 
 At 3aa02cb, seeds 1 to 2,000 pass at full size, and all but 475 with small blocks. Those are the seeds that the
 fixes came from. Seeds 2,001 to 4,000, run once and for the first time, give the true rate: 2 full-size and 6 small
-ones fail. None has been traced. The last column is from reading the schedule alone.
+ones fail. The full-size ones, 2255 (`late`, 11.4 s) and 2558 (`late`, 21.9 s), came with this round's fixes and
+have not been traced. The small ones have been.
 
-| seed | report | also before this round's fixes | guess |
+**3415, `ready_early`: fixed as far as a wait can be.** The only bootstrap node of two came back with an empty disk
+and waited 5 s for a caller. Its peer was calling, but with two Hellos every 3 s, so only two fell in the wait. A burst
+of loss, on a link that lost 2.7%, took those and the next two. A node that is alone now also repeats its Hello each
+second while a dial runs out, which makes four every 3 s. In an overlay test that loses four packets in a row, the
+first node went uncalled in 10 of 12 phases before, and in none after. A longer outage still does it: a first node
+that hears nothing cannot tell a lost network from a new one.
+
+With that change small seeds 1 to 1,000 pass, and of 2,001 to 4,000 the five below fail. 475 passes by luck of timing,
+as its cause is untouched. The full-size seeds were not run again.
+
+**3576, `early_confirmation`: open, and a real breach of promise 1.** Of six nodes, producer 2 and bootstrap node 4
+return with empty disks at 21.3 s. Node 0 is down until 28.0 s, and all that 1, 3 and 5 send is lost. So 2 and 4 hear
+only each other, both report a crowd of 1, and two blocks are confirmed with one witness for three. Their disks, settings
+and every packet that they get are those of a new network of two whose other listed keys and second bootstrap address
+have not been started. Promise 1 has that network confirm with one witness, and promise 2 has it start. No protocol
+can do both on these inputs. Waiting longer would pass this seed and fail a longer partition. The cure is a size that
+outlives the disks: a least size in the network file, or counting its listed keys, which stalls a small network
+whose listed keys are not all running. Neither was built.
+
+| seed | report | cause | whose fault |
 | --- | --- | --- | --- |
-| full-size 2255 | `late`, 11.4 s | no | |
-| full-size 2558 | `late`, 21.9 s | no | |
-| small 2032 | `publish_refused`, a skipped slot | yes | the same as 475 |
-| small 2171 | `lacking` | yes | |
-| small 2658 | never confirmed | the rule is new | |
-| small 3061 | `late`, 18.4 s | yes | |
-| small 3415 | `ready_early` | yes | The only bootstrap node of two lost its disk, and was not called within 5 s. |
-| small 3576 | `early_confirmation`, one witness for three | yes | The producer and its only peer had lost their disks in a partition, and with them the size of the network. |
+| 2032 | `publish_refused` | As 475. Four of five producers return from a partition, the fifth is unready for 0.26 s while it fetches their blocks, and its slot falls in that time. | The checker's reading. |
+| 2171 | `lacking` | Block 24 rotted on its last disk, and its number was used again an hour later. Then 25 to 30 left retention while the new 24 had not. The producer, back with an empty disk, began its history at 31 and never asked for 24. | The node's: history has one start, but retention goes by age. Open. |
+| 2658 | never confirmed | Block 10 reached a mute producer's disk just as it lost power, so no save was recorded and no peer got it. That disk was then wiped. The suite excuses a block lost everywhere, but looks for it among recorded saves only. | The test's. Left as it is. |
+| 3061 | `late`, 18.4 s | A node's disk was empty and full, so it could not start until 27.6 s. All three bootstrap nodes were down from 22.3 to 44.7 s, and the two running nodes had lost their disks, and its address, too. It had the blocks 1 s after the bootstrap nodes returned. | The checker's: it excuses nodes that cannot have met only in a partition. |

@@ -109,6 +109,11 @@ func (o *Overlay) seekPeers() {
 	now, alone, free := o.env.Now(), o.alone(), seedsAtOnce
 	slices.SortStableFunc(o.join.seeds, func(a, b *seed) int { return cmp.Compare(a.tried, b.tried) })
 	for _, s := range o.join.seeds {
+		// A first node that lost its disk waits only seconds for a caller before it takes itself for the
+		// whole network, so the calls must be too many for a short burst of loss to take them all.
+		if alone && s.dialing {
+			o.sessions.Insist(s.addr)
+		}
 		if c := o.roster.byAddr[s.addr]; free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && (alone || now >= s.next) {
 			free--
 			o.dialSeed(s)

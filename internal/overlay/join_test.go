@@ -211,3 +211,26 @@ func TestTheStandInGivesTheSameRunAsNoise(t *testing.T) {
 		t.Fatalf("the runs differ:\n%v\n%v", a, b)
 	}
 }
+
+// A first node with an empty disk gives its peers five seconds to call.
+func TestALoneNodeReachesAReturningBootstrapNodeThroughABurstOfLoss(t *testing.T) {
+	for away := 10 * time.Second; away < 13*time.Second; away += 250 * time.Millisecond {
+		n := newNet(t)
+		first := n.add(false)
+		n.bootstrap = append(n.bootstrap, first.addr)
+		caller := n.add(false).start()
+		n.run(away)
+		burst := 4
+		n.blocked = func(from, _ *testNode) bool {
+			if from != caller {
+				return false
+			}
+			burst--
+			return burst >= 0
+		}
+		first.start()
+		if n.run(5 * time.Second); len(first.open) == 0 {
+			t.Errorf("back after %v, the first node was not called", away)
+		}
+	}
+}

@@ -82,6 +82,13 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 	return true
 }
 
+// Insist repeats the Hello of a dial that has sent its last and is still waiting. The dial ends no later for it.
+func (l *Layer) Insist(addr netip.AddrPort) {
+	if d := l.dials[wire.Canonical(addr)]; d != nil && d.attempts == 0 {
+		l.sendPacket(d.addr, d.hello)
+	}
+}
+
 func (l *Layer) sendHello(d *dial) {
 	if d.attempts == 0 {
 		l.endDial(d, nil, ErrSilent)

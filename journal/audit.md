@@ -106,3 +106,33 @@ The audit counted a small block as 65,536 bytes. It now counts 64,000, as the pr
 
 Its upload bounds leave out what a node calls control traffic, and in a network only seconds old that is most
 of the bytes round a small block. With it, seed 21's mean for 1,200 bytes was 7.2 times 64,000.
+
+## The runs after the last fixes
+
+Real processes, each run once. The last three ran side by side on 32 cores, at a load of about 27. The two
+commits have the same code.
+
+| commit | run | outcome |
+| --- | --- | --- |
+| dbdcaad | `go run ./audit -seed 21` | passed: 791 confirmed blocks, 462,027 votes owed |
+| b18bd11 | the README's commands for one node, in a fresh clone | worked; they leave `demo/`, with its key, untracked and not ignored |
+| b18bd11 | `go run ./audit -seed 22` | passed: 884 blocks, 466,434 votes |
+| b18bd11 | `go run ./audit -seed 23 -nodes 25` | passed: 1,002 blocks, 663,959 votes |
+| b18bd11 | `go test ./cmd/larklab -run TestCrashes -v -crashes -crash-seed 4` | **failed**, and is open |
+
+> seed 4 broke promise 2: node 0 on "any" started at 117.507 s and was ready at 118.761 s without block 110
+> of node 8 (published at 113.801 s)
+
+That was the only violation. Both applications' logs held every confirmed block once and in order.
+
+**The likely cause is a blind spot of the lab, but it is not proven:** the test keeps no record. Node 0 was
+killed at 113.939 s. A node that dies between writing a block and reporting it holds a block that the record
+lacks. The inventory after a restart is meant to fill that in, but it hashes the whole history and records
+nothing if the node dies meanwhile. Node 0's next two lives lasted 1.7 s and 2.3 s.
+
+One more run, alone and with added logging, was made to test this. It had no violation, which clears nothing.
+Node 0 saved that very block at 113.927 s, 12 ms before the planned kill. Three saves in that run were known
+only from an inventory, and node 0 finished 49 inventories for its 50 restarts and the end.
+
+Neither the check nor the product was changed. An inventory that first reads the blocks with no reported
+save, and records each at once, would tell the two causes apart without excusing anything.

@@ -101,8 +101,8 @@ second while a dial runs out, which makes four every 3 s. In an overlay test tha
 first node went uncalled in 10 of 12 phases before, and in none after. A longer outage still does it: a first node
 that hears nothing cannot tell a lost network from a new one.
 
-With that change small seeds 1 to 1,000 pass, and of 2,001 to 4,000 the five below fail. 475 passes by luck of timing,
-as its cause is untouched. The full-size seeds were not run again.
+With that change small seeds 1 to 2,000 pass, and of 2,001 to 4,000 the five below fail. 475 passes by luck of timing,
+as its cause is untouched. Of the full-size seeds only 1 to 200 were run again, and they pass.
 
 **3576, `early_confirmation`: open, and a real breach of promise 1.** Of six nodes, producer 2 and bootstrap node 4
 return with empty disks at 21.3 s. Node 0 is down until 28.0 s, and all that 1, 3 and 5 send is lost. So 2 and 4 hear

@@ -187,8 +187,10 @@ func (g *Gauge) sample(e *estimate, via *peer.Peer, rate float64, farKbit uint32
 		g.next.Within(g.jitter(firstPause / 2))
 		return
 	}
-	if e.lows = nil; e.doubted {
-		if g.resolve(slow); !slow {
+	e.lows = nil
+	if e.doubted {
+		g.resolve(slow)
+		if !slow {
 			return
 		}
 	}

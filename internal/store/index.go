@@ -49,13 +49,11 @@ func (s *Store) add(e *entry) {
 		h.delete(old)
 		s.release(old)
 	} else if len(h.versions(header.Seq)) > 0 && h.withHash(header.Seq, header.Hash) == nil {
-		s.serial++
-		s.conflicts = append(s.conflicts, Conflict{s.serial, header.Producer, header.Seq, false})
+		s.noteConflict(header, false)
 	} else if len(h.versions(header.Seq)) == 0 && slices.ContainsFunc(h.versions(header.Seq+1), func(next *entry) bool {
 		return next.header.Prev != header.Hash
 	}) {
-		s.serial++
-		s.conflicts = append(s.conflicts, Conflict{s.serial, header.Producer, header.Seq, true})
+		s.noteConflict(header, true)
 	}
 	h.insert(e)
 	h.noteLatest(header, e.segment)
@@ -64,6 +62,11 @@ func (s *Store) add(e *entry) {
 	}
 	e.segment.live++
 	s.stats.Blocks++
+}
+
+func (s *Store) noteConflict(h *block.Header, named bool) {
+	s.serial++
+	s.conflicts = append(s.conflicts, Conflict{Serial: s.serial, Producer: h.Producer, Seq: h.Seq, Named: named})
 }
 
 // release undoes add for an entry that its history drops.

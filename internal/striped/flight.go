@@ -76,20 +76,20 @@ func (s *strategy) crowder() *flight {
 }
 
 func (f *flight) age() {
-	quiet, linger := f.Env.Now()-f.active, linger
+	quiet, end := f.Env.Now()-f.active, settle+linger
 	if f.state == collecting || slices.ContainsFunc(f.pushees, (*member).waiting) {
-		linger = lingerUnfinished
+		end = settle + lingerUnfinished
 	}
 	switch {
 	case quiet < settle:
 		f.expiry.Reset(settle - quiet)
-	case quiet < settle+linger:
+	case quiet < end:
 		if !f.reviewed {
 			f.reviewed = true
 			f.suspectSilentMembers()
 			f.audit()
 		}
-		f.expiry.Reset(settle + linger - quiet)
+		f.expiry.Reset(end - quiet)
 	default:
 		f.land()
 	}

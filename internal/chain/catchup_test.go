@@ -166,6 +166,30 @@ func TestAJoinerStartsInsideTheWindowAndAnOldCursorGetsWhatIsLeft(t *testing.T) 
 	}
 }
 
+func TestAJoinerGetsANumberThatWasUsedAgainBelowExpiredBlocks(t *testing.T) {
+	w := idleWorld(t, 5, 1)
+	running, joiner := w.nodes[1:4], w.nodes[4]
+	for _, n := range running {
+		n.start()
+	}
+	w.ready(running...)
+	push := func(seq uint64) *block.Header {
+		body := w.body(10)
+		h := w.sign(0, seq, ident.Hash{}, body)
+		running[0].push(h, body)
+		w.spread(h)
+		return h
+	}
+	above := push(2)
+	w.run(window)
+	again := push(1)
+	w.run(grace + time.Minute)
+	joiner.start()
+	if w.ready(joiner); !joiner.holds(again, above) {
+		t.Errorf("it holds %v", joiner.Store.Ranges(again.Producer))
+	}
+}
+
 func TestAMajorityThatMissedAWholeWindowStepsOverTheGap(t *testing.T) {
 	w := newWorld(t, 12, 1)
 	w.history(1, 1, 100)

@@ -172,16 +172,16 @@ func (s *Store) Head(producer ident.Key) uint64 {
 	return h.firstLacking(h.floor.Seq+1) - 1
 }
 
-// WindowStart returns where a joiner should start: the first number from the floor on that is not
-// held with an age beyond the window. Blocks below it stay only for those who are catching up.
+// WindowStart returns where a joiner should start: the first number from the floor on that is missing,
+// or has a version inside the window. Blocks below it stay only for those who are catching up.
 func (s *Store) WindowStart(producer ident.Key, now env.Time) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	h := s.of(producer)
 	start := h.floor.Seq + 1
 	for _, e := range h.entries[h.search(start):] {
-		if e.header.Seq > start || e.header.Seq == start && e.ageAt(s.epoch+now) <= s.opts.Window {
-			break
+		if e.header.Seq > start || e.ageAt(s.epoch+now) <= s.opts.Window {
+			return min(start, e.header.Seq)
 		}
 		start = e.header.Seq + 1
 	}

@@ -54,15 +54,29 @@ func (s *Store) Prune(now env.Time, keep ...Position) error {
 }
 
 // expired returns the number up to which a producer's blocks are past retention.
-func (s *Store) expired(h *history) (through uint64) {
+func (s *Store) expired(h *history) uint64 {
 	retention := s.opts.Window + s.opts.Grace
+	var through, overdue uint64
 	for i, e := range h.entries {
 		seq, held := e.header.Seq, s.clock-e.saved
-		// Time spent here proves every earlier block expired too. An age that a peer told counts
-		// only for the block itself, so it never carries the floor over a hole or a younger block.
+		// Time spent here carries the floor over a hole. An age that a peer told counts only for
+		// the block itself, so it never does.
 		next := (i == 0 || h.entries[i-1].header.Seq == through) && seq <= max(through, h.floor.Seq)+1
 		if held >= retention || next && held >= min(leastHold, retention) && e.ageAt(s.clock) >= retention {
 			through = seq
+		}
+		if held >= 2*retention {
+			overdue = seq
+		}
+	}
+	// A number that was used again is younger than those above it. They stay with it, so that history
+	// has no hole, but only so long: a producer could otherwise keep all its blocks alive.
+	for _, e := range h.entries[h.search(h.floor.Seq+1):] {
+		if e.header.Seq > through {
+			break
+		}
+		if e.ageAt(s.clock) < retention {
+			return max(e.header.Seq-1, overdue)
 		}
 	}
 	return through

@@ -76,8 +76,39 @@ func TestABlockThatComesOldStaysLongEnoughToBeDelivered(t *testing.T) {
 func TestALateLowBlockDoesNotKeepHistoryAlive(t *testing.T) {
 	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 4)
 	st.Save(t, s, 0, chain[2:]...)
-	st.Save(t, s, st.Retention-time.Minute, chain[1])
+	chain[1].Age = st.Retention - time.Minute
+	st.Save(t, s, chain[1].Age, chain[1])
 	st.Must(t, s.Prune(st.Retention))
+	wantRanges(t, s, st.Alice, "[]")
+}
+
+func TestANumberThatWasUsedAgainGetsItsFullRetention(t *testing.T) {
+	chain := st.Chain(st.Alice, 4)
+	again := st.Extend(st.After(chain[0]), "again", 1)[0]
+	for name, old := range map[string][]store.Item{"in a hole": {chain[0], chain[2], chain[3]}, "beside a rival": chain} {
+		t.Run(name, func(t *testing.T) {
+			s := st.Open(t, memfs.New())
+			st.Save(t, s, 0, old...)
+			st.Save(t, s, time.Hour, again)
+			st.Must(t, s.Prune(st.Retention))
+			wantEqual(t, "a joiner's start", s.WindowStart(st.Alice, st.Retention), 2)
+			st.Must(t, s.Prune(time.Hour+st.Retention-time.Second))
+			wantHeld(t, s, again)
+			wantRanges(t, s, st.Alice, "[{2 4}]")
+			st.Must(t, s.Prune(time.Hour+st.Retention))
+			wantRanges(t, s, st.Alice, "[]")
+		})
+	}
+}
+
+func TestAProducerCannotKeepItsHistoryAliveWithRivals(t *testing.T) {
+	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 4)
+	st.Save(t, s, 0, chain...)
+	for i, at := range []time.Duration{time.Hour, 2 * time.Hour} {
+		st.Save(t, s, at, st.Extend(st.After(chain[i]), "rival", 1)...)
+		st.Must(t, s.Prune(at))
+	}
+	st.Must(t, s.Prune(2*st.Retention))
 	wantRanges(t, s, st.Alice, "[]")
 }
 

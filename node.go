@@ -94,7 +94,12 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 	if err := n.openStore(ctx, arithmetic); err != nil {
 		return nil, fmt.Errorf("the store in %s: %w", config.DataDir, err)
 	}
-	n.run(ctx, private, socket, arithmetic)
+	defer closeOnError(&err, n.store)
+	newborn, err := datadir.Newborn(config.DataDir, n.key)
+	if err != nil {
+		return nil, err
+	}
+	n.run(ctx, private, newborn, socket, arithmetic)
 	return n, nil
 }
 
@@ -134,7 +139,7 @@ func (n *Node) openStore(ctx context.Context, arithmetic suite.Suite) (err error
 }
 
 // run builds the core and starts every goroutine.
-func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.Socket, arithmetic suite.Suite) {
+func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, newborn bool, socket udp.Socket, arithmetic suite.Suite) {
 	log := n.config.Logger
 	resolver := &bootstrap.Resolver{Self: n.addr, Lookup: net.DefaultResolver.LookupNetIP}
 	addresses, resolved := n.resolve(ctx, resolver, n.network)
@@ -144,7 +149,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Network: n.network, Store: n.store, Suite: arithmetic, Crypto: session.Noise(),
 		Bootstrap: addresses, Remembered: datadir.Peers(n.config.DataDir), Alone: resolved && len(addresses) == 0,
-		NewAddress: strings.HasSuffix(n.config.Listen, ":0"), UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
+		Newborn: newborn, NewAddress: strings.HasSuffix(n.config.Listen, ":0"), UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
 		Send: n.driver.Send, OnVote: n.feed.intake(n.driver.Env), Hooks: n.watch.hooks(seam.From(ctx).Hooks),
 	}
 	if validate := n.config.ValidateVote; validate != nil {

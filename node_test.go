@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 
@@ -166,5 +167,33 @@ func TestDamageFoundAtTheStartIsLogged(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(m.Config.DataDir, datadir.StoreDir, "heads"), []byte("noise"), 0o600))
 	if log := restart(); !strings.Contains(log, "damaged_files=1") {
 		t.Fatalf("the log says %s", log)
+	}
+}
+
+func TestTwoNodesThatLostTheirStoresWaitForOneThatDidNot(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 3)
+	members[0].MustPublish([]byte("before"))
+	for _, m := range members {
+		must(t, m.Close())
+	}
+	for _, m := range members[:2] {
+		must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
+		m.Start()
+	}
+	// Longer than any wait of a network that starts from nothing.
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	wantError(t, members[0].WaitReady(ctx), larkcast.ErrNotReady)
+	status, err := members[0].Status()
+	must(t, err)
+	if len(status.Notes) == 0 || status.Notes[0].Code != "lost_disk" {
+		t.Errorf("its notes are %v", status.Notes)
+	}
+
+	members[2].Start()
+	must(t, members[0].WaitReady(nodetest.Context(t)))
+	if id := members[0].MustPublish([]byte("after")); id.Seq != 2 {
+		t.Errorf("it published number %d", id.Seq)
 	}
 }

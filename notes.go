@@ -26,6 +26,10 @@ func unreadyNote(why chain.Reason) Note {
 	case chain.NoPeers, chain.CutOff:
 		return Note{"no_peers", "No peer answers. Check the bootstrap addresses, that the network file's name is " +
 			"the same on every node, and that the firewall lets UDP through."}
+	case chain.InDoubt:
+		return Note{"lost_disk", "This node or a peer has a key but an empty store, and no node in reach remembers the network. " +
+			"Start or reconnect the others. If this network is new, or the nodes that are missing are gone for good, " +
+			"take their keys and addresses out of the network file, or lower its beta."}
 	case chain.Behind:
 		return Note{"catching_up", "The node is fetching the blocks that it missed."}
 	default:

@@ -17,6 +17,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | **History** | |
 | [store](store.md) | the layout on disk, opening it, and age without a wall clock |
 | [confirmation](confirmation.md) | telling a small network from a partition; holes and bursts |
+| [lost-disks](lost-disks.md) | telling a new network from the remnant of an old one |
 | [readiness](readiness.md) | when a node has caught up, and when it gives up on a block |
 | [catch-up](catch-up.md) | filling a downlink from many peers; floods of requests |
 | [delivery](delivery.md) | what cursors, conflicts and gaps mean |

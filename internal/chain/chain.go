@@ -40,6 +40,10 @@ type Config struct {
 	Uplink  uplink.Sender
 	// Joined reports whether the overlay has found its place.
 	Joined func() bool
+	// Bootstrap returns the keys of the nodes at the bootstrap addresses, and whether all were reached.
+	Bootstrap func() (keys []ident.Key, all bool)
+	// Newborn says that the key was made on this disk, so that an empty store is no sign of a loss.
+	Newborn bool
 	// Alone says that no bootstrap address but the node's own is configured.
 	Alone bool
 	// NewAddress says that the port was picked at this start, so that no peer of an earlier run will call.
@@ -72,7 +76,7 @@ type Chain struct {
 	readiness readiness
 	publisher publisher
 
-	crowd   int // the most other nodes known of, up to block.MaxBeta
+	census
 	ticked  env.Time
 	pruned  env.Time
 	keeping bool // a job is writing floors, pruning or the like
@@ -87,7 +91,7 @@ func New(config Config) *Chain {
 	c := &Chain{
 		Config: config, self: ident.KeyOf(config.Key), wants: map[block.Ref]*want{},
 		server: serve.New(serve.Config{Env: e, Store: config.Store, Uplink: config.Uplink}),
-		crowd:  config.Store.Crowd(), ticked: e.Now(), pruned: e.Now(),
+		census: openCensus(&config), ticked: e.Now(), pruned: e.Now(),
 	}
 	c.id = c.self.ID()
 	c.fetcher = fetch.New(fetch.Config{
@@ -179,6 +183,8 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 		c.onInquiry(from, m)
 	case *wire.Fate:
 		c.onFate(from, m)
+	case *wire.Doubt:
+		c.onDoubt(from)
 	}
 }
 
@@ -219,10 +225,6 @@ func (c *Chain) sample(from []*peer.Peer, n int, skip func(*peer.Peer) bool) []*
 	return append(picked, suspects[:max(0, min(len(suspects), n-len(picked)))]...)
 }
 
-// noteCrowd takes evidence that this many other nodes exist. The figure never falls: a node cannot
-// tell a network that has shrunk from a partition.
-func (c *Chain) noteCrowd(n int) { c.crowd = max(c.crowd, min(n, block.MaxBeta)) }
-
 // keepHouse runs the store's changes other than saves, one job at a time. Whatever fails is still
 // to be done at the next tick.
 func (c *Chain) keepHouse() {
@@ -232,7 +234,7 @@ func (c *Chain) keepHouse() {
 	now, crowd := c.Env.Now(), c.crowd
 	var change func() error
 	switch floors := c.unsavedFloors(); {
-	case crowd > c.Store.Crowd():
+	case c.footing == sure && crowd > c.Store.Crowd():
 		change = func() error { return c.Store.SetCrowd(crowd) }
 	case floors != nil:
 		change = floors

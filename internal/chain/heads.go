@@ -99,7 +99,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 		c.Env.Count("drop_heads_too_many")
 		return
 	}
-	c.noteCrowd(int(m.Crowd))
+	c.noteHeads(m)
 	var ahead []*log
 	for _, h := range m.Heads {
 		l := c.logNamed(h.Producer)

@@ -19,6 +19,7 @@ const (
 	CutOff     Reason = "it has not heard from its peers"
 	Behind     Reason = "it is fetching blocks that it missed"
 	OwnBlocks  Reason = "its peers have blocks of its own key that it lacks"
+	InDoubt    Reason = "it or a peer has lost its disk, and no node in reach remembers the network"
 	CannotSave Reason = "it cannot save blocks"
 )
 
@@ -35,7 +36,7 @@ const (
 	coldWait = time.Second
 	fewWait  = 5 * time.Second
 	// A first node waits fewWait for callers before it takes itself for the whole network, since it may
-	// have lost its disk. At a new address, in a network file that names no other key, aloneWait will do.
+	// have lost its key with its disk. At a new address, in a network file that names no other key, aloneWait will do.
 	aloneWait = 200 * time.Millisecond
 	// minorityWait is how long blocks that only a minority of peers has may delay readiness.
 	minorityWait = 10 * time.Second
@@ -152,6 +153,10 @@ func (c *Chain) reviewReadiness() {
 	if now-c.ticked > pauseGap {
 		return // the tick that is due will start the checks afresh
 	}
+	if c.noteCrowd(len(c.contacts())); c.doubts() {
+		r.checks, r.first = nil, env.Never
+		return
+	}
 	if len(c.contacts()) == 0 || !c.Alone && !c.Joined() {
 		r.checks = nil
 		if c.Alone && c.crowd == 0 && now-r.since >= c.waitAlone() {
@@ -160,7 +165,6 @@ func (c *Chain) reviewReadiness() {
 		}
 		return
 	}
-	c.noteCrowd(len(c.contacts()))
 	t := c.runChecks()
 	answered := t.open + t.settled
 	wanted := leastChecks
@@ -209,6 +213,7 @@ func (c *Chain) waitAlone() time.Duration {
 
 func (c *Chain) becomeReady() {
 	r := &c.readiness
+	c.footing = sure
 	// Streams wait for the floors to be on disk.
 	if c.keepHouse(); !c.Store.Begun() || c.saver.failing() {
 		return

@@ -47,6 +47,8 @@ func (c *Chain) Status() Status {
 	case s.Ready || s.Why == OwnBlocks:
 	case s.SaveErr != nil:
 		s.Why = CannotSave
+	case c.footing == inDoubt && (c.Alone || len(c.contacts()) > 0):
+		s.Why = InDoubt
 	case len(c.contacts()) == 0:
 		s.Why = NoPeers
 	case s.BacklogBlocks > 0:

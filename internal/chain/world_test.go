@@ -59,6 +59,7 @@ type node struct {
 	peers   map[int]*peer.Peer
 	paused  bool
 	alone   bool
+	wiped   bool // the disk on which its key was made is gone
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
 	alter func(wire.Message) wire.Message
 	sent  [wire.Classes]int
@@ -150,7 +151,7 @@ func (n *node) start() {
 	n.uplink = uplink.New(uplink.Config{Env: e, Gauge: n, Seal: n.seal, Emit: n.emit})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
-		Joined: func() bool { return true }, Alone: n.alone,
+		Joined: func() bool { return true }, Bootstrap: n.bootstrap, Newborn: !n.wiped, Alone: n.alone,
 	})
 	n.SetStrategy(noPush{})
 	for _, other := range w.nodes {
@@ -170,12 +171,17 @@ func (n *node) meet(other *node) *peer.Peer {
 	return n.peers[other.index]
 }
 
+// bootstrap takes the first node for the only bootstrap node.
+func (n *node) bootstrap() ([]ident.Key, bool) {
+	return []ident.Key{n.world.nodes[0].key}, n.index == 0 || n.peers[0] != nil
+}
+
 func (n *node) kill() { n.env = nil }
 
 // restart brings the node back, on another disk if one is given.
 func (n *node) restart(disk *memfs.FS) {
 	if disk != nil {
-		n.disk = disk
+		n.disk, n.wiped = disk, true
 	}
 	n.start()
 }

@@ -33,6 +33,8 @@ type Config struct {
 	Network *network.Network
 	// Bootstrap and Remembered are addresses to join through.
 	Bootstrap, Remembered []netip.AddrPort
+	// Newborn says that the key was made on this disk, so that an empty store is no sign of a loss.
+	Newborn bool
 	// Alone says that no bootstrap address but the node's own is configured.
 	Alone bool
 	// NewAddress says that the port was picked at this start, so that no peer of an earlier run will call.
@@ -84,7 +86,8 @@ func New(c Config) *Node {
 	})
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
-		Uplink: n.Uplink, Joined: n.Overlay.Joined, Alone: c.Alone, NewAddress: c.NewAddress, DownMbit: c.DownMbit, Saved: n.hooks.Saved,
+		Uplink: n.Uplink, Joined: n.Overlay.Joined, Bootstrap: n.Overlay.Bootstrap,
+		Newborn: c.Newborn, Alone: c.Alone, NewAddress: c.NewAddress, DownMbit: c.DownMbit, Saved: n.hooks.Saved,
 	})
 	n.strategy = n.hooks.Strategy(spread.Parts{
 		Env: c.Env, Self: ident.KeyOf(c.Key), Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,

@@ -1,4 +1,4 @@
-// Package datadir keeps the small files of a node's data folder: its lock, key and API token, its
+// Package datadir keeps the small files of a node's data folder: its lock, key, birth mark and API token, its
 // network's name and the peers that it remembers. Each is readable by its owner only and is replaced atomically.
 package datadir
 
@@ -28,6 +28,7 @@ const (
 	SocketFile  = "api.sock"
 	PeersFile   = "peers"
 	StoreDir    = "store"
+	birthFile   = "new"
 	networkFile = "network"
 	lockFile    = "lock"
 )
@@ -52,11 +53,12 @@ func Lock(dir string) (io.Closer, error) {
 	return lock, nil
 }
 
-// Key returns the folder's private key, and makes the folder and the key if there is none.
+// Key returns the folder's private key. If there is none it makes the folder, the key and its birth mark.
 func Key(dir string) (ed25519.PrivateKey, error) {
 	var seed ident.Key // the same size and spelling as a public key
 	rand.Read(seed[:])
-	text, err := secret(dir, KeyFile, seed.String())
+	fresh := seed.String()
+	text, err := secret(dir, KeyFile, fresh)
 	if err != nil {
 		return nil, err
 	}
@@ -64,13 +66,48 @@ func Key(dir string) (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is damaged (%w): restore it from a backup, or remove it to become a new node",
 			filepath.Join(dir, KeyFile), err)
 	}
-	return ed25519.NewKeyFromSeed(seed[:]), nil
+	key := ed25519.NewKeyFromSeed(seed[:])
+	if text == fresh {
+		err = markNewborn(dir, key)
+	}
+	return key, err
+}
+
+// markNewborn leaves the birth mark, which says that a key has not been in a network yet.
+func markNewborn(dir string, key ed25519.PrivateKey) error {
+	return durable.Replace(filepath.Join(dir, birthFile), []byte(ident.KeyOf(key).String()+"\n"))
+}
+
+// Newborn reports whether the store, which must exist, is the first that the key has had. It moves
+// the birth mark into the store, so that whatever loses the store loses the mark.
+func Newborn(dir string, key ident.Key) (bool, error) {
+	mark := filepath.Join(dir, StoreDir, birthFile)
+	if err := os.Rename(filepath.Join(dir, birthFile), mark); err == nil {
+		if err := errors.Join(durable.SyncDir(filepath.Dir(mark)), durable.SyncDir(dir)); err != nil {
+			return false, err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	text, err := os.ReadFile(mark)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return line(text) == key.String(), err
 }
 
 // WriteKey gives a folder a chosen key, unless it has one.
 func WriteKey(dir string, key ed25519.PrivateKey) error {
 	_, err := secret(dir, KeyFile, hex.EncodeToString(key.Seed()))
 	return err
+}
+
+// WriteNewKey is WriteKey for a key that has never run.
+func WriteNewKey(dir string, key ed25519.PrivateKey) error {
+	if err := WriteKey(dir, key); err != nil {
+		return err
+	}
+	return markNewborn(dir, key)
 }
 
 // Token returns the bearer token of the TCP API, and makes one if there is none.
@@ -103,8 +140,11 @@ func secret(dir, name, fresh string) (string, error) {
 		return "", fmt.Errorf("%s is open to other users: run chmod 600 on it", path)
 	}
 	text, err := os.ReadFile(path)
-	return strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff")), err
+	return line(text), err
 }
+
+// line returns the text of a file of one line, however an editor saved it.
+func line(text []byte) string { return strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff")) }
 
 // Bind notes which network the folder's blocks belong to. Once it has blocks it refuses any other,
 // whose application would otherwise be given them.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/session"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -47,6 +48,7 @@ type joining struct {
 
 type seed struct {
 	addr          netip.AddrPort
+	key           *ident.Key // of the node that last answered a dial
 	tried, next   env.Time
 	dialing, self bool
 	foreign       bool // that it is of another network has been logged
@@ -74,6 +76,21 @@ func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 	}
 	o.env.Rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	o.join.seeds = seeds
+}
+
+// Bootstrap returns the keys of the other nodes at the bootstrap addresses, and whether all were reached.
+func (o *Overlay) Bootstrap() (keys []ident.Key, all bool) {
+	for _, s := range o.join.seeds {
+		switch c := o.roster.byAddr[s.addr]; {
+		case c != nil:
+			keys = append(keys, c.Key)
+		case s.key != nil:
+			keys = append(keys, *s.key)
+		case !s.self:
+			return nil, false
+		}
+	}
+	return keys, true
 }
 
 // Remember returns addresses for Config.Remembered: the longest-lived reachable contacts, and the
@@ -134,7 +151,7 @@ func (o *Overlay) dialSeed(s *seed) {
 		s.next = o.env.Now() + o.around(seedRetry*time.Duration(o.table.depth))
 		switch {
 		case err == nil:
-			s.next = o.env.Now() + o.around(seedRevisit)
+			s.key, s.next = new(found.Key), o.env.Now()+o.around(seedRevisit)
 			o.enterThrough(contactOf(&found.Peer))
 		case errors.Is(err, session.ErrSelf):
 			s.self = true

@@ -26,13 +26,20 @@ const (
 type disk struct {
 	files *memfs.FS
 	peers []netip.AddrPort // remembered for the next start
+	// replaced says that the disk on which the key was made is gone.
+	replaced bool
 }
 
 func emptyDisk() disk { return disk{files: memfs.New()} }
 
+func (d disk) clone() disk {
+	d.files = d.files.Clone()
+	return d
+}
+
 // snapshot returns a copy of the disk as it is now.
 func (h *host) snapshot() disk {
-	d := disk{h.disk.files.Clone(), h.disk.peers}
+	d := h.disk.clone()
 	if h.process != nil {
 		d.peers = h.process.core.Overlay.Remember()
 	}
@@ -69,8 +76,9 @@ func (h *host) carryOut(a plan.Action) {
 		switch a.Disk {
 		case scenario.Empty:
 			h.disk = emptyDisk()
+			h.disk.replaced = h.boots > 0
 		case scenario.Old:
-			h.disk = disk{h.oldDisk.files.Clone(), h.oldDisk.peers}
+			h.disk = h.oldDisk.clone()
 		}
 		h.enforce()
 		h.takeInventory()

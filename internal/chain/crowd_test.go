@@ -1,0 +1,104 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/store/memfs"
+)
+
+// wipe restarts nodes with nothing but their keys, all at once.
+func wipe(nodes ...*node) {
+	for _, n := range nodes {
+		n.kill()
+	}
+	for _, n := range nodes {
+		n.restart(memfs.New())
+	}
+}
+
+// staysInDoubt fails if one of the nodes gets ready within a minute.
+func (w *world) staysInDoubt(nodes ...*node) {
+	w.t.Helper()
+	if w.clock.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(nodes, (*node).Ready) }) {
+		w.t.Fatal("a remnant took itself for the whole network")
+	}
+	for _, n := range nodes {
+		if why := n.Status().Why; why != chain.InDoubt {
+			w.t.Errorf("node %d waits because %s", n.index, why)
+		}
+	}
+}
+
+func TestARemnantThatLostItsDisksWaitsForTheRest(t *testing.T) {
+	for name, c := range map[string]struct{ wiped, joiners []int }{
+		"the first node alone":     {[]int{0}, nil},
+		"two producers":            {[]int{0, 1}, nil},
+		"one, with two new nodes":  {[]int{0}, []int{5, 6}},
+		"two, with one new node":   {[]int{0, 1}, []int{5}},
+		"without a bootstrap node": {[]int{1, 2}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 7, 3)
+			for _, n := range w.nodes[:5] {
+				n.start()
+			}
+			w.ready(w.nodes[:5]...)
+			producer := w.nodes[c.wiped[0]]
+			w.spread(producer.publish(100))
+
+			w.isolate(slices.Concat(c.wiped, c.joiners)...)
+			var remnant []*node
+			for _, i := range c.wiped {
+				remnant = append(remnant, w.nodes[i])
+			}
+			wipe(remnant...)
+			for _, i := range c.joiners {
+				w.nodes[i].start()
+				remnant = append(remnant, w.nodes[i])
+			}
+			w.staysInDoubt(remnant...)
+			// A restart must not turn what the remnant has seen of itself into a memory of the network.
+			producer.restart(nil)
+			w.staysInDoubt(remnant...)
+
+			w.isolate()
+			w.ready(remnant...)
+			if h := producer.publish(100); h.Seq != 2 {
+				t.Errorf("it published number %d", h.Seq)
+			}
+		})
+	}
+}
+
+func TestASmallNetworkStartsWhileListedKeysAreAbsent(t *testing.T) {
+	w := idleWorld(t, 2, 5)
+	first, second := w.nodes[0], w.nodes[1]
+	first.start()
+	second.start()
+	w.ready(first, second)
+	w.spread(first.publish(100))
+
+	// One disk is enough to remember that the network is this small, also across a restart.
+	second.kill()
+	wipe(first)
+	second.restart(nil)
+	w.ready(first, second)
+	if h := first.publish(100); h.Seq != 2 {
+		t.Errorf("it published number %d", h.Seq)
+	}
+}
+
+func TestANetworkThatLostEveryDiskStartsAgain(t *testing.T) {
+	for size := 1; size <= 5; size++ {
+		w := newWorld(t, size, size)
+		w.spread(w.nodes[0].publish(100))
+		wipe(w.nodes...)
+		w.ready(w.nodes...)
+		if h := w.nodes[0].publish(100); h.Seq != 1 {
+			t.Errorf("of %d nodes, the first published number %d", size, h.Seq)
+		}
+	}
+}

@@ -121,6 +121,9 @@ func (n *Node) openStore(ctx context.Context, arithmetic suite.Suite) (err error
 		return err
 	}
 	defer closeOnError(&err, n.store)
+	if opened := seam.From(ctx).Opened; opened != nil {
+		opened(n.store)
+	}
 	if s := n.store.Stats(); s.DamagedFiles > 0 || s.DroppedBytes > 0 {
 		n.config.Logger.Warn("the store had damaged files or unfinished writes; peers will supply what is missing",
 			"damaged_files", s.DamagedFiles, "dropped_bytes", s.DroppedBytes)

@@ -15,8 +15,10 @@ type Lab struct {
 	// Socket wraps the node's UDP socket.
 	Socket func(udp.Socket) udp.Socket
 	// FS wraps the store's folder.
-	FS    func(store.FS) store.FS
-	Hooks core.Hooks
+	FS func(store.FS) store.FS
+	// Opened sees the store before anything has used it.
+	Opened func(*store.Store)
+	Hooks  core.Hooks
 }
 
 type key struct{}

@@ -54,6 +54,15 @@ func parseRecord(b []byte) (r record, ok bool) {
 		r.synced >= 0 && r.synced <= r.offset && r.offset <= segmentBytes
 }
 
+// RecordHeader returns the header in the bytes of one write, if they are a block's record, or else nil.
+// It lets a wrapper of the disk tell which blocks a sync makes durable.
+func RecordHeader(written []byte) *block.Header {
+	if r, ok := parseRecord(written); ok {
+		return r.header
+	}
+	return nil
+}
+
 // appendHeader is the store's own encoding, so that a change to the wire leaves disks readable.
 func appendHeader(b []byte, h *block.Header) []byte {
 	b = append(b, h.Producer[:]...)

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"iter"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
@@ -11,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/store"
 )
 
 // Mode says what kind of run a record is of.
@@ -93,7 +95,7 @@ type Publish struct {
 	Error       string `json:",omitempty"` // why the last call failed
 }
 
-// Save is a node's claim that a block is checked and on its disk.
+// Save is a block that a node has checked and synced to its disk.
 type Save struct {
 	At time.Duration
 	Block
@@ -105,6 +107,23 @@ type Save struct {
 type Inventory struct {
 	At     time.Duration
 	Blocks []Block
+}
+
+// Listed yields the header of every block in a store.
+func Listed(s *store.Store) iter.Seq[*block.Header] {
+	return func(yield func(*block.Header) bool) {
+		for _, producer := range s.Producers() {
+			for _, r := range s.Ranges(producer) {
+				for seq := r.First; seq <= r.Last; seq++ {
+					for _, h := range s.Versions(producer, seq) {
+						if !yield(h) {
+							return
+						}
+					}
+				}
+			}
+		}
+	}
 }
 
 // EventKind says what an application got.

@@ -85,7 +85,7 @@ func (r *Recorder) publish(slot int) *Publish {
 	return nil
 }
 
-// Saved notes that the node says it has saved a block, its own included.
+// Saved notes that the node has saved a block, its own included.
 func (r *Recorder) Saved(at time.Duration, h *block.Header) {
 	r.Saves = append(r.Saves, Save{at, BlockOf(h), h.Prev, h.Ref()})
 }

@@ -19,8 +19,10 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/classic"
 	"github.com/larkcast/larkcast/internal/lab/clock"
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
+	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/shaper"
 	"github.com/larkcast/larkcast/internal/seam"
+	"github.com/larkcast/larkcast/internal/store"
 )
 
 // usageEvery bounds how much of a node's traffic goes uncounted when it is killed.
@@ -108,11 +110,11 @@ func newChild(s *setup, reports io.Writer) *child {
 }
 
 func (c *child) seam(s *setup) seam.Lab {
-	hooks := core.Hooks{Intercept: c.filter.Intercept, Saved: c.reportSaved, Handed: c.noteHanded}
+	hooks := core.Hooks{Intercept: c.filter.Intercept, Handed: c.noteHanded}
 	if s.Classic {
 		hooks.Strategy = classic.New
 	}
-	return seam.Lab{Socket: c.shaper.Wrap, FS: c.disk.wrap, Hooks: hooks}
+	return seam.Lab{Socket: c.shaper.Wrap, FS: c.watchDisk, Opened: c.reportOpened, Hooks: hooks}
 }
 
 func (c *child) apply(s settings) {
@@ -124,11 +126,20 @@ func (c *child) apply(s settings) {
 	c.disk.slowTo(s.State.Fsync)
 }
 
-// reportSaved returns only when the report is in the pipe, so that a save which the node goes on to
-// announce is in the record even if the node is killed next. The save's time is that of the latest sync,
-// which is the block's or a later one: on a busy host this call can lag it by a second.
-func (c *child) reportSaved(h *block.Header) {
-	c.send(report{Saved: &saved{c.clock.Now() - c.disk.sinceSync(), *h}})
+// Between them, reportSaved and reportOpened make the record of saves complete, whenever the node is
+// killed. Each returns only when its report is in the pipe, and the store shows no block before that.
+
+func (c *child) watchDisk(disk store.FS) store.FS { return watchedFS{disk, &c.disk, c.reportSaved} }
+
+func (c *child) reportSaved(h *block.Header) { c.send(report{Saved: &saved{c.clock.Now(), *h}}) }
+
+// reportOpened covers the blocks whose sync an earlier life began and did not live to see.
+func (c *child) reportOpened(s *store.Store) {
+	found := record.Inventory{At: c.clock.Now()}
+	for h := range record.Listed(s) {
+		found.Blocks = append(found.Blocks, record.BlockOf(h))
+	}
+	c.send(report{Opened: &found})
 }
 
 func (c *child) noteHanded(ref block.Ref, depth int) {

@@ -50,8 +50,9 @@ type settings struct {
 
 // report has one of its fields set.
 type report struct {
-	Saved *saved
-	Usage *usage
+	Opened *record.Inventory // its time is on the common clock
+	Saved  *saved
+	Usage  *usage
 }
 
 type saved struct {

@@ -75,7 +75,7 @@ func (m *member) start(ctx context.Context) error {
 	first := m.setup()
 	p.tasks.Go(func() { p.instruct(control, first) })
 	p.tasks.Go(func() {
-		m.readReports(p, reports)
+		m.readReports(reports)
 		m.exited(ctx, p, fmt.Errorf("the process ended by itself (%v): %s", cmd.Wait(), &lastWords.text)) //nolint:errorlint // may be nil
 	})
 	p.tasks.Go(func() { m.attend(p) })
@@ -119,7 +119,7 @@ func (p *process) tell(s settings) {
 	p.changes <- s
 }
 
-func (m *member) readReports(p *process, reports io.Reader) {
+func (m *member) readReports(reports io.Reader) {
 	for decoder := gob.NewDecoder(reports); ; {
 		var r report
 		if decoder.Decode(&r) != nil {
@@ -128,6 +128,8 @@ func (m *member) readReports(p *process, reports io.Reader) {
 		m.mu.Lock()
 		switch {
 		case m.lab.idle:
+		case r.Opened != nil:
+			m.recorder.Holds(m.lab.planTime(r.Opened.At), r.Opened.Blocks)
 		case r.Saved != nil:
 			m.recorder.Saved(m.lab.planTime(r.Saved.At), &r.Saved.Header)
 		case r.Usage != nil:

@@ -67,8 +67,8 @@ func (m *member) takeInventory(p *process, at time.Duration, heads []larkcast.He
 	}
 }
 
-// claimed lists every block that the node ever saved or delivered, and without a hash every other
-// that its heads cover: it may have died between a sync and the news of it.
+// claimed lists every block that the node ever held or delivered, and without a hash every other
+// that its heads cover: the news of a save may still be in the pipe.
 func (m *member) claimed(heads []larkcast.Head) (blocks []record.Block) {
 	listed := map[record.Block]bool{}
 	claim := func(b record.Block) {
@@ -81,6 +81,11 @@ func (m *member) claimed(heads []larkcast.Head) (blocks []record.Block) {
 	defer m.mu.Unlock()
 	for _, save := range m.recorder.Saves {
 		claim(save.Block)
+	}
+	for _, inventory := range m.recorder.Inventories {
+		for _, b := range inventory.Blocks {
+			claim(b)
+		}
 	}
 	for _, e := range m.recorder.Stream {
 		if e.Kind == record.Delivery {

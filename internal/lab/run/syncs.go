@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/store"
 )
@@ -13,7 +14,6 @@ type syncTimer struct {
 	mu    sync.Mutex
 	least time.Duration
 	took  record.Histogram
-	ended time.Time // the latest sync
 }
 
 // slowTo makes every sync take at least d.
@@ -39,38 +39,56 @@ func (t *syncTimer) run(flush func() error) error {
 	t.mu.Lock()
 	t.took.Add(took)
 	rest := t.least - took
-	t.ended = began.Add(max(took, t.least))
 	t.mu.Unlock()
 	time.Sleep(rest)
 	return err
 }
 
-func (t *syncTimer) sinceSync() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return time.Since(t.ended)
-}
-
-func (t *syncTimer) wrap(disk store.FS) store.FS { return timedFS{disk, t} }
-
-type timedFS struct {
+// watchedFS times a store's syncs, and tells of each block that one has made durable before the store
+// itself hears of it. So a save is what the disk did, and not what the node claims.
+type watchedFS struct {
 	store.FS
 	timer *syncTimer
+	saved func(*block.Header)
 }
 
-func (d timedFS) Sync() error { return d.timer.run(d.FS.Sync) }
+func (d watchedFS) Sync() error { return d.timer.run(d.FS.Sync) }
 
-func (d timedFS) Append(name string) (store.File, error) {
+func (d watchedFS) Append(name string) (store.File, error) {
 	f, err := d.FS.Append(name)
 	if err != nil {
 		return nil, err
 	}
-	return timedFile{f, d.timer}, nil
+	return &watchedFile{File: f, disk: d}, nil
 }
 
-type timedFile struct {
+type watchedFile struct {
 	store.File
-	timer *syncTimer
+	disk     watchedFS
+	unsynced []*block.Header
 }
 
-func (f timedFile) Sync() error { return f.timer.run(f.File.Sync) }
+func (f *watchedFile) Write(p []byte) (int, error) {
+	if h := store.RecordHeader(p); h != nil {
+		f.unsynced = append(f.unsynced, h)
+	}
+	return f.File.Write(p)
+}
+
+// Truncate is how the store takes back all that it wrote since the last sync.
+func (f *watchedFile) Truncate(size int64) error {
+	f.unsynced = nil
+	return f.File.Truncate(size)
+}
+
+func (f *watchedFile) Sync() error {
+	written := f.unsynced
+	f.unsynced = nil
+	if err := f.disk.timer.run(f.File.Sync); err != nil {
+		return err
+	}
+	for _, h := range written {
+		f.disk.saved(h)
+	}
+	return nil
+}

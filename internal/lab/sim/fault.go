@@ -178,15 +178,9 @@ func (h *host) takeInventory() {
 
 // readAll reads every block in a store, and returns those that are whole.
 func (h *host) readAll(s *store.Store) (blocks []record.Block) {
-	for _, producer := range s.Producers() {
-		for _, r := range s.Ranges(producer) {
-			for seq := r.First; seq <= r.Last; seq++ {
-				for _, header := range s.Versions(producer, seq) {
-					if body, err := s.Read(header); err == nil {
-						blocks = append(blocks, record.Block{Producer: producer, Seq: seq, Hash: h.world.suite.Sum(body)})
-					}
-				}
-			}
+	for header := range record.Listed(s) {
+		if body, err := s.Read(header); err == nil {
+			blocks = append(blocks, record.Block{Producer: header.Producer, Seq: header.Seq, Hash: h.world.suite.Sum(body)})
 		}
 	}
 	return blocks

@@ -91,6 +91,22 @@ func TestSavedMeansSaved(t *testing.T) {
 		{"a block leaves before its producer has saved it", func(w *world) {
 			w.nodes[producer].Saves[0].At, w.nodes[producer].Stream[0].At = 150*ms, 150*ms
 		}, breaks(check.SentUnsaved)},
+		{"a real process shows a block, and is killed before it has saved it", func(w *world) {
+			w.apart()
+			w.suffer(fault(scenario.Kill, 9*sec+520*ms, 0, 5))
+			w.nodes[5].Saves = w.nodes[5].Saves[:3]
+		}, breaks(check.ShownUnsaved)},
+		{"or its machine lost the record of that time", func(w *world) {
+			w.apart()
+			w.suffer(fault(scenario.PowerLoss, 9*sec+520*ms, 0, 5))
+			w.nodes[5].Saves, w.record.Hosts[5].Unseen = w.nodes[5].Saves[:3], []record.Span{{From: 9 * sec, To: plan.Forever}}
+		}, nil},
+		{"a real producer sends a block, and is killed before it has saved it", func(w *world) {
+			w.apart()
+			w.suffer(fault(scenario.Kill, 9*sec+50*ms, 0, producer))
+			w.lose(4, producer)
+			w.nodes[producer].Publishes[3].Confirmed, w.nodes[producer].Publishes[3].Answer = false, record.Block{}
+		}, breaks(check.SentUnsaved)},
 		{"a node saves a block that nobody published", func(w *world) {
 			w.nodes[5].Saved(sec, &block.Header{Producer: w.headers[1].Producer, Seq: 9})
 		}, breaks(check.SavedFalse)},
@@ -206,6 +222,12 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.suffer(fault(scenario.Kill, 8*sec, 4*sec, 5))
 			w.delay(4, 5, 33*sec)
 		}, breaks(check.ReadyEarly)},
+		{"unless it found the block on its disk when it started", func(w *world) {
+			w.suffer(fault(scenario.Kill, 9*sec+400*ms, 3*sec, 5))
+			w.lose(4, 5)
+			w.holds(5, 13*sec, 1, 2, 3, 4)
+			w.nodes[5].Delivered(33*sec, record.BlockOf(w.headers[4]), w.headers[4].Hash)
+		}, nil},
 		{"a node is never ready", func(w *world) { w.nodes[5].Readiness = nil }, breaks(check.NeverReady)},
 		{"a process exits by itself", func(w *world) { w.nodes[5].Failed(20*sec, "exit status 2") }, breaks(check.NodeFailed)},
 	})

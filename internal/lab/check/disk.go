@@ -87,9 +87,3 @@ func (c *checker) compareDisk(n *node, inventory record.Inventory) {
 		}
 	}
 }
-
-// unreported reports whether a real process was killed so soon after a time that the news of a save
-// may have died with it.
-func (c *checker) unreported(n *node, at time.Duration) bool {
-	return c.record.Tolerance > 0 && !n.online.covers(at-c.record.Tolerance, at+c.record.Tolerance)
-}

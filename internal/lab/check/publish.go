@@ -49,9 +49,7 @@ func (c *checker) checkSyncedFirst(v *version) {
 	own := v.savedAt(v.producer)
 	for _, n := range c.nodes {
 		at := v.savedAt(n)
-		// A producer that was stopped meanwhile may have synced without having said so.
-		if at+c.record.Tolerance < own && at < plan.Forever &&
-			(c.record.Tolerance == 0 || v.producer.online.covers(v.publish.At, at+c.record.Tolerance)) {
+		if at+c.record.Tolerance < own && at < plan.Forever && !v.producer.unseen.meets(v.publish.At, at) {
 			c.violate(SentUnsaved, "%v had %v at %s, before its producer had saved it", n, v, stamp(at))
 			return
 		}

@@ -75,7 +75,7 @@ func (a *application) checkBytes(e record.Event) {
 		a.violate(Corrupt, "%v delivered a block %d at %s that was never published", a.n, e.Seq, stamp(e.At))
 	case e.Got != v.Hash:
 		a.violate(Corrupt, "%v delivered %v with other bytes at %s", a.n, v, stamp(e.At))
-	case v.savedAt(a.n) > e.At+a.record.Tolerance && !a.unreported(a.n, e.At):
+	case v.savedAt(a.n) > e.At+a.record.Tolerance && !a.n.unseen.contains(e.At):
 		a.violate(ShownUnsaved, "%v delivered %v at %s, before it had saved it", a.n, v, stamp(e.At))
 	}
 }

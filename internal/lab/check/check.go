@@ -49,6 +49,7 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 		c.result.Scenario = r.Scenario.Name
 	}
 	c.tracePresence()
+	c.traceHosts()
 	c.traceUnseen()
 	c.catalogueBlocks()
 	for _, n := range c.nodes {

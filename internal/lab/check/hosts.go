@@ -70,15 +70,24 @@ func (c *checker) describeHosts() {
 	}
 }
 
-// traceUnseen notes when each node's record was lost with its machine. Of a producer's slots in such
-// a time, those whose bytes reached another node were evidently offered.
-func (c *checker) traceUnseen() {
-	unseen, arrived := c.record.UnseenByMachine(), map[ident.Hash]bool(nil)
+// traceHosts gives each node its machine's clock, and the times at which its record was lost.
+func (c *checker) traceHosts() {
+	hosts := map[int]record.Host{}
+	for _, h := range c.record.Hosts {
+		hosts[h.Index] = h
+	}
 	for _, n := range c.nodes {
-		for _, s := range unseen[record.MachineOf(n.Index, max(1, c.record.Machines))] {
+		h := hosts[record.MachineOf(n.Index, max(1, c.record.Machines))]
+		n.ahead = h.ClockOffset
+		for _, s := range h.Unseen {
 			n.unseen = append(n.unseen, span{s.From, s.To})
 		}
 	}
+}
+
+// traceUnseen counts a slot as offered if its producer's record is lost and its bytes reached another node.
+func (c *checker) traceUnseen() {
+	var arrived map[ident.Hash]bool
 	for i, slot := range c.plan.Slots {
 		n := c.nodes[slot.Producer]
 		if !n.unseen.meets(slot.At, slot.At+c.record.Tolerance) ||

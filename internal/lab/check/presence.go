@@ -26,6 +26,7 @@ type node struct {
 	app     spans // its application is not crashed
 	unseen  spans // its record is lost: it counts as dead, but may have run
 
+	ahead   time.Duration // how far its machine's clock is ahead of the record's
 	cheats  bool          // it was dishonest at some time
 	firstUp time.Duration // or plan.Forever
 	hit     time.Duration // when a fault first hit it, or plan.Forever

@@ -72,6 +72,15 @@ func TestWithBetaOneTheBoundCountsPayload(t *testing.T) {
 	}
 }
 
+// deliverAfterRestart has node 5 start again at 12 s, and get some votes only then.
+func (w *world) deliverAfterRestart(ids ...int) {
+	w.suffer(fault(scenario.Kill, 11*sec, sec, 5))
+	for _, id := range ids {
+		w.loseVotes(5, id, id+1)
+		w.nodes[5].GotVote(14*sec, &w.plan.Nodes[voter].Key, w.schedule.Payload(id))
+	}
+}
+
 // A world has 3,000 votes, each due at 7 nodes.
 func TestVotes(t *testing.T) {
 	key := func(w *world, node int) *plan.Node { return &w.plan.Nodes[node] }
@@ -88,6 +97,34 @@ func TestVotes(t *testing.T) {
 			w.loseVotes(5, 7, 8)
 			w.nodes[5].GotVote(14*sec, &key(w, voter).Key, w.schedule.Payload(7))
 		}, breaks(check.VoteStale)},
+		{"from just before it", func(w *world) { w.deliverAfterRestart(2999) }, breaks(check.VoteStale)},
+		{"scheduled before it, by a lab that cast it late", func(w *world) {
+			w.deliverAfterRestart(7)
+			w.nodes[voter].Cast(12*sec, w.schedule.Vote(7), true)
+		}, nil},
+		{"but not so late", func(w *world) {
+			w.deliverAfterRestart(7)
+			w.nodes[voter].Cast(12*sec-ms, w.schedule.Vote(7), true)
+		}, breaks(check.VoteStale)},
+		{"many that were cast late do not hide one that was not", func(w *world) {
+			ids := make([]int, 100)
+			for i := range ids {
+				ids[i] = i
+			}
+			w.deliverAfterRestart(ids...)
+			for _, id := range ids[:99] {
+				w.nodes[voter].Cast(13*sec, w.schedule.Vote(id), true)
+			}
+		}, breaks(check.VoteStale)},
+		{"from before it, on a real machine", func(w *world) {
+			w.apart()
+			w.deliverAfterRestart(2975) // of 11.9 s
+		}, breaks(check.VoteStale)},
+		{"whose clock is so far ahead that it signed a later time", func(w *world) {
+			w.apart()
+			w.deliverAfterRestart(2975)
+			w.record.Hosts[voter].ClockOffset = 100 * ms
+		}, nil},
 		{"one pair in a thousand is lost", func(w *world) { w.loseVotes(5, 0, 21) }, nil},
 		{"or more", func(w *world) { w.loseVotes(5, 0, 22) }, breaks(check.VotesLost)},
 		{"one node loses over 1%", func(w *world) { w.loseVotes(5, 0, 31) }, breaks(check.VotesLost, check.UnluckyNode)},

@@ -97,17 +97,22 @@ func (b *ballot) checkDeliveries(n *node) {
 	if n.Votes.Forged > 0 {
 		b.violate(VoteForged, "%v delivered %d votes that no voter had cast", n, n.Votes.Forged)
 	}
-	for _, id := range n.Votes.Stale {
-		if id < 0 || id >= b.schedule.Len() {
-			continue
-		}
-		// A paused voter signs late, and a wrong clock moves the times that a node compares.
-		v := b.schedule.Vote(id)
-		if b.nodes[v.Voter].hears.covers(v.At, v.At+voteLag) && !n.wrongClock() {
-			b.violate(VoteStale, "%v delivered a vote of %s after it had started again", n, stamp(v.At))
-			return
+	for _, life := range n.Votes.Early {
+		if i := slices.IndexFunc(life.IDs, func(id int) bool { return b.signedBefore(id, n, life.Started) }); i >= 0 {
+			b.violate(VoteStale, "%v started at %s, and delivered a vote of %s", n, stamp(life.Started), stamp(b.schedule.Vote(life.IDs[i]).At))
 		}
 	}
+}
+
+// signedBefore reports whether the time that a vote carries is before a time by n's own clock.
+func (b *ballot) signedBefore(id int, n *node, at time.Duration) bool {
+	if id < 0 || id >= b.schedule.Len() || n.wrongClock() {
+		return false
+	}
+	v := b.schedule.Vote(id)
+	voter := b.nodes[v.Voter]
+	signed := voter.Votes.SignedBy(v)
+	return voter.hears.covers(v.At, signed) && signed+voter.ahead+b.record.Tolerance < at+n.ahead
 }
 
 func (n *node) wrongClock() bool {

@@ -68,7 +68,7 @@ func newWorld(t *testing.T) *world {
 		w.send(4, slot+1, wire.Live, 4)
 	}
 	for v := range w.schedule.Of(voter) {
-		w.nodes[voter].Cast(v, true)
+		w.nodes[voter].Cast(v.At, v, true)
 		for i := range w.nodes {
 			w.nodes[i].GotVote(v.At+50*ms, &p.Nodes[voter].Key, w.schedule.Payload(v.ID))
 		}

@@ -77,12 +77,3 @@ func Missing(parts []*Record, nodes int) []*Record {
 	}
 	return slices.DeleteFunc(missing, func(part *Record) bool { return part == nil })
 }
-
-// UnseenByMachine returns each machine's Unseen, by its index.
-func (r *Record) UnseenByMachine() map[int][]Span {
-	unseen := map[int][]Span{}
-	for _, h := range r.Hosts {
-		unseen[h.Index] = h.Unseen
-	}
-	return unseen
-}

@@ -7,11 +7,8 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/plan"
 )
 
-const (
-	// castLag is how long after its scheduled time a driver may have cast, and so signed, a vote.
-	castLag  = time.Second
-	maxStale = 16
-)
+// castLag is how far from its time a vote that cannot be told from others is looked for.
+const castLag = time.Second
 
 // Votes is what one node cast and got.
 type Votes struct {
@@ -20,14 +17,34 @@ type Votes struct {
 	Got      Bits `json:",omitempty"` // by plan.Vote.ID
 	Repeated int  `json:",omitzero"`
 	Forged   int  `json:",omitzero"` // deliveries that match no vote of the plan
-	// Stale is the first few votes that were delivered although the node started after their time.
-	Stale []int `json:",omitempty"`
+	// Lag is how many milliseconds after its scheduled time each cast was answered, and so had been
+	// signed, rounded up. It goes by plan.Vote.Nth.
+	Lag []uint32 `json:",omitempty"`
+	// Early is the votes that a life of the node delivered although they were scheduled before it began.
+	Early []Early `json:",omitempty"`
 	// Latency counts from the scheduled time of each measured vote of another node.
 	Latency Histogram `json:",omitempty"`
 }
 
+// Early is the IDs of votes from before one start.
+type Early struct {
+	Started time.Duration
+	IDs     []int
+}
+
+// SignedBy returns the latest time at which one of the node's own votes can have been signed, or
+// plan.Forever if its cast was never answered.
+func (v *Votes) SignedBy(vote plan.Vote) time.Duration {
+	if vote.Nth >= len(v.Lag) || !v.Accepted.Has(vote.Nth) && !v.Refused.Has(vote.Nth) {
+		return plan.Forever
+	}
+	return vote.At + time.Duration(v.Lag[vote.Nth])*time.Millisecond
+}
+
 // Cast notes the node's answer to one of its own votes. Not being ready is a refusal too.
-func (r *Recorder) Cast(v plan.Vote, accepted bool) {
+func (r *Recorder) Cast(at time.Duration, v plan.Vote, accepted bool) {
+	r.Votes.Lag = append(r.Votes.Lag, make([]uint32, max(0, v.Nth+1-len(r.Votes.Lag)))...)
+	r.Votes.Lag[v.Nth] = uint32(max(0, at-v.At+time.Millisecond-1) / time.Millisecond)
 	if accepted {
 		r.Votes.Accepted.Set(v.Nth)
 	} else {
@@ -58,8 +75,12 @@ func (r *Recorder) GotVote(at time.Duration, voter *ident.Key, data []byte) {
 	if vote.At >= 0 && vote.Voter != r.Index {
 		v.Latency.Add(at - vote.At)
 	}
-	if vote.At+castLag < r.started && len(v.Stale) < maxStale && !s.Ambiguous() {
-		v.Stale = append(v.Stale, id)
+	if vote.At < r.started && !s.Ambiguous() {
+		if len(v.Early) == 0 || v.Early[len(v.Early)-1].Started != r.started {
+			v.Early = append(v.Early, Early{Started: r.started})
+		}
+		life := &v.Early[len(v.Early)-1]
+		life.IDs = append(life.IDs, id)
 	}
 }
 

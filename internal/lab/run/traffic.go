@@ -107,9 +107,9 @@ func (m *member) cast(votes []plan.Vote) {
 	if err != nil && !refusal(err) {
 		return
 	}
-	m.note(func(r *record.Recorder, _ time.Duration) {
+	m.note(func(r *record.Recorder, now time.Duration) {
 		for i, v := range votes {
-			r.Cast(v, i < accepted)
+			r.Cast(now, v, i < accepted)
 		}
 	})
 }

@@ -108,7 +108,7 @@ func (h *host) awaitVote(nth int) {
 		if p := h.process; h.running() {
 			p.do(func() {
 				p.busy += signCost
-				h.recorder.Cast(vote, p.core.Cast(h.world.schedule.Payload(vote.ID)) == nil)
+				h.recorder.Cast(h.clock(), vote, p.core.Cast(h.world.schedule.Payload(vote.ID)) == nil)
 			})
 		}
 		h.awaitVote(nth + 1)

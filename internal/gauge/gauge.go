@@ -34,8 +34,6 @@ type Gauge struct {
 	uplink uplink.Sender
 	busy   func() bool
 
-	replies uplink.Replies
-
 	up, down estimate
 	trains
 	marks
@@ -74,7 +72,7 @@ func (g *Gauge) Handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case *wire.TrainRate:
 		g.sample(&g.up, from, float64(m.Kbit)*wire.Kbit, from.DownKbit)
 	case *wire.Mark:
-		g.replies.Send(g.env, g.uplink, from, &wire.MarkSeen{ID: m.ID, Clock: uint32(arrived.Microseconds())})
+		g.uplink.Reply(from, &wire.MarkSeen{ID: m.ID, Clock: uint32(arrived.Microseconds())})
 	case *wire.MarkSeen:
 		g.onMarkSeen(from, m)
 	}

@@ -33,7 +33,7 @@ type Peer struct {
 	Heard env.Time
 	// RTT is the round trip without queueing, as near as it is known.
 	RTT time.Duration
-	// Replies belongs to uplink.Replies.
+	// Replies belongs to the uplink's scheduler.
 	Replies env.Bucket
 
 	asked   env.Time // when the oldest request that it left unanswered was found overdue

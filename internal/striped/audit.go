@@ -67,7 +67,7 @@ func (f *flight) onAudit(from *peer.Peer, m *wire.Audit) {
 	}
 	seen := &wire.Seen{Block: f.ref, First: m.Stripes[0]}
 	seen.Any = slices.ContainsFunc(m.Stripes, func(i uint16) bool { return int(i) < len(f.seen) && f.seen[i] != unseen })
-	f.replies.Send(f.Env, f.Uplink, from, seen)
+	f.Uplink.Reply(from, seen)
 }
 
 // onSeen clears a delegate on the word of one witness, and doubts it only on that of all.

@@ -181,7 +181,7 @@ func (s *strategy) admit(from *peer.Peer, h *block.Header, ref block.Ref) *fligh
 		f.watch.Reset(tick)
 		return f
 	case spread.Held:
-		s.replies.Send(s.Env, s.Uplink, from, &wire.Enough{Block: ref, Advice: s.advice.wire()})
+		s.Uplink.Reply(from, &wire.Enough{Block: ref, Advice: s.advice.wire()})
 	case spread.Forged:
 		from.Forged(s.Env.Now())
 		from.ForgedHeader = true

@@ -120,11 +120,13 @@ func TestAForgerCostsOneSignatureCheck(t *testing.T) {
 func TestFloodsOfSmallQuestionsTakeLittleOfTheUplink(t *testing.T) {
 	const seconds = 2
 	b, held := newSample(0, 1000, 3), newSample(1, 1000, 3)
-	for name, question := range map[string]wire.Message{
-		"marks":                     &wire.Mark{},
-		"audits":                    &wire.Audit{Block: b.Ref(), Stripes: []uint16{0}},
-		"repeated handoffs":         b.manifest(0, 64),
-		"manifests of a held block": held.manifest(0, wire.Leaf),
+	audit := &wire.Audit{Block: b.Ref(), Stripes: []uint16{0}}
+	for name, questions := range map[string][]wire.Message{
+		"marks":                     {&wire.Mark{}},
+		"audits":                    {audit},
+		"repeated handoffs":         {b.manifest(0, 64)},
+		"manifests of a held block": {held.manifest(0, wire.Leaf)},
+		"marks and audits":          {&wire.Mark{}, audit},
 	} {
 		for askers, most := range map[int]float64{1: 0.03, 100: 0.08} {
 			r := newRig(100, 0)
@@ -138,7 +140,7 @@ func TestFloodsOfSmallQuestionsTakeLittleOfTheUplink(t *testing.T) {
 			}
 			for range 400 * seconds {
 				for i := range 100 {
-					r.hear(r.peers[i%askers], question)
+					r.hear(r.peers[i%askers], questions...)
 				}
 				r.run(time.Second / 400)
 			}

@@ -106,7 +106,7 @@ func (f *flight) sendLeaf(d *duty, m *member) {
 		f.push(run)
 		return
 	}
-	if up, _ := f.Uplink.Rates(); !f.repairs.Take(f.Env.Now(), float64(f.stripeBytes()), up/2, up) {
+	if !f.Uplink.AllowRepair(f.stripeBytes()) {
 		// The request is not repeated, so the stripe waits for as long as the block is in flight.
 		f.Env.Count("repairs_deferred")
 		f.Env.After(secondLook, func() {

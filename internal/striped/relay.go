@@ -137,7 +137,7 @@ func (f *flight) flush(d *duty) {
 		taken := &wire.Taken{Block: f.ref, Stripe: uint16(d.index), Shreds: uint16(d.sent)}
 		if d.repeats(o) {
 			f.Env.Count("handoffs_repeated")
-			f.replies.Send(f.Env, f.Uplink, o.from, taken)
+			f.Uplink.Reply(o.from, taken)
 			continue
 		}
 		f.Uplink.Send(o.from, wire.Control, taken)

@@ -15,7 +15,6 @@ import (
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/route"
 	"github.com/larkcast/larkcast/internal/spread"
-	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
@@ -33,8 +32,6 @@ type strategy struct {
 	advised map[*peer.Peer]wire.Advice // what its neighbours ask of it
 	// lateness is how much later than expected acknowledgements have come of late.
 	lateness time.Duration
-	repairs  env.Bucket
-	replies  uplink.Replies
 	// pulledUntil is when all that was pulled, of any block, can have passed the downlink.
 	pulledUntil env.Time
 }

@@ -34,6 +34,11 @@ type Sender interface {
 	Queue(Run) bool
 	// SendRaw queues a datagram that needs no session as Control. It keeps d.Bytes.
 	SendRaw(d wire.Datagram) bool
+	// Reply sends, or drops and counts, a small answer that any peer can draw at will. It goes as Control,
+	// ahead of all data, so without a ration a peer with a fast link could fill a slow uplink.
+	Reply(to *peer.Peer, m wire.Message)
+	// AllowRepair reports whether bytes more of Repair are within its rate limit, and if so counts them.
+	AllowRepair(bytes int) bool
 	// Backlog returns the bytes that wait in a class.
 	Backlog(wire.Class) int
 	// Rates returns what the link is believed to carry, in bytes a second on the wire.

@@ -82,6 +82,8 @@ type Scheduler struct {
 	due       env.Time // when Pump asked to be called again
 	buf       []byte
 	sent      [wire.Classes]uint64
+
+	replies, repair env.Bucket
 }
 
 // New returns an idle scheduler.

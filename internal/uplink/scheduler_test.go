@@ -99,6 +99,18 @@ func TestAFullQueueRefusesAndCounts(t *testing.T) {
 	}
 }
 
+func TestRepairIsAllowedHalfOfTheLinkAfterABurst(t *testing.T) {
+	l, allowed := newLink(), 0
+	for now := env.Time(0); now <= 10*time.Second; now += 10 * time.Millisecond {
+		for l.Env.SetClock(now, time.Time{}); l.AllowRepair(1000); {
+			allowed++
+		}
+	}
+	if allowed < 5990 || allowed > 6000 {
+		t.Errorf("%d datagrams were allowed in 10 s, want 1,000 and then 500 a second", allowed)
+	}
+}
+
 func TestAHostThatRunsLateStillFillsTheLinkWithABoundedQueue(t *testing.T) {
 	for late, want := range map[time.Duration]int{8 * time.Millisecond: 980, 100 * time.Millisecond: 100} {
 		l := newLink()

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-
 	// A request is refused if its last chunk would leave later than this.
 	repairWait  = 150 * time.Millisecond
 	catchUpWait = 400 * time.Millisecond
@@ -24,8 +23,6 @@ const (
 	anyLink = 24 << 10
 	// stale is how long queued chunks remain of use: by then they have been asked for elsewhere.
 	stale = 2 * time.Second
-	// repairShare is the part of the uplink that repair may take, averaged over a second or more.
-	repairShare = 0.5
 
 	// A peer may ask for this many bytes a second, a request counting at least leastCharge, and a
 	// read from disk a quarter of its size.
@@ -48,7 +45,6 @@ type Server struct {
 	readingBytes int
 	clients      map[*peer.Peer]*client
 	rations      []ration // oldest first
-	repair       env.Bucket
 	guests       [wire.Classes]guests
 }
 
@@ -140,12 +136,10 @@ func (s *Server) hasRoom(p *peer.Peer, class wire.Class, bytes int, scarce bool)
 
 // withinRepairLimit counts bytes against the limit. Those of a scarce block may fill the uplink.
 func (s *Server) withinRepairLimit(bytes int, scarce bool) bool {
-	up, _ := s.Uplink.Rates()
-	cost := float64(bytes)
 	if scarce {
-		cost *= repairShare
+		bytes = int(float64(bytes) * uplink.RepairShare)
 	}
-	return s.repair.Take(s.Env.Now(), cost, up*repairShare, max(up*repairShare, anyLink))
+	return s.Uplink.AllowRepair(bytes)
 }
 
 func (s *Server) busy(to *peer.Peer, m *wire.Pull, cause env.Counter) {

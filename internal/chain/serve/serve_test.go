@@ -46,6 +46,7 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) Rates() (up, down float64)    { return 2.5e6, 2.5e6 }
+func (r *rig) AllowRepair(int) bool         { return true }
 func (r *rig) Backlog(class wire.Class) int { return r.backlog[class] }
 
 func (r *rig) Queue(run uplink.Run) bool {

@@ -1,0 +1,34 @@
+package uplink
+
+import (
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+const (
+	// One peer gets peerReplies a second after peerBurst. Honest marks come at a tenth of that.
+	peerReplies, peerBurst = 250, 500
+	// All peers together get replyShare of the uplink after replyBurst bytes.
+	replyShare, replyBurst = 0.05, 64 << 10
+
+	// RepairShare is the part of the uplink that repair may take, after a burst of one second of all of it.
+	RepairShare = 0.5
+	// leastRepairBurst lets a stripe through however slow the uplink.
+	leastRepairBurst = turn * wire.MaxDatagram
+)
+
+// Reply implements Sender.
+func (s *Scheduler) Reply(to *peer.Peer, m wire.Message) {
+	up, _ := s.Rates()
+	if now := s.Env.Now(); !to.Replies.Take(now, 1, peerReplies, peerBurst) || !s.replies.Take(now, float64(WireSize(m)), up*replyShare, replyBurst) {
+		s.Env.Count("drop_reply_rate")
+		return
+	}
+	s.Send(to, wire.Control, m)
+}
+
+// AllowRepair implements Sender.
+func (s *Scheduler) AllowRepair(bytes int) bool {
+	up, _ := s.Rates()
+	return s.repair.Take(s.Env.Now(), float64(bytes), up*RepairShare, max(up, leastRepairBurst))
+}

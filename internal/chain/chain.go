@@ -44,6 +44,8 @@ type Config struct {
 	Bootstrap func() (keys []ident.Key, all bool)
 	// Newborn says that the key was made on this disk, so that an empty store is no sign of a loss.
 	Newborn bool
+	// Probe has a peer pinged, so that it becomes suspect if it is out of reach.
+	Probe func(*peer.Peer)
 	// Alone says that no bootstrap address but the node's own is configured.
 	Alone bool
 	// NewAddress says that the port was picked at this start, so that no peer of an earlier run will call.
@@ -74,6 +76,7 @@ type Chain struct {
 	rumours   rumours
 	budgets   budgets
 	readiness readiness
+	roll      roll
 	publisher publisher
 
 	census
@@ -196,6 +199,7 @@ func (c *Chain) Forget(p *peer.Peer) {
 
 func (c *Chain) tick() {
 	c.watchReadiness()
+	c.callRoll()
 	c.ticked = c.Env.Now()
 	c.noteCrowd(len(c.contacts()))
 	c.server.Expire()

@@ -111,13 +111,15 @@ func (c *Chain) watchReadiness() {
 func (c *Chain) noteArrival(w *want) {
 	now := c.Env.Now()
 	if !w.late() {
-		w.log.timelyAt = now
+		if w.log.timelyAt = now; w.Header.Seq <= w.log.through {
+			w.log.wholeAt = w.Born
+		}
 		return
 	}
 	if w.Header.Seq < w.log.floor {
 		return
 	}
-	if w.log.lateAt = now; c.readiness.why != "" {
+	if w.log.lateAt = now; c.readiness.why != "" || !c.missed(w) {
 		return
 	}
 	lagging, timely, more := 0, 0, false

@@ -151,7 +151,7 @@ func (n *node) start() {
 	n.uplink = uplink.New(uplink.Config{Env: e, Gauge: n, Seal: n.seal, Emit: n.emit})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
-		Joined: func() bool { return true }, Bootstrap: n.bootstrap, Newborn: !n.wiped, Alone: n.alone,
+		Joined: func() bool { return true }, Bootstrap: n.bootstrap, Probe: func(*peer.Peer) {}, Newborn: !n.wiped, Alone: n.alone,
 	})
 	n.SetStrategy(noPush{})
 	for _, other := range w.nodes {
@@ -245,6 +245,8 @@ func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 		if p := n.peers[i]; p != nil {
 			if other.env != nil && !other.paused && !n.world.parted(n.index, i) {
 				p.Heard = n.env.Now()
+			} else if n.env.Now()-p.Heard > 5*time.Second {
+				p.Missed(n.env.Now())
 			}
 			peers = append(peers, p)
 		}

@@ -86,7 +86,7 @@ func New(c Config) *Node {
 	})
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
-		Uplink: n.Uplink, Joined: n.Overlay.Joined, Bootstrap: n.Overlay.Bootstrap,
+		Uplink: n.Uplink, Joined: n.Overlay.Joined, Bootstrap: n.Overlay.Bootstrap, Probe: n.Overlay.Probe,
 		Newborn: c.Newborn, Alone: c.Alone, NewAddress: c.NewAddress, DownMbit: c.DownMbit, Saved: n.hooks.Saved,
 	})
 	n.strategy = n.hooks.Strategy(spread.Parts{

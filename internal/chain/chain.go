@@ -67,7 +67,6 @@ type Chain struct {
 
 	logs      []*log // in order of producer
 	sums      [maxGroups]uint32
-	conflicts uint64 // serial of the last conflict taken from the store
 	wants     map[block.Ref]*want
 	scheduler *env.Timer
 	turn      int // the log that is first in line for a transfer
@@ -148,8 +147,8 @@ func (c *Chain) SetNetwork(n *network.Network) {
 			l.sum, l.unlisted = 0, true
 		}
 	}
-	c.logs, c.conflicts = logs, 0
-	c.takeConflicts()
+	c.logs = logs
+	c.loadForks()
 	for _, l := range logs {
 		c.refresh(l)
 	}

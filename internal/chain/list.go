@@ -151,11 +151,8 @@ func (c *Chain) list(m *wire.List, limit int) (entries []wire.Entry, more bool) 
 		return nil, false
 	}
 	spans := slices.Clip(m.Spans)
-	if m.Forks && len(l.forks) > 0 {
-		start := c.Env.Rand.IntN(len(l.forks)) // they may not all fit
-		for _, seq := range slices.Concat(l.forks[start:], l.forks[:start]) {
-			spans = append(spans, wire.Span{First: seq, Last: seq})
-		}
+	if m.Forks {
+		spans = append(spans, c.forkSpans(l)...)
 	}
 	held := c.Store.Ranges(l.key)
 	for _, s := range spans {

@@ -10,17 +10,11 @@ import (
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/network"
 	"github.com/larkcast/larkcast/internal/peer"
-	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
-const (
-	// maxForks is how many of a producer's latest conflicts are compared with peers. Earlier ones
-	// still spread with every listing of their number.
-	maxForks = 16
-	// maxSeq leaves room to add to any sequence number.
-	maxSeq = 1 << 62
-)
+// maxSeq leaves room to add to any sequence number.
+const maxSeq = 1 << 62
 
 // log is what the chain knows of one producer.
 type log struct {
@@ -33,7 +27,7 @@ type log struct {
 	floor    uint64 // history begins here
 	through  uint64 // every number from floor to here is held
 	top      uint64
-	forks    []uint64 // ascending
+	forks    forks
 	tip      uint32
 	forkSum  uint32
 	sum      uint32 // this log's part in a digest
@@ -103,11 +97,9 @@ func (c *Chain) refresh(l *log) {
 	if latest := c.Store.Latest(l.key); latest != nil {
 		l.top = max(l.top, latest.Seq)
 	}
-	l.tip, l.forkSum = c.fingerprint(l, l.top), 0
-	l.forks = slices.DeleteFunc(l.forks, func(seq uint64) bool { return seq < l.floor })
-	for _, seq := range l.forks {
-		l.forkSum ^= c.fingerprint(l, seq)
-	}
+	expired, _ := l.forks.search(l.floor)
+	l.forks = slices.Delete(l.forks, 0, expired)
+	l.tip, l.forkSum = c.fingerprint(l, l.top), l.forks.sum()
 	if !l.unlisted {
 		state := uint64(l.name)
 		for _, field := range [...]uint64{l.through, l.top, beyond, uint64(l.tip), uint64(l.forkSum), uint64(len(c.Store.MissingNamed(l.key)))} {
@@ -129,30 +121,13 @@ func mix(x uint64) uint64 {
 // kept different ones would compare them for ever.
 func (c *Chain) fingerprint(l *log, seq uint64) (sum uint32) {
 	versions := c.Store.Versions(l.key, seq)
-	if len(versions) >= store.MaxVersions && slices.ContainsFunc(versions, func(h *block.Header) bool { return h.Hash != versions[0].Hash }) {
+	if full(versions) {
 		return uint32(mix(seq))
 	}
 	for _, h := range versions {
 		sum ^= uint32(h.Ref())
 	}
 	return sum
-}
-
-// takeConflicts notes the numbers at which the store has gained a second body.
-func (c *Chain) takeConflicts() {
-	for {
-		conflict, found := c.Store.NextConflict(c.conflicts)
-		if !found {
-			return
-		}
-		c.conflicts = conflict.Serial
-		if l := c.log(conflict.Producer); l != nil && !conflict.Named {
-			if i, known := slices.BinarySearch(l.forks, conflict.Seq); !known {
-				l.forks = slices.Insert(l.forks, i, conflict.Seq)
-				l.forks = l.forks[max(0, len(l.forks)-maxForks):]
-			}
-		}
-	}
 }
 
 func (c *Chain) head(l *log) wire.Head {

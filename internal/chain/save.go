@@ -113,7 +113,7 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 // saved does all that follows from a block being on disk.
 func (c *Chain) saved(l *log, h *block.Header, ref block.Ref, body []byte, age time.Duration) {
 	c.Env.Count("saved_blocks")
-	c.takeConflicts()
+	c.noteVersions(l, h.Seq)
 	c.refresh(l)
 	if c.Saved != nil {
 		c.Saved(h)

@@ -159,6 +159,7 @@ func (c *Chain) refetchDamaged() {
 		c.Env.Count("damaged_blocks")
 		c.Env.Log.Warn("a block is damaged on disk and will be fetched again", "producer", h.Producer, "seq", h.Seq)
 		if l := c.log(h.Producer); l != nil {
+			c.noteVersions(l, h.Seq)
 			c.refresh(l)
 			for _, p := range c.sample(c.contacts(), 2, nil) {
 				c.requestHeaders(l, p, c.missing(l, h.Seq, h.Seq), true)

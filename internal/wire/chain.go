@@ -62,7 +62,7 @@ type Head struct {
 	Through  uint64 // nothing is missing up to here
 	Top      uint64 // the highest number, holes or not
 	Tip      uint32 // fingerprint of the versions at Top
-	Forks    uint32 // fingerprint of the latest conflicts, or zero
+	Forks    uint32 // fingerprint of the latest conflicts and of those that end a branch, or zero
 }
 
 // Heads lists what the sender holds.
@@ -81,7 +81,7 @@ type Span struct{ First, Last uint64 }
 // List asks for the headers of saved blocks. Headers always answers it.
 type List struct {
 	Producer Producer
-	Forks    bool // also those of the latest conflicts
+	Forks    bool // also those of the conflicts that Head.Forks sums up
 	Spans    []Span
 }
 

@@ -62,3 +62,34 @@ func (c *Chain) callRoll() {
 // missed reports whether most other nodes may have had an overdue block in time: it is older than this
 // run, or the node was apart from them since it last had all of that producer's blocks.
 func (c *Chain) missed(w *want) bool { return w.Missed || w.log.wholeAt < c.roll.apartAt }
+
+// noteArrival takes a block from a peer, now on disk, as evidence. A ready node finds itself behind
+// only by overdue blocks that really came, with more to follow, of several producers and of most
+// that were publishing. If the others' blocks came in time, it is those few that were cut off.
+func (c *Chain) noteArrival(w *want) {
+	now := c.Env.Now()
+	if !w.late() {
+		if w.log.timelyAt = now; w.Header.Seq <= w.log.through {
+			w.log.wholeAt = w.Born
+		}
+		return
+	}
+	if w.Header.Seq < w.log.floor {
+		return
+	}
+	if w.log.lateAt = now; c.readiness.why != "" || !c.missed(w) {
+		return
+	}
+	lagging, timely, more := 0, 0, false
+	for _, l := range c.logs {
+		if l.lateAt != 0 && now-l.lateAt < lateAfter {
+			lagging++
+			more = more || slices.ContainsFunc(l.wants, func(w *want) bool { return w.owed() && w.late() })
+		} else if l.timelyAt > w.Born {
+			timely++
+		}
+	}
+	if lagging > max(1, 2*timely) && more {
+		c.unready(Behind)
+	}
+}

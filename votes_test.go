@@ -1,11 +1,19 @@
 package larkcast_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/datadir"
 	"github.com/larkcast/larkcast/internal/nodetest"
+	"github.com/larkcast/larkcast/internal/store"
+	"github.com/larkcast/larkcast/internal/store/storetest"
 )
 
 func TestVotesReachOtherNodesUnlessTheApplicationRejectsThem(t *testing.T) {
@@ -58,4 +66,70 @@ func TestAVoterOverItsLimitIsToldHowManyVotesWereTaken(t *testing.T) {
 	if must(t, err); accepted != 0 || more == 0 || uint64(more) != status.Votes.Cast {
 		t.Fatalf("%d and %d votes were accepted, and %d cast", accepted, more, status.Votes.Cast)
 	}
+}
+
+// nextVote returns the data of the next vote on a stream that gets one at a time.
+func nextVote(t *testing.T, stream *larkcast.VoteStream) string {
+	t.Helper()
+	votes, _, err := stream.Next(nodetest.Context(t))
+	if must(t, err); len(votes) != 1 {
+		t.Fatalf("got %q", votes)
+	}
+	return string(votes[0].Data)
+}
+
+// A copy of the store, taken while the node runs, is what a crash would leave.
+func TestARestartedNodeHearsEveryVoteOnceItIsReady(t *testing.T) {
+	t.Parallel()
+	for name, crash := range map[string]bool{"clean stop": false, "crash": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := nodetest.Running(t, 2)
+			a, b := members[0], members[1]
+			hear := func(data string) {
+				stream := b.Votes()
+				must(t, a.Vote([]byte(data)))
+				if got := nextVote(t, stream); got != data {
+					t.Fatalf("got %q for %q", got, data)
+				}
+			}
+			hear("before")
+			folder, left := filepath.Join(b.Config.DataDir, datadir.StoreDir), t.TempDir()
+			must(t, os.CopyFS(left, os.DirFS(folder)))
+			if must(t, b.Close()); crash {
+				must(t, errors.Join(os.RemoveAll(folder), os.Rename(left, folder)))
+			}
+			status, err := b.Start().Status()
+			if must(t, err); !crash && hasNote(&status, "votes_withheld") {
+				t.Fatalf("the notes after a clean stop are %v", status.Notes)
+			}
+			must(t, b.WaitReady(nodetest.Context(t)))
+			hear("after")
+		})
+	}
+}
+
+// A lease that reaches an hour ahead is what a node finds if its clock was set back by an hour.
+func TestANodeSaysThatItWithholdsTheVotesOfATimeThatItHasBeenThrough(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 2)
+	a, b := net.Members[0], net.Members[1]
+	disk, err := store.Dir(filepath.Join(b.Config.DataDir, datadir.StoreDir))
+	must(t, err)
+	must(t, storetest.Open(t, disk).Lease().Save([]store.VoteSpan{{From: 1, Until: uint64(time.Now().Add(time.Hour).UnixMicro())}}))
+	net.StartAll()
+	must(t, a.Vote([]byte("again")))
+	for ctx := nodetest.Context(t); ; runtime.Gosched() {
+		status, err := b.Status()
+		if must(t, errors.Join(err, ctx.Err())); status.Votes.Delivered > 0 || !hasNote(&status, "votes_withheld") {
+			t.Fatalf("%d votes were delivered, and the notes are %v", status.Votes.Delivered, status.Notes)
+		}
+		if status.Drops["vote_maybe_delivered"] == 1 {
+			return
+		}
+	}
+}
+
+func hasNote(s *larkcast.Status, code string) bool {
+	return slices.ContainsFunc(s.Notes, func(n larkcast.Note) bool { return n.Code == code })
 }

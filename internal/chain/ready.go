@@ -186,7 +186,7 @@ func (c *Chain) becomeReady() {
 	r := &c.readiness
 	c.footing = sure
 	// Streams wait for the floors to be on disk.
-	if c.keepHouse(); !c.Store.Begun() || c.saver.failing() {
+	if c.keepHouse(); !c.Store.Begun() || c.saver.failing() || c.Resuming != nil && c.Resuming() {
 		return
 	}
 	r.timer.Stop()

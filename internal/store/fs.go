@@ -20,6 +20,9 @@ type FS interface {
 	Append(name string) (File, error)
 	// Read returns n bytes, which the caller must not change, or io.EOF if the file ends first.
 	Read(name string, offset int64, n int) ([]byte, error)
+	// Overwrite gives an existing file new content of the same size, in place, and syncs it. It may
+	// keep data. A crash meanwhile can leave any content.
+	Overwrite(name string, data []byte) error
 	// Rename replaces a file atomically.
 	Rename(from, to string) error
 	Remove(name string) error
@@ -88,6 +91,17 @@ func (d dir) Read(name string, offset int64, n int) ([]byte, error) {
 	return data, errors.Join(err, f.Close())
 }
 
+func (d dir) Overwrite(name string, data []byte) error {
+	f, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = syncData(f)
+	}
+	return errors.Join(err, f.Close())
+}
+
 func (d dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
 
 func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
@@ -107,6 +121,14 @@ func writeFile(disk FS, name string, data []byte, sync bool) error {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
+}
+
+func syncFile(disk FS, name string) error {
+	f, err := disk.Append(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // removeFile succeeds if the file is not there afterwards.

@@ -57,6 +57,9 @@ func (s *Store) load() error {
 		return err
 	}
 	s.applyHeads(state)
+	if err := s.loadLease(files); err != nil {
+		return err
+	}
 
 	var ids []uint64
 	for name := range files {
@@ -127,11 +130,7 @@ func (s *Store) loadSegment(g *segment, files map[string]int64) error {
 // recoverSegment returns the whole records of a segment that has no table.
 func (s *Store) recoverSegment(g *segment) ([]record, error) {
 	// A killed process leaves writes that the next one can read but that are not on the disk.
-	f, err := s.fs.Append(g.file(segmentSuffix))
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(f.Sync(), f.Close()); err != nil {
+	if err := syncFile(s.fs, g.file(segmentSuffix)); err != nil {
 		return nil, err
 	}
 	found, err := s.scan(g)

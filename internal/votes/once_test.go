@@ -19,6 +19,8 @@ func TestReplayedVoteIsNeverDeliveredAgain(t *testing.T) {
 		"clock ahead, then back":       {jump(time.Hour), wait(time.Second), jump(-time.Hour)},
 		"clock behind, then forward":   {jump(-time.Hour), wait(3 * Window), jump(time.Hour - 3*Window)},
 		"restart, then clock set back": {restart, wait(time.Second), jump(-3 * time.Second)},
+		"clock set back, then restart": {wait(time.Second), jump(-2 * time.Second), restart, wait(time.Second)},
+		"restart, set back much later": {restart, wait(2 * startTrusted), jump(-2 * startTrusted)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 2, 0)

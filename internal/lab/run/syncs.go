@@ -33,15 +33,23 @@ func (t *syncTimer) take() record.Histogram {
 }
 
 func (t *syncTimer) run(flush func() error) error {
+	took, err := t.stretch(flush)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.took.Add(took)
+	return err
+}
+
+// stretch slows a sync, and returns how long the real disk took.
+func (t *syncTimer) stretch(flush func() error) (time.Duration, error) {
 	began := time.Now()
 	err := flush()
 	took := time.Since(began)
 	t.mu.Lock()
-	t.took.Add(took)
 	rest := t.least - took
 	t.mu.Unlock()
 	time.Sleep(rest)
-	return err
+	return took, err
 }
 
 // watchedFS times a store's syncs, and tells of each block that one has made durable before the store
@@ -53,6 +61,12 @@ type watchedFS struct {
 }
 
 func (d watchedFS) Sync() error { return d.timer.run(d.FS.Sync) }
+
+// Overwrite is not timed: the many small syncs of the votes' lease would hide those of the saves.
+func (d watchedFS) Overwrite(name string, data []byte) error {
+	_, err := d.timer.stretch(func() error { return d.FS.Overwrite(name, data) })
+	return err
+}
 
 func (d watchedFS) Append(name string) (store.File, error) {
 	f, err := d.FS.Append(name)

@@ -26,7 +26,7 @@ func (c *consumer) hangUp() { c.link = nil }
 // consume reads the next event, if there is one, and commits it once the reading has taken its time.
 func (h *host) consume() {
 	c, p := &h.consumer, h.process
-	if h.state.AppDown || !h.running() || p.unreported > 0 {
+	if h.state.AppDown || !h.running() || p.writes.unreported > 0 {
 		return
 	}
 	if c.link == nil && c.begun {

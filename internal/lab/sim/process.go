@@ -35,16 +35,21 @@ type process struct {
 	finished queue[env.Job] // by the time at which each is handed back; Run is nil if it has run
 	calling  netip.AddrPort // where this turn's last datagram went
 
-	lanes  [env.Write]time.Duration // when each kind's worker is free
-	writes []env.Job                // the first is under way
-	// writing says that the first of writes has begun and has not touched the disk yet.
-	writing bool
-	// unreported counts the writes that have run and that the core, and so the record, has not heard of.
-	unreported int
+	lanes          [env.Write]time.Duration // when each kind's worker is free
+	writes, leases diskLane
 
 	store  *store.Store
 	filter *misbehave.Filter
 	client Client
+}
+
+// diskLane is jobs that sync, which run one at a time.
+type diskLane struct {
+	jobs []env.Job // the first is under way
+	// waiting says that the first has begun and has not touched the disk yet.
+	waiting bool
+	// unreported counts those that have run and that the core, and so the record, has not heard of.
+	unreported int
 }
 
 // boot starts the node on its disk.
@@ -176,37 +181,46 @@ func (p *process) finish(at time.Duration, job env.Job) {
 func (p *process) start(job env.Job) {
 	cost := jobCost(job.Work, job.Units)
 	p.host.cpu += cost
-	if job.Work != env.Write {
+	switch job.Work {
+	case env.Write:
+		p.queueWrite(&p.writes, job)
+	case env.Lease:
+		p.queueWrite(&p.leases, job)
+	default:
 		p.lanes[job.Work] = max(p.lanes[job.Work], p.busy) + cost
 		p.finish(p.lanes[job.Work], job)
-	} else if p.writes = append(p.writes, job); len(p.writes) == 1 {
-		p.beginWrite()
 	}
 }
 
-// beginWrite waits out the first write. How often it syncs is known only once it has run, so one
+func (p *process) queueWrite(l *diskLane, job env.Job) {
+	if l.jobs = append(l.jobs, job); len(l.jobs) == 1 {
+		p.beginWrite(l)
+	}
+}
+
+// beginWrite waits out a lane's first job. How often it syncs is known only once it has run, so one
 // sync is charged before and any others after.
-func (p *process) beginWrite() {
-	h, job := p.host, p.writes[0]
+func (p *process) beginWrite(l *diskLane) {
+	h, job := p.host, l.jobs[0]
 	sync := cmp.Or(h.state.Fsync, syncCost)
-	p.writing = true
+	l.waiting = true
 	p.after(jobCost(job.Work, job.Units)+sync, func() {
-		if h.doom != nil {
+		if h.doom != nil && job.Work == env.Write {
 			h.strike()
 			return
 		}
 		before := h.disk.files.Syncs()
-		p.writing = false
-		p.unreported++
+		l.waiting = false
+		l.unreported++
 		job.Run()
 		p.after(time.Duration(max(0, h.disk.files.Syncs()-before-1))*sync, func() {
 			p.do(func() {
-				p.unreported--
+				l.unreported--
 				job.Done()
 			})
-			p.writes[0] = env.Job{}
-			if p.writes = p.writes[1:]; len(p.writes) > 0 {
-				p.beginWrite()
+			l.jobs[0] = env.Job{}
+			if l.jobs = l.jobs[1:]; len(l.jobs) > 0 {
+				p.beginWrite(l)
 			}
 		})
 	})

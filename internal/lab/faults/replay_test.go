@@ -1,0 +1,73 @@
+package faults_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// replayVotes has a node send its peers, once a second, all the votes that it has heard.
+func replayVotes(trial *faults.Trial, replayer int) {
+	var heard []*wire.Vote
+	trial.Options.Configure = func(node int, config *core.Config) {
+		if deliver := config.OnVote; node == replayer {
+			config.OnVote = func(v *wire.Vote) { heard = append(heard, v); deliver(v) }
+		}
+	}
+	var replay func(*sim.Node)
+	replay = func(n *sim.Node) {
+		var messages []wire.Message
+		for _, v := range heard {
+			messages = append(messages, &wire.VoteBatch{Votes: []*wire.Vote{v}})
+		}
+		for _, to := range n.Core().Overlay.Peers() {
+			n.Core().Uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Messages: messages})
+		}
+		n.After(time.Second, replay)
+	}
+	trial.Options.Calls = []sim.Call{{At: time.Second, Node: replayer, Do: replay}}
+}
+
+// The crash comes amid votes. On the slow disk it also comes amid a renewal of the lease.
+func TestVotesReplayedAfterACrashWithTheClockSetBackAreNotDeliveredAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		crash scenario.Kind
+		fsync time.Duration
+	}{
+		"kill":                  {scenario.Kill, time.Millisecond},
+		"power loss":            {scenario.PowerLoss, time.Millisecond},
+		"power loss, slow disk": {scenario.PowerLoss, 900 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := reference(12, 20*time.Second)
+			s.Blocks.Size, s.Votes.Rate = scenario.Sizes{Min: 1000, Max: 1000}, 10
+			p := must(plan.New(s))
+			victims := p.Select(func(n *plan.Node) bool { return !n.Voter && !n.Bootstrap })
+			p.Faults = []plan.Fault{
+				{Kind: scenario.SlowDisk, Fsync: c.fsync, Nodes: victims},
+				{At: 6 * time.Second, For: time.Second, Kind: c.crash, Nodes: victims},
+				{At: 6500 * time.Millisecond, Kind: plan.ClockJump, Offset: -6 * time.Second, Nodes: victims},
+			}
+			trial := &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}
+			replayVotes(trial, p.Bootstrap()[0])
+			o := must(trial.Run(t.Context()))
+			if o.Broken[check.VoteRepeated] > 0 {
+				t.Fatalf("votes were delivered again: %+v", o.Violations)
+			}
+			for _, victim := range victims {
+				if o.Record.Nodes[victim].Counters["drop_vote_maybe_delivered"] == 0 {
+					t.Errorf("no replay got as far as the lease of node %d", victim)
+				}
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/store"
 )
 
@@ -30,6 +31,20 @@ func (c *Chain) tip(l *log) store.Position {
 		return l.newFloor.Position
 	}
 	return c.Store.Base(l.key)
+}
+
+// signed returns the header of this node's last block, or of an unconfirmed one, that has the given
+// number and body. If the disk held the only copy and damaged it, a repeated publish restores it.
+func (c *Chain) signed(seq uint64, hash ident.Hash) *block.Header {
+	for _, b := range c.publisher.pending {
+		if h := b.header; h.Seq == seq && h.Hash == hash {
+			return h
+		}
+	}
+	if h := c.publisher.last; h != nil && h.Seq == seq && h.Hash == hash {
+		return h
+	}
+	return nil
 }
 
 // noteForeign notes that peers have changed a log, which matters if it is this node's own.

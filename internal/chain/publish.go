@@ -177,12 +177,12 @@ func (c *Chain) number(d *draft) error {
 
 func (c *Chain) repeat(l *log, d *draft, next uint64) error {
 	h := c.Store.Find(l.key, d.seq, d.hash)
-	switch last := c.publisher.last; {
+	switch signed := c.signed(d.seq, d.hash); {
 	case h != nil:
 		d.report(Progress{Header: h})
 		c.awaitReceipts(h, d.body, d.report)
-	case last != nil && last.Seq == d.seq && last.Hash == d.hash && d.seq >= l.floor:
-		c.originate(l, d, last) // the copy on disk was damaged
+	case signed != nil && d.seq >= l.floor:
+		c.originate(l, d, signed) // the copy on disk was damaged
 	case len(c.Store.Versions(l.key, d.seq)) > 0:
 		return fmt.Errorf("%w: number %d; the next is %d", ErrOtherBytes, d.seq, next)
 	default:
@@ -208,7 +208,10 @@ func (c *Chain) originate(l *log, d *draft, h *block.Header) {
 				d.report(Progress{Err: err})
 				return
 			}
-			p.last, p.unsent = h, p.unsent+pushCopies*float64(len(d.body))
+			if p.last == nil || h.Seq > p.last.Seq {
+				p.last = h
+			}
+			p.unsent += pushCopies * float64(len(d.body))
 			ref := h.Ref()
 			if w := c.wants[ref]; w != nil && w.body == nil {
 				c.unwant(w)

@@ -200,6 +200,17 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.suffer(wipe(scenario.Empty, 5*sec, sec, 5), fault(scenario.Partition, 8*sec, 20*sec, bootstrap))
 			w.refill(5, 30*sec)
 		}, breaks(check.Late)},
+		{"a node behind NAT with an emptied disk has met the bootstrap node before that dies", func(w *world) {
+			w.lateAfterWipe(true, fault(scenario.Kill, 8*sec, 20*sec, bootstrap))
+		}, breaks(check.Late)},
+		{"unless it had no room to start until then", func(w *world) {
+			w.lateAfterWipe(true, fault(scenario.Kill, 8*sec, 20*sec, bootstrap))
+			w.nodes[5].Barred = []record.Span{{From: 5 * sec, To: 8 * sec}}
+		}, nil},
+		{"which is no excuse once it is over", func(w *world) {
+			w.lateAfterWipe(true, fault(scenario.Kill, 8*sec, 20*sec, bootstrap))
+			w.nodes[5].Barred = []record.Span{{From: 5 * sec, To: 6 * sec}}
+		}, breaks(check.Late)},
 		{"nothing is owed to the dead or the mute", func(w *world) {
 			w.suffer(fault(scenario.Kill, 8*sec, 0, 5), fault(scenario.Mute, 0, 0, 6))
 			w.lose(4, 5, 6)

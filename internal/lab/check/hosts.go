@@ -78,10 +78,7 @@ func (c *checker) traceHosts() {
 	}
 	for _, n := range c.nodes {
 		h := hosts[record.MachineOf(n.Index, max(1, c.record.Machines))]
-		n.ahead = h.ClockOffset
-		for _, s := range h.Unseen {
-			n.unseen = append(n.unseen, span{s.From, s.To})
-		}
+		n.ahead, n.unseen = h.ClockOffset, spansOf(h.Unseen)
 	}
 }
 

@@ -101,6 +101,10 @@ func (n *node) replay(end time.Duration) {
 			n.hit = min(n.hit, a.At)
 		}
 	}
+	if len(n.Barred) > 0 {
+		free := spansOf(n.Barred).not()
+		n.running, n.online = n.running.and(free), n.online.and(free)
+	}
 	n.firstUp = n.running.next(-plan.Forever)
 }
 

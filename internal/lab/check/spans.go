@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
 )
 
 // span runs from one time up to, but without, another.
@@ -14,6 +15,13 @@ func (s span) meets(first, last time.Duration) bool { return s.from <= last && f
 
 // spans is a set of times. Its parts are in order, and none touch.
 type spans []span
+
+func spansOf(recorded []record.Span) (s spans) {
+	for _, part := range recorded {
+		s = append(s, span{part.From, part.To})
+	}
+	return s
+}
 
 // set puts every time from at on into the set or out of it. Calls come in order of time.
 func (s *spans) set(at time.Duration, in bool) {

@@ -189,3 +189,11 @@ func (w *world) refill(node int, at time.Duration) {
 		w.nodes[node].Saved(8*sec, h)
 	}
 }
+
+// lateAfterWipe starts node 5 on an empty disk at 5 s, and gives it the last two blocks only at 30 s.
+func (w *world) lateAfterWipe(nat bool, more ...plan.Fault) {
+	w.plan.Nodes[5].NAT = nat
+	w.suffer(append(more, wipe(scenario.Empty, 4*sec, sec, 5))...)
+	w.nodes[5].Readiness[len(w.nodes[5].Readiness)-1].At = 31 * sec
+	w.refill(5, 30*sec)
+}

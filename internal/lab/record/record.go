@@ -58,6 +58,7 @@ type Node struct {
 	// History is what was done to the node, with the times at which it really was. It gives the
 	// spans in which the node was up and honest.
 	History     []plan.Action     `json:",omitempty"`
+	Barred      []Span            `json:",omitempty"` // it was started, and had no room to make a store
 	Failures    []Failure         `json:",omitempty"`
 	Readiness   []Readiness       `json:",omitempty"`
 	Publishes   []Publish         `json:",omitempty"`

@@ -150,12 +150,14 @@ func (h *host) stop() {
 	h.producer.hangUp()
 }
 
-// failToBoot notes that the store did not open. Only a full disk excuses that.
+// failToBoot notes that the store did not open. Only a full disk with no blocks on it excuses that.
 func (h *host) failToBoot(err error) {
-	if !h.state.DiskFull || !errors.Is(err, store.ErrFull) {
+	found := h.recorder.Inventories
+	if !h.state.DiskFull || !errors.Is(err, store.ErrFull) || len(found) > 0 && len(found[len(found)-1].Blocks) > 0 {
 		h.recorder.Failed(h.clock(), "cannot open the store: "+err.Error())
 		return
 	}
+	h.recorder.Bar(h.clock(), true)
 	boots := h.boots
 	h.at(h.now+restartDelay, func() {
 		if h.boots == boots && !h.killed() {

@@ -66,6 +66,7 @@ func (h *host) boot() {
 		h.failToBoot(err)
 		return
 	}
+	h.recorder.Bar(h.clock(), false)
 	var seed [32]byte
 	_, _ = plan.Source(w.plan.Seed, fmt.Sprint("node ", h.index, h.boots)).Read(seed[:]) // it never fails
 	p.env = env.New(seed, 0, h.wall(), h.logger(), p.start)

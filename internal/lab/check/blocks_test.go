@@ -233,7 +233,17 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.suffer(fault(scenario.Kill, 8*sec, 4*sec, 5))
 			w.delay(4, 5, 33*sec)
 		}, breaks(check.ReadyEarly)},
-		{"unless it found the block on its disk when it started", func(w *world) {
+		{"though its peers' copies of another block are rotten", func(w *world) {
+			w.readyAmidRot(1, 2, 4)
+		}, breaks(check.ReadyEarly)},
+		{"but not if it is that block's", func(w *world) { w.readyAmidRot(1, 2, 3) }, nil},
+		{"unless they were saved again", func(w *world) {
+			w.readyAmidRot(1, 2, 3)
+			for _, i := range []int{0, 1, 2, 3, 4, 6, 7} {
+				w.nodes[i].Saved(11*sec, w.headers[4])
+			}
+		}, breaks(check.ReadyEarly)},
+		{"a node is ready with a block that it found on its disk, whose save a kill had cut short", func(w *world) {
 			w.suffer(fault(scenario.Kill, 9*sec+400*ms, 3*sec, 5))
 			w.lose(4, 5)
 			w.holds(5, 13*sec, 1, 2, 3, 4)

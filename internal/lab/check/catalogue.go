@@ -122,8 +122,7 @@ func (c *checker) sortVersions() {
 
 // supplies reports whether holder has the block and could serve it to n all the time from first to last.
 func (c *checker) supplies(holder *node, v *version, n *node, first, last time.Duration) bool {
-	return holder != n && v.held[holder.Index].covers(first, last) && holder.serves.covers(first, last) &&
-		c.connected(holder, n, first, last) && !slices.Contains(holder.damaged, v)
+	return holder != n && holder.keeps(v, first, last) && holder.serves.covers(first, last) && c.connected(holder, n, first, last)
 }
 
 // obtainable reports whether any node supplies the block to n.

@@ -20,6 +20,7 @@ func (c *checker) traceDisk(n *node) {
 		at    time.Duration
 		apply func()
 	}
+	n.damaged = map[*version]*spans{}
 	var changes []change
 	for _, a := range n.History {
 		if a.Do == plan.Start && losesDisk(a) {
@@ -29,7 +30,7 @@ func (c *checker) traceDisk(n *node) {
 	saved := map[*version]bool{}
 	save := func(at time.Duration, v *version) {
 		saved[v] = true
-		changes = append(changes, change{at, func() { v.held[n.Index].set(at, true) }})
+		changes = append(changes, change{at, func() { n.gains(v, at) }})
 	}
 	for _, s := range n.Saves {
 		if v := c.byName[s.Block]; v != nil {
@@ -63,6 +64,7 @@ func (c *checker) replaceDisk(n *node, a plan.Action) {
 
 func (c *checker) compareDisk(n *node, inventory record.Inventory) {
 	at, rotten := inventory.At, n.rotted <= inventory.At
+	rotsNow := slices.ContainsFunc(n.History, func(a plan.Action) bool { return a.Do == plan.Rot && a.At == at })
 	found := map[*version]bool{}
 	for _, b := range inventory.Blocks {
 		if v := c.byName[b]; v != nil {
@@ -75,10 +77,10 @@ func (c *checker) compareDisk(n *node, inventory record.Inventory) {
 		held := &v.held[n.Index]
 		switch {
 		case found[v]:
-			held.set(at, true)
+			n.gains(v, at)
 		case !held.covers(at-c.record.Tolerance, at): // not saved, or saved during the reading
-		case rotten && at+deadline > c.plan.End: // damage found too late to fetch the block again
-			n.damaged = append(n.damaged, v)
+		case rotten && (rotsNow || at+deadline > c.plan.End): // unknown to the node, or known too late to fetch it again
+			n.damages(v, at)
 		default:
 			held.set(at, false)
 			if !rotten && v.retained(at) && len(c.byPlace[positionOf(v.Block)]) <= keptVersions {
@@ -86,4 +88,24 @@ func (c *checker) compareDisk(n *node, inventory record.Inventory) {
 			}
 		}
 	}
+}
+
+// gains notes that a whole copy of a block is on the node's disk.
+func (n *node) gains(v *version, at time.Duration) {
+	v.held[n.Index].set(at, true)
+	if damaged := n.damaged[v]; damaged != nil {
+		damaged.set(at, false)
+	}
+}
+
+func (n *node) damages(v *version, at time.Duration) {
+	if n.damaged[v] == nil {
+		n.damaged[v] = new(spans)
+	}
+	n.damaged[v].set(at, true)
+}
+
+// keeps reports whether the node has a whole copy of a block all the time from first to last.
+func (n *node) keeps(v *version, first, last time.Duration) bool {
+	return v.held[n.Index].covers(first, last) && (n.damaged[v] == nil || !n.damaged[v].meets(first, last))
 }

@@ -32,7 +32,9 @@ type node struct {
 	hit     time.Duration // when a fault first hit it, or plan.Forever
 	rotted  time.Duration // likewise, for bit rot
 
-	damaged   []*version // unreadable at the end, which is excused, but makes the node no source of them
+	// damaged is when a block that the node counts as held is rotten. That is excused until the node can
+	// know of it, but makes it no source of the block.
+	damaged   map[*version]*spans
 	delivered map[position]time.Duration
 }
 

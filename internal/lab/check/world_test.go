@@ -197,3 +197,14 @@ func (w *world) lateAfterWipe(nat bool, more ...plan.Fault) {
 	w.nodes[5].Readiness[len(w.nodes[5].Readiness)-1].At = 31 * sec
 	w.refill(5, 30*sec)
 }
+
+// readyAmidRot has node 5 start at 12 s and be ready before it has block 4. At 10 s bit rot leaves
+// every other node with the listed blocks.
+func (w *world) readyAmidRot(whole ...int) {
+	others := []int{0, 1, 2, 3, 4, 6, 7}
+	w.suffer(fault(scenario.Kill, 8*sec, 4*sec, 5), fault(plan.BitRot, 10*sec, 0, others...))
+	w.delay(4, 5, 33*sec)
+	for _, i := range others {
+		w.holds(i, 10*sec, whole...)
+	}
+}

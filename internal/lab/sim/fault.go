@@ -98,6 +98,7 @@ func (h *host) carryOut(a plan.Action) {
 		}
 	case plan.Rot:
 		h.disk.files.Rot(h.chance("rot"))
+		h.takeInventory()
 	}
 }
 

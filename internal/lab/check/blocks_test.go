@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -155,6 +156,45 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 		{"a healthy voter has 3 of 3,000 votes refused", func(w *world) { w.nodes[voter].Votes.Accepted[0] = 0xf8 }, nil},
 		{"or 4", func(w *world) { w.nodes[voter].Votes.Accepted[0] = 0xf0 }, breaks(check.VotesRefused)},
 	})
+}
+
+func TestABlockIsLostOnlyIfItsNumberIsOnNoDisk(t *testing.T) {
+	stillborn := func(w *world) { // only a restart finds block 4, and only on its producer's disk
+		w.unpublish()
+		w.holds(producer, 11*sec, 1, 2, 3, 4)
+	}
+	cut := fault(scenario.PowerLoss, 9*sec+ms, sec, producer)
+	for name, test := range map[string]struct {
+		spoil func(w *world)
+		lost  map[int]int
+	}{
+		"never reported as saved, and then wiped": {func(w *world) {
+			stillborn(w)
+			w.suffer(cut, wipe(scenario.Empty, 12*sec, sec, producer))
+			w.holds(producer, 14*sec, 1, 2, 3)
+		}, map[int]int{producer: 3}},
+		"rotten on its only disk": {func(w *world) {
+			stillborn(w)
+			w.suffer(cut, fault(plan.BitRot, 12*sec, 0, producer), fault(scenario.Kill, 13*sec, 0, producer))
+			w.holds(producer, 12*sec, 1, 2, 3)
+		}, map[int]int{producer: 3}},
+		"kept by a node that is down": {func(w *world) {
+			stillborn(w)
+			w.suffer(cut, fault(scenario.Kill, 12*sec, 0, producer))
+		}, nil},
+		"past retention": {func(w *world) {
+			w.plan.End = 2 * time.Hour
+			for i := range w.nodes {
+				w.holds(i, w.plan.End)
+			}
+		}, nil},
+	} {
+		w := newWorld(t)
+		test.spoil(w)
+		if lost := w.expect().Lost; !maps.Equal(lost, test.lost) {
+			t.Errorf("%s: lost %v, want %v", name, lost, test.lost)
+		}
+	}
 }
 
 func TestEveryoneGetsIt(t *testing.T) {

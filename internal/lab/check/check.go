@@ -55,6 +55,7 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 	for _, n := range c.nodes {
 		c.traceDisk(n)
 	}
+	c.findLost()
 	c.checkPublishes()
 	c.checkStreams()
 	c.checkArrivals()

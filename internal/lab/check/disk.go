@@ -109,3 +109,16 @@ func (n *node) damages(v *version, at time.Duration) {
 func (n *node) keeps(v *version, first, last time.Duration) bool {
 	return v.held[n.Index].covers(first, last) && (n.damaged[v] == nil || !n.damaged[v].meets(first, last))
 }
+
+func (c *checker) findLost() {
+	c.result.Lost = map[int]int{}
+	for _, v := range c.versions {
+		end := min(c.plan.End, v.publish.At+retention)
+		kept := slices.ContainsFunc(c.byPlace[positionOf(v.Block)], func(rival *version) bool {
+			return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.keeps(rival, end, end) })
+		})
+		if first, known := c.result.Lost[v.producer.Index]; !kept && (!known || v.publish.Slot < first) {
+			c.result.Lost[v.producer.Index] = v.publish.Slot
+		}
+	}
+}

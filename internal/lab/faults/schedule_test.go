@@ -8,10 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/plan"
-	"github.com/larkcast/larkcast/internal/lab/record"
 )
 
 var (
@@ -63,33 +61,16 @@ func keeps(t testing.TB, o *faults.Outcome, last int) {
 
 // recovers fails the test unless every block that was offered is confirmed in the end. The checker excuses
 // a producer for good once a fault has hit it, and times a refused block from the call that published it.
+// Nothing can be confirmed from a lost block on, and an application that counts its blocks is rightly refused.
 func recovers(t testing.TB, p *plan.Plan, o *faults.Outcome) {
 	t.Helper()
-	broken := withLostBlocks(o.Record)
 	for _, n := range o.Record.Nodes {
 		for _, offer := range n.Publishes {
-			if !offer.Confirmed && !broken[p.Nodes[n.Index].Key] {
+			if lost, broken := o.Lost[n.Index]; !offer.Confirmed && (!broken || offer.Slot < lost) {
 				t.Errorf("node %d never had its slot at %v confirmed: %q", n.Index, p.Slots[offer.Slot].At, offer.Error)
 			}
 		}
 	}
-}
-
-// withLostBlocks returns the producers of which a number was saved once and is on no disk in the end.
-// Nothing above it can be confirmed, and an application that counts its blocks is rightly refused.
-func withLostBlocks(r *record.Record) map[ident.Key]bool {
-	kept, broken := map[record.Block]bool{}, map[ident.Key]bool{}
-	for _, n := range r.Nodes {
-		for _, b := range n.Inventories[len(n.Inventories)-1].Blocks {
-			kept[record.Block{Producer: b.Producer, Seq: b.Seq}] = true
-		}
-	}
-	for _, n := range r.Nodes {
-		for _, s := range n.Saves {
-			broken[s.Producer] = broken[s.Producer] || !kept[record.Block{Producer: s.Producer, Seq: s.Seq}]
-		}
-	}
-	return broken
 }
 
 func TestRandomSchedules(t *testing.T) {

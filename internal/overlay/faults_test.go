@@ -107,6 +107,22 @@ func TestAWholeNetworkRestarts(t *testing.T) {
 	n.converge(healWithin)
 }
 
+func TestANodeThatRestartsInsideAPartitionFindsItsLatestContact(t *testing.T) {
+	n := settledNet(t, 60)
+	latest, node := n.add(false).start(), n.firstNode(true)
+	n.converge(healWithin)
+	if node.roster.byAddr[latest.addr] == nil {
+		t.Fatal("the two have not met")
+	}
+	node.up = false
+	n.run(2 * natTimeout) // so that the other cannot call it
+	n.partition([]*testNode{node, latest}, false)
+	node.start(node.Remember()...)
+	if n.run(10 * time.Second); node.roster.byAddr[latest.addr] == nil {
+		t.Error("it is still alone")
+	}
+}
+
 func TestDeadContactsAreReplaced(t *testing.T) {
 	n := settledNet(t, *nodesFlag)
 	for _, node := range n.pick(0.4) {

@@ -30,7 +30,6 @@ const (
 	// Each lost node that turns up has lostFanOut more tried at once.
 	lostFanOut    = 4
 	lookAroundGap = 3 * time.Second
-	maxRemembered = 32
 )
 
 type joining struct {
@@ -94,7 +93,8 @@ func (o *Overlay) Bootstrap() (keys []ident.Key, all bool) {
 }
 
 // Remember returns addresses for Config.Remembered: the longest-lived reachable contacts, and the
-// node's own if it is reachable, so that it need not prove that again.
+// node's own if it is reachable, so that it need not prove that again. After a restart inside a
+// partition, any one of them may be the only node in reach.
 func (o *Overlay) Remember() []netip.AddrPort {
 	known := slices.DeleteFunc(slices.Clone(o.roster.items), func(c *contact) bool { return !c.chosen || !c.listed() })
 	if proven := slices.DeleteFunc(slices.Clone(known), func(c *contact) bool { return !c.Reachable }); len(proven) >= scarce {
@@ -113,7 +113,7 @@ func (o *Overlay) Remember() []netip.AddrPort {
 			addrs = append(addrs, p.addr)
 		}
 	}
-	return slices.Clone(addrs[:min(len(addrs), maxRemembered)])
+	return slices.Clone(addrs[:min(len(addrs), maxLost)])
 }
 
 // alone reports whether the node has nobody who could lead it to the rest of the network.

@@ -243,7 +243,13 @@ func TestEveryoneGetsIt(t *testing.T) {
 		{"a node behind NAT with an emptied disk has met the bootstrap node before that dies", func(w *world) {
 			w.lateAfterWipe(true, fault(scenario.Kill, 8*sec, 20*sec, bootstrap))
 		}, breaks(check.Late)},
-		{"unless it had no room to start until then", func(w *world) {
+		{"which a moment is too short for", func(w *world) {
+			w.lateAfterWipe(true, fault(scenario.Kill, 5*sec+30*ms, 20*sec, bootstrap))
+		}, nil},
+		{"but the others call one that is not behind NAT", func(w *world) {
+			w.lateAfterWipe(false, fault(scenario.Kill, 3*sec, 25*sec, bootstrap))
+		}, breaks(check.Late)},
+		{"nor has it met anyone if it had no room to start until then", func(w *world) {
 			w.lateAfterWipe(true, fault(scenario.Kill, 8*sec, 20*sec, bootstrap))
 			w.nodes[5].Barred = []record.Span{{From: 5 * sec, To: 8 * sec}}
 		}, nil},
@@ -258,8 +264,16 @@ func TestEveryoneGetsIt(t *testing.T) {
 		{"an emptied disk is never refilled", func(w *world) {
 			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5))
 		}, breaks(check.Lacking)},
-		{"nor can it be, with the bootstrap node dead", func(w *world) {
+		{"a dead bootstrap node is no excuse, while the others can call", func(w *world) {
 			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5), fault(scenario.Kill, 24*sec, 0, bootstrap))
+		}, breaks(check.Lacking)},
+		{"which they cannot through NAT", func(w *world) {
+			w.plan.Nodes[5].NAT = true
+			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5), fault(scenario.Kill, 24*sec, 0, bootstrap))
+		}, nil},
+		{"nor if they have all lost its address", func(w *world) {
+			w.suffer(wipe(scenario.Empty, 25*sec, sec, 0, 1, 3, 4, 5, 6, 7), fault(scenario.Kill, 24*sec, 0, bootstrap))
+			w.holds(4, 26*sec, 1, 2, 3, 4)
 		}, nil},
 		{"nor from copies that are all rotten", func(w *world) {
 			others := []int{0, 1, 2, 3, 4, 6, 7}

@@ -110,24 +110,44 @@ func (n *node) replay(end time.Duration) {
 	n.firstUp = n.running.next(-plan.Forever)
 }
 
-// introduced leaves out the times at which a node knew no address that answered: from a start with
-// an empty disk until it could first reach a bootstrap node.
+// introduced leaves out the times at which a node could not be in touch with anyone: from a start with
+// an empty disk until it could reach a bootstrap node, or be called by a node that had known it, for
+// long enough to meet the others.
 func (c *checker) introduced(n *node, bootstrap []int) spans {
 	known := spans{{-plan.Forever, plan.Forever}}
 	if len(bootstrap) == 0 || len(bootstrap) == 1 && n.spec.Bootstrap {
 		return known
 	}
 	for _, a := range n.History {
-		if a.Do == plan.Start && a.Disk == scenario.Empty {
-			if met := c.reaches(n, bootstrap).next(a.At); met > a.At {
-				known = known.and(spans{{a.At, met}}.not())
-			}
+		if a.Do != plan.Start || a.Disk != scenario.Empty {
+			continue
+		}
+		met := c.reaches(n, bootstrap).lasting(a.At, meeting)
+		if met > a.At {
+			met = min(met, c.called(n, a.At))
+		}
+		if met > a.At {
+			known = known.and(spans{{a.At, met}}.not())
 		}
 	}
 	return known
 }
 
-// meeting is how long two nodes need a common bootstrap node to learn of each other.
+// called returns the first time from a start on at which a node that still knows n's address can dial it.
+func (c *checker) called(n *node, start time.Duration) time.Duration {
+	first := plan.Forever
+	if n.spec.NAT || n.spec.Joiner {
+		return first
+	}
+	for _, caller := range c.nodes {
+		if at := c.reaches(n, []int{caller.Index}).lasting(start, meeting); !caller.spec.Joiner && caller.emptied(at) == -plan.Forever {
+			first = min(first, at)
+		}
+	}
+	return first
+}
+
+// meeting is how long a node needs another to learn of the rest: a handshake, a lookup and one lost packet.
 const meeting = 2 * time.Second
 
 // acquainted reports whether two nodes on one side of a partition can know of each other early in the
@@ -162,7 +182,7 @@ func (c *checker) met(a, b *node, since, first time.Duration) bool {
 				together = together.and(c.reaches(n, []int{i}))
 			}
 		}
-		return slices.ContainsFunc(together, func(s span) bool { return s.to-s.from >= meeting })
+		return together.lasting(since, meeting) < plan.Forever
 	})
 }
 

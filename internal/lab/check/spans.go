@@ -61,6 +61,16 @@ func (s spans) next(at time.Duration) time.Duration {
 	return plan.Forever
 }
 
+// lasting returns the first time, not before at, from which the set goes on for d; or plan.Forever.
+func (s spans) lasting(at, d time.Duration) time.Duration {
+	for _, part := range s {
+		if from := max(at, part.from); from+d <= part.to {
+			return from
+		}
+	}
+	return plan.Forever
+}
+
 func (s spans) and(other spans) spans {
 	var both spans
 	for _, a := range s {

@@ -325,6 +325,18 @@ func TestOnceInOrderNoGaps(t *testing.T) {
 		{"skipped", func(w *world) { w.nodes[5].Stream = slices.Delete(w.nodes[5].Stream, 1, 2) }, breaks(check.OutOfOrder)},
 		{"the first one skipped", func(w *world) { w.nodes[5].Stream = w.nodes[5].Stream[1:] }, breaks(check.OutOfOrder)},
 		{"the last one withheld", func(w *world) { w.nodes[5].Stream = w.nodes[5].Stream[:3] }, breaks(check.Undelivered)},
+		{"the last one rots before it is read, and is not fetched again", func(w *world) {
+			w.nodes[5].Stream = w.nodes[5].Stream[:3]
+			w.suffer(fault(plan.BitRot, 10*sec, 0, 5))
+			w.holds(5, 10*sec, 1, 2, 3)
+		}, breaks(check.Undelivered)},
+		{"nor can it be, as it rots everywhere", func(w *world) {
+			w.nodes[5].Stream = w.nodes[5].Stream[:3]
+			w.suffer(fault(plan.BitRot, 10*sec, 0, 0, 1, 2, 3, 4, 5, 6, 7))
+			for i := range w.nodes {
+				w.holds(i, 10*sec, 1, 2, 3)
+			}
+		}, nil},
 		{"a start past retained blocks", func(w *world) {
 			w.nodes[5].Stream[0] = record.Event{At: sec, Kind: record.Start, Block: record.BlockOf(w.headers[2])}
 		}, breaks(check.FalseGap)},

@@ -128,7 +128,10 @@ func (a *application) checkEnd() {
 	if a.ended || !n.saves.and(n.app).covers(end-deliveryLag, end) {
 		return
 	}
-	held := func(v *version) bool { return v.held[n.Index].covers(end-deliveryLag, end) && v.retained(end) }
+	held := func(v *version) bool { // a rotten copy counts if it could have been replaced
+		return v.retained(end) && (n.keeps(v, end-deliveryLag, end) ||
+			v.held[n.Index].covers(end-deliveryLag, end) && a.obtainable(v, n, end-deadline, end))
+	}
 	for _, v := range a.versions {
 		place, at := positionOf(v.Block), a.cursor[v.Producer].Seq
 		rivals := a.byPlace[place]

@@ -68,10 +68,11 @@ func (n *Node) Env() *env.Env { return n.host.process.env }
 // Store returns the node's open store.
 func (n *Node) Store() *store.Store { return n.host.process.store }
 
-// ReadAll reads every block, if the node is up, so that its store finds any damage.
+// ReadAll reads every block, if the node is up, so that its store finds any damage. What it could read
+// goes into the record, and the checker holds the node to fetching the rest again.
 func (n *Node) ReadAll() {
 	if n.Up() {
-		n.host.readAll(n.Store())
+		n.host.recorder.Holds(n.host.clock(), n.host.readAll(n.Store()))
 	}
 }
 

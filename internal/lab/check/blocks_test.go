@@ -144,7 +144,19 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 			w.unpublish()
 			w.suffer(fault(scenario.Partition, 8*sec, 5*sec, 6, 7))
 		}, breaks(check.PublishRefused)},
-		{"unless it leaves too few to confirm", func(w *world) {
+		{"whichever side the plan lists", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 8*sec, 5*sec, 0, 1, 2, 3, 4, 5))
+		}, breaks(check.PublishRefused)},
+		{"but the smaller side may be catching up after one", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 0, 3*sec, 3, 4, 5, 6, 7))
+		}, nil},
+		{"which half is not", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 0, 3*sec, 0, 1, 2, 3))
+		}, breaks(check.PublishRefused)},
+		{"a partition leaves too few to confirm", func(w *world) {
 			w.unpublish()
 			w.suffer(fault(scenario.Partition, 8*sec, 0, 3, 4, 5, 6, 7))
 		}, nil},

@@ -51,9 +51,7 @@ func (c *checker) tracePresence() {
 	}
 	for _, f := range c.plan.Partitions() {
 		c.cuts = append(c.cuts, span{f.At, f.Until()})
-		for _, i := range f.Nodes {
-			c.nodes[i].hit = min(c.nodes[i].hit, f.At)
-		}
+		c.hitSmallerSide(f)
 	}
 	bootstrap, public := c.plan.Bootstrap(), c.plan.Select(func(n *plan.Node) bool { return !n.NAT })
 	ways := make([]spans, len(c.nodes))
@@ -67,6 +65,25 @@ func (c *checker) tracePresence() {
 		n.online = ways[i]
 		n.serves = n.online.and(n.honest)
 		n.saves, n.hears = n.saves.and(n.serves), n.hears.and(n.serves)
+	}
+}
+
+// hitSmallerSide counts a partition as a fault of the nodes that it parts from most of the network,
+// whichever side the plan lists, and of those that it keeps from sending.
+func (c *checker) hitSmallerSide(f *plan.Fault) {
+	picked, sides := map[int]bool{}, map[bool]int{}
+	for _, i := range f.Nodes {
+		picked[i] = true
+	}
+	for _, n := range c.nodes {
+		if n.firstUp <= f.At {
+			sides[picked[n.Index]]++
+		}
+	}
+	for _, n := range c.nodes {
+		if side := picked[n.Index]; sides[side] < sides[!side] || side && f.OneWay {
+			n.hit = min(n.hit, f.At)
+		}
 	}
 }
 
@@ -98,7 +115,7 @@ func (n *node) replay(end time.Duration) {
 			n.rotted = min(n.rotted, a.At)
 		}
 		enter(a.At, a.State)
-		a.State.Link.Cuts = nil // a partition sets every node's state, but hits only those it picks
+		a.State.Link.Cuts = nil // a partition sets every node's state, but hits only one side
 		if a.Do != plan.Set && a.Do != plan.Start || !reflect.ValueOf(a.State).IsZero() {
 			n.hit = min(n.hit, a.At)
 		}

@@ -41,6 +41,7 @@ type simCommand struct {
 	outputFlags
 	Crypto      string `enum:"auto,real,stand-in" default:"auto" help:"real encodes, encrypts and signs; stand-in passes messages by reference; auto is real up to 32 nodes."`
 	Workers     uint16 `placeholder:"N" help:"Processors to use (default: all). The result does not depend on it."`
+	Slowdown    uint16 `placeholder:"N" help:"Once measuring begins, give each node one processor that is N times as slow."`
 	Counters    bool   `help:"Print the sum of every node's counters and link drops to standard error."`
 	LogNode     *int   `placeholder:"INDEX" help:"Print one node's log to standard error."`
 	CPUProfile  string `type:"path" placeholder:"FILE" help:"Write a CPU profile of the simulator."`
@@ -55,7 +56,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	}
 	options := sim.Options{
 		Real:    c.Crypto == "real" || c.Crypto == "auto" && len(p.Nodes) <= realNodes,
-		Workers: int(c.Workers), Progress: progressPrinter(len(p.Initial()), p.End),
+		Workers: int(c.Workers), Slowdown: float64(c.Slowdown), Progress: progressPrinter(len(p.Initial()), p.End),
 	}
 	if c.Strategy == "classic" {
 		options.Strategy = classic.New

@@ -65,6 +65,6 @@ func (m metered) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.Re
 }
 
 func (m meteredIdentity) Handshake(initiator bool) session.Handshake {
-	m.process.busy += handshakeCost
+	m.process.spend(handshakeCost)
 	return m.Identity.Handshake(initiator)
 }

@@ -36,6 +36,7 @@ type process struct {
 	calling  netip.AddrPort // where this turn's last datagram went
 
 	lanes          [env.Write]time.Duration // when each kind's worker is free
+	queued         [env.Write][]env.Job     // in place of lanes, while the node is starved
 	writes, leases diskLane
 
 	store  *store.Store
@@ -114,11 +115,12 @@ func (p *process) nextTurn() time.Duration {
 // turn does what the real driver does when it wakes: datagrams, then jobs and calls, then timers.
 func (p *process) turn() {
 	h := p.host
-	p.busy, p.calling = h.now+callCost, netip.AddrPort{}
+	p.busy, p.calling = h.now, netip.AddrPort{}
+	p.spend(callCost)
 	p.env.SetClock(h.now-p.started, h.wall())
 	p.socket.fill(h.now, false)
 	for _, waiting := range p.socket.waiting {
-		p.busy += receiveCost
+		p.spend(receiveCost)
 		d := h.world.datagram(waiting.value)
 		d.Waited = h.now - waiting.at
 		p.core.Receive(d)
@@ -136,6 +138,7 @@ func (p *process) turn() {
 		}
 	}
 	p.deadline = p.started + min(p.core.Flush(), plan.Forever)
+	p.shareProcessor()
 	h.cpu += p.busy - h.now
 	if eventful {
 		p.attend()
@@ -154,8 +157,9 @@ func (p *process) attend() {
 }
 
 func (p *process) send(d wire.Datagram) {
-	if p.busy += sendCost; d.Addr != p.calling {
-		p.busy, p.calling = p.busy+callCost, d.Addr
+	if p.spend(sendCost); d.Addr != p.calling {
+		p.spend(callCost)
+		p.calling = d.Addr
 	}
 	p.host.transmit(p.busy, &d)
 }
@@ -180,6 +184,10 @@ func (p *process) finish(at time.Duration, job env.Job) {
 // start is the core's env.Start. A job runs at the end of the time that it takes, so that nothing
 // sees its result early.
 func (p *process) start(job env.Job) {
+	if p.starved() && job.Work < env.Write {
+		p.queued[job.Work] = append(p.queued[job.Work], job)
+		return
+	}
 	cost := jobCost(job.Work, job.Units)
 	p.host.cpu += cost
 	switch job.Work {

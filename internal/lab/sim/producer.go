@@ -107,7 +107,7 @@ func (h *host) awaitVote(nth int) {
 	h.at(max(h.now, h.world.origin+vote.At), func() {
 		if p := h.process; h.running() {
 			p.do(func() {
-				p.busy += signCost
+				p.spend(signCost)
 				h.recorder.Cast(h.clock(), vote, p.core.Cast(h.world.schedule.Payload(vote.ID)) == nil)
 			})
 		}

@@ -47,6 +47,9 @@ type Options struct {
 	Real bool
 	// Workers is the most processors to use.
 	Workers int
+	// Slowdown, if it is not zero, starves the nodes of CPU once measuring begins: each has one processor
+	// for its core and its jobs together, on which all work takes this many times as long.
+	Slowdown float64
 	// Ambush lets a kill or power loss wait up to this long for a write that it can interrupt.
 	Ambush time.Duration
 	// Address replaces the nodes' addresses, which are otherwise in 10.0.0.0/8. No socket is opened.

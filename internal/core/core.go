@@ -156,6 +156,9 @@ func (n *Node) Receive(d wire.Datagram) {
 
 // Flush fires the timers that are due, sends what may leave, and returns when to call it again.
 func (n *Node) Flush() env.Time {
+	if n.env.Late() > 0 && (n.strategy.Busy() || n.Uplink.Backlog(wire.Live) > 0) {
+		n.Votes.Yield()
+	}
 	for {
 		n.env.FireTimers()
 		room := n.Uplink.Pump()
@@ -167,6 +170,7 @@ func (n *Node) Flush() env.Time {
 
 // Publish publishes a block with the given sequence number, or with the next if that is zero.
 func (n *Node) Publish(body []byte, seq uint64, report func(chain.Progress)) {
+	n.Votes.Yield()
 	n.Chain.Publish(body, seq, report)
 }
 

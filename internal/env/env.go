@@ -56,6 +56,7 @@ type Env struct {
 	wall   time.Time
 	timers timerHeap
 	armed  uint64
+	late   Peak
 	counts map[Counter]uint64
 }
 

@@ -66,6 +66,7 @@ func (t *Timer) Active() bool { return t.index >= 0 }
 // FireTimers runs every timer that is due.
 func (e *Env) FireTimers() {
 	for e.Deadline() <= e.now {
+		e.noteLateness(e.now - e.Deadline())
 		heap.Pop(&e.timers).(*Timer).fire()
 	}
 }

@@ -27,6 +27,8 @@ const (
 	unknownRTT = 200 * time.Millisecond
 	// echoWait is how long after its acknowledgement a pass may take to come back.
 	echoWait = 400 * time.Millisecond
+	// echoLags is how often it waits for a processor meanwhile: to be checked, gathered, sent and read.
+	echoLags = 4
 )
 
 // handoff is one datagram of votes that another node has yet to take over.
@@ -126,7 +128,7 @@ func (r *relay) send(h *handoff, to *peer.Peer) {
 	left := func(bool) {
 		if r.pending[m.Seq] == h {
 			h.left = r.Env.Now()
-			h.timer.Reset(roundTrip(to)*5/4 + ackSlack)
+			h.timer.Reset(roundTrip(to)*5/4 + ackSlack + 2*r.lag.value())
 		}
 	}
 	if !r.Uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rankHandoff, Messages: []wire.Message{m}, Left: left}) {
@@ -183,12 +185,17 @@ func (r *relay) echoed(vote *wire.Vote) {
 
 func (r *relay) acknowledged(from *peer.Peer, seqs []uint16) {
 	for _, seq := range seqs {
-		switch h := r.pending[seq]; {
-		case h == nil || h.to() != from || h.acked:
-		case h.pass && !r.strained() && r.echoes[h.witness()] == h:
+		h := r.pending[seq]
+		if h == nil || h.to() != from || h.acked {
+			continue
+		}
+		if h.timer.Active() { // or else it has not left, and the peer guessed its number
+			r.lag.answered(from, h.left)
+		}
+		if h.pass && !r.strained() && r.echoes[h.witness()] == h {
 			h.acked = true
-			h.timer.Reset(echoWait)
-		default:
+			h.timer.Reset(echoWait + echoLags*r.lag.value())
+		} else {
 			r.settle(h)
 		}
 	}

@@ -48,6 +48,8 @@ type node struct {
 	id       ident.ID
 	up, down float64
 	skew     time.Duration // of its wall clock
+	late     time.Duration // it gets a processor only this often
+	busy     bool          // with a block
 	dead     bool
 	filter   func(wire.Message) wire.Message // of what it sends; nil drops
 	validate func(ident.Key, []byte) bool
@@ -60,6 +62,7 @@ type node struct {
 	view     map[*node]*peer.Peer
 	got      map[string]int // by data
 	byVoter  map[ident.Key]int
+	checked  int // signatures
 	sent     int // bytes on the wire
 }
 
@@ -96,6 +99,7 @@ func (n *node) start() {
 			e.After(n.sync+time.Millisecond, func() { job.Run(); job.Done() })
 			return
 		}
+		n.checked += job.Units
 		job.Run()
 		e.After(time.Millisecond, job.Done)
 	})
@@ -156,7 +160,8 @@ func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, boo
 	}
 	n.sent += uplink.WireSize(m)
 	if n.w.rand.Float64() >= n.w.loss {
-		n.w.clock.After(oneWay, func() { to.Session.(*node).hear(n, parsed) })
+		receiver := to.Session.(*node)
+		n.w.clock.After(receiver.turnAfter(oneWay), func() { receiver.hear(n, parsed) })
 	}
 	return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
 }
@@ -167,10 +172,21 @@ func (n *node) do(event func()) {
 		return
 	}
 	n.Env.SetClock(n.w.clock.Now(), n.wall())
-	event()
+	if event(); n.busy {
+		n.Yield()
+	}
 	n.Env.FireTimers()
 	next := n.link.Pump()
-	n.wake.Reset(min(next, n.Env.Deadline()) - n.Env.Now())
+	n.wake.Reset(n.turnAfter(min(next, n.Env.Deadline()) - n.Env.Now()))
+}
+
+// turnAfter returns the time until the node's first turn that is at least d away.
+func (n *node) turnAfter(d time.Duration) time.Duration {
+	if n.late == 0 {
+		return d
+	}
+	phase := n.w.clock.Now() + time.Duration(n.id[0])*n.late/256
+	return d + n.late - (phase+d)%n.late
 }
 
 func (n *node) hear(from *node, m wire.Message) {

@@ -78,6 +78,13 @@ func (v *Votes) relayKnown(vote *wire.Vote, task duty) {
 	}
 }
 
+// repeated deals with a vote of which another copy was accepted while it waited for its check.
+func (v *Votes) repeated(known *wire.Vote, a *arrival) {
+	if v.Env.Count("votes_duplicate"); a.relay {
+		v.relayKnown(known, a.duty)
+	}
+}
+
 // accept acts on the verdicts on a batch. Only here are other nodes' votes remembered, so a forgery
 // never stands in the way of the vote that it copies.
 func (v *Votes) accept(b *checkBatch) {
@@ -93,9 +100,7 @@ func (v *Votes) accept(b *checkBatch) {
 			continue
 		}
 		if known := v.window.find(vote); known != nil {
-			if v.Env.Count("votes_duplicate"); a.relay {
-				v.relayKnown(known, a.duty)
-			}
+			v.repeated(known, a)
 			continue
 		}
 		if cause := v.admit(vote, int(a.voter), open); cause != "" {

@@ -37,7 +37,7 @@ type polls struct {
 
 type awaited struct {
 	peer *peer.Peer
-	due  env.Time
+	left env.Time
 }
 
 // answerShare estimates the share of polls that are answered, erring on the side of all.
@@ -52,14 +52,14 @@ func (p *polls) cutOff() bool { return p.answerShare() < cutOffShare }
 func (r *recovery) poll() {
 	r.window.expire()
 	r.collect()
-	r.awaited = slices.DeleteFunc(r.awaited, func(a awaited) bool { return r.Env.Now() >= a.due })
+	r.awaited = slices.DeleteFunc(r.awaited, func(a awaited) bool { return r.Env.Now() >= a.left+tallyWait })
 	r.responders = slices.DeleteFunc(r.responders, func(p *peer.Peer) bool { return p.Gone })
 	contacts := r.Table.Within(ident.Subtree{})
 	if len(contacts) == 0 || len(r.Network.Voters) == 0 {
 		r.timer.Reset(time.Second)
 		return
 	}
-	r.timer.Reset(eagerPoll)
+	r.timer.Reset(eagerPoll + r.lag.value()/2) // or late tallies would look like a partition
 	const fade = 0.7
 	cutOff, share := r.cutOff(), r.answerShare()
 	r.sent, r.returned = r.sent*fade, r.returned*fade
@@ -85,21 +85,22 @@ func (r *recovery) ask(p *peer.Peer) {
 		return
 	}
 	r.sent++
-	r.awaited = append(r.awaited, awaited{p, r.Env.Now() + tallyWait})
+	r.awaited = append(r.awaited, awaited{p, r.Env.Now()})
 	r.sendControl(p, &wire.VotePoll{UptimeMs: uint16(min(r.window.uptime().Milliseconds(), math.MaxUint16))})
 }
 
 // tallied notes a tally, and reports whether it was asked for.
-func (p *polls) tallied(from *peer.Peer) bool {
-	i := slices.IndexFunc(p.awaited, func(a awaited) bool { return a.peer == from })
+func (r *recovery) tallied(from *peer.Peer) bool {
+	i := slices.IndexFunc(r.awaited, func(a awaited) bool { return a.peer == from })
 	if i < 0 {
 		return false
 	}
-	p.awaited = slices.Delete(p.awaited, i, i+1)
-	if p.returned++; !p.cutOff() {
-		p.responders = p.responders[:0] // they say nothing of the next partition
-	} else if !slices.Contains(p.responders, from) {
-		p.responders = slices.Insert(p.responders[:min(len(p.responders), maxResponders-1)], 0, from)
+	r.lag.answered(from, r.awaited[i].left)
+	r.awaited = slices.Delete(r.awaited, i, i+1)
+	if r.returned++; !r.cutOff() {
+		r.responders = r.responders[:0] // they say nothing of the next partition
+	} else if !slices.Contains(r.responders, from) {
+		r.responders = slices.Insert(r.responders[:min(len(r.responders), maxResponders-1)], 0, from)
 	}
 	return true
 }

@@ -13,6 +13,8 @@ const (
 	// ripeAfter is how long after a slot's end the push is taken to have done all it will. Asking
 	// sooner fetches votes that are still on their way.
 	ripeAfter = 540 * time.Millisecond
+	// pushLags is how often a pushed vote waits for a busy node, on the whole.
+	pushLags = 3
 	// maxFetch is about the most votes asked for in one round. It keeps recovery, on top of a full
 	// load, from looking like an overload.
 	maxFetch = 1500
@@ -64,6 +66,9 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	allowance, owed, differs := r.allowance(), 0, false
 	first, end := r.ripe(min(r.window.uptime(), Window-answerWait))
 	first = max(first, r.window.open().first>>slotBits)
+	// Votes that a late push has yet to bring, or that wait here to be checked, are not missing.
+	unchecked := r.patient.overdue()
+	end -= min(end, micros(pushLags*r.lag.value()+unchecked)>>slotBits)
 	for i, theirs := range tally.Slots {
 		index := tally.First + uint64(i)
 		if index < first || index >= end || theirs.Count == 0 {
@@ -77,16 +82,16 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		if s.agreed && theirs.Count < s.sum.Count || r.load.shedding() && s.wants >= wantsWhileShedding {
 			continue
 		}
-		if differs = true; owed < allowance && r.Env.Now() >= s.quietUntil {
+		if differs = true; owed < allowance && r.Env.Now()-unchecked >= s.quietUntil {
 			owed += max(0, int(theirs.Count)-s.count)
 			r.want(from, s)
 		}
 	}
 	if owed > 0 {
-		r.debts = append(r.debts, debt{from, owed, r.Env.Now() + min(roundTrip(from), calmPoll) + answerWait})
+		r.debts = append(r.debts, debt{from, owed, r.Env.Now() + min(roundTrip(from), calmPoll) + answerWait + 2*r.lag.value()})
 	}
 	if !differs && !r.cutOff() {
-		r.timer.Reset(calmPoll)
+		r.timer.Reset(calmPoll + r.lag.value()/2)
 	}
 }
 
@@ -112,7 +117,7 @@ func (r *recovery) collect() {
 // allowance returns about how many votes may be asked for in this round.
 func (r *recovery) allowance() int {
 	_, down := r.Uplink.Rates()
-	if r.patient.behind() || r.relay.congested() || r.load.bytesPerSecond > down*downlinkShare {
+	if r.patient.shedding() || r.relay.congested() || r.load.bytesPerSecond > down*downlinkShare {
 		return 0
 	}
 	size := float64(r.window.bytes+MaxSize) / float64(r.window.count+1)
@@ -121,7 +126,7 @@ func (r *recovery) allowance() int {
 
 func (r *recovery) want(from *peer.Peer, s *slot) {
 	s.wants++
-	s.quietUntil = r.Env.Now() + min(roundTrip(from), calmPoll) + patientWait*3/2
+	s.quietUntil = r.Env.Now() + min(roundTrip(from), calmPoll) + patientWait*3/2 + r.lag.value()
 	for _, w := range wantsFor(s, r.Env.Rand.Uint32(), r.load.ceiling) {
 		r.sendControl(from, w)
 	}

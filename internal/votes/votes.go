@@ -59,9 +59,11 @@ type Votes struct {
 	window window
 	lease  lease
 	load   load
+	lag    lag
 	caster caster
 	// Votes to relay are checked at once. The others wait, since large batches are cheaper.
 	urgent, patient checkQueue
+	blockAt         env.Time // of the latest Yield
 	relay           relay
 	recovery        recovery
 	peers           map[*peer.Peer]*peerState
@@ -95,13 +97,13 @@ type Status struct {
 func New(c Config) *Votes {
 	v := &Votes{
 		Config: c, self: ident.KeyOf(c.Key), domain: wire.VoteDomain(c.Network.Name),
-		roll: newRoll(c.Network.Voters), peers: map[*peer.Peer]*peerState{},
+		roll: newRoll(c.Network.Voters), peers: map[*peer.Peer]*peerState{}, lag: lag{env: c.Env},
 	}
 	v.window.init(c.Env)
 	v.lease.init(v)
 	v.load.init(c.Env)
-	v.urgent.init(v, urgentWait)
-	v.patient.init(v, patientWait)
+	v.urgent.init(v, urgentDelay)
+	v.patient.init(v, v.patientDelay)
 	v.relay.init(v)
 	v.recovery.init(v)
 	return v

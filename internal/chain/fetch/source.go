@@ -26,6 +26,8 @@ const (
 	oldSlack                    = 600 * time.Millisecond
 	leastDisorder, mostDisorder = 20 * time.Millisecond, 250 * time.Millisecond
 	busyRest                    = 250 * time.Millisecond
+	// mostDelay bounds the usual time. A chunk that waited out a pause of this node says nothing of its peer.
+	mostDelay = 2 * time.Second
 )
 
 // request is one Pull that has not been answered in full.
@@ -104,14 +106,14 @@ func (s *source) arrived(now env.Time, t *transfer, index int, pushed bool) bool
 	})
 	if at < 0 {
 		// The request timed out, so answers take longer than was thought.
-		s.delay = min(s.delay+s.delay/32, 2*time.Second)
+		s.delay = min(s.delay+s.delay/32, mostDelay)
 		delete(t.strikes, s.peer)
 		return false
 	}
 	r := s.requests[at]
 	r.heard = now
 	if r.got++; r.got == 1 && r.clean && (r.live || !pushed) {
-		s.timed(now-r.sent, len(r.indexes))
+		s.timed(min(now-r.sent, mostDelay), len(r.indexes))
 	}
 	if 2*r.got >= len(r.indexes) {
 		s.failures = 0

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -147,5 +148,26 @@ func TestAProducerRepeatsThePublishThatItsCrashCutShort(t *testing.T) {
 		if !publish.Confirmed || publish.Answer.Seq != uint64(i+1) || cutShort && publish.ConfirmedAt < 4*second {
 			t.Errorf("publish %d is %+v", i+1, publish)
 		}
+	}
+}
+
+type fussyFS struct{ store.FS }
+
+type fussyFile struct{ store.File }
+
+func (d fussyFS) Append(name string) (store.File, error) {
+	f, err := d.FS.Append(name)
+	return fussyFile{f}, err
+}
+
+func (f fussyFile) Sync() error { return errors.Join(f.File.Sync(), f.File.Sync()) }
+
+func TestAProducersSlowDiskExcusesOneSyncForEachBlockAndNoMore(t *testing.T) {
+	p := small("nodes=5", "duration=25s", "drain=40s", "votes.rate=0", "blocks.producers=1", "blocks.interval=200ms", "blocks.size=100")
+	p.Faults = []plan.Fault{{Kind: scenario.SlowDisk, For: 25 * second, Fsync: 500 * time.Millisecond, Nodes: []int{p.Slots[0].Producer}}}
+	simulateClean(t, p, Options{})
+	_, verdict := simulate(t, p, Options{WrapFS: func(_ int, disk store.FS) store.FS { return fussyFS{disk} }})
+	if verdict.Broken[check.Late] == 0 {
+		t.Errorf("with two syncs for each block the broken rules are %v", verdict.Broken)
 	}
 }

@@ -20,10 +20,14 @@ type producer struct {
 	pending []*offer // the unconfirmed blocks, in order
 	waiting bool     // for the node's first answer to a call, or to repeat one
 	stalled bool     // a fault has kept the node from taking some of pending
+	// synced is when a slow disk could have finished the blocks that were handed over, at one sync each.
+	// A block that waits its turn is timed from then, since the application makes one call at a time.
+	synced time.Duration
 }
 
 type offer struct {
 	slot     int
+	at       time.Duration // when the application had it
 	seq      uint64
 	body     []byte // made once, since the stand-in suite keeps every copy that it is shown
 	accepted bool   // by the process that is running now
@@ -44,7 +48,7 @@ func (h *host) offer(slot int) {
 	}
 	h.producer.last++
 	body := h.world.plan.Slots[slot].Body()
-	h.producer.pending = append(h.producer.pending, &offer{slot: slot, seq: h.producer.last, body: body})
+	h.producer.pending = append(h.producer.pending, &offer{slot: slot, at: h.now, seq: h.producer.last, body: body})
 	h.recorder.Offered(h.clock(), slot, h.world.suite.Sum(body))
 	h.publishNext()
 }
@@ -59,8 +63,15 @@ func (h *host) publishNext() {
 	}
 	o, first := app.pending[i], true
 	app.waiting = true
-	if o.open++; o.open == 1 && app.stalled {
-		h.recorder.Postponed(h.clock(), o.slot)
+	if o.open++; o.open == 1 {
+		due := max(o.at, min(h.now, app.synced))
+		if app.stalled {
+			due = h.now
+		}
+		h.recorder.Postponed(h.clock()-(h.now-due), o.slot)
+		if h.state.Fsync > 0 {
+			app.synced = due + h.state.Fsync
+		}
 	}
 	p.do(func() {
 		p.client.Publish(o.body, o.seq, func(progress chain.Progress) {

@@ -73,8 +73,11 @@ func recovers(t testing.TB, p *plan.Plan, o *faults.Outcome) {
 	}
 }
 
+// quickSchedules is how many small schedules run by default.
+const quickSchedules = 24
+
 func TestRandomSchedules(t *testing.T) {
-	counts := [...]uint64{faults.Small: 12, faults.Full: 1}
+	counts := [...]uint64{faults.Small: quickSchedules, faults.Full: 1}
 	if *schedules > 0 && *fullSize {
 		counts = [...]uint64{faults.Full: *schedules}
 	} else if *schedules > 0 {

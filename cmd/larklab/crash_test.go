@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -89,7 +90,7 @@ func TestCrashes(t *testing.T) {
 	}
 
 	result, err := check.Run(p, whole)
-	if err != nil {
+	if err := errors.Join(err, whole.Write(t.ArtifactDir())); err != nil {
 		t.Fatal(err)
 	}
 	for _, v := range result.Violations {
@@ -101,6 +102,7 @@ func TestCrashes(t *testing.T) {
 	if result.Publishes.Confirmed < len(p.Slots)/5 {
 		t.Errorf("too little load to prove anything: %+v", result.Publishes)
 	}
+	o.checkFreeze(t, whole, frozen)
 	for node, path := range logs {
 		checkLog(t, fmt.Sprint("the application of node ", node), path, whole)
 	}
@@ -147,6 +149,30 @@ func steps(r *record.Record, step plan.Step) (count int) {
 		}
 	}
 	return count
+}
+
+// checkFreeze holds that the node stood still while blocks were confirmed, and that the same process got ready again.
+func (o ordeal) checkFreeze(t *testing.T, whole *record.Record, frozen int) {
+	n := whole.Nodes[frozen]
+	if len(n.History) != 2 || n.History[0].Do != plan.Pause || n.History[1].Do != plan.Resume {
+		t.Fatalf("the frozen node's history is %+v", n.History)
+	}
+	from, to := n.History[0].At+o.freeze/3, n.History[1].At // the signal may take a while on a busy machine
+	during, missed := func(at time.Duration) bool { return from < at && at < to }, 0
+	for _, producer := range whole.Nodes {
+		for _, p := range producer.Publishes {
+			if p.Confirmed && during(p.At) {
+				missed++
+			}
+		}
+	}
+	if missed == 0 || slices.ContainsFunc(n.Saves, func(s record.Save) bool { return during(s.At) }) {
+		t.Errorf("the freeze proves nothing: %d blocks were confirmed in it, or the node went on saving", missed)
+	}
+	last := n.Readiness[len(n.Readiness)-1]
+	if t.Logf("frozen for %v, missing at least %d blocks", to-n.History[0].At, missed); !last.Ready {
+		t.Error("the frozen node is not ready in the end")
+	}
 }
 
 // checkLog compares an application's log with what the publishing clients sent and were told.

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -138,10 +139,15 @@ func decodeResult(t *testing.T, lab *program) (r struct {
 	Blocks    int
 	Latency   struct{ Samples int } `json:"latency_s"`
 	Publishes check.Publishes
-	Votes     struct{ Pairs int }
-	Cost      check.Cost
-	Drops     map[string]int64 `json:"link_drops"`
-	Hosts     []check.Host
+	Votes     struct {
+		Pairs     int
+		Delivered float64
+		WorstNode float64 `json:"worst_node"`
+	}
+	Counters map[string]uint64
+	Cost     check.Cost
+	Drops    map[string]int64 `json:"link_drops"`
+	Hosts    []check.Host
 },
 ) {
 	t.Helper()
@@ -175,6 +181,25 @@ func TestRunDoesEveryEvent(t *testing.T) {
 				t.Errorf("slot %d was confirmed in %v, before the slow disk could have synced", p.Slot, p.ConfirmedAt-p.At)
 			}
 		}
+	}
+}
+
+var storm = flag.Bool("storm", false, "run the vote storm on 48 processes, which needs 16 idle cores")
+
+func TestAVoteStormOnRealProcessesWithDefaultBuffers(t *testing.T) {
+	if !*storm {
+		t.Skip("needs -storm")
+	}
+	lab := newProgram(t, "run", "../../scenarios/vote-storm.toml", "--nodes", "48", "--socket-buffer", "106496",
+		"--json", "--scratch", shortTempDir(t)).start(t)
+	lab.wantExit(t, 0)
+	r := decodeResult(t, lab)
+	t.Logf("votes %+v, %d kernel drops, hosts %+v", r.Votes, r.Counters["drop_kernel"], r.Hosts)
+	if r.Votes.Pairs == 0 || r.Votes.Delivered < 0.9999 || r.Votes.WorstNode < 0.999 {
+		t.Error("too few votes were delivered")
+	}
+	if runtime.GOOS == "linux" && r.Counters["drop_kernel"] == 0 {
+		t.Error("no drop in the kernel was counted, so none was shown to be recovered")
 	}
 }
 

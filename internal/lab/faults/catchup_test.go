@@ -12,53 +12,84 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/sim"
 )
 
-// BenchmarkCatchUp reports, in virtual time, the share of a downlink that catch-up fills with block
-// bytes, live blocks included, from a node's start until it is ready. Peers with an uplink of 0
-// have the reference network's mix of links.
+// backlog is a home node that joins far behind. Peers with an uplink of 0 have the reference network's
+// mix of links. told is 1 if the node is configured with its rates.
+type backlog struct {
+	nodes           int
+	up, down, queue float64
+	rtt, loss, told float64
+}
+
+func (c backlog) String() string {
+	return fmt.Sprintf("peers=%dx%gMbit,down=%gMbit,queue=%gms,rtt=%gms,loss=%g,told=%g", c.nodes, c.up, c.down, c.queue, c.rtt, c.loss, c.told)
+}
+
+// lossyBacklogs have the link for which catch-up has a target. The first is the cheapest to run.
+var lossyBacklogs = []backlog{
+	{2, 100, 50, 200, 150, 0.01, 1},
+	{40, 0, 50, 200, 150, 0.01, 1},
+	{40, 0, 50, 200, 150, 0.01, 0},
+	{16, 20, 50, 200, 150, 0.01, 1},
+	{16, 250, 50, 200, 150, 0.01, 1},
+	{16, 20, 50, 200, 150, 0.01, 0},
+}
+
+// catchUp returns, in virtual time, the share of the downlink that block bytes fill from the node's start
+// until it is ready, how long that takes, and the sorted latencies of the live blocks among them.
+func (c backlog) catchUp(t testing.TB) (share float64, took time.Duration, live []time.Duration) {
+	away := time.Duration(min(c.down*6, 600)) * time.Second // about half a minute's worth for the link
+	s := reference(c.nodes, away+2*time.Minute)
+	s.Regions, s.Blocks.Producers = []scenario.Region{{Name: "far", Share: 1, RTTMs: []float64{c.rtt}}}, 1
+	if c.up > 0 {
+		s.Links = []scenario.Link{{Name: "peer", Share: 1, UpMbit: c.up, DownMbit: 300, QueueMs: 100, LossBurst: 1, Declared: 1, MTU: 1500}}
+	}
+	p := must(plan.New(s))
+	p.Classes = append(p.Classes, scenario.Link{Name: "home", UpMbit: 10, DownMbit: c.down, QueueMs: c.queue, Loss: c.loss, LossBurst: 1, MTU: 1500})
+	node := addJoiner(p, "home", away)
+	p.Nodes[node].UpMbit, p.Nodes[node].DownMbit = 10*c.told, c.down*c.told
+	o := run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}})
+	keeps(t, o, 3)
+	n, blocks := o.Record.Nodes[node], 0
+	took = readyAfter(t, n, away)
+	for _, save := range n.Saves {
+		if published := p.Slots[save.Seq-1].At; save.At <= away+took {
+			if blocks++; published > away+5*time.Second {
+				live = append(live, save.At-published)
+			}
+		}
+	}
+	slices.Sort(live)
+	return float64(blocks*s.Blocks.Size.Max) * 8 / took.Seconds() / (c.down * 1e6), took, live
+}
+
+func TestCatchUpFillsSevenTenthsOfALossyDownlink(t *testing.T) {
+	cases := lossyBacklogs[:1]
+	if *long {
+		cases = lossyBacklogs
+	}
+	for _, c := range cases {
+		t.Run(c.String(), func(t *testing.T) {
+			t.Parallel()
+			share, took, _ := c.catchUp(t)
+			if t.Logf("%.1f%% of the downlink for %v", 100*share, took); share < 0.7 {
+				t.Error("that is under 70%")
+			}
+		})
+	}
+}
+
 func BenchmarkCatchUp(b *testing.B) {
-	for _, c := range []struct {
-		nodes           int
-		up, down, queue float64
-		rtt, loss, told float64
-	}{
-		{40, 0, 50, 200, 150, 0.01, 1},
-		{40, 0, 50, 200, 150, 0.01, 0},
-		{16, 20, 50, 200, 150, 0.01, 1},
-		{16, 250, 50, 200, 150, 0.01, 1},
-		{16, 20, 50, 200, 150, 0.01, 0},
+	for _, c := range slices.Concat(lossyBacklogs, []backlog{
 		{16, 20, 50, 20, 150, 0.01, 0},
-		{2, 100, 50, 200, 150, 0.01, 1},
 		{16, 20, 50, 200, 150, 0.05, 1},
 		{16, 20, 10, 100, 150, 0.01, 0},
 		{16, 100, 1000, 20, 150, 0.001, 0},
-	} {
-		name := fmt.Sprintf("peers=%dx%gMbit,down=%gMbit,queue=%gms,rtt=%gms,loss=%g,told=%g", c.nodes, c.up, c.down, c.queue, c.rtt, c.loss, c.told)
-		b.Run(name, func(b *testing.B) {
-			away := time.Duration(min(c.down*6, 600)) * time.Second // about half a minute's worth for the link
-			s := reference(c.nodes, away+2*time.Minute)
-			s.Regions, s.Blocks.Producers = []scenario.Region{{Name: "far", Share: 1, RTTMs: []float64{c.rtt}}}, 1
-			if c.up > 0 {
-				s.Links = []scenario.Link{{Name: "peer", Share: 1, UpMbit: c.up, DownMbit: 300, QueueMs: 100, LossBurst: 1, Declared: 1, MTU: 1500}}
-			}
+	}) {
+		b.Run(c.String(), func(b *testing.B) {
 			for b.Loop() {
-				p := must(plan.New(s))
-				p.Classes = append(p.Classes, scenario.Link{Name: "home", UpMbit: 10, DownMbit: c.down, QueueMs: c.queue, Loss: c.loss, LossBurst: 1, MTU: 1500})
-				node := addJoiner(p, "home", away)
-				p.Nodes[node].UpMbit, p.Nodes[node].DownMbit = 10*c.told, c.down*c.told
-				o := run(b, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}})
-				keeps(b, o, 3)
-				n := o.Record.Nodes[node]
-				took, blocks := readyAfter(b, n, away), 0
-				var live []time.Duration
-				for _, save := range n.Saves {
-					if published := p.Slots[save.Seq-1].At; save.At <= away+took {
-						if blocks++; published > away+5*time.Second {
-							live = append(live, save.At-published)
-						}
-					}
-				}
-				b.ReportMetric(100*float64(blocks*s.Blocks.Size.Max)*8/took.Seconds()/(c.down*1e6), "%-of-downlink")
-				if slices.Sort(live); len(live) > 0 {
+				share, took, live := c.catchUp(b)
+				b.ReportMetric(100*share, "%-of-downlink")
+				if len(live) > 0 {
 					b.ReportMetric(live[len(live)/2].Seconds(), "s-median-live")
 					b.ReportMetric(live[len(live)-1].Seconds(), "s-slowest-live")
 				}

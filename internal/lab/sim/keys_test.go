@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// everyKey has a place for each key, and no event.
+const everyKey = `
+seed = 1
+nodes = 10
+warmup = "1s"
+duration = "4s"
+drain = "2s"
+beta = 3
+blocks = {size = 100000, interval = "1s", producers = 2, producer_link = "near", skew = 0}
+votes = {rate = 10, size = 64, voters = 0.5, skew = 0.5, spread = "0s"}
+churn = {per_hour = 0}
+link = [
+	{name = "near", share = 0.5, up_mbit = 200, down_mbit = 200},
+	{name = "far", share = 0.50, up_mbit = 20, down_mbit = 5, access_ms = 5, jitter_ms = 1, loss = 0.02, loss_burst = 1, queue_ms = 0, nat = 0, declared = 9, undeclared = 0, mtu = 1500},
+]
+region = [{name = "east", share = 0.6, rtt_ms = [10, 40]}, {name = "west", share = 0.4, rtt_ms = [40, 10]}]
+event = []
+`
+
+// traces returns what the nodes did in a scenario, without what was done to them.
+func traces(t *testing.T, text string) []*record.Node {
+	s, err := scenario.Parse("keys", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes := must(Run(t.Context(), must(plan.New(s)), Options{Workers: 1})).Record.Nodes
+	for _, n := range nodes {
+		n.History = nil
+	}
+	return nodes
+}
+
+// A key that is read and then ignored would pass every other test. What each means is tested in the
+// packages plan and link.
+func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
+	type pair struct{ one, other string }
+	edit := func(from, to string) pair { return pair{everyKey, strings.Replace(everyKey, from, to, 1)} }
+	with := func(event string) string {
+		return strings.Replace(everyKey, "event = []", "event = [{"+event+"}]", 1)
+	}
+	does := func(event string) pair { return pair{everyKey, with(`at = "1s", ` + event)} }
+	adds := func(event, key string) pair {
+		return pair{with(`at = "1s", ` + event), with(`at = "1s", ` + event + ", " + key)}
+	}
+	const kill, degrade = `do = "kill", share = 1`, `do = "degrade", share = 0.5, up_mbit = 150`
+	cases := map[string]pair{
+		"seed": edit("seed = 1", "seed = 2"), "nodes": edit("nodes = 10", "nodes = 11"), "beta": edit("beta = 3", "beta = 1"),
+		"warmup": edit(`"1s"`, `"2s"`), "duration": edit(`"4s"`, `"5s"`), "drain": edit(`"2s"`, `"3s"`),
+
+		"blocks.size":          edit("100000", "[1, 100000]"),
+		"blocks.interval":      edit(`interval = "1s"`, `interval = "2s"`),
+		"blocks.producers":     edit("producers = 2", "producers = 1"),
+		"blocks.producer_link": edit(`link = "near"`, `link = "far"`),
+		"blocks.skew":          edit("skew = 0}", "skew = 9}"),
+		"votes.rate":           edit("rate = 10", "rate = 20"),
+		"votes.size":           edit("size = 64", "size = 65"),
+		"votes.voters":         edit("voters = 0.5", "voters = 0.2"),
+		"votes.skew":           edit("skew = 0.5", "skew = 9"),
+		"votes.spread":         edit(`"0s"`, `"100ms"`),
+		"churn.per_hour":       edit("per_hour = 0", "per_hour = 500"),
+
+		"link.share":      {everyKey, strings.NewReplacer("share = 0.50", "share = 0.3", "share = 0.5,", "share = 0.7,").Replace(everyKey)},
+		"link.up_mbit":    edit("up_mbit = 20,", "up_mbit = 10,"),
+		"link.down_mbit":  edit("down_mbit = 5", "down_mbit = 6"),
+		"link.access_ms":  edit("access_ms = 5", "access_ms = 6"),
+		"link.jitter_ms":  edit("jitter_ms = 1", "jitter_ms = 2"),
+		"link.loss":       edit("loss = 0.02", "loss = 0"),
+		"link.loss_burst": edit("loss_burst = 1", "loss_burst = 4"),
+		"link.queue_ms":   edit("queue_ms = 0", "queue_ms = 900"),
+		"link.nat":        edit("nat = 0", "nat = 1"),
+		"link.declared":   edit("declared = 9", "declared = 0.5"),
+		"link.undeclared": edit("undeclared = 0", "undeclared = 1"),
+		"link.mtu":        edit("mtu = 1500", "mtu = 1000"),
+		"region.share":    {everyKey, strings.NewReplacer("share = 0.6", "share = 0.9", "share = 0.4", "share = 0.1").Replace(everyKey)},
+		"region.rtt_ms":   edit("[10, 40]", "[20, 40]"),
+
+		"event.at":        {with(`at = "1s", ` + kill), with(`at = "2s", ` + kill)},
+		"event.share":     {with(`at = "1s", ` + kill), with(`at = "1s", do = "kill", share = 0.1`)},
+		"event.for":       adds(kill, `for = "1s"`),
+		"event.link":      adds(kill, `link = "far"`),
+		"event.region":    adds(kill, `region = "west"`),
+		"event.prefix":    adds(kill, `prefix = "1"`),
+		"event.role":      adds(kill, `role = "bootstrap"`),
+		"event.disk":      adds(kill+`, for = "1s"`, `disk = "empty"`),
+		"event.one_way":   adds(`do = "partition", share = 0.3`, "one_way = true"),
+		"event.up_mbit":   does(`do = "degrade", share = 0.5, up_mbit = 1`),
+		"event.down_mbit": adds(degrade, "down_mbit = 1"),
+		"event.loss":      adds(degrade, "loss = 0.1"),
+		"event.fsync_ms":  does(`do = "slow_disk", share = 0.5, fsync_ms = 50`),
+		"event.rate":      does(`do = "votes", rate = 20`),
+	}
+	for _, kind := range []string{"kill", "power_loss", "pause", "partition", "join", "mute", "corrupt"} {
+		cases["event.do="+kind] = does(`do = "` + kind + `", share = 0.5`)
+	}
+	for table, shape := range map[string]any{
+		"": scenario.Scenario{}, "blocks.": scenario.Blocks{}, "votes.": scenario.Votes{}, "churn.": scenario.Churn{},
+		"link.": scenario.Link{}, "region.": scenario.Region{}, "event.": scenario.Event{},
+	} {
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(shape)) {
+			key := field.Tag.Get("toml")
+			if _, tried := cases[table+key]; !tried && !slices.Contains([]string{"-", "name", "do", "blocks", "votes", "churn"}, key) {
+				t.Errorf("%s%s has no case", table, key)
+			}
+		}
+	}
+	plain := traces(t, everyKey)
+	if !reflect.DeepEqual(plain, traces(t, everyKey)) {
+		t.Fatal("two runs of one scenario differ")
+	}
+	for key, c := range cases {
+		one := plain
+		if c.one != everyKey {
+			one = traces(t, c.one)
+		}
+		if reflect.DeepEqual(one, traces(t, c.other)) {
+			t.Errorf("%s changes nothing", key)
+		}
+	}
+}

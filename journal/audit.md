@@ -135,7 +135,8 @@ Node 0 saved that very block at 113.927 s, 12 ms before the planned kill. Three 
 only from an inventory, and node 0 finished 49 inventories for its 50 restarts and the end.
 
 Neither the check nor the product was changed. An inventory that first reads the blocks with no reported
-save, and records each at once, would tell the two causes apart without excusing anything.
+save, and records each at once, would tell the two causes apart without excusing anything. The cause was
+later [reproduced and removed](checker.md#a-complete-record-of-saves).
 
 A change to how a lone node calls its bootstrap nodes landed after those runs. At 6d4cc6b, which has it,
 `go run ./audit -seed 22` passed and the README's commands worked. The other runs were not repeated.

@@ -4,7 +4,7 @@ The promises are prose, and the checker has to be a function. It can be wrong in
 run that broke a promise, or report a breach that no implementation could avoid. This page lists the
 places where the prose left a choice. Each rule has a test that breaks it, most beside the nearest
 case that keeps it (`internal/lab/check/*_test.go`). The readings were fixed before the first run of
-the product. Those changed since are listed at the end.
+the product. Those changed since are listed from [here](#readings-that-were-wrong) on.
 
 The checker takes its times and sizes (10 s, one hour, 64 KB) from the promises and not from the
 product's constants, so a wrong constant in the product cannot excuse itself.
@@ -16,7 +16,7 @@ product's constants, so a wrong constant in the product cannot excuse itself.
 | When was a node up? | From the plan; from the record | The record. Real kills and starts are late. A process that exits by itself is a violation, or crashing would be a way to be owed nothing. |
 | Is the 10 s promise judged on the latency samples only? | Yes; on every node up from the publish on | The second. Samples need 5 s of uptime before the publish, and the promise does not. A node that started 1 s before a block is owed it and gives no sample. |
 | A block whose producer died | Owed if confirmed; owed if it can be had | Owed if an honest node saved it within 5 s and served until 10 s. That covers confirmed blocks and pending ones that got out, and spares a header without a body. |
-| "Connected" | Same side as the producer; on the larger side | Same side of every partition for the whole window, however small the side. One-way partitions count as partitions. Also not connected: 100% loss, NAT with no reachable node on its side, and an empty disk until a bootstrap node can be reached. |
+| "Connected" | Same side as the producer; on the larger side | Same side of every partition for the whole window, however small the side. One-way partitions count as partitions. Also not connected: 100% loss, NAT with no reachable node on its side, and an empty disk until it has 2 s with a bootstrap node, or with a node that knows its address and can dial it. |
 | When does the run end? | `duration + drain`; last publish + `drain` | The second, which is the text and is 3 s stricter on larkspur. Churn keeps its full count and is drawn before the last publish, so every joiner has the whole drain. |
 | Warm-up blocks | Ignored; judged | Judged for safety and at the end of the drain. Not for the 10 s, upload or any figure. |
 
@@ -61,7 +61,7 @@ argue that promise 5 is about bursts and says nothing of this. The rule was not 
 
 A fault excuses a producer's slot only if it hit that producer before the slot's 10 s were over, or
 left it fewer than beta nodes. A kill at 66 s does not excuse the slot at 3 s, and a partition hits
-only the nodes that it picks. A vote that the driver never offered to a healthy voter counts as refused.
+only its smaller side, and the senders of a one-way one. A vote that the driver never offered to a healthy voter counts as refused.
 
 ## The record and the link
 
@@ -95,3 +95,83 @@ Random fault schedules showed four reports that no node could have avoided:
   and no bootstrap node had been in reach of both since. They now need one in common for 2 s. A review found
   that too lenient: the other node still knows the emptied one's address. The excuse now holds only if neither
   can dial the other, and 2,000 small seeds passed under the stricter rule.
+
+## A complete record of saves
+
+Two kinds of report had been blamed on the real lab without proof: one `ready_early` in the crash test's seed 4, and 19
+`shown_unsaved` on overloaded machines. The lab heard of a save from the core's owner, and of the rest from an inventory
+that hashed the whole history and was dropped if the node died first.
+
+**The 19.** In the stored records, none has a late save: each has no save at all, and its node was killed for good 0.7 to
+4.5 s after the delivery. That fits an owner that lagged the disk, but those records cannot show that the sync had returned.
+
+**The experiment.** The release ran the crash test with two records: its own, and one from a wrapper round the disk and
+a listing of the store at each start. The checker judged both. To make a kill during a sync likelier, one node's
+syncs were stretched. Real, on two to four cores of a busy machine:
+
+| seed, sync | blocks first seen at a start | synced, never reported | old record | new record |
+| --- | --- | --- | --- | --- |
+| 4, as it was | 5 | 0 | clean | clean |
+| 4, 60 ms | 19 | 0 | 5 `shown_unsaved` | clean |
+| 4, 25 ms | 18 | 0 | 3 `shown_unsaved`, 1 `ready_early` | clean |
+| 1, 25 ms | 13 | 2 | 2 `shown_unsaved` | clean |
+
+The block of that `ready_early` had been in the node's store since 108.6 s, 37 s before the report. So the guess was
+nearly right. The usual gap is not a sync that returned unreported. It is a write whose sync the kill cut short, which
+the next start syncs and rightly counts as saved. The first failure of seed 4 kept no record, so only its kind is proven.
+
+| option | verdict |
+| --- | --- |
+| Excuse more time round a kill | No: it would hide a node that shows a block and dies before saving it. |
+| Read the unreported blocks first in the inventory | Not built. It narrows the gap, and does nothing for a node that stays dead. |
+| Report from the disk wrapper before the sync returns to the store, and list the store at each start | Chosen. No block can be shown before its report is in the pipe, and a save is no longer the node's own claim. |
+
+With that, the two excuses for a save near a kill were removed. Only a time whose record a machine lost is excused.
+
+## The time of a cast
+
+The 8 `vote_stale` were all at joiners. Their 42 recorded votes had been scheduled 1.0 to 4.0 s before the start, by voters whose
+machines were 2 to 14 s late at worst. That fits late casts, and the window's code takes no time before its start, but
+the records could not settle it. The rule was wrong both ways: it allowed a cast only 1 s, and so it also passed any vote from
+the last second before a start. It kept only 16 candidates, too.
+
+The record now has each cast's lag in milliseconds, and every candidate. A vote is stale if its call had returned before
+the node's start, by the two machines' own clocks, which were up to 125 ms off in those runs. In the simulator that is exact
+to a millisecond. A cast that was never answered is not judged.
+
+## A second reading of the simulator's rules
+
+Each seed below is small unless it says otherwise. Each was traced, and passes at the commit where it failed once the
+change is applied there.
+
+| seeds | what was wrong | now | stricter or looser |
+| --- | --- | --- | --- |
+| 3061 | Not the reading of partitions, as had been thought. The record said that a node was up for 16 s in which its empty, full disk kept it from starting, so it was taken to have met the bootstrap nodes. | The record has that time. | Looser for that node. A disk with blocks may no longer fail to start. |
+| 2658, 7923, 6488 | A block that only a restart had seen was not counted as lost, nor one whose number was used again an hour later. In 2658 a mute producer's application repeated a cut call without a number, so the same bytes became 10 and 11, and 10 never left. No confirmed block was lost. | The checker says which blocks are lost. | Stricter: the old excuse covered a producer's earlier offers, and every run with a long silence, since pruned blocks looked lost. |
+| 4776, 8502, 6130 | A rotten copy counted as a source, and as deliverable, until the next restart. | The disk is read when it rots. | Both: a copy that was rotten at the end had never counted. |
+| none | The reading of all blocks after the faults was not recorded, so a node that found damage and never fetched the block passed. | It is recorded. | Stricter. |
+| 7816; full-size 5054, 5580 | 30 ms with a bootstrap node counted as having met everyone. | It takes 2 s, as it did inside a partition. | Looser. |
+| none | See below. | An emptied node is owed blocks once a node that knows it can call. | Stricter. |
+| 7630 | A partition hit the side that the plan listed, so one fault had two verdicts. | It hits the smaller side. | Both: a listed majority is no longer excused. |
+| none | The simulated application makes one call at a time. At five blocks a second and 500 ms a sync, its own queue broke the 10 s. | A queued block is timed from when a disk at one sync a block could have taken it. | Looser. Timing from the call would also have excused a node that syncs twice. |
+
+**The review of "acquainted".** The tightened rule is right, and its two changed stories still differ only in the two
+seconds. But it seldom applied. An older rule excused an emptied node altogether until it could reach a bootstrap node, although
+the others knew its address just the same. So a node with 1 ms of a bootstrap node was owed everything, and one with none
+nothing. One story, of an emptied disk and a dead bootstrap node, changed from clean to `lacking`. Two leniencies remain: a caller
+must never have lost its own disk, and a joiner's address counts as unknown.
+
+With the first three rows, seeds 1 to 4,000 at the release fail only where the product was at fault: 2032, 2171 and 3576.
+
+## Targets that no test asserted
+
+| target | what there was | added |
+| --- | --- | --- |
+| Catch-up fills 70% | A benchmark that printed the share | A test: 75 to 84% on six networks, simulated |
+| A node frozen for 60 s | Nothing showed that it had stood still, or missed anything | The crash test checks both, and that the same process is ready in the end |
+| 48 real processes lose no vote | The checker's 99.9%, which is looser than the target | A test behind `-storm` |
+| Every key and event | Tests of most keys' meaning | Each must change a simulated run |
+| CI's quick schedules | The 12 had no pause and no long silence | 24, and a test that they have every fault |
+
+The config, network and scenario files were read in 108 variants, as editors and people save them. None was misread, and
+each refusal named its cause.

@@ -94,12 +94,12 @@ func New(config Config) *Chain {
 	e := config.Env
 	c := &Chain{
 		Config: config, self: ident.KeyOf(config.Key), wants: map[block.Ref]*want{},
-		server: serve.New(serve.Config{Env: e, Store: config.Store, Uplink: config.Uplink}),
 		census: openCensus(&config), ticked: e.Now(), pruned: e.Now(),
 	}
 	c.id = c.self.ID()
+	c.server = serve.New(serve.Config{Env: e, Store: c.Store, Uplink: c.Uplink, Self: c.id, Table: c.Table, Answer: c.answer})
 	c.fetcher = fetch.New(fetch.Config{
-		Env: e, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
+		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Yield: func() bool { return c.strategy.Busy() }, Lagging: c.pushLags, Fetched: c.onFetched, Failed: c.onUnserved,
 	})
 	c.scheduler = e.NewTimer(c.schedule)

@@ -128,7 +128,11 @@ func (f *Fetcher) recruit(now env.Time) {
 	rotate := now/rotateEvery != f.recruited/rotateEvery
 	f.recruited = now
 	var kept []*source
+	among := ident.Subtree{}
 	for _, s := range f.sources {
+		if s.helper && s.failures >= mostFailures { // neighbours are the likeliest to serve beyond their ration
+			among = f.Self.Subtree(f.Table.Depth())
+		}
 		if s.helper = s.helper && s.failures < mostFailures && !s.peer.Shunned(now); s.helper {
 			kept = append(kept, s)
 		}
@@ -138,7 +142,7 @@ func (f *Fetcher) recruit(now env.Time) {
 		slices.MinFunc(kept, func(a, b *source) int { return cmp.Compare(a.speed(), b.speed()) }).helper = false
 		missing++
 	}
-	contacts := f.Table.Within(ident.Subtree{})
+	contacts := f.Table.Within(among)
 	for range min(2*missing, 2*len(contacts)) {
 		// The better of two: it favours fast peers, and leaves a boaster most of its peers' custom.
 		p, other := contacts[f.Env.Rand.IntN(len(contacts))], contacts[f.Env.Rand.IntN(len(contacts))]
@@ -215,7 +219,7 @@ func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
 		if t.Live(now) || t == s.current {
 			return t
 		}
-		if best == nil || t.pending < best.pending {
+		if best == nil || cmp.Or(cmp.Compare(t.strikes[s.peer], best.strikes[s.peer]), cmp.Compare(t.pending, best.pending)) < 0 {
 			best = t
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/suite"
 	"github.com/larkcast/larkcast/internal/uplink"
@@ -64,6 +65,7 @@ func (t *Target) Offered() bool { return len(t.holders) > 0 }
 type Config struct {
 	Env    *env.Env
 	Suite  suite.Suite
+	Self   ident.ID
 	Table  peer.Table
 	Uplink uplink.Sender
 	// Cap is the downlink's configured rate in bytes a second, which is not exceeded, or zero.

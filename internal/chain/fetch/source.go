@@ -204,6 +204,10 @@ func (s *source) refused(now env.Time, t *transfer, busy bool) bool {
 			s.window, s.growing, s.restUntil = max(s.window/2, leastWindow), false, now+busyRest
 			t.strikes[s.peer] += busyStrike
 		}
+		// A full uplink still sends something. A peer that refuses all has spent its ration of the block.
+		if busy && !r.live && len(s.requests) == 0 {
+			s.current, s.failures = nil, s.failures+1
+		}
 		return true
 	}
 	return false

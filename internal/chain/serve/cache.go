@@ -72,14 +72,16 @@ func (s *shelf) expire(before env.Time) {
 // Keep holds on to the body of a live block that has just been saved.
 func (s *Server) Keep(ref block.Ref, body []byte) {
 	s.recent.put(s.Env.Now(), ref, body)
-	s.rations = append(slices.Delete(s.rations, 0, max(0, len(s.rations)+1-maxRations)), ration{ref: ref, since: s.Env.Now()})
+	s.watched = append(slices.Delete(s.watched, 0, max(0, len(s.watched)+1-maxWatched)), watch{ref: ref, since: s.Env.Now()})
 }
 
 // Expire frees the bodies that have not been of use lately. Call it about once a second.
 func (s *Server) Expire() {
 	s.recent.expire(s.Env.Now() - keepRecent)
 	s.read.expire(s.Env.Now() - keepRead)
-	s.rations = slices.DeleteFunc(s.rations, func(r ration) bool { return s.Env.Now()-r.since > rationFor })
+	// A rare block stays watched: it may be one that a partition has kept from the others.
+	s.watched = slices.DeleteFunc(s.watched, func(w watch) bool { return s.Env.Now()-w.since > watchFor && len(w.holders) >= commonHolders })
+	s.rations.sweep(func(ref block.Ref) bool { return s.Store.ByRef(ref) != nil })
 }
 
 func (s *Server) cached(ref block.Ref) []byte {

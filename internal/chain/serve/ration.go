@@ -5,79 +5,119 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
-// A recent block that other nodes hold too is rationed, so that requests cannot push the relays' mean
-// upload over its bound. Amounts are in copies of the block, of at least block.LeastCounted bytes each.
+// A block is rationed for as long as it is held, so that requests cannot push the relays' mean upload
+// over its bound. Amounts are in copies of the block, of at least block.LeastCounted bytes each.
 const (
-	// freeCopies go to whoever asks first.
+	// freeCopies go to whoever asks first. After that an asker gets its due from its sponsors.
 	freeCopies = 1.5
-	// The reserve is for peers that seldom ask once those are gone. One that asks beyond its credit or
-	// the reserve is barred from it for a while, so a flood soon leaves the reserve to others.
-	reserveCopies, reserveRate = 1.25, 1.0 / 10
-	creditCopies, creditRate   = 2.0, 1.0 / 60
-	barFor                     = time.Minute
+	// The reserve is for live repair, which has no time to look for a sponsor, by peers that seldom need
+	// it. One that asks beyond its credit is barred until it pauses, so a flood leaves the reserve to others.
+	reserveCopies            = 0.5
+	creditCopies, creditRate = 2.0, 1.0 / 60
+	barFor                   = time.Minute
 
-	// commonHolders is how many other nodes that anyone can reach must hold a block before it is
-	// rationed. With fewer, getting it to everyone comes first.
-	commonHolders = 4
-	maxHolders    = 16
-	rationFor     = 2 * time.Minute
-	maxRations    = 256
+	// maxGrants is far more askers than a node sponsors at once. Beyond it the earliest is forgotten.
+	maxGrants = 32
+	// sweepTurns is the most calls of Expire for which the ration of a pruned block is kept.
+	sweepTurns = 256
 )
 
-// ration is what has been served of one recent block.
+// ration is what has been served of one block.
 type ration struct {
-	ref     block.Ref
-	since   env.Time
-	holders []*peer.Peer
-	free    float64 // copies served
-	reserve env.Bucket
+	ref             block.Ref
+	served, reserve float32
+	grants          []grant // oldest first
 }
 
-func (s *Server) ration(ref block.Ref) *ration {
-	for i := range slices.Backward(s.rations) {
-		if s.rations[i].ref == ref {
-			return &s.rations[i]
+// grant is what one sponsored asker has had.
+type grant struct {
+	lot    lot
+	copies float32
+}
+
+// rations has an entry for each saved block that has been served.
+type rations struct {
+	byRef map[block.Ref]*ration
+	queue []*ration // in the order of sweeping
+}
+
+// portion is the part of a ration that one request takes.
+type portion struct {
+	grant
+	sponsored, reserved bool
+}
+
+// request is a Pull, as the ration sees it.
+type request struct {
+	from   *peer.Peer
+	ref    block.Ref
+	class  wire.Class
+	copies float64
+	age    time.Duration
+	rare   bool
+}
+
+// portion reports whether a request is within its block's ration, and on what account. Getting a rare
+// block to everyone comes first: its holders sponsor all askers, and while it is young they set no limit.
+func (s *Server) portion(c *client, q request) (portion, bool) {
+	var r ration
+	if known := s.rations.byRef[q.ref]; known != nil {
+		r = *known
+	}
+	drawn, due, sponsor := s.draw(q.from)
+	if i := r.granted(drawn); i >= 0 {
+		due -= float64(r.grants[i].copies)
+	}
+	part := portion{grant: grant{drawn, float32(q.copies)}, sponsored: (sponsor || q.rare) && q.copies <= due}
+	if part.sponsored || q.rare && q.age < watchFor || r.served+part.copies <= freeCopies {
+		return part, true
+	}
+	if q.class != wire.Repair {
+		return part, false
+	}
+	if now := s.Env.Now(); now < c.barredUntil || !c.credit.Take(now, q.copies, creditRate, creditCopies) {
+		c.barredUntil = now + barFor
+		return part, false
+	}
+	part.reserved = true
+	return part, r.reserve+part.copies <= reserveCopies
+}
+
+func (r *ration) granted(to lot) int {
+	return slices.IndexFunc(r.grants, func(g grant) bool { return g.lot == to })
+}
+
+// spend counts a portion that is being served.
+func (rs *rations) spend(ref block.Ref, part portion) {
+	r := rs.byRef[ref]
+	if r == nil {
+		r = &ration{ref: ref}
+		rs.byRef[ref], rs.queue = r, append(rs.queue, r)
+	}
+	r.served += part.copies
+	switch i := r.granted(part.lot); {
+	case part.reserved:
+		r.reserve += part.copies
+	case !part.sponsored:
+	case i >= 0:
+		r.grants[i].copies += part.copies
+	default:
+		r.grants = append(slices.Delete(r.grants, 0, max(0, len(r.grants)+1-maxGrants)), part.grant)
+	}
+}
+
+// sweep looks at a few rations, and drops those of blocks that are no longer held.
+func (rs *rations) sweep(held func(block.Ref) bool) {
+	for range (len(rs.queue) + sweepTurns - 1) / sweepTurns {
+		r := rs.queue[0]
+		if rs.queue[0], rs.queue = nil, rs.queue[1:]; held(r.ref) {
+			rs.queue = append(rs.queue, r)
+		} else {
+			delete(rs.byRef, r.ref)
 		}
 	}
-	return nil
-}
-
-// Announced notes that a peer says it has saved a block, so that others can be sent its way.
-func (s *Server) Announced(by *peer.Peer, ref block.Ref) {
-	if r := s.ration(ref); r != nil && by.Reachable && len(r.holders) < maxHolders && !slices.Contains(r.holders, by) {
-		r.holders = append(r.holders, by)
-	}
-}
-
-// common reports whether enough other nodes have announced a recent block.
-func (s *Server) common(ref block.Ref) bool {
-	r := s.ration(ref)
-	return r != nil && len(r.holders) >= commonHolders
-}
-
-// withinRation reports whether p may have bytes more of a block of the given size, and counts them.
-func (s *Server) withinRation(p *peer.Peer, c *client, ref block.Ref, bytes, size int) bool {
-	r, now := s.ration(ref), s.Env.Now()
-	if r == nil {
-		return true
-	}
-	// A holder that asks for the block has lost it, as a whole network may after a mishap.
-	r.holders = slices.DeleteFunc(r.holders, func(h *peer.Peer) bool { return h == p || !h.Usable(now) })
-	copies := float64(bytes) / float64(max(size, block.LeastCounted))
-	if r.free+copies <= freeCopies || !s.common(ref) {
-		r.free += copies
-		return true
-	}
-	if now < c.barredUntil {
-		return false
-	}
-	if c.credit.Take(now, copies, creditRate, creditCopies) && r.reserve.Take(now, copies, reserveRate, reserveCopies) {
-		return true
-	}
-	c.barredUntil = now + barFor
-	return false
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/uplink"
@@ -35,6 +36,10 @@ type Config struct {
 	Env    *env.Env
 	Store  *store.Store
 	Uplink uplink.Sender
+	Self   ident.ID
+	Table  peer.Table
+	// Answer sends a control message that a peer has caused, within a budget.
+	Answer func(to *peer.Peer, m wire.Message) bool
 }
 
 // Server serves one node's blocks.
@@ -44,13 +49,18 @@ type Server struct {
 	reading      map[block.Ref][]func([]byte)
 	readingBytes int
 	clients      map[*peer.Peer]*client
-	rations      []ration // oldest first
+	watched      []watch // oldest first
+	rations      rations
+	secret       uint64 // behind the lots
 	guests       [wire.Classes]guests
 }
 
 // New returns a Server with an empty cache.
 func New(c Config) *Server {
-	return &Server{Config: c, reading: map[block.Ref][]func([]byte){}, clients: map[*peer.Peer]*client{}}
+	return &Server{
+		Config: c, reading: map[block.Ref][]func([]byte){}, clients: map[*peer.Peer]*client{},
+		rations: rations{byRef: map[block.Ref]*ration{}},
+	}
 }
 
 // Forget drops what is kept about a peer.
@@ -69,7 +79,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	}
 	h := s.Store.ByRef(m.Block)
 	if h == nil {
-		s.Uplink.Send(from, wire.Control, &wire.Lack{Block: m.Block})
+		s.Answer(from, &wire.Lack{Block: m.Block})
 		return
 	}
 	layout := h.Layout()
@@ -88,24 +98,31 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 	if !inMemory && s.reading[m.Block] == nil {
 		charge += layout.Size / 4
 	}
-	scarce := age > stranded && !s.common(m.Block)
+	rare := s.rare(m.Block, age, from)
+	scarce := rare && age > stranded
 	switch {
 	case !s.hasRoom(from, class, bytes, scarce):
 		s.busy(from, m, "drop_pull_uplink_busy")
+		return
 	case !c.rate.Take(now, float64(charge), peerRate, peerRate/4) || !c.mayHave(now, m.Block, chunks, layout.Data):
 		s.busy(from, m, "drop_pull_peer_limit")
+		return
 	case class == wire.Repair && !inMemory && !scarce: // another holder will be quicker than the disk
 		s.busy(from, m, "drop_pull_not_in_memory")
 		s.WithBody(h, m.Block, func([]byte) {})
-	case !s.withinRation(from, c, m.Block, bytes, layout.Size):
+		return
+	}
+	part, allowed := s.portion(c, request{from, m.Block, class, float64(bytes) / float64(max(layout.Size, block.LeastCounted)), age, rare})
+	switch {
+	case !allowed:
 		s.busy(from, m, "drop_pull_ration")
 	case class == wire.Repair && !s.withinRepairLimit(bytes, scarce):
 		s.busy(from, m, "drop_pull_repair_limit")
+	case !s.WithBody(h, m.Block, func(body []byte) { s.send(from, m, class, layout, body) }):
+		s.busy(from, m, "drop_pull_disk_busy")
 	default:
 		s.guests[class].admit(now, from)
-		if !s.WithBody(h, m.Block, func(body []byte) { s.send(from, m, class, layout, body) }) {
-			s.busy(from, m, "drop_pull_disk_busy")
-		}
+		s.rations.spend(m.Block, part)
 	}
 }
 
@@ -144,12 +161,12 @@ func (s *Server) withinRepairLimit(bytes int, scarce bool) bool {
 
 func (s *Server) busy(to *peer.Peer, m *wire.Pull, cause env.Counter) {
 	s.Env.Count(cause)
-	s.Uplink.Send(to, wire.Control, &wire.Lack{Block: m.Block, Busy: true})
+	s.Answer(to, &wire.Lack{Block: m.Block, Busy: true})
 }
 
 func (s *Server) send(to *peer.Peer, m *wire.Pull, class wire.Class, layout block.Layout, body []byte) {
 	if body == nil {
-		s.Uplink.Send(to, wire.Control, &wire.Lack{Block: m.Block})
+		s.Answer(to, &wire.Lack{Block: m.Block})
 		return
 	}
 	n, _ := count(m.Ranges, layout.Data)

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/chain/serve"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/store/memfs"
@@ -23,14 +24,17 @@ const chunks = 100
 type rig struct {
 	uplink.Sender
 	*serve.Server
-	body    []byte
-	ref     block.Ref
-	jobs    []env.Job
-	runs    []uplink.Run
-	backlog [wire.Classes]int
+	body     []byte
+	ref      block.Ref
+	jobs     []env.Job
+	runs     []uplink.Run
+	backlog  [wire.Classes]int
+	contacts []*peer.Peer
+	depth    int
 }
 
-func newRig(t *testing.T) *rig {
+// newRig gives the server so many reachable neighbours.
+func newRig(t *testing.T, neighbours int) *rig {
 	r := &rig{body: bytes.Repeat([]byte("larkspur"), chunks*block.MaxShred/8)}
 	e := env.New([32]byte{}, 0, time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) { r.jobs = append(r.jobs, job) })
 	h := &block.Header{Seq: 1, Hash: suite.Real().Sum(r.body), Size: uint32(len(r.body)), Beta: 1}
@@ -41,9 +45,24 @@ func newRig(t *testing.T) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Server, r.ref = serve.New(serve.Config{Env: e, Store: s, Uplink: r}), h.Ref()
+	for i := range neighbours {
+		r.contacts = append(r.contacts, numbered(-1-i))
+	}
+	answer := func(to *peer.Peer, m wire.Message) bool { return r.Send(to, wire.Control, m) }
+	r.Server, r.ref = serve.New(serve.Config{Env: e, Store: s, Uplink: r, Table: r, Answer: answer}), h.Ref()
 	return r
 }
+
+// numbered returns a new session with the reachable node of that number.
+func numbered(n int) *peer.Peer {
+	key := ident.Key{byte(n), byte(n >> 8), byte(n >> 16)}
+	return &peer.Peer{Key: key, ID: key.ID(), Reachable: true}
+}
+
+func (r *rig) Within(ident.Subtree) []*peer.Peer { return r.contacts }
+func (r *rig) Depth() int                        { return r.depth }
+func (r *rig) Reachable() bool                   { return true }
+func (r *rig) Version() uint64                   { return 1 }
 
 func (r *rig) Rates() (up, down float64)    { return 2.5e6, 2.5e6 }
 func (r *rig) AllowRepair(int) bool         { return true }
@@ -88,7 +107,7 @@ func want(t *testing.T, what, got, expected string) {
 }
 
 func TestLiveRepairNeverWaitsForTheDiskOrTheUplink(t *testing.T) {
-	r, p := newRig(t), new(peer.Peer)
+	r, p := newRig(t, 0), new(peer.Peer)
 	want(t, "not in memory", r.pull(p, true, 2), "busy")
 	r.Keep(r.ref, r.body)
 	want(t, "in memory", r.pull(p, true, 2), "repair")
@@ -105,7 +124,7 @@ func TestLiveRepairNeverWaitsForTheDiskOrTheUplink(t *testing.T) {
 }
 
 func TestAnOldBlockIsReadOnceAndServedAsCatchUpWhateverIsAsked(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, 0)
 	r.wait(time.Minute)
 	want(t, "before the read", r.pull(new(peer.Peer), true, 2), "nothing")
 	r.pull(new(peer.Peer), false, 2)
@@ -120,7 +139,7 @@ func TestAnOldBlockIsReadOnceAndServedAsCatchUpWhateverIsAsked(t *testing.T) {
 }
 
 func TestAFullUplinkServesAFewPeersAtATime(t *testing.T) {
-	r, first, second, third := newRig(t), new(peer.Peer), new(peer.Peer), new(peer.Peer)
+	r, first, second, third := newRig(t, 0), new(peer.Peer), new(peer.Peer), new(peer.Peer)
 	r.Keep(r.ref, r.body)
 	r.backlog[wire.CatchUp] = 200_000
 	want(t, "the first", r.pull(first, false, 1), "catch_up")
@@ -131,40 +150,8 @@ func TestAFullUplinkServesAFewPeersAtATime(t *testing.T) {
 	want(t, "the third, once the others are done", r.pull(third, false, 1), "catch_up")
 }
 
-func TestABlockIsRationedOnlyIfOthersHoldIt(t *testing.T) {
-	for holders, expected := range map[int]int{3: 20, 4: 2} {
-		r, served := newRig(t), 0
-		r.Keep(r.ref, r.body)
-		for range holders {
-			r.Announced(&peer.Peer{Reachable: true}, r.ref)
-		}
-		for range 20 {
-			if r.pull(new(peer.Peer), false, chunks) == "catch_up" {
-				served++
-			}
-		}
-		if served != expected {
-			t.Errorf("with %d other holders, %d copies were served", holders, served)
-		}
-	}
-}
-
-func TestAFloodLeavesTheReserveToOthers(t *testing.T) {
-	r, flooder := newRig(t), new(peer.Peer)
-	r.Keep(r.ref, r.body)
-	for range 4 {
-		r.Announced(&peer.Peer{Reachable: true}, r.ref)
-	}
-	for range 70 {
-		r.pull(flooder, false, chunks/2)
-		r.wait(100 * time.Millisecond)
-	}
-	want(t, "the flooder", r.pull(flooder, false, chunks/2), "busy")
-	want(t, "another peer", r.pull(new(peer.Peer), false, chunks/2), "catch_up")
-}
-
 func TestALiveBlockThatNobodyElseHoldsIsWorthARead(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, 0)
 	r.wait(3 * time.Second)
 	want(t, "before the read", r.pull(new(peer.Peer), true, 2), "nothing")
 	r.jobs[0].Run()

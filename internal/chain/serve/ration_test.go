@@ -1,0 +1,143 @@
+package serve_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// announce has the block saved live, and announced by so many others.
+func (r *rig) announce(holders int) {
+	r.Keep(r.ref, r.body)
+	for _, p := range r.contacts[:holders] {
+		r.Announced(p, r.ref)
+	}
+}
+
+// copies has each peer ask for the whole block in turn, and returns how many got it.
+func (r *rig) copies(askers ...*peer.Peer) (served int) {
+	for _, p := range askers {
+		r.pull(p, false, chunks)
+		for _, job := range r.jobs {
+			job.Run()
+			job.Done()
+		}
+		if r.jobs = nil; r.answer() == "catch_up" {
+			served++
+		}
+	}
+	return served
+}
+
+// strangers returns n peers whose IDs share so many leading bits with the server's.
+func (r *rig) strangers(n, shared int) (found []*peer.Peer) {
+	for i := 0; len(found) < n; i++ {
+		if p := numbered(i); r.Self.Shared(p.ID) == shared {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// distant is so many levels that nobody who is that far off wins a draw in these tests.
+const distant = 20
+
+func TestAYoungBlockIsRationedOnlyIfOthersHoldIt(t *testing.T) {
+	for holders, expected := range map[int]int{3: 20, 4: 1} {
+		r := newRig(t, 39)
+		r.depth = distant
+		r.announce(holders)
+		if served := r.copies(r.strangers(20, 0)...); served != expected {
+			t.Errorf("with %d other holders, %d copies were served", holders, served)
+		}
+	}
+}
+
+func TestABlockThatStaysRareGoesToEachAskerOnce(t *testing.T) {
+	r := newRig(t, 39)
+	r.depth = distant
+	r.announce(3)
+	r.wait(time.Hour)
+	askers := r.strangers(20, 0)
+	if first, again := r.copies(askers...), r.copies(askers...); first != 20 || again != 0 {
+		t.Errorf("%d of 20 got a copy, and %d a second", first, again)
+	}
+}
+
+func TestTheFreeCopiesLastForABlocksWholeLife(t *testing.T) {
+	r, served := newRig(t, 39), 0
+	r.depth = distant
+	r.announce(4)
+	for _, p := range r.strangers(90, 0) {
+		served += r.copies(p)
+		r.wait(time.Minute)
+	}
+	if served != 1 {
+		t.Errorf("%d copies were served", served)
+	}
+}
+
+func TestTheOddsOfBeingSponsoredFallWithDistance(t *testing.T) {
+	for levels, expected := range map[int]int{1: 100, 2: 33, 3: 11} { // of 3,000: 4 in 40, and a third for each level
+		r := newRig(t, 39)
+		r.depth = levels
+		r.wait(time.Minute)
+		if served := r.copies(r.strangers(3000, 0)...); served < expected*2/3 || served > expected*3/2 {
+			t.Errorf("%d levels off, %d were served, want about %d", levels, served, expected)
+		}
+	}
+}
+
+func TestTheClosestNodeSponsorsOneCopyATermWhateverTheSession(t *testing.T) {
+	r := newRig(t, 39)
+	r.wait(time.Minute)
+	r.copies(r.strangers(2, 0)...) // the free copy
+	for _, near := range r.strangers(5, 12) {
+		served := 0
+		for minute := range 181 {
+			session := *near
+			if served += r.copies(&session); minute == 0 && served == 0 {
+				t.Error("the closest node refused")
+			}
+			r.wait(time.Minute)
+		}
+		if served != 2 {
+			t.Errorf("%d copies were served in one term's time, want one before its end and one after", served)
+		}
+	}
+}
+
+func TestASoleServerLetsAWipedPeerStartOverAgainAndAgain(t *testing.T) {
+	r := newRig(t, 0)
+	for range 100 {
+		if r.wait(30 * time.Second); r.copies(numbered(1)) != 1 {
+			t.Fatalf("it was refused at %v", r.Env.Now())
+		}
+	}
+}
+
+func TestAFloodLeavesTheReserveToOthers(t *testing.T) {
+	r := newRig(t, 39)
+	r.depth = distant
+	r.announce(4)
+	askers := r.strangers(3, 0)
+	for range 50 {
+		r.pull(askers[0], true, chunks)
+		r.wait(100 * time.Millisecond)
+	}
+	r.pull(askers[1], true, chunks*2/5) // the rest of what is free
+	want(t, "the flooder", r.pull(askers[0], true, chunks/4), "busy")
+	want(t, "catch-up", r.pull(askers[2], false, chunks/4), "busy")
+	want(t, "another's live repair", r.pull(askers[2], true, chunks/4), "repair")
+	want(t, "more than the reserve", r.pull(askers[2], true, chunks/4), "busy")
+}
+
+func TestRefusalsAreSentWithinTheAnswerBudget(t *testing.T) {
+	r, p := newRig(t, 0), numbered(1)
+	r.Answer = func(*peer.Peer, wire.Message) bool { return false }
+	want(t, "busy", r.pull(p, true, 1), "nothing")
+	r.ref++
+	want(t, "lack", r.pull(p, true, 1), "nothing")
+}

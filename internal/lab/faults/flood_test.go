@@ -1,0 +1,235 @@
+package faults_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/footprint"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// siege is a network in which hostile nodes on the fastest links pull blocks that they have already.
+type siege struct {
+	faults.Trial
+	honest int // the nodes that it began with
+	// every is the time between a hostile node's requests to each of its peers.
+	every time.Duration
+	// leastKbit is the uplink below which a peer is left alone.
+	leastKbit uint32
+}
+
+// newSiege has 100 nodes and blocks of 300 KB with -long, else 40 and 70 KB. The given number of
+// blocks are published, one every 3 s from the start.
+func newSiege(duration time.Duration, blocks int) *siege {
+	nodes, size := 40, 70_000
+	if *long {
+		nodes, size = 100, 300_000
+	}
+	s := reference(nodes, duration)
+	s.Seed, s.Blocks.Size, s.Blocks.Producers = *first, scenario.Sizes{Min: size, Max: size}, 2
+	p := must(plan.New(s))
+	p.Slots = slices.DeleteFunc(p.Slots, func(slot plan.Slot) bool { return slot.At >= time.Duration(blocks)*s.Blocks.Interval.Duration })
+	return &siege{Trial: faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}, honest: nodes, every: 250 * time.Millisecond}
+}
+
+// attack adds hostile nodes, a tenth as many as the honest ones, that come at one time and stay for
+// another, or for good if that is zero. Each asks each of its peers for all blocks, so many times over.
+func (s *siege) attack(at, stay time.Duration, times int) {
+	p := s.Plan
+	for range s.honest / 10 {
+		node := p.AddNode(p.Nodes[p.Bootstrap()[0]].Place, ident.Subtree{})
+		p.Nodes[node].Joiner = true
+		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Mute, Nodes: []int{node}}, plan.Fault{Kind: scenario.Join, At: at, Nodes: []int{node}})
+		if stay > 0 {
+			p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: at + stay, Nodes: []int{node}})
+		}
+		var (
+			round []*wire.Pull
+			done  int
+			pull  func(*sim.Node)
+		)
+		pull = func(n *sim.Node) {
+			if !n.Up() || len(round) == 0 && done == times {
+				return
+			}
+			if n.After(s.every, pull); !n.Core().Chain.Ready() {
+				return
+			}
+			if len(round) == 0 {
+				round, done = requestsForAll(n), done+1
+				return
+			}
+			for _, to := range n.Core().Overlay.Peers() {
+				if to.UpKbit >= s.leastKbit {
+					n.Core().Uplink.Send(to, wire.Live, round[0])
+				}
+			}
+			round = round[1:]
+		}
+		s.Options.Calls = append(s.Options.Calls, sim.Call{At: at + time.Second, Node: node, Do: pull})
+	}
+}
+
+const endlessly = -1
+
+// requestsForAll names every chunk that a node holds, in a random order of small requests.
+func requestsForAll(n *sim.Node) (pulls []*wire.Pull) {
+	const piece = 64
+	var held []*block.Header
+	for _, producer := range n.Store().Producers() {
+		for seq := range n.Store().Latest(producer).Seq {
+			held = append(held, n.Store().Versions(producer, seq+1)...)
+		}
+	}
+	for _, h := range held {
+		for first, data := 0, h.Layout().Data; first < data; first += piece {
+			pulls = append(pulls, &wire.Pull{Block: h.Ref(), Live: true, Ranges: []wire.Range{{First: uint16(first), Count: uint16(min(piece, data-first))}}})
+		}
+	}
+	n.Env().Rand.Shuffle(len(pulls), func(i, j int) { pulls[i], pulls[j] = pulls[j], pulls[i] })
+	return pulls
+}
+
+// endure runs the siege, and fails unless the promises up to last were kept.
+func (s *siege) endure(t *testing.T, last int) *faults.Outcome {
+	t.Helper()
+	memory := 0
+	s.Options.Inspect = func(n *sim.Node) {
+		if n.Index() < s.honest && n.Up() {
+			memory = max(memory, footprint.Of(n.Core()))
+		}
+	}
+	slices.SortStableFunc(s.Plan.Faults, func(a, b plan.Fault) int { return int(a.At - b.At) })
+	o := run(t, &s.Trial)
+	keeps(t, o, last)
+	t.Logf("relays' mean %.2f in the worst block, most memory %.2f MB, %d requests over the ration",
+		o.Upload.RelayMeanWorstBlock, float64(memory)/1e6, o.Counters["drop_pull_ration"])
+	return o
+}
+
+// caughtUp fails unless the nodes end with every block. It returns how long after a time the last was saved.
+func caughtUp(t *testing.T, o *faults.Outcome, since time.Duration, nodes ...int) (took time.Duration) {
+	t.Helper()
+	saved := map[record.Block]bool{}
+	for _, n := range o.Record.Nodes {
+		for _, s := range n.Saves {
+			saved[record.Block{Producer: s.Producer, Seq: s.Seq}] = true
+		}
+	}
+	for _, node := range nodes {
+		n := o.Record.Nodes[node]
+		if held := len(n.Inventories[len(n.Inventories)-1].Blocks); held != len(saved) {
+			t.Fatalf("node %d ends with %d of %d blocks", node, held, len(saved))
+		}
+		took = max(took, n.Saves[len(n.Saves)-1].At-since)
+	}
+	return took
+}
+
+// With -long the flood lasts for as long as blocks are kept.
+func TestAFloodOfRequestsForOldBlocksBreaksNoPromise(t *testing.T) {
+	const old = 150 * time.Second
+	duration, every := 6*time.Minute, 250*time.Millisecond
+	if *long {
+		duration, every = 89*time.Minute, time.Second
+	}
+	for name, attack := range map[string]func(*siege){
+		"again and again":      func(s *siege) { s.attack(0, 0, endlessly) },
+		"once from every node": func(s *siege) { s.attack(old, 0, 1) },
+		"only from fast nodes": func(s *siege) { s.leastKbit = 50_000; s.attack(0, 0, endlessly) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSiege(duration, 5)
+			s.every = every
+			attack(s)
+			s.endure(t, 4)
+		})
+	}
+}
+
+// A new identity cannot be told from a node that joins, so it must be served, and enough of them break
+// the bound on upload. What holds is that each costs a few copies, and that honest nodes are served too.
+func TestFreshIdentitiesCostAFewCopiesEach(t *testing.T) {
+	t.Parallel()
+	const waves, stay = 8, 30 * time.Second
+	s := newSiege((waves+6)*stay, 5)
+	for wave := range time.Duration(waves) {
+		s.attack((5+wave)*stay, stay, endlessly)
+	}
+	identities, at := len(s.Plan.Nodes)-s.honest, (waves+4)*stay
+	joiner := addJoiner(s.Plan, "cable", at)
+	o := s.endure(t, 3)
+	served := map[block.Ref]float64{}
+	for _, n := range o.Record.Nodes {
+		for ref, sent := range n.Traffic.Blocks {
+			served[ref] += float64(sent.Wire[wire.CatchUp]) / float64(s.Plan.Slots[0].Size)
+		}
+	}
+	const free, most = 1.5, 12.0
+	each := (slices.Max(slices.Collect(maps.Values(served))) - free*float64(s.honest)) / float64(identities)
+	t.Logf("%d identities drew %.1f copies each beyond the free ones; a joiner took %v", identities, each, caughtUp(t, o, at, joiner))
+	if each > most {
+		t.Errorf("want at most %.0f", most)
+	}
+}
+
+// The flood has used up what is free for all before the honest nodes begin to ask.
+func TestNodesCatchUpAmidAFloodOfRequests(t *testing.T) {
+	const at, duration = 5 * time.Minute, 8 * time.Minute
+	for name, behind := range map[string]func(*siege) []int{
+		"a joiner": func(s *siege) []int { return []int{addJoiner(s.Plan, "cable", at)} },
+		"as many joiners as nodes": func(s *siege) (joiners []int) {
+			for range s.honest {
+				joiners = append(joiners, addJoiner(s.Plan, "cable", at))
+			}
+			return joiners
+		},
+		"a node wiped three times": func(s *siege) []int {
+			node := []int{addJoiner(s.Plan, "cable", 0)}
+			for i := range time.Duration(3) {
+				s.Plan.Faults = append(s.Plan.Faults, plan.Fault{Kind: scenario.Kill, At: at - i*45*time.Second - time.Second, For: time.Second, Nodes: node, Disk: scenario.Empty})
+			}
+			return node
+		},
+		"all but the three that a partition left with the blocks": func(s *siege) []int {
+			p := s.Plan
+			few := p.Select(func(n *plan.Node) bool { return n.Producer })
+			few = append(few, p.Select(func(n *plan.Node) bool { return !n.Producer && !n.NAT })[1])
+			p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Partition, For: at, Nodes: few})
+			all := make([]int, s.honest)
+			for node := range all {
+				all[node] = node
+			}
+			return all
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSiege(duration, 20)
+			s.attack(0, 0, endlessly)
+			nodes := behind(s)
+			t.Logf("caught up in %v", caughtUp(t, s.endure(t, 4), at, nodes...))
+		})
+	}
+}
+
+func TestANodeAwayFor59MinutesCatchesUpAmidAFloodOfRequests(t *testing.T) {
+	t.Parallel()
+	const away = 59 * time.Minute
+	s := newSiege(away+5*time.Minute, 20)
+	s.every = 2 * time.Second
+	s.attack(0, 0, endlessly)
+	node := addJoiner(s.Plan, "dsl", 0)
+	s.Plan.Faults = append(s.Plan.Faults, plan.Fault{Kind: scenario.Kill, At: 5 * time.Second, For: away, Nodes: []int{node}})
+	t.Logf("caught up in %v", caughtUp(t, s.endure(t, 4), 5*time.Second+away, node))
+}

@@ -2,15 +2,19 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/stream"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // hit returns a small plan in which one relay suffers a fault from 2.5 s on, between two blocks.
@@ -169,5 +173,36 @@ func TestAProducersSlowDiskExcusesOneSyncForEachBlockAndNoMore(t *testing.T) {
 	_, verdict := simulate(t, p, Options{WrapFS: func(_ int, disk store.FS) store.FS { return fussyFS{disk} }})
 	if verdict.Broken[check.Late] == 0 {
 		t.Errorf("with two syncs for each block the broken rules are %v", verdict.Broken)
+	}
+}
+
+func TestANodeIsBarredWhileItsEmptyDiskIsFull(t *testing.T) {
+	p, node := hit(plan.Fault{Kind: plan.FullDisk, For: 4 * second}, "votes.rate=0")
+	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: 3 * second, For: second, Disk: scenario.Empty, Nodes: []int{node}})
+	r, _ := simulateClean(t, p, Options{})
+	if got, want := r.Nodes[node].Barred, []record.Span{{From: 4 * second, To: 7 * second}}; !slices.Equal(got, want) {
+		t.Errorf("it was barred in %v, want %v", got, want)
+	}
+}
+
+func TestABlockThatWasFoundRottenMustBeFetchedAgain(t *testing.T) {
+	p, node := hit(plan.Fault{Kind: plan.BitRot}, "votes.rate=0", "blocks.size=40000", "duration=2s", "drain=30s")
+	options := Options{Calls: []Call{{At: 5 * second, Node: node, Do: (*Node).ReadAll}}}
+	r, _ := simulateClean(t, p, options)
+	if rotten := r.Nodes[node].Inventories[0]; rotten.At != p.Faults[0].At || len(rotten.Blocks) == len(p.Slots) {
+		t.Fatalf("the rot left %d of %d blocks at %v", len(rotten.Blocks), len(p.Slots), rotten.At)
+	}
+	idle := false
+	options.Calls = append(options.Calls, Call{At: 4 * second, Node: node, Do: func(*Node) { idle = true }})
+	options.Configure = func(i int, c *core.Config) {
+		c.Hooks.Intercept = func(_ *peer.Peer, m wire.Message) wire.Message {
+			if i == node && idle && m.Type().Family() == wire.FamilyChain {
+				return nil
+			}
+			return m
+		}
+	}
+	if _, verdict := simulate(t, p, options); verdict.Broken[check.Lacking] == 0 {
+		t.Errorf("the node asked for nothing, and the broken rules are %v", verdict.Broken)
 	}
 }

@@ -45,6 +45,18 @@ func (w *world) amnesia(more ...plan.Fault) {
 	w.nodes[producer].Saved(37*sec, w.headers[4])
 }
 
+// repeatAfterCrashes has the producer crash twice after the call for block 4, with no save of it
+// reported. The first restart does not find it. The others have it at 12 s.
+func (w *world) repeatAfterCrashes() {
+	w.suffer(fault(scenario.Kill, 9*sec+ms, sec/2, producer), fault(scenario.Kill, 10*sec, sec, producer), fault(scenario.Kill, 13*sec, 0, producer))
+	w.lose(4, producer)
+	w.holds(producer, 9600*ms, 1, 2, 3)
+	for i := 1; i < len(w.nodes); i++ {
+		w.delay(4, i, 12*sec)
+	}
+	w.nodes[producer].Publishes[3].ConfirmedAt = 12 * sec
+}
+
 func TestSavedMeansSaved(t *testing.T) {
 	tell(t, []story{
 		{"a confirmation when only two others have the block", func(w *world) {
@@ -74,6 +86,13 @@ func TestSavedMeansSaved(t *testing.T) {
 			w.holds(5, 16*sec, 1, 2, 3)
 			w.nodes[5].Saved(17*sec, w.headers[4])
 		}, breaks(check.SavedLost)},
+		{"a producer answers for a block that a restart does not find", func(w *world) {
+			w.repeatAfterCrashes()
+		}, breaks(check.SavedLost)},
+		{"unless it was the answer to a repeat, whose save a second crash cut short", func(w *world) {
+			w.repeatAfterCrashes()
+			w.holds(producer, 11*sec, 1, 2, 3, 4)
+		}, nil},
 		{"an old disk lacks what was saved since measuring began", func(w *world) {
 			w.suffer(wipe(scenario.Old, 15*sec, sec, 5))
 			w.holds(5, 16*sec)

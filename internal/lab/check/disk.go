@@ -39,13 +39,16 @@ func (c *checker) traceDisk(n *node) {
 			c.violate(SavedFalse, "%v saved a block %d at %s that was never published", n, s.Seq, stamp(s.At))
 		}
 	}
-	for _, p := range n.Publishes { // an answer is the producer's claim that it has saved the block
-		if v := c.byName[p.Answer]; v != nil && !saved[v] {
-			save(p.At, v)
-		}
-	}
 	for _, inventory := range n.Inventories {
 		changes = append(changes, change{inventory.At, func() { c.compareDisk(n, inventory) }})
+	}
+	// An answer is the producer's claim that it has saved the block. It may be the answer to a repeat, so
+	// the first call's time is taken only if the record has no other.
+	for _, p := range n.Publishes {
+		found := func(i record.Inventory) bool { return slices.Contains(i.Blocks, p.Answer) }
+		if v := c.byName[p.Answer]; v != nil && !saved[v] && !slices.ContainsFunc(n.Inventories, found) {
+			save(p.At, v)
+		}
 	}
 	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 	for _, change := range changes {

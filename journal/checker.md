@@ -61,7 +61,7 @@ argue that promise 5 is about bursts and says nothing of this. The rule was not 
 
 A fault excuses a producer's slot only if it hit that producer before the slot's 10 s were over, or
 left it fewer than beta nodes. A kill at 66 s does not excuse the slot at 3 s, and a partition hits
-only its smaller side, and the senders of a one-way one. A vote that the driver never offered to a healthy voter counts as refused.
+only a side whose running nodes are under half of all, and the senders of a one-way one. A vote that the driver never offered to a healthy voter counts as refused.
 
 ## The record and the link
 
@@ -153,6 +153,8 @@ change is applied there.
 | 7816; full-size 5054, 5580 | 30 ms with a bootstrap node counted as having met everyone. | It takes 2 s, as it did inside a partition. | Looser. |
 | none | See below. | An emptied node is owed blocks once a node that knows it can call. | Stricter. |
 | 7630 | A partition hit the side that the plan listed, so one fault had two verdicts. | It hits the smaller side. | Both: a listed majority is no longer excused. |
+| 21292 | 16 of 30 nodes were down during a partition of three producers. A node of the rest then stopped for 97 ms to fetch those producers' blocks, as promise 2 asks: it could not know that it had not been the one cut off. | A side counts only the nodes that stay up. | Looser. |
+| 20208 | A producer's answer counted as a save at its first call, which had died. The repeat was written during a second crash, and reported by nobody. | An inventory that has the block dates it. | The same: an answer with no trace on the disk is still `saved_lost`. |
 | none | The simulated application makes one call at a time. At five blocks a second and 500 ms a sync, its own queue broke the 10 s. | A queued block is timed from when a disk at one sync a block could have taken it. | Looser. Timing from the call would also have excused a node that syncs twice. |
 
 **The review of "acquainted".** The tightened rule is right, and its two changed stories still differ only in the two

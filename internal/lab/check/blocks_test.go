@@ -175,6 +175,18 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 			w.unpublish()
 			w.suffer(fault(scenario.Partition, 0, 3*sec, 0, 1, 2, 3))
 		}, breaks(check.PublishRefused)},
+		{"nor a larger side that loses a node", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 0, 3*sec, 5, 6, 7), fault(scenario.Pause, sec, sec, 4))
+		}, breaks(check.PublishRefused)},
+		{"unless under half are left", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 0, 3*sec, 5, 6, 7), fault(scenario.Pause, sec, sec, 3, 4))
+		}, nil},
+		{"which without a partition is no excuse", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Pause, sec, sec, 3, 4, 5, 6, 7))
+		}, breaks(check.PublishRefused)},
 		{"a partition leaves too few to confirm", func(w *world) {
 			w.unpublish()
 			w.suffer(fault(scenario.Partition, 8*sec, 0, 3, 4, 5, 6, 7))

@@ -68,20 +68,24 @@ func (c *checker) tracePresence() {
 	}
 }
 
-// hitSmallerSide counts a partition as a fault of the nodes that it parts from most of the network,
-// whichever side the plan lists, and of those that it keeps from sending.
+// hitSmallerSide counts a partition as a fault of the nodes that it leaves in touch with under half of
+// the network, whichever side the plan lists, and of those that it keeps from sending. Such a node cannot
+// tell the dead from the parted, and rightly stops to catch up afterwards.
 func (c *checker) hitSmallerSide(f *plan.Fault) {
-	picked, sides := map[int]bool{}, map[bool]int{}
+	picked, inTouch, all := map[int]bool{}, map[bool]int{}, 0
 	for _, i := range f.Nodes {
 		picked[i] = true
 	}
 	for _, n := range c.nodes {
-		if n.firstUp <= f.At {
-			sides[picked[n.Index]]++
+		if n.firstUp > f.At {
+			continue
+		}
+		if all++; n.online.covers(f.At, min(f.Until(), c.plan.End)) {
+			inTouch[picked[n.Index]]++
 		}
 	}
 	for _, n := range c.nodes {
-		if side := picked[n.Index]; sides[side] < sides[!side] || side && f.OneWay {
+		if side := picked[n.Index]; 2*inTouch[side] < all || side && f.OneWay {
 			n.hit = min(n.hit, f.At)
 		}
 	}

@@ -24,6 +24,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | **Votes** | |
 | [votes-push](votes-push.md) | crews of relays, since packets cost more than bytes |
 | [votes-recovery](votes-recovery.md) | tallies and filters, mute peers, and delivering at most once |
+| [votes-lease](votes-lease.md) | a record on disk, so that no restart repeats a vote |
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |

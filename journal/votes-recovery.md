@@ -58,10 +58,13 @@ Clocks were the hard part.
 - A vote from a fast clock could be delivered, and again after a restart that still lies before its
   time. Refusing the first 5 s after a start would lose votes, so delivery waits for the vote's time.
 - A node cannot tell a clock that was wrong at its start from one that is wrong now. It trusts the first
-  reading for a minute. What remains open, a hostile replay after the clock was set back to before the
-  start, needs a mark on disk, and the protocol page says so.
+  reading for a minute. What that left open, a hostile replay after the clock was set back to before the
+  start, needs a mark on disk. There is one now: see [votes-lease](votes-lease.md).
 
-### Why there is no mark on disk
+### Why there was no mark on disk
+
+This is the judgement at the first release, kept as it was written. It was wrong, and [votes-lease](votes-lease.md)
+says where.
 
 We looked at that mark and did not build it; the reasons are argument, not measurement. To be sound, a time
 *M* must be on disk before any vote up to *M* is delivered, and a restarted node must refuse all up to *M*.

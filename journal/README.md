@@ -60,6 +60,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
+| `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-no-shedding` | `32740bf` | [votes-overload](votes-overload.md) |
 | `one-shard-a-worker`, `one-lookahead-for-all` | `f55caad` | [simulator](simulator.md) |
 | `reader-takes-the-turn` | `de963db`; the driver has since been rewritten | [driver](driver.md) |

@@ -54,7 +54,8 @@ the cache, the package takes about 0.75 µs for each delivery and a third of the
 Clocks were the hard part.
 
 - A floor that follows the wall clock and never falls would deafen a node for an hour after a brief jump
-  of an hour. It follows the forgotten votes of other nodes instead.
+  of an hour. It follows the forgotten votes of other nodes instead. (That was not enough: see
+  [votes-lease](votes-lease.md#the-floor-had-the-same-fault).)
 - A vote from a fast clock could be delivered, and again after a restart that still lies before its
   time. Refusing the first 5 s after a start would lose votes, so delivery waits for the vote's time.
 - A node cannot tell a clock that was wrong at its start from one that is wrong now. It trusts the first
@@ -83,4 +84,4 @@ Any mark also makes lasting what a restart now cures: a node whose clock ran a d
 vote from a voter with the same error would be deaf for a day. And a lost disk loses the mark.
 
 The hole is narrower than the page used to say. Once a node has accepted any vote since its start, its floor
-passes that vote and a later setting back is harmless (`TestOneVoteHeardSinceTheStartShutsOutAllBeforeIt`).
+passes that vote and a later setting back is harmless (`TestOneVoteHeardSinceTheStartShutsOutAllBeforeItEvenOnANewDisk`).

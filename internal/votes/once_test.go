@@ -3,6 +3,9 @@ package votes
 import (
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/store/memfs"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // Each case does something to a node that has delivered a vote, which is replayed to it throughout.
@@ -73,6 +76,24 @@ func TestNodeHearsVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 	}
 }
 
+func TestNodesWhoseClocksRanAheadTogetherHearVotesAgainAndNoneTwice(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	voter, n := w.nodes[0], w.nodes[1]
+	var replays []*wire.Vote
+	for _, skew := range []time.Duration{0, time.Hour, 0} {
+		voter.skew, n.skew = skew, skew
+		replays = append(replays, voter.sign(w.ballot(8), voter.wall()))
+		n.hear(voter, batch(replays...))
+		w.run(3 * Window)
+	}
+	for _, v := range replays {
+		n.skew += time.UnixMicro(int64(v.Time)).Sub(n.wall())
+		n.hear(voter, batch(replays...))
+		w.run(time.Second)
+		w.expect(w.nodes[1:], []string{string(v.Data)}, 1)
+	}
+}
+
 func TestClocksThatDifferBySecondsLoseNothing(t *testing.T) {
 	w := newWorld(t, 12, 0, func(w *world) {
 		w.loss = 0.02
@@ -86,12 +107,13 @@ func TestClocksThatDifferBySecondsLoseNothing(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
-func TestOneVoteHeardSinceTheStartShutsOutAllBeforeIt(t *testing.T) {
+func TestOneVoteHeardSinceTheStartShutsOutAllBeforeItEvenOnANewDisk(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	voter, n := w.nodes[0], w.nodes[1]
 	replay := batch(voter.sign("once", voter.wall()))
 	n.hear(voter, replay)
 	w.run(time.Second)
+	n.disk = memfs.New()
 	n.start()
 	w.vote(w.nodes[:1], 1, time.Second)
 	w.run(2 * startTrusted)

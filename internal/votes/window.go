@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
@@ -25,11 +26,11 @@ const (
 )
 
 // window remembers every vote whose time is still acceptable. Invariant: another node's vote that was
-// ever added is either in the ring or before floor, whatever the wall clock does.
+// ever added is either in the ring or in forgotten, whatever the wall clock does.
 type window struct {
 	env       *env.Env
 	ring      [ringSlots]*slot
-	floor     uint64
+	forgotten spans
 	started   env.Time
 	startWall uint64
 
@@ -50,19 +51,22 @@ func (w *window) now() uint64 { return uint64(max(w.env.Wall().UnixMicro(), 0)) 
 
 func (w *window) uptime() time.Duration { return w.env.Now() - w.started }
 
-// span is a stretch of vote times, both ends included.
-type span struct{ first, last uint64 }
+// span is a stretch of vote times, both ends included, apart from those in except.
+type span struct {
+	first, last uint64
+	except      spans
+}
 
-func (s span) contains(t uint64) bool { return t >= s.first && t <= s.last }
+func (s span) contains(t uint64) bool { return t >= s.first && t <= s.last && !s.except.contains(t) }
 
 // open returns the times that are acceptable now.
 func (w *window) open() span {
 	now, uptime := w.now(), w.uptime()
-	first := max(w.floor, before(now, min(Window, uptime)))
+	first := before(now, min(Window, uptime))
 	if uptime < startTrusted {
 		first = max(first, w.startWall)
 	}
-	return span{first, now + micros(Window)}
+	return span{w.forgotten.endOf(first), now + micros(Window), w.forgotten}
 }
 
 // slot returns the slot with an index, or nil if it is empty.
@@ -122,14 +126,18 @@ func (w *window) expire() {
 	}
 }
 
-// retire forgets a slot. The node's own votes do not raise the floor: it never accepts them from
-// others, and one cast while its clock was far ahead would shut out everyone else's.
+// retire forgets a slot, and shuts its times out. Those before it stay open, in case the clock is ahead
+// and will be put right. The node's own votes shut nothing out: it never accepts them from others.
 func (w *window) retire(s *slot) {
 	if s == nil {
 		return
 	}
 	if s.foreign {
-		w.floor = max(w.floor, (s.index+1)<<slotBits)
+		times := store.VoteSpan{From: s.index << slotBits, Until: (s.index + 1) << slotBits}
+		if w.forgotten == nil {
+			times.From = 0 // an earlier run may have had those, on a disk that is lost
+		}
+		w.forgotten = w.forgotten.with(spans{times}, w.now())
 	}
 	w.count -= s.count
 	w.bytes -= s.bytes

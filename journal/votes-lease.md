@@ -73,7 +73,7 @@ Real: 512 bytes, 300 times each, on a busy virtual disk beside a writer of 1.5 M
 
 We expected `fdatasync` to win, by sparing a journal commit for the file's time. That ext4 had no journal, so the gain is unmeasured.
 
-We began with one file of two slots. Two files need no padding to keep a torn sector from spoiling both, and each reuses the
+We first planned one file of two slots. Two files need no padding to keep a torn sector from spoiling both, and each reuses the
 store's two checksummed copies, so that a rotted bit is not mistaken for a torn write and answered with the older record. The newer
 file is synced at the start: a killed process may have left it in the cache, and the next renewal spoils the other.
 

@@ -32,6 +32,16 @@ The new message has no answer. A node in doubt sends an ordinary Survey with it,
 
 **Result** (simulated). 3576 passes. Of small seeds 2,001 to 4,000 no other changed its verdict.
 
-**What remains.** If every producer, voter and bootstrap node is wiped and they reach nobody else, they start anew. That takes
+## Nodes that were never up together
+
+Seed 5387 confirmed with two witnesses for three, with no doubt involved. Of three nodes one was down, the others
+restarted, and a fourth joined. No table ever held three at once, which is what the crowd counted. It now counts distinct
+nodes, whose keys are on disk while they are fewer than 8. [confirmation.md](confirmation.md) had turned that down because replacing
+one node of two would stall them. It did so anyway whenever the dead contact was still in the table. A new key at the old address
+counts as a replacement. Any other looks the same as a join while a node is down, and gets the safe answer: pending.
+
+## What remains
+
+If every producer, voter and bootstrap node is wiped and they reach nobody else, they start anew. That takes
 a file that names beta nodes or fewer before it costs a witness. To wait instead would keep a network of two that lost both disks
 down for ever. A copy of the folder from before the first start brings the mark back with it.

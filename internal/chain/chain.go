@@ -202,7 +202,7 @@ func (c *Chain) tick() {
 	c.watchReadiness()
 	c.callRoll()
 	c.ticked = c.Env.Now()
-	c.noteCrowd(len(c.contacts()))
+	c.countContacts()
 	c.server.Expire()
 	c.refetchDamaged()
 	c.seekWanted()
@@ -236,13 +236,9 @@ func (c *Chain) keepHouse() {
 	if c.keeping {
 		return
 	}
-	now, crowd := c.Env.Now(), c.crowd
-	var change func() error
-	switch floors := c.unsavedFloors(); {
-	case c.footing == sure && crowd > c.Store.Crowd():
-		change = func() error { return c.Store.SetCrowd(crowd) }
-	case floors != nil:
-		change = floors
+	now, change := c.Env.Now(), c.unsavedCrowd()
+	if change == nil {
+		change = c.unsavedFloors()
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
 	if now-c.pruned >= pruneEvery {

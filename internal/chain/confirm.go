@@ -39,7 +39,7 @@ type pending struct {
 // witnessesNeeded is beta, or all other nodes if there were never that many. Only a node that is
 // configured to be the first and has never met another confirms on its own.
 func (c *Chain) witnessesNeeded() int {
-	c.noteCrowd(len(c.contacts()))
+	c.countContacts()
 	if c.crowd == 0 && !c.Alone {
 		return 1
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
@@ -28,7 +29,9 @@ const (
 
 // census is what a node knows of its network's size.
 type census struct {
-	crowd    int // the most other nodes known of, up to block.MaxBeta
+	crowd int // the most other nodes known of, up to block.MaxBeta
+	// met is the other nodes that have been contacts, while the crowd can still grow. It is replaced, never changed.
+	met      []store.Member
 	footing  footing
 	doubters []ident.Key // peers that have said that they are in doubt
 	doubted  env.Time    // when this node last did
@@ -36,7 +39,8 @@ type census struct {
 
 // openCensus reads the disk. Only a sure node stores its crowd, and only a network's member has blocks.
 func openCensus(c *Config) census {
-	s := census{crowd: c.Store.Crowd(), footing: inDoubt}
+	s := census{footing: inDoubt}
+	s.crowd, s.met = c.Store.Crowd()
 	if s.crowd > 0 || len(c.Store.Producers()) > 0 {
 		s.footing = sure
 	} else if c.Newborn {
@@ -51,6 +55,33 @@ func (c *Chain) noteCrowd(n int) {
 	if c.crowd = max(c.crowd, min(n, block.MaxBeta)); c.crowd >= c.Network.Beta {
 		c.footing = sure
 	}
+}
+
+// countContacts adds the contacts to the nodes met. A node that is down looks like one that has left, so
+// all go on counting, but for one whose address a new key has taken.
+func (c *Chain) countContacts() {
+	contacts := c.contacts()
+	if c.noteCrowd(len(contacts)); c.crowd == block.MaxBeta {
+		c.met = nil
+		return
+	}
+	for _, p := range contacts {
+		if now := (store.Member{Key: p.Key, Addr: p.Addr}); !slices.Contains(c.met, now) {
+			c.met = append(slices.DeleteFunc(slices.Clone(c.met), func(m store.Member) bool {
+				return m.Key == p.Key || m.Addr == p.Addr
+			}), now)
+		}
+	}
+	c.noteCrowd(len(c.met))
+}
+
+// unsavedCrowd returns the change that brings the disk up to date, or nil.
+func (c *Chain) unsavedCrowd() func() error {
+	crowd, met := c.crowd, c.met
+	if was, before := c.Store.Crowd(); c.footing != sure || crowd == was && slices.Equal(met, before) {
+		return nil
+	}
+	return func() error { return c.Store.SetCrowd(crowd, met...) }
 }
 
 // noteHeads takes the word of a peer that is ready, or has blocks, on the network's size.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/chain"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/store/memfs"
 )
 
@@ -100,5 +101,40 @@ func TestANetworkThatLostEveryDiskStartsAgain(t *testing.T) {
 		if h := w.nodes[0].publish(100); h.Seq != 1 {
 			t.Errorf("of %d nodes, the first published number %d", size, h.Seq)
 		}
+	}
+}
+
+func TestANodeThatIsDownStillCountsWhenAnotherJoins(t *testing.T) {
+	w := idleWorld(t, 3, 1)
+	producer, absent, joiner := w.nodes[0], w.nodes[1], w.nodes[2]
+	producer.start()
+	absent.start()
+	w.ready(producer, absent)
+	producer.publish(100)
+	absent.kill()
+	producer.restart(nil)
+	joiner.start()
+	w.ready(producer, joiner)
+
+	p := producer.answer(w.body(100), 0)
+	if w.run(time.Minute); p.Confirmed {
+		t.Fatal("one witness confirmed a block in a network of three")
+	}
+	absent.restart(nil)
+	w.until(10*time.Second, "the block is confirmed", func() bool { return p.Confirmed })
+}
+
+func TestANewKeyAtAnOldAddressReplacesTheOldNode(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	producer, other := w.nodes[0], w.nodes[1]
+	producer.publish(100)
+	other.kill()
+	producer.restart(nil)
+	other.private, other.disk = keyOf(9), memfs.New()
+	other.key = ident.KeyOf(other.private)
+	other.start()
+	w.ready(producer, other)
+	if h := producer.publish(100); !other.holds(h) {
+		t.Error("the block was confirmed without its witness")
 	}
 }

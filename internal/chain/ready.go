@@ -124,7 +124,7 @@ func (c *Chain) reviewReadiness() {
 	if now-c.ticked > pauseGap {
 		return // the tick that is due will start the checks afresh
 	}
-	if c.noteCrowd(len(c.contacts())); c.doubts() {
+	if c.countContacts(); c.doubts() {
 		r.checks, r.first = nil, env.Never
 		return
 	}

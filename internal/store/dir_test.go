@@ -56,7 +56,8 @@ func (g sample) check(t *testing.T, path string) {
 	wantEqual(t, "the latest header", *s.Latest(st.Alice), *g.chain[4].Header)
 	wantEqual(t, "the idle producer's header", *s.Latest(st.Bob), *g.idle.Header)
 	wantEqual(t, "the base", s.Base(st.Alice), st.After(g.chain[0]))
-	wantEqual(t, "the crowd", s.Crowd(), 9)
+	crowd, _ := s.Crowd()
+	wantEqual(t, "the crowd", crowd, 9)
 	c, _ := s.Consumer("app")
 	wantEqual(t, "the consumer's position", c.Acked.At(st.Alice), st.After(g.chain[1]))
 

@@ -14,13 +14,15 @@ type heads struct {
 	Clock  time.Duration `json:"clock_ns"`
 	Begun  bool          `json:"begun"`
 	Crowd  int           `json:"crowd"`
+	Met    []Member      `json:"met,omitempty"`
 	Floors []Position    `json:"floors"` // of two for one producer the later counts
 	Latest [][]byte      `json:"latest"` // of two for one producer the higher counts
 }
 
 // heads returns what the heads file should hold now. Only the holder of writing changes it.
 func (s *Store) heads() heads {
-	state := heads{Clock: s.clock, Begun: s.Begun(), Crowd: s.Crowd(), Floors: s.Floors()}
+	state := heads{Clock: s.clock, Begun: s.Begun(), Floors: s.Floors()}
+	state.Crowd, state.Met = s.Crowd()
 	for _, producer := range s.Producers() {
 		if latest := s.Latest(producer); latest != nil {
 			state.Latest = append(state.Latest, appendHeader(nil, latest))
@@ -39,7 +41,8 @@ func (s *Store) writeHeads(state heads) error {
 }
 
 func (s *Store) applyHeads(state heads) {
-	s.clock, s.onDisk, s.begun, s.crowd = state.Clock, state.Clock, state.Begun, state.Crowd
+	s.clock, s.onDisk, s.begun = state.Clock, state.Clock, state.Begun
+	s.crowd, s.met = state.Crowd, state.Met
 	for _, floor := range state.Floors {
 		s.edit(floor.Producer).floor = floor
 	}
@@ -106,24 +109,4 @@ func (s *Store) Floors() (floors []Position) {
 		}
 	}
 	return floors
-}
-
-// SetCrowd durably records how many other nodes this node has known of, so that after a restart
-// inside a partition it does not take itself for a small network.
-func (s *Store) SetCrowd(n int) error {
-	return s.write(func() error {
-		state := s.heads()
-		if state.Crowd == n {
-			return nil
-		}
-		state.Crowd = n
-		return s.writeHeads(state)
-	})
-}
-
-// Crowd returns what SetCrowd recorded, or 0.
-func (s *Store) Crowd() int {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.crowd
 }

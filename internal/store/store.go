@@ -105,6 +105,7 @@ type Store struct {
 	damaged   []*block.Header
 	begun     bool
 	crowd     int
+	met       []Member
 	stats     Stats
 	changed   chan struct{}
 }

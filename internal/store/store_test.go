@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -205,17 +206,20 @@ func TestAnotherSignatureIsTheSameBlock(t *testing.T) {
 }
 
 func TestAHeaderWithoutABodyFloorsAndTheCrowdAreDurable(t *testing.T) {
+	member := store.Member{Key: ident.Key{7}, Addr: netip.MustParseAddrPort("[2001:db8::1]:7400")}
 	disk, chain := memfs.New(), st.Chain(st.Alice, 9)
 	s := st.Open(t, disk)
 	wantEqual(t, "Begun", s.Begun(), false)
 	st.Must(t, errors.Join(s.SaveHeader(chain[8].Header), s.SaveHeader(chain[2].Header),
-		s.SetFloors(st.After(chain[8])), s.SetCrowd(40)))
+		s.SetFloors(st.After(chain[8])), s.SetCrowd(40, member)))
 
 	s = afterPowerLoss(t, disk, 1)
 	wantEqual(t, "the latest header", *s.Latest(st.Alice), *chain[8].Header)
 	wantEqual(t, "the base", s.Base(st.Alice), st.After(chain[8]))
 	wantEqual(t, "the head", s.Head(st.Alice), 9)
-	wantEqual(t, "the crowd", s.Crowd(), 40)
+	crowd, met := s.Crowd()
+	wantEqual(t, "the crowd", crowd, 40)
+	wantEqual(t, "the node met", [1]store.Member(met), [1]store.Member{member})
 	wantEqual(t, "Begun", s.Begun(), true)
 	wantRanges(t, s, st.Alice, "[]")
 

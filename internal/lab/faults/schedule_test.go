@@ -90,12 +90,16 @@ func TestRandomSchedules(t *testing.T) {
 				t.Parallel()
 				defer func() {
 					if t.Failed() {
-						t.Logf("replay: go test ./internal/lab/faults -run RandomSchedules -schedules 1 -first %d -full-size=%v -logs -v", seed, full)
+						t.Logf("replay: go test ./internal/lab/faults -run RandomSchedules -schedules 1 -first %d -full-size=%v -votes=%v -logs -v", seed, full, *withVotes)
 					}
 				}()
 				trial := must(faults.Draw(seed, faults.Load(load)))
+				if *withVotes {
+					trial.AddVotes()
+				}
 				outcome := run(t, trial)
 				keeps(t, outcome, 3)
+				keepsVotes(t, outcome)
 				recovers(t, trial.Plan, outcome)
 			})
 		}

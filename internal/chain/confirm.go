@@ -102,7 +102,13 @@ func (c *Chain) requestReceipts(b *pending) {
 // chaseReceipts asks again about the lowest block, which is the first to be whole, and the highest,
 // whose confirmation covers all before it.
 func (c *Chain) chaseReceipts() {
-	p := &c.publisher
+	p, floor := &c.publisher, c.Store.Floor(c.self)
+	// A block that has left retention can never be confirmed. For its callers it stays pending.
+	for len(p.pending) > 0 && p.pending[0].header.Seq < floor && !c.Store.Has(p.pending[0].header) {
+		c.Env.Count("drop_publish_expired")
+		p.reporters -= len(p.pending[0].reports)
+		p.pending = slices.Delete(p.pending, 0, 1)
+	}
 	if len(p.pending) == 0 {
 		return
 	}
@@ -135,6 +141,8 @@ func (c *Chain) onReceipt(from *peer.Peer, m *wire.Receipt) {
 }
 
 // settle confirms a block that has enough witnesses, after the pending blocks that it descends from.
+// A witness vouches only back to the start of its own history, which may be anywhere before the window,
+// so blocks that may be older than that need receipts of their own.
 func (c *Chain) settle(b *pending) {
 	p := &c.publisher
 	at := slices.Index(p.pending, b)
@@ -146,7 +154,7 @@ func (c *Chain) settle(b *pending) {
 		for h != nil && h.Seq > earlier.header.Seq {
 			h = c.Store.Find(c.self, h.Seq-1, h.Prev)
 		}
-		if h != nil && *h == *earlier.header || len(earlier.reports) == 0 {
+		if h != nil && *h == *earlier.header && c.young(h) || len(earlier.reports) == 0 {
 			line = append(line, earlier)
 		}
 	}

@@ -107,13 +107,18 @@ func (c *Chain) fate(l *log, m *wire.Inquiry) (wire.Finding, *block.Header) {
 	if !c.Ready() {
 		return wire.Unknown, nil
 	}
-	// Ages leave out the time that a node was down, so they prove youth only within this run.
-	if before := c.Store.Versions(l.key, m.Seq-1); len(before) > 0 && m.Seq-1 >= c.Store.WindowStart(l.key, now) {
-		if age, _ := c.Store.Age(before[0], now); age < now-c.readiness.awake {
-			return wire.Young, nil
-		}
+	if before := c.Store.Versions(l.key, m.Seq-1); len(before) > 0 && c.young(before[0]) {
+		return wire.Young, nil
 	}
 	return wire.Unseen, nil
+}
+
+// young reports whether a held block is surely inside the window. Ages leave out the time that a node
+// was down, so they prove youth only within this run.
+func (c *Chain) young(h *block.Header) bool {
+	now := c.Env.Now()
+	age, held := c.Store.Age(h, now)
+	return held && age <= c.Store.Window() && age < now-c.readiness.awake
 }
 
 func (c *Chain) onFate(from *peer.Peer, m *wire.Fate) {

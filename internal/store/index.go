@@ -172,6 +172,9 @@ func (s *Store) Head(producer ident.Key) uint64 {
 	return h.firstLacking(h.floor.Seq+1) - 1
 }
 
+// Window returns the age up to which blocks are promised to every node.
+func (s *Store) Window() time.Duration { return s.opts.Window }
+
 // WindowStart returns where a joiner should start: the first number from the floor on that is missing,
 // or has a version inside the window. Blocks below it stay only for those who are catching up.
 func (s *Store) WindowStart(producer ident.Key, now env.Time) uint64 {

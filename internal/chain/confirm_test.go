@@ -1,0 +1,51 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAWitnessThatSkippedABlockDoesNotConfirmIt(t *testing.T) {
+	for name, restart := range map[string]bool{"running": false, "down meanwhile": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4, 1)
+			producer, witness, body := w.nodes[0], w.nodes[3], w.body(100)
+			witness.kill()
+			old := producer.answer(body, 1)
+			if w.spread(old.Header); restart {
+				producer.kill()
+			}
+			if w.run(window + grace + time.Minute); restart {
+				producer.restart(nil)
+				w.ready(producer)
+				old = producer.answer(body, 1)
+			}
+			w.isolate(0)
+			witness.restart(nil)
+			w.ready(witness)
+			w.isolate()
+			producer.meet(witness)
+			w.ready(producer)
+			producer.publish(100)
+			if witness.holds(old.Header) {
+				t.Fatal("the witness has not skipped it")
+			}
+			if w.run(window + grace + time.Minute); old.Confirmed {
+				t.Error("it was confirmed, though only two others ever saved it")
+			}
+			if n := producer.Status().Unconfirmed; n > 0 {
+				t.Errorf("%d blocks are awaited past their retention", n)
+			}
+		})
+	}
+}
+
+func TestBlocksThatWerePendingBeyondTheWindowAreConfirmedByThoseWhoSaveThem(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	w.isolate(0)
+	first, middle := w.nodes[0].answer(w.body(100), 1), w.nodes[0].answer(w.body(100), 2)
+	last := w.nodes[0].answer(w.body(100), 3)
+	w.run(window + time.Minute)
+	w.isolate()
+	w.until(10*time.Second, "all are confirmed", func() bool { return first.Confirmed && middle.Confirmed && last.Confirmed })
+}

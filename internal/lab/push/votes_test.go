@@ -1,0 +1,54 @@
+package push
+
+import (
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+// A tenth of the nodes hand each vote, as soon as they see it, to many peers, with the whole ID space as its subtree.
+func TestVotesHandedOnWithInflatedHeightsBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	costly(t)
+	const peers = 30
+	trial := trial(t, 150, false, "votes.rate=5000", "votes.voters=0.5", "duration=6s", "drain=10s")
+	hostile := turn(trial, scenario.Corrupt, 10) // so that the checker does not count their own bytes
+	nodes := make([]*core.Node, len(trial.Plan.Nodes))
+	for node := range hostile {
+		trial.Options.Calls = append(trial.Options.Calls, sim.Call{Node: node, Do: func(n *sim.Node) { nodes[node] = n.Core() }})
+	}
+	trial.Options.Configure = func(node int, config *core.Config) {
+		if !hostile[node] {
+			return
+		}
+		var seen []*wire.Vote
+		deliver := config.OnVote
+		config.Hooks.Intercept = nil
+		config.OnVote = func(v *wire.Vote) {
+			deliver(v)
+			if seen = append(seen, v); nodes[node] == nil || len(seen)*v.Size() < wire.VoteRoom-v.Size() {
+				return
+			}
+			contacts := nodes[node].Overlay.Within(ident.Subtree{})
+			for range peers {
+				nodes[node].Uplink.Send(contacts[config.Env.Rand.IntN(len(contacts))], wire.Votes, &wire.VoteHandoff{Passes: uint8(config.Env.Rand.IntN(3)), Votes: seen})
+			}
+			seen = nil
+		}
+	}
+	o := runCosted(t, trial, hostile)
+	var refused uint64
+	for _, n := range o.Record.Nodes {
+		if !hostile[n.Index] {
+			refused += n.Counters["votes_refused"]
+		}
+	}
+	t.Logf("votes: p95 %.2f s, upload %.1f, %d lost; %d of %d casts refused at honest nodes", o.Votes.P95, o.Votes.Upload, o.Votes.Lost, refused, o.Votes.Offered)
+	if o.Votes.Lost > 0 || o.Counters["drop_vote_replay_limit"] == 0 {
+		t.Error("votes were lost, or the attack had no effect")
+	}
+}

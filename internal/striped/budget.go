@@ -1,6 +1,8 @@
 package striped
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -11,6 +13,29 @@ type budget struct {
 	depth        int // of the largest subtree handed to this node
 	bound, spent int
 	promised     int // about what waits for its time in the pacing of the last hop
+}
+
+// leftover is the budget of a flight that ended without its block. The bound is for the block, which
+// its producer may send again after a crash, and whose stripes anybody may replay.
+type leftover struct {
+	ref block.Ref
+	budget
+}
+
+// keepBudget remembers what a landing flight has spent, if the block can take off again.
+func (f *flight) keepBudget() {
+	if f.state != finished && f.spent > 0 {
+		kept := leftover{f.ref, budget{depth: f.depth, bound: f.bound, spent: f.spent}}
+		f.leftovers = append(slices.Delete(f.leftovers, 0, max(0, len(f.leftovers)+1-maxFlights)), kept)
+	}
+}
+
+// resumeBudget goes on from an earlier flight of the same block.
+func (f *flight) resumeBudget() {
+	if i := slices.IndexFunc(f.leftovers, func(l leftover) bool { return l.ref == f.ref }); i >= 0 {
+		f.budget = f.leftovers[i].budget
+		f.leftovers = slices.Delete(f.leftovers, i, i+1)
+	}
 }
 
 // widen raises the bound to that of a subtree.

@@ -50,6 +50,7 @@ func (s *strategy) launch(h *block.Header, ref block.Ref) *flight {
 	f := &flight{strategy: s, header: h, ref: ref, layout: h.Layout(), first: now, active: now}
 	f.parts = assembly.New(h, s.Suite.Digester(h), f.forged)
 	f.relay = newRelay()
+	f.resumeBudget()
 	f.receiver = newReceiver(f)
 	f.expiry = s.Env.After(settle, f.age)
 	s.flights[ref], s.order = f, append(s.order, f)
@@ -97,6 +98,7 @@ func (f *flight) age() {
 
 func (f *flight) land() {
 	f.over = true
+	f.keepBudget()
 	f.expiry.Stop()
 	f.watch.Stop()
 	f.bytes -= f.room()

@@ -28,6 +28,8 @@ type strategy struct {
 	order   []*flight // oldest first
 	bytes   int       // the most that the flights can come to hold
 
+	leftovers []leftover // oldest first
+
 	advice  advice                     // what this node asks of its relays
 	advised map[*peer.Peer]wire.Advice // what its neighbours ask of it
 	// lateness is how much later than expected acknowledgements have come of late.

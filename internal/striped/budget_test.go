@@ -1,0 +1,40 @@
+package striped
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/uplink"
+	"github.com/larkcast/larkcast/internal/wire"
+)
+
+func TestReplaysOfABlockThatNeverArrivesWholeStayWithinTheBound(t *testing.T) {
+	r, b := newRig(30, 0), newSample(0, 300_000, 3)
+	pushed := 0
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Shred:
+			pushed += uplink.WireSize(m)
+		case *wire.Manifest:
+			r.Env.After(to.RTT, func() { r.hear(to, &wire.Taken{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+		}
+	}
+	for range 20 {
+		for _, p := range r.peers {
+			r.hear(p)
+		}
+		for stripe := range 8 {
+			handoff := b.manifest(stripe, 0)
+			handoff.Passes = maxLoadPasses
+			r.hear(r.peers[0], handoff)
+			r.hear(r.peers[0], b.shreds(stripe)...)
+		}
+		if r.run(15 * time.Second); len(r.flights) > 0 {
+			t.Fatal("the block is still in flight")
+		}
+	}
+	if bound := 3 * r.router.Buckets(0) * len(b.body); pushed < bound/2 || pushed > bound {
+		t.Errorf("%d bytes were pushed, and the bound is %d", pushed, bound)
+	}
+}

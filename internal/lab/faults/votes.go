@@ -10,13 +10,13 @@ import (
 // Votes a second, from all voters together. The range holds rates with and without a crew.
 const leastVotes, mostVotes = 4, 128
 
-// AddVotes has any share of a drawn trial's nodes vote for as long as blocks flow. It draws from a stream
-// of its own, so the trial's network, blocks and faults stay as they are.
+// AddVotes has any share of a drawn trial's first nodes vote for as long as blocks flow. It draws from a
+// stream of its own, so the trial's network, blocks and faults stay as they are.
 func (t *Trial) AddVotes() {
 	p := t.Plan
 	r := rand.New(plan.Source(p.Seed, "fault votes"))
 	share, rate := math.Pow(r.Float64(), 2), leastVotes*math.Pow(mostVotes/leastVotes, r.Float64())
-	for i := range p.Nodes {
+	for _, i := range p.Initial() {
 		p.Nodes[i].Voter = p.Nodes[i].Voter || r.Float64() < share
 	}
 	p.Votes.Phases = []plan.Phase{{From: -p.Warmup, Rate: rate}}

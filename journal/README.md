@@ -19,7 +19,8 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [confirmation](confirmation.md) | telling a small network from a partition; holes and bursts |
 | [lost-disks](lost-disks.md) | telling a new network from the remnant of an old one |
 | [readiness](readiness.md) | when a node has caught up, and when it gives up on a block |
-| [catch-up](catch-up.md) | filling a downlink from many peers; floods of requests |
+| [catch-up](catch-up.md) | filling a downlink from many peers |
+| [floods](floods.md) | what one identity may draw of an old block, and why identities stay free |
 | [delivery](delivery.md) | what cursors, conflicts and gaps mean |
 | **Votes** | |
 | [votes-push](votes-push.md) | crews of relays, since packets cost more than bytes |
@@ -59,6 +60,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
+| `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-no-shedding` | `32740bf` | [votes-overload](votes-overload.md) |

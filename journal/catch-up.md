@@ -53,4 +53,4 @@ network. So a block is rationed only while four other reachable nodes have annou
 ration is a reserve for peers that seldom ask. With only a slow credit for each peer the mean was 5.3: ten
 credits outlasted the reserve. Barring a peer for a minute once it asks in vain gave 3.3.
 
-A flood of requests for blocks older than two minutes is not rationed. It cannot be told from catch-up.
+That ration ended after two minutes. [floods.md](floods.md) has what replaced it.

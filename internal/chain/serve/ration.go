@@ -62,17 +62,20 @@ type request struct {
 }
 
 // portion reports whether a request is within its block's ration, and on what account. Getting a rare
-// block to everyone comes first: its holders sponsor all askers, and while it is young they set no limit.
+// block to everyone comes first: its holders sponsor all the askers that they can remember, and while it
+// is young they set no limit.
 func (s *Server) portion(c *client, q request) (portion, bool) {
 	var r ration
 	if known := s.rations.byRef[q.ref]; known != nil {
 		r = *known
 	}
 	drawn, due, sponsor := s.draw(q.from)
-	if i := r.granted(drawn); i >= 0 {
+	i := r.granted(drawn)
+	if i >= 0 {
 		due -= float64(r.grants[i].copies)
 	}
-	part := portion{grant: grant{drawn, float32(q.copies)}, sponsored: (sponsor || q.rare) && q.copies <= due}
+	sponsor = sponsor || q.rare && (i >= 0 || len(r.grants) < maxGrants)
+	part := portion{grant: grant{drawn, float32(q.copies)}, sponsored: sponsor && q.copies <= due}
 	if part.sponsored || q.rare && q.age < watchFor || r.served+part.copies <= freeCopies {
 		return part, true
 	}

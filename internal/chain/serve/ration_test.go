@@ -55,14 +55,14 @@ func TestAYoungBlockIsRationedOnlyIfOthersHoldIt(t *testing.T) {
 	}
 }
 
-func TestABlockThatStaysRareGoesToEachAskerOnce(t *testing.T) {
+func TestABlockThatStaysRareGoesOnceToEachOfItsFirstAskers(t *testing.T) {
 	r := newRig(t, 39)
 	r.depth = distant
 	r.announce(3)
 	r.wait(time.Hour)
-	askers := r.strangers(20, 0)
-	if first, again := r.copies(askers...), r.copies(askers...); first != 20 || again != 0 {
-		t.Errorf("%d of 20 got a copy, and %d a second", first, again)
+	askers := r.strangers(40, 0)
+	if first, again := r.copies(askers...), r.copies(askers...); first != 32 || again != 0 {
+		t.Errorf("%d of 40 got a copy, and %d a second", first, again)
 	}
 }
 

@@ -181,6 +181,36 @@ func withoutFilter(configure func(int, *core.Config)) func(int, *core.Config) {
 	}
 }
 
+// A tenth of the nodes ask every peer for all stripes whenever one arrives, and never admit to having enough.
+func TestAFloodOfRequestsForMoreStripesBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	costly(t)
+	trial := trial(t, 150, false, "blocks.size=600000", "duration=12s", "drain=10s")
+	hostile := turn(trial, scenario.Mute, 10)
+	spies := spyOn(trial, striped.Defaults)
+	for node := range hostile {
+		s := spies[node]
+		s.before = func(_ *peer.Peer, m wire.Message) bool {
+			if m, ok := m.(*wire.Manifest); ok {
+				for _, p := range s.parts.Table.Within(ident.Subtree{}) {
+					s.parts.Uplink.Send(p, wire.Live, &wire.More{Block: m.Proof.Header.Ref(), UpTo: math.MaxUint16})
+				}
+			}
+			return true
+		}
+	}
+	trial.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
+		if hostile[node] && (m.Type() == wire.TypeEnough || m.Type() == wire.TypeHave) {
+			return nil
+		}
+		return m
+	})
+	o := runCosted(t, trial, hostile)
+	if t.Logf("relays' mean %.2f, repair %.2f", o.Upload.RelayMeanWorstBlock, o.Upload.RepairMean); o.Upload.RepairMean < 0.06 {
+		t.Error("the requests had no effect")
+	}
+}
+
 // A shred whose manifest was lost may be used in a rebuild. The hostile nodes answer each block's
 // first manifest by sending their neighbours a block's worth of such shreds, all false, again and again.
 func TestFalseShredsWithNoProofCostOneRebuild(t *testing.T) {

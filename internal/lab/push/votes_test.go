@@ -47,7 +47,7 @@ func TestVotesHandedOnWithInflatedHeightsBreakNoPromise(t *testing.T) {
 			refused += n.Counters["votes_refused"]
 		}
 	}
-	t.Logf("votes: p95 %.2f s, upload %.1f, %d lost; %d of %d casts refused at honest nodes", o.Votes.P95, o.Votes.Upload, o.Votes.Lost, refused, o.Votes.Offered)
+	t.Logf("votes: p95 %.2f s, upload %.1f, %d lost; %d of %d refusals were at honest nodes", o.Votes.P95, o.Votes.Upload, o.Votes.Lost, refused, o.Counters["votes_refused"])
 	if o.Votes.Lost > 0 || o.Counters["drop_vote_replay_limit"] == 0 {
 		t.Error("votes were lost, or the attack had no effect")
 	}

@@ -23,7 +23,7 @@ func TestReplayedVoteIsNeverDeliveredAgain(t *testing.T) {
 		"clock behind, then forward":   {jump(-time.Hour), wait(3 * Window), jump(time.Hour - 3*Window)},
 		"restart, then clock set back": {restart, wait(time.Second), jump(-3 * time.Second)},
 		"clock set back, then restart": {wait(time.Second), jump(-2 * time.Second), restart, wait(time.Second)},
-		"restart, set back much later": {restart, wait(2 * startTrusted), jump(-2 * startTrusted)},
+		"restart, set back much later": {restart, wait(2 * time.Minute), jump(-2 * time.Minute)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 2, 0)
@@ -66,10 +66,10 @@ func TestNodeHearsVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].skew = skew })
 			_ = w.nodes[2].cast("untimely")
-			w.run(startTrusted)
+			w.run(time.Minute)
 			w.nodes[2].skew = 0
 			cast := w.vote(w.nodes, 20, time.Second)
-			w.run(time.Second)
+			w.run(Window)
 			w.expect(w.nodes, cast, 1)
 			w.expect(w.nodes[:2], []string{"untimely"}, 0)
 		})
@@ -116,8 +116,8 @@ func TestOneVoteHeardSinceTheStartShutsOutAllBeforeItEvenOnANewDisk(t *testing.T
 	n.disk = memfs.New()
 	n.start()
 	w.vote(w.nodes[:1], 1, time.Second)
-	w.run(2 * startTrusted)
-	n.skew = -2*startTrusted - 2*time.Second
+	w.run(2 * time.Minute)
+	n.skew = -2*time.Minute - 2*time.Second
 	n.hear(voter, replay)
 	w.run(Window)
 	w.expect(w.nodes[1:], []string{"once"}, 1)

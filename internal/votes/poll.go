@@ -59,6 +59,7 @@ func (r *recovery) poll() {
 		r.timer.Reset(time.Second)
 		return
 	}
+	r.hearing.convene()
 	r.timer.Reset(eagerPoll + r.lag.value()/2) // or late tallies would look like a partition
 	const fade = 0.7
 	cutOff, share := r.cutOff(), r.answerShare()

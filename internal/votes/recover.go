@@ -63,6 +63,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		r.Env.Count("drop_vote_tally_unasked")
 		return
 	}
+	r.hearing.testify(from, tally)
 	allowance, owed, differs := r.allowance(), 0, false
 	first, end := r.ripe(min(r.window.uptime(), Window-answerWait))
 	first = max(first, r.window.open().first>>slotBits)

@@ -45,7 +45,7 @@ func (v *Votes) answerPoll(from *peer.Peer, poll *wire.VotePoll) {
 		return
 	}
 	first, end := v.ripe(time.Duration(poll.UptimeMs) * time.Millisecond)
-	tally := new(wire.VoteTally)
+	tally := &wire.VoteTally{First: end} // so even an empty one tells the time
 	for index := first; index < end; index++ {
 		if s := v.window.slot(index); s != nil {
 			if tally.Slots == nil {

@@ -66,6 +66,7 @@ type Votes struct {
 	blockAt         env.Time // of the latest Yield
 	relay           relay
 	recovery        recovery
+	hearing         hearing
 	peers           map[*peer.Peer]*peerState
 
 	delivered uint64
@@ -106,6 +107,7 @@ func New(c Config) *Votes {
 	v.patient.init(v, v.patientDelay)
 	v.relay.init(v)
 	v.recovery.init(v)
+	v.hearing.init(v)
 	return v
 }
 

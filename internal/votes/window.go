@@ -3,7 +3,6 @@ package votes
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -16,9 +15,6 @@ const (
 	slotBits = 17
 	// ringSlots is more than the slots in two windows.
 	ringSlots = 128
-	// startTrusted is how long the clock's reading at the start outranks later ones. After that a
-	// clock that is set back is taken to have been wrong, or it could deafen the node for hours.
-	startTrusted = time.Minute
 
 	// The most that is remembered. Shedding keeps well below both.
 	maxHeld      = 128 << 10
@@ -28,11 +24,9 @@ const (
 // window remembers every vote whose time is still acceptable. Invariant: another node's vote that was
 // ever added is either in the ring or in forgotten, whatever the wall clock does.
 type window struct {
-	env       *env.Env
+	start
 	ring      [ringSlots]*slot
 	forgotten spans
-	started   env.Time
-	startWall uint64
 
 	count, bytes int
 }
@@ -41,15 +35,6 @@ func micros(d time.Duration) uint64 { return uint64(d / time.Microsecond) }
 
 // before returns the time d earlier than t, or zero.
 func before(t uint64, d time.Duration) uint64 { return t - min(t, micros(d)) }
-
-func (w *window) init(e *env.Env) {
-	w.env, w.started = e, e.Now()
-	w.startWall = w.now()
-}
-
-func (w *window) now() uint64 { return uint64(max(w.env.Wall().UnixMicro(), 0)) }
-
-func (w *window) uptime() time.Duration { return w.env.Now() - w.started }
 
 // span is a stretch of vote times, both ends included, apart from those in except.
 type span struct {
@@ -61,11 +46,8 @@ func (s span) contains(t uint64) bool { return t >= s.first && t <= s.last && !s
 
 // open returns the times that are acceptable now.
 func (w *window) open() span {
-	now, uptime := w.now(), w.uptime()
-	first := before(now, min(Window, uptime))
-	if uptime < startTrusted {
-		first = max(first, w.startWall)
-	}
+	now := w.now()
+	first := max(before(now, Window), w.earliest())
 	return span{w.forgotten.endOf(first), now + micros(Window), w.forgotten}
 }
 
@@ -110,7 +92,10 @@ func (w *window) ensure(index uint64) *slot {
 func (w *window) add(v *wire.Vote, foreign bool) *slot {
 	s := w.ensure(v.Time >> slotBits)
 	s.add(v)
-	s.foreign = s.foreign || foreign
+	if foreign {
+		s.foreign = true
+		w.hear()
+	}
 	w.count++
 	w.bytes += v.Size()
 	return s
@@ -134,9 +119,6 @@ func (w *window) retire(s *slot) {
 	}
 	if s.foreign {
 		times := store.VoteSpan{From: s.index << slotBits, Until: (s.index + 1) << slotBits}
-		if w.forgotten == nil {
-			times.From = 0 // an earlier run may have had those, on a disk that is lost
-		}
 		w.forgotten = w.forgotten.with(spans{times}, w.now())
 	}
 	w.count -= s.count

@@ -56,8 +56,9 @@ type Env struct {
 	wall   time.Time
 	timers timerHeap
 	armed  uint64
-	late   Peak
-	counts map[Counter]uint64
+	// stall is the longest recent delay of a timer, and late as much of it as is taken for load.
+	stall, late Peak
+	counts      map[Counter]uint64
 }
 
 // New returns an Env whose clocks read now and wall.

@@ -7,17 +7,21 @@ const (
 	punctual = 10 * time.Millisecond
 	// maxLate is the most that a delay says about the load. A longer one is more likely a pause.
 	maxLate = time.Second
-	// lateHalfLife is short, so that one hiccup is soon forgotten.
+	// fastestRise is how many times an earlier delay a new one counts for at most, so that a lone stall is not load.
+	fastestRise = 4
+	// lateHalfLife is short, so that work which was put off resumes soon after the load has gone.
 	lateHalfLife = 500 * time.Millisecond
 )
 
 // Late returns how long the owner has lately had to wait for a processor, going by its timers.
-// It is zero on a host that keeps up, and at most a second.
+// It is zero on a host that keeps up, also after a single stall, and at most a second.
 func (e *Env) Late() time.Duration { return e.late.Value(e.now, lateHalfLife) }
 
 func (e *Env) noteLateness(d time.Duration) {
 	if d > punctual {
-		e.late.Note(e.now, min(d-punctual, maxLate), lateHalfLife)
+		d = min(d-punctual, maxLate)
+		e.late.Note(e.now, min(d, fastestRise*e.stall.Value(e.now, lateHalfLife)), lateHalfLife)
+		e.stall.Note(e.now, d, lateHalfLife)
 	}
 }
 

@@ -9,10 +9,10 @@ func TestLatenessFollowsTimersAndFades(t *testing.T) {
 	e := New([32]byte{}, 0, time.Time{}, nil, nil)
 	for _, step := range []struct{ after, late, want time.Duration }{
 		{time.Second, punctual, 0},
-		{time.Second, punctual + 80*time.Millisecond, 80 * time.Millisecond},
+		{0, time.Hour, 0}, // one stall says nothing of the load
+		{0, punctual + 80*time.Millisecond, 80 * time.Millisecond},
 		{2 * lateHalfLife, 0, 20 * time.Millisecond},
-		{0, time.Hour, maxLate},
-		{5 * time.Second, 0, 0},
+		{4 * time.Second, 0, 0},
 	} {
 		e.After(step.after, func() {})
 		e.SetClock(e.Now()+step.after+step.late, time.Time{})

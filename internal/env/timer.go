@@ -65,8 +65,8 @@ func (t *Timer) Active() bool { return t.index >= 0 }
 
 // FireTimers runs every timer that is due.
 func (e *Env) FireTimers() {
+	e.noteLateness(e.now - e.Deadline())
 	for e.Deadline() <= e.now {
-		e.noteLateness(e.now - e.Deadline())
 		heap.Pop(&e.timers).(*Timer).fire()
 	}
 }

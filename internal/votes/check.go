@@ -16,6 +16,8 @@ const (
 	// maxChecks is how many jobs one queue has on workers, and maxUnchecked how many batches wait.
 	maxChecks    = 4
 	maxUnchecked = 32
+	// usualCheck is the most that a job takes when it has a processor.
+	usualCheck = 20 * time.Millisecond
 	// staleAfter is the wait at which votes are shed, since they might leave the window during their check.
 	staleAfter = 3500 * time.Millisecond
 )
@@ -110,6 +112,7 @@ func (q *checkQueue) schedule() {
 func (q *checkQueue) start(b *checkBatch) {
 	suite, domain, validate := q.Suite, q.domain, q.Validate
 	q.running = append(q.running, b)
+	began := q.Env.Now()
 	q.Env.Start(env.Job{
 		Work: env.VerifyVotes, Units: len(b.votes),
 		Run: func() {
@@ -123,6 +126,7 @@ func (q *checkQueue) start(b *checkBatch) {
 		Done: func() {
 			q.running = slices.DeleteFunc(q.running, func(other *checkBatch) bool { return other == b })
 			q.accept(b)
+			q.lag.note(q.Env.Now() - began - usualCheck)
 			*b = checkBatch{votes: b.votes[:0], arrivals: b.arrivals[:0]}
 			q.spare, q.finished = b, q.Env.Now()
 			q.schedule()

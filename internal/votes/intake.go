@@ -23,11 +23,7 @@ func (v *Votes) receive(from *peer.Peer, votes []*wire.Vote, handoff *wire.VoteH
 	if handoff != nil {
 		queue, task = &v.urgent, duty{depth: handoff.Depth, passes: handoff.Passes}
 	}
-	if queue.full() {
-		v.Env.Add("drop_vote_check_queue_full", len(votes))
-		return false
-	}
-	open, shunned := v.window.open(), from.Shunned(v.Env.Now())
+	open, shunned, full := v.window.open(), from.Shunned(v.Env.Now()), queue.full()
 	for _, vote := range votes {
 		if shunned && (prefix(&vote.Voter) != prefix(&from.Key) || v.Env.Now() < v.state(from).silencedUntil) {
 			v.Env.Count("drop_vote_shunned_sender")
@@ -56,6 +52,8 @@ func (v *Votes) receive(from *peer.Peer, votes []*wire.Vote, handoff *wire.VoteH
 		case vote.Rank > v.load.ceiling:
 			v.Env.Count("drop_vote_shed")
 			useful = true
+		case full:
+			v.Env.Count("drop_vote_check_queue_full")
 		default:
 			if vote.Voter != v.roll.keys[voter] {
 				whole := *vote
@@ -67,7 +65,7 @@ func (v *Votes) receive(from *peer.Peer, votes []*wire.Vote, handoff *wire.VoteH
 		}
 	}
 	queue.schedule()
-	return useful
+	return useful && !full
 }
 
 // relayKnown relays the node's own copy of a vote, so the copy that it was handed needs no check.

@@ -69,7 +69,7 @@ func TestWaitingCopiesShareACheckButAForgeryShadowsNothing(t *testing.T) {
 	for range 5 {
 		n.hear(voter, batch(vote))
 	}
-	w.run(time.Second)
+	w.run(Window)
 	if n.got["genuine"] != 1 || len(n.got) != 1 || n.checked != 2 {
 		t.Errorf("%d checks delivered %v", n.checked, n.got)
 	}
@@ -97,5 +97,20 @@ func TestOneLatePeerDoesNotSetThePace(t *testing.T) {
 	}
 	if n.lag.answered(n.contacts[1], longAgo); n.lag.value() != maxLag {
 		t.Errorf("after two it is %v", n.lag.value())
+	}
+}
+
+func TestAFullQueueStillNoticesVotesThatComeBack(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	n, voter := w.nodes[0], w.nodes[1]
+	known, fresh := voter.sign("known", voter.wall()), voter.sign("fresh", voter.wall())
+	n.hear(voter, batch(known))
+	w.run(100 * time.Millisecond)
+	for !n.patient.full() {
+		n.Handle(n.view[voter], batch(fresh))
+	}
+	n.Handle(n.view[voter], batch(fresh, known))
+	if full, seen := n.counted("drop_vote_check_queue_full"), n.counted("votes_duplicate"); full != 1 || seen != 1 {
+		t.Errorf("%d votes were dropped and %d recognised", full, seen)
 	}
 }

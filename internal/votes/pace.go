@@ -16,6 +16,9 @@ const (
 	yieldFactor = 20
 	// yieldAfter is for how many times its lateness a node goes on yielding, while it saves the block.
 	yieldAfter = 2
+	// A node that is later than crowded pauses between blocks too, for backOff times the excess. The next
+	// block has to reach its owner before it is known, and may be at another node on the same host.
+	crowded, backOff = 50 * time.Millisecond, 10
 )
 
 // Yield tells that the node is at work on a block. If it is short of CPU, votes will wait.
@@ -31,9 +34,12 @@ func urgentDelay(b *checkBatch) time.Duration {
 
 // patientDelay has a late node check larger batches, which are cheaper, and put blocks before them.
 func (v *Votes) patientDelay(b *checkBatch) time.Duration {
-	switch late := v.Env.Late(); {
+	late, rested := v.Env.Late(), max(0, v.patient.finished-b.opened)+patientWait
+	switch {
 	case v.Env.Now()-v.blockAt < yieldAfter*late:
-		return max(0, v.patient.finished-b.opened) + patientWait + yieldFactor*late
+		return rested + yieldFactor*late
+	case late > crowded:
+		return rested + late + backOff*(late-crowded)
 	case b.full():
 		return 0
 	default:

@@ -36,7 +36,7 @@ type process struct {
 	calling  netip.AddrPort // where this turn's last datagram went
 
 	lanes          [env.Write]time.Duration // when each kind's worker is free
-	queued         [env.Write][]env.Job     // in place of lanes, while the node is starved
+	queued         [env.Write][]task        // in place of lanes, while the node is starved
 	writes, leases diskLane
 
 	store  *store.Store
@@ -185,7 +185,7 @@ func (p *process) finish(at time.Duration, job env.Job) {
 // sees its result early.
 func (p *process) start(job env.Job) {
 	if p.starved() && job.Work < env.Write {
-		p.queued[job.Work] = append(p.queued[job.Work], job)
+		p.queued[job.Work] = append(p.queued[job.Work], task{job, p.stretch(jobCost(job.Work, job.Units))})
 		return
 	}
 	cost := jobCost(job.Work, job.Units)

@@ -51,6 +51,7 @@ type witness struct {
 	baseAt   env.Time
 	hasBase  bool
 	waiting  map[uint16]env.Time // when each unanswered mark left
+	answered env.Time            // when the latest answered mark left
 	troubled bool
 }
 
@@ -89,7 +90,11 @@ func (g *Gauge) mark(w *witness) {
 				if to.Heard < left {
 					to.Missed(g.env.Now())
 				}
-				g.judge(w, left, true)
+				// A full queue lets some marks through. A peer that has answered none since the last
+				// cut may be out of reach, and no further cut would cure that.
+				if w.answered > g.cutAt {
+					g.judge(w, left, true)
+				}
 			}
 		})
 	}})
@@ -105,6 +110,7 @@ func (g *Gauge) onMarkSeen(from *peer.Peer, m *wire.MarkSeen) {
 		return
 	}
 	delete(w.waiting, m.ID)
+	w.answered = max(w.answered, left)
 	delay := m.Clock - uint32(left.Microseconds())
 	excess := time.Duration(int32(delay-w.base))*time.Microsecond - time.Duration(drift*float64(left-w.baseAt))
 	if !w.hasBase || excess <= 0 {

@@ -158,13 +158,15 @@ func (g *Gauge) arrived(from *peer.Peer, a *arrival) {
 	}
 }
 
-// withoutStragglers cuts a train at a gap in its second half that is over twice as long as all of it
-// before. That is datagrams which the path held back, unless the train was merely read in a few batches.
+// withoutStragglers cuts a train at a gap in its second half that is over half as long as all of it
+// before, if the rest comes so thinly that it adds over twice that time. That is datagrams which the
+// path held back, unless the train was merely read in a few batches.
 func withoutStragglers(times []env.Time) []env.Time {
 	batches := 1
 	for i := 1; i < len(times); i++ {
-		gap := times[i] - times[i-1]
-		if i >= len(times)/2 && batches >= shortTrain/4 && gap > 2*(times[i-1]-times[0]) {
+		gap, head := times[i]-times[i-1], times[i-1]-times[0]
+		thin := times[len(times)-1]-times[i-1] > 2*head+time.Duration(len(times)-i)*head/time.Duration(i)
+		if i >= len(times)/2 && batches >= shortTrain/4 && 2*gap > head && thin {
 			return times[:i]
 		}
 		if gap > 0 {

@@ -26,6 +26,7 @@ func TestOnlyDatagramsThatThePathHeldBackAreCutFromATrain(t *testing.T) {
 		"a late tail":                      {arrivals(0, 32, 1), arrivals(late+10*time.Millisecond, 8, 1), true},
 		"one late datagram":                {arrivals(0, 39, 2), arrivals(late, 1, 1), true},
 		"a gap of twice the train so far":  {arrivals(0, 31, 1), arrivals(late, 9, 1), false},
+		"a tail that trickles in":          {arrivals(0, 22, 1), []env.Time{late / 2, late * 2 / 3, late}, true},
 		"a gap in the first half":          {arrivals(0, 19, 1), arrivals(late, 21, 1), false},
 		"a train that was read in batches": {arrivals(0, 30, 10), arrivals(late, 10, 10), false},
 	} {

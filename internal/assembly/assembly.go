@@ -77,12 +77,18 @@ func (a *Assembly) AddProof(p *wire.Proof) {
 	}
 	s.Proof = p
 	for i, m := range s.Shreds {
-		if m != nil && a.digest(int(m.Index), m.Data) != p.Digests[i] {
+		if m != nil && a.Contradicts(int(m.Index), m.Data) {
 			a.remove(s, i)
 			a.Forged(s.from[i])
 		}
 	}
 	s.from = nil
+}
+
+// Contradicts reports whether a shred's proof is there, and data does not fit it.
+func (a *Assembly) Contradicts(index int, data []byte) bool {
+	s := a.stripes[index/a.Layout.StripeLen]
+	return s != nil && s.Proof != nil && a.digest(index, data) != s.Proof.Digests[index%a.Layout.StripeLen]
 }
 
 // Outcome is what became of a shred.
@@ -111,7 +117,7 @@ func (a *Assembly) Add(from *peer.Peer, m *wire.Shred) Outcome {
 			s.from = new([block.MaxStripe]*peer.Peer)
 		}
 		s.from[i] = from
-	case a.digest(int(m.Index), m.Data) != s.Proof.Digests[i]:
+	case a.Contradicts(index, m.Data):
 		a.Forged(from)
 		return Rejected
 	}
@@ -167,6 +173,18 @@ func (a *Assembly) Shreds() [][]byte {
 		}
 	}
 	return all
+}
+
+// Proven is Shreds without those that lack their proof.
+func (a *Assembly) Proven() [][]byte {
+	shreds := a.Shreds()
+	for i, s := range a.stripes {
+		if s != nil && s.Proof == nil {
+			first, end := a.Layout.Span(i)
+			clear(shreds[first:end])
+		}
+	}
+	return shreds
 }
 
 // Release forgets a stripe.

@@ -103,7 +103,7 @@ func New(config Config) *Chain {
 		Yield: func() bool { return c.strategy.Busy() }, Lagging: c.pushLags, Fetched: c.onFetched, Failed: c.onUnserved,
 	})
 	c.scheduler = e.NewTimer(c.schedule)
-	c.saver.retry = e.NewTimer(c.saveNext)
+	c.saver.retry, c.saver.hold = e.NewTimer(c.saveNext), e.NewTimer(c.saveNext)
 	c.rumours = rumours{byRef: map[block.Ref]*rumour{}, timer: e.NewTimer(c.followRumours)}
 	c.budgets.peers = map[*peer.Peer]*budget{}
 	c.readiness = readiness{timer: e.NewTimer(c.reviewReadiness), awake: e.Now(), inTouch: e.Now()}

@@ -10,7 +10,6 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/shred"
-	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/uplink"
 )
 
@@ -193,36 +192,31 @@ func (c *Chain) repeat(l *log, d *draft, next uint64) error {
 
 // originate saves a block, and only then lets it out.
 func (c *Chain) originate(l *log, d *draft, h *block.Header) {
-	p, now := &c.publisher, c.Env.Now()
-	var err error
+	p := &c.publisher
 	p.writing = true
-	c.Env.Start(env.Job{
-		Work: env.Write, Units: len(d.body),
-		Run: func() { err = c.Store.SaveAll([]store.Item{{Header: h, Body: d.body, Named: true}}, now)[0] },
-		Done: func() {
-			p.writing = false
-			defer c.publishNext()
-			if err != nil {
-				c.Env.Count("save_failed")
-				c.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
-				d.report(Progress{Err: err})
-				return
-			}
-			if p.last == nil || h.Seq > p.last.Seq {
-				p.last = h
-			}
-			p.unsent += pushCopies * float64(len(d.body))
-			ref := h.Ref()
-			if w := c.wants[ref]; w != nil && w.body == nil {
-				c.unwant(w)
-			}
-			if d.coded.Root() == h.Root {
-				c.strategy.Originate(h, d.coded)
-			}
-			c.saved(l, h, ref, d.body, 0)
-			c.Env.Count("published_blocks")
-			d.report(Progress{Header: h})
-			c.awaitReceipts(h, d.body, d.report)
-		},
+	c.saveOwn(h, d.body, func(err error) {
+		p.writing = false
+		defer c.publishNext()
+		if err != nil {
+			c.Env.Count("save_failed")
+			c.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
+			d.report(Progress{Err: err})
+			return
+		}
+		if p.last == nil || h.Seq > p.last.Seq {
+			p.last = h
+		}
+		p.unsent += pushCopies * float64(len(d.body))
+		ref := h.Ref()
+		if w := c.wants[ref]; w != nil && w.body == nil {
+			c.unwant(w)
+		}
+		if d.coded.Root() == h.Root {
+			c.strategy.Originate(h, d.coded)
+		}
+		c.saved(l, h, ref, d.body, 0)
+		c.Env.Count("published_blocks")
+		d.report(Progress{Header: h})
+		c.awaitReceipts(h, d.body, d.report)
 	})
 }

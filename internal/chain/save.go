@@ -16,16 +16,27 @@ const (
 	// batchBytes ends a batch of blocks that share a sync. A live block waits for one batch at most.
 	batchBytes = 1 << 20
 	saveRetry  = 500 * time.Millisecond
+	// After a write with this node's own block, the others wait 1/nextOwn of its time for the next.
+	// An application that awaits each answer would otherwise find the disk taken every time.
+	nextOwn = 8
 )
 
 // saver is the queue for the disk. One job runs at a time, so the order is decided here.
 type saver struct {
 	queue   []*want
+	own     *ownSave
 	bytes   int
 	writing bool
+	hold    *env.Timer
 	retry   *env.Timer
 	err     error    // of the last batch
 	since   env.Time // when saves began to fail
+}
+
+// ownSave is a block that this node is publishing.
+type ownSave struct {
+	item store.Item
+	done func(error)
 }
 
 func (s *saver) failing() bool { return s.err != nil }
@@ -37,39 +48,65 @@ func (c *Chain) save(w *want, body []byte) {
 	c.saveNext()
 }
 
-// saveNext starts a batch of the live blocks that wait, or of old ones if there are none.
+// saveOwn has a block written next, with one sync for it and the received blocks that wait.
+func (c *Chain) saveOwn(h *block.Header, body []byte, done func(error)) {
+	c.saver.own = &ownSave{store.Item{Header: h, Body: body, Named: true}, done}
+	c.saveNext()
+}
+
+// saveNext starts the next write.
 func (c *Chain) saveNext() {
 	s, now := &c.saver, c.Env.Now()
-	if s.writing || s.retry.Active() || len(s.queue) == 0 {
+	if s.writing || s.own == nil && (s.hold.Active() || s.retry.Active() || len(s.queue) == 0) {
 		return
 	}
-	live := func(w *want) bool { return !w.late() }
 	var (
-		onlyLive = slices.ContainsFunc(s.queue, live)
-		batch    []*want
-		items    []store.Item
-		bytes    int
-		errs     []error
+		own   = s.own
+		batch []*want
+		items []store.Item
+		bytes int
+		errs  []error
 	)
+	if own == nil || !s.failing() {
+		batch = s.takeBatch()
+	}
+	if own != nil {
+		items, bytes = append(items, own.item), len(own.item.Body)
+	}
+	for _, w := range batch {
+		items, bytes = append(items, store.Item{Header: w.Header, Body: w.body, Age: now - w.Born, Named: w.log.ends(w.Header)}), bytes+len(w.body)
+	}
+	s.writing, s.own = true, nil
+	c.Env.Start(env.Job{
+		Work: env.Write, Units: bytes,
+		Run: func() { errs = c.Store.SaveAll(items, now) },
+		Done: func() {
+			if own != nil {
+				s.hold.Reset((c.Env.Now() - now) / nextOwn)
+				own.done(errs[0])
+			}
+			if len(batch) > 0 {
+				c.finishSaves(batch, errs[len(errs)-len(batch):])
+			}
+			s.writing = false
+			c.saveNext()
+		},
+	})
+}
+
+// takeBatch takes from the queue the live blocks that fit a batch, or old ones if there are none.
+func (s *saver) takeBatch() (batch []*want) {
+	live := func(w *want) bool { return !w.late() }
+	onlyLive, bytes := slices.ContainsFunc(s.queue, live), 0
 	s.queue = slices.DeleteFunc(s.queue, func(w *want) bool {
 		// A failing disk may sync for each block that it refuses, so it is tried with one.
 		if bytes >= batchBytes || s.failing() && bytes > 0 || onlyLive && !live(w) {
 			return false
 		}
 		batch, bytes = append(batch, w), bytes+len(w.body)
-		items = append(items, store.Item{Header: w.Header, Body: w.body, Age: now - w.Born, Named: w.log.ends(w.Header)})
 		return true
 	})
-	s.writing = true
-	c.Env.Start(env.Job{
-		Work: env.Write, Units: bytes,
-		Run: func() { errs = c.Store.SaveAll(items, now) },
-		Done: func() {
-			s.writing = false
-			c.finishSaves(batch, errs)
-			c.saveNext()
-		},
-	})
+	return batch
 }
 
 func (c *Chain) finishSaves(batch []*want, errs []error) {

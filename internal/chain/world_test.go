@@ -17,6 +17,7 @@ import (
 	"github.com/larkcast/larkcast/internal/network"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/shred"
+	"github.com/larkcast/larkcast/internal/spread"
 	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/store/memfs"
 	"github.com/larkcast/larkcast/internal/stream"
@@ -63,6 +64,8 @@ type node struct {
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
 	alter func(wire.Message) wire.Message
 	sent  [wire.Classes]int
+	// sync, if set, is how long each write takes. They take turns.
+	sync, diskFree time.Duration
 }
 
 // newWorld starts size nodes, of which the first are producers, and waits until all are ready.
@@ -136,7 +139,12 @@ func (n *node) start() {
 	_, _ = w.clock.Entropy.Read(seed[:])
 	var e *env.Env
 	e = env.New(seed, w.clock.Now(), time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) {
-		w.clock.After(2*time.Millisecond, func() {
+		done := w.clock.Now() + 2*time.Millisecond
+		if job.Work == env.Write && n.sync > 0 {
+			n.diskFree = max(n.diskFree, w.clock.Now()) + n.sync
+			done = n.diskFree
+		}
+		w.clock.After(done-w.clock.Now(), func() {
 			if n.env == e {
 				job.Run()
 				n.turn(job.Done)
@@ -260,7 +268,7 @@ func (noPush) Originate(*block.Header, *shred.Coded) {}
 func (noPush) Handle(*peer.Peer, wire.Message)       {}
 func (noPush) Announced(*peer.Peer, block.Ref)       {}
 func (noPush) Receiving(block.Ref) bool              { return false }
-func (noPush) Collected(block.Ref) [][]byte          { return nil }
+func (noPush) Collected(block.Ref) spread.Collection { return spread.Collection{} }
 func (noPush) Busy() bool                            { return false }
 func (noPush) Saved(block.Ref)                       {}
 

@@ -61,6 +61,12 @@ func (p *Peer) Forged(now env.Time) { p.shunned = now + shunFor }
 // Shunned reports whether the peer recently sent forged data.
 func (p *Peer) Shunned(now env.Time) bool { return now < p.shunned }
 
+// ShunnedFor is Shunned for the bytes of one producer's blocks. A producer is not shunned for its own:
+// it is often their only holder, and could as well not publish as alter them.
+func (p *Peer) ShunnedFor(producer ident.Key, now env.Time) bool {
+	return p.Shunned(now) && p.Key != producer
+}
+
 // Usable reports whether the peer may be given work now.
 func (p *Peer) Usable(now env.Time) bool { return !p.Gone && !p.Suspect() && !p.Shunned(now) }
 

@@ -23,12 +23,20 @@ type Strategy interface {
 	// Receiving reports whether a block is arriving, so that fetching it too would be waste.
 	// It is true only for a bounded time after the last new shred.
 	Receiving(ref block.Ref) bool
-	// Collected returns the shreds of a block that have arrived, as Suite.Rebuild takes them, or nil.
-	Collected(ref block.Ref) [][]byte
+	// Collected returns what has arrived of a block.
+	Collected(ref block.Ref) Collection
 	// Busy reports whether any block is arriving, to which catch-up should yield the downlink.
 	Busy() bool
 	// Saved tells that a block is on disk, however it came.
 	Saved(ref block.Ref)
+}
+
+// Collection is what a push has brought of a block. The zero value is nothing.
+type Collection struct {
+	// Shreds are as Suite.Rebuild takes them, and Proven is those that fit the producer's proofs.
+	Shreds, Proven [][]byte
+	// Contradicts, if set, reports whether there is a proof for a shred that data does not fit.
+	Contradicts func(index int, data []byte) bool
 }
 
 // Verdict is the ledger's answer to a header that arrives by push.

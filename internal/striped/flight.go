@@ -110,6 +110,7 @@ func (f *flight) forged(by *peer.Peer) {
 	f.Env.Count("drop_forged_shred")
 	if !f.ambiguous {
 		by.Forged(f.Env.Now())
+		f.onLack(by)
 	}
 }
 

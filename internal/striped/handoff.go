@@ -18,6 +18,7 @@ const (
 	ackSlack     = 10 * time.Millisecond
 	maxLateness  = 300 * time.Millisecond
 	lostAfter    = time.Second
+	deafAfter    = 2       // handoffs in a row
 	mostCrowd    = 2 << 20 // bytes of a block that pacing lets stand in a downlink
 	// lastResort scales the weight of a delegate that should be picked only when there is no other.
 	lastResort = 1e-9
@@ -66,7 +67,7 @@ func (f *flight) choose(h *handoff) *peer.Peer {
 	}
 	fit := func(p *peer.Peer) bool { return !f.lost(p) && !slices.Contains(h.tried, p) }
 	if p := h.cell.Pick(point, beta, func(p *peer.Peer) float64 {
-		if fit(p) && p.Usable(now) && p.Key != f.header.Producer {
+		if fit(p) && p.Usable(now) && !f.deaf(p, 0) && p.Key != f.header.Producer {
 			return weight(p)
 		}
 		return 0
@@ -84,7 +85,14 @@ func (f *flight) choose(h *handoff) *peer.Peer {
 // lost reports whether a delegate is not worth trying even as the last one. Stripes sent to it would
 // fill the uplink, which the nodes that it leaves uncovered need for their pulls.
 func (f *flight) lost(p *peer.Peer) bool {
-	return p.Gone || f.Reroute && p.Suspect() && f.Env.Now()-p.Heard > lostAfter
+	return p.Gone || f.Reroute && p.Suspect() && f.Env.Now()-p.Heard > lostAfter || f.deaf(p, lostAfter)
+}
+
+// deaf reports whether a peer has been ignoring this block's handoffs for a given time. It need not be
+// suspect: a peer that cannot hear this node may still be heard by it.
+func (f *flight) deaf(p *peer.Peer, since time.Duration) bool {
+	m := f.members[p]
+	return m != nil && m.ignored >= deafAfter && f.Env.Now()-m.ignoredAt >= since
 }
 
 func (f *flight) dispatch(h *handoff) {
@@ -152,6 +160,10 @@ func (f *flight) onSilence(h *handoff) {
 	case h.to.Heard <= h.left:
 		h.to.Missed(now)
 	}
+	m := f.member(h.to)
+	if m.ignored++; m.ignored == 1 {
+		m.ignoredAt = h.left
+	}
 	f.Env.Count("reroutes")
 	h.tried, h.missed, h.allowed = append(h.tried, h.to), now, f.lateness
 	f.dispatch(h)
@@ -161,6 +173,9 @@ func (f *flight) onTaken(from *peer.Peer, m *wire.Taken) {
 	d := f.duties[int(m.Stripe)]
 	if d == nil {
 		return
+	}
+	if delegate := f.members[from]; delegate != nil {
+		delegate.ignored = 0
 	}
 	for _, h := range d.handoffs {
 		late := h.to != from

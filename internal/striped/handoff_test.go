@@ -37,3 +37,41 @@ func TestTheOnlyDelegateIsTriedWhileSuspectButNotOnceLost(t *testing.T) {
 		t.Error("a peer that was merely idle got nothing")
 	}
 }
+
+// As in a one-way partition, all peers keep talking, and only one hears this node.
+func TestDelegatesThatAreHeardButDoNotHearAreSoonPassedOver(t *testing.T) {
+	r, b := newRig(8, 0), newSample(0, 1_500_000, 1)
+	wasted, taken := 0, map[uint16]bool{}
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		for _, p := range r.peers {
+			r.hear(p)
+		}
+		switch m, ok := m.(*wire.Manifest); {
+		case !ok || !m.Closing:
+		case to != r.peers[0]:
+			wasted++
+		default:
+			taken[m.Proof.Stripe] = true
+			r.Env.After(to.RTT, func() { r.hear(to, &wire.Taken{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+		}
+	}
+	r.Originate(b.Header, b.coded)
+	r.run(5 * time.Second)
+	if stripes := b.Layout().Stripes(); len(taken) != stripes || wasted > stripes {
+		t.Errorf("%d of %d stripes were taken, and %d handoffs wasted", len(taken), stripes, wasted)
+	}
+}
+
+func TestStripesAskedForLongAgoDoNotKeepUsingTheRepairLimit(t *testing.T) {
+	r, b := newRig(8, 0), newSample(0, 1_500_000, 3)
+	for _, p := range r.peers {
+		p.Reachable = false
+	}
+	r.Originate(b.Header, b.coded)
+	for _, p := range r.peers {
+		r.hear(p, &wire.More{Block: b.Ref(), UpTo: uint16(b.Layout().Stripes())})
+	}
+	if r.run(dripGrace + 2*time.Second); !r.link.AllowRepair(rigUpMbit * wire.Mbit / 4) {
+		t.Error("nothing is left of it for a pull")
+	}
+}

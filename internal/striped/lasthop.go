@@ -22,7 +22,7 @@ const (
 	secondLook = 100 * time.Millisecond
 )
 
-// member is what a relay knows, for one block, about a peer on its last hop.
+// member is what a relay knows, for one block, about a delegate or a peer on its last hop.
 type member struct {
 	*peer.Peer
 	// Stripes below unasked are pushed. From there up to limit they were asked for.
@@ -33,6 +33,9 @@ type member struct {
 	enough         bool
 	pushedAt       env.Time
 	pushed         bool
+	// ignored counts the handoffs that it has left unanswered since its last Taken, from ignoredAt on.
+	ignored   int
+	ignoredAt env.Time
 }
 
 func (f *flight) member(p *peer.Peer) *member {
@@ -100,17 +103,21 @@ func (f *flight) sendLeaf(d *duty, m *member) {
 	}
 	run := uplink.Run{
 		To: m.Peer, Rank: f.leafRank(d, m.Peer), Messages: d.leaf,
-		Wanted: func() bool { return !f.over && !m.enough },
+		Wanted: func() bool { return !f.over && !m.enough && !f.deaf(m.Peer, lostAfter) },
 	}
 	if d.index < m.unasked {
 		f.push(run)
 		return
 	}
 	if !f.Uplink.AllowRepair(f.stripeBytes()) {
-		// The request is not repeated, so the stripe waits for as long as the block is in flight.
+		// The request is not repeated, so the stripe waits, until its asker must have turned to the chain.
 		f.Env.Count("repairs_deferred")
 		f.Env.After(secondLook, func() {
-			if !f.over && !m.enough {
+			switch {
+			case f.over || m.enough:
+			case f.Env.Now()-m.askedAt > dripGrace:
+				f.Env.Count("drop_repair_stale")
+			default:
 				f.sendLeaf(d, m)
 			}
 		})

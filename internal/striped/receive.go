@@ -132,8 +132,10 @@ func (f *flight) add(from *peer.Peer, m *wire.Shred) {
 // credible reports whether a pushed shred is worth keeping. One with no proof is, until it turns out
 // that its sender, or anybody for this block, has lied.
 func (f *flight) credible(from *peer.Peer, m *wire.Shred) bool {
-	return !f.fooled && !from.Shunned(f.Env.Now()) || f.proofFor(m)
+	return !f.fooled && !f.shuns(from) || f.proofFor(m)
 }
+
+func (f *flight) shuns(p *peer.Peer) bool { return p.ShunnedFor(f.header.Producer, f.Env.Now()) }
 
 func (f *flight) proofFor(m *wire.Shred) bool {
 	if int(m.Index) >= f.layout.Total {
@@ -144,8 +146,7 @@ func (f *flight) proofFor(m *wire.Shred) bool {
 }
 
 func (f *flight) rebuild() {
-	now := f.Env.Now()
-	if f.parts.DropUnproven(func(p *peer.Peer) bool { return p.Shunned(now) }); f.parts.Missing() > 0 {
+	if f.parts.DropUnproven(f.shuns); f.parts.Missing() > 0 {
 		return
 	}
 	f.state = rebuilding

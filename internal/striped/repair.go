@@ -156,7 +156,7 @@ func (f *flight) pull(missing int) bool {
 			h.owes, h.failed = false, true
 			h.Judge(false)
 		}
-		if !h.failed && h.Usable(now) {
+		if !h.failed && !h.Gone && !h.Suspect() && !f.shuns(h.Peer) {
 			able = append(able, h)
 		}
 	}

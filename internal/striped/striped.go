@@ -107,11 +107,11 @@ func (s *strategy) Receiving(ref block.Ref) bool {
 	return f != nil && f.receiving(giveUp)
 }
 
-func (s *strategy) Collected(ref block.Ref) [][]byte {
+func (s *strategy) Collected(ref block.Ref) spread.Collection {
 	if f := s.flights[ref]; f != nil && f.state == collecting {
-		return f.parts.Shreds()
+		return spread.Collection{Shreds: f.parts.Shreds(), Proven: f.parts.Proven(), Contradicts: f.parts.Contradicts}
 	}
-	return nil
+	return spread.Collection{}
 }
 
 func (s *strategy) Busy() bool {

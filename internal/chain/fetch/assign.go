@@ -60,11 +60,15 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 	if t.over || t.complete() {
 		return
 	}
-	if t.sole != nil && t.pending == 0 && (t.strikes[t.sole] > busyStrike || t.exhausted(t.sole, now) || f.enlist(t.sole, now) == nil) {
+	// A sole source is allowed one refusal, once it has begun.
+	if t.sole != nil && t.pending == 0 && (t.strikes[t.sole] > busyStrike || t.strikes[t.sole] > 0 && !t.hasFrom(t.sole) || t.exhausted(t.sole, now) || f.enlist(t.sole, now) == nil) {
 		t.sole = nil // another takes over where it stopped
 	}
 	hope := false
 	for _, p := range t.holders {
+		if t.welcome(p) && f.source(p) != nil {
+			f.source(p).failures = 0
+		}
 		if hope = hope || !t.exhausted(p, now); t.worthAsking(p, now) {
 			f.enlist(p, now)
 		}
@@ -178,6 +182,9 @@ func (f *Fetcher) assign(now env.Time) {
 			share, f.pushedUntil = yielded, now+pushDrains
 		}
 		open := slices.DeleteFunc(slices.Clone(f.transfers), func(t *transfer) bool { return t.Live(now) != live || t.open() == 0 })
+		if live {
+			slices.SortStableFunc(open, func(a, b *transfer) int { return cmp.Compare(a.Born, b.Born) })
+		}
 		// Each source that gets a request goes to the back of the line.
 		for line := slices.Clone(f.sources); len(line) > 0 && len(open) > 0; line = line[1:] {
 			if wait := f.pace.wait(now); wait > 0 {
@@ -185,7 +192,7 @@ func (f *Fetcher) assign(now env.Time) {
 				return
 			}
 			s := line[0]
-			n := s.piece(most, s.least(now, open), share)
+			n := s.piece(most, f.least(now, s, open), share)
 			if n == 0 || now < s.restUntil {
 				continue
 			}
@@ -198,11 +205,18 @@ func (f *Fetcher) assign(now env.Time) {
 }
 
 // least returns the smallest window that a source gets. A window yields to any queue, the peer's own
-// push included, which the few holders of an overdue live block cannot be allowed to do.
-func (s *source) least(now env.Time, among []*transfer) int {
+// push included, which the few holders of a live block cannot be allowed to do. Those that have stopped
+// answering leave their part to the others.
+func (f *Fetcher) least(now env.Time, s *source, among []*transfer) int {
 	for _, t := range among {
-		if t.Live(now) && now-t.Born >= commonAfter && slices.Contains(t.holders, s.peer) {
-			return lossyWindows / len(t.holders)
+		if t.Live(now) && s.answering() && slices.Contains(t.holders, s.peer) {
+			sharers := 0
+			for _, other := range f.sources {
+				if other.answering() && !t.exhausted(other.peer, now) && slices.Contains(t.holders, other.peer) {
+					sharers++
+				}
+			}
+			return lossyWindows / max(sharers, 1)
 		}
 	}
 	return leastWindow

@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/spread"
 	"github.com/larkcast/larkcast/internal/suite"
 	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -101,9 +102,8 @@ func New(c Config) *Fetcher {
 	return f
 }
 
-// Start begins a transfer, which ends with Fetched, Failed or Cancel. It builds on the shreds that a
-// push has brought, which are indexed by their number and may be nil.
-func (f *Fetcher) Start(t *Target, pushed [][]byte) {
+// Start begins a transfer, which ends with Fetched, Failed or Cancel. It builds on what a push has brought.
+func (f *Fetcher) Start(t *Target, pushed spread.Collection) {
 	f.transfers = append(f.transfers, newTransfer(t, pushed))
 	f.timer.Within(reviewSoon)
 }
@@ -133,8 +133,16 @@ func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
 		f.forged(t, from)
 		return
 	}
+	if t.contradicts(index, m.Data) {
+		f.Env.Count("drop_chunk_against_proof")
+		if t.distrust(doubt{from, index, m.Data}); f.source(from) != nil {
+			f.source(from).withdraw(t)
+		}
+		f.timer.Within(reviewSoon)
+		return
+	}
 	now := f.Env.Now()
-	t.accept(index, m.Data)
+	t.accept(index, from, m.Data)
 	f.pace.arrived(now, len(m.Data))
 	f.Env.Add("fetched_bytes", len(m.Data))
 	if s := f.source(from); s != nil && s.arrived(now, t, index, now < f.pushedUntil) {

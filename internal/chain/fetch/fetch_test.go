@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/spread"
 	"github.com/larkcast/larkcast/internal/suite"
 	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -41,6 +42,9 @@ type rig struct {
 	body    []byte
 	peers   []*peer.Peer
 	holders []holder
+	// delay is how long a peer takes to answer a request that is sent now.
+	delay   func(*peer.Peer) time.Duration
+	began   env.Time
 	asked   int
 	outcome string
 }
@@ -48,14 +52,13 @@ type rig struct {
 // run fetches a block of a given age from holders, and returns once that has ended.
 func run(t *testing.T, age time.Duration, yield bool, holders ...holder) *rig {
 	t.Helper()
-	return resume(t, age, yield, func([]byte) [][]byte { return nil }, holders...)
+	return newRig(age, yield, holders...).fetch(t, spread.Collection{})
 }
 
-// resume is run after a push that has brought some shreds of the body.
-func resume(t *testing.T, age time.Duration, yield bool, pushed func([]byte) [][]byte, holders ...holder) *rig {
-	t.Helper()
-	r := &rig{body: make([]byte, 600*block.MaxShred-7), holders: holders}
-	r.env = env.New([32]byte{}, time.Hour, time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) {
+func newRig(age time.Duration, yield bool, holders ...holder) *rig {
+	r := &rig{body: make([]byte, 600*block.MaxShred-7), holders: holders, began: time.Hour}
+	r.delay = func(*peer.Peer) time.Duration { return 50 * time.Millisecond }
+	r.env = env.New([32]byte{}, r.began, time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) {
 		job.Run()
 		r.env.After(time.Millisecond, job.Done)
 	})
@@ -72,23 +75,31 @@ func resume(t *testing.T, age time.Duration, yield bool, pushed func([]byte) [][
 	h := &block.Header{Seq: 1, Hash: suite.Real().Sum(r.body), Size: uint32(len(r.body)), Beta: 3}
 	r.target = &fetch.Target{Header: h, Ref: h.Ref(), Born: r.env.Now() - age}
 	for range holders {
-		r.peers = append(r.peers, new(peer.Peer))
+		r.peers = append(r.peers, &peer.Peer{Key: ident.Key{1, byte(len(r.peers))}})
 		r.target.Offer(r.peers[len(r.peers)-1], r.env)
 	}
-	for r.fetcher.Start(r.target, pushed(r.body)); r.outcome == ""; r.env.FireTimers() {
-		if r.env.SetClock(r.env.Deadline(), time.Time{}); r.env.Now() > time.Hour+time.Minute {
+	return r
+}
+
+// fetch returns once the transfer has ended, which builds on what a push has brought.
+func (r *rig) fetch(t *testing.T, pushed spread.Collection) *rig {
+	t.Helper()
+	for r.fetcher.Start(r.target, pushed); r.outcome == ""; r.env.FireTimers() {
+		if r.env.SetClock(r.env.Deadline(), time.Time{}); r.took() > time.Minute {
 			t.Fatal("the transfer never ended")
 		}
 	}
 	return r
 }
 
+func (r *rig) took() time.Duration { return r.env.Now() - r.began }
+
 func (r *rig) Within(ident.Subtree) []*peer.Peer { return nil }
 func (r *rig) Rates() (up, down float64)         { return 1e7, 1e7 }
 
 func (r *rig) Send(to *peer.Peer, _ wire.Class, m wire.Message) bool {
 	answer := r.holders[slices.Index(r.peers, to)]
-	r.env.After(50*time.Millisecond, func() {
+	r.env.After(r.delay(to), func() {
 		if answer == nil {
 			return
 		}
@@ -121,13 +132,12 @@ func TestEachChunkIsAskedForOnceAndAgainOnlyIfItWasLost(t *testing.T) {
 
 func TestOnlyWhatAPushLeftMissingIsFetchedUnlessItsShredsWereWrong(t *testing.T) {
 	for wrong, want := range map[bool]int{false: 10, true: 610} {
-		r := resume(t, 0, false, func(body []byte) [][]byte {
-			shreds := slices.Clone(suite.Real().Encode(body, 3).Shreds[:900])
-			if clear(shreds[:310]); wrong {
-				shreds[700] = make([]byte, block.MaxShred)
-			}
-			return shreds
-		}, honest)
+		r := newRig(0, false, honest)
+		shreds := slices.Clone(suite.Real().Encode(r.body, 3).Shreds[:900])
+		if clear(shreds[:310]); wrong {
+			shreds[700] = make([]byte, block.MaxShred)
+		}
+		r.fetch(t, spread.Collection{Shreds: shreds})
 		if r.outcome != "fetched" || r.asked != want || r.peers[0].Shunned(r.env.Now()) {
 			t.Errorf("%s after asking for %d chunks, not %d", r.outcome, r.asked, want)
 		}

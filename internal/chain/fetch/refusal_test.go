@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/spread"
 	"github.com/larkcast/larkcast/internal/suite"
 	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -51,7 +52,7 @@ func (r *rationed) fetchAll(t *testing.T, peers, claimants, blocks int) time.Dur
 			target.Offer(p, e)
 		}
 		r.headers[target.Ref] = h
-		r.fetcher.Start(target, nil)
+		r.fetcher.Start(target, spread.Collection{})
 	}
 	for ; blocks > 0; e.FireTimers() {
 		e.SetClock(e.Deadline(), time.Time{})

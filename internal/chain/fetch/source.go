@@ -66,14 +66,20 @@ type source struct {
 }
 
 func newSource(p *peer.Peer, now env.Time) *source {
-	return &source{peer: p, window: firstWindow, growing: true, disorder: leastDisorder, delay: max(p.RTT, 50*time.Millisecond), used: now}
+	return &source{peer: p, window: firstWindow, growing: true, disorder: leastDisorder, delay: firstDelay(p), used: now}
 }
+
+// firstDelay is the time to a first chunk that is expected of a peer with no queue.
+func firstDelay(p *peer.Peer) time.Duration { return max(p.RTT, 50*time.Millisecond) }
 
 // speed is the chunks a second that the window yields.
 func (s *source) speed() float64 { return s.window / s.delay.Seconds() }
 
 // load is how full the window is. Each failure counts as half a window.
 func (s *source) load() float64 { return float64(s.flying)/s.window + float64(s.failures)/2 }
+
+// answering reports whether the source's failures, if any, may be mere loss.
+func (s *source) answering() bool { return s.failures <= 1 }
 
 // piece returns how many chunks to ask for next, or zero if the given share of the window has no
 // room. That share counts as least chunks if it is fewer.
@@ -91,11 +97,15 @@ func (s *source) due(r *request) env.Time {
 	if r.overtaken != 0 {
 		return r.overtaken + s.disorder
 	}
-	progress := r.sent + time.Duration(r.got)*20*time.Millisecond
-	if r.live { // or the loss of its last chunk would keep a long request in the window for seconds
-		return min(progress, max(r.sent, r.heard)) + 2*s.delay + liveSlack
+	// Without its latest chunk's time, the loss of its last would keep a long request in the window for seconds.
+	progress := min(r.sent+s.delay+time.Duration(r.got)*20*time.Millisecond, max(r.sent, r.heard))
+	switch {
+	case !r.live:
+		return progress + 2*s.delay + oldSlack
+	case r.transfer.ending() && r.transfer.spoiled == nil: // an earlier queue may have left delay at seconds
+		return progress + 2*min(s.delay, firstDelay(s.peer)) + liveSlack
 	}
-	return progress + 2*s.delay + oldSlack
+	return progress + 2*s.delay + liveSlack
 }
 
 // arrived credits a chunk to its request, and reports whether that made room in the window.
@@ -183,7 +193,7 @@ func (s *source) expire(now env.Time, sources int) {
 		}
 	}
 	if len(struck) > 0 {
-		if s.failures++; s.failures > 1 {
+		if s.failures++; !s.answering() {
 			s.window = max(s.window/4, leastWindow)
 		}
 	}

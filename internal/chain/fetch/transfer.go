@@ -1,13 +1,13 @@
 package fetch
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
+	"github.com/larkcast/larkcast/internal/spread"
 )
 
 // A peer is given up on, for one block, when its strikes reach the patience. An answer with at least
@@ -20,6 +20,8 @@ const (
 	lackFor        = time.Second
 	// inTouch is how lately a failing holder must have been heard for the failure to be its own.
 	inTouch = 3 * time.Second
+	// lastChunks is so few that asking twice for them costs less than waiting.
+	lastChunks = 32
 )
 
 // transfer is one block on its way in.
@@ -37,24 +39,28 @@ type transfer struct {
 	pending int // chunks in flight
 	cursor  int // every chunk below it is here or in flight
 
-	strikes map[*peer.Peer]int
-	lacked  map[*peer.Peer]env.Time // when a peer last said that it does not have the block
-	spoiled *attempt                // the first complete attempt, if its hash was wrong
-	sole    *peer.Peer              // after that, the only peer being asked
-	// desperate is set once only shunned holders are left. A peer that forged data once may be the
+	asked     []*peer.Peer // for the last chunks
+	strangers []*peer.Peer // those asked before they claimed the block
+	strikes   map[*peer.Peer]int
+	lacked    map[*peer.Peer]env.Time // when a peer last said that it does not have the block
+	forgery
+	// desperate is set once only shunned or doubted holders are left. A peer that forged data once may be the
 	// only one with the block, and the hash keeps out whatever it forges now.
 	desperate bool
 	over      bool
 }
 
-// attempt is a full set of chunks, with their senders.
-type attempt struct {
-	chunks [][]byte
-	from   []*peer.Peer
+func newTransfer(target *Target, pushed spread.Collection) *transfer {
+	t := &transfer{
+		Target: target, layout: target.Header.Layout(), forgery: forgery{proven: pushed.Proven, check: pushed.Contradicts},
+		strikes: map[*peer.Peer]int{}, lacked: map[*peer.Peer]env.Time{},
+	}
+	t.buildOn(pushed.Shreds)
+	return t
 }
 
-func newTransfer(target *Target, pushed [][]byte) *transfer {
-	t := &transfer{Target: target, layout: target.Header.Layout(), strikes: map[*peer.Peer]int{}, lacked: map[*peer.Peer]env.Time{}}
+// buildOn begins an attempt with pushed shreds, if there are any.
+func (t *transfer) buildOn(pushed [][]byte) {
 	count := 0
 	for _, shred := range pushed {
 		if shred != nil {
@@ -68,25 +74,48 @@ func newTransfer(target *Target, pushed [][]byte) *transfer {
 		copy(t.chunks, pushed)
 		t.have = count
 	}
-	return t
 }
+
+// ending reports whether only the last chunks are missing.
+func (t *transfer) ending() bool { return t.layout.Data-t.have <= lastChunks }
 
 func (t *transfer) complete() bool { return t.have >= t.layout.Data }
 
 func (t *transfer) lacks(index int) bool { return t.chunks == nil || t.chunks[index] == nil }
 
+// hasFrom reports whether any chunk that is here came from p.
+func (t *transfer) hasFrom(p *peer.Peer) bool {
+	for i, from := range t.from {
+		if from == p && !t.lacks(i) {
+			return true
+		}
+	}
+	return false
+}
+
 // open counts the chunks that are needed besides those here and in flight.
 func (t *transfer) open() int { return max(0, t.layout.Data-t.have-t.pending) }
 
 func (t *transfer) exhausted(p *peer.Peer, now env.Time) bool {
-	return p.Gone || p.Shunned(now) && !t.desperate || t.strikes[p] >= patience
+	return p.Gone || !t.desperate && (p.ShunnedFor(t.Header.Producer, now) || t.doubted(p)) || t.strikes[p] >= patience
 }
 
 // worthAsking also gives another chance to a peer that lacked the block, which may have it by now.
 // Such a peer does not keep the transfer going.
 func (t *transfer) worthAsking(p *peer.Peer, now env.Time) bool {
 	at, lacked := t.lacked[p]
-	return !t.exhausted(p, now) || lacked && now-at >= lackFor && p.Usable(now)
+	return !t.exhausted(p, now) || lacked && now-at >= lackFor && p.Usable(now) && !t.doubted(p)
+}
+
+// welcome forgives a holder its failures from before it claimed the block, and reports whether that is news.
+func (t *transfer) welcome(p *peer.Peer) bool {
+	i := slices.Index(t.strangers, p)
+	if i >= 0 {
+		t.strangers = slices.Delete(t.strangers, i, i+1)
+		delete(t.strikes, p)
+		delete(t.lacked, p)
+	}
+	return i >= 0
 }
 
 // strike notes a request that a peer left mostly unanswered.
@@ -113,8 +142,13 @@ func (t *transfer) take(p *peer.Peer, n int) (taken []uint16, again bool) {
 	if t.from == nil {
 		t.reset()
 	}
+	if !slices.Contains(t.holders, p) && !slices.Contains(t.strangers, p) {
+		t.strangers = append(t.strangers, p)
+	}
 	if t.spoiled != nil {
 		t.sole = p
+	} else if t.ending() && len(t.asked) < maxSources && !slices.Contains(t.asked, p) {
+		t.asked = append(t.asked, p)
 	}
 	n = min(n, t.open())
 	taken = make([]uint16, 0, n)
@@ -140,12 +174,13 @@ func (t *transfer) release(p *peer.Peer, indexes []uint16) {
 	}
 }
 
-// expects reports whether a chunk is missing and p is the last peer that was asked for it.
+// expects reports whether a chunk is missing and p is the last peer that was asked for it. The last
+// chunks are asked for again so soon that a late answer is welcome too.
 func (t *transfer) expects(index int, p *peer.Peer) bool {
-	return !t.complete() && index < len(t.from) && t.lacks(index) && t.from[index] == p
+	return !t.complete() && index < len(t.from) && t.lacks(index) && (t.from[index] == p || slices.Contains(t.asked, p))
 }
 
-func (t *transfer) accept(index int, data []byte) {
+func (t *transfer) accept(index int, from *peer.Peer, data []byte) {
 	if t.flying[index] {
 		t.flying[index] = false
 		t.pending--
@@ -153,45 +188,12 @@ func (t *transfer) accept(index int, data []byte) {
 	if t.chunks == nil {
 		t.chunks = make([][]byte, t.layout.Data)
 	}
-	t.chunks[index] = data
+	t.chunks[index], t.from[index] = data, from
 	t.have++
 }
 
 func (t *transfer) reset() {
 	n := t.layout.Data
 	t.chunks, t.from, t.flying = nil, make([]*peer.Peer, n), make([]bool, n)
-	t.have, t.pending, t.cursor, t.sole = 0, 0, 0, nil
-}
-
-// spoil starts over after a wrong hash. It returns the sender if there was only one.
-func (t *transfer) spoil() *peer.Peer {
-	liar := t.from[0]
-	if len(t.chunks) > len(t.from) || slices.ContainsFunc(t.from, func(p *peer.Peer) bool { return p != liar }) {
-		liar = nil
-	}
-	if t.spoiled == nil {
-		t.spoiled = &attempt{t.chunks, t.from}
-	} else {
-		// Those who left off halfway are not asked again, or one of them could spoil every attempt.
-		for _, p := range t.from {
-			if p != t.sole {
-				t.strikes[p] = patience
-			}
-		}
-	}
-	t.reset()
-	return liar
-}
-
-// liars returns who sent chunks that are not part of the true body.
-func (t *transfer) liars(body []byte) (found []*peer.Peer) {
-	if t.spoiled == nil {
-		return nil
-	}
-	for i, p := range t.spoiled.from {
-		if chunk := t.spoiled.chunks[i]; p != nil && chunk != nil && !slices.Contains(found, p) && !bytes.Equal(chunk, t.layout.DataShred(body, i)) {
-			found = append(found, p)
-		}
-	}
-	return found
+	t.have, t.pending, t.cursor, t.sole, t.asked = 0, 0, 0, nil, nil
 }

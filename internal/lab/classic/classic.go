@@ -156,7 +156,7 @@ func (s *strategy) Receiving(ref block.Ref) bool {
 	return t != nil && s.Env.Now()-t.progress < patience
 }
 
-func (*strategy) Collected(block.Ref) [][]byte { return nil }
+func (*strategy) Collected(block.Ref) spread.Collection { return spread.Collection{} }
 
 func (s *strategy) Busy() bool { return s.Env.Now()-s.last < patience/10 }
 

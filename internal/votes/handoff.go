@@ -175,9 +175,9 @@ func (r *relay) overdue(h *handoff) {
 	r.send(h, r.pick(candidates, h.tried))
 }
 
-// echoed notes that a vote that the node holds has come again.
-func (r *relay) echoed(vote *wire.Vote) {
-	if h := r.echoes[vote]; h != nil {
+// echoed notes that a vote that the node holds has come again. An altered copy shows no work done.
+func (r *relay) echoed(vote, again *wire.Vote) {
+	if h := r.echoes[vote]; h != nil && same(vote, again) {
 		r.acquit(h.to())
 		r.settle(h)
 	}

@@ -30,7 +30,7 @@ func (v *Votes) receive(from *peer.Peer, votes []*wire.Vote, handoff *wire.VoteH
 			continue
 		}
 		if known := v.window.find(vote); known != nil {
-			v.relay.echoed(known)
+			v.relay.echoed(known, vote)
 			if handoff != nil {
 				v.relayKnown(known, task)
 			} else {

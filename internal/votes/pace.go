@@ -69,5 +69,5 @@ func (v *Votes) sift(b *checkBatch) {
 }
 
 func same(a, b *wire.Vote) bool {
-	return a != nil && a.Sig == b.Sig && a.Voter == b.Voter && a.Time == b.Time && a.Rank == b.Rank && bytes.Equal(a.Data, b.Data)
+	return a != nil && a.Sig == b.Sig && prefix(&a.Voter) == prefix(&b.Voter) && a.Time == b.Time && a.Rank == b.Rank && bytes.Equal(a.Data, b.Data)
 }

@@ -88,6 +88,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 			r.want(from, s)
 		}
 	}
+	differs = r.offer(from, tally, first, end) || differs
 	if owed > 0 {
 		r.debts = append(r.debts, debt{from, owed, r.Env.Now() + min(roundTrip(from), calmPoll) + answerWait + 2*r.lag.value()})
 	}

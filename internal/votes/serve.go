@@ -3,6 +3,7 @@ package votes
 import (
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -78,15 +79,20 @@ func (v *Votes) answerWant(from *peer.Peer, w *wire.VoteWant) {
 			missing = append(missing, vote)
 		}
 	}
-	packs := pack(missing)
+	v.serve(from, missing, "votes_served")
+}
+
+// serve sends as many of some votes as a peer's share allows, and counts them.
+func (v *Votes) serve(to *peer.Peer, votes []*wire.Vote, counter env.Counter) {
+	packs := pack(votes)
 	for i, votes := range packs {
-		if !v.mayServe(from, sizeOf(votes)+packetOverhead) {
+		if !v.mayServe(to, sizeOf(votes)+packetOverhead) {
 			packs = packs[:i]
 			break
 		}
 	}
 	if messages, count := batches(packs); count > 0 {
-		v.Env.Add("votes_served", count)
-		v.Uplink.Queue(uplink.Run{To: from, Class: wire.Votes, Rank: rankRecovery, Messages: messages})
+		v.Env.Add(counter, count)
+		v.Uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rankRecovery, Messages: messages})
 	}
 }

@@ -17,14 +17,14 @@ type slot struct {
 	votes  []*wire.Vote
 	marks  map[uint64]mark // only for the few votes that were relayed or rejected
 
-	count   int
-	sum     wire.SlotSum // of the votes that the node would serve
-	bytes   int
-	foreign bool // it holds a vote of another node
+	count int
+	sum   wire.SlotSum // of the votes that the node would serve
+	bytes int
+	own   []*wire.Vote // those that the node cast
 
-	quietUntil env.Time // the answer to a want may still be on its way
-	wants      int
-	agreed     bool // some peer had just these votes
+	quietUntil    env.Time // the answer to a want may still be on its way
+	wants, offers int
+	agreed        bool // some peer had just these votes
 }
 
 // mark is what the node did with a vote, other than deliver it.

@@ -93,8 +93,9 @@ func (w *window) add(v *wire.Vote, foreign bool) *slot {
 	s := w.ensure(v.Time >> slotBits)
 	s.add(v)
 	if foreign {
-		s.foreign = true
 		w.hear()
+	} else {
+		s.own = append(s.own, v)
 	}
 	w.count++
 	w.bytes += v.Size()
@@ -117,7 +118,7 @@ func (w *window) retire(s *slot) {
 	if s == nil {
 		return
 	}
-	if s.foreign {
+	if s.count > len(s.own) {
 		times := store.VoteSpan{From: s.index << slotBits, Until: (s.index + 1) << slotBits}
 		w.forgotten = w.forgotten.with(spans{times}, w.now())
 	}

@@ -92,11 +92,15 @@ func (r *recovery) ask(p *peer.Peer) {
 
 // tallied notes a tally, and reports whether it was asked for.
 func (r *recovery) tallied(from *peer.Peer) bool {
-	i := slices.IndexFunc(r.awaited, func(a awaited) bool { return a.peer == from })
+	asked := func(a awaited) bool { return a.peer == from }
+	i := slices.IndexFunc(r.awaited, asked)
 	if i < 0 {
 		return false
 	}
-	r.lag.answered(from, r.awaited[i].left)
+	// A tally does not say which of two polls it answers, and a lost poll must not pass for a slow peer.
+	if !slices.ContainsFunc(r.awaited[i+1:], asked) {
+		r.lag.answered(from, r.awaited[i].left)
+	}
 	r.awaited = slices.Delete(r.awaited, i, i+1)
 	if r.returned++; !r.cutOff() {
 		r.responders = r.responders[:0] // they say nothing of the next partition

@@ -16,11 +16,8 @@ const (
 // first up to end. Wants find only votes that the peers in favour hold. One that the push lost at its first
 // step is held by its voter alone, which on a slow or distant link may not be polled before the vote expires.
 func (r *recovery) offer(to *peer.Peer, tally *wire.VoteTally, first, end uint64) (offered bool) {
-	if r.relay.strained() || r.relay.congested() {
+	if r.relay.strained() || r.relay.congested() || !r.inStep(tally) {
 		return false
-	}
-	if theirs := tallyEnd(tally) << slotBits; theirs != 0 && !near(theirs, r.window.now(), Window+clockSlack) {
-		return false // its clock or this node's is wrong
 	}
 	var votes []*wire.Vote
 	for index := first; index+micros(offerAfter)>>slotBits < end; index++ {

@@ -43,8 +43,8 @@ type awaited struct {
 // answerShare estimates the share of polls that are answered, erring on the side of all.
 func (p *polls) answerShare() float64 { return (p.returned + 0.3) / (p.sent + 0.3) }
 
-// cutOff reports whether the node seems to be on the small side of a partition. The table takes many
-// seconds to show that, which is longer than a vote lives.
+// cutOff reports whether the node seems to be on the small side of a partition, or of a difference in
+// clocks. The table takes many seconds to show the one, which is longer than a vote lives, and never shows the other.
 func (p *polls) cutOff() bool { return p.answerShare() < cutOffShare }
 
 // poll runs one round. Peers are drawn from the whole table, since the neighbourhood lacks the same
@@ -90,8 +90,14 @@ func (r *recovery) ask(p *peer.Peer) {
 	r.sendControl(p, &wire.VotePoll{UptimeMs: uint16(min(r.window.uptime().Milliseconds(), math.MaxUint16))})
 }
 
+// inStep reports whether a tally is of about the node's own time, as far as it tells.
+func (r *recovery) inStep(tally *wire.VoteTally) bool {
+	theirs := tallyEnd(tally) << slotBits
+	return theirs == 0 || near(theirs, r.window.now(), Window+clockSlack)
+}
+
 // tallied notes a tally, and reports whether it was asked for.
-func (r *recovery) tallied(from *peer.Peer) bool {
+func (r *recovery) tallied(from *peer.Peer, tally *wire.VoteTally) bool {
 	asked := func(a awaited) bool { return a.peer == from }
 	i := slices.IndexFunc(r.awaited, asked)
 	if i < 0 {
@@ -102,6 +108,9 @@ func (r *recovery) tallied(from *peer.Peer) bool {
 		r.lag.answered(from, r.awaited[i].left)
 	}
 	r.awaited = slices.Delete(r.awaited, i, i+1)
+	if !r.inStep(tally) {
+		return true // no vote passes between the two, as if they were parted
+	}
 	if r.returned++; !r.cutOff() {
 		r.responders = r.responders[:0] // they say nothing of the next partition
 	} else if !slices.Contains(r.responders, from) {

@@ -17,3 +17,14 @@ func TestLostPollsDoNotPassForLag(t *testing.T) {
 		}
 	}
 }
+
+func TestVotesSpreadAmongTheFewWhoseClocksAreRight(t *testing.T) {
+	w := newWorld(t, 60, 2)
+	right := w.nodes[:5]
+	for _, n := range w.nodes[len(right):] {
+		n.skew = time.Hour
+	}
+	cast := w.vote(right, 10, 5*time.Second)
+	w.run(Window)
+	w.expect(right, cast, 1)
+}

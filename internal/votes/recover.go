@@ -59,7 +59,7 @@ func (v *Votes) ripe(uptime time.Duration) (first, end uint64) {
 
 // compare asks a polled peer for the slots in which it may have more, oldest first.
 func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
-	if !r.tallied(from) {
+	if !r.tallied(from, tally) {
 		r.Env.Count("drop_vote_tally_unasked")
 		return
 	}

@@ -74,7 +74,8 @@ func (f *flight) learn() {
 	case loss < calmLoss:
 		a.burst = min(f.Burst, a.burst*1.25)
 	}
-	if f.shortfall > 0 && loss <= overflowLoss { // More would only overflow a buffer further.
+	// More would only overflow a buffer further, or take more of a processor that is short.
+	if f.shortfall > 0 && loss <= overflowLoss && f.Env.Late() < tick {
 		a.push = min(float64(f.header.Beta), a.push*(1+0.75*float64(f.shortfall)/float64(f.layout.Data))+0.01)
 	} else {
 		a.push -= 0.01 + (a.push-f.LeastPush)/10

@@ -143,7 +143,8 @@ func (f *flight) pushDown(d *duty, r uplink.Run) {
 func (f *flight) patience(p *peer.Peer) time.Duration {
 	up, down := f.Uplink.Rates()
 	crowd := min(f.layout.Size, mostCrowd) / 4
-	return p.RTT + p.RTT/8 + ackSlack + f.lateness + uplink.Duration(2*f.stripeBytes(), up) +
+	starved := 2 * min(f.Env.Late(), maxLateness) // where this node is short of CPU, its peers tend to be
+	return p.RTT + p.RTT/8 + ackSlack + f.lateness + starved + uplink.Duration(2*f.stripeBytes(), up) +
 		uplink.Duration(crowd, down) + min(uplink.Duration(crowd, downlink(p)), lostAfter)
 }
 

@@ -18,7 +18,7 @@ const (
 	yieldAfter = 2
 	// A node that is later than crowded pauses between blocks too, for backOff times the excess. The next
 	// block has to reach its owner before it is known, and may be at another node on the same host.
-	crowded, backOff = 50 * time.Millisecond, 10
+	crowded, backOff = 50 * time.Millisecond, 4
 )
 
 // Yield tells that the node is at work on a block. If it is short of CPU, votes will wait.

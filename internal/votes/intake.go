@@ -24,6 +24,7 @@ func (v *Votes) receive(from *peer.Peer, votes []*wire.Vote, handoff *wire.VoteH
 		queue, task = &v.urgent, duty{depth: handoff.Depth, passes: handoff.Passes}
 	}
 	open, shunned, full := v.window.open(), from.Shunned(v.Env.Now()), queue.full()
+	shunned = shunned && (handoff != nil || !v.parole.covers(from, v.Env.Now()))
 	for _, vote := range votes {
 		if shunned && (prefix(&vote.Voter) != prefix(&from.Key) || v.Env.Now() < v.state(from).silencedUntil) {
 			v.Env.Count("drop_vote_shunned_sender")
@@ -92,6 +93,7 @@ func (v *Votes) accept(b *checkBatch) {
 		if !b.genuine[i] {
 			v.Env.Count("drop_vote_forged")
 			a.from.Forged(now)
+			v.parole.forged(a.from, now)
 			if vote.Voter == a.from.Key && !a.from.Gone {
 				v.state(a.from).silencedUntil = now + silenceFor
 			}

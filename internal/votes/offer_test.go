@@ -3,9 +3,6 @@ package votes
 import (
 	"testing"
 	"time"
-
-	"github.com/larkcast/larkcast/internal/lab/misbehave"
-	"github.com/larkcast/larkcast/internal/wire"
 )
 
 func TestVoteThatOnlyASlowVoterHoldsReachesEveryone(t *testing.T) {
@@ -46,12 +43,9 @@ func TestAlteredEchoDoesNotPassForTheWork(t *testing.T) {
 		}
 		w.nodes[0].up = 10 * mbit
 	})
-	corrupt := w.nodes[1]
 	w.vote(w.nodes[2:], 200, time.Second) // so that there is a crew
 	w.run(400 * time.Millisecond)
-	filter := misbehave.New(corrupt.self)
-	filter.SetCorrupt(true)
-	corrupt.filter = func(m wire.Message) wire.Message { return filter.Intercept(nil, m) }
+	w.nodes[1].corrupt()
 	cast := w.vote(w.nodes[:1], 100, 200*time.Millisecond)
 	w.run(2 * time.Second)
 	w.expect(w.nodes, cast, 1)

@@ -70,7 +70,10 @@ func (r *recovery) poll() {
 		for i := range sample {
 			sample[i] = draw(contacts)
 		}
-		r.ask(r.relay.pick(sample[:], nil))
+		if p := r.relay.pick(sample[:], nil); p != nil && r.relay.eligible(p) {
+			sample[0] = p // or else none is in good standing, and a shunned one is as good as any
+		}
+		r.ask(sample[0])
 		return
 	}
 	if len(r.responders) > 0 {
@@ -82,9 +85,6 @@ func (r *recovery) poll() {
 }
 
 func (r *recovery) ask(p *peer.Peer) {
-	if p == nil {
-		return
-	}
 	r.sent++
 	r.awaited = append(r.awaited, awaited{p, r.Env.Now()})
 	r.sendControl(p, &wire.VotePoll{UptimeMs: uint16(min(r.window.uptime().Milliseconds(), math.MaxUint16))})

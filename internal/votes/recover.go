@@ -83,7 +83,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		if s.agreed && theirs.Count < s.sum.Count || r.load.shedding() && s.wants >= wantsWhileShedding {
 			continue
 		}
-		if differs = true; owed < allowance && r.Env.Now()-unchecked >= s.quietUntil {
+		if differs = true; owed < allowance && r.Env.Now()-unchecked >= s.quietUntil && r.mayFetch(from) {
 			owed += max(0, int(theirs.Count)-s.count)
 			r.want(from, s)
 		}
@@ -95,6 +95,11 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	if !differs && !r.cutOff() {
 		r.timer.Reset(calmPoll + r.lag.value()/2)
 	}
+}
+
+// mayFetch reports whether a peer's answer to a want would be heard.
+func (r *recovery) mayFetch(from *peer.Peer) bool {
+	return !from.Shunned(r.Env.Now()) || r.parole.grant(from, r.Env.Now())
 }
 
 // answered notes that a peer sent votes.

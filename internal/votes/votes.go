@@ -67,6 +67,7 @@ type Votes struct {
 	relay           relay
 	recovery        recovery
 	hearing         hearing
+	parole          parole
 	peers           map[*peer.Peer]*peerState
 
 	delivered uint64

@@ -85,23 +85,29 @@ func TestRandomSchedules(t *testing.T) {
 	}
 	for load, count := range counts {
 		for seed := *first; seed < *first+count; seed++ {
-			full := faults.Load(load) == faults.Full
-			t.Run(fmt.Sprintf("seed=%d,full-size=%v", seed, full), func(t *testing.T) {
-				t.Parallel()
-				defer func() {
-					if t.Failed() {
-						t.Logf("replay: go test ./internal/lab/faults -run RandomSchedules -schedules 1 -first %d -full-size=%v -votes=%v -logs -v", seed, full, *withVotes)
-					}
-				}()
-				trial := must(faults.Draw(seed, faults.Load(load)))
-				if *withVotes {
-					trial.AddVotes()
-				}
-				outcome := run(t, trial)
-				keeps(t, outcome, 3)
-				keepsVotes(t, outcome)
-				recovers(t, trial.Plan, outcome)
-			})
+			runSchedule(t, seed, faults.Load(load), *withVotes)
 		}
 	}
+}
+
+// runSchedule runs one random schedule as a parallel subtest.
+func runSchedule(t *testing.T, seed uint64, load faults.Load, votes bool) {
+	t.Helper()
+	full := load == faults.Full
+	t.Run(fmt.Sprintf("seed=%d,full-size=%v", seed, full), func(t *testing.T) {
+		t.Parallel()
+		defer func() {
+			if t.Failed() {
+				t.Logf("replay: go test ./internal/lab/faults -run RandomSchedules -schedules 1 -first %d -full-size=%v -votes=%v -logs -v", seed, full, votes)
+			}
+		}()
+		trial := must(faults.Draw(seed, load))
+		if votes {
+			trial.AddVotes()
+		}
+		outcome := run(t, trial)
+		keeps(t, outcome, 3)
+		keepsVotes(t, outcome)
+		recovers(t, trial.Plan, outcome)
+	})
 }

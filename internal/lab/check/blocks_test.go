@@ -300,6 +300,16 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.lateAfterWipe(true, fault(scenario.Kill, 8*sec, 20*sec, bootstrap))
 			w.nodes[5].Barred = []record.Span{{From: 5 * sec, To: 6 * sec}}
 		}, breaks(check.Late)},
+		{"nodes behind NAT need one honest node that is not", func(w *world) {
+			w.hideAllBut(bootstrap, 3)
+			w.suffer(fault(scenario.Corrupt, 8*sec, 20*sec, 3))
+			w.delay(4, 5, 30*sec)
+		}, breaks(check.Late)},
+		{"and are cut off without", func(w *world) {
+			w.hideAllBut(3)
+			w.suffer(fault(scenario.Corrupt, 8*sec, 20*sec, 3))
+			w.delay(4, 5, 30*sec)
+		}, nil},
 		{"nothing is owed to the dead or the mute", func(w *world) {
 			w.suffer(fault(scenario.Kill, 8*sec, 0, 5), fault(scenario.Mute, 0, 0, 6))
 			w.lose(4, 5, 6)

@@ -58,7 +58,7 @@ func (c *checker) tracePresence() {
 	for i, n := range c.nodes {
 		ways[i] = n.online.and(c.introduced(n, bootstrap))
 		if n.spec.NAT {
-			ways[i] = ways[i].and(c.reaches(n, public))
+			ways[i] = ways[i].and(c.reachesWhile(n, public, func(way *node) spans { return way.online.and(way.honest) }))
 		}
 	}
 	for i, n := range c.nodes {
@@ -209,6 +209,11 @@ func (c *checker) met(a, b *node, since, first time.Duration) bool {
 
 // reaches returns the times at which n is online and can talk to one of the others.
 func (c *checker) reaches(n *node, others []int) spans {
+	return c.reachesWhile(n, others, func(other *node) spans { return other.online })
+}
+
+// reachesWhile is reaches, with each of the others counted only at the times that are given for it.
+func (c *checker) reachesWhile(n *node, others []int, counts func(*node) spans) spans {
 	alone := n.online
 	for _, i := range others {
 		if len(alone) == 0 {
@@ -217,7 +222,7 @@ func (c *checker) reaches(n *node, others []int) spans {
 		if i == n.Index {
 			continue
 		}
-		together := c.nodes[i].online
+		together := counts(c.nodes[i])
 		for k, cut := range c.topology.Cuts {
 			if cut.Picked[i] != cut.Picked[n.Index] {
 				together = together.and(spans{c.cuts[k]}.not())

@@ -208,3 +208,9 @@ func (w *world) readyAmidRot(whole ...int) {
 		w.holds(i, 10*sec, whole...)
 	}
 }
+
+func (w *world) hideAllBut(public ...int) {
+	for i := range w.plan.Nodes {
+		w.plan.Nodes[i].NAT = !slices.Contains(public, i)
+	}
+}

@@ -183,7 +183,15 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 			w.unpublish()
 			w.suffer(fault(scenario.Partition, 0, 3*sec, 5, 6, 7), fault(scenario.Pause, sec, sec, 3, 4))
 		}, nil},
-		{"which without a partition is no excuse", func(w *world) {
+		{"as two partitions at once may leave", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 0, 2*sec, 5, 6, 7), fault(scenario.Partition, sec, 2*sec, 3, 4))
+		}, nil},
+		{"but not one after the other", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 0, sec, 5, 6, 7), fault(scenario.Partition, sec, 2*sec, 3, 4))
+		}, breaks(check.PublishRefused)},
+		{"losing most nodes without a partition is no excuse", func(w *world) {
 			w.unpublish()
 			w.suffer(fault(scenario.Pause, sec, sec, 3, 4, 5, 6, 7))
 		}, breaks(check.PublishRefused)},

@@ -51,8 +51,8 @@ func (c *checker) tracePresence() {
 	}
 	for _, f := range c.plan.Partitions() {
 		c.cuts = append(c.cuts, span{f.At, f.Until()})
-		c.hitSmallerSide(f)
 	}
+	c.hitSmallerSides()
 	bootstrap, public := c.plan.Bootstrap(), c.plan.Select(func(n *plan.Node) bool { return !n.NAT })
 	ways := make([]spans, len(c.nodes))
 	for i, n := range c.nodes {
@@ -65,29 +65,6 @@ func (c *checker) tracePresence() {
 		n.online = ways[i]
 		n.serves = n.online.and(n.honest)
 		n.saves, n.hears = n.saves.and(n.serves), n.hears.and(n.serves)
-	}
-}
-
-// hitSmallerSide counts a partition as a fault of the nodes that it leaves in touch with under half of
-// the network, whichever side the plan lists, and of those that it keeps from sending. Such a node cannot
-// tell the dead from the parted, and rightly stops to catch up afterwards.
-func (c *checker) hitSmallerSide(f *plan.Fault) {
-	picked, inTouch, all := map[int]bool{}, map[bool]int{}, 0
-	for _, i := range f.Nodes {
-		picked[i] = true
-	}
-	for _, n := range c.nodes {
-		if n.firstUp > f.At {
-			continue
-		}
-		if all++; n.online.covers(f.At, min(f.Until(), c.plan.End)) {
-			inTouch[picked[n.Index]]++
-		}
-	}
-	for _, n := range c.nodes {
-		if side := picked[n.Index]; 2*inTouch[side] < all || side && f.OneWay {
-			n.hit = min(n.hit, f.At)
-		}
 	}
 }
 

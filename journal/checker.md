@@ -128,6 +128,11 @@ the next start syncs and rightly counts as saved. The first failure of seed 4 ke
 
 With that, the two excuses for a save near a kill were removed. Only a time whose record a machine lost is excused.
 
+**Seeds 1 to 8** of the crash test then ran once each, real, on 8 cores of a machine with a load of 60 to 290. In all eight both
+logs held every confirmed block once and in order, 560 to 603 of them, and promises 1 to 3 were kept. Seed 7 failed on promise 4,
+and that is the product's: a producer died between its sync and its push, so the block spread by repair alone, and three nodes
+sent 5.29 copies each. The simulator shows the same when the other disks take 200 ms to sync.
+
 ## The time of a cast
 
 The 8 `vote_stale` were all at joiners. Their 42 recorded votes had been scheduled 1.0 to 4.0 s before the start, by voters whose
@@ -154,6 +159,9 @@ change is applied there.
 | none | See below. | An emptied node is owed blocks once a node that knows it can call. | Stricter. |
 | 7630 | A partition hit the side that the plan listed, so one fault had two verdicts. | It hits the smaller side. | Both: a listed majority is no longer excused. |
 | 21292 | 16 of 30 nodes were down during a partition of three producers. A node of the rest then stopped for 97 ms to fetch those producers' blocks, as promise 2 asks: it could not know that it had not been the one cut off. | A side counts only the nodes that stay up. | Looser. |
+| 2195 with votes | Two partitions overlapped, and left a node with a minority only together. | Sides are counted under all the partitions in force. | Looser. |
+| 111031 | Two nodes behind NAT counted as connected through a corrupt one. | The way out must be honest. | Looser. |
+| 181, 4957 and six more, with votes | A voter whose peers had all died took itself for cut off, and refused. A producer was already excused that. | Refusals are excused from 5 s alone until 10 s after. | Looser. |
 | 20208 | A producer's answer counted as a save at its first call, which had died. The repeat was written during a second crash, and reported by nobody. | An inventory that has the block dates it. | The same: an answer with no trace on the disk is still `saved_lost`. |
 | none | The simulated application makes one call at a time. At five blocks a second and 500 ms a sync, its own queue broke the 10 s. | A queued block is timed from when a disk at one sync a block could have taken it. | Looser. Timing from the call would also have excused a node that syncs twice. |
 
@@ -162,6 +170,10 @@ seconds. But it seldom applied. An older rule excused an emptied node altogether
 the others knew its address just the same. So a node with 1 ms of a bootstrap node was owed everything, and one with none
 nothing. One story, of an emptied disk and a dead bootstrap node, changed from clean to `lacking`. Two leniencies remain: a caller
 must never have lost its own disk, and a joiner's address counts as unknown.
+
+**Two that were not excused.** In 105919 one burst of loss took 24 answers in a row over 15 s from an idle joiner. The scenario
+counts bursts in packets, so a node that sent more would have got through, and an excuse by observed loss would reward silence.
+In 547 with votes, two emptied nodes met only 10 s into a partition. That they met inside it shows that they could.
 
 With the first three rows, seeds 1 to 4,000 at the release fail only where the product was at fault: 2032, 2171 and 3576.
 

@@ -206,6 +206,10 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 		}, nil},
 		{"a healthy voter has 3 of 3,000 votes refused", func(w *world) { w.nodes[voter].Votes.Accepted[0] = 0xf8 }, nil},
 		{"or 4", func(w *world) { w.nodes[voter].Votes.Accepted[0] = 0xf0 }, breaks(check.VotesRefused)},
+		{"a voter that has been alone for 5 s refuses", func(w *world) { w.refuseAfterPause(-6*sec, 5*sec+ms, 0, 2, 3, 4, 5, 6, 7) }, nil},
+		{"but not for less", func(w *world) { w.refuseAfterPause(-6*sec, 5*sec, 0, 2, 3, 4, 5, 6, 7) }, breaks(check.VotesRefused)},
+		{"nor 10 s later", func(w *world) { w.refuseAfterPause(-20*sec, 10*sec, 0, 2, 3, 4, 5, 6, 7) }, breaks(check.VotesRefused)},
+		{"nor with one node left", func(w *world) { w.refuseAfterPause(-11*sec, 10*sec, 0, 2, 3, 4, 5, 6) }, breaks(check.VotesRefused)},
 	})
 }
 

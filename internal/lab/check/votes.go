@@ -24,6 +24,7 @@ const (
 type ballot struct {
 	*checker
 	schedule *plan.Schedule
+	everyone []int
 	accepted voteSet // measured, and taken by their voter's node
 	owed     voteSet // of those, the ones that must reach every node that is there to get them
 	promised voteSet // not near a time with more votes than promised
@@ -32,7 +33,7 @@ type ballot struct {
 }
 
 func (c *checker) checkVotes() {
-	b := &ballot{checker: c, schedule: c.plan.Schedule()}
+	b := &ballot{checker: c, schedule: c.plan.Schedule(), everyone: c.plan.Select(func(*plan.Node) bool { return true })}
 	b.accepted, b.promised = b.between(0, 0), b.between(-plan.Forever, plan.Forever)
 	for i, phase := range c.plan.Votes.Phases {
 		if phase.Rate > promisedVoteRate {
@@ -64,7 +65,7 @@ func (b *ballot) between(from, to time.Duration) voteSet {
 // driver never offered counts as refused.
 func (b *ballot) checkCasts(n *node) {
 	var limit env.Bucket
-	healthy, refused := 0, 0
+	healthy, refused, lonely := 0, 0, b.lonely(n)
 	for v := range b.schedule.Of(n.Index) {
 		if v.At < 0 {
 			continue
@@ -79,7 +80,7 @@ func (b *ballot) checkCasts(n *node) {
 		rate := network.DefaultLimits.VotesPerSecond
 		// An event that raises the rate beyond the promised one hits every voter.
 		flooded := !b.promised.has(v.ID) && b.plan.Votes.Phases[0].Rate <= promisedVoteRate
-		if limit.Take(v.At, 1, rate, rate) && spared && !flooded {
+		if limit.Take(v.At, 1, rate, rate) && spared && !flooded && (accepted || !lonely.contains(v.At)) {
 			if healthy++; !accepted {
 				refused++
 			}
@@ -88,6 +89,17 @@ func (b *ballot) checkCasts(n *node) {
 	if refused*refusedOneIn > healthy {
 		b.violate(VotesRefused, "no fault had hit %v, but it refused %d of its %d votes", n, refused, healthy)
 	}
+}
+
+// lonely returns the times at which a voter may take itself for cut off, and so not ready: from 5 s
+// without any node in reach until 10 s after one is back. Its parts may overlap.
+func (b *ballot) lonely(n *node) (times spans) {
+	for _, alone := range b.reaches(n, b.everyone).not() {
+		if alone.from+settling < alone.to {
+			times = append(times, span{alone.from + settling, alone.to + deadline})
+		}
+	}
+	return times
 }
 
 func (b *ballot) checkDeliveries(n *node) {

@@ -214,3 +214,9 @@ func (w *world) hideAllBut(public ...int) {
 		w.plan.Nodes[i].NAT = !slices.Contains(public, i)
 	}
 }
+
+// refuseAfterPause pauses some nodes, and has the voter refuse its first eight votes.
+func (w *world) refuseAfterPause(at, lasting time.Duration, nodes ...int) {
+	w.suffer(fault(scenario.Pause, at, lasting, nodes...))
+	w.nodes[voter].Votes.Accepted[0] = 0
+}

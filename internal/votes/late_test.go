@@ -3,6 +3,8 @@ package votes
 import (
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 func TestLateNodesMakeNoMoreWork(t *testing.T) {
@@ -112,5 +114,26 @@ func TestAFullQueueStillNoticesVotesThatComeBack(t *testing.T) {
 	n.Handle(n.view[voter], batch(fresh, known))
 	if full, seen := n.counted("drop_vote_check_queue_full"), n.counted("votes_duplicate"); full != 1 || seen != 1 {
 		t.Errorf("%d votes were dropped and %d recognised", full, seen)
+	}
+}
+
+func TestALaggingRelaySendsItsLastHopInFewerRuns(t *testing.T) {
+	runs := func(lag time.Duration) int {
+		w := newWorld(t, 2, 0, pushOnly)
+		n, times := w.nodes[0], map[time.Duration]bool{}
+		n.lag.note(lag)
+		n.filter = func(m wire.Message) wire.Message {
+			if _, ok := m.(*wire.VoteBatch); ok {
+				times[w.clock.Now()] = true
+			}
+			return m
+		}
+		cast := w.vote(w.nodes[:1], 40, 2*time.Second)
+		w.run(time.Second)
+		w.expect(w.nodes, cast, 1)
+		return len(times)
+	}
+	if calm, lagging := runs(0), runs(maxLag); lagging > calm*3/4 {
+		t.Errorf("%d runs, and %d with no lag", lagging, calm)
 	}
 }

@@ -190,7 +190,7 @@ func (r *relay) gather(votes []*wire.Vote, depth uint8) {
 		r.lastHop[depth] = l
 	}
 	l.votes = append(l.votes, votes...)
-	l.timer.Within(lastHopTick)
+	l.timer.Within(lastHopTick + r.lag.value()/3) // longer runs cost busy nodes less
 }
 
 func (r *relay) tickLastHop(l *lane, depth uint8) {

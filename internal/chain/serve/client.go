@@ -21,8 +21,12 @@ const (
 type client struct {
 	rate, credit env.Bucket
 	barredUntil  env.Time
+	wantingUntil env.Time
 	quotas       []quota // oldest first
 }
+
+// wanting reports whether the ration has lately refused the peer. It is safe on a nil client.
+func (c *client) wanting(now env.Time) bool { return c != nil && now < c.wantingUntil }
 
 type quota struct {
 	ref    block.Ref

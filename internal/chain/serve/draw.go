@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 )
 
@@ -13,49 +14,70 @@ import (
 // holders do not confer. So each decides alone which askers it sponsors, that is serves in full, by
 // rules that give any asker about the same few sponsors in a network of any size.
 const (
-	// The closest reachable nodes to an asker's ID sponsor it, so that chance leaves nobody without.
+	// The closest servers to an asker's ID sponsor it, so that chance leaves nobody without.
 	closest = 2
 	// So many more in its neighbourhood draw it by lot, on average. The lots are secret, so nobody can
 	// choose IDs that take these sponsors from another.
-	drawnBy = 4
+	drawnBy = 3
 	// The odds fall by this factor for each level further off, where there are twice as many nodes.
 	// Those sponsors are drawnBy again at most, and carry a block to a neighbourhood that lacks it.
 	furtherOff = 3
-	// dueCopies is one copy, with what a lossy link needs again.
-	dueCopies = 1.25
-	// A lot stands for a term, and each asker's terms begin at another time. Where there are few
-	// nodes to ask, the term is shorter: leastTerm, doubled for each of them.
-	leastTerm, mostTerm = time.Minute, 3 * time.Hour
+
+	// What was sent may never have arrived, or the asker may have lost its disk. So the closest server
+	// starts over after leastWait, and then after four times as long each time. The next closest, which
+	// stands in for one that is hostile, begins laterSteps further on.
+	leastWait, mostWait = 10 * time.Second, 45 * time.Minute
+	laterSteps          = 3
+
+	// A neighbour does not count as a server for wantingFor after the ration has refused it. Hostile
+	// peers can take only themselves out of the count, and a block that has not spread takes out all.
+	wantingFor = 20 * time.Second
 )
 
-// lot names an asker for one term.
+// lot is a secret number for an identity.
 type lot uint32
 
-// draw returns an asker's lot, the copies of each block that a sponsor owes it, and whether this node is one.
-func (s *Server) draw(p *peer.Peer) (drawn lot, due float64, sponsor bool) {
-	depth, servers, closer := s.Table.Depth(), 1, 0
+// standing is how this node is placed towards an asker.
+type standing struct {
+	lot     lot
+	sponsor bool
+	few     bool // so few could serve that all of them must, for as often as it takes
+	rank    int  // how many servers are closer to the asker, up to closest
+}
+
+func (s *Server) standing(p *peer.Peer) standing {
+	now, depth := s.Env.Now(), s.Table.Depth()
+	servers, closer := 1, 0
 	for _, near := range s.Table.Within(s.Self.Subtree(depth)) {
-		if near.Reachable && near != p && near.Usable(s.Env.Now()) {
+		if near.Reachable && near != p && near.Usable(now) && !s.clients[near].wanting(now) {
 			if servers++; near.ID.Top()^p.ID.Top() < s.Self.Top()^p.ID.Top() {
 				closer++
 			}
 		}
 	}
-	term := min(leastTerm<<min(servers, 16), mostTerm)
-	terms := (s.Env.Now() + time.Duration(s.hash(p, math.MaxUint64)%uint64(term))) / term
-	drawn = lot(s.hash(p, uint64(terms)))
-
-	share, levels := drawnBy/float64(servers), max(0, depth-s.Self.Shared(p.ID))
-	won := float64(drawn)/(1<<32) < share/math.Pow(furtherOff, float64(levels))
-	return drawn, dueCopies * max(1, share), won || levels == 0 && closer < closest
+	st, levels := standing{lot: s.lot(p), few: servers <= drawnBy, rank: closest}, max(0, depth-s.Self.Shared(p.ID))
+	if levels == 0 && s.Table.Reachable() {
+		st.rank = min(closer, closest)
+	}
+	st.sponsor = st.rank < closest || float64(st.lot)/(1<<32) < drawnBy/float64(servers)/math.Pow(furtherOff, float64(levels))
+	return st
 }
 
-func (s *Server) hash(p *peer.Peer, n uint64) uint64 {
+// wait returns how long a grant stands that has been renewed so many times.
+func (st standing) wait(renewals int) time.Duration {
+	switch {
+	case st.few:
+		return leastWait
+	case st.rank < closest:
+		return min(leastWait<<(2*min(renewals+laterSteps*st.rank, 8)), mostWait)
+	}
+	return env.Never
+}
+
+func (s *Server) lot(p *peer.Peer) lot {
 	if s.secret == 0 {
 		s.secret = s.Env.Rand.Uint64()
 	}
-	input := make([]byte, 0, 16+len(p.Key))
-	input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, s.secret), n)
-	sum := sha256.Sum256(append(input, p.Key[:]...))
-	return binary.BigEndian.Uint64(sum[:])
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(p.Key[:], s.secret))
+	return lot(binary.BigEndian.Uint32(sum[:]))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -12,8 +13,10 @@ import (
 // A block is rationed for as long as it is held, so that requests cannot push the relays' mean upload
 // over its bound. Amounts are in copies of the block, of at least block.LeastCounted bytes each.
 const (
-	// freeCopies go to whoever asks first. After that an asker gets its due from its sponsors.
+	// freeCopies go to whoever asks first.
 	freeCopies = 1.5
+	// grantCopies go to each sponsored asker: one copy, with what a lossy link needs again.
+	grantCopies = 1.25
 	// The reserve is for live repair, which has no time to look for a sponsor, by peers that seldom need
 	// it. One that asks beyond its credit is barred until it pauses, so a flood leaves the reserve to others.
 	reserveCopies            = 0.5
@@ -33,10 +36,12 @@ type ration struct {
 	grants          []grant // oldest first
 }
 
-// grant is what one sponsored asker has had.
+// grant is what one sponsored asker has had since a time.
 type grant struct {
-	lot    lot
-	copies float32
+	lot      lot
+	copies   float32
+	since    env.Time
+	renewals int
 }
 
 // rations has an entry for each saved block that has been served.
@@ -47,47 +52,48 @@ type rations struct {
 
 // portion is the part of a ration that one request takes.
 type portion struct {
-	grant
-	sponsored, reserved bool
+	copies   float32
+	reserved bool
+	grant    *grant // the asker's, with these copies counted, if they are sponsored
 }
 
-// request is a Pull, as the ration sees it.
-type request struct {
-	from   *peer.Peer
-	ref    block.Ref
-	class  wire.Class
-	copies float64
-	age    time.Duration
-	rare   bool
-}
-
-// portion reports whether a request is within its block's ration, and on what account. Getting a rare
-// block to everyone comes first: its holders sponsor all the askers that they can remember, and while it
-// is young they set no limit.
-func (s *Server) portion(c *client, q request) (portion, bool) {
+// portion reports whether p may have so many copies more of a block, and on what account. There is no
+// limit for a rare block: getting it to everyone comes first.
+func (s *Server) portion(p *peer.Peer, ref block.Ref, class wire.Class, copies float64, rare bool) (portion, bool) {
 	var r ration
-	if known := s.rations.byRef[q.ref]; known != nil {
+	if known := s.rations.byRef[ref]; known != nil {
 		r = *known
 	}
-	drawn, due, sponsor := s.draw(q.from)
-	i := r.granted(drawn)
-	if i >= 0 {
-		due -= float64(r.grants[i].copies)
-	}
-	sponsor = sponsor || q.rare && (i >= 0 || len(r.grants) < maxGrants)
-	part := portion{grant: grant{drawn, float32(q.copies)}, sponsored: sponsor && q.copies <= due}
-	if part.sponsored || q.rare && q.age < watchFor || r.served+part.copies <= freeCopies {
+	now, c := s.Env.Now(), s.clients[p]
+	part := portion{copies: float32(copies)}
+	part.grant = r.sponsor(now, s.standing(p), part.copies)
+	if part.grant != nil || rare || r.served+part.copies <= freeCopies {
 		return part, true
 	}
-	if q.class != wire.Repair {
-		return part, false
+	if class == wire.Repair {
+		if now < c.barredUntil || !c.credit.Take(now, copies, creditRate, creditCopies) {
+			c.barredUntil = now + barFor
+		} else if part.reserved = r.reserve+part.copies <= reserveCopies; part.reserved {
+			return part, true
+		}
 	}
-	if now := s.Env.Now(); now < c.barredUntil || !c.credit.Take(now, q.copies, creditRate, creditCopies) {
-		c.barredUntil = now + barFor
-		return part, false
+	c.wantingUntil = now + wantingFor
+	return part, false
+}
+
+// sponsor returns what an asker's grant would be with so many copies more, or nil if it has no right to them.
+func (r *ration) sponsor(now env.Time, st standing, copies float32) *grant {
+	g := grant{lot: st.lot, since: now}
+	if i := r.granted(st.lot); i >= 0 {
+		g = r.grants[i]
 	}
-	part.reserved = true
-	return part, r.reserve+part.copies <= reserveCopies
+	if g.copies+copies > grantCopies && now-g.since >= st.wait(g.renewals) {
+		g = grant{lot: st.lot, since: now, renewals: g.renewals + 1}
+	}
+	if g.copies += copies; !st.sponsor || g.copies > grantCopies {
+		return nil
+	}
+	return &g
 }
 
 func (r *ration) granted(to lot) int {
@@ -101,15 +107,16 @@ func (rs *rations) spend(ref block.Ref, part portion) {
 		r = &ration{ref: ref}
 		rs.byRef[ref], rs.queue = r, append(rs.queue, r)
 	}
-	r.served += part.copies
-	switch i := r.granted(part.lot); {
-	case part.reserved:
+	if r.served += part.copies; part.reserved {
 		r.reserve += part.copies
-	case !part.sponsored:
-	case i >= 0:
-		r.grants[i].copies += part.copies
-	default:
-		r.grants = append(slices.Delete(r.grants, 0, max(0, len(r.grants)+1-maxGrants)), part.grant)
+	}
+	if part.grant == nil {
+		return
+	}
+	if i := r.granted(part.grant.lot); i >= 0 {
+		r.grants[i] = *part.grant
+	} else {
+		r.grants = append(slices.Delete(r.grants, 0, max(0, len(r.grants)+1-maxGrants)), *part.grant)
 	}
 }
 

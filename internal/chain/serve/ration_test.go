@@ -1,6 +1,7 @@
 package serve_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,17 +56,6 @@ func TestAYoungBlockIsRationedOnlyIfOthersHoldIt(t *testing.T) {
 	}
 }
 
-func TestABlockThatStaysRareGoesOnceToEachOfItsFirstAskers(t *testing.T) {
-	r := newRig(t, 39)
-	r.depth = distant
-	r.announce(3)
-	r.wait(time.Hour)
-	askers := r.strangers(40, 0)
-	if first, again := r.copies(askers...), r.copies(askers...); first != 32 || again != 0 {
-		t.Errorf("%d of 40 got a copy, and %d a second", first, again)
-	}
-}
-
 func TestTheFreeCopiesLastForABlocksWholeLife(t *testing.T) {
 	r, served := newRig(t, 39), 0
 	r.depth = distant
@@ -80,32 +70,47 @@ func TestTheFreeCopiesLastForABlocksWholeLife(t *testing.T) {
 }
 
 func TestTheOddsOfBeingSponsoredFallWithDistance(t *testing.T) {
-	for levels, expected := range map[int]int{1: 100, 2: 33, 3: 11} { // of 3,000: 4 in 40, and a third for each level
+	for levels, expected := range map[int]int{1: 150, 2: 50, 3: 17} { // of 6,000: 3 in 40, and a third for each level
 		r := newRig(t, 39)
 		r.depth = levels
 		r.wait(time.Minute)
-		if served := r.copies(r.strangers(3000, 0)...); served < expected*2/3 || served > expected*3/2 {
+		if served := r.copies(r.strangers(6000, 0)...); served < expected*2/3 || served > expected*3/2 {
 			t.Errorf("%d levels off, %d were served, want about %d", levels, served, expected)
 		}
 	}
 }
 
-func TestTheClosestNodeSponsorsOneCopyATermWhateverTheSession(t *testing.T) {
+func TestTheClosestNodeStartsOverEverMoreSeldomWhateverTheSession(t *testing.T) {
 	r := newRig(t, 39)
 	r.wait(time.Minute)
 	r.copies(r.strangers(2, 0)...) // the free copy
-	for _, near := range r.strangers(5, 12) {
-		served := 0
-		for minute := range 181 {
-			session := *near
-			if served += r.copies(&session); minute == 0 && served == 0 {
-				t.Error("the closest node refused")
-			}
-			r.wait(time.Minute)
+	near := r.strangers(1, 12)[0]
+	var served []int
+	for second := 0; second < 2*3600; second += 10 {
+		if session := *near; r.copies(&session) == 1 {
+			served = append(served, second)
 		}
-		if served != 2 {
-			t.Errorf("%d copies were served in one term's time, want one before its end and one after", served)
-		}
+		r.wait(10 * time.Second)
+	}
+	if expected := []int{0, 10, 50, 210, 850, 3410, 6110}; !slices.Equal(served, expected) {
+		t.Errorf("it was served after %v s, want %v", served, expected)
+	}
+}
+
+// The chunks of a restarted node are lost for a while, and nobody else has its block.
+func TestAHolderThatAllItsNeighboursAskNeverRefusesForLong(t *testing.T) {
+	r := newRig(t, 39)
+	for range 60 {
+		r.wait(10 * time.Second)
+		r.copies(r.contacts...)
+	}
+	waiting := slices.Clone(r.contacts)
+	for range 30 {
+		r.wait(time.Second)
+		waiting = slices.DeleteFunc(waiting, func(p *peer.Peer) bool { return r.copies(p) == 1 })
+	}
+	if served := len(r.contacts) - len(waiting); served < 3 { // those that stop asking can serve the rest
+		t.Errorf("%d were served in 30 s", served)
 	}
 }
 

@@ -25,7 +25,8 @@ const (
 	lateAfter = 10 * time.Second
 
 	// maxWants bounds the headers of one producer whose bodies are awaited. The nextInLine numbers
-	// after the last one held are let in regardless, so that the far ones cannot shut them out.
+	// after the last one held are let in regardless, so that the far ones cannot shut them out. So are
+	// as many live blocks, so that a backlog which nobody serves cannot.
 	maxWants      = 512
 	nextInLine    = 16
 	mostFruitless = 8
@@ -105,7 +106,7 @@ func (c *Chain) consider(h *block.Header, age time.Duration) (*want, spread.Verd
 	if w := c.wants[ref]; w != nil {
 		return w, c.recognise(h, w.Header, spread.Wanted)
 	}
-	if cause := c.objection(l, h); cause != "" {
+	if cause := c.objection(l, h, age); cause != "" {
 		return nil, c.refuse(cause)
 	}
 	// A block over the live limit is not lost: it is fetched once it is old.
@@ -140,7 +141,7 @@ func (c *Chain) recognise(h, known *block.Header, same spread.Verdict) spread.Ve
 }
 
 // objection returns why a new header is of no use, if it is not.
-func (c *Chain) objection(l *log, h *block.Header) env.Counter {
+func (c *Chain) objection(l *log, h *block.Header, age time.Duration) env.Counter {
 	rivals, _ := l.wantsOf(h.Seq, h.Seq)
 	switch {
 	case !l.permits(h):
@@ -153,10 +154,20 @@ func (c *Chain) objection(l *log, h *block.Header) env.Counter {
 		return ""
 	case !c.Store.Accepts(h) || len(rivals) >= maxRivals || l.retired != nil && len(c.Store.Versions(l.key, h.Seq)) > 0:
 		return "drop_block_versions"
-	case len(l.wants) >= l.wantLimit() && (h.Seq <= l.through || h.Seq > l.through+nextInLine):
+	case len(l.wants) < l.wantLimit() || h.Seq > l.through && h.Seq <= l.through+nextInLine:
+	case age >= lateAfter || l.liveWants(c.Env.Now()) >= nextInLine:
 		return "drop_block_too_many_awaited"
 	}
 	return ""
+}
+
+func (l *log) liveWants(now env.Time) (n int) {
+	for _, w := range l.wants {
+		if now-w.Born < lateAfter {
+			n++
+		}
+	}
+	return n
 }
 
 // wantLimit is small for a producer whose headers keep turning out to have no body.

@@ -147,7 +147,7 @@ func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
 	l.unserved = append(l.unserved[max(0, len(l.unserved)+1-maxUnserved):], w.Ref)
 	l.fruitless++
 	for _, far := range slices.Clone(l.wants[min(len(l.wants), l.wantLimit()):]) {
-		if far.body == nil {
+		if far.body == nil && !far.Live(c.Env.Now()) {
 			c.unwant(far)
 		}
 	}

@@ -1,0 +1,30 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/spread"
+)
+
+func TestABacklogThatNobodyServesDoesNotShutOutALiveBlock(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	producer, n := w.nodes[0], w.nodes[2]
+	w.isolate(0)
+	for range 60 {
+		producer.answer(w.body(100), 0)
+	}
+	w.run(15 * time.Second)
+	producer.alter = mute
+	w.isolate()
+	w.until(5*time.Minute, "it takes no more old headers", func() bool { return n.count("drop_block_too_many_awaited") > 0 })
+	for seq := uint64(61); seq < 71; seq++ {
+		var verdict spread.Verdict
+		n.turn(func() { verdict = n.Admit(w.sign(0, seq, ident.Hash{}, w.body(100))) })
+		if verdict != spread.Wanted {
+			t.Fatalf("the push of block %d was refused", seq)
+		}
+		w.run(time.Second)
+	}
+}

@@ -162,6 +162,18 @@ func TestSpareRunsWaitForLiveDataAndYieldToRepair(t *testing.T) {
 	}
 }
 
+func TestScarceRepairSharesALinkEquallyWithLiveData(t *testing.T) {
+	l := newLink()
+	for range 1000 {
+		l.Queue(uplink.Run{To: l.to, Class: wire.Repair, Scarce: true, Messages: []wire.Message{full}})
+		l.Send(l.to, wire.Live, full)
+	}
+	l.runUntil(500 * time.Millisecond)
+	if sent := l.Sent(); sent[wire.Repair]+2000 < sent[wire.Live] || l.Backlog(wire.Repair) != 0 || l.Backlog(uplink.Scarce) == 0 {
+		t.Errorf("%d bytes of repair left beside %d of live data", sent[wire.Repair], sent[wire.Live])
+	}
+}
+
 func TestWhatLeftAtAnUnderratedRateDoesNotHoldUpTheLinkOnceItIsCorrected(t *testing.T) {
 	for corrected, want := range map[float64]time.Duration{rate: 38 * time.Millisecond, rate / 80: 4 * time.Second} {
 		l := newLink()

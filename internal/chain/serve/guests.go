@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -24,37 +25,45 @@ const (
 )
 
 // guests are the peers that one class is serving. A full uplink serves a few at a time, because a
-// peer with a whole block can serve others while many with a part each cannot.
+// peer with a whole block can serve others while many with a part each cannot. Each live block has
+// places of its own, or peers that lack a few of its chunks would wait for all the blocks before it.
 type guests []guest
 
 type guest struct {
 	peer        *peer.Peer
+	queue       block.Ref // the live block that it repairs, or zero for all catch-up
 	since, last env.Time
 }
 
-func (g *guests) index(p *peer.Peer) int {
-	return slices.IndexFunc(*g, func(other guest) bool { return other.peer == p })
+// place returns how many guests are ahead of p in a queue.
+func (g *guests) place(p *peer.Peer, queue block.Ref) (ahead int) {
+	for _, other := range *g {
+		if other.queue != queue {
+			continue
+		}
+		if other.peer == p {
+			break
+		}
+		ahead++
+	}
+	return ahead
 }
 
 // welcome reports whether p may be served by an uplink with the given backlog and rate. While there
 // is a backlog, places go to those who came first.
-func (g *guests) welcome(now env.Time, p *peer.Peer, backlog time.Duration, up float64) bool {
+func (g *guests) welcome(now env.Time, p *peer.Peer, queue block.Ref, backlog time.Duration, up float64) bool {
 	*g = slices.DeleteFunc(*g, func(g guest) bool { return now-g.last > guestIdle || now-g.since > guestTenure })
-	place := g.index(p)
-	if place < 0 {
-		place = len(*g)
-	}
 	places := leastGuests + int(up/guestRate)
 	if float64(p.UpKbit)*wire.Kbit >= faster*up {
 		places += leastGuests
 	}
-	return backlog < crowded || place < min(places, mostGuests)
+	return backlog < crowded || g.place(p, queue) < min(places, mostGuests)
 }
 
-func (g *guests) admit(now env.Time, p *peer.Peer) {
-	if i := g.index(p); i >= 0 {
+func (g *guests) admit(now env.Time, p *peer.Peer, queue block.Ref) {
+	if i := slices.IndexFunc(*g, func(other guest) bool { return other.peer == p && other.queue == queue }); i >= 0 {
 		(*g)[i].last = now
 	} else if len(*g) < mostGuests {
-		*g = append(*g, guest{p, now, now})
+		*g = append(*g, guest{p, queue, now, now})
 	}
 }

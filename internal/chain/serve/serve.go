@@ -88,10 +88,10 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.Env.Count("drop_pull_malformed")
 		return
 	}
-	class, inMemory := wire.CatchUp, s.cached(m.Block) != nil
+	class, queue, inMemory := wire.CatchUp, block.Ref(0), s.cached(m.Block) != nil
 	age, _ := s.Store.Age(h, now)
 	if m.Live && age < keepRecent {
-		class = wire.Repair
+		class, queue = wire.Repair, m.Block
 	}
 	bytes := chunks * (layout.ShredSize + uplink.WireSize(&wire.Chunk{}))
 	charge := bytes
@@ -99,9 +99,9 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		charge += layout.Size / 4
 	}
 	rare := s.rare(m.Block, age, from)
-	scarce := rare && age > stranded
+	scarce := rare && age > stranded && class == wire.Repair
 	switch {
-	case !s.hasRoom(from, class, bytes, scarce):
+	case !s.hasRoom(from, class, queue, bytes, scarce):
 		s.busy(from, m, "drop_pull_uplink_busy")
 		return
 	case !c.rate.Take(now, float64(charge), peerRate, peerRate/4) || !c.mayHave(now, m.Block, chunks, layout.Data):
@@ -118,10 +118,10 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.busy(from, m, "drop_pull_ration")
 	case class == wire.Repair && !s.withinRepairLimit(bytes, scarce):
 		s.busy(from, m, "drop_pull_repair_limit")
-	case !s.WithBody(h, m.Block, func(body []byte) { s.send(from, m, class, layout, body) }):
+	case !s.WithBody(h, m.Block, func(body []byte) { s.send(from, m, class, scarce, layout, body) }):
 		s.busy(from, m, "drop_pull_disk_busy")
 	default:
-		s.guests[class].admit(now, from)
+		s.guests[class].admit(now, from, queue)
 		s.rations.spend(m.Block, part)
 	}
 }
@@ -139,14 +139,17 @@ func count(ranges []wire.Range, data int) (chunks int, ok bool) {
 
 // hasRoom reports whether bytes more would leave in time, and p is among those being served. Repair
 // of a scarce block does not make way for pushes: its own has failed, and the asker has nobody else.
-func (s *Server) hasRoom(p *peer.Peer, class wire.Class, bytes int, scarce bool) bool {
+func (s *Server) hasRoom(p *peer.Peer, class wire.Class, queue block.Ref, bytes int, scarce bool) bool {
 	up, _ := s.Uplink.Rates()
 	queued, limit := s.Uplink.Backlog(class), catchUpWait
-	if !s.guests[class].welcome(s.Env.Now(), p, uplink.Duration(queued, up), up) {
+	if scarce {
+		queued = s.Uplink.Backlog(uplink.Scarce)
+	}
+	if !s.guests[class].welcome(s.Env.Now(), p, queue, uplink.Duration(queued, up), up) {
 		return false
 	}
 	if class == wire.Repair && !scarce {
-		queued, limit = queued+s.Uplink.Backlog(wire.Live), repairWait
+		queued, limit = queued+s.Uplink.Backlog(wire.Live)+s.Uplink.Backlog(uplink.Scarce), repairWait
 	}
 	return queued+bytes <= anyLink || uplink.Duration(queued+bytes, up) <= limit
 }
@@ -164,7 +167,7 @@ func (s *Server) busy(to *peer.Peer, m *wire.Pull, cause env.Counter) {
 	s.Answer(to, &wire.Lack{Block: m.Block, Busy: true})
 }
 
-func (s *Server) send(to *peer.Peer, m *wire.Pull, class wire.Class, layout block.Layout, body []byte) {
+func (s *Server) send(to *peer.Peer, m *wire.Pull, class wire.Class, scarce bool, layout block.Layout, body []byte) {
 	if body == nil {
 		s.Answer(to, &wire.Lack{Block: m.Block})
 		return
@@ -180,7 +183,7 @@ func (s *Server) send(to *peer.Peer, m *wire.Pull, class wire.Class, layout bloc
 	}
 	deadline := s.Env.Now() + stale
 	if !s.Uplink.Queue(uplink.Run{
-		To: to, Class: class, Block: m.Block, Messages: messages,
+		To: to, Class: class, Scarce: scarce, Block: m.Block, Messages: messages,
 		Wanted: func() bool {
 			if s.Env.Now() > deadline {
 				s.Env.Count("drop_pull_stale")

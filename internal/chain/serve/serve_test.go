@@ -28,7 +28,7 @@ type rig struct {
 	ref      block.Ref
 	jobs     []env.Job
 	runs     []uplink.Run
-	backlog  [wire.Classes]int
+	backlog  [uplink.Scarce + 1]int
 	contacts []*peer.Peer
 	depth    int
 }
@@ -148,6 +148,23 @@ func TestAFullUplinkServesAFewPeersAtATime(t *testing.T) {
 	want(t, "the first again", r.pull(first, false, 1), "catch_up")
 	r.wait(time.Second)
 	want(t, "the third, once the others are done", r.pull(third, false, 1), "catch_up")
+}
+
+func TestEachScarceBlockHasPlacesOfItsOwnAndPassesOtherRepair(t *testing.T) {
+	r := newRig(t, 0)
+	next := &block.Header{Seq: 2, Hash: suite.Real().Sum(r.body), Size: uint32(len(r.body)), Beta: 1}
+	if err := r.Store.Save(next, r.body, 0, 0); err != nil {
+		t.Fatal(err)
+	}
+	r.Keep(r.ref, r.body)
+	r.Keep(next.Ref(), r.body)
+	r.wait(3 * time.Second)
+	r.backlog[wire.Repair], r.backlog[uplink.Scarce] = 5_000_000, 200_000
+	want(t, "the first", r.pull(numbered(1), true, 1), "repair")
+	want(t, "the second", r.pull(numbered(2), true, 1), "repair")
+	want(t, "the third", r.pull(numbered(3), true, 1), "busy")
+	r.ref = next.Ref()
+	want(t, "the third, for another block", r.pull(numbered(3), true, 1), "repair")
 }
 
 func TestALiveBlockThatNobodyElseHoldsIsWorthARead(t *testing.T) {

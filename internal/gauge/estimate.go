@@ -20,6 +20,8 @@ const (
 	// A peer may lie about a train. So it takes opinions slow ones in a row to lower the rate, and
 	// steepOpinions to cut it by more than steep.
 	opinions, steepOpinions, steep = 3, 6, 64
+	// A train this many times faster than the estimate shows it to be wrong.
+	surprise = 1.5
 	// ample is how many times a rate a far end has to carry to test it as well as any other.
 	ample = 4
 )

@@ -72,3 +72,24 @@ func TestLostMarksSlowANodeOnlyWhileOthersGetThrough(t *testing.T) {
 		t.Errorf("a queue that drops four marks in five left the pace at %.2f", got)
 	}
 }
+
+func TestAConfiguredDownlinkIsBelievedAgainOnceTheTrainsAgainstItAreRefuted(t *testing.T) {
+	r := newRig(10, 50)
+	// after returns the downlink in Mbit/s after trains at these rates from peers with 20 Mbit/s.
+	after := func(mbits ...float64) float64 {
+		for _, mbit := range mbits {
+			r.down.via = r.peers[0]
+			r.sample(&r.down, r.peers[0], mbit*wire.Mbit, 20_000)
+		}
+		return r.down.rate / wire.Mbit
+	}
+	if got := after(10, 10, 10, 10); got > 10 {
+		t.Fatalf("slow trains left it at %.1f", got)
+	}
+	if got := after(13); got > 13 {
+		t.Errorf("a train that is little faster raised it to %.1f", got)
+	}
+	if got := after(20, 20, 20); got != 50 {
+		t.Errorf("trains as fast as their senders left it at %.1f", got)
+	}
+}

@@ -196,8 +196,12 @@ func (g *Gauge) sample(e *estimate, via *peer.Peer, rate float64, farKbit uint32
 			return
 		}
 	}
-	if slow || !e.confirmed() && (tooShort || rate > 1.5*e.rate) {
+	if slow || !e.confirmed() && (tooShort || rate > surprise*e.rate) {
 		g.hurry()
+	}
+	// Slow or busy senders make a downlink look slow, and none may be fast enough to clear it.
+	if e == &g.down && farEndLimited && e.configured > 0 && rate > surprise*e.rate {
+		e.rate, e.samples = min(e.configured, mostUnproven), nil
 	}
 	if !tooShort {
 		e.add(rate, farEndLimited)

@@ -172,7 +172,7 @@ func (f *Fetcher) assign(now env.Time) {
 	}
 	most := min(max(int(down*pieceTime.Seconds())/block.MaxShred, leastPiece), mostPiece)
 	slices.SortStableFunc(f.sources, func(a, b *source) int {
-		return cmp.Or(cmp.Compare(a.load(), b.load()), cmp.Compare(b.speed(), a.speed()))
+		return cmp.Or(cmp.Compare(a.load(now), b.load(now)), cmp.Compare(b.speed(), a.speed()))
 	})
 	for _, live := range []bool{true, false} {
 		share := 1.0

@@ -45,14 +45,18 @@ type Target struct {
 func (t *Target) Live(now env.Time) bool { return now-t.Born < liveFor && !t.Missed }
 
 // Offer notes that a peer claims to have the block. Once the list is full, a newcomer takes a random
-// place in it, so that early false claims cannot keep true ones out.
+// place in it, so that early false claims cannot keep true ones out, but never the producer's.
 func (t *Target) Offer(p *peer.Peer, e *env.Env) {
 	switch {
 	case slices.Contains(t.holders, p):
 	case len(t.holders) < maxHolders:
 		t.holders = append(t.holders, p)
 	default:
-		t.holders[e.Rand.IntN(maxHolders)] = p
+		i := e.Rand.IntN(maxHolders)
+		if t.holders[i].Key == t.Header.Producer {
+			i = (i + 1) % maxHolders
+		}
+		t.holders[i] = p
 	}
 }
 
@@ -143,6 +147,7 @@ func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
 	}
 	now := f.Env.Now()
 	t.accept(index, from, m.Data)
+	t.salvage(index)
 	f.pace.arrived(now, len(m.Data))
 	f.Env.Add("fetched_bytes", len(m.Data))
 	if s := f.source(from); s != nil && s.arrived(now, t, index, now < f.pushedUntil) {

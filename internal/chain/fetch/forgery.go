@@ -17,10 +17,13 @@ type forgery struct {
 	check  func(index int, data []byte) bool // against the proofs that the push brought; may be nil
 	doubts []doubt
 
-	spoiled  *attempt   // the first complete attempt, if its hash was wrong
-	failed   int        // attempts
-	onProven bool       // the present attempt began with the proven shreds
-	sole     *peer.Peer // after a wrong hash, the only peer being asked
+	spoiled  *attempt     // the first complete attempt, if its hash was wrong
+	failed   int          // attempts
+	onProven bool         // the present attempt began with the proven shreds
+	compared []*peer.Peer // the senders of the first attempt that the second has met
+	disputed int          // how many of them it disagrees with
+	borrowed bool         // it has taken over chunks from one that it agrees with
+	sole     *peer.Peer   // after a wrong hash, the only peer being asked
 }
 
 // attempt is a full set of chunks, with their senders.
@@ -29,8 +32,9 @@ type attempt struct {
 	from   []*peer.Peer
 }
 
-// doubt is a peer whose chunks disagree with the producer's proofs, with one such chunk if it is known.
-// Either of the two may be lying, so the peer is the last resort, and only the true body convicts it.
+// doubt is a peer whose chunks disagree with the producer's proofs or with most other peers, with one
+// such chunk if it is known. Either side may be lying, so the peer is the last resort, and only the true
+// body convicts it.
 type doubt struct {
 	peer  *peer.Peer
 	index int
@@ -65,14 +69,40 @@ func (t *transfer) distrust(d doubt) {
 	}
 }
 
+// salvage spares the second attempt the chunks of a peer whose first one it confirms. Only a peer that
+// alters some of its chunks and not others spoils that, and the third attempt takes nothing on trust.
+func (t *transfer) salvage(index int) {
+	if t.failed != 1 {
+		return
+	}
+	earlier, sender := t.spoiled, t.spoiled.from[index]
+	if sender == nil || earlier.chunks[index] == nil || slices.Contains(t.compared, sender) {
+		return
+	}
+	if t.compared = append(t.compared, sender); !bytes.Equal(earlier.chunks[index], t.chunks[index]) {
+		t.disputed++
+		return
+	}
+	credit := sender
+	if sender != t.from[index] {
+		credit, t.borrowed = nil, true // so that nobody is blamed for them
+	}
+	for i, p := range earlier.from {
+		if p == sender && earlier.chunks[i] != nil && t.lacks(i) && !t.flying[i] {
+			t.accept(i, credit, earlier.chunks[i])
+		}
+	}
+}
+
 // spoil starts over after a wrong hash. It returns the sender if all came from one.
 func (t *transfer) spoil() *peer.Peer {
 	liar := t.from[0]
 	if len(t.chunks) > len(t.from) || slices.ContainsFunc(t.from, func(p *peer.Peer) bool { return p != liar }) {
 		liar = nil
 	}
+	outvoted := t.failed == 1 && 2*t.disputed > len(t.compared)
 	alone := !slices.ContainsFunc(t.from, func(p *peer.Peer) bool { return p != nil && p != t.sole })
-	if t.onProven && alone {
+	if outvoted || alone && t.onProven && !t.borrowed {
 		t.doubts = append(t.doubts, doubt{peer: t.sole})
 	}
 	if t.spoiled == nil {
@@ -89,7 +119,7 @@ func (t *transfer) spoil() *peer.Peer {
 	if t.failed++; t.failed <= provenAttempts && !t.desperate {
 		t.buildOn(t.proven)
 	}
-	t.onProven = t.have > 0
+	t.onProven, t.borrowed = t.have > 0, false
 	return liar
 }
 

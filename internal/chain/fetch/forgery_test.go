@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/spread"
@@ -63,5 +64,12 @@ func TestAShunnedProducerIsAskedForItsOwnBlockAtOnce(t *testing.T) {
 	}
 	if shunned, trusted := took(true), took(false); shunned != trusted {
 		t.Errorf("%d ms of virtual time, against %d ms", shunned, trusted)
+	}
+}
+
+func TestAfterAWrongHashTheChunksOfHonestPeersAreNotFetchedAgain(t *testing.T) {
+	r := newRig(time.Minute, false, honest, honest, corrupt, honest, honest, honest).fetch(t, spread.Collection{})
+	if r.outcome != "fetched" || r.asked > 600+300 || !r.peers[2].Shunned(r.env.Now()) {
+		t.Errorf("%s after asking for %d chunks", r.outcome, r.asked)
 	}
 }

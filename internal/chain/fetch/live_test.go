@@ -128,3 +128,26 @@ func TestAPeerThatFailedBeforeItHadTheBlockIsAskedOnceItClaimsIt(t *testing.T) {
 		t.Error("it was not asked")
 	}
 }
+
+func TestChunksOfARequestThatWasWronglyTakenForRefusedDoNotLengthenTheTimeouts(t *testing.T) {
+	d, p := newDesk(), new(peer.Peer)
+	target := d.start(lossyWindows, time.Second, p)
+	d.asked(10 * time.Millisecond) // two requests, of which the first is refused
+	d.Lack(p, &wire.Lack{Block: target.Ref, Busy: true})
+	d.send(p, target, lossyWindows/2, lossyWindows)
+	if _, chunks := d.asked(500 * time.Millisecond); chunks != lossyWindows/2 {
+		t.Errorf("%d chunks were asked for again", chunks)
+	}
+}
+
+func TestAfterAPartitionTheProducerAndThoseStillHeardAreAskedFirst(t *testing.T) {
+	d, producer := newDesk(), &peer.Peer{Key: ident.Key{1}}
+	target := d.start(2, time.Second, new(peer.Peer), producer)
+	target.Header.Producer, producer.Heard = producer.Key, d.clock.Now()
+	for range 10 * maxHolders {
+		target.Offer(new(peer.Peer), d.clock.Env)
+	}
+	if pulls, _ := d.asked(10 * time.Millisecond); pulls[0].to != producer {
+		t.Error("a silent holder was asked")
+	}
+}

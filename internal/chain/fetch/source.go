@@ -45,11 +45,17 @@ type request struct {
 	clean bool
 }
 
+func (r *request) names(t *transfer, index int) bool {
+	_, found := slices.BinarySearch(r.indexes, uint16(index))
+	return r.transfer == t && found
+}
+
 // source is a peer that is being fetched from.
 type source struct {
 	peer     *peer.Peer
 	helper   bool       // asked also for blocks that it has not claimed
 	requests []*request // oldest first
+	lapsed   *request   // the latest that timed out
 	current  *transfer  // the last one asked for: staying with it spares the peer's disk
 
 	window    float64
@@ -75,8 +81,15 @@ func firstDelay(p *peer.Peer) time.Duration { return max(p.RTT, 50*time.Millisec
 // speed is the chunks a second that the window yields.
 func (s *source) speed() float64 { return s.window / s.delay.Seconds() }
 
-// load is how full the window is. Each failure counts as half a window.
-func (s *source) load() float64 { return float64(s.flying)/s.window + float64(s.failures)/2 }
+// load is how full the window is. Each failure counts as half a window, and so does silence: after a
+// partition, the peers that are still there may be a few among many.
+func (s *source) load(now env.Time) float64 {
+	failures := s.failures
+	if now-s.peer.Heard >= inTouch {
+		failures++
+	}
+	return float64(s.flying)/s.window + float64(failures)/2
+}
 
 // answering reports whether the source's failures, if any, may be mere loss.
 func (s *source) answering() bool { return s.failures <= 1 }
@@ -110,13 +123,13 @@ func (s *source) due(r *request) env.Time {
 
 // arrived credits a chunk to its request, and reports whether that made room in the window.
 func (s *source) arrived(now env.Time, t *transfer, index int, pushed bool) bool {
-	at := slices.IndexFunc(s.requests, func(r *request) bool {
-		_, found := slices.BinarySearch(r.indexes, uint16(index))
-		return r.transfer == t && found
-	})
+	at := slices.IndexFunc(s.requests, func(r *request) bool { return r.names(t, index) })
 	if at < 0 {
-		// The request timed out, so answers take longer than was thought.
-		s.delay = min(s.delay+s.delay/32, mostDelay)
+		// If its request timed out, answers take longer than was thought. But a refusal may have been
+		// put down to it that was meant for another.
+		if r := s.lapsed; r != nil && r.names(t, index) {
+			s.delay = max(s.delay, min(s.delay+s.delay/8, now-r.sent, mostDelay))
+		}
 		delete(t.strikes, s.peer)
 		return false
 	}
@@ -187,6 +200,9 @@ func (s *source) expire(now env.Time, sources int) {
 			continue
 		}
 		s.settle(now, r, max(lossyWindows/float64(sources), leastWindow))
+		if r.got < len(r.indexes) && r.overtaken == 0 {
+			s.lapsed = r
+		}
 		if 2*r.got < len(r.indexes) && r.overtaken == 0 && !slices.Contains(struck, r.transfer) {
 			struck = append(struck, r.transfer)
 			r.transfer.strike(s.peer)
@@ -232,6 +248,9 @@ func (s *source) withdraw(t *transfer) {
 	}
 	if s.current == t {
 		s.current = nil
+	}
+	if s.lapsed != nil && s.lapsed.transfer == t {
+		s.lapsed = nil
 	}
 }
 

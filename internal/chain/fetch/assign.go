@@ -247,7 +247,8 @@ func (f *Fetcher) ask(now env.Time, s *source, t *transfer, n int) int {
 	for _, i := range indexes {
 		pull.Ranges = wire.AppendIndex(pull.Ranges, i)
 	}
-	s.requests = append(s.requests, &request{transfer: t, indexes: indexes, sent: now, live: pull.Live, clean: !again})
+	clean := !again || now-s.abandoned > mostDelay
+	s.requests = append(s.requests, &request{transfer: t, indexes: indexes, sent: now, live: pull.Live, clean: clean})
 	s.flying, s.current, s.used = s.flying+len(indexes), t, now
 	f.Uplink.Send(s.peer, wire.Control, pull)
 	return len(indexes) * (t.layout.ShredSize + uplink.WireSize(&wire.Chunk{}))

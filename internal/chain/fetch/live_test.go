@@ -151,3 +151,25 @@ func TestAfterAPartitionTheProducerAndThoseStillHeardAreAskedFirst(t *testing.T)
 		t.Error("a silent holder was asked")
 	}
 }
+
+func TestAWindowGrowsAgainOnChunksThatWereRefusedLongAgo(t *testing.T) {
+	d, p := newDesk(), new(peer.Peer)
+	s := d.enlist(p, d.clock.Now())
+	s.window = 600
+	target := d.start(600, time.Minute, p)
+	pulls, _ := d.asked(50 * time.Millisecond)
+	for range pulls {
+		d.Lack(p, &wire.Lack{Block: target.Ref, Busy: true})
+	}
+	s.window, s.restUntil = leastWindow, d.clock.Now()+2*mostDelay
+	d.asked(2 * mostDelay)
+	for sent := 0; sent < 300; {
+		_, chunks := d.asked(reviewEvery)
+		chunks = max(chunks, s.flying)
+		d.send(p, target, sent, sent+chunks)
+		sent += chunks
+	}
+	if s.window < firstWindow {
+		t.Errorf("the window is still %.0f", s.window)
+	}
+}

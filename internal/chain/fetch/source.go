@@ -67,7 +67,8 @@ type source struct {
 	loss      float64
 	shrunk    env.Time
 	restUntil env.Time
-	failures  int // in a row
+	abandoned env.Time // when a request was last closed with chunks outstanding
+	failures  int      // in a row
 	used      env.Time
 }
 
@@ -181,7 +182,9 @@ func (s *source) timed(took time.Duration, n int) {
 
 // settle closes a request with whatever has arrived of it. Loss cuts the window down to floor.
 func (s *source) settle(now env.Time, r *request, floor float64) {
-	s.remove(r)
+	if s.remove(r); r.got < len(r.indexes) {
+		s.abandoned = now
+	}
 	asked := float64(len(r.indexes))
 	if r.got > 0 { // else it is more likely the request that was lost
 		s.loss += (1 - float64(r.got)/asked - s.loss) * min(1, asked/256)
@@ -223,7 +226,7 @@ func (s *source) refused(now env.Time, t *transfer, busy bool) bool {
 			continue
 		}
 		s.remove(r)
-		if !busy {
+		if s.abandoned = now; !busy {
 			s.failures++
 			t.strikes[s.peer], t.lacked[s.peer] = patience, now
 		} else if now >= s.restUntil {

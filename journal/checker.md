@@ -162,6 +162,7 @@ change is applied there.
 | 2195 with votes | Two partitions overlapped, and left a node with a minority only together. | Sides are counted under all the partitions in force. | Looser. |
 | 111031 | Two nodes behind NAT counted as connected through a corrupt one. | The way out must be honest. | Looser. |
 | 181, 4957 and six more, with votes | A voter whose peers had all died took itself for cut off, and refused. A producer was already excused that. | Refusals are excused from 5 s alone until 10 s after. | Looser. |
+| 138087; 547 and 60142 with votes | Two nodes that nobody had told of each other were excused only for blocks, and only while a partition lasted. | The same test applies at all times, and to votes. Any node that both know counts as a go-between. | Looser outside partitions, stricter inside. |
 | 20208 | A producer's answer counted as a save at its first call, which had died. The repeat was written during a second crash, and reported by nobody. | An inventory that has the block dates it. | The same: an answer with no trace on the disk is still `saved_lost`. |
 | none | The simulated application makes one call at a time. At five blocks a second and 500 ms a sync, its own queue broke the 10 s. | A queued block is timed from when a disk at one sync a block could have taken it. | Looser. Timing from the call would also have excused a node that syncs twice. |
 
@@ -171,9 +172,8 @@ the others knew its address just the same. So a node with 1 ms of a bootstrap no
 nothing. One story, of an emptied disk and a dead bootstrap node, changed from clean to `lacking`. Two leniencies remain: a caller
 must never have lost its own disk, and a joiner's address counts as unknown.
 
-**Two that were not excused.** In 105919 one burst of loss took 24 answers in a row over 15 s from an idle joiner. The scenario
+**One that was not excused.** In 105919 one burst of loss took 24 answers in a row over 15 s from an idle joiner. The scenario
 counts bursts in packets, so a node that sent more would have got through, and an excuse by observed loss would reward silence.
-In 547 with votes, two emptied nodes met only 10 s into a partition. That they met inside it shows that they could.
 
 With the first three rows, seeds 1 to 4,000 at the release fail only where the product was at fault: 2032, 2171 and 3576.
 

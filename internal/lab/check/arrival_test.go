@@ -69,6 +69,14 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.lateAfterWipe(true, fault(scenario.Kill, 8*sec, 20*sec, bootstrap))
 			w.nodes[5].Barred = []record.Span{{From: 5 * sec, To: 6 * sec}}
 		}, breaks(check.Late)},
+		{"a joiner has met only the bootstrap node, which dies before the others are back", func(w *world) {
+			w.joinApart()
+			w.delay(1, 7, 30*sec)
+		}, nil},
+		{"which is no excuse if it met one other node", func(w *world) {
+			w.joinApart(6)
+			w.delay(1, 7, 30*sec)
+		}, breaks(check.Late)},
 		{"nodes behind NAT need one honest node that is not", func(w *world) {
 			w.hideAllBut(bootstrap, 3)
 			w.suffer(fault(scenario.Corrupt, 8*sec, 20*sec, 3))

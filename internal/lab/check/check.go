@@ -25,12 +25,13 @@ const (
 const maxDetails = 10
 
 type checker struct {
-	plan     *plan.Plan
-	record   *record.Record
-	topology *link.Topology
-	result   *Result
-	cuts     []span // when each of the topology's cuts is in force
-	nodes    []*node
+	plan      *plan.Plan
+	record    *record.Record
+	topology  *link.Topology
+	result    *Result
+	cuts      []span // when each of the topology's cuts is in force
+	nodes     []*node
+	bootstrap []int
 	catalogue
 }
 
@@ -41,7 +42,7 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 	}
 	whole := *p
 	whole.Faults = slices.Concat(p.Faults, r.Outside)
-	c := &checker{plan: &whole, record: r, topology: whole.Topology(), result: &Result{
+	c := &checker{plan: &whole, record: r, topology: whole.Topology(), bootstrap: p.Bootstrap(), result: &Result{
 		Mode: r.Mode, Strategy: r.Strategy, Seed: p.Seed, Beta: p.Beta, Nodes: len(p.Initial()), Plan: &whole,
 		Violations: []Violation{}, Broken: map[Rule]int{}, PerBlock: []BlockFigures{},
 	}}

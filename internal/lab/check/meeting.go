@@ -11,16 +11,16 @@ import (
 // introduced leaves out the times at which a node could not be in touch with anyone: from a start with
 // an empty disk until it could reach a bootstrap node, or be called by a node that had known it, for
 // long enough to meet the others.
-func (c *checker) introduced(n *node, bootstrap []int) spans {
+func (c *checker) introduced(n *node) spans {
 	known := spans{{-plan.Forever, plan.Forever}}
-	if len(bootstrap) == 0 || len(bootstrap) == 1 && n.spec.Bootstrap {
+	if len(c.bootstrap) == 0 || len(c.bootstrap) == 1 && n.spec.Bootstrap {
 		return known
 	}
 	for _, a := range n.History {
 		if a.Do != plan.Start || a.Disk != scenario.Empty {
 			continue
 		}
-		met := c.reaches(n, bootstrap).lasting(a.At, meeting)
+		met := c.reaches(n, c.bootstrap).lasting(a.At, meeting)
 		if met > a.At {
 			met = min(met, c.called(n, a.At))
 		}
@@ -48,13 +48,18 @@ func (c *checker) called(n *node, start time.Duration) time.Duration {
 // meeting is how long a node needs another to learn of the rest: a handshake, a lookup and one lost packet.
 const meeting = 2 * time.Second
 
-// acquainted reports whether two nodes on one side of a partition can know of each other early in the
-// time from first to last. An empty disk forgets the others, but they do not forget its address: it is
-// enough that one of the two knows the other and can dial it.
+// acquainted reports whether two nodes can know of each other early in the time from first to last:
+// through a bootstrap node, or through any node that each of them knows in that way.
 func (c *checker) acquainted(a, b *node, first, last time.Duration) bool {
-	if !c.partitioned(first, last) {
-		return true
-	}
+	return c.inAddressBook(a, b, first, last) || slices.ContainsFunc(c.nodes, func(via *node) bool {
+		return via != a && via != b && c.metAt(via.Index, a, b, max(a.emptied(last), b.emptied(last)), first) &&
+			c.inAddressBook(a, via, first, last) && c.inAddressBook(b, via, first, last)
+	})
+}
+
+// inAddressBook is acquainted with no go-between but the bootstrap nodes. An empty disk forgets the
+// others, but they do not forget its address: it is enough that one of the two knows the other and can dial it.
+func (c *checker) inAddressBook(a, b *node, first, last time.Duration) bool {
 	sinceA, sinceB := a.emptied(last), b.emptied(last)
 	return c.met(a, b, max(sinceA, sinceB), first) ||
 		!b.spec.NAT && c.met(a, b, sinceA, first) || !a.spec.NAT && c.met(a, b, sinceB, first)
@@ -71,15 +76,19 @@ func (n *node) emptied(by time.Duration) time.Duration {
 	return since
 }
 
-// met reports whether a bootstrap node was in reach of two nodes at once, from since until soon after first.
+// met reports whether two nodes have known each other from the beginning, or met at a bootstrap node since.
 func (c *checker) met(a, b *node, since, first time.Duration) bool {
-	return since == -plan.Forever && !a.spec.Joiner && !b.spec.Joiner || slices.ContainsFunc(c.plan.Bootstrap(), func(i int) bool {
-		together := spans{{since, first + settling}}
-		for _, n := range []*node{a, b} {
-			if n.Index != i {
-				together = together.and(c.reaches(n, []int{i}))
-			}
+	return since == -plan.Forever && !a.spec.Joiner && !b.spec.Joiner ||
+		slices.ContainsFunc(c.bootstrap, func(i int) bool { return c.metAt(i, a, b, since, first) })
+}
+
+// metAt reports whether a node was in reach of two at once, from since until soon after first.
+func (c *checker) metAt(via int, a, b *node, since, first time.Duration) bool {
+	together := spans{{since, first + settling}}
+	for _, n := range []*node{a, b} {
+		if n.Index != via {
+			together = together.and(c.reaches(n, []int{via}))
 		}
-		return together.lasting(since, meeting) < plan.Forever
-	})
+	}
+	return together.lasting(since, meeting) < plan.Forever
 }

@@ -52,10 +52,10 @@ func (c *checker) tracePresence() {
 		c.cuts = append(c.cuts, span{f.At, f.Until()})
 	}
 	c.hitSmallerSides()
-	bootstrap, public := c.plan.Bootstrap(), c.plan.Select(func(n *plan.Node) bool { return !n.NAT })
+	public := c.plan.Select(func(n *plan.Node) bool { return !n.NAT })
 	ways := make([]spans, len(c.nodes))
 	for i, n := range c.nodes {
-		ways[i] = n.online.and(c.introduced(n, bootstrap))
+		ways[i] = n.online.and(c.introduced(n))
 		if n.spec.NAT {
 			ways[i] = ways[i].and(c.reachesWhile(n, public, func(way *node) spans { return way.online.and(way.honest) }))
 		}

@@ -128,6 +128,14 @@ func TestVotes(t *testing.T) {
 		{"one pair in a thousand is lost", func(w *world) { w.loseVotes(5, 0, 21) }, nil},
 		{"or more", func(w *world) { w.loseVotes(5, 0, 22) }, breaks(check.VotesLost)},
 		{"one node loses over 1%", func(w *world) { w.loseVotes(5, 0, 31) }, breaks(check.VotesLost, check.UnluckyNode)},
+		{"none reach a joiner that nobody has heard of", func(w *world) {
+			w.joinApart()
+			w.loseVotes(7, 0, 1000)
+		}, nil},
+		{"as one node has", func(w *world) {
+			w.joinApart(6)
+			w.loseVotes(7, 0, 1000)
+		}, breaks(check.VotesLost, check.UnluckyNode)},
 		{"none cross a partition", func(w *world) {
 			w.suffer(fault(scenario.Partition, 11*sec, 5*sec, 5))
 			w.loseVotes(5, 250, 3000)

@@ -196,6 +196,12 @@ func (b *ballot) checkLoss() {
 		}
 		lost := slices.Clone(due)
 		lost.remove(b.got(n))
+		for id := range lost.all {
+			if vote := b.schedule.Vote(id); !b.acquainted(b.nodes[vote.Voter], n, vote.At, b.dueBy(vote.At)) {
+				due.drop(id)
+				lost.drop(id)
+			}
+		}
 		if due.size() == 0 {
 			continue
 		}

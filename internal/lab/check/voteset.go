@@ -54,6 +54,17 @@ func (s voteSet) remove(other voteSet) {
 	}
 }
 
+// all yields the IDs in order. The one that it has yielded may be dropped.
+func (s voteSet) all(yield func(id int) bool) {
+	for i, word := range s {
+		for ; word != 0; word &= word - 1 {
+			if !yield(64*i + bits.TrailingZeros64(word)) {
+				return
+			}
+		}
+	}
+}
+
 func (s voteSet) size() (n int64) {
 	for _, word := range s {
 		n += int64(bits.OnesCount64(word))

@@ -220,3 +220,12 @@ func (w *world) refuseAfterPause(at, lasting time.Duration, nodes ...int) {
 	w.suffer(fault(scenario.Pause, at, lasting, nodes...))
 	w.nodes[voter].Votes.Accepted[0] = 0
 }
+
+// joinApart has node 7 join while it can reach only the bootstrap node and the listed ones. The bootstrap
+// node dies, and the partition ends at -6 s.
+func (w *world) joinApart(beside ...int) {
+	w.plan.Nodes[7].Joiner = true
+	w.suffer(fault(scenario.Partition, -20*sec, 14*sec, append(beside, bootstrap, 7)...),
+		fault(scenario.Join, -15*sec, 0, 7), fault(scenario.Kill, -10*sec, 0, bootstrap))
+	w.nodes[7].Readiness = []record.Readiness{{At: -12 * sec, Ready: true}}
+}

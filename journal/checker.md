@@ -172,8 +172,10 @@ the others knew its address just the same. So a node with 1 ms of a bootstrap no
 nothing. One story, of an emptied disk and a dead bootstrap node, changed from clean to `lacking`. Two leniencies remain: a caller
 must never have lost its own disk, and a joiner's address counts as unknown.
 
-**One that was not excused.** In 105919 one burst of loss took 24 answers in a row over 15 s from an idle joiner. The scenario
+**Two that were not excused.** In 105919 one burst of loss took 24 answers in a row over 15 s from an idle joiner. The scenario
 counts bursts in packets, so a node that sent more would have got through, and an excuse by observed loss would reward silence.
+In full-size 90042 two nodes behind NAT had only full disks between them. Promise 1 lets a node pass on verified pieces
+that it has not saved, so such a node is still a way through.
 
 With the first three rows, seeds 1 to 4,000 at the release fail only where the product was at fault: 2032, 2171 and 3576.
 

@@ -26,6 +26,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [votes-push](votes-push.md) | crews of relays, since packets cost more than bytes |
 | [votes-recovery](votes-recovery.md) | tallies and filters, mute peers, and delivering at most once |
 | [votes-lease](votes-lease.md) | a record on disk, so that no restart repeats a vote |
+| [votes-faults](votes-faults.md) | what the random faults did to votes: fast clocks, lone voters, shuns |
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
@@ -63,6 +64,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
+| `votes-trust-the-clock` | `a7c2eb5` | [votes-faults](votes-faults.md) |
 | `votes-no-shedding` | `32740bf` | [votes-overload](votes-overload.md) |
 | `one-shard-a-worker`, `one-lookahead-for-all` | `f55caad` | [simulator](simulator.md) |
 | `reader-takes-the-turn` | `de963db`; the driver has since been rewritten | [driver](driver.md) |

@@ -106,6 +106,7 @@ The forgotten slots are now spans too.
 We did not trace the 32. The counters of a few point to nodes that were still shunned after they had stopped corrupting, and to votes
 outside the window, as at a node that starts with its clock ahead and trusts that reading for a minute. The lease makes that minute needless
 against repeats. We kept it, because it also keeps out votes from before the start, and covers a lost disk.
+They have since been traced: see [votes-faults](votes-faults.md).
 
 ## What cannot be known
 

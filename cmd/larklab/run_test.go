@@ -194,11 +194,11 @@ func TestAVoteStormOnRealProcessesWithDefaultBuffers(t *testing.T) {
 		"--json", "--scratch", shortTempDir(t)).start(t)
 	lab.wantExit(t, 0)
 	r := decodeResult(t, lab)
-	t.Logf("votes %+v, %d kernel drops, hosts %+v", r.Votes, r.Counters["drop_kernel"], r.Hosts)
+	t.Logf("votes %+v, %d kernel drops, hosts %+v", r.Votes, r.Counters["drop_kernel_receive"], r.Hosts)
 	if r.Votes.Pairs == 0 || r.Votes.Delivered < 0.9999 || r.Votes.WorstNode < 0.999 {
 		t.Error("too few votes were delivered")
 	}
-	if runtime.GOOS == "linux" && r.Counters["drop_kernel"] == 0 {
+	if runtime.GOOS == "linux" && r.Counters["drop_kernel_receive"] == 0 {
 		t.Error("no drop in the kernel was counted, so none was shown to be recovered")
 	}
 }

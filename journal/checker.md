@@ -163,6 +163,7 @@ change is applied there.
 | 111031 | Two nodes behind NAT counted as connected through a corrupt one. | The way out must be honest. | Looser. |
 | 181, 4957 and six more, with votes | A voter whose peers had all died took itself for cut off, and refused. A producer was already excused that. | Refusals are excused from 5 s alone until 10 s after. | Looser. |
 | 138087; 547 and 60142 with votes | Two nodes that nobody had told of each other were excused only for blocks, and only while a partition lasted. | The same test applies at all times, and to votes. Any node that both know counts as a go-between. | Looser outside partitions, stricter inside. |
+| 80008 | A pending block was lost with its only disk while a rival kept the number, so its repeat was rightly refused for ever. | A rival stands in only for a confirmed block. | Looser. |
 | 20208 | A producer's answer counted as a save at its first call, which had died. The repeat was written during a second crash, and reported by nobody. | An inventory that has the block dates it. | The same: an answer with no trace on the disk is still `saved_lost`. |
 | none | The simulated application makes one call at a time. At five blocks a second and 500 ms a sync, its own queue broke the 10 s. | A queued block is timed from when a disk at one sync a block could have taken it. | Looser. Timing from the call would also have excused a node that syncs twice. |
 
@@ -185,7 +186,7 @@ With the first three rows, seeds 1 to 4,000 at the release fail only where the p
 | --- | --- | --- |
 | Catch-up fills 70% | A benchmark that printed the share | A test: 75 to 84% on six networks, simulated |
 | A node frozen for 60 s | Nothing showed that it had stood still, or missed anything | The crash test checks both, and that the same process is ready in the end |
-| 48 real processes lose no vote | The checker's 99.9%, which is looser than the target | A test behind `-storm` |
+| 48 real processes lose no vote | The checker's 99.9%, which is looser than the target | A test behind `-storm`. On 8 cores that were 97% busy, none of 4.35 million deliveries was lost, with 6,629 kernel drops |
 | Every key and event | Tests of most keys' meaning | Each must change a simulated run |
 | CI's quick schedules | The 12 had no pause and no long silence | 24, and a test that they have every fault |
 

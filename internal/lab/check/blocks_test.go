@@ -213,10 +213,15 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 	})
 }
 
-func TestABlockIsLostOnlyIfItsNumberIsOnNoDisk(t *testing.T) {
+func TestABlockIsLostOnlyIfItIsOnNoDisk(t *testing.T) {
 	stillborn := func(w *world) { // only a restart finds block 4, and only on its producer's disk
 		w.unpublish()
 		w.holds(producer, 11*sec, 1, 2, 3, 4)
+	}
+	outdone := func(w *world) { // the producer signs a second block 4 in a partition, and loses that disk too
+		w.amnesia(fault(scenario.Partition, 30*sec, 0, producer), wipe(scenario.Empty, 38*sec, sec, producer))
+		w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 35 * sec, Producer: producer, Size: size, Seed: 99})
+		w.nodes[producer].Saved(35*sec, w.offer(4, 4))
 	}
 	cut := fault(scenario.PowerLoss, 9*sec+ms, sec, producer)
 	for name, test := range map[string]struct {
@@ -233,6 +238,7 @@ func TestABlockIsLostOnlyIfItsNumberIsOnNoDisk(t *testing.T) {
 			w.suffer(cut, fault(plan.BitRot, 12*sec, 0, producer), fault(scenario.Kill, 13*sec, 0, producer))
 			w.holds(producer, 12*sec, 1, 2, 3)
 		}, map[int]int{producer: 3}},
+		"pending, and only its rival is left": {outdone, map[int]int{producer: 4}},
 		"kept by a node that is down": {func(w *world) {
 			stillborn(w)
 			w.suffer(cut, fault(scenario.Kill, 12*sec, 0, producer))

@@ -118,7 +118,8 @@ func (c *checker) findLost() {
 	for _, v := range c.versions {
 		end := min(c.plan.End, v.publish.At+retention)
 		kept := slices.ContainsFunc(c.byPlace[positionOf(v.Block)], func(rival *version) bool {
-			return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.keeps(rival, end, end) })
+			// A rival carries on the chain, but is no help to an application that still repeats this block.
+			return (rival == v || v.publish.Confirmed) && slices.ContainsFunc(c.nodes, func(n *node) bool { return n.keeps(rival, end, end) })
 		})
 		if first, known := c.result.Lost[v.producer.Index]; !kept && (!known || v.publish.Slot < first) {
 			c.result.Lost[v.producer.Index] = v.publish.Slot

@@ -43,8 +43,8 @@ type Result struct {
 
 	Plan   *plan.Plan `json:"-"`
 	Spread Spread     `json:"-"`
-	// Lost gives, by producer, the first slot whose number was saved and is on no disk in the end. No block
-	// above it can be confirmed. A block that only passed out of retention is not lost.
+	// Lost gives, by producer, the first slot whose block was saved and is on no disk in the end. No block
+	// above it need be confirmed. A block that only passed out of retention is not lost.
 	Lost map[int]int `json:"-"`
 }
 

@@ -28,6 +28,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [votes-lease](votes-lease.md) | a record on disk, so that no restart repeats a vote |
 | [votes-faults](votes-faults.md) | what the random faults did to votes: fast clocks, lone voters, shuns |
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
+| [starved](starved.md) | why nodes that were short of CPU collapsed, and what they do now |
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
 | [transport](transport.md) | Noise sessions over one UDP port |
@@ -66,6 +67,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-trust-the-clock` | `a7c2eb5` | [votes-faults](votes-faults.md) |
 | `votes-no-shedding` | `32740bf` | [votes-overload](votes-overload.md) |
+| `starved-ask-later` | `fd06ee7` | [starved](starved.md) |
 | `one-shard-a-worker`, `one-lookahead-for-all` | `f55caad` | [simulator](simulator.md) |
 | `reader-takes-the-turn` | `de963db`; the driver has since been rewritten | [driver](driver.md) |
 | `deal-parity-evenly` | `acf66bb` has it applied already; `git apply -R` there takes it out | [relay-load](relay-load.md) |

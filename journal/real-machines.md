@@ -23,7 +23,7 @@ and 2.2 s. That the same 10,000 nodes were clean without votes points at vote re
 feedback, but we did not isolate it.
 
 **What is needed.** Votes are shed by rate, and nothing looks at the node's own lateness. A node that runs late
-should stop rerouting and recovering votes, and shed them, before it delays a block. That is not built.
+should stop rerouting and recovering votes, and shed them, before it delays a block. That was built afterwards: see [starved](starved.md).
 
 **The violations of the two collapsed runs.**
 

@@ -95,7 +95,7 @@ func Start(ctx context.Context, config Config) (_ *Node, err error) {
 		return nil, fmt.Errorf("the store in %s: %w", config.DataDir, err)
 	}
 	defer closeOnError(&err, n.store)
-	newborn, err := datadir.Newborn(config.DataDir, n.key)
+	newborn, err := n.readBirthMark()
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +139,18 @@ func (n *Node) openStore(ctx context.Context, arithmetic suite.Suite) (err error
 		return err
 	}
 	return n.store.SetFloors(store.Positions(n.store.Floors()).Advance(checkpoint...)...)
+}
+
+// readBirthMark reports whether the key has no past. A mark that was put beside a store in doubt is
+// the operator's word that no other node is to be waited for.
+func (n *Node) readBirthMark() (bool, error) {
+	marked, fresh, err := datadir.Newborn(n.config.DataDir, n.key)
+	if err != nil || !fresh {
+		return marked, err
+	}
+	crowd := n.store.Crowd()
+	crowd.Doubt = false
+	return true, n.store.SetCrowd(crowd)
 }
 
 // run builds the core and starts every goroutine.

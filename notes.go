@@ -21,6 +21,10 @@ const (
 // fewVotes is how many stale votes a restart or a stray replay explains.
 const fewVotes = 20
 
+var lostDisk = Note{"lost_disk", "This node or a peer began with a key but an empty store, and no node in reach remembers " +
+	"the network, so no block is confirmed. Start or reconnect the others. If there are none, " +
+	"run `larkcast init --data DIR > DIR/new` for one node, and restart it."}
+
 // unreadyNote says why a node is not ready.
 func unreadyNote(why chain.Reason) Note {
 	switch why {
@@ -28,9 +32,7 @@ func unreadyNote(why chain.Reason) Note {
 		return Note{"no_peers", "No peer answers. Check the bootstrap addresses, that the network file's name is " +
 			"the same on every node, and that the firewall lets UDP through."}
 	case chain.InDoubt:
-		return Note{"lost_disk", "This node or a peer has a key but an empty store, and no node in reach remembers the network. " +
-			"Start or reconnect the others. If this network is new, or the nodes that are missing are gone for good, " +
-			"take their keys and addresses out of the network file, or lower its beta."}
+		return lostDisk
 	case chain.Behind:
 		return Note{"catching_up", "The node is fetching the blocks that it missed."}
 	default:

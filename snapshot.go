@@ -48,6 +48,9 @@ func (n *Node) snapshot() Status {
 	s.Drops, s.Events = n.counts(&measured)
 	s.Traffic = n.traffic(&measured, s.Events["relay_bound_bytes"])
 	s.Notes = append(diagnose(&s, n.watch.earlier(), blocks.Why), leaseNotes(&votes)...)
+	if blocks.Anew && blocks.Ready {
+		s.Notes = append(s.Notes, lostDisk)
+	}
 	return s
 }
 

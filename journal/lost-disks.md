@@ -15,20 +15,28 @@ kept "format" apart from "recover" for this reason.
 | a least size in the network file | safe only if somebody sets it | starts | starts |
 | count the listed keys | waits | **never confirms** | starts |
 | a birth mark; without it, wait for beta nodes or one that remembers | waits | starts | **never starts** |
-| **a birth mark; without it, also settle for hearing from all that the file names** | waits | starts | starts |
+| a birth mark; without it, also settle for hearing from all that the file names | **confirms too early** if all of those were wiped | starts | starts |
+| **the same, but then still ask for beta witnesses** | waits | starts | starts and spreads blocks; confirms once a node is marked |
 
-The table is reasoning. Only the first and last rows were built.
+The table is reasoning. The first row and the last two were built.
+
+We shipped the fifth row first, and called its gap an exception. Fresh seeds 32897 and 101076 then hit it, about one tiny network in
+10,000: every named node wiped, and the one other paused. We had taken "starts" to include "confirms". But promise 1 says only when a publish
+may succeed, and promise 2 only that a network must not deadlock. Ready but pending keeps both. The price falls on a small test
+network with copied keys, or one whose stores were deleted: it needs a one-line command, which its status names. A wait of some seconds before
+starting anew would have passed the suite, whose faults are short, and fixed nothing.
 
 **What the first sketch missed,** each found by thinking through who may vouch, and now a case of
 `TestARemnantThatLostItsDisksWaitsForTheRest` or of the mark's test:
 
 - A joiner has a mark but knows nothing. Beside two wiped nodes it would get ready as a founder, and then vouch for them. So doubt spreads.
-- A wiped node that stored the crowd that it saw in the remnant would be sure after a restart. So the crowd is stored only once it is trusted.
+- A wiped node that stored the crowd that it saw in the remnant would be sure after a restart. So the doubt is stored with it.
 - Counting the named nodes lets a joiner stand in for one. They are matched by key.
 - An operator who restores a key runs `init` or the node first, and then overwrites the key. So the mark names its key.
 - A mark beside the store outlives `rm -r store`. So the first start moves it inside, which also spares deleting it.
 
-The new message has no answer. A node in doubt sends an ordinary Survey with it, so a node of the first release can end the doubt.
+Doubt was first a message of its own. Once nodes in doubt could be ready, losing that message would have let one vouch. It is now a
+crowd of zero in the Heads that would vouch, which also leaves the wire format as released.
 
 **Result** (simulated). 3576 passes. Of small seeds 2,001 to 4,000 no other changed its verdict.
 
@@ -42,6 +50,5 @@ counts as a replacement. Any other looks the same as a join while a node is down
 
 ## What remains
 
-If every producer, voter and bootstrap node is wiped and they reach nobody else, they start anew. That takes
-a file that names beta nodes or fewer before it costs a witness. To wait instead would keep a network of two that lost both disks
-down for ever. A copy of the folder from before the first start brings the mark back with it.
+A first node that loses its key too is a new node, and founds a network if nobody calls. A copy of the folder from before the
+first start brings the mark back with it. Neither leaves anything by which a node could know better.

@@ -187,8 +187,6 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 		c.onInquiry(from, m)
 	case *wire.Fate:
 		c.onFate(from, m)
-	case *wire.Doubt:
-		c.onDoubt(from)
 	}
 }
 
@@ -203,6 +201,7 @@ func (c *Chain) tick() {
 	c.callRoll()
 	c.ticked = c.Env.Now()
 	c.countContacts()
+	c.pursueDoubt()
 	c.server.Expire()
 	c.refetchDamaged()
 	c.seekWanted()

@@ -36,11 +36,14 @@ type pending struct {
 	due       env.Time
 }
 
-// witnessesNeeded is beta, or all other nodes if there were never that many. Only a node that is
+// witnessesNeeded is beta, or all other nodes if there were surely never that many. Only a node that is
 // configured to be the first and has never met another confirms on its own.
 func (c *Chain) witnessesNeeded() int {
 	c.countContacts()
-	if c.crowd == 0 && !c.Alone {
+	switch {
+	case c.footing.doubtful():
+		return c.Network.Beta
+	case c.crowd == 0 && !c.Alone:
 		return 1
 	}
 	return min(c.Network.Beta, c.crowd)

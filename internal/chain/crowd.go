@@ -12,7 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/wire"
 )
 
-// doubtEvery is how often a node in doubt says so. Several fit in the coldWait of a new node that hears it.
+// doubtEvery is how often a node in doubt asks its contacts whether they remember the network.
 const doubtEvery = 250 * time.Millisecond
 
 // footing is how far a node may trust its crowd to be the size of its network.
@@ -25,7 +25,12 @@ const (
 	newborn
 	// inDoubt: it, or a peer that it met, has lost its disk. The few nodes in reach may be a remnant.
 	inDoubt
+	// anew: in doubt, like every node that the network file names. Waiting could last for ever, so it may
+	// get ready, but it confirms nothing with fewer than beta witnesses.
+	anew
 )
+
+func (f footing) doubtful() bool { return f == inDoubt || f == anew }
 
 // census is what a node knows of its network's size.
 type census struct {
@@ -34,19 +39,29 @@ type census struct {
 	met      []store.Member
 	footing  footing
 	doubters []ident.Key // peers that have said that they are in doubt
-	doubted  env.Time    // when this node last did
+	doubted  env.Time    // when this node last asked
 }
 
-// openCensus reads the disk. Only a sure node stores its crowd, and only a network's member has blocks.
+// openCensus reads the disk. A newborn stores nothing, and only a network's member has blocks.
 func openCensus(c *Config) census {
-	s := census{footing: inDoubt}
-	s.crowd, s.met = c.Store.Crowd()
-	if s.crowd > 0 || len(c.Store.Producers()) > 0 {
+	stored := c.Store.Crowd()
+	s := census{crowd: stored.Size, met: stored.Met, footing: inDoubt}
+	switch {
+	case stored.Doubt:
+	case s.crowd > 0 || len(c.Store.Producers()) > 0:
 		s.footing = sure
-	} else if c.Newborn {
+	case c.Newborn:
 		s.footing = newborn
 	}
 	return s
+}
+
+// statedCrowd is what the node tells a peer. Zero says that it is in doubt.
+func (c *Chain) statedCrowd() uint8 {
+	if c.footing.doubtful() {
+		return 0
+	}
+	return uint8(max(1, c.crowd))
 }
 
 // noteCrowd takes evidence that this many other nodes exist. The figure never falls: a node cannot
@@ -77,49 +92,44 @@ func (c *Chain) countContacts() {
 
 // unsavedCrowd returns the change that brings the disk up to date, or nil.
 func (c *Chain) unsavedCrowd() func() error {
-	crowd, met := c.crowd, c.met
-	if was, before := c.Store.Crowd(); c.footing != sure || crowd == was && slices.Equal(met, before) {
+	crowd := store.Crowd{Size: c.crowd, Met: c.met, Doubt: c.footing.doubtful()}
+	if c.footing == newborn || crowd.Equal(c.Store.Crowd()) {
 		return nil
 	}
-	return func() error { return c.Store.SetCrowd(crowd, met...) }
+	return func() error { return c.Store.SetCrowd(crowd) }
 }
 
-// noteHeads takes the word of a peer that is ready, or has blocks, on the network's size.
-func (c *Chain) noteHeads(m *wire.Heads) {
+// noteHeads takes the word of a peer that is ready, or has blocks, on the network's size, unless it is in doubt.
+func (c *Chain) noteHeads(from *peer.Peer, m *wire.Heads) {
 	c.noteCrowd(int(m.Crowd))
-	if m.Ready || slices.ContainsFunc(m.Heads, func(h wire.Head) bool { return h.Top > 0 }) {
-		c.footing = sure
+	switch {
+	case c.footing == sure:
+	case m.Crowd > 0:
+		if m.Ready || slices.ContainsFunc(m.Heads, func(h wire.Head) bool { return h.Top > 0 }) {
+			c.footing = sure
+		}
+	case !slices.Contains(c.doubters, from.Key):
+		if c.doubters = append(c.doubters, from.Key); c.footing == newborn {
+			c.footing = inDoubt
+		}
+		c.noteCrowd(len(c.doubters))
 	}
 }
 
-func (c *Chain) onDoubt(from *peer.Peer) {
-	if c.footing == sure || slices.Contains(c.doubters, from.Key) {
+// pursueDoubt asks the contacts of a node in doubt for their heads, and sees whether it may start anew.
+func (c *Chain) pursueDoubt() {
+	now := c.Env.Now()
+	if !c.footing.doubtful() || now-c.doubted < doubtEvery {
 		return
 	}
-	c.footing, c.doubters = inDoubt, append(c.doubters, from.Key)
-	c.noteCrowd(len(c.doubters))
-}
-
-// doubts reports whether the node is still in doubt, and if so tells its peers and asks for their
-// heads. Doubt also ends when every node that the network file names is in doubt too: nothing that
-// it names has then survived, and waiting could last for ever.
-func (c *Chain) doubts() bool {
-	if c.footing != inDoubt {
-		return false
+	c.doubted = now
+	for _, p := range c.contacts() {
+		c.Uplink.Send(p, wire.Control, &wire.Survey{Nonce: 1})
 	}
 	bootstrap, reached := c.Bootstrap()
 	absent := func(key ident.Key) bool { return key != c.self && !slices.Contains(c.doubters, key) }
 	if reached && (c.Alone || len(c.doubters) > 0) && !slices.ContainsFunc(bootstrap, absent) &&
 		!slices.ContainsFunc(c.Network.Producers, absent) && !slices.ContainsFunc(c.Network.Voters, absent) {
-		c.footing = sure
+		c.footing = anew
 	}
-	// Also as its doubt ends, since the others may be waiting for this node's word.
-	if now := c.Env.Now(); now-c.doubted >= doubtEvery || c.footing == sure {
-		c.doubted = now
-		for _, p := range c.contacts() {
-			c.Uplink.Send(p, wire.Control, &wire.Doubt{})
-			c.Uplink.Send(p, wire.Control, &wire.Survey{Nonce: 1})
-		}
-	}
-	return c.footing == inDoubt
 }

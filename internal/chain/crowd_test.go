@@ -92,15 +92,38 @@ func TestASmallNetworkStartsWhileListedKeysAreAbsent(t *testing.T) {
 	}
 }
 
-func TestANetworkThatLostEveryDiskStartsAgain(t *testing.T) {
+func TestANetworkThatLostEveryDiskStartsAgainButNeedsBetaWitnesses(t *testing.T) {
 	for size := 1; size <= 5; size++ {
 		w := newWorld(t, size, size)
-		w.spread(w.nodes[0].publish(100))
+		producer := w.nodes[0]
+		w.spread(producer.publish(100))
 		wipe(w.nodes...)
 		w.ready(w.nodes...)
-		if h := w.nodes[0].publish(100); h.Seq != 1 {
-			t.Errorf("of %d nodes, the first published number %d", size, h.Seq)
+		body := w.body(100)
+		w.spread(producer.answer(body, 1).Header)
+		producer.restart(nil)
+		w.ready(producer)
+		p := producer.answer(body, 1)
+		if w.run(time.Minute); p.Err != nil || p.Confirmed != (size > w.network.Beta) {
+			t.Errorf("of %d nodes, the first got %+v", size, p)
 		}
+	}
+}
+
+func TestANodeThatTheFileDoesNotNameIsWaitedForAsAWitness(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	producer, survivor := w.nodes[0], w.nodes[2]
+	w.isolate(2)
+	wipe(w.nodes[:2]...)
+	w.ready(w.nodes[:2]...)
+	p := producer.answer(w.body(100), 0)
+	if w.run(time.Minute); p.Confirmed {
+		t.Fatal("one witness confirmed a block in a network of three")
+	}
+	w.isolate()
+	w.until(10*time.Second, "the block is confirmed", func() bool { return p.Confirmed })
+	if !survivor.holds(p.Header) {
+		t.Error("the survivor lacks it")
 	}
 }
 

@@ -28,7 +28,7 @@ func (c *Chain) fold(n int) []uint32 {
 // sendDigests compares heads with one neighbour and one contact further off.
 func (c *Chain) sendDigests() {
 	groups := min(1<<bits.Len(uint(len(c.logs)/groupSize)), maxGroups)
-	digest := &wire.Digest{Crowd: uint8(c.crowd), Sums: c.fold(groups)}
+	digest := &wire.Digest{Crowd: c.statedCrowd(), Sums: c.fold(groups)}
 	near, far := c.pick(c.neighbours()), c.farContact()
 	if far == nil {
 		far = c.pick(c.contacts())
@@ -82,7 +82,7 @@ type page struct {
 }
 
 func (c *Chain) newHeads() *page {
-	return &page{Heads: wire.Heads{Ready: c.Ready(), Crowd: uint8(c.crowd)}}
+	return &page{Heads: wire.Heads{Ready: c.Ready(), Crowd: c.statedCrowd()}}
 }
 
 // add reports whether there was room.
@@ -99,7 +99,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 		c.Env.Count("drop_heads_too_many")
 		return
 	}
-	c.noteHeads(m)
+	c.noteHeads(from, m)
 	var ahead []*log
 	for _, h := range m.Heads {
 		l := c.logNamed(h.Producer)

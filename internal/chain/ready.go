@@ -124,7 +124,8 @@ func (c *Chain) reviewReadiness() {
 	if now-c.ticked > pauseGap {
 		return // the tick that is due will start the checks afresh
 	}
-	if c.countContacts(); c.doubts() {
+	c.countContacts()
+	if c.pursueDoubt(); c.footing == inDoubt {
 		r.checks, r.first = nil, env.Never
 		return
 	}
@@ -184,9 +185,12 @@ func (c *Chain) waitAlone() time.Duration {
 
 func (c *Chain) becomeReady() {
 	r := &c.readiness
-	c.footing = sure
-	// Streams wait for the floors to be on disk.
-	if c.keepHouse(); !c.Store.Begun() || c.saver.failing() || c.Resuming != nil && c.Resuming() {
+	if c.footing == newborn {
+		c.footing = sure
+	}
+	// Streams wait for the floors to be on disk. So must doubt, or after a restart blocks would pass for a memory.
+	if c.keepHouse(); !c.Store.Begun() || c.footing == anew && !c.Store.Crowd().Doubt ||
+		c.saver.failing() || c.Resuming != nil && c.Resuming() {
 		return
 	}
 	r.timer.Stop()

@@ -21,6 +21,8 @@ type Status struct {
 
 	// Unconfirmed counts this node's blocks that wait for other nodes to save them.
 	Unconfirmed int
+	// Anew says that the node started anew after a lost disk, and needs beta witnesses however small its network.
+	Anew bool
 	// SaveErr is why blocks cannot be saved, or nil.
 	SaveErr error
 }
@@ -35,7 +37,7 @@ type Head struct {
 func (c *Chain) Status() Status {
 	s := Status{
 		Why: c.why(), Rate: c.fetcher.Rate(), Fetched: c.fetched,
-		Unconfirmed: len(c.publisher.pending), SaveErr: c.saver.err,
+		Unconfirmed: len(c.publisher.pending), Anew: c.footing == anew, SaveErr: c.saver.err,
 	}
 	s.Ready = s.Why == ""
 	for _, l := range c.logs {

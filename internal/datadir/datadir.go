@@ -79,21 +79,21 @@ func markNewborn(dir string, key ed25519.PrivateKey) error {
 }
 
 // Newborn reports whether the store, which must exist, is the first that the key has had. It moves
-// the birth mark into the store, so that whatever loses the store loses the mark.
-func Newborn(dir string, key ident.Key) (bool, error) {
+// the birth mark into the store, so that whatever loses the store loses the mark. fresh says that it did so now.
+func Newborn(dir string, key ident.Key) (marked, fresh bool, err error) {
 	mark := filepath.Join(dir, StoreDir, birthFile)
-	if err := os.Rename(filepath.Join(dir, birthFile), mark); err == nil {
-		if err := errors.Join(durable.SyncDir(filepath.Dir(mark)), durable.SyncDir(dir)); err != nil {
-			return false, err
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+	if err = os.Rename(filepath.Join(dir, birthFile), mark); err == nil {
+		fresh, err = true, errors.Join(durable.SyncDir(filepath.Dir(mark)), durable.SyncDir(dir))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, false, err
 	}
 	text, err := os.ReadFile(mark)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return false, false, nil
 	}
-	return line(text) == key.String(), err
+	marked = line(text) == key.String()
+	return marked, marked && fresh, err
 }
 
 // WriteKey gives a folder a chosen key, unless it has one.

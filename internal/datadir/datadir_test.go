@@ -115,7 +115,7 @@ func TestTheBirthMarkGoesWithTheFirstStoreAndItsOwnKey(t *testing.T) {
 		if err := errors.Join(keyErr, os.MkdirAll(store, 0o700)); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := Newborn(dir, key); got != want || err != nil {
+		if got, _, err := Newborn(dir, key); got != want || err != nil {
 			t.Errorf("%s: %v, %v", when, got, err)
 		}
 	}

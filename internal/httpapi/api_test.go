@@ -282,7 +282,7 @@ func TestAProducerThatSignedTwiceCausesAConflictEvent(t *testing.T) {
 	must(t, err)
 	twin := nodetest.New(t, 1).Members[0]
 	twin.Config.DataDir, twin.Config.NetworkFile = t.TempDir(), net.Members[0].Config.NetworkFile
-	must(t, datadir.WriteKey(twin.Config.DataDir, key))
+	must(t, datadir.WriteNewKey(twin.Config.DataDir, key))
 	must(t, twin.Start().WaitReady(nodetest.Context(t)))
 	first, second := net.StartAll()[0].MustPublish([]byte("left")), twin.MustPublish([]byte("right"))
 

@@ -11,18 +11,16 @@ import (
 
 // heads is the content of the heads file: what has to outlive the segments.
 type heads struct {
-	Clock  time.Duration `json:"clock_ns"`
-	Begun  bool          `json:"begun"`
-	Crowd  int           `json:"crowd"`
-	Met    []Member      `json:"met,omitempty"`
-	Floors []Position    `json:"floors"` // of two for one producer the later counts
-	Latest [][]byte      `json:"latest"` // of two for one producer the higher counts
+	Clock time.Duration `json:"clock_ns"`
+	Begun bool          `json:"begun"`
+	Crowd
+	Floors []Position `json:"floors"` // of two for one producer the later counts
+	Latest [][]byte   `json:"latest"` // of two for one producer the higher counts
 }
 
 // heads returns what the heads file should hold now. Only the holder of writing changes it.
 func (s *Store) heads() heads {
-	state := heads{Clock: s.clock, Begun: s.Begun(), Floors: s.Floors()}
-	state.Crowd, state.Met = s.Crowd()
+	state := heads{Clock: s.clock, Begun: s.Begun(), Crowd: s.Crowd(), Floors: s.Floors()}
 	for _, producer := range s.Producers() {
 		if latest := s.Latest(producer); latest != nil {
 			state.Latest = append(state.Latest, appendHeader(nil, latest))
@@ -41,8 +39,7 @@ func (s *Store) writeHeads(state heads) error {
 }
 
 func (s *Store) applyHeads(state heads) {
-	s.clock, s.onDisk, s.begun = state.Clock, state.Clock, state.Begun
-	s.crowd, s.met = state.Crowd, state.Met
+	s.clock, s.onDisk, s.begun, s.crowd = state.Clock, state.Clock, state.Begun, state.Crowd
 	for _, floor := range state.Floors {
 		s.edit(floor.Producer).floor = floor
 	}

@@ -104,8 +104,7 @@ type Store struct {
 	consumers []Consumer // sorted, and replaced when it changes
 	damaged   []*block.Header
 	begun     bool
-	crowd     int
-	met       []Member
+	crowd     Crowd
 	stats     Stats
 	changed   chan struct{}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -206,20 +207,20 @@ func TestAnotherSignatureIsTheSameBlock(t *testing.T) {
 }
 
 func TestAHeaderWithoutABodyFloorsAndTheCrowdAreDurable(t *testing.T) {
-	member := store.Member{Key: ident.Key{7}, Addr: netip.MustParseAddrPort("[2001:db8::1]:7400")}
+	crowd := store.Crowd{Size: 40, Met: []store.Member{{Key: ident.Key{7}, Addr: netip.MustParseAddrPort("[2001:db8::1]:7400")}}, Doubt: true}
 	disk, chain := memfs.New(), st.Chain(st.Alice, 9)
 	s := st.Open(t, disk)
 	wantEqual(t, "Begun", s.Begun(), false)
 	st.Must(t, errors.Join(s.SaveHeader(chain[8].Header), s.SaveHeader(chain[2].Header),
-		s.SetFloors(st.After(chain[8])), s.SetCrowd(40, member)))
+		s.SetFloors(st.After(chain[8])), s.SetCrowd(crowd)))
 
 	s = afterPowerLoss(t, disk, 1)
 	wantEqual(t, "the latest header", *s.Latest(st.Alice), *chain[8].Header)
 	wantEqual(t, "the base", s.Base(st.Alice), st.After(chain[8]))
 	wantEqual(t, "the head", s.Head(st.Alice), 9)
-	crowd, met := s.Crowd()
-	wantEqual(t, "the crowd", crowd, 40)
-	wantEqual(t, "the node met", [1]store.Member(met), [1]store.Member{member})
+	if got := s.Crowd(); !reflect.DeepEqual(got, crowd) {
+		t.Errorf("the crowd is %+v", got)
+	}
 	wantEqual(t, "Begun", s.Begun(), true)
 	wantRanges(t, s, st.Alice, "[]")
 

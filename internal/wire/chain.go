@@ -45,7 +45,7 @@ type Describe struct{ Block block.Ref }
 
 // Digest sums up the sender's heads. Heads answers it, unless the receiver's sums are the same.
 type Digest struct {
-	Crowd uint8    // the most other nodes that the sender has known of, up to block.MaxBeta
+	Crowd uint8    // the most other nodes that the sender has known of, up to block.MaxBeta; zero if it is in doubt
 	Sums  []uint32 // one for each group of producers; their number is a power of two
 }
 

@@ -11,7 +11,6 @@ const (
 	TypeReceipt
 	TypeInquiry
 	TypeFate
-	TypeDoubt
 )
 
 func init() {
@@ -19,7 +18,6 @@ func init() {
 	register[Receipt]()
 	register[Inquiry]()
 	register[Fate]()
-	register[Doubt]()
 }
 
 // Confirm asks for a Receipt once the receiver has saved a block and its predecessors.
@@ -70,9 +68,6 @@ type Fate struct {
 	Anchor   *block.Header // with Gone and Ended only
 }
 
-// Doubt says that the sender, or a peer of its, has lost its disk, and has met nobody who remembers the network.
-type Doubt struct{}
-
 // Type implements Message.
 func (*Confirm) Type() Type { return TypeConfirm }
 
@@ -84,11 +79,6 @@ func (*Inquiry) Type() Type { return TypeInquiry }
 
 // Type implements Message.
 func (*Fate) Type() Type { return TypeFate }
-
-// Type implements Message.
-func (*Doubt) Type() Type { return TypeDoubt }
-
-func (*Doubt) code(*coder) {}
 
 func (m *Confirm) code(c *coder) {
 	u64(c, &m.Block)

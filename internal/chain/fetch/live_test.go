@@ -173,3 +173,11 @@ func TestAWindowGrowsAgainOnChunksThatWereRefusedLongAgo(t *testing.T) {
 		t.Errorf("the window is still %.0f", s.window)
 	}
 }
+
+func TestARoundTripThatSpannedAPauseDoesNotBecomeATimeout(t *testing.T) {
+	d := newDesk()
+	d.start(2, time.Minute, &peer.Peer{RTT: 25 * time.Second})
+	if pulls, _ := d.asked(3 * mostDelay); len(pulls) < 2 {
+		t.Error("the request was not repeated")
+	}
+}

@@ -77,7 +77,7 @@ func newSource(p *peer.Peer, now env.Time) *source {
 }
 
 // firstDelay is the time to a first chunk that is expected of a peer with no queue.
-func firstDelay(p *peer.Peer) time.Duration { return max(p.RTT, 50*time.Millisecond) }
+func firstDelay(p *peer.Peer) time.Duration { return min(max(p.RTT, 50*time.Millisecond), mostDelay) }
 
 // speed is the chunks a second that the window yields.
 func (s *source) speed() float64 { return s.window / s.delay.Seconds() }

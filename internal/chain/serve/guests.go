@@ -51,10 +51,13 @@ func (g *guests) place(p *peer.Peer, queue block.Ref) (ahead int) {
 
 // welcome reports whether p may be served by an uplink with the given backlog and rate. While there
 // is a backlog, places go to those who came first.
-func (g *guests) welcome(now env.Time, p *peer.Peer, queue block.Ref, backlog time.Duration, up float64) bool {
+func (g *guests) welcome(now env.Time, p *peer.Peer, queue block.Ref, backlog time.Duration, up float64, scarce bool) bool {
 	*g = slices.DeleteFunc(*g, func(g guest) bool { return now-g.last > guestIdle || now-g.since > guestTenure })
 	places := leastGuests + int(up/guestRate)
-	if float64(p.UpKbit)*wire.Kbit >= faster*up {
+	switch {
+	case scarce: // Copies that leave side by side take the uplink from pushes, whose blocks then need repair too.
+		places--
+	case float64(p.UpKbit)*wire.Kbit >= faster*up:
 		places += leastGuests
 	}
 	return backlog < crowded || g.place(p, queue) < min(places, mostGuests)

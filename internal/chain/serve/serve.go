@@ -145,7 +145,7 @@ func (s *Server) hasRoom(p *peer.Peer, class wire.Class, queue block.Ref, bytes 
 	if scarce {
 		queued = s.Uplink.Backlog(uplink.Scarce)
 	}
-	if !s.guests[class].welcome(s.Env.Now(), p, queue, uplink.Duration(queued, up), up) {
+	if !s.guests[class].welcome(s.Env.Now(), p, queue, uplink.Duration(queued, up), up, scarce) {
 		return false
 	}
 	if class == wire.Repair && !scarce {

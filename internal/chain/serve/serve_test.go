@@ -150,7 +150,7 @@ func TestAFullUplinkServesAFewPeersAtATime(t *testing.T) {
 	want(t, "the third, once the others are done", r.pull(third, false, 1), "catch_up")
 }
 
-func TestEachScarceBlockHasPlacesOfItsOwnAndPassesOtherRepair(t *testing.T) {
+func TestEachScarceBlockHasAPlaceOfItsOwnAndPassesOtherRepair(t *testing.T) {
 	r := newRig(t, 0)
 	next := &block.Header{Seq: 2, Hash: suite.Real().Sum(r.body), Size: uint32(len(r.body)), Beta: 1}
 	if err := r.Store.Save(next, r.body, 0, 0); err != nil {
@@ -161,10 +161,9 @@ func TestEachScarceBlockHasPlacesOfItsOwnAndPassesOtherRepair(t *testing.T) {
 	r.wait(3 * time.Second)
 	r.backlog[wire.Repair], r.backlog[uplink.Scarce] = 5_000_000, 200_000
 	want(t, "the first", r.pull(numbered(1), true, 1), "repair")
-	want(t, "the second", r.pull(numbered(2), true, 1), "repair")
-	want(t, "the third", r.pull(numbered(3), true, 1), "busy")
+	want(t, "the second", r.pull(numbered(2), true, 1), "busy")
 	r.ref = next.Ref()
-	want(t, "the third, for another block", r.pull(numbered(3), true, 1), "repair")
+	want(t, "the second, for another block", r.pull(numbered(2), true, 1), "repair")
 }
 
 func TestALiveBlockThatNobodyElseHoldsIsWorthARead(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	stranded = 2 * time.Second
 	// anyLink is a backlog in bytes that is accepted however slow the uplink.
 	anyLink = 24 << 10
+	// A request for so little of a scarce block is likely to complete it, and needs no place as a guest.
+	lastBytes = 16 << 10
 	// stale is how long queued chunks remain of use: by then they have been asked for elsewhere.
 	stale = 2 * time.Second
 
@@ -144,6 +146,9 @@ func (s *Server) hasRoom(p *peer.Peer, class wire.Class, queue block.Ref, bytes 
 	queued, limit := s.Uplink.Backlog(class), catchUpWait
 	if scarce {
 		queued = s.Uplink.Backlog(uplink.Scarce)
+		if bytes <= lastBytes && uplink.Duration(queued+bytes, up) <= repairWait {
+			return true
+		}
 	}
 	if !s.guests[class].welcome(s.Env.Now(), p, queue, uplink.Duration(queued, up), up, scarce) {
 		return false

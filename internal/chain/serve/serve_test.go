@@ -160,10 +160,11 @@ func TestEachScarceBlockHasAPlaceOfItsOwnAndPassesOtherRepair(t *testing.T) {
 	r.Keep(next.Ref(), r.body)
 	r.wait(3 * time.Second)
 	r.backlog[wire.Repair], r.backlog[uplink.Scarce] = 5_000_000, 200_000
-	want(t, "the first", r.pull(numbered(1), true, 1), "repair")
-	want(t, "the second", r.pull(numbered(2), true, 1), "busy")
+	want(t, "the first", r.pull(numbered(1), true, 20), "repair")
+	want(t, "the second", r.pull(numbered(2), true, 20), "busy")
+	want(t, "one that lacks a few chunks", r.pull(numbered(3), true, 3), "repair")
 	r.ref = next.Ref()
-	want(t, "the second, for another block", r.pull(numbered(2), true, 1), "repair")
+	want(t, "the second, for another block", r.pull(numbered(2), true, 20), "repair")
 }
 
 func TestALiveBlockThatNobodyElseHoldsIsWorthARead(t *testing.T) {

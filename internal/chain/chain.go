@@ -100,7 +100,8 @@ func New(config Config) *Chain {
 	c.server = serve.New(serve.Config{Env: e, Store: c.Store, Uplink: c.Uplink, Self: c.id, Table: c.Table, Answer: c.answer})
 	c.fetcher = fetch.New(fetch.Config{
 		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
-		Yield: func() bool { return c.strategy.Busy() }, Lagging: c.pushLags, Fetched: c.onFetched, Failed: c.onUnserved,
+		Yield: func() bool { return c.strategy.Busy() }, Lagging: c.pushLags, Stuck: c.saver.failing,
+		Fetched: c.onFetched, Failed: c.onUnserved,
 	})
 	c.scheduler = e.NewTimer(c.schedule)
 	c.saver.retry, c.saver.hold = e.NewTimer(c.saveNext), e.NewTimer(c.saveNext)

@@ -243,7 +243,7 @@ func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
 // ask sends one request, and returns the bytes that its answer will put on the wire.
 func (f *Fetcher) ask(now env.Time, s *source, t *transfer, n int) int {
 	indexes, again := t.take(s.peer, n)
-	pull := &wire.Pull{Block: t.Ref, Live: t.Live(now)}
+	pull := &wire.Pull{Block: t.Ref, Live: t.Live(now) && (f.Stuck == nil || !f.Stuck())}
 	for _, i := range indexes {
 		pull.Ranges = wire.AppendIndex(pull.Ranges, i)
 	}

@@ -79,6 +79,9 @@ type Config struct {
 	Yield func() bool
 	// Lagging, if set, reports whether a push is taking so long that catch-up should leave it nearly all.
 	Lagging func() bool
+	// Stuck, if set, reports whether the node cannot save. It then asks for nothing as live, for it would
+	// take a holder's few places from peers that can pass the block on.
+	Stuck func() bool
 	// Fetched takes a body whose hash is its header's.
 	Fetched func(t *Target, body []byte)
 	// Failed tells that nobody delivered. If refuted, a holder that was still in touch failed to,

@@ -181,3 +181,14 @@ func TestARoundTripThatSpannedAPauseDoesNotBecomeATimeout(t *testing.T) {
 		t.Error("the request was not repeated")
 	}
 }
+
+func TestANodeThatCannotSaveAsksForNothingAsLive(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		d := newDesk()
+		d.Stuck = func() bool { return stuck }
+		d.start(2, time.Second, new(peer.Peer))
+		if pulls, _ := d.asked(10 * time.Millisecond); pulls[0].Live == stuck {
+			t.Errorf("stuck: %v; live: %v", stuck, pulls[0].Live)
+		}
+	}
+}

@@ -19,6 +19,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [confirmation](confirmation.md) | telling a small network from a partition; holes and bursts |
 | [lost-disks](lost-disks.md) | telling a new network from the remnant of an old one |
 | [readiness](readiness.md) | when a node has caught up, and when it gives up on a block |
+| [history-holes](history-holes.md) | reused numbers, old conflicts and old receipts; whether a node is behind or the others were away |
 | [catch-up](catch-up.md) | filling a downlink from many peers |
 | [floods](floods.md) | what one identity may draw of an old block, and why identities stay free |
 | [delivery](delivery.md) | what cursors, conflicts and gaps mean |

@@ -22,7 +22,8 @@ The promise says both that a node which finds itself behind is not ready, and th
 does not stop it. The first rule written was "overdue blocks of two producers have really arrived".
 Reading the outages run showed its flaw, though no run had failed on it: cut two producers off, and on
 their return every other node is behind on two producers, so the whole network stops voting. The rule
-now also counts the producers whose blocks came on time, and needs the late ones to be over twice as many.
+now also counts the producers whose blocks came on time, and needs the late ones to be over twice as many. That still
+stopped a network whose producers were mostly away, so the node now [counts its contacts too](history-holes.md#behind-or-were-the-others-away).
 
 Silence makes a node unready only if it has known three others. With one other node, silence more likely
 means that the other is down, and a pending publish is the more useful answer.

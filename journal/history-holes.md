@@ -25,13 +25,15 @@ partition, so it was "behind on most producers". I had blamed the checker. It wa
 6 of the 15 in seeds 4,001 to 14,000. Producers are a poor sample of a network, since there may be two.
 
 Contacts are a good one, but a node must count them on an old copy of its table, which refills from its own side
-within seconds. Three details took thought:
+within seconds. Four details took thought:
 
 - Keepalives find a silent contact within 25 s, and a block is overdue after 10. So once one in eight is silent
   the rest are pinged. A short partition of a tiny network can still go unnoticed, and the node then stays ready.
 - "Was apart since the block was born" fails after two hours away: the blocks from when the node noticed have expired.
   The test is "since it last had all of that producer's blocks".
 - A node that starts inside a partition has lost no contact. For blocks older than its run the old rule applies alone.
+- I first counted sessions, so peers that had restarted a minute before were still absent, and tipped a node
+  among 14 of 18 to the smaller side (seed 31694 with votes). They are now matched by key.
 
 Asking peers whether they too lack the blocks was dropped on paper: after a long partition nearly all of a node's
 contacts are on its own side, so the smaller side would never find itself behind. In outages.toml on 300 nodes, which

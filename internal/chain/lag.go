@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
 )
 
@@ -32,7 +33,11 @@ type roll struct {
 func (c *Chain) callRoll() {
 	r, now := &c.roll, c.Env.Now()
 	present, absent := 1, 0 // the node itself is one of the network
-	for _, p := range r.members {
+	for i, p := range r.members {
+		if p.Gone {
+			p = c.successor(p)
+			r.members[i] = p
+		}
 		if p.Suspect() && now-p.Heard > absentAfter {
 			absent++
 		} else if !p.Gone {
@@ -57,6 +62,16 @@ func (c *Chain) callRoll() {
 	case now-r.taken >= rollAge:
 		r.members, r.next, r.taken = r.next, append(r.members[:0], c.contacts()...), now
 	}
+}
+
+// successor returns the contact that a forgotten peer has come back as, or else that peer.
+func (c *Chain) successor(gone *peer.Peer) *peer.Peer {
+	for _, p := range c.Table.Within(gone.ID.Subtree(ident.MaxDepth)) {
+		if p.Key == gone.Key {
+			return p
+		}
+	}
+	return gone
 }
 
 // missed reports whether most other nodes may have had an overdue block in time: it is older than this

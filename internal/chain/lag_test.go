@@ -54,3 +54,27 @@ func TestANodeThatStartedInsideAPartitionFindsItselfBehind(t *testing.T) {
 		t.Error("it stayed ready")
 	}
 }
+
+func TestPeersThatHaveRestartedAreNotTakenForTheOtherSide(t *testing.T) {
+	w := newWorld(t, 10, 2)
+	n := w.nodes[9]
+	for _, other := range w.nodes[2:6] {
+		other.kill()
+	}
+	w.run(8 * time.Second)
+	for _, other := range w.nodes[2:6] {
+		n.peers[other.index].Gone = true
+		delete(n.peers, other.index)
+		other.restart(nil)
+	}
+	w.isolate(0, 1)
+	var headers []*block.Header
+	for i := range 200 {
+		headers = append(headers, w.nodes[i%2].answer(w.body(2000), 0).Header)
+	}
+	w.run(15 * time.Second)
+	w.isolate()
+	if w.spread(headers...); n.count("became_unready") > 0 {
+		t.Error("it became unready")
+	}
+}

@@ -43,6 +43,8 @@ type want struct {
 	fetching bool
 	fetched  bool   // its body came by fetch, not by push
 	body     []byte // set from its arrival until it is saved
+	refused  bool   // the disk has failed to save it
+	sought   bool   // while nobody claimed it, contacts were asked for it in vain
 	// doubted is set once its holders have failed to deliver it. It no longer holds up readiness.
 	doubted bool
 }

@@ -97,7 +97,7 @@ func New(config Config) *Chain {
 		census: openCensus(&config), ticked: e.Now(), pruned: e.Now(),
 	}
 	c.id = c.self.ID()
-	c.server = serve.New(serve.Config{Env: e, Store: c.Store, Uplink: c.Uplink, Self: c.id, Table: c.Table, Answer: c.answer})
+	c.server = serve.New(serve.Config{Env: e, Store: c.Store, Uplink: c.Uplink, Self: c.id, Table: c.Table, Answer: c.answer, Unsaved: c.unsaved})
 	c.fetcher = fetch.New(fetch.Config{
 		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Yield: func() bool { return c.strategy.Busy() }, Lagging: c.pushLags, Stuck: c.saver.failing,

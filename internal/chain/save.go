@@ -115,6 +115,10 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 	for i, w := range batch {
 		if errs[i] != nil && !errors.Is(errs[i], store.ErrVersions) {
 			failure, s.queue = errs[i], append(s.queue, w)
+			if !w.refused && now-w.Born < lateAfter {
+				c.server.Keep(w.Ref, w.body)
+			}
+			w.refused = true
 			continue
 		}
 		s.bytes -= len(w.body)
@@ -145,6 +149,14 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 		c.Env.Log.Info("blocks are being saved again")
 	}
 	s.err = failure
+}
+
+// unsaved returns the header and age of a block that waits for the disk, or nil.
+func (c *Chain) unsaved(ref block.Ref) (*block.Header, time.Duration) {
+	if w := c.wants[ref]; w != nil && w.body != nil {
+		return w.Header, c.Env.Now() - w.Born
+	}
+	return nil, 0
 }
 
 // saved does all that follows from a block being on disk.

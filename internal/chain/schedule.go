@@ -83,6 +83,10 @@ func (c *Chain) fetchable(now env.Time, w *want) bool {
 		c.scheduler.Within(scheduleAgain)
 	case w.Offered():
 		return true
+	case !w.sought && w.Live(now) && c.strategy.Collected(w.Ref).Shreds != nil:
+		// Those who got all of the push may be unable to save it, and so to claim it.
+		c.scheduler.Within(max(w.Born+fetch.CommonAfter-now, scheduleAgain))
+		return now-w.Born >= fetch.CommonAfter
 	case now-w.noted >= unclaimedFor:
 		c.Env.Count("drop_block_unclaimed")
 		c.unwant(w)
@@ -140,6 +144,11 @@ func (c *Chain) onFetched(t *fetch.Target, body []byte) {
 func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
 	w := c.wants[t.Ref]
 	l := w.log
+	if !w.Offered() {
+		w.fetching, w.sought = false, true
+		c.scheduler.Within(scheduleSoon)
+		return
+	}
 	c.unwant(w)
 	if !refuted || w.doubted {
 		return

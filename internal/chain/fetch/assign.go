@@ -74,7 +74,7 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 		}
 	}
 	// Helpers come and go, so the number of peers tried is what ends a hopeless search.
-	if hope = hope || f.delivering(t, now); hope || now-t.Born < commonAfter || len(t.strikes) < len(t.holders)+helpers &&
+	if hope = hope || f.delivering(t, now); hope || now-t.Born < CommonAfter || len(t.strikes) < len(t.holders)+helpers &&
 		slices.ContainsFunc(f.sources, func(s *source) bool { return s.helper && !t.exhausted(s.peer, now) }) {
 		return
 	}
@@ -126,7 +126,7 @@ func (f *Fetcher) enlist(p *peer.Peer, now env.Time) *source {
 // replaced, so the set drifts towards the peers that deliver fastest.
 func (f *Fetcher) recruit(now env.Time) {
 	if now-f.recruited < reviewEvery ||
-		!slices.ContainsFunc(f.transfers, func(t *transfer) bool { return now-t.Born >= commonAfter }) {
+		!slices.ContainsFunc(f.transfers, func(t *transfer) bool { return now-t.Born >= CommonAfter }) {
 		return
 	}
 	rotate := now/rotateEvery != f.recruited/rotateEvery
@@ -226,7 +226,7 @@ func (f *Fetcher) least(now env.Time, s *source, among []*transfer) int {
 // one to a peer while there are enough of them, since each peer must read the whole block.
 func (s *source) choose(now env.Time, among []*transfer) (best *transfer) {
 	for _, t := range among {
-		common := t.sole == s.peer || s.helper && now-t.Born >= commonAfter
+		common := t.sole == s.peer || s.helper && now-t.Born >= CommonAfter
 		if t.open() == 0 || t.sole != nil && t.sole != s.peer || !common && !slices.Contains(t.holders, s.peer) || !t.worthAsking(s.peer, now) {
 			continue
 		}

@@ -21,8 +21,8 @@ import (
 const (
 	// liveFor is the age up to which a block is fetched ahead of catch-up.
 	liveFor = 10 * time.Second
-	// commonAfter is the age from which a block is asked of peers that have not claimed it.
-	commonAfter = 3 * time.Second
+	// CommonAfter is the age from which a block is asked of peers that have not claimed it.
+	CommonAfter = 3 * time.Second
 	// waryFor is how long no shunned peer is turned to after one has forged data again.
 	waryFor = 2 * time.Second
 	// maxHolders is how many claimants of one block are remembered.

@@ -119,7 +119,7 @@ func TestAPeerThatFailedBeforeItHadTheBlockIsAskedOnceItClaimsIt(t *testing.T) {
 	d, busy, helper := newDesk(), new(peer.Peer), new(peer.Peer)
 	d.contacts = []*peer.Peer{helper}
 	d.enlist(busy, d.clock.Now()).restUntil = env.Never
-	target := d.start(600, commonAfter, busy)
+	target := d.start(600, CommonAfter, busy)
 	if d.asked(2 * time.Second); !d.transfers[0].exhausted(helper, d.clock.Now()) {
 		t.Fatal("the silent helper was not given up on")
 	}

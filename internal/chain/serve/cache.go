@@ -69,7 +69,7 @@ func (s *shelf) expire(before env.Time) {
 	}
 }
 
-// Keep holds on to the body of a live block that has just been saved.
+// Keep holds on to the body of a live block that has just been saved, or could not be.
 func (s *Server) Keep(ref block.Ref, body []byte) {
 	s.recent.put(s.Env.Now(), ref, body)
 	s.watched = append(slices.Delete(s.watched, 0, max(0, len(s.watched)+1-maxWatched)), watch{ref: ref, since: s.Env.Now()})
@@ -80,7 +80,10 @@ func (s *Server) Expire() {
 	s.recent.expire(s.Env.Now() - keepRecent)
 	s.read.expire(s.Env.Now() - keepRead)
 	s.watched = slices.DeleteFunc(s.watched, func(w watch) bool { return s.Env.Now()-w.since > watchFor })
-	s.rations.sweep(func(ref block.Ref) bool { return s.Store.ByRef(ref) != nil })
+	s.rations.sweep(func(ref block.Ref) bool {
+		h, _ := s.find(ref)
+		return h != nil
+	})
 }
 
 func (s *Server) cached(ref block.Ref) []byte {

@@ -42,6 +42,8 @@ type Config struct {
 	Table  peer.Table
 	// Answer sends a control message that a peer has caused, within a budget.
 	Answer func(to *peer.Peer, m wire.Message) bool
+	// Unsaved, if set, returns the header and age of a checked block that waits for the disk, or nil.
+	Unsaved func(block.Ref) (*block.Header, time.Duration)
 }
 
 // Server serves one node's blocks.
@@ -79,7 +81,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.Env.Count("drop_pull_flood")
 		return
 	}
-	h := s.Store.ByRef(m.Block)
+	h, age := s.find(m.Block)
 	if h == nil {
 		s.Answer(from, &wire.Lack{Block: m.Block})
 		return
@@ -91,7 +93,6 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		return
 	}
 	class, queue, inMemory := wire.CatchUp, block.Ref(0), s.cached(m.Block) != nil
-	age, _ := s.Store.Age(h, now)
 	if m.Live && age < keepRecent {
 		class, queue = wire.Repair, m.Block
 	}
@@ -126,6 +127,19 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.guests[class].admit(now, from, queue)
 		s.rations.spend(m.Block, part)
 	}
+}
+
+// find returns the header and age of a block that can be served, or nil. One that is not saved is never
+// claimed, but served while its body is kept: it may be the only way from one node behind NAT to another.
+func (s *Server) find(ref block.Ref) (*block.Header, time.Duration) {
+	if h := s.Store.ByRef(ref); h != nil {
+		age, _ := s.Store.Age(h, s.Env.Now())
+		return h, age
+	}
+	if s.Unsaved == nil || s.recent.find(ref) < 0 {
+		return nil, 0
+	}
+	return s.Unsaved(ref)
 }
 
 // count returns how many chunks ranges ask for, and whether that is a valid request.

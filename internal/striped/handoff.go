@@ -95,6 +95,16 @@ func (f *flight) deaf(p *peer.Peer, since time.Duration) bool {
 	return m != nil && m.ignored >= deafAfter && f.Env.Now()-m.ignoredAt >= since
 }
 
+// needless reports whether a stripe is spare, the neighbourhood is the whole network, and all of its cell
+// have enough. Such stripes would take most of a slow producer's uplink from catch-up. A member that
+// the table lacks, for both are behind NAT, can pull from the others.
+func (f *flight) needless(h *handoff) bool {
+	return f.spare(h.duty) && f.Table.Depth() == 0 && !slices.ContainsFunc(f.Table.Within(h.cell.Subtree), func(p *peer.Peer) bool {
+		m := f.members[p]
+		return p.Key != f.header.Producer && (m == nil || !m.enough)
+	})
+}
+
 func (f *flight) dispatch(h *handoff) {
 	if h.to = nil; len(h.tried) < maxDelegates {
 		h.to = f.choose(h)
@@ -114,6 +124,7 @@ func (f *flight) dispatch(h *handoff) {
 		To: to, Messages: messages,
 		// A delegate that has gone silent while this waited is passed over at once.
 		Wanted: func() bool {
+			h.taken = h.taken || f.needless(h)
 			return !f.over && !h.taken && !f.lost(to) && (!to.Suspect() || len(h.tried) > 0 || !f.Reroute)
 		},
 		Left: func(sent bool) {
@@ -134,9 +145,11 @@ func (f *flight) dispatch(h *handoff) {
 // last hop, for a whole subtree waits on it. The others are spare until somebody asks for more.
 func (f *flight) pushDown(d *duty, r uplink.Run) {
 	r.Rank = int64(f.first + time.Duration(d.index) - time.Minute)
-	r.Spare = d.index >= f.advice.stripes(f.layout)
+	r.Spare = f.spare(d)
 	f.push(r)
 }
+
+func (f *flight) spare(d *duty) bool { return d.index >= f.advice.stripes(f.layout) }
 
 // patience is how long an answer from a peer may take while the block crowds both downlinks.
 // The peer's is only its claim, which must not buy it unlimited time.

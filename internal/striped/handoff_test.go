@@ -75,3 +75,24 @@ func TestStripesAskedForLongAgoDoNotKeepUsingTheRepairLimit(t *testing.T) {
 		t.Error("nothing is left of it for a pull")
 	}
 }
+
+func TestNoMoreIsDealtOnceTheWholeOfASmallNetworkHasEnough(t *testing.T) {
+	b := newSample(0, 1_500_000, 3)
+	for holders, all := range map[int]bool{1: true, 2: false} {
+		r, dealt := newRig(2, 0), 0
+		r.onSend = func(to *peer.Peer, m wire.Message) {
+			if m, ok := m.(*wire.Manifest); ok && m.Closing {
+				dealt++
+				r.Env.After(to.RTT, func() { r.hear(to, &wire.Taken{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+			}
+		}
+		r.Originate(b.Header, b.coded)
+		r.run(time.Second)
+		for _, p := range r.peers[:holders] {
+			r.Announced(p, b.Ref())
+		}
+		if r.run(3 * time.Second); all != (dealt >= b.Layout().Stripes()) {
+			t.Errorf("with %d holders among 2 peers, %d stripes were dealt", holders, dealt)
+		}
+	}
+}

@@ -79,7 +79,8 @@ func (s *Server) Keep(ref block.Ref, body []byte) {
 func (s *Server) Expire() {
 	s.recent.expire(s.Env.Now() - keepRecent)
 	s.read.expire(s.Env.Now() - keepRead)
-	s.watched = slices.DeleteFunc(s.watched, func(w watch) bool { return s.Env.Now()-w.since > watchFor })
+	// A rare block stays watched: it may be one that a partition has kept from the others.
+	s.watched = slices.DeleteFunc(s.watched, func(w watch) bool { return s.Env.Now()-w.since > watchFor && len(w.holders) >= commonHolders })
 	s.rations.sweep(func(ref block.Ref) bool {
 		h, _ := s.find(ref)
 		return h != nil

@@ -18,7 +18,7 @@ const (
 	closest = 2
 	// So many more in its neighbourhood draw it by lot, on average. The lots are secret, so nobody can
 	// choose IDs that take these sponsors from another.
-	drawnBy = 3
+	drawnBy = 2
 	// The odds fall by this factor for each level further off, where there are twice as many nodes.
 	// Those sponsors are drawnBy again at most, and carry a block to a neighbourhood that lacks it.
 	furtherOff = 3
@@ -26,9 +26,11 @@ const (
 	// What was sent may never have arrived, or the asker may have lost its disk. So the closest server
 	// starts over after leastWait, and then after four times as long each time. The next closest, which
 	// stands in for one that is hostile, begins laterSteps further on.
-	leastWait, mostWait = 10 * time.Second, 45 * time.Minute
-	laterSteps          = 3
+	leastWait, mostWait = 10 * time.Second, 50 * time.Minute
+	laterSteps          = 4
 
+	// With fewServers or fewer, getting blocks out comes first: each sponsors everybody, again and again.
+	fewServers = 3
 	// A neighbour does not count as a server for wantingFor after the ration has refused it. Hostile
 	// peers can take only themselves out of the count, and a block that has not spread takes out all.
 	wantingFor = 20 * time.Second
@@ -41,8 +43,8 @@ type lot uint32
 type standing struct {
 	lot     lot
 	sponsor bool
-	few     bool // so few could serve that all of them must, for as often as it takes
-	rank    int  // how many servers are closer to the asker, up to closest
+	few     bool
+	rank    int // how many servers are closer to the asker, up to closest
 }
 
 func (s *Server) standing(p *peer.Peer) standing {
@@ -55,11 +57,11 @@ func (s *Server) standing(p *peer.Peer) standing {
 			}
 		}
 	}
-	st, levels := standing{lot: s.lot(p), few: servers <= drawnBy, rank: closest}, max(0, depth-s.Self.Shared(p.ID))
+	st, levels := standing{lot: s.lot(p), few: servers <= fewServers, rank: closest}, max(0, depth-s.Self.Shared(p.ID))
 	if levels == 0 && s.Table.Reachable() {
 		st.rank = min(closer, closest)
 	}
-	st.sponsor = st.rank < closest || float64(st.lot)/(1<<32) < drawnBy/float64(servers)/math.Pow(furtherOff, float64(levels))
+	st.sponsor = st.few || st.rank < closest || float64(st.lot)/(1<<32) < drawnBy/float64(servers)/math.Pow(furtherOff, float64(levels))
 	return st
 }
 

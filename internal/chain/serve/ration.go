@@ -17,8 +17,8 @@ const (
 	freeCopies = 1.5
 	// grantCopies go to each sponsored asker: one copy, with what a lossy link needs again.
 	grantCopies = 1.25
-	// The reserve is for live repair, which has no time to look for a sponsor, by peers that seldom need
-	// it. One that asks beyond its credit is barred until it pauses, so a flood leaves the reserve to others.
+	// While a block is live, some of the free copies are a reserve for repair, which has no time to look for
+	// a sponsor. A peer that asks beyond its credit is barred until it pauses, so a flood leaves it to others.
 	reserveCopies            = 0.5
 	creditCopies, creditRate = 2.0, 1.0 / 60
 	barFor                   = time.Minute
@@ -57,17 +57,24 @@ type portion struct {
 	grant    *grant // the asker's, with these copies counted, if they are sponsored
 }
 
-// portion reports whether p may have so many copies more of a block, and on what account. There is no
-// limit for a rare block: getting it to everyone comes first.
-func (s *Server) portion(p *peer.Peer, ref block.Ref, class wire.Class, copies float64, rare bool) (portion, bool) {
+// portion reports whether p may have so many copies more of a block, and on what account. Getting a
+// rare block to everyone comes first: its holders sponsor as many askers as they can remember, and
+// while it is young they set no limit.
+func (s *Server) portion(p *peer.Peer, ref block.Ref, class wire.Class, copies float64, age time.Duration, rare bool) (portion, bool) {
 	var r ration
 	if known := s.rations.byRef[ref]; known != nil {
 		r = *known
 	}
 	now, c := s.Env.Now(), s.clients[p]
 	part := portion{copies: float32(copies)}
-	part.grant = r.sponsor(now, s.standing(p), part.copies)
-	if part.grant != nil || rare || r.served+part.copies <= freeCopies {
+	st := s.standing(p)
+	st.sponsor = st.sponsor || rare && (len(r.grants) < maxGrants || r.granted(st.lot) >= 0)
+	part.grant = r.sponsor(now, st, part.copies)
+	free := float32(freeCopies)
+	if age < keepRecent {
+		free -= reserveCopies
+	}
+	if part.grant != nil || rare && age < watchFor || r.served+part.copies <= free {
 		return part, true
 	}
 	if class == wire.Repair {

@@ -50,9 +50,21 @@ func TestAYoungBlockIsRationedOnlyIfOthersHoldIt(t *testing.T) {
 		r := newRig(t, 39)
 		r.depth = distant
 		r.announce(holders)
+		r.wait(time.Minute)
 		if served := r.copies(r.strangers(20, 0)...); served != expected {
 			t.Errorf("with %d other holders, %d copies were served", holders, served)
 		}
+	}
+}
+
+func TestABlockThatStaysRareGoesOnceToEachOfItsFirstAskers(t *testing.T) {
+	r := newRig(t, 39)
+	r.depth = distant
+	r.announce(3)
+	r.wait(time.Hour)
+	askers := r.strangers(40, 0)
+	if first, again := r.copies(askers...), r.copies(askers...); first != 32 || again != 0 {
+		t.Errorf("%d of 40 got a copy, and %d a second", first, again)
 	}
 }
 
@@ -70,11 +82,11 @@ func TestTheFreeCopiesLastForABlocksWholeLife(t *testing.T) {
 }
 
 func TestTheOddsOfBeingSponsoredFallWithDistance(t *testing.T) {
-	for levels, expected := range map[int]int{1: 150, 2: 50, 3: 17} { // of 6,000: 3 in 40, and a third for each level
+	for levels, expected := range map[int]int{1: 150, 2: 50, 3: 17} { // of 9,000: 2 in 40, and a third for each level
 		r := newRig(t, 39)
 		r.depth = levels
 		r.wait(time.Minute)
-		if served := r.copies(r.strangers(6000, 0)...); served < expected*2/3 || served > expected*3/2 {
+		if served := r.copies(r.strangers(9000, 0)...); served < expected*2/3 || served > expected*3/2 {
 			t.Errorf("%d levels off, %d were served, want about %d", levels, served, expected)
 		}
 	}
@@ -92,7 +104,7 @@ func TestTheClosestNodeStartsOverEverMoreSeldomWhateverTheSession(t *testing.T) 
 		}
 		r.wait(10 * time.Second)
 	}
-	if expected := []int{0, 10, 50, 210, 850, 3410, 6110}; !slices.Equal(served, expected) {
+	if expected := []int{0, 10, 50, 210, 850, 3410, 6410}; !slices.Equal(served, expected) {
 		t.Errorf("it was served after %v s, want %v", served, expected)
 	}
 }
@@ -127,16 +139,19 @@ func TestAFloodLeavesTheReserveToOthers(t *testing.T) {
 	r := newRig(t, 39)
 	r.depth = distant
 	r.announce(4)
-	askers := r.strangers(3, 0)
+	askers := r.strangers(2, 0)
 	for range 50 {
-		r.pull(askers[0], true, chunks)
+		r.pull(askers[0], true, chunks*9/10)
 		r.wait(100 * time.Millisecond)
 	}
-	r.pull(askers[1], true, chunks*2/5) // the rest of what is free
 	want(t, "the flooder", r.pull(askers[0], true, chunks/4), "busy")
-	want(t, "catch-up", r.pull(askers[2], false, chunks/4), "busy")
-	want(t, "another's live repair", r.pull(askers[2], true, chunks/4), "repair")
-	want(t, "more than the reserve", r.pull(askers[2], true, chunks/4), "busy")
+	want(t, "catch-up", r.pull(askers[1], false, chunks/4), "busy")
+	want(t, "another's live repair", r.pull(askers[1], true, chunks/4), "repair")
+	want(t, "more than the reserve", r.pull(askers[1], true, chunks/4), "busy")
+	r.wait(time.Minute)
+	r.announce(4)
+	want(t, "what is left of it, later", r.pull(askers[0], false, chunks/5), "catch_up")
+	want(t, "more than that", r.pull(askers[0], false, chunks/5), "busy")
 }
 
 func TestRefusalsAreSentWithinTheAnswerBudget(t *testing.T) {

@@ -115,7 +115,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.WithBody(h, m.Block, func([]byte) {})
 		return
 	}
-	part, allowed := s.portion(from, m.Block, class, float64(bytes)/float64(max(layout.Size, block.LeastCounted)), rare)
+	part, allowed := s.portion(from, m.Block, class, float64(bytes)/float64(max(layout.Size, block.LeastCounted)), age, rare)
 	switch {
 	case !allowed:
 		s.busy(from, m, "drop_pull_ration")

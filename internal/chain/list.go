@@ -190,6 +190,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		}
 		if age >= lateAfter {
 			l.old = max(l.old, h.Seq)
+			l.demote(from, h.Seq)
 		}
 		if w.noted == now && !w.Offered() {
 			news = true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/chain/fetch"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/peer"
 )
 
 const (
@@ -94,6 +95,18 @@ func (c *Chain) fetchable(now env.Time, w *want) bool {
 		c.scheduler.Within(w.noted + unclaimedFor - now)
 	}
 	return false
+}
+
+// demote makes history of the awaited blocks up to one that a peer calls old, if that is their producer.
+// Ages from other peers leave out their downtime, so a whole backlog could go ahead of a live block.
+func (l *log) demote(by *peer.Peer, last uint64) {
+	if by.Key != l.key {
+		return
+	}
+	wants, _ := l.wantsOf(0, last)
+	for _, w := range wants {
+		w.Stale = true
+	}
 }
 
 // pushLags reports whether a block is still arriving by push after the time that a push gets.

@@ -37,12 +37,14 @@ type Target struct {
 	// Dogged doubles the patience with holders that do not deliver.
 	Dogged bool
 	// Missed says that it was published before the node was there to get it, which makes it history.
-	Missed  bool
+	Missed bool
+	// Stale says that it is known to be older than Born makes it, which does too.
+	Stale   bool
 	holders []*peer.Peer
 }
 
 // Live reports whether the block goes ahead of catch-up.
-func (t *Target) Live(now env.Time) bool { return now-t.Born < liveFor && !t.Missed }
+func (t *Target) Live(now env.Time) bool { return now-t.Born < liveFor && !t.Missed && !t.Stale }
 
 // Offer notes that a peer claims to have the block. Once the list is full, a newcomer takes a random
 // place in it, so that early false claims cannot keep true ones out, but never the producer's.

@@ -192,3 +192,13 @@ func TestANodeThatCannotSaveAsksForNothingAsLive(t *testing.T) {
 		}
 	}
 }
+
+func TestALiveRequestDoesNotWaitAsLongAsCatchUpHas(t *testing.T) {
+	d, p := newDesk(), new(peer.Peer)
+	d.enlist(p, d.clock.Now()).delay = mostDelay
+	d.start(600, time.Second, p)
+	d.asked(10 * time.Millisecond)
+	if pulls, _ := d.asked(1500 * time.Millisecond); len(pulls) == 0 {
+		t.Error("the lost requests were not repeated")
+	}
+}

@@ -26,6 +26,8 @@ const (
 	oldSlack                    = 600 * time.Millisecond
 	leastDisorder, mostDisorder = 20 * time.Millisecond, 250 * time.Millisecond
 	busyRest                    = 250 * time.Millisecond
+	// liveQueue is the longest that a holder lets repair wait. A greater delay was learnt from catch-up.
+	liveQueue = 400 * time.Millisecond
 	// mostDelay bounds the usual time. A chunk that waited out a pause of this node says nothing of its peer.
 	mostDelay = 2 * time.Second
 )
@@ -119,7 +121,7 @@ func (s *source) due(r *request) env.Time {
 	case r.transfer.ending() && r.transfer.spoiled == nil: // an earlier queue may have left delay at seconds
 		return progress + 2*min(s.delay, firstDelay(s.peer)) + liveSlack
 	}
-	return progress + 2*s.delay + liveSlack
+	return progress + 2*min(s.delay, firstDelay(s.peer)+liveQueue) + liveSlack
 }
 
 // arrived credits a chunk to its request, and reports whether that made room in the window.

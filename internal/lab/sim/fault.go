@@ -99,6 +99,9 @@ func (h *host) carryOut(a plan.Action) {
 	case plan.Rot:
 		h.disk.files.Rot(h.chance("rot"))
 		h.takeInventory()
+		if p := h.process; p != nil && p.writes.unreported > 0 {
+			p.writes.rotted = true
+		}
 	}
 }
 

@@ -206,3 +206,16 @@ func TestABlockThatWasFoundRottenMustBeFetchedAgain(t *testing.T) {
 		t.Errorf("the node asked for nothing, and the broken rules are %v", verdict.Broken)
 	}
 }
+
+func TestABlockThatRotsBeforeItsSaveIsReportedIsNotTakenForWhole(t *testing.T) {
+	p := small("warmup=0s", "duration=1s", "votes.rate=0", "blocks.size=400000", "blocks.producers=1")
+	producer := []int{p.Slots[0].Producer}
+	// The first block's segment takes two syncs, and the rot comes during the second.
+	p.Slots[0].At = 100 * time.Millisecond
+	p.Faults = []plan.Fault{{Kind: scenario.SlowDisk, Fsync: second, Nodes: producer}, {Kind: plan.BitRot, At: 1600 * time.Millisecond, Nodes: producer}}
+	r, _ := simulate(t, p, Options{})
+	n := r.Nodes[producer[0]]
+	if found := n.Inventories[1]; found.At != n.Saves[0].At || len(found.Blocks) != 0 {
+		t.Errorf("the save was reported at %v, and the disk had %d blocks at %v", n.Saves[0].At, len(found.Blocks), found.At)
+	}
+}

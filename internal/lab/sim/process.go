@@ -51,6 +51,8 @@ type diskLane struct {
 	waiting bool
 	// unreported counts those that have run and that the core, and so the record, has not heard of.
 	unreported int
+	// rotted says that rot may have hit such a write, so that the disk is to be read again after its report.
+	rotted bool
 }
 
 // boot starts the node on its disk.
@@ -226,6 +228,10 @@ func (p *process) beginWrite(l *diskLane) {
 			p.do(func() {
 				l.unreported--
 				job.Done()
+				if l.rotted {
+					l.rotted = false
+					h.takeInventory()
+				}
 			})
 			l.jobs[0] = env.Job{}
 			if l.jobs = l.jobs[1:]; len(l.jobs) > 0 {

@@ -131,7 +131,8 @@ With that, the two excuses for a save near a kill were removed. Only a time whos
 **Seeds 1 to 8** of the crash test then ran once each, real, on 8 cores of a machine with a load of 60 to 290. In all eight both
 logs held every confirmed block once and in order, 560 to 603 of them, and promises 1 to 3 were kept. Seed 7 failed on promise 4,
 and that is the product's: a producer died between its sync and its push, so the block spread by repair alone, and three nodes
-sent 5.29 copies each. The simulator shows the same when the other disks take 200 ms to sync.
+sent 5.29 copies each. The simulator shows the same when the other disks take 200 ms or more to sync: up to 7.95 copies at a84257a, in 6 of 288 cases
+with the producer killed 1 to 9 ms after its call. That is open. Seeds 4 and 7 passed on later code, which clears nothing.
 
 ## The time of a cast
 
@@ -164,6 +165,8 @@ change is applied there.
 | 181, 4957 and six more, with votes | A voter whose peers had all died took itself for cut off, and refused. A producer was already excused that. | Refusals are excused from 5 s alone until 10 s after. | Looser. |
 | 138087; 547 and 60142 with votes | Two nodes that nobody had told of each other were excused only for blocks, and only while a partition lasted. | The same test applies at all times, and to votes. Any node that both know counts as a go-between. | Looser outside partitions, stricter inside. |
 | 80008 | A pending block was lost with its only disk while a rival kept the number, so its repeat was rightly refused for ever. | A rival stands in only for a confirmed block. | Looser. |
+| full-size 14603 | A block rotted between its write and the report of its save, which then counted as a whole copy. | The disk is read again after that report. | The record is truer; no rule changed. |
+| full-size 13594 | A joiner behind NAT counted as in touch through another node behind NAT. | Two such nodes need a reachable one that both know. | Looser. |
 | 20208 | A producer's answer counted as a save at its first call, which had died. The repeat was written during a second crash, and reported by nobody. | An inventory that has the block dates it. | The same: an answer with no trace on the disk is still `saved_lost`. |
 | none | The simulated application makes one call at a time. At five blocks a second and 500 ms a sync, its own queue broke the 10 s. | A queued block is timed from when a disk at one sync a block could have taken it. | Looser. Timing from the call would also have excused a node that syncs twice. |
 
@@ -176,7 +179,7 @@ must never have lost its own disk, and a joiner's address counts as unknown.
 **Two that were not excused.** In 105919 one burst of loss took 24 answers in a row over 15 s from an idle joiner. The scenario
 counts bursts in packets, so a node that sent more would have got through, and an excuse by observed loss would reward silence.
 In full-size 90042 two nodes behind NAT had only full disks between them. Promise 1 lets a node pass on verified pieces
-that it has not saved, so such a node is still a way through.
+that it has not saved, so such a node is still a way through. The node was changed to serve them.
 
 With the first three rows, seeds 1 to 4,000 at the release fail only where the product was at fault: 2032, 2171 and 3576.
 

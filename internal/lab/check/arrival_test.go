@@ -77,6 +77,11 @@ func TestEveryoneGetsIt(t *testing.T) {
 			w.joinApart(6)
 			w.delay(1, 7, 30*sec)
 		}, breaks(check.Late)},
+		{"unless both are behind NAT, and so cannot talk", func(w *world) {
+			w.plan.Nodes[6].NAT, w.plan.Nodes[7].NAT = true, true
+			w.joinApart(6)
+			w.delay(1, 7, 30*sec)
+		}, nil},
 		{"nodes behind NAT need one honest node that is not", func(w *world) {
 			w.hideAllBut(bootstrap, 3)
 			w.suffer(fault(scenario.Corrupt, 8*sec, 20*sec, 3))

@@ -49,11 +49,16 @@ func (c *checker) called(n *node, start time.Duration) time.Duration {
 const meeting = 2 * time.Second
 
 // acquainted reports whether two nodes can know of each other early in the time from first to last:
-// through a bootstrap node, or through any node that each of them knows in that way.
+// through a bootstrap node, or through any node that each of them knows in that way. Two nodes behind
+// NAT cannot talk, so they need a go-between that is not, and is there at the time.
 func (c *checker) acquainted(a, b *node, first, last time.Duration) bool {
-	return c.inAddressBook(a, b, first, last) || slices.ContainsFunc(c.nodes, func(via *node) bool {
-		return via != a && via != b && c.metAt(via.Index, a, b, max(a.emptied(last), b.emptied(last)), first) &&
-			c.inAddressBook(a, via, first, last) && c.inAddressBook(b, via, first, last)
+	linked := func(a, b *node) bool { return (!a.spec.NAT || !b.spec.NAT) && c.inAddressBook(a, b, first, last) }
+	since := max(a.emptied(last), b.emptied(last))
+	if a.spec.NAT && b.spec.NAT {
+		since = max(since, first)
+	}
+	return linked(a, b) || slices.ContainsFunc(c.nodes, func(via *node) bool {
+		return via != a && via != b && c.metAt(via.Index, a, b, since, first) && linked(a, via) && linked(b, via)
 	})
 }
 

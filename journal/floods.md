@@ -54,7 +54,7 @@ claimants by themselves, through digests. The price is that a handshake with a w
 
 **My worst mistake** reached the main branch. A grant stood for a term of minutes to hours, and I took what was sent for what
 had arrived. A block's only holder whose chunks were lost or altered for a few seconds then refused everybody until the run
-ended. My 700 fault seeds had passed; others found it in 4 of 2,000. Now the closest server starts over after waits that grow
+ended. My 700 fault seeds had not shown it; others found it in 4 of 2,000. Now the closest server starts over after waits that grow
 fourfold, and a neighbour that is being refused no longer counts as a server, so a holder that all its neighbours ask starts over
 every 10 s. Hostile peers cannot bring that about without being nearly the whole neighbourhood. Eight failing seeds pass at their own
 commits with only this change.
@@ -91,5 +91,5 @@ does the same at will: in a unit test twenty of them drew five times the bound. 
 ## Not done
 
 Repair alone can break the mean with no attacker. A block that was saved and never pushed spreads from its first few holders:
-5.3 over three nodes of 16, in 4 of 288 such crashes. Of 200 full-size fault seeds, 5 broke the mean, all with 12 nodes or fewer, and 3
+5.3 over three nodes of 16, in 4 of 288 such crashes, and at `a84257a` up to 7.95 in 6 of them. Of 200 full-size fault seeds, 5 broke the mean, all with 12 nodes or fewer, and 3
 with two nodes broke the producer's bound; I did not trace those. Holding a scarce block back would trade promise 2 for promise 4.

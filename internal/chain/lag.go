@@ -60,7 +60,7 @@ func (c *Chain) callRoll() {
 		r.members = append(r.members[:0], c.contacts()...)
 		r.next, r.taken = append(r.next[:0], r.members...), now
 	case now-r.taken >= rollAge:
-		r.members, r.next, r.taken = r.next, append(r.members[:0], c.contacts()...), now
+		r.members, r.next, r.taken = r.next, slices.Clone(c.contacts()), now
 	}
 }
 

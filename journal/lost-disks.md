@@ -38,6 +38,13 @@ starting anew would have passed the suite, whose faults are short, and fixed not
 Doubt was first a message of its own. Once nodes in doubt could be ready, losing that message would have let one vouch. It is now a
 crowd of zero in the Heads that would vouch, which also leaves the wire format as released.
 
+**What a second reading found,** each with a test that failed first. "Has blocks" had been taken for "remembers the network":
+
+- A checkpoint leaves a floor in an empty store, which passed for a block. A wiped node that was given one was sure at once, and a new one
+  vouched for a remnant. No fault schedule starts a node with a checkpoint.
+- A joiner that got a block from a remnant before it got their Heads vouched for them with that very block.
+- The mark was moved by a rename, so a new node whose `store/` was on another disk did not start.
+
 **Result** (simulated). 3576 passes. Of small seeds 2,001 to 4,000 no other changed its verdict.
 
 ## Nodes that were never up together

@@ -42,13 +42,14 @@ type census struct {
 	doubted  env.Time    // when this node last asked
 }
 
-// openCensus reads the disk. A newborn stores nothing, and only a network's member has blocks.
+// openCensus reads the disk. A newborn stores no crowd, and nor does a first node that has published alone.
+// Other producers' blocks and floors prove nothing: they may come from a remnant, or from a checkpoint.
 func openCensus(c *Config) census {
 	stored := c.Store.Crowd()
 	s := census{crowd: stored.Size, met: stored.Met, footing: inDoubt}
 	switch {
 	case stored.Doubt:
-	case s.crowd > 0 || len(c.Store.Producers()) > 0:
+	case s.crowd > 0 || c.Store.Latest(ident.KeyOf(c.Key)) != nil:
 		s.footing = sure
 	case c.Newborn:
 		s.footing = newborn
@@ -56,9 +57,10 @@ func openCensus(c *Config) census {
 	return s
 }
 
-// statedCrowd is what the node tells a peer. Zero says that it is in doubt.
+// statedCrowd is what the node tells a peer. Zero says that it is in doubt. So does a newborn that has a
+// block, or that block would vouch for the remnant which it came from.
 func (c *Chain) statedCrowd() uint8 {
-	if c.footing.doubtful() {
+	if c.footing.doubtful() || c.footing == newborn && slices.ContainsFunc(c.logs, func(l *log) bool { return l.tip != 0 }) {
 		return 0
 	}
 	return uint8(max(1, c.crowd))
@@ -105,7 +107,7 @@ func (c *Chain) noteHeads(from *peer.Peer, m *wire.Heads) {
 	switch {
 	case c.footing == sure:
 	case m.Crowd > 0:
-		if m.Ready || slices.ContainsFunc(m.Heads, func(h wire.Head) bool { return h.Top > 0 }) {
+		if m.Ready || slices.ContainsFunc(m.Heads, func(h wire.Head) bool { return h.Tip != 0 }) {
 			c.footing = sure
 		}
 	case !slices.Contains(c.doubters, from.Key):

@@ -7,7 +7,9 @@ import (
 
 	"github.com/larkcast/larkcast/internal/chain"
 	"github.com/larkcast/larkcast/internal/ident"
+	"github.com/larkcast/larkcast/internal/store"
 	"github.com/larkcast/larkcast/internal/store/memfs"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 // wipe restarts nodes with nothing but their keys, all at once.
@@ -71,6 +73,70 @@ func TestARemnantThatLostItsDisksWaitsForTheRest(t *testing.T) {
 				t.Errorf("it published number %d", h.Seq)
 			}
 		})
+	}
+}
+
+func TestACheckpointIsNoMemoryOfTheNetwork(t *testing.T) {
+	for name, given := range map[string]int{"at a node that lost its disk": 1, "at a new node": 5} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 6, 3)
+			for _, n := range w.nodes[:5] {
+				n.start()
+			}
+			w.ready(w.nodes[:5]...)
+			h := w.nodes[0].publish(100)
+			w.spread(h)
+
+			disk := memfs.New()
+			s, err := store.Open(disk, store.Options{Suite: crypto})
+			if err == nil {
+				err = s.SetFloors(store.Position{Producer: h.Producer, Seq: h.Seq, Hash: h.Hash})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			n := w.nodes[given]
+			w.isolate(0, given)
+			wipe(w.nodes[0])
+			n.disk, n.wiped = disk, n.env != nil
+			n.start()
+			w.staysInDoubt(w.nodes[0], n)
+		})
+	}
+}
+
+func TestANewNodeDoesNotVouchWithABlockThatTheRemnantGaveIt(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := idleWorld(t, 4, 2)
+		producer, remnant, joiner := w.nodes[0], w.nodes[:2], w.nodes[3]
+		for _, n := range w.nodes[:3] {
+			n.start()
+		}
+		w.ready(w.nodes[:3]...)
+		w.isolate(2)
+		wipe(remnant...)
+		w.ready(remnant...)
+
+		for _, n := range remnant { // the joiner does not hear that they are in doubt
+			n.alter = func(m wire.Message) wire.Message {
+				if m.Type() == wire.TypeHeads {
+					return nil
+				}
+				return m
+			}
+		}
+		joiner.start()
+		p := producer.answer(w.body(100), 0)
+		w.until(10*time.Second, "the joiner has the block", func() bool { return joiner.holds(p.Header) })
+		if restarts {
+			joiner.restart(nil)
+		}
+		second := producer.answer(w.body(100), 0)
+		w.run(10 * time.Second)
+		remnant[0].alter, remnant[1].alter = nil, nil
+		if w.run(time.Minute); p.Confirmed || second.Confirmed {
+			t.Errorf("restarts=%v: two witnesses confirmed a block in a network of four", restarts)
+		}
 	}
 }
 

@@ -82,10 +82,8 @@ func markNewborn(dir string, key ed25519.PrivateKey) error {
 // the birth mark into the store, so that whatever loses the store loses the mark. fresh says that it did so now.
 func Newborn(dir string, key ident.Key) (marked, fresh bool, err error) {
 	mark := filepath.Join(dir, StoreDir, birthFile)
-	if err = os.Rename(filepath.Join(dir, birthFile), mark); err == nil {
-		fresh, err = true, errors.Join(durable.SyncDir(filepath.Dir(mark)), durable.SyncDir(dir))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err = move(filepath.Join(dir, birthFile), mark)
+	if fresh = err == nil; !fresh && !errors.Is(err, fs.ErrNotExist) {
 		return false, false, err
 	}
 	text, err := os.ReadFile(mark)
@@ -94,6 +92,18 @@ func Newborn(dir string, key ident.Key) (marked, fresh bool, err error) {
 	}
 	marked = line(text) == key.String()
 	return marked, marked && fresh, err
+}
+
+// move is a durable rename of a small file that also works across disks: the store may have its own.
+func move(from, to string) error {
+	text, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	if err := durable.Replace(to, text); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(from), durable.SyncDir(filepath.Dir(from)))
 }
 
 // WriteKey gives a folder a chosen key, unless it has one.

@@ -101,6 +101,24 @@ func TestPeersAreRemembered(t *testing.T) {
 	}
 }
 
+func TestTheBirthMarkMovesIntoAStoreOnAnotherDisk(t *testing.T) {
+	dir := t.TempDir()
+	elsewhere, err := os.MkdirTemp("/dev/shm", "store") //nolint:usetesting // it must be on another file system
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(elsewhere)
+	private, err := Key(dir)
+	if err := errors.Join(err, os.Symlink(elsewhere, filepath.Join(dir, StoreDir))); err != nil {
+		t.Fatal(err)
+	}
+	for _, first := range []bool{true, false} {
+		if marked, fresh, err := Newborn(dir, ident.KeyOf(private)); !marked || fresh != first || err != nil {
+			t.Errorf("marked: %v, fresh: %v, %v", marked, fresh, err)
+		}
+	}
+}
+
 func TestTheBirthMarkGoesWithTheFirstStoreAndItsOwnKey(t *testing.T) {
 	dir := t.TempDir()
 	store := filepath.Join(dir, StoreDir)

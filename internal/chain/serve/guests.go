@@ -35,10 +35,10 @@ type guest struct {
 	since, last env.Time
 }
 
-// place returns how many guests are ahead of p in a queue.
-func (g *guests) place(p *peer.Peer, queue block.Ref) (ahead int) {
+// place returns how many of the guests that count are ahead of p in a queue.
+func (g *guests) place(p *peer.Peer, queue block.Ref, counts func(*peer.Peer) bool) (ahead int) {
 	for _, other := range *g {
-		if other.queue != queue {
+		if other.queue != queue || !counts(other.peer) {
 			continue
 		}
 		if other.peer == p {
@@ -54,13 +54,15 @@ func (g *guests) place(p *peer.Peer, queue block.Ref) (ahead int) {
 func (g *guests) welcome(now env.Time, p *peer.Peer, queue block.Ref, backlog time.Duration, up float64, scarce bool) bool {
 	*g = slices.DeleteFunc(*g, func(g guest) bool { return now-g.last > guestIdle || now-g.since > guestTenure })
 	places := leastGuests + int(up/guestRate)
+	fast := func(q *peer.Peer) bool { return float64(q.UpKbit)*wire.Kbit >= faster*up }
+	counts := func(other *peer.Peer) bool { return !scarce || !fast(p) || fast(other) }
 	switch {
 	case scarce: // Copies that leave side by side take the uplink from pushes, whose blocks then need repair too.
 		places--
-	case float64(p.UpKbit)*wire.Kbit >= faster*up:
+	case fast(p):
 		places += leastGuests
 	}
-	return backlog < crowded || g.place(p, queue) < min(places, mostGuests)
+	return backlog < crowded || g.place(p, queue, counts) < min(places, mostGuests)
 }
 
 func (g *guests) admit(now env.Time, p *peer.Peer, queue block.Ref) {

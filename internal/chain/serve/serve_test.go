@@ -163,6 +163,10 @@ func TestEachScarceBlockHasAPlaceOfItsOwnAndPassesOtherRepair(t *testing.T) {
 	want(t, "the first", r.pull(numbered(1), true, 20), "repair")
 	want(t, "the second", r.pull(numbered(2), true, 20), "busy")
 	want(t, "one that lacks a few chunks", r.pull(numbered(3), true, 3), "repair")
+	fast, alsoFast := numbered(4), numbered(5)
+	fast.UpKbit, alsoFast.UpKbit = 1_000_000, 1_000_000
+	want(t, "the first with a fast uplink", r.pull(fast, true, 20), "repair")
+	want(t, "the second with one", r.pull(alsoFast, true, 20), "busy")
 	r.ref = next.Ref()
 	want(t, "the second, for another block", r.pull(numbered(2), true, 20), "repair")
 }

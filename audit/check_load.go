@@ -15,10 +15,20 @@ const (
 
 // votes checks promise 5: never twice, never from before the node's start, and no loss between healthy nodes.
 func (c *checker) votes() {
+	// since is when trouble begins to excuse a node: a window before the vote, or when it last said that it was ready.
+	since := func(node int, v cast) moment {
+		from := v.From - voteWindow
+		for _, r := range c.Readies {
+			if r.Node == node && r.At <= v.From {
+				from = max(from, r.At)
+			}
+		}
+		return from
+	}
 	// calm tells whether neither node had trouble, and nothing parted them, for a window round the vote.
 	calm := func(node int, v cast) bool {
-		_, atNode := c.troubled(node, v.Voter, v.From-voteWindow, v.To+voteWindow)
-		_, atVoter := c.troubled(v.Voter, -1, v.From-voteWindow, v.To+voteWindow)
+		_, atNode := c.troubled(node, v.Voter, since(node, v), v.To+voteWindow)
+		_, atVoter := c.troubled(v.Voter, -1, since(v.Voter, v), v.To+voteWindow)
 		return !atNode && !atVoter
 	}
 	heard := map[int][]bool{}

@@ -42,6 +42,7 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 	down := func(r *record, cut bool, nodes ...int) {
 		r.Outages = append(r.Outages, &outage{Nodes: nodes, Cut: cut, From: 53 * sec, To: 60 * sec})
 	}
+	crash := func(r *record) { r.Outages = []*outage{{Nodes: []int{1}, From: 47 * sec, To: 48 * sec}} }
 	for _, c := range []struct {
 		name, rule string
 		spoil      func(r *record, e []event)
@@ -73,6 +74,11 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 		}},
 		{"a vote from before the start", "vote_old", func(r *record, _ []event) { r.Starts, r.Hearings[0].From = []start{{1, 51 * sec}}, 52*sec }},
 		{"a vote lost", "vote_lost", func(r *record, _ []event) { r.Hearings[0].Votes = nil }},
+		{"a vote lost just after a crash", "", func(r *record, _ []event) { crash(r); r.Hearings[0].Votes = nil }},
+		{"a vote lost once the node was ready again", "vote_lost", func(r *record, _ []event) {
+			crash(r)
+			r.Hearings[0].Votes, r.Readies = nil, []start{{1, 49 * sec}}
+		}},
 		{"a vote that nobody cast", "vote_invented", func(r *record, _ []event) { r.Hearings[0].Votes = []int{0, -1} }},
 		{"a vote refused", "votes_refused", func(r *record, _ []event) { r.Casts = append(r.Casts, cast{Status: 429}) }},
 		{"a producer over its bound", "node_bound", func(r *record, _ []event) { r.Uploads[0].Nodes[0] = sent{Wire: 700_000, Live: 700_000, Buckets: 2} }},

@@ -32,17 +32,17 @@ var (
 // cluster is the nodes, and the router between them. It lives in this process's own namespaces.
 type cluster struct {
 	recorder
-	ctx         context.Context
-	binary, dir string
-	seed        uint64
-	rng         *rand.Rand // for the scenes' goroutine only
-	nodes       []*node
-	byKey       map[string]int
-	next        map[int]uint64 // the last number that scenes used, for each producer
-	cuts        int            // made so far; each has its own priority, so that they can overlap
-	dismiss     func()         // ends all applications
-	residents   []*app
-	apps        []*app // those that have to reach the end
+	ctx       context.Context
+	dir       string
+	seed      uint64
+	rng       *rand.Rand // for the scenes' goroutine only
+	nodes     []*node
+	byKey     map[string]int
+	next      map[int]uint64 // the last number that scenes used, for each producer
+	cuts      int            // made so far; each has its own priority, so that they can overlap
+	dismiss   func()         // ends all applications
+	residents []*app
+	apps      []*app // those that have to reach the end
 }
 
 // must ends the audit, as one that could not run.
@@ -66,10 +66,10 @@ func address(node int) string { return fmt.Sprintf("10.42.%d.2", node) }
 
 // build gives each node a key and a namespace, joined to this one by a link of 1,280 bytes without offload,
 // so that the link's counters see every packet as a real wire would.
-func (c *cluster) build(count int) {
+func (c *cluster) build(binary string) {
 	system("", "mount", "-t", "tmpfs", "audit", "/run")
 	must(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0o600))
-	for i := range count {
+	for i := range *nodesFlag {
 		system(fmt.Sprintf(`netns add n%[1]d
 link add name v%[1]d mtu 1280 type veth peer name eth0 mtu 1280 gso_max_segs 1 netns n%[1]d
 addr add 10.42.%[1]d.1/24 dev v%[1]d
@@ -85,9 +85,8 @@ route add default via 10.42.%[1]d.1
 		if i == cramped {
 			system("", "mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "audit", n.dir)
 		}
-		out, code := n.command(nil, "init")
-		c.expect(0, "init", code, 0)
-		n.key = strings.TrimSpace(out)
+		n.install(binary)
+		n.makeKey()
 		c.nodes, c.byKey[n.key] = append(c.nodes, n), i
 	}
 	c.writeNetwork(c.lists(append([]int{scripted, forker}, steady...), voters))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ type node struct {
 	index, port int
 	dir, key    string
 	http        *http.Client
+	binary      atomic.Pointer[string] // applications run it too, while a scene replaces it
 
 	process  *os.Process
 	exited   chan struct{}
@@ -36,9 +38,27 @@ func (n *node) String() string { return fmt.Sprint("node ", n.index) }
 
 func (n *node) networkFile() string { return n.dir + ".toml" }
 
+// install chooses the command that the node runs from its next start.
+func (n *node) install(binary string) { n.binary.Store(&binary) }
+
+func (n *node) endpoint() string { return fmt.Sprint(address(n.index), ":", n.port) }
+
+func (n *node) makeKey() {
+	out, code := n.command(nil, "init")
+	n.c.expect(0, "init", code, 0)
+	n.key = strings.TrimSpace(out)
+}
+
+// renew makes a stopped node a new one, with an empty folder and a new key.
+func (n *node) renew() {
+	n.wipe()
+	must(os.Remove(filepath.Join(n.dir, "node.key")))
+	n.makeKey()
+}
+
 // larkcast prepares the product's command, inside the node's namespace.
 func (n *node) larkcast(ctx context.Context, verb string, args ...string) *exec.Cmd {
-	words := []string{"netns", "exec", fmt.Sprint("n", n.index), n.c.binary, verb, "--data", n.dir}
+	words := []string{"netns", "exec", fmt.Sprint("n", n.index), *n.binary.Load(), verb, "--data", n.dir}
 	return exec.CommandContext(ctx, "ip", append(words, args...)...)
 }
 
@@ -57,7 +77,7 @@ func (n *node) start(flags ...string) {
 	logFile, err := os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer logFile.Close()
-	cmd := n.larkcast(n.c.ctx, "node", append([]string{"--network", n.networkFile(), "--listen", fmt.Sprint(address(n.index), ":", n.port)}, flags...)...)
+	cmd := n.larkcast(n.c.ctx, "node", append([]string{"--network", n.networkFile(), "--listen", n.endpoint()}, flags...)...)
 	cmd.Stderr = logFile
 	n.c.edit(func(r *record) { r.Starts = append(r.Starts, start{n.index, n.c.now()}) })
 	must(cmd.Start())

@@ -18,6 +18,7 @@ type record struct {
 	Apps     []*appLog
 	Outages  []*outage
 	Starts   []start
+	Readies  []start // when a restarted node was first seen ready, where a scene watched for that
 	Casts    []cast
 	Hearings []*hearing
 	Uploads  []upload

@@ -53,6 +53,18 @@ func (c *cluster) damage() {
 	c.each(func(n *node) { c.replay(n, "after damage", origin) }, victims...)
 }
 
+// fill leaves no free byte on the cramped node's file system.
+func (c *cluster) fill() (makeRoom func()) {
+	p := c.nodes[cramped]
+	var fs syscall.Statfs_t
+	must(syscall.Statfs(p.dir, &fs))
+	used := (fs.Blocks - fs.Bfree) * uint64(fs.Bsize)
+	system("", "mount", "-o", fmt.Sprint("remount,size=", used+20<<20), p.dir)
+	ballast := filepath.Join(p.dir, "ballast")
+	c.expect(0, "the audit fills the disk", os.WriteFile(ballast, make([]byte, 21<<20), 0o600) != nil, true)
+	return func() { system("", "mount", "-o", "remount,size=2g", p.dir) }
+}
+
 // fullDisks fills a producer's file system, and gives an empty relay a limit below the history's size.
 func (c *cluster) fullDisks() {
 	p, relay := c.nodes[cramped], c.nodes[c.relays(1)[0]]
@@ -62,12 +74,7 @@ func (c *cluster) fullDisks() {
 	relay.start("--disk-limit-mb", "24")
 
 	hasRoom := c.outage(false, cramped)
-	var fs syscall.Statfs_t
-	must(syscall.Statfs(p.dir, &fs))
-	used := (fs.Blocks - fs.Bfree) * uint64(fs.Bsize)
-	system("", "mount", "-o", fmt.Sprint("remount,size=", used+20<<20), p.dir)
-	ballast := filepath.Join(p.dir, "ballast")
-	c.expect(0, "the audit fills the disk", os.WriteFile(ballast, make([]byte, 21<<20), 0o600) != nil, true)
+	makeRoom := c.fill()
 
 	id := c.nodes[scripted].emit(500_000)
 	for _, n := range []*node{p, relay} {
@@ -80,7 +87,7 @@ func (c *cluster) fullDisks() {
 	p.start() // on a disk that is still full
 	pause(c.ctx, 3000)
 
-	system("", "mount", "-o", "remount,size=2g", p.dir)
+	makeRoom()
 	hasRoom()
 	relay.kill()
 	relay.start()

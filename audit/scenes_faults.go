@@ -276,6 +276,7 @@ func (c *cluster) founder() {
 		c.writeNetwork(fmt.Sprintf("name = \"small\"\nproducers = [%q]\nbootstrap = [\"%s:%d\"]\n", p.key, address(scripted), p.port))
 		c.each(func(n *node) {
 			n.wipe()
+			n.mark("docs/operations.md") // Its key is used, and the network is new.
 			n.start()
 			n.awaitReady()
 		}, members...)
@@ -291,7 +292,7 @@ func (c *cluster) founder() {
 				got = p.post("/v1/blocks", c.noise(100, -5, uint64(seq)))
 			}
 			what := fmt.Sprintf("the founder of %d nodes, %d ms after losing its disk", size, downFor)
-			c.expect(1, "the number picked by "+what, got.Seq, seq+1)
+			c.expect(1, "the number picked by "+what, fmt.Sprint(got, got.Seq), fmt.Sprint("200 ", seq+1))
 			c.expect(1, "enough peers for a confirmation at "+what, downFor == 0 || p.status().Peers.Connected >= min(beta, size-1), true)
 			pause(c.ctx, 1000)
 		}

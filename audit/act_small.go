@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -124,16 +125,30 @@ func (c *cluster) mostDisksLost() {
 // joinWhileDown grows a small network while a member is down. A confirmation must then wait for that member.
 func (c *cluster) joinWhileDown() {
 	p := c.nodes[0]
-	for _, size := range []int{beta, beta + 1} {
-		members := c.draw(size)
+	crash := func(n *node) {
+		n.kill()
+		n.start()
+	}
+	for _, t := range []struct {
+		size      int
+		meanwhile func(*node) // at each survivor, before the join
+	}{
+		{beta, func(*node) {}},
+		{beta, crash},
+		{beta + 1, crash},
+		{beta + 1, func(n *node) {
+			c.eventually(0, n.String()+" counts its peers", func() any { return n.status().Peers.Connected }, beta-2)
+		}},
+	} {
+		size, members := t.size, c.draw(t.size)
 		absent, joiner := c.nodes[1], c.nodes[size-1]
 		c.raise(members[:size-1]...)
 		p.spread("before the join", 1, 1000, members[:size-1]...)
 		absent.kill()
+		c.each(t.meanwhile, slices.Delete(slices.Clone(members[:size-1]), 1, 2)...)
 		c.raise(joiner.index)
 		p.withhold(fmt.Sprintf("with one of %d nodes down", size), 2, 3000)
-		p.kill()
-		p.start()
+		crash(p)
 		p.withhold(fmt.Sprintf("with one of %d nodes down, after a crash", size), 2, watchMS)
 		absent.start()
 		p.spread("when all are back", 2, 1000, members...)

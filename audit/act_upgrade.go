@@ -12,15 +12,20 @@ var endings = []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 // foldersAct has the release write the folders of small networks, and the audited command go on with them.
 func (c *cluster) foldersAct() {
 	c.build(*releasedFlag)
+	c.play(scene{"old folders", (*cluster).oldFolders}, scene{"mixed pairs", (*cluster).mixedPairs}, scene{"old members", (*cluster).oldMembers})
+}
+
+func (c *cluster) install(binary string) { c.each(func(n *node) { n.install(binary) }) }
+
+func (c *cluster) oldFolders() {
 	p := c.nodes[0]
-	install := func(binary string) { c.each(func(n *node) { n.install(binary) }) }
 	for _, t := range []struct {
 		size, blocks int
 		ending       syscall.Signal
 	}{{1, 12, syscall.SIGTERM}, {1, 12, syscall.SIGKILL}, {2, 12, syscall.SIGTERM}, {2, 12, syscall.SIGKILL}, {2, 0, syscall.SIGTERM}} {
 		when := fmt.Sprintf("after an upgrade of %d nodes with %d blocks (%v)", t.size, t.blocks, t.ending)
 		log.Print("  ", when)
-		install(*releasedFlag)
+		c.install(*releasedFlag)
 		members := c.draw(t.size)
 		c.raise(members...)
 		var ids []blockID
@@ -36,7 +41,7 @@ func (c *cluster) foldersAct() {
 		}, members...)
 		c.each(func(n *node) { n.stop(t.ending) }, members...)
 
-		install(*binaryFlag)
+		c.install(*binaryFlag)
 		for _, i := range members { // Each runs with nobody to ask.
 			n := c.nodes[i]
 			n.start()
@@ -58,12 +63,52 @@ func (c *cluster) foldersAct() {
 	}
 
 	// Keys that the release made, and that never ran, need the changelog's step.
-	install(*releasedFlag)
+	c.install(*releasedFlag)
 	members := c.draw(2)
-	install(*binaryFlag)
+	c.install(*binaryFlag)
 	c.each(func(n *node) { n.mark("CHANGELOG.md") }, members...)
 	c.raise(members...)
 	p.spread("with the release's keys", 1, 1000, members...)
+	c.each((*node).kill, members...)
+}
+
+// mixedPairs founds networks of one old node and one new, in which each then loses its disk.
+func (c *cluster) mixedPairs() {
+	p := c.nodes[0]
+	for _, old := range c.nodes[:2] {
+		c.install(*binaryFlag)
+		old.install(*releasedFlag)
+		members, when := c.draw(2), fmt.Sprintf("in a pair whose %v is old", old)
+		c.raise(members...)
+		ids := []blockID{p.spread(when, 1, 100_000, members...)}
+		for _, i := range members {
+			n := c.nodes[i]
+			n.kill()
+			n.wipe()
+			c.raise(i)
+			n.holdsAll(when, ids)
+			ids = append(ids, p.spread(when, len(ids)+1, 100_000, members...))
+			c.expect(5, "a vote is heard "+when, c.nodes[1].hears(p), true)
+		}
+		c.each((*node).kill, members...)
+	}
+}
+
+// oldMembers has a node join an upgraded producer, whose other member has been down since before the upgrade.
+func (c *cluster) oldMembers() {
+	p := c.nodes[0]
+	c.install(*releasedFlag)
+	members := c.draw(3)
+	c.raise(0, 1)
+	p.spread("by the release", 1, 1000, 1)
+	pause(c.ctx, 3000)
+	c.each(func(n *node) { n.stop(syscall.SIGTERM) }, 0, 1)
+	c.install(*binaryFlag)
+	c.nodes[2].renew()
+	c.raise(0, 2)
+	p.withhold("without a member from before the upgrade", 2, watchMS)
+	c.raise(1)
+	p.spread("when all are back", 2, 1000, members...)
 	c.each((*node).kill, members...)
 }
 

@@ -181,8 +181,12 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 		}, breaks(check.PublishRefused)},
 		{"unless under half are left", func(w *world) {
 			w.unpublish()
-			w.suffer(fault(scenario.Partition, 0, 3*sec, 5, 6, 7), fault(scenario.Pause, sec, sec, 3, 4))
+			w.suffer(fault(scenario.Partition, 0, 3*sec, 5, 6, 7), fault(scenario.Pause, 0, 2*sec, 3, 4))
 		}, nil},
+		{"for more than a moment", func(w *world) {
+			w.unpublish()
+			w.suffer(fault(scenario.Partition, 0, 3*sec, 5, 6, 7), fault(scenario.Pause, 0, 2*sec-ms, 3, 4))
+		}, breaks(check.PublishRefused)},
 		{"as two partitions at once may leave", func(w *world) {
 			w.unpublish()
 			w.suffer(fault(scenario.Partition, 0, 2*sec, 5, 6, 7), fault(scenario.Partition, sec, 2*sec, 3, 4))
@@ -238,6 +242,12 @@ func TestABlockIsLostOnlyIfItIsOnNoDisk(t *testing.T) {
 			w.suffer(cut, fault(plan.BitRot, 12*sec, 0, producer), fault(scenario.Kill, 13*sec, 0, producer))
 			w.holds(producer, 12*sec, 1, 2, 3)
 		}, map[int]int{producer: 3}},
+		"rotten, and refused when it is repeated": {func(w *world) {
+			stillborn(w)
+			w.suffer(cut, fault(plan.BitRot, 12*sec, 0, producer), fault(scenario.Kill, 13*sec, 0, producer))
+			w.holds(producer, 12*sec, 1, 2, 3)
+			w.nodes[producer].Refused(3, errors.New("no longer kept"))
+		}, nil},
 		"pending, and only its rival is left": {outdone, map[int]int{producer: 4}},
 		"kept by a node that is down": {func(w *world) {
 			stillborn(w)

@@ -121,7 +121,9 @@ func (c *checker) findLost() {
 			// A rival carries on the chain, but is no help to an application that still repeats this block.
 			return (rival == v || v.publish.Confirmed) && slices.ContainsFunc(c.nodes, func(n *node) bool { return n.keeps(rival, end, end) })
 		})
-		if first, known := c.result.Lost[v.producer.Index]; !kept && (!known || v.publish.Slot < first) {
+		// A block whose number is still free must be taken again if its application repeats it.
+		refused := !v.publish.Confirmed && v.publish.Error != "" && v.retained(c.plan.End) && len(c.byPlace[positionOf(v.Block)]) == 1
+		if first, known := c.result.Lost[v.producer.Index]; !kept && !refused && (!known || v.publish.Slot < first) {
 			c.result.Lost[v.producer.Index] = v.publish.Slot
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// briefAbsence is too short for others to miss a node, which so still counts for its side.
+const briefAbsence = 2 * time.Second
+
 // hitSmallerSides counts partitions as a fault of the nodes that they leave in touch with under half of
 // the network, whichever side the plan lists, and of those that they keep from sending. Such a node cannot
 // tell the dead from the parted, and rightly stops to catch up afterwards.
@@ -30,7 +33,7 @@ func (c *checker) hitSmallerSides() {
 			if n.firstUp > from {
 				continue
 			}
-			if all++; n.online.covers(from, to) {
+			if all++; n.online.not().lasting(from-briefAbsence, briefAbsence)+briefAbsence >= to {
 				inTouch[c.sideOf(n, from)]++
 			}
 		}

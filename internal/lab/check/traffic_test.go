@@ -74,7 +74,7 @@ func TestWithBetaOneTheBoundCountsPayload(t *testing.T) {
 
 // deliverAfterRestart has node 5 start again at 12 s, and get some votes only then.
 func (w *world) deliverAfterRestart(ids ...int) {
-	w.suffer(fault(scenario.Kill, 11*sec, sec, 5))
+	w.suffer(append(w.plan.Faults, fault(scenario.Kill, 11*sec, sec, 5))...)
 	for _, id := range ids {
 		w.loseVotes(5, id, id+1)
 		w.nodes[5].GotVote(14*sec, &w.plan.Nodes[voter].Key, w.schedule.Payload(id))
@@ -98,6 +98,14 @@ func TestVotes(t *testing.T) {
 			w.nodes[5].GotVote(14*sec, &key(w, voter).Key, w.schedule.Payload(7))
 		}, breaks(check.VoteStale)},
 		{"from just before it", func(w *world) { w.deliverAfterRestart(2999) }, breaks(check.VoteStale)},
+		{"at a node whose clock was ahead", func(w *world) {
+			w.plan.Faults = []plan.Fault{{Kind: plan.ClockJump, At: 10 * sec, For: 3 * sec, Nodes: []int{5}, Offset: 3600 * sec}}
+			w.deliverAfterRestart(2999)
+		}, breaks(check.VoteStale)},
+		{"but not behind", func(w *world) {
+			w.plan.Faults = []plan.Fault{{Kind: plan.ClockJump, At: 10 * sec, For: 3 * sec, Nodes: []int{5}, Offset: -sec}}
+			w.deliverAfterRestart(2999)
+		}, nil},
 		{"scheduled before it, by a lab that cast it late", func(w *world) {
 			w.deliverAfterRestart(7)
 			w.nodes[voter].Cast(12*sec, w.schedule.Vote(7), true)
@@ -135,6 +143,12 @@ func TestVotes(t *testing.T) {
 		{"as one node has", func(w *world) {
 			w.joinApart(6)
 			w.loseVotes(7, 0, 1000)
+		}, breaks(check.VotesLost, check.UnluckyNode)},
+		{"a voter behind NAT that then loses its disk is no excuse, since others have its votes", func(w *world) {
+			w.plan.Nodes[voter].NAT = true
+			w.suffer(wipe(scenario.Empty, 12*sec, sec, voter))
+			w.holds(voter, 14*sec, 1, 2, 3, 4)
+			w.loseVotes(5, 2000, 2500)
 		}, breaks(check.VotesLost, check.UnluckyNode)},
 		{"none cross a partition", func(w *world) {
 			w.suffer(fault(scenario.Partition, 11*sec, 5*sec, 5))

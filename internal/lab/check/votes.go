@@ -116,15 +116,20 @@ func (b *ballot) checkDeliveries(n *node) {
 	}
 }
 
-// signedBefore reports whether the time that a vote carries is before a time by n's own clock.
+// signedBefore reports whether the time that a vote carries is before a time by n's own clock,
+// at the furthest that it was ever behind. A clock that was ahead is no excuse.
 func (b *ballot) signedBefore(id int, n *node, at time.Duration) bool {
-	if id < 0 || id >= b.schedule.Len() || n.wrongClock() {
+	if id < 0 || id >= b.schedule.Len() {
 		return false
+	}
+	var behind time.Duration
+	for _, a := range n.History {
+		behind = max(behind, -a.State.ClockOffset)
 	}
 	v := b.schedule.Vote(id)
 	voter := b.nodes[v.Voter]
 	signed := voter.Votes.SignedBy(v)
-	return voter.hears.covers(v.At, signed) && signed+voter.ahead+b.record.Tolerance < at+n.ahead
+	return voter.hears.covers(v.At, signed) && signed+voter.ahead+b.record.Tolerance < at+n.ahead-behind
 }
 
 func (n *node) wrongClock() bool {
@@ -183,6 +188,14 @@ func (b *ballot) side(cut int, n *node) int {
 	return 0
 }
 
+// withinReach reports whether n can know of a vote's voter, or of a node that has the vote and stays.
+func (b *ballot) withinReach(v plan.Vote, n *node) bool {
+	by := b.dueBy(v.At)
+	return b.acquainted(b.nodes[v.Voter], n, v.At, by) || slices.ContainsFunc(b.nodes, func(holder *node) bool {
+		return holder.Votes.Got.Has(v.ID) && holder.hears.covers(v.At, by) && b.connected(holder, n, v.At, by) && b.acquainted(holder, n, v.At, by)
+	})
+}
+
 func (b *ballot) checkLoss() {
 	v := &b.result.Votes
 	var latency record.Histogram
@@ -197,7 +210,7 @@ func (b *ballot) checkLoss() {
 		lost := slices.Clone(due)
 		lost.remove(b.got(n))
 		for id := range lost.all {
-			if vote := b.schedule.Vote(id); !b.acquainted(b.nodes[vote.Voter], n, vote.At, b.dueBy(vote.At)) {
+			if !b.withinReach(b.schedule.Vote(id), n) {
 				due.drop(id)
 				lost.drop(id)
 			}

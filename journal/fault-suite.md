@@ -87,7 +87,7 @@ was wiped or rotted, which is excused. A draft also required slots 10 s clear of
 10 s. That found 1849, and then failed 24 full-size seeds; in two of the four that were looked at, the node was still
 catching up. The promises set no time for that, so the clause was dropped.
 
-## Where it stands
+## At the first release
 
 At 3aa02cb, seeds 1 to 2,000 pass at full size, and all but 475 with small blocks. Those are the seeds that the
 fixes came from. Seeds 2,001 to 4,000, run once and for the first time, give the true rate: 2 full-size and 6 small
@@ -119,3 +119,32 @@ whose listed keys are not all running. Neither was built.
 | 2171 | `lacking` | Block 24 rotted on its last disk, and its number was used again an hour later. Then 25 to 30 left retention while the new 24 had not. The producer, back with an empty disk, began its history at 31 and never asked for 24. | The node's: history has one start, but retention goes by age. Open. |
 | 2658 | never confirmed | Block 10 reached a mute producer's disk just as it lost power, so no save was recorded and no peer got it. That disk was then wiped. The suite excuses a block lost everywhere, but looks for it among recorded saves only. | The test's. Left as it is. |
 | 3061 | `late`, 18.4 s | A node's disk was empty and full, so it could not start until 27.6 s. All three bootstrap nodes were down from 22.3 to 44.7 s, and the two running nodes had lost their disks, and its address, too. It had the blocks 1 s after the bootstrap nodes returned. | The checker's: it excuses nodes that cannot have met only in a partition. |
+
+Those verdicts did not all hold. 2032 was the node's fault, and 2171 a block pruned early on every node: see
+[history-holes](history-holes.md). 3576 is in [lost-disks](lost-disks.md), and 2658 and 3061 in [checker](checker.md).
+
+## Where it stands
+
+Each row is small seeds that had not been run before. The checker [changed](checker.md) between the rows, in both
+directions, so they do not measure the node alone. The tiny seeds are those that draw
+up to 8 nodes and no long silence, which are much cheaper to run.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| c6b89cb, the release | 4,001 to 14,000 | 15 |
+| a64c614 | 24,501 to 34,500 | 2 |
+| a64c614 | the tiny ones of 100,001 to 150,000 | 7 |
+| dc40aec | 42,001 to 53,500 | 0 |
+| dc40aec | the tiny ones of 200,001 to 250,000 | 3 |
+| df684cc | 57,001 to 70,500 | 4 |
+
+Fresh seeds also caught a new fault within minutes: with a [ration for each block](floods.md), an only holder whose
+chunks had been lost refused that block for good (22320, 32181, 103785, 147416).
+
+These still fail at 90b881c:
+
+| seeds | report | cause |
+| --- | --- | --- |
+| 57729, 61866, 65045, 65315 | never confirmed | The only producer and the only bootstrap node of a tiny network are both wiped. They cannot know that they are not a remnant, so [publishes stay pending](lost-disks.md) until an operator marks a node. The suite does not excuse that. |
+| 41563, 105919 | `early_confirmation`, `late` | One burst of loss takes 17 or 23 answers in a row from a joiner, which stays unknown to the network for 13 s or more. The model counts bursts in packets, so more Hellos would pass. They would not help on a real link, and would load a restarting bootstrap node. |
+| 211392 | `late`, 14.8 s | A reachable node of six has no session with one behind NAT, and all others go down. Its own reach was still unknown after 30 s. My reading is that a first check lost its knocks, after which a node is not named to others until a stranger calls. Not fixed. |

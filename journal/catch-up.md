@@ -44,6 +44,25 @@ themselves busy relaying during a push. The quarter later became a tenth for slo
 
 Still short of the target: 69% with a 20 ms buffer, slow peers and no configured rate.
 
+## Where the rest goes
+
+After the changes in [late-blocks](late-blocks.md), 50 Mbit/s is filled to 74 to 85%. With a 20 ms buffer, slow peers
+and no configured rate two runs gave 70.5 and 67.8%. A trace shows 45 Mbit/s between pushes, and 15 to 20 during and
+just after each: from slow peers a push takes 0.9 s of every 3, and catch-up yields all that time. That was left alone,
+since it protects the live block.
+
+At 1 Gbit/s the benchmark is mostly start-up. Of its 8.2 s, 1.5 go to joining and 3 to raising the pace from the
+gauge's first guess of 100 Mbit/s. It then runs at 600 to 650 Mbit/s, where the 24 MB that may be under way are all asked for.
+
+| change | share of 1 Gbit/s |
+| --- | --- |
+| none | 30.2% |
+| the pace follows the last 150 ms, not 500 | 31.7% |
+| 40 MB under way | 30.9% |
+| both | 33.5% |
+
+Neither was worth its memory or its risk to live blocks.
+
 ## Floods of requests
 
 Ten hostile nodes among 110 asked every peer for the latest blocks twenty times a second. Limits for each

@@ -92,7 +92,7 @@ catching up. The promises set no time for that, so the clause was dropped.
 At 3aa02cb, seeds 1 to 2,000 pass at full size, and all but 475 with small blocks. Those are the seeds that the
 fixes came from. Seeds 2,001 to 4,000, run once and for the first time, give the true rate: 2 full-size and 6 small
 ones fail. The full-size ones, 2255 (`late`, 11.4 s) and 2558 (`late`, 21.9 s), came with this round's fixes and
-have not been traced. The small ones have been.
+were traced later, in [late-blocks](late-blocks.md). The small ones are below.
 
 **3415, `ready_early`: fixed as far as a wait can be.** The only bootstrap node of two came back with an empty disk
 and waited 5 s for a caller. Its peer was calling, but with two Hellos every 3 s, so only two fell in the wait. A burst

@@ -132,11 +132,14 @@ up to 8 nodes and no long silence, which are much cheaper to run.
 | commit | seeds | failed |
 | --- | --- | --- |
 | c6b89cb, the release | 4,001 to 14,000 | 15 |
+| cd59b46 | 14,001 to 22,000 | 5 |
+| close to 487b9f1 | 22,001 to 24,500 | 1 |
 | a64c614 | 24,501 to 34,500 | 2 |
 | a64c614 | the tiny ones of 100,001 to 150,000 | 7 |
+| a7c2eb5 | 40,001 to 42,000 | 1 |
 | dc40aec | 42,001 to 53,500 | 0 |
 | dc40aec | the tiny ones of 200,001 to 250,000 | 3 |
-| df684cc | 57,001 to 70,500 | 4 |
+| df684cc | 57,001 to 71,000 | 4 |
 
 Fresh seeds also caught a new fault within minutes: with a [ration for each block](floods.md), an only holder whose
 chunks had been lost refused that block for good (22320, 32181, 103785, 147416).

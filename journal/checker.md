@@ -195,3 +195,36 @@ With the first three rows, seeds 1 to 4,000 at the release fail only where the p
 
 The config, network and scenario files were read in 108 variants, as editors and people save them. None was misread, and
 each refusal named its cause.
+
+## A model's review of these changes
+
+A model that had written none of them read every change since the first release to the checker, the suite, the labs' records
+and existing tests. It ran small seeds 200,001 to 202,400 with votes, of which 1,751 have up to 24 nodes and were used. Each record was
+judged again with one excuse taken away at a time. They hold 567,728 owed blocks, 18.6 million due votes and 1.1 million casts
+by voters that no fault had hit. All is simulated.
+
+| excuse | what it removes | seeds that fail without it | verdict |
+| --- | --- | --- | --- |
+| No room to start | 50 blocks, 13,999 votes | 17 | Kept: the process is not running. |
+| A voter left alone | 356 casts | 9 | Kept: such a node may not call itself ready. |
+| A rotten copy is no source | not counted | 4 | Kept. |
+| The smaller side, not the listed one | 343 of 13,853 slots, 3,888 casts | 5 | Kept. |
+| Nodes that are down do not count for their side | 448 of 13,958 slots, 32,199 casts | 0 | Narrowed: a pause of a millisecond was enough. It now takes 2 s. |
+| 2 s to meet a bootstrap node | 26 blocks, 2,602 votes | 0 | Kept. |
+| The way out of NAT must be honest | 24 blocks, 1,255 votes | 0 | Kept. |
+| Nodes that were never introduced | 7 blocks, no vote | 0 | Narrowed: a voter behind NAT that lost its disk excused 7 s of its earlier votes, whoever had them. Any holder now counts. |
+| A lost block | 1,721 offers in 53 seeds | 53 | Narrowed: a node that refused a repeat for ever made the block lost, which excused the refusal. |
+| A wrong clock excuses a stale vote (from before the release) | not counted | 0 | Narrowed: it hid the very nodes whose clocks a jury corrects. Only a clock that was behind counts, by as much as it was. |
+
+No seed failed for being narrowed, of those or of 1 to 1,500. The timing of queued blocks and the record of saves were read and not measured.
+
+Of 100 schedules, the planted bugs were caught in 47, 86, 88, 27 and 26 at the release, and in 47, 86, 88, 27 and 24 just before
+the narrowing. The last is dropped digests. The node changed too, and the two seeds were not traced.
+
+Two weak spots remain. A fault still excuses a producer's refusals for good, so `publish_refused` judges only 11% of these slots, and
+the suite's demand that all be confirmed in the end does the rest. And a lost block excuses everything above it, so it can hide a tiny network that
+[never confirms again](lost-disks.md) after losing every disk; seed 200658 is one that it does not hide. Seed 655 with votes loses one vote of 83 at one node, under either checker.
+
+One test had been loosened for no need: votes were given 5 s, not 1 s, to arrive after a clock is put right. It has its 1 s again.
+The faults that the review found in the node are in [lost-disks](lost-disks.md). It found none in the votes' lease: 400 random histories of restarts,
+clock jumps, juries and replays repeated none of 36,646 deliveries, and 13,347 with the lease's check taken out.

@@ -69,7 +69,7 @@ func TestNodeHearsVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 			w.run(time.Minute)
 			w.nodes[2].skew = 0
 			cast := w.vote(w.nodes, 20, time.Second)
-			w.run(Window)
+			w.run(time.Second)
 			w.expect(w.nodes, cast, 1)
 			w.expect(w.nodes[:2], []string{"untimely"}, 0)
 		})

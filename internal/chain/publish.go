@@ -170,7 +170,7 @@ func (c *Chain) number(d *draft) error {
 		Root: d.coded.Root(), Size: uint32(len(d.body)), Beta: uint8(d.beta),
 	}
 	h.Sig = c.Suite.Sign(c.Key, h.Signed(c.Network.Name))
-	c.originate(l, d, h)
+	c.originate(l, d, h, true)
 	return nil
 }
 
@@ -181,7 +181,7 @@ func (c *Chain) repeat(l *log, d *draft, next uint64) error {
 		d.report(Progress{Header: h})
 		c.awaitReceipts(h, d.body, d.report)
 	case signed != nil && d.seq >= l.floor:
-		c.originate(l, d, signed) // the copy on disk was damaged
+		c.originate(l, d, signed, false) // the copy on disk was damaged
 	case len(c.Store.Versions(l.key, d.seq)) > 0:
 		return fmt.Errorf("%w: number %d; the next is %d", ErrOtherBytes, d.seq, next)
 	default:
@@ -190,8 +190,9 @@ func (c *Chain) repeat(l *log, d *draft, next uint64) error {
 	return nil
 }
 
-// originate saves a block, and only then lets it out.
-func (c *Chain) originate(l *log, d *draft, h *block.Header) {
+// originate saves a block, and only then lets it out. One that was signed before is left to be
+// fetched: its first push may have spent the bound on upload.
+func (c *Chain) originate(l *log, d *draft, h *block.Header, fresh bool) {
 	p := &c.publisher
 	p.writing = true
 	c.saveOwn(h, d.body, func(err error) {
@@ -211,7 +212,7 @@ func (c *Chain) originate(l *log, d *draft, h *block.Header) {
 		if w := c.wants[ref]; w != nil && w.body == nil {
 			c.unwant(w)
 		}
-		if d.coded.Root() == h.Root {
+		if fresh {
 			c.strategy.Originate(h, d.coded)
 		}
 		c.saved(l, h, ref, d.body, 0)

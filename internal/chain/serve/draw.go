@@ -24,10 +24,10 @@ const (
 	furtherOff = 3
 
 	// What was sent may never have arrived, or the asker may have lost its disk. So the closest server
-	// starts over after leastWait, and then after four times as long each time. The next closest, which
+	// starts over after leastWait, and then after 16 times as long each time. The next closest, which
 	// stands in for one that is hostile, begins laterSteps further on.
 	leastWait, mostWait = 10 * time.Second, 50 * time.Minute
-	laterSteps          = 4
+	laterSteps          = 2
 
 	// With fewServers or fewer, getting blocks out comes first: each sponsors everybody, again and again.
 	fewServers = 3
@@ -71,7 +71,7 @@ func (st standing) wait(renewals int) time.Duration {
 	case st.few:
 		return leastWait
 	case st.rank < closest:
-		return min(leastWait<<(2*min(renewals+laterSteps*st.rank, 8)), mostWait)
+		return min(leastWait<<(4*min(renewals+laterSteps*st.rank, 4)), mostWait)
 	}
 	return env.Never
 }

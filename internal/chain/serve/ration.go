@@ -14,7 +14,7 @@ import (
 // over its bound. Amounts are in copies of the block, of at least block.LeastCounted bytes each.
 const (
 	// freeCopies go to whoever asks first.
-	freeCopies = 1.5
+	freeCopies = 1.25
 	// grantCopies go to each sponsored asker: one copy, with what a lossy link needs again.
 	grantCopies = 1.25
 	// While a block is live, some of the free copies are a reserve for repair, which has no time to look for
@@ -22,6 +22,11 @@ const (
 	reserveCopies            = 0.5
 	creditCopies, creditRate = 2.0, 1.0 / 60
 	barFor                   = time.Minute
+
+	// A block that is still rare at pushOver spreads by fetching. Once commonHolders askers that can pass it
+	// on are being served, the others wait for them, or a fast holder would feed everybody alone. The wait
+	// comes once and ends after headStart, whatever those few do.
+	pushOver, headStart = time.Second, time.Second
 
 	// maxGrants is far more askers than a node sponsors at once. Beyond it the earliest is forgotten.
 	maxGrants = 32
@@ -34,6 +39,8 @@ type ration struct {
 	ref             block.Ref
 	served, reserve float32
 	grants          []grant // oldest first
+	heirs           int     // askers that are to pass a rare block on
+	heirsUntil      env.Time
 }
 
 // grant is what one sponsored asker has had since a time.
@@ -54,6 +61,7 @@ type rations struct {
 type portion struct {
 	copies   float32
 	reserved bool
+	heir     bool
 	grant    *grant // the asker's, with these copies counted, if they are sponsored
 }
 
@@ -68,7 +76,12 @@ func (s *Server) portion(p *peer.Peer, ref block.Ref, class wire.Class, copies f
 	now, c := s.Env.Now(), s.clients[p]
 	part := portion{copies: float32(copies)}
 	st := s.standing(p)
-	st.sponsor = st.sponsor || rare && (len(r.grants) < maxGrants || r.granted(st.lot) >= 0)
+	newcomer := r.granted(st.lot) < 0
+	if rare && newcomer && now < r.heirsUntil {
+		return part, false
+	}
+	part.heir = rare && newcomer && age >= pushOver && p.Reachable
+	st.sponsor = st.sponsor || rare && (len(r.grants) < maxGrants || !newcomer)
 	part.grant = r.sponsor(now, st, part.copies)
 	free := float32(freeCopies)
 	if age < keepRecent {
@@ -108,7 +121,7 @@ func (r *ration) granted(to lot) int {
 }
 
 // spend counts a portion that is being served.
-func (rs *rations) spend(ref block.Ref, part portion) {
+func (rs *rations) spend(now env.Time, ref block.Ref, part portion) {
 	r := rs.byRef[ref]
 	if r == nil {
 		r = &ration{ref: ref}
@@ -119,6 +132,11 @@ func (rs *rations) spend(ref block.Ref, part portion) {
 	}
 	if part.grant == nil {
 		return
+	}
+	if part.heir {
+		if r.heirs++; r.heirs == commonHolders {
+			r.heirsUntil = now + headStart
+		}
 	}
 	if i := r.granted(part.grant.lot); i >= 0 {
 		r.grants[i] = *part.grant

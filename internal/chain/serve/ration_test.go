@@ -32,6 +32,13 @@ func (r *rig) copies(askers ...*peer.Peer) (served int) {
 	return served
 }
 
+// copiesOfRare is copies, with a pause for the head start of the first four.
+func (r *rig) copiesOfRare(askers []*peer.Peer) int {
+	first := r.copies(askers[:4]...)
+	r.wait(time.Second)
+	return first + r.copies(askers[4:]...)
+}
+
 // strangers returns n peers whose IDs share so many leading bits with the server's.
 func (r *rig) strangers(n, shared int) (found []*peer.Peer) {
 	for i := 0; len(found) < n; i++ {
@@ -51,7 +58,7 @@ func TestAYoungBlockIsRationedOnlyIfOthersHoldIt(t *testing.T) {
 		r.depth = distant
 		r.announce(holders)
 		r.wait(time.Minute)
-		if served := r.copies(r.strangers(20, 0)...); served != expected {
+		if served := r.copiesOfRare(r.strangers(20, 0)); served != expected {
 			t.Errorf("with %d other holders, %d copies were served", holders, served)
 		}
 	}
@@ -63,8 +70,38 @@ func TestABlockThatStaysRareGoesOnceToEachOfItsFirstAskers(t *testing.T) {
 	r.announce(3)
 	r.wait(time.Hour)
 	askers := r.strangers(40, 0)
-	if first, again := r.copies(askers...), r.copies(askers...); first != 32 || again != 0 {
+	if first, again := r.copiesOfRare(askers), r.copies(askers...); first != 32 || again != 0 {
 		t.Errorf("%d of 40 got a copy, and %d a second", first, again)
+	}
+}
+
+func TestFourThatCanPassARareBlockOnGetAHeadStartOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		age       time.Duration
+		reachable bool
+		atOnce    int
+	}{
+		"its push has failed":       {2 * time.Second, true, 4},
+		"its push may be under way": {0, true, 10},
+		"the askers are behind NAT": {2 * time.Second, false, 10},
+	} {
+		r := newRig(t, 39)
+		r.announce(0)
+		r.wait(c.age)
+		askers := r.strangers(20, 0)
+		for _, p := range askers[:10] {
+			p.Reachable = c.reachable
+		}
+		if served := r.copies(askers[:10]...); served != c.atOnce {
+			t.Errorf("%s: %d of 10 were served at once, want %d", name, served, c.atOnce)
+		}
+		if c.atOnce < 10 {
+			want(t, "one of the four, again", r.pull(askers[0], true, 1), "repair")
+			r.wait(time.Second)
+			if served := r.copies(askers[4:]...); served != 16 {
+				t.Errorf("after the head start %d of the other 16 were served", served)
+			}
+		}
 	}
 }
 
@@ -104,7 +141,7 @@ func TestTheClosestNodeStartsOverEverMoreSeldomWhateverTheSession(t *testing.T) 
 		}
 		r.wait(10 * time.Second)
 	}
-	if expected := []int{0, 10, 50, 210, 850, 3410, 6410}; !slices.Equal(served, expected) {
+	if expected := []int{0, 10, 170, 2730, 5730}; !slices.Equal(served, expected) {
 		t.Errorf("it was served after %v s, want %v", served, expected)
 	}
 }
@@ -141,7 +178,7 @@ func TestAFloodLeavesTheReserveToOthers(t *testing.T) {
 	r.announce(4)
 	askers := r.strangers(2, 0)
 	for range 50 {
-		r.pull(askers[0], true, chunks*9/10)
+		r.pull(askers[0], true, chunks*65/100)
 		r.wait(100 * time.Millisecond)
 	}
 	want(t, "the flooder", r.pull(askers[0], true, chunks/4), "busy")

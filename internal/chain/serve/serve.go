@@ -125,7 +125,7 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 		s.busy(from, m, "drop_pull_disk_busy")
 	default:
 		s.guests[class].admit(now, from, queue)
-		s.rations.spend(m.Block, part)
+		s.rations.spend(now, m.Block, part)
 	}
 }
 

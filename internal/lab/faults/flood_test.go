@@ -175,7 +175,7 @@ func TestFreshIdentitiesCostAFewCopiesEach(t *testing.T) {
 			served[ref] += float64(sent.Wire[wire.CatchUp]) / float64(s.Plan.Slots[0].Size)
 		}
 	}
-	const free, most = 1.5, 12.0
+	const free, most = 1.25, 12.0
 	each := (slices.Max(slices.Collect(maps.Values(served))) - free*float64(s.honest)) / float64(identities)
 	t.Logf("%d identities drew %.1f copies each beyond the free ones; a joiner took %v", identities, each, caughtUp(t, o, at, joiner))
 	if each > most {

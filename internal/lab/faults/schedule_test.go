@@ -16,6 +16,7 @@ var (
 	schedules = flag.Uint64("schedules", 0, "how many random schedules to run, in place of the quick set")
 	first     = flag.Uint64("first", 1, "the seed of the first schedule")
 	fullSize  = flag.Bool("full-size", false, "give the schedules 1.5 MB blocks")
+	promises  = flag.Int("promises", 3, "hold the schedules to the promises up to this one")
 	logs      = flag.Bool("logs", false, "print the faults and what the nodes log")
 	long      = flag.Bool("long", false, "run the tests that take minutes")
 )
@@ -98,7 +99,7 @@ func runSchedule(t *testing.T, seed uint64, load faults.Load, votes bool) {
 		t.Parallel()
 		defer func() {
 			if t.Failed() {
-				t.Logf("replay: go test ./internal/lab/faults -run RandomSchedules -schedules 1 -first %d -full-size=%v -votes=%v -logs -v", seed, full, votes)
+				t.Logf("replay: go test ./internal/lab/faults -run RandomSchedules -schedules 1 -first %d -full-size=%v -votes=%v -promises %d -logs -v", seed, full, votes, *promises)
 			}
 		}()
 		trial := must(faults.Draw(seed, load))
@@ -106,7 +107,7 @@ func runSchedule(t *testing.T, seed uint64, load faults.Load, votes bool) {
 			trial.AddVotes()
 		}
 		outcome := run(t, trial)
-		keeps(t, outcome, 3)
+		keeps(t, outcome, *promises)
 		keepsVotes(t, outcome)
 		recovers(t, trial.Plan, outcome)
 	})

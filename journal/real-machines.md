@@ -34,3 +34,17 @@ should stop rerouting and recovering votes, and shed them, before it delays a bl
 | `votes_lost`, `unlucky_node`, `votes_refused` | 1, 10,000, 82 | 1, 3,221, 20 | Real. |
 | `shown_unsaved` | 0 | 19 | The three that we looked at were killed 1 to 2 s after the delivery, before their lagging owners had told the lab of the save. |
 | `vote_stale` | 5 | 3 | Not traced. The checker allows a cast to be 1 s behind its schedule, and these hosts were up to 5 s behind. |
+
+## After the cure
+
+Release and [cure](starved.md) ran in turn on 28 machines, and then the cure alone on more. The figures are in
+[performance.md](../docs/performance.md#real-on-many-machines).
+
+- **Density alone does not reproduce it.** At 18 nodes a machine the release was clean on 28 machines, at 52% of the CPU, where 566
+  had been at 90%. At 30 a machine it collapsed there too. A node costs more in the large network: 142 ms a block against 115, with
+  432 peers against 246, and each machine's tunnels serve hundreds of others. We did not separate those causes. So the small rehearsal made
+  10,000 nodes on 588 machines look safe, and they were not: 3.3 s.
+- **The feedback is gone.** At about the same 90% of CPU, 10,000 nodes went from 11.1 s to 3.3 s, vote upload from 2.08 to 1.37, and all
+  ten slots were confirmed. The machines were other ones, 588 against 566.
+- **818 machines gave 1.18 s,** with promises 1 to 4 kept. The ten unlucky nodes that the report lists, of 25, sat on four machines.
+  Five other machines had broken links to some of the rest when that run ended, which cost no block.

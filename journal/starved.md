@@ -4,7 +4,7 @@
 
 Real figures here are from one 32-core virtual machine whose other cores were busy, so a pair of cores varied by
 about 15% in speed, and near saturation that decides a run. Versions ran side by side and changed cores each round.
-Three requests for separate machines were refused, so **the cure has not run on the machines that collapsed**.
+The runs on separate machines are in [real-machines.md](real-machines.md#after-the-cure).
 
 ## Reproducing it
 

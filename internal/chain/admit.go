@@ -26,8 +26,10 @@ const (
 
 	// maxWants bounds the headers of one producer whose bodies are awaited. The nextInLine numbers
 	// after the last one held are let in regardless, so that the far ones cannot shut them out. So are
-	// as many live blocks, so that a backlog which nobody serves cannot.
+	// as many live blocks, so that a backlog which nobody serves cannot. Those grow old in their turn
+	// if the disk is full, so mostWants ends that exception.
 	maxWants      = 512
+	mostWants     = 2 * maxWants
 	nextInLine    = 16
 	mostFruitless = 8
 	// maxRivals bounds the headers awaited for one number.
@@ -157,7 +159,7 @@ func (c *Chain) objection(l *log, h *block.Header, age time.Duration) env.Counte
 	case !c.Store.Accepts(h) || len(rivals) >= maxRivals || l.retired != nil && len(c.Store.Versions(l.key, h.Seq)) > 0:
 		return "drop_block_versions"
 	case len(l.wants) < l.wantLimit() || h.Seq > l.through && h.Seq <= l.through+nextInLine:
-	case age >= lateAfter || l.liveWants(c.Env.Now()) >= nextInLine:
+	case age >= lateAfter || len(l.wants) >= mostWants || l.liveWants(c.Env.Now()) >= nextInLine:
 		return "drop_block_too_many_awaited"
 	}
 	return ""

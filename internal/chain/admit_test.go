@@ -28,3 +28,26 @@ func TestABacklogThatNobodyServesDoesNotShutOutALiveBlock(t *testing.T) {
 		w.run(time.Second)
 	}
 }
+
+func TestLiveBlocksThatCannotBeSavedDoNotPileUp(t *testing.T) {
+	const most = 1024
+	w := newWorld(t, 2, 1)
+	full := w.nodes[1]
+	w.nodes[0].kill()
+	full.disk.SetCapacity(full.disk.Used())
+	taken := 0
+	for seq := uint64(1); seq <= most+100; seq++ {
+		body := w.body(10)
+		h := w.sign(0, seq, ident.Hash{}, body)
+		full.turn(func() {
+			if full.Admit(h) == spread.Wanted {
+				taken++
+				full.Deliver(h, body)
+			}
+		})
+		w.run(time.Second)
+	}
+	if taken != most || full.count("drop_block_too_many_awaited") != 100 {
+		t.Errorf("it holds %d blocks in memory, and counts %d refusals", taken, full.count("drop_block_too_many_awaited"))
+	}
+}

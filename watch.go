@@ -100,7 +100,7 @@ func (w *watch) sample() {
 	}
 	now := w.node.snapshot()
 	w.logNewNotes(&now)
-	w.samples = append(slices.Delete(w.samples, 0, max(0, len(w.samples)+1-samplesKept)), now)
+	w.samples = env.AppendLatest(w.samples, samplesKept, now)
 }
 
 // logNewNotes warns of each finding that two samples in a row have and the one before them lacks.

@@ -90,7 +90,7 @@ func (c *Chain) requestReceipts(b *pending) {
 		return !confirm.Relay && slices.Contains(b.witnesses, p.Key)
 	}) {
 		c.Uplink.Send(p, wire.Control, &confirm)
-		b.asked = append(b.asked[max(0, len(b.asked)+1-maxAsks):], p)
+		b.asked = env.AppendLatest(b.asked, maxAsks, p)
 	}
 	b.confirm.Relay = confirm.Relay
 	longest := lastChase
@@ -103,7 +103,7 @@ func (c *Chain) requestReceipts(b *pending) {
 }
 
 // chaseReceipts asks again about the lowest block, which is the first to be whole, and the highest,
-// whose confirmation covers all before it.
+// whose confirmation covers the young ones before it.
 func (c *Chain) chaseReceipts() {
 	p, floor := &c.publisher, c.Store.Floor(c.self)
 	// A block that has left retention can never be confirmed. For its callers it stays pending.

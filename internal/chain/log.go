@@ -44,7 +44,7 @@ type log struct {
 	denials   int      // polls in a row that disproved a peer's claim
 	lateAt    env.Time // when a block that was overdue last arrived, or zero
 	timelyAt  env.Time // and one that was not
-	wholeAt   env.Time // and one that was not, with none missing below it
+	wholeAt   env.Time // when the last timely block with none missing below it was published
 
 	live, history allowance
 	asks          []ask

@@ -189,8 +189,9 @@ func (c *Chain) becomeReady() {
 		c.footing = sure
 	}
 	// Streams wait for the floors to be on disk. So must doubt, or after a restart blocks would pass for a memory.
-	if c.keepHouse(); !c.Store.Begun() || c.footing == anew && !c.Store.Crowd().Doubt ||
-		c.saver.failing() || c.Resuming != nil && c.Resuming() {
+	c.keepHouse()
+	stored := c.Store.Begun() && (c.footing != anew || c.Store.Crowd().Doubt)
+	if !stored || c.saver.failing() || c.Resuming != nil && c.Resuming() {
 		return
 	}
 	r.timer.Stop()

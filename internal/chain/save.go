@@ -74,7 +74,8 @@ func (c *Chain) saveNext() {
 		items, bytes = append(items, own.item), len(own.item.Body)
 	}
 	for _, w := range batch {
-		items, bytes = append(items, store.Item{Header: w.Header, Body: w.body, Age: now - w.Born, Named: w.log.ends(w.Header)}), bytes+len(w.body)
+		items = append(items, store.Item{Header: w.Header, Body: w.body, Age: now - w.Born, Named: w.log.ends(w.Header)})
+		bytes += len(w.body)
 	}
 	s.writing, s.own = true, nil
 	c.Env.Start(env.Job{

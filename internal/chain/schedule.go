@@ -153,7 +153,8 @@ func (c *Chain) onFetched(t *fetch.Target, body []byte) {
 	c.save(w, body)
 }
 
-// onUnserved drops a header that nobody supplied the body for. A later claim brings it back.
+// onUnserved drops a header whose claimants did not supply the body. A later claim brings it back.
+// One that nobody has claimed goes on waiting for a claim.
 func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
 	w := c.wants[t.Ref]
 	l := w.log
@@ -166,7 +167,7 @@ func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
 	if !refuted || w.doubted {
 		return
 	}
-	l.unserved = append(l.unserved[max(0, len(l.unserved)+1-maxUnserved):], w.Ref)
+	l.unserved = env.AppendLatest(l.unserved, maxUnserved, w.Ref)
 	l.fruitless++
 	for _, far := range slices.Clone(l.wants[min(len(l.wants), l.wantLimit()):]) {
 		if far.body == nil && !far.Live(c.Env.Now()) {

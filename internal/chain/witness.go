@@ -32,7 +32,7 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 		return
 	}
 	l.asks = slices.DeleteFunc(l.asks, func(old ask) bool { return old.confirm.Block == m.Block })
-	l.asks = append(l.asks[max(0, len(l.asks)+1-maxAsks):], a)
+	l.asks = env.AppendLatest(l.asks, maxAsks, a)
 	c.answerAsks(l)
 	if m.Relay && c.charge(from, rumourCost) {
 		onward := &wire.Confirm{Block: m.Block, Salt: m.Salt, Linked: m.Linked}

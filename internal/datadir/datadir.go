@@ -1,5 +1,6 @@
-// Package datadir keeps the small files of a node's data folder: its lock, key, birth mark and API token, its
-// network's name and the peers that it remembers. Each is readable by its owner only and is replaced atomically.
+// Package datadir keeps the small files of a node's data folder: its lock, key, birth mark and API
+// token, its network's name and the peers that it remembers. Each is readable by its owner only and is
+// replaced atomically.
 package datadir
 
 import (

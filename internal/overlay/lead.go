@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/session"
 )
 
@@ -23,7 +24,7 @@ func (o *Overlay) keepLead(addr netip.AddrPort) {
 	if len(o.roster.items) >= fewPeers || slices.ContainsFunc(j.leads, func(p *lostPeer) bool { return p.addr == addr }) {
 		return
 	}
-	j.leads = append(j.leads[max(0, len(j.leads)+1-maxLeads):], &lostPeer{addr: addr, since: o.env.Now()})
+	j.leads = env.AppendLatest(j.leads, maxLeads, &lostPeer{addr: addr, since: o.env.Now()})
 }
 
 // dialLead sends one Hello to the lead whose turn it is.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/uplink"
 	"github.com/larkcast/larkcast/internal/wire"
 )
@@ -26,7 +27,7 @@ type leftover struct {
 func (f *flight) keepBudget() {
 	if f.state != finished && f.spent > 0 {
 		kept := leftover{f.ref, budget{depth: f.depth, bound: f.bound, spent: f.spent}}
-		f.leftovers = append(slices.Delete(f.leftovers, 0, max(0, len(f.leftovers)+1-maxFlights)), kept)
+		f.leftovers = env.AppendLatest(f.leftovers, maxFlights, kept)
 	}
 }
 

@@ -1,7 +1,6 @@
 package votes
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -75,7 +74,10 @@ func (q *checkQueue) shedding() bool {
 
 func (q *checkQueue) add(vote *wire.Vote, a arrival) {
 	if n := len(q.waiting); n == 0 || q.waiting[n-1].full() {
-		b := cmp.Or(q.spare, new(checkBatch))
+		b := q.spare
+		if b == nil {
+			b = new(checkBatch)
+		}
 		b.opened, q.spare, q.waiting = q.Env.Now(), nil, append(q.waiting, b)
 	}
 	b := q.waiting[len(q.waiting)-1]

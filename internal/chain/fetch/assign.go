@@ -60,14 +60,15 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 	if t.over || t.complete() {
 		return
 	}
-	// A sole source is allowed one refusal, once it has begun.
-	if t.sole != nil && t.pending == 0 && (t.strikes[t.sole] > busyStrike || t.strikes[t.sole] > 0 && !t.hasFrom(t.sole) || t.exhausted(t.sole, now) || f.enlist(t.sole, now) == nil) {
+	if t.sole != nil && t.pending == 0 && (t.soleFailed(now) || f.enlist(t.sole, now) == nil) {
 		t.sole = nil // another takes over where it stopped
 	}
 	hope := false
 	for _, p := range t.holders {
-		if t.welcome(p) && f.source(p) != nil {
-			f.source(p).failures = 0
+		if t.welcome(p) {
+			if s := f.source(p); s != nil {
+				s.failures = 0
+			}
 		}
 		if hope = hope || !t.exhausted(p, now); t.worthAsking(p, now) {
 			f.enlist(p, now)

@@ -144,8 +144,9 @@ func (f *Fetcher) Chunk(from *peer.Peer, m *wire.Chunk) {
 	}
 	if t.contradicts(index, m.Data) {
 		f.Env.Count("drop_chunk_against_proof")
-		if t.distrust(doubt{from, index, m.Data}); f.source(from) != nil {
-			f.source(from).withdraw(t)
+		t.distrust(doubt{from, index, m.Data})
+		if s := f.source(from); s != nil {
+			s.withdraw(t)
 		}
 		f.timer.Within(reviewSoon)
 		return

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/peer"
 )
 
@@ -43,6 +44,12 @@ type doubt struct {
 
 func (t *transfer) doubted(p *peer.Peer) bool {
 	return slices.ContainsFunc(t.doubts, func(d doubt) bool { return d.peer == p })
+}
+
+// soleFailed reports whether the sole source should make way. It is allowed one refusal, once it has begun.
+func (t *transfer) soleFailed(now env.Time) bool {
+	strikes := t.strikes[t.sole]
+	return strikes > busyStrike || strikes > 0 && !t.hasFrom(t.sole) || t.exhausted(t.sole, now)
 }
 
 // contradicts reports whether a chunk is refused for not fitting its proof.

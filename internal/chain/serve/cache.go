@@ -72,7 +72,7 @@ func (s *shelf) expire(before env.Time) {
 // Keep holds on to the body of a live block that has just been saved, or could not be.
 func (s *Server) Keep(ref block.Ref, body []byte) {
 	s.recent.put(s.Env.Now(), ref, body)
-	s.watched = append(slices.Delete(s.watched, 0, max(0, len(s.watched)+1-maxWatched)), watch{ref: ref, since: s.Env.Now()})
+	s.watched = env.AppendLatest(s.watched, maxWatched, watch{ref: ref, since: s.Env.Now()})
 }
 
 // Expire frees the bodies that have not been of use lately. Call it about once a second.

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/block"
@@ -59,5 +58,5 @@ func (c *client) served(now env.Time, ref block.Ref, chunks int) {
 		q.chunks += chunks
 		return
 	}
-	c.quotas = append(slices.Delete(c.quotas, 0, max(0, len(c.quotas)+1-quotaBlocks)), quota{ref, chunks, now})
+	c.quotas = env.AppendLatest(c.quotas, quotaBlocks, quota{ref, chunks, now})
 }

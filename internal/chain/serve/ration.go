@@ -141,7 +141,7 @@ func (rs *rations) spend(now env.Time, ref block.Ref, part portion) {
 	if i := r.granted(part.grant.lot); i >= 0 {
 		r.grants[i] = *part.grant
 	} else {
-		r.grants = append(slices.Delete(r.grants, 0, max(0, len(r.grants)+1-maxGrants)), *part.grant)
+		r.grants = env.AppendLatest(r.grants, maxGrants, *part.grant)
 	}
 }
 

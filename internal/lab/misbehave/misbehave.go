@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/larkcast/larkcast/internal/block"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/peer"
 	"github.com/larkcast/larkcast/internal/wire"
@@ -54,7 +55,7 @@ func (f *Filter) noteOwn(p *wire.Proof) {
 	}
 	f.lastOwn = p
 	if ref := p.Header.Ref(); !f.owns(ref) {
-		f.own = append(f.own[max(0, len(f.own)+1-ownBlocks):], ref)
+		f.own = env.AppendLatest(f.own, ownBlocks, ref)
 	}
 }
 

@@ -22,6 +22,7 @@ figures are those of the day. [docs/](../docs) describes the product as it is, a
 | [history-holes](history-holes.md) | reused numbers, old conflicts and old receipts; whether a node is behind or the others were away |
 | [catch-up](catch-up.md) | filling a downlink from many peers |
 | [floods](floods.md) | what one identity may draw of an old block, and why identities stay free |
+| [upload-bounds](upload-bounds.md) | blocks that were never pushed, and what random faults do to promise 4 |
 | [delivery](delivery.md) | what cursors, conflicts and gaps mean |
 | **Votes** | |
 | [votes-push](votes-push.md) | crews of relays, since packets cost more than bytes |

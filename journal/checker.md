@@ -132,7 +132,7 @@ With that, the two excuses for a save near a kill were removed. Only a time whos
 logs held every confirmed block once and in order, 560 to 603 of them, and promises 1 to 3 were kept. Seed 7 failed on promise 4,
 and that is the product's: a producer died between its sync and its push, so the block spread by repair alone, and three nodes
 sent 5.29 copies each. The simulator shows the same when the other disks take 200 ms or more to sync: up to 7.95 copies at a84257a, in 6 of 288 cases
-with the producer killed 1 to 9 ms after its call. That is open. Seeds 4 and 7 passed on later code, which clears nothing.
+with the producer killed 1 to 9 ms after its call. [upload-bounds.md](upload-bounds.md) has the cure. Seeds 4 and 7 passed on later code, which clears nothing.
 
 ## The time of a cast
 

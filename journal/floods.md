@@ -88,8 +88,6 @@ figures to the last digit, and of 300 full-size fault seeds the same one failed:
 sent the same block again 11 s later. The relay had just forgotten the first flight, and its budget with it. A replay
 does the same at will: in a unit test twenty of them drew five times the bound. The budget of an unfinished flight is now kept.
 
-## Not done
+## What was left
 
-Repair alone can break the mean with no attacker. A block that was saved and never pushed spreads from its first few holders:
-5.3 over three nodes of 16, in 4 of 288 such crashes, and at `a84257a` up to 7.95 in 6 of them. Of 200 full-size fault seeds, 5 broke the mean, all with 12 nodes or fewer, and 3
-with two nodes broke the producer's bound; I did not trace those. Holding a scarce block back would trade promise 2 for promise 4.
+Repair alone could break the mean with no attacker, and one flood in ten was over. [upload-bounds.md](upload-bounds.md) goes on from here.

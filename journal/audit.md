@@ -21,8 +21,8 @@ published number 1 and confirmed it with no witness. Seen on real processes, wit
 | Always wait 5 s | Right, but every one-node demo and test would pay for it. |
 | Wait 5 s unless the port was picked at this start | **Chosen.** Nobody can call a port that did not exist. |
 
-I also added a wait after the first caller, so that one peer would not pass for the whole network. Its test
-passed without it, since peers tell how many nodes they know of, and I took it out again.
+We also added a wait after the first caller, so that one peer would not pass for the whole network. Its test
+passed without it, since peers tell how many nodes they know of, and we took it out again.
 
 **Limit.** A sole bootstrap node that loses its disk while nobody can reach it still founds a new network.
 It cannot tell that from a first start. Two bootstrap nodes close the hole.
@@ -46,7 +46,7 @@ two hours away then failed: it passes with only seconds to spare. So the tenth, 
 apply only once a push has taken 1 s. That test takes 9 min 0 s, against 9 min 2 s before.
 
 **Second: a steady load.** A real run still showed 10.0 s. With six blocks a second filling over half the
-link, the simulator left some live block unfetched until the run's end on 6 of 8 seeds. I guessed four
+link, the simulator left some live block unfetched until the run's end on 6 of 8 seeds. We guessed four
 causes, and none of the cures removed it: the oldest block pulls first, the smallest is fetched first,
 shorter pulls, larger windows for live blocks. One trace then showed it. Blocks from the 10 s before the
 restart counted as live, took all 24 MB of live transfers, and kept those places when they had aged.

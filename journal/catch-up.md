@@ -25,7 +25,7 @@ blames nobody until a good copy exists.
 | 40 on the reference links | 83% | 81% |
 | 16 at 20 Mbit/s | 71% | 74% |
 
-I expected spreading to win clearly with slow peers. It is a tie. Spreading stays, because with fastest-first
+We expected spreading to win clearly with slow peers. It is a tie. Spreading stays, because with fastest-first
 the trace showed three peers carrying nearly everything at their full uplink. The other is
 `alternatives/fetch-fastest-first.patch`.
 
@@ -39,7 +39,7 @@ Measured with fastest-first, from 16 peers at 250 Mbit/s:
 | half | 85% | 0.64 s | 0.92 s |
 | all | 87% | 0.72 s | 0.86 s |
 
-With 20 Mbit/s peers the share made no difference (70% each time), against my guess. Those peers are
+With 20 Mbit/s peers the share made no difference (70% each time), against our guess. Those peers are
 themselves busy relaying during a push. The quarter later became a tenth for slow pushes: see [audit.md](audit.md).
 
 Still short of the target: 69% with a 20 ms buffer, slow peers and no configured rate.

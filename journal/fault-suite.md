@@ -30,7 +30,7 @@ A later run of the same seeds, after other changes had shifted their timing, fou
 
 ## Full-size blocks
 
-With 2,000 small seeds clean I expected little more. 95 of the first 800 full-size seeds failed, almost all by
+With 2,000 small seeds clean we expected little more. 95 of the first 800 full-size seeds failed, almost all by
 lateness, and most with beta 1 or a producer on 20 Mbit/s. Small blocks had hidden every weakness in throughput.
 
 | fix | of the 95, still failing |
@@ -91,7 +91,7 @@ catching up. The promises set no time for that, so the clause was dropped.
 
 At 3aa02cb, seeds 1 to 2,000 pass at full size, and all but 475 with small blocks. Those are the seeds that the
 fixes came from. Seeds 2,001 to 4,000, run once and for the first time, give the true rate: 2 full-size and 6 small
-ones fail. The full-size ones, 2255 (`late`, 11.4 s) and 2558 (`late`, 21.9 s), came with this round's fixes and
+ones fail. The full-size ones, 2255 (`late`, 11.4 s) and 2558 (`late`, 21.9 s), came with those fixes and
 were traced later, in [late-blocks](late-blocks.md). The small ones are below.
 
 **3415, `ready_early`: fixed as far as a wait can be.** The only bootstrap node of two came back with an empty disk
@@ -150,4 +150,4 @@ These still fail at 90b881c:
 | --- | --- | --- |
 | 57729, 61866, 65045, 65315 | never confirmed | The only producer and the only bootstrap node of a tiny network are both wiped. They cannot know that they are not a remnant, so [publishes stay pending](lost-disks.md) until an operator marks a node. The suite does not excuse that. |
 | 41563, 105919 | `early_confirmation`, `late` | One burst of loss takes 17 or 23 answers in a row from a joiner, which stays unknown to the network for 13 s or more. The model counts bursts in packets, so more Hellos would pass. They would not help on a real link, and would load a restarting bootstrap node. |
-| 211392 | `late`, 14.8 s | A reachable node of six has no session with one behind NAT, and all others go down. Its own reach was still unknown after 30 s. My reading is that a first check lost its knocks, after which a node is not named to others until a stranger calls. Not fixed. |
+| 211392 | `late`, 14.8 s | A reachable node of six has no session with one behind NAT, and all others go down. Its own reach was still unknown after 30 s. Our reading is that a first check lost its knocks, after which a node is not named to others until a stranger calls. Not fixed. |

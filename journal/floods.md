@@ -1,7 +1,7 @@
 # Floods of requests for old blocks
 
 The relays of a block may upload beta + 2 copies on average, repair included. The first release rationed a block
-for two minutes. After that a flood looked like catch-up, and I had written that it could not be told apart.
+for two minutes. After that a flood looked like catch-up, and we had written that it could not be told apart.
 All figures are simulated, one seed each unless more are named, with beta 3, so 5 is allowed. The tests are in
 `internal/lab/faults/flood_test.go`. Hostile nodes number a tenth of the honest ones.
 
@@ -14,7 +14,7 @@ All figures are simulated, one seed each unless more are named, with beta 3, so 
 
 To one holder, an identity that asks everybody once looks exactly like an honest joiner that chose it as a helper.
 And a fresh identity is a joiner. A hard cap for each block would keep promise 4 always, and let a flood
-starve every later joiner. I put promise 2 first. What is left to win is that one identity draws only a few
+starve every later joiner. We put promise 2 first. What is left to win is that one identity draws only a few
 copies from the whole network, however often it asks and whom.
 
 ## Options
@@ -48,13 +48,13 @@ claimants by themselves, through digests. The price is that a handshake with a w
 | --- | --- |
 | With six sponsors by lot alone, a flood over a block's whole life gave 4.97. By the odds, about one joiner in a thousand in a small network would also draw none. | The two closest always sponsor, and four more by lot: 4.43. |
 | The slowest of 12 joiners took 67 s. A source stayed on the block that it was being refused. | Leave that block, and replace helpers that only refuse: 20 s. Replace them with neighbours: 8 s. |
-| With no flood, three holders took 18.6 s to heal 400 nodes after a long partition, against 8.3 s before. | A block that few announced stays marked, and its holders sponsor their first 32 askers: 11.7 s. At 100 nodes with 30 MB it is 19.5 s against 18 s. I took the mark out once as needless, and had 21.7 s. |
+| With no flood, three holders took 18.6 s to heal 400 nodes after a long partition, against 8.3 s before. | A block that few announced stays marked, and its holders sponsor their first 32 askers: 11.7 s. At 100 nodes with 30 MB it is 19.5 s against 18 s. We took the mark out once as needless, and had 21.7 s. |
 | The live reserve refilled, so by its numbers a patient attacker could take 12 copies from it in two minutes. | It is half a copy, for live repair only, and never refills. |
 | A Lack went as control, limited only by 4,096 requests a second: about 2 Mbit/s for each hostile peer. | It comes out of the budget for answers. |
 
-**My worst mistake** reached the main branch. A grant stood for a term of minutes to hours, and I took what was sent for what
+**Our worst mistake** reached the main branch. A grant stood for a term of minutes to hours, and we took what was sent for what
 had arrived. A block's only holder whose chunks were lost or altered for a few seconds then refused everybody until the run
-ended. My 700 fault seeds had not shown it; others found it in 4 of 2,000. Now the closest server starts over after waits that grow
+ended. The first 700 fault seeds had not shown it; a run of 2,000 did, in 4. Now the closest server starts over after waits that grow
 fourfold, and a neighbour that is being refused no longer counts as a server, so a holder that all its neighbours ask starts over
 every 10 s. Hostile peers cannot bring that about without being nearly the whole neighbourhood. Eight failing seeds pass at their own
 commits with only this change.
@@ -68,18 +68,18 @@ Renewals cost upload, and one seed had hidden how little room there was:
 | 1.5, of which 0.5, 3, 7 | 4.53 to 5.02 | 4.53 to 5.09 | 5 |
 | 1.5, of which 0.5, 2, 6 (chosen) | 4.19 to 4.66 | 4.27 to 5.04 | 5 |
 
-I expected fewer free copies to help. They did not, probably because the flooders then took the larger reserve with their first credit.
-One run in ten is still over. I stopped there, because each further cut takes from a node that has really lost its blocks.
+We expected fewer free copies to help. They did not, probably because the flooders then took the larger reserve with their first credit.
+One run in ten is still over. We stopped there, because each further cut takes from a node that has really lost its blocks.
 Under a flood the slowest of 12 joiners now takes 10.7 s, and 20.4 s with the released fetcher.
 
-I feared that honest joiners would meet spent rations with no flood at all. Twenty of them among 100 nodes took 3.6 to
+We feared that honest joiners would meet spent rations with no flood at all. Twenty of them among 100 nodes took 3.6 to
 5.5 s each, against 3.5 to 6.1 s before. `BenchmarkCatchUp` moved by under two points in nine cases at first. The gigabit case
-fell from 30% to 22%, which I took for harm until five seeds gave 24 to 33% before and 22 to 32% after.
+fell from 30% to 22%, which we took for harm until five seeds gave 24 to 33% before and 22 to 32% after.
 
 ## Two limits that were each there twice
 
 The gauge and the push each had 5% of the uplink for replies, and the push and the server each had half for repair.
-I expected that merging the repair limits would slow `home-only`. It, `larkspur` and `dead-delegates` at 1,000 nodes gave the same
+We expected that merging the repair limits would slow `home-only`. It, `larkspur` and `dead-delegates` at 1,000 nodes gave the same
 figures to the last digit, and of 300 full-size fault seeds the same one failed: the limits seldom bind.
 
 ## A bound that started over

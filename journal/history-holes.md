@@ -21,7 +21,7 @@ Only the third was built. A second reuse, while the first holds the floor, can s
 ## Behind, or were the others away?
 
 In seeds 475 and 2032 a producer that no fault had hit skipped a slot. Most producers had returned from a
-partition, so it was "behind on most producers". I had blamed the checker. It was the commonest failure of the release:
+partition, so it was "behind on most producers". We had blamed the checker. It was the commonest failure of the release:
 6 of the 15 in seeds 4,001 to 14,000. Producers are a poor sample of a network, since there may be two.
 
 Contacts are a good one, but a node must count them on an old copy of its table, which refills from its own side
@@ -32,7 +32,7 @@ within seconds. Four details took thought:
 - "Was apart since the block was born" fails after two hours away: the blocks from when the node noticed have expired.
   The test is "since it last had all of that producer's blocks".
 - A node that starts inside a partition has lost no contact. For blocks older than its run the old rule applies alone.
-- I first counted sessions, so peers that had restarted a minute before were still absent, and tipped a node
+- We first counted sessions, so peers that had restarted a minute before were still absent, and tipped a node
   among 14 of 18 to the smaller side (seed 31694 with votes). They are now matched by key.
 
 Asking peers whether they too lack the blocks was dropped on paper: after a long partition nearly all of a node's
@@ -49,8 +49,8 @@ one for each restored disk. The sum is now the 16 highest and all lower ends. Fo
 
 ## An old block confirmed by witnesses that never had it
 
-The suite's faults last 25 s, so it never has a block pending for an hour. I stretched its schedules 10 to 300 times,
-on 2 to 9 nodes, in a throwaway test. Of 1,200 such runs 12 failed, 9 with `early_confirmation`. The one that I
+The suite's faults last 25 s, so it never has a block pending for an hour. We stretched its schedules 10 to 300 times,
+on 2 to 9 nodes, in a throwaway test. Of 1,200 such runs 12 failed, 9 with `early_confirmation`. The one that we
 traced in full showed this: a receipt covers predecessors only back to the start of the witness's history, but the
 producer applied it to all. With that fixed, and [a small network's size](lost-disks.md), the nine passed, and 1,200 new
 runs had no early confirmation.

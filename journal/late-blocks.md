@@ -3,9 +3,9 @@
 All runs are simulated, in the [fault suite](fault-suite.md) with 1.5 MB blocks.
 
 **Problem.** About one fresh seed in 1,000 had a block later than 10 s, and each change moved the failures to
-other seeds. So I looked at near misses too. A scratch build made the checker print each run's worst latency
+other seeds. So we looked at near misses too. A scratch build made the checker print each run's worst latency
 among the pairs that are owed a block, and logged every message from inside `seal` and `Receive`, which adds no
-events. I traced most seeds over 6 s, and tried each idea on the 100 to 250 worst seeds known at the time.
+events. We traced most seeds over 6 s, and tried each idea on the 100 to 250 worst seeds known at the time.
 
 ## The tail
 
@@ -63,7 +63,7 @@ takes 1.3 of them.
 | and the pushes' weight | 3.70 s | 4 |
 | and half as many places | 3.82 s | 9 |
 
-I gave the pushes' weight to scarce blocks only, in a queue of their own, which keeps the order of the classes.
+We gave the pushes' weight to scarce blocks only, in a queue of their own, which keeps the order of the classes.
 Places for each block measured as nothing, and stayed because 7253 and 8587 showed peers that lacked a few chunks
 waiting seconds for the bulk of other blocks.
 

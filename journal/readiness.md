@@ -6,7 +6,7 @@ All figures are simulated.
 
 ## What "caught up" means
 
-"My heads equal a peer's" was ruled out on paper: at a high block rate something is always in flight.
+Waiting until the node's heads equal a peer's was ruled out on paper: at a high block rate something is always in flight.
 A check instead freezes what one peer held when asked, and is settled when the node holds that or the
 claim is refuted. A claim is refuted by listings that give nothing, or by bodies that nobody delivers.
 Silence refutes nothing: a check that gets no answers is dropped and replaced, because the silence may

@@ -40,7 +40,7 @@ meanwhile. A node cut off for three minutes kept its whole table.
 
 ## NAT detection took five tries
 
-"A stranger reached me" is right until nodes restart, because the NAT remembers what the node does not. The test
+Taking a stranger's call as proof is right until nodes restart, because the NAT remembers what the node does not. The test
 restarts a tenth of 100 nodes with empty disks, soon after they joined.
 
 1. One stranger's knock as proof. Knockers that had restarted too wrongly thought themselves strangers.

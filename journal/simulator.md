@@ -32,7 +32,7 @@ larkspur, 500 nodes, 22 s of traffic, 5 workers, two rounds at a load of about 5
 | one shard a worker (`alternatives/one-shard-a-worker.patch`) | 18.2, 15.7 | 32.3, 32.2 |
 | one lookahead for all (`alternatives/one-lookahead-for-all.patch`) | 15.9, 13.3 | 33.0, 32.5 |
 
-I expected 10% from letting hosts on slow links run further ahead, since each visit to a host finds its
+We expected 10% from letting hosts on slow links run further ahead, since each visit to a host finds its
 memory cold. It gave 2 to 3%, and stays because it is one field.
 
 ## Where the time goes
@@ -50,7 +50,7 @@ session, a map or a timer: the simulator is bound by memory latency. On a short 
 The first outboxes were one slice for each worker and shard. Each kept the room of its own worst burst:
 133 MB at 1,000 nodes, the largest item in the heap. One array for each worker, threaded into lists, takes 37 MB.
 
-I had not expected joining to matter. It costs about 28 CPU-seconds for each 1,000 nodes, because a node
+We had not expected joining to matter. It costs about 28 CPU-seconds for each 1,000 nodes, because a node
 makes about 600 handshakes. Sessions and contacts are also a third of the live heap. At 10,000 nodes
 garbage collection is 17% of the CPU, write barriers included; the collector's headroom shrinks with the
 network's size to keep within 20 GB.

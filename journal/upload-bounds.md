@@ -36,8 +36,8 @@ The first renewal still comes after 10 s, which is the one that lost chunks need
 
 ## Random faults
 
-`-promises 4` holds the random schedules to this promise. I ran seeds 1 to 1,000 and 300,001 to 302,000 small, and 1 to 300 and
-300,001 to 300,700 at full size. None broke promises 1 to 3. These 31 broke promise 4; *f* marks full size. I read each one's
+`-promises 4` holds the random schedules to this promise. We ran seeds 1 to 1,000 and 300,001 to 302,000 small, and 1 to 300 and
+300,001 to 300,700 at full size. None broke promises 1 to 3. These 31 broke promise 4; *f* marks full size. We read each one's
 faults and what its nodes sent, but followed no packets.
 
 | cause | seeds |
@@ -51,10 +51,10 @@ faults and what its nodes sent, but followed no packets.
 **The first two rows cannot be cured by a protocol that pushes.** A producer with a rolled-back disk, whose block no peer
 kept, is in exactly the state of one that never sent it. Whatever it pushes then, it pushes again after each such loss.
 
-I had guessed that these were repeats of a publish whose copy was damaged. None was, but that path did push twice, and there the producer does know. It
+We had guessed that these were repeats of a publish whose copy was damaged. None was, but that path did push twice, and there the producer does know. It
 now leaves the block to be fetched.
 
 **The others are the product's, and are not fixed.** A producer may push beta copies for each bucket, so with two buckets its push alone may pass
 beta + 2. When its peers are mute or cut off it does, and it must still serve them afterwards. Keeping the mean would take
-a smaller push in small networks, which I did not try. The checker also leaves out any node that misbehaves at some time in the run:
+a smaller push in small networks, which we did not try. The checker also leaves out any node that misbehaves at some time in the run:
 in f21 the mean is 5.08 over the producer alone, and would be 4.3 with the one relay, which turned corrupt 6 s after the block.

@@ -140,3 +140,47 @@ later [reproduced and removed](checker.md#a-complete-record-of-saves).
 
 A change to how a lone node calls its bootstrap nodes landed after those runs. At 6d4cc6b, which has it,
 `go run ./audit -seed 22` passed and the README's commands worked. The other runs were not repeated.
+
+## After the release: lost disks, restarts and the upgrade
+
+The new scenes need networks of their own, so the audit became six acts, each with its own record. Deep conflicts are not in
+the main act, because a replay on a node that is still catching up may rightly pass a number before its rival has come.
+
+**Do the scenes see anything?** Two acts were run on the first release (cab4a23), which has the faults that they look for.
+
+| scene | on the release |
+| --- | --- |
+| All disks lost, on 1, 2 and 3 nodes; three of five lost | Fails: each confirmed at once. |
+| A rival 70 blocks and 20 conflicts down | Fails: 11 probes found a version missing after 30 s, and 34 times an application was never told. |
+| A join while one is down, first form | **Passed**, so it showed nothing. The absent node was still in the table. |
+| The same, once the survivors have restarted or dropped it | Fails in all three added cases. |
+
+The scenes for restarts under votes and for six joiners were not run on the release. The vote that it delivered twice needs a clock
+that is set back, which the audit cannot do.
+
+**Found, and open: an upgraded node forgets who its absent member was.** The release ran a producer and one other node. The producer
+was upgraded, the other stayed down, and a third joined. Block 2 was confirmed with one copy of the two that are due. The release
+stored a count and no keys, so the joiner takes the absent node's place. Guessing the members from the old addresses was
+considered and not built: it would stall for good a small network that changes its ports as it upgrades. The release has the same
+fault, the changelog says how to avoid it, and the scene stays as it is and fails.
+
+**Where the audit was wrong.**
+
+| report | cause | change |
+| --- | --- | --- |
+| None, but the founder's scene took 110 s | It reused keys on empty disks, which now wait for a mark, and it checked only the number in the answer. A pending publish has one too. | It marks the keys as the manual says, and requires the confirmation. |
+| 572 refusals in the first rolling upgrade, before any node was upgraded | The bursts repeat block 1 with the bytes of the upload scene, which this act leaves out. | The act publishes that block first. |
+
+**Every run.** Real processes, with two to five acts side by side on 8 cores. "The known one" is the probe above.
+
+| commit | seed | acts | outcome |
+| --- | --- | --- | --- |
+| 9e25482 | 31 | the audit as it was | passed, with the empty founder's scene |
+| 9e25482 | 31 | the new acts, and the three new fault scenes | passed, but for the audit's mistake in `rolling` |
+| 5877301 | 32 | all, then the added joins | passed |
+| 5877301 | 32 | `folders`, with mixed pairs and the absent member added | **failed**: the known one |
+| 9c0d3c7 | 33, 34 | all | **failed**: the known one, and nothing else |
+| 2bd78ce | 35, 36 | all | **failed**: the known one, and nothing else |
+
+At 2bd78ce the two seeds checked 4,103 confirmed blocks and 2.69 million owed votes. Six joiners were ready in 4.1 to 8.0 s, and ten
+had 45 MB each from one holder in 4.4 and 5.3 s. At 725940c the README's commands worked in a fresh clone, `go install` and `larklab run` included.

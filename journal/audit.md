@@ -181,6 +181,7 @@ fault, the changelog says how to avoid it, and the scene stays as it is and fail
 | 5877301 | 32 | `folders`, with mixed pairs and the absent member added | **failed**: the known one |
 | 9c0d3c7 | 33, 34 | all | **failed**: the known one, and nothing else |
 | 2bd78ce | 35, 36 | all | **failed**: the known one, and nothing else |
+| 56091d4 | 37 | all | **failed**: the known one, and nothing else |
 
 At 2bd78ce the two seeds checked 4,103 confirmed blocks and 2.69 million owed votes. Six joiners were ready in 4.1 to 8.0 s, and ten
 had 45 MB each from one holder in 4.4 and 5.3 s. At 725940c the README's commands worked in a fresh clone, `go install` and `larklab run` included.

@@ -58,3 +58,10 @@ now leaves the block to be fetched.
 beta + 2. When its peers are mute or cut off it does, and it must still serve them afterwards. Keeping the mean would take
 a smaller push in small networks, which we did not try. The checker also leaves out any node that misbehaves at some time in the run:
 in f21 the mean is 5.08 over the producer alone, and would be 4.3 with the one relay, which turned corrupt 6 s after the block.
+
+## Found on the way, and open
+
+`-run HostilePeersCost/false_claims -long` failed with these changes: 9.06 MB in one node where 8 are allowed, against 1.8 MB when last
+measured. It broke no promise, and took 687 s where its siblings take 6 to 35. It was already slow before them: at `90b881c` it had not ended after 5 minutes.
+After `6598fbd` it had not ended after 170 s, so its memory there is unknown. One stack sample was in the fetcher's `tend`. I suspect the live blocks that
+`dc40aec` lets past a backlog, and did not test that.

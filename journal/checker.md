@@ -228,3 +228,17 @@ the suite's demand that all be confirmed in the end does the rest. And a lost bl
 One test had been loosened for no need: votes were given 5 s, not 1 s, to arrive after a clock is put right. It has its 1 s again.
 The faults that the review found in the node are in [lost-disks](lost-disks.md). It found none in the votes' lease: 400 random histories of restarts,
 clock jumps, juries and replays repeated none of 36,646 deliveries, and 13,347 with the lease's check taken out.
+
+## A second model's reading
+
+Another model read the four narrowings, the last changes to the ration's tests and the audit's founder scene. It also took
+rules out of the code, one at a time, to see whether a test noticed.
+
+| change | as strict as before? |
+| --- | --- |
+| The four narrowings | Stricter, and each has a story that fails without it. One edge became looser: a node whose absence of 2 s or more ends at the very instant that a partition begins no longer counts for its side. With 1 ms between them it does. |
+| The two rare-block tests pause for the head start | Yes. But since a rare block's holder sponsors 32 askers, 20 no longer showed that a young one has no ration. **Restored:** 40 ask twice. |
+| The reserve's flooder asks for 0.65 | It follows the smaller free share. But since the reserve came out of the free copies, the test passed with no bar at all, because the flooder had no credit left. **Restored:** it keeps some. |
+| The renewals' schedule | Yes: an exact list as before, with fewer renewals. No test in `serve` pins the next closest server's later start, and none did. |
+| `FreshIdentities` takes off 1.25 free copies, not 1.5 | Stricter, with the same limit. |
+| The founder's scene marks its keys | Stricter: it requires the confirmation. The mark is made only at a network's first start, and the lost disks under test have none. |

@@ -53,12 +53,13 @@ func (r *rig) strangers(n, shared int) (found []*peer.Peer) {
 const distant = 20
 
 func TestAYoungBlockIsRationedOnlyIfOthersHoldIt(t *testing.T) {
-	for holders, expected := range map[int]int{3: 20, 4: 1} {
+	for holders, expected := range map[int]int{3: 80, 4: 1} {
 		r := newRig(t, 39)
 		r.depth = distant
 		r.announce(holders)
 		r.wait(time.Minute)
-		if served := r.copiesOfRare(r.strangers(20, 0)); served != expected {
+		askers := r.strangers(40, 0) // more than a holder sponsors, and each asks twice
+		if served := r.copiesOfRare(askers) + r.copies(askers...); served != expected {
 			t.Errorf("with %d other holders, %d copies were served", holders, served)
 		}
 	}
@@ -177,8 +178,9 @@ func TestAFloodLeavesTheReserveToOthers(t *testing.T) {
 	r.depth = distant
 	r.announce(4)
 	askers := r.strangers(2, 0)
-	for range 50 {
-		r.pull(askers[0], true, chunks*65/100)
+	want(t, "most of what is free", r.pull(askers[0], true, chunks*65/100), "repair")
+	for range 50 { // These leave it credit for a quarter, so only the bar refuses that.
+		r.pull(askers[0], true, chunks*3/4)
 		r.wait(100 * time.Millisecond)
 	}
 	want(t, "the flooder", r.pull(askers[0], true, chunks/4), "busy")

@@ -31,9 +31,14 @@ type load struct{ blocks, bytes int }
 
 func (l *load) add(w *want) { l.blocks, l.bytes = l.blocks+1, l.bytes+int(w.Header.Size) }
 
+// fills reports whether the load has reached so many times the limits.
+func (l load) fills(times int) bool {
+	return l.blocks >= times*fetchBlocks || l.bytes >= times*fetchBytes
+}
+
 // queue is one producer's blocks of one kind that could be fetched now, lowest number first.
 type queue struct {
-	active  int
+	active  load
 	waiting []*want
 }
 
@@ -60,8 +65,14 @@ func (c *Chain) schedule() {
 			if !w.Live(now) {
 				kind = 1
 			}
+			// A live transfer that grows old leaves its place to another, so without this they would pile up.
+			if w.fetching && !w.fetched && own[kind].active.fills(2) {
+				c.Env.Count("drop_transfer_surplus")
+				c.fetcher.Cancel(w.Ref)
+				w.fetching = false
+			}
 			if w.fetching || w.fetched {
-				own[kind].active++
+				own[kind].active.add(w)
 				loads[kind].add(w)
 			} else if c.fetchable(now, w) {
 				own[kind].waiting = append(own[kind].waiting, w)
@@ -134,12 +145,13 @@ func (c *Chain) startTransfers(queues []queue, total load) {
 			stretch = 2
 		}
 		for i := range queues {
-			if total.blocks >= stretch*fetchBlocks || total.bytes >= stretch*fetchBytes {
+			if total.fills(stretch) {
 				return
 			}
-			if q := &queues[i]; q.active <= level {
+			if q := &queues[i]; q.active.blocks <= level {
 				w := q.waiting[0]
-				q.active, q.waiting, w.fetching = q.active+1, q.waiting[1:], true
+				q.waiting, w.fetching = q.waiting[1:], true
+				q.active.add(w)
 				total.add(w)
 				c.fetcher.Start(&w.Target, c.strategy.Collected(w.Ref))
 			}

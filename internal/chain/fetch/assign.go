@@ -74,9 +74,7 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 			f.enlist(p, now)
 		}
 	}
-	// Helpers come and go, so the number of peers tried is what ends a hopeless search.
-	if hope = hope || f.delivering(t, now); hope || now-t.Born < CommonAfter || len(t.strikes) < len(t.holders)+helpers &&
-		slices.ContainsFunc(f.sources, func(s *source) bool { return s.helper && !t.exhausted(s.peer, now) }) {
+	if hope || now-t.Born < CommonAfter || f.searching(t, now) || f.delivering(t, now) {
 		return
 	}
 	if !t.desperate && now >= f.waryUntil {
@@ -88,10 +86,17 @@ func (f *Fetcher) tend(now env.Time, t *transfer) {
 	f.Failed(t.Target, t.refuted(now))
 }
 
+// searching reports whether a helper may still have a block. Helpers come and go, so the number of
+// peers tried is what ends a hopeless search.
+func (f *Fetcher) searching(t *transfer, now env.Time) bool {
+	return len(t.strikes) < len(t.holders)+helpers &&
+		slices.ContainsFunc(f.sources, func(s *source) bool { return s.helper && !t.exhausted(s.peer, now) })
+}
+
 // delivering reports whether a peer that has not been given up on is answering for a transfer.
 func (f *Fetcher) delivering(t *transfer, now env.Time) bool {
 	return slices.ContainsFunc(f.sources, func(s *source) bool {
-		return !t.exhausted(s.peer, now) && slices.ContainsFunc(s.requests, func(r *request) bool { return r.transfer == t })
+		return slices.ContainsFunc(s.requests, func(r *request) bool { return r.transfer == t }) && !t.exhausted(s.peer, now)
 	})
 }
 

@@ -59,9 +59,14 @@ beta + 2. When its peers are mute or cut off it does, and it must still serve th
 a smaller push in small networks, which we did not try. The checker also leaves out any node that misbehaves at some time in the run:
 in f21 the mean is 5.08 over the producer alone, and would be 4.3 with the one relay, which turned corrupt 6 s after the block.
 
-## Found on the way, and open
+## Found on the way
 
-`-run HostilePeersCost/false_claims -long` failed with these changes: 9.06 MB in one node where 8 are allowed, against 1.8 MB when last
-measured. It broke no promise, and took 687 s where its siblings take 6 to 35. It was already slow before them: at `90b881c` it had not ended after 5 minutes.
-After `6598fbd` it had not ended after 170 s, so its memory there is unknown. One stack sample was in the fetcher's `tend`. I suspect the live blocks that
-`dc40aec` lets past a backlog, and did not test that.
+`-run HostilePeersCost/false_claims -long` failed: 9.06 MB in one node where 8 are allowed, against 1.8 MB when last measured. It took
+687 s, where its siblings take 6 to 35. We suspected the live blocks that `dc40aec` lets past a backlog, but they were under 40 headers of a producer's 540.
+
+The node held 614 transfers, though the limit was 16 of each kind. A live transfer that grew old left its place to the next, and nothing
+counted the old ones against their own limit. The release had the same hole, at 7.9 MB. A producer's old transfers are now put back beyond
+twice the limit: 5.7 MB. At once the limit, a live block that ages on a slow link would lose its chunks whenever catch-up is running, so we did not try that.
+
+The run still takes about 290 s of real processor time, or 6% of a core for each node, nearly all in the fetcher's passes over its transfers. The
+simulator's cost table does not charge those. Eight headers must fail before a producer's list is cut to 16, and in this run many had not reached that.

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/block"
 	"github.com/larkcast/larkcast/internal/ident"
 	"github.com/larkcast/larkcast/internal/spread"
+	"github.com/larkcast/larkcast/internal/wire"
 )
 
 func TestABacklogThatNobodyServesDoesNotShutOutALiveBlock(t *testing.T) {
@@ -50,4 +52,27 @@ func TestLiveBlocksThatCannotBeSavedDoNotPileUp(t *testing.T) {
 	if taken != most || full.count("drop_block_too_many_awaited") != 100 {
 		t.Errorf("it holds %d blocks in memory, and counts %d refusals", taken, full.count("drop_block_too_many_awaited"))
 	}
+}
+
+func TestTransfersThatGrowOldDoNotPileUp(t *testing.T) {
+	const blocks, most = 200, 2*64 + 64 // old ones of one producer, and live ones
+	w := newWorld(t, 2, 1)
+	producer, n := w.nodes[0], w.nodes[1]
+	// A holder that is always busy keeps every transfer waiting.
+	producer.alter = func(m wire.Message) wire.Message {
+		if chunk, ok := m.(*wire.Chunk); ok {
+			return &wire.Lack{Block: chunk.Block, Busy: true}
+		}
+		return m
+	}
+	var headers []*block.Header
+	for range blocks {
+		headers = append(headers, producer.answer(w.body(100), 0).Header)
+		w.run(200 * time.Millisecond)
+	}
+	if dropped := n.count("drop_transfer_surplus"); dropped < blocks-most {
+		t.Errorf("it put back only %d transfers", dropped)
+	}
+	producer.alter = nil
+	w.until(time.Minute, "it has every block", func() bool { return n.holds(headers...) })
 }

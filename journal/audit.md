@@ -182,6 +182,10 @@ fault, the changelog says how to avoid it, and the scene stays as it is and fail
 | 9c0d3c7 | 33, 34 | all | **failed**: the known one, and nothing else |
 | 2bd78ce | 35, 36 | all | **failed**: the known one, and nothing else |
 | 56091d4 | 37 | all | **failed**: the known one, and nothing else |
+| de30047 | 41, 42 | all, one after another | **failed**: the known one, and nothing else |
 
 At 2bd78ce the two seeds checked 4,103 confirmed blocks and 2.69 million owed votes. Six joiners were ready in 4.1 to 8.0 s, and ten
 had 45 MB each from one holder in 4.4 and 5.3 s. At 725940c the README's commands worked in a fresh clone, `go install` and `larklab run` included.
+
+A model that had written none of the code ran seeds 41 and 42 at de30047, once each and with nothing changed. Each took
+11 minutes on 8 cores, and together they checked 4,147 confirmed blocks and 2.73 million owed votes.

@@ -144,7 +144,9 @@ up to 8 nodes and no long silence, which are much cheaper to run.
 Fresh seeds also caught a new fault within minutes: with a [ration for each block](floods.md), an only holder whose
 chunks had been lost refused that block for good (22320, 32181, 103785, 147416).
 
-These still fail at 90b881c:
+At de30047 seeds 1 to 2,000 pass at both sizes, and 400,001 to 402,000 with votes; each set was run once there.
+
+These still fail:
 
 | seeds | report | cause |
 | --- | --- | --- |

@@ -236,7 +236,7 @@ rules out of the code, one at a time, to see whether a test noticed.
 
 | change | as strict as before? |
 | --- | --- |
-| The four narrowings | Stricter, and each has a story that fails without it. One edge became looser: a node whose absence of 2 s or more ends at the very instant that a partition begins no longer counts for its side. With 1 ms between them it does. |
+| The four narrowings | Stricter, and each has a story that fails without it. One edge became looser: a node whose absence of 2 s or more ends at the very instant that a partition begins no longer counts for its side. With 1 ms between them it does. Closed since, as that review proposed, with a story. |
 | The two rare-block tests pause for the head start | Yes. But since a rare block's holder sponsors 32 askers, 20 no longer showed that a young one has no ration. **Restored:** 40 ask twice. |
 | The reserve's flooder asks for 0.65 | It follows the smaller free share. But since the reserve came out of the free copies, the test passed with no bar at all, because the flooder had no credit left. **Restored:** it keeps some. |
 | The renewals' schedule | Yes: an exact list as before, with fewer renewals. No test in `serve` pins the next closest server's later start, and none did. |

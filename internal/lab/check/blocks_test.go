@@ -213,6 +213,10 @@ func TestRefusingWorkIsNoWayToPass(t *testing.T) {
 		{"a voter that has been alone for 5 s refuses", func(w *world) { w.refuseAfterPause(-6*sec, 5*sec+ms, 0, 2, 3, 4, 5, 6, 7) }, nil},
 		{"but not for less", func(w *world) { w.refuseAfterPause(-6*sec, 5*sec, 0, 2, 3, 4, 5, 6, 7) }, breaks(check.VotesRefused)},
 		{"nor 10 s later", func(w *world) { w.refuseAfterPause(-20*sec, 10*sec, 0, 2, 3, 4, 5, 6, 7) }, breaks(check.VotesRefused)},
+		{"nor because others were away until a smaller side was cut off", func(w *world) {
+			w.suffer(fault(scenario.Pause, -13*sec, 3*sec, 3, 4), fault(scenario.Partition, -10*sec, sec, 5, 6, 7))
+			w.nodes[voter].Votes.Accepted[0] = 0
+		}, breaks(check.VotesRefused)},
 		{"nor with one node left", func(w *world) { w.refuseAfterPause(-11*sec, 10*sec, 0, 2, 3, 4, 5, 6) }, breaks(check.VotesRefused)},
 	})
 }

@@ -33,7 +33,7 @@ func (c *checker) hitSmallerSides() {
 			if n.firstUp > from {
 				continue
 			}
-			if all++; n.online.not().lasting(from-briefAbsence, briefAbsence)+briefAbsence >= to {
+			if all++; n.online.not().lasting(from-briefAbsence+1, briefAbsence)+briefAbsence >= to {
 				inTouch[c.sideOf(n, from)]++
 			}
 		}

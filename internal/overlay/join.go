@@ -174,10 +174,7 @@ func (o *Overlay) enterThrough(c *contact) {
 func (o *Overlay) lose(addr netip.AddrPort) {
 	j := &o.join
 	j.lost = slices.DeleteFunc(j.lost, func(p *lostPeer) bool { return p.addr == addr })
-	if len(j.lost) == maxLost {
-		j.lost = slices.Delete(j.lost, 0, 1)
-	}
-	j.lost = append(j.lost, &lostPeer{addr: addr, since: o.env.Now()})
+	j.lost = env.AppendLatest(j.lost, maxLost, &lostPeer{addr: addr, since: o.env.Now()})
 }
 
 // dialLost sends one Hello each to up to count lost addresses, more likely to the recently lost.

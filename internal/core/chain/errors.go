@@ -30,6 +30,18 @@ func (e *LostError) Error() string {
 	return fmt.Sprintf("block %d of %s is lost: neither this node nor any peer that answers has it", e.Seq, e.Producer)
 }
 
+// RivalError ends a publish: its key has signed another block with the same number, so it is not confirmed.
+type RivalError struct {
+	Producer ident.Key
+	Seq      uint64
+	// Hash is that of the block that was published, and Rival that of the other.
+	Hash, Rival ident.Hash
+}
+
+func (e *RivalError) Error() string {
+	return fmt.Sprintf("block %d of %s with hash %s has a rival: the key has also signed that number for hash %s", e.Seq, e.Producer, e.Hash, e.Rival)
+}
+
 // SequenceError refuses a number that is not the next. Its cause is ErrSeq or ErrOtherBytes.
 type SequenceError struct {
 	Given, Next uint64

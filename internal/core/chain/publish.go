@@ -41,8 +41,9 @@ type Request struct {
 	Replace bool
 }
 
-// Progress is one step of a publish. Either Err is set and nothing was published, or the block is
-// reported twice: when it is on this node's disk and spreading, and when it is confirmed.
+// Progress is one step of a publish. Either the first has an Err and no Header, and nothing was published, or
+// the block is reported twice. The first report says that it is on this node's disk and spreading. The second
+// says that it is confirmed, or has a *RivalError.
 type Progress struct {
 	Err       error
 	Header    *block.Header

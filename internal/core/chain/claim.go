@@ -229,6 +229,7 @@ func (c *Chain) visit(l *log, respondents respondents) {
 		return true
 	})
 	c.noteMost(l, respondents)
+	c.seekEnd(l, respondents)
 	c.seekBase(l, respondents)
 	for _, cl := range l.claims {
 		if cl.nonce != 0 && now >= cl.due {
@@ -270,12 +271,25 @@ func (c *Chain) respondents() respondents {
 	return respondents{false, c.table.count((*row).hasSay)}
 }
 
-// noteMost notes how far most peers hold a producer's history. That much has passed their limits, and
-// is all that there is of a former producer.
+// noteMost notes how far most peers hold a producer's history while the node is not ready. That much has passed their limits.
 func (c *Chain) noteMost(l *log, respondents respondents) {
-	catchingUp := c.readiness.why != ""
-	if !catchingUp && !l.former || len(l.claims) <= respondents.count/2 || !c.informed() {
+	if c.readiness.why == "" {
 		return
+	}
+	if most := c.median(l, respondents); most != nil && most.Through > l.missed {
+		if now := c.Env.Now(); l.missedAt <= c.readiness.since { // what was listed until now has been charged
+			l.missedAt, l.saved = now+1, allowance{min(l.saved.blocks, now), min(l.saved.bytes, now)}
+		}
+		if l.missed = most.Through; l.limit == OverRate {
+			l.limitedAt = c.Env.Now() - limitedFor
+		}
+	}
+}
+
+// median returns the highest claim that most of the respondents reach, or nil if most have none.
+func (c *Chain) median(l *log, respondents respondents) *claim {
+	if len(l.claims) <= respondents.count/2 || !c.informed() {
+		return nil
 	}
 	var held []*claim
 	for _, cl := range l.claims {
@@ -284,19 +298,8 @@ func (c *Chain) noteMost(l *log, respondents respondents) {
 		}
 	}
 	if len(held) <= respondents.count/2 {
-		return
+		return nil
 	}
 	slices.SortStableFunc(held, func(a, b *claim) int { return cmp.Compare(b.Through, a.Through) })
-	most := held[respondents.count/2]
-	if catchingUp && most.Through > l.missed {
-		if now := c.Env.Now(); l.missedAt <= c.readiness.since { // what was listed until now has been charged
-			l.missedAt, l.saved = now+1, allowance{min(l.saved.blocks, now), min(l.saved.bytes, now)}
-		}
-		if l.missed = most.Through; l.limit == OverRate {
-			l.limitedAt = c.Env.Now() - limitedFor
-		}
-	}
-	if l.former && (catchingUp || c.polled(l, respondents)) && most.Through >= l.end {
-		l.end, l.endTip = most.Through, most.Tip
-	}
+	return held[respondents.count/2]
 }

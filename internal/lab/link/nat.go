@@ -67,3 +67,11 @@ func (t *Topology) Route(d Directory, from int, to netip.AddrPort) (Destination,
 	}
 	return Destination{Node: node, Unmapped: t.Source(d, node, from) != to}, true
 }
+
+// Finder returns a function that names the node which one node sees at an address.
+func (t *Topology) Finder(d Directory, from int) func(netip.AddrPort) (node int, known bool) {
+	return func(address netip.AddrPort) (int, bool) {
+		destination, known := t.Route(d, from, address)
+		return destination.Node, known
+	}
+}

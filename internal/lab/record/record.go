@@ -71,6 +71,7 @@ type Node struct {
 	Inventories  []Inventory       `json:",omitempty"`
 	Stream       []Event           `json:",omitempty"`
 	Handed       map[block.Ref]int `json:",omitempty"` // the least depth, which is the largest subtree
+	Heard
 	// Traffic has totals from the start of measuring, and the counts of each block from its publish.
 	Traffic  link.Counts
 	Votes    Votes

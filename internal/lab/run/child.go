@@ -35,6 +35,8 @@ type child struct {
 	shaper  *shaper.Socket
 	filter  *misbehave.Filter
 	disk    syncTimer
+	// listener reports at once, so that a kill loses nothing that the node has acted on.
+	listener record.Listener
 
 	measuring bool
 	cpu       time.Duration // at the last report
@@ -107,6 +109,10 @@ func newChild(s *setup, reports io.Writer) *child {
 		Topology: s.Topology, Node: s.Node, Directory: newDirectory(s.Layout),
 		Run: uint32(s.Zero.UnixMicro()), Now: c.clock.Now, MaxPacket: s.MaxPacket,
 	})
+	c.listener = record.Listener{
+		Self: s.Node, Node: s.Topology.Finder(newDirectory(s.Layout), s.Node), Now: c.clock.Now,
+		Report: func(heard record.Heard) { c.send(report{Heard: &heard}) },
+	}
 	c.apply(s.Settings)
 	return c
 }
@@ -132,7 +138,7 @@ func (c *child) NewCore(config core.Config) *core.Node {
 		config.Strategy = classic.New
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, c.noteHanded)
-	n := core.New(config)
+	n := c.listener.NewCore(config)
 	misbehave.Intercept(n.Uplink, c.filter.Intercept)
 	return n
 }

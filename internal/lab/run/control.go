@@ -52,6 +52,7 @@ type settings struct {
 type report struct {
 	Opened *record.Inventory // its time is on the common clock
 	Saved  *saved
+	Heard  *record.Heard // its times are on the common clock
 	Usage  *usage
 }
 

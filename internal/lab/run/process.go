@@ -132,6 +132,8 @@ func (m *member) readReports(reports io.Reader) {
 			m.recorder.Holds(m.lab.planTime(r.Opened.At), r.Opened.Blocks)
 		case r.Saved != nil:
 			m.recorder.Saved(m.lab.planTime(r.Saved.At), &r.Saved.Header)
+		case r.Heard != nil:
+			m.recorder.Hear(*r.Heard, m.lab.planTime, -m.lab.plan.Warmup)
 		case r.Usage != nil:
 			m.addUsage(r.Usage)
 		}

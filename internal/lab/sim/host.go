@@ -60,7 +60,7 @@ func newHost(w *world, index int) *host {
 }
 
 // clock returns the plan's time.
-func (h *host) clock() time.Duration { return max(h.now-h.world.origin, -h.world.plan.Warmup) }
+func (h *host) clock() time.Duration { return h.world.planTime(h.now) }
 
 // at adds an event to the agenda. It happens whether or not the node is up.
 func (h *host) at(when time.Duration, do func()) {

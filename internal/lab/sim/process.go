@@ -99,7 +99,7 @@ func (h *host) boot() {
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, h.recorder.Hand)
 	h.process = p
-	p.core, p.client = core.New(config), client{p}
+	p.core, p.client = h.listener().NewCore(config), client{p}
 	if w.Intercept != nil {
 		misbehave.Intercept(p.core.Uplink, func(to *peer.Peer, m wire.Message) wire.Message { return w.Intercept(h.index, to, m) })
 	}
@@ -112,6 +112,15 @@ func (h *host) boot() {
 	h.enforce()
 	if h.operate(p); node.Producer {
 		h.mend(p)
+	}
+}
+
+// listener returns what records the messages that one life of the node gets.
+func (h *host) listener() *record.Listener {
+	w := h.world
+	return &record.Listener{
+		Self: h.index, Node: w.topology.Finder(&w.directory, h.index), Now: func() time.Duration { return h.now },
+		Report: func(heard record.Heard) { h.recorder.Hear(heard, w.planTime, -w.plan.Warmup) },
 	}
 }
 

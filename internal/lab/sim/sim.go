@@ -190,6 +190,9 @@ func newWorld(p *plan.Plan, options Options) (*world, error) {
 	return w, nil
 }
 
+// planTime converts a time of the engine. All that comes before the warm-up counts as its first moment.
+func (w *world) planTime(at time.Duration) time.Duration { return max(at-w.origin, -w.plan.Warmup) }
+
 func privateAddress(node int) netip.AddrPort {
 	n := node + 1
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 7400)

@@ -1,0 +1,272 @@
+package record
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// shortestSilence is the least time without a message that is recorded. Any sleep is longer.
+const shortestSilence = 2 * time.Second
+
+// Listener watches the messages of one life of a node, from outside its core, and reports what Heard keeps of them.
+type Listener struct {
+	Self int
+	// Node returns the node at an address, as Self sees it.
+	Node   func(netip.AddrPort) (node int, known bool)
+	Now    func() time.Duration
+	Report func(Heard)
+
+	core    *core.Node
+	suite   suite.Suite
+	network string
+	peers   map[ident.Key]*correspondent
+	headers map[block.Header]bool // the genuine ones
+	latest  *block.Header         // most messages with a header repeat the last one
+	last    time.Duration         // the latest delivery
+	wait    *wait                 // nil while the node is ready
+}
+
+// correspondent is a peer, over all its sessions.
+type correspondent struct {
+	node      int
+	last      time.Duration // its latest message
+	connected bool          // it has sent one, and no Bye has passed since
+	exchange  *exchange     // the one that is under way
+}
+
+// exchange is a question what a peer holds, and the parts of the answer that have come.
+type exchange struct {
+	Exchange
+	asked map[uint32]ident.Subtree // by nonce
+	open  map[ident.Subtree]bool   // the ranges of producers that are unanswered
+}
+
+// wait is what has been reported since the node was last ready, or since the last silence.
+type wait struct {
+	began             time.Duration
+	called, referred  map[int]bool
+	answered, vouched map[int]bool // vouched: as a ready node
+	refused           map[int]time.Duration
+	mentioned         map[block.Ref]bool
+	through           map[wire.Producer]uint64
+}
+
+// NewCore builds a node's core, and listens to it.
+func (l *Listener) NewCore(config core.Config) *core.Node {
+	l.suite, l.network, l.last = config.Suite, config.Network.Name, l.Now()
+	l.peers, l.headers = map[ident.Key]*correspondent{}, map[block.Header]bool{}
+	var stored []netip.AddrPort
+	for _, p := range config.Store.Peers() {
+		stored = append(stored, p.Addr)
+	}
+	l.Report(Heard{Memories: []Memory{{l.last, l.others(stored), l.others(config.Remembered)}}})
+	config.Crypto = tap{config.Crypto, l}
+	l.core = core.New(config)
+	return l.core
+}
+
+// others returns the nodes at some addresses, without the listener's own.
+func (l *Listener) others(addresses []netip.AddrPort) (nodes []int) {
+	for _, address := range addresses {
+		node, known := l.Node(address)
+		if known && node != l.Self && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (l *Listener) correspondent(key ident.Key) *correspondent {
+	if l.peers[key] == nil {
+		l.peers[key] = new(correspondent)
+	}
+	return l.peers[key]
+}
+
+func (l *Listener) sent(to *correspondent, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Bye:
+		to.connected = false
+	case *wire.Digest:
+		l.asked(to, m)
+	}
+}
+
+// asked follows a question. One for all producers begins an exchange, unless it is a repeat.
+func (l *Listener) asked(to *correspondent, m *wire.Digest) {
+	if l.core.Chain.Ready() {
+		to.exchange = nil
+		return
+	}
+	repeat := false
+	if to.exchange != nil {
+		_, repeat = to.exchange.asked[m.Nonce]
+	}
+	if m.Range.Depth == 0 && !repeat {
+		to.exchange = &exchange{
+			Exchange: Exchange{Began: l.Now(), Ready: true},
+			asked:    map[uint32]ident.Subtree{}, open: map[ident.Subtree]bool{m.Range: true},
+		}
+	}
+	if to.exchange != nil {
+		to.exchange.asked[m.Nonce] = m.Range
+	}
+}
+
+func (l *Listener) delivered(from *correspondent, address netip.AddrPort, m wire.Message) {
+	now := l.Now()
+	if now-l.last >= shortestSilence {
+		l.endSilence(now)
+	}
+	if !from.connected {
+		node, known := l.Node(address)
+		if !known {
+			return
+		}
+		from.node = node
+	}
+	l.last, from.last, from.connected = now, now, m.Type() != wire.TypeBye
+	arrived := Arrived{now, from.node}
+	l.noteHeaders(arrived, m)
+	if l.core.Chain.Ready() {
+		l.wait = nil
+		return
+	}
+	if l.wait == nil {
+		l.wait = &wait{
+			began: now, called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
+			refused: map[int]time.Duration{}, mentioned: map[block.Ref]bool{}, through: map[wire.Producer]uint64{},
+		}
+	}
+	l.noteWhileUnready(from, arrived, m)
+}
+
+func (l *Listener) endSilence(now time.Duration) {
+	s := Silence{Began: l.last, At: now}
+	for _, p := range l.peers {
+		if p.connected {
+			s.Peers = append(s.Peers, Arrived{p.last, p.node})
+		}
+	}
+	slices.SortFunc(s.Peers, func(a, b Arrived) int { return cmp.Compare(a.From, b.From) })
+	l.Report(Heard{Silences: []Silence{s}})
+	l.last, l.wait = now, nil
+}
+
+func (l *Listener) noteHeaders(arrived Arrived, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Manifest:
+		l.noteHeader(arrived, &m.Proof.Header)
+	case *wire.Record:
+		l.noteHeader(arrived, &m.Header)
+	case *wire.Headers:
+		for i := range m.Entries {
+			l.noteHeader(arrived, &m.Entries[i].Header)
+		}
+	}
+}
+
+func (l *Listener) noteHeader(arrived Arrived, h *block.Header) {
+	if l.latest != nil && *l.latest == *h || l.headers[*h] {
+		return
+	}
+	if l.suite.Verify([]suite.Signed{{Key: h.Producer, Message: h.Signed(l.network), Sig: h.Sig}})[0] {
+		l.headers[*h], l.latest = true, new(*h)
+		l.Report(Heard{Headers: []Header{{arrived, BlockOf(h), h.Ref()}}})
+	}
+}
+
+func (l *Listener) noteWhileUnready(from *correspondent, arrived Arrived, m wire.Message) {
+	if isNew(l.wait.called, from.node) {
+		l.Report(Heard{Callers: []Arrived{arrived}})
+	}
+	switch m := m.(type) {
+	case *wire.Heads:
+		l.noteHeads(from, arrived, m)
+	case *wire.Have:
+		l.noteMention(arrived, m.Block)
+	case *wire.Confirm:
+		l.noteMention(arrived, m.Block)
+	case *wire.Shred:
+		l.noteMention(arrived, m.Block)
+	case *wire.Nodes:
+		for _, contact := range m.Contacts {
+			node, known := l.Node(contact.Addr)
+			if known && node != l.Self && isNew(l.wait.referred, node) {
+				l.Report(Heard{Referrals: []Referral{{arrived, node}}})
+			}
+		}
+	case *wire.Lack:
+		if m.Why != wire.Absent && arrived.At >= cmp.Or(l.wait.refused[from.node], -plan.Forever)+time.Second {
+			l.wait.refused[from.node] = arrived.At
+			l.Report(Heard{Refusals: []Arrived{arrived}})
+		}
+	}
+}
+
+func (l *Listener) noteMention(arrived Arrived, ref block.Ref) {
+	if isNew(l.wait.mentioned, ref) {
+		l.Report(Heard{Mentions: []Mention{{arrived, ref}}})
+	}
+}
+
+// noteHeads takes one part of an answer.
+func (l *Listener) noteHeads(from *correspondent, arrived Arrived, m *wire.Heads) {
+	e := from.exchange
+	if e == nil {
+		return
+	}
+	names, asked := e.asked[m.Nonce]
+	if !asked || !e.open[names] {
+		return
+	}
+	delete(e.open, names)
+	depth := int(names.Depth) + wire.PartBits
+	for part := range uint64(wire.Parts) {
+		if m.Split&(1<<part) != 0 && depth < ident.MaxDepth {
+			e.open[ident.SubtreeAt(names.Bits|part<<(ident.MaxDepth-depth), depth)] = true
+		}
+	}
+	e.Arrived, e.Ready = arrived, e.Ready && m.Ready
+	for _, h := range m.Heads {
+		e.Heads = append(e.Heads, Head{h.Producer, h.Base, h.Through, h.Top})
+	}
+	if len(e.open) > 0 {
+		return
+	}
+	from.exchange = nil
+	if l.wait.adds(&e.Exchange) {
+		l.Report(Heard{Exchanges: []Exchange{e.Exchange}})
+	}
+}
+
+// adds reports whether an answer says more than those before it.
+func (w *wait) adds(e *Exchange) bool {
+	news := !w.answered[e.From] || e.Ready && !w.vouched[e.From]
+	if e.Began >= w.began { // an earlier question may be from before a sleep, so that its answer counts for nothing
+		w.answered[e.From] = true
+		w.vouched[e.From] = w.vouched[e.From] || e.Ready
+	}
+	for _, h := range e.Heads {
+		if h.Through > w.through[h.Producer] {
+			w.through[h.Producer], news = h.Through, true
+		}
+	}
+	return news
+}
+
+// isNew adds a key to a set, and reports whether it was missing.
+func isNew[K comparable](set map[K]bool, key K) bool {
+	missing := !set[key]
+	set[key] = true
+	return missing
+}

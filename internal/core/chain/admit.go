@@ -57,6 +57,9 @@ func (w *want) late() bool { return w.noted-w.Born >= lateAfter }
 
 // Admit implements spread.Ledger.
 func (c *Chain) Admit(h *block.Header) spread.Verdict {
+	if !c.screen(h) {
+		return spread.Forged
+	}
 	if int(h.Beta) > c.Network.Beta {
 		return c.refuse("drop_block_beta")
 	}
@@ -218,9 +221,7 @@ func (l *log) ends(h *block.Header) bool {
 
 func (c *Chain) genuine(h *block.Header) bool {
 	ok := c.Suite.Verify([]suite.Signed{{Key: h.Producer, Message: h.Signed(c.Network.Name), Sig: h.Sig}})[0]
-	if ok {
-		c.noteSigned(h)
-	} else {
+	if !ok {
 		c.Env.Count("drop_block_signature")
 	}
 	return ok

@@ -62,15 +62,19 @@ func (c *Chain) awaitReceipts(p *publisher, h *block.Header, body []byte, report
 		b.reports = append(b.reports, report)
 		c.publishing.reporters++
 	}
+	if rival := c.rivalOf(p, h); rival != nil {
+		c.failPending(p, rival, h.SameBlock)
+		return
+	}
 	b.wait = 0
 	c.requestReceipts(p, b)
 	c.settle(p, b)
 }
 
-// supersede stops waiting for the blocks that h replaces. For their callers they stay pending.
+// supersede fails the pending blocks that h replaces.
 func (c *Chain) supersede(p *publisher, h *block.Header) {
 	p.replaced = max(p.replaced, h.Seq)
-	c.dropPending(p, func(b *pending) bool { return b.header.Seq == h.Seq && *b.header != *h })
+	c.failPending(p, h, func(own *block.Header) bool { return own.Seq == h.Seq && own.Hash != h.Hash })
 }
 
 func (c *Chain) dropPending(p *publisher, drop func(*pending) bool) {

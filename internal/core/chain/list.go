@@ -188,12 +188,11 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		h, age := &e.Header, time.Duration(e.AgeMs)*time.Millisecond
-		served = c.anchor(l, h) || served
-		// Whatever becomes of the block, a key that signs here must know that it has used the number.
-		if h.Producer == l.key && h.Seq > l.top && c.publisher(l.key) != nil && !c.genuine(h) {
+		if !c.screen(h) {
 			from.Forged(now)
 			return
 		}
+		served = c.anchor(l, h) || served
 		if e.Bare || h.Producer != l.key {
 			continue
 		}

@@ -42,19 +42,6 @@ type place struct {
 	lost   bool     // all were asked for it in vain
 }
 
-// noteSigned takes a genuine header from a peer, which matters if its key signs here too.
-func (c *Chain) noteSigned(h *block.Header) {
-	p := c.publisher(h.Producer)
-	if p == nil || h.Seq > maxSeq {
-		return
-	}
-	if l := c.log(h.Producer); l != nil && h.Seq > l.top {
-		if c.keepLatest(l, h); p.place.state == known {
-			p.place.state = unknown
-		}
-	}
-}
-
 // unproven reports whether a peer claims a higher header than the node has seen, and may still show it.
 func (c *Chain) unproven(l *log) bool {
 	return slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.row.hasSay() && cl.open && cl.target > l.top })

@@ -83,6 +83,7 @@ type publisher struct {
 	rate      allowance
 	last      *block.Header   // the last block that this run published
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
+	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
 	place     place
 	recorders recorders
 

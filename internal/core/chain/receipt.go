@@ -51,14 +51,20 @@ func (c *Chain) answerAsks(l *log) {
 	l.asks = slices.DeleteFunc(l.asks, func(a ask) bool { return a.answered && !a.confirm.Relay || c.Env.Now()-a.at > askFor })
 }
 
-// vouch sends a receipt if the block and its predecessors are on disk, and reports whether they are.
+// vouch answers an ask if the block and its predecessors are on disk, and reports whether they are.
+// The answer is a receipt, or the version of that number which this node gives receipts for instead.
 func (c *Chain) vouch(a ask) bool {
 	h := c.Store.ByRef(a.confirm.Block)
 	if h == nil {
 		return false
 	}
+	if rival := c.preferredTo(h); rival != nil {
+		c.Env.Count("receipts_refused")
+		c.answer(a.from, &wire.Headers{Producer: a.confirm.Producer, Entries: []wire.Entry{c.entry(rival)}})
+		return true
+	}
 	l := c.log(h.Producer)
-	if l == nil || h.Seq > l.through || c.linked(l, h) > a.confirm.Linked {
+	if l == nil || h.Seq < l.base || h.Seq > l.through || c.linked(l, h) > a.confirm.Linked {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.
@@ -66,13 +72,31 @@ func (c *Chain) vouch(a ask) bool {
 		c.Env.Count("drop_chain_answer_budget")
 		return true
 	}
+	// A receipt covers the predecessors from its base on, so it must not reach a contested one.
 	base := l.base
+	if below, _ := l.forks.search(h.Seq); below > 0 {
+		base = max(base, l.forks[below-1].seq+1)
+	}
 	c.server.WithBody(h, a.confirm.Block, func(body []byte) {
 		if body != nil {
 			c.answer(a.from, &wire.Receipt{Block: a.confirm.Block, Replica: c.self, Sample: sampleOf(body, a.confirm.Salt), Base: base})
 		}
 	})
 	return true
+}
+
+// preferredTo returns the version that this node gives receipts for in place of a held block, or nil.
+// That is a replacement, or else the first that it saved. So no replica helps to confirm two originals.
+func (c *Chain) preferredTo(h *block.Header) *block.Header {
+	versions := c.Store.Versions(h.Producer, h.Seq)
+	preferred := slices.DeleteFunc(slices.Clone(versions), func(v *block.Header) bool { return !v.Replaces })
+	if len(preferred) == 0 {
+		preferred = versions[:min(1, len(versions))]
+	}
+	if len(preferred) == 0 || slices.ContainsFunc(preferred, func(v *block.Header) bool { return v.Hash == h.Hash }) {
+		return nil
+	}
+	return preferred[0]
 }
 
 // passReceipt hands a peer's receipt to the producer that asked this node to relay it.

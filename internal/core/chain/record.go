@@ -92,6 +92,8 @@ func (c *Chain) sweepRecords() (done bool) {
 func (c *Chain) onRecord(from *peer.Peer, m *wire.Record) {
 	h := &m.Header
 	switch l := c.log(h.Producer); {
+	case !c.screen(h):
+		from.Forged(c.Env.Now())
 	case l != nil && (h.Seq <= l.top || c.wants[h.Ref()] != nil && c.wants[h.Ref()].body != nil && !c.saver.failing()):
 	case l == nil || l.closed() || h.Seq > c.horizon(l) || !c.charge(from, requestCost):
 		c.Env.Count("drop_record_unwelcome")

@@ -82,7 +82,7 @@ func (c *Chain) save(w *want, body []byte) {
 
 // saveOwn has a block written next, with one sync for it and the received blocks that wait.
 func (c *Chain) saveOwn(h *block.Header, body []byte, done func(error)) {
-	c.saver.own = &ownSave{store.Item{Header: h, Body: body, Named: true}, done}
+	c.saver.own = &ownSave{store.Item{Header: h, Body: body, Named: true, Own: true}, done}
 	c.saveNext()
 }
 
@@ -106,7 +106,10 @@ func (c *Chain) saveNext() {
 		items, bytes = append(items, own.item), len(own.item.Body)
 	}
 	for _, w := range batch {
-		items = append(items, store.Item{Header: w.Header, Body: w.body, Age: now - w.Born, Downtime: w.downtime, Named: w.log.ends(w.Header)})
+		items = append(items, store.Item{
+			Header: w.Header, Body: w.body, Age: now - w.Born, Downtime: w.downtime,
+			Named: w.log.ends(w.Header), Own: c.publisher(w.log.key) != nil,
+		})
 		bytes += len(w.body)
 	}
 	s.writing, s.own = true, nil

@@ -117,8 +117,8 @@ func (c *Chain) unsavedHeads() func() error {
 	}
 }
 
-// keepTorn keeps the headers of blocks that may have been saved and damaged since. Those of the node's own keys are left
-// to its peers: a block whose save never ended has not left the node, and uses no number.
+// keepTorn keeps the headers of blocks that may have been saved and damaged since. One of the node's own keys
+// is torn only if its save never ended. It has not left the node then, and uses no number.
 func (c *Chain) keepTorn() {
 	for _, h := range c.Store.TakeTorn() {
 		if l := c.log(h.Producer); l != nil && c.publisher(h.Producer) == nil {

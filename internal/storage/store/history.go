@@ -135,7 +135,12 @@ func (h *history) insert(e *entry) {
 	if len(h.versions(seq)) == 0 {
 		h.numbers++
 	}
-	h.entries = slices.Insert(h.entries, h.search(seq+1), e)
+	// Compaction moves records, so Open may meet the versions of a number out of their order.
+	at := h.search(seq + 1)
+	for at > 0 && h.entries[at-1].header.Seq == seq && h.entries[at-1].saved > e.saved {
+		at--
+	}
+	h.entries = slices.Insert(h.entries, at, e)
 	h.rewalk(seq)
 	merged, first := Range{seq, seq}, h.rangeFrom(seq-1)
 	end := first

@@ -142,8 +142,9 @@ func (s *Store) loadSegment(g *segment, files map[string]int64) error {
 		}
 		return nil
 	}
+	var damaged []record
 	if !sealed {
-		if records, err = s.recoverSegment(g, records); err != nil {
+		if records, damaged, err = s.recoverSegment(g, records, len(table)); err != nil {
 			return err
 		}
 	}
@@ -154,12 +155,12 @@ func (s *Store) loadSegment(g *segment, files map[string]int64) error {
 		if !sealed {
 			g.entries = append(g.entries, e)
 		}
-		if r.end() > size {
+		if r.end() > size || slices.Contains(damaged, r) {
 			s.dropDamaged(e)
 		}
 	}
 	if !sealed {
-		s.writeTable(g)
+		s.mendTable(g, table)
 	}
 	return nil
 }

@@ -9,45 +9,54 @@ import (
 // searchBytes is how much is read at a time in the search for a record.
 const searchBytes = 64 << 10
 
-// recoverSegment adds to the records of an unfinished table the whole ones that follow in the segment.
-func (s *Store) recoverSegment(g *segment, listed []record) ([]record, error) {
+// recoverSegment adds to the records of an unfinished table, of tableBytes, those that follow in the segment
+// and whose save has ended. It also returns those of them whose bodies it has found damaged.
+func (s *Store) recoverSegment(g *segment, listed []record, tableBytes int) (all, damaged []record, err error) {
 	var from int64
-	if len(listed) > 0 {
-		from = listed[len(listed)-1].end()
+	for _, r := range listed {
+		from, tableBytes = r.end(), tableBytes-int(r.size())
 	}
 	found, err := s.scan(g, from)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s.stats.DroppedBytes += max(0, g.size-from)
 	name, unsynced := g.file(segmentSuffix), false
 	for _, r := range found {
+		// The table grows only after a sync, so its length shows which have returned, whatever has become of its bytes.
+		inTable := tableBytes > 0
+		tableBytes -= int(r.size())
 		// Only the last records can be torn or unsynced: a later one shows that their sync returned.
 		if r.offset >= found[len(found)-1].synced {
 			body, err := s.readBody(&entry{record: r, segment: g})
-			if err != nil {
-				return nil, err
-			} else if body == nil {
+			switch {
+			case err != nil:
+				return nil, nil, err
+			case body == nil && inTable:
+				damaged = append(damaged, r)
+			case body == nil:
 				s.torn = append(s.torn, r.header)
 				continue
+			default:
+				// After a failed sync the kernel may show bytes that no later sync writes, unless they are written again.
+				if err := errors.Join(s.fs.Overwrite(name, r.offset, r.copies()), s.fs.Overwrite(name, r.bodyOffset(), body)); err != nil {
+					return nil, nil, err
+				}
+				unsynced = true
 			}
-			// After a failed sync the kernel may show bytes that no later sync writes, unless they are written again.
-			if err := errors.Join(s.fs.Overwrite(name, r.offset, r.copies()), s.fs.Overwrite(name, r.bodyOffset(), body)); err != nil {
-				return nil, err
-			}
-			unsynced = true
 		}
 		listed = append(listed, r)
 		s.stats.DroppedBytes -= r.end() - r.offset
 	}
 	if unsynced {
-		return listed, syncFile(s.fs, name)
+		err = syncFile(s.fs, name)
 	}
-	return listed, nil
+	return listed, damaged, err
 }
 
 // TakeTorn returns the headers at the ends of segments whose bodies Open did not find whole. Either the save never
 // ended, or the body was damaged before the table was durable. The store cannot tell which, and has kept nothing of them.
+// An Own block whose save has ended is never among them.
 func (s *Store) TakeTorn() (torn []*block.Header) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

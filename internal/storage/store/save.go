@@ -22,6 +22,9 @@ type Item struct {
 	Downtime time.Duration
 	// Named exempts the body from the bound on versions, as being named by a held block would.
 	Named bool
+	// Own says that the block's key signs on this node. Its header is then made durable apart from its body,
+	// with a second sync, so that later damage to the body is not taken for a save that never ended.
+	Own bool
 
 	moved *entry // the record that compaction replaces
 }
@@ -62,6 +65,7 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 		shared []int // the items whose outcome is that of the sync
 		bytes  int64
 		own    = map[ident.Key]int64{} // the bytes by producer
+		anyOwn bool
 		err    error
 	)
 	for ; settled < len(items) && err == nil; settled++ {
@@ -94,9 +98,10 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 		}
 		run, bytes = append(run, e), e.end()-g.size
 		own[item.Header.Producer] += footprint(item.Header)
+		anyOwn = anyOwn || item.Own
 	}
 	if len(shared) > 0 {
-		err = s.commit(run, bytes, err)
+		err = s.commit(run, bytes, anyOwn, err)
 		for _, i := range shared {
 			errs[i] = err
 		}
@@ -139,12 +144,16 @@ func (s *Store) admit(item *Item, own, pending int64) (needed bool, err error) {
 }
 
 // commit syncs a run that was written with the outcome err, and only then lists it.
-func (s *Store) commit(run []*entry, bytes int64, err error) error {
+func (s *Store) commit(run []*entry, bytes int64, anyOwn bool, err error) error {
 	if err == nil {
 		err = s.tail.Sync()
 	}
+	inTable := err == nil
+	if inTable {
+		err = s.extendTable(run, anyOwn)
+	}
 	if err != nil {
-		s.abandonTail()
+		s.abandonTail(inTable)
 		if errors.Is(err, ErrRemoved) {
 			_ = s.checkFiles() // Prune tries again
 		}
@@ -161,7 +170,6 @@ func (s *Store) commit(run []*entry, bytes int64, err error) error {
 		s.stats.Bytes += bytes
 		s.stats.Err = nil
 	})
-	s.extendTable(run)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -43,53 +42,6 @@ func parseName(name string) (id uint64, ok bool) {
 	return id, err == nil && (name == g.file(segmentSuffix) || name == g.file(tableSuffix))
 }
 
-// encodeTable lists a segment's records without their bodies.
-func encodeTable(entries []*entry) []byte {
-	table := make([]byte, 0, len(entries)*recordSize+sumSize)
-	for _, e := range entries {
-		table = e.append(table)
-	}
-	// Records end with their own checksums, so the count is what shows that none is missing.
-	return binary.BigEndian.AppendUint32(table, ^uint32(len(entries)))
-}
-
-// parseTable returns a table's leading records that are intact, and whether they are all of a sealed segment's.
-func parseTable(table []byte) (records []record, sealed bool) {
-	for {
-		r, ok := parseRecord(table)
-		if !ok {
-			return records, len(table) == sumSize && binary.BigEndian.Uint32(table) == ^uint32(len(records))
-		}
-		records, table = append(records, r), table[r.size():]
-	}
-}
-
-// extendTable lists records whose sync has returned. So each header has a copy elsewhere at once, and
-// after a crash a body that does not match shows damage, and not a save that never ended.
-func (s *Store) extendTable(entries []*entry) {
-	if s.table == nil {
-		return
-	}
-	table := encodeTable(entries)
-	if _, err := s.table.Write(table[:len(table)-sumSize]); err != nil {
-		s.closeTable()
-	}
-}
-
-func (s *Store) closeTable() {
-	if s.table != nil {
-		_ = s.table.Close() // Open does without it
-		s.table = nil
-	}
-}
-
-// writeTable saves Open the reading of a synced segment. The table is not synced and may fail to
-// be written, because Open does without one that is missing or torn.
-func (s *Store) writeTable(g *segment) {
-	_ = writeFile(s.fs, g.file(tableSuffix), encodeTable(g.entries), false)
-	g.entries = nil
-}
-
 func (s *Store) lastSegment() *segment { return s.segments[len(s.segments)-1] }
 
 // seal ends the appending to the last segment.
@@ -97,8 +49,7 @@ func (s *Store) seal() {
 	if s.tail != nil {
 		_ = s.tail.Close() // all that counts was synced
 		s.tail = nil
-		s.closeTable()
-		s.writeTable(s.lastSegment())
+		s.sealTable(s.lastSegment())
 	}
 }
 
@@ -150,15 +101,15 @@ func (s *Store) openTail() error {
 
 // abandonTail takes back a failed append. After a failed sync the kernel may show bytes that will
 // never reach the disk, so they are cut off and the file takes no more. Should the cutting fail
-// too, no save succeeds until a table that leaves them out is durable.
-func (s *Store) abandonTail() {
+// too, or the table may list them, no save succeeds until a table that leaves them out is durable.
+func (s *Store) abandonTail(inTable bool) {
 	if s.tail == nil {
 		return
 	}
 	g := s.lastSegment()
 	entries, cut := g.entries, s.tail.Truncate(g.size) == nil && s.tail.Sync() == nil
 	s.seal()
-	if !cut {
+	if !cut || inTable {
 		s.tainted, g.entries = g, entries
 	}
 	if g.size == 0 {

@@ -1,0 +1,64 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+)
+
+// maxShown is how many headers of one key are remembered that came from peers. A rival must stay until it
+// is saved, or until the node's own block of that number is.
+const maxShown = 256
+
+// screen looks at a peer's header before anything can turn it away. Whatever becomes of the block, a key that
+// signs here must know what it has signed elsewhere. It returns false if the header is forged.
+func (c *Chain) screen(h *block.Header) bool {
+	p := c.publisher(h.Producer)
+	if p == nil || h.Seq > maxSeq || c.Store.Has(h) || slices.ContainsFunc(p.shown, h.SameBlock) {
+		return true
+	}
+	if !c.genuine(h) {
+		return false
+	}
+	h = new(*h) // so that a whole message is not kept alive
+	p.shown = env.AppendLatest(p.shown, maxShown, h)
+	if l := c.log(h.Producer); l != nil && h.Seq > l.top {
+		c.keepLatest(l, h)
+		if p.place.state == known {
+			p.place.state = unknown
+		}
+	}
+	c.failPending(p, h, func(own *block.Header) bool { return contests(h, own) })
+	return true
+}
+
+// contests reports whether one header keeps another from being confirmed. A replacement is meant to have rivals.
+func contests(rival, own *block.Header) bool {
+	return rival.Seq == own.Seq && rival.Hash != own.Hash && !own.Replaces
+}
+
+// rivalOf returns a known header that contests one of the node's blocks, or nil.
+func (c *Chain) rivalOf(p *publisher, own *block.Header) *block.Header {
+	for _, h := range slices.Concat(c.Store.Versions(own.Producer, own.Seq), p.shown) {
+		if contests(h, own) {
+			return h
+		}
+	}
+	return nil
+}
+
+// failPending ends the wait for the blocks that a rival beats, and tells their callers.
+func (c *Chain) failPending(p *publisher, rival *block.Header, beaten func(own *block.Header) bool) {
+	failed := slices.DeleteFunc(slices.Clone(p.pending), func(b *pending) bool { return !beaten(b.header) })
+	c.dropPending(p, func(b *pending) bool { return slices.Contains(failed, b) })
+	for _, b := range failed {
+		h := b.header
+		c.Env.Count("publishes_contested")
+		c.Env.Log.Warn("a block of this node is not confirmed, because its key has signed another with that number",
+			"producer", h.Producer, "seq", h.Seq, "hash", h.Hash, "rival", rival.Hash)
+		for _, report := range b.reports {
+			report(Progress{Header: h, Err: &RivalError{Producer: h.Producer, Seq: h.Seq, Hash: h.Hash, Rival: rival.Hash}})
+		}
+	}
+}

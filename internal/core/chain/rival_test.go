@@ -1,0 +1,91 @@
+package chain_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// sharedKey returns a network in which node 1 signs with the key of node 0 too, and block 1 has spread.
+func sharedKey(t *testing.T) (w *world, a, b *node) {
+	w = idleWorld(t, 7, 1)
+	a, b = w.nodes[0], w.nodes[1]
+	b.signers = []signer.Signer{signer.Of(a.private)}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(a.publish(100))
+	return w, a, b
+}
+
+func wantRival(t *testing.T, w *world, p *chain.Progress, rival *block.Header) {
+	t.Helper()
+	w.until(10*time.Second, "the publish ends", func() bool { return p.Confirmed || p.Err != nil })
+	got, ok := errors.AsType[*chain.RivalError](p.Err)
+	if !ok || got.Seq != rival.Seq || got.Rival != rival.Hash || got.Hash != p.Header.Hash {
+		t.Fatalf("the publish ended with %+v", *p)
+	}
+}
+
+func TestAPublishThatMeetsARivalFailsAndTheKeyGoesOn(t *testing.T) {
+	w, a, b := sharedKey(t)
+	w.isolate(a.index)
+	second := w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
+	third := w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
+	body := w.body(100)
+	late := a.answer(body, 0)
+	w.isolate()
+	wantRival(t, w, late, second)
+	w.spread(second, third, late.Header)
+	wantRival(t, w, a.answer(body, 2), second)
+	if h := a.publish(100); h.Seq != 4 {
+		t.Errorf("the key went on with number %d", h.Seq)
+	}
+}
+
+// The producer is shown no header here, so only the replicas stand between it and a second confirmation.
+func TestReplicasVouchForOneVersionAndNoContestedPredecessor(t *testing.T) {
+	w, a, b := sharedKey(t)
+	w.isolate(a.index)
+	w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
+	w.run(2 * time.Second)
+	for _, n := range w.nodes[1:] {
+		n.alter = func(m wire.Message) wire.Message {
+			if m.Type() == wire.TypeHeaders {
+				return nil
+			}
+			return m
+		}
+	}
+	contested, next := a.answer(w.body(100), 0), a.answer(w.body(100), 0)
+	w.isolate()
+	w.confirm(next)
+	w.until(10*time.Second, "all hold the contested block", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.holds(contested.Header) })
+	})
+	for _, n := range w.nodes[2:] {
+		n.restart(nil)
+	}
+	if w.run(20 * time.Second); contested.Confirmed {
+		t.Error("number 2 was confirmed twice")
+	}
+}
+
+func TestAReplacementIsConfirmedAndFailsThePublishThatItReplaces(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	producer := w.nodes[0]
+	w.isolate(0, 1)
+	original := producer.answer(w.body(100), 0)
+	w.until(5*time.Second, "one node has it", func() bool { return w.nodes[1].holds(original.Header) })
+	replacement := producer.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true})
+	wantRival(t, w, original, replacement.Header)
+	w.isolate(4)
+	w.confirm(replacement) // which needs the node that saved the original first
+}

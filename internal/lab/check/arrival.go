@@ -46,7 +46,7 @@ func (c *checker) checkArrivals() {
 // and the block did not die with its producer.
 func (c *checker) owedLive(v *version, n *node, reach spans, from time.Duration) bool {
 	by := c.dueBy(v.at)
-	return n != v.producer && n.accepts(v.producer).covers(from, by) && c.connected(v.producer, n, from, by) &&
+	return n != v.signer && n.accepts(v.producer).covers(from, by) && c.connected(v.signer, n, from, by) &&
 		reach.covers(min(v.at+settling, by), by)
 }
 
@@ -54,7 +54,7 @@ func (c *checker) owedLive(v *version, n *node, reach spans, from time.Duration)
 // time that it lacks it. It reports whether the pair is missed.
 func (c *checker) checkArrival(v *version, n *node, reach spans) (missed bool) {
 	first, end := v.at, c.plan.End
-	if n == v.producer {
+	if n == v.signer {
 		first = v.savedAt(n)
 	}
 	if !n.serves.meets(first, end) {
@@ -113,13 +113,13 @@ func (c *checker) noteLag(n *node, l lag) {
 		n.lags = append(n.lags, l)
 	}
 	// One key over its limit is no cause for a running node to stop serving another that is still publishing.
-	if l.v.allowed > l.v.at && n != l.v.producer && n.ready.contains(l.from) && slices.ContainsFunc(c.versions, func(v *version) bool {
+	if l.v.allowed > l.v.at && c.ownerOf(n) != l.v.producer && n.ready.contains(l.from) && slices.ContainsFunc(c.versions, func(v *version) bool {
 		return v.producer != l.v.producer && v.at > l.to-lately && v.savedAt(n) <= l.to
 	}) {
 		return
 	}
 	// A node must begin to act early to say so in time. Its peers are only a sample, so it may take a third of the nodes for most.
-	if l.length() > deadline-notice || n == l.v.producer ||
+	if l.length() > deadline-notice || c.ownerOf(n) == l.v.producer ||
 		l.to > l.v.at+deadline && !n.behind.covers(l.from, l.to-1) && 3*c.heldBy(l.v, n, l.from, l.from) >= 1 {
 		n.behind = n.behind.or(l.span)
 	}
@@ -129,7 +129,7 @@ func (c *checker) sample(s *samples, v *version, n *node) Arrival {
 	at := v.at
 	latency := seconds(max(0, v.savedAt(n)-at))
 	s.all, s.byNode[n.Index] = append(s.all, latency), append(s.byNode[n.Index], latency)
-	s.floor = append(s.floor, seconds(c.topology.Floor(v.producer.Index, n.Index, v.size)))
+	s.floor = append(s.floor, seconds(c.topology.Floor(v.signer.Index, n.Index, v.size)))
 	if n.app.covers(at-settling, c.dueBy(at)) {
 		delivery := Never
 		if got, ok := n.delivered[positionOf(v.Block)]; ok {

@@ -69,7 +69,7 @@ func (c *checker) uplinkFor(v *version, group int, at time.Duration) float64 {
 			continue
 		}
 		up, _ := c.rates(n, at, at+2*deadline)
-		if all += up; n.offers(v, at, at) || n == v.producer && at <= v.born {
+		if all += up; n.offers(v, at, at) || n == v.signer && at <= v.born {
 			holders += up
 		} else {
 			lacking++

@@ -33,8 +33,9 @@ func positionOf(b record.Block) position { return position{b.Producer, b.Seq} }
 // version is one published block.
 type version struct {
 	record.Block
-	producer *node
-	publish  *record.Publish // nil for a replacement
+	producer *node           // whose key it has
+	signer   *node           // which signed it: the producer, or its standby
+	publish  *record.Publish // nil for a replacement that is no slot's block
 	size     int
 	born     time.Duration // when it was first on any disk, or plan.Forever
 	// at is when its ten seconds begin: the publish call, unless a fault kept that call from making this block.
@@ -51,15 +52,21 @@ type version struct {
 }
 
 func (v *version) String() string {
+	if v.signer != v.producer {
+		return fmt.Sprintf("block %d of node %d (published on node %d at %s)", v.Seq, v.producer.Index, v.signer.Index, stamp(v.at))
+	}
 	return fmt.Sprintf("block %d of node %d (published at %s)", v.Seq, v.producer.Index, stamp(v.at))
 }
+
+// ownerOf returns the node whose key signs n's blocks: n itself, unless it is a standby.
+func (c *checker) ownerOf(n *node) *node { return c.nodes[c.plan.Owner(n.Index)] }
 
 // counted returns the bytes that the bounds on upload take the block for. It counts again each time that its
 // application gave it to a producer which had lost it to a fault.
 func (v *version) counted() float64 {
 	times := 1
 	if v.publish != nil {
-		times += min(v.publish.Again, v.producer.diskFaults(v.publish.At))
+		times += min(v.publish.Again, v.signer.diskFaults(v.publish.At))
 	}
 	return float64(times * max(v.size, minCounted))
 }
@@ -74,18 +81,20 @@ func (v *version) retained(at time.Duration) bool { return at-v.at < retention }
 // before it answers, in what some node saved with the same bytes.
 func (c *checker) catalogueBlocks() {
 	c.byName, c.byPlace, c.byRef = map[record.Block]*version{}, map[position][]*version{}, map[block.Ref]*version{}
-	producers := map[ident.Key]*node{}
+	signers := map[ident.Key][]*node{}
 	for _, n := range c.nodes {
-		if n.spec.Producer {
-			producers[n.spec.Key] = n
+		if owner := c.ownerOf(n).spec; owner.Producer {
+			signers[owner.Key] = append(signers[owner.Key], n)
 		}
 		for i := range n.Publishes {
 			c.catalogueAnswers(n, &n.Publishes[i])
 		}
 	}
 	found := func(b record.Block, at, calledBy time.Duration) *version {
-		if n := producers[b.Producer]; c.byName[b] == nil && n != nil {
-			c.discover(b, n, calledBy)
+		for _, n := range signers[b.Producer] {
+			if c.byName[b] == nil {
+				c.discover(b, n, calledBy)
+			}
 		}
 		v := c.byName[b]
 		if v != nil {
@@ -117,7 +126,7 @@ func (c *checker) catalogueAnswers(n *node, p *record.Publish) {
 		return
 	}
 	for _, b := range append(slices.Clip(p.Earlier), p.Answer) {
-		if b.Producer != n.spec.Key || b.Hash != p.Sent || b.Seq == 0 {
+		if b.Producer != c.ownerOf(n).spec.Key || b.Hash != p.Sent || b.Seq == 0 {
 			c.violate(WrongAnswer, "%v answered the publish at %s with the name of another block", n, stamp(p.At))
 			return
 		}
@@ -149,10 +158,10 @@ func (c *checker) interrupted(n *node, p *record.Publish) bool {
 	return !p.Confirmed || !n.running.covers(c.plan.Slots[p.Slot].At, p.ConfirmedAt)
 }
 
-func (c *checker) addVersion(b record.Block, producer *node, p *record.Publish, at time.Duration, size int) {
+func (c *checker) addVersion(b record.Block, signer *node, p *record.Publish, at time.Duration, size int) {
 	if c.byName[b] == nil {
 		v := &version{
-			Block: b, producer: producer, publish: p, size: size, at: at, born: plan.Forever, confirmed: plan.Forever,
+			Block: b, producer: c.ownerOf(signer), signer: signer, publish: p, size: size, at: at, born: plan.Forever, confirmed: plan.Forever,
 			described: plan.Forever,
 			held:      make([]spans, len(c.nodes)),
 		}
@@ -165,7 +174,7 @@ func (c *checker) dateVersions() {
 	slices.SortStableFunc(c.versions, func(a, b *version) int { return cmp.Compare(a.born, b.born) })
 	made := map[*record.Publish]bool{}
 	for _, v := range c.versions {
-		if n := v.producer; v.born < plan.Forever && (made[v.publish] || !n.awake.without(n.full).covers(v.at, v.born)) {
+		if n := v.signer; v.born < plan.Forever && (made[v.publish] || !n.awake.without(n.full).covers(v.at, v.born)) {
 			v.at = v.born
 		}
 		made[v.publish] = v.publish != nil
@@ -185,7 +194,7 @@ func (c *checker) sortVersions() {
 	c.result.Blocks, c.result.PerBlock = len(c.measured), make([]BlockFigures, len(c.measured))
 	for i, v := range c.measured {
 		v.figures = &c.result.PerBlock[i]
-		*v.figures = BlockFigures{At: seconds(v.at), Producer: v.producer.Index, Seq: v.Seq, Size: v.size}
+		*v.figures = BlockFigures{At: seconds(v.at), Producer: v.signer.Index, Seq: v.Seq, Size: v.size}
 	}
 }
 

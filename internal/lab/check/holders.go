@@ -14,7 +14,7 @@ func (c *checker) traceHolders() {
 		v.inGroup = map[int]spans{}
 		for _, n := range c.nodes {
 			kept := n.kept(v)
-			if v.exists = v.exists.orIfNew(kept); n == v.producer && v.born < plan.Forever {
+			if v.exists = v.exists.orIfNew(kept); n == v.signer && v.born < plan.Forever {
 				kept = kept.or(span{v.at, v.born})
 			}
 			if unlisted := n.unlisted[v.producer.Index]; unlisted != nil {

@@ -126,14 +126,14 @@ func (a *application) checkConflict(e record.Event) {
 // cutShort reports whether a crash may have cut short a call with a block's bytes, so that only its header was left.
 func (c *checker) cutShort(b record.Block) bool {
 	return slices.ContainsFunc(c.nodes, func(n *node) bool {
-		return n.spec.Key == b.Producer && slices.ContainsFunc(n.Publishes, func(p record.Publish) bool { return p.Sent == b.Hash && c.interrupted(n, &p) })
+		return c.ownerOf(n).spec.Key == b.Producer && slices.ContainsFunc(n.Publishes, func(p record.Publish) bool { return p.Sent == b.Hash && c.interrupted(n, &p) })
 	})
 }
 
 // replaced reports whether the operator had a number signed again, be it for the same bytes.
 func (c *checker) replaced(place position) bool {
 	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool {
-		return slices.ContainsFunc(v.producer.Replacements, func(r record.Replacement) bool { return r.Block == v.Block })
+		return slices.ContainsFunc(v.signer.Replacements, func(r record.Replacement) bool { return r.Block == v.Block })
 	})
 }
 

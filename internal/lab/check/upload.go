@@ -77,7 +77,7 @@ func (c *checker) repairs(v *version, n *node) bool {
 // fewRelays reports whether, in its producer's group, one copy of a block for each receiver exceeds the mean
 // of the nodes that could relay. All could that are not behind a hard NAT.
 func (c *checker) fewRelays(v *version) bool {
-	group, members, relays := v.producer.groupAt(v.at), 0, 0
+	group, members, relays := v.signer.groupAt(v.at), 0, 0
 	for _, n := range c.nodes {
 		if group != noGroup && n.groupAt(v.at) == group {
 			members, relays = members+1, relays+one(!n.spec.NAT || !n.spec.HardNAT)
@@ -132,7 +132,7 @@ func (c *checker) checkBlockUpload(v *version, duties []*duty, space idSpace) {
 	relays, sum := 0, 0.0
 	for _, d := range duties {
 		rule, most := RelayBound, &u.MaxRelay
-		if d.n == v.producer {
+		if d.n == v.signer {
 			rule, most, d.handed, d.depth = ProducerBound, &u.MaxProducer, true, 0
 		}
 		buckets := space.buckets(d.n, d.depth, c.dueBy(v.at))

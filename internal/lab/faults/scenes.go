@@ -52,6 +52,10 @@ func (t *Trial) AddScenes(load Load) {
 
 func (d drawing) add(f plan.Fault) { d.Plan.Faults = append(d.Plan.Faults, f) }
 
+func (d drawing) sortSlots() {
+	slices.SortStableFunc(d.Plan.Slots, func(a, b plan.Slot) int { return cmp.Compare(a.At, b.At) })
+}
+
 // others returns the first nodes but one, in random order.
 func (d drawing) others(but int) []int {
 	nodes := slices.DeleteFunc(d.Plan.Initial(), func(i int) bool { return i == but })
@@ -207,7 +211,7 @@ func (d drawing) greedy(load Load) {
 	for at := from; at < from+8*time.Second; at += every {
 		p.Slots = append(p.Slots, plan.Slot{At: at, Producer: node, Size: size, Seed: d.Uint64()})
 	}
-	slices.SortStableFunc(p.Slots, func(a, b plan.Slot) int { return cmp.Compare(a.At, b.At) })
+	d.sortSlots()
 }
 
 // reads has applications ask for blocks as soon as their nodes start or wake, shortly after, and at random.

@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -32,6 +33,8 @@ type Plan struct {
 	Classes  []scenario.Link
 	Regions  []scenario.Region
 	Nodes    []Node // those of the start, then the joiners
+	// Standbys gives, for a node that is no producer, the producer whose key signs on it too. Only the simulator runs them.
+	Standbys map[int]int
 	Slots    []Slot // in order of time
 	Votes    Votes
 	Faults   []Fault // in any order; Actions resolves them
@@ -53,7 +56,7 @@ type Node struct {
 // Slot is one block to publish. It is skipped if its producer is down, paused or not ready.
 type Slot struct {
 	At       time.Duration // negative during the warm-up
-	Producer int           // node index
+	Producer int           // the index of the node that is called, which may be a standby
 	Size     int
 	Seed     uint64
 }
@@ -104,6 +107,20 @@ func (p *Plan) Select(match func(*Node) bool) []int {
 		}
 	}
 	return nodes
+}
+
+// Owner returns the node whose key signs the blocks that a node publishes: itself, unless it is a standby.
+func (p *Plan) Owner(node int) int {
+	owner, standby := p.Standbys[node]
+	if !standby {
+		return node
+	}
+	return owner
+}
+
+// Shares reports whether a node publishes with a key that signs on another node too.
+func (p *Plan) Shares(node int) bool {
+	return slices.Contains(slices.Collect(maps.Values(p.Standbys)), p.Owner(node))
 }
 
 // Bootstrap returns the indexes of the bootstrap nodes.

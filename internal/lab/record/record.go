@@ -72,6 +72,7 @@ type Node struct {
 	Stream       []Event           `json:",omitempty"`
 	Handed       map[block.Ref]int `json:",omitempty"` // the least depth, which is the largest subtree
 	Heard
+	Numbering
 	// Traffic has totals from the start of measuring, and the counts of each block from its publish.
 	Traffic  link.Counts
 	Votes    Votes

@@ -42,14 +42,7 @@ func (r *Recorder) Did(at time.Duration, a plan.Action) {
 }
 
 // Bar notes whether a disk that is empty and full keeps the node from starting. Only changes are kept.
-func (r *Recorder) Bar(at time.Duration, barred bool) {
-	last := len(r.Barred) - 1
-	if was := last >= 0 && r.Barred[last].To == plan.Forever; barred && !was {
-		r.Barred = append(r.Barred, Span{at, plan.Forever})
-	} else if was && !barred {
-		r.Barred[last].To = at
-	}
-}
+func (r *Recorder) Bar(at time.Duration, barred bool) { r.Barred = switched(r.Barred, at, barred) }
 
 // Failed notes a failure that no fault explains. It counts as a violation.
 func (r *Recorder) Failed(at time.Duration, reason string) {

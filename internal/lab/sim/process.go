@@ -94,12 +94,14 @@ func (h *host) boot() {
 		Strategy: w.Strategy, OnArriving: func(*block.Header) {},
 		OnSaved: func(header *block.Header) { h.recorder.Saved(h.clock(), header) },
 	}
+	h.giveKey(&config)
 	if w.Configure != nil {
 		w.Configure(h.index, &config)
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, h.recorder.Hand)
 	h.process = p
 	p.core, p.client = h.listener().NewCore(config), client{p}
+	misbehave.Intercept(p.core.Uplink, h.noteReceipt)
 	if w.Intercept != nil {
 		misbehave.Intercept(p.core.Uplink, func(to *peer.Peer, m wire.Message) wire.Message { return w.Intercept(h.index, to, m) })
 	}
@@ -110,7 +112,8 @@ func (h *host) boot() {
 		p.client = w.WrapClient(h.index, p.client)
 	}
 	h.enforce()
-	if h.operate(p); node.Producer {
+	h.operate(p)
+	if h.owner().Producer {
 		h.mend(p)
 	}
 }

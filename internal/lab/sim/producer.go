@@ -8,21 +8,31 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// retryDelay is how long a producer's application waits before it repeats a publish that was refused.
-const retryDelay = 500 * time.Millisecond
+const (
+	// retryDelay is how long a producer's application waits before it repeats a publish that was refused.
+	retryDelay = 500 * time.Millisecond
+	// standbyDelay is how much longer it waits after a rival on a standby, so that the two nodes do not collide again.
+	standbyDelay = time.Second
+	// syncsPerBlock is how often a producer syncs before a block leaves.
+	syncsPerBlock = 1
+)
 
 // producer is the application that publishes. It keeps its blocks on a disk of its own, and repeats each
 // with the same number and bytes until it is confirmed. Unless Options.Unnumbered is set it numbers them
-// itself, and so never causes a conflict.
+// itself, after its own last block or the last that its stream gave it. A block that loses its number to
+// another gets the key's next. Where a key signs on two nodes, each has an application of its own.
 type producer struct {
-	offers  []*offer // all, in order
-	pending []*offer // those that it is still to get confirmed, in order
-	waiting bool     // for the node's first answer to a call, or to repeat one
-	stalled bool     // a fault has kept the node from taking some of pending
-	// synced is when a slow disk could have finished the blocks that were handed over, at one sync each.
+	offers  []*offer      // all, in order
+	pending []*offer      // those that it is still to get confirmed, in order
+	last    uint64        // the highest number that it takes to be used
+	waiting bool          // for the node's first answer to a call, or to repeat one
+	resume  time.Duration // it makes no call until then, because it has met a rival
+	stalled bool          // a fault has kept the node from taking some of pending
+	// synced is when a slow disk could have finished the blocks that were handed over.
 	// A block that waits its turn is timed from then, since the application makes one call at a time.
 	synced time.Duration
 }
@@ -30,7 +40,8 @@ type producer struct {
 type offer struct {
 	slot      int
 	at        time.Duration // when the application had it
-	seq       uint64        // zero while the node is to choose
+	numbered  bool          // the application chooses its number, and not the node
+	seq       uint64        // zero until one of them has
 	body      []byte        // made once, since the stand-in suite keeps every copy that it is shown
 	accepted  bool          // by the process that is running now
 	confirmed bool          // at some time
@@ -56,15 +67,24 @@ func (p *producer) drop(o *offer) {
 	p.pending = slices.DeleteFunc(p.pending, func(other *offer) bool { return other == o })
 }
 
+// renumber gives up a block's number. Unless it has been confirmed, it will be published after another.
+func (p *producer) renumber(o *offer, after uint64) {
+	if o.confirmed {
+		p.drop(o)
+		return
+	}
+	o.seq, o.numbered = 0, true
+	p.last, p.stalled = after, true
+}
+
 // offer takes up one of the plan's slots, unless the node cannot be asked.
 func (h *host) offer(slot int) {
 	if !h.running() || !h.process.ready {
 		return
 	}
-	app, o := &h.producer, &offer{slot: slot, at: h.now, body: h.world.plan.Slots[slot].Body()}
-	if app.offers = append(app.offers, o); !h.world.Unnumbered {
-		o.seq = uint64(len(app.offers))
-	}
+	app, o := &h.producer, &offer{slot: slot, at: h.now, numbered: !h.world.Unnumbered, body: h.world.plan.Slots[slot].Body()}
+	app.offers = append(app.offers, o)
+	app.last = max(app.last, h.consumer.cursor.At(h.owner().Key).Seq)
 	app.again(o)
 	h.recorder.Offered(h.clock(), slot, h.world.suite.Sum(o.body))
 	h.publishNext()
@@ -78,71 +98,131 @@ func (h *host) publishNext() {
 	if i < 0 || app.waiting || !h.ready() {
 		return
 	}
-	o, first := app.pending[i], true
 	app.waiting = true
-	if o.open++; o.open == 1 {
-		due := max(o.at, min(h.now, app.synced))
-		if app.stalled {
-			due = h.now
-		}
-		h.recorder.Postponed(h.clock()-(h.now-due), o.slot)
-		if h.state.Fsync > 0 {
-			app.synced = due + h.state.Fsync
-		}
+	if h.now < app.resume {
+		h.callAfter(app.resume - h.now)
+		return
 	}
+	o, first := app.pending[i], true
+	if o.numbered && o.seq == 0 {
+		app.last++
+		o.seq = app.last
+	}
+	h.timeCall(o)
+	key, seq := h.owner().Key, o.seq
 	p.do(func() {
-		lost := o.seq != 0 && p.store.Find(h.world.plan.Nodes[h.index].Key, o.seq, h.world.suite.Sum(o.body)) == nil && h.savedBefore(o)
-		p.client.Publish(chain.Request{Seq: o.seq, Body: o.body}, func(progress chain.Progress) {
-			if lost && first && progress.Err == nil {
+		lost := seq != 0 && p.store.Find(key, seq, h.world.suite.Sum(o.body)) == nil && h.savedBefore(o)
+		p.client.Publish(chain.Request{Producer: key, Seq: seq, Body: o.body}, func(progress chain.Progress) {
+			if !first {
+				h.settled(o, progress)
+				p.after(0, h.publishNext)
+				return
+			}
+			first = false
+			if progress.Err != nil {
+				h.callAfter(h.refused(o, progress.Err))
+				return
+			}
+			if lost {
 				h.recorder.Republished(o.slot)
 			}
-			h.answered(o, progress)
-			delay, holdsUp := time.Duration(0), first
-			if first = false; progress.Err != nil {
-				delay = retryDelay
-			}
-			p.after(delay, func() {
-				app.waiting = app.waiting && !holdsUp
-				h.publishNext()
-			})
+			h.accepted(o, progress.Header)
+			h.callAfter(0)
 		})
 	})
 }
 
+// callAfter ends the application's wait after a delay.
+func (h *host) callAfter(delay time.Duration) {
+	h.process.after(delay, func() {
+		h.producer.waiting = false
+		h.publishNext()
+	})
+}
+
+// timeCall counts a call. If none before it can have published the block, its ten seconds begin anew.
+func (h *host) timeCall(o *offer) {
+	app := &h.producer
+	o.open++
+	if o.open > 1 {
+		return
+	}
+	due := max(o.at, min(h.now, app.synced))
+	if app.stalled {
+		due = h.now
+	}
+	h.recorder.Postponed(h.clock()-(h.now-due), o.slot)
+	if h.state.Fsync > 0 {
+		app.synced = due + syncsPerBlock*h.state.Fsync
+	}
+}
+
 // savedBefore reports whether the node has ever saved an offer under its number.
 func (h *host) savedBefore(o *offer) bool {
-	b := record.Block{Producer: h.world.plan.Nodes[h.index].Key, Seq: o.seq, Hash: h.world.suite.Sum(o.body)}
+	b := record.Block{Producer: h.owner().Key, Seq: o.seq, Hash: h.world.suite.Sum(o.body)}
 	return slices.ContainsFunc(h.recorder.Saves, func(s record.Save) bool { return s.Block == b })
 }
 
-func (h *host) answered(o *offer, progress chain.Progress) {
-	if o.accepted = progress.Err == nil; !o.accepted {
-		h.refused(o, progress.Err)
-		return
+// head returns the highest number of which the node keeps a header of the application's key.
+func (h *host) head() uint64 {
+	latest := h.process.store.Latest(h.owner().Key)
+	if latest == nil {
+		return 0
 	}
-	if o.seq = progress.Header.Seq; !o.confirmed {
-		h.recorder.Accepted(o.slot, record.BlockOf(progress.Header))
-	}
-	if progress.Confirmed {
-		h.recorder.Confirmed(h.clock(), o.slot, record.BlockOf(progress.Header))
-		o.confirmed = true
-		h.producer.drop(o)
+	return latest.Seq
+}
+
+// accepted takes the node's word that a block is on its disk and spreading.
+func (h *host) accepted(o *offer, header *block.Header) {
+	o.accepted, o.seq = true, header.Seq
+	h.producer.last = max(h.producer.last, header.Seq)
+	if !o.confirmed {
+		h.recorder.Accepted(o.slot, record.BlockOf(header))
 	}
 }
 
-// refused does what the error tells the application to.
-func (h *host) refused(o *offer, err error) {
+// settled takes the last word on a block that was accepted: it is confirmed, or has a rival.
+func (h *host) settled(o *offer, progress chain.Progress) {
+	if progress.Err != nil {
+		h.failed(o, progress.Err)
+		return
+	}
+	h.recorder.Confirmed(h.clock(), o.slot, record.BlockOf(progress.Header))
+	o.confirmed = true
+	h.producer.drop(o)
+}
+
+// failed notes a call's error. After a rival, the application pauses and then goes on with the key's next number.
+func (h *host) failed(o *offer, err error) {
 	app := &h.producer
 	if !o.confirmed {
 		h.recorder.Refused(o.slot, err)
 	}
-	o.open--
-	app.stalled = app.stalled || len(h.recorder.History) > 0
-	var head uint64
-	if latest := h.process.store.Latest(h.world.plan.Nodes[h.index].Key); latest != nil {
-		head = latest.Seq
+	rival, contested := errors.AsType[*chain.RivalError](err)
+	if !contested {
+		return
 	}
+	h.recorder.MetRival(h.clock(), record.Block{Producer: rival.Producer, Seq: rival.Seq, Hash: rival.Hash}, rival.Rival)
+	if o.seq != rival.Seq { // another call for this block has met the rival already
+		return
+	}
+	o.accepted = false
+	app.renumber(o, max(app.last, h.head()))
+	app.resume = h.now + retryDelay
+	if h.world.plan.Owner(h.index) != h.index {
+		app.resume += standbyDelay + syncsPerBlock*h.state.Fsync
+	}
+}
+
+// refused does what the error tells the application to, and returns how long it waits before its next call.
+func (h *host) refused(o *offer, err error) time.Duration {
+	app, key, head := &h.producer, h.owner().Key, h.head()
+	o.open--
+	o.accepted = false
+	app.stalled = app.stalled || len(h.recorder.History) > 0 || h.world.plan.Shares(h.index)
+	h.failed(o, err)
 	lost, isLost := errors.AsType[*chain.LostError](err)
+	misnumbered, _ := errors.AsType[*chain.SequenceError](err)
 	ahead, taken := errors.Is(err, chain.ErrSeq) && o.seq > head, errors.Is(err, chain.ErrOtherBytes)
 	switch {
 	case isLost:
@@ -151,15 +231,30 @@ func (h *host) refused(o *offer, err error) {
 		}
 	case taken && o.confirmed:
 		app.drop(o)
-	case (ahead || taken) && h.world.Unnumbered:
-		o.seq = 0
-	case ahead: // every disk has lost the blocks before it
-		for _, earlier := range app.offers[head : o.seq-1] {
-			app.again(earlier)
+	case ahead && !h.world.Unnumbered && app.repeatBetween(head, o.seq):
+	case (ahead || taken) && (h.world.Unnumbered || h.world.plan.Shares(h.index)):
+		app.renumber(o, misnumbered.Next-1)
+		if misnumbered.Next != misnumbered.Given {
+			return 0
 		}
-	case errors.Is(err, chain.ErrSeq) && o.seq < h.process.store.Base(h.world.plan.Nodes[h.index].Key):
+	case errors.Is(err, chain.ErrSeq) && o.seq < h.process.store.Base(key):
 		app.drop(o) // it lies before the history, and must not hold up the next
 	}
+	return retryDelay
+}
+
+// repeatBetween hands over again the blocks between two numbers, which every disk has lost. It reports
+// false if the first of them is not this application's.
+func (p *producer) repeatBetween(after, before uint64) bool {
+	if after+1 == before || !slices.ContainsFunc(p.offers, func(o *offer) bool { return o.seq == after+1 }) {
+		return false
+	}
+	for _, o := range p.offers {
+		if after < o.seq && o.seq < before {
+			p.again(o)
+		}
+	}
+	return true
 }
 
 // awaitVote puts the node's next vote on its agenda. Each is cast once, whatever the answer.

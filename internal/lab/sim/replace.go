@@ -15,9 +15,12 @@ func (h *host) mend(p *process) {
 	var look func()
 	look = func() {
 		p.do(func() {
-			if lost := p.core.Chain.Status().Lost; len(lost) == 0 {
+			lost := p.core.Chain.Status().Lost
+			h.recorder.NamesLoss(h.clock(), len(lost) > 0)
+			named += lookEvery
+			if len(lost) == 0 {
 				named = 0
-			} else if named += lookEvery; named > operatorDelay {
+			} else if named > operatorDelay {
 				h.replace(lost[0].Seq)
 			}
 			p.after(lookEvery, look)
@@ -29,7 +32,7 @@ func (h *host) mend(p *process) {
 // replace makes the explicit call for one lost block, and for the next as soon as the node accepts it. The
 // bytes are the application's own if it is still waiting for that number, and else new ones.
 func (h *host) replace(seq uint64) {
-	p, key := h.process, h.world.plan.Nodes[h.index].Key
+	p, key := h.process, h.owner().Key
 	if p.replacing {
 		return
 	}
@@ -41,11 +44,13 @@ func (h *host) replace(seq uint64) {
 		offered, body = h.producer.pending[own], h.producer.pending[own].body
 	}
 	h.recorder.Replaced(h.clock(), record.Block{Producer: key, Seq: seq, Hash: h.world.suite.Sum(body)}, len(body))
-	p.client.Publish(chain.Request{Seq: seq, Body: body, Replace: true}, func(progress chain.Progress) {
-		if progress.Confirmed {
+	answered := false
+	p.client.Publish(chain.Request{Producer: key, Seq: seq, Body: body, Replace: true}, func(progress chain.Progress) {
+		if answered {
 			return
 		}
-		if p.replacing = false; progress.Err != nil {
+		answered, p.replacing = true, false
+		if progress.Err != nil {
 			return
 		}
 		if offered != nil {

@@ -47,6 +47,7 @@ func (n *Node) snapshot() Status {
 		},
 		Votes:        VoteStatus{Cast: votes.Cast, Delivered: votes.Delivered, PerSecond: votes.Rate, Shedding: votes.Shedding},
 		BlockLatency: n.watch.latency,
+		LateBlocks:   n.watch.lateBlocks(),
 	}
 	s.BlockLatency.BoundsSeconds, s.BlockLatency.Within = slices.Clone(latencyBounds), slices.Clone(s.BlockLatency.Within)
 	s.Drops, s.Events = n.counts(&measured)

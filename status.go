@@ -22,8 +22,10 @@ type Status struct {
 	Traffic TrafficStatus `json:"traffic"`
 	Disk    DiskStatus    `json:"disk"`
 	Votes   VoteStatus    `json:"votes"`
-	// BlockLatency is the time from the first sign of a pushed block until it is on disk.
-	BlockLatency Histogram `json:"block_latency"`
+	// BlockLatency is the time from a block's publish call until it is on this node's disk. It counts
+	// every block that another node published while this one was running, however it came.
+	BlockLatency Histogram  `json:"block_latency"`
+	LateBlocks   LateBlocks `json:"late_blocks"`
 
 	// Drops counts what was discarded, by cause, and Events everything else that the protocol counts.
 	// A name that is missing counts zero.
@@ -111,6 +113,14 @@ type VoteStatus struct {
 	PerSecond float64 `json:"per_second"`
 	// Shedding says that the network is offered more votes than it carries.
 	Shedding bool `json:"shedding"`
+}
+
+// LateBlocks counts the blocks of BlockLatency that took over 1.5 s.
+type LateBlocks struct {
+	// ByCause goes by what took most of the time: unheard, limited, paused, deferred, transfer or disk.
+	ByCause map[string]uint64 `json:"by_cause"`
+	// NotLogged counts those that came too fast for each to have a line in the log.
+	NotLogged uint64 `json:"not_logged"`
 }
 
 // Histogram is a distribution of times.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/latency"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
@@ -13,20 +14,35 @@ const (
 	// is about the last minute.
 	sampleEvery = 10 * time.Second
 	samplesKept = 6
-	// maxArriving bounds the blocks that are being timed. Those that never arrive are forgotten after arrivalLimit.
-	maxArriving  = 4096
-	arrivalLimit = time.Minute
+	// Up to lateLogBurst late blocks are logged at once, and lateLogRate a second after that.
+	lateLogBurst = 50
+	lateLogRate  = 1
 )
 
-var latencyBounds = []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2.5, 5, 10}
+// latencyBounds ends at the retention window, so that a quantile of very late blocks is not cut short.
+var latencyBounds = []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10, 20, 30, 60, 120, 300, 900, 3600}
+
+// lateBecause explains the cause that took most of a late block's time.
+var lateBecause = [latency.Causes]string{
+	latency.Unheard:  "no word of it reached this node: its producer was slow, or the network was slow or cut",
+	latency.Limited:  "its producer was over its rate or its share of the disk",
+	latency.Paused:   "this node was paused, or too busy to read its socket",
+	latency.Deferred: "the application deferred it",
+	latency.Transfer: "its body was slow to arrive",
+	latency.Disk:     "the disk was slow, full or failing",
+}
 
 // watch measures for operators what the protocol has no need to. It belongs to the driver's owner.
 type watch struct {
 	node *Node
 	env  *env.Env
 
-	arriving                map[block.Ref]env.Time
-	latency                 Histogram
+	latency Histogram
+	late    [latency.Causes]uint64
+	lateLog env.Bucket
+	// unlogged counts the late blocks that had no line of their own, and summed those of them that a line has summed up.
+	unlogged, summed uint64
+
 	savedBlocks, savedBytes uint64
 	fetchedBefore           uint64 // blocks fetched before the node last fell behind
 	samples                 []Status
@@ -34,30 +50,21 @@ type watch struct {
 
 func newWatch(n *Node) *watch {
 	w := &watch{
-		node: n, env: n.driver.Env, arriving: map[block.Ref]env.Time{},
+		node: n, env: n.driver.Env,
 		latency: Histogram{BoundsSeconds: latencyBounds, Within: make([]uint64, len(latencyBounds))},
 	}
 	w.env.Every(sampleEvery, w.sample)
 	return w
 }
 
-// arrives starts the clock for a block that is being pushed.
-func (w *watch) arrives(h *block.Header) {
-	if _, timed := w.arriving[h.Ref()]; !timed && len(w.arriving) < maxArriving {
-		w.arriving[h.Ref()] = w.env.Now()
-	}
-}
-
 func (w *watch) saved(h *block.Header) {
 	w.savedBlocks++
 	w.savedBytes += uint64(h.Size)
-	ref := h.Ref()
-	began, timed := w.arriving[ref]
-	if !timed {
-		return
-	}
-	delete(w.arriving, ref)
-	took := (w.env.Now() - began).Seconds()
+}
+
+// timed counts a live block, and logs it if it is late.
+func (w *watch) timed(t latency.Timing) {
+	h, took := t.Header, t.Took.Seconds()
 	w.latency.Count++
 	w.latency.SumSeconds += took
 	for i, bound := range latencyBounds {
@@ -65,15 +72,40 @@ func (w *watch) saved(h *block.Header) {
 			w.latency.Within[i]++
 		}
 	}
-	w.env.Log.Debug("block saved", "producer", h.Producer, "seq", h.Seq, "size", h.Size, "seconds", took)
+	if took <= lateBlock {
+		w.env.Log.Debug("block saved", "producer", h.Producer, "seq", h.Seq, "size", h.Size, "seconds", took)
+		return
+	}
+	cause := t.Cause()
+	w.late[cause]++
+	if !w.lateLog.Take(w.env.Now(), 1, lateLogRate, lateLogBurst) {
+		w.unlogged++
+		return
+	}
+	rounded := func(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
+	w.env.Log.Warn("late block", "producer", h.Producer, "seq", h.Seq, "size", h.Size, "seconds", rounded(t.Took),
+		"cause", cause.String(), "cause_seconds", rounded(t.Spent[cause]), "why", lateBecause[cause],
+		"via", string(t.Via), "witnesses", t.Witnesses)
+}
+
+func (w *watch) lateBlocks() LateBlocks {
+	late := LateBlocks{ByCause: map[string]uint64{}, NotLogged: w.unlogged}
+	for cause := range latency.Causes {
+		late.ByCause[cause.String()] = w.late[cause]
+	}
+	return late
+}
+
+// sumUpUnlogged logs how many late blocks have had no line since its last call.
+func (w *watch) sumUpUnlogged() {
+	if w.unlogged > w.summed {
+		w.env.Log.Warn("more blocks were late than are logged", "not_logged", w.unlogged-w.summed)
+		w.summed = w.unlogged
+	}
 }
 
 func (w *watch) sample() {
-	for ref, began := range w.arriving {
-		if w.env.Now()-began > arrivalLimit {
-			delete(w.arriving, ref)
-		}
-	}
+	w.sumUpUnlogged()
 	now := w.node.snapshot()
 	w.logNewNotes(&now)
 	w.samples = env.AppendLatest(w.samples, samplesKept, now)

@@ -456,7 +456,7 @@ components:
           items: { $ref: "#/components/schemas/Hex" }
     Status:
       type: object
-      required: [key, ready, notes, heads, catch_up, peers, traffic, disk, votes, block_latency, drops, events]
+      required: [key, ready, notes, heads, catch_up, peers, traffic, disk, votes, block_latency, late_blocks, drops, events]
       additionalProperties: false
       properties:
         version: *text
@@ -522,6 +522,7 @@ components:
           additionalProperties: false
           properties: { cast: *count, delivered: *count, per_second: *number, shedding: *flag }
         block_latency:
+          description: From the publish call to this disk, for every block published elsewhere while the node ran.
           type: object
           additionalProperties: false
           properties:
@@ -529,6 +530,11 @@ components:
             sum_seconds: *number
             bounds_seconds: { type: array, items: *number }
             within: { type: array, items: *count }
+        late_blocks:
+          description: Those of them that took over 1.5 s.
+          type: object
+          additionalProperties: false
+          properties: { by_cause: *counts, not_logged: *count }
         drops: *counts
         events: *counts
 

@@ -73,7 +73,8 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 		line("pending", "%d of this node's blocks wait for other nodes to save them", s.Unconfirmed)
 	}
 	if l := s.BlockLatency; l.Count > 0 {
-		line("latency", "%.0f ms on average from first sign to disk, over %d blocks", 1000*l.SumSeconds/float64(l.Count), l.Count)
+		line("latency", "%.0f ms on average from publish to disk, 95%% %s, over %d blocks", 1000*l.SumSeconds/float64(l.Count), percentile95(l), l.Count)
+		line("late", "%s", tally(s.LateBlocks.ByCause, decimal))
 	}
 	p, t := &s.Peers, &s.Traffic
 	line("peers", "%d connected, %d neighbours, %d silent; reach: %s", p.Connected, p.Neighbors, p.Silent, p.Reach)
@@ -85,9 +86,23 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	line("received", "%s", humanize.Bytes(t.ReceivedBytes))
 	line("votes", "%d delivered, %d cast, %.0f a second", s.Votes.Delivered, s.Votes.Cast, s.Votes.PerSecond)
 	line("disk", "%d blocks, %s", s.Disk.Blocks, humanize.Bytes(uint64(s.Disk.Bytes)))
-	line("drops", "%s", tally(s.Drops, func(n uint64) string { return fmt.Sprint(n) }))
+	line("drops", "%s", tally(s.Drops, decimal))
 	return w.Flush()
 }
+
+// percentile95 names the bucket that holds the 95th percentile.
+func percentile95(h larkcast.Histogram) string {
+	last := 0.0
+	for i, bound := range h.BoundsSeconds {
+		if 100*h.Within[i] >= 95*h.Count {
+			return fmt.Sprintf("within %v s", bound)
+		}
+		last = bound
+	}
+	return fmt.Sprintf("not within %v s", last)
+}
+
+func decimal(n uint64) string { return fmt.Sprint(n) }
 
 func seconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/latency"
 	"github.com/larkcast/larkcast/internal/core/overlay"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
@@ -56,8 +57,9 @@ type Config struct {
 	JudgeBlock func(*block.Header) chain.Verdict
 	// Strategy is how new blocks are pushed.
 	Strategy spread.Maker
-	// OnArriving is called when a wanted block begins to arrive, and OnSaved when a block is on disk.
-	OnArriving, OnSaved func(*block.Header)
+	// OnSaved and OnTimed are Saved and Timed of chain.Config.
+	OnSaved func(*block.Header)
+	OnTimed func(latency.Timing)
 }
 
 // Node is the whole protocol state of one node.
@@ -85,11 +87,12 @@ func New(c Config) *Node {
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
 		Uplink: n.Uplink, Signers: c.Signers, Remembered: c.Remembered, Alone: c.Alone, Seed: c.Seed,
-		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved,
+		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: c.OnTimed,
 	})
+	n.Uplink.Stamp = n.Chain.Stamp
 	n.strategy = c.Strategy(spread.Parts{
 		Env: c.Env, Self: ident.KeyOf(c.Key), Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,
-		Ledger: reporting{n.Chain, c.OnArriving}, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
+		Ledger: n.Chain, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	n.Chain.SetStrategy(n.strategy)
 	n.Votes = votes.New(votes.Config{
@@ -98,20 +101,6 @@ func New(c Config) *Node {
 	})
 	n.estimator.Start(n.Overlay, n.Uplink, n.strategy.Busy)
 	return n
-}
-
-// reporting is a ledger that tells of each block that it wants.
-type reporting struct {
-	spread.Ledger
-	wanted func(*block.Header)
-}
-
-func (r reporting) Admit(h *block.Header) spread.Verdict {
-	verdict := r.Ledger.Admit(h)
-	if verdict == spread.Wanted {
-		r.wanted(h)
-	}
-	return verdict
 }
 
 func (n *Node) seal(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
@@ -142,6 +131,7 @@ func (n *Node) Receive(d wire.Datagram) {
 	case wire.FamilyVotes:
 		n.Votes.Handle(from, m)
 	}
+	n.Chain.Observe(from, m, d.Waited)
 }
 
 // Flush fires the timers that are due, sends what may leave, and returns when to call it again.

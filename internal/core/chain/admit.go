@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/latency"
 	"github.com/larkcast/larkcast/internal/core/pull/fetch"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -47,6 +48,7 @@ type want struct {
 	unserved bool
 	// deferred is set while the application says not yet. The fetcher does not know of the block then.
 	deferred bool
+	trace    latency.Trace
 }
 
 // owed reports whether peers are believed to serve the block.
@@ -249,6 +251,7 @@ func (c *Chain) want(l *log, h *block.Header, ref block.Ref, age time.Duration) 
 	}
 	_, end := l.wantsOf(h.Seq, h.Seq)
 	l.wants, c.wants[ref] = slices.Insert(l.wants, end, w), w
+	w.trace.Heard = now
 	c.adoptAnnouncement(w)
 	return w
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/latency"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -34,6 +35,7 @@ type announcement struct {
 	announcers []*peer.Peer
 	due        env.Time // when the next announcer is asked for the header
 	asked      int
+	trace      latency.Trace
 }
 
 type announcements struct {
@@ -107,7 +109,7 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 			return
 		}
 		// The header comes with the push, unless that misses this node altogether.
-		r = &announcement{ref: ref, due: now + headerGrace}
+		r = &announcement{ref: ref, due: now + headerGrace, trace: latency.Trace{Heard: now, Announced: true}}
 		c.announcements.byRef[ref], c.announcements.order = r, append(c.announcements.order, r)
 	}
 	if len(r.announcers) < maxAnnouncers && !slices.Contains(r.announcers, p) {
@@ -125,6 +127,7 @@ func (c *Chain) adoptAnnouncement(w *want) {
 		for _, p := range r.announcers {
 			c.offer(w, p)
 		}
+		w.trace, r.trace = r.trace, latency.Trace{Heard: r.trace.Heard, Announced: true}
 		r.due = c.Env.Now()
 		c.announcements.timer.Within(0)
 	}

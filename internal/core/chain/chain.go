@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/latency"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/pull/fetch"
 	"github.com/larkcast/larkcast/internal/core/pull/serve"
@@ -71,6 +72,8 @@ type Config struct {
 	Validate func(*block.Header) Verdict
 	// Saved, if set, is called for each block once it is on disk.
 	Saved func(*block.Header)
+	// Timed, if set, is called just before Saved for each block that another node published while this one was running.
+	Timed func(latency.Timing)
 }
 
 // Chain is one node's side of the chain protocol. It implements spread.Ledger.
@@ -81,6 +84,7 @@ type Chain struct {
 	strategy spread.Strategy
 	fetcher  *fetch.Fetcher
 	server   *serve.Server
+	meter    *latency.Meter
 
 	producers producers
 	table     table
@@ -108,6 +112,7 @@ func New(config Config) *Chain {
 	e := config.Env
 	c := &Chain{Config: config, self: ident.KeyOf(config.Key), wants: map[block.Ref]*want{}, pruned: e.Now()}
 	c.id = c.self.ID()
+	c.meter = latency.NewMeter(e)
 	c.fetcher = fetch.New(fetch.Config{
 		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Fetched: c.onFetched, Failed: c.onUnserved,
@@ -172,7 +177,10 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 }
 
 // Forget drops what is kept about a peer.
-func (c *Chain) Forget(p *peer.Peer) { delete(c.budgets.peers, p) }
+func (c *Chain) Forget(p *peer.Peer) {
+	delete(c.budgets.peers, p)
+	c.meter.Forget(p)
+}
 
 func (c *Chain) tick() {
 	c.watchReadiness()

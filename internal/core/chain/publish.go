@@ -67,6 +67,7 @@ const (
 type draft struct {
 	Request
 	report func(Progress)
+	called env.Time // when Publish was
 	state  draftState
 	hash   ident.Hash
 	shreds *shred.Coded
@@ -146,7 +147,7 @@ func (c *Chain) Publish(r Request, report func(Progress)) {
 		return
 	}
 	p := c.publisher(r.Producer)
-	p.drafts, all.drafts, all.bytes = append(p.drafts, &draft{Request: r, report: report}), all.drafts+1, all.bytes+len(r.Body)
+	p.drafts, all.drafts, all.bytes = append(p.drafts, &draft{Request: r, report: report, called: c.Env.Now()}), all.drafts+1, all.bytes+len(r.Body)
 	c.publishNext()
 }
 
@@ -266,6 +267,7 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, fresh bool) {
 			c.unwant(w)
 		}
 		if fresh {
+			c.meter.Remember(h.Ref(), d.called)
 			c.strategy.Originate(h, d.shreds)
 		}
 		c.saved(l, assembly.Of(h, &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}), 0)

@@ -158,6 +158,9 @@ func (s *saver) takeBatch() (batch []*want) {
 
 func (c *Chain) finishSaves(batch []*want, errs []error) {
 	s, now := &c.saver, c.Env.Now()
+	if s.failing() {
+		c.meter.DiskFailing(s.since)
+	}
 	var failure error
 	for i, w := range batch {
 		c.noteRefusal(w.Header, errs[i])
@@ -180,6 +183,7 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 			c.Env.Count("drop_block_versions")
 			continue
 		}
+		c.timeSaved(w)
 		age := now - w.Born
 		c.saved(w.log, parts, age)
 		if w.news && age >= lateAfter { // its age may be one peer's word

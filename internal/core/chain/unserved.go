@@ -70,6 +70,7 @@ func (c *Chain) Collect(ref block.Ref) *assembly.Assembly {
 
 func (c *Chain) onFetched(t *fetch.Target, body []byte) bool {
 	w := c.wants[t.Ref]
+	w.trace.Complete(c.Env.Now())
 	if !c.saver.hasRoom(w.log, len(body)) {
 		c.Env.Count("blocks_waiting_for_disk")
 		return false

@@ -74,6 +74,7 @@ func (c *Chain) reconsider() {
 		switch verdict := c.validate(w.log, w.Header); {
 		case verdict == Accept:
 			w.deferred = false
+			w.trace.Accept(c.Env.Now())
 			c.fetcher.Add(&w.Target)
 		case verdict == Reject:
 			c.Env.Count("drop_block_rejected")

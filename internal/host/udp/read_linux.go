@@ -15,8 +15,8 @@ const (
 	readSlots = 16
 	// slotSize holds the longest run that the kernel can join. Pages that no run reaches stay unmapped.
 	slotSize = 64 << 10
-	// maxWaited is beyond belief as a time in the buffer: the wall clock has jumped.
-	maxWaited = time.Second
+	// stampLead is the most by which the kernel's time stamp may precede a packet's reaching the buffer.
+	stampLead = time.Second
 )
 
 // receiver is the memory of Read, set up once so that reading allocates nothing.
@@ -30,10 +30,13 @@ type receiver struct {
 
 	call  func(fd uintptr)
 	count int
+	// emptied is when the buffer was last found empty. A packet that seems older shows a jump of the wall clock.
+	emptied time.Time
 }
 
 func (s *socket) initRead() {
 	r := &s.in
+	r.emptied = time.Now()
 	r.space = make([]byte, readSlots*slotSize)
 	for i := range r.messages {
 		r.vectors[i].Base = &r.space[i*slotSize]
@@ -58,13 +61,18 @@ func (s *socket) initRead() {
 
 func (s *socket) Read() (batch []wire.Datagram, more bool) {
 	r := &s.in
+	began := time.Now()
 	if s.raw.Control(r.call) != nil || r.count == 0 {
+		r.emptied = began
 		return nil, false
 	}
 	s.fresh, r.got = true, r.got[:0]
 	now := time.Now()
 	for i := range r.count {
 		r.split(i, now)
+	}
+	if r.count < readSlots {
+		r.emptied = began
 	}
 	return r.got, r.count == readSlots
 }
@@ -80,7 +88,7 @@ func (r *receiver) split(slot int, now time.Time) {
 			size = max(1, int(binary.NativeEndian.Uint32(data)))
 		case arrivalTime:
 			arrived := time.Unix(int64(binary.NativeEndian.Uint64(data)), int64(binary.NativeEndian.Uint64(data[8:])))
-			d.Waited = min(max(0, now.Sub(arrived)), maxWaited)
+			d.Waited = min(max(0, now.Sub(arrived)), now.Sub(r.emptied)+stampLead)
 		case local4:
 			d.Local = netip.AddrFrom4([4]byte(data[4:]))
 		case local6:

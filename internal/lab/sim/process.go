@@ -91,8 +91,8 @@ func (h *host) boot() {
 				h.recorder.GotVote(h.clock(), &v.Voter, v.Data, &v.ID)
 			}
 		},
-		Strategy: w.Strategy, OnArriving: func(*block.Header) {},
-		OnSaved: func(header *block.Header) { h.recorder.Saved(h.clock(), header) },
+		Strategy: w.Strategy,
+		OnSaved:  func(header *block.Header) { h.recorder.Saved(h.clock(), header) },
 	}
 	h.giveKey(&config)
 	if w.Configure != nil {

@@ -44,6 +44,7 @@ func ProducerOf(key ident.Key) Producer { return Producer(binary.BigEndian.Uint6
 type Have struct {
 	Block block.Ref
 	Late  bool // the block's push is over, so there is no point in waiting for it
+	Stamp Stamp
 }
 
 // Describe asks for one saved block's header. Headers answers it.
@@ -144,6 +145,7 @@ func (*Headers) Type() Type { return TypeHeaders }
 func (m *Have) code(c *coder) {
 	u64(c, &m.Block)
 	c.flag(&m.Late)
+	m.Stamp.code(c)
 }
 
 func (m *Describe) code(c *coder) { u64(c, &m.Block) }

@@ -62,6 +62,7 @@ type Branch struct {
 type Proofs struct {
 	Block block.Ref
 	Fragment
+	Stamp    Stamp
 	Branches []Branch
 }
 
@@ -173,7 +174,7 @@ func (p *Fragment) code(c *coder) {
 }
 
 // ProofsRoom is the bytes that the branches of one Proofs may take.
-const ProofsRoom = MaxMessage - 14
+const ProofsRoom = MaxMessage - 22
 
 // Size returns the length of the branch's encoding.
 func (b *Branch) Size() int { return 4 + (len(b.Digests)+len(b.Path))*len(block.Digest{}) }
@@ -181,6 +182,7 @@ func (b *Branch) Size() int { return 4 + (len(b.Digests)+len(b.Path))*len(block.
 func (m *Proofs) code(c *coder) {
 	u64(c, &m.Block)
 	m.Fragment.code(c)
+	m.Stamp.code(c)
 	digest := func(c *coder, d *block.Digest) { c.fixed(d[:]) }
 	list(c, &m.Branches, func(c *coder, b *Branch) {
 		u16(c, &b.Stripe)

@@ -55,6 +55,7 @@ type Manifest struct {
 	// Age is zero in a block's first push. In one that a restarted producer resumes, it is the seconds since the first, rounded up.
 	Age      uint8
 	Audience Audience
+	Stamp    Stamp
 	Proof    *Proof
 }
 
@@ -127,6 +128,7 @@ func (m *Manifest) code(c *coder) {
 	u8(c, &m.Age)
 	u8(c, &m.Audience)
 	c.require(m.Audience <= ReachableMembers)
+	m.Stamp.code(c)
 	if c.direction == reading {
 		m.Proof = new(Proof)
 	}

@@ -72,8 +72,12 @@ func (w writer) blocks(s *larkcast.Status) {
 		buckets[bound] = s.BlockLatency.Within[i]
 	}
 	w <- prometheus.MustNewConstHistogram(
-		describe("block_latency_seconds", "From the first sign of a pushed block until it is on disk.", nil),
+		describe("block_latency_seconds", "From the publish call until the block is on this disk, for all blocks published elsewhere while the node ran.", nil),
 		s.BlockLatency.Count, s.BlockLatency.SumSeconds, buckets)
+	for cause, count := range s.LateBlocks.ByCause {
+		w.counter("late_blocks_total", "Blocks that took over 1.5 s, by what took most of the time.", count, "cause", cause)
+	}
+	w.counter("late_blocks_not_logged_total", "Late blocks that came too fast for each to be logged.", s.LateBlocks.NotLogged)
 	for _, head := range s.Heads {
 		w.gauge("head_seq", "The last block of each producer that can be delivered.", float64(head.Seq), "producer", head.Producer.String())
 	}

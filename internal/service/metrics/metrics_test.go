@@ -26,6 +26,7 @@ func scrape(t *testing.T) string {
 		Peers:        larkcast.PeerStatus{Buckets: []int{20, 7}},
 		Traffic:      larkcast.TrafficStatus{UpMbit: 8, SentBytes: map[string]uint64{"live": 5, "repair": 1}},
 		BlockLatency: larkcast.Histogram{Count: 3, SumSeconds: 4, BoundsSeconds: []float64{1, 2}, Within: []uint64{1, 2}},
+		LateBlocks:   larkcast.LateBlocks{ByCause: map[string]uint64{"disk": 2}, NotLogged: 1},
 		Drops:        map[string]uint64{"replay": 2}, Events: map[string]uint64{"reroutes": 9},
 	}).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	if answer.Code != http.StatusOK {
@@ -42,6 +43,8 @@ func TestAStatusBecomesWellFormedMetrics(t *testing.T) {
 		`larkcast_sent_bytes_total{class="live"} 5`,
 		`larkcast_link_bytes_per_second{direction="up"} 1e+06`,
 		`larkcast_block_latency_seconds_bucket{le="2"} 2`,
+		`larkcast_late_blocks_total{cause="disk"} 2`,
+		`larkcast_late_blocks_not_logged_total 1`,
 		`larkcast_drops_total{cause="replay"} 2`,
 		`larkcast_events_total{event="reroutes"} 9`,
 	} {

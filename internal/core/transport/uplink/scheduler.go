@@ -65,6 +65,8 @@ type Estimator interface {
 type Config struct {
 	Env       *env.Env
 	Estimator Estimator
+	// Stamp, if set, returns a message of the same size as it is to leave at this moment.
+	Stamp func(wire.Message) wire.Message
 	// Seal turns a message into a datagram, whose bytes it appends to buf[:0].
 	Seal func(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool)
 	// Emit puts a datagram on the wire.
@@ -224,6 +226,9 @@ func (s *Scheduler) serve(l lane, up float64) {
 	}
 	now, before := min(turn, len(w.Messages)), s.sent[class]
 	for _, m := range w.Messages[:now] {
+		if s.Stamp != nil {
+			m = s.Stamp(m)
+		}
 		if d, ok := s.Seal(w.To, m, s.buf); ok {
 			d.Tag = wire.Tag{Class: class, Block: w.Block, Payload: payload(m)}
 			q.served += float64(d.Size) / policy[l].weight

@@ -1,0 +1,115 @@
+package chain
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/latency"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// This file feeds the latency meter. Its estimate of when a block was published is for operators
+// alone. The protocol goes by want.Born and the store's ages, which err on the young side on purpose.
+
+// Stamp returns a message as it is to leave now. One that carries a block's age is copied, since it may be shared.
+func (c *Chain) Stamp(m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.Manifest:
+		stamped := *m
+		stamped.Stamp = c.meter.Stamp(c.publishedAt(m.Proof.Header.Ref()))
+		return &stamped
+	case *wire.Have:
+		stamped := *m
+		stamped.Stamp = c.meter.Stamp(c.publishedAt(m.Block))
+		return &stamped
+	case *wire.Proofs:
+		stamped := *m
+		stamped.Stamp = c.meter.Stamp(c.publishedAt(m.Block))
+		return &stamped
+	}
+	return m
+}
+
+// Observe takes every message once it has been handled, with the time that it waited in the socket.
+func (c *Chain) Observe(from *peer.Peer, m wire.Message, waited time.Duration) {
+	c.meter.Waited(waited)
+	hear := func(ref block.Ref, stamp wire.Stamp) {
+		if !from.Gone && !from.Banned(c.Env.Now()) {
+			c.meter.Hear(from, stamp, waited, c.traceOf(ref))
+		}
+	}
+	switch m := m.(type) {
+	case *wire.Manifest:
+		if m.Proof != nil {
+			hear(m.Proof.Header.Ref(), m.Stamp)
+		}
+	case *wire.Have:
+		hear(m.Block, m.Stamp)
+	case *wire.Proofs:
+		hear(m.Block, m.Stamp)
+	}
+}
+
+// traceOf returns the trace of a block that is awaited or announced, or nil.
+func (c *Chain) traceOf(ref block.Ref) *latency.Trace {
+	if w := c.wants[ref]; w != nil {
+		return &w.trace
+	}
+	if a := c.announcements.byRef[ref]; a != nil {
+		return &a.trace
+	}
+	return nil
+}
+
+// publishedAt returns the node's best estimate of when a block was published.
+func (c *Chain) publishedAt(ref block.Ref) (published env.Time, known bool) {
+	if w := c.wants[ref]; w != nil {
+		return w.trace.Published()
+	}
+	published, known = c.meter.Recall(ref)
+	if known {
+		return published, true
+	}
+	h, now := c.Store.ByRef(ref), c.Env.Now()
+	if h == nil {
+		return 0, false
+	}
+	age, held := c.Store.Age(h, now)
+	return now - age - c.Store.Downtime(h), held
+}
+
+// timeSaved reports how long a block that has just been saved took, if it is live.
+func (c *Chain) timeSaved(w *want) {
+	published, known := w.trace.Published()
+	if !known {
+		published = min(w.Born-w.downtime, w.trace.Heard)
+	}
+	// One or two peers cannot make a new block older than the one before it.
+	if w.news && !w.trace.Corroborated() {
+		before, known := c.meter.Recall(w.Header.Parent)
+		if known {
+			published = max(published, min(before, w.trace.Heard))
+		}
+	}
+	if !c.meter.Live(published) {
+		return
+	}
+	c.meter.Remember(w.Ref, published)
+	if c.Timed != nil {
+		c.Timed(c.meter.Time(w.Header, w.via(), &w.trace, published, w.log.limitedAt > published))
+	}
+}
+
+func (w *want) via() latency.Via {
+	switch {
+	case !w.Pulled():
+		return latency.ViaPush
+	case w.pushed:
+		return latency.ViaRepair
+	case w.trace.Announced:
+		return latency.ViaAnnouncement
+	}
+	return latency.ViaHeads
+}

@@ -1,0 +1,99 @@
+package latency
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// maxRemembered bounds the saved blocks whose time of publishing is kept, to tell peers.
+	maxRemembered = 4096
+	// minPause is the wait in the socket from which on the node counts as not having run.
+	minPause = 250 * time.Millisecond
+)
+
+// Meter is what one node knows for timing all its blocks.
+type Meter struct {
+	env     *env.Env
+	started env.Time
+	zeroMs  uint32 // of the clock in this run's stamps
+	paths   map[*peer.Peer]*path
+
+	published map[block.Ref]env.Time
+	order     []block.Ref // of published, oldest first
+
+	// The latest times in which the node did not run, and in which its disk refused blocks.
+	paused, diskFailed interval
+}
+
+// NewMeter returns the meter of a node that is starting.
+func NewMeter(e *env.Env) *Meter {
+	return &Meter{
+		env: e, started: e.Now(),
+		zeroMs: uint32(e.Wall().UnixNano()), // any number that differs from run to run
+		paths:  map[*peer.Peer]*path{}, published: map[block.Ref]env.Time{},
+	}
+}
+
+func (m *Meter) clockMs(t env.Time) uint32 { return m.zeroMs + uint32(t.Milliseconds()) }
+
+// Stamp returns the stamp of a message that leaves now, about a block whose time of publishing may be known.
+func (m *Meter) Stamp(published env.Time, known bool) wire.Stamp {
+	now := m.env.Now()
+	stamp := wire.Stamp{SentMs: m.clockMs(now), AgeMs: wire.NoAge}
+	if known {
+		age := (now - published).Round(time.Millisecond)
+		stamp.AgeMs = uint32(min(age.Milliseconds(), wire.NoAge-1))
+	}
+	return stamp
+}
+
+// Hear takes the stamp of a message that has waited in the socket, for the trace of its block. The
+// trace is nil if the block is not awaited: the stamp still tells of the path.
+func (m *Meter) Hear(from *peer.Peer, stamp wire.Stamp, waited time.Duration, t *Trace) {
+	arrived := m.env.Now() - waited
+	offset := m.clockMs(arrived) - stamp.SentMs
+	if m.paths[from] == nil {
+		m.paths[from] = newPath(arrived, offset)
+	}
+	sent := arrived - from.RTT/2 - m.paths[from].queued(arrived, offset)
+	if t != nil && stamp.AgeMs != wire.NoAge {
+		t.add(report{from, sent - time.Duration(stamp.AgeMs)*time.Millisecond})
+	}
+}
+
+// Forget drops what is kept about a peer.
+func (m *Meter) Forget(p *peer.Peer) { delete(m.paths, p) }
+
+// Live reports whether a block was published while this node was running.
+func (m *Meter) Live(published env.Time) bool { return published >= m.started }
+
+// Remember keeps the time at which a saved block was published.
+func (m *Meter) Remember(ref block.Ref, published env.Time) {
+	if len(m.order) == maxRemembered {
+		delete(m.published, m.order[0])
+		m.order = m.order[1:]
+	}
+	m.published[ref] = published
+	m.order = append(m.order, ref)
+}
+
+// Recall returns what Remember was told of a block.
+func (m *Meter) Recall(ref block.Ref) (published env.Time, known bool) {
+	published, known = m.published[ref]
+	return published, known
+}
+
+// Waited notes how long any datagram has waited in the socket.
+func (m *Meter) Waited(waited time.Duration) {
+	if waited >= minPause {
+		m.paused.extend(m.env.Now()-waited, m.env.Now())
+	}
+}
+
+// DiskFailing notes that the disk has been refusing blocks since the given time.
+func (m *Meter) DiskFailing(since env.Time) { m.diskFailed.extend(since, m.env.Now()) }

@@ -1,18 +1,12 @@
 package larkcast
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/proto/network"
-	"github.com/larkcast/larkcast/internal/storage/durable"
 )
 
 // Members are the keys that may publish and vote. The order of a list, and repeats, do not matter.
@@ -26,35 +20,14 @@ const MaxMembers = network.MaxMembers
 // Invariant, outside the mutex: set is what the data folder holds, and the core runs on network().
 type membership struct {
 	mu   sync.Mutex
-	path string
 	file *network.Network
 	set  *Members // nil leaves the file's lists in force
 }
 
-// savedMembers is the shape of the members file.
-type savedMembers struct {
-	Network string `json:"network"`
-	Members
-}
-
-func (m *membership) open(dataDir string, file *network.Network) error {
-	m.path, m.file = filepath.Join(dataDir, datadir.MembersFile), file
-	text, err := os.ReadFile(m.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var saved savedMembers
-	if err == nil {
-		err = json.Unmarshal(text, &saved)
-	}
-	if err == nil && saved.Network != file.Name {
-		err = fmt.Errorf("they are those of the network %q", saved.Network)
-	}
-	if err != nil {
-		return fmt.Errorf("the members in %s: %w: remove that file, and have the application set them again", m.path, err)
-	}
-	m.set = &saved.Members
-	return nil
+func (m *membership) open(dataDir string, file *network.Network) (err error) {
+	m.file = file
+	m.set, err = datadir.Members(dataDir, file.Name)
+	return err
 }
 
 func (m *membership) network() *network.Network {
@@ -93,11 +66,7 @@ func (n *Node) SetMembers(members Members) error {
 	if len(members.Former) > MaxMembers {
 		members.Former = slices.DeleteFunc(members.Former, func(key Key) bool { return len(n.store.Ranges(key)) == 0 })
 	}
-	text, err := json.Marshal(savedMembers{old.Name, members})
-	if err == nil {
-		err = durable.Replace(m.path, text)
-	}
-	if err != nil {
+	if err := datadir.SaveMembers(n.config.DataDir, old.Name, members); err != nil {
 		return fmt.Errorf("saving the members: %w", err)
 	}
 	m.set = &members
@@ -112,7 +81,7 @@ func (n *Node) ResetMembers() error {
 	if n.life.Err() != nil {
 		return ErrClosed
 	}
-	if err := errors.Join(os.RemoveAll(m.path), durable.SyncDir(n.config.DataDir)); err != nil {
+	if err := datadir.RemoveMembers(n.config.DataDir); err != nil {
 		return fmt.Errorf("removing the members: %w", err)
 	}
 	m.set = nil

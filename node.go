@@ -48,6 +48,7 @@ type Node struct {
 	driver  *driver.Driver
 	retries retries
 	members membership
+	folder  folder
 	ballots ballots
 
 	// These belong to the driver's owner.
@@ -103,7 +104,7 @@ func StartOn(ctx context.Context, m machine.Machine, config Config) (_ *Node, er
 		return nil, err
 	}
 	n.network = n.members.network()
-	private, err := datadir.Key(config.DataDir)
+	private, err := datadir.NodeKey(config.DataDir)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +145,7 @@ func (n *Node) openStore(arithmetic suite.Suite) (err error) {
 		n.config.Logger.Warn("the store had damaged files or unfinished writes; peers will supply what is missing",
 			"damaged_files", s.DamagedFiles, "dropped_bytes", s.DroppedBytes)
 	}
-	if err := datadir.Bind(n.config.DataDir, n.network.Name, len(n.store.Producers()) > 0); err != nil {
+	if err := n.checkFolder(); err != nil {
 		return err
 	}
 	if n.config.Checkpoint == "" {
@@ -171,7 +172,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	}
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: arithmetic, Crypto: session.Noise(),
-		Bootstrap: addresses, Remembered: datadir.Peers(n.config.DataDir), Alone: resolved && len(addresses) == 0, Seed: resolver.NamesSelf,
+		Bootstrap: addresses, Remembered: n.folder.remembered, Alone: resolved && len(addresses) == 0, Seed: resolver.NamesSelf,
 		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
 		Listen: n.addr, BehindSentries: len(n.config.Sentries) > 0, PrivatePeers: n.config.PrivatePeers,
 		Send: n.driver.Send, OnVote: n.ballots.feed.intake(n.driver.Env), JudgeVote: n.judgeVotes(),

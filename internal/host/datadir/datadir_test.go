@@ -3,6 +3,7 @@ package datadir
 import (
 	"crypto/ed25519"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -66,7 +67,7 @@ func TestAnEmptyTokenFileLetsNobodyIn(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, TokenFile), []byte("\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Token(dir); err == nil {
+	if _, err := Token(dir, slog.New(slog.DiscardHandler)); err == nil {
 		t.Fatal("an empty token was accepted")
 	}
 }
@@ -94,7 +95,7 @@ func TestPeersAreRemembered(t *testing.T) {
 	if err := SavePeers(dir, want); err != nil {
 		t.Fatal(err)
 	}
-	if got := Peers(dir); !slices.Equal(got, want) {
-		t.Fatal(got)
+	if got, err := Peers(dir); !slices.Equal(got, want) {
+		t.Fatal(got, err)
 	}
 }

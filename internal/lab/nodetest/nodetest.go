@@ -103,13 +103,18 @@ func (m *Member) Start() *Member {
 	if first := m.net.Members[0]; m != first && m.Config.Bootstrap == nil {
 		m.Config.Bootstrap = []string{first.Config.Listen}
 	}
-	node, err := larkcast.StartOn(t.Context(), faulty{member: m}, m.Config)
+	node, err := m.TryStart()
 	Must(t, err)
 	t.Cleanup(func() { Must(t, node.Close()) })
 	if m.Node = node; len(m.net.Members) > 1 {
 		m.Config.Listen = node.Addr().String()
 	}
 	return m
+}
+
+// TryStart is for a start that may fail. The caller closes the node.
+func (m *Member) TryStart() (*larkcast.Node, error) {
+	return larkcast.StartOn(m.net.t.Context(), faulty{member: m}, m.Config)
 }
 
 // Serve runs the HTTP API on the socket in the node's folder until the test ends, and returns its handler.

@@ -45,5 +45,9 @@ func copyData(from, to string) error {
 	if err := errors.Join(os.RemoveAll(target), os.CopyFS(target, os.DirFS(store))); err != nil {
 		return err
 	}
-	return datadir.SavePeers(to, datadir.Peers(from))
+	peers, err := datadir.Peers(from)
+	if err != nil {
+		return err
+	}
+	return datadir.SavePeers(to, peers)
 }

@@ -27,7 +27,7 @@ type servers struct {
 // open starts the listeners. The Unix socket comes last, so that once it answers all is up.
 func (s *servers) open(c Config, api http.Handler) error {
 	if c.API != "" {
-		token, err := datadir.Token(c.Node.DataDir)
+		token, err := datadir.Token(c.Node.DataDir, s.log)
 		if err != nil {
 			return err
 		}

@@ -264,6 +264,17 @@ func TestBadRequestsAreRefusedAndChangeNothing(t *testing.T) {
 		{"PUT /v1/members", `{"voters": ["` + m.Key().String() + `"]}`, 400, "invalid"},
 		{"PUT /v1/members", `{"producers": [], "voters": ["` + m.Key().String() + `"], "formr": []}`, 400, "invalid"},
 		{"PUT /v1/members", `{"producers": ["fa30"], "voters": []}`, 400, "invalid"},
+		{"PUT /v1/members", `{"producers": [], "voters": [], "Voters": ["` + m.Key().String() + `"]}`, 400, "invalid"},
+		{"PUT /v1/members", `{"producers": [], "voters": ["` + m.Key().String() + `"]}]`, 400, "invalid"},
+		{"PUT /v1/members", `{"producers": [null], "voters": ["` + m.Key().String() + `"]}`, 400, "invalid"},
+		{"PUT /v1/consumers/app", `{"cursor": "c1_____w", "cursor": ""}`, 400, "invalid"},
+		{"PUT /v1/consumers/app", `{"positions": [{"producer": "` + m.Key().String() + `", "seq": 9, "seq": 1}]}`, 400, "invalid"},
+		{"PUT /v1/consumers/app", `{"positions": [{"producer": "` + m.Key().String() + `"}]}`, 400, "invalid"},
+		{"PUT /v1/consumers/app", `{"positions": [{"seq": 1}]}`, 400, "invalid"},
+		{"PUT /v1/consumers/app", `{"positions": [`, 400, "invalid"},
+		{"GET /v1/events/blocks", `{"cursor": "c1_____w"}`, 400, "invalid"},
+		{"POST /v1/votes/batch", `{"votes": ["AQ=="], "votes": ["Ag=="]}`, 400, "invalid"},
+		{"POST /v1/votes/batch", `{"votes": ["AQ=="], "voter": "another"}`, 400, "invalid"},
 		{"POST /v1/votes", "", 400, "invalid"},
 		{"POST /v1/votes?voter=me", "x", 400, "invalid"},
 		{"POST /v1/votes?voter=" + strings.Repeat("ab", 32), "x", 403, "not_listed"},
@@ -274,6 +285,12 @@ func TestBadRequestsAreRefusedAndChangeNothing(t *testing.T) {
 	} {
 		c.refused(bad.line, bad.body, bad.status, bad.code)
 	}
+	c.header.Set("Content-Encoding", "gzip")
+	c.refused("POST /v1/blocks", "x", 400, "invalid")
+	c.header.Del("Content-Encoding")
+	c.header.Set("Last-Event-ID", "c1AAA")
+	c.refused("POST /v1/events/blocks", "", 400, "invalid")
+	c.header.Del("Last-Event-ID")
 	// A body of unknown length is cut off at the limit too.
 	c.open("POST /v1/blocks", io.MultiReader(bytes.NewReader(make([]byte, larkcast.MaxBlockSize+1))), 413) //nolint:bodyclose // closed when the test ends
 
@@ -340,6 +357,8 @@ func TestAProducerThatSignedTwiceCausesAConflictEvent(t *testing.T) {
 	// The twin's disk goes on under a key of its own, and meets the first.
 	must(t, twin.Close())
 	must(t, os.Remove(filepath.Join(twin.Config.DataDir, datadir.KeyFile)))
+	_, err = larkcast.Init(twin.Config.DataDir)
+	must(t, err)
 	twin.Config.Bootstrap = []string{net.Members[0].Addr().String()}
 	twin.Start()
 	c := newCaller(t, net.Members[0])

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/strictjson"
 )
 
 // reply sends a JSON answer. It returns nil, since a client that has gone can be told nothing more.
@@ -53,6 +55,9 @@ func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
 	if err := checkLength(r, what, limit); err != nil {
 		return nil, err
 	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return nil, invalid("a %s is taken as it is sent: send it without the Content-Encoding %q", what, encoding)
+	}
 	body := bytes.NewBuffer(make([]byte, 0, max(0, r.ContentLength)+bytes.MinRead))
 	if n, err := body.ReadFrom(io.LimitReader(r.Body, limit+1)); err != nil {
 		return nil, invalid("the %s was cut short: %v", what, err)
@@ -77,12 +82,13 @@ func tooLarge(what string, limit int64) error {
 // maxJSON bounds a JSON request, and so a batch of votes.
 const maxJSON = 4 << 20
 
-func readJSON(r *http.Request, into any) error {
-	body, err := readBody(r, "JSON request", maxJSON)
+// readJSON refuses a field that is unknown or given twice, since the sender meant something by it.
+func readJSON(r *http.Request, what string, limit int64, into any) error {
+	body, err := readBody(r, what, limit)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(body, into); err != nil {
+	if err := strictjson.Unmarshal(body, into); err != nil {
 		return invalid("malformed JSON: %v", err)
 	}
 	return nil

@@ -45,6 +45,9 @@ func Data(e larkcast.Event) any {
 
 // follow streams from a cursor in the request's head.
 func (a api) follow(w http.ResponseWriter, r *http.Request) error {
+	if r.ContentLength != 0 {
+		return invalid("a GET takes no body: POST the place, or give after=CURSOR")
+	}
 	// A reconnecting EventSource repeats its first URL, so the header is the later of the two.
 	after := larkcast.Cursor(cmp.Or(r.Header.Get("Last-Event-ID"), r.Form.Get("after")))
 	return a.streamBlocks(w, r, Place{Cursor: after}, true)
@@ -55,6 +58,9 @@ func (a api) resume(w http.ResponseWriter, r *http.Request) error {
 	place, err := readPlace(r)
 	if err != nil {
 		return err
+	}
+	if place.Positions == nil {
+		place.Cursor = cmp.Or(place.Cursor, larkcast.Cursor(r.Header.Get("Last-Event-ID")))
 	}
 	return a.streamBlocks(w, r, place, false)
 }

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
-	"encoding/json"
 	"net/http"
 
 	"github.com/larkcast/larkcast"
@@ -17,17 +15,11 @@ func (a api) members(w http.ResponseWriter, _ *http.Request) error {
 
 // setMembers is strict, because a list that was misspelt or left out would remove every key in it.
 func (a api) setMembers(w http.ResponseWriter, r *http.Request) error {
-	body, err := readBody(r, "list of members", maxMembersJSON)
-	if err != nil {
+	var members larkcast.Members
+	if err := readJSON(r, "list of members", maxMembersJSON, &members); err != nil {
 		return err
 	}
-	var members larkcast.Members
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&members); err != nil {
-		return invalid("malformed JSON: %v", err)
-	}
-	if decoder.More() || members.Producers == nil || members.Voters == nil {
+	if members.Producers == nil || members.Voters == nil {
 		return invalid(`send one object with both "producers" and "voters": use [] for none`)
 	}
 	return noContent(w, a.node.SetMembers(members))

@@ -2,12 +2,12 @@ package httpapi
 
 import (
 	"compress/gzip"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/proto/strictjson"
 )
 
 const (
@@ -33,7 +33,7 @@ func (p Place) cursor() (larkcast.Cursor, error) {
 }
 
 // readPlace reads a request's body, which may be empty or compressed, and gives its memory back.
-// It refuses unknown fields, since a misspelt one that was ignored would deliver blocks twice.
+// It refuses unknown and repeated fields, since a misspelt one that was ignored would deliver blocks twice.
 func readPlace(r *http.Request) (place Place, _ error) {
 	defer r.Body.Close()
 	if err := checkLength(r, "set of positions", maxPlace); err != nil {
@@ -47,24 +47,19 @@ func readPlace(r *http.Request) (place Place, _ error) {
 		if err != nil {
 			return place, invalid("malformed gzip: %v", err)
 		}
-		if text.R = inflated; r.ContentLength > 0 {
+		text.R = inflated
+		if r.ContentLength > 0 {
 			text.N = min(maxPlace, maxInflation*r.ContentLength) + 1
 		}
 	default:
 		return place, invalid("the only Content-Encoding is gzip, not %q", encoding)
 	}
-	limit, decoder := text.N-1, json.NewDecoder(text)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&place)
-	if err == nil {
-		if _, err = decoder.Token(); err == nil {
-			err = errors.New("more follows the object")
-		}
-	}
+	limit := text.N - 1
+	err := strictjson.Read(text, &place)
 	switch {
 	case text.N == 0:
 		return place, tooLarge("set of positions sent in this way", limit)
-	case !errors.Is(err, io.EOF):
+	case err != nil && !errors.Is(err, io.EOF):
 		return place, invalid(`malformed JSON: %v; send {"positions": [{"producer", "seq", "hash"}, ...]} or {"cursor"}`, err)
 	case place.Cursor != "" && place.Positions != nil:
 		return place, invalid("give a cursor or positions, not both")

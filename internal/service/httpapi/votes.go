@@ -38,7 +38,7 @@ func (a api) vote(w http.ResponseWriter, r *http.Request) error {
 
 func (a api) voteBatch(w http.ResponseWriter, r *http.Request) error {
 	var batch VoteBatch
-	if err := readJSON(r, &batch); err != nil {
+	if err := readJSON(r, "JSON request", maxJSON, &batch); err != nil {
 		return err
 	} else if len(batch.Votes) == 0 {
 		return invalid(`the batch holds no votes: send {"votes": ["BASE64", ...]}`)

@@ -11,6 +11,10 @@ import (
 // MaxConsumers bounds the named consumers of one store.
 const MaxConsumers = 64
 
+// consumersMarker is an empty file that tells a lost journal from a store that has no consumers. It is
+// made after the journal, which is never removed, so no crash leaves it alone.
+const consumersMarker = consumersFile + ".expected"
+
 // The errors about consumers.
 var (
 	ErrConsumerName     = errors.New("a consumer's name is 1 to 64 letters, digits, '.', '_' or '-', and starts with a letter or digit")
@@ -27,6 +31,30 @@ type consumerRecord struct {
 	Name    string `json:"name"`
 	Marks   []byte `json:"marks"`
 	Format1 []Mark `json:"acked,omitempty"`
+}
+
+// loadConsumers fails if the consumers are lost, since going on would prune the blocks kept for them.
+func (s *Store) loadConsumers(files map[string]int64) error {
+	_, marked := files[consumersMarker]
+	err := readJournal(s, &s.consumerLog, files, s.applyConsumers)
+	if marked && !s.consumerLog.among(files) {
+		err = fmt.Errorf("%w: the file %q is missing, though there were consumers", ErrDamaged, consumersFile+journalSuffix)
+	}
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w; restore that file, or to start without consumers, whose blocks will then be pruned, remove it and %q",
+			err, consumersMarker)
+	}
+	if err == nil && !marked && len(s.consumers) > 0 {
+		_ = s.markConsumers() // earlier releases made no marker; on a full disk the next start tries again
+	}
+	return err
+}
+
+func (s *Store) markConsumers() error {
+	if err := syncFile(s.fs, consumersMarker); err != nil { // which creates it
+		return writeError(err)
+	}
+	return writeError(s.fs.Sync())
 }
 
 func (s *Store) applyConsumers(records []consumerRecord) {
@@ -127,6 +155,12 @@ func (s *Store) editConsumer(name string, edit func(Marks) error) error {
 
 func (s *Store) replaceConsumers(all map[string]Marks) error {
 	if err := s.record(&s.consumerLog, nil, func() any { return consumerRecords(all) }); err != nil {
+		return err
+	}
+	if len(all) == 0 {
+		_ = removeFile(s.fs, consumersMarker) // beside the journal it does no harm
+	} else if err := s.withReserve(s.markConsumers); err != nil {
+		s.consumerLog.close() // the file is ahead of s.consumers, so the next write has to replace it
 		return err
 	}
 	s.mu.Lock()

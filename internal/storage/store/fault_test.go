@@ -283,6 +283,6 @@ func TestLostHeadsAreSurvivedButLostConsumersAreNotIgnored(t *testing.T) {
 	cut(t, disk, "consumers.log", 5)
 	_, err := store.Open(disk, st.Options())
 	wantErr(t, err, store.ErrDamaged)
-	st.Must(t, disk.Remove("consumers.log"))
+	st.Must(t, errors.Join(disk.Remove("consumers.log"), disk.Remove("consumers.expected")))
 	wantHeld(t, st.Open(t, disk), chain...)
 }

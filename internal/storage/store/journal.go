@@ -20,10 +20,18 @@ const (
 // A change is appended only behind a write that this run has seen succeed. Otherwise the file is
 // replaced. Losing a change must be safe for the journal's user; losing the snapshot is an error.
 type journal struct {
-	name     string // of the file that format 1 had instead; the journal's adds journalSuffix
-	file     File   // nil while the next write has to replace the file
-	size     int
-	snapshot int // the size after the last replacement
+	name       string // of the file that format 1 had instead; the journal's adds journalSuffix
+	file       File   // nil while the next write has to replace the file
+	size       int
+	snapshot   int  // the size after the last replacement
+	hasChanges bool // the file has lines after its snapshot
+}
+
+// among reports whether the journal, or the file that format 1 had instead, is one of files.
+func (j *journal) among(files map[string]int64) bool {
+	_, current := files[j.name+journalSuffix]
+	_, old := files[j.name]
+	return current || old
 }
 
 func (j *journal) close() {
@@ -97,10 +105,13 @@ func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func
 	values, damaged := parseLines(data)
 	if values == nil {
 		return fmt.Errorf("%w: both copies in the file %q", ErrDamaged, name)
-	} else if damaged {
-		s.stats.DamagedFiles++
 	}
-	if len(values) > 1 {
+	if damaged {
+		s.noteDamagedFile(name)
+	}
+	s.stats.DroppedBytes += int64(len(data) - (bytes.LastIndexByte(data, '\n') + 1)) // an unfinished last line
+	j.hasChanges = len(values) > 1
+	if j.hasChanges {
 		if err := errors.Join(s.fs.Overwrite(name, 0, data), syncFile(s.fs, name)); err != nil {
 			return err
 		}
@@ -115,11 +126,26 @@ func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func
 	return nil
 }
 
+// compactJournals leaves each journal as a snapshot alone. Changes that are
+// cut off a file look like an append that a crash tore, but a snapshot is either read whole or reported.
+// A failure leaves the old file, which says the same. The caller holds writing and journaling.
+func (s *Store) compactJournals() {
+	if s.headLog.hasChanges {
+		state := s.headsSnapshot().(heads)
+		state.Damaged = s.heads().Damaged // which otherwise only changes carry
+		_ = s.record(&s.headLog, nil, func() any { return state })
+	}
+	if s.consumerLog.hasChanges {
+		_ = s.record(&s.consumerLog, nil, func() any { return consumerRecords(s.consumers) })
+	}
+}
+
 // record makes a change durable, on a full disk too. snapshot returns the state before it. With a nil
 // change the file is replaced by the snapshot. After an error the disk may have the change or not.
 // The caller holds journaling.
 func (s *Store) record(j *journal, change any, snapshot func() any) error {
 	var lines []byte
+	j.hasChanges = change != nil
 	if change != nil {
 		lines = appendLines(nil, changeLine, change)
 	}

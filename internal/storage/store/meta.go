@@ -54,6 +54,12 @@ func (s *Store) replace(name string, content []byte) error {
 	return writeError(s.fs.Sync())
 }
 
+// noteDamagedFile reports a small file that Open does without, in whole or in part.
+func (s *Store) noteDamagedFile(name string) {
+	s.stats.DamagedFiles++
+	s.stats.DamagedNames = append(s.stats.DamagedNames, name)
+}
+
 // readMeta leaves value as it is if the file is not among files.
 func (s *Store) readMeta(files map[string]int64, name string, value any) error {
 	size, exists := files[name]
@@ -69,7 +75,7 @@ func (s *Store) readMeta(files map[string]int64, name string, value any) error {
 		return fmt.Errorf("%w: both copies in the file %q", ErrDamaged, name)
 	}
 	if !whole {
-		s.stats.DamagedFiles++
+		s.noteDamagedFile(name)
 		_ = s.writeMeta(name, json.RawMessage(payload)) // if this fails, the intact copy serves again at the next start
 	}
 	return nil

@@ -55,26 +55,16 @@ func (s *Store) load() error {
 	if err := s.fs.Sync(); err != nil {
 		return err
 	}
-	if err := readJournal(s, &s.consumerLog, files, s.applyConsumers); err != nil {
-		return fmt.Errorf("%w; to start without consumers, whose blocks will then be pruned, remove that file", err)
+	if err := s.loadConsumers(files); err != nil {
+		return err
 	}
-	var damaged []block.Ref
-	if err := readJournal(s, &s.headLog, files, func(state heads) { s.applyHeads(state); damaged = state.Damaged }); errors.Is(err, ErrDamaged) {
-		// Peers know what it said, and the node checks its heads with them whenever it starts.
-		s.stats.DamagedFiles++
-	} else if err != nil {
+	damaged, err := s.loadHeads(files)
+	if err != nil {
 		return err
 	}
 	s.reserved.Store(files[ReserveFile])
 
-	var ids []uint64
-	for name := range files {
-		if id, ok := parseName(name); ok {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
-	for _, id := range slices.Compact(ids) {
+	for _, id := range segmentIDs(files) {
 		s.lastID = id
 		if err := s.loadSegment(&segment{id: id}, files); err != nil {
 			return err
@@ -92,8 +82,38 @@ func (s *Store) load() error {
 	return nil
 }
 
+// segmentIDs returns, in order, the segments of which a file exists.
+func segmentIDs(files map[string]int64) (ids []uint64) {
+	for name := range files {
+		if id, ok := parseName(name); ok {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// loadHeads reads the journal of the heads, and returns the blocks that it lists as damaged. The store
+// can do without it: peers know what it said, and the node checks its heads with them whenever it starts.
+func (s *Store) loadHeads(files map[string]int64) (damaged []block.Ref, err error) {
+	err = readJournal(s, &s.headLog, files, func(state heads) {
+		s.applyHeads(state)
+		damaged = state.Damaged
+	})
+	// With a wall clock, Open writes the journal before any segment exists.
+	missing := !s.headLog.among(files) && len(segmentIDs(files)) > 0 && !s.opts.Wall.IsZero()
+	if missing || errors.Is(err, ErrDamaged) {
+		s.noteDamagedFile(headsFile + journalSuffix)
+		return damaged, nil
+	}
+	return damaged, err
+}
+
 func (s *Store) loadFormat(files map[string]int64) error {
 	if _, exists := files[formatFile]; !exists {
+		if s.headLog.among(files) || len(segmentIDs(files)) > 0 {
+			s.noteDamagedFile(formatFile)
+		}
 		return s.upgrade()
 	}
 	var found format

@@ -75,8 +75,9 @@ type Stats struct {
 	Laggards      []string
 	FailedSaves   uint64
 	DamagedBlocks uint64
-	DamagedFiles  uint64 // small files of which one copy, or the heads of which both, were damaged
-	DroppedBytes  int64  // of torn or unreadable records found by Open
+	DamagedFiles  uint64   // small files that Open found damaged or missing, and could do without
+	DamagedNames  []string // of those files
+	DroppedBytes  int64    // of torn or unreadable records found by Open
 }
 
 // Store is safe for concurrent use. Methods that return no error only look at the index, whose
@@ -159,6 +160,7 @@ func (s *Store) Close() error {
 		s.journaling.Lock()
 		defer s.journaling.Unlock()
 		s.closed = true
+		s.compactJournals()
 		s.headLog.close()
 		s.consumerLog.close()
 		return err

@@ -1,0 +1,50 @@
+package larkcast
+
+import (
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// folder is what the start found in the data folder's small files. It does not change afterwards.
+type folder struct {
+	remembered []netip.AddrPort
+	damage     []Note // one for each file that the node goes on without
+}
+
+// checkFolder reads the small files whose worth depends on the store, which must be open. It fails
+// where going on could give a wrong answer, and otherwise notes what was damaged.
+func (n *Node) checkFolder() error {
+	dir := n.config.DataDir
+	for _, name := range n.store.Stats().DamagedNames {
+		n.noteDamage("%s was damaged or missing. The node goes on with what was intact.",
+			filepath.Join(dir, datadir.StoreDir, name))
+	}
+
+	var err error
+	n.folder.remembered, err = datadir.Peers(dir)
+	if err != nil {
+		if !slices.ContainsFunc(n.store.Peers(), func(p store.Peer) bool { return p.Addr.IsValid() }) {
+			return fmt.Errorf("%w, and the store remembers no peers either: restore that file, or remove it to join "+
+				"as a new node does, once the other nodes are running", err)
+		}
+		n.noteDamage("%v. The node goes by the peers in its store, and writes the file again.", err)
+	}
+
+	assumed, err := datadir.Bind(dir, n.network.Name, len(n.store.Producers()) > 0)
+	if assumed && err == nil {
+		n.noteDamage("%s was missing. The node takes its blocks to be those of the network %q.",
+			filepath.Join(dir, datadir.NetworkFile), n.network.Name)
+	}
+	return err
+}
+
+func (n *Node) noteDamage(format string, args ...any) {
+	note := Note{"damaged_file", fmt.Sprintf(format, args...)}
+	n.folder.damage = append(n.folder.damage, note)
+	n.config.Logger.Warn(note.Text, "note", note.Code)
+}

@@ -1,0 +1,56 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+
+	"github.com/larkcast/larkcast/internal/storage/durable"
+)
+
+// A checked file begins with a line of checksumLead and the checksum of all that follows. The line
+// comes first so that a file which was cut short cannot pass for one that never had it.
+const (
+	checksumLead = "# crc32c "
+	checksumSize = 8
+)
+
+var (
+	errChecksum   = errors.New("its checksum does not match")
+	byteOrderMark = []byte("\ufeff")
+	castagnoli    = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func checksum(content []byte) string { return fmt.Sprintf("%08x", crc32.Checksum(content, castagnoli)) }
+
+func writeChecked(path string, content []byte) error {
+	return durable.Replace(path, fmt.Appendf(nil, "%s%s\n%s", checksumLead, checksum(content), content))
+}
+
+// readChecked passes the content of a checked file to parse.
+//
+// A file with no checksum is from an earlier release or an editor, and gets one if parse accepts it.
+// A file whose first line is damaged goes that way too, so parse must refuse what it does not know.
+func readChecked(path string, parse func(content []byte) error) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content, checked := bytes.CutPrefix(bytes.TrimPrefix(text, byteOrderMark), []byte(checksumLead))
+	if checked {
+		var sum []byte
+		sum, content, _ = bytes.Cut(content, []byte("\n"))
+		if string(sum) != checksum(content) {
+			return fmt.Errorf("%s is damaged (%w)", path, errChecksum)
+		}
+	}
+	if err := parse(content); err != nil {
+		return fmt.Errorf("%s is damaged (%w)", path, err)
+	}
+	if !checked {
+		_ = writeChecked(path, content) // a node must start on a full disk, and the next start tries again
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/strictjson"
+	"github.com/larkcast/larkcast/internal/storage/durable"
+)
+
+// membersMarker is an empty file that tells members that were lost from members that were never set.
+// It is made after the members file and removed before it, so no crash leaves it alone.
+const membersMarker = MembersFile + ".expected"
+
+// savedMembers is the shape of the members file.
+type savedMembers struct {
+	Network string `json:"network"`
+	network.Members
+}
+
+// Members returns what SaveMembers wrote for the network of a name, or nil if none are set.
+func Members(dir, name string) (*network.Members, error) {
+	path, marker := filepath.Join(dir, MembersFile), filepath.Join(dir, membersMarker)
+	var saved savedMembers
+	err := readChecked(path, func(content []byte) error {
+		if err := strictjson.Unmarshal(content, &saved); err != nil {
+			return err
+		}
+		if saved.Producers == nil || saved.Voters == nil {
+			return errors.New("it lacks a list")
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && !exists(marker):
+		return nil, nil
+	case errors.Is(err, fs.ErrNotExist):
+		err = fmt.Errorf("%s is missing, though the application had set the members", path)
+	case err == nil && saved.Network != name:
+		err = fmt.Errorf("%s holds the members of the network %q", path, saved.Network)
+	case err == nil:
+		_ = mark(marker) // earlier releases made none; on a full disk the next start tries again
+		return &saved.Members, nil
+	}
+	return nil, fmt.Errorf("%w: restore that file, or remove it and %s, and have the application set the members again", err, marker)
+}
+
+// SaveMembers replaces the members of the network of a name.
+func SaveMembers(dir, name string, members network.Members) error {
+	text, err := json.Marshal(savedMembers{name, members})
+	if err != nil {
+		return err
+	}
+	if err := writeChecked(filepath.Join(dir, MembersFile), text); err != nil {
+		return err
+	}
+	return mark(filepath.Join(dir, membersMarker))
+}
+
+// RemoveMembers undoes SaveMembers.
+func RemoveMembers(dir string) error {
+	for _, name := range []string{membersMarker, MembersFile} {
+		if err := errors.Join(os.RemoveAll(filepath.Join(dir, name)), durable.SyncDir(dir)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func mark(path string) error {
+	if exists(path) {
+		return nil
+	}
+	return durable.Replace(path, nil)
+}

@@ -2,7 +2,6 @@ package larkcast_test
 
 import (
 	"bytes"
-	"context"
 	"crypto"
 	"crypto/ed25519"
 	"errors"
@@ -52,24 +51,6 @@ func TestAKeyFailsOverToAStandby(t *testing.T) {
 	_, err = standby.PublishDraft(ctx, draft)
 	if wrong, ok := errors.AsType[*larkcast.SequenceError](err); !ok || wrong.Next != 3 || !errors.Is(err, larkcast.ErrSequence) {
 		t.Errorf("a wrong number gave %v", err)
-	}
-}
-
-func TestARetryHasTheSameLabel(t *testing.T) {
-	t.Parallel()
-	members := nodetest.Running(t, 2)
-	members[1].Muted.Store(true)
-	var numbers []uint64
-	for _, label := range []string{"a", "b", "a"} {
-		p, err := members[0].SubmitDraft(t.Context(), larkcast.Draft{Label: label, Body: []byte("same")})
-		must(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), 0)
-		wantError(t, p.Wait(ctx), larkcast.ErrPending)
-		cancel()
-		numbers = append(numbers, p.Seq)
-	}
-	if !slices.Equal(numbers, []uint64{1, 2, 1}) {
-		t.Errorf("the tries got the numbers %v", numbers)
 	}
 }
 

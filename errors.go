@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/driver"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/answers"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -39,6 +40,10 @@ var (
 	ErrNotListed = errors.New("this node's key is not listed in the network file")
 	// ErrSequence means that a sequence number is not the next, or is taken by other bytes. See [SequenceError].
 	ErrSequence = errors.New("wrong sequence number")
+	// ErrAmbiguous means that a publish without a number may be a retry or a new block. See [AmbiguousError].
+	ErrAmbiguous = errors.New("a retry cannot be told from a new block")
+	// ErrRival means that the key has signed another block with the same number. See [RivalError].
+	ErrRival = errors.New("the block has a rival")
 	// ErrLost means that an earlier block of the key is lost everywhere, and has to be replaced. See [LostError].
 	ErrLost = errors.New("an earlier block is lost")
 	// ErrNotFound means that a block is not here yet, as far as a ready node knows, or that there is no such consumer.
@@ -75,6 +80,14 @@ func (e *GapError) Error() string {
 // SequenceError is the cause of [ErrSequence]. Its Next is the number that the key's next block must have.
 type SequenceError = chain.SequenceError
 
+// AmbiguousError is the cause of [ErrAmbiguous]. Nothing was published. Publishing with the number Earlier
+// waits for the block that has the same bytes, and with the number Next makes a new one.
+type AmbiguousError = answers.AmbiguousError
+
+// RivalError is the cause of [ErrRival]. The block with Hash is not confirmed, though nodes keep and
+// spread it as they do the one with the hash Rival. The key goes on above its highest number.
+type RivalError = chain.RivalError
+
 // LostError is the cause of [ErrLost]. Publishing block Seq with [Draft.Replace] lets the key go on.
 type LostError = chain.LostError
 
@@ -100,6 +113,12 @@ func errorOf(kind error, format string, args ...any) error {
 func translate(err error) error {
 	if lost, ok := errors.AsType[*LostError](err); ok {
 		return errorOf(ErrLost, "%w. %s", err, replacing(lost))
+	}
+	if _, ok := errors.AsType[*AmbiguousError](err); ok {
+		return explained{err, ErrAmbiguous}
+	}
+	if _, ok := errors.AsType[*RivalError](err); ok {
+		return explained{err, ErrRival}
 	}
 	for _, pair := range [][2]error{
 		{chain.ErrNotReady, ErrNotReady},

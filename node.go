@@ -27,6 +27,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/answers"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -46,7 +47,7 @@ type Node struct {
 	lock    io.Closer
 	store   *store.Store
 	driver  *driver.Driver
-	retries retries
+	answers *answers.Book
 	members membership
 	folder  folder
 	ballots ballots
@@ -120,7 +121,7 @@ func StartOn(ctx context.Context, m machine.Machine, config Config) (_ *Node, er
 		return nil, fmt.Errorf("the store in %s: %w", config.DataDir, err)
 	}
 	defer closeOnError(&err, n.store)
-	n.openRetries()
+	n.openAnswers()
 	n.run(ctx, private, socket, arithmetic)
 	return n, nil
 }
@@ -202,6 +203,7 @@ func (n *Node) Close() error { return n.close() }
 func (n *Node) stop() error {
 	n.end()
 	n.upkeep.Wait()
+	n.answers.Close()
 	n.members.mu.Lock() // so that no write to the folder outlasts its lock
 	defer n.members.mu.Unlock()
 	err := errors.Join(n.driver.Close(), n.store.Close(), n.lock.Close())

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"strings"
-	"time"
+	"path/filepath"
+	"unicode/utf8"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/answers"
 )
 
 // NextSeq, as a sequence number, lets the node choose the next one.
@@ -20,14 +21,17 @@ const NextSeq uint64 = 0
 // other nodes as the network file's confirmations have saved it and its predecessors.
 //
 // If ctx ends while the block is spreading, Publish returns the block's ID with [ErrPending].
-// Repeating a call with the same seq and bytes is always safe, and waits again. So is a retry with
-// [NextSeq], for an hour: the same bytes make a new block only once a call has reported them confirmed.
+// Repeating a call with the same seq and bytes is always safe, and waits again. With [NextSeq] a call makes
+// a new block, unless it could be a retry of an earlier one with the same bytes: then it returns [ErrAmbiguous].
 func (n *Node) Publish(ctx context.Context, seq uint64, body []byte) (BlockID, error) {
 	return n.PublishDraft(ctx, Draft{Seq: seq, Body: body})
 }
 
 // MaxLabelSize is the length in bytes of the longest label.
 const MaxLabelSize = block.MaxLabel
+
+// MaxRequestIDSize is the length in bytes of the longest [Draft.RequestID].
+const MaxRequestIDSize = 64
 
 // Draft is a block to publish. Only Body is required.
 type Draft struct {
@@ -42,12 +46,22 @@ type Draft struct {
 	// Replace signs Seq a second time. It is for the block that a [LostError] names, and for a pending one
 	// that other nodes reject. Nodes that have seen both report a conflict.
 	Replace bool
+
+	// RequestID lets a draft without a number be retried: a draft with the same ID, key, label and bytes
+	// stands for the same block while that is retained. It is up to [MaxRequestIDSize] bytes of UTF-8,
+	// which no other request has used.
+	RequestID string
+	// Retry says that RequestID may have been sent before. If the node has lost its record of who made a
+	// block with these bytes, it then returns [ErrAmbiguous].
+	Retry bool
+	// Forwarded says that the caller of [Node.SubmitDraft] publishes for a client of its own, which has
+	// heard nothing until [Publication.Answer] succeeds.
+	Forwarded bool
 }
 
-// PublishDraft is [Node.Publish] with a choice of key, a label, or as a replacement. A retry is the
-// same key, label and bytes.
+// PublishDraft is [Node.Publish] with a choice of key, a label, or as a replacement.
 func (n *Node) PublishDraft(ctx context.Context, d Draft) (BlockID, error) {
-	publication, err := n.SubmitDraft(ctx, d)
+	publication, err := n.submit(ctx, d)
 	if err != nil {
 		return BlockID{}, err
 	}
@@ -63,27 +77,6 @@ func (n *Node) MayPublish(producer Key) (err error) {
 	return translate(err)
 }
 
-// Publication is a block of this node that is on its disk and spreading.
-type Publication struct {
-	BlockID
-
-	node      *Node
-	label     string
-	saved     chan struct{} // closed once BlockID or err is set
-	err       error
-	confirmed chan struct{}
-}
-
-// id returns the block, if it has been saved.
-func (p *Publication) id() (BlockID, bool) {
-	select {
-	case <-p.saved:
-		return p.BlockID, p.err == nil
-	default:
-		return BlockID{}, false
-	}
-}
-
 // Submit is the first half of [Node.Publish]: it returns once the block is on this node's disk, so
 // that a producer can go on to its next block. It does not keep body.
 //
@@ -94,25 +87,45 @@ func (n *Node) Submit(ctx context.Context, seq uint64, body []byte) (*Publicatio
 }
 
 // SubmitDraft is the first half of [Node.PublishDraft], as [Node.Submit] is of [Node.Publish].
-func (n *Node) SubmitDraft(ctx context.Context, d Draft) (_ *Publication, err error) {
+func (n *Node) SubmitDraft(ctx context.Context, d Draft) (*Publication, error) {
+	p, err := n.submit(ctx, d)
+	if err != nil {
+		return nil, err
+	}
+	p.returning(answers.Saved)
+	return p, nil
+}
+
+// submit returns once a draft is saved.
+func (n *Node) submit(ctx context.Context, d Draft) (*Publication, error) {
 	if err := cmp.Or(d.check(), n.interrupted(ctx)); err != nil {
 		return nil, err
 	}
-	d.Producer, d.Body = cmp.Or(d.Producer, n.key), bytes.Clone(d.Body)
-	if d.Seq, err = n.number(ctx, d); err != nil {
-		return nil, err
-	}
-	p := &Publication{node: n, label: d.Label, saved: make(chan struct{}), confirmed: make(chan struct{})}
-	if err := n.driver.Do(func() { n.core.Publish(chain.Request(d), p.advance) }); err != nil {
+	p := &Publication{node: n, forwarded: d.Forwarded, saved: make(chan struct{}), decided: make(chan struct{})}
+	request := n.requestOf(d)
+	if err := n.driver.Do(func() { n.core.Publish(request, p.advance) }); err != nil {
 		return nil, err
 	}
 	if err := n.await(ctx, p.saved); err != nil {
-		n.retries.fail(p, d.Producer, sha256.Sum256(d.Body))
 		return nil, fmt.Errorf("%w before the block was saved, which it may still be", err)
-	} else if p.err != nil {
-		return nil, p.err
+	}
+	if p.refusal != nil {
+		return nil, p.refusal
 	}
 	return p, nil
+}
+
+// requestOf returns what the core is asked for a draft. It shares no memory with the draft.
+func (n *Node) requestOf(d Draft) chain.Request {
+	producer := cmp.Or(d.Producer, n.key)
+	asked := answers.Request{Content: answers.Content{Producer: producer, Label: d.Label}, Seq: d.Seq, ID: d.RequestID, Retry: d.Retry}
+	return chain.Request{
+		Producer: producer, Label: d.Label, Body: bytes.Clone(d.Body), Replace: d.Replace,
+		Number: func(hash Hash, next uint64, latest *block.Header) (uint64, error) {
+			asked.Hash = hash
+			return n.answers.Number(asked, next, latest)
+		},
+	}
 }
 
 func (d *Draft) check() error {
@@ -121,21 +134,20 @@ func (d *Draft) check() error {
 		return errorOf(ErrTooLarge, "a label holds at most %d bytes", MaxLabelSize)
 	case d.Replace && d.Seq == NextSeq:
 		return errorOf(ErrInvalid, "a replacement needs the number of the block that it replaces")
+	case len(d.RequestID) > MaxRequestIDSize || !utf8.ValidString(d.RequestID):
+		return errorOf(ErrInvalid, "a request ID is at most %d bytes of UTF-8", MaxRequestIDSize)
+	case d.Retry && d.RequestID == "":
+		return errorOf(ErrInvalid, "a retry needs the ID of the request that it repeats")
 	}
 	return checkSize("block", len(d.Body), MaxBlockSize)
 }
 
-func (p *Publication) advance(step chain.Progress) {
-	switch {
-	case step.Confirmed:
-		close(p.confirmed)
-	case step.Err != nil:
-		p.err = translate(step.Err)
-		close(p.saved)
-	default:
-		p.BlockID = idOf(step.Header)
-		close(p.saved)
+func (n *Node) openAnswers() {
+	keys := []Key{n.key}
+	for _, s := range n.signers {
+		keys = append(keys, s.Key)
 	}
+	n.answers = answers.Open(filepath.Join(n.config.DataDir, datadir.AnswersFile), n.store, keys, n.config.Logger)
 }
 
 // await returns nil once done is closed, or else why the wait has ended.
@@ -151,49 +163,4 @@ func (n *Node) await(ctx context.Context, done <-chan struct{}) error {
 	default:
 		return n.interrupted(ctx)
 	}
-}
-
-// lossPoll is how often a wait looks whether an earlier block is lost.
-const lossPoll = 500 * time.Millisecond
-
-// Wait returns nil once the block is confirmed. If ctx ends or the node is closed first, it returns
-// [ErrPending]: the block keeps spreading, after a restart too. It returns [ErrLost] if the block cannot
-// be confirmed until an earlier one is replaced. The block then keeps its number, and can be waited for again.
-func (p *Publication) Wait(ctx context.Context) error {
-	n := p.node
-	for {
-		brief, cancel := context.WithTimeout(ctx, lossPoll)
-		err := n.await(brief, p.confirmed)
-		if cancel(); err == nil {
-			n.retries.succeed(p.BlockID)
-			return nil
-		}
-		if err := p.obstacle(n.interrupted(ctx)); err != nil {
-			n.retries.fail(p, p.Producer, p.Hash)
-			return err
-		}
-	}
-}
-
-// obstacle returns why a wait must end, or nil. interrupted is the context's error or ErrClosed, if any.
-func (p *Publication) obstacle(interrupted error) error {
-	var (
-		n      = p.node
-		lost   *LostError
-		advice string
-	)
-	_ = n.driver.Do(func() { // a closed node has nothing to add
-		if lost = n.core.Chain.Lost(p.Producer); interrupted != nil {
-			for _, note := range n.publishNotes(new(n.core.Chain.Status())) {
-				advice += ". " + strings.TrimSuffix(note.Text, ".")
-			}
-		}
-	})
-	switch {
-	case lost != nil && lost.Seq <= p.Seq:
-		return fmt.Errorf("block %d is saved, but cannot be confirmed: %w", p.Seq, translate(lost))
-	case interrupted != nil:
-		return fmt.Errorf("%w (%w)%s", ErrPending, interrupted, advice)
-	}
-	return nil
 }

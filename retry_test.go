@@ -2,52 +2,191 @@ package larkcast_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
-func TestARetryWithoutANumberNeverMakesASecondBlock(t *testing.T) {
+// unnumbered publishes without numbers through one of two nodes.
+type unnumbered struct {
+	*testing.T
+	producer, peer *nodetest.Member
+}
+
+func newUnnumbered(t *testing.T) unnumbered {
 	t.Parallel()
 	members := nodetest.Running(t, 2)
-	a, b := members[0], members[1]
-	publish := func(body string, seq uint64) {
-		t.Helper()
-		if id := a.MustPublish([]byte(body)); id.Seq != seq {
-			t.Fatalf("%q is block %d, want %d", body, id.Seq, seq)
+	return unnumbered{t, members[1], members[0]}
+}
+
+func draftOf(body string) larkcast.Draft { return larkcast.Draft{Body: []byte(body)} }
+
+func (u unnumbered) gets(d larkcast.Draft, seq uint64) {
+	u.Helper()
+	id, err := u.producer.PublishDraft(nodetest.Context(u), d)
+	if err != nil || id.Seq != seq {
+		u.Fatalf("%q is block %d, want %d: %v", d.Body, id.Seq, seq, err)
+	}
+}
+
+func (u unnumbered) isRefused(d larkcast.Draft, earlier, next uint64) {
+	u.Helper()
+	id, err := u.producer.PublishDraft(nodetest.Context(u), d)
+	doubt, ok := errors.AsType[*larkcast.AmbiguousError](err)
+	if !ok || !errors.Is(err, larkcast.ErrAmbiguous) || doubt.Earlier != earlier || doubt.Next != next {
+		u.Fatalf("%q got block %d and %v, want a refusal that names %d and %d", d.Body, id.Seq, err, earlier, next)
+	}
+}
+
+// givesUp saves a block, and stops waiting for it.
+func (u unnumbered) givesUp(d larkcast.Draft) {
+	u.Helper()
+	u.peer.Muted.Store(true)
+	defer u.peer.Muted.Store(false)
+	p, err := u.producer.SubmitDraft(nodetest.Context(u), d)
+	must(u.T, err)
+	ended, cancel := context.WithCancel(u.Context())
+	cancel()
+	wantError(u.T, p.Wait(ended), larkcast.ErrPending)
+}
+
+// restart changes a file of the data folder, if it is given one, while the producer is down.
+func (u unnumbered) restart(change func(path string) error, names ...string) {
+	u.Helper()
+	must(u.T, u.producer.Close())
+	for _, name := range names {
+		must(u.T, change(filepath.Join(u.producer.Config.DataDir, name)))
+	}
+	must(u.T, u.producer.Start().WaitReady(nodetest.Context(u)))
+}
+
+func TestBytesThatWereAnsweredMakeANewBlock(t *testing.T) {
+	u := newUnnumbered(t)
+	u.gets(draftOf("empty"), 1)
+	u.gets(draftOf("empty"), 2)
+	u.restart(nil)
+	u.gets(draftOf("empty"), 3)
+	for seq := uint64(4); seq <= 5; seq++ {
+		p, err := u.producer.Submit(t.Context(), larkcast.NextSeq, []byte("empty"))
+		if must(t, err); p.Seq != seq {
+			t.Fatalf("a submitted block is %d, want %d", p.Seq, seq)
 		}
 	}
-	giveUp := func(body string, after time.Duration) {
-		t.Helper()
-		ctx, cancel := context.WithTimeout(t.Context(), after)
-		defer cancel()
-		if _, err := a.Publish(ctx, larkcast.NextSeq, []byte(body)); err == nil {
-			t.Fatalf("%q was confirmed", body)
+	u.restart(nil) // its caller may have been about to wait
+	u.isRefused(draftOf("empty"), 5, 6)
+	u.gets(draftOf("later"), 6)
+	u.gets(draftOf("empty"), 7)
+}
+
+func TestWhatMayBeARetryIsRefusedUntilItHasANumber(t *testing.T) {
+	u := newUnnumbered(t)
+	u.givesUp(draftOf("pay"))
+	u.givesUp(draftOf("tip"))
+	u.isRefused(draftOf("pay"), 1, 3)
+	u.gets(larkcast.Draft{Label: "another label", Body: []byte("pay")}, 3) // as if from another client
+	u.isRefused(draftOf("pay"), 1, 4)
+	u.restart(nil)
+	u.isRefused(draftOf("pay"), 1, 4)
+
+	u.gets(larkcast.Draft{Seq: 1, Body: []byte("pay")}, 1)
+	u.gets(draftOf("pay"), 4)
+	u.isRefused(draftOf("tip"), 2, 5)
+	u.gets(larkcast.Draft{Seq: 5, Body: []byte("tip")}, 5)
+	u.gets(draftOf("tip"), 6)
+}
+
+func TestOfConcurrentCallsWithTheSameBytesOneMakesABlock(t *testing.T) {
+	u := newUnnumbered(t)
+	u.peer.Muted.Store(true)
+	const calls = 8
+	var refused atomic.Int32
+	var all sync.WaitGroup
+	for range calls {
+		all.Go(func() {
+			id, err := u.producer.PublishDraft(nodetest.Context(t), draftOf("pay"))
+			if errors.Is(err, larkcast.ErrAmbiguous) {
+				u.peer.Muted.Store(refused.Add(1) < calls-1)
+			} else if err != nil || id.Seq != 1 {
+				t.Errorf("block %d: %v", id.Seq, err)
+			}
+		})
+	}
+	all.Wait()
+	u.peer.Muted.Store(false)
+	u.gets(draftOf("pay"), 2)
+}
+
+func TestARequestIDStandsForOneBlock(t *testing.T) {
+	u := newUnnumbered(t)
+	mine := larkcast.Draft{Body: []byte("pay"), RequestID: "mine"}
+	other := larkcast.Draft{Body: []byte("pay"), RequestID: "other", Retry: true}
+	u.givesUp(mine)
+	u.isRefused(other, 1, 2)
+	u.gets(mine, 1)
+	u.gets(other, 2)
+	u.restart(nil)
+	u.gets(mine, 1)
+	u.gets(other, 2)
+}
+
+func TestLosingTheAnswersCausesOnlyRefusals(t *testing.T) {
+	edit := func(change func([]byte) []byte) func(string) error {
+		return func(path string) error {
+			text, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(path, change(text), 0o600))
 		}
 	}
-	restart := func() {
-		must(t, a.Close())
-		must(t, a.Start().WaitReady(nodetest.Context(t)))
+	for name, loss := range map[string]func(string) error{
+		"removed":   os.Remove,
+		"emptied":   edit(func([]byte) []byte { return nil }),
+		"cut short": edit(func(text []byte) []byte { return text[:30] }),
+		"damaged":   edit(func(text []byte) []byte { text[len(text)/2] ^= 1; return text }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := newUnnumbered(t)
+			u.gets(larkcast.Draft{Body: []byte("one"), RequestID: "mine"}, 1)
+			u.givesUp(draftOf("two"))
+			u.givesUp(draftOf("three"))
+			u.restart(loss, datadir.AnswersFile)
+			u.gets(draftOf("fresh"), 4)
+			u.isRefused(larkcast.Draft{Body: []byte("one"), RequestID: "mine", Retry: true}, 1, 5)
+			u.isRefused(draftOf("two"), 2, 5)
+			u.restart(nil)
+			u.gets(draftOf("fresh"), 5)
+		})
 	}
+}
 
-	publish("same", 1)
-	publish("same", 2) // it was answered, so this is meant
-	b.Muted.Store(true)
-	for _, after := range []time.Duration{200 * time.Microsecond, 20 * time.Millisecond, 200 * time.Millisecond} {
-		giveUp("retried", after)
+func TestAfterALostDiskOldBytesAreNeitherSwallowedNorRepeated(t *testing.T) {
+	u := newUnnumbered(t)
+	u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "mine"}, 1)
+	u.gets(draftOf("tock"), 2)
+	u.restart(os.RemoveAll, datadir.AnswersFile, datadir.StoreDir, datadir.PeersFile)
+	u.isRefused(draftOf("tick"), 1, 3)
+	u.gets(draftOf("fresh"), 3)
+	u.isRefused(larkcast.Draft{Body: []byte("tick"), RequestID: "mine", Retry: true}, 1, 4)
+	u.gets(draftOf("tick"), 4)
+	u.isRefused(draftOf("tock"), 2, 5) // the loss may have cut off the last request
+}
+
+func TestTheFirstFormatOfTheAnswersIsRead(t *testing.T) {
+	u := newUnnumbered(t)
+	for i, body := range []string{"answered", "given up", "answered too", "cut off"} {
+		u.gets(draftOf(body), uint64(i+1))
 	}
-	b.Muted.Store(false)
-	publish("later", 4) // which confirms block 3 behind its publisher's back
-	restart()
-	publish("retried", 3)
-	publish("retried", 5)
-
-	_, err := a.Submit(t.Context(), larkcast.NextSeq, []byte("cut off")) // as if killed while waiting
-	must(t, err)
-	restart()
-	publish("cut off", 6)
-	restart()
-	publish("cut off", 7)
+	old := fmt.Appendf(nil, `{"answered":{"%s":3},"except":[{"producer":"%[1]s","seq":2,"hash":"%s"}]}`, u.producer.Key(), larkcast.Hash{1})
+	u.restart(func(path string) error { return os.WriteFile(path, old, 0o600) }, datadir.AnswersFile)
+	u.gets(draftOf("answered"), 5)
+	u.restart(nil)
+	u.gets(draftOf("answered too"), 6)
+	u.isRefused(draftOf("given up"), 2, 7)
+	u.isRefused(draftOf("cut off"), 4, 7)
 }

@@ -15,11 +15,13 @@ paths:
       parameters:
         - name: seq
           in: query
-          description: The block's sequence number. With it, repeating the request is safe. By default, the next.
+          description: The block's sequence number. With it, repeating the request is safe. By default the next, unless the request could be a retry of an earlier block.
           schema: { $ref: "#/components/schemas/Seq" }
         - { name: producer, in: query, description: "Which of the node's signing keys publishes. By default, the node's own.", schema: { $ref: "#/components/schemas/Hex" } }
         - { name: label, in: query, description: Up to 64 bytes that are signed with the block., schema: { type: string } }
         - { name: replace, in: query, description: "Sign seq a second time, for a block that is lost or still pending.", schema: { type: boolean, default: false } }
+        - { name: request, in: query, description: "An ID that no other request has. A request with the same ID, key, label and bytes stands for the same block.", schema: { type: string, minLength: 1, maxLength: 64 } }
+        - { name: retry, in: query, description: The request with this ID may have been sent before., schema: { type: boolean, default: false } }
         - name: wait
           in: query
           description: How long to wait for the confirmation, such as 0, 500ms or 2m.
@@ -331,7 +333,7 @@ components:
     Unauthorized: { description: "`unauthorized`: a TCP request lacks the token.", content: *problem }
     NotListed: { description: "`not_listed`: the network file does not allow this node's key.", content: *problem }
     NotFound: { description: "`not_found`: no such consumer, or a ready node knows no such block.", content: *problem }
-    WrongSeq: { description: "`wrong_seq`: seq is not the next, or is taken by other bytes. `lost_block`: an earlier block has to be replaced.", content: *problem }
+    WrongSeq: { description: "`wrong_seq`: seq is not the next, or is taken by other bytes. `ambiguous`: without seq, this may be a retry of block `earlier` or a new block `next`. `rival`: the key has signed this number for the hash `rival` too. `lost_block`: an earlier block has to be replaced.", content: *problem }
     Conflict: { description: "`conflict`: several blocks have this number, so pass a hash.", content: *problem }
     Expired: { description: "`expired`: the block is older than this node's history.", content: *problem }
     TooLarge: { description: "`too_large`.", content: *problem }
@@ -358,6 +360,8 @@ components:
         seq: &seq { $ref: "#/components/schemas/Seq" }
         hash: *hex
         next: *seq
+        earlier: *seq
+        rival: *hex
         lost: *seq
         accepted: &count { type: integer }
 

@@ -23,27 +23,43 @@ type publishCommand struct {
 	Label    string       `placeholder:"TEXT" help:"Up to 64 bytes that are signed with the block, such as its height."`
 	Producer larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
 	Replace  bool         `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
+	Retry    string       `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
 }
 
 func (c *publishCommand) Run() (err error) {
-	d := larkcast.Draft{Producer: c.Producer, Label: c.Label, Replace: c.Replace}
+	d := larkcast.Draft{Producer: c.Producer, Label: c.Label, Replace: c.Replace, RequestID: c.Retry, Retry: c.Retry != ""}
 	if c.Seq != nil {
-		if d.Seq = *c.Seq; d.Seq == 0 {
+		if *c.Seq == 0 {
 			return errors.New("--seq starts at 1")
 		}
+		d.Seq = *c.Seq
 	}
-	if d.Body, err = c.read(); err != nil {
+	d.Body, err = c.read()
+	if err != nil {
 		return err
 	}
 	node := client.Unix(c.Data)
 	defer node.Close()
 	id, err := node.PublishDraft(context.Background(), d, c.Wait)
-	if errors.Is(err, larkcast.ErrPending) {
-		return fmt.Errorf("%w: it has hash %s; to wait again, repeat the command with --seq %d", err, id.Hash, id.Seq)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return withAdvice(err, id)
 	}
 	return json.NewEncoder(os.Stdout).Encode(id)
+}
+
+// withAdvice adds to the error of a publish how the command goes on from it.
+func withAdvice(err error, id larkcast.BlockID) error {
+	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok {
+		return fmt.Errorf("block %d has the same bytes, and this may be a retry of it: "+
+			"repeat the command with --seq %[1]d to wait for that block, or with --seq %d to make a new one", doubt.Earlier, doubt.Next)
+	}
+	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
+		return fmt.Errorf("%w; to make sure that it is published once, repeat the command with --retry %s", err, unknown.RequestID)
+	}
+	if errors.Is(err, larkcast.ErrPending) {
+		return fmt.Errorf("%w: it has hash %s; to wait again, repeat the command with --seq %d", err, id.Hash, id.Seq)
+	}
+	return err
 }
 
 func (c *publishCommand) read() (_ []byte, err error) {

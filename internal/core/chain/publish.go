@@ -39,6 +39,9 @@ type Request struct {
 	Body  []byte
 	// Replace allows Seq to be the number of a block that is lost, or that has not been confirmed.
 	Replace bool
+	// Number, if set, gives Seq or refuses the request. It is called off the event loop once the key's earlier
+	// requests are saved or refused, and again if the key's next number changes. latest may be nil.
+	Number func(hash ident.Hash, next uint64, latest *block.Header) (seq uint64, err error)
 }
 
 // Progress is one step of a publish. Either the first has an Err and no Header, and nothing was published, or
@@ -57,7 +60,7 @@ const (
 	queued draftState = iota
 	encoding
 	coded
-	signing
+	signing // or being numbered
 	// signed: its header has not left the node, so the number is still free if the draft fails.
 	signed
 	writing
@@ -74,6 +77,7 @@ type draft struct {
 	beta   int
 	header *block.Header
 	next   uint64 // the key's next number when the header was made
+	asked  uint64 // the key's next number when Number was called
 }
 
 // publisher is one signing key.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 )
@@ -17,6 +18,10 @@ const (
 // number gives a draft its place in the chain, or ends it. It returns false if the draft has to wait.
 func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 	c.noteDamage() // a save that has just failed may have found the predecessor gone
+	if d.Number != nil && d.asked != l.top+1 {
+		c.askNumber(p, l, d)
+		return false
+	}
 	h, seq, err := c.placeOf(p, l, d)
 	if err == nil && h == nil {
 		if rate, ok := p.rate.after(c.Env.Now(), uint32(len(d.Body)), c.Network.Limits, ownBurst); ok {
@@ -39,6 +44,27 @@ func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 		c.originate(p, l, d, false)
 	}
 	return true
+}
+
+// askNumber has a draft's Number say what it stands for, now that the blocks before it are known.
+func (c *Chain) askNumber(p *publisher, l *log, d *draft) {
+	var (
+		seq uint64
+		err error
+	)
+	next, latest := l.top+1, c.latest(l)
+	d.state = signing
+	c.Env.Start(env.Job{
+		Work: env.Sign,
+		Run:  func() { seq, err = d.Number(d.hash, next, latest) },
+		Done: func() {
+			d.state, d.Seq, d.asked = coded, seq, next
+			if err != nil {
+				c.finish(p, Progress{Err: err})
+			}
+			c.publishNext()
+		},
+	})
 }
 
 // placeOf returns the header that a draft repeats, or else the number that it is to be signed with.

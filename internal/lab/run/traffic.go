@@ -51,6 +51,9 @@ func (m *member) produce(ctx context.Context, from time.Duration) {
 
 // publish calls until the block is confirmed or refused, or the node's life ends.
 func (m *member) publish(ctx context.Context, p *process, slot int, body []byte) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.ctx, cancel)() // or the client would retry in the node's next life
 	for seq, again := larkcast.NextSeq, true; again; {
 		id, err := p.client.Publish(ctx, body, seq, confirmWait)
 		pending := errors.Is(err, larkcast.ErrPending)

@@ -10,9 +10,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
-	"strconv"
-	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/rawio"
@@ -41,35 +38,6 @@ func Unix(dir string) *Client {
 
 // Close drops idle connections. A stream ends with its context.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
-
-// Publish publishes a block at seq, which may be larkcast.NextSeq, and waits up to wait for its
-// confirmation. With larkcast.ErrPending it returns the block's ID too.
-func (c *Client) Publish(ctx context.Context, body []byte, seq uint64, wait time.Duration) (larkcast.BlockID, error) {
-	return c.PublishDraft(ctx, larkcast.Draft{Seq: seq, Body: body}, wait)
-}
-
-// PublishDraft is Publish with a choice of key, a label, or as a replacement.
-func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.Duration) (larkcast.BlockID, error) {
-	query := url.Values{"wait": {wait.String()}}
-	if d.Seq != larkcast.NextSeq {
-		query.Set("seq", strconv.FormatUint(d.Seq, 10))
-	}
-	if d.Producer != (larkcast.Key{}) {
-		query.Set("producer", d.Producer.String())
-	}
-	if d.Label != "" {
-		query.Set("label", d.Label)
-	}
-	if d.Replace {
-		query.Set("replace", "true")
-	}
-	var id larkcast.BlockID
-	err := c.call(ctx, http.MethodPost, "/v1/blocks?"+query.Encode(), d.Body, &id)
-	if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.BlockID != nil {
-		id = *problem.BlockID
-	}
-	return id, err
-}
 
 // Fetch writes a block's bytes to w. A zero id.Hash takes the only version.
 func (c *Client) Fetch(ctx context.Context, id larkcast.BlockID, w io.Writer) error {

@@ -1,77 +1,11 @@
 package httpapi
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"net/http"
-	"net/url"
 	"strconv"
-	"time"
 
 	"github.com/larkcast/larkcast"
 )
-
-// DefaultWait is how long a publish waits for its confirmation before it answers that it is pending.
-const DefaultWait = 30 * time.Second
-
-// parsePublish returns what a publish's query says.
-func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duration, err error) {
-	d.Producer, d.Label, wait = a.node.Key(), query.Get("label"), DefaultWait
-	if len(d.Label) > larkcast.MaxLabelSize {
-		return d, 0, invalid("a label holds at most %d bytes", larkcast.MaxLabelSize)
-	}
-	if query.Has("seq") {
-		if d.Seq, err = parseSeq(query.Get("seq")); err != nil {
-			return d, 0, err
-		}
-	}
-	if query.Has("producer") {
-		if err := d.Producer.UnmarshalText([]byte(query.Get("producer"))); err != nil {
-			return d, 0, invalid("producer: %v", err)
-		}
-	}
-	if query.Has("replace") {
-		if d.Replace, err = strconv.ParseBool(query.Get("replace")); err != nil {
-			return d, 0, invalid("replace is true or false")
-		}
-	}
-	if query.Has("wait") {
-		if wait, err = time.ParseDuration(query.Get("wait")); err != nil || wait < 0 {
-			return d, 0, invalid("wait is a time such as 0, 500ms or 30s")
-		}
-	}
-	return d, wait, nil
-}
-
-func (a api) publish(w http.ResponseWriter, r *http.Request) error {
-	d, wait, err := a.parsePublish(r.Form)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(checkLength(r, "block", larkcast.MaxBlockSize), a.node.MayPublish(d.Producer)); err != nil {
-		return err
-	}
-	if d.Body, err = readBody(r, "block", larkcast.MaxBlockSize); err != nil {
-		return err
-	}
-	publication, err := a.node.SubmitDraft(r.Context(), d)
-	d.Body = nil
-	r.Body.Close() // waiting for the confirmation takes no memory
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), wait)
-	defer cancel()
-	if err := publication.Wait(ctx); errors.Is(err, larkcast.ErrPending) {
-		return &Problem{Code: "pending", Message: err.Error(), BlockID: &publication.BlockID}
-	} else if lost, ok := errors.AsType[*larkcast.LostError](err); ok {
-		return &Problem{Code: "lost_block", Message: err.Error(), BlockID: &publication.BlockID, Lost: lost.Seq}
-	} else if err != nil {
-		return err
-	}
-	return reply(w, http.StatusOK, publication.BlockID)
-}
 
 func (a api) fetch(w http.ResponseWriter, r *http.Request) (err error) {
 	var id larkcast.BlockID

@@ -13,10 +13,14 @@ type Problem struct {
 	// Code is stable, for programs. Message is for people.
 	Code    string `json:"code"`
 	Message string `json:"error"`
-	// BlockID is the block of a publish that is pending.
+	// BlockID is the block of a publish that is pending or has a rival.
 	*larkcast.BlockID
-	// Next is the number that the key's next block must have, with wrong_seq.
+	// Next is the number that the key's next block must have, with wrong_seq and ambiguous.
 	Next uint64 `json:"next,omitempty"`
+	// Earlier is the number of the block that has the same bytes, with ambiguous.
+	Earlier uint64 `json:"earlier,omitempty"`
+	// Rival is the hash of the other block with the same number, with rival.
+	Rival larkcast.Hash `json:"rival,omitzero"`
 	// Lost is the number of the block to replace, with lost_block.
 	Lost uint64 `json:"lost,omitempty"`
 	// Accepted is how many leading votes of a batch were taken before the rest was refused.
@@ -46,6 +50,8 @@ var kinds = []struct {
 	{larkcast.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{larkcast.ErrNotListed, "not_listed", http.StatusForbidden},
 	{larkcast.ErrSequence, "wrong_seq", http.StatusConflict},
+	{larkcast.ErrAmbiguous, "ambiguous", http.StatusConflict},
+	{larkcast.ErrRival, "rival", http.StatusConflict},
 	{larkcast.ErrLost, "lost_block", http.StatusConflict},
 	{larkcast.ErrConflict, "conflict", http.StatusConflict},
 	{larkcast.ErrNotFound, "not_found", http.StatusNotFound},
@@ -56,14 +62,20 @@ var kinds = []struct {
 
 func (p *Problem) Error() string { return p.Message }
 
-// Unwrap returns the node's error that Code stands for, if any.
-func (p *Problem) Unwrap() error {
+// Unwrap returns the node's errors that the problem stands for, if any.
+func (p *Problem) Unwrap() (causes []error) {
 	for _, kind := range kinds {
 		if kind.code == p.Code {
-			return kind.err
+			causes = append(causes, kind.err)
 		}
 	}
-	return nil
+	if p.Earlier != 0 {
+		causes = append(causes, &larkcast.AmbiguousError{Earlier: p.Earlier, Next: p.Next})
+	}
+	if p.BlockID != nil && p.Code == "rival" {
+		causes = append(causes, &larkcast.RivalError{Producer: p.Producer, Seq: p.Seq, Hash: p.Hash, Rival: p.Rival})
+	}
+	return causes
 }
 
 // problemOf returns the body and the status that tell of err.
@@ -74,6 +86,13 @@ func problemOf(err error) (*Problem, int) {
 	}
 	if wrong, ok := errors.AsType[*larkcast.SequenceError](err); ok {
 		p.Next = wrong.Next
+	}
+	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok {
+		p.Earlier, p.Next = doubt.Earlier, doubt.Next
+	}
+	if rival, ok := errors.AsType[*larkcast.RivalError](err); ok {
+		p.BlockID = &larkcast.BlockID{Producer: rival.Producer, Seq: rival.Seq, Hash: rival.Hash}
+		p.Rival = rival.Rival
 	}
 	if lost, ok := errors.AsType[*larkcast.LostError](err); ok {
 		p.Lost = lost.Seq

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
+)
+
+const (
+	// patience is how long an answer may be overdue, and the least time that a node gets to come back.
+	patience = 30 * time.Second
+	// retryPause is the time between two tries.
+	retryPause = 100 * time.Millisecond
+)
+
+// UnknownError means that the node went away during a publish, so the block may or may not exist. The
+// same draft with this RequestID and Retry finds out.
+type UnknownError struct {
+	RequestID string
+	cause     error
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("the block may or may not have been published: %v", e.cause)
+}
+
+func (e *UnknownError) Unwrap() error { return e.cause }
+
+// Publish publishes a block at seq, which may be larkcast.NextSeq, and waits up to wait for its
+// confirmation. If the block was saved, it returns its ID with an error too.
+//
+// If the answer is lost or the node restarts, it tries again for the rest of wait, and for 30 s at least.
+// All tries together make one block at most.
+func (c *Client) Publish(ctx context.Context, body []byte, seq uint64, wait time.Duration) (larkcast.BlockID, error) {
+	return c.PublishDraft(ctx, larkcast.Draft{Seq: seq, Body: body}, wait)
+}
+
+// PublishDraft is Publish with a choice of key, a label, or as a replacement.
+func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.Duration) (larkcast.BlockID, error) {
+	if d.RequestID == "" {
+		d.RequestID = rand.Text()
+	}
+	deadline := time.Now().Add(wait)
+	id, err := c.tryPublish(ctx, d, wait)
+	if errors.Is(err, ErrNoNode) || !interrupted(err, deadline) {
+		return id, err
+	}
+
+	retrying, cancel := context.WithTimeout(ctx, max(patience, time.Until(deadline)))
+	defer cancel()
+	d.Retry = true
+	var saved larkcast.BlockID
+	for {
+		if id.Seq != 0 {
+			saved, d.Seq = id, id.Seq
+		}
+		select {
+		case <-time.After(retryPause):
+		case <-retrying.Done():
+			if saved.Seq != 0 {
+				return saved, fmt.Errorf("%w (%w)", larkcast.ErrPending, err)
+			}
+			// The last try's error is only quoted: its kind could say that nothing was published.
+			return saved, &UnknownError{d.RequestID, fmt.Errorf("%s (%w)", err.Error(), retrying.Err())}
+		}
+		id, err = c.tryPublish(ctx, d, max(0, time.Until(deadline)))
+		// These refusals say nothing about the earlier tries.
+		premature := errors.Is(err, larkcast.ErrNotReady) || errors.Is(err, larkcast.ErrBusy)
+		if !premature && !interrupted(err, deadline) {
+			return cmp.Or(id, saved), err
+		}
+	}
+}
+
+// interrupted reports whether a try ended because its connection or its node did.
+func interrupted(err error, deadline time.Time) bool {
+	if _, answered := errors.AsType[*httpapi.Problem](err); !answered {
+		return err != nil
+	}
+	// A node that stops tells those who wait that their blocks are pending.
+	return errors.Is(err, larkcast.ErrClosed) || errors.Is(err, larkcast.ErrPending) && time.Now().Before(deadline)
+}
+
+// tryPublish sends one request.
+func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Duration) (larkcast.BlockID, error) {
+	query := url.Values{"wait": {wait.String()}, "request": {d.RequestID}}
+	if d.Seq != larkcast.NextSeq {
+		query.Set("seq", strconv.FormatUint(d.Seq, 10))
+	}
+	if d.Producer != (larkcast.Key{}) {
+		query.Set("producer", d.Producer.String())
+	}
+	if d.Label != "" {
+		query.Set("label", d.Label)
+	}
+	if d.Replace {
+		query.Set("replace", "true")
+	}
+	if d.Retry {
+		query.Set("retry", "true")
+	}
+	ctx, cancel := context.WithDeadline(ctx, time.Now().Add(wait).Add(patience))
+	defer cancel()
+	var id larkcast.BlockID
+	err := c.call(ctx, http.MethodPost, "/v1/blocks?"+query.Encode(), d.Body, &id)
+	if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.BlockID != nil {
+		id = *problem.BlockID
+	}
+	return id, err
+}

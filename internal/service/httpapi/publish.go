@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast"
+)
+
+// DefaultWait is how long a publish waits for its confirmation before it answers that it is pending.
+const DefaultWait = 30 * time.Second
+
+// publisher serves POST /v1/blocks.
+type publisher struct {
+	api
+	// unwaited maps a key to the number that its last request got, if that had wait=0 and was told pending.
+	unwaited sync.Map
+}
+
+// parsePublish returns what a publish's query says.
+func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duration, err error) {
+	d = larkcast.Draft{Producer: a.node.Key(), Label: query.Get("label"), RequestID: query.Get("request"), Forwarded: true}
+	if len(d.Label) > larkcast.MaxLabelSize {
+		return d, 0, invalid("a label holds at most %d bytes", larkcast.MaxLabelSize)
+	}
+	if query.Has("request") && d.RequestID == "" {
+		return d, 0, invalid("request cannot be empty")
+	}
+	if query.Has("seq") {
+		d.Seq, err = parseSeq(query.Get("seq"))
+		if err != nil {
+			return d, 0, err
+		}
+	}
+	if query.Has("producer") {
+		if err := d.Producer.UnmarshalText([]byte(query.Get("producer"))); err != nil {
+			return d, 0, invalid("producer: %v", err)
+		}
+	}
+	for name, flag := range map[string]*bool{"replace": &d.Replace, "retry": &d.Retry} {
+		if !query.Has(name) {
+			continue
+		}
+		*flag, err = strconv.ParseBool(query.Get(name))
+		if err != nil {
+			return d, 0, invalid("%s is true or false", name)
+		}
+	}
+	if !query.Has("wait") {
+		return d, DefaultWait, nil
+	}
+	wait, err = time.ParseDuration(query.Get("wait"))
+	if err != nil || wait < 0 {
+		return d, 0, invalid("wait is a time such as 0, 500ms or 30s")
+	}
+	return d, wait, nil
+}
+
+func (p *publisher) publish(w http.ResponseWriter, r *http.Request) error {
+	d, wait, err := p.parsePublish(r.Form)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(checkLength(r, "block", larkcast.MaxBlockSize), p.node.MayPublish(d.Producer)); err != nil {
+		return err
+	}
+	d.Body, err = readBody(r, "block", larkcast.MaxBlockSize)
+	if err != nil {
+		return err
+	}
+	publication, err := p.submit(r.Context(), d, wait)
+	d.Body = nil
+	r.Body.Close() // waiting for the confirmation takes no memory
+	if errors.Is(err, context.Canceled) { // if the client is still there to read this, the server is stopping
+		return &Problem{Code: "stopping", Message: err.Error()}
+	} else if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	outcome := publication.Wait(ctx)
+	unwaited := wait == 0 && errors.Is(outcome, larkcast.ErrPending)
+	if unwaited && d.Seq == larkcast.NextSeq && d.RequestID == "" {
+		p.unwaited.Store(d.Producer, publication.Seq)
+	}
+	if outcome != nil && !unwaited && !errors.Is(outcome, larkcast.ErrRival) {
+		return withBlock(outcome, publication.BlockID) // the client may try again, so it has had no last answer
+	}
+	_ = publication.Answer(outcome, func() error { // a client that has gone can be told nothing more
+		gone := r.Context().Err()
+		if outcome == nil {
+			_ = reply(w, http.StatusOK, publication.BlockID)
+		} else {
+			refuse(w, withBlock(outcome, publication.BlockID))
+		}
+		return cmp.Or(gone, http.NewResponseController(w).Flush())
+	})
+	return nil
+}
+
+// submit returns once a draft is saved. A publish may come in two halves: one with wait=0, and as the
+// key's very next request the same again with a wait. The second half stands for the first one's block.
+func (p *publisher) submit(ctx context.Context, d larkcast.Draft, wait time.Duration) (*larkcast.Publication, error) {
+	firstHalf, _ := p.unwaited.LoadAndDelete(d.Producer)
+	publication, err := p.node.SubmitDraft(ctx, d)
+	doubt, ambiguous := errors.AsType[*larkcast.AmbiguousError](err)
+	if ambiguous && wait > 0 && d.RequestID == "" && firstHalf == doubt.Earlier && doubt.Next == doubt.Earlier+1 {
+		d.Seq = doubt.Earlier
+		return p.node.SubmitDraft(ctx, d)
+	}
+	return publication, err
+}
+
+// withBlock returns the problem of a block that is saved and not confirmed.
+func withBlock(err error, id larkcast.BlockID) *Problem {
+	problem, _ := problemOf(err)
+	problem.BlockID = &id
+	return problem
+}

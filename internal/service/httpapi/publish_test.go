@@ -1,0 +1,81 @@
+package httpapi_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func (c *caller) ambiguous(line, body string, earlier, next int) {
+	c.Helper()
+	problem := c.refused(line, body, 409, "ambiguous")
+	equal(c.T, []any{problem["earlier"], problem["next"]}, []int{earlier, next})
+}
+
+func TestBlocksThatWereNotWaitedForSwallowNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 2)
+	c := newCaller(t, members[0])
+	members[1].Muted.Store(true)
+	equal(t, c.refused("POST /v1/blocks?wait=0", "empty", 504, "pending")["seq"], 1)
+	c.ambiguous("POST /v1/blocks?wait=0", "empty", 1, 2)
+	c.ambiguous("POST /v1/blocks", "empty", 1, 2) // it is not the very next request
+	equal(t, c.refused("POST /v1/blocks?wait=0", "two", 504, "pending")["seq"], 2)
+	members[1].Muted.Store(false)
+	equal(t, c.json("POST /v1/blocks", "two", 200)["seq"], 2)
+	equal(t, c.json("POST /v1/blocks", "empty", 200)["seq"], 3)
+}
+
+func TestARetryIsRefusedWhileTheFirstRequestLingersAndAfterItEnds(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 2)
+	c := newCaller(t, members[0])
+	members[1].Muted.Store(true)
+	lingering, hangUp := context.WithCancel(t.Context())
+	first := httptest.NewRequestWithContext(lingering, http.MethodPost, "/v1/blocks", strings.NewReader("pay"))
+	first.Header = c.header
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		c.server.Config.Handler.ServeHTTP(httptest.NewRecorder(), first)
+	}()
+	blocks, err := members[0].Follow("")
+	for event := (larkcast.Event{}); err == nil && event.Kind != larkcast.EventBlock; {
+		event, err = blocks.Next(nodetest.Context(t))
+	}
+	must(t, err)
+
+	c.ambiguous("POST /v1/blocks?wait=200ms", "pay", 1, 2)
+	hangUp()
+	<-ended
+	equal(t, c.refused("POST /v1/blocks?wait=1ms", "tip", 504, "pending")["seq"], 2)
+	members[1].Muted.Store(false)
+	equal(t, c.json("POST /v1/blocks", "from another client", 200)["seq"], 3)
+	c.ambiguous("POST /v1/blocks", "pay", 1, 4)
+	c.ambiguous("POST /v1/blocks", "tip", 2, 4)
+}
+
+// brokenPipe is a connection whose client has gone.
+type brokenPipe struct{ http.ResponseWriter }
+
+func (brokenPipe) FlushError() error { return errors.New("broken pipe") }
+
+func TestAConfirmationThatCouldNotBeSentWasNotHeard(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, nodetest.Running(t, 1)[0])
+	first := httptest.NewRequest(http.MethodPost, "/v1/blocks?request=mine", strings.NewReader("pay"))
+	first.Header = c.header
+	c.server.Config.Handler.ServeHTTP(brokenPipe{httptest.NewRecorder()}, first)
+	c.ambiguous("POST /v1/blocks", "pay", 1, 2)
+	equal(t, c.json("POST /v1/blocks?request=mine&retry=true", "pay", 200)["seq"], 1)
+	equal(t, c.json("POST /v1/blocks", "pay", 200)["seq"], 2)
+	for _, query := range []string{"request=", "retry=true", "request=a&retry=maybe", "request=%ff", "request=" + strings.Repeat("x", 65)} {
+		c.refused("POST /v1/blocks?"+query, "x", 400, "invalid")
+	}
+}

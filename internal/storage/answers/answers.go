@@ -1,0 +1,282 @@
+// Package answers remembers which request made each of a node's own blocks, and what its caller was told.
+// That decides what a publish without a number means when an earlier block has the same bytes.
+//
+// Invariant: what the book does not know counts as never told. So a record that is lost can cause a
+// refusal, but neither a second block nor a success that names another request's block.
+package answers
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Told is how much the caller that published a block is known to have heard. The values are stored.
+type Told uint8
+
+const (
+	// Nothing means that the caller is waiting, gave up or was cut off. It may retry at any time.
+	Nothing Told = iota
+	// Pending means that the caller asked not to wait, and got the number. It may ask again until it
+	// hears that a later block is confirmed.
+	Pending
+	// Saved means that a call in this process returned the block as its success. After a restart that
+	// counts as Pending, since the caller may have been about to wait.
+	Saved
+	// Rival means that the caller heard that the block will not be confirmed.
+	Rival
+	// Confirmed means that the caller heard that the block is confirmed.
+	Confirmed
+)
+
+// AmbiguousError refuses a publish without a number, which may be a retry of block Earlier or mean a new
+// block Next with the same bytes and label.
+type AmbiguousError struct {
+	Earlier, Next uint64
+}
+
+func (e *AmbiguousError) Error() string {
+	return fmt.Sprintf("block %d has the same bytes, and this may be a retry of it: "+
+		"publish with seq %[1]d to wait for that block, or with seq %d to make a new one", e.Earlier, e.Next)
+}
+
+// Content is what a retry has in common with its first try.
+type Content struct {
+	Producer ident.Key
+	Hash     ident.Hash
+	Label    string
+}
+
+// ContentOf returns the content of a block.
+func ContentOf(h *block.Header) Content { return Content{h.Producer, h.Hash, h.Label} }
+
+// Request is a publish that is about to be numbered.
+type Request struct {
+	Content
+	// Seq is the number that the caller gave, or zero.
+	Seq uint64
+	// ID is the caller's name for the request, if any. Retry says that it may have been sent before.
+	ID    string
+	Retry bool
+}
+
+// entry is one number of a content. It is made before the block is signed, so the block may not exist.
+type entry struct {
+	Seq  uint64 `json:"seq"`
+	Told Told   `json:"told"`
+	// Witnessed says that the book saw the request that made the block. Request is its ID, if it had one.
+	Witnessed bool   `json:"witnessed,omitempty"`
+	Request   string `json:"request,omitempty"`
+}
+
+// progress is how far one key has come.
+type progress struct {
+	atStart   uint64 // the highest number in the store when the book was opened
+	entered   uint64 // every held block up to here has an entry
+	confirmed uint64 // the highest number that a caller heard is confirmed
+}
+
+// Book is safe for concurrent use. Its methods write to a file, so the event loop must not call them.
+type Book struct {
+	store *store.Store
+	log   *slog.Logger
+
+	mu      sync.Mutex
+	entries map[Content][]entry // by number
+	keys    map[ident.Key]*progress
+	file    file
+}
+
+// Open reads the book of the keys that a node signs with. If the file cannot be read, it says so and knows nothing.
+func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) *Book {
+	b := &Book{store: blocks, log: log, entries: map[Content][]entry{}, keys: map[ident.Key]*progress{}, file: file{path: path}}
+	for _, key := range keys {
+		if latest := blocks.Latest(key); latest != nil {
+			b.progressOf(key).atStart = latest.Seq
+		}
+	}
+	if err := b.load(); err != nil {
+		log.Warn("cannot read which publishes were answered, so one without seq that repeats a retained block's bytes will be refused",
+			"file", path, "error", err)
+	}
+	return b
+}
+
+// Close ends all writing.
+func (b *Book) Close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.file.closed = true
+}
+
+// Number returns the number that a request stands for, or an *AmbiguousError. next is the key's next
+// number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
+// saved or given up before the following call.
+func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.enterUnseen(r.Producer, latest)
+	seq := r.Seq
+	if seq == 0 {
+		var err error
+		seq, err = b.choose(r, next, latest)
+		if err != nil {
+			return 0, err
+		}
+	}
+	if seq == next {
+		// An earlier request may have failed at this number. Its ID must not come back after a power loss
+		// and claim this request's block.
+		failed, _ := b.find(r.Content, seq)
+		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID})
+		b.save(r.Content, seq, failed.Request != "" && failed.Request != r.ID)
+	}
+	return seq, nil
+}
+
+// choose numbers a request that gave no number.
+func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, error) {
+	twins := b.entries[r.Content]
+	// last returns the highest block with the request's content that passes a test.
+	last := func(test func(entry) bool) (entry, bool) {
+		for _, e := range slices.Backward(twins) {
+			if test(e) && e.Seq < next && b.mayExist(r.Content, e.Seq, latest) {
+				return e, true
+			}
+		}
+		return entry{}, false
+	}
+	if own, found := last(func(e entry) bool { return r.ID != "" && e.Request == r.ID }); found {
+		return own.Seq, nil
+	}
+	if unknown, found := last(func(e entry) bool { return r.Retry && !e.Witnessed }); found {
+		return 0, &AmbiguousError{unknown.Seq, next}
+	}
+	twin, found := last(func(entry) bool { return true })
+	covered := twin.Seq < b.progressOf(r.Producer).confirmed
+	if found && (twin.Told == Nothing || twin.Told == Pending && !covered) {
+		return 0, &AmbiguousError{twin.Seq, next}
+	}
+	return next, nil
+}
+
+// mayExist reports whether a used number is retained, and not known to have gone to other content.
+func (b *Book) mayExist(c Content, seq uint64, latest *block.Header) bool {
+	versions := b.store.Versions(c.Producer, seq)
+	if latest != nil && latest.Seq == seq {
+		versions = append(slices.Clip(versions), latest)
+	}
+	if len(versions) == 0 {
+		return seq >= b.store.Base(c.Producer)
+	}
+	return slices.ContainsFunc(versions, func(h *block.Header) bool { return ContentOf(h) == c })
+}
+
+// enterUnseen makes entries for the blocks that the book has no record of. Those that peers brought were
+// made on another node or a lost disk, so a request that was cut off there may be retried here. Only the
+// last of them stays open for good: a confirmation through this node closes those before it.
+func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
+	if latest == nil {
+		return
+	}
+	at := b.progressOf(key)
+	head := min(b.store.Head(key), latest.Seq)
+	for _, h := range append(b.store.Between(key, min(at.entered+1, latest.Seq), latest.Seq), latest) {
+		if _, found := b.find(ContentOf(h), h.Seq); found {
+			continue
+		}
+		e := entry{Seq: h.Seq, Told: Nothing}
+		if h.Seq > at.atStart && h.Seq < latest.Seq {
+			e.Told = Pending
+		}
+		b.put(ContentOf(h), e)
+	}
+	at.entered = head
+}
+
+// Tell notes what a block's caller hears when send succeeds, and returns the error of send.
+//
+// The caller may act before send returns, so the note holds from the start. It reaches the file only
+// afterwards, so that a crash in between leaves the block unanswered.
+func (b *Book) Tell(h *block.Header, told Told, send func() error) error {
+	b.mu.Lock()
+	before := b.change(h, func(old Told) Told { return max(old, told) })
+	b.mu.Unlock()
+
+	err := send()
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err != nil {
+		b.change(h, func(Told) Told { return before })
+	}
+	b.save(ContentOf(h), h.Seq, false)
+	return err
+}
+
+// Await notes that a caller who was told Saved wants more, and may retry if it does not get it.
+func (b *Book) Await(h *block.Header) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if e, _ := b.find(ContentOf(h), h.Seq); e.Told == Saved {
+		b.change(h, func(Told) Told { return Nothing })
+		b.save(ContentOf(h), h.Seq, false)
+	}
+}
+
+// change sets what a block's caller was told, and returns what it was before.
+func (b *Book) change(h *block.Header, to func(Told) Told) Told {
+	e, _ := b.find(ContentOf(h), h.Seq)
+	before := e.Told
+	e.Told = to(before)
+	b.put(ContentOf(h), e)
+	return before
+}
+
+// find returns an entry, or a blank one with that number.
+func (b *Book) find(c Content, seq uint64) (entry, bool) {
+	i, found := slices.BinarySearchFunc(b.entries[c], seq, compareSeq)
+	if !found {
+		return entry{Seq: seq}, false
+	}
+	return b.entries[c][i], true
+}
+
+func (b *Book) put(c Content, e entry) {
+	i, found := slices.BinarySearchFunc(b.entries[c], e.Seq, compareSeq)
+	if found {
+		b.entries[c][i] = e
+	} else {
+		b.entries[c] = slices.Insert(b.entries[c], i, e)
+	}
+	if e.Told == Confirmed {
+		at := b.progressOf(c.Producer)
+		at.confirmed = max(at.confirmed, e.Seq)
+	}
+}
+
+func compareSeq(e entry, seq uint64) int { return cmp.Compare(e.Seq, seq) }
+
+func (b *Book) progressOf(key ident.Key) *progress {
+	if b.keys[key] == nil {
+		b.keys[key] = new(progress)
+	}
+	return b.keys[key]
+}
+
+// forgetExpired drops the entries of blocks that have left the store.
+func (b *Book) forgetExpired() {
+	for c, entries := range b.entries {
+		latest := b.store.Latest(c.Producer)
+		b.entries[c] = slices.DeleteFunc(entries, func(e entry) bool { return !b.mayExist(c, e.Seq, latest) && e.Seq < b.store.Base(c.Producer) })
+		if len(b.entries[c]) == 0 {
+			delete(b.entries, c)
+		}
+	}
+}

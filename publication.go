@@ -1,0 +1,115 @@
+package larkcast
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/answers"
+)
+
+// lossPoll is how often a wait looks whether an earlier block is lost.
+const lossPoll = 500 * time.Millisecond
+
+// Publication is a block of this node that is on its disk and spreading.
+type Publication struct {
+	BlockID
+
+	node      *Node
+	forwarded bool
+
+	saved   chan struct{} // closed once either header and BlockID are set, or refusal is
+	header  *block.Header
+	refusal error
+
+	decided chan struct{} // closed once the block is confirmed, or rival is set
+	rival   error
+}
+
+// advance takes the core's reports.
+func (p *Publication) advance(step chain.Progress) {
+	switch {
+	case p.header != nil:
+		p.rival = translate(step.Err)
+		close(p.decided)
+	case step.Err != nil:
+		p.refusal = translate(step.Err)
+		close(p.saved)
+	default:
+		p.header, p.BlockID = step.Header, idOf(step.Header)
+		close(p.saved)
+	}
+}
+
+// Wait returns nil once the block is confirmed, or [ErrRival] if its number turns out to have another block.
+// If ctx ends or the node is closed first, it returns [ErrPending]: the block keeps spreading, after a
+// restart too. It returns [ErrLost] if the block cannot be confirmed until an earlier one is replaced.
+// The block then keeps its number, and can be waited for again.
+func (p *Publication) Wait(ctx context.Context) error {
+	n := p.node
+	n.answers.Await(p.header)
+	for {
+		brief, cancel := context.WithTimeout(ctx, lossPoll)
+		err := n.await(brief, p.decided)
+		cancel()
+		if err == nil {
+			p.returning(toldBy(p.rival))
+			return p.rival
+		}
+		if err := p.obstacle(n.interrupted(ctx)); err != nil {
+			return err
+		}
+	}
+}
+
+// Answer is for a [Draft.Forwarded] block. send gives the client its last answer: outcome, which is what
+// [Publication.Wait] returned, or [ErrPending] for a client that asked not to wait. Do not call Answer for
+// a wait that ran out, since that client may retry. Answer returns the error of send.
+func (p *Publication) Answer(outcome error, send func() error) error {
+	return p.node.answers.Tell(p.header, toldBy(outcome), send)
+}
+
+func toldBy(outcome error) answers.Told {
+	switch {
+	case outcome == nil:
+		return answers.Confirmed
+	case errors.Is(outcome, ErrRival):
+		return answers.Rival
+	}
+	return answers.Pending
+}
+
+// returning notes what a call is about to return, unless that has further to go.
+func (p *Publication) returning(told answers.Told) {
+	if !p.forwarded {
+		_ = p.node.answers.Tell(p.header, told, func() error { return nil })
+	}
+}
+
+// obstacle returns why a wait must end, or nil. interrupted is the context's error or ErrClosed, if any.
+func (p *Publication) obstacle(interrupted error) error {
+	var (
+		n      = p.node
+		lost   *LostError
+		advice string
+	)
+	_ = n.driver.Do(func() { // a closed node has nothing to add
+		lost = n.core.Chain.Lost(p.Producer)
+		if interrupted != nil {
+			for _, note := range n.publishNotes(new(n.core.Chain.Status())) {
+				advice += ". " + strings.TrimSuffix(note.Text, ".")
+			}
+		}
+	})
+	switch {
+	case lost != nil && lost.Seq <= p.Seq:
+		return fmt.Errorf("block %d is saved, but cannot be confirmed: %w", p.Seq, translate(lost))
+	case interrupted != nil:
+		return fmt.Errorf("%w (%w)%s", ErrPending, interrupted, advice)
+	}
+	return nil
+}

@@ -37,7 +37,8 @@ func (w *world) fork(deaf ...int) *block.Header {
 			n.Conflict(35*sec, h.Producer, 4, "id", w.headers[4].Hash, h.Hash)
 		}
 	}
-	w.nodes[producer].Confirmed(36*sec, 4, record.BlockOf(h))
+	w.nodes[producer].Accepted(4, record.BlockOf(h))
+	w.nodes[producer].MetRival(36*sec, record.BlockOf(h), w.headers[4].Hash)
 	return h
 }
 
@@ -217,11 +218,11 @@ func TestSavedMeansSaved(t *testing.T) {
 			w.amnesia(w.holdersAway(30*sec, sec, 4, 5, 6, 7))
 			w.fork()
 		}, breaks(check.SeqReused, check.ReadyEarly)},
-		{"a number that was never confirmed may go with the disk", func(w *world) {
+		{"even if the block was never confirmed", func(w *world) {
 			w.amnesia(w.holdersAway(30*sec, sec, 7))
 			w.nodes[producer].Publishes[3].Confirmed = false
 			w.fork()
-		}, nil},
+		}, breaks(check.SeqReused)},
 		{"a producer signs a number that has rotted on its disk", func(w *world) {
 			w.suffer(fault(plan.BitRot, 30*sec, 0, producer))
 			w.holds(producer, 30*sec, 1, 2, 3)

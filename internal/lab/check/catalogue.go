@@ -38,6 +38,8 @@ type version struct {
 	publish  *record.Publish // nil for a replacement that is no slot's block
 	size     int
 	born     time.Duration // when it was first on any disk, or plan.Forever
+	signed   time.Duration // when its header was
+	replaced time.Duration // when the operator first gave it in place of a lost block, or plan.Forever
 	// at is when its ten seconds begin: the publish call, unless a fault kept that call from making this block.
 	at time.Duration
 	// allowed is at, or if its producer was over its rate limit then, when the limit had caught up with it.
@@ -118,6 +120,7 @@ func (c *checker) catalogueBlocks() {
 		}
 	}
 	c.dateVersions()
+	c.traceSignatures()
 	c.sortVersions()
 }
 
@@ -174,11 +177,16 @@ func (c *checker) dateVersions() {
 	slices.SortStableFunc(c.versions, func(a, b *version) int { return cmp.Compare(a.born, b.born) })
 	made := map[*record.Publish]bool{}
 	for _, v := range c.versions {
-		if n := v.signer; v.born < plan.Forever && (made[v.publish] || !n.awake.without(n.full).covers(v.at, v.born)) {
+		if n := v.signer; v.born < plan.Forever && (made[v.publish] || !n.awake.without(n.full).covers(v.at, v.born) || n.lostReadiness(v.at, v.born)) {
 			v.at = v.born
 		}
 		made[v.publish] = v.publish != nil
 	}
+}
+
+// lostReadiness reports whether the node stopped being ready, and so had to stop publishing, from first to last.
+func (n *node) lostReadiness(first, last time.Duration) bool {
+	return n.ready.contains(first) && !n.ready.covers(first, last)
 }
 
 func (c *checker) sortVersions() {

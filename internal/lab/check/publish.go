@@ -8,23 +8,29 @@ import (
 )
 
 func (c *checker) checkPublishes() {
+	given := c.checkReceipts()
 	for _, v := range c.versions {
 		c.checkSyncedFirst(v)
 		if v.confirmed < plan.Forever {
-			c.checkConfirmation(v)
+			c.checkConfirmation(v, given)
+			c.checkUncontested(v)
 		}
 		if !v.producer.spec.Greedy {
 			c.result.Excused.count(Numbers, c.checkNumber(v))
 		}
 	}
+	for _, n := range c.nodes {
+		c.checkSignsWhenReady(n)
+		c.checkRivalries(n)
+	}
 }
 
-// checkSyncedFirst holds that no node can have a block before its producer has saved it.
+// checkSyncedFirst holds that no node can have a block before the node that signed it has saved it.
 func (c *checker) checkSyncedFirst(v *version) {
-	own := v.savedAt(v.producer)
+	own := v.savedAt(v.signer)
 	for _, n := range c.nodes {
 		at := v.savedAt(n)
-		if at+c.record.Tolerance < own && at < plan.Forever && !v.producer.unseen.meets(min(v.at, v.called()), at) {
+		if at+c.record.Tolerance < own && at < plan.Forever && !v.signer.unseen.meets(min(v.at, v.called()), at) {
 			c.violate(SentUnsaved, "%v had %v at %s, before its producer had saved it", n, v, stamp(at))
 			return
 		}
@@ -37,18 +43,6 @@ func (v *version) called() time.Duration {
 		return v.at
 	}
 	return v.publish.At
-}
-
-// checkConfirmation holds that as many other nodes as the network file asks for had really saved the block.
-func (c *checker) checkConfirmation(v *version) {
-	have := 0
-	for _, n := range c.nodes {
-		if have += one(n != v.producer && c.savedChain(n, v, v.confirmed+c.record.Tolerance)); have >= c.confirmations {
-			return
-		}
-	}
-	c.violate(EarlyConfirmation, "%v was confirmed at %s, when %d other nodes had saved it and its predecessors; %d are needed",
-		v, stamp(v.confirmed), have, c.confirmations)
 }
 
 // savedChain reports whether n had saved v, and a version of each retained predecessor, by a time.
@@ -67,57 +61,4 @@ func (c *checker) savedChain(n *node, v *version, by time.Duration) bool {
 		}
 	}
 	return true
-}
-
-// checkNumber holds that a producer signs a second block with one number only at its operator's call,
-// or if the first went with its disk and was unconfirmed or known to no honest node that answered.
-func (c *checker) checkNumber(v *version) (excuse Excuse) {
-	n := v.producer
-	if v.born == plan.Forever {
-		return ""
-	}
-	// A save that a crash cut short is first seen at the next start, and was signed before the crash.
-	ready := n.ready.latest(v.born)
-	at := min(v.born, ready.to-1)
-	if ready.to == -plan.Forever {
-		at = v.born
-	}
-	for _, first := range c.byPlace[positionOf(v.Block)] {
-		if first.born >= v.born {
-			continue
-		}
-		if v.publish == nil {
-			c.result.Operator.Replaced++
-			if n.kept(first).contains(at) || first.inReach(n).covers(at-deadline, at) {
-				c.violate(FalseLoss, "%v was called lost and replaced at %s, with a holder in reach", first, stamp(at))
-				return ""
-			}
-			return Unreachable
-		}
-		if slices.ContainsFunc(c.versions, func(u *version) bool {
-			return u.producer == n && u.Seq >= v.Seq && u.born < v.born && n.recorded(u, at)
-		}) {
-			c.violate(SeqReused, "%v has a number that its producer's disk knew to be used", v)
-			return ""
-		}
-		if n := c.recordedBy(first, at); n != nil {
-			c.violate(SeqReused, "%v has the number of a confirmed block, which %v had recorded", v, n)
-			return ""
-		}
-		excuse = DiskLost
-	}
-	return excuse
-}
-
-// recordedBy returns an honest node that had recorded a confirmed block, and that its producer must have
-// heard from by a time.
-func (c *checker) recordedBy(v *version, at time.Duration) *node {
-	start := v.producer.running.latest(at).from
-	for _, n := range c.nodes {
-		if v.confirmed < at && n.recorded(v, max(start, at-deadline)) &&
-			!n.unlisted[v.producer.Index].meets(at-deadline, at) && c.answers(n, inquiry{v.producer, start, at}) {
-			return n
-		}
-	}
-	return nil
 }

@@ -12,6 +12,11 @@ const (
 	WrongAnswer       Rule = "wrong_answer"       // a publish was answered with another block's name
 	EarlyConfirmation Rule = "early_confirmation" // too few nodes had the block and its predecessors
 	SeqReused         Rule = "seq_reused"         // a producer forgot a number that it could have known
+	FalseReceipt      Rule = "false_receipt"      // a node gave a receipt for a version that it had not saved first
+	ConfirmedTwice    Rule = "confirmed_twice"    // two blocks with one number were confirmed by one replica
+	RivalIgnored      Rule = "rival_ignored"      // a block was confirmed though its node had been shown a rival
+	FalseRival        Rule = "false_rival"        // a publish failed for a rival that was none
+	LossUnnamed       Rule = "loss_unnamed"       // a block was lost everywhere, and its node never said so
 	PublishRefused    Rule = "publish_refused"    // a slot was never confirmed
 	ConfirmedLate     Rule = "confirmed_late"     // it was confirmed, but not within 10 s
 	FalseLoss         Rule = "false_loss"         // a producer had a block replaced that was in its reach
@@ -50,7 +55,7 @@ const (
 func (r Rule) Promise() int {
 	switch r {
 	case SavedFalse, SavedLost, ShownUnsaved, SentUnsaved, WrongAnswer, EarlyConfirmation, SeqReused, PublishRefused,
-		ConfirmedLate, FalseLoss, WrongRead:
+		ConfirmedLate, FalseLoss, WrongRead, FalseReceipt, ConfirmedTwice, RivalIgnored, FalseRival, LossUnnamed:
 		return 1
 	case Late, Lacking, ReadyEarly, ReadyBehind, ReadyLate, NeverReady, NodeFailed, FalseAbsence:
 		return 2
@@ -81,7 +86,7 @@ var Kinds = []Kind{Wrong, Stuck, Slow, Flood, Voting}
 // Kind returns the rule's kind.
 func (r Rule) Kind() Kind {
 	switch {
-	case r == Lacking || r == PublishRefused || r == NeverReady:
+	case r == Lacking || r == PublishRefused || r == LossUnnamed || r == NeverReady:
 		return Stuck
 	case r == Late || r == ConfirmedLate || r == ReadyLate:
 		return Slow

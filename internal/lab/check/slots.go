@@ -9,9 +9,13 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/record"
 )
 
-// recovery is how long a producer has to get a block confirmed after one before it was lost everywhere:
-// 10 s to find that out, 10 s for its operator's call, and the block's own.
-const recovery = 3 * deadline
+const (
+	// recovery is how long a producer has to get a block confirmed after one before it was lost everywhere:
+	// 10 s to name the loss, the 10 s for which the lab's operator waits, and the block's own.
+	recovery = 3 * deadline
+	// syncsPerBlock is what a producer owes before a block leaves: one for the body, and one for a header that outlasts it.
+	syncsPerBlock = 2
+)
 
 // outlook is when a producer's blocks can be confirmed.
 type outlook struct {
@@ -28,7 +32,7 @@ func (c *checker) checkSlots() {
 		for i := range n.Publishes {
 			offers[n.Publishes[i].Slot] = &n.Publishes[i]
 		}
-		if n.spec.Producer {
+		if c.ownerOf(n).spec.Producer {
 			outlooks[n] = c.outlookOf(n)
 		}
 	}
@@ -69,9 +73,15 @@ func (c *checker) outlookOf(producer *node) outlook {
 		}
 		return atLeast[c.confirmations]
 	}
-	all := enough(func(n *node) spans { return n.accepts(producer) })
-	free := enough(func(n *node) spans { return n.accepts(producer).without(n.overloaded) })
-	return outlook{clear: free.without(producer.mayWait), crowded: all.without(free).or(producer.overloaded...)}
+	owner := c.ownerOf(producer)
+	all := enough(func(n *node) spans { return n.accepts(owner) })
+	free := enough(func(n *node) spans { return n.accepts(owner).without(n.overloaded) })
+	// Failing for a rival is an answer. The application's next call has ten seconds of its own.
+	var failures spans
+	for _, r := range producer.Rivalries {
+		failures.extend(span{r.At, r.At + 1})
+	}
+	return outlook{clear: free.without(producer.mayWait).without(failures), crowded: all.without(free).or(producer.overloaded...)}
 }
 
 // checkSlot returns the excuse for which a slot was not confirmed within 10 s, if it needed one and had one.
@@ -105,6 +115,11 @@ func (c *checker) checkSlot(slot plan.Slot, p *record.Publish, o outlook) Excuse
 		return span{}, false
 	}
 	part, late := overdue(o.clear.without(missing), deadline)
+	unnamed := false
+	if !late {
+		part, unnamed = overdue(o.clear.and(missing).without(away).without(spansOf(n.Losses)), deadline)
+		late = unnamed
+	}
 	if !late {
 		part, late = overdue(o.clear.without(away), recovery)
 	}
@@ -113,6 +128,8 @@ func (c *checker) checkSlot(slot plan.Slot, p *record.Publish, o outlook) Excuse
 		return c.whyUnconfirmed(n, slot.At, min(confirmed, end), o)
 	case p.Confirmed:
 		c.violate(ConfirmedLate, "%v could have had its slot at %s confirmed from %s, and did at %s", n, stamp(slot.At), stamp(part.from), stamp(p.ConfirmedAt))
+	case unnamed:
+		c.violate(LossUnnamed, "%v named no loss from %s, though its slot at %s waited for a block that was lost everywhere", n, stamp(part.from), stamp(slot.At))
 	default:
 		c.violate(PublishRefused, "%v could have had its slot at %s confirmed from %s, but never did: %q",
 			n, stamp(slot.At), stamp(part.from), cmp.Or(p.Error, "it is still pending"))
@@ -120,31 +137,33 @@ func (c *checker) checkSlot(slot plan.Slot, p *record.Publish, o outlook) Excuse
 	return ""
 }
 
-// holes returns when a block that comes before an offer has been saved and has no holder in its producer's
-// reach, and the part of that in which a disk out of reach still has it.
+// holes returns when a number up to an offer's has been used and no version of it is in the node's reach,
+// and the part of that in which a disk out of reach still has one.
 func (c *checker) holes(n *node, p *record.Publish) (missing, away spans) {
 	for _, v := range c.versions {
-		if v.producer == n && (v.publish == nil || v.publish.Slot <= p.Slot) && v.retained(p.At) {
-			gone := spans{{v.born, v.at + retention}}.without(v.inReach(n))
-			for _, other := range c.byPlace[positionOf(v.Block)] {
-				if other.publish == nil && other.born > v.born {
-					gone = gone.and(spans{{v.born, other.born + deadline}})
-				}
-			}
-			if v.publish == p && c.passedOver(v) {
-				away = away.or(gone...)
-			}
-			missing, away = missing.orIfNew(gone), away.orIfNew(gone.and(v.exists))
+		if v.producer != c.ownerOf(n) || v.signer == n && v.publish != nil && v.publish.Slot > p.Slot || !v.retained(p.At) {
+			continue
 		}
+		gone, elsewhere := spans{{c.knownFrom(v, n), v.at + retention}}, spans(nil)
+		for _, other := range c.byPlace[positionOf(v.Block)] {
+			gone, elsewhere = gone.without(other.inReach(n)), elsewhere.orIfNew(other.exists)
+		}
+		missing, away = missing.orIfNew(gone), away.orIfNew(gone.and(elsewhere))
 	}
 	return missing, away
 }
 
-// passedOver reports whether a block was lost everywhere, and its producer's chain went on without it.
-func (c *checker) passedOver(v *version) bool {
-	return slices.ContainsFunc(c.versions, func(later *version) bool {
-		return later.producer == v.producer && later.Seq > v.Seq && later.confirmed < plan.Forever && !v.exists.contains(later.confirmed)
-	})
+// knownFrom returns when a node first had a block, or a header with its number or a higher one. Until then it does not wait for it.
+func (c *checker) knownFrom(v *version, n *node) time.Duration {
+	if v.signer == n {
+		return v.born
+	}
+	for _, h := range n.Headers {
+		if h.Producer == v.Producer && h.Seq >= v.Seq {
+			return h.At
+		}
+	}
+	return plan.Forever
 }
 
 // backlog returns how long the producer's uplink, disk and rate limit need for its earlier blocks that are unconfirmed at a time.
@@ -159,7 +178,7 @@ func (c *checker) backlog(n *node, p *record.Publish, at time.Duration) time.Dur
 	for _, earlier := range n.Publishes {
 		if earlier.Slot < p.Slot && (!earlier.Confirmed || earlier.ConfirmedAt > at) {
 			size := c.plan.Slots[earlier.Slot].Size
-			total += max(fsync, transfer(size, nearly*spare*up), c.turn(size))
+			total += max(syncsPerBlock*fsync, transfer(size, nearly*spare*up), c.turn(size))
 		}
 	}
 	return total
@@ -179,7 +198,7 @@ func (c *checker) whyUnconfirmed(n *node, first, last time.Duration, o outlook) 
 		return Capacity
 	case inReach(func(other *node) spans { return other.full }):
 		return DiskFailing
-	case inReach(func(other *node) spans { return other.unlisted[n.Index] }):
+	case inReach(func(other *node) spans { return other.unlisted[c.ownerOf(n).Index] }):
 		return Unlisted
 	case n.mayWait.meets(first, last):
 		return gettingReady

@@ -40,6 +40,7 @@ func (t *Trial) AddScenes(load Load) {
 		{"false age", 6, drawing.falseAge},
 		{"staggered restart", 6, drawing.staggeredRestart},
 		{"visitors", 5, drawing.visitors},
+		{"moving key", 5, drawing.movingKey},
 		{"slow link", 10, func(d drawing) { d.slowLink(load) }},
 		{"greedy", 12, func(d drawing) { d.greedy(load) }},
 		{"reads", 1, drawing.reads},

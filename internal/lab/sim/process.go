@@ -271,7 +271,7 @@ func (p *process) beginWrite(l *diskLane) {
 		l.unreported++
 		job.Run()
 		more := max(0, h.disk.files.Syncs()-before-1)
-		if more > 0 && h.state.Fsync > 0 {
+		if more > 0 && sync != syncCost {
 			h.takeInventory() // the store shows the blocks already, long before the core reports them
 		}
 		p.after(time.Duration(more)*sync, func() {

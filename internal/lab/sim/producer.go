@@ -17,8 +17,8 @@ const (
 	retryDelay = 500 * time.Millisecond
 	// standbyDelay is how much longer it waits after a rival on a standby, so that the two nodes do not collide again.
 	standbyDelay = time.Second
-	// syncsPerBlock is how often a producer syncs before a block leaves.
-	syncsPerBlock = 1
+	// syncsPerBlock is how often a producer syncs before a block leaves: for its body, and for its header.
+	syncsPerBlock = 2
 )
 
 // producer is the application that publishes. It keeps its blocks on a disk of its own, and repeats each

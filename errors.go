@@ -44,6 +44,8 @@ var (
 	ErrAmbiguous = errors.New("a retry cannot be told from a new block")
 	// ErrRival means that the key has signed another block with the same number. See [RivalError].
 	ErrRival = errors.New("the block has a rival")
+	// ErrSigned means that a [Guard] has signed the number for a block that this node lacks. See [SignedError].
+	ErrSigned = errors.New("the key's guard has signed that number already")
 	// ErrLost means that an earlier block of the key is lost everywhere, and has to be replaced. See [LostError].
 	ErrLost = errors.New("an earlier block is lost")
 	// ErrNotFound means that a block is not here yet, as far as a ready node knows, or that there is no such consumer.
@@ -88,6 +90,18 @@ type AmbiguousError = answers.AmbiguousError
 // spread it as they do the one with the hash Rival. The key goes on above its highest number.
 type RivalError = chain.RivalError
 
+// SignedError is a [Guard]'s refusal, and the cause of [ErrSigned]. Either another node has published block Seq,
+// which this one will get, or its signature was never used. Then publishing Seq with [Draft.Replace] lets the key go on.
+type SignedError struct {
+	Producer Key
+	// Seq is the number that was refused, and Highest the highest that the guard has signed.
+	Seq, Highest uint64
+}
+
+func (e *SignedError) Error() string {
+	return fmt.Sprintf("the guard of %s refuses block %d, since it has signed up to block %d", e.Producer, e.Seq, e.Highest)
+}
+
 // LostError is the cause of [ErrLost]. Publishing block Seq with [Draft.Replace] lets the key go on.
 type LostError = chain.LostError
 
@@ -113,6 +127,10 @@ func errorOf(kind error, format string, args ...any) error {
 func translate(err error) error {
 	if lost, ok := errors.AsType[*LostError](err); ok {
 		return errorOf(ErrLost, "%w. %s", err, replacing(lost))
+	}
+	if signed, ok := errors.AsType[*SignedError](err); ok {
+		return errorOf(ErrSigned, "%w. If another node has published that block, try again once it has arrived here. "+
+			"If none has, replace it: PublishDraft with Seq: %d and Replace: true", signed, signed.Seq)
 	}
 	if _, ok := errors.AsType[*AmbiguousError](err); ok {
 		return explained{err, ErrAmbiguous}

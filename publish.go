@@ -43,8 +43,8 @@ type Draft struct {
 	// [Config.JudgeBlock] sees them before the body is relayed.
 	Label string
 	Body  []byte
-	// Replace signs Seq a second time. It is for the block that a [LostError] names, and for a pending one
-	// that other nodes reject. Nodes that have seen both report a conflict.
+	// Replace signs Seq a second time. It is for the block that a [LostError] or a [SignedError] names, and for
+	// a pending one that other nodes reject. Nodes that have seen both report a conflict.
 	Replace bool
 
 	// RequestID lets a draft without a number be retried: a draft with the same ID, key, label and bytes

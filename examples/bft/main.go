@@ -48,9 +48,17 @@ func story(ctx context.Context, dir string, say func(string, ...any)) (ledgers [
 	for i := range members {
 		public, private, _ := ed25519.GenerateKey(nil)
 		keys = append(keys, larkcast.Key(public))
+		// The record belongs with the key, not in a node's folder. A key that outlives its process uses OpenGuard.
+		guard, err := larkcast.CreateGuard(filepath.Join(dir, fmt.Sprint(i, ".signed")), private)
+		if err != nil {
+			return nil, err
+		}
 		members[i] = &member{key: keys[i], stop: func() {}, settings: Settings{
-			Node:   larkcast.Config{DataDir: filepath.Join(dir, fmt.Sprint(i)), NetworkFile: filepath.Join(dir, "network.toml"), Listen: "127.0.0.1:0"},
-			Signer: private,
+			Node: larkcast.Config{
+				DataDir: filepath.Join(dir, fmt.Sprint(i)), NetworkFile: filepath.Join(dir, "network.toml"),
+				Listen: "127.0.0.1:0", NoPortMapping: true,
+			},
+			Signer: guard,
 			Fill: func(b *Block) {
 				b.Text = fmt.Sprint("by validator ", i)
 				if cheat.CompareAndSwap(true, false) {

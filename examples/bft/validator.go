@@ -25,7 +25,7 @@ const roundTime = 500 * time.Millisecond
 // Settings are what a validator is started with.
 type Settings struct {
 	Node larkcast.Config
-	// Signer has the validator's key, which is not its node's. It could be a remote signer.
+	// Signer has the validator's key, which is not its node's. It is a larkcast.Guard, or a remote signer behind one.
 	Signer  crypto.Signer
 	Genesis []larkcast.Key
 	// Fill gives a new block its text, and may change its validators.
@@ -157,10 +157,15 @@ func (v *Validator) onVotes(votes []larkcast.Vote) {
 
 // propose and send fail while the node is not ready. The next timeout tries again.
 func (v *Validator) propose(ctx context.Context) bool {
-	_, err := v.node.SubmitDraft(ctx, larkcast.Draft{
-		Producer: v.key, Label: label(v.Ledger.height(), v.Round), Body: encode(Proposal{v.choose(), v.Ledger.Proof}),
-	})
-	return err == nil
+	draft := larkcast.Draft{Producer: v.key, Label: label(v.Ledger.height(), v.Round), Body: encode(Proposal{v.choose(), v.Ledger.Proof})}
+	_, err := v.node.SubmitDraft(ctx, draft)
+	// The key runs on this node alone. So a number that only the guard knows of was signed just before a crash
+	// or a failed save, and never left. With a standby node, this would be an operator's decision.
+	if signed, ok := errors.AsType[*larkcast.SignedError](err); ok {
+		draft.Seq, draft.Replace = signed.Seq, true
+		_, err = v.node.SubmitDraft(ctx, draft)
+	}
+	return err == nil || errors.Is(err, larkcast.ErrAmbiguous) // it made this proposal before a restart
 }
 
 func (v *Validator) send(ctx context.Context, ballot Ballot) {

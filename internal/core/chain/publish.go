@@ -37,7 +37,7 @@ type Request struct {
 	Seq   uint64
 	Label string
 	Body  []byte
-	// Replace allows Seq to be the number of a block that is lost, or that has not been confirmed.
+	// Replace allows Seq to be the number of a block that is lost, that has not been confirmed, or that only its signer knows of.
 	Replace bool
 	// Number, if set, gives Seq or refuses the request. It is called off the event loop once the key's earlier
 	// requests are saved or refused, and again if the key's next number changes. latest may be nil.
@@ -78,6 +78,8 @@ type draft struct {
 	header *block.Header
 	next   uint64 // the key's next number when the header was made
 	asked  uint64 // the key's next number when Number was called
+
+	refused bool // the signer would not sign it as a restored block
 }
 
 // publisher is one signing key.

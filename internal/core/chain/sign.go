@@ -91,6 +91,8 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 		return nil, 0, lost
 	case d.Seq != 0 && d.Seq < next:
 		return nil, 0, fmt.Errorf("%w: it is looking for block %d of this key", ErrNotReady, d.Seq)
+	case d.Replace && d.Seq == next && p.InMemory() == nil:
+		return nil, next, nil // a signer that keeps a record may have signed it for a block that was never saved
 	case d.Replace:
 		return wrong(fmt.Errorf("%w: there is no such block to replace", ErrSeq))
 	case d.Seq > next:
@@ -99,15 +101,18 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 	return nil, next, nil
 }
 
-// sign has a draft signed. An answer that comes too late is thrown away, so it uses no number.
+// sign has a draft signed. An answer that comes too late is thrown away, so the node gives its number
+// to the next draft. A signer that keeps a record then takes only the same header, or a replacement.
 func (c *Chain) sign(p *publisher, l *log, d *draft, seq uint64) {
 	if p.abandoned >= maxAbandoned {
 		c.finish(p, Progress{Err: fmt.Errorf("%w: %d earlier calls have not returned", signer.ErrFailed, p.abandoned)})
 		return
 	}
 	prev, parent := c.linkAt(p, l, seq-1)
+	// A lost block's own bytes are no replacement, unless the signer has refused to sign them as anything else.
+	replaces := d.Replace && (d.refused || !c.namedNext(l, seq, d.hash))
 	d.state, d.next, d.header = signing, l.top+1, &block.Header{
-		Producer: p.Key, Seq: seq, Prev: prev, Parent: parent, Replaces: d.Replace && !c.namedNext(l, seq, d.hash), Hash: d.hash,
+		Producer: p.Key, Seq: seq, Prev: prev, Parent: parent, Replaces: replaces, Hash: d.hash,
 		Root: d.shreds.Root(), Size: uint32(len(d.Body)), Beta: uint8(d.beta), Label: d.Label,
 	}
 	timeout := c.Env.After(signTimeout, func() {
@@ -120,10 +125,14 @@ func (c *Chain) sign(p *publisher, l *log, d *draft, seq uint64) {
 			p.abandoned--
 			return
 		}
-		if timeout.Stop(); err != nil {
-			c.finish(p, Progress{Err: err})
-		} else {
+		timeout.Stop()
+		switch {
+		case err == nil:
 			d.state, d.header.Sig = signed, sig
+		case d.Replace && !replaces:
+			d.state, d.refused = coded, true
+		default:
+			c.finish(p, Progress{Err: err})
 		}
 		c.publishing.resume.Within(0)
 	})

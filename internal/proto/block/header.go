@@ -66,9 +66,9 @@ type Ref uint64
 // Signed returns the bytes that Sig covers on the named network.
 func (h *Header) Signed(network string) []byte {
 	name := sha256.Sum256([]byte(network))
-	domain := "larkcast block 2"
+	domain := domainCurrent
 	if h.Version == V1 {
-		domain = "larkcast block 1"
+		domain = domainV1
 	}
 	return h.appendFields(append([]byte(domain), name[:]...))
 }

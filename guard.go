@@ -1,0 +1,166 @@
+package larkcast
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/durable"
+)
+
+const (
+	// guardMemory is how many headers a guard recognises on each network: at a block every 3 s, longer
+	// than blocks are retained. Each adds 27 bytes to the record, which is rewritten for every signature.
+	guardMemory = 2048
+	// guardDigest is how many bytes of a header's SHA-256 stand for it.
+	guardDigest = 16
+)
+
+// Guard is a [crypto.Signer] that keeps a key from signing a block's number twice, whichever node asks.
+// It signs a header only if its number is above the highest that it has signed on that network, if it has
+// signed the very same header before, or if the header is a replacement ([Draft.Replace]). Any other gets a
+// [*SignedError]. Votes and other messages pass.
+//
+// Its record is a file, which is synced before a signature is returned. Any number of guards, in any
+// processes of one machine, may share it. A guard signs no block while the record is missing or damaged.
+type Guard struct {
+	private crypto.Signer
+	key     Key
+	path    string
+}
+
+// guardRecord is the content of a guard's file.
+type guardRecord struct {
+	Key Key `json:"key"`
+	// Networks has the SHA-256 of each network's name as its keys.
+	Networks map[Hash]signedSoFar `json:"networks"`
+}
+
+// signedSoFar is what a key has signed on one network.
+type signedSoFar struct {
+	Highest uint64   `json:"highest"`
+	Recent  [][]byte `json:"recent"` // digests of headers, oldest first
+}
+
+// CreateGuard makes an empty record at path, and opens it. Call it once, when the key is made or first
+// guarded. If the file exists, it changes nothing and returns an error that wraps [io/fs.ErrExist].
+func CreateGuard(path string, private crypto.Signer) (*Guard, error) {
+	s, err := signer.New(private)
+	if err != nil {
+		return nil, errorOf(ErrInvalid, "the signer to guard: %w", err)
+	}
+	if err := durable.Create(path, durable.Seal(guardRecord{s.Key, map[Hash]signedSoFar{}})); err != nil {
+		return nil, fmt.Errorf("the guard's record: %w", err)
+	}
+	return OpenGuard(path, private)
+}
+
+// OpenGuard wraps an Ed25519 signer with the record that [CreateGuard] made at path. It fails if the
+// record is missing, damaged or another key's. A guard holds nothing open.
+func OpenGuard(path string, private crypto.Signer) (*Guard, error) {
+	s, err := signer.New(private)
+	if err != nil {
+		return nil, errorOf(ErrInvalid, "the signer to guard: %w", err)
+	}
+	// All who share the record must replace the file itself, not a link to it, and take the same lock.
+	path, err = filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the guard's record: %w", err)
+	}
+	g := &Guard{private, s.Key, path}
+	if _, err := g.read(); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Public returns the public key of the guarded signer.
+func (g *Guard) Public() crypto.PublicKey { return g.private.Public() }
+
+// Sign signs a message, unless it is a header that the guard must refuse.
+func (g *Guard) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) ([]byte, error) {
+	h, err := block.ParseSigned(message)
+	if errors.Is(err, block.ErrNoHeader) {
+		return g.private.Sign(random, message, opts)
+	} else if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(message)
+	if _, err := g.admit(h, digest[:guardDigest]); err != nil {
+		return nil, err
+	}
+	// The signer is called before the number is recorded and without the lock, so one that fails uses
+	// no number, and one that hangs holds up no other node.
+	signature, err := g.private.Sign(random, message, opts)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.commit(h, digest[:guardDigest]); err != nil {
+		return nil, err
+	}
+	return signature, nil
+}
+
+// commit puts a header on record, if it is still admitted. It writes a header that is there already too,
+// since the call that put it there may have failed to sync.
+func (g *Guard) commit(h block.Slot, digest []byte) error {
+	lock := flock.New(g.path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("the guard's lock: %w", err)
+	}
+	defer lock.Close()
+	record, err := g.admit(h, digest)
+	if err != nil {
+		return err
+	}
+	if err := durable.Replace(g.path, durable.Seal(record)); err != nil {
+		return fmt.Errorf("the guard's record: %w", err)
+	}
+	return nil
+}
+
+// admit returns the record as it would be with a header signed, or why that must not be.
+func (g *Guard) admit(h block.Slot, digest []byte) (guardRecord, error) {
+	record, err := g.read()
+	if err != nil {
+		return record, err
+	}
+	signed := record.Networks[h.Network]
+	if slices.ContainsFunc(signed.Recent, func(recent []byte) bool { return bytes.Equal(recent, digest) }) {
+		return record, nil
+	}
+	if h.Seq <= signed.Highest && !h.Replaces {
+		return record, &SignedError{Producer: g.key, Seq: h.Seq, Highest: signed.Highest}
+	}
+	kept := signed.Recent[max(0, len(signed.Recent)+1-guardMemory):]
+	record.Networks[h.Network] = signedSoFar{max(signed.Highest, h.Seq), append(kept, digest)}
+	return record, nil
+}
+
+func (g *Guard) read() (record guardRecord, err error) {
+	text, err := os.ReadFile(g.path)
+	if err != nil {
+		return record, fmt.Errorf("the guard's record: %w", err)
+	}
+	if err := durable.Unseal(text, &record); err != nil {
+		return record, fmt.Errorf("the guard's record %s is damaged (%w): stop every node with this key, remove the file, "+
+			"call CreateGuard, and publish through one node alone until a block is confirmed", g.path, err)
+	}
+	if record.Key != g.key || record.Networks == nil {
+		return record, errorOf(ErrInvalid, "%s is not the guard's record of the key %s", g.path, g.key)
+	}
+	return record, nil
+}

@@ -1,0 +1,299 @@
+package larkcast_test
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+var (
+	sharedPrivate = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
+	sharedKey     = ident.KeyOf(sharedPrivate)
+)
+
+func newGuard(t *testing.T, private crypto.Signer) (*larkcast.Guard, string) {
+	path := filepath.Join(t.TempDir(), "signed")
+	guard, err := larkcast.CreateGuard(path, private)
+	must(t, err)
+	return guard, path
+}
+
+func signHeader(s crypto.Signer, network string, h block.Header) error {
+	signature, err := s.Sign(nil, h.Signed(network), crypto.Hash(0))
+	if (err == nil) != ed25519.Verify(sharedKey[:], h.Signed(network), signature) {
+		return fmt.Errorf("the signature %x came with the error %v", signature, err) //nolint:errorlint // it must match no kind
+	}
+	return err
+}
+
+func isSigned(err error) bool {
+	_, refused := errors.AsType[*larkcast.SignedError](err)
+	return refused
+}
+
+func TestAGuardSignsANumberOnce(t *testing.T) {
+	t.Parallel()
+	_, path := newGuard(t, sharedPrivate)
+	for i, step := range []struct {
+		network string
+		header  block.Header
+		refused bool
+	}{
+		{"a", block.Header{Seq: 2}, false},
+		{"a", block.Header{Seq: 3, Label: strings.Repeat("x", block.MaxLabel)}, false},
+		{"a", block.Header{Seq: 2}, false},
+		{"a", block.Header{Seq: 3}, true},
+		{"a", block.Header{Seq: 2, Hash: ident.Hash{1}}, true},
+		{"a", block.Header{Seq: 1}, true},
+		{"b", block.Header{Seq: 1}, false},
+		{"a", block.Header{Seq: 1, Replaces: true}, false},
+		{"a", block.Header{Seq: 3}, true}, // a replacement does not lower the highest number
+		{"a", block.Header{Seq: 4, Replaces: true}, false},
+		{"a", block.Header{Seq: 4}, true},
+	} {
+		guard, err := larkcast.OpenGuard(path, sharedPrivate) // as after a crash
+		must(t, err)
+		err = signHeader(guard, step.network, step.header)
+		if isSigned(err) != step.refused || err != nil && !step.refused {
+			t.Fatalf("step %d: %v", i, err)
+		}
+	}
+}
+
+func TestAGuardPassesVotesAndNoHeaderThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	guard, path := newGuard(t, sharedPrivate)
+	whole := (&block.Header{Seq: 1, Label: "label"}).Signed("a")
+	for _, message := range [][]byte{(&block.Header{Seq: 1, Version: block.V1}).Signed("a"), whole[:20], whole[:len(whole)-1], append(whole, 0)} {
+		if _, err := guard.Sign(nil, message, crypto.Hash(0)); err == nil {
+			t.Errorf("it signed %q", message)
+		}
+	}
+	must(t, os.Remove(path)) // a vote costs no look at the disk
+	_, err := guard.Sign(nil, (&wire.Vote{Data: whole}).AppendSigned(nil, wire.VoteDomain("a")), crypto.Hash(0))
+	must(t, err)
+}
+
+func TestAGuardNeverStartsAfresh(t *testing.T) {
+	t.Parallel()
+	guard, path := newGuard(t, sharedPrivate)
+	must(t, signHeader(guard, "a", block.Header{Seq: 5}))
+	_, err := larkcast.CreateGuard(path, sharedPrivate)
+	wantError(t, err, fs.ErrExist)
+	_, err = larkcast.OpenGuard(path, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	wantError(t, err, larkcast.ErrInvalid)
+
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	for i := range whole {
+		flipped := bytes.Clone(whole)
+		flipped[i] ^= 1 << (i % 8)
+		for _, damaged := range [][]byte{flipped, whole[:i]} {
+			must(t, os.WriteFile(path, damaged, 0o600))
+			_, opening := larkcast.OpenGuard(path, sharedPrivate)
+			signing := signHeader(guard, "a", block.Header{Seq: 6})
+			left, _ := os.ReadFile(path)
+			if opening == nil || signing == nil || !bytes.Equal(left, damaged) {
+				t.Fatalf("with %q it said %v and %v, and left %q", damaged, opening, signing, left)
+			}
+		}
+	}
+	must(t, os.Remove(path))
+	wantError(t, signHeader(guard, "a", block.Header{Seq: 6}), fs.ErrNotExist)
+	_, err = larkcast.OpenGuard(path, sharedPrivate)
+	wantError(t, err, fs.ErrNotExist)
+}
+
+func TestASignerThatFailsOrHangsUsesNoNumber(t *testing.T) {
+	t.Parallel()
+	remote := gatedSigner{sharedPrivate, make(chan error)}
+	slow, path := newGuard(t, remote)
+	late := make(chan error)
+	go func() { late <- signHeader(slow, "a", block.Header{Seq: 1, Label: "failed"}) }()
+	remote.gate <- fs.ErrClosed
+	wantError(t, <-late, fs.ErrClosed)
+
+	go func() { late <- signHeader(slow, "a", block.Header{Seq: 1, Label: "late"}) }()
+	other, err := larkcast.OpenGuard(path, sharedPrivate)
+	must(t, err)
+	must(t, signHeader(other, "a", block.Header{Seq: 1}))
+	close(remote.gate)
+	if err := <-late; !isSigned(err) {
+		t.Fatal(err)
+	}
+}
+
+// The test runs itself as the processes, each of which tries every number from two goroutines.
+func TestProcessesThatShareAGuardSignEachNumberOnce(t *testing.T) {
+	t.Parallel()
+	const variable, numbers = "LARKCAST_TEST_GUARD", 40
+	if path := os.Getenv(variable); path != "" {
+		guard, err := larkcast.OpenGuard(path, sharedPrivate)
+		must(t, err)
+		var both sync.WaitGroup
+		for range 2 {
+			both.Go(func() {
+				for seq := uint64(1); seq <= numbers; seq++ {
+					err := signHeader(guard, "a", block.Header{Seq: seq, Hash: ident.Hash(nodetest.Random(32))})
+					if err == nil {
+						fmt.Printf("signed %d.\n", seq)
+					} else if !isSigned(err) {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		both.Wait()
+		return
+	}
+	_, path := newGuard(t, sharedPrivate)
+	must(t, os.Symlink(path, path+".link"))
+	outputs := make([][]byte, 4)
+	var all sync.WaitGroup
+	for i := range outputs {
+		all.Go(func() {
+			child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+			child.Env = append(os.Environ(), variable+"="+path+strings.Repeat(".link", i%2))
+			var err error
+			outputs[i], err = child.CombinedOutput()
+			if err != nil {
+				t.Errorf("%v: %s", err, outputs[i])
+			}
+		})
+	}
+	all.Wait()
+	for seq := 1; seq <= numbers; seq++ {
+		if times := bytes.Count(bytes.Join(outputs, nil), fmt.Appendf(nil, "signed %d.", seq)); times != 1 {
+			t.Errorf("block %d was signed %d times", seq, times)
+		}
+	}
+}
+
+// sharing returns a running network in which the members after the first two sign with the shared key.
+// It takes one of the first two to confirm a block.
+func sharing(t *testing.T, signers ...crypto.Signer) []*nodetest.Member {
+	net := nodetest.New(t, 2+len(signers))
+	for i, s := range signers {
+		net.Members[2+i].Config.Signers = []crypto.Signer{s}
+	}
+	net.Network.Producers, net.Network.Confirmations = append(net.Network.Producers, sharedKey), 2
+	net.Write()
+	return net.StartAll()
+}
+
+func shared(seq uint64, body string) larkcast.Draft {
+	return larkcast.Draft{Producer: sharedKey, Seq: seq, Body: []byte(body)}
+}
+
+func mustPublish(t *testing.T, m *nodetest.Member, d larkcast.Draft) larkcast.BlockID {
+	t.Helper()
+	id, err := m.PublishDraft(nodetest.Context(t), d)
+	must(t, err)
+	return id
+}
+
+// replaceAsTold publishes a draft that the guard refuses, and then makes the call that the refusal names.
+func replaceAsTold(t *testing.T, m *nodetest.Member, d larkcast.Draft, seq uint64) {
+	t.Helper()
+	_, err := m.PublishDraft(nodetest.Context(t), d)
+	signed, ok := errors.AsType[*larkcast.SignedError](err)
+	if !ok || !errors.Is(err, larkcast.ErrSigned) || errors.Is(err, larkcast.ErrSigner) || signed.Seq != seq ||
+		!strings.Contains(err.Error(), fmt.Sprintf("Seq: %d and Replace: true", seq)) {
+		t.Fatalf("the refusal is %v", err)
+	}
+	must(t, m.Close()) // the call must not depend on what the node remembers
+	must(t, m.Start().WaitReady(nodetest.Context(t)))
+	d.Seq, d.Replace = signed.Seq, true
+	mustPublish(t, m, d)
+}
+
+// lossy loses the signatures that it is told to, as a crash, a timeout or a failed save would.
+type lossy struct {
+	*larkcast.Guard
+	lose *atomic.Bool
+}
+
+func (s lossy) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) ([]byte, error) {
+	signature, err := s.Guard.Sign(random, message, opts)
+	if s.lose.Swap(false) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return signature, err
+}
+
+func TestASignatureThatWasNeverUsedDoesNotStopTheChain(t *testing.T) {
+	t.Parallel()
+	guard, _ := newGuard(t, sharedPrivate)
+	signer := lossy{guard, new(atomic.Bool)}
+	members := sharing(t, signer)
+	producer := members[2]
+	lose := func(body string) {
+		signer.lose.Store(true)
+		_, err := producer.PublishDraft(nodetest.Context(t), shared(larkcast.NextSeq, body))
+		wantError(t, err, larkcast.ErrSigner)
+	}
+	lose("one")
+	mustPublish(t, producer, shared(larkcast.NextSeq, "one"))
+	lose("never saved")
+	replaceAsTold(t, producer, shared(larkcast.NextSeq, "two"), 2)
+	mustPublish(t, producer, shared(larkcast.NextSeq, "three"))
+	stream := follow(t, members[0], "")
+	for i, body := range []string{"one", "two", "three"} {
+		expect(t, stream, uint64(i+1), []byte(body))
+	}
+}
+
+func TestAGuardedKeyRestoresALostBlock(t *testing.T) {
+	t.Parallel()
+	for _, label := range []string{"", "another label"} {
+		t.Run(label, func(t *testing.T) {
+			t.Parallel()
+			guard, _ := newGuard(t, sharedPrivate)
+			members := sharing(t, guard)
+			producer, lost := members[2], shared(1, string(nodetest.Random(10_000)))
+			mustPublish(t, producer, lost)
+			mustPublish(t, producer, shared(2, "two"))
+			for _, m := range members {
+				must(t, m.Close())
+			}
+			// Every copy of block 1 goes, with its header.
+			for _, m := range members {
+				files, err := filepath.Glob(filepath.Join(m.Config.DataDir, datadir.StoreDir, "*.seg"))
+				must(t, err)
+				for _, file := range files {
+					must(t, os.Remove(file))
+				}
+				m.Start()
+			}
+			for _, m := range members {
+				must(t, m.WaitReady(nodetest.Context(t)))
+			}
+			lost.Label = label
+			if label == "" {
+				mustPublish(t, producer, lost)
+			} else {
+				replaceAsTold(t, producer, lost, 1)
+			}
+			mustPublish(t, producer, shared(2, "two"))
+			mustPublish(t, producer, shared(3, "three"))
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/larkcast/larkcast"
@@ -22,6 +23,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 var (
@@ -188,7 +190,6 @@ func TestProcessesThatShareAGuardSignEachNumberOnce(t *testing.T) {
 }
 
 // sharing returns a running network in which the members after the first two sign with the shared key.
-// It takes one of the first two to confirm a block.
 func sharing(t *testing.T, signers ...crypto.Signer) []*nodetest.Member {
 	net := nodetest.New(t, 2+len(signers))
 	for i, s := range signers {
@@ -259,6 +260,49 @@ func TestASignatureThatWasNeverUsedDoesNotStopTheChain(t *testing.T) {
 	for i, body := range []string{"one", "two", "three"} {
 		expect(t, stream, uint64(i+1), []byte(body))
 	}
+}
+
+// failingDisk refuses to write while it is told to.
+type failingDisk struct {
+	store.FS
+	failing *atomic.Bool
+}
+
+type failingFile struct {
+	store.File
+	failing *atomic.Bool
+}
+
+func (d failingDisk) Append(name string) (store.File, error) {
+	f, err := d.FS.Append(name)
+	return failingFile{f, d.failing}, err
+}
+
+func (f failingFile) Write(p []byte) (int, error) {
+	if f.failing.Load() {
+		return 0, syscall.EIO
+	}
+	return f.File.Write(p)
+}
+
+func TestASaveThatFailsDoesNotStopAGuardedChain(t *testing.T) {
+	t.Parallel()
+	guard, _ := newGuard(t, sharedPrivate)
+	producer, failing := sharing(t, guard)[2], new(atomic.Bool)
+	mustPublish(t, producer, shared(larkcast.NextSeq, "one"))
+	restart := func() {
+		must(t, producer.Close())
+		failing.Store(false)
+		must(t, producer.Start().WaitReady(nodetest.Context(t)))
+	}
+	producer.WrapFS = func(disk store.FS) store.FS { return failingDisk{disk, failing} }
+	restart()
+	failing.Store(true)
+	_, err := producer.PublishDraft(nodetest.Context(t), shared(larkcast.NextSeq, "never saved"))
+	wantError(t, err, syscall.EIO)
+	restart()
+	replaceAsTold(t, producer, shared(larkcast.NextSeq, "two"), 2)
+	mustPublish(t, producer, shared(3, "three"))
 }
 
 func TestAGuardedKeyRestoresALostBlock(t *testing.T) {

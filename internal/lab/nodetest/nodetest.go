@@ -44,6 +44,8 @@ type Member struct {
 	WrapFS func(store.FS) store.FS
 	// Muted makes the node's datagrams vanish.
 	Muted atomic.Bool
+	// Deaf makes the datagrams to the node vanish.
+	Deaf atomic.Bool
 
 	net *Net
 }
@@ -150,7 +152,7 @@ type faulty struct {
 
 func (f faulty) Listen(address string, buffer int) (udp.Socket, error) {
 	s, err := udp.Listen(address, buffer)
-	return muting{s, &f.member.Muted}, err
+	return muting{s, &f.member.Muted, &f.member.Deaf}, err
 }
 
 func (f faulty) OpenStore(disk store.FS, o store.Options) (*store.Store, error) {
@@ -162,7 +164,15 @@ func (f faulty) OpenStore(disk store.FS, o store.Options) (*store.Store, error) 
 
 type muting struct {
 	udp.Socket
-	muted *atomic.Bool
+	muted, deaf *atomic.Bool
+}
+
+func (s muting) Read() ([]wire.Datagram, bool) {
+	batch, more := s.Socket.Read()
+	if s.deaf.Load() {
+		return nil, more
+	}
+	return batch, more
 }
 
 func (s muting) Write(batch []wire.Datagram) {

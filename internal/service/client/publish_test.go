@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// breaking fails its first request, before or after the node has answered it, and then calls meanwhile.
+type breaking struct {
+	http.RoundTripper
+	arrives   bool
+	meanwhile func()
+}
+
+func (b *breaking) RoundTrip(request *http.Request) (*http.Response, error) {
+	if b.meanwhile == nil {
+		return b.RoundTripper.RoundTrip(request)
+	}
+	if b.arrives {
+		answer, err := b.RoundTripper.RoundTrip(request)
+		if err != nil {
+			return nil, err
+		}
+		answer.Body.Close()
+	}
+	b.meanwhile()
+	b.meanwhile = nil
+	return nil, io.ErrUnexpectedEOF
+}
+
+func clientOf(t *testing.T, m *nodetest.Member) *Client {
+	c := Unix(m.Config.DataDir)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func brokenOnce(t *testing.T, m *nodetest.Member, arrives bool, meanwhile func()) *Client {
+	transport := clientOf(t, m).http.Transport.(*http.Transport)
+	transport.DisableKeepAlives = true // the server of a test outlives its node
+	return &Client{http.Client{Transport: &breaking{transport, arrives, meanwhile}}}
+}
+
+func TestARetryFindsItsOwnBlockThoughAnotherClientHasTheSameBytes(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		arrives, restart bool
+		want             uint64
+	}{
+		"lost request":          {false, false, 2},
+		"lost answer":           {true, false, 1},
+		"lost request, restart": {false, true, 2},
+		"lost answer, restart":  {true, true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+			m.Serve()
+			id, err := brokenOnce(t, m, c.arrives, func() {
+				_, err := clientOf(t, m).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+				must(t, err)
+				if c.restart {
+					must(t, m.Close())
+					m.Start().Serve()
+				}
+			}).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+			must(t, err)
+			if next := m.MustPublish([]byte("next")); id.Seq != c.want || next.Seq != 3 {
+				t.Errorf("it got block %d, and the next is %d", id.Seq, next.Seq)
+			}
+		})
+	}
+}
+
+func TestARetryIsRefusedIfTheNodeHasLostWhoMadeTheBlock(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	_, err := brokenOnce(t, m, true, func() {
+		must(t, m.Close())
+		must(t, os.Remove(filepath.Join(m.Config.DataDir, datadir.AnswersFile)))
+		m.Start().Serve()
+	}).Publish(nodetest.Context(t), []byte("pay"), larkcast.NextSeq, time.Minute)
+	doubt, ok := errors.AsType[*larkcast.AmbiguousError](err)
+	if !ok || !errors.Is(err, larkcast.ErrAmbiguous) || doubt.Earlier != 1 || doubt.Next != 2 {
+		t.Fatal(err)
+	}
+}
+
+func TestAPublishThatIsGivenUpCanBeTakenUpAgain(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := brokenOnce(t, m, true, cancel).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+	unknown, ok := errors.AsType[*UnknownError](err)
+	if !ok || !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	again := larkcast.Draft{Body: []byte("pay"), RequestID: unknown.RequestID, Retry: true}
+	id, err := clientOf(t, m).PublishDraft(nodetest.Context(t), again, time.Minute)
+	if err != nil || id.Seq != 1 {
+		t.Fatalf("block %d: %v", id.Seq, err)
+	}
+}
+
+func TestTheClientNamesARival(t *testing.T) {
+	t.Parallel()
+	members, ctx := nodetest.Running(t, 2), nodetest.Context(t)
+	members[0].Serve()
+	members[1].Muted.Store(true)
+	for _, d := range []larkcast.Draft{{Seq: 1, Body: []byte("own")}, {Seq: 1, Body: []byte("other"), Replace: true}} {
+		_, err := members[0].SubmitDraft(ctx, d)
+		must(t, err)
+	}
+	id, err := clientOf(t, members[0]).Publish(ctx, []byte("own"), 1, time.Minute)
+	rival, ok := errors.AsType[*larkcast.RivalError](err)
+	if !ok || !errors.Is(err, larkcast.ErrRival) || id.Seq != 1 || rival.Rival != sha256.Sum256([]byte("other")) {
+		t.Fatalf("block %d: %v", id.Seq, err)
+	}
+}

@@ -1,0 +1,108 @@
+package answers
+
+import (
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// shelf is a book and its store, with one key.
+type shelf struct {
+	*testing.T
+	*Book
+}
+
+var key = ident.Key{1}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newShelf(t *testing.T) *shelf {
+	dir := t.TempDir()
+	disk, err := store.Dir(filepath.Join(dir, "store"))
+	must(t, err)
+	blocks, err := store.Open(disk, store.Options{Suite: suite.Real()})
+	must(t, err)
+	t.Cleanup(func() { must(t, blocks.Close()) })
+	return &shelf{t, Open(filepath.Join(dir, "answers"), blocks, []ident.Key{key}, slog.New(slog.DiscardHandler))}
+}
+
+func (s *shelf) reopen() { s.Book = Open(s.file.path, s.store, []ident.Key{key}, s.log) }
+
+// ask numbers a request, and saves nothing.
+func (s *shelf) ask(body, id string) (uint64, error) {
+	request := Request{Content: Content{Producer: key, Hash: sha256.Sum256([]byte(body))}, ID: id}
+	return s.Number(request, s.store.Head(key)+1, s.store.Latest(key))
+}
+
+// publish makes a block that must get a number, and tells its caller.
+func (s *shelf) publish(body, id string, want uint64) *block.Header {
+	s.Helper()
+	seq, err := s.ask(body, id)
+	if err != nil || seq != want {
+		s.Fatalf("%q got block %d, want %d: %v", body, seq, want, err)
+	}
+	h := &block.Header{Producer: key, Seq: seq, Hash: sha256.Sum256([]byte(body)), Size: uint32(len(body)), Beta: 1}
+	must(s.T, s.store.Save(h, []byte(body), 0, 0))
+	must(s.T, s.Tell(h, Confirmed, func() error { return nil }))
+	return h
+}
+
+func TestARequestThatFailedClaimsNoOtherBlock(t *testing.T) {
+	for _, taker := range []string{"pay", "other bytes"} {
+		s := newShelf(t)
+		_, err := s.ask("pay", "failed")
+		must(t, err)
+		s.publish(taker, "", 1)
+		s.reopen()
+		s.publish("pay", "failed", 2)
+	}
+}
+
+func TestACrashWhileTheAnswerIsSentLeavesItUntold(t *testing.T) {
+	s := newShelf(t)
+	_, err := s.ask("pay", "")
+	must(t, err)
+	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte("pay")), Size: 3, Beta: 1}
+	must(t, s.store.Save(h, []byte("pay"), 0, 0))
+	must(t, s.Tell(h, Confirmed, func() error {
+		restarted := *s
+		restarted.reopen()
+		_, err := restarted.ask("pay", "")
+		if _, refused := errors.AsType[*AmbiguousError](err); !refused {
+			t.Errorf("after a crash: %v", err)
+		}
+		_, err = s.ask("pay", "") // a caller that has the answer need not wait for the file
+		return err
+	}))
+}
+
+func TestTheFileStaysBoundedAndOutlivesAFailedWrite(t *testing.T) {
+	s := newShelf(t)
+	h := s.publish("one", "first", 1)
+	for range spareLines + 10 {
+		must(t, s.Tell(h, Confirmed, func() error { return nil }))
+	}
+	info, err := os.Stat(s.file.path)
+	must(t, err)
+	if info.Size() > 10_000 {
+		t.Errorf("the file holds %d bytes", info.Size())
+	}
+	must(t, errors.Join(os.Remove(s.file.path), os.Mkdir(s.file.path, 0o700)))
+	s.publish("two", "second", 2)
+	s.reopen()
+	s.publish("one", "first", 1)
+	s.publish("two", "second", 2)
+}

@@ -110,6 +110,9 @@ func (c Config) settled() (Config, error) {
 		}
 	}
 	c.Listen = cmp.Or(c.Listen, DefaultListen)
+	if err := network.CheckListen(c.Listen); err != nil {
+		return c, errorOf(ErrInvalid, "listen: %w", err)
+	}
 	c.SocketBuffer = max(0, cmp.Or(c.SocketBuffer, udp.DefaultBuffer))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c, nil
@@ -126,6 +129,11 @@ func (c Config) checkPeers() error {
 		return errorOf(ErrInvalid, "sentries: a node behind sentries talks to nobody else: leave out bootstrap, advertise and private_peers")
 	case len(c.PrivatePeers) > MaxPrivatePeers:
 		return errorOf(ErrInvalid, "private_peers lists %d keys: give %d at most", len(c.PrivatePeers), MaxPrivatePeers)
+	}
+	for i, key := range c.PrivatePeers {
+		if err := network.CheckKey(key); err != nil {
+			return errorOf(ErrInvalid, "private_peers, entry %d: %w: use the key that `larkcast init` prints", i+1, err)
+		}
 	}
 	_, err := c.advertised()
 	return err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -52,17 +51,17 @@ func (f *Folder) AfterApply() error {
 	return nil
 }
 
-// decodePath leaves an empty path empty, as from a script's unset variable. Kong would make it the current folder.
-func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
-	var path string
-	if err := ctx.Scan.PopValueInto("path", &path); err != nil {
-		return err
+// unreadVariables returns the environment variables that look like settings and are none. They are not
+// refused, because Kubernetes sets such as LARKCAST_PORT for a service of that name.
+func unreadVariables(flags []*kong.Flag) (names []string) {
+	for _, variable := range os.Environ() {
+		name, _, _ := strings.Cut(variable, "=")
+		read := slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return slices.Contains(flag.Envs, name) })
+		if strings.HasPrefix(name, "LARKCAST_") && !read {
+			names = append(names, name)
+		}
 	}
-	if path != "" {
-		path = kong.ExpandPath(path)
-	}
-	target.SetString(path)
-	return nil
+	return names
 }
 
 // parseConfig returns a config file's values by flag name. Relative paths in it start at dir.
@@ -77,8 +76,13 @@ func parseConfig(text []byte, dir string) (map[string]any, error) {
 	settings := map[string]any{}
 	for key, value := range values {
 		name := strings.ReplaceAll(strings.ToLower(key), "_", "-")
+		list, isList := value.([]any)
+		// Other empty lists say what they mean. With no sentries a validator would join the open network.
+		if value == "" || name == "sentries" && isList && len(list) == 0 {
+			return nil, fmt.Errorf("%s is empty: give it a value, or remove the line", key)
+		}
 		path, _ := value.(string)
-		if (name == "data" || name == "network") && path != "" && !filepath.IsAbs(path) && !strings.HasPrefix(path, "~/") {
+		if (name == "data" || name == "network") && !filepath.IsAbs(path) && !strings.HasPrefix(path, "~/") {
 			value = filepath.Join(dir, path)
 		}
 		settings[name] = value

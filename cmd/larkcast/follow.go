@@ -34,7 +34,7 @@ type followCommand struct {
 	Positions *string         `placeholder:"FILE" help:"Resume after the positions in FILE, such as the lines of earlier runs, and print no cursors. For any number of producers. FILE may be empty, and - is standard input."`
 	Out       string          `type:"path" placeholder:"DIR" help:"Save each body as DIR/PRODUCER-SEQ before its line is printed."`
 	Consumer  string          `placeholder:"NAME" help:"Resume from a named consumer, created if need be, and acknowledge lines once they are printed."`
-	Count     uint            `placeholder:"N" help:"Stop after this many blocks."`
+	Count     *uint           `placeholder:"N" help:"Stop after this many blocks."`
 
 	node    *client.Client
 	resumed bool // from positions, so the start is known
@@ -47,6 +47,9 @@ type line struct {
 }
 
 func (c *followCommand) Run() error {
+	if c.Count != nil && *c.Count == 0 {
+		return errors.New("--count starts at 1: leave it out to follow without end")
+	}
 	if c.Positions != nil {
 		after, err := readPositions(*c.Positions)
 		if err != nil {
@@ -132,7 +135,8 @@ func (c *followCommand) read(ctx context.Context, after larkcast.Cursor, lines c
 			return nil
 		}
 		go func() { l.saved <- c.save(ctx, e.Block.BlockID) }()
-		if blocks++; blocks == c.Count {
+		blocks++
+		if c.Count != nil && blocks == *c.Count {
 			return errEnough
 		}
 		return nil
@@ -187,9 +191,17 @@ func (c *followCommand) printEvent(e larkcast.Event) error {
 		return nil
 	}
 	data, err := json.Marshal(httpapi.Data(e))
-	if err == nil {
-		_, err = fmt.Printf(`{"event":%q,%s`+"\n", e.Kind, data[1:])
+	if err != nil {
+		return err
 	}
+	text := fmt.Appendf(nil, `{"event":%q,%s`, e.Kind, data[1:])
+	if c.Positions != nil {
+		text, err = withChecksum(text)
+		if err != nil {
+			return err
+		}
+	}
+	_, err = fmt.Printf("%s\n", text)
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/cmdline"
 )
 
 // The exit codes, besides 0.
@@ -37,17 +38,16 @@ type commands struct {
 func main() { os.Exit(run()) }
 
 func run() int {
-	parser := kong.Must(new(commands),
+	command, err := cmdline.Parse(new(commands), os.Args[1:], os.Stderr,
 		kong.Name("larkcast"),
 		kong.Description("Larkcast carries blocks and votes to every node of a network."),
-		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.Vars{"version": "larkcast " + larkcast.Version(), "listen": larkcast.DefaultListen})
-	command, err := parser.Parse(os.Args[1:])
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "larkcast: %v (see larkcast --help)\n", err)
 		return exitUsage
 	}
-	if err = command.Run(); err == nil {
+	err = command.Run()
+	if err == nil {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "larkcast:", err)

@@ -2,13 +2,17 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"runtime"
 	"syscall"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/service/daemon"
 )
 
@@ -36,7 +40,7 @@ type nodeCommand struct {
 	Pprof        bool   `env:"LARKCAST_PPROF" toml:"pprof" help:"Add Go's profiler to the API, under /debug/pprof/."`
 }
 
-func (c *nodeCommand) Run() error {
+func (c *nodeCommand) Run(parsed *kong.Context) error {
 	ctx, stop := untilSignal()
 	defer stop()
 	if c.Network == "" {
@@ -44,6 +48,15 @@ func (c *nodeCommand) Run() error {
 	}
 	if c.DiskLimitMB < 0 || c.DiskLimitMB > 1<<40 {
 		return errors.New("disk_limit_mb is out of range: give a number of MiB, or 0 for the whole disk")
+	}
+	for setting, address := range map[string]string{"api": c.API, "metrics": c.Metrics} {
+		if err := network.CheckListen(address); address != "" && err != nil {
+			return fmt.Errorf("%s: %w", setting, err)
+		}
+	}
+	log := c.logger()
+	for _, name := range unreadVariables(parsed.Flags()) {
+		log.Warn("no setting reads this variable: see larkcast node --help", "variable", name)
 	}
 	processors := runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {
@@ -57,7 +70,7 @@ func (c *nodeCommand) Run() error {
 			DataDir: c.Data, NetworkFile: c.Network, Listen: c.Listen, Bootstrap: c.Bootstrap,
 			Advertise: c.Advertise, NoPortMapping: !c.PortMapping, Sentries: c.Sentries, PrivatePeers: c.PrivatePeers,
 			UpMbit: c.UpMbit, DownMbit: c.DownMbit, Checkpoint: larkcast.Cursor(c.Checkpoint),
-			DiskLimit: c.DiskLimitMB << 20, SocketBuffer: c.SocketBuffer, Logger: c.logger(),
+			DiskLimit: c.DiskLimitMB << 20, SocketBuffer: c.SocketBuffer, Logger: log,
 		},
 		API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, Reload: reload, Processors: processors,
 	})

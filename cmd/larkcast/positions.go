@@ -1,49 +1,109 @@
 package main
 
 import (
-	"encoding/json"
+	"bufio"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
-// readPositions returns the cursor after the positions in a file, or in standard input for "-". The file
-// holds JSON objects: positions, sets of them, or what follow printed. With none the cursor is empty.
-func readPositions(path string) (_ larkcast.Cursor, err error) {
-	file := os.Stdin
-	if path != "-" {
-		if file, err = os.Open(path); err != nil {
-			return "", fmt.Errorf("%w; for a first run, give an empty file", err)
-		}
-		defer file.Close()
+// positionsObject is one object of a positions file: a position, a set of them, or a line that follow
+// printed. Other fields are the application's own.
+type positionsObject struct {
+	Event larkcast.EventKind `json:"event"`
+	larkcast.BlockID
+	Positions []larkcast.BlockID `json:"positions"`
+	// Check is the checksum of the fields above. An object that follow did not print needs none.
+	Check string `json:"check"`
+}
+
+func (o *positionsObject) checksum() string {
+	fields := []byte(o.Event)
+	for _, id := range append([]larkcast.BlockID{o.BlockID}, o.Positions...) {
+		fields = store.Position(id).Append(fields)
 	}
-	marks, decoder := store.Marks{}, json.NewDecoder(file)
-	for count := 1; ; count++ {
-		var object struct {
-			Event larkcast.EventKind `json:"event"`
-			larkcast.BlockID
-			Positions []larkcast.BlockID `json:"positions"`
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fields))
+}
+
+// withChecksum adds the field check to a line of follow, so that damage to it cannot skip or repeat blocks.
+func withChecksum(line []byte) ([]byte, error) {
+	var object positionsObject
+	if err := json.Unmarshal(line, &object); err != nil {
+		return nil, err
+	}
+	return fmt.Appendf(nil, `%s,"check":%q}`, line[:len(line)-1], object.checksum()), nil
+}
+
+// positions returns the blocks that the object says were taken.
+func (o *positionsObject) positions() ([]larkcast.BlockID, error) {
+	if o.Check != "" && o.Check != o.checksum() {
+		return nil, errors.New(`its "check" does not match, so it was damaged or edited`)
+	}
+	switch o.Event {
+	case larkcast.EventConflict:
+		return nil, nil
+	case "", larkcast.EventStart, larkcast.EventBlock:
+	default:
+		return nil, fmt.Errorf("the event %q is no position", o.Event)
+	}
+	ids := o.Positions
+	if ids == nil || o.BlockID != (larkcast.BlockID{}) {
+		ids = append(ids, o.BlockID)
+	}
+	for _, id := range ids {
+		if !store.Position(id).Valid() {
+			return nil, errors.New("a position needs a producer, and a seq from 1 up")
 		}
-		switch err := decoder.Decode(&object); {
+	}
+	return ids, nil
+}
+
+// readPositions returns the cursor after the positions in a file, or in standard input for "-".
+// With no object in it the cursor is empty.
+func readPositions(path string) (larkcast.Cursor, error) {
+	if path == "-" {
+		return parsePositions(os.Stdin, "standard input")
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return "", fmt.Errorf("%w; for a first run, give an empty file", err)
+	}
+	defer file.Close()
+	return parsePositions(file, path)
+}
+
+func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
+	const byteOrderMark = "\ufeff"
+	text := bufio.NewReader(source)
+	if start, _ := text.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
+		_, _ = text.Discard(len(byteOrderMark)) // it is in the buffer
+	}
+	marks, decoder := store.Marks{}, jsontext.NewDecoder(text)
+	for count := 1; ; count++ {
+		var object positionsObject
+		var ids []larkcast.BlockID
+		err := json.UnmarshalDecode(decoder, &object, json.MatchCaseInsensitiveNames(true))
+		if err == nil {
+			ids, err = object.positions()
+		}
+		switch {
 		case errors.Is(err, io.EOF) && count == 1:
 			return "", nil
 		case errors.Is(err, io.EOF):
 			return larkcast.Cursor(stream.Cursor(marks.Sorted()).String()), nil
 		case err != nil:
-			return "", fmt.Errorf("object %d: %w", count, err)
-		case object.Event == larkcast.EventConflict:
-		case object.Positions == nil:
-			object.Positions = []larkcast.BlockID{object.BlockID}
+			return "", fmt.Errorf("%s, object %d: %w: mend it, or remove it to go by the others, which may repeat its blocks", name, count, err)
 		}
-		for _, id := range object.Positions {
-			if !store.Position(id).Valid() {
-				return "", fmt.Errorf("object %d: a position needs a producer, and a seq from 1 up", count)
-			}
+		for _, id := range ids {
 			marks.Advance(store.Mark{Position: store.Position(id)})
 		}
 	}

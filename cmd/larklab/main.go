@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/larkcast/larkcast/internal/host/cmdline"
 )
 
 // The exit codes besides 0.
@@ -37,12 +39,11 @@ func main() { os.Exit(execute(os.Args[1:])) }
 func execute(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
-	parser := kong.Must(&commands{},
+	command, err := cmdline.Parse(&commands{}, args, os.Stderr,
 		kong.Name("larklab"),
 		kong.Description("Larkcast's test bench. Exits 0, or 1 when a promise was broken, or 2 when it could not run."),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	command, err := parser.Parse(args)
 	if err == nil {
 		err = command.Run()
 	}

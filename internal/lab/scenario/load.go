@@ -14,6 +14,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/tomlfile"
 )
 
 const (
@@ -84,6 +85,9 @@ func readFile(path string) (*file, error) {
 func newFile(path string, text []byte) (*file, error) {
 	if len(text) > maxFileSize {
 		return nil, fmt.Errorf("%s: a scenario is at most %d bytes", path, maxFileSize)
+	}
+	if err := tomlfile.Check(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	var head struct {
 		Extends string `toml:"extends"`

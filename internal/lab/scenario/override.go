@@ -12,7 +12,7 @@ import (
 // not TOML is taken as text, so a time needs no quotes. It does not validate the result.
 func (s *Scenario) Override(setting string) error {
 	key, value, found := strings.Cut(setting, "=")
-	if !found || strings.TrimSpace(key) == "extends" {
+	if !found || strings.EqualFold(strings.TrimSpace(key), "extends") {
 		return fmt.Errorf("%q does not set a key of the scenario, as duration=15s or votes.rate=0 do", setting)
 	}
 	if toml.Unmarshal([]byte("value="+value), new(map[string]any)) != nil {

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -114,16 +112,6 @@ func checkRate(key string, rate float64) error {
 		return nil
 	}
 	return fmt.Errorf("limits.%s is %v: use a number above 0, or leave it out for the default", key, rate)
-}
-
-// CheckAddress reports whether a bootstrap address has the form HOST:PORT.
-func CheckAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	number, portErr := strconv.ParseUint(port, 10, 16)
-	if err != nil || portErr != nil || number == 0 || host == "" || strings.ContainsAny(host, " \t/") {
-		return fmt.Errorf("%q is not HOST:PORT: write it like seed.example.org:7400, 192.0.2.1:7400 or [2001:db8::1]:7400", address)
-	}
-	return nil
 }
 
 func parseKey(key *ident.Key, text string) error {

@@ -4,6 +4,7 @@ package tomlfile
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -14,17 +15,61 @@ import (
 
 // Decode fills the struct that into points to. Its errors name the line or the key, and the fix.
 func Decode(text []byte, into any) error {
-	if !utf8.Valid(text) {
-		return errors.New("the file is not UTF-8: save it again with that encoding")
+	if err := Check(text); err != nil {
+		return err
 	}
 	meta, err := toml.Decode(string(text), into)
 	if err != nil {
-		return fmt.Errorf(`%s (TOML is written like name = "text", rate = 20 or list = ["a", "b"])`,
-			strings.TrimPrefix(err.Error(), "toml: "))
+		return explain(err)
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
 		return fmt.Errorf("unknown key %q: remove it, or use one of %s",
 			unknown[0].String(), strings.Join(keysBeside(reflect.TypeOf(into), unknown[0]), ", "))
+	}
+	return nil
+}
+
+// Check refuses text that is not TOML, or that gives one key twice in different cases. The decoder
+// would take either of the two values, at random.
+func Check(text []byte) error {
+	if !utf8.Valid(text) {
+		return errors.New("the file is not UTF-8: save it again with that encoding")
+	}
+	var document map[string]any
+	if err := toml.Unmarshal(text, &document); err != nil {
+		return explain(err)
+	}
+	return checkSpellings(document)
+}
+
+func explain(err error) error {
+	return fmt.Errorf(`%s (TOML is written like name = "text", rate = 20 or list = ["a", "b"])`, strings.TrimPrefix(err.Error(), "toml: "))
+}
+
+// checkSpellings looks through every table in a decoded value.
+func checkSpellings(value any) error {
+	var inner []any
+	switch value := value.(type) {
+	case []any:
+		inner = value
+	case []map[string]any:
+		for _, table := range value {
+			inner = append(inner, table)
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			if other, seen := spellings[strings.ToLower(key)]; seen {
+				return fmt.Errorf("%q and %q are one key: remove one", other, key)
+			}
+			spellings[strings.ToLower(key)] = key
+			inner = append(inner, value[key])
+		}
+	}
+	for _, item := range inner {
+		if err := checkSpellings(item); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -19,3 +19,18 @@ func TestAnUnknownKeyIsShownBesideTheKeysOfItsTable(t *testing.T) {
 		}
 	}
 }
+
+func TestOneKeyInTwoCasesIsRefusedInAnyTable(t *testing.T) {
+	for text, refused := range map[string]bool{
+		"up = 1\nUP = 2":                     true,
+		"[limits]\nup = 1\nUp = 2":           true,
+		"[[link]]\nup = 1\nUp = 2":           true,
+		"link = [{up = 1, Up = 2}]":          true,
+		"[[link]]\nup = 1\n[[Link]]\nup = 2": true,
+		"[[link]]\nup = 1\n[[link]]\nUp = 2": false,
+	} {
+		if err := Check([]byte(text)); (err != nil) != refused {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larkcast/larkcast"
+)
+
+// releasedPositions returns what the second release's follow printed for two blocks, and the cursor after them.
+func releasedPositions(t *testing.T) ([]byte, larkcast.Cursor) {
+	text, err := os.ReadFile("../../testdata/released2/positions.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cursor, err := parsePositions(bytes.NewReader(text), "seen")
+	positions, _ := cursor.Positions()
+	if len(positions) != 2 || positions[0].Seq != 1 || positions[1].Seq != 1 {
+		t.Fatal(positions, err)
+	}
+	return text, cursor
+}
+
+func TestPositionsThatNotepadSavedAreRead(t *testing.T) {
+	text, want := releasedPositions(t)
+	saved := "\ufeff" + strings.ReplaceAll(string(text), "\n", "\r\n")
+	if got, err := parsePositions(strings.NewReader(saved), "seen"); got != want {
+		t.Error(got, err)
+	}
+}
+
+func TestDamageToPrintedPositionsNeverMovesThem(t *testing.T) {
+	released, want := releasedPositions(t)
+	released = append(released, `{"event":"conflict","producer":"`+strings.Repeat("4c", 32)+`","seq":2}`...)
+	var whole []byte
+	for line := range bytes.Lines(released) {
+		line, err := withChecksum(bytes.TrimSpace(line))
+		if err != nil {
+			t.Fatal(err)
+		}
+		whole = append(append(whole, line...), '\n')
+	}
+	if got, err := parsePositions(bytes.NewReader(whole), "seen"); got != want {
+		t.Fatal(got, err)
+	}
+	for i := range whole {
+		for bit := range 8 {
+			flipped := slices.Clone(whole)
+			flipped[i] ^= 1 << bit
+			if got, err := parsePositions(bytes.NewReader(flipped), "seen"); err == nil && got != want {
+				t.Errorf("other positions are read from\n%s", flipped)
+			}
+		}
+		betweenLines := i == 0 || whole[i] == '\n' || whole[i-1] == '\n'
+		if _, err := parsePositions(bytes.NewReader(whole[:i]), "seen"); err == nil && !betweenLines {
+			t.Errorf("an unfinished line is accepted in\n%s", whole[:i])
+		}
+	}
+}

@@ -66,6 +66,9 @@ func unreadVariables(flags []*kong.Flag) (names []string) {
 
 // parseConfig returns a config file's values by flag name. Relative paths in it start at dir.
 func parseConfig(text []byte, dir string) (map[string]any, error) {
+	if len(text) == 0 {
+		return nil, errors.New("it is empty, as after a write that failed: restore it, or leave out --config")
+	}
 	var values map[string]any
 	if err := tomlfile.Decode(text, new(nodeCommand)); err != nil { // which judges the keys and their types
 		return nil, err

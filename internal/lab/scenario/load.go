@@ -123,6 +123,7 @@ func (f *file) applyTo(s *Scenario) error {
 	doc := struct {
 		*Scenario
 		Extends string           `toml:"extends"`
+		Seed    *int64           `toml:"seed"` // the decoder would turn a negative one into a large uint64
 		Link    []toml.Primitive `toml:"link"`
 		Region  []toml.Primitive `toml:"region"`
 		Event   []toml.Primitive `toml:"event"`
@@ -130,6 +131,12 @@ func (f *file) applyTo(s *Scenario) error {
 	meta, err := toml.Decode(f.text, &doc)
 	if err != nil {
 		return err
+	}
+	if doc.Seed != nil {
+		if *doc.Seed < 0 {
+			return fmt.Errorf("seed: must be from 0 up, not %d", *doc.Seed)
+		}
+		s.Seed = uint64(*doc.Seed)
 	}
 	if err := errors.Join(
 		replaceList(&meta, doc.Link, &s.Links, Link{LossBurst: 1, NATHard: 0.3, Declared: 1, MTU: MaxMTU}),
@@ -140,6 +147,28 @@ func (f *file) applyTo(s *Scenario) error {
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
 		return fmt.Errorf("unknown key %q; scenarios/README.md lists the keys", unknown[0].String())
+	}
+	for i, entry := range doc.Event {
+		if err := checkZeros(&meta, entry, &s.Events[i]); err != nil {
+			return fmt.Errorf("event %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+// checkZeros refuses the zeros that an Event cannot tell from a key left out, which means the opposite.
+func checkZeros(meta *toml.MetaData, entry toml.Primitive, e *Event) error {
+	var given struct{ For, Role, Stripes, Blocks any }
+	if err := meta.PrimitiveDecode(entry, &given); err != nil {
+		return err
+	}
+	switch {
+	case given.For != nil && e.For.Duration == 0:
+		return errors.New("for: must be above 0; leave it out for an event that lasts")
+	case given.Role != nil && e.Role == "":
+		return errors.New("role: is empty; leave it out to pick among the nodes that do not produce")
+	case (given.Stripes != nil || given.Blocks != nil) && e.Stripes == 0 && e.Blocks == 0:
+		return errors.New("stripes or blocks: must be above 0; leave both out for a node that swallows everything")
 	}
 	return nil
 }

@@ -28,3 +28,17 @@ func TestABadOverrideIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatWouldMeanSomethingElseIsRefused(t *testing.T) {
+	for setting, want := range map[string]string{
+		"seed=-1":                            "seed: must be from 0 up",
+		"Extends=other.toml":                 "does not set a key",
+		`event=[{do = "kill", for = "0s"}]`:  "event 1: for: must be above 0",
+		`event=[{do = "kill", role = ""}]`:   "event 1: role: is empty",
+		`event=[{do = "mute", stripes = 0}]`: "event 1: stripes or blocks: must be above 0",
+	} {
+		if err := Builtin().Override(setting); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", setting, err)
+		}
+	}
+}

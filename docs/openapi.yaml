@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Served on the Unix socket DATA/api.sock, for its owner only, and with --api on TCP too, where
-    every request needs the bearer token in DATA/api.token. An unknown query parameter is an error.
+    every request needs the bearer token in DATA/api.token. An unknown or repeated query parameter or JSON field is an error.
 security: [{}, { token: [] }]
 
 paths:
@@ -205,6 +205,7 @@ paths:
             schema:
               type: object
               required: [votes]
+              additionalProperties: false
               properties: { votes: { type: array, minItems: 1, items: { type: string, format: byte } } }
       responses: *voteResponses
 

@@ -99,7 +99,7 @@ func (n *Node) keepRemembering() {
 		case <-time.After(pause):
 		}
 		var peers []netip.AddrPort
-		_ = n.driver.Do(func() { peers = n.core.Overlay.Remember() }) // the driver outlives this goroutine
+		_ = n.driver.Do(func() { peers = n.core.Remember() }) // the driver outlives this goroutine
 		if len(peers) == 0 || slices.Equal(peers, saved) {
 			continue
 		}

@@ -7,6 +7,7 @@ package core
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -82,7 +83,7 @@ func New(c Config) *Node {
 	n.Overlay = overlay.New(overlay.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network.Name, Crypto: c.Crypto, Uplink: n.Uplink,
 		Listen: c.Listen, BehindSentries: c.BehindSentries, PrivatePeers: c.PrivatePeers,
-		Bootstrap: c.Bootstrap, Remembered: c.Remembered, Closed: n.forget,
+		Bootstrap: c.Bootstrap, Remembered: remembered(c), Closed: n.forget,
 	})
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
@@ -101,6 +102,26 @@ func New(c Config) *Node {
 	})
 	n.estimator.Start(n.Overlay, n.Uplink, n.strategy.Busy)
 	return n
+}
+
+// remembered returns the addresses of the peers file and of the store.
+func remembered(c Config) []netip.AddrPort {
+	addrs := slices.Clone(c.Remembered)
+	for _, p := range c.Store.Peers() {
+		if p.Addr.IsValid() && !slices.Contains(addrs, p.Addr) {
+			addrs = append(addrs, p.Addr)
+		}
+	}
+	return addrs
+}
+
+// Remember returns the addresses for the next run's Config.Remembered, or nil to keep those of the last. Most of
+// them can make a quorum. So a node that has never heard one gives none: those that it has met may be a remnant.
+func (n *Node) Remember() []netip.AddrPort {
+	if !n.Chain.Store.Begun() {
+		return nil
+	}
+	return n.Overlay.Remember()
 }
 
 func (n *Node) seal(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {

@@ -48,6 +48,7 @@ type want struct {
 	unserved bool
 	// deferred is set while the application says not yet. The fetcher does not know of the block then.
 	deferred bool
+	credited int // the bytes that have counted as service
 	trace    latency.Trace
 }
 
@@ -123,7 +124,7 @@ func (c *Chain) judge(h *block.Header, age time.Duration, pushed bool) (*want, s
 		return nil, c.refuse("drop_block_rejected")
 	}
 	l.usage = usage
-	news := c.Ready() && h.Seq >= l.top && h.Seq > max(l.through, l.missed)
+	news := c.Ready() && h.Seq >= l.top && h.Seq > max(l.through, l.old)
 	if news {
 		age = min(age, c.greatestAge(h))
 	}
@@ -247,7 +248,10 @@ func (c *Chain) want(l *log, h *block.Header, ref block.Ref, age time.Duration) 
 	now, header := c.Env.Now(), *h // a copy, so that the store does not keep a whole message alive
 	w := &want{
 		Target: fetch.Target{Header: &header, Ref: ref, Born: now - age, Patient: c.publisher(l.key) != nil, Missed: now-age < c.readiness.awake},
-		log:    l, noted: now, unserved: l.failureOf(ref) != nil,
+		log:    l, noted: now,
+	}
+	if u := l.failureOf(ref); u != nil {
+		w.unserved, w.credited = true, u.credited
 	}
 	_, end := l.wantsOf(h.Seq, h.Seq)
 	l.wants, c.wants[ref] = slices.Insert(l.wants, end, w), w

@@ -16,8 +16,8 @@ const pollTime = 1500 * time.Millisecond
 type baseState uint8
 
 const (
-	// unasked: no peer says so, too few have answered, or one offers the block.
-	unasked baseState = iota
+	// undisputed: no peer says so, too few have answered, or one offers the block.
+	undisputed baseState = iota
 	// anchoring: peers agree that history begins at proposed. A signed header has to show that it goes that far.
 	anchoring
 	// refused: too many peers have never seen the block, so the claims that it is gone may expire.
@@ -35,7 +35,7 @@ type baseSearch struct {
 // hears few as a rule, so the question makes it ask more.
 func (c *Chain) polled(l *log, respondents respondents) bool {
 	now := c.Env.Now()
-	if c.readiness.why != "" {
+	if c.starting() {
 		return c.informed()
 	}
 	if l.search.asked == 0 || now-l.search.asked > freshFor {
@@ -50,7 +50,7 @@ func (c *Chain) polled(l *log, respondents respondents) bool {
 // blocks is done on peers' word alone, so any claim to hold the block prevails until it expires.
 func (c *Chain) seekBase(l *log, respondents respondents) {
 	next := l.through + 1
-	l.search.state = unasked
+	l.search.state = undisputed
 	var bases []uint64
 	unseen := c.table.count((*row).vouches)
 	for _, cl := range l.claims {
@@ -99,7 +99,7 @@ func (c *Chain) anchor(l *log, h *block.Header) bool {
 		!l.permits(h) || !c.genuine(h) {
 		return false
 	}
-	l.search.state, l.newBase = unasked, &store.Position{Producer: l.key, Seq: proposed - 1, Hash: h.Prev}
+	l.search.state, l.newBase = undisputed, &store.Position{Producer: l.key, Seq: proposed - 1, Hash: h.Prev}
 	if c.Store.Begun() {
 		c.Env.Log.Warn("peers no longer have some blocks", "producer", l.key, "first", l.through+1, "last", proposed-1)
 	}
@@ -144,7 +144,7 @@ func (c *Chain) seekWanted() {
 			l.below, l.belowAt = p.Seq, now
 			c.refresh(l)
 		}
-		if c.readiness.why == "" {
+		if !c.starting() {
 			c.alarm()
 			c.giveUpBelow(l)
 		}

@@ -15,21 +15,12 @@ const (
 	settleTime = lateAfter - pollTime
 	// activeFor is how long a producer counts as active after its last block.
 	activeFor = 10 * time.Minute
-	// raceTime is the period over which a producer is seen to outrun the node's link.
-	raceTime = 10 * time.Second
 )
 
 // activity is a producer and when its latest block was published.
 type activity struct {
 	log       *log
 	published env.Time
-}
-
-// race compares how fast the node fetches a producer's blocks with how fast its peers get more.
-type race struct {
-	at         env.Time // when most and held were taken, or zero
-	most, held uint64
-	lost       bool
 }
 
 // noteActive keeps the two producers that published last.
@@ -51,18 +42,6 @@ func (c *Chain) oneOfSeveral(producer ident.Key) bool {
 	})
 }
 
-// outruns reports whether a producer's backlog has lately grown while the node was fetching.
-func (c *Chain) outruns(l *log) bool {
-	r, now, held := &l.race, c.Env.Now(), l.held()
-	if r.at < c.readiness.since || r.most == 0 || c.saver.failing() {
-		*r = race{at: now, most: l.missed, held: held}
-	} else if now-r.at >= raceTime {
-		lost := l.missed > r.most && l.missed-r.most+r.held >= held && c.fetcher.Rate() > 0
-		*r = race{now, l.missed, held, lost}
-	}
-	return r.lost
-}
-
 // overdue reports whether the node awaits a block that a claim's peer has held for settleTime, or has no room for it.
 // Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
 func (c *Chain) overdue(l *log, cl *claim) bool {
@@ -80,44 +59,57 @@ func (l *log) lacksLongHeld(h *wire.Head) bool {
 	return h.Settled > l.through || h.Above&^l.riseAt(0).after(h.Settled+1) != 0
 }
 
-// lagging returns up to limit producers of which the node lacks blocks that most of the peers that
-// answer have held for long.
-func (c *Chain) lagging(limit int) []ident.Key {
-	now := c.Env.Now()
-	keys, _ := c.laggingAmong(func(r *row) bool { return r.answers(now) }, limit)
-	return keys
+// lag is a producer of which the node lacks blocks that most of the peers that answer have held for long.
+type lag struct {
+	producer ident.Key
+	// limited says that the producer is over its limits. Peers refuse such blocks at different moments, and
+	// some are always ahead, so one key could otherwise make every node unready.
+	limited bool
 }
 
-// keepsUp reports whether the node is clear of being behind, even if the peers whose answers are late still count.
-// Otherwise one lost datagram could take a holder out of the majority for just long enough.
-func (c *Chain) keepsUp() bool {
-	all, _ := c.laggingAmong((*row).hasSay, 2)
-	return !c.disabling(c.lagging(2)) && !c.disabling(all)
-}
-
-// laggingAmong is lagging among some of the rows. suspected says that at least one has long held a block that the node lacks.
-func (c *Chain) laggingAmong(answers func(*row) bool, limit int) (keys []ident.Key, suspected bool) {
-	respondents := c.table.count(answers)
-	tally := func(key ident.Key, holders int) {
-		if suspected = suspected || holders > 0; 2*holders > respondents {
-			keys = append(keys, key)
+// lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least
+// one of them has long held a block that the node lacks, of a producer that keeps its limits.
+func (c *Chain) lags(among func(*row) bool, overdue func(*log, *claim) bool) (all []lag, suspected bool) {
+	respondents := c.table.count(among)
+	tally := func(found lag, holders int) {
+		suspected = suspected || holders > 0 && !found.limited
+		if 2*holders > respondents {
+			all = append(all, found)
 		}
 	}
 	for _, s := range c.unlisted {
-		tally(s.key, count(s.reports, func(r report) bool { return answers(r.row) && c.settled(s, r.head) }))
+		tally(lag{producer: s.key}, count(s.reports, func(r report) bool { return among(r.row) && c.settled(s, r.head) }))
 	}
 	for _, l := range c.table.claimed {
-		if len(keys) >= limit {
+		if count(all, func(found lag) bool { return !found.limited }) >= maxNamed {
 			break
 		}
-		tally(l.key, count(l.claims, func(cl *claim) bool { return answers(cl.row) && c.overdue(l, cl) }))
+		tally(lag{l.key, c.limited(l) != ""}, count(l.claims, func(cl *claim) bool { return among(cl.row) && overdue(l, cl) }))
 	}
-	return keys, suspected
+	return all, suspected
 }
 
-// disabling reports whether lagging on these producers keeps the node from being ready.
-func (c *Chain) disabling(lagging []ident.Key) bool {
-	return len(lagging) > 1 || len(lagging) == 1 && !c.oneOfSeveral(lagging[0])
+// currentLags returns the lags among the peers whose answers stand for what they hold now.
+func (c *Chain) currentLags() []lag {
+	now := c.Env.Now()
+	all, _ := c.lags(func(r *row) bool { return r.answers(now) }, c.overdue)
+	return all
+}
+
+// keepsUp reports whether the node is clear of being behind. That takes more than not being found so: peers
+// whose answers are late still count, and so do blocks whose headers are yet to be listed. Otherwise one lost
+// datagram could make the node ready for a moment.
+func (c *Chain) keepsUp() bool {
+	all, _ := c.lags((*row).hasSay, func(l *log, cl *claim) bool {
+		return c.overdue(l, cl) || cl.open && !cl.expired() && l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target
+	})
+	return !c.disabling(all) && !c.disabling(c.currentLags())
+}
+
+// disabling reports whether some lags keep the node from being ready.
+func (c *Chain) disabling(lags []lag) bool {
+	lags = slices.DeleteFunc(slices.Clone(lags), func(found lag) bool { return found.limited })
+	return len(lags) > 1 || len(lags) == 1 && !c.oneOfSeveral(lags[0].producer)
 }
 
 // alarm has a ready node ask a whole panel, once a tick at most.
@@ -129,16 +121,34 @@ func (c *Chain) alarm() {
 	}
 }
 
-// watchLag makes a ready node unready if it is behind.
-func (c *Chain) watchLag() {
+// reviewLapse makes a running node unready while it is behind or cannot save, and ready again afterwards.
+func (c *Chain) reviewLapse() {
 	r, now := &c.readiness, c.Env.Now()
 	// A late answer takes a peer out of the majority, but must not start the wait again.
-	if _, suspected := c.laggingAmong((*row).hasSay, 1); !suspected {
+	_, suspected := c.lags((*row).hasSay, c.overdue)
+	if suspected || r.lapse != "" {
+		c.alarm()
+	}
+	if suspected {
+		r.suspected = min(r.suspected, now)
+	} else {
 		r.suspected = env.Never
-		return
 	}
-	c.alarm()
-	if r.suspected = min(r.suspected, now); now-r.suspected >= pollTime && c.disabling(c.lagging(2)) {
-		c.unready(Behind)
+	// With no current answer nothing shows as lagging, which says little while blocks are still awaited.
+	current := c.table.count(func(r *row) bool { return r.answers(now) }) > 0 || len(c.wants) == 0
+	var lapse Reason
+	switch {
+	case c.saver.backlog && (r.lapse != "" || c.saver.failing() && now-c.saver.since > lateAfter):
+		lapse = CannotSave
+	case r.lapse != "" && !(current && c.keepsUp()):
+		lapse = Behind
+	case suspected && now-r.suspected >= pollTime && c.disabling(c.currentLags()):
+		lapse = Behind
 	}
+	if lapse != "" {
+		c.noteUnready(lapse)
+	} else if r.lapse != "" {
+		c.Env.Log.Info("the node is ready again")
+	}
+	r.lapse = lapse
 }

@@ -4,7 +4,7 @@
 //
 // All that it knows of other nodes' blocks is one table. A peer is a row (heads.go), a producer is a log
 // (log.go), and where the peer has more of that producer than this node, there is a claim (claim.go).
-// The base of a history (base.go), being behind (behind.go), being ready (ready.go) and the number that a
+// The base of a history (base.go), being behind (behind.go), the end of a start (start.go) and the number that a
 // key signs next (place.go) are read from it.
 package chain
 
@@ -47,6 +47,18 @@ type Overlay interface {
 	Bootstrap(each func(netip.AddrPort, *peer.Peer)) (own bool)
 	// Dialable reports whether a peer, or with nil the node itself, is not known to be behind NAT.
 	Dialable(*peer.Peer) bool
+	// IsOwn reports whether an address is known to be the node's.
+	IsOwn(netip.AddrPort) bool
+	// EachPeer calls each for every peer that has a session, in the table or not.
+	EachPeer(each func(*peer.Peer))
+	// CallRoll has every address dialed that the node has or is sent, until EndRollCall. Recall adds a peer
+	// whose session has ended, and CallMissing the nodes that a peer has lost touch with.
+	CallRoll()
+	EndRollCall()
+	Recall(*peer.Peer)
+	CallMissing(*peer.Peer)
+	// AllPresent reports whether all of those have had a session, and no more addresses are on their way.
+	AllPresent() bool
 	// Lookup calls done later with up to count reachable nodes that are closest to a target.
 	Lookup(target uint64, count int, done func([]*peer.Peer))
 }
@@ -89,6 +101,8 @@ type Chain struct {
 	producers producers
 	table     table
 	wants     map[block.Ref]*want
+	recorders map[ident.Key]*recorders
+	errands   map[*peer.Peer]*errand
 	reviewer  *env.Timer
 
 	saver         saver
@@ -112,6 +126,7 @@ func New(config Config) *Chain {
 	e := config.Env
 	c := &Chain{Config: config, self: ident.KeyOf(config.Key), wants: map[block.Ref]*want{}, pruned: e.Now()}
 	c.id = c.self.ID()
+	c.recorders, c.errands = map[ident.Key]*recorders{}, map[*peer.Peer]*errand{}
 	c.meter = latency.NewMeter(e)
 	c.fetcher = fetch.New(fetch.Config{
 		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
@@ -133,7 +148,7 @@ func New(config Config) *Chain {
 	c.recall()
 	c.openPublishers()
 	c.SetNetwork(config.Network)
-	c.unready(Starting)
+	c.beginStart(Starting)
 	for _, p := range c.publishing.keys {
 		c.resumePush(p.Key)
 	}
@@ -179,6 +194,7 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 // Forget drops what is kept about a peer.
 func (c *Chain) Forget(p *peer.Peer) {
 	delete(c.budgets.peers, p)
+	delete(c.errands, p)
 	c.meter.Forget(p)
 }
 
@@ -198,11 +214,12 @@ func (c *Chain) review() {
 	}
 	c.noteDamage()
 	c.reviewRows()
+	c.reviewService()
 	c.reviewClaims()
 	c.reviewUnlisted()
 	c.reviewReadiness()
 	seeking := c.reviewPlaces()
-	if seeking || c.readiness.why != "" || len(c.table.claimed)+len(c.unlisted) > 0 {
+	if seeking || !c.Ready() || len(c.table.claimed)+len(c.unlisted) > 0 {
 		c.reviewer.Within(reviewEvery)
 	}
 }

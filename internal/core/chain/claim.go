@@ -13,6 +13,8 @@ const (
 	// A claim expires at maxStrikes. An answer to a List that names no block to fetch counts
 	// emptyStrikes, and no answer from a peer that is otherwise heard counts one.
 	maxStrikes, emptyStrikes = 12, 4
+	// A claim is exhausted at maxEmpties answers in a row that name nothing which the node takes.
+	maxEmpties = 3
 	// listRetry is the pause after a List that brought nothing, and the least wait for an answer.
 	listRetry = 300 * time.Millisecond
 	// One producer has maxLists unanswered at a time, since all would bring the same headers. While they
@@ -33,14 +35,20 @@ type claim struct {
 	// target is what a node that is not ready must reach. It stands still once the peer is ready, so
 	// that it can be reached however fast new blocks come.
 	target uint64
-	// open says that the claim is neither met up to its target nor expired.
+	// open says that the peer may have something up to the target that the node has yet to save. Only the
+	// peer's answers end that. Its silence does not, and neither does a failure to fetch.
 	open    bool
-	strikes int
+	empties int
+	// overRate says that the peer has named a block which the producer's rate limit kept out.
+	overRate bool
+	strikes  int
 	// served is when the peer last named a block to fetch. Blocks that were awaited by then keep the claim open.
 	served env.Time
-	nonce  uint32 // of the List that is unanswered, or zero
-	asked  env.Time
-	due    env.Time // when that List is overdue, or else when the next may be sent
+	// emptyAnswer says that the latest List left nothing out, and has so far brought nothing that the node takes.
+	emptyAnswer bool
+	nonce       uint32 // of the List that is unanswered, or zero
+	asked       env.Time
+	due         env.Time // when that List is overdue, or else when the next may be sent
 }
 
 // last returns the highest number of which the peer may have a body.
@@ -52,6 +60,8 @@ func (cl *claim) last() uint64 {
 }
 
 func (cl *claim) expired() bool { return cl.strikes >= maxStrikes }
+
+func (cl *claim) exhausted() bool { return cl.empties >= maxEmpties }
 
 // first returns the lowest number that the peer offers this node. A new node has no use for blocks past the window,
 // but once it holds the first of a history, no later one can be that old, whatever age the peer was told.
@@ -73,12 +83,13 @@ func (c *Chain) noteHead(r *row, h wire.Head, aim bool) {
 	if i := slices.IndexFunc(l.claims, func(cl *claim) bool { return cl.row == r }); i >= 0 {
 		cl = l.claims[i]
 		// The peer gets one more chance, unless the node is waiting for just this claim to expire.
-		if cl.expired() && c.readiness.why == "" {
+		if cl.expired() && !c.starting() {
 			cl.strikes = maxStrikes - 1
 		}
 	} else {
 		cl = &claim{Head: h, row: r, served: c.Env.Now()}
-		if !c.lacks(l, cl, h.Top) || !r.chosen && r.claims >= maxHintedClaims {
+		stranger := !r.chosen && (!c.starting() || t.claims >= crowdedClaims)
+		if !c.lacks(l, cl, h.Top) || stranger && r.claims >= maxHintedClaims {
 			return
 		}
 		l.claims, r.claims, t.claims = append(l.claims, cl), r.claims+1, t.claims+1
@@ -86,8 +97,9 @@ func (c *Chain) noteHead(r *row, h wire.Head, aim bool) {
 			l.claimed, t.claimed = true, append(t.claimed, l)
 		}
 	}
-	if cl.Head, cl.heard = h, r.heard; aim {
-		cl.target, cl.open = h.Top, !cl.expired()
+	cl.Head, cl.heard = h, r.heard
+	if aim {
+		cl.target, cl.open = h.Top, !cl.exhausted()
 	}
 	if h.Closed && r.chosen && !cl.expired() {
 		t.compareAll = c.Env.Now() + compareAllFor
@@ -117,7 +129,7 @@ func (c *Chain) toList(l *log, cl *claim, last uint64) (spans []wire.Span, forks
 		spans = append(spans, c.missingNamed(l)...)
 	}
 	atTop, _ := l.wantsOf(cl.Top, cl.Top)
-	if cl.Top >= l.base && cl.Top <= last && cl.Tip != 0 && cl.Tip != c.fingerprint(l, cl.Top) && (cl.Top <= l.top || c.publisher(l.key) != nil) &&
+	if cl.Top >= l.base && cl.Top <= last && cl.Tip != 0 && cl.Tip != c.fingerprint(l, cl.Top) && (cl.Top <= l.top || c.tracks(l.key)) &&
 		!slices.ContainsFunc(atTop, func(w *want) bool { return w.owed() && uint32(w.Ref) == cl.Tip }) &&
 		!slices.ContainsFunc(spans, func(s wire.Span) bool { return s.Last == cl.Top }) {
 		spans = slices.Insert(spans, 0, wire.Span{First: cl.Top, Last: cl.Top})
@@ -155,7 +167,7 @@ func (c *Chain) pursue(l *log, cl *claim) bool {
 	}
 	if len(spans) == 0 && !forks {
 		if next := l.through + 1; next <= cl.Through && !l.owes(next, next) && c.first(cl) <= next {
-			c.strike(l, cl, emptyStrikes) // there is nothing to ask for that this node would take
+			c.strike(l, cl, emptyStrikes, true) // there is nothing to ask for that this node would take
 		}
 		return false
 	}
@@ -165,35 +177,49 @@ func (c *Chain) pursue(l *log, cl *claim) bool {
 	if cl.Start <= cl.last() {
 		c.requestHeaders(l, p, 0, c.newest(l, cl.last()), false)
 	}
+	cl.emptyAnswer = c.roomToList(l)
 	cl.nonce, cl.asked, cl.due = c.Env.Rand.Uint32()>>11|1, now, now+listRetry+p.Timeout()
 	c.requestHeaders(l, p, cl.nonce, spans, forks)
 	return true
 }
 
 // strike counts a failure to serve a claim, unless the cause may be that this node has yet to learn
-// where the history begins, or how much of it is exempt from the producer's limits, or has no room for it.
-func (c *Chain) strike(l *log, cl *claim, strikes int) {
+// where the history begins, or has no room for it. empty says that the peer has nothing that the node takes.
+func (c *Chain) strike(l *log, cl *claim, strikes int, empty bool) {
 	cl.nonce, cl.due = 0, c.Env.Now()+listRetry
 	if c.informed() && !c.refusing(l, OverShare) && (c.first(cl) <= l.through+1 || l.search.state == refused || c.anchors(l, cl)) {
 		cl.strikes += strikes
+		cl.empties += one(empty)
 	}
 }
 
-// onListed takes one datagram of a peer's answer to a List. served says that it named a block to fetch.
-func (c *Chain) onListed(l *log, r *row, m *wire.Headers, served bool) {
+// listed is what one datagram of Headers has brought.
+type listed struct {
+	served   bool // a block that peers are believed to serve, or the start of the history
+	needed   bool // a block that the node takes, or will once it has room
+	overRate bool // a block that the producer's rate limit kept out
+}
+
+// onListed takes one datagram of a peer's answer to a List.
+func (c *Chain) onListed(l *log, r *row, m *wire.Headers, got listed) {
 	i := slices.IndexFunc(l.claims, func(cl *claim) bool { return cl.row == r })
 	if i < 0 {
 		return
 	}
 	cl, now := l.claims[i], c.Env.Now()
-	if served {
+	cl.overRate = cl.overRate || got.overRate
+	if got.served {
 		cl.served, cl.strikes = now, 0
+	}
+	if got.served || got.needed {
+		cl.empties, cl.emptyAnswer = 0, false
 	}
 	if !m.End || m.Nonce == 0 || m.Nonce != cl.nonce {
 		return
 	}
-	if l.emptyList = cl.served < cl.asked || cl.served == cl.asked && !served; l.emptyList {
-		c.strike(l, cl, emptyStrikes)
+	l.emptyList = cl.served < cl.asked || cl.served == cl.asked && !got.served
+	if l.emptyList {
+		c.strike(l, cl, emptyStrikes, cl.emptyAnswer)
 	} else {
 		cl.nonce, cl.due = 0, now
 		c.pursue(l, cl)
@@ -228,13 +254,13 @@ func (c *Chain) visit(l *log, respondents respondents) {
 		cl.row.claims, c.table.claims = cl.row.claims-1, c.table.claims-1
 		return true
 	})
-	c.noteMost(l, respondents)
 	c.seekEnd(l, respondents)
 	c.seekBase(l, respondents)
 	for _, cl := range l.claims {
 		if cl.nonce != 0 && now >= cl.due {
-			if cl.nonce = 0; cl.row.peer.Heard > cl.asked {
-				c.strike(l, cl, 1)
+			cl.nonce = 0
+			if cl.row.peer.Heard > cl.asked {
+				c.strike(l, cl, 1, false)
 			}
 		}
 	}
@@ -246,13 +272,13 @@ func (c *Chain) visit(l *log, respondents respondents) {
 	for _, cl := range l.claims {
 		if next := l.through + 1; l.search.state == refused && c.first(cl) > next && now >= cl.due && cl.nonce == 0 {
 			if spans, _ := c.toList(l, cl, cl.Top); len(spans) == 0 {
-				c.strike(l, cl, emptyStrikes)
+				c.strike(l, cl, emptyStrikes, c.roomToList(l))
 			}
 		}
 		if room > 0 && cl.row.state != silent && c.pursue(l, cl) {
 			room--
 		}
-		cl.open = l.awaits(cl, cl.target) || !cl.expired() && c.lacks(l, cl, cl.target)
+		cl.open = l.awaits(cl, cl.target) || !cl.exhausted() && c.lacks(l, cl, cl.target)
 	}
 }
 
@@ -269,21 +295,6 @@ func (c *Chain) respondents() respondents {
 		return respondents{true, ready}
 	}
 	return respondents{false, c.table.count((*row).hasSay)}
-}
-
-// noteMost notes how far most peers hold a producer's history while the node is not ready. That much has passed their limits.
-func (c *Chain) noteMost(l *log, respondents respondents) {
-	if c.readiness.why == "" {
-		return
-	}
-	if most := c.median(l, respondents); most != nil && most.Through > l.missed {
-		if now := c.Env.Now(); l.missedAt <= c.readiness.since { // what was listed until now has been charged
-			l.missedAt, l.saved = now+1, allowance{min(l.saved.blocks, now), min(l.saved.bytes, now)}
-		}
-		if l.missed = most.Through; l.limit == OverRate {
-			l.limitedAt = c.Env.Now() - limitedFor
-		}
-	}
 }
 
 // median returns the highest claim that most of the respondents reach, or nil if most have none.

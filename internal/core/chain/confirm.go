@@ -183,7 +183,7 @@ func (c *Chain) settle(p *publisher, b *pending) {
 	}
 	if b.header.Seq > p.confirmed {
 		p.confirmed = b.header.Seq
-		c.record(p, b.header)
+		c.record(b.header)
 	}
 	c.dropPending(p, func(b *pending) bool { return slices.Contains(line, b) })
 	for _, done := range slices.Backward(line) {

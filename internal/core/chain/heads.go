@@ -30,14 +30,18 @@ const (
 	compareAllFor              = 5 * time.Second
 	// crowdedClaims is the size of the table from which no further peer is asked for the first time.
 	crowdedClaims = 200_000
+	// maxStartRows is the size of the table from which a start forgets the peers that are gone.
+	maxStartRows = 8192
 )
 
 // rowState is how an exchange with a peer stands.
 type rowState uint8
 
 const (
+	// unasked: a start knows of the peer, and has yet to ask it.
+	unasked rowState = iota
 	// asking: Digests are unanswered, and are being repeated.
-	asking rowState = iota
+	asking
 	// answered: none is left. For every producer, the row has a claim or the peer had no more than this node at asOf.
 	answered
 	// silent: the peer has been given up on for now. A late answer still counts.
@@ -63,6 +67,13 @@ type row struct {
 	hint    bool     // it lacks something that this node has
 	claims  int
 	lists   env.Bucket
+
+	// complete says that some exchange has been answered to its end. Silence does not undo that.
+	complete bool
+	// unmet says that a start has yet to save something that the peer has named.
+	unmet      bool
+	recalled   bool // its session has ended, and the peer is being dialed again
+	remembered bool // the peer was in the node's memory when the row was made
 }
 
 // query is one Digest of an exchange.
@@ -94,6 +105,9 @@ func (r *row) hasSay() bool { return r.chosen && r.asOf >= 0 && r.state < silent
 // vouches reports whether they are a ready peer's.
 func (r *row) vouches() bool { return r.hasSay() && r.ready }
 
+// counts reports whether a row counts towards the quorum of a start.
+func (r *row) counts() bool { return r.complete && !r.unmet }
+
 func (r *row) fresh(now env.Time) bool { return now-r.heard <= freshFor }
 
 // answers reports whether a row stands for what its peer holds now: it is fresh, and no Digest is overdue.
@@ -116,28 +130,39 @@ func count[T any](items []T, match func(T) bool) (n int) {
 	return n
 }
 
-// clear forgets all that peers have said.
-func (t *table) clear() {
-	for _, r := range t.rows {
+// drop forgets what some peers have said.
+func (t *table) drop(match func(*row) bool) {
+	t.rows = slices.DeleteFunc(t.rows, func(r *row) bool {
+		if !match(r) {
+			return false
+		}
 		r.state = dropped
+		delete(t.byPeer, r.peer)
+		return true
+	})
+}
+
+// rowOf returns a peer's row, which it makes if need be.
+func (c *Chain) rowOf(p *peer.Peer) *row {
+	t := &c.table
+	r := t.byPeer[p]
+	if r == nil {
+		r = &row{peer: p, heard: -freshFor - 1, asOf: -env.Never, gaveUp: -env.Never, remembered: c.memory.remembers(p)}
+		r.chosen = r.remembered && c.starting()
+		t.rows, t.byPeer[p] = append(t.rows, r), r
 	}
-	t.rows = nil
-	clear(t.byPeer)
+	return r
 }
 
 // ask begins an exchange with a peer, unless one is under way.
 func (c *Chain) ask(p *peer.Peer, chosen bool) {
-	t := &c.table
-	r := t.byPeer[p]
-	if r == nil {
-		r = &row{peer: p, state: answered, heard: -freshFor - 1, asOf: -env.Never, gaveUp: -env.Never}
-		t.rows, t.byPeer[p] = append(t.rows, r), r
-	}
-	if r.chosen = r.chosen || chosen; r.state == asking {
+	r := c.rowOf(p)
+	r.chosen = r.chosen || chosen
+	if r.state == asking {
 		return
 	}
 	// A silent peer is asked with the same nonces, or on a slow link every answer would come too late.
-	if now := c.Env.Now(); r.state == answered || now-r.began > longestExchange {
+	if now := c.Env.Now(); r.state != silent || now-r.began > longestExchange {
 		r.began, r.unready, r.hint = now, false, false
 		r.queries = append(r.queries[:0], query{nonce: c.Env.Rand.Uint32()})
 	}
@@ -161,8 +186,10 @@ func (c *Chain) sendQueries(r *row) {
 			return
 		}
 		q.tries, q.due = q.tries+1, now+min(max(r.peer.Timeout(), minRetry), maxRetry)
-		all := c.readiness.why != "" || now < max(c.table.kept, c.table.compareAll)
-		c.Uplink.Send(r.peer, wire.Control, &wire.Digest{Nonce: q.nonce, Range: q.names, All: all, Sums: c.producers.sumsOf(q.names, all)})
+		all := c.starting() || now < max(c.table.kept, c.table.compareAll)
+		c.Uplink.Send(r.peer, wire.Control, &wire.Digest{
+			Nonce: q.nonce, Range: q.names, All: all, Sums: c.producers.sumsOf(q.names, all), Errand: c.errandOf(),
+		})
 	}
 }
 
@@ -180,21 +207,39 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 	r.state, r.heard, r.unready, r.hint = asking, c.Env.Now(), r.unready || !m.Ready, r.hint || c.ahead(names, m)
 	for _, h := range m.Heads {
 		if h.Base >= 1 && h.Base <= h.Start && h.Start <= h.Through+1 && h.Settled <= h.Through && h.Through <= h.Top && h.Top <= maxSeq {
-			c.noteHead(r, h, !r.ready || c.readiness.why == "")
+			c.noteHead(r, h, !r.ready || !c.starting())
 		}
 	}
 	c.split(r, names, m)
-	if c.sendQueries(r); len(r.queries) == 0 {
-		r.state, r.asOf, r.ready = answered, r.began, !r.unready
+	c.sendQueries(r)
+	if len(r.queries) == 0 {
+		if !r.complete {
+			c.noteFirstAnswer(r)
+		}
+		r.state, r.asOf, r.ready, r.complete = answered, r.began, !r.unready, true
 		if r.hint && r.chosen {
 			c.Uplink.Send(from, wire.Control, &wire.Hint{})
 		}
 	}
-	if c.readiness.why != "" || c.table.kept > r.heard {
+	if c.starting() || c.table.kept > r.heard {
 		c.reviewer.Within(reviewSoon)
 	} else if len(r.queries) > 0 {
 		c.reviewer.Within(reviewEvery)
 	}
+}
+
+// noteFirstAnswer has a start wait for what a peer names. What it said in an earlier session no longer stands.
+func (c *Chain) noteFirstAnswer(first *row) {
+	s := c.readiness.start
+	if s == nil {
+		return
+	}
+	if first.claims > 0 {
+		s.service.expect(c.Env.Now())
+	}
+	c.table.drop(func(r *row) bool {
+		return r != first && (r.peer.Key == first.peer.Key || r.peer.Gone && r.peer.Addr == first.peer.Addr)
+	})
 }
 
 // split adds a query for each part that the peer could not list, if a listed producer is in it.
@@ -204,7 +249,7 @@ func (c *Chain) split(r *row, names ident.Subtree, m *wire.Heads) {
 	}
 	// A peer that is catching up differs everywhere, and needs its uplink. One part is enough to find in
 	// time what only it has.
-	spare := c.readiness.why == "" && !m.Ready && c.table.kept <= r.heard
+	spare := !c.starting() && !m.Ready && c.table.kept <= r.heard
 	for _, i := range c.Env.Rand.Perm(wire.Parts) {
 		if _, listed := c.firstIn(part(names, i)); listed && m.Split&(1<<i) != 0 {
 			if r.queries = append(r.queries, query{names: part(names, i), nonce: c.Env.Rand.Uint32()}); spare {
@@ -216,35 +261,53 @@ func (c *Chain) split(r *row, names ident.Subtree, m *wire.Heads) {
 
 func (c *Chain) onHint(from *peer.Peer) {
 	t := &c.table
-	if r := t.byPeer[from]; r != nil && c.Env.Now()-r.asked < tickEvery/2 {
-		return
-	} else if r == nil && t.count(func(r *row) bool { return !r.chosen }) >= maxHinted {
+	switch r := t.byPeer[from]; {
+	case c.starting() && (r == nil || r.state == unasked): // the start decides whom it asks, and when
+	case r != nil && c.Env.Now()-r.asked < tickEvery/2:
+	case r == nil && t.count(func(r *row) bool { return !r.chosen }) >= maxHinted:
 		c.Env.Count("drop_hint_too_many")
-		return
+	default:
+		c.ask(from, false)
 	}
-	c.ask(from, false)
 }
 
 // reviewRows repeats what is unanswered, and drops the rows that are of no more use.
 func (c *Chain) reviewRows() {
 	t, now := &c.table, c.Env.Now()
-	t.rows = slices.DeleteFunc(t.rows, func(r *row) bool {
-		if r.state == asking {
+	for _, r := range t.rows {
+		switch {
+		case r.peer.Gone && c.starting():
+			c.keepGone(r)
+		case r.state == asking && !r.peer.Gone:
 			c.sendQueries(r)
 		}
-		needed := r.state == asking || r.fresh(now) || r.state == silent && now-r.gaveUp < freshFor || r.chosen && (c.readiness.why != "" || now < t.kept)
-		if needed && !r.peer.Gone {
-			return false
+	}
+	t.drop(func(r *row) bool {
+		if c.starting() {
+			// An unanswered row is not needed to wait for a peer that is gone: the roll call does that.
+			return r.peer.Gone && (!r.complete && r.claims == 0 || len(t.rows) > maxStartRows)
 		}
-		r.state = dropped
-		delete(t.byPeer, r.peer)
-		return true
+		needed := r.state == asking || r.fresh(now) || r.state == silent && now-r.gaveUp < freshFor || r.chosen && now < t.kept
+		return !needed || r.peer.Gone
 	})
+}
+
+// keepGone keeps the row of a peer whose session has ended during a start, since its answer still stands.
+// The peer is dialed again if the start needs more of it.
+func (c *Chain) keepGone(r *row) {
+	if r.recalled {
+		return
+	}
+	r.state, r.asOf, r.gaveUp = silent, -env.Never, c.Env.Now()
+	if !r.counts() {
+		r.recalled = true
+		c.Table.Recall(r.peer)
+	}
 }
 
 // poll keeps the table current. It runs each tick.
 func (c *Chain) poll() {
-	if c.readiness.why != "" {
+	if c.starting() {
 		c.pollAgain()
 		return
 	}
@@ -265,16 +328,21 @@ func (c *Chain) poll() {
 	}
 }
 
-// pollAgain asks those of the table's peers that were asked longest ago. An exchange that took long
-// is repeated that much less often, so that comparing leaves room for catching up.
+// pollAgain repeats the exchanges of a start: two panels of those that count, to stay current, and two of
+// those that do not. One that took long is repeated that much less often, to leave room for catching up.
 func (c *Chain) pollAgain() {
 	now := c.Env.Now()
 	due := slices.DeleteFunc(slices.Clone(c.table.rows), func(r *row) bool {
-		return !r.chosen || r.state == asking || r.state == answered && now-r.heard < 2*(r.heard-r.asked)
+		resting := r.state == answered && now-r.heard < 2*(r.heard-r.asked)
+		return r.peer.Gone || r.state == unasked || r.state == asking || resting || !r.chosen && r.counts()
 	})
 	slices.SortStableFunc(due, func(a, b *row) int { return cmp.Compare(a.asked, b.asked) })
-	for _, r := range due[:min(len(due), 2*panel)] {
-		c.ask(r.peer, true)
+	var asked [2]int
+	for _, r := range due {
+		if kind := one(r.counts()); asked[kind] < 2*panel {
+			asked[kind]++
+			c.ask(r.peer, false)
+		}
 	}
 }
 

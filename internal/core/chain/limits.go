@@ -19,6 +19,8 @@ const (
 	liveBurst = 10 * time.Second
 	// historyBurst is the most that there can be to catch up.
 	historyBurst = 2 * time.Hour
+	// replayedBlocks bounds the held blocks from which a start works out what a producer had used.
+	replayedBlocks = 4096
 	// limitedFor is how long a producer counts as limited after a refusal. It outlasts the pauses
 	// between a node's attempts, or readiness would come and go.
 	limitedFor = 30 * time.Second
@@ -46,16 +48,15 @@ type usage struct {
 	// pushed bounds the bursts that the node relays. saved bounds all its blocks, however they come,
 	// and keeps what was not used while the node ran: a partition may have held those blocks back.
 	pushed, saved allowance
-	// missed is the highest number that most peers held while this node was not ready. Blocks up to it
-	// have passed those peers' limits in time that this node did not see, and are not charged again.
-	missed   uint64
-	missedAt env.Time // when missed first rose after the node became unready
-	unsaved  int      // bytes that wait for the disk
+	// missed is the time before this run that saved may use too, and mayMiss the most that it can be.
+	missed  allowance
+	mayMiss *allowance
+	unsaved int // bytes that wait for the disk
 
 	limit     Limit
 	limitedAt env.Time
 	unfit     *block.Header // the last that was refused for the producer's share
-	cramped   env.Time      // until when a look at the disk stands for it still not fitting
+	cramped   env.Time      // when the cached "no room" result expires
 }
 
 // allowance is the times up to which a producer has used its two rates.
@@ -68,7 +69,11 @@ func price(size uint32, limits network.Limits) allowance {
 }
 
 // since returns the allowance without what was left unused before a time.
-func (a allowance) since(t env.Time) allowance { return allowance{max(a.blocks, t), max(a.bytes, t)} }
+func (a allowance) since(t env.Time) allowance { return a.atLeast(allowance{t, t}) }
+
+func (a allowance) atLeast(b allowance) allowance {
+	return allowance{max(a.blocks, b.blocks), max(a.bytes, b.bytes)}
+}
 
 func (a allowance) plus(b allowance) allowance {
 	return allowance{a.blocks + b.blocks, a.bytes + b.bytes}
@@ -102,17 +107,49 @@ func (c *Chain) quote(l *log, h *block.Header, pushed bool) (u usage, charged al
 			return u, charged, OverRate
 		}
 	}
-	if rivals, _ := l.wantsOf(h.Seq, h.Seq); h.Seq > u.missed || len(rivals)+len(c.Store.Versions(l.key, h.Seq)) > 0 {
-		charged = price(h.Size, limits)
-		if u.saved = u.saved.since(max(c.saver.started, now-historyBurst)).plus(charged); !u.saved.within(now, limits, liveBurst) {
-			return u, charged, OverRate
-		}
+	// What was left unused is kept for historyBurst, be it of this run, of the time before or of a sleep.
+	missed := u.missed.plus(allowance{c.readiness.slept, c.readiness.slept})
+	oldest := missed.plus(allowance{now - historyBurst, now - historyBurst})
+	charged = price(h.Size, limits)
+	u.saved = u.saved.since(c.saver.started).atLeast(oldest).plus(charged)
+	if !u.saved.minus(missed).within(now, limits, liveBurst) {
+		return u, charged, OverRate
 	}
 	// On a disk that is full for everybody, blocks are still relayed, and wait in memory.
 	if errors.Is(c.Store.Room(h, int64(u.unsaved)), store.ErrShare) {
 		return u, charged, OverShare
 	}
 	return u, charged, ""
+}
+
+// allowMissed gives a starting node room to catch up on a producer, back to a block that a peer calls so old.
+// The age is the peer's word, so the room ends where the node's own blocks show that it was still there.
+// Being unready thus lifts no limit: only time that the node has really missed does.
+func (c *Chain) allowMissed(l *log, age time.Duration) {
+	before := age - (c.Env.Now() - c.saver.started)
+	if !c.starting() || before <= 0 {
+		return
+	}
+	if l.mayMiss == nil {
+		started := allowance{c.saver.started, c.saver.started}
+		l.mayMiss = new(started.minus(c.usedByHeld(l)))
+	}
+	l.missed = l.missed.atLeast(allowance{min(before, l.mayMiss.blocks), min(before, l.mayMiss.bytes)})
+}
+
+// usedByHeld returns the allowance that a producer's latest held blocks used, each at the time of its publishing.
+// Those above a hole count by their size alone, since the time of the hole is still to be caught up on.
+func (c *Chain) usedByHeld(l *log) allowance {
+	now := c.Env.Now()
+	used := allowance{now - historyBurst, now - historyBurst}
+	for _, h := range c.Store.Between(l.key, l.through-min(l.through, replayedBlocks), min(l.top, l.through+replayedBlocks)) {
+		if h.Seq <= l.through {
+			age, _ := c.Store.Age(h, now)
+			used = used.since(now - age - c.Store.Downtime(h))
+		}
+		used = used.plus(price(h.Size, c.Network.Limits))
+	}
+	return used
 }
 
 // limited returns the limit for which a producer's blocks have lately been refused, or "".

@@ -184,7 +184,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		c.Env.Count("drop_headers_unwelcome")
 		return
 	}
-	served := false
+	var got listed
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		h, age := &e.Header, time.Duration(e.AgeMs)*time.Millisecond
@@ -192,7 +192,10 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			from.Forged(now)
 			return
 		}
-		served = c.anchor(l, h) || served
+		if c.anchor(l, h) {
+			got.served = true
+			c.creditHeader()
+		}
 		if e.Bare || h.Producer != l.key {
 			continue
 		}
@@ -200,10 +203,14 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		if age > 2*c.Store.Window() && slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.row.peer == from && cl.Start == h.Seq }) {
 			age = lateAfter
 		}
+		c.allowMissed(l, age+time.Duration(e.DownMs)*time.Millisecond)
 		w, verdict := c.consider(h, age)
 		if verdict == spread.Forged {
 			from.Forged(now)
 			return
+		}
+		if verdict == spread.Refused {
+			c.noteKeptOut(&got, l, h, age)
 		}
 		if verdict != spread.Wanted {
 			continue
@@ -217,7 +224,21 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			w.Born, w.downtime = now-age, time.Duration(e.DownMs)*time.Millisecond
 		}
 		c.offer(w, from)
-		served = served || w.owed()
+		got.needed, got.served = true, got.served || w.owed()
 	}
-	c.onListed(l, c.table.byPeer[from], m, served)
+	c.onListed(l, c.table.byPeer[from], m, got)
+}
+
+// noteKeptOut notes a refused header that the node will take once it has room.
+func (c *Chain) noteKeptOut(got *listed, l *log, h *block.Header, age time.Duration) {
+	if slices.Contains(l.rejected, h.Ref()) {
+		return
+	}
+	switch c.refusal(l, h, age) {
+	case "drop_block_too_many_awaited":
+		got.needed = true
+	case "":
+		_, _, over := c.quote(l, h, false)
+		got.needed, got.overRate = got.needed || over != "", got.overRate || over == OverRate
+	}
 }

@@ -58,7 +58,6 @@ type log struct {
 	search    baseSearch
 	below     uint64 // a follower needs the blocks from here up to the base, unless it is zero
 	belowAt   env.Time
-	race      race
 
 	wants       []*want     // by sequence number
 	unserved    []*unserved // oldest first

@@ -3,7 +3,6 @@ package chain
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -11,35 +10,19 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-const (
-	// A hole in a key's history that nobody serves is swept for after holeWait, and is a loss after twice that.
-	holeWait = 3 * time.Second
-	// placePatience bounds a sweep that publishes wait for.
-	placePatience = 10 * time.Second
-)
-
-// placeState says whether a key may sign the number after its latest header.
+// place is where a key stands in its own history. Its next number follows its latest header.
 //
 // Invariant: that header never falls. It is the highest that the node has signed, saved or been shown.
-type placeState uint8
-
-const (
-	// unknown: the key may have signed on another machine, or on a disk that is gone.
-	unknown placeState = iota
-	// seeking: all contacts and the key's recorders are being asked.
-	seeking
-	// known: they have answered, and the key has not been seen to sign elsewhere since.
-	known
-)
-
-// place is where a key stands in its own history.
 type place struct {
-	state placeState
-	since env.Time // of seeking
+	// elsewhere says that the key has been seen to sign on another node since this one last asked its peers.
+	// Before it signs here it asks them again, since askedAt. No promise rests on that: it spares a
+	// standby a conflict with the block that was still on its way.
+	elsewhere bool
+	askedAt   env.Time // or zero
 
-	hole   uint64   // the lowest number below the latest that is not held, or zero
-	holeAt env.Time // since when nobody has served it
-	lost   bool     // all were asked for it in vain
+	hole    uint64  // the lowest number below the latest that is not held, or zero
+	service service // of the hole
+	lost    bool    // nobody serves it
 }
 
 // unproven reports whether a peer claims a higher header than the node has seen, and may still show it.
@@ -53,62 +36,108 @@ func (c *Chain) forgetPlaces() {
 	}
 }
 
-// takePlaces runs when the node gets ready, which it has swept for.
+// takePlaces runs at the end of a start, which has asked everybody.
 func (c *Chain) takePlaces() {
 	for _, p := range c.publishing.keys {
+		p.place = place{}
 		if l := c.log(p.Key); l != nil && !l.closed() {
-			p.place = place{state: known}
-			if c.watchHole(p, l); p.place.hole != 0 && !c.awaitsHole(l) {
+			c.watchHole(p, l)
+			if p.place.hole != 0 && !c.holeOffered(l) {
 				p.place.lost = true
+				p.place.service.excuse(c.Env.Now() - serviceWindow)
 			}
 			c.resumeUnconfirmed(p, l)
 		}
 	}
 }
 
-// reviewPlaces moves the sweeps of a ready node's keys on, and reports whether any is under way.
+// askAround asks all contacts and a key's recorders, and reports whether each has answered since a time or is silent.
+func (c *Chain) askAround(key ident.Key, since env.Time) bool {
+	contacts := c.sweep(c.contacts(), since)
+	return c.findRecorders(key, since) && c.sweep(c.recorders[key].peers, since) && contacts
+}
+
+// mayNumber reports whether a key's next number is known. If not, it has the peers asked.
+func (c *Chain) mayNumber(p *publisher) bool {
+	if at := &p.place; at.elsewhere && at.askedAt == 0 {
+		at.askedAt = c.Env.Now()
+		c.reviewer.Within(0)
+	}
+	return !p.place.elsewhere
+}
+
+// reviewPlaces moves the questions about a running node's keys on, and reports whether any is open.
 func (c *Chain) reviewPlaces() (busy bool) {
-	now := c.Env.Now()
+	if c.starting() {
+		return false
+	}
 	for _, p := range c.publishing.keys {
-		if c.readiness.why != "" || p.place.state != seeking && !c.Network.IsProducer(p.Key) {
-			continue
-		}
-		l, at := c.log(p.Key), &p.place
-		swept := func(since env.Time) bool {
-			contacts, recorders := c.sweep(c.contacts(), since), c.findRecorders(p, since) && c.sweep(p.recorders.peers, since)
-			busy = true
-			return contacts && recorders && !c.unproven(l) || now-since > placePatience
-		}
-		if at.state == seeking && (l == nil || swept(at.since)) {
-			at.state = known
+		at, l := &p.place, c.log(p.Key)
+		if at.askedAt != 0 && (l == nil || c.askAround(p.Key, at.askedAt) && !c.unproven(l) || c.Env.Now()-at.askedAt >= answerWait) {
+			at.elsewhere, at.askedAt = false, 0
 			c.publishNext()
 		}
-		if l == nil {
-			continue
+		if l != nil && !l.closed() {
+			busy = c.reviewHole(p, l) || busy
 		}
-		if c.watchHole(p, l); at.hole != 0 && !at.lost && now-at.holeAt >= holeWait && swept(at.holeAt+holeWait) && now-at.holeAt >= 2*holeWait {
-			at.lost = true
-			c.Env.Log.Error("a block of this node is lost, so no later one can be confirmed", "producer", p.Key, "seq", at.hole)
-		}
+		busy = busy || at.askedAt != 0
 	}
 	return busy
 }
 
+// reviewHole finds a block lost once its holders have stopped serving it, a quorum has answered since, and
+// nobody else offers it. An offer that is not served either holds that up for answerWait. It reports whether
+// peers are being asked.
+func (c *Chain) reviewHole(p *publisher, l *log) (asking bool) {
+	at, now := &p.place, c.Env.Now()
+	c.watchHole(p, l)
+	if at.hole == 0 || at.lost || !at.service.stalled(now) {
+		return false
+	}
+	since := at.service.since + serviceWindow
+	settled := c.askAround(p.Key, since) && !c.holeOffered(l) || now-since >= answerWait
+	if settled && c.quorum(func(r *row) bool { return r.asOf >= since }) {
+		at.lost = true
+		c.Env.Log.Error("a block of this node is lost, so no later one can be confirmed", "producer", p.Key, "seq", at.hole)
+	} else if now-since >= 2*answerWait {
+		at.service.excuse(now - serviceWindow) // ask again
+	}
+	return true
+}
+
+// watchHole notes which block a key lacks, and whether it is coming after all.
 func (c *Chain) watchHole(p *publisher, l *log) {
-	switch at, next := &p.place, l.through+1; {
+	at, next, now := &p.place, l.through+1, c.Env.Now()
+	switch {
 	case next > l.top:
 		at.hole, at.lost = 0, false
-	case at.lost && next > at.hole && !c.awaitsHole(l):
-		at.hole = next // the sweep found no holder of this one either
-	case at.hole != next || c.awaitsHole(l):
-		at.hole, at.holeAt, at.lost = next, c.Env.Now(), false
+	case at.lost && next > at.hole && !c.holeOffered(l):
+		at.hole = next // no holder of this one has answered either
+	case at.hole != next:
+		at.hole, at.lost = next, false
+		at.service.expect(now)
+	case c.holeWaitsHere(l):
+		at.lost = false
+		at.service.excuse(now)
+	case !at.service.stalled(now):
+		at.lost = false
 	}
 }
 
-// awaitsHole reports whether the next block of a history is on its way, or would be but for this node's limits.
-func (c *Chain) awaitsHole(l *log) bool {
-	offers := func(cl *claim) bool { return cl.Through > l.through }
-	return l.owes(l.through+1, l.through+1) || l.search.state == anchoring || c.limited(l) != "" && slices.ContainsFunc(l.claims, offers)
+// holeOffered reports whether a peer offers the next block of a history, or the start of the history is being moved past it.
+func (c *Chain) holeOffered(l *log) bool {
+	next := l.through + 1
+	return l.owes(next, next) || c.holeWaitsHere(l) || slices.ContainsFunc(l.claims, func(cl *claim) bool {
+		return cl.row.hasSay() && cl.open && !cl.expired() && c.first(cl) <= next && next <= cl.Through
+	})
+}
+
+// holeWaitsHere reports whether the next block of a history waits for this node itself: for its disk,
+// its limits, or its search for the base.
+func (c *Chain) holeWaitsHere(l *log) bool {
+	wants, _ := l.wantsOf(l.through+1, l.through+1)
+	return slices.ContainsFunc(wants, func(w *want) bool { return w.body != nil }) || l.search.state == anchoring ||
+		c.limited(l) != "" && slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.Through > l.through })
 }
 
 // Lost returns the block of one of the node's keys that has to be replaced, or nil.
@@ -172,7 +201,7 @@ func (c *Chain) namedNext(l *log, seq uint64, hash ident.Hash) bool {
 // node is ready, it has not asked again about those of an earlier run.
 func (c *Chain) unconfirmed() (keep []store.Position) {
 	for _, p := range c.publishing.keys {
-		if len(p.pending) > 0 || c.readiness.why != "" && c.Network.IsProducer(p.Key) {
+		if len(p.pending) > 0 || c.starting() && c.Network.IsProducer(p.Key) {
 			keep = append(keep, store.Position{Producer: p.Key, Seq: p.confirmed})
 		}
 	}

@@ -92,7 +92,6 @@ type publisher struct {
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
 	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
 	place     place
-	recorders recorders
 
 	pending   []*pending // by sequence number
 	confirmed uint64
@@ -119,6 +118,7 @@ func (c *Chain) openPublishers() {
 	for _, s := range append([]signer.Signer{signer.Of(c.Key)}, c.Signers...) {
 		if c.publisher(s.Key) == nil {
 			all.keys = append(all.keys, &publisher{Signer: s})
+			c.recorders[s.Key] = new(recorders)
 		}
 	}
 }
@@ -208,12 +208,8 @@ func (c *Chain) advance(p *publisher, d *draft) bool {
 		return true
 	}
 	all, l := &c.publishing, c.log(p.Key)
-	if p.place.state == unknown {
-		p.place.state, p.place.since = seeking, c.Env.Now()
-		c.reviewer.Within(0)
-	}
 	switch {
-	case p.place.state == seeking:
+	case !c.mayNumber(p):
 		return false
 	case d.state == signed && d.next != l.top+1: // the key has signed elsewhere meanwhile
 		d.state = coded
@@ -289,5 +285,5 @@ func (c *Chain) accept(p *publisher, d *draft, h *block.Header) {
 	}
 	c.finish(p, Progress{Header: h})
 	c.awaitReceipts(p, h, d.Body, d.report)
-	c.prepareRecord(p)
+	c.prepareRecord(p.Key)
 }

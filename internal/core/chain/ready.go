@@ -1,12 +1,10 @@
 package chain
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/peer"
 )
 
 // Reason says why a node is not ready.
@@ -24,92 +22,89 @@ const (
 )
 
 const (
-	// sweepPatience is how long contacts that are new, or slow to answer, can prolong a sweep.
-	sweepPatience = 5 * time.Second
-	// Blocks that most ready peers lack delay readiness for minorityWait at most, and for minorityIdle
-	// while neither they arrive nor the link is busy. Longer lets one producer and one peer hold up every start for longer.
-	minorityWait, minorityIdle = 30 * time.Second, 6 * time.Second
-	busyRate                   = 64 << 10 // bytes a second
-
-	// pauseGap without a tick means that the process was frozen.
-	pauseGap = tickEvery + 3*time.Second
-	// cutOffAfter without a datagram means that the node may be missing blocks.
+	// sleepTime is how long a node must stand still to have slept. Shorter makes a busy machine start
+	// afresh, and longer lets a node answer from before a longer pause.
+	sleepTime = 3 * time.Second
+	// cutOffAfter without a datagram from any peer counts as a sleep too.
 	cutOffAfter = 10 * time.Second
 )
 
-// readiness has three phases. The node catches up with a panel of contacts (swept is Never), then sweeps:
-// it asks all its contacts, and catches up with those too. Then it is ready (why is empty).
+// readiness has two parts. A node that starts or wakes is not ready until its start has ended (start.go).
+// From then on it is running, and ready unless it has a lapse (behind.go).
 //
-// Invariant: while the node is not ready, every row of the table was asked for after since.
+// Only the start has a say in numbering: a key may sign after it, and a lapse does not undo that.
 type readiness struct {
-	why     Reason
-	since   env.Time // when it became unready
-	swept   env.Time // when the sweep began, or Never
-	quorum  quorum
-	heard   bool // those that were asked first have answered or are silent, and make a quorum
-	located bool // peers have said where each producer's history begins
-	forced  bool // the operator has said not to wait
+	start *start // nil while the node is running
+	lapse Reason // Behind or CannotSave, or empty; always empty during a start
+	// located says that peers have told where each producer's history begins.
+	located bool
 
-	awake     env.Time      // since when the node has run without a pause
+	awake     env.Time      // since when the node has run without a sleep
 	ticked    env.Time      // the last tick
 	skew      time.Duration // of the wall clock then
-	inTouch   env.Time      // when a peer was last heard, or Never if none has been since the node got ready
+	slept     time.Duration // all the time that the monotonic clock may have missed
+	inTouch   env.Time      // when a peer was last heard, or Never if none has been since the start ended
 	suspected env.Time      // since when some peer has held an overdue block, or Never
-	busy      env.Time      // when it was last fetching at busyRate
 	active    [2]activity
 }
 
 // Ready reports whether the node has checked its heads with its peers and caught up.
-func (c *Chain) Ready() bool { return c.readiness.why == "" && !c.asleep() }
+func (c *Chain) Ready() bool { return !c.starting() && c.readiness.lapse == "" && !c.asleep() }
+
+func (c *Chain) starting() bool { return c.readiness.start != nil }
+
+// informed reports whether the table can stand for the network.
+func (c *Chain) informed() bool { return !c.starting() || c.readiness.start.informed }
 
 // asleep reports whether the process or its machine has stood still since the last tick. An event
 // can come before the first tick after that. Some monotonic clocks stand still with their machine, so
 // any jump of the wall clock may hide a sleep.
 func (c *Chain) asleep() bool {
 	r := &c.readiness
-	return c.Env.Now()-r.ticked > pauseGap || (c.skew()-r.skew).Abs() > pauseGap-tickEvery
+	return c.Env.Now()-r.ticked > tickEvery+sleepTime || (c.skew()-r.skew).Abs() > sleepTime
 }
 
 func (c *Chain) skew() time.Duration { return time.Duration(c.Env.Wall().UnixNano()) - c.Env.Now() }
 
 // Why returns why the node is not ready, or nothing.
 func (c *Chain) Why() Reason {
-	switch r := &c.readiness; {
+	s := c.readiness.start
+	switch {
 	case c.asleep():
 		return Paused
-	case r.why == "":
+	case c.Ready():
 		return ""
 	case c.saver.failing():
 		return CannotSave
-	case len(c.contacts()) == 0:
+	case s == nil:
+		return c.readiness.lapse
+	case len(c.contacts()) == 0 && s.quorumAt == env.Never:
 		return NoPeers
-	case r.quorum.met == env.Never && r.why != CutOff && c.Env.Now()-r.since > freshFor:
+	case s.answeredAt == env.Never && s.cause != CutOff && c.Env.Now()-s.since > freshFor:
 		return NoQuorum
-	case slices.ContainsFunc(c.table.claimed, func(l *log) bool { return l.owes(0, maxSeq) }) || len(c.unlisted) > 0 && !c.keepsUp():
+	case slices.ContainsFunc(c.table.claimed, func(l *log) bool { return l.owes(0, maxSeq) }) && !s.service.stalled(c.Env.Now()):
 		return Behind
+	case s.quorumAt == env.Never && s.cause != CutOff && s.service.stalled(c.Env.Now()):
+		return NoQuorum // those that have answered do not serve what they name
 	default:
-		return r.why
+		return s.cause
 	}
 }
 
-func (c *Chain) unready(why Reason) {
-	r := &c.readiness
-	if r.why == "" && why != Starting {
+// noteUnready logs that a node which was ready has a cause not to be.
+func (c *Chain) noteUnready(why Reason) {
+	if !c.starting() && c.readiness.lapse == "" && why != Starting {
 		c.Env.Count("became_unready")
 		c.Env.Log.Warn("the node is not ready", "why", string(why))
 	}
-	r.why, r.since, r.swept, r.quorum, r.heard, r.forced = why, c.Env.Now(), env.Never, quorum{met: env.Never}, false, false
-	c.table.clear()
-	c.forgetPlaces()
-	c.reviewer.Within(0)
 }
 
-// informed reports whether the table can stand for the network.
-func (c *Chain) informed() bool { return c.readiness.why == "" || c.readiness.heard }
-
-// watchReadiness looks, each tick, for signs that the node may have missed blocks.
+// watchReadiness looks, each tick, for signs that the node has been out of touch.
 func (c *Chain) watchReadiness() {
 	r, now, asleep := &c.readiness, c.Env.Now(), c.asleep()
+	if asleep {
+		r.slept += min(max(0, c.skew()-r.skew), historyBurst)
+	}
 	r.ticked, r.skew = now, c.skew()
 	for _, p := range c.contacts() {
 		if now-p.Heard < 2*tickEvery {
@@ -120,126 +115,23 @@ func (c *Chain) watchReadiness() {
 	switch {
 	case asleep:
 		r.awake = now
-		c.unready(Paused)
-	case r.why != "":
-		c.Env.Log.Debug("the node is not ready yet", "why", string(c.Why()), "joined", c.Table.Joined(), "asked", len(c.table.rows),
-			"answered", c.table.count((*row).hasSay), "sweeping", r.swept != env.Never, "claims", c.table.claims, "awaited", len(c.wants))
-	case now-r.inTouch > cutOffAfter && c.memory.others() >= several:
+		c.beginStart(Paused)
+	case c.starting():
+		c.logStart()
+	case now-r.inTouch > cutOffAfter && len(c.memory.others) >= several:
 		// With fewer peers, silence more likely means that they are down.
-		c.unready(CutOff)
-	case c.saver.failing() && now-c.saver.since > lateAfter:
-		c.unready(CannotSave)
+		c.beginStart(CutOff)
 	default:
 		c.remember()
 	}
 }
 
 func (c *Chain) reviewReadiness() {
-	r, now := &c.readiness, c.Env.Now()
-	if r.why == "" {
-		c.watchLag()
-		return
-	}
-	if r.forced {
-		c.becomeReady()
-		return
-	}
-	// A session with a bootstrap node may not last until the node has joined.
-	var seeds []*peer.Peer
-	c.Table.Bootstrap(func(_ netip.AddrPort, p *peer.Peer) {
-		if p != nil {
-			seeds = append(seeds, p)
-		}
-	})
-	answered := c.sweep(seeds, r.since)
-	if !c.Table.Joined() {
-		return
-	}
-	if r.swept == env.Never {
-		c.pollMore(panel-c.table.count(func(r *row) bool { return r.hasSay() || r.untried() }), env.Never)
-		answered = c.table.count((*row).untried) == 0
+	if c.starting() {
+		c.reviewStart()
 	} else {
-		answered = c.sweep(c.contacts(), r.since) && answered
-		answered = c.sweepRecords() && answered
+		c.reviewLapse()
 	}
-	settled := c.reviewQuorum()
-	if r.quorum.met != env.Never && (r.swept == env.Never && now-r.quorum.met > pollTime || now-max(r.swept, r.quorum.met) > sweepPatience) {
-		answered = true
-	}
-	if !r.heard && answered && settled && (r.swept != env.Never || c.respondents().onlyReady) {
-		r.heard = true
-		c.reviewClaims() // some questions have waited for this
-	}
-	if r.heard && !r.located && !c.locating() {
-		r.located = true
-		c.keepHouse()
-	}
-	if r.swept == env.Never {
-		if (answered || r.heard) && (!r.heard || !c.catchingUp()) {
-			r.swept = now
-			c.reviewer.Within(0)
-		}
-		return
-	}
-	if answered && settled && !c.catchingUp() {
-		// With no current answer nothing shows as lagging, and that must not count.
-		current := c.table.count(func(r *row) bool { return r.answers(now) }) > 0 || c.table.count((*row).hasSay) == 0
-		if current && c.keepsUp() {
-			c.becomeReady()
-		}
-	}
-}
-
-// catchingUp reports whether the node has yet to reach a target that it must.
-func (c *Chain) catchingUp() bool {
-	r, now, respondents := &c.readiness, c.Env.Now(), c.respondents()
-	if c.fetcher.Rate() >= busyRate || c.saver.failing() {
-		r.busy = now
-	}
-	exempt := func(l *log) bool {
-		return r.swept == env.Never || r.why == Behind || now-max(r.swept, r.busy, l.grew) > minorityIdle || respondents.onlyReady && now-r.swept > minorityWait
-	}
-	spared := false
-	for _, l := range c.table.claimed {
-		open, most := 0, 0
-		for _, cl := range l.claims {
-			if cl.open && cl.row.hasSay() {
-				if open++; respondents.has(cl.row) {
-					most++
-				}
-			}
-		}
-		switch p := c.publisher(l.key); {
-		case open == 0:
-		case p != nil && r.swept != env.Never && c.unproven(l):
-			return true
-		case 2*most <= respondents.count && exempt(l):
-		case !spared && c.oneOfSeveral(l.key) && (r.why == Behind || c.limited(l) == OverRate && l.through >= l.missed || p == nil && c.overShare(l) || c.outruns(l)):
-			spared = true
-		default:
-			return true
-		}
-	}
-	return false
-}
-
-// overShare reports whether a producer has no room. A refusal is enough to begin the sweep, but not to get ready.
-func (c *Chain) overShare(l *log) bool {
-	return c.Env.Now() < l.cramped || c.readiness.swept == env.Never && c.refusing(l, OverShare)
-}
-
-func (c *Chain) becomeReady() {
-	r := &c.readiness
-	// Streams wait for the bases to be on disk.
-	r.located = true
-	if c.keepHouse(); !c.Store.Begun() || c.saver.backlog {
-		return
-	}
-	r.why, r.suspected, r.inTouch = "", env.Never, env.Never
-	c.Env.Log.Info("the node is ready", "after", (c.Env.Now() - r.since).Round(time.Millisecond), "forced", r.forced)
-	c.remember()
-	c.takePlaces()
-	c.keepHouse()
 }
 
 // ForceReady is the operator's word that no further peer is to be waited for. The node gets ready as soon
@@ -248,8 +140,11 @@ func (c *Chain) ForceReady() {
 	if c.asleep() {
 		c.watchReadiness()
 	}
-	if r := &c.readiness; r.why != "" {
-		r.forced = true
-		c.becomeReady()
+	r := &c.readiness
+	if r.start != nil {
+		r.start.forced = true
+		c.endStart()
+	} else if r.lapse == Behind {
+		r.lapse, r.suspected = "", env.Never
 	}
 }

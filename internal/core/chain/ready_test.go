@@ -72,22 +72,25 @@ func TestOnlyANetworkThatNeedsNoConfirmationsIsReadyAlone(t *testing.T) {
 	}
 }
 
-func TestTheOnlyBootstrapNodeIsAMajorityOnlyWhileItRemembersNobody(t *testing.T) {
+func TestSilenceNeverMakesTheOnlyBootstrapNodeReady(t *testing.T) {
 	w := idleWorld(t, 4, 1)
 	w.seedListed = true
 	seed := w.nodes[0]
-	if seed.start(); w.clock.RunUntil(4*time.Second, seed.Ready) {
-		t.Fatal("it did not wait for callers")
+	seed.start()
+	if w.clock.RunUntil(time.Minute, seed.Ready) {
+		t.Fatal("it was ready before anybody called")
 	}
-	w.ready(seed)
 	for _, n := range w.nodes[1:] {
 		n.start()
 	}
 	w.ready(w.nodes...)
-	w.run(5 * time.Second)
+	seed.publish(100)
 	w.isolate(0)
-	if seed.restart(nil); w.clock.RunUntil(time.Minute, seed.Ready) {
-		t.Error("silence made it ready")
+	for name, disk := range []*memfs.FS{nil, memfs.New()} {
+		seed.restart(disk)
+		if w.clock.RunUntil(time.Minute, seed.Ready) {
+			t.Errorf("silence made it ready at restart %d", name)
+		}
 	}
 }
 

@@ -8,13 +8,14 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 const (
 	// recordReplicas is how many nodes near the hash of a key keep its head for it.
 	recordReplicas = 8
-	// lookupFor is how long the result of a lookup is used.
+	// lookupFor is how long the result of a lookup is used for sending records.
 	lookupFor = 30 * time.Second
 )
 
@@ -27,20 +28,37 @@ type recorders struct {
 	unsent  *block.Header // confirmed while they were being looked up
 }
 
-// findRecorders reports whether a key's recorders are known as of a time. If not, it has them looked up.
-func (c *Chain) findRecorders(p *publisher, since env.Time) bool {
-	r, id := &p.recorders, p.Key.ID()
-	if c.id.Shared(id) >= c.Table.Depth() {
+// tracks reports whether a key signs here, or on a node for which this one is a sentry. The node then
+// seeks and keeps that key's highest header, with or without its block.
+func (c *Chain) tracks(key ident.Key) bool { return c.recorders[key] != nil }
+
+// listedKeys returns the keys that sign here and may publish.
+func (c *Chain) listedKeys() (keys []ident.Key) {
+	for _, p := range c.publishing.keys {
+		if c.Network.IsProducer(p.Key) {
+			keys = append(keys, p.Key)
+		}
+	}
+	return keys
+}
+
+// findRecorders reports whether a tracked key's recorders are known as of a time. If not, it has them looked up.
+func (c *Chain) findRecorders(key ident.Key, since env.Time) bool {
+	r, id := c.recorders[key], key.ID()
+	switch {
+	case c.Table.BehindSentries():
+		r.peers = slices.Clone(c.contacts()) // they pass records on
+		return true
+	case c.id.Shared(id) >= c.Table.Depth():
 		r.peers = slices.DeleteFunc(slices.Clone(c.neighbours()), func(p *peer.Peer) bool { return !p.Reachable })
 		slices.SortFunc(r.peers, func(a, b *peer.Peer) int { return cmp.Compare(a.ID.Top()^id.Top(), b.ID.Top()^id.Top()) })
 		r.peers = r.peers[:min(len(r.peers), recordReplicas)]
 		return true
-	}
-	if !r.looking && r.found <= since {
+	case !r.looking && r.found <= since:
 		r.looking = true
 		c.Table.Lookup(id.Top(), recordReplicas, func(found []*peer.Peer) {
 			r.peers, r.found, r.looking = found, c.Env.Now()+1, false
-			c.sendRecord(p)
+			c.sendRecord(r)
 			c.reviewer.Within(0)
 		})
 	}
@@ -48,53 +66,48 @@ func (c *Chain) findRecorders(p *publisher, since env.Time) bool {
 }
 
 // prepareRecord has a key's recorders at hand for the block that it is publishing.
-func (c *Chain) prepareRecord(p *publisher) bool {
+func (c *Chain) prepareRecord(key ident.Key) bool {
 	since := max(0, c.Env.Now()-lookupFor)
-	if slices.ContainsFunc(p.recorders.peers, func(p *peer.Peer) bool { return p.Gone }) {
+	if slices.ContainsFunc(c.recorders[key].peers, func(p *peer.Peer) bool { return p.Gone }) {
 		since = c.Env.Now()
 	}
-	return c.findRecorders(p, since)
+	return c.findRecorders(key, since)
 }
 
 // record tells a key's recorders of a confirmed block. Anybody can arrange to be near a hash, so
 // nothing waits for them.
-func (c *Chain) record(p *publisher, h *block.Header) {
-	if p.recorders.unsent = h; c.prepareRecord(p) {
-		c.sendRecord(p)
+func (c *Chain) record(h *block.Header) {
+	r := c.recorders[h.Producer]
+	r.unsent = h
+	if c.prepareRecord(h.Producer) {
+		c.sendRecord(r)
 	}
 }
 
-func (c *Chain) sendRecord(p *publisher) {
-	if r := &p.recorders; r.unsent != nil {
-		record := &wire.Record{Header: *r.unsent}
-		for _, to := range r.peers {
-			c.Uplink.Send(to, wire.Control, record)
-		}
-		r.unsent = nil
+func (c *Chain) sendRecord(r *recorders) {
+	if r.unsent == nil {
+		return
 	}
-}
-
-// sweepRecords asks the recorders of all listed keys of a node that is not ready.
-func (c *Chain) sweepRecords() (done bool) {
-	r := &c.readiness
-	if r.quorum.met == env.Never {
-		return false // a lookup would find only the few that are up
+	record := &wire.Record{Header: *r.unsent}
+	for _, to := range r.peers {
+		c.Uplink.Send(to, wire.Control, record)
 	}
-	done = true
-	for _, p := range c.publishing.keys {
-		if c.Network.IsProducer(p.Key) && (!c.findRecorders(p, max(r.swept, r.quorum.met)) || !c.sweep(p.recorders.peers, r.since)) {
-			done = false
-		}
-	}
-	return done
+	r.unsent = nil
 }
 
 func (c *Chain) onRecord(from *peer.Peer, m *wire.Record) {
-	h := &m.Header
-	switch l := c.log(h.Producer); {
-	case !c.screen(h):
+	h, l := &m.Header, c.log(m.Header.Producer)
+	if !c.screen(h) {
 		from.Forged(c.Env.Now())
-	case l != nil && (h.Seq <= l.top || c.wants[h.Ref()] != nil && c.wants[h.Ref()].body != nil && !c.saver.failing()):
+		return
+	}
+	if slices.Contains(c.Table.Private(), from) && c.trackForPrivatePeer(h.Producer) {
+		c.record(new(*h))
+	}
+	w := c.wants[h.Ref()]
+	aboutToBeSaved := w != nil && w.body != nil && !c.saver.failing()
+	switch {
+	case l != nil && (h.Seq <= l.top || aboutToBeSaved):
 	case l == nil || l.closed() || h.Seq > c.horizon(l) || !c.charge(from, requestCost):
 		c.Env.Count("drop_record_unwelcome")
 	case c.genuine(h):

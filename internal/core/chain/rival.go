@@ -14,22 +14,27 @@ const maxShown = 256
 // screen looks at a peer's header before anything can turn it away. Whatever becomes of the block, a key that
 // signs here must know what it has signed elsewhere. It returns false if the header is forged.
 func (c *Chain) screen(h *block.Header) bool {
-	p := c.publisher(h.Producer)
-	if p == nil || h.Seq > maxSeq || c.Store.Has(h) || slices.ContainsFunc(p.shown, h.SameBlock) {
+	if !c.tracks(h.Producer) || h.Seq > maxSeq {
+		return true
+	}
+	p, l := c.publisher(h.Producer), c.log(h.Producer)
+	higher := l != nil && h.Seq > l.top
+	unseen := p != nil && !c.Store.Has(h) && !slices.ContainsFunc(p.shown, h.SameBlock)
+	if !higher && !unseen {
 		return true
 	}
 	if !c.genuine(h) {
 		return false
 	}
 	h = new(*h) // so that a whole message is not kept alive
-	p.shown = env.AppendLatest(p.shown, maxShown, h)
-	if l := c.log(h.Producer); l != nil && h.Seq > l.top {
+	if higher {
 		c.keepLatest(l, h)
-		if p.place.state == known {
-			p.place.state = unknown
-		}
 	}
-	c.failPending(p, h, func(own *block.Header) bool { return contests(h, own) })
+	if p != nil {
+		p.shown = env.AppendLatest(p.shown, maxShown, h)
+		p.place.elsewhere = p.place.elsewhere || higher
+		c.failPending(p, h, func(own *block.Header) bool { return contests(h, own) })
+	}
 	return true
 }
 

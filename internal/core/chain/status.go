@@ -57,8 +57,11 @@ func (c *Chain) Status() Status {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
 	}
-	lagging := c.lagging(maxNamed)
-	s.Lagging = slices.DeleteFunc(lagging, func(key ident.Key) bool { return key == ident.Key{} })
+	for _, found := range c.currentLags() {
+		if found.producer != (ident.Key{}) && len(s.Lagging) < maxNamed {
+			s.Lagging = append(s.Lagging, found.producer)
+		}
+	}
 	for _, p := range c.publishing.keys {
 		s.Producer, s.Unconfirmed = s.Producer || c.Network.IsProducer(p.Key), s.Unconfirmed+len(p.pending)
 		if l := c.log(p.Key); l != nil && p.place.lost {

@@ -24,6 +24,8 @@ const (
 type unserved struct {
 	ref    block.Ref
 	failed []*peer.Peer
+	// credited is the most of its bytes that have counted as service.
+	credited int
 }
 
 func (l *log) failureOf(ref block.Ref) *unserved {
@@ -71,6 +73,7 @@ func (c *Chain) Collect(ref block.Ref) *assembly.Assembly {
 func (c *Chain) onFetched(t *fetch.Target, body []byte) bool {
 	w := c.wants[t.Ref]
 	w.trace.Complete(c.Env.Now())
+	c.credit(c.services(), w, max(len(body), leastBlock))
 	if !c.saver.hasRoom(w.log, len(body)) {
 		c.Env.Count("blocks_waiting_for_disk")
 		return false
@@ -84,12 +87,15 @@ func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
 	w := c.wants[t.Ref]
 	l := w.log
 	c.unwant(w)
+	u := l.failureOf(w.Ref)
+	if u != nil {
+		u.credited = w.credited
+	}
 	if !refuted || w.unserved {
 		return
 	}
-	u := l.failureOf(w.Ref)
 	if u == nil {
-		u = &unserved{ref: w.Ref}
+		u = &unserved{ref: w.Ref, credited: w.credited}
 		l.unserved = env.AppendLatest(l.unserved, maxUnserved, u)
 	}
 	for _, p := range w.Holders() {

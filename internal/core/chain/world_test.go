@@ -87,6 +87,9 @@ func newWorld(t *testing.T, size, producers int) *world {
 		n.start()
 	}
 	w.ready(w.nodes...)
+	w.until(time.Second, "they remember each other", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.Store.Peers()) < size })
+	})
 	return w
 }
 
@@ -208,6 +211,26 @@ func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) bool {
 }
 
 func (n *node) Dialable(*peer.Peer) bool { return true }
+
+func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }
+
+func (n *node) EachPeer(each func(*peer.Peer)) {
+	for i := range n.world.nodes {
+		if p := n.peers[i]; p != nil {
+			each(p)
+		}
+	}
+}
+
+func (n *node) CallRoll()              {}
+func (n *node) EndRollCall()           {}
+func (n *node) Recall(*peer.Peer)      {}
+func (n *node) CallMissing(*peer.Peer) {}
+
+// AllPresent takes the node to know of every node that has ever run.
+func (n *node) AllPresent() bool {
+	return !slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other != n && other.Chain != nil && n.peers[other.index] == nil })
+}
 
 func (n *node) Joined() bool { return true }
 

@@ -88,6 +88,11 @@ func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
 		o.env.Count("drop_stray_nodes")
 		return
 	}
+	if q.find.Order != wire.Punchables { // those take no call from a stranger
+		o.enrolNamed(slices.DeleteFunc(slices.Clone(m.Contacts), func(h wire.Contact) bool {
+			return !o.roll.open || h.Top == o.self.Top() || !meaningful(h.Addr, from.Addr)
+		}))
+	}
 	tree := ident.SubtreeAt(q.find.Target, int(q.find.Depth))
 	q.found = slices.Grow(q.found, len(m.Contacts))
 	for _, h := range m.Contacts {
@@ -115,7 +120,7 @@ func meaningful(addr, peer netip.AddrPort) bool {
 func millis(d time.Duration) uint16 { return uint16(min(d.Milliseconds(), math.MaxUint16)) }
 
 func (o *Overlay) onFind(from *contact, m *wire.Find) {
-	if m.Depth > ident.MaxDepth || m.Order > wire.Punchables || m.Limit == 0 || m.Limit > maxFound {
+	if m.Depth > ident.MaxDepth || m.Order > wire.Missing || m.Limit == 0 || m.Limit > maxFound {
 		o.env.Count("drop_malformed")
 		return
 	}
@@ -129,9 +134,26 @@ func (o *Overlay) onFind(from *contact, m *wire.Find) {
 		}
 		m = &wire.Find{Nonce: m.Nonce, Target: m.Target, Depth: m.Depth, Order: m.Order, Limit: min(m.Limit, lookupFound)}
 	}
+	contacts := o.found(from, m)
+	up, _ := o.uplink.Rates()
+	if !o.finder.answers.Take(o.env.Now(), float64(bytesInAnswer+bytesInContact*len(contacts)), up*answerShare, answerBurst) {
+		o.env.Count("drop_overlay_rate")
+		return
+	}
+	parts := max(1, (len(contacts)+wire.MaxContacts-1)/wire.MaxContacts)
+	for i := range parts {
+		part := contacts[i*wire.MaxContacts : min((i+1)*wire.MaxContacts, len(contacts))]
+		o.send(from, &wire.Nodes{Nonce: m.Nonce, Parts: uint8(parts), Contacts: part})
+	}
+}
+
+// found returns the answer to a Find.
+func (o *Overlay) found(from *contact, m *wire.Find) []wire.Contact {
 	eligible := func(c *contact) bool { return c != from && c.referable() && meaningful(c.dialAddr(), from.Addr) }
 	var chosen []*contact
 	switch m.Order {
+	case wire.Missing:
+		return o.missing(from, int(m.Limit))
 	case wire.Closest:
 		chosen = o.closest(m.Target, int(m.Depth), int(m.Limit), eligible)
 	case wire.Punchables: // a member learns only of those around itself
@@ -141,20 +163,11 @@ func (o *Overlay) onFind(from *contact, m *wire.Find) {
 	default:
 		chosen = o.sample(m, eligible)
 	}
-	up, _ := o.uplink.Rates()
-	if !o.finder.answers.Take(o.env.Now(), float64(bytesInAnswer+bytesInContact*len(chosen)), up*answerShare, answerBurst) {
-		o.env.Count("drop_overlay_rate")
-		return
-	}
 	contacts := make([]wire.Contact, len(chosen))
 	for i, c := range chosen {
 		contacts[i] = wire.Contact{Top: c.ID.Top(), Addr: c.dialAddr(), Run: c.run, UpKbit: c.UpKbit, RTTMillis: millis(c.RTT)}
 	}
-	parts := max(1, (len(contacts)+wire.MaxContacts-1)/wire.MaxContacts)
-	for i := range parts {
-		part := contacts[i*wire.MaxContacts : min((i+1)*wire.MaxContacts, len(contacts))]
-		o.send(from, &wire.Nodes{Nonce: m.Nonce, Parts: uint8(parts), Contacts: part})
-	}
+	return contacts
 }
 
 // closest returns up to limit eligible contacts that share depth bits with a target, closest first.

@@ -37,6 +37,8 @@ type joining struct {
 	lost []*lostPeer
 	// remembered is the addresses of the last run.
 	remembered []netip.AddrPort
+	// own is the addresses at which the node has reached itself.
+	own []netip.AddrPort
 	// referrals is addresses that peers named and that did not answer, in the order of their next try.
 	referrals []*lostPeer
 
@@ -150,8 +152,8 @@ func (o *Overlay) seekPeers() {
 	now, alone, free := o.env.Now(), o.alone(), seedsAtOnce
 	slices.SortStableFunc(o.join.seeds, func(a, b *seed) int { return cmp.Compare(a.tried, b.tried) })
 	for _, s := range o.join.seeds {
-		// A first node that lost its disk waits only seconds for a caller before it takes itself for the
-		// whole network, so the calls must be too many for a short burst of loss to take them all.
+		// A first node that lost its disk learns of its peers only from their calls, and waits only seconds
+		// after the first. So the calls must be too many for a short burst of loss to take them all.
 		if alone && s.dialing {
 			o.sessions.Insist(s.addr)
 			for i := 1; i < eagerHellos && now-o.join.started < eagerFor; i++ {

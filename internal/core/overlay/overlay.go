@@ -66,6 +66,7 @@ type Overlay struct {
 	finder     finder
 	neighbours neighbours
 	join       joining
+	roll       rollCall
 	reach      reachability
 	endpoint   endpoint
 	puncher    puncher
@@ -92,6 +93,7 @@ func New(c Config) *Overlay {
 	})
 	o.table.timer = e.NewTimer(o.plan)
 	o.live.sweep, o.live.retry = e.NewTimer(o.sweep), e.NewTimer(o.retryPings)
+	o.roll.timer = e.NewTimer(o.dialRoll)
 	o.reach.timer = e.NewTimer(o.checkReach)
 	o.SetBootstrap(c.Bootstrap)
 	for _, addr := range c.Remembered {

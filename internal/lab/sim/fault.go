@@ -41,7 +41,7 @@ func (d disk) clone() disk {
 func (h *host) snapshot() disk {
 	d := h.disk.clone()
 	if h.process != nil {
-		d.peers = h.process.core.Overlay.Remember()
+		d.remember(h.process)
 	}
 	return d
 }
@@ -170,7 +170,7 @@ func (h *host) crash() {
 		p.writes.jobs[0].Run()
 	}
 	h.recorder.AddCounters(p.counts())
-	h.disk.peers = p.core.Overlay.Remember()
+	h.disk.remember(p)
 	h.stop()
 }
 
@@ -232,4 +232,11 @@ func (h *host) readAll(s *store.Store) (blocks []record.Block) {
 		}
 	}
 	return blocks
+}
+
+// remember writes the peers file, as a real node does now and then.
+func (d *disk) remember(p *process) {
+	if peers := p.core.Remember(); len(peers) > 0 {
+		d.peers = peers
+	}
 }

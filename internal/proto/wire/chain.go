@@ -56,6 +56,14 @@ type Digest struct {
 	Range ident.Subtree // its depth is a multiple of PartBits
 	All   bool          // the sums include closed producers of which no block is kept
 	Sums  [Parts]uint32 // of the sender's heads
+	// Errand is set by a node behind sentries while it starts.
+	Errand *Errand
+}
+
+// Errand asks a sentry not to call itself ready until it has asked the recorders of some producers.
+type Errand struct {
+	Start     uint32 // names the sender's start
+	Producers []Producer
 }
 
 // Head is what a node holds of one producer.
@@ -159,6 +167,16 @@ func (m *Digest) code(c *coder) {
 	for i := range m.Sums {
 		varint(c, &m.Sums[i])
 	}
+	present := m.Errand != nil
+	c.flag(&present)
+	if !present {
+		return
+	}
+	if m.Errand == nil {
+		m.Errand = new(Errand)
+	}
+	u32(c, &m.Errand.Start)
+	list(c, &m.Errand.Producers, u64)
 }
 
 func (m *Heads) code(c *coder) {

@@ -96,6 +96,7 @@ const (
 	Fast                    // a random sample, weighted towards fast uplinks
 	Near                    // the same, weighted also towards short round trips from the answering node
 	Punchables              // like Closest, but of Punchable nodes instead of reachable ones
+	Missing                 // the dialable nodes that the answering node has lost touch with, whatever the target
 )
 
 // Find asks for reachable nodes whose IDs share at least Depth leading bits with Target.

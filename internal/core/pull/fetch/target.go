@@ -85,6 +85,9 @@ func (t *Target) Offer(p *peer.Peer, e *env.Env) {
 	}
 }
 
+// Arrived returns the bytes of the block that have been verified, until there were enough.
+func (t *Target) Arrived() int { return t.arrived }
+
 // Parts returns what there is of the block, or nil.
 func (t *Target) Parts() *assembly.Assembly { return t.parts }
 

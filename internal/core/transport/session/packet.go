@@ -8,7 +8,7 @@ import (
 )
 
 // version is bound into every handshake, so nodes of different versions never share a session.
-const version = 2
+const version = 3
 
 // kind is a datagram's first byte. A four-byte index always follows it.
 type kind uint8

@@ -1,0 +1,124 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+const (
+	// maxRemembered is how many nodes the store remembers.
+	maxRemembered = 64
+	// A peer is forgotten when the node has been running for forgetAfter without it. Shorter lets the
+	// small side of a partition take itself for the network sooner, and longer counts more that have left.
+	forgetAfter = time.Hour
+	// rememberEvery is how often a full list is revised.
+	rememberEvery = 5 * time.Minute
+)
+
+// memory is the reachable nodes nearest to this one, which are the likeliest to be its contacts again.
+// A node whose store has none falls back on the addresses of its peers file, which have no keys.
+type memory struct {
+	others  []store.Peer // replaced, never changed
+	self    bool         // this node is one of them
+	seen    map[ident.Key]env.Time
+	version uint64 // of the routing table at revised
+	revised env.Time
+	unsaved []store.Peer // what the store is to be given, or nil
+}
+
+func isPeer(known store.Peer, p *peer.Peer) bool { return known.Key == p.Key || known.Addr == p.Addr }
+
+// remembers reports whether a peer is in the node's memory.
+func (m *memory) remembers(p *peer.Peer) bool {
+	return slices.ContainsFunc(m.others, func(known store.Peer) bool { return isPeer(known, p) })
+}
+
+// remembersOthers reports whether the memory has a node besides this one. The peers file may hold its own address.
+func (c *Chain) remembersOthers() bool {
+	return slices.ContainsFunc(c.memory.others, func(known store.Peer) bool { return !c.Table.IsOwn(known.Addr) })
+}
+
+// recall reads what the node remembers.
+func (c *Chain) recall() {
+	m := &c.memory
+	m.seen, m.revised = map[ident.Key]env.Time{}, -rememberEvery
+	c.takeMemory(c.Store.Peers())
+	if len(m.others) == 0 {
+		for _, addr := range c.Remembered {
+			m.others = append(m.others, store.Peer{Addr: addr})
+		}
+	}
+}
+
+// takeMemory takes a list as the store keeps it, in which the node itself has no address.
+func (c *Chain) takeMemory(peers []store.Peer) {
+	m := &c.memory
+	m.others = slices.DeleteFunc(slices.Clone(peers), func(p store.Peer) bool { return !p.Addr.IsValid() })
+	m.self = len(m.others) < len(peers)
+}
+
+// remember adds a running node's contacts to its memory.
+func (c *Chain) remember() {
+	m, now := &c.memory, c.Env.Now()
+	full := len(m.others)+one(m.self) == maxRemembered
+	if now-m.revised < rememberEvery && (full || m.version == c.Table.Version() && now-m.revised < freshFor) {
+		return
+	}
+	m.revised, m.version = now, c.Table.Version()
+	var all []store.Peer
+	if c.Table.Dialable(nil) {
+		m.seen[c.self] = now
+	}
+	if c.Table.Dialable(nil) || m.self && c.lately(c.self) {
+		all = append(all, store.Peer{Key: c.self})
+	}
+	for _, p := range c.contacts() {
+		if c.Table.Dialable(p) || c.Table.BehindSentries() {
+			all = append(all, store.Peer{Key: p.Key, Addr: p.Addr})
+			m.seen[p.Key] = now
+		}
+	}
+	for _, old := range m.others {
+		superseded := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key || p.Addr == old.Addr })
+		if old.Key != (ident.Key{}) && c.lately(old.Key) && !superseded {
+			all = append(all, old)
+		}
+	}
+	distances := map[ident.Key]uint64{}
+	for _, p := range all {
+		distances[p.Key] = p.Key.ID().Top() ^ c.id.Top()
+	}
+	slices.SortFunc(all, func(a, b store.Peer) int { return cmp.Compare(distances[a.Key], distances[b.Key]) })
+	peers, seen := []store.Peer{}, map[ident.Key]env.Time{}
+	for _, p := range all[:min(len(all), maxRemembered)] {
+		peers = append(peers, p)
+		seen[p.Key] = m.seen[p.Key]
+	}
+	m.seen, m.unsaved = seen, peers
+	c.takeMemory(peers)
+}
+
+// lately reports whether a node has been seen to be reachable within forgetAfter. One that has just
+// restarted cannot tell yet whether it is, so that is no cause to forget it.
+func (c *Chain) lately(key ident.Key) bool {
+	return c.Env.Now()-max(c.memory.seen[key], c.saver.started) < forgetAfter
+}
+
+// unsavedPeers returns the change that brings the disk up to date, or nil.
+func (c *Chain) unsavedPeers() func() error {
+	m := &c.memory
+	if slices.Equal(m.unsaved, c.Store.Peers()) {
+		m.unsaved = nil
+	}
+	peers := m.unsaved
+	if peers == nil {
+		return nil
+	}
+	return func() error { return c.Store.SetPeers(peers) }
+}

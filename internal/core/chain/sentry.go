@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// maxTracked bounds the keys that a node tracks: its own, and those of 16 private peers with 64 signers each.
+const maxTracked = 17 * 65
+
+// errand is a sentry's asking of the recorders for a private peer that starts, and can reach nobody else.
+// Until it is done, the sentry tells that peer that it is not ready.
+type errand struct {
+	start uint32 // the peer's
+	since env.Time
+	done  bool
+}
+
+// errandOf returns what the Digests of this node ask a sentry to do, or nil.
+func (c *Chain) errandOf() *wire.Errand {
+	if !c.starting() || !c.Table.BehindSentries() {
+		return nil
+	}
+	m := &wire.Errand{Start: c.readiness.start.id}
+	for _, key := range c.listedKeys() {
+		m.Producers = append(m.Producers, wire.ProducerOf(key))
+	}
+	return m
+}
+
+// trackForPrivatePeer reports whether a key that a private peer signs for is tracked.
+func (c *Chain) trackForPrivatePeer(key ident.Key) bool {
+	if !c.tracks(key) && c.Network.IsProducer(key) && len(c.recorders) < maxTracked {
+		c.recorders[key] = new(recorders)
+	}
+	return c.tracks(key)
+}
+
+// runErrand takes a ready sentry's errand one step on, and reports whether it is done. The peer repeats
+// its Digest until then.
+func (c *Chain) runErrand(from *peer.Peer, m *wire.Errand) bool {
+	if !slices.Contains(c.Table.Private(), from) {
+		return false
+	}
+	e, now := c.errands[from], c.Env.Now()
+	if e == nil || e.start != m.Start {
+		e = &errand{start: m.Start, since: now}
+		c.errands[from] = e
+	}
+	if e.done {
+		return true
+	}
+	allAnswered, allShown := true, true
+	for _, name := range m.Producers {
+		key, listed := c.listed(name)
+		if !listed || !c.trackForPrivatePeer(key) {
+			continue
+		}
+		allAnswered = c.findRecorders(key, e.since) && allAnswered
+		c.sweep(c.recorders[key].peers, e.since)
+		for _, p := range c.recorders[key].peers {
+			r := c.table.byPeer[p]
+			allAnswered = allAnswered && r != nil && r.asOf >= e.since
+		}
+		allShown = allShown && !c.unproven(c.log(key))
+	}
+	e.done = allAnswered && allShown || now-e.since >= answerWait
+	return e.done
+}

@@ -1,0 +1,87 @@
+package chain
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+)
+
+const (
+	// Holders have stopped serving when less than leastRate bytes a second have come for serviceWindow.
+	// The rate is half of the trickle that every node may send. A longer window rides out worse links,
+	// and lets a false claim delay each start for longer.
+	leastRate     = 32 << 10
+	serviceWindow = 5 * time.Second
+	// leastBlock is what a smaller block counts as, since round trips limit those and not bytes.
+	leastBlock = 8 << 10
+)
+
+// service watches whether the blocks that something waits for are arriving. It counts all that were published
+// before the wait began, of any producer, since they share the link: none is given up for losing a race.
+type service struct {
+	before env.Time // blocks published until then count
+	since  env.Time // when enough had last come
+	bytes  int      // that have come since
+}
+
+// expect begins the wait afresh, for all that has been published until now.
+func (s *service) expect(now env.Time) {
+	s.before = now
+	s.excuse(now)
+}
+
+// excuse begins the window afresh.
+func (s *service) excuse(now env.Time) { s.since, s.bytes = now, 0 }
+
+func (s *service) covers(w *want) bool { return w.Born <= s.before }
+
+func (s *service) add(now env.Time, bytes int) {
+	s.bytes += bytes
+	if s.bytes >= leastRate*int(serviceWindow/time.Second) {
+		s.excuse(now)
+	}
+}
+
+func (s *service) stalled(now env.Time) bool { return now-s.since >= serviceWindow }
+
+// services returns those that are being watched.
+func (c *Chain) services() (all []*service) {
+	if s := c.readiness.start; s != nil {
+		return []*service{&s.service}
+	}
+	for _, p := range c.publishing.keys {
+		if p.place.hole != 0 {
+			all = append(all, &p.place.service)
+		}
+	}
+	return all
+}
+
+// reviewService credits what has arrived since the last review.
+func (c *Chain) reviewService() {
+	services := c.services()
+	if len(services) == 0 {
+		return
+	}
+	for _, w := range c.awaited() {
+		c.credit(services, w, w.Arrived())
+	}
+}
+
+// credit notes that so many bytes of a block are here. Each counts once, or a block that is fetched again
+// and again and never finished would seem to be served.
+func (c *Chain) credit(services []*service, w *want, bytes int) {
+	for _, s := range services {
+		if s.covers(w) && bytes > w.credited {
+			s.add(c.Env.Now(), bytes-w.credited)
+		}
+	}
+	w.credited = max(w.credited, bytes)
+}
+
+// creditHeader counts a header that shows where a history begins. Of an idle producer there is no more to fetch.
+func (c *Chain) creditHeader() {
+	if s := c.readiness.start; s != nil {
+		s.service.add(c.Env.Now(), leastBlock)
+	}
+}

@@ -1,0 +1,286 @@
+package chain
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+)
+
+const (
+	// answerWait is how long the other peers are waited for once there is a quorum. Longer finds more
+	// holders behind bad links, and makes one dead address delay each start for longer.
+	answerWait = 5 * time.Second
+	// Of one of several active producers, a claim of more than spareBacklog bytes is not waited for.
+	spareBacklog = 256 << 20
+	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
+	manyClaims = 4096
+)
+
+// start is the time from a node's starting or waking until it may be ready. It asks every peer that it
+// knows or learns of, and ends when all of these hold:
+//
+//  1. The answers that count make a quorum. One counts once the node has saved all that it names.
+//  2. All the others have answered too, or answerWait has passed since then.
+//  3. Nothing that a peer has named is still being served.
+//
+// Invariant: every row of the table was made after since, and none leaves it but for a newer one of its peer.
+type start struct {
+	cause  Reason
+	since  env.Time
+	id     uint32 // never zero; by it a sentry tells one start from the next
+	forced bool   // the operator has said not to wait
+
+	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
+	informed   bool     // enough of them are in to say where histories begin
+	quorumAt   env.Time // when those that count first did, or Never
+	service    service  // of the blocks that first answers have named
+	open       int      // claims, at the last review
+}
+
+func (c *Chain) beginStart(cause Reason) {
+	r, now := &c.readiness, c.Env.Now()
+	c.noteUnready(cause)
+	r.lapse = ""
+	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never}
+	r.start.service.expect(now)
+	c.table.drop(func(*row) bool { return true })
+	c.forgetPlaces()
+	c.Table.CallRoll()
+	c.reviewer.Within(0)
+}
+
+// waitOver reports whether peers that have not answered are waited for no longer.
+func (s *start) waitOver(now env.Time) bool {
+	return s.quorumAt != env.Never && now-s.quorumAt >= answerWait
+}
+
+func (c *Chain) reviewStart() {
+	s, now := c.readiness.start, c.Env.Now()
+	if s.forced {
+		c.endStart()
+		return
+	}
+	allKnown := c.enrol()
+	c.askEnrolled()
+	c.reviewInformed()
+	waitsForPeers, waitsForRoom := c.reviewNamed()
+	if s.quorumAt == env.Never && s.informed && c.quorum((*row).counts) {
+		c.formQuorum()
+		return
+	}
+	if waitsForRoom {
+		s.service.excuse(now)
+	}
+	allAnswered := allKnown && c.table.count(func(r *row) bool { return !r.complete }) == 0
+	heardEnough := s.quorumAt != env.Never && allAnswered || s.waitOver(now)
+	if heardEnough && (!waitsForPeers || s.service.stalled(now)) {
+		c.endStart()
+	}
+}
+
+// formQuorum begins the wait for the other peers. What kept the quorum away may have kept them away too,
+// so they are all called afresh, and so are holders that had stopped serving.
+func (c *Chain) formQuorum() {
+	s, now := c.readiness.start, c.Env.Now()
+	s.quorumAt = now
+	s.service.excuse(now)
+	c.Table.CallRoll()
+	// A key's last blocks may be known only to nodes that these peers have lost touch with.
+	if len(c.listedKeys()) > 0 {
+		var counted []*peer.Peer
+		for _, r := range c.table.rows {
+			if r.counts() {
+				counted = append(counted, r.peer)
+			}
+		}
+		for _, p := range c.sample(counted, several, nil) {
+			c.Table.CallMissing(p)
+		}
+	}
+	c.reviewer.Within(0)
+}
+
+// enrol gives a row to every peer that the node has a session with. It reports whether no more are to come.
+func (c *Chain) enrol() (allKnown bool) {
+	s := c.readiness.start
+	if s.waitOver(c.Env.Now()) {
+		return false // or a stream of newcomers could keep the start from ending
+	}
+	chosen := slices.Concat(c.contacts(), c.Table.Private())
+	c.Table.Bootstrap(func(_ netip.AddrPort, p *peer.Peer) {
+		if p != nil {
+			chosen = append(chosen, p)
+		}
+	})
+	// Before a quorum has answered, a lookup would find only the few that are up.
+	allKnown = s.answeredAt != env.Never
+	for _, key := range c.listedKeys() {
+		if s.answeredAt != env.Never {
+			allKnown = c.findRecorders(key, s.answeredAt) && allKnown
+			chosen = append(chosen, c.recorders[key].peers...)
+		}
+	}
+	for _, p := range chosen {
+		if !p.Gone {
+			c.rowOf(p).chosen = true
+		}
+	}
+	if !c.Table.BehindSentries() {
+		c.Table.EachPeer(func(p *peer.Peer) { c.rowOf(p) })
+	}
+	return allKnown && c.Table.AllPresent()
+}
+
+// askEnrolled asks the peers that have not been asked, the chosen ones first. During the wait after the
+// quorum it asks the silent ones again too.
+func (c *Chain) askEnrolled() {
+	s := c.readiness.start
+	insist := s.quorumAt != env.Never && !s.waitOver(c.Env.Now())
+	var due []*row
+	for _, r := range c.table.rows {
+		if !r.peer.Gone && (r.state == unasked || insist && r.state == silent && !r.complete) {
+			due = append(due, r)
+		}
+	}
+	rank := func(r *row) int { return cmp.Or(one(!r.chosen)*2, one(r.peer.Suspect())) }
+	slices.SortStableFunc(due, func(a, b *row) int { return cmp.Compare(rank(a), rank(b)) })
+	for _, r := range due[:max(0, min(len(due), c.roomToAsk()))] {
+		c.ask(r.peer, false)
+	}
+}
+
+// roomToAsk returns how many more peers a start may ask now. With many producers, each peer that is ahead
+// sends many heads, so the node first catches up with a few. The others then have little to say.
+func (c *Chain) roomToAsk() int {
+	s, t := c.readiness.start, &c.table
+	anyComplete := t.count(func(r *row) bool { return r.complete }) > 0
+	anyHeard := t.count(func(r *row) bool { return r.heard >= 0 }) > 0
+	switch {
+	case t.claims >= crowdedClaims:
+		return 0
+	case s.quorumAt != env.Never || s.service.stalled(c.Env.Now()):
+		return len(t.rows)
+	case s.open > manyClaims || anyHeard && !anyComplete:
+		return panel - t.count(func(r *row) bool { return r.state == asking || r.state == answered })
+	case !anyComplete:
+		return panel
+	}
+	return len(t.rows)
+}
+
+// reviewInformed notes when the answers stand for the network. That comes before any of them counts,
+// since a new store must learn where the histories begin in order to save them.
+func (c *Chain) reviewInformed() {
+	r, s, now := &c.readiness, c.readiness.start, c.Env.Now()
+	if s.answeredAt == env.Never && c.quorum(func(r *row) bool { return r.complete }) {
+		s.answeredAt = now
+	}
+	if !s.informed && s.answeredAt != env.Never {
+		allTried := c.Table.Joined() && c.table.count((*row).untried) == 0
+		s.informed = allTried || c.table.count((*row).vouches) >= panel || now-s.answeredAt >= answerWait
+		if s.informed {
+			c.reviewClaims() // some questions have waited for this
+		}
+	}
+	if s.informed && !r.located && !c.locating() {
+		r.located = true
+		c.keepHouse()
+	}
+}
+
+// reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
+// the node waits for any block that was published before the start, and whether the cause is its own disk or limits.
+func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
+	s := c.readiness.start
+	for _, r := range c.table.rows {
+		r.unmet = false
+	}
+	s.open = 0
+	var large *log // the one producer that is spared for its backlog
+	for _, l := range c.table.claimed {
+		own := c.publisher(l.key) != nil
+		if !own && c.Env.Now() < l.cramped {
+			continue
+		}
+		maySpare, blockSize := !own && (large == nil || large == l) && c.oneOfSeveral(l.key), l.meanWanted()
+		for _, cl := range l.claims {
+			switch {
+			case cl.row.state == dropped || !own && cl.overRate:
+			case maySpare && float64(cl.target-min(cl.target, l.held()))*blockSize > spareBacklog:
+				large = l
+			case cl.open:
+				cl.row.unmet = true
+				s.open++
+				waitsForRoom = waitsForRoom || c.refusing(l, OverShare) || own && c.refusing(l, OverRate)
+			default:
+				waits = waits || c.unlistedNews(l, cl)
+			}
+		}
+	}
+	// Later answers and announcements can name such blocks too.
+	for _, w := range c.wants {
+		spared := w.log == large || c.limited(w.log) != "" && c.publisher(w.log.key) == nil
+		if w.Missed && w.owed() && !spared {
+			waits = true
+		}
+		waitsForRoom = waitsForRoom || w.body != nil && s.service.covers(w)
+	}
+	return waits || s.open > 0 || len(c.announcements.order) > 0, waitsForRoom
+}
+
+// unlistedNews reports whether a peer's later answer names blocks whose headers, and so whose ages, are yet to come.
+func (c *Chain) unlistedNews(l *log, cl *claim) bool {
+	if cl.nonce != 0 {
+		return true
+	}
+	spans, _ := c.toList(l, cl, cl.Top)
+	return len(spans) > 0 && !cl.exhausted()
+}
+
+// meanWanted returns the mean size of a producer's awaited blocks, or zero.
+func (l *log) meanWanted() float64 {
+	var bytes float64
+	for _, w := range l.wants {
+		bytes += float64(max(int(w.Header.Size), leastBlock))
+	}
+	return bytes / float64(max(1, len(l.wants)))
+}
+
+// endStart makes the node a running one, as soon as its store allows.
+func (c *Chain) endStart() {
+	r, s := &c.readiness, c.readiness.start
+	// Streams wait for the bases to be on disk.
+	r.located = true
+	c.keepHouse()
+	if !c.Store.Begun() || c.saver.backlog {
+		return
+	}
+	r.start, r.suspected, r.inTouch = nil, env.Never, env.Never
+	c.Table.EndRollCall()
+	if !s.forced && !c.keepsUp() {
+		r.lapse = Behind
+	} else {
+		c.Env.Log.Info("the node is ready", "after", (c.Env.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
+	}
+	c.remember()
+	c.takePlaces()
+	c.keepHouse()
+}
+
+func (c *Chain) logStart() {
+	s, t := c.readiness.start, &c.table
+	c.Env.Log.Debug("the node is not ready yet", "why", string(c.Why()), "peers", len(t.rows), "all_present", c.Table.AllPresent(),
+		"answered", t.count(func(r *row) bool { return r.complete }), "counted", t.count((*row).counts),
+		"quorum", s.quorumAt != env.Never, "open_claims", s.open, "awaited", len(c.wants), "stalled", s.service.stalled(c.Env.Now()))
+}
+
+func one(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,194 @@
+package overlay
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// maxRoll bounds the addresses of one roll call. A join among 10,000 nodes learns of under 1,000.
+	maxRoll = 4096
+	// rollDials is how often one call dials an address that stays silent.
+	rollDials = 2
+	// rollAtOnce leaves half of the session layer's dials to the table.
+	rollAtOnce = 256
+)
+
+// rollCall opens a session with every node whose address this one has or is sent, so that a node that
+// starts can ask them all for their blocks. The table needs only some of them.
+//
+// Invariant: an address is in absent from when it is first known until a session with its node has been open.
+type rollCall struct {
+	open     bool
+	known    map[netip.AddrPort]bool
+	absent   []*absentee
+	overflow bool // some addresses were left out
+	dialing  int
+	named    env.Bucket
+	timer    *env.Timer
+}
+
+type absentee struct {
+	addr    netip.AddrPort
+	top     uint64 // of its ID, if a peer named it
+	named   bool   // by a peer, who could name anybody's address
+	dials   int    // that are left
+	dialing bool
+	reached bool
+}
+
+// CallRoll begins a roll call, or has the nodes that are still absent from one dialed again.
+func (o *Overlay) CallRoll() {
+	r := &o.roll
+	if !r.open {
+		r.open, r.known = true, map[netip.AddrPort]bool{}
+	}
+	for _, a := range r.absent {
+		a.dials = rollDials
+	}
+	for _, s := range o.join.seeds {
+		o.enrol(absentee{addr: s.addr})
+	}
+	if o.behindSentries {
+		return
+	}
+	for _, p := range slices.Backward(o.join.lost) {
+		o.enrol(absentee{addr: p.addr})
+	}
+	for _, p := range o.join.referrals {
+		o.enrol(absentee{addr: p.addr, named: true})
+	}
+	for _, c := range o.cells {
+		o.enrolNamed(c.replacements)
+	}
+}
+
+// EndRollCall stops the dialing. Sessions that neither end keeps then close as usual.
+func (o *Overlay) EndRollCall() {
+	r := &o.roll
+	r.open, r.known, r.absent, r.overflow = false, nil, nil, false
+}
+
+// AllPresent reports whether the roll call has reached every node, and no more addresses are on their way.
+func (o *Overlay) AllPresent() bool {
+	return o.join.settled && len(o.finder.queries) == 0 && len(o.roll.absent) == 0 && !o.roll.overflow
+}
+
+// Recall has a peer whose session has ended dialed again, unless it is behind NAT.
+func (o *Overlay) Recall(p *peer.Peer) {
+	c := contactOf(p)
+	if c.introduced && !c.dialable() {
+		return
+	}
+	addr := c.dialAddr()
+	if i := slices.IndexFunc(o.roll.absent, func(a *absentee) bool { return a.addr == addr }); i < 0 {
+		delete(o.roll.known, addr)
+		o.enrol(absentee{addr: addr, top: c.ID.Top(), named: true})
+	}
+}
+
+// CallMissing adds to the roll call the nodes that a peer has lost touch with. It names those to nobody
+// otherwise, yet they may be just back from a partition, with blocks that only they have.
+func (o *Overlay) CallMissing(p *peer.Peer) {
+	if !o.behindSentries {
+		o.ask(contactOf(p), wire.Find{Order: wire.Missing, Limit: maxFound}, func([]wire.Contact, bool) {})
+	}
+}
+
+// missing answers a Find for the nodes that this one has lost touch with, the latest first.
+func (o *Overlay) missing(asker *contact, limit int) (found []wire.Contact) {
+	for _, c := range o.roster.items {
+		if c != asker && c.dialable() && c.Suspect() {
+			found = append(found, wire.Contact{Top: c.ID.Top(), Addr: c.dialAddr()})
+		}
+	}
+	for _, p := range slices.Backward(o.join.lost) {
+		found = append(found, wire.Contact{Addr: p.addr})
+	}
+	found = slices.DeleteFunc(found, func(h wire.Contact) bool { return h.Addr == asker.dialAddr() || !meaningful(h.Addr, asker.Addr) })
+	return found[:min(limit, len(found))]
+}
+
+// EachPeer calls each for every peer that has a session.
+func (o *Overlay) EachPeer(each func(*peer.Peer)) {
+	for _, c := range o.roster.items {
+		each(&c.Peer)
+	}
+}
+
+// IsOwn reports whether an address is known to be this node's.
+func (o *Overlay) IsOwn(addr netip.AddrPort) bool {
+	e := &o.endpoint
+	return addr == e.listen || addr == e.configured || addr == e.advertised || slices.Contains(o.join.own, addr)
+}
+
+func (o *Overlay) enrolNamed(contacts []wire.Contact) {
+	for _, h := range contacts {
+		o.enrol(absentee{addr: h.Addr, top: h.Top, named: true})
+	}
+}
+
+func (o *Overlay) enrol(a absentee) {
+	r := &o.roll
+	switch {
+	case !r.open || r.known[a.addr]:
+	case len(r.known) >= maxRoll:
+		r.overflow = true
+		o.env.Count("drop_roll_full")
+	default:
+		a.dials = rollDials
+		r.known[a.addr], r.absent = true, append(r.absent, &a)
+		r.timer.Within(0)
+	}
+}
+
+// dialRoll strikes off the nodes that are present, and dials the others.
+func (o *Overlay) dialRoll() {
+	r := &o.roll
+	r.absent = slices.DeleteFunc(r.absent, func(a *absentee) bool {
+		return a.reached || o.roster.byAddr[a.addr] != nil || a.top != 0 && o.roster.get(a.top) != nil || o.IsOwn(a.addr)
+	})
+	for _, a := range r.absent {
+		if r.dialing >= rollAtOnce {
+			break
+		}
+		if a.dialing || a.dials == 0 || a.named && !r.named.Take(o.env.Now(), 1, dialsPerSecond, dialBurst) {
+			continue
+		}
+		a.dials--
+		a.dialing = o.sessions.Dial(a.addr, session.Attempts, func(s *session.Session, err error) { o.onRollDialed(a, s, err) })
+		if a.dialing {
+			r.dialing++
+		}
+	}
+	if len(r.absent) > 0 {
+		r.timer.Within(planDelay)
+	}
+}
+
+func (o *Overlay) onRollDialed(a *absentee, s *session.Session, err error) {
+	o.roll.dialing--
+	o.roll.timer.Within(0)
+	a.dialing = false
+	a.reached = !errors.Is(err, session.ErrSilent) && !errors.Is(err, session.ErrRefused)
+	if errors.Is(err, session.ErrSelf) {
+		o.noteOwn(a.addr)
+	}
+	// Lost and bootstrap addresses are not dialed while they have a session, so what follows that is done here.
+	if err == nil && !a.named && (!o.join.located || o.lookAround()) {
+		o.enterThrough(contactOf(&s.Peer))
+	}
+}
+
+// noteOwn takes note that a dial has led to this very node.
+func (o *Overlay) noteOwn(addr netip.AddrPort) {
+	if !slices.Contains(o.join.own, addr) {
+		o.join.own = env.AppendLatest(o.join.own, maxLost, addr)
+	}
+}

@@ -62,9 +62,9 @@ func (l *log) lacksLongHeld(h *wire.Head) bool {
 // lag is a producer of which the node lacks blocks that most of the peers that answer have held for long.
 type lag struct {
 	producer ident.Key
-	// limited says that the producer is over its limits. Peers refuse such blocks at different moments, and
+	// greedy says that the producer is over its limits. Peers refuse such blocks at different moments, and
 	// some are always ahead, so one key could otherwise make every node unready.
-	limited bool
+	greedy bool
 }
 
 // lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least
@@ -72,7 +72,7 @@ type lag struct {
 func (c *Chain) lags(among func(*row) bool, overdue func(*log, *claim) bool) (all []lag, suspected bool) {
 	respondents := c.table.count(among)
 	tally := func(found lag, holders int) {
-		suspected = suspected || holders > 0 && !found.limited
+		suspected = suspected || holders > 0 && !found.greedy
 		if 2*holders > respondents {
 			all = append(all, found)
 		}
@@ -81,10 +81,10 @@ func (c *Chain) lags(among func(*row) bool, overdue func(*log, *claim) bool) (al
 		tally(lag{producer: s.key}, count(s.reports, func(r report) bool { return among(r.row) && c.settled(s, r.head) }))
 	}
 	for _, l := range c.table.claimed {
-		if count(all, func(found lag) bool { return !found.limited }) >= maxNamed {
+		if count(all, func(found lag) bool { return !found.greedy }) >= maxNamed {
 			break
 		}
-		tally(lag{l.key, c.limited(l) != ""}, count(l.claims, func(cl *claim) bool { return among(cl.row) && overdue(l, cl) }))
+		tally(lag{l.key, c.greedy(l)}, count(l.claims, func(cl *claim) bool { return among(cl.row) && overdue(l, cl) }))
 	}
 	return all, suspected
 }
@@ -108,7 +108,7 @@ func (c *Chain) keepsUp() bool {
 
 // disabling reports whether some lags keep the node from being ready.
 func (c *Chain) disabling(lags []lag) bool {
-	lags = slices.DeleteFunc(slices.Clone(lags), func(found lag) bool { return found.limited })
+	lags = slices.DeleteFunc(slices.Clone(lags), func(found lag) bool { return found.greedy })
 	return len(lags) > 1 || len(lags) == 1 && !c.oneOfSeveral(lags[0].producer)
 }
 

@@ -160,6 +160,13 @@ func (c *Chain) limited(l *log) Limit {
 	return l.limit
 }
 
+// greedy reports whether a producer is over its limits by its own doing, so that its blocks must not keep the
+// node from being ready. On a disk that is nearly full every producer is over its share.
+func (c *Chain) greedy(l *log) bool {
+	limit := c.limited(l)
+	return c.publisher(l.key) == nil && (limit == OverRate || limit == OverShare && c.Store.Roomy())
+}
+
 // refusing reports whether a producer's blocks are being refused for a limit right now.
 func (c *Chain) refusing(l *log, limit Limit) bool {
 	return l.limit == limit && c.Env.Now()-l.limitedAt <= 2*time.Second

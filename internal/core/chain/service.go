@@ -69,10 +69,10 @@ func (c *Chain) reviewService() {
 }
 
 // credit notes that so many bytes of a block are here. Each counts once, or a block that is fetched again
-// and again and never finished would seem to be served.
+// and again and never finished would seem to be served. Those of a greedy producer never end, and do not count.
 func (c *Chain) credit(services []*service, w *want, bytes int) {
 	for _, s := range services {
-		if s.covers(w) && bytes > w.credited {
+		if s.covers(w) && bytes > w.credited && !c.greedy(w.log) {
 			s.add(c.Env.Now(), bytes-w.credited)
 		}
 	}

@@ -203,7 +203,8 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 	var large *log // the one producer that is spared for its backlog
 	for _, l := range c.table.claimed {
 		own := c.publisher(l.key) != nil
-		if !own && c.Env.Now() < l.cramped {
+		greedy := c.greedy(l)
+		if greedy && c.Env.Now() < l.cramped {
 			continue
 		}
 		maySpare, blockSize := !own && (large == nil || large == l) && c.oneOfSeveral(l.key), l.meanWanted()
@@ -217,17 +218,16 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 				s.open++
 				waitsForRoom = waitsForRoom || c.refusing(l, OverShare) || own && c.refusing(l, OverRate)
 			default:
-				waits = waits || c.unlistedNews(l, cl)
+				waits = waits || !greedy && c.unlistedNews(l, cl)
 			}
 		}
 	}
 	// Later answers and announcements can name such blocks too.
 	for _, w := range c.wants {
-		spared := w.log == large || c.limited(w.log) != "" && c.publisher(w.log.key) == nil
-		if w.Missed && w.owed() && !spared {
-			waits = true
+		if w.log != large && !c.greedy(w.log) {
+			waits = waits || w.Missed && w.owed()
+			waitsForRoom = waitsForRoom || w.body != nil && s.service.covers(w)
 		}
-		waitsForRoom = waitsForRoom || w.body != nil && s.service.covers(w)
 	}
 	return waits || s.open > 0 || len(c.announcements.order) > 0, waitsForRoom
 }

@@ -75,6 +75,13 @@ func (s *Store) free() int64 { return max(0, s.capacity()-s.stats.Bytes) }
 // short reports whether the store is nearly full.
 func (s *Store) short() bool { return s.free() < s.capacity()/minSegments }
 
+// Roomy reports whether the store is far from full, so that a producer without room has itself to blame.
+func (s *Store) Roomy() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return !s.short() && s.free() >= fullBelow
+}
+
 // Room returns nil if a block would fit behind bytes that wait to be saved of its producer, ErrShare
 // if that producer has to wait, and ErrFull if all have to. The caller has checked the signature.
 func (s *Store) Room(h *block.Header, waiting int64) error {

@@ -291,8 +291,8 @@ func TestASaveThatFailsDoesNotStopAGuardedChain(t *testing.T) {
 	producer, failing := sharing(t, guard)[2], new(atomic.Bool)
 	mustPublish(t, producer, shared(larkcast.NextSeq, "one"))
 	restart := func() {
-		must(t, producer.Close())
 		failing.Store(false)
+		must(t, producer.Close())
 		must(t, producer.Start().WaitReady(nodetest.Context(t)))
 	}
 	producer.WrapFS = func(disk store.FS) store.FS { return failingDisk{disk, failing} }

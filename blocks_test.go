@@ -154,7 +154,14 @@ func TestACursorBeforeWhatAnyNodeKeepsEndsInAGap(t *testing.T) {
 	m.Config.Checkpoint, err = m.Checkpoint()
 	must(t, errors.Join(err, m.Close(), os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir))))
 
-	_, err = follow(t, m.Start(), cursor).Next(nodetest.Context(t))
+	blocks := follow(t, m.Start(), cursor)
+	must(t, m.WaitReady(nodetest.Context(t)))
+	_, err = m.Publish(nodetest.Context(t), larkcast.NextSeq, []byte("which number?"))
+	wantError(t, err, larkcast.ErrNotReady)
+	_, err = m.Publish(nodetest.Context(t), 4, []byte("four"))
+	must(t, err)
+
+	_, err = blocks.Next(nodetest.Context(t))
 	want := larkcast.GapError{Producer: m.Key(), First: 2, Last: 3}
 	gap, ok := errors.AsType[*larkcast.GapError](err)
 	if !ok || gap.Producer != want.Producer || gap.First != want.First || gap.Last != want.Last || gap.Checkpoint == "" {

@@ -55,7 +55,8 @@ type Config struct {
 	// says so and stops saving.
 	DiskLimit int64
 	// Checkpoint makes the node's history begin after a cursor, and not at the oldest block that its
-	// peers retain. It never moves a history back.
+	// peers retain. It never moves a history back. Each position counts only once a header that is signed
+	// for this network bears it out. The status names those that do not.
 	Checkpoint Cursor
 
 	// Signers are up to [MaxSigners] Ed25519 keys with which the node publishes and votes, besides its own.

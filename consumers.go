@@ -58,7 +58,8 @@ func (n *Node) Consumers() []Consumer {
 	return all
 }
 
-// Ack durably releases a consumer's blocks up to a cursor. It never moves a consumer back.
+// Ack durably releases a consumer's blocks up to a cursor. A position at a block that the node has never
+// seen releases nothing until it does, and only from such a position does Ack move a consumer back.
 func (n *Node) Ack(name string, through Cursor) error {
 	cursor, err := through.parse()
 	if err != nil {

@@ -2,6 +2,8 @@ package larkcast
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -68,6 +70,10 @@ type BlockStream struct {
 	follower *stream.Follower
 	cursor   stream.Cursor // the follower's, or nil while it has not been asked for
 	gap      *GapError
+
+	// These never change, so the status may read them.
+	opened time.Time
+	ahead  []store.Position // those of its positions that the node had not reached then
 }
 
 // Follow returns the stream of what comes after a cursor. With the empty cursor it begins at the
@@ -80,7 +86,12 @@ func (n *Node) Follow(after Cursor) (*BlockStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &BlockStream{node: n, follower: stream.Follow(n.store, cursor)}, nil
+	return n.streamAfter(cursor), nil
+}
+
+func (n *Node) streamAfter(cursor stream.Cursor) *BlockStream {
+	ahead := slices.DeleteFunc(cursor.Positions(), func(at store.Position) bool { return !n.store.Ahead(at) })
+	return &BlockStream{node: n, follower: stream.Follow(n.store, cursor), opened: time.Now(), ahead: ahead}
 }
 
 // Resume returns the stream of what comes after a set of positions, for any number of producers. A
@@ -94,12 +105,18 @@ func (n *Node) Resume(after []BlockID) (*BlockStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &BlockStream{SkipCursors: true, node: n, follower: stream.Follow(n.store, cursor)}, nil
+	s := n.streamAfter(cursor)
+	s.SkipCursors = true
+	return s, nil
 }
 
 // Next waits for the next event. A [*GapError] or [ErrClosed] ends the stream. After any other
 // error, the context's included, the stream is where it was.
 func (s *BlockStream) Next(ctx context.Context) (Event, error) {
+	if len(s.ahead) > 0 {
+		s.node.waiting.Store(s, nil)
+		defer s.node.waiting.Delete(s)
+	}
 	for s.gap == nil {
 		if err := s.node.interrupted(ctx); err != nil {
 			return Event{}, err

@@ -51,6 +51,7 @@ type Node struct {
 	members membership
 	folder  folder
 	ballots ballots
+	waiting sync.Map // its keys are the streams that wait in Next, and were opened ahead of the node
 
 	// These belong to the driver's owner.
 	core    *core.Node
@@ -146,17 +147,7 @@ func (n *Node) openStore(arithmetic suite.Suite) (err error) {
 		n.config.Logger.Warn("the store had damaged files or unfinished writes; peers will supply what is missing",
 			"damaged_files", s.DamagedFiles, "dropped_bytes", s.DroppedBytes)
 	}
-	if err := n.checkFolder(); err != nil {
-		return err
-	}
-	if n.config.Checkpoint == "" {
-		return nil
-	}
-	checkpoint, err := n.config.Checkpoint.parse()
-	if err != nil {
-		return err
-	}
-	return n.store.BeginAfter(checkpoint.Advance(n.store.Beginning()...).Positions()...)
+	return n.checkFolder()
 }
 
 // run builds the core and starts every goroutine.
@@ -174,7 +165,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: arithmetic, Crypto: session.Noise(),
 		Bootstrap: addresses, Remembered: n.folder.remembered, Alone: resolved && len(addresses) == 0, Seed: resolver.NamesSelf,
-		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit,
+		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit, Checkpoint: n.config.checkpoint(),
 		Listen: n.addr, BehindSentries: len(n.config.Sentries) > 0, PrivatePeers: n.config.PrivatePeers,
 		Send: n.driver.Send, OnVote: n.ballots.feed.intake(n.driver.Env), JudgeVote: n.judgeVotes(),
 		Strategy: striped.New, OnSaved: n.watch.saved, OnTimed: n.watch.timed,

@@ -35,6 +35,8 @@ type Config struct {
 	// Signers are the keys that may publish and vote here, besides Key.
 	Signers []signer.Signer
 	Network *network.Network
+	// Checkpoint is where the operator would have histories begin.
+	Checkpoint []store.Position
 	// Bootstrap and Remembered are addresses to join through.
 	Bootstrap, Remembered []netip.AddrPort
 	// Listen is the socket's own address.
@@ -88,7 +90,7 @@ func New(c Config) *Node {
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
 		Uplink: n.Uplink, Signers: c.Signers, Remembered: c.Remembered, Alone: c.Alone, Seed: c.Seed,
-		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: c.OnTimed,
+		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: c.OnTimed, Checkpoint: c.Checkpoint,
 	})
 	n.Uplink.Stamp = n.Chain.Stamp
 	n.strategy = c.Strategy(spread.Parts{

@@ -51,6 +51,9 @@ func (c *Chain) polled(l *log, respondents respondents) bool {
 func (c *Chain) seekBase(l *log, respondents respondents) {
 	next := l.through + 1
 	l.search.state = undisputed
+	if l.awaitsProof() {
+		return
+	}
 	var bases []uint64
 	unseen := c.table.count((*row).vouches)
 	for _, cl := range l.claims {
@@ -85,29 +88,50 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 	l.search.state, l.search.proposed = anchoring, bases[(len(bases)-1)/2]
 }
 
-// anchors reports whether a claim's peer is to show the header at the proposed base.
-func (c *Chain) anchors(l *log, cl *claim) bool {
+// baseToShow returns the base for which a claim's peer is to show a header, that number's or the one before, or zero.
+func (c *Chain) baseToShow(l *log, cl *claim) uint64 {
 	first := c.first(cl)
-	return l.search.state == anchoring && first > l.through+1 && first <= l.search.proposed
+	switch {
+	case l.shows(cl):
+		return l.proposal.Seq + 1
+	case l.search.state == anchoring && first > l.through+1 && first <= l.search.proposed:
+		return l.search.proposed
+	}
+	return 0
 }
 
-// anchor moves the base of a history, if a header is the first after the proposed one or the last before.
-// It reports whether it did.
+// anchors reports whether there is such a base.
+func (c *Chain) anchors(l *log, cl *claim) bool { return c.baseToShow(l, cl) != 0 }
+
+// anchor moves the base of a history, if a peer's header bears out the checkpoint or the base that peers
+// have agreed on. It reports whether it did.
+//
+// Invariant: apart from pruning, a base rises only on a header that is signed for this network.
 func (c *Chain) anchor(l *log, h *block.Header) bool {
 	proposed := l.search.proposed
-	if l.search.state != anchoring || proposed <= l.through+1 || h.Producer != l.key || h.Seq != proposed && h.Seq != proposed-1 ||
-		!l.permits(h) || !c.genuine(h) {
+	agreed := l.search.state == anchoring && proposed > l.through+1 && (h.Seq == proposed || h.Seq == proposed-1)
+	decides := l.proposal != nil && (h.Seq == l.proposal.Seq || h.Seq == l.proposal.Seq+1)
+	if !agreed && !decides || h.Producer != l.key || h.Seq > maxSeq || !l.permits(h) || !c.genuine(h) {
 		return false
 	}
-	l.search.state, l.newBase = undisputed, &store.Position{Producer: l.key, Seq: proposed - 1, Hash: h.Prev}
-	if c.Store.Begun() {
-		c.Env.Log.Warn("peers no longer have some blocks", "producer", l.key, "first", l.through+1, "last", proposed-1)
+	switch {
+	case decides && (l.proposal == nil || c.weigh(l, h)): // genuine has kept and weighed a header of the node's own key
+	case agreed:
+		l.newBase = &store.Position{Producer: l.key, Seq: proposed - 1, Hash: h.Prev}
+		if h.Seq < proposed {
+			l.newBase.Hash = h.Hash
+		}
+		if c.Store.Begun() {
+			c.Env.Log.Warn("peers no longer have some blocks", "producer", l.key, "first", l.through+1, "last", proposed-1)
+		}
+	default:
+		return false
 	}
-	if h.Seq < proposed {
-		l.newBase.Hash = h.Hash
+	l.search.state = undisputed
+	c.refresh(l)
+	if h.Seq < l.base {
 		c.keepLatest(l, h)
 	}
-	c.refresh(l)
 	for _, w := range slices.Clone(l.wants) {
 		if w.Header.Seq < l.base && w.body == nil {
 			c.unwant(w)
@@ -123,7 +147,7 @@ func (c *Chain) locating() bool {
 	return slices.ContainsFunc(c.table.claimed, func(l *log) bool {
 		next := l.through + 1
 		return !l.owes(next, next) && slices.ContainsFunc(l.claims, func(cl *claim) bool {
-			return cl.row.hasSay() && !cl.expired() && cl.Start > next
+			return cl.row.hasSay() && !cl.expired() && (c.first(cl) > next || l.spared() != 0)
 		})
 	})
 }

@@ -74,6 +74,8 @@ type Config struct {
 	Store   *store.Store
 	Table   Overlay
 	Uplink  uplink.Sender
+	// Checkpoint is where the operator would have histories begin, with one position for a producer at most.
+	Checkpoint []store.Position
 	// Remembered is the addresses of an earlier run's peers. They count only if the store remembers none.
 	Remembered []netip.AddrPort
 	// Alone says that no bootstrap address but the node's own is configured, and Seed that its own is.
@@ -108,6 +110,7 @@ type Chain struct {
 	saver         saver
 	announcements announcements
 	budgets       budgets
+	checkpoint    checkpoint
 	readiness     readiness
 	memory        memory
 	unlisted      unlisted
@@ -147,6 +150,7 @@ func New(config Config) *Chain {
 	c.validation.timer = e.NewTimer(c.reconsider)
 	c.recall()
 	c.openPublishers()
+	c.openCheckpoint()
 	c.SetNetwork(config.Network)
 	c.beginStart(Starting)
 	for _, p := range c.publishing.keys {
@@ -217,6 +221,7 @@ func (c *Chain) review() {
 	c.reviewService()
 	c.reviewClaims()
 	c.reviewUnlisted()
+	c.reviewCheckpoint()
 	c.reviewReadiness()
 	seeking := c.reviewPlaces()
 	if seeking || !c.Ready() || len(c.table.claimed)+len(c.unlisted) > 0 {

@@ -66,7 +66,7 @@ func (cl *claim) exhausted() bool { return cl.empties >= maxEmpties }
 // first returns the lowest number that the peer offers this node. A new node has no use for blocks past the window,
 // but once it holds the first of a history, no later one can be that old, whatever age the peer was told.
 func (c *Chain) first(cl *claim) uint64 {
-	if l := c.producers.byName[cl.Producer]; c.Store.Begun() || l != nil && l.through >= l.base {
+	if l := c.producers.byName[cl.Producer]; c.Store.Begun() || c.Checkpoint != nil || l != nil && l.through >= l.base {
 		return cl.Base
 	}
 	return cl.Start
@@ -162,8 +162,10 @@ func (c *Chain) pursue(l *log, cl *claim) bool {
 		return false
 	}
 	spans, forks := c.toList(l, cl, cl.Top)
-	if c.anchors(l, cl) {
-		spans, forks = []wire.Span{{First: l.search.proposed - 1, Last: l.search.proposed}}, false
+	if base := c.baseToShow(l, cl); base != 0 {
+		spans, forks = []wire.Span{{First: base - 1, Last: base}}, false
+	} else if l.withholds(cl) {
+		return false // the claim stays open until the checkpoint is decided
 	}
 	if len(spans) == 0 && !forks {
 		if next := l.through + 1; next <= cl.Through && !l.owes(next, next) && c.first(cl) <= next {

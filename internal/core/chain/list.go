@@ -66,7 +66,7 @@ func (c *Chain) gaps(l *log, first, last uint64) (spans []wire.Span) {
 // far behind lists from the bottom up, and would come to them too late.
 func (c *Chain) newest(l *log, top uint64) (spans []wire.Span) {
 	left := uint64(maxEntries)
-	for _, s := range slices.Backward(c.gaps(l, max(l.old, l.through+nextInLine)+1, top)) {
+	for _, s := range slices.Backward(c.gaps(l, max(l.old, l.through+nextInLine, l.spared())+1, top)) {
 		if left == 0 || len(spans) == maxSpans {
 			break
 		}

@@ -56,7 +56,8 @@ type log struct {
 	claimed   bool // it is in table.claimed
 	emptyList bool // the last List brought nothing
 	search    baseSearch
-	below     uint64 // a follower needs the blocks from here up to the base, unless it is zero
+	proposal  *Proposal // its position in the checkpoint, while a header may yet bear that out
+	below     uint64    // a follower needs the blocks from here up to the base, unless it is zero
 	belowAt   env.Time
 
 	wants       []*want     // by sequence number
@@ -122,7 +123,9 @@ func (c *Chain) keepLatest(l *log, h *block.Header) {
 
 // refresh brings a log and the digest up to date with the store.
 func (c *Chain) refresh(l *log) {
-	if l.base = c.Store.Base(l.key); l.newBase != nil && l.newBase.Seq < l.base {
+	c.weighHeld(l)
+	l.base = c.Store.Base(l.key)
+	if l.newBase != nil && l.newBase.Seq < l.base {
 		l.newBase = nil
 	} else if l.newBase != nil {
 		l.base = l.newBase.Seq + 1

@@ -169,6 +169,9 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 	if latest := c.latest(l); latest != nil && latest.Seq == seq {
 		return latest.Hash, latest.Ref()
 	}
+	if l.proposal != nil && l.proposal.Seq == seq {
+		return l.proposal.Hash, 0
+	}
 	return cmp.Or(l.newBase, new(c.Store.BeginsAfter(l.key))).Hash, 0
 }
 

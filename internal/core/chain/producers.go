@@ -58,6 +58,7 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	c.loadForks()
 	c.keepTorn()
 	c.refreshChanged()
+	c.adoptProposals()
 	c.adoptListed()
 }
 

@@ -74,6 +74,7 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 	h := c.signed(p, l, d.Seq, d.hash)
 	held := len(c.Store.Versions(l.key, d.Seq)) > 0
 	unconfirmed := d.Seq > p.confirmed && len(p.pending) > 0
+	underCheckpoint, doubt := c.numberUnder(l, d)
 	switch {
 	case c.publishing.reporters >= maxReporters:
 		return nil, 0, ErrBusy
@@ -89,6 +90,8 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 		return wrong(fmt.Errorf("%w, and its block is no longer kept", ErrSeq))
 	case lost != nil:
 		return nil, 0, lost
+	case underCheckpoint != 0 || doubt != nil:
+		return nil, underCheckpoint, doubt
 	case d.Seq != 0 && d.Seq < next:
 		return nil, 0, fmt.Errorf("%w: it is looking for block %d of this key", ErrNotReady, d.Seq)
 	case d.Replace && d.Seq == next && p.InMemory() == nil:

@@ -216,7 +216,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 			case cl.open:
 				cl.row.unmet = true
 				s.open++
-				waitsForRoom = waitsForRoom || c.refusing(l, OverShare) || own && c.refusing(l, OverRate)
+				waitsForRoom = waitsForRoom || c.refusing(l, OverShare) || own && c.refusing(l, OverRate) || l.withholds(cl)
 			default:
 				waits = waits || !greedy && c.unlistedNews(l, cl)
 			}

@@ -31,6 +31,9 @@ type Status struct {
 	// Unlisted has some of the producers whose blocks peers carry, and that this node's lists lack.
 	Unlisted []ident.Key
 	Declined []Declined
+	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
+	Proposals []Proposal
+	Proposed  int
 
 	// Producer says that one of the node's keys is listed.
 	Producer bool
@@ -53,6 +56,7 @@ func (c *Chain) Status() Status {
 		Why: c.Why(), Rate: c.fetcher.Rate(), Fetched: c.fetched, Unlisted: c.unlistedKeys(), Declined: c.declined(), SaveErr: c.saver.err,
 	}
 	s.Ready = s.Why == ""
+	s.Proposals, s.Proposed = c.proposals()
 	for _, l := range c.table.claimed {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes

@@ -70,6 +70,8 @@ type node struct {
 	strangers int
 	signers   []signer.Signer
 	signing   time.Duration // how long a remote signer takes
+	// checkpoint is given to each start.
+	checkpoint []store.Position
 	// slept is how far its monotonic clock has fallen behind.
 	slept time.Duration
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
@@ -180,7 +182,7 @@ func (n *node) start() {
 	n.uplink = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: n.emit})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
-		Alone: n == w.seed, Signers: n.signers,
+		Alone: n == w.seed, Signers: n.signers, Checkpoint: n.checkpoint,
 	})
 	n.SetStrategy(noPush{})
 	for _, other := range w.nodes {

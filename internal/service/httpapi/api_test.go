@@ -382,11 +382,12 @@ func TestAGapEndsTheStream(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
 
 	c := newCaller(t, m.Start())
+	must(t, m.WaitReady(nodetest.Context(t)))
+	c.json("POST /v1/blocks?seq=2", "its header bears the checkpoint out", 200)
 	next := c.stream("/v1/events/blocks?after=" + string(before))
 	gap := next("gap")
 	equal(t, []any{gap["first"], gap["last"]}, []int{1, 1})
 	next("")
-	must(t, m.WaitReady(nodetest.Context(t)))
 	c.refused("GET /v1/blocks/"+m.Key().String()+"/1", "", 410, "expired")
 }
 

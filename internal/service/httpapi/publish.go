@@ -76,7 +76,7 @@ func (p *publisher) publish(w http.ResponseWriter, r *http.Request) error {
 	}
 	publication, err := p.submit(r.Context(), d, wait)
 	d.Body = nil
-	r.Body.Close() // waiting for the confirmation takes no memory
+	r.Body.Close()                        // waiting for the confirmation takes no memory
 	if errors.Is(err, context.Canceled) { // if the client is still there to read this, the server is stopping
 		return &Problem{Code: "stopping", Message: err.Error()}
 	} else if err != nil {

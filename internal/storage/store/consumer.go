@@ -119,11 +119,17 @@ func (s *Store) DeleteConsumer(name string) error {
 }
 
 // Ack durably releases a consumer's blocks up to through, with one sync and at a cost that does not
-// depend on the producers that it leaves out. It never moves a consumer back.
+// depend on the producers that it leaves out. It moves a consumer back only from a block that the store does not know.
 func (s *Store) Ack(name string, through []Mark) error {
 	return s.editConsumer(name, func(a Marks) error {
 		if a == nil {
 			return ErrNoConsumer
+		}
+		if kept := s.corrected(a, through); kept != nil {
+			kept.Advance(through...)
+			all := maps.Clone(s.consumers)
+			all[name] = kept
+			return s.replaceConsumers(all) // a change in the journal can only move a consumer on
 		}
 		through = slices.DeleteFunc(slices.Clone(through), func(m Mark) bool { return m.Seq <= a[m.Producer].Seq })
 		if len(through) == 0 {

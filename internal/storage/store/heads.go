@@ -39,7 +39,7 @@ func (s *Store) heads() heads {
 }
 
 func (state *heads) include(h *history) {
-	if h.beforeBase.Seq > 0 {
+	if h.beforeBase.Seq > 0 || h.lowered {
 		state.BeforeBase = append(state.BeforeBase, h.beforeBase)
 	}
 	if h.evicted.Seq > h.beforeBase.Seq {

@@ -40,6 +40,7 @@ type history struct {
 	latestIn   *segment
 	beforeBase Position // history begins after it
 	unwritten  bool     // it is in Store.unwritten
+	lowered    bool     // the journal may have a higher base, so even base 1 has to be written
 
 	unlisted bool
 	// evicted is the last block that was dropped early for being unlisted. It stands in for beforeBase only

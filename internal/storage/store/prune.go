@@ -42,14 +42,18 @@ func (s *Store) dropExpired(keep []Position) {
 	var (
 		unlisted []*history
 		laggards = map[string]bool{}
+		astray   = map[string]bool{}
 	)
 	for _, h := range s.all() {
 		s.mu.Lock()
 		expired := s.expired(h)
 		s.dropThrough(h, min(expired, s.released(h, keep)), &h.beforeBase)
 		for name, a := range s.consumers {
-			if a[h.beforeBase.Producer].Seq < expired {
+			if h.acknowledged(a) < expired {
 				laggards[name] = true
+			}
+			if len(h.entries) > 0 && h.astray(a[h.beforeBase.Producer].Position) {
+				astray[name] = true
 			}
 		}
 		h.windowStart(s.clock, s.opts.Window)
@@ -61,6 +65,7 @@ func (s *Store) dropExpired(keep []Position) {
 	}
 	s.update(func() {
 		s.stats.Laggards = slices.Sorted(maps.Keys(laggards))
+		s.stats.Astray = slices.Sorted(maps.Keys(astray))
 		s.dropUnlisted(unlisted, keep)
 		s.conflicts = slices.DeleteFunc(s.conflicts, func(c Conflict) bool {
 			return len(s.of(c.Producer).versions(c.Seq)) == 0
@@ -142,7 +147,7 @@ func (s *Store) expired(h *history) uint64 {
 func (s *Store) released(h *history, keep []Position) uint64 {
 	through := uint64(MaxSeq)
 	for _, a := range s.consumers {
-		through = min(through, a[h.beforeBase.Producer].Seq)
+		through = min(through, h.acknowledged(a))
 	}
 	for _, p := range keep {
 		if p.Producer == h.beforeBase.Producer {

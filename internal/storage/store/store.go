@@ -72,7 +72,9 @@ type Stats struct {
 	// Err is why the latest save failed on the disk or its limit. It is nil once one succeeds.
 	Err error
 	// Laggards are the consumers that kept blocks past retention at the last Prune.
-	Laggards      []string
+	Laggards []string
+	// Astray are those that then stood at a block which the store does not know.
+	Astray        []string
 	FailedSaves   uint64
 	DamagedBlocks uint64
 	DamagedFiles  uint64   // small files that Open found damaged or missing, and could do without
@@ -126,6 +128,7 @@ type Store struct {
 	torn      []*block.Header // until TakeTorn
 	unhealed  map[block.Ref]bool
 	begun     bool
+	proposed  []Position
 	peers     []Peer
 	runs      []run
 	space     space

@@ -115,7 +115,7 @@ func Parse(text string) (c Cursor, _ error) {
 
 // Origin returns the cursor at which a node's history begins, once the node has settled that.
 func Origin(s *store.Store) (Cursor, bool) {
-	if !s.Begun() {
+	if s.Proposed() != nil || !s.Begun() {
 		return nil, false
 	}
 	return Cursor{}.Advance(s.Beginning()...), true

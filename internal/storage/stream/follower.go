@@ -23,6 +23,8 @@ type Follower struct {
 	store   *store.Store
 	started bool
 	ended   bool
+	// proposed is the checkpoint that the node was checking when the stream was opened.
+	proposed []store.Position
 
 	lanes    map[ident.Key]*lane
 	revision uint64  // of the store, up to which changed lanes have been put in stale
@@ -56,7 +58,22 @@ func Follow(s *store.Store, after Cursor) *Follower {
 
 // FollowFromStart returns a stream that begins where the node's history does, with a Start event.
 func FollowFromStart(s *store.Store) *Follower {
-	return &Follower{store: s, lanes: map[ident.Key]*lane{}, gone: map[ident.Key]*lane{}}
+	return &Follower{store: s, proposed: s.Proposed(), lanes: map[ident.Key]*lane{}, gone: map[ident.Key]*lane{}}
+}
+
+// origin returns where a stream without a cursor begins, once that is settled. If the history has turned out to
+// begin above the checkpoint, it is still the checkpoint, so that the stream names the missing blocks in a gap.
+func (f *Follower) origin() (Cursor, bool) {
+	origin, settled := Origin(f.store)
+	if !settled {
+		return nil, false
+	}
+	for _, p := range f.proposed {
+		if i, found := origin.search(p.Producer); found && p.Seq < origin[i].Seq {
+			origin[i].Position = p
+		}
+	}
+	return origin, true
 }
 
 func (f *Follower) start(after Cursor) {
@@ -130,7 +147,7 @@ func (f *Follower) peek() (Event, bool) {
 		return Event{}, false
 	}
 	if !f.started {
-		origin, settled := Origin(f.store)
+		origin, settled := f.origin()
 		if settled {
 			f.start(origin)
 		}

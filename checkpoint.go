@@ -1,0 +1,70 @@
+package larkcast
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// overdue is the time within which every connected node gets a block.
+const overdue = 10 * time.Second
+
+// checkpoint returns the positions of [Config.Checkpoint], or nil if there is none.
+func (c *Config) checkpoint() []store.Position {
+	if c.Checkpoint == "" {
+		return nil
+	}
+	cursor, _ := c.Checkpoint.parse() // settled has checked it
+	return cursor.Positions()
+}
+
+// checkpointNotes says where history does not begin at the checkpoint, and why.
+func checkpointNotes(s *chain.Status) []Note {
+	if s.Proposed == 0 {
+		return nil
+	}
+	var text strings.Builder
+	for _, p := range s.Proposals {
+		fmt.Fprintf(&text, "The checkpoint is at block %d of %s, and the node %s. ", p.Seq, p.Producer, p.Standing)
+	}
+	if more := s.Proposed - len(s.Proposals); more > 0 {
+		fmt.Fprintf(&text, "%d more of its positions are not in force either. ", more)
+	}
+	text.WriteString("History does not begin there. If the checkpoint is too old, or of another network or fork, restart without it.")
+	return []Note{{"checkpoint_unproven", text.String()}}
+}
+
+// positionNotes names the streams and consumers that stand at blocks which a ready node does not know.
+func (n *Node) positionNotes(ready bool) (notes []Note) {
+	if !ready {
+		return nil
+	}
+	for stream := range n.waiting.Range {
+		if at, found := stream.(*BlockStream).unreached(); found {
+			notes = append(notes, Note{"position_ahead", fmt.Sprintf("A stream waits after block %d of %s, which this node has never seen, "+
+				"and delivers none of that producer's blocks up to it. Its cursor or position may be of another network.", at.Seq, at.Producer)})
+			break
+		}
+	}
+	if astray := n.store.Stats().Astray; len(astray) > 0 {
+		notes = append(notes, Note{"consumer_astray", fmt.Sprintf("These consumers stand at a block that this node has never seen, perhaps of another network: %s. "+
+			"That releases none of its producer's blocks. Acknowledge one that the node has delivered, or delete the consumer.", strings.Join(astray, ", "))})
+	}
+	return notes
+}
+
+// unreached returns a position from which the stream was opened, if the node should have come to it by now and has not.
+// It runs on the owner.
+func (s *BlockStream) unreached() (store.Position, bool) {
+	if time.Since(s.opened) >= overdue {
+		for _, at := range s.ahead {
+			if s.node.network.IsProducer(at.Producer) && s.node.store.Ahead(at) {
+				return at, true
+			}
+		}
+	}
+	return store.Position{}, false
+}

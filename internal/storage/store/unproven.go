@@ -1,0 +1,95 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// A position that comes from outside, in a checkpoint or an acknowledgement, is only somebody's word. This file
+// keeps it from costing a block until a signed header has borne it out.
+
+// Propose says that some histories may turn out to begin after the given positions. Streams without a
+// cursor wait until a call with none withdraws that. Nothing of it is written.
+func (s *Store) Propose(positions []Position) {
+	s.update(func() { s.proposed = positions })
+}
+
+// Proposed returns the positions of the last call of Propose.
+func (s *Store) Proposed() []Position {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.proposed
+}
+
+// WithdrawUnproven lowers each base that lies beyond every header of its producer, and returns the positions
+// after which those histories began. Such a base may be a false checkpoint, which format 2 stored unchecked. The
+// history then begins with the lowest block that is held, or with block 1. The next change of the heads writes that.
+func (s *Store) WithdrawUnproven() (withdrawn []Position) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.update(func() {
+		for _, h := range s.inOrder {
+			if h.reaches(h.beforeBase.Seq) {
+				continue
+			}
+			withdrawn = append(withdrawn, h.beforeBase)
+			h.beforeBase, h.window = Position{Producer: h.beforeBase.Producer}, 0
+			if len(h.entries) > 0 {
+				lowest := h.entries[0].header
+				h.beforeBase.Seq, h.beforeBase.Hash = lowest.Seq-1, lowest.Prev
+			}
+			h.lowered = true
+			s.markUnwritten(h)
+			s.touch(h)
+		}
+	})
+	slices.SortFunc(withdrawn, func(a, b Position) int { return a.Producer.Compare(b.Producer) })
+	return withdrawn
+}
+
+// reaches reports whether a header shows that the producer has come as far as a number.
+func (h *history) reaches(seq uint64) bool {
+	return seq == 0 || h.latest != nil && h.latest.Seq >= seq
+}
+
+// Ahead reports whether a position lies beyond every header that the store has of its producer.
+func (s *Store) Ahead(p Position) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return !s.of(p.Producer).reaches(p.Seq)
+}
+
+// astray reports whether a reader's position lies ahead, or at a number that is held only with other hashes.
+// It may then be of another network, and does not show that the reader has seen any block of this one.
+func (h *history) astray(p Position) bool {
+	otherHash := p.Hash != (ident.Hash{}) && len(h.versions(p.Seq)) > 0 && h.withHash(p.Seq, p.Hash) == nil
+	return otherHash || !h.reaches(p.Seq)
+}
+
+// acknowledged returns the number up to which a consumer has released the history's blocks.
+func (h *history) acknowledged(consumer Marks) uint64 {
+	at := consumer[h.beforeBase.Producer].Position
+	if h.astray(at) {
+		return 0
+	}
+	return at.Seq
+}
+
+// corrected returns a consumer's marks without those that are astray and for which an acknowledgement names
+// a block that is held. It returns nil if there are none.
+func (s *Store) corrected(consumer Marks, through []Mark) (kept Marks) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, m := range through {
+		h, old := s.of(m.Producer), consumer[m.Producer]
+		if m.Seq <= old.Seq && h.astray(old.Position) && h.withHash(m.Seq, m.Hash) != nil {
+			if kept == nil {
+				kept = maps.Clone(consumer)
+			}
+			delete(kept, m.Producer)
+		}
+	}
+	return kept
+}

@@ -52,6 +52,7 @@ func producerNotes(s *chain.Status) (notes []Note) {
 		}
 	}
 	note(s.Lagging, "behind", "The node lacks blocks of %s that most of its peers have held for 10 s.")
+	note(s.Spared, "backlog", "The node did not wait for the large backlog of %s to get ready, and is still fetching it.")
 	note(s.Unlisted, "producer_unlisted", "Peers carry blocks of %s, which this node does not list as a producer, so it gets none of them. Compare its list with theirs.")
 	for _, d := range s.Declined {
 		code, did := "block_rejected", "rejected"

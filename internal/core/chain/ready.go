@@ -38,6 +38,8 @@ type readiness struct {
 	lapse Reason // Behind or CannotSave, or empty; always empty during a start
 	// located says that peers have told where each producer's history begins.
 	located bool
+	// spared is the producer whose backlog the last start did not wait for, or nil.
+	spared *log
 
 	awake     env.Time      // since when the node has run without a sleep
 	ticked    env.Time      // the last tick

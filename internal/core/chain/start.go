@@ -39,6 +39,7 @@ type start struct {
 	quorumAt   env.Time // when those that count first did, or Never
 	service    service  // of the blocks that first answers have named
 	open       int      // claims, at the last review
+	large      *log     // the one producer that is spared for its backlog, or nil
 }
 
 func (c *Chain) beginStart(cause Reason) {
@@ -200,7 +201,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 		r.unmet = false
 	}
 	s.open = 0
-	var large *log // the one producer that is spared for its backlog
+	var large *log
 	for _, l := range c.table.claimed {
 		own := c.publisher(l.key) != nil
 		greedy := c.greedy(l)
@@ -222,6 +223,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 			}
 		}
 	}
+	s.large = large
 	// Later answers and announcements can name such blocks too.
 	for _, w := range c.wants {
 		if w.log != large && !c.greedy(w.log) {
@@ -261,6 +263,10 @@ func (c *Chain) endStart() {
 	}
 	r.start, r.suspected, r.inTouch = nil, env.Never, env.Never
 	c.Table.EndRollCall()
+	r.spared = s.large
+	if s.large != nil {
+		c.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.large.key)
+	}
 	if !s.forced && !c.keepsUp() {
 		r.lapse = Behind
 	} else {

@@ -28,6 +28,8 @@ type Status struct {
 	Fetched uint64
 	// Lagging has some of the producers of which the node lacks blocks that most peers have long held.
 	Lagging []ident.Key
+	// Spared has the producer whose backlog the start did not wait for, while that is being fetched.
+	Spared []ident.Key
 	// Unlisted has some of the producers whose blocks peers carry, and that this node's lists lack.
 	Unlisted []ident.Key
 	Declined []Declined
@@ -60,6 +62,9 @@ func (c *Chain) Status() Status {
 	for _, l := range c.table.claimed {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
+	}
+	if l := c.readiness.spared; l != nil && slices.ContainsFunc(l.wants, func(w *want) bool { return w.Missed && w.owed() }) {
+		s.Spared = []ident.Key{l.key}
 	}
 	for _, found := range c.currentLags() {
 		if found.producer != (ident.Key{}) && len(s.Lagging) < maxNamed {

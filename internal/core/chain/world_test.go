@@ -65,7 +65,10 @@ type node struct {
 	wake    *env.Timer
 	peers   map[int]*peer.Peer
 	nat     bool
-	paused  bool
+	up      float64 // its uplink, if that is not linkRate
+	// remembered is its peers file.
+	remembered []netip.AddrPort
+	paused     bool
 	// strangers is how many of the last nodes are kept out of its table.
 	strangers int
 	signers   []signer.Signer
@@ -182,7 +185,7 @@ func (n *node) start() {
 	n.uplink = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: n.emit})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
-		Alone: n == w.seed, Signers: n.signers, Checkpoint: n.checkpoint,
+		Alone: n == w.seed, Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 	})
 	n.SetStrategy(noPush{})
 	for _, other := range w.nodes {
@@ -295,7 +298,7 @@ func (n *node) receive(from *node, m wire.Message) {
 	})
 }
 
-func (n *node) Rates() (up, down float64) { return linkRate, linkRate }
+func (n *node) Rates() (up, down float64) { return cmp.Or(n.up, linkRate), linkRate }
 func (n *node) Depth() int                { return 0 }
 func (n *node) Sent(int)                  {}
 func (n *node) Reachable() bool           { return !n.nat }

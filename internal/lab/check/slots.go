@@ -202,6 +202,8 @@ func (c *checker) whyUnconfirmed(n *node, first, last time.Duration, o outlook) 
 		return Unlisted
 	case n.mayWait.meets(first, last):
 		return gettingReady
+	case slices.ContainsFunc(n.Rivalries, func(r record.Rivalry) bool { return first <= r.At && r.At <= last }):
+		return "" // it was answered in time, by a failure
 	default:
 		return Unreachable // an earlier block was
 	}

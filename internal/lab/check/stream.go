@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -105,36 +106,23 @@ func (a *application) checkOrder(e record.Event) {
 func (a *application) checkConflict(e record.Event) {
 	place := positionOf(e.Block)
 	a.told[place], a.conflictIDs[place] = true, cmp.Or(a.conflictIDs[place], e.ID)
-	versions := len(a.byPlace[place])
 	for _, hash := range e.Hashes {
 		b := record.Block{Producer: e.Producer, Seq: e.Seq, Hash: hash}
-		switch a.named[b] = true; {
-		case a.byName[b] != nil:
-		case a.cutShort(b):
-			versions++
-		default:
+		a.named[b] = true
+		if a.byName[b] == nil {
 			a.violate(FalseConflict, "%v named a version of number %d at %s that was never published", a.n, e.Seq, stamp(e.At))
 		}
 	}
-	if versions < 2 && (len(e.Hashes) != 1 || !a.forkedAfter(place) && !a.replaced(place)) {
+	if len(a.byPlace[place]) < 2 && (len(e.Hashes) != 1 || !a.forkedAfter(place) && !a.replaced(place)) {
 		a.violate(FalseConflict, "%v told of a conflict over number %d at %s, but no two such blocks were saved", a.n, e.Seq, stamp(e.At))
 	} else if e.ID == "" || e.ID != a.conflictIDs[place] {
 		a.violate(FalseConflict, "%v called the conflict over number %d %q, and it was %q before", a.n, e.Seq, e.ID, a.conflictIDs[place])
 	}
 }
 
-// cutShort reports whether a crash may have cut short a call with a block's bytes, so that only its header was left.
-func (c *checker) cutShort(b record.Block) bool {
-	return slices.ContainsFunc(c.nodes, func(n *node) bool {
-		return c.ownerOf(n).spec.Key == b.Producer && slices.ContainsFunc(n.Publishes, func(p record.Publish) bool { return p.Sent == b.Hash && c.interrupted(n, &p) })
-	})
-}
-
 // replaced reports whether the operator had a number signed again, be it for the same bytes.
 func (c *checker) replaced(place position) bool {
-	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool {
-		return slices.ContainsFunc(v.signer.Replacements, func(r record.Replacement) bool { return r.Block == v.Block })
-	})
+	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever })
 }
 
 // forkedAfter reports whether the application has taken a later number that was used twice. A node that has

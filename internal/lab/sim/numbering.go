@@ -2,7 +2,6 @@ package sim
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/peer"
@@ -33,11 +32,11 @@ type watchedSuite struct {
 }
 
 func (s watchedSuite) Sign(key ed25519.PrivateKey, message []byte) block.Signature {
-	// The domain and the network's hash come first. Then follow the producer, the number, and two hashes.
-	const producerAt, seqAt, hashAt = 16 + 32, 16 + 32 + 32, 16 + 32 + 32 + 8 + 32
-	s.host.recorder.Signed(s.host.clock(), record.Block{
-		Producer: ident.Key(message[producerAt:]), Seq: binary.BigEndian.Uint64(message[seqAt:]), Hash: ident.Hash(message[hashAt:]),
-	})
+	const hashAt = 16 + 32 + 32 + 8 + 32 // after the domain, the network, the producer, the number and the predecessor
+	slot, err := block.ParseSigned(message)
+	if err == nil {
+		s.host.recorder.Signed(s.host.clock(), record.Block{Producer: ident.KeyOf(key), Seq: slot.Seq, Hash: ident.Hash(message[hashAt:])})
+	}
 	return s.Suite.Sign(key, message)
 }
 

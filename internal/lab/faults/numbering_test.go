@@ -102,9 +102,9 @@ func (w lossWatcher) Publish(request chain.Request, report func(chain.Progress))
 	})
 }
 
-// losesBlockTwo runs a trial whose block 2 is lost everywhere, and which publishes two more slots afterwards.
+// losesBlockTwo runs a trial whose block 2 is confirmed and then lost everywhere. It publishes two more slots afterwards.
 // A publish must name the loss, the operator's call must be the only second use of the number, and both slots must be confirmed.
-func losesBlockTwo(t *testing.T, k oneKey) *faults.Outcome {
+func losesBlockTwo(t *testing.T, k oneKey) {
 	t.Helper()
 	k.Options.Unnumbered = true
 	k.publish(k.producer, 22*time.Second, 1000)
@@ -117,10 +117,9 @@ func losesBlockTwo(t *testing.T, k oneKey) *faults.Outcome {
 	if len(named) != 1 || !named[2] || len(own.Replacements) != 1 || own.Replacements[0].Seq != 2 {
 		t.Errorf("publishes named %v as lost, and the operator replaced %+v", named, own.Replacements)
 	}
-	if got := confirmedNumbers(own); len(got) != 4 || !slices.Equal(got[2:], []uint64{3, 4}) {
+	if got := confirmedNumbers(own); !slices.Equal(got, []uint64{1, 2, 3, 4}) {
 		t.Errorf("the slots were confirmed as %v", got)
 	}
-	return o
 }
 
 // The last block is nearly all that the disk holds, so the flipped bit falls in it.
@@ -135,35 +134,43 @@ func TestAProducerWhoseLastBlockRotsBeforeAPowerCutKeepsItsNumber(t *testing.T) 
 			plan.Fault{Kind: plan.BitRot, At: cut - time.Millisecond, Nodes: []int{k.producer}},
 			plan.Fault{Kind: scenario.PowerLoss, At: cut, For: back - cut, Nodes: []int{k.producer}},
 			plan.Fault{Kind: scenario.PowerLoss, At: cut, For: back - cut, Nodes: k.others, Disk: scenario.Old})
-		o := losesBlockTwo(t, k)
-		if !o.Record.Nodes[k.producer].Publishes[1].Confirmed {
-			t.Errorf("seed %d: the power cut came before the confirmation", seed+1)
-		}
+		losesBlockTwo(t, k)
 	}
 }
 
-// Too few shreds of block 2 leave before its producer loses the file that holds it. The peers go on offering them.
+// Block 2 is confirmed by just enough replicas, and the other peers get only some of its shreds. The
+// replicas then come back old, and the producer without the file that held it.
 func TestABlockOfWhichOnlySomeShredsAreLeftIsNamedAsLost(t *testing.T) {
 	t.Parallel()
-	const published, death, back, sent = 12 * time.Second, 14 * time.Second, 15 * time.Second, 150
+	const published, death, back = 12 * time.Second, 15 * time.Second, 16 * time.Second
+	const size, shredsLeft = 300_000, 150
 	for seed := range uint64(3) {
 		k := newOneKey(seed+1, 10, 60*time.Second)
 		k.publish(k.producer, -time.Second, 100)
-		k.publish(k.producer, published, 300_000)
+		k.publish(k.producer, published, size)
+		replicas := k.others[:k.Plan.Confirmations()]
 		k.suffer(
+			plan.Fault{Kind: scenario.Kill, At: death, For: back - death, Nodes: replicas, Disk: scenario.Old},
 			plan.Fault{Kind: scenario.Kill, At: death, For: back - death, Nodes: []int{k.producer}},
 			plan.Fault{Kind: plan.LostFile, At: death + time.Millisecond, Nodes: []int{k.producer}})
-		withholding := false
-		k.Options.Calls = append(k.Options.Calls,
-			sim.Call{At: published, Node: k.producer, Do: func(*sim.Node) { withholding = true }},
-			sim.Call{At: death, Node: k.producer, Do: func(*sim.Node) { withholding = false }})
-		k.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
-			shred, isShred := m.(*wire.Shred)
-			if node == k.producer && withholding && (m.Type() == wire.TypeChunk || isShred && shred.Index >= sent) {
+		k.Alter(func(_ int, to *peer.Peer, m wire.Message) wire.Message {
+			isReplica := slices.ContainsFunc(replicas, func(i int) bool { return k.Plan.Nodes[i].Key == to.Key })
+			if !isReplica && shredIndex(m) >= shredsLeft {
 				return nil
 			}
 			return m
 		})
 		losesBlockTwo(t, k)
 	}
+}
+
+// shredIndex returns the index of the shred that a message carries, or zero.
+func shredIndex(m wire.Message) uint16 {
+	switch m := m.(type) {
+	case *wire.Shred:
+		return m.Index
+	case *wire.Chunk:
+		return m.Index
+	}
+	return 0
 }

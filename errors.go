@@ -36,7 +36,8 @@ var (
 	ErrInvalid = errors.New("invalid input")
 	// ErrTooLarge means that a block or a vote is over [MaxBlockSize] or [MaxVoteSize].
 	ErrTooLarge = errors.New("too large")
-	// ErrNotListed means that the network file does not let this node's key publish, or vote.
+	// ErrNotListed means that the network file does not let this node's key publish, or vote, or that a block
+	// lies beyond the end of a removed producer's history.
 	ErrNotListed = errors.New("this node's key is not listed in the network file")
 	// ErrSequence means that a sequence number is not the next, or is taken by other bytes. See [SequenceError].
 	ErrSequence = errors.New("wrong sequence number")

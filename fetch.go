@@ -13,7 +13,8 @@ import (
 // producer signed several blocks with that number ([ErrConflict]).
 //
 // A block that the node lacks is [ErrNotReady] until the node is ready. From then on it is
-// [ErrUnavailable] if it is on its way, [ErrExpired] if it is too old, and else [ErrNotFound].
+// [ErrUnavailable] if it is on its way, [ErrExpired] if it is too old, [ErrNotListed] if it lies
+// beyond the end of a removed producer's history, and else [ErrNotFound].
 func (n *Node) Fetch(id BlockID) (Block, error) {
 	h, err := n.locate(id)
 	if err != nil {
@@ -97,6 +98,10 @@ func (n *Node) whyLacking(id BlockID) error {
 		return errorOf(ErrNotFound, "block %d of %s has another hash here", id.Seq, id.Producer)
 	case chain.Expired:
 		return errorOf(ErrExpired, "%v, which begins at block %d", ErrExpired, n.store.Base(id.Producer))
+	case chain.Excluded:
+		return errorOf(ErrNotListed, "block %d of %s exists, and this node does not take it, because that key is not a producer here. %s", id.Seq, id.Producer, including)
+	case chain.Closed:
+		return errorOf(ErrNotFound, "block %d of %s is not here, and that key is not a producer here. Blocks from before its removal may still come", id.Seq, id.Producer)
 	default:
 		return errorOf(ErrNotFound, "block %d of %s is not here yet", id.Seq, id.Producer)
 	}

@@ -24,6 +24,9 @@ const fewVotes = 20
 const forcing = "If the others are gone for good, run `larkcast force-ready`, or POST /v1/ready. " +
 	"A network of one node needs the line `confirmations = 0` in its network file."
 
+// including tells how to make nodes take a removed producer's last blocks.
+const including = "To take it, put the key under [[retired]] in the network file, with the seq and hash of its last block."
+
 // unreadyNote says why a node is not ready.
 func unreadyNote(why chain.Reason) Note {
 	switch why {
@@ -54,6 +57,10 @@ func producerNotes(s *chain.Status) (notes []Note) {
 	note(s.Lagging, "behind", "The node lacks blocks of %s that most of its peers have held for 10 s.")
 	note(s.Spared, "backlog", "The node did not wait for the large backlog of %s to get ready, and is still fetching it.")
 	note(s.Unlisted, "producer_unlisted", "Peers carry blocks of %s, which this node does not list as a producer, so it gets none of them. Compare its list with theirs.")
+	for _, e := range s.Excluded {
+		notes = append(notes, Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s, and it may have been confirmed. "+
+			"That key is no longer a producer here, and the node takes none of its blocks after %d. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, e.After, including)})
+	}
 	for _, d := range s.Declined {
 		code, did := "block_rejected", "rejected"
 		if d.Verdict == NotYet {

@@ -17,6 +17,8 @@ const (
 	Expired                   // the number lies before its history
 	NotYetHere                // the number lies above its head
 	OtherHash                 // it holds that number, and knows of no version with that hash
+	Excluded                  // it knows of the block, and does not take it, because the producer may not publish here
+	Closed                    // it knows of no such block, and the producer may not publish here
 )
 
 // Lacking explains a block that is not held. A zero hash stands for any version.
@@ -28,10 +30,13 @@ func (c *Chain) Lacking(p store.Position) Absence {
 	if latest := c.Store.Latest(p.Producer); latest != nil {
 		known = latest.Seq
 	}
+	excluded := false
 	if l := c.producers.byName[wire.ProducerOf(p.Producer)]; l != nil && l.key == p.Producer {
-		if known = max(known, l.known()); c.limited(l) != "" {
+		known = max(known, l.known())
+		if c.limited(l) != "" {
 			known = max(known, l.refused)
 		}
+		excluded = l.excludes(p.Seq) || l.closed() && l.lastTaken() < p.Seq && p.Seq <= known
 		wants, _ := l.wantsOf(p.Seq, p.Seq)
 		if slices.ContainsFunc(wants, func(w *want) bool { return w.owed() && w.Header.Hash == p.Hash }) {
 			return Fetching
@@ -44,8 +49,12 @@ func (c *Chain) Lacking(p store.Position) Absence {
 		return OtherHash
 	case p.Seq < c.Store.Base(p.Producer):
 		return Expired
+	case excluded:
+		return Excluded
 	case p.Seq <= known:
 		return Fetching
+	case !c.Network.IsProducer(p.Producer):
+		return Closed
 	}
 	return NotYetHere
 }

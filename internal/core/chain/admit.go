@@ -202,7 +202,7 @@ func (l *log) wantLimit() int {
 
 // horizon is the highest number that a producer within its limits can have reached.
 func (c *Chain) horizon(l *log) uint64 {
-	return min(maxSeq, l.through+nextInLine+uint64(min(c.Network.Limits.BlocksPerSecond*historyBurst.Seconds(), 1<<40)))
+	return min(maxSeq, l.through+nextInLine+c.blocksIn(historyBurst))
 }
 
 // named reports whether h has a body that is not held or awaited, and that a held successor or the

@@ -1,6 +1,98 @@
 package chain
 
-// seekEnd notes where the history of a former producer ends: as far as most peers hold it.
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// ending is where the history of a former producer ends. Nobody says where, and nothing in a block proves when it
+// was signed. So the end is the highest number that has one of these for it:
+//
+//   - The node knew of it when the key was removed.
+//   - Most peers hold it.
+//   - As many chosen peers hold it as confirm a block. It may have been confirmed behind a partition.
+//
+// The last is open to a removed key with that many accomplices, so it has a deadline and a ceiling.
+type ending struct {
+	end    uint64
+	endTip uint32 // the fingerprint of the version at end, or zero
+
+	// Witnesses count until deadline, and for numbers up to ceiling.
+	deadline  env.Time
+	ceiling   uint64
+	witnesses []witness // beyond end, the highest first
+	searched  bool      // all contacts have been asked since the last new witness
+}
+
+// witness is a peer's word that it holds every block up to a number.
+type witness struct {
+	key     ident.Key
+	through uint64
+	tip     uint32
+}
+
+// removal is when a key left the list of producers.
+type removal struct {
+	key ident.Key
+	at  env.Time
+}
+
+// noteRemovals remembers the producers that a new list lacks. At a start it cannot know when the former ones were removed, and
+// takes it to be now for those of which it still holds blocks.
+func (c *Chain) noteRemovals(next *network.Network) {
+	ps, now := &c.producers, c.Env.Now()
+	note := func(key ident.Key) { ps.removed[wire.ProducerOf(key)] = removal{key, now} }
+	if ps.removed == nil {
+		ps.removed = map[wire.Producer]removal{}
+		for _, key := range next.Former {
+			if c.Store.Count(key) > 0 {
+				note(key)
+			}
+		}
+	}
+	for name, r := range ps.removed {
+		if now-r.at > c.Store.Window() {
+			delete(ps.removed, name)
+		}
+	}
+	for _, key := range c.Network.Producers {
+		if !next.IsProducer(key) {
+			note(key)
+		}
+	}
+}
+
+// newEnding returns the ending of a producer that has just become a former one, or whose log is new.
+func (c *Chain) newEnding(l *log) (e ending) {
+	unseen := c.Store.Window() // the time in which it may have published blocks that are still owed
+	if latest := c.latest(l); latest != nil {
+		e.end = latest.Seq
+	}
+	for _, h := range c.Store.Versions(l.key, c.Store.Head(l.key)) {
+		age, _ := c.Store.Age(h, c.Env.Now())
+		unseen = min(unseen, age+c.Store.Downtime(h))
+	}
+	if len(l.wants) > 0 {
+		e.end = max(e.end, l.wants[len(l.wants)-1].Header.Seq)
+	}
+	if r, found := c.producers.removed[l.name]; found {
+		e.deadline, e.ceiling = r.at+c.Store.Window(), e.end+c.blocksIn(unseen+liveBurst)
+	}
+	return e
+}
+
+// blocksIn returns how many blocks a producer's rate limit allows in a time.
+func (c *Chain) blocksIn(d time.Duration) uint64 {
+	return uint64(min(c.Network.Limits.BlocksPerSecond*d.Seconds(), 1<<40))
+}
+
+// seekEnd raises the end of a former producer's history by what peers say.
 func (c *Chain) seekEnd(l *log, respondents respondents) {
 	if !l.former {
 		return
@@ -9,4 +101,38 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 	if most != nil && c.polled(l, respondents) && most.Through >= l.end {
 		l.end, l.endTip = most.Through, most.Tip
 	}
+	if c.Env.Now() < l.deadline && l.end < l.ceiling {
+		c.hearWitnesses(l)
+	}
+}
+
+// hearWitnesses raises the end to what enough witnesses hold. They are kept, since a node asks few peers at a time.
+func (c *Chain) hearWitnesses(l *log) {
+	needed, offered := max(1, c.Network.Confirmations), false
+	for _, cl := range l.claims {
+		if cl.Through <= max(l.end, l.through) {
+			continue
+		}
+		offered = true
+		if cl.row.chosen && cl.row.peer.Key != l.key {
+			l.noteWitness(witness{cl.row.peer.Key, cl.Through, cl.Tip})
+		}
+	}
+	if len(l.witnesses) >= needed {
+		last := l.witnesses[needed-1]
+		l.end, l.endTip = max(l.end, min(last.through, l.ceiling)), last.tip
+		l.witnesses = slices.DeleteFunc(l.witnesses[:needed], func(w witness) bool { return w.through <= l.end })
+	} else if offered && !l.searched && !c.starting() { // a start asks everybody anyway
+		l.searched = true
+		c.pollMore(len(c.contacts()), tickEvery)
+	}
+}
+
+func (e *ending) noteWitness(w witness) {
+	if i := slices.IndexFunc(e.witnesses, func(old witness) bool { return old.key == w.key }); i >= 0 {
+		e.witnesses[i] = w
+	} else {
+		e.witnesses, e.searched = append(e.witnesses, w), false
+	}
+	slices.SortStableFunc(e.witnesses, func(a, b witness) int { return cmp.Compare(b.through, a.through) })
 }

@@ -184,6 +184,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		c.Env.Count("drop_headers_unwelcome")
 		return
 	}
+	c.noteExcluded(l, m.Entries)
 	var got listed
 	for i := range m.Entries {
 		e := &m.Entries[i]

@@ -26,10 +26,9 @@ type log struct {
 	name     wire.Producer
 	unlisted bool // it has left the lists, and the log is no longer in use
 	retired  *network.Retired
-	// A former producer's history ends where most peers say: at end, in the version with the fingerprint endTip.
-	former bool
-	end    uint64
-	endTip uint32
+	former   bool
+	ending              // of a former producer
+	excluded *Exclusion // it is in producers.excluding while this is set
 
 	// The store's state, as of the last refresh. Invariant: base-1 <= through <= top.
 	base     uint64 // history begins here

@@ -15,6 +15,8 @@ type producers struct {
 	byName    map[wire.Producer]*log
 	published []*log // those with a header, in order of name
 	retired   []network.Retired
+	removed   map[wire.Producer]removal // the keys that have lately left the list of producers
+	excluding []*log
 	// sums has the XOR of the logs' sums for each range of names down to cachedDepth.
 	sums map[ident.Subtree]sums
 }
@@ -24,12 +26,14 @@ type producers struct {
 // gets those blocks or a gap.
 func (c *Chain) SetNetwork(n *network.Network) {
 	ps := &c.producers
+	c.noteRemovals(n)
 	c.Network, c.table.compareAll = n, c.Env.Now()+compareAllFor
 	ps.retired = slices.SortedFunc(slices.Values(n.Retired), func(a, b network.Retired) int { return a.Key.Compare(b.Key) })
 	for name, l := range ps.byName {
 		key, listed := c.listed(name)
 		closed, unlisted := l.closed(), l.unlisted
-		if c.classify(l); listed && key != l.key {
+		c.classify(l)
+		if listed && key != l.key {
 			delete(ps.byName, name)
 			c.setSum(l, sums{})
 		} else if closed != l.closed() || unlisted != l.unlisted {
@@ -104,9 +108,11 @@ func (c *Chain) classify(l *log) {
 	if i, found := slices.BinarySearchFunc(retired, l.key, func(r network.Retired, key ident.Key) int { return r.Key.Compare(key) }); found {
 		l.retired = &retired[i]
 	}
-	if former := l.retired == nil && !c.Network.IsProducer(l.key); former != l.former {
-		l.former, l.end, l.endTip = former, 0, 0
+	former := l.retired == nil && !c.Network.IsProducer(l.key)
+	if former && !l.former {
+		l.ending = c.newEnding(l)
 	}
+	l.former = former
 }
 
 // logNamed returns the log of a listed producer, which it makes if need be, or nil.

@@ -33,6 +33,7 @@ type Status struct {
 	// Unlisted has some of the producers whose blocks peers carry, and that this node's lists lack.
 	Unlisted []ident.Key
 	Declined []Declined
+	Excluded []Exclusion
 	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
 	Proposals []Proposal
 	Proposed  int
@@ -58,6 +59,7 @@ func (c *Chain) Status() Status {
 		Why: c.Why(), Rate: c.fetcher.Rate(), Fetched: c.fetched, Unlisted: c.unlistedKeys(), Declined: c.declined(), SaveErr: c.saver.err,
 	}
 	s.Ready = s.Why == ""
+	s.Excluded = c.exclusions()
 	s.Proposals, s.Proposed = c.proposals()
 	for _, l := range c.table.claimed {
 		blocks, bytes := c.backlog(l)

@@ -37,6 +37,7 @@ func (u unlisted) find(name wire.Producer) *stranger {
 
 // noteUnlisted takes the head of a producer that is not listed here.
 func (c *Chain) noteUnlisted(r *row, h wire.Head) {
+	c.seekExcluded(r, h)
 	s, own := c.unlisted.find(h.Producer), c.producers.byName[h.Producer]
 	if !r.chosen || h.Closed || c.keeps(own) && h.Top <= own.top && h.Through <= own.through && h.Counted <= own.held() || h.Start > h.Top || s == nil && len(c.unlisted) == maxUnlisted {
 		return
@@ -55,10 +56,15 @@ func (c *Chain) noteUnlisted(r *row, h wire.Head) {
 	c.reviewer.Within(reviewEvery)
 }
 
-// identify learns the key of an unlisted producer from a peer's headers.
+// identify takes a peer's headers of an unlisted producer. They show its key, or if that is known, which blocks the node goes without.
 func (c *Chain) identify(from *peer.Peer, m *wire.Headers) {
-	s := c.unlisted.find(m.Producer)
+	s, own := c.unlisted.find(m.Producer), c.producers.byName[m.Producer]
 	switch {
+	case own != nil && c.charge(from, requestCost):
+		c.noteExcluded(own, m.Entries)
+		if s != nil {
+			s.key = own.key
+		}
 	case s != nil && s.key != ident.Key{}:
 	case s == nil || len(m.Entries) == 0 || !c.charge(from, requestCost):
 		c.Env.Count("drop_headers_unwelcome")

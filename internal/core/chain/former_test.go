@@ -1,0 +1,175 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+)
+
+// partedWorld has the first producer confirm a block with three replicas, all of them cut off from the other nodes.
+// Before that it publishes the given number of blocks, which reach everybody.
+func partedWorld(t *testing.T, size, before int) (w *world, last *block.Header) {
+	w = newWorld(t, size, 1)
+	w.history(1, before, 100)
+	w.isolate(0, 1, 2, 3)
+	last = w.nodes[0].publish(100)
+	w.run(15 * time.Second)
+	return w, last
+}
+
+// setNetwork gives a changed copy of the network to some nodes, and to all that start later.
+func (w *world) setNetwork(nodes []*node, change func(*network.Network)) {
+	next := *w.network
+	change(&next)
+	w.network = &next
+	for _, n := range nodes {
+		n.turn(func() { n.SetNetwork(&next) })
+	}
+}
+
+func removing(n *network.Network) { n.Producers, n.Former = nil, n.Producers }
+
+func (n *node) wantExcluded(h *block.Header) {
+	n.world.t.Helper()
+	s := n.Status()
+	if n.holds(h) || !s.Ready || n.lacking(h) != chain.Excluded || len(s.Excluded) != 1 || s.Excluded[0].After >= h.Seq {
+		n.world.t.Errorf("node %d holds it: %v; a read gives %v, and the status %+v", n.index, n.holds(h), n.lacking(h), s)
+	}
+}
+
+func TestABlockConfirmedInAMinorityOutlivesItsProducersRemoval(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, unaware int
+		restart         bool
+	}{
+		"everywhere":                {before: 2},
+		"on the majority only":      {before: 2, unaware: 4},
+		"after its only block":      {},
+		"and the majority restarts": {before: 2, restart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, last := partedWorld(t, 24, c.before)
+			w.setNetwork(w.nodes[c.unaware:], removing)
+			for _, n := range w.nodes[4:] {
+				if c.restart {
+					n.restart(nil)
+				}
+			}
+			w.nodes[0].kill()
+			w.run(15 * time.Second)
+			w.isolate()
+			w.spread(last)
+			for _, n := range w.nodes[1:] {
+				if s := n.Status(); s.Excluded != nil {
+					t.Errorf("node %d says %+v", n.index, s.Excluded)
+				}
+			}
+		})
+	}
+}
+
+func TestABlockBeyondARemovedProducersEndIsNamedAndCanBeTaken(t *testing.T) {
+	for name, remove := range map[string]func(*world, *block.Header){
+		"a replica is gone": func(w *world, _ *block.Header) {
+			w.nodes[3].kill()
+			w.setNetwork(w.nodes, removing)
+		},
+		"retired too early": func(w *world, last *block.Header) {
+			w.setNetwork(w.nodes, func(n *network.Network) {
+				n.Producers, n.Retired = nil, []network.Retired{{Key: last.Producer, Seq: last.Seq - 1, Hash: last.Prev}}
+			})
+		},
+		"deleted from the file": func(w *world, _ *block.Header) {
+			w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
+		},
+	} {
+		for _, before := range []int{0, 2} {
+			t.Run(name, func(t *testing.T) {
+				w, last := partedWorld(t, 10, before)
+				remove(w, last)
+				w.isolate()
+				w.run(20 * time.Second)
+				for _, n := range w.nodes[4:] {
+					n.wantExcluded(last)
+					if got := n.lacking(&block.Header{Producer: last.Producer, Seq: last.Seq + 1}); got != chain.Closed {
+						t.Errorf("a read of the next block gives %v", got)
+					}
+				}
+				w.setNetwork(w.nodes, func(n *network.Network) {
+					n.Former, n.Retired = nil, []network.Retired{{Key: last.Producer, Seq: last.Seq, Hash: last.Hash}}
+				})
+				if w.spread(last); w.nodes[9].Status().Excluded != nil {
+					t.Error("the status still names the block")
+				}
+			})
+		}
+	}
+}
+
+func TestABlockOnItsWayWhenItsProducerIsRemovedArrives(t *testing.T) {
+	w := newWorld(t, 7, 1)
+	n, producer := w.nodes[1], w.nodes[0]
+	w.isolate(0, 1)
+	producer.alter = mute
+	h := producer.answer(w.body(5000), 0).Header
+	w.until(time.Second, "it knows of the block", func() bool { return n.lacking(h) == chain.Fetching })
+	w.setNetwork(w.nodes, removing)
+	producer.alter = nil
+	w.until(10*time.Second, "it has the block", func() bool { return n.holds(h) })
+}
+
+// extend has the first producer's key sign more blocks, which the accomplices save.
+func (w *world) extend(after *block.Header, count int, accomplices []*node) (extension []*block.Header) {
+	for range count {
+		body := w.body(10)
+		after = w.sign(0, after.Seq+1, after.Hash, body)
+		extension = append(extension, after)
+		for _, n := range accomplices {
+			n.push(after, body)
+		}
+		w.run(time.Second)
+	}
+	return extension
+}
+
+func TestWhatARemovedKeyGainsByAccomplicesIsBounded(t *testing.T) {
+	for name, c := range map[string]struct {
+		accomplices int
+		delay       time.Duration
+		joined      bool
+		most        int
+	}{
+		"fewer than confirm a block":       {accomplices: 2},
+		"as many, at once":                 {accomplices: 3, most: 10}, // its rate for the 10 s of a burst
+		"as many, after the window":        {accomplices: 3, delay: window},
+		"as many, on nodes that came late": {accomplices: 3, joined: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 24, 1)
+			w.setNetwork(w.nodes, func(n *network.Network) { n.Limits.BlocksPerSecond = 1 })
+			last := w.history(1, 1, 100)[0]
+			accomplices, honest := w.nodes[:1+c.accomplices], w.nodes[1+c.accomplices:]
+			w.setNetwork(honest, removing)
+			for _, n := range honest {
+				if c.joined {
+					n.restart(memfs.New())
+					w.ready(n)
+				}
+			}
+			w.run(c.delay)
+			extension := w.extend(last, 30, accomplices)
+			w.run(30 * time.Second)
+			for _, n := range honest {
+				if slices.ContainsFunc(extension[c.most:], func(h *block.Header) bool { return n.holds(h) }) {
+					t.Fatalf("node %d holds its blocks up to %d", n.index, n.Store.Head(last.Producer))
+				}
+			}
+			honest[0].wantExcluded(extension[c.most])
+		})
+	}
+}

@@ -66,6 +66,8 @@ type node struct {
 	peers   map[int]*peer.Peer
 	nat     bool
 	up      float64 // its uplink, if that is not linkRate
+	// sentry, if set, is its only peer.
+	sentry *node
 	// remembered is its peers file.
 	remembered []netip.AddrPort
 	paused     bool
@@ -302,14 +304,22 @@ func (n *node) Rates() (up, down float64) { return cmp.Or(n.up, linkRate), linkR
 func (n *node) Depth() int                { return 0 }
 func (n *node) Sent(int)                  {}
 func (n *node) Reachable() bool           { return !n.nat }
-func (n *node) Private() []*peer.Peer     { return nil }
-func (n *node) BehindSentries() bool      { return false }
+func (n *node) BehindSentries() bool      { return n.sentry != nil }
 func (n *node) Version() uint64           { return uint64(len(n.peers)) }
+
+func (n *node) Private() (peers []*peer.Peer) {
+	for i, other := range n.world.nodes {
+		if other.sentry == n && n.peers[i] != nil {
+			peers = append(peers, n.peers[i])
+		}
+	}
+	return peers
+}
 
 // Within also stands in for the overlay's keepalives.
 func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 	for i, other := range n.world.nodes[:len(n.world.nodes)-n.strangers] {
-		if p := n.peers[i]; p != nil {
+		if p := n.peers[i]; p != nil && other.sentry == nil && (n.sentry == nil || n.sentry == other) {
 			if other.env != nil && !other.paused && !n.world.parted(n.index, i) {
 				p.Heard = n.env.Now()
 			} else if n.env.Now()-p.Heard > 5*time.Second {

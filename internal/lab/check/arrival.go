@@ -109,13 +109,11 @@ func (c *checker) whyLacking(v *version, n *node, lacking spans) Excuse {
 
 // noteLag keeps what the rules for readiness need: whether the node may count itself behind, or must.
 func (c *checker) noteLag(n *node, l lag) {
-	if l.length() > deadline {
+	greedy := l.v.allowed > l.v.at // such a key cannot make a running node unready
+	if l.length() > deadline && !greedy {
 		n.lags = append(n.lags, l)
 	}
-	// One key over its limit is no cause for a running node to stop serving another that is still publishing.
-	if l.v.allowed > l.v.at && c.ownerOf(n) != l.v.producer && n.ready.contains(l.from) && slices.ContainsFunc(c.versions, func(v *version) bool {
-		return v.producer != l.v.producer && v.at > l.to-lately && v.savedAt(n) <= l.to
-	}) {
+	if greedy && c.ownerOf(n) != l.v.producer && n.ready.contains(l.from) {
 		return
 	}
 	// A node must begin to act early to say so in time. Its peers are only a sample, so it may take a third of the nodes for most.

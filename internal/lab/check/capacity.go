@@ -10,6 +10,8 @@ const (
 	nearly = 0.7
 	// spare is the share of an uplink that is left for one transfer, beside the push and its parity.
 	spare = 0.5
+	// rateStep is how often the rates are looked up in a wait.
+	rateStep = 2 * time.Second
 )
 
 type uplinksKey struct {
@@ -19,18 +21,18 @@ type uplinksKey struct {
 }
 
 // busy reports whether the links could not carry the block any sooner: from the start of the wait, the
-// node saved blocks at nearly the rate that its downlink and the others' uplinks allow. It may have spent
-// the first moments finding out what it lacks, and may have had other blocks under way when the wait ended.
+// node saved blocks at nearly the rate that its downlink and the others' uplinks allow. It may have had
+// other blocks under way when the wait ended.
 // A live block comes before catch-up, so only other live blocks can be in its way.
 func (c *checker) busy(v *version, n *node, wait span) bool {
 	last := wait.to - 1
 	// A rate that a fault has lowered counts from 10 s before the fault until 10 s after, and no longer.
 	fills := func(bytes int, d time.Duration) bool {
 		left := float64(bytes)
-		for at := wait.from + notice; at < wait.from+d && left >= 0; at += notice {
+		for at := wait.from; at < wait.from+d && left >= 0; at += rateStep {
 			since := min(max(wait.from, at-deadline), last)
 			_, down := c.rates(n, since, at+deadline)
-			left -= nearly * min(down, spare*c.uplinkFor(v, n.groupAt(since), since)) * min(notice, wait.from+d-at).Seconds()
+			left -= nearly * min(down, spare*c.uplinkFor(v, n.groupAt(since), since)) * min(rateStep, wait.from+d-at).Seconds()
 		}
 		return left >= 0
 	}
@@ -81,8 +83,8 @@ func (c *checker) uplinkFor(v *version, group int, at time.Duration) float64 {
 
 // overLimit reports whether a node that starts is spared a block for its producer's rate: the limit caught up
 // with it under 10 s before, or most of the node's peers have yet to let it pass.
-func (c *checker) overLimit(v *version, n *node, start, ready time.Duration) bool {
-	return v.allowed > v.at && (start < v.allowed+deadline || 2*c.heldBy(v, n, start, ready) <= 1)
+func (c *checker) overLimit(v *version, w *waking) bool {
+	return v.allowed > v.at && v.producer != c.ownerOf(w.n) && (w.start < v.allowed+deadline || 2*c.heldBy(v, w.n, w.start, w.by) <= 1)
 }
 
 // atTheLimit reports whether a block that was published over its producer's rate limit came at nearly that rate.

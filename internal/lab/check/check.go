@@ -10,26 +10,34 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/quorum"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
-// These times are the promises' own. They are not taken from the product, which they test.
+// These figures are the promises' own. None here is taken from the product, which they test.
 const (
-	deadline  = 10 * time.Second // for a block to reach a node
-	settling  = 5 * time.Second  // for which a node must have been up to give a sample
-	retention = time.Hour
+	deadline    = 10 * time.Second // for a block to reach a node
+	lastAnswers = 5 * time.Second  // for which a node with a quorum waits for its other peers
+	settling    = 5 * time.Second  // for which a node must have been up to give a sample
+	retention   = time.Hour
 )
 
-// These the promises leave open.
+// These the promises leave to the documentation, which states them.
 const (
-	// notice is how long a node needs to learn what its peers know: a handshake, a lookup and a lost packet.
-	notice = 2 * time.Second
-	// sleep is the shortest pause after which a node counts as waking.
-	sleep = 5 * time.Second
-	// lately is how long a producer surely counts as active after a block. It may count for as long as that is retained.
-	lately = time.Minute
+	// A node that has stood still for longer than sleep wakes.
+	sleep = 3 * time.Second
+	// A node that starts need not wait for blocks that are served at under servingRate bytes a second for servingTime,
+	servingRate, servingTime = 32 << 10, 5 * time.Second
+	// nor for one of several active producers, if its backlog is over sparedBacklog bytes.
+	sparedBacklog = 256 << 20
+	// activeFor is how long a producer is active after a block.
+	activeFor = 10 * time.Minute
 )
+
+// notice is how long a node needs to learn what a peer knows: a handshake, a question and a lost packet. It stands in
+// where the promises would have a node know something at the very instant at which it becomes so.
+const notice = 2 * time.Second
 
 // maxDetails is how many violations of one rule are spelt out.
 const maxDetails = 10
@@ -43,6 +51,8 @@ type checker struct {
 	nodes         []*node
 	panel         []*node // an even sample of nodes, which stands for all when a majority is asked for
 	confirmations int
+	bootstrap     []int
+	quorums       *quorum.Rules
 	uplinks       map[uplinksKey]float64
 	found         map[inquiry]*addressBook
 	catalogue
@@ -55,7 +65,7 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 	}
 	whole := *p
 	whole.Faults = slices.Concat(p.Faults, r.Outside)
-	c := &checker{plan: &whole, record: r, topology: whole.Topology(), confirmations: p.Confirmations(), uplinks: map[uplinksKey]float64{}, found: map[inquiry]*addressBook{}, result: &Result{
+	c := &checker{plan: &whole, record: r, topology: whole.Topology(), confirmations: p.Confirmations(), bootstrap: p.Bootstrap(), quorums: quorum.NewRules(p), uplinks: map[uplinksKey]float64{}, found: map[inquiry]*addressBook{}, result: &Result{
 		Mode: r.Mode, Strategy: r.Strategy, Seed: p.Seed, Beta: p.Beta, Nodes: len(p.Initial()), Plan: &whole,
 		Violations: []Violation{}, Broken: map[Rule]int{}, PerBlock: []BlockFigures{}, Excused: Tallies{},
 	}}

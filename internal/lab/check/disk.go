@@ -26,14 +26,12 @@ func (c *checker) traceDisk(n *node) {
 	for _, a := range n.History {
 		if a.Do == plan.Start && losesDisk(a) {
 			changes = append(changes, change{a.At, func() { c.replaceDisk(n, a) }})
-		} else if a.Do == plan.Start {
-			changes = append(changes, change{a.At, func() { n.forgetDamage(a.At) }})
 		}
 	}
 	saved := map[*version]bool{}
 	save := func(at time.Duration, v *version) {
 		saved[v] = true
-		changes = append(changes, change{at, func() { n.gains(v, at) }})
+		changes = append(changes, change{at, func() { n.reportsSaved(v, at) }})
 	}
 	for _, s := range n.Saves {
 		if v := c.byName[s.Block]; v != nil {
@@ -71,7 +69,7 @@ func (n *node) startsAt(at time.Duration) bool {
 	return slices.ContainsFunc(n.History, func(a plan.Action) bool { return a.Do == plan.Start && a.At == at })
 }
 
-func losesDisk(a plan.Action) bool { return a.Disk == scenario.Empty || a.Disk == scenario.Old }
+func losesDisk(a plan.Action) bool { return a.Disk != "" && a.Disk != scenario.Keep }
 
 func (c *checker) replaceDisk(n *node, a plan.Action) {
 	for _, v := range c.versions {
@@ -93,17 +91,6 @@ func (c *checker) yieldRoom(n *node, producer int, at time.Duration) {
 	}
 }
 
-// rotLead is how long before the report of a save its bytes may be on the disk, where they can rot.
-const rotLead = 3 * time.Second
-
-// writtenFrom returns the earliest time at which a block may have been on the disk, given when its save was reported.
-func (n *node) writtenFrom(saved time.Duration) time.Duration {
-	if pause := n.running.without(n.awake).latest(saved); pause.to > saved-rotLead {
-		saved = pause.from
-	}
-	return saved - rotLead
-}
-
 func (c *checker) compareDisk(n *node, inventory record.Inventory) {
 	at := inventory.At
 	found := map[*version]bool{}
@@ -121,13 +108,16 @@ func (c *checker) compareDisk(n *node, inventory record.Inventory) {
 			// A killed process may have left it unsynced. The next start saves it.
 			if found[v] && (n.running.meets(at-c.record.Tolerance, at+c.record.Tolerance) || n.startsAt(at)) {
 				n.gains(v, at)
+			} else if n.startsAt(at) && slices.Contains(inventory.Damaged, v.Block) && n.explainsDamage(v, at) {
+				held.set(at, true) // the node takes it for saved, until a read finds the damage
+				n.damages(v, at)
 			}
 			continue
 		case found[v]:
 			n.gains(v, at)
 		case n.damaged[v] != nil && n.damaged[v].open():
 			excuse = DiskFailing
-		case n.blameRot(v, n.writtenFrom(held.latest(at).from), at) || n.unlisted[v.producer.Index].and(n.full).meets(held.latest(at).from, at):
+		case n.blameRot(n.kept(v).latest(at).from, at) || n.unlisted[v.producer.Index].and(n.full).meets(held.latest(at).from, at):
 			n.damages(v, at)
 			excuse = DiskFailing
 		case !v.retained(at):
@@ -152,13 +142,17 @@ func (c *checker) findDamage(n *node, r record.Read) {
 	}
 }
 
-// forgetDamage notes that a start hides again the damage which the node had no time or no room to write down.
-func (n *node) forgetDamage(start time.Duration) {
-	for v, damaged := range n.damaged {
-		held := &v.held[n.Index]
-		if found := held.latest(start).to; damaged.open() && damaged.contains(found) && n.awake.without(n.full).lasting(found, notice) >= start {
-			held.set(start, true)
-		}
+// explainsDamage reports whether a fault can have damaged a copy that the record has not seen whole since.
+func (n *node) explainsDamage(v *version, at time.Duration) bool {
+	return n.damaged[v] != nil && n.damaged[v].open() || n.blameRot(v.called(), at)
+}
+
+// reportsSaved notes the node's word that it has saved a block. If it takes a damaged copy for whole, and the disk
+// shows the damage still, that is only the late or repeated report of the save that made the copy.
+func (n *node) reportsSaved(v *version, at time.Duration) {
+	unnoticed := n.damaged[v] != nil && n.damaged[v].open() && v.held[n.Index].open()
+	if !unnoticed || !slices.ContainsFunc(n.Inventories, func(i record.Inventory) bool { return i.At == at && !slices.Contains(i.Blocks, v.Block) }) {
+		n.gains(v, at)
 	}
 }
 

@@ -21,6 +21,15 @@ const (
 	Unlisted    Excuse = "unlisted"     // the producer is not in the node's list, or is over its limit
 )
 
+// CouldNotKnow is the excuse of a node that had a quorum, but no message that named a block and no holder to dial.
+const CouldNotKnow Excuse = "could_not_know"
+
+// The conditions for readiness have two exceptions of their own. They are tallied like excuses.
+const (
+	NotServed Excuse = "not_served" // the nodes that named a block served it below the stated rate, or had no body
+	Forced    Excuse = "forced"     // the operator declared the node ready
+)
+
 // gettingReady is no excuse. It marks a slot that fell in the 10 s which a node has to get ready, and is judged by that.
 const gettingReady Excuse = "getting_ready"
 

@@ -23,6 +23,7 @@ type node struct {
 	// These follow from what was done to the node.
 	running spans // its process exists, paused or not
 	awake   spans // it runs and is not paused
+	wakings spans // from each start, and from the end of each sleep, until the next such break
 	online  spans // it is awake, and its link passes packets
 	honest  spans
 	serves  spans // online and honest: it can be a source of blocks
@@ -35,9 +36,9 @@ type node struct {
 	unseen  spans // its record is lost: it counts as dead, but may have run
 	// unlisted is, by a producer's index, when the node's network file lacks it.
 	unlisted map[int]spans
-	clockOff spans // its wall clock is wrong
-	jumps    spans // the moments at which its wall clock jumped
-	flips    []flip
+	clockOff spans           // its wall clock is wrong
+	jumps    spans           // the moments at which its wall clock jumped
+	flips    []time.Duration // the flipped bits that no lost block has been put down to
 	unlinks  []time.Duration
 	books    []edition // whose addresses it knew
 	stays    []stay    // whom it could reach, in order of time
@@ -47,7 +48,6 @@ type node struct {
 	firstUp time.Duration // or plan.Forever
 
 	ready spans // by its own word
-	blank spans // it has not been ready since it started on an empty disk
 	// damaged is when a block that the node counts as held is rotten, and no read has found that yet.
 	damaged   map[*version]*spans
 	delivered map[position]time.Duration
@@ -55,14 +55,8 @@ type node struct {
 	lags []lag
 	// behind is when it had blocks to catch up on, and overloaded when their bytes were too many for 10 s.
 	behind, overloaded spans
-	// mayWait is when it has cause not to be ready.
-	mayWait spans
-}
-
-// flip is a flipped bit, and the lost block that has been put down to it.
-type flip struct {
-	at   time.Duration
-	cost *version
+	// mayWait is when it has cause not to be ready. If it ever has, noQuorum is when the nodes in its reach make none.
+	mayWait, noQuorum spans
 }
 
 func (n *node) String() string { return fmt.Sprintf("node %d on %q", n.Index, n.class) }
@@ -71,6 +65,8 @@ func (c *checker) tracePresence() {
 	for i, r := range c.record.Nodes {
 		n := &node{Node: r, spec: &c.plan.Nodes[i], class: c.topology.Class(i).Name}
 		n.replay(c.plan.End)
+		sleeps := slices.DeleteFunc(n.running.without(n.awake), func(pause span) bool { return pause.length() <= sleep+c.record.Tolerance })
+		n.wakings = n.running.without(sleeps)
 		if c.nodes = append(c.nodes, n); i%(1+len(c.record.Nodes)/panelSize) == 0 {
 			c.panel = append(c.panel, n)
 		}
@@ -125,7 +121,7 @@ func (n *node) replay(end time.Duration) {
 		case plan.Pause, plan.Resume:
 			paused = a.Do == plan.Pause
 		case plan.Rot:
-			n.flips = append(n.flips, flip{at: a.At})
+			n.flips = append(n.flips, a.At)
 		case plan.Unlink:
 			n.unlinks = append(n.unlinks, a.At)
 		}
@@ -140,11 +136,6 @@ func (n *node) replay(end time.Duration) {
 	for _, r := range n.Readiness {
 		n.ready.set(r.At, r.Ready)
 	}
-	for _, a := range n.History {
-		if a.Do == plan.Start && (a.Disk == scenario.Empty || a.Disk == scenario.Old && n.spec.Joiner) {
-			n.blank = n.blank.or(span{a.At, n.ready.next(a.At)})
-		}
-	}
 }
 
 // accepts returns the times at which a producer's blocks are owed to the node.
@@ -157,17 +148,14 @@ func (n *node) accepts(producer *node) spans {
 
 // blameRot reports whether damage from first to last explains one more lost block. A deleted file explains any
 // number, and a flipped bit is used up by one.
-func (n *node) blameRot(v *version, first, last time.Duration) bool {
+func (n *node) blameRot(first, last time.Duration) bool {
 	within := func(at time.Duration) bool { return first <= at && at <= last }
 	if slices.ContainsFunc(n.unlinks, within) {
 		return true
 	}
-	i := slices.IndexFunc(n.flips, func(f flip) bool { return f.cost == v && f.at >= n.writtenFrom(last) }) // between a write and its report
-	if i < 0 {
-		i = slices.IndexFunc(n.flips, func(f flip) bool { return within(f.at) && f.cost == nil })
-	}
+	i := slices.IndexFunc(n.flips, within)
 	if i >= 0 {
-		n.flips[i].cost = v
+		n.flips = slices.Delete(n.flips, i, i+1)
 	}
 	return i >= 0
 }
@@ -187,9 +175,9 @@ func (n *node) diskAt(at time.Duration) spans {
 	for _, a := range n.History {
 		switch {
 		case a.Do == plan.Unlink:
-			unlinked = spans{{-plan.Forever, a.At + rotLead}}
+			unlinked = spans{{-plan.Forever, a.At + 1}}
 		case a.Do != plan.Start || a.At > at:
-		case a.Disk == scenario.Empty:
+		case a.Disk == scenario.Empty || a.Disk == scenario.PeersOnly:
 			written = spans{{a.At, at + 1}}
 		case a.Disk == scenario.Old:
 			written = spans{{-plan.Forever, 0}, {a.At, at + 1}}

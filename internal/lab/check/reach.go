@@ -10,9 +10,6 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
-// several is how many ready peers are enough to tell a node that starts where the chain stands.
-const several = 3
-
 // stay is a time in which an honest node belongs to one group. A group is the nodes that can reach
 // each other over any path of honest nodes, where each step is between two that no partition parts,
 // one of which knows the other's address and finds it not behind NAT.
@@ -23,10 +20,8 @@ type stay struct {
 
 type standing struct {
 	group int // the least index in it
-	// company says that the group has enough others to confirm a block, and at least one.
-	company bool
-	// vouched says that it has most of the nodes, or several that are ready.
-	vouched bool
+	// alone says that it has no other, and company that it has enough others to confirm a block, and at least one.
+	alone, company bool
 }
 
 const noGroup = -1
@@ -46,6 +41,13 @@ type survey struct {
 	first, bootstrap *addressBook // of the first nodes, and of an empty disk
 	books            []*addressBook
 	recent           []snapshot // those of the last notice
+	addresses        []address  // those that are yet to be delivered
+}
+
+// address is the address of one node, as it was delivered to another.
+type address struct {
+	at     time.Duration
+	to, of int
 }
 
 type snapshot struct {
@@ -54,14 +56,15 @@ type snapshot struct {
 }
 
 // traceReach gives each node its stays. The first nodes know each other. An empty disk knows the
-// bootstrap nodes, and any node learns of those that it has shared a group with for notice.
+// bootstrap nodes. Any node learns the addresses that are delivered to it, and is taken to know all
+// that it has shared a group with for notice.
 func (c *checker) traceReach() {
-	s := survey{checker: c, first: bookOf(c.plan.Initial()), bootstrap: bookOf(c.plan.Bootstrap())}
+	s := survey{checker: c, first: bookOf(c.plan.Initial()), bootstrap: bookOf(c.bootstrap), addresses: c.deliveredAddresses()}
 	replaced := map[time.Duration][]plan.Action{}
 	for _, n := range c.nodes {
 		s.books = append(s.books, s.first)
 		for _, a := range n.History {
-			if a.Do == plan.Start && losesDisk(a) {
+			if a.Do == plan.Start && losesDisk(a) && a.Disk != scenario.PeersOnly {
 				a.Node = n.Index
 				replaced[s.round(a.At)] = append(replaced[s.round(a.At)], a)
 			}
@@ -70,6 +73,7 @@ func (c *checker) traceReach() {
 	edges := s.edges()
 	for i, from := range edges[:len(edges)-1] {
 		s.learn(from)
+		s.receive(from)
 		for _, a := range replaced[from] {
 			if s.books[a.Node] = s.bootstrap; a.Disk == scenario.Old && !c.nodes[a.Node].spec.Joiner {
 				s.books[a.Node] = s.first
@@ -228,18 +232,37 @@ func (s *survey) learn(at time.Duration) {
 	}
 }
 
+// receive adds the addresses that were delivered since the last call, and before a time.
+func (s *survey) receive(before time.Duration) {
+	for len(s.addresses) > 0 && s.addresses[0].at < before {
+		a := s.addresses[0]
+		s.addresses = s.addresses[1:]
+		if book := s.books[a.to]; book.Bit(a.of) == 0 {
+			s.books[a.to] = new(addressBook).SetBit(book, a.of, 1)
+		}
+	}
+}
+
+// deliveredAddresses returns, in order of time, every address that a node was sent or called from.
+func (c *checker) deliveredAddresses() (all []address) {
+	for _, n := range c.nodes {
+		for _, r := range n.Referrals {
+			all = append(all, address{r.At, n.Index, r.Node})
+		}
+		for _, caller := range n.Callers {
+			all = append(all, address{caller.At, n.Index, caller.From})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b address) int { return cmp.Compare(a.at, b.at) })
+	return all
+}
+
 // note adds an epoch to the stays of the nodes in it.
 func (s *survey) note(epoch span, groups []int) {
-	var started census
-	sizes, ready := make([]census, len(groups)), make([]int, len(groups))
-	steady := func(n *node) int { return one(!n.spec.NAT && n.ready.covers(max(epoch.from, 0), max(epoch.to-1, 0))) }
-	for i, n := range s.nodes {
-		if n.firstUp < epoch.to {
-			started.add(n.spec)
-		}
-		if group := groups[i]; group != noGroup {
-			sizes[group].add(n.spec)
-			ready[group] += steady(n)
+	sizes := make([]int, len(groups))
+	for _, group := range groups {
+		if group != noGroup {
+			sizes[group]++
 		}
 	}
 	for i, n := range s.nodes {
@@ -247,10 +270,7 @@ func (s *survey) note(epoch span, groups []int) {
 		if group == noGroup {
 			continue
 		}
-		now := standing{
-			group: group, company: sizes[group][everybody] > max(1, s.confirmations),
-			vouched: sizes[group].mostOf(&started, n.blank.contains(epoch.from)) || ready[group]-steady(n) >= several,
-		}
+		now := standing{group: group, alone: sizes[group] == 1, company: sizes[group] > max(1, s.confirmations)}
 		if last := len(n.stays) - 1; last >= 0 && n.stays[last].to == epoch.from && n.stays[last].standing == now {
 			n.stays[last].to = epoch.to
 		} else {

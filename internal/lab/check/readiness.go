@@ -1,19 +1,22 @@
 package check
 
 import (
+	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func (c *checker) checkReadiness() {
 	for _, n := range c.nodes {
 		c.result.Operator.ForcedReady += len(n.Forced)
-		for _, life := range n.wakings() {
-			if at := n.ready.next(life.from); life.from > -plan.Forever && at < life.to && n.honest.covers(life.from, at) {
-				c.checkCaughtUp(n, life.from, at)
+		for _, life := range n.wakings {
+			ready := n.ready.next(life.from)
+			if life.from > -plan.Forever && ready < life.to && n.honest.covers(life.from, ready) && !n.unseen.meets(life.from, ready) {
+				c.checkWaking(c.wakingUntil(n, ready))
 			}
 		}
 		c.checkKeptUp(n)
@@ -22,193 +25,204 @@ func (c *checker) checkReadiness() {
 	}
 }
 
-// wakings returns the times from each start, and from the end of each long pause, until the next such break.
-func (n *node) wakings() spans {
-	return n.running.without(slices.DeleteFunc(n.running.without(n.awake), func(pause span) bool { return pause.length() < sleep }))
-}
-
-// wokeAt returns the node's last start or waking up to a time.
-func (n *node) wokeAt(at time.Duration) time.Duration { return n.wakings().latest(at).from }
-
-// forcedIn reports whether the operator declared the node ready from first to last.
-func (n *node) forcedIn(first, last time.Duration) bool {
-	return slices.ContainsFunc(n.Forced, func(at time.Duration) bool { return first <= at && at <= last })
-}
-
-// checkCaughtUp holds that a node which starts or wakes gets ready only through its peers' answers,
-// and only with every block that was confirmed before, or that most of them had.
-func (c *checker) checkCaughtUp(n *node, start, ready time.Duration) {
-	early := func(format string, args ...any) {
-		c.violate(ReadyEarly, "%v started or woke at %s, and was ready at %s "+format, append([]any{n, stamp(start), stamp(ready)}, args...)...)
-	}
-	forced := n.forcedIn(start, ready)
-	if !forced && c.confirmations > 0 && !c.mayFound(n, start) && !slices.ContainsFunc(c.nodes, func(other *node) bool { return c.mayHear(n, other, start, ready) }) {
-		early("with nobody to answer")
-		return
+// checkWaking holds a node that got ready after a start or a sleep to the three conditions for that, and
+// lets it lack a block that was confirmed before only if it could not know of it.
+func (c *checker) checkWaking(w *waking) {
+	n := w.n
+	forced := n.forcedIn(w.start, w.by)
+	fault := ""
+	if !forced {
+		fault = c.tooFewAnswers(w)
 	}
 	lagged, excuse := false, Excuse("")
-	heardEnough := sync.OnceValue(func() bool { return c.heardEnough(n, start, ready) })
-	var spared *node // one of several producers, whose blocks the link or the disk cannot take as well
 	for _, v := range c.versions {
-		if v.at >= start || !v.retained(ready+deadline) || !c.needed(v) || v.held[n.Index].contains(start+c.record.Tolerance) {
+		if v.at > w.by || !v.retained(w.by) || !c.needed(v) || v.held[n.Index].contains(w.start+c.record.Tolerance) {
 			continue
 		}
-		confirmed := v.confirmed < start
-		if lagged = lagged || confirmed; v.held[n.Index].meets(start, ready+c.record.Tolerance) {
+		confirmed := v.confirmed < w.start
+		lagged = lagged || confirmed
+		if fault != "" || v.held[n.Index].meets(w.start, w.by+c.record.Tolerance) {
 			continue
 		}
-		switch {
-		case c.overLimit(v, n, start, ready) || n.unlisted[v.producer.Index].meets(start, ready):
-			if confirmed {
-				excuse = Unlisted
-			}
-			continue
-		case !v.exists.contains(start):
-			if confirmed {
-				excuse = Unreachable
-			}
-			continue
-		case (spared == nil || spared == v.producer) && (n.overloaded.meets(start, ready) || n.full.contains(ready)) && c.oneOfSeveral(v.producer, ready):
-			if spared = v.producer; confirmed && n.full.contains(ready) {
-				excuse = DiskFailing
-			} else if confirmed {
-				excuse = Capacity
-			}
-			continue
-		case !confirmed:
-			if forced || !c.heldByMost(v, n, max(start, ready-deadline), ready) || c.answeringHolder(v, n, start, ready) == nil {
-				continue
-			}
-			early("without %v, which most of its peers had", v)
-		case forced:
-			excuse = Unreachable
-			continue
-		case c.answeringHolder(v, n, start, ready) != nil:
-			early("without the confirmed %v, which %v had", v, c.answeringHolder(v, n, start, ready))
-		case !heardEnough():
-			early("without the confirmed %v, while no peer was ready and most were silent", v)
-		default:
-			excuse = Unreachable
-			continue
+		why := Forced
+		if !forced {
+			why, fault = c.mayLack(v, w)
 		}
+		if confirmed && excuse != CouldNotKnow { // that one shows in the tally whenever it was needed
+			excuse = why
+		}
+	}
+	if fault != "" {
 		excuse = ""
-		break
+		c.violate(ReadyEarly, "%v started or woke at %s, and was ready at %s %s", n, stamp(w.start), stamp(w.by), fault)
 	}
 	if lagged {
 		c.result.Excused.count(Starts, excuse)
 	}
 }
 
-// mayBeBlank reports whether a node that started on an empty disk may have no peers on it yet at a time:
-// it has not been ready for a while among peers, with room to write them down.
-func (n *node) mayBeBlank(at time.Duration) bool {
-	since := n.blank.latest(at).from
-	return since > -plan.Forever && n.ready.without(n.full).and(n.while(func(s standing) bool { return s.company })).lasting(since, notice)+notice > at
+// tooFewAnswers says why a waking's answers were not enough to be ready, if they were not.
+func (c *checker) tooFewAnswers(w *waking) string {
+	if w.quorum == plan.Forever {
+		return fmt.Sprintf("with no quorum: %d peers had answered", len(w.first))
+	}
+	silent := c.unanswered(w)
+	if silent != nil && w.by+c.record.Tolerance < w.quorum+lastAnswers {
+		return fmt.Sprintf("only %s after its quorum, with no answer from %v", stamp(w.by-w.quorum), silent)
+	}
+	return ""
 }
 
-// mayFound reports whether n is the only bootstrap node and may remember no peer, which makes it a majority by itself.
-func (c *checker) mayFound(n *node, start time.Duration) bool {
-	return slices.Equal(c.plan.Bootstrap(), []int{n.Index}) &&
-		(n.mayBeBlank(start) || !slices.ContainsFunc(c.nodes, func(other *node) bool { return other != n && !other.spec.NAT && !other.spec.Joiner }))
+// mayLack returns the excuse for which a node may end a waking without a block, or else says why it may not.
+// It returns neither for a block that is owed only as a live one.
+func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
+	switch {
+	case w.n.unlisted[v.producer.Index].meets(w.start, w.by) || c.overLimit(v, w):
+		return Unlisted, ""
+	case c.spared(w) == v.producer:
+		return Capacity, ""
+	}
+	for _, e := range w.answers {
+		if e.At != w.first[e.From].At || !c.names(e, v) {
+			continue
+		}
+		if c.mustAwait(v, w, e.Arrived) {
+			return "", fmt.Sprintf("without %v, which the first answer of %v named", v, c.nodes[e.From])
+		}
+		excuse = NotServed
+	}
+	if v.confirmed >= w.start {
+		return excuse, ""
+	}
+	for _, message := range c.namings(v, w) {
+		if c.mustAwait(v, w, message) {
+			return "", fmt.Sprintf("without the confirmed %v, which %v named at %s", v, c.nodes[message.From], stamp(message.At))
+		}
+		excuse = NotServed
+	}
+	holder := c.dialledHolder(v, w)
+	switch {
+	case holder != nil && !c.servesSlowly(holder, w, w.start):
+		return "", fmt.Sprintf("without the confirmed %v, which %v had, whose address it knew", v, holder)
+	case holder != nil || excuse == NotServed:
+		return NotServed, ""
+	}
+	return CouldNotKnow, ""
 }
 
-// heardEnough reports whether the answers that n can have had stand for the network: one came from a ready
-// node, or they came from half of the reachable nodes that it can know of, itself included. In a small network
-// nobody may be able to tell who is reachable, so half of all will do too.
-func (c *checker) heardEnough(n *node, start, ready time.Duration) bool {
-	var known, heard [3]int // of the reachable nodes that it has met, of the bootstrap nodes, and of all that it has met
-	wiped := n.blank.latest(start).from
-	for _, other := range c.nodes {
-		answered := c.mayHear(n, other, start, ready)
-		if answered && other.ready.meets(start, ready+c.record.Tolerance) {
-			return true
-		}
-		met := !other.spec.Joiner
-		if wiped > -plan.Forever && n.ready.meets(wiped, start) {
-			met = together(n, other).meets(wiped, start)
-		}
-		for i, counts := range []bool{met && !other.spec.NAT, other.spec.Bootstrap, met} {
-			known[i], heard[i] = known[i]+one(counts), heard[i]+one(counts && (answered || other == n))
+// names reports whether an answer names a block. Of several versions it names those that its sender had.
+func (c *checker) names(e record.Exchange, v *version) bool {
+	return v.held[e.From].covers(e.Began, e.At) && slices.ContainsFunc(e.Heads, func(h record.Head) bool {
+		return h.Producer == wire.ProducerOf(v.Producer) && (h.Base <= v.Seq && v.Seq <= h.Through || v.Seq == h.Top)
+	})
+}
+
+// namings returns the messages of a waking that named a block. One without its header does not tell an old block
+// from a live one, so it counts only if there was time to ask.
+func (c *checker) namings(v *version, w *waking) (messages []record.Arrived) {
+	for _, h := range w.n.Headers {
+		if h.Block == v.Block && c.during(w, h.At) && h.At <= w.by-c.record.StatusLag {
+			messages = append(messages, h.Arrived)
 		}
 	}
-	return 2*heard[0] >= known[0] || 2*heard[2] >= known[2] || n.mayBeBlank(start) && 2*heard[1] >= known[1]
+	for _, e := range w.answers {
+		if c.names(e, v) && e.At <= w.by-notice {
+			messages = append(messages, e.Arrived)
+		}
+	}
+	for _, m := range w.n.Mentions {
+		if c.byRef[m.Ref] == v && c.during(w, m.At) && m.At <= w.by-notice {
+			messages = append(messages, m.Arrived)
+		}
+	}
+	return messages
+}
+
+// mustAwait reports whether a message that named a block binds the node to wait for it. It does if its sender
+// is an honest holder, unless that has had the stated time to serve the block, and cause to be below the stated rate.
+func (c *checker) mustAwait(v *version, w *waking, message record.Arrived) bool {
+	holder := c.nodes[message.From]
+	if !holder.honest.covers(message.At, w.by) || !holder.offers(v, message.At, w.by) {
+		return false
+	}
+	return w.by+c.record.Tolerance < message.At+servingTime || !c.servesSlowly(holder, w, message.At)
+}
+
+// servesSlowly reports whether a holder had cause to serve a waking node below the stated rate after a time:
+// a fault parted them or slowed their links to that rate, or it refused a request.
+func (c *checker) servesSlowly(holder *node, w *waking, since time.Duration) bool {
+	up, _ := c.rates(holder, since, w.by)
+	_, down := c.rates(w.n, since, w.by)
+	refused := slices.ContainsFunc(w.n.Refusals, func(r record.Arrived) bool { return r.From == holder.Index && c.during(w, r.At) })
+	return refused || !c.inTouch(holder, w.n, since, w.by) || nearly*min(up, down) < servingRate
+}
+
+// spared returns the one producer whose backlog a waking need not wait for, or nil. Of several that
+// could be spared it is the one of which the most is left.
+func (c *checker) spared(w *waking) (producer *node) {
+	if w.backlogs == nil {
+		w.backlogs = c.backlogs(w)
+	}
+	most := 0
+	for _, b := range w.backlogs {
+		if b.all > sparedBacklog && b.left > most && b.producer != c.ownerOf(w.n) && c.oneOfSeveral(b.producer, w.by) {
+			producer, most = b.producer, b.left
+		}
+	}
+	return producer
+}
+
+// backlog is the bytes of a producer's retained blocks that a node lacked in a waking, and that it still did at the end.
+type backlog struct {
+	producer  *node
+	all, left int
+}
+
+func (c *checker) backlogs(w *waking) []backlog {
+	backlogs := []backlog{}
+	for _, v := range c.versions {
+		held := v.held[w.n.Index]
+		if v.at > w.by || !v.retained(w.start) || held.contains(w.start) {
+			continue
+		}
+		i := slices.IndexFunc(backlogs, func(b backlog) bool { return b.producer == v.producer })
+		if i < 0 {
+			i, backlogs = len(backlogs), append(backlogs, backlog{producer: v.producer})
+		}
+		backlogs[i].all += v.size
+		backlogs[i].left += v.size * one(!held.contains(w.by))
+	}
+	return backlogs
+}
+
+// oneOfSeveral reports whether another producer is active too.
+func (c *checker) oneOfSeveral(producer *node, at time.Duration) bool {
+	return slices.ContainsFunc(c.versions, func(v *version) bool { return v.producer != producer && v.at <= at && at-v.at <= activeFor })
 }
 
 // checkKeptUp holds that a node is not ready while it lacks blocks that most of its peers have held for
 // 10 s, whatever the cause, unless they are of only one of several active producers.
 func (c *checker) checkKeptUp(n *node) {
-	const patience = deadline + notice
 	var long spans
 	for _, l := range n.lags {
-		long = long.or(span{l.from + patience, l.to})
+		long = long.or(span{l.from + deadline + 1, l.to})
 	}
+	// A real run asks a ready node for its status only now and then.
+	lag := c.record.StatusLag + c.record.Tolerance
 	for _, part := range long.and(n.ready).and(n.awake) {
-		// A real run asks a ready node for its status only now and then.
-		for at := part.from; at+c.record.StatusLag < part.to; at += time.Second {
+		for at := part.from; at+lag < part.to; at += time.Second {
 			var missing *version
 			for _, l := range n.lags {
-				if l.from > at-patience || l.to <= at+c.record.StatusLag || missing != nil && missing.producer == l.v.producer ||
-					!c.heldByMost(l.v, n, at-patience, at) {
+				if l.from >= at-deadline || l.to <= at+lag || missing != nil && missing.producer == l.v.producer ||
+					!c.heldByMost(l.v, n, at-deadline, at) {
 					continue
 				}
 				if missing != nil || !c.oneOfSeveral(l.v.producer, at) {
-					c.violate(ReadyBehind, "%v was ready at %s without %v, which most of its peers had held for %s", n, stamp(at), l.v, stamp(patience))
+					c.violate(ReadyBehind, "%v was ready at %s without %v, which most of its peers had held for 10 s", n, stamp(at), l.v)
 					return
 				}
 				missing = l.v
 			}
 		}
-	}
-}
-
-// oneOfSeveral reports whether another producer is active too.
-func (c *checker) oneOfSeveral(producer *node, at time.Duration) bool {
-	return slices.ContainsFunc(c.versions, func(v *version) bool { return v.producer != producer && v.at <= at && v.retained(at) })
-}
-
-// traceWaits finds when a node has cause not to be ready: from when it is down, cut off or behind, or
-// its disk, list or clock fails it, until it has had 10 s without any of that among enough peers.
-func (c *checker) traceWaits(n *node) {
-	causes := n.while(func(s standing) bool { return s.company }).not().or(slices.Concat(n.behind, n.full, n.jumps)...)
-	for _, times := range n.unlisted {
-		causes = causes.or(times...)
-	}
-	for v, damaged := range n.damaged { // it may find damage by itself, and is behind until it has the block again
-		for _, part := range *damaged {
-			if slices.ContainsFunc(n.History, func(a plan.Action) bool { return a.Do == plan.Unlink && a.At == part.from }) {
-				causes = causes.orIfNew(spans{part}.and(v.inReach(n)))
-			} else if part.to < plan.Forever {
-				causes = causes.orIfNew(spans{{max(part.from, part.to-deadline), part.to}})
-			}
-		}
-	}
-	if !n.ready.contains(-c.plan.Warmup) {
-		causes = causes.or(span{-plan.Forever, -c.plan.Warmup})
-	}
-	able := n.while(func(s standing) bool { return s.vouched }).without(causes)
-	for _, cause := range causes {
-		until := min(able.lasting(cause.to, deadline)+deadline, plan.Forever)
-		for _, forced := range n.Forced {
-			if forced >= cause.to {
-				until = min(until, forced+deadline)
-			}
-		}
-		n.mayWait = n.mayWait.or(span{cause.from, until})
-	}
-}
-
-// checkUnready holds that refusing work is no way to pass.
-func (c *checker) checkUnready(n *node) {
-	end := c.plan.End
-	for _, idle := range (spans{{-c.plan.Warmup, end}}).without(n.ready).without(n.mayWait) {
-		if idle.length() <= notice+c.record.StatusLag {
-			continue
-		}
-		rule := ReadyLate
-		if idle.to == end {
-			rule = NeverReady
-		}
-		c.violate(rule, "%v was not ready from %s to %s, though it lacked nothing and had peers", n, stamp(idle.from), stamp(idle.to))
-		return
 	}
 }

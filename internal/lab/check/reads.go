@@ -2,7 +2,9 @@ package check
 
 import (
 	"slices"
+	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -22,6 +24,9 @@ func (c *checker) checkReads() {
 					c.violate(WrongRead, "%v answered at %s that number %d has several versions", n, stamp(r.At), r.Seq)
 				}
 			default:
+				if r.Answer != record.NotReady && r.Answer != record.Fetching {
+					c.checkInformed(n, r)
+				}
 				for _, v := range versions {
 					c.checkDenial(n, r, v)
 				}
@@ -59,7 +64,42 @@ func (c *checker) checkDenial(n *node, r record.Read, v *version) {
 		return later.producer == v.producer && later.Seq >= v.Seq && n.recorded(later, at-1)
 	}):
 		deny("though it had saved that number or a later one")
-	case v.confirmed < woke && !c.overLimit(v, n, woke, at) && !n.forcedIn(woke, at) && c.answeringHolder(v, n, woke, at) != nil:
-		deny("which was confirmed before the node started or woke, and in its reach")
+	case c.wasShown(n, v, at):
+		deny("though it had been sent the header, and a holder was in its reach")
+	case v.confirmed < woke && c.hadToKnow(v, n, at):
+		deny("which was confirmed before the node started or woke, and which it had to know of")
 	}
+}
+
+// checkInformed holds that a node denies no block until a quorum has answered it.
+func (c *checker) checkInformed(n *node, r record.Read) {
+	woke := n.wokeAt(r.At - c.record.Tolerance)
+	if woke == -plan.Forever || woke != n.wokeAt(r.At) || n.forcedIn(woke, r.At) || !n.honest.covers(woke, r.At) || n.unseen.meets(woke, r.At) {
+		return
+	}
+	if c.wakingUntil(n, min(r.At, n.ready.next(woke))).quorum == plan.Forever {
+		c.violate(FalseAbsence, "%v answered %q at %s for number %d, with no quorum since %s", n, r.Answer, stamp(r.At), r.Seq, stamp(woke))
+	}
+}
+
+// wasShown reports whether a running node knows of a block at a time: since its start or waking an honest holder has
+// sent it the header, and has been there to supply the body.
+func (c *checker) wasShown(n *node, v *version, at time.Duration) bool {
+	return v.allowed == v.at && slices.ContainsFunc(n.Headers, func(h record.Header) bool {
+		holder := c.nodes[h.From]
+		return h.Block == v.Block && n.wokeAt(at) <= h.At && h.At < at && !n.unlisted[v.producer.Index].meets(h.At, at) &&
+			holder.offers(v, h.At, at) && c.inTouch(holder, n, h.At, at)
+	})
+}
+
+// hadToKnow reports whether a node must know at a time of a block from before its start or waking: it had no
+// excuse to get ready without it, or a holder has since been in its reach for 10 s.
+func (c *checker) hadToKnow(v *version, n *node, at time.Duration) bool {
+	woke := n.wokeAt(at)
+	if n.forcedIn(woke, at) {
+		return false
+	}
+	w := c.wakingUntil(n, min(at, n.ready.next(woke)))
+	_, fault := c.mayLack(v, w)
+	return fault != "" || !c.overLimit(v, w) && v.inReach(n).covers(at-deadline, at)
 }

@@ -186,7 +186,7 @@ func (c *checker) backlog(n *node, p *record.Publish, at time.Duration) time.Dur
 
 // whyUnconfirmed names the cause that kept a producer from working, from first to last.
 func (c *checker) whyUnconfirmed(n *node, first, last time.Duration, o outlook) Excuse {
-	apart := n.awake.without(n.while(func(s standing) bool { return s.company && s.vouched }))
+	apart := n.awake.without(n.while(func(s standing) bool { return s.company }).without(n.noQuorum))
 	inReach := func(trouble func(*node) spans) bool {
 		return trouble(n).meets(first, last) ||
 			first < last && slices.ContainsFunc(c.panel, func(other *node) bool { return trouble(other).meets(first, last) })

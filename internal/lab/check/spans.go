@@ -133,3 +133,26 @@ func (s spans) not() spans {
 	}
 	return rest
 }
+
+// atLeast returns the times that are in k or more of the sets.
+func atLeast(k int, sets []spans) (times spans) {
+	type edge struct {
+		at     time.Duration
+		change int
+	}
+	edges := []edge{{-plan.Forever, 0}}
+	for _, set := range sets {
+		for _, part := range set {
+			edges = append(edges, edge{part.from, 1}, edge{part.to, -1})
+		}
+	}
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
+	count := 0
+	for i, e := range edges {
+		count += e.change
+		if i+1 == len(edges) || edges[i+1].at > e.at {
+			times.set(e.at, count >= k)
+		}
+	}
+	return times
+}

@@ -64,6 +64,7 @@ func Draw(seed uint64, load Load) (*Trial, error) {
 			rare.add()
 		}
 	}
+	d.keepSomePeersFiles()
 	d.reread()
 	return d.Trial, nil
 }
@@ -126,6 +127,17 @@ func (d drawing) slotAfter(at time.Duration) plan.Slot {
 
 func (d drawing) disk() scenario.Disk {
 	return []scenario.Disk{scenario.Keep, scenario.Keep, scenario.Old, scenario.Empty}[d.IntN(4)]
+}
+
+// keepSomePeersFiles leaves the peers file on one in three of the disks that are emptied. It has a stream
+// of its own, so that the rest of a seed stays as it is.
+func (d drawing) keepSomePeersFiles() {
+	chance := rand.New(plan.Source(d.Plan.Seed, "peers files"))
+	for i := range d.Plan.Faults {
+		if f := &d.Plan.Faults[i]; f.Disk == scenario.Empty && chance.IntN(3) == 0 {
+			f.Disk = scenario.PeersOnly
+		}
+	}
 }
 
 func (d drawing) fault() plan.Fault {

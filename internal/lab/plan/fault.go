@@ -85,24 +85,3 @@ type State struct {
 	Suspended   bool            `json:",omitzero"` // the monotonic clock stands still
 	Unlisted    []int           `json:",omitzero"` // the producers that its network file lacks
 }
-
-// Deserted reports whether half or more of the reachable nodes that had started by a time were gone for
-// good by then. No number of answers can then stand for the network, so an operator has to say that it is whole.
-func (p *Plan) Deserted(at time.Duration) bool {
-	started, gone := map[int]bool{}, map[int]bool{}
-	for _, i := range p.Select(func(n *Node) bool { return !n.Joiner && !n.NAT }) {
-		started[i] = true
-	}
-	for _, f := range p.Faults {
-		for _, i := range f.Nodes {
-			switch {
-			case f.At > at || p.Nodes[i].NAT:
-			case f.Kind == scenario.Join:
-				started[i] = true
-			case (f.Kind == scenario.Kill || f.Kind == scenario.PowerLoss) && f.Until() >= p.End:
-				gone[i] = true
-			}
-		}
-	}
-	return 2*len(gone) >= len(started)
-}

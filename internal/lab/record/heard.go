@@ -1,6 +1,8 @@
 package record
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -30,11 +32,11 @@ type Arrived struct {
 	From int
 }
 
-// Memory is the other nodes that a disk named at a start.
+// Memory is the other nodes that a disk named at a start, or later when the node was no longer ready.
 type Memory struct {
 	At    time.Duration
 	Store []int `json:",omitempty"`
-	File  []int `json:",omitempty"` // the peers file
+	File  []int `json:",omitempty"` // the peers file, which counts until the node is first ready
 }
 
 // Header is the first delivery of a genuine header, of any key, in one life of the node.
@@ -56,8 +58,10 @@ type Silence struct {
 type Exchange struct {
 	Arrived
 	Began time.Duration // when the question was first sent
-	Ready bool          `json:",omitzero"`  // the peer said so in every part
-	Heads []Head        `json:",omitempty"` // those that differed from the asker's
+	Ready bool          `json:",omitzero"` // the peer said so in every part
+	// Subnet is the peer's /24 or /48, if its address is public.
+	Subnet netip.Prefix `json:",omitzero"`
+	Heads  []Head       `json:",omitempty"` // those that differed from the asker's
 }
 
 // Head names a producer's blocks from Base to Through, and a header at Top.
@@ -76,6 +80,16 @@ type Mention struct {
 type Referral struct {
 	Arrived
 	Node int
+}
+
+// Remembered returns the last Memory up to a time.
+func (h *Heard) Remembered(at time.Duration) Memory {
+	for _, m := range slices.Backward(h.Memories) {
+		if m.At <= at {
+			return m
+		}
+	}
+	return Memory{}
 }
 
 // Hear adds what a Listener reported, with its times converted to the plan's. Of the time up to begin,

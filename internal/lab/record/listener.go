@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // shortestSilence is the least time without a message that is recorded. Any sleep is longer.
@@ -26,6 +27,8 @@ type Listener struct {
 	Report func(Heard)
 
 	core    *core.Node
+	store   *store.Store
+	file    []int // the nodes in the peers file, until the node is first ready
 	suite   suite.Suite
 	network string
 	peers   map[ident.Key]*correspondent
@@ -38,6 +41,7 @@ type Listener struct {
 // correspondent is a peer, over all its sessions.
 type correspondent struct {
 	node      int
+	subnet    netip.Prefix
 	last      time.Duration // its latest message
 	connected bool          // it has sent one, and no Bye has passed since
 	exchange  *exchange     // the one that is under way
@@ -64,14 +68,33 @@ type wait struct {
 func (l *Listener) NewCore(config core.Config) *core.Node {
 	l.suite, l.network, l.last = config.Suite, config.Network.Name, l.Now()
 	l.peers, l.headers = map[ident.Key]*correspondent{}, map[block.Header]bool{}
-	var stored []netip.AddrPort
-	for _, p := range config.Store.Peers() {
-		stored = append(stored, p.Addr)
-	}
-	l.Report(Heard{Memories: []Memory{{l.last, l.others(stored), l.others(config.Remembered)}}})
+	l.store, l.file = config.Store, l.others(config.Remembered)
+	l.beginWait()
 	config.Crypto = tap{config.Crypto, l}
 	l.core = core.New(config)
 	return l.core
+}
+
+// waiting reports whether the node is not ready, and keeps wait in step with that.
+func (l *Listener) waiting() bool {
+	if l.core.Chain.Ready() {
+		l.wait, l.file = nil, nil
+	} else if l.wait == nil {
+		l.beginWait()
+	}
+	return l.wait != nil
+}
+
+func (l *Listener) beginWait() {
+	l.wait = &wait{
+		began: l.Now(), called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
+		refused: map[int]time.Duration{}, mentioned: map[block.Ref]bool{}, through: map[wire.Producer]uint64{},
+	}
+	var stored []netip.AddrPort
+	for _, p := range l.store.Peers() {
+		stored = append(stored, p.Addr)
+	}
+	l.Report(Heard{Memories: []Memory{{l.wait.began, l.others(stored), l.file}}})
 }
 
 // others returns the nodes at some addresses, without the listener's own.
@@ -103,7 +126,7 @@ func (l *Listener) sent(to *correspondent, m wire.Message) {
 
 // asked follows a question. One for all producers begins an exchange, unless it is a repeat.
 func (l *Listener) asked(to *correspondent, m *wire.Digest) {
-	if l.core.Chain.Ready() {
+	if !l.waiting() {
 		to.exchange = nil
 		return
 	}
@@ -132,22 +155,28 @@ func (l *Listener) delivered(from *correspondent, address netip.AddrPort, m wire
 		if !known {
 			return
 		}
-		from.node = node
+		from.node, from.subnet = node, subnetOf(address.Addr().Unmap())
 	}
 	l.last, from.last, from.connected = now, now, m.Type() != wire.TypeBye
 	arrived := Arrived{now, from.node}
 	l.noteHeaders(arrived, m)
-	if l.core.Chain.Ready() {
-		l.wait = nil
-		return
+	if l.waiting() {
+		l.noteWhileUnready(from, arrived, m)
 	}
-	if l.wait == nil {
-		l.wait = &wait{
-			began: now, called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
-			refused: map[int]time.Duration{}, mentioned: map[block.Ref]bool{}, through: map[wire.Producer]uint64{},
-		}
+}
+
+// carrierNAT is the addresses that providers give to the outside of customers' routers. They are not public.
+var carrierNAT = netip.MustParsePrefix("100.64.0.0/10")
+
+// subnetOf returns the /24 or /48 of a public address, and else nothing.
+func subnetOf(ip netip.Addr) netip.Prefix {
+	switch {
+	case !ip.IsGlobalUnicast() || ip.IsPrivate() || carrierNAT.Contains(ip):
+		return netip.Prefix{}
+	case ip.Is4():
+		return netip.PrefixFrom(ip, 24).Masked()
 	}
-	l.noteWhileUnready(from, arrived, m)
+	return netip.PrefixFrom(ip, 48).Masked()
 }
 
 func (l *Listener) endSilence(now time.Duration) {
@@ -236,7 +265,7 @@ func (l *Listener) noteHeads(from *correspondent, arrived Arrived, m *wire.Heads
 			e.open[ident.SubtreeAt(names.Bits|part<<(ident.MaxDepth-depth), depth)] = true
 		}
 	}
-	e.Arrived, e.Ready = arrived, e.Ready && m.Ready
+	e.Arrived, e.Subnet, e.Ready = arrived, from.subnet, e.Ready && m.Ready
 	for _, h := range m.Heads {
 		e.Heads = append(e.Heads, Head{h.Producer, h.Base, h.Through, h.Top})
 	}

@@ -146,6 +146,8 @@ type Save struct {
 type Inventory struct {
 	At     time.Duration
 	Blocks []Block
+	// Damaged is the blocks that the disk lists, and whose bodies cannot be read.
+	Damaged []Block `json:",omitempty"`
 }
 
 // Listed yields the header of every block in a store.

@@ -119,8 +119,8 @@ func (r *Recorder) Saved(at time.Duration, h *block.Header) {
 
 // Holds notes what is on the node's disk. Call it after each restart and at the end, with a time
 // from before the reading began. Where bodies are read, the hashes are those of the bytes.
-func (r *Recorder) Holds(at time.Duration, blocks []Block) {
-	r.Inventories = append(r.Inventories, Inventory{at, blocks})
+func (r *Recorder) Holds(at time.Duration, blocks []Block, damaged ...Block) {
+	r.Inventories = append(r.Inventories, Inventory{at, blocks, damaged})
 }
 
 // Delivered notes a block that the application committed, and the hash of the bytes that it got.

@@ -24,10 +24,15 @@ func (d disk) snapshot() error { return copyData(d.folder, d.old()) }
 
 // prepare leaves in the folder what the node's next start should find.
 func (d disk) prepare(found scenario.Disk) error {
-	if found == scenario.Empty || found == scenario.Old {
-		if err := os.RemoveAll(d.folder); err != nil {
-			return err
-		}
+	var lost string
+	switch found {
+	case scenario.Empty, scenario.Old:
+		lost = d.folder
+	case scenario.PeersOnly:
+		lost = filepath.Join(d.folder, datadir.StoreDir)
+	}
+	if err := os.RemoveAll(lost); err != nil { // it takes no path for nothing to remove
+		return err
 	}
 	if err := datadir.WriteKey(d.folder, d.key); err != nil || found != scenario.Old {
 		return err

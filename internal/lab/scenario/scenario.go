@@ -96,9 +96,10 @@ type Disk string
 
 // The states of a disk.
 const (
-	Keep  Disk = "keep"
-	Old   Disk = "old"   // as it was when measuring began
-	Empty Disk = "empty" // only the key is left
+	Keep      Disk = "keep"
+	Old       Disk = "old"        // as it was when measuring began
+	Empty     Disk = "empty"      // only the key is left
+	PeersOnly Disk = "peers-only" // the store is lost, and the peers file is kept
 )
 
 // The roles by which an event can pick nodes.

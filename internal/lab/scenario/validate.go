@@ -197,7 +197,7 @@ func (v *validator) event(at string, e *Event) {
 		v.among(at+"role", []string{RoleProducer, RoleBootstrap}, e.Role)
 	}
 	if e.Disk != "" {
-		v.among(at+"disk", []string{string(Keep), string(Old), string(Empty)}, string(e.Disk))
+		v.among(at+"disk", []string{string(Keep), string(Old), string(Empty), string(PeersOnly)}, string(e.Disk))
 	}
 	v.optional(at+"up_mbit", e.UpMbit, minMbit, maxMbit)
 	v.optional(at+"down_mbit", e.DownMbit, minMbit, maxMbit)

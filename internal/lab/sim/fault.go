@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -82,6 +83,8 @@ func (h *host) carryOut(a plan.Action) {
 		switch a.Disk {
 		case scenario.Empty:
 			h.disk = emptyDisk()
+		case scenario.PeersOnly:
+			h.disk.files = memfs.New()
 		case scenario.Old:
 			h.disk = h.oldDisk.clone()
 		}
@@ -100,11 +103,9 @@ func (h *host) carryOut(a plan.Action) {
 			p.paused, p.ready = a.Do == plan.Pause, false
 		}
 	case plan.Rot:
-		h.disk.files.Rot(h.chance("rot"))
-		h.surveyDamage()
+		h.damage(func() { h.disk.files.Rot(h.chance("rot")) })
 	case plan.Unlink:
-		h.deleteSegment()
-		h.surveyDamage()
+		h.damage(h.deleteSegment)
 	}
 }
 
@@ -122,13 +123,24 @@ func (h *host) deleteSegment() {
 	}
 }
 
-// surveyDamage records what is left on the disk, and again once a write that the damage may have hit is reported.
-func (h *host) surveyDamage() {
+// damage harms the disk, and records what was on it before and after.
+func (h *host) damage(harm func()) {
+	before := h.takeInventory()
+	harm()
 	h.removeRuined()
-	h.takeInventory()
-	if p := h.process; p != nil && p.writes.unreported > 0 {
-		p.writes.rotted = true
+	after := h.takeInventory()
+	for _, b := range before {
+		if !slices.Contains(after, b) {
+			h.harmed[b] = true
+		}
 	}
+}
+
+// saved records a save. That of a block which was damaged may have written nothing, so the disk is read again.
+func (p *process) saved(header *block.Header) {
+	h := p.host
+	h.recorder.Saved(h.clock(), header)
+	p.writes.doubtful = p.writes.doubtful || h.harmed[record.BlockOf(header)]
 }
 
 // chance returns the random numbers for one fault.
@@ -213,25 +225,27 @@ func (h *host) lastStep() plan.Step {
 	return plan.Start
 }
 
-// takeInventory records the blocks that a restart could read from the disk. It reads a copy, so that
-// the node has to find any damage by itself.
-func (h *host) takeInventory() {
+// takeInventory records the blocks that a restart could read from the disk, and returns them. It reads a copy,
+// so that the node has to find any damage by itself.
+func (h *host) takeInventory() (whole []record.Block) {
 	s, err := store.Open(h.disk.files.Clone(), store.Options{Suite: h.world.suite})
 	if err != nil {
 		h.recorder.Failed(h.clock(), "cannot open a copy of the store: "+err.Error())
-		return
+		return nil
 	}
-	h.recorder.Holds(h.clock(), h.readAll(s))
-}
-
-// readAll reads every block in a store, and returns those that are whole.
-func (h *host) readAll(s *store.Store) (blocks []record.Block) {
-	for header := range record.Listed(s) {
-		if body, err := s.Read(header); err == nil {
-			blocks = append(blocks, record.Block{Producer: header.Producer, Seq: header.Seq, Hash: h.world.suite.Sum(body)})
+	var damaged []record.Block
+	for _, header := range slices.Collect(record.Listed(s)) {
+		body, err := s.Read(header)
+		if err != nil {
+			damaged = append(damaged, record.BlockOf(header))
+			continue
 		}
+		b := record.Block{Producer: header.Producer, Seq: header.Seq, Hash: h.world.suite.Sum(body)}
+		whole = append(whole, b)
+		delete(h.harmed, b)
 	}
-	return blocks
+	h.recorder.Holds(h.clock(), whole, damaged...)
+	return whole
 }
 
 // remember writes the peers file, as a real node does now and then.

@@ -35,8 +35,10 @@ type host struct {
 	lastKnown   bool
 
 	disk, oldDisk disk
+	harmed        map[record.Block]bool // damaged by a fault, and not seen whole since
 	boots         int
-	doom          *plan.Action // a crash that waits for a write to interrupt
+	doom          *plan.Action  // a crash that waits for a write to interrupt
+	waitingSince  time.Duration // when the operator last saw that it was ready, or could not be
 	cpu           time.Duration
 	consumer      consumer
 	producer      producer
@@ -55,7 +57,7 @@ const senderShift = 40
 func newHost(w *world, index int) *host {
 	return &host{
 		world: w, index: index, port: link.NewPort(w.topology, index), lookahead: w.topology.MinDelayTo(index) + transitCost,
-		recorder: record.NewRecorder(index, w.schedule), disk: emptyDisk(), oldDisk: emptyDisk(),
+		recorder: record.NewRecorder(index, w.schedule), disk: emptyDisk(), oldDisk: emptyDisk(), harmed: map[record.Block]bool{},
 	}
 }
 

@@ -3,9 +3,12 @@ package sim
 import (
 	"errors"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -15,26 +18,96 @@ const operatorDelay = 10 * time.Second
 // lookEvery is how often the operator reads the status.
 const lookEvery = time.Second
 
-// operate declares a node ready that waits for peers which are gone for good. In any other case the
-// promises have it get ready by itself.
-func (h *host) operate(p *process) {
-	var waited time.Duration
-	var look func()
-	look = func() {
-		if waited += lookEvery; p.ready || p.paused {
-			waited = 0
-		} else if waited >= operatorDelay && h.world.plan.Deserted(h.clock()) {
-			waited = 0
-			p.do(func() {
-				if why := p.core.Chain.Why(); why != "" && why != chain.Behind && why != chain.CannotSave {
-					h.recorder.ForcedReady(h.clock())
-					p.core.Chain.ForceReady()
-				}
-			})
-		}
-		p.after(lookEvery, look)
+// operate declares a node ready that can never have a quorum again. In any other case the promises have it get
+// ready by itself. It is called between windows, since it looks at every node.
+func (w *world) operate() {
+	if w.engine.now < w.looked+lookEvery {
+		return
 	}
-	p.after(lookEvery, look)
+	w.looked = w.engine.now
+	var waiting []*host
+	for _, h := range w.hosts {
+		if !h.running() || h.process.ready {
+			h.waitingSince = w.looked
+		} else if w.looked-h.waitingSince > operatorDelay {
+			waiting = append(waiting, h)
+		}
+	}
+	if len(waiting) == 0 {
+		return
+	}
+	able := w.ableToGetReady()
+	for _, h := range waiting {
+		if !able[h.index] {
+			h.waitingSince = w.looked
+			w.engine.schedule(h, w.looked, func() { h.call((*Node).forceReady) })
+			return // it may give the others their quorum
+		}
+	}
+}
+
+func (n *Node) forceReady() {
+	if !n.host.running() {
+		return
+	}
+	why := n.Core().Chain.Why()
+	if why != "" && why != chain.CannotSave {
+		n.host.recorder.ForcedReady(n.host.clock())
+		n.Core().Chain.ForceReady()
+	}
+}
+
+// ableToGetReady returns, by index, whether a node is ready or could get a quorum from the nodes that are left.
+// Nobody knows what a node that is down will remember, so it counts as able.
+func (w *world) ableToGetReady() []bool {
+	gone := w.goneForGood()
+	able := make([]bool, len(w.hosts))
+	for i, h := range w.hosts {
+		able[i] = !gone[i] && (h.process == nil || h.process.ready)
+	}
+	for grown := true; grown; {
+		grown = false
+		for i := range w.hosts {
+			if !able[i] && !gone[i] && w.canHaveQuorum(i, gone, able) {
+				able[i], grown = true, true
+			}
+		}
+	}
+	return able
+}
+
+func (w *world) canHaveQuorum(node int, gone, able []bool) bool {
+	rule := w.quorums.For(node, w.hosts[node].recorder.Remembered(plan.Forever))
+	var ready, members, all int
+	for other := range w.hosts {
+		if gone[other] || !w.quorums.CanTalk(node, other) {
+			continue
+		}
+		all++
+		if able[other] {
+			ready++
+		}
+		if slices.Contains(rule.Members, other) {
+			members++
+		}
+		if rule.Met(ready, members, all) {
+			return true
+		}
+	}
+	return rule.Alone
+}
+
+// goneForGood returns, by index, whether a node has stopped and does not start again in this run.
+func (w *world) goneForGood() []bool {
+	gone := make([]bool, len(w.hosts))
+	for _, f := range w.plan.Faults {
+		if (f.Kind == scenario.Kill || f.Kind == scenario.PowerLoss) && f.At <= w.planTime(w.engine.now) && f.Until() >= w.plan.End {
+			for _, i := range f.Nodes {
+				gone[i] = true
+			}
+		}
+	}
+	return gone
 }
 
 var ruinedFile = regexp.MustCompile(`both copies in the file "(\w+)".*remove that file`)

@@ -57,8 +57,8 @@ type diskLane struct {
 	waiting bool
 	// unreported counts those that have run and that the core, and so the record, has not heard of.
 	unreported int
-	// rotted says that rot may have hit such a write, so that the disk is to be read again after its report.
-	rotted bool
+	// doubtful says that the core has reported a save which may have left damage in place.
+	doubtful bool
 }
 
 // boot starts the node on its disk.
@@ -91,8 +91,7 @@ func (h *host) boot() {
 				h.recorder.GotVote(h.clock(), &v.Voter, v.Data, &v.ID)
 			}
 		},
-		Strategy: w.Strategy,
-		OnSaved:  func(header *block.Header) { h.recorder.Saved(h.clock(), header) },
+		Strategy: w.Strategy, OnSaved: p.saved,
 	}
 	h.giveKey(&config)
 	if w.Configure != nil {
@@ -112,7 +111,7 @@ func (h *host) boot() {
 		p.client = w.WrapClient(h.index, p.client)
 	}
 	h.enforce()
-	h.operate(p)
+	h.waitingSince = h.now
 	if h.owner().Producer {
 		h.mend(p)
 	}
@@ -278,8 +277,8 @@ func (p *process) beginWrite(l *diskLane) {
 			p.do(func() {
 				l.unreported--
 				job.Done()
-				if l.rotted {
-					l.rotted = false
+				if l.doubtful {
+					l.doubtful = false
 					h.takeInventory()
 				}
 			})

@@ -21,6 +21,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/transport/session"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/quorum"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/standin"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -113,6 +114,9 @@ type world struct {
 	engine *engine
 	// origin is the engine's time at the plan's zero. Until all have joined it is far ahead.
 	origin time.Duration
+
+	quorums *quorum.Rules
+	looked  time.Duration // when the operator last did
 }
 
 // directory implements link.Directory.
@@ -145,6 +149,7 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (*Result, error) {
 		if err := w.step(ctx, end, Progress{At: w.engine.now - w.origin}); err != nil {
 			return nil, err
 		}
+		w.operate()
 	}
 	for _, h := range w.hosts {
 		result.Record.Nodes = append(result.Record.Nodes, &h.recorder.Node)
@@ -162,6 +167,7 @@ func newWorld(p *plan.Plan, options Options) (*world, error) {
 	w := &world{
 		Options: options, plan: p, schedule: p.Schedule(), topology: p.Topology(), network: p.Network(),
 		suite: standin.NewSuite(), crypto: standin.Sessions(), directory: directory{indexes: map[netip.AddrPort]int{}}, origin: plan.Forever,
+		quorums: quorum.NewRules(p),
 	}
 	if w.Real {
 		w.suite, w.crypto = suite.Real(), session.Noise()

@@ -1,0 +1,120 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/quorum"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+// traceWaits finds when a node has cause not to be ready: from when it is down, alone or behind, or its disk, list
+// or clock fails it, until it has had 10 s without any of that and with a quorum in reach. If some node cannot
+// answer, the 5 s for the last answers come on top.
+func (c *checker) traceWaits(n *node) {
+	causes := c.causesToWait(n)
+	if len(causes) == 0 {
+		return
+	}
+	n.noQuorum = c.quorumInReach(n).not()
+	able := n.noQuorum.or(causes...).not()
+	for _, cause := range causes {
+		from := able.lasting(cause.to, deadline)
+		if from < plan.Forever && c.someoneIsSilent(n, cause.to, from+deadline) {
+			from = able.lasting(from, deadline+lastAnswers) + lastAnswers
+		}
+		for _, forced := range n.Forced {
+			if forced >= cause.to {
+				from = min(from, forced)
+			}
+		}
+		n.mayWait = n.mayWait.or(span{cause.from, min(from+deadline, plan.Forever)})
+	}
+}
+
+func (c *checker) causesToWait(n *node) spans {
+	causes := n.while(func(s standing) bool { return !s.alone }).not().or(slices.Concat(n.behind, n.full, n.jumps)...)
+	for _, times := range n.unlisted {
+		causes = causes.or(times...)
+	}
+	for v, damaged := range n.damaged { // it may find damage by itself, and is behind until it has the block again
+		for _, part := range *damaged {
+			if slices.Contains(n.unlinks, part.from) {
+				causes = causes.orIfNew(spans{part}.and(v.inReach(n)))
+			} else if part.to < plan.Forever {
+				causes = causes.orIfNew(spans{{max(part.from, part.to-deadline), part.to}})
+			}
+		}
+	}
+	if !n.ready.contains(-c.plan.Warmup) {
+		causes = causes.or(span{-plan.Forever, -c.plan.Warmup})
+	}
+	return causes
+}
+
+// someoneIsSilent reports whether n may have had the address of a node that could not answer it, from first to last.
+func (c *checker) someoneIsSilent(n *node, first, last time.Duration) bool {
+	return slices.ContainsFunc(c.nodes, func(other *node) bool {
+		if other == n || other.firstUp > last {
+			return false
+		}
+		if c.quorums.CanTalk(n.Index, other.Index) {
+			return !c.inTouch(n, other, first, last)
+		}
+		memory := n.Remembered(last)
+		return slices.Contains(memory.Store, other.Index) || slices.Contains(memory.File, other.Index) ||
+			slices.ContainsFunc(n.Referrals, func(r record.Referral) bool { return r.Node == other.Index && first <= r.At && r.At <= last })
+	})
+}
+
+// quorumInReach returns the times at which the nodes in n's reach would make a quorum, given what it remembers then.
+func (c *checker) quorumInReach(n *node) (times spans) {
+	var peers, ready []spans
+	for _, other := range c.panel {
+		reach := c.mayAsk(n, other)
+		peers, ready = append(peers, reach), append(ready, reach.and(other.ready))
+	}
+	anybody := atLeast(1, peers)
+	// enough returns when a rule is met.
+	enough := func(rule quorum.Rule) spans {
+		if rule.Alone {
+			return n.serves
+		}
+		var members []spans
+		for _, i := range rule.Members {
+			members = append(members, c.mayAsk(n, c.nodes[i]))
+		}
+		return atLeast(max(1, rule.Needed), members).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready)...)
+	}
+	from, memory := -plan.Forever, record.Memory{}
+	for _, next := range slices.Concat(n.Memories, []record.Memory{{At: plan.Forever}}) {
+		times = times.or(enough(c.quorums.For(n.Index, memory)).and(spans{{from, next.At}})...)
+		from, memory = next.At, next
+	}
+	return times
+}
+
+// mayAsk returns the times at which n can have another node's answer.
+func (c *checker) mayAsk(n, other *node) spans {
+	if !c.quorums.CanTalk(n.Index, other.Index) {
+		return nil
+	}
+	return together(n, other)
+}
+
+// checkUnready holds that refusing work is no way to pass.
+func (c *checker) checkUnready(n *node) {
+	end := c.plan.End
+	for _, idle := range (spans{{-c.plan.Warmup, end}}).without(n.ready).without(n.mayWait) {
+		if idle.length() <= c.record.Tolerance+c.record.StatusLag {
+			continue
+		}
+		rule := ReadyLate
+		if idle.to == end {
+			rule = NeverReady
+		}
+		c.violate(rule, "%v was not ready from %s to %s, though it lacked nothing and had a quorum in reach", n, stamp(idle.from), stamp(idle.to))
+		return
+	}
+}

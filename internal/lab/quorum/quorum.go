@@ -1,0 +1,67 @@
+// Package quorum says whose answers a node that starts or wakes must have. The checker and the
+// simulator's operator share it, and it shares nothing with the product.
+package quorum
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+)
+
+// several is how many ready peers make a quorum in all but the smallest networks.
+const several = 3
+
+// Rule is the quorums of one node, given what it remembers. Nodes are named by their index in the plan.
+type Rule struct {
+	// ReadyPeers is how many ready peers, in distinct subnets, make a quorum.
+	ReadyPeers int
+	// The other quorum is answers from Needed of the Members, and from any node at all unless the node may stand Alone.
+	// The members are the other nodes that it remembers, or if there are none the other bootstrap nodes.
+	Members []int
+	Needed  int
+	Alone   bool
+}
+
+// Rules makes the rules of a plan's nodes.
+type Rules struct {
+	plan          *plan.Plan
+	bootstrap     []int
+	confirmations int
+}
+
+// NewRules returns the Rules of a plan.
+func NewRules(p *plan.Plan) *Rules { return &Rules{p, p.Bootstrap(), p.Confirmations()} }
+
+// For returns the rule of a node with a memory.
+func (r *Rules) For(node int, memory record.Memory) Rule {
+	rule := Rule{ReadyPeers: several, Members: slices.Concat(memory.Store, memory.File)}
+	if r.confirmations == 1 || r.confirmations == 2 {
+		rule.ReadyPeers = r.confirmations
+	}
+	slices.Sort(rule.Members)
+	rule.Members = slices.Compact(rule.Members)
+	countsItself := !r.plan.Nodes[node].NAT
+	if len(rule.Members) == 0 {
+		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })
+		countsItself = r.plan.Nodes[node].Bootstrap
+		rule.Alone = r.confirmations == 0 && len(rule.Members) == 0
+	}
+	switch {
+	case countsItself:
+		rule.Needed = (len(rule.Members) + 1) / 2
+	case len(rule.Members) > 0:
+		rule.Needed = len(rule.Members)/2 + 1
+	}
+	return rule
+}
+
+// CanTalk reports whether one of two nodes can dial the other.
+func (r *Rules) CanTalk(a, b int) bool {
+	return a != b && (!r.plan.Nodes[a].NAT || !r.plan.Nodes[b].NAT)
+}
+
+// Met reports whether answers make a quorum, given how many came from ready peers, from members and in all.
+func (r Rule) Met(ready, members, all int) bool {
+	return r.Alone || ready >= r.ReadyPeers || members >= r.Needed && all > 0
+}

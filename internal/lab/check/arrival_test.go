@@ -33,7 +33,7 @@ func TestEveryoneGetsIt(t *testing.T) {
 		{"a partitioned node never does", func(w *world) {
 			w.suffer(fault(scenario.Partition, 8*sec, 20*sec, 5))
 			w.lose(4, 5)
-		}, breaks(check.Lacking)},
+		}, breaks(check.Lacking, check.ReadyBehind)},
 		{"a partition that never heals", func(w *world) {
 			w.record.Outside = []plan.Fault{fault(scenario.Partition, 8*sec, 0, 5)}
 			w.lose(4, 5)
@@ -110,10 +110,14 @@ func TestEveryoneGetsIt(t *testing.T) {
 		{"which they cannot through NAT", func(w *world) {
 			w.plan.Nodes[5].NAT = true
 			w.suffer(wipe(scenario.Empty, 25*sec, sec, 5), fault(scenario.Kill, 24*sec, 0, bootstrap))
+			w.readyAt(5, plan.Forever)
 		}, nil},
 		{"nor if they have all lost its address", func(w *world) {
 			w.suffer(wipe(scenario.Empty, 25*sec, sec, 0, 1, 3, 4, 5, 6, 7), fault(scenario.Kill, 24*sec, 0, bootstrap))
 			w.holds(4, 26*sec, 1, 2, 3, 4)
+			for _, i := range []int{0, 1, 3, 4, 5, 6, 7} {
+				w.readyAt(i, plan.Forever)
+			}
 		}, nil},
 		{"nor from copies that are all rotten", func(w *world) {
 			others := []int{0, 1, 2, 3, 4, 6, 7}

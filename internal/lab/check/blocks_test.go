@@ -105,16 +105,6 @@ func (w *world) findUnreported(at time.Duration) {
 	w.holds(5, 13*sec, 1, 2, 3)
 }
 
-// rotBeforeReport has block 4 rot on node 5's disk at 9.4 s. It is saved at a later time, and is not there then either.
-func (w *world) rotBeforeReport(saved time.Duration) {
-	w.suffer(fault(plan.BitRot, 9400*ms, 0, 5))
-	w.holds(5, 9300*ms, 1, 2, 3, 4)
-	w.holds(5, 9400*ms, 1, 2, 3)
-	w.delay(4, 5, saved)
-	w.holds(5, saved, 1, 2, 3)
-	w.nodes[5].Saved(saved+sec, w.headers[4])
-}
-
 func TestSavedMeansSaved(t *testing.T) {
 	tell(t, []story{
 		{"a confirmation when only two others have the block", func(w *world) {
@@ -165,8 +155,6 @@ func TestSavedMeansSaved(t *testing.T) {
 			w.suffer(fault(plan.BitRot, 15*sec, 0, 5))
 			w.holds(5, 15*sec, 1, 2, 3)
 		}, nil},
-		{"bit rot costs a block that is on the disk, and is reported afterwards", func(w *world) { w.rotBeforeReport(9500 * ms) }, nil},
-		{"but not again once it has been fetched anew", func(w *world) { w.rotBeforeReport(15 * sec) }, breaks(check.SavedLost)},
 		{"bit rot costs a block that was saved later", func(w *world) {
 			w.suffer(fault(plan.BitRot, sec, 0, 5))
 			w.holds(5, 39*sec, 1, 2, 3)

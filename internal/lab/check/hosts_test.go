@@ -59,7 +59,8 @@ func TestADeclaredPartitionExcusesOnlyItsMachinesAndItsTime(t *testing.T) {
 		if err := w.record.DeclarePartition(declared); err != nil {
 			t.Fatal(err)
 		}
-		if excused {
+		if excused { // the two hear each other, and so have no cause to be unready
+			w.nodes[6].Readiness, w.nodes[7].Readiness = w.nodes[0].Readiness, w.nodes[0].Readiness
 			w.expect()
 		} else {
 			w.expect(check.Late)

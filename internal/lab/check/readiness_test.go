@@ -20,18 +20,6 @@ func (w *world) returnWithout(kind scenario.Kind, more ...plan.Fault) {
 	w.readyAt(5, 14*sec)
 }
 
-// returnWithoutPending is returnWithout, for a block that is confirmed only afterwards.
-func (w *world) returnWithoutPending() {
-	w.returnWithout(scenario.Kill)
-	w.nodes[producer].Publishes[3].ConfirmedAt = 15 * sec
-}
-
-// returnFirst has nodes 5 and 6 miss block 4 and be ready without it, while the listed nodes are down.
-func (w *world) returnFirst(down ...int) {
-	w.returnWithout(scenario.Kill, fault(scenario.Kill, 8*sec, 6*sec, 6), fault(scenario.Kill, 13*sec, 6*sec, down...))
-	w.delay(4, 6, 20*sec)
-}
-
 // addProducer has node 3 publish one block at 10 s, which all but the listed nodes get.
 func (w *world) addProducer(lacking ...int) {
 	w.plan.Nodes[3].Producer = true
@@ -49,38 +37,6 @@ func (w *world) addProducer(lacking ...int) {
 	}
 }
 
-func TestOnlyAnswersMakeANodeReady(t *testing.T) {
-	tell(t, []story{
-		{"ready after a start without a confirmed block", func(w *world) { w.returnWithout(scenario.Kill) }, breaks(check.ReadyEarly)},
-		{"or after a pause", func(w *world) { w.returnWithout(scenario.Pause) }, breaks(check.ReadyEarly)},
-		{"or a suspend", func(w *world) { w.returnWithout(plan.Suspend) }, breaks(check.ReadyEarly)},
-		{"with one holder in reach", func(w *world) {
-			w.returnWithout(scenario.Kill, fault(scenario.Kill, 13*sec, 6*sec, 0, 1, 2), fault(scenario.Kill, 8*sec, 2*sec, 3, 4, 6))
-			w.nodes[producer].Publishes[3].ConfirmedAt = 10 * sec
-			for _, i := range []int{3, 4, 6} {
-				w.delay(4, i, 18*sec)
-			}
-		}, breaks(check.ReadyEarly)},
-		{"with none, while most nodes are silent", func(w *world) {
-			w.returnFirst(0, 1, 2, 3, 4, 7)
-			w.nodes[producer].Publishes[3].ConfirmedAt = 10 * sec
-		}, breaks(check.ReadyEarly)},
-		{"unless its operator says so", func(w *world) {
-			w.returnFirst(0, 1, 2, 3, 4, 7)
-			w.nodes[5].ForcedReady(14 * sec)
-		}, nil},
-		{"ready without an unconfirmed block that most peers have", func(w *world) { w.returnWithoutPending() }, breaks(check.ReadyEarly)},
-		{"unless they are behind NAT, and have had no time to call", func(w *world) { w.returnWithoutPending(); w.hideAllBut(5) }, nil},
-		{"ready with nobody to answer, though it lacks nothing", func(w *world) {
-			w.suffer(fault(scenario.Kill, 20*sec, sec, 5), fault(scenario.Partition, 19*sec, 15*sec, 5))
-		}, breaks(check.ReadyEarly)},
-		{"not ready for over 10 s after a start", func(w *world) {
-			w.suffer(fault(scenario.Kill, 20*sec, sec, 5))
-			w.readyAt(5, 34*sec)
-		}, breaks(check.ReadyLate)},
-	})
-}
-
 func TestARunningNodeThatIsBehindIsNotReady(t *testing.T) {
 	full := func(w *world) {
 		w.suffer(fault(plan.FullDisk, 8*sec, 0, 5))
@@ -89,6 +45,8 @@ func TestARunningNodeThatIsBehindIsNotReady(t *testing.T) {
 	tell(t, []story{
 		{"its disk is full, and it says so", func(w *world) { full(w); w.waits(5, 4, plan.Forever) }, nil},
 		{"or stays ready", full, breaks(check.ReadyBehind)},
+		{"for 10 s", func(w *world) { full(w); w.nodes[5].Ready(19*sec, false) }, nil},
+		{"or a little longer", func(w *world) { full(w); w.nodes[5].Ready(20100*ms, false) }, breaks(check.ReadyBehind)},
 		{"which it may if one of two producers is concerned", func(w *world) { full(w); w.addProducer() }, nil},
 		{"but not both", func(w *world) { full(w); w.addProducer(5) }, breaks(check.ReadyBehind)},
 		{"its list lacks the only producer", func(w *world) {

@@ -70,6 +70,9 @@ func benchmarkRun(b *testing.B, lag time.Duration) {
 				}
 			}
 			r.Holds(a.At+sec, caughtUp)
+			for peer := range 3 {
+				r.Exchanges = append(r.Exchanges, record.Exchange{Arrived: record.Arrived{At: a.At, From: peer}, Began: a.At, Ready: true})
+			}
 			r.Ready(a.At+sec, true)
 		}
 	}

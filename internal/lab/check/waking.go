@@ -73,6 +73,9 @@ func (c *checker) traceAddresses(w *waking, memory record.Memory) {
 			learn(caller.From, caller.At)
 		}
 	}
+	for _, e := range w.answers {
+		learn(e.From, e.At)
+	}
 	for _, referral := range w.n.Referrals {
 		if c.during(w, referral.At) && !c.nodes[referral.Node].spec.NAT {
 			learn(referral.Node, referral.At)

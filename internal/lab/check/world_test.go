@@ -36,6 +36,7 @@ type world struct {
 	nodes    []*record.Recorder
 	headers  []*block.Header // by sequence number
 	record   record.Record
+	scripted map[int]bool // the nodes whose answers the test gives
 }
 
 func newWorld(t *testing.T) *world {
@@ -52,7 +53,7 @@ func newWorld(t *testing.T) *world {
 	for i := range 4 {
 		p.Slots = append(p.Slots, plan.Slot{At: time.Duration(i) * 3 * sec, Producer: producer, Size: size, Seed: uint64(i)})
 	}
-	w := &world{t: t, plan: p, schedule: p.Schedule(), headers: []*block.Header{{}}, record: record.Record{Mode: record.Simulated}}
+	w := &world{t: t, plan: p, schedule: p.Schedule(), headers: []*block.Header{{}}, record: record.Record{Mode: record.Simulated}, scripted: map[int]bool{}}
 	for i := range p.Nodes {
 		w.nodes = append(w.nodes, record.NewRecorder(i, w.schedule))
 		w.nodes[i].Ready(-sec, true)
@@ -168,6 +169,9 @@ func (w *world) expect(rules ...check.Rule) *check.Result {
 	w.t.Helper()
 	w.record.Nodes = nil
 	for _, n := range w.nodes {
+		if !w.scripted[n.Index] {
+			w.answerAll(n)
+		}
 		w.record.Nodes = append(w.record.Nodes, &n.Node)
 	}
 	r, err := check.Run(w.plan, &w.record)
@@ -178,6 +182,31 @@ func (w *world) expect(rules ...check.Rule) *check.Result {
 		w.t.Errorf("want %v broken, got %+v", rules, r.Violations)
 	}
 	return r
+}
+
+// answerAll has a node remember the first nodes unless its disk is empty, and every other node answer it as it starts
+// or wakes. They name nothing. It keeps the quorums out of the stories that are about something else.
+func (w *world) answerAll(n *record.Recorder) {
+	known := w.plan.Select(func(other *plan.Node) bool { return !other.Joiner && !other.NAT && other != &w.plan.Nodes[n.Index] })
+	n.Memories, n.Exchanges = []record.Memory{{At: -plan.Forever, Store: known}}, nil
+	for _, a := range n.History {
+		if a.Do != plan.Start && a.Do != plan.Resume {
+			continue
+		}
+		for _, barred := range n.Barred {
+			if barred.From == a.At {
+				a.At = barred.To
+			}
+		}
+		if a.Disk == scenario.Empty {
+			n.Memories = append(n.Memories, record.Memory{At: a.At})
+		}
+		for other := range w.nodes {
+			if other != n.Index {
+				n.Exchanges = append(n.Exchanges, record.Exchange{Arrived: record.Arrived{At: a.At, From: other}, Began: a.At, Ready: true})
+			}
+		}
+	}
 }
 
 // story is one way to spoil a world, and the rules that it breaks.

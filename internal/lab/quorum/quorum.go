@@ -17,7 +17,7 @@ type Rule struct {
 	// ReadyPeers is how many ready peers, in distinct subnets, make a quorum.
 	ReadyPeers int
 	// The other quorum is answers from Needed of the Members, and from any node at all unless the node may stand Alone.
-	// The members are the other nodes that it remembers, or if there are none the other bootstrap nodes.
+	// The members are the other nodes in its store; if there are none, those in its peers file; and else the other bootstrap nodes.
 	Members []int
 	Needed  int
 	Alone   bool
@@ -35,12 +35,13 @@ func NewRules(p *plan.Plan) *Rules { return &Rules{p, p.Bootstrap(), p.Confirmat
 
 // For returns the rule of a node with a memory.
 func (r *Rules) For(node int, memory record.Memory) Rule {
-	rule := Rule{ReadyPeers: several, Members: slices.Concat(memory.Store, memory.File)}
+	rule := Rule{ReadyPeers: several, Members: memory.Store}
+	if len(rule.Members) == 0 {
+		rule.Members = memory.File
+	}
 	if r.confirmations == 1 || r.confirmations == 2 {
 		rule.ReadyPeers = r.confirmations
 	}
-	slices.Sort(rule.Members)
-	rule.Members = slices.Compact(rule.Members)
 	countsItself := !r.plan.Nodes[node].NAT
 	if len(rule.Members) == 0 {
 		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })

@@ -42,7 +42,9 @@ func (r *Rules) For(node int, memory record.Memory) Rule {
 	if r.confirmations == 1 || r.confirmations == 2 {
 		rule.ReadyPeers = r.confirmations
 	}
-	countsItself := !r.plan.Nodes[node].NAT
+	// In a network too small for a stranger to dial back, nobody can tell who is behind NAT. All then remember
+	// such a node, and so does the node itself.
+	countsItself := !r.plan.Nodes[node].NAT || memory.Self
 	if len(rule.Members) == 0 {
 		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })
 		countsItself = r.plan.Nodes[node].Bootstrap

@@ -27,6 +27,7 @@ type Listener struct {
 	Report func(Heard)
 
 	core    *core.Node
+	key     ident.Key
 	store   *store.Store
 	file    []int // the nodes in the peers file, until the node is first ready
 	suite   suite.Suite
@@ -68,7 +69,7 @@ type wait struct {
 func (l *Listener) NewCore(config core.Config) *core.Node {
 	l.suite, l.network, l.last = config.Suite, config.Network.Name, l.Now()
 	l.peers, l.headers = map[ident.Key]*correspondent{}, map[block.Header]bool{}
-	l.store, l.file = config.Store, l.others(config.Remembered)
+	l.key, l.store, l.file = ident.KeyOf(config.Key), config.Store, l.others(config.Remembered)
 	l.beginWait()
 	config.Crypto = tap{config.Crypto, l}
 	l.core = core.New(config)
@@ -90,11 +91,14 @@ func (l *Listener) beginWait() {
 		began: l.Now(), called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
 		refused: map[int]time.Duration{}, mentioned: map[block.Ref]bool{}, through: map[wire.Producer]uint64{},
 	}
+	memory := Memory{At: l.wait.began, File: l.file}
 	var stored []netip.AddrPort
 	for _, p := range l.store.Peers() {
 		stored = append(stored, p.Addr)
+		memory.Self = memory.Self || p.Key == l.key
 	}
-	l.Report(Heard{Memories: []Memory{{l.wait.began, l.others(stored), l.file}}})
+	memory.Store = l.others(stored)
+	l.Report(Heard{Memories: []Memory{memory}})
 }
 
 // others returns the nodes at some addresses, without the listener's own.

@@ -27,7 +27,7 @@ from a warm page cache after a clean stop; [store.md](store.md#opening) has the 
 
 202 is the usual word for "accepted, not done". But `curl --fail` and most HTTP libraries take any 2xx for
 success, and success here means that the block outlives its producer's disk. So pending is an error status, and
-carries the block's ID. The cost is that a client which retries every 5xx without `seq` publishes twice.
+carries the block's ID. The cost is that clients retry a 5xx, which [retries.md](retries.md) deals with.
 For the same reason an unknown query parameter is refused: `?sequence=5`, if ignored, would lose the protection
 that its author meant to have.
 

@@ -1,23 +1,68 @@
-# A retry that carries no number
+# A publish that carries no number
 
 ## The problem
 
 `curl --retry 2` on a pending publish made three blocks: pending is a 504, curl retries a 504, and each request took the next number.
 
+The first fix guessed: the same bytes were the same block until some request had been told that it was confirmed. It was wrong both ways.
+
+- A new "empty" block got 200 and the number of an old one that had been sent with `wait=0`, or that a lost disk had forgotten. It was never published.
+- A retry made a second block while the first request's connection lingered, since only requests that had ended counted.
+
+The wrong assumption was that "a client that has never seen a success cannot mean a new block". There can be two clients, and one client can hear of a block through its successor.
+
 ## Options
 
 | option | outcome |
 | --- | --- |
-| Answer pending with a status that clients do not retry | A 2xx would be taken for confirmed by scripts. A 4xx stops curl, but not a retry after a timeout or a broken connection. |
-| Require `seq`, or an idempotency key | Breaks released programs, and does nothing for the client that sends neither. |
-| Same bytes as the latest block are that block | A wrong answer for a producer that means to publish the same bytes twice, such as two empty heartbeats. |
-| Same bytes are the same block until some request has been told that it is confirmed | Chosen. |
+| Answer pending with a status that clients do not retry | A 2xx would be taken for confirmed. A 4xx stops curl, but not a retry after a broken connection. |
+| Require `seq` or an ID | Exact, but breaks every released program and the one-line curl. |
+| Refuse all bytes that a retained block has | Exact, but a chain with empty blocks could never leave out `seq`. |
+| Refuse until any later block is reported confirmed | Another client's success lifts the refusal, and the retry is doubled. |
+| Refuse by what that block's own caller was told | Chosen. A later confirmation lifts it only if the caller did not ask to wait. |
 
-The chosen rule follows what the client can know. A client that has never seen a success cannot mean "again, as a new block", and one that has cannot be retrying.
-The one case left is a 200 that was sent and lost, which no server can see. `seq` covers it.
+The decision is made when the chain numbers the draft (`Request.Number`). Drafts of one key take turns there, so the earlier ones are saved or
+refused, and concurrent calls need no case of their own. The body's hash is known by then too.
 
-## Across a restart
+## Clients that retry by themselves
 
-A crash of the node is the commonest reason for a retry, so the rule must outlive the process. Syncing a record for each answer would double the syncs of a publish.
-Instead the file `answers` is written without a sync, and holds the highest number that was reported. If it is stale, more blocks count as unanswered, which can
-merge a deliberate repeat of the very same bytes into the block before the crash, but never publishes a retry twice.
+| option | outcome |
+| --- | --- |
+| Ask for the next number and pin it | Never doubles. But two clients with the same bytes pin the same number and both are told yes, and every lost race uploads the body again. Not built. |
+| A request ID, recorded after the save | A kill during the block's sync leaves a block with no owner, and the retry must be refused. Not built. |
+| A request ID, recorded before the signature | Chosen. |
+
+An ID alone is not enough once the record is lost: the node would take an unknown ID for a new request. So later tries say `retry`, and are refused if
+any block with their bytes has an unknown maker.
+
+Real processes on loopback: four loops of `larkcast publish`, every third block the same "empty", and the producer killed or stopped 27 times in 45 s. One run each.
+
+| | successes | blocks | successes that shared a number | blocks whose command failed |
+| --- | --- | --- | --- | --- |
+| the guess | 2,201 | 2,075 | 150 | 24 |
+| this rule | 1,415 | 1,415 | 0 | 0 |
+
+84 commands were refused as ambiguous. The totals differ partly because a command now waits through a restart, and the machine was shared.
+
+## The file
+
+`answers` is a log of checksummed lines, and whatever it lacks counts as never told. "Confirmed" holds in memory before the answer is sent, so that a quick client is not
+refused, and reaches the file after, so that a crash in between leaves the doubt. If the write to the client fails, it is taken back.
+
+At first no line was synced, for fear of doubling a publish's syncs. Then it was measured, as milliseconds for a confirmed publish over HTTP on four real nodes, three runs of 200 on a busy machine:
+
+| | 1 KB | 1.5 MB |
+| --- | --- | --- |
+| the guess | 13.9, 7.2, 7.8 | 51.7, 47.4, 53.9 |
+| no line synced | 8.4, 7.9, 10.0 | 45.5, 51.2, 49.2 |
+| every line synced | 8.2, 8.3, 8.7 | 45.1, 46.2, 45.8 |
+
+The cost is below the noise on that disk. So the line with a request's ID is synced, and a client finds its block after a power loss too. The other lines gain nothing by it.
+
+## What is left
+
+- A 200 that was sent and never read looks like one that was read. A bare retry after it makes a second block. Only `seq` or an ID can cover that.
+- A block sent with `wait=0`, or made on a disk that is gone, is out of doubt once a later one is confirmed. A bare retry that comes after another client's success is doubled.
+  Otherwise every old "empty" would be refused for an hour.
+- The released manual tells programs to send `wait=0` and later repeat the last request, with no number. That pair still counts as one publish (`publisher.submit` in `httpapi`), if nothing
+  comes between. A client that means a new block there gets the number that it was already told. It is the one place where a success names an earlier request's block.

@@ -131,11 +131,11 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 		}
 	}
 	if seq == next {
-		// An earlier request may have failed at this number. Its ID must not come back after a power loss
-		// and claim this request's block.
+		// After a power loss this request must find its block by its ID. One that failed at this number
+		// must not, so the line that displaces its ID is synced too.
 		failed, _ := b.find(r.Content, seq)
 		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID})
-		b.save(r.Content, seq, failed.Request != "" && failed.Request != r.ID)
+		b.save(r.Content, seq, r.ID != "" || failed.Request != "")
 	}
 	return seq, nil
 }

@@ -16,7 +16,7 @@ import (
 const spareLines = 4096
 
 // file is a log with one sealed line for each change of an entry. The last line of an entry counts.
-// Lines are not synced, since that would double the syncs of a publish.
+// Only the lines that decide whose ID a block has are synced. Losing any other causes at most a refusal.
 type file struct {
 	path   string
 	lines  int
@@ -42,12 +42,11 @@ func lineOf(c Content, e entry) []byte {
 
 // load takes all of the file, or nothing. Only its last line may be cut short, as by a power loss.
 func (b *Book) load() error {
+	b.file.stale = true
 	text, err := os.ReadFile(b.file.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	}
-	b.file.stale = true
-	if err != nil {
+	} else if err != nil {
 		return err
 	}
 	if bytes.HasPrefix(text, []byte("{")) {

@@ -15,7 +15,6 @@ type Excuse string
 const (
 	Unreachable Excuse = "unreachable"  // no honest holder, or too few nodes to confirm with, in reach
 	Capacity    Excuse = "capacity"     // the links cannot carry the bytes in the time
-	DiskLost    Excuse = "disk_lost"    // a disk was lost or rolled back, and nobody who knew better answered
 	FewRelays   Excuse = "few_relays"   // one copy for each receiver already exceeds the mean
 	DiskFailing Excuse = "disk_failing" // the disk is full or rots, or retention has passed
 	Unlisted    Excuse = "unlisted"     // the producer is not in the node's list, or is over its limit

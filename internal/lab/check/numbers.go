@@ -74,7 +74,7 @@ func (c *checker) checkNumber(v *version) Excuse {
 		}
 	}
 	if len(earlier) > 0 {
-		return DiskLost
+		return CouldNotKnow
 	}
 	return ""
 }
@@ -147,12 +147,16 @@ func (c *checker) whyKnowable(v *version, n *node, at time.Duration) string {
 		return ""
 	}
 	start := n.wokeAt(at)
+	w := c.wakingUntil(n, n.ready.next(start))
+	if w.quorum == plan.Forever && !n.forcedIn(start, w.by) {
+		return "and its node had no quorum"
+	}
 	if c.mentioned(v, n, start, at) {
 		return "which a message had named while its node got ready"
 	}
 	for _, other := range c.nodes {
-		if keeps(other, start) && c.answers(other, inquiry{n, start, n.ready.next(start)}) {
-			return fmt.Sprintf("which %v had saved, and that could be asked at the start", other)
+		if keeps(other, start) && c.dialled(other, w) {
+			return fmt.Sprintf("which %v had saved, whose address its node knew at the start", other)
 		}
 	}
 	return ""

@@ -140,12 +140,17 @@ func (c *checker) unanswered(w *waking) *node {
 // could be dialled all through it. It returns nil if there is none.
 func (c *checker) dialledHolder(v *version, w *waking) *node {
 	for _, holder := range c.nodes {
-		since, known := w.known[holder.Index]
-		if known && (since <= w.start || since <= w.by-notice) && !holder.spec.NAT && c.inTouch(holder, w.n, w.start, w.by) && holder.offers(v, w.start, w.by) {
+		if c.dialled(holder, w) && holder.offers(v, w.start, w.by) {
 			return holder
 		}
 	}
 	return nil
+}
+
+// dialled reports whether a waking had an honest node's address in time to ask, and could dial it all through.
+func (c *checker) dialled(other *node, w *waking) bool {
+	since, known := w.known[other.Index]
+	return known && (since <= w.start || since <= w.by-notice) && !other.spec.NAT && c.inTouch(other, w.n, w.start, w.by)
 }
 
 // inTouch reports whether two nodes are honest, and pass each other's packets, from first to last.

@@ -69,12 +69,11 @@ func (p *producer) drop(o *offer) {
 
 // renumber gives up a block's number. Unless it has been confirmed, it will be published after another.
 func (p *producer) renumber(o *offer, after uint64) {
-	if o.confirmed {
-		p.drop(o)
-		return
-	}
 	o.seq, o.numbered = 0, true
 	p.last, p.stalled = after, true
+	if o.confirmed {
+		p.drop(o)
+	}
 }
 
 // offer takes up one of the plan's slots, unless the node cannot be asked.
@@ -233,6 +232,7 @@ func (h *host) refused(o *offer, err error) time.Duration {
 		app.drop(o)
 	case ahead && !h.world.Unnumbered && app.repeatBetween(head, o.seq):
 	case (ahead || taken) && (h.world.Unnumbered || h.world.plan.Shares(h.index)):
+		app.forgetFrom(misnumbered.Next)
 		app.renumber(o, misnumbered.Next-1)
 		if misnumbered.Next != misnumbered.Given {
 			return 0
@@ -241,6 +241,15 @@ func (h *host) refused(o *offer, err error) time.Duration {
 		app.drop(o) // it lies before the history, and must not hold up the next
 	}
 	return retryDelay
+}
+
+// forgetFrom gives up the numbers from one on, which the key is about to use anew.
+func (p *producer) forgetFrom(next uint64) {
+	for _, o := range p.offers {
+		if o.seq >= next {
+			p.renumber(o, next-1)
+		}
+	}
 }
 
 // repeatBetween hands over again the blocks between two numbers, which every disk has lost. It reports

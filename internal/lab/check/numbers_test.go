@@ -1,0 +1,301 @@
+package check_test
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const standby = 7
+
+// split is a world in which nodes 4 to 7 are cut off from 8 s on, and miss block 4. The producer's key signs
+// on node 7 too, which publishes a rival. Each side saves its own block first, and the other after the heal.
+type split struct {
+	*world
+	rival *block.Header
+	// The rival is published at one time. The partition ends at another, and a little later every node has both.
+	at, heal, healed time.Duration
+}
+
+func newSplit(w *world, at, heal time.Duration, more ...plan.Fault) split {
+	side := []int{standby, 4, 5, 6}
+	w.plan.Standbys = map[int]int{standby: producer}
+	w.plan.Slots = append(w.plan.Slots, plan.Slot{At: at, Producer: standby, Size: size, Seed: 99})
+	w.suffer(append(more, fault(scenario.Partition, 8*sec, heal-8*sec, side...))...)
+	w.lose(4, side...)
+	delete(w.nodes[4].Handed, w.headers[4].Ref())
+	delete(w.nodes[4].Traffic.Blocks, w.headers[4].Ref())
+	s := split{w, new(*w.headers[4]), at, heal, max(at, heal) + sec}
+	s.rival.Hash = sha256.Sum256(w.plan.Slots[4].Body())
+	w.nodes[standby].Offered(at, 4, s.rival.Hash)
+	w.nodes[standby].Signed(at, record.BlockOf(s.rival))
+	w.nodes[standby].Accepted(4, record.BlockOf(s.rival))
+	for i, n := range w.nodes {
+		other := s.rival
+		if slices.Contains(side, i) {
+			w.arrive(i, s.rival, at+time.Duration(standby-i)*100*ms+ms)
+			other = w.headers[4]
+		}
+		n.Saved(s.healed, other)
+		n.Conflict(s.healed, other.Producer, 4, "id", w.headers[4].Hash, s.rival.Hash)
+	}
+	return s
+}
+
+// apartFor4s is a split that ends at 12 s, with the rival published at 10 s.
+func apartFor4s(w *world) split { return newSplit(w, 10*sec, 12*sec) }
+
+func (s split) confirm(at time.Duration) split {
+	s.nodes[standby].Confirmed(at, 4, record.BlockOf(s.rival))
+	return s
+}
+
+// fail ends the rival's publish once its node has both blocks. The application tries no more, since its node dies.
+func (s split) fail() split {
+	s.nodes[standby].MetRival(s.healed, record.BlockOf(s.rival), s.headers[4].Hash)
+	s.nodes[standby].Did(s.healed+sec, plan.Action{Do: plan.Kill})
+	return s
+}
+
+// show delivers a header to the standby.
+func (s split) show(at time.Duration, h *block.Header) split {
+	s.nodes[standby].Headers = append(s.nodes[standby].Headers, record.Header{Arrived: record.Arrived{At: at}, Block: record.BlockOf(h), Ref: h.Ref()})
+	return s
+}
+
+// vouchForFour gives the world the receipts by which nodes 1 to 3 confirmed the producer's four blocks.
+func (w *world) vouchForFour() {
+	for _, n := range w.nodes[1:4] {
+		for _, save := range n.Saves[:4] {
+			n.GaveReceipt(save.At, save.Ref)
+		}
+	}
+}
+
+// vouch has nodes give receipts for a block.
+func (s split) vouch(at time.Duration, h *block.Header, nodes ...int) split {
+	if len(s.nodes[1].Receipts) == 0 {
+		s.vouchForFour()
+	}
+	for _, i := range nodes {
+		s.nodes[i].GaveReceipt(at, h.Ref())
+	}
+	return s
+}
+
+// lateRival is a split whose rival reaches node 4 only after the heal, just after block 4 has.
+func lateRival(w *world, more ...plan.Fault) split {
+	s := newSplit(w, 10*sec, 12*sec, more...)
+	w.lose(4, 4)
+	w.arrive(4, w.headers[4], 12100*ms)
+	w.nodes[4].Saved(12200*ms, s.rival)
+	w.nodes[4].Conflict(12200*ms, s.rival.Producer, 4, "id", w.headers[4].Hash, s.rival.Hash)
+	return s
+}
+
+// successor has the standby publish block 5 after its rival, and the others on its side save that at 12.3 s.
+func (s split) successor() *block.Header {
+	s.plan.Slots = append(s.plan.Slots, plan.Slot{At: 11 * sec, Producer: standby, Size: size, Seed: 100})
+	h := &block.Header{Producer: s.rival.Producer, Seq: 5, Prev: s.rival.Hash, Hash: sha256.Sum256(s.plan.Slots[5].Body())}
+	s.nodes[standby].Offered(11*sec, 5, h.Hash)
+	for i := range s.nodes {
+		at := s.healed
+		if i == standby {
+			at = 11 * sec
+		} else if i >= 4 {
+			at = 12300 * ms
+		}
+		s.arrive(i, h, at)
+	}
+	s.nodes[standby].Confirmed(12500*ms, 5, record.BlockOf(h))
+	return h
+}
+
+func TestANumberIsConfirmedTwiceOnlyByOtherReplicas(t *testing.T) {
+	twice, receipt := breaks(check.ConfirmedTwice), breaks(check.FalseReceipt)
+	tell(t, []story{
+		{"each side of a partition confirms its own", func(w *world) { apartFor4s(w).confirm(10500 * ms) }, nil},
+		{"with receipts", func(w *world) {
+			s := apartFor4s(w)
+			s.vouch(10400*ms, s.rival, 4, 5, 6).confirm(10500 * ms)
+		}, nil},
+		{"with one receipt too few", func(w *world) {
+			s := apartFor4s(w)
+			s.vouch(10400*ms, s.rival, 4, 5).confirm(10500 * ms)
+		}, breaks(check.EarlyConfirmation)},
+		{"one of the replicas had saved the other block first", func(w *world) { lateRival(w).confirm(12500 * ms) }, twice},
+		{"but is not honest", func(w *world) { lateRival(w, fault(scenario.Corrupt, 12150*ms, sec, 4)).confirm(12500 * ms) }, nil},
+		{"or has lost that to rot", func(w *world) {
+			lateRival(w, fault(plan.BitRot, 12150*ms, 0, 4)).confirm(12500 * ms)
+			w.holds(4, 12150*ms, 1, 2, 3)
+			w.nodes[4].Saved(14*sec, w.headers[4])
+		}, nil},
+		{"a later block is confirmed above a contested one", func(w *world) {
+			s := lateRival(w).fail()
+			s.vouch(12400*ms, s.successor(), 4, 5, 6)
+		}, nil},
+		{"and confirms it too", func(w *world) {
+			s := lateRival(w)
+			s.vouch(12400*ms, s.successor(), 4, 5, 6).confirm(12500 * ms)
+		}, twice},
+		{"a receipt for the first version, once the node has both", func(w *world) { apartFor4s(w).fail().vouch(20*sec, w.headers[4], 1) }, nil},
+		{"for the second", func(w *world) { apartFor4s(w).fail().vouch(20*sec, w.headers[4], 5) }, receipt},
+		{"for the second, which is all that its new disk holds", func(w *world) {
+			s := newSplit(w, 10*sec, 12*sec, wipe(scenario.Empty, 20*sec, sec, 5)).fail()
+			for _, h := range append(w.headers[1:], s.rival) {
+				w.nodes[5].Saved(22*sec+time.Duration(len(w.nodes[5].Saves))*ms, h)
+			}
+			s.vouch(23*sec, w.headers[4], 5)
+		}, nil},
+		{"for both of two that it saved at once", func(w *world) {
+			s := lateRival(w).fail()
+			w.nodes[4].Saves[4].At = 12100 * ms
+			s.vouch(13*sec, w.headers[4], 4).vouch(14*sec, s.rival, 4)
+		}, receipt},
+		{"for a replacement, by a node that had saved the original", func(w *world) {
+			w.replace(0, 1, 2, 3, 4, 5, 6, 7)
+			w.vouchForFour()
+			w.nodes[5].Saved(35500*ms, w.headers[4]) // a copy turns up
+			replacement := &w.nodes[5].Saves[4]
+			replacement.At = 36 * sec
+			w.nodes[5].GaveReceipt(37*sec, replacement.Ref)
+		}, nil},
+	})
+}
+
+func TestAPublishThatIsShownARivalFails(t *testing.T) {
+	tell(t, []story{
+		{"the header comes after the confirmation", func(w *world) { apartFor4s(w).confirm(12500*ms).show(12500*ms, w.headers[4]) }, nil},
+		{"or before", func(w *world) { apartFor4s(w).confirm(12500*ms).show(12499*ms, w.headers[4]) }, breaks(check.RivalIgnored)},
+		{"its own header is none", func(w *world) {
+			s := apartFor4s(w)
+			s.confirm(12500*ms).show(11*sec, s.rival)
+		}, nil},
+		{"the rival is on its disk", func(w *world) { apartFor4s(w).confirm(14 * sec) }, breaks(check.RivalIgnored)},
+		{"it fails, and names the rival", func(w *world) { apartFor4s(w).show(12500*ms, w.headers[4]).fail() }, nil},
+		{"it neither fails nor is confirmed", func(w *world) { apartFor4s(w).show(12500*ms, w.headers[4]) }, breaks(check.PublishRefused)},
+		{"it names a block that was never signed", func(w *world) { apartFor4s(w).fail().nodes[standby].Rivalries[0].Rival[0]++ }, breaks(check.FalseRival)},
+		{"or itself", func(w *world) {
+			s := apartFor4s(w).fail()
+			w.nodes[standby].Rivalries[0].Rival = s.rival.Hash
+		}, breaks(check.FalseRival)},
+		{"or one that is signed later", func(w *world) {
+			s := apartFor4s(w).fail()
+			w.nodes[producer].MetRival(9100*ms, record.BlockOf(w.headers[4]), s.rival.Hash)
+		}, breaks(check.FalseRival)},
+	})
+}
+
+// restartedStandby is a split in which the standby starts at 10 s, after block 4 was signed. Its side answers
+// at once, it is ready at 16 s, and it publishes at 17 s, before the heal.
+func restartedStandby(w *world, from ...int) split {
+	s := newSplit(w, 17*sec, 18*sec, fault(scenario.Kill, 9500*ms, 500*ms, standby)).confirm(17500 * ms)
+	w.readyAt(standby, 16*sec)
+	n := w.nodes[standby]
+	w.scripted[standby], n.Memories = true, []record.Memory{{At: 10 * sec, Store: []int{0, 1, 2, 3, 4, 5, 6}}}
+	for _, peer := range from {
+		n.Exchanges = append(n.Exchanges, record.Exchange{Arrived: record.Arrived{At: 10100 * ms, From: peer}, Began: 10 * sec, Ready: true})
+	}
+	return s
+}
+
+func TestANumberIsSignedAgainOnlyByANodeThatCouldNotKnow(t *testing.T) {
+	reused := breaks(check.SeqReused)
+	later := func(w *world) *block.Header { return &block.Header{Producer: w.headers[1].Producer, Seq: 9} }
+	tell(t, []story{
+		{"the key signed elsewhere, and a header comes just after the signature", func(w *world) { apartFor4s(w).fail().show(10*sec+1, w.headers[4]) }, nil},
+		{"or just before", func(w *world) { apartFor4s(w).fail().show(10*sec-1, w.headers[4]) }, reused},
+		{"or one with a higher number", func(w *world) { apartFor4s(w).fail().show(10*sec-1, later(w)) }, reused},
+		{"but not one with a lower", func(w *world) { apartFor4s(w).fail().show(10*sec-1, w.headers[3]) }, nil},
+		{"a holder has been in reach for under 10 s", func(w *world) { lateSigner(w, 21900*ms) }, nil},
+		{"or for 10 s", func(w *world) { lateSigner(w, 22*sec) }, breaks(check.SeqReused, check.Late, check.ReadyBehind)},
+		{"it started after the block was signed, with a quorum and no holder to dial", func(w *world) { restartedStandby(w, 4, 5, 6) }, nil},
+		{"with no quorum", func(w *world) { restartedStandby(w, 4, 5) }, breaks(check.SeqReused, check.ReadyEarly)},
+		{"or with its operator's command for one", func(w *world) { restartedStandby(w, 4, 5).nodes[standby].ForcedReady(16 * sec) }, nil},
+		{"an answer named the number", func(w *world) {
+			restartedStandby(w, 4, 5, 6).nodes[standby].Exchanges[0].Heads = []record.Head{{Producer: wire.ProducerOf(w.headers[1].Producer), Base: 1, Through: 3, Top: 4}}
+		}, reused},
+		{"another message named the block", func(w *world) {
+			restartedStandby(w, 4, 5, 6).nodes[standby].Mentions = []record.Mention{{Arrived: record.Arrived{At: 15 * sec, From: 4}, Ref: w.headers[4].Ref()}}
+		}, reused},
+		{"it signs as it gets ready", func(w *world) { restartedStandby(w, 4, 5, 6).nodes[standby].Signatures[0].At = 16 * sec }, nil},
+		{"or before", func(w *world) { restartedStandby(w, 4, 5, 6).nodes[standby].Signatures[0].At = 16*sec - 1 }, reused},
+		{"a deleted segment held the number", func(w *world) {
+			all := []int{0, 1, 2, 3, 4, 5, 6, 7}
+			w.suffer(fault(plan.LostFile, 20*sec, 0, all...), fault(scenario.Kill, 21*sec, sec, all...))
+			for i := range w.nodes {
+				w.holds(i, 20*sec, 1, 2, 3)
+			}
+			w.fork()
+		}, reused},
+	})
+}
+
+// lateSigner is a split that heals at 12 s, whose far side still lacks block 4 when the standby publishes.
+func lateSigner(w *world, at time.Duration) {
+	s := newSplit(w, at, 12*sec)
+	for i := 4; i <= standby; i++ {
+		w.nodes[i].Saves[4].At = at + 2*ms
+		w.nodes[i].Saves[3].At = at + ms
+	}
+	s.fail()
+}
+
+func TestAReusedNumberCountsAsExcused(t *testing.T) {
+	w := newWorld(t)
+	apartFor4s(w).confirm(10500 * ms)
+	if tally := w.expect().Excused[check.Numbers]; tally.Cases != 5 || tally.Excused[check.CouldNotKnow] != 1 {
+		t.Errorf("the numbers are %+v", tally)
+	}
+	w.nodes[1].Stream = w.nodes[1].Stream[:4]
+	w.expect(check.ConflictUntold)
+}
+
+// waitBehindALoss has block 4 rot everywhere at 10 s, and offers a slot at 11 s. The producer names the loss from a time on.
+func (w *world) waitBehindALoss(named time.Duration) *block.Header {
+	w.suffer(fault(plan.BitRot, 10*sec, 0, 0, 1, 2, 3, 4, 5, 6, 7))
+	for i := range w.nodes {
+		w.holds(i, 10*sec, 1, 2, 3)
+	}
+	w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 11 * sec, Producer: producer, Size: size, Seed: 99})
+	w.nodes[producer].NamesLoss(named, named < w.plan.End)
+	return w.offer(4, 5)
+}
+
+// mendAt has the operator replace block 4 at a time, and every node get that and the next block at another.
+func (w *world) mendAt(called, confirmed time.Duration, next *block.Header) {
+	replacement := *w.headers[4]
+	replacement.Hash[0]++
+	w.nodes[producer].Replaced(called, record.BlockOf(&replacement), 1)
+	w.nodes[producer].NamesLoss(called, false)
+	w.nodes[producer].Postponed(confirmed-sec, 4)
+	for i, n := range w.nodes {
+		n.Saved(called, &replacement)
+		n.Conflict(called, next.Producer, 4, "id", replacement.Hash)
+		w.arrive(i, next, confirmed-sec)
+	}
+	w.nodes[producer].Confirmed(confirmed, 4, record.BlockOf(next))
+}
+
+func TestABlockThatIsLostEverywhereIsNamedAndReplaced(t *testing.T) {
+	late := breaks(check.ConfirmedLate)
+	tell(t, []story{
+		{"it is never named", func(w *world) { w.waitBehindALoss(plan.Forever) }, breaks(check.LossUnnamed)},
+		{"it is named within 10 s", func(w *world) { w.mendAt(25*sec, 27*sec, w.waitBehindALoss(21*sec)) }, nil},
+		{"or later", func(w *world) { w.mendAt(25*sec, 27*sec, w.waitBehindALoss(21*sec+ms)) }, late},
+		{"the slot is confirmed 10 s after the call", func(w *world) { w.mendAt(22*sec, 32*sec, w.waitBehindALoss(12*sec)) }, nil},
+		{"or later", func(w *world) { w.mendAt(22*sec, 32*sec+ms, w.waitBehindALoss(12*sec)) }, late},
+		{"or never", func(w *world) {
+			w.mendAt(22*sec, 24*sec, w.waitBehindALoss(12*sec))
+			w.nodes[producer].Publishes[4].Confirmed = false
+		}, breaks(check.PublishRefused)},
+	})
+}

@@ -282,14 +282,22 @@ func (c *cluster) gap() {
 		n.start("--checkpoint", mark)
 	})
 	c.each((*node).awaitReady)
+	for p, head := range heads { // only a header bears a checkpoint out, and none is left
+		c.next[p] = head
+		c.nodes[p].emit(100)
+	}
+	c.settle()
 	n, cursor := c.nodes[c.relays(1)[0]], origin
 	c.expect(3, "where a node with a checkpoint starts", n.spell(n.first("").Cursor), n.spell(mark))
 	for range heads {
 		m := n.first("?after=" + cursor)
 		c.expect(3, "blocks that nobody has", fmt.Sprint(m.Event, m.First, m.Last), fmt.Sprint("gap", 1, heads[c.byKey[m.Producer]]))
-		if cursor = m.Checkpoint; m.Event != "gap" {
+		if m.Event != "gap" {
 			return
 		}
+		next := n.first("?after=" + m.Checkpoint)
+		c.expect(3, "what follows a gap that is accepted", fmt.Sprint(next.Event, next.Producer, next.Seq), fmt.Sprint("block", m.Producer, m.Last+1))
+		cursor = next.Cursor
 	}
 	_, code := n.command(nil, "follow", "--after", origin)
 	c.expect(3, "the exit code of follow at a gap", code, 1)

@@ -61,6 +61,7 @@ paths:
           content: { application/octet-stream: { schema: { type: string, format: binary } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/NotListed" }
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/Conflict" }
         "410": { $ref: "#/components/responses/Expired" }
@@ -157,7 +158,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/ConsumerName" }]
     post:
       operationId: ack
-      summary: Release a consumer's blocks up to a cursor or some positions. It never moves back.
+      summary: Release a consumer's blocks up to a cursor or some positions. It moves back only from a block that the node has never seen.
       requestBody: { $ref: "#/components/requestBodies/Place" }
       responses:
         "204": { description: On disk. }

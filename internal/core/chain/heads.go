@@ -284,8 +284,7 @@ func (c *Chain) reviewRows() {
 	}
 	t.drop(func(r *row) bool {
 		if c.starting() {
-			// An unanswered row is not needed to wait for a peer that is gone: the roll call does that.
-			return r.peer.Gone && (!r.complete && r.claims == 0 || len(t.rows) > maxStartRows)
+			return r.peer.Gone && len(t.rows) > maxStartRows
 		}
 		needed := r.state == asking || r.fresh(now) || r.state == silent && now-r.gaveUp < freshFor || r.chosen && now < t.kept
 		return !needed || r.peer.Gone

@@ -22,8 +22,8 @@ const (
 )
 
 const (
-	// sleepTime is how long a node must stand still to have slept. Shorter makes a busy machine start
-	// afresh, and longer lets a node answer from before a longer pause.
+	// sleepTime without a tick means that the node has slept. Shorter makes a busy machine start afresh,
+	// and longer lets a node answer from before a longer pause.
 	sleepTime = 3 * time.Second
 	// cutOffAfter without a datagram from any peer counts as a sleep too.
 	cutOffAfter = 10 * time.Second
@@ -63,7 +63,7 @@ func (c *Chain) informed() bool { return !c.starting() || c.readiness.start.info
 // any jump of the wall clock may hide a sleep.
 func (c *Chain) asleep() bool {
 	r := &c.readiness
-	return c.Env.Now()-r.ticked > tickEvery+sleepTime || (c.skew()-r.skew).Abs() > sleepTime
+	return c.Env.Now()-r.ticked >= sleepTime || (c.skew()-r.skew).Abs() >= sleepTime
 }
 
 func (c *Chain) skew() time.Duration { return time.Duration(c.Env.Wall().UnixNano()) - c.Env.Now() }

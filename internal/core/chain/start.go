@@ -73,7 +73,7 @@ func (c *Chain) reviewStart() {
 		c.formQuorum()
 		return
 	}
-	if waitsForRoom {
+	if waitsForRoom || !waitsForPeers {
 		s.service.excuse(now)
 	}
 	allAnswered := allKnown && c.table.count(func(r *row) bool { return !r.complete }) == 0

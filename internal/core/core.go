@@ -142,6 +142,9 @@ func (n *Node) Receive(d wire.Datagram) {
 		return
 	}
 	n.estimator.Received(from, m, d.Size+wire.IPOverhead)
+	if !n.Chain.Screen(from, m) {
+		return
+	}
 	switch m.Type().Family() {
 	case wire.FamilyOverlay:
 		n.Overlay.Handle(from, m)

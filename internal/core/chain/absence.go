@@ -32,13 +32,18 @@ func (c *Chain) Lacking(p store.Position) Absence {
 	}
 	excluded := false
 	if l := c.producers.byName[wire.ProducerOf(p.Producer)]; l != nil && l.key == p.Producer {
-		known = max(known, l.known())
+		for _, w := range l.wants {
+			if !w.unserved { // whether or not a peer has claimed it yet: a push may be bringing it
+				known = max(known, w.Header.Seq)
+			}
+		}
+		known = max(known, l.top)
 		if c.limited(l) != "" {
 			known = max(known, l.refused)
 		}
 		excluded = l.excludes(p.Seq) || l.closed() && l.lastTaken() < p.Seq && p.Seq <= known
 		wants, _ := l.wantsOf(p.Seq, p.Seq)
-		if slices.ContainsFunc(wants, func(w *want) bool { return w.owed() && w.Header.Hash == p.Hash }) {
+		if slices.ContainsFunc(wants, func(w *want) bool { return !w.unserved && w.Header.Hash == p.Hash }) {
 			return Fetching
 		}
 	}

@@ -60,9 +60,6 @@ func (w *want) late() bool { return w.noted-w.Born >= lateAfter }
 
 // Admit implements spread.Ledger.
 func (c *Chain) Admit(h *block.Header) spread.Verdict {
-	if !c.screen(h) {
-		return spread.Forged
-	}
 	if int(h.Beta) > c.Network.Beta {
 		return c.refuse("drop_block_beta")
 	}

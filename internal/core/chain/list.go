@@ -189,10 +189,6 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		h, age := &e.Header, time.Duration(e.AgeMs)*time.Millisecond
-		if !c.screen(h) {
-			from.Forged(now)
-			return
-		}
 		if c.anchor(l, h) {
 			got.served = true
 			c.creditHeader()

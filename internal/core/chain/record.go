@@ -97,10 +97,6 @@ func (c *Chain) sendRecord(r *recorders) {
 
 func (c *Chain) onRecord(from *peer.Peer, m *wire.Record) {
 	h, l := &m.Header, c.log(m.Header.Producer)
-	if !c.screen(h) {
-		from.Forged(c.Env.Now())
-		return
-	}
 	if slices.Contains(c.Table.Private(), from) && c.trackForPrivatePeer(h.Producer) {
 		c.record(new(*h))
 	}

@@ -4,16 +4,34 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // maxShown is how many headers of one key are remembered that came from peers. A rival must stay until it
 // is saved, or until the node's own block of that number is.
 const maxShown = 256
 
-// screen looks at a peer's header before anything can turn it away. Whatever becomes of the block, a key that
-// signs here must know what it has signed elsewhere. It returns false if the header is forged.
-func (c *Chain) screen(h *block.Header) bool {
+// Screen looks at the headers in a message before anything can turn it away. Whatever becomes of a block, and
+// whoever sent it, a key that signs here must know what it has signed elsewhere. It returns false if one is forged.
+func (c *Chain) Screen(from *peer.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Manifest:
+		return m.Proof == nil || c.screen(from, &m.Proof.Header)
+	case *wire.Record:
+		return c.screen(from, &m.Header)
+	case *wire.Headers:
+		for i := range m.Entries {
+			if !c.screen(from, &m.Entries[i].Header) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *Chain) screen(from *peer.Peer, h *block.Header) bool {
 	if !c.tracks(h.Producer) || h.Seq > maxSeq {
 		return true
 	}
@@ -23,7 +41,11 @@ func (c *Chain) screen(h *block.Header) bool {
 	if !higher && !unseen {
 		return true
 	}
+	if from.Banned(c.Env.Now()) && !c.charge(from, requestCost) {
+		return true // it may have forged many, and each costs a signature check
+	}
 	if !c.genuine(h) {
+		from.Forged(c.Env.Now())
 		return false
 	}
 	h = new(*h) // so that a whole message is not kept alive

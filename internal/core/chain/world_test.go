@@ -296,7 +296,9 @@ func (n *node) receive(from *node, m wire.Message) {
 	n.turn(func() {
 		p := n.meet(from)
 		p.Heard = n.env.Now()
-		n.Handle(p, m)
+		if n.Screen(p, m) {
+			n.Handle(p, m)
+		}
 	})
 }
 

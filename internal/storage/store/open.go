@@ -157,7 +157,7 @@ func (s *Store) loadSegment(g *segment, files map[string]int64) error {
 	records, sealed := parseTable(table)
 	if !exists {
 		// Pruning was interrupted, or somebody removed the file. Its numbers have been used either way.
-		for _, r := range records {
+		for _, r := range s.salvageTable(table) {
 			s.noteLatest(s.edit(r.header.Producer), r.header, g)
 		}
 		return nil

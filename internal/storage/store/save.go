@@ -148,9 +148,12 @@ func (s *Store) commit(run []*entry, bytes int64, anyOwn bool, err error) error 
 	if err == nil {
 		err = s.tail.Sync()
 	}
-	inTable := err == nil
+	listed, inTable := run, err == nil
+	if anyOwn {
+		listed = slices.Concat(run, run) // the table may be all that is left, and be damaged too
+	}
 	if inTable {
-		err = s.extendTable(run, anyOwn)
+		err = s.extendTable(listed, anyOwn)
 	}
 	if err != nil {
 		s.abandonTail(inTable)
@@ -162,7 +165,7 @@ func (s *Store) commit(run []*entry, bytes int64, anyOwn bool, err error) error 
 		return s.failed(fmt.Errorf("save a block: %w", writeError(err)))
 	}
 	g := s.lastSegment()
-	g.size, g.entries, s.onDisk = g.size+bytes, append(g.entries, run...), s.clock
+	g.size, g.entries, s.onDisk = g.size+bytes, append(g.entries, listed...), s.clock
 	s.update(func() {
 		for _, e := range run {
 			s.add(e)

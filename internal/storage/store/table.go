@@ -34,6 +34,21 @@ func parseTable(table []byte) (records []record, sealed bool) {
 	}
 }
 
+// salvageTable returns every intact record of a table, also those behind a damaged one. A label could hold
+// a record's likeness, so there it believes only those with the store's secret.
+func (s *Store) salvageTable(table []byte) (records []record) {
+	damaged := false
+	for len(table) > 0 {
+		r, ok := parseRecord(table)
+		if !ok || damaged && (r.secret == 0 || r.secret != s.opts.Secret) {
+			damaged, table = true, table[1:]
+			continue
+		}
+		records, table = append(records, r), table[r.size():]
+	}
+	return records
+}
+
 // extendTable lists records whose sync has returned. Open does without a table, so a failure counts only
 // if the records must be durable. After an error the table may or may not have them.
 func (s *Store) extendTable(entries []*entry, durable bool) error {

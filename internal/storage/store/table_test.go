@@ -18,10 +18,16 @@ func saveOwn(s *store.Store, item store.Item) error {
 func TestAnOwnHeaderOutlivesItsBodyAndAPowerCut(t *testing.T) {
 	firstTable := strings.Replace(firstSegment, ".seg", ".idx", 1)
 	for name, meanwhile := range map[string]func(*testing.T, *memfs.FS, *store.Store){
-		"at once":           func(*testing.T, *memfs.FS, *store.Store) {},
-		"after a stop":      func(t *testing.T, _ *memfs.FS, s *store.Store) { st.Must(t, s.Close()) },
-		"after a restart":   func(t *testing.T, disk *memfs.FS, _ *store.Store) { st.Open(t, disk) },
-		"with a bad table":  func(_ *testing.T, disk *memfs.FS, _ *store.Store) { disk.Flip(firstTable, 10) },
+		"at once":          func(*testing.T, *memfs.FS, *store.Store) {},
+		"after a stop":     func(t *testing.T, _ *memfs.FS, s *store.Store) { st.Must(t, s.Close()) },
+		"after a restart":  func(t *testing.T, disk *memfs.FS, _ *store.Store) { st.Open(t, disk) },
+		"with a bad table": func(_ *testing.T, disk *memfs.FS, _ *store.Store) { disk.Flip(firstTable, 10) },
+		"with only a bad table": func(t *testing.T, disk *memfs.FS, _ *store.Store) {
+			st.Must(t, disk.Remove(firstSegment))
+			files, _ := disk.List()
+			disk.Flip(firstTable, 10)
+			disk.Flip(firstTable, files[firstTable]-10)
+		},
 		"without a segment": func(t *testing.T, disk *memfs.FS, _ *store.Store) { st.Must(t, disk.Remove(firstSegment)) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -24,7 +24,7 @@ var latencyBounds = []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5
 
 // lateBecause explains the cause that took most of a late block's time.
 var lateBecause = [latency.Causes]string{
-	latency.Unheard:  "no word of it reached this node: its producer was slow, or the network was slow or cut",
+	latency.Unheard:  "no word of it reached this node: its producer was slow, the network was slow or cut, or this machine slept",
 	latency.Limited:  "its producer was over its rate or its share of the disk",
 	latency.Paused:   "this node was paused, or too busy to read its socket",
 	latency.Deferred: "the application deferred it",

@@ -32,9 +32,15 @@ groups:
 
       - alert: LarkcastBlocksLate
         expr: histogram_quantile(0.95, rate(larkcast_block_latency_seconds_bucket[5m])) > 1.5
-        for: 5m
+        for: 1m # less than the window, or a run of late blocks would leave it before the alert fires
         labels: { severity: warning }
         annotations: { summary: "Blocks take {{ $labels.instance }} more than 1.5 s at the 95th percentile." }
+
+      # Prometheus 3 writes the bound as 10.0.
+      - alert: LarkcastBlocksVeryLate
+        expr: increase(larkcast_block_latency_seconds_count[5m]) > ignoring(le) increase(larkcast_block_latency_seconds_bucket{le=~"10|10.0"}[5m])
+        labels: { severity: warning }
+        annotations: { summary: "A block took {{ $labels.instance }} more than 10 s. Its log says why." }
 
       - alert: LarkcastNotCatchingUp
         expr: larkcast_catch_up_backlog_blocks > 10 and deriv(larkcast_catch_up_backlog_blocks[5m]) >= 0

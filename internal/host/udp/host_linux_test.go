@@ -51,6 +51,23 @@ func next(t *testing.T, s Socket) wire.Datagram {
 	return wire.Datagram{}
 }
 
+func TestAWaitInTheBufferOfOverASecondIsToldInFull(t *testing.T) {
+	t.Parallel()
+	const pause = stampLead + 500*time.Millisecond
+	s, err := Listen("127.0.0.1:0", DefaultBuffer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	time.Sleep(100 * time.Millisecond) // the kernel switches time stamps on in the background
+	s.Write(datagrams(s.Addr(), 10))
+	time.Sleep(pause)
+	waited := next(t, s).Waited
+	if waited <= stampLead {
+		t.Errorf("the datagram waited %v of %v", waited, pause)
+	}
+}
+
 // answer calls every at an address, has it answer with a stripe after between, and returns where that came from.
 func answer(t *testing.T, every, caller Socket, at netip.Addr, between func()) netip.Addr {
 	t.Helper()

@@ -1,0 +1,36 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: ten blocks in a row are 3 s late, at a block every 3 s
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_block_latency_seconds_bucket{instance="a", le="1.5"}', values: "0+10x20 200+10x20" }
+      - { series: 'larkcast_block_latency_seconds_bucket{instance="a", le="4"}', values: "0+10x41" }
+      - { series: 'larkcast_block_latency_seconds_bucket{instance="a", le="10"}', values: "0+10x41" }
+      - { series: 'larkcast_block_latency_seconds_bucket{instance="a", le="+Inf"}', values: "0+10x41" }
+      - { series: 'larkcast_block_latency_seconds_count{instance="a"}', values: "0+10x41" }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: LarkcastBlocksLate }
+      - eval_time: 12m
+        alertname: LarkcastBlocksLate
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "Blocks take a more than 1.5 s at the 95th percentile." }
+      - { eval_time: 12m, alertname: LarkcastBlocksVeryLate }
+      - { eval_time: 17m, alertname: LarkcastBlocksLate }
+
+  - name: one block is later than the last bucket
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_block_latency_seconds_bucket{instance="a", le="1.5"}', values: "0+10x41" }
+      - { series: 'larkcast_block_latency_seconds_bucket{instance="a", le="10.0"}', values: "0+10x41" }
+      - { series: 'larkcast_block_latency_seconds_bucket{instance="a", le="+Inf"}', values: "0+10x20 211+10x20" }
+      - { series: 'larkcast_block_latency_seconds_count{instance="a"}', values: "0+10x20 211+10x20" }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: LarkcastBlocksVeryLate }
+      - eval_time: 11m
+        alertname: LarkcastBlocksVeryLate
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "A block took a more than 10 s. Its log says why." }

@@ -1,0 +1,63 @@
+package latency
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestAPathFindsQueuesAndIgnoresRestarts(t *testing.T) {
+	base := uint32(math.MaxUint32 - 10) // so that the offsets wrap around
+	p := newPath(0, base+5)
+	for _, step := range []struct {
+		name   string
+		at     time.Duration
+		offset uint32
+		want   time.Duration
+	}{
+		{"an emptier path", time.Second, 0, 0},
+		{"a queue", 10 * time.Second, 3000, 3 * time.Second},
+		{"the queue in the next window", 70 * time.Second, 3000, 3 * time.Second},
+		{"a delay that has lasted two windows", 140 * time.Second, 3000, 0},
+		{"a restart of the peer", 141 * time.Second, 900_000, 0},
+		{"a queue after it", 142 * time.Second, 900_200, 200 * time.Millisecond},
+		{"drift over a long silence", time.Hour, 900_700, 0},
+	} {
+		got := p.queued(step.at, base+step.offset)
+		if got != step.want {
+			t.Errorf("%s: queued for %v, want %v", step.name, got, step.want)
+		}
+	}
+}
+
+func TestOnePeerHasOneVoteHoweverOftenItSpeaks(t *testing.T) {
+	for _, falseAge := range []uint32{0, 3_600_000, wire.NoAge - 1, wire.NoAge} {
+		const now = time.Minute
+		m := NewMeter(env.New([32]byte{}, now, time.Time{}, nil, nil))
+		trace, liar := &Trace{Heard: now}, new(peer.Peer)
+		for range 2 * maxReports {
+			m.Hear(liar, wire.Stamp{AgeMs: falseAge}, 0, trace)
+		}
+		for range 2 {
+			m.Hear(&peer.Peer{RTT: 200 * time.Millisecond}, wire.Stamp{AgeMs: 900}, 2*time.Second, trace)
+		}
+		published, _ := trace.Published()
+		if now-published != 3*time.Second {
+			t.Errorf("beside a claim of %d ms the block is %v old, want 3 s", falseAge, now-published)
+		}
+	}
+}
+
+func TestATraceKeepsBoundedReports(t *testing.T) {
+	var trace Trace
+	for i := range 10 * maxReports {
+		trace.add(report{new(peer.Peer), env.Time(i)})
+	}
+	if len(trace.reports) != maxReports {
+		t.Errorf("it has %d reports", len(trace.reports))
+	}
+}

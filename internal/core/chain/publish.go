@@ -269,7 +269,7 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, fresh bool) {
 			c.unwant(w)
 		}
 		if fresh {
-			c.meter.Remember(h.Ref(), d.called)
+			c.timeOwn(h, d.called)
 			c.strategy.Originate(h, d.shreds)
 		}
 		c.saved(l, assembly.Of(h, &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}), 0)

@@ -66,7 +66,8 @@ func (c *Chain) traceOf(ref block.Ref) *latency.Trace {
 // publishedAt returns the node's best estimate of when a block was published.
 func (c *Chain) publishedAt(ref block.Ref) (published env.Time, known bool) {
 	if w := c.wants[ref]; w != nil {
-		return w.trace.Published()
+		estimate := w.trace.Estimate(c.meter.Earliest(w.Header))
+		return estimate.At, estimate.Witnesses > 0
 	}
 	published, known = c.meter.Recall(ref)
 	if known {
@@ -80,25 +81,24 @@ func (c *Chain) publishedAt(ref block.Ref) (published env.Time, known bool) {
 	return now - age - c.Store.Downtime(h), held
 }
 
+// timeOwn notes when this node was asked to publish a block, which its peers count from.
+func (c *Chain) timeOwn(h *block.Header, called env.Time) {
+	c.meter.Remember(h.Ref(), latency.Estimate{At: called})
+}
+
 // timeSaved reports how long a block that has just been saved took, if it is live.
 func (c *Chain) timeSaved(w *want) {
-	published, known := w.trace.Published()
-	if !known {
-		published = min(w.Born-w.downtime, w.trace.Heard)
+	earliest := c.meter.Earliest(w.Header)
+	published := w.trace.Estimate(earliest)
+	if published.Witnesses == 0 { // the age that came with the header is all there is
+		published.At = min(published.At, max(w.Born-w.downtime, earliest))
 	}
-	// One or two peers cannot make a new block older than the one before it.
-	if w.news && !w.trace.Corroborated() {
-		before, known := c.meter.Recall(w.Header.Parent)
-		if known {
-			published = max(published, min(before, w.trace.Heard))
-		}
-	}
-	if !c.meter.Live(published) {
+	if !c.meter.Live(published.At) {
 		return
 	}
 	c.meter.Remember(w.Ref, published)
 	if c.Timed != nil {
-		c.Timed(c.meter.Time(w.Header, w.via(), &w.trace, published, w.log.limitedAt > published))
+		c.Timed(c.meter.Time(w.Header, w.via(), &w.trace, published, w.log.limitedAt > published.At))
 	}
 }
 

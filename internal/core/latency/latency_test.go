@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -45,9 +46,23 @@ func TestOnePeerHasOneVoteHoweverOftenItSpeaks(t *testing.T) {
 		for range 2 {
 			m.Hear(&peer.Peer{RTT: 200 * time.Millisecond}, wire.Stamp{AgeMs: 900}, 2*time.Second, trace)
 		}
-		published, _ := trace.Published()
+		published := trace.Estimate(-env.Never).At
 		if now-published != 3*time.Second {
 			t.Errorf("beside a claim of %d ms the block is %v old, want 3 s", falseAge, now-published)
+		}
+	}
+}
+
+func TestOnlyACorroboratedPredecessorBoundsAnAge(t *testing.T) {
+	const now = time.Hour
+	for witnesses, want := range map[int]time.Duration{outvoting - 1: time.Minute, outvoting: 0} {
+		m := NewMeter(env.New([32]byte{}, now, time.Time{}, nil, nil))
+		m.Remember(7, Estimate{At: now - 3*time.Second, Witnesses: witnesses})
+		trace := &Trace{Heard: now}
+		m.Hear(new(peer.Peer), wire.Stamp{AgeMs: 60_000}, 0, trace)
+		age := now - trace.Estimate(m.Earliest(&block.Header{Parent: 7})).At
+		if age != want {
+			t.Errorf("after a block with %d witnesses the age is %v, want %v", witnesses, age, want)
 		}
 	}
 }

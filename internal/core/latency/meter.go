@@ -12,6 +12,10 @@ import (
 const (
 	// maxRemembered bounds the saved blocks whose time of publishing is kept, to tell peers.
 	maxRemembered = 4096
+	// outvoting is the number of witnesses from which on the others outvote one lie.
+	outvoting = 3
+	// margin allows for the error of two estimates, where one is checked against the other.
+	margin = 250 * time.Millisecond
 	// minPause is the wait in the socket from which on the node counts as not having run.
 	minPause = 250 * time.Millisecond
 )
@@ -23,7 +27,7 @@ type Meter struct {
 	zeroMs  uint32 // of the clock in this run's stamps
 	paths   map[*peer.Peer]*path
 
-	published map[block.Ref]env.Time
+	published map[block.Ref]Estimate
 	order     []block.Ref // of published, oldest first
 
 	// The latest times in which the node did not run, and in which its disk refused blocks.
@@ -35,7 +39,7 @@ func NewMeter(e *env.Env) *Meter {
 	return &Meter{
 		env: e, started: e.Now(),
 		zeroMs: uint32(e.Wall().UnixNano()), // any number that differs from run to run
-		paths:  map[*peer.Peer]*path{}, published: map[block.Ref]env.Time{},
+		paths:  map[*peer.Peer]*path{}, published: map[block.Ref]Estimate{},
 	}
 }
 
@@ -73,7 +77,7 @@ func (m *Meter) Forget(p *peer.Peer) { delete(m.paths, p) }
 func (m *Meter) Live(published env.Time) bool { return published >= m.started }
 
 // Remember keeps the time at which a saved block was published.
-func (m *Meter) Remember(ref block.Ref, published env.Time) {
+func (m *Meter) Remember(ref block.Ref, published Estimate) {
 	if len(m.order) == maxRemembered {
 		delete(m.published, m.order[0])
 		m.order = m.order[1:]
@@ -84,8 +88,18 @@ func (m *Meter) Remember(ref block.Ref, published env.Time) {
 
 // Recall returns what Remember was told of a block.
 func (m *Meter) Recall(ref block.Ref) (published env.Time, known bool) {
-	published, known = m.published[ref]
-	return published, known
+	estimate, known := m.published[ref]
+	return estimate.At, known
+}
+
+// Earliest returns the time before which a block cannot have been published: that of its predecessor.
+// It sets no bound that a single peer could have chosen, or one lie would pass on to every later block.
+func (m *Meter) Earliest(h *block.Header) env.Time {
+	before := m.published[h.Parent]
+	if before.Witnesses < outvoting {
+		return -env.Never
+	}
+	return before.At - margin
 }
 
 // Waited notes how long any datagram has waited in the socket.

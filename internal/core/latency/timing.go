@@ -43,7 +43,7 @@ type Timing struct {
 	Took   time.Duration
 	// Spent divides Took among the causes.
 	Spent [Causes]time.Duration
-	// Witnesses is how many peers gave the block's age.
+	// Witnesses is how many peers gave a credible age.
 	Witnesses int
 }
 
@@ -60,11 +60,11 @@ func (t *Timing) Cause() Cause {
 
 // Time returns the timing of a block that has just been saved. limited says that its producer's blocks
 // have been refused since it was published.
-func (m *Meter) Time(h *block.Header, via Via, t *Trace, published env.Time, limited bool) Timing {
+func (m *Meter) Time(h *block.Header, via Via, t *Trace, published Estimate, limited bool) Timing {
 	now := m.env.Now()
-	timing := Timing{Header: h, Via: via, Took: now - published, Witnesses: len(t.reports)}
+	timing := Timing{Header: h, Via: via, Took: now - published.At, Witnesses: published.Witnesses}
 	// Each step lasts from the end of the one before. What a pause or a failing disk covers of it is theirs.
-	began := published
+	began := published.At
 	step := func(cause Cause, end env.Time) {
 		span := interval{began, max(began, end)}
 		length := span.to - span.from

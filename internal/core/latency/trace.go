@@ -10,12 +10,8 @@ import (
 	"github.com/larkcast/larkcast/internal/core/peer"
 )
 
-const (
-	// maxReports bounds the peers that are heard for one block.
-	maxReports = 31
-	// outvoting is the number of reports from which on the others outvote one lie.
-	outvoting = 3
-)
+// maxReports bounds the peers that are heard for one block.
+const maxReports = 31
 
 // Trace is what a node has learnt of one block's way to it.
 type Trace struct {
@@ -58,14 +54,23 @@ func (t *Trace) add(r report) {
 	t.reports = slices.Insert(t.reports, i, r)
 }
 
-// Published returns the median of the reports, or false if there are none. Of two in the middle it takes
-// the later, because an age that is too low is wrong by the true age at most.
-func (t *Trace) Published() (env.Time, bool) {
-	if len(t.reports) == 0 {
-		return 0, false
-	}
-	return min(t.reports[len(t.reports)/2].published, t.Heard), true
+// Estimate is when a block was published, on this node's clock.
+type Estimate struct {
+	At env.Time
+	// Witnesses is how many peers' reports it rests on.
+	Witnesses int
 }
 
-// Corroborated reports whether enough peers have given an age that one of them cannot decide it.
-func (t *Trace) Corroborated() bool { return len(t.reports) >= outvoting }
+// Estimate returns the median of the reports, without those that put the block before earliest. Of two in
+// the middle it takes the later, because an age that is too low is wrong by the true age at most.
+// With no report left it returns the node's first word of the block.
+func (t *Trace) Estimate(earliest env.Time) Estimate {
+	credible := t.reports
+	for len(credible) > 0 && credible[0].published < earliest {
+		credible = credible[1:]
+	}
+	if len(credible) == 0 {
+		return Estimate{At: t.Heard}
+	}
+	return Estimate{At: min(credible[len(credible)/2].published, t.Heard), Witnesses: len(credible)}
+}

@@ -11,6 +11,7 @@ var (
 	scenarioName = flag.String("scenario", "", "the scenario for BenchmarkAccuracy, such as larkspur")
 	nodes        = flag.Int("nodes", 500, "its size")
 	seed         = flag.Int("seed", 1, "its seed")
+	blockSize    = flag.Int("block-size", 1_500_000, "its blocks' bytes")
 	liarEvery    = flag.Int("liar-every", 0, "makes every nth node that is no producer lie about ages")
 	falseAge     = flag.Duration("false-age", 0, "the age that liars give every block")
 )
@@ -20,7 +21,7 @@ func BenchmarkAccuracy(b *testing.B) {
 	if *scenarioName == "" {
 		b.Skip("needs -scenario")
 	}
-	trial := load(b, *scenarioName, fmt.Sprint("nodes=", *nodes), fmt.Sprint("seed=", *seed))
+	trial := load(b, *scenarioName, fmt.Sprint("nodes=", *nodes), fmt.Sprint("seed=", *seed), fmt.Sprint("blocks.size=", *blockSize))
 	if *liarEvery > 0 {
 		lie(trial, func(node int) bool { return node%*liarEvery == 0 && !trial.Plan.Nodes[node].Producer }, *falseAge)
 	}

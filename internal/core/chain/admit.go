@@ -55,6 +55,9 @@ type want struct {
 // owed reports whether peers are believed to serve the block.
 func (w *want) owed() bool { return w.body != nil || w.Offered() && !w.unserved }
 
+// published returns when the block was, as far as peers' clocks tell.
+func (w *want) published() env.Time { return w.Born - w.downtime }
+
 // late reports whether the block was overdue when the node first heard of it.
 func (w *want) late() bool { return w.noted-w.Born >= lateAfter }
 

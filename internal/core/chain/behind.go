@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// settleTime is how long a peer must have held a block for its lack to raise the alarm. With the
-	// poll that follows, that makes the 10 s by which every node should have it.
-	settleTime = lateAfter - pollTime
+	// settleTime is how long a peer must have held a block for its lack to raise the alarm. The node hears of that
+	// with its next poll, a round trip later, and then asks more peers. All that must fit in lateAfter.
+	settleTime = lateAfter - tickEvery - tickEvery/2 - pollTime
 	// activeFor is how long a producer counts as active after its last block.
 	activeFor = 10 * time.Minute
 )

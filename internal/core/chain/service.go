@@ -33,7 +33,7 @@ func (s *service) expect(now env.Time) {
 // excuse begins the window afresh.
 func (s *service) excuse(now env.Time) { s.since, s.bytes = now, 0 }
 
-func (s *service) covers(w *want) bool { return w.Born <= s.before }
+func (s *service) covers(w *want) bool { return w.published() <= s.before }
 
 func (s *service) add(now env.Time, bytes int) {
 	s.bytes += bytes

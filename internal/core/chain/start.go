@@ -227,7 +227,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 	// Later answers and announcements can name such blocks too.
 	for _, w := range c.wants {
 		if w.log != large && !c.greedy(w.log) {
-			waits = waits || w.Missed && w.owed()
+			waits = waits || w.published() < s.since && w.owed()
 			waitsForRoom = waitsForRoom || w.body != nil && s.service.covers(w)
 		}
 	}

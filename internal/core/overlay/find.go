@@ -84,14 +84,15 @@ func (o *Overlay) finish(q *query) {
 
 func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
 	q := o.finder.queries[m.Nonce]
+	// A roll call takes late answers too. Those that name punchable nodes are of no use: they take no stranger's call.
+	if o.roll.open && len(m.Contacts) <= wire.MaxContacts && (q == nil || q.find.Order != wire.Punchables) {
+		o.enrolNamed(slices.DeleteFunc(slices.Clone(m.Contacts), func(h wire.Contact) bool {
+			return h.Top == o.self.Top() || !meaningful(h.Addr, from.Addr)
+		}))
+	}
 	if q == nil || q.to != from || len(m.Contacts) > wire.MaxContacts {
 		o.env.Count("drop_stray_nodes")
 		return
-	}
-	if q.find.Order != wire.Punchables { // those take no call from a stranger
-		o.enrolNamed(slices.DeleteFunc(slices.Clone(m.Contacts), func(h wire.Contact) bool {
-			return !o.roll.open || h.Top == o.self.Top() || !meaningful(h.Addr, from.Addr)
-		}))
 	}
 	tree := ident.SubtreeAt(q.find.Target, int(q.find.Depth))
 	q.found = slices.Grow(q.found, len(m.Contacts))

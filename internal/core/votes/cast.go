@@ -29,9 +29,9 @@ type caster struct {
 	roll   *roll
 	window *window
 	intake *intake
+	outbox *outbox
 
 	voters map[ident.Key]*ownVoter
-	bytes  env.Bucket
 	stamp  uint64 // Time of the last draft
 	count  uint64
 }
@@ -39,12 +39,11 @@ type caster struct {
 // ownVoter is one key that votes through this node.
 type ownVoter struct {
 	votes  env.Bucket
-	recent float64  // votes drafted, fading with a time constant of a second: about their rate
-	at     env.Time // of recent
+	recent fading // votes drafted
 }
 
 func newCaster(out *sender, r *roll, w *window, in *intake) *caster {
-	return &caster{out: out, roll: r, window: w, intake: in, voters: map[ident.Key]*ownVoter{}}
+	return &caster{out: out, roll: r, window: w, intake: in, outbox: in.relay.outbox, voters: map[ident.Key]*ownVoter{}}
 }
 
 // Draft charges a copy of data to a voter's limits, and returns it as a vote that lacks only its
@@ -66,8 +65,13 @@ func (v *Votes) Draft(voter ident.Key, data []byte) (*wire.Vote, error) {
 
 // Cast broadcasts a draft that has been signed. Its signature is taken on trust.
 func (v *Votes) Cast(vote *wire.Vote) error {
-	if now := v.window.now(); vote.Time < before(now, MaxSigning) || vote.Time > now+micros(MaxSigning) {
+	now := v.window.now()
+	if vote.Time < before(now, MaxSigning) || vote.Time > now+micros(MaxSigning) {
 		return ErrStale
+	}
+	if vote.Time+micros(MaxSigning) < now+micros(v.relay.outbox.wait()) { // signing and the queue share that time
+		v.env.Count("votes_refused")
+		return ErrBusy
 	}
 	v.caster.count++
 	v.intake.receiveOwn(vote)
@@ -82,14 +86,14 @@ func (c *caster) draft(key ident.Key, data []byte) *wire.Vote {
 		c.voters[key] = voter
 	}
 	vote := &wire.Vote{Data: slices.Clone(data)}
-	now, up, votes := c.out.env.Now(), c.out.up()*castShare, voter.votes
-	if c.out.waits(castBacklog) || c.intake.crowded() || !votes.Take(now, 1, c.roll.limit, max(1, c.roll.limit*castBurst)) ||
-		!c.bytes.Take(now, float64(vote.Size()), up, up*castBurst) {
+	now, votes := c.out.env.Now(), voter.votes
+	if c.intake.crowded() || !votes.Take(now, 1, c.roll.limit, max(1, c.roll.limit*castBurst)) || !c.outbox.admit(vote) {
 		return nil
 	}
-	*voter = ownVoter{votes: votes, recent: voter.recent*math.Exp((voter.at-now).Seconds()) + 1, at: now}
+	voter.votes = votes
+	voter.recent.add(now, 1)
 	c.stamp = nextStamp(c.stamp, c.window.now())
-	vote.Time, vote.Rank = c.stamp, uint16(min(voter.recent*ranksPerVote, math.MaxUint16)*c.out.env.Rand.Float64())
+	vote.Time, vote.Rank = c.stamp, uint16(min(voter.recent.value(now)*ranksPerVote, math.MaxUint16)*c.out.env.Rand.Float64())
 	vote.Name(key, c.roll.domain)
 	return vote
 }

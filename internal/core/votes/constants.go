@@ -55,7 +55,7 @@ const (
 // Shares of the link. Larger ones carry more votes, at the cost of blocks.
 const (
 	// castShare is for one copy of the node's own votes.
-	castShare = 0.6
+	castShare = 0.95
 	// relayShare is for the push. Beyond it the node passes its work on.
 	relayShare = 0.5
 	// crewShare is what a crew is planned to use, which leaves room for bursts below relayShare.
@@ -67,9 +67,42 @@ const (
 	// pushedShare of a member's downlink is pushed to it at most, and it fetches up to fetchShare.
 	pushedShare, fetchShare = 0.7, 0.3
 
-	// Other nodes' votes are dropped while relayBacklog of votes waits for the uplink, and casts are
-	// refused at castBacklog. The second is longer, so that relaying cannot block the node's own votes.
-	relayBacklog, castBacklog = 250 * time.Millisecond, 500 * time.Millisecond
+	// Other nodes' votes are dropped while relayBacklog of votes waits for the uplink, and handoffs are
+	// not rerouted at rerouteBacklog.
+	relayBacklog, rerouteBacklog = 250 * time.Millisecond, 500 * time.Millisecond
+)
+
+// Tuning of the node's own votes.
+const (
+	// A cast is refused if it would wait for the uplink for over burstWait, and from then until the queue is
+	// empty, for over steadyWait. Longer takes larger bursts, and leaves less of the window for a second try.
+	burstWait, steadyWait = 1500 * time.Millisecond, 400 * time.Millisecond
+	// A carrier is sent up to sendTurn of the uplink at a time, and maxParcel bytes, which it sends some twenty times.
+	sendTurn, maxParcel = 15 * time.Millisecond, 32 << 10
+	// retryPause is how much longer each try waits than the one before.
+	retryPause = 100 * time.Millisecond
+	// After withheldTries, peers may fetch a vote that no carrier has spread.
+	withheldTries = 2
+	// carrierSlack allows for a full modem's queue. A needless second try takes uplink that is short.
+	carrierSlack = 250 * time.Millisecond
+	// unackedRate is the bytes a second that a voter sends where no ack shows a loss. Recovery can make up for as much.
+	unackedRate = 32 << 10
+	// Votes that do not come back are sought in witnessRounds rounds of so many witnesses, witnessWait apart.
+	// Fewer send more votes twice where relays are mute, and more find a mute carrier later.
+	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond
+	// samples is how many votes of a parcel they are asked for. More catches a carrier that spreads only some.
+	samples = 4
+	// A carrier that spread a parcel of the last provenFor, or for a second try of the last provenAgainFor,
+	// is drawn provenWeight times as often.
+	provenFor, provenAgainFor, provenWeight = 3 * time.Second, time.Second, 32
+
+	// The uplink is short when live peers miss over a third of the own votes' bytes, and leastLoss, in a loadPeriod.
+	leastLoss = 16 << 10
+	// missMemory is how long an ack may be late, and how long the uplink stays short.
+	missMemory = time.Second
+	// A short uplink is given goodputGain times what was acked over goodputMemory, and at least leastGoodput
+	// bytes a second. A higher gain follows a recovery sooner, and loses more until then.
+	goodputGain, goodputMemory, leastGoodput = 1.2, 600 * time.Millisecond, 32 << 10
 )
 
 // Tuning of the push.

@@ -40,8 +40,9 @@ type job struct {
 	handoff.Handoff
 	message   wire.VoteHandoff
 	delay     time.Duration
-	choose    func(tried []*peer.Peer) *peer.Peer
+	choose    func(tried []*peer.Peer) *peer.Peer // nil for a single try
 	abandoned func()
+	own       *ownJob // nil unless the outbox follows the votes
 
 	all   *handoffs
 	first *peer.Peer
@@ -70,6 +71,9 @@ func (h *handoffs) crowded() bool { return len(h.pending) > maxHandoffs/2 }
 func (h *handoffs) start(first *peer.Peer, j *job) {
 	if len(h.pending) >= maxHandoffs {
 		h.env.Add("drop_vote_no_delegate", len(j.message.Votes))
+		if j.own != nil {
+			j.own.abandoned()
+		}
 		return
 	}
 	for h.seq++; h.pending[h.seq] != nil; {
@@ -84,7 +88,9 @@ func (h *handoffs) start(first *peer.Peer, j *job) {
 }
 
 func (h *handoffs) end(j *job) {
-	delete(h.pending, j.message.Seq)
+	if h.pending[j.message.Seq] == j {
+		delete(h.pending, j.message.Seq)
+	}
 	if h.echoes[j.echo] == j {
 		delete(h.echoes, j.echo)
 	}
@@ -97,6 +103,9 @@ func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 		return j.first
 	}
 	last, now := tried[len(tried)-1], h.env.Now()
+	if j.own != nil && j.left > 0 {
+		j.own.missed(last, j.left)
+	}
 	echoed, ever := h.lastEcho[last]
 	switch unechoed := j.echo != nil && j.left > 0; {
 	case last.Gone:
@@ -110,7 +119,10 @@ func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 	case unechoed && last.Score(now) >= crewScore:
 		last.Blame(now)
 	}
-	if h.out.waits(castBacklog) { // retries that fail for want of uplink would take still more of it
+	if j.choose == nil {
+		return nil
+	}
+	if h.out.waits(rerouteBacklog) { // retries that fail for want of uplink would take still more of it
 		j.abandoned = func() { h.env.Add("drop_vote_uplink_busy", len(j.message.Votes)) }
 		return nil
 	}
@@ -121,6 +133,9 @@ func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 // Send implements handoff.Work.
 func (j *job) Send(to *peer.Peer, left func(bool)) {
 	j.left = j.all.env.Now()
+	if j.own != nil {
+		left = j.own.queued(left)
+	}
 	if !j.all.out.uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rankHandoff, Messages: []wire.Message{&j.message}, Left: left}) {
 		left(false)
 	}
@@ -131,8 +146,17 @@ func (j *job) AckDelay(*peer.Peer) time.Duration { return j.delay }
 
 // Abandoned implements handoff.Work.
 func (j *job) Abandoned() {
-	j.all.end(j)
-	j.abandoned()
+	if j.own != nil && j.own.parcel != nil { // a carrier's late ack may yet spare the second try
+		j.all.env.After(missMemory, func() { j.all.end(j) })
+	} else {
+		j.all.end(j)
+	}
+	if j.own != nil {
+		j.own.abandoned()
+	}
+	if j.abandoned != nil {
+		j.abandoned()
+	}
 }
 
 // echoed notes that a vote that the node holds has come again.
@@ -149,8 +173,16 @@ func (h *handoffs) echoed(vote *wire.Vote) {
 
 func (h *handoffs) answered(from *peer.Peer, m *wire.VoteAck) {
 	for _, seq := range m.Seqs {
-		if j := h.pending[seq]; j != nil && j.echo == nil && j.Ack(from) {
+		j := h.pending[seq]
+		if j == nil || j.echo != nil {
+			continue
+		}
+		late := j.State() == handoff.Ended && slices.Contains(j.Tried(), from)
+		if j.Ack(from) || late {
 			h.end(j)
+			if j.own != nil {
+				j.own.acked()
+			}
 		}
 	}
 	for _, seq := range m.Declined {

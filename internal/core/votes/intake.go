@@ -130,6 +130,7 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 		known := in.window.find(vote)
 		if known != nil {
 			in.relay.handoffs.echoed(known)
+			in.relay.outbox.returned(known, from)
 		}
 		switch e := (entry{vote: vote, from: from, voter: int32(voter), duty: d}); {
 		case known != nil && !d.relay:
@@ -232,7 +233,9 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall uin
 	if e.stage <= deferred && !in.judged(e, verdict) {
 		return
 	}
-	if e.duty.relay {
+	if e.stage == signedHere {
+		in.relay.takeOwn(e.vote)
+	} else if e.duty.relay {
 		in.relay.take(e.vote, e.duty)
 	}
 	switch {

@@ -75,7 +75,7 @@ func TestRetriesDoNotSwampASlowVoter(t *testing.T) {
 	}
 	flood(t, voter, MaxSize, 3*time.Second)
 	w.run(time.Second)
-	if backlog := float64(voter.link.Backlog(wire.Votes)) / voter.up; backlog > castBacklog.Seconds() {
+	if backlog := float64(voter.link.Backlog(wire.Votes)) / voter.up; backlog > rerouteBacklog.Seconds() {
 		t.Errorf("%.1f s of votes still wait for the uplink", backlog)
 	}
 }
@@ -142,7 +142,7 @@ func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
 	w.run(3 * Window)
 	w.expect(w.nodes, after, 1)
 	for _, n := range w.nodes {
-		if s := n.Status(); s.Shedding || s.Held > 0 || len(n.relay.handoffs.pending)+len(n.relay.handoffs.echoes) > 0 {
+		if s := n.Status(); s.Shedding || s.Held > 0 || len(n.relay.handoffs.pending)+len(n.relay.handoffs.echoes)+len(n.relay.outbox.votes) > 0 {
 			t.Errorf("a node has not come to rest: %+v", s)
 		}
 	}

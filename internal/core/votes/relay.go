@@ -44,9 +44,11 @@ type relay struct {
 	load     *load
 	crews    *crews
 	handoffs *handoffs
+	outbox   *outbox
 	// gather has votes wait for the last hop's tick.
 	gather func([]*wire.Vote, duty)
 
+	cast    []*wire.Vote
 	duties  []pile[duty]
 	members []pile[*route.Step] // so that each member gets one run, whatever duties its votes came with
 	private []*wire.Vote
@@ -55,14 +57,19 @@ type relay struct {
 }
 
 func newRelay(c Config, out *sender, w *window, l *load) *relay {
-	return &relay{
+	r := &relay{
 		env: c.Env, table: c.Table, router: route.New(c.Self, c.Table), out: out, window: w, load: l,
 		crews: newCrews(c, out, w, l), handoffs: newHandoffs(out, c.Probe),
 	}
+	r.outbox = newOutbox(r)
+	return r
 }
 
 // take makes the node responsible for a vote that is in its window, from the next flush on.
 func (r *relay) take(vote *wire.Vote, d duty) { r.duties = addTo(r.duties, d, vote) }
+
+// takeOwn is take for a vote that was cast here.
+func (r *relay) takeOwn(vote *wire.Vote) { r.cast = append(r.cast, vote) }
 
 // tellPrivate has the next flush send a vote to the peers for which this node is a sentry.
 func (r *relay) tellPrivate(vote *wire.Vote) {
@@ -72,6 +79,10 @@ func (r *relay) tellPrivate(vote *wire.Vote) {
 }
 
 func (r *relay) flush() {
+	if len(r.cast) > 0 {
+		r.outbox.add(r.cast)
+		r.cast = nil
+	}
 	duties := r.duties
 	r.duties = nil
 	for _, p := range duties {
@@ -92,10 +103,6 @@ func (r *relay) endsHere(d duty) bool {
 
 // cover does a duty, step by step, until it is done or has been passed on.
 func (r *relay) cover(votes []*wire.Vote, d duty) {
-	if r.table.BehindSentries() {
-		r.delegate(func() []*peer.Peer { return r.table.Within(ident.Subtree{}) }, 0, pack(votes))
-		return
-	}
 	for {
 		step := r.router.Step(int(d.depth))
 		if step.Next == route.Done && !d.gathered {
@@ -110,7 +117,8 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 			return
 		}
 		congested := r.out.waits(relayBacklog)
-		if (congested || !r.out.spend(&r.budget, relayShare, cost)) && r.pass(votes, d) {
+		first := d.own && d.depth == 0 && len(step.Cells) > 0 // the outbox has decided on this step
+		if (congested || !r.out.spend(&r.budget, relayShare, cost)) && !first && r.pass(votes, d) {
 			return
 		}
 		if congested && !d.own {
@@ -122,7 +130,7 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 		}
 		packs := pack(votes)
 		for _, cell := range step.Cells {
-			r.delegate(func() []*peer.Peer { return r.router.Cell(cell.Subtree).Relays }, cell.Subtree.Depth, packs)
+			r.delegate(cell.Subtree, packs, d.own)
 		}
 		if r.members = addTo(r.members, step, votes...); step.Next == route.Done {
 			return
@@ -151,15 +159,22 @@ func (r *relay) firstTime(votes []*wire.Vote, depth uint8) []*wire.Vote {
 	return fresh
 }
 
-// delegate hands votes to one of some relays, to cover its subtree of a depth.
-func (r *relay) delegate(relays func() []*peer.Peer, depth uint8, packs [][]*wire.Vote) {
-	choose := func(tried []*peer.Peer) *peer.Peer { return pick(r.env, relays(), tried, fastAndNear) }
+// delegate hands votes to one of a cell's relays. The outbox is told what becomes of the node's own.
+func (r *relay) delegate(cell ident.Subtree, packs [][]*wire.Vote, own bool) {
+	choose := func(tried []*peer.Peer) *peer.Peer {
+		if own && len(tried) > 0 && r.outbox.goodput.short() {
+			return nil
+		}
+		return pick(r.env, r.router.Cell(cell).Relays, tried, fastAndNear)
+	}
 	first := choose(nil) // one for all, so that the datagrams leave together
 	for _, votes := range packs {
-		r.handoffs.start(first, &job{
-			message: wire.VoteHandoff{Depth: depth, Votes: votes}, delay: ackSlack + 2*r.load.starved(), choose: choose,
-			abandoned: func() { r.env.Add("drop_vote_no_delegate", len(votes)) },
-		})
+		j := &job{message: wire.VoteHandoff{Depth: cell.Depth, Votes: votes}, delay: ackSlack + 2*r.load.starved(), choose: choose}
+		j.abandoned = func() { r.env.Add("drop_vote_no_delegate", len(votes)) }
+		if own {
+			j.own = &ownJob{outbox: r.outbox, votes: votes}
+		}
+		r.handoffs.start(first, j)
 	}
 }
 

@@ -74,6 +74,9 @@ func run(packs [][]*wire.Vote, answer bool) []wire.Message {
 	return messages
 }
 
+// packedSize returns what a vote puts on the wire in a full datagram of its like.
+func packedSize(vote *wire.Vote) int { return vote.Size() + packetOverhead/(wire.VoteRoom/vote.Size()) }
+
 // wireSize returns about what sending some votes once puts on the wire.
 func wireSize(votes []*wire.Vote) int {
 	size := 0

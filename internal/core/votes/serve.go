@@ -12,6 +12,7 @@ type server struct {
 	env    *env.Env
 	out    *sender
 	window *window
+	outbox *outbox
 
 	askers map[*peer.Peer]*asker
 	bytes  env.Bucket // served to all peers
@@ -21,8 +22,8 @@ type server struct {
 // asker is what one peer has used of its limits.
 type asker struct{ requests, bytes env.Bucket }
 
-func newServer(out *sender, w *window) *server {
-	return &server{env: out.env, out: out, window: w, askers: map[*peer.Peer]*asker{}}
+func newServer(out *sender, w *window, o *outbox) *server {
+	return &server{env: out.env, out: out, window: w, outbox: o, askers: map[*peer.Peer]*asker{}}
 }
 
 // admit charges a peer for one request, or returns nil if it is over its limit.
@@ -41,8 +42,9 @@ func (s *server) admit(p *peer.Peer) *asker {
 
 // afford charges the bytes of an answer to a peer's share and to the node's.
 func (s *server) afford(a *asker, bytes int) bool {
+	share := serveShare * min(1, s.outbox.goodput.limit()/s.out.up())
 	// A peer is charged double, which halves both its rate and its burst.
-	if !s.out.spend(&a.bytes, serveShare, 2*bytes) || !s.out.spend(&s.bytes, serveShare, bytes) {
+	if !s.out.spend(&a.bytes, share, 2*bytes) || !s.out.spend(&s.bytes, share, bytes) {
 		s.env.Count("drop_vote_request_limit")
 		return false
 	}
@@ -90,7 +92,7 @@ func (s *server) wanted(w *wire.VoteWant) (votes []*wire.Vote) {
 		if slot == nil {
 			continue
 		}
-		if s.out.waits(answerSlack) || !s.scans.Take(s.env.Now(), float64(slot.count), scansPerSecond, scansPerSecond/4) {
+		if s.out.waits(answerSlack) || s.outbox.pressed() || !s.scans.Take(s.env.Now(), float64(slot.count), scansPerSecond, scansPerSecond/4) {
 			s.env.Count("drop_vote_request_limit")
 			break
 		}

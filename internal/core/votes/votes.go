@@ -68,7 +68,7 @@ func New(c Config) *Votes {
 	v.intake = newIntake(c, v.roll, v.window, v.load, v.relay)
 	v.relay.gather = v.intake.gather
 	v.caster = newCaster(out, v.roll, v.window, v.intake)
-	v.server = newServer(out, v.window)
+	v.server = newServer(out, v.window, v.relay.outbox)
 	v.recovery = newRecovery(c, out, v.roll, v.window, v.load, v.intake)
 	return v
 }
@@ -117,6 +117,7 @@ func (v *Votes) Forget(p *peer.Peer) {
 	delete(v.server.askers, p)
 	delete(v.intake.forgedOwn, p)
 	delete(v.relay.handoffs.lastEcho, p)
+	delete(v.relay.outbox.carriers.records, p)
 }
 
 // Status reports the present state.

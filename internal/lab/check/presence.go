@@ -32,7 +32,6 @@ type node struct {
 	hears   spans // it serves, its clock is right and its application runs: votes are owed to it
 	app     spans // its application is not crashed
 	slowed  spans // a fault has lowered the rate of its link or its disk
-	narrow  spans // of those, its link's
 	unseen  spans // its record is lost: it counts as dead, but may have run
 	// unlisted is, by a producer's index, when the node's network file lacks it.
 	unlisted map[int]spans
@@ -94,7 +93,6 @@ func (n *node) replay(end time.Duration) {
 		n.clockOff.set(at, s.ClockOffset != 0)
 		n.app.set(at, !s.AppDown)
 		n.slowed.set(at, s.Fsync > 0 || s.Link.UpMbit > 0 || s.Link.DownMbit > 0)
-		n.narrow.set(at, s.Link.UpMbit > 0 || s.Link.DownMbit > 0)
 		n.cheats = n.cheats || !honest
 		if s.ClockOffset != offset {
 			n.jumps.extend(span{at, at + 1})

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
-	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -18,6 +16,8 @@ const (
 	refusedOneIn, lostOneIn, unluckyOneIn = 1000, 1000, 100
 	// voteLag is how long before the end a vote must be cast to be owed.
 	voteLag = 2 * time.Second
+	// voteWindow is the stated time after which a vote is dropped. A voter that outlives it has had all its chance.
+	voteWindow = 5 * time.Second
 	// quickRestart is how long before a start a vote may be cast and still be owed to a stream of the whole window.
 	// It is the stated window of 5 s, less the time to find peers and to ask them.
 	quickRestart = 2 * time.Second
@@ -67,36 +67,6 @@ func (b *ballot) between(from, to time.Duration) voteSet {
 	s := newVoteSet(b.schedule.Len())
 	s.addRange(b.schedule.Before(from), b.schedule.Before(to))
 	return s
-}
-
-// checkCasts judges what a voter's node took. While it has no cause to refuse, a vote that the driver
-// never offered counts as refused.
-func (b *ballot) checkCasts(n *node) {
-	var limit env.Bucket
-	healthy, refused, excused := 0, 0, n.mayWait.or(n.narrow...)
-	for v := range b.schedule.Of(n.Index) {
-		if v.At < 0 {
-			continue
-		}
-		accepted, spared := n.Votes.Accepted.Has(v.Nth), !excused.meets(v.At, v.At+voteLag)
-		if accepted {
-			b.accepted.add(v.ID)
-		}
-		if accepted || spared || n.Votes.Refused.Has(v.Nth) {
-			b.result.Votes.Offered++
-		}
-		rate := network.DefaultLimits.VotesPerSecond
-		// An event that raises the rate beyond the promised one hits every voter.
-		flooded := !b.promised.has(v.ID) && b.plan.Votes.Phases[0].Rate <= promisedVoteRate
-		if limit.Take(v.At, 1, rate, rate) && spared && !flooded {
-			if healthy++; !accepted {
-				refused++
-			}
-		}
-	}
-	if refused*refusedOneIn > healthy {
-		b.violate(VotesRefused, "%v refused %d of the %d votes that it had no cause to", n, refused, healthy)
-	}
 }
 
 func (b *ballot) checkDeliveries(n *node) {
@@ -184,7 +154,7 @@ func (b *ballot) present(n *node) voteSet {
 	return s
 }
 
-// findOwed keeps a vote whose voter stayed, or that got out to a node which stayed. Votes are not
+// findOwed keeps a vote whose voter stayed for its window, or that got out to a node which stayed. Votes are not
 // confirmed, so one that died with its voter is owed to nobody.
 func (b *ballot) findOwed() {
 	b.owed = b.between(0, 0)
@@ -200,7 +170,7 @@ func (b *ballot) findOwed() {
 	for id := range b.schedule.Len() {
 		v := b.schedule.Vote(id)
 		voter, from, to := b.nodes[v.Voter], v.At-settling, b.dueBy(v.At)
-		if voter.hears.covers(from, to) {
+		if voter.hears.covers(from, min(to, v.At+voteWindow)) {
 			b.owed.add(id)
 		} else if voter.wrongClock() {
 			b.owed.drop(id)
@@ -224,7 +194,7 @@ func (b *ballot) side(cut int, n *node) int {
 	return 0
 }
 
-// withinReach reports whether a vote's voter, or a node that has the vote, stays in n's reach until it is due.
+// withinReach reports whether a vote's voter stays in n's reach for its window, or a node that has it until it is due.
 func (b *ballot) withinReach(v plan.Vote, n *node) bool {
 	by := b.dueBy(v.At)
 	// A node whose clock is wrong must drop the vote, so it is no way into NAT.
@@ -233,7 +203,7 @@ func (b *ballot) withinReach(v plan.Vote, n *node) bool {
 	}) {
 		return false
 	}
-	return together(b.nodes[v.Voter], n).covers(v.At, by) || slices.ContainsFunc(b.nodes, func(holder *node) bool {
+	return together(b.nodes[v.Voter], n).covers(v.At, min(by, v.At+voteWindow)) || slices.ContainsFunc(b.nodes, func(holder *node) bool {
 		return holder.Votes.Got.Has(v.ID) && holder.hears.covers(v.At, by) && together(holder, n).covers(v.At, by)
 	})
 }

@@ -1,0 +1,188 @@
+package votes
+
+import (
+	"math"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// parcel is own votes that went to one carrier together.
+type parcel struct {
+	carrier *peer.Peer
+	votes   []*wire.Vote
+	sent    env.Time
+	again   bool // the votes were sent before, so their spreading need not be this carrier's work
+
+	timer *env.Timer // nil until the first ack
+	// samples are the votes that witnesses are asked for, and that have yet to come back.
+	samples []*wire.Vote
+	asked   []*peer.Peer
+	rounds  int
+	// spread and swallowed are the verdicts on the carrier's work.
+	spread, swallowed bool
+}
+
+// carrierRecord is when the latest parcels were sent that a carrier did and did not spread, or zero.
+type carrierRecord struct{ spread, swallowed env.Time }
+
+// carriers hands the node's own votes to peers that spread them in its place, and checks that they do.
+// An ack does not show that, but the votes' return from any other node does. Where the push does not
+// bring them all back, a few witnesses are asked for samples of the rest.
+type carriers struct {
+	env     *env.Env
+	outbox  *outbox
+	relay   *relay
+	records map[*peer.Peer]carrierRecord
+}
+
+func newCarriers(o *outbox) *carriers {
+	return &carriers{env: o.env, outbox: o, relay: o.relay, records: map[*peer.Peer]carrierRecord{}}
+}
+
+// send hands votes to a carrier, and reports whether there is one. With oneHop the network is one neighbourhood.
+func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
+	p := &parcel{carrier: cs.choose(again, oneHop), votes: votes, sent: cs.env.Now(), again: again}
+	if p.carrier == nil {
+		return false
+	}
+	o := cs.outbox
+	for _, vote := range votes {
+		o.votes[vote].parcel = p
+	}
+	cs.env.Add("votes_carried", len(votes))
+	slack := carrierSlack + 2*cs.relay.load.starved()
+	if o.goodput.short() { // the modem's queue is likely to be full
+		slack += carrierSlack
+	}
+	for _, votes := range pack(votes) {
+		// A second try takes its turn in the outbox.
+		cs.relay.handoffs.start(p.carrier, &job{
+			message: wire.VoteHandoff{Votes: votes}, delay: slack,
+			own: &ownJob{outbox: o, votes: votes, parcel: p},
+		})
+	}
+	return true
+}
+
+// choose favours the carriers that have just been seen to work, since each parcel that is swallowed costs
+// the uplink a second copy. A second try needs fresher proof, as many may have stopped working at once.
+func (cs *carriers) choose(again, oneHop bool) *peer.Peer {
+	since := cs.env.Now() - provenFor
+	if again {
+		since = cs.env.Now() - provenAgainFor
+	}
+	weight := func(p *peer.Peer) float64 {
+		switch spread := cs.records[p].spread; {
+		case cs.swallows(p):
+			return fastAndNear(p) / (provenWeight * provenWeight)
+		case spread > max(since, 0):
+			return fastAndNear(p) * provenWeight
+		}
+		return fastAndNear(p)
+	}
+	if oneHop && !cs.relay.table.BehindSentries() { // any other carrier would pass the votes to the crew
+		crew := pick(cs.env, cs.relay.crews.of(0).others, nil, weight)
+		if crew != nil && !cs.swallows(crew) {
+			return crew
+		}
+	}
+	return pick(cs.env, cs.relay.router.Cell(ident.Subtree{}).Relays, nil, weight)
+}
+
+func (cs *carriers) swallows(p *peer.Peer) bool {
+	record := cs.records[p]
+	return record.swallowed > record.spread
+}
+
+// await gives the push its time to bring back a parcel that the carrier has acked.
+func (cs *carriers) await(p *parcel) {
+	if p.timer == nil {
+		p.timer = cs.env.After(cs.relay.load.pushTime(), func() { cs.check(p) })
+	}
+}
+
+// check looks for a parcel's votes at other nodes, and in the end has them sent again.
+func (cs *carriers) check(p *parcel) {
+	missing := cs.outbox.left(p.votes, withCarrier, p)
+	switch {
+	case len(missing) == 0 || cs.relay.load.shedding(): // votes that are shed do not come back
+		cs.succeeded(p)
+		return
+	case p.rounds == witnessRounds:
+		cs.failed(p, missing)
+		return
+	case p.rounds == 0:
+		p.asked = []*peer.Peer{p.carrier}
+		for part := range slices.Chunk(missing, (len(missing)+samples-1)/samples) {
+			p.samples = append(p.samples, part[cs.env.Rand.IntN(len(part))])
+		}
+	}
+	cs.askWitnesses(p)
+	if len(p.asked) == 1 { // the carrier is the only live peer
+		cs.succeeded(p)
+		return
+	}
+	p.rounds++
+	p.timer.Reset(witnessWait + 2*cs.relay.load.starved())
+}
+
+// askWitnesses asks further contacts for the smallest parts of slots that hold the parcel's samples.
+func (cs *carriers) askWitnesses(p *parcel) {
+	const parts = math.MaxUint8
+	want := new(wire.VoteWant)
+	for _, vote := range p.samples {
+		want.MaxRank = max(want.MaxRank, vote.Rank)
+		want.Filters = append(want.Filters, wire.SlotFilter{Slot: vote.Time >> slotBits, Part: uint8(vote.ShortID() % parts), Parts: parts})
+	}
+	for range witnesses {
+		witness := pick(cs.env, cs.relay.table.Within(ident.Subtree{}), p.asked, pollWeight)
+		if witness == nil || !witness.Usable(cs.env.Now()) {
+			return
+		}
+		p.asked = append(p.asked, witness)
+		cs.relay.out.send(witness, rankControl, want)
+	}
+}
+
+// seen notes that a vote of a parcel has come back from another node than its carrier.
+func (cs *carriers) seen(p *parcel, vote *wire.Vote) {
+	i := slices.Index(p.samples, vote)
+	if i < 0 {
+		return
+	}
+	p.samples = slices.Delete(p.samples, i, i+1)
+	if len(p.samples) == 0 {
+		cs.succeeded(p)
+	}
+}
+
+func (cs *carriers) succeeded(p *parcel) {
+	p.spread = true
+	p.timer.Stop()
+	for _, vote := range cs.outbox.left(p.votes, withCarrier, p) {
+		cs.outbox.release(vote)
+	}
+	if !p.carrier.Gone && !p.again {
+		record := cs.records[p.carrier]
+		record.spread = max(record.spread, p.sent)
+		cs.records[p.carrier] = record
+	}
+}
+
+func (cs *carriers) failed(p *parcel, missing []*wire.Vote) {
+	p.swallowed = true
+	cs.outbox.retry(missing)
+	// While the uplink is short, it may be the questions that were lost.
+	if now := cs.env.Now(); !cs.outbox.goodput.short() && p.carrier.Score(now) >= crewScore {
+		p.carrier.Blame(now)
+	}
+	if !p.carrier.Gone {
+		record := cs.records[p.carrier]
+		record.swallowed = max(record.swallowed, p.sent)
+		cs.records[p.carrier] = record
+	}
+}

@@ -1,0 +1,93 @@
+package votes
+
+import (
+	"math"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+)
+
+// goodput tells from the acks of the node's own votes when the uplink carries far less than is believed.
+// The estimate of the link takes seconds to follow a fall, in which a loud voter would accept more than
+// it can send within the window.
+type goodput struct {
+	env    *env.Env
+	since  env.Time // the start of this period
+	bytes  int      // acked in it
+	before float64  // bytes a second that were acked in the one before
+	// misses await a sign of life from their peers. One that is dead says nothing about the uplink.
+	misses []miss
+
+	mean       float64 // bytes a second that are acked
+	shortUntil env.Time
+}
+
+// miss is a handoff that was not acked in time.
+type miss struct {
+	to   *peer.Peer
+	left env.Time
+	job  *ownJob
+}
+
+func newGoodput(e *env.Env) *goodput { return &goodput{env: e} }
+
+// acked notes a handoff's ack. One that is late shows that the handoff was not lost after all.
+func (g *goodput) acked(j *ownJob) {
+	g.measure()
+	g.bytes += wireSize(j.votes)
+	g.misses = slices.DeleteFunc(g.misses, func(m miss) bool { return m.job == j })
+}
+
+func (g *goodput) missed(m miss) {
+	g.measure()
+	g.misses = append(g.misses, m)
+}
+
+// short reports whether the uplink has been seen to lose much of what it is given, and is still in full use.
+func (g *goodput) short() bool {
+	g.measure()
+	return g.env.Now() < g.shortUntil
+}
+
+// limit returns the bytes a second to send at most, which is infinite unless the uplink is short.
+func (g *goodput) limit() float64 {
+	if !g.short() {
+		return math.Inf(1)
+	}
+	return max(goodputGain*g.mean, leastGoodput)
+}
+
+// reached notes that votes had to wait for the limit, which is therefore kept.
+func (g *goodput) reached() {
+	if g.short() {
+		g.shortUntil = g.env.Now() + missMemory
+	}
+}
+
+// measure ends the present period, if it is long enough.
+func (g *goodput) measure() {
+	now := g.env.Now()
+	period := (now - g.since).Seconds()
+	if period < loadPeriod.Seconds() {
+		return
+	}
+	lost := 0
+	g.misses = slices.DeleteFunc(g.misses, func(m miss) bool {
+		if now-m.left > missMemory {
+			return true
+		}
+		alive := m.to.Heard > m.left
+		if alive {
+			lost += wireSize(m.job.votes)
+		}
+		return alive
+	})
+	rate, kept := float64(g.bytes)/period, math.Exp(-period/goodputMemory.Seconds())
+	g.mean = kept*g.mean + (1-kept)*rate
+	if lost > max(g.bytes/2, leastLoss) {
+		g.mean = min(g.mean, max(rate, g.before))
+		g.shortUntil = now + missMemory
+	}
+	g.since, g.bytes, g.before = now, 0, rate
+}

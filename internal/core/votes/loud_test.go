@@ -1,0 +1,95 @@
+package votes_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+)
+
+// loudPlan returns a small loud-voter network with one voter, which is on the slowest link. Unless the
+// settings say otherwise, one copy of its votes takes three quarters of that link.
+func loudPlan(t *testing.T, settings ...string) (p *plan.Plan, voter int) {
+	s, err := scenario.Load("../../../scenarios/loud-voter.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	small := []string{"nodes=30", "warmup=1s", "duration=6s", "drain=8s", "blocks.size=100000", "votes.size=1024", "votes.rate=750"}
+	for _, setting := range append(small, settings...) {
+		if err := s.Override(setting); err != nil {
+			t.Fatal(err)
+		}
+	}
+	p, err = plan.New(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	slowest := len(p.Classes) - 1
+	voter = p.Select(func(n *plan.Node) bool { return n.Class == slowest })[0]
+	for i := range p.Nodes {
+		p.Nodes[i].Voter = i == voter
+	}
+	n := &p.Nodes[voter]
+	n.NAT, n.HardNAT, n.UpMbit, n.DownMbit = false, false, p.Classes[slowest].UpMbit, p.Classes[slowest].DownMbit
+	return p, voter
+}
+
+func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		settings []string
+		change   func(p *plan.Plan, voter int)
+		refuses  bool
+	}{
+		{name: "near its uplink's rate", settings: []string{"duration=12s", "votes.rate=850"}},
+		{name: "at twice that", settings: []string{"votes.rate=2000"}, refuses: true},
+		{name: "in bursts", settings: []string{"votes.rate=400", "votes.spread=200ms"}},
+		{name: "in bursts that are too large", settings: []string{"votes.rate=1000", "votes.spread=500ms"}, refuses: true},
+		{name: "behind NAT, and told nothing", settings: []string{"duration=12s"}, change: func(p *plan.Plan, voter int) {
+			n := &p.Nodes[voter]
+			n.NAT, n.HardNAT, n.UpMbit, n.DownMbit = true, true, 0, 0
+		}},
+		{name: "told ten times its rate", change: func(p *plan.Plan, voter int) { p.Nodes[voter].UpMbit *= 10 }},
+		{name: "whose uplink falls to a quarter", refuses: true, change: func(p *plan.Plan, voter int) {
+			p.Faults = append(p.Faults, plan.Fault{At: time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 2.5}})
+		}},
+		{name: "that produces large blocks", settings: []string{"blocks.size=1500000"}, refuses: true, change: func(p *plan.Plan, voter int) {
+			p.Nodes[voter].Producer = true
+			for i := range p.Slots {
+				p.Slots[i].Producer = voter
+			}
+		}},
+		{name: "whose fastest peers turn mute", settings: []string{"votes.rate=500"}, change: func(p *plan.Plan, _ int) {
+			fastest := p.Select(func(n *plan.Node) bool { return n.Class <= 1 && !n.Producer || n.Class == 0 })
+			p.Slots = slices.DeleteFunc(p.Slots, func(s plan.Slot) bool { return slices.Contains(fastest, s.Producer) })
+			p.Faults = append(p.Faults, plan.Fault{At: time.Second, Kind: scenario.Mute, Nodes: fastest})
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			p, voter := loudPlan(t, c.settings...)
+			if c.change != nil {
+				c.change(p, voter)
+			}
+			result, err := sim.Run(t.Context(), p, sim.Options{Workers: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			verdict, err := check.Run(p, result.Record)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, v := range verdict.Violations {
+				t.Error(v.Detail)
+			}
+			if votes := verdict.Votes; votes.Pairs == 0 || (votes.Accepted < 1) != c.refuses {
+				t.Errorf("%.4f of the votes were accepted, for %d pairs", votes.Accepted, votes.Pairs)
+			}
+		})
+	}
+}

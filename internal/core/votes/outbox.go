@@ -1,0 +1,279 @@
+package votes
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/core/tree/route"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// whereabouts is how far one of the node's own votes has come.
+type whereabouts uint8
+
+const (
+	// inQueue: it waits for the uplink.
+	inQueue whereabouts = iota
+	// handedOff: it has been sent, and nobody has acked it.
+	handedOff
+	// withCarrier: a carrier has acked it, and no other node has been seen to have it.
+	withCarrier
+)
+
+// custody is what is known of an own vote that has yet to get out.
+type custody struct {
+	where  whereabouts
+	tries  int
+	parcel *parcel // in which it last went to a carrier
+}
+
+// outbox answers for the node's own votes until they have got out, or their window is over. It sends them
+// oldest first and no faster than the uplink carries them, and admits only what it can send in time.
+//
+// Where the uplink has room, the node hands them to every cell itself. Where it is short, one copy goes
+// to a carrier, which does that in its place.
+type outbox struct {
+	env      *env.Env
+	out      *sender
+	window   *window
+	relay    *relay
+	carriers *carriers
+	goodput  *goodput
+
+	votes       map[*wire.Vote]*custody
+	queue       []*wire.Vote // oldest first; those that got out meanwhile are skipped
+	queuedBytes int
+	// Of the handoffs to carriers, unackedBytes await their acks, and unsentBytes of those their turn on the uplink.
+	unackedBytes, unsentBytes int
+	timer                     *env.Timer
+	freeAt                    env.Time // when the uplink's share has paid for all that was sent
+	// copies is how often each vote has to be sent: once, unless no peer can carry it.
+	copies int
+
+	offered env.Bucket // seconds of sending; it also counts the drafts that are being signed
+	// overrun is set from a refusal until the queue is empty.
+	overrun bool
+	recent  fading // bytes cast
+}
+
+func newOutbox(r *relay) *outbox {
+	o := &outbox{
+		env: r.env, out: r.out, window: r.window, relay: r, goodput: newGoodput(r.env),
+		votes: map[*wire.Vote]*custody{}, copies: 1,
+	}
+	o.carriers = newCarriers(o)
+	o.timer = o.env.NewTimer(func() {
+		o.send()
+		r.flush()
+	})
+	return o
+}
+
+// rate returns the bytes a second that the node's own votes may take.
+func (o *outbox) rate() float64 { return min(o.out.up()*castShare, o.goodput.limit()) }
+
+// wait returns how long a vote that is cast now will take to leave. A block takes every other turn on the uplink.
+func (o *outbox) wait() time.Duration {
+	bytes := o.queuedBytes*o.copies + o.unsentBytes
+	return uplink.Duration(bytes+min(bytes, o.out.uplink.Backlog(wire.Live)), o.rate())
+}
+
+// pressed reports whether the node's own votes wait for the uplink, and other nodes can serve in its place.
+func (o *outbox) pressed() bool {
+	return o.copies == 1 && (o.wait() > answerSlack || o.goodput.short())
+}
+
+// admit reports whether a further vote could be sent in time, and reserves its turn.
+func (o *outbox) admit(vote *wire.Vote) bool {
+	longest := burstWait
+	if o.overrun && len(o.queue) > 0 {
+		longest = steadyWait
+	}
+	seconds := min(uplink.Duration(packedSize(vote)*o.copies, o.rate()), burstWait).Seconds()
+	room := longest
+	if o.goodput.short() { // what awaits an ack may well have to be sent again
+		room = min(room, burstWait-uplink.Duration(o.unackedBytes, o.rate()))
+	}
+	admitted := o.wait() <= room && o.queuedBytes < maxBacklogBytes && o.offered.Take(o.env.Now(), seconds, 1, burstWait.Seconds())
+	if !admitted {
+		o.goodput.reached()
+	}
+	o.overrun = !admitted || longest == steadyWait
+	return admitted
+}
+
+// add takes votes that were cast here and are in the window. They are withheld from recovery until they have
+// got out. Else peers would fetch them over the very uplink that is short, and a witness would prove nothing.
+func (o *outbox) add(votes []*wire.Vote) {
+	for _, vote := range votes {
+		o.votes[vote] = new(custody)
+		o.withhold(vote, true)
+		o.enqueue(vote)
+		o.recent.add(o.env.Now(), float64(packedSize(vote)))
+	}
+	o.send()
+}
+
+func (o *outbox) withhold(vote *wire.Vote, withheld bool) {
+	if o.window.find(vote) != nil {
+		o.window.slotOf(vote).withhold(vote, withheld)
+	}
+}
+
+// release ends the outbox's answering for a vote.
+func (o *outbox) release(vote *wire.Vote) {
+	delete(o.votes, vote)
+	o.withhold(vote, false)
+}
+
+func (o *outbox) enqueue(vote *wire.Vote) {
+	place, _ := slices.BinarySearchFunc(o.queue, vote, func(a, b *wire.Vote) int { return cmp.Compare(a.Time, b.Time) })
+	o.queue = slices.Insert(o.queue, place, vote)
+	o.queuedBytes += packedSize(vote)
+}
+
+// send sends as much of the queue as the uplink has room for.
+func (o *outbox) send() {
+	now, rate := o.env.Now(), o.rate()
+	turn := min(max(rate*sendTurn.Seconds(), wire.MaxDatagram), maxParcel)
+	// A turn that was missed is made up for, so that a late timer costs no rate.
+	o.freeAt = max(o.freeAt, now-sendTurn-o.env.Late())
+	for len(o.queue) > 0 && o.freeAt <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Late()).Seconds() {
+		votes, again := o.next(int(turn) / o.copies)
+		if len(votes) > 0 {
+			o.dispatch(votes, again)
+			o.freeAt += uplink.Duration(wireSize(votes)*o.copies, rate)
+		}
+	}
+	if len(o.queue) > 0 {
+		o.goodput.reached()
+		o.timer.Reset(max(o.freeAt-now, sendTurn/4))
+	}
+}
+
+// next takes whole datagrams of votes from the queue, until they make some bytes. They all have one past, so
+// that one of them can stand for the rest. again says that they were sent before.
+func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
+	wall, room := o.window.now(), 0
+	for len(o.queue) > 0 && (bytes > 0 || len(votes) == 0 || o.queue[0].Size() <= room) {
+		vote := o.queue[0]
+		c := o.votes[vote]
+		if c != nil && len(votes) > 0 && (c.parcel != o.votes[votes[0]].parcel || c.tries > 0 != again) {
+			break
+		}
+		o.queue[0], o.queue = nil, o.queue[1:]
+		o.queuedBytes -= packedSize(vote)
+		if c == nil || c.where != inQueue {
+			continue
+		}
+		if !timely(vote, wall, 0) || o.window.find(vote) == nil {
+			o.env.Count("drop_vote_not_spread")
+			o.release(vote)
+			continue
+		}
+		again = c.tries > 0
+		c.where, c.tries = handedOff, c.tries+1
+		if c.tries > withheldTries {
+			o.withhold(vote, false)
+		}
+		if vote.Size() > room {
+			room = wire.VoteRoom
+		}
+		room -= vote.Size()
+		bytes -= packedSize(vote)
+		votes = append(votes, vote)
+	}
+	return votes, again
+}
+
+// dispatch sends votes by the quickest way that the uplink affords.
+func (o *outbox) dispatch(votes []*wire.Vote, again bool) {
+	step := o.relay.router.Step(0)
+	o.copies = 1
+	if again || !o.affords(step, votes) {
+		if o.carriers.send(votes, again, len(step.Cells) == 0) {
+			return
+		}
+		o.copies = max(1, len(step.Cells)+len(step.Members))
+	}
+	for _, vote := range votes {
+		o.withhold(vote, false)
+	}
+	o.relay.cover(votes, duty{relay: true, own: true})
+	if len(step.Cells) == 0 || again { // no ack will come, so any loss is left to recovery
+		for _, vote := range votes {
+			o.release(vote)
+		}
+	}
+}
+
+// affords reports whether the node should take the first step with its votes itself.
+func (o *outbox) affords(step *route.Step, votes []*wire.Vote) bool {
+	rate, copies := o.recent.value(o.env.Now())+float64(o.queuedBytes)/sendTurn.Seconds(), len(step.Cells)+len(step.Members)
+	switch {
+	case o.relay.table.BehindSentries() || o.goodput.short() || o.overrun:
+		return false
+	case len(step.Cells) == 0 && rate > unackedRate:
+		return false
+	}
+	budget := o.relay.budget // a copy: the relay charges its own
+	// A first step with few cells is followed by others.
+	return rate*float64(max(copies, 1<<route.Digit)) <= relayShare*o.out.up() && !o.out.waits(relayBacklog) &&
+		o.out.spend(&budget, relayShare, wireSize(votes)*copies)
+}
+
+// returned notes that a peer has sent a vote which the node holds.
+func (o *outbox) returned(vote *wire.Vote, from *peer.Peer) {
+	c := o.votes[vote]
+	if c == nil || c.parcel == nil {
+		return
+	}
+	if from == c.parcel.carrier { // that proves nothing, but the node may be its delegate
+		o.withhold(vote, false)
+		return
+	}
+	o.release(vote)
+	o.carriers.seen(c.parcel, vote)
+}
+
+// left returns those of the votes that are still at some point of their way, in a parcel or with nil in none.
+func (o *outbox) left(votes []*wire.Vote, where whereabouts, p *parcel) []*wire.Vote {
+	return slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
+		c := o.votes[vote]
+		return c == nil || c.where != where || c.parcel != p
+	})
+}
+
+// retry queues votes again. Each try waits longer than the last, so a node that is cut off sends little.
+func (o *outbox) retry(votes []*wire.Vote) {
+	if len(votes) == 0 {
+		return
+	}
+	o.env.Add("votes_resent", len(votes))
+	tries := math.MaxInt
+	for _, vote := range votes {
+		c := o.votes[vote]
+		c.where, tries = inQueue, min(tries, c.tries)
+	}
+	o.env.After(time.Duration(tries-1)*retryPause, func() {
+		for _, vote := range votes {
+			o.enqueue(vote)
+		}
+		o.timer.Within(0)
+	})
+}
+
+// fading is a sum that fades with a time constant of a second, which makes it about the rate of what is added.
+type fading struct {
+	sum float64
+	at  env.Time
+}
+
+func (f *fading) value(now env.Time) float64 { return f.sum * math.Exp((f.at - now).Seconds()) }
+
+func (f *fading) add(now env.Time, amount float64) { *f = fading{f.value(now) + amount, now} }

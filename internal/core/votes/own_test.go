@@ -1,0 +1,68 @@
+package votes
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// slowVoter gives node 0 an uplink of 2 Mbit/s, of which 700 votes a second take three quarters.
+func slowVoter(w *world) { w.nodes[0].up = 2 * mbit }
+
+func TestAShortUplinkSendsEachVoteAboutOnce(t *testing.T) {
+	w := newWorld(t, 20, 2, slowVoter)
+	voter := w.nodes[0]
+	cast := w.vote(w.nodes[:1], 700, 3*time.Second)
+	w.run(time.Second)
+	w.expect(w.nodes, cast, 1)
+	if copies := float64(voter.sent) / float64(len(cast)*voter.sign(cast[0], epoch).Size()); copies > 1.3 {
+		t.Errorf("the voter sent %.2f times its votes' bytes", copies)
+	}
+}
+
+// Nothing but the voter's own second try can get the votes out, since recovery is off.
+func TestVotesThatTheUplinkLostAreSentAgain(t *testing.T) {
+	for _, up := range []float64{2 * mbit, 1000 * mbit} {
+		w := newWorld(t, 20, 2, pushOnly, func(w *world) { w.nodes[0].up = up })
+		voter, working := w.nodes[0], w.nodes[0].filter
+		voter.filter = func(wire.Message) wire.Message { return nil }
+		cast := w.vote(w.nodes[:1], 200, time.Second)
+		w.run(2 * time.Second)
+		voter.filter = working
+		w.run(3 * time.Second)
+		w.expect(w.nodes, cast, 1)
+	}
+}
+
+func TestVotesThatNobodyTakesAreCountedAndForgotten(t *testing.T) {
+	w := newWorld(t, 8, 1, slowVoter)
+	voter := w.nodes[0]
+	for _, n := range w.nodes[1:] {
+		n.dead = true
+	}
+	cast := w.vote(w.nodes[:1], 100, time.Second)
+	w.run(2 * Window)
+	if dropped := voter.counted("drop_vote_not_spread"); dropped != len(cast) {
+		t.Errorf("%d of %d votes were counted", dropped, len(cast))
+	}
+	if o := voter.relay.outbox; len(o.votes)+o.queuedBytes+o.unackedBytes+o.unsentBytes != 0 {
+		t.Errorf("the outbox is not empty: %+v", o)
+	}
+}
+
+func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
+	w := newWorld(t, 8, 1, slowVoter)
+	voter := w.nodes[0]
+	voter.do(func() {}) // sets its clock
+	draft, err := voter.Draft(voter.self, []byte("slowly signed"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.run(MaxSigning - burstWait/2)
+	flood(t, voter, MaxSize, 10*time.Millisecond)
+	if err := voter.Cast(draft); !errors.Is(err, ErrBusy) {
+		t.Errorf("got %v", err)
+	}
+}

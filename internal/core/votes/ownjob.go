@@ -1,0 +1,67 @@
+package votes
+
+import (
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// ownJob tells the outbox what becomes of one handoff of the node's own votes.
+type ownJob struct {
+	outbox *outbox
+	votes  []*wire.Vote
+	parcel *parcel // nil if the handoff is to a cell
+	// unacked is what the job has added to the outbox's unackedBytes.
+	unacked int
+}
+
+// queued notes that the handoff waits for the uplink. It returns what the uplink is to call in place of left.
+func (j *ownJob) queued(left func(sent bool)) func(sent bool) {
+	if j.parcel == nil {
+		return left
+	}
+	o, bytes := j.outbox, wireSize(j.votes)
+	j.unacked = bytes
+	o.unackedBytes += bytes
+	o.unsentBytes += bytes
+	return func(sent bool) {
+		o.unsentBytes -= bytes
+		left(sent)
+	}
+}
+
+// missed notes that a peer's ack is overdue.
+func (j *ownJob) missed(to *peer.Peer, left env.Time) {
+	j.outbox.goodput.missed(miss{to, left, j})
+}
+
+// acked takes the first ack, even a late one. Votes that were handed to every cell have then got out.
+func (j *ownJob) acked() {
+	o, p := j.outbox, j.parcel
+	j.settle()
+	o.goodput.acked(j)
+	for _, vote := range j.votes {
+		switch c := o.votes[vote]; {
+		case c == nil || c.parcel != p && p != nil: // it has got out, or has gone to another carrier
+		case p == nil || p.spread:
+			o.release(vote)
+		case !p.swallowed:
+			c.where = withCarrier
+			o.carriers.await(p)
+		}
+	}
+	if p != nil && p.swallowed {
+		j.abandoned()
+	}
+}
+
+// abandoned has the votes sent again, unless another handoff of them has been acked.
+func (j *ownJob) abandoned() {
+	j.settle()
+	j.outbox.retry(j.outbox.left(j.votes, handedOff, j.parcel))
+}
+
+func (j *ownJob) settle() {
+	j.outbox.unackedBytes -= j.unacked
+	j.unacked = 0
+}

@@ -84,11 +84,12 @@ func (o *Overlay) finish(q *query) {
 
 func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
 	q := o.finder.queries[m.Nonce]
-	// A roll call takes late answers too. Those that name punchable nodes are of no use: they take no stranger's call.
-	if o.roll.open && len(m.Contacts) <= wire.MaxContacts && (q == nil || q.find.Order != wire.Punchables) {
-		o.enrolNamed(slices.DeleteFunc(slices.Clone(m.Contacts), func(h wire.Contact) bool {
-			return h.Top == o.self.Top() || !meaningful(h.Addr, from.Addr)
-		}))
+	if o.roll.open { // which takes late answers too
+		for _, h := range m.Contacts[:min(len(m.Contacts), wire.MaxContacts)] {
+			if h.Top != o.self.Top() && meaningful(h.Addr, from.Addr) {
+				o.enrol(absentee{addr: h.Addr, top: h.Top, named: true, punchable: q != nil && q.find.Order == wire.Punchables})
+			}
+		}
 	}
 	if q == nil || q.to != from || len(m.Contacts) > wire.MaxContacts {
 		o.env.Count("drop_stray_nodes")

@@ -35,12 +35,14 @@ type rollCall struct {
 }
 
 type absentee struct {
-	addr    netip.AddrPort
-	top     uint64 // of its ID, if a peer named it
-	named   bool   // by a peer, who could name anybody's address
-	dials   int    // that are left
-	dialing bool
-	reached bool
+	addr  netip.AddrPort
+	top   uint64 // of its ID, if a peer named it
+	named bool   // by a peer, who could name anybody's address
+	// punchable says that it takes no call from a stranger, so it is left to the hole punching.
+	punchable bool
+	dials     int // that are left
+	dialing   bool
+	reached   bool
 }
 
 // CallRoll begins a roll call, or has the nodes that are still absent from one dialed again.
@@ -65,7 +67,9 @@ func (o *Overlay) CallRoll() {
 		o.enrol(absentee{addr: p.addr, named: true})
 	}
 	for _, c := range o.cells {
-		o.enrolNamed(c.replacements)
+		for _, h := range c.replacements {
+			o.enrol(absentee{addr: h.Addr, top: h.Top, named: true})
+		}
 	}
 }
 
@@ -128,16 +132,14 @@ func (o *Overlay) IsOwn(addr netip.AddrPort) bool {
 	return addr == e.listen || addr == e.configured || addr == e.advertised || slices.Contains(o.join.own, addr)
 }
 
-func (o *Overlay) enrolNamed(contacts []wire.Contact) {
-	for _, h := range contacts {
-		o.enrol(absentee{addr: h.Addr, top: h.Top, named: true})
-	}
-}
-
 func (o *Overlay) enrol(a absentee) {
 	r := &o.roll
 	switch {
-	case !r.open || r.known[a.addr]:
+	case !r.open:
+	case r.known[a.addr]:
+		if i := slices.IndexFunc(r.absent, func(old *absentee) bool { return old.addr == a.addr }); i >= 0 && !a.punchable {
+			r.absent[i].punchable = false
+		}
 	case len(r.known) >= maxRoll:
 		r.overflow = true
 		o.env.Count("drop_roll_full")
@@ -158,7 +160,7 @@ func (o *Overlay) dialRoll() {
 		if r.dialing >= rollAtOnce {
 			break
 		}
-		if a.dialing || a.dials == 0 || a.named && !r.named.Take(o.env.Now(), 1, dialsPerSecond, dialBurst) {
+		if a.dialing || a.punchable || a.dials == 0 || a.named && !r.named.Take(o.env.Now(), 1, dialsPerSecond, dialBurst) {
 			continue
 		}
 		a.dials--

@@ -42,7 +42,8 @@ Real processes on loopback: four loops of `larkcast publish`, every third block 
 | the guess | 2,201 | 2,075 | 150 | 24 |
 | this rule | 1,415 | 1,415 | 0 | 0 |
 
-84 commands were refused as ambiguous. The totals differ partly because a command now waits through a restart, and the machine was shared.
+84 commands were refused as ambiguous. The totals differ partly because a command now waits through a restart, and the machine was shared. Seven more runs, of 52 to 58
+restarts each, also had exactly one block for each success.
 
 ## The file
 
@@ -61,6 +62,8 @@ The cost is below the noise on that disk. So the line with a request's ID is syn
 
 ## What is left
 
+- A kill just after an answer is sent leaves its block in doubt, so its bytes are refused until one request gives them a number. On an overloaded machine that happened in two of three
+  runs of about 50 restarts. Saving first would turn those refusals into silent duplicates.
 - A 200 that was sent and never read looks like one that was read. A bare retry after it makes a second block. Only `seq` or an ID can cover that.
 - A block sent with `wait=0`, or made on a disk that is gone, is out of doubt once a later one is confirmed. A bare retry that comes after another client's success is doubled.
   Otherwise every old "empty" would be refused for an hour.

@@ -131,11 +131,14 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 		}
 	}
 	if seq == next {
-		// After a power loss this request must find its block by its ID. One that failed at this number
-		// must not, so the line that displaces its ID is synced too.
 		failed, _ := b.find(r.Content, seq)
 		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID})
-		b.save(r.Content, seq, r.ID != "" || failed.Request != "")
+		b.save(r.Content, seq)
+		// After a power loss this request must find its block by its ID. One that failed at this number
+		// must not, so the line that displaces its ID is synced too.
+		if r.ID != "" || failed.Request != "" {
+			b.sync()
+		}
 	}
 	return seq, nil
 }
@@ -216,7 +219,7 @@ func (b *Book) Tell(h *block.Header, told Told, send func() error) error {
 	if err != nil {
 		b.change(h, func(Told) Told { return before })
 	}
-	b.save(ContentOf(h), h.Seq, false)
+	b.save(ContentOf(h), h.Seq)
 	return err
 }
 
@@ -226,7 +229,7 @@ func (b *Book) Await(h *block.Header) {
 	defer b.mu.Unlock()
 	if e, _ := b.find(ContentOf(h), h.Seq); e.Told == Saved {
 		b.change(h, func(Told) Told { return Nothing })
-		b.save(ContentOf(h), h.Seq, false)
+		b.save(ContentOf(h), h.Seq)
 	}
 }
 

@@ -90,35 +90,51 @@ func (b *Book) loadSummary(text []byte) error {
 	return nil
 }
 
-// save writes an entry to the file. If that fails it removes the file, whose older lines may be wrong now.
-func (b *Book) save(c Content, seq uint64, sync bool) {
+// save writes an entry to the file.
+func (b *Book) save(c Content, seq uint64) {
 	f := &b.file
 	if f.closed {
 		return
 	}
-	var err error
 	if f.stale || f.lines > 2*f.kept+spareLines {
-		err = b.rewrite()
-	} else {
-		e, _ := b.find(c, seq)
-		err = f.add(lineOf(c, e), sync)
+		f.stale = false
+		b.checkWrite(b.rewrite())
+		return
 	}
-	if err != nil {
-		b.log.Warn("cannot write which publishes were answered", "error", errors.Join(err, os.Remove(f.path)))
-	}
-	f.stale = err != nil
+	e, _ := b.find(c, seq)
+	b.checkWrite(f.add(lineOf(c, e)))
 }
 
-func (f *file) add(text []byte, sync bool) error {
+// sync makes the lines so far durable. It unlocks the book meanwhile: an answer that has been sent and waits
+// to be saved would be in doubt after a crash.
+func (b *Book) sync() {
+	if b.file.closed || b.file.stale {
+		return
+	}
+	b.mu.Unlock()
+	out, err := os.OpenFile(b.file.path, os.O_WRONLY, 0)
+	if err == nil {
+		err = errors.Join(out.Sync(), out.Close())
+	}
+	b.mu.Lock()
+	b.checkWrite(err)
+}
+
+// checkWrite removes the file after a failed write, since its older lines may be wrong now.
+func (b *Book) checkWrite(err error) {
+	if err != nil && !b.file.closed {
+		b.file.stale = true
+		b.log.Warn("cannot write which publishes were answered", "error", errors.Join(err, os.Remove(b.file.path)))
+	}
+}
+
+func (f *file) add(text []byte) error {
 	out, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	f.lines++
 	_, err = out.Write(text)
-	if err == nil && sync {
-		err = out.Sync()
-	}
 	return errors.Join(err, out.Close())
 }
 

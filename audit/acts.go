@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"log"
+	"os/exec"
 	"slices"
 	"strings"
 )
@@ -14,8 +17,9 @@ type scene struct {
 
 // act is a network with a record and a verdict of its own.
 type act struct {
-	name     string
-	released bool // it begins with the earlier release
+	name    string
+	nodes   int    // how many namespaces a light act needs; 0 for a heavy one, which has all of -nodes
+	release string // the earlier release with which it begins
 
 	// With loaded scenes, all nodes run and everything is recorded. Those scenes come in an order that the seed picks,
 	// and the others in the order of these fields. Without, the plain scenes make small networks whose numbers begin
@@ -23,8 +27,23 @@ type act struct {
 	plain, loaded, last, after []scene
 }
 
-// allActs has the longest first.
-var allActs = []act{
+// allActs returns the acts of one run. Those of the upgrade are played for each earlier release.
+func allActs() []act {
+	acts := slices.Concat(fixedActs, mixedActs())
+	for i, release := range releases() {
+		acts = append(acts,
+			act{name: fmt.Sprint("upgrade", i+1), release: release, loaded: []scene{{"upgrade", (*cluster).upgrade}}},
+			act{name: fmt.Sprint("folders", i+1), release: release, nodes: 2, plain: []scene{{"folders", (*cluster).oldFolders}}})
+	}
+	return acts
+}
+
+func releases() []string {
+	return strings.FieldsFunc(*releasedFlag, func(r rune) bool { return r == ',' })
+}
+
+// fixedActs has the longest first.
+var fixedActs = []act{
 	{name: "crashes", loaded: []scene{
 		{"chaos", (*cluster).chaos}, {"witnesses", (*cluster).witnesses}, {"blackout", (*cluster).blackout},
 		{"consumer", (*cluster).consumer}, {"damage", (*cluster).damage}, {"full", (*cluster).fullDisks},
@@ -58,8 +77,6 @@ var allActs = []act{
 	// A replay on a node that is still catching up may rightly pass a number before its rival has come, so no other
 	// scene follows the deep conflicts.
 	{name: "forks", loaded: []scene{{"forks", (*cluster).deepConflicts}}},
-	{name: "folders", released: true, plain: []scene{{"folders", (*cluster).oldFolders}}},
-	{name: "upgrade", released: true, loaded: []scene{{"upgrade", (*cluster).upgrade}}},
 }
 
 func (a act) scenes() []scene { return slices.Concat(a.plain, a.loaded, a.last, a.after) }
@@ -72,7 +89,7 @@ func names(list, name string) bool {
 // chosenActs returns the acts that the first list names and that have a scene of the second.
 func chosenActs(actList, sceneList string) (acts []act) {
 	var known []string
-	for _, a := range allActs {
+	for _, a := range allActs() {
 		known = append(known, "act "+a.name)
 		for _, s := range a.scenes() {
 			known = append(known, "scene "+s.name)
@@ -105,11 +122,12 @@ func (c *cluster) perform(a act) {
 			}
 		}
 	}
-	if a.released {
-		c.build(*releasedFlag)
-	} else {
-		c.build(*binaryFlag)
+	if a.release != "" {
+		help, err := exec.Command(a.release, "node", "--help").Output()
+		must(err)
+		c.release, c.ancient = a.release, !bytes.Contains(help, []byte("port-mapping"))
 	}
+	c.build(cmp.Or(a.release, *binaryFlag), cmp.Or(a.nodes, *nodesFlag))
 	if a.loaded == nil {
 		play(a.plain, func() {})
 		return

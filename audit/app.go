@@ -37,7 +37,7 @@ func (a *app) commit(n *node, m message, body func(blockID) answer) bool {
 		return true
 	}
 	if m.Event == "start" {
-		if a.cursor = m.Cursor; a.byPositions && !n.released() {
+		if a.cursor = m.Cursor; a.byPositions && !n.ancient() {
 			a.positions = map[string]position{}
 			for _, p := range m.Positions {
 				a.positions[p.Producer] = p
@@ -86,7 +86,7 @@ func (a *app) place() map[string]any {
 // visit follows one node over one connection.
 func (a *app) visit(ctx context.Context, n *node, byHeader bool) {
 	handle := func(m message) bool { return a.commit(n, m, n.fetch) }
-	if a.byPositions && !n.released() {
+	if a.byPositions && !n.ancient() {
 		n.resume(ctx, a.place(), handle)
 		return
 	}
@@ -106,7 +106,7 @@ func (a *app) visitByCommand(ctx context.Context, n *node) {
 	if a.positions == nil {
 		flags = append(flags, "--after", a.cursor)
 	}
-	if a.byPositions && !n.released() {
+	if a.byPositions && !n.ancient() {
 		var lines []byte
 		for _, p := range a.positions {
 			lines = append(append(lines, encode(p)...), '\n')

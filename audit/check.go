@@ -47,13 +47,17 @@ func check(rec *record) verdict {
 		record: rec, verdict: verdict{Checked: map[string]int{}},
 		offered: map[blockID]attempt{}, confirmed: map[blockID]attempt{}, versions: map[place][]string{},
 	}
-	c.publishes()
-	conflictIDs := map[place]string{}
-	for _, app := range rec.Apps {
-		c.stream(app, conflictIDs)
-		c.arrivals(app)
+	if rec.Trial != nil {
+		c.mixed()
+	} else {
+		c.publishes()
+		conflictIDs := map[place]string{}
+		for _, app := range rec.Apps {
+			c.stream(app, conflictIDs)
+			c.arrivals(app)
+		}
+		c.reads()
 	}
-	c.reads()
 	c.votes()
 	c.windows()
 	c.voteIDs()

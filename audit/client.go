@@ -21,13 +21,13 @@ const origin = "c1_____w"
 
 // message has the fields of all answers and events that the audit reads.
 type message struct {
-	Event, Code, Producer, Hash, Cursor, ID, Checkpoint, Voter string
-	Seq, First, Last, Next, Lost                               uint64
-	Size, Accepted                                             int
-	Hashes                                                     []string
-	Data, Signed, Signature                                    []byte
-	Positions                                                  []position
-	Possible                                                   bool
+	Event, Code, Producer, Hash, Cursor, ID, Checkpoint, Voter, Rival string
+	Seq, First, Last, Next, Lost, Earlier                             uint64
+	Size, Accepted                                                    int
+	Hashes                                                            []string
+	Data, Signed, Signature                                           []byte
+	Positions                                                         []position
+	Possible                                                          bool
 }
 
 // position is the last block that an application took from a producer.
@@ -53,9 +53,11 @@ type answer struct {
 func (a answer) String() string { return strings.TrimSpace(fmt.Sprint(a.status, " ", a.Code)) }
 
 type status struct {
+	Key     string
+	Ready   bool
 	Notes   []struct{ Code string }
 	Peers   struct{ Connected int }
-	Disk    struct{ Bytes int }
+	Disk    struct{ Bytes, Limit int }
 	Heads   []position
 	Traffic struct {
 		Sent map[string]int64 `json:"sent_bytes"`
@@ -77,7 +79,11 @@ func socketClient(path string) *http.Client {
 }
 
 func (n *node) call(method, path string, body []byte) answer {
-	ctx, cancel := context.WithTimeout(n.c.ctx, 2*recovery)
+	return n.callWithin(2*recovery, method, path, body)
+}
+
+func (n *node) callWithin(patience moment, method, path string, body []byte) answer {
+	ctx, cancel := context.WithTimeout(n.c.ctx, patience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, "http://node"+path, bytes.NewReader(body))
 	must(err)

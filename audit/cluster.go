@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -33,6 +35,8 @@ type cluster struct {
 	recorder
 	ctx       context.Context
 	dir       string
+	release   string // the earlier release that the act begins with, if any
+	ancient   bool   // that is the first one
 	seed      uint64
 	rng       *rand.Rand // for the scenes' goroutine only
 	nodes     []*node
@@ -64,10 +68,10 @@ func address(node int) string { return fmt.Sprintf("10.42.%d.2", node) }
 
 // build gives each node a key and a namespace, joined to this one by a link of 1,280 bytes without offload,
 // so that the link's counters see every packet as a real wire would.
-func (c *cluster) build(binary string) {
+func (c *cluster) build(binary string, count int) {
 	system("", "mount", "-t", "tmpfs", "audit", "/run")
 	must(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0o600))
-	for i := range *nodesFlag {
+	for i := range count {
 		system(fmt.Sprintf(`netns add n%[1]d
 link add name v%[1]d mtu 1280 type veth peer name eth0 mtu 1280 gso_max_segs 1 netns n%[1]d
 addr add 10.42.%[1]d.1/24 dev v%[1]d
@@ -80,20 +84,42 @@ route add default via 10.42.%[1]d.1
 `, i), "ip", "-n", fmt.Sprint("n", i), "-batch", "-")
 		n := newNode(c, i)
 		must(os.MkdirAll(n.dir, 0o700))
-		if i == cramped {
+		if i == cramped && count == *nodesFlag {
 			system("", "mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "audit", n.dir)
 		}
 		n.install(binary)
 		n.makeKey()
 		c.nodes, c.byKey[n.key] = append(c.nodes, n), i
 	}
-	c.writeNetwork(c.lists(append([]int{scripted, forker}, steady...), voters))
 }
 
 // lists is the text of a network file.
 func (c *cluster) lists(producers, voters []int) string {
 	return fmt.Sprintf("name = \"audit\"\nbeta = %d\nproducers = %s\nvoters = %s\nbootstrap = [\"%s:7400\", \"%s:7400\"]\n",
 		beta, encode(c.keys(producers)), encode(c.keys(voters)), address(seeds[0]), address(seeds[1]))
+}
+
+// networkOf is the text of any network file.
+func (c *cluster) networkOf(name string, confirmations int, producers, voters, bootstrap []int) string {
+	addresses := []string{}
+	for _, i := range bootstrap {
+		addresses = append(addresses, c.nodes[i].endpoint())
+	}
+	return fmt.Sprintf("name = %q\nproducers = %s\nvoters = %s\nbootstrap = %s\nconfirmations = %d\n",
+		name, encode(c.keys(producers)), encode(c.keys(voters)), encode(addresses), confirmations)
+}
+
+// share gives nodes one more signing key, with a guard if a file is named. An idle node stands for the key.
+func (c *cluster) share(key *node, guard string, holders ...int) {
+	public, private, err := ed25519.GenerateKey(nil)
+	must(err)
+	file := key.dir + ".seed"
+	must(os.WriteFile(file, private.Seed(), 0o600))
+	key.key = hex.EncodeToString(public)
+	c.byKey[key.key] = key.index
+	for _, i := range holders {
+		c.nodes[i].signer = []string{"--key", file, "--guard", guard}
+	}
 }
 
 // keys returns the nodes' keys, sorted.

@@ -158,7 +158,7 @@ func (n *node) hear(ctx context.Context, window bool) {
 				case "vote":
 					if !genuine || id >= len(r.Casts) || r.Casts[id].Voter != c.byKey[m.Voter] {
 						id = -1
-					} else if !n.released() && !slices.Contains(r.VoteIDs[id], m.ID) {
+					} else if !n.ancient() && !slices.Contains(r.VoteIDs[id], m.ID) {
 						r.VoteIDs[id] = append(r.VoteIDs[id], m.ID)
 					}
 					h.Votes = append(h.Votes, id)

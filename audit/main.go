@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -27,8 +28,8 @@ var (
 	binaryFlag   = flag.String("larkcast", "", "the command to audit (default: build ./cmd/larkcast)")
 	onlyFlag     = flag.String("only", "", "the scenes to run, separated by commas (default: all)")
 	actsFlag     = flag.String("acts", "", "the acts to play, separated by commas (default: all)")
-	releasedFlag = flag.String("released", "", "an earlier release's command, to audit the upgrade from it")
-	parallelFlag = flag.Int("parallel", max(1, runtime.NumCPU()/4), "how many acts are played at once")
+	releasedFlag = flag.String("released", "", "earlier releases' commands, separated by commas, to audit the upgrade from each")
+	parallelFlag = flag.Int("parallel", max(1, runtime.NumCPU()/4), "how many large networks run at once, beside twice as many small ones")
 	keepFlag     = flag.Bool("keep", false, "keep the record, the logs and the data folders")
 	insideFlag   = flag.String("inside", "", "internal: the scratch folder, once in the namespaces")
 )
@@ -59,30 +60,43 @@ func audit(acts []act) (code int) {
 		*binaryFlag = filepath.Join(dir, "larkcast")
 		system("", "go", "build", "-o", *binaryFlag, "github.com/larkcast/larkcast/cmd/larkcast")
 	}
+	system("", "go", "build", "-o", filepath.Join(dir, "signer"), "github.com/larkcast/larkcast/audit/signer")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var (
-		wg    sync.WaitGroup
-		mu    sync.Mutex
-		slots = make(chan struct{}, *parallelFlag)
+		wg     sync.WaitGroup
+		mu     sync.Mutex
+		failed []string
 	)
+	heavy, light := make(chan act, len(acts)), make(chan act, len(acts))
 	for _, a := range acts {
-		if a.released && *releasedFlag == "" {
-			fmt.Printf("== %s\nskipped: it needs -released\n", a.name)
-			continue
+		if a.nodes == 0 {
+			heavy <- a
+		} else {
+			light <- a
 		}
-		slots <- struct{}{}
+	}
+	close(heavy)
+	close(light)
+	for _, queue := range slices.Repeat([]chan act{heavy, light, light}, *parallelFlag) {
 		wg.Go(func() {
-			verdict, actCode := enter(ctx, filepath.Join(dir, a.name))
-			<-slots
-			mu.Lock()
-			defer mu.Unlock()
-			fmt.Printf("== %s\n%s", a.name, verdict)
-			code = max(code, actCode)
+			for a := range queue {
+				verdict, actCode := enter(ctx, filepath.Join(dir, a.name))
+				mu.Lock()
+				fmt.Printf("== %s\n%s", a.name, verdict)
+				code = max(code, actCode)
+				if actCode > 0 {
+					failed = append(failed, a.name)
+				}
+				mu.Unlock()
+			}
 		})
 	}
 	wg.Wait()
-	fmt.Println("==", []string{"passed", "FAILED", "could not run"}[code])
+	if *releasedFlag == "" {
+		fmt.Println("== the upgrade was skipped: it needs -released")
+	}
+	fmt.Println("==", []string{"passed", "FAILED", "could not run"}[code], strings.Join(failed, ","))
 	return code
 }
 

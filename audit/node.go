@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -21,6 +22,7 @@ type node struct {
 	index, port int
 	dir, key    string
 	http        *http.Client
+	signer      []string               // if set, the flags with which the node runs as the program in signer/
 	binary      atomic.Pointer[string] // applications run it too, while a scene replaces it
 
 	process  *os.Process
@@ -41,8 +43,8 @@ func (n *node) networkFile() string { return n.dir + ".toml" }
 // install chooses the command that the node runs from its next start.
 func (n *node) install(binary string) { n.binary.Store(&binary) }
 
-// released reports whether the node runs the earlier release, which lacks positions, vote IDs and port mapping.
-func (n *node) released() bool { return *n.binary.Load() == *releasedFlag }
+// ancient reports whether the node runs the first release, which lacks positions, vote IDs, port mapping and `confirmations`.
+func (n *node) ancient() bool { return n.c.ancient && *n.binary.Load() == n.c.release }
 
 func (n *node) endpoint() string { return fmt.Sprint(address(n.index), ":", n.port) }
 
@@ -75,15 +77,25 @@ func (n *node) command(input []byte, verb string, args ...string) (string, int) 
 	return string(out), cmd.ProcessState.ExitCode()
 }
 
+// daemon prepares the command that runs the node.
+func (n *node) daemon(flags ...string) *exec.Cmd {
+	flags = append([]string{"--network", n.networkFile(), "--listen", n.endpoint()}, flags...)
+	if !n.ancient() {
+		flags = append(flags, "--no-port-mapping")
+	}
+	if n.signer != nil {
+		words := []string{"netns", "exec", fmt.Sprint("n", n.index), filepath.Join(n.c.dir, "..", "signer"), "--data", n.dir}
+		return exec.CommandContext(n.c.ctx, "ip", slices.Concat(words, n.signer, flags)...)
+	}
+	return n.larkcast(n.c.ctx, "node", flags...)
+}
+
 // start runs the node, and returns once its API answers.
 func (n *node) start(flags ...string) {
 	logFile, err := os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer logFile.Close()
-	if !n.released() {
-		flags = append(flags, "--no-port-mapping")
-	}
-	cmd := n.larkcast(n.c.ctx, "node", append([]string{"--network", n.networkFile(), "--listen", n.endpoint()}, flags...)...)
+	cmd := n.daemon(flags...)
 	cmd.Stderr = logFile
 	n.c.edit(func(r *record) { r.Starts = append(r.Starts, start{n.index, n.c.now()}) })
 	must(cmd.Start())
@@ -128,14 +140,32 @@ func (n *node) crash() {
 // freeze stops the process for as long as during takes.
 func (n *node) freeze(during func()) {
 	defer n.c.outage(false, n.index)()
-	_ = n.process.Signal(syscall.SIGSTOP)
+	n.suspend()
 	began := n.c.now()
 	during()
 	if n.c.now()-began > longPause {
 		n.c.edit(func(r *record) { r.Wakes = append(r.Wakes, start{n.index, n.c.now()}) })
 	}
-	_ = n.process.Signal(syscall.SIGCONT)
+	n.wake()
 }
+
+// suspend returns once all threads of the process stand still, or it has ended.
+func (n *node) suspend() {
+	_ = n.process.Signal(syscall.SIGSTOP) // An earlier end has been recorded.
+	runs := func(path string) bool {
+		text, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(text, []byte("State:\tT"))
+	}
+	for ; ; pause(n.c.ctx, 1) {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.process.Pid))
+		must(err)
+		if !slices.ContainsFunc(threads, runs) {
+			return
+		}
+	}
+}
+
+func (n *node) wake() { _ = n.process.Signal(syscall.SIGCONT) }
 
 // wipe leaves a stopped node nothing but its key.
 func (n *node) wipe() {
@@ -149,21 +179,45 @@ func (n *node) wipe() {
 	}
 }
 
-// backUp copies the store of a stopped node.
-func (n *node) backUp() {
-	must(os.RemoveAll(n.dir + ".old"))
-	system("", "cp", "-a", filepath.Join(n.dir, "store"), n.dir+".old")
+// loseStore removes the store of a stopped node, and leaves it its `peers` file and the rest.
+func (n *node) loseStore() {
+	log.Printf("  %v loses its store", n)
+	must(os.RemoveAll(filepath.Join(n.dir, "store")))
 }
 
-// restore puts the copy back in a stopped node, or makes one for next time if there is none.
+// remembered returns the nodes in the `peers` file.
+func (n *node) remembered() (peers []int) {
+	text, _ := os.ReadFile(filepath.Join(n.dir, "peers")) // With no file there are none.
+	for _, other := range n.c.nodes {
+		if other != n && slices.Contains(strings.Fields(string(text)), other.endpoint()) {
+			peers = append(peers, other.index)
+		}
+	}
+	return peers
+}
+
+// backUp copies the folder of a stopped node.
+func (n *node) backUp() {
+	must(os.RemoveAll(n.dir + ".old"))
+	system("", "cp", "-a", n.dir, n.dir+".old")
+}
+
+// restore puts the copy of the store back in a stopped node, or makes one for next time if there is none.
 func (n *node) restore() {
 	if _, err := os.Stat(n.dir + ".old"); err != nil {
 		n.backUp()
 		return
 	}
-	log.Printf("  %v gets an old disk", n)
+	log.Printf("  %v gets an old store", n)
 	must(os.RemoveAll(filepath.Join(n.dir, "store")))
-	system("", "cp", "-a", n.dir+".old", filepath.Join(n.dir, "store"))
+	system("", "cp", "-a", filepath.Join(n.dir+".old", "store"), n.dir)
+}
+
+// rollBack puts the copy of the whole folder back in a stopped node.
+func (n *node) rollBack() {
+	log.Printf("  %v gets an old folder", n)
+	must(os.RemoveAll(n.dir))
+	system("", "cp", "-a", n.dir+".old", n.dir)
 }
 
 // pause waits for some milliseconds, and reports whether the context is still alive.

@@ -26,6 +26,7 @@ type record struct {
 	Hearings []*hearing
 	Uploads  []upload
 	Probes   []probe
+	Trial    *trial // in place of Attempts, on a small network under random faults
 }
 
 // blockID is one version of a block.

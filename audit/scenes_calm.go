@@ -26,6 +26,7 @@ var smallOrderKey = strings.Repeat("0", 64)
 // boot starts a fresh network, its bootstrap nodes last, and the applications.
 func (c *cluster) boot() {
 	ctx := c.ctx
+	c.writeNetwork(c.lists(append([]int{scripted, forker}, steady...), voters))
 	for _, n := range c.nodes {
 		a := c.newApp("the application of "+n.String(), n.index)
 		a.byPositions = n.index%3 == 2
@@ -176,7 +177,7 @@ func (c *cluster) badInput() {
 	wrongKey := filepath.Join(c.dir, "wrong.toml")
 	must(os.WriteFile(wrongKey, []byte("up_mbits = 20\n"), 0o600))
 	for what, words := range map[string][]string{
-		"a data folder in use": {"node", "--network", p.networkFile(), "--listen", "127.0.0.1:0"},
+		"a data folder in use": {"node", "--network", p.networkFile(), "--listen", "127.0.0.1:0", "--no-port-mapping"},
 		"an empty data folder": {"init", "--data", ""},
 		"a wrong config key":   {"status", "--config", wrongKey},
 		"an empty block":       {"publish", "-"},

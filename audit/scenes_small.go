@@ -14,6 +14,10 @@ func (c *cluster) draw(size int) (members []int) {
 		members = append(members, i)
 	}
 	c.each((*node).renew, members...)
+	for _, i := range members {
+		c.nodes[i].signer = nil
+		c.byKey[c.nodes[i].key] = i
+	}
 	c.writeNetwork(c.smallNetwork(min(beta, size-1), 0))
 	return members
 }

@@ -12,13 +12,15 @@ var endings = []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 
 func (c *cluster) install(binary string) { c.each(func(n *node) { n.install(binary) }) }
 
-// drawReleased is draw for the release, whose network file has no confirmations. It returns the upgrade step too.
+// drawReleased is draw for the release. The first one's network file has no confirmations. It returns the upgrade step too.
 func (c *cluster) drawReleased(size int) (members []int, upgrade func()) {
-	c.install(*releasedFlag)
+	c.install(c.release)
 	members = c.draw(size)
 	text := c.smallNetwork(min(beta, size-1), 0)
-	old, _, _ := strings.Cut(text, "confirmations")
-	c.writeNetwork(old)
+	if c.ancient {
+		old, _, _ := strings.Cut(text, "confirmations")
+		c.writeNetwork(old)
+	}
 	return members, func() {
 		c.install(*binaryFlag)
 		c.writeNetwork(text)

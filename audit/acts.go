@@ -61,19 +61,31 @@ var fixedActs = []act{
 	{name: "calm", plain: []scene{{"uploads", (*cluster).measureUploads}}, loaded: []scene{
 		{"input", (*cluster).badInput}, {"bursts", (*cluster).bursts}, {"token", (*cluster).token},
 	}, last: []scene{{"slow", (*cluster).slowLink}, {"lists", (*cluster).changeLists}}},
-	{name: "small", plain: []scene{
+	{name: "small", nodes: 8, plain: []scene{
 		{"all-lost", (*cluster).allDisksLost}, {"most-lost", (*cluster).mostDisksLost}, {"absent", (*cluster).absent},
 		{"visitor", (*cluster).visitor}, {"founder", (*cluster).founder},
 	}},
-	{name: "numbers", plain: []scene{
+	{name: "numbers", nodes: 13, plain: []scene{
 		{"own-damage", (*cluster).ownDamage}, {"stale", (*cluster).staleFirst}, {"pending-fork", (*cluster).pendingFork},
-		{"retry", (*cluster).retry}, {"lost", (*cluster).lostEverywhere},
 	}},
+	{name: "retries", nodes: 6, plain: []scene{
+		{"retry", (*cluster).retry}, {"repeated-bytes", (*cluster).repeatedBytes}, {"two-callers", (*cluster).twoCallers},
+		{"twins", (*cluster).twins}, {"copied-key", (*cluster).copiedKey},
+	}},
+	{name: "quorums", nodes: 7, plain: []scene{
+		{"kept-peers", (*cluster).keptPeers}, {"silent-founder", (*cluster).silentFounder}, {"sentries", (*cluster).sentries},
+	}},
+	{name: "history", nodes: 9, plain: []scene{{"checkpoints", (*cluster).falseCheckpoints}, {"removed", (*cluster).removedProducer}}},
+	{name: "losses", nodes: 5, plain: []scene{
+		{"lost", (*cluster).lostEverywhere}, {"lost-unread", (*cluster).lostUnread}, {"rotten-last", (*cluster).rottenLast},
+	}},
+	{name: "reports", nodes: 5, plain: []scene{{"latency", (*cluster).latency}, {"settings", (*cluster).settings}}},
+	{name: "loud", nodes: 16, plain: []scene{{"loud-voter", (*cluster).loudVoter}, {"lone-greedy", (*cluster).loneGreedy}}},
 	{name: "room", plain: []scene{
 		{"greedy", (*cluster).greedy}, {"segment", (*cluster).deletedSegment}, {"no-room", (*cluster).noRoom},
 		{"memory", (*cluster).memory}, {"rush", (*cluster).rush},
 	}},
-	{name: "manual", plain: []scene{{"examples", (*cluster).examples}, {"programs", (*cluster).programs}}},
+	{name: "manual", nodes: 7, plain: []scene{{"examples", (*cluster).examples}, {"programs", (*cluster).programs}}},
 	// A replay on a node that is still catching up may rightly pass a number before its rival has come, so no other
 	// scene follows the deep conflicts.
 	{name: "forks", loaded: []scene{{"forks", (*cluster).deepConflicts}}},
@@ -127,7 +139,7 @@ func (c *cluster) perform(a act) {
 		must(err)
 		c.release, c.ancient = a.release, !bytes.Contains(help, []byte("port-mapping"))
 	}
-	c.build(cmp.Or(a.release, *binaryFlag), cmp.Or(a.nodes, *nodesFlag))
+	c.build(cmp.Or(a.release, *binaryFlag), cmp.Or(a.nodes, *nodesFlag), a.nodes == 0)
 	if a.loaded == nil {
 		play(a.plain, func() {})
 		return

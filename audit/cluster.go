@@ -68,7 +68,7 @@ func address(node int) string { return fmt.Sprintf("10.42.%d.2", node) }
 
 // build gives each node a key and a namespace, joined to this one by a link of 1,280 bytes without offload,
 // so that the link's counters see every packet as a real wire would.
-func (c *cluster) build(binary string, count int) {
+func (c *cluster) build(binary string, count int, heavy bool) {
 	system("", "mount", "-t", "tmpfs", "audit", "/run")
 	must(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0o600))
 	for i := range count {
@@ -84,7 +84,7 @@ route add default via 10.42.%[1]d.1
 `, i), "ip", "-n", fmt.Sprint("n", i), "-batch", "-")
 		n := newNode(c, i)
 		must(os.MkdirAll(n.dir, 0o700))
-		if i == cramped && count == *nodesFlag {
+		if i == cramped && heavy {
 			system("", "mount", "-t", "tmpfs", "-o", "size=2g,mode=700", "audit", n.dir)
 		}
 		n.install(binary)

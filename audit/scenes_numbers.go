@@ -3,13 +3,10 @@ package main
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -118,42 +115,6 @@ func (c *cluster) pendingFork() {
 			}
 		}
 	}, members...)
-	c.each((*node).kill, members...)
-}
-
-// retry repeats a publish without a number as ordinary clients do: while it is pending, and across a crash.
-func (c *cluster) retry() {
-	members, p := c.draw(beta+1), c.nodes[0]
-	c.raise(members...)
-	curl := func() (answers []string) {
-		out, _ := exec.Command("curl", "-s", "--retry", "2", "--unix-socket", filepath.Join(p.dir, "api.sock"),
-			"--data-binary", "once", "http://node/v1/blocks?wait=1s").Output() // No output is a wrong answer.
-		for replies := json.NewDecoder(bytes.NewReader(out)); replies.More(); {
-			var m message
-			if replies.Decode(&m) != nil {
-				break
-			}
-			answers = append(answers, strings.TrimSpace(fmt.Sprint(m.Seq, " ", m.Code)))
-		}
-		return answers
-	}
-	c.nodes[1].kill()
-	c.expect(1, "curl --retry 2 on a pending publish", curl(), "[1 pending 1 pending 1 pending]")
-	p.crash()
-	p.awaitReady()
-	c.expect(1, "the same after a crash", curl(), "[1 pending 1 pending 1 pending]")
-	_, code := p.command([]byte("once"), "publish", "--wait", "1s", "-")
-	c.expect(1, "the same by the command", fmt.Sprint(code, p.head(p)), "3 1")
-
-	c.raise(1)
-	c.everywhere(blockID{0, 1, digest([]byte("once"))}, members...)
-	pause(c.ctx, 3000) // The block is confirmed while no request waits.
-	p.crash()
-	p.awaitReady()
-	for seq, what := range []string{"a retry once the block is confirmed", "the same bytes once that was answered"} {
-		got := p.post("/v1/blocks", []byte("once"))
-		c.expect(1, what, fmt.Sprint(got, got.Seq), fmt.Sprint("200 ", seq+1))
-	}
 	c.each((*node).kill, members...)
 }
 

@@ -95,7 +95,11 @@ func (c *trialChecker) answers(j *job) {
 					c.fail(1, "not_lost", "%v, and names %d, which node %d has held in reach for 10 s", r, t.Lost, node)
 				}
 			}
-		case "", "pending", "wrong_seq", "not_ready", "stopping":
+		case "wrong_seq":
+			if t.Asked == 0 {
+				c.fail(1, "refused", "%v, to a request without a number", r)
+			}
+		case "", "pending", "not_ready", "stopping":
 		default:
 			c.fail(1, "refused", "%v", r)
 		}

@@ -160,7 +160,8 @@ func (c *cluster) twins() {
 		}
 		got := <-answered
 		contested := got.Code == "rival" && got.Seq == 2 && got.Rival == version(2, "two").Hash
-		spared := got.status == http.StatusOK && got.Seq == 4 || got.Seq == 0 && (got.Code == "not_ready" || got.Code == "wrong_seq" || got.Code == "signer_failed")
+		refused := got.Seq == 0 && (got.Code == "not_ready" || t.guarded && bytes.Contains(got.body, []byte("refuses block 2")))
+		spared := refused || got.status == http.StatusOK && got.Seq == 4
 		c.expect(1, fmt.Sprintf("the node that was cut off uses no number again, or with no guard names the rival%s: %s", when, got.body), spared || contested && !t.guarded, true)
 
 		c.everywhere(version(3, "three"), 0)

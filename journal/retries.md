@@ -67,5 +67,9 @@ The cost is below the noise on that disk. So the line with a request's ID is syn
 - A 200 that was sent and never read looks like one that was read. A bare retry after it makes a second block. Only `seq` or an ID can cover that.
 - A block sent with `wait=0`, or made on a disk that is gone, is out of doubt once a later one is confirmed. A bare retry that comes after another client's success is doubled.
   Otherwise every old "empty" would be refused for an hour.
-- The released manual tells programs to send `wait=0` and later repeat the last request, with no number. That pair still counts as one publish (`publisher.submit` in `httpapi`), if nothing
-  comes between. A client that means a new block there gets the number that it was already told. It is the one place where a success names an earlier request's block.
+
+## The released recipe
+
+The released manual told programs to send `wait=0` and later repeat the last request, with no number. A first version kept that pair as one publish if nothing came
+between. But a client that means a second "empty" block there sends the same two requests, and was told 200 for a block that was never made: the very fault, in a smaller
+window. No node can tell the two apart, so the repeat is refused like any other, and the recipe now passes the `seq` that the first answer gave. That is the one upgrade step.

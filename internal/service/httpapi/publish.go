@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -15,13 +14,6 @@ import (
 
 // DefaultWait is how long a publish waits for its confirmation before it answers that it is pending.
 const DefaultWait = 30 * time.Second
-
-// publisher serves POST /v1/blocks.
-type publisher struct {
-	api
-	// unwaited maps a key to the number that its last request got, if that had wait=0 and was told pending.
-	unwaited sync.Map
-}
 
 // parsePublish returns what a publish's query says.
 func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duration, err error) {
@@ -62,19 +54,19 @@ func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duratio
 	return d, wait, nil
 }
 
-func (p *publisher) publish(w http.ResponseWriter, r *http.Request) error {
-	d, wait, err := p.parsePublish(r.Form)
+func (a api) publish(w http.ResponseWriter, r *http.Request) error {
+	d, wait, err := a.parsePublish(r.Form)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkLength(r, "block", larkcast.MaxBlockSize), p.node.MayPublish(d.Producer)); err != nil {
+	if err := cmp.Or(checkLength(r, "block", larkcast.MaxBlockSize), a.node.MayPublish(d.Producer)); err != nil {
 		return err
 	}
 	d.Body, err = readBody(r, "block", larkcast.MaxBlockSize)
 	if err != nil {
 		return err
 	}
-	publication, err := p.submit(r.Context(), d, wait)
+	publication, err := a.node.SubmitDraft(r.Context(), d)
 	d.Body = nil
 	r.Body.Close()                        // waiting for the confirmation takes no memory
 	if errors.Is(err, context.Canceled) { // if the client is still there to read this, the server is stopping
@@ -86,9 +78,6 @@ func (p *publisher) publish(w http.ResponseWriter, r *http.Request) error {
 	defer cancel()
 	outcome := publication.Wait(ctx)
 	unwaited := wait == 0 && errors.Is(outcome, larkcast.ErrPending)
-	if unwaited && d.Seq == larkcast.NextSeq && d.RequestID == "" {
-		p.unwaited.Store(d.Producer, publication.Seq)
-	}
 	if outcome != nil && !unwaited && !errors.Is(outcome, larkcast.ErrRival) {
 		return withBlock(outcome, publication.BlockID) // the client may try again, so it has had no last answer
 	}
@@ -102,19 +91,6 @@ func (p *publisher) publish(w http.ResponseWriter, r *http.Request) error {
 		return cmp.Or(gone, http.NewResponseController(w).Flush())
 	})
 	return nil
-}
-
-// submit returns once a draft is saved. A publish may come in two halves: one with wait=0, and as the
-// key's very next request the same again with a wait. The second half stands for the first one's block.
-func (p *publisher) submit(ctx context.Context, d larkcast.Draft, wait time.Duration) (*larkcast.Publication, error) {
-	firstHalf, _ := p.unwaited.LoadAndDelete(d.Producer)
-	publication, err := p.node.SubmitDraft(ctx, d)
-	doubt, ambiguous := errors.AsType[*larkcast.AmbiguousError](err)
-	if ambiguous && wait > 0 && d.RequestID == "" && firstHalf == doubt.Earlier && doubt.Next == doubt.Earlier+1 {
-		d.Seq = doubt.Earlier
-		return p.node.SubmitDraft(ctx, d)
-	}
-	return publication, err
 }
 
 // withBlock returns the problem of a block that is saved and not confirmed.

@@ -25,10 +25,11 @@ func TestBlocksThatWereNotWaitedForSwallowNoLaterOnes(t *testing.T) {
 	members[1].Muted.Store(true)
 	equal(t, c.refused("POST /v1/blocks?wait=0", "empty", 504, "pending")["seq"], 1)
 	c.ambiguous("POST /v1/blocks?wait=0", "empty", 1, 2)
-	c.ambiguous("POST /v1/blocks", "empty", 1, 2) // it is not the very next request
+	c.ambiguous("POST /v1/blocks", "empty", 1, 2)
 	equal(t, c.refused("POST /v1/blocks?wait=0", "two", 504, "pending")["seq"], 2)
 	members[1].Muted.Store(false)
-	equal(t, c.json("POST /v1/blocks", "two", 200)["seq"], 2)
+	c.ambiguous("POST /v1/blocks", "two", 2, 3)
+	equal(t, c.json("POST /v1/blocks?seq=2", "two", 200)["seq"], 2)
 	equal(t, c.json("POST /v1/blocks", "empty", 200)["seq"], 3)
 }
 

@@ -63,6 +63,17 @@ func (n *node) tellsAtMost(top uint64) {
 	}
 }
 
+// awayFromHistory returns a world with so many blocks, and a stopped node that has the first of them, or none if it is wiped.
+func awayFromHistory(t *testing.T, blocks int, wiped bool) (*world, *node, []*block.Header) {
+	w := newWorld(t, 6, 1)
+	n, first := w.nodes[5], w.history(1, 1, 100)
+	n.kill()
+	if wiped {
+		n.disk = memfs.New()
+	}
+	return w, n, append(first, w.history(1, blocks-1, 100)...)
+}
+
 func TestAFalseCheckpointCostsAFollowerNoBlock(t *testing.T) {
 	for name, c := range map[string]struct {
 		seq  uint64
@@ -70,13 +81,7 @@ func TestAFalseCheckpointCostsAFollowerNoBlock(t *testing.T) {
 	}{"lower": {2, chain.Contradicted}, "equal": {5, chain.Contradicted}, "higher": {20, chain.Unreached}, "the highest": {store.MaxSeq, chain.Unreached}} {
 		for _, wiped := range []bool{true, false} {
 			t.Run(name, func(t *testing.T) {
-				w := newWorld(t, 6, 1)
-				n, headers := w.nodes[5], w.history(1, 1, 100)
-				n.kill()
-				headers = append(headers, w.history(1, 4, 100)...)
-				if wiped {
-					n.disk = memfs.New()
-				}
+				w, n, headers := awayFromHistory(t, 5, wiped)
 				n.tellsAtMost(6)
 				f := n.restartAt(nil, w.foreign(c.seq))
 				if w.ready(n); !n.holds(headers...) {
@@ -126,13 +131,7 @@ func TestARightCheckpointSparesTheBlocksBeforeIt(t *testing.T) {
 	} {
 		for _, wiped := range []bool{true, false} {
 			t.Run(name, func(t *testing.T) {
-				w := newWorld(t, 6, 1)
-				n, headers := w.nodes[5], w.history(1, 1, 100)
-				n.kill()
-				headers = append(headers, w.history(1, 99, 100)...)
-				if wiped {
-					n.disk = memfs.New()
-				}
+				w, n, headers := awayFromHistory(t, 100, wiped)
 				checkpoint := at(headers)
 				f := n.restartAt(nil, checkpoint)
 				w.until(2*time.Second, "it is ready", n.Ready)

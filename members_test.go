@@ -91,3 +91,19 @@ func BenchmarkSetMembers(b *testing.B) {
 		})
 	}
 }
+
+func TestABlockThatOnlyItsRemovedProducerHoldsIsNamed(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 2)
+	net.Network.Confirmations = 0
+	net.Write()
+	producer, other := net.StartAll()[0], net.Members[1]
+	must(t, other.SetMembers(larkcast.Members{Producers: []larkcast.Key{other.Key()}}))
+	id := producer.MustPublish([]byte("too late"))
+
+	awaitNote(t, other, "block_excluded", true)
+	_, err := other.Fetch(id)
+	wantError(t, err, larkcast.ErrNotListed)
+	_, err = other.Fetch(larkcast.BlockID{Producer: id.Producer, Seq: 2})
+	wantError(t, err, larkcast.ErrNotFound)
+}

@@ -128,11 +128,20 @@ func (c *Chain) toList(l *log, cl *claim, last uint64) (spans []wire.Span, forks
 	if cl.Unlinked != l.unlinked {
 		spans = append(spans, c.missingNamed(l)...)
 	}
-	atTop, _ := l.wantsOf(cl.Top, cl.Top)
-	if cl.Top >= l.base && cl.Top <= last && cl.Tip != 0 && cl.Tip != c.fingerprint(l, cl.Top) && (cl.Top <= l.top || c.tracks(l.key)) &&
-		!slices.ContainsFunc(atTop, func(w *want) bool { return w.owed() && uint32(w.Ref) == cl.Tip }) &&
-		!slices.ContainsFunc(spans, func(s wire.Span) bool { return s.Last == cl.Top }) {
-		spans = slices.Insert(spans, 0, wire.Span{First: cl.Top, Last: cl.Top})
+	// A number that is held may be held in another version. One that is not is among the gaps, unless it is a bare header.
+	listIfOther := func(seq uint64, print uint32) {
+		awaited, _ := l.wantsOf(seq, seq)
+		if seq >= l.base && seq <= last && print != 0 && print != c.fingerprint(l, seq) &&
+			!slices.ContainsFunc(awaited, func(w *want) bool { return w.owed() && uint32(w.Ref) == print }) &&
+			!slices.ContainsFunc(spans, func(s wire.Span) bool { return s.Last == seq }) {
+			spans = slices.Insert(spans, 0, wire.Span{First: seq, Last: seq})
+		}
+	}
+	if cl.Through <= l.top {
+		listIfOther(cl.Through, cl.Edge)
+	}
+	if cl.Top <= l.top || c.tracks(l.key) {
+		listIfOther(cl.Top, cl.Tip)
 	}
 	return spans, last > 0 && (cl.Forks != 0 && cl.Forks != l.forkSum || cl.Unlinked != 0 && cl.Unlinked != l.unlinked)
 }

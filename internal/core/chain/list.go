@@ -82,7 +82,7 @@ func (c *Chain) missing(l *log, first, last uint64) []wire.Span {
 		last = min(last, l.through+nextInLine)
 	}
 	spans := c.gaps(l, first, last)
-	return spans[:min(len(spans), maxSpans/2-1)]
+	return spans[:min(len(spans), maxSpans/2-2)]
 }
 
 // missingNamed returns the numbers of which the node needs another version.

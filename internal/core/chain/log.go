@@ -38,6 +38,7 @@ type log struct {
 	above    uint64 // which: bit i stands for through+2+i
 	forks    forks
 	tip      uint32
+	edge     uint32 // the fingerprint of through, if that is below top: tip then says nothing of it
 	forkSum  uint32
 	unlinked uint32 // sums up the numbers at which the version is lacking that a held block names
 	sum      sums   // this log's part in a digest
@@ -149,6 +150,10 @@ func (c *Chain) refresh(l *log) {
 	expired, _ := l.forks.search(l.base)
 	l.forks = l.forks[expired:]
 	l.tip, l.forkSum, l.unlinked = c.fingerprint(l, l.top), l.forks.sum(), 0
+	l.edge = 0
+	if l.base <= l.through && l.through < l.top {
+		l.edge = c.fingerprint(l, l.through)
+	}
 	for _, seq := range c.Store.Unlinked(l.key) {
 		l.unlinked ^= c.fingerprint(l, seq)
 	}
@@ -158,7 +163,7 @@ func (c *Chain) refresh(l *log) {
 	c.producers.enter(l)
 	// With below in it the sum differs from a peer's, which then tells its base.
 	state := uint64(l.name)
-	for _, field := range [...]uint64{l.through, l.top, l.beyond, uint64(l.tip), uint64(l.forkSum), uint64(l.unlinked), l.below} {
+	for _, field := range [...]uint64{l.through, l.top, l.beyond, uint64(l.tip), uint64(l.edge), uint64(l.forkSum), uint64(l.unlinked), l.below} {
 		state = mix(state ^ field)
 	}
 	if l.unlisted && !c.keeps(l) {
@@ -234,7 +239,7 @@ func (c *Chain) head(l *log) wire.Head {
 	}
 	return wire.Head{
 		Producer: l.name, Base: base, Start: start, Settled: settled.through, Counted: settled.held, Above: settled.above,
-		Through: l.through, Top: l.top, Tip: l.tip, Forks: l.forkSum, Unlinked: l.unlinked, Gapped: l.beyond > 0, Closed: l.closed(),
+		Through: l.through, Top: l.top, Tip: l.tip, Edge: l.edge, Forks: l.forkSum, Unlinked: l.unlinked, Gapped: l.beyond > 0, Closed: l.closed(),
 	}
 }
 

@@ -24,12 +24,13 @@ const (
 // memory is the reachable nodes nearest to this one, which are the likeliest to be its contacts again.
 // A node whose store has none falls back on the addresses of its peers file, which have no keys.
 type memory struct {
-	others  []store.Peer // replaced, never changed
-	self    bool         // this node is one of them
-	seen    map[ident.Key]env.Time
-	version uint64 // of the routing table at revised
-	revised env.Time
-	unsaved []store.Peer // what the store is to be given, or nil
+	others   []store.Peer // replaced, never changed
+	self     bool         // this node is one of them
+	fromFile bool         // the store had none
+	seen     map[ident.Key]env.Time
+	version  uint64 // of the routing table at revised
+	revised  env.Time
+	unsaved  []store.Peer // what the store is to be given, or nil
 }
 
 func isPeer(known store.Peer, p *peer.Peer) bool { return known.Key == p.Key || known.Addr == p.Addr }
@@ -50,6 +51,7 @@ func (c *Chain) recall() {
 	m.seen, m.revised = map[ident.Key]env.Time{}, -rememberEvery
 	c.takeMemory(c.Store.Peers())
 	if len(m.others) == 0 {
+		m.fromFile = true
 		for _, addr := range c.Remembered {
 			m.others = append(m.others, store.Peer{Addr: addr})
 		}
@@ -60,7 +62,7 @@ func (c *Chain) recall() {
 func (c *Chain) takeMemory(peers []store.Peer) {
 	m := &c.memory
 	m.others = slices.DeleteFunc(slices.Clone(peers), func(p store.Peer) bool { return !p.Addr.IsValid() })
-	m.self = len(m.others) < len(peers)
+	m.self, m.fromFile = len(m.others) < len(peers), false
 }
 
 // remember adds a running node's contacts to its memory.

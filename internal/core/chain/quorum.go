@@ -64,7 +64,7 @@ func (c *Chain) mostRemembered(has func(*row) bool) bool {
 			peers = append(peers, r.peer)
 		}
 	}
-	all := one(c.memory.self || c.Table.Reachable())
+	all := one(c.memory.self || c.memory.fromFile && c.Table.Reachable())
 	answered := all
 	for _, known := range c.memory.others {
 		if !c.Table.IsOwn(known.Addr) {

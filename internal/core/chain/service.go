@@ -33,7 +33,10 @@ func (s *service) expect(now env.Time) {
 // excuse begins the window afresh.
 func (s *service) excuse(now env.Time) { s.since, s.bytes = now, 0 }
 
-func (s *service) covers(w *want) bool { return w.published() <= s.before }
+// covers reports whether a block's bytes count as service.
+func (c *Chain) covers(s *service, w *want) bool {
+	return w.published() <= s.before || c.starting() && c.readiness.start.awaits(w)
+}
 
 func (s *service) add(now env.Time, bytes int) {
 	s.bytes += bytes
@@ -72,7 +75,7 @@ func (c *Chain) reviewService() {
 // and again and never finished would seem to be served. Those of a greedy producer never end, and do not count.
 func (c *Chain) credit(services []*service, w *want, bytes int) {
 	for _, s := range services {
-		if s.covers(w) && bytes > w.credited && !c.greedy(w.log) {
+		if c.covers(s, w) && bytes > w.credited && !c.greedy(w.log) {
 			s.add(c.Env.Now(), bytes-w.credited)
 		}
 	}

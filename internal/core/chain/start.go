@@ -37,6 +37,7 @@ type start struct {
 	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
 	informed   bool     // enough of them are in to say where histories begin
 	quorumAt   env.Time // when those that count first did, or Never
+	heardAt    env.Time // when the others had answered too or were waited for no longer, or Never
 	service    service  // of the blocks that first answers have named
 	open       int      // claims, at the last review
 	large      *log     // the one producer that is spared for its backlog, or nil
@@ -46,7 +47,7 @@ func (c *Chain) beginStart(cause Reason) {
 	r, now := &c.readiness, c.Env.Now()
 	c.noteUnready(cause)
 	r.lapse = ""
-	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never}
+	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never, heardAt: env.Never}
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
 	c.forgetPlaces()
@@ -57,6 +58,12 @@ func (c *Chain) beginStart(cause Reason) {
 // waitOver reports whether peers that have not answered are waited for no longer.
 func (s *start) waitOver(now env.Time) bool {
 	return s.quorumAt != env.Never && now-s.quorumAt >= answerWait
+}
+
+// awaits reports whether a block may have been published before the start. Peers' ages can be too low, so that
+// is any block that was named before the node had heard enough, unless it came by a push: only new ones do.
+func (s *start) awaits(w *want) bool {
+	return w.published() < s.since || !w.pushed && w.noted <= s.heardAt
 }
 
 func (c *Chain) reviewStart() {
@@ -78,6 +85,9 @@ func (c *Chain) reviewStart() {
 	}
 	allAnswered := allKnown && c.table.count(func(r *row) bool { return !r.complete }) == 0
 	heardEnough := s.quorumAt != env.Never && allAnswered || s.waitOver(now)
+	if heardEnough {
+		s.heardAt = min(s.heardAt, now)
+	}
 	if heardEnough && (!waitsForPeers || s.service.stalled(now)) {
 		c.endStart()
 	}
@@ -227,8 +237,8 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 	// Later answers and announcements can name such blocks too.
 	for _, w := range c.wants {
 		if w.log != large && !c.greedy(w.log) {
-			waits = waits || w.published() < s.since && w.owed()
-			waitsForRoom = waitsForRoom || w.body != nil && s.service.covers(w)
+			waits = waits || w.owed() && s.awaits(w)
+			waitsForRoom = waitsForRoom || w.body != nil && c.covers(&s.service, w)
 		}
 	}
 	return waits || s.open > 0 || len(c.announcements.order) > 0, waitsForRoom

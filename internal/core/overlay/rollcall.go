@@ -87,7 +87,7 @@ func (o *Overlay) AllPresent() bool {
 // Recall has a peer whose session has ended dialed again, unless it is behind NAT.
 func (o *Overlay) Recall(p *peer.Peer) {
 	c := contactOf(p)
-	if c.introduced && !c.dialable() {
+	if !c.dialable() && (c.introduced || !c.dialed) {
 		return
 	}
 	addr := c.dialAddr()

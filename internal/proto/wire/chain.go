@@ -77,6 +77,7 @@ type Head struct {
 	Through  uint64 // nothing is missing from Base up to here
 	Top      uint64 // the highest number of which it has a header
 	Tip      uint32 // fingerprint of the versions at Top
+	Edge     uint32 // fingerprint of those at Through if that is lower, or zero
 	Forks    uint32 // fingerprint of the latest conflicts and of those that end a branch, or zero
 	Unlinked uint32 // fingerprint of the numbers at which it lacks the version that its next block names, or zero
 	Gapped   bool   // it holds blocks above Through
@@ -194,6 +195,7 @@ func (m *Heads) code(c *coder) {
 		varint(c, &h.Through)
 		varint(c, &h.Top)
 		u32(c, &h.Tip)
+		varint(c, &h.Edge)
 		varint(c, &h.Forks)
 		varint(c, &h.Unlinked)
 		c.flag(&h.Gapped)

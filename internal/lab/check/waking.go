@@ -65,7 +65,7 @@ func (c *checker) traceAddresses(w *waking, memory record.Memory) {
 			w.known[node] = at
 		}
 	}
-	for _, node := range slices.Concat(c.bootstrap, memory.Store, memory.File, w.n.peersBefore(w.start)) {
+	for _, node := range slices.Concat(c.bootstrap, memory.Store, memory.File, c.peersBefore(w.n, w.start)) {
 		learn(node, w.start)
 	}
 	for _, caller := range w.n.Callers {
@@ -83,12 +83,14 @@ func (c *checker) traceAddresses(w *waking, memory record.Memory) {
 	}
 }
 
-// peersBefore returns the peers that a node which wakes at a time had heard from in its last 10 s awake.
-func (n *node) peersBefore(woke time.Duration) (peers []int) {
+// peersBefore returns the peers that a node which wakes at a time had heard from in its last 10 s awake, and
+// had no cause to give up before it slept.
+func (c *checker) peersBefore(n *node, woke time.Duration) (peers []int) {
 	slept := n.awake.latest(woke - 1).to
 	for _, silence := range n.Silences {
 		for _, last := range silence.Peers {
-			if silence.Began < woke && woke <= silence.At && last.At > slept-deadline && n.running.covers(last.At, woke) {
+			if silence.Began < woke && woke <= silence.At && last.At > slept-deadline && n.running.covers(last.At, woke) &&
+				c.inTouch(n, c.nodes[last.From], last.At, slept-1) {
 				peers = append(peers, last.From)
 			}
 		}

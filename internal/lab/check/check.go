@@ -54,7 +54,6 @@ type checker struct {
 	bootstrap     []int
 	quorums       *quorum.Rules
 	uplinks       map[uplinksKey]float64
-	found         map[inquiry]*addressBook
 	catalogue
 }
 
@@ -65,7 +64,7 @@ func Run(p *plan.Plan, r *record.Record) (*Result, error) {
 	}
 	whole := *p
 	whole.Faults = slices.Concat(p.Faults, r.Outside)
-	c := &checker{plan: &whole, record: r, topology: whole.Topology(), confirmations: p.Confirmations(), bootstrap: p.Bootstrap(), quorums: quorum.NewRules(p), uplinks: map[uplinksKey]float64{}, found: map[inquiry]*addressBook{}, result: &Result{
+	c := &checker{plan: &whole, record: r, topology: whole.Topology(), confirmations: p.Confirmations(), bootstrap: p.Bootstrap(), quorums: quorum.NewRules(p), uplinks: map[uplinksKey]float64{}, result: &Result{
 		Mode: r.Mode, Strategy: r.Strategy, Seed: p.Seed, Beta: p.Beta, Nodes: len(p.Initial()), Plan: &whole,
 		Violations: []Violation{}, Broken: map[Rule]int{}, PerBlock: []BlockFigures{}, Excused: Tallies{},
 	}}

@@ -25,7 +25,7 @@ const CouldNotKnow Excuse = "could_not_know"
 
 // The conditions for readiness have two exceptions of their own. They are tallied like excuses.
 const (
-	NotServed Excuse = "not_served" // the nodes that named a block served it below the stated rate, or had no body
+	NotServed Excuse = "not_served" // the nodes that named a block served it below the stated rate, or nobody had its body
 	Forced    Excuse = "forced"     // the operator declared the node ready
 )
 

@@ -39,8 +39,7 @@ type node struct {
 	jumps    spans           // the moments at which its wall clock jumped
 	flips    []time.Duration // the flipped bits that no lost block has been put down to
 	unlinks  []time.Duration
-	books    []edition // whose addresses it knew
-	stays    []stay    // whom it could reach, in order of time
+	stays    []stay // whom it could reach, in order of time
 
 	ahead   time.Duration // how far its machine's clock is ahead of the record's
 	cheats  bool          // it was dishonest at some time

@@ -29,12 +29,6 @@ const noGroup = -1
 // addressBook is a set of nodes. Once made it is never changed, so nodes that know the same share one.
 type addressBook = big.Int
 
-// edition is a node's address book from a time on.
-type edition struct {
-	from time.Duration
-	book *addressBook
-}
-
 // survey follows the groups through the run.
 type survey struct {
 	*checker
@@ -77,11 +71,6 @@ func (c *checker) traceReach() {
 		for _, a := range replaced[from] {
 			if s.books[a.Node] = s.bootstrap; a.Disk == scenario.Old && !c.nodes[a.Node].spec.Joiner {
 				s.books[a.Node] = s.first
-			}
-		}
-		for k, n := range s.nodes {
-			if len(n.books) == 0 || n.books[len(n.books)-1].book != s.books[k] {
-				n.books = append(n.books, edition{from, s.books[k]})
 			}
 		}
 		epoch := span{from, edges[i+1]}

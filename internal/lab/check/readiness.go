@@ -104,7 +104,7 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 	switch {
 	case holder != nil && !c.servesSlowly(holder, w, w.start):
 		return "", fmt.Sprintf("without the confirmed %v, which %v had, whose address it knew", v, holder)
-	case holder != nil || excuse == NotServed:
+	case holder != nil || excuse == NotServed || !v.exists.meets(w.start, w.by):
 		return NotServed, ""
 	}
 	return CouldNotKnow, ""

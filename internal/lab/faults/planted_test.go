@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/lab/check"
@@ -175,6 +176,71 @@ func TestReadinessAfterOnePeerIsCaught(t *testing.T) {
 		hasty := draw()
 		if plantHaste(hasty); run(t, hasty).Broken[check.ReadyEarly] == 0 {
 			t.Errorf("seed %d: the bug was not caught", seed+1)
+		}
+	}
+}
+
+// Each of these bugs needs a scene that random schedules seldom bring, in a network of ten with one bootstrap node.
+func TestShortCutsToReadinessAreCaught(t *testing.T) {
+	const down, back = 4 * time.Second, 6 * time.Second
+	kill := func(lasting time.Duration, disk scenario.Disk, nodes ...int) plan.Fault {
+		return plan.Fault{Kind: scenario.Kill, At: down, For: lasting, Disk: disk, Nodes: nodes}
+	}
+	for _, bug := range []struct {
+		name   string
+		faults func(bootstrap int, others []int) []plan.Fault
+		plant  func(*faults.Trial)
+		detail string // of the violation
+	}{
+		{"ready on a wiped bootstrap node's answer, in spite of a peers file", func(bootstrap int, others []int) []plan.Fault {
+			return []plan.Fault{kill(back-down, scenario.Empty, bootstrap), kill(back-down, scenario.PeersOnly, others[0]), kill(20*time.Second, scenario.Keep, others[1:]...)}
+		}, func(t *faults.Trial) {
+			t.Options.Configure = func(_ int, config *core.Config) {
+				if !config.Store.Begun() {
+					config.Remembered = nil
+				}
+			}
+		}, "with no quorum: 1 peers had answered"},
+
+		{"ready on silence", func(bootstrap int, _ []int) []plan.Fault {
+			return []plan.Fault{kill(back-down, scenario.Empty, bootstrap), {Kind: scenario.Partition, At: down, For: 20 * time.Second, Nodes: []int{bootstrap}}}
+		}, func(t *faults.Trial) { plantTimeout(t, 5*time.Second) }, "with no quorum: 0 peers had answered"},
+
+		{"no wait for the last answers", func(_ int, others []int) []plan.Fault {
+			return []plan.Fault{kill(back-down, scenario.Keep, others[0]), kill(0, scenario.Keep, others[1])}
+		}, func(t *faults.Trial) { plantTimeout(t, 4*time.Second) }, "after its quorum, with no answer from"},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			draw := func() *faults.Trial {
+				s := reference(10, 10*time.Second)
+				s.Blocks.Producers, s.Blocks.Size, s.Drain.Duration = 1, scenario.Sizes{Min: 1000, Max: 1000}, 40*time.Second
+				p := must(plan.New(s))
+				for i := range p.Nodes {
+					p.Nodes[i].Bootstrap, p.Nodes[i].NAT = i == 0, false
+				}
+				p.Faults = bug.faults(0, p.Initial()[1:])
+				return &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}
+			}
+			keeps(t, run(t, draw()), check.Promises)
+			planted := draw()
+			bug.plant(planted)
+			violations := run(t, planted).Violations
+			if !slices.ContainsFunc(violations, func(v check.Violation) bool {
+				return v.Rule == check.ReadyEarly && strings.Contains(v.Detail, bug.detail)
+			}) {
+				t.Errorf("the bug was not caught: %v", violations)
+			}
+		})
+	}
+}
+
+// plantTimeout has each node call itself ready some time after a start, whatever it has heard by then.
+func plantTimeout(t *faults.Trial, after time.Duration) {
+	giveUp := func(n *sim.Node) { n.Core().Chain.ForceReady() }
+	for _, a := range t.Plan.Actions() {
+		if a.Do == plan.Start {
+			t.Options.Calls = append(t.Options.Calls, sim.Call{At: a.At + after, Node: a.Node, Do: giveUp})
 		}
 	}
 }

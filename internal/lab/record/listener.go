@@ -65,11 +65,11 @@ type wait struct {
 	through           map[wire.Producer]uint64
 }
 
-// NewCore builds a node's core, and listens to it.
-func (l *Listener) NewCore(config core.Config) *core.Node {
+// NewCore builds a node's core, and listens to it. peersFile is the addresses that it found on its disk.
+func (l *Listener) NewCore(config core.Config, peersFile []netip.AddrPort) *core.Node {
 	l.suite, l.network, l.last = config.Suite, config.Network.Name, l.Now()
 	l.peers, l.headers = map[ident.Key]*correspondent{}, map[block.Header]bool{}
-	l.key, l.store, l.file = ident.KeyOf(config.Key), config.Store, l.others(config.Remembered)
+	l.key, l.store, l.file = ident.KeyOf(config.Key), config.Store, l.others(peersFile)
 	l.beginWait()
 	config.Crypto = tap{config.Crypto, l}
 	l.core = core.New(config)

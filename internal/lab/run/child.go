@@ -138,7 +138,7 @@ func (c *child) NewCore(config core.Config) *core.Node {
 		config.Strategy = classic.New
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, c.noteHanded)
-	n := c.listener.NewCore(config)
+	n := c.listener.NewCore(config, config.Remembered)
 	misbehave.Intercept(n.Uplink, c.filter.Intercept)
 	return n
 }

@@ -98,7 +98,7 @@ func (h *host) boot() {
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, h.recorder.Hand)
 	h.process = p
-	p.core, p.client = h.listener().NewCore(config), client{p}
+	p.core, p.client = h.listener().NewCore(config, h.disk.peers), client{p}
 	misbehave.Intercept(p.core.Uplink, h.noteReceipt)
 	if w.Intercept != nil {
 		misbehave.Intercept(p.core.Uplink, func(to *peer.Peer, m wire.Message) wire.Message { return w.Intercept(h.index, to, m) })

@@ -188,7 +188,8 @@ func TestABlockThatWasFoundRottenMustBeFetchedAgain(t *testing.T) {
 	p, node := hit(plan.Fault{Kind: plan.BitRot}, "votes.rate=0", "blocks.size=40000", "duration=2s", "drain=30s")
 	options := Options{Calls: []Call{{At: 5 * second, Node: node, Do: (*Node).ReadAll}}}
 	r, _ := simulateClean(t, p, options)
-	if rotten := r.Nodes[node].Inventories[0]; rotten.At != p.Faults[0].At || len(rotten.Blocks) == len(p.Slots) {
+	// The disk is read before and after the rot.
+	if rotten := r.Nodes[node].Inventories[1]; rotten.At != p.Faults[0].At || len(rotten.Blocks) == len(p.Slots) {
 		t.Fatalf("the rot left %d of %d blocks at %v", len(rotten.Blocks), len(p.Slots), rotten.At)
 	}
 	idle := false
@@ -212,8 +213,8 @@ func TestABlockThatRotsBeforeItsSaveIsReportedIsNotTakenForWhole(t *testing.T) {
 	p.Faults = []plan.Fault{{Kind: scenario.SlowDisk, Fsync: second, Nodes: producer}, {Kind: plan.BitRot, At: 1600 * time.Millisecond, Nodes: producer}}
 	r, _ := simulate(t, p, Options{})
 	n := r.Nodes[producer[0]]
-	// The disk is read after the first sync, at the rot, and at the report.
-	if found := n.Inventories[2]; found.At != n.Saves[0].At || len(found.Blocks) != 0 {
+	// The disk is read after the first sync, before and after the rot, and at the report.
+	if found := n.Inventories[3]; found.At != n.Saves[0].At || len(found.Blocks) != 0 {
 		t.Errorf("the save was reported at %v, and the disk had %d blocks at %v", n.Saves[0].At, len(found.Blocks), found.At)
 	}
 }

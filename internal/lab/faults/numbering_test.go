@@ -116,7 +116,12 @@ func losesBlockTwo(t *testing.T, k oneKey) bool {
 	o := run(t, k.Trial)
 	keeps(t, o, 3)
 	own := o.Record.Nodes[k.producer]
-	afterFaults := own.Inventories[0].Blocks
+	var afterFaults []record.Block
+	for _, found := range own.Inventories {
+		if found.At == own.Inventories[0].At { // the disk is read both before and after damage
+			afterFaults = found.Blocks
+		}
+	}
 	if slices.ContainsFunc(afterFaults, func(b record.Block) bool { return b.Seq == 2 }) {
 		return false
 	}

@@ -14,6 +14,8 @@ const (
 	serviceWindow = 5 * time.Second
 	// leastBlock is what a smaller block counts as, since round trips limit those and not bytes.
 	leastBlock = 8 << 10
+	// longArrival is more than a new block takes on a link that has room for others.
+	longArrival = time.Second
 )
 
 // service watches whether the blocks that something waits for are arriving. It counts all that were published
@@ -22,6 +24,8 @@ type service struct {
 	before env.Time // blocks published until then count
 	since  env.Time // when enough had last come
 	bytes  int      // that have come since
+	// Until busyUntil newer blocks fill the downlink, and go first. The window stands still then.
+	busyUntil, reviewed env.Time
 }
 
 // expect begins the wait afresh, for all that has been published until now.
@@ -45,6 +49,17 @@ func (s *service) add(now env.Time, bytes int) {
 	}
 }
 
+// yield notes bytes of a newer block that has been arriving for long. They show that the link is the limit.
+func (s *service) yield(now env.Time, bytes int) {
+	s.busyUntil = min(max(s.busyUntil, now)+time.Duration(bytes)*time.Second/leastRate, now+longArrival)
+}
+
+// skipBusy takes the time in which the link was busy out of the window.
+func (s *service) skipBusy(now env.Time) {
+	s.since += max(0, min(now, s.busyUntil)-max(s.reviewed, s.since))
+	s.reviewed = now
+}
+
 func (s *service) stalled(now env.Time) bool { return now-s.since >= serviceWindow }
 
 // services returns those that are being watched.
@@ -66,6 +81,9 @@ func (c *Chain) reviewService() {
 	if len(services) == 0 {
 		return
 	}
+	for _, s := range services {
+		s.skipBusy(c.Env.Now())
+	}
 	for _, w := range c.awaited() {
 		c.credit(services, w, w.Arrived())
 	}
@@ -74,9 +92,14 @@ func (c *Chain) reviewService() {
 // credit notes that so many bytes of a block are here. Each counts once, or a block that is fetched again
 // and again and never finished would seem to be served. Those of a greedy producer never end, and do not count.
 func (c *Chain) credit(services []*service, w *want, bytes int) {
+	now := c.Env.Now()
 	for _, s := range services {
-		if c.covers(s, w) && bytes > w.credited && !c.greedy(w.log) {
-			s.add(c.Env.Now(), bytes-w.credited)
+		switch {
+		case bytes <= w.credited || c.greedy(w.log):
+		case c.covers(s, w):
+			s.add(now, bytes-w.credited)
+		case now-w.noted > longArrival:
+			s.yield(now, bytes-w.credited)
 		}
 	}
 	w.credited = max(w.credited, bytes)

@@ -39,15 +39,17 @@ type start struct {
 	quorumAt   env.Time // when those that count first did, or Never
 	heardAt    env.Time // when the others had answered too or were waited for no longer, or Never
 	service    service  // of the blocks that first answers have named
-	open       int      // claims, at the last review
-	large      *log     // the one producer that is spared for its backlog, or nil
+	// named is the highest number of each producer that any answer had named by heardAt.
+	named map[*log]uint64
+	open  int  // claims, at the last review
+	large *log // the one producer that is spared for its backlog, or nil
 }
 
 func (c *Chain) beginStart(cause Reason) {
 	r, now := &c.readiness, c.Env.Now()
 	c.noteUnready(cause)
 	r.lapse = ""
-	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never, heardAt: env.Never}
+	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never, heardAt: env.Never, named: map[*log]uint64{}}
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
 	c.forgetPlaces()
@@ -63,7 +65,7 @@ func (s *start) waitOver(now env.Time) bool {
 // awaits reports whether a block may have been published before the start. Peers' ages can be too low, so that
 // is any block that was named before the node had heard enough, unless it came by a push: only new ones do.
 func (s *start) awaits(w *want) bool {
-	return w.published() < s.since || !w.pushed && w.noted <= s.heardAt
+	return w.published() < s.since || !w.pushed && (w.noted <= s.heardAt || w.Header.Seq <= s.named[w.log])
 }
 
 func (c *Chain) reviewStart() {
@@ -220,6 +222,9 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 		}
 		maySpare, blockSize := !own && (large == nil || large == l) && c.oneOfSeveral(l.key), l.meanWanted()
 		for _, cl := range l.claims {
+			if s.heardAt == env.Never {
+				s.named[l] = max(s.named[l], cl.Top)
+			}
 			switch {
 			case cl.row.state == dropped || !own && cl.overRate:
 			case maySpare && float64(cl.target-min(cl.target, l.held()))*blockSize > spareBacklog:
@@ -237,7 +242,13 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 	// Later answers and announcements can name such blocks too.
 	for _, w := range c.wants {
 		if w.log != large && !c.greedy(w.log) {
-			waits = waits || w.owed() && s.awaits(w)
+			if w.owed() && s.awaits(w) {
+				waits = true
+				// Each block gets its time from when its header came, until a stream of new ones could keep the start open.
+				if !s.waitOver(w.noted) && w.noted > s.service.since {
+					s.service.excuse(w.noted)
+				}
+			}
 			waitsForRoom = waitsForRoom || w.body != nil && c.covers(&s.service, w)
 		}
 	}

@@ -107,8 +107,9 @@ func (c *Chain) judge(h *block.Header, age time.Duration, pushed bool) (*want, s
 		return nil, c.refuse(cause)
 	}
 	usage, charged, over := c.quote(l, h, pushed)
-	// Only a genuine header marks its producer as limited, and one a second keeps the mark.
-	if marked := over != "" && l.limit == over && now-l.limitedAt < time.Second; !marked {
+	// Only a genuine header marks its producer as limited, and one a second keeps the mark. A higher one is news to reads.
+	marked := over != "" && l.limit == over && now-l.limitedAt < time.Second && h.Seq <= l.refused
+	if !marked {
 		if !c.genuine(h) {
 			return nil, spread.Forged
 		} else if over != "" {

@@ -55,6 +55,7 @@ type usage struct {
 
 	limit     Limit
 	limitedAt env.Time
+	roomy     bool          // the store had room for others at the last refusal for the share
 	unfit     *block.Header // the last that was refused for the producer's share
 	cramped   env.Time      // when the cached "no room" result expires
 }
@@ -164,7 +165,7 @@ func (c *Chain) limited(l *log) Limit {
 // node from being ready. On a disk that is nearly full every producer is over its share.
 func (c *Chain) greedy(l *log) bool {
 	limit := c.limited(l)
-	return c.publisher(l.key) == nil && (limit == OverRate || limit == OverShare && c.Store.Roomy())
+	return c.publisher(l.key) == nil && (limit == OverRate || limit == OverShare && l.roomy)
 }
 
 // refusing reports whether a producer's blocks are being refused for a limit right now.
@@ -177,8 +178,9 @@ func (c *Chain) noteLimited(l *log, h *block.Header, limit Limit) {
 	if l.limit == "" {
 		c.saver.limited = append(c.saver.limited, l)
 	}
-	if l.limit, l.limitedAt = limit, c.Env.Now(); limit == OverShare {
-		l.unfit = new(*h)
+	l.limit, l.limitedAt = limit, c.Env.Now()
+	if limit == OverShare {
+		l.unfit, l.roomy = new(*h), c.Store.Roomy()
 		c.pruneSoon()
 	}
 }

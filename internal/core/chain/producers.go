@@ -61,6 +61,7 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	}
 	c.loadForks()
 	c.keepTorn()
+	c.recallShown()
 	c.refreshChanged()
 	c.adoptProposals()
 	c.adoptListed()

@@ -49,15 +49,33 @@ func (c *Chain) screen(from *peer.Peer, h *block.Header) bool {
 		return false
 	}
 	h = new(*h) // so that a whole message is not kept alive
-	if higher {
-		c.keepLatest(l, h)
-	}
+	c.raiseTop(h)
 	if p != nil {
 		p.shown = env.AppendLatest(p.shown, maxShown, h)
-		p.place.elsewhere = p.place.elsewhere || higher
 		c.failPending(p, h, func(own *block.Header) bool { return contests(h, own) })
 	}
 	return true
+}
+
+// raiseTop keeps a genuine header of a tracked key, if it is the highest.
+func (c *Chain) raiseTop(h *block.Header) {
+	l := c.log(h.Producer)
+	if l == nil || h.Seq <= l.top {
+		return
+	}
+	c.keepLatest(l, h)
+	if p := c.publisher(h.Producer); p != nil {
+		p.place.elsewhere = true
+	}
+}
+
+// recallShown runs when the lists have changed, since a key may have been shown headers while it was unlisted.
+func (c *Chain) recallShown() {
+	for _, p := range c.publishing.keys {
+		for _, h := range p.shown {
+			c.raiseTop(h)
+		}
+	}
 }
 
 // contests reports whether one header keeps another from being confirmed. A replacement is meant to have rivals.

@@ -37,9 +37,10 @@ func (s *service) expect(now env.Time) {
 // excuse begins the window afresh.
 func (s *service) excuse(now env.Time) { s.since, s.bytes = now, 0 }
 
-// covers reports whether a block's bytes count as service.
+// covers reports whether a block's bytes count as service. Those of a new push do not, or the chain's
+// own progress would keep a false claim alive.
 func (c *Chain) covers(s *service, w *want) bool {
-	return w.published() <= s.before || c.starting() && c.readiness.start.awaits(w)
+	return w.published() <= s.before || c.starting() && !w.pushed && c.readiness.start.awaits(w)
 }
 
 func (s *service) add(now env.Time, bytes int) {

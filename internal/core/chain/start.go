@@ -62,10 +62,10 @@ func (s *start) waitOver(now env.Time) bool {
 	return s.quorumAt != env.Never && now-s.quorumAt >= answerWait
 }
 
-// awaits reports whether a block may have been published before the start. Peers' ages can be too low, so that
-// is any block that was named before the node had heard enough, unless it came by a push: only new ones do.
+// awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
+// producer that lost its disk may push an old block again. So that is any that was named before the node had heard enough.
 func (s *start) awaits(w *want) bool {
-	return w.published() < s.since || !w.pushed && (w.noted <= s.heardAt || w.Header.Seq <= s.named[w.log])
+	return w.published() < s.since || w.noted <= s.heardAt || !w.pushed && w.Header.Seq <= s.named[w.log]
 }
 
 func (c *Chain) reviewStart() {
@@ -242,10 +242,10 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 	// Later answers and announcements can name such blocks too.
 	for _, w := range c.wants {
 		if w.log != large && !c.greedy(w.log) {
-			if w.owed() && s.awaits(w) {
+			if !w.unserved && s.awaits(w) {
 				waits = true
 				// Each block gets its time from when its header came, until a stream of new ones could keep the start open.
-				if !s.waitOver(w.noted) && w.noted > s.service.since {
+				if !w.pushed && !s.waitOver(w.noted) && w.noted > s.service.since {
 					s.service.excuse(w.noted)
 				}
 			}

@@ -39,7 +39,7 @@ func (u unlisted) find(name wire.Producer) *stranger {
 func (c *Chain) noteUnlisted(r *row, h wire.Head) {
 	c.seekExcluded(r, h)
 	s, own := c.unlisted.find(h.Producer), c.producers.byName[h.Producer]
-	if !r.chosen || h.Closed || c.keeps(own) && h.Top <= own.top && h.Through <= own.through && h.Counted <= own.held() || h.Start > h.Top || s == nil && len(c.unlisted) == maxUnlisted {
+	if !r.chosen && s == nil || h.Closed || c.keeps(own) && h.Top <= own.top && h.Through <= own.through && h.Counted <= own.held() || h.Start > h.Top || s == nil && len(c.unlisted) == maxUnlisted {
 		return
 	}
 	if s == nil {
@@ -115,7 +115,7 @@ func (c *Chain) settled(s *stranger, h wire.Head) bool {
 func (c *Chain) unlistedKeys() (keys []ident.Key) {
 	c.reviewUnlisted()
 	for _, s := range c.unlisted {
-		if s.key != (ident.Key{}) && len(s.reports) >= max(1, min(2, c.table.count((*row).hasSay))) {
+		if s.key != (ident.Key{}) && count(s.reports, func(r report) bool { return r.row.chosen }) >= max(1, min(2, c.table.count((*row).hasSay))) {
 			keys = append(keys, s.key)
 		}
 	}

@@ -98,6 +98,6 @@ func (m move) withOverlap(next []*plan.Slot) {
 // part cuts the new node off from the old one, together with up to so many others.
 func (m move) part(from, until time.Duration, companions int) {
 	others := slices.DeleteFunc(m.others(m.to), func(i int) bool { return i == m.from })
-	side := append(others[:min(companions, len(others))], m.to)
+	side := slices.Concat(others[:min(companions, len(others))], []int{m.to})
 	m.add(plan.Fault{Kind: scenario.Partition, At: from, For: until - from, Nodes: side})
 }

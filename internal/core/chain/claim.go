@@ -39,9 +39,9 @@ type claim struct {
 	// peer's answers end that. Its silence does not, and neither does a failure to fetch.
 	open    bool
 	empties int
-	// overRate says that the peer has named a block which the producer's rate limit kept out.
-	overRate bool
-	strikes  int
+	// overLimit says that the peer has named a block which the producer's limits kept out.
+	overLimit bool
+	strikes   int
 	// served is when the peer last named a block to fetch. Blocks that were awaited by then keep the claim open.
 	served env.Time
 	// emptyAnswer says that the latest List left nothing out, and has so far brought nothing that the node takes.
@@ -206,9 +206,9 @@ func (c *Chain) strike(l *log, cl *claim, strikes int, empty bool) {
 
 // listed is what one datagram of Headers has brought.
 type listed struct {
-	served   bool // a block that peers are believed to serve, or the start of the history
-	needed   bool // a block that the node takes, or will once it has room
-	overRate bool // a block that the producer's rate limit kept out
+	served    bool // a block that peers are believed to serve, or the start of the history
+	needed    bool // a block that the node takes, or will once it has room
+	overLimit bool // a block that the producer's limits kept out
 }
 
 // onListed takes one datagram of a peer's answer to a List.
@@ -218,7 +218,7 @@ func (c *Chain) onListed(l *log, r *row, m *wire.Headers, got listed) {
 		return
 	}
 	cl, now := l.claims[i], c.Env.Now()
-	cl.overRate = cl.overRate || got.overRate
+	cl.overLimit = cl.overLimit || got.overLimit
 	if got.served {
 		cl.served, cl.strikes = now, 0
 	}

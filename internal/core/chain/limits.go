@@ -55,9 +55,7 @@ type usage struct {
 
 	limit     Limit
 	limitedAt env.Time
-	roomy     bool          // the store had room for others at the last refusal for the share
-	unfit     *block.Header // the last that was refused for the producer's share
-	cramped   env.Time      // when the cached "no room" result expires
+	roomy     bool // the store had room for others at the last refusal for the share
 }
 
 // allowance is the times up to which a producer has used its two rates.
@@ -174,24 +172,14 @@ func (c *Chain) refusing(l *log, limit Limit) bool {
 }
 
 // noteLimited takes note that a genuine header was refused.
-func (c *Chain) noteLimited(l *log, h *block.Header, limit Limit) {
+func (c *Chain) noteLimited(l *log, limit Limit) {
 	if l.limit == "" {
 		c.saver.limited = append(c.saver.limited, l)
 	}
 	l.limit, l.limitedAt = limit, c.Env.Now()
 	if limit == OverShare {
-		l.unfit, l.roomy = new(*h), c.Store.Roomy()
+		l.roomy = c.Store.Roomy()
 		c.pruneSoon()
-	}
-}
-
-// reviewShares runs when the store has just looked at its disk. Refusals go by the last look, so only
-// now do they show that a producer has no room.
-func (c *Chain) reviewShares() {
-	for _, l := range c.saver.limited {
-		if c.refusing(l, OverShare) && errors.Is(c.Store.Room(l.unfit, int64(l.unsaved)), store.ErrShare) {
-			l.cramped = c.Env.Now() + reviewEvery
-		}
 	}
 }
 

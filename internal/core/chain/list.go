@@ -236,6 +236,7 @@ func (c *Chain) noteKeptOut(got *listed, l *log, h *block.Header, age time.Durat
 		got.needed = true
 	case "":
 		_, _, over := c.quote(l, h, false)
-		got.needed, got.overRate = got.needed || over != "", got.overRate || over == OverRate
+		got.needed = got.needed || over != ""
+		got.overLimit = got.overLimit || over != "" && c.greedy(l)
 	}
 }

@@ -37,9 +37,8 @@ type start struct {
 	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
 	informed   bool     // enough of them are in to say where histories begin
 	quorumAt   env.Time // when those that count first did, or Never
-	heardAt    env.Time // when the others had answered too or were waited for no longer, or Never
 	service    service  // of the blocks that first answers have named
-	// named is the highest number of each producer that any answer had named by heardAt.
+	// named is the highest number of each producer that any answer has named before the wait was over.
 	named map[*log]uint64
 	open  int  // claims, at the last review
 	large *log // the one producer that is spared for its backlog, or nil
@@ -49,7 +48,7 @@ func (c *Chain) beginStart(cause Reason) {
 	r, now := &c.readiness, c.Env.Now()
 	c.noteUnready(cause)
 	r.lapse = ""
-	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never, heardAt: env.Never, named: map[*log]uint64{}}
+	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never, named: map[*log]uint64{}}
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
 	c.forgetPlaces()
@@ -63,9 +62,9 @@ func (s *start) waitOver(now env.Time) bool {
 }
 
 // awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
-// producer that lost its disk may push an old block again. So that is any that was named before the node had heard enough.
+// producer that lost its disk may push an old block again. So that is any that was named before the wait was over.
 func (s *start) awaits(w *want) bool {
-	return w.published() < s.since || w.noted <= s.heardAt || !w.pushed && w.Header.Seq <= s.named[w.log]
+	return w.published() < s.since || !s.waitOver(w.noted) || !w.pushed && w.Header.Seq <= s.named[w.log]
 }
 
 func (c *Chain) reviewStart() {
@@ -87,9 +86,6 @@ func (c *Chain) reviewStart() {
 	}
 	allAnswered := allKnown && c.table.count(func(r *row) bool { return !r.complete }) == 0
 	heardEnough := s.quorumAt != env.Never && allAnswered || s.waitOver(now)
-	if heardEnough {
-		s.heardAt = min(s.heardAt, now)
-	}
 	if heardEnough && (!waitsForPeers || s.service.stalled(now)) {
 		c.endStart()
 	}
@@ -217,16 +213,13 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 	for _, l := range c.table.claimed {
 		own := c.publisher(l.key) != nil
 		greedy := c.greedy(l)
-		if greedy && c.Env.Now() < l.cramped {
-			continue
-		}
 		maySpare, blockSize := !own && (large == nil || large == l) && c.oneOfSeveral(l.key), l.meanWanted()
 		for _, cl := range l.claims {
-			if s.heardAt == env.Never {
+			if !s.waitOver(c.Env.Now()) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
-			case cl.row.state == dropped || !own && cl.overRate:
+			case cl.row.state == dropped || !own && cl.overLimit:
 			case maySpare && float64(cl.target-min(cl.target, l.held()))*blockSize > spareBacklog:
 				large = l
 			case cl.open:

@@ -42,8 +42,7 @@ func (c *Chain) keepHouse() {
 		change = c.unsavedPeers()
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
-	prunes := now-c.pruned >= pruneEvery
-	if prunes {
+	if now-c.pruned >= pruneEvery {
 		keep := c.unconfirmed()
 		c.pruned, change = now, func() error { return c.Store.Prune(now, keep...) }
 	}
@@ -57,9 +56,7 @@ func (c *Chain) keepHouse() {
 		Run:  func() { err = change() },
 		Done: func() {
 			u.running = false
-			if c.refreshChanged(); prunes {
-				c.reviewShares()
-			}
+			c.refreshChanged()
 			if err != nil {
 				c.Env.Count("store_upkeep_failed")
 				c.Env.Log.Debug("cannot update the block store", "error", err)

@@ -137,6 +137,7 @@ func (n *Node) forget(p *peer.Peer) {
 
 // Receive handles one datagram.
 func (n *Node) Receive(d wire.Datagram) {
+	n.Chain.NoticeSleep()
 	from, m := n.Overlay.Open(d)
 	if m == nil {
 		return

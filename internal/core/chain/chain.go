@@ -53,7 +53,7 @@ type Overlay interface {
 	EachPeer(each func(*peer.Peer))
 	// CallRoll has every address dialed that the node has or is sent, until EndRollCall. Recall adds a peer
 	// whose session has ended, and CallMissing the nodes that a peer has lost touch with.
-	CallRoll()
+	CallRoll(also []netip.AddrPort)
 	EndRollCall()
 	Recall(*peer.Peer)
 	CallMissing(*peer.Peer)
@@ -213,9 +213,7 @@ func (c *Chain) tick() {
 
 // review reads the table, and acts on it.
 func (c *Chain) review() {
-	if c.asleep() {
-		return // the tick that is due will start afresh
-	}
+	c.NoticeSleep()
 	c.noteDamage()
 	c.reviewRows()
 	c.reviewService()

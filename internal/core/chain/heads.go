@@ -198,7 +198,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 	if r != nil {
 		at = slices.IndexFunc(r.queries[:min(len(r.queries), digestWindow)], func(q query) bool { return q.nonce == m.Nonce })
 	}
-	if at < 0 || c.asleep() {
+	if at < 0 {
 		c.Env.Count("drop_heads_not_awaited")
 		return
 	}

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -38,6 +39,13 @@ func isPeer(known store.Peer, p *peer.Peer) bool { return known.Key == p.Key || 
 // remembers reports whether a peer is in the node's memory.
 func (m *memory) remembers(p *peer.Peer) bool {
 	return slices.ContainsFunc(m.others, func(known store.Peer) bool { return isPeer(known, p) })
+}
+
+func (m *memory) addresses() (all []netip.AddrPort) {
+	for _, known := range m.others {
+		all = append(all, known.Addr)
+	}
+	return all
 }
 
 // remembersOthers reports whether the memory has a node besides this one. The peers file may hold its own address.

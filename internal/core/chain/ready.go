@@ -101,6 +101,13 @@ func (c *Chain) noteUnready(why Reason) {
 	}
 }
 
+// NoticeSleep begins a start at once if the node has slept, so that it misses nothing that arrives before the next tick.
+func (c *Chain) NoticeSleep() {
+	if c.asleep() {
+		c.watchReadiness()
+	}
+}
+
 // watchReadiness looks, each tick, for signs that the node has been out of touch.
 func (c *Chain) watchReadiness() {
 	r, now, asleep := &c.readiness, c.Env.Now(), c.asleep()
@@ -139,9 +146,7 @@ func (c *Chain) reviewReadiness() {
 // ForceReady is the operator's word that no further peer is to be waited for. The node gets ready as soon
 // as its store allows, and stays so until it has a new cause not to be.
 func (c *Chain) ForceReady() {
-	if c.asleep() {
-		c.watchReadiness()
-	}
+	c.NoticeSleep()
 	r := &c.readiness
 	if r.start != nil {
 		r.start.forced = true

@@ -52,7 +52,7 @@ func (c *Chain) beginStart(cause Reason) {
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
 	c.forgetPlaces()
-	c.Table.CallRoll()
+	c.Table.CallRoll(c.memory.addresses())
 	c.reviewer.Within(0)
 }
 
@@ -97,7 +97,7 @@ func (c *Chain) formQuorum() {
 	s, now := c.readiness.start, c.Env.Now()
 	s.quorumAt = now
 	s.service.excuse(now)
-	c.Table.CallRoll()
+	c.Table.CallRoll(c.memory.addresses())
 	// A key's last blocks may be known only to nodes that these peers have lost touch with.
 	if len(c.listedKeys()) > 0 {
 		var counted []*peer.Peer

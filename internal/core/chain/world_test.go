@@ -229,10 +229,10 @@ func (n *node) EachPeer(each func(*peer.Peer)) {
 	}
 }
 
-func (n *node) CallRoll()              {}
-func (n *node) EndRollCall()           {}
-func (n *node) Recall(*peer.Peer)      {}
-func (n *node) CallMissing(*peer.Peer) {}
+func (n *node) CallRoll([]netip.AddrPort) {}
+func (n *node) EndRollCall()              {}
+func (n *node) Recall(*peer.Peer)         {}
+func (n *node) CallMissing(*peer.Peer)    {}
 
 // AllPresent takes the node to know of every node that has ever run.
 func (n *node) AllPresent() bool {
@@ -296,6 +296,7 @@ func (n *node) receive(from *node, m wire.Message) {
 	n.turn(func() {
 		p := n.meet(from)
 		p.Heard = n.env.Now()
+		n.NoticeSleep()
 		if n.Screen(p, m) {
 			n.Handle(p, m)
 		}

@@ -45,8 +45,9 @@ type absentee struct {
 	reached   bool
 }
 
-// CallRoll begins a roll call, or has the nodes that are still absent from one dialed again.
-func (o *Overlay) CallRoll() {
+// CallRoll begins a roll call, or has the nodes that are still absent from one dialed again. It adds
+// the addresses that the overlay has to those given.
+func (o *Overlay) CallRoll(also []netip.AddrPort) {
 	r := &o.roll
 	if !r.open {
 		r.open, r.known = true, map[netip.AddrPort]bool{}
@@ -59,6 +60,9 @@ func (o *Overlay) CallRoll() {
 	}
 	if o.behindSentries {
 		return
+	}
+	for _, addr := range also {
+		o.enrol(absentee{addr: wire.Canonical(addr)})
 	}
 	for _, p := range slices.Backward(o.join.lost) {
 		o.enrol(absentee{addr: p.addr})

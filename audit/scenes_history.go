@@ -130,7 +130,7 @@ func (c *cluster) removedProducer() {
 		c.each(func(n *node) {
 			got := n.fetch(id)
 			told := t.how == "file" && got.status != http.StatusNotFound && (n.hasNote("block_excluded") || n.hasNote("producer_unlisted"))
-			c.expect(2, fmt.Sprintf("%v holds a confirmed block, or names it, %s: %v", n, when, got), n.holds(id) == "yes" || told, true)
+			c.expect(2, fmt.Sprintf("%v holds a confirmed block, or names it, %s: %v, notes %v", n, when, got, n.status().Notes), n.holds(id) == "yes" || told, true)
 		}, most...)
 		c.expect(1, "another producer's block "+when, heir.sayOnceReady("on", "wait=10s"), 1)
 		c.each((*node).kill, members...)

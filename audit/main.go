@@ -34,6 +34,9 @@ var (
 	insideFlag   = flag.String("inside", "", "internal: the scratch folder, once in the namespaces")
 )
 
+// longestAct ends an act in which one failure has made every later wait run out. The others take up to 5 minutes.
+const longestAct = 8 * time.Minute
+
 func main() {
 	flag.Parse()
 	if *nodesFlag < 16 || *nodesFlag > 25 || *parallelFlag < 1 || flag.NArg() > 0 {
@@ -135,7 +138,16 @@ func run(dir string, a act) *record {
 	c.began, c.rec.Beta, c.rec.VoteIDs = time.Now(), beta, map[int][]string{}
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	log.SetPrefix(fmt.Sprintf("%-9s", a.name))
-	c.perform(a)
+	played := make(chan struct{})
+	go func() {
+		c.perform(a)
+		close(played)
+	}()
+	select {
+	case <-played:
+	case <-time.After(longestAct):
+		c.expect(0, "the act ends in time", c.now(), longestAct)
+	}
 
 	c.mu.Lock() // for good: the record is final
 	text, err := json.Marshal(c.rec)

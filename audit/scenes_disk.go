@@ -46,10 +46,20 @@ func (c *cluster) damage() {
 		c.spoil(n, "*.idx", 5)
 		c.spoil(n, "*.seg", 5)
 	}
-	c.spoil(c.nodes[victims[3]], "heads.log", 40)
-	c.spoil(c.nodes[victims[3]], "../peers", 10)
+	c.spoil(c.nodes[victims[4]], "../peers", 10) // Its store remembers them too.
+	c.spoil(c.nodes[victims[2]], "heads.log", 40)
+
+	// With both memories of its peers damaged, a node must not pass for one that never had any.
+	forgetful := c.nodes[victims[3]]
+	for _, path := range forgetful.storeFiles("heads.log") {
+		must(os.WriteFile(path, c.noise(4096, -8, 0), 0o600))
+	}
+	c.spoil(forgetful, "../peers", 10)
+	forgetful.refusesToStart("damaged heads and peers", "peers")
+	must(os.Remove(filepath.Join(forgetful.dir, "peers")))
 
 	c.each(func(n *node) { n.start() }, victims[1:]...)
+	c.expect(0, "a node with damaged heads says so", forgetful.hasNote("damaged_file"), true)
 	c.each(func(n *node) { c.replay(n, "after damage", origin) }, victims...)
 }
 

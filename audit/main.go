@@ -29,7 +29,7 @@ var (
 	onlyFlag     = flag.String("only", "", "the scenes to run, separated by commas (default: all)")
 	actsFlag     = flag.String("acts", "", "the acts to play, separated by commas (default: all)")
 	releasedFlag = flag.String("released", "", "earlier releases' commands, separated by commas, to audit the upgrade from each")
-	parallelFlag = flag.Int("parallel", max(1, runtime.NumCPU()/4), "how many large networks run at once, beside twice as many small ones")
+	parallelFlag = flag.Int("parallel", max(1, runtime.NumCPU()/4), "how many large networks run at once, beside three times as many small ones")
 	keepFlag     = flag.Bool("keep", false, "keep the record, the logs and the data folders")
 	insideFlag   = flag.String("inside", "", "internal: the scratch folder, once in the namespaces")
 )
@@ -81,7 +81,7 @@ func audit(acts []act) (code int) {
 	}
 	close(heavy)
 	close(light)
-	for _, queue := range slices.Repeat([]chan act{heavy, light, light}, *parallelFlag) {
+	for _, queue := range slices.Repeat([]chan act{heavy, light, light, light}, *parallelFlag) {
 		wg.Go(func() {
 			for a := range queue {
 				verdict, actCode := enter(ctx, filepath.Join(dir, a.name))

@@ -16,12 +16,8 @@ import (
 	"time"
 )
 
-const (
-	// rounds is how many bouts of faults a trial has. A calm of over 10 s follows each.
-	rounds = 3
-	// absentSeq is a number that no trial reaches.
-	absentSeq = 999_999
-)
+// absentSeq is a number that no trial reaches.
+const absentSeq = 999_999
 
 // mixedActs has a trial for every size from 2 to 5, every `confirmations` that fits, and one to three bootstrap nodes.
 func mixedActs() (acts []act) {
@@ -62,16 +58,19 @@ func (c *cluster) mixed(size, confirmations, bootstraps int) {
 	log.Printf("  bootstrap nodes %v, desks %v", m.Bootstrap, m.desks)
 
 	stopClients := m.open(voter)
-	m.round(m.startAll)
-	m.each(m.snapshot, m.members...)
-	for i := range rounds {
-		m.round(func() {
-			if i == 1 {
-				m.restartAll(syscall.SIGKILL)
-			}
+	m.round(func() {
+		m.startAll()
+		m.each(m.snapshot, m.members...)
+		if m.rng.IntN(2) == 0 { // Faults then hit nodes that hardly know each other.
 			m.shake()
-		})
-	}
+		}
+	})
+	m.each(m.snapshot, m.members...)
+	m.round(func() {
+		m.restartAll(syscall.SIGKILL)
+		m.shake()
+	})
+	m.round(m.shake)
 	stopClients()
 	m.close()
 }
@@ -151,9 +150,7 @@ func (m *mixer) round(faults func()) {
 	for _, d := range m.desks {
 		m.eventually(1, fmt.Sprintf("%v confirms a block once all nodes are in touch", d), func() any { return m.outcomeSince(d, end) }, "200")
 	}
-	if len(m.RoundEnds) > 1 {
-		m.until(end + reach + 1500*time.Millisecond)
-	}
+	m.until(end + reach + 1500*time.Millisecond)
 }
 
 // outcomeSince returns "200" if a job that began after a moment was confirmed at a desk, and else the last answer.
@@ -226,20 +223,20 @@ func (m *mixer) cycleAll(halt func(*node)) {
 	}
 }
 
-// shake gives each node up to two faults, while partitions come and go. One node keeps its disk.
+// shake gives each node up to five faults, while partitions come and go. One node keeps its disk.
 func (m *mixer) shake() {
 	var wg sync.WaitGroup
 	keeper := m.rng.IntN(m.Size)
 	for _, i := range m.members {
 		rng := m.fork()
 		wg.Go(func() {
-			for range rng.IntN(3) {
-				pause(m.ctx, rng.IntN(3000))
+			for range rng.IntN(6) {
+				pause(m.ctx, rng.IntN(2)*rng.IntN(4000))
 				m.hit(m.nodes[i], i != keeper, rng)
 			}
 		})
 	}
-	for range 1 + m.rng.IntN(2) {
+	for range 1 + m.rng.IntN(3) {
 		pause(m.ctx, m.rng.IntN(1500))
 		side := m.rng.Perm(m.Size)[:1+m.rng.IntN(m.Size/2)]
 		way := []direction{bothWays, bothWays, outbound, inbound}[m.rng.IntN(4)]

@@ -123,7 +123,12 @@ func (n *Node) requestOf(d Draft) chain.Request {
 		Producer: producer, Label: d.Label, Body: bytes.Clone(d.Body), Replace: d.Replace,
 		Number: func(hash Hash, next uint64, latest *block.Header) (uint64, error) {
 			asked.Hash = hash
-			return n.answers.Number(asked, next, latest)
+			seq, err := n.answers.Number(asked, next, latest)
+			asked.Unused = 0
+			if seq == next { // the core asks again only if it could not sign that number
+				asked.Unused = seq
+			}
+			return seq, err
 		},
 	}
 }

@@ -64,6 +64,8 @@ type Request struct {
 	// ID is the caller's name for the request, if any. Retry says that it may have been sent before.
 	ID    string
 	Retry bool
+	// Unused is the new number that this very request was given before, and lost to another node, or zero.
+	Unused uint64
 }
 
 // entry is one number of a content. It is made before the block is signed, so the block may not exist.
@@ -121,6 +123,9 @@ func (b *Book) Close() {
 func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if r.Unused != 0 {
+		b.entries[r.Content] = slices.DeleteFunc(b.entries[r.Content], func(e entry) bool { return e.Seq == r.Unused })
+	}
 	b.enterUnseen(r.Producer, latest)
 	seq := r.Seq
 	if seq == 0 {

@@ -106,3 +106,17 @@ func TestTheFileStaysBoundedAndOutlivesAFailedWrite(t *testing.T) {
 	s.publish("one", "first", 1)
 	s.publish("two", "second", 2)
 }
+
+// Another node has taken numbers 1 and 2 while the request was being signed, and only the header of 2 has come.
+func TestARequestThatLosesItsNumberIsNotItsOwnTwin(t *testing.T) {
+	for _, id := range []string{"", "mine"} {
+		s := newShelf(t)
+		first, err := s.ask("pay", id)
+		must(t, err)
+		again := Request{Content: Content{Producer: key, Hash: sha256.Sum256([]byte("pay"))}, ID: id, Unused: first}
+		seq, err := s.Number(again, 3, &block.Header{Producer: key, Seq: 2, Hash: ident.Hash{2}})
+		if err != nil || seq != 3 {
+			t.Errorf("with the ID %q it got block %d: %v", id, seq, err)
+		}
+	}
+}

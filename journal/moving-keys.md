@@ -63,4 +63,6 @@ One came: a slow disk now counts two syncs for each of a producer's blocks, sinc
 - The first application went back to a lower number after a rollback, and later filled the gap with its old blocks under their old numbers
   (seed 70012060). No chain does that, and it now gives those numbers up. It did show the limit in
   [delivery](../docs/delivery.md): a cursor that matches by bodies alone misses the fork below it.
+- The 10 s for naming a loss first began when the last whole copy went. In seed 211200 at full size the producer's own copy had rotted
+  unread, and it named the loss 5 s after a peer's request found that. Damage is only promised to be found on read.
 - The simulator missed a save when a slow disk's fault ended in the middle of a write, and the block seemed to leave unsaved.

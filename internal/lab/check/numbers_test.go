@@ -259,12 +259,13 @@ func TestAReusedNumberCountsAsExcused(t *testing.T) {
 	w.expect(check.ConflictUntold)
 }
 
-// waitBehindALoss has block 4 rot everywhere at 10 s, and offers a slot at 11 s. The producer names the loss from a time on.
+// waitBehindALoss has block 4 rot everywhere at 10 s, where the producer reads it, and offers a slot at 11 s. The producer names the loss from a time on.
 func (w *world) waitBehindALoss(named time.Duration) *block.Header {
 	w.suffer(fault(plan.BitRot, 10*sec, 0, 0, 1, 2, 3, 4, 5, 6, 7))
 	for i := range w.nodes {
 		w.holds(i, 10*sec, 1, 2, 3)
 	}
+	w.read(producer, 10*sec+ms, 4, record.Fetching)
 	w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 11 * sec, Producer: producer, Size: size, Seed: 99})
 	w.nodes[producer].NamesLoss(named, named < w.plan.End)
 	return w.offer(4, 5)
@@ -291,6 +292,15 @@ func TestABlockThatIsLostEverywhereIsNamedAndReplaced(t *testing.T) {
 		{"it is never named", func(w *world) { w.waitBehindALoss(plan.Forever) }, breaks(check.LossUnnamed)},
 		{"it is named within 10 s", func(w *world) { w.mendAt(25*sec, 27*sec, w.waitBehindALoss(21*sec)) }, nil},
 		{"or later", func(w *world) { w.mendAt(25*sec, 27*sec, w.waitBehindALoss(21*sec+ms)) }, late},
+		{"unless nobody has read the producer's rotten copy", func(w *world) {
+			w.mendAt(25*sec, 27*sec, w.waitBehindALoss(21*sec+ms))
+			w.nodes[producer].Reads = nil
+		}, nil},
+		{"which excuses no more than 30 s in all", func(w *world) {
+			w.plan.End = 45 * sec
+			w.mendAt(39*sec, 41*sec+ms, w.waitBehindALoss(29*sec))
+			w.nodes[producer].Reads = nil
+		}, late},
 		{"the slot is confirmed 10 s after the call", func(w *world) { w.mendAt(22*sec, 32*sec, w.waitBehindALoss(12*sec)) }, nil},
 		{"or later", func(w *world) { w.mendAt(22*sec, 32*sec+ms, w.waitBehindALoss(12*sec)) }, late},
 		{"or never", func(w *world) {

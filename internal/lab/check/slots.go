@@ -117,7 +117,7 @@ func (c *checker) checkSlot(slot plan.Slot, p *record.Publish, o outlook) Excuse
 	part, late := overdue(o.clear.without(missing), deadline)
 	unnamed := false
 	if !late {
-		part, unnamed = overdue(o.clear.and(missing).without(away).without(spansOf(n.Losses)), deadline)
+		part, unnamed = overdue(o.clear.and(missing).without(away).without(spansOf(n.Losses)).without(c.unreadDamage(n)), deadline)
 		late = unnamed
 	}
 	if !late {
@@ -151,6 +151,16 @@ func (c *checker) holes(n *node, p *record.Publish) (missing, away spans) {
 		missing, away = missing.orIfNew(gone), away.orIfNew(gone.and(elsewhere))
 	}
 	return missing, away
+}
+
+// unreadDamage returns when a node has a rotten block of its key that no read is known to have found.
+func (c *checker) unreadDamage(n *node) (times spans) {
+	for v, damaged := range n.damaged {
+		if v.producer == c.ownerOf(n) {
+			times = times.orIfNew(damaged.and(v.held[n.Index]))
+		}
+	}
+	return times
 }
 
 // knownFrom returns when a node first had a block, or a header with its number or a higher one. Until then it does not wait for it.

@@ -16,7 +16,7 @@ func (h *host) mend(p *process) {
 	look = func() {
 		p.do(func() {
 			lost := p.core.Chain.Status().Lost
-			h.recorder.NamesLoss(h.clock(), len(lost) > 0)
+			h.recorder.NamesLoss(h.clock()-lookEvery, len(lost) > 0) // it may have changed just after the last look
 			named += lookEvery
 			if len(lost) == 0 {
 				named = 0

@@ -82,20 +82,22 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 	case c.spared(w) == v.producer:
 		return Capacity, ""
 	}
-	for _, e := range w.answers {
-		if e.At != w.first[e.From].At || !c.names(e, v) {
-			continue
-		}
-		if c.mustAwait(v, w, e.Arrived) {
-			return "", fmt.Sprintf("without %v, which the first answer of %v named", v, c.nodes[e.From])
+	firsts, later := c.firstNamings(v, w), c.namings(v, w)
+	asked := plan.Forever // from when the node could ask for it
+	for _, message := range slices.Concat(firsts, later) {
+		asked = min(asked, message.At)
+	}
+	for _, message := range firsts {
+		if c.mustAwait(v, w, message, asked) {
+			return "", fmt.Sprintf("without %v, which the first answer of %v named", v, c.nodes[message.From])
 		}
 		excuse = NotServed
 	}
 	if v.confirmed >= w.start {
 		return excuse, ""
 	}
-	for _, message := range c.namings(v, w) {
-		if c.mustAwait(v, w, message) {
+	for _, message := range later {
+		if c.mustAwait(v, w, message, asked) {
 			return "", fmt.Sprintf("without the confirmed %v, which %v named at %s", v, c.nodes[message.From], stamp(message.At))
 		}
 		excuse = NotServed
@@ -110,11 +112,23 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 	return CouldNotKnow, ""
 }
 
-// names reports whether an answer names a block. Of several versions it names those that its sender had.
-func (c *checker) names(e record.Exchange, v *version) bool {
+// names reports whether an answer names a block that its sender had. Below its top it gives only numbers, and so
+// names no rival of a block that the node holds.
+func (c *checker) names(e record.Exchange, v *version, w *waking) bool {
+	holdsNumber := slices.ContainsFunc(c.byPlace[positionOf(v.Block)], func(rival *version) bool { return rival.held[w.n.Index].contains(w.by) })
 	return v.held[e.From].covers(e.Began, e.At) && slices.ContainsFunc(e.Heads, func(h record.Head) bool {
-		return h.Producer == wire.ProducerOf(v.Producer) && (h.Base <= v.Seq && v.Seq <= h.Through || v.Seq == h.Top)
+		return h.Producer == wire.ProducerOf(v.Producer) && (v.Seq == h.Top || !holdsNumber && h.Base <= v.Seq && v.Seq <= h.Through)
 	})
+}
+
+// firstNamings returns the peers' first answers that named a block.
+func (c *checker) firstNamings(v *version, w *waking) (messages []record.Arrived) {
+	for _, e := range w.answers {
+		if e.At == w.first[e.From].At && c.names(e, v, w) {
+			messages = append(messages, e.Arrived)
+		}
+	}
+	return messages
 }
 
 // namings returns the messages of a waking that named a block. One without its header does not tell an old block
@@ -126,7 +140,7 @@ func (c *checker) namings(v *version, w *waking) (messages []record.Arrived) {
 		}
 	}
 	for _, e := range w.answers {
-		if c.names(e, v) && e.At <= w.by-notice {
+		if c.names(e, v, w) && e.At <= w.by-notice {
 			messages = append(messages, e.Arrived)
 		}
 	}
@@ -139,13 +153,14 @@ func (c *checker) namings(v *version, w *waking) (messages []record.Arrived) {
 }
 
 // mustAwait reports whether a message that named a block binds the node to wait for it. It does if its sender
-// is an honest holder, unless that has had the stated time to serve the block, and cause to be below the stated rate.
-func (c *checker) mustAwait(v *version, w *waking, message record.Arrived) bool {
+// is an honest holder, unless that had cause to be below the stated rate, and the stated time has passed since the block
+// could first be asked for.
+func (c *checker) mustAwait(v *version, w *waking, message record.Arrived, asked time.Duration) bool {
 	holder := c.nodes[message.From]
 	if !holder.honest.covers(message.At, w.by) || !holder.offers(v, message.At, w.by) {
 		return false
 	}
-	return w.by+c.record.Tolerance < message.At+servingTime || !c.servesSlowly(holder, w, message.At)
+	return w.by+c.record.Tolerance < asked+servingTime || !c.servesSlowly(holder, w, message.At)
 }
 
 // servesSlowly reports whether a holder had cause to serve a waking node below the stated rate after a time:

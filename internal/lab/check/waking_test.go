@@ -148,6 +148,8 @@ func TestWhatAFirstAnswerNamesIsSavedFirst(t *testing.T) {
 		{"a full disk is no excuse", named(22*sec, fault(plan.FullDisk, 13*sec, 9*sec, 5)), early},
 		{"its holder is cut off, and has had 5 s", named(answered+5*sec, cutOff), nil},
 		{"or less", named(answered+5*sec-1, cutOff), early},
+		{"a second holder that is cut off does not begin the 5 s anew", then(named(answered+5*sec, fault(scenario.Partition, 16*sec, 0, 3, 4)), func(w *world) { w.answer(15*sec, false, 4, 4) }), nil},
+		{"one that can serve it is waited for", then(named(answered+5*sec, cutOff), func(w *world) { w.answer(19*sec, false, 4, 4) }), early},
 		{"its holder refuses to serve it", then(named(22*sec), func(w *world) { w.nodes[5].Refusals = []record.Arrived{{At: 15 * sec, From: 3}} }), nil},
 		{"its holder is corrupt", named(15*sec, fault(scenario.Corrupt, 13*sec, 0, 3)), nil},
 		{"its holder has no body to supply", then(named(15*sec, fault(plan.BitRot, 13*sec, 0, 3)), func(w *world) { w.holds(3, 13*sec, 1, 2, 3) }), nil},
@@ -156,6 +158,30 @@ func TestWhatAFirstAnswerNamesIsSavedFirst(t *testing.T) {
 			w.answer(15*sec, true, 4, 3)
 		}), nil},
 	})
+}
+
+func TestOnlyItsTopTellsWhichVersionAPeerHolds(t *testing.T) {
+	// Block 4 rots everywhere but on node 3, which is cut off. The others replace it at 35 s. Node 5 then restarts, and node 3 answers it.
+	answerWithTop := func(top uint64) func(*world) {
+		return func(w *world) {
+			w.plan.Nodes[3].NAT = true
+			w.replace(0, 1, 2, 4, 5, 6, 7)
+			w.record.Outside = []plan.Fault{fault(scenario.Partition, 19*sec, 17*sec, 3)}
+			w.suffer(fault(scenario.Kill, 36*sec, sec, 5))
+			w.scripted[5] = true
+			w.nodes[5].Inventories = append(w.nodes[5].Inventories, record.Inventory{At: 37 * sec})
+			for _, s := range w.nodes[5].Saves {
+				if s.Block != record.BlockOf(w.headers[4]) {
+					w.nodes[5].Inventories[1].Blocks = append(w.nodes[5].Inventories[1].Blocks, s.Block)
+				}
+			}
+			w.read(5, 30*sec, 4, record.Fetching)
+			w.answer(38*sec, true, 4, 3, 1, 2)
+			w.nodes[5].Exchanges[0].Heads[0].Top = top
+			w.nodes[5].Ready(38*sec, true)
+		}
+	}
+	tell(t, []story{{"a rival below the top", answerWithTop(5), nil}, {"at the top", answerWithTop(4), breaks(check.ReadyEarly)}})
 }
 
 func TestOnlyALargeBacklogOfOneOfSeveralProducersIsSpared(t *testing.T) {

@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -130,14 +131,29 @@ func (cs *carriers) check(p *parcel) {
 	p.timer.Reset(witnessWait + 2*cs.relay.load.starved())
 }
 
-// askWitnesses asks further contacts for the smallest parts of slots that hold the parcel's samples.
-func (cs *carriers) askWitnesses(p *parcel) {
-	const parts = math.MaxUint8
-	want := new(wire.VoteWant)
-	for _, vote := range p.samples {
-		want.MaxRank = max(want.MaxRank, vote.Rank)
-		want.Filters = append(want.Filters, wire.SlotFilter{Slot: vote.Time >> slotBits, Part: uint8(vote.ShortID() % parts), Parts: parts})
+// wantOf returns a want for some votes that the node holds, and for few others: it names the smallest
+// parts of their slots, and filters out the rest of what the node has there.
+func (cs *carriers) wantOf(votes []*wire.Vote) *wire.VoteWant {
+	const parts, mostFiltered = math.MaxUint8, 64
+	want := &wire.VoteWant{Salt: cs.env.Rand.Uint32()}
+	for _, vote := range votes {
+		index, part := vote.Time>>slotBits, vote.ShortID()%parts
+		var others []uint64
+		for other := range cmp.Or(cs.relay.window.slot(index), &slot{}).all() {
+			if other.ShortID()%parts == part && len(others) < mostFiltered && !slices.Contains(votes, other) {
+				others = append(others, other.ShortID())
+			}
+		}
+		filter := filtersOf(index, others, want.Salt)[0]
+		filter.Part, filter.Parts = uint8(part), parts
+		want.MaxRank, want.Filters = max(want.MaxRank, vote.Rank), append(want.Filters, filter)
 	}
+	return want
+}
+
+// askWitnesses asks further contacts for the parcel's samples.
+func (cs *carriers) askWitnesses(p *parcel) {
+	want := cs.wantOf(p.samples)
 	for range witnesses {
 		witness := pick(cs.env, cs.relay.table.Within(ident.Subtree{}), p.asked, pollWeight)
 		if witness == nil || !witness.Usable(cs.env.Now()) {

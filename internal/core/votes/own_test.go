@@ -2,6 +2,7 @@ package votes
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,23 @@ func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
 	flood(t, voter, MaxSize, 10*time.Millisecond)
 	if err := voter.Cast(draft); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestWitnessesAreAskedForLittleButTheSamples(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	voter, witness := w.nodes[0], w.nodes[1]
+	index := uint64(voter.wall().UnixMicro())>>slotBits + 1
+	w.vote(w.nodes[:1], 5000, 300*time.Millisecond)
+	w.run(time.Second)
+	asked := slices.Collect(voter.window.slot(index).all())[:samples]
+	answer := witness.server.wanted(voter.relay.outbox.carriers.wantOf(asked))
+	for _, vote := range asked {
+		if !slices.ContainsFunc(answer, func(v *wire.Vote) bool { return v.ID == vote.ID }) {
+			t.Error("a sample is not in the answer")
+		}
+	}
+	if len(answer) != len(asked) {
+		t.Errorf("the answer has %d votes", len(answer))
 	}
 }

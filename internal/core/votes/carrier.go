@@ -34,10 +34,11 @@ type carrierRecord struct{ spread, swallowed env.Time }
 // An ack does not show that, but the votes' return from any other node does. Where the push does not
 // bring them all back, a few witnesses are asked for samples of the rest.
 type carriers struct {
-	env     *env.Env
-	outbox  *outbox
-	relay   *relay
-	records map[*peer.Peer]carrierRecord
+	env       *env.Env
+	outbox    *outbox
+	relay     *relay
+	records   map[*peer.Peer]carrierRecord
+	waryUntil env.Time
 }
 
 func newCarriers(o *outbox) *carriers {
@@ -70,18 +71,18 @@ func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
 }
 
 // choose favours the carriers that have just been seen to work, since each parcel that is swallowed costs
-// the uplink a second copy. A second try needs fresher proof, as many may have stopped working at once.
+// the uplink a second copy. After one was, it needs fresher proof, as many may have stopped working at once.
 func (cs *carriers) choose(again, oneHop bool) *peer.Peer {
-	since := cs.env.Now() - provenFor
-	if again {
-		since = cs.env.Now() - provenAgainFor
+	since, favour := cs.env.Now()-provenFor, float64(provenWeight)
+	if again || cs.env.Now() < cs.waryUntil {
+		since, favour = cs.env.Now()-waryProvenFor, provenWeight*provenWeight
 	}
 	weight := func(p *peer.Peer) float64 {
 		switch spread := cs.records[p].spread; {
 		case cs.swallows(p):
 			return fastAndNear(p) / (provenWeight * provenWeight)
 		case spread > max(since, 0):
-			return fastAndNear(p) * provenWeight
+			return fastAndNear(p) * favour
 		}
 		return fastAndNear(p)
 	}
@@ -113,7 +114,7 @@ func (cs *carriers) check(p *parcel) {
 	case len(missing) == 0 || cs.relay.load.shedding(): // votes that are shed do not come back
 		cs.succeeded(p)
 		return
-	case p.rounds == witnessRounds:
+	case p.rounds >= cs.patience(p):
 		cs.failed(p, missing)
 		return
 	case p.rounds == 0:
@@ -129,6 +130,15 @@ func (cs *carriers) check(p *parcel) {
 	}
 	p.rounds++
 	p.timer.Reset(witnessWait + 2*cs.relay.load.starved())
+}
+
+// patience returns how many rounds of witnesses a parcel gets. If its carrier has spread a later one, it
+// is more likely the relays below it that are slow.
+func (cs *carriers) patience(p *parcel) int {
+	if cs.records[p.carrier].spread > p.sent {
+		return 2 * witnessRounds
+	}
+	return witnessRounds
 }
 
 // wantOf returns a want for some votes that the node holds, and for few others: it names the smallest
@@ -190,7 +200,7 @@ func (cs *carriers) succeeded(p *parcel) {
 }
 
 func (cs *carriers) failed(p *parcel, missing []*wire.Vote) {
-	p.swallowed = true
+	p.swallowed, cs.waryUntil = true, cs.env.Now()+waryProvenFor
 	cs.outbox.retry(missing)
 	// While the uplink is short, it may be the questions that were lost.
 	if now := cs.env.Now(); !cs.outbox.goodput.short() && p.carrier.Score(now) >= crewScore {

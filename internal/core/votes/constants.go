@@ -74,8 +74,8 @@ const (
 
 // Tuning of the node's own votes.
 const (
-	// A cast is refused if it would wait for the uplink for over burstWait, and from then until the queue is
-	// empty, for over steadyWait. Longer takes larger bursts, and leaves less of the window for a second try.
+	// A cast is refused if it would wait for the uplink for over burstWait, or steadyWait while the outbox
+	// is overrun. Longer takes larger bursts, and leaves less of the window for a second try.
 	burstWait, steadyWait = 1500 * time.Millisecond, 400 * time.Millisecond
 	// A carrier is sent up to sendTurn of the uplink at a time, and maxParcel bytes, which it sends some twenty times.
 	sendTurn, maxParcel = 15 * time.Millisecond, 32 << 10
@@ -92,9 +92,9 @@ const (
 	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond
 	// samples is how many votes of a parcel they are asked for. More catches a carrier that spreads only some.
 	samples = 4
-	// A carrier that spread a parcel of the last provenFor, or for a second try of the last provenAgainFor,
-	// is drawn provenWeight times as often.
-	provenFor, provenAgainFor, provenWeight = 3 * time.Second, time.Second, 32
+	// A carrier that spread a parcel of the last provenFor is drawn provenWeight times as often. Just after
+	// one was swallowed, only those of the last waryProvenFor count, by the square of that.
+	provenFor, waryProvenFor, provenWeight = 3 * time.Second, time.Second, 32
 
 	// The uplink is short when live peers miss over a third of the own votes' bytes, and leastLoss, in a loadPeriod.
 	leastLoss = 16 << 10

@@ -56,7 +56,7 @@ type outbox struct {
 	copies int
 
 	offered env.Bucket // seconds of sending; it also counts the drafts that are being signed
-	// overrun is set from a refusal until the queue is empty.
+	// overrun is set from when casts outrun the uplink until the queue is empty.
 	overrun bool
 	recent  fading // bytes cast
 }
@@ -100,10 +100,13 @@ func (o *outbox) admit(vote *wire.Vote) bool {
 		room = min(room, burstWait-uplink.Duration(o.unackedBytes, o.rate()))
 	}
 	admitted := o.wait() <= room && o.queuedBytes < maxBacklogBytes && o.offered.Take(o.env.Now(), seconds, 1, burstWait.Seconds())
+	o.overrun = longest == steadyWait
 	if !admitted {
 		o.goodput.reached()
+		// A queue of second tries goes away by itself, and one that casts have filled does not.
+		offered := o.offered
+		o.overrun = o.overrun || o.goodput.short() || !offered.Take(o.env.Now(), burstWait.Seconds()/2, 1, burstWait.Seconds())
 	}
-	o.overrun = !admitted || longest == steadyWait
 	return admitted
 }
 

@@ -166,7 +166,7 @@ func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
 	for len(o.queue) > 0 && (bytes > 0 || len(votes) == 0 || o.queue[0].Size() <= room) {
 		vote := o.queue[0]
 		c := o.votes[vote]
-		if c != nil && len(votes) > 0 && (c.parcel != o.votes[votes[0]].parcel || c.tries > 0 != again) {
+		if c != nil && len(votes) > 0 && (c.parcel != o.votes[votes[0]].parcel || (c.tries > 0) != again) {
 			break
 		}
 		o.queue[0], o.queue = nil, o.queue[1:]

@@ -23,15 +23,20 @@ func TestAShortUplinkSendsEachVoteAboutOnce(t *testing.T) {
 	}
 }
 
-// Nothing but the voter's own second try can get the votes out, since recovery is off.
+// Nothing but the voter's own second try can get the votes out, since it takes no part in recovery.
 func TestVotesThatTheUplinkLostAreSentAgain(t *testing.T) {
 	for _, up := range []float64{2 * mbit, 1000 * mbit} {
-		w := newWorld(t, 20, 2, pushOnly, func(w *world) { w.nodes[0].up = up })
-		voter, working := w.nodes[0], w.nodes[0].filter
+		w := newWorld(t, 20, 2, func(w *world) { w.nodes[0].up = up })
+		voter := w.nodes[0]
 		voter.filter = func(wire.Message) wire.Message { return nil }
 		cast := w.vote(w.nodes[:1], 200, time.Second)
 		w.run(2 * time.Second)
-		voter.filter = working
+		voter.filter = func(m wire.Message) wire.Message {
+			if _, tally := m.(*wire.VoteTally); tally {
+				return nil
+			}
+			return m
+		}
 		w.run(3 * time.Second)
 		w.expect(w.nodes, cast, 1)
 	}

@@ -39,7 +39,7 @@ Sending every vote through a carrier would be simpler than having two ways, but 
 | | and votes are withheld from recovery, and parcels have one past | 100% | 99.988% (99.927% on another seed) |
 | | **and four samples** | 100% | 99.995% to 100% |
 | the uplink falls to 2 Mbit/s | the release | 99.3% | 72.93% |
-| | only the link's estimate, which took 5 s to follow | 82.9% | 90.34% |
+| | only the link's estimate, which takes about 5 s to follow | 82.9% | 90.34% |
 | | a ceiling that is cut at a loss and rises by half each second (`votes-probe-the-uplink`) | 75.2% | 98.80% |
 | | **1.2 times what is acked** | 73.2% | 100% |
 
@@ -63,7 +63,33 @@ allowed wait. We did not measure them apart.
 
 ## The result
 
-@@TABLE@@
+| the loud voter | accepted before | delivered before | accepted | delivered | vote p95, s |
+| --- | --- | --- | --- | --- | --- |
+| as above | 99.6% | 99.84% | 100% | 100% | 0.37 |
+| behind NAT, told nothing | 93.8% | 99.85% | 100% | 100% | 0.41 |
+| told five times its rate | 92.7% | 99.81% | 100% | 100% | 0.43 |
+| produces every third block | 96.2% | 99.79% | 100% | 100% | 1.39 |
+| 1 KB votes, 2,500 a second in all | 81.7% | 99.91% | 94.6% | 100% | 1.63 |
+| is the only voter | 38.7% | 99.49% | 55.8% | 100% | 0.89 |
+| bursts of 500 ms | 74.1% | 100% | 92.9% | 100% | 1.68 |
+| falls to 2 Mbit/s | 99.3% | 72.93% | 73.3% | 100% | 1.10 |
+| falls from 1,000 to 5 Mbit/s | 100% | 89.46% | 87.0% | 100% | 1.20 |
+| falls to 1 Mbit/s for 4 s | 99.3% | 84.58% | 67.9% | **97.91%** | 0.75 |
+| a hostile third | 94.8% | 94.04% | 100% | 99.999% | 1.68 |
+| the same, as the only voter | 38.7% | 88.59% | **43.8%** | 99.986% | 2.50 |
+| 1 KB votes, 5,000 a second in all | 68.1% | 99.90% | 74.1% | **99.87%** | 0.81 |
+
+Bold breaks a promise. Where more is accepted, the queue makes votes later: before, the p95 of the bursts was 0.88 s.
+
+The scenario itself, at 500 nodes with seeds 4 and 5, now has every cast accepted and no pair lost, and a p95 of 0.43 s and 0.40 s against 0.72 s and 0.64 s.
+So had shorter runs with seeds 1 to 12 at 200 nodes, and one at 2,000, before the last changes for hostile carriers.
+
+Other scenarios, with 6 s of warm-up, before and after. Each is the mean of seeds 1 to 3, and all delivered 100%.
+
+| scenario | block p95, s | vote p95, s | votes' upload |
+| --- | --- | --- | --- |
+| `larkspur`, 500 nodes, 24 s | 0.396, 0.396 | 0.403, 0.404 | 1.260, 1.261 |
+| `vote-storm`, 300 nodes | 0.429, 0.428 | 0.373, 0.372 | 1.304, 1.301 |
 
 ## What is left
 

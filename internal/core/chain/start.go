@@ -52,6 +52,7 @@ func (c *Chain) beginStart(cause Reason) {
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
 	c.forgetPlaces()
+	c.Table.EndRollCall() // who was present before a sleep has to be found again
 	c.Table.CallRoll(c.memory.addresses())
 	c.reviewer.Within(0)
 }

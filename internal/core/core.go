@@ -108,7 +108,7 @@ func New(c Config) *Node {
 
 // remembered returns the addresses of the peers file and of the store.
 func remembered(c Config) []netip.AddrPort {
-	addrs := slices.Clone(c.Remembered)
+	addrs := slices.DeleteFunc(slices.Clone(c.Remembered), func(addr netip.AddrPort) bool { return addr == chain.SelfAddr })
 	for _, p := range c.Store.Peers() {
 		if p.Addr.IsValid() && !slices.Contains(addrs, p.Addr) {
 			addrs = append(addrs, p.Addr)
@@ -123,7 +123,11 @@ func (n *Node) Remember() []netip.AddrPort {
 	if !n.Chain.Store.Begun() {
 		return nil
 	}
-	return n.Overlay.Remember()
+	addrs := n.Overlay.Remember()
+	if len(addrs) > 0 && n.Chain.RemembersItself() {
+		addrs = append(addrs, chain.SelfAddr)
+	}
+	return addrs
 }
 
 func (n *Node) seal(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {

@@ -44,7 +44,11 @@ func (c *Chain) oneOfSeveral(producer ident.Key) bool {
 
 // overdue reports whether the node awaits a block that a claim's peer has held for settleTime, or has no room for it.
 // Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
+// A head does not say since when a version is held, so for a rival the node counts from when it first heard of one.
 func (c *Chain) overdue(l *log, cl *claim) bool {
+	if cl.rival && c.Env.Now()-l.rivalSince >= settleTime && (c.limited(l) != "" || l.owes(0, l.through)) {
+		return true
+	}
 	if c.limited(l) != "" {
 		return l.lacksLongHeld(&cl.Head)
 	}
@@ -57,6 +61,11 @@ func (c *Chain) overdue(l *log, cl *claim) bool {
 // lacksLongHeld reports whether a head shows that its sender has long held a number that the log lacks.
 func (l *log) lacksLongHeld(h *wire.Head) bool {
 	return h.Settled > l.through || h.Above&^l.riseAt(0).after(h.Settled+1) != 0
+}
+
+// otherVersions reports whether a head shows that its sender has other versions than the log.
+func (l *log) otherVersions(h *wire.Head) bool {
+	return h.Forks != l.forkSum || h.Unlinked != l.unlinked || h.Top == l.top && h.Tip != l.tip
 }
 
 // lag is a producer of which the node lacks blocks that most of the peers that answer have held for long.
@@ -101,7 +110,7 @@ func (c *Chain) currentLags() []lag {
 // datagram could make the node ready for a moment.
 func (c *Chain) keepsUp() bool {
 	all, _ := c.lags((*row).hasSay, func(l *log, cl *claim) bool {
-		return c.overdue(l, cl) || cl.open && !cl.expired() && l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target
+		return c.overdue(l, cl) || cl.open && !cl.expired() && (l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target || l.otherVersions(&cl.Head))
 	})
 	return !c.disabling(all) && !c.disabling(c.currentLags())
 }

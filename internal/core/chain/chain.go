@@ -148,7 +148,7 @@ func New(config Config) *Chain {
 	c.table.byPeer = map[*peer.Peer]*row{}
 	c.readiness = readiness{awake: e.Now(), ticked: e.Now(), skew: c.skew()}
 	c.validation.timer = e.NewTimer(c.reconsider)
-	c.recall()
+	c.memory = memory{seen: map[ident.Key]env.Time{}, revised: -rememberEvery}
 	c.openPublishers()
 	c.openCheckpoint()
 	c.SetNetwork(config.Network)

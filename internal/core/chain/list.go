@@ -206,9 +206,14 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			from.Forged(now)
 			return
 		}
+		needed := verdict == spread.Wanted
 		if verdict == spread.Refused {
-			c.noteKeptOut(&got, l, h, age)
+			var overLimit bool
+			needed, overLimit = c.keptOut(l, h, age)
+			got.overLimit = got.overLimit || overLimit
 		}
+		got.needed = got.needed || needed
+		got.rival = got.rival || needed && len(c.Store.Versions(l.key, h.Seq)) > 0
 		if verdict != spread.Wanted {
 			continue
 		}
@@ -221,22 +226,19 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			w.Born, w.downtime = now-age, time.Duration(e.DownMs)*time.Millisecond
 		}
 		c.offer(w, from)
-		got.needed, got.served = true, got.served || w.owed()
+		got.served = got.served || w.owed()
 	}
 	c.onListed(l, c.table.byPeer[from], m, got)
 }
 
-// noteKeptOut notes a refused header that the node will take once it has room.
-func (c *Chain) noteKeptOut(got *listed, l *log, h *block.Header, age time.Duration) {
+// keptOut reports whether the node will take a refused header once it has room, and whether its producer is to blame.
+func (c *Chain) keptOut(l *log, h *block.Header, age time.Duration) (needed, overLimit bool) {
 	if slices.Contains(l.rejected, h.Ref()) {
-		return
+		return false, false
 	}
-	switch c.refusal(l, h, age) {
-	case "drop_block_too_many_awaited":
-		got.needed = true
-	case "":
-		_, _, over := c.quote(l, h, false)
-		got.needed = got.needed || over != ""
-		got.overLimit = got.overLimit || over != "" && c.greedy(l)
+	if cause := c.refusal(l, h, age); cause != "" {
+		return cause == "drop_block_too_many_awaited", false
 	}
+	_, _, over := c.quote(l, h, false)
+	return over != "", over != "" && c.greedy(l)
 }

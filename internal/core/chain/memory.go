@@ -25,13 +25,12 @@ const (
 // memory is the reachable nodes nearest to this one, which are the likeliest to be its contacts again.
 // A node whose store has none falls back on the addresses of its peers file, which have no keys.
 type memory struct {
-	others   []store.Peer // replaced, never changed
-	self     bool         // this node is one of them
-	fromFile bool         // the store had none
-	seen     map[ident.Key]env.Time
-	version  uint64 // of the routing table at revised
-	revised  env.Time
-	unsaved  []store.Peer // what the store is to be given, or nil
+	others  []store.Peer // replaced, never changed
+	self    bool         // this node is one of them
+	seen    map[ident.Key]env.Time
+	version uint64 // of the routing table at revised
+	revised env.Time
+	unsaved []store.Peer // what the store is to be given, or nil
 }
 
 func isPeer(known store.Peer, p *peer.Peer) bool { return known.Key == p.Key || known.Addr == p.Addr }
@@ -53,14 +52,22 @@ func (c *Chain) remembersOthers() bool {
 	return slices.ContainsFunc(c.memory.others, func(known store.Peer) bool { return !c.Table.IsOwn(known.Addr) })
 }
 
-// recall reads what the node remembers.
+// SelfAddr stands in a peers file for the node itself, if that was among the nodes that others remember.
+var SelfAddr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+
+// RemembersItself reports whether the node counts itself among the nodes that it remembers.
+func (c *Chain) RemembersItself() bool { return c.memory.self || c.Table.Dialable(nil) }
+
+// recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.
 func (c *Chain) recall() {
 	m := &c.memory
-	m.seen, m.revised = map[ident.Key]env.Time{}, -rememberEvery
 	c.takeMemory(c.Store.Peers())
-	if len(m.others) == 0 {
-		m.fromFile = true
-		for _, addr := range c.Remembered {
+	if len(m.others) > 0 {
+		return
+	}
+	m.self = slices.Contains(c.Remembered, SelfAddr)
+	for _, addr := range c.Remembered {
+		if addr != SelfAddr {
 			m.others = append(m.others, store.Peer{Addr: addr})
 		}
 	}
@@ -70,7 +77,7 @@ func (c *Chain) recall() {
 func (c *Chain) takeMemory(peers []store.Peer) {
 	m := &c.memory
 	m.others = slices.DeleteFunc(slices.Clone(peers), func(p store.Peer) bool { return !p.Addr.IsValid() })
-	m.self, m.fromFile = len(m.others) < len(peers), false
+	m.self = len(m.others) < len(peers)
 }
 
 // remember adds a running node's contacts to its memory.
@@ -123,8 +130,11 @@ func (c *Chain) lately(key ident.Key) bool {
 // unsavedPeers returns the change that brings the disk up to date, or nil.
 func (c *Chain) unsavedPeers() func() error {
 	m := &c.memory
-	if slices.Equal(m.unsaved, c.Store.Peers()) {
+	if m.unsaved != nil && slices.Equal(m.unsaved, c.Store.Peers()) {
 		m.unsaved = nil
+		if len(c.Store.Peers()) > 0 {
+			c.Remembered = nil // the store has taken over from the peers file
+		}
 	}
 	peers := m.unsaved
 	if peers == nil {

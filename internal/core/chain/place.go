@@ -51,6 +51,23 @@ func (c *Chain) takePlaces() {
 	}
 }
 
+// reviewListedKeys runs when the lists have changed. While a key was unlisted the node did not follow it, so it
+// takes in the headers that it was shown meanwhile, and asks its peers before it signs.
+func (c *Chain) reviewListedKeys() {
+	for _, p := range c.publishing.keys {
+		was := p.listed
+		p.listed = c.log(p.Key) != nil
+		if was || !p.listed {
+			continue
+		}
+		for _, h := range p.shown {
+			c.raiseTop(h)
+		}
+		p.place.elsewhere = true
+		c.mayNumber(p)
+	}
+}
+
 // askAround asks all contacts and a key's recorders, and reports whether each has answered since a time or is silent.
 func (c *Chain) askAround(key ident.Key, since env.Time) bool {
 	contacts := c.sweep(c.contacts(), since)

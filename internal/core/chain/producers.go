@@ -61,7 +61,7 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	}
 	c.loadForks()
 	c.keepTorn()
-	c.recallShown()
+	c.reviewListedKeys()
 	c.refreshChanged()
 	c.adoptProposals()
 	c.adoptListed()

@@ -92,6 +92,7 @@ type publisher struct {
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
 	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
 	place     place
+	listed    bool // at the last change of the lists
 
 	pending   []*pending // by sequence number
 	confirmed uint64

@@ -64,15 +64,16 @@ func (c *Chain) mostRemembered(has func(*row) bool) bool {
 			peers = append(peers, r.peer)
 		}
 	}
-	all := one(c.memory.self || c.memory.fromFile && c.Table.Reachable())
-	answered := all
+	self, all, answered := c.memory.self, 0, 0
 	for _, known := range c.memory.others {
-		if !c.Table.IsOwn(known.Addr) {
-			all++
-			answered += one(slices.ContainsFunc(peers, func(p *peer.Peer) bool { return isPeer(known, p) }))
+		if c.Table.IsOwn(known.Addr) {
+			self = true
+			continue
 		}
+		all++
+		answered += one(slices.ContainsFunc(peers, func(p *peer.Peer) bool { return isPeer(known, p) }))
 	}
-	return 2*answered > all
+	return 2*(answered+one(self)) > all+one(self)
 }
 
 // mostBootstrap reports whether the rows and the node itself are over half of the bootstrap addresses, if there

@@ -16,6 +16,7 @@ const maxShown = 256
 // Screen looks at the headers in a message before anything can turn it away. Whatever becomes of a block, and
 // whoever sent it, a key that signs here must know what it has signed elsewhere. It returns false if one is forged.
 func (c *Chain) Screen(from *peer.Peer, m wire.Message) bool {
+	c.noteCaller(from)
 	switch m := m.(type) {
 	case *wire.Manifest:
 		return m.Proof == nil || c.screen(from, &m.Proof.Header)
@@ -66,15 +67,6 @@ func (c *Chain) raiseTop(h *block.Header) {
 	c.keepLatest(l, h)
 	if p := c.publisher(h.Producer); p != nil {
 		p.place.elsewhere = true
-	}
-}
-
-// recallShown runs when the lists have changed, since a key may have been shown headers while it was unlisted.
-func (c *Chain) recallShown() {
-	for _, p := range c.publishing.keys {
-		for _, h := range p.shown {
-			c.raiseTop(h)
-		}
 	}
 }
 

@@ -52,6 +52,7 @@ func (c *Chain) beginStart(cause Reason) {
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
 	c.forgetPlaces()
+	c.recall()
 	c.Table.EndRollCall() // who was present before a sleep has to be found again
 	c.Table.CallRoll(c.memory.addresses())
 	c.reviewer.Within(0)
@@ -143,6 +144,13 @@ func (c *Chain) enrol() (allKnown bool) {
 		c.Table.EachPeer(func(p *peer.Peer) { c.rowOf(p) })
 	}
 	return allKnown && c.Table.AllPresent()
+}
+
+// noteCaller enrols a peer with its first message, since its session may end before the next review.
+func (c *Chain) noteCaller(p *peer.Peer) {
+	if s := c.readiness.start; s != nil && !s.waitOver(c.Env.Now()) && !c.Table.BehindSentries() {
+		c.rowOf(p)
+	}
 }
 
 // askEnrolled asks the peers that have not been asked, the chosen ones first. During the wait after the
@@ -287,6 +295,7 @@ func (c *Chain) endStart() {
 	} else {
 		c.Env.Log.Info("the node is ready", "after", (c.Env.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
 	}
+	c.memory.revised = -rememberEvery
 	c.remember()
 	c.takePlaces()
 	c.keepHouse()

@@ -35,7 +35,7 @@ type Arrived struct {
 // Memory is the other nodes that a disk named at a start, or later when the node was no longer ready.
 type Memory struct {
 	At    time.Duration
-	Self  bool  `json:",omitzero"` // the store lists the node itself
+	Self  bool  `json:",omitzero"` // the list that counts has the node itself
 	Store []int `json:",omitempty"`
 	File  []int `json:",omitempty"` // the peers file, which counts until the node is first ready
 }

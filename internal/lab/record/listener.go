@@ -30,6 +30,7 @@ type Listener struct {
 	key     ident.Key
 	store   *store.Store
 	file    []int // the nodes in the peers file, until the node is first ready
+	inFile  bool  // the peers file lists the node itself
 	suite   suite.Suite
 	network string
 	peers   map[ident.Key]*correspondent
@@ -70,6 +71,11 @@ func (l *Listener) NewCore(config core.Config, peersFile []netip.AddrPort) *core
 	l.suite, l.network, l.last = config.Suite, config.Network.Name, l.Now()
 	l.peers, l.headers = map[ident.Key]*correspondent{}, map[block.Header]bool{}
 	l.key, l.store, l.file = ident.KeyOf(config.Key), config.Store, l.others(peersFile)
+	// The file stands for the node itself by its address, or by one that is nobody's.
+	l.inFile = slices.ContainsFunc(peersFile, func(address netip.AddrPort) bool {
+		node, known := l.Node(address)
+		return known && node == l.Self || address.Addr().IsUnspecified()
+	})
 	l.beginWait()
 	config.Crypto = tap{config.Crypto, l}
 	l.core = core.New(config)
@@ -98,6 +104,9 @@ func (l *Listener) beginWait() {
 		memory.Self = memory.Self || p.Key == l.key
 	}
 	memory.Store = l.others(stored)
+	if len(memory.Store) == 0 && len(memory.File) > 0 {
+		memory.Self = l.inFile
+	}
 	l.Report(Heard{Memories: []Memory{memory}})
 }
 

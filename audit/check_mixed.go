@@ -180,7 +180,7 @@ func (c *trialChecker) sameNumber(a, b receipt) {
 	}
 	from, to := min(a.began(), b.began()), max(a.To, b.To)
 	oneDisk := a.Node == b.Node && !c.lost(a.Node, from, to)
-	if a.job.Hash == b.job.Hash {
+	if a.Hash == b.Hash {
 		if oneDisk && a.made() && b.made() {
 			c.fail(1, "swallowed", "%v, and to another client %v", a, b)
 		}

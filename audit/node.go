@@ -97,6 +97,8 @@ func (n *node) start(flags ...string) {
 	defer logFile.Close()
 	cmd := n.daemon(flags...)
 	cmd.Stderr = logFile
+	// Otherwise the kernel wakes frozen nodes, and hangs up on all, when the shell that began the audit ends.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	n.c.edit(func(r *record) { r.Starts = append(r.Starts, start{n.index, n.c.now()}) })
 	must(cmd.Start())
 	exited := make(chan struct{})

@@ -59,7 +59,7 @@ func (c *cluster) damage() {
 	must(os.Remove(filepath.Join(forgetful.dir, "peers")))
 
 	c.each(func(n *node) { n.start() }, victims[1:]...)
-	c.expect(0, "a node with damaged heads says so", forgetful.hasNote("damaged_file"), true)
+	c.expect(0, "a node with a damaged peers file says so", c.nodes[victims[4]].hasNote("damaged_file"), true)
 	c.each(func(n *node) { c.replay(n, "after damage", origin) }, victims...)
 }
 

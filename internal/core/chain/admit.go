@@ -113,7 +113,7 @@ func (c *Chain) judge(h *block.Header, age time.Duration, pushed bool) (*want, s
 		if !c.genuine(h) {
 			return nil, spread.Forged
 		} else if over != "" {
-			c.noteLimited(l, over)
+			c.noteLimited(l, h, over)
 			l.refused = max(l.refused, h.Seq)
 		}
 	}

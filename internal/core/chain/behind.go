@@ -46,7 +46,7 @@ func (c *Chain) oneOfSeveral(producer ident.Key) bool {
 // Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
 // A head does not say since when a version is held, so for a rival the node counts from when it first heard of one.
 func (c *Chain) overdue(l *log, cl *claim) bool {
-	if cl.rival && c.Env.Now()-l.rivalSince >= settleTime && (c.limited(l) != "" || l.owes(0, l.through)) {
+	if l.rivalSince != 0 && c.Env.Now()-l.rivalSince >= settleTime && l.otherVersions(&cl.Head) && (c.limited(l) != "" || l.owes(0, l.through)) {
 		return true
 	}
 	if c.limited(l) != "" {
@@ -109,10 +109,14 @@ func (c *Chain) currentLags() []lag {
 // whose answers are late still count, and so do blocks whose headers are yet to be listed. Otherwise one lost
 // datagram could make the node ready for a moment.
 func (c *Chain) keepsUp() bool {
-	all, _ := c.lags((*row).hasSay, func(l *log, cl *claim) bool {
-		return c.overdue(l, cl) || cl.open && !cl.expired() && (l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target || l.otherVersions(&cl.Head))
-	})
-	return !c.disabling(all) && !c.disabling(c.currentLags())
+	mayBeOverdue := func(l *log, cl *claim) bool {
+		unmet := l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target || l.otherVersions(&cl.Head)
+		return c.overdue(l, cl) || cl.open && !cl.expired() && unmet
+	}
+	now := c.Env.Now()
+	all, _ := c.lags((*row).hasSay, mayBeOverdue)
+	current, _ := c.lags(func(r *row) bool { return r.answers(now) }, mayBeOverdue)
+	return !c.disabling(all) && !c.disabling(current)
 }
 
 // disabling reports whether some lags keep the node from being ready.

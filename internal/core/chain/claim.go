@@ -41,9 +41,7 @@ type claim struct {
 	empties int
 	// overLimit says that the peer has named a block which the producer's limits kept out.
 	overLimit bool
-	// rival says that its latest List named a version that the node lacks, of a number that it holds.
-	rival   bool
-	strikes int
+	strikes   int
 	// served is when the peer last named a block to fetch. Blocks that were awaited by then keep the claim open.
 	served env.Time
 	// emptyAnswer says that the latest List left nothing out, and has so far brought nothing that the node takes.
@@ -203,7 +201,6 @@ func (c *Chain) strike(l *log, cl *claim, strikes int, empty bool) {
 	if c.informed() && !c.refusing(l, OverShare) && (c.first(cl) <= l.through+1 || l.search.state == refused || c.anchors(l, cl)) {
 		cl.strikes += strikes
 		cl.empties += one(empty)
-		cl.rival = cl.rival && !empty
 	}
 }
 
@@ -224,7 +221,6 @@ func (c *Chain) onListed(l *log, r *row, m *wire.Headers, got listed) {
 	cl, now := l.claims[i], c.Env.Now()
 	cl.overLimit = cl.overLimit || got.overLimit
 	if got.rival {
-		cl.rival = true
 		l.rivalSince = cmp.Or(l.rivalSince, now)
 	}
 	if got.served {
@@ -274,7 +270,7 @@ func (c *Chain) visit(l *log, respondents respondents) {
 		return true
 	})
 	c.seekEnd(l, respondents)
-	if !slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.rival }) {
+	if !slices.ContainsFunc(l.claims, func(cl *claim) bool { return l.otherVersions(&cl.Head) }) {
 		l.rivalSince = 0
 	}
 	c.seekBase(l, respondents)

@@ -172,13 +172,13 @@ func (c *Chain) refusing(l *log, limit Limit) bool {
 }
 
 // noteLimited takes note that a genuine header was refused.
-func (c *Chain) noteLimited(l *log, limit Limit) {
+func (c *Chain) noteLimited(l *log, h *block.Header, limit Limit) {
 	if l.limit == "" {
 		c.saver.limited = append(c.saver.limited, l)
 	}
 	l.limit, l.limitedAt = limit, c.Env.Now()
 	if limit == OverShare {
-		l.roomy = c.Store.Roomy()
+		l.roomy = c.Store.Roomy(h)
 		c.pruneSoon()
 	}
 }

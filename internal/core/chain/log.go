@@ -54,7 +54,7 @@ type log struct {
 
 	claims     []*claim
 	claimed    bool     // it is in table.claimed
-	rivalSince env.Time // since when some claim has had a rival, or zero
+	rivalSince env.Time // when a peer first listed a rival that the node lacks, or zero if none has other versions
 	emptyList  bool     // the last List brought nothing
 	search     baseSearch
 	proposal   *Proposal // its position in the checkpoint, while a header may yet bear that out

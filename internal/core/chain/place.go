@@ -19,6 +19,9 @@ type place struct {
 	// standby a conflict with the block that was still on its way.
 	elsewhere bool
 	askedAt   env.Time // or zero
+	// unfollowed says that the key was unlisted, so the last start has not asked about it. Then a quorum must
+	// answer. unanswered says that none has within answerWait, and that publishes are refused until one does.
+	unfollowed, unanswered bool
 
 	hole    uint64  // the lowest number below the latest that is not held, or zero
 	service service // of the hole
@@ -63,7 +66,7 @@ func (c *Chain) reviewListedKeys() {
 		for _, h := range p.shown {
 			c.raiseTop(h)
 		}
-		p.place.elsewhere = true
+		p.place.elsewhere, p.place.unfollowed = true, true
 		c.mayNumber(p)
 	}
 }
@@ -91,7 +94,11 @@ func (c *Chain) reviewPlaces() (busy bool) {
 	for _, p := range c.publishing.keys {
 		at, l := &p.place, c.log(p.Key)
 		if at.askedAt != 0 && (l == nil || c.askAround(p.Key, at.askedAt) && !c.unproven(l) || c.Env.Now()-at.askedAt >= answerWait) {
-			at.elsewhere, at.askedAt = false, 0
+			if at.unfollowed && !c.quorum(func(r *row) bool { return r.asOf >= at.askedAt }) {
+				at.askedAt, at.unanswered = c.Env.Now(), true
+			} else {
+				at.askedAt, at.elsewhere, at.unfollowed, at.unanswered = 0, false, false, false
+			}
 			c.publishNext()
 		}
 		if l != nil && !l.closed() {

@@ -169,6 +169,9 @@ func (c *Chain) MayPublish(producer ident.Key) error {
 	if !c.Ready() {
 		return fmt.Errorf("%w: %s", ErrNotReady, c.Why())
 	}
+	if c.publisher(producer).place.unanswered {
+		return fmt.Errorf("%w: too few of its peers have answered since this key was listed", ErrNotReady)
+	}
 	return nil
 }
 

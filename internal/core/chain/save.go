@@ -215,7 +215,7 @@ func (c *Chain) noteRefusal(h *block.Header, err error) {
 		c.pruneSoon()
 	}
 	if l := c.log(h.Producer); l != nil && errors.Is(err, store.ErrShare) {
-		c.noteLimited(l, OverShare)
+		c.noteLimited(l, h, OverShare)
 	}
 }
 

@@ -247,7 +247,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 			if !w.unserved && s.awaits(w) {
 				waits = true
 				// Each block gets its time from when its header came, until a stream of new ones could keep the start open.
-				if !w.pushed && !s.waitOver(w.noted) && w.noted > s.service.since {
+				if !w.pushed && !s.waitOver(w.noted-2*serviceWindow) && w.noted > s.service.since {
 					s.service.excuse(w.noted)
 				}
 			}

@@ -75,11 +75,12 @@ func (s *Store) free() int64 { return max(0, s.capacity()-s.stats.Bytes) }
 // short reports whether the store is nearly full.
 func (s *Store) short() bool { return s.free() < s.capacity()/minSegments }
 
-// Roomy reports whether the store is far from full, so that a producer without room has itself to blame.
-func (s *Store) Roomy() bool {
+// Roomy reports whether the store is far from full, with room for several blocks like this one. A producer
+// that is over its share then has itself to blame.
+func (s *Store) Roomy(h *block.Header) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return !s.short() && s.free() >= fullBelow
+	return !s.short() && s.free() >= max(fullBelow, 4*footprint(h))
 }
 
 // Room returns nil if a block would fit behind bytes that wait to be saved of its producer, ErrShare

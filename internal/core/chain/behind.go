@@ -44,9 +44,9 @@ func (c *Chain) oneOfSeveral(producer ident.Key) bool {
 
 // overdue reports whether the node awaits a block that a claim's peer has held for settleTime, or has no room for it.
 // Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
-// A head does not say since when a version is held, so for a rival the node counts from when it first heard of one.
+// A head does not say since when a version is held, so for a rival the node goes by its age.
 func (c *Chain) overdue(l *log, cl *claim) bool {
-	if l.rivalSince != 0 && c.Env.Now()-l.rivalSince >= settleTime && l.otherVersions(&cl.Head) && (c.limited(l) != "" || l.owes(0, l.through)) {
+	if l.rivalDue != 0 && c.Env.Now() >= l.rivalDue && l.otherVersions(&cl.Head) && (c.limited(l) != "" || l.owes(0, l.through)) {
 		return true
 	}
 	if c.limited(l) != "" {

@@ -206,9 +206,10 @@ func (c *Chain) strike(l *log, cl *claim, strikes int, empty bool) {
 
 // listed is what one datagram of Headers has brought.
 type listed struct {
-	served    bool // a block that peers are believed to serve, or the start of the history
-	needed    bool // a block that the node takes, or will once it has room
-	rival     bool // a needed block whose number is held in another version
+	served bool // a block that peers are believed to serve, or the start of the history
+	needed bool // a block that the node takes, or will once it has room
+	// rivalFor is the greatest age of a needed block whose number is held in another version, or zero.
+	rivalFor  time.Duration
 	overLimit bool // a block that the producer's limits kept out
 }
 
@@ -220,8 +221,8 @@ func (c *Chain) onListed(l *log, r *row, m *wire.Headers, got listed) {
 	}
 	cl, now := l.claims[i], c.Env.Now()
 	cl.overLimit = cl.overLimit || got.overLimit
-	if got.rival {
-		l.rivalSince = cmp.Or(l.rivalSince, now)
+	if got.rivalFor > 0 {
+		l.rivalDue = min(cmp.Or(l.rivalDue, env.Never), now+max(1, settleTime-got.rivalFor))
 	}
 	if got.served {
 		cl.served, cl.strikes = now, 0
@@ -271,7 +272,7 @@ func (c *Chain) visit(l *log, respondents respondents) {
 	})
 	c.seekEnd(l, respondents)
 	if !slices.ContainsFunc(l.claims, func(cl *claim) bool { return l.otherVersions(&cl.Head) }) {
-		l.rivalSince = 0
+		l.rivalDue = 0
 	}
 	c.seekBase(l, respondents)
 	for _, cl := range l.claims {

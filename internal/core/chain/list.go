@@ -213,7 +213,9 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			got.overLimit = got.overLimit || overLimit
 		}
 		got.needed = got.needed || needed
-		got.rival = got.rival || needed && len(c.Store.Versions(l.key, h.Seq)) > 0
+		if needed && len(c.Store.Versions(l.key, h.Seq)) > 0 {
+			got.rivalFor = max(got.rivalFor, age, 1)
+		}
 		if verdict != spread.Wanted {
 			continue
 		}

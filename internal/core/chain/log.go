@@ -52,14 +52,14 @@ type log struct {
 	newLatestAt env.Time
 	dirty       bool // it is in upkeep.unsaved
 
-	claims     []*claim
-	claimed    bool     // it is in table.claimed
-	rivalSince env.Time // when a peer first listed a rival that the node lacks, or zero if none has other versions
-	emptyList  bool     // the last List brought nothing
-	search     baseSearch
-	proposal   *Proposal // its position in the checkpoint, while a header may yet bear that out
-	below      uint64    // a follower needs the blocks from here up to the base, unless it is zero
-	belowAt    env.Time
+	claims    []*claim
+	claimed   bool     // it is in table.claimed
+	rivalDue  env.Time // from when a rival that the node lacks is overdue, or zero if it knows of none
+	emptyList bool     // the last List brought nothing
+	search    baseSearch
+	proposal  *Proposal // its position in the checkpoint, while a header may yet bear that out
+	below     uint64    // a follower needs the blocks from here up to the base, unless it is zero
+	belowAt   env.Time
 
 	wants       []*want     // by sequence number
 	unserved    []*unserved // oldest first

@@ -37,15 +37,12 @@ func isPeer(known store.Peer, p *peer.Peer) bool { return known.Key == p.Key || 
 
 // remembers reports whether a peer is in the node's memory.
 func (m *memory) remembers(p *peer.Peer) bool {
-	is := func(known store.Peer) bool { return isPeer(known, p) }
-	return slices.ContainsFunc(m.others, is) || slices.ContainsFunc(m.unsaved, is)
+	return slices.ContainsFunc(m.others, func(known store.Peer) bool { return isPeer(known, p) })
 }
 
 func (m *memory) addresses() (all []netip.AddrPort) {
-	for _, known := range slices.Concat(m.others, m.unsaved) {
-		if known.Addr.IsValid() {
-			all = append(all, known.Addr)
-		}
+	for _, known := range m.others {
+		all = append(all, known.Addr)
 	}
 	return all
 }

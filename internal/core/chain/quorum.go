@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/session"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // several is how many ready peers stand for the network.
@@ -25,9 +24,7 @@ func (c *Chain) quorum(has func(*row) bool) bool {
 	case c.readySubnets(has) >= c.readyNeeded():
 		return true
 	case c.remembersOthers():
-		// A list that is being written may reach the disk at any moment, so the node needs most of both.
-		m := &c.memory
-		return c.mostOf(m.others, m.self, has) && (m.unsaved == nil || c.mostOf(m.unsaved, false, has))
+		return c.mostRemembered(has)
 	default:
 		return c.table.count(has) > 0 && c.mostBootstrap(has)
 	}
@@ -58,18 +55,18 @@ func (c *Chain) readySubnets(has func(*row) bool) int {
 	return len(subnets)
 }
 
-// mostOf reports whether the rows are over half of some nodes that this one remembers. A reachable
+// mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable
 // node is among those that others remember, so it counts itself: any two such majorities then meet.
-func (c *Chain) mostOf(remembered []store.Peer, self bool, has func(*row) bool) bool {
+func (c *Chain) mostRemembered(has func(*row) bool) bool {
 	var peers []*peer.Peer
 	for _, r := range c.table.rows {
 		if r.remembered && has(r) {
 			peers = append(peers, r.peer)
 		}
 	}
-	all, answered := 0, 0
-	for _, known := range remembered {
-		if !known.Addr.IsValid() || c.Table.IsOwn(known.Addr) {
+	self, all, answered := c.memory.self, 0, 0
+	for _, known := range c.memory.others {
+		if c.Table.IsOwn(known.Addr) {
 			self = true
 			continue
 		}

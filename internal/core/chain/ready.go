@@ -63,7 +63,7 @@ func (c *Chain) informed() bool { return !c.starting() || c.readiness.start.info
 // any jump of the wall clock may hide a sleep.
 func (c *Chain) asleep() bool {
 	r := &c.readiness
-	return c.Env.Now()-r.ticked >= sleepTime || (c.skew()-r.skew).Abs() >= sleepTime
+	return c.Env.Now()-r.ticked+(c.skew()-r.skew).Abs() >= sleepTime
 }
 
 func (c *Chain) skew() time.Duration { return time.Duration(c.Env.Wall().UnixNano()) - c.Env.Now() }

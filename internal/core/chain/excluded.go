@@ -58,13 +58,13 @@ func (c *Chain) noteExcluded(l *log, entries []wire.Entry) {
 }
 
 // seekExcluded asks a peer for its last header of a key that has left this node's lists, if that may be excluded.
-// Such a key has no claims, which would bring the header.
+// Such a key has no claims, which would bring the header. The peer may still list it.
 func (c *Chain) seekExcluded(r *row, h wire.Head) {
 	l := c.producers.byName[h.Producer]
 	if removed, found := c.producers.removed[h.Producer]; l == nil && found {
 		l = c.newLog(removed.key)
 	}
-	if l != nil && h.Closed && h.Start <= h.Through && l.wouldExclude(h.Through) {
+	if l != nil && h.Start <= h.Through && l.wouldExclude(h.Through) {
 		c.requestHeaders(l, r.peer, 0, []wire.Span{{First: h.Through, Last: h.Through}}, false)
 	}
 }

@@ -84,6 +84,9 @@ func TestABlockBeyondARemovedProducersEndIsNamedAndCanBeTaken(t *testing.T) {
 				n.Producers, n.Retired = nil, []network.Retired{{Key: last.Producer, Seq: last.Seq - 1, Hash: last.Prev}}
 			})
 		},
+		"deleted from the majority's file": func(w *world, _ *block.Header) {
+			w.setNetwork(w.nodes[4:], func(n *network.Network) { n.Producers = nil })
+		},
 		"deleted from the file": func(w *world, _ *block.Header) {
 			w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
 		},

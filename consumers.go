@@ -65,7 +65,7 @@ func (n *Node) Ack(name string, through Cursor) error {
 	if err != nil {
 		return err
 	}
-	return translate(n.store.Ack(name, cursor))
+	return translate(n.store.Ack(name, cursor.WithRefs(n.store)))
 }
 
 // AckBlocks is Ack for the given blocks and the earlier ones of their producers. Its cost does not
@@ -75,7 +75,7 @@ func (n *Node) AckBlocks(name string, through ...BlockID) error {
 	if err != nil {
 		return err
 	}
-	return translate(n.store.Ack(name, cursor))
+	return translate(n.store.Ack(name, cursor.WithRefs(n.store)))
 }
 
 // DeleteConsumer durably removes a consumer, and with it its claim on blocks.

@@ -158,9 +158,7 @@ func (s *BlockStream) cursorAfter(e *stream.Event) Cursor {
 	if s.cursor == nil {
 		s.cursor = s.follower.Cursor()
 	}
-	if e.Kind == stream.Block || e.Kind == stream.Gap {
-		s.cursor = s.cursor.Advance(e.Position())
-	}
+	s.cursor = s.cursor.After(e)
 	return Cursor(s.cursor.String())
 }
 

@@ -21,4 +21,34 @@ The two fields cover different witnesses. If some *node* holds the old branch, `
 fetched walks back to the fork. If only an *application* saw the old branch, there is nothing to fetch, but the producer knew when it called `replace`, and the flag lets
 every stream say so. All six seeds pass with them.
 
-What no node can know is a fork that neither the producer nor any node remembers, told to an application that offers one body hash. The 24-block trail in a cursor covers that.
+What no node can know is a fork that neither the producer nor any node remembers, told to an application that offers one body hash.
+The 24-block trail in a cursor was thought to cover that. It did not.
+
+## Cursors need the headers too
+
+Seed 74000514 with votes gave `conflict_untold`. The application was at block 40. Every disk went back to 11, and the key signed 12 and 13 with other bytes, 14 to 28
+with the old ones, and the rest with others. The oldest body of the trail matched, so the stream took the fork to begin at 29. The wrong guess was that
+a shared body means a shared past, which is the very mistake that `parent` had mended between nodes.
+
+A cursor of 32 producers had 20 bytes for each to spare before it passed the size of 84 positions, which fit a proxy's 8 KB. These sizes are worked out; only the last row was built.
+
+| option | characters for 32 producers | outcome |
+| --- | --- | --- |
+| The last ref alone | 7,400 | Notices every fork, but cannot place one: each names every retained block. |
+| A ref beside each hash of the trail | 11,500 | Exact, and too long. |
+| Refs in place of the hashes | 7,400 | Places the fork, but cannot say which later bodies differ, and positions have only hashes. |
+| A running hash of bodies | 7,400 | A node that has pruned cannot compute it. |
+| The last ref and those at the last four multiples of 8, 4 bytes each | 8,073 | Chosen. Fixed numbers, because a mark cannot learn the ref of "24 back" as it moves. |
+
+A test puts one other body at every depth, for all eight phases. Up to 17 back, only that block is named. Up to 23 back, at most 7 more are. Deeper, it is always named.
+
+Details that matter:
+
+- The check goes by the mark with which the stream was opened. By the moving mark, a stream that had crossed a shallow fork would name everything once the last shared ref dropped out.
+- It walks down by `parent` from each shared header. So a resumed cursor that has crossed over raises nothing more, and `parent` = 0 only ends one stretch of the walk.
+- A node can hold the reader's late headers on top of another past. No ref in the cursor shows that, but the store's broken link does, so for a mark with refs such a link
+  counts as a fork even if the bodies agree. The price: a lost block that is restored with another label gives possible conflicts once it is beyond the trail.
+- Block 1 leaves no ref, since nothing comes before it.
+
+Positions could be exact too, with the ref as a fourth field. That was not built. It changes `BlockID`, which programs compare and use as a key, every event, and the
+checksum of `follow`'s lines, and one ref alone is the first row above. Cursors of over 32 producers have no room for refs.

@@ -67,14 +67,14 @@ func (h *host) commit(e *stream.Event) {
 			r.StartsAt(now, position.Producer, position.Seq+1)
 		}
 	case stream.Block:
-		c.cursor = c.cursor.Advance(e.Position())
+		c.cursor = c.cursor.After(e)
 		r.Delivered(now, record.BlockOf(e.Header), h.world.suite.Sum(e.Body))
 	case stream.Conflict:
 		r.Conflict(now, e.Producer, e.Seq, e.ID, e.Hashes...)
 	case stream.Gap:
 		r.Gap(now, e.Producer, e.Seq, e.Last)
 		r.Checkpoint(now, record.Block{Producer: e.Producer, Seq: e.Last})
-		c.cursor = c.cursor.Advance(e.Position())
+		c.cursor = c.cursor.After(e)
 		c.hangUp()
 	}
 }

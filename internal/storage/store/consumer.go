@@ -30,7 +30,16 @@ var consumerName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 type consumerRecord struct {
 	Name    string `json:"name"`
 	Marks   []byte `json:"marks"`
+	Refs    []byte `json:"refs,omitempty"`
 	Format1 []Mark `json:"acked,omitempty"`
+}
+
+func newConsumerRecord(name string, marks []Mark) consumerRecord {
+	r := consumerRecord{Name: name, Marks: AppendMarks(nil, marks)}
+	if slices.ContainsFunc(marks, Mark.HasRefs) {
+		r.Refs = AppendRefs(nil, marks)
+	}
+	return r
 }
 
 // loadConsumers fails if the consumers are lost, since going on would prune the blocks kept for them.
@@ -63,6 +72,7 @@ func (s *Store) applyConsumers(records []consumerRecord) {
 			s.consumers[r.Name] = Marks{}
 		}
 		marks, _ := ParseMarks(r.Marks)
+		ParseRefs(r.Refs, marks)
 		s.consumers[r.Name].Advance(append(marks, r.Format1...)...)
 	}
 }
@@ -70,7 +80,7 @@ func (s *Store) applyConsumers(records []consumerRecord) {
 // consumerRecords needs journaling or mu, since the consumers change only under both.
 func consumerRecords(consumers map[string]Marks) (records []consumerRecord) {
 	for _, name := range slices.Sorted(maps.Keys(consumers)) {
-		records = append(records, consumerRecord{Name: name, Marks: AppendMarks(nil, consumers[name].Sorted())})
+		records = append(records, newConsumerRecord(name, consumers[name].Sorted()))
 	}
 	return records
 }
@@ -135,7 +145,7 @@ func (s *Store) Ack(name string, through []Mark) error {
 		if len(through) == 0 {
 			return nil
 		}
-		change := []consumerRecord{{Name: name, Marks: AppendMarks(nil, through)}}
+		change := []consumerRecord{newConsumerRecord(name, through)}
 		if err := s.record(&s.consumerLog, change, func() any { return consumerRecords(s.consumers) }); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -23,6 +24,14 @@ const (
 	// lengthen every cursor.
 	TrailBlocks = 24
 	prefixSize  = 4
+
+	// A Mark remembers the header at every anchorEvery-th number, back to the start of its trail or just beyond.
+	anchorEvery = 8
+	anchors     = TrailBlocks/anchorEvery + 1
+	// RefBlocks is how many blocks, the last included, the headers that a Mark remembers can span.
+	RefBlocks = anchors * anchorEvery
+	// RefsSize is the length of the binary form of a mark's Refs.
+	RefsSize = (1 + anchors) * 4
 )
 
 // Valid reports whether p can be the position after a block.
@@ -45,9 +54,67 @@ type Mark struct {
 	Position
 	// Trail has the first bytes of the hashes of the blocks just before Seq, oldest first.
 	Trail string `json:"-"`
+	Refs  Refs   `json:"-"`
 }
 
-// Advance returns the mark moved to a position, if that lies further on.
+// ShortRef is the first bytes of a header's ref. Zero is unknown.
+type ShortRef uint32
+
+// Short cuts a ref to what a Mark keeps of it.
+func Short(ref block.Ref) ShortRef { return ShortRef(ref >> 32) }
+
+// Refs are some of the headers that a reader took. Each stands for the whole history before it, which
+// the hash of a body does not. A mark that was made from positions has none.
+type Refs struct {
+	last    ShortRef
+	anchors [anchors]ShortRef // a ring: see anchorSlot
+}
+
+func anchorSlot(seq uint64) uint64 { return seq / anchorEvery % anchors }
+
+// HasRefs reports whether the mark remembers any header.
+func (m Mark) HasRefs() bool { return m.Refs != Refs{} }
+
+// RefAt returns the reader's header of a number, or zero if the mark does not remember it.
+func (m Mark) RefAt(seq uint64) ShortRef {
+	switch {
+	case seq == m.Seq:
+		return m.Refs.last
+	case seq < m.Seq && m.Seq-seq < RefBlocks && seq%anchorEvery == 0:
+		return m.Refs.anchors[anchorSlot(seq)]
+	}
+	return 0
+}
+
+// OldestRef returns the lowest number whose header the mark remembers, or Seq if there is none.
+func (m Mark) OldestRef() uint64 {
+	seq := m.Seq - min(m.Seq, RefBlocks-1)
+	for seq < m.Seq && m.RefAt(seq) == 0 {
+		seq++
+	}
+	return seq
+}
+
+// Take returns the mark moved over a block, if that lies further on.
+func (m Mark) Take(h *block.Header) Mark {
+	if h.Seq <= m.Seq {
+		return m
+	}
+	next := m.Advance(Position{h.Producer, h.Seq, h.Hash})
+	if h.Seq == 1 {
+		return next // there is no history for a ref to stand for
+	}
+	if h.Seq == m.Seq+1 {
+		next.Refs = m.Refs
+	}
+	next.Refs.last = Short(h.Ref())
+	if h.Seq%anchorEvery == 0 {
+		next.Refs.anchors[anchorSlot(h.Seq)] = next.Refs.last
+	}
+	return next
+}
+
+// Advance returns the mark moved to a position, if that lies further on. It then has no Refs.
 func (m Mark) Advance(to Position) Mark {
 	switch {
 	case to.Seq <= m.Seq:
@@ -55,7 +122,7 @@ func (m Mark) Advance(to Position) Mark {
 	case to.Seq > m.Seq+1 || m.Hash == ident.Hash{}:
 		return Mark{Position: to}
 	}
-	return Mark{to, m.Trail[max(0, len(m.Trail)-(TrailBlocks-1)*prefixSize):] + string(m.Hash[:prefixSize])}
+	return Mark{Position: to, Trail: m.Trail[max(0, len(m.Trail)-(TrailBlocks-1)*prefixSize):] + string(m.Hash[:prefixSize])}
 }
 
 // Oldest returns the lowest number that the mark remembers.
@@ -77,7 +144,7 @@ func (all Marks) Advance(to ...Mark) {
 	for _, m := range to {
 		if old := all[m.Producer]; m.Seq > old.Seq {
 			if m.Trail == "" {
-				m = old.Advance(m.Position)
+				m.Trail = old.Advance(m.Position).Trail
 			}
 			all[m.Producer] = m
 		}
@@ -89,7 +156,7 @@ func (all Marks) Sorted() []Mark {
 	return slices.SortedFunc(maps.Values(all), func(a, b Mark) int { return a.Producer.Compare(b.Producer) })
 }
 
-// AppendMarks appends the binary form of marks.
+// AppendMarks appends the binary form of marks, without their Refs.
 func AppendMarks(b []byte, marks []Mark) []byte {
 	for _, m := range marks {
 		b = append(append(m.Append(b), byte(len(m.Trail)/prefixSize)), m.Trail...)
@@ -105,7 +172,37 @@ func ParseMarks(b []byte) (marks []Mark, ok bool) {
 		if blocks > TrailBlocks || blocks > 0 && uint64(blocks) >= p.Seq || len(b) < blocks*prefixSize {
 			return nil, false
 		}
-		marks, b = append(marks, Mark{p, string(b[:blocks*prefixSize])}), b[blocks*prefixSize:]
+		marks, b = append(marks, Mark{Position: p, Trail: string(b[:blocks*prefixSize])}), b[blocks*prefixSize:]
 	}
 	return marks, len(b) == 0
+}
+
+// AppendRefs appends the Refs of marks, in RefsSize bytes each.
+func AppendRefs(b []byte, marks []Mark) []byte {
+	for _, m := range marks {
+		b = binary.BigEndian.AppendUint32(b, uint32(m.Refs.last))
+		for _, ref := range m.Refs.anchors {
+			b = binary.BigEndian.AppendUint32(b, uint32(ref))
+		}
+	}
+	return b
+}
+
+// ParseRefs gives marks the Refs that AppendRefs wrote for them. Bytes of any other length change nothing.
+func ParseRefs(b []byte, marks []Mark) {
+	if len(b) != len(marks)*RefsSize {
+		return
+	}
+	next := func() ShortRef {
+		ref := ShortRef(binary.BigEndian.Uint32(b))
+		b = b[4:]
+		return ref
+	}
+	for i := range marks {
+		refs := &marks[i].Refs
+		refs.last = next()
+		for slot := range refs.anchors {
+			refs.anchors[slot] = next()
+		}
+	}
 }

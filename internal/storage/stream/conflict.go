@@ -10,7 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// A held version behind a lane's position may not be the one that the application took. There are three
+// A held version behind a lane's position may not be the one that the application took. There are four
 // ways to know, and between them every such version is named:
 //
 //   - The store knows of two bodies for its number, or its header says that it replaces another (lateConflict).
@@ -18,6 +18,8 @@ import (
 //   - The application's branch differs from the store's at the oldest number that the mark remembers, or
 //     the store's own blocks fail to link up further back. Nothing then says where the fork began, so every
 //     earlier block is named as a possible conflict (lookBack).
+//   - The bodies may agree, but a header that the mark remembers is not the store's. The blocks between the last
+//     shared header and the trail are then named as possible conflicts (ancestry.go).
 
 // lateConflict tells of the store's conflicts that lie behind the cursor. A cursor does not say which
 // conflicts its application has heard of, so a new stream tells all that are retained.
@@ -80,7 +82,11 @@ func (f *Follower) lookBack(l *lane, next *block.Header) (e Event, ok, awaited b
 	if !rooted && (shared == 0 || len(l.vetted) > 0) && (slices.Contains(differ, oldest) || unlinked && oldest == l.Seq) {
 		possibleBelow = oldest
 	}
-	if e, ok = f.tellPossible(l, base, possibleBelow); ok {
+	if e, ok = f.tellPossible(l, &l.toldPossible, base, possibleBelow); ok {
+		return e, true, false
+	}
+	e, ok, awaited = f.checkAncestry(l, base)
+	if ok {
 		return e, true, false
 	}
 	for _, seq := range differ {
@@ -100,18 +106,24 @@ func (f *Follower) lookBack(l *lane, next *block.Header) (e Event, ok, awaited b
 		}
 	}
 	from := max(base, shared+1)
-	return Event{}, false, unlinked && from < l.Seq && !f.holds(l, from, l.Seq-1)
+	return Event{}, false, awaited || unlinked && from < l.Seq && !f.holds(l, from, l.Seq-1)
 }
 
 // forkBeyondTrail returns the highest number, or zero, at which the store lacks the version that a
 // successor names, and which was behind the lane's trail before the stream learnt so.
 func (f *Follower) forkBeyondTrail(l *lane) (seq uint64) {
-	var vetted []uint64
+	var forks, vetted []uint64
 	for _, named := range f.store.MissingNamed(l.Producer) {
-		if named.Seq >= l.Oldest() || slices.Contains(l.vetted, named.Seq) {
-			vetted = append(vetted, named.Seq)
+		forks = append(forks, named.Seq)
+	}
+	if l.opened.HasRefs() {
+		forks = f.store.Unlinked(l.Producer) // also where only the header is another
+	}
+	for _, fork := range forks {
+		if fork >= l.Oldest() || slices.Contains(l.vetted, fork) {
+			vetted = append(vetted, fork)
 		} else {
-			seq = named.Seq
+			seq = max(seq, fork)
 		}
 	}
 	l.vetted = vetted
@@ -132,9 +144,10 @@ func (f *Follower) holds(l *lane, first, last uint64) bool {
 	return true
 }
 
-// tellPossible names the next held block from base on and below a number as a possible conflict.
-func (f *Follower) tellPossible(l *lane, base, below uint64) (Event, bool) {
-	for seq := max(base, l.toldPossible+1); seq < below; seq++ {
+// tellPossible names the next held block from first on and below a number as a possible conflict.
+// It goes on after the number in progress, and updates that.
+func (f *Follower) tellPossible(l *lane, progress *uint64, first, below uint64) (Event, bool) {
+	for seq := max(first, *progress+1, l.toldPossible+1); seq < below; seq++ {
 		hashes := f.held(l, seq)
 		if hashes == nil {
 			last, gone := f.store.Want(l.Producer, seq)
@@ -144,7 +157,8 @@ func (f *Follower) tellPossible(l *lane, base, below uint64) (Event, bool) {
 			seq = last
 			continue
 		}
-		if l.toldPossible = seq; l.told[seq] == nil {
+		*progress = seq
+		if l.told[seq] == nil {
 			e := conflictEvent(l, seq, distinct(hashes))
 			e.Possible = len(e.Hashes) == 1
 			return e, true

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -17,9 +18,10 @@ import (
 const (
 	plainPrefix = "c1" // positions alone
 	trailPrefix = "c2" // with their trails
+	refsPrefix  = "c3" // their count, then as c2, then their refs
 )
 
-// trailProducers is the most producers whose trails the text of a cursor has. It keeps every cursor
+// trailProducers is the most producers whose trails and refs the text of a cursor has. It keeps every cursor
 // that would fit a proxy's 8 KB header without trails within that size.
 const trailProducers = 32
 
@@ -61,7 +63,24 @@ func (c Cursor) Advance(to ...store.Position) Cursor {
 	return c
 }
 
-// Positions returns the cursor without its trails.
+// After returns the cursor of an application that has taken a Block, or accepted the loss in a Gap.
+// Other events leave it as it is.
+func (c Cursor) After(e *Event) Cursor {
+	switch e.Kind {
+	case Gap:
+		return c.Advance(e.Position())
+	case Block:
+		i, found := c.search(e.Producer)
+		c = slices.Clone(c)
+		if !found {
+			c = slices.Insert(c, i, store.Mark{})
+		}
+		c[i] = c[i].Take(e.Header)
+	}
+	return c
+}
+
+// Positions returns the cursor without its trails and refs.
 func (c Cursor) Positions() []store.Position {
 	positions := make([]store.Position, len(c))
 	for i, m := range c {
@@ -74,9 +93,12 @@ func (c Cursor) Positions() []store.Position {
 // cursor that was cut short would otherwise deliver some producers' blocks again.
 func (c Cursor) String() string {
 	prefix, b := plainPrefix, make([]byte, 0, len(c)*store.PositionSize+crc32.Size)
-	if len(c) <= trailProducers && slices.ContainsFunc(c, func(m store.Mark) bool { return m.Trail != "" }) {
+	switch few := len(c) <= trailProducers; {
+	case few && slices.ContainsFunc(c, store.Mark.HasRefs):
+		prefix, b = refsPrefix, store.AppendRefs(store.AppendMarks(append(b, byte(len(c))), c), c)
+	case few && slices.ContainsFunc(c, func(m store.Mark) bool { return m.Trail != "" }):
 		prefix, b = trailPrefix, store.AppendMarks(b, c)
-	} else {
+	default:
 		for _, m := range c {
 			b = m.Append(b)
 		}
@@ -87,17 +109,26 @@ func (c Cursor) String() string {
 // Parse accepts exactly the texts that String returns.
 func Parse(text string) (c Cursor, _ error) {
 	prefix := text[:min(len(text), len(plainPrefix))]
-	if prefix != plainPrefix && prefix != trailPrefix {
-		return nil, fmt.Errorf("%w: a cursor starts with %q or %q", ErrCursor, plainPrefix, trailPrefix)
+	if prefix != plainPrefix && prefix != trailPrefix && prefix != refsPrefix {
+		return nil, fmt.Errorf("%w: a cursor starts with %q, %q or %q", ErrCursor, plainPrefix, trailPrefix, refsPrefix)
 	}
 	altered := fmt.Errorf("%w: it was cut short or altered", ErrCursor)
 	b, err := cursorText.DecodeString(text[len(prefix):])
 	if err != nil || len(b) < crc32.Size {
 		return nil, altered
 	}
-	if b = b[:len(b)-crc32.Size]; prefix == trailPrefix {
+	b = b[:len(b)-crc32.Size]
+	switch prefix {
+	case refsPrefix:
+		if len(b) == 0 || len(b) <= int(b[0])*store.RefsSize {
+			return nil, altered
+		}
+		refsAt := len(b) - int(b[0])*store.RefsSize
+		c, _ = store.ParseMarks(b[1:refsAt])
+		store.ParseRefs(b[refsAt:], c)
+	case trailPrefix:
 		c, _ = store.ParseMarks(b)
-	} else {
+	default:
 		for ; len(b) >= store.PositionSize; b = b[store.PositionSize:] {
 			c = append(c, store.Mark{Position: store.ParsePosition(b)})
 		}
@@ -136,19 +167,49 @@ func Head(s *store.Store, producer ident.Key) store.Position {
 
 // End returns the cursor that follows every block that a node can deliver now.
 func End(s *store.Store) Cursor {
-	var positions []store.Position
-	producers := s.Producers()
+	producers, marks := s.Producers(), store.Marks{}
 	for _, producer := range producers {
-		at := Head(s, producer)
-		positions = append(positions, at)
-		for n := 0; n < store.TrailBlocks && len(producers) <= trailProducers; n++ {
-			h := s.Find(producer, at.Seq, at.Hash)
-			if h == nil {
-				break
-			}
-			at.Seq, at.Hash = at.Seq-1, h.Prev
-			positions = append(positions, at)
+		mark := store.Mark{Position: Head(s, producer)}
+		if len(producers) <= trailProducers {
+			mark = markAt(s, mark.Position)
+		}
+		marks.Advance(mark)
+	}
+	return marks.Sorted()
+}
+
+// WithRefs returns a copy in which the marks without refs have those of the store's own blocks. That is right
+// for a reader that took its blocks from this store, and for any other it hides nothing that its marks would show.
+func (c Cursor) WithRefs(s *store.Store) Cursor {
+	if len(s.Producers()) > trailProducers {
+		return c
+	}
+	c = slices.Clone(c)
+	for i, m := range c {
+		if !m.HasRefs() {
+			c[i].Refs = markAt(s, m.Position).Refs
 		}
 	}
-	return Cursor{}.Advance(positions...)
+	return c
+}
+
+// markAt returns the mark of a reader that has come to a position by the store's blocks.
+func markAt(s *store.Store, at store.Position) store.Mark {
+	var way []*block.Header
+	for len(way) < store.RefBlocks {
+		h := s.Find(at.Producer, at.Seq, at.Hash)
+		if h == nil {
+			break
+		}
+		way = append(way, h)
+		at.Seq, at.Hash = at.Seq-1, h.Prev
+	}
+	mark := store.Mark{Position: at}
+	if at.Seq == 0 {
+		mark.Hash = ident.Hash{} // block 1 has no predecessor, whatever it names
+	}
+	for _, h := range slices.Backward(way) {
+		mark = mark.Take(h)
+	}
+	return mark
 }

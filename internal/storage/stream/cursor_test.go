@@ -18,11 +18,15 @@ var twoProducers = stream.Cursor{}.Advance(
 
 var withTrail = twoProducers.Advance(store.Position{Producer: st.Alice, Seq: 8, Hash: ident.Hash{1}})
 
+var withRefs = stream.Cursor{withTrail[0].Take(st.Chain(st.Alice, 9)[8].Header)}
+
 // Applications store cursors for good, so their text may never change.
 func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 	for text, want := range map[string]stream.Cursor{
 		"c1_____w": nil,
-		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A": twoProducers[:1],
+		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":                                         twoProducers[:1],
+		"c2AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAfsAAAA-twm2":                                   withTrail[:1],
+		"c3AQEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAm8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwL7AAAAAQAAAPPs9EQAAAAAAAAAAAAAAAAAAAAAE6Arlg": withRefs,
 	} {
 		got, err := stream.Parse(text)
 		if err != nil || !slices.Equal(got, want) || want.String() != text || url.QueryEscape(text) != text {
@@ -40,7 +44,7 @@ func TestACutAlteredOrDisorderedCursorIsRefused(t *testing.T) {
 		stream.Cursor{{Position: store.Position{Producer: st.Alice}}}.String(),
 		stream.Cursor{{Position: store.Position{Producer: st.Alice, Seq: store.MaxSeq + 1}}}.String(),
 	}
-	for _, text := range []string{text, withTrail.String()} {
+	for _, text := range []string{text, withTrail.String(), withRefs.String()} {
 		for i := range len(text) {
 			bad = append(bad, text[:i], text[:i]+string(text[i]^1)+text[i+1:])
 		}
@@ -55,6 +59,7 @@ func TestACutAlteredOrDisorderedCursorIsRefused(t *testing.T) {
 func FuzzCursor(f *testing.F) {
 	f.Add(twoProducers.String(), []byte{1}, uint64(1))
 	f.Add(withTrail.String(), []byte{1}, uint64(9))
+	f.Add(withRefs.String(), []byte{1}, uint64(10))
 	f.Add("c1_____w", []byte{}, uint64(0))
 	f.Fuzz(func(t *testing.T, text string, key []byte, seq uint64) {
 		c, err := stream.Parse(text)

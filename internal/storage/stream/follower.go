@@ -37,6 +37,7 @@ type Follower struct {
 // lane is one producer's part of a stream.
 type lane struct {
 	store.Mark
+	opened store.Mark // where the stream began
 	// next is the block to deliver, as of the last review. The lane is in ready exactly while it is set.
 	next  *block.Header
 	order store.Order
@@ -45,6 +46,7 @@ type lane struct {
 	told map[uint64][]ident.Hash // the conflicts as the application knows them
 	// toldPossible is the number up to which held blocks have been told as possible conflicts.
 	toldPossible uint64
+	toldNear     uint64   // the same for the few blocks between a shared header and the trail
 	vetted       []uint64 // the store's forks that the trail has reached
 }
 
@@ -78,7 +80,8 @@ func (f *Follower) origin() (Cursor, bool) {
 
 func (f *Follower) start(after Cursor) {
 	for _, m := range after {
-		f.lane(m.Producer).Mark = m
+		l := f.lane(m.Producer)
+		l.Mark, l.opened = m, m
 	}
 	f.started = true
 }
@@ -137,7 +140,7 @@ func (f *Follower) NextBody() (Event, bool, error) {
 // pass moves a lane over a block.
 func (f *Follower) pass(e *Event) {
 	l := f.lanes[e.Producer]
-	l.Mark = l.Advance(e.Position())
+	l.Mark = l.Take(e.Header)
 	f.stale = append(f.stale, l)
 }
 

@@ -1,0 +1,71 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// checkAncestry names the blocks before the trail that the headers in a lane's first mark do not vouch for.
+// It goes by the first mark because all later blocks came from this store. The results are those of lookBack.
+func (f *Follower) checkAncestry(l *lane, base uint64) (e Event, ok, awaited bool) {
+	mark := l.opened
+	if !mark.HasRefs() {
+		return Event{}, false, false
+	}
+	parted, shared := f.parting(mark)
+	if parted == 0 {
+		return Event{}, false, false
+	}
+	unmoved := l.Seq == mark.Seq
+	if shared == 0 && !f.holds(l, max(base, mark.OldestRef()), parted-1) {
+		return Event{}, false, unmoved // a block that is on its way may show that the fork is shallow
+	}
+	first, progress := max(base, shared+1), &l.toldPossible
+	if shared > 0 {
+		progress = &l.toldNear
+	}
+	e, ok = f.tellPossible(l, progress, first, mark.Oldest())
+	return e, ok, !ok && unmoved && !f.holds(l, first, mark.Seq-1)
+}
+
+// parting walks back from a mark along the reader's headers. parted is the lowest number at which the store has
+// another header instead, and shared the highest below that at which it has the reader's. Either may be zero.
+//
+// The parent of a shared header counts as the reader's too. If the reader took another there, it has since
+// crossed over to the store's branch, and was told then.
+func (f *Follower) parting(mark store.Mark) (parted, shared uint64) {
+	last := mark.RefAt(mark.Seq)
+	if withRef(f.store.Versions(mark.Producer, mark.Seq), last) != nil && len(f.store.Unlinked(mark.Producer)) == 0 {
+		return 0, mark.Seq // the usual case, in which the walk would find nothing
+	}
+	for _, next := range f.store.Versions(mark.Producer, mark.Seq+1) {
+		if next.Parent != 0 && store.Short(next.Parent) != last {
+			parted = mark.Seq
+		}
+	}
+	var parent store.ShortRef // zero where no shared header names one
+	for seq, oldest := mark.Seq, max(1, mark.OldestRef()); seq >= oldest; seq-- {
+		versions, remembered := f.store.Versions(mark.Producer, seq), mark.RefAt(seq)
+		h := cmp.Or(withRef(versions, parent), withRef(versions, remembered))
+		expected := parent != 0 || remembered != 0
+		parent = 0
+		if h != nil {
+			parent, shared = store.Short(h.Parent), max(shared, seq)
+		} else if expected && len(versions) > 0 {
+			parted, shared = seq, 0
+		}
+	}
+	return parted, shared
+}
+
+// withRef returns the header that has a ref, or nil.
+func withRef(versions []*block.Header, ref store.ShortRef) *block.Header {
+	i := slices.IndexFunc(versions, func(h *block.Header) bool { return ref != 0 && store.Short(h.Ref()) == ref })
+	if i < 0 {
+		return nil
+	}
+	return versions[i]
+}

@@ -39,10 +39,10 @@ type simCommand struct {
 	Scenario string `arg:"" type:"path" help:"The scenario file."`
 	scenarioFlags
 	outputFlags
+	machineFlags
 	Crypto      string `enum:"auto,real,stand-in" default:"auto" help:"real encodes, encrypts and signs; stand-in passes messages by reference; auto is real up to 32 nodes."`
 	Workers     uint16 `placeholder:"N" help:"Processors to use (default: all). The result does not depend on it."`
-	Slowdown    uint16 `placeholder:"N" help:"Once measuring begins, give each node one processor that is N times as slow."`
-	Counters    bool   `help:"Print the sum of every node's counters and link drops to standard error."`
+	Counters    bool   `help:"Print the sum of every node's counters, link drops and sends by message type to standard error."`
 	LogNode     *int   `placeholder:"INDEX" help:"Print one node's log to standard error."`
 	CPUProfile  string `type:"path" placeholder:"FILE" help:"Write a CPU profile of the simulator."`
 	HeapProfile string `type:"path" placeholder:"FILE" help:"Write a heap profile, taken as the run ends."`
@@ -54,9 +54,14 @@ func (c *simCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	machines, err := c.machines(p.End)
+	if err != nil {
+		return err
+	}
 	options := sim.Options{
+		Machines: machines, CountSends: c.Counters,
 		Real:    c.Crypto == "real" || c.Crypto == "auto" && len(p.Nodes) <= realNodes,
-		Workers: int(c.Workers), Slowdown: float64(c.Slowdown), Progress: progressPrinter(len(p.Initial()), p.End),
+		Workers: int(c.Workers), Progress: progressPrinter(len(p.Initial()), p.End),
 	}
 	if c.Strategy == "classic" {
 		options.Strategy = classic.New

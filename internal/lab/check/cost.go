@@ -12,7 +12,8 @@ import (
 func (c *checker) sumCosts() {
 	r := c.result
 	r.Drops, r.Counters = map[string]int64{}, map[string]uint64{}
-	var cpu time.Duration
+	var cpu, uptime time.Duration
+	var sends, datagrams int64
 	var megabytes []float64
 	var nodeBlocks, connected, peers, memory float64
 	for _, n := range c.nodes {
@@ -21,6 +22,11 @@ func (c *checker) sumCosts() {
 		}
 		for name, count := range n.Counters {
 			r.Counters[string(name)] += count
+		}
+		sends += n.Traffic.Sends
+		datagrams += n.Traffic.Packets
+		for _, up := range n.running.and(spans{{0, c.plan.End}}) {
+			uptime += up.length()
 		}
 		blocks, _ := c.load(n)
 		cpu, nodeBlocks = cpu+n.Cost.CPU, nodeBlocks+float64(blocks)
@@ -32,6 +38,9 @@ func (c *checker) sumCosts() {
 		}
 	}
 	r.Cost.CPUMsPerNodeBlock = ratio(cpu.Seconds()*1000, nodeBlocks)
+	r.Cost.SendsPerNodeSecond = ratio(float64(sends), uptime.Seconds())
+	r.Cost.SendsPerNodeBlock = ratio(float64(sends), nodeBlocks)
+	r.Cost.DatagramsPerNodeBlock = ratio(float64(datagrams), nodeBlocks)
 	r.Cost.PeersMean, r.Cost.MemoryMBMean = ratio(peers, connected), ratio(memory, float64(len(megabytes)))
 	if slices.Sort(megabytes); len(megabytes) > 0 && r.Mode == record.Real {
 		r.Cost.RSSMBP95 = rank(megabytes, 95)

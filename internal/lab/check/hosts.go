@@ -22,13 +22,15 @@ type Host struct {
 	Crashed bool `json:"crashed,omitempty"`
 }
 
-// HostLoad is how well the machines of a real run kept up, all together. record.Load explains the measures.
+// HostLoad is how well the machines kept up, all together. record.Load explains the measures.
+// Simulated machines have only those of the CPU.
 type HostLoad struct {
 	LateP50   Seconds `json:"shaper_late_p50_s"`
 	LateP99   Seconds `json:"shaper_late_p99_s"`
 	Overdue   float64 `json:"overdue"` // a share of the datagrams
 	Lost      float64 `json:"lost"`    // a share of the real packets
 	SyncP99   Seconds `json:"sync_p99_s"`
+	BusyMean  float64 `json:"cpu_busy_mean"`
 	BusyP50   float32 `json:"cpu_busy_p50"` // over every second of every machine
 	BusyP95   float32 `json:"cpu_busy_p95"`
 	Tolerance Seconds `json:"tolerance_s"` // that the checker gave to the order of events
@@ -50,18 +52,24 @@ func SummarizeLoad(l *record.Load) HostLoad {
 	if busy := slices.Sorted(slices.Values(l.Busy)); len(busy) > 0 {
 		s.BusyP50, s.BusyP95 = rank(busy, 50), rank(busy, 95)
 	}
+	for _, busy := range l.Busy {
+		s.BusyMean += float64(busy) / float64(len(l.Busy))
+	}
 	return s
 }
 
 func (c *checker) describeHosts() {
 	var sum record.Load
 	for _, h := range c.record.Hosts {
+		sum.Add(&h.Load)
+		if c.record.Mode == record.Simulated {
+			continue
+		}
 		missing := slices.Contains(h.Unseen, record.Span{From: -plan.Forever, To: plan.Forever})
 		c.result.Hosts = append(c.result.Hosts, Host{
 			Index: h.Index, Name: h.Name, ClockOffset: seconds(h.ClockOffset), ClockError: seconds(h.ClockError),
 			ClockRoot: h.ClockRoot, Limits: h.Limits, Missing: missing, Crashed: len(h.Unseen) > 0 && !missing,
 		})
-		sum.Add(&h.Load)
 	}
 	slices.SortFunc(c.result.Hosts, func(a, b Host) int { return a.Index - b.Index })
 	if len(c.record.Hosts) > 0 {

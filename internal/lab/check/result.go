@@ -148,10 +148,14 @@ type Votes struct {
 // Cost is what nodes used. Zero means not measured.
 type Cost struct {
 	CPUMsPerNodeBlock float64 `json:"cpu_ms_per_node_block"`
-	RSSMBP95          float64 `json:"rss_mb_p95"`
-	MemoryMBMean      float64 `json:"memory_mb_mean"`
-	PeersMean         float64 `json:"peers_mean"`
-	PeersMax          int     `json:"peers_max"`
+	// A send is the datagrams that a node hands to one peer at one moment. Between machines it is about one packet.
+	SendsPerNodeSecond    float64 `json:"sends_per_node_s"`
+	SendsPerNodeBlock     float64 `json:"sends_per_node_block"`
+	DatagramsPerNodeBlock float64 `json:"datagrams_per_node_block"`
+	RSSMBP95              float64 `json:"rss_mb_p95"`
+	MemoryMBMean          float64 `json:"memory_mb_mean"`
+	PeersMean             float64 `json:"peers_mean"`
+	PeersMax              int     `json:"peers_max"`
 }
 
 // BlockFigures describes one measured block.

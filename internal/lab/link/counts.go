@@ -50,6 +50,7 @@ type Counts struct {
 	Blocks  map[block.Ref]*Sent         // the part that is tagged with a block
 	Served  map[block.Ref]map[int]int64 `json:",omitempty"` // of that, the wire bytes that each receiver asked for
 	Packets int64                       // sent
+	Sends   int64                       // the times that it handed one peer some packets at one moment
 	Drops   [Drops]int64                // packets, in both directions
 	Flows   int                         // the most mappings that its NAT has held at once since it first started
 }
@@ -80,6 +81,7 @@ func (c *Counts) Serve(ref block.Ref, to int, bytes int64) {
 func (c *Counts) Add(other Counts) {
 	c.Sent.Add(other.Sent)
 	c.Packets += other.Packets
+	c.Sends += other.Sends
 	c.Flows = max(c.Flows, other.Flows)
 	for cause, n := range other.Drops {
 		c.Drops[cause] += n

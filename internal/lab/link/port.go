@@ -35,6 +35,7 @@ type Port struct {
 	sweep  time.Duration   // when idle paths are next forgotten
 
 	counts    Counts
+	handed    []int     // the nodes that have been handed a datagram at this moment
 	block     block.Ref // likewise tried before counts.Blocks
 	blockSent *Sent
 }
@@ -81,6 +82,21 @@ func (p *Port) Take() Counts {
 	taken := p.counts
 	p.counts, p.block = Counts{Flows: taken.Flows}, 0
 	return taken
+}
+
+// NextMoment begins a new batch of datagrams, such as those of one turn of a node.
+func (p *Port) NextMoment() { p.handed = p.handed[:0] }
+
+// Hand notes that this moment has a datagram for a node. The first one counts as a send, and returns true.
+func (p *Port) Hand(to int) (first bool) {
+	for _, node := range slices.Backward(p.handed) { // datagrams come in runs
+		if node == to {
+			return false
+		}
+	}
+	p.handed = append(p.handed, to)
+	p.counts.Sends++
+	return true
 }
 
 // Send puts a datagram with size bytes of UDP payload on the uplink.

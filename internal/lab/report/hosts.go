@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/record"
 )
 
 // hostsShown is how many machines, or limits, a note names. The JSON has them all.
@@ -12,7 +13,11 @@ const hostsShown = 10
 
 // hostNotes says how well the machines kept up, which were lost, and how good their clocks were.
 func hostNotes(r *check.Result) (notes []string) {
-	if l := r.HostLoad; l != nil {
+	l := r.HostLoad
+	if l != nil && r.Mode == record.Simulated {
+		return []string{fmt.Sprintf("Hosts: CPU %.0f%% busy (%.0f%% at p95).", l.BusyP50*100, l.BusyP95*100)}
+	}
+	if l != nil {
 		notes = append(notes, fmt.Sprintf(
 			"Hosts: CPU %.0f%% busy (%.0f%% at p95), shaper under %.0f ms late at p99, %.3f%% of packets lost, syncs under %.0f ms at p99.",
 			l.BusyP50*100, l.BusyP95*100, l.LateP99*1000, l.Lost*100, l.SyncP99*1000))

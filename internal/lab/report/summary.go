@@ -88,7 +88,7 @@ func figures(r *check.Result) []figure {
 			v.Offered, percent(v.Accepted), percent(v.Delivered), percent(v.WorstNode))
 		voteSpeed = fmt.Sprintf("p95 %s, upload %.2f times the signed bytes", secs(v.P95), v.Upload)
 	}
-	cost := fmt.Sprintf("%.0f peers (at most %d)", c.PeersMean, c.PeersMax)
+	cost := fmt.Sprintf("%.0f peers (at most %d), %.0f sends a second", c.PeersMean, c.PeersMax, c.SendsPerNodeSecond)
 	if r.Mode == record.Real {
 		cost += fmt.Sprintf(", %.1f ms of CPU a block, %.0f MB resident at p95", c.CPUMsPerNodeBlock, c.RSSMBP95)
 	}

@@ -47,11 +47,13 @@ func (s *Socket) launch(batch []wire.Datagram) {
 	o.flights = o.flights[:0]
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.port.NextMoment()
 	for _, d := range batch {
 		to, known := s.config.Topology.Route(s.config.Directory, s.config.Node, d.Addr)
 		if !known {
 			continue
 		}
+		s.port.Hand(to.Node)
 		if f := s.port.Send(now, to, len(d.Bytes), d.Tag); f.Drop == link.Passed {
 			o.flights = append(o.flights, flight{to.Node, f.At, d.Bytes})
 			if f.Twice {

@@ -38,6 +38,17 @@ const (
 	transitCost = 10 * time.Microsecond
 )
 
+// A shared machine.
+const (
+	sharedCores       = 2
+	maxPacket         = 60_000
+	packetCost        = 140 * time.Microsecond
+	megabyteCost      = 7 * time.Millisecond
+	speedSpread       = 2.0
+	sharedOwnerFactor = 2.2
+	sharedJobFactor   = 1.5
+)
+
 // jobCosts gives each kind of job a fixed time, and nanoseconds for each of its units.
 var jobCosts = [...]struct {
 	fixed   time.Duration

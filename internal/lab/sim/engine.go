@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,19 +26,24 @@ type engine struct {
 	now       time.Duration
 	lookahead time.Duration // the least of any host
 	shards    []shard
+	places    []place   // by host
 	workers   []*worker // the first is the caller of advance
 	wake      chan *window
 	stopped   sync.WaitGroup
 	active    []*shard // those with work in this window
 }
 
-// shard is the hosts that one worker takes at a time: those whose index has the same remainder.
+// place is a host's shard and its slot there.
+type place struct{ shard, slot int32 }
+
+// shard is the hosts that one worker takes at a time. Those of one machine are in one shard, side by side.
 type shard struct {
-	hosts []*host
-	due   []time.Duration // each host's next event
-	next  time.Duration   // the least of due, and of the mail's arrivals
-	mail  []bundle        // sent in the last window
-	load  int             // the events of its last window, as a guess at the next
+	machines []*machine
+	hosts    []*host
+	due      []time.Duration // each host's next event
+	next     time.Duration   // the least of due, and of the mail's arrivals
+	mail     []bundle        // sent in the last window
+	load     int             // the events of its last window, as a guess at the next
 }
 
 // window is the work of one window.
@@ -48,13 +54,20 @@ type window struct {
 	left         sync.WaitGroup
 }
 
-func newEngine(hosts []*host, workers int) *engine {
-	count := min(len(hosts), workers*shardsPerWorker)
-	e := &engine{lookahead: env.Never, shards: make([]shard, count), wake: make(chan *window, workers)}
-	for i, h := range hosts {
+func newEngine(hosts []*host, machines []*machine, workers int) *engine {
+	count := min(cmp.Or(len(machines), len(hosts)), workers*shardsPerWorker)
+	e := &engine{lookahead: env.Never, shards: make([]shard, count), places: make([]place, len(hosts)), wake: make(chan *window, workers)}
+	for i, m := range machines {
 		s := &e.shards[i%count]
-		s.hosts, s.due, s.next = append(s.hosts, h), append(s.due, env.Never), env.Never
-		e.lookahead = min(e.lookahead, h.lookahead)
+		s.machines = append(s.machines, m)
+		for _, h := range m.hosts {
+			e.add(h, i%count)
+		}
+	}
+	if machines == nil {
+		for i, h := range hosts {
+			e.add(h, i%count)
+		}
 	}
 	for i := range workers {
 		w := &worker{engine: e, bundles: make([]bundle, count)}
@@ -70,6 +83,16 @@ func newEngine(hosts []*host, workers int) *engine {
 	return e
 }
 
+func (e *engine) add(h *host, index int) {
+	s := &e.shards[index]
+	h.slot = len(s.hosts)
+	e.places[h.index] = place{int32(index), int32(h.slot)}
+	s.hosts = append(s.hosts, h)
+	s.due = append(s.due, env.Never)
+	s.next = env.Never
+	e.lookahead = min(e.lookahead, h.lookahead)
+}
+
 func (e *engine) close() {
 	close(e.wake)
 	e.stopped.Wait()
@@ -77,7 +100,7 @@ func (e *engine) close() {
 
 // place returns a host's shard and its slot there.
 func (e *engine) place(index int) (shard, slot int) {
-	return index % len(e.shards), index / len(e.shards)
+	return int(e.places[index].shard), int(e.places[index].slot)
 }
 
 // schedule adds an event to a host's agenda. It is for use between windows.
@@ -146,6 +169,10 @@ func (w *worker) join(win *window) {
 
 func (w *worker) runShard(s *shard, win *window) {
 	s.collect()
+	if len(s.machines) > 0 && win.until > s.machines[0].world.scarceFrom() {
+		w.runMachines(s, win)
+		return
+	}
 	steps, next, end := 0, env.Never, min(win.start+w.engine.lookahead, win.until)
 	for slot, h := range s.hosts {
 		if s.due[slot] < end {
@@ -157,4 +184,14 @@ func (w *worker) runShard(s *shard, win *window) {
 		next = min(next, s.due[slot])
 	}
 	s.load, s.next = steps, next
+}
+
+// runMachines does a shard's window once its hosts wait for their machines' cores, and so for each other.
+func (w *worker) runMachines(s *shard, win *window) {
+	s.load, s.next = 0, env.Never
+	for _, m := range s.machines {
+		due := s.due[m.hosts[0].slot:][:len(m.hosts)]
+		s.load += m.runUntil(w, due, min(win.start+m.lookahead, win.until))
+		s.next = min(s.next, slices.Min(due), m.nextSlice())
+	}
 }

@@ -13,11 +13,13 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// host is one node's machine: all that outlasts its process. Only the worker that runs it touches it.
+// host is all of one node that outlasts its process. Only the worker that runs it touches it.
 type host struct {
 	world     *world
 	worker    *worker
 	index     int
+	slot      int      // in its shard
+	machine   *machine // nil if processors are not scarce
 	now       time.Duration
 	lookahead time.Duration // no packet reaches it sooner after it was sent
 	process   *process      // nil while the node is down
@@ -49,6 +51,7 @@ type packet struct {
 	content any // its bytes, or their stand-in
 	from    int32
 	size    int32
+	toll    time.Duration // the work that it costs each of two shared machines
 }
 
 // senderShift puts the sender's index above its serial number in a packet's order.
@@ -81,26 +84,38 @@ func (h *host) next() time.Duration {
 
 // runUntil handles the events before end, and returns how many there were.
 func (h *host) runUntil(end time.Duration) (steps int) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			h.recorder.Failed(h.clock(), fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
-			h.recorder.Ready(h.clock(), false)
-			h.stop()
-			steps += h.runUntil(end)
-		}
-	}()
 	for next := h.next(); next < end; next = h.next() {
-		switch h.now = next; next {
-		case h.agenda.next():
-			h.agenda.pop().value()
-		case h.inFlight.next():
-			h.arrive(h.inFlight.pop().value)
-		default:
-			h.process.turn()
-		}
+		h.now = next
+		h.step()
 		steps++
 	}
 	return steps
+}
+
+// step handles one event that is due now.
+func (h *host) step() {
+	defer h.survivePanic()
+	switch {
+	case h.agenda.next() == h.now:
+		h.agenda.pop().value()
+	case h.inFlight.next() == h.now:
+		h.arrive(h.inFlight.pop().value)
+	case h.process.scheduled():
+		h.machine.wake(&h.process.main, h.now)
+	default:
+		h.process.turn()
+		h.cpu += h.process.busy - h.now
+	}
+}
+
+// survivePanic, when deferred, turns a panic into the death of the node's process.
+func (h *host) survivePanic() {
+	cause := recover()
+	if cause != nil {
+		h.recorder.Failed(h.clock(), fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
+		h.recorder.Ready(h.clock(), false)
+		h.stop()
+	}
 }
 
 // arrive takes a packet through the downlink.
@@ -111,32 +126,6 @@ func (h *host) arrive(p packet) {
 			h.process.socket.fill(h.now, true)
 		}
 	}
-}
-
-// transmit puts a datagram on the uplink at a time that is not before now.
-func (h *host) transmit(at time.Duration, d *wire.Datagram) {
-	if d.Addr != h.lastAddress {
-		h.lastAddress = d.Addr
-		h.last, h.lastKnown = h.world.topology.Route(&h.world.directory, h.index, d.Addr)
-	}
-	if !h.lastKnown {
-		h.process.env.Count("drop_no_route")
-		return
-	}
-	flight := h.port.Send(at, h.last, d.Size, d.Tag)
-	if flight.Drop != link.Passed {
-		return
-	}
-	h.post(flight.At, d)
-	if flight.Twice {
-		h.post(flight.Again, d)
-	}
-}
-
-func (h *host) post(at time.Duration, d *wire.Datagram) {
-	p := packet{content: standin.Pack(d), from: int32(h.index), size: int32(d.Size)}
-	h.serial++
-	h.worker.post(h.last.Node, entry[packet]{at + transitCost, uint64(h.index)<<senderShift | h.serial, p})
 }
 
 // datagram returns a packet as the core receives it.

@@ -24,24 +24,28 @@ import (
 var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // process is one life of a node, and the simulator's counterpart of the real driver. The core's
-// owner has a processor to itself, and so has each kind of job.
+// owner has a processor to itself, and so has each kind of job, unless the process is scheduled.
 type process struct {
-	host      *host
-	core      *core.Node
-	env       *env.Env
-	started   time.Duration
-	busy      time.Duration // the owner is at work until then
-	deadline  time.Duration // of the core's next timer
-	paused    bool
-	ready     bool
-	replacing bool  // the operator awaits the answer to that call
-	unlisted  []int // the producers that its network file lacks
-	socket    socket
-	finished  queue[env.Job] // by the time at which each is handed back; Run is nil if it has run
-	calling   netip.AddrPort // where this turn's last datagram went
+	host       *host
+	core       *core.Node
+	env        *env.Env
+	started    time.Duration
+	busy       time.Duration // the owner is at work until then
+	deadline   time.Duration // of the core's next timer
+	paused     bool
+	ready      bool
+	replacing  bool  // the operator awaits the answer to that call
+	unlisted   []int // the producers that its network file lacks
+	socket     socket
+	finished   queue[env.Job] // by the time at which each is handed back; Run is nil if it has run
+	calling    netip.AddrPort // where this turn's last datagram went
+	packetRoom int            // the bytes that still fit in the packet that is going there
+	sealed     wire.Message   // what the next datagram holds, if sends are counted by type
+
+	main, low thread
 
 	lanes  [env.Write]time.Duration // when each kind's worker is free
-	queued [env.Write][]task        // in place of lanes, while the node is starved
+	queued [env.Write][]task        // in place of lanes, while the process is scheduled
 	writes diskLane
 
 	store  *store.Store
@@ -65,6 +69,8 @@ func (h *host) boot() {
 	w, node := h.world, &h.world.plan.Nodes[h.index]
 	h.boots++
 	p := &process{host: h, started: h.now, busy: h.now, unlisted: h.state.Unlisted, filter: misbehave.New(node.Key)}
+	p.main = thread{process: p, weight: normalWeight}
+	p.low = thread{process: p, weight: lowWeight}
 	var files store.FS = h.disk.files
 	if w.WrapFS != nil {
 		files = w.WrapFS(h.index, files)
@@ -99,6 +105,9 @@ func (h *host) boot() {
 	config.Strategy = record.WatchHandoffs(config.Strategy, h.recorder.Hand)
 	h.process = p
 	p.core, p.client = h.listener().NewCore(config, h.disk.peers), client{p}
+	if w.CountSends {
+		misbehave.Intercept(p.core.Uplink, p.noteSealed)
+	}
 	misbehave.Intercept(p.core.Uplink, h.noteReceipt)
 	if w.Intercept != nil {
 		misbehave.Intercept(p.core.Uplink, func(to *peer.Peer, m wire.Message) wire.Message { return w.Intercept(h.index, to, m) })
@@ -151,8 +160,11 @@ func (h *host) logger() *slog.Logger {
 
 // nextTurn returns when the owner will next run.
 func (p *process) nextTurn() time.Duration {
-	if p.paused {
+	if p.paused || p.main.runnable {
 		return env.Never
+	}
+	if p.main.hasWork() { // it was paused in the middle of a turn
+		return p.busy
 	}
 	return max(p.busy, min(p.deadline, p.socket.next(), p.finished.next()))
 }
@@ -162,13 +174,16 @@ func (p *process) turn() {
 	h := p.host
 	slept := p.busy < h.now
 	p.busy, p.calling = h.now, netip.AddrPort{}
-	if p.spend(readCost); slept {
+	h.port.NextMoment()
+	p.spend(readCost)
+	if slept {
 		p.spend(sleepCost)
 	}
 	p.env.SetClock(h.now-p.started, h.wall())
 	p.socket.fill(h.now, false)
 	for _, waiting := range p.socket.waiting {
 		p.spend(receiveCost)
+		p.payToll(waiting.value.toll)
 		d := h.datagram(waiting.value)
 		d.Waited = h.now - waiting.at
 		p.core.Receive(d)
@@ -186,8 +201,6 @@ func (p *process) turn() {
 		}
 	}
 	p.deadline = p.started + min(p.core.Flush(), plan.Forever)
-	p.shareProcessor()
-	h.cpu += p.busy - h.now
 	if eventful {
 		p.attend()
 	}
@@ -202,14 +215,6 @@ func (p *process) attend() {
 		h.publishNext()
 	}
 	h.consume()
-}
-
-func (p *process) send(d wire.Datagram) {
-	if p.spend(sendCost); d.Addr != p.calling {
-		p.spend(callCost)
-		p.calling = d.Addr
-	}
-	p.host.transmit(p.busy, &d)
 }
 
 // do runs f on the owner, in its next turn.
@@ -232,16 +237,21 @@ func (p *process) finish(at time.Duration, job env.Job) {
 // start is the core's env.Start. A job runs at the end of the time that it takes, so that nothing
 // sees its result early.
 func (p *process) start(job env.Job) {
-	if p.starved() && job.Work < env.Write {
-		p.queued[job.Work] = append(p.queued[job.Work], task{job, p.stretch(jobCost(job.Work, job.Units))})
-		return
-	}
 	cost := jobCost(job.Work, job.Units)
-	p.host.cpu += cost
-	switch job.Work {
-	case env.Write:
+	if p.sharing() {
+		cost = scale(cost, sharedJobFactor)
+	}
+	switch {
+	case p.scheduled() && job.Work == env.Write:
+		p.busy += cost
+		p.queueWrite(&p.writes, job)
+	case p.scheduled():
+		p.queued[job.Work] = append(p.queued[job.Work], task{job, cost})
+	case job.Work == env.Write:
+		p.host.cpu += cost
 		p.queueWrite(&p.writes, job)
 	default:
+		p.host.cpu += cost
 		p.lanes[job.Work] = max(p.lanes[job.Work], p.busy) + cost
 		p.finish(p.lanes[job.Work], job)
 	}

@@ -51,9 +51,9 @@ type Options struct {
 	Real bool
 	// Workers is the most processors to use.
 	Workers int
-	// Slowdown, if it is not zero, starves the nodes of CPU once measuring begins: each has one processor
-	// for its core and its jobs together, on which all work takes this many times as long.
-	Slowdown float64
+	Machines
+	// CountSends adds a counter for each type of message, of the measured sends that begin with one.
+	CountSends bool
 	// Ambush lets a kill or power loss wait up to this long for a write that it can interrupt.
 	Ambush time.Duration
 	// Unnumbered makes the applications leave the numbering of their blocks to their nodes.
@@ -110,8 +110,9 @@ type world struct {
 	directory
 	bootstrap []netip.AddrPort
 
-	hosts  []*host
-	engine *engine
+	hosts    []*host
+	machines []*machine // nil if processors are not scarce
+	engine   *engine
 	// origin is the engine's time at the plan's zero. Until all have joined it is far ahead.
 	origin time.Duration
 
@@ -157,6 +158,10 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (*Result, error) {
 			w.Inspect(&Node{h})
 		}
 	}
+	result.Record.Machines = len(w.machines)
+	for i, m := range w.machines {
+		result.Record.Hosts = append(result.Record.Hosts, record.Host{Index: i, Load: m.load()})
+	}
 	return result, nil
 }
 
@@ -192,7 +197,8 @@ func newWorld(p *plan.Plan, options Options) (*world, error) {
 		}
 	}
 	workers := cmp.Or(max(0, w.Workers), runtime.GOMAXPROCS(0))
-	w.engine = newEngine(w.hosts, min(workers, len(w.hosts)))
+	w.machines = newMachines(w)
+	w.engine = newEngine(w.hosts, w.machines, min(workers, len(w.hosts)))
 	return w, nil
 }
 

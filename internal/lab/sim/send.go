@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"reflect"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/standin"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// outgoing is a datagram that the core has handed over, and that has yet to reach the uplink.
+type outgoing struct {
+	packet
+	to  link.Destination
+	tag wire.Tag
+}
+
+// send is the core's way out.
+func (p *process) send(d wire.Datagram) {
+	h := p.host
+	message := p.sealed
+	p.sealed = nil
+	p.spend(sendCost)
+	if d.Addr != p.calling {
+		p.spend(callCost)
+		p.calling, p.packetRoom = d.Addr, 0
+	}
+	if d.Addr != h.lastAddress {
+		h.lastAddress = d.Addr
+		h.last, h.lastKnown = h.world.topology.Route(&h.world.directory, h.index, d.Addr)
+	}
+	if !h.lastKnown {
+		p.env.Count("drop_no_route")
+		return
+	}
+	if h.port.Hand(h.last.Node) && h.world.CountSends {
+		h.countSend(message)
+	}
+	out := outgoing{packet{content: standin.Pack(&d), from: int32(h.index), size: int32(d.Size)}, h.last, d.Tag}
+	if !p.scheduled() {
+		h.transmit(p.busy, &out)
+		return
+	}
+	if p.sharing() && h.world.hosts[out.to.Node].machine != h.machine {
+		out.toll = p.pack(d.Size)
+		p.payToll(out.toll)
+	}
+	p.main.unsent.push(entry[outgoing]{at: p.busy - h.now, value: out})
+}
+
+// pack adds a datagram to the packet that is going to another machine, or begins a new one. It returns
+// what that costs each of the two machines.
+func (p *process) pack(size int) time.Duration {
+	cost := time.Duration(size) * megabyteCost / 1e6
+	if size > p.packetRoom {
+		cost += packetCost
+		p.packetRoom = maxPacket
+	}
+	p.packetRoom -= size
+	return cost / 2
+}
+
+// payToll charges the machine for carrying a datagram. The work is done in the node's turn, so a
+// machine that falls behind also sends and reads less, but it is no part of the node's own CPU time.
+func (p *process) payToll(toll time.Duration) {
+	if toll > 0 {
+		p.busy += toll
+		p.host.cpu -= scale(toll, p.host.machine.stretch())
+	}
+}
+
+// transmit puts a datagram on the uplink at a time that is not before now.
+func (h *host) transmit(at time.Duration, out *outgoing) {
+	flight := h.port.Send(at, out.to, int(out.size), out.tag)
+	if flight.Drop != link.Passed {
+		return
+	}
+	h.post(flight.At, out)
+	if flight.Twice {
+		twin := *out // with bytes of its own, since the receiver decrypts them in place
+		twin.content = standin.Pack(&wire.Datagram{Size: int(out.size), Bytes: standin.Unpack(out.content)})
+		h.post(flight.Again, &twin)
+	}
+}
+
+func (h *host) post(at time.Duration, out *outgoing) {
+	h.serial++
+	h.worker.post(out.to.Node, entry[packet]{at + transitCost, uint64(h.index)<<senderShift | h.serial, out.packet})
+}
+
+// noteSealed remembers which message the next datagram holds.
+func (p *process) noteSealed(_ *peer.Peer, m wire.Message) wire.Message {
+	p.sealed = m
+	return m
+}
+
+// countSend counts a measured send under the type of its first message. Handshakes hold none.
+func (h *host) countSend(first wire.Message) {
+	if h.now < h.world.origin {
+		return
+	}
+	name := "Handshake"
+	if first != nil {
+		name = reflect.Indirect(reflect.ValueOf(first)).Type().Name()
+	}
+	h.process.env.Count(env.Counter("sends_" + name))
+}

@@ -230,3 +230,18 @@ func FuzzEnvelope(f *testing.F) {
 		}
 	})
 }
+
+func TestASendIsAllThatOneWriteHasForOneNode(t *testing.T) {
+	inHosts(t, MinPacket, func(t *testing.T, h *hosts) {
+		var batch []wire.Datagram
+		for _, to := range []int{far, far, slow, far} {
+			batch = append(batch, wire.Datagram{Addr: ports{}.Address(to), Bytes: make([]byte, full)})
+		}
+		h.shapers[near].Write(batch)
+		h.send(near, far, 3)
+		counts, _ := h.shapers[near].Take()
+		if counts.Sends != 3 || counts.Packets != 7 {
+			t.Errorf("%d sends of %d datagrams, want 3 of 7", counts.Sends, counts.Packets)
+		}
+	})
+}

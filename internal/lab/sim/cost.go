@@ -38,15 +38,24 @@ const (
 	transitCost = 10 * time.Microsecond
 )
 
-// A shared machine.
+// A shared machine is a rented virtual one, whose traffic crosses a tunnel that runs on its own cores.
+// journal/shared-machines.md compares the model with runs on such machines.
 const (
-	sharedCores       = 2
-	maxPacket         = 60_000
-	packetCost        = 140 * time.Microsecond
-	megabyteCost      = 7 * time.Millisecond
-	speedSpread       = 2.0
-	sharedOwnerFactor = 2.2
-	sharedJobFactor   = 1.5
+	sharedCores = 2
+	// maxPacket is the bytes in one packet between machines, as with `larklab run --host-mtu 60000`.
+	// A packet holds datagrams that one node hands to one peer, one after another.
+	maxPacket = 60_000
+	// packetCost and megabyteCost are the work outside the nodes, half on each of the two machines.
+	// They come from a regression of those machines' CPU time on their traffic, over six runs.
+	packetCost   = 140 * time.Microsecond
+	megabyteCost = 7 * time.Millisecond
+	// speedSpread is how many times as fast the best of those machines was as the worst.
+	speedSpread = 2.0
+	// sharedOwnerFactor is how many times the table's time the owner's work takes on the median machine.
+	// It is fitted to larkspur at twenty nodes a machine. A wake-up then costs 35 to 71 µs, and 35 to 75 were measured.
+	sharedOwnerFactor = 2.0
+	// sharedJobFactor is the same for jobs, which make few system calls. It is fitted to vote-storm.
+	sharedJobFactor = 1.3
 )
 
 // jobCosts gives each kind of job a fixed time, and nanoseconds for each of its units.

@@ -24,9 +24,18 @@ charges for exactly that. The reported *send* counts a peer once in a turn, even
 ## Calibration
 
 All on the product code of `920cbc4`, seed 1, one run each. The costs of a packet and a megabyte, and the spread of speeds, were measured on the real machines. The owner's factor
-was fitted to 2,000 nodes on 100 machines and the jobs' to `vote-storm`. Runs marked * had a warm-up of 6 s in place of 15 s.
+was fitted to 2,000 nodes on 100 machines and the jobs' to `vote-storm`. Every simulated run had a warm-up of 6 s in place of 15 s, and the one with no votes lasted 18 s in place of 30.
 
-TABLE
+| run | real p95, s | simulated | error | in the fit |
+| --- | --- | --- | --- | --- |
+| `larkspur`, 2,000 on 100 | 2.25; promises 2 and 5 broken | 2.76; the same broken | +23% | yes |
+| `vote-storm`, 1,000 on 100 | 4.19; 91% of votes | 3.84; 91.4% | -8% | yes |
+| `larkspur`, 1,000 on 100 | 0.64, 0.69 | 0.57 | -14% | seen with earlier factors |
+| `larkspur`, 400 on 20 | 1.01, 1.07 | 1.23 | +18% | seen with earlier factors |
+| `larkspur`, 2,000 on 100, no votes | 1.09 | 1.07 | -2% | held out |
+| `larkspur`, 10,000 on 500 | 12.6 | not run | | |
+
+CPU for a node and block is 101 ms at 1,000 nodes, against a real 131, and 97 against 110 at 400.
 
 The steps of the fit, with runs shortened in various ways:
 
@@ -35,7 +44,7 @@ The steps of the fit, with runs shortened in various ways:
 | 2.7, 1.5, 0.20 | | | most blocks never arrive | p50 8.8 s, 53% of votes |
 | 2.2, 1.5, 0.14 | 1.35 s | 0.60 s | 3.58 s | |
 | 2.2, 1.3, 0.14 | | | | 4.53 s, 91% |
-| **2.0, 1.3, 0.14** | see above | | | |
+| **2.0, 1.3, 0.14** | 1.23 s | 0.57 s | 2.76 s | 3.84 s, 91% |
 
 **Wrong guess.** We first fitted the totals of CPU time: 131 ms for a node and block, and 0.65 cores of packets at twenty a machine. That is the first row, and it collapses
 where the real machines did not. Our reading, not tested: some real work is steady, such as the lab's streams of votes, and real packets get cheaper when they queue. In the model
@@ -43,8 +52,8 @@ nearly all cost grows with the sends, which is what feeds a collapse. So the fit
 
 ## What it does not predict
 
-- **The cliff is steep, and chaotic.** With 400 nodes and a quarter of the machines half as fast, `--slowdown` 0.9 gave 1.69 s and 0.98 gave 3.61 s; at 1.0 over 5% of
-  the arrivals were still missing 10 s after the last block. Real runs of 2,000 on 100 gave 6.2, 2.1 and 2.3 s. One figure near the cliff is good to a factor of two at best.
+- **The cliff is steep, and chaotic.** With 400 nodes and a quarter of the machines half as fast, `--slowdown` 0.9 gave 1.7 and 2.7 s on two seeds; on three, 0.95 gave
+  2.4, 9.1 and 26.9 s, and 1.02 gave 25 to 34 s. Real runs of 2,000 on 100 gave 6.2, 2.1 and 2.3 s. One figure near the cliff is good to a factor of two at best.
 - **Size.** A real node costs more in a large network, and its tunnel has more peers. The model has only the extra messages. 10,000 nodes on 500 machines were not simulated.
 - **The first blocks.** At 10,000 real nodes they were the worst. The model has no cost for fresh memory, and at 2,000 nodes its later blocks are the worst.
 - **Packets of 1,500 bytes,** garbage collection, and the lab's own process.

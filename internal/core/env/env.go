@@ -59,6 +59,8 @@ type Env struct {
 	armed  uint64
 	// stall is the longest recent delay of a timer, and late as much of it as is taken for load.
 	stall, late Peak
+	lag         time.Duration
+	lagAt       Time
 	counts      map[Counter]uint64
 }
 

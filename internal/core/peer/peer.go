@@ -42,6 +42,7 @@ type Peer struct {
 	Replies env.Bucket
 
 	smoothed, variance time.Duration // of the round trip; see timeout.go
+	lag                time.Duration // that it last told; see lag.go
 	timedOut           env.Time      // when a request last timed out, or zero if an answer has come since
 	conduct
 

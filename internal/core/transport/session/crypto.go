@@ -54,6 +54,7 @@ type Remote struct {
 type Header struct {
 	Index   uint32 // the receiver's name for the keys
 	Counter uint32 // never repeated under those keys
+	Lag     uint8  // the sender's, in lagUnits
 }
 
 // Cipher protects the messages of one session, in both directions.

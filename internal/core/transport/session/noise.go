@@ -80,7 +80,7 @@ func (*noiseIdentity) Header(d wire.Datagram) (Header, bool) {
 	if len(b) <= Envelope || len(b) > wire.MaxDatagram || kind(b[0]) != kindData {
 		return Header{}, false
 	}
-	return Header{Index: index(b), Counter: binary.BigEndian.Uint32(b[prefixSize:])}, true
+	return Header{Index: index(b), Counter: binary.BigEndian.Uint32(b[prefixSize:]), Lag: b[lagOffset]}, true
 }
 
 type noiseHandshake struct {
@@ -152,6 +152,7 @@ type noiseCipher struct {
 
 func (c *noiseCipher) Seal(h Header, m wire.Message, buf []byte) wire.Datagram {
 	b := binary.BigEndian.AppendUint32(appendPrefix(buf[:0], kindData, h.Index), h.Counter)
+	b = append(b, h.Lag)
 	b = slices.Grow(wire.Append(b, m), tagSize)
 	sealed := c.out.Seal(b[headerSize:headerSize], c.scratch.nonceFor(h.Counter), b[headerSize:], b[:headerSize])
 	b = b[:headerSize+len(sealed)]

@@ -3,7 +3,9 @@ package session
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"time"
 
+	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -26,7 +28,8 @@ const (
 const (
 	indexSize       = 4
 	prefixSize      = 1 + indexSize
-	headerSize      = prefixSize + 4
+	lagOffset       = prefixSize + 4
+	headerSize      = lagOffset + 1
 	tagSize         = 16
 	dhSize          = 32
 	certificateSize = ed25519.PublicKeySize + ed25519.SignatureSize
@@ -48,6 +51,12 @@ const (
 	// Envelope is what a session adds to a message.
 	Envelope = headerSize + tagSize
 	_        = uint(wire.MaxEnvelope - Envelope)
+)
+
+// lagUnit is the step in which a header tells its sender's lag. One byte of them holds the longest.
+const (
+	lagUnit = 4 * time.Millisecond
+	_       = uint8(env.MaxLag / lagUnit)
 )
 
 // flagPublic in a Hello says that the sender knows the address as one that is open to anybody.

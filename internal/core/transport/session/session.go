@@ -132,7 +132,7 @@ func (l *Layer) Seal(s *Session, m wire.Message, buf []byte) (wire.Datagram, boo
 		l.env.Count("drop_no_session")
 		return wire.Datagram{}, false
 	}
-	d := k.cipher.Seal(Header{Index: k.remote, Counter: k.counter}, m, buf)
+	d := k.cipher.Seal(Header{Index: k.remote, Counter: k.counter, Lag: uint8(l.env.Lag() / lagUnit)}, m, buf)
 	k.counter++
 	if d.Size > wire.MaxDatagram {
 		l.env.Count("drop_oversized")
@@ -199,6 +199,7 @@ func (l *Layer) onData(from netip.AddrPort, h Header, d wire.Datagram) (*Session
 		l.sendReset(from, h.Index)
 	}
 	k.session.Heard = l.env.Now()
+	k.session.SetLag(time.Duration(h.Lag) * lagUnit)
 	return k.session, m
 }
 

@@ -33,7 +33,7 @@ func TestTheDocumentedVector(t *testing.T) {
 		pass(a, b, hello),
 		pass(b, a, binary.BigEndian.AppendUint32(newPacket(kindWelcome, 0xa, 0), 0xb)),
 		pass(a, b, newPacket(kindFinish, 0xb, 0)),
-		a.Cipher().Seal(Header{Index: 0xb, Counter: 1}, &wire.Bye{}, nil).Bytes,
+		a.Cipher().Seal(Header{Index: 0xb, Counter: 1, Lag: 5}, &wire.Bye{}, nil).Bytes,
 	}
 	page := strings.Join(strings.Fields(string(must(os.ReadFile("../../../../docs/protocol/sessions.md")))), "")
 	for _, packet := range packets {

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -142,11 +143,22 @@ func (n *Node) forget(p *peer.Peer) {
 // Receive handles one datagram.
 func (n *Node) Receive(d wire.Datagram) {
 	n.Chain.NoticeSleep()
-	from, m := n.Overlay.Open(d)
-	if m == nil {
+	from, contents := n.Overlay.Open(d)
+	if contents == nil {
 		return
 	}
-	n.estimator.Received(from, m, d.Size+wire.IPOverhead)
+	n.estimator.Received(from, contents.Carrier, d.Size+wire.IPOverhead)
+	for _, m := range contents.Messages {
+		if from.Gone {
+			n.env.Count("drop_peer_gone") // an earlier message closed the session
+			continue
+		}
+		n.handle(from, m, d.Waited)
+	}
+}
+
+// handle passes a message to the part that it is for. waited is how long it had been on this host when it was read.
+func (n *Node) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	if !n.Chain.Screen(from, m) {
 		return
 	}
@@ -154,7 +166,7 @@ func (n *Node) Receive(d wire.Datagram) {
 	case wire.FamilyOverlay:
 		n.Overlay.Handle(from, m)
 	case wire.FamilyLink:
-		n.estimator.Handle(from, m, d.Waited)
+		n.estimator.Handle(from, m, waited)
 	case wire.FamilySpread:
 		n.strategy.Handle(from, m)
 	case wire.FamilyChain, wire.FamilyPull:
@@ -162,7 +174,7 @@ func (n *Node) Receive(d wire.Datagram) {
 	case wire.FamilyVotes:
 		n.Votes.Handle(from, m)
 	}
-	n.Chain.Observe(from, m, d.Waited)
+	n.Chain.Observe(from, m, waited)
 }
 
 // Flush fires the timers that are due, sends what may leave, and returns when to call it again.

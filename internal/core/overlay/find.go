@@ -122,7 +122,7 @@ func meaningful(addr, peer netip.AddrPort) bool {
 func millis(d time.Duration) uint16 { return uint16(min(d.Milliseconds(), math.MaxUint16)) }
 
 func (o *Overlay) onFind(from *contact, m *wire.Find) {
-	if m.Depth > ident.MaxDepth || m.Order > wire.Missing || m.Limit == 0 || m.Limit > maxFound {
+	if m.Depth > ident.MaxDepth || m.Limit == 0 || m.Limit > maxFound {
 		o.env.Count("drop_malformed")
 		return
 	}

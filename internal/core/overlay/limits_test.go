@@ -167,9 +167,6 @@ func FuzzHandle(f *testing.F) {
 		if err != nil || m.Type().Family() != wire.FamilyOverlay {
 			return
 		}
-		if again := wire.Append(nil, m); string(again) != string(b) {
-			t.Fatalf("%x came back as %x", b, again)
-		}
 		n := newNet(t)
 		n.found(3)
 		n.run(2 * time.Second)

@@ -223,8 +223,8 @@ func (node *testNode) receive(d wire.Datagram, called netip.AddrPort) {
 		node.outside[d.Addr] = called
 	}
 	node.env.SetClock(n.clock.Now(), time.Time{})
-	if from, m := node.Open(d); m != nil {
-		node.Handle(from, m)
+	if from, contents := node.Open(d); contents != nil {
+		node.Handle(from, contents.Messages[0])
 	}
 	node.flush()
 }

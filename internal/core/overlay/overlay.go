@@ -125,23 +125,25 @@ func (o *Overlay) tick() {
 	o.settle()
 }
 
-// Open returns the message in a datagram and its sender. The message is nil if the datagram was part
+// Open returns the sender and the contents of a datagram. Both are nil if the datagram was part
 // of a handshake, or was dropped and counted.
-func (o *Overlay) Open(d wire.Datagram) (*peer.Peer, wire.Message) {
+func (o *Overlay) Open(d wire.Datagram) (*peer.Peer, *wire.Contents) {
 	if o.behindSentries && !o.isSentry(wire.Canonical(d.Addr)) {
 		o.env.Count("drop_not_sentry")
 		return nil, nil
 	}
-	s, m := o.sessions.Open(d)
-	if m == nil {
+	s, contents := o.sessions.Open(d)
+	if contents == nil {
 		return nil, nil
 	}
-	if t := m.Type(); t != wire.TypePing && t != wire.TypePong {
-		contactOf(&s.Peer).used = o.env.Now()
-	} else if d.Local.IsValid() {
-		o.endpoint.listen = netip.AddrPortFrom(d.Local.Unmap(), o.endpoint.listen.Port())
+	for _, m := range contents.Messages {
+		if t := m.Type(); t != wire.TypePing && t != wire.TypePong {
+			contactOf(&s.Peer).used = o.env.Now()
+		} else if d.Local.IsValid() {
+			o.endpoint.listen = netip.AddrPortFrom(d.Local.Unmap(), o.endpoint.listen.Port())
+		}
 	}
-	return &s.Peer, m
+	return &s.Peer, contents
 }
 
 // Seal turns a message into a datagram, whose bytes are appended to buf[:0]. It counts a drop and

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Peer is a node with which there is a session. One value serves for as long as the peer is known,
@@ -18,6 +19,8 @@ type Peer struct {
 	Addr netip.AddrPort
 	// Session belongs to the session layer.
 	Session any
+	// Abilities is what the peer understands, by its handshake.
+	Abilities wire.Abilities
 
 	// UpKbit and DownKbit are the rates that the peer claims. Zero is unknown.
 	UpKbit, DownKbit uint32

@@ -253,9 +253,6 @@ func FuzzHandle(f *testing.F) {
 		if err != nil || m.Type().Family() != wire.FamilyVotes {
 			return
 		}
-		if again := wire.Append(nil, m); !slices.Equal(again, b) {
-			t.Fatalf("%x is written back as %x", b, again)
-		}
 		w := newWorld(t, 3, 0)
 		cast := w.vote(w.nodes, 10, time.Second)
 		n, from := w.nodes[1], w.nodes[0]

@@ -158,7 +158,8 @@ func (l *Listener) asked(to *correspondent, m *wire.Digest) {
 	}
 }
 
-func (l *Listener) delivered(from *correspondent, address netip.AddrPort, m wire.Message) {
+// delivered follows one datagram. It is a sign of life even if the node can read none of its messages.
+func (l *Listener) delivered(from *correspondent, address netip.AddrPort, messages []wire.Message) {
 	now := l.Now()
 	if now-l.last >= shortestSilence {
 		l.endSilence(now)
@@ -170,11 +171,17 @@ func (l *Listener) delivered(from *correspondent, address netip.AddrPort, m wire
 		}
 		from.node, from.subnet = node, subnetOf(address.Addr().Unmap())
 	}
-	l.last, from.last, from.connected = now, now, m.Type() != wire.TypeBye
+	l.last, from.last, from.connected = now, now, true
 	arrived := Arrived{now, from.node}
-	l.noteHeaders(arrived, m)
-	if l.waiting() {
-		l.noteWhileUnready(from, arrived, m)
+	for _, m := range messages {
+		if m.Type() == wire.TypeBye {
+			from.connected = false
+			return
+		}
+		l.noteHeaders(arrived, m)
+		if l.waiting() {
+			l.noteWhileUnready(from, arrived, m)
+		}
 	}
 }
 

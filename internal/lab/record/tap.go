@@ -43,14 +43,17 @@ func (t tappedHandshake) Cipher() session.Cipher {
 }
 
 func (t *tappedCipher) Seal(h session.Header, m wire.Message, buf []byte) wire.Datagram {
-	t.listener.sent(t.peer, m)
+	var room [1]wire.Message // most datagrams need no more
+	for _, sent := range wire.AppendMessages(room[:0], m) {
+		t.listener.sent(t.peer, sent)
+	}
 	return t.Cipher.Seal(h, m, buf)
 }
 
-func (t *tappedCipher) Open(h session.Header, d wire.Datagram) (wire.Message, error) {
-	m, err := t.Cipher.Open(h, d)
+func (t *tappedCipher) Open(h session.Header, d wire.Datagram) (*wire.Contents, error) {
+	contents, err := t.Cipher.Open(h, d)
 	if err == nil {
-		t.listener.delivered(t.peer, d.Addr, m)
+		t.listener.delivered(t.peer, d.Addr, contents.Messages)
 	}
-	return m, err
+	return contents, err
 }

@@ -126,9 +126,9 @@ func BenchmarkCostSign(b *testing.B) {
 
 func shakeHands(a, b session.Identity) (initiator, responder session.Handshake) {
 	initiator, responder = a.Handshake(true), b.Handshake(false)
-	must(0, responder.Read(must(initiator.Write(nil))))
-	must(0, initiator.Read(must(responder.Write(nil))))
-	must(0, responder.Read(must(initiator.Write(nil))))
+	must(responder.Read(must(initiator.Write(nil, nil))))
+	must(initiator.Read(must(responder.Write(nil, nil))))
+	must(responder.Read(must(initiator.Write(nil, nil))))
 	return initiator, responder
 }
 
@@ -155,7 +155,7 @@ func BenchmarkCostShred(b *testing.B) {
 	})
 	b.Run("in", func(b *testing.B) {
 		for d := out.Seal(session.Header{}, m, buf); b.Loop(); {
-			shred.DigestOf(must(in.Open(session.Header{}, d)).(*wire.Shred).Data)
+			shred.DigestOf(must(in.Open(session.Header{}, d)).Messages[0].(*wire.Shred).Data)
 		}
 	})
 }

@@ -63,6 +63,7 @@ type endpoint struct {
 	entropy io.Reader
 	drawn   [32]byte
 	parcels []parcel
+	opened  wire.Contents
 }
 
 func (sessions) Identity(key ed25519.PrivateKey, prologue []byte, entropy io.Reader) session.Identity {
@@ -103,8 +104,10 @@ func (e *endpoint) Seal(h session.Header, m wire.Message, _ []byte) wire.Datagra
 	return wire.Datagram{Size: session.Envelope + wire.Size(m), Bytes: p.anchor[:0]}
 }
 
-func (*endpoint) Open(_ session.Header, d wire.Datagram) (wire.Message, error) {
-	return parcelOf(&d).message, nil
+func (e *endpoint) Open(_ session.Header, d wire.Datagram) (*wire.Contents, error) {
+	messages := wire.AppendMessages(e.opened.Messages[:0], parcelOf(&d).message)
+	e.opened.Messages, e.opened.Carrier = messages, messages[len(messages)-1].Type()
+	return &e.opened, nil
 }
 
 // greeting is a handshake whose second and third messages name their sender in the clear.
@@ -116,9 +119,9 @@ type greeting struct {
 
 var errOtherNetwork = errors.New("the prologues differ")
 
-func (g *greeting) Write(out []byte) ([]byte, error) {
+func (g *greeting) Write(out, payload []byte) ([]byte, error) {
 	e, start := g.endpoint, len(out)
-	out = append(out, make([]byte, session.HandshakeSizes()[g.step])...)
+	out = append(out, make([]byte, session.HandshakeOverheads()[g.step])...)
 	if g.step < 2 {
 		e.drawKey() // the ephemeral key
 	}
@@ -129,18 +132,20 @@ func (g *greeting) Write(out []byte) ([]byte, error) {
 		copy(body[12:], e.self.Key[:])
 	}
 	g.step++
-	return out, nil
+	return append(out, payload...), nil
 }
 
-func (g *greeting) Read(message []byte) error {
-	if g.step++; g.step == 1 {
-		return nil
+func (g *greeting) Read(message []byte) ([]byte, error) {
+	payload := message[session.HandshakeOverheads()[g.step]:]
+	g.step++
+	if g.step == 1 {
+		return payload, nil
 	}
 	if binary.BigEndian.Uint32(message) != g.endpoint.network {
-		return errOtherNetwork
+		return nil, errOtherNetwork
 	}
 	g.remote = session.Remote{Run: binary.BigEndian.Uint64(message[4:]), Key: ident.Key(message[12:])}
-	return nil
+	return payload, nil
 }
 
 func (g *greeting) Remote() session.Remote { return g.remote }

@@ -25,6 +25,10 @@ type coder struct {
 	size      int
 	failed    bool
 	borrowed  bool // buf must be copied before a field may point into it
+	// ignored says that a flag or value of a later release was read as its default.
+	ignored bool
+	// unreadable says that the message holds something of a later release for which there is no default.
+	unreadable bool
 }
 
 var coders = sync.Pool{New: func() any { return new(coder) }}
@@ -73,15 +77,6 @@ func (c *coder) fixed(b []byte) {
 	}
 }
 
-// rest codes bytes that run to the end of the message.
-func (c *coder) rest(b *[]byte) {
-	if c.direction == reading {
-		*b = c.keep(len(c.buf))
-		return
-	}
-	c.fixed(*b)
-}
-
 // bytes codes bytes behind their length.
 func (c *coder) bytes(b *[]byte) {
 	n := uint16(len(*b))
@@ -96,11 +91,13 @@ func (c *coder) bytes(b *[]byte) {
 // text codes a string behind its length. Reading copies it.
 func (c *coder) text(s *string) {
 	b := []byte(*s)
-	if c.bytes(&b); c.direction == reading {
+	c.bytes(&b)
+	if c.direction == reading {
 		*s = string(b)
 	}
 }
 
+// flag codes the lowest bit of a byte. The other seven are left to later releases.
 func (c *coder) flag(f *bool) {
 	var n uint8
 	if *f {
@@ -108,26 +105,53 @@ func (c *coder) flag(f *bool) {
 	}
 	u8(c, &n)
 	if c.direction == reading {
-		c.require(n <= 1)
-		*f = n == 1
+		*f = n&1 == 1
+		c.ignored = c.ignored || n > 1
 	}
 }
 
+// enum codes one of the values up to last. One that a later release has added is read as fallback.
+func enum[T ~uint8](c *coder, v *T, last, fallback T) {
+	u8(c, v)
+	if c.direction == reading && *v > last {
+		*v, c.ignored = fallback, true
+	}
+}
+
+// added codes a field that was put at the end of a message after its first release.
+// An older peer's message ends before it, and the field is then read as absent.
+func added[T any](c *coder, field *T, absent T, code func(*coder, *T)) {
+	if c.direction == reading && len(c.buf) == 0 {
+		*field = absent
+		return
+	}
+	code(c, field)
+}
+
+// header codes a signed header. Its hash covers every field, so nothing in it may be ignored.
 func (c *coder) header(h *block.Header) {
 	c.fixed(h.Producer[:])
 	varint(c, &h.Seq)
 	c.fixed(h.Prev[:])
 	u64(c, &h.Parent)
-	c.flag(&h.Replaces)
+	var replaces uint8
+	if h.Replaces {
+		replaces = 1
+	}
+	u8(c, &replaces)
 	c.fixed(h.Hash[:])
 	c.fixed(h.Root.Data[:])
 	c.fixed(h.Root.Parity[:])
 	u32(c, &h.Size)
 	u8(c, &h.Beta)
 	u8(c, &h.Version)
+	if c.direction == reading {
+		h.Replaces = replaces == 1
+		c.unreadable = c.unreadable || !c.failed && h.Version > block.V1
+	}
 	c.text(&h.Label)
 	c.fixed(h.Sig[:])
-	c.require(h.WellFormed())
+	c.require(replaces <= 1 && h.WellFormed())
 }
 
 type unsigned interface {
@@ -166,7 +190,8 @@ func list[T any](c *coder, items *[]T, item func(*coder, *T)) {
 	n := uint16(min(len(*items), math.MaxUint16))
 	varint(c, &n)
 	if c.direction == reading {
-		if c.require(int(n) <= len(c.buf)); c.failed || n == 0 {
+		c.require(int(n) <= len(c.buf))
+		if c.failed || n == 0 {
 			return
 		}
 		*items = make([]T, n)

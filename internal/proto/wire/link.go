@@ -69,7 +69,7 @@ func (m *Train) code(c *coder) {
 	c.flag(&m.Asked)
 	u16(c, &m.Count)
 	u32(c, &m.Kbit)
-	c.rest(&m.Fill)
+	c.bytes(&m.Fill)
 }
 
 func (m *TrainAsk) code(c *coder) {
@@ -86,7 +86,7 @@ func (m *TrainReport) code(c *coder) {
 
 func (m *Probe) code(c *coder) {
 	u16(c, &m.ID)
-	c.rest(&m.Fill)
+	c.bytes(&m.Fill)
 }
 
 func (m *ProbeAck) code(c *coder) { u16(c, &m.ID) }

@@ -52,6 +52,7 @@ const (
 	Private                               // it is behind sentries, and wants to be in no table
 	Sentry                                // it is a sentry for the receiver
 	Twin                                  // it has seen two runs of the receiver's key take turns
+	firstUnknownFlag
 )
 
 // Has reports whether a flag is set.
@@ -87,7 +88,7 @@ type Pong struct {
 	Observed netip.AddrPort // where the Ping's sender is seen to be
 }
 
-// Order says which contacts a Find prefers.
+// Order says which contacts a Find prefers. One that is unknown is read as Closest.
 type Order uint8
 
 // The orders.
@@ -208,7 +209,7 @@ func (m *Find) code(c *coder) {
 	u32(c, &m.Nonce)
 	u64(c, &m.Target)
 	u8(c, &m.Depth)
-	u8(c, &m.Order)
+	enum(c, &m.Order, Missing, Closest)
 	u8(c, &m.Limit)
 }
 
@@ -246,10 +247,12 @@ func (m *Claims) codeFields(c *coder) {
 	varint(c, &m.DownKbit)
 	u8(c, &m.Depth)
 	u16(c, &m.Flags)
+	c.ignored = c.ignored || m.Flags >= firstUnknownFlag
 	u16(c, &m.Run)
 	u32(c, &m.Digest)
 	advertised := m.Addr.IsValid()
-	if c.flag(&advertised); advertised {
+	c.flag(&advertised)
+	if advertised {
 		c.addr(&m.Addr)
 	}
 	list(c, &m.Links, u32[uint32])

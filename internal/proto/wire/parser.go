@@ -5,38 +5,128 @@ import (
 	"fmt"
 )
 
-// ErrMalformed is the cause of every error from parsing.
-var ErrMalformed = errors.New("malformed message")
+var (
+	// ErrMalformed is the cause of an error about bytes that no release sends.
+	ErrMalformed = errors.New("malformed message")
+	// ErrUnknown is Parse's error for a message that only a later release can read.
+	ErrUnknown = errors.New("unknown message")
+)
 
 // Parser decodes messages. The zero value is ready.
+//
+// Those that come by the thousand cost no allocation: a Shred, Chunk or Train points into the bytes
+// that were parsed, and is valid only until the next call. Every other message has memory of its own.
 type Parser struct {
-	coder coder
-	shred Shred
-	chunk Chunk
-	train Train
+	coder    coder
+	contents Contents
+	shred    Shred
+	chunk    Chunk
+	train    Train
 }
 
-// Parse decodes one message. Those that come by the thousand cost no allocation: a Shred, Chunk or Train
-// points into b, and is valid only until the next call. Every other message has memory of its own.
-func (p *Parser) Parse(b []byte) (Message, error) {
-	if len(b) == 0 || len(b) > MaxMessage || blank[b[0]] == nil {
-		return nil, fmt.Errorf("%w: unknown type or bad length", ErrMalformed)
+// Contents is what one datagram holds.
+type Contents struct {
+	// Carrier is the type of the last message, on which any others ride. It may be unknown.
+	Carrier Type
+	// Messages is the ones that this release can read, in order.
+	Messages []Message
+	// Skipped is what a later release has added, with at most one entry for each message.
+	Skipped []Skip
+}
+
+// Skip is a message, or a part of one, that this release cannot read.
+type Skip struct {
+	Type Type
+	// Whole says that the message is left out. Otherwise it was read without its unknown fields, flags or values.
+	Whole bool
+	// Bytes is the fields that were passed over.
+	Bytes []byte
+}
+
+// Unpack decodes the payload of a datagram. One malformed message spoils them all.
+// The result is valid only until the next call.
+func (p *Parser) Unpack(payload []byte) (*Contents, error) {
+	if len(payload) > MaxMessage {
+		return nil, fmt.Errorf("%w: too long", ErrMalformed)
 	}
-	var m Message
-	c := &p.coder
-	*c = coder{direction: reading, buf: b[1:]}
-	switch Type(b[0]) {
+	contents := &p.contents
+	contents.Messages, contents.Skipped = contents.Messages[:0], contents.Skipped[:0]
+	for range MaxBundled {
+		if len(payload) == 0 {
+			return nil, fmt.Errorf("%w: no type", ErrMalformed)
+		}
+		t, fields := Type(payload[0]), payload[1:]
+		if t&rides == 0 {
+			err := p.read(t, fields, p.reusable(t))
+			if err != nil {
+				return nil, err
+			}
+			contents.Carrier = t
+			return contents, nil
+		}
+		frame := coder{direction: reading, buf: fields}
+		frame.bytes(&fields)
+		if frame.failed {
+			return nil, fmt.Errorf("%w: a bad length", ErrMalformed)
+		}
+		err := p.read(t&^rides, fields, nil)
+		if err != nil {
+			return nil, err
+		}
+		payload = frame.buf
+	}
+	return nil, fmt.Errorf("%w: over %d in a datagram", ErrMalformed, MaxBundled)
+}
+
+// Parse is Unpack for a payload of one message, without the account of what was skipped.
+func (p *Parser) Parse(payload []byte) (Message, error) {
+	contents, err := p.Unpack(payload)
+	switch {
+	case err != nil:
+		return nil, err
+	case Type(payload[0])&rides != 0:
+		return nil, fmt.Errorf("%w: more than one", ErrMalformed)
+	case len(contents.Messages) == 0:
+		return nil, ErrUnknown
+	}
+	return contents.Messages[0], nil
+}
+
+// reusable returns the parser's own value for a type that has one, or nil.
+func (p *Parser) reusable(t Type) Message {
+	switch t {
 	case TypeShred:
-		m = &p.shred
+		return &p.shred
 	case TypeChunk:
-		m = &p.chunk
+		return &p.chunk
 	case TypeTrain:
-		m = &p.train
-	default:
-		m, c.borrowed = blank[b[0]](), true
+		return &p.train
 	}
-	if m.code(c); c.failed || len(c.buf) > 0 {
-		return nil, fmt.Errorf("%w of type %#x", ErrMalformed, b[0])
+	return nil
+}
+
+// read adds one message to the contents. It is decoded into m, or into new memory if m is nil.
+func (p *Parser) read(t Type, fields []byte, m Message) error {
+	c, contents := &p.coder, &p.contents
+	if blank[t] == nil {
+		contents.Skipped = append(contents.Skipped, Skip{Type: t, Whole: true, Bytes: fields})
+		return nil
 	}
-	return m, nil
+	*c = coder{direction: reading, buf: fields}
+	if m == nil {
+		m, c.borrowed = blank[t](), true
+	}
+	m.code(c)
+	if c.unreadable {
+		contents.Skipped = append(contents.Skipped, Skip{Type: t, Whole: true, Bytes: fields})
+		return nil
+	}
+	if c.failed {
+		return fmt.Errorf("%w of type %#x", ErrMalformed, uint8(t))
+	}
+	contents.Messages = append(contents.Messages, m)
+	if c.ignored || len(c.buf) > 0 {
+		contents.Skipped = append(contents.Skipped, Skip{Type: t, Bytes: c.buf})
+	}
+	return nil
 }

@@ -74,7 +74,7 @@ type Chunk struct {
 	Data  []byte
 }
 
-// Refusal is why a Pull is not answered. One that is unknown counts as Absent.
+// Refusal is why a Pull is not answered. One that is unknown is read as Busy, which denies no earlier claim.
 type Refusal uint8
 
 // The refusals.
@@ -195,22 +195,22 @@ func (m *Chunk) code(c *coder) {
 	u64(c, &m.Block)
 	m.Fragment.code(c)
 	u16(c, &m.Index)
-	c.rest(&m.Data)
+	c.bytes(&m.Data)
 }
 
 func (m *Lack) code(c *coder) {
 	u64(c, &m.Block)
 	u16(c, &m.ID)
-	u8(c, &m.Why)
+	enum(c, &m.Why, Elsewhere, Busy)
 }
 
 func (m *Seek) code(c *coder) {
 	u64(c, &m.Block)
-	c.rest((*[]byte)(&m.Stripes))
+	c.bytes((*[]byte)(&m.Stripes))
 }
 
 func (m *Offer) code(c *coder) {
 	u64(c, &m.Block)
 	c.flag(&m.Whole)
-	c.rest((*[]byte)(&m.Stripes))
+	c.bytes((*[]byte)(&m.Stripes))
 }

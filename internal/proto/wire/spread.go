@@ -34,7 +34,7 @@ type Proof struct {
 	Path    []block.Digest // from the stripe up to Header.Root
 }
 
-// Audience narrows the subtree of a handoff to a member behind NAT.
+// Audience narrows the subtree of a handoff to a member behind NAT. One that is unknown is read as AllMembers.
 type Audience uint8
 
 // The audiences.
@@ -126,8 +126,7 @@ func (m *Manifest) code(c *coder) {
 	u8(c, &m.Redirects)
 	u16(c, &m.Shreds)
 	u8(c, &m.Age)
-	u8(c, &m.Audience)
-	c.require(m.Audience <= ReachableMembers)
+	enum(c, &m.Audience, ReachableMembers, AllMembers)
 	m.Stamp.code(c)
 	if c.direction == reading {
 		m.Proof = new(Proof)
@@ -142,7 +141,7 @@ func (m *Manifest) code(c *coder) {
 func (m *Shred) code(c *coder) {
 	u64(c, &m.Block)
 	u16(c, &m.Index)
-	c.rest(&m.Data)
+	c.bytes(&m.Data)
 }
 
 func (m *Ack) code(c *coder) {

@@ -1,6 +1,8 @@
 // Package wire defines the messages that nodes exchange, and their encoding. A datagram carries one
-// message. A message is never changed once it is sent or received, so it may be shared freely.
+// message, or a Bundle. A message is never changed once it is sent or received, so it may be shared freely.
 // The exception is a Shred, Chunk or Train that has been received: see Parser.
+//
+// Nodes of different releases share a network. Read docs/protocol/extending.md before changing an encoding.
 package wire
 
 import (
@@ -15,7 +17,7 @@ const (
 	MaxDatagram = 1232
 	// MaxEnvelope is the most that a session adds to a message.
 	MaxEnvelope = 28
-	// MaxMessage is the largest encoded message.
+	// MaxMessage is the largest encoded message or Bundle.
 	MaxMessage = MaxDatagram - MaxEnvelope
 	// IPOverhead is what IPv4 and UDP add to a datagram.
 	IPOverhead = 28
@@ -29,6 +31,9 @@ const (
 
 // Type is a message's first byte. Its high four bits are its Family.
 type Type uint8
+
+// types is how many types there can be: the highest bit belongs to a Bundle.
+const types = 128
 
 // Family is the part of the core that handles a message.
 type Family uint8
@@ -54,7 +59,7 @@ type Message interface {
 }
 
 // blank makes an empty message of each type. Each family's file fills in its own.
-var blank [256]func() Message
+var blank [types]func() Message
 
 func register[M any, P interface {
 	*M

@@ -18,7 +18,7 @@ var manifest = &wire.Manifest{Depth: 4, Shreds: 0xfffe, Proof: &wire.Proof{
 
 // The examples in docs/protocol/README.md.
 var vectors = map[string]wire.Message{
-	"3101020304050607080009616263":                           &wire.Shred{Block: 0x0102030405060708, Index: 9, Data: []byte("abc")},
+	"310102030405060708000903616263":                         &wire.Shred{Block: 0x0102030405060708, Index: 9, Data: []byte("abc")},
 	"330102030405060708007805dc":                             &wire.Done{Block: 0x0102030405060708, Advice: wire.Advice{PushPercent: 120, BurstKB: 1500}},
 	"600102030405060708a1a2a3a4a5a6a7a80007010001000200ff01": &wire.Pull{Block: 0x0102030405060708, RefTail: 0xa1a2a3a4a5a6a7a8, ID: 7, Live: true, Parts: []wire.Part{{Stripe: 2, Shreds: 0xff, Proof: true}}},
 	// Those in docs/protocol/chain.md.
@@ -54,34 +54,48 @@ func TestOnlyBulkDataPointsIntoWhatWasParsed(t *testing.T) {
 	}
 }
 
-func TestACutOrPaddedMessageIsMalformed(t *testing.T) {
+func TestACutMessageIsMalformed(t *testing.T) {
 	whole := wire.Append(nil, manifest)
-	for n := range len(whole) + 2 {
-		_, err := new(wire.Parser).Parse(append(whole, 0)[:n])
+	for n := range len(whole) + 1 {
+		_, err := new(wire.Parser).Parse(whole[:n])
 		if errors.Is(err, wire.ErrMalformed) == (n == len(whole)) {
 			t.Fatalf("%d of %d bytes: %v", n, len(whole), err)
 		}
 	}
 }
 
-// FuzzParse checks that whatever is accepted has the size and meaning of its own encoding.
-func FuzzParse(f *testing.F) {
+// FuzzUnpack checks that a payload of which nothing is skipped has one encoding, and that whatever is
+// read from any other keeps its meaning when it is passed on.
+func FuzzUnpack(f *testing.F) {
 	f.Add(wire.Append(nil, manifest))
 	for _, m := range vectors {
 		f.Add(wire.Append(nil, m))
+		f.Add(append(wire.Append(nil, m), "later"...))
+		f.Add(wire.Append([]byte{0xff, 1, 0}, &wire.Bundle{Riders: []wire.Message{m, manifest}, Carrier: m}))
 	}
-	for first := range 0x60 {
+	for first := range 256 {
 		f.Add(append([]byte{byte(first)}, make([]byte, first%24)...))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, err := new(wire.Parser).Parse(bytes.Clone(data))
+		contents, err := new(wire.Parser).Unpack(bytes.Clone(data))
 		if err != nil {
 			return
 		}
-		encoded := wire.Append(nil, m)
-		again, err := new(wire.Parser).Parse(encoded)
-		if err != nil || wire.Size(m) != len(encoded) || len(encoded) > len(data) || !bytes.Equal(wire.Append(nil, again), encoded) {
-			t.Fatalf("%x reads as %#v, is written as %x and then gives %v", data, m, encoded, err)
+		count := len(contents.Messages)
+		if count > wire.MaxBundled || len(contents.Skipped) > wire.MaxBundled || count+len(contents.Skipped) == 0 {
+			t.Fatalf("%x holds %+v", data, contents)
+		}
+		if count == 0 {
+			return
+		}
+		bundle := &wire.Bundle{Riders: contents.Messages[:count-1], Carrier: contents.Messages[count-1]}
+		encoded := wire.Append(nil, bundle)
+		if wire.Size(bundle) != len(encoded) || len(encoded) > len(data) || len(contents.Skipped) == 0 && !bytes.Equal(encoded, data) {
+			t.Fatalf("%x is written back as %x", data, encoded)
+		}
+		again, err := new(wire.Parser).Unpack(encoded)
+		if err != nil || !reflect.DeepEqual(again.Messages, contents.Messages) {
+			t.Fatalf("%x is written back as %x, which gives %+v, %v", data, encoded, again, err)
 		}
 	})
 }

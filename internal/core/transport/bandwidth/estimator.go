@@ -88,8 +88,9 @@ func (e *Estimator) Sent(bytes int) {
 }
 
 // Received is told of each authentic datagram's bytes on the wire, before its message is handled.
-func (e *Estimator) Received(from *peer.Peer, m wire.Message, bytes int) {
-	if e.received += bytes; m.Type().Family() == wire.FamilyLink {
+func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
+	e.received += bytes
+	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
 	if e.down.full.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) {
@@ -142,4 +143,5 @@ func (e *Estimator) spread(d time.Duration) time.Duration {
 var filler [wire.MaxMessage]byte
 
 // fill returns what makes a full datagram of a message that has none yet.
-func fill(m wire.Message) []byte { return filler[wire.Size(m):] }
+// The filler's length then takes one byte more.
+func fill(m wire.Message) []byte { return filler[wire.Size(m)+1:] }

@@ -99,7 +99,7 @@ func (r *rig) carry(from, to *node, m wire.Message) {
 		if at, passed := to.down.pass(r.clock.Now(), size, chance); passed {
 			r.clock.After(at-r.clock.Now(), func() {
 				from.self.Skipped, to.heard[from] = counter-to.heard[from]-1, counter
-				if to.Received(from.self, m, size); m.Type().Family() == wire.FamilyLink {
+				if to.Received(from.self, m.Type(), size); m.Type().Family() == wire.FamilyLink {
 					to.Handle(from.self, m, 0)
 				}
 			})

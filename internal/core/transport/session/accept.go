@@ -60,9 +60,10 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte) {
 		return
 	}
 	h := &halfOpen{caller: who, local: l.newIndex(), handshake: l.identity.Handshake(false), began: now}
-	err := h.handshake.Read(packet[helloNoise : helloNoise+helloBody])
+	_, err := h.handshake.Read(packet[helloNoise:])
 	if err == nil {
-		h.welcome, err = h.handshake.Write(binary.BigEndian.AppendUint32(newPacket(kindWelcome, who.index, welcomeSize), h.local))
+		prefix := binary.BigEndian.AppendUint32(newPacket(kindWelcome, who.index, welcomeSize), h.local)
+		h.welcome, err = h.handshake.Write(prefix, l.abilities.Append(nil))
 	}
 	if err != nil {
 		l.env.Count("drop_handshake_invalid")
@@ -119,12 +120,13 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 		return
 	}
 	l.acceptor.remove(h)
-	if h.handshake.Read(packet[prefixSize:]) != nil || h.handshake.Remote().Key == l.self {
+	abilities, err := readPeer(h.handshake, packet[prefixSize:])
+	if err != nil || h.handshake.Remote().Key == l.self {
 		l.env.Count("drop_handshake_invalid")
 		return
 	}
 	k := &keys{cipher: h.handshake.Cipher(), addr: from, local: h.local, remote: h.caller.index}
-	l.establish(h.handshake.Remote(), k, l.env.Now()-h.began, false)
+	l.establish(h.handshake.Remote(), abilities, k, l.env.Now()-h.began, false)
 }
 
 func (l *Layer) expireHalfOpen() {

@@ -28,21 +28,22 @@ type Identity interface {
 // Cookie proves that its bearer receives what is sent to an address.
 type Cookie [16]byte
 
-// Handshake is one end of an exchange of three messages, whose lengths are HandshakeSizes.
-// It is of no use after an error.
+// Handshake is one end of an exchange of three messages. Each carries a payload, and is longer than that by
+// its entry in HandshakeOverheads. The first payload is not secret, but the handshake fails if any is changed.
+// A Handshake is of no use after an error.
 type Handshake interface {
 	// Write appends this end's next message to out.
-	Write(out []byte) ([]byte, error)
+	Write(out, payload []byte) ([]byte, error)
 	// Read takes the other end's next message.
-	Read(message []byte) error
+	Read(message []byte) (payload []byte, err error)
 	// Remote is valid once the other end's last message was read.
 	Remote() Remote
 	// Cipher is valid after the third message.
 	Cipher() Cipher
 }
 
-// HandshakeSizes returns the lengths of the three messages of a Handshake.
-func HandshakeSizes() [3]int { return [3]int{helloBody, welcomeBody, finishBody} }
+// HandshakeOverheads returns the lengths of the three messages of a Handshake, without their payloads.
+func HandshakeOverheads() [3]int { return [3]int{helloBody, welcomeBody, finishBody} }
 
 // Remote is whom a handshake has authenticated.
 type Remote struct {
@@ -61,6 +62,6 @@ type Header struct {
 type Cipher interface {
 	// Seal returns a datagram of Envelope bytes more than m. Its Bytes are appended to buf[:0].
 	Seal(h Header, m wire.Message, buf []byte) wire.Datagram
-	// Open returns the message in a datagram. It lasts as long as wire.Parser says.
-	Open(h Header, d wire.Datagram) (wire.Message, error)
+	// Open returns what a datagram holds. It lasts as long as wire.Parser says.
+	Open(h Header, d wire.Datagram) (*wire.Contents, error)
 }

@@ -74,7 +74,7 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 		if public {
 			hello[helloFlags] = flagPublic
 		}
-		d.hello = must(d.handshake.Write(hello))[:helloSize]
+		d.hello = must(d.handshake.Write(hello, make([]byte, helloPadding)))
 		d.timer = l.env.NewTimer(func() { l.sendHello(d) })
 		l.dials[addr] = d
 		l.recent.add(addr)
@@ -132,7 +132,7 @@ func (l *Layer) onCookie(from netip.AddrPort, packet []byte) {
 		return
 	}
 	d.hello = slices.Clone(d.hello) // the uplink may still hold the old one
-	copy(d.hello[helloCookie:], packet[prefixSize:])
+	copy(d.hello[helloCookie:], packet[prefixSize:cookieSize])
 	d.cookies++
 	d.wait, d.attempts = firstWait, Attempts
 	l.sendHello(d)
@@ -145,9 +145,9 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 	}
 	k := &keys{addr: from, local: index(packet), remote: binary.BigEndian.Uint32(packet[prefixSize:])}
 	var finish []byte
-	err := d.handshake.Read(packet[prefixSize+indexSize:])
+	abilities, err := readPeer(d.handshake, packet[prefixSize+indexSize:])
 	if err == nil {
-		finish, err = d.handshake.Write(newPacket(kindFinish, k.remote, finishSize))
+		finish, err = d.handshake.Write(newPacket(kindFinish, k.remote, finishSize), l.abilities.Append(nil))
 	}
 	switch {
 	case err != nil:
@@ -164,7 +164,7 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 	}
 	k.cipher = d.handshake.Cipher()
 	l.sendPacket(from, finish)
-	s := l.establish(d.handshake.Remote(), k, l.env.Now()-d.began, true)
+	s := l.establish(d.handshake.Remote(), abilities, k, l.env.Now()-d.began, true)
 	if s == nil {
 		l.endDial(d, nil, ErrRefused)
 		return

@@ -3,6 +3,7 @@ package session
 const (
 	RekeyAfter  = rekeyAfter
 	MaxHalfOpen = maxHalfOpen
+	WelcomeSize = welcomeSize
 	WindowSize  = windowSize
 )
 

@@ -92,28 +92,29 @@ type noiseHandshake struct {
 	fromInitiator, fromResponder *noise.CipherState
 }
 
-func (h *noiseHandshake) Write(out []byte) (message []byte, err error) {
-	var payload []byte
+func (h *noiseHandshake) Write(out, payload []byte) (message []byte, err error) {
 	if h.state.MessageIndex() > 0 {
-		payload = h.id.certificate
+		payload = slices.Concat(h.id.certificate, payload)
 	}
 	message, h.fromInitiator, h.fromResponder, err = h.state.WriteMessage(out, payload)
 	return message, err
 }
 
-func (h *noiseHandshake) Read(message []byte) (err error) {
-	var certificate []byte
-	certificate, h.fromInitiator, h.fromResponder, err = h.state.ReadMessage(nil, message)
+func (h *noiseHandshake) Read(message []byte) (payload []byte, err error) {
+	payload, h.fromInitiator, h.fromResponder, err = h.state.ReadMessage(nil, message)
 	if err != nil || h.state.MessageIndex() == 1 {
-		return err
+		return payload, err
 	}
+	if len(payload) < certificateSize {
+		return nil, errCertificate
+	}
+	key, signature := payload[:ed25519.PublicKeySize], payload[ed25519.PublicKeySize:certificateSize]
 	static := h.state.PeerStatic()
-	if len(certificate) != certificateSize ||
-		!ed25519.Verify(certificate[:ed25519.PublicKeySize], signedStatic(static), certificate[ed25519.PublicKeySize:]) {
-		return errCertificate
+	if !ed25519.Verify(key, signedStatic(static), signature) {
+		return nil, errCertificate
 	}
-	h.remote = Remote{Key: ident.Key(certificate), Run: binary.BigEndian.Uint64(static)}
-	return nil
+	h.remote = Remote{Key: ident.Key(key), Run: binary.BigEndian.Uint64(static)}
+	return payload[certificateSize:], nil
 }
 
 func (h *noiseHandshake) Remote() Remote { return h.remote }
@@ -159,10 +160,10 @@ func (c *noiseCipher) Seal(h Header, m wire.Message, buf []byte) wire.Datagram {
 	return wire.Datagram{Size: len(b), Bytes: b}
 }
 
-func (c *noiseCipher) Open(h Header, d wire.Datagram) (wire.Message, error) {
+func (c *noiseCipher) Open(h Header, d wire.Datagram) (*wire.Contents, error) {
 	plain, err := c.in.Open(c.scratch.plain[:0], c.scratch.nonceFor(h.Counter), d.Bytes[headerSize:], d.Bytes[:headerSize])
 	if err != nil {
 		return nil, err
 	}
-	return c.scratch.parser.Parse(plain)
+	return c.scratch.parser.Unpack(plain)
 }

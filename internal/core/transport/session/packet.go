@@ -10,6 +10,7 @@ import (
 )
 
 // version is bound into every handshake, so nodes of different versions never share a session.
+// Raising it makes every node of a network stop together: extend the wire as docs/protocol/extending.md says.
 const version = 3
 
 // kind is a datagram's first byte. A four-byte index always follows it.
@@ -43,9 +44,14 @@ const (
 	helloCookie = helloFlags + 1
 	helloNoise  = helloCookie + len(Cookie{})
 
-	welcomeSize = prefixSize + indexSize + welcomeBody
-	helloSize   = welcomeSize // padded, so that a forged source gains nothing
-	finishSize  = prefixSize + finishBody
+	// A Hello is padded, so that a forged source gains nothing by the Welcome. The Welcomes of later
+	// releases must fit in it too.
+	helloSize    = 256
+	helloPadding = helloSize - helloNoise - helloBody
+	_            = uint(helloSize - welcomeSize)
+
+	welcomeSize = prefixSize + indexSize + welcomeBody + wire.AbilitiesSize
+	finishSize  = prefixSize + finishBody + wire.AbilitiesSize
 	cookieSize  = prefixSize + len(Cookie{})
 
 	// Envelope is what a session adds to a message.
@@ -61,6 +67,15 @@ const (
 
 // flagPublic in a Hello says that the sender knows the address as one that is open to anybody.
 const flagPublic = 1
+
+// flagVouched in a dial-back's index says that the sender vouches that it is a stranger.
+const flagVouched = 1
+
+// leastSize is the length of each kind of datagram. A later release may send longer ones.
+var leastSize = map[kind]int{
+	kindHello: helloSize, kindWelcome: welcomeSize, kindFinish: finishSize, kindData: Envelope + 1,
+	kindCookie: cookieSize, kindReset: prefixSize, kindDialBack: prefixSize,
+}
 
 func appendPrefix(b []byte, k kind, index uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(b, byte(k)), index)

@@ -91,8 +91,8 @@ func (w *world) run(d time.Duration) {
 }
 
 func (n *node) receive(from netip.AddrPort, b []byte) {
-	if _, m := n.Open(wire.Datagram{Addr: from, Size: len(b), Bytes: b}); m != nil {
-		n.got = append(n.got, m)
+	if _, contents := n.Open(wire.Datagram{Addr: from, Size: len(b), Bytes: b}); contents != nil {
+		n.got = append(n.got, contents.Messages...)
 	}
 }
 

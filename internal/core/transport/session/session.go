@@ -89,11 +89,12 @@ type Config struct {
 
 // Layer is one node's end of all its sessions.
 type Layer struct {
-	env      *env.Env
-	self     ident.Key
-	identity Identity
-	host     Host
-	send     func(wire.Datagram) bool
+	env       *env.Env
+	self      ident.Key
+	identity  Identity
+	abilities wire.Abilities
+	host      Host
+	send      func(wire.Datagram) bool
 
 	keys     map[uint32]*keys
 	dials    map[netip.AddrPort]*dial
@@ -108,7 +109,7 @@ type Layer struct {
 // New returns a Layer with no sessions.
 func New(c Config) *Layer {
 	l := &Layer{
-		env: c.Env, self: ident.KeyOf(c.Key), host: c.Host, send: c.Send,
+		env: c.Env, self: ident.KeyOf(c.Key), host: c.Host, send: c.Send, abilities: wire.Own(),
 		identity: c.Crypto.Identity(c.Key, prologue(c.Network), c.Env.Entropy),
 		keys:     map[uint32]*keys{}, dials: map[netip.AddrPort]*dial{},
 	}
@@ -134,7 +135,7 @@ func (l *Layer) Seal(s *Session, m wire.Message, buf []byte) (wire.Datagram, boo
 	}
 	d := k.cipher.Seal(Header{Index: k.remote, Counter: k.counter, Lag: uint8(l.env.Lag() / lagUnit)}, m, buf)
 	k.counter++
-	if d.Size > wire.MaxDatagram {
+	if d.Size > Envelope+wire.MaxMessage {
 		l.env.Count("drop_oversized")
 		return wire.Datagram{}, false
 	}
@@ -142,37 +143,66 @@ func (l *Layer) Seal(s *Session, m wire.Message, buf []byte) (wire.Datagram, boo
 	return d, true
 }
 
-// Open returns the message in a datagram and its sender. The message is nil if the datagram was the
+// Open returns the sender and the contents of a datagram. Both are nil if the datagram was the
 // Layer's own business, or was dropped and counted.
-func (l *Layer) Open(d wire.Datagram) (*Session, wire.Message) {
+func (l *Layer) Open(d wire.Datagram) (*Session, *wire.Contents) {
 	from := wire.Canonical(d.Addr)
 	l.caller, l.calledAt = from, d.Local
-	if h, ok := l.identity.Header(d); ok {
-		return l.onData(from, h, d)
-	}
-	is := func(k kind, size int) bool { return len(d.Bytes) == size && kind(d.Bytes[0]) == k }
+	h, isData := l.identity.Header(d)
 	switch {
+	case isData:
+		return l.onData(from, h, d)
 	case ScopeOf(from) == Unusable:
 		l.env.Count("drop_bad_address")
-	case is(kindHello, helloSize):
-		l.onHello(from, d.Bytes)
-	case is(kindWelcome, welcomeSize):
-		l.onWelcome(from, d.Bytes)
-	case is(kindFinish, finishSize):
-		l.onFinish(from, d.Bytes)
-	case is(kindCookie, cookieSize):
-		l.onCookie(from, d.Bytes)
-	case is(kindReset, prefixSize):
-		l.onReset(from, index(d.Bytes))
-	case is(kindDialBack, prefixSize):
-		l.onDialBack(from, index(d.Bytes) == 1)
-	default:
+	case len(d.Bytes) < prefixSize || len(d.Bytes) > wire.MaxDatagram:
 		l.env.Count("drop_malformed")
+	default:
+		l.onPacket(from, d.Bytes)
 	}
 	return nil, nil
 }
 
-func (l *Layer) onData(from netip.AddrPort, h Header, d wire.Datagram) (*Session, wire.Message) {
+// onPacket takes a datagram that is not data.
+func (l *Layer) onPacket(from netip.AddrPort, packet []byte) {
+	k := kind(packet[0])
+	least, known := leastSize[k]
+	switch {
+	case !known:
+		l.env.Count("drop_unknown_kind")
+		return
+	case len(packet) < least:
+		l.env.Count("drop_malformed")
+		return
+	case len(packet) > least:
+		l.countSkip(false, len(packet)-least)
+	}
+	switch k {
+	case kindHello:
+		l.onHello(from, packet)
+	case kindWelcome:
+		l.onWelcome(from, packet)
+	case kindFinish:
+		l.onFinish(from, packet)
+	case kindCookie:
+		l.onCookie(from, packet)
+	case kindReset:
+		l.onReset(from, index(packet))
+	case kindDialBack:
+		l.onDialBack(from, index(packet)&flagVouched != 0)
+	}
+}
+
+// countSkip counts a whole message, or a part of one, that only a later release can read.
+func (l *Layer) countSkip(whole bool, bytes int) {
+	if whole {
+		l.env.Count("skipped_messages")
+	} else {
+		l.env.Count("skipped_fields")
+	}
+	l.env.Add("skipped_bytes", bytes)
+}
+
+func (l *Layer) onData(from netip.AddrPort, h Header, d wire.Datagram) (*Session, *wire.Contents) {
 	k := l.keys[h.Index]
 	if k == nil {
 		l.env.Count("drop_unknown_session")
@@ -185,7 +215,7 @@ func (l *Layer) onData(from netip.AddrPort, h Header, d wire.Datagram) (*Session
 		l.env.Count("drop_replay")
 		return nil, nil
 	}
-	m, err := k.cipher.Open(h, d)
+	contents, err := k.cipher.Open(h, d)
 	if errors.Is(err, wire.ErrMalformed) {
 		l.env.Count("drop_malformed")
 		return nil, nil
@@ -200,7 +230,10 @@ func (l *Layer) onData(from netip.AddrPort, h Header, d wire.Datagram) (*Session
 	}
 	k.session.Heard = l.env.Now()
 	k.session.SetLag(time.Duration(h.Lag) * lagUnit)
-	return k.session, m
+	for _, skip := range contents.Skipped {
+		l.countSkip(skip.Whole, len(skip.Bytes))
+	}
+	return k.session, contents
 }
 
 // Close forgets a session without telling the peer.
@@ -217,7 +250,7 @@ func (l *Layer) Close(s *Session) {
 // DialBack shows the node at an address whether it can be reached without a session. Its arrival
 // counts as proof only if this node vouches for it and is a stranger there.
 func (l *Layer) DialBack(addr netip.AddrPort, vouch bool) bool {
-	stranger := uint32(1)
+	stranger := uint32(flagVouched)
 	if !vouch || l.recent.has(addr) {
 		stranger = 0
 	}
@@ -241,8 +274,17 @@ func (l *Layer) visited(from netip.AddrPort, how Visit) {
 	l.host.Visited(from, how)
 }
 
+// readPeer takes the message of a handshake in which the peer says who it is and what it understands.
+func readPeer(h Handshake, message []byte) (wire.Abilities, error) {
+	payload, err := h.Read(message)
+	if err != nil {
+		return wire.Abilities{}, err
+	}
+	return wire.ParseAbilities(payload)
+}
+
 // establish puts the keys of a finished handshake to use. It returns nil if the host refuses.
-func (l *Layer) establish(who Remote, k *keys, rtt time.Duration, dialed bool) *Session {
+func (l *Layer) establish(who Remote, abilities wire.Abilities, k *keys, rtt time.Duration, dialed bool) *Session {
 	id := who.Key.ID()
 	s := l.host.Session(id)
 	var earlier *Session
@@ -256,7 +298,8 @@ func (l *Layer) establish(who Remote, k *keys, rtt time.Duration, dialed bool) *
 	}
 	known := s != nil
 	if !known {
-		if s = l.host.Admit(id, k.addr, earlier); s == nil {
+		s = l.host.Admit(id, k.addr, earlier)
+		if s == nil {
 			l.env.Count("drop_session_limit")
 			return nil
 		}
@@ -266,6 +309,10 @@ func (l *Layer) establish(who Remote, k *keys, rtt time.Duration, dialed bool) *
 		}
 	}
 	l.env.Count("handshakes")
+	s.Abilities = abilities
+	if !l.abilities.Covers(&abilities) {
+		l.env.Count("handshakes_with_newer")
+	}
 	l.discard(s.previous)
 	k.session, k.source, l.keys[k.local] = s, l.sourceFor(k.addr), k
 	s.current, s.previous, s.Addr = k, s.current, k.addr

@@ -74,7 +74,7 @@ func TestAKeyCannotBeClaimedWithoutItsSecret(t *testing.T) {
 func TestTheLargestMessageFitsAndIsSecret(t *testing.T) {
 	_, a, b := connectedPair()
 	shred := &wire.Shred{}
-	shred.Data = bytes.Repeat([]byte("secret"), 300)[:wire.MaxMessage-wire.Size(shred)]
+	shred.Data = bytes.Repeat([]byte("secret"), 300)[:wire.MaxMessage-wire.Size(shred)-1] // its length takes a second byte
 	d, ok := a.Seal(a.sessions[0], shred, make([]byte, 7))
 	if !ok || d.Size != wire.MaxMessage+session.Envelope || bytes.Contains(d.Bytes, []byte("secret")) {
 		t.Fatalf("sealed %v into %d bytes", ok, d.Size)
@@ -242,7 +242,8 @@ func TestAFloodOfHellosFromForgedSourcesCostsLittleAndKeepsNobodyOut(t *testing.
 		if sentTo[f.Addr] += f.Size; sentTo[f.Addr] > len(hello) {
 			t.Fatal("an unproven address was sent more than it sent")
 		}
-		if total += f.Size; f.Size == len(hello) {
+		total += f.Size
+		if f.Size == session.WelcomeSize {
 			exchanges++
 		}
 	}
@@ -257,7 +258,7 @@ func FuzzOpen(f *testing.F) {
 	for _, sent := range w.log {
 		f.Add(sent.Bytes)
 	}
-	for _, b := range [][]byte{nil, {6, 0, 0, 0, 0}, {7, 0, 0, 0, 0}, append([]byte{5}, make([]byte, 20)...), bytes.Repeat([]byte{4}, 40), append([]byte{1}, make([]byte, 200)...)} {
+	for _, b := range [][]byte{nil, {6, 0, 0, 0, 0}, {7, 0, 0, 0, 0}, append([]byte{5}, make([]byte, 20)...), bytes.Repeat([]byte{4}, 40), append([]byte{1}, make([]byte, 300)...)} {
 		f.Add(b)
 	}
 	f.Fuzz(func(t *testing.T, datagram []byte) {

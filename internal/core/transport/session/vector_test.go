@@ -20,19 +20,18 @@ func TestTheDocumentedVector(t *testing.T) {
 		return Noise().Identity(ed25519.NewKeyFromSeed(key(seed)), prologue("example"), entropy).Handshake(initiator)
 	}
 	a, b := end(0x11, 0x12, 0x13, true), end(0x21, 0x22, 0x23, false)
-	pass := func(from, to Handshake, prefix []byte) []byte {
-		packet := must(from.Write(prefix))
-		if err := to.Read(packet[len(prefix):]); err != nil {
-			t.Fatal(err)
-		}
+	pass := func(from, to Handshake, prefix, payload []byte) []byte {
+		packet := must(from.Write(prefix, payload))
+		must(to.Read(packet[len(prefix):]))
 		return packet
 	}
 	hello := newPacket(kindHello, 0xa, helloSize)[:helloNoise]
 	hello[helloFlags] = flagPublic
+	abilities := (&wire.Abilities{Types: [16]byte{2: 0xff, 3: 0x0f}, Features: 1}).Append(nil)
 	packets := [][]byte{
-		pass(a, b, hello),
-		pass(b, a, binary.BigEndian.AppendUint32(newPacket(kindWelcome, 0xa, 0), 0xb)),
-		pass(a, b, newPacket(kindFinish, 0xb, 0)),
+		pass(a, b, hello, make([]byte, helloPadding))[:helloSize-helloPadding],
+		pass(b, a, binary.BigEndian.AppendUint32(newPacket(kindWelcome, 0xa, 0), 0xb), abilities),
+		pass(a, b, newPacket(kindFinish, 0xb, 0), abilities),
 		a.Cipher().Seal(Header{Index: 0xb, Counter: 1, Lag: 5}, &wire.Bye{}, nil).Bytes,
 	}
 	page := strings.Join(strings.Fields(string(must(os.ReadFile("../../../../docs/protocol/sessions.md")))), "")

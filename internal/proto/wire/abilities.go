@@ -1,0 +1,65 @@
+package wire
+
+// Features has a bit for each change that a sender must know its peer to follow, and that is not a
+// message type of its own. None is defined yet. A bit is never used twice.
+type Features uint32
+
+// Abilities is what a node understands. Each side of a handshake sends its own. It grows as a message does.
+type Abilities struct {
+	// Types has bit t%8 of byte t/8 set if the node reads messages of type t.
+	Types    [types / 8]byte
+	Features Features
+}
+
+// AbilitiesSize is the length of this release's Abilities, and the least of any release's.
+const AbilitiesSize = types/8 + 4
+
+// Own returns this release's Abilities.
+func Own() Abilities {
+	var a Abilities
+	for t, known := range blank {
+		if known != nil {
+			a.Types[t/8] |= 1 << (t % 8)
+		}
+	}
+	return a
+}
+
+// Reads reports whether the node understands messages of a type. It would skip any other.
+func (a *Abilities) Reads(t Type) bool { return t < types && a.Types[t/8]>>(t%8)&1 == 1 }
+
+// Has reports whether the node has all of some features.
+func (a *Abilities) Has(f Features) bool { return a.Features&f == f }
+
+// Covers reports whether the node understands all that another does.
+func (a *Abilities) Covers(other *Abilities) bool {
+	for i, bits := range other.Types {
+		if bits&^a.Types[i] != 0 {
+			return false
+		}
+	}
+	return a.Has(other.Features)
+}
+
+// Append appends the encoding of a to b.
+func (a *Abilities) Append(b []byte) []byte {
+	c := coder{direction: writing, buf: b}
+	a.code(&c)
+	return c.buf
+}
+
+// ParseAbilities decodes Abilities, and passes over the fields of later releases.
+func ParseAbilities(b []byte) (Abilities, error) {
+	var a Abilities
+	c := coder{direction: reading, buf: b}
+	a.code(&c)
+	if c.failed {
+		return Abilities{}, ErrMalformed
+	}
+	return a, nil
+}
+
+func (a *Abilities) code(c *coder) {
+	c.fixed(a.Types[:])
+	u32(c, &a.Features)
+}

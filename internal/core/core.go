@@ -95,7 +95,7 @@ func New(c Config) *Node {
 	})
 	n.Uplink.Stamp = n.Chain.Stamp
 	n.strategy = c.Strategy(spread.Parts{
-		Env: c.Env, Self: ident.KeyOf(c.Key), Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,
+		Env: c.Env, Self: ident.KeyOf(c.Key), Suite: c.Suite, Table: n.Overlay, Crowd: n.Overlay.Crowd(), Uplink: n.Uplink,
 		Ledger: n.Chain, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	n.Chain.SetStrategy(n.strategy)

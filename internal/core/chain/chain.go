@@ -146,7 +146,7 @@ func New(config Config) *Chain {
 	c.budgets.peers = map[*peer.Peer]*env.Bucket{}
 	c.producers = producers{byName: map[wire.Producer]*log{}, sums: map[ident.Subtree]sums{}}
 	c.table.byPeer = map[*peer.Peer]*row{}
-	c.readiness = readiness{awake: e.Now(), ticked: e.Now(), skew: c.skew()}
+	c.readiness = readiness{awake: e.Now()}
 	c.validation.timer = e.NewTimer(c.reconsider)
 	c.memory = memory{seen: map[ident.Key]env.Time{}, revised: -rememberEvery}
 	c.openPublishers()

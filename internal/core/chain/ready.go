@@ -21,13 +21,8 @@ const (
 	CannotSave Reason = "it cannot save blocks"
 )
 
-const (
-	// sleepTime without a tick means that the node has slept. Shorter makes a busy machine start afresh,
-	// and longer lets a node answer from before a longer pause.
-	sleepTime = 3 * time.Second
-	// cutOffAfter without a datagram from any peer counts as a sleep too.
-	cutOffAfter = 10 * time.Second
-)
+// cutOffAfter without a datagram from any peer counts as a sleep too.
+const cutOffAfter = 10 * time.Second
 
 // readiness has two parts. A node that starts or wakes is not ready until its start has ended (start.go).
 // From then on it is running, and ready unless it has a lapse (behind.go).
@@ -41,13 +36,12 @@ type readiness struct {
 	// spared is the producer whose backlog the last start did not wait for, or nil.
 	spared *log
 
-	awake     env.Time      // since when the node has run without a sleep
-	ticked    env.Time      // the last tick
-	skew      time.Duration // of the wall clock then
-	slept     time.Duration // all the time that the monotonic clock may have missed
-	inTouch   env.Time      // when a peer was last heard, or Never if none has been since the start ended
-	suspected env.Time      // since when some peer has held an overdue block, or Never
-	active    [2]activity
+	awake      env.Time      // since when the node has run without a sleep
+	standstill int           // the number of the last that was seen
+	slept      time.Duration // all the time that the monotonic clock may have missed
+	inTouch    env.Time      // when a peer was last heard, or Never if none has been since the start ended
+	suspected  env.Time      // since when some peer has held an overdue block, or Never
+	active     [2]activity
 }
 
 // Ready reports whether the node has checked its heads with its peers and caught up.
@@ -58,15 +52,8 @@ func (c *Chain) starting() bool { return c.readiness.start != nil }
 // informed reports whether the table can stand for the network.
 func (c *Chain) informed() bool { return !c.starting() || c.readiness.start.informed }
 
-// asleep reports whether the process or its machine has stood still since the last tick. An event
-// can come before the first tick after that. Some monotonic clocks stand still with their machine, so
-// any jump of the wall clock may hide a sleep.
-func (c *Chain) asleep() bool {
-	r := &c.readiness
-	return c.Env.Now()-r.ticked+(c.skew()-r.skew).Abs() >= sleepTime
-}
-
-func (c *Chain) skew() time.Duration { return time.Duration(c.Env.Wall().UnixNano()) - c.Env.Now() }
+// asleep reports whether the node has stood still, and has not begun a start for that yet.
+func (c *Chain) asleep() bool { return c.Env.LastStandstill().Number != c.readiness.standstill }
 
 // Why returns why the node is not ready, or nothing.
 func (c *Chain) Why() Reason {
@@ -112,9 +99,10 @@ func (c *Chain) NoticeSleep() {
 func (c *Chain) watchReadiness() {
 	r, now, asleep := &c.readiness, c.Env.Now(), c.asleep()
 	if asleep {
-		r.slept += min(max(0, c.skew()-r.skew), historyBurst)
+		still := c.Env.LastStandstill()
+		r.slept += min(still.Unclocked, historyBurst)
+		r.standstill = still.Number
 	}
-	r.ticked, r.skew = now, c.skew()
 	for _, p := range c.contacts() {
 		if now-p.Heard < 2*tickEvery {
 			r.inTouch = p.Heard

@@ -57,11 +57,10 @@ type Env struct {
 	wall   time.Time
 	timers timerHeap
 	armed  uint64
-	// stall is the longest recent delay of a timer, and late as much of it as is taken for load.
-	stall, late Peak
-	lag         time.Duration
-	lagAt       Time
-	counts      map[Counter]uint64
+	// stall is the longest recent delay of a timer, and lag as much of it as is taken for load.
+	stall, lag Peak
+	standstill Standstill
+	counts     map[Counter]uint64
 }
 
 // New returns an Env whose clocks read now and wall.
@@ -80,7 +79,11 @@ func (e *Env) Now() Time { return e.now }
 func (e *Env) Wall() time.Time { return e.wall }
 
 // SetClock moves the clocks without firing timers.
-func (e *Env) SetClock(now Time, wall time.Time) { e.now, e.wall = max(e.now, now), wall }
+func (e *Env) SetClock(now Time, wall time.Time) {
+	now = max(e.now, now)
+	e.noteGap(now-e.now, wall.Sub(e.wall))
+	e.now, e.wall = now, wall
+}
 
 // Count adds one to a counter.
 func (e *Env) Count(c Counter) { e.counts[c]++ }

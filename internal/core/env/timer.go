@@ -36,7 +36,7 @@ func (e *Env) Every(period time.Duration, fire func()) *Timer {
 }
 
 // Reset makes the timer fire d from now, whatever it was set to. A time in the past means now: the
-// wait that lies before this call was not for a processor, and must not show in Late.
+// wait that lies before this call was not for a processor, and must not show in Lag.
 func (t *Timer) Reset(d time.Duration) {
 	t.env.armed++
 	t.at, t.order = t.env.now+max(d, 0), t.env.armed
@@ -66,7 +66,7 @@ func (t *Timer) Active() bool { return t.index >= 0 }
 
 // FireTimers runs every timer that is due.
 func (e *Env) FireTimers() {
-	e.noteLateness(e.now - e.Deadline())
+	e.noteLateness(e.Deadline())
 	for e.Deadline() <= e.now {
 		heap.Pop(&e.timers).(*Timer).fire()
 	}

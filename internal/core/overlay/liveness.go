@@ -35,21 +35,26 @@ const (
 	cutOffAfter = 3 * time.Second
 	cutOffPings = 25
 	longestRTT  = 2 * time.Second
+	// pingHoldups is how many holdups a Pong is waited for. A retry is work for the peer that has the least time.
+	pingHoldups = 4
+	// maxAwaited is how many retries may leave before a Pong for the first ping no longer counts.
+	maxAwaited = 16
 	// congested is a wait in the node's own control queue at which it blames nobody.
 	congested = 200 * time.Millisecond
 )
 
 type pingState struct {
-	due      env.Time // of the next ping, or of the retry while waiting
-	sent     env.Time
-	nonce    uint16
-	waiting  bool  // for a Pong
-	watched  bool  // it is in liveness.watched
-	outdated bool  // the claims changed after the ping was sent
-	tries    uint8 // pings since the last Pong
-	misses   uint8 // pings after which nothing at all was heard
-	ignored  uint8 // pings without a Pong, counted when the contact is next heard
-	strikes  uint8 // misses for which this node is not to blame
+	due  env.Time // of the next ping, or of the retry while waiting
+	sent env.Time
+	// The pings that await a Pong have the nonces from first to nonce. The first was sent at began.
+	first, nonce uint16
+	began        env.Time
+	waiting      bool  // for a Pong
+	watched      bool  // it is in liveness.watched
+	outdated     bool  // the claims changed after the ping was sent
+	misses       uint8 // pings after which nothing at all was heard
+	ignored      uint8 // pings without a Pong, counted when the contact is next heard
+	strikes      uint8 // misses for which this node is not to blame
 }
 
 type liveness struct {
@@ -67,7 +72,9 @@ type liveness struct {
 func (c *contact) silent() bool { return c.ping.misses >= silentAfter && c.Suspect() }
 
 // patience is how long an answer from the contact is waited for.
-func (c *contact) patience() time.Duration { return 2*min(c.RTT, longestRTT) + 200*time.Millisecond }
+func (c *contact) patience() time.Duration {
+	return 2*min(c.RTT, longestRTT) + 200*time.Millisecond + pingHoldups*c.Holdup()
+}
 
 // Probe pings a peer now, unless a ping is already under way.
 func (o *Overlay) Probe(p *peer.Peer) {
@@ -93,7 +100,12 @@ func (o *Overlay) ping(c *contact) {
 		round := min(2*time.Second*time.Duration(len(l.watched))/cutOffPings, afterAnswering)
 		wait += time.Duration(o.env.Rand.Float64() * float64(round))
 	}
-	p.sent, p.due, p.nonce, p.waiting, p.outdated = now, now+wait, uint16(o.env.Rand.Uint32()), true, false
+	p.nonce++
+	if !p.waiting || p.nonce-p.first > maxAwaited {
+		p.nonce = uint16(o.env.Rand.Uint32())
+		p.first, p.began, p.outdated = p.nonce, now, false
+	}
+	p.sent, p.due, p.waiting = now, now+wait, true
 	if !p.watched {
 		p.watched, l.watched = true, append(l.watched, c)
 	}
@@ -117,14 +129,19 @@ func (o *Overlay) onPing(c *contact, m *wire.Ping) {
 
 func (o *Overlay) onPong(c *contact, m *wire.Pong) {
 	p, now := &c.ping, o.env.Now()
-	if c.Deaf, p.ignored = false, 0; !p.waiting {
+	c.Deaf, p.ignored = false, 0
+	if !p.waiting {
 		return
 	}
-	if sample := max(now-p.sent, time.Microsecond); m.Nonce == p.nonce {
-		c.ObserveRTT(sample)
+	// A Pong counts though a retry has left, or a slow peer would be pinged for as long as it is slow.
+	if m.Nonce-p.first <= p.nonce-p.first {
+		switch m.Nonce {
+		case p.first:
+			c.ObserveRTT(now - p.began)
+		case p.nonce:
+			c.ObserveRTT(now - p.sent)
+		}
 		o.stopWaiting(c)
-	} else if p.tries > 1 {
-		c.RTT = min(c.RTT*5/4+time.Millisecond, longestRTT) // Pongs keep coming after the retry has left
 	}
 	o.live.answered = now
 	if o.live.cutOff {
@@ -136,7 +153,7 @@ func (o *Overlay) onPong(c *contact, m *wire.Pong) {
 
 func (o *Overlay) stopWaiting(c *contact) {
 	p := &c.ping
-	p.waiting, p.tries, p.misses, p.strikes = false, 0, 0, 0
+	p.waiting, p.misses, p.strikes = false, 0, 0
 	o.rest(c, afterAsking)
 	if p.outdated {
 		p.due = 0
@@ -195,11 +212,12 @@ func (o *Overlay) retryPings() {
 func (o *Overlay) overdue(c *contact) {
 	l, p, now := &o.live, &c.ping, o.env.Now()
 	if c.Heard > p.sent && !c.Deaf {
-		p.misses, p.strikes, p.tries, p.ignored = 0, 0, min(p.tries+1, deafAfter), p.ignored+p.misses+1
+		p.misses, p.strikes, p.ignored = 0, 0, p.ignored+p.misses+1
 		if p.ignored >= deafAfter/2 {
 			o.checkOwnLink()
 		}
-		if c.Deaf = p.ignored >= deafAfter; c.Deaf {
+		c.Deaf = p.ignored >= deafAfter
+		if c.Deaf {
 			o.probeTable(func(c *contact) bool { return now-c.ping.sent > alarmFor }) // being heard proves little now
 		}
 		o.ping(c)
@@ -263,6 +281,16 @@ func (o *Overlay) evict(c *contact) {
 		o.lose(c.dialAddr())
 	}
 	o.sessions.Close(&c.Session)
+}
+
+// noticeStandstill wakes the node, unless it has stood still for no longer than its peers wait for one so slow.
+// Pinging them all after each long turn would make the next one longer.
+func (o *Overlay) noticeStandstill() {
+	still := o.env.LastStandstill()
+	if still.Number != o.standstill && still.Length >= env.MinStandstill+suspectAfter*pingHoldups*o.env.Lag() {
+		o.wake()
+	}
+	o.standstill = still.Number
 }
 
 // wake starts afresh after a time in which this node heard nothing through no fault of its peers.

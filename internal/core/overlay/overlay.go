@@ -18,8 +18,6 @@ import (
 const (
 	// tickPeriod is how often everything that has no timer of its own is looked at.
 	tickPeriod = time.Second
-	// A tick that comes pausedAfter after the last one shows that the process was not running.
-	pausedAfter = 3 * time.Second
 	// Each peer's requests are answered at this rate. A list of contacts counts once a datagram.
 	requestsPerSecond, requestBurst = 20, 100
 )
@@ -47,6 +45,7 @@ type Config struct {
 
 // Overlay is one node's place in the network. It implements peer.Table.
 type Overlay struct {
+	crowd          *peer.Crowd
 	classes        peer.Classes
 	env            *env.Env
 	self           ident.ID
@@ -54,7 +53,7 @@ type Overlay struct {
 	sessions       *session.Layer
 	closed         func(*peer.Peer)
 	salt           uint64 // makes this node's sample of a cell differ from every other node's
-	ticked         env.Time
+	standstill     int    // the number of the last that was seen
 	behindSentries bool
 	privateKeys    []ident.Key
 
@@ -78,13 +77,14 @@ func New(c Config) *Overlay {
 	e := c.Env
 	o := &Overlay{
 		env: e, self: ident.KeyOf(c.Key).ID(), uplink: c.Uplink, closed: c.Closed,
-		salt: e.Rand.Uint64(), ticked: e.Now(), behindSentries: c.BehindSentries, privateKeys: c.PrivatePeers,
+		salt: e.Rand.Uint64(), behindSentries: c.BehindSentries, privateKeys: c.PrivatePeers,
 		endpoint: endpoint{listen: wire.Canonical(c.Listen)},
 		roster:   roster{byAddr: map[netip.AddrPort]*contact{}, avoided: map[uint64]env.Time{}},
 		finder:   finder{queries: map[uint32]*query{}, dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{}},
 		join:     joining{started: e.Now()},
 		reach:    reachability{state: ReachUnknown, restarted: len(c.Remembered) > 0},
 	}
+	o.crowd = peer.NewCrowd(e, func() []*peer.Peer { return o.Within(o.self.Subtree(o.Depth())) })
 	o.claims.Flags = flagIf(c.BehindSentries, wire.Private)
 	o.claims.Run = uint16(e.Rand.Uint32())
 	o.sessions = session.New(session.Config{
@@ -108,11 +108,11 @@ func New(c Config) *Overlay {
 	return o
 }
 
+// Crowd returns the lag of this node and its neighbours.
+func (o *Overlay) Crowd() *peer.Crowd { return o.crowd }
+
 func (o *Overlay) tick() {
-	if o.env.Now()-o.ticked > pausedAfter {
-		o.wake()
-	}
-	o.ticked = o.env.Now()
+	o.noticeStandstill()
 	o.reviseRates()
 	o.reviseEndpoint()
 	o.reviseExemption()

@@ -64,11 +64,12 @@ func (p *Peer) SmoothedRTT() time.Duration {
 }
 
 // Timeout is how long to wait for an answer that the peer sends at once: the probe timeout of
-// RFC 9002, section 6.2.1. The caller adds what its own protocol lets the answer be delayed by.
+// RFC 9002, section 6.2.1, and a holdup each way.
+// The caller adds what its own protocol lets the answer be delayed by.
 func (p *Peer) Timeout() time.Duration {
 	smoothed, variance := p.estimate()
 	if smoothed == 0 {
-		return initialTimeout
+		return initialTimeout + 2*p.Holdup()
 	}
-	return min(smoothed+max(4*variance, granularity), maxTimeout)
+	return min(smoothed+max(4*variance, granularity)+2*p.Holdup(), maxTimeout)
 }

@@ -102,11 +102,12 @@ func (n *node) start() {
 		e.After(time.Millisecond, job.Done)
 	})
 	n.contacts, n.view = nil, map[*node]*peer.Peer{}
+	crowd := peer.NewCrowd(e, func() []*peer.Peer { return n.contacts })
 	for _, o := range w.nodes {
 		if o != n {
 			n.view[o] = &peer.Peer{
 				Key: ident.KeyOf(o.key), ID: o.id, Session: o, Reachable: true, Depth: uint8(w.depth),
-				UpKbit: uint32(o.up / wire.Kbit), DownKbit: uint32(o.down / wire.Kbit), RTT: 2 * oneWay,
+				UpKbit: uint32(o.up / wire.Kbit), DownKbit: uint32(o.down / wire.Kbit), RTT: 2 * oneWay, Crowd: crowd,
 			}
 			n.contacts = append(n.contacts, n.view[o])
 		}

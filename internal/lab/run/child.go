@@ -138,6 +138,7 @@ func (c *child) NewCore(config core.Config) *core.Node {
 		config.Strategy = classic.New
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, c.noteHanded)
+	config.Crypto = c.filter.Crypto(config.Crypto)
 	n := c.listener.NewCore(config, config.Remembered)
 	misbehave.Intercept(n.Uplink, c.filter.Intercept)
 	return n

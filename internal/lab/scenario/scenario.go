@@ -136,9 +136,17 @@ type Manner struct {
 	Blocks  float64 `toml:"blocks" json:",omitzero"`
 	// ClaimMbit is the uplink that it claims.
 	ClaimMbit float64 `toml:"claim_mbit" json:",omitzero"`
+	// ClaimLag is the lag that it tells, in place of its own: NoLag or MostLag.
+	ClaimLag string `toml:"claim_lag" json:",omitzero"`
 	// Covers makes it tell every audit that all stripes have arrived.
 	Covers bool `toml:"covers" json:",omitzero"`
 }
+
+// The lies that a node may tell of its lag.
+const (
+	NoLag   = "none"
+	MostLag = "most"
+)
 
 // Filtered reports whether the event narrows the nodes that it picks from.
 func (e *Event) Filtered() bool {

@@ -161,7 +161,7 @@ var eventKeys = func() map[string][]string {
 	return map[string][]string{
 		string(Kill): picks("disk"), string(PowerLoss): picks("disk"), string(Pause): picks(),
 		string(Partition): picks("one_way"), string(Degrade): picks("up_mbit", "down_mbit", "loss"),
-		string(SlowDisk): picks("fsync_ms"), string(Mute): picks("stripes", "blocks", "claim_mbit", "covers"),
+		string(SlowDisk): picks("fsync_ms"), string(Mute): picks("stripes", "blocks", "claim_mbit", "claim_lag", "covers"),
 		string(Corrupt): picks(),
 		string(Join):    {"share", "link", "region", "prefix"}, string(VoteRate): {"rate"},
 	}
@@ -174,6 +174,7 @@ func (v *validator) event(at string, e *Event) {
 		"role": e.Role != "", "disk": e.Disk != "", "one_way": e.OneWay, "up_mbit": e.UpMbit != nil,
 		"down_mbit": e.DownMbit != nil, "loss": e.Loss != nil, "fsync_ms": e.FsyncMs != nil, "rate": e.Rate != nil,
 		"stripes": e.Stripes != 0, "blocks": e.Blocks != 0, "claim_mbit": e.ClaimMbit != 0, "covers": e.Covers,
+		"claim_lag": e.ClaimLag != "",
 	}
 	for _, key := range slices.Sorted(maps.Keys(given)) {
 		v.require(!given[key] || slices.Contains(eventKeys[string(e.Do)], key), at+key, "does not apply to %q", e.Do)
@@ -195,6 +196,9 @@ func (v *validator) event(at string, e *Event) {
 		"must be at most %d of the digits 0 and 1, not %q", prefix, e.Prefix)
 	if e.Role != "" {
 		v.among(at+"role", []string{RoleProducer, RoleBootstrap}, e.Role)
+	}
+	if e.ClaimLag != "" {
+		v.among(at+"claim_lag", []string{NoLag, MostLag}, e.ClaimLag)
 	}
 	if e.Disk != "" {
 		v.among(at+"disk", []string{string(Keep), string(Old), string(Empty), string(PeersOnly)}, string(e.Disk))

@@ -107,6 +107,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"event.stripes":    adds(mute, "stripes = 0.5"),
 		"event.blocks":     adds(mute, "blocks = 0.5"),
 		"event.claim_mbit": adds(mute, "claim_mbit = 1000"),
+		"event.claim_lag":  adds(mute, `claim_lag = "most"`),
 		"event.covers":     adds(mute, "covers = true"),
 	}
 	for _, kind := range []string{"kill", "power_loss", "pause", "partition", "join", "mute", "corrupt"} {

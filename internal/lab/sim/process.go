@@ -88,7 +88,7 @@ func (h *host) boot() {
 	config := core.Config{
 		Env: p.env, Key: node.Private, Network: h.network(),
 		Listen: w.addresses[h.index], Bootstrap: bootstrap, Alone: len(bootstrap) == 0, Seed: len(bootstrap) < len(w.bootstrap), Remembered: h.disk.peers,
-		UpMbit: node.UpMbit, DownMbit: node.DownMbit, Store: p.store, Suite: w.suite, Crypto: metered{w.crypto, p}, Send: p.send,
+		UpMbit: node.UpMbit, DownMbit: node.DownMbit, Store: p.store, Suite: w.suite, Crypto: metered{p.filter.Crypto(w.crypto), p}, Send: p.send,
 		OnVote: func(v *wire.Vote, early bool) {
 			if early {
 				h.recorder.GotOldVote(h.clock(), &v.Voter, v.Data, &v.ID)

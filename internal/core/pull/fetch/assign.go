@@ -149,7 +149,7 @@ func (f *Fetcher) draft(t *Target, shreds int) int {
 		}
 	}
 	cost := func(b bid) float64 {
-		return float64(b.peer.SmoothedRTT()+liveSlack/4+uplink.Duration((b.flying+b.drafted+minPiece)*size, uplinkOf(b.peer))) / b.odds
+		return float64(b.peer.SmoothedRTT()+2*b.peer.Lag()+liveSlack/4+uplink.Duration((b.flying+b.drafted+minPiece)*size, uplinkOf(b.peer))) / b.odds
 	}
 	for left := float64(shreds); ; {
 		if left <= 0 || len(bids) == 0 {

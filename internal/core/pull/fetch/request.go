@@ -137,7 +137,7 @@ func (r *request) hasRival() bool {
 }
 
 // due returns when a request is late, and when it is closed.
-func (r *request) due(stall time.Duration) (late, closed env.Time) {
+func (r *request) due() (late, closed env.Time) {
 	s := r.claim.source
 	switch {
 	case r.got > 0 && r.got >= r.count:
@@ -147,19 +147,20 @@ func (r *request) due(stall time.Duration) (late, closed env.Time) {
 	}
 	// Each message buys a little time, for the slowest links, and no more: a peer could drip for ever.
 	progress := min(r.sent+s.delay+time.Duration(r.got)*20*time.Millisecond, max(r.sent, r.heard))
-	closed, spread := progress+2*s.delay+lostSlack+stall, s.peer.Timeout()-s.peer.RTT
+	lost := lostSlack + 2*s.peer.Holdup()
+	closed, spread := progress+2*s.delay+lost, s.peer.Timeout()-s.peer.RTT
 	if r.ending {
-		closed = min(closed, r.heard+s.reordering+spread+liveSlack+stall)
+		closed = min(closed, r.heard+s.reordering+spread+liveSlack)
 	}
 	// However slow a peer usually is, it does not keep stripes from another that has the whole block.
 	t, limit := r.target, closed
 	if r.hasRival() {
-		limit = min(limit, max(r.sent+s.peer.RTT, r.heard)+lostSlack+stall)
+		limit = min(limit, max(r.sent+s.peer.RTT, r.heard)+lost)
 	}
 	if !t.urgent() {
 		return limit, closed
 	}
-	late = max(r.sent+s.peer.RTT, s.heard) + spread + liveSlack + stall
+	late = max(r.sent+s.peer.RTT, s.heard) + spread + liveSlack
 	if r.got == 0 {
 		late = max(late, r.repeated+s.delay+spread)
 	}
@@ -177,7 +178,7 @@ func (f *Fetcher) repeat(r *request, later []*request) {
 	if r.late || r.target.urgent() && r.hasRival() {
 		return // its stripes go to another
 	}
-	if due := r.repeated + s.delay + s.peer.Timeout() - s.peer.RTT + 2*f.Env.Late(); now < due {
+	if due := r.repeated + s.delay + s.peer.Timeout() - s.peer.RTT; now < due {
 		f.timer.Within(due - now)
 		return
 	}
@@ -192,7 +193,7 @@ func (f *Fetcher) expire(s *source) {
 	for i := 0; i < len(s.requests); i++ {
 		r := s.requests[i]
 		f.repeat(r, s.requests[i+1:])
-		late, closed := r.due(2 * f.Env.Late())
+		late, closed := r.due()
 		if now < late {
 			f.timer.Within(late - now)
 			continue

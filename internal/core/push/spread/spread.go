@@ -61,6 +61,7 @@ type Parts struct {
 	Self   ident.Key
 	Suite  suite.Suite
 	Table  peer.Table
+	Crowd  *peer.Crowd
 	Uplink uplink.Sender
 	Ledger Ledger
 	// Handed is called when this node takes on a larger subtree of a block than it had before.

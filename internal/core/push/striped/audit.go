@@ -54,7 +54,7 @@ func (f *flight) hops(c route.Cell) int {
 // grace is how long a stripe may take through so many relays, the last hop included. Data stripes
 // lead the last hop's queues, and one witness is enough, so it does not wait for all of the planned time.
 func (f *flight) grace(hops int) time.Duration {
-	return f.plan().time*3/4 + time.Duration(hops)*(f.farRoundTrips(0.5)+2*f.Env.Late())
+	return f.plan().time*3/4 + time.Duration(hops)*(f.farRoundTrips(0.5)+relayHoldups*f.Crowd.Holdup())
 }
 
 // follow puts an acked stripe on its cell's audit.
@@ -70,7 +70,7 @@ func (f *flight) follow(t *transfer) {
 	}
 	paced := f.first + uplink.Duration(t.duty.index*f.stripeBytes(), medianDownlink(t.cell.Relays))
 	jitter := min(t.To().Timeout()-t.To().SmoothedRTT(), f.farRoundTrips(0.5)) // a delegate must not buy time by it
-	by := max(t.LeftAt()+f.grace(f.hops(t.cell))+jitter, paced+f.farRoundTrips(1))
+	by := max(t.LeftAt()+f.grace(f.hops(t.cell))+jitter+relayHoldups*t.To().Lag(), paced+f.farRoundTrips(1))
 	a.waiting = append(a.waiting, followed{t, by})
 	f.active = max(f.active, by)
 	if len(a.due) == 0 {
@@ -114,7 +114,7 @@ func (a *audit) ask() {
 		a.asked, wait = append(a.asked, w), max(wait, w.Timeout())
 		f.Uplink.Send(w, wire.Control, &wire.Audit{Block: f.ref})
 	}
-	a.timer.Reset(wait + 2*f.Env.Late())
+	a.timer.Reset(wait)
 }
 
 // witness draws another relay of the cell. Claims play no part, so boasting wins no say.
@@ -126,7 +126,7 @@ func (a *audit) witness() *peer.Peer {
 			len(a.due) == 1 && a.due[0].To() == p {
 			return 0
 		}
-		return max(p.OwnScore(f.Env.Now()), 0.01) / (nearLast + p.RTT).Seconds()
+		return max(p.OwnScore(f.Env.Now()), 0.01) * p.Promptness() / (nearLast + p.RTT).Seconds()
 	})
 }
 
@@ -221,7 +221,9 @@ func (f *flight) reviewNeighbours() {
 	now, arrived := f.Env.Now(), float64(reported(f.report()))
 	var relays []*peer.Peer
 	total := 0.0
-	share := func(p *peer.Peer) float64 { return f.lastHopWeight(route.Uplink(p)) * math.Pow(p.Score(now), 2) }
+	share := func(p *peer.Peer) float64 {
+		return f.lastHopWeight(route.Uplink(p)) * math.Pow(p.Score(now), 2) * p.Promptness()
+	}
 	for _, p := range f.neighbours() {
 		if m := f.members[p]; p.Reachable && p.Usable(now) && (m == nil || !m.producer) {
 			relays, total = append(relays, p), total+share(p)

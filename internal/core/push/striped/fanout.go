@@ -135,7 +135,7 @@ func (f *flight) share(g *group, within time.Duration, pushed int) (bytes, deleg
 	now, most, total, copies := f.Env.Now(), max(0, pushed-g.first), 0.0, 0.0
 	for i, p := range g.Relays {
 		score := p.Score(now)
-		share := route.Uplink(p) * score * score * within.Seconds() / float64(g.copies(p)*f.stripeBytes())
+		share := route.Uplink(p) * score * score * p.Promptness() * within.Seconds() / float64(g.copies(p)*f.stripeBytes())
 		if g.shares[i] = 0; share >= 1 && p.Usable(now) {
 			g.shares[i] = min(share, max(1, float64(most)/float64(f.header.Beta)))
 			total, copies = total+g.shares[i], copies+g.shares[i]*float64(g.copies(p))

@@ -78,7 +78,7 @@ func (s *strategy) victim() *flight {
 }
 
 func (s *strategy) expire(f *flight) {
-	quiet, end := f.Env.Now()-f.active, settle+linger
+	quiet, end := f.Env.Now()-f.active-f.pause(), settle+linger
 	if f.collecting() {
 		end = settle + lingerUnfinished
 	}

@@ -36,10 +36,18 @@ func (f *flight) scheduleReview(wait time.Duration) {
 	}
 }
 
-// pushDue allows for the spread of the paths, or of the relays' queues if that is more.
+// pushDue allows for the spread of the paths, or of the relays' queues if that is more. Where processors are
+// short, a push has ended only once it has also been silent for a while.
 func (f *flight) pushDue() env.Time {
-	return f.progress.due(max(f.farRoundTrips(pathSpread), f.plan().time))
+	due := f.progress.due(max(f.farRoundTrips(pathSpread), f.plan().time))
+	if pause := f.pause(); pause >= tick {
+		return max(due, f.progress.latest) + pause
+	}
+	return due
 }
+
+// pause is how long a push may stand still for want of processors.
+func (n *node) pause() time.Duration { return pauseHoldups * n.Crowd.Holdup() }
 
 // onCourse reports whether a push that lacks so many shreds is worth waiting for.
 func (f *flight) onCourse(missing int, horizon time.Duration) bool {
@@ -50,7 +58,7 @@ func (f *flight) onCourse(missing int, horizon time.Duration) bool {
 
 func (f *flight) dripping() bool {
 	_, down := f.Uplink.Rates()
-	return f.progress.dripping(f.Env.Now(), down)
+	return f.progress.dripping(f.Env.Now()-3*f.pause(), down)
 }
 
 // reviewPush learns from a push that has ended. All members of a neighbourhood are pushed the same stripes, so a
@@ -72,20 +80,17 @@ func (f *flight) reviewPush() {
 	if f.progress.tail != env.Never {
 		f.learn()
 	}
-	if short > 0 && came > 0 && f.pushed < f.layout.Stripes() && !f.starved() {
+	if short > 0 && came > 0 && f.pushed < f.layout.Stripes() && f.Crowd.Holdup() < tick {
 		more := min(f.layout.Stripes()-f.pushed, int(topUpFactor*float64(short*f.pushed)/float64(came))+2*spareStripes)
 		f.topUp(more)
-		f.review.goal, f.review.by = f.progress.shreds+more*came/f.pushed*f.layout.StripeLen, now+f.farRoundTrips(topUpWait)
+		f.review.goal, f.review.by = f.progress.shreds+more*came/f.pushed*f.layout.StripeLen, now+f.farRoundTrips(topUpWait)+f.pause()/2
 	}
 }
-
-// starved reports whether this node is short of CPU. That makes any push look late, and a larger one takes more of it.
-func (n *node) starved() bool { return n.Env.Late() >= tick }
 
 func (s *strategy) Expects(ref block.Ref, age time.Duration) int {
 	f := s.flights[ref]
 	switch {
-	case f == nil && age < unpushedAfter:
+	case f == nil && age < unpushedAfter+s.pause():
 		return everything
 	case f == nil || f.saidDone || f.parts.State() == assembly.Abandoned:
 		return 0

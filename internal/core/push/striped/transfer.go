@@ -105,7 +105,7 @@ func (f *flight) lastHopWeight(up float64) float64 {
 }
 
 func (f *flight) lost(p *peer.Peer) bool {
-	return p.Gone || p.Suspect() && f.Env.Now()-p.Heard > lostAfter
+	return p.Gone || p.Suspect() && f.Env.Now()-p.Heard > lostAfter+2*p.Holdup()
 }
 
 // Send queues the stripe behind its manifest.

@@ -49,6 +49,18 @@ const (
 	topUpWait = 0.5
 )
 
+// Of waiting where processors are short, in holdups. Less sends again what still waits for one, and so makes
+// them shorter still. More is slower when stripes are lost too.
+const (
+	// pauseHoldups is how long a push may pause before it is taken to have ended: one for each hop.
+	pauseHoldups = 3
+	// relayHoldups is how long a relay needs to pass a stripe on, since each of its turns sends only so much.
+	relayHoldups = 3
+)
+
+// leastPromptness is that below which a relay redirects its stripes. A redirect costs a hop.
+const leastPromptness = 0.25
+
 // maxBurst is the most bytes by which a node lets the push run ahead of its downlink. Less spares shallow
 // buffers, and leaves the link idle when stripes come unevenly.
 const maxBurst = 1_500_000.0

@@ -88,8 +88,8 @@ const (
 	// A probe may be probeSlack later than its peer's timeout, and wait behind probeQueue bytes in the
 	// downlink, which a block fills on purpose. Less notices smaller falls, and more false ones.
 	probeSlack, probeQueue = 60 * time.Millisecond, 1 << 20
-	// starvedSlack is added on a host that is short of CPU, which holds a probe up as a queue does.
-	starvedSlack = 500 * time.Millisecond
+	// noisyLag is the lag from which the processor explains missing data, or an open question, better than the link does.
+	noisyLag = 30 * time.Millisecond
 	// overflow is how much of probeEvery may go missing on its way in before that sets off a train.
 	// One peer's gap counts for maxSkipped datagrams, since its own uplink may be the cause.
 	overflow, maxSkipped = probeEvery / 3, 16

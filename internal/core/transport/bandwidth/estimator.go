@@ -99,7 +99,9 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
 	skipped := int(min(from.Skipped, maxSkipped)) * bytes
 	if e.skipped += skipped; e.skipped > overflow {
 		e.skipped = 0
-		e.onCongestion(&e.down)
+		if !e.lagging() {
+			e.onCongestion(&e.down)
+		}
 	}
 	if e.carried(&e.down, bytes+skipped); e.down.unprobed == 0 {
 		e.skipped = 0
@@ -128,8 +130,8 @@ func (e *Estimator) Handle(from *peer.Peer, m wire.Message, waited time.Duration
 func (e *Estimator) fastPeer(score func(*peer.Peer) float64) (best *peer.Peer) {
 	contacts, most := e.table.Within(ident.Subtree{}), -1.0
 	for range min(draws, 2*len(contacts)) {
-		if p := contacts[e.env.Rand.IntN(len(contacts))]; p.Usable(e.env.Now()) && score(p) > most {
-			best, most = p, score(p)
+		if p := contacts[e.env.Rand.IntN(len(contacts))]; p.Usable(e.env.Now()) && score(p)*p.Promptness() > most {
+			best, most = p, score(p)*p.Promptness()
 		}
 	}
 	return best

@@ -43,9 +43,11 @@ func (e *Estimator) carried(d *direction, bytes int) {
 }
 
 func (e *Estimator) missed(d *direction, id uint16) {
-	if p := e.probes[id]; e.env.Late() > 0 && !p.extended {
+	// A lag may have begun, or been told, since the probe left.
+	p := e.probes[id]
+	if holdup := p.to.Holdup(); holdup > 0 && !p.extended {
 		p.extended = true
-		p.overdue.Reset(starvedSlack)
+		p.overdue.Reset(4 * holdup)
 		return
 	}
 	delete(e.probes, id)

@@ -19,6 +19,8 @@ type sentTrain struct {
 
 func (e *Estimator) linkBusy() bool { return e.busy() || e.uplink.Backlog(wire.Live) > 0 }
 
+func (e *Estimator) lagging() bool { return e.env.Lag() > noisyLag }
+
 func (e *Estimator) onTimer(d *direction) {
 	if d.pending {
 		e.schedule(d, open) // the train was lost or declined, or waits in a deep queue
@@ -92,7 +94,7 @@ func (e *Estimator) schedule(d *direction, v verdict) {
 	case confirmed:
 		d.pause = lastPause // there is nothing to gain, and probes watch for a fall
 	}
-	if v <= open && d.followUps > 0 {
+	if v <= open && d.followUps > 0 && !e.lagging() {
 		d.followUps--
 		d.timer.Reset(e.spread(followUpGap))
 		return

@@ -10,14 +10,9 @@ import (
 	"github.com/larkcast/larkcast/internal/core/peer"
 )
 
-const (
-	// maxTries is how many delegates are tried. More helps where most of a cell is dead, and costs a
-	// node that is cut off more of its uplink.
-	maxTries = 6
-	// maxStarved is the most that is added to a wait because this node is short of CPU, as its peers
-	// then tend to be.
-	maxStarved = 600 * time.Millisecond
-)
+// maxTries is how many delegates are tried. More helps where most of a cell is dead, and costs a
+// node that is cut off more of its uplink.
+const maxTries = 6
 
 // State is where a handoff stands.
 type State uint8
@@ -122,7 +117,7 @@ func (h *Handoff) left(try int, sent bool) {
 }
 
 func (h *Handoff) wait() time.Duration {
-	return h.to.Timeout() + h.work.AckDelay(h.to) + min(2*h.env.Late(), maxStarved)
+	return h.to.Timeout() + h.work.AckDelay(h.to)
 }
 
 func (h *Handoff) await() {
@@ -135,6 +130,11 @@ func (h *Handoff) overdue() {
 	now := h.env.Now()
 	if now-h.due > h.wait() {
 		h.await() // this node was held up itself, so the answer may be waiting to be read
+		return
+	}
+	if due := h.LeftAt() + h.wait(); due > now {
+		h.due = due // the delegate has told of more lag meanwhile
+		h.timer.Reset(due - now)
 		return
 	}
 	h.to.TimedOut(now, h.LeftAt())

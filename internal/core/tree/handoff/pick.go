@@ -23,7 +23,7 @@ type Draw struct {
 	Weight func(*peer.Peer) float64
 }
 
-// Pick draws a delegate by weight and score, or returns nil. It takes one that is suspect or banned only
+// Pick draws a delegate by weight, score and promptness, or returns nil. It takes one that is suspect or banned only
 // for want of any other.
 func Pick(now env.Time, d Draw) *peer.Peer {
 	among := func(fit func(*peer.Peer) bool) *peer.Peer {
@@ -32,7 +32,7 @@ func Pick(now env.Time, d Draw) *peer.Peer {
 				return 0
 			}
 			score := p.Score(now)
-			return d.Weight(p) * max(score*score, minWeight)
+			return d.Weight(p) * max(score*score, minWeight) * p.Promptness()
 		})
 	}
 	if p := among(func(p *peer.Peer) bool { return p.Usable(now) }); p != nil {

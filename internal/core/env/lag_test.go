@@ -11,13 +11,13 @@ func TestLatenessFollowsTimersAndFades(t *testing.T) {
 		{time.Second, punctual, 0},
 		{0, time.Hour, 0}, // one stall says nothing of the load
 		{0, punctual + 80*time.Millisecond, 80 * time.Millisecond},
-		{2 * lateHalfLife, 0, 20 * time.Millisecond},
-		{4 * time.Second, 0, 0},
+		{2 * lagHalfLife, 0, 20 * time.Millisecond},
+		{time.Minute, 0, 0},
 	} {
 		e.After(step.after, func() {})
 		e.SetClock(e.Now()+step.after+step.late, time.Time{})
-		if e.FireTimers(); e.Late() != step.want {
-			t.Errorf("%+v: got %v", step, e.Late())
+		if e.FireTimers(); e.Lag() != step.want {
+			t.Errorf("%+v: got %v", step, e.Lag())
 		}
 	}
 }
@@ -28,7 +28,7 @@ func TestATimerThatIsSetForThePastIsNotLate(t *testing.T) {
 		e.After(-time.Second, func() { fired++ })
 		e.FireTimers()
 	}
-	if fired != 3 || e.Late() != 0 {
-		t.Errorf("%d of 3 fired, and the node is %v late", fired, e.Late())
+	if fired != 3 || e.Lag() != 0 {
+		t.Errorf("%d of 3 fired, and the node is %v late", fired, e.Lag())
 	}
 }

@@ -1,0 +1,64 @@
+package env
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// MaxLag is the longest lag. It bounds what a peer can gain by overstating its own.
+	MaxLag = time.Second
+	// punctual is how late a timer may fire on a host that has processors to spare.
+	punctual = 10 * time.Millisecond
+	// lagHalfLife is longer than the time between two blocks, so that each finds what the last one showed.
+	// Longer keeps work off a node for longer after its load has gone.
+	lagHalfLife = 4 * time.Second
+	// A delay counts for at most fastestRise times the one before it, so that a lone stall is not lag.
+	// That earlier delay fades with stallHalfLife.
+	fastestRise   = 4
+	stallHalfLife = 500 * time.Millisecond
+)
+
+// Lag returns how long the owner has lately had to wait for a processor, going by its timers. It is zero on a
+// host that keeps up, also after a single stall, and at most MaxLag.
+func (e *Env) Lag() time.Duration { return e.lag.Value(e.now, lagHalfLife) }
+
+// noteLateness takes the time at which the first of the timers that fire now was due.
+func (e *Env) noteLateness(due Time) {
+	if e.now-due <= punctual {
+		return
+	}
+	delay := min(e.now-due-punctual, MaxLag)
+	e.lag.Note(e.now, min(delay, fastestRise*e.stall.Value(due, stallHalfLife)), lagHalfLife)
+	e.stall.Note(e.now, delay, stallHalfLife)
+}
+
+// Fade returns what is left of a delay after some time, in whole milliseconds so that it ends at zero.
+func Fade(delay, after, halfLife time.Duration) time.Duration {
+	if delay == 0 {
+		return 0
+	}
+	left := float64(delay) * math.Exp2(-float64(max(after, 0))/float64(halfLife))
+	return time.Duration(left).Truncate(time.Millisecond)
+}
+
+// Peak is the longest of some delays that fade. The zero value has seen none.
+type Peak struct {
+	height time.Duration
+	at     Time
+}
+
+// Note adds a delay.
+func (p *Peak) Note(now Time, delay, halfLife time.Duration) {
+	if delay >= p.Value(now, halfLife) {
+		p.height, p.at = delay, now
+	}
+}
+
+// Value returns what is left of the peak.
+func (p *Peak) Value(now Time, halfLife time.Duration) time.Duration {
+	return Fade(p.height, now-p.at, halfLife)
+}
+
+// Late is Lag.
+func (e *Env) Late() time.Duration { return e.Lag() }

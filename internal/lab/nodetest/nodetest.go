@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/host/machine"
+	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -42,6 +42,8 @@ type Member struct {
 	Config larkcast.Config
 	// WrapFS, if set, stands between the store and the disk.
 	WrapFS func(store.FS) store.FS
+	// NewCore, if set, is called in place of core.New.
+	NewCore func(core.Config) *core.Node
 	// Muted makes the node's datagrams vanish.
 	Muted atomic.Bool
 	// Deaf makes the datagrams to the node vanish.
@@ -146,7 +148,6 @@ func (m *Member) MustPublish(body []byte) larkcast.BlockID {
 
 // faulty is a member's machine.
 type faulty struct {
-	machine.Real
 	member *Member
 }
 
@@ -160,6 +161,13 @@ func (f faulty) OpenStore(disk store.FS, o store.Options) (*store.Store, error) 
 		disk = wrap(disk)
 	}
 	return store.Open(disk, o)
+}
+
+func (f faulty) NewCore(c core.Config) *core.Node {
+	if f.member.NewCore != nil {
+		return f.member.NewCore(c)
+	}
+	return core.New(c)
 }
 
 type muting struct {

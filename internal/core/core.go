@@ -89,7 +89,7 @@ func New(c Config) *Node {
 		Bootstrap: c.Bootstrap, Remembered: remembered(c), Closed: n.forget,
 	})
 	n.Chain = chain.New(chain.Config{
-		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay,
+		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay, Crowd: n.Overlay.Crowd(),
 		Uplink: n.Uplink, Signers: c.Signers, Remembered: c.Remembered, Alone: c.Alone, Seed: c.Seed,
 		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: c.OnTimed, Checkpoint: c.Checkpoint,
 	})

@@ -73,6 +73,7 @@ type Config struct {
 	Suite   suite.Suite
 	Store   *store.Store
 	Table   Overlay
+	Crowd   *peer.Crowd
 	Uplink  uplink.Sender
 	// Checkpoint is where the operator would have histories begin, with one position for a producer at most.
 	Checkpoint []store.Position
@@ -132,7 +133,7 @@ func New(config Config) *Chain {
 	c.recorders, c.errands = map[ident.Key]*recorders{}, map[*peer.Peer]*errand{}
 	c.meter = latency.NewMeter(e)
 	c.fetcher = fetch.New(fetch.Config{
-		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
+		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Crowd: c.Crowd, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Fetched: c.onFetched, Failed: c.onUnserved,
 	})
 	c.server = serve.New(serve.Config{

@@ -53,12 +53,11 @@ type Env struct {
 	// Start hands a job to the driver and returns at once. Callers bound their outstanding jobs.
 	Start func(Job)
 
-	now    Time
-	wall   time.Time
-	timers timerHeap
-	armed  uint64
-	// stall is the longest recent delay of a timer, and lag as much of it as is taken for load.
-	stall, lag Peak
+	now        Time
+	wall       time.Time
+	timers     timerHeap
+	armed      uint64
+	lag        lagMeter
 	standstill Standstill
 	counts     map[Counter]uint64
 }

@@ -10,27 +10,53 @@ const (
 	MaxLag = time.Second
 	// punctual is how late a timer may fire on a host that has processors to spare.
 	punctual = 10 * time.Millisecond
-	// lagHalfLife is longer than the time between two blocks, so that each finds what the last one showed.
-	// Longer keeps work off a node for longer after its load has gone.
-	lagHalfLife = 4 * time.Second
+	// lagSeconds is how long a delay is remembered. It spans the time between two blocks, so that each finds what
+	// the last one showed. More keeps work off a node for longer after its load has gone.
+	lagSeconds = 4
 	// A delay counts for at most fastestRise times the one before it, so that a lone stall is not lag.
 	// That earlier delay fades with stallHalfLife.
 	fastestRise   = 4
 	stallHalfLife = 500 * time.Millisecond
 )
 
+// lagMeter keeps how late the timers have fired.
+type lagMeter struct {
+	// seconds holds the longest delay of each recent second that had one, at the second's number modulo lagSeconds.
+	seconds [lagSeconds]delay
+	// stall is the longest recent delay, before fastestRise is applied.
+	stall delay
+}
+
+type delay struct {
+	length time.Duration
+	at     Time
+}
+
 // Lag returns how long the owner has lately had to wait for a processor, going by its timers. It is zero on a
 // host that keeps up, also after a single stall, and at most MaxLag.
-func (e *Env) Lag() time.Duration { return e.lag.Value(e.now, lagHalfLife) }
+func (e *Env) Lag() (lag time.Duration) {
+	for _, d := range e.lag.seconds {
+		if e.now-d.at < lagSeconds*time.Second {
+			lag = max(lag, d.length)
+		}
+	}
+	return lag
+}
 
-// noteLateness takes the time at which the first of the timers that fire now was due.
-func (e *Env) noteLateness(due Time) {
-	if e.now-due <= punctual {
+// note takes the time at which the first of the timers that fire now was due.
+func (m *lagMeter) note(now, due Time) {
+	if now-due <= punctual {
 		return
 	}
-	delay := min(e.now-due-punctual, MaxLag)
-	e.lag.Note(e.now, min(delay, fastestRise*e.stall.Value(due, stallHalfLife)), lagHalfLife)
-	e.stall.Note(e.now, delay, stallHalfLife)
+	length := min(now-due-punctual, MaxLag)
+	counted := min(length, fastestRise*Fade(m.stall.length, due-m.stall.at, stallHalfLife))
+	if length >= Fade(m.stall.length, now-m.stall.at, stallHalfLife) {
+		m.stall = delay{length, now}
+	}
+	start, second := now.Truncate(time.Second), &m.seconds[now/time.Second%lagSeconds]
+	if second.at != start || counted > second.length {
+		*second = delay{counted, start}
+	}
 }
 
 // Fade returns what is left of a delay after some time, in whole milliseconds so that it ends at zero.

@@ -11,8 +11,8 @@ func TestLatenessFollowsTimersAndFades(t *testing.T) {
 		{time.Second, punctual, 0},
 		{0, time.Hour, 0}, // one stall says nothing of the load
 		{0, punctual + 80*time.Millisecond, 80 * time.Millisecond},
-		{2 * lagHalfLife, 0, 20 * time.Millisecond},
-		{time.Minute, 0, 0},
+		{3 * time.Second, 0, 80 * time.Millisecond},
+		{time.Second, 0, 0},
 	} {
 		e.After(step.after, func() {})
 		e.SetClock(e.Now()+step.after+step.late, time.Time{})

@@ -66,7 +66,7 @@ func (t *Timer) Active() bool { return t.index >= 0 }
 
 // FireTimers runs every timer that is due.
 func (e *Env) FireTimers() {
-	e.noteLateness(e.Deadline())
+	e.lag.note(e.now, e.Deadline())
 	for e.Deadline() <= e.now {
 		heap.Pop(&e.timers).(*Timer).fire()
 	}

@@ -22,9 +22,11 @@ func (p *Peer) ObserveRTT(sample time.Duration) {
 	if p.RTT == 0 {
 		p.RTT = sample
 	}
+	// Timeout adds the holdups of the moment. In the estimate they would count twice, and long outlast the load.
+	unloaded := max(sample-2*p.Holdup(), min(sample, p.RTT))
 	smoothed, variance := p.estimate()
-	p.variance = variance + ((smoothed-sample).Abs()-variance)/4
-	p.smoothed = smoothed + (sample-smoothed)/8
+	p.variance = variance + ((smoothed-unloaded).Abs()-variance)/4
+	p.smoothed = smoothed + (unloaded-smoothed)/8
 	p.RTT = min(sample, p.RTT+(sample-p.RTT)/64)
 }
 
@@ -57,7 +59,7 @@ func (p *Peer) estimate() (smoothed, variance time.Duration) {
 	return p.smoothed, p.variance
 }
 
-// SmoothedRTT is how long an answer usually takes, queues included.
+// SmoothedRTT is how long an answer usually takes, queues included and lag not.
 func (p *Peer) SmoothedRTT() time.Duration {
 	smoothed, _ := p.estimate()
 	return smoothed

@@ -37,6 +37,7 @@ type Config struct {
 	Suite  suite.Suite
 	Self   ident.ID
 	Table  peer.Table
+	Crowd  *peer.Crowd
 	Uplink uplink.Sender
 	// Cap is the downlink's configured rate in bytes a second, which is not exceeded, or zero.
 	Cap float64

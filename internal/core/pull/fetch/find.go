@@ -3,6 +3,7 @@ package fetch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
@@ -22,7 +23,7 @@ func (f *Fetcher) seek(t *Target) {
 			f.addSought(t, f.Table.Within(f.Self.Subtree(f.Table.Depth())), nearSeeks)
 		}
 		f.addSought(t, f.Table.Within(ident.Subtree{}), farSeeks)
-		t.widenAt = now + max(widenEvery, (now-t.added)/2)
+		t.widenAt = now + max(widenEvery, (now-t.added)/2) + 4*f.Crowd.Holdup()
 	}
 	f.renewSeeks(t)
 }
@@ -62,6 +63,7 @@ func (t *Target) lacks() wire.Stripes {
 }
 
 // addSought has up to n more of the given peers sought: the best by what they have done and what they claim, and by luck.
+// Where processors are short it seeks fewer, since each Seek and its Offer take some from the push.
 func (f *Fetcher) addSought(t *Target, among []*peer.Peer, n int) {
 	type drawn struct {
 		peer *peer.Peer
@@ -74,6 +76,7 @@ func (f *Fetcher) addSought(t *Target, among []*peer.Peer, n int) {
 		}
 	}
 	slices.SortFunc(draws, func(a, b drawn) int { return cmp.Compare(a.wait, b.wait) })
+	n = max(leastSeeks, int(time.Duration(n)*seekKnee/(seekKnee+f.Crowd.Holdup())))
 	for _, d := range draws[:min(n, len(draws))] {
 		if c := t.claim(f.source(d.peer)); c != nil {
 			c.sought = true

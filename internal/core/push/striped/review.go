@@ -58,7 +58,7 @@ func (f *flight) onCourse(missing int, horizon time.Duration) bool {
 
 func (f *flight) dripping() bool {
 	_, down := f.Uplink.Rates()
-	return f.progress.dripping(f.Env.Now()-3*f.pause(), down)
+	return f.progress.dripping(f.Env.Now()-2*f.pause(), down)
 }
 
 // reviewPush learns from a push that has ended. All members of a neighbourhood are pushed the same stripes, so a

@@ -52,8 +52,9 @@ const (
 // Of waiting where processors are short, in holdups. Less sends again what still waits for one, and so makes
 // them shorter still. More is slower when stripes are lost too.
 const (
-	// pauseHoldups is how long a push may pause before it is taken to have ended: one for each hop.
-	pauseHoldups = 3
+	// pauseHoldups is how long a push may pause before it is taken to have ended. The producer, and each
+	// relay on the way, may be slower than this node's neighbours are.
+	pauseHoldups = 6
 	// relayHoldups is how long a relay needs to pass a stripe on, since each of its turns sends only so much.
 	relayHoldups = 3
 )

@@ -27,7 +27,7 @@ func (p *Peer) ObserveRTT(sample time.Duration) {
 	smoothed, variance := p.estimate()
 	p.variance = variance + ((smoothed-unloaded).Abs()-variance)/4
 	p.smoothed = smoothed + (unloaded-smoothed)/8
-	p.RTT = min(sample, p.RTT+(sample-p.RTT)/64)
+	p.RTT = min(sample, p.RTT+(unloaded-p.RTT)/64)
 }
 
 // TimedOut records that a request which left at sent has had no answer in time. A peer that has been

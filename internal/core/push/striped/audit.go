@@ -117,7 +117,7 @@ func (a *audit) ask() {
 	a.timer.Reset(wait)
 }
 
-// witness draws another relay of the cell. Claims play no part, so boasting wins no say.
+// witness draws another relay of the cell. Claimed rates play no part, so boasting wins no say.
 func (a *audit) witness() *peer.Peer {
 	f := a.flight
 	return a.cell.Pick(f.Env.Rand.Float64(), 1, func(p *peer.Peer) float64 {

@@ -157,3 +157,24 @@ func TestAHostThatIsShortOfCPUIsNotTakenForACongestedLink(t *testing.T) {
 		t.Errorf("%d signs of congestion", signs)
 	}
 }
+
+func TestATrainThatALagMayHaveStretchedLowersNoEstimate(t *testing.T) {
+	for lag, wantLowered := range map[time.Duration]bool{0: true, 100 * ms: false} {
+		r := newRig(0, 100, pipe{mbit: 100, queue: 2 << 20})
+		for _, from := range r.contacts[:window] {
+			from.Heard = r.clock.Now()
+			from.SetLag(lag)
+			r.Estimator.down.awaited = []sentTrain{{via: from}}
+			train := wire.Train{Asked: true, Count: 60, Kbit: 400_000}
+			for i := range 60 {
+				full := train
+				full.Fill = fill(&train)
+				r.Handle(from, &full, time.Duration(60-i)*ms)
+			}
+			r.Handle(from, &train, 0)
+		}
+		if lowered := r.mbits()[1] < 100; lowered != wantLowered {
+			t.Errorf("from peers that lag by %v: %v Mbit/s", lag, r.mbits())
+		}
+	}
+}

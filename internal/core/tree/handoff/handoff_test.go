@@ -71,3 +71,29 @@ func TestFailedWorkGoesToEachDelegateOnce(t *testing.T) {
 		t.Error("the handoff outlived its delegates")
 	}
 }
+
+func TestALagThatIsToldDuringTheWaitLengthensItUpToABound(t *testing.T) {
+	j := start(2)
+	j.leave(true)
+	j.peers[0].SetLag(time.Hour)
+	j.clock.Run(2 * time.Second)
+	if j.To() != j.peers[0] || j.peers[0].Suspect() {
+		t.Fatal("a slow delegate was taken for a failed one")
+	}
+	j.clock.Run(200 * time.Millisecond)
+	if j.To() != j.peers[1] {
+		t.Error("the delegate has held the work beyond the bound")
+	}
+}
+
+func TestWorkGoesToDelegatesThatHaveTheProcessorForIt(t *testing.T) {
+	prompt, slow := &peer.Peer{}, &peer.Peer{}
+	slow.SetLag(100 * time.Millisecond)
+	got := map[*peer.Peer]int{}
+	for i := range 100 {
+		got[Pick(0, Draw{Among: []*peer.Peer{prompt, slow}, Point: (float64(i) + 0.5) / 100, Weight: func(*peer.Peer) float64 { return 1 }})]++
+	}
+	if got[slow] != 10 {
+		t.Errorf("the slow one got %d pieces in 100", got[slow])
+	}
+}

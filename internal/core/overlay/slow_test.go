@@ -1,0 +1,58 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestAPongThatComesAfterItsRetryCounts(t *testing.T) {
+	n := settledNet(t, 8)
+	node, other := n.nodes[0], n.nodes[1]
+	c := contactOf(node.peerFor(other))
+	other.paused = true
+	node.Probe(&c.Peer)
+	node.flush()
+	first := c.ping.nonce
+	n.run(2 * time.Second)
+	if c.ping.nonce == first {
+		t.Fatal("no retry has left")
+	}
+	node.Handle(&c.Peer, &wire.Pong{Nonce: first - 1, Claims: other.claims.Claims, Observed: node.addr})
+	if !c.ping.waiting {
+		t.Fatal("a Pong for no ping has counted")
+	}
+	node.Handle(&c.Peer, &wire.Pong{Nonce: first, Claims: other.claims.Claims, Observed: node.addr})
+	if c.ping.waiting {
+		t.Error("the peer is still being pinged")
+	}
+}
+
+func TestAStandstillPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
+	for turn, wantAll := range map[time.Duration]bool{time.Millisecond: true, 1200 * time.Millisecond: false} {
+		n := settledNet(t, 40)
+		node := n.firstNode(false)
+		standStill := func(d time.Duration) {
+			node.paused = true
+			n.run(d)
+			node.resume()
+		}
+		for range 4 {
+			standStill(turn)
+			n.run(500 * time.Millisecond)
+		}
+		standStill(3500 * time.Millisecond)
+		woke := n.clock.Now()
+		n.run(500 * time.Millisecond)
+		pinged := 0
+		for _, c := range node.roster.items {
+			if c.ping.sent >= woke {
+				pinged++
+			}
+		}
+		if all := pinged == len(node.roster.items); all != wantAll {
+			t.Errorf("after turns of %v it pinged %d of %d peers", turn, pinged, len(node.roster.items))
+		}
+	}
+}

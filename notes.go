@@ -15,6 +15,7 @@ const (
 	lateBlock = 1.5
 	slowWrite = 0.25
 	longQueue = 1.0
+	longLag   = 0.05
 )
 
 // fewVotes is how many stale votes a restart or a stray replay explains.
@@ -109,14 +110,32 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	note(overrun && small, "small_buffer",
 		"The kernel lately dropped %d packets because the socket's %d KiB buffer was full. Raise net.core.rmem_max to 4194304.",
 		dropped("kernel_receive"), t.SocketBuffer>>10)
-	note(overrun && !small, "busy_cpu",
-		"The node lately dropped %d packets because it could not keep up. Give it more processor time.", dropped("kernel_receive"))
+	shortage := cpuShortage(s.LagSeconds, dropped, overrun && !small)
+	note(shortage != "", "busy_cpu",
+		"The node is short of CPU: %s. Raise its CPU quota if it has one, or run less on its machine.", shortage)
 
 	stale := dropped("vote_outside_window")
 	note(stale > max(fewVotes, s.Votes.Delivered-earlier.Votes.Delivered) && earlier.UptimeSeconds > 0, "clock",
 		"Most votes carry a time far from this machine's clock, and are dropped. Set the clock, as with NTP.")
 	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so some are shed.")
 	return notes
+}
+
+// cpuShortage lists the signs that the node is short of CPU, or is empty. overrun says that a socket buffer
+// of the full size overflowed.
+func cpuShortage(lag float64, dropped func(cause string) uint64, overrun bool) string {
+	var signs []string
+	if lag > longLag {
+		signs = append(signs, fmt.Sprintf("it waits up to %.2f s for a processor", lag))
+	}
+	unverified := dropped("vote_check_queue_full") + dropped("vote_no_time")
+	if unverified > fewVotes {
+		signs = append(signs, fmt.Sprintf("it lately dropped %d votes that it had no time to verify", unverified))
+	}
+	if overrun {
+		signs = append(signs, fmt.Sprintf("it lately lost %d packets that it had no time to read", dropped("kernel_receive")))
+	}
+	return strings.Join(signs, ", and ")
 }
 
 // limitNotes names the producers whose blocks wait, and the consumers that keep blocks past retention.

@@ -32,6 +32,9 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 		}},
 		{"small_buffer", "", func(s *Status) { s.Drops["kernel_receive"], s.Traffic.SocketBuffer = 8, 208<<10 }},
 		{"busy_cpu", "", func(s *Status) { s.Drops["kernel_receive"], s.Traffic.SocketBuffer = 8, 8<<20 }},
+		{"late busy_cpu", "", func(s *Status) { s.BlockLatency.Count, s.LagSeconds = 6, 0.09 }},
+		{"busy_cpu", "", func(s *Status) { s.Drops["vote_check_queue_full"] = 500 }},
+		{"", "", func(s *Status) { s.LagSeconds = 0.02 }},
 		{"clock", "", func(s *Status) { s.Drops["vote_outside_window"] = 500 }},
 		{"", "", func(s *Status) { s.Drops["vote_outside_window"], s.Votes.Delivered = 500, 9000 }},
 	} {

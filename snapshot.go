@@ -38,6 +38,7 @@ func (n *Node) snapshot() Status {
 		Version: version(), Network: n.network.Name, Key: n.key, Listen: n.addr.String(),
 		Producer: blocks.Producer, Voter: n.network.IsVoter(n.key),
 		UptimeSeconds: n.driver.Env.Now().Seconds(),
+		LagSeconds:    n.driver.Env.Lag().Seconds(),
 		Ready:         blocks.Ready, Unconfirmed: blocks.Unconfirmed,
 		Heads: []Head{}, CatchUp: n.catchUp(&blocks), Disk: n.disk(&measured),
 		Peers: PeerStatus{

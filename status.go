@@ -16,6 +16,9 @@ type Status struct {
 	// Unconfirmed counts this node's own blocks that are pending.
 	Unconfirmed int `json:"unconfirmed"`
 
+	// LagSeconds is how long the node has lately had to wait for a processor. It is 0 on a machine that keeps up.
+	LagSeconds float64 `json:"lag_seconds"`
+
 	Heads   []Head        `json:"heads"`
 	CatchUp CatchUpStatus `json:"catch_up"`
 	Peers   PeerStatus    `json:"peers"`
@@ -98,7 +101,7 @@ type DiskStatus struct {
 	// SavedBlocks and SavedBytes count what was saved, however it came.
 	SavedBlocks uint64 `json:"saved_blocks"`
 	SavedBytes  uint64 `json:"saved_bytes"`
-	// WriteSeconds is how long a write and its sync have lately taken.
+	// WriteSeconds is how long a write and its sync have lately taken, less their waits for a processor.
 	WriteSeconds  float64 `json:"write_seconds"`
 	FailedSaves   uint64  `json:"failed_saves"`
 	DamagedBlocks uint64  `json:"damaged_blocks"`
@@ -117,7 +120,7 @@ type VoteStatus struct {
 
 // LateBlocks counts the blocks of BlockLatency that took over 1.5 s.
 type LateBlocks struct {
-	// ByCause goes by what took most of the time: unheard, limited, paused, deferred, transfer or disk.
+	// ByCause goes by what took most of the time: unheard, limited, paused, deferred, transfer, disk or cpu.
 	ByCause map[string]uint64 `json:"by_cause"`
 	// NotLogged counts those that came too fast for each to have a line in the log.
 	NotLogged uint64 `json:"not_logged"`

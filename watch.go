@@ -26,10 +26,11 @@ var latencyBounds = []float64{0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5
 var lateBecause = [latency.Causes]string{
 	latency.Unheard:  "no word of it reached this node: its producer was slow, the network was slow or cut, or this machine slept",
 	latency.Limited:  "its producer was over its rate or its share of the disk",
-	latency.Paused:   "this node was paused, or too busy to read its socket",
+	latency.Paused:   "this node was paused, and did not read its socket",
 	latency.Deferred: "the application deferred it",
 	latency.Transfer: "its body was slow to arrive",
 	latency.Disk:     "the disk was slow, full or failing",
+	latency.CPU:      "this node waited for a processor: its machine is busy, or its CPU quota is too small",
 }
 
 // watch measures for operators what the protocol has no need to. It belongs to the driver's owner.

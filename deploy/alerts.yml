@@ -54,6 +54,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} loses datagrams: {{ $labels.cause }}." }
 
+      - alert: LarkcastShortOfCPU
+        expr: max without(code) (avg_over_time(larkcast_lag_seconds[2m]) > 0.05 or larkcast_note{code="busy_cpu"} == 1)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is short of CPU." }
+
       - alert: LarkcastDamagedBlocks
         expr: increase(larkcast_damaged_blocks_total[1h]) > 0
         labels: { severity: warning }

@@ -34,3 +34,15 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "A block took a more than 10 s. Its log says why." }
+
+  - name: one node lags, and another had a single spike
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_lag_seconds{instance="a"}', values: "0.09x20" }
+      - { series: 'larkcast_lag_seconds{instance="b"}', values: "0x4 0.9 0x15" }
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: LarkcastShortOfCPU
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: "a is short of CPU." }

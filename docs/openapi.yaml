@@ -474,6 +474,7 @@ components:
         uptime_seconds: &number { type: number }
         ready: *flag
         unconfirmed: *count
+        lag_seconds: *number
         notes:
           type: array
           items: { type: object, additionalProperties: false, properties: { code: *text, text: *text } }

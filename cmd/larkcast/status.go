@@ -86,6 +86,7 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	line("received", "%s", humanize.Bytes(t.ReceivedBytes))
 	line("votes", "%d delivered, %d cast, %.0f a second", s.Votes.Delivered, s.Votes.Cast, s.Votes.PerSecond)
 	line("disk", "%d blocks, %s", s.Disk.Blocks, humanize.Bytes(uint64(s.Disk.Bytes)))
+	line("cpu", "waits up to %.0f ms for a processor", 1000*s.LagSeconds)
 	line("drops", "%s", tally(s.Drops, decimal))
 	return w.Flush()
 }

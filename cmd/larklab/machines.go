@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/lab/sim"
 )
 
@@ -16,13 +15,12 @@ const (
 
 // machineFlags make simulated nodes short of processors.
 type machineFlags struct {
-	PerMachine       uint16        `placeholder:"N" help:"N nodes share each small virtual machine of two cores, which also pays for their packets."`
-	SlowEvery        uint16        `placeholder:"N" help:"One machine in N is half as fast as the rest (default: shared machines vary by a factor of two)."`
-	Slowdown         float64       `placeholder:"N" help:"All work takes N times as long. Without --per-machine, each node has one core."`
-	Spike            float64       `placeholder:"N" help:"For a while, all work takes N times as long again."`
-	SpikeAt          time.Duration `default:"6s" help:"When the spike begins, from the start of measuring."`
-	SpikeFor         time.Duration `default:"6s" help:"How long the spike lasts."`
-	LowPriorityVotes bool          `help:"Verify votes on a thread at nice 19."`
+	PerMachine uint16        `placeholder:"N" help:"N nodes share each small virtual machine of two cores, which also pays for their packets."`
+	SlowEvery  uint16        `placeholder:"N" help:"One machine in N is half as fast as the rest (default: shared machines vary by a factor of two)."`
+	Slowdown   float64       `placeholder:"N" help:"All work takes N times as long. Without --per-machine, each node has one core."`
+	Spike      float64       `placeholder:"N" help:"For a while, all work takes N times as long again."`
+	SpikeAt    time.Duration `default:"6s" help:"When the spike begins, from the start of measuring."`
+	SpikeFor   time.Duration `default:"6s" help:"How long the spike lasts."`
 }
 
 // machines checks the flags against the time at which the run ends.
@@ -30,9 +28,6 @@ func (f *machineFlags) machines(end time.Duration) (sim.Machines, error) {
 	m := sim.Machines{
 		PerMachine: int(f.PerMachine), SlowEvery: int(f.SlowEvery), Slowdown: f.Slowdown,
 		Spike: sim.Spike{At: f.SpikeAt, For: f.SpikeFor, Slowdown: f.Spike},
-	}
-	if f.LowPriorityVotes {
-		m.LowPriority = []env.Work{env.VerifyVotes}
 	}
 	allowed := func(factor float64) bool { return factor == 0 || factor >= minSlowdown && factor <= maxSlowdown }
 	switch {

@@ -101,7 +101,7 @@ func New(c Config) *Node {
 	n.Chain.SetStrategy(n.strategy)
 	n.Votes = votes.New(votes.Config{
 		Env: c.Env, Self: ident.KeyOf(c.Key).ID(), Network: c.Network, Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,
-		Probe: n.Overlay.Probe, Judge: c.JudgeVote, Deliver: c.OnVote,
+		Crowd: n.Overlay.Crowd(), Probe: n.Overlay.Probe, Judge: c.JudgeVote, Deliver: c.OnVote,
 	})
 	n.estimator.Start(n.Overlay, n.Uplink, n.strategy.Busy)
 	return n
@@ -179,7 +179,7 @@ func (n *Node) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 
 // Flush fires the timers that are due, sends what may leave, and returns when to call it again.
 func (n *Node) Flush() env.Time {
-	if n.Votes.Starved() && (n.strategy.Busy() || n.Uplink.Backlog(wire.Live) > 0) {
+	if n.env.Lag() > 0 && (n.strategy.Busy() || n.Uplink.Backlog(wire.Live) > 0) {
 		n.Votes.Yield()
 	}
 	for {

@@ -22,12 +22,13 @@ type Work uint8
 
 // The kinds of job. Write jobs run one at a time, in the order of their start.
 const (
-	Encode      Work = iota // hash and erasure-code a block; Units is bytes
-	Rebuild                 // decode a block and check its hash; Units is bytes
-	VerifyVotes             // Units is votes
-	Read                    // read from the store; Units is bytes
-	Sign                    // call an application's signer, which may never return
-	Write                   // change the store and sync; Units is bytes
+	Encode           Work = iota // hash and erasure-code a block; Units is bytes
+	Rebuild                      // decode a block and check its hash; Units is bytes
+	VerifyVotes                  // Units is votes
+	VerifyBackground             // verify votes at low priority, which may take long; Units is votes
+	Read                         // read from the store; Units is bytes
+	Sign                         // call an application's signer, which may never return
+	Write                        // change the store and sync; Units is bytes
 )
 
 // Job is work too slow for the core's owner.

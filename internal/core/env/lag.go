@@ -85,6 +85,3 @@ func (p *Peak) Note(now Time, delay, halfLife time.Duration) {
 func (p *Peak) Value(now Time, halfLife time.Duration) time.Duration {
 	return Fade(p.height, now-p.at, halfLife)
 }
-
-// Late is Lag.
-func (e *Env) Late() time.Duration { return e.Lag() }

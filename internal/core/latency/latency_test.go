@@ -76,3 +76,36 @@ func TestATraceKeepsBoundedReports(t *testing.T) {
 		t.Errorf("it has %d reports", len(trace.reports))
 	}
 }
+
+// underQuota returns a meter whose node has run for 10 ms in each 100, for some seconds, with datagrams always waiting.
+func underQuota(seconds int) *Meter {
+	e := env.New([32]byte{}, 0, time.Time{}, nil, nil)
+	m := NewMeter(e)
+	for range 10 * seconds {
+		e.After(10*time.Millisecond, func() {})
+		e.SetClock(e.Now()+100*time.Millisecond, time.Time{})
+		m.Waited(90 * time.Millisecond)
+		e.FireTimers()
+	}
+	return m
+}
+
+func TestTimeSpentWaitingForAProcessorIsPutDownToIt(t *testing.T) {
+	const now = 10 * time.Second
+	for name, trace := range map[string]Trace{
+		"a slow transfer": {Heard: now - 2*time.Second, whole: now},
+		"a slow save":     {Heard: now - 2*time.Second, whole: now - 2*time.Second},
+	} {
+		timing := underQuota(10).Time(nil, ViaPush, &trace, Estimate{At: trace.Heard}, false)
+		if timing.Cause() != CPU {
+			t.Errorf("%s under a quota was put down to %v", name, timing.Cause())
+		}
+	}
+	// A node that lagged a moment ago, and then waited for nothing but its disk.
+	m := underQuota(10)
+	m.env.SetClock(now+2*time.Second, time.Time{})
+	timing := m.Time(nil, ViaPush, &Trace{Heard: now, whole: now}, Estimate{At: now}, false)
+	if timing.Cause() != Disk {
+		t.Errorf("a slow disk was put down to %v", timing.Cause())
+	}
+}

@@ -18,6 +18,13 @@ const (
 	margin = 250 * time.Millisecond
 	// minPause is the wait in the socket from which on the node counts as not having run.
 	minPause = 250 * time.Millisecond
+	// On a node that lags, a wait of over minStarved is for a processor, and a pause is longer by lagsInWait lags.
+	minStarved, lagsInWait = 10 * time.Millisecond, 4
+	// maxStarved bounds the waits for a processor that are kept. Under a quota they cover about a minute.
+	maxStarved = 512
+	// lagsInWrite is about how often a write and its sync block, and then need a processor again. More
+	// overlooks a slower disk on a node that lags.
+	lagsInWrite = 4
 )
 
 // Meter is what one node knows for timing all its blocks.
@@ -32,6 +39,8 @@ type Meter struct {
 
 	// The latest times in which the node did not run, and in which its disk refused blocks.
 	paused, diskFailed interval
+	// starved is the latest times in which datagrams waited for a processor, oldest first.
+	starved []interval
 }
 
 // NewMeter returns the meter of a node that is starting.
@@ -104,10 +113,32 @@ func (m *Meter) Earliest(h *block.Header) env.Time {
 
 // Waited notes how long any datagram has waited in the socket.
 func (m *Meter) Waited(waited time.Duration) {
-	if waited >= minPause {
-		m.paused.extend(m.env.Now()-waited, m.env.Now())
+	if waited <= minStarved {
+		return
+	}
+	now, lag := m.env.Now(), m.env.Lag()
+	last := len(m.starved) - 1
+	switch {
+	case waited >= minPause+lagsInWait*lag:
+		m.paused.extend(now-waited, now)
+	case lag == 0:
+	case last >= 0 && now-waited <= m.starved[last].to:
+		m.starved[last].to = now
+	default:
+		m.starved = env.AppendLatest(m.starved, maxStarved, interval{now - waited, now})
 	}
 }
+
+// starvedIn returns how much of a span the node waited for a processor.
+func (m *Meter) starvedIn(span interval) (total time.Duration) {
+	for _, wait := range m.starved {
+		total += span.overlap(wait)
+	}
+	return total
+}
+
+// WriteWait returns how much of a write's time is put down to the processor, on a node with some lag.
+func WriteWait(lag time.Duration) time.Duration { return lagsInWrite * lag }
 
 // DiskFailing notes that the disk has been refusing blocks since the given time.
 func (m *Meter) DiskFailing(since env.Time) { m.diskFailed.extend(since, m.env.Now()) }

@@ -29,11 +29,12 @@ const (
 	Deferred              // the application said not yet
 	Transfer              // the body was on its way
 	Disk                  // the disk was writing, full or failing
+	CPU                   // the node waited for a processor
 	Causes                // the number of causes
 )
 
 func (c Cause) String() string {
-	return [Causes]string{"unheard", "limited", "paused", "deferred", "transfer", "disk"}[c]
+	return [Causes]string{"unheard", "limited", "paused", "deferred", "transfer", "disk", "cpu"}[c]
 }
 
 // Timing is how long a live block took from its publish call to this node's disk.
@@ -63,16 +64,26 @@ func (t *Timing) Cause() Cause {
 func (m *Meter) Time(h *block.Header, via Via, t *Trace, published Estimate, limited bool) Timing {
 	now := m.env.Now()
 	timing := Timing{Header: h, Via: via, Took: now - published.At, Witnesses: published.Witnesses}
-	// Each step lasts from the end of the one before. What a pause or a failing disk covers of it is theirs.
+	// Each step lasts from the end of the one before. What a pause, a failing disk or a wait for a processor
+	// covers of it is theirs.
 	began := published.At
 	step := func(cause Cause, end env.Time) {
 		span := interval{began, max(began, end)}
 		length := span.to - span.from
 		paused := span.overlap(m.paused)
 		failing := min(span.overlap(m.diskFailed), length-paused)
+		left := length - paused - failing
+		var starved time.Duration
+		switch cause {
+		case Unheard, Transfer:
+			starved = min(m.starvedIn(span), left)
+		case Disk:
+			starved = min(max(m.starvedIn(span), WriteWait(m.env.Lag())), left)
+		}
 		timing.Spent[Paused] += paused
 		timing.Spent[Disk] += failing
-		timing.Spent[cause] += length - paused - failing
+		timing.Spent[CPU] += starved
+		timing.Spent[cause] += left - starved
 		began = span.to
 	}
 	if limited {

@@ -56,7 +56,7 @@ func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
 		o.votes[vote].parcel = p
 	}
 	cs.env.Add("votes_carried", len(votes))
-	slack := carrierSlack + 2*cs.relay.load.starved()
+	slack := carrierSlack
 	if o.goodput.short() { // the modem's queue is likely to be full
 		slack += carrierSlack
 	}
@@ -103,7 +103,8 @@ func (cs *carriers) swallows(p *peer.Peer) bool {
 // await gives the push its time to bring back a parcel that the carrier has acked.
 func (cs *carriers) await(p *parcel) {
 	if p.timer == nil {
-		p.timer = cs.env.After(cs.relay.load.pushTime(), func() { cs.check(p) })
+		// A witness serves only what it has verified, and its backlog is taken to be like this node's.
+		p.timer = cs.env.After(cs.relay.load.pushTime()+cs.relay.load.backlog, func() { cs.check(p) })
 	}
 }
 
@@ -129,7 +130,7 @@ func (cs *carriers) check(p *parcel) {
 		return
 	}
 	p.rounds++
-	p.timer.Reset(witnessWait + 2*cs.relay.load.starved())
+	p.timer.Reset(witnessWait + 2*cs.relay.load.crowd.Holdup())
 }
 
 // patience returns how many rounds of witnesses a parcel gets. If its carrier has spread a later one, it

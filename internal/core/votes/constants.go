@@ -40,16 +40,29 @@ const (
 	maxBatch = 3 * fullBatch
 	// judgeAgain is the pause before the application is asked again about a vote.
 	judgeAgain = 50 * time.Millisecond
-	// During a block, a node that is short of CPU leaves votes for yieldFactor times its lateness, up to
-	// maxYield. More protects the block, and leaves less of the window for recovery.
-	yieldFactor = 40
-	maxYield    = 2 * time.Second
+)
+
+// Tuning of a node that is short of CPU.
+const (
+	// Votes pause for a block for up to maxPause, and then run for at least minResume. A longer pause
+	// protects a slower block, and leaves less of the window for recovery.
+	maxPause, minResume = 2 * time.Second, time.Second
 	// yieldHold bridges the gaps in the work on a block.
 	yieldHold = 100 * time.Millisecond
 	// grace is how long past the window a vote that came in time is still delivered, and so remembered.
-	grace = maxYield + time.Second
-	// loadHalfLife is the memory of delays that come with each block, so it is longer than between two.
-	loadHalfLife = 4 * time.Second
+	grace = maxPause + time.Second
+	// After maxInterval without a block, none is expected.
+	maxInterval = 15 * time.Second
+	// Low priority is used only while a node verifies over backgroundRate votes a second. Fewer take too
+	// little to matter, and a machine that is never idle must not starve them.
+	backgroundRate = 2000
+	// maxBackgroundBatch is larger than maxBatch, since no other node waits for it. Beyond it a vote gets no cheaper.
+	maxBackgroundBatch = 2 * maxBatch
+	// The tick grows by one part in backlogPerStretch of the time that votes wait to be verified.
+	backlogPerStretch = 4
+	// A node fetches nothing while over behindVotes wait to be verified. A fetched vote costs more than a
+	// pushed one, and would take its place.
+	behindVotes = 2048
 )
 
 // Shares of the link. Larger ones carry more votes, at the cost of blocks.
@@ -112,9 +125,9 @@ const (
 	crewTerm = 4 * time.Second
 	// crewScore is the score below which a peer is left out of the crew: one blame is enough.
 	crewScore = 0.5
-	// crewLateness is how late timers run where a crew plans on half of its capacity.
+	// crewLateness is the lag at which a crew plans on half of its capacity.
 	// It falls with the square, so that the few ms of a shared host change nothing.
-	crewLateness = 10 * time.Millisecond
+	crewLateness = 50 * time.Millisecond
 	// passTries is how many members are tried before a node does the work itself.
 	passTries = 2
 	// ackSlack allows for a home link's queue. A needless reroute sends a whole subtree its votes twice.
@@ -125,7 +138,7 @@ const (
 
 // Tuning of recovery.
 const (
-	// The push is taken to need minPushTime, its ticks and lateHops times the node's lateness, but no more
+	// The push is taken to need minPushTime, its ticks and lateHops times the lag, but no more
 	// than maxPushTime. The rest of the window is for recovery.
 	lateHops                 = 10
 	minPushTime, maxPushTime = 300 * time.Millisecond, 2 * time.Second

@@ -93,7 +93,7 @@ func (cs *crews) draw(depth uint8) *crew {
 	}
 	slices.SortFunc(tickets, func(a, b ticket) int { return cmp.Compare(a.place, b.place) })
 	// Where processors are short, the last hop would be too much for one, whatever its uplink.
-	late := float64(cs.load.starved()) / float64(crewLateness)
+	late := float64(cs.load.crowd.Holdup()) / float64(crewLateness)
 	lacking := cs.load.peakBytes * float64(len(members)) * (1 + late*late)
 	for i, t := range tickets {
 		switch needed := i == 0 || lacking > 0; {

@@ -48,9 +48,10 @@ type node struct {
 	self     ident.Key
 	id       ident.ID
 	up, down float64
-	skew     time.Duration // of its wall clock
-	late     time.Duration // it gets a processor only this often
-	busy     bool          // with a block
+	skew     time.Duration              // of its wall clock
+	late     time.Duration              // it gets a processor only this often
+	busy     bool                       // with a block
+	takes    map[env.Work]time.Duration // its jobs, where that is over a millisecond
 	dead     bool
 	filter   func(wire.Message) wire.Message // of what it sends; nil drops
 	judge    func(*wire.Vote) chain.Verdict
@@ -65,6 +66,7 @@ type node struct {
 	early         map[string]int // those signed before the start, which are not in got
 	byVoter       map[ident.Key]int
 	checked, jobs int // signatures, and batches of them
+	background    int // signatures checked at low priority
 	sent          int // bytes on the wire
 }
 
@@ -98,8 +100,11 @@ func (n *node) start() {
 	var e *env.Env
 	e = env.New(n.id, w.clock.Now(), n.wall(), slog.New(slog.DiscardHandler), func(job env.Job) {
 		n.checked, n.jobs = n.checked+job.Units, n.jobs+1
+		if job.Work == env.VerifyBackground {
+			n.background += job.Units
+		}
 		job.Run()
-		e.After(time.Millisecond, job.Done)
+		e.After(max(time.Millisecond, n.takes[job.Work]), job.Done)
 	})
 	n.contacts, n.view = nil, map[*node]*peer.Peer{}
 	crowd := peer.NewCrowd(e, func() []*peer.Peer { return n.contacts })
@@ -116,7 +121,7 @@ func (n *node) start() {
 	n.link = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: func(wire.Datagram) {}})
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: n.judge,
-		Probe: n.ping,
+		Crowd: crowd, Probe: n.ping,
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {
 				n.early[string(v.Data)]++

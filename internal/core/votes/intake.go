@@ -16,6 +16,8 @@ type stage uint8
 const (
 	// unverified: it came from a peer, and is yet to be verified and judged.
 	unverified stage = iota
+	// verified: its signature was found to hold in the background, and it is yet to be judged.
+	verified
 	// signedHere: it was cast here, and is neither verified nor judged.
 	signedHere
 	// deferred: it is genuine and withheld, and is to be judged again.
@@ -28,11 +30,12 @@ const (
 
 // entry is a vote in a queue.
 type entry struct {
-	vote  *wire.Vote
-	from  *peer.Peer
-	voter int32 // its place in the roll when it came
-	stage stage
-	duty  duty
+	vote   *wire.Vote
+	from   *peer.Peer
+	queued env.Time
+	voter  int32 // its place in the roll when it came
+	stage  stage
+	duty   duty
 }
 
 // intake takes a vote from its arrival to its delivery and to the relay. All waiting is done here, before
@@ -49,8 +52,10 @@ type intake struct {
 
 	queues  [queues]queue
 	timer   *env.Timer
-	batch   verification
-	blockAt env.Time // when the node was last at work on a block
+	yielder yielder
+	losses  losses
+	// batch is verified at the usual priority, and background at a low one. Both may be under way at once.
+	batch, background verification
 
 	// forgedOwn is until when a peer's ban covers its own votes.
 	forgedOwn map[*peer.Peer]env.Time
@@ -60,7 +65,11 @@ type intake struct {
 
 func newIntake(c Config, r *roll, w *window, l *load, relay *relay) *intake {
 	in := &intake{env: c.Env, suite: c.Suite, judge: c.Judge, deliver: c.Deliver, roll: r, window: w, load: l, relay: relay}
-	in.timer, in.batch.ids = c.Env.NewTimer(in.flush), idSet{}
+	in.timer = c.Env.NewTimer(in.flush)
+	in.yielder = yielder{env: c.Env, load: l}
+	in.losses = losses{env: c.Env, window: w}
+	in.batch = verification{limit: maxBatch, ids: idSet{}}
+	in.background = verification{limit: maxBackgroundBatch, ids: idSet{}}
 	in.forgedOwn = map[*peer.Peer]env.Time{}
 	return in
 }
@@ -107,9 +116,10 @@ func (in *intake) gather(votes []*wire.Vote, d duty) {
 	in.schedule()
 }
 
-// crowded reports whether the node has no room for more votes of its own.
+// crowded reports whether the node has no room or no time for more votes of its own.
 func (in *intake) crowded() bool {
-	return len(in.queues[upperHop].entries) > maxQueued/2 || in.relay.handoffs.crowded() || in.window.full()
+	q := &in.queues[upperHop]
+	return len(q.entries) > maxQueued/2 || q.waited(in.env.Now()) > burstWait || in.relay.handoffs.crowded() || in.window.full()
 }
 
 func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty) (fresh int, useful bool) {
@@ -117,7 +127,7 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 	for _, vote := range votes {
 		voter, listed := in.roll.find(&vote.Voter)
 		if !listed {
-			in.env.Count("drop_vote_unlisted_voter")
+			in.drop(vote, "drop_vote_unlisted_voter", wall)
 			continue
 		}
 		if in.banned(from, &in.roll.keys[voter]) {
@@ -136,7 +146,7 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 		case known != nil && !d.relay:
 			in.env.Count("votes_duplicate")
 		case len(q.entries) >= maxQueued:
-			in.env.Count("drop_vote_check_queue_full")
+			in.drop(vote, "drop_vote_check_queue_full", wall)
 		case known != nil:
 			useful = true
 			if in.repeated(&e, known) {
@@ -145,9 +155,9 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 		case len(vote.Data) == 0 || len(vote.Data) > MaxSize:
 			in.env.Count("drop_vote_malformed")
 		case !in.window.open(vote, wall, 0):
-			in.env.Count("drop_vote_outside_window")
+			in.drop(vote, "drop_vote_outside_window", wall)
 		case vote.Rank > in.load.ceiling:
-			in.env.Count("drop_vote_shed")
+			in.drop(vote, "drop_vote_shed", wall)
 			useful = true
 		default:
 			q.push(now, e)
@@ -155,6 +165,22 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 		}
 	}
 	return fresh, useful
+}
+
+// drop counts a vote that came and that may be genuine.
+func (in *intake) drop(vote *wire.Vote, cause env.Counter, wall uint64) {
+	in.env.Count(cause)
+	in.losses.came(vote, wall)
+}
+
+// forged counts a vote whose signature is false, and holds its sender to account.
+func (in *intake) forged(e *entry) {
+	now := in.env.Now()
+	in.env.Count("drop_vote_forged")
+	e.from.Forged(now)
+	if e.vote.Voter == e.from.Key {
+		in.forgedOwn[e.from] = now + Window
+	}
 }
 
 // banned reports whether a voter's votes are dropped when they come from a peer. Its own come only
@@ -202,20 +228,17 @@ func (in *intake) charge(e *entry, peek bool) env.Counter {
 // settle acts on what a batch's job found out about one entry.
 func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall uint64) {
 	now := in.env.Now()
-	if e.stage == unverified {
-		if !genuine {
-			in.env.Count("drop_vote_forged")
-			if e.from.Forged(now); e.vote.Voter == e.from.Key {
-				in.forgedOwn[e.from] = now + Window
-			}
-			return
-		}
+	if e.stage == unverified && !genuine {
+		in.forged(e)
+		return
+	}
+	if e.stage <= verified {
 		cause := env.Counter("drop_vote_no_time")
 		if in.window.open(e.vote, wall, grace) {
 			cause = in.charge(e, false)
 		}
 		if cause != "" {
-			in.env.Count(cause)
+			in.drop(e.vote, cause, wall)
 			return
 		}
 		if e.vote.Voter != e.from.Key {
@@ -229,6 +252,7 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall uin
 	if e.stage <= signedHere {
 		in.window.add(e.vote)
 		in.load.note(e.vote)
+		in.losses.came(e.vote, wall)
 	}
 	if e.stage <= deferred && !in.judged(e, verdict) {
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -25,6 +26,7 @@ const (
 // ranks and so choose about the same ceiling, without having to agree.
 type load struct {
 	env     *env.Env
+	crowd   *peer.Crowd
 	ceiling uint16
 
 	since        env.Time
@@ -37,10 +39,13 @@ type load struct {
 	peakBytes float64
 	excess    float64 // votes beyond Capacity, not yet made up for
 
-	latest env.Peak // of the timers' lateness
+	// backlog is how long the oldest of the votes for this node alone has waited, beyond its tick.
+	backlog time.Duration
 }
 
-func newLoad(e *env.Env) *load { return &load{env: e, ceiling: noCeiling, since: e.Now()} }
+func newLoad(e *env.Env, crowd *peer.Crowd) *load {
+	return &load{env: e, crowd: crowd, ceiling: noCeiling, since: e.Now()}
+}
 
 func (l *load) shedding() bool { return l.ceiling < noCeiling }
 
@@ -61,17 +66,15 @@ func (l *load) note(v *wire.Vote) {
 	}
 }
 
-// starved returns how late the node's timers have lately run. It outlasts the pause between blocks, so
-// that the next one has the processor from its start.
-func (l *load) starved() time.Duration {
-	l.latest.Note(l.env.Now(), l.env.Late(), loadHalfLife)
-	return l.latest.Value(l.env.Now(), loadHalfLife)
+// stretch returns what a node that is short of CPU adds to the tick, to send fewer packets and verify larger batches.
+func (l *load) stretch() time.Duration {
+	return min(max(min(l.env.Lag(), maxTick), l.backlog/backlogPerStretch), 2*maxTick)
 }
 
 // pushTime returns the age by which the push has brought nearly every vote that it will bring. Asking for
 // a younger one fetches what is on its way, which is what tips a network that is short of CPU over.
 func (l *load) pushTime() time.Duration {
-	return min(minPushTime+2*l.tick()+lateHops*l.starved(), maxPushTime)
+	return min(minPushTime+2*l.tick()+l.stretch()+lateHops*l.crowd.Holdup(), maxPushTime)
 }
 
 // measure ends the present period, if it is long enough.

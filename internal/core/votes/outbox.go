@@ -145,8 +145,8 @@ func (o *outbox) send() {
 	now, rate := o.env.Now(), o.rate()
 	turn := min(max(rate*sendTurn.Seconds(), wire.MaxDatagram), maxParcel)
 	// A turn that was missed is made up for, so that a late timer costs no rate.
-	o.freeAt = max(o.freeAt, now-sendTurn-o.env.Late())
-	for len(o.queue) > 0 && o.freeAt <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Late()).Seconds() {
+	o.freeAt = max(o.freeAt, now-sendTurn-o.env.Lag())
+	for len(o.queue) > 0 && o.freeAt <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Lag()).Seconds() {
 		votes, again := o.next(int(turn) / o.copies)
 		if len(votes) > 0 {
 			o.dispatch(votes, again)

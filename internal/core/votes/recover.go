@@ -70,7 +70,7 @@ func (r *recovery) ripeEnd() uint64 {
 
 // wait returns how long a peer may take to answer.
 func (r *recovery) wait(p *peer.Peer) time.Duration {
-	return p.Timeout() + answerSlack + min(2*r.env.Late(), time.Second)
+	return p.Timeout() + answerSlack
 }
 
 // round polls one contact, and more for those that failed. They come from the whole table, since the
@@ -78,6 +78,7 @@ func (r *recovery) wait(p *peer.Peer) time.Duration {
 func (r *recovery) round() {
 	now := r.env.Now()
 	r.window.expire()
+	r.intake.losses.expire(r.intake.waiting)
 	r.load.measure()
 	r.polls = slices.DeleteFunc(r.polls, func(p poll) bool {
 		if now < p.left+r.wait(p.peer) {
@@ -103,9 +104,14 @@ func (r *recovery) round() {
 		r.timer.Reset(eagerPoll)
 		return
 	}
-	r.timer.Reset(calmPoll)
-	if extra+len(r.polls)+len(r.fetches) > 0 {
+	switch {
+	case r.intake.behind(): // nothing will be fetched, and the answer serves only to count what is lost
+		extra = 0
+		r.timer.Reset(idlePoll)
+	case extra+len(r.polls)+len(r.fetches) > 0:
 		r.timer.Reset(eagerPoll)
+	default:
+		r.timer.Reset(calmPoll)
 	}
 	tally := r.window.tally(r.ripeEnd())
 	tally.Poll = true

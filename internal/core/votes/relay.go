@@ -169,7 +169,7 @@ func (r *relay) delegate(cell ident.Subtree, packs [][]*wire.Vote, own bool) {
 	}
 	first := choose(nil) // one for all, so that the datagrams leave together
 	for _, votes := range packs {
-		j := &job{message: wire.VoteHandoff{Depth: cell.Depth, Votes: votes}, delay: ackSlack + 2*r.load.starved(), choose: choose}
+		j := &job{message: wire.VoteHandoff{Depth: cell.Depth, Votes: votes}, delay: ackSlack, choose: choose}
 		j.abandoned = func() { r.env.Add("drop_vote_no_delegate", len(votes)) }
 		if own {
 			j.own = &ownJob{outbox: r.outbox, votes: votes}

@@ -2,9 +2,11 @@ package votes
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -12,6 +14,7 @@ import (
 const (
 	upperHop = iota // votes to hand on, for which whole subtrees wait
 	lastHop         // votes to send to a neighbourhood
+	toJudge         // votes that come from the background batch
 	fetched         // answers in recovery, which have little of the window left
 	leaf            // votes for this node alone
 	rejudge         // votes of which the application said not yet
@@ -31,31 +34,97 @@ func (q *queue) push(now env.Time, e entry) {
 	if len(q.entries) == 0 {
 		q.opened = now
 	}
+	e.queued = now
 	q.entries = append(q.entries, e)
+}
+
+// waited returns how long the oldest entry has been in the queue.
+func (q *queue) waited(now env.Time) time.Duration {
+	if len(q.entries) == 0 {
+		return 0
+	}
+	return now - q.entries[0].queued
+}
+
+// remove deletes the entries from first up to, but without, end. It moves none of a long rest.
+func (q *queue) remove(first, end int) {
+	if end == len(q.entries) {
+		q.entries = slices.Delete(q.entries, first, end)
+		return
+	}
+	removed := end - first
+	copy(q.entries[removed:end], q.entries[:first])
+	clear(q.entries[:removed])
+	q.entries = q.entries[removed:]
 }
 
 // idSet is a set of short IDs.
 type idSet map[uint64]struct{}
 
-// verification is the one job that is under way. While it runs, only the worker writes to it.
+// verification is one job. While it runs, only the worker writes to it.
 type verification struct {
+	limit    int // of entries
 	running  bool
 	entries  []entry
-	ids      idSet           // of the unverified ones
-	votes    []*wire.Vote    // the same
+	ids      idSet           // of those that are not in the window yet
+	votes    []*wire.Vote    // of the unverified ones
 	genuine  []bool          // by entry
 	verdicts []chain.Verdict // by entry
 }
 
+func (b *verification) add(e entry) {
+	b.entries = append(b.entries, e)
+	b.genuine = append(b.genuine, false)
+	b.verdicts = append(b.verdicts, chain.Accept)
+	if e.stage <= verified {
+		b.ids[e.vote.ShortID()] = struct{}{}
+	}
+	if e.stage == unverified {
+		b.votes = append(b.votes, e.vote)
+	}
+}
+
+// verify sets genuine for the unverified entries. It runs on a worker.
+func (b *verification) verify(suite suite.Suite, domain []byte) {
+	if len(b.votes) == 0 {
+		return
+	}
+	genuine := suite.VerifyVotes(domain, b.votes)
+	for i := range b.entries {
+		if b.entries[i].stage == unverified {
+			b.genuine[i], genuine = genuine[0], genuine[1:]
+		}
+	}
+}
+
+func (b *verification) reset() {
+	clear(b.entries)
+	clear(b.votes)
+	clear(b.ids)
+	b.entries, b.votes, b.genuine, b.verdicts = b.entries[:0], b.votes[:0], b.genuine[:0], b.verdicts[:0]
+	b.running = false
+}
+
+// batchFor returns the batch that takes a queue's votes now. Those that other nodes wait for never go to the background.
+func (in *intake) batchFor(which int) *verification {
+	if (which == fetched || which == leaf) && in.yielder.background() {
+		return &in.background
+	}
+	return &in.batch
+}
+
 // due returns when a queue is to be flushed.
 func (in *intake) due(which int) env.Time {
-	q, now, late := &in.queues[which], in.env.Now(), in.load.starved()
-	tick := in.load.tick() + min(in.env.Late(), maxTick)
-	switch {
-	case len(q.entries) == 0:
+	q, now := &in.queues[which], in.env.Now()
+	if len(q.entries) == 0 || in.batchFor(which).running {
 		return env.Never
-	case which >= leaf && late > 0 && now-in.blockAt < yieldHold+late: // no other node waits for these
-		return q.opened + min(yieldFactor*late, maxYield)
+	}
+	tick := in.load.tick() + in.load.stretch()
+	switch {
+	case which == toJudge:
+		return now
+	case which >= fetched && now < in.yielder.resume(): // no other node waits for these
+		return in.yielder.resume()
 	case which == rejudge:
 		return q.opened + judgeAgain
 	case q.complete || len(q.entries) >= fullBatch:
@@ -69,9 +138,9 @@ func (in *intake) due(which int) env.Time {
 	}
 }
 
-// behind reports whether more votes wait for the node's processor than it is likely to get through.
+// behind reports whether so many votes wait for the node's processor that it has no time for others.
 func (in *intake) behind() bool {
-	return len(in.queues[fetched].entries)+len(in.queues[leaf].entries) > maxQueued/2
+	return len(in.queues[fetched].entries)+len(in.queues[leaf].entries) > behindVotes
 }
 
 // waiting returns the votes of the slots before end that have come and are yet to be verified, by slot and short ID.
@@ -81,7 +150,7 @@ func (in *intake) waiting(end uint64) map[uint64]idSet {
 		for i := range entries {
 			e := &entries[i]
 			index := e.vote.Time >> slotBits
-			if e.stage != unverified || index >= end || in.window.find(e.vote) != nil {
+			if e.stage > verified || index >= end || in.window.find(e.vote) != nil {
 				continue
 			}
 			if slots == nil {
@@ -94,6 +163,7 @@ func (in *intake) waiting(end uint64) map[uint64]idSet {
 		}
 	}
 	note(in.batch.entries)
+	note(in.background.entries)
 	for which := range rejudge {
 		note(in.queues[which].entries)
 	}
@@ -101,8 +171,9 @@ func (in *intake) waiting(end uint64) map[uint64]idSet {
 }
 
 func (in *intake) schedule() {
-	if in.batch.running {
-		return
+	in.load.backlog = 0
+	if in.env.Lag() > 0 {
+		in.load.backlog = max(0, in.queues[leaf].waited(in.env.Now())-in.load.tick())
 	}
 	next := env.Never
 	for which := range queues {
@@ -116,65 +187,69 @@ func (in *intake) schedule() {
 	}
 }
 
-// flush makes one batch of the queues that are due, and has a worker verify and judge it.
+// flush moves the queues that are due to their batches, and starts those.
 func (in *intake) flush() {
-	b, now := &in.batch, in.env.Now()
 	for which := range queues {
-		if in.due(which) <= now {
-			in.drain(&in.queues[which])
+		if in.due(which) <= in.env.Now() {
+			in.drain(&in.queues[which], in.batchFor(which))
 		}
 	}
-	b.genuine, b.verdicts = make([]bool, len(b.entries)), make([]chain.Verdict, len(b.entries))
-	if len(b.votes) == 0 && !slices.ContainsFunc(b.entries, func(e entry) bool { return e.stage == deferred }) {
+	in.startBackground()
+	in.startBatch()
+	in.schedule()
+}
+
+// startBatch has a worker verify and judge the batch, unless it needs neither.
+func (in *intake) startBatch() {
+	b := &in.batch
+	if b.running {
+		return
+	}
+	suite, domain, judge := in.suite, in.roll.domain, in.judge
+	awaitsVerdict := func(e entry) bool { return e.stage == verified || e.stage == deferred }
+	if len(b.votes) == 0 && (judge == nil || !slices.ContainsFunc(b.entries, awaitsVerdict)) {
 		in.finish()
 		return
 	}
 	b.running = true
-	suite, domain, judge := in.suite, in.roll.domain, in.judge
 	in.env.Start(env.Job{Work: env.VerifyVotes, Units: len(b.votes), Done: in.finish, Run: func() {
-		genuine := suite.VerifyVotes(domain, b.votes)
-		for i := range b.entries {
-			e := &b.entries[i]
-			if e.stage == unverified {
-				b.genuine[i], genuine = genuine[0], genuine[1:]
-			}
-			if judge != nil && (b.genuine[i] || e.stage == deferred) {
+		b.verify(suite, domain)
+		for i, e := range b.entries {
+			if judge != nil && (b.genuine[i] || awaitsVerdict(e)) {
 				b.verdicts[i] = judge(e.vote)
 			}
 		}
 	}})
 }
 
-// drain moves a queue's entries to the batch, as far as they fit and still need it. Of several copies of
+// drain moves a queue's entries to a batch, as far as they fit and still need it. Of several copies of
 // a vote only one goes in. The others wait, and need no verification if that one was genuine.
-func (in *intake) drain(q *queue) {
-	b, now, wall, left := &in.batch, in.env.Now(), in.window.now(), q.entries[:0]
-	for _, e := range q.entries {
-		if len(b.entries) >= maxBatch {
-			left = append(left, e)
+func (in *intake) drain(q *queue, b *verification) {
+	now, wall := in.env.Now(), in.window.now()
+	looked, copies := 0, 0
+	for ; looked < len(q.entries) && len(b.entries) < b.limit; looked++ {
+		e := q.entries[looked]
+		if e.stage > verified {
+			b.add(e)
 			continue
 		}
-		if e.stage == unverified {
-			if _, copied := b.ids[e.vote.ShortID()]; copied {
-				left = append(left, e)
-				continue
-			}
-			if !in.stillWanted(&e, wall) {
-				continue
-			}
-		}
-		if b.entries = append(b.entries, e); e.stage == unverified {
-			b.votes, b.ids[e.vote.ShortID()] = append(b.votes, e.vote), struct{}{}
+		_, copied := b.ids[e.vote.ShortID()]
+		if copied {
+			q.entries[copies] = e
+			copies++
+		} else if in.stillWanted(&e, wall) {
+			b.add(e)
 		}
 	}
-	clear(q.entries[len(left):])
-	q.entries, q.flushed, q.complete = left, now, len(b.entries) >= maxBatch && len(left) > 0
-	if len(left) > 0 && !q.complete {
+	q.remove(copies, looked)
+	q.flushed = now
+	q.complete = len(b.entries) >= b.limit && len(q.entries) > 0
+	if len(q.entries) > 0 && !q.complete {
 		q.opened = now
 	}
 }
 
-// stillWanted looks at an unverified entry again, before its verification is paid for.
+// stillWanted looks again at an entry that is not in the window, before it is verified or judged.
 func (in *intake) stillWanted(e *entry, wall uint64) bool {
 	var cause env.Counter
 	switch known := in.window.find(e.vote); {
@@ -188,7 +263,7 @@ func (in *intake) stillWanted(e *entry, wall uint64) bool {
 		cause = in.charge(e, true)
 	}
 	if cause != "" {
-		in.env.Count(cause)
+		in.drop(e.vote, cause, wall)
 	}
 	return cause == ""
 }
@@ -199,10 +274,7 @@ func (in *intake) finish() {
 	for i := range b.entries {
 		in.settle(&b.entries[i], b.genuine[i], b.verdicts[i], wall)
 	}
-	clear(b.entries)
-	clear(b.votes)
-	clear(b.ids)
-	b.entries, b.votes, b.running = b.entries[:0], b.votes[:0], false
+	b.reset()
 	in.load.measure()
 	in.relay.flush()
 	in.schedule()

@@ -27,6 +27,7 @@ type Config struct {
 	Suite   suite.Suite
 	Table   peer.Table
 	Uplink  uplink.Sender
+	Crowd   *peer.Crowd
 	// Probe is told of a peer that has fallen silent, so that it can be pinged.
 	Probe func(*peer.Peer)
 	// Judge, if set, is asked about each vote from another node once its signature holds. Only a vote
@@ -62,7 +63,7 @@ type Status struct {
 
 // New starts the vote broadcast.
 func New(c Config) *Votes {
-	v := &Votes{env: c.Env, roll: newRoll(c.Network), window: newWindow(c.Env), load: newLoad(c.Env)}
+	v := &Votes{env: c.Env, roll: newRoll(c.Network), window: newWindow(c.Env), load: newLoad(c.Env, c.Crowd)}
 	out := &sender{env: c.Env, uplink: c.Uplink}
 	v.relay = newRelay(c, out, v.window, v.load)
 	v.intake = newIntake(c, v.roll, v.window, v.load, v.relay)
@@ -100,17 +101,15 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		if m.Poll && !v.server.answerPoll(from, v.recovery.ripeEnd()) {
 			return
 		}
+		v.intake.losses.told(m)
 		v.recovery.compare(from, m)
 	case *wire.VoteWant:
 		v.server.answerWant(from, m)
 	}
 }
 
-// Yield tells that the node is at work on a block. If it is short of CPU, votes will wait.
-func (v *Votes) Yield() { v.intake.blockAt = v.env.Now() }
-
-// Starved reports whether the node is short of CPU, so that Yield matters.
-func (v *Votes) Starved() bool { return v.load.starved() > 0 }
+// Yield tells that the node is at work on a block. If it lags, votes will wait.
+func (v *Votes) Yield() { v.intake.yielder.work() }
 
 // Forget drops what is kept about a peer.
 func (v *Votes) Forget(p *peer.Peer) {

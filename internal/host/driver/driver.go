@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/latency"
 	"github.com/larkcast/larkcast/internal/host/rawio"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -77,7 +78,7 @@ func newDriver(socket udp.Socket, log *slog.Logger, clock func() env.Time) *Driv
 	rand.Read(seed[:])
 	d.Env = env.New(seed, 0, time.Now().Round(0), log, func(job env.Job) {
 		d.started = true
-		d.workers.start(job)
+		d.workers.start(job, latency.WriteWait(d.Env.Lag()))
 	})
 	return d
 }
@@ -130,6 +131,7 @@ type Stats struct {
 	udp.Stats
 	ReceivedBytes uint64
 	// WriteTime is how long Write jobs have lately taken, or the running one so far if that is longer.
+	// It leaves out their waits for a processor.
 	WriteTime time.Duration
 }
 

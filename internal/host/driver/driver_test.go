@@ -177,6 +177,31 @@ func TestWritesRunOneAtATimeInOrderAndDelayNoOtherWork(t *testing.T) {
 	})
 }
 
+func TestAWriteIsNotChargedItsWaitsForAProcessor(t *testing.T) {
+	scenario(t, func(t *testing.T, r *rig) {
+		write := func() time.Duration {
+			for range 10 {
+				r.do(t, func() { r.Env.Start(env.Job{Work: env.Write, Run: func() { time.Sleep(300 * time.Millisecond) }}) })
+			}
+			time.Sleep(4 * time.Second)
+			return r.Driver.Stats().WriteTime
+		}
+		punctual := write()
+		for range 3 {
+			r.do(t, func() {
+				r.Env.After(time.Millisecond, func() {})
+				r.slept.Add(int64(100 * time.Millisecond))
+			})
+			time.Sleep(time.Millisecond)
+		}
+		r.do(t, func() {})
+		lagging := write()
+		if punctual < 250*time.Millisecond || lagging > 50*time.Millisecond {
+			t.Errorf("the disk was charged %v on a node that keeps up, and %v on one that lags", punctual, lagging)
+		}
+	})
+}
+
 func TestCloseWaitsForAWriteThatHasBegun(t *testing.T) {
 	finished := false
 	scenario(t, func(t *testing.T, r *rig) {

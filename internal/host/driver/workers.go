@@ -22,19 +22,27 @@ const (
 type workers struct {
 	finished func(done func())
 	running  sync.WaitGroup
+	// background belongs to the one goroutine of its lane.
+	background background
 
 	mu     sync.Mutex
 	lanes  [env.Write + 1]lane
 	closed bool
 }
 
+// task is a job, with how much of its time is put down to waiting for a processor.
+type task struct {
+	env.Job
+	starved time.Duration
+}
+
 type lane struct {
-	queue  []env.Job // bounded by the core, which limits its outstanding jobs
-	spare  int       // how many more goroutines may start
-	idle   int       // goroutines that wait for queued, and have not been signalled
+	queue  []task // bounded by the core, which limits its outstanding jobs
+	spare  int    // how many more goroutines may start
+	idle   int    // goroutines that wait for queued, and have not been signalled
 	queued sync.Cond
-	// began is when the latest job began, or zero once one has ended, and mean is a moving mean of
-	// their times. They are exact only in a lane of one goroutine.
+	// began is when the latest job began, plus its starved time, or zero once one has ended. mean is a moving
+	// mean of their times. They are exact only in a lane of one goroutine.
 	began time.Time
 	mean  time.Duration
 }
@@ -48,12 +56,13 @@ func newWorkers(finished func(done func())) *workers {
 	w.lanes[env.Encode].spare = processors
 	w.lanes[env.Rebuild].spare = processors
 	w.lanes[env.VerifyVotes].spare = max(1, processors-1)
+	w.lanes[env.VerifyBackground].spare = 1
 	w.lanes[env.Read].spare = readers
 	w.lanes[env.Write].spare = 1 // which keeps writes in order
 	return w
 }
 
-func (w *workers) start(job env.Job) {
+func (w *workers) start(job env.Job, starved time.Duration) {
 	if job.Work == env.Sign { // a signer that hangs must hold up neither another key nor close
 		go func() {
 			job.Run()
@@ -64,7 +73,7 @@ func (w *workers) start(job env.Job) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l := &w.lanes[job.Work]
-	l.queue = append(l.queue, job)
+	l.queue = append(l.queue, task{job, starved})
 	if l.idle > 0 {
 		l.idle--
 		l.queued.Signal()
@@ -79,7 +88,11 @@ func (w *workers) work(l *lane) {
 		if job.Units > longJob {
 			rawio.WakeMonitor()
 		}
-		job.Run()
+		if job.Work == env.VerifyBackground {
+			w.background.run(job.Run)
+		} else {
+			job.Run()
+		}
 		if job.Done != nil {
 			w.finished(job.Done)
 			runtime.Gosched() // on one processor the owner would else wait for the whole queue
@@ -92,7 +105,7 @@ func (w *workers) next(l *lane) (env.Job, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !l.began.IsZero() {
-		l.mean += (time.Since(l.began) - l.mean) / 4
+		l.mean += (max(0, time.Since(l.began)) - l.mean) / 4
 		l.began = time.Time{}
 	}
 	for len(l.queue) == 0 && !w.closed {
@@ -102,10 +115,10 @@ func (w *workers) next(l *lane) (env.Job, bool) {
 	if w.closed {
 		return env.Job{}, false
 	}
-	job := l.queue[0]
-	l.queue[0], l.queue = env.Job{}, l.queue[1:]
-	l.began = time.Now()
-	return job, true
+	next := l.queue[0]
+	l.queue[0], l.queue = task{}, l.queue[1:]
+	l.began = time.Now().Add(next.starved)
+	return next.Job, true
 }
 
 func (w *workers) takes(work env.Work) time.Duration {
@@ -127,4 +140,5 @@ func (w *workers) close() {
 	}
 	w.mu.Unlock()
 	w.running.Wait()
+	w.background.close()
 }

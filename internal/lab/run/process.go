@@ -51,8 +51,9 @@ func (m *member) start(ctx context.Context) error {
 	cmd := exec.Command(l.program, NodeCommand)
 	cmd.SysProcAttr = l.janitor.group()
 	// Unless GOMAXPROCS is set, a node gets its share of the machine, up to what the product takes.
-	// Processes that each ran threads for every core would spend the machine on scheduling.
-	processors := min(daemon.Processors, max(1, runtime.NumCPU()/len(l.members)))
+	// Processes that each ran threads for every core would spend the machine on scheduling. With only one, a
+	// node could not verify votes at low priority. It gives the second back while it has little to do.
+	processors := min(daemon.Processors, max(2, runtime.NumCPU()/len(l.members)))
 	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", processors)}, os.Environ()...)
 	var lastWords head
 	cmd.Stderr = &lastWords

@@ -63,12 +63,13 @@ var jobCosts = [...]struct {
 	fixed   time.Duration
 	perUnit float64
 }{
-	env.Encode:      {20 * time.Microsecond, 4.5},
-	env.Rebuild:     {4 * time.Microsecond, 2.1},
-	env.VerifyVotes: {20 * time.Microsecond, 16_000},
-	env.Read:        {10 * time.Microsecond, 1.1},
-	env.Sign:        {signCost, 0},
-	env.Write:       {100 * time.Microsecond, 0.8},
+	env.Encode:           {20 * time.Microsecond, 4.5},
+	env.Rebuild:          {4 * time.Microsecond, 2.1},
+	env.VerifyVotes:      {20 * time.Microsecond, 16_000},
+	env.VerifyBackground: {20 * time.Microsecond, 16_000},
+	env.Read:             {10 * time.Microsecond, 1.1},
+	env.Sign:             {signCost, 0},
+	env.Write:            {100 * time.Microsecond, 0.8},
 }
 
 func jobCost(work env.Work, units int) time.Duration {

@@ -22,8 +22,6 @@ type Machines struct {
 	// Slowdown makes all work take so many times as long. Zero counts as one.
 	Slowdown float64
 	Spike    Spike
-	// LowPriority is the kinds of job that run on a thread of their own, at nice 19.
-	LowPriority []env.Work
 }
 
 // Spike makes every machine slower for a while. Its times are the plan's.
@@ -33,7 +31,7 @@ type Spike struct {
 }
 
 func (m *Machines) scarce() bool {
-	return m.PerMachine > 0 || m.SlowEvery > 0 || m.Slowdown > 0 || m.Spike.Slowdown > 0 || len(m.LowPriority) > 0
+	return m.PerMachine > 0 || m.SlowEvery > 0 || m.Slowdown > 0 || m.Spike.Slowdown > 0
 }
 
 func (m *Machines) shared() bool { return m.PerMachine > 0 }

@@ -23,7 +23,7 @@ func TestStarvedNodesDoNotCollapse(t *testing.T) {
 
 func TestSharedMachinesGiveOneRecordOnAnyNumberOfWorkersThroughEveryFault(t *testing.T) {
 	options := Options{Workers: 1, Ambush: second, Machines: Machines{
-		PerMachine: 4, Slowdown: 8, Spike: Spike{At: second, For: 2 * second, Slowdown: 10}, LowPriority: []env.Work{env.VerifyVotes},
+		PerMachine: 4, Slowdown: 8, Spike: Spike{At: second, For: 2 * second, Slowdown: 10},
 	}}
 	alone, _ := simulateClean(t, stormy(), options)
 	options.Workers = 5
@@ -70,10 +70,9 @@ func wantSeconds(t *testing.T, got []time.Duration, want ...float64) {
 func quiet() *plan.Plan { return small("votes.rate=0", "duration=1s") }
 
 func TestAMachineSharesItsCoresByWeight(t *testing.T) {
-	slower, spiking, nice := oneMachine, oneMachine, oneMachine
+	slower, spiking := oneMachine, oneMachine
 	slower.SlowEvery, slower.Slowdown = 1, 1.5
 	spiking.Spike = Spike{At: second, For: second, Slowdown: 2}
-	nice.LowPriority = []env.Work{env.VerifyVotes}
 	for name, c := range map[string]struct {
 		machines Machines
 		hogs     []hog
@@ -84,8 +83,8 @@ func TestAMachineSharesItsCoresByWeight(t *testing.T) {
 		"a node has one thread":    {oneMachine, []hog{{0, env.Read}, {0, env.Rebuild}}, []float64{2, 2}},
 		"slowdowns multiply":       {slower, []hog{{0, env.Read}}, []float64{3}},
 		"a spike ends":             {spiking, []hog{{0, env.Read}}, []float64{1.5}},
-		"low priority gives way":   {nice, []hog{{0, env.Read}, {1, env.Read}, {2, env.VerifyVotes}}, []float64{1, 1, 2}},
-		"and takes an unused core": {nice, []hog{{0, env.Read}, {0, env.VerifyVotes}}, []float64{1, 1}},
+		"low priority gives way":   {oneMachine, []hog{{0, env.Read}, {1, env.Read}, {2, env.VerifyBackground}}, []float64{1.05, 1.05, 1.95}},
+		"and takes an unused core": {oneMachine, []hog{{0, env.Read}, {0, env.VerifyBackground}}, []float64{1, 1}},
 	} {
 		t.Run(name, func(t *testing.T) { wantSeconds(t, runHogs(t, quiet(), c.machines, c.hogs...), c.want...) })
 	}

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// normalWeight and lowWeight are Linux's shares of a core at nice 0 and at nice 19.
+	// normalWeight and lowWeight are Linux's shares of a core at nice 0 and at nice 10.
 	normalWeight = 1024
-	lowWeight    = 15
+	lowWeight    = 110
 	// kernelSlice is how long Linux lets a thread keep a core that others want.
 	kernelSlice = 3 * time.Millisecond
 	// lowSlice is that of a thread at low priority. It is short because any other that wakes would preempt it.
@@ -20,7 +20,7 @@ const (
 )
 
 // thread is what a machine schedules. A process has a main one, on which its core and its jobs take
-// turns as in a Go program with one processor, and another for jobs at low priority.
+// turns as in a Go program with one processor, and another for the background jobs.
 //
 // Work is measured in the time that it takes at the speed of cost.go's table.
 type thread struct {
@@ -60,15 +60,11 @@ func (p *process) sharing() bool { return p.host.world.shared() && p.scheduled()
 
 func scale(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
 
-func (p *process) lowPriority(work env.Work) bool {
-	return slices.Contains(p.host.world.LowPriority, work)
-}
-
 func (t *thread) hasWork() bool {
 	if t == &t.process.main {
 		return t.done < t.work
 	}
-	return t.process.lowLane() != nil
+	return len(t.process.queued[env.VerifyBackground]) > 0
 }
 
 // run uses a core for one slice at most, and returns for how long. Work takes stretch times as long on it.
@@ -89,7 +85,7 @@ func (p *process) runMain(stretch float64) (took time.Duration) {
 		t.done = 0
 		t.work = p.busy - h.now + p.runLanes()
 	}
-	if p.lowLane() != nil {
+	if p.low.hasWork() {
 		h.machine.wake(&p.low, h.now)
 	}
 	part := min(t.work-t.done, scale(kernelSlice, 1/stretch))
@@ -109,7 +105,7 @@ func (p *process) runLanes() (work time.Duration) {
 	most := scale(goSlice, 1/p.host.machine.stretch())
 	for kind := range p.queued {
 		lane := &p.queued[kind]
-		if len(*lane) == 0 || p.lowPriority(env.Work(kind)) {
+		if len(*lane) == 0 || env.Work(kind) == env.VerifyBackground {
 			continue
 		}
 		part, job := advance(lane, most)
@@ -119,18 +115,8 @@ func (p *process) runLanes() (work time.Duration) {
 	return work
 }
 
-// lowLane returns the first lane of low priority that has a job, or nil.
-func (p *process) lowLane() *[]task {
-	for kind := range p.queued {
-		if len(p.queued[kind]) > 0 && p.lowPriority(env.Work(kind)) {
-			return &p.queued[kind]
-		}
-	}
-	return nil
-}
-
 func (p *process) runLow(stretch float64) (took time.Duration) {
-	part, job := advance(p.lowLane(), scale(lowSlice, 1/stretch))
+	part, job := advance(&p.queued[env.VerifyBackground], scale(lowSlice, 1/stretch))
 	took = scale(part, stretch)
 	if job.Run != nil {
 		p.finish(p.host.now+took, job)

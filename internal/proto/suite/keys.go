@@ -23,9 +23,12 @@ type keyCache struct {
 	misses int
 }
 
-// get returns nil if the key is no point, or there is no room for it.
+// get returns nil if the key is no point, or there is no room for it, or the cache is in use. It never
+// waits, because the holder of the lock may be a thread of low priority that is not running.
 func (c *keyCache) get(key *ident.Key) *voi.ExpandedPublicKey {
-	c.mu.Lock()
+	if !c.mu.TryLock() {
+		return nil
+	}
 	defer c.mu.Unlock()
 	expanded, ok := c.keys[*key]
 	switch {

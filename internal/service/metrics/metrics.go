@@ -61,6 +61,7 @@ func (w writer) health(s *larkcast.Status) {
 		ready = 1
 	}
 	w.gauge("ready", "1 once the node has checked its heads and caught up.", ready)
+	w.gauge("lag_seconds", "How long the node has lately had to wait for a processor.", s.LagSeconds)
 	for _, note := range s.Notes {
 		w.gauge("note", "1 for each finding that `larkcast status` explains.", 1, "code", note.Code)
 	}
@@ -89,7 +90,7 @@ func (w writer) blocks(s *larkcast.Status) {
 	w.counter("damaged_blocks_total", "Blocks found damaged on disk.", s.Disk.DamagedBlocks)
 	w.gauge("disk_bytes", "Bytes that blocks take on disk.", float64(s.Disk.Bytes))
 	w.gauge("disk_limit_bytes", "The most that they may take, or 0 for the whole disk.", float64(s.Disk.Limit))
-	w.gauge("disk_write_seconds", "How long a write and its sync have lately taken.", s.Disk.WriteSeconds)
+	w.gauge("disk_write_seconds", "How long a write and its sync have lately taken, less their waits for a processor.", s.Disk.WriteSeconds)
 }
 
 func (w writer) link(s *larkcast.Status) {

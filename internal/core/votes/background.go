@@ -1,0 +1,34 @@
+package votes
+
+import "github.com/larkcast/larkcast/internal/core/env"
+
+// startBackground has the signatures of the background batch verified at low priority. All else is left to an
+// ordinary batch: the application's judge may take locks, and is never called from two threads at once.
+func (in *intake) startBackground() {
+	b := &in.background
+	if b.running || len(b.entries) == 0 {
+		return
+	}
+	b.running = true
+	suite, domain := in.suite, in.roll.domain
+	in.env.Start(env.Job{Work: env.VerifyBackground, Units: len(b.votes), Done: in.finishBackground, Run: func() {
+		b.verify(suite, domain)
+	}})
+}
+
+// finishBackground queues the genuine votes of the background batch to be judged.
+func (in *intake) finishBackground() {
+	b := &in.background
+	for i, e := range b.entries {
+		if e.stage == unverified {
+			if !b.genuine[i] {
+				in.forged(&e)
+				continue
+			}
+			e.stage = verified
+		}
+		in.queues[toJudge].push(in.env.Now(), e)
+	}
+	b.reset()
+	in.schedule()
+}

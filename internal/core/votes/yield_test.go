@@ -1,0 +1,146 @@
+package votes
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// laggard is a network of two, whose first node lags.
+func laggard(t *testing.T, setup ...func(*world)) (w *world, n, voter *node) {
+	w = newWorld(t, 2, 0, append(setup, func(w *world) { w.nodes[0].late = 40 * time.Millisecond })...)
+	w.nodes[0].env.Every(5*time.Millisecond, func() {}) // so that its timers show it
+	w.run(2 * time.Second)
+	return w, w.nodes[0], w.nodes[1]
+}
+
+// storm gives the node 2,500 votes a second from the voter, which the voter does not hold itself.
+func (n *node) storm(voter *node, d time.Duration) (cast []string) {
+	const step, perStep = 2 * time.Millisecond, 5
+	for range d / step {
+		var votes []*wire.Vote
+		for range perStep {
+			data := n.w.ballot(16)
+			cast = append(cast, data)
+			votes = append(votes, voter.sign(data, voter.wall()))
+		}
+		n.w.clock.After(n.turnAfter(0), func() { n.hear(voter, batch(votes...)) })
+		n.w.run(step)
+	}
+	return cast
+}
+
+func TestABacklogOfVotesWaitsForABlockToo(t *testing.T) {
+	w, n, voter := laggard(t)
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: time.Second, env.VerifyBackground: time.Second}
+	cast := n.storm(voter, 3*time.Second)
+	n.takes, n.busy = nil, true
+	checked := n.checked
+	w.run(1500 * time.Millisecond)
+	if n.checked != checked {
+		t.Errorf("%d votes were verified during the block", n.checked-checked)
+	}
+	n.busy = false
+	w.run(Window)
+	w.expect(w.nodes[:1], cast, 1)
+}
+
+func TestVotesHaveLowPriorityOnlyWhileBlocksComeAndItStarvesNone(t *testing.T) {
+	w, n, voter := laggard(t)
+	var cast []string
+	background := func(d time.Duration) int {
+		before := n.background
+		cast = append(cast, n.storm(voter, d)...)
+		return n.background - before
+	}
+	n.do(n.Yield)
+	background(3 * time.Second)
+	if between := background(time.Second); between < 2000 {
+		t.Errorf("only %d votes had low priority between two blocks", between)
+	}
+	background(maxInterval)
+	if idle := background(time.Second); idle != 0 {
+		t.Errorf("%d votes had low priority long after the last block", idle)
+	}
+	// On a machine that is never idle, a batch of low priority takes seconds.
+	n.takes = map[env.Work]time.Duration{env.VerifyBackground: 2 * time.Second}
+	n.do(n.Yield)
+	background(10 * time.Second)
+	w.run(Window)
+	w.expect(w.nodes[:1], cast, 1)
+}
+
+func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *testing.T) {
+	w, n, voter := laggard(t, pushOnly, func(w *world) {
+		w.nodes[0].judge = func(v *wire.Vote) chain.Verdict {
+			if string(v.Data) == "invalid" {
+				return chain.Reject
+			}
+			return chain.Accept
+		}
+	})
+	n.do(n.Yield)
+	n.storm(voter, 3*time.Second)
+	n.takes = map[env.Work]time.Duration{env.VerifyBackground: 2 * time.Second}
+	both := voter.sign("both ways", voter.wall())
+	n.hear(voter, batch(both, voter.sign("invalid", voter.wall()), voter.sign("valid", voter.wall()), altered(both, "forged")))
+	w.run(250 * time.Millisecond)
+	if !n.intake.background.running || n.got["valid"] > 0 {
+		t.Fatal("the votes did not go to the background")
+	}
+	n.hear(voter, &wire.VoteHandoff{Passes: maxPasses, Votes: []*wire.Vote{both}})
+	w.run(time.Second)
+	w.expect(w.nodes, []string{"both ways"}, 1)
+	w.run(Window)
+	w.expect(w.nodes, []string{"both ways"}, 1)
+	w.expect(w.nodes[:1], []string{"valid"}, 1)
+	w.expect(w.nodes, []string{"invalid", "forged"}, 0)
+}
+
+func TestEveryVoteThatASlowNodeLosesIsCountedOnceAndNoneIsFetched(t *testing.T) {
+	w, n, voter := laggard(t)
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: time.Second, env.VerifyBackground: time.Second}
+	n.storm(voter, time.Second)
+	w.run(200 * time.Millisecond) // to the next slot
+	// The voter has all of these. The push misses one in ten.
+	due := 2500
+	for range 2000 {
+		var votes []*wire.Vote
+		for range 10 {
+			votes = append(votes, voter.sign(w.ballot(16), voter.wall()))
+		}
+		due += len(votes)
+		voter.hear(n, batch(votes...))
+		n.hear(voter, batch(votes[1:]...))
+		w.run(4 * time.Millisecond)
+	}
+	if served := voter.counted("votes_served"); served > 0 {
+		t.Errorf("the node fetched %d votes that it had no time for", served)
+	}
+	voter.filter = mute
+	w.run(2*Window + grace)
+	dropped := n.counted("drop_vote_check_queue_full") + n.counted("drop_vote_no_time")
+	missed := n.counted("drop_vote_never_came")
+	if dropped == 0 || missed != 2000 || len(n.got)+dropped+missed != due {
+		t.Errorf("of %d votes %d were delivered, %d dropped and %d counted as missed", due, len(n.got), dropped, missed)
+	}
+}
+
+func TestAVoterThatHasNoTimeToSpreadItsVotesRefusesMore(t *testing.T) {
+	w, n, voter := laggard(t)
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: 2 * time.Second}
+	n.storm(voter, 100*time.Millisecond)
+	first := n.cast("first")
+	w.run(burstWait + 100*time.Millisecond)
+	second := n.cast("second")
+	if first != nil || !errors.Is(second, ErrBusy) {
+		t.Fatalf("the casts got %v and %v", first, second)
+	}
+	n.takes = nil
+	w.run(Window)
+	w.expect(w.nodes, []string{"first"}, 1)
+}

@@ -143,6 +143,8 @@ type Votes struct {
 	Offered   int     `json:"offered"`
 	Pairs     int64   `json:"pairs"` // (vote, node) pairs that were due
 	Lost      int64   `json:"lost"`
+	// Uncounted is the lost pairs beyond the drops that their nodes and voters counted.
+	Uncounted int64 `json:"uncounted"`
 }
 
 // Cost is what nodes used. Zero means not measured.

@@ -213,6 +213,7 @@ func (b *ballot) checkLoss() {
 	var latency record.Histogram
 	var promisedDue, promisedLost int64
 	v.WorstNode = 1
+	notSpread := b.notSpread()
 	for _, n := range b.nodes {
 		due := b.present(n)
 		due.keep(b.owed)
@@ -236,6 +237,7 @@ func (b *ballot) checkLoss() {
 		}
 		latency.Merge(n.Votes.Latency)
 		v.Pairs, v.Lost = v.Pairs+due.size(), v.Lost+lost.size()
+		v.Uncounted += n.uncounted(lost.size(), notSpread)
 		v.WorstNode = min(v.WorstNode, 1-float64(lost.size())/float64(due.size()))
 
 		due.keep(b.promised)

@@ -1,6 +1,6 @@
 # A loud voter on a home link
 
-All figures are simulated. Unless a table says otherwise, they are of `loud-voter` at 100 nodes with 25 voters, for 10 s, with the loudest
+Figures are simulated unless marked real. Unless a table says otherwise, they are of `loud-voter` at 100 nodes with 25 voters, for 10 s, with the loudest
 voter moved to a 10 Mbit/s uplink. It casts 2,250 votes of 300 bytes a second, and one copy of them is 74% of that uplink. Each figure is one run.
 "Accepted" is of all voters' casts, 45% of which are the loud one's.
 
@@ -99,6 +99,20 @@ Other scenarios, with 6 s of warm-up, before and after. Each is the mean of seed
   more than the checker's model of one copy allows. It loses under 0.1%.
 - **5,000 votes of 1 KB** take 47 Mbit/s, and nodes with a 50 Mbit/s downlink do not get them all, whoever casts them. The checker has no excuse for that.
 - **Beyond the promised rate** nothing improved. In `vote-flood` at 100 nodes, 44% were delivered against 45%, and the blocks' p95 was 0.48 s against 0.44 s.
+- **Small networks pay for witnesses.** Where the carrier does the last hop, no vote comes back from anybody else. With 12 nodes and one loud voter, the votes' upload
+  went from 1.05–1.13 to 1.24–1.27. Asking one witness first, if the carrier has echoed, made that 1.14–1.17. The tables above are from before this change.
+
+## Real processes
+
+Those 12 nodes, with 780 votes of 1 KB a second, ran beside the release on a machine with two to three times as much work as cores.
+
+| seed | accepted before | accepted | vote p95 before, s | vote p95, s |
+| --- | --- | --- | --- | --- |
+| 1 | 100% | 100% | 0.24 | 0.24 |
+| 2 | 100% | 100% | 1.17 | 1.15 |
+| 3 | 97.4% | 100% | 0.84 | 0.83 |
+
+Neither lost a vote.
 
 ## The checker
 

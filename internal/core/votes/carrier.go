@@ -23,6 +23,9 @@ type parcel struct {
 	samples []*wire.Vote
 	asked   []*peer.Peer
 	rounds  int
+	// echoed says that the carrier itself has sent some back. It then does the last hop, so that none come
+	// back from others, and every one of its parcels needs a witness.
+	echoed bool
 	// spread and swallowed are the verdicts on the carrier's work.
 	spread, swallowed bool
 }
@@ -164,7 +167,11 @@ func (cs *carriers) wantOf(votes []*wire.Vote) *wire.VoteWant {
 // askWitnesses asks further contacts for the parcel's samples.
 func (cs *carriers) askWitnesses(p *parcel) {
 	want := cs.wantOf(p.samples)
-	for range witnesses {
+	count := witnesses
+	if p.echoed && p.rounds == 0 {
+		count = 1
+	}
+	for range count {
 		witness := pick(cs.env, cs.relay.table.Within(ident.Subtree{}), p.asked, pollWeight)
 		if witness == nil || !witness.Usable(cs.env.Now()) {
 			return

@@ -237,6 +237,7 @@ func (o *outbox) returned(vote *wire.Vote, from *peer.Peer) {
 		return
 	}
 	if from == c.parcel.carrier { // that proves nothing, but the node may be its delegate
+		c.parcel.echoed = true
 		o.withhold(vote, false)
 		return
 	}

@@ -64,6 +64,7 @@ type wait struct {
 	refused           map[int]time.Duration
 	mentioned         map[block.Ref]bool
 	through           map[wire.Producer]uint64
+	heads             []Head // of the last answer; most say the same, and share its memory
 }
 
 // NewCore builds a node's core, and listens to it. peersFile is the addresses that it found on its disk.
@@ -287,6 +288,10 @@ func (l *Listener) noteHeads(from *correspondent, arrived Arrived, m *wire.Heads
 	}
 	from.exchange = nil
 	if l.wait.adds(&e.Exchange) {
+		if slices.Equal(e.Heads, l.wait.heads) {
+			e.Heads = l.wait.heads
+		}
+		l.wait.heads = e.Heads
 		l.Report(Heard{Exchanges: []Exchange{e.Exchange}})
 	}
 }

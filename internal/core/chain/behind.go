@@ -153,7 +153,7 @@ func (c *Chain) reviewLapse() {
 	switch {
 	case c.saver.backlog && (r.lapse != "" || c.saver.failing() && now-c.saver.since > lateAfter):
 		lapse = CannotSave
-	case r.lapse != "" && !(current && c.keepsUp()):
+	case r.lapse != "" && (!current || !c.keepsUp()):
 		lapse = Behind
 	case suspected && now-r.suspected >= pollTime && c.disabling(c.currentLags()):
 		lapse = Behind

@@ -14,7 +14,7 @@ const searchBytes = 64 << 10
 func (s *Store) recoverSegment(g *segment, listed []record, tableBytes int) (all, damaged []record, err error) {
 	var from int64
 	for _, r := range listed {
-		from, tableBytes = r.end(), tableBytes-int(r.size())
+		from, tableBytes = r.end(), tableBytes-r.size()
 	}
 	found, err := s.scan(g, from)
 	if err != nil {
@@ -25,7 +25,7 @@ func (s *Store) recoverSegment(g *segment, listed []record, tableBytes int) (all
 	for _, r := range found {
 		// The table grows only after a sync, so its length shows which have returned, whatever has become of its bytes.
 		inTable := tableBytes > 0
-		tableBytes -= int(r.size())
+		tableBytes -= r.size()
 		// Only the last records can be torn or unsynced: a later one shows that their sync returned.
 		if r.offset >= found[len(found)-1].synced {
 			body, err := s.readBody(&entry{record: r, segment: g})

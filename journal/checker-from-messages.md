@@ -75,7 +75,7 @@ simulator reads the disk before and after each damage, and after a save of a blo
 | At a start, one producer was spared for a slow link or a full disk. | Only for 256 MiB. |
 | The only bootstrap node needed no answer, and half was a majority. | The three quorums. |
 | Addresses were learnt only after 2 s. | Also as they are delivered. |
-| The operator forced readiness once half of the reachable nodes were gone. | Only if no quorum can form: 12 times in 5,150 schedules. |
+| The operator forced readiness once half of the reachable nodes were gone. | Only if no quorum can form: 12 times in 6,150 schedules. |
 
 One allowance is new: the wait for the last answers adds 5 s to the 10 s for getting ready, if some node is silent.
 `docs/checker.md` derives those that stay. `could_not_know` took 3 to 7% of the starts that lacked a confirmed block.

@@ -22,7 +22,12 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [hostile-push](hostile-push.md) † | eight cheap ways to stall a node, and what closed them |
 | **History** | |
 | [store](store.md) | the layout on disk, opening it, and age without a wall clock |
-| [heads-table](heads-table.md) | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
+| [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
+| [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
+| [receipts](receipts.md) | one version of a number, a producer's own header, and naming a lost block |
+| [guard](guard.md) | a record beside the key, so that it never signs a number twice |
+| [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
+| [removed-producers](removed-producers.md) | where a removed producer's history ends |
 | [confirmation](confirmation.md) † | telling a small network from a partition; holes and bursts |
 | [lost-disks](lost-disks.md) † | telling a new network from the remnant of an old one |
 | [readiness](readiness.md) † | when a node has caught up, and when it gives up on a block |
@@ -45,6 +50,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-cost](votes-cost.md) | the roofline, signatures, and one tick in place of four timers |
 | [votes-losses](votes-losses.md) | IDs in place of the lease; a hostile third, partitions and starved nodes |
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
+| [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink |
 | [starved](starved.md) † | why nodes that were short of CPU collapsed, and what they do now |
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
@@ -59,10 +65,14 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [retries](retries.md) | a repeated publish that carries no number |
+| [settings](settings.md) | settings and small files that were misread |
+| [block-latency](block-latency.md) | timing every block from its publish call |
 | [members](members.md) | producers and voters from the chain's own state |
 | **Evidence** | |
 | [checker](checker.md) † | how the promises are read |
 | [excuses](excuses.md) | one model of reach in place of the checker's many excuses, and what it found |
+| [checker-from-messages](checker-from-messages.md) | judging readiness by what was delivered to a node |
+| [moving-keys](moving-keys.md) | checking a key that signs on two nodes |
 | [checker-review](checker-review.md) | an independent reading of the checker: ten records that it should not have passed |
 | [wrong-answers](wrong-answers.md) | the last wrong answers in the sweeps, and which were the checker's |
 | [docs-reading](docs-reading.md) | whether the protocol pages can be understood without the code |
@@ -92,6 +102,9 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
 | `large-start` | `3934bf3` | [pull-budget](pull-budget.md) |
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
+| `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
+| `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
+| `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-trust-the-clock` | `a7c2eb5` | [votes-faults](votes-faults.md) |

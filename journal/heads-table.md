@@ -1,6 +1,6 @@
 # One table of heads
 
-It replaces the designs of [readiness](readiness.md), [lost-disks](lost-disks.md) and the first half of
+Its quorums and timers were replaced: see [quorums](quorums.md). It replaces the designs of [readiness](readiness.md), [lost-disks](lost-disks.md) and the first half of
 [confirmation](confirmation.md). Figures are simulated unless marked.
 
 ## The problem

@@ -1,0 +1,80 @@
+# Getting ready by three quorums
+
+It replaces the quorums and timers of [heads-table](heads-table.md). All figures are simulated.
+
+## The problem
+
+At `920cbc4` there were nine ways to get ready and twenty timers, and each sweep found the edge of another. Two of the ways were plainly wrong:
+a node that had lost its store and kept `peers` got ready on one wiped bootstrap node's answer, and a network's only bootstrap node got ready on 5 s of silence. Both then signed old numbers.
+
+Three of the seven failing seeds were worlds that no node can tell apart. In seed 30016601 the node was ready at the same nanosecond whether or not the only holder was
+cut off, and the checker passed one world and failed the other. A block is confirmed by any few nodes and a start is cleared by any three, so the two sets need not meet.
+The promise asked for something that cannot be known, and fixing seeds could not converge.
+
+## Two designs
+
+| design | reused numbers in 2,055 schedules | cost |
+| --- | --- | --- |
+| `920cbc4` | 9 | |
+| A majority of five named witnesses confirms each block and clears each start ([patch](alternatives/majority-of-witnesses.patch)), checked by an exhaustive model | 7 | Twice the time to confirm. Every start and publish of an open network depends on five machines. |
+| **Promise only what a node can know, and ask everybody** | not comparable: the excuse is now exact | A start takes 5 s when a known peer is silent. |
+
+The majority closes the gap only while the witnesses keep their disks, and the schedules take disks from most nodes at once. So the promise changed, and the node was rebuilt to its letter:
+a quorum, then 5 s for the others, then whatever is still being served. Numbers are protected separately, by [exclusive receipts](receipts.md) and [the guard](guard.md).
+
+The two jobs that the old code mixed are now apart. The *quorum* only shows that the node is not alone. The *roll call*, which dials every address that the node has or is sent, is what finds blocks.
+
+## What the sweeps found
+
+The checker was rewritten at the same time, [from delivered messages](checker-from-messages.md). Against it the first build of the new start failed 62 of 1,000 schedules,
+a later one 66 of 7,500 (of every kind), and the next 22 of 12,500 (wrong or stuck). Each row is one mechanism that those failures changed.
+
+| failure | change |
+| --- | --- |
+| A holder's address was in the `peers` file or in an answer, but the table had no room for it, so it was never asked. | The roll call dials them apart from the table, punchable ones too. |
+| A node was suspended, and handled a queued datagram before its next tick told it so. | The first datagram notices a sleep. A jump of the wall clock counts, since the monotonic clock stops in a suspend. |
+| After a sleep, the roll call took the answers from before it. | It begins afresh. |
+| Two peers reported the same `through` and `top`, and different versions at the hole between them. | A head carries a fingerprint of the version at its edge. |
+| A claim was waived as "not served" while live blocks filled a slow link. | That time does not count. |
+| A key was listed while the node ran, and signed at once. | It needs a quorum of answers first. |
+| A node wrote `peers` in its first second, and came back remembering one node. | It writes the file only once it has heard a quorum. |
+| A reachable node must count itself, but its file did not say that it was reachable. | `0.0.0.0:0` in the file stands for the node. |
+
+After a partition heals, a node that signs must hear from the replicas on the other side before it does. Calling the contacts that went missing, ahead of the overlay's own
+slow retries, is worth this by itself:
+
+| a key moves just after a heal, 400 runs | numbers used twice, without the call | with it |
+| --- | --- | --- |
+| 7 nodes, beta 2 | 44 | 0 |
+| 10 nodes, and 24 | no difference | |
+
+In the larger networks some replica was always a live contact.
+
+## Being behind is not a start
+
+`920cbc4` had one state for both. One key over its rate made every honest node "behind", which lifted that key's limit so that they could catch up, and honest producers were refused meanwhile.
+Now being behind is a lapse that ends with its cause and needs no new quorum, and a key that is over its limits never causes one.
+
+The limit still has to leave room to catch up. We tried two rules:
+
+| rule | result |
+| --- | --- |
+| Lift the limit for blocks that most peers hold | A greedy key reaches most peers at the limit's rate plus their own allowance, and each lifts the next one's limit. |
+| **Credit the key with the time that this node really missed** | The greedy key saved 90 MB in the real test, where the limit allows that much. No node was unready, and honest publishes took 0.03 s at the median. |
+
+## Wrong guesses
+
+- We thought that nodes were ready early because they counted a majority of a new list of remembered peers while the disk had the old one, and required both. It changed no seed, and went.
+- To tell an old block from a live one we first went by its age. Ages leave out downtime, and a producer pushes an old block again after a restart. The start now waits for whatever is named within its 5 s.
+- A special state for a start on a full disk was not needed once a key over its share was spared like one over its rate.
+
+## What it costs
+
+On `larkspur` at 1,000 nodes the p95 went from 0.391 to 0.392 s, and upload stayed at 1.41. The roll call opens more flows through a home router while a node joins:
+the peak went from 185 to 317 at the median, and from 394 to 611 at most.
+
+## Left as it is
+
+- A node that is killed in its first second remembers only the bootstrap nodes, and gets ready by them.
+- A listed key and a peer that serves its blocks just above 32 KiB a second can prolong a start, up to 256 MiB if another producer is active.
+- Three timers besides those of the promise remain, and none makes a node ready: 10 s with no peer counts as a sleep, a checkpoint is held for 10 s, and a claim that is never served expires for the purpose of gaps.

@@ -1,0 +1,41 @@
+# One version of a number
+
+## The problem
+
+Two nodes shared a signer. A was cut off for 2 s while B confirmed blocks 2 and 3. Just after the heal A published, and got 200 for another block 2, in 11 real tries of 11.
+A replica gave a receipt for whatever it had saved, and it saves both sides of a conflict.
+
+In two schedules a producer signed a number again with no second node involved. Its last block rotted before the segment's table was durable, the store took
+that for a torn write, and dropped the header with it.
+
+## Receipts
+
+A replica now vouches for the first version that it saved, or for a signed replacement, and answers any other with that version's header. The publish fails and names the rival.
+That needed no new record: the store keeps versions in the order of their saves.
+
+Three things were not obvious:
+
+- **Later blocks.** A receipt covers the retained predecessors, so block 4 on top of either block 2 would have confirmed it after all. Refusing such receipts stops the chain for good. So a receipt's
+  `base` lies above every contested number: the key goes on, and the contested block stays unconfirmed.
+- **Headers that were turned away.** The promise binds a node once a header has been delivered. The push, the list and the recorders each dropped headers for their own reasons: a rate limit, a ban, a key
+  that was unlisted for a moment, a block that was not wanted. Mending each would have left the next. Now one function sees every delivered header before any of them, and checks a signature only if the header is news about a key that signs here.
+- **Rivals and being behind.** A node that held its own block 2 counted itself level with peers that held the other. It now lacks a block if most peers hold a rival of it.
+
+## A producer's own header
+
+| option | why not, or its cost |
+| --- | --- |
+| Keep the header of a torn last record | A block that really was torn never left the node. Its number would be a hole that only an operator can replace, after every unlucky power cut. |
+| Tell torn from rotten by the file's length | The length can be durable before the data. |
+| **Sync the table after the body, before the block leaves** | One more sync for an own block: 2 ms in the simulator. With syncs of 500 ms, a producer makes one block a second. |
+
+The table then holds the record twice, so one flipped bit there loses nothing, and its length alone shows that the body's sync had returned. Relayed blocks still take one sync.
+
+## A block that is lost everywhere
+
+At `920cbc4` a hole was called lost only if nobody claimed it. In seed 41000729 peers held a few of its shreds for ever, so it was never named and the producer never confirmed again.
+A loss now uses the rule of a start: the holders have stopped serving, everybody has been asked, and a quorum has answered. Two timers went.
+
+## Left as it is
+
+A producer behind sentries takes their word for who gave a relayed receipt.

@@ -112,6 +112,7 @@ func (c *cluster) removedProducer() {
 		few, most, heir := members[:t.confirmations+1], members[t.confirmations+1:], c.nodes[t.size-1]
 		c.writeNetwork(c.networkOf("small", t.confirmations, []int{0, heir.index}, nil, most[:1]))
 		c.raise(members...)
+		c.acquaint(members...)
 		c.everywhere(p.spread("with all up", 1, 1000), members...)
 		heal := c.cut(bothWays, few...)
 		id := p.spread("behind a partition", 2, 1000, few...)

@@ -137,9 +137,8 @@ func (c *cluster) twins() {
 		}
 		c.share(signer, guard, 0, 1)
 		c.writeNetwork(c.networkOf("small", t.confirmations, []int{signer.index}, nil, []int{2}))
-		c.each(func(n *node) { n.start() }, members[1:]...)
-		c.raise(0)
-		c.each((*node).awaitReady, members...)
+		c.raise(members...)
+		c.acquaint(members...)
 		as, when := "producer="+signer.key, fmt.Sprintf(" (%+v)", t)
 		version := func(seq uint64, text string) blockID { return blockID{signer.index, seq, digest([]byte(text))} }
 		c.expect(1, "a signer's first block"+when, a.say("one", as), 1)

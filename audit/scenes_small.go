@@ -38,6 +38,13 @@ func (c *cluster) raise(members ...int) {
 	c.each((*node).awaitReady, members...)
 }
 
+// acquaint waits until the nodes all have sessions with each other. They can be ready before that.
+func (c *cluster) acquaint(members ...int) {
+	c.each(func(n *node) {
+		c.eventually(2, n.String()+" meets all other nodes", func() any { return n.status().Peers.Connected }, len(members)-1)
+	}, members...)
+}
+
 // offer publishes a block that stays out of the record. Its bytes depend only on its number.
 func (n *node) offer(seq, size int, wait string) (blockID, answer) {
 	body := n.c.noise(size, -7, uint64(seq))

@@ -246,8 +246,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 		if w.log != large && !c.greedy(w.log) {
 			if !w.unserved && s.awaits(w) {
 				waits = true
-				// Each block gets its time from when its header came, until a stream of new ones could keep the start open.
-				if !w.pushed && !s.waitOver(w.noted-2*serviceWindow) && w.noted > s.service.since {
+				if s.getsOwnTime(w) {
 					s.service.excuse(w.noted)
 				}
 			}
@@ -255,6 +254,15 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 		}
 	}
 	return waits || s.open > 0 || len(c.announcements.order) > 0, waitsForRoom
+}
+
+// getsOwnTime reports whether the wait for service begins afresh with a block's header. A stream of new headers
+// must not keep the start open, so that ends soon after the wait for answers, and for a holder that serves nothing.
+func (s *start) getsOwnTime(w *want) bool {
+	if w.pushed || w.noted <= s.service.since || s.waitOver(w.noted-2*serviceWindow) {
+		return false
+	}
+	return !w.Offered() || slices.ContainsFunc(w.Holders(), func(p *peer.Peer) bool { return !w.log.keptWaiting(p, w.noted-serviceWindow) })
 }
 
 // unlistedNews reports whether a peer's later answer names blocks whose headers, and so whose ages, are yet to come.

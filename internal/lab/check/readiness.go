@@ -96,6 +96,9 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 	if v.confirmed >= w.start {
 		return excuse, ""
 	}
+	if !v.exists.contains(w.start) { // it was lost everywhere, and is a live block if it is published again
+		return NotServed, ""
+	}
 	for _, message := range later {
 		if c.mustAwait(v, w, message, asked) {
 			return "", fmt.Sprintf("without the confirmed %v, which %v named at %s", v, c.nodes[message.From], stamp(message.At))
@@ -106,7 +109,7 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 	switch {
 	case holder != nil && !c.servesSlowly(holder, w, w.start):
 		return "", fmt.Sprintf("without the confirmed %v, which %v had, whose address it knew", v, holder)
-	case holder != nil || excuse == NotServed || !v.exists.meets(w.start, w.by):
+	case holder != nil || excuse == NotServed:
 		return NotServed, ""
 	}
 	return CouldNotKnow, ""

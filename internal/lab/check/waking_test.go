@@ -261,6 +261,11 @@ func TestANodeDeniesOnlyWhatItCouldNotKnow(t *testing.T) {
 		}, denial},
 		{"a block whose header it was sent", shown(record.NotYet), denial},
 		{"which it is fetching", shown(record.Fetching), nil},
+		{"by a node that has just been forging", func(w *world) {
+			w.suffer(fault(scenario.Corrupt, 7*sec, sec, 3))
+			shown(record.NotYet)(w)
+			w.nodes[5].Headers[0].From, w.nodes[5].Headers[0].At = 3, 9399*ms
+		}, nil},
 	})
 }
 

@@ -91,7 +91,7 @@ func (s *strategy) Expects(ref block.Ref, age time.Duration) int {
 		return 0
 	case !f.review.done && !f.dripping() || f.onCourse(f.parts.Missing(), pullHorizon):
 		return everything
-	case s.Env.Now() < f.review.by:
+	case s.Env.Now() < f.review.by && !f.dripping():
 		return max(0, f.review.goal-f.progress.shreds)
 	}
 	return 0

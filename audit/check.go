@@ -12,8 +12,10 @@ const (
 	reach = 10 * time.Second
 	// recovery is how long the audit lets a node take to catch up and work again. The promises name no time.
 	recovery = 30 * time.Second
-	// longPause is a pause after which a node has to know that it woke: the documented 3 s, and one to spare.
-	longPause = 4 * time.Second
+	// doze is the documented pause after which a node checks its blocks again.
+	doze = 3 * time.Second
+	// longPause is a pause after which a node has to know that it woke, with a second to spare.
+	longPause = doze + time.Second
 )
 
 // violation is a broken promise. Promise 0 stands for the interfaces and the manual.

@@ -71,7 +71,7 @@ func (c *checker) votes() {
 	}
 	offered, refused := 0, 0
 	// A voter that has started may be not ready until it first takes a vote, for the time of a recovery at most.
-	// From that vote on, the start excuses nothing.
+	// One that woke has 10 s, since it may wait 5 s after its quorum. From that vote on, neither excuses anything.
 	firstTaken := map[start]moment{}
 	for _, v := range c.Casts {
 		var life start
@@ -80,10 +80,16 @@ func (c *checker) votes() {
 				life = s
 			}
 		}
+		allowed := recovery
+		for _, s := range c.Dozes {
+			if s.Node == v.Voter && life.At < s.At && s.At <= v.From {
+				life, allowed = s, max(reach, allowed-(s.At-life.At))
+			}
+		}
 		if firstTaken[life] == 0 && v.Status == http.StatusAccepted {
 			firstTaken[life] = v.From
 		}
-		starting := firstTaken[life] == 0 && v.Status == http.StatusServiceUnavailable && v.From < life.At+recovery
+		starting := firstTaken[life] == 0 && v.Status == http.StatusServiceUnavailable && v.From < life.At+allowed
 		if _, hit := c.troubled(v.Voter, -1, max(since(v.Voter, v), firstTaken[life]), v.To+voteWindow); !hit && !starting && !v.Excess {
 			offered++
 			if v.Status != http.StatusAccepted {

@@ -115,6 +115,12 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 			r.Starts, r.Outages = []start{{0, 48 * sec}}, []*outage{{Nodes: []int{0}, From: 47 * sec, To: 48 * sec}}
 			r.Casts = append(r.Casts, cast{From: 51 * sec, To: 51 * sec, Status: 503})
 		}},
+		{"a vote refused by a voter that woke", "", func(r *record, _ []event) {
+			r.Dozes, r.Casts = []start{{0, 60 * sec}}, append(r.Casts, cast{From: 66 * sec, Status: 503})
+		}},
+		{"a vote refused long after a waking", "votes_refused", func(r *record, _ []event) {
+			r.Dozes, r.Casts = []start{{0, 60 * sec}}, append(r.Casts, cast{From: 71 * sec, Status: 503})
+		}},
 		{"a vote refused", "votes_refused", func(r *record, _ []event) { r.Casts = append(r.Casts, cast{Status: 429}) }},
 		{"a producer over its bound", "node_bound", func(r *record, _ []event) { r.Uploads[0].Nodes[0] = sent{Wire: 700_000, Live: 700_000, Buckets: 2} }},
 		{"relays over their mean", "relay_mean", func(r *record, _ []event) {

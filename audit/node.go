@@ -145,6 +145,9 @@ func (n *node) freeze(during func()) {
 	n.suspend()
 	began := n.c.now()
 	during()
+	if n.c.now()-began >= doze {
+		n.c.edit(func(r *record) { r.Dozes = append(r.Dozes, start{n.index, n.c.now()}) })
+	}
 	if n.c.now()-began > longPause {
 		n.c.edit(func(r *record) { r.Wakes = append(r.Wakes, start{n.index, n.c.now()}) })
 	}

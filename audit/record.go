@@ -20,6 +20,7 @@ type record struct {
 	Starts   []start
 	Readies  []start // when a restarted node was first seen ready, where a scene watched for that
 	Wakes    []start // the ends of long pauses
+	Dozes    []start // the ends of pauses that a node may take for a sleep, the long ones among them
 	Reads    []read
 	Casts    []cast
 	VoteIDs  map[int][]string // for each cast, the different IDs that it was delivered with

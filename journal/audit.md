@@ -275,3 +275,73 @@ The machine was not the cause: the other nodes delivered that time's blocks with
 
 Nothing was changed, and the act was not run again. Six runs of `-only quiet-healing`, seeds 1 to 6 side by side at the same commit, passed:
 36 of 36 emptied producers picked the right number, after 4.1 to 4.3 s.
+
+## Small networks, and the exact wording on readiness
+
+The old checker assumes that a number is used twice only where a scene arranges it. On 2 to 5 nodes with lost disks and a shared signer the promises
+allow that often, so the 40 small networks got a record and a checker of their own. A model that had written none of the fixes wrote them.
+
+**What can be known from outside.** The promises judge readiness by the messages that were delivered, and those are encrypted.
+
+| option | outcome |
+| --- | --- |
+| Allow every reused number after a lost disk | Not built: it would pass the faults that the new wording is meant to end. |
+| Judge only the numbers that are signed | Too few cases: a node that is ready too early is seen only if a client asks in that moment. |
+| Look at each status ten times a second, and bound each fault from inside and outside | **Chosen.** "Surely in reach" owes the holder's head, and "possibly in reach" allows a quorum. A run has about 2,000 owed heads, and excuses about 10. |
+
+The store's memory of peers cannot be seen, so where a store was kept the checker lets it hold any node that could have answered. That is lenient.
+
+**Does it see anything?** Seven bugs were planted in two builds, and each build ran eight of the networks.
+
+| planted | rule | networks of 8 that found it |
+| --- | --- | --- |
+| A possible retry makes a new block | `retry_duplicated` | 8 |
+| Receipts for any version, and no rival fails a publish | `confirmed_twice` | 6 |
+| A bootstrap node needs no answer; half of those remembered is enough (two bugs) | `no_quorum` | 2 |
+| One receipt too few | `few_copies` | 8 |
+| A possible retry gets the old number | `swallowed` | 8 |
+| Ready at the first quorum of answers | `ready_early` | 7 |
+
+Two of eight was thin, so each node now gets up to five faults a round and not two, in half of the networks from the first second on.
+
+**Found.** Real processes, on 32 shared cores at a load of 25 to 265.
+
+| finding | seen at | afterwards |
+| --- | --- | --- |
+| Two nodes killed in their first second came back alone, and one was ready and denied a confirmed block. It probably remembered only the other. | 868cfd9 | Not seen in the later runs. The cause was not proven. |
+| A node that restarted beside a producer over its share was not ready in 30 s. | 868cfd9, 9a945cf | Gone at 20bb835. |
+| After 20 s at 1 Mbit/s a node still took its downlink for 0.9 Mbit/s 18 s later, and a block of 1.4 MB took 11.6 s. | 868cfd9 | Not seen in the later runs. Not known to be fixed. |
+| With a signer on two nodes, new bytes were refused as `ambiguous`, naming a block with other bytes. About 1 in 50,000 requests. | 5d726b6, 20bb835 | Fixed by 16fa7c4. |
+| After one client's `wait=0`, another's publish of the same bytes got 200 for the first one's block. | 5c5690f, 9a945cf | Fixed by 88dac51. |
+| A voter whose uplink fell to 2 Mbit/s accepted votes that reached nobody: 63% of them, and after the first fix 44% on an overloaded host. | 5c5690f, 20bb835 | Open under overload. Seeds 2, 4 and 5 lost none. |
+| The large side of a partition answered 404 for a block of a key that it had deleted from its file. | 5c5690f to 20bb835 | Fixed by a7e899a. |
+| An application on positions was never told of three confirmed rivals, since both branches ended in the same bytes. | 13ec270 | Open. Cursors now hold headers, and positions do not. |
+
+The reported mean latency was within 0.02 s of the audit's in all five cases of the first run, on time and 3 to 4 s late.
+
+**Expectations that were replaced.**
+
+| scene | was | is |
+| --- | --- | --- |
+| `retry` | A bare retry stands for the pending block, and `larkcast publish` of the same bytes exits 3. | Both are refused with both numbers, and make no block. The old answers are required of a retry with an ID. |
+| `damage` | A node whose heads and `peers` file are both damaged starts. | It must refuse and name the file, and catch up once that is removed. Two other nodes have one of the two damaged, and must start. |
+| Refused votes | A voter that woke has 5 s to get ready. | It has 10 s, or until its first vote: the promise lets it wait 5 s after its quorum. That is looser in time, and stricter after that vote. |
+
+**Where the new scenes were wrong.**
+
+| report | cause | change |
+| --- | --- | --- |
+| A guard's refusal was answered 500 `internal` | The command has no guard, so the API has no code for one. Only the audit's own daemon gets there. | The refusal's text is checked. |
+| No note of damaged heads | The start that refused had mended the file. | The note is required of the node whose `peers` file is damaged. |
+| A node ended by SIGHUP | The kernel sends that to an orphaned process group that has a stopped member. | Each node has its own session. |
+| Two nodes confirmed nothing behind a partition | They were cut off a second after their start, and had never met. | The scenes `removed` and `twins` wait until all nodes have met. |
+
+**Every whole run,** with both releases from the second on.
+
+| commit | seed | outcome |
+| --- | --- | --- |
+| 868cfd9 | 101 | The audit as it was. **Failed**: the first three findings, and the old `retry`. |
+| 9a945cf | 2 | **Failed**: three findings, the old `damage`, and two slow replays and a slow client at a load of 211. It was stopped at 9 minutes, so an act now ends at 8. |
+| 20bb835 | 3 | **Failed**: three findings and two mistakes. At a load of 265 also 123 deliveries after 10 s, five lost votes at one node, and the slow client. |
+| 13ec270 | 4 | **Failed**: the last finding, and the nodes that had never met. It took 4 min 34 s. |
+| 14ef1ed | 5 | **Failed**, with no wrong answer: the old limit on a voter that woke, and 15 replays in `crashes` that were moving steadily and had 89% or more at 30 s, at a load of about 95. The record of `storm` passes the new limit. All 40 small networks passed, with 58,615 publish requests. |

@@ -309,7 +309,7 @@ Two of eight was thin, so each node now gets up to five faults a round and not t
 | finding | seen at | afterwards |
 | --- | --- | --- |
 | Two nodes killed in their first second came back alone, and one was ready and denied a confirmed block. It probably remembered only the other. | 868cfd9 | Not seen in the later runs. The cause was not proven. |
-| A node that restarted beside a producer over its share was not ready in 30 s. | 868cfd9, 9a945cf | Gone at 20bb835. |
+| A node that restarted beside a producer over its share was not ready in 30 s. | 868cfd9, 9a945cf, 14ef1ed | Open. It comes and goes: two runs of the scene at 1e73e16 passed, which clears nothing. |
 | After 20 s at 1 Mbit/s a node still took its downlink for 0.9 Mbit/s 18 s later, and a block of 1.4 MB took 11.6 s. | 868cfd9 | Not seen in the later runs. Not known to be fixed. |
 | With a signer on two nodes, new bytes were refused as `ambiguous`, naming a block with other bytes. About 1 in 50,000 requests. | 5d726b6, 20bb835 | Fixed by 16fa7c4. |
 | After one client's `wait=0`, another's publish of the same bytes got 200 for the first one's block. | 5c5690f, 9a945cf | Fixed by 88dac51. |
@@ -344,4 +344,4 @@ The reported mean latency was within 0.02 s of the audit's in all five cases of 
 | 9a945cf | 2 | **Failed**: three findings, the old `damage`, and two slow replays and a slow client at a load of 211. It was stopped at 9 minutes, so an act now ends at 8. |
 | 20bb835 | 3 | **Failed**: three findings and two mistakes. At a load of 265 also 123 deliveries after 10 s, five lost votes at one node, and the slow client. |
 | 13ec270 | 4 | **Failed**: the last finding, and the nodes that had never met. It took 4 min 34 s. |
-| 14ef1ed | 5 | **Failed**, with no wrong answer: the old limit on a voter that woke, and 15 replays in `crashes` that were moving steadily and had 89% or more at 30 s, at a load of about 95. The record of `storm` passes the new limit. All 40 small networks passed, with 58,615 publish requests. |
+| 14ef1ed | 5 | **Failed**, with no wrong answer: the second finding, the old limit on a voter that woke, and 15 replays in `crashes` that were moving steadily and had 89% or more at 30 s, at a load of about 95. The record of `storm` passes the new limit. All 40 small networks passed, with 58,615 publish requests. |

@@ -46,7 +46,7 @@ func (c *Chain) oneOfSeveral(producer ident.Key) bool {
 // Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
 // A head does not say since when a version is held, so for a rival the node goes by its age.
 func (c *Chain) overdue(l *log, cl *claim) bool {
-	if l.rivalDue != 0 && c.Env.Now() >= l.rivalDue && l.otherVersions(&cl.Head) && (c.limited(l) != "" || l.owes(0, l.through)) {
+	if l.rivalDue != 0 && c.Env.Now() >= l.rivalDue && c.showsRival(l, &cl.Head) && (c.limited(l) != "" || l.owes(0, l.through)) {
 		return true
 	}
 	if c.limited(l) != "" {
@@ -66,6 +66,11 @@ func (l *log) lacksLongHeld(h *wire.Head) bool {
 // otherVersions reports whether a head shows that its sender has other versions than the log.
 func (l *log) otherVersions(h *wire.Head) bool {
 	return h.Forks != l.forkSum || h.Unlinked != l.unlinked || h.Top == l.top && h.Tip != l.tip
+}
+
+// showsRival is otherVersions for a sender that may be further back, which is compared at its own top.
+func (c *Chain) showsRival(l *log, h *wire.Head) bool {
+	return l.otherVersions(h) || l.base <= h.Top && h.Top <= l.through && h.Tip != c.fingerprint(l, h.Top)
 }
 
 // lag is a producer of which the node lacks blocks that most of the peers that answer have held for long.
@@ -110,7 +115,7 @@ func (c *Chain) currentLags() []lag {
 // datagram could make the node ready for a moment.
 func (c *Chain) keepsUp() bool {
 	mayBeOverdue := func(l *log, cl *claim) bool {
-		unmet := l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target || l.otherVersions(&cl.Head)
+		unmet := l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target || c.showsRival(l, &cl.Head)
 		return c.overdue(l, cl) || cl.open && !cl.expired() && unmet
 	}
 	now := c.Env.Now()
@@ -134,12 +139,21 @@ func (c *Chain) alarm() {
 	}
 }
 
+// awaitsOldBlock reports whether a block on offer is old enough for peers to have held it for settleTime.
+// The few that a routine poll asks may be late with it themselves.
+func (c *Chain) awaitsOldBlock() bool {
+	now := c.Env.Now()
+	return slices.ContainsFunc(c.table.claimed, func(l *log) bool {
+		return !c.greedy(l) && slices.ContainsFunc(l.wants, func(w *want) bool { return w.owed() && now-w.Born >= settleTime })
+	})
+}
+
 // reviewLapse makes a running node unready while it is behind or cannot save, and ready again afterwards.
 func (c *Chain) reviewLapse() {
 	r, now := &c.readiness, c.Env.Now()
 	// A late answer takes a peer out of the majority, but must not start the wait again.
 	_, suspected := c.lags((*row).hasSay, c.overdue)
-	if suspected || r.lapse != "" {
+	if suspected || r.lapse != "" || c.awaitsOldBlock() {
 		c.alarm()
 	}
 	if suspected {

@@ -271,7 +271,7 @@ func (c *Chain) visit(l *log, respondents respondents) {
 		return true
 	})
 	c.seekEnd(l, respondents)
-	if !slices.ContainsFunc(l.claims, func(cl *claim) bool { return l.otherVersions(&cl.Head) }) {
+	if !slices.ContainsFunc(l.claims, func(cl *claim) bool { return c.showsRival(l, &cl.Head) }) {
 		l.rivalDue = 0
 	}
 	c.seekBase(l, respondents)

@@ -84,7 +84,9 @@ func (c *Chain) takeMemory(peers []store.Peer) {
 func (c *Chain) remember() {
 	m, now := &c.memory, c.Env.Now()
 	full := len(m.others)+one(m.self) == maxRemembered
-	if now-m.revised < rememberEvery && (full || m.version == c.Table.Version() && now-m.revised < freshFor) {
+	// From the moment that it is dialable, others remember this node. It must count itself as soon as they count it.
+	leftOut := !m.self && c.Table.Dialable(nil)
+	if !leftOut && now-m.revised < rememberEvery && (full || m.version == c.Table.Version() && now-m.revised < freshFor) {
 		return
 	}
 	m.revised, m.version = now, c.Table.Version()

@@ -33,10 +33,12 @@ func (c *Chain) unproven(l *log) bool {
 	return slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.row.hasSay() && cl.open && cl.target > l.top })
 }
 
+// forgetPlaces runs at the beginning of a start. A draft that waits for a question about its key is refused, like any other.
 func (c *Chain) forgetPlaces() {
 	for _, p := range c.publishing.keys {
 		p.place = place{}
 	}
+	c.publishing.resume.Within(0)
 }
 
 // takePlaces runs at the end of a start, which has asked everybody.

@@ -213,3 +213,38 @@ func TestAKeyFailsOverToAStandbyThatHasNotSeenItsLastBlock(t *testing.T) {
 		t.Errorf("the standby signed %+v", h)
 	}
 }
+
+func TestAPublishThatWaitsForItsPeersIsRefusedWhenItsNodeWakes(t *testing.T) {
+	w, _, standby := sharedKey(t)
+	w.isolate(standby.index)
+	var progress chain.Progress
+	standby.turn(func() {
+		standby.Publish(chain.Request{Producer: w.nodes[0].key, Body: w.body(100)}, func(p chain.Progress) { progress = p })
+	})
+	w.run(100 * time.Millisecond)
+	standby.pause(true)
+	w.run(5 * time.Second)
+	standby.pause(false)
+	w.until(time.Second, "the publish is refused", func() bool { return errors.Is(progress.Err, chain.ErrNotReady) })
+}
+
+func TestAProducerKeepsItsNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	n, replica := w.nodes[0], w.nodes[1]
+	n.publish(100)
+	answered := false
+	replica.alter = func(m wire.Message) wire.Message {
+		if answered {
+			return nil
+		}
+		answered = m.Type() == wire.TypeHeads
+		return m
+	}
+	n.restart(memfs.New())
+	w.until(5*time.Second, "the replica answers", func() bool { return answered })
+	w.run(time.Second)
+	replica.alter = nil
+	replica.restart(memfs.New())
+	w.ready(n)
+	n.wantLost(1)
+}

@@ -188,3 +188,45 @@ func TestAPushCorrectsAFalseAge(t *testing.T) {
 		t.Errorf("it is saved as %v old", age)
 	}
 }
+
+func TestANodeAsksAPanelOnceABlockThatItAwaitsIsOld(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	// No peer will have held the block for long, as when a poll meets those that were late with it.
+	n, holder, body := w.nodes[11], w.nodes[1], w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	n.sync = time.Minute
+	w.isolate(n.index)
+	n.push(h, body)
+	w.run(4 * time.Second)
+	w.isolate()
+	holder.push(h, body)
+	w.run(3 * time.Second)
+	digests := 0
+	n.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeDigest {
+			digests++
+		}
+		return m
+	}
+	w.run(2 * time.Second)
+	if digests < 12 {
+		t.Errorf("it asked %d times in 2 s", digests)
+	}
+}
+
+func TestANodeCountsItselfAsSoonAsItCanBeDialed(t *testing.T) {
+	w := idleWorld(t, 3, 1)
+	n := w.nodes[2]
+	n.untested = true
+	for _, each := range w.nodes {
+		each.start()
+	}
+	w.ready(w.nodes...)
+	w.run(100 * time.Millisecond)
+	n.untested = false
+	w.run(1200 * time.Millisecond)
+	w.nodes[1].kill()
+	w.nodes[0].restart(nil)
+	n.restart(nil)
+	w.ready(n)
+}

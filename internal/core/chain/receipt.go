@@ -64,7 +64,7 @@ func (c *Chain) vouch(a ask) bool {
 		return true
 	}
 	l := c.log(h.Producer)
-	if l == nil || h.Seq < l.base || h.Seq > l.through || c.linked(l, h) > a.confirm.Linked {
+	if l == nil || h.Seq < l.base || h.Seq > l.through || c.linked(l, h) > a.confirm.Linked || c.unreported(l, h.Seq) {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.
@@ -83,6 +83,13 @@ func (c *Chain) vouch(a ask) bool {
 		}
 	})
 	return true
+}
+
+// unreported reports whether the store has a block up to a number that the log has yet to hear of. It may link a
+// branch whose forks the log does not know. The store changes at any time, so this is asked after the links are.
+func (c *Chain) unreported(l *log, last uint64) bool {
+	wants, _ := l.wantsOf(l.base, last)
+	return slices.ContainsFunc(wants, func(w *want) bool { return c.Store.Has(w.Header) })
 }
 
 // preferredTo returns the version that this node gives receipts for in place of a held block, or nil.

@@ -112,3 +112,18 @@ func (c *Chain) onRecord(from *peer.Peer, m *wire.Record) {
 		from.Forged(c.Env.Now())
 	}
 }
+
+// showOwnTop sends a producer that is starting the highest header of its own key, ahead of the heads. A head proves
+// nothing, so the numbers that it names would be signed again if this node stopped before it was asked for headers.
+func (c *Chain) showOwnTop(to *peer.Peer, m *wire.Digest) {
+	if !m.All || m.Range.Depth > 0 {
+		return
+	}
+	l := c.log(to.Key)
+	if l == nil {
+		return
+	}
+	if h := c.latest(l); h != nil {
+		c.answer(to, &wire.Record{Header: *h})
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -57,12 +58,7 @@ func TestReplicasVouchForOneVersionAndNoContestedPredecessor(t *testing.T) {
 	w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
 	w.run(2 * time.Second)
 	for _, n := range w.nodes[1:] {
-		n.alter = func(m wire.Message) wire.Message {
-			if m.Type() == wire.TypeHeaders {
-				return nil
-			}
-			return m
-		}
+		n.alter = withoutHeaders
 	}
 	contested, next := a.answer(w.body(100), 0), a.answer(w.body(100), 0)
 	w.isolate()
@@ -88,4 +84,53 @@ func TestAReplacementIsConfirmedAndFailsThePublishThatItReplaces(t *testing.T) {
 	wantRival(t, w, original, replacement.Header)
 	w.isolate(4)
 	w.confirm(replacement) // which needs the node that saved the original first
+}
+
+func TestAReceiptCoversNoRivalThatIsSavedAndNotYetReported(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	producer, replica := w.nodes[0], w.nodes[3]
+	w.isolate(replica.index)
+	var receipts []*wire.Receipt
+	replica.alter = func(m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok {
+			receipts = append(receipts, receipt)
+		}
+		return m
+	}
+	bodies := [][]byte{w.body(100), w.body(100), w.body(100)}
+	first, rival := w.sign(0, 1, ident.Hash{}, bodies[0]), w.sign(0, 1, ident.Hash{}, bodies[1])
+	next := w.sign(0, 2, rival.Hash, bodies[2])
+	replica.push(first, bodies[0])
+	replica.push(next, bodies[2])
+	w.run(time.Second)
+	replica.reportDelay = time.Second
+	replica.push(rival, bodies[1])
+	w.until(3*time.Second, "the store has the rival", func() bool { return replica.holds(rival) })
+	replica.receive(producer, &wire.Confirm{Producer: wire.ProducerOf(producer.key), Block: next.Ref()})
+	w.until(3*time.Second, "it gives a receipt", func() bool { return len(receipts) > 0 })
+	if receipts[0].Base != 2 {
+		t.Errorf("the receipt goes back to number %d", receipts[0].Base)
+	}
+}
+
+func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n := w.nodes[5]
+	w.isolate(n.index)
+	bodies := [][]byte{w.body(100), w.body(100)}
+	first := w.sign(0, 1, ident.Hash{}, bodies[0])
+	n.push(first, bodies[0])
+	n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
+	w.nodes[0].publish(100)
+	n.alter, n.sync = withoutHeaders, time.Minute
+	w.isolate()
+	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+}
+
+// withoutHeaders is an alter that keeps a node's blocks to itself.
+func withoutHeaders(m wire.Message) wire.Message {
+	if m.Type() == wire.TypeHeaders {
+		return nil
+	}
+	return m
 }

@@ -84,6 +84,10 @@ type node struct {
 	sent  [wire.Classes]int
 	// sync, if set, is how long each write takes. They take turns.
 	sync, diskFree time.Duration
+	// reportDelay is how long after a write the chain hears of it.
+	reportDelay time.Duration
+	// untested says that it has yet to check whether it can be dialed.
+	untested bool
 }
 
 // newWorld starts size nodes, of which the first are producers, and waits until all are ready.
@@ -173,8 +177,13 @@ func (n *node) start() {
 			done = n.diskFree
 		}
 		w.clock.After(done-w.clock.Now(), func() {
-			if n.env == e {
-				job.Run()
+			if n.env != e {
+				return
+			}
+			job.Run()
+			if job.Work == env.Write && n.reportDelay > 0 {
+				w.clock.After(n.reportDelay, func() { n.turn(job.Done) })
+			} else {
 				n.turn(job.Done)
 			}
 		})
@@ -217,7 +226,7 @@ func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) bool {
 	return n.world.seedListed && n == n.world.seed
 }
 
-func (n *node) Dialable(*peer.Peer) bool { return true }
+func (n *node) Dialable(p *peer.Peer) bool { return p != nil || !n.untested }
 
 func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }
 

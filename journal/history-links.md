@@ -47,8 +47,33 @@ Details that matter:
 - The check goes by the mark with which the stream was opened. By the moving mark, a stream that had crossed a shallow fork would name everything once the last shared ref dropped out.
 - It walks down by `parent` from each shared header. So a resumed cursor that has crossed over raises nothing more, and `parent` = 0 only ends one stretch of the walk.
 - A node can hold the reader's late headers on top of another past. No ref in the cursor shows that, but the store's broken link does, so for a mark with refs such a link
-  counts as a fork even if the bodies agree. The price: a lost block that is restored with another label gives possible conflicts once it is beyond the trail.
+  counts as a fork even if the bodies agree.
 - Block 1 leaves no ref, since nothing comes before it.
 
 Positions could be exact too, with the ref as a fourth field. That was not built. It changes `BlockID`, which programs compare and use as a key, every event, and the
 checksum of `follow`'s lines, and one ref alone is the first row above. Cursors of over 32 producers have no room for refs.
+
+## The link must stand for bodies, not for headers
+
+The next sweep gave `false_conflict` on 17 seeds. The wrong guess had been that a header which is signed again with its own bytes is rare. An operator who
+replaces a run of lost blocks often gives the bytes that they had, and the node cannot know that, so it sets `replaces`. That changed the ref, and through `parent`
+every later ref. Streams saw a fork of unknown depth where no two bodies differed, and named up to 90 blocks.
+
+| option | outcome |
+| --- | --- |
+| Let a replacement explain a parting | Hides a real fork that has a replacement near it. |
+| Recompute the refs with the flag cleared | The reader may have taken either side, for any run of numbers. Labels and beta are not covered. |
+| A running hash of bodies in the cursor alone | A node that has pruned cannot compute it. |
+| Make `parent` that running hash, the *lineage* | Chosen, and the only one built. The header carries it, so pruning does not matter, and no size changes. |
+
+The lineage mended 11 of the seeds, and one more needed only that a block which a shared header names is not suspected. Stored headers have a ref as their `parent`,
+so a link may be either. A history that was signed with refs and is signed again with lineages counts as parted, which needs the loss of every copy.
+
+### Five seeds were the checker's fault
+
+In 80011594, blocks 25 to 79 got other bodies, 80 to 115 kept theirs, and the application was at 115. No node held the old branch. The cursor has hashes from 91, so
+the stream named 1 to 90 as possible conflicts. The checker took 1 to 79, and refused 80 to 90, because no fork came *after* them.
+
+But had the old 85 been different too, the node would hold the same blocks, and the cursor would differ only in opaque hashes. The promise that every version is
+delivered or named then demands 85. Telling the two apart for every number takes a bit or more for each retained block, which no bounded cursor has. So the rule could not be met.
+The checker now also takes a possible conflict after a real fork, but only over 24 blocks behind the cursor. With no real fork it still takes none but for a replacement.

@@ -182,18 +182,18 @@ func (c *Chain) lost(p *publisher, l *log) *LostError {
 	return nil
 }
 
-// linkAt returns the body and the header that a key's block after seq must name.
+// linkAt returns the body and the lineage that a key's block after seq must name.
 func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref) {
 	if p.last != nil && p.last.Seq == seq {
-		return p.last.Hash, p.last.Ref()
+		return p.last.Hash, p.last.Lineage()
 	}
 	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
 		slices.Reverse(versions) // a replacement is saved after what it replaces
 		h := slices.MinFunc(versions, func(a, b *block.Header) int { return cmp.Compare(c.linked(l, a), c.linked(l, b)) })
-		return h.Hash, h.Ref()
+		return h.Hash, h.Lineage()
 	}
 	if latest := c.latest(l); latest != nil && latest.Seq == seq {
-		return latest.Hash, latest.Ref()
+		return latest.Hash, latest.Lineage()
 	}
 	if l.proposal != nil && l.proposal.Seq == seq {
 		return l.proposal.Hash, 0

@@ -83,7 +83,7 @@ func (c *Chain) publishedAt(ref block.Ref) (published env.Time, known bool) {
 
 // timeOwn notes when this node was asked to publish a block, which its peers count from.
 func (c *Chain) timeOwn(h *block.Header, called env.Time) {
-	c.meter.Remember(h.Ref(), latency.Estimate{At: called})
+	c.meter.Remember(h, latency.Estimate{At: called})
 }
 
 // timeSaved reports how long a block that has just been saved took, if it is live.
@@ -96,7 +96,7 @@ func (c *Chain) timeSaved(w *want) {
 	if !c.meter.Live(published.At) {
 		return
 	}
-	c.meter.Remember(w.Ref, published)
+	c.meter.Remember(w.Header, published)
 	if c.Timed != nil {
 		c.Timed(c.meter.Time(w.Header, w.via(), &w.trace, published, w.log.limitedAt > published.At))
 	}

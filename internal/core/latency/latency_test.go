@@ -57,10 +57,11 @@ func TestOnlyACorroboratedPredecessorBoundsAnAge(t *testing.T) {
 	const now = time.Hour
 	for witnesses, want := range map[int]time.Duration{outvoting - 1: time.Minute, outvoting: 0} {
 		m := NewMeter(env.New([32]byte{}, now, time.Time{}, nil, nil))
-		m.Remember(7, Estimate{At: now - 3*time.Second, Witnesses: witnesses})
+		before := &block.Header{Seq: 1}
+		m.Remember(before, Estimate{At: now - 3*time.Second, Witnesses: witnesses})
 		trace := &Trace{Heard: now}
 		m.Hear(new(peer.Peer), wire.Stamp{AgeMs: 60_000}, 0, trace)
-		age := now - trace.Estimate(m.Earliest(&block.Header{Parent: 7})).At
+		age := now - trace.Estimate(m.Earliest(&block.Header{Parent: before.Lineage()})).At
 		if age != want {
 			t.Errorf("after a block with %d witnesses the age is %v, want %v", witnesses, age, want)
 		}

@@ -76,14 +76,17 @@ func (m *Meter) Forget(p *peer.Peer) { delete(m.paths, p) }
 // Live reports whether a block was published while this node was running.
 func (m *Meter) Live(published env.Time) bool { return published >= m.started }
 
-// Remember keeps the time at which a saved block was published.
-func (m *Meter) Remember(ref block.Ref, published Estimate) {
-	if len(m.order) == maxRemembered {
-		delete(m.published, m.order[0])
-		m.order = m.order[1:]
+// Remember keeps the time at which a saved block was published, under the names that peers and its successor use.
+func (m *Meter) Remember(h *block.Header, published Estimate) {
+	names := [...]block.Ref{h.Ref(), h.Lineage()}
+	for _, name := range names {
+		if len(m.order) == maxRemembered*len(names) {
+			delete(m.published, m.order[0])
+			m.order = m.order[1:]
+		}
+		m.published[name] = published
+		m.order = append(m.order, name)
 	}
-	m.published[ref] = published
-	m.order = append(m.order, ref)
 }
 
 // Recall returns what Remember was told of a block.

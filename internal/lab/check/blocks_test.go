@@ -42,6 +42,21 @@ func (w *world) fork(deaf ...int) *block.Header {
 	return h
 }
 
+// suspectAfterFork publishes up to a last block after a fork at 4. Then a stream names 5 as a possible conflict.
+func (w *world) suspectAfterFork(last uint64) {
+	w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
+	w.fork()
+	for seq := uint64(5); seq <= last; seq++ {
+		slot, at := len(w.plan.Slots), 37*sec+time.Duration(seq)*ms
+		w.plan.Slots = append(w.plan.Slots, plan.Slot{At: at, Producer: producer, Size: size, Seed: 100 + seq})
+		w.headers = append(w.headers, w.offer(slot, seq))
+		for i := range w.nodes {
+			w.arrive(i, w.headers[seq], at)
+		}
+	}
+	w.nodes[5].Conflict(38*sec, w.headers[5].Producer, 5, "5", w.headers[5].Hash)
+}
+
 // amnesia restarts the producer with an empty disk, on which it gets block 4 back only at 37 s. It is ready at 33 s.
 func (w *world) amnesia(more ...plan.Fault) {
 	w.suffer(append(more, wipe(scenario.Empty, 30*sec, sec, producer))...)
@@ -330,6 +345,8 @@ func TestOnceInOrderNoGaps(t *testing.T) {
 			w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
 			w.nodes[5].Conflict(36*sec, w.fork().Producer, 1, "1", w.headers[1].Hash)
 		}, nil},
+		{"or after one, where the cursor has the hash", func(w *world) { w.suspectAfterFork(29) }, breaks(check.FalseConflict)},
+		{"or has forgotten it", func(w *world) { w.suspectAfterFork(30) }, nil},
 		{"a conflict under two IDs", func(w *world) {
 			w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
 			w.nodes[5].Conflict(36*sec, w.fork().Producer, 4, "another")

@@ -13,6 +13,9 @@ import (
 // deliveryLag is how long before the end a block must be saved for its delivery to be owed.
 const deliveryLag = 2 * time.Second
 
+// cursorTrail is how many hashes before the last a cursor is documented to remember.
+const cursorTrail = 24
+
 // application is one node's consumer, as far as its log has been read.
 type application struct {
 	*checker
@@ -113,7 +116,7 @@ func (a *application) checkConflict(e record.Event) {
 			a.violate(FalseConflict, "%v named a version of number %d at %s that was never published", a.n, e.Seq, stamp(e.At))
 		}
 	}
-	if len(a.byPlace[place]) < 2 && (len(e.Hashes) != 1 || !a.forkedAfter(place) && !a.replaced(place)) {
+	if len(a.byPlace[place]) < 2 && (len(e.Hashes) != 1 || !a.mayHaveForked(place) && !a.replaced(place)) {
 		a.violate(FalseConflict, "%v told of a conflict over number %d at %s, but no two such blocks were saved", a.n, e.Seq, stamp(e.At))
 	} else if e.ID == "" || e.ID != a.conflictIDs[place] {
 		a.violate(FalseConflict, "%v called the conflict over number %d %q, and it was %q before", a.n, e.Seq, e.ID, a.conflictIDs[place])
@@ -125,10 +128,14 @@ func (c *checker) replaced(place position) bool {
 	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever })
 }
 
-// forkedAfter reports whether the application has taken a later number that was used twice. A node that has
-// only the other branch cannot tell where the two part, and names its one version as a possible conflict.
-func (a *application) forkedAfter(place position) bool {
-	for seq := place.seq + 1; seq <= a.cursor[place.producer].Seq; seq++ {
+// mayHaveForked reports whether the application has taken a number that was used twice, and which a node that has only
+// the other branch cannot tell from this one. That is a later number, or any if the cursor has forgotten this one's hash.
+func (a *application) mayHaveForked(place position) bool {
+	first, cursor := place.seq+1, a.cursor[place.producer].Seq
+	if place.seq+cursorTrail < cursor {
+		first = 1
+	}
+	for seq := first; seq <= cursor; seq++ {
 		if len(a.byPlace[position{place.producer, seq}]) > 1 {
 			return true
 		}

@@ -46,8 +46,8 @@ type Header struct {
 	Producer ident.Key
 	Seq      uint64     // starts at 1
 	Prev     ident.Hash // Hash of block Seq-1; zero for the first
-	// Parent is the header of block Seq-1, or zero if the producer lacks it. Unlike Prev it stands for the
-	// whole history, so two branches never end in one header, whatever bodies they share.
+	// Parent is the Lineage of block Seq-1, or zero if the producer lacks that header. Unlike Prev it stands for the
+	// whole history, so two branches never end in one header, whatever bodies they share. Stored headers may have a Ref here.
 	Parent Ref
 	// Replaces says that the producer knows it has signed another body with this number.
 	Replaces bool
@@ -85,6 +85,18 @@ func (h *Header) LongRef() (ref Ref, tail uint64) {
 	return Ref(binary.BigEndian.Uint64(sum[:])), binary.BigEndian.Uint64(sum[8:])
 }
 
+// Lineage stands for the bodies of this block and all before it. It leaves out how they were signed,
+// so a history that is published again has its old lineage, whatever its labels, redundancy or Replaces flags.
+func (h *Header) Lineage() Ref {
+	b := append(make([]byte, 0, 128), domainLineage...)
+	b = binary.BigEndian.AppendUint64(append(b, h.Producer[:]...), uint64(h.Parent))
+	b = append(append(b, h.Prev[:]...), h.Hash[:]...)
+	sum := sha256.Sum256(b)
+	return Ref(binary.BigEndian.Uint64(sum[:]))
+}
+
+const domainLineage = "larkcast lineage"
+
 // SameBlock reports whether two headers sign the same thing. A producer can sign it in many ways.
 func (h *Header) SameBlock(other *Header) bool {
 	resigned := *h
@@ -92,9 +104,9 @@ func (h *Header) SameBlock(other *Header) bool {
 	return resigned == *other
 }
 
-// Follows reports whether h names exactly this header as its predecessor.
+// Follows reports whether h names this block, with its history, as its predecessor.
 func (h *Header) Follows(before *Header) bool {
-	return h.Prev == before.Hash && (h.Parent == 0 || h.Parent == before.Ref())
+	return h.Prev == before.Hash && (h.Parent == 0 || h.Parent == before.Lineage() || h.Parent == before.Ref())
 }
 
 // WellFormed reports whether the numbers in h are within their limits.

@@ -218,7 +218,7 @@ func (h *history) noteForks(seq uint64) {
 	}
 }
 
-// unlinked reports whether a version of seq is held, but not every header that its successors name.
+// unlinked reports whether a version of seq is held, but not every history that its successors name.
 func (h *history) unlinked(seq uint64) bool {
 	versions := h.versions(seq)
 	return len(versions) > 0 && slices.ContainsFunc(h.versions(seq+1), func(next *entry) bool {

@@ -57,13 +57,13 @@ type Mark struct {
 	Refs  Refs   `json:"-"`
 }
 
-// ShortRef is the first bytes of a header's ref. Zero is unknown.
+// ShortRef is the first bytes of a header's lineage. Zero is unknown.
 type ShortRef uint32
 
-// Short cuts a ref to what a Mark keeps of it.
+// Short cuts a lineage to what a Mark keeps of it.
 func Short(ref block.Ref) ShortRef { return ShortRef(ref >> 32) }
 
-// Refs are some of the headers that a reader took. Each stands for the whole history before it, which
+// Refs are the lineages of some of the headers that a reader took. Each stands for the whole history before it, which
 // the hash of a body does not. A mark that was made from positions has none.
 type Refs struct {
 	last    ShortRef
@@ -107,7 +107,7 @@ func (m Mark) Take(h *block.Header) Mark {
 	if h.Seq == m.Seq+1 {
 		next.Refs = m.Refs
 	}
-	next.Refs.last = Short(h.Ref())
+	next.Refs.last = Short(h.Lineage())
 	if h.Seq%anchorEvery == 0 {
 		next.Refs.anchors[anchorSlot(h.Seq)] = next.Refs.last
 	}

@@ -15,7 +15,7 @@ func (f *Follower) checkAncestry(l *lane, base uint64) (e Event, ok, awaited boo
 	if !mark.HasRefs() {
 		return Event{}, false, false
 	}
-	parted, shared := f.parting(mark)
+	parted, shared, vouched := f.parting(mark)
 	if parted == 0 {
 		return Event{}, false, false
 	}
@@ -27,22 +27,25 @@ func (f *Follower) checkAncestry(l *lane, base uint64) (e Event, ok, awaited boo
 	if shared > 0 {
 		progress = &l.toldNear
 	}
-	e, ok = f.tellPossible(l, progress, first, mark.Oldest())
+	e, ok = f.tellPossible(l, progress, first, vouched)
 	return e, ok, !ok && unmoved && !f.holds(l, first, mark.Seq-1)
 }
 
 // parting walks back from a mark along the reader's headers. parted is the lowest number at which the store has
 // another header instead, and shared the highest below that at which it has the reader's. Either may be zero.
+// From vouched on, the trail or a shared header says which blocks the reader took.
 //
 // The parent of a shared header counts as the reader's too. If the reader took another there, it has since
 // crossed over to the store's branch, and was told then.
-func (f *Follower) parting(mark store.Mark) (parted, shared uint64) {
+func (f *Follower) parting(mark store.Mark) (parted, shared, vouched uint64) {
+	vouched = mark.Oldest()
 	last := mark.RefAt(mark.Seq)
-	if withRef(f.store.Versions(mark.Producer, mark.Seq), last) != nil && len(f.store.Unlinked(mark.Producer)) == 0 {
-		return 0, mark.Seq // the usual case, in which the walk would find nothing
+	taken := withRef(f.store.Versions(mark.Producer, mark.Seq), last)
+	if taken != nil && len(f.store.Unlinked(mark.Producer)) == 0 {
+		return 0, mark.Seq, vouched // the usual case, in which the walk would find nothing
 	}
 	for _, next := range f.store.Versions(mark.Producer, mark.Seq+1) {
-		if next.Parent != 0 && store.Short(next.Parent) != last {
+		if next.Parent != 0 && store.Short(next.Parent) != last && (taken == nil || !next.Follows(taken)) {
 			parted = mark.Seq
 		}
 	}
@@ -54,16 +57,21 @@ func (f *Follower) parting(mark store.Mark) (parted, shared uint64) {
 		parent = 0
 		if h != nil {
 			parent, shared = store.Short(h.Parent), max(shared, seq)
+			if seq+1 == vouched {
+				vouched = seq
+			}
 		} else if expected && len(versions) > 0 {
 			parted, shared = seq, 0
 		}
 	}
-	return parted, shared
+	return parted, shared, vouched
 }
 
-// withRef returns the header that has a ref, or nil.
+// withRef returns the header that a mark or a successor's Parent names, or nil.
 func withRef(versions []*block.Header, ref store.ShortRef) *block.Header {
-	i := slices.IndexFunc(versions, func(h *block.Header) bool { return ref != 0 && store.Short(h.Ref()) == ref })
+	i := slices.IndexFunc(versions, func(h *block.Header) bool {
+		return ref != 0 && (store.Short(h.Lineage()) == ref || store.Short(h.Ref()) == ref)
+	})
 	if i < 0 {
 		return nil
 	}

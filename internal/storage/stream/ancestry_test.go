@@ -19,7 +19,7 @@ func signed(n int, changes ...func(*store.Item)) (items []store.Item) {
 	for _, item := range st.Chain(st.Alice, n) {
 		item.Header.Prev = before.Hash
 		if before.Seq > 0 {
-			item.Header.Parent = before.Ref()
+			item.Header.Parent = before.Lineage()
 		}
 		for _, change := range changes {
 			change(&item)
@@ -113,15 +113,43 @@ func TestAnIdenticalRepublishRaisesNothing(t *testing.T) {
 	}
 }
 
-func TestARecentBlockThatIsSignedAgainWithItsOwnBytesRaisesNothing(t *testing.T) {
-	old := signed(41)
+func TestARecentBlockThatIsSignedAgainWithoutItsParentRaisesNothing(t *testing.T) {
+	old, again := signed(41), signed(41, withHeader(32, func(h *block.Header) { h.Parent = 0 }))
+	for _, held := range [][]store.Item{again, slices.Concat(again[:32], old[32:])} {
+		expect(t, stream.Follow(storeWith(t, held...), reached(t, old[:40])), "a41")
+	}
+}
+
+func TestABlockThatIsSignedAgainWithItsOwnBytesRaisesNothingForOthers(t *testing.T) {
+	old := signed(61)
+	cursor := reached(t, old[:60])
 	for _, change := range []func(*block.Header){
-		func(h *block.Header) { h.Label = "again" }, func(h *block.Header) { h.Parent = 0 }, func(h *block.Header) { h.Replaces = true },
+		func(h *block.Header) { h.Label = "again" }, func(h *block.Header) { h.Beta++ }, func(h *block.Header) { h.Replaces = true },
 	} {
-		again := signed(41, withHeader(32, change))
-		for _, held := range [][]store.Item{again, slices.Concat(again[:32], old[32:])} {
-			expect(t, stream.Follow(storeWith(t, held...), reached(t, old[:40])), "a41")
+		for at := uint64(1); at <= 60; at++ {
+			again := signed(61, withHeader(at, change))
+			for _, held := range [][]store.Item{again, slices.Concat(again[:at], old[at:])} {
+				named := drain(stream.Follow(storeWith(t, held...), cursor))
+				if again[at-1].Header.Replaces {
+					delete(named, at) // the node cannot know what it replaces
+				}
+				if len(named) > 0 {
+					t.Errorf("another header for block %d gives conflicts for %v", at, named)
+				}
+			}
 		}
+	}
+}
+
+func TestStoredHeadersThatNameTheirParentsByRefRaiseNothing(t *testing.T) {
+	items := signed(61)
+	for i := 1; i < len(items); i++ {
+		items[i].Header.Parent = items[i-1].Header.Ref()
+	}
+	expect(t, stream.Follow(storeWith(t, items...), reached(t, items[:60])), "a61")
+	beforeAFork := storeWith(t, append(items, signed(63)[61:]...)...) // a broken link makes the stream walk back
+	if named := drain(stream.Follow(beforeAFork, reached(t, items[:60]))); len(named) > 0 {
+		t.Errorf("the conflicts are %v", named)
 	}
 }
 
@@ -132,6 +160,14 @@ func TestAForkIsNamedThoughTheNodeHoldsTheReadersLaterHeaders(t *testing.T) {
 		if named := drain(stream.Follow(s, reached(t, old))); !named[12] || !named[13] {
 			t.Errorf("with the reader's headers after %d, the conflicts are %v", joint, named)
 		}
+	}
+}
+
+func TestABlockThatASharedHeaderNamesIsNoPossibleConflict(t *testing.T) {
+	old := signed(36)
+	s := storeWith(t, slices.Concat(signed(10, otherBytes(1, 10)), old[10:])...)
+	if named := drain(stream.Follow(s, reached(t, old))); len(named) != 10 || named[11] {
+		t.Errorf("the conflicts are %v, want 1 to 10", named)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 //   - The application's branch differs from the store's at the oldest number that the mark remembers, or
 //     the store's own blocks fail to link up further back. Nothing then says where the fork began, so every
 //     earlier block is named as a possible conflict (lookBack).
-//   - The bodies may agree, but a header that the mark remembers is not the store's. The blocks between the last
+//   - The bodies may agree, but a lineage that the mark remembers is not the store's. The blocks between the last
 //     shared header and the trail are then named as possible conflicts (ancestry.go).
 
 // lateConflict tells of the store's conflicts that lie behind the cursor. A cursor does not say which
@@ -117,7 +117,7 @@ func (f *Follower) forkBeyondTrail(l *lane) (seq uint64) {
 		forks = append(forks, named.Seq)
 	}
 	if l.opened.HasRefs() {
-		forks = f.store.Unlinked(l.Producer) // also where only the header is another
+		forks = f.store.Unlinked(l.Producer) // also where only the bodies before it are others
 	}
 	for _, fork := range forks {
 		if fork >= l.Oldest() || slices.Contains(l.vetted, fork) {

@@ -39,6 +39,11 @@ a later one 66 of 7,500 (of every kind), and the next 22 of 12,500 (wrong or stu
 | A key was listed while the node ran, and signed at once. | It needs a quorum of answers first. |
 | A node wrote `peers` in its first second, and came back remembering one node. | It writes the file only once it has heard a quorum. |
 | A reachable node must count itself, but its file did not say that it was reachable. | `0.0.0.0:0` in the file stands for the node. |
+| A jump of the clock began the start again, which forgot the silent addresses of the first. This was 21 of the 57 failures in a sweep of 36,000. | The second start keeps them, and waits the whole 5 s. |
+| Behind a one-way partition a node was told of an old block by its ref, and gave up asking for the header after 1 s. | A start asks for 5 s. |
+| A start ended with the node behind, and it was ready a moment later, without a peer that had called meanwhile. | It goes on asking newcomers for the 5 s. |
+| The pull asked 23 cut-off holders one after another, or waited for a top-up whose deadline came from round trips measured across a pause. The start took that for "not served". | A stuck block is asked of many at once, and a dripping push holds off nothing. |
+| One of our own fixes gave each new header its own 5 s, so a liar's stream of headers kept a joiner unready for 20 s. | Not if its holders have served nothing: 6.1 s. |
 
 After a partition heals, a node that signs must hear from the replicas on the other side before it does. Calling the contacts that went missing, ahead of the overlay's own
 slow retries, is worth this by itself:

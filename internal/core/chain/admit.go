@@ -86,6 +86,9 @@ func (c *Chain) consider(h *block.Header, age time.Duration) (*want, spread.Verd
 // judge is consider for pushed headers too. The signature is checked last, so repeats cost little.
 func (c *Chain) judge(h *block.Header, age time.Duration, pushed bool) (*want, spread.Verdict) {
 	l, now, ref := c.log(h.Producer), c.Env.Now(), h.Ref()
+	if r := c.announcements.byRef[ref]; r != nil {
+		r.heldUntil = 0
+	}
 	if l == nil || !h.WellFormed() {
 		return nil, c.refuse("drop_block_unlisted")
 	}

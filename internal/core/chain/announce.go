@@ -35,7 +35,9 @@ type announcement struct {
 	announcers []*peer.Peer
 	due        env.Time // when the next announcer is asked for the header
 	asked      int
-	trace      latency.Trace
+	// heldUntil is how long a start waits for its header: a ref does not show whether the block is an old one.
+	heldUntil env.Time
+	trace     latency.Trace
 }
 
 type announcements struct {
@@ -110,6 +112,9 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		}
 		// The header comes with the push, unless that misses this node altogether.
 		r = &announcement{ref: ref, due: now + headerGrace, trace: latency.Trace{Heard: now, Announced: true}}
+		if s := c.readiness.start; s != nil && !s.waitOver(now) {
+			r.heldUntil = now + serviceWindow
+		}
 		c.announcements.byRef[ref], c.announcements.order = r, append(c.announcements.order, r)
 	}
 	if len(r.announcers) < maxAnnouncers && !slices.Contains(r.announcers, p) {
@@ -119,6 +124,11 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		r.due = now
 	}
 	c.announcements.timer.Within(r.due - now)
+}
+
+// awaitsHeaders reports whether a start still waits for the header of an announced block.
+func (c *Chain) awaitsHeaders() bool {
+	return slices.ContainsFunc(c.announcements.order, func(r *announcement) bool { return c.Env.Now() < r.heldUntil })
 }
 
 // adoptAnnouncement makes holders of those who announced a block before its header was seen.
@@ -138,7 +148,7 @@ func (c *Chain) followAnnouncements() {
 	now, rs := c.Env.Now(), &c.announcements
 	rs.order = slices.DeleteFunc(rs.order, func(r *announcement) bool {
 		if now >= r.due {
-			if r.asked >= max(2, len(r.announcers)) || c.wants[r.ref] != nil || c.Store.ByRef(r.ref) != nil {
+			if r.asked >= max(2, len(r.announcers)) && now >= r.heldUntil || c.wants[r.ref] != nil || c.Store.ByRef(r.ref) != nil {
 				for _, p := range r.announcers {
 					c.strategy.Announced(p, r.ref) // a push that began since has not heard of them
 				}

@@ -54,6 +54,7 @@ type Overlay interface {
 	// CallRoll has every address dialed that the node has or is sent, until EndRollCall. Recall adds a peer
 	// whose session has ended, and CallMissing the nodes that a peer has lost touch with.
 	CallRoll(also []netip.AddrPort)
+	ResetRollCall()
 	EndRollCall()
 	Recall(*peer.Peer)
 	CallMissing(*peer.Peer)

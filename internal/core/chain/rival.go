@@ -18,6 +18,10 @@ const maxShown = 256
 func (c *Chain) Screen(from *peer.Peer, m wire.Message) bool {
 	c.noteCaller(from)
 	switch m := m.(type) {
+	case *wire.Shred:
+		if c.starting() && c.wants[m.Block] == nil {
+			c.noteHolder(from, m.Block, false) // its manifest may never come
+		}
 	case *wire.Manifest:
 		return m.Proof == nil || c.screen(from, &m.Proof.Header)
 	case *wire.Record:

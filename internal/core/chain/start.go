@@ -14,6 +14,9 @@ const (
 	// answerWait is how long the other peers are waited for once there is a quorum. Longer finds more
 	// holders behind bad links, and makes one dead address delay each start for longer.
 	answerWait = 5 * time.Second
+	// A block whose header comes within lateHeaders after that wait is waited for, whatever age it is given.
+	// Longer makes each start take longer on a chain whose blocks overlap.
+	lateHeaders = 2 * time.Second
 	// Of one of several active producers, a claim of more than spareBacklog bytes is not waited for.
 	spareBacklog = 256 << 20
 	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
@@ -33,6 +36,8 @@ type start struct {
 	since  env.Time
 	id     uint32 // never zero; by it a sentry tells one start from the next
 	forced bool   // the operator has said not to wait
+	// interrupted says that it follows one that had not ended, which may have known of more peers.
+	interrupted bool
 
 	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
 	informed   bool     // enough of them are in to say where histories begin
@@ -48,12 +53,15 @@ func (c *Chain) beginStart(cause Reason) {
 	r, now := &c.readiness, c.Env.Now()
 	c.noteUnready(cause)
 	r.lapse = ""
-	r.start = &start{cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, answeredAt: env.Never, quorumAt: env.Never, named: map[*log]uint64{}}
+	r.start = &start{
+		cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, interrupted: r.start != nil,
+		answeredAt: env.Never, quorumAt: env.Never, named: map[*log]uint64{},
+	}
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
 	c.forgetPlaces()
 	c.recall()
-	c.Table.EndRollCall() // who was present before a sleep has to be found again
+	c.Table.ResetRollCall() // who was present before a sleep has to be found again
 	c.Table.CallRoll(c.memory.addresses())
 	c.reviewer.Within(0)
 }
@@ -64,9 +72,9 @@ func (s *start) waitOver(now env.Time) bool {
 }
 
 // awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
-// producer that lost its disk may push an old block again. So that is any that was named before the wait was over.
+// producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait.
 func (s *start) awaits(w *want) bool {
-	return w.published() < s.since || !s.waitOver(w.noted) || !w.pushed && w.Header.Seq <= s.named[w.log]
+	return w.published() < s.since || !s.waitOver(w.noted-lateHeaders) || !w.pushed && w.Header.Seq <= s.named[w.log]
 }
 
 func (c *Chain) reviewStart() {
@@ -86,9 +94,10 @@ func (c *Chain) reviewStart() {
 	if waitsForRoom || !waitsForPeers {
 		s.service.excuse(now)
 	}
-	allAnswered := allKnown && c.table.count(func(r *row) bool { return !r.complete }) == 0
-	heardEnough := s.quorumAt != env.Never && allAnswered || s.waitOver(now)
-	if heardEnough && (!waitsForPeers || s.service.stalled(now)) {
+	allAnswered := allKnown && !s.interrupted && c.table.count(func(r *row) bool { return !r.complete }) == 0
+	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
+	heardEnough := s.quorumAt != env.Never && allAnswered && c.keepsUp() || s.waitOver(now)
+	if heardEnough && !c.awaitsHeaders() && (!waitsForPeers || s.service.stalled(now)) {
 		c.endStart()
 	}
 }
@@ -228,7 +237,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
-			case cl.row.state == dropped || !own && cl.overLimit:
+			case cl.row.state == dropped || greedy || !own && cl.overLimit:
 			case maySpare && float64(cl.target-min(cl.target, l.held()))*blockSize > spareBacklog:
 				large = l
 			case cl.open:

@@ -239,6 +239,7 @@ func (n *node) EachPeer(each func(*peer.Peer)) {
 }
 
 func (n *node) CallRoll([]netip.AddrPort) {}
+func (n *node) ResetRollCall()            {}
 func (n *node) EndRollCall()              {}
 func (n *node) Recall(*peer.Peer)         {}
 func (n *node) CallMissing(*peer.Peer)    {}

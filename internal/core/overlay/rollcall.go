@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -26,7 +27,7 @@ const (
 // Invariant: an address is in absent from when it is first known until a session with its node has been open.
 type rollCall struct {
 	open     bool
-	known    map[netip.AddrPort]bool
+	known    map[netip.AddrPort]*absentee
 	absent   []*absentee
 	overflow bool // some addresses were left out
 	dialing  int
@@ -50,7 +51,7 @@ type absentee struct {
 func (o *Overlay) CallRoll(also []netip.AddrPort) {
 	r := &o.roll
 	if !r.open {
-		r.open, r.known = true, map[netip.AddrPort]bool{}
+		r.open, r.known = true, map[netip.AddrPort]*absentee{}
 	}
 	for _, a := range r.absent {
 		a.dials = rollDials
@@ -74,6 +75,18 @@ func (o *Overlay) CallRoll(also []netip.AddrPort) {
 		for _, h := range c.replacements {
 			o.enrol(absentee{addr: h.Addr, top: h.Top, named: true})
 		}
+	}
+}
+
+// ResetRollCall counts every node of an open roll call as absent again.
+func (o *Overlay) ResetRollCall() {
+	r := &o.roll
+	r.absent = nil
+	for _, addr := range slices.SortedFunc(maps.Keys(r.known), netip.AddrPort.Compare) {
+		old := r.known[addr]
+		r.known[addr] = &absentee{addr: addr, top: old.top, named: old.named, punchable: old.punchable, dials: rollDials}
+		r.absent = append(r.absent, r.known[addr])
+		r.timer.Within(0)
 	}
 }
 
@@ -140,16 +153,14 @@ func (o *Overlay) enrol(a absentee) {
 	r := &o.roll
 	switch {
 	case !r.open:
-	case r.known[a.addr]:
-		if i := slices.IndexFunc(r.absent, func(old *absentee) bool { return old.addr == a.addr }); i >= 0 && !a.punchable {
-			r.absent[i].punchable = false
-		}
+	case r.known[a.addr] != nil:
+		r.known[a.addr].punchable = r.known[a.addr].punchable && a.punchable
 	case len(r.known) >= maxRoll:
 		r.overflow = true
 		o.env.Count("drop_roll_full")
 	default:
 		a.dials = rollDials
-		r.known[a.addr], r.absent = true, append(r.absent, &a)
+		r.known[a.addr], r.absent = &a, append(r.absent, &a)
 		r.timer.Within(0)
 	}
 }

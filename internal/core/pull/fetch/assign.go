@@ -12,6 +12,13 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
+const (
+	// stuckAfter without a shred, a live block is asked of many holders at once. Less fetches more shreds twice.
+	stuckAfter = 500 * time.Millisecond
+	// leastOdds bounds how many peers are asked for what one could send.
+	leastOdds = 0.1
+)
+
 // review expires requests, opens blocks, gives up on what nobody delivers, and asks for more.
 func (f *Fetcher) review() {
 	now := f.Env.Now()
@@ -118,12 +125,17 @@ func (f *Fetcher) assignLive(now env.Time) bool {
 	return true
 }
 
-// odds returns how likely a peer is to answer. One that has delivered since the block was heard of is taken at its word.
+// odds returns how likely a peer is to answer. One that has delivered since the block was heard of is taken at its word,
+// unless the block is stuck and the peer has been silent all that time: a partition takes most holders away at once.
 func (f *Fetcher) odds(t *Target, c *claim) float64 {
-	if c.delivered >= t.added {
+	now := f.Env.Now()
+	switch {
+	case now-max(t.began, t.progress, c.peer.Heard) > stuckAfter+c.peer.Timeout():
+		return leastOdds
+	case c.delivered >= t.added:
 		return 1
 	}
-	return max((1-f.silence)*c.peer.Score(f.Env.Now())/float64(1+c.failures), 0.1)
+	return max((1-f.silence)*c.peer.Score(now)/float64(1+c.failures), leastOdds)
 }
 
 // draft shares out shreds of a live block, a stripe's worth at a time to the peer that would have it here

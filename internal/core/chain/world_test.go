@@ -66,6 +66,8 @@ type node struct {
 	peers   map[int]*peer.Peer
 	nat     bool
 	up      float64 // its uplink, if that is not linkRate
+	// ip is its address, if that is not the loopback one.
+	ip netip.Addr
 	// sentry, if set, is its only peer.
 	sentry *node
 	// remembered is its peers file.
@@ -216,7 +218,7 @@ func (n *node) meet(other *node) *peer.Peer {
 }
 
 func (n *node) address() netip.AddrPort {
-	return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(n.index))
+	return netip.AddrPortFrom(cmp.Or(n.ip, netip.IPv6Loopback()), uint16(n.index))
 }
 
 func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) bool {

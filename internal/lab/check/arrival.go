@@ -117,7 +117,7 @@ func (c *checker) noteLag(n *node, l lag) {
 		return
 	}
 	// A node must begin to act early to say so in time. Its peers are only a sample, so it may take a third of the nodes for most.
-	if l.length() > deadline-notice || c.ownerOf(n) == l.v.producer ||
+	if l.length() > deadline-notice || n == l.v.signer ||
 		l.to > l.v.at+deadline && !n.behind.covers(l.from, l.to-1) && 3*c.heldBy(l.v, n, l.from, l.from) >= 1 {
 		n.behind = n.behind.or(l.span)
 	}

@@ -143,10 +143,10 @@ func (c *checker) whyKnowable(v *version, n *node, at time.Duration) string {
 			return fmt.Sprintf("which %v had saved, and that had been in reach for 10 s", other)
 		}
 	}
-	if v.signer != n && v.signed > n.running.latest(at).from {
+	start := n.wokeAt(at)
+	if v.signer != n && v.signed > start {
 		return ""
 	}
-	start := n.wokeAt(at)
 	w := c.wakingUntil(n, n.ready.next(start))
 	if w.quorum == plan.Forever && !n.forcedIn(start, w.by) {
 		return "and its node had no quorum"

@@ -26,6 +26,7 @@ type node struct {
 	wakings spans // from each start, and from the end of each sleep, until the next such break
 	online  spans // it is awake, and its link passes packets
 	honest  spans
+	forges  spans // it corrupts what it sends
 	serves  spans // online and honest: it can be a source of blocks
 	full    spans // its disk has no room
 	saves   spans // it serves and has room on its disk: blocks are owed to it
@@ -87,6 +88,7 @@ func (n *node) replay(end time.Duration) {
 		n.awake.set(at, up && !paused)
 		n.online.set(at, s.Link.Loss == nil || *s.Link.Loss < 1)
 		n.honest.set(at, honest)
+		n.forges.set(at, s.Corrupt)
 		n.full.set(at, s.DiskFull)
 		n.hears.set(at, s.ClockOffset == 0 && !s.AppDown)
 		n.clockOff.set(at, s.ClockOffset != 0)

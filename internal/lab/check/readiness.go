@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -105,14 +106,13 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 		}
 		excuse = NotServed
 	}
-	holder := c.dialledHolder(v, w)
-	switch {
-	case holder != nil && !c.servesSlowly(holder, w, w.start):
-		return "", fmt.Sprintf("without the confirmed %v, which %v had, whose address it knew", v, holder)
-	case holder != nil || excuse == NotServed:
-		return NotServed, ""
+	for _, holder := range c.dialledHolders(v, w) {
+		if c.mustAwait(v, w, record.Arrived{At: w.start, From: holder.Index}, w.start) {
+			return "", fmt.Sprintf("without the confirmed %v, which %v had, whose address it knew", v, holder)
+		}
+		excuse = NotServed
 	}
-	return CouldNotKnow, ""
+	return cmp.Or(excuse, CouldNotKnow), ""
 }
 
 // names reports whether an answer names a block that its sender had. Below its top it gives only numbers, and so
@@ -167,11 +167,15 @@ func (c *checker) mustAwait(v *version, w *waking, message record.Arrived, asked
 }
 
 // servesSlowly reports whether a holder had cause to serve a waking node below the stated rate after a time:
-// a fault parted them or slowed their links to that rate, or it refused a request.
+// a fault parted them or slowed their links to that rate, or it refused a request. A cause lapses 10 s after its end.
 func (c *checker) servesSlowly(holder *node, w *waking, since time.Duration) bool {
+	recent := max(w.start, w.by-deadline)
+	since = max(since, recent)
 	up, _ := c.rates(holder, since, w.by)
 	_, down := c.rates(w.n, since, w.by)
-	refused := slices.ContainsFunc(w.n.Refusals, func(r record.Arrived) bool { return r.From == holder.Index && c.during(w, r.At) })
+	refused := slices.ContainsFunc(w.n.Refusals, func(r record.Arrived) bool {
+		return r.From == holder.Index && c.during(w, r.At) && r.At+c.record.Tolerance >= recent
+	})
 	return refused || !c.inTouch(holder, w.n, since, w.by) || nearly*min(up, down) < servingRate
 }
 

@@ -83,13 +83,13 @@ func (c *checker) checkInformed(n *node, r record.Read) {
 }
 
 // wasShown reports whether a running node knows of a block at a time: since its start or waking an honest holder has
-// sent it the header, and has been there to supply the body, which it had room for. One that was dishonest in the
+// sent it the header, and has been there to supply the body, which it had room for. One that forged in the
 // 10 s before may be unheard.
 func (c *checker) wasShown(n *node, v *version, at time.Duration) bool {
 	return v.allowed == v.at && slices.ContainsFunc(n.Headers, func(h record.Header) bool {
 		holder := c.nodes[h.From]
 		return h.Block == v.Block && n.wokeAt(at) <= h.At && h.At < at && n.accepts(v.producer).covers(h.At, at) &&
-			holder.honest.covers(h.At-deadline, at) && holder.offers(v, h.At, at) && c.inTouch(holder, n, h.At, at)
+			!holder.forges.meets(h.At-deadline, at) && holder.offers(v, h.At, at) && c.inTouch(holder, n, h.At, at)
 	})
 }
 

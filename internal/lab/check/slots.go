@@ -76,10 +76,14 @@ func (c *checker) outlookOf(producer *node) outlook {
 	owner := c.ownerOf(producer)
 	all := enough(func(n *node) spans { return n.accepts(owner) })
 	free := enough(func(n *node) spans { return n.accepts(owner).without(n.overloaded) })
-	// Failing for a rival is an answer. The application's next call has ten seconds of its own.
+	// Failing for a rival is an answer. The application's next call has ten seconds of its own, once for each block.
 	var failures spans
+	failed := map[record.Block]bool{}
 	for _, r := range producer.Rivalries {
-		failures.extend(span{r.At, r.At + 1})
+		if !failed[r.Block] {
+			failures.extend(span{r.At, r.At + 1})
+		}
+		failed[r.Block] = true
 	}
 	return outlook{clear: free.without(producer.mayWait).without(failures), crowded: all.without(free).or(producer.overloaded...)}
 }

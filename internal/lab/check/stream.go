@@ -157,7 +157,7 @@ func (a *application) checkGone(e record.Event, first, last uint64) {
 
 // toBeHad reports whether n has the block at a time, or must have heard of a holder by then.
 func (c *checker) toBeHad(v *version, n *node, at time.Duration) bool {
-	return n.kept(v).contains(at) || v.inReach(n).covers(at-deadline, at) || c.dialledHolder(v, c.wakingUntil(n, at)) != nil
+	return n.kept(v).contains(at) || v.inReach(n).covers(at-deadline, at) || len(c.dialledHolders(v, c.wakingUntil(n, at))) > 0
 }
 
 // couldTell reports whether the node can know that a version behind the cursor is not the application's. After

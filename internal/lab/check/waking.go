@@ -138,15 +138,15 @@ func (c *checker) unanswered(w *waking) *node {
 	return nil
 }
 
-// dialledHolder returns an honest holder of a block whose address a waking had in time to ask, and that
-// could be dialled all through it. It returns nil if there is none.
-func (c *checker) dialledHolder(v *version, w *waking) *node {
+// dialledHolders returns the honest holders of a block whose addresses a waking had in time to ask, and that
+// could be dialled all through it.
+func (c *checker) dialledHolders(v *version, w *waking) (holders []*node) {
 	for _, holder := range c.nodes {
 		if c.dialled(holder, w) && holder.offers(v, w.start, w.by) {
-			return holder
+			holders = append(holders, holder)
 		}
 	}
-	return nil
+	return holders
 }
 
 // dialled reports whether a waking had an honest node's address in time to ask, and could dial it all through.

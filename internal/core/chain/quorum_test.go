@@ -1,0 +1,39 @@
+package chain_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+)
+
+// Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
+func TestAQuorumOfReadyPeersIsThreeInDistinctSubnets(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		ips   []string // of the peers that are left
+		ready bool
+	}{
+		{"three", []string{"198.18.1.1", "198.18.2.1", "198.18.3.1"}, true},
+		{"two", []string{"198.18.1.1", "198.18.2.1"}, false},
+		{"three in two subnets", []string{"198.18.1.1", "198.18.2.1", "198.18.2.2"}, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := idleWorld(t, 10, 1)
+			for i, ip := range c.ips {
+				w.nodes[1+i].ip = netip.MustParseAddr(ip)
+			}
+			for _, n := range w.nodes {
+				n.start()
+			}
+			w.ready(w.nodes...)
+			w.run(2 * time.Second)
+			for _, n := range w.nodes[1+len(c.ips):] {
+				n.kill()
+			}
+			w.nodes[0].restart(nil)
+			if ready := w.clock.RunUntil(time.Minute, w.nodes[0].Ready); ready != c.ready {
+				t.Errorf("ready is %v: %+v", ready, w.nodes[0].Status())
+			}
+		})
+	}
+}

@@ -37,3 +37,24 @@ func TestAQuorumOfReadyPeersIsThreeInDistinctSubnets(t *testing.T) {
 		})
 	}
 }
+
+// Node 2 remembers two others, and one of them is left.
+func TestOnlyAReachableNodeCountsItself(t *testing.T) {
+	for name, nat := range map[string]bool{"reachable": false, "behind NAT": true} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 3, 1)
+			n := w.nodes[2]
+			n.nat, n.untested = nat, nat
+			for _, each := range w.nodes {
+				each.start()
+			}
+			w.ready(w.nodes...)
+			w.run(2 * time.Second)
+			w.nodes[1].kill()
+			n.restart(nil)
+			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready == nat {
+				t.Errorf("ready is %v: %+v", ready, n.Status())
+			}
+		})
+	}
+}

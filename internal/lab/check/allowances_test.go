@@ -136,3 +136,11 @@ func TestItsKeysLiveBlocksAreNoCauseForAStandbyToBeUnready(t *testing.T) {
 		{"one takes 9 s", func(w *world) { unready(w); w.delay(2, standby, 12*sec) }, nil},
 	})
 }
+
+func TestANodeThatWakesNeedsTheConfirmedBlocksToo(t *testing.T) {
+	early := breaks(check.ReadyEarly)
+	tell(t, []story{
+		{"after a pause", func(w *world) { w.returnWithout(scenario.Pause) }, early},
+		{"after a suspend", func(w *world) { w.returnWithout(plan.Suspend) }, early},
+	})
+}

@@ -13,7 +13,8 @@ It catches them all. It did excuse more, in five ways that are now closed and in
   `TestOnlyAReachableNodeCountsItself` now catches that bug, but the allowance is still wider than its reason.
 - **The checker believes what a disk remembers.** A product that never saved its peers passed 50 schedules, as the wording lets it. The chain's tests catch it.
 - **Seed 77000420 breaks `ready_early`,** with and without this review's changes, at `1ad1437`. A node's list lacked the only producer, so it was behind when its
-  start ended. A peer called 54 ms before it got ready again, and the checker wanted that peer's answer. No block was missing. Either the node or the rule has to change.
+  start ended. A peer called 54 ms before it got ready again, and the checker wanted that peer's answer. No block was missing. The seed passes at `7660968`, but seeds move with the code,
+  and nothing there is aimed at this.
 - **A position whose blocks nobody has gets its gap late,** if every disk is gone: only after a publish with a number bears the checkpoint out. See the changed tests below.
 - No share is reported for refused votes, though section 6 asks for one for each excuse. That was so before.
 - With `confirmations = 0` and no other bootstrap address the product needs nobody, and the checker allows that only if it remembers nobody. The wording bears both readings.
@@ -79,7 +80,7 @@ The schedules begin at 77,000,000, and ran mostly on the checker as it was befor
 | A greedy key makes nodes unready; its limit is lifted | both caught | 0 of 250; 0 of 50 |
 | A voter admits every cast; uses half its uplink; never resends | all caught | 0 of 50 each |
 
-The directed tests were those of the chain, and the nearest of the store, the votes and the fault suite. The first three bugs are now caught by
+The directed tests were those of the chain, and the nearest of the store, the votes and the fault suite. The four that they missed are now caught by
 `internal/core/chain/quorum_test.go`. The schedules' votes are too few to fill an uplink, so they say nothing about a loud voter.
 
 ## The changed tests

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
@@ -57,4 +59,16 @@ func TestOnlyAReachableNodeCountsItself(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANodeThatRemembersNobodyNeedsItsBootstrapNode(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n := w.nodes[3]
+	w.seed.kill()
+	n.restart(memfs.New())
+	if w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Fatal("two other peers made it ready")
+	}
+	w.seed.restart(nil)
+	w.ready(n)
 }

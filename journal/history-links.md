@@ -77,3 +77,12 @@ the stream named 1 to 90 as possible conflicts. The checker took 1 to 79, and re
 But had the old 85 been different too, the node would hold the same blocks, and the cursor would differ only in opaque hashes. The promise that every version is
 delivered or named then demands 85. Telling the two apart for every number takes a bit or more for each retained block, which no bounded cursor has. So the rule could not be met.
 The checker now also takes a possible conflict after a real fork, but only over 24 blocks behind the cursor. With no real fork it still takes none but for a replacement.
+
+### A version that was signed and never saved
+
+Seeds 83013766 and 83027861 gave `false_conflict`, for "a version that was never published". In the first, the power failed while block 25 was being
+saved. Its header stayed on the disk and its body was damaged. The node may not sign a number that its disk shows to be used, so its next block was 26, which names that 25.
+The operator then replaced 25 with other bytes, and every stream named both before it delivered 26.
+
+That event is owed: the key signed two blocks 25, and 26's predecessor is not the last one delivered. Without it the checker gives `conflict_untold`, so no stream could pass.
+The checker knew versions only from answers and saves, and this one had neither. It now also takes one whose bytes were sent by a call that was cut short, if a saved successor names it.

@@ -112,15 +112,35 @@ func (a *application) checkConflict(e record.Event) {
 	for _, hash := range e.Hashes {
 		b := record.Block{Producer: e.Producer, Seq: e.Seq, Hash: hash}
 		a.named[b] = true
-		if a.byName[b] == nil {
+		if a.byName[b] == nil && !slices.Contains(a.signedUnsaved(place), hash) {
 			a.violate(FalseConflict, "%v named a version of number %d at %s that was never published", a.n, e.Seq, stamp(e.At))
 		}
 	}
-	if len(a.byPlace[place]) < 2 && (len(e.Hashes) != 1 || !a.mayHaveForked(place) && !a.replaced(place)) {
+	if a.timesUsed(place) < 2 && (len(e.Hashes) != 1 || !a.mayHaveForked(place) && !a.replaced(place)) {
 		a.violate(FalseConflict, "%v told of a conflict over number %d at %s, but no two such blocks were saved", a.n, e.Seq, stamp(e.At))
 	} else if e.ID == "" || e.ID != a.conflictIDs[place] {
 		a.violate(FalseConflict, "%v called the conflict over number %d %q, and it was %q before", a.n, e.Seq, e.ID, a.conflictIDs[place])
 	}
+}
+
+// signedUnsaved returns the bodies that a number was signed for in a save which a crash cut short, and which
+// no node has held since. The header outlived the crash, so the producer's next block names such a body.
+func (c *checker) signedUnsaved(place position) (hashes []ident.Hash) {
+	for _, next := range c.byPlace[position{place.producer, place.seq + 1}] {
+		for _, p := range next.signer.Publishes {
+			held := c.byName[record.Block{Producer: place.producer, Seq: place.seq, Hash: p.Sent}] != nil
+			cutShort := c.plan.Slots[p.Slot].At <= next.born && c.interrupted(next.signer, &p)
+			if !held && cutShort && slices.Contains(next.prevs, p.Sent) && !slices.Contains(hashes, p.Sent) {
+				hashes = append(hashes, p.Sent)
+			}
+		}
+	}
+	return hashes
+}
+
+// timesUsed returns for how many bodies a number was signed.
+func (c *checker) timesUsed(place position) int {
+	return len(c.byPlace[place]) + len(c.signedUnsaved(place))
 }
 
 // replaced reports whether the operator had a number signed again, be it for the same bytes.
@@ -136,7 +156,7 @@ func (a *application) mayHaveForked(place position) bool {
 		first = 1
 	}
 	for seq := first; seq <= cursor; seq++ {
-		if len(a.byPlace[position{place.producer, seq}]) > 1 {
+		if a.timesUsed(position{place.producer, seq}) > 1 {
 			return true
 		}
 	}

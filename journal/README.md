@@ -32,7 +32,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [lost-disks](lost-disks.md) † | telling a new network from the remnant of an old one |
 | [readiness](readiness.md) † | when a node has caught up, and when it gives up on a block |
 | [history-holes](history-holes.md) † | reused numbers, old conflicts and old receipts; whether a node is behind or the others were away |
-| [history-links](history-links.md) | why a header names its whole history |
+| [history-links](history-links.md) | why a header and a cursor name their whole history |
 | [pull](pull.md) | one request for repair and catch-up; interrupted pushes, loss and slow links |
 | [pull-budget](pull-budget.md) | one token bucket in place of the rations, and the only holder of a block |
 | [slow-and-lossy-links](slow-and-lossy-links.md) | estimates that stayed low, lost Pulls, and slow links full of the wrong blocks |
@@ -74,6 +74,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [checker-from-messages](checker-from-messages.md) | judging readiness by what was delivered to a node |
 | [moving-keys](moving-keys.md) | checking a key that signs on two nodes |
 | [checker-review](checker-review.md) | an independent reading of the checker: ten records that it should not have passed |
+| [checker-review-2](checker-review-2.md) | a second reading: five excuses closed, and one kept |
+| [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |
 | [wrong-answers](wrong-answers.md) | the last wrong answers in the sweeps, and which were the checker's |
 | [docs-reading](docs-reading.md) | whether the protocol pages can be understood without the code |
 | [simulator](simulator.md) | 10,000 cores in virtual time, with one result for each seed |

@@ -27,7 +27,7 @@ The two jobs that the old code mixed are now apart. The *quorum* only shows that
 ## What the sweeps found
 
 The checker was rewritten at the same time, [from delivered messages](checker-from-messages.md). Against it the first build of the new start failed 62 of 1,000 schedules,
-a later one 66 of 7,500 (of every kind), and the next 22 of 12,500 (wrong or stuck). Each row is one mechanism that those failures changed.
+a later one 66 of 7,500 (of every kind), and then, counting only the wrong and the stuck, 22 of 12,500, 57 of 36,000 and 10 of 36,000. Each row is one mechanism that those failures changed.
 
 | failure | change |
 | --- | --- |
@@ -44,6 +44,8 @@ a later one 66 of 7,500 (of every kind), and the next 22 of 12,500 (wrong or stu
 | A start ended with the node behind, and it was ready a moment later, without a peer that had called meanwhile. | It goes on asking newcomers for the 5 s. |
 | The pull asked 23 cut-off holders one after another, or waited for a top-up whose deadline came from round trips measured across a pause. The start took that for "not served". | A stuck block is asked of many at once, and a dripping push holds off nothing. |
 | One of our own fixes gave each new header its own 5 s, so a liar's stream of headers kept a joiner unready for 20 s. | Not if its holders have served nothing: 6.1 s. |
+| On waking, the overlay closed idle sessions with nodes behind NAT before the start had listed them. | The start lists them first. |
+| A peer sent a producer its own header, and the start ended without the body. | The header counts as an announcement. |
 
 After a partition heals, a node that signs must hear from the replicas on the other side before it does. Calling the contacts that went missing, ahead of the overlay's own
 slow retries, is worth this by itself:

@@ -167,6 +167,7 @@ func (n *Node) Receive(d wire.Datagram) {
 
 // Flush fires the timers that are due, sends what may leave, and returns when to call it again.
 func (n *Node) Flush() env.Time {
+	n.Chain.NoticeSleep()
 	if n.Votes.Starved() && (n.strategy.Busy() || n.Uplink.Backlog(wire.Live) > 0) {
 		n.Votes.Yield()
 	}

@@ -25,6 +25,9 @@ func (c *Chain) Screen(from *peer.Peer, m wire.Message) bool {
 	case *wire.Manifest:
 		return m.Proof == nil || c.screen(from, &m.Proof.Header)
 	case *wire.Record:
+		if l := c.log(m.Header.Producer); c.starting() && l != nil && m.Header.Seq > l.top {
+			c.noteHolder(from, m.Header.Ref(), true) // it may have the body too
+		}
 		return c.screen(from, &m.Header)
 	case *wire.Headers:
 		for i := range m.Entries {

@@ -63,6 +63,7 @@ func (c *Chain) beginStart(cause Reason) {
 	c.recall()
 	c.Table.ResetRollCall() // who was present before a sleep has to be found again
 	c.Table.CallRoll(c.memory.addresses())
+	c.Table.EachPeer(c.noteCaller) // before the overlay closes the sessions that a sleep has left idle
 	c.reviewer.Within(0)
 }
 

@@ -69,9 +69,10 @@ func (n *Node) Ack(name string, through Cursor) error {
 }
 
 // AckBlocks is Ack for the given blocks and the earlier ones of their producers. Its cost does not
-// depend on how many other producers there are.
+// depend on how many other producers there are. It takes the blocks to be of this node's history: for those that
+// may have come from another node, pass [CursorFrom] their positions to Ack, which costs the same.
 func (n *Node) AckBlocks(name string, through ...BlockID) error {
-	cursor, err := cursorAt(through)
+	cursor, err := cursorFrom(withoutLineages(through))
 	if err != nil {
 		return err
 	}

@@ -63,12 +63,13 @@ type BlockStream struct {
 	// SkipBodies makes Next leave Block.Body nil, and so read nothing from the disk.
 	SkipBodies bool
 	// SkipCursors makes every event carry [NoCursor], and so cost the same however many producers there
-	// are. It is for an application that stores positions: see [Node.Resume].
+	// are. It is for an application that stores positions: see [Node.ResumeFrom].
 	SkipCursors bool
 
 	node     *Node
 	follower *stream.Follower
 	cursor   stream.Cursor // the follower's, or nil while it has not been asked for
+	reached  []Position    // by the last event
 	gap      *GapError
 
 	// These never change, so the status may read them.
@@ -92,22 +93,6 @@ func (n *Node) Follow(after Cursor) (*BlockStream, error) {
 func (n *Node) streamAfter(cursor stream.Cursor) *BlockStream {
 	ahead := slices.DeleteFunc(cursor.Positions(), func(at store.Position) bool { return !n.store.Ahead(at) })
 	return &BlockStream{node: n, follower: stream.Follow(n.store, cursor), opened: time.Now(), ahead: ahead}
-}
-
-// Resume returns the stream of what comes after a set of positions, for any number of producers. A
-// position is the [BlockID] of the last block that the application took of a producer, or else the one
-// that [EventStart] gave. A producer that has none is delivered from its first block.
-//
-// Of several positions for one producer the highest counts. Those just below it let the node say
-// exactly where a fork began. The stream has SkipCursors set.
-func (n *Node) Resume(after []BlockID) (*BlockStream, error) {
-	cursor, err := cursorAt(after)
-	if err != nil {
-		return nil, err
-	}
-	s := n.streamAfter(cursor)
-	s.SkipCursors = true
-	return s, nil
 }
 
 // Next waits for the next event. A [*GapError] or [ErrClosed] ends the stream. After any other
@@ -141,6 +126,10 @@ func (s *BlockStream) Next(ctx context.Context) (Event, error) {
 	return Event{}, s.gap
 }
 
+// Reached returns the positions to store for the event that Next returned last: one for a block, those at which
+// the stream begins for [EventStart], and none for a conflict. The slice belongs to the caller.
+func (s *BlockStream) Reached() []Position { return s.reached }
+
 func (s *BlockStream) poll() (stream.Event, bool, error) {
 	if s.SkipBodies {
 		e, ok := s.follower.Next()
@@ -164,10 +153,13 @@ func (s *BlockStream) cursorAfter(e *stream.Event) Cursor {
 
 func (s *BlockStream) eventOf(e *stream.Event) Event {
 	event := Event{Kind: EventKind(e.Kind.String()), Cursor: s.cursorAfter(e)}
+	s.reached = nil
 	switch e.Kind {
 	case stream.Start:
-		event.Positions = positionsOf(e.Origin)
+		s.reached = positionsOf(e.Origin)
+		event.Positions = idsOf(s.reached)
 	case stream.Block:
+		s.reached = []Position{{BlockID: idOf(e.Header), Lineage: store.Short(e.Header.Lineage())}}
 		event.Block = blockOf(e.Header, e.Body)
 	case stream.Conflict:
 		event.Conflict = Conflict{ID: e.ID, Producer: e.Producer, Seq: e.Seq, Hashes: append([]Hash(nil), e.Hashes...), Possible: e.Possible}
@@ -192,39 +184,6 @@ func (n *Node) Checkpoint() (Cursor, error) {
 
 // head returns the last of a producer's blocks that a stream can reach. Its hash is zero if unknown.
 func (n *Node) head(producer Key) store.Position { return stream.Head(n.store, producer) }
-
-// CursorAt returns the cursor that stands for a set of positions, as [Node.Resume] takes them.
-func CursorAt(positions ...BlockID) (Cursor, error) {
-	cursor, err := cursorAt(positions)
-	if err != nil {
-		return "", err
-	}
-	return Cursor(cursor.String()), nil
-}
-
-// Positions returns the last block of each producer that a cursor has passed, sorted by producer.
-func (c Cursor) Positions() ([]BlockID, error) {
-	cursor, err := c.parse()
-	return positionsOf(cursor), err
-}
-
-func cursorAt(ids []BlockID) (stream.Cursor, error) {
-	positions := make([]store.Position, len(ids))
-	for i, id := range ids {
-		if positions[i] = store.Position(id); !positions[i].Valid() {
-			return nil, errorOf(ErrInvalid, "position %d of %d needs a producer, and a seq from 1 to %d", i+1, len(ids), uint64(store.MaxSeq))
-		}
-	}
-	return stream.Cursor{}.Advance(positions...), nil
-}
-
-func positionsOf(c stream.Cursor) []BlockID {
-	ids := make([]BlockID, len(c))
-	for i, m := range c {
-		ids[i] = BlockID(m.Position)
-	}
-	return ids
-}
 
 func (c Cursor) parse() (stream.Cursor, error) {
 	if c == NoCursor {

@@ -4,6 +4,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // The limits of size, in bytes. Neither a block nor a vote may be empty.
@@ -26,7 +27,18 @@ type BlockID struct {
 	Hash     Hash   `json:"hash"`
 }
 
-// Cursor is a place in the stream of blocks: a sequence number and a hash for each producer. It is
+// Lineage is a uint32 that stands for the bodies of a block and of all before it. Zero is unknown.
+// Its String and MarshalText methods write 8 hex digits, which UnmarshalText reads.
+type Lineage = store.ShortRef
+
+// Position is how far an application has got with one producer: the last block that it took, and that
+// block's lineage. Without the lineage, a node may miss a fork whose branches end in the same bytes.
+type Position struct {
+	BlockID
+	Lineage Lineage `json:"lineage,omitzero"`
+}
+
+// Cursor is a place in the stream of blocks: a [Position] for each producer. It is
 // opaque text that is safe in a URL, and it means the same on every node of a network.
 // The empty Cursor stands for wherever a node's history begins.
 type Cursor string
@@ -35,5 +47,5 @@ type Cursor string
 const MaxCursorProducers = 4096
 
 // NoCursor is the Cursor of an event that carries none. Every call refuses it, so that a program which
-// still relies on cursors fails rather than sees blocks twice. See [Node.Resume].
+// still relies on cursors fails rather than sees blocks twice. See [Node.ResumeFrom].
 const NoCursor Cursor = "none"

@@ -46,6 +46,7 @@ func (a *app) commit(n *node, m message, body func(blockID) answer) bool {
 		return true
 	}
 	e := event{blockID: blockID{a.c.byKey[m.Producer], max(m.Seq, m.First), m.Hash}, Kind: m.Event, Node: n.index, At: a.c.now(), ID: m.ID, Hashes: m.Hashes, Possible: m.Possible}
+	e.ByPosition = a.positions != nil
 	if m.Event == "block" {
 		switch got := body(e.blockID); got.status {
 		case http.StatusOK:
@@ -67,7 +68,7 @@ func (a *app) commit(n *node, m message, body func(blockID) answer) bool {
 		return false
 	}
 	if a.cursor = m.Cursor; a.positions != nil && e.Kind == "block" {
-		a.positions[m.Producer] = position{m.Producer, m.Seq, m.Hash}
+		a.positions[m.Producer] = position{m.Producer, m.Seq, m.Hash, m.Lineage}
 	}
 	return true
 }

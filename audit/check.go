@@ -160,7 +160,11 @@ func (c *checker) stream(app *appLog, conflictIDs map[place]string) {
 		case "conflict":
 			c.Checked["conflict events"]++
 			told[at] = append(told[at], e.Hashes...)
-			if len(c.versions[at]) < 2 && !stranded[at] && (!e.Possible || !c.forkedAbove(at, stranded)) {
+			suspect := c.forkedAbove(at, stranded)
+			if e.ByPosition && e.Seq < before.Seq { // one position cannot show that the blocks after a fork are the same
+				suspect = c.forkedAbove(place{e.Producer, 0}, stranded)
+			}
+			if len(c.versions[at]) < 2 && !stranded[at] && (!e.Possible || !suspect) {
 				c.fail(3, "false_conflict", "%s: there is only one %v", where, e.blockID)
 			}
 			if id, ok := conflictIDs[at]; e.ID == "" || ok && id != e.ID {

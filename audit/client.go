@@ -21,13 +21,13 @@ const origin = "c1_____w"
 
 // message has the fields of all answers and events that the audit reads.
 type message struct {
-	Event, Code, Producer, Hash, Cursor, ID, Checkpoint, Voter, Rival string
-	Seq, First, Last, Next, Lost, Earlier                             uint64
-	Size, Accepted                                                    int
-	Hashes                                                            []string
-	Data, Signed, Signature                                           []byte
-	Positions                                                         []position
-	Possible                                                          bool
+	Event, Code, Producer, Hash, Lineage, Cursor, ID, Checkpoint, Voter, Rival string
+	Seq, First, Last, Next, Lost, Earlier                                      uint64
+	Size, Accepted                                                             int
+	Hashes                                                                     []string
+	Data, Signed, Signature                                                    []byte
+	Positions                                                                  []position
+	Possible                                                                   bool
 }
 
 // position is the last block that an application took from a producer.
@@ -35,6 +35,7 @@ type position struct {
 	Producer string `json:"producer"`
 	Seq      uint64 `json:"seq"`
 	Hash     string `json:"hash,omitempty"`
+	Lineage  string `json:"lineage,omitempty"`
 }
 
 func encode(value any) []byte {
@@ -201,6 +202,7 @@ func (n *node) spell(cursor string) []position {
 	n.resume(ctx, map[string]any{"cursor": cursor}, func(m message) bool {
 		for _, p := range m.Positions {
 			if p.Seq >= last[p.Producer].Seq {
+				p.Lineage = "" // one text may know it, and the other not
 				last[p.Producer] = p
 			}
 		}

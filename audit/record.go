@@ -68,6 +68,8 @@ type event struct {
 	ID       string
 	Hashes   []string
 	Possible bool
+	// ByPosition says that the application kept positions then, and no cursor.
+	ByPosition bool `json:",omitempty"`
 }
 
 // read is one request for a confirmed block.

@@ -105,7 +105,7 @@ func (c *cluster) pendingFork() {
 	next := p.spread("after the rivals", 44, 200)
 	c.everywhere(next, members...)
 	c.each(func(n *node) {
-		for how, positions := range map[string][]position{"its cursor": nil, "its position": {{p.key, 43, last.Hash}}} {
+		for how, positions := range map[string][]position{"its cursor": nil, "its position": {{p.key, 43, last.Hash, last.Lineage}}} {
 			events, where := n.take(last.Cursor, positions, 44), fmt.Sprintf("an application that resumes on %v from %s", n, how)
 			c.expect(3, where+" goes on with block 44", events[len(events)-1].Hash, next.Hash)
 			for _, id := range rivals {

@@ -349,6 +349,11 @@ components:
     Hex: { type: string, pattern: "^(0[xX])?[0-9a-fA-F]{64}$", description: Answers are in lower case without 0x. }
     Seq: { type: integer, format: int64, minimum: 1 }
     Cursor: { type: string, minLength: 1, description: 'Opaque URL-safe text that means the same on every node, or "none", which every request refuses.' }
+    Lineage:
+      type: string
+      nullable: true
+      pattern: "^([0-9a-fA-F]{8})?$"
+      description: Stands for the bodies of a block and all before it. Store it with the position. In a request, null or empty text is unknown.
     Counts: { type: object, additionalProperties: { type: integer } }
 
     Problem:
@@ -383,10 +388,10 @@ components:
 
     Position:
       type: object
-      description: Just after a block. Of several for one producer the highest counts. A hash that is zero or left out is unknown.
+      description: Just after a block. Of several for one producer the highest counts. A hash or lineage that is zero or left out is unknown.
       required: [producer, seq]
       additionalProperties: false
-      properties: { producer: *hex, seq: *seq, hash: *hex }
+      properties: { producer: *hex, seq: *seq, hash: *hex, lineage: &lineage { $ref: "#/components/schemas/Lineage" } }
 
     StartEvent:
       type: object
@@ -408,6 +413,7 @@ components:
         producer: *hex
         seq: *seq
         hash: *hex
+        lineage: *lineage
         size: *count
         label: { type: string, description: Left out if it is empty or not UTF-8. }
         label_base64: { type: string, format: byte, description: A label that is not UTF-8. }

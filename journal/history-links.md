@@ -50,8 +50,7 @@ Details that matter:
   counts as a fork even if the bodies agree.
 - Block 1 leaves no ref, since nothing comes before it.
 
-Positions could be exact too, with the ref as a fourth field. That was not built. It changes `BlockID`, which programs compare and use as a key, every event, and the
-checksum of `follow`'s lines, and one ref alone is the first row above. Cursors of over 32 producers have no room for refs.
+Positions were left as they were at first. [They now have a lineage](#positions-need-the-lineage-too).
 
 ## The link must stand for bodies, not for headers
 
@@ -86,3 +85,27 @@ The operator then replaced 25 with other bytes, and every stream named both befo
 
 That event is owed: the key signed two blocks 25, and 26's predecessor is not the last one delivered. Without it the checker gives `conflict_untold`, so no stream could pass.
 The checker knew versions only from answers and saves, and this one had neither. It now also takes one whose bytes were sent by a call that was cut short, if a saved successor names it.
+
+## Positions need the lineage too
+
+The audit found it by chance. An application with one row for each producer took blocks 1 to 4, which were then lost with every disk. The key signed other blocks 1 to 3, and
+"tick" as 4 again. The application resumed from (4, hash of "tick"), got 5, and never heard of the three rivals. The manual stated this limit, and it broke promise 3 all the same.
+
+| option | outcome |
+| --- | --- |
+| Add the lineage to `BlockID` | Programs compare it with what `Publish` returned, and use it as a key. |
+| Add a field to `Block` or `Event` | Breaks literals without field names. |
+| Put the lineage in place of the hash | Applications check bodies against that hash, and fetch by it. |
+| Name every earlier block to each position without a lineage | Sound for old programs too, but every restart would bring thousands of possible conflicts. |
+| A new type `Position`, and `BlockStream.Reached` to get it | Chosen, and the only one built. No released type changes. In JSON it is one more field. |
+
+It is the 4 bytes that a cursor keeps, so positions and cursors convert without loss of the last lineage. The stream needed no change: a position becomes a mark with one ref.
+That notices every fork and places none, so all earlier blocks are named. Consecutive positions, such as the lines of `follow`, rebuild the whole mark.
+A program that stores no lineage keeps the hole, since no node can know what it took.
+
+The same hole was in two more places.
+
+- Cursors of over 32 producers had no room. Four more bytes each would have cut the 84 producers that fit a proxy to 79. The `c4` form writes the number as a varint, which frees those bytes up to block 2^28.
+- A consumer that acknowledged a position of the other branch got the node's own lineage, and released blocks that it had never seen. It now keeps the lineage that it gave, and counts as astray.
+
+The audit's checker took a possible conflict only below a fork. For an application on positions it now takes one above a fork too, for the reason given under "Five seeds".

@@ -16,6 +16,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/service/client"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 // These benchmarks time each thing that a user does through the Go API, HTTP and the command, on
@@ -129,7 +130,7 @@ func BenchmarkFollow(b *testing.B) {
 		})
 		var body bytes.Buffer
 		n.time(b, "http", func() error {
-			err := n.http.Follow(b.Context(), origin, func(e larkcast.Event) error {
+			err := n.http.Follow(b.Context(), origin, func(e httpapi.Event) error {
 				body.Reset()
 				if err := n.http.Fetch(b.Context(), e.Block.BlockID, &body); err != nil || e.Block.Seq < backlog {
 					return err

@@ -42,7 +42,7 @@ type followCommand struct {
 
 // line is an event that may be printed once saved returns nil.
 type line struct {
-	larkcast.Event
+	httpapi.Event
 	saved chan error
 }
 
@@ -106,7 +106,7 @@ func (c *followCommand) Run() error {
 
 // catchUpConsumer acknowledges what earlier runs printed, of which the consumer may not have heard.
 func (c *followCommand) catchUpConsumer(ctx context.Context) error {
-	seen, err := c.After.Positions()
+	seen, err := c.After.Reached()
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func skipping(gap *larkcast.GapError) (lines []byte) {
 // read queues the stream's events in order, and starts to save each block.
 func (c *followCommand) read(ctx context.Context, after larkcast.Cursor, lines chan<- line) error {
 	var blocks uint
-	each := func(e larkcast.Event) error {
+	each := func(e httpapi.Event) error {
 		l := line{e, make(chan error, 1)}
 		lines <- l
 		if e.Kind != larkcast.EventBlock {
@@ -149,7 +149,7 @@ func (c *followCommand) read(ctx context.Context, after larkcast.Cursor, lines c
 
 // print writes lines in order until they end or one fails, and keeps c.After at the last.
 func (c *followCommand) print(ctx context.Context, lines <-chan line) (err error) {
-	var unacked []larkcast.BlockID
+	var unacked []larkcast.Position
 	ack := func() error {
 		through := unacked
 		if unacked = nil; c.Consumer == "" || through == nil {
@@ -166,8 +166,9 @@ func (c *followCommand) print(ctx context.Context, lines <-chan line) (err error
 		if err := c.printEvent(l.Event); err != nil {
 			return err
 		}
-		if c.After = l.Cursor; l.Kind == larkcast.EventBlock {
-			unacked = append(unacked, l.Block.BlockID)
+		c.After = l.Cursor
+		if l.Kind == larkcast.EventBlock {
+			unacked = append(unacked, l.Reached...)
 		}
 		if len(unacked) == ackEvery || len(lines) == 0 {
 			if err := ack(); err != nil {
@@ -178,7 +179,7 @@ func (c *followCommand) print(ctx context.Context, lines <-chan line) (err error
 	return nil
 }
 
-func (c *followCommand) printEvent(e larkcast.Event) error {
+func (c *followCommand) printEvent(e httpapi.Event) error {
 	switch {
 	case e.Kind != larkcast.EventStart:
 	case c.resumed:

@@ -80,13 +80,21 @@ func (r httpReader) call(method, path string, body any) io.ReadCloser {
 }
 
 func (r httpReader) read(after []larkcast.BlockID, count int) []larkcast.BlockID {
-	events := r.call("POST", "/v1/events/blocks", httpapi.Place{Positions: after})
+	events := r.call("POST", "/v1/events/blocks", placeAfter(after...))
 	defer events.Close()
 	return blocksIn(r, events, "data: ", count)
 }
 
 func (r httpReader) ack(consumer string, id larkcast.BlockID) {
-	r.call("POST", "/v1/consumers/"+consumer+"/ack", httpapi.Place{Positions: []larkcast.BlockID{id}}).Close()
+	r.call("POST", "/v1/consumers/"+consumer+"/ack", placeAfter(id)).Close()
+}
+
+// placeAfter returns the place of an application that stores no lineages.
+func placeAfter(ids ...larkcast.BlockID) (place httpapi.Place) {
+	for _, id := range ids {
+		place.Positions = append(place.Positions, larkcast.Position{BlockID: id})
+	}
+	return place
 }
 
 type commandReader struct {
@@ -117,7 +125,8 @@ func blocksIn(t testing.TB, text io.Reader, prefix string, count int) (ids []lar
 			must(t, json.Unmarshal(data, &e))
 		}
 		if e.Size > 0 {
-			if ids = append(ids, e.BlockID); len(line) > 256 || e.Label == "" {
+			ids = append(ids, e.BlockID)
+			if len(line) > 256+len(`"lineage":"01234567",`) || e.Label == "" {
 				t.Fatalf("a block event is %.300s", line)
 			}
 		}

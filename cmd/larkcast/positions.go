@@ -20,16 +20,19 @@ import (
 // printed. Other fields are the application's own.
 type positionsObject struct {
 	Event larkcast.EventKind `json:"event"`
-	larkcast.BlockID
-	Positions []larkcast.BlockID `json:"positions"`
+	larkcast.Position
+	Positions []larkcast.Position `json:"positions"`
 	// Check is the checksum of the fields above. An object that follow did not print needs none.
 	Check string `json:"check"`
 }
 
 func (o *positionsObject) checksum() string {
 	fields := []byte(o.Event)
-	for _, id := range append([]larkcast.BlockID{o.BlockID}, o.Positions...) {
-		fields = store.Position(id).Append(fields)
+	for _, p := range append([]larkcast.Position{o.Position}, o.Positions...) {
+		fields = store.Position(p.BlockID).Append(fields)
+		if p.Lineage != 0 {
+			fields = append(fields, p.Lineage.String()...)
+		}
 	}
 	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fields))
 }
@@ -44,7 +47,7 @@ func withChecksum(line []byte) ([]byte, error) {
 }
 
 // positions returns the blocks that the object says were taken.
-func (o *positionsObject) positions() ([]larkcast.BlockID, error) {
+func (o *positionsObject) positions() ([]larkcast.Position, error) {
 	if o.Check != "" && o.Check != o.checksum() {
 		return nil, errors.New(`its "check" does not match, so it was damaged or edited`)
 	}
@@ -55,16 +58,16 @@ func (o *positionsObject) positions() ([]larkcast.BlockID, error) {
 	default:
 		return nil, fmt.Errorf("the event %q is no position", o.Event)
 	}
-	ids := o.Positions
-	if ids == nil || o.BlockID != (larkcast.BlockID{}) {
-		ids = append(ids, o.BlockID)
+	taken := o.Positions
+	if taken == nil || o.Position != (larkcast.Position{}) {
+		taken = append(taken, o.Position)
 	}
-	for _, id := range ids {
-		if !store.Position(id).Valid() {
+	for _, p := range taken {
+		if !store.Position(p.BlockID).Valid() {
 			return nil, errors.New("a position needs a producer, and a seq from 1 up")
 		}
 	}
-	return ids, nil
+	return taken, nil
 }
 
 // readPositions returns the cursor after the positions in a file, or in standard input for "-".
@@ -90,10 +93,10 @@ func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
 	marks, decoder := store.Marks{}, jsontext.NewDecoder(text)
 	for count := 1; ; count++ {
 		var object positionsObject
-		var ids []larkcast.BlockID
+		var taken []larkcast.Position
 		err := json.UnmarshalDecode(decoder, &object, json.MatchCaseInsensitiveNames(true))
 		if err == nil {
-			ids, err = object.positions()
+			taken, err = object.positions()
 		}
 		switch {
 		case errors.Is(err, io.EOF) && count == 1:
@@ -103,8 +106,8 @@ func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
 		case err != nil:
 			return "", fmt.Errorf("%s, object %d: %w: mend it, or remove it to go by the others, which may repeat its blocks", name, count, err)
 		}
-		for _, id := range ids {
-			marks.Advance(store.Mark{Position: store.Position(id)})
+		for _, p := range taken {
+			marks.Pass(store.Position(p.BlockID), p.Lineage)
 		}
 	}
 }

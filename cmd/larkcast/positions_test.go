@@ -3,11 +3,13 @@ package main
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
 // releasedPositions returns what the second release's follow printed for two blocks, and the cursor after them.
@@ -33,8 +35,11 @@ func TestPositionsThatNotepadSavedAreRead(t *testing.T) {
 }
 
 func TestDamageToPrintedPositionsNeverMovesThem(t *testing.T) {
-	released, want := releasedPositions(t)
+	released, _ := releasedPositions(t)
 	released = append(released, `{"event":"conflict","producer":"`+strings.Repeat("4c", 32)+`","seq":2}`...)
+	released = append(released, "\n"+`{"event":"block","producer":"`+strings.Repeat("4c", 32)+`","seq":2,"hash":"`+strings.Repeat("ab", 32)+`","lineage":"7d01c9e4"}`...)
+	want, err := parsePositions(bytes.NewReader(released), "seen")
+	must(t, err)
 	var whole []byte
 	for line := range bytes.Lines(released) {
 		line, err := withChecksum(bytes.TrimSpace(line))
@@ -58,5 +63,28 @@ func TestDamageToPrintedPositionsNeverMovesThem(t *testing.T) {
 		if _, err := parsePositions(bytes.NewReader(whole[:i]), "seen"); err == nil && !betweenLines {
 			t.Errorf("an unfinished line is accepted in\n%s", whole[:i])
 		}
+	}
+}
+
+func TestOneLineOfFollowIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	// run publishes some bodies, and returns the lines that follow then prints after some positions.
+	run := func(positions, count string, bodies ...string) []string {
+		for _, body := range bodies {
+			m.MustPublish([]byte(body))
+		}
+		m.Serve()
+		command := exec.CommandContext(nodetest.Context(t), "larkcast", "follow", "--data", m.Config.DataDir, "--positions", "-", "--count", count)
+		command.Stdin, command.Stderr = strings.NewReader(positions), t.Output()
+		lines, err := command.Output()
+		must(t, err)
+		return slices.Collect(strings.Lines(string(lines)))
+	}
+	seen := run("", "4", "one", "two", "three", "tick")
+	m.LoseBlocks()
+	got := run(seen[len(seen)-1], "1", "uno", "dos", "tres", "tick", "five")
+	if strings.Count(strings.Join(got, ""), `"event":"conflict"`) != 3 || !strings.Contains(got[len(got)-1], `"seq":5`) {
+		t.Errorf("want three conflicts and block 5, got %s", got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/service/client"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 const consumeCommand = "consume"
@@ -60,7 +61,7 @@ func consume(folder, path string) {
 		cursor = entries[len(entries)-1].Cursor
 	}
 	ctx, node, lines := context.Background(), client.Unix(folder), json.NewEncoder(file)
-	commit := func(e larkcast.Event) error {
+	commit := func(e httpapi.Event) error {
 		line := entry{e.Kind, e.Block.BlockID, e.Cursor}
 		if e.Kind == larkcast.EventBlock {
 			digest := sha256.New()

@@ -16,7 +16,7 @@ import (
 type state struct {
 	Ledger *Ledger
 	// Positions are the last proposals of each producer at committed heights. Later ones are read again after a restart.
-	Positions   map[larkcast.Key]larkcast.BlockID
+	Positions   map[larkcast.Key]larkcast.Position
 	Round       int
 	Cast        []Ballot // at this height and the last
 	Locked      *Block
@@ -26,7 +26,7 @@ type state struct {
 // proposal is a Proposal as it arrived.
 type proposal struct {
 	Proposal
-	id            larkcast.BlockID
+	position      larkcast.Position
 	height, round int
 }
 
@@ -171,7 +171,7 @@ func (v *Validator) commit(b Block, proof Certificate) error {
 	maps.DeleteFunc(v.votes, func(old Ballot, _ map[larkcast.Key]larkcast.Vote) bool { return old.Height <= b.Height })
 	for _, p := range v.proposals {
 		if p.height <= b.Height {
-			v.Positions[p.id.Producer] = p.id
+			v.Positions[p.position.Producer] = p.position
 		}
 	}
 	v.proposals = slices.DeleteFunc(v.proposals, func(p proposal) bool { return p.height <= b.Height })

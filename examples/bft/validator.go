@@ -51,7 +51,7 @@ type Validator struct {
 func Start(ctx context.Context, s Settings) (*Validator, error) {
 	v := &Validator{
 		Settings: s, key: larkcast.Key(s.Signer.Public().(ed25519.PublicKey)), votes: map[Ballot]map[larkcast.Key]larkcast.Vote{},
-		state: state{Ledger: &Ledger{Genesis: slices.Clone(s.Genesis)}, Positions: map[larkcast.Key]larkcast.BlockID{}},
+		state: state{Ledger: &Ledger{Genesis: slices.Clone(s.Genesis)}, Positions: map[larkcast.Key]larkcast.Position{}},
 	}
 	text, err := os.ReadFile(v.path())
 	if err == nil {
@@ -75,7 +75,7 @@ func (v *Validator) Committed() *Ledger { return v.committed.Load() }
 // Run takes part until ctx ends or something fails, and closes the node.
 func (v *Validator) Run(ctx context.Context) error {
 	defer v.node.Close()
-	blocks, err := v.node.Resume(slices.Collect(maps.Values(v.Positions)))
+	blocks, err := v.node.ResumeFrom(slices.Collect(maps.Values(v.Positions)))
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,8 @@ func (v *Validator) Run(ctx context.Context) error {
 	}
 	read(func() (func(), error) {
 		event, err := blocks.Next(ctx)
-		return func() { v.onEvent(event) }, err
+		reached := blocks.Reached()
+		return func() { v.onEvent(event, reached) }, err
 	})
 	read(func() (func(), error) {
 		some, _, err := votes.Next(ctx) // voters repeat what matters, so missed votes cost only time
@@ -134,9 +135,9 @@ func (v *Validator) decide(ctx context.Context, inbox <-chan func()) error {
 
 // onEvent keeps a proposal. One whose body is no JSON counts as an invalid block. A conflict is proof
 // that a proposer signed twice, which a real chain would punish.
-func (v *Validator) onEvent(event larkcast.Event) {
+func (v *Validator) onEvent(event larkcast.Event, reached []larkcast.Position) {
 	if event.Kind == larkcast.EventBlock {
-		p := proposal{id: event.Block.BlockID}
+		p := proposal{position: reached[0]}
 		p.height, p.round = parseLabel(event.Block.Label)
 		_ = json.Unmarshal(event.Block.Body, &p.Proposal)
 		v.proposals = append(v.proposals, p)

@@ -28,10 +28,11 @@ CREATE TABLE IF NOT EXISTS blocks (
     producer TEXT NOT NULL, seq INTEGER NOT NULL, hash TEXT NOT NULL, body BLOB NOT NULL,
     PRIMARY KEY (producer, seq));
 CREATE TABLE IF NOT EXISTS conflicts (id TEXT PRIMARY KEY, event TEXT NOT NULL);
-CREATE TABLE IF NOT EXISTS positions (producer TEXT PRIMARY KEY, seq INTEGER NOT NULL, hash TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS positions (
+    producer TEXT PRIMARY KEY, seq INTEGER NOT NULL, hash TEXT NOT NULL, lineage TEXT);
 CREATE TABLE IF NOT EXISTS started (only INTEGER PRIMARY KEY CHECK (only = 1));
 """
-MOVE: Final = "REPLACE INTO positions VALUES (:producer, :seq, :hash)"
+POSITION: Final = ("producer", "seq", "hash", "lineage")
 SILENCE_S: Final = 60  # the node writes to every stream at least each 15 s
 RETRY_S: Final = 0.2
 
@@ -80,12 +81,24 @@ def events(stream: http.client.HTTPResponse) -> Iterator[tuple[str, dict[str, An
             fields = {}
 
 
+def prepare(db: sqlite3.Connection) -> None:
+    """Creates the tables, and adds the column for lineages to a database that has none."""
+    db.executescript(SCHEMA)
+    if not db.execute("SELECT 1 FROM pragma_table_info('positions') WHERE name = 'lineage'").fetchone():
+        db.execute("ALTER TABLE positions ADD COLUMN lineage TEXT")
+
+
+def move(db: sqlite3.Connection, position: dict[str, Any]) -> None:
+    """Stores a producer's position. That of a start event may have no lineage."""
+    db.execute("REPLACE INTO positions VALUES (?, ?, ?, ?)", [position.get(field) for field in POSITION])
+
+
 def place(db: sqlite3.Connection) -> dict[str, Any]:
     """Returns the positions to resume from. Before the first start event, the node chooses them."""
     if not db.execute("SELECT 1 FROM started").fetchone():
         return {}
-    rows = db.execute("SELECT producer, seq, hash FROM positions")
-    return {"positions": [{"producer": producer, "seq": seq, "hash": digest} for producer, seq, digest in rows]}
+    rows = db.execute("SELECT producer, seq, hash, lineage FROM positions")
+    return {"positions": [dict(zip(POSITION, row)) for row in rows]}
 
 
 def consume(data: Path, db: sqlite3.Connection) -> None:
@@ -97,10 +110,11 @@ def consume(data: Path, db: sqlite3.Connection) -> None:
             with db:  # the event's effects and its position: both or neither
                 if kind == "start":
                     db.execute("INSERT INTO started VALUES (1)")
-                    db.executemany(MOVE, event["positions"])
+                    for position in event["positions"]:
+                        move(db, position)
                 elif kind == "block":
                     store_block(data, db, event["producer"], event["seq"], event["hash"])
-                    db.execute(MOVE, event)
+                    move(db, event)
                 elif kind == "conflict":
                     db.execute("REPLACE INTO conflicts VALUES (?, ?)", (event["id"], json.dumps(event)))
             if kind == "block":
@@ -121,7 +135,7 @@ def main() -> None:
     parser.add_argument("database", type=Path, help="the SQLite file, created if need be")
     arguments = parser.parse_args()
     with closing(sqlite3.connect(arguments.database)) as db:
-        db.executescript(SCHEMA)
+        prepare(db)
         told = ""
         while True:
             try:

@@ -90,3 +90,57 @@ func TestKilledAgainAndAgainItStoresEachBlockOnce(t *testing.T) {
 		t.Fatalf("the database holds\n%swant\n%s", got, &want)
 	}
 }
+
+// withoutLineages makes a database as the example did before it stored lineages, at block 1 of a producer.
+const withoutLineages = `import sqlite3, sys
+with sqlite3.connect(sys.argv[1]) as db:
+    db.execute("CREATE TABLE positions (producer TEXT PRIMARY KEY, seq INTEGER NOT NULL, hash TEXT NOT NULL)")
+    db.execute("CREATE TABLE started (only INTEGER PRIMARY KEY CHECK (only = 1))")
+    db.execute("INSERT INTO started VALUES (1)")
+    db.execute("INSERT INTO positions VALUES (?, 1, ?)", sys.argv[2:])`
+
+const listConflicts = `import json, sqlite3, sys
+print(sorted(json.loads(event)["seq"] for event, in sqlite3.connect(sys.argv[1]).execute("SELECT event FROM conflicts")))`
+
+func TestAnOldDatabaseGoesOnAndIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
+	_, err := exec.LookPath("python3")
+	if err != nil {
+		t.Skip(err)
+	}
+	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+	database := filepath.Join(t.TempDir(), "blocks.db")
+	first := m.MustPublish([]byte("one"))
+	nodetest.Must(t, exec.CommandContext(ctx, "python3", "-c", withoutLineages, database, first.Producer.String(), first.Hash.String()).Run())
+
+	// consume publishes some bodies, and runs the example until it has stored the blocks of some numbers.
+	consume := func(bodies []string, numbers ...int) {
+		for _, body := range bodies {
+			m.MustPublish([]byte(body))
+		}
+		m.Serve()
+		command := exec.CommandContext(ctx, "python3", "consume.py", m.Config.DataDir, database)
+		command.Stderr = t.Output()
+		out, err := command.StdoutPipe()
+		nodetest.Must(t, err)
+		nodetest.Must(t, command.Start())
+		lines := bufio.NewReader(out)
+		for _, want := range numbers {
+			var seq int
+			_, err := fmt.Fscanln(lines, new(string), &seq)
+			if err != nil || seq != want {
+				t.Errorf("it stored block %d, want %d: %v", seq, want, err)
+			}
+		}
+		nodetest.Must(t, command.Process.Signal(os.Kill))
+		_ = command.Wait() // killed
+	}
+	consume([]string{"two", "three", "tick"}, 2, 3, 4)
+	m.LoseBlocks()
+	consume([]string{"uno", "dos", "tres", "tick", "five"}, 5)
+
+	got, err := exec.CommandContext(ctx, "python3", "-c", listConflicts, database).Output()
+	nodetest.Must(t, err)
+	if string(got) != "[1, 2, 3]\n" {
+		t.Errorf("the conflicts are %s", got)
+	}
+}

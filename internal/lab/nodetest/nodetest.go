@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/machine"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -112,6 +113,16 @@ func (m *Member) Start() *Member {
 		m.Config.Listen = node.Addr().String()
 	}
 	return m
+}
+
+// LoseBlocks stops the node, and starts it again with no memory of any block.
+func (m *Member) LoseBlocks() {
+	t := m.net.t
+	t.Helper()
+	Must(t, m.Close())
+	Must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
+	Must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.AnswersFile)))
+	Must(t, m.Start().WaitReady(Context(t)))
 }
 
 // TryStart is for a start that may fail. The caller closes the node.

@@ -127,8 +127,8 @@ func (m *member) followFrom(p *process, cursor larkcast.Cursor) error {
 	events := make(chan stamped, maxUnread)
 	go func() {
 		defer close(events)
-		ended = p.client.Follow(ctx, cursor, func(e larkcast.Event) error {
-			events <- stamped{e, m.lab.Now()}
+		ended = p.client.Follow(ctx, cursor, func(e httpapi.Event) error {
+			events <- stamped{e.Event, m.lab.Now()}
 			return nil
 		})
 	}()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 var must = nodetest.Must
@@ -34,7 +35,7 @@ func TestTheClientGetsTheNodesOwnResultsAndErrors(t *testing.T) {
 		t.Fatal(err)
 	}
 	var fetched bytes.Buffer
-	err = c.Follow(ctx, "", func(e larkcast.Event) error {
+	err = c.Follow(ctx, "", func(e httpapi.Event) error {
 		if e.Kind == larkcast.EventStart {
 			return nil
 		}

@@ -13,18 +13,18 @@ import (
 )
 
 // Follow calls each with every event after a cursor, until it, ctx or the node ends the stream.
-// Blocks come without their bodies. A gap is a *larkcast.GapError.
-func (c *Client) Follow(ctx context.Context, after larkcast.Cursor, each func(larkcast.Event) error) error {
+// Blocks come without their bodies, and a start's positions are in Reached. A gap is a *larkcast.GapError.
+func (c *Client) Follow(ctx context.Context, after larkcast.Cursor, each func(httpapi.Event) error) error {
 	return c.follow(ctx, httpapi.Place{Cursor: after}, true, each)
 }
 
 // Resume is Follow for an application that keeps positions, so the events carry no cursor. Unless
 // after has positions, the first event gives them.
-func (c *Client) Resume(ctx context.Context, after httpapi.Place, each func(larkcast.Event) error) error {
+func (c *Client) Resume(ctx context.Context, after httpapi.Place, each func(httpapi.Event) error) error {
 	return c.follow(ctx, after, false, each)
 }
 
-func (c *Client) follow(ctx context.Context, after httpapi.Place, cursors bool, each func(larkcast.Event) error) error {
+func (c *Client) follow(ctx context.Context, after httpapi.Place, cursors bool, each func(httpapi.Event) error) error {
 	body, err := json.Marshal(after)
 	if err != nil {
 		return err
@@ -34,13 +34,14 @@ func (c *Client) follow(ctx context.Context, after httpapi.Place, cursors bool, 
 		return err
 	}
 	return drain(ctx, answer, func(name string, data []byte) error {
-		e := larkcast.Event{Kind: larkcast.EventKind(name)}
+		e := httpapi.Event{Event: larkcast.Event{Kind: larkcast.EventKind(name)}}
 		var err error
 		switch e.Kind {
 		case larkcast.EventBlock:
 			var b httpapi.BlockEvent
 			err = json.Unmarshal(data, &b)
 			e.Block, e.Cursor = larkcast.Block{BlockID: b.BlockID, Size: b.Size, Label: b.Label + string(b.BinaryLabel)}, b.Cursor
+			e.Reached = []larkcast.Position{b.Position}
 		case larkcast.EventConflict:
 			var conflict httpapi.ConflictEvent
 			err = json.Unmarshal(data, &conflict)
@@ -48,7 +49,7 @@ func (c *Client) follow(ctx context.Context, after httpapi.Place, cursors bool, 
 		case larkcast.EventStart:
 			var place httpapi.Place
 			err = json.Unmarshal(data, &place)
-			e.Cursor, e.Positions = place.Cursor, place.Positions
+			e.Cursor, e.Reached = place.Cursor, place.Positions
 		case "gap":
 			gap := new(larkcast.GapError)
 			err = cmp.Or[error](json.Unmarshal(data, gap), gap)
@@ -72,7 +73,7 @@ func (c *Client) CreateConsumer(ctx context.Context, name string, after larkcast
 }
 
 // Ack tells the node that a consumer is done with some blocks, and the earlier ones of their producers.
-func (c *Client) Ack(ctx context.Context, name string, through ...larkcast.BlockID) error {
+func (c *Client) Ack(ctx context.Context, name string, through ...larkcast.Position) error {
 	return c.send(ctx, consumerPath(name)+"/ack", httpapi.Place{Positions: through}, nil)
 }
 

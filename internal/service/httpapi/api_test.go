@@ -178,7 +178,10 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 
 	next := c.stream("/v1/events/blocks")
 	origin := next("start")["cursor"].(string)
-	equal(t, next("block"), object{"producer": key, "seq": 1, "hash": hash, "size": 3, "cursor": checkpoint})
+	first := next("block")
+	equal(t, len(first["lineage"].(string)), 8)
+	delete(first, "lineage")
+	equal(t, first, object{"producer": key, "seq": 1, "hash": hash, "size": 3, "cursor": checkpoint})
 	equal(t, c.stream("/v1/events/blocks?after=" + checkpoint)("block")["label"], "height 2")
 
 	equal(t, c.streamOf("POST /v1/events/blocks", "")("start"), object{"cursor": "none", "positions": []object{}})

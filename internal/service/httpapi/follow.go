@@ -11,9 +11,15 @@ import (
 	"github.com/larkcast/larkcast"
 )
 
+// Event is an event of a block stream, with the positions that it reaches: see [larkcast.BlockStream.Reached].
+type Event struct {
+	larkcast.Event
+	Reached []larkcast.Position
+}
+
 // BlockEvent is the data of a block event.
 type BlockEvent struct {
-	larkcast.BlockID
+	larkcast.Position
 	Size int `json:"size"`
 	// A label is in Label if it is text, and else in BinaryLabel, since JSON would alter it.
 	Label       string          `json:"label,omitempty"`
@@ -28,10 +34,10 @@ type ConflictEvent struct {
 }
 
 // Data returns the JSON form of an event.
-func Data(e larkcast.Event) any {
+func Data(e Event) any {
 	switch e.Kind {
 	case larkcast.EventBlock:
-		data := BlockEvent{BlockID: e.Block.BlockID, Size: e.Block.Size, Label: e.Block.Label, Cursor: e.Cursor}
+		data := BlockEvent{Position: e.Reached[0], Size: e.Block.Size, Label: e.Block.Label, Cursor: e.Cursor}
 		if !utf8.ValidString(data.Label) {
 			data.Label, data.BinaryLabel = "", []byte(data.Label)
 		}
@@ -39,7 +45,7 @@ func Data(e larkcast.Event) any {
 	case larkcast.EventConflict:
 		return ConflictEvent{e.Conflict, e.Cursor}
 	default:
-		return Place{e.Cursor, e.Positions}
+		return Place{e.Cursor, e.Reached}
 	}
 }
 
@@ -80,13 +86,13 @@ func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, c
 	}
 	var (
 		blocks *larkcast.BlockStream
-		start  []larkcast.BlockID
+		start  []larkcast.Position
 	)
 	if after.Positions != nil {
-		blocks, err = a.node.Resume(after.Positions)
+		blocks, err = a.node.ResumeFrom(after.Positions)
 	} else if blocks, err = a.node.Follow(after.Cursor); err == nil && after.Cursor != "" && !cursors {
 		// An application that keeps positions cannot read them from a cursor by itself.
-		start, err = after.Cursor.Positions()
+		start, err = after.Cursor.Reached()
 	}
 	if err != nil {
 		return err
@@ -100,7 +106,7 @@ func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, c
 		}
 		e, err := blocks.Next(ctx)
 		if err == nil {
-			out.add(string(e.Kind), string(e.Cursor), Data(e))
+			out.add(string(e.Kind), string(e.Cursor), Data(Event{e, blocks.Reached()}))
 		} else if gap, ok := errors.AsType[*larkcast.GapError](err); ok {
 			out.add("gap", "", gap)
 		}

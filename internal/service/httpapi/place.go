@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxPlace bounds a request that names a place: about 190,000 positions.
+	// maxPlace bounds a request that names a place: about 170,000 positions.
 	maxPlace = 32 << 20
 	// maxInflation bounds what a compressed body may grow by. Keys and hashes keep positions under 6.
 	maxInflation = 10
@@ -20,8 +20,8 @@ const (
 // Place says how far an application has got, as a cursor or as positions. A request gives at most one
 // of the two. An empty list of positions is before every producer's first block.
 type Place struct {
-	Cursor    larkcast.Cursor    `json:"cursor,omitempty"`
-	Positions []larkcast.BlockID `json:"positions,omitzero"`
+	Cursor    larkcast.Cursor     `json:"cursor,omitempty"`
+	Positions []larkcast.Position `json:"positions,omitzero"`
 }
 
 // cursor returns the place in one form. It is empty if the place names nothing.
@@ -29,7 +29,7 @@ func (p Place) cursor() (larkcast.Cursor, error) {
 	if p.Positions == nil {
 		return p.Cursor, nil
 	}
-	return larkcast.CursorAt(p.Positions...)
+	return larkcast.CursorFrom(p.Positions...)
 }
 
 // readPlace reads a request's body, which may be empty or compressed, and gives its memory back.
@@ -60,7 +60,7 @@ func readPlace(r *http.Request) (place Place, _ error) {
 	case text.N == 0:
 		return place, tooLarge("set of positions sent in this way", limit)
 	case err != nil && !errors.Is(err, io.EOF):
-		return place, invalid(`malformed JSON: %v; send {"positions": [{"producer", "seq", "hash"}, ...]} or {"cursor"}`, err)
+		return place, invalid(`malformed JSON: %v; send {"positions": [{"producer", "seq", "hash", "lineage"}, ...]} or {"cursor"}`, err)
 	case place.Cursor != "" && place.Positions != nil:
 		return place, invalid("give a cursor or positions, not both")
 	}

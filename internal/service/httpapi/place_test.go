@@ -34,9 +34,10 @@ func TestPositionsResumeAStreamAndMoveAConsumer(t *testing.T) {
 
 	equal(t, c.streamOf("POST /v1/events/blocks", `{"positions": []}`)("block")["seq"], 1)
 	equal(t, c.streamOf("POST /v1/events/blocks", placeAfter(one))("block")["cursor"], "none")
-	cursor := c.streamOf("POST /v1/events/blocks?cursors=true", placeAfter(one))("block")["cursor"].(string)
+	event := c.streamOf("POST /v1/events/blocks?cursors=true", placeAfter(one))("block")
+	cursor := event["cursor"].(string)
 	next := c.streamOf("POST /v1/events/blocks", `{"cursor": "`+cursor+`"}`)
-	equal(t, next("start")["positions"], []object{{"producer": two.Producer, "seq": 2, "hash": two.Hash}})
+	equal(t, next("start")["positions"], []object{{"producer": two.Producer, "seq": 2, "hash": two.Hash, "lineage": event["lineage"]}})
 	equal(t, next("block")["seq"], 3)
 
 	c.call("PUT /v1/consumers/app", placeAfter(one), 200)
@@ -58,6 +59,7 @@ func TestAPlaceThatMayBeMisreadIsRefused(t *testing.T) {
 		for _, body := range []string{
 			good[:len(good)-2], good + good, "[]", `{"cursor": "none"}`, `{"cursor": "c1_____w", "positions": []}`,
 			strings.Replace(good, "positions", "position", 1), strings.Replace(good, `"seq": 1`, `"seq": 0`, 1), `{"positions": [{"seq": 1}]}`,
+			strings.Replace(good, `"seq": 1`, `"seq": 1, "lineage": "7d01c9"`, 1), strings.Replace(good, `"seq": 1`, `"seq": 1, "lineage": "7d01c9zz"`, 1),
 		} {
 			c.refused(line, body, 400, "invalid")
 		}
@@ -72,7 +74,9 @@ func TestAPlaceThatMayBeMisreadIsRefused(t *testing.T) {
 
 func TestALabelKeepsItsBytesInJSON(t *testing.T) {
 	for label, want := range map[string]string{"a\n<b>": `"label":"a\n\u003cb\u003e"`, "\xff\x00": `"label_base64":"/wA="`} {
-		text, err := json.Marshal(httpapi.Data(larkcast.Event{Kind: larkcast.EventBlock, Block: larkcast.Block{Label: label}}))
+		text, err := json.Marshal(httpapi.Data(httpapi.Event{
+			Event: larkcast.Event{Kind: larkcast.EventBlock, Block: larkcast.Block{Label: label}}, Reached: make([]larkcast.Position, 1),
+		}))
 		if must(t, err); !strings.Contains(string(text), `"size":0,`+want+`,"cursor"`) {
 			t.Errorf("the label %q is sent as %s", label, text)
 		}

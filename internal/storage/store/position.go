@@ -2,6 +2,8 @@ package store
 
 import (
 	"encoding/binary"
+	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -31,7 +33,9 @@ const (
 	// RefBlocks is how many blocks, the last included, the headers that a Mark remembers can span.
 	RefBlocks = anchors * anchorEvery
 	// RefsSize is the length of the binary form of a mark's Refs.
-	RefsSize = (1 + anchors) * 4
+	RefsSize = (1 + anchors) * ShortRefSize
+	// ShortRefSize is the length of the binary form of one of them.
+	ShortRefSize = 4
 )
 
 // Valid reports whether p can be the position after a block.
@@ -63,8 +67,33 @@ type ShortRef uint32
 // Short cuts a lineage to what a Mark keeps of it.
 func Short(ref block.Ref) ShortRef { return ShortRef(ref >> 32) }
 
+// String returns 8 hex digits.
+func (r ShortRef) String() string { return fmt.Sprintf("%08x", uint32(r)) }
+
+// MarshalText writes what String returns.
+func (r ShortRef) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText reads 8 hex digits. Empty text is an unknown lineage.
+func (r *ShortRef) UnmarshalText(text []byte) error {
+	b, err := hex.DecodeString(string(text))
+	switch {
+	case len(text) == 0:
+		*r = 0
+	case err != nil || len(b) != ShortRefSize:
+		return fmt.Errorf("a lineage is %d hex digits", 2*ShortRefSize)
+	default:
+		*r = ShortRef(binary.BigEndian.Uint32(b))
+	}
+	return nil
+}
+
+// Names reports whether r stands for a header. Older stores have a header's own ref in place of its lineage.
+func (r ShortRef) Names(h *block.Header) bool {
+	return r != 0 && (Short(h.Lineage()) == r || Short(h.Ref()) == r)
+}
+
 // Refs are the lineages of some of the headers that a reader took. Each stands for the whole history before it, which
-// the hash of a body does not. A mark that was made from positions has none.
+// the hash of a body does not. A mark that was made from positions without lineages has none.
 type Refs struct {
 	last    ShortRef
 	anchors [anchors]ShortRef // a ring: see anchorSlot
@@ -74,6 +103,9 @@ func anchorSlot(seq uint64) uint64 { return seq / anchorEvery % anchors }
 
 // HasRefs reports whether the mark remembers any header.
 func (m Mark) HasRefs() bool { return m.Refs != Refs{} }
+
+// Lineage returns that of the reader's last block, or zero if the mark does not remember it.
+func (m Mark) Lineage() ShortRef { return m.Refs.last }
 
 // RefAt returns the reader's header of a number, or zero if the mark does not remember it.
 func (m Mark) RefAt(seq uint64) ShortRef {
@@ -97,19 +129,24 @@ func (m Mark) OldestRef() uint64 {
 
 // Take returns the mark moved over a block, if that lies further on.
 func (m Mark) Take(h *block.Header) Mark {
-	if h.Seq <= m.Seq {
+	return m.Pass(Position{h.Producer, h.Seq, h.Hash}, Short(h.Lineage()))
+}
+
+// Pass is Take for a block that is known by its position, and by its lineage unless that is zero.
+func (m Mark) Pass(to Position, lineage ShortRef) Mark {
+	if to.Seq <= m.Seq {
 		return m
 	}
-	next := m.Advance(Position{h.Producer, h.Seq, h.Hash})
-	if h.Seq == 1 {
-		return next // there is no history for a ref to stand for
+	next := m.Advance(to)
+	if lineage == 0 || to.Hash == (ident.Hash{}) || to.Seq == 1 { // block 1 has no history for a ref to stand for
+		return next
 	}
-	if h.Seq == m.Seq+1 {
+	if to.Seq == m.Seq+1 {
 		next.Refs = m.Refs
 	}
-	next.Refs.last = Short(h.Lineage())
-	if h.Seq%anchorEvery == 0 {
-		next.Refs.anchors[anchorSlot(h.Seq)] = next.Refs.last
+	next.Refs.last = lineage
+	if to.Seq%anchorEvery == 0 {
+		next.Refs.anchors[anchorSlot(to.Seq)] = lineage
 	}
 	return next
 }
@@ -149,6 +186,11 @@ func (all Marks) Advance(to ...Mark) {
 			all[m.Producer] = m
 		}
 	}
+}
+
+// Pass moves a producer's mark as Mark.Pass does.
+func (all Marks) Pass(to Position, lineage ShortRef) {
+	all[to.Producer] = all[to.Producer].Pass(to, lineage)
 }
 
 // Sorted returns the marks in the order of their producers.
@@ -195,7 +237,7 @@ func ParseRefs(b []byte, marks []Mark) {
 	}
 	next := func() ShortRef {
 		ref := ShortRef(binary.BigEndian.Uint32(b))
-		b = b[4:]
+		b = b[ShortRefSize:]
 		return ref
 	}
 	for i := range marks {

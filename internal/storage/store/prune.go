@@ -52,7 +52,7 @@ func (s *Store) dropExpired(keep []Position) {
 			if h.acknowledged(a) < expired {
 				laggards[name] = true
 			}
-			if len(h.entries) > 0 && h.astray(a[h.beforeBase.Producer].Position) {
+			if len(h.entries) > 0 && h.astray(a[h.beforeBase.Producer]) {
 				astray[name] = true
 			}
 		}

@@ -61,16 +61,20 @@ func (s *Store) Ahead(p Position) bool {
 	return !s.of(p.Producer).reaches(p.Seq)
 }
 
-// astray reports whether a reader's position lies ahead, or at a number that is held only with other hashes.
-// It may then be of another network, and does not show that the reader has seen any block of this one.
-func (h *history) astray(p Position) bool {
-	otherHash := p.Hash != (ident.Hash{}) && len(h.versions(p.Seq)) > 0 && h.withHash(p.Seq, p.Hash) == nil
-	return otherHash || !h.reaches(p.Seq)
+// astray reports whether a reader's position lies ahead, or at a number that is held only with other hashes or lineages.
+// It may then be of another network or branch, and does not show that the reader has seen any block of this one.
+func (h *history) astray(m Mark) bool {
+	versions := h.versions(m.Seq)
+	taken := func(e *entry) bool {
+		return e.header.Hash == m.Hash && (m.Lineage() == 0 || m.Lineage().Names(e.header))
+	}
+	otherBlock := m.Hash != (ident.Hash{}) && len(versions) > 0 && !slices.ContainsFunc(versions, taken)
+	return otherBlock || !h.reaches(m.Seq)
 }
 
 // acknowledged returns the number up to which a consumer has released the history's blocks.
 func (h *history) acknowledged(consumer Marks) uint64 {
-	at := consumer[h.beforeBase.Producer].Position
+	at := consumer[h.beforeBase.Producer]
 	if h.astray(at) {
 		return 0
 	}
@@ -84,7 +88,7 @@ func (s *Store) corrected(consumer Marks, through []Mark) (kept Marks) {
 	defer s.mu.RUnlock()
 	for _, m := range through {
 		h, old := s.of(m.Producer), consumer[m.Producer]
-		if m.Seq <= old.Seq && h.astray(old.Position) && h.withHash(m.Seq, m.Hash) != nil {
+		if m.Seq <= old.Seq && h.astray(old) && h.withHash(m.Seq, m.Hash) != nil && !h.astray(m) {
 			if kept == nil {
 				kept = maps.Clone(consumer)
 			}

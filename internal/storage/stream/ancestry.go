@@ -39,7 +39,7 @@ func (f *Follower) checkAncestry(l *lane, base uint64) (e Event, ok, awaited boo
 // crossed over to the store's branch, and was told then.
 func (f *Follower) parting(mark store.Mark) (parted, shared, vouched uint64) {
 	vouched = mark.Oldest()
-	last := mark.RefAt(mark.Seq)
+	last := mark.Lineage()
 	taken := withRef(f.store.Versions(mark.Producer, mark.Seq), last)
 	if taken != nil && len(f.store.Unlinked(mark.Producer)) == 0 {
 		return 0, mark.Seq, vouched // the usual case, in which the walk would find nothing
@@ -69,9 +69,7 @@ func (f *Follower) parting(mark store.Mark) (parted, shared, vouched uint64) {
 
 // withRef returns the header that a mark or a successor's Parent names, or nil.
 func withRef(versions []*block.Header, ref store.ShortRef) *block.Header {
-	i := slices.IndexFunc(versions, func(h *block.Header) bool {
-		return ref != 0 && (store.Short(h.Lineage()) == ref || store.Short(h.Ref()) == ref)
-	})
+	i := slices.IndexFunc(versions, ref.Names)
 	if i < 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -218,6 +219,59 @@ func TestACursorWithTrailsIsNoLongerThanOneOf84Positions(t *testing.T) {
 		full.Producer[0] = byte(i + 1)
 		if c = append(c, full); len(c.String()) > 8100 {
 			t.Errorf("a cursor of %d producers has %d characters", len(c), len(c.String()))
+		}
+	}
+}
+
+// asPosition returns what an application with one row for Alice knows after these blocks.
+func asPosition(items []store.Item) stream.Cursor {
+	return stream.Cursor{store.Mark{}.Take(items[len(items)-1].Header)}
+}
+
+func TestOnePositionIsToldOfAForkAtAnyDepth(t *testing.T) {
+	at := asPosition(signed(40))
+	expect(t, stream.Follow(storeWith(t, signed(41)...), at), "a41")
+	for fork := uint64(1); fork <= 40; fork++ {
+		for _, held := range []int{40, 41} {
+			named := drain(stream.Follow(storeWith(t, signed(held, otherBytes(fork, fork))...), at))
+			if !named[fork] {
+				t.Errorf("with %d blocks held, another block %d gives conflicts for %v", held, fork, named)
+			}
+		}
+	}
+}
+
+func TestAnAcknowledgementOfAnotherLineageReleasesNothing(t *testing.T) {
+	own := signed(4, otherBytes(1, 3))
+	s := storeWith(t, own...)
+	st.Must(t, s.CreateConsumer("app", nil))
+	for _, step := range []struct {
+		taken []store.Item
+		kept  int
+	}{{signed(4), 4}, {own, 0}} {
+		st.Must(t, s.Ack("app", asPosition(step.taken).WithRefs(s)))
+		st.Must(t, s.Prune(2*st.Retention))
+		if kept := len(s.Between(st.Alice, 1, 4)); kept != step.kept {
+			t.Errorf("%d blocks are kept, want %d", kept, step.kept)
+		}
+	}
+}
+
+func TestACursorOfManyProducersKeepsEachLineage(t *testing.T) {
+	var c stream.Cursor
+	for i := range 84 {
+		at := store.Position{Producer: ident.Key{byte(i + 1)}, Seq: 1<<28 - 1 - uint64(i), Hash: ident.Hash{1}}
+		c = append(c, store.Mark{}.Pass(at, store.ShortRef(i)))
+	}
+	text := c.String()
+	got, err := stream.Parse(text)
+	if err != nil || !slices.Equal(got, c) || len(text) > 8100 {
+		t.Errorf("a cursor of %d characters comes back as %v, %v", len(text), got, err)
+	}
+	for i := range len(text) {
+		_, err := stream.Parse(text[:i])
+		if err == nil {
+			t.Fatalf("its first %d characters are accepted", i)
 		}
 	}
 }

@@ -19,9 +19,10 @@ const (
 	plainPrefix = "c1" // positions alone
 	trailPrefix = "c2" // with their trails
 	refsPrefix  = "c3" // their count, then as c2, then their refs
+	manyPrefix  = "c4" // for more than trailProducers: each position with its lineage
 )
 
-// trailProducers is the most producers whose trails and refs the text of a cursor has. It keeps every cursor
+// trailProducers is the most producers whose trails and earlier refs the text of a cursor has. It keeps every cursor
 // that would fit a proxy's 8 KB header without trails within that size.
 const trailProducers = 32
 
@@ -98,6 +99,8 @@ func (c Cursor) String() string {
 		prefix, b = refsPrefix, store.AppendRefs(store.AppendMarks(append(b, byte(len(c))), c), c)
 	case few && slices.ContainsFunc(c, func(m store.Mark) bool { return m.Trail != "" }):
 		prefix, b = trailPrefix, store.AppendMarks(b, c)
+	case slices.ContainsFunc(c, func(m store.Mark) bool { return m.Lineage() != 0 }):
+		prefix, b = manyPrefix, appendWithLineages(b, c)
 	default:
 		for _, m := range c {
 			b = m.Append(b)
@@ -106,11 +109,41 @@ func (c Cursor) String() string {
 	return prefix + cursorText.EncodeToString(binary.BigEndian.AppendUint32(b, ^crc32.ChecksumIEEE(b)))
 }
 
+// appendWithLineages appends each position and its lineage. Numbers are varints, so that up to block 2^28
+// the two are no longer than a position in a c1 cursor.
+func appendWithLineages(b []byte, c Cursor) []byte {
+	for _, m := range c {
+		b = append(append(b, m.Producer[:]...), m.Hash[:]...)
+		b = binary.BigEndian.AppendUint32(b, uint32(m.Lineage()))
+		b = binary.AppendUvarint(b, m.Seq)
+	}
+	return b
+}
+
+// parseWithLineages undoes appendWithLineages, as far as the bytes allow.
+func parseWithLineages(b []byte) (c Cursor) {
+	const (
+		hashAt    = len(ident.Key{})
+		lineageAt = hashAt + len(ident.Hash{})
+		seqAt     = lineageAt + store.ShortRefSize
+	)
+	for len(b) > seqAt {
+		seq, size := binary.Uvarint(b[seqAt:])
+		if size <= 0 {
+			break
+		}
+		at := store.Position{Producer: ident.Key(b), Seq: seq, Hash: ident.Hash(b[hashAt:])}
+		c = append(c, store.Mark{}.Pass(at, store.ShortRef(binary.BigEndian.Uint32(b[lineageAt:]))))
+		b = b[seqAt+size:]
+	}
+	return c
+}
+
 // Parse accepts exactly the texts that String returns.
 func Parse(text string) (c Cursor, _ error) {
 	prefix := text[:min(len(text), len(plainPrefix))]
-	if prefix != plainPrefix && prefix != trailPrefix && prefix != refsPrefix {
-		return nil, fmt.Errorf("%w: a cursor starts with %q, %q or %q", ErrCursor, plainPrefix, trailPrefix, refsPrefix)
+	if !slices.Contains([]string{plainPrefix, trailPrefix, refsPrefix, manyPrefix}, prefix) {
+		return nil, fmt.Errorf("%w: a cursor starts with %q, %q, %q or %q", ErrCursor, plainPrefix, trailPrefix, refsPrefix, manyPrefix)
 	}
 	altered := fmt.Errorf("%w: it was cut short or altered", ErrCursor)
 	b, err := cursorText.DecodeString(text[len(prefix):])
@@ -126,6 +159,8 @@ func Parse(text string) (c Cursor, _ error) {
 		refsAt := len(b) - int(b[0])*store.RefsSize
 		c, _ = store.ParseMarks(b[1:refsAt])
 		store.ParseRefs(b[refsAt:], c)
+	case manyPrefix:
+		c = parseWithLineages(b)
 	case trailPrefix:
 		c, _ = store.ParseMarks(b)
 	default:
@@ -167,27 +202,25 @@ func Head(s *store.Store, producer ident.Key) store.Position {
 
 // End returns the cursor that follows every block that a node can deliver now.
 func End(s *store.Store) Cursor {
-	producers, marks := s.Producers(), store.Marks{}
-	for _, producer := range producers {
-		mark := store.Mark{Position: Head(s, producer)}
-		if len(producers) <= trailProducers {
-			mark = markAt(s, mark.Position)
-		}
-		marks.Advance(mark)
+	marks := store.Marks{}
+	for _, producer := range s.Producers() {
+		marks.Advance(markAt(s, Head(s, producer)))
 	}
 	return marks.Sorted()
 }
 
 // WithRefs returns a copy in which the marks without refs have those of the store's own blocks. That is right
 // for a reader that took its blocks from this store, and for any other it hides nothing that its marks would show.
+// A mark with only its last lineage gets the earlier ones if that is the store's.
 func (c Cursor) WithRefs(s *store.Store) Cursor {
-	if len(s.Producers()) > trailProducers {
-		return c
-	}
 	c = slices.Clone(c)
 	for i, m := range c {
-		if !m.HasRefs() {
-			c[i].Refs = markAt(s, m.Position).Refs
+		if m.OldestRef() < m.Seq {
+			continue
+		}
+		own := markAt(s, m.Position)
+		if m.Lineage() == 0 || m.Lineage() == own.Lineage() {
+			c[i].Refs = own.Refs
 		}
 	}
 	return c

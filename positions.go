@@ -1,0 +1,96 @@
+package larkcast
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// ResumeFrom returns the stream of what comes after a set of positions, for any number of producers. Give it the
+// last that [BlockStream.Reached] returned for each. A producer that has none is delivered from its first block.
+//
+// Of several positions for one producer the highest counts. Those just below it let the node say
+// exactly where a fork began. The stream has SkipCursors set.
+func (n *Node) ResumeFrom(after []Position) (*BlockStream, error) {
+	cursor, err := cursorFrom(after)
+	if err != nil {
+		return nil, err
+	}
+	s := n.streamAfter(cursor)
+	s.SkipCursors = true
+	return s, nil
+}
+
+// Resume is [Node.ResumeFrom] for positions that were stored without their lineages.
+func (n *Node) Resume(after []BlockID) (*BlockStream, error) {
+	return n.ResumeFrom(withoutLineages(after))
+}
+
+// CursorFrom returns the cursor that stands for a set of positions, as [Node.ResumeFrom] takes them.
+func CursorFrom(positions ...Position) (Cursor, error) {
+	cursor, err := cursorFrom(positions)
+	if err != nil {
+		return "", err
+	}
+	return Cursor(cursor.String()), nil
+}
+
+// CursorAt is [CursorFrom] for positions without lineages.
+func CursorAt(positions ...BlockID) (Cursor, error) { return CursorFrom(withoutLineages(positions)...) }
+
+// Reached returns the position of each producer that a cursor has passed, sorted by producer.
+func (c Cursor) Reached() ([]Position, error) {
+	cursor, err := c.parse()
+	return positionsOf(cursor), err
+}
+
+// Positions is [Cursor.Reached] without the lineages.
+func (c Cursor) Positions() ([]BlockID, error) {
+	positions, err := c.Reached()
+	return idsOf(positions), err
+}
+
+func cursorFrom(positions []Position) (stream.Cursor, error) {
+	for i, p := range positions {
+		if !store.Position(p.BlockID).Valid() {
+			return nil, errorOf(ErrInvalid, "position %d of %d needs a producer, and a seq from 1 to %d", i+1, len(positions), uint64(store.MaxSeq))
+		}
+	}
+	positions = slices.Clone(positions)
+	slices.SortStableFunc(positions, func(a, b Position) int { return cmp.Or(a.Producer.Compare(b.Producer), cmp.Compare(a.Seq, b.Seq)) })
+	var cursor stream.Cursor
+	for _, p := range positions {
+		if len(cursor) == 0 || cursor[len(cursor)-1].Producer != p.Producer {
+			cursor = append(cursor, store.Mark{})
+		}
+		last := &cursor[len(cursor)-1]
+		*last = last.Pass(store.Position(p.BlockID), p.Lineage)
+	}
+	return cursor, nil
+}
+
+func positionsOf(c stream.Cursor) []Position {
+	positions := make([]Position, len(c))
+	for i, m := range c {
+		positions[i] = Position{BlockID: BlockID(m.Position), Lineage: m.Lineage()}
+	}
+	return positions
+}
+
+func withoutLineages(ids []BlockID) []Position {
+	positions := make([]Position, len(ids))
+	for i, id := range ids {
+		positions[i].BlockID = id
+	}
+	return positions
+}
+
+func idsOf(positions []Position) []BlockID {
+	ids := make([]BlockID, len(positions))
+	for i, p := range positions {
+		ids[i] = p.BlockID
+	}
+	return ids
+}

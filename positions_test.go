@@ -1,0 +1,95 @@
+package larkcast_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// Programs write these types without field names, so none of them may get another field.
+var (
+	_ = struct {
+		Producer larkcast.Key
+		Seq      uint64
+		Hash     larkcast.Hash
+	}(larkcast.BlockID{})
+	_ = struct {
+		larkcast.BlockID
+		Size  int
+		Label string
+		Body  []byte
+	}(larkcast.Block{})
+	_ = struct {
+		Kind      larkcast.EventKind
+		Cursor    larkcast.Cursor
+		Positions []larkcast.BlockID
+		Block     larkcast.Block
+		Conflict  larkcast.Conflict
+	}(larkcast.Event{})
+)
+
+// conflictsBefore returns the numbers that a stream names before its next block, and the positions that this reaches.
+func conflictsBefore(t *testing.T, blocks *larkcast.BlockStream) (named []uint64, reached []larkcast.Position) {
+	t.Helper()
+	for {
+		e, err := blocks.Next(nodetest.Context(t))
+		must(t, err)
+		if e.Kind == larkcast.EventBlock {
+			return named, blocks.Reached()
+		}
+		if len(blocks.Reached()) > 0 {
+			t.Fatalf("%+v reaches %v", e, blocks.Reached())
+		}
+		named = append(named, e.Conflict.Seq)
+	}
+}
+
+func TestAPositionIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	blocks, err := m.ResumeFrom(nil)
+	must(t, err)
+	var taken []larkcast.Position
+	for _, body := range []string{"one", "two", "three", "tick"} {
+		m.MustPublish([]byte(body))
+		_, taken = conflictsBefore(t, blocks)
+	}
+	m.LoseBlocks()
+	for _, body := range []string{"uno", "dos", "tres", "tick", "five", "six"} {
+		m.MustPublish([]byte(body))
+	}
+
+	many := slices.Clone(taken)
+	for i := range 40 {
+		many = append(many, larkcast.Position{BlockID: larkcast.BlockID{Producer: larkcast.Key{1, byte(i)}, Seq: 1}})
+	}
+	for _, positions := range [][]larkcast.Position{taken, many} {
+		cursor, err := larkcast.CursorFrom(positions...)
+		must(t, err)
+		_, err = m.CreateConsumer("app", "")
+		must(t, err)
+		must(t, m.Ack("app", cursor))
+		must(t, m.Close())
+		consumer, err := m.Start().Consumer("app")
+		must(t, err)
+		must(t, m.DeleteConsumer("app"))
+		blocks, err = m.ResumeFrom(positions)
+		must(t, err)
+		for how, blocks := range map[string]*larkcast.BlockStream{
+			"positions": blocks, "their cursor": follow(t, m, cursor), "a consumer": follow(t, m, consumer.Cursor),
+		} {
+			named, reached := conflictsBefore(t, blocks)
+			if !slices.Equal(named, []uint64{1, 2, 3}) || reached[0].Seq != 5 {
+				t.Errorf("with %d producers, by %s, conflicts %v come before %v", len(positions), how, named, reached)
+			}
+			crossed, err := m.ResumeFrom(reached)
+			must(t, err)
+			named, _ = conflictsBefore(t, crossed)
+			if len(named) > 0 {
+				t.Errorf("on the node's own branch the conflicts are %v", named)
+			}
+		}
+	}
+}

@@ -73,18 +73,18 @@ func (f *Fetcher) exhausted(t *Target, now env.Time) bool {
 	}
 	strangers := 0
 	for _, c := range t.claims {
-		if c.spent() {
-			if !c.whole {
-				strangers++
-			}
-		} else if c.whole || slices.ContainsFunc(t.requests, func(r *request) bool { return r.claim == c }) {
+		asked := slices.ContainsFunc(t.requests, func(r *request) bool { return r.claim == c })
+		if !c.spent() && (c.whole || asked) {
 			return false
+		}
+		if !c.whole && c.tried() {
+			strangers++
 		}
 	}
 	// Extra sources come and go, so the number tried is what ends a search.
 	return t.kind == live || strangers >= extras/2 || !slices.ContainsFunc(f.active, func(s *source) bool {
 		c := t.find(s)
-		return s.extra && (c == nil && len(t.claims) < maxClaims || c != nil && !c.spent())
+		return s.extra && (c == nil && len(t.claims) < maxClaims || c != nil && !c.tried())
 	})
 }
 

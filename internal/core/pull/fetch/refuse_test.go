@@ -33,3 +33,21 @@ func TestAnOldBlockIsServedAsCatchUpWhateverIsAsked(t *testing.T) {
 		t.Errorf("%d bytes of repair and %d of catch-up", repair, catchUp)
 	}
 }
+
+func TestAPeerThatOffersNoMoreOfABlockDoesNotKeepItAwaited(t *testing.T) {
+	r, b := newRig(t, 3), newSample(0, 1, 100_000)
+	n, holder, partial := r.nodes[0], r.nodes[1], r.nodes[2]
+	holder.alter = func(wire.Message) wire.Message { return nil }
+	// It has begun to fetch the block too, and gets no further.
+	partial.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeLack {
+			offer := &wire.Offer{Block: b.Ref(), Stripes: wire.NewStripes(b.Layout().Stripes())}
+			r.env.After(oneWay+5*time.Millisecond, func() { n.receive(partial, offer) })
+		}
+		return m
+	}
+	n.want(b, history, holder)
+	if !r.within(time.Minute, func() bool { return len(n.failed) > 0 }) {
+		t.Error("it is awaited for ever")
+	}
+}

@@ -163,6 +163,10 @@ func (c *claim) fresh() bool { return c.whole && c.strikes+c.refusals == 0 && !c
 // spent reports whether the peer has been given up on for this block.
 func (c *claim) spent() bool { return c.peer.Gone || c.strikes >= maxStrikes }
 
+// tried reports whether there is nothing left to ask the peer for. One that has part of the block and
+// offers no more is sent no request, so it is never spent.
+func (c *claim) tried() bool { return c.spent() || c.stripes != nil && !c.offers() }
+
 // worthAsking also gives another chance to a peer that lacked the block, which may have it by now.
 // Such a peer does not keep the block from failing.
 func (t *Target) worthAsking(c *claim, now env.Time) bool {

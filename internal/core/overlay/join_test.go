@@ -234,3 +234,28 @@ func TestALoneNodeReachesAReturningBootstrapNodeThroughABurstOfLoss(t *testing.T
 		}
 	}
 }
+
+func TestNodesThatJoinThroughASlowHandshakeMeetWithinTwoSeconds(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	seed := n.nodes[0]
+	a, b := n.add(false), n.add(false)
+	a.region, b.region = seed.region, seed.region
+	// The first Hellos wait in the socket of a bootstrap node that stands still.
+	const stall = 1900 * time.Millisecond
+	resumed := n.clock.Now() + stall
+	n.blocked = func(_, _ *testNode) bool { return n.clock.Now() < resumed }
+	waiting := map[*testNode]bool{}
+	n.tap = func(from *testNode, d wire.Datagram) {
+		if n.clock.Now() < resumed && !waiting[from] {
+			waiting[from] = true
+			n.clock.After(resumed-n.clock.Now(), func() { n.carry(from, d) })
+		}
+	}
+	a.start()
+	b.start()
+	n.run(stall + 2*time.Second)
+	if a.roster.byAddr[b.addr] == nil {
+		t.Error("they have not met")
+	}
+}

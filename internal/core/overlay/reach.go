@@ -54,6 +54,7 @@ type reachability struct {
 // earlier run left, so the majority decides. One from an address that the node has had dealings with counts
 // for neither side: its own dial-backs and punches open its NAT to those addresses.
 type check struct {
+	began              env.Time
 	asked              []*contact
 	reported           int // dial-backs that were sent
 	known              int // those that arrived from no stranger
@@ -148,8 +149,8 @@ func (o *Overlay) setReach(state Reach) {
 func (o *Overlay) askForDialBacks(c *contact) {
 	r := &o.reach
 	if len(r.check.asked) == 0 {
-		r.check = check{}
-		r.timer.Reset(checkWait + c.RTT)
+		r.check = check{began: o.env.Now()}
+		r.timer.Reset(checkWait)
 	}
 	r.check.asked = append(r.check.asked, c)
 	var m wire.Check
@@ -175,6 +176,11 @@ func (o *Overlay) checkReach() {
 		return
 	}
 	last := r.check
+	// The round trip is read now, since the handshake's includes any time for which the peer stood still.
+	if left := last.began + checkWait + last.asked[0].RTT - o.env.Now(); left > 0 {
+		r.timer.Reset(left)
+		return
+	}
 	r.check = check{}
 	counted := last.reported - last.known
 	if last.strangers > 0 && 2*last.arrived > counted {

@@ -94,7 +94,7 @@ func (c *checker) wasShown(n *node, v *version, at time.Duration) bool {
 }
 
 // hadToKnow reports whether a node must know at a time of a block from before its start or waking: it had no
-// excuse to get ready without it, or a holder has since been in its reach for 10 s.
+// excuse to get ready without it, or a holder has since been in its reach for 10 s, over links that could carry the blocks.
 func (c *checker) hadToKnow(v *version, n *node, at time.Duration) bool {
 	woke := n.wokeAt(at)
 	if n.forcedIn(woke, at) {
@@ -102,5 +102,5 @@ func (c *checker) hadToKnow(v *version, n *node, at time.Duration) bool {
 	}
 	w := c.wakingUntil(n, min(at, n.ready.next(woke)))
 	_, fault := c.mayLack(v, w)
-	return fault != "" || !c.overLimit(v, w) && v.inReach(n).covers(at-deadline, at)
+	return fault != "" || !c.overLimit(v, w) && !n.overloaded.contains(at) && v.inReach(n).covers(at-deadline, at)
 }

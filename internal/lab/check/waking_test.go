@@ -252,8 +252,19 @@ func TestANodeDeniesOnlyWhatItCouldNotKnow(t *testing.T) {
 			w.read(5, 9400*ms, 4, answer)
 		}
 	}
+	awaited := func(bytes int) func(*world) {
+		return func(w *world) {
+			w.startUnaware()
+			w.plan.Slots[3].Size = bytes
+			w.lose(4, 5)
+			w.arrive(5, w.headers[4], 26*sec)
+			w.read(5, 25*sec, 4, record.NotYet)
+		}
+	}
 	tell(t, []story{
 		{"a block that it could not know of", func(w *world) { w.startUnaware(); w.read(5, 21*sec, 4, record.NotYet) }, nil},
+		{"one that has been in its reach for 10 s", awaited(2 << 20), breaks(check.FalseAbsence, check.Late, check.ReadyBehind)},
+		{"and that the links could not carry in that time", awaited(200 << 20), breaks(check.ReadyBehind)},
 		{"a number above the head, before its quorum", func(w *world) { w.startUnaware(); w.read(5, answered-1, 5, record.NotYet) }, denial},
 		{"a block whose holder it remembered", func(w *world) {
 			w.startWithout(everyone, 23*sec)

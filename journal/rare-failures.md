@@ -22,3 +22,30 @@ A sweep of random schedules at `04a98f3` left these. All are simulated. Each cau
 
 The header is a datagram of its own, and goes only to the node whose own key it is. If it is lost, or the key signs on another node, a holder that dies within a round trip of
 its first answer still leaves a number to be signed twice. Putting the header in Heads would close that, if the asker named its keys to every peer.
+
+# Five more, from 36,000 schedules
+
+These were found at `f87dbb8`, and are simulated too. Each change has a directed test that fails without it.
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 84001736, full size | `seq_reused` | All disks but one were wiped. The last holder was behind NAT on a slow uplink, and so was the producer. Ten peers awaited block 8 for 17 s, but heads and Records showed only what was saved, so the producer followed them up to 7 and signed 8 again. | The Record that goes ahead of the heads has the highest header that is held or awaited. |
+| the same | `false_absence` | A bystander got ready before any message named the blocks. The checker wanted it to know of them 10 s later, while it excused their lateness for capacity. | The checker. The promise asks for "fetching" only where a node knows of the block, and sets no deadline for headers. `ready_behind` still applies. |
+| 84002106, full size | `publish_refused` | Two blocks were lost with 8 shreds missing. Peers with the same part offered nothing, so they were never asked and never spent, and the search never ended. Each block counted as on offer, and took 10 s to be named as lost. | A peer that offers nothing counts as tried. |
+| 83002597, 83006726 | `ready_behind` | The majority was narrow: many disks were full, or had just been refilled. With eight answers a second, two thirds of the table was over 1 s old, and an old answer cannot yet say "held for 7 s". The nodes were 0.5 s and 0.3 s late. | A close call is decided by a census: up to 64 contacts, each second. |
+| 83013991 | `late`, `ready_behind` | Two nodes joined through a paused bootstrap node. Their handshakes measured round trips of 1.4 s and 2.4 s, their dial-back checks lasted that much longer, and nobody is referred before its check ends. The bootstrap node died 2.2 s after it woke. | A check ends by the round trip as it is known then. |
+
+In a directed test, 25 of 50 nodes hold a block and the others cannot save it. Without the census 13 of those 25 are still ready after 10 s, and with it none.
+
+## Options that were not built
+
+- **Going by the node's own wait.** In 83006726 the node had known of the block for under 7 s when it was due, so that would not have been in time.
+- **Taking a third for a majority.** The checker allows it, but a minority of a node's contacts could then keep it unready.
+- **Asking again only those that hold the block.** They would stay in the table longer than the others, and tilt the count.
+- **Raising `top` for every awaited header.** That would spread headers ahead of their bodies, at a sync each, and make heads of headers that nobody can supply.
+
+## What remains
+
+- A node with over 64 contacts still decides by a sample, and can miss a majority of a few percent.
+- A producer that is shown an awaited header does not see that its peers are fetching the blocks below it. If none comes for 5 s, it names one as lost until it does.
+- Two nodes whose only common peer dies within about 1.2 s of their joining never hear of each other.

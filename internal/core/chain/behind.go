@@ -13,6 +13,9 @@ const (
 	// settleTime is how long a peer must have held a block for its lack to raise the alarm. The node hears of that
 	// with its next poll, a round trip later, and then asks more peers. All that must fit in lateAfter.
 	settleTime = lateAfter - tickEvery - tickEvery/2 - pollTime
+	// census is how many contacts a ready node asks each second while it may be about to fall behind. Fewer leave
+	// a narrow majority to the luck of the draw, and to answers that are seconds old.
+	census = 64
 	// activeFor is how long a producer counts as active after its last block.
 	activeFor = 10 * time.Minute
 )
@@ -81,13 +84,19 @@ type lag struct {
 	greedy bool
 }
 
+// share reports whether so many holders are enough, of so many peers that answer.
+type share func(holders, respondents int) bool
+
+func overHalf(holders, respondents int) bool   { return 2*holders > respondents }
+func overAThird(holders, respondents int) bool { return 3*holders > respondents }
+
 // lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least
 // one of them has long held a block that the node lacks, of a producer that keeps its limits.
-func (c *Chain) lags(among func(*row) bool, overdue func(*log, *claim) bool) (all []lag, suspected bool) {
+func (c *Chain) lags(enough share, among func(*row) bool, overdue func(*log, *claim) bool) (all []lag, suspected bool) {
 	respondents := c.table.count(among)
 	tally := func(found lag, holders int) {
 		suspected = suspected || holders > 0 && !found.greedy
-		if 2*holders > respondents {
+		if enough(holders, respondents) {
 			all = append(all, found)
 		}
 	}
@@ -106,7 +115,7 @@ func (c *Chain) lags(among func(*row) bool, overdue func(*log, *claim) bool) (al
 // currentLags returns the lags among the peers whose answers stand for what they hold now.
 func (c *Chain) currentLags() []lag {
 	now := c.Env.Now()
-	all, _ := c.lags(func(r *row) bool { return r.answers(now) }, c.overdue)
+	all, _ := c.lags(overHalf, func(r *row) bool { return r.answers(now) }, c.overdue)
 	return all
 }
 
@@ -119,8 +128,8 @@ func (c *Chain) keepsUp() bool {
 		return c.overdue(l, cl) || cl.open && !cl.expired() && unmet
 	}
 	now := c.Env.Now()
-	all, _ := c.lags((*row).hasSay, mayBeOverdue)
-	current, _ := c.lags(func(r *row) bool { return r.answers(now) }, mayBeOverdue)
+	all, _ := c.lags(overHalf, (*row).hasSay, mayBeOverdue)
+	current, _ := c.lags(overHalf, func(r *row) bool { return r.answers(now) }, mayBeOverdue)
 	return !c.disabling(all) && !c.disabling(current)
 }
 
@@ -130,13 +139,27 @@ func (c *Chain) disabling(lags []lag) bool {
 	return len(lags) > 1 || len(lags) == 1 && !c.oneOfSeveral(lags[0].producer)
 }
 
-// alarm has a ready node ask a whole panel, once a tick at most.
+// alarm has a running node ask more peers, once a tick at most.
 func (c *Chain) alarm() {
-	if now := c.Env.Now(); c.table.alarmed == 0 || now-c.table.alarmed >= tickEvery {
-		c.table.alarmed = now
-		c.pollMore(panel, tickEvery/2)
-		c.reviewer.Within(reviewEvery)
+	now := c.Env.Now()
+	if c.table.alarmed != 0 && now-c.table.alarmed < tickEvery {
+		return
 	}
+	c.table.alarmed = now
+	if c.closeCall() {
+		c.pollMore(census, tickEvery/4)
+	} else {
+		c.pollMore(panel, tickEvery/2)
+	}
+	c.reviewer.Within(reviewEvery)
+}
+
+// closeCall reports whether a ready node may be behind by the answers that it lacks, or that it will have in a moment:
+// some peer has long held a block that it lacks, and over a third are ahead of it.
+func (c *Chain) closeCall() bool {
+	ahead := func(l *log, cl *claim) bool { return cl.Through > l.through || c.overdue(l, cl) }
+	likely, _ := c.lags(overAThird, (*row).hasSay, ahead)
+	return c.readiness.lapse == "" && c.readiness.suspected != env.Never && c.disabling(likely)
 }
 
 // awaitsOldBlock reports whether a block on offer is old enough for peers to have held it for settleTime.
@@ -152,14 +175,14 @@ func (c *Chain) awaitsOldBlock() bool {
 func (c *Chain) reviewLapse() {
 	r, now := &c.readiness, c.Env.Now()
 	// A late answer takes a peer out of the majority, but must not start the wait again.
-	_, suspected := c.lags((*row).hasSay, c.overdue)
-	if suspected || r.lapse != "" || c.awaitsOldBlock() {
-		c.alarm()
-	}
+	_, suspected := c.lags(overHalf, (*row).hasSay, c.overdue)
 	if suspected {
 		r.suspected = min(r.suspected, now)
 	} else {
 		r.suspected = env.Never
+	}
+	if suspected || r.lapse != "" || c.awaitsOldBlock() {
+		c.alarm()
 	}
 	// With no current answer nothing shows as lagging, which says little while blocks are still awaited.
 	current := c.table.count(func(r *row) bool { return r.answers(now) }) > 0 || len(c.wants) == 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -247,4 +248,19 @@ func TestAProducerKeepsItsNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) 
 	replica.restart(memfs.New())
 	w.ready(n)
 	n.wantLost(1)
+}
+
+func TestAProducerKeepsANumberThatItsPeersAreStillFetching(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n, body := w.nodes[0], w.body(100_000)
+	n.kill()
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, other := range w.nodes[1:] {
+		other.turn(func() { other.pushShreds(h, body, 1) })
+	}
+	n.restart(memfs.New())
+	w.ready(n)
+	if p := n.submit(chain.Request{Body: w.body(100)}); p.Header != nil {
+		t.Errorf("it signed another block %d", p.Header.Seq)
+	}
 }

@@ -230,3 +230,22 @@ func TestANodeCountsItselfAsSoonAsItCanBeDialed(t *testing.T) {
 	n.restart(nil)
 	w.ready(n)
 }
+
+func TestANodeIsBehindInTimeWhenABareMajorityHoldsABlock(t *testing.T) {
+	const peers = 49
+	w := newWorld(t, peers+1, 1)
+	for _, slow := range w.nodes[peers/2+1:] {
+		slow.sync = time.Minute
+	}
+	body := w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, each := range w.nodes {
+		each.push(h, body)
+	}
+	w.run(10 * time.Second)
+	for _, slow := range w.nodes[peers/2+1:] {
+		if slow.Ready() {
+			t.Errorf("node %d is still ready", slow.index)
+		}
+	}
+}

@@ -113,7 +113,7 @@ func (c *Chain) onRecord(from *peer.Peer, m *wire.Record) {
 	}
 }
 
-// showOwnTop sends a producer that is starting the highest header of its own key, ahead of the heads. A head proves
+// showOwnTop sends a starting producer its key's highest header, held or awaited, ahead of the heads. A head proves
 // nothing, so the numbers that it names would be signed again if this node stopped before it was asked for headers.
 func (c *Chain) showOwnTop(to *peer.Peer, m *wire.Digest) {
 	if !m.All || m.Range.Depth > 0 {
@@ -123,7 +123,12 @@ func (c *Chain) showOwnTop(to *peer.Peer, m *wire.Digest) {
 	if l == nil {
 		return
 	}
-	if h := c.latest(l); h != nil {
+	h := c.latest(l)
+	// The body may take long to come, and from a holder that the producer cannot dial.
+	if awaited, _ := l.wantsOf(l.top+1, maxSeq); len(awaited) > 0 {
+		h = awaited[len(awaited)-1].Header
+	}
+	if h != nil {
 		c.answer(to, &wire.Record{Header: *h})
 	}
 }

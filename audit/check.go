@@ -12,8 +12,10 @@ const (
 	reach = 10 * time.Second
 	// recovery is how long the audit lets a node take to catch up and work again. The promises name no time.
 	recovery = 30 * time.Second
-	// longPause is a pause after which a node has to know that it woke: the documented 3 s, and one to spare.
-	longPause = 4 * time.Second
+	// doze is the documented pause after which a node checks its blocks again.
+	doze = 3 * time.Second
+	// longPause is a pause after which a node has to know that it woke, with a second to spare.
+	longPause = doze + time.Second
 )
 
 // violation is a broken promise. Promise 0 stands for the interfaces and the manual.
@@ -158,7 +160,11 @@ func (c *checker) stream(app *appLog, conflictIDs map[place]string) {
 		case "conflict":
 			c.Checked["conflict events"]++
 			told[at] = append(told[at], e.Hashes...)
-			if len(c.versions[at]) < 2 && !stranded[at] && (!e.Possible || !c.forkedAbove(at, stranded)) {
+			suspect := c.forkedAbove(at, stranded)
+			if e.ByPosition && e.Seq < before.Seq { // one position cannot show that the blocks after a fork are the same
+				suspect = c.forkedAbove(place{e.Producer, 0}, stranded)
+			}
+			if len(c.versions[at]) < 2 && !stranded[at] && (!e.Possible || !suspect) {
 				c.fail(3, "false_conflict", "%s: there is only one %v", where, e.blockID)
 			}
 			if id, ok := conflictIDs[at]; e.ID == "" || ok && id != e.ID {

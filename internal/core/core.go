@@ -179,6 +179,7 @@ func (n *Node) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 
 // Flush fires the timers that are due, sends what may leave, and returns when to call it again.
 func (n *Node) Flush() env.Time {
+	n.Chain.NoticeSleep()
 	if n.env.Lag() > 0 && (n.strategy.Busy() || n.Uplink.Backlog(wire.Live) > 0) {
 		n.Votes.Yield()
 	}

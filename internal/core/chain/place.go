@@ -33,10 +33,12 @@ func (c *Chain) unproven(l *log) bool {
 	return slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.row.hasSay() && cl.open && cl.target > l.top })
 }
 
+// forgetPlaces runs at the beginning of a start. A draft that waits for a question about its key is refused, like any other.
 func (c *Chain) forgetPlaces() {
 	for _, p := range c.publishing.keys {
 		p.place = place{}
 	}
+	c.publishing.resume.Within(0)
 }
 
 // takePlaces runs at the end of a start, which has asked everybody.
@@ -180,18 +182,18 @@ func (c *Chain) lost(p *publisher, l *log) *LostError {
 	return nil
 }
 
-// linkAt returns the body and the header that a key's block after seq must name.
+// linkAt returns the body and the lineage that a key's block after seq must name.
 func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref) {
 	if p.last != nil && p.last.Seq == seq {
-		return p.last.Hash, p.last.Ref()
+		return p.last.Hash, p.last.Lineage()
 	}
 	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
 		slices.Reverse(versions) // a replacement is saved after what it replaces
 		h := slices.MinFunc(versions, func(a, b *block.Header) int { return cmp.Compare(c.linked(l, a), c.linked(l, b)) })
-		return h.Hash, h.Ref()
+		return h.Hash, h.Lineage()
 	}
 	if latest := c.latest(l); latest != nil && latest.Seq == seq {
-		return latest.Hash, latest.Ref()
+		return latest.Hash, latest.Lineage()
 	}
 	if l.proposal != nil && l.proposal.Seq == seq {
 		return l.proposal.Hash, 0

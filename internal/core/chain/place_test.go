@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -211,5 +212,55 @@ func TestAKeyFailsOverToAStandbyThatHasNotSeenItsLastBlock(t *testing.T) {
 	w.isolate()
 	if h := w.confirm(standby.submit(chain.Request{Producer: active.key, Body: w.body(100)})); h.Seq != 3 || h.Prev != last.Hash {
 		t.Errorf("the standby signed %+v", h)
+	}
+}
+
+func TestAPublishThatWaitsForItsPeersIsRefusedWhenItsNodeWakes(t *testing.T) {
+	w, _, standby := sharedKey(t)
+	w.isolate(standby.index)
+	var progress chain.Progress
+	standby.turn(func() {
+		standby.Publish(chain.Request{Producer: w.nodes[0].key, Body: w.body(100)}, func(p chain.Progress) { progress = p })
+	})
+	w.run(100 * time.Millisecond)
+	standby.pause(true)
+	w.run(5 * time.Second)
+	standby.pause(false)
+	w.until(time.Second, "the publish is refused", func() bool { return errors.Is(progress.Err, chain.ErrNotReady) })
+}
+
+func TestAProducerKeepsItsNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	n, replica := w.nodes[0], w.nodes[1]
+	n.publish(100)
+	answered := false
+	replica.alter = func(m wire.Message) wire.Message {
+		if answered {
+			return nil
+		}
+		answered = m.Type() == wire.TypeHeads
+		return m
+	}
+	n.restart(memfs.New())
+	w.until(5*time.Second, "the replica answers", func() bool { return answered })
+	w.run(time.Second)
+	replica.alter = nil
+	replica.restart(memfs.New())
+	w.ready(n)
+	n.wantLost(1)
+}
+
+func TestAProducerKeepsANumberThatItsPeersAreStillFetching(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n, body := w.nodes[0], w.body(100_000)
+	n.kill()
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, other := range w.nodes[1:] {
+		other.turn(func() { other.pushShreds(h, body, 1) })
+	}
+	n.restart(memfs.New())
+	w.ready(n)
+	if p := n.submit(chain.Request{Body: w.body(100)}); p.Header != nil {
+		t.Errorf("it signed another block %d", p.Header.Seq)
 	}
 }

@@ -18,9 +18,16 @@ const maxShown = 256
 func (c *Chain) Screen(from *peer.Peer, m wire.Message) bool {
 	c.noteCaller(from)
 	switch m := m.(type) {
+	case *wire.Shred:
+		if c.starting() && c.wants[m.Block] == nil {
+			c.noteHolder(from, m.Block, false) // its manifest may never come
+		}
 	case *wire.Manifest:
 		return m.Proof == nil || c.screen(from, &m.Proof.Header)
 	case *wire.Record:
+		if l := c.log(m.Header.Producer); c.starting() && l != nil && m.Header.Seq > l.top {
+			c.noteHolder(from, m.Header.Ref(), true) // it may have the body too
+		}
 		return c.screen(from, &m.Header)
 	case *wire.Headers:
 		for i := range m.Entries {

@@ -66,6 +66,8 @@ type node struct {
 	peers   map[int]*peer.Peer
 	nat     bool
 	up      float64 // its uplink, if that is not linkRate
+	// ip is its address, if that is not the loopback one.
+	ip netip.Addr
 	// sentry, if set, is its only peer.
 	sentry *node
 	// remembered is its peers file.
@@ -84,6 +86,10 @@ type node struct {
 	sent  [wire.Classes]int
 	// sync, if set, is how long each write takes. They take turns.
 	sync, diskFree time.Duration
+	// reportDelay is how long after a write the chain hears of it.
+	reportDelay time.Duration
+	// untested says that it has yet to check whether it can be dialed.
+	untested bool
 }
 
 // newWorld starts size nodes, of which the first are producers, and waits until all are ready.
@@ -173,8 +179,13 @@ func (n *node) start() {
 			done = n.diskFree
 		}
 		w.clock.After(done-w.clock.Now(), func() {
-			if n.env == e {
-				job.Run()
+			if n.env != e {
+				return
+			}
+			job.Run()
+			if job.Work == env.Write && n.reportDelay > 0 {
+				w.clock.After(n.reportDelay, func() { n.turn(job.Done) })
+			} else {
 				n.turn(job.Done)
 			}
 		})
@@ -207,7 +218,7 @@ func (n *node) meet(other *node) *peer.Peer {
 }
 
 func (n *node) address() netip.AddrPort {
-	return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(n.index))
+	return netip.AddrPortFrom(cmp.Or(n.ip, netip.IPv6Loopback()), uint16(n.index))
 }
 
 func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) bool {
@@ -217,7 +228,7 @@ func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) bool {
 	return n.world.seedListed && n == n.world.seed
 }
 
-func (n *node) Dialable(*peer.Peer) bool { return true }
+func (n *node) Dialable(p *peer.Peer) bool { return p != nil || !n.untested }
 
 func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }
 
@@ -230,6 +241,7 @@ func (n *node) EachPeer(each func(*peer.Peer)) {
 }
 
 func (n *node) CallRoll([]netip.AddrPort) {}
+func (n *node) ResetRollCall()            {}
 func (n *node) EndRollCall()              {}
 func (n *node) Recall(*peer.Peer)         {}
 func (n *node) CallMissing(*peer.Peer)    {}

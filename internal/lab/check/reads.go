@@ -83,17 +83,18 @@ func (c *checker) checkInformed(n *node, r record.Read) {
 }
 
 // wasShown reports whether a running node knows of a block at a time: since its start or waking an honest holder has
-// sent it the header, and has been there to supply the body, which it had room for.
+// sent it the header, and has been there to supply the body, which it had room for. One that forged in the
+// 10 s before may be unheard.
 func (c *checker) wasShown(n *node, v *version, at time.Duration) bool {
 	return v.allowed == v.at && slices.ContainsFunc(n.Headers, func(h record.Header) bool {
 		holder := c.nodes[h.From]
 		return h.Block == v.Block && n.wokeAt(at) <= h.At && h.At < at && n.accepts(v.producer).covers(h.At, at) &&
-			holder.offers(v, h.At, at) && c.inTouch(holder, n, h.At, at)
+			!holder.forges.meets(h.At-deadline, at) && holder.offers(v, h.At, at) && c.inTouch(holder, n, h.At, at)
 	})
 }
 
 // hadToKnow reports whether a node must know at a time of a block from before its start or waking: it had no
-// excuse to get ready without it, or a holder has since been in its reach for 10 s.
+// excuse to get ready without it, or a holder has since been in its reach for 10 s, over links that could carry the blocks.
 func (c *checker) hadToKnow(v *version, n *node, at time.Duration) bool {
 	woke := n.wokeAt(at)
 	if n.forcedIn(woke, at) {
@@ -101,5 +102,5 @@ func (c *checker) hadToKnow(v *version, n *node, at time.Duration) bool {
 	}
 	w := c.wakingUntil(n, min(at, n.ready.next(woke)))
 	_, fault := c.mayLack(v, w)
-	return fault != "" || !c.overLimit(v, w) && v.inReach(n).covers(at-deadline, at)
+	return fault != "" || !c.overLimit(v, w) && !n.overloaded.contains(at) && v.inReach(n).covers(at-deadline, at)
 }

@@ -13,6 +13,9 @@ import (
 // deliveryLag is how long before the end a block must be saved for its delivery to be owed.
 const deliveryLag = 2 * time.Second
 
+// cursorTrail is how many hashes before the last a cursor is documented to remember.
+const cursorTrail = 24
+
 // application is one node's consumer, as far as its log has been read.
 type application struct {
 	*checker
@@ -109,15 +112,35 @@ func (a *application) checkConflict(e record.Event) {
 	for _, hash := range e.Hashes {
 		b := record.Block{Producer: e.Producer, Seq: e.Seq, Hash: hash}
 		a.named[b] = true
-		if a.byName[b] == nil {
+		if a.byName[b] == nil && !slices.Contains(a.signedUnsaved(place), hash) {
 			a.violate(FalseConflict, "%v named a version of number %d at %s that was never published", a.n, e.Seq, stamp(e.At))
 		}
 	}
-	if len(a.byPlace[place]) < 2 && (len(e.Hashes) != 1 || !a.forkedAfter(place) && !a.replaced(place)) {
+	if a.timesUsed(place) < 2 && (len(e.Hashes) != 1 || !a.mayHaveForked(place) && !a.replaced(place)) {
 		a.violate(FalseConflict, "%v told of a conflict over number %d at %s, but no two such blocks were saved", a.n, e.Seq, stamp(e.At))
 	} else if e.ID == "" || e.ID != a.conflictIDs[place] {
 		a.violate(FalseConflict, "%v called the conflict over number %d %q, and it was %q before", a.n, e.Seq, e.ID, a.conflictIDs[place])
 	}
+}
+
+// signedUnsaved returns the bodies that a number was signed for in a save which a crash cut short, and which
+// no node has held since. The header outlived the crash, so the producer's next block names such a body.
+func (c *checker) signedUnsaved(place position) (hashes []ident.Hash) {
+	for _, next := range c.byPlace[position{place.producer, place.seq + 1}] {
+		for _, p := range next.signer.Publishes {
+			held := c.byName[record.Block{Producer: place.producer, Seq: place.seq, Hash: p.Sent}] != nil
+			cutShort := c.plan.Slots[p.Slot].At <= next.born && c.interrupted(next.signer, &p)
+			if !held && cutShort && slices.Contains(next.prevs, p.Sent) && !slices.Contains(hashes, p.Sent) {
+				hashes = append(hashes, p.Sent)
+			}
+		}
+	}
+	return hashes
+}
+
+// timesUsed returns for how many bodies a number was signed.
+func (c *checker) timesUsed(place position) int {
+	return len(c.byPlace[place]) + len(c.signedUnsaved(place))
 }
 
 // replaced reports whether the operator had a number signed again, be it for the same bytes.
@@ -125,11 +148,15 @@ func (c *checker) replaced(place position) bool {
 	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever })
 }
 
-// forkedAfter reports whether the application has taken a later number that was used twice. A node that has
-// only the other branch cannot tell where the two part, and names its one version as a possible conflict.
-func (a *application) forkedAfter(place position) bool {
-	for seq := place.seq + 1; seq <= a.cursor[place.producer].Seq; seq++ {
-		if len(a.byPlace[position{place.producer, seq}]) > 1 {
+// mayHaveForked reports whether the application has taken a number that was used twice, and which a node that has only
+// the other branch cannot tell from this one. That is a later number, or any if the cursor has forgotten this one's hash.
+func (a *application) mayHaveForked(place position) bool {
+	first, cursor := place.seq+1, a.cursor[place.producer].Seq
+	if place.seq+cursorTrail < cursor {
+		first = 1
+	}
+	for seq := first; seq <= cursor; seq++ {
+		if a.timesUsed(position{place.producer, seq}) > 1 {
 			return true
 		}
 	}
@@ -150,7 +177,7 @@ func (a *application) checkGone(e record.Event, first, last uint64) {
 
 // toBeHad reports whether n has the block at a time, or must have heard of a holder by then.
 func (c *checker) toBeHad(v *version, n *node, at time.Duration) bool {
-	return n.kept(v).contains(at) || v.inReach(n).covers(at-deadline, at) || c.dialledHolder(v, c.wakingUntil(n, at)) != nil
+	return n.kept(v).contains(at) || v.inReach(n).covers(at-deadline, at) || len(c.dialledHolders(v, c.wakingUntil(n, at))) > 0
 }
 
 // couldTell reports whether the node can know that a version behind the cursor is not the application's. After

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -19,7 +20,7 @@ func signed(n int, changes ...func(*store.Item)) (items []store.Item) {
 	for _, item := range st.Chain(st.Alice, n) {
 		item.Header.Prev = before.Hash
 		if before.Seq > 0 {
-			item.Header.Parent = before.Ref()
+			item.Header.Parent = before.Lineage()
 		}
 		for _, change := range changes {
 			change(&item)
@@ -113,15 +114,43 @@ func TestAnIdenticalRepublishRaisesNothing(t *testing.T) {
 	}
 }
 
-func TestARecentBlockThatIsSignedAgainWithItsOwnBytesRaisesNothing(t *testing.T) {
-	old := signed(41)
+func TestARecentBlockThatIsSignedAgainWithoutItsParentRaisesNothing(t *testing.T) {
+	old, again := signed(41), signed(41, withHeader(32, func(h *block.Header) { h.Parent = 0 }))
+	for _, held := range [][]store.Item{again, slices.Concat(again[:32], old[32:])} {
+		expect(t, stream.Follow(storeWith(t, held...), reached(t, old[:40])), "a41")
+	}
+}
+
+func TestABlockThatIsSignedAgainWithItsOwnBytesRaisesNothingForOthers(t *testing.T) {
+	old := signed(61)
+	cursor := reached(t, old[:60])
 	for _, change := range []func(*block.Header){
-		func(h *block.Header) { h.Label = "again" }, func(h *block.Header) { h.Parent = 0 }, func(h *block.Header) { h.Replaces = true },
+		func(h *block.Header) { h.Label = "again" }, func(h *block.Header) { h.Beta++ }, func(h *block.Header) { h.Replaces = true },
 	} {
-		again := signed(41, withHeader(32, change))
-		for _, held := range [][]store.Item{again, slices.Concat(again[:32], old[32:])} {
-			expect(t, stream.Follow(storeWith(t, held...), reached(t, old[:40])), "a41")
+		for at := uint64(1); at <= 60; at++ {
+			again := signed(61, withHeader(at, change))
+			for _, held := range [][]store.Item{again, slices.Concat(again[:at], old[at:])} {
+				named := drain(stream.Follow(storeWith(t, held...), cursor))
+				if again[at-1].Header.Replaces {
+					delete(named, at) // the node cannot know what it replaces
+				}
+				if len(named) > 0 {
+					t.Errorf("another header for block %d gives conflicts for %v", at, named)
+				}
+			}
 		}
+	}
+}
+
+func TestStoredHeadersThatNameTheirParentsByRefRaiseNothing(t *testing.T) {
+	items := signed(61)
+	for i := 1; i < len(items); i++ {
+		items[i].Header.Parent = items[i-1].Header.Ref()
+	}
+	expect(t, stream.Follow(storeWith(t, items...), reached(t, items[:60])), "a61")
+	beforeAFork := storeWith(t, append(items, signed(63)[61:]...)...) // a broken link makes the stream walk back
+	if named := drain(stream.Follow(beforeAFork, reached(t, items[:60]))); len(named) > 0 {
+		t.Errorf("the conflicts are %v", named)
 	}
 }
 
@@ -132,6 +161,14 @@ func TestAForkIsNamedThoughTheNodeHoldsTheReadersLaterHeaders(t *testing.T) {
 		if named := drain(stream.Follow(s, reached(t, old))); !named[12] || !named[13] {
 			t.Errorf("with the reader's headers after %d, the conflicts are %v", joint, named)
 		}
+	}
+}
+
+func TestABlockThatASharedHeaderNamesIsNoPossibleConflict(t *testing.T) {
+	old := signed(36)
+	s := storeWith(t, slices.Concat(signed(10, otherBytes(1, 10)), old[10:])...)
+	if named := drain(stream.Follow(s, reached(t, old))); len(named) != 10 || named[11] {
+		t.Errorf("the conflicts are %v, want 1 to 10", named)
 	}
 }
 
@@ -182,6 +219,59 @@ func TestACursorWithTrailsIsNoLongerThanOneOf84Positions(t *testing.T) {
 		full.Producer[0] = byte(i + 1)
 		if c = append(c, full); len(c.String()) > 8100 {
 			t.Errorf("a cursor of %d producers has %d characters", len(c), len(c.String()))
+		}
+	}
+}
+
+// asPosition returns what an application with one row for Alice knows after these blocks.
+func asPosition(items []store.Item) stream.Cursor {
+	return stream.Cursor{store.Mark{}.Take(items[len(items)-1].Header)}
+}
+
+func TestOnePositionIsToldOfAForkAtAnyDepth(t *testing.T) {
+	at := asPosition(signed(40))
+	expect(t, stream.Follow(storeWith(t, signed(41)...), at), "a41")
+	for fork := uint64(1); fork <= 40; fork++ {
+		for _, held := range []int{40, 41} {
+			named := drain(stream.Follow(storeWith(t, signed(held, otherBytes(fork, fork))...), at))
+			if !named[fork] {
+				t.Errorf("with %d blocks held, another block %d gives conflicts for %v", held, fork, named)
+			}
+		}
+	}
+}
+
+func TestAnAcknowledgementOfAnotherLineageReleasesNothing(t *testing.T) {
+	own := signed(4, otherBytes(1, 3))
+	s := storeWith(t, own...)
+	st.Must(t, s.CreateConsumer("app", nil))
+	for _, step := range []struct {
+		taken []store.Item
+		kept  int
+	}{{signed(4), 4}, {own, 0}} {
+		st.Must(t, s.Ack("app", asPosition(step.taken).WithRefs(s)))
+		st.Must(t, s.Prune(2*st.Retention))
+		if kept := len(s.Between(st.Alice, 1, 4)); kept != step.kept {
+			t.Errorf("%d blocks are kept, want %d", kept, step.kept)
+		}
+	}
+}
+
+func TestACursorOfManyProducersKeepsEachLineage(t *testing.T) {
+	var c stream.Cursor
+	for i := range 84 {
+		at := store.Position{Producer: ident.Key{byte(i + 1)}, Seq: 1<<28 - 1 - uint64(i), Hash: ident.Hash{1}}
+		c = append(c, store.Mark{}.Pass(at, store.ShortRef(i)))
+	}
+	text := c.String()
+	got, err := stream.Parse(text)
+	if err != nil || !slices.Equal(got, c) || len(text) > 8100 {
+		t.Errorf("a cursor of %d characters comes back as %v, %v", len(text), got, err)
+	}
+	for i := range len(text) {
+		_, err := stream.Parse(text[:i])
+		if err == nil {
+			t.Fatalf("its first %d characters are accepted", i)
 		}
 	}
 }

@@ -1,0 +1,74 @@
+package chain_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+)
+
+// Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
+func TestAQuorumOfReadyPeersIsThreeInDistinctSubnets(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		ips   []string // of the peers that are left
+		ready bool
+	}{
+		{"three", []string{"198.18.1.1", "198.18.2.1", "198.18.3.1"}, true},
+		{"two", []string{"198.18.1.1", "198.18.2.1"}, false},
+		{"three in two subnets", []string{"198.18.1.1", "198.18.2.1", "198.18.2.2"}, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := idleWorld(t, 10, 1)
+			for i, ip := range c.ips {
+				w.nodes[1+i].ip = netip.MustParseAddr(ip)
+			}
+			for _, n := range w.nodes {
+				n.start()
+			}
+			w.ready(w.nodes...)
+			w.run(2 * time.Second)
+			for _, n := range w.nodes[1+len(c.ips):] {
+				n.kill()
+			}
+			w.nodes[0].restart(nil)
+			if ready := w.clock.RunUntil(time.Minute, w.nodes[0].Ready); ready != c.ready {
+				t.Errorf("ready is %v: %+v", ready, w.nodes[0].Status())
+			}
+		})
+	}
+}
+
+// Node 2 remembers two others, and one of them is left.
+func TestOnlyAReachableNodeCountsItself(t *testing.T) {
+	for name, nat := range map[string]bool{"reachable": false, "behind NAT": true} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 3, 1)
+			n := w.nodes[2]
+			n.nat, n.untested = nat, nat
+			for _, each := range w.nodes {
+				each.start()
+			}
+			w.ready(w.nodes...)
+			w.run(2 * time.Second)
+			w.nodes[1].kill()
+			n.restart(nil)
+			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready == nat {
+				t.Errorf("ready is %v: %+v", ready, n.Status())
+			}
+		})
+	}
+}
+
+func TestANodeThatRemembersNobodyNeedsItsBootstrapNode(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n := w.nodes[3]
+	w.seed.kill()
+	n.restart(memfs.New())
+	if w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Fatal("two other peers made it ready")
+	}
+	w.seed.restart(nil)
+	w.ready(n)
+}

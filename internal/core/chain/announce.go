@@ -111,7 +111,7 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 			return
 		}
 		// The header comes with the push, unless that misses this node altogether.
-		r = &announcement{ref: ref, due: now + headerGrace, trace: latency.Trace{Heard: now, Announced: true}}
+		r = &announcement{ref: ref, due: now + headerGrace + p.Holdup(), trace: latency.Trace{Heard: now, Announced: true}}
 		if s := c.readiness.start; s != nil && !s.waitOver(now) {
 			r.heldUntil = now + serviceWindow
 		}
@@ -155,8 +155,9 @@ func (c *Chain) followAnnouncements() {
 				delete(rs.byRef, r.ref)
 				return true
 			}
-			c.Uplink.Send(r.announcers[r.asked%len(r.announcers)], wire.Control, &wire.Describe{Block: r.ref})
-			r.asked, r.due = r.asked+1, now+describeRetry
+			to := r.announcers[r.asked%len(r.announcers)]
+			c.Uplink.Send(to, wire.Control, &wire.Describe{Block: r.ref})
+			r.asked, r.due = r.asked+1, now+describeRetry+2*to.Holdup()
 		}
 		rs.timer.Within(r.due - now)
 		return false

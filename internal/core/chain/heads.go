@@ -108,11 +108,14 @@ func (r *row) vouches() bool { return r.hasSay() && r.ready }
 // counts reports whether a row counts towards the quorum of a start.
 func (r *row) counts() bool { return r.complete && !r.unmet }
 
+// patience is the longest that one Digest is waited for.
+func (r *row) patience() time.Duration { return maxRetry + 2*r.peer.Holdup() }
+
 func (r *row) fresh(now env.Time) bool { return now-r.heard <= freshFor }
 
 // answers reports whether a row stands for what its peer holds now: it is fresh, and no Digest is overdue.
 func (r *row) answers(now env.Time) bool {
-	return r.hasSay() && r.fresh(now) && (r.heard >= r.asked || now-r.asked <= maxRetry)
+	return r.hasSay() && r.fresh(now) && (r.heard >= r.asked || now-r.asked <= r.patience())
 }
 
 // untried reports whether a chosen peer has neither answered nor been found silent.
@@ -185,7 +188,7 @@ func (c *Chain) sendQueries(r *row) {
 			r.state, r.asOf, r.gaveUp = silent, -env.Never, now
 			return
 		}
-		q.tries, q.due = q.tries+1, now+min(max(r.peer.Timeout(), minRetry), maxRetry)
+		q.tries, q.due = q.tries+1, now+min(max(r.peer.Timeout(), minRetry), r.patience())
 		all := c.starting() || now < max(c.table.kept, c.table.compareAll)
 		c.Uplink.Send(r.peer, wire.Control, &wire.Digest{
 			Nonce: q.nonce, Range: q.names, All: all, Sums: c.producers.sumsOf(q.names, all), Errand: c.errandOf(),

@@ -104,9 +104,13 @@ func (l *Layer) sendHello(d *dial) {
 		d.wait = lastWait
 	}
 	l.sendPacket(d.addr, d.hello)
-	d.timer.Reset(d.wait)
+	d.timer.Reset(d.wait + l.holdups())
 	d.wait *= 2
 }
+
+// holdups is what a handshake's round trip may spend waiting for processors. A stranger has told no lag yet,
+// so it is taken to have this node's.
+func (l *Layer) holdups() time.Duration { return 2 * l.env.Lag() }
 
 func (l *Layer) endDial(d *dial, s *Session, err error) {
 	d.timer.Stop()
@@ -175,7 +179,7 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 
 // repeatFinish sends a Finish again until data under its keys shows that it arrived.
 func (l *Layer) repeatFinish(k *keys, finish []byte, wait time.Duration, left int) {
-	l.env.After(wait, func() {
+	l.env.After(wait+l.holdups(), func() {
 		if k.window.next > 0 || l.keys[k.local] != k {
 			return
 		}

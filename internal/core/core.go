@@ -156,6 +156,9 @@ func (n *Node) Receive(d wire.Datagram) {
 	case wire.FamilyLink:
 		n.estimator.Handle(from, m, d.Waited)
 	case wire.FamilySpread:
+		if m.Type() == wire.TypeShred {
+			n.Votes.BlockArrives()
+		}
 		n.strategy.Handle(from, m)
 	case wire.FamilyChain, wire.FamilyPull:
 		n.Chain.Handle(from, m)

@@ -59,8 +59,8 @@ func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
 		o.votes[vote].parcel = p
 	}
 	cs.env.Add("votes_carried", len(votes))
-	slack := carrierSlack + 2*cs.relay.load.starved()
-	if o.goodput.short() { // the modem's queue is likely to be full
+	slack := carrierSlack + min(2*cs.relay.load.starved(), carrierSlack) // the window must hold several tries
+	if o.goodput.short() {                                               // the modem's queue is likely to be full
 		slack += carrierSlack
 	}
 	for _, votes := range pack(votes) {

@@ -69,10 +69,13 @@ func (v *Votes) Cast(vote *wire.Vote) error {
 	if vote.Time < before(now, MaxSigning) || vote.Time > now+micros(MaxSigning) {
 		return ErrStale
 	}
-	if vote.Time+micros(MaxSigning) < now+micros(v.relay.outbox.wait()) { // signing and the queue share that time
+	outbox := v.relay.outbox
+	late := vote.Time+micros(MaxSigning) < now+micros(outbox.wait()) // signing and the queue share that time
+	if late || !outbox.credit.open() {
 		v.env.Count("votes_refused")
 		return ErrBusy
 	}
+	outbox.credit.take(vote)
 	v.caster.count++
 	v.intake.receiveOwn(vote)
 	return nil

@@ -77,6 +77,16 @@ const (
 	// A cast is refused if it would wait for the uplink for over burstWait, or steadyWait while the outbox
 	// is overrun. Longer takes larger bursts, and leaves less of the window for a second try.
 	burstWait, steadyWait = 1500 * time.Millisecond, 400 * time.Millisecond
+	// The votes that await an ack may take burstWait at the rate that was acked over the last ackMemory.
+	// A shorter memory stops casts sooner after a fall, and also at a short gap in the acks.
+	ackMemory = 200 * time.Millisecond
+	// On top of that come firstCredit bytes, unless over mostOverdue bytes were sent ackPatience ago.
+	// More takes larger bursts after idleness, and needs a faster link to get them out within the window.
+	firstCredit, mostOverdue, ackPatience = 1536 << 10, 32 << 10, 300 * time.Millisecond
+	// blockSlack is added to ackMemory and ackPatience while a block arrives, since acks queue behind it.
+	blockSlack = 200 * time.Millisecond
+	// creditLateness is how late timers run where firstCredit is cut to a quarter. It falls with the square.
+	creditLateness = 100 * time.Millisecond
 	// A carrier is sent up to sendTurn of the uplink at a time, and maxParcel bytes, which it sends some twenty times.
 	sendTurn, maxParcel = 15 * time.Millisecond, 32 << 10
 	// retryPause is how much longer each try waits than the one before.
@@ -86,7 +96,8 @@ const (
 	// carrierSlack allows for a full modem's queue. A needless second try takes uplink that is short.
 	carrierSlack = 250 * time.Millisecond
 	// unackedRate is the bytes a second that a voter sends where no ack shows a loss. Recovery can make up for as much.
-	unackedRate = 32 << 10
+	// It keeps such votes for unackedWait.
+	unackedRate, unackedWait = 32 << 10, 500 * time.Millisecond
 	// Votes that do not come back are sought in witnessRounds rounds of so many witnesses, witnessWait apart.
 	// Fewer send more votes twice where relays are mute, and more find a mute carrier later.
 	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond
@@ -99,10 +110,13 @@ const (
 	// The uplink is short when live peers miss over a third of the own votes' bytes, and leastLoss, in a loadPeriod.
 	leastLoss = 16 << 10
 	// missMemory is how long an ack may be late, and how long the uplink stays short.
-	missMemory = time.Second
+	// A node that is short of CPU notices a miss later, and so keeps it for lateMisses times its lateness longer.
+	missMemory, lateMisses = time.Second, 4
 	// A short uplink is given goodputGain times what was acked over goodputMemory, and at least leastGoodput
 	// bytes a second. A higher gain follows a recovery sooner, and loses more until then.
 	goodputGain, goodputMemory, leastGoodput = 1.2, 600 * time.Millisecond, 32 << 10
+	// While every ack is held up by over standingQueue, the gain is drainGain, so that the modem's queue has room for second tries.
+	standingQueue, drainGain = 150 * time.Millisecond, 0.8
 )
 
 // Tuning of the push.

@@ -3,6 +3,7 @@ package votes
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
@@ -13,6 +14,7 @@ import (
 // it can send within the window.
 type goodput struct {
 	env    *env.Env
+	credit *credit
 	since  env.Time // the start of this period
 	bytes  int      // acked in it
 	before float64  // bytes a second that were acked in the one before
@@ -21,6 +23,10 @@ type goodput struct {
 
 	mean       float64 // bytes a second that are acked
 	shortUntil env.Time
+	// leastQueueing is the least by which an ack of this period took longer than its peer's round trip.
+	leastQueueing time.Duration
+	// standing says that every ack of the period before was held up, so the modem's queue never emptied.
+	standing bool
 }
 
 // miss is a handoff that was not acked in time.
@@ -30,11 +36,14 @@ type miss struct {
 	job  *ownJob
 }
 
-func newGoodput(e *env.Env) *goodput { return &goodput{env: e} }
+func newGoodput(e *env.Env, c *credit) *goodput { return &goodput{env: e, credit: c} }
 
 // acked notes a handoff's ack. One that is late shows that the handoff was not lost after all.
-func (g *goodput) acked(j *ownJob) {
+func (g *goodput) acked(j *ownJob, queueing time.Duration) {
 	g.measure()
+	if g.bytes == 0 || queueing < g.leastQueueing {
+		g.leastQueueing = queueing
+	}
 	g.bytes += wireSize(j.votes)
 	g.misses = slices.DeleteFunc(g.misses, func(m miss) bool { return m.job == j })
 }
@@ -55,7 +64,11 @@ func (g *goodput) limit() float64 {
 	if !g.short() {
 		return math.Inf(1)
 	}
-	return max(goodputGain*g.mean, leastGoodput)
+	gain := goodputGain
+	if g.standing {
+		gain = drainGain
+	}
+	return max(gain*g.mean, leastGoodput)
 }
 
 // reached notes that votes had to wait for the limit, which is therefore kept.
@@ -74,7 +87,7 @@ func (g *goodput) measure() {
 	}
 	lost := 0
 	g.misses = slices.DeleteFunc(g.misses, func(m miss) bool {
-		if now-m.left > missMemory {
+		if now-m.left > missMemory+lateMisses*g.env.Late() {
 			return true
 		}
 		alive := m.to.Heard > m.left
@@ -85,7 +98,9 @@ func (g *goodput) measure() {
 	})
 	rate, kept := float64(g.bytes)/period, math.Exp(-period/goodputMemory.Seconds())
 	g.mean = kept*g.mean + (1-kept)*rate
-	if lost > max(g.bytes/2, leastLoss) {
+	g.standing = g.bytes > 0 && g.leastQueueing > standingQueue+g.env.Late()
+	// Misses show late. After a burst, one lost parcel would outweigh the few acks that still come.
+	if lost > max(g.bytes/2, leastLoss) && g.credit.lagging() {
 		g.mean = min(g.mean, max(rate, g.before))
 		g.shortUntil = now + missMemory
 	}

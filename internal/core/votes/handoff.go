@@ -133,10 +133,11 @@ func (j *job) Choose(tried []*peer.Peer) *peer.Peer {
 // Send implements handoff.Work.
 func (j *job) Send(to *peer.Peer, left func(bool)) {
 	j.left = j.all.env.Now()
+	rank := int64(rankHandoff)
 	if j.own != nil {
-		left = j.own.queued(left)
+		left, rank = j.own.queued(to, left), j.own.rank()
 	}
-	if !j.all.out.uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rankHandoff, Messages: []wire.Message{&j.message}, Left: left}) {
+	if !j.all.out.uplink.Queue(uplink.Run{To: to, Class: wire.Votes, Rank: rank, Messages: []wire.Message{&j.message}, Left: left}) {
 		left(false)
 	}
 }
@@ -181,7 +182,7 @@ func (h *handoffs) answered(from *peer.Peer, m *wire.VoteAck) {
 		if j.Ack(from) || late {
 			h.end(j)
 			if j.own != nil {
-				j.own.acked()
+				j.own.acked(from)
 			}
 		}
 	}

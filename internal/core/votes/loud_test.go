@@ -58,6 +58,10 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 		{name: "whose uplink falls to a quarter", refuses: true, change: func(p *plan.Plan, voter int) {
 			p.Faults = append(p.Faults, plan.Fault{At: time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 2.5}})
 		}},
+		{name: "whose uplink falls to a tenth", refuses: true, change: func(p *plan.Plan, voter int) {
+			p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 1}})
+		}},
+		{name: "whose acks wait behind large blocks", settings: []string{"blocks.size=1500000", "duration=9s"}},
 		{name: "that produces large blocks", settings: []string{"blocks.size=1500000"}, refuses: true, change: func(p *plan.Plan, voter int) {
 			p.Nodes[voter].Producer = true
 			for i := range p.Slots {

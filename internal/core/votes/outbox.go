@@ -29,6 +29,7 @@ const (
 type custody struct {
 	where  whereabouts
 	tries  int
+	acked  bool    // by some carrier, at some time
 	parcel *parcel // in which it last went to a carrier
 }
 
@@ -44,10 +45,13 @@ type outbox struct {
 	relay    *relay
 	carriers *carriers
 	goodput  *goodput
+	credit   *credit
 
-	votes       map[*wire.Vote]*custody
-	queue       []*wire.Vote // oldest first; those that got out meanwhile are skipped
-	queuedBytes int
+	votes map[*wire.Vote]*custody
+	// The votes that wait, oldest first. A carrier has acked the doubted ones, but they were not seen to spread.
+	// Those that got out meanwhile are skipped.
+	unheard, doubted []*wire.Vote
+	queuedBytes      int
 	// Of the handoffs to carriers, unackedBytes await their acks, and unsentBytes of those their turn on the uplink.
 	unackedBytes, unsentBytes int
 	timer                     *env.Timer
@@ -63,9 +67,10 @@ type outbox struct {
 
 func newOutbox(r *relay) *outbox {
 	o := &outbox{
-		env: r.env, out: r.out, window: r.window, relay: r, goodput: newGoodput(r.env),
+		env: r.env, out: r.out, window: r.window, relay: r, credit: newCredit(r.env, r.load),
 		votes: map[*wire.Vote]*custody{}, copies: 1,
 	}
+	o.goodput = newGoodput(o.env, o.credit)
 	o.carriers = newCarriers(o)
 	o.timer = o.env.NewTimer(func() {
 		o.send()
@@ -88,10 +93,20 @@ func (o *outbox) pressed() bool {
 	return o.copies == 1 && (o.wait() > answerSlack || o.goodput.short())
 }
 
+// swamped reports whether a short uplink is needed for votes that no other node has. Questions to witnesses
+// would take some of it, and many would be lost.
+func (o *outbox) swamped() bool {
+	return len(o.unheard) > 0 && o.goodput.short() && o.wait() > burstWait
+}
+
 // admit reports whether a further vote could be sent in time, and reserves its turn.
 func (o *outbox) admit(vote *wire.Vote) bool {
+	if !o.credit.open() { // that is no overrun, as the next acks may open it
+		o.goodput.reached()
+		return false
+	}
 	longest := burstWait
-	if o.overrun && len(o.queue) > 0 {
+	if o.overrun && o.queuedBytes > 0 {
 		longest = steadyWait
 	}
 	seconds := min(uplink.Duration(packedSize(vote)*o.copies, o.rate()), burstWait).Seconds()
@@ -131,13 +146,34 @@ func (o *outbox) withhold(vote *wire.Vote, withheld bool) {
 // release ends the outbox's answering for a vote.
 func (o *outbox) release(vote *wire.Vote) {
 	delete(o.votes, vote)
+	o.credit.settle(vote)
 	o.withhold(vote, false)
 }
 
+func (o *outbox) releaseAll(votes []*wire.Vote) {
+	for _, vote := range votes {
+		o.release(vote)
+	}
+}
+
 func (o *outbox) enqueue(vote *wire.Vote) {
-	place, _ := slices.BinarySearchFunc(o.queue, vote, func(a, b *wire.Vote) int { return cmp.Compare(a.Time, b.Time) })
-	o.queue = slices.Insert(o.queue, place, vote)
+	queue := &o.unheard
+	c := o.votes[vote]
+	if c != nil && c.acked {
+		queue = &o.doubted
+	}
+	place, _ := slices.BinarySearchFunc(*queue, vote, func(a, b *wire.Vote) int { return cmp.Compare(a.Time, b.Time) })
+	*queue = slices.Insert(*queue, place, vote)
 	o.queuedBytes += packedSize(vote)
+}
+
+// nextQueue returns the queue whose turn it is, usually that with the oldest vote. A short uplink loses the
+// questions to witnesses, so doubted votes have then most likely been spread, and they go last.
+func (o *outbox) nextQueue() *[]*wire.Vote {
+	if len(o.unheard) == 0 || len(o.doubted) > 0 && o.doubted[0].Time < o.unheard[0].Time && !o.goodput.short() {
+		return &o.doubted
+	}
+	return &o.unheard
 }
 
 // send sends as much of the queue as the uplink has room for.
@@ -146,14 +182,14 @@ func (o *outbox) send() {
 	turn := min(max(rate*sendTurn.Seconds(), wire.MaxDatagram), maxParcel)
 	// A turn that was missed is made up for, so that a late timer costs no rate.
 	o.freeAt = max(o.freeAt, now-sendTurn-o.env.Late())
-	for len(o.queue) > 0 && o.freeAt <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Late()).Seconds() {
+	for o.queuedBytes > 0 && o.freeAt <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Late()).Seconds() {
 		votes, again := o.next(int(turn) / o.copies)
 		if len(votes) > 0 {
 			o.dispatch(votes, again)
 			o.freeAt += uplink.Duration(wireSize(votes)*o.copies, rate)
 		}
 	}
-	if len(o.queue) > 0 {
+	if o.queuedBytes > 0 {
 		o.goodput.reached()
 		o.timer.Reset(max(o.freeAt-now, sendTurn/4))
 	}
@@ -162,14 +198,14 @@ func (o *outbox) send() {
 // next takes whole datagrams of votes from the queue, until they make some bytes. They all have one past, so
 // that one of them can stand for the rest. again says that they were sent before.
 func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
-	wall, room := o.window.now(), 0
-	for len(o.queue) > 0 && (bytes > 0 || len(votes) == 0 || o.queue[0].Size() <= room) {
-		vote := o.queue[0]
+	wall, room, queue := o.window.now(), 0, o.nextQueue()
+	for len(*queue) > 0 && (bytes > 0 || len(votes) == 0 || (*queue)[0].Size() <= room) {
+		vote := (*queue)[0]
 		c := o.votes[vote]
 		if c != nil && len(votes) > 0 && (c.parcel != o.votes[votes[0]].parcel || (c.tries > 0) != again) {
 			break
 		}
-		o.queue[0], o.queue = nil, o.queue[1:]
+		(*queue)[0], *queue = nil, (*queue)[1:]
 		o.queuedBytes -= packedSize(vote)
 		if c == nil || c.where != inQueue {
 			continue
@@ -208,11 +244,27 @@ func (o *outbox) dispatch(votes []*wire.Vote, again bool) {
 		o.withhold(vote, false)
 	}
 	o.relay.cover(votes, duty{relay: true, own: true})
-	if len(step.Cells) == 0 || again { // no ack will come, so any loss is left to recovery
-		for _, vote := range votes {
-			o.release(vote)
-		}
+	switch {
+	case again:
+		o.releaseAll(votes)
+	case len(step.Cells) == 0:
+		o.leaveToRecovery(votes)
 	}
+}
+
+// leaveToRecovery takes votes for which no ack will come. If the uplink is soon afterwards in trouble, it may
+// have lost them and be too busy to serve them, so they then go to a carrier too.
+func (o *outbox) leaveToRecovery(votes []*wire.Vote) {
+	for _, vote := range votes {
+		o.credit.settle(vote)
+	}
+	o.env.After(unackedWait, func() {
+		if o.credit.lagging() || o.pressed() || o.out.waits(answerSlack) {
+			o.retry(o.left(votes, handedOff, nil))
+		} else {
+			o.releaseAll(votes)
+		}
+	})
 }
 
 // affords reports whether the node should take the first step with its votes itself.

@@ -13,21 +13,32 @@ type ownJob struct {
 	parcel *parcel // nil if the handoff is to a cell
 	// unacked is what the job has added to the outbox's unackedBytes.
 	unacked int
+	left    env.Time // when it last left the node
 }
 
 // queued notes that the handoff waits for the uplink. It returns what the uplink is to call in place of left.
-func (j *ownJob) queued(left func(sent bool)) func(sent bool) {
-	if j.parcel == nil {
-		return left
+func (j *ownJob) queued(to *peer.Peer, left func(sent bool)) func(sent bool) {
+	o, bytes := j.outbox, 0
+	if j.parcel != nil {
+		bytes = wireSize(j.votes)
 	}
-	o, bytes := j.outbox, wireSize(j.votes)
+	o.credit.sent(j.votes, to)
 	j.unacked = bytes
 	o.unackedBytes += bytes
 	o.unsentBytes += bytes
 	return func(sent bool) {
 		o.unsentBytes -= bytes
+		j.left = o.env.Now()
 		left(sent)
 	}
+}
+
+// rank returns the handoff's place on the uplink.
+func (j *ownJob) rank() int64 {
+	if j.parcel != nil && j.parcel.again {
+		return rankSecondTry
+	}
+	return rankHandoff
 }
 
 // missed notes that a peer's ack is overdue.
@@ -36,17 +47,18 @@ func (j *ownJob) missed(to *peer.Peer, left env.Time) {
 }
 
 // acked takes the first ack, even a late one. Votes that were handed to every cell have then got out.
-func (j *ownJob) acked() {
+func (j *ownJob) acked(from *peer.Peer) {
 	o, p := j.outbox, j.parcel
 	j.settle()
-	o.goodput.acked(j)
+	o.goodput.acked(j, o.env.Now()-j.left-from.RTT)
+	o.credit.acked(j.votes)
 	for _, vote := range j.votes {
 		switch c := o.votes[vote]; {
 		case c == nil || c.parcel != p && p != nil: // it has got out, or has gone to another carrier
 		case p == nil || p.spread:
 			o.release(vote)
 		case !p.swallowed:
-			c.where = withCarrier
+			c.where, c.acked = withCarrier, true
 			o.carriers.await(p)
 		}
 	}

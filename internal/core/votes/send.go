@@ -14,7 +14,8 @@ const packetOverhead = wire.MaxDatagram - wire.VoteRoom + wire.IPOverhead
 
 // The order of the Votes class on the uplink: the more nodes wait for a message, the sooner it goes.
 const (
-	rankControl = iota
+	rankControl   = iota
+	rankSecondTry // of own votes, which have little of the window left
 	rankHandoff
 	rankLastHop
 	rankRecovery

@@ -109,6 +109,9 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 // Yield tells that the node is at work on a block. If it is short of CPU, votes will wait.
 func (v *Votes) Yield() { v.intake.blockAt = v.env.Now() }
 
+// BlockArrives tells that a part of a block has come, which may hold up the acks of the node's own votes.
+func (v *Votes) BlockArrives() { v.relay.outbox.credit.blockArrives() }
+
 // Starved reports whether the node is short of CPU, so that Yield matters.
 func (v *Votes) Starved() bool { return v.load.starved() > 0 }
 

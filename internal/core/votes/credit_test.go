@@ -1,0 +1,91 @@
+package votes
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// offer casts votes of 128 bytes at 5,000 a second, and returns those that were accepted.
+func offer(t *testing.T, n *node, d time.Duration) (taken []string) {
+	for end := n.w.clock.Now() + d; n.w.clock.Now() < end; n.w.run(20 * time.Millisecond) {
+		for range 100 {
+			data := n.w.ballot(128)
+			err := n.cast(data)
+			if err == nil {
+				taken = append(taken, data)
+			} else if !errors.Is(err, ErrBusy) {
+				t.Fatal(err)
+			}
+		}
+	}
+	return taken
+}
+
+// police has the network drop what a node sends beyond some bytes a second. The node is not told.
+func police(n *node, rate float64) {
+	var room env.Bucket
+	n.filter = func(m wire.Message) wire.Message {
+		if !room.Take(n.w.clock.Now(), float64(uplink.WireSize(m)), rate, 64<<10) {
+			return nil
+		}
+		return m
+	}
+}
+
+func TestAVoterThatGetsNoAcksSoonRefuses(t *testing.T) {
+	w := newWorld(t, 16, 0)
+	voter := w.nodes[0]
+	voter.filter = func(wire.Message) wire.Message { return nil }
+	offer(t, voter, 500*time.Millisecond)
+	taken := offer(t, voter, time.Second)
+	if len(taken) > 0 {
+		t.Errorf("%d votes were accepted after half a second without an ack", len(taken))
+	}
+	voter.filter = nil
+	w.run(2 * Window)
+	w.vote(w.nodes[:1], 1000, time.Second)
+}
+
+func TestAStallingVoterWhoseUplinkFellWhileIdleLosesNothing(t *testing.T) {
+	w := newWorld(t, 16, 0, func(w *world) { w.nodes[0].up = 10 * mbit })
+	voter := w.nodes[0]
+	voter.late = 400 * time.Millisecond
+	w.run(6 * time.Second)
+	// From here on it sends in time, and still reads its acks late.
+	var turn func()
+	turn = func() {
+		voter.do(func() {})
+		w.clock.After(20*time.Millisecond, turn)
+	}
+	turn()
+	police(voter, 2*mbit)
+	taken := offer(t, voter, 4*time.Second)
+	w.run(Window + grace)
+	if len(taken) < 1000 {
+		t.Errorf("only %d votes were accepted", len(taken))
+	}
+	w.expect(w.nodes, taken, 1)
+}
+
+func TestARoundOfVotesIsAcceptedAtOnceAfterIdleness(t *testing.T) {
+	w := newWorld(t, 16, 0, func(w *world) { w.nodes[0].up = 10 * mbit })
+	var cast []string
+	for range 2 {
+		w.run(6 * time.Second)
+		for range 500 {
+			data := w.ballot(MaxSize)
+			err := w.nodes[0].cast(data)
+			if err != nil {
+				t.Fatal(err)
+			}
+			cast = append(cast, data)
+		}
+	}
+	w.run(2 * time.Second)
+	w.expect(w.nodes, cast, 1)
+}

@@ -93,8 +93,7 @@ Other scenarios, with 6 s of warm-up, before and after. Each is the mean of seed
 
 ## What is left
 
-- **A fall to a tenth.** About 0.6 s pass before acks can show a fall, and the 4.4 Mbit accepted by then need 4.4 s at 1 Mbit/s. A quicker detector cannot tell a
-  fall from a block on the downlink. A fall to 1.5 Mbit/s lost 0.02%.
+- **Falls of the uplink.** See [Credit from acks](#credit-from-acks), which came after the tables above.
 - **Hostile carriers and a full uplink.** About a second of votes is swallowed when a third of the nodes turn, and has to be sent twice. A voter with no room for that refuses
   more than the checker's model of one copy allows. It loses under 0.1%.
 - **5,000 votes of 1 KB** take 47 Mbit/s, and nodes with a 50 Mbit/s downlink do not get them all, whoever casts them. The checker has no excuse for that.
@@ -118,3 +117,52 @@ Neither lost a vote.
 
 A voter's schedule now runs through a model of its uplink, and only what overflows it excuses a refusal. The model's 75% lies between two figures. The scenario's voter needs
 74%, so less would excuse the very refusals that we set out to remove. And an undeclared 10 Mbit/s link is estimated at as little as 8.6, of which measuring and second tries take a tenth.
+
+## Credit from acks
+
+On a host at load 200, the audit's voter went from 10 to 2 Mbit/s while idle, accepted 13,112 votes, and 5,815 reached nobody. Stopping the real process for 100 to 500 ms
+at a time, with 60 ms between, gave the same every time. Traces of that and of a simulated fall to a tenth showed four causes:
+
+- **Acceptance trusted the estimate until a detector said otherwise.** The detector forgot a miss 1 s after the sending, and a stalling node takes longer than that to notice one.
+- **The short uplink went to votes that were already spread.** The full modem's queue lost the questions to witnesses, so 500 KB of acked votes were queued again. Being older,
+  they went ahead of the 340 KB that nobody had.
+- **A gain of 1.2 keeps the modem's queue full,** so a sixth of the second tries were lost too.
+- **In a small network the first votes go without an ack,** and are left to a recovery that a busy voter does not serve.
+
+Now the votes without an ack are bounded by what was acked in the last 200 ms. That needs no estimate and no timeout. Votes that no carrier has acked go first on a short
+uplink, which is given less while its queue stands. Second tries go ahead of first ones, and votes sent without an ack go to a carrier too if the uplink is then in trouble.
+
+The simulated falls are of a lone voter among 30 nodes, for 6 s, from 10 to 1 Mbit/s under about 7 Mbit/s of votes: seeds 1 to 8, with votes of 1 KB and of 300 bytes.
+The rows "without" are from a version shortly before the last, whose whole delivered 99.84% with 4 runs under 99.9%.
+
+| design | mean delivered | runs under 99.9% |
+| --- | --- | --- |
+| before (seeds 1 to 3) | 75.8% | 6 of 6 |
+| without the credit | 94.1% | 16 of 16 |
+| without unacked votes going first | 94.2% | 15 of 16 |
+| without the lower gain | 99.84% | 8 of 16 |
+| **all** | 99.89% | **5 of 16**, the worst 99.36% |
+
+| real, 16 nodes, 5,000 votes a second offered | delivered before | delivered |
+| --- | --- | --- |
+| the voter stalls, 10 Mbit/s | 55% to 60% in 3 runs | 100% in 4 runs |
+| the voter stalls, then 2 Mbit/s | 26% to 49% in 3 runs | 100% in 3 runs, **80.5%** in one |
+| no stalls, both rates | | 100% |
+
+Versions just before the last lost up to 0.9% in about half of the stalling runs at 2 Mbit/s. Where we looked, it was a few datagrams.
+`loud-voter` at 500 nodes, seeds 4 and 5, still has every cast accepted and delivered, with a p95 of 0.436 s and 0.404 s. `vote-storm` at 100 nodes has 0.344 s before and after.
+
+What we tried and dropped:
+
+- **A first credit of 512 KB.** With it a burst of 1,200 votes of 1 KB, after an unseen fall to 2 Mbit/s, lost nothing, where 1.5 MB loses 12% to 17%. But on a healthy link it
+  refused 60% of that burst, which the checker forbids: the burst is over before the first ack can come. No rule that answers a cast at once can get both right.
+  Holding the answer back until there is credit could, and we have not built that.
+- **One patience for all times.** At 400 ms the falls lost up to 1.7%. At 300 ms a 1.5 MB block on the downlink caused up to 0.9% of needless refusals. So it is short, and
+  longer while shreds arrive. A fall during a block is therefore seen later.
+- **Overdue from the cast on.** The tail of a burst then looked overdue while it waited in the outbox, and 12% of a 500 ms burst was refused.
+- **Asking no witnesses while the queue is long.** It gained nothing: 99.86% without it.
+- **Keeping a miss for a second after it is noticed.** We blamed that for needless refusals after a burst, wrongly. One lost parcel at the end of a burst outweighed the few acks that
+  still came, and so the uplink is now short only if votes are overdue too.
+
+A voter whose queue is full when the link falls can still owe 1.5 s of the old rate. And the uplink's pacer does not make up for a stall, so a stalling node whose
+estimate has followed the fall sends only a sixth of that. We suspect that in the run of 80.5%, but have no trace of it.

@@ -34,7 +34,7 @@ type custody struct {
 }
 
 // outbox answers for the node's own votes until they have got out, or their window is over. It sends them
-// oldest first and no faster than the uplink carries them, and admits only what it can send in time.
+// oldest first and no faster than the uplink carries them, and admits only what it has credit for and can send in time.
 //
 // Where the uplink has room, the node hands them to every cell itself. Where it is short, one copy goes
 // to a carrier, which does that in its place.
@@ -91,12 +91,6 @@ func (o *outbox) wait() time.Duration {
 // pressed reports whether the node's own votes wait for the uplink, and other nodes can serve in its place.
 func (o *outbox) pressed() bool {
 	return o.copies == 1 && (o.wait() > answerSlack || o.goodput.short())
-}
-
-// swamped reports whether a short uplink is needed for votes that no other node has. Questions to witnesses
-// would take some of it, and many would be lost.
-func (o *outbox) swamped() bool {
-	return len(o.unheard) > 0 && o.goodput.short() && o.wait() > burstWait
 }
 
 // admit reports whether a further vote could be sent in time, and reserves its turn.

@@ -109,3 +109,4 @@ The same hole was in two more places.
 - A consumer that acknowledged a position of the other branch got the node's own lineage, and released blocks that it had never seen. It now keeps the lineage that it gave, and counts as astray.
 
 The audit's checker took a possible conflict only below a fork. For an application on positions it now takes one above a fork too, for the reason given under "Five seeds".
+So does the lab's. Its applications now go by positions in one schedule of four. With all of them doing so, 1,500 schedules, with 987 replaced blocks, broke no rule about streams.

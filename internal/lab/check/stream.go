@@ -149,10 +149,10 @@ func (c *checker) replaced(place position) bool {
 }
 
 // mayHaveForked reports whether the application has taken a number that was used twice, and which a node that has only
-// the other branch cannot tell from this one. That is a later number, or any if the cursor has forgotten this one's hash.
+// the other branch cannot tell from this one. That is a later number, or any if the application has forgotten this one's hash.
 func (a *application) mayHaveForked(place position) bool {
 	first, cursor := place.seq+1, a.cursor[place.producer].Seq
-	if place.seq+cursorTrail < cursor {
+	if place.seq+cursorTrail < cursor || a.n.ByPositions && place.seq < cursor {
 		first = 1
 	}
 	for seq := first; seq <= cursor; seq++ {

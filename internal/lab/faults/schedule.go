@@ -66,6 +66,7 @@ func Draw(seed uint64, load Load) (*Trial, error) {
 	}
 	d.keepSomePeersFiles()
 	d.reread()
+	d.Options.ByPositions = d.IntN(4) == 0
 	return d.Trial, nil
 }
 

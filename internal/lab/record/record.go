@@ -57,6 +57,8 @@ func BlockOf(h *block.Header) Block { return Block{h.Producer, h.Seq, h.Hash} }
 // Node is everything that was seen of one node and its application, over all its restarts.
 type Node struct {
 	Index int
+	// ByPositions says that its application stores one position for each producer, and no cursor.
+	ByPositions bool `json:",omitempty"`
 	// History is what was done to the node, with the times at which it really was. It gives the
 	// spans in which the node was up and honest.
 	History      []plan.Action     `json:",omitempty"`

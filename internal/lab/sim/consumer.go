@@ -3,6 +3,7 @@ package sim
 import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -30,7 +31,7 @@ func (h *host) consume() {
 		return
 	}
 	if c.link == nil && c.begun {
-		c.link = &connection{follower: p.client.Follow(c.cursor)}
+		c.link = &connection{follower: p.client.Follow(h.place())}
 	} else if c.link == nil {
 		c.link = &connection{follower: p.client.FollowFromStart()}
 	}
@@ -57,9 +58,21 @@ func (h *host) consume() {
 	})
 }
 
+// place returns what the application resumes from.
+func (h *host) place() stream.Cursor {
+	if !h.world.ByPositions {
+		return h.consumer.cursor
+	}
+	var rows stream.Cursor
+	for _, m := range h.consumer.cursor {
+		rows = append(rows, store.Mark{}.Pass(m.Position, m.Lineage()))
+	}
+	return rows
+}
+
 func (h *host) commit(e *stream.Event) {
 	c, r, now := &h.consumer, h.recorder, h.clock()
-	c.begun = true
+	c.begun, r.ByPositions = true, h.world.ByPositions
 	switch e.Kind {
 	case stream.Start:
 		c.cursor = e.Origin

@@ -58,6 +58,8 @@ type Options struct {
 	Ambush time.Duration
 	// Unnumbered makes the applications leave the numbering of their blocks to their nodes.
 	Unnumbered bool
+	// ByPositions makes the applications resume from one position for each producer, and not from a cursor.
+	ByPositions bool
 	// Address replaces the nodes' addresses, which are otherwise in 10.0.0.0/8. No socket is opened.
 	Address func(node int) netip.AddrPort
 	// Log returns where a node logs to, or nil. Each line gets the plan's time as its first attribute.

@@ -168,6 +168,9 @@ func (n *Node) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	case wire.FamilyLink:
 		n.estimator.Handle(from, m, waited)
 	case wire.FamilySpread:
+		if m.Type() == wire.TypeShred {
+			n.Votes.BlockArrives()
+		}
 		n.strategy.Handle(from, m)
 	case wire.FamilyChain, wire.FamilyPull:
 		n.Chain.Handle(from, m)

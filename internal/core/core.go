@@ -88,10 +88,16 @@ func New(c Config) *Node {
 		Listen: c.Listen, BehindSentries: c.BehindSentries, PrivatePeers: c.PrivatePeers,
 		Bootstrap: c.Bootstrap, Remembered: remembered(c), Closed: n.forget,
 	})
+	timed := func(t latency.Timing) {
+		n.Votes.BlockArrived(t.Took)
+		if c.OnTimed != nil {
+			c.OnTimed(t)
+		}
+	}
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay, Crowd: n.Overlay.Crowd(),
 		Uplink: n.Uplink, Signers: c.Signers, Remembered: c.Remembered, Alone: c.Alone, Seed: c.Seed,
-		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: c.OnTimed, Checkpoint: c.Checkpoint,
+		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: timed, Checkpoint: c.Checkpoint,
 	})
 	n.Uplink.Stamp = n.Chain.Stamp
 	n.strategy = c.Strategy(spread.Parts{

@@ -10,8 +10,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// This file feeds the latency meter. Its estimate of when a block was published is for operators
-// alone. The protocol goes by want.Born and the store's ages, which err on the young side on purpose.
+// This file feeds the latency meter. Its estimate of when a block was published is for operators,
+// and for the priority of votes. All else goes by want.Born and the store's ages, which err on the young side
+// on purpose.
 
 // Stamp returns a message as it is to leave now. One that carries a block's age is copied, since it may be shared.
 func (c *Chain) Stamp(m wire.Message) wire.Message {

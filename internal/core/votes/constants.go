@@ -51,8 +51,12 @@ const (
 	yieldHold = 100 * time.Millisecond
 	// grace is how long past the window a vote that came in time is still delivered, and so remembered.
 	grace = maxPause + time.Second
-	// After maxInterval without a block, none is expected.
-	maxInterval = 15 * time.Second
+	// A block that takes over slowBlock begins a backgroundTerm of low priority. A lower slowBlock makes blocks
+	// faster, and loses votes on machines whose blocks would have been in time. A longer term tries less often
+	// whether blocks can do without, and costs votes for longer after a spike.
+	slowBlock, backgroundTerm = time.Second, time.Minute
+	// A block within fastBlock ends the term: it would have been in time without it.
+	fastBlock = slowBlock / 2
 	// Low priority is used only while a node verifies over backgroundRate votes a second. Fewer take too
 	// little to matter, and a machine that is never idle must not starve them.
 	backgroundRate = 2000

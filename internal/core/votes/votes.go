@@ -111,6 +111,9 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 // Yield tells that the node is at work on a block. If it lags, votes will wait.
 func (v *Votes) Yield() { v.intake.yielder.work() }
 
+// BlockArrived tells how long a block took from its producer to this node's disk.
+func (v *Votes) BlockArrived(took time.Duration) { v.intake.yielder.arrived(took) }
+
 // Forget drops what is kept about a peer.
 func (v *Votes) Forget(p *peer.Peer) {
 	delete(v.server.askers, p)

@@ -1,18 +1,25 @@
 package votes
 
-import "github.com/larkcast/larkcast/internal/core/env"
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+)
 
 // yielder decides when the votes that no other node waits for give way to blocks. They do so only on a
 // node that lags, and in two ways:
 //
 //   - During a block they are paused. That needs nothing of the system, and works under a CPU quota.
-//   - While blocks keep coming they are verified at low priority. That serves the other nodes of the
-//     machine, which may be at work on a block that this one has not heard of, or has finished.
+//   - If a block is slow all the same, they are verified at low priority for a term. That serves the other
+//     nodes of the machine, which may be at work on a block that this one has not heard of, or has finished.
+//     It comes second because it costs votes wherever the machine is never idle.
 type yielder struct {
 	env  *env.Env
 	load *load
 	// began and worked are when the node was first and last at work on the latest block, or zero.
 	began, worked env.Time
+	// termEnds is when low priority ends, or zero.
+	termEnds env.Time
 }
 
 // work notes that the node is at work on a block.
@@ -36,7 +43,20 @@ func (y *yielder) resume() env.Time {
 	return min(y.done(), y.began+maxPause)
 }
 
-// background reports whether to verify at low priority.
+// arrived notes how long a block took from its producer. A term is never extended: where low priority does not
+// help, it may itself be what slows the blocks.
+func (y *yielder) arrived(took time.Duration) {
+	now := y.env.Now()
+	switch {
+	case took < fastBlock:
+		y.termEnds = 0
+	case took > slowBlock && y.env.Lag() > 0 && now >= y.termEnds:
+		y.termEnds = now + backgroundTerm
+	}
+}
+
+// background reports whether to verify at low priority. Low priority can end this node's own lag, so the
+// neighbours' counts too.
 func (y *yielder) background() bool {
-	return y.env.Lag() > 0 && y.load.rate >= backgroundRate && y.env.Now() < y.worked+maxInterval
+	return y.env.Now() < y.termEnds && y.load.crowd.Holdup() > 0 && y.load.rate >= backgroundRate
 }

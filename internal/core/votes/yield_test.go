@@ -49,7 +49,7 @@ func TestABacklogOfVotesWaitsForABlockToo(t *testing.T) {
 	w.expect(w.nodes[:1], cast, 1)
 }
 
-func TestVotesHaveLowPriorityOnlyWhileBlocksComeAndItStarvesNone(t *testing.T) {
+func TestVotesHaveLowPriorityOnlyForATermAfterASlowBlockAndItStarvesNone(t *testing.T) {
 	w, n, voter := laggard(t)
 	var cast []string
 	background := func(d time.Duration) int {
@@ -57,19 +57,30 @@ func TestVotesHaveLowPriorityOnlyWhileBlocksComeAndItStarvesNone(t *testing.T) {
 		cast = append(cast, n.storm(voter, d)...)
 		return n.background - before
 	}
-	n.do(n.Yield)
-	background(3 * time.Second)
-	if between := background(time.Second); between < 2000 {
-		t.Errorf("only %d votes had low priority between two blocks", between)
+	arrived := func(took time.Duration) { n.do(func() { n.BlockArrived(took) }) }
+	arrived(slowBlock)
+	if count := background(3 * time.Second); count != 0 {
+		t.Errorf("%d votes had low priority though blocks were in time", count)
 	}
-	background(maxInterval)
-	if idle := background(time.Second); idle != 0 {
-		t.Errorf("%d votes had low priority long after the last block", idle)
+	arrived(2 * slowBlock)
+	if count := background(time.Second); count < 2000 {
+		t.Errorf("only %d votes had low priority after a slow block", count)
+	}
+	arrived(2 * slowBlock)
+	w.run(backgroundTerm - 4*time.Second)
+	background(3100 * time.Millisecond)
+	if count := background(500 * time.Millisecond); count != 0 {
+		t.Errorf("%d votes had low priority after the term", count)
+	}
+	arrived(2 * slowBlock)
+	arrived(fastBlock / 2)
+	if count := background(500 * time.Millisecond); count != 0 {
+		t.Errorf("%d votes had low priority after a fast block", count)
 	}
 	// On a machine that is never idle, a batch of low priority takes seconds.
 	n.takes = map[env.Work]time.Duration{env.VerifyBackground: 2 * time.Second}
-	n.do(n.Yield)
-	background(10 * time.Second)
+	arrived(2 * slowBlock)
+	background(6 * time.Second)
 	w.run(Window)
 	w.expect(w.nodes[:1], cast, 1)
 }
@@ -83,7 +94,7 @@ func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *t
 			return chain.Accept
 		}
 	})
-	n.do(n.Yield)
+	n.do(func() { n.BlockArrived(2 * slowBlock) })
 	n.storm(voter, 3*time.Second)
 	n.takes = map[env.Work]time.Duration{env.VerifyBackground: 2 * time.Second}
 	both := voter.sign("both ways", voter.wall())

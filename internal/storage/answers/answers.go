@@ -89,6 +89,8 @@ type Book struct {
 	store *store.Store
 	log   *slog.Logger
 
+	telling sync.RWMutex // held for reading by each Tell
+
 	mu      sync.Mutex
 	entries map[Content][]entry // by number
 	keys    map[ident.Key]*progress
@@ -110,8 +112,10 @@ func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) 
 	return b
 }
 
-// Close ends all writing.
+// Close ends all writing, once the answers that are being sent have been noted.
 func (b *Book) Close() {
+	b.telling.Lock()
+	defer b.telling.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.file.closed = true
@@ -213,6 +217,8 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 // The caller may act before send returns, so the note holds from the start. It reaches the file only
 // afterwards, so that a crash in between leaves the block unanswered.
 func (b *Book) Tell(h *block.Header, told Told, send func() error) error {
+	b.telling.RLock()
+	defer b.telling.RUnlock()
 	b.mu.Lock()
 	before := b.change(h, func(old Told) Told { return max(old, told) })
 	b.mu.Unlock()

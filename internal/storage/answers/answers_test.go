@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -119,4 +120,24 @@ func TestARequestThatLosesItsNumberIsNotItsOwnTwin(t *testing.T) {
 			t.Errorf("with the ID %q it got block %d: %v", id, seq, err)
 		}
 	}
+}
+
+func TestAnAnswerThatIsSentWhileTheBookClosesIsKept(t *testing.T) {
+	s := newShelf(t)
+	_, err := s.ask("pay", "")
+	must(t, err)
+	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte("pay")), Size: 3, Beta: 1}
+	must(t, s.store.Save(h, []byte("pay"), 0, 0))
+	closed := make(chan struct{})
+	must(t, s.Tell(h, Confirmed, func() error {
+		go func() {
+			s.Close()
+			close(closed)
+		}()
+		time.Sleep(20 * time.Millisecond) // the caller has its answer, and stops the node
+		return nil
+	}))
+	<-closed
+	s.reopen()
+	s.publish("pay", "", 2)
 }

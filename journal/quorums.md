@@ -27,7 +27,7 @@ The two jobs that the old code mixed are now apart. The *quorum* only shows that
 ## What the sweeps found
 
 The checker was rewritten at the same time, [from delivered messages](checker-from-messages.md). Against it the first build of the new start failed 62 of 1,000 schedules,
-a later one 66 of 7,500 (of every kind), and then, counting only the wrong and the stuck, 22 of 12,500, 57 of 36,000 and 10 of 36,000. Each row is one mechanism that those failures changed.
+a later one 66 of 7,500 (of every kind), and then, counting only the wrong and the stuck, 22 of 12,500, and 57, 10 and 8 of 36,000. Each row is one mechanism that those failures changed.
 
 | failure | change |
 | --- | --- |
@@ -46,6 +46,8 @@ a later one 66 of 7,500 (of every kind), and then, counting only the wrong and t
 | One of our own fixes gave each new header its own 5 s, so a liar's stream of headers kept a joiner unready for 20 s. | Not if its holders have served nothing: 6.1 s. |
 | On waking, the overlay closed idle sessions with nodes behind NAT before the start had listed them. | The start lists them first. |
 | A peer sent a producer its own header, and the start ended without the body. | The header counts as an announcement. |
+| A head told a standby of its key's numbers, and the peer was gone before it could be asked for a header. | Every start names its signing keys, and the headers come ahead of the heads. |
+| Sparing all claims of a greedy producer also spared one that was over its rate for a moment of the catch-up. | That is done only for the disk's share. |
 
 After a partition heals, a node that signs must hear from the replicas on the other side before it does. Calling the contacts that went missing, ahead of the overlay's own
 slow retries, is worth this by itself:
@@ -74,6 +76,11 @@ The limit still has to leave room to catch up. We tried two rules:
 - We thought that nodes were ready early because they counted a majority of a new list of remembered peers while the disk had the old one, and required both. It changed no seed, and went.
 - To tell an old block from a live one we first went by its age. Ages leave out downtime, and a producer pushes an old block again after a restart. The start now waits for whatever is named within its 5 s.
 - A special state for a start on a full disk was not needed once a key over its share was spared like one over its rate.
+
+## Where the checker was wrong
+
+Three times we changed the checker and not the node. A block that no disk had at a start is a live one when it is published again. A head whose `top` is a bare header names no body.
+And a ref that was queued for a sleeping node, from a peer that it could then not reach, shows neither key nor number: no node could avoid that number.
 
 ## What it costs
 

@@ -250,6 +250,26 @@ func TestAProducerKeepsItsNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) 
 	n.wantLost(1)
 }
 
+func TestAStandbyKeepsItsKeysNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	active, standby := w.nodes[0], w.nodes[1]
+	h := active.publish(100)
+	answered := false
+	active.alter = func(m wire.Message) wire.Message {
+		if answered {
+			return nil
+		}
+		answered = m.Type() == wire.TypeHeads
+		return m
+	}
+	standby.signers = []signer.Signer{signer.Of(active.private)}
+	standby.restart(memfs.New())
+	w.run(3 * time.Second)
+	if latest := standby.Store.Latest(active.key); !answered || latest == nil || *latest != *h {
+		t.Errorf("the standby's highest header is %v", latest)
+	}
+}
+
 func TestAProducerKeepsANumberThatItsPeersAreStillFetching(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	n, body := w.nodes[0], w.body(100_000)

@@ -113,13 +113,24 @@ func (c *Chain) onRecord(from *peer.Peer, m *wire.Record) {
 	}
 }
 
-// showOwnTop sends a starting producer its key's highest header, held or awaited, ahead of the heads. A head proves
+// showOwnTop sends a starting producer each of its keys' highest header, held or awaited, ahead of the heads. A head proves
 // nothing, so the numbers that it names would be signed again if this node stopped before it was asked for headers.
 func (c *Chain) showOwnTop(to *peer.Peer, m *wire.Digest) {
 	if !m.All || m.Range.Depth > 0 {
 		return
 	}
-	l := c.log(to.Key)
+	own := wire.ProducerOf(to.Key)
+	c.showTop(to, c.log(to.Key))
+	if m.Errand != nil {
+		for _, name := range m.Errand.Producers {
+			if name != own {
+				c.showTop(to, c.logNamed(name))
+			}
+		}
+	}
+}
+
+func (c *Chain) showTop(to *peer.Peer, l *log) {
 	if l == nil {
 		return
 	}

@@ -20,14 +20,22 @@ type errand struct {
 	done  bool
 }
 
-// errandOf returns what the Digests of this node ask a sentry to do, or nil.
+// errandOf returns what the Digests of this node ask for besides heads, or nil.
 func (c *Chain) errandOf() *wire.Errand {
-	if !c.starting() || !c.Table.BehindSentries() {
+	if !c.starting() {
 		return nil
 	}
-	m := &wire.Errand{Start: c.readiness.start.id}
-	for _, key := range c.listedKeys() {
-		m.Producers = append(m.Producers, wire.ProducerOf(key))
+	m := new(wire.Errand)
+	if c.Table.BehindSentries() {
+		m.Start = c.readiness.start.id
+	}
+	for _, p := range c.publishing.keys {
+		if p.Key != c.self || m.Start != 0 { // every peer knows the node's own key
+			m.Producers = append(m.Producers, wire.ProducerOf(p.Key))
+		}
+	}
+	if m.Start == 0 && len(m.Producers) == 0 {
+		return nil
 	}
 	return m
 }

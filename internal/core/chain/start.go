@@ -238,7 +238,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
-			case cl.row.state == dropped || greedy || !own && cl.overLimit:
+			case cl.row.state == dropped || greedy && l.limit == OverShare || !own && cl.overLimit:
 			case maySpare && float64(cl.target-min(cl.target, l.held()))*blockSize > spareBacklog:
 				large = l
 			case cl.open:

@@ -163,11 +163,12 @@ func (c *checker) whyKnowable(v *version, n *node, at time.Duration) string {
 }
 
 // mentioned reports whether a message without a header named a block, or its number, to a node that was not ready.
+// A ref shows neither key nor number, so it counts only if its sender could then be asked.
 func (c *checker) mentioned(v *version, n *node, first, last time.Duration) bool {
 	names := func(h record.Head) bool { return h.Producer == wire.ProducerOf(v.Producer) && h.Top >= v.Seq }
 	return slices.ContainsFunc(n.Exchanges, func(e record.Exchange) bool {
 		return first <= e.At && e.At < last && slices.ContainsFunc(e.Heads, names)
 	}) || slices.ContainsFunc(n.Mentions, func(m record.Mention) bool {
-		return first <= m.At && m.At < last && c.byRef[m.Ref] == v
+		return first <= m.At && m.At < last && c.byRef[m.Ref] == v && c.inTouch(c.nodes[m.From], n, m.At, m.At+notice)
 	})
 }

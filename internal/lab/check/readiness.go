@@ -120,7 +120,7 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 func (c *checker) names(e record.Exchange, v *version, w *waking) bool {
 	holdsNumber := slices.ContainsFunc(c.byPlace[positionOf(v.Block)], func(rival *version) bool { return rival.held[w.n.Index].contains(w.by) })
 	return c.nodes[e.From].kept(v).covers(e.Began, e.At) && slices.ContainsFunc(e.Heads, func(h record.Head) bool {
-		return h.Producer == wire.ProducerOf(v.Producer) && (v.Seq == h.Top || !holdsNumber && h.Base <= v.Seq && v.Seq <= h.Through)
+		return h.Producer == wire.ProducerOf(v.Producer) && (v.Seq == h.Top && !h.Bare || !holdsNumber && h.Base <= v.Seq && v.Seq <= h.Through)
 	})
 }
 

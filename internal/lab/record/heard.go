@@ -69,6 +69,8 @@ type Exchange struct {
 type Head struct {
 	Producer           wire.Producer
 	Base, Through, Top uint64
+	// Bare says that the sender has no body above Through.
+	Bare bool `json:",omitempty"`
 }
 
 // Mention is a message that names a block only by its Ref.

@@ -281,7 +281,7 @@ func (l *Listener) noteHeads(from *correspondent, arrived Arrived, m *wire.Heads
 	}
 	e.Arrived, e.Subnet, e.Ready = arrived, from.subnet, e.Ready && m.Ready
 	for _, h := range m.Heads {
-		e.Heads = append(e.Heads, Head{h.Producer, h.Base, h.Through, h.Top})
+		e.Heads = append(e.Heads, Head{h.Producer, h.Base, h.Through, h.Top, h.Top > h.Through && !h.Gapped})
 	}
 	if len(e.open) > 0 {
 		return

@@ -56,13 +56,14 @@ type Digest struct {
 	Range ident.Subtree // its depth is a multiple of PartBits
 	All   bool          // the sums include closed producers of which no block is kept
 	Sums  [Parts]uint32 // of the sender's heads
-	// Errand is set by a node behind sentries while it starts.
+	// Errand is set by a node that starts behind sentries, or with other signing keys than its own.
 	Errand *Errand
 }
 
-// Errand asks a sentry not to call itself ready until it has asked the recorders of some producers.
+// Errand asks for the highest headers of some producers. It asks a sentry also not to call itself ready until
+// it has asked their recorders.
 type Errand struct {
-	Start     uint32 // names the sender's start
+	Start     uint32 // names the sender's start, or is zero if it has no sentries
 	Producers []Producer
 }
 

@@ -67,21 +67,3 @@ func Fade(delay, after, halfLife time.Duration) time.Duration {
 	left := float64(delay) * math.Exp2(-float64(max(after, 0))/float64(halfLife))
 	return time.Duration(left).Truncate(time.Millisecond)
 }
-
-// Peak is the longest of some delays that fade. The zero value has seen none.
-type Peak struct {
-	height time.Duration
-	at     Time
-}
-
-// Note adds a delay.
-func (p *Peak) Note(now Time, delay, halfLife time.Duration) {
-	if delay >= p.Value(now, halfLife) {
-		p.height, p.at = delay, now
-	}
-}
-
-// Value returns what is left of the peak.
-func (p *Peak) Value(now Time, halfLife time.Duration) time.Duration {
-	return Fade(p.height, now-p.at, halfLife)
-}

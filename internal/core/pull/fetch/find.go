@@ -84,7 +84,8 @@ func (f *Fetcher) addSought(t *Target, among []*peer.Peer, n int) {
 	}
 }
 
-// weight favours fast peers that do their work. A claim counts only up to a point, which leaves a boaster's rivals their chance.
+// weight favours fast and prompt peers that do their work.
+// A claim counts only up to a point, which leaves a boaster's rivals their chance.
 func weight(p *peer.Peer, now env.Time) float64 {
 	m := min(uplinkOf(p), 10*unknownUplink) * (p.Score(now) + 0.01) * p.Promptness()
 	if p.Suspect() {

@@ -47,7 +47,7 @@ func newAdvisor() advisor {
 }
 
 // learn takes how many data shreds of a block were sent to this node, and how many of them arrived.
-func (a *advisor) learn(l block.Layout, sent, arrived int, starved bool) {
+func (a *advisor) learn(l block.Layout, sent, arrived int, crowded bool) {
 	loss := 1 - float64(arrived)/float64(max(1, sent))
 	weight := min(1, float64(l.DataStripes())/sampleStripes)
 	switch {
@@ -58,7 +58,7 @@ func (a *advisor) learn(l block.Layout, sent, arrived int, starved bool) {
 		a.advice.burst = min(maxBurst, a.advice.burst*1.25)
 	}
 	// A larger push would only overflow a buffer further, or take more of a processor that is short.
-	if yield := float64(arrived) / float64(l.Data); yield > a.yield || loss <= overflowLoss && !starved {
+	if yield := float64(arrived) / float64(l.Data); yield > a.yield || loss <= overflowLoss && !crowded {
 		a.yield += (yield - a.yield) * yieldGain * weight
 		a.advice.push = min(max(minPush, wantArrived/a.yield), block.MaxBeta)
 	}

@@ -130,7 +130,7 @@ func (f *flight) learn() {
 			sent, arrived = sent+f.parts.Whole(i).Count(), arrived+shreds.Count()
 		}
 	}
-	f.advisor.learn(f.layout, sent, arrived, f.Crowd.Holdup() >= tick)
+	f.advisor.learn(f.layout, sent, arrived, f.crowded())
 	if f.saidDone && math.Abs(f.advisor.advice.push-before) > 0.1 {
 		f.sayDone(f.senders...)
 	}

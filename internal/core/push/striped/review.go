@@ -49,6 +49,9 @@ func (f *flight) pushDue() env.Time {
 // pause is how long a push may stand still for want of processors.
 func (n *node) pause() time.Duration { return pauseHoldups * n.Crowd.Holdup() }
 
+// crowded reports whether processors are short. That makes any push look late, and a larger one takes more of them.
+func (n *node) crowded() bool { return n.Crowd.Holdup() >= tick }
+
 // onCourse reports whether a push that lacks so many shreds is worth waiting for.
 func (f *flight) onCourse(missing int, horizon time.Duration) bool {
 	_, down := f.Uplink.Rates()
@@ -80,7 +83,7 @@ func (f *flight) reviewPush() {
 	if f.progress.tail != env.Never {
 		f.learn()
 	}
-	if short > 0 && came > 0 && f.pushed < f.layout.Stripes() && f.Crowd.Holdup() < tick {
+	if short > 0 && came > 0 && f.pushed < f.layout.Stripes() && !f.crowded() {
 		more := min(f.layout.Stripes()-f.pushed, int(topUpFactor*float64(short*f.pushed)/float64(came))+2*spareStripes)
 		f.topUp(more)
 		f.review.goal, f.review.by = f.progress.shreds+more*came/f.pushed*f.layout.StripeLen, now+f.farRoundTrips(topUpWait)+f.pause()/2

@@ -97,9 +97,10 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
 		e.onFull(&e.down)
 	}
 	skipped := int(min(from.Skipped, maxSkipped)) * bytes
-	if e.skipped += skipped; e.skipped > overflow {
+	e.skipped += skipped
+	if e.skipped > overflow {
 		e.skipped = 0
-		if !e.lagging() {
+		if !e.lagging() { // else it is the socket that has overflowed
 			e.onCongestion(&e.down)
 		}
 	}
@@ -125,13 +126,15 @@ func (e *Estimator) Handle(from *peer.Peer, m wire.Message, waited time.Duration
 	}
 }
 
-// fastPeer returns the best of a few contacts by score, or nil. Callers cap the score at what is fast
-// enough, so that boasting does not make a liar the one who is asked.
+// fastPeer returns the best of a few contacts by score and promptness, or nil.
+// Callers cap the score at what is fast enough, so that boasting does not make a liar the one who is asked.
 func (e *Estimator) fastPeer(score func(*peer.Peer) float64) (best *peer.Peer) {
 	contacts, most := e.table.Within(ident.Subtree{}), -1.0
 	for range min(draws, 2*len(contacts)) {
-		if p := contacts[e.env.Rand.IntN(len(contacts))]; p.Usable(e.env.Now()) && score(p)*p.Promptness() > most {
-			best, most = p, score(p)*p.Promptness()
+		p := contacts[e.env.Rand.IntN(len(contacts))]
+		worth := score(p) * p.Promptness()
+		if p.Usable(e.env.Now()) && worth > most {
+			best, most = p, worth
 		}
 	}
 	return best

@@ -51,7 +51,8 @@ func (e *Estimator) missed(d *direction, id uint16) {
 		return
 	}
 	delete(e.probes, id)
-	if d.missed++; d.missed < congestedAfter {
+	d.missed++
+	if d.missed < congestedAfter {
 		d.unprobed = max(d.unprobed, probeEvery-reprobeEvery)
 		return
 	}

@@ -133,6 +133,17 @@ func (c *Chain) keepsUp() bool {
 	return !c.disabling(all) && !c.disabling(current)
 }
 
+// narrowlyClear reports whether a node was behind within lateAfter, and over a third of its peers still say so.
+// A narrow majority comes and goes with the peers that are asked. The time limit keeps a minority from holding the node.
+func (c *Chain) narrowlyClear() bool {
+	trailed := c.readiness.trailed
+	if trailed == 0 || c.Env.Now()-trailed >= lateAfter {
+		return false
+	}
+	likely, _ := c.lags(overAThird, (*row).hasSay, c.overdue)
+	return c.disabling(likely)
+}
+
 // disabling reports whether some lags keep the node from being ready.
 func (c *Chain) disabling(lags []lag) bool {
 	lags = slices.DeleteFunc(slices.Clone(lags), func(found lag) bool { return found.greedy })
@@ -191,6 +202,8 @@ func (c *Chain) reviewLapse() {
 	case c.saver.backlog && (r.lapse != "" || c.saver.failing() && now-c.saver.since > lateAfter):
 		lapse = CannotSave
 	case r.lapse != "" && (!current || !c.keepsUp()):
+		lapse, r.trailed = Behind, now
+	case r.lapse != "" && c.narrowlyClear():
 		lapse = Behind
 	case suspected && now-r.suspected >= pollTime && c.disabling(c.currentLags()):
 		lapse = Behind

@@ -249,3 +249,23 @@ func TestANodeIsBehindInTimeWhenABareMajorityHoldsABlock(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	for _, slow := range w.nodes[5:] {
+		slow.sync = time.Minute
+	}
+	n, body := w.nodes[9], w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, each := range w.nodes {
+		each.push(h, body)
+	}
+	w.until(10*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
+	w.nodes[3].kill()
+	w.nodes[4].kill()
+	w.run(8 * time.Second)
+	if n.Ready() {
+		t.Error("it is ready, though three of its seven peers still hold the block")
+	}
+	w.until(8*time.Second, "a minority no longer keeps it unready", n.Ready)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -123,6 +124,21 @@ func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
 	n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
 	w.nodes[0].publish(100)
 	n.alter, n.sync = withoutHeaders, time.Minute
+	w.isolate()
+	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+}
+
+func TestANodeIsBehindWithoutAnUnlistedRivalThatPeersFurtherBackHold(t *testing.T) {
+	w := newWorld(t, 6, 2)
+	n := w.nodes[5]
+	w.isolate(n.index)
+	bodies := [][]byte{w.body(100), w.body(100)}
+	first := w.sign(0, 1, ident.Hash{}, bodies[0])
+	n.push(first, bodies[0])
+	n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
+	w.nodes[0].publish(100)
+	n.alter = withoutHeaders
+	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
 	w.isolate()
 	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
 }

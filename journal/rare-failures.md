@@ -49,3 +49,25 @@ In a directed test, 25 of 50 nodes hold a block and the others cannot save it. W
 - A node with over 64 contacts still decides by a sample, and can miss a majority of a few percent.
 - A producer that is shown an awaited header does not see that its peers are fetching the blocks below it. If none comes for 5 s, it names one as lost until it does.
 - Two nodes whose only common peer dies within about 1.2 s of their joining never hear of each other.
+
+# Three more, from another 36,000
+
+These are simulated. Each change has a directed test that fails without it.
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 86028443 | `ready_behind` | Half the disks were full, and the node was rightly unready. Then only 16 of the 32 peers in its table showed the block as long held. It got ready, and flapped twice in 0.3 s. | A node stays behind while over a third say so, for up to 10 s after it last saw a majority. |
+| 86029669 | `ready_behind` | The producer was unlisted, and the peers with the rival had a lower `top`. The comparison at the peer's own top had been given to listed producers only, so the wait began late. | Both use the same comparison. The node is unready 9.1 s after the partition heals, where it took 10.4 s. |
+| 86018586 | `wrong_read` | A full store gave up an unlisted producer's block, as it may, and had no room to write that down. An inventory then found the bytes, and the checker withdrew its excuse. The node fetched the block 0.3 s after it woke with the producer listed. | The checker. While the disk is full and the producer unlisted, an inventory does not end the excuse. |
+
+## Options that were not built
+
+- **A shorter `settleTime`.** Every case would gain a second, but nodes would be unready further ahead of the promised 10 s, and neither cause was a lack of time.
+- **Staying behind on a third with no time limit.** After one real lag, a lying minority could hold the node for good.
+- **A census while unready.** It would take the uplink of a node that is catching up, and 86028443 already had 32 of its 33 peers in the table.
+
+## What remains
+
+- A node that never sees the majority, because it is one peer wide, does not become unready.
+- For an unlisted producer's rival the 7 s run from the first report, not from the block's age. That leaves under a second to spare.
+- The checker still believes an inventory that is taken after the disk has room, and before the store has written down what it gave up.

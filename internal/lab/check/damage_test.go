@@ -58,3 +58,20 @@ func TestARepeatedSaveIsNoFreshCopy(t *testing.T) {
 		{"it wrote a whole copy, which is gone later", func(w *world) { w.saveAgain(func() { w.findDamaged(17 * sec) }) }, breaks(check.SavedLost)},
 	})
 }
+
+// dropUnlisted has node 5 go without the producer from 13 s to 17 s, while an inventory finds all its blocks.
+// A read at 28 s finds no block 4, which it saves a second later.
+func (w *world) dropUnlisted(more ...plan.Fault) {
+	w.suffer(append(more, fault(plan.Unlist, 13*sec, 4*sec, 5))...)
+	w.holds(5, 15*sec, 1, 2, 3, 4)
+	w.read(5, 28*sec, 4, record.Fetching)
+	w.nodes[5].Saved(29*sec, w.headers[4])
+}
+
+func TestAFullDiskMayGiveUpAnUnlistedBlockThatAnInventoryStillFinds(t *testing.T) {
+	tell(t, []story{
+		{"the disk is full", func(w *world) { w.dropUnlisted(fault(plan.FullDisk, 13*sec, 4*sec, 5)) }, nil},
+		{"it has room", func(w *world) { w.dropUnlisted() }, breaks(check.WrongRead)},
+		{"it has room again by the inventory", func(w *world) { w.dropUnlisted(fault(plan.FullDisk, 13*sec, sec, 5)) }, breaks(check.WrongRead)},
+	})
+}

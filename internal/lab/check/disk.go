@@ -46,6 +46,12 @@ func (c *checker) traceDisk(n *node) {
 	for producer, unlisted := range n.unlisted {
 		for _, part := range unlisted.and(n.full).and(n.running) {
 			changes = append(changes, change{part.from, func() { c.yieldRoom(n, producer, part.from) }})
+			// A full disk cannot note what the node has given up, so an inventory may still find it.
+			for _, inventory := range n.Inventories {
+				if part.from <= inventory.At && inventory.At < part.to {
+					changes = append(changes, change{inventory.At, func() { c.yieldRoom(n, producer, inventory.At) }})
+				}
+			}
 		}
 	}
 	for _, r := range n.Reads {

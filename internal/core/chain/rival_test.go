@@ -115,32 +115,27 @@ func TestAReceiptCoversNoRivalThatIsSavedAndNotYetReported(t *testing.T) {
 }
 
 func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
-	w := newWorld(t, 6, 1)
-	n := w.nodes[5]
-	w.isolate(n.index)
-	bodies := [][]byte{w.body(100), w.body(100)}
-	first := w.sign(0, 1, ident.Hash{}, bodies[0])
-	n.push(first, bodies[0])
-	n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
-	w.nodes[0].publish(100)
-	n.alter, n.sync = withoutHeaders, time.Minute
-	w.isolate()
-	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
-}
-
-func TestANodeIsBehindWithoutAnUnlistedRivalThatPeersFurtherBackHold(t *testing.T) {
-	w := newWorld(t, 6, 2)
-	n := w.nodes[5]
-	w.isolate(n.index)
-	bodies := [][]byte{w.body(100), w.body(100)}
-	first := w.sign(0, 1, ident.Hash{}, bodies[0])
-	n.push(first, bodies[0])
-	n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
-	w.nodes[0].publish(100)
-	n.alter = withoutHeaders
-	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
-	w.isolate()
-	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+	for name, hinder := range map[string]func(*world, *node){
+		"its disk is slow": func(_ *world, n *node) { n.sync = time.Minute },
+		"the producer is unlisted": func(w *world, n *node) {
+			n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6, 1)
+			n := w.nodes[5]
+			w.isolate(n.index)
+			bodies := [][]byte{w.body(100), w.body(100)}
+			first := w.sign(0, 1, ident.Hash{}, bodies[0])
+			n.push(first, bodies[0])
+			n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
+			w.nodes[0].publish(100)
+			n.alter = withoutHeaders
+			hinder(w, n)
+			w.isolate()
+			w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+		})
+	}
 }
 
 // withoutHeaders is an alter that keeps a node's blocks to itself.

@@ -42,6 +42,7 @@ type readiness struct {
 	inTouch    env.Time      // when a peer was last heard, or Never if none has been since the start ended
 	suspected  env.Time      // since when some peer has held an overdue block, or Never
 	active     [2]activity
+	trailed    env.Time // when an unready node last found that it does not keep up with most peers, or zero
 }
 
 // Ready reports whether the node has checked its heads with its peers and caught up.

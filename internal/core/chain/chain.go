@@ -60,6 +60,8 @@ type Overlay interface {
 	CallMissing(*peer.Peer)
 	// AllPresent reports whether all of those have had a session, and no more addresses are on their way.
 	AllPresent() bool
+	// RollHeldBack reports whether some of them have yet to be dialed, because the node is short of CPU.
+	RollHeldBack() bool
 	// Lookup calls done later with up to count reachable nodes that are closest to a target.
 	Lookup(target uint64, count int, done func([]*peer.Peer))
 }
@@ -216,6 +218,14 @@ func (c *Chain) tick() {
 // review reads the table, and acts on it.
 func (c *Chain) review() {
 	c.NoticeSleep()
+	// A start's table has every peer in it. A node that lags reviews it no more often than its turns come.
+	if s := c.readiness.start; s != nil {
+		if rest := s.reviewed + c.Env.Lag() - c.Env.Now(); rest > 0 {
+			c.reviewer.Within(rest)
+			return
+		}
+		s.reviewed = c.Env.Now()
+	}
 	c.noteDamage()
 	c.reviewRows()
 	c.reviewService()

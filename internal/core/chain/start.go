@@ -39,6 +39,7 @@ type start struct {
 	// interrupted says that it follows one that had not ended, which may have known of more peers.
 	interrupted bool
 
+	reviewed   env.Time
 	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
 	informed   bool     // enough of them are in to say where histories begin
 	quorumAt   env.Time // when those that count first did, or Never
@@ -91,6 +92,9 @@ func (c *Chain) reviewStart() {
 	if s.quorumAt == env.Never && s.informed && c.quorum((*row).counts) {
 		c.formQuorum()
 		return
+	}
+	if s.quorumAt != env.Never && !s.waitOver(now) && c.Table.RollHeldBack() {
+		s.quorumAt = now // the wait begins once all have been called
 	}
 	if waitsForRoom || !waitsForPeers {
 		s.service.excuse(now)

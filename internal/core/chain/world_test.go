@@ -241,6 +241,7 @@ func (n *node) EachPeer(each func(*peer.Peer)) {
 }
 
 func (n *node) CallRoll([]netip.AddrPort) {}
+func (n *node) RollHeldBack() bool        { return false }
 func (n *node) ResetRollCall()            {}
 func (n *node) EndRollCall()              {}
 func (n *node) Recall(*peer.Peer)         {}

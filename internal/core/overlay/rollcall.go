@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
@@ -19,6 +20,9 @@ const (
 	rollDials = 2
 	// rollAtOnce leaves half of the session layer's dials to the table.
 	rollAtOnce = 256
+	// From a lag of heavyLag only fewAtOnce are under way. Each answer is more work, and a turn that
+	// takes too long counts as a sleep, which begins the roll call again.
+	heavyLag, fewAtOnce = 500 * time.Millisecond, 32
 )
 
 // rollCall opens a session with every node whose address this one has or is sent, so that a node that
@@ -165,6 +169,20 @@ func (o *Overlay) enrol(a absentee) {
 	}
 }
 
+// rollLimit returns how many dials of the roll call may be under way.
+func (o *Overlay) rollLimit() int {
+	if o.env.Lag() >= heavyLag {
+		return fewAtOnce
+	}
+	return rollAtOnce
+}
+
+// RollHeldBack reports whether some nodes have yet to be dialed because this one is short of CPU.
+func (o *Overlay) RollHeldBack() bool {
+	return o.rollLimit() < rollAtOnce && o.roll.dialing >= fewAtOnce &&
+		slices.ContainsFunc(o.roll.absent, func(a *absentee) bool { return a.dials == rollDials && !a.punchable })
+}
+
 // dialRoll strikes off the nodes that are present, and dials the others.
 func (o *Overlay) dialRoll() {
 	r := &o.roll
@@ -172,7 +190,7 @@ func (o *Overlay) dialRoll() {
 		return a.reached || o.roster.byAddr[a.addr] != nil || a.top != 0 && o.roster.get(a.top) != nil || o.IsOwn(a.addr)
 	})
 	for _, a := range r.absent {
-		if r.dialing >= rollAtOnce {
+		if r.dialing >= o.rollLimit() {
 			break
 		}
 		if a.dialing || a.punchable || a.dials == 0 || a.named && !r.named.Take(o.env.Now(), 1, dialsPerSecond, dialBurst) {

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -53,6 +54,29 @@ func TestAStandstillPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
 		}
 		if all := pinged == len(node.roster.items); all != wantAll {
 			t.Errorf("after turns of %v it pinged %d of %d peers", turn, pinged, len(node.roster.items))
+		}
+	}
+}
+
+func TestANodeThatLagsCallsTheRollSlowlyAndSaysSo(t *testing.T) {
+	for turn, want := range map[time.Duration]int{time.Millisecond: 200, 1200 * time.Millisecond: fewAtOnce} {
+		n := settledNet(t, 8)
+		node := n.nodes[1]
+		for range 4 {
+			node.paused = true
+			n.run(turn)
+			node.resume()
+			n.run(500 * time.Millisecond)
+		}
+		var silent []netip.AddrPort
+		for i := range byte(200) {
+			silent = append(silent, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 99, 0, i + 1}), 7400))
+		}
+		node.CallRoll(silent)
+		node.flush()
+		n.run(200 * time.Millisecond)
+		if node.roll.dialing != want || node.RollHeldBack() != (want == fewAtOnce) {
+			t.Errorf("after turns of %v it dials %d, and held back is %v", turn, node.roll.dialing, node.RollHeldBack())
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # Nodes that are short of CPU
 
-What this page chose for votes was partly replaced: see [votes-losses](votes-losses.md).
+What this page chose for votes was partly replaced: see [votes-losses](votes-losses.md). For blocks, see [lag](lag.md).
 
 **Problem.** 10,000 real nodes at 18 to a two-core machine [collapsed](real-machines.md) once their votes were on.
 

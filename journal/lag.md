@@ -104,6 +104,9 @@ Two seeds unless three are shown. The choice's figures come first, and each row 
 - **Then at least a starved producer should.** For its own stripes alone: 2.9, 3.3, 4.9 at 1.4, and no clear gain at 1.9. A starved producer still delays everybody:
   at 1.4 the slower blocks have a median of 2.2 to 2.9 s, and the others 1.3 to 1.7 s. It must send each stripe once, with a tenth of a core.
 - **Advice that was raised before the lag showed keeps the upload high.** Letting it fall under lag changed nothing: 1.51 both ways.
+- **A handoff's wait can be worked out afresh when it ends.** That also followed a round trip which grew because the sender's own uplink had fallen
+  to a tenth, and a loud voter lost 177 of 52,780 deliveries. Now it is done only where there is lag.
+  Following only the lags, and not the round trips, had starved voters refuse 10 of 985 votes. The tables above were taken before this fix.
 - **Audits still come too early.** Six holdups a hop in place of three left the delegates blamed in a run at 1,176 against 1,202.
 
 ## Standing still

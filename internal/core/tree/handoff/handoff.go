@@ -132,8 +132,10 @@ func (h *Handoff) overdue() {
 		h.await() // this node was held up itself, so the answer may be waiting to be read
 		return
 	}
-	if due := h.LeftAt() + h.wait(); due > now {
-		h.due = due // the delegate has told of more lag meanwhile
+	// Where processors are short, the wait follows the lags and round trips that have been seen meanwhile.
+	// Elsewhere a round trip that grows may be this node's own failing link, which waiting does not mend.
+	if due := h.LeftAt() + h.wait(); due > now && h.to.Holdup() > 0 {
+		h.due = due
 		h.timer.Reset(due - now)
 		return
 	}

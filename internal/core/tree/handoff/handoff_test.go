@@ -97,3 +97,13 @@ func TestWorkGoesToDelegatesThatHaveTheProcessorForIt(t *testing.T) {
 		t.Errorf("the slow one got %d pieces in 100", got[slow])
 	}
 }
+
+func TestWithoutLagARoundTripThatGrowsDoesNotLengthenTheWait(t *testing.T) {
+	j := start(2)
+	j.leave(true)
+	j.peers[0].ObserveRTT(2 * time.Second)
+	j.clock.Run(200 * time.Millisecond)
+	if j.To() != j.peers[1] {
+		t.Error("the work was not rerouted in time")
+	}
+}

@@ -99,3 +99,56 @@ The directed tests were those of the chain, and the nearest of the store, the vo
 | The listener's `Memory.Self` | It reads the disk and not the core, but the product writes that disk. See the first open item. |
 
 Every other case of the issue has a directed test. That each fails on the old code was not checked again.
+
+## The changes since, up to `d04e6d3`
+
+Model-reviewed, by a model that had written none of them. All figures are simulated. The checker was not changed, since a sweep was under way.
+
+### What is open
+
+The first six are wider than their reasons. Doctored records show all but the first, which is from reading the listener.
+
+- **One ref can hide all others.** The listener keeps only the first message with each ref, and that now binds a number only if its sender could be asked.
+  So a ref from a peer that is gone hides the same ref from one that is there. It should keep one for each sender.
+- **One moment frees a ref.** Its sender pauses for 1 ms, 1.9 s after it, and is in reach for the 3 s until the number is signed again. That passes.
+  Any 2 s in touch with a sender that still has the block should bind.
+- **A bare top is taken at its sender's word.** The change matters only when the record shows that the sender had the whole body. A node may then be ready
+  without a confirmed block that a holder behind NAT named in its first answer, and that counts as `could_not_know`. Nothing checks that a head is true, and the listener's `Bare` has no test.
+- **A copy that is mended while the question is under way is not named,** though the answer names it and its sender can serve it. The window is one round trip.
+- **A version that was never saved needs no crash.** Any call that was never confirmed counts as cut short. A saved successor must still name its bytes.
+- **The audit gives a voter that woke up to 30 s,** not 10, if it started shortly before, even if it has taken a vote since. A start at 60 s, a vote at 61 s, a waking at 66 s and a refusal at 89 s pass.
+- **The audit's `damage` requires a refusal that the promises do not.** See the table.
+- The record has no heads or refs that reach a ready node. So while its links are full, only a header shows that it "knows of the block".
+- A possible conflict needs no resumption: a stream that never broke may give one too, once its producer has forked.
+- The audit's `retry` checks the command's exit code, and not that it names both numbers. `many_test.go` resumes its 4,200 producers without lineages.
+
+### Verdicts
+
+| change | verdict |
+| --- | --- |
+| `not_yet` while `capacity` excuses a wait | Implied: "Above its head it answers "not here yet"", and the third row owes the block "as above", where "the links or processors cannot carry the bytes in the time". It holds only for a node that could not know. `absent`, `expired` and a delivered header still fail. |
+| A conflict names a version that was signed and never saved. | Implied: "If one producer signs two blocks with one sequence number", and "That event comes before any block whose predecessor is not the last one delivered". |
+| A possible conflict after a real fork, over 24 behind the cursor | The nearest rule. "Every version that a node has saved is either delivered or named", and a bounded cursor cannot say which differ. It is a false alarm and never a silence. |
+| The same behind a single position, in the lab and the audit | The nearest rule, for the same words and "This holds for any number of producers". It needs a real fork, and leaves out the position's own number. |
+| An answer names only what its sender had whole. | Implied for a copy that stays rotten: "A header whose body nobody can supply is not a head". But such a sender never bound the node, so the only new excuse is the mended copy above, which is not justified. |
+| A bare top names no body. | Implied by those words if the head is true. Where the sender has the body it is the nearest rule for the receiver, which was told otherwise, and an unjustified excuse for the sender. A bare top still binds the number. |
+| A ref binds a number only if its sender could be asked. | The letter is stricter: "no message that it got named the block". It is the nearest rule for a sender that is gone, since the node could only stop signing for good, on anybody's word. The two open items are not justified. |
+| A full disk may give up an unlisted block that an inventory still finds. | Implied: "The producer is unlisted here", and "The node's disk is full". It needs both at the inventory. |
+| The audit's `retry` | Implied: "A node that cannot tell a retry from a new block with the same bytes refuses, and names both numbers." |
+| The audit's `damage` | Safe and loud, but not implied: a node asks its peers "whatever its disk holds". It could start, and take only three ready peers for a quorum. Removing the file, as it is told to, gives it the weakest quorum. |
+| 10 s for a voter that woke | The nearest rule: it "refuses to publish or vote" until ready, and may wait until "5 s have passed since the quorum formed". The old 5 s could not be kept. |
+| The line limit in `many_test.go` | Fair. It grew by exactly the new field's 21 bytes, and no promise sets it. |
+
+### Does the product lean on them?
+
+The allowances for `not_yet`, the whole copy, the bare top and the ref were undone with `go test -overlay` at `343b3ca`, and 2,000 small schedules from 91,000,000 were run.
+Only wrong answers and stuck nodes were counted. Two failed, both for the ref: 91000692 and 91001103. In each the ref was queued for a sleeping node, and its only sender
+was out of reach at the waking and then lost its disk's latest state. That is the case which the rule is meant for. The other three allowances were not needed, but their cases are rarer than this sample.
+
+### Tests
+
+All 13 planted bugs are caught, in the quick runs. `-run Planted` selects only nine of them: `-run 'Planted|Caught'` has the rest too. The 18 bugs above were not planted again.
+
+Five allowances had no story: the whole copy, the bare top, the ref, and positions in both checkers. They are now in `internal/lab/check/naming_test.go` and `audit/allowances_test.go`,
+with failing counterparts, and with more of those for `not_yet`, the forgotten hash and the voter. Eight allowances were undone one at a time, all but the full disk's and the voter's, and each time a story failed.
+`retry`, `damage` and the line limit are direct expectations, with no record to doctor. The audit's scenes were not run.

@@ -144,6 +144,7 @@ The first six are wider than their reasons. Doctored records show all but the fi
 The allowances for `not_yet`, the whole copy, the bare top and the ref were undone with `go test -overlay` at `343b3ca`, and 2,000 small schedules from 91,000,000 were run.
 Only wrong answers and stuck nodes were counted. Two failed, both for the ref: 91000692 and 91001103. In each the ref was queued for a sleeping node, and its only sender
 was out of reach at the waking and then lost its disk's latest state. That is the case which the rule is meant for. The other three allowances were not needed, but their cases are rarer than this sample.
+With every ref recorded, and not only the first, those two seeds and 600 schedules from 91,002,000 passed.
 
 ### Tests
 

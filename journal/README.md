@@ -51,9 +51,12 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-losses](votes-losses.md) | IDs in place of the lease; a hostile third, partitions and starved nodes |
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink |
+| [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [starved](starved.md) † | why nodes that were short of CPU collapsed, and what they do now |
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
+| [lag](lag.md) | one signal for a node that is short of CPU |
+| [growing-wire](growing-wire.md) | how the wire grows without a new version |
 | [transport](transport.md) | Noise sessions over one UDP port |
 | [routing-table](routing-table.md) | the table's shape, and five tries at detecting NAT |
 | [finding-peers](finding-peers.md) | calling lost peers, joining past the dead, and partitions that work one way |
@@ -74,11 +77,12 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [checker-from-messages](checker-from-messages.md) | judging readiness by what was delivered to a node |
 | [moving-keys](moving-keys.md) | checking a key that signs on two nodes |
 | [checker-review](checker-review.md) | an independent reading of the checker: ten records that it should not have passed |
-| [checker-review-2](checker-review-2.md) | a second reading: five excuses closed, and one kept |
+| [checker-review-2](checker-review-2.md) | a second reading: the excuses that were closed, narrowed and kept |
 | [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |
 | [wrong-answers](wrong-answers.md) | the last wrong answers in the sweeps, and which were the checker's |
 | [docs-reading](docs-reading.md) | whether the protocol pages can be understood without the code |
 | [simulator](simulator.md) | 10,000 cores in virtual time, with one result for each seed |
+| [shared-machines](shared-machines.md) | simulating nodes that share processors, and the model's error |
 | [shaper](shaper.md) | modelled links for real processes |
 | [clocks](clocks.md) | one time and one record for many machines |
 | [real-machines](real-machines.md) | from 500 to 10,000 real processes, and where they collapsed |
@@ -107,6 +111,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
+| `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-trust-the-clock` | `a7c2eb5` | [votes-faults](votes-faults.md) |

@@ -112,6 +112,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
+| `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-trust-the-clock` | `a7c2eb5` | [votes-faults](votes-faults.md) |

@@ -90,7 +90,8 @@ func (g *goodput) measure() {
 		if now-m.left > missMemory+lateMisses*g.env.Late() {
 			return true
 		}
-		alive := m.to.Heard > m.left
+		// What comes within a round trip was sent before the handoff arrived, and perhaps just before the peer died.
+		alive := m.to.Heard > m.left+m.to.SmoothedRTT()
 		if alive {
 			lost += wireSize(m.job.votes)
 		}

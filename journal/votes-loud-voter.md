@@ -93,7 +93,7 @@ Other scenarios, with 6 s of warm-up, before and after. Each is the mean of seed
 
 ## What is left
 
-- **Falls of the uplink.** See [Credit from acks](#credit-from-acks), which came after the tables above.
+- **Falls of the uplink.** See [Credit from acks](#credit-from-acks) and [Using the fallen link](#using-the-fallen-link), which came after the tables above.
 - **Hostile carriers and a full uplink.** About a second of votes is swallowed when a third of the nodes turn, and has to be sent twice. A voter with no room for that refuses
   more than the checker's model of one copy allows. It loses under 0.1%.
 - **5,000 votes of 1 KB** take 47 Mbit/s, and nodes with a 50 Mbit/s downlink do not get them all, whoever casts them. The checker has no excuse for that.
@@ -166,3 +166,46 @@ What we tried and dropped:
 
 A voter whose queue is full when the link falls can still owe 1.5 s of the old rate. And the uplink's pacer does not make up for a stall, so a stalling node whose
 estimate has followed the fall sends only a sixth of that. We suspect that in the run of 80.5%, but have no trace of it.
+
+## Using the fallen link
+
+The fall to a tenth still broke the promise in 31 of 48 runs (seeds 1 to 24, both sizes of vote). We guessed that the voter owed too much. It did not: it owes
+110 to 250 KB under the steady load, which is one round trip, and 300 to 400 KB when the credit closes. The fallen link carries that in about 3 s of the 5.
+In the traces the lost votes had not been acked by anybody until their window was all but over, because the link was spent on other things or idle:
+
+- **Questions and second copies.** The full modem lost the questions to witnesses, so votes that were already spread were sent again. Questions went on at up to 500 a second.
+- **The uplink was found short late, or never.** A miss counts at its timeout, and is forgotten a second after the sending. Held-up acks made the timeouts longer than that.
+- **The same timeouts left the link idle,** with 280 KB owed.
+- **A peer's round trip takes in a standing queue** within two or three seconds. The queue then seemed gone, the gain stayed at 1.2, and single votes were dropped at every try.
+
+Each row adds to the one above. All are falls from 10 to 1 Mbit/s as before, with both sizes.
+
+| change | seeds | runs under 99.9% |
+| --- | --- | --- |
+| before | 1 to 24 | 31 of 48 |
+| no questions while votes are overdue | 13 of those | 14 of 26 |
+| searches that were put off take 15% of the acked rate | 1 to 24 | 25 of 48 |
+| a handoff is lost once a later one is acked, while votes are overdue | 1 to 24 | 1 of 48 |
+| and also while the uplink is short | 1 to 48 | 0 of 96 |
+| the limit follows the last 200 ms too; without two changes listed below; other work merged | 1 to 48 | 3 of 96 |
+| round trips are kept from the start of the shortage | 1 to 48 | 1 of 96 |
+| no pause between tries on a short uplink | 1 to 96 | 2 of 192 |
+| a gain of 0.95 under a standing queue, not 0.8 | 49 to 96 | 0 of 96 |
+| **the same, on seeds that no choice was made on** | 101 to 148 | **0 of 96, the worst 99.993%** |
+
+Without the limit on searches, a late version had 4 of 70 runs under 99.9% against none. `loud-voter` at 500 nodes, seeds 4 and 5, has every cast accepted and delivered,
+with a p95 of 0.436 s and 0.404 s as before.
+
+What we tried and dropped:
+
+- **Putting searches off whenever 32 KB are overdue.** A voter that sends much twice because of mute carriers is often that far behind. It then found them later, and lost 0.3% on three
+  more of 32 seeds. So more must also be overdue than was lately acked.
+- **Putting them off with no budget afterwards.** They all began at once, at 4,000 questions a second, and filled the modem again.
+- **Counting every miss while the queue stands,** and **parcels of at least four datagrams.** Neither changed anything when taken out alone.
+
+What is left:
+
+- **A fall to 0.8 Mbit/s** breaks the promise in 17 of 38 runs, with a mean of 99.5%. What is in flight then needs nearly the whole window.
+- **The burst after an unseen fall** is as it was: 1,200 votes of 1 KB need over 5 s at 2 Mbit/s. Only holding the answer back can mend it, and `Node.Vote` is documented never to wait for the network.
+- **All the fast nodes of 30 turning mute** loses 12% to 34% on 9 of 32 seeds, and 0.2% on one more. Before these changes it lost 10% to 35% on 13. The uplink is then full of second copies that are swallowed too,
+  and as they are acked the credit stays open. Mute carriers together with a fall to a quarter lost about a third, before and after.

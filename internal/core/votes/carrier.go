@@ -23,6 +23,8 @@ type parcel struct {
 	samples []*wire.Vote
 	asked   []*peer.Peer
 	rounds  int
+	// postponed says that the search for its votes had to wait for the uplink.
+	postponed bool
 	// echoed says that the carrier itself has sent some back. It then does the last hop, so that none come
 	// back from others, and every one of its parcels needs a witness.
 	echoed bool
@@ -42,6 +44,7 @@ type carriers struct {
 	relay     *relay
 	records   map[*peer.Peer]carrierRecord
 	waryUntil env.Time
+	searches  env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
 }
 
 func newCarriers(o *outbox) *carriers {
@@ -117,6 +120,9 @@ func (cs *carriers) check(p *parcel) {
 	case len(missing) == 0 || cs.relay.load.shedding(): // votes that are shed do not come back
 		cs.succeeded(p)
 		return
+	case !cs.maySearch(p):
+		cs.postpone(p, missing)
+		return
 	case p.rounds >= cs.patience(p):
 		cs.failed(p, missing)
 		return
@@ -133,6 +139,30 @@ func (cs *carriers) check(p *parcel) {
 	}
 	p.rounds++
 	p.timer.Reset(witnessWait + 2*cs.relay.load.starved())
+}
+
+// maySearch reports whether the uplink has room to look for a parcel's votes. While it is swamped, it is
+// needed for votes that nobody has, and would lose the questions. The searches that were put off must not then all start at once.
+func (cs *carriers) maySearch(p *parcel) bool {
+	o := cs.outbox
+	if o.credit.swamped() {
+		return false
+	}
+	if p.rounds > 0 || !p.postponed && !o.goodput.short() {
+		return true
+	}
+	rate := searchShare * max(o.goodput.mean, leastGoodput)
+	return cs.searches.Take(cs.env.Now(), searchBytes, rate, rate*witnessWait.Seconds())
+}
+
+// postpone puts off the search for a parcel's votes, which then begins anew. It ends with their window.
+func (cs *carriers) postpone(p *parcel, missing []*wire.Vote) {
+	if !timely(missing[len(missing)-1], cs.relay.window.now(), 0) {
+		cs.outbox.releaseAll(missing)
+		return
+	}
+	p.rounds, p.samples, p.postponed = 0, nil, true
+	p.timer.Reset(witnessWait)
 }
 
 // patience returns how many rounds of witnesses a parcel gets. If its carrier has spread a later one, it

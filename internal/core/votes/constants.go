@@ -95,6 +95,8 @@ const (
 	withheldTries = 2
 	// carrierSlack allows for a full modem's queue. A needless second try takes uplink that is short.
 	carrierSlack = 250 * time.Millisecond
+	// overtakenSlack is how much longer than a later handoff's ack one may be held up, before it counts as lost.
+	overtakenSlack = 100 * time.Millisecond
 	// unackedRate is the bytes a second that a voter sends where no ack shows a loss. Recovery can make up for as much.
 	// It keeps such votes for unackedWait.
 	unackedRate, unackedWait = 32 << 10, 500 * time.Millisecond
@@ -103,6 +105,9 @@ const (
 	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond
 	// samples is how many votes of a parcel they are asked for. More catches a carrier that spreads only some.
 	samples = 4
+	// On a scarce uplink, searches of about searchBytes each may take searchShare of the rate that is acked.
+	// More finds more of the carriers that swallow votes, and leaves less for the votes.
+	searchBytes, searchShare = 1000, 0.15
 	// A carrier that spread a parcel of the last provenFor is drawn provenWeight times as often. Just after
 	// one was swallowed, only those of the last waryProvenFor count, by the square of that.
 	provenFor, waryProvenFor, provenWeight = 3 * time.Second, time.Second, 32
@@ -112,11 +117,12 @@ const (
 	// missMemory is how long an ack may be late, and how long the uplink stays short.
 	// A node that is short of CPU notices a miss later, and so keeps it for lateMisses times its lateness longer.
 	missMemory, lateMisses = time.Second, 4
-	// A short uplink is given goodputGain times what was acked over goodputMemory, and at least leastGoodput
-	// bytes a second. A higher gain follows a recovery sooner, and loses more until then.
+	// A short uplink is given goodputGain times what was acked over goodputMemory, or in the last loadPeriod if that is more,
+	// and at least leastGoodput bytes a second. A higher gain follows a recovery sooner, and loses more until then.
 	goodputGain, goodputMemory, leastGoodput = 1.2, 600 * time.Millisecond, 32 << 10
 	// While every ack is held up by over standingQueue, the gain is drainGain, so that the modem's queue has room for second tries.
-	standingQueue, drainGain = 150 * time.Millisecond, 0.8
+	// A lower one leaves more of the link to the node's other traffic, which keeps that queue as long.
+	standingQueue, drainGain = 150 * time.Millisecond, 0.95
 )
 
 // Tuning of the push.

@@ -64,6 +64,10 @@ func (c *credit) lagging() bool {
 	return c.overdueBytes > mostOverdue
 }
 
+// swamped reports whether more votes are overdue than have lately been acked. A busy uplink can lag, but only
+// one that loses most of what it is given is swamped.
+func (c *credit) swamped() bool { return c.lagging() && c.overdueBytes > c.ackedBytes }
+
 // memory returns how long an ack counts. A node that is short of CPU reads its acks in bunches.
 func (c *credit) memory() time.Duration { return ackMemory + c.load.starved() + c.blockDelay() }
 

@@ -27,6 +27,8 @@ type goodput struct {
 	leastQueueing time.Duration
 	// standing says that every ack of the period before was held up, so the modem's queue never emptied.
 	standing bool
+	// distances are the least round trips that peers have had since the uplink became short.
+	distances map[*peer.Peer]time.Duration
 }
 
 // miss is a handoff that was not acked in time.
@@ -36,7 +38,24 @@ type miss struct {
 	job  *ownJob
 }
 
-func newGoodput(e *env.Env, c *credit) *goodput { return &goodput{env: e, credit: c} }
+func newGoodput(e *env.Env, c *credit) *goodput {
+	return &goodput{env: e, credit: c, distances: map[*peer.Peer]time.Duration{}}
+}
+
+// distance returns a peer's round trip without the modem's queue. The peer's own figure takes in a queue
+// that stands for seconds, which would then seem to have emptied.
+func (g *goodput) distance(p *peer.Peer) time.Duration {
+	if !g.short() {
+		clear(g.distances)
+		return p.RTT
+	}
+	least, known := g.distances[p]
+	if !known || p.RTT < least {
+		least = p.RTT
+		g.distances[p] = least
+	}
+	return least
+}
 
 // acked notes a handoff's ack. One that is late shows that the handoff was not lost after all.
 func (g *goodput) acked(j *ownJob, queueing time.Duration) {
@@ -68,7 +87,8 @@ func (g *goodput) limit() float64 {
 	if g.standing {
 		gain = drainGain
 	}
-	return max(gain*g.mean, leastGoodput)
+	// A gap in the acks, as for a block, lowers the mean but says nothing of the link.
+	return max(gain*max(g.mean, g.before), leastGoodput)
 }
 
 // reached notes that votes had to wait for the limit, which is therefore kept.

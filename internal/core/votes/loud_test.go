@@ -1,7 +1,9 @@
 package votes_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,20 +82,41 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 			if c.change != nil {
 				c.change(p, voter)
 			}
-			result, err := sim.Run(t.Context(), p, sim.Options{Workers: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
-			verdict, err := check.Run(p, result.Record)
-			if err != nil {
-				t.Fatal(err)
-			}
-			for _, v := range verdict.Violations {
-				t.Error(v.Detail)
-			}
-			if votes := verdict.Votes; votes.Pairs == 0 || (votes.Accepted < 1) != c.refuses {
-				t.Errorf("%.4f of the votes were accepted, for %d pairs", votes.Accepted, votes.Pairs)
-			}
+			runLoud(t, p, c.refuses)
 		})
+	}
+}
+
+// How much is in flight at the fall, and whether it is noticed, depends on where the voter's carriers are.
+func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
+	for seed := 2; seed <= 5; seed++ {
+		for _, votes := range [][]string{{"votes.size=1024"}, {"votes.size=300", "votes.rate=2200"}} {
+			settings := append([]string{fmt.Sprint("seed=", seed)}, votes...)
+			t.Run(strings.Join(settings, ","), func(t *testing.T) {
+				t.Parallel()
+				p, voter := loudPlan(t, settings...)
+				p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 1}})
+				runLoud(t, p, true)
+			})
+		}
+	}
+}
+
+// runLoud simulates a plan, in which every promise must be kept. refuses says whether some casts are to be refused.
+func runLoud(t *testing.T, p *plan.Plan, refuses bool) {
+	result, err := sim.Run(t.Context(), p, sim.Options{Workers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict, err := check.Run(p, result.Record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range verdict.Violations {
+		t.Error(v.Detail)
+	}
+	votes := verdict.Votes
+	if votes.Pairs == 0 || (votes.Accepted < 1) != refuses {
+		t.Errorf("%.4f of the votes were accepted, for %d pairs", votes.Accepted, votes.Pairs)
 	}
 }

@@ -46,6 +46,7 @@ type outbox struct {
 	carriers *carriers
 	goodput  *goodput
 	credit   *credit
+	flights  *flights
 
 	votes map[*wire.Vote]*custody
 	// The votes that wait, oldest first. A carrier has acked the doubted ones, but they were not seen to spread.
@@ -71,6 +72,7 @@ func newOutbox(r *relay) *outbox {
 		votes: map[*wire.Vote]*custody{}, copies: 1,
 	}
 	o.goodput = newGoodput(o.env, o.credit)
+	o.flights = &flights{env: o.env, credit: o.credit, goodput: o.goodput}
 	o.carriers = newCarriers(o)
 	o.timer = o.env.NewTimer(func() {
 		o.send()
@@ -310,7 +312,11 @@ func (o *outbox) retry(votes []*wire.Vote) {
 		c := o.votes[vote]
 		c.where, tries = inQueue, min(tries, c.tries)
 	}
-	o.env.After(time.Duration(tries-1)*retryPause, func() {
+	pause := time.Duration(tries-1) * retryPause
+	if o.goodput.short() { // its limit already keeps the node from sending much
+		pause = 0
+	}
+	o.env.After(pause, func() {
 		for _, vote := range votes {
 			o.enqueue(vote)
 		}

@@ -13,7 +13,10 @@ type ownJob struct {
 	parcel *parcel // nil if the handoff is to a cell
 	// unacked is what the job has added to the outbox's unackedBytes.
 	unacked int
-	left    env.Time // when it last left the node
+	left    env.Time   // when it last left the node
+	to      *peer.Peer // whom it last went to
+	// overtaken says that it was found lost before its timeout.
+	overtaken bool
 }
 
 // queued notes that the handoff waits for the uplink. It returns what the uplink is to call in place of left.
@@ -23,12 +26,15 @@ func (j *ownJob) queued(to *peer.Peer, left func(sent bool)) func(sent bool) {
 		bytes = wireSize(j.votes)
 	}
 	o.credit.sent(j.votes, to)
-	j.unacked = bytes
+	j.to, j.unacked = to, bytes
 	o.unackedBytes += bytes
 	o.unsentBytes += bytes
 	return func(sent bool) {
 		o.unsentBytes -= bytes
 		j.left = o.env.Now()
+		if j.parcel != nil {
+			o.flights.left(j)
+		}
 		left(sent)
 	}
 }
@@ -43,14 +49,17 @@ func (j *ownJob) rank() int64 {
 
 // missed notes that a peer's ack is overdue.
 func (j *ownJob) missed(to *peer.Peer, left env.Time) {
-	j.outbox.goodput.missed(miss{to, left, j})
+	if !j.overtaken {
+		j.outbox.goodput.missed(miss{to, left, j})
+	}
 }
 
 // acked takes the first ack, even a late one. Votes that were handed to every cell have then got out.
 func (j *ownJob) acked(from *peer.Peer) {
 	o, p := j.outbox, j.parcel
 	j.settle()
-	o.goodput.acked(j, o.env.Now()-j.left-from.RTT)
+	queueing := o.env.Now() - j.left - o.goodput.distance(from)
+	o.goodput.acked(j, queueing)
 	o.credit.acked(j.votes)
 	for _, vote := range j.votes {
 		switch c := o.votes[vote]; {
@@ -64,6 +73,11 @@ func (j *ownJob) acked(from *peer.Peer) {
 	}
 	if p != nil && p.swallowed {
 		j.abandoned()
+	}
+	for _, lost := range o.flights.overtaken(j, queueing) {
+		lost.missed(lost.to, lost.left)
+		lost.overtaken = true
+		lost.abandoned()
 	}
 }
 

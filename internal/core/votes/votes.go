@@ -121,6 +121,7 @@ func (v *Votes) Forget(p *peer.Peer) {
 	delete(v.intake.forgedOwn, p)
 	delete(v.relay.handoffs.lastEcho, p)
 	delete(v.relay.outbox.carriers.records, p)
+	delete(v.relay.outbox.goodput.distances, p)
 }
 
 // Status reports the present state.

@@ -1,0 +1,47 @@
+package votes
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+)
+
+// flights finds the handoffs to carriers that the uplink has lost, sooner than their timeouts would. Those
+// grow with every miss and every held-up ack, until the uplink idles while the votes' window runs out.
+//
+// The modem sends in order. So the ack of one handoff shows that all earlier ones have left it or were
+// dropped, and how long they can have waited there.
+type flights struct {
+	env     *env.Env
+	credit  *credit
+	goodput *goodput
+	jobs    []*ownJob // in the order in which they left, with some that have ended
+}
+
+// left notes a handoff that has left the node.
+func (f *flights) left(j *ownJob) {
+	for len(f.jobs) > 0 && f.jobs[0].unacked == 0 {
+		f.jobs = f.jobs[1:]
+	}
+	f.jobs = append(f.jobs, j)
+}
+
+// overtaken returns the handoffs that left before an acked one, and whose own acks should have come by now.
+// On a sound uplink it leaves the few losses to the timeouts, which know more about each peer.
+func (f *flights) overtaken(acked *ownJob, queueing time.Duration) (lost []*ownJob) {
+	if !f.credit.lagging() && !f.goodput.short() {
+		return nil
+	}
+	wait := max(queueing, 0) + overtakenSlack + f.env.Lag() + f.credit.blockDelay()
+	for len(f.jobs) > 0 {
+		j := f.jobs[0]
+		if j.unacked > 0 {
+			if j.left > acked.left || f.env.Now() < j.left+f.goodput.distance(j.to)+wait {
+				break
+			}
+			lost = append(lost, j)
+		}
+		f.jobs = f.jobs[1:]
+	}
+	return lost
+}

@@ -86,6 +86,10 @@ The operator then replaced 25 with other bytes, and every stream named both befo
 That event is owed: the key signed two blocks 25, and 26's predecessor is not the last one delivered. Without it the checker gives `conflict_untold`, so no stream could pass.
 The checker knew versions only from answers and saves, and this one had neither. It now also takes one whose bytes were sent by a call that was cut short, if a saved successor names it.
 
+Seed 90008069 failed in the same way, with a key on two nodes. One signed 44, was killed during the save, and later passed the header on. The other signed 45 on top of it
+and replaced 44. The checker had looked for the call only on the node that signed the successor. It now looks on each of the key's nodes. In a simulated run it also wants
+that very signature, and in any run a crash between the signature, or the call, and the successor.
+
 ## Positions need the lineage too
 
 The audit found it by chance. An application with one row for each producer took blocks 1 to 4, which were then lost with every disk. The key signed other blocks 1 to 3, and

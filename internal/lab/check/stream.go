@@ -124,18 +124,41 @@ func (a *application) checkConflict(e record.Event) {
 }
 
 // signedUnsaved returns the bodies that a number was signed for in a save which a crash cut short, and which
-// no node has held since. The header outlived the crash, so the producer's next block names such a body.
+// no node has held since. The header outlived the crash, so the key's next block names such a body, whichever
+// of the key's nodes signed that.
 func (c *checker) signedUnsaved(place position) (hashes []ident.Hash) {
 	for _, next := range c.byPlace[position{place.producer, place.seq + 1}] {
-		for _, p := range next.signer.Publishes {
-			held := c.byName[record.Block{Producer: place.producer, Seq: place.seq, Hash: p.Sent}] != nil
-			cutShort := c.plan.Slots[p.Slot].At <= next.born && c.interrupted(next.signer, &p)
-			if !held && cutShort && slices.Contains(next.prevs, p.Sent) && !slices.Contains(hashes, p.Sent) {
-				hashes = append(hashes, p.Sent)
+		for _, hash := range next.prevs {
+			b := record.Block{Producer: place.producer, Seq: place.seq, Hash: hash}
+			if c.byName[b] != nil || slices.Contains(hashes, hash) {
+				continue
+			}
+			if slices.ContainsFunc(c.nodes, func(n *node) bool { return c.ownerOf(n) == next.producer && c.crashedSaving(n, b, next.born) }) {
+				hashes = append(hashes, hash)
 			}
 		}
 	}
 	return hashes
+}
+
+// crashedSaving reports whether a node signed a block for a call, and went down before it could confirm the call
+// and before a time. The record of a real run has no signatures, so there the call stands for one.
+func (c *checker) crashedSaving(n *node, b record.Block, by time.Duration) bool {
+	for _, p := range n.Publishes {
+		if p.Sent != b.Hash {
+			continue
+		}
+		last := by
+		if p.Confirmed {
+			last = min(by, p.ConfirmedAt)
+		}
+		crashedAfter := func(at time.Duration) bool { return at <= last && !n.running.covers(at, last) }
+		if c.record.Mode != record.Simulated && crashedAfter(c.plan.Slots[p.Slot].At) ||
+			slices.ContainsFunc(n.Signatures, func(s record.Signature) bool { return s.Block == b && crashedAfter(s.At) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // timesUsed returns for how many bodies a number was signed.

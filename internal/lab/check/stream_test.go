@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -14,6 +15,7 @@ import (
 func (w *world) replaceUnsaved(prev ident.Hash, rivals ...ident.Hash) {
 	w.unpublish()
 	w.suffer(fault(scenario.PowerLoss, 9*sec+ms, sec, producer))
+	w.nodes[producer].Signed(9*sec, record.BlockOf(w.headers[4]))
 	next, replacement := new(*w.headers[4]), *w.headers[4]
 	next.Seq, next.Prev = 5, prev
 	replacement.Hash[0]++
@@ -29,6 +31,17 @@ func (w *world) replaceUnsaved(prev ident.Hash, rivals ...ident.Hash) {
 	w.nodes[producer].Confirmed(22*sec, 3, record.BlockOf(next))
 }
 
+// moveSuccessorToStandby has a call on the standby make block 5. The producer's call gets no answer.
+func (w *world) moveSuccessorToStandby() {
+	w.plan.Standbys = map[int]int{standby: producer}
+	w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 20 * sec, Producer: standby, Size: size, Seed: 3})
+	call := &w.nodes[producer].Publishes[3]
+	next := call.Answer
+	call.Answer, call.Confirmed = record.Block{}, false
+	w.nodes[standby].Offered(20*sec, 4, next.Hash)
+	w.nodes[standby].Confirmed(22*sec, 4, next)
+}
+
 func TestAVersionThatWasSignedAndNeverSaved(t *testing.T) {
 	tell(t, []story{
 		{"is named before its successor", func(w *world) { w.replaceUnsaved(w.headers[4].Hash, w.headers[4].Hash) }, nil},
@@ -36,6 +49,18 @@ func TestAVersionThatWasSignedAndNeverSaved(t *testing.T) {
 		{"but not if no block names it", func(w *world) {
 			w.replaceUnsaved(w.headers[3].Hash, w.headers[4].Hash)
 		}, breaks(check.FalseConflict)},
+		{"nor if it was signed for another number", func(w *world) {
+			w.replaceUnsaved(w.headers[4].Hash, w.headers[4].Hash)
+			w.nodes[producer].Signatures[0].Seq++
+		}, breaks(check.FalseConflict)},
+		{"nor if no crash came after the signature", func(w *world) {
+			w.replaceUnsaved(w.headers[4].Hash, w.headers[4].Hash)
+			w.nodes[producer].Signatures[0].At = 19500 * ms
+		}, breaks(check.FalseConflict)},
+		{"the key's other node may sign the successor", func(w *world) {
+			w.replaceUnsaved(w.headers[4].Hash, w.headers[4].Hash)
+			w.moveSuccessorToStandby()
+		}, breaks(check.PublishRefused)}, // for the unanswered call alone
 		{"nor if no call sent it", func(w *world) { w.replaceUnsaved(ident.Hash{1}, ident.Hash{1}) }, breaks(check.FalseConflict)},
 		{"nor if its call was answered", func(w *world) {
 			w.replaceUnsaved(w.headers[3].Hash, w.headers[3].Hash)

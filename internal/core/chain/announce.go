@@ -112,10 +112,10 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		}
 		// The header comes with the push, unless that misses this node altogether.
 		r = &announcement{ref: ref, due: now + headerGrace, trace: latency.Trace{Heard: now, Announced: true}}
-		if s := c.readiness.start; s != nil && !s.waitOver(now) {
-			r.heldUntil = now + serviceWindow
-		}
 		c.announcements.byRef[ref], c.announcements.order = r, append(c.announcements.order, r)
+	}
+	if r.heldUntil == 0 && c.starting() && c.readiness.start.awaitsRef(now, late) {
+		r.heldUntil = now + serviceWindow
 	}
 	if len(r.announcers) < maxAnnouncers && !slices.Contains(r.announcers, p) {
 		r.announcers = append(r.announcers, p)

@@ -124,7 +124,7 @@ func (c *Chain) toList(l *log, cl *claim, last uint64) (spans []wire.Span, forks
 	if cl.Through == l.through && l.below == 0 {
 		first = l.through + 2 // the peer has the same hole
 	}
-	spans = c.missing(l, first, min(last, cl.last()))
+	spans = c.missing(l, cl.row.peer, first, min(last, cl.last()))
 	if cl.Unlinked != l.unlinked {
 		spans = append(spans, c.missingNamed(l)...)
 	}
@@ -186,7 +186,7 @@ func (c *Chain) pursue(l *log, cl *claim) bool {
 		return false
 	}
 	if cl.Start <= cl.last() {
-		c.requestHeaders(l, p, 0, c.newest(l, cl.last()), false)
+		c.requestHeaders(l, p, 0, c.newest(l, p, cl.last()), false)
 	}
 	cl.emptyAnswer = c.roomToList(l)
 	cl.nonce, cl.asked, cl.due = c.Env.Rand.Uint32()>>11|1, now, now+listRetry+p.Timeout()

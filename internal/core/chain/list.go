@@ -33,8 +33,9 @@ func (c *Chain) roomToList(l *log) bool {
 	return len(l.wants) < nextInLine || len(l.wants) < listAhead && len(c.wants) < manyWants
 }
 
-// gaps returns the numbers from first to last that the node needs and knows no holder of.
-func (c *Chain) gaps(l *log, first, last uint64) (spans []wire.Span) {
+// gaps returns the numbers from first to last that the node needs and knows no holder of. An awaited version
+// does not stand for its number against a peer that lacks it, since that peer may have another.
+func (c *Chain) gaps(l *log, of *peer.Peer, first, last uint64) (spans []wire.Span) {
 	next := l.base
 	if l.below != 0 {
 		next = min(next, l.below)
@@ -52,7 +53,7 @@ func (c *Chain) gaps(l *log, first, last uint64) (spans []wire.Span) {
 		for ; len(held) > 0 && held[0].First <= w.Header.Seq; held = held[1:] {
 			skip(held[0])
 		}
-		if w.owed() {
+		if w.owed() && !w.LackedBy(of) {
 			skip(store.Range{First: w.Header.Seq, Last: w.Header.Seq})
 		}
 	}
@@ -64,9 +65,9 @@ func (c *Chain) gaps(l *log, first, last uint64) (spans []wire.Span) {
 
 // newest returns the highest gaps up to top, as far down as they may be live blocks. A node that is
 // far behind lists from the bottom up, and would come to them too late.
-func (c *Chain) newest(l *log, top uint64) (spans []wire.Span) {
+func (c *Chain) newest(l *log, of *peer.Peer, top uint64) (spans []wire.Span) {
 	left := uint64(maxEntries)
-	for _, s := range slices.Backward(c.gaps(l, max(l.old, l.through+nextInLine, l.spared())+1, top)) {
+	for _, s := range slices.Backward(c.gaps(l, of, max(l.old, l.through+nextInLine, l.spared())+1, top)) {
 		if left == 0 || len(spans) == maxSpans {
 			break
 		}
@@ -77,11 +78,11 @@ func (c *Chain) newest(l *log, top uint64) (spans []wire.Span) {
 }
 
 // missing returns the lowest gaps from first to last that there is room for.
-func (c *Chain) missing(l *log, first, last uint64) []wire.Span {
+func (c *Chain) missing(l *log, of *peer.Peer, first, last uint64) []wire.Span {
 	if !c.roomToList(l) {
 		last = min(last, l.through+nextInLine)
 	}
-	spans := c.gaps(l, first, last)
+	spans := c.gaps(l, of, first, last)
 	return spans[:min(len(spans), maxSpans/2-2)]
 }
 
@@ -228,7 +229,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			w.Born, w.downtime = now-age, time.Duration(e.DownMs)*time.Millisecond
 		}
 		c.offer(w, from)
-		got.served = got.served || w.owed()
+		got.served = got.served || w.owed() && !w.LackedBy(from)
 	}
 	c.onListed(l, c.table.byPeer[from], m, got)
 }

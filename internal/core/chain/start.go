@@ -78,6 +78,12 @@ func (s *start) awaits(w *want) bool {
 	return w.published() < s.since || !s.waitOver(w.noted-lateHeaders) || !w.pushed && w.Header.Seq <= s.named[w.log]
 }
 
+// awaitsRef reports whether a block that is announced now may have been published before the start. Refs can
+// prolong a start by one serviceWindow after the wait. One that comes in that time counts if it is marked late.
+func (s *start) awaitsRef(now env.Time, late bool) bool {
+	return !s.waitOver(now) || late && !s.waitOver(now-serviceWindow)
+}
+
 func (c *Chain) reviewStart() {
 	s, now := c.readiness.start, c.Env.Now()
 	if s.forced {

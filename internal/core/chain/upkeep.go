@@ -138,7 +138,7 @@ func (c *Chain) noteDamage() {
 			c.noteVersions(l, h.Seq)
 			c.refresh(l)
 			for _, p := range c.sample(c.contacts(), 2, nil) {
-				c.requestHeaders(l, p, 0, c.gaps(l, h.Seq, h.Seq), true)
+				c.requestHeaders(l, p, 0, c.gaps(l, p, h.Seq, h.Seq), true)
 			}
 		}
 	}

@@ -97,6 +97,11 @@ func (t *Target) Holders() []*peer.Peer { return t.holders }
 // Offered reports whether any peer has claimed the block.
 func (t *Target) Offered() bool { return len(t.holders) > 0 }
 
+// LackedBy reports whether a peer has answered a request with the word that it lacks the block.
+func (t *Target) LackedBy(p *peer.Peer) bool {
+	return slices.ContainsFunc(t.claims, func(c *claim) bool { return c.peer == p && c.lackedAt != 0 })
+}
+
 func (t *Target) collecting() bool { return t.parts == nil || t.parts.Missing() > 0 }
 
 // claim is what is known of one peer for one open block.

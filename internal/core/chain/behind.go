@@ -52,12 +52,25 @@ func (c *Chain) overdue(l *log, cl *claim) bool {
 	if l.rivalDue != 0 && c.Env.Now() >= l.rivalDue && c.showsRival(l, &cl.Head) && (c.limited(l) != "" || l.owes(0, l.through)) {
 		return true
 	}
+	if c.offersOldRival(l, cl) {
+		return true
+	}
 	if c.limited(l) != "" {
 		return l.lacksLongHeld(&cl.Head)
 	}
 	wants, _ := l.wantsOf(l.through+1, cl.Top)
 	return slices.ContainsFunc(wants, func(w *want) bool {
 		return w.owed() && (cl.LongHeld(w.Header.Seq) || cl.Counted > l.held())
+	})
+}
+
+// offersOldRival reports whether a claim's peer has offered an awaited rival, settleTime old, of a number that it has
+// long held. Its head need not show that: a head names only the version at its top, which may lie above a hole.
+func (c *Chain) offersOldRival(l *log, cl *claim) bool {
+	rivals, _ := l.wantsOf(0, l.through)
+	return slices.ContainsFunc(rivals, func(w *want) bool {
+		old := c.Env.Now()-w.Born >= settleTime && cl.LongHeld(w.Header.Seq)
+		return old && w.owed() && slices.Contains(w.Holders(), cl.row.peer)
 	})
 }
 

@@ -138,6 +138,23 @@ func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
 	}
 }
 
+// The producer's head is no different from the node's but for its hole, so only its offer shows the rival.
+func TestANodeIsBehindWithoutARivalThatAPeerHoldsBelowAHole(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	producer, n := w.nodes[0], w.nodes[2]
+	w.isolate(n.index)
+	bodies := [][]byte{w.body(100), w.body(100)}
+	first := w.sign(0, 1, ident.Hash{}, bodies[0])
+	second := w.sign(0, 2, first.Hash, bodies[1])
+	n.push(first, bodies[0])
+	n.push(second, bodies[1])
+	producer.answer(w.body(100), 0)
+	w.run(time.Second)
+	producer.sync, n.sync = time.Minute, time.Minute
+	w.isolate()
+	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+}
+
 // withoutHeaders is an alter that keeps a node's blocks to itself.
 func withoutHeaders(m wire.Message) wire.Message {
 	if m.Type() == wire.TypeHeaders {

@@ -39,3 +39,8 @@ A loss now uses the rule of a start: the holders have stopped serving, everybody
 ## Left as it is
 
 A producer behind sentries takes their word for who gave a relayed receipt.
+
+## Found by later schedules
+
+- **A rival below a peer's hole** (seed 90025404). A head names only the version at its top, so a peer with the other block 8 and the same header 12 looked level, and the node stayed ready. A peer's offer of an old rival now counts too.
+- **The lab's application waited for itself** (seeds 90022695 and 92001625). It gave a block that met a rival a new number, and kept sending it ahead of a later block with a lower one. The node was right to refuse. It now sends the lowest number first.

@@ -67,6 +67,17 @@ func (p *producer) drop(o *offer) {
 	p.pending = slices.DeleteFunc(p.pending, func(other *offer) bool { return other == o })
 }
 
+// lowest returns the block with the lowest number, of o and those that the node has yet to accept. A block that
+// has lost its number comes after later ones that kept theirs, and the node takes numbers only in order.
+func (p *producer) lowest(o *offer) *offer {
+	for _, other := range p.pending {
+		if !other.accepted && other.seq != 0 && other.seq < o.seq {
+			o = other
+		}
+	}
+	return o
+}
+
 // renumber gives up a block's number. Unless it has been confirmed, it will be published after another.
 func (p *producer) renumber(o *offer, after uint64) {
 	o.seq, o.numbered = 0, true
@@ -107,6 +118,7 @@ func (h *host) publishNext() {
 		app.last++
 		o.seq = app.last
 	}
+	o = app.lowest(o)
 	h.timeCall(o)
 	key, seq := h.owner().Key, o.seq
 	p.do(func() {

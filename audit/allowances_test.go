@@ -59,3 +59,22 @@ func TestAWakingExcusesOnlyNotReadyBeforeTheFirstVote(t *testing.T) {
 		}
 	}
 }
+
+func TestAWakingKeepsTheTimeOfAStartOnlyUntilTheFirstVote(t *testing.T) {
+	refusal := cast{From: 89 * sec, Status: 503}
+	for _, c := range []struct {
+		name  string
+		casts []cast
+		want  []string
+	}{
+		{"it is still starting", []cast{refusal}, nil},
+		{"it took a vote before it slept", []cast{{From: 61 * sec, To: 61 * sec, Status: 202}, refusal}, []string{"votes_refused"}},
+	} {
+		r := clean()
+		r.Starts, r.Dozes = []start{{0, 60 * sec}}, []start{{0, 66 * sec}}
+		r.Casts, r.Hearings = append(r.Casts, c.casts...), nil
+		if got := brokenRules(r); !slices.Equal(got, c.want) {
+			t.Errorf("%s: found %v, want %v", c.name, got, c.want)
+		}
+	}
+}

@@ -83,7 +83,11 @@ func (c *checker) votes() {
 		allowed := recovery
 		for _, s := range c.Dozes {
 			if s.Node == v.Voter && life.At < s.At && s.At <= v.From {
-				life, allowed = s, max(reach, allowed-(s.At-life.At))
+				left := allowed - (s.At - life.At)
+				if firstTaken[life] != 0 {
+					left = 0
+				}
+				life, allowed = s, max(reach, left)
 			}
 		}
 		if firstTaken[life] == 0 && v.Status == http.StatusAccepted {

@@ -106,7 +106,7 @@ Model-reviewed, by a model that had written none of them. All figures are simula
 
 ### What is open
 
-The first six are wider than their reasons. Doctored records show all but the first, which is from reading the listener.
+The first six were wider than their reasons, and [have since been narrowed](#the-six-narrowed). Doctored records show all but the first, which is from reading the listener.
 
 - **One ref can hide all others.** The listener keeps only the first message with each ref, and that now binds a number only if its sender could be asked.
   So a ref from a peer that is gone hides the same ref from one that is there. It should keep one for each sender.
@@ -153,3 +153,19 @@ All 13 planted bugs are caught, in the quick runs. `-run Planted` selects only n
 Five allowances had no story: the whole copy, the bare top, the ref, and positions in both checkers. They are now in `internal/lab/check/naming_test.go` and `audit/allowances_test.go`,
 with failing counterparts, and with more of those for `not_yet`, the forgotten hash and the voter. Eight allowances were undone one at a time, all but the full disk's and the voter's, and each time a story failed.
 `retry`, `damage` and the line limit are direct expectations, with no record to doctor. The audit's scenes were not run.
+
+### The six, narrowed
+
+| allowance | now |
+| --- | --- |
+| One ref hides the others. | The listener keeps one for each sender. |
+| One moment frees a ref. | Any 2 s in touch before the signature bind, if the sender has the block then. |
+| A bare top is believed. | Not if its sender had finished saving the body before it was asked. The violation is `ready_early` at the receiver, though the fault is the sender's. |
+| A copy mended in the round trip | It is named if it is whole when the answer arrives. |
+| Signed and never saved, with no crash | It needs a crash before the successor was saved, and in a simulated run that very signature. |
+| The audit's woken voter | It keeps the rest of a start's 30 s only if it has taken no vote since that start. |
+
+Each has a test. The first try at the bare top went by what was on the disk, and failed seed 86017953: an inventory found a block 0.9 s before its slow sync ended, and the head was true.
+
+Seeds 86025038, 86006270, 86017953, 83017720, 83013766, 83027861, 91000692 and 91001103 pass. Of 1,000 small schedules from 93,500,000, counting wrong answers and stuck nodes, 999 passed.
+Seed 93500568 breaks `publish_refused` ("11 was given, and the next is 10"), with and without these changes. It has not been traced.

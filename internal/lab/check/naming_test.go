@@ -1,6 +1,8 @@
 package check_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,11 +23,24 @@ func (w *world) headOnlyFrom3(head record.Head, more ...plan.Fault) {
 	w.nodes[5].Exchanges[3].Heads[0] = head
 }
 
+// headFromMended is headOnlyFrom3, but node 3's block 4 rots at 13 s, and it saves the block again at a time.
+// It is asked 50 ms before its answer arrives.
+func (w *world) headFromMended(head record.Head, at time.Duration) {
+	w.headOnlyFrom3(head, fault(plan.BitRot, 13*sec, 0, 3))
+	w.holds(3, 13*sec, 1, 2, 3)
+	w.nodes[3].Saved(at, w.headers[4])
+}
+
 func TestABareTopNamesNoBody(t *testing.T) {
 	early := breaks(check.ReadyEarly)
 	bare := record.Head{Through: 3, Top: 4, Bare: true}
 	tell(t, []story{
-		{"the top is bare", func(w *world) { w.headOnlyFrom3(bare) }, nil},
+		{"the top is bare, and its body comes after the question", func(w *world) { w.headFromMended(bare, answered-49*ms) }, nil},
+		{"its body is on the disk, and still being synced", func(w *world) {
+			w.headFromMended(bare, answered+sec)
+			w.holds(3, 13500*ms, 1, 2, 3, 4)
+		}, nil},
+		{"it is called bare, but its sender has the body", func(w *world) { w.headOnlyFrom3(bare) }, early},
 		{"it has a body", func(w *world) { w.headOnlyFrom3(record.Head{Through: 3, Top: 4}) }, early},
 		{"the blocks below a bare top are named", func(w *world) { w.headOnlyFrom3(record.Head{Through: 4, Top: 5, Bare: true}) }, early},
 		{"a confirmed block of a holder that can be dialled is still owed", func(w *world) {
@@ -36,17 +51,13 @@ func TestABareTopNamesNoBody(t *testing.T) {
 }
 
 func TestAnAnswerNamesOnlyWhatItsSenderHadWhole(t *testing.T) {
-	// Node 3's block 4 rots at 13 s, and it saves the block again at a time. It is asked 50 ms before its answer arrives.
 	mendedAt := func(at time.Duration) func(*world) {
-		return func(w *world) {
-			w.headOnlyFrom3(record.Head{Through: 4, Top: 4}, fault(plan.BitRot, 13*sec, 0, 3))
-			w.holds(3, 13*sec, 1, 2, 3)
-			w.nodes[3].Saved(at, w.headers[4])
-		}
+		return func(w *world) { w.headFromMended(record.Head{Through: 4, Top: 4}, at) }
 	}
 	tell(t, []story{
 		{"its copy was mended before it was asked", mendedAt(answered - 50*ms), breaks(check.ReadyEarly)},
-		{"or after", mendedAt(answered - 49*ms), nil},
+		{"or during the round trip", mendedAt(answered - ms), breaks(check.ReadyEarly)},
+		{"or after", mendedAt(answered + ms), nil},
 	})
 }
 
@@ -70,7 +81,18 @@ func TestARefBindsANumberOnlyIfItsSenderCouldBeAsked(t *testing.T) {
 			w.wakeAndSignAgain(more...).Mentions = []record.Mention{{Arrived: record.Arrived{At: 14 * sec, From: sender}, Ref: w.headers[4].Ref()}}
 		}
 	}
+	// Node 4 has saved the block, and pauses 1.9 s after its ref. Its receipt for the rival is a fault of its own.
+	holderPauses := func(lasting time.Duration) func(*world) {
+		return func(w *world) {
+			refFrom(4, fault(scenario.Pause, 15900*ms, lasting, 4))(w)
+			n := w.nodes[4]
+			n.Saved(13500*ms, w.headers[4])
+			slices.SortStableFunc(n.Saves, func(a, b record.Save) int { return cmp.Compare(a.At, b.At) })
+		}
+	}
 	tell(t, []story{
+		{"a holder pauses for a moment", holderPauses(ms), breaks(check.SeqReused, check.ConfirmedTwice)},
+		{"or until under 2 s are left", holderPauses(2200 * ms), breaks(check.ConfirmedTwice)},
 		{"its sender is out of reach", refFrom(3), nil},
 		{"or stops within 2 s", refFrom(4, fault(scenario.Pause, 16*sec-ms, 3*sec, 4)), nil},
 		{"or later", refFrom(4, fault(scenario.Pause, 16*sec+ms, 3*sec, 4)), reused},

@@ -169,6 +169,21 @@ func (c *checker) mentioned(v *version, n *node, first, last time.Duration) bool
 	return slices.ContainsFunc(n.Exchanges, func(e record.Exchange) bool {
 		return first <= e.At && e.At < last && slices.ContainsFunc(e.Heads, names)
 	}) || slices.ContainsFunc(n.Mentions, func(m record.Mention) bool {
-		return first <= m.At && m.At < last && c.byRef[m.Ref] == v && c.inTouch(c.nodes[m.From], n, m.At, m.At+notice)
+		return first <= m.At && m.At < last && c.byRef[m.Ref] == v && c.couldAsk(n, c.nodes[m.From], v, m.At, last)
 	})
+}
+
+// couldAsk reports whether a node had 2 s in touch with the sender of a ref: those after it came, or any
+// before a later time in which the sender still had the block.
+func (c *checker) couldAsk(n, sender *node, v *version, came, by time.Duration) bool {
+	if c.inTouch(sender, n, came, came+notice) {
+		return true
+	}
+	open := sender.kept(v).and(sender.serves).and(n.serves).and(spans{{came, by}})
+	for k, cut := range c.topology.Cuts {
+		if cut.Picked[sender.Index] != cut.Picked[n.Index] {
+			open = open.without(spans{c.cuts[k]})
+		}
+	}
+	return slices.ContainsFunc(open, func(s span) bool { return s.length() > notice })
 }

@@ -115,12 +115,23 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 	return cmp.Or(excuse, CouldNotKnow), ""
 }
 
-// names reports whether an answer names a block that its sender had. Below its top it gives only numbers, and so
-// names no rival of a block that the node holds.
+// names reports whether an answer names a block that its sender had when it arrived. Below its top it gives only
+// numbers, and so names no rival of a block that the node holds.
 func (c *checker) names(e record.Exchange, v *version, w *waking) bool {
 	holdsNumber := slices.ContainsFunc(c.byPlace[positionOf(v.Block)], func(rival *version) bool { return rival.held[w.n.Index].contains(w.by) })
-	return c.nodes[e.From].kept(v).covers(e.Began, e.At) && slices.ContainsFunc(e.Heads, func(h record.Head) bool {
-		return h.Producer == wire.ProducerOf(v.Producer) && (v.Seq == h.Top && !h.Bare || !holdsNumber && h.Base <= v.Seq && v.Seq <= h.Through)
+	sender := c.nodes[e.From]
+	return sender.kept(v).contains(e.At) && slices.ContainsFunc(e.Heads, func(h record.Head) bool {
+		isTop := v.Seq == h.Top && (!h.Bare || sender.hadFinishedSaving(v, e.Began, e.At))
+		return h.Producer == wire.ProducerOf(v.Producer) && (isTop || !holdsNumber && h.Base <= v.Seq && v.Seq <= h.Through)
+	})
+}
+
+// hadFinishedSaving reports whether the node had a whole copy from first to last, whose save had ended before.
+// A look at the disk can find a block that is still being synced, which the node rightly does not yet offer.
+func (n *node) hadFinishedSaving(v *version, first, last time.Duration) bool {
+	kept := n.kept(v)
+	return kept.covers(min(first, n.running.latest(last).from), last) || slices.ContainsFunc(n.Saves, func(s record.Save) bool {
+		return s.Block == v.Block && s.At <= first && kept.covers(s.At, last)
 	})
 }
 

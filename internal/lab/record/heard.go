@@ -73,7 +73,7 @@ type Head struct {
 	Bare bool `json:",omitempty"`
 }
 
-// Mention is a message that names a block only by its Ref.
+// Mention is a message that names a block only by its Ref. The record has each peer's first for each block.
 type Mention struct {
 	Arrived
 	Ref block.Ref

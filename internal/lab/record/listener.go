@@ -62,9 +62,15 @@ type wait struct {
 	called, referred  map[int]bool
 	answered, vouched map[int]bool // vouched: as a ready node
 	refused           map[int]time.Duration
-	mentioned         map[block.Ref]bool
+	mentioned         map[sentRef]bool
 	through           map[wire.Producer]uint64
 	heads             []Head // of the last answer; most say the same, and share its memory
+}
+
+// sentRef is a ref and a node that sent it.
+type sentRef struct {
+	from int
+	ref  block.Ref
 }
 
 // NewCore builds a node's core, and listens to it. peersFile is the addresses that it found on its disk.
@@ -96,7 +102,7 @@ func (l *Listener) waiting() bool {
 func (l *Listener) beginWait() {
 	l.wait = &wait{
 		began: l.Now(), called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
-		refused: map[int]time.Duration{}, mentioned: map[block.Ref]bool{}, through: map[wire.Producer]uint64{},
+		refused: map[int]time.Duration{}, mentioned: map[sentRef]bool{}, through: map[wire.Producer]uint64{},
 	}
 	memory := Memory{At: l.wait.began, File: l.file}
 	var stored []netip.AddrPort
@@ -257,7 +263,7 @@ func (l *Listener) noteWhileUnready(from *correspondent, arrived Arrived, m wire
 }
 
 func (l *Listener) noteMention(arrived Arrived, ref block.Ref) {
-	if isNew(l.wait.mentioned, ref) {
+	if isNew(l.wait.mentioned, sentRef{arrived.From, ref}) {
 		l.Report(Heard{Mentions: []Mention{{arrived, ref}}})
 	}
 }

@@ -168,4 +168,4 @@ with failing counterparts, and with more of those for `not_yet`, the forgotten h
 Each has a test. The first try at the bare top went by what was on the disk, and failed seed 86017953: an inventory found a block 0.9 s before its slow sync ended, and the head was true.
 
 Seeds 86025038, 86006270, 86017953, 83017720, 83013766, 83027861, 91000692 and 91001103 pass. Of 1,000 small schedules from 93,500,000, counting wrong answers and stuck nodes, 999 passed.
-Seed 93500568 breaks `publish_refused` ("11 was given, and the next is 10"), with and without these changes. It has not been traced.
+Seed 93500568 breaks `publish_refused` ("11 was given, and the next is 10"), with and without these changes. It was not traced, and passes at `58d34be`, where the lab's application sends its lowest number first.

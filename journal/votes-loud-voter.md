@@ -209,3 +209,36 @@ What is left:
 - **The burst after an unseen fall** is as it was: 1,200 votes of 1 KB need over 5 s at 2 Mbit/s. Only holding the answer back can mend it, and `Node.Vote` is documented never to wait for the network.
 - **All the fast nodes of 30 turning mute** loses 12% to 34% on 9 of 32 seeds, and 0.2% on one more. Before these changes it lost 10% to 35% on 13. The uplink is then full of second copies that are swallowed too,
   and as they are acked the credit stays open. Mute carriers together with a fall to a quarter lost about a third, before and after.
+  [Trying carriers side by side](#trying-carriers-side-by-side) mends the first of these.
+
+## Trying carriers side by side
+
+The seeds that lost votes to mute carriers were within the promise. Each mutes 5 of the 30 nodes, and leaves 16 or 17 honest ones that are not behind NAT.
+
+We blamed the credit, wrongly. Traces of two seeds showed the voter giving everything to the crew, which was one node. A verdict on it took 1.2 s, and the next crew was the next
+fastest node, mute too. Going through five of them took longer than the window.
+
+Now a voter that has just had a parcel swallowed ignores the crew, and draws an unproven carrier less often with each parcel that it has given it. One round of verdicts then finds
+working carriers, which get nearly all the rest. A second try that its carrier echoed now counts as proof too, since second tries are most of what is sent then.
+
+All runs are of the lone voter among 30 nodes, with 500 votes of 1 KB a second, on seeds 1 to 32 unless a row says otherwise.
+
+| case | design | mean accepted | runs under 99.9% delivered |
+| --- | --- | --- | --- |
+| the 5 fastest are mute | before | 99.9% | 10, the worst 65.9% |
+| | side by side | 100% | 0 |
+| | **and second tries as proof** | 100% | 0 |
+| the same, seeds 101 to 132 | **both** | 100% | 0 |
+| | both, and refusing while 256 KB of swallowed votes are unseen | 75.3% | 0 |
+| | side by side, and refusing at 512 KB | 91.2% | 0 |
+| the same, 750 votes a second | **both** | 99.9% | 0 |
+| up to 10 fast nodes are mute | side by side | 100% | 1, at 99.88% |
+| | **both** | 100% | 0 |
+| up to 20 are mute, beyond the promise | **both** | 100% | 2, the worst 98.7% |
+| 5 are mute, and the uplink falls to a quarter | **both** | 52.7% | **32, a mean of 68%** |
+
+We built the credit that closes while swallowed votes are unseen, and dropped it. At 256 or 512 KB it refused votes that would have arrived. At 1 or 1.5 s of the uplink it changed
+nothing, in the last two rows either.
+
+The last row is what is left. In its trace the searches wait for the short uplink, so the mute carrier's parcels get their verdicts at an age of 2 to 5 s, too late for a second copy.
+Refusing while 1.5 or 2.5 s of votes are unconfirmed on a short uplink accepted 31% and 42%, and delivered 61% and 63% of that. We have not tried sending all of a failed carrier's parcels again without asking witnesses.

@@ -44,11 +44,13 @@ type carriers struct {
 	relay     *relay
 	records   map[*peer.Peer]carrierRecord
 	waryUntil env.Time
-	searches  env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
+	// trials counts the parcels that each carrier was sent since the node last became wary.
+	trials   map[*peer.Peer]int
+	searches env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
 }
 
 func newCarriers(o *outbox) *carriers {
-	return &carriers{env: o.env, outbox: o, relay: o.relay, records: map[*peer.Peer]carrierRecord{}}
+	return &carriers{env: o.env, outbox: o, relay: o.relay, records: map[*peer.Peer]carrierRecord{}, trials: map[*peer.Peer]int{}}
 }
 
 // send hands votes to a carrier, and reports whether there is one. With oneHop the network is one neighbourhood.
@@ -56,6 +58,11 @@ func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
 	p := &parcel{carrier: cs.choose(again, oneHop), votes: votes, sent: cs.env.Now(), again: again}
 	if p.carrier == nil {
 		return false
+	}
+	if cs.wary() {
+		cs.trials[p.carrier]++
+	} else {
+		clear(cs.trials)
 	}
 	o := cs.outbox
 	for _, vote := range votes {
@@ -78,9 +85,11 @@ func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
 
 // choose favours the carriers that have just been seen to work, since each parcel that is swallowed costs
 // the uplink a second copy. After one was, it needs fresher proof, as many may have stopped working at once.
+// A verdict takes over a second, so it then tries many side by side: one after another, a few would use up the window.
 func (cs *carriers) choose(again, oneHop bool) *peer.Peer {
+	wary := cs.wary()
 	since, favour := cs.env.Now()-provenFor, float64(provenWeight)
-	if again || cs.env.Now() < cs.waryUntil {
+	if again || wary {
 		since, favour = cs.env.Now()-waryProvenFor, provenWeight*provenWeight
 	}
 	weight := func(p *peer.Peer) float64 {
@@ -89,10 +98,14 @@ func (cs *carriers) choose(again, oneHop bool) *peer.Peer {
 			return fastAndNear(p) / (provenWeight * provenWeight)
 		case spread > max(since, 0):
 			return fastAndNear(p) * favour
+		case wary:
+			trial := float64(1 + cs.trials[p])
+			return fastAndNear(p) / (trial * trial)
 		}
 		return fastAndNear(p)
 	}
-	if oneHop && !cs.relay.table.BehindSentries() { // any other carrier would pass the votes to the crew
+	// Any other carrier would pass the votes to the crew. But the crew is often one node, too few for a wary voter.
+	if oneHop && !wary && !cs.relay.table.BehindSentries() {
 		crew := pick(cs.env, cs.relay.crews.of(0).others, nil, weight)
 		if crew != nil && !cs.swallows(crew) {
 			return crew
@@ -100,6 +113,9 @@ func (cs *carriers) choose(again, oneHop bool) *peer.Peer {
 	}
 	return pick(cs.env, cs.relay.router.Cell(ident.Subtree{}).Relays, nil, weight)
 }
+
+// wary reports whether a parcel has just been swallowed.
+func (cs *carriers) wary() bool { return cs.env.Now() < cs.waryUntil }
 
 func (cs *carriers) swallows(p *peer.Peer) bool {
 	record := cs.records[p]
@@ -229,7 +245,8 @@ func (cs *carriers) succeeded(p *parcel) {
 	for _, vote := range cs.outbox.left(p.votes, withCarrier, p) {
 		cs.outbox.release(vote)
 	}
-	if !p.carrier.Gone && !p.again {
+	// A second try may have been spread by an earlier carrier, so it counts only if this one was seen at work.
+	if !p.carrier.Gone && (!p.again || p.echoed) {
 		record := cs.records[p.carrier]
 		record.spread = max(record.spread, p.sent)
 		cs.records[p.carrier] = record

@@ -70,11 +70,7 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 				p.Slots[i].Producer = voter
 			}
 		}},
-		{name: "whose fastest peers turn mute", settings: []string{"votes.rate=500"}, change: func(p *plan.Plan, _ int) {
-			fastest := p.Select(func(n *plan.Node) bool { return n.Class <= 1 && !n.Producer || n.Class == 0 })
-			p.Slots = slices.DeleteFunc(p.Slots, func(s plan.Slot) bool { return slices.Contains(fastest, s.Producer) })
-			p.Faults = append(p.Faults, plan.Fault{At: time.Second, Kind: scenario.Mute, Nodes: fastest})
-		}},
+		{name: "whose fastest peers turn mute", settings: []string{"votes.rate=500"}, change: muteFastest},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -100,6 +96,26 @@ func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
 			})
 		}
 	}
+}
+
+// On these seeds the mute peers are the voter's first choices, one after another.
+func TestMuteCarriersLoseNothingWhereverTheVoterIs(t *testing.T) {
+	for _, seed := range []int{11, 14, 18, 25, 29} {
+		setting := fmt.Sprint("seed=", seed)
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			p, voter := loudPlan(t, setting, "votes.rate=500")
+			muteFastest(p, voter)
+			runLoud(t, p, false)
+		})
+	}
+}
+
+// muteFastest has the fastest nodes, a sixth of all, turn mute after a second.
+func muteFastest(p *plan.Plan, _ int) {
+	fastest := p.Select(func(n *plan.Node) bool { return n.Class <= 1 && !n.Producer || n.Class == 0 })
+	p.Slots = slices.DeleteFunc(p.Slots, func(s plan.Slot) bool { return slices.Contains(fastest, s.Producer) })
+	p.Faults = append(p.Faults, plan.Fault{At: time.Second, Kind: scenario.Mute, Nodes: fastest})
 }
 
 // runLoud simulates a plan, in which every promise must be kept. refuses says whether some casts are to be refused.

@@ -237,7 +237,7 @@ All runs are of the lone voter among 30 nodes, with 500 votes of 1 KB a second, 
 | up to 20 are mute, beyond the promise | **both** | 100% | 2, the worst 98.7% |
 | 5 are mute, and the uplink falls to a quarter | **both** | 52.7% | **32, a mean of 68%** |
 
-We built the credit that closes while swallowed votes are unseen, and dropped it. At 256 or 512 KB it refused votes that would have arrived. At 1 or 1.5 s of the uplink it changed
+We built the credit that closes while swallowed votes are unseen (`votes-refuse-while-unseen`), and dropped it. At 256 or 512 KB it refused votes that would have arrived. At 1 or 1.5 s of the uplink it changed
 nothing, in the last two rows either.
 
 The last row is what is left. In its trace the searches wait for the short uplink, so the mute carrier's parcels get their verdicts at an age of 2 to 5 s, too late for a second copy.

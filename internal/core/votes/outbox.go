@@ -110,7 +110,9 @@ func (o *outbox) admit(vote *wire.Vote) bool {
 	if o.goodput.short() { // what awaits an ack may well have to be sent again
 		room = min(room, burstWait-uplink.Duration(o.unackedBytes, o.rate()))
 	}
-	admitted := o.wait() <= room && o.queuedBytes < maxBacklogBytes && o.offered.Take(o.env.Now(), seconds, 1, burstWait.Seconds())
+	// Votes of other nodes that fill the uplink leave before this one.
+	behindOthers := uplink.Duration(o.out.uplink.Backlog(wire.Votes)-o.unsentBytes, o.out.up())
+	admitted := o.wait() <= room && behindOthers <= steadyWait && o.queuedBytes < maxBacklogBytes && o.offered.Take(o.env.Now(), seconds, 1, burstWait.Seconds())
 	o.overrun = longest == steadyWait
 	if !admitted {
 		o.goodput.reached()

@@ -74,7 +74,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [checker-from-messages](checker-from-messages.md) | judging readiness by what was delivered to a node |
 | [moving-keys](moving-keys.md) | checking a key that signs on two nodes |
 | [checker-review](checker-review.md) | an independent reading of the checker: ten records that it should not have passed |
-| [checker-review-2](checker-review-2.md) | a second reading: five excuses closed, and one kept |
+| [checker-review-2](checker-review-2.md) | a second reading: the excuses that were closed, narrowed and kept |
 | [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |
 | [wrong-answers](wrong-answers.md) | the last wrong answers in the sweeps, and which were the checker's |
 | [docs-reading](docs-reading.md) | whether the protocol pages can be understood without the code |
@@ -107,6 +107,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
+| `votes-refuse-while-unseen` | `41cff9e` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-trust-the-clock` | `a7c2eb5` | [votes-faults](votes-faults.md) |

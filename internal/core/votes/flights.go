@@ -32,7 +32,7 @@ func (f *flights) overtaken(acked *ownJob, queueing time.Duration) (lost []*ownJ
 	if !f.credit.lagging() && !f.goodput.short() {
 		return nil
 	}
-	wait := max(queueing, 0) + overtakenSlack + f.env.Lag() + f.credit.blockDelay()
+	wait := max(queueing, 0) + overtakenSlack + f.env.Late() + f.credit.blockDelay()
 	for len(f.jobs) > 0 {
 		j := f.jobs[0]
 		if j.unacked > 0 {

@@ -79,5 +79,5 @@ These are simulated. Each change has a directed test that fails without it.
 | 90018370 | `ready_early`, `late` | A peer listed one branch and lost power. Those awaited headers stood for their numbers, so the holders of the other branch were asked for bodies that they lacked, and never for their own headers. | An awaited version does not stand for its number against a peer that has said that it lacks it. |
 | 90021424 | `ready_early`, `false_absence` | Behind a one-way partition, a ref from within the 5 s kept the start open. Refs of old blocks came in that extra time, and were not waited for. | A ref that is marked late is waited for too, if it comes up to 5 s after the wait. |
 
-The second has a cost and a limit. A liar's stream of refs can now hold a start for 15 s, where it was 10 s. A ref that comes later still is asked about but not waited for,
+The second has a cost and a limit. One liar's stream of refs held a start for 15 s, where it was 10 s, which failed the test of hostile peers. So a peer that withholds a header no longer counts: 11 s. Many liars still get 15 s. A ref that comes later still is asked about but not waited for,
 since a node that only hears would otherwise never get ready.

@@ -25,6 +25,8 @@ const (
 	// headerGrace is how long a push has to bring the header of an announced block.
 	headerGrace   = 150 * time.Millisecond
 	describeRetry = 400 * time.Millisecond
+	// askedInVain is how many unanswered questions make a peer's further refs count for nothing after a start's wait.
+	askedInVain = 5
 	// requestCost is what a message that causes work takes from its sender's budget.
 	requestCost = 200
 )
@@ -114,7 +116,7 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		r = &announcement{ref: ref, due: now + headerGrace, trace: latency.Trace{Heard: now, Announced: true}}
 		c.announcements.byRef[ref], c.announcements.order = r, append(c.announcements.order, r)
 	}
-	if r.heldUntil == 0 && c.starting() && c.readiness.start.awaitsRef(now, late) {
+	if r.heldUntil == 0 && c.starting() && c.readiness.start.awaitsRef(now, late && !c.withholdsHeader(p)) {
 		r.heldUntil = now + serviceWindow
 	}
 	if len(r.announcers) < maxAnnouncers && !slices.Contains(r.announcers, p) {
@@ -124,6 +126,13 @@ func (c *Chain) noteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		r.due = now
 	}
 	c.announcements.timer.Within(r.due - now)
+}
+
+// withholdsHeader reports whether a peer has long been asked in vain for the header of a block that only it has announced.
+func (c *Chain) withholdsHeader(p *peer.Peer) bool {
+	return slices.ContainsFunc(c.announcements.order, func(r *announcement) bool {
+		return r.asked >= askedInVain && len(r.announcers) == 1 && r.announcers[0] == p
+	})
 }
 
 // awaitsHeaders reports whether a start still waits for the header of an announced block.

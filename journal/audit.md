@@ -345,3 +345,52 @@ The reported mean latency was within 0.02 s of the audit's in all five cases of 
 | 20bb835 | 3 | **Failed**: three findings and two mistakes. At a load of 265 also 123 deliveries after 10 s, five lost votes at one node, and the slow client. |
 | 13ec270 | 4 | **Failed**: the last finding, and the nodes that had never met. It took 4 min 34 s. |
 | 14ef1ed | 5 | **Failed**, with no wrong answer: the second finding, the old limit on a voter that woke, and 15 replays in `crashes` that were moving steadily and had 89% or more at 30 s, at a load of about 95. The record of `storm` passes the new limit. All 40 small networks passed, with 58,615 publish requests. |
+
+## Seed 7 at b017d2b: failed, with needless conflict events
+
+A model that had written none of the code ran `go run ./audit -seed 7 -parallel 6 -released OLD1,OLD2` once, with c1295a6 and 920cbc4 as the
+releases. Real processes, on 32 shared cores at a load of 12 to 91. It took 4 min 44 s. Nothing was changed, and no scene was run again.
+
+Of 61 acts 59 passed, all 40 small networks among them. `links` and `manual` **failed**. No loss, stall or lateness was reported.
+
+| checked | small networks | other acts |
+| --- | --- | --- |
+| Publish requests | 51,024 | 8,454 |
+| Confirmations, or confirmed blocks | 31,455 | 5,580 |
+| Deliveries | 286,221 | 229,118 |
+| Votes owed to a default stream | 7,274 | 1,280,995 |
+| Probes | 2,945 | 8,798 |
+
+The small networks were allowed 127 excuses: 90 numbers confirmed twice with no common replica, 30 blocks whose holders all lost their disks,
+6 starts with a holder out of reach, and one retry on another branch.
+
+**The product's wrong answer, which is open: 186 times `false_conflict` in `links`.** In the scene `unsent` node 5 lost its disk while it sent
+block 6, so no other node had the body. Its next publish got `lost_block`, and it replaced the block at 112.8 s. Seven applications took only the
+replacement. Once they had block 7, each new stream gave them a `conflict` for block 6, with `possible` set and the one hash that they had taken.
+All seven keep positions, and the two that move every second got it 95 and 86 times. No application on a cursor got it.
+
+`lateConflict` names a replacement to every place whose remembered hashes do not reach back to it, and does not look at the lineage.
+[The manual](../docs/delivery.md#conflicts) describes such an event, so one could call the checker too strict. We count it against the product: promise 2 says that a header whose body nobody
+can supply is no conflict. No block was lost, repeated or out of order. In the five earlier records of `links` the number was used again without
+`replace`, so they never came this way, and a later pass of the scene clears nothing unless it does.
+
+**The audit's own error: two probes in `manual`.** It looks for `"hash":"…","size":6` in the output of two examples. Since 53865e8 `lineage` stands
+between those fields, as the API's page shows. Both examples ended well, with the right hash and size. The expected text is still to be mended.
+
+**Earlier findings.** None came again. Each had shown in only some runs, so one pass does not prove a fix.
+
+| finding | in this run |
+| --- | --- |
+| A stale node is ready and denies a block | The stale nodes got ready only after 12.6 s, when the others were back. |
+| A start beside a greedy producer takes 30 s | It took 0.72 and 0.11 s. |
+| The downlink stays slow after a slow spell | The node was ready again about 3 s after its link was restored, and no later block took over 2.9 s. |
+| A loud voter's votes reach nobody | All 43,200 accepted at 10 Mbit/s and all 12,615 at 2 Mbit/s reached every node. The overload under which it failed was not there. |
+| Positions miss a fork whose branches end in the same bytes | No `conflict_untold`. No scene arranges such a fork, so only chance would show it. |
+
+**Promises that the audit does not check,** beyond those that its page already named. They are now listed there.
+
+| promise | what is missing |
+| --- | --- |
+| 2 | A third of the nodes accept work and do none. A slow link completes blocks at nearly its rate. |
+| 2 | A quorum needs distinct subnets: each node has a /24 of its own. A start spares one producer's large backlog, or holders that serve too slowly. |
+| 4 | The bound for the whole run, and the cap on catch-up with its fair shares. Bytes are counted only for six blocks on a quiet network, so the scenes with joiners check that they are served, and no budget. |

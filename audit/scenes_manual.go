@@ -54,10 +54,10 @@ func (c *cluster) examples() {
 			}
 		}
 	}
-	const strict, operations = "set -eo pipefail\n", "docs/operations.md"
-	line := fmt.Sprintf(`"hash":%q,"size":6`, digest([]byte("hello\n")))
-	run(c.nodes[1], "the README's example", strict+example("README.md", "larkcast node"), line)
-	run(c.nodes[2], "starting a network", strict+example(operations, "--data second"), line, "}\nhello\n")
+	const strict, operations, size = "set -eo pipefail\n", "docs/operations.md", `"size":6`
+	line := fmt.Sprintf(`"hash":%q,`, digest([]byte("hello\n")))
+	run(c.nodes[1], "the README's example", strict+example("README.md", "larkcast node"), line, size)
+	run(c.nodes[2], "starting a network", strict+example(operations, "--data second"), line, size, "}\nhello\n")
 	// Its stream ends by curl's time limit, which is an error to the shell.
 	try := example("docs/api.md", "larkcast node")
 	run(c.nodes[3], "the API's example", try, "hello", `{"accepted":1}`, "event: start", "event: block")

@@ -394,3 +394,5 @@ between those fields, as the API's page shows. Both examples ended well, with th
 | 2 | A third of the nodes accept work and do none. A slow link completes blocks at nearly its rate. |
 | 2 | A quorum needs distinct subnets: each node has a /24 of its own. A start spares one producer's large backlog, or holders that serve too slowly. |
 | 4 | The bound for the whole run, and the cap on catch-up with its fair shares. Bytes are counted only for six blocks on a quiet network, so the scenes with joiners check that they are served, and no budget. |
+
+Both failures were then fixed. A replacement is no longer named to a position whose lineage leads back to it, and the probe looks for the hash and the size apart.

@@ -67,6 +67,19 @@ func (f *Follower) parting(mark store.Mark) (parted, shared, vouched uint64) {
 	return parted, shared, vouched
 }
 
+// descendsFromHeld reports whether a mark's lineage leads back, header by header, to the store's block of a number.
+func (f *Follower) descendsFromHeld(mark store.Mark, seq uint64) bool {
+	ref := mark.Lineage()
+	for at := mark.Seq; at >= seq && ref != 0; at-- {
+		h := withRef(f.store.Versions(mark.Producer, at), ref)
+		if h == nil || at == seq {
+			return h != nil
+		}
+		ref = store.Short(h.Parent)
+	}
+	return false
+}
+
 // withRef returns the header that a mark or a successor's Parent names, or nil.
 func withRef(versions []*block.Header, ref store.ShortRef) *block.Header {
 	i := slices.IndexFunc(versions, ref.Names)

@@ -38,7 +38,7 @@ func (f *Follower) lateConflict() (Event, bool) {
 			return e, true
 		}
 		replacement := slices.ContainsFunc(f.store.Versions(c.Producer, c.Seq), func(h *block.Header) bool { return h.Replaces })
-		if replacement && c.Seq < l.Oldest() { // or else the mark says what the application took
+		if replacement && c.Seq < l.Oldest() && !f.descendsFromHeld(l.opened, c.Seq) { // or else the mark says what the application took
 			if e, ok := f.tell(l, c.Seq, f.held(l, c.Seq)); ok {
 				e.Possible = len(e.Hashes) == 1
 				return e, true

@@ -389,3 +389,16 @@ func TestAReplacementIsNamedToAPositionThatCannotRuleOutTheOriginal(t *testing.T
 	}
 	expect(t, stream.Follow(s, after(first, second)), "a3")
 }
+
+func TestAReplacementIsNotNamedToAPositionWhoseLineageHasIt(t *testing.T) {
+	first := st.Block(st.Alice, 1, ident.Hash{}, []byte("the replacement"))
+	first.Header.Replaces = true
+	second := st.Block(st.Alice, 2, first.Header.Hash, []byte("the next"))
+	second.Header.Parent = first.Header.Lineage()
+	s := storeWith(t, first, second)
+
+	position := store.Mark{Position: store.Position{Producer: st.Alice}}.Take(second.Header)
+	if e, told := stream.Follow(s, stream.Cursor{position}).Next(); told {
+		t.Errorf("an application that took the replacement gets %+v", e)
+	}
+}

@@ -27,7 +27,7 @@ The two jobs that the old code mixed are now apart. The *quorum* only shows that
 ## What the sweeps found
 
 The checker was rewritten at the same time, [from delivered messages](checker-from-messages.md). Against it the first build of the new start failed 62 of 1,000 schedules,
-a later one 66 of 7,500 (of every kind), and then, counting only the wrong and the stuck, 22 of 12,500, and 57, 10 and 8 of 36,000. Each row is one mechanism that those failures changed.
+a later one 66 of 7,500 (of every kind), and then, counting only the wrong and the stuck, 22 of 12,500, and 57, 10, 8, 6 and 2 of 36,000, each time on new seeds. Each row is one mechanism that those failures changed.
 
 | failure | change |
 | --- | --- |
@@ -48,6 +48,8 @@ a later one 66 of 7,500 (of every kind), and then, counting only the wrong and t
 | A peer sent a producer its own header, and the start ended without the body. | The header counts as an announcement. |
 | A head told a standby of its key's numbers, and the peer was gone before it could be asked for a header. | Every start names its signing keys, and the headers come ahead of the heads. |
 | Sparing all claims of a greedy producer also spared one that was over its rate for a moment of the catch-up. | That is done only for the disk's share. |
+| A holder's round trip had been measured across its pause, so a List was sent only twice in the 5 s, and both were lost. | A start repeats it within 0.9 s. |
+| A node that was behind on an unlisted producer was ready for a second once that was listed. | It waits for an answer from after the change. |
 
 After a partition heals, a node that signs must hear from the replicas on the other side before it does. Calling the contacts that went missing, ahead of the overlay's own
 slow retries, is worth this by itself:

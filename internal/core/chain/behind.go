@@ -210,6 +210,10 @@ func (c *Chain) reviewLapse() {
 	}
 	// With no current answer nothing shows as lagging, which says little while blocks are still awaited.
 	current := c.table.count(func(r *row) bool { return r.answers(now) }) > 0 || len(c.wants) == 0
+	// Answers from before a producer was listed have no claims on it.
+	if r.listed != 0 && now-r.listed < freshFor {
+		current = c.table.count(func(row *row) bool { return row.answers(now) && row.asOf >= r.listed }) > 0
+	}
 	var lapse Reason
 	switch {
 	case c.saver.backlog && (r.lapse != "" || c.saver.failing() && now-c.saver.since > lateAfter):

@@ -189,9 +189,17 @@ func (c *Chain) pursue(l *log, cl *claim) bool {
 		c.requestHeaders(l, p, 0, c.newest(l, p, cl.last()), false)
 	}
 	cl.emptyAnswer = c.roomToList(l)
-	cl.nonce, cl.asked, cl.due = c.Env.Rand.Uint32()>>11|1, now, now+listRetry+p.Timeout()
+	cl.nonce, cl.asked, cl.due = c.Env.Rand.Uint32()>>11|1, now, now+listRetry+c.listWait(cl.row)
 	c.requestHeaders(l, p, cl.nonce, spans, forks)
 	return true
+}
+
+// listWait returns how long a List is waited for. A start gives a claim only serviceWindow, which must hold several tries.
+func (c *Chain) listWait(r *row) time.Duration {
+	if c.starting() {
+		return min(r.peer.Timeout(), maxRetry)
+	}
+	return r.peer.Timeout()
 }
 
 // strike counts a failure to serve a claim, unless the cause may be that this node has yet to learn

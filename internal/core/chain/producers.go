@@ -65,6 +65,7 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	c.refreshChanged()
 	c.adoptProposals()
 	c.adoptListed()
+	c.readiness.listed = c.Env.Now()
 }
 
 // awaited returns all wants, in an order that does not depend on the map's.

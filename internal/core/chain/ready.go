@@ -48,6 +48,7 @@ type readiness struct {
 	inTouch   env.Time      // when a peer was last heard, or Never if none has been since the start ended
 	suspected env.Time      // since when some peer has held an overdue block, or Never
 	trailed   env.Time      // when an unready node last found that it does not keep up with most peers, or zero
+	listed    env.Time      // when the lists last changed, or zero
 	active    [2]activity
 }
 

@@ -177,6 +177,19 @@ func TestAnActiveProducerThatTheListLacksIsNamed(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsBehindStaysSoUntilPeersHaveAnsweredAboutANewlyListedProducer(t *testing.T) {
+	w := newWorld(t, 6, 2)
+	n := w.nodes[5]
+	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[0].key}, nil)) })
+	w.nodes[1].publish(100)
+	w.until(15*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
+	w.isolate(n.index)
+	n.turn(func() { n.SetNetwork(w.network) })
+	if w.clock.RunUntil(2*time.Second, n.Ready) {
+		t.Error("it was ready without the block")
+	}
+}
+
 func TestAPushCorrectsAFalseAge(t *testing.T) {
 	w := newWorld(t, 4, 5)
 	n, body := w.nodes[1], w.body(5000)

@@ -177,19 +177,6 @@ func TestAnActiveProducerThatTheListLacksIsNamed(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsBehindStaysSoUntilPeersHaveAnsweredAboutANewlyListedProducer(t *testing.T) {
-	w := newWorld(t, 6, 2)
-	n := w.nodes[5]
-	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[0].key}, nil)) })
-	w.nodes[1].publish(100)
-	w.until(15*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
-	w.isolate(n.index)
-	n.turn(func() { n.SetNetwork(w.network) })
-	if w.clock.RunUntil(2*time.Second, n.Ready) {
-		t.Error("it was ready without the block")
-	}
-}
-
 func TestAPushCorrectsAFalseAge(t *testing.T) {
 	w := newWorld(t, 4, 5)
 	n, body := w.nodes[1], w.body(5000)
@@ -281,4 +268,31 @@ func TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird(t *testing.T) {
 		t.Error("it is ready, though three of its seven peers still hold the block")
 	}
 	w.until(8*time.Second, "a minority no longer keeps it unready", n.Ready)
+}
+
+// Once the producer is listed the node awaits nothing until headers come, so only its peers' heads show the lag.
+func TestANarrowlyBehindNodeStaysSoWhenTheProducerIsListedAgain(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	for _, slow := range w.nodes[5:] {
+		slow.sync = time.Minute
+	}
+	n, body := w.nodes[9], w.body(100)
+	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, each := range w.nodes[:9] {
+		each.push(h, body)
+	}
+	w.until(10*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
+	w.run(7 * time.Second)
+	w.nodes[3].kill()
+	w.nodes[4].kill()
+	w.run(5 * time.Second)
+	for _, other := range w.nodes[:9] {
+		other.alter = withoutHeaders
+	}
+	n.turn(func() { n.SetNetwork(w.network) })
+	w.run(500 * time.Millisecond)
+	if n.Ready() {
+		t.Error("it is ready, though three of its seven peers have long held the block")
+	}
 }

@@ -241,4 +241,25 @@ We built the credit that closes while swallowed votes are unseen (`votes-refuse-
 nothing, in the last two rows either.
 
 The last row is what is left. In its trace the searches wait for the short uplink, so the mute carrier's parcels get their verdicts at an age of 2 to 5 s, too late for a second copy.
-Refusing while 1.5 or 2.5 s of votes are unconfirmed on a short uplink accepted 31% and 42%, and delivered 61% and 63% of that. We have not tried sending all of a failed carrier's parcels again without asking witnesses.
+Refusing while 1.5 or 2.5 s of votes are unconfirmed on a short uplink accepted 31% and 42%, and delivered 61% and 63% of that.
+
+## Mute carriers on a fallen link
+
+Traces of seeds 1 and 2: the lost votes were cast from about 0.5 s before the faults to 2 s after. The fall can show after about 0.5 s, when 250 votes have been accepted
+and some 100 earlier ones are unspread: 0.4 MB. The fallen link carries about 250 votes a second, 1.4 MB in a window. So the loss was avoidable. But the voter accepted
+800 to 1,000 votes after the faults, and fed mute carriers for 2 s. Each row adds to the one above, on seeds 1 to 16.
+
+| change | accepted | mean delivered | runs under 99.9% |
+| --- | --- | --- | --- |
+| refuse on a short uplink until a later parcel is witnessed | 42.6% | 68.8% | 16 |
+| write off a failed carrier's other parcels without a search | 37.3% | 97.8% | 11 |
+| try carriers side by side from the start of the shortage | 41.7% | 98.2% | 13 |
+| oldest first while wary | 41.6% | 99.94% | 3, the worst 99.73% |
+| dropped: favour carriers that echo | 42.2% | 99.83% | 2 |
+| dropped: and go on with begun searches while swamped | 46.4% | 99.82% | 3 |
+
+The last row broke all 8 falls to a tenth. We also dropped the refusal of the first row. With it the fourth row had only 98.99% on seeds 101 to 116, the checker found too many
+refusals in 25 of the 32 runs, and so it did in 1 of 8 plain falls to a quarter, which passed before.
+
+**The fourth row without that refusal** is what we kept. On seeds 1 to 16 it accepts 45.2% and delivers 98.7%, with 8 runs under 99.9% and the worst at 92.6%.
+The case is not yet within the promise, and so has no test.

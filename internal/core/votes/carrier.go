@@ -45,8 +45,10 @@ type carriers struct {
 	records   map[*peer.Peer]carrierRecord
 	waryUntil env.Time
 	// trials counts the parcels that each carrier was sent since the node last became wary.
-	trials   map[*peer.Peer]int
-	searches env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
+	trials map[*peer.Peer]int
+	// lastSpread is when the latest parcel was sent that proved its carrier.
+	lastSpread env.Time
+	searches   env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
 }
 
 func newCarriers(o *outbox) *carriers {
@@ -114,8 +116,20 @@ func (cs *carriers) choose(again, oneHop bool) *peer.Peer {
 	return pick(cs.env, cs.relay.router.Cell(ident.Subtree{}).Relays, nil, weight)
 }
 
-// wary reports whether a parcel has just been swallowed.
-func (cs *carriers) wary() bool { return cs.env.Now() < cs.waryUntil }
+// wary reports whether a parcel has just been swallowed, or a short uplink has yet to show that any is spread.
+func (cs *carriers) wary() bool { return cs.env.Now() < cs.waryUntil || cs.unproven() }
+
+// unproven reports whether the uplink is short, and nothing that was sent since has been seen to spread.
+func (cs *carriers) unproven() bool {
+	g := cs.outbox.goodput
+	return g.short() && cs.lastSpread < g.shortSince
+}
+
+// writtenOff reports whether a parcel counts as swallowed without a search of its own. That is so on a short uplink,
+// which has too few searches for all, if its carrier shows no sign of work since it swallowed another.
+func (cs *carriers) writtenOff(p *parcel) bool {
+	return cs.outbox.goodput.short() && cs.swallows(p.carrier) && !p.echoed && p.sent > cs.records[p.carrier].spread
+}
 
 func (cs *carriers) swallows(p *peer.Peer) bool {
 	record := cs.records[p]
@@ -135,6 +149,9 @@ func (cs *carriers) check(p *parcel) {
 	switch {
 	case len(missing) == 0 || cs.relay.load.shedding(): // votes that are shed do not come back
 		cs.succeeded(p)
+		return
+	case cs.writtenOff(p):
+		cs.failed(p, missing)
 		return
 	case !cs.maySearch(p):
 		cs.postpone(p, missing)
@@ -249,6 +266,7 @@ func (cs *carriers) succeeded(p *parcel) {
 	if !p.carrier.Gone && (!p.again || p.echoed) {
 		record := cs.records[p.carrier]
 		record.spread = max(record.spread, p.sent)
+		cs.lastSpread = max(cs.lastSpread, p.sent)
 		cs.records[p.carrier] = record
 	}
 }

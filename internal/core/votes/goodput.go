@@ -21,8 +21,9 @@ type goodput struct {
 	// misses await a sign of life from their peers. One that is dead says nothing about the uplink.
 	misses []miss
 
-	mean       float64 // bytes a second that are acked
-	shortUntil env.Time
+	mean float64 // bytes a second that are acked
+	// shortSince and shortUntil are when the latest shortage began, and when it ends.
+	shortSince, shortUntil env.Time
 	// leastQueueing is the least by which an ack of this period took longer than its peer's round trip.
 	leastQueueing time.Duration
 	// standing says that every ack of the period before was held up, so the modem's queue never emptied.
@@ -123,6 +124,9 @@ func (g *goodput) measure() {
 	// Misses show late. After a burst, one lost parcel would outweigh the few acks that still come.
 	if lost > max(g.bytes/2, leastLoss) && g.credit.lagging() {
 		g.mean = min(g.mean, max(rate, g.before))
+		if now >= g.shortUntil {
+			g.shortSince = now
+		}
 		g.shortUntil = now + missMemory
 	}
 	g.since, g.bytes, g.before = now, 0, rate

@@ -166,9 +166,9 @@ func (o *outbox) enqueue(vote *wire.Vote) {
 }
 
 // nextQueue returns the queue whose turn it is, usually that with the oldest vote. A short uplink loses the
-// questions to witnesses, so doubted votes have then most likely been spread, and they go last.
+// questions to witnesses, so doubted votes have then most likely been spread, and they go last unless the node is wary.
 func (o *outbox) nextQueue() *[]*wire.Vote {
-	if len(o.unheard) == 0 || len(o.doubted) > 0 && o.doubted[0].Time < o.unheard[0].Time && !o.goodput.short() {
+	if len(o.unheard) == 0 || len(o.doubted) > 0 && o.doubted[0].Time < o.unheard[0].Time && (!o.goodput.short() || o.carriers.wary()) {
 		return &o.doubted
 	}
 	return &o.unheard

@@ -262,4 +262,5 @@ The last row broke all 8 falls to a tenth. We also dropped the refusal of the fi
 refusals in 25 of the 32 runs, and so it did in 1 of 8 plain falls to a quarter, which passed before.
 
 **The fourth row without that refusal** is what we kept. On seeds 1 to 16 it accepts 45.2% and delivers 98.7%, with 8 runs under 99.9% and the worst at 92.6%.
+On seeds 101 to 116 it delivers 96.4%, with 9 runs under 99.9% and the worst at 80.5%, so the refusal did buy delivery.
 The case is not yet within the promise, and so has no test.

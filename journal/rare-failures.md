@@ -81,3 +81,8 @@ These are simulated. Each change has a directed test that fails without it.
 
 The second has a cost and a limit. One liar's stream of refs held a start for 15 s, where it was 10 s, which failed the test of hostile peers. So a peer that withholds a header no longer counts: 11 s. Many liars still get 15 s. A ref that comes later still is asked about but not waited for,
 since a node that only hears would otherwise never get ready.
+
+## Two fixes for each of the last two seeds
+
+Seeds 95023191 and 95021023 were each fixed twice, independently. The fixes in [quorums](quorums.md) were kept because they had been swept. The rivals repeated a List under its
+old nonce, and let the rule of a third count blocks whose headers are not yet listed. Both passed their seeds, and neither was compared further.

@@ -115,4 +115,17 @@ The chain, the overlay and the timers each had a notion of a pause. Now `Env.Set
 The chain used to measure between two of its ticks, so it also woke after some pauses of 2 to 3 s. It no longer does, and the promised rule is unchanged.
 In 600 fault schedules, the same one failed before and after.
 
-Nothing here has run on real machines yet.
+## On real machines
+
+2,000 nodes on 100 two-core machines, whose speed differed between rows. Each row adds to the one above.
+
+| code | p95 | repeated handshake packets a node | what was left |
+| --- | --- | --- | --- |
+| lag in the push, the pull and pings (`--join 20s`) | 8.2 | 921 | Joining filled the machines, and four never finished. |
+| handshakes and questions for heads wait by lag too (`--join 30s`) | 1.82, against 9.8 at `920cbc4` | 250 | On the slowest machines a start's own work made turns of over 3 s. That counts as a sleep, which began the start again. |
+| a start dials 32 at a time and reviews less often | 1.84, 1.85, 1.94 | not read | Gone in two runs of three. |
+
+The first two rows also differ in the time to join, so the gain of the second is not known by itself. The simulator showed none of this.
+
+The storm took 2.2 s with 78% of the votes when low priority was used whenever a node lagged (one run), and 2.2 to 3.0 s with 71 to 76% when it followed a slow block.
+The simulator had promised 1.1 to 1.3 s and 93%. The machines are 97% busy either way, so the rest is the cost of votes and packets.

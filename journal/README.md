@@ -107,7 +107,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
-| `votes-refuse-while-unseen` | `41cff9e` | [votes-loud-voter](votes-loud-voter.md) |
+| `votes-refuse-while-unseen` | `84fdcc6` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |
 | `votes-trust-the-clock` | `a7c2eb5` | [votes-faults](votes-faults.md) |

@@ -396,3 +396,10 @@ between those fields, as the API's page shows. Both examples ended well, with th
 | 4 | The bound for the whole run, and the cap on catch-up with its fair shares. Bytes are counted only for six blocks on a quiet network, so the scenes with joiners check that they are served, and no budget. |
 
 Both failures were then fixed. A replacement is no longer named to a position whose lineage leads back to it, and the probe looks for the hash and the size apart.
+
+## Seed 7 again, at d7ba025: failed
+
+That run's code, b017d2b, also had the work on overload. This one is without it, and with the two fixes. It ran once, beside the race tests. Again 59 of 61 acts passed, with all 40 small networks.
+
+- `false_conflict` fell from 186 to 2, both for one application that moves between nodes. Not traced. Perhaps its new node did not yet hold the block of its position, so the lineage led nowhere.
+- The stale node came back: nine probes of `numbers` failed. It probably remembered only the bootstrap node when it was killed, which makes those two a quorum by the letter.

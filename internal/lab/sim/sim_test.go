@@ -100,8 +100,8 @@ func TestStandInsGiveTheRecordThatRealCryptographyDoes(t *testing.T) {
 	p := stormy()
 	p.Faults = append(p.Faults, plan.Fault{At: 8 * second, For: second, Kind: scenario.Corrupt, Nodes: p.Initial()})
 	forge := []Call{{Node: p.Bootstrap()[0], Do: func(n *Node) {
-		vote := &wire.Vote{Voter: p.Network().Voters[0], Time: uint64(n.Env().Wall().UnixMicro()), Data: []byte("unsigned")}
-		for _, to := range n.Peers() {
+		for _, to := range n.Peers() { // a vote without its ID may not be shared
+			vote := &wire.Vote{Voter: p.Network().Voters[0], Time: uint64(n.Env().Wall().UnixMicro()), Data: []byte("unsigned")}
 			n.Core().Uplink.Send(to, wire.Votes, &wire.VoteBatch{Votes: []*wire.Vote{vote}})
 		}
 	}}}

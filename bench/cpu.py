@@ -4,8 +4,12 @@
 Each BUILD is a folder that holds `larkcast` and `larklab`. There are two measurements:
 
   node  `larkcast node` processes on loopback, told the rates of larkspur's links. A 1.5 MB block comes every 3 s,
-        and every node has a reader of its block events and of its votes. Only the nodes' own time counts.
+        and every node has a reader of its block events and of its votes. The voters take turns to cast a batch
+        every 10 ms. Only the nodes' own time counts, and the figure is their mean.
   lab   `larklab run scenarios/larkspur.toml`, where a node's time includes its shaper and serving each block's body.
+
+The summary compares each build with the first, round by round. A run that misses a block, or in which a reader gets
+under 99.9% of the votes on offer, is marked, and the exit status is then 1.
 
 Prefix the command with `taskset -c 0,1` to see what a two-core machine does.
 """
@@ -26,8 +30,9 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +40,8 @@ from typing import Any
 CLOUD, VPS, FIBRE, CABLE, DSL = (1000, 1000), (250, 250), (100, 300), (20, 100), (10, 50)
 LINKS = [CLOUD, CABLE, FIBRE, VPS, CABLE, FIBRE, DSL, CABLE] * 2 + [CLOUD, CABLE, FIBRE, VPS]
 SLOT, BLOCK, VOTE, CAST_EVERY, WARM_SLOTS = 3.0, 1_500_000, 128, 0.01, 2
+# How long the last votes may take to arrive, and the share of all votes that must.
+VOTE_WINDOW, ENOUGH_VOTES = 5.0, 0.999
 
 
 def until(test: Callable[[], bool], what: str) -> None:
@@ -89,48 +96,76 @@ def call(connection: http.client.HTTPConnection, method: str, path: str, body: b
     return json.loads(text)
 
 
-def read_streams(nodes: list[Node], stop: threading.Event) -> None:
-    with selectors.DefaultSelector() as streams:
-        for node, path in itertools.product(nodes, ["/v1/events/blocks", "/v1/events/votes"]):
+class Application:
+    """Reads the events of every node, and casts the votes."""
+
+    def __init__(self, nodes: list[Node], stack: ExitStack) -> None:
+        self.offered = 0
+        self.read = dict.fromkeys(nodes, 0)  # votes
+        self.streams = stack.enter_context(selectors.DefaultSelector())
+        for node, kind in itertools.product(nodes, ["blocks", "votes"]):
             connection = node.connect()
-            connection.request("GET", path)
-            streams.register(connection.sock, selectors.EVENT_READ, connection)
+            stack.callback(connection.close)
+            connection.request("GET", f"/v1/events/{kind}")
+            connection.sock.recv(1, socket.MSG_PEEK)  # from now on the stream misses nothing
+            self.streams.register(connection.sock, selectors.EVENT_READ, (node, kind, connection.sock))
+
+    def read_streams(self, stop: threading.Event) -> None:
         while not stop.is_set():
-            for ready, _ in streams.select(0.1):
-                ready.data.sock.recv(1 << 20)
+            for ready, _ in self.streams.select(0.1):
+                node, kind, stream = ready.data
+                text = stream.recv(1 << 20)
+                if kind == "votes":
+                    self.read[node] += text.count(b"{")  # one in each event, wherever the text is cut
+
+    def cast_votes(self, voters: list[Node], rate: int, stop: threading.Event) -> None:
+        began = time.monotonic()
+        for connection in itertools.cycle([node.connect() for node in voters]):
+            if stop.wait(CAST_EVERY):
+                return
+            due = int((time.monotonic() - began) * rate) - self.offered
+            if due > 0:
+                self.offered += due  # before the call, so that refused votes count as lost
+                votes = [base64.b64encode(os.urandom(VOTE)).decode() for _ in range(due)]
+                connection.request("POST", "/v1/votes/batch", json.dumps({"votes": votes}).encode())
+                connection.getresponse().read()
+
+    def least_share(self) -> float:
+        """Waits for the last votes, and returns the share of all that the worst reader got."""
+        deadline = time.monotonic() + VOTE_WINDOW
+        while min(self.read.values()) < self.offered and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return min(self.read.values()) / self.offered if self.offered else 1.0
 
 
-def cast_votes(voters: list[Node], rate: int, stop: threading.Event) -> None:
-    began, cast = time.monotonic(), 0
-    for connection in itertools.cycle([node.connect() for node in voters]):
-        if stop.wait(CAST_EVERY):
-            return
-        if due := int((time.monotonic() - began) * rate) - cast:
-            votes = [base64.b64encode(os.urandom(VOTE)).decode() for _ in range(due)]
-            cast += call(connection, "POST", "/v1/votes/batch", json.dumps({"votes": votes}).encode())["accepted"]
+@contextmanager
+def running(work: Callable[[threading.Event], None]) -> Iterator[None]:
+    stop = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        result = pool.submit(work, stop)
+        try:
+            yield
+        finally:
+            stop.set()
+        result.result()
 
 
-def measure_nodes(build: Path, count: int, rate: int, blocks: int) -> dict[str, float]:
+def measure_nodes(build: Path, rate: int, args: argparse.Namespace) -> dict[str, float]:
+    count, blocks = args.nodes, args.blocks
     with ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="larkcast-cpu-")))
         nodes = [Node(build / "larkcast", scratch / str(i)) for i in range(count)]
         links, network = list(itertools.islice(itertools.cycle(LINKS), count)), scratch / "network.toml"
         producers = [node for node, link in zip(nodes, links) if link in (CLOUD, VPS)]
-        voters = nodes[1::10]
+        voters = nodes[1 :: max(1, count // args.voters)][: args.voters] if args.voters < count else nodes
         lists = {"producers": [n.key for n in producers], "voters": [n.key for n in voters]}
         settings = {"name": "cpu", "bootstrap": [nodes[0].address], **lists}
         network.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
         for node, link in zip(nodes, links):
             node.start(network, link, stack)
         until(lambda: all(node.status()["ready"] for node in nodes), "every node is ready")
-        stop = threading.Event()
-        for thread in (
-            threading.Thread(target=read_streams, args=(nodes, stop)),
-            threading.Thread(target=cast_votes, args=(voters, rate, stop)),
-        ):
-            thread.start()
-            stack.callback(thread.join)
-        stack.callback(stop.set)
+        application = Application(nodes, stack)
+        stack.enter_context(running(application.read_streams))
 
         def play(slots: int) -> None:
             for producer in itertools.islice(itertools.cycle(producers), slots):
@@ -138,22 +173,24 @@ def measure_nodes(build: Path, count: int, rate: int, blocks: int) -> dict[str, 
                 call(producer.connect(), "POST", "/v1/blocks", os.urandom(BLOCK))
                 time.sleep(max(0, end - time.monotonic()))
 
-        play(WARM_SLOTS)
-        before = [(node.cpu(), node.status()["votes"]["delivered"]) for node in nodes]
-        play(blocks)
-        cpu = [node.cpu() - earlier for node, (earlier, _) in zip(nodes, before)]
-        after = [node.status() for node in nodes]
-        held = [sum(head["seq"] for head in status["heads"]) for status in after]
-        votes = [status["votes"]["delivered"] - earlier for status, (_, earlier) in zip(after, before)]
+        with running(lambda stop: application.cast_votes(voters, rate, stop)):
+            play(WARM_SLOTS)
+            before = {node: node.cpu() for node in nodes}
+            play(blocks)
+            cpu_ms = {node: 1000 * (node.cpu() - before[node]) / blocks for node in nodes}
+        votes_read = application.least_share()
+        held = [sum(head["seq"] for head in node.status()["heads"]) for node in nodes]
         return {
-            "cpu_ms": 1000 * statistics.mean(cpu) / blocks,
+            "cpu_ms": statistics.mean(cpu_ms.values()),
+            "median_node_ms": statistics.median(cpu_ms.values()),
             "peak_mb": max(node.peak_mb() for node in nodes),
             "missed": sum(WARM_SLOTS + blocks - n for n in held),
-            "votes_a_second": min(votes) / blocks / SLOT,
+            "votes_read": votes_read,
         }
 
 
-def measure_lab(build: Path, count: int, rate: int, blocks: int) -> dict[str, float]:
+def measure_lab(build: Path, rate: int, args: argparse.Namespace) -> dict[str, float]:
+    count, blocks = args.nodes, args.blocks
     scenario = Path(__file__).resolve().parent.parent / "scenarios" / "larkspur.toml"
     flags = f"--json --nodes {count} --set votes.rate={rate} --set duration={blocks * SLOT}s --set warmup=6s".split()
     done = subprocess.run([build / "larklab", "run", scenario, *flags], capture_output=True, text=True)
@@ -164,9 +201,26 @@ def measure_lab(build: Path, count: int, rate: int, blocks: int) -> dict[str, fl
         "cpu_ms": report["cost"]["cpu_ms_per_node_block"],
         "peak_mb": report["cost"]["rss_mb_p95"],
         "missed": report["missed"],
+        "votes_read": report["votes"]["accepted"] * report["votes"]["worst_node"] if rate else 1.0,
         "p95_s": report["latency_s"]["p95"] or float("inf"),
         "violations": len(report["violations"]),
     }
+
+
+def sound(figures: dict[str, float]) -> bool:
+    return figures["missed"] == 0 and figures["votes_read"] >= ENOUGH_VOTES
+
+
+def summary(runs: list[dict[str, float]], first: list[dict[str, float]]) -> str:
+    ratios = [run["cpu_ms"] / other["cpu_ms"] for run, other in zip(runs, first)]
+    return (
+        f"{statistics.median(run['cpu_ms'] for run in runs):6.1f} ms a slot,"
+        f" ratio {statistics.median(ratios):.2f} (worst {max(ratios):.2f}),"
+        f" peak {max(run['peak_mb'] for run in runs):3.0f} MB,"
+        f" {min(run['votes_read'] for run in runs):.2%} of votes at the worst reader,"
+        f" {sum(run['missed'] for run in runs):.0f} blocks missed"
+        f"{'' if all(map(sound, runs)) else '  NOT SOUND'}"
+    )
 
 
 def main() -> None:
@@ -174,26 +228,27 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("builds", metavar="BUILD", type=Path, nargs="+")
     parser.add_argument("--what", choices=measures, nargs="+", default=list(measures))
-    parser.add_argument("--votes", type=int, nargs="+", default=[0, 500], help="votes a second (default: 0 500)")
+    parser.add_argument("--votes", type=int, nargs="+", default=[0, 500, 5000], help="a second (default: 0 500 5000)")
+    parser.add_argument("--voters", type=int, default=10, help="how many of the nodes vote, in `node` (default: 10)")
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--blocks", type=int, default=10)
     parser.add_argument("--rounds", type=int, default=3)
     args = parser.parse_args()
     os.environ["LARKCAST_PORT_MAPPING"] = "false"
-    medians = []
+    lines, all_sound = [], True
     for what, rate in itertools.product(args.what, args.votes):
-        cpu: dict[Path, list[float]] = {build: [] for build in args.builds}
+        runs: dict[Path, list[dict[str, float]]] = {build: [] for build in args.builds}
         for _, build in itertools.product(range(args.rounds), args.builds):
-            figures = measures[what](build.resolve(), args.nodes, rate, args.blocks)
-            cpu[build].append(figures["cpu_ms"])
+            figures = measures[what](build.resolve(), rate, args)
+            runs[build].append(figures)
+            all_sound = all_sound and sound(figures)
             print(
                 f"{what} votes={rate} {build}", *(f"{name}={value:.4g}" for name, value in figures.items()), flush=True
             )
-        first = statistics.median(cpu[args.builds[0]])
-        for build, runs in cpu.items():
-            median = statistics.median(runs)
-            medians.append(f"{what} votes={rate} {build}: median {median:.1f} ms, ratio {median / first:.2f}")
-    print(*medians, sep="\n")
+        for build in args.builds:
+            lines.append(f"{what:4} {rate:5} votes/s: {summary(runs[build], runs[args.builds[0]])}  {build}")
+    print("", *lines, sep="\n")
+    raise SystemExit(0 if all_sound else 1)
 
 
 if __name__ == "__main__":

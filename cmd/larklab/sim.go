@@ -59,7 +59,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 		return err
 	}
 	options := sim.Options{
-		Machines: machines, CountSends: c.Counters,
+		Machines: machines, CountSends: true,
 		Real:    c.Crypto == "real" || c.Crypto == "auto" && len(p.Nodes) <= realNodes,
 		Workers: int(c.Workers), Progress: progressPrinter(len(p.Initial()), p.End),
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
@@ -39,6 +40,13 @@ func (c *checker) sumCosts() {
 	}
 	r.Cost.CPUMsPerNodeBlock = ratio(cpu.Seconds()*1000, nodeBlocks)
 	r.Cost.SendsPerNodeSecond = ratio(float64(sends), uptime.Seconds())
+	r.Cost.SendsByType = map[string]float64{}
+	for name, count := range r.Counters {
+		kind, isSend := strings.CutPrefix(name, "sends_")
+		if isSend {
+			r.Cost.SendsByType[kind] = ratio(float64(count), uptime.Seconds())
+		}
+	}
 	r.Cost.SendsPerNodeBlock = ratio(float64(sends), nodeBlocks)
 	r.Cost.DatagramsPerNodeBlock = ratio(float64(datagrams), nodeBlocks)
 	r.Cost.PeersMean, r.Cost.MemoryMBMean = ratio(peers, connected), ratio(memory, float64(len(megabytes)))

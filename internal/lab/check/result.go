@@ -158,6 +158,8 @@ type Cost struct {
 	MemoryMBMean          float64 `json:"memory_mb_mean"`
 	PeersMean             float64 `json:"peers_mean"`
 	PeersMax              int     `json:"peers_max"`
+	// SendsByType divides SendsPerNodeSecond by the type of the message for which each send was made. Only a simulation has it.
+	SendsByType map[string]float64 `json:"sends_by_type,omitempty"`
 }
 
 // BlockFigures describes one measured block.

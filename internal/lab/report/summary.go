@@ -106,6 +106,7 @@ func figures(r *check.Result) []figure {
 		{"Excused", strings.Join(r.Excused.Lines(), "; ")},
 		{"Operator", fmt.Sprintf("%d forced ready, %d replaced", r.Operator.ForcedReady, r.Operator.Replaced)},
 		{"Each node", cost},
+		{"Sends", rates(c.SendsByType)},
 		{"Link drops", counts(r.Drops, "")},
 		{"Node drops", counts(r.Counters, "drop_")},
 	}
@@ -126,12 +127,27 @@ func percent(share float64) string {
 	return fmt.Sprintf("%.4f%%", min(100*share, 99.9999))
 }
 
-// counts lists those above zero whose names have a prefix, largest first.
-func counts[N int64 | uint64](all map[string]N, prefix string) string {
+// rates lists those that do not round to zero, largest first.
+func rates(all map[string]float64) string {
+	var parts []string
+	for _, name := range largestFirst(all) {
+		if all[name] >= 0.05 {
+			parts = append(parts, fmt.Sprintf("%s %.1f", printable(name), all[name]))
+		}
+	}
+	return cmp.Or(strings.Join(parts, ", "), "not counted by type")
+}
+
+func largestFirst[N cmp.Ordered](all map[string]N) []string {
 	names := slices.Sorted(maps.Keys(all))
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(all[b], all[a]) })
+	return names
+}
+
+// counts lists those above zero whose names have a prefix, largest first.
+func counts[N int64 | uint64](all map[string]N, prefix string) string {
 	var parts []string
-	for _, name := range names {
+	for _, name := range largestFirst(all) {
 		if short, ok := strings.CutPrefix(name, prefix); ok && all[name] > 0 {
 			parts = append(parts, fmt.Sprint(printable(short), " ", all[name]))
 		}

@@ -184,4 +184,10 @@ func TestSendsByMessageTypeAddUp(t *testing.T) {
 	if math.Abs(verdict.Cost.SendsPerNodeSecond-want) > 1e-6 {
 		t.Errorf("%v sends a node and second, want %v", verdict.Cost.SendsPerNodeSecond, want)
 	}
+	for _, rate := range verdict.Cost.SendsByType {
+		want -= rate
+	}
+	if math.Abs(want) > 1e-6 {
+		t.Errorf("the types %v leave out %v sends a node and second", verdict.Cost.SendsByType, want)
+	}
 }

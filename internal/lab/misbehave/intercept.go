@@ -11,9 +11,28 @@ import (
 func Intercept(link *uplink.Scheduler, alter func(to *peer.Peer, m wire.Message) wire.Message) {
 	seal := link.Seal
 	link.Seal = func(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
-		if m = alter(to, m); m == nil {
+		m = alterEach(to, m, alter)
+		if m == nil {
 			return wire.Datagram{}, false
 		}
 		return seal(to, m, buf)
 	}
+}
+
+// alterEach shows alter a message, or each message of a bundle.
+func alterEach(to *peer.Peer, m wire.Message, alter func(*peer.Peer, wire.Message) wire.Message) wire.Message {
+	if _, bundled := m.(*wire.Bundle); !bundled {
+		return alter(to, m)
+	}
+	var kept []wire.Message
+	for _, part := range wire.AppendMessages(nil, m) {
+		altered := alter(to, part)
+		if altered != nil {
+			kept = append(kept, altered)
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	return &wire.Bundle{Riders: kept[:len(kept)-1], Carrier: kept[len(kept)-1]}
 }

@@ -91,7 +91,7 @@ func (h *host) post(at time.Duration, out *outgoing) {
 	h.worker.post(out.to.Node, entry[packet]{at + transitCost, uint64(h.index)<<senderShift | h.serial, out.packet})
 }
 
-// noteSealed remembers which message the next datagram holds.
+// noteSealed remembers which message the next datagram is for. Of a bundle it sees the carrier last.
 func (p *process) noteSealed(_ *peer.Peer, m wire.Message) wire.Message {
 	p.sealed = m
 	return m

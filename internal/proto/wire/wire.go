@@ -106,6 +106,7 @@ type Tag struct {
 	Class   Class
 	Block   block.Ref // the block whose data this is, or zero
 	Payload uint16    // how many of its bytes are shred or chunk data
+	Riders  uint16    // how many of its bytes are other messages that ride along, which count as Control
 }
 
 // Datagram is one UDP payload on its way in or out.

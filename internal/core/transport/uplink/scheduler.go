@@ -87,11 +87,14 @@ type Scheduler struct {
 	sent      [wire.Classes]uint64
 
 	replies env.Bucket
+	riders  riders
 }
 
 // New returns an idle scheduler.
 func New(c Config) *Scheduler {
-	return &Scheduler{Config: c, due: env.Never, buf: make([]byte, 0, wire.MaxDatagram)}
+	s := &Scheduler{Config: c, due: env.Never, buf: make([]byte, 0, wire.MaxDatagram)}
+	s.riders = riders{byPeer: map[*peer.Peer]*party{}, timer: c.Env.NewTimer(s.sendOverdue)}
+	return s
 }
 
 // Send implements Sender.
@@ -225,16 +228,8 @@ func (s *Scheduler) serve(l lane, up float64) {
 		s.served = q.served
 	}
 	now, before := min(turn, len(w.Messages)), s.sent[class]
-	for _, m := range w.Messages[:now] {
-		if s.Stamp != nil {
-			m = s.Stamp(m)
-		}
-		if d, ok := s.Seal(w.To, m, s.buf); ok {
-			d.Tag = wire.Tag{Class: class, Block: w.Block, Payload: payload(m)}
-			q.served += float64(d.Size) / policy[l].weight
-			s.emit(d, up)
-		}
-	}
+	s.sendTurn(w.To, w.Messages[:now], wire.Tag{Class: class, Block: w.Block}, up)
+	q.served += float64(s.sent[class]-before) / policy[l].weight
 	if class != wire.Control {
 		s.Estimator.Sent(int(s.sent[class] - before))
 	}
@@ -249,10 +244,44 @@ func (s *Scheduler) serve(l lane, up float64) {
 	q.push(w)
 }
 
+// sendTurn sends messages to a peer, and with them all that waits for a ride there.
+func (s *Scheduler) sendTurn(to *peer.Peer, messages []wire.Message, tag wire.Tag, up float64) {
+	riders := s.board(to)
+	for _, m := range messages {
+		m = s.stamp(m)
+		loaded, rest := load(m, riders)
+		tag.Payload, tag.Riders = payload(m), 0
+		if len(rest) < len(riders) {
+			tag.Riders = uint16(wire.Size(loaded) - wire.Size(m))
+		}
+		s.seal(to, loaded, tag, up)
+		riders = rest
+	}
+	for _, m := range bundle(riders) {
+		s.seal(to, m, wire.Tag{Class: wire.Control}, up)
+	}
+}
+
+func (s *Scheduler) stamp(m wire.Message) wire.Message {
+	if s.Stamp == nil {
+		return m
+	}
+	return s.Stamp(m)
+}
+
+func (s *Scheduler) seal(to *peer.Peer, m wire.Message, tag wire.Tag, up float64) {
+	d, ok := s.Seal(to, m, s.buf)
+	if ok {
+		d.Tag = tag
+		s.emit(d, up)
+	}
+}
+
 func (s *Scheduler) emit(d wire.Datagram, up float64) {
 	bytes := d.Size + wire.IPOverhead
 	s.clearAt = max(s.clearAt, s.Env.Now()) + Duration(bytes, up)
-	s.sent[d.Tag.Class] += uint64(bytes)
+	s.sent[d.Tag.Class] += uint64(bytes - int(d.Tag.Riders))
+	s.sent[wire.Control] += uint64(d.Tag.Riders)
 	s.Emit(d)
 }
 

@@ -86,3 +86,16 @@ since a node that only hears would otherwise never get ready.
 
 Seeds 95023191 and 95021023 were each fixed twice, independently. The fixes in [quorums](quorums.md) were kept because they had been swept. The rivals repeated a List under its
 old nonce, and let the rule of a third count blocks whose headers are not yet listed. Both passed their seeds, and neither was compared further.
+
+## Three in 66,000, with lag
+
+A sweep of 60,000 small, 3,000 full-size and 3,000 voting schedules, after [lag](lag.md) was built. Each change mends its own seed alone, and has a test that fails without it.
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 100055872 | `ready_behind` | The producer was unlisted. Routine polls met only joiners, which had not held the block for long, so the one long holder was asked 6 s late. An old block of a listed producer already made the node ask more peers. | So does one of an unlisted producer. In the test, 5 of 25 nodes were late without it. |
+| 101002802, full size | `ready_behind` | The only holder failed to serve a block, and later did serve it, on a slow link. It stayed marked as unserved while it arrived. | The mark goes once a fetch gets further than all that failed. A liar must send new verified shreds each time, and has only so many. |
+| 101001940, full size | `ready_early` | Full disks kept four starts open for 11 s. When they had room, the producer pushed an old block, 0.15 s before the starts ended. A push tells no age, and only headers up to 2 s after the wait were waited for. | When a start has all that it waited for, it waits once more, for the headers that came meanwhile. |
+
+No finite rule closes the last case: on a chain whose blocks overlap some header is always newer than the last wait, and a pushed one may be old. A miss now takes two such
+coincidences in a row. We did not wait until nothing is awaited, since a node on such a chain would never be ready.

@@ -44,7 +44,7 @@ type want struct {
 	news bool
 	body []byte // set from its arrival until it is saved
 	// unserved is set once its holders have failed to deliver it. It holds up readiness no longer, unless
-	// another peer that this node chose claims it.
+	// another peer that this node chose claims it, or more of it arrives than ever did.
 	unserved bool
 	// deferred is set while the application says not yet. The fetcher does not know of the block then.
 	deferred bool

@@ -186,11 +186,12 @@ func (c *Chain) closeCall() bool {
 	return c.readiness.lapse == "" && c.readiness.suspected != env.Never && c.disabling(likely)
 }
 
-// awaitsOldBlock reports whether a block on offer is old enough for peers to have held it for settleTime.
-// The few that a routine poll asks may be late with it themselves.
-func (c *Chain) awaitsOldBlock() bool {
+// lacksOldBlock reports whether a block on offer, of a listed producer or not, is old enough for peers to have
+// held it for settleTime. The few that a routine poll asks may be late with it themselves.
+func (c *Chain) lacksOldBlock() bool {
 	now := c.Env.Now()
-	return slices.ContainsFunc(c.table.claimed, func(l *log) bool {
+	unlisted := slices.ContainsFunc(c.unlisted, func(s *stranger) bool { return now-s.since >= settleTime })
+	return unlisted || slices.ContainsFunc(c.table.claimed, func(l *log) bool {
 		return !c.greedy(l) && slices.ContainsFunc(l.wants, func(w *want) bool { return w.owed() && now-w.Born >= settleTime })
 	})
 }
@@ -205,7 +206,7 @@ func (c *Chain) reviewLapse() {
 	} else {
 		r.suspected = env.Never
 	}
-	if suspected || r.lapse != "" || c.awaitsOldBlock() {
+	if suspected || r.lapse != "" || c.lacksOldBlock() {
 		c.alarm()
 	}
 	// With no current answer nothing shows as lagging, which says little while blocks are still awaited.

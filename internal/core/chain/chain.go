@@ -229,6 +229,7 @@ func (c *Chain) review() {
 	c.noteDamage()
 	c.reviewRows()
 	c.reviewService()
+	c.reviewUnserved()
 	c.reviewClaims()
 	c.reviewUnlisted()
 	c.reviewCheckpoint()

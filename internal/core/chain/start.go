@@ -44,6 +44,8 @@ type start struct {
 	informed   bool     // enough of them are in to say where histories begin
 	quorumAt   env.Time // when those that count first did, or Never
 	service    service  // of the blocks that first answers have named
+	// caughtUp is when the node first had all that it waited for, or Never. It then waits for what it has learnt of meanwhile.
+	caughtUp env.Time
 	// named is the highest number of each producer that any answer has named before the wait was over.
 	named map[*log]uint64
 	open  int  // claims, at the last review
@@ -56,7 +58,7 @@ func (c *Chain) beginStart(cause Reason) {
 	r.lapse = ""
 	r.start = &start{
 		cause: cause, since: now, id: c.Env.Rand.Uint32() | 1, interrupted: r.start != nil,
-		answeredAt: env.Never, quorumAt: env.Never, named: map[*log]uint64{},
+		answeredAt: env.Never, quorumAt: env.Never, caughtUp: env.Never, named: map[*log]uint64{},
 	}
 	r.start.service.expect(now)
 	c.table.drop(func(*row) bool { return true })
@@ -74,9 +76,11 @@ func (s *start) waitOver(now env.Time) bool {
 }
 
 // awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
-// producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait.
+// producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait,
+// or while the node caught up with those.
 func (s *start) awaits(w *want) bool {
-	return w.published() < s.since || !s.waitOver(w.noted-lateHeaders) || !w.pushed && w.Header.Seq <= s.named[w.log]
+	whileCatchingUp := s.caughtUp != env.Never && w.noted <= s.caughtUp
+	return w.published() < s.since || !s.waitOver(w.noted-lateHeaders) || whileCatchingUp || !w.pushed && w.Header.Seq <= s.named[w.log]
 }
 
 // awaitsRef reports whether a block that is announced now may have been published before the start. Refs can
@@ -108,9 +112,15 @@ func (c *Chain) reviewStart() {
 	allAnswered := allKnown && !s.interrupted && c.table.count(func(r *row) bool { return !r.complete }) == 0
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
 	heardEnough := s.quorumAt != env.Never && allAnswered && c.keepsUp() || s.waitOver(now)
-	if heardEnough && !c.awaitsHeaders() && (!waitsForPeers || s.service.stalled(now)) {
-		c.endStart()
+	if !heardEnough || c.awaitsHeaders() || waitsForPeers && !s.service.stalled(now) {
+		return
 	}
+	if s.caughtUp == env.Never && s.waitOver(now) {
+		s.caughtUp = now
+		c.reviewStart()
+		return
+	}
+	c.endStart()
 }
 
 // formQuorum begins the wait for the other peers. What kept the quorum away may have kept them away too,

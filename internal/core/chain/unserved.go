@@ -26,6 +26,8 @@ type unserved struct {
 	failed []*peer.Peer
 	// credited is the most of its bytes that have counted as service.
 	credited int
+	// reached is the most of its bytes that were here when a fetch failed.
+	reached int
 }
 
 func (l *log) failureOf(ref block.Ref) *unserved {
@@ -57,6 +59,18 @@ func (c *Chain) offer(w *want, p *peer.Peer) {
 		w.unserved = u != nil && (len(u.failed) >= maxFailed || slices.Contains(u.failed, p))
 	}
 	w.Offer(p, c.Env)
+}
+
+// reviewUnserved believes in a block again once a fetch has got further than all that failed.
+func (c *Chain) reviewUnserved() {
+	for _, l := range c.table.claimed {
+		for _, u := range l.unserved {
+			w := c.wants[u.ref]
+			if w != nil && w.Arrived() > u.reached {
+				w.unserved = false
+			}
+		}
+	}
 }
 
 // demote makes history of the awaited blocks up to one that a peer calls old, if that is their producer.
@@ -91,17 +105,17 @@ func (c *Chain) onFetched(t *fetch.Target, body []byte) bool {
 // onUnserved drops a header whose body nobody supplied. A later claim brings it back.
 func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
 	w := c.wants[t.Ref]
-	l := w.log
+	l, reached := w.log, w.Arrived()
 	c.unwant(w)
 	u := l.failureOf(w.Ref)
 	if u != nil {
-		u.credited = w.credited
+		u.credited, u.reached = w.credited, max(u.reached, reached)
 	}
 	if !refuted || w.unserved {
 		return
 	}
 	if u == nil {
-		u = &unserved{ref: w.Ref, credited: w.credited}
+		u = &unserved{ref: w.Ref, credited: w.credited, reached: reached}
 		l.unserved = env.AppendLatest(l.unserved, maxUnserved, u)
 	}
 	for _, p := range w.Holders() {

@@ -1,0 +1,72 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+// A pushed block may be older than the start, if its producer could not spread it earlier.
+func TestAStartWaitsForAHeaderThatCameWhileItCaughtUp(t *testing.T) {
+	w := newWorld(t, 8, 1)
+	n := w.nodes[1]
+	w.nodes[7].kill()
+	first, second := w.body(100), w.body(100_000)
+	h1 := w.sign(0, 1, ident.Hash{}, first)
+	h2 := w.sign(0, 2, h1.Hash, second)
+	n.restart(nil)
+	w.run(time.Second)
+	n.sync = 9 * time.Second
+	// Only n can fetch the first block, so the others make a quorum without it.
+	w.parted = func(a, b int) bool { return (a == 2 || b == 2) && a != n.index && b != n.index }
+	w.nodes[2].push(h1, first)
+	w.run(2 * time.Second)
+	n.sync = 0
+	w.run(6 * time.Second)
+	n.turn(func() { n.pushShreds(h2, second, 1) })
+	w.until(3*time.Second, "the first block is saved", func() bool { return n.holds(h1) })
+	if w.clock.RunUntil(time.Second, n.Ready) {
+		t.Error("it was ready without the second block")
+	}
+	n.push(h2, second)
+	w.until(time.Second, "it is ready", n.Ready)
+}
+
+func TestANodeIsBehindAgainWhenABlockThatWasNotServedBeginsToArrive(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n, body := w.nodes[3], w.body(100_000)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, holder := range w.nodes[:3] {
+		holder.alter = mute
+		holder.push(h, body)
+	}
+	w.run(time.Minute)
+	if !n.Ready() {
+		t.Fatal("a block that nobody serves keeps it unready")
+	}
+	n.turn(func() { n.pushShreds(h, body, h.Layout().Data/2) })
+	w.until(3*time.Second, "it is behind", func() bool { return n.Why() == chain.Behind })
+}
+
+func TestANodeIsBehindInTimeWhenABareMajorityHoldsAnUnlistedProducersBlock(t *testing.T) {
+	const peers = 49
+	w := newWorld(t, peers+1, 1)
+	holders, others := w.nodes[:peers/2+1], w.nodes[peers/2+1:]
+	for _, n := range others {
+		n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
+	}
+	body := w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, each := range holders {
+		each.push(h, body)
+	}
+	w.run(10 * time.Second)
+	for _, n := range others {
+		if n.Ready() {
+			t.Errorf("node %d is still ready", n.index)
+		}
+	}
+}

@@ -35,9 +35,9 @@ const (
 	// hopsPerTick is how many times shorter the wait on an upper hop is, since a vote has several.
 	hopsPerTick = 8
 	// fullBatch ends a tick early. A larger batch saves little, and is a longer burst on a slow link.
-	fullBatch = 128
+	fullBatch = 512
 	// maxBatch bounds one job, and so how long a vote to relay waits behind others.
-	maxBatch = 3 * fullBatch
+	maxBatch = 2 * fullBatch
 	// judgeAgain is the pause before the application is asked again about a vote.
 	judgeAgain = 50 * time.Millisecond
 )
@@ -60,8 +60,6 @@ const (
 	// Low priority is used only while a node verifies over backgroundRate votes a second. Fewer take too
 	// little to matter, and a machine that is never idle must not starve them.
 	backgroundRate = 2000
-	// maxBackgroundBatch is larger than maxBatch, since no other node waits for it. Beyond it a vote gets no cheaper.
-	maxBackgroundBatch = 2 * maxBatch
 	// The tick grows by one part in backlogPerStretch of the time that votes wait to be verified.
 	backlogPerStretch = 4
 	// A node fetches nothing while over behindVotes wait to be verified. A fetched vote costs more than a

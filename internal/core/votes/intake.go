@@ -36,6 +36,8 @@ type entry struct {
 	voter  int32 // its place in the roll when it came
 	stage  stage
 	duty   duty
+	// borrowed says that the vote is a copy from memory.borrow, to which nothing else may point.
+	borrowed bool
 }
 
 // intake takes a vote from its arrival to its delivery and to the relay. All waiting is done here, before
@@ -54,6 +56,7 @@ type intake struct {
 	timer   *env.Timer
 	yielder yielder
 	losses  losses
+	memory  memory
 	// batch is verified at the usual priority, and background at a low one. Both may be under way at once.
 	batch, background verification
 
@@ -68,8 +71,8 @@ func newIntake(c Config, r *roll, w *window, l *load, relay *relay) *intake {
 	in.timer = c.Env.NewTimer(in.flush)
 	in.yielder = yielder{env: c.Env, load: l}
 	in.losses = losses{env: c.Env, window: w}
-	in.batch = verification{limit: maxBatch, ids: idSet{}}
-	in.background = verification{limit: maxBackgroundBatch, ids: idSet{}}
+	in.batch = verification{ids: idSet{}}
+	in.background = verification{ids: idSet{}}
 	in.forgedOwn = map[*peer.Peer]env.Time{}
 	return in
 }
@@ -134,15 +137,18 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 			in.env.Count("drop_vote_banned_sender")
 			continue
 		}
+		e := entry{vote: vote, from: from, voter: int32(voter), duty: d}
 		if vote.ID == (ident.Hash{}) {
+			vote = in.memory.borrow(vote)
 			vote.Name(in.roll.keys[voter], in.roll.domain)
+			e.vote, e.borrowed = vote, true
 		}
 		known := in.window.find(vote)
 		if known != nil {
 			in.relay.handoffs.echoed(known)
 			in.relay.outbox.returned(known, from)
 		}
-		switch e := (entry{vote: vote, from: from, voter: int32(voter), duty: d}); {
+		switch {
 		case known != nil && !d.relay:
 			in.env.Count("votes_duplicate")
 		case len(q.entries) >= maxQueued:
@@ -162,7 +168,9 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 		default:
 			q.push(now, e)
 			fresh, useful = fresh+1, true
+			continue
 		}
+		in.memory.giveBack(&e)
 	}
 	return fresh, useful
 }
@@ -196,6 +204,7 @@ func (in *intake) repeated(e *entry, known *wire.Vote) bool {
 		in.env.Count("votes_duplicate")
 		return false
 	}
+	in.memory.giveBack(e)
 	e.vote, e.stage, e.duty.replay = known, held, true
 	return true
 }
@@ -225,8 +234,8 @@ func (in *intake) charge(e *entry, peek bool) env.Counter {
 	return ""
 }
 
-// settle acts on what a batch's job found out about one entry.
-func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall uint64) {
+// settle acts on what a batch's job found out about one entry. wall and start are the window's now and start.
+func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall, start uint64) {
 	now := in.env.Now()
 	if e.stage == unverified && !genuine {
 		in.forged(e)
@@ -250,6 +259,7 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall uin
 		return
 	}
 	if e.stage <= signedHere {
+		in.memory.keep(e)
 		in.window.add(e.vote)
 		in.load.note(e.vote)
 		in.losses.came(e.vote, wall)
@@ -268,7 +278,7 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall uin
 		in.queues[leaf].push(now, entry{vote: e.vote, stage: undelivered})
 	default:
 		in.delivered++
-		in.deliver(e.vote, e.vote.Time < in.window.start())
+		in.deliver(e.vote, e.vote.Time < start)
 	}
 }
 

@@ -1,7 +1,7 @@
 package votes
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -33,10 +33,22 @@ func (r *roll) set(n *network.Network) {
 
 // find returns the first voter whose key begins as this one does, in the part that is sent.
 func (r *roll) find(key *ident.Key) (index int, ok bool) {
+	wanted := prefixOf(key)
 	index = sort.Search(len(r.keys), func(i int) bool {
-		return bytes.Compare(r.keys[i][:wire.VoterPrefix], key[:wire.VoterPrefix]) >= 0
+		p := prefixOf(&r.keys[i])
+		return p.high > wanted.high || p.high == wanted.high && p.low >= wanted.low
 	})
-	return index, index < len(r.keys) && bytes.Equal(r.keys[index][:wire.VoterPrefix], key[:wire.VoterPrefix])
+	return index, index < len(r.keys) && prefixOf(&r.keys[index]) == wanted
+}
+
+// prefix is the part of a voter's key that is sent, as numbers that sort as the keys do.
+type prefix struct {
+	high uint64
+	low  uint32
+}
+
+func prefixOf(key *ident.Key) prefix {
+	return prefix{binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint32(key[wire.VoterPrefix-4:])}
 }
 
 // place returns where a whole key is in the list. It looks at an earlier place first.

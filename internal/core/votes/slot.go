@@ -8,16 +8,16 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// slot is the set of genuine votes whose Time lies in one stretch. It is a hash table with linear
+// slot is the set of genuine votes whose Time lies in one period. It is a hash table with linear
 // probing, which takes half the memory of a map and is read in an order that a seed decides.
 type slot struct {
-	index  uint64
-	opened env.Time
-	offset int64   // of the wall clock from the monotonic one at that time, in microseconds
-	secret uint64  // odd; keeps a voter from making its votes fall on one place
-	tags   []uint8 // zero where votes has no entry
-	votes  []*wire.Vote
-	marks  map[*wire.Vote]mark // only for the votes that were relayed or are withheld
+	index   uint64
+	opened  env.Time
+	stretch *stretch // which covers it once it is forgotten
+	secret  uint64   // odd; keeps a voter from making its votes fall on one place
+	tags    []uint8  // zero where votes has no entry
+	votes   []*wire.Vote
+	marks   map[*wire.Vote]mark // only for the votes that were relayed or are withheld
 
 	count, bytes int
 	sum          wire.SlotSum // of the votes that are not withheld

@@ -63,7 +63,6 @@ type idSet map[uint64]struct{}
 
 // verification is one job. While it runs, only the worker writes to it.
 type verification struct {
-	limit    int // of entries
 	running  bool
 	entries  []entry
 	ids      idSet           // of those that are not in the window yet
@@ -227,7 +226,7 @@ func (in *intake) startBatch() {
 func (in *intake) drain(q *queue, b *verification) {
 	now, wall := in.env.Now(), in.window.now()
 	looked, copies := 0, 0
-	for ; looked < len(q.entries) && len(b.entries) < b.limit; looked++ {
+	for ; looked < len(q.entries) && len(b.entries) < maxBatch; looked++ {
 		e := q.entries[looked]
 		if e.stage > verified {
 			b.add(e)
@@ -239,11 +238,13 @@ func (in *intake) drain(q *queue, b *verification) {
 			copies++
 		} else if in.stillWanted(&e, wall) {
 			b.add(e)
+		} else {
+			in.memory.giveBack(&e)
 		}
 	}
 	q.remove(copies, looked)
 	q.flushed = now
-	q.complete = len(b.entries) >= b.limit && len(q.entries) > 0
+	q.complete = len(b.entries) >= maxBatch && len(q.entries) > 0
 	if len(q.entries) > 0 && !q.complete {
 		q.opened = now
 	}
@@ -270,9 +271,10 @@ func (in *intake) stillWanted(e *entry, wall uint64) bool {
 
 // finish acts on the batch, and sends on what is to be sent.
 func (in *intake) finish() {
-	b, wall := &in.batch, in.window.now()
+	b, wall, start := &in.batch, in.window.now(), in.window.start()
 	for i := range b.entries {
-		in.settle(&b.entries[i], b.genuine[i], b.verdicts[i], wall)
+		in.settle(&b.entries[i], b.genuine[i], b.verdicts[i], wall, start)
+		in.memory.giveBack(&b.entries[i])
 	}
 	b.reset()
 	in.load.measure()

@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,22 +20,22 @@ const (
 )
 
 // window remembers every vote whose time is still acceptable. Invariant: a vote that was ever added is
-// either in the ring or covered by a stretch in forgotten, whatever the wall clock does.
+// either in the ring or covered by a stretch, whatever the wall clock does.
 type window struct {
 	env     *env.Env
 	started env.Time
 	ring    [ringSlots]*slot
-	// forgotten gains a stretch only when the clock is stepped. One lower limit would not do: it would leave a
+	// stretches gains one only when the clock is stepped. One lower limit would not do: it would leave a
 	// node deaf for an hour after its clock had been an hour ahead.
-	forgotten []stretch
+	stretches []*stretch
 
 	count, bytes int
 }
 
-// stretch covers the slots that were forgotten between two steps of the clock.
+// stretch covers those of the slots opened between two steps of the clock that have been forgotten.
 type stretch struct {
-	first, last uint64
-	offset      int64 // that of its latest slot
+	first, last uint64 // first is above last until a slot is forgotten
+	offset      int64  // of the wall clock from the monotonic one at its latest slot, in microseconds
 	// voters are those whose votes it held, until they are more than a few. A wrong clock is shared by
 	// few, so the others' votes are heard when that time really comes.
 	voters []ident.Key
@@ -60,8 +61,8 @@ func (w *window) start() uint64 {
 
 // open reports whether a vote that the window does not hold may be added at a time, given some grace.
 func (w *window) open(v *wire.Vote, now uint64, grace time.Duration) bool {
-	for i := range w.forgotten {
-		if w.forgotten[i].covers(v) {
+	for _, s := range w.stretches {
+		if s.covers(v) {
 			return false
 		}
 	}
@@ -99,10 +100,10 @@ func (w *window) add(v *wire.Vote) {
 	s := w.slot(index)
 	if s == nil {
 		w.retire(w.ring[index%ringSlots]) // only there if the clock was stepped
-		s = &slot{index: index, opened: w.env.Now(), offset: int64(w.now() - micros(w.env.Now())), secret: w.env.Rand.Uint64() | 1}
+		s = &slot{index: index, opened: w.env.Now(), stretch: w.presentStretch(), secret: w.env.Rand.Uint64() | 1}
 		// The slot of half a second before is nearly complete, and so a fair guess at this one's size.
-		size := 8
-		if earlier := w.slot(index - 4); earlier != nil {
+		size, earlier := 8, w.slot(index-4)
+		if earlier != nil {
 			size += earlier.count * 3 / 2
 		}
 		s.resize(size)
@@ -111,6 +112,24 @@ func (w *window) add(v *wire.Vote) {
 	s.add(v)
 	w.count++
 	w.bytes += v.Size()
+	// The voter is noted now, while the vote is in the processor's cache.
+	if !s.stretch.many() && !slices.Contains(s.stretch.voters, v.Voter) {
+		s.stretch.voters = append(s.stretch.voters, v.Voter)
+	}
+}
+
+// presentStretch returns the stretch of a slot that is opened now.
+func (w *window) presentStretch() *stretch {
+	offset := int64(w.now() - micros(w.env.Now()))
+	for _, s := range w.stretches {
+		if max(s.offset-offset, offset-s.offset) < clockStep.Microseconds() {
+			s.offset = offset
+			return s
+		}
+	}
+	s := &stretch{first: math.MaxUint64, offset: offset}
+	w.stretches = append(w.stretches, s)
+	return s
 }
 
 // tally sums up the slots from the oldest that is wholly inside the window up to, but without, end.
@@ -150,21 +169,7 @@ func (w *window) retire(s *slot) {
 	if s == nil {
 		return
 	}
-	i := slices.IndexFunc(w.forgotten, func(f stretch) bool {
-		return max(f.offset-s.offset, s.offset-f.offset) < clockStep.Microseconds()
-	})
-	if i < 0 {
-		i, w.forgotten = len(w.forgotten), append(w.forgotten, stretch{first: s.index})
-	}
-	f := &w.forgotten[i]
-	f.first, f.last, f.offset = min(f.first, s.index), max(f.last, s.index), s.offset
-	for v := range s.all() {
-		if f.many() {
-			break
-		} else if !slices.Contains(f.voters, v.Voter) {
-			f.voters = append(f.voters, v.Voter)
-		}
-	}
+	s.stretch.first, s.stretch.last = min(s.stretch.first, s.index), max(s.stretch.last, s.index)
 	w.count -= s.count
 	w.bytes -= s.bytes
 	w.ring[s.index%ringSlots] = nil

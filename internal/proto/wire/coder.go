@@ -25,6 +25,7 @@ type coder struct {
 	size      int
 	failed    bool
 	borrowed  bool // buf must be copied before a field may point into it
+	scratch   *voteScratch
 	// ignored says that a flag or value of a later release was read as its default.
 	ignored bool
 	// unreadable says that the message holds something of a later release for which there is no default.

@@ -32,7 +32,7 @@ func ReadLater(t Type, fields []byte) Message {
 	if t != TypeNote {
 		m = &Marked{Message: blank[t]()}
 	}
-	c := coder{direction: reading, buf: fields}
+	c := coder{direction: reading, buf: fields, scratch: new(voteScratch)}
 	m.code(&c)
 	if c.failed || len(c.buf) > 0 {
 		return nil

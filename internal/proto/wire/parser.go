@@ -14,14 +14,17 @@ var (
 
 // Parser decodes messages. The zero value is ready.
 //
-// Those that come by the thousand cost no allocation: a Shred, Chunk or Train points into the bytes
-// that were parsed, and is valid only until the next call. Every other message has memory of its own.
+// Those that come by the thousand cost no allocation: a Shred, Chunk, Train, VoteBatch, VoteHandoff or Vote
+// points into the bytes that were parsed, and is valid only until the next call. All else has memory of its own.
 type Parser struct {
 	coder    coder
 	contents Contents
 	shred    Shred
 	chunk    Chunk
 	train    Train
+	batch    VoteBatch
+	handoff  VoteHandoff
+	votes    voteScratch
 }
 
 // Contents is what one datagram holds.
@@ -51,6 +54,7 @@ func (p *Parser) Unpack(payload []byte) (*Contents, error) {
 	}
 	contents := &p.contents
 	contents.Messages, contents.Skipped = contents.Messages[:0], contents.Skipped[:0]
+	p.votes.used = 0
 	for range MaxBundled {
 		if len(payload) == 0 {
 			return nil, fmt.Errorf("%w: no type", ErrMalformed)
@@ -101,6 +105,12 @@ func (p *Parser) reusable(t Type) Message {
 		return &p.chunk
 	case TypeTrain:
 		return &p.train
+	case TypeVoteBatch:
+		p.batch = VoteBatch{}
+		return &p.batch
+	case TypeVoteHandoff:
+		p.handoff = VoteHandoff{}
+		return &p.handoff
 	}
 	return nil
 }
@@ -112,7 +122,7 @@ func (p *Parser) read(t Type, fields []byte, m Message) error {
 		contents.Skipped = append(contents.Skipped, Skip{Type: t, Whole: true, Bytes: fields})
 		return nil
 	}
-	*c = coder{direction: reading, buf: fields}
+	*c = coder{direction: reading, buf: fields, scratch: &p.votes}
 	if m == nil {
 		m, c.borrowed = blank[t](), true
 	}

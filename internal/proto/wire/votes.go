@@ -40,6 +40,7 @@ const (
 // Vote is one signed vote.
 type Vote struct {
 	// ID is not sent. It is zero until Name is called, and only then may the vote be shared.
+	// A vote without one is taken to be a Parser's, and is copied by whoever keeps it.
 	ID ident.Hash
 	// Time is the voter's wall clock, in microseconds since 1970.
 	Time uint64
@@ -54,7 +55,7 @@ type Vote struct {
 // Name fills in the voter's whole key and the ID, which is the SHA-256 of that key and the signed bytes.
 // The signature is left out, since a voter can make many for one vote.
 func (v *Vote) Name(voter ident.Key, domain []byte) {
-	var buf [256]byte // enough for most votes to need no allocation
+	var buf [MaxVoteSize + 128]byte // with room for the key, the domain and the stamp
 	v.Voter, v.ID = voter, sha256.Sum256(v.AppendSigned(append(buf[:0], voter[:]...), domain))
 }
 
@@ -158,32 +159,17 @@ func (*VoteTally) Type() Type { return TypeVoteTally }
 // Type implements Message.
 func (*VoteWant) Type() Type { return TypeVoteWant }
 
-func codeVote(c *coder, at **Vote) {
-	if c.direction == reading {
-		if c.failed {
-			return
-		}
-		*at = new(Vote)
-	}
-	v := *at
-	c.fixed(v.Voter[:VoterPrefix])
-	u64(c, &v.Time)
-	u16(c, &v.Rank)
-	c.fixed(v.Sig[:])
-	c.bytes(&v.Data)
-}
-
 func (m *VoteBatch) code(c *coder) {
 	c.flag(&m.More)
 	c.flag(&m.Answer)
-	list(c, &m.Votes, codeVote)
+	c.votes(&m.Votes)
 }
 
 func (m *VoteHandoff) code(c *coder) {
 	u16(c, &m.Seq)
 	u8(c, &m.Depth)
 	u8(c, &m.Passes)
-	list(c, &m.Votes, codeVote)
+	c.votes(&m.Votes)
 }
 
 func (m *VoteAck) code(c *coder) {

@@ -1,6 +1,6 @@
 // Package wire defines the messages that nodes exchange, and their encoding. A datagram carries one
 // message, or a Bundle. A message is never changed once it is sent or received, so it may be shared freely.
-// The exception is a Shred, Chunk or Train that has been received: see Parser.
+// The exceptions are shreds, chunks, trains and votes that have been received: see Parser.
 //
 // Nodes of different releases share a network. Read docs/protocol/extending.md before changing an encoding.
 package wire

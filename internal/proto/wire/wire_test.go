@@ -46,7 +46,10 @@ func TestOnlyBulkDataPointsIntoWhatWasParsed(t *testing.T) {
 			t.Errorf("%T reads as %v, %v once its bytes are gone", m, parsed, err)
 		}
 	}
-	for _, m := range []wire.Message{&wire.Shred{Data: []byte("abc")}, &wire.Chunk{Data: []byte("abc")}} {
+	votes := []*wire.Vote{{Data: []byte("abc")}, {Data: []byte("de")}}
+	for _, m := range []wire.Message{
+		&wire.Shred{Data: []byte("abc")}, &wire.Chunk{Data: []byte("abc")}, &wire.VoteBatch{Votes: votes}, &wire.VoteHandoff{Votes: votes},
+	} {
 		encoded := wire.Append(nil, m)
 		if n := testing.AllocsPerRun(10, func() { _, _ = p.Parse(encoded) }); n > 0 {
 			t.Errorf("%T takes %v allocations", m, n)

@@ -171,6 +171,7 @@ func (n *Node) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	switch m.Type().Family() {
 	case wire.FamilyOverlay:
 		n.Overlay.Handle(from, m)
+		n.Chain.PeersChanged()
 	case wire.FamilyLink:
 		n.estimator.Handle(from, m, waited)
 	case wire.FamilySpread:

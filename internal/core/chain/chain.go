@@ -152,7 +152,7 @@ func New(config Config) *Chain {
 	c.table.byPeer = map[*peer.Peer]*row{}
 	c.readiness = readiness{awake: e.Now()}
 	c.validation.timer = e.NewTimer(c.reconsider)
-	c.memory = memory{seen: map[ident.Key]env.Time{}, revised: -rememberEvery}
+	c.memory = memory{seen: map[ident.Key]env.Time{}, reviser: e.NewTimer(c.followPeers)}
 	c.openPublishers()
 	c.openCheckpoint()
 	c.SetNetwork(config.Network)

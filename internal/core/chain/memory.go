@@ -24,12 +24,15 @@ const (
 
 // memory is the reachable nodes nearest to this one, which are the likeliest to be its contacts again.
 // A node whose store has none falls back on the addresses of its peers file, which have no keys.
+//
+// Invariant: a start ends only once the disk has them, and until the memory is full each newcomer is written at
+// once. A node that came back remembering few would take those few for the network.
 type memory struct {
 	others  []store.Peer // replaced, never changed
 	self    bool         // this node is one of them
 	seen    map[ident.Key]env.Time
-	version uint64 // of the routing table at revised
 	revised env.Time
+	reviser *env.Timer
 	unsaved []store.Peer // what the store is to be given, or nil
 }
 
@@ -61,6 +64,7 @@ func (c *Chain) RemembersItself() bool { return c.memory.self || c.Table.Dialabl
 // recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.
 func (c *Chain) recall() {
 	m := &c.memory
+	m.revised = -rememberEvery // the start ends with a revision
 	c.takeMemory(c.Store.Peers())
 	if len(m.others) > 0 {
 		return
@@ -80,16 +84,47 @@ func (c *Chain) takeMemory(peers []store.Peer) {
 	m.self = len(m.others) < len(peers)
 }
 
-// remember adds a running node's contacts to its memory.
+func (m *memory) full() bool { return len(m.others)+one(m.self) == maxRemembered }
+
+// PeersChanged says that a peer may have arrived, or have turned out to be reachable.
+func (c *Chain) PeersChanged() {
+	if !c.starting() && !c.memory.full() {
+		c.memory.reviser.Within(reviewSoon)
+	}
+}
+
+// followPeers brings a running node's memory up to date, on disk too.
+func (c *Chain) followPeers() {
+	if !c.starting() {
+		c.remember()
+		c.keepHouse()
+	}
+}
+
+// memorable returns the peers that are worth remembering: the reachable contacts. In a network of one neighbourhood
+// the table is about to take every reachable peer, so the memory does not wait for it.
+func (c *Chain) memorable() []*peer.Peer {
+	if c.Table.BehindSentries() {
+		return c.contacts()
+	}
+	var peers []*peer.Peer
+	if c.Table.Depth() == 0 {
+		c.Table.EachPeer(func(p *peer.Peer) { peers = append(peers, p) })
+	} else {
+		peers = slices.Clone(c.contacts())
+	}
+	return slices.DeleteFunc(peers, func(p *peer.Peer) bool { return !c.Table.Dialable(p) })
+}
+
+// remember adds the node's peers to its memory.
 func (c *Chain) remember() {
 	m, now := &c.memory, c.Env.Now()
-	full := len(m.others)+one(m.self) == maxRemembered
 	// From the moment that it is dialable, others remember this node. It must count itself as soon as they count it.
 	leftOut := !m.self && c.Table.Dialable(nil)
-	if !leftOut && now-m.revised < rememberEvery && (full || m.version == c.Table.Version() && now-m.revised < freshFor) {
+	if m.full() && !leftOut && now-m.revised < rememberEvery {
 		return
 	}
-	m.revised, m.version = now, c.Table.Version()
+	m.revised = now
 	var all []store.Peer
 	if c.Table.Dialable(nil) {
 		m.seen[c.self] = now
@@ -97,11 +132,9 @@ func (c *Chain) remember() {
 	if c.Table.Dialable(nil) || m.self && c.lately(c.self) {
 		all = append(all, store.Peer{Key: c.self})
 	}
-	for _, p := range c.contacts() {
-		if c.Table.Dialable(p) || c.Table.BehindSentries() {
-			all = append(all, store.Peer{Key: p.Key, Addr: p.Addr})
-			m.seen[p.Key] = now
-		}
+	for _, p := range c.memorable() {
+		all = append(all, store.Peer{Key: p.Key, Addr: p.Addr})
+		m.seen[p.Key] = now
 	}
 	for _, old := range m.others {
 		superseded := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key || p.Addr == old.Addr })
@@ -127,6 +160,12 @@ func (c *Chain) remember() {
 // restarted cannot tell yet whether it is, so that is no cause to forget it.
 func (c *Chain) lately(key ident.Key) bool {
 	return c.Env.Now()-max(c.memory.seen[key], c.saver.started) < forgetAfter
+}
+
+// memorySaved reports whether the disk has every node of the memory.
+func (c *Chain) memorySaved() bool {
+	saved := c.Store.Peers()
+	return !slices.ContainsFunc(c.memory.unsaved, func(p store.Peer) bool { return !slices.Contains(saved, p) })
 }
 
 // unsavedPeers returns the change that brings the disk up to date, or nil.

@@ -72,3 +72,43 @@ func TestANodeThatRemembersNobodyNeedsItsBootstrapNode(t *testing.T) {
 	w.seed.restart(nil)
 	w.ready(n)
 }
+
+func TestANodeIsNotReadyUntilItsDiskRemembersItsPeers(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	n.sync = 300 * time.Millisecond
+	n.restart(memfs.New())
+	w.ready(n)
+	if got := len(n.Store.Peers()); got != len(w.nodes) {
+		t.Errorf("it is ready with %d of %d nodes on disk", got, len(w.nodes))
+	}
+}
+
+// Nodes 0 and 1 start a network, and are killed just after the others have called. Those have yet to get a
+// place in the two nodes' tables.
+func TestNodesThatAreKilledJustAfterMeetingOthersDoNotTakeThemselvesForTheNetwork(t *testing.T) {
+	w := idleWorld(t, 7, 3)
+	first, others := w.nodes[:2], w.nodes[2:]
+	for _, n := range first {
+		n.strangers = len(others)
+		n.start()
+	}
+	w.ready(first...)
+	for _, n := range others {
+		n.start()
+	}
+	w.run(3 * oneWay)
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	for _, n := range first {
+		n.restart(nil)
+	}
+	if w.clock.RunUntil(time.Minute, func() bool { return first[0].Ready() || first[1].Ready() }) {
+		t.Fatal("two of seven nodes made a quorum")
+	}
+	for _, n := range others {
+		n.restart(nil)
+	}
+	w.ready(w.nodes...)
+}

@@ -322,6 +322,11 @@ func (c *Chain) endStart() {
 	if !c.Store.Begun() || c.saver.backlog {
 		return
 	}
+	c.remember()
+	c.keepHouse()
+	if !s.forced && !c.memorySaved() {
+		return
+	}
 	r.start, r.suspected, r.inTouch = nil, env.Never, env.Never
 	c.Table.EndRollCall()
 	r.spared = s.large
@@ -333,8 +338,6 @@ func (c *Chain) endStart() {
 	} else {
 		c.Env.Log.Info("the node is ready", "after", (c.Env.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
 	}
-	c.memory.revised = -rememberEvery
-	c.remember()
 	c.takePlaces()
 	c.keepHouse()
 }

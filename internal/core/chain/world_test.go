@@ -213,6 +213,7 @@ func (n *node) start() {
 func (n *node) meet(other *node) *peer.Peer {
 	if n.peers[other.index] == nil {
 		n.peers[other.index] = &peer.Peer{Key: other.key, ID: other.key.ID(), Addr: other.address(), RTT: 2 * oneWay, Reachable: true}
+		n.PeersChanged()
 	}
 	return n.peers[other.index]
 }
@@ -228,7 +229,12 @@ func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) bool {
 	return n.world.seedListed && n == n.world.seed
 }
 
-func (n *node) Dialable(p *peer.Peer) bool { return p != nil || !n.untested }
+func (n *node) Dialable(p *peer.Peer) bool {
+	if p == nil {
+		return !n.untested
+	}
+	return n.world.nodes[p.Addr.Port()].sentry == nil
+}
 
 func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }
 

@@ -17,9 +17,10 @@ const maxVotesAtOnce, maxVoteBytesAtOnce = 1024, 32 << 10
 type voteFeed struct {
 	mu      sync.Mutex
 	readers map[*VoteStream]struct{}
-	votes   []fedVote
-	first   uint64 // the number of votes[0]
-	missed  uint64 // by all readers
+	// The votes are numbered from first up to, but without, end. The ring's length is a power of two.
+	ring       []fedVote
+	first, end uint64
+	missed     uint64 // by all readers
 }
 
 type fedVote struct {
@@ -49,20 +50,34 @@ func (f *voteFeed) add(votes []fedVote, now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, vote := range votes {
+		if f.end-f.first == uint64(len(f.ring)) {
+			f.grow()
+		}
 		vote.at = now
-		f.votes = append(f.votes, vote)
+		*f.vote(f.end) = vote
+		f.end++
 	}
-	slowest := f.end()
+	slowest := f.end
 	for s := range f.readers {
 		slowest = min(slowest, s.next)
 		s.wake()
 	}
-	for len(f.votes) > 0 && now-f.votes[0].at > VoteWindow && (f.first < slowest || len(f.votes) > VoteBacklog) {
-		f.votes[0], f.votes, f.first = fedVote{}, f.votes[1:], f.first+1
+	for f.first < f.end && now-f.vote(f.first).at > VoteWindow && (f.first < slowest || f.end-f.first > VoteBacklog) {
+		*f.vote(f.first) = fedVote{}
+		f.first++
 	}
 }
 
-func (f *voteFeed) end() uint64 { return f.first + uint64(len(f.votes)) }
+// vote returns the place of the vote with a number.
+func (f *voteFeed) vote(number uint64) *fedVote { return &f.ring[number&uint64(len(f.ring)-1)] }
+
+func (f *voteFeed) grow() {
+	old := voteFeed{ring: f.ring}
+	f.ring = make([]fedVote, max(1, 2*len(f.ring)))
+	for number := f.first; number < f.end; number++ {
+		*f.vote(number) = *old.vote(number)
+	}
+}
 
 func (f *voteFeed) join(s *VoteStream, now time.Duration) {
 	f.mu.Lock()
@@ -70,8 +85,8 @@ func (f *voteFeed) join(s *VoteStream, now time.Duration) {
 	if f.readers == nil {
 		f.readers = map[*VoteStream]struct{}{}
 	}
-	f.readers[s], s.next = struct{}{}, f.end()
-	for s.window && s.next > f.first && now-f.votes[s.next-1-f.first].at <= VoteWindow {
+	f.readers[s], s.next = struct{}{}, f.end
+	for s.window && s.next > f.first && now-f.vote(s.next-1).at <= VoteWindow {
 		s.next--
 	}
 }
@@ -94,8 +109,9 @@ func (f *voteFeed) take(s *VoteStream, votes []*wire.Vote) (_ []*wire.Vote, miss
 		missed, s.next = f.first-s.next, f.first
 		f.missed += missed
 	}
-	for size := 0; s.next < f.end() && len(votes) < maxVotesAtOnce && size < maxVoteBytesAtOnce; s.next++ {
-		if vote := f.votes[s.next-f.first]; s.window || !vote.early {
+	for size := 0; s.next < f.end && len(votes) < maxVotesAtOnce && size < maxVoteBytesAtOnce; s.next++ {
+		vote := f.vote(s.next)
+		if s.window || !vote.early {
 			votes, size = append(votes, vote.Vote), size+vote.Size()
 		}
 	}

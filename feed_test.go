@@ -1,8 +1,10 @@
 package larkcast
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,5 +39,67 @@ func TestASlowVoteReaderIsToldExactlyWhatItMissedAndHarmsNoOther(t *testing.T) {
 	slow.Close()
 	if _, _, err := slow.Next(t.Context()); !errors.Is(err, ErrClosed) || n.ballots.feed.missedByReaders() != 100 {
 		t.Fatal(err, n.ballots.feed.missedByReaders())
+	}
+}
+
+func TestVotesReachTheApplicationWithNoAllocationForEach(t *testing.T) {
+	const batch, runs = 100, 200
+	n := &Node{life: t.Context(), config: Config{ValidateVote: func(Vote) bool { return true }}}
+	borrower, judge := n.Votes(), n.judgeVotes()
+	fed := slices.Repeat([]fedVote{{Vote: &wire.Vote{Data: make([]byte, 128)}}}, batch)
+	var now time.Duration
+	feed := func() {
+		now += time.Second
+		n.ballots.feed.add(fed, now)
+	}
+	reading := func(read func(context.Context) ([]Vote, uint64, error)) func() {
+		return func() {
+			feed()
+			votes, missed, err := read(t.Context())
+			if len(votes) != batch || missed != 0 || err != nil {
+				t.Fatal(len(votes), missed, err)
+			}
+		}
+	}
+	expect := func(name string, most float64, run func()) {
+		got := testing.AllocsPerRun(runs, run)
+		if got > most {
+			t.Errorf("%s takes %v allocations for %d votes, want at most %v", name, got, batch, most)
+		}
+	}
+	expect("Borrow", 0, reading(borrower.Borrow))
+	borrower.Close()
+	expect("Next", 4, reading(n.Votes().Next))
+	expect("the judge", batch/10, func() {
+		for _, vote := range fed {
+			judge(vote.Vote)
+		}
+	})
+}
+
+func TestTheVotesOfNextAndOfTheJudgeStayTheApplicationsOwn(t *testing.T) {
+	var kept []Vote
+	n := &Node{life: t.Context(), config: Config{ValidateVote: func(v Vote) bool {
+		kept = append(kept, v)
+		return true
+	}}}
+	stream, judge := n.Votes(), n.judgeVotes()
+	for i := range 200 {
+		vote := &wire.Vote{Data: []byte{byte(i)}}
+		judge(vote)
+		n.ballots.feed.add([]fedVote{{Vote: vote}, {Vote: vote}}, 0)
+		votes, _, _ := stream.Next(t.Context())
+		kept = append(kept, votes...)
+		n.ballots.feed.add([]fedVote{{Vote: &wire.Vote{Data: []byte("lent")}}}, 0)
+		_, _, _ = stream.Borrow(t.Context())
+		vote.Data[0] = 0xff
+	}
+	for i, vote := range kept {
+		if vote.Data[0] != byte(i/3) || vote.Signature[0] != 0 || vote.Signed[0] != 0 {
+			t.Fatalf("vote %d has become %v", i, vote)
+		}
+		// Nothing that the application does to one vote may show in another.
+		_, _ = append(vote.Signature, 0xff), append(vote.Data, 0xff)
+		vote.Data[0] = 0xff
 	}
 }

@@ -42,26 +42,35 @@ func VerifyVote(network string, voter Key, signed, signature []byte) (Vote, erro
 		return Vote{}, errorOf(ErrInvalid, "those are not the signed bytes and signature of a vote on the network %q", network)
 	}
 	copy(vote.Sig[:], signature)
-	if vote.Name(voter, domain); !suite.Real().VerifyVotes(domain, []*wire.Vote{vote})[0] {
+	vote.Name(voter, domain)
+	if !suite.Real().VerifyVotes(domain, []*wire.Vote{vote})[0] {
 		return Vote{}, errorOf(ErrInvalid, "the vote is not signed by %s", voter)
 	}
-	return publicVotes(domain, vote)[0], nil
+	return new(voteCopier).copy(domain, vote), nil
 }
 
-// publicVotes copies votes, since the core goes on relaying the originals.
-func publicVotes(domain []byte, votes ...*wire.Vote) []Vote {
-	size := 0
-	for _, v := range votes {
-		size += len(v.Sig) + v.SignedSize(domain)
+// voteCopier copies votes for the application, since the core goes on relaying the originals.
+type voteCopier struct {
+	bytes []byte // its spare capacity is the room for further copies
+}
+
+// copySize returns the bytes that the copy of a vote takes.
+func copySize(domain []byte, v *wire.Vote) int { return len(v.Sig) + v.SignedSize(domain) }
+
+// reserve makes room for size bytes. If that needs new memory, it takes at least a whole slab.
+func (c *voteCopier) reserve(size, slab int) {
+	if cap(c.bytes)-len(c.bytes) < size {
+		c.bytes = make([]byte, 0, max(size, slab))
 	}
-	public, all := make([]Vote, len(votes)), make([]byte, 0, size)
-	for i, v := range votes {
-		start := len(all)
-		all = v.AppendSigned(append(all, v.Sig[:]...), domain)
-		signature, signed := all[start:][:len(v.Sig):len(v.Sig)], slices.Clip(all[start+len(v.Sig):])
-		public[i] = Vote{Voter: v.Voter, Data: signed[len(signed)-len(v.Data):], ID: v.ID, Signature: signature, Signed: signed}
-	}
-	return public
+}
+
+// copy returns a vote that shares no byte with any other.
+func (c *voteCopier) copy(domain []byte, v *wire.Vote) Vote {
+	start := len(c.bytes)
+	c.bytes = v.AppendSigned(append(c.bytes, v.Sig[:]...), domain)
+	all := slices.Clip(c.bytes[start:])
+	signature, signed := all[:len(v.Sig):len(v.Sig)], all[len(v.Sig):]
+	return Vote{Voter: v.Voter, Data: signed[len(signed)-len(v.Data):], ID: v.ID, Signature: signature, Signed: signed}
 }
 
 // ballots is what a node's votes need outside the event loop.
@@ -79,8 +88,13 @@ func (n *Node) judgeVotes() func(*wire.Vote) Verdict {
 	if validate == nil && judge == nil {
 		return nil
 	}
+	// A vote that the application keeps holds on to a slab of this size.
+	const slab = 4 << 10
+	var copier voteCopier // the core judges one vote at a time
 	return func(v *wire.Vote) Verdict {
-		switch vote := publicVotes(n.ballots.domain, v)[0]; {
+		copier.reserve(copySize(n.ballots.domain, v), slab)
+		vote := copier.copy(n.ballots.domain, v)
+		switch {
 		case validate != nil && !validate(vote):
 			return Reject
 		case judge != nil:
@@ -97,6 +111,9 @@ type VoteStream struct {
 	next   uint64        // the number in the feed of the next vote to deliver
 	ready  chan struct{} // holds a token whenever the feed may have more
 	taken  []*wire.Vote  // room for one take
+	// lent and copier are the memory of what Borrow returned last.
+	lent   []Vote
+	copier voteCopier
 }
 
 // Votes returns the stream of the votes that arrive from now on and were signed after the node started,
@@ -118,14 +135,49 @@ func (n *Node) openVotes(window bool) *VoteStream {
 // Next waits for votes, and returns some that have arrived, which belong to the caller. missed counts the
 // votes that the reader lost just before them by falling more than [VoteBacklog] and [VoteWindow] behind.
 func (s *VoteStream) Next(ctx context.Context) (votes []Vote, missed uint64, err error) {
-	b := &s.node.ballots
+	return s.read(ctx, nil, new(voteCopier))
+}
+
+// Borrow is [VoteStream.Next] with no allocation: the votes and their bytes are valid only until
+// the next call of Borrow.
+func (s *VoteStream) Borrow(ctx context.Context) (votes []Vote, missed uint64, err error) {
+	s.copier.bytes = s.copier.bytes[:0]
+	votes, missed, err = s.read(ctx, s.lent[:0], &s.copier)
+	if votes != nil {
+		s.lent = votes
+	}
+	return votes, missed, err
+}
+
+// read waits for votes, and appends copies of them.
+func (s *VoteStream) read(ctx context.Context, votes []Vote, copier *voteCopier) (_ []Vote, missed uint64, err error) {
+	missed, err = s.wait(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	domain, size := s.node.ballots.domain, 0
+	for _, v := range s.taken {
+		size += copySize(domain, v)
+	}
+	copier.reserve(size, 2*cap(copier.bytes))
+	votes = slices.Grow(votes, len(s.taken))
+	for _, v := range s.taken {
+		votes = append(votes, copier.copy(domain, v))
+	}
+	clear(s.taken)
+	return votes, missed, nil
+}
+
+// wait fills taken. It leaves it empty only if some votes were missed.
+func (s *VoteStream) wait(ctx context.Context) (missed uint64, err error) {
 	for {
-		if err := s.node.interrupted(ctx); err != nil {
-			return nil, 0, err
+		err = s.node.interrupted(ctx)
+		if err != nil {
+			return 0, err
 		}
-		if s.taken, missed, err = b.feed.take(s, s.taken[:0]); len(s.taken) > 0 || missed > 0 || err != nil {
-			defer clear(s.taken)
-			return publicVotes(b.domain, s.taken...), missed, err
+		s.taken, missed, err = s.node.ballots.feed.take(s, s.taken[:0])
+		if len(s.taken) > 0 || missed > 0 || err != nil {
+			return missed, err
 		}
 		select {
 		case <-s.ready:

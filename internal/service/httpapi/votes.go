@@ -81,7 +81,8 @@ func (a api) votes(w http.ResponseWriter, r *http.Request) error {
 	return serveEvents(w, r, func(ctx context.Context, out *events) (err error) {
 		if len(votes) == 0 {
 			var missed uint64
-			if votes, missed, err = stream.Next(ctx); missed > 0 {
+			votes, missed, err = stream.Borrow(ctx)
+			if missed > 0 {
 				out.add("missed", "", Missed{missed})
 			}
 		}

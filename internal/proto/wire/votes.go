@@ -55,8 +55,15 @@ type Vote struct {
 // Name fills in the voter's whole key and the ID, which is the SHA-256 of that key and the signed bytes.
 // The signature is left out, since a voter can make many for one vote.
 func (v *Vote) Name(voter ident.Key, domain []byte) {
-	var buf [MaxVoteSize + 128]byte // with room for the key, the domain and the stamp
-	v.Voter, v.ID = voter, sha256.Sum256(v.AppendSigned(append(buf[:0], voter[:]...), domain))
+	// Either array is on the stack. Clearing the larger one takes half as long as hashing a small vote.
+	const around = 96 // bytes for the key, the domain and the stamp
+	var buf []byte
+	if len(v.Data) <= 256-around {
+		buf = make([]byte, 0, 256)
+	} else {
+		buf = make([]byte, 0, MaxVoteSize+around)
+	}
+	v.Voter, v.ID = voter, sha256.Sum256(v.AppendSigned(append(buf, voter[:]...), domain))
 }
 
 // ShortID is the start of the ID, which tallies and filters go by.

@@ -12,6 +12,9 @@ import (
 // heartbeat is how often a stream gets a comment, by which each end notices that the other has gone.
 const heartbeat = 15 * time.Second
 
+// maxGathered is the longest text that is worth a second copy, to save system calls.
+const maxGathered = 64 << 10
+
 // events gathers server-sent events for one write.
 type events struct{ text []byte }
 
@@ -35,10 +38,17 @@ func serveEvents(w http.ResponseWriter, r *http.Request, next func(context.Conte
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
 	var out events
-	send := func() error {
+	control := http.NewResponseController(w)
+	write := func() error {
 		_, err := w.Write(out.text)
-		out.text = out.text[:0]
-		return errors.Join(err, http.NewResponseController(w).Flush())
+		return errors.Join(err, control.Flush())
+	}
+	send := func() error {
+		defer func() { out.text = out.text[:0] }()
+		if len(out.text) > maxGathered {
+			return write()
+		}
+		return inOneWrite(r, write)
 	}
 	for send() == nil && r.Method != http.MethodHead {
 		ctx, cancel := context.WithTimeout(r.Context(), heartbeat)

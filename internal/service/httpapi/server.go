@@ -23,9 +23,11 @@ const (
 
 var errLongHeads = errors.New("too many requests with very long headers")
 
+// connKey is the key of a request's *conn in its context.
+type connKey struct{}
+
 // Serve is server.Serve within the API's limits on connections and their memory.
 func Serve(server *http.Server, l net.Listener) error {
-	type connKey struct{}
 	handler := server.Handler
 	server.ReadHeaderTimeout = 10 * time.Second
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) }
@@ -77,6 +79,34 @@ type conn struct {
 	listener *listener
 	serving  atomic.Bool
 	head     atomic.Int64
+	// These belong to the goroutine that answers. While gathering, what is written goes to gathered.
+	gathering bool
+	gathered  []byte
+}
+
+// inOneWrite has all that answer writes to a request's connection leave together. net/http takes three
+// system calls for a large chunk, and each of them wakes the reader.
+func inOneWrite(r *http.Request, answer func() error) error {
+	c, served := r.Context().Value(connKey{}).(*conn)
+	if !served { // by another server than Serve
+		return answer()
+	}
+	c.gathering, c.gathered = true, c.gathered[:0]
+	err := answer()
+	c.gathering = false
+	if err != nil {
+		return err
+	}
+	_, err = c.Write(c.gathered)
+	return err
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	if !c.gathering {
+		return c.Conn.Write(b)
+	}
+	c.gathered = append(c.gathered, b...)
+	return len(b), nil
 }
 
 func (c *conn) Read(b []byte) (int, error) {
@@ -93,6 +123,7 @@ func (c *conn) Read(b []byte) (int, error) {
 
 func (c *conn) endRequest() {
 	c.serving.Store(false)
+	c.gathered = nil
 	if c.head.Swap(0) > longHead {
 		c.listener.longHeads.Add(-1)
 	}

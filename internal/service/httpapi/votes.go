@@ -2,8 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/hex"
 	"net/http"
 	"strconv"
 
@@ -95,12 +93,12 @@ func (a api) votes(w http.ResponseWriter, r *http.Request) error {
 
 // appendVote bypasses encoding/json: there are thousands a second, with nothing in them to escape.
 func appendVote(text []byte, vote *larkcast.Vote, signed bool) []byte {
-	text = hex.AppendEncode(append(text, "event: vote\ndata: {\"voter\":\""...), vote.Voter[:])
-	text = base64.StdEncoding.AppendEncode(append(text, `","data":"`...), vote.Data)
-	text = hex.AppendEncode(append(text, `","id":"`...), vote.ID[:])
+	text = appendHex(append(text, "event: vote\ndata: {\"voter\":\""...), (*[32]byte)(&vote.Voter))
+	text = appendBase64(append(text, `","data":"`...), vote.Data)
+	text = appendHex(append(text, `","id":"`...), (*[32]byte)(&vote.ID))
 	if signed {
-		text = base64.StdEncoding.AppendEncode(append(text, `","signature":"`...), vote.Signature)
-		text = base64.StdEncoding.AppendEncode(append(text, `","signed":"`...), vote.Signed)
+		text = appendBase64(append(text, `","signature":"`...), vote.Signature)
+		text = appendBase64(append(text, `","signed":"`...), vote.Signed)
 	}
 	return append(text, "\"}\n\n"...)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/ifma"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -30,6 +31,7 @@ type Suite interface {
 	// Verify checks each signature. The verdict on one never depends on the others.
 	Verify(batch []Signed) []bool
 	// VerifyVotes is Verify for votes, whose Voter is the whole key. domain is a wire.VoteDomain.
+	// Calls may share their result, so it must only be read.
 	VerifyVotes(domain []byte, votes []*wire.Vote) []bool
 	// Encode cuts a body into shreds and extends them with parity.
 	Encode(body []byte, beta int) *shred.Coded
@@ -40,7 +42,9 @@ type Suite interface {
 }
 
 // Real returns the suite that does all the work.
-func Real() Suite { return actual{&keyCache{keys: map[ident.Key]*voi.ExpandedPublicKey{}}} }
+func Real() Suite {
+	return actual{keys: &keyCache{keys: map[ident.Key]*voi.ExpandedPublicKey{}}, vector: new(ifma.Verifier)}
+}
 
 // verifiers saves allocating the entries of each batch.
 var verifiers = sync.Pool{New: func() any { return voi.NewBatchVerifier() }}
@@ -48,7 +52,10 @@ var verifiers = sync.Pool{New: func() any { return voi.NewBatchVerifier() }}
 // zip215 is the one acceptance rule: under it single and batch verification always agree.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-type actual struct{ keys *keyCache }
+type actual struct {
+	keys   *keyCache
+	vector *ifma.Verifier
+}
 
 func (actual) Sum(body []byte) ident.Hash { return sha256.Sum256(body) }
 
@@ -75,20 +82,6 @@ func (a actual) Verify(batch []Signed) []bool {
 	}
 	_, valid := v.Verify(nil)
 	return valid
-}
-
-func (a actual) VerifyVotes(domain []byte, votes []*wire.Vote) []bool {
-	size := 0
-	for _, v := range votes {
-		size += len(domain) + v.Size()
-	}
-	batch, signed := make([]Signed, len(votes)), make([]byte, 0, size)
-	for i, v := range votes {
-		start := len(signed)
-		signed = v.AppendSigned(signed, domain)
-		batch[i] = Signed{Key: v.Voter, Message: signed[start:], Sig: v.Sig}
-	}
-	return a.Verify(batch)
 }
 
 func (actual) Encode(body []byte, beta int) *shred.Coded { return shred.Encode(body, beta) }

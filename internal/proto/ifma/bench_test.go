@@ -1,0 +1,68 @@
+//go:build amd64 && !purego
+
+package ifma
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/proto/votetest"
+)
+
+const benchVoters = 5000
+
+func report(b *testing.B, each int, unit string) {
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*each), unit)
+}
+
+// BenchmarkPlans finds the sizes in planFor.
+func BenchmarkPlans(b *testing.B) {
+	r := newRig(b)
+	good := votetest.Good(benchVoters)
+	r.expect(true, largePlan, good)
+	for _, size := range []int{1, 10, 20, 30, 40, 64, 128, 192, 256, 600} {
+		for _, p := range plans {
+			b.Run(fmt.Sprintf("%d/%v", size, p), func(b *testing.B) {
+				for at := 0; b.Loop(); at = (at + size) % (benchVoters - size) {
+					r.check(p, good[at:at+size])
+				}
+				report(b, size, "ns/vote")
+			})
+		}
+	}
+}
+
+// BenchmarkParts gives the figures that journal/vector-verifier.md sets against the roofline.
+func BenchmarkParts(b *testing.B) {
+	r := newRig(b)
+	w, good := r.workspace, votetest.Good(chunkSize)
+	r.expect(true, largePlan, good)
+	d, f := &w.decoder, fieldFor(chunkSize)
+	for _, part := range []struct {
+		name  string
+		count int
+		run   func()
+	}{
+		{"mul", int(f), func() { f.mul(&d.t, &d.t, &d.u) }},
+		{"square", 100 * int(f), func() { f.square(&d.t, &d.t, 100) }},
+		{"square alone", 100, func() { field(1).square(&d.t, &d.t, 100) }},
+		{"add", 1, func() { addPoints(&w.spare, &w.spare, &w.sum.running, &twoDs[0]) }},
+		{"double", 100, func() { doublePoint(&w.spare, 100) }},
+		{"hash", lanes, func() { w.hasher.hash(votetest.Domain, good[:lanes]) }},
+		{"hash and scalars", chunkSize, func() { w.setScalars(votetest.Domain, good) }},
+		{"decode", chunkSize, func() { w.setNonces(good) }},
+		{"cached key", chunkSize, func() { w.setKeys(&r.cache, good) }},
+		{"new key", chunkSize, func() { w.setKeys(new(keyCache), good) }},
+		{"fill", termsPerVote * chunkSize * len(largePlan), func() { w.sum.add(w.terms[:], termsPerVote*chunkSize) }},
+		{"finish", 1, w.sum.finish},
+		{"reset", 1, func() { w.sum.reset(largePlan) }},
+		{"self-test", 1, func() { selfTest() }},
+	} {
+		b.Run(part.name, func(b *testing.B) {
+			for b.Loop() {
+				part.run()
+			}
+			report(b, part.count, "ns/each")
+		})
+	}
+}

@@ -1,0 +1,33 @@
+// Package ifma checks batches of votes with the AVX-512 IFMA instructions.
+//
+// It gives one of two answers: "every vote of this batch is valid under ZIP 215", or "ask the library".
+// It never rejects a vote, and it sees only public data, so nothing here takes constant time. The one
+// danger is a false yes.
+//
+// # The check
+//
+// A vote has a key A and a signature (R, s). Let h be SHA-512(R, A, message), B the base point and L its
+// order. ZIP 215 accepts the vote if s < L, A and R decode to points, and 8(R + hA - sB) is the identity.
+// An encoding need not be canonical, and a point may have any order.
+//
+// The batch is accepted if the first two hold for every vote, and
+//
+//	8 * sum(zR + zhA - zsB)
+//
+// is the identity, for a fresh random z of 127 bits for each vote. Multiplying by 8 leaves points of order
+// L or 1. So a scalar matters only modulo L, and if any vote is invalid, at most one value of its z makes
+// the sum vanish. A false yes has a chance of 2^-127.
+//
+// # Where to read
+//
+//	verifier.go  the check
+//	scalar.go    zh and zs modulo L
+//	hash.go      h, for eight votes at a time
+//	decode.go    from 32 bytes to a point
+//	keys.go      2^127 A, which halves the length of zh, and its cache
+//	sum.go       the sum, by Pippenger's method
+//	kernel.go    the assembly's functions, and the bounds that they rely on
+//	gen          the assembly's source. gen/limb.go shows why no limb overflows.
+package ifma
+
+//go:generate go run -C gen . -out ../kernel_amd64.s

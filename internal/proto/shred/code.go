@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/shred/gfni"
 )
 
 // Coded is a block cut into shreds, with the Merkle tree over them.
@@ -49,7 +50,13 @@ func decode(l block.Layout, body []byte, shreds [][]byte) bool {
 		}
 		shreds[i] = place
 	}
-	return whole || l.Total > l.Data && coderFor(l).ReconstructData(shreds) == nil
+	switch {
+	case whole:
+		return true
+	case gfni.Suits(l.Data, l.Total, l.ShredSize):
+		return gfni.Decode(shreds, l.Data, l.ShredSize)
+	}
+	return l.Total > l.Data && coderFor(l).ReconstructData(shreds) == nil
 }
 
 func padded(b []byte, size int) []byte {

@@ -1,0 +1,103 @@
+package gfni
+
+import (
+	"bytes"
+	crypto "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/klauspost/reedsolomon"
+	"pgregory.net/rapid"
+)
+
+func needVectors(t testing.TB) {
+	if !supported {
+		t.Skip("this processor lacks AVX-512 or GFNI")
+	}
+}
+
+// encode returns random data with the library's parity.
+func encode(data, total, size int) [][]byte {
+	coder, err := reedsolomon.New(data, total-data, reedsolomon.WithCheetah(reedsolomon.CheetahTowerLCH))
+	if err != nil {
+		panic(err)
+	}
+	shreds := reedsolomon.AllocAligned(total, size)
+	for _, shred := range shreds[:data] {
+		crypto.Read(shred)
+	}
+	if err := coder.Encode(shreds); err != nil {
+		panic(err)
+	}
+	return shreds
+}
+
+// keep returns the given shreds, and room that is full of other bytes for the rest of the data.
+func keep(shreds [][]byte, data int, indexes []int) [][]byte {
+	kept := make([][]byte, len(shreds))
+	for i := range data {
+		kept[i] = bytes.Repeat([]byte{0xa5}, len(shreds[0]))[:0]
+	}
+	for _, i := range indexes {
+		kept[i] = slices.Clone(shreds[i])
+	}
+	return kept
+}
+
+// recovers reports whether the given shreds give back the data.
+func recovers(shreds [][]byte, data int, indexes []int) bool {
+	kept, size := keep(shreds, data, indexes), len(shreds[0])
+	return Decode(kept, data, size) &&
+		slices.EqualFunc(kept[:data], shreds[:data], func(got, want []byte) bool { return bytes.Equal(got[:size], want) })
+}
+
+func TestAnyEnoughShredsGiveTheLibrarysData(t *testing.T) {
+	needVectors(t)
+	rapid.Check(t, func(t *rapid.T) {
+		data := rapid.OneOf(rapid.IntRange(fewestShreds, 2100), rapid.SampledFrom([]int{64, 65, 255, 256, 257, 2048})).Draw(t, "data")
+		total := rapid.IntRange(2*data+1, 8*data).Draw(t, "total")
+		among := rapid.IntRange(data, total).Draw(t, "among")
+		from := rapid.IntRange(0, total-among).Draw(t, "from")
+		indexes := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)).Perm(among)
+		for i := range indexes {
+			indexes[i] += from
+		}
+		shreds := encode(data, total, 2*rowBytes)
+		if !recovers(shreds, data, indexes[:rapid.IntRange(data, among).Draw(t, "held")]) {
+			t.Fatal("the data is wrong")
+		}
+		if Decode(keep(shreds, data, indexes[:data-1]), data, 2*rowBytes) {
+			t.Fatal("one shred too few was enough")
+		}
+	})
+}
+
+func TestTheLargestShapes(t *testing.T) {
+	needVectors(t)
+	for _, shape := range [][2]int{{14564, 3 * 14564}, {16384, positions}, {64, positions}} {
+		data, total := shape[0], shape[1]
+		if !Suits(data, total, rowBytes) || !recovers(encode(data, total, rowBytes), data, rand.Perm(total)[:data]) {
+			t.Errorf("%d of %d shreds do not give the data", data, total)
+		}
+	}
+	if Suits(100, 200, rowBytes) || Suits(16385, 3*16385, rowBytes) || Suits(100, 300, rowBytes/2) {
+		t.Error("a shape that the decoder does not know suits it")
+	}
+}
+
+func BenchmarkDecode(b *testing.B) {
+	needVectors(b)
+	for _, data := range []int{fewestShreds, 1303, 14564} {
+		b.Run(fmt.Sprint(data), func(b *testing.B) {
+			const size = 1152
+			kept := keep(encode(data, 3*data, size), data, rand.Perm(data * 5 / 4)[:data])
+			b.SetBytes(int64(data * size))
+			b.ReportAllocs()
+			for b.Loop() {
+				Decode(kept, data, size)
+			}
+		})
+	}
+}

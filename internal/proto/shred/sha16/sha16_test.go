@@ -1,0 +1,51 @@
+package sha16
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+)
+
+func randomMessages(count, size int) [][]byte {
+	messages := make([][]byte, count)
+	for i := range messages {
+		messages[i] = make([]byte, size+i)[i:] // at every alignment
+		rand.Read(messages[i])
+	}
+	return messages
+}
+
+func TestSumsAreTheLibrarys(t *testing.T) {
+	t.Log("vector code:", supported)
+	for _, size := range []int{0, 1, 63, 64, 65, 128, 1152, 1 << 14} {
+		for count := range 2*Lanes + 3 {
+			for odd := -1; odd < count; odd++ {
+				messages := randomMessages(count, size)
+				if odd >= 0 {
+					messages[odd] = append(messages[odd], make([]byte, 64)...)
+				}
+				sums := make([][sha256.Size]byte, count)
+				Sum(sums, messages)
+				for i, message := range messages {
+					if sums[i] != sha256.Sum256(message) {
+						t.Fatalf("message %d of %d with %d bytes is wrong, when number %d is longer", i, count, size, odd)
+					}
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkSum(b *testing.B) {
+	for _, count := range []int{fewest - 1, fewest, Lanes} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			messages, sums := randomMessages(count, 1152), make([][sha256.Size]byte, count)
+			b.SetBytes(int64(count * 1152))
+			b.ReportAllocs()
+			for b.Loop() {
+				Sum(sums, messages)
+			}
+		})
+	}
+}

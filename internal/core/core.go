@@ -142,6 +142,7 @@ func (n *Node) seal(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, b
 }
 
 func (n *Node) forget(p *peer.Peer) {
+	n.strategy.Settle() // while the peer is still known
 	n.Chain.Forget(p)
 	n.Votes.Forget(p)
 }
@@ -189,6 +190,7 @@ func (n *Node) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 
 // Flush fires the timers that are due, sends what may leave, and returns when to call it again.
 func (n *Node) Flush() env.Time {
+	n.strategy.Settle()
 	n.Chain.NoticeSleep()
 	if n.env.Lag() > 0 && (n.strategy.Busy() || n.Uplink.Backlog(wire.Live) > 0) {
 		n.Votes.Yield()

@@ -358,6 +358,7 @@ type noPush struct{}
 func (noPush) Originate(*block.Header, *shred.Coded)                           {}
 func (noPush) Resume(*block.Header, *shred.Coded, wire.Stripes, time.Duration) {}
 func (noPush) Handle(*peer.Peer, wire.Message)                                 {}
+func (noPush) Settle()                                                         {}
 func (noPush) Announced(*peer.Peer, block.Ref)                                 {}
 func (noPush) Expects(block.Ref, time.Duration) int                            { return 0 }
 func (noPush) SayDone(block.Ref)                                               {}

@@ -163,6 +163,8 @@ func (s *strategy) Expects(ref block.Ref, age time.Duration) int {
 
 func (s *strategy) Busy() bool { return s.Env.Now()-s.last < patience/10 }
 
+func (*strategy) Settle() {}
+
 func (*strategy) Announced(*peer.Peer, block.Ref) {}
 
 func (*strategy) SayDone(block.Ref) {}

@@ -58,6 +58,7 @@ func BenchmarkCostRebuild(b *testing.B) {
 			buffer := s.Buffer(h)
 			for i := range coded.Layout.Data {
 				buffer.Put(2*i+1, coded.Shreds[2*i+1], coded.Digest(2*i+1))
+				buffer.Check()
 			}
 			b.StartTimer()
 			if buffer.Rebuild()() == nil {

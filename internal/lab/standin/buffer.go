@@ -38,6 +38,9 @@ type buffer struct {
 	block *known
 	beta  int
 	count int
+	// good is the verdicts on the shreds that wait for Check.
+	good    [shred.Batch]bool
+	waiting int
 }
 
 func (b *buffer) Shred(index int) []byte {
@@ -53,13 +56,19 @@ func (b *buffer) Shred(index int) []byte {
 	return coded.Shreds[index]
 }
 
-func (b *buffer) Put(index int, data []byte, digest block.Digest) bool {
+func (b *buffer) Put(index int, data []byte, digest block.Digest) {
 	// Equal looks at the addresses first.
-	if digest != b.block.body.Digest(index) || !bytes.Equal(data, b.Shred(index)) {
-		return false
+	if digest == b.block.body.Digest(index) && bytes.Equal(data, b.Shred(index)) {
+		b.good[b.waiting] = true
+		b.count++
 	}
-	b.count++
-	return true
+	b.waiting++
+}
+
+func (b *buffer) Check() [shred.Batch]bool {
+	good := b.good
+	b.good, b.waiting = [shred.Batch]bool{}, 0
+	return good
 }
 
 func (b *buffer) Rebuild() func() *shred.Body {

@@ -55,6 +55,7 @@ func TestRebuildNeedsEnoughRightShreds(t *testing.T) {
 				for i, data := range c.shreds {
 					if data != nil {
 						buffer.Put(i, data, coded.Digest(i))
+						buffer.Check()
 					}
 				}
 				got := buffer.Rebuild()()

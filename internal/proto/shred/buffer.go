@@ -15,10 +15,13 @@ type Source interface {
 // Buffer holds the verified shreds of one block on its way in.
 type Buffer interface {
 	Source
-	// Put copies in a shred of the right length if it has the given digest, and reports whether it has.
-	Put(index int, data []byte, digest block.Digest) bool
-	// Rebuild returns a job for a worker, on the shreds that are there now. Put and Shred may be called
-	// while it runs. The job returns nil unless it finds the body that is valid for the header.
+	// Put copies in a shred of the right length that the buffer lacks, with the digest that it should have.
+	// It is not held until Check has passed it. At most Batch shreds wait for that, and none twice.
+	Put(index int, data []byte, digest block.Digest)
+	// Check hashes the shreds that wait, all together. It reports, in the order of Put, which had their digests.
+	Check() [Batch]bool
+	// Rebuild returns a job for a worker, on the shreds that are held now. None may be waiting. The other methods
+	// may be called while the job runs. It returns nil unless it finds the body that is valid for the header.
 	Rebuild() func() *Body
 }
 
@@ -45,11 +48,7 @@ func open(h *block.Header, bytes []byte, digests []block.Digest) *Body {
 	if h.Version == block.V1 {
 		b.Tree = EncodeAs(l, bytes).Tree
 	} else {
-		for i, known := range digests {
-			if known == (block.Digest{}) {
-				digests[i] = DigestOf(l.DataShred(bytes, i))
-			}
-		}
+		fillDigests(digests, func(index int) []byte { return l.DataShred(bytes, index) })
 		b.Tree = newTree(l, digests)
 	}
 	if b.Root().Data != h.Root.Data {
@@ -68,6 +67,17 @@ type buffer struct {
 	digests []block.Digest // of the shreds that came straight into the body; zero for the rest
 	side    []byte         // unused room for other shreds
 	sealed  bool
+
+	waiting []unchecked
+	// refused has the room that false shreds took at the side, so that they cannot make the buffer grow.
+	refused [][]byte
+}
+
+// unchecked is a shred that has been copied to its place.
+type unchecked struct {
+	index  int
+	place  []byte
+	digest block.Digest
 }
 
 // sideShreds is how many shreds' room is allocated at a time.
@@ -78,29 +88,61 @@ func NewBuffer(h *block.Header) Buffer { return &buffer{header: h, layout: h.Lay
 
 func (b *buffer) Shred(index int) []byte { return b.shreds[index] }
 
-func (b *buffer) Put(index int, data []byte, digest block.Digest) bool {
-	if DigestOf(data) != digest {
-		return false
-	}
+func (b *buffer) Put(index int, data []byte, digest block.Digest) {
 	l := b.layout
 	if b.shreds == nil {
 		b.shreds, b.body, b.digests = make([][]byte, l.Total), make([]byte, l.Data*l.ShredSize), make([]block.Digest, l.Data)
 	}
 	var place []byte
-	if index < l.Data && !b.sealed {
-		place, b.digests[index] = b.body[index*l.ShredSize:], digest
+	if b.goesInBody(index) {
+		place = b.body[index*l.ShredSize:]
 	} else {
-		if len(b.side) == 0 {
-			b.side = make([]byte, min(sideShreds, l.Data)*l.ShredSize)
-		}
-		place, b.side = b.side, b.side[l.ShredSize:]
+		place = b.sidePlace()
 	}
-	b.shreds[index] = place[:copy(place, data):len(data)]
-	return true
+	b.waiting = append(b.waiting, unchecked{index, place[:copy(place, data)], digest})
+}
+
+func (b *buffer) goesInBody(index int) bool { return index < b.layout.Data && !b.sealed }
+
+// sidePlace returns room for one shred.
+func (b *buffer) sidePlace() (place []byte) {
+	size := b.layout.ShredSize
+	if len(b.refused) > 0 {
+		place, b.refused = b.refused[0], b.refused[1:]
+		return place[:size]
+	}
+	if len(b.side) == 0 {
+		b.side = make([]byte, min(sideShreds, b.layout.Data)*size)
+	}
+	place, b.side = b.side[:size], b.side[size:]
+	return place
+}
+
+func (b *buffer) Check() (good [Batch]bool) {
+	var places [Batch][]byte
+	for i, s := range b.waiting {
+		places[i] = s.place
+	}
+	digests := digestsOf(places[:len(b.waiting)])
+	for i, s := range b.waiting {
+		good[i] = digests[i] == s.digest
+		if good[i] {
+			b.shreds[s.index] = slices.Clip(s.place)
+		}
+		switch inBody := b.goesInBody(s.index); {
+		case good[i] && inBody:
+			b.digests[s.index] = s.digest
+		case !good[i] && !inBody:
+			b.refused = append(b.refused, s.place)
+		}
+	}
+	b.waiting = b.waiting[:0]
+	return good
 }
 
 func (b *buffer) Rebuild() func() *Body {
-	if b.sealed = true; b.shreds == nil {
+	b.sealed = true
+	if b.shreds == nil {
 		return func() *Body { return nil }
 	}
 	h, l, body, shreds, digests := b.header, b.layout, b.body, slices.Clone(b.shreds), b.digests

@@ -1,7 +1,6 @@
 package shred
 
 import (
-	"crypto/sha256"
 	"math/bits"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -55,9 +54,7 @@ func newTree(l block.Layout, digests []block.Digest) *Tree {
 // Commit builds the Merkle trees over a block's shreds.
 func Commit(l block.Layout, shreds [][]byte) *Coded {
 	digests := make([]block.Digest, l.Total)
-	for i, s := range shreds {
-		digests[i] = DigestOf(s)
-	}
+	fillDigests(digests, func(index int) []byte { return shreds[index] })
 	return &Coded{Tree: newTree(l, digests), Shreds: shreds}
 }
 
@@ -107,12 +104,6 @@ func Check(p *wire.Proof) bool {
 		}
 	}
 	return node == root
-}
-
-// DigestOf hashes a shred.
-func DigestOf(data []byte) block.Digest {
-	sum := sha256.Sum256(data)
-	return block.Digest(sum[:len(block.Digest{})])
 }
 
 func join(digests ...block.Digest) block.Digest {

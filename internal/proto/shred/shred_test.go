@@ -41,6 +41,7 @@ func rebuild(h *block.Header, coded *shred.Coded, shreds [][]byte) *shred.Body {
 	for i, data := range shreds {
 		if data != nil {
 			b.Put(i, data, coded.Digest(i))
+			b.Check()
 		}
 	}
 	return b.Rebuild()()

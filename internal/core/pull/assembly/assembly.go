@@ -3,8 +3,6 @@
 package assembly
 
 import (
-	"slices"
-
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -54,6 +52,7 @@ type Assembly struct {
 	data, parity int // verified shreds
 	dataOnly     bool
 	body         *shred.Body
+	staged       []stagedShred // in the Buffer, and not checked yet
 }
 
 // New starts to collect the block of a header whose signature is good.
@@ -103,7 +102,7 @@ func (a *Assembly) Missing() int {
 	case a.dataOnly:
 		return a.Layout.Data - a.data
 	}
-	return a.Layout.Data - a.Verified()
+	return max(0, a.Layout.Data-a.Verified())
 }
 
 // Stripe returns what has arrived of a stripe, or nil.
@@ -165,72 +164,6 @@ func (a *Assembly) open(stripe int) *Stripe {
 	return a.stripes[stripe]
 }
 
-// AddProof takes a proof that shred.Check passed, for this block, and judges the shreds that waited for it.
-func (a *Assembly) AddProof(p *wire.Proof) {
-	s := a.open(int(p.Stripe))
-	if s.Proof != nil {
-		return
-	}
-	early := s.early
-	s.Proof, s.early, s.waiting = p, nil, 0
-	for _, e := range early {
-		a.Add(e.from, e.index, e.data)
-	}
-}
-
-// Outcome is what became of a shred.
-type Outcome uint8
-
-// The outcomes. Add has counted all but the first two.
-const (
-	Added    Outcome = iota
-	Waiting          // for its proof
-	Repeated         // it is there already
-	Rejected         // it is false, or its sender is banned
-)
-
-// Add takes a shred, and keeps no reference to data.
-func (a *Assembly) Add(from *peer.Peer, index int, data []byte) Outcome {
-	e := a.config.Env
-	if a.config.Buffer == nil {
-		return Repeated
-	}
-	if from.Banned(e.Now()) {
-		e.Count("drop_shred_banned_sender")
-		return Rejected
-	}
-	if index >= a.Layout.Total || len(data) != a.Layout.ShredLen(index) {
-		return a.convict(from)
-	}
-	s := a.open(a.Layout.StripeOf(index))
-	i := index - s.first
-	switch {
-	case (s.Have | s.waiting).Has(i):
-		e.Count("shreds_repeated")
-		return Repeated
-	case s.Proof == nil:
-		s.waiting, s.early = s.waiting|1<<i, append(s.early, earlyShred{from, index, slices.Clone(data)})
-		return Waiting
-	case !a.config.Buffer.Put(index, data, s.Proof.Digests[i]):
-		return a.convict(from)
-	}
-	if s.Have |= 1 << i; index < a.Layout.Data {
-		a.data++
-	} else {
-		a.parity++
-	}
-	a.config.Added(from, len(data))
-	a.rebuildIfEnough()
-	return Added
-}
-
-func (a *Assembly) convict(from *peer.Peer) Outcome {
-	if a.config.Env.Count("drop_forged_shred"); !a.Ambiguous {
-		from.Forged(a.config.Env.Now())
-	}
-	return Rejected
-}
-
 func (a *Assembly) rebuildIfEnough() {
 	if a.state != Collecting || a.Missing() > 0 {
 		return
@@ -242,7 +175,8 @@ func (a *Assembly) rebuildIfEnough() {
 		Work: env.Rebuild, Units: a.Layout.Size,
 		Run: func() { body = rebuild() },
 		Done: func() {
-			switch a.body = body; {
+			a.body = body
+			switch {
 			case body != nil:
 				a.enter(Complete)
 			case allData:
@@ -251,7 +185,9 @@ func (a *Assembly) rebuildIfEnough() {
 			default:
 				e.Count("drop_bad_encoding")
 				a.dataOnly, a.state = true, Collecting
-				if a.rebuildIfEnough(); a.state == Collecting {
+				a.Check()
+				a.rebuildIfEnough()
+				if a.state == Collecting {
 					a.config.Changed()
 				}
 			}

@@ -45,8 +45,9 @@ func (s *sample) fill(a *assembly.Assembly, skip int) {
 		}
 		a.AddProof(s.coded.Prove(s.header, stripe))
 		for i, end := a.Layout.Span(stripe); i < end; i++ {
-			a.Add(from, i, s.coded.Shreds[i])
+			a.Stage(from, i, s.coded.Shreds[i], nil)
 		}
+		a.Check()
 	}
 	for _, job := range s.jobs {
 		job.Run()
@@ -68,6 +69,56 @@ func TestAShredCountsAndIsServedOnlyOnceItsProofHasCome(t *testing.T) {
 		t.Errorf("it serves %b, and the scores are %v and %v", a.Serves(0), honest.OwnScore(now), liar.OwnScore(now))
 	}
 	if s.fill(a, 3); a.State() != assembly.Complete || !bytes.Equal(a.Body(), s.body) {
+		t.Error("the block was not rebuilt")
+	}
+}
+
+func TestFalseShredsInABatchCostOnlyTheirSender(t *testing.T) {
+	s := newSample(1_500_000)
+	for _, stripe := range []int{0, s.coded.Layout.DataStripes()} {
+		for place := range block.MaxStripe - 1 {
+			a, honest, liar := s.start(), new(peer.Peer), new(peer.Peer)
+			a.AddProof(s.coded.Prove(s.header, stripe))
+			first, end := a.Layout.Span(stripe)
+			var added assembly.Mask
+			note := func(_ *peer.Peer, index int) { added |= 1 << (index - first) }
+			for i := first; i < end-1; i++ {
+				if i == first+place {
+					a.Stage(liar, i, s.coded.Shreds[i+1], note)
+				} else {
+					a.Stage(honest, i, s.coded.Shreds[i], note)
+				}
+			}
+			if a.Verified() != 0 || a.Serves(stripe) != 0 || added != 0 {
+				t.Fatal("a shred counted before its check")
+			}
+			a.Stage(honest, first+place, s.coded.Shreds[first+place], note) // while the false one holds its place
+			if want := a.Whole(stripe) >> 1 &^ (1 << place); a.Serves(stripe) != want || added != want {
+				t.Fatalf("with a false shred at %d it serves %b, and has reported %b", place, a.Serves(stripe), added)
+			}
+			a.Check()
+			if now := s.env.Now(); honest.OwnScore(now) != 1 || liar.OwnScore(now) != 0 {
+				t.Errorf("the scores are %v and %v", honest.OwnScore(now), liar.OwnScore(now))
+			}
+			for i := first; i < end-1; i++ {
+				if !bytes.Equal(a.Shred(i), s.coded.Shreds[i]) {
+					t.Fatalf("shred %d is wrong after a false one at %d", i, place)
+				}
+			}
+		}
+	}
+}
+
+func TestAFalseShredLeavesNoTraceInTheBody(t *testing.T) {
+	s := newSample(300_000)
+	a := s.start()
+	a.AddProof(s.coded.Prove(s.header, 2))
+	first, _ := a.Layout.Span(2)
+	if a.Add(new(peer.Peer), first, s.coded.Shreds[0]) != assembly.Rejected {
+		t.Fatal("a false shred was not rejected")
+	}
+	s.fill(a, 3) // which leaves out that stripe
+	if a.State() != assembly.Complete || !bytes.Equal(a.Body(), s.body) {
 		t.Error("the block was not rebuilt")
 	}
 }

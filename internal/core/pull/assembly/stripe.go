@@ -39,6 +39,8 @@ type Stripe struct {
 	// Shreds that came before the proof wait for it. They count for nothing and are never passed on.
 	waiting Mask
 	early   []earlyShred
+	// staged is the shreds that wait for the assembly's next Check.
+	staged Mask
 
 	ref    block.Ref
 	first  int

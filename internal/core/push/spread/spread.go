@@ -23,6 +23,8 @@ type Strategy interface {
 	Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration)
 	// Handle takes every message of the spread family.
 	Handle(from *peer.Peer, m wire.Message)
+	// Settle finishes the work that Handle has put off to do for several messages at once.
+	Settle()
 	// Announced tells that a peer says it has saved a block.
 	Announced(by *peer.Peer, ref block.Ref)
 	// Expects returns how many more shreds of a block of the given age are worth waiting for. The rest are pulled.

@@ -94,6 +94,7 @@ func (s *strategy) expire(f *flight) {
 }
 
 func (s *strategy) end(f *flight) {
+	s.Settle()
 	f.over = true
 	f.expiry.Stop()
 	f.review.timer.Stop()

@@ -28,6 +28,7 @@ type receiver struct {
 	saidDone bool // to every one of the senders
 	progress progress
 	review   review
+	added    assembly.OnAdded // onAdded, bound once
 }
 
 func newReceiver(f *flight) receiver {
@@ -35,6 +36,7 @@ func newReceiver(f *flight) receiver {
 		seen: make([]arrival, f.layout.Stripes()), received: make([]assembly.Mask, f.layout.DataStripes()),
 		progress: progress{layout: f.layout, first: f.first, latest: f.first, tail: env.Never},
 		review:   review{timer: f.Env.After(stall, f.reviewPush)},
+		added:    f.onAdded,
 	}
 }
 
@@ -80,27 +82,32 @@ func (f *flight) mostOf(stripe int) bool {
 }
 
 func (f *flight) onShred(from *peer.Peer, m *wire.Shred) {
-	stripe, collecting := f.layout.StripeOf(min(int(m.Index), f.layout.Total-1)), f.collecting()
-	d := f.duties[stripe]
+	stripe := f.layout.StripeOf(min(int(m.Index), f.layout.Total-1))
 	f.noteShred(from, stripe, int(m.Index))
-	if !collecting && d == nil && f.seen[stripe] == asLeaf {
+	if !f.collecting() && f.seen[stripe] == asLeaf && f.duties[stripe] == nil {
 		return // too late to be worth checking
 	}
-	if f.parts.Add(from, int(m.Index), m.Data) != assembly.Added {
-		return
-	}
-	if s := f.parts.Stripe(stripe); s.Have.Count() == 1 {
+	f.parts.Stage(from, int(m.Index), m.Data, f.added)
+}
+
+// onAdded follows the check of a pushed shred that was new and true.
+func (f *flight) onAdded(from *peer.Peer, index int) {
+	stripe := f.layout.StripeOf(index)
+	if f.parts.Stripe(stripe).Have.Count() == 1 {
 		f.member(from).verified = true
 	}
-	if f.mirrorSoon(stripe); d != nil {
+	f.mirrorSoon(stripe)
+	if d := f.duties[stripe]; d != nil {
 		f.awaitEnd(d)
 	}
-	if collecting {
-		tail := f.progress.tail
-		f.active = max(f.active, f.Env.Now())
-		if f.progress.add(f.Env.Now(), stripe); f.progress.tail != tail && !f.saidDone {
-			f.scheduleReview(0)
-		}
+	if !f.collecting() {
+		return
+	}
+	tail := f.progress.tail
+	f.active = max(f.active, f.Env.Now())
+	f.progress.add(f.Env.Now(), stripe)
+	if f.progress.tail != tail && !f.saidDone {
+		f.scheduleReview(0)
 	}
 }
 

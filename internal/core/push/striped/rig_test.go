@@ -99,6 +99,7 @@ func (r *rig) hear(from *peer.Peer, messages ...wire.Message) {
 			r.estimator.Handle(from, m, 0)
 		} else {
 			r.Handle(from, m)
+			r.Settle()
 		}
 	}
 }

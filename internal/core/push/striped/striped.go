@@ -35,6 +35,8 @@ type strategy struct {
 	bytes   int       // the most that the flights can come to hold
 	// unfinished has the budgets of the flights that ended without their block, oldest first.
 	unfinished []keptBudget
+	// staging is the one flight that may have shreds waiting for their check, or nil.
+	staging *flight
 }
 
 // New is the spread.Maker of striped Kadcast.
@@ -44,15 +46,14 @@ func New(p spread.Parts) spread.Strategy {
 }
 
 func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
+	if shred, ok := m.(*wire.Shred); ok {
+		s.onShred(from, shred)
+		return
+	}
+	s.Settle()
 	switch m := m.(type) {
 	case *wire.Manifest:
 		s.onManifest(from, m)
-	case *wire.Shred:
-		if f := s.flights[m.Block]; f != nil {
-			f.onShred(from, m)
-		} else {
-			s.Env.Count("drop_shred_of_unknown_block")
-		}
 	case *wire.Ack:
 		if f := s.flights[m.Block]; f != nil {
 			f.onAck(from, m)
@@ -76,6 +77,25 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 		if f := s.flights[m.Block]; f != nil {
 			f.onSeen(from, m)
 		}
+	}
+}
+
+func (s *strategy) onShred(from *peer.Peer, m *wire.Shred) {
+	if s.staging == nil || s.staging.ref != m.Block {
+		s.Settle()
+		s.staging = s.flights[m.Block]
+	}
+	if s.staging == nil {
+		s.Env.Count("drop_shred_of_unknown_block")
+		return
+	}
+	s.staging.onShred(from, m)
+}
+
+func (s *strategy) Settle() {
+	if f := s.staging; f != nil {
+		s.staging = nil
+		f.parts.Check()
 	}
 }
 

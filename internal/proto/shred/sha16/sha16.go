@@ -13,7 +13,7 @@ const (
 	// Lanes is how many messages are hashed for the price of one.
 	Lanes = 16
 	// fewest is the number of messages below which the library, with the SHA instructions, is faster.
-	fewest = 6
+	fewest = 5
 )
 
 var initial = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}

@@ -1,0 +1,48 @@
+package shred
+
+import (
+	"crypto/sha256"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/shred/sha16"
+)
+
+// Batch is how many shreds are hashed together.
+const Batch = sha16.Lanes
+
+// DigestOf hashes a shred.
+func DigestOf(data []byte) block.Digest {
+	sum := sha256.Sum256(data)
+	return block.Digest(sum[:])
+}
+
+// digestsOf hashes up to Batch shreds.
+func digestsOf(shreds [][]byte) (digests [Batch]block.Digest) {
+	var sums [Batch][sha256.Size]byte
+	sha16.Sum(sums[:], shreds)
+	for i := range shreds {
+		digests[i] = block.Digest(sums[i][:])
+	}
+	return digests
+}
+
+// fillDigests hashes the shreds whose digests are still zero.
+func fillDigests(digests []block.Digest, shred func(index int) []byte) {
+	for next := 0; next < len(digests); {
+		var (
+			indexes [Batch]int
+			shreds  [Batch][]byte
+			count   int
+		)
+		for ; next < len(digests) && count < Batch; next++ {
+			if digests[next] == (block.Digest{}) {
+				indexes[count], shreds[count] = next, shred(next)
+				count++
+			}
+		}
+		found := digestsOf(shreds[:count])
+		for i, index := range indexes[:count] {
+			digests[index] = found[i]
+		}
+	}
+}

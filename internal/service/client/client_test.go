@@ -105,10 +105,12 @@ func FuzzACutStream(f *testing.F) {
 func FuzzVoteEvent(f *testing.F) {
 	f.Add([]byte("aye"), []byte(`{"voter":"00","data":"`))
 	f.Fuzz(func(t *testing.T, data, garbage []byte) {
-		_, _ = parseVote(garbage) // must not panic
+		var got larkcast.Vote
+		_ = parseVote(garbage, &got) // must not panic
 		want := larkcast.Vote{Voter: sha256.Sum256(data), Data: append([]byte{0}, data...)}
 		event, _ := json.Marshal(want)
-		if got, err := parseVote(event); err != nil || got.Voter != want.Voter || !slices.Equal(got.Data, want.Data) {
+		err := parseVote(event, &got)
+		if err != nil || got.Voter != want.Voter || !slices.Equal(got.Data, want.Data) {
 			t.Fatalf("%s gave %+v, %v", event, got, err)
 		}
 	})

@@ -4,13 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+
+	"github.com/segmentio/asm/base64"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
@@ -24,11 +26,13 @@ const maxLine = 256 << 20
 
 // Votes calls each with every vote until ctx or the node ends the stream. It calls opened once no
 // further vote can pass unseen, and missed when it was too slow for some. Those two may be nil.
+// A vote's Data is valid only during the call.
 func (c *Client) Votes(ctx context.Context, opened func(), each func(larkcast.Vote), missed func(uint64)) error {
+	var vote larkcast.Vote
 	return c.stream(ctx, "/v1/events/votes", opened, func(name string, data []byte) error {
 		switch {
 		case name == "vote":
-			vote, err := parseVote(data)
+			err := parseVote(data, &vote)
 			if err != nil {
 				return err
 			}
@@ -44,18 +48,27 @@ func (c *Client) Votes(ctx context.Context, opened func(), each func(larkcast.Vo
 	})
 }
 
-// parseVote reads a vote event as the node spells it. There are thousands a second, and encoding/json
-// would take most of a reader's time.
-func parseVote(event []byte) (vote larkcast.Vote, err error) {
-	voter, rest, _ := bytes.Cut(bytes.TrimSuffix(bytes.TrimPrefix(event, []byte(`{"voter":"`)), []byte(`"}`)), []byte(`","data":"`))
-	data, id, _ := bytes.Cut(rest, []byte(`","id":"`))
-	if len(voter) != hex.EncodedLen(len(vote.Voter)) || len(id) != hex.EncodedLen(len(vote.ID)) {
-		return vote, fmt.Errorf("malformed vote event %.100q", event)
+// parseVote reads a vote event as the node spells it, into the memory that vote has. There are thousands
+// a second, and encoding/json would take most of a reader's time.
+func parseVote(event []byte, vote *larkcast.Vote) error {
+	const (
+		beforeVoter, beforeData, beforeID, afterID = `{"voter":"`, `","data":"`, `","id":"`, `"}`
+
+		digits = 2 * len(larkcast.Hash{}) // of the voter and of the ID
+		head   = len(beforeVoter) + digits + len(beforeData)
+		tail   = len(beforeID) + digits + len(afterID)
+	)
+	if len(event) < head+tail {
+		return fmt.Errorf("malformed vote event %.100q", event)
 	}
+	// A key that is out of place puts a quotation mark in one of the three values, which then does not decode.
+	voter, data, id := event[len(beforeVoter):][:digits], event[head:len(event)-tail], event[len(event)-tail+len(beforeID):][:digits]
 	_, badVoter := hex.Decode(vote.Voter[:], voter)
 	_, badID := hex.Decode(vote.ID[:], id)
-	vote.Data, err = base64.StdEncoding.AppendDecode(nil, data)
-	return vote, errors.Join(badVoter, badID, err)
+	vote.Data = slices.Grow(vote.Data[:0], len(data))[:len(data)]
+	size, badData := base64.StdEncoding.Decode(vote.Data, data)
+	vote.Data = vote.Data[:size]
+	return errors.Join(badVoter, badID, badData)
 }
 
 func (c *Client) stream(ctx context.Context, path string, opened func(), each func(name string, data []byte) error) error {
@@ -83,7 +96,7 @@ func drain(ctx context.Context, answer *http.Response, each func(name string, da
 // An event that the end of the stream cuts short is not delivered.
 func readEvents(r io.Reader, each func(name string, data []byte) error) error {
 	lines := bufio.NewScanner(r)
-	lines.Buffer(make([]byte, 32<<10), maxLine)
+	lines.Buffer(make([]byte, 128<<10), maxLine) // one read then takes the node's longest write of votes
 	var (
 		name string
 		data []byte

@@ -115,6 +115,7 @@ func (s *BlockStream) Next(ctx context.Context) (Event, error) {
 			s.gap = &GapError{Producer: e.Producer, First: e.Seq, Last: e.Last, Others: e.Others, Checkpoint: s.cursorAfter(&e)}
 		case ok:
 			return s.eventOf(&e), nil
+		case s.stranded() && s.follower.GiveUpOnPositions():
 		default:
 			select {
 			case <-changed:
@@ -124,6 +125,11 @@ func (s *BlockStream) Next(ctx context.Context) (Event, error) {
 		}
 	}
 	return Event{}, s.gap
+}
+
+// stranded reports whether the stream has long waited at a position that the node, though ready, has not reached.
+func (s *BlockStream) stranded() bool {
+	return time.Since(s.opened) >= overdue && slices.ContainsFunc(s.ahead, s.node.store.Ahead) && s.node.Ready() == nil
 }
 
 // Reached returns the positions to store for the event that Next returned last: one for a block, those at which

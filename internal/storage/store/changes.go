@@ -1,6 +1,10 @@
 package store
 
-import "github.com/larkcast/larkcast/internal/proto/ident"
+import (
+	"sort"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
 
 // Changed returns a channel that is closed when a follower may have something new to say.
 // Take it before asking the follower.
@@ -44,4 +48,24 @@ func (s *Store) ChangedSince(revision uint64) (producers []ident.Key, present ui
 		producers = append(producers, h.beforeBase.Producer)
 	}
 	return producers, s.revision
+}
+
+// Serial returns the moment in the order of saving that the store has reached.
+func (s *Store) Serial() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.serial
+}
+
+// SavedSince returns the numbers of a producer's blocks that were saved after a serial, and the present serial.
+// It costs in proportion to what it returns.
+func (s *Store) SavedSince(producer ident.Key, serial uint64) (numbers []uint64, present uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	arrivals := s.of(producer).arrivals
+	first := sort.Search(len(arrivals), func(i int) bool { return arrivals[i].serial > serial })
+	for _, a := range arrivals[first:] {
+		numbers = append(numbers, a.seq)
+	}
+	return numbers, s.serial
 }

@@ -21,6 +21,9 @@ type entry struct {
 	checksum uint32
 }
 
+// arrival is the serial and the sequence number of an entry.
+type arrival struct{ serial, seq uint64 }
+
 // Range is the sequence numbers from First to Last, both included.
 type Range struct{ First, Last uint64 }
 
@@ -28,6 +31,8 @@ type Range struct{ First, Last uint64 }
 type history struct {
 	entries []*entry // by sequence number, then in the order of saving
 	ranges  []Range  // the numbers in entries: sorted, and never touching
+	// arrivals has the number of each block that was added, in the order of saving, until that number is pruned.
+	arrivals []arrival
 	// forks has, in order, each number that is unlinked.
 	forks   []uint64
 	numbers uint64 // in ranges
@@ -142,6 +147,7 @@ func (h *history) insert(e *entry) {
 		at--
 	}
 	h.entries = slices.Insert(h.entries, at, e)
+	h.arrivals = append(h.arrivals, arrival{e.serial, seq})
 	h.rewalk(seq)
 	merged, first := Range{seq, seq}, h.rangeFrom(seq-1)
 	end := first
@@ -170,6 +176,7 @@ func (h *history) delete(e *entry) {
 // deleteThrough drops every block up to and including seq.
 func (h *history) deleteThrough(seq uint64) {
 	h.entries = slices.Delete(h.entries, 0, h.search(seq+1))
+	h.arrivals = slices.DeleteFunc(h.arrivals, func(a arrival) bool { return a.seq <= seq })
 	h.ranges = slices.Delete(h.ranges, 0, h.rangeFrom(seq+1))
 	if len(h.ranges) > 0 {
 		h.ranges[0].First = max(h.ranges[0].First, seq+1)

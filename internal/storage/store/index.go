@@ -265,6 +265,21 @@ func (s *Store) MissingNamed(producer ident.Key) (missing []Position) {
 	return missing
 }
 
+// LastFork returns the highest unlinked number below a bound, or zero. With otherBody it takes only a number
+// for which a successor names a body that is not held.
+func (s *Store) LastFork(producer ident.Key, below uint64, otherBody bool) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.of(producer)
+	end, _ := slices.BinarySearch(h.forks, below)
+	for _, seq := range slices.Backward(h.forks[:end]) {
+		if !otherBody || len(h.missingNamed(seq)) > 0 {
+			return seq
+		}
+	}
+	return 0
+}
+
 // NextConflict returns the first conflict among retained blocks whose serial is above after.
 func (s *Store) NextConflict(after uint64) (Conflict, bool) {
 	s.mu.RLock()

@@ -8,27 +8,27 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// checkAncestry names the blocks before the trail that the headers in a lane's first mark do not vouch for.
-// It goes by the first mark because all later blocks came from this store. The results are those of lookBack.
-func (f *Follower) checkAncestry(l *lane, base uint64) (e Event, ok, awaited bool) {
+// checkAncestry suspects the blocks before the trail that the headers in a lane's first mark do not vouch for.
+// It goes by the first mark because all later blocks came from this store. The result is that of lookBack.
+func (f *Follower) checkAncestry(l *lane) (awaited bool) {
 	mark := l.opened
 	if !mark.HasRefs() {
-		return Event{}, false, false
+		return false
 	}
 	parted, shared, vouched := f.parting(mark)
 	if parted == 0 {
-		return Event{}, false, false
+		return false
 	}
-	unmoved := l.Seq == mark.Seq
-	if shared == 0 && !f.holds(l, max(base, mark.OldestRef()), parted-1) {
-		return Event{}, false, unmoved // a block that is on its way may show that the fork is shallow
+	base, unmoved := f.store.Base(l.Producer), l.Seq == mark.Seq
+	switch {
+	case shared > 0:
+		f.suspectNear(l, store.Range{First: shared + 1, Last: vouched - 1})
+	case f.holds(l, max(base, mark.OldestRef()), parted-1):
+		f.suspectBelow(l, vouched)
+	default:
+		return unmoved // a block that is on its way may show that the fork is shallow
 	}
-	first, progress := max(base, shared+1), &l.toldPossible
-	if shared > 0 {
-		progress = &l.toldNear
-	}
-	e, ok = f.tellPossible(l, progress, first, vouched)
-	return e, ok, !ok && unmoved && !f.holds(l, first, mark.Seq-1)
+	return unmoved && !f.holds(l, max(base, shared+1), mark.Seq-1)
 }
 
 // parting walks back from a mark along the reader's headers. parted is the lowest number at which the store has
@@ -50,7 +50,7 @@ func (f *Follower) parting(mark store.Mark) (parted, shared, vouched uint64) {
 		}
 	}
 	var parent store.ShortRef // zero where no shared header names one
-	for seq, oldest := mark.Seq, max(1, mark.OldestRef()); seq >= oldest; seq-- {
+	for seq, oldest := mark.Seq, max(1, min(mark.OldestRef(), mark.Oldest())); seq >= oldest; seq-- {
 		versions, remembered := f.store.Versions(mark.Producer, seq), mark.RefAt(seq)
 		h := cmp.Or(withRef(versions, parent), withRef(versions, remembered))
 		expected := parent != 0 || remembered != 0

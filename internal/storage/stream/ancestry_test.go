@@ -178,9 +178,9 @@ func TestAStreamWaitsForTheBlocksBehindAHeaderOfAnotherHistory(t *testing.T) {
 	f := stream.Follow(s, reached(t, signed(40)))
 	expect(t, f, "")
 	st.Save(t, s, 0, again[14:40]...)
-	expect(t, f, "")
+	expect(t, f, "conflict(a15)?")
 	st.Save(t, s, 0, again[:14]...)
-	expect(t, f, each("conflict(a%d)?", 1, 15)+" a41")
+	expect(t, f, each("conflict(a%d)?", 1, 14)+" a41")
 	expect(t, stream.Follow(s, f.Cursor()), "")
 }
 

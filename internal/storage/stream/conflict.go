@@ -10,16 +10,16 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// A held version behind a lane's position may not be the one that the application took. There are four
-// ways to know, and between them every such version is named:
+// A held version behind a lane's position may not be the one that the application took. So each number there is
+// judged when the stream opens, whenever a version of it is saved, and when it comes under suspicion (doubts.go).
+// A version is named if:
 //
-//   - The store knows of two bodies for its number, or its header says that it replaces another (lateConflict).
-//   - The lane's mark remembers another hash for it (lookBack).
-//   - The application's branch differs from the store's at the oldest number that the mark remembers, or
-//     the store's own blocks fail to link up further back. Nothing then says where the fork began, so every
-//     earlier block is named as a possible conflict (lookBack).
-//   - The bodies may agree, but a lineage that the mark remembers is not the store's. The blocks between the last
-//     shared header and the trail are then named as possible conflicts (ancestry.go).
+//   - The store knows of two bodies for its number (lateConflict).
+//   - The lane remembers another hash for it, from its first mark or because it delivered that number (delivered.go).
+//   - It lies further back, and is suspect: the store's blocks part from the application's at the oldest that the lane
+//     remembers, or fail to link up before it, or a lineage of the first mark is not the store's (ancestry.go).
+//     Nothing says where such a fork began, so these are possible conflicts.
+//   - It lies further back and replaces another, and the mark's lineage does not lead back to it.
 
 // lateConflict tells of the store's conflicts that lie behind the cursor. A cursor does not say which
 // conflicts its application has heard of, so a new stream tells all that are retained.
@@ -38,11 +38,9 @@ func (f *Follower) lateConflict() (Event, bool) {
 			return e, true
 		}
 		replacement := slices.ContainsFunc(f.store.Versions(c.Producer, c.Seq), func(h *block.Header) bool { return h.Replaces })
-		if replacement && c.Seq < l.Oldest() && !f.descendsFromHeld(l.opened, c.Seq) { // or else the mark says what the application took
-			if e, ok := f.tell(l, c.Seq, f.held(l, c.Seq)); ok {
-				e.Possible = len(e.Hashes) == 1
-				return e, true
-			}
+		if replacement && c.Seq < l.oldestKnown() { // or else the lane knows what the application took
+			l.doubts.replaced = append(l.doubts.replaced, c.Seq)
+			f.stale = append(f.stale, l)
 		}
 	}
 }
@@ -54,80 +52,88 @@ func (f *Follower) namedBySuccessors(l *lane, seq uint64) (named []ident.Hash) {
 	return named
 }
 
-// lookBack compares a lane's mark with the store, and returns the lowest conflict that is untold.
+// lookBack compares a lane's past with the store, and returns the lowest conflict that is untold.
 // awaited says that the lane is on another branch and must not go on yet: once it has, a resumed stream
 // could no longer tell of the blocks that the node is still fetching behind it.
 func (f *Follower) lookBack(l *lane, next *block.Header) (e Event, ok, awaited bool) {
+	f.doubtNewVersions(l)
 	if l.Seq == 0 || l.Hash == (ident.Hash{}) { // a checkpoint may not know the hash
 		e, ok = f.conflict(l, l.Seq, f.namedBySuccessors(l, l.Seq)...)
+		if !ok {
+			e, ok = f.judgeReplacements(l)
+		}
 		return e, ok, false
 	}
-	var (
-		shared   uint64   // the highest number at which the store holds the application's block
-		rooted   bool     // it holds the oldest that the mark remembers
-		differ   []uint64 // the numbers at which it holds another
-		oldest   = l.Oldest()
-		unlinked = next != nil && next.Prev != l.Hash
-	)
-	for _, h := range f.store.Between(l.Producer, oldest, l.Seq) {
-		if l.Passed(h.Seq, h.Hash) {
-			shared, rooted = h.Seq, rooted || h.Seq == oldest
-		} else {
-			differ = append(differ, h.Seq)
-		}
+	f.forgetPruned(l)
+	var named []ident.Hash // by the next block, in place of the position's
+	unlinked := next != nil && next.Prev != l.Hash
+	if unlinked {
+		named = append(named, next.Prev)
 	}
-	base, possibleBelow := f.store.Base(l.Producer), f.forkBeyondTrail(l)
-	// A lane that shares a later block has crossed over to the store's branch, and was told then, unless
-	// that branch is itself broken.
-	if !rooted && (shared == 0 || len(l.vetted) > 0) && (slices.Contains(differ, oldest) || unlinked && oldest == l.Seq) {
-		possibleBelow = oldest
+	f.suspectBelow(l, f.forkBeyondMemory(l, unlinked))
+	awaited = f.checkAncestry(l)
+
+	e, ok = f.judgeDoubts(l, named)
+	if !ok && unlinked {
+		e, ok = f.conflict(l, l.Seq, named...)
 	}
-	if e, ok = f.tellPossible(l, &l.toldPossible, base, possibleBelow); ok {
-		return e, true, false
+	if !ok {
+		e, ok = f.judgeReplacements(l)
 	}
-	e, ok, awaited = f.checkAncestry(l, base)
 	if ok {
 		return e, true, false
 	}
-	for _, seq := range differ {
-		if seq < l.Seq {
-			if e, ok = f.tell(l, seq, f.held(l, seq)); ok {
-				return e, true, false
-			}
-		}
+	switch {
+	case awaited:
+	case unlinked:
+		awaited = !f.holds(l, max(f.store.Base(l.Producer), f.lastShared(l, l.Oldest(), l.Seq)+1), l.Seq-1)
+	case next != nil && l.leftBy(next): // the last bodies agree, so they do not say where the fork began
+		awaited = !f.holds(l, f.store.Base(l.Producer), l.Seq-1)
 	}
-	known := []ident.Hash{l.Hash}
-	if unlinked {
-		known = append(known, next.Prev)
-	}
-	if unlinked || slices.Contains(differ, l.Seq) {
-		if e, ok = f.conflict(l, l.Seq, known...); ok {
-			return e, true, false
-		}
-	}
-	from := max(base, shared+1)
-	return Event{}, false, awaited || unlinked && from < l.Seq && !f.holds(l, from, l.Seq-1)
+	return Event{}, false, awaited
 }
 
-// forkBeyondTrail returns the highest number, or zero, at which the store lacks the version that a
-// successor names, and which was behind the lane's trail before the stream learnt so.
-func (f *Follower) forkBeyondTrail(l *lane) (seq uint64) {
-	var forks, vetted []uint64
-	for _, named := range f.store.MissingNamed(l.Producer) {
-		forks = append(forks, named.Seq)
-	}
-	if l.opened.HasRefs() {
-		forks = f.store.Unlinked(l.Producer) // also where only the bodies before it are others
-	}
-	for _, fork := range forks {
-		if fork >= l.Oldest() || slices.Contains(l.vetted, fork) {
-			vetted = append(vetted, fork)
-		} else {
-			seq = max(seq, fork)
+// lastShared returns the highest number from first to last at which the store holds the application's block, or zero.
+func (f *Follower) lastShared(l *lane, first, last uint64) uint64 {
+	for _, h := range slices.Backward(f.store.Between(l.Producer, first, last)) {
+		if l.took(h) {
+			return h.Seq
 		}
 	}
-	l.vetted = vetted
-	return seq
+	return 0
+}
+
+// forkBeyondMemory returns a number, or zero, below which the store's blocks may be of another branch than the
+// application's, for all that the lane remembers. unlinked says that the next block names another than the position.
+func (f *Follower) forkBeyondMemory(l *lane, unlinked bool) uint64 {
+	oldest := l.oldestKnown()
+	bodiesOnly := !l.opened.HasRefs()
+	if f.partsAt(l, oldest, bodiesOnly) || unlinked && oldest == l.Seq && f.lastShared(l, oldest, oldest) == 0 {
+		return oldest
+	}
+	return f.store.LastFork(l.Producer, oldest, bodiesOnly)
+}
+
+// partsAt reports whether the first block that the store can have, from the oldest that a lane remembers, is not the application's.
+func (f *Follower) partsAt(l *lane, oldest uint64, bodiesOnly bool) bool {
+	held, found := f.store.RangeFrom(l.Producer, oldest)
+	first := max(oldest, held.First)
+	if !found || first > l.Seq {
+		return false
+	}
+	if l.forgotten(oldest - 1) { // the first mark is too old to vouch for anything, so the lineage has to
+		return withRef(f.store.Versions(l.Producer, first), l.stepAt(first).lineage) == nil
+	}
+	if f.lastShared(l, first, first) != 0 {
+		return false
+	}
+	if !f.holds(l, max(oldest, f.store.Base(l.Producer)), first-1) {
+		return false // a block that is on its way may show that the fork is shallow
+	}
+	// An application that has taken a later block of the same branch crossed over before this stream began, and was told then.
+	shared := f.lastShared(l, first, max(first, l.opened.Seq))
+	crossed := shared != 0 && shared <= held.Last && f.store.LastFork(l.Producer, shared, bodiesOnly) < first
+	return !crossed
 }
 
 // holds reports whether every number from first to last is held or established to be gone.
@@ -144,27 +150,11 @@ func (f *Follower) holds(l *lane, first, last uint64) bool {
 	return true
 }
 
-// tellPossible names the next held block from first on and below a number as a possible conflict.
-// It goes on after the number in progress, and updates that.
-func (f *Follower) tellPossible(l *lane, progress *uint64, first, below uint64) (Event, bool) {
-	for seq := max(first, *progress+1, l.toldPossible+1); seq < below; seq++ {
-		hashes := f.held(l, seq)
-		if hashes == nil {
-			last, gone := f.store.Want(l.Producer, seq)
-			if !gone {
-				break
-			}
-			seq = last
-			continue
-		}
-		*progress = seq
-		if l.told[seq] == nil {
-			e := conflictEvent(l, seq, distinct(hashes))
-			e.Possible = len(e.Hashes) == 1
-			return e, true
-		}
-	}
-	return Event{}, false
+// tellPossible names the held versions of a number for which the lane does not know what the application took.
+func (f *Follower) tellPossible(l *lane, seq uint64) (Event, bool) {
+	e, ok := f.tell(l, seq, f.held(l, seq))
+	e.Possible = len(e.Hashes) == 1
+	return e, ok
 }
 
 func (f *Follower) held(l *lane, seq uint64) (hashes []ident.Hash) {

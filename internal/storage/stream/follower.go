@@ -23,6 +23,7 @@ type Follower struct {
 	store   *store.Store
 	started bool
 	ended   bool
+	gaveUp  bool // see GiveUpOnPositions
 	// proposed is the checkpoint that the node was checking when the stream was opened.
 	proposed []store.Position
 
@@ -43,11 +44,10 @@ type lane struct {
 	order store.Order
 	index int
 
-	told map[uint64][]ident.Hash // the conflicts as the application knows them
-	// toldPossible is the number up to which held blocks have been told as possible conflicts.
-	toldPossible uint64
-	toldNear     uint64   // the same for the few blocks between a shared header and the trail
-	vetted       []uint64 // the store's forks that the trail has reached
+	last      *block.Header // the block that it delivered last, if any
+	delivered delivered
+	doubts    doubts
+	told      map[uint64][]ident.Hash // the conflicts as the application knows them
 }
 
 // Follow returns the stream of what comes after a cursor. An empty cursor asks for every
@@ -81,7 +81,8 @@ func (f *Follower) origin() (Cursor, bool) {
 func (f *Follower) start(after Cursor) {
 	for _, m := range after {
 		l := f.lane(m.Producer)
-		l.Mark, l.opened = m, m
+		l.Mark, l.opened, l.delivered.after = m, m, m.Seq
+		f.doubt(l, l.oldestKnown(), l.Seq)
 	}
 	f.started = true
 }
@@ -91,6 +92,7 @@ func (f *Follower) lane(producer ident.Key) *lane {
 	if l == nil {
 		l = new(lane)
 		l.Producer, f.lanes[producer] = producer, l
+		l.doubts.serial = f.store.Serial()
 	}
 	return l
 }
@@ -108,6 +110,16 @@ func (f *Follower) Cursor() (c Cursor) {
 
 // Producers returns how many producers the stream's cursor or its store knows of.
 func (f *Follower) Producers() int { return len(f.lanes) }
+
+// GiveUpOnPositions says that the store may never reach those of the stream's first positions that are ahead of it.
+// The stream then names the replacements that it had hoped to rule out. It reports whether that is news.
+func (f *Follower) GiveUpOnPositions() bool {
+	if f.gaveUp {
+		return false
+	}
+	f.gaveUp, f.revision = true, 0 // every lane is reviewed again
+	return true
+}
 
 // Next returns the next event if there is one now. It does no I/O.
 func (f *Follower) Next() (Event, bool) {
@@ -140,7 +152,7 @@ func (f *Follower) NextBody() (Event, bool, error) {
 // pass moves a lane over a block.
 func (f *Follower) pass(e *Event) {
 	l := f.lanes[e.Producer]
-	l.Mark = l.Take(e.Header)
+	l.take(e.Header)
 	f.stale = append(f.stale, l)
 }
 
@@ -173,7 +185,7 @@ func (f *Follower) peek() (Event, bool) {
 		return f.gap() // last, so that it holds up no block of another producer
 	}
 	l := f.ready[0]
-	if e, ok := f.conflict(l, l.next.Seq); ok {
+	if e, ok := f.conflict(l, l.next.Seq, l.next.Hash); ok {
 		return e, true
 	}
 	return Event{Kind: Block, Producer: l.Producer, Seq: l.next.Seq, Header: l.next}, true

@@ -1,0 +1,54 @@
+# Judging versions that are saved behind a stream
+
+## The problem
+
+Two wrong answers about `conflict` events were left.
+
+**A rival that nobody named.** In seed 95018170 at 806388b a node delivered one branch, lost its segment, and got blocks 39 to 49 of the other branch
+in no order. Its stream named each by the 24 hashes of its moving mark. Block 48 came last, when the stream was at 96. It fitted both its neighbours, so
+the store saw no conflict. The broken link at 49 was on a list of forks that the trail had already covered, and so raised nothing.
+The stream kept progress by number, which assumes that what is held behind a number never changes.
+
+**A replacement that was named for nothing.** The audit's scenes `unsent` and `behind` gave `false_conflict` twice. Playing only those two gave it twice again.
+In that record block 4 was replaced, and an application on positions took the replacement and then block 5. It moved to a node on a slow link that
+lacked block 5, which named 4 as a possible conflict. The walk from the position to the replacement had taken "not held" for "not the ancestor". The audit was right.
+
+## Options
+
+Only the chosen ones were built.
+
+| option for the rival | outcome |
+| --- | --- |
+| Drop the list of covered forks | Every fork that a stream goes through would name the whole history 24 blocks later. |
+| Move the progress back on a late save | Names dozens of blocks as possible conflicts, though the stream itself delivered them. |
+| Remember every delivery that is retained, and judge each save | Chosen. It is exact, and costs a stream 8 bytes for each retained block that it delivered, and the store 16 for each block. |
+
+The invariant: a number behind a stream is judged when the stream opens, whenever a version of it is saved, and when it comes under suspicion. Suspicion never shrinks.
+The two progress numbers and the list of covered forks are gone. A possible conflict no longer waits for the holes below it.
+
+| option for the replacement | outcome |
+| --- | --- |
+| Name it at once, as before | Any node that is one block behind gives a false alarm. |
+| Wait until the node reaches the position | If that branch was lost and the key stays idle, the replacement is never named. |
+| Wait, but not once a ready node has stayed short of the position for 10 s | Chosen. It is the rule of the note `position_ahead`. |
+
+## What else was found
+
+The old model test had forks of 4 blocks and no lineages, so it never left the trail. The new one has up to three branches of 96, replacements, lost segments,
+pruning, and moves by cursor or position. On the old code it found a false conflict in 17 cases and an unnamed version in 66. Each of these is now a directed test.
+
+| a version went unnamed if | found by |
+| --- | --- |
+| It took the place of one that had been named as possible | Reading |
+| The oldest block of the trail was gone, and the fork began before it | Reading |
+| The link broke between the oldest hash of a cursor and its oldest lineage, with equal bodies | The model, after 1,191 cases |
+| Its number had been pruned and was fetched again, with equal bodies after it | The model, after 473 to 4,844 |
+| An open stream crossed to another lineage with equal last bodies, and was resumed before the holes were filled | Tracing the one above |
+
+32,000 cases then passed.
+
+## What is still open
+
+An application that crosses to another branch is told of the fork, and its lineage is then that branch's. If it resumes on a node that holds only that branch, before the first node
+has fetched the branch's earlier blocks and after the fork has left its trail, nobody names them. The model excuses exactly the ancestors of a lineage that was taken before the stream opened.
+Closing it needs a stream that waits for named versions which may never come, or positions that remember each crossing.

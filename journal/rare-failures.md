@@ -99,3 +99,6 @@ A sweep of 60,000 small, 3,000 full-size and 3,000 voting schedules, after [lag]
 
 No finite rule closes the last case: on a chain whose blocks overlap some header is always newer than the last wait, and a pushed one may be old. A miss now takes two such
 coincidences in a row. We did not wait until nothing is awaited, since a node on such a chain would never be ready.
+
+Seed 112000879 (`seq_reused`) was the checker's. A producer sent a ref to three paused nodes and lost its disk. They woke and asked each other for the header, which no node had.
+The checker took those questions for a sender that could have been asked. No node can wait for such a header, since anybody can invent a ref. A ref now counts if its sender had the header.

@@ -105,6 +105,7 @@ func TestAWakingIsAStartForNumbering(t *testing.T) {
 		{"nothing named the block", func(w *world) { woken(w) }, nil},
 		{"a message did", func(w *world) {
 			woken(w).Mentions = []record.Mention{{Arrived: record.Arrived{At: 15 * sec, From: 4}, Ref: w.headers[4].Ref()}}
+			w.hasHeader(4, 14*sec, 4)
 		}, breaks(check.SeqReused)},
 	})
 }

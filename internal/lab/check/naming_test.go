@@ -79,6 +79,7 @@ func TestARefBindsANumberOnlyIfItsSenderCouldBeAsked(t *testing.T) {
 	refFrom := func(sender int, more ...plan.Fault) func(*world) {
 		return func(w *world) {
 			w.wakeAndSignAgain(more...).Mentions = []record.Mention{{Arrived: record.Arrived{At: 14 * sec, From: sender}, Ref: w.headers[4].Ref()}}
+			w.hasHeader(sender, 13500*ms, 4)
 		}
 	}
 	// Node 4 has saved the block, and pauses 1.9 s after its ref. Its receipt for the rival is a fault of its own.

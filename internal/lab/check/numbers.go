@@ -173,10 +173,12 @@ func (c *checker) mentioned(v *version, n *node, first, last time.Duration) bool
 	})
 }
 
-// couldAsk reports whether a node had 2 s in touch with the sender of a ref: those after it came, or any
-// before a later time in which the sender still had the block.
+// couldAsk reports whether a node had 2 s in touch with the sender of a ref: those after it came, if the sender
+// had the header by then, or any before a later time in which the sender had the block.
 func (c *checker) couldAsk(n, sender *node, v *version, came, by time.Duration) bool {
-	if c.inTouch(sender, n, came, came+notice) {
+	_, shown := c.shown(sender, came+notice, func(b record.Block) bool { return b == v.Block })
+	hasHeader := shown || sender.recorded(v, came)
+	if hasHeader && c.inTouch(sender, n, came, came+notice) {
 		return true
 	}
 	open := sender.kept(v).and(sender.serves).and(n.serves).and(spans{{came, by}})

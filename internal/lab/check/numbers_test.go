@@ -225,7 +225,11 @@ func TestANumberIsSignedAgainOnlyByANodeThatCouldNotKnow(t *testing.T) {
 		}, reused},
 		{"another message named the block", func(w *world) {
 			restartedStandby(w, 4, 5, 6).nodes[standby].Mentions = []record.Mention{{Arrived: record.Arrived{At: 15 * sec, From: 4}, Ref: w.headers[4].Ref()}}
+			w.hasHeader(4, 14*sec, 4)
 		}, reused},
+		{"but its sender had only the ref itself", func(w *world) {
+			restartedStandby(w, 4, 5, 6).nodes[standby].Mentions = []record.Mention{{Arrived: record.Arrived{At: 15 * sec, From: 4}, Ref: w.headers[4].Ref()}}
+		}, nil},
 		{"it signs as it gets ready", func(w *world) { restartedStandby(w, 4, 5, 6).nodes[standby].Signatures[0].At = 16 * sec }, nil},
 		{"or before", func(w *world) { restartedStandby(w, 4, 5, 6).nodes[standby].Signatures[0].At = 16*sec - 1 }, reused},
 		{"a deleted segment held the number", func(w *world) {
@@ -237,6 +241,12 @@ func TestANumberIsSignedAgainOnlyByANodeThatCouldNotKnow(t *testing.T) {
 			w.fork()
 		}, reused},
 	})
+}
+
+// hasHeader has a block's header reach a node.
+func (w *world) hasHeader(node int, at time.Duration, seq int) {
+	n, h := w.nodes[node], w.headers[seq]
+	n.Headers = append(n.Headers, record.Header{Arrived: record.Arrived{At: at, From: producer}, Block: record.BlockOf(h), Ref: h.Ref()})
 }
 
 // lateSigner is a split that heals at 12 s, whose far side still lacks block 4 when the standby publishes.

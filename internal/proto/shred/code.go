@@ -26,16 +26,25 @@ func EncodeAs(l block.Layout, body []byte) *Coded {
 		shreds[i] = padded(l.DataShred(body, i), l.ShredSize)
 	}
 	if l.Total > l.Data {
-		parity := make([]byte, (l.Total-l.Data)*l.ShredSize)
-		for i := range l.Total - l.Data {
-			shreds[l.Data+i] = parity[i*l.ShredSize:][:l.ShredSize:l.ShredSize]
-		}
-		if err := coderFor(l).Encode(shreds); err != nil {
-			panic(err) // every shred has the layout's size
-		}
+		addParity(l, shreds)
 	}
 	shreds[l.Data-1] = l.DataShred(body, l.Data-1)
 	return Commit(l, shreds)
+}
+
+// addParity takes the data shreds with their padding.
+func addParity(l block.Layout, shreds [][]byte) {
+	parity, room := shreds[l.Data:], make([]byte, (l.Total-l.Data)*l.ShredSize)
+	for i := range parity {
+		parity[i] = room[i*l.ShredSize:][:l.ShredSize:l.ShredSize]
+	}
+	if gfni.Suits(l.Data, l.Total, l.ShredSize) {
+		gfni.Encode(shreds, l.Data)
+		return
+	}
+	if err := coderFor(l).Encode(shreds); err != nil {
+		panic(err) // every shred has the layout's size
+	}
 }
 
 // decode fills in the data shreds that are nil in shreds, and reports whether there were enough to.

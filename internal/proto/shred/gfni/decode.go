@@ -1,6 +1,6 @@
-// Package gfni recovers missing data shreds on processors with AVX-512 and GFNI. It decodes the same code as
-// the library, in memory that fits the processor's cache. A fault here cannot pass for a block, since every
-// rebuilt body is hashed.
+// Package gfni computes missing shreds, data or parity, on processors with AVX-512 and GFNI. It has the same code as
+// the library, and works in memory that fits the processor's cache. A fault here cannot pass for a block, since
+// every rebuilt body is hashed.
 //
 // The code is the values of a polynomial f at numbered positions. With P the least power of two that is not
 // below the number of data shreds, f has a degree below P. The data lies at the first positions, zeros follow up to P,
@@ -33,14 +33,14 @@ const (
 	spanBits = 3
 	// fewestShreds is the least data for which a decoding is worth its set-up.
 	fewestShreds = 64
-	positions    = 1 << 16
+	allPositions = 1 << 16
 )
 
-// Suits reports whether Decode works on this processor, and for a code of this shape.
+// Suits reports whether Decode and Encode work on this processor, and for a code of this shape.
 // The library places the shreds of other shapes differently.
 func Suits(data, total, shredSize int) bool {
 	parity := total - data
-	return supported && data >= fewestShreds && parity > data && 1<<dimensionOf(data)+parity <= positions && shredSize%rowBytes == 0
+	return supported && data >= fewestShreds && parity > data && 1<<dimensionOf(data)+parity <= allPositions && shredSize%rowBytes == 0
 }
 
 // dimensionOf returns the exponent of the least power of two that is not below n.
@@ -49,21 +49,56 @@ func dimensionOf(n int) int { return bits.Len(uint(n - 1)) }
 // Decode fills in the empty ones among the first data shreds, and reports whether there were enough others.
 // The shreds that are not empty have shredSize bytes, and the empty data shreds have room for that many.
 func Decode(shreds [][]byte, data, shredSize int) bool {
+	used, enough := choose(shreds, data)
+	if enough {
+		solve(task{shreds: shreds[:used], data: data, shredSize: shredSize, wantedBelow: data})
+	}
+	return enough
+}
+
+// Encode overwrites the parity shreds. All shreds have one size.
+func Encode(shreds [][]byte, data int) {
+	emptied := slices.Clone(shreds)
+	for i := data; i < len(shreds); i++ {
+		emptied[i] = shreds[i][:0]
+	}
+	solve(task{shreds: emptied, data: data, shredSize: len(shreds[0]), wantedBelow: len(shreds)})
+}
+
+// task is as many known shreds as there are data shreds, among empty ones.
+type task struct {
+	shreds          [][]byte
+	data, shredSize int
+	wantedBelow     int // the empty shreds from this index on are left alone
+}
+
+// positions yields the position of each shred that is known or wanted, in order.
+func (t task) positions(yield func(position int, shred []byte) bool) {
+	for i, shred := range t.shreds {
+		if (len(shred) > 0 || i < t.wantedBelow) && !yield(t.positionOf(i), shred) {
+			return
+		}
+	}
+}
+
+func (t task) positionOf(index int) int {
+	if index < t.data {
+		return index
+	}
+	return 1<<dimensionOf(t.data) + index - t.data
+}
+
+func solve(t task) {
 	d := spare.Swap(nil)
 	if d == nil {
 		d = &decoder{field: theField()}
 	}
-	defer spare.Store(d)
-	used, enough := choose(shreds, data)
-	if !enough {
-		return false
-	}
-	d.plan(shreds[:used], data, shredSize)
-	for offset := 0; offset < shredSize; offset += rowBytes {
+	d.plan(t)
+	for offset := 0; offset < t.shredSize; offset += rowBytes {
 		d.decodeRow(offset)
 	}
 	clear(d.shreds) // so that they can be freed
-	return true
+	spare.Store(d)
 }
 
 // spare keeps one decoder's memory. A sync.Pool would lose it between two blocks.
@@ -100,9 +135,9 @@ type decoder struct {
 type span struct {
 	first int
 	// known and missing are the shreds to read and to write, by position, and nil for the others.
-	known, missing []*byte
-	anyMissing     bool
-	weights        []factor // w for a known shred, and 1/w for a missing one
+	known, missing       []*byte
+	anyKnown, anyMissing bool
+	weights              []factor // w for a known shred, and 1/w for a missing one
 	// twiddles has those of a stage with n groups from index n on.
 	twiddles []factor
 	// mixing has, for each of the other spans, what its polynomial is multiplied by here.
@@ -111,33 +146,25 @@ type span struct {
 }
 
 // plan works out all that is the same for every row.
-func (d *decoder) plan(shreds [][]byte, data, shredSize int) {
-	dimension := dimensionOf(data)
+func (d *decoder) plan(t task) {
+	dimension := dimensionOf(t.data)
 	d.stages = dimension - spanBits
 	size, firstParity := 1<<d.stages, 1<<dimension
-	positionOf := func(index int) int {
-		if index < data {
-			return index
-		}
-		return firstParity + index - data
-	}
 
-	// The known positions are the first P, without the missing data, and with the parity. The product
+	// The known positions are the first P, without the missing data, and with the known parity. The product
 	// over the first P is 1 at any of them, and vanish at the others.
-	all := dimensionOf(positionOf(len(shreds)-1) + 1)
+	all := dimensionOf(t.positionOf(len(t.shreds)-1) + 1)
 	d.logs = zeroed(d.logs, 1<<all)
 	d.spans = d.spans[:0]
-	for i, shred := range shreds {
-		if i >= data && len(shred) == 0 {
-			continue
-		}
-		position := positionOf(i)
-		if len(shred) == 0 {
+	for position, shred := range t.positions {
+		switch known := len(shred) > 0; {
+		case !known && position < firstParity:
 			d.logs[position] = 1
-		} else if i >= data {
+		case known && position >= firstParity:
 			d.logs[position] = -1
 		}
-		if first := position &^ (size - 1); len(d.spans) == 0 || d.spans[len(d.spans)-1].first != first {
+		first := position &^ (size - 1)
+		if len(d.spans) == 0 || d.spans[len(d.spans)-1].first != first {
 			d.spans = append(d.spans, span{first: first})
 		}
 	}
@@ -145,19 +172,15 @@ func (d *decoder) plan(shreds [][]byte, data, shredSize int) {
 	d.layOutSpans()
 
 	next := 0
-	for i, shred := range shreds {
-		if i >= data && len(shred) == 0 {
-			continue
-		}
-		position := positionOf(i)
+	for position, shred := range t.positions {
 		if position >= d.spans[next].first+size {
 			next++
 		}
 		s, at := &d.spans[next], position&(size-1)
 		logWeight := d.logs[position] - d.logVanish(dimension, position&^(firstParity-1))
-		start := &shred[:shredSize][0] // which also checks the room that the assembly code relies on
+		start := &shred[:t.shredSize][0] // which also checks the room that the assembly code relies on
 		if len(shred) > 0 {
-			s.known[at], s.weights[at] = start, d.power(logWeight)
+			s.known[at], s.weights[at], s.anyKnown = start, d.power(logWeight), true
 		} else {
 			s.missing[at], s.weights[at], s.anyMissing = start, d.power(-logWeight), true
 		}
@@ -193,7 +216,9 @@ func (d *decoder) decodeRow(offset int) {
 	size := 1 << d.stages
 	for i := range d.spans {
 		s := &d.spans[i]
-		clear(s.coefficients)
+		if !s.anyKnown {
+			continue
+		}
 		gather(&s.coefficients[0], &s.known[0], &s.weights[0], size, offset)
 		for groups := size / 2; groups >= 1; groups /= 2 {
 			inverseStage(&s.coefficients[0], groups, size/groups/2, &s.twiddles[groups])
@@ -206,11 +231,11 @@ func (d *decoder) decodeRow(offset int) {
 		}
 		// In this basis, the derivative moves each coefficient to every index that lacks one of its index's bits.
 		clear(d.sum)
-		for groups := 1; groups < size; groups *= 2 {
+		for groups := 1; s.anyKnown && groups < size; groups *= 2 {
 			addUpperHalves(&d.sum[0], &s.coefficients[0], groups, size/groups/2)
 		}
 		for j := range d.spans {
-			if j != i {
+			if j != i && d.spans[j].anyKnown {
 				addScaled(&d.sum[0], &d.spans[j].coefficients[0], size, &s.mixing[j])
 			}
 		}

@@ -49,11 +49,22 @@ func keep(shreds [][]byte, data int, indexes []int) [][]byte {
 // recovers reports whether the given shreds give back the data.
 func recovers(shreds [][]byte, data int, indexes []int) bool {
 	kept, size := keep(shreds, data, indexes), len(shreds[0])
-	return Decode(kept, data, size) &&
-		slices.EqualFunc(kept[:data], shreds[:data], func(got, want []byte) bool { return bytes.Equal(got[:size], want) })
+	return Decode(kept, data, size) && slices.EqualFunc(kept[:data], shreds[:data], sameRoom)
 }
 
-func TestAnyEnoughShredsGiveTheLibrarysData(t *testing.T) {
+// encodes reports whether the data gives the same parity.
+func encodes(shreds [][]byte, data int) bool {
+	again := slices.Clone(shreds[:data])
+	for _, parity := range shreds[data:] {
+		again = append(again, make([]byte, len(parity)))
+	}
+	Encode(again, data)
+	return slices.EqualFunc(again, shreds, sameRoom)
+}
+
+func sameRoom(got, want []byte) bool { return bytes.Equal(got[:len(want)], want) }
+
+func TestParityIsTheLibrarysAndAnyEnoughShredsGiveTheData(t *testing.T) {
 	needVectors(t)
 	rapid.Check(t, func(t *rapid.T) {
 		data := rapid.OneOf(rapid.IntRange(fewestShreds, 2100), rapid.SampledFrom([]int{64, 65, 255, 256, 257, 2048})).Draw(t, "data")
@@ -65,6 +76,9 @@ func TestAnyEnoughShredsGiveTheLibrarysData(t *testing.T) {
 			indexes[i] += from
 		}
 		shreds := encode(data, total, 2*rowBytes)
+		if !encodes(shreds, data) {
+			t.Fatal("the parity is wrong")
+		}
 		if !recovers(shreds, data, indexes[:rapid.IntRange(data, among).Draw(t, "held")]) {
 			t.Fatal("the data is wrong")
 		}
@@ -76,10 +90,11 @@ func TestAnyEnoughShredsGiveTheLibrarysData(t *testing.T) {
 
 func TestTheLargestShapes(t *testing.T) {
 	needVectors(t)
-	for _, shape := range [][2]int{{14564, 3 * 14564}, {16384, positions}, {64, positions}} {
+	for _, shape := range [][2]int{{14564, 3 * 14564}, {16384, allPositions}, {64, allPositions}} {
 		data, total := shape[0], shape[1]
-		if !Suits(data, total, rowBytes) || !recovers(encode(data, total, rowBytes), data, rand.Perm(total)[:data]) {
-			t.Errorf("%d of %d shreds do not give the data", data, total)
+		shreds := encode(data, total, rowBytes)
+		if !Suits(data, total, rowBytes) || !encodes(shreds, data) || !recovers(shreds, data, rand.Perm(total)[:data]) {
+			t.Errorf("%d of %d shreds are coded wrongly", data, total)
 		}
 	}
 	if Suits(100, 200, rowBytes) || Suits(16385, 3*16385, rowBytes) || Suits(100, 300, rowBytes/2) {

@@ -4,7 +4,7 @@
 
 package gfni
 
-// gather sets each of count rows to its factor times the 128 bytes at an offset of its shred. It skips nil shreds.
+// gather sets each of count rows to its factor times the 128 bytes at an offset of its shred, or to zero if that is nil.
 //
 //go:noescape
 func gather(rows *[128]byte, shreds **byte, factors *[4]uint64, count int, offset int)

@@ -16,7 +16,7 @@ TEXT ·gather(SB), NOSPLIT, $0-40
 shred:
 	MOVQ           (CX), DI
 	TESTQ          DI, DI
-	JZ             next
+	JZ             absent
 	VPBROADCASTQ   (DX), Z0
 	VPBROADCASTQ   8(DX), Z1
 	VPBROADCASTQ   16(DX), Z2
@@ -35,6 +35,12 @@ shred:
 	VPXORQ         Z3, Z1, Z1
 	VMOVDQU64      Z0, (AX)
 	VMOVDQU64      Z1, 64(AX)
+	JMP            next
+
+absent:
+	VPXORQ    Z7, Z7, Z7
+	VMOVDQU64 Z7, (AX)
+	VMOVDQU64 Z7, 64(AX)
 
 next:
 	ADDQ $0x00000080, AX
@@ -57,7 +63,7 @@ TEXT ·scatter(SB), NOSPLIT, $0-40
 shred:
 	MOVQ           (CX), DI
 	TESTQ          DI, DI
-	JZ             next
+	JZ             absent
 	VPBROADCASTQ   (DX), Z0
 	VPBROADCASTQ   8(DX), Z1
 	VPBROADCASTQ   16(DX), Z2
@@ -74,7 +80,9 @@ shred:
 	VSHUFI64X2     $0xee, Z1, Z0, Z0
 	VMOVDQU64      Z2, (DI)(BX*1)
 	VMOVDQU64      Z0, 64(DI)(BX*1)
+	JMP            next
 
+absent:
 next:
 	ADDQ $0x00000080, AX
 	ADDQ $0x00000008, CX

@@ -44,11 +44,15 @@ func main() {
 
 func gather() {
 	function("gather", "func(rows *[128]byte, shreds **byte, factors *[4]uint64, count, offset int)",
-		"sets each of count rows to its factor times the 128 bytes at an offset of its shred. It skips nil shreds.")
+		"sets each of count rows to its factor times the 128 bytes at an offset of its shred, or to zero if that is nil.")
 	eachShred(func(rowAt, shredAt operand.Mem, by factor) {
 		asm.PREFETCHT1(shredAt.Offset(rowBytes)) // for the next call. No processor foresees this order
 		asm.PREFETCHT1(shredAt.Offset(rowBytes + vectorBytes))
 		store(product(regroup(load(shredAt)), by), rowAt)
+	}, func(rowAt operand.Mem) {
+		zero := asm.ZMM()
+		asm.VPXORQ(zero, zero, zero)
+		store(row{zero, zero}, rowAt)
 	})
 }
 
@@ -57,18 +61,21 @@ func scatter() {
 		"sets the 128 bytes at an offset of each shred to its factor times its row. It skips nil shreds.")
 	eachShred(func(rowAt, shredAt operand.Mem, by factor) {
 		store(regroup(product(load(rowAt), by)), shredAt)
-	})
+	}, func(operand.Mem) {})
 }
 
-// eachShred is the loop of gather and scatter. It skips the shreds that are nil.
-func eachShred(body func(rowAt, shredAt operand.Mem, by factor)) {
+// eachShred is the loop of gather and scatter.
+func eachShred(body func(rowAt, shredAt operand.Mem, by factor), ifNil func(rowAt operand.Mem)) {
 	rows, shreds, factors, offset := pointer("rows"), pointer("shreds"), pointer("factors"), parameter("offset")
 	repeat("shred", parameter("count"), func() {
 		shred := asm.GP64()
 		asm.MOVQ(shreds, shred)
 		asm.TESTQ(shred, shred)
-		asm.JZ(operand.LabelRef("next"))
+		asm.JZ(operand.LabelRef("absent"))
 		body(rows, operand.Mem{Base: shred, Index: offset, Scale: 1}, loadFactor(factors))
+		asm.JMP(operand.LabelRef("next"))
+		asm.Label("absent")
+		ifNil(rows)
 		asm.Label("next")
 		advance(rows, rowBytes)
 		advance(shreds, 8)

@@ -37,8 +37,10 @@ const (
 	maxIncoming = 4096
 	// maxOutgoing is how many datagrams are gathered before they go to the socket.
 	maxOutgoing = 256
-	// timeSlice is how long the owner works, in all, before it lets the runtime preempt it.
+	// timeSlice is how long the owner works without a rest before it lets the runtime preempt it.
 	timeSlice = 10 * time.Millisecond
+	// rest is a wait so long that the owner must have given up its processor, and the others have had their turn.
+	rest = time.Millisecond
 )
 
 // Driver owns a socket, an Env and the goroutines around one Core.
@@ -51,7 +53,7 @@ type Driver struct {
 	workers *workers
 	// These are the owner's.
 	out     batch
-	worked  time.Duration // since the last time slice ended
+	worked  time.Duration // since the last rest, or the end of the last time slice
 	started bool          // a job, in this turn
 	// received counts the bytes on the wire of every datagram that was read.
 	received atomic.Uint64
@@ -166,7 +168,8 @@ func (d *Driver) own(core Core) {
 		clear(calls)
 		next := core.Flush()
 		d.write()
-		if d.worked += time.Since(began); d.worked > timeSlice {
+		d.worked += time.Since(began)
+		if d.worked > timeSlice {
 			d.worked = 0
 			rawio.WakeMonitor()
 		}
@@ -201,10 +204,14 @@ func (d *Driver) sleep(until env.Time) {
 	idle := len(d.calls) == 0 && limit > 0 && !d.stop.Load()
 	d.sleeping = idle
 	d.mu.Unlock()
-	if idle {
-		d.socket.Wait(limit, Slack)
-	} else {
+	if !idle {
 		runtime.Gosched() // on one processor the workers run only when the owner lets them
+		return
+	}
+	began := time.Now()
+	d.socket.Wait(limit, Slack)
+	if time.Since(began) >= rest {
+		d.worked = 0
 	}
 }
 

@@ -1,3 +1,5 @@
+//go:build !cgo
+
 package daemon
 
 import (
@@ -9,8 +11,7 @@ import (
 const timerSlack = time.Millisecond
 
 // relaxTimers is for the Go runtime's monitor thread, which after every system call that may block
-// takes up to fifty naps of 20 µs. A program that is built with cgo cannot reach that thread, and
-// only runs at a higher cost.
+// takes up to fifty naps of 20 µs.
 func relaxTimers() {
 	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }

@@ -91,7 +91,8 @@ func (d dir) Read(name string, offset int64, n int) ([]byte, error) {
 }
 
 func (d dir) ReadInto(name string, offset int64, p []byte) error {
-	f, err := os.Open(d.join(name))
+	// The flag means nothing to a regular file, but without it package os makes four system calls to try it out.
+	f, err := os.OpenFile(d.join(name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}

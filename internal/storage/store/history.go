@@ -16,7 +16,7 @@ type entry struct {
 	record
 	segment *segment
 	serial  uint64 // rises in the order of saving
-	// checksum is the CRC-32C of a body that was saved in this run, and else zero. A Reader goes by it,
+	// checksum is the CRC-32 of a body that was saved in this run, and else zero. A Reader goes by it,
 	// which costs a tenth of the hash.
 	checksum uint32
 }

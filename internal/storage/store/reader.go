@@ -45,7 +45,7 @@ func (s *Store) NewReader(h *block.Header) (*Reader, error) {
 			return nil, err
 		}
 		for chunk := range slices.Chunk(part, readerChunk) {
-			sum = crc32.Update(sum, castagnoli, chunk)
+			sum = crc32.Update(sum, crc32.IEEETable, chunk)
 			r.sums = append(r.sums, sum)
 		}
 		if e.checksum == 0 {
@@ -100,7 +100,7 @@ func (r *Reader) Read(b []byte) (int, error) {
 func (r *Reader) readChunk(p []byte) (int, error) {
 	if err := r.readAt(p, r.next*readerChunk); err != nil {
 		return 0, err
-	} else if crc32.Update(r.sums[r.next], castagnoli, p) != r.sums[r.next+1] {
+	} else if crc32.Update(r.sums[r.next], crc32.IEEETable, p) != r.sums[r.next+1] {
 		return 0, r.fault()
 	}
 	r.next++

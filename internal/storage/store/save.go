@@ -88,7 +88,7 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 		if item.Header.Version != block.V1 {
 			e.downtime = min(max(item.Downtime, 0), maxDowntime).Truncate(time.Millisecond)
 		}
-		e.checksum = crc32.Checksum(item.Body, castagnoli)
+		e.checksum = crc32.ChecksumIEEE(item.Body)
 		if item.moved != nil {
 			e.saved, e.age, e.downtime = item.moved.saved, item.moved.age, item.moved.downtime
 		}

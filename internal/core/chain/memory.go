@@ -18,7 +18,7 @@ const (
 	// A peer is forgotten when the node has been running for forgetAfter without it. Shorter lets the
 	// small side of a partition take itself for the network sooner, and longer counts more that have left.
 	forgetAfter = time.Hour
-	// rememberEvery is how often a full list is revised.
+	// rememberEvery is how often a list is revised that is full, or has no newcomer.
 	rememberEvery = 5 * time.Minute
 )
 
@@ -88,9 +88,19 @@ func (m *memory) full() bool { return len(m.others)+one(m.self) == maxRemembered
 
 // PeersChanged says that a peer may have arrived, or have turned out to be reachable.
 func (c *Chain) PeersChanged() {
-	if !c.starting() && !c.memory.full() {
+	if !c.starting() && c.hasNewcomer() {
 		c.memory.reviser.Within(reviewSoon)
 	}
+}
+
+// hasNewcomer reports whether the memory has room, and lacks this node or a peer that belongs in it.
+func (c *Chain) hasNewcomer() bool {
+	m := &c.memory
+	if m.full() {
+		return false
+	}
+	lacks := func(p *peer.Peer) bool { return !slices.Contains(m.others, store.Peer{Key: p.Key, Addr: p.Addr}) }
+	return !m.self && c.Table.Dialable(nil) || slices.ContainsFunc(c.memorable(), lacks)
 }
 
 // followPeers brings a running node's memory up to date, on disk too.
@@ -121,7 +131,7 @@ func (c *Chain) remember() {
 	m, now := &c.memory, c.Env.Now()
 	// From the moment that it is dialable, others remember this node. It must count itself as soon as they count it.
 	leftOut := !m.self && c.Table.Dialable(nil)
-	if m.full() && !leftOut && now-m.revised < rememberEvery {
+	if !leftOut && now-m.revised < rememberEvery && !c.hasNewcomer() {
 		return
 	}
 	m.revised = now

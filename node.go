@@ -181,8 +181,9 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 
 	n.life, n.end = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.stop)
+	strandedNews := n.watchStranded()
 	n.driver.Start(n.core)
-	n.upkeep.Go(func() { n.keepResolving(resolver) })
+	n.upkeep.Go(func() { n.keepResolving(resolver, strandedNews) })
 	n.upkeep.Go(n.keepRemembering)
 	n.upkeep.Go(n.keepMapping)
 }

@@ -19,8 +19,9 @@ const (
 	lastRemembering  = 5 * time.Minute
 )
 
-// resolvePoll is how often the node considers looking its bootstrap names up again.
-const resolvePoll = time.Second
+// The node considers looking its bootstrap names up again each resolvePoll while they fail or lead to no peer,
+// and otherwise each idleResolvePoll.
+const resolvePoll, idleResolvePoll = time.Second, 30 * time.Second
 
 // Peer is a node with which this one has a session.
 type Peer struct {
@@ -70,16 +71,35 @@ func (n *Node) resolve(ctx context.Context, r *bootstrap.Resolver, nw *network.N
 	return addresses, err == nil
 }
 
+// watchStranded returns a channel that has a token each resolvePoll while the node has no peer, and once after that.
+// The owner looks, in a turn that it takes anyway.
+func (n *Node) watchStranded() <-chan struct{} {
+	news, was := make(chan struct{}, 1), false
+	n.driver.Env.Every(resolvePoll, func() {
+		stranded := n.core.Overlay.Stranded()
+		if (stranded || was) && len(news) == 0 {
+			news <- struct{}{}
+		}
+		was = stranded
+	})
+	return news
+}
+
 // keepResolving tells the core of new bootstrap addresses until the node is closed.
-func (n *Node) keepResolving(r *bootstrap.Resolver) {
+func (n *Node) keepResolving(r *bootstrap.Resolver, strandedNews <-chan struct{}) {
 	for {
 		var reloaded, stranded bool
+		pause := idleResolvePoll
+		if r.Failed() {
+			pause = resolvePoll
+		}
 		select {
 		case <-n.life.Done():
 			return
 		case <-n.reloaded:
 			reloaded = true
-		case <-time.After(resolvePoll):
+		case <-strandedNews:
+		case <-time.After(pause):
 		}
 		var nw *network.Network
 		_ = n.driver.Do(func() { nw, stranded = n.network, n.core.Overlay.Stranded() }) // the driver outlives this goroutine

@@ -57,6 +57,7 @@ type Env struct {
 	now        Time
 	wall       time.Time
 	timers     timerHeap
+	periodic   map[time.Duration]*Timer // the latest one of each period
 	armed      uint64
 	lag        lagMeter
 	standstill Standstill
@@ -68,7 +69,7 @@ func New(seed [32]byte, now Time, wall time.Time, log *slog.Logger, start func(J
 	source := rand.NewChaCha8(seed)
 	return &Env{
 		Rand: rand.New(source), Entropy: source, Log: log, Start: start,
-		now: now, wall: wall, counts: map[Counter]uint64{},
+		now: now, wall: wall, periodic: map[time.Duration]*Timer{}, counts: map[Counter]uint64{},
 	}
 }
 

@@ -26,12 +26,18 @@ func (e *Env) After(d time.Duration, fire func()) *Timer {
 }
 
 // Every calls fire once a period, starting at a random phase so that nodes do not act in step.
+// A node's timers of one period share their phase, so that it wakes once for all of them.
 func (e *Env) Every(period time.Duration, fire func()) *Timer {
+	delay := time.Duration(e.Rand.Int64N(int64(period)))
+	if other := e.periodic[period]; other != nil && other.Active() {
+		delay = other.at - e.now
+	}
 	var t *Timer
-	t = e.After(time.Duration(e.Rand.Int64N(int64(period))), func() {
+	t = e.After(delay, func() {
 		t.Reset(period)
 		fire()
 	})
+	e.periodic[period] = t
 	return t
 }
 

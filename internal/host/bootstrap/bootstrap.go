@@ -65,6 +65,9 @@ func (r *Resolver) Resolve(ctx context.Context, names []string) ([]netip.AddrPor
 	return slices.DeleteFunc(slices.Compact(all), r.isSelf), err
 }
 
+// Failed reports whether the last Resolve returned an error.
+func (r *Resolver) Failed() bool { return r.failed }
+
 // Due reports whether it is time for the next Resolve. stranded says that the addresses lead to no peer.
 func (r *Resolver) Due(stranded bool) bool {
 	if stranded || r.failed {

@@ -177,7 +177,8 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	advertised, _ := n.config.advertised() // settled has checked it
 	n.core.Overlay.Advertise(advertised)
 	log.Info("node started", "version", Version(), "network", n.network.Name, "key", n.key, "listen", n.addr,
-		"producer", n.network.IsProducer(n.key), "voter", n.network.IsVoter(n.key), "blocks", n.store.Stats().Blocks)
+		"producer", n.network.IsProducer(n.key), "voter", n.network.IsVoter(n.key), "blocks", n.store.Stats().Blocks,
+		"vote_verifier", suite.VoteVerifier())
 
 	n.life, n.end = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.stop)

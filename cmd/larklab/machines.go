@@ -21,12 +21,14 @@ type machineFlags struct {
 	Spike      float64       `placeholder:"N" help:"For a while, all work takes N times as long again."`
 	SpikeAt    time.Duration `default:"6s" help:"When the spike begins, from the start of measuring."`
 	SpikeFor   time.Duration `default:"6s" help:"How long the spike lasts."`
+
+	LibraryVerifier bool `help:"Verifying votes takes as long as on a processor without AVX-512 IFMA."`
 }
 
 // machines checks the flags against the time at which the run ends.
 func (f *machineFlags) machines(end time.Duration) (sim.Machines, error) {
 	m := sim.Machines{
-		PerMachine: int(f.PerMachine), SlowEvery: int(f.SlowEvery), Slowdown: f.Slowdown,
+		PerMachine: int(f.PerMachine), SlowEvery: int(f.SlowEvery), Slowdown: f.Slowdown, LibraryVerifier: f.LibraryVerifier,
 		Spike: sim.Spike{At: f.SpikeAt, For: f.SpikeFor, Slowdown: f.Spike},
 	}
 	allowed := func(factor float64) bool { return factor == 0 || factor >= minSlowdown && factor <= maxSlowdown }

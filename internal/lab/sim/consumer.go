@@ -49,7 +49,7 @@ func (h *host) consume() {
 		return
 	}
 	link.reading, link.changed = true, nil
-	h.at(h.now+jobCost(env.Read, len(event.Body)), func() {
+	h.at(h.now+h.world.jobCost(env.Read, len(event.Body)), func() {
 		if c.link == link {
 			link.reading = false
 			h.commit(&event)

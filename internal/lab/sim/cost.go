@@ -14,6 +14,7 @@ import (
 // between its bursts and finds its caches cold, so most are about twice what the work takes in a loop:
 //
 //	go test ./internal/lab/sim -run '^$' -bench Cost -count 3 -cpu 2
+//	go test ./internal/proto/suite -run '^$' -bench VerifyVotes/./forged=0
 const (
 	// wakeCost is how long after a datagram's arrival an idle owner runs.
 	wakeCost = 100 * time.Microsecond
@@ -58,22 +59,34 @@ const (
 	sharedJobFactor = 1.3
 )
 
-// jobCosts gives each kind of job a fixed time, and nanoseconds for each of its units.
-var jobCosts = [...]struct {
+// price is a job's fixed time, and nanoseconds for each of its units.
+type price struct {
 	fixed   time.Duration
 	perUnit float64
-}{
+}
+
+// The prices of a batch of votes, on a processor with AVX-512 IFMA and on one without.
+var (
+	vectorVerifier  = price{45 * time.Microsecond, 1800}
+	libraryVerifier = price{20 * time.Microsecond, 16_000}
+)
+
+var jobCosts = [...]price{
 	env.Encode:           {20 * time.Microsecond, 4.5},
 	env.Rebuild:          {4 * time.Microsecond, 2.1},
-	env.VerifyVotes:      {20 * time.Microsecond, 16_000},
-	env.VerifyBackground: {20 * time.Microsecond, 16_000},
+	env.VerifyVotes:      vectorVerifier,
+	env.VerifyBackground: vectorVerifier,
 	env.Read:             {10 * time.Microsecond, 1.1},
 	env.Sign:             {signCost, 0},
 	env.Write:            {100 * time.Microsecond, 0.8},
 }
 
-func jobCost(work env.Work, units int) time.Duration {
-	return jobCosts[work].fixed + time.Duration(jobCosts[work].perUnit*float64(units))
+func (m *Machines) jobCost(work env.Work, units int) time.Duration {
+	p := jobCosts[work]
+	if m.LibraryVerifier && (work == env.VerifyVotes || work == env.VerifyBackground) {
+		p = libraryVerifier
+	}
+	return p.fixed + time.Duration(p.perUnit*float64(units))
 }
 
 // metered charges a process for each handshake that it begins.

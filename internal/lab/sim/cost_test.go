@@ -13,7 +13,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/transport/session"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -66,18 +65,6 @@ func BenchmarkCostRebuild(b *testing.B) {
 			}
 		}
 	})
-}
-
-func BenchmarkCostVerify(b *testing.B) {
-	s, message := suite.Real(), make([]byte, 200)
-	signed := suite.Signed{Key: ident.KeyOf(costKey), Message: message, Sig: s.Sign(costKey, message)}
-	for name, size := range map[string]int{"1": 1, "4": 4, "40": 40, "192": 192, "384": 384} {
-		b.Run(name, func(b *testing.B) {
-			for batch := slices.Repeat([]suite.Signed{signed}, size); b.Loop(); {
-				s.Verify(batch)
-			}
-		})
-	}
 }
 
 func BenchmarkCostWrite(b *testing.B) {

@@ -22,6 +22,9 @@ type Machines struct {
 	// Slowdown makes all work take so many times as long. Zero counts as one.
 	Slowdown float64
 	Spike    Spike
+	// LibraryVerifier charges for votes what a processor without AVX-512 IFMA takes. By itself it
+	// does not make processors scarce.
+	LibraryVerifier bool
 }
 
 // Spike makes every machine slower for a while. Its times are the plan's.

@@ -16,14 +16,14 @@ import (
 // At this speed blocks and votes take most of the processor, so work done twice tips it over.
 func TestStarvedNodesDoNotCollapse(t *testing.T) {
 	p := small("nodes=60", "warmup=3s", "duration=15s", "blocks.interval=3s", "blocks.size=1500000", "votes.rate=500")
-	if _, verdict := simulateClean(t, p, Options{Machines: Machines{Slowdown: 50}}); verdict.Votes.Upload > 1.6 {
+	if _, verdict := simulateClean(t, p, Options{Machines: Machines{Slowdown: 50, LibraryVerifier: true}}); verdict.Votes.Upload > 1.6 {
 		t.Errorf("the votes' upload was %.2f", verdict.Votes.Upload)
 	}
 }
 
 func TestSharedMachinesGiveOneRecordOnAnyNumberOfWorkersThroughEveryFault(t *testing.T) {
 	options := Options{Workers: 1, Ambush: second, Machines: Machines{
-		PerMachine: 4, Slowdown: 8, Spike: Spike{At: second, For: 2 * second, Slowdown: 10},
+		PerMachine: 4, Slowdown: 8, LibraryVerifier: true, Spike: Spike{At: second, For: 2 * second, Slowdown: 10},
 	}}
 	alone, _ := simulateClean(t, stormy(), options)
 	options.Workers = 5
@@ -56,6 +56,14 @@ func runHogs(t *testing.T, p *plan.Plan, machines Machines, hogs ...hog) []time.
 	}
 	simulate(t, p, options)
 	return took
+}
+
+func TestTheLibraryVerifierSlowsOnlyVotes(t *testing.T) {
+	library := oneMachine
+	library.LibraryVerifier = true
+	p := small("votes.rate=0", "duration=12s")
+	got := runHogs(t, p, library, hog{0, env.VerifyVotes}, hog{1, env.Read})
+	wantSeconds(t, got, libraryVerifier.perUnit/vectorVerifier.perUnit, 1)
 }
 
 func wantSeconds(t *testing.T, got []time.Duration, want ...float64) {

@@ -237,7 +237,7 @@ func (p *process) finish(at time.Duration, job env.Job) {
 // start is the core's env.Start. A job runs at the end of the time that it takes, so that nothing
 // sees its result early.
 func (p *process) start(job env.Job) {
-	cost := jobCost(job.Work, job.Units)
+	cost := p.host.world.jobCost(job.Work, job.Units)
 	if p.sharing() {
 		cost = scale(cost, sharedJobFactor)
 	}
@@ -269,7 +269,7 @@ func (p *process) beginWrite(l *diskLane) {
 	h, job := p.host, l.jobs[0]
 	sync := cmp.Or(h.state.Fsync, syncCost)
 	l.waiting = true
-	p.after(jobCost(job.Work, job.Units)+uplink.Duration(job.Units, diskRate)+sync, func() {
+	p.after(p.host.world.jobCost(job.Work, job.Units)+uplink.Duration(job.Units, diskRate)+sync, func() {
 		if h.doom != nil && job.Work == env.Write {
 			h.strike()
 			return

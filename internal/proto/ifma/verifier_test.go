@@ -113,6 +113,26 @@ func TestEveryBitOfAVoteCounts(t *testing.T) {
 	}
 }
 
+// These forgeries are signed for one point and name another, so that the hash does not give them away.
+// They would pass if decoding or the cache overlooked a bit, or used an earlier vote's point.
+func TestEveryBitOfAPointCounts(t *testing.T) {
+	r := newRig(t)
+	good := votetest.Good(lanes)
+	aLog, rLog := rand.Uint64(), rand.Uint64()
+	a, nonce := votetest.Mixed(aLog, 0), votetest.Mixed(rLog, 0)
+	for bit := range 256 {
+		otherA, otherNonce := a, nonce
+		otherA[bit/8] ^= 1 << (bit % 8)
+		otherNonce[bit/8] ^= 1 << (bit % 8)
+		for turn := range lanes {
+			lane := (bit + turn) % lanes // a key is new to the cache only on the first turn
+			r.expect(true, smallPlan, replaced(good, lane, votetest.Crafted(a, nonce, aLog, rLog)))
+			r.expect(false, smallPlan, replaced(good, lane, votetest.Crafted(otherA, nonce, aLog, rLog)), "bit of A", bit)
+			r.expect(false, smallPlan, replaced(good, lane, votetest.Crafted(a, otherNonce, aLog, rLog)), "bit of R", bit)
+		}
+	}
+}
+
 // Two errors that cancel would pass if two votes had one coefficient.
 func TestForgeriesDoNotCancel(t *testing.T) {
 	r := newRig(t)

@@ -1,7 +1,7 @@
 // Command gen writes the assembly of package ifma. It is a module of its own, so that programs which
 // import Larkcast do not depend on avo. Run it with go generate ./internal/proto/ifma.
 //
-// Read it from the bottom up: limb.go has the instructions and the proof that none overflows, field.go
+// limb.go has the instructions and the proof that none overflows, field.go
 // the arithmetic modulo 2^255-19, and curve.go the points. ../kernel.go says what each function does.
 package main
 
@@ -107,9 +107,12 @@ func (s *stack) take(size int) operand.Mem {
 	return at
 }
 
+// refusal is what require panics with.
+type refusal string
+
 // require stops the generator, so that nothing is emitted.
 func require(holds bool, format string, args ...any) {
 	if !holds {
-		panic(fmt.Sprintf(format, args...))
+		panic(refusal(fmt.Sprintf(format, args...)))
 	}
 }

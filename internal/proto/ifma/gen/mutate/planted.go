@@ -1,0 +1,34 @@
+package main
+
+const (
+	drawCoefficient = "z := w.coefficient()"
+	finishChunk     = "w.sum.add(w.terms[:], termsPerVote*len(chunk))"
+	falseYes        = "false yes"
+)
+
+// planted has bugs that accept every good batch, so that no use of the product would show them. Most let
+// a test produce a false yes. The others only make a forgery possible, and are caught by what they break.
+var planted = []mutant{
+	{"no term reaches a bucket", assembly, `(TEXT ·fillBuckets.*\n)`, "$1\tRET\n", falseYes},
+	{"every digit is zero", assembly, `\tVPABSQ +(Z\d+), (Z\d+)`, "\tVPXORQ $1, $1, $2", falseYes},
+	{"a bucket is never written", assembly, `\t(VMOVDQU64 +Y\d+|VEXTRACTI64X4 .*), .*\n`, "", falseYes},
+	{"s may be L or more", "verifier.go", `if !s.belowOrder\(\)`, "if false", falseYes},
+	{"s may be L or more in one lane", "verifier.go", `if !s.belowOrder\(\)`, "if lane != 5 && !s.belowOrder()", falseYes},
+	{"s may be L", "scalar.go", `return borrow == 1`, "return borrow == 1 || *x == order", falseYes},
+	{"every z is 1", "verifier.go", quoted(drawCoefficient), "z := uint128{1}", falseYes},
+	{"z is zero in one lane", "verifier.go", quoted(drawCoefficient), "$0; if lane == 7 { z = uint128{} }", falseYes},
+	{"z is zero at the end of a chunk", "verifier.go", quoted(drawCoefficient), "$0; if first+lane == chunkSize-1 { z = uint128{} }", falseYes},
+	{"z is zero in a last, lone lane", "verifier.go", quoted(drawCoefficient), "$0; if first > 0 && len(group) == 1 { z = uint128{} }", falseYes},
+	{"each chunk has the same z", "verifier.go", quoted(finishChunk), "$0; w.random.Seed(seed)", falseYes},
+	{"z has 8 bits", "verifier.go", quoted(drawCoefficient), "$0; z = uint128{z[0] & 255}", falseYes},
+	{"z has 64 bits", "verifier.go", quoted(drawCoefficient), "$0; z[1] = 0", "bit 64 was set in 0"},
+	{"the seed is fixed", "verifier.go", `Read\(seed\[:\]\)`, "Read(nil)", "coefficients differ"},
+	{"only the first chunk counts", "verifier.go", quoted(finishChunk), "$0; break", falseYes},
+	{"a chunk that fails is skipped", "verifier.go", `(w.setKeys\(cache, chunk\) \{\s+)return false`, "${1}continue", falseYes},
+	{"an R that is no point is overlooked", "verifier.go", `(decode\(encodings.*\s+)return false`, "${1}return true", falseYes},
+	{"a key that is no point is overlooked", "keys.go", `(decode\(keys\) \{\s+)return false`, "${1}return true", falseYes},
+	{"the cache overlooks a key's last bit", "keys.go", `found\[i\] = keys\[v.Voter\]`, "$0; if found[i] == nil { k := v.Voter; k[31] ^= 0x80; found[i] = keys[k] }", falseYes},
+	{"a point may be off the curve", "decode.go", `if !t.isZero\(i\)`, "if i != 3 && !t.isZero(i)", "decoded is true"},
+	{"a vote that is too long passes", "verifier.go", `(w.hasher.hash\(domain, group\) \{\s+)return false`, "${1}clear(w.terms[:]); for i := range w.terms { w.terms[i].scalar = w.sum.bias }; return true", falseYes},
+	{"a sum of zeros is the identity", "sum.go", ` && z != residue\{\}`, "", "OnlyTheIdentity"},
+}

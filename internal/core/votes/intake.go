@@ -57,6 +57,8 @@ type intake struct {
 	yielder yielder
 	losses  losses
 	memory  memory
+	// named is the parser's vote that is being received. The parser's own copy stays without an ID.
+	named wire.Vote
 	// batch is verified at the usual priority, and background at a low one. Both may be under way at once.
 	batch, background verification
 
@@ -137,12 +139,13 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 			in.env.Count("drop_vote_banned_sender")
 			continue
 		}
-		e := entry{vote: vote, from: from, voter: int32(voter), duty: d}
-		if vote.ID == (ident.Hash{}) {
-			vote = in.memory.borrow(vote)
+		parsed := vote.ID == (ident.Hash{})
+		if parsed {
+			in.named = *vote
+			vote = &in.named
 			vote.Name(in.roll.keys[voter], in.roll.domain)
-			e.vote, e.borrowed = vote, true
 		}
+		e := entry{vote: vote, from: from, voter: int32(voter), duty: d}
 		known := in.window.find(vote)
 		if known != nil {
 			in.relay.handoffs.echoed(known)
@@ -166,11 +169,12 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 			in.drop(vote, "drop_vote_shed", wall)
 			useful = true
 		default:
+			if parsed {
+				e.vote, e.borrowed = in.memory.borrow(vote), true
+			}
 			q.push(now, e)
 			fresh, useful = fresh+1, true
-			continue
 		}
-		in.memory.giveBack(&e)
 	}
 	return fresh, useful
 }
@@ -221,8 +225,11 @@ func (in *intake) charge(e *entry, peek bool) env.Counter {
 	limit, cause := in.roll.limit, env.Counter("drop_vote_rate_limit")
 	burst := limit * relayBurst
 	// A voter that lies about its ranks gains no more than this.
-	if fair := 2*in.load.fairRate() + 4; in.load.shedding() && fair < limit {
-		limit, burst, cause = fair, 2*fair, "drop_vote_shed"
+	if in.load.shedding() {
+		fair := 2*in.load.fairRate() + 4
+		if fair < limit {
+			limit, burst, cause = fair, 2*fair, "drop_vote_shed"
+		}
 	}
 	spent := in.roll.spent[voter]
 	if !spent.Take(in.env.Now(), 1, limit, max(2, burst)) {

@@ -18,24 +18,29 @@ const (
 //
 // A vote that has its ID when it comes is never copied: the simulator shares it among all nodes.
 type memory struct {
-	spare []*wire.Vote
+	spare []spareCopy
 	// votes and data are the rest of the present slabs.
 	votes []wire.Vote
 	data  []byte
 }
 
+// spareCopy has a vote's Data beside it, so that filling the vote need not wait to read it from cold memory.
+type spareCopy struct {
+	vote *wire.Vote
+	data []byte
+}
+
 // borrow returns a copy of a vote that lasts until giveBack. One that is never given back is merely garbage.
 func (m *memory) borrow(vote *wire.Vote) *wire.Vote {
 	if len(m.spare) == 0 {
-		m.spare = append(m.spare, new(wire.Vote))
+		m.spare = append(m.spare, spareCopy{vote: new(wire.Vote)})
 	}
 	last := len(m.spare) - 1
 	borrowed := m.spare[last]
 	m.spare = m.spare[:last]
-	data := append(borrowed.Data[:0], vote.Data...)
-	*borrowed = *vote
-	borrowed.Data = data
-	return borrowed
+	*borrowed.vote = *vote
+	borrowed.vote.Data = append(borrowed.data[:0], vote.Data...)
+	return borrowed.vote
 }
 
 // giveBack ends the life of an entry's vote, if that is borrowed.
@@ -44,7 +49,7 @@ func (m *memory) giveBack(e *entry) {
 		return
 	}
 	if len(m.spare) < maxSpare {
-		m.spare = append(m.spare, e.vote)
+		m.spare = append(m.spare, spareCopy{e.vote, e.vote.Data})
 	}
 	e.vote, e.borrowed = nil, false
 }

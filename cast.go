@@ -1,9 +1,11 @@
 package larkcast
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -16,22 +18,23 @@ const (
 	maxSigning  = 64
 )
 
-// Vote signs data with the node's own key and sends it to every node. It never waits for the network:
-// when the node cannot take the vote it returns [ErrBusy], and the caller may try again.
+// Vote signs data with the node's own key and sends it to every node. While the node's earlier votes are slow
+// to get out, it waits for up to [MaxVoteWait]. When the node cannot take the vote it returns [ErrBusy], and the
+// caller may try again.
 func (n *Node) Vote(data []byte) error {
 	_, err := n.VoteBatch([][]byte{data})
 	return err
 }
 
 // VoteBatch casts votes in order, and returns how many it took before the error that refused the
-// rest. If any vote has a wrong size, none is taken.
+// rest. If any vote has a wrong size, none is taken. The whole call waits for up to [MaxVoteWait].
 func (n *Node) VoteBatch(votes [][]byte) (accepted int, err error) {
 	return n.VoteAs(context.Background(), n.key, votes...)
 }
 
-// VoteAs is [Node.VoteBatch] for the node's own key or one of [Config.Signers]. It waits for the signer
-// until ctx ends, and calls it for up to 64 votes at once. A vote that takes over 2.5 s to sign is not
-// sent, and gives [ErrSigner].
+// VoteAs is [Node.VoteBatch] for the node's own key or one of [Config.Signers]. The end of ctx ends the wait for
+// earlier votes and for the signer, which it calls for up to 64 votes at once. A vote that takes over 2.5 s to
+// sign is not sent, and gives [ErrSigner].
 func (n *Node) VoteAs(ctx context.Context, voter Key, votes ...[]byte) (accepted int, err error) {
 	for _, data := range votes {
 		if err := checkSize("vote", len(data), MaxVoteSize); err != nil {
@@ -42,43 +45,74 @@ func (n *Node) VoteAs(ctx context.Context, voter Key, votes ...[]byte) (accepted
 	if i < 0 {
 		return 0, errorOf(ErrNotListed, "%s is neither the node's key nor one of its signers", voter)
 	}
-	for part := range slices.Chunk(votes, votesAtOnce) {
-		cast, err := n.castPart(ctx, n.ballots.signers[i], part)
-		if accepted += cast; err != nil {
-			return accepted, translate(err)
+	patience := MaxVoteWait
+	for accepted < len(votes) {
+		began := time.Now()
+		drafts, refused := n.draftVotes(ctx, voter, votes[accepted:min(accepted+votesAtOnce, len(votes))], patience)
+		patience -= time.Since(began)
+		cast, failed := n.castDrafts(ctx, n.ballots.signers[i], drafts)
+		accepted += cast
+		if failed != nil || refused != nil {
+			return accepted, translate(cmp.Or(failed, refused))
 		}
 	}
 	return accepted, nil
 }
 
-// castPart drafts votes on the event loop, signs them off it, and casts those before the first failure.
-func (n *Node) castPart(ctx context.Context, s signer.Signer, part [][]byte) (cast int, err error) {
+// draftVotes waits for credit, and drafts as many leading votes as it covers. That is at least one, unless there is an error.
+func (n *Node) draftVotes(ctx context.Context, voter Key, part [][]byte, patience time.Duration) ([]*wire.Vote, error) {
 	var drafts []*wire.Vote
-	if closed := n.driver.Do(func() {
-		for i := 0; i < len(part) && err == nil; i++ {
-			var draft *wire.Vote
-			if draft, err = n.core.DraftVote(s.Key, part[i]); err == nil {
-				drafts = append(drafts, draft)
+	var refused error
+	// abandoned belongs to the event loop. It keeps a late turn from reading what the caller has got back.
+	abandoned := false
+	done := make(chan struct{})
+	turn := func() {
+		defer close(done)
+		for i, data := range part {
+			if abandoned || i > 0 && !n.core.Votes.HasCredit() {
+				return
 			}
+			draft, err := n.core.DraftVote(voter, data)
+			if err != nil {
+				refused = err
+				return
+			}
+			drafts = append(drafts, draft)
 		}
-	}); closed != nil {
-		return 0, closed
 	}
-	signed, failed := n.sign(ctx, s, drafts)
-	if failed != nil {
-		err = failed
+	closed := n.driver.Do(func() { n.core.Votes.AwaitCredit(patience, turn) })
+	if closed != nil {
+		return nil, closed
 	}
+	select {
+	case <-done:
+		return drafts, refused
+	case <-n.life.Done():
+	case <-ctx.Done():
+	}
+	closed = n.driver.Do(func() { abandoned = true })
+	if closed == nil && (len(drafts) > 0 || refused != nil) { // it has had its turn
+		return drafts, refused
+	}
+	return nil, cmp.Or(closed, n.interrupted(ctx))
+}
+
+// castDrafts signs votes off the event loop, and casts those before the first failure.
+func (n *Node) castDrafts(ctx context.Context, s signer.Signer, drafts []*wire.Vote) (cast int, err error) {
+	signed, err := n.sign(ctx, s, drafts)
 	if signed == 0 {
 		return 0, err
 	}
-	if closed := n.driver.Do(func() {
+	closed := n.driver.Do(func() {
 		for ; cast < signed; cast++ {
-			if refused := n.core.Votes.Cast(drafts[cast]); refused != nil {
+			refused := n.core.Votes.Cast(drafts[cast])
+			if refused != nil {
 				err = refused
 				return
 			}
 		}
-	}); closed != nil {
+	})
+	if closed != nil {
 		return 0, closed
 	}
 	return cast, err

@@ -14,6 +14,8 @@ import (
 const (
 	// VoteWindow is how far a vote's time may be from a node's clock, either way.
 	VoteWindow = votes.Window
+	// MaxVoteWait is the longest that a call to cast votes waits for the node's earlier votes to get out.
+	MaxVoteWait = votes.MaxWait
 	// VoteBacklog is how many votes a [VoteStream] can always fall behind without missing any.
 	VoteBacklog = 1 << 15
 )

@@ -45,19 +45,17 @@ type carriers struct {
 	records   map[*peer.Peer]carrierRecord
 	waryUntil env.Time
 	// trials counts the parcels that each carrier was sent since the node last became wary.
-	trials map[*peer.Peer]int
-	// lastSpread is when the latest parcel was sent that proved its carrier.
-	lastSpread env.Time
-	searches   env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
+	trials   map[*peer.Peer]int
+	searches env.Bucket // bytes of the questions to witnesses, while the uplink is scarce
 }
 
 func newCarriers(o *outbox) *carriers {
 	return &carriers{env: o.env, outbox: o, relay: o.relay, records: map[*peer.Peer]carrierRecord{}, trials: map[*peer.Peer]int{}}
 }
 
-// send hands votes to a carrier, and reports whether there is one. With oneHop the network is one neighbourhood.
-func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
-	p := &parcel{carrier: cs.choose(again, oneHop), votes: votes, sent: cs.env.Now(), again: again}
+// send hands votes to a carrier, and reports whether there is one.
+func (cs *carriers) send(votes []*wire.Vote, again bool) bool {
+	p := &parcel{carrier: cs.choose(again), votes: votes, sent: cs.env.Now(), again: again}
 	if p.carrier == nil {
 		return false
 	}
@@ -85,45 +83,39 @@ func (cs *carriers) send(votes []*wire.Vote, again, oneHop bool) bool {
 	return true
 }
 
-// choose favours the carriers that have just been seen to work, since each parcel that is swallowed costs
-// the uplink a second copy. After one was, it needs fresher proof, as many may have stopped working at once.
-// A verdict takes over a second, so it then tries many side by side: one after another, a few would use up the window.
-func (cs *carriers) choose(again, oneHop bool) *peer.Peer {
-	wary := cs.wary()
-	since, favour := cs.env.Now()-provenFor, float64(provenWeight)
-	if again || wary {
-		since, favour = cs.env.Now()-waryProvenFor, provenWeight*provenWeight
+// choose draws a carrier. One that has just swallowed a parcel is the last resort, however fast it is.
+func (cs *carriers) choose(again bool) *peer.Peer {
+	relays := cs.relay.router.Cell(ident.Subtree{}).Relays
+	carrier := pick(cs.env, relays, nil, func(p *peer.Peer) float64 { return fastAndNear(p) * cs.trust(p, again) })
+	if carrier == nil {
+		return pick(cs.env, relays, nil, fastAndNear)
 	}
-	weight := func(p *peer.Peer) float64 {
-		switch spread := cs.records[p].spread; {
-		case cs.swallows(p):
-			return fastAndNear(p) / (provenWeight * provenWeight)
-		case spread > max(since, 0):
-			return fastAndNear(p) * favour
-		case wary:
-			trial := float64(1 + cs.trials[p])
-			return fastAndNear(p) / (trial * trial)
-		}
-		return fastAndNear(p)
-	}
-	// Any other carrier would pass the votes to the crew. But the crew is often one node, too few for a wary voter.
-	if oneHop && !wary && !cs.relay.table.BehindSentries() {
-		crew := pick(cs.env, cs.relay.crews.of(0).others, nil, weight)
-		if crew != nil && !cs.swallows(crew) {
-			return crew
-		}
-	}
-	return pick(cs.env, cs.relay.router.Cell(ident.Subtree{}).Relays, nil, weight)
+	return carrier
 }
 
-// wary reports whether a parcel has just been swallowed, or a short uplink has yet to show that any is spread.
-func (cs *carriers) wary() bool { return cs.env.Now() < cs.waryUntil || cs.unproven() }
-
-// unproven reports whether the uplink is short, and nothing that was sent since has been seen to spread.
-func (cs *carriers) unproven() bool {
-	g := cs.outbox.goodput
-	return g.short() && cs.lastSpread < g.shortSince
+// trust favours the carriers that have just been seen to work, since each parcel that is swallowed costs the uplink a second copy.
+// A verdict takes over a second, so a wary node tries the others side by side: one after another, a few would use up the window.
+func (cs *carriers) trust(p *peer.Peer, again bool) float64 {
+	now, record := cs.env.Now(), cs.records[p]
+	proven := record.spread > max(now-provenFor, 0)
+	switch {
+	case cs.swallows(p) && record.swallowed > now-Window:
+		return 0
+	case cs.swallows(p):
+		return 1.0 / (provenWeight * provenWeight)
+	case proven && (again || cs.wary()):
+		return provenWeight * provenWeight
+	case proven:
+		return provenWeight
+	case cs.wary():
+		trial := float64(1 + cs.trials[p])
+		return 1 / (trial * trial)
+	}
+	return 1
 }
+
+// wary reports whether a parcel has just been swallowed.
+func (cs *carriers) wary() bool { return cs.env.Now() < cs.waryUntil }
 
 // writtenOff reports whether a parcel counts as swallowed without a search of its own. That is so on a short uplink,
 // which has too few searches for all, if its carrier shows no sign of work since it swallowed another.
@@ -179,7 +171,7 @@ func (cs *carriers) check(p *parcel) {
 // needed for votes that nobody has, and would lose the questions. The searches that were put off must not then all start at once.
 func (cs *carriers) maySearch(p *parcel) bool {
 	o := cs.outbox
-	if o.credit.swamped() {
+	if o.goodput.swamped() {
 		return false
 	}
 	if p.rounds > 0 || !p.postponed && !o.goodput.short() {
@@ -267,16 +259,16 @@ func (cs *carriers) succeeded(p *parcel) {
 	if !p.carrier.Gone && (!p.again || p.echoed) {
 		record := cs.records[p.carrier]
 		record.spread = max(record.spread, p.sent)
-		cs.lastSpread = max(cs.lastSpread, p.sent)
 		cs.records[p.carrier] = record
 	}
 }
 
 func (cs *carriers) failed(p *parcel, missing []*wire.Vote) {
-	p.swallowed, cs.waryUntil = true, cs.env.Now()+waryProvenFor
+	p.swallowed, cs.waryUntil = true, cs.env.Now()+waryFor
 	cs.outbox.retry(missing)
 	// While the uplink is short, it may be the questions that were lost.
-	if now := cs.env.Now(); !cs.outbox.goodput.short() && p.carrier.Score(now) >= crewScore {
+	now := cs.env.Now()
+	if !cs.outbox.goodput.short() && p.carrier.Score(now) >= crewScore {
 		p.carrier.Blame(now)
 	}
 	if !p.carrier.Gone {

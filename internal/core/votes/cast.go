@@ -17,7 +17,7 @@ const MaxSigning = Window / 2
 
 // The reasons for which a vote is refused.
 var (
-	ErrBusy     = errors.New("votes are being cast faster than the rate limit or the uplink allows; try again shortly")
+	ErrBusy     = errors.New("votes are being cast faster than the rate limit allows or the node can spread them; try again shortly")
 	ErrNotVoter = errors.New("the key is not among the network's voters")
 	ErrSize     = fmt.Errorf("a vote holds 1 to %d bytes", MaxSize)
 	ErrStale    = fmt.Errorf("the vote took more than %v to sign, or the clock was changed meanwhile; cast it again", MaxSigning)
@@ -30,6 +30,7 @@ type caster struct {
 	window *window
 	intake *intake
 	outbox *outbox
+	line   *line
 
 	voters map[ident.Key]*ownVoter
 	stamp  uint64 // Time of the last draft
@@ -43,8 +44,15 @@ type ownVoter struct {
 }
 
 func newCaster(out *sender, r *roll, w *window, in *intake) *caster {
-	return &caster{out: out, roll: r, window: w, intake: in, outbox: in.relay.outbox, voters: map[ident.Key]*ownVoter{}}
+	return &caster{out: out, roll: r, window: w, intake: in, outbox: in.relay.outbox, line: newLine(in.relay.outbox), voters: map[ident.Key]*ownVoter{}}
 }
+
+// AwaitCredit calls turn once, which is then to call Draft. That is at once if the node has credit for a vote and
+// no earlier cast waits. Otherwise it is when there is credit, or when patience or MaxWait is over, and Draft will refuse.
+func (v *Votes) AwaitCredit(patience time.Duration, turn func()) { v.caster.line.join(patience, turn) }
+
+// HasCredit reports whether the votes that have yet to get out leave room for another draft.
+func (v *Votes) HasCredit() bool { return v.relay.outbox.hasCredit() }
 
 // Draft charges a copy of data to a voter's limits, and returns it as a vote that lacks only its
 // signature. The caller signs it, off the event loop, and gives it to Cast.
@@ -71,7 +79,7 @@ func (v *Votes) Cast(vote *wire.Vote) error {
 	}
 	outbox := v.relay.outbox
 	late := vote.Time+micros(MaxSigning) < now+micros(outbox.wait()) // signing and the queue share that time
-	if late || !outbox.credit.open() {
+	if late || !outbox.credit.reserved(vote) && outbox.room() < -overdraft {
 		v.env.Count("votes_refused")
 		return ErrBusy
 	}
@@ -90,7 +98,7 @@ func (c *caster) draft(key ident.Key, data []byte) *wire.Vote {
 	}
 	vote := &wire.Vote{Data: slices.Clone(data)}
 	now, votes := c.out.env.Now(), voter.votes
-	if c.intake.crowded() || !votes.Take(now, 1, c.roll.limit, max(1, c.roll.limit*castBurst)) || !c.outbox.admit(vote) {
+	if c.intake.crowded() || !votes.Take(now, 1, c.roll.limit, max(1, c.roll.limit*castBurst)) || !c.outbox.hasCredit() {
 		return nil
 	}
 	voter.votes = votes
@@ -98,6 +106,7 @@ func (c *caster) draft(key ident.Key, data []byte) *wire.Vote {
 	c.stamp = nextStamp(c.stamp, c.window.now())
 	vote.Time, vote.Rank = c.stamp, uint16(min(voter.recent.value(now)*ranksPerVote, math.MaxUint16)*c.out.env.Rand.Float64())
 	vote.Name(key, c.roll.domain)
+	c.outbox.credit.drafted(vote)
 	return vote
 }
 

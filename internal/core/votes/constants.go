@@ -91,19 +91,24 @@ const (
 
 // Tuning of the node's own votes.
 const (
-	// A cast is refused if it would wait for the uplink for over burstWait, or steadyWait while the outbox
-	// is overrun. Longer takes larger bursts, and leaves less of the window for a second try.
-	burstWait, steadyWait = 1500 * time.Millisecond, 400 * time.Millisecond
-	// The votes that await an ack may take burstWait at the rate that was acked over the last ackMemory.
-	// A shorter memory stops casts sooner after a fall, and also at a short gap in the acks.
-	ackMemory = 200 * time.Millisecond
-	// On top of that come firstCredit bytes, unless over mostOverdue bytes were sent ackPatience ago.
-	// More takes larger bursts after idleness, and needs a faster link to get them out within the window.
-	firstCredit, mostOverdue, ackPatience = 1536 << 10, 32 << 10, 300 * time.Millisecond
-	// blockSlack is added to ackMemory and ackPatience while a block arrives, since acks queue behind it.
+	// A cast is refused while votes to hand on have waited for the processor for over burstWait.
+	burstWait = 1500 * time.Millisecond
+	// Up to maxWaiters calls wait for credit, which is looked for every linePoll.
+	maxWaiters, linePoll = 16 << 10, 5 * time.Millisecond
+	// The credit's allowances are in bytes. Larger ones start a burst sooner, and need a faster link to be made good.
+	ackAllowance, spreadAllowance = 64 << 10, 256 << 10
+	// An ack is given a round trip and ackMargin, and the proof of spreading the push's time and proofMargin.
+	// More lets a voter speed up sooner and ride out mute carriers, and leaves it owing more after a fall.
+	ackMargin, proofMargin = 100 * time.Millisecond, 700 * time.Millisecond
+	// Votes are drafted while under sendAhead of the uplink, or leastSendAhead bytes, wait to leave.
+	sendAhead, leastSendAhead = 60 * time.Millisecond, 8 << 10
+	// A draft holds its credit for signingTime, so that a slow signer holds up no other. If it comes back later,
+	// it is refused where the credit is exceeded by overdraft bytes.
+	signingTime, overdraft = sendAhead, 128 << 10
+	// The uplink lags when over mostOverdue bytes were first sent ackPatience ago, and have no ack.
+	mostOverdue, ackPatience = 32 << 10, 300 * time.Millisecond
+	// blockSlack is added to ackPatience while a block arrives, since acks queue behind it.
 	blockSlack = 200 * time.Millisecond
-	// creditLateness is how late timers run where firstCredit is cut to a quarter. It falls with the square.
-	creditLateness = 100 * time.Millisecond
 	// A carrier is sent up to sendTurn of the uplink at a time, and maxParcel bytes, which it sends some twenty times.
 	sendTurn, maxParcel = 15 * time.Millisecond, 32 << 10
 	// retryPause is how much longer each try waits than the one before.
@@ -125,9 +130,9 @@ const (
 	// On a scarce uplink, searches of about searchBytes each may take searchShare of the rate that is acked.
 	// More finds more of the carriers that swallow votes, and leaves less for the votes.
 	searchBytes, searchShare = 1000, 0.15
-	// A carrier that spread a parcel of the last provenFor is drawn provenWeight times as often. Just after
-	// one was swallowed, only those of the last waryProvenFor count, by the square of that.
-	provenFor, waryProvenFor, provenWeight = 3 * time.Second, time.Second, 32
+	// A carrier that spread a parcel of the last provenFor is drawn provenWeight times as often. For a second try, and for
+	// waryFor after a parcel was swallowed, it is the square of that.
+	provenFor, waryFor, provenWeight = 3 * time.Second, time.Second, 32
 
 	// The uplink is short when live peers miss over a third of the own votes' bytes, and leastLoss, in a loadPeriod.
 	leastLoss = 16 << 10

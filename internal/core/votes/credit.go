@@ -8,72 +8,52 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// credit bounds the own votes that no other node has acked by what other nodes have acked lately.
-// It uses no estimate of the uplink and waits for no timeout, so it closes by itself when acks stop.
+// credit bounds what the node owes by what its uplink has just been seen to carry. An accepted vote has two steps
+// to take: a peer acks it, and it is seen to have spread. For each step, a further vote is accepted only while
+//
+//	the bytes that have yet to take it < an allowance + the rate that is acked × the time that the step normally needs.
+//
+// So the node never owes much more than a sound network has in flight anyway. When the uplink falls or carriers
+// swallow votes, casts stop before anything has found out why.
 type credit struct {
-	env *env.Env
+	env  *env.Env
+	load *load
 
-	debts map[*wire.Vote]*debt
-	// byAge lists all debts, and inFlight those that were sent and are not yet overdue. Both are oldest
-	// first, and also hold some that have been settled.
-	byAge, inFlight         []*debt
-	owedBytes, overdueBytes int
-
-	acks       []ack // oldest first
-	ackedBytes int
+	// drafts holds the votes that are being signed, for as long as that normally takes.
+	drafts, unacked, unspread ledger
+	// Of the unacked votes, untried have yet to be sent, and the first try of the recent ones is too young to be overdue.
+	untried, recent ledger
+	// acks holds the votes that had their first ack within ackTime.
+	acks ledger
 
 	roundTrip time.Duration // the mean, of the peers that votes went to
 	// blockUntil is how long acks may be held up by a block on the downlink.
 	blockUntil env.Time
 }
 
-// debt is an accepted vote that awaits its first ack.
-type debt struct {
-	vote       *wire.Vote // nil once it is settled
-	cast, sent env.Time   // sent is zero until the first try
-	overdue    bool
+// room returns how many more bytes may be accepted, which can be negative.
+func (c *credit) room() float64 {
+	c.age()
+	rate := float64(c.acks.bytes) / c.ackTime().Seconds()
+	forAcks := ackAllowance + rate*c.ackTime().Seconds() - float64(c.unacked.bytes)
+	forProof := spreadAllowance + rate*c.proofTime().Seconds() - float64(c.unspread.bytes)
+	return min(forAcks, forProof)
 }
 
-type ack struct {
-	at    env.Time
-	bytes int
-}
+// ackTime returns how long an ack normally needs. A node that is short of CPU reads its acks in bunches.
+func (c *credit) ackTime() time.Duration { return c.roundTrip + ackMargin + c.env.Lag() }
 
-func newCredit(e *env.Env) *credit {
-	return &credit{env: e, debts: map[*wire.Vote]*debt{}}
-}
+// proofTime returns how long it normally takes to see that a vote has spread.
+func (c *credit) proofTime() time.Duration { return c.load.pushTime() + c.load.backlog + proofMargin }
 
-// open reports whether a further vote may be accepted. A node that is short of CPU is slow to try
-// again, and so may risk less.
-func (c *credit) open() bool {
-	lagging := c.lagging()
-	late := c.env.Lag()
-	horizon := max(burstWait-2*late, burstWait/3)
-	limit := float64(c.ackedBytes) * float64(horizon) / float64(c.memory())
-	if !lagging {
-		punctuality := float64(creditLateness) / float64(creditLateness+late)
-		limit += firstCredit * punctuality * punctuality
-	}
-	return float64(c.owedBytes) < limit
+// overdue returns the bytes whose first ack should have come by now.
+func (c *credit) overdue() int {
+	c.age()
+	return c.unacked.bytes - c.untried.bytes - c.recent.bytes
 }
 
 // lagging reports whether more votes are overdue than a few lost datagrams explain.
-func (c *credit) lagging() bool {
-	c.age()
-	return c.overdueBytes > mostOverdue
-}
-
-// swamped reports whether more votes are overdue than have lately been acked. A busy uplink can lag, but only
-// one that loses most of what it is given is swamped.
-func (c *credit) swamped() bool { return c.lagging() && c.overdueBytes > c.ackedBytes }
-
-// memory returns how long an ack counts. A node that is short of CPU reads its acks in bunches.
-func (c *credit) memory() time.Duration { return ackMemory + c.env.Lag() + c.blockDelay() }
-
-// patience returns how long after its sending a vote is overdue.
-func (c *credit) patience() time.Duration {
-	return max(ackPatience, c.roundTrip+ackSlack) + c.blockDelay()
-}
+func (c *credit) lagging() bool { return c.overdue() > mostOverdue }
 
 func (c *credit) blockDelay() time.Duration {
 	if c.env.Now() < c.blockUntil {
@@ -85,12 +65,22 @@ func (c *credit) blockDelay() time.Duration {
 // blockArrives notes that a block is on the downlink.
 func (c *credit) blockArrives() { c.blockUntil = c.env.Now() + blockSlack }
 
+// drafted sets credit aside for a vote that is about to be signed.
+func (c *credit) drafted(vote *wire.Vote) { c.drafts.add(c.env.Now(), vote) }
+
+// reserved reports whether a draft still holds its credit.
+func (c *credit) reserved(draft *wire.Vote) bool {
+	c.age()
+	return c.drafts.holds[draft]
+}
+
 // take charges a vote that has been accepted.
 func (c *credit) take(vote *wire.Vote) {
-	d := &debt{vote: vote, cast: c.env.Now()}
-	c.debts[vote] = d
-	c.byAge = append(c.byAge, d)
-	c.owedBytes += packedSize(vote)
+	now := c.env.Now()
+	c.drafts.remove(vote)
+	c.untried.add(now, vote)
+	c.unacked.add(now, vote)
+	c.unspread.add(now, vote)
 }
 
 // sent notes one handoff.
@@ -101,56 +91,34 @@ func (c *credit) sent(votes []*wire.Vote, to *peer.Peer) {
 	}
 	c.roundTrip += (to.RTT - c.roundTrip) / smoothing
 	for _, vote := range votes {
-		d := c.debts[vote]
-		if d != nil && d.sent == 0 {
-			d.sent = c.env.Now()
-			c.inFlight = append(c.inFlight, d)
+		if c.untried.remove(vote) {
+			c.recent.add(c.env.Now(), vote)
 		}
 	}
 }
 
-// acked notes the ack of one handoff.
-func (c *credit) acked(votes []*wire.Vote) {
-	for _, vote := range votes {
-		c.settle(vote)
+// acked notes that a vote has left the uplink. Only the first time counts.
+func (c *credit) acked(vote *wire.Vote) {
+	c.untried.remove(vote)
+	c.recent.remove(vote)
+	if c.unacked.remove(vote) {
+		c.acks.add(c.env.Now(), vote)
 	}
-	bytes := wireSize(votes)
-	c.acks = append(c.acks, ack{c.env.Now(), bytes})
-	c.ackedBytes += bytes
-	c.age()
 }
 
-// settle ends the charge for a vote, if there is one.
+// settle ends the charges for a vote that has got out.
 func (c *credit) settle(vote *wire.Vote) {
-	d := c.debts[vote]
-	if d == nil {
-		return
-	}
-	delete(c.debts, vote)
-	d.vote = nil
-	c.owedBytes -= packedSize(vote)
-	if d.overdue {
-		c.overdueBytes -= packedSize(vote)
-	}
+	c.acked(vote)
+	c.unspread.remove(vote)
 }
 
-// age forgets old acks, marks the debts that have become overdue, and drops those whose window is over.
+// age forgets what is too old to count.
 func (c *credit) age() {
-	now, memory, patience := c.env.Now(), c.memory(), c.patience()
-	for len(c.acks) > 0 && now-c.acks[0].at > memory {
-		c.ackedBytes -= c.acks[0].bytes
-		c.acks = c.acks[1:]
-	}
-	for len(c.inFlight) > 0 && now-c.inFlight[0].sent > patience {
-		d := c.inFlight[0]
-		c.inFlight = c.inFlight[1:]
-		if d.vote != nil {
-			d.overdue = true
-			c.overdueBytes += packedSize(d.vote)
-		}
-	}
-	for len(c.byAge) > 0 && (c.byAge[0].vote == nil || now-c.byAge[0].cast > Window) {
-		c.settle(c.byAge[0].vote)
-		c.byAge = c.byAge[1:]
-	}
+	now := c.env.Now()
+	c.drafts.forget(now - signingTime - c.env.Lag())
+	c.acks.forget(now - c.ackTime())
+	c.recent.forget(now - max(ackPatience, c.roundTrip+ackSlack) - c.blockDelay())
+	c.untried.forget(now - Window)
+	c.unacked.forget(now - Window)
+	c.unspread.forget(now - Window)
 }

@@ -72,20 +72,101 @@ func TestAStallingVoterWhoseUplinkFellWhileIdleLosesNothing(t *testing.T) {
 	w.expect(w.nodes, taken, 1)
 }
 
-func TestARoundOfVotesIsAcceptedAtOnceAfterIdleness(t *testing.T) {
+// castPatiently casts as a caller of the node does, and calls answer with the result.
+func (n *node) castPatiently(data string, patience time.Duration, answer func(error)) {
+	n.do(func() {
+		n.AwaitCredit(patience, func() {
+			vote, err := n.Draft(n.self, []byte(data))
+			if err == nil {
+				vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.roll.domain))
+				err = n.Cast(vote)
+			}
+			answer(err)
+		})
+	})
+}
+
+func TestARoundOfVotesIsAcceptedWholeAfterIdleness(t *testing.T) {
 	w := newWorld(t, 16, 0, func(w *world) { w.nodes[0].up = 10 * mbit })
 	var cast []string
 	for range 2 {
 		w.run(6 * time.Second)
 		for range 500 {
 			data := w.ballot(MaxSize)
-			err := w.nodes[0].cast(data)
-			if err != nil {
-				t.Fatal(err)
-			}
+			w.nodes[0].castPatiently(data, MaxWait, func(err error) {
+				if err != nil {
+					t.Fatal(err)
+				}
+			})
 			cast = append(cast, data)
 		}
 	}
 	w.run(2 * time.Second)
 	w.expect(w.nodes, cast, 1)
+}
+
+func TestAQuietVoterNeverWaits(t *testing.T) {
+	w := newWorld(t, 16, 1, slowVoter)
+	voter := w.nodes[0]
+	for _, n := range w.nodes[1:6] {
+		n.filter = mute
+	}
+	for range 200 {
+		answered := false
+		voter.castPatiently(w.ballot(300), MaxWait, func(err error) { answered = err == nil })
+		if !answered {
+			t.Fatal("a vote was not accepted at once")
+		}
+		w.run(50 * time.Millisecond)
+	}
+}
+
+func TestACastWaitsForCreditNoLongerThanItsPatience(t *testing.T) {
+	w := newWorld(t, 16, 0)
+	voter := w.nodes[0]
+	voter.filter = func(wire.Message) wire.Message { return nil }
+	offer(t, voter, 200*time.Millisecond)
+	began, waited := w.clock.Now(), map[time.Duration]time.Duration{}
+	for _, patience := range []time.Duration{time.Hour, MaxWait / 4} {
+		voter.castPatiently(w.ballot(128), patience, func(err error) {
+			waited[min(patience, MaxWait)] = w.clock.Now() - began
+			if !errors.Is(err, ErrBusy) {
+				t.Errorf("a voter that is cut off answered %v", err)
+			}
+		})
+	}
+	w.run(2 * MaxWait)
+	for _, want := range []time.Duration{MaxWait, MaxWait / 4} {
+		if waited[want] < want || waited[want] > want+linePoll {
+			t.Errorf("a cast waited for %v, want %v", waited[want], want)
+		}
+	}
+}
+
+func TestDraftsThatASlowSignerReturnsTogetherCannotOverdrawTheCredit(t *testing.T) {
+	w := newWorld(t, 16, 0)
+	voter := w.nodes[0]
+	var drafts []*wire.Vote
+	for range 10 {
+		voter.do(func() {
+			for voter.HasCredit() {
+				draft, _ := voter.Draft(voter.self, make([]byte, MaxSize))
+				drafts = append(drafts, draft)
+			}
+		})
+		w.run(2 * signingTime)
+	}
+	drafted, accepted := 0, 0
+	voter.do(func() {
+		for _, draft := range drafts {
+			drafted += MaxSize
+			if voter.Cast(draft) == nil {
+				accepted += MaxSize
+			}
+		}
+	})
+	const most = ackAllowance + overdraft
+	if drafted < 2*most || accepted < ackAllowance || accepted > most {
+		t.Errorf("%d bytes were drafted and %d accepted", drafted, accepted)
+	}
 }

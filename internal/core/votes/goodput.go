@@ -22,8 +22,10 @@ type goodput struct {
 	misses []miss
 
 	mean float64 // bytes a second that are acked
-	// shortSince and shortUntil are when the latest shortage began, and when it ends.
-	shortSince, shortUntil env.Time
+	// shortUntil is when the latest shortage ends.
+	shortUntil env.Time
+	// filled is when votes last had to wait for the limit.
+	filled env.Time
 	// leastQueueing is the least by which an ack of this period took longer than its peer's round trip.
 	leastQueueing time.Duration
 	// standing says that every ack of the period before was held up, so the modem's queue never emptied.
@@ -79,6 +81,13 @@ func (g *goodput) short() bool {
 	return g.env.Now() < g.shortUntil
 }
 
+// swamped reports whether more votes are overdue than have lately been acked. A busy uplink can lag, but only
+// one that loses most of what it is given is swamped.
+func (g *goodput) swamped() bool {
+	g.measure()
+	return g.credit.lagging() && float64(g.credit.overdue()) > g.before*loadPeriod.Seconds()
+}
+
 // limit returns the bytes a second to send at most, which is infinite unless the uplink is short.
 func (g *goodput) limit() float64 {
 	if !g.short() {
@@ -92,7 +101,13 @@ func (g *goodput) limit() float64 {
 	return max(gain*max(g.mean, g.before), leastGoodput)
 }
 
-// reached notes that votes had to wait for the limit, which is therefore kept.
+// fill notes that votes wait for the limit, so that the acks now show what the uplink carries.
+func (g *goodput) fill() {
+	g.reached()
+	g.filled = g.env.Now()
+}
+
+// reached notes that votes or casts had to wait, so that the limit is kept.
 func (g *goodput) reached() {
 	if g.short() {
 		g.shortUntil = g.env.Now() + missMemory
@@ -119,14 +134,15 @@ func (g *goodput) measure() {
 		return alive
 	})
 	rate, kept := float64(g.bytes)/period, math.Exp(-period/goodputMemory.Seconds())
-	g.mean = kept*g.mean + (1-kept)*rate
+	// A short uplink that idles for want of credit has not become slower.
+	idle := now < g.shortUntil && now-g.filled > loadPeriod
+	if !idle || rate > g.mean {
+		g.mean = kept*g.mean + (1-kept)*rate
+	}
 	g.standing = g.bytes > 0 && g.leastQueueing > standingQueue+g.env.Lag()
 	// Misses show late. After a burst, one lost parcel would outweigh the few acks that still come.
 	if lost > max(g.bytes/2, leastLoss) && g.credit.lagging() {
 		g.mean = min(g.mean, max(rate, g.before))
-		if now >= g.shortUntil {
-			g.shortSince = now
-		}
 		g.shortUntil = now + missMemory
 	}
 	g.since, g.bytes, g.before = now, 0, rate

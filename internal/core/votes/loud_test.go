@@ -111,6 +111,36 @@ func TestMuteCarriersLoseNothingWhereverTheVoterIs(t *testing.T) {
 	}
 }
 
+// Each case lost votes on these seeds while casts were answered at once, and acks alone earned credit.
+func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		settings []string
+		seeds    []int
+		fall     time.Duration
+		mbit     float64
+		mute     bool
+	}{
+		{"to a quarter as its carriers turn mute", []string{"votes.rate=500"}, []int{1010, 1023, 1032}, time.Second, 2.5, true},
+		{"to a twelfth", nil, []int{1010, 1022}, 2 * time.Second, 0.8, false},
+		{"to a twelfth under small votes", []string{"votes.size=300", "votes.rate=2200"}, []int{1022}, 2 * time.Second, 0.8, false},
+		{"unseen before a burst", []string{"votes.rate=400", "votes.spread=100ms"}, []int{1002, 1016}, 2500 * time.Millisecond, 2, false},
+	} {
+		for _, seed := range c.seeds {
+			setting := fmt.Sprint("seed=", seed)
+			t.Run(c.name+","+setting, func(t *testing.T) {
+				t.Parallel()
+				p, voter := loudPlan(t, append([]string{setting}, c.settings...)...)
+				if c.mute {
+					muteFastest(p, voter)
+				}
+				p.Faults = append(p.Faults, plan.Fault{At: c.fall, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: c.mbit}})
+				runLoud(t, p, true)
+			})
+		}
+	}
+}
+
 // muteFastest has the fastest nodes, a sixth of all, turn mute after a second.
 func muteFastest(p *plan.Plan, _ int) {
 	fastest := p.Select(func(n *plan.Node) bool { return n.Class <= 1 && !n.Producer || n.Class == 0 })

@@ -29,12 +29,11 @@ const (
 type custody struct {
 	where  whereabouts
 	tries  int
-	acked  bool    // by some carrier, at some time
 	parcel *parcel // in which it last went to a carrier
 }
 
 // outbox answers for the node's own votes until they have got out, or their window is over. It sends them
-// oldest first and no faster than the uplink carries them, and admits only what it has credit for and can send in time.
+// oldest first and no faster than the uplink carries them, and takes new ones only while it has credit.
 //
 // Where the uplink has room, the node hands them to every cell itself. Where it is short, one copy goes
 // to a carrier, which does that in its place.
@@ -49,10 +48,9 @@ type outbox struct {
 	flights  *flights
 
 	votes map[*wire.Vote]*custody
-	// The votes that wait, oldest first. A carrier has acked the doubted ones, but they were not seen to spread.
-	// Those that got out meanwhile are skipped.
-	unheard, doubted []*wire.Vote
-	queuedBytes      int
+	// queue is the votes that wait, oldest first. Those that got out meanwhile are skipped.
+	queue       []*wire.Vote
+	queuedBytes int
 	// Of the handoffs to carriers, unackedBytes await their acks, and unsentBytes of those their turn on the uplink.
 	unackedBytes, unsentBytes int
 	timer                     *env.Timer
@@ -60,15 +58,12 @@ type outbox struct {
 	// copies is how often each vote has to be sent: once, unless no peer can carry it.
 	copies int
 
-	offered env.Bucket // seconds of sending; it also counts the drafts that are being signed
-	// overrun is set from when casts outrun the uplink until the queue is empty.
-	overrun bool
-	recent  fading // bytes cast
+	recent fading // bytes cast
 }
 
 func newOutbox(r *relay) *outbox {
 	o := &outbox{
-		env: r.env, out: r.out, window: r.window, relay: r, credit: newCredit(r.env),
+		env: r.env, out: r.out, window: r.window, relay: r, credit: &credit{env: r.env, load: r.load},
 		votes: map[*wire.Vote]*custody{}, copies: 1,
 	}
 	o.goodput = newGoodput(o.env, o.credit)
@@ -95,33 +90,15 @@ func (o *outbox) pressed() bool {
 	return o.copies == 1 && (o.wait() > answerSlack || o.goodput.short())
 }
 
-// admit reports whether a further vote could be sent in time, and reserves its turn.
-func (o *outbox) admit(vote *wire.Vote) bool {
-	if !o.credit.open() { // that is no overrun, as the next acks may open it
-		o.goodput.reached()
-		return false
-	}
-	longest := burstWait
-	if o.overrun && o.queuedBytes > 0 {
-		longest = steadyWait
-	}
-	seconds := min(uplink.Duration(packedSize(vote)*o.copies, o.rate()), burstWait).Seconds()
-	room := longest
-	if o.goodput.short() { // what awaits an ack may well have to be sent again
-		room = min(room, burstWait-uplink.Duration(o.unackedBytes, o.rate()))
-	}
-	// Votes of other nodes that fill the uplink leave before this one.
-	behindOthers := uplink.Duration(o.out.uplink.Backlog(wire.Votes)-o.unsentBytes, o.out.up())
-	admitted := o.wait() <= room && behindOthers <= steadyWait && o.queuedBytes < maxBacklogBytes && o.offered.Take(o.env.Now(), seconds, 1, burstWait.Seconds())
-	o.overrun = longest == steadyWait
-	if !admitted {
-		o.goodput.reached()
-		// A queue of second tries goes away by itself, and one that casts have filled does not.
-		offered := o.offered
-		o.overrun = o.overrun || o.goodput.short() || !offered.Take(o.env.Now(), burstWait.Seconds()/2, 1, burstWait.Seconds())
-	}
-	return admitted
+// room returns how many more bytes of votes may be drafted, which can be negative. Casts can wait unsigned, so only
+// those are signed that can leave at once. Second tries therefore come before new votes.
+func (o *outbox) room() float64 {
+	sendable := max(o.rate()*(sendAhead+o.env.Lag()).Seconds(), leastSendAhead)
+	queueRoom := (sendable-float64(o.unsentBytes))/float64(o.copies) - float64(o.queuedBytes)
+	return min(o.credit.room(), queueRoom) - float64(o.credit.drafts.bytes)
 }
+
+func (o *outbox) hasCredit() bool { return o.room() > 0 }
 
 // add takes votes that were cast here and are in the window. They are withheld from recovery until they have
 // got out. Else peers would fetch them over the very uplink that is short, and a witness would prove nothing.
@@ -155,23 +132,9 @@ func (o *outbox) releaseAll(votes []*wire.Vote) {
 }
 
 func (o *outbox) enqueue(vote *wire.Vote) {
-	queue := &o.unheard
-	c := o.votes[vote]
-	if c != nil && c.acked {
-		queue = &o.doubted
-	}
-	place, _ := slices.BinarySearchFunc(*queue, vote, func(a, b *wire.Vote) int { return cmp.Compare(a.Time, b.Time) })
-	*queue = slices.Insert(*queue, place, vote)
+	place, _ := slices.BinarySearchFunc(o.queue, vote, func(a, b *wire.Vote) int { return cmp.Compare(a.Time, b.Time) })
+	o.queue = slices.Insert(o.queue, place, vote)
 	o.queuedBytes += packedSize(vote)
-}
-
-// nextQueue returns the queue whose turn it is, usually that with the oldest vote. A short uplink loses the
-// questions to witnesses, so doubted votes have then most likely been spread, and they go last unless the node is wary.
-func (o *outbox) nextQueue() *[]*wire.Vote {
-	if len(o.unheard) == 0 || len(o.doubted) > 0 && o.doubted[0].Time < o.unheard[0].Time && (!o.goodput.short() || o.carriers.wary()) {
-		return &o.doubted
-	}
-	return &o.unheard
 }
 
 // send sends as much of the queue as the uplink has room for.
@@ -188,7 +151,7 @@ func (o *outbox) send() {
 		}
 	}
 	if o.queuedBytes > 0 {
-		o.goodput.reached()
+		o.goodput.fill()
 		o.timer.Reset(max(o.freeAt-now, sendTurn/4))
 	}
 }
@@ -196,20 +159,21 @@ func (o *outbox) send() {
 // next takes whole datagrams of votes from the queue, until they make some bytes. They all have one past, so
 // that one of them can stand for the rest. again says that they were sent before.
 func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
-	wall, room, queue := o.window.now(), 0, o.nextQueue()
-	for len(*queue) > 0 && (bytes > 0 || len(votes) == 0 || (*queue)[0].Size() <= room) {
-		vote := (*queue)[0]
+	wall, room := o.window.now(), 0
+	for len(o.queue) > 0 && (bytes > 0 || len(votes) == 0 || o.queue[0].Size() <= room) {
+		vote := o.queue[0]
 		c := o.votes[vote]
 		if c != nil && len(votes) > 0 && (c.parcel != o.votes[votes[0]].parcel || (c.tries > 0) != again) {
 			break
 		}
-		(*queue)[0], *queue = nil, (*queue)[1:]
+		o.queue[0], o.queue = nil, o.queue[1:]
 		o.queuedBytes -= packedSize(vote)
 		if c == nil || c.where != inQueue {
 			continue
 		}
 		if !timely(vote, wall, 0) || o.window.find(vote) == nil {
 			o.env.Count("drop_vote_not_spread")
+			o.credit.unacked.remove(vote) // so that it earns no credit
 			o.release(vote)
 			continue
 		}
@@ -233,7 +197,7 @@ func (o *outbox) dispatch(votes []*wire.Vote, again bool) {
 	step := o.relay.router.Step(0)
 	o.copies = 1
 	if again || !o.affords(step, votes) {
-		if o.carriers.send(votes, again, len(step.Cells) == 0) {
+		if o.carriers.send(votes, again) {
 			return
 		}
 		o.copies = max(1, len(step.Cells)+len(step.Members))
@@ -254,7 +218,7 @@ func (o *outbox) dispatch(votes []*wire.Vote, again bool) {
 // have lost them and be too busy to serve them, so they then go to a carrier too.
 func (o *outbox) leaveToRecovery(votes []*wire.Vote) {
 	for _, vote := range votes {
-		o.credit.settle(vote)
+		o.credit.acked(vote)
 	}
 	o.env.After(unackedWait, func() {
 		if o.credit.lagging() || o.pressed() || o.out.waits(answerSlack) {
@@ -269,7 +233,7 @@ func (o *outbox) leaveToRecovery(votes []*wire.Vote) {
 func (o *outbox) affords(step *route.Step, votes []*wire.Vote) bool {
 	rate, copies := o.recent.value(o.env.Now())+float64(o.queuedBytes)/sendTurn.Seconds(), len(step.Cells)+len(step.Members)
 	switch {
-	case o.relay.table.BehindSentries() || o.goodput.short() || o.overrun:
+	case o.relay.table.BehindSentries() || o.goodput.short():
 		return false
 	case len(step.Cells) == 0 && rate > unackedRate:
 		return false

@@ -66,7 +66,7 @@ func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.run(MaxSigning - burstWait/2)
+	w.run(MaxSigning - sendAhead/2)
 	flood(t, voter, MaxSize, 10*time.Millisecond)
 	if err := voter.Cast(draft); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v", err)

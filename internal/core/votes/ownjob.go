@@ -60,14 +60,14 @@ func (j *ownJob) acked(from *peer.Peer) {
 	j.settle()
 	queueing := o.env.Now() - j.left - o.goodput.distance(from)
 	o.goodput.acked(j, queueing)
-	o.credit.acked(j.votes)
 	for _, vote := range j.votes {
+		o.credit.acked(vote)
 		switch c := o.votes[vote]; {
 		case c == nil || c.parcel != p && p != nil: // it has got out, or has gone to another carrier
 		case p == nil || p.spread:
 			o.release(vote)
 		case !p.swallowed:
-			c.where, c.acked = withCarrier, true
+			c.where = withCarrier
 			o.carriers.await(p)
 		}
 	}

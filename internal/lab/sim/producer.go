@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -287,8 +288,10 @@ func (h *host) awaitVote(nth int) {
 	h.at(max(h.now, h.world.origin+vote.At), func() {
 		if p := h.process; h.running() {
 			p.do(func() {
-				p.spend(signCost)
-				h.recorder.Cast(h.clock(), vote, p.cast(h.world.schedule.Payload(vote.ID)) == nil)
+				p.core.Votes.AwaitCredit(votes.MaxWait, func() {
+					p.spend(signCost)
+					h.recorder.Cast(h.clock(), vote, p.cast(h.world.schedule.Payload(vote.ID)) == nil)
+				})
 			})
 		}
 		h.awaitVote(nth + 1)

@@ -274,3 +274,36 @@ func BenchmarkVoteLatency(b *testing.B) {
 		})
 	}
 }
+
+func TestACastThatWaitsForEarlierVotesEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 2)
+	net.Members[0].Config.UpMbit = 1
+	voter := net.StartAll()[0]
+
+	ctx, cancel := context.WithTimeout(t.Context(), larkcast.MaxVoteWait/4)
+	defer cancel()
+	accepted, err := voter.VoteAs(ctx, voter.Key(), slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, 2000)...)
+	wantError(t, err, context.DeadlineExceeded)
+	status, err := voter.Status()
+	must(t, err)
+	if accepted == 0 || uint64(accepted) != status.Votes.Cast {
+		t.Fatalf("%d votes were accepted, and %d cast", accepted, status.Votes.Cast)
+	}
+}
+
+func TestABatchLargerThanTheCreditIsTakenWhole(t *testing.T) {
+	t.Parallel()
+	const votes = 200
+	members := nodetest.Running(t, 2)
+	stream := members[1].Votes()
+	defer stream.Close()
+
+	_, err := members[0].VoteBatch(slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, votes))
+	must(t, err)
+	for got := 0; got < votes; {
+		arrived, _, err := stream.Next(nodetest.Context(t))
+		must(t, err)
+		got += len(arrived)
+	}
+}

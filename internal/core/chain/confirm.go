@@ -208,7 +208,7 @@ func (c *Chain) resumeUnconfirmed(p *publisher, l *log) {
 	}
 	c.server.WithBody(h, h.Ref(), func(body []byte) {
 		if body != nil {
-			c.awaitReceipts(p, h, body, nil)
+			c.awaitReceipts(p, h, slices.Clone(body), nil)
 		}
 	})
 }

@@ -193,6 +193,7 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 		if w.Pulled() {
 			c.fetched++
 		}
+		parts.Release() // the disk has the body, and the server holds what it wants to keep
 	}
 	if failure != nil {
 		c.Env.Count("save_failed")

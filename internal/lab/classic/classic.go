@@ -94,6 +94,7 @@ func (s *strategy) onManifest(m *wire.Manifest) {
 		}
 		t = s.remember(ref)
 		t.parts = parts
+		parts.Hold() // for good, since the copies that it forwards point into the body
 	}
 	t.parts.AddProof(m.Proof)
 	if int(m.Depth) < t.depth {

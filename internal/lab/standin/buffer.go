@@ -78,3 +78,9 @@ func (b *buffer) Rebuild() func() *shred.Body {
 	}
 	return func() *shred.Body { return body }
 }
+
+// Recycle makes a later use fail, as the real buffer does.
+func (b *buffer) Recycle() (recycleBody func()) {
+	b.block = nil
+	return func() {}
+}

@@ -23,6 +23,9 @@ type Buffer interface {
 	// Rebuild returns a job for a worker, on the shreds that are held now. None may be waiting. The other methods
 	// may be called while the job runs. It returns nil unless it finds the body that is valid for the header.
 	Rebuild() func() *Body
+	// Recycle ends the use of the buffer, and of all that its Shred has returned. A rebuilt Body stays valid
+	// until recycleBody is called. Both are optional, and no job may be running.
+	Recycle() (recycleBody func())
 }
 
 // Body is a valid block: it has its header's hash, and its Tree proves its data stripes.
@@ -66,7 +69,9 @@ type buffer struct {
 	body    []byte         // with the last shred's padding
 	digests []block.Digest // of the shreds that came straight into the body; zero for the rest
 	side    []byte         // unused room for other shreds
+	sides   [][]byte       // all the room that was taken for them
 	sealed  bool
+	stock   *Stock
 
 	waiting []unchecked
 	// refused has the room that false shreds took at the side, so that they cannot make the buffer grow.
@@ -83,15 +88,17 @@ type unchecked struct {
 // sideShreds is how many shreds' room is allocated at a time.
 const sideShreds = 2 * block.MaxStripe
 
-// NewBuffer returns an empty Buffer. It allocates the body at the first shred.
-func NewBuffer(h *block.Header) Buffer { return &buffer{header: h, layout: h.Layout()} }
+// NewBuffer returns an empty Buffer whose memory no other block will use.
+func NewBuffer(h *block.Header) Buffer { return new(Stock).NewBuffer(h) }
 
 func (b *buffer) Shred(index int) []byte { return b.shreds[index] }
 
 func (b *buffer) Put(index int, data []byte, digest block.Digest) {
 	l := b.layout
 	if b.shreds == nil {
-		b.shreds, b.body, b.digests = make([][]byte, l.Total), make([]byte, l.Data*l.ShredSize), make([]block.Digest, l.Data)
+		b.shreds, b.digests = make([][]byte, l.Total), make([]block.Digest, l.Data)
+		b.body = b.stock.takeBody(l.Data * l.ShredSize)
+		clear(b.body[l.Size:])
 	}
 	var place []byte
 	if b.goesInBody(index) {
@@ -112,7 +119,8 @@ func (b *buffer) sidePlace() (place []byte) {
 		return place[:size]
 	}
 	if len(b.side) == 0 {
-		b.side = make([]byte, min(sideShreds, b.layout.Data)*size)
+		b.side = b.stock.takeSide(min(sideShreds, b.layout.Data) * size)
+		b.sides = append(b.sides, b.side)
 	}
 	place, b.side = b.side[:size], b.side[size:]
 	return place
@@ -158,4 +166,13 @@ func (b *buffer) Rebuild() func() *Body {
 		}
 		return open(h, body[:l.Size:l.Size], slices.Clone(digests))
 	}
+}
+
+func (b *buffer) Recycle() (recycleBody func()) {
+	stock, body := b.stock, b.body
+	for _, side := range b.sides {
+		stock.putSide(side)
+	}
+	*b = buffer{} // so that a later use fails at once
+	return func() { stock.putBody(body) }
 }

@@ -25,6 +25,8 @@ const (
 	Invalid
 	// Abandoned is collected no longer. Whoever wants the block again starts another assembly.
 	Abandoned
+	// Released has given its memory back, and serves nothing.
+	Released
 )
 
 // Config is what an Assembly needs. It goes on taking shreds in every state, for the push to relay.
@@ -52,12 +54,18 @@ type Assembly struct {
 	data, parity int // verified shreds
 	dataOnly     bool
 	body         *shred.Body
-	staged       []stagedShred // in the Buffer, and not checked yet
+	lease        lease
+	// bodyLease is shared with the trimmed copies. It is nil if the body is not in a Buffer.
+	bodyLease *lease
+	staged    []stagedShred // in the Buffer, and not checked yet
 }
 
 // New starts to collect the block of a header whose signature is good.
 func New(h *block.Header, c Config) *Assembly {
-	a := &Assembly{Header: h, Layout: h.Layout(), config: c}
+	a := &Assembly{Header: h, Layout: h.Layout(), config: c, lease: lease{holders: 1}}
+	if c.Buffer != nil {
+		a.bodyLease = &lease{holders: 1}
+	}
 	a.Ref, a.RefTail = h.LongRef()
 	a.stripes = make([]*Stripe, a.Layout.Stripes())
 	return a
@@ -70,14 +78,6 @@ func Of(h *block.Header, body *shred.Body) *Assembly {
 	return a
 }
 
-// Trimmed returns a Complete block without the parity and the proofs that came with it.
-func (a *Assembly) Trimmed() *Assembly {
-	if a.config.Buffer == nil {
-		return a
-	}
-	return Of(a.Header, a.body)
-}
-
 // State returns how far the block has come.
 func (a *Assembly) State() State { return a.state }
 
@@ -88,7 +88,7 @@ func (a *Assembly) Abandon() {
 	}
 }
 
-// Body returns the bytes of a Complete block.
+// Body returns the bytes of a Complete block. They are valid while the assembly is held.
 func (a *Assembly) Body() []byte { return a.body.Bytes }
 
 // Verified returns how many shreds have been verified.

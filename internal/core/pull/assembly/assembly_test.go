@@ -21,11 +21,12 @@ type sample struct {
 	coded  *shred.Coded
 	env    *env.Env
 	jobs   []env.Job
+	stock  *shred.Stock
 }
 
 func newSample(size int) *sample {
-	s := &sample{body: make([]byte, size)}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(s.body)
+	s := &sample{body: make([]byte, size), stock: new(shred.Stock)}
+	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(s.body)
 	s.coded = shred.Encode(s.body, 3)
 	s.header = &block.Header{Seq: 1, Hash: sha256.Sum256(s.body), Root: s.coded.Root(), Size: uint32(size), Beta: 3}
 	s.env = env.New([32]byte{}, time.Second, time.Time{}, nil, func(job env.Job) { s.jobs = append(s.jobs, job) })
@@ -33,7 +34,7 @@ func newSample(size int) *sample {
 }
 
 func (s *sample) start() *assembly.Assembly {
-	return assembly.New(s.header, assembly.Config{Env: s.env, Buffer: shred.NewBuffer(s.header), Added: func(*peer.Peer, int) {}, Changed: func() {}})
+	return assembly.New(s.header, assembly.Config{Env: s.env, Buffer: s.stock.NewBuffer(s.header), Added: func(*peer.Peer, int) {}, Changed: func() {}})
 }
 
 // fill adds whole stripes but for one in every skip, until there are enough, and rebuilds.

@@ -38,7 +38,7 @@ func (c *cache) expire(now env.Time) {
 	c.read.expire(now - keepRead)
 	for i, b := range c.recent.blocks {
 		if now-b.used > keepParity {
-			c.recent.blocks[i].parts = b.parts.Trimmed()
+			c.recent.blocks[i].parts = b.parts.Trim()
 		}
 	}
 }
@@ -49,7 +49,7 @@ type cached struct {
 	used  env.Time
 }
 
-// lru holds blocks, least recently put first.
+// lru holds the assemblies of blocks, least recently put first.
 type lru struct {
 	blocks []cached
 	bytes  int
@@ -67,6 +67,7 @@ func (s *lru) get(ref block.Ref) *assembly.Assembly {
 }
 
 func (s *lru) put(now env.Time, parts *assembly.Assembly) {
+	parts.Hold()
 	if i := s.index(parts.Ref); i >= 0 {
 		s.remove(i)
 	}
@@ -78,6 +79,7 @@ func (s *lru) put(now env.Time, parts *assembly.Assembly) {
 
 func (s *lru) remove(i int) {
 	s.bytes -= s.blocks[i].parts.Layout.Size
+	s.blocks[i].parts.Release()
 	s.blocks = slices.Delete(s.blocks, i, i+1)
 }
 
@@ -89,6 +91,7 @@ func (s *lru) expire(before env.Time) {
 
 // WithBody calls use with a saved block's body: at once if it is in memory, else after a read, with
 // nil if that failed. It returns false, and never calls use, if too many reads are under way.
+// The bytes are valid only until use returns.
 func (s *Server) WithBody(h *block.Header, ref block.Ref, use func(body []byte)) bool {
 	if parts, _ := s.inMemory(ref); parts != nil && parts.State() == assembly.Complete {
 		use(parts.Body())

@@ -259,6 +259,7 @@ func (s *Server) answer(g *grant, parts *assembly.Assembly) {
 		return
 	}
 	deadline, begun := s.Env.Now()+stale, false
+	parts.Hold()
 	if !s.Uplink.Queue(uplink.Run{
 		To: g.to, Class: g.class, Block: parts.Ref, Rank: int64(g.tier), Messages: messages,
 		Wanted: func() bool {
@@ -269,8 +270,12 @@ func (s *Server) answer(g *grant, parts *assembly.Assembly) {
 			begun = true
 			return true
 		},
-		Left: func(bool) { s.release(g, begun) },
+		Left: func(bool) {
+			parts.Release()
+			s.release(g, begun)
+		},
 	}) {
+		parts.Release()
 		s.release(g, false)
 		s.refuse(g.to, g.pull, wire.Busy, "drop_pull_uplink_busy")
 	}

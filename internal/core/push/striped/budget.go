@@ -99,6 +99,9 @@ func (f *flight) push(r uplink.Run) bool {
 		f.Env.Count("drop_upload_bound")
 		return false
 	}
+	if !f.parts.Hold() {
+		return false // the flight is long over
+	}
 	r.Class, r.Block = wire.Live, f.ref
 	r.Left = func(sent bool) {
 		if sent {
@@ -109,8 +112,10 @@ func (f *flight) push(r uplink.Run) bool {
 		if left != nil {
 			left(sent)
 		}
+		f.parts.Release()
 	}
 	if !f.Uplink.Queue(r) {
+		f.parts.Release()
 		return false
 	}
 	f.spent += cost

@@ -49,6 +49,7 @@ type flight struct {
 
 func (s *strategy) start(parts *assembly.Assembly) *flight {
 	now, ref := s.Env.Now(), parts.Ref
+	parts.Hold()
 	f := &flight{node: s.node, header: parts.Header, ref: ref, layout: parts.Layout, parts: parts, first: now, active: now}
 	f.pushed = s.advisor.advice.stripes(f.layout)
 	f.relay = newRelay()
@@ -103,6 +104,7 @@ func (s *strategy) end(f *flight) {
 	s.bytes -= f.room()
 	delete(s.flights, f.ref)
 	s.order = slices.DeleteFunc(s.order, func(other *flight) bool { return other == f })
+	f.parts.Release()
 }
 
 // Originate hands off each stripe once, in order, so that the network has enough as early as can be.

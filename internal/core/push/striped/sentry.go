@@ -48,6 +48,7 @@ func (f *flight) flushMirror() {
 		messages, m.copied[index] = stripe.Append(messages, stripe.Have&^m.copied[index]), stripe.Have
 		for _, p := range f.Table.Private() {
 			to := f.member(p)
+			// The flight holds the shreds, so they must not leave once it is over.
 			if wanted := func() bool { return !f.over && !to.done && !to.producer }; wanted() {
 				f.Uplink.Queue(uplink.Run{To: p, Class: wire.Repair, Block: f.ref, Messages: messages, Wanted: wanted})
 			}

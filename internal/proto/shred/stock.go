@@ -1,0 +1,73 @@
+package shred
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+)
+
+const (
+	// A Stock keeps so many bodies and so many pieces of side room: what two blocks give back between two arrivals.
+	stockBodies, stockSides = 2, 64
+	// A new body has 1/headroom to spare, so that a somewhat larger block fits in it later.
+	// A block may leave up to twice that unused.
+	headroom = 8
+	// Bodies outside these sizes are left to the collector. Small ones cost it little, and large ones would be kept for good.
+	leastStocked, mostStocked = 64 << 10, 8 << 20
+
+	sideBytes = sideShreds * block.MaxShred
+)
+
+// Stock keeps the memory that blocks have given back, for the next ones. Fresh memory has to be faulted in or
+// cleared, and brings on the collector, just when a block arrives. The zero value is ready. It is for one goroutine.
+type Stock struct {
+	bodies, sides [][]byte
+}
+
+// NewBuffer returns an empty Buffer. It takes the memory for the body at the first shred.
+func (s *Stock) NewBuffer(h *block.Header) Buffer {
+	return &buffer{header: h, layout: h.Layout(), stock: s}
+}
+
+func stocked(size int) bool { return leastStocked <= size && size <= mostStocked }
+
+// takeBody returns size bytes, which may hold anything.
+func (s *Stock) takeBody(size int) []byte {
+	if !stocked(size) {
+		return make([]byte, size)
+	}
+	for i, body := range slices.Backward(s.bodies) {
+		if size <= cap(body) && cap(body) <= size+2*size/headroom {
+			s.bodies = slices.Delete(s.bodies, i, i+1)
+			return body[:size]
+		}
+	}
+	return make([]byte, size, size+size/headroom)
+}
+
+func (s *Stock) putBody(body []byte) {
+	if !stocked(len(body)) {
+		return
+	}
+	if len(s.bodies) == stockBodies {
+		s.bodies = slices.Delete(s.bodies, 0, 1)
+	}
+	s.bodies = append(s.bodies, body)
+}
+
+// takeSide returns size bytes, which may hold anything.
+func (s *Stock) takeSide(size int) []byte {
+	last := len(s.sides) - 1
+	if size != sideBytes || last < 0 {
+		return make([]byte, size)
+	}
+	side := s.sides[last]
+	s.sides = slices.Delete(s.sides, last, last+1)
+	return side
+}
+
+func (s *Stock) putSide(side []byte) {
+	if len(side) == sideBytes && len(s.sides) < stockSides {
+		s.sides = append(s.sides, side)
+	}
+}

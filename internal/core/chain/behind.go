@@ -181,9 +181,12 @@ func (c *Chain) alarm() {
 // closeCall reports whether a ready node may be behind by the answers that it lacks, or that it will have in a moment:
 // some peer has long held a block that it lacks, and over a third are ahead of it.
 func (c *Chain) closeCall() bool {
+	if c.readiness.lapse != "" || c.readiness.suspected == env.Never {
+		return false
+	}
 	ahead := func(l *log, cl *claim) bool { return cl.Through > l.through || c.overdue(l, cl) }
 	likely, _ := c.lags(overAThird, (*row).hasSay, ahead)
-	return c.readiness.lapse == "" && c.readiness.suspected != env.Never && c.disabling(likely)
+	return c.disabling(likely)
 }
 
 // lacksOldBlock reports whether a block on offer, of a listed producer or not, is old enough for peers to have

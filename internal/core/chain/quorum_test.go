@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -111,4 +112,19 @@ func TestNodesThatAreKilledJustAfterMeetingOthersDoNotTakeThemselvesForTheNetwor
 		n.restart(nil)
 	}
 	w.ready(w.nodes...)
+}
+
+func TestANodeThatCannotWriteItsMemorySaysSo(t *testing.T) {
+	w := idleWorld(t, 4, 1)
+	for _, n := range w.nodes[:3] {
+		n.start()
+	}
+	w.ready(w.nodes[:3]...)
+	n := w.nodes[2]
+	n.kill()
+	w.nodes[3].start()
+	n.restart(nil)
+	n.disk.FailSyncs(3)
+	w.until(10*time.Second, "it blames its disk", func() bool { return n.Why() == chain.CannotSave })
+	w.ready(n)
 }

@@ -65,7 +65,7 @@ func (c *Chain) Why() Reason {
 		return Paused
 	case c.Ready():
 		return ""
-	case c.saver.failing():
+	case c.saver.failing() || s != nil && c.upkeep.failed && !c.memorySaved():
 		return CannotSave
 	case s == nil:
 		return c.readiness.lapse

@@ -55,7 +55,7 @@ func (c *Chain) answerAsks(l *log) {
 // The answer is a receipt, or the version of that number which this node gives receipts for instead.
 func (c *Chain) vouch(a ask) bool {
 	h := c.Store.ByRef(a.confirm.Block)
-	if h == nil || c.wants[a.confirm.Block] != nil { // it stays awaited until its save is reported
+	if h == nil {
 		return false
 	}
 	if rival := c.preferredTo(h); rival != nil {

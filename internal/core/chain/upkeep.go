@@ -21,6 +21,7 @@ const (
 // to be done at the next tick.
 type upkeep struct {
 	running  bool
+	failed   bool   // the last change did
 	unsaved  []*log // those with a base or a latest header that the store may lack
 	revision uint64 // of the store, up to which the logs have been refreshed
 }
@@ -55,7 +56,7 @@ func (c *Chain) keepHouse() {
 		Work: env.Write,
 		Run:  func() { err = change() },
 		Done: func() {
-			u.running = false
+			u.running, u.failed = false, err != nil
 			c.refreshChanged()
 			if err != nil {
 				c.Env.Count("store_upkeep_failed")

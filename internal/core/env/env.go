@@ -60,6 +60,7 @@ type Env struct {
 	armed      uint64
 	lag        lagMeter
 	standstill Standstill
+	ran        reading // when the owner was last known to run
 	counts     map[Counter]uint64
 }
 
@@ -68,7 +69,7 @@ func New(seed [32]byte, now Time, wall time.Time, log *slog.Logger, start func(J
 	source := rand.NewChaCha8(seed)
 	return &Env{
 		Rand: rand.New(source), Entropy: source, Log: log, Start: start,
-		now: now, wall: wall, counts: map[Counter]uint64{},
+		now: now, wall: wall, ran: reading{now, wall}, counts: map[Counter]uint64{},
 	}
 }
 
@@ -81,7 +82,7 @@ func (e *Env) Wall() time.Time { return e.wall }
 // SetClock moves the clocks without firing timers.
 func (e *Env) SetClock(now Time, wall time.Time) {
 	now = max(e.now, now)
-	e.noteGap(now-e.now, wall.Sub(e.wall))
+	e.NoteRunning(now, wall)
 	e.now, e.wall = now, wall
 }
 

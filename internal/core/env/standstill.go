@@ -19,10 +19,20 @@ type Standstill struct {
 // LastStandstill returns the latest standstill, or the zero value. It is known before any event that follows it.
 func (e *Env) LastStandstill() Standstill { return e.standstill }
 
-// noteGap takes how far each clock has moved. Some monotonic clocks stand still with their machine, so any jump
-// of the wall clock may hide a standstill.
-func (e *Env) noteGap(monotonic, wall time.Duration) {
-	jump := wall - monotonic
+// reading is both clocks at one moment.
+type reading struct {
+	now  Time
+	wall time.Time
+}
+
+// NoteRunning takes a reading of the clocks in the middle of a turn, and leaves Now as it is. So a long turn on a
+// busy machine is no standstill, which would bring more work and a longer turn.
+//
+// Some monotonic clocks stand still with their machine, so any jump of the wall clock may hide a standstill.
+func (e *Env) NoteRunning(now Time, wall time.Time) {
+	monotonic := max(0, now-e.ran.now)
+	jump := wall.Sub(e.ran.wall) - monotonic
+	e.ran = reading{e.ran.now + monotonic, wall}
 	if jump.Abs() >= MinStandstill-monotonic {
 		unclocked := max(jump, 0)
 		e.standstill = Standstill{Number: e.standstill.Number + 1, Length: monotonic + unclocked, Unclocked: unclocked}

@@ -175,7 +175,7 @@ func (o *Overlay) refreshCells() {
 	}
 	for _, c := range o.cells {
 		// Better contacts are not worth the flows of a node that seldom uses them.
-		content := !o.Reachable() && c.whole && c.fit >= o.quota(c)
+		content := !o.Reachable() && c.whole && c.fit >= o.quota(c) || o.frugal() && c.fit >= min(o.quota(c), frugalQuota)
 		if !content && !c.searching && c.dialing == 0 && o.env.Now() >= c.searchAt {
 			o.search(c)
 		}
@@ -190,6 +190,9 @@ func (o *Overlay) search(c *cell) {
 	}
 	c.searched, c.searchAt = o.env.Now(), o.env.Now()+o.around(min(wait, lastRefresh))
 	source, find := o.planSearch(c)
+	if o.frugal() {
+		find.Limit = min(find.Limit, frugalQuota)
+	}
 	c.searches++
 	if source == nil {
 		return

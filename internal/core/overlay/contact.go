@@ -19,6 +19,8 @@ const (
 	// A session that neither end keeps is closed once it is idle, and after lingerFor in any case.
 	idleAfter = 4 * time.Second
 	lingerFor = time.Minute
+	// idleHoldups more are allowed where nodes lag. A caller that is shut out before it has asked calls again.
+	idleHoldups = 8
 
 	// A peer whose score is under minScore gives way to any other, and is not sought for avoidFor.
 	minScore   = 0.2
@@ -179,7 +181,7 @@ func (c *contact) unwanted(now env.Time) bool {
 		c.kept = now
 		return false
 	}
-	return now-max(c.used, c.kept) > idleAfter || now-c.kept > lingerFor
+	return now-max(c.used, c.kept) > idleAfter+idleHoldups*c.Holdup() || now-c.kept > lingerFor
 }
 
 // dismiss closes a session and says so. The Bye is sealed at once, while there are keys.

@@ -20,9 +20,11 @@ const (
 	rollDials = 2
 	// rollAtOnce leaves half of the session layer's dials to the table.
 	rollAtOnce = 256
-	// From a lag of heavyLag only fewAtOnce are under way. Each answer is more work, and a turn that
-	// takes too long counts as a sleep, which begins the roll call again.
+	// From a lag of heavyLag only fewAtOnce are under way. Each answer is more work, and makes the next turn longer.
 	heavyLag, fewAtOnce = 500 * time.Millisecond, 32
+	// frugalQuota is how many contacts a frugal node seeks in a cell. More outlast more dead delegates
+	// until the table is filled, and each costs a handshake for every cell.
+	frugalQuota = 3
 )
 
 // rollCall opens a session with every node whose address this one has or is sent, so that a node that
@@ -168,6 +170,10 @@ func (o *Overlay) enrol(a absentee) {
 		r.timer.Within(0)
 	}
 }
+
+// frugal reports whether the node puts off the search for more and better contacts than a broadcast needs. A roll
+// call dials every address that such a search brings, and a node that lags has no time for the handshakes.
+func (o *Overlay) frugal() bool { return o.roll.open || o.env.Lag() >= heavyLag }
 
 // rollLimit returns how many dials of the roll call may be under way.
 func (o *Overlay) rollLimit() int {

@@ -210,6 +210,7 @@ func (d *Driver) sleep(until env.Time) {
 
 func (d *Driver) write() {
 	if len(d.out.list) > 0 {
+		d.Env.NoteRunning(d.clock(), time.Now().Round(0))
 		d.socket.Write(d.out.list)
 		d.out.reset()
 	}

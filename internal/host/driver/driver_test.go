@@ -215,3 +215,23 @@ func TestCloseWaitsForAWriteThatHasBegun(t *testing.T) {
 		t.Fatal("Close returned in the middle of a write")
 	}
 }
+
+func TestALongTurnIsAStandstillOnlyIfTheOwnerStopsInIt(t *testing.T) {
+	for step, want := range map[time.Duration]int{env.MinStandstill / 2: 0, env.MinStandstill: 3} {
+		scenario(t, func(t *testing.T, r *rig) {
+			r.do(t, func() {
+				for range 3 {
+					time.Sleep(step)
+					for range maxOutgoing {
+						r.Send(wire.Datagram{})
+					}
+				}
+			})
+			r.do(t, func() {
+				if got := r.Env.LastStandstill().Number; got != want {
+					t.Errorf("three steps of %v made %d standstills, want %d", step, got, want)
+				}
+			})
+		})
+	}
+}

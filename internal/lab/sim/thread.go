@@ -84,6 +84,8 @@ func (p *process) runMain(stretch float64) (took time.Duration) {
 		p.turn()
 		t.done = 0
 		t.work = p.busy - h.now + p.runLanes()
+	} else {
+		p.env.NoteRunning(h.now-p.started, h.wall())
 	}
 	if p.low.hasWork() {
 		h.machine.wake(&p.low, h.now)

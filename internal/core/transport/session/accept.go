@@ -22,6 +22,8 @@ const (
 	maxHalfOpen   = 2048
 	halfOpenFor   = 5 * time.Second
 	cookieEpoch   = 30 * time.Second
+	// A node that lags waits halfOpenHoldups longer for a Finish, or it would do each handshake again and again.
+	halfOpenHoldups = 5
 )
 
 // halfOpen is a handshake that this node has answered and that has had no Finish.
@@ -48,7 +50,14 @@ type acceptor struct {
 	subnets                 *[subnetBuckets]env.Bucket
 }
 
-func (l *Layer) onHello(from netip.AddrPort, packet []byte) {
+// onHello answers a Hello that has waited for some time on this host.
+func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration) {
+	// A node that lags passes over a Hello which its caller has had time to repeat. Key exchanges would
+	// otherwise lengthen its turns until every answer came after the caller had given up.
+	if min(waited, l.env.Lag()) >= firstWait {
+		l.env.Count("drop_handshake_no_time")
+		return
+	}
 	a, now, who := &l.acceptor, l.env.Now(), caller{from, index(packet)}
 	if h := a.byCaller[who]; h != nil {
 		if l.takeCheap() {
@@ -132,7 +141,7 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 func (l *Layer) expireHalfOpen() {
 	a := &l.acceptor
 	for len(a.order) > 0 {
-		if h := a.byIndex[a.order[0]]; h != nil && l.env.Now() < h.began+halfOpenFor {
+		if h := a.byIndex[a.order[0]]; h != nil && l.env.Now() < h.began+halfOpenFor+halfOpenHoldups*l.holdups() {
 			a.expiry.Reset(time.Second)
 			return
 		}

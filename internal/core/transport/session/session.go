@@ -157,13 +157,13 @@ func (l *Layer) Open(d wire.Datagram) (*Session, *wire.Contents) {
 	case len(d.Bytes) < prefixSize || len(d.Bytes) > wire.MaxDatagram:
 		l.env.Count("drop_malformed")
 	default:
-		l.onPacket(from, d.Bytes)
+		l.onPacket(from, d.Bytes, d.Waited)
 	}
 	return nil, nil
 }
 
 // onPacket takes a datagram that is not data.
-func (l *Layer) onPacket(from netip.AddrPort, packet []byte) {
+func (l *Layer) onPacket(from netip.AddrPort, packet []byte, waited time.Duration) {
 	k := kind(packet[0])
 	least, known := leastSize[k]
 	switch {
@@ -178,7 +178,7 @@ func (l *Layer) onPacket(from netip.AddrPort, packet []byte) {
 	}
 	switch k {
 	case kindHello:
-		l.onHello(from, packet)
+		l.onHello(from, packet, waited)
 	case kindWelcome:
 		l.onWelcome(from, packet)
 	case kindFinish:

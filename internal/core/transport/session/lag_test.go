@@ -1,0 +1,53 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// stall makes the timers of a node fire a second late, several times in a row.
+func (n *node) stall(times int) {
+	for range times {
+		n.env.After(0, func() {})
+		n.world.now += time.Second
+		n.env.SetClock(n.world.now, time.Time{})
+		n.env.FireTimers()
+	}
+}
+
+func TestOnlyANodeThatLagsPassesOverAHelloThatHasWaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		stalls   int
+		waited   time.Duration
+		answered bool
+	}{
+		"an old Hello after one stall": {1, time.Second, true},
+		"a fresh Hello while it lags":  {3, time.Millisecond, true},
+		"an old Hello while it lags":   {3, time.Second, false},
+	} {
+		w, a, b := newPair()
+		a.dial(b)
+		hello := w.flying[0].Bytes
+		w.flying = nil
+		b.stall(c.stalls)
+		b.Open(wire.Datagram{Addr: a.addr, Size: len(hello), Bytes: hello, Waited: c.waited})
+		answered, dropped := len(w.flying) == 1, b.env.Counts()["drop_handshake_no_time"] == 1
+		if answered != c.answered || dropped == answered {
+			t.Errorf("%s: answered is %v, and dropped is %v", name, answered, dropped)
+		}
+	}
+}
+
+func TestANodeThatLagsWaitsLongerForAFinish(t *testing.T) {
+	w, a, b := newPair()
+	a.dial(b)
+	w.run(20 * time.Millisecond)
+	finish := w.flying[0].Bytes
+	b.stall(8)
+	b.receive(a.addr, finish)
+	if len(b.sessions) != 1 {
+		t.Errorf("it has no session: %v", b.env.Counts())
+	}
+}

@@ -90,11 +90,18 @@ On `larkspur` at 1,000 nodes the p95 went from 0.391 to 0.392 s, and upload stay
 the peak went from 185 to 317 at the median, and from 394 to 611 at most.
 
 That was the simulator. On real machines with twenty nodes each, a join took 1,440 handshakes in place of 830, and the slowest machines could not keep up:
-a start's own work made turns of over 3 s, which count as a sleep and begin the start again. Pacing the start by the node's lag mostly ended that, and belongs with the work on overload.
+a start's own work made turns of over 3 s, which count as a sleep and begin the start again. Pacing the start by the node's lag was not enough: see [busy-starts](busy-starts.md).
+
+## Killed in its first second
+
+The outside audit started 13 real nodes and killed two of them a moment later. One came back beside the bootstrap node alone, got ready, and denied a confirmed block, in one run of six.
+In a trace, a node was ready after 126 ms with one peer, and had 11 sessions 20 ms later. But its table took them only after 100 ms, its memory followed the table at the next tick, and nothing waited for the write.
+
+Now a start ends only once the memory is on disk. A memory with room is revised 10 ms after any message of the overlay, and in a network of one neighbourhood it takes
+the sessions without waiting for the table. The scene then passed 12 runs of 12. A node that has really met only its bootstrap node still remembers only that one, as the promise allows.
 
 ## Left as it is
 
 - Small seed 95018170 fails with `conflict_untold`. A node that had lost its segment saved the other version of a number long after its stream had passed it, and named its neighbours but not that one.
-- A node that is killed in its first second remembers only the bootstrap nodes, and gets ready by them.
 - A listed key and a peer that serves its blocks just above 32 KiB a second can prolong a start, up to 256 MiB if another producer is active.
 - Three timers besides those of the promise remain, and none makes a node ready: 10 s with no peer counts as a sleep, a checkpoint is held for 10 s, and a claim that is never served expires for the purpose of gaps.

@@ -41,6 +41,15 @@ On idle machines, with 1,000 nodes and no votes, simulated:
 | flows through a NAT at its peak, median | 184 | 316 | 208 |
 | block p95 | 0.390 s | 0.394 s | 0.392 s |
 
+Real, 240 nodes that join within 5 s on two cores, two runs each. The host was busy with other work, so these runs show little more than that the collapse exists.
+
+| | before | after |
+| --- | --- | --- |
+| nodes that never got ready | 0, 13 | 0, 0 |
+| times that a ready node became unready | 0, 61 | 4, 0 |
+| handshakes a node | 275, 433 | 244, 213 |
+| block p95 | under 0.9 s, no block arrived | under 1.2 s, 0.88 s |
+
 The cost is that a node relays with three contacts a cell until it is ready, and asks fewer strangers for their blocks.
 
 ## Not chosen

@@ -28,6 +28,8 @@ type parcel struct {
 	// echoed says that the carrier itself has sent some back. It then does the last hop, so that none come
 	// back from others, and every one of its parcels needs a witness.
 	echoed bool
+	// gathered says that the carrier may pass it on to a gatherer.
+	gathered bool
 	// spread and swallowed are the verdicts on the carrier's work.
 	spread, swallowed bool
 }
@@ -55,7 +57,12 @@ func newCarriers(o *outbox) *carriers {
 
 // send hands votes to a carrier, and reports whether there is one.
 func (cs *carriers) send(votes []*wire.Vote, again bool) bool {
-	p := &parcel{carrier: cs.choose(again), votes: votes, sent: cs.env.Now(), again: again}
+	return cs.sendParcel(&parcel{carrier: cs.choose(again), votes: votes, sent: cs.env.Now(), again: again})
+}
+
+// sendParcel sends a parcel, and reports whether it has a carrier.
+func (cs *carriers) sendParcel(p *parcel) bool {
+	votes := p.votes
 	if p.carrier == nil {
 		return false
 	}
@@ -76,7 +83,7 @@ func (cs *carriers) send(votes []*wire.Vote, again bool) bool {
 	for _, votes := range pack(votes) {
 		// A second try takes its turn in the outbox.
 		cs.relay.handoffs.start(p.carrier, &job{
-			message: wire.VoteHandoff{Votes: votes}, delay: slack,
+			message: wire.VoteHandoff{Gather: p.gathered, Votes: votes}, delay: slack,
 			own: &ownJob{outbox: o, votes: votes, parcel: p},
 		})
 	}

@@ -36,6 +36,12 @@ const (
 	hopsPerTick = 8
 	// fullBatch ends a tick early. A larger batch saves little, and is a longer burst on a slow link.
 	fullBatch = 512
+	// fullRun is the bytes of votes that end a relay's tick early. With their headers they fill one 60 KB write to
+	// the socket, so more would save no packet.
+	fullRun = 50 << 10
+	// A gatherer waits for as long as the network takes to cast gatherVotes, within two bounds. Each wait ends with
+	// a send to every neighbourhood, and adds to the votes' delay.
+	gatherVotes, minGatherTick, maxGatherTick = 100, 35 * time.Millisecond, 70 * time.Millisecond
 	// maxBatch bounds one job, and so how long a vote to relay waits behind others.
 	maxBatch = 2 * fullBatch
 	// judgeAgain is the pause before the application is asked again about a vote.
@@ -74,7 +80,8 @@ const (
 	// relayShare is for the push. Beyond it the node passes its work on.
 	relayShare = 0.5
 	// crewShare is what a crew is planned to use, which leaves room for bursts below relayShare.
-	crewShare = 0.2
+	// A larger share makes smaller crews, whose runs fill sooner.
+	crewShare = 0.3
 	// replayShare is for pushing votes that the node had before it was handed them.
 	replayShare = 0.1
 	// serveShare is for answers in recovery. One peer gets half of it.
@@ -152,6 +159,13 @@ const (
 	crewTerm = 4 * time.Second
 	// crewScore is the score below which a peer is left out of the crew: one blame is enough.
 	crewScore = 0.5
+	// crewPromptness leaves out of the crew a peer that lags by about 50 ms more than is usual.
+	crewPromptness = 0.25
+	// A crew is drawn again after crewMemory, or when the votes have grown by a factor of crewGrowth.
+	crewMemory, crewGrowth = time.Second, 1.25
+	// Above the last hop, a candidate whose round trip is crewRadius longer than the nearest one's enters the lottery
+	// with its uplink divided by farHandicap. A larger radius makes fewer gatherers, and longer detours.
+	crewRadius, farHandicap = 50 * time.Millisecond, 16
 	// crewLateness is the lag at which a crew plans on half of its capacity.
 	// It falls with the square, so that the few ms of a shared host change nothing.
 	crewLateness = 50 * time.Millisecond
@@ -159,6 +173,8 @@ const (
 	passTries = 2
 	// ackSlack allows for a home link's queue. A needless reroute sends a whole subtree its votes twice.
 	ackSlack = 60 * time.Millisecond
+	// ackHold is how long the ack of a patient handoff may wait. Longer saves more acks, and finds a dead delegate later.
+	ackHold = 250 * time.Millisecond
 	// nearEnough is the round trip below which being nearer earns a peer little more work.
 	nearEnough = 40 * time.Millisecond
 )
@@ -172,6 +188,10 @@ const (
 	// A node polls every calmPoll, or eagerPoll after a failure. While polls bring votes it goes on at
 	// once, but no faster than minPoll. Shorter finds a loss sooner, for more wake-ups.
 	calmPoll, eagerPoll, minPoll = 400 * time.Millisecond, 200 * time.Millisecond, 50 * time.Millisecond
+	// calmPoll grows by calmTicks ticks.
+	calmTicks = 2
+	// usualLoss is the share of the votes that a node can miss without polling sooner. Home links lose about half as many.
+	usualLoss = 0.02
 	// idlePoll is for a network without votes. It leaves a few tries for a first vote that the push lost.
 	idlePoll = time.Second
 	// maxPolls is how many contacts are polled at once by a node that most of them do not answer.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
@@ -14,99 +15,168 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// crew is the fewest fast nodes that can do a neighbourhood's last hop: one, unless votes are many, or links
-// or processors slow. Each of them wakes every member once a tick. Members draw it alike, by a lottery that is seeded
-// with the time; where two differ, that costs only some wake-ups.
+// crew is the fewest fast nodes that can take one step with all the network's votes: one, unless votes are many, or
+// links or processors slow. The fewer they are, the fewer and fuller are their sends.
+//
+// Nodes draw a crew alike, by a lottery that is seeded with the time, each among the candidates that it knows.
+// Where two differ, that costs only some sends.
 type crew struct {
 	others       []*peer.Peer
 	includesSelf bool
-	// rest are the other members that could relay, for when the crew fails or is over its budget.
-	rest  []*peer.Peer
-	until env.Time
+	// rest are the other candidates, for when the crew fails or is over its budget.
+	rest []*peer.Peer
+
+	// It is drawn again at until, or when votes exceed mostBytes a second.
+	until     env.Time
+	mostBytes float64
 }
 
-// crews keeps the present crew for each depth.
+// task is a step that a crew takes.
+type task struct {
+	// subtree is where the votes are to go. The crew is drawn from it.
+	subtree ident.Subtree
+	// lastHop says that the subtree lies within a neighbourhood.
+	lastHop bool
+}
+
+// crews keeps the present crew for each task.
 type crews struct {
-	env     *env.Env
-	self    ident.ID
-	table   peer.Table
-	out     *sender
-	window  *window
-	load    *load
-	byDepth map[uint8]*crew
+	env    *env.Env
+	self   ident.ID
+	table  peer.Table
+	out    *sender
+	window *window
+	load   *load
+	byTask map[task]*crew
 }
 
 func newCrews(c Config, out *sender, w *window, l *load) *crews {
-	return &crews{env: c.Env, self: c.Self, table: c.Table, out: out, window: w, load: l, byDepth: map[uint8]*crew{}}
+	return &crews{env: c.Env, self: c.Self, table: c.Table, out: out, window: w, load: l, byTask: map[task]*crew{}}
 }
 
-// of returns the crew for the node's own subtree of a depth, or for its neighbourhood if that is smaller.
+// of returns the last hop's crew for the node's own subtree of a depth, or for its neighbourhood if that is smaller.
 func (cs *crews) of(depth uint8) *crew {
-	depth = max(depth, uint8(cs.table.Depth()))
-	c := cs.byDepth[depth]
-	if c == nil || cs.env.Now() >= c.until || slices.ContainsFunc(c.others, func(p *peer.Peer) bool { return !cs.fit(p) }) {
-		c = cs.draw(depth)
-		cs.byDepth[depth] = c
+	return cs.present(task{subtree: cs.self.Subtree(max(int(depth), cs.table.Depth())), lastHop: true})
+}
+
+// ofCell returns the crew that takes votes on in another node's cell.
+func (cs *crews) ofCell(cell route.Cell) *crew {
+	return cs.present(task{subtree: cell.Subtree, lastHop: cell.Last()})
+}
+
+// gatherers returns the crew for the first step.
+func (cs *crews) gatherers() *crew { return cs.present(task{}) }
+
+func (cs *crews) present(t task) *crew {
+	c := cs.byTask[t]
+	unfit := func(p *peer.Peer) bool { return !cs.fit(p) }
+	if c == nil || cs.env.Now() >= c.until || cs.load.peakBytes > c.mostBytes || slices.ContainsFunc(c.others, unfit) {
+		c = cs.draw(t)
+		cs.byTask[t] = c
 	}
 	return c
 }
 
 func (cs *crews) fit(p *peer.Peer) bool {
-	return p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= crewScore
+	return p.Usable(cs.env.Now()) && p.Score(cs.env.Now()) >= crewScore && p.Promptness() >= crewPromptness
 }
 
-// pick returns a member to pass votes to, from the crew if it can. It leaves out those that are slower
-// than this node, and for whom some bytes of work would be too long a backlog.
-func (cs *crews) pick(depth uint8, tried []*peer.Peer, bytes int) *peer.Peer {
-	c, least := cs.of(depth), min(cs.out.up(), float64(bytes)/relayBacklog.Seconds())
+// pick returns a candidate to give some bytes of work to, from the crew if it can. It leaves out those that are slower
+// than this node, and for whom that would be too long a backlog.
+func (cs *crews) pick(c *crew, tried []*peer.Peer, bytes int) *peer.Peer {
+	least := min(cs.out.up(), float64(bytes)/relayBacklog.Seconds())
 	weight := func(p *peer.Peer) float64 {
-		if up := route.Uplink(p); up >= least {
-			return up
+		if route.Uplink(p) < least {
+			return 0
 		}
-		return 0
+		return route.Uplink(p)
 	}
-	if p := pick(cs.env, c.others, tried, weight); p != nil {
-		return p
+	member := pick(cs.env, c.others, tried, weight)
+	if member != nil {
+		return member
 	}
 	return pick(cs.env, c.rest, tried, weight)
 }
 
-func (cs *crews) draw(depth uint8) *crew {
-	type ticket struct {
-		*peer.Peer
-		place float64
-	}
-	self := &peer.Peer{ID: cs.self, UpKbit: uint32(cs.out.up() / wire.Kbit), Reachable: cs.table.Reachable()}
-	members, term := cs.table.Within(cs.self.Subtree(int(depth))), cs.window.now()/micros(crewTerm)
-	// With no tick there is nothing to gather, so whoever has votes sends them.
-	c := &crew{includesSelf: cs.load.tick() == 0, until: cs.env.Now() + loadPeriod}
+// ticket is a candidate's place in the lottery. The lowest wins.
+type ticket struct {
+	*peer.Peer
+	place float64
+}
+
+func (cs *crews) draw(t task) *crew {
+	wall := cs.window.now()
+	termLeft := crewTerm - time.Duration(wall%micros(crewTerm))*time.Microsecond
+	c := &crew{until: cs.env.Now() + min(termLeft, crewMemory), mostBytes: cs.load.peakBytes * crewGrowth}
+	// With no tick nothing would meet at a crew, so whoever has votes sends them.
+	c.includesSelf = cs.load.tick() == 0
+
 	var tickets []ticket
-	for _, p := range append(slices.Clip(members), self) {
+	nearest := time.Duration(math.MaxInt64)
+	for _, p := range cs.table.Within(t.subtree) {
 		if p.Reachable && cs.fit(p) {
-			// The chance to come first goes with the square of the uplink, which is rounded so that a
-			// learnt rate's wobble does not change the order.
-			speed, luck := math.Exp2(math.Round(math.Log2(route.Uplink(p)))), rand.NewPCG(p.ID.Top(), term).Uint64()
-			tickets = append(tickets, ticket{p, -math.Log1p(-float64(luck>>11)/(1<<53)) / (speed * speed)})
+			tickets = append(tickets, ticket{Peer: p})
+			nearest = min(nearest, p.RTT)
 		} else if p.Reachable {
 			c.rest = append(c.rest, p)
 		}
 	}
+	self := &peer.Peer{ID: cs.self, UpKbit: uint32(cs.out.up() / wire.Kbit)}
+	if t.subtree.Contains(cs.self) && cs.table.Reachable() && cs.load.crowd.Promptness() >= crewPromptness {
+		tickets = append(tickets, ticket{Peer: self})
+	}
+	// Each depth has its own lottery, so that one node seldom wins several tasks.
+	seed := wall / micros(crewTerm)
+	if !t.lastHop {
+		seed += (1 + uint64(t.subtree.Depth)) << 56
+	}
+	for i, entrant := range tickets {
+		// The last hop's crew must be the same from everywhere. The others are to be on the votes' way.
+		far := !t.lastHop && entrant.RTT-nearest > crewRadius
+		tickets[i].place = place(entrant.Peer, seed, far)
+	}
 	slices.SortFunc(tickets, func(a, b ticket) int { return cmp.Compare(a.place, b.place) })
-	// Where processors are short, the last hop would be too much for one, whatever its uplink.
+
+	// Where processors are short, the step would be too much for one, whatever its uplink.
 	late := float64(cs.load.crowd.Holdup()) / float64(crewLateness)
-	lacking := cs.load.peakBytes * float64(len(members)) * (1 + late*late)
-	for i, t := range tickets {
-		switch needed := i == 0 || lacking > 0; {
-		case t.Peer == self:
+	lacking := cs.load.peakBytes * cs.copies(t) * (1 + late*late)
+	for i, entrant := range tickets {
+		needed := i == 0 || lacking > 0
+		switch {
+		case entrant.Peer == self:
 			c.includesSelf = c.includesSelf || needed
 		case needed:
-			c.others = append(c.others, t.Peer)
+			c.others = append(c.others, entrant.Peer)
 		default:
-			c.rest = append(c.rest, t.Peer)
+			c.rest = append(c.rest, entrant.Peer)
 		}
-		lacking -= min(route.Uplink(t.Peer)*crewShare, maxBacklogBytes/4/maxTick.Seconds())
+		lacking -= min(route.Uplink(entrant.Peer)*crewShare, maxBacklogBytes/4/maxTick.Seconds())
 	}
 	return c
+}
+
+// copies returns about how often a task sends each vote.
+func (cs *crews) copies(t task) float64 {
+	switch {
+	case !t.lastHop:
+		return 1 << route.Digit
+	case t.subtree.Contains(cs.self):
+		return float64(len(cs.table.Within(t.subtree)))
+	}
+	// Nodes are spread evenly over the IDs, so the node's own subtree of that depth is about as large.
+	depth := cs.table.Depth()
+	return math.Ldexp(float64(len(cs.table.Within(cs.self.Subtree(depth)))), depth-int(t.subtree.Depth))
+}
+
+// place draws a candidate's place. Its chance to come first goes with the square of its uplink, which is rounded
+// so that a learnt rate's wobble does not change the order.
+func place(p *peer.Peer, seed uint64, far bool) float64 {
+	speed := math.Exp2(math.Round(math.Log2(route.Uplink(p))))
+	if far {
+		speed /= farHandicap
+	}
+	luck := float64(rand.NewPCG(p.ID.Top(), seed).Uint64()>>11) / (1 << 53)
+	return -math.Log1p(-luck) / (speed * speed)
 }
 
 func pick(e *env.Env, among, tried []*peer.Peer, weight func(*peer.Peer) float64) *peer.Peer {

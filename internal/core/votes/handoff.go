@@ -12,10 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// maxAcks is how many handoffs one VoteAck names.
-const maxAcks = 256
-
-// handoffs matches handoffs with their answers, in both directions.
+// handoffs matches handoffs with their answers.
 type handoffs struct {
 	env   *env.Env
 	out   *sender
@@ -25,14 +22,6 @@ type handoffs struct {
 	pending  map[uint16]*job
 	echoes   map[*wire.Vote]*job // passes, by the vote whose return stands for all of theirs
 	lastEcho map[*peer.Peer]env.Time
-
-	owed  []owedAck
-	timer *env.Timer // sends them at the end of the turn
-}
-
-type owedAck struct {
-	to  *peer.Peer
-	ack *wire.VoteAck
 }
 
 // job is one datagram of votes as a handoff.Work.
@@ -52,17 +41,10 @@ type job struct {
 }
 
 func newHandoffs(out *sender, probe func(*peer.Peer)) *handoffs {
-	h := &handoffs{
+	return &handoffs{
 		env: out.env, out: out, probe: probe,
 		pending: map[uint16]*job{}, echoes: map[*wire.Vote]*job{}, lastEcho: map[*peer.Peer]env.Time{},
 	}
-	h.timer = h.env.NewTimer(func() {
-		for _, o := range h.owed {
-			out.send(o.to, rankControl, o.ack)
-		}
-		h.owed = nil
-	})
-	return h
 }
 
 func (h *handoffs) crowded() bool { return len(h.pending) > maxHandoffs/2 }
@@ -143,7 +125,12 @@ func (j *job) Send(to *peer.Peer, left func(bool)) {
 }
 
 // AckDelay implements handoff.Work.
-func (j *job) AckDelay(*peer.Peer) time.Duration { return j.delay }
+func (j *job) AckDelay(*peer.Peer) time.Duration {
+	if j.message.Patient {
+		return j.delay + ackHold
+	}
+	return j.delay
+}
 
 // Abandoned implements handoff.Work.
 func (j *job) Abandoned() {
@@ -178,6 +165,14 @@ func (h *handoffs) answered(from *peer.Peer, m *wire.VoteAck) {
 		if j == nil || j.echo != nil {
 			continue
 		}
+		if j.message.Patient { // the ack's delay says nothing of the round trip
+			if slices.Contains(j.Tried(), from) {
+				from.Answered()
+				j.Cancel()
+				h.end(j)
+			}
+			continue
+		}
 		late := j.State() == handoff.Ended && slices.Contains(j.Tried(), from)
 		if j.Ack(from) || late {
 			h.end(j)
@@ -194,22 +189,4 @@ func (h *handoffs) answered(from *peer.Peer, m *wire.VoteAck) {
 			j.Decline(from)
 		}
 	}
-}
-
-// answer queues the ack or the decline of a handoff. A pass needs no ack.
-func (h *handoffs) answer(to *peer.Peer, m *wire.VoteHandoff, taken bool) {
-	if taken && m.Passes > 0 {
-		return
-	}
-	// Handoffs from one peer come in runs, so only the latest entry is worth a look.
-	n := len(h.owed)
-	if n == 0 || h.owed[n-1].to != to || len(h.owed[n-1].ack.Seqs)+len(h.owed[n-1].ack.Declined) == maxAcks {
-		h.owed = append(h.owed, owedAck{to, new(wire.VoteAck)})
-	}
-	if ack := h.owed[len(h.owed)-1].ack; taken {
-		ack.Seqs = append(ack.Seqs, m.Seq)
-	} else {
-		ack.Declined = append(ack.Declined, m.Seq)
-	}
-	h.timer.Within(0)
 }

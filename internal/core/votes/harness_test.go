@@ -119,6 +119,12 @@ func (n *node) start() {
 	}
 	slices.SortFunc(n.contacts, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
 	n.link = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: func(wire.Datagram) {}})
+	misbehave.Intercept(n.link, func(_ *peer.Peer, m wire.Message) wire.Message {
+		if n.filter == nil {
+			return m
+		}
+		return n.filter(m)
+	})
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: n.judge,
 		Crowd: crowd, Probe: n.ping,
@@ -159,19 +165,18 @@ func (n *node) Within(s ident.Subtree) []*peer.Peer {
 }
 
 func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
-	if n.filter != nil {
-		if m = n.filter(m); m == nil {
-			return wire.Datagram{}, false
-		}
-	}
-	parsed, err := new(wire.Parser).Parse(wire.Append(nil, m))
+	parsed, err := new(wire.Parser).Unpack(wire.Append(nil, m))
 	if err != nil {
 		n.w.t.Fatalf("a node sent a %T that does not parse: %v", m, err)
 	}
 	n.sent += uplink.WireSize(m)
 	if n.w.rand.Float64() >= n.w.loss {
 		receiver := to.Session.(*node)
-		n.w.clock.After(receiver.turnAfter(oneWay), func() { receiver.hear(n, parsed) })
+		n.w.clock.After(receiver.turnAfter(oneWay), func() {
+			for _, m := range parsed.Messages {
+				receiver.hear(n, m)
+			}
+		})
 	}
 	return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
 }

@@ -88,7 +88,7 @@ func (in *intake) receiveBatch(from *peer.Peer, m *wire.VoteBatch) (fresh int) {
 	fresh, _ = in.receive(q, from, m.Votes, duty{})
 	// The end of a run that brought most of a tick's votes is the tick: waiting would add little to it.
 	// Recovered votes have waited already, and the next want depends on them.
-	if !m.More && len(q.entries) > 0 && (m.Answer || 2*float64(len(q.entries)) >= min(in.load.rate*in.load.tick().Seconds(), fullBatch)) {
+	if !m.More && len(q.entries) > 0 && (m.Answer || in.mostOfATick(q)) {
 		q.complete = true
 	}
 	in.schedule()
@@ -98,18 +98,19 @@ func (in *intake) receiveBatch(from *peer.Peer, m *wire.VoteBatch) (fresh int) {
 // receiveHandoff queues a handoff's votes, and reports whether the node takes it on. One that it can
 // use nothing of is better left to another delegate.
 func (in *intake) receiveHandoff(from *peer.Peer, m *wire.VoteHandoff) bool {
-	q, d := &in.queues[upperHop], duty{relay: true, depth: m.Depth, passes: m.Passes}
-	if in.relay.endsHere(d) {
-		q, d.gathered = &in.queues[lastHop], true
-	}
-	_, useful := in.receive(q, from, m.Votes, d)
+	which, d := in.relay.dutyOf(m)
+	_, useful := in.receive(&in.queues[which], from, m.Votes, d)
 	in.schedule()
 	return useful
 }
 
 // receiveOwn queues a vote that was cast here. Draft has seen to it that there is room.
 func (in *intake) receiveOwn(vote *wire.Vote) {
-	in.queues[upperHop].push(in.env.Now(), entry{vote: vote, stage: signedHere, duty: duty{relay: true, own: true}})
+	q := &in.queues[upperHop]
+	if in.relay.gathers() {
+		q = &in.queues[firstHop]
+	}
+	q.push(in.env.Now(), entry{vote: vote, stage: signedHere, duty: duty{relay: true, own: true}})
 	in.schedule()
 }
 

@@ -57,6 +57,15 @@ func (l *load) tick() time.Duration {
 	return time.Duration(float64(maxTick) * min(max(0, (l.rate-idleRate)/(busyRate-idleRate)), 1))
 }
 
+// gatherTick returns how long a gatherer lets votes wait, or zero if they are too few to gather.
+func (l *load) gatherTick() time.Duration {
+	if l.tick() < maxTick/2 {
+		return 0
+	}
+	filled := time.Duration(gatherVotes / l.rate * float64(time.Second))
+	return min(max(filled, minGatherTick), maxGatherTick)
+}
+
 // note counts a genuine vote. Forged ones must not move the ceiling.
 func (l *load) note(v *wire.Vote) {
 	l.count++
@@ -74,7 +83,7 @@ func (l *load) stretch() time.Duration {
 // pushTime returns the age by which the push has brought nearly every vote that it will bring. Asking for
 // a younger one fetches what is on its way, which is what tips a network that is short of CPU over.
 func (l *load) pushTime() time.Duration {
-	return min(minPushTime+2*l.tick()+l.stretch()+lateHops*l.crowd.Holdup(), maxPushTime)
+	return min(minPushTime+2*l.tick()+l.gatherTick()+l.stretch()+lateHops*l.crowd.Holdup(), maxPushTime)
 }
 
 // measure ends the present period, if it is long enough.

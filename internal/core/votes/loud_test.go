@@ -64,7 +64,7 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 			p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 1}})
 		}},
 		{name: "whose acks wait behind large blocks", settings: []string{"blocks.size=1500000", "duration=9s"}},
-		{name: "that produces large blocks", settings: []string{"blocks.size=1500000"}, refuses: true, change: func(p *plan.Plan, voter int) {
+		{name: "that produces large blocks", settings: []string{"blocks.size=1500000", "votes.rate=850"}, refuses: true, change: func(p *plan.Plan, voter int) {
 			p.Nodes[voter].Producer = true
 			for i := range p.Slots {
 				p.Slots[i].Producer = voter

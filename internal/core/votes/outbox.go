@@ -196,6 +196,9 @@ func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
 func (o *outbox) dispatch(votes []*wire.Vote, again bool) {
 	step := o.relay.router.Step(0)
 	o.copies = 1
+	if o.sendToGatherer(votes, again) || o.bypassGatherers(step, votes) {
+		return
+	}
 	if again || !o.affords(step, votes) {
 		if o.carriers.send(votes, again) {
 			return

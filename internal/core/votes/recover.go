@@ -68,6 +68,15 @@ func (r *recovery) ripeEnd() uint64 {
 	return before(r.window.now(), r.load.pushTime()) >> slotBits
 }
 
+// pause returns the time between polls while little is missing.
+func (r *recovery) pause() time.Duration { return calmPoll + calmTicks*r.load.tick() }
+
+// many reports whether some missing votes are more than links lose all the time. A relay has then failed, and the
+// next poll is not to wait.
+func (r *recovery) many(missing int) bool {
+	return missing >= int(usualLoss*r.load.rate*r.pause().Seconds())
+}
+
 // wait returns how long a peer may take to answer.
 func (r *recovery) wait(p *peer.Peer) time.Duration {
 	return p.Timeout() + answerSlack
@@ -111,7 +120,7 @@ func (r *recovery) round() {
 	case extra+len(r.polls)+len(r.fetches) > 0:
 		r.timer.Reset(eagerPoll)
 	default:
-		r.timer.Reset(calmPoll)
+		r.timer.Reset(r.pause())
 	}
 	tally := r.window.tally(r.ripeEnd())
 	tally.Poll = true
@@ -150,7 +159,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 			r.timer.Reset(idlePoll)
 		}
 	} else if len(r.fetches) == 0 {
-		end -= min(end, micros(calmPoll)>>slotBits) // until then the node's own polls have their turn
+		end -= min(end, micros(r.pause())>>slotBits) // until then the node's own polls have their turn
 	} else {
 		return
 	}
@@ -182,7 +191,9 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	}
 	if wants := wantsOf(filters, salt, r.load.ceiling); len(wants) > 0 {
 		r.fetches[from] = &fetch{runs: len(wants), owed: owed, timer: r.env.After(r.wait(from), func() { r.endFetch(from) })}
-		r.timer.Within(max(r.polled+eagerPoll-r.env.Now(), 0))
+		if r.many(owed) {
+			r.timer.Within(max(r.polled+eagerPoll-r.env.Now(), 0))
+		}
 		r.out.send(from, rankControl, wants...)
 	}
 }
@@ -215,7 +226,7 @@ func (r *recovery) mayFetch() bool {
 func (r *recovery) afford(votes int) bool {
 	const burst = 0.5 // seconds
 	_, down := r.out.uplink.Rates()
-	size := float64(r.window.bytes+MaxSize) / float64(r.window.count+1)
+	size := float64(r.window.meanSize())
 	seconds := float64(votes) * max(1.0/maxFetch, size/(down*fetchShare))
 	return r.budget.Take(r.env.Now(), min(seconds, burst/2), 1, burst)
 }
@@ -239,10 +250,12 @@ func (r *recovery) answered(from *peer.Peer, fresh int, more bool) {
 func (r *recovery) endFetch(from *peer.Peer) {
 	f, now := r.fetches[from], r.env.Now()
 	switch {
-	case f.got > 0: // there may be more where the push lost these
+	case f.got > 0:
 		from.Class().Observe(now, 1, 1)
 		r.stalls = 0
-		r.timer.Within(max(r.polled+minPoll-now, minPoll/5))
+		if r.many(f.got) { // there may be more where the push lost these
+			r.timer.Within(max(r.polled+minPoll-now, minPoll/5))
+		}
 	case f.owed > 0 && !f.answered:
 		from.Blame(now)
 		from.Class().Observe(now, 1, 0)

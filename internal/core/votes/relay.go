@@ -6,7 +6,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/tree/route"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -17,6 +16,7 @@ type duty struct {
 	own           bool // the votes were cast here, so nobody else has them
 	replay        bool // the node had them before it was handed them
 	gathered      bool // they have waited for the last hop's tick
+	toGatherer    bool // they are to be passed to a gatherer
 }
 
 // pile is the votes that share a key, in the order in which keys first came.
@@ -95,6 +95,22 @@ func (r *relay) flush() {
 	r.members, r.private = nil, nil
 }
 
+// dutyOf returns the duty that a handoff brings, and the queue in which its votes wait.
+func (r *relay) dutyOf(m *wire.VoteHandoff) (which int, d duty) {
+	d = duty{relay: true, depth: m.Depth, passes: m.Passes}
+	switch {
+	case r.endsHere(d):
+		d.gathered = true
+		return lastHop, d
+	case !m.Gather || m.Depth > 0 || !r.gathering():
+		return upperHop, d
+	case m.Passes == maxPasses || r.gathers():
+		return firstHop, d
+	}
+	d.toGatherer = true
+	return upperHop, d
+}
+
 // endsHere reports whether a duty is a last hop that this node would do itself.
 func (r *relay) endsHere(d duty) bool {
 	// A node behind NAT does not know all the members that are behind NAT too.
@@ -103,6 +119,10 @@ func (r *relay) endsHere(d duty) bool {
 
 // cover does a duty, step by step, until it is done or has been passed on.
 func (r *relay) cover(votes []*wire.Vote, d duty) {
+	if d.toGatherer && r.pass(votes, d) {
+		return
+	}
+	d.toGatherer = false
 	for {
 		step := r.router.Step(int(d.depth))
 		if step.Next == route.Done && !d.gathered {
@@ -130,7 +150,7 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 		}
 		packs := pack(votes)
 		for _, cell := range step.Cells {
-			r.delegate(cell.Subtree, packs, d.own)
+			r.delegate(cell, packs, d.own)
 		}
 		if r.members = addTo(r.members, step, votes...); step.Next == route.Done {
 			return
@@ -160,16 +180,22 @@ func (r *relay) firstTime(votes []*wire.Vote, depth uint8) []*wire.Vote {
 }
 
 // delegate hands votes to one of a cell's relays. The outbox is told what becomes of the node's own.
-func (r *relay) delegate(cell ident.Subtree, packs [][]*wire.Vote, own bool) {
+func (r *relay) delegate(cell route.Cell, packs [][]*wire.Vote, own bool) {
 	choose := func(tried []*peer.Peer) *peer.Peer {
 		if own && len(tried) > 0 && r.outbox.goodput.short() {
 			return nil
 		}
-		return pick(r.env, r.router.Cell(cell).Relays, tried, fastAndNear)
+		if r.load.tick() > 0 && (!own || r.gathers()) {
+			member := pick(r.env, r.crews.ofCell(cell).others, tried, route.Uplink)
+			if member != nil {
+				return member
+			}
+		}
+		return pick(r.env, r.router.Cell(cell.Subtree).Relays, tried, fastAndNear)
 	}
 	first := choose(nil) // one for all, so that the datagrams leave together
 	for _, votes := range packs {
-		j := &job{message: wire.VoteHandoff{Depth: cell.Depth, Votes: votes}, delay: ackSlack, choose: choose}
+		j := &job{message: wire.VoteHandoff{Depth: cell.Subtree.Depth, Patient: !own && r.gathering(), Votes: votes}, delay: ackSlack, choose: choose}
 		j.abandoned = func() { r.env.Add("drop_vote_no_delegate", len(votes)) }
 		if own {
 			j.own = &ownJob{outbox: r.outbox, votes: votes}
@@ -185,7 +211,11 @@ func (r *relay) pass(votes []*wire.Vote, d duty) bool {
 		if d.passes >= maxPasses || len(tried) >= passTries {
 			return nil
 		}
-		return r.crews.pick(d.depth, tried, r.cost(votes, d))
+		c := r.crews.of(d.depth)
+		if d.toGatherer {
+			c = r.crews.gatherers()
+		}
+		return r.crews.pick(c, tried, r.cost(votes, d))
 	}
 	first := choose(nil)
 	if first == nil {
@@ -197,7 +227,7 @@ func (r *relay) pass(votes []*wire.Vote, d duty) bool {
 	}
 	r.env.Add("votes_passed", len(votes))
 	for _, votes := range pack(votes) {
-		m := wire.VoteHandoff{Depth: d.depth, Passes: d.passes + 1, Votes: votes}
+		m := wire.VoteHandoff{Depth: d.depth, Passes: d.passes + 1, Gather: d.toGatherer, Votes: votes}
 		if d.replay { // a relay sends a vote only once, so there may honestly be no echo
 			r.out.send(first, rankHandoff, &m)
 			continue

@@ -13,6 +13,7 @@ import (
 // The queues, most urgent first.
 const (
 	upperHop = iota // votes to hand on, for which whole subtrees wait
+	firstHop        // votes that this node gathers
 	lastHop         // votes to send to a neighbourhood
 	toJudge         // votes that come from the background batch
 	fetched         // answers in recovery, which have little of the window left
@@ -128,6 +129,10 @@ func (in *intake) due(which int) env.Time {
 		return q.opened + judgeAgain
 	case q.complete || len(q.entries) >= fullBatch:
 		return now
+	case which <= lastHop && len(q.entries)*in.window.meanSize() >= fullRun:
+		return now
+	case which == firstHop:
+		return q.flushed + in.load.gatherTick() + in.load.stretch()
 	case which == leaf, which == fetched:
 		return q.opened + tick
 	case which == lastHop:
@@ -135,6 +140,12 @@ func (in *intake) due(which int) env.Time {
 	default:
 		return q.flushed + tick/hopsPerTick
 	}
+}
+
+// mostOfATick reports whether a queue holds half of a tick's votes, or three quarters of the longest run.
+func (in *intake) mostOfATick(q *queue) bool {
+	votes := len(q.entries)
+	return float64(votes) >= in.load.rate*in.load.tick().Seconds()/2 || votes*in.window.meanSize() >= fullRun*3/4
 }
 
 // behind reports whether so many votes wait for the node's processor that it has no time for others.

@@ -49,6 +49,7 @@ type Votes struct {
 	relay    *relay
 	recovery *recovery
 	server   *server
+	acks     *acks
 }
 
 // Status describes the vote broadcast. Drops are in the Env's counters.
@@ -69,6 +70,7 @@ func New(c Config) *Votes {
 	v.intake = newIntake(c, v.roll, v.window, v.load, v.relay)
 	v.relay.gather = v.intake.gather
 	v.caster = newCaster(out, v.roll, v.window, v.intake)
+	v.acks = newAcks(out)
 	v.server = newServer(out, v.window, v.relay.outbox)
 	v.recovery = newRecovery(c, out, v.roll, v.window, v.load, v.intake)
 	return v
@@ -94,7 +96,7 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 			v.env.Count("drop_vote_malformed")
 			return
 		}
-		v.relay.handoffs.answer(from, m, v.intake.receiveHandoff(from, m))
+		v.acks.answer(from, m, v.intake.receiveHandoff(from, m))
 	case *wire.VoteAck:
 		v.relay.handoffs.answered(from, m)
 	case *wire.VoteTally:

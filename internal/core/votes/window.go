@@ -91,6 +91,9 @@ func (w *window) find(v *wire.Vote) *wire.Vote {
 	return nil
 }
 
+// meanSize returns the mean size of the votes, or MaxSize if there are none.
+func (w *window) meanSize() int { return (w.bytes + MaxSize) / (w.count + 1) }
+
 func (w *window) full() bool { return w.count >= maxHeld || w.bytes >= maxHeldBytes }
 
 // add remembers a genuine and timely vote that find does not know. An untimely one would join two stretches

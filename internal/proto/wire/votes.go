@@ -29,7 +29,7 @@ const (
 	// MaxVoteSize is the most data in one vote, in bytes. The least is one byte.
 	MaxVoteSize = 1024
 	// VoteRoom is how many bytes of votes fit in either message that carries them.
-	VoteRoom = MaxMessage - 6
+	VoteRoom = MaxMessage - 8
 	// VoterPrefix is how many leading bytes of a voter's key are sent. Finding a key that shares them
 	// with any of a million others takes 2^76 tries.
 	VoterPrefix = 12
@@ -114,6 +114,10 @@ type VoteHandoff struct {
 	Depth uint8
 	// Passes counts how often the votes were handed on without their subtree getting smaller.
 	Passes uint8
+	// Gather, at depth 0, lets the votes go by way of a gatherer and wait there for others.
+	Gather bool
+	// Patient lets the ack wait, to be sent with later ones.
+	Patient bool
 	Votes  []*Vote
 }
 
@@ -176,6 +180,8 @@ func (m *VoteHandoff) code(c *coder) {
 	u16(c, &m.Seq)
 	u8(c, &m.Depth)
 	u8(c, &m.Passes)
+	c.flag(&m.Gather)
+	c.flag(&m.Patient)
 	c.votes(&m.Votes)
 }
 

@@ -227,7 +227,11 @@ func (s *Scheduler) serve(l lane, up float64) {
 	if class != wire.Control {
 		s.served = q.served
 	}
-	now, before := min(turn, len(w.Messages)), s.sent[class]
+	longest := turn
+	if class == wire.Votes { // a run that is cut in two is two packets, and a fast link has time for it whole
+		longest = max(turn, int(up*ahead.Seconds()/2/wire.MaxDatagram))
+	}
+	now, before := min(longest, len(w.Messages)), s.sent[class]
 	s.sendTurn(w.To, w.Messages[:now], wire.Tag{Class: class, Block: w.Block}, up)
 	q.served += float64(s.sent[class]-before) / policy[l].weight
 	if class != wire.Control {

@@ -165,7 +165,7 @@ func (s *BlockStream) eventOf(e *stream.Event) Event {
 		s.reached = positionsOf(e.Origin)
 		event.Positions = idsOf(s.reached)
 	case stream.Block:
-		s.reached = []Position{{BlockID: idOf(e.Header), Lineage: store.Short(e.Header.Lineage())}}
+		s.reached = []Position{{BlockID: idOf(e.Header), Lineage: e.Lineage}}
 		event.Block = blockOf(e.Header, e.Body)
 	case stream.Conflict:
 		event.Conflict = Conflict{ID: e.ID, Producer: e.Producer, Seq: e.Seq, Hashes: append([]Hash(nil), e.Hashes...), Possible: e.Possible}

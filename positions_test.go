@@ -46,6 +46,19 @@ func conflictsBefore(t *testing.T, blocks *larkcast.BlockStream) (named []uint64
 	}
 }
 
+func TestALineageKeepsItsCrossingInTextAndInACursor(t *testing.T) {
+	const text = "000000297d01c9e4"
+	at := larkcast.Position{BlockID: larkcast.BlockID{Producer: larkcast.Key{1}, Seq: 80, Hash: larkcast.Hash{1}}}
+	must(t, at.Lineage.UnmarshalText([]byte(text)))
+	cursor, err := larkcast.CursorFrom(at)
+	must(t, err)
+	reached, err := cursor.Reached()
+	must(t, err)
+	if got := reached[0].Lineage.String(); got != text {
+		t.Errorf("the lineage comes back as %s", got)
+	}
+}
+
 func TestAPositionIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
 	t.Parallel()
 	m := nodetest.Running(t, 1)[0]

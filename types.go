@@ -27,9 +27,10 @@ type BlockID struct {
 	Hash     Hash   `json:"hash"`
 }
 
-// Lineage is a uint32 that stands for the bodies of a block and of all before it. Zero is unknown.
-// Its String and MarshalText methods write 8 hex digits, which UnmarshalText reads.
-type Lineage = store.ShortRef
+// Lineage is a uint64 that stands for the bodies of a block and of all before it. Zero is unknown. After a fork it
+// also says which of them the application may not have heard of. Its String and MarshalText methods write
+// 8 or 16 hex digits, which UnmarshalText reads.
+type Lineage = store.Lineage
 
 // Position is how far an application has got with one producer: the last block that it took, and that
 // block's lineage. Without the lineage, a node may miss a fork whose branches end in the same bytes.

@@ -352,7 +352,7 @@ components:
     Lineage:
       type: string
       nullable: true
-      pattern: "^([0-9a-fA-F]{8})?$"
+      pattern: "^([0-9a-fA-F]{8}){0,2}$"
       description: Stands for the bodies of a block and all before it. Store it with the position. In a request, null or empty text is unknown.
     Counts: { type: object, additionalProperties: { type: integer } }
 

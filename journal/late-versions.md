@@ -47,8 +47,32 @@ pruning, and moves by cursor or position. On the old code it found a false confl
 
 32,000 cases then passed.
 
-## What is still open
+## Crossing to another branch
 
-An application that crosses to another branch is told of the fork, and its lineage is then that branch's. If it resumes on a node that holds only that branch, before the first node
-has fetched the branch's earlier blocks and after the fork has left its trail, nobody names them. The model excuses exactly the ancestors of a lineage that was taken before the stream opened.
-Closing it needs a stream that waits for named versions which may never come, or positions that remember each crossing.
+One wrong answer was left, and the model excused it. An application crossed to another branch, and got that branch's lineage. If it resumed on a node that held only that branch,
+before the first node had fetched the branch's earlier blocks, nobody named them. The lineage vouched for blocks that the application had never heard of.
+
+Only the chosen option was built.
+
+| option | outcome |
+| --- | --- |
+| Hold the stream until the branch is fetched | A version that is lost everywhere stops the producer for good. |
+| Hand out a lineage that matches no branch until all ancestors are named | Fits 4 bytes. But ancestors below the node's history are never named, so it must either vouch for them or name every later block at each resume. A consumer's position would also count as astray. |
+| Keep the true lineage, and add the number up to which its ancestors may be unheard | Chosen. Later blocks are not named, and the number only falls until the next crossing. It costs 4 bytes, only after a crossing. |
+
+The invariant: every header that a mark remembers vouches for its ancestors above the mark's `Unheard`, and for no others. A crossing sets that to the number before the block.
+Each block event lowers it by a walk through held headers, which ends at block 1, at a header that the application took before, or at one that is not held.
+The walk counts only while the history has no hole, because a hole may hide the fork that would have a block named.
+When the number falls, a cursor drops its earlier headers: they may be of a branch that the application only passed through.
+
+The number is stored as a distance, so that a lineage stays one integer. Cursors without a crossing keep their text, and those with one begin with `c5`.
+
+The model has lost its excuse. It now also checks each lineage, as it is handed out, against what the application has heard, and declares blocks gone.
+That showed one documented alarm on a single branch: a replacement is named as possible if a block between it and the position is gone. The model accepts exactly that.
+
+## Limits
+
+- If a version of the branch is lost everywhere, the number stops there. Each resume then names the held blocks below it again, until they are pruned.
+- A position changes only with a block, so the application of an idle producer is also told again until then.
+- A header of 920cbc4 names its parent by ref. If a stream opens just before such a header, on a node that lacks the position's block, it tells that from a crossing only by a held successor
+  of the same kind. Without one it assumes a crossing, and a node with a longer history may later name possible conflicts once.

@@ -28,14 +28,15 @@ var consumerName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // consumerRecord is a consumer, or one acknowledgement, in the journal. Only snapshots add and remove
 // consumers, so losing a change keeps more blocks and never fewer.
 type consumerRecord struct {
-	Name    string `json:"name"`
-	Marks   []byte `json:"marks"`
-	Refs    []byte `json:"refs,omitempty"`
-	Format1 []Mark `json:"acked,omitempty"`
+	Name      string    `json:"name"`
+	Marks     []byte    `json:"marks"`
+	Refs      []byte    `json:"refs,omitempty"`
+	Crossings Crossings `json:"crossings,omitempty"`
+	Format1   []Mark    `json:"acked,omitempty"`
 }
 
 func newConsumerRecord(name string, marks []Mark) consumerRecord {
-	r := consumerRecord{Name: name, Marks: AppendMarks(nil, marks)}
+	r := consumerRecord{Name: name, Marks: AppendMarks(nil, marks), Crossings: CrossingsOf(marks)}
 	if slices.ContainsFunc(marks, Mark.HasRefs) {
 		r.Refs = AppendRefs(nil, marks)
 	}
@@ -73,6 +74,7 @@ func (s *Store) applyConsumers(records []consumerRecord) {
 		}
 		marks, _ := ParseMarks(r.Marks)
 		ParseRefs(r.Refs, marks)
+		r.Crossings.Restore(marks)
 		s.consumers[r.Name].Advance(append(marks, r.Format1...)...)
 	}
 }

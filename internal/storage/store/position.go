@@ -2,8 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"encoding/hex"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -67,35 +65,16 @@ type ShortRef uint32
 // Short cuts a lineage to what a Mark keeps of it.
 func Short(ref block.Ref) ShortRef { return ShortRef(ref >> 32) }
 
-// String returns 8 hex digits.
-func (r ShortRef) String() string { return fmt.Sprintf("%08x", uint32(r)) }
-
-// MarshalText writes what String returns.
-func (r ShortRef) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
-
-// UnmarshalText reads 8 hex digits. Empty text is an unknown lineage.
-func (r *ShortRef) UnmarshalText(text []byte) error {
-	b, err := hex.DecodeString(string(text))
-	switch {
-	case len(text) == 0:
-		*r = 0
-	case err != nil || len(b) != ShortRefSize:
-		return fmt.Errorf("a lineage is %d hex digits", 2*ShortRefSize)
-	default:
-		*r = ShortRef(binary.BigEndian.Uint32(b))
-	}
-	return nil
-}
-
 // Names reports whether r stands for a header. Older stores have a header's own ref in place of its lineage.
 func (r ShortRef) Names(h *block.Header) bool {
 	return r != 0 && (Short(h.Lineage()) == r || Short(h.Ref()) == r)
 }
 
 // Refs are the lineages of some of the headers that a reader took. Each stands for the whole history before it, which
-// the hash of a body does not. A mark that was made from positions without lineages has none.
+// the hash of a body does not. The reader has heard of all those blocks, except up to the mark's Unheard.
+// A mark that was made from positions without lineages has none.
 type Refs struct {
-	last    ShortRef
+	last    Lineage
 	anchors [anchors]ShortRef // a ring: see anchorSlot
 }
 
@@ -105,13 +84,17 @@ func anchorSlot(seq uint64) uint64 { return seq / anchorEvery % anchors }
 func (m Mark) HasRefs() bool { return m.Refs != Refs{} }
 
 // Lineage returns that of the reader's last block, or zero if the mark does not remember it.
-func (m Mark) Lineage() ShortRef { return m.Refs.last }
+func (m Mark) Lineage() Lineage { return m.Refs.last }
+
+// Unheard returns the highest number at which the mark's history may have a block that was neither delivered
+// nor named to the reader. It is zero unless the reader has crossed to another branch.
+func (m Mark) Unheard() uint64 { return m.Lineage().unheard(m.Seq) }
 
 // RefAt returns the reader's header of a number, or zero if the mark does not remember it.
 func (m Mark) RefAt(seq uint64) ShortRef {
 	switch {
 	case seq == m.Seq:
-		return m.Refs.last
+		return m.Refs.last.Ref()
 	case seq < m.Seq && m.Seq-seq < RefBlocks && seq%anchorEvery == 0:
 		return m.Refs.anchors[anchorSlot(seq)]
 	}
@@ -127,13 +110,13 @@ func (m Mark) OldestRef() uint64 {
 	return seq
 }
 
-// Take returns the mark moved over a block, if that lies further on.
+// Take returns the mark moved over a block, if that lies further on, for a reader that has heard of all before it.
 func (m Mark) Take(h *block.Header) Mark {
-	return m.Pass(Position{h.Producer, h.Seq, h.Hash}, Short(h.Lineage()))
+	return m.Pass(Position{h.Producer, h.Seq, h.Hash}, LineageOf(h, 0))
 }
 
 // Pass is Take for a block that is known by its position, and by its lineage unless that is zero.
-func (m Mark) Pass(to Position, lineage ShortRef) Mark {
+func (m Mark) Pass(to Position, lineage Lineage) Mark {
 	if to.Seq <= m.Seq {
 		return m
 	}
@@ -141,12 +124,13 @@ func (m Mark) Pass(to Position, lineage ShortRef) Mark {
 	if lineage == 0 || to.Hash == (ident.Hash{}) || to.Seq == 1 { // block 1 has no history for a ref to stand for
 		return next
 	}
-	if to.Seq == m.Seq+1 {
+	// The older refs may be of a branch that the reader has left, and so cannot vouch for more than they did.
+	if to.Seq == m.Seq+1 && lineage.unheard(to.Seq) >= m.Unheard() {
 		next.Refs = m.Refs
 	}
 	next.Refs.last = lineage
 	if to.Seq%anchorEvery == 0 {
-		next.Refs.anchors[anchorSlot(to.Seq)] = lineage
+		next.Refs.anchors[anchorSlot(to.Seq)] = lineage.Ref()
 	}
 	return next
 }
@@ -189,7 +173,7 @@ func (all Marks) Advance(to ...Mark) {
 }
 
 // Pass moves a producer's mark as Mark.Pass does.
-func (all Marks) Pass(to Position, lineage ShortRef) {
+func (all Marks) Pass(to Position, lineage Lineage) {
 	all[to.Producer] = all[to.Producer].Pass(to, lineage)
 }
 
@@ -219,10 +203,10 @@ func ParseMarks(b []byte) (marks []Mark, ok bool) {
 	return marks, len(b) == 0
 }
 
-// AppendRefs appends the Refs of marks, in RefsSize bytes each.
+// AppendRefs appends the Refs of marks, in RefsSize bytes each. It leaves out their Crossings.
 func AppendRefs(b []byte, marks []Mark) []byte {
 	for _, m := range marks {
-		b = binary.BigEndian.AppendUint32(b, uint32(m.Refs.last))
+		b = binary.BigEndian.AppendUint32(b, uint32(m.Refs.last.Ref()))
 		for _, ref := range m.Refs.anchors {
 			b = binary.BigEndian.AppendUint32(b, uint32(ref))
 		}
@@ -242,7 +226,7 @@ func ParseRefs(b []byte, marks []Mark) {
 	}
 	for i := range marks {
 		refs := &marks[i].Refs
-		refs.last = next()
+		refs.last = Lineage(next())
 		for slot := range refs.anchors {
 			refs.anchors[slot] = next()
 		}

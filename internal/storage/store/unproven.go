@@ -66,7 +66,7 @@ func (s *Store) Ahead(p Position) bool {
 func (h *history) astray(m Mark) bool {
 	versions := h.versions(m.Seq)
 	taken := func(e *entry) bool {
-		return e.header.Hash == m.Hash && (m.Lineage() == 0 || m.Lineage().Names(e.header))
+		return e.header.Hash == m.Hash && (m.Lineage() == 0 || m.Lineage().Ref().Names(e.header))
 	}
 	otherBlock := m.Hash != (ident.Hash{}) && len(versions) > 0 && !slices.ContainsFunc(versions, taken)
 	return otherBlock || !h.reaches(m.Seq)

@@ -36,10 +36,10 @@ func (f *Follower) checkAncestry(l *lane) (awaited bool) {
 // From vouched on, the trail or a shared header says which blocks the reader took.
 //
 // The parent of a shared header counts as the reader's too. If the reader took another there, it has since
-// crossed over to the store's branch, and was told then.
+// crossed over to the store's branch. It was told then, or else its mark says up to where it was not (crossing.go).
 func (f *Follower) parting(mark store.Mark) (parted, shared, vouched uint64) {
 	vouched = mark.Oldest()
-	last := mark.Lineage()
+	last := mark.Lineage().Ref()
 	taken := withRef(f.store.Versions(mark.Producer, mark.Seq), last)
 	if taken != nil && len(f.store.Unlinked(mark.Producer)) == 0 {
 		return 0, mark.Seq, vouched // the usual case, in which the walk would find nothing
@@ -69,7 +69,7 @@ func (f *Follower) parting(mark store.Mark) (parted, shared, vouched uint64) {
 
 // descendsFromHeld reports whether a mark's lineage leads back, header by header, to the store's block of a number.
 func (f *Follower) descendsFromHeld(mark store.Mark, seq uint64) bool {
-	ref := mark.Lineage()
+	ref := mark.Lineage().Ref()
 	for at := mark.Seq; at >= seq && ref != 0; at-- {
 		h := withRef(f.store.Versions(mark.Producer, at), ref)
 		if h == nil || at == seq {

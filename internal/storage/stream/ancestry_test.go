@@ -261,7 +261,7 @@ func TestACursorOfManyProducersKeepsEachLineage(t *testing.T) {
 	var c stream.Cursor
 	for i := range 84 {
 		at := store.Position{Producer: ident.Key{byte(i + 1)}, Seq: 1<<28 - 1 - uint64(i), Hash: ident.Hash{1}}
-		c = append(c, store.Mark{}.Pass(at, store.ShortRef(i)))
+		c = append(c, store.Mark{}.Pass(at, store.Lineage(i)))
 	}
 	text := c.String()
 	got, err := stream.Parse(text)

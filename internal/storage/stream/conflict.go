@@ -19,6 +19,7 @@ import (
 //   - It lies further back, and is suspect: the store's blocks part from the application's at the oldest that the lane
 //     remembers, or fail to link up before it, or a lineage of the first mark is not the store's (ancestry.go).
 //     Nothing says where such a fork began, so these are possible conflicts.
+//   - It lies further back, and the first mark says that the application may not have heard of it (crossing.go).
 //   - It lies further back and replaces another, and the mark's lineage does not lead back to it.
 
 // lateConflict tells of the store's conflicts that lie behind the cursor. A cursor does not say which
@@ -87,7 +88,7 @@ func (f *Follower) lookBack(l *lane, next *block.Header) (e Event, ok, awaited b
 	case awaited:
 	case unlinked:
 		awaited = !f.holds(l, max(f.store.Base(l.Producer), f.lastShared(l, l.Oldest(), l.Seq)+1), l.Seq-1)
-	case next != nil && l.leftBy(next): // the last bodies agree, so they do not say where the fork began
+	case next != nil && l.last != nil && f.crosses(l, next): // the last bodies agree, so they do not say where the fork began
 		awaited = !f.holds(l, f.store.Base(l.Producer), l.Seq-1)
 	}
 	return Event{}, false, awaited

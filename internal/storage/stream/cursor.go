@@ -16,10 +16,11 @@ import (
 
 // The text of a cursor begins with one of these.
 const (
-	plainPrefix = "c1" // positions alone
-	trailPrefix = "c2" // with their trails
-	refsPrefix  = "c3" // their count, then as c2, then their refs
-	manyPrefix  = "c4" // for more than trailProducers: each position with its lineage
+	plainPrefix   = "c1" // positions alone
+	trailPrefix   = "c2" // with their trails
+	refsPrefix    = "c3" // their count, then as c2, then their refs
+	manyPrefix    = "c4" // for more than trailProducers: each position with its lineage
+	crossedPrefix = "c5" // the crossings, then the prefix and the bytes of c3 or c4
 )
 
 // trailProducers is the most producers whose trails and earlier refs the text of a cursor has. It keeps every cursor
@@ -76,7 +77,7 @@ func (c Cursor) After(e *Event) Cursor {
 		if !found {
 			c = slices.Insert(c, i, store.Mark{})
 		}
-		c[i] = c[i].Take(e.Header)
+		c[i] = c[i].Pass(e.Position(), e.Lineage)
 	}
 	return c
 }
@@ -106,6 +107,10 @@ func (c Cursor) String() string {
 			b = m.Append(b)
 		}
 	}
+	crossings := store.CrossingsOf(c)
+	if len(crossings) > 0 {
+		prefix, b = crossedPrefix, slices.Concat(crossings.Append(nil), []byte(prefix), b)
+	}
 	return prefix + cursorText.EncodeToString(binary.BigEndian.AppendUint32(b, ^crc32.ChecksumIEEE(b)))
 }
 
@@ -114,7 +119,7 @@ func (c Cursor) String() string {
 func appendWithLineages(b []byte, c Cursor) []byte {
 	for _, m := range c {
 		b = append(append(b, m.Producer[:]...), m.Hash[:]...)
-		b = binary.BigEndian.AppendUint32(b, uint32(m.Lineage()))
+		b = binary.BigEndian.AppendUint32(b, uint32(m.Lineage().Ref()))
 		b = binary.AppendUvarint(b, m.Seq)
 	}
 	return b
@@ -133,7 +138,7 @@ func parseWithLineages(b []byte) (c Cursor) {
 			break
 		}
 		at := store.Position{Producer: ident.Key(b), Seq: seq, Hash: ident.Hash(b[hashAt:])}
-		c = append(c, store.Mark{}.Pass(at, store.ShortRef(binary.BigEndian.Uint32(b[lineageAt:]))))
+		c = append(c, store.Mark{}.Pass(at, store.Lineage(binary.BigEndian.Uint32(b[lineageAt:]))))
 		b = b[seqAt+size:]
 	}
 	return c
@@ -142,8 +147,8 @@ func parseWithLineages(b []byte) (c Cursor) {
 // Parse accepts exactly the texts that String returns.
 func Parse(text string) (c Cursor, _ error) {
 	prefix := text[:min(len(text), len(plainPrefix))]
-	if !slices.Contains([]string{plainPrefix, trailPrefix, refsPrefix, manyPrefix}, prefix) {
-		return nil, fmt.Errorf("%w: a cursor starts with %q, %q, %q or %q", ErrCursor, plainPrefix, trailPrefix, refsPrefix, manyPrefix)
+	if !slices.Contains([]string{plainPrefix, trailPrefix, refsPrefix, manyPrefix, crossedPrefix}, prefix) {
+		return nil, fmt.Errorf("%w: a cursor starts with one of %q to %q", ErrCursor, plainPrefix, crossedPrefix)
 	}
 	altered := fmt.Errorf("%w: it was cut short or altered", ErrCursor)
 	b, err := cursorText.DecodeString(text[len(prefix):])
@@ -151,6 +156,14 @@ func Parse(text string) (c Cursor, _ error) {
 		return nil, altered
 	}
 	b = b[:len(b)-crc32.Size]
+	var crossings store.Crossings
+	if prefix == crossedPrefix {
+		crossings, b = store.ParseCrossings(b)
+		if len(b) < len(prefix) {
+			return nil, altered
+		}
+		prefix, b = string(b[:len(prefix)]), b[len(prefix):]
+	}
 	switch prefix {
 	case refsPrefix:
 		if len(b) == 0 || len(b) <= int(b[0])*store.RefsSize {
@@ -168,6 +181,7 @@ func Parse(text string) (c Cursor, _ error) {
 			c = append(c, store.Mark{Position: store.ParsePosition(b)})
 		}
 	}
+	crossings.Restore(c)
 	for i, m := range c {
 		if m.Seq == 0 || m.Seq > store.MaxSeq || i > 0 && c[i-1].Producer.Compare(m.Producer) >= 0 {
 			return nil, altered

@@ -20,13 +20,16 @@ var withTrail = twoProducers.Advance(store.Position{Producer: st.Alice, Seq: 8, 
 
 var withRefs = stream.Cursor{withTrail[0].Take(st.Chain(st.Alice, 9)[8].Header)}
 
+var withCrossing = stream.Cursor{withTrail[0].Pass(withRefs[0].Position, store.LineageOf(st.Chain(st.Alice, 9)[8].Header, 3))}
+
 // Applications store cursors for good, so their text may never change.
 func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 	for text, want := range map[string]stream.Cursor{
 		"c1_____w": nil,
-		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":                                         twoProducers[:1],
-		"c2AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAfsAAAA-twm2":                                   withTrail[:1],
-		"c3AQEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAm8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwL7AAAAAQAAALmGH7IAAAAAAAAAAAAAAAAAAAAAqq9F2g": withRefs,
+		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":                                               twoProducers[:1],
+		"c2AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAfsAAAA-twm2":                                         withTrail[:1],
+		"c3AQEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAm8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwL7AAAAAQAAALmGH7IAAAAAAAAAAAAAAAAAAAAAqq9F2g":       withRefs,
+		"c5AQAGYzMBAQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACbxbnU_RTOFbDC6aeHAWI-7vQEnnqbztXEcR0pDQoqVvAvsAAAABAAAAuYYfsgAAAAAAAAAAAAAAAAAAAACj0BG8": withCrossing,
 	} {
 		got, err := stream.Parse(text)
 		if err != nil || !slices.Equal(got, want) || want.String() != text || url.QueryEscape(text) != text {
@@ -44,7 +47,7 @@ func TestACutAlteredOrDisorderedCursorIsRefused(t *testing.T) {
 		stream.Cursor{{Position: store.Position{Producer: st.Alice}}}.String(),
 		stream.Cursor{{Position: store.Position{Producer: st.Alice, Seq: store.MaxSeq + 1}}}.String(),
 	}
-	for _, text := range []string{text, withTrail.String(), withRefs.String()} {
+	for _, text := range []string{text, withTrail.String(), withRefs.String(), withCrossing.String()} {
 		for i := range len(text) {
 			bad = append(bad, text[:i], text[:i]+string(text[i]^1)+text[i+1:])
 		}
@@ -60,6 +63,7 @@ func FuzzCursor(f *testing.F) {
 	f.Add(twoProducers.String(), []byte{1}, uint64(1))
 	f.Add(withTrail.String(), []byte{1}, uint64(9))
 	f.Add(withRefs.String(), []byte{1}, uint64(10))
+	f.Add(withCrossing.String(), []byte{1}, uint64(10))
 	f.Add("c1_____w", []byte{}, uint64(0))
 	f.Fuzz(func(t *testing.T, text string, key []byte, seq uint64) {
 		c, err := stream.Parse(text)

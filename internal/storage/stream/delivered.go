@@ -25,19 +25,11 @@ type delivered struct {
 	crossed uint64
 }
 
-// take moves a lane over a block.
-func (l *lane) take(h *block.Header) {
-	if l.leftBy(h) {
-		l.delivered.crossed = h.Seq
-	}
-	l.Mark = l.Take(h)
-	l.delivered.steps = append(l.delivered.steps, step{prefix(h.Hash[:]), l.Lineage()})
-	l.last = h
-}
-
-// leftBy reports whether the next block names another predecessor, or another history, than the lane's last delivery.
-func (l *lane) leftBy(next *block.Header) bool {
-	return l.last != nil && !next.Follows(l.last)
+// take moves a lane over a Block.
+func (l *lane) take(e *Event) {
+	l.Mark = l.Pass(e.Position(), e.Lineage)
+	l.delivered.steps = append(l.delivered.steps, step{prefix(e.Header.Hash[:]), l.Lineage().Ref()})
+	l.last = e.Header
 }
 
 // forgotten reports whether a lane once knew what the application took for a number, or for a later one, and no longer does.

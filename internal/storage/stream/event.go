@@ -36,6 +36,8 @@ type Event struct {
 	// Header is a Block's header. Only NextBody sets Body.
 	Header *block.Header
 	Body   []byte
+	// Lineage is that of the position after a Block.
+	Lineage store.Lineage
 
 	// ID names a Conflict. It is the same on every node, whichever versions it has seen.
 	ID string

@@ -47,6 +47,7 @@ type lane struct {
 	last      *block.Header // the block that it delivered last, if any
 	delivered delivered
 	doubts    doubts
+	descent   descent
 	told      map[uint64][]ident.Hash // the conflicts as the application knows them
 }
 
@@ -83,6 +84,7 @@ func (f *Follower) start(after Cursor) {
 		l := f.lane(m.Producer)
 		l.Mark, l.opened, l.delivered.after = m, m, m.Seq
 		f.doubt(l, l.oldestKnown(), l.Seq)
+		f.suspectBelow(l, m.Unheard()+1)
 	}
 	f.started = true
 }
@@ -149,10 +151,11 @@ func (f *Follower) NextBody() (Event, bool, error) {
 	}
 }
 
-// pass moves a lane over a block.
+// pass moves a lane over a block, and gives the event its lineage.
 func (f *Follower) pass(e *Event) {
 	l := f.lanes[e.Producer]
-	l.take(e.Header)
+	e.Lineage = store.LineageOf(e.Header, f.unheardBefore(l, e.Header))
+	l.take(e)
 	f.stale = append(f.stale, l)
 }
 

@@ -44,17 +44,20 @@ type rover struct {
 	disk     *memfs.FS
 	store    *store.Store
 	now      time.Duration
+	gone     uint64 // nobody has what the node lacks up to it
 	follower *stream.Follower
 
 	taken    []*block.Header
+	position store.Mark          // after the last of them
 	openedAt int                 // how many it had taken when the stream began
 	heard    map[ident.Hash]bool // delivered or named
 }
 
-func (r *rover) resume() {
-	cursor := r.follower.Cursor()
+func (r *rover) resume(t *rapid.T) {
+	cursor, err := stream.Parse(r.follower.Cursor().String())
+	st.Must(t, err)
 	if r.byPosition && len(r.taken) > 0 {
-		cursor = stream.Cursor{store.Mark{}.Take(r.taken[len(r.taken)-1])}
+		cursor = stream.Cursor{r.position}
 	}
 	r.follower, r.openedAt = stream.Follow(r.store, cursor), len(r.taken)
 }
@@ -64,13 +67,18 @@ func (r *rover) forkedAt(seq uint64) bool {
 	return slices.ContainsFunc(r.branches, func(b []store.Item) bool { return b[seq-1].Header.Hash != r.branches[0][seq-1].Header.Hash })
 }
 
+// cutOffReplacement reports whether a number has a replacement, and a block is gone that would show that the application took it.
+func (r *rover) cutOffReplacement(seq uint64) bool {
+	return r.branches[0][seq-1].Header.Replaces && seq < r.gone && uint64(len(r.store.Between(st.Alice, seq+1, r.gone))) < r.gone-seq
+}
+
 // read takes and judges an event, if there is one.
 func (r *rover) read(t *rapid.T) bool {
 	e, ok := r.follower.Next()
 	switch {
 	case !ok:
 	case e.Kind == stream.Conflict:
-		if len(r.branches) == 1 || !e.Possible && !r.forkedAt(e.Seq) {
+		if len(r.branches) == 1 && !r.cutOffReplacement(e.Seq) || !e.Possible && !r.forkedAt(e.Seq) {
 			t.Fatalf("there is no such conflict: %+v", e)
 		}
 		for _, hash := range e.Hashes {
@@ -82,18 +90,28 @@ func (r *rover) read(t *rapid.T) bool {
 		t.Fatalf("block %d comes before its predecessor is named", e.Seq)
 	default:
 		r.taken, r.heard[e.Header.Hash] = append(r.taken, e.Header), true
+		r.position = store.Mark{}.Pass(e.Position(), e.Lineage)
+		r.checkLineage(t)
 	}
 	return ok
 }
 
-// crossedTo reports whether the application had gone over to a history with this block before its stream began.
-// Its lineage then says that it took the block, and no node can know better.
-func (r *rover) crossedTo(h *block.Header) bool {
-	return slices.ContainsFunc(r.branches, func(b []store.Item) bool {
-		return b[h.Seq-1].Header.Hash == h.Hash && slices.ContainsFunc(r.taken[:r.openedAt], func(took *block.Header) bool {
-			return took.Seq > h.Seq && took.Lineage() == b[took.Seq-1].Header.Lineage()
-		})
-	})
+// checkLineage fails if the application's position vouches for a block that it has not heard of.
+func (r *rover) checkLineage(t *rapid.T) {
+	last := r.taken[len(r.taken)-1]
+	if len(r.branches) == 1 && r.position.Unheard() != 0 {
+		t.Fatalf("without a fork, block %d has the lineage %s", last.Seq, r.position.Lineage())
+	}
+	for _, b := range r.branches {
+		if b[last.Seq-1].Header.Lineage() != last.Lineage() {
+			continue
+		}
+		for _, item := range b[r.position.Unheard():last.Seq] {
+			if !r.heard[item.Header.Hash] {
+				t.Fatalf("the lineage of block %d vouches for block %d, which was neither delivered nor named", last.Seq, item.Header.Seq)
+			}
+		}
+	}
 }
 
 // settle fills the node's holes from a branch, reads to the end, and checks that no held version is left out.
@@ -113,7 +131,7 @@ func (r *rover) settle(t *rapid.T, branch []store.Item) {
 		t.Fatalf("the stream stops after block %d", len(r.taken))
 	}
 	for _, h := range r.store.Between(st.Alice, 1, branchLength) {
-		if !r.heard[h.Hash] && !r.crossedTo(h) {
+		if !r.heard[h.Hash] {
 			t.Fatalf("a held version of block %d was neither delivered nor named to a stream opened at %d", h.Seq, r.openedAt)
 		}
 	}
@@ -140,16 +158,20 @@ func TestEveryVersionOfLongForksIsDeliveredOrNamedAndNothingElse(t *testing.T) {
 					r.read(t)
 				}
 			},
-			"resume":        func(*rapid.T) { r.resume() },
+			"resume":        r.resume,
 			"lose segments": func(t *rapid.T) { loseBlocks(t, r.store, r.disk) },
+			"blocks are gone": func(t *rapid.T) {
+				r.gone = uint64(rapid.IntRange(0, len(r.taken)).Draw(t, "through"))
+				r.store.SetGone(st.Alice, r.gone+1)
+			},
 			"prune": func(t *rapid.T) {
 				r.now += st.Retention / 2
 				st.Must(t, r.store.Prune(r.now))
 			},
 			"move to a new node": func(t *rapid.T) {
-				r.disk, r.now = memfs.New(), 0
+				r.disk, r.now, r.gone = memfs.New(), 0, 0
 				r.store = st.Open(t, r.disk)
-				r.resume()
+				r.resume(t)
 			},
 		})
 		r.settle(t, branch(t))

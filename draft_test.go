@@ -94,9 +94,9 @@ func TestABlockIsJudgedByItsLabelBeforeItIsSaved(t *testing.T) {
 	must(t, p.Wait(ctx))
 }
 
-// loseFirstBlock has the first of two nodes submit two blocks, and damages the only copy of block 1. It returns block 2.
-func loseFirstBlock(t *testing.T, members []*nodetest.Member) larkcast.BlockID {
-	t.Helper()
+func TestAWaitEndsWhenAnEarlierBlockTurnsOutLost(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 2)
 	producer, ctx, body := members[0], nodetest.Context(t), nodetest.Random(10_000)
 	must(t, members[1].Close())
 	_, err := producer.Submit(ctx, 1, body)
@@ -112,15 +112,8 @@ func loseFirstBlock(t *testing.T, members []*nodetest.Member) larkcast.BlockID {
 	must(t, os.WriteFile(files[0], content, 0o600))
 	members[1].Start()
 	must(t, producer.Start().WaitReady(ctx))
-	return next.BlockID
-}
 
-func TestAWaitEndsWhenAnEarlierBlockTurnsOutLost(t *testing.T) {
-	t.Parallel()
-	members := nodetest.Running(t, 2)
-	producer, ctx, next := members[0], nodetest.Context(t), loseFirstBlock(t, members)
-
-	_, err := producer.Publish(ctx, next.Seq, []byte("two"))
+	_, err = producer.Publish(ctx, next.Seq, []byte("two"))
 	if lost, ok := errors.AsType[*larkcast.LostError](err); !ok || lost.Seq != 1 || !errors.Is(err, larkcast.ErrLost) ||
 		!strings.Contains(err.Error(), "--seq 1 --replace") {
 		t.Fatalf("the wait ended with %v", err)

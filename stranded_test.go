@@ -2,23 +2,34 @@ package larkcast_test
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
 
 func TestAReplacementIsNamedToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
 	t.Parallel()
-	members, ctx := nodetest.Running(t, 2), nodetest.Context(t)
-	m, peer := members[0], members[1]
-	id := loseFirstBlock(t, members)
-	_, err := m.Publish(ctx, id.Seq, []byte("two"))
-	wantError(t, err, larkcast.ErrLost)
-	_, err = m.PublishDraft(ctx, larkcast.Draft{Seq: 1, Body: []byte("the replacement"), Replace: true})
-	must(t, err)
-	id.Seq = 5
+	net, ctx := nodetest.New(t, 2), nodetest.Context(t)
+	m, peer := net.Members[0], net.Members[1]
+	id := larkcast.BlockID{Producer: ident.KeyOf(net.ListProducers(1)[0]), Seq: 5, Hash: larkcast.Hash{1}}
+	replacement := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("the replacement"))
+	replacement.Header.Replaces = true
+	for _, member := range net.Members {
+		disk, err := store.Dir(filepath.Join(member.Config.DataDir, datadir.StoreDir))
+		must(t, err)
+		s := storetest.Open(t, disk)
+		storetest.Save(t, s, 0, replacement)
+		must(t, s.Close())
+	}
+	net.StartAll()
+	must(t, m.WaitReady(ctx))
 	resume := func() *larkcast.BlockStream {
 		blocks, err := m.ResumeFrom([]larkcast.Position{{BlockID: id, Lineage: 1}})
 		must(t, err)

@@ -69,6 +69,7 @@ The number is stored as a distance, so that a lineage stays one integer. Cursors
 
 The model has lost its excuse. It now also checks each lineage, as it is handed out, against what the application has heard, and declares blocks gone.
 That showed one documented alarm on a single branch: a replacement is named as possible if a block between it and the position is gone. The model accepts exactly that.
+With `Unheard` held at zero the model failed after 8 cases, and with the earlier headers kept after 245. As built, 96,000 cases passed.
 
 ## Limits
 

@@ -131,7 +131,8 @@ func (f *Follower) partsAt(l *lane, oldest uint64, bodiesOnly bool) bool {
 	if !f.holds(l, max(oldest, f.store.Base(l.Producer)), first-1) {
 		return false // a block that is on its way may show that the fork is shallow
 	}
-	// An application that has taken a later block of the same branch crossed over before this stream began, and was told then.
+	// An application that has taken a later block of the same branch crossed over before this stream began, and was told then,
+	// or else its mark says up to where it was not (crossing.go).
 	shared := f.lastShared(l, first, max(first, l.opened.Seq))
 	crossed := shared != 0 && shared <= held.Last && f.store.LastFork(l.Producer, shared, bodiesOnly) < first
 	return !crossed

@@ -106,3 +106,18 @@ func TestAStoredHeaderThatNamesItsParentByRefIsNoCrossing(t *testing.T) {
 	expect(t, f, "a41 a42")
 	expect(t, stream.Follow(storeWith(t, items...), f.Cursor()), "a43")
 }
+
+func TestAHeldBlockDoesNotCountAsNamedWhileAHoleHidesItsFork(t *testing.T) {
+	taken, other := signed(48), signed(50, otherBytes(19, 19), otherBytes(48, 48))
+	disk := memfs.New()
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, taken[47])
+	f := stream.Follow(s, reached(t, taken[:47]))
+	expect(t, f, "a48")
+	loseBlocks(t, s, disk)
+	st.Save(t, s, 0, other[17:49]...) // block 19 lies between a hole and the trail
+	expect(t, f, "conflict(a48) a49")
+	if named := drain(stream.Follow(storeWith(t, other...), places(t, f)["position"])); !named[19] {
+		t.Errorf("the conflicts are %v", named)
+	}
+}

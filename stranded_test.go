@@ -1,0 +1,62 @@
+package larkcast_test
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/storetest"
+)
+
+func TestAReplacementIsNamedToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
+	t.Parallel()
+	net, ctx := nodetest.New(t, 2), nodetest.Context(t)
+	m, peer := net.Members[0], net.Members[1]
+	id := larkcast.BlockID{Producer: ident.KeyOf(net.ListProducers(1)[0]), Seq: 5, Hash: larkcast.Hash{1}}
+	replacement := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("the replacement"))
+	replacement.Header.Replaces = true
+	for _, member := range net.Members {
+		disk, err := store.Dir(filepath.Join(member.Config.DataDir, datadir.StoreDir))
+		must(t, err)
+		s := storetest.Open(t, disk)
+		storetest.Save(t, s, 0, replacement)
+		must(t, s.Close())
+	}
+	net.StartAll()
+	must(t, m.WaitReady(ctx))
+	resume := func() *larkcast.BlockStream {
+		blocks, err := m.ResumeFrom([]larkcast.Position{{BlockID: id, Lineage: 1}})
+		must(t, err)
+		return blocks
+	}
+	expectSilence := func(blocks *larkcast.BlockStream) {
+		t.Helper()
+		brief, stop := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer stop()
+		_, err := blocks.Next(brief)
+		wantError(t, err, context.DeadlineExceeded)
+	}
+	expectSilence(resume()) // the blocks may be on their way
+
+	must(t, m.Close())
+	must(t, peer.Close())
+	wantError(t, m.Start().Ready(), larkcast.ErrNotReady)
+	blocks := resume()
+	blocks.MakeOverdue()
+	expectSilence(blocks) // the node may be behind
+
+	peer.Start()
+	must(t, m.WaitReady(ctx))
+	e, err := blocks.Next(ctx)
+	must(t, err)
+	if e.Kind != larkcast.EventConflict || e.Conflict.Seq != 1 || !e.Conflict.Possible {
+		t.Errorf("the stream says %+v", e)
+	}
+	expectSilence(blocks)
+}

@@ -29,6 +29,9 @@ const (
 	sendCost    = 1200 * time.Nanosecond
 	// handshakeCost is one side's share of opening a session.
 	handshakeCost = 350 * time.Microsecond
+	// voteCost is the rest of a vote's way through a node, apart from its datagram and its signature:
+	// its ID, the window, the rate limit and the application's stream.
+	voteCost = 1 * time.Microsecond
 	// signCost is the owner's time for casting a vote.
 	signCost = 15 * time.Microsecond
 	// syncCost is one fsync, and diskRate the bytes that a second of syncing writes. They are assumed, for

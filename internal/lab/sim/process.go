@@ -90,6 +90,7 @@ func (h *host) boot() {
 		Listen: w.addresses[h.index], Bootstrap: bootstrap, Alone: len(bootstrap) == 0, Seed: len(bootstrap) < len(w.bootstrap), Remembered: h.disk.peers,
 		UpMbit: node.UpMbit, DownMbit: node.DownMbit, Store: p.store, Suite: w.suite, Crypto: metered{p.filter.Crypto(w.crypto), p}, Send: p.send,
 		OnVote: func(v *wire.Vote, early bool) {
+			p.spend(voteCost)
 			if early {
 				h.recorder.GotOldVote(h.clock(), &v.Voter, v.Data, &v.ID)
 			} else {

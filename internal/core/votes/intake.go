@@ -36,8 +36,7 @@ type entry struct {
 	voter  int32 // its place in the roll when it came
 	stage  stage
 	duty   duty
-	// borrowed says that the vote is a copy from memory.borrow, to which nothing else may point.
-	borrowed bool
+	inSlab bool // see memory
 }
 
 // intake takes a vote from its arrival to its delivery and to the relay. All waiting is done here, before
@@ -140,6 +139,7 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 			in.env.Count("drop_vote_banned_sender")
 			continue
 		}
+		// A vote that comes with its ID is never copied: the simulator shares it among all nodes.
 		parsed := vote.ID == (ident.Hash{})
 		if parsed {
 			in.named = *vote
@@ -171,7 +171,7 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 			useful = true
 		default:
 			if parsed {
-				e.vote, e.borrowed = in.memory.borrow(vote), true
+				e.vote, e.inSlab = in.memory.copy(vote)
 			}
 			q.push(now, e)
 			fresh, useful = fresh+1, true
@@ -209,7 +209,6 @@ func (in *intake) repeated(e *entry, known *wire.Vote) bool {
 		in.env.Count("votes_duplicate")
 		return false
 	}
-	in.memory.giveBack(e)
 	e.vote, e.stage, e.duty.replay = known, held, true
 	return true
 }
@@ -267,7 +266,7 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall, st
 		return
 	}
 	if e.stage <= signedHere {
-		in.memory.keep(e)
+		in.memory.kept(e)
 		in.window.add(e.vote)
 		in.load.note(e.vote)
 		in.losses.came(e.vote, wall)

@@ -64,14 +64,18 @@ func (s *storm) arrive(datagram []byte, copies int) {
 	s.clock += time.Millisecond
 	s.env.SetClock(s.clock, epoch.Add(s.clock))
 	for range copies {
-		s.buffer = append(s.buffer[:0], datagram...)
-		m, err := s.parser.Parse(s.buffer)
-		if err != nil {
-			s.w.t.Fatal(err)
-		}
-		s.Handle(s.contacts[0], m)
+		s.receive(datagram)
 	}
 	s.env.FireTimers()
+}
+
+func (s *storm) receive(datagram []byte) {
+	s.buffer = append(s.buffer[:0], datagram...)
+	m, err := s.parser.Parse(s.buffer)
+	if err != nil {
+		s.w.t.Fatal(err)
+	}
+	s.Handle(s.contacts[0], m)
 }
 
 func TestAVoteCostsNoAllocationOfItsOwn(t *testing.T) {
@@ -81,12 +85,13 @@ func TestAVoteCostsNoAllocationOfItsOwn(t *testing.T) {
 	datagrams := s.datagrams(3 * time.Second)
 	next := 0
 	second := func() {
-		for _, datagram := range datagrams[next : next+1000] {
-			s.arrive(datagram, 2)
+		for range 1000 {
+			s.arrive(datagrams[next], 1)
+			s.receive(datagrams[max(0, next-500)]) // a duplicate
+			next++
 		}
-		next += 1000
 	}
-	second() // in which the tick and the spare copies grow
+	second() // in which the tick grows
 	// What is allowed is for slabs, slots, jobs and polls.
 	each := testing.AllocsPerRun(1, second) / (1000 * stormBatch)
 	if each > 0.1 || delivered < 14_000 {
@@ -104,7 +109,7 @@ func TestADeliveredVoteNeverChanges(t *testing.T) {
 		for _, v := range votes {
 			sent[v.ShortID()] = wire.Append(nil, batch(v))
 		}
-		s.arrive(wire.Append(nil, batch(votes...)), 1+i%3)
+		s.arrive(wire.Append(nil, batch(votes...)), 1+i%30) // enough to run up the debt
 	}
 	for range time.Second / time.Millisecond {
 		s.arrive(nil, 0)
@@ -120,7 +125,7 @@ func TestADeliveredVoteNeverChanges(t *testing.T) {
 }
 
 // Copies that come while a vote waits to be verified take memory as forgeries would.
-func TestOnlyGenuineVotesStayInMemory(t *testing.T) {
+func TestVotesThatAreNotKeptTakeLittleMemory(t *testing.T) {
 	s := newStorm(t, 5, func(w *world) { w.suite = trusting{} })
 	s.intake.deliver = func(*wire.Vote, bool) {}
 	const copies, size = 20, 350 // bytes for a vote in the window

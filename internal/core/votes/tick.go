@@ -249,8 +249,6 @@ func (in *intake) drain(q *queue, b *verification) {
 			copies++
 		} else if in.stillWanted(&e, wall) {
 			b.add(e)
-		} else {
-			in.memory.giveBack(&e)
 		}
 	}
 	q.remove(copies, looked)
@@ -285,7 +283,6 @@ func (in *intake) finish() {
 	b, wall, start := &in.batch, in.window.now(), in.window.start()
 	for i := range b.entries {
 		in.settle(&b.entries[i], b.genuine[i], b.verdicts[i], wall, start)
-		in.memory.giveBack(&b.entries[i])
 	}
 	b.reset()
 	in.load.measure()

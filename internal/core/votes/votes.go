@@ -31,7 +31,7 @@ type Config struct {
 	// Probe is told of a peer that has fallen silent, so that it can be pinged.
 	Probe func(*peer.Peer)
 	// Judge, if set, is asked about each vote from another node once its signature holds. Only a vote
-	// that it accepts is delivered, relayed or served. It runs on a worker, and must not keep the vote.
+	// that it accepts is delivered, relayed or served. It runs on a worker.
 	Judge func(*wire.Vote) chain.Verdict
 	// Deliver is called once for each accepted vote, those cast here included. early says that it was
 	// signed before the node started. The vote is shared.

@@ -130,16 +130,13 @@ func (s *Suite) VerifyVotes(domain []byte, votes []*wire.Vote) []bool {
 
 func (s *Suite) verifyVote(domain []byte, v *wire.Vote) bool {
 	slot := &s.votes[v.ShortID()%keptVotes]
-	good := slot.Load()
-	if good != nil && good.Voter == v.Voter && good.Sig == v.Sig &&
+	if good := slot.Load(); good == v || good != nil && good.Voter == v.Voter && good.Sig == v.Sig &&
 		good.Time == v.Time && good.Rank == v.Rank && bytes.Equal(good.Data, v.Data) {
 		return true
 	}
 	valid := s.actual.VerifyVotes(domain, []*wire.Vote{v})[0]
 	if valid {
-		kept := *v // a copy, since a node may use the vote's memory again
-		kept.Data = bytes.Clone(v.Data)
-		slot.Store(&kept)
+		slot.Store(v)
 	}
 	return valid
 }

@@ -429,7 +429,7 @@ element:
 
 // func addPoints(out *byte, p *byte, q *byte, twoD *byte)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·addPoints(SB), $1984-32
+TEXT ·addPoints(SB), $2624-32
 	MOVQ             out+0(FP), AX
 	MOVQ             p+8(FP), CX
 	MOVQ             q+16(FP), DX
@@ -532,463 +532,6 @@ TEXT ·addPoints(SB), $1984-32
 	VPMADD52LUQ      Z9, Z3, Z18
 	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
 	VPADDQ           Z15, Z10, Z0
-	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z1
-	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z2
-	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z3
-	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
-	VPADDQ           Z19, Z14, Z4
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z5
-	VPSRLQ           $0x33, Z4, Z6
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z6, Z5
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z6
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z6, Z0
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z6
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z6
-	VPSRLQ           $0x33, Z2, Z2
-	VPADDQ           Z2, Z6, Z2
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z3
-	VPADDQ           Z3, Z4, Z3
-	VMOVDQU64        Z5, (BX)
-	VMOVDQU64        Z0, 64(BX)
-	VMOVDQU64        Z1, 128(BX)
-	VMOVDQU64        Z2, 192(BX)
-	VMOVDQU64        Z3, 256(BX)
-	VMOVDQU64        320(CX), Z0
-	VMOVDQU64        384(CX), Z1
-	VMOVDQU64        448(CX), Z2
-	VMOVDQU64        512(CX), Z3
-	VMOVDQU64        576(CX), Z4
-	VMOVDQU64        (CX), Z5
-	VMOVDQU64        64(CX), Z6
-	VMOVDQU64        128(CX), Z7
-	VMOVDQU64        192(CX), Z8
-	VMOVDQU64        256(CX), Z9
-	VPADDQ.BCST      const_1fffffffffffb400<>+0(SB), Z0, Z10
-	VPSUBQ           Z5, Z10, Z10
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z1, Z11
-	VPSUBQ           Z6, Z11, Z11
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z2, Z12
-	VPSUBQ           Z7, Z12, Z12
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z3, Z13
-	VPSUBQ           Z8, Z13, Z13
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z4, Z14
-	VPSUBQ           Z9, Z14, Z14
-	VPADDQ           Z5, Z0, Z0
-	VPADDQ           Z6, Z1, Z1
-	VPADDQ           Z7, Z2, Z2
-	VPADDQ           Z8, Z3, Z3
-	VPADDQ           Z9, Z4, Z4
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z5
-	VPSRLQ           $0x33, Z14, Z6
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z6, Z5
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z6
-	VPSRLQ           $0x33, Z10, Z7
-	VPADDQ           Z7, Z6, Z6
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z7
-	VPSRLQ           $0x33, Z11, Z8
-	VPADDQ           Z8, Z7, Z7
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z8
-	VPSRLQ           $0x33, Z12, Z9
-	VPADDQ           Z9, Z8, Z8
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z9
-	VPSRLQ           $0x33, Z13, Z10
-	VPADDQ           Z10, Z9, Z9
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z10
-	VPSRLQ           $0x33, Z4, Z11
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z11
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z11, Z0
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z11
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z11, Z1
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z11
-	VPSRLQ           $0x33, Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z3
-	VPADDQ           Z3, Z4, Z3
-	VMOVDQU64        Z10, 320(BX)
-	VMOVDQU64        Z0, 384(BX)
-	VMOVDQU64        Z1, 448(BX)
-	VMOVDQU64        Z2, 512(BX)
-	VMOVDQU64        Z3, 576(BX)
-	VMOVDQU64        320(DX), Z0
-	VMOVDQU64        384(DX), Z1
-	VMOVDQU64        448(DX), Z2
-	VMOVDQU64        512(DX), Z3
-	VMOVDQU64        576(DX), Z4
-	VMOVDQU64        (DX), Z10
-	VMOVDQU64        64(DX), Z11
-	VMOVDQU64        128(DX), Z12
-	VMOVDQU64        192(DX), Z13
-	VMOVDQU64        256(DX), Z14
-	VPADDQ.BCST      const_1fffffffffffb400<>+0(SB), Z0, Z15
-	VPSUBQ           Z10, Z15, Z15
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z1, Z16
-	VPSUBQ           Z11, Z16, Z16
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z2, Z17
-	VPSUBQ           Z12, Z17, Z17
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z3, Z18
-	VPSUBQ           Z13, Z18, Z18
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z4, Z19
-	VPSUBQ           Z14, Z19, Z19
-	VPADDQ           Z10, Z0, Z0
-	VPADDQ           Z11, Z1, Z1
-	VPADDQ           Z12, Z2, Z2
-	VPADDQ           Z13, Z3, Z3
-	VPADDQ           Z14, Z4, Z4
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z15, Z10
-	VPSRLQ           $0x33, Z19, Z11
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z16, Z11
-	VPSRLQ           $0x33, Z15, Z12
-	VPADDQ           Z12, Z11, Z11
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z17, Z12
-	VPSRLQ           $0x33, Z16, Z13
-	VPADDQ           Z13, Z12, Z12
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z18, Z13
-	VPSRLQ           $0x33, Z17, Z14
-	VPADDQ           Z14, Z13, Z13
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z19, Z14
-	VPSRLQ           $0x33, Z18, Z15
-	VPADDQ           Z15, Z14, Z14
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z15
-	VPSRLQ           $0x33, Z4, Z16
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z16, Z15
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z16
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z16, Z0
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z16
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z16, Z1
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z16
-	VPSRLQ           $0x33, Z2, Z2
-	VPADDQ           Z2, Z16, Z2
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z3
-	VPADDQ           Z3, Z4, Z3
-	VPXORQ           Z4, Z4, Z4
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z23, Z23, Z23
-	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z10, Z5, Z16
-	VPMADD52HUQ      Z11, Z5, Z17
-	VPMADD52HUQ      Z12, Z5, Z18
-	VPMADD52HUQ      Z13, Z5, Z19
-	VPMADD52HUQ      Z14, Z5, Z20
-	VPMADD52HUQ      Z10, Z6, Z17
-	VPMADD52HUQ      Z11, Z6, Z18
-	VPMADD52HUQ      Z12, Z6, Z19
-	VPMADD52HUQ      Z13, Z6, Z20
-	VPMADD52HUQ      Z14, Z6, Z21
-	VPMADD52HUQ      Z10, Z7, Z18
-	VPMADD52HUQ      Z11, Z7, Z19
-	VPMADD52HUQ      Z12, Z7, Z20
-	VPMADD52HUQ      Z13, Z7, Z21
-	VPMADD52HUQ      Z14, Z7, Z22
-	VPMADD52HUQ      Z10, Z8, Z19
-	VPMADD52HUQ      Z11, Z8, Z20
-	VPMADD52HUQ      Z12, Z8, Z21
-	VPMADD52HUQ      Z13, Z8, Z22
-	VPMADD52HUQ      Z14, Z8, Z23
-	VPMADD52HUQ      Z10, Z9, Z20
-	VPMADD52HUQ      Z11, Z9, Z21
-	VPMADD52HUQ      Z12, Z9, Z22
-	VPMADD52HUQ      Z13, Z9, Z23
-	VPMADD52HUQ      Z14, Z9, Z24
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z10, Z5, Z4
-	VPMADD52LUQ      Z11, Z5, Z16
-	VPMADD52LUQ      Z12, Z5, Z17
-	VPMADD52LUQ      Z13, Z5, Z18
-	VPMADD52LUQ      Z14, Z5, Z19
-	VPMADD52LUQ      Z10, Z6, Z16
-	VPMADD52LUQ      Z11, Z6, Z17
-	VPMADD52LUQ      Z12, Z6, Z18
-	VPMADD52LUQ      Z13, Z6, Z19
-	VPMADD52LUQ      Z14, Z6, Z20
-	VPMADD52LUQ      Z10, Z7, Z17
-	VPMADD52LUQ      Z11, Z7, Z18
-	VPMADD52LUQ      Z12, Z7, Z19
-	VPMADD52LUQ      Z13, Z7, Z20
-	VPMADD52LUQ      Z14, Z7, Z21
-	VPMADD52LUQ      Z10, Z8, Z18
-	VPMADD52LUQ      Z11, Z8, Z19
-	VPMADD52LUQ      Z12, Z8, Z20
-	VPMADD52LUQ      Z13, Z8, Z21
-	VPMADD52LUQ      Z14, Z8, Z22
-	VPMADD52LUQ      Z10, Z9, Z19
-	VPMADD52LUQ      Z11, Z9, Z20
-	VPMADD52LUQ      Z12, Z9, Z21
-	VPMADD52LUQ      Z13, Z9, Z22
-	VPMADD52LUQ      Z14, Z9, Z23
-	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z4, Z4
-	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z5
-	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z6
-	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z7
-	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
-	VPADDQ           Z24, Z19, Z8
-	VMOVDQU64        320(BX), Z9
-	VMOVDQU64        384(BX), Z10
-	VMOVDQU64        448(BX), Z11
-	VMOVDQU64        512(BX), Z12
-	VMOVDQU64        576(BX), Z13
-	VPXORQ           Z14, Z14, Z14
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z23, Z23, Z23
-	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z15, Z9, Z16
-	VPMADD52HUQ      Z0, Z9, Z17
-	VPMADD52HUQ      Z1, Z9, Z18
-	VPMADD52HUQ      Z2, Z9, Z19
-	VPMADD52HUQ      Z3, Z9, Z20
-	VPMADD52HUQ      Z15, Z10, Z17
-	VPMADD52HUQ      Z0, Z10, Z18
-	VPMADD52HUQ      Z1, Z10, Z19
-	VPMADD52HUQ      Z2, Z10, Z20
-	VPMADD52HUQ      Z3, Z10, Z21
-	VPMADD52HUQ      Z15, Z11, Z18
-	VPMADD52HUQ      Z0, Z11, Z19
-	VPMADD52HUQ      Z1, Z11, Z20
-	VPMADD52HUQ      Z2, Z11, Z21
-	VPMADD52HUQ      Z3, Z11, Z22
-	VPMADD52HUQ      Z15, Z12, Z19
-	VPMADD52HUQ      Z0, Z12, Z20
-	VPMADD52HUQ      Z1, Z12, Z21
-	VPMADD52HUQ      Z2, Z12, Z22
-	VPMADD52HUQ      Z3, Z12, Z23
-	VPMADD52HUQ      Z15, Z13, Z20
-	VPMADD52HUQ      Z0, Z13, Z21
-	VPMADD52HUQ      Z1, Z13, Z22
-	VPMADD52HUQ      Z2, Z13, Z23
-	VPMADD52HUQ      Z3, Z13, Z24
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z15, Z9, Z14
-	VPMADD52LUQ      Z0, Z9, Z16
-	VPMADD52LUQ      Z1, Z9, Z17
-	VPMADD52LUQ      Z2, Z9, Z18
-	VPMADD52LUQ      Z3, Z9, Z19
-	VPMADD52LUQ      Z15, Z10, Z16
-	VPMADD52LUQ      Z0, Z10, Z17
-	VPMADD52LUQ      Z1, Z10, Z18
-	VPMADD52LUQ      Z2, Z10, Z19
-	VPMADD52LUQ      Z3, Z10, Z20
-	VPMADD52LUQ      Z15, Z11, Z17
-	VPMADD52LUQ      Z0, Z11, Z18
-	VPMADD52LUQ      Z1, Z11, Z19
-	VPMADD52LUQ      Z2, Z11, Z20
-	VPMADD52LUQ      Z3, Z11, Z21
-	VPMADD52LUQ      Z15, Z12, Z18
-	VPMADD52LUQ      Z0, Z12, Z19
-	VPMADD52LUQ      Z1, Z12, Z20
-	VPMADD52LUQ      Z2, Z12, Z21
-	VPMADD52LUQ      Z3, Z12, Z22
-	VPMADD52LUQ      Z15, Z13, Z19
-	VPMADD52LUQ      Z0, Z13, Z20
-	VPMADD52LUQ      Z1, Z13, Z21
-	VPMADD52LUQ      Z2, Z13, Z22
-	VPMADD52LUQ      Z3, Z13, Z23
-	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z14, Z0
-	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z1
-	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z2
-	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z3
-	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
-	VPADDQ           Z24, Z19, Z9
-	VPADDQ.BCST      const_7ffffffffffed00<>+0(SB), Z0, Z10
-	VPSUBQ           Z4, Z10, Z10
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z1, Z11
-	VPSUBQ           Z5, Z11, Z11
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z2, Z12
-	VPSUBQ           Z6, Z12, Z12
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z3, Z13
-	VPSUBQ           Z7, Z13, Z13
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z9, Z14
-	VPSUBQ           Z8, Z14, Z14
-	VPADDQ           Z4, Z0, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z8, Z9, Z4
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z5
-	VPSRLQ           $0x33, Z14, Z6
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z6, Z5
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z6
-	VPSRLQ           $0x33, Z10, Z7
-	VPADDQ           Z7, Z6, Z6
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z7
-	VPSRLQ           $0x33, Z11, Z8
-	VPADDQ           Z8, Z7, Z7
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z8
-	VPSRLQ           $0x33, Z12, Z9
-	VPADDQ           Z9, Z8, Z8
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z9
-	VPSRLQ           $0x33, Z13, Z10
-	VPADDQ           Z10, Z9, Z9
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z10
-	VPSRLQ           $0x33, Z4, Z11
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z11
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z11, Z0
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z11
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z11, Z1
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z11
-	VPSRLQ           $0x33, Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z3
-	VPADDQ           Z3, Z4, Z3
-	VMOVDQU64        Z5, 640(BX)
-	VMOVDQU64        Z6, 704(BX)
-	VMOVDQU64        Z7, 768(BX)
-	VMOVDQU64        Z8, 832(BX)
-	VMOVDQU64        Z9, 896(BX)
-	VMOVDQU64        Z10, 960(BX)
-	VMOVDQU64        Z0, 1024(BX)
-	VMOVDQU64        Z1, 1088(BX)
-	VMOVDQU64        Z2, 1152(BX)
-	VMOVDQU64        Z3, 1216(BX)
-	VMOVDQU64        (BX), Z0
-	VMOVDQU64        64(BX), Z1
-	VMOVDQU64        128(BX), Z2
-	VMOVDQU64        192(BX), Z3
-	VMOVDQU64        256(BX), Z4
-	VMOVDQU64        960(DX), Z5
-	VMOVDQU64        1024(DX), Z6
-	VMOVDQU64        1088(DX), Z7
-	VMOVDQU64        1152(DX), Z8
-	VMOVDQU64        1216(DX), Z9
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z5, Z10
-	VPSRLQ           $0x33, Z9, Z11
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z6, Z11
-	VPSRLQ           $0x33, Z5, Z5
-	VPADDQ           Z5, Z11, Z5
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z7, Z11
-	VPSRLQ           $0x33, Z6, Z6
-	VPADDQ           Z6, Z11, Z6
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z8, Z11
-	VPSRLQ           $0x33, Z7, Z7
-	VPADDQ           Z7, Z11, Z7
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z9, Z9
-	VPSRLQ           $0x33, Z8, Z8
-	VPADDQ           Z8, Z9, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z10, Z0, Z11
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52HUQ      Z6, Z0, Z13
-	VPMADD52HUQ      Z7, Z0, Z14
-	VPMADD52HUQ      Z8, Z0, Z15
-	VPMADD52HUQ      Z10, Z1, Z12
-	VPMADD52HUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z7, Z1, Z15
-	VPMADD52HUQ      Z8, Z1, Z16
-	VPMADD52HUQ      Z10, Z2, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52HUQ      Z7, Z2, Z16
-	VPMADD52HUQ      Z8, Z2, Z17
-	VPMADD52HUQ      Z10, Z3, Z14
-	VPMADD52HUQ      Z5, Z3, Z15
-	VPMADD52HUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z7, Z3, Z17
-	VPMADD52HUQ      Z8, Z3, Z18
-	VPMADD52HUQ      Z10, Z4, Z15
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52HUQ      Z7, Z4, Z18
-	VPMADD52HUQ      Z8, Z4, Z19
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z15, Z15, Z15
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z10, Z0, Z9
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52LUQ      Z6, Z0, Z12
-	VPMADD52LUQ      Z7, Z0, Z13
-	VPMADD52LUQ      Z8, Z0, Z14
-	VPMADD52LUQ      Z10, Z1, Z11
-	VPMADD52LUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z7, Z1, Z14
-	VPMADD52LUQ      Z8, Z1, Z15
-	VPMADD52LUQ      Z10, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52LUQ      Z7, Z2, Z15
-	VPMADD52LUQ      Z8, Z2, Z16
-	VPMADD52LUQ      Z10, Z3, Z13
-	VPMADD52LUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z7, Z3, Z16
-	VPMADD52LUQ      Z8, Z3, Z17
-	VPMADD52LUQ      Z10, Z4, Z14
-	VPMADD52LUQ      Z5, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPMADD52LUQ      Z7, Z4, Z17
-	VPMADD52LUQ      Z8, Z4, Z18
-	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z9, Z0
 	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
 	VPADDQ           Z16, Z11, Z1
 	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
@@ -1121,6 +664,250 @@ TEXT ·addPoints(SB), $1984-32
 	VPADDQ           Z23, Z18, Z8
 	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
 	VPADDQ           Z24, Z19, Z9
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z10
+	VPSRLQ           $0x33, Z4, Z11
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z11
+	VPSRLQ           $0x33, Z0, Z0
+	VPADDQ           Z0, Z11, Z0
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z11
+	VPSRLQ           $0x33, Z1, Z1
+	VPADDQ           Z1, Z11, Z1
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z11
+	VPSRLQ           $0x33, Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z3, Z3
+	VPADDQ           Z3, Z4, Z3
+	VMOVDQU64        960(DX), Z4
+	VMOVDQU64        1024(DX), Z11
+	VMOVDQU64        1088(DX), Z12
+	VMOVDQU64        1152(DX), Z13
+	VMOVDQU64        1216(DX), Z14
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z15
+	VPSRLQ           $0x33, Z14, Z16
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z16, Z15
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z16
+	VPSRLQ           $0x33, Z4, Z4
+	VPADDQ           Z4, Z16, Z4
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z16
+	VPSRLQ           $0x33, Z11, Z11
+	VPADDQ           Z11, Z16, Z11
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z16
+	VPSRLQ           $0x33, Z12, Z12
+	VPADDQ           Z12, Z16, Z12
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z14
+	VPSRLQ           $0x33, Z13, Z13
+	VPADDQ           Z13, Z14, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52HUQ      Z15, Z10, Z16
+	VPMADD52HUQ      Z4, Z10, Z17
+	VPMADD52HUQ      Z11, Z10, Z18
+	VPMADD52HUQ      Z12, Z10, Z19
+	VPMADD52HUQ      Z13, Z10, Z20
+	VPMADD52HUQ      Z15, Z0, Z17
+	VPMADD52HUQ      Z4, Z0, Z18
+	VPMADD52HUQ      Z11, Z0, Z19
+	VPMADD52HUQ      Z12, Z0, Z20
+	VPMADD52HUQ      Z13, Z0, Z21
+	VPMADD52HUQ      Z15, Z1, Z18
+	VPMADD52HUQ      Z4, Z1, Z19
+	VPMADD52HUQ      Z11, Z1, Z20
+	VPMADD52HUQ      Z12, Z1, Z21
+	VPMADD52HUQ      Z13, Z1, Z22
+	VPMADD52HUQ      Z15, Z2, Z19
+	VPMADD52HUQ      Z4, Z2, Z20
+	VPMADD52HUQ      Z11, Z2, Z21
+	VPMADD52HUQ      Z12, Z2, Z22
+	VPMADD52HUQ      Z13, Z2, Z23
+	VPMADD52HUQ      Z15, Z3, Z20
+	VPMADD52HUQ      Z4, Z3, Z21
+	VPMADD52HUQ      Z11, Z3, Z22
+	VPMADD52HUQ      Z12, Z3, Z23
+	VPMADD52HUQ      Z13, Z3, Z24
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z15, Z10, Z14
+	VPMADD52LUQ      Z4, Z10, Z16
+	VPMADD52LUQ      Z11, Z10, Z17
+	VPMADD52LUQ      Z12, Z10, Z18
+	VPMADD52LUQ      Z13, Z10, Z19
+	VPMADD52LUQ      Z15, Z0, Z16
+	VPMADD52LUQ      Z4, Z0, Z17
+	VPMADD52LUQ      Z11, Z0, Z18
+	VPMADD52LUQ      Z12, Z0, Z19
+	VPMADD52LUQ      Z13, Z0, Z20
+	VPMADD52LUQ      Z15, Z1, Z17
+	VPMADD52LUQ      Z4, Z1, Z18
+	VPMADD52LUQ      Z11, Z1, Z19
+	VPMADD52LUQ      Z12, Z1, Z20
+	VPMADD52LUQ      Z13, Z1, Z21
+	VPMADD52LUQ      Z15, Z2, Z18
+	VPMADD52LUQ      Z4, Z2, Z19
+	VPMADD52LUQ      Z11, Z2, Z20
+	VPMADD52LUQ      Z12, Z2, Z21
+	VPMADD52LUQ      Z13, Z2, Z22
+	VPMADD52LUQ      Z15, Z3, Z19
+	VPMADD52LUQ      Z4, Z3, Z20
+	VPMADD52LUQ      Z11, Z3, Z21
+	VPMADD52LUQ      Z12, Z3, Z22
+	VPMADD52LUQ      Z13, Z3, Z23
+	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
+	VPADDQ           Z20, Z14, Z0
+	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
+	VPADDQ           Z21, Z16, Z1
+	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
+	VPADDQ           Z22, Z17, Z2
+	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
+	VPADDQ           Z23, Z18, Z3
+	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
+	VPADDQ           Z24, Z19, Z4
+	VMOVDQU64        320(CX), Z10
+	VMOVDQU64        384(CX), Z11
+	VMOVDQU64        448(CX), Z12
+	VMOVDQU64        512(CX), Z13
+	VMOVDQU64        576(CX), Z14
+	VMOVDQU64        (CX), Z15
+	VMOVDQU64        64(CX), Z16
+	VMOVDQU64        128(CX), Z17
+	VMOVDQU64        192(CX), Z18
+	VMOVDQU64        256(CX), Z19
+	VPADDQ.BCST      const_1fffffffffffb400<>+0(SB), Z10, Z20
+	VPSUBQ           Z15, Z20, Z20
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z11, Z21
+	VPSUBQ           Z16, Z21, Z21
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z12, Z22
+	VPSUBQ           Z17, Z22, Z22
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z13, Z23
+	VPSUBQ           Z18, Z23, Z23
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z14, Z24
+	VPSUBQ           Z19, Z24, Z24
+	VPADDQ           Z15, Z10, Z10
+	VPADDQ           Z16, Z11, Z11
+	VPADDQ           Z17, Z12, Z12
+	VPADDQ           Z18, Z13, Z13
+	VPADDQ           Z19, Z14, Z14
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z20, Z15
+	VPSRLQ           $0x33, Z24, Z16
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z16, Z15
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z21, Z16
+	VPSRLQ           $0x33, Z20, Z17
+	VPADDQ           Z17, Z16, Z16
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z22, Z17
+	VPSRLQ           $0x33, Z21, Z18
+	VPADDQ           Z18, Z17, Z17
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z23, Z18
+	VPSRLQ           $0x33, Z22, Z19
+	VPADDQ           Z19, Z18, Z18
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z24, Z19
+	VPSRLQ           $0x33, Z23, Z20
+	VPADDQ           Z20, Z19, Z19
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z20
+	VPSRLQ           $0x33, Z14, Z21
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z21, Z20
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z21
+	VPSRLQ           $0x33, Z10, Z10
+	VPADDQ           Z10, Z21, Z10
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z21
+	VPSRLQ           $0x33, Z11, Z11
+	VPADDQ           Z11, Z21, Z11
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z21
+	VPSRLQ           $0x33, Z12, Z12
+	VPADDQ           Z12, Z21, Z12
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z14
+	VPSRLQ           $0x33, Z13, Z13
+	VPADDQ           Z13, Z14, Z13
+	VMOVDQU64        Z15, (BX)
+	VMOVDQU64        Z16, 64(BX)
+	VMOVDQU64        Z17, 128(BX)
+	VMOVDQU64        Z18, 192(BX)
+	VMOVDQU64        Z19, 256(BX)
+	VMOVDQU64        Z20, 320(BX)
+	VMOVDQU64        Z10, 384(BX)
+	VMOVDQU64        Z11, 448(BX)
+	VMOVDQU64        Z12, 512(BX)
+	VMOVDQU64        Z13, 576(BX)
+	VMOVDQU64        320(DX), Z10
+	VMOVDQU64        384(DX), Z11
+	VMOVDQU64        448(DX), Z12
+	VMOVDQU64        512(DX), Z13
+	VMOVDQU64        576(DX), Z14
+	VMOVDQU64        (DX), Z15
+	VMOVDQU64        64(DX), Z16
+	VMOVDQU64        128(DX), Z17
+	VMOVDQU64        192(DX), Z18
+	VMOVDQU64        256(DX), Z19
+	VPADDQ.BCST      const_1fffffffffffb400<>+0(SB), Z10, Z20
+	VPSUBQ           Z15, Z20, Z20
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z11, Z21
+	VPSUBQ           Z16, Z21, Z21
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z12, Z22
+	VPSUBQ           Z17, Z22, Z22
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z13, Z23
+	VPSUBQ           Z18, Z23, Z23
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z14, Z24
+	VPSUBQ           Z19, Z24, Z24
+	VPADDQ           Z15, Z10, Z10
+	VPADDQ           Z16, Z11, Z11
+	VPADDQ           Z17, Z12, Z12
+	VPADDQ           Z18, Z13, Z13
+	VPADDQ           Z19, Z14, Z14
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z20, Z15
+	VPSRLQ           $0x33, Z24, Z16
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z16, Z15
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z21, Z16
+	VPSRLQ           $0x33, Z20, Z17
+	VPADDQ           Z17, Z16, Z16
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z22, Z17
+	VPSRLQ           $0x33, Z21, Z18
+	VPADDQ           Z18, Z17, Z17
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z23, Z18
+	VPSRLQ           $0x33, Z22, Z19
+	VPADDQ           Z19, Z18, Z18
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z24, Z19
+	VPSRLQ           $0x33, Z23, Z20
+	VPADDQ           Z20, Z19, Z19
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z20
+	VPSRLQ           $0x33, Z14, Z21
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z21, Z20
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z21
+	VPSRLQ           $0x33, Z10, Z10
+	VPADDQ           Z10, Z21, Z10
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z21
+	VPSRLQ           $0x33, Z11, Z11
+	VPADDQ           Z11, Z21, Z11
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z21
+	VPSRLQ           $0x33, Z12, Z12
+	VPADDQ           Z12, Z21, Z12
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z14
+	VPSRLQ           $0x33, Z13, Z13
+	VPADDQ           Z13, Z14, Z13
+	VMOVDQU64        Z15, 640(BX)
+	VMOVDQU64        Z16, 704(BX)
+	VMOVDQU64        Z17, 768(BX)
+	VMOVDQU64        Z18, 832(BX)
+	VMOVDQU64        Z19, 896(BX)
+	VMOVDQU64        Z20, 960(BX)
+	VMOVDQU64        Z10, 1024(BX)
+	VMOVDQU64        Z11, 1088(BX)
+	VMOVDQU64        Z12, 1152(BX)
+	VMOVDQU64        Z13, 1216(BX)
 	VPADDQ.BCST      const_7ffffffffffed00<>+0(SB), Z5, Z10
 	VPSUBQ           Z0, Z10, Z10
 	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z6, Z11
@@ -1166,7 +953,27 @@ TEXT ·addPoints(SB), $1984-32
 	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
 	VPSRLQ           $0x33, Z3, Z3
 	VPADDQ           Z3, Z4, Z3
-	VPXORQ           Z4, Z4, Z4
+	VMOVDQU64        Z5, 1280(BX)
+	VMOVDQU64        Z6, 1344(BX)
+	VMOVDQU64        Z7, 1408(BX)
+	VMOVDQU64        Z8, 1472(BX)
+	VMOVDQU64        Z9, 1536(BX)
+	VMOVDQU64        Z10, 1600(BX)
+	VMOVDQU64        Z0, 1664(BX)
+	VMOVDQU64        Z1, 1728(BX)
+	VMOVDQU64        Z2, 1792(BX)
+	VMOVDQU64        Z3, 1856(BX)
+	VMOVDQU64        (BX), Z0
+	VMOVDQU64        64(BX), Z1
+	VMOVDQU64        128(BX), Z2
+	VMOVDQU64        192(BX), Z3
+	VMOVDQU64        256(BX), Z4
+	VMOVDQU64        640(BX), Z5
+	VMOVDQU64        704(BX), Z6
+	VMOVDQU64        768(BX), Z7
+	VMOVDQU64        832(BX), Z8
+	VMOVDQU64        896(BX), Z9
+	VPXORQ           Z10, Z10, Z10
 	VPXORQ           Z11, Z11, Z11
 	VPXORQ           Z12, Z12, Z12
 	VPXORQ           Z13, Z13, Z13
@@ -1176,31 +983,31 @@ TEXT ·addPoints(SB), $1984-32
 	VPXORQ           Z17, Z17, Z17
 	VPXORQ           Z18, Z18, Z18
 	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z10, Z5, Z11
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPMADD52HUQ      Z3, Z5, Z15
-	VPMADD52HUQ      Z10, Z6, Z12
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z6, Z16
-	VPMADD52HUQ      Z10, Z7, Z13
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z7, Z16
-	VPMADD52HUQ      Z3, Z7, Z17
-	VPMADD52HUQ      Z10, Z8, Z14
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z8, Z16
-	VPMADD52HUQ      Z2, Z8, Z17
-	VPMADD52HUQ      Z3, Z8, Z18
-	VPMADD52HUQ      Z10, Z9, Z15
-	VPMADD52HUQ      Z0, Z9, Z16
-	VPMADD52HUQ      Z1, Z9, Z17
-	VPMADD52HUQ      Z2, Z9, Z18
-	VPMADD52HUQ      Z3, Z9, Z19
+	VPMADD52HUQ      Z5, Z0, Z11
+	VPMADD52HUQ      Z6, Z0, Z12
+	VPMADD52HUQ      Z7, Z0, Z13
+	VPMADD52HUQ      Z8, Z0, Z14
+	VPMADD52HUQ      Z9, Z0, Z15
+	VPMADD52HUQ      Z5, Z1, Z12
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52HUQ      Z7, Z1, Z14
+	VPMADD52HUQ      Z8, Z1, Z15
+	VPMADD52HUQ      Z9, Z1, Z16
+	VPMADD52HUQ      Z5, Z2, Z13
+	VPMADD52HUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z7, Z2, Z15
+	VPMADD52HUQ      Z8, Z2, Z16
+	VPMADD52HUQ      Z9, Z2, Z17
+	VPMADD52HUQ      Z5, Z3, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52HUQ      Z7, Z3, Z16
+	VPMADD52HUQ      Z8, Z3, Z17
+	VPMADD52HUQ      Z9, Z3, Z18
+	VPMADD52HUQ      Z5, Z4, Z15
+	VPMADD52HUQ      Z6, Z4, Z16
+	VPMADD52HUQ      Z7, Z4, Z17
+	VPMADD52HUQ      Z8, Z4, Z18
+	VPMADD52HUQ      Z9, Z4, Z19
 	VPADDQ           Z11, Z11, Z11
 	VPADDQ           Z12, Z12, Z12
 	VPADDQ           Z13, Z13, Z13
@@ -1210,51 +1017,51 @@ TEXT ·addPoints(SB), $1984-32
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
 	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z10, Z5, Z4
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPMADD52LUQ      Z10, Z6, Z11
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z10, Z7, Z12
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z7, Z16
-	VPMADD52LUQ      Z10, Z8, Z13
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z8, Z16
-	VPMADD52LUQ      Z3, Z8, Z17
-	VPMADD52LUQ      Z10, Z9, Z14
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z9, Z16
-	VPMADD52LUQ      Z2, Z9, Z17
-	VPMADD52LUQ      Z3, Z9, Z18
+	VPMADD52LUQ      Z5, Z0, Z10
+	VPMADD52LUQ      Z6, Z0, Z11
+	VPMADD52LUQ      Z7, Z0, Z12
+	VPMADD52LUQ      Z8, Z0, Z13
+	VPMADD52LUQ      Z9, Z0, Z14
+	VPMADD52LUQ      Z5, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52LUQ      Z7, Z1, Z13
+	VPMADD52LUQ      Z8, Z1, Z14
+	VPMADD52LUQ      Z9, Z1, Z15
+	VPMADD52LUQ      Z5, Z2, Z12
+	VPMADD52LUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z7, Z2, Z14
+	VPMADD52LUQ      Z8, Z2, Z15
+	VPMADD52LUQ      Z9, Z2, Z16
+	VPMADD52LUQ      Z5, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52LUQ      Z7, Z3, Z15
+	VPMADD52LUQ      Z8, Z3, Z16
+	VPMADD52LUQ      Z9, Z3, Z17
+	VPMADD52LUQ      Z5, Z4, Z14
+	VPMADD52LUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z7, Z4, Z16
+	VPMADD52LUQ      Z8, Z4, Z17
+	VPMADD52LUQ      Z9, Z4, Z18
 	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z4, Z4
+	VPADDQ           Z15, Z10, Z0
 	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
+	VPADDQ           Z16, Z11, Z1
 	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z12
+	VPADDQ           Z17, Z12, Z2
 	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z13
+	VPADDQ           Z18, Z13, Z3
 	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
-	VPADDQ           Z19, Z14, Z14
-	VMOVDQU64        Z4, 640(AX)
-	VMOVDQU64        Z11, 704(AX)
-	VMOVDQU64        Z12, 768(AX)
-	VMOVDQU64        Z13, 832(AX)
-	VMOVDQU64        Z14, 896(AX)
-	VMOVDQU64        640(BX), Z4
-	VMOVDQU64        704(BX), Z11
-	VMOVDQU64        768(BX), Z12
-	VMOVDQU64        832(BX), Z13
-	VMOVDQU64        896(BX), Z14
+	VPADDQ           Z19, Z14, Z4
+	VMOVDQU64        320(BX), Z5
+	VMOVDQU64        384(BX), Z6
+	VMOVDQU64        448(BX), Z7
+	VMOVDQU64        512(BX), Z8
+	VMOVDQU64        576(BX), Z9
+	VMOVDQU64        960(BX), Z10
+	VMOVDQU64        1024(BX), Z11
+	VMOVDQU64        1088(BX), Z12
+	VMOVDQU64        1152(BX), Z13
+	VMOVDQU64        1216(BX), Z14
 	VPXORQ           Z15, Z15, Z15
 	VPXORQ           Z16, Z16, Z16
 	VPXORQ           Z17, Z17, Z17
@@ -1265,31 +1072,31 @@ TEXT ·addPoints(SB), $1984-32
 	VPXORQ           Z22, Z22, Z22
 	VPXORQ           Z23, Z23, Z23
 	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52HUQ      Z7, Z4, Z18
-	VPMADD52HUQ      Z8, Z4, Z19
-	VPMADD52HUQ      Z9, Z4, Z20
-	VPMADD52HUQ      Z5, Z11, Z17
-	VPMADD52HUQ      Z6, Z11, Z18
-	VPMADD52HUQ      Z7, Z11, Z19
-	VPMADD52HUQ      Z8, Z11, Z20
-	VPMADD52HUQ      Z9, Z11, Z21
-	VPMADD52HUQ      Z5, Z12, Z18
-	VPMADD52HUQ      Z6, Z12, Z19
-	VPMADD52HUQ      Z7, Z12, Z20
-	VPMADD52HUQ      Z8, Z12, Z21
-	VPMADD52HUQ      Z9, Z12, Z22
-	VPMADD52HUQ      Z5, Z13, Z19
-	VPMADD52HUQ      Z6, Z13, Z20
-	VPMADD52HUQ      Z7, Z13, Z21
-	VPMADD52HUQ      Z8, Z13, Z22
-	VPMADD52HUQ      Z9, Z13, Z23
-	VPMADD52HUQ      Z5, Z14, Z20
-	VPMADD52HUQ      Z6, Z14, Z21
-	VPMADD52HUQ      Z7, Z14, Z22
-	VPMADD52HUQ      Z8, Z14, Z23
-	VPMADD52HUQ      Z9, Z14, Z24
+	VPMADD52HUQ      Z10, Z5, Z16
+	VPMADD52HUQ      Z11, Z5, Z17
+	VPMADD52HUQ      Z12, Z5, Z18
+	VPMADD52HUQ      Z13, Z5, Z19
+	VPMADD52HUQ      Z14, Z5, Z20
+	VPMADD52HUQ      Z10, Z6, Z17
+	VPMADD52HUQ      Z11, Z6, Z18
+	VPMADD52HUQ      Z12, Z6, Z19
+	VPMADD52HUQ      Z13, Z6, Z20
+	VPMADD52HUQ      Z14, Z6, Z21
+	VPMADD52HUQ      Z10, Z7, Z18
+	VPMADD52HUQ      Z11, Z7, Z19
+	VPMADD52HUQ      Z12, Z7, Z20
+	VPMADD52HUQ      Z13, Z7, Z21
+	VPMADD52HUQ      Z14, Z7, Z22
+	VPMADD52HUQ      Z10, Z8, Z19
+	VPMADD52HUQ      Z11, Z8, Z20
+	VPMADD52HUQ      Z12, Z8, Z21
+	VPMADD52HUQ      Z13, Z8, Z22
+	VPMADD52HUQ      Z14, Z8, Z23
+	VPMADD52HUQ      Z10, Z9, Z20
+	VPMADD52HUQ      Z11, Z9, Z21
+	VPMADD52HUQ      Z12, Z9, Z22
+	VPMADD52HUQ      Z13, Z9, Z23
+	VPMADD52HUQ      Z14, Z9, Z24
 	VPADDQ           Z16, Z16, Z16
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
@@ -1299,31 +1106,31 @@ TEXT ·addPoints(SB), $1984-32
 	VPADDQ           Z22, Z22, Z22
 	VPADDQ           Z23, Z23, Z23
 	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z5, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPMADD52LUQ      Z7, Z4, Z17
-	VPMADD52LUQ      Z8, Z4, Z18
-	VPMADD52LUQ      Z9, Z4, Z19
-	VPMADD52LUQ      Z5, Z11, Z16
-	VPMADD52LUQ      Z6, Z11, Z17
-	VPMADD52LUQ      Z7, Z11, Z18
-	VPMADD52LUQ      Z8, Z11, Z19
-	VPMADD52LUQ      Z9, Z11, Z20
-	VPMADD52LUQ      Z5, Z12, Z17
-	VPMADD52LUQ      Z6, Z12, Z18
-	VPMADD52LUQ      Z7, Z12, Z19
-	VPMADD52LUQ      Z8, Z12, Z20
-	VPMADD52LUQ      Z9, Z12, Z21
-	VPMADD52LUQ      Z5, Z13, Z18
-	VPMADD52LUQ      Z6, Z13, Z19
-	VPMADD52LUQ      Z7, Z13, Z20
-	VPMADD52LUQ      Z8, Z13, Z21
-	VPMADD52LUQ      Z9, Z13, Z22
-	VPMADD52LUQ      Z5, Z14, Z19
-	VPMADD52LUQ      Z6, Z14, Z20
-	VPMADD52LUQ      Z7, Z14, Z21
-	VPMADD52LUQ      Z8, Z14, Z22
-	VPMADD52LUQ      Z9, Z14, Z23
+	VPMADD52LUQ      Z10, Z5, Z15
+	VPMADD52LUQ      Z11, Z5, Z16
+	VPMADD52LUQ      Z12, Z5, Z17
+	VPMADD52LUQ      Z13, Z5, Z18
+	VPMADD52LUQ      Z14, Z5, Z19
+	VPMADD52LUQ      Z10, Z6, Z16
+	VPMADD52LUQ      Z11, Z6, Z17
+	VPMADD52LUQ      Z12, Z6, Z18
+	VPMADD52LUQ      Z13, Z6, Z19
+	VPMADD52LUQ      Z14, Z6, Z20
+	VPMADD52LUQ      Z10, Z7, Z17
+	VPMADD52LUQ      Z11, Z7, Z18
+	VPMADD52LUQ      Z12, Z7, Z19
+	VPMADD52LUQ      Z13, Z7, Z20
+	VPMADD52LUQ      Z14, Z7, Z21
+	VPMADD52LUQ      Z10, Z8, Z18
+	VPMADD52LUQ      Z11, Z8, Z19
+	VPMADD52LUQ      Z12, Z8, Z20
+	VPMADD52LUQ      Z13, Z8, Z21
+	VPMADD52LUQ      Z14, Z8, Z22
+	VPMADD52LUQ      Z10, Z9, Z19
+	VPMADD52LUQ      Z11, Z9, Z20
+	VPMADD52LUQ      Z12, Z9, Z21
+	VPMADD52LUQ      Z13, Z9, Z22
+	VPMADD52LUQ      Z14, Z9, Z23
 	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
 	VPADDQ           Z20, Z15, Z5
 	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
@@ -1334,101 +1141,72 @@ TEXT ·addPoints(SB), $1984-32
 	VPADDQ           Z23, Z18, Z8
 	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
 	VPADDQ           Z24, Z19, Z9
-	VMOVDQU64        Z5, (AX)
-	VMOVDQU64        Z6, 64(AX)
-	VMOVDQU64        Z7, 128(AX)
-	VMOVDQU64        Z8, 192(AX)
-	VMOVDQU64        Z9, 256(AX)
-	VMOVDQU64        960(BX), Z5
-	VMOVDQU64        1024(BX), Z6
-	VMOVDQU64        1088(BX), Z7
-	VMOVDQU64        1152(BX), Z8
-	VMOVDQU64        1216(BX), Z9
-	VPXORQ           Z15, Z15, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z23, Z23, Z23
-	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52HUQ      Z7, Z4, Z18
-	VPMADD52HUQ      Z8, Z4, Z19
-	VPMADD52HUQ      Z9, Z4, Z20
-	VPMADD52HUQ      Z5, Z11, Z17
-	VPMADD52HUQ      Z6, Z11, Z18
-	VPMADD52HUQ      Z7, Z11, Z19
-	VPMADD52HUQ      Z8, Z11, Z20
-	VPMADD52HUQ      Z9, Z11, Z21
-	VPMADD52HUQ      Z5, Z12, Z18
-	VPMADD52HUQ      Z6, Z12, Z19
-	VPMADD52HUQ      Z7, Z12, Z20
-	VPMADD52HUQ      Z8, Z12, Z21
-	VPMADD52HUQ      Z9, Z12, Z22
-	VPMADD52HUQ      Z5, Z13, Z19
-	VPMADD52HUQ      Z6, Z13, Z20
-	VPMADD52HUQ      Z7, Z13, Z21
-	VPMADD52HUQ      Z8, Z13, Z22
-	VPMADD52HUQ      Z9, Z13, Z23
-	VPMADD52HUQ      Z5, Z14, Z20
-	VPMADD52HUQ      Z6, Z14, Z21
-	VPMADD52HUQ      Z7, Z14, Z22
-	VPMADD52HUQ      Z8, Z14, Z23
-	VPMADD52HUQ      Z9, Z14, Z24
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z5, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPMADD52LUQ      Z7, Z4, Z17
-	VPMADD52LUQ      Z8, Z4, Z18
-	VPMADD52LUQ      Z9, Z4, Z19
-	VPMADD52LUQ      Z5, Z11, Z16
-	VPMADD52LUQ      Z6, Z11, Z17
-	VPMADD52LUQ      Z7, Z11, Z18
-	VPMADD52LUQ      Z8, Z11, Z19
-	VPMADD52LUQ      Z9, Z11, Z20
-	VPMADD52LUQ      Z5, Z12, Z17
-	VPMADD52LUQ      Z6, Z12, Z18
-	VPMADD52LUQ      Z7, Z12, Z19
-	VPMADD52LUQ      Z8, Z12, Z20
-	VPMADD52LUQ      Z9, Z12, Z21
-	VPMADD52LUQ      Z5, Z13, Z18
-	VPMADD52LUQ      Z6, Z13, Z19
-	VPMADD52LUQ      Z7, Z13, Z20
-	VPMADD52LUQ      Z8, Z13, Z21
-	VPMADD52LUQ      Z9, Z13, Z22
-	VPMADD52LUQ      Z5, Z14, Z19
-	VPMADD52LUQ      Z6, Z14, Z20
-	VPMADD52LUQ      Z7, Z14, Z21
-	VPMADD52LUQ      Z8, Z14, Z22
-	VPMADD52LUQ      Z9, Z14, Z23
-	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z15, Z4
-	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z11
-	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z12
-	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z13
-	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
-	VPADDQ           Z24, Z19, Z14
-	VMOVDQU64        Z4, 960(AX)
-	VMOVDQU64        Z11, 1024(AX)
-	VMOVDQU64        Z12, 1088(AX)
-	VMOVDQU64        Z13, 1152(AX)
-	VMOVDQU64        Z14, 1216(AX)
-	VPXORQ           Z4, Z4, Z4
+	VPADDQ.BCST      const_7ffffffffffed00<>+0(SB), Z5, Z10
+	VPSUBQ           Z0, Z10, Z10
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z6, Z11
+	VPSUBQ           Z1, Z11, Z11
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z7, Z12
+	VPSUBQ           Z2, Z12, Z12
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z8, Z13
+	VPSUBQ           Z3, Z13, Z13
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z9, Z14
+	VPSUBQ           Z4, Z14, Z14
+	VPADDQ           Z0, Z5, Z0
+	VPADDQ           Z1, Z6, Z1
+	VPADDQ           Z2, Z7, Z2
+	VPADDQ           Z3, Z8, Z3
+	VPADDQ           Z4, Z9, Z4
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z5
+	VPSRLQ           $0x33, Z14, Z6
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z6, Z5
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z6
+	VPSRLQ           $0x33, Z10, Z7
+	VPADDQ           Z7, Z6, Z6
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z7
+	VPSRLQ           $0x33, Z11, Z8
+	VPADDQ           Z8, Z7, Z7
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z8
+	VPSRLQ           $0x33, Z12, Z9
+	VPADDQ           Z9, Z8, Z8
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z9
+	VPSRLQ           $0x33, Z13, Z10
+	VPADDQ           Z10, Z9, Z9
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z10
+	VPSRLQ           $0x33, Z4, Z11
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z11
+	VPSRLQ           $0x33, Z0, Z0
+	VPADDQ           Z0, Z11, Z0
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z11
+	VPSRLQ           $0x33, Z1, Z1
+	VPADDQ           Z1, Z11, Z1
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z11
+	VPSRLQ           $0x33, Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z3, Z3
+	VPADDQ           Z3, Z4, Z3
+	VMOVDQU64        Z5, 1920(BX)
+	VMOVDQU64        Z6, 1984(BX)
+	VMOVDQU64        Z7, 2048(BX)
+	VMOVDQU64        Z8, 2112(BX)
+	VMOVDQU64        Z9, 2176(BX)
+	VMOVDQU64        Z10, 2240(BX)
+	VMOVDQU64        Z0, 2304(BX)
+	VMOVDQU64        Z1, 2368(BX)
+	VMOVDQU64        Z2, 2432(BX)
+	VMOVDQU64        Z3, 2496(BX)
+	VMOVDQU64        1280(BX), Z0
+	VMOVDQU64        1344(BX), Z1
+	VMOVDQU64        1408(BX), Z2
+	VMOVDQU64        1472(BX), Z3
+	VMOVDQU64        1536(BX), Z4
+	VMOVDQU64        1600(BX), Z5
+	VMOVDQU64        1664(BX), Z6
+	VMOVDQU64        1728(BX), Z7
+	VMOVDQU64        1792(BX), Z8
+	VMOVDQU64        1856(BX), Z9
+	VPXORQ           Z10, Z10, Z10
 	VPXORQ           Z11, Z11, Z11
 	VPXORQ           Z12, Z12, Z12
 	VPXORQ           Z13, Z13, Z13
@@ -1438,31 +1216,31 @@ TEXT ·addPoints(SB), $1984-32
 	VPXORQ           Z17, Z17, Z17
 	VPXORQ           Z18, Z18, Z18
 	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z5, Z10, Z11
-	VPMADD52HUQ      Z6, Z10, Z12
-	VPMADD52HUQ      Z7, Z10, Z13
-	VPMADD52HUQ      Z8, Z10, Z14
-	VPMADD52HUQ      Z9, Z10, Z15
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52HUQ      Z6, Z0, Z13
-	VPMADD52HUQ      Z7, Z0, Z14
-	VPMADD52HUQ      Z8, Z0, Z15
-	VPMADD52HUQ      Z9, Z0, Z16
-	VPMADD52HUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z7, Z1, Z15
-	VPMADD52HUQ      Z8, Z1, Z16
-	VPMADD52HUQ      Z9, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52HUQ      Z7, Z2, Z16
-	VPMADD52HUQ      Z8, Z2, Z17
-	VPMADD52HUQ      Z9, Z2, Z18
-	VPMADD52HUQ      Z5, Z3, Z15
-	VPMADD52HUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z7, Z3, Z17
-	VPMADD52HUQ      Z8, Z3, Z18
-	VPMADD52HUQ      Z9, Z3, Z19
+	VPMADD52HUQ      Z5, Z0, Z11
+	VPMADD52HUQ      Z6, Z0, Z12
+	VPMADD52HUQ      Z7, Z0, Z13
+	VPMADD52HUQ      Z8, Z0, Z14
+	VPMADD52HUQ      Z9, Z0, Z15
+	VPMADD52HUQ      Z5, Z1, Z12
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52HUQ      Z7, Z1, Z14
+	VPMADD52HUQ      Z8, Z1, Z15
+	VPMADD52HUQ      Z9, Z1, Z16
+	VPMADD52HUQ      Z5, Z2, Z13
+	VPMADD52HUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z7, Z2, Z15
+	VPMADD52HUQ      Z8, Z2, Z16
+	VPMADD52HUQ      Z9, Z2, Z17
+	VPMADD52HUQ      Z5, Z3, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52HUQ      Z7, Z3, Z16
+	VPMADD52HUQ      Z8, Z3, Z17
+	VPMADD52HUQ      Z9, Z3, Z18
+	VPMADD52HUQ      Z5, Z4, Z15
+	VPMADD52HUQ      Z6, Z4, Z16
+	VPMADD52HUQ      Z7, Z4, Z17
+	VPMADD52HUQ      Z8, Z4, Z18
+	VPMADD52HUQ      Z9, Z4, Z19
 	VPADDQ           Z11, Z11, Z11
 	VPADDQ           Z12, Z12, Z12
 	VPADDQ           Z13, Z13, Z13
@@ -1472,33 +1250,315 @@ TEXT ·addPoints(SB), $1984-32
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
 	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z10, Z4
-	VPMADD52LUQ      Z6, Z10, Z11
-	VPMADD52LUQ      Z7, Z10, Z12
-	VPMADD52LUQ      Z8, Z10, Z13
-	VPMADD52LUQ      Z9, Z10, Z14
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52LUQ      Z6, Z0, Z12
-	VPMADD52LUQ      Z7, Z0, Z13
-	VPMADD52LUQ      Z8, Z0, Z14
-	VPMADD52LUQ      Z9, Z0, Z15
-	VPMADD52LUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z7, Z1, Z14
-	VPMADD52LUQ      Z8, Z1, Z15
-	VPMADD52LUQ      Z9, Z1, Z16
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52LUQ      Z7, Z2, Z15
-	VPMADD52LUQ      Z8, Z2, Z16
-	VPMADD52LUQ      Z9, Z2, Z17
-	VPMADD52LUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z7, Z3, Z16
-	VPMADD52LUQ      Z8, Z3, Z17
-	VPMADD52LUQ      Z9, Z3, Z18
+	VPMADD52LUQ      Z5, Z0, Z10
+	VPMADD52LUQ      Z6, Z0, Z11
+	VPMADD52LUQ      Z7, Z0, Z12
+	VPMADD52LUQ      Z8, Z0, Z13
+	VPMADD52LUQ      Z9, Z0, Z14
+	VPMADD52LUQ      Z5, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52LUQ      Z7, Z1, Z13
+	VPMADD52LUQ      Z8, Z1, Z14
+	VPMADD52LUQ      Z9, Z1, Z15
+	VPMADD52LUQ      Z5, Z2, Z12
+	VPMADD52LUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z7, Z2, Z14
+	VPMADD52LUQ      Z8, Z2, Z15
+	VPMADD52LUQ      Z9, Z2, Z16
+	VPMADD52LUQ      Z5, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52LUQ      Z7, Z3, Z15
+	VPMADD52LUQ      Z8, Z3, Z16
+	VPMADD52LUQ      Z9, Z3, Z17
+	VPMADD52LUQ      Z5, Z4, Z14
+	VPMADD52LUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z7, Z4, Z16
+	VPMADD52LUQ      Z8, Z4, Z17
+	VPMADD52LUQ      Z9, Z4, Z18
 	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z4, Z0
+	VPADDQ           Z15, Z10, Z0
+	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
+	VPADDQ           Z16, Z11, Z1
+	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
+	VPADDQ           Z17, Z12, Z2
+	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
+	VPADDQ           Z18, Z13, Z3
+	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
+	VPADDQ           Z19, Z14, Z4
+	VMOVDQU64        Z0, 640(AX)
+	VMOVDQU64        Z1, 704(AX)
+	VMOVDQU64        Z2, 768(AX)
+	VMOVDQU64        Z3, 832(AX)
+	VMOVDQU64        Z4, 896(AX)
+	VMOVDQU64        1920(BX), Z0
+	VMOVDQU64        1984(BX), Z1
+	VMOVDQU64        2048(BX), Z2
+	VMOVDQU64        2112(BX), Z3
+	VMOVDQU64        2176(BX), Z4
+	VMOVDQU64        2240(BX), Z5
+	VMOVDQU64        2304(BX), Z6
+	VMOVDQU64        2368(BX), Z7
+	VMOVDQU64        2432(BX), Z8
+	VMOVDQU64        2496(BX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z5, Z0, Z11
+	VPMADD52HUQ      Z6, Z0, Z12
+	VPMADD52HUQ      Z7, Z0, Z13
+	VPMADD52HUQ      Z8, Z0, Z14
+	VPMADD52HUQ      Z9, Z0, Z15
+	VPMADD52HUQ      Z5, Z1, Z12
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52HUQ      Z7, Z1, Z14
+	VPMADD52HUQ      Z8, Z1, Z15
+	VPMADD52HUQ      Z9, Z1, Z16
+	VPMADD52HUQ      Z5, Z2, Z13
+	VPMADD52HUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z7, Z2, Z15
+	VPMADD52HUQ      Z8, Z2, Z16
+	VPMADD52HUQ      Z9, Z2, Z17
+	VPMADD52HUQ      Z5, Z3, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52HUQ      Z7, Z3, Z16
+	VPMADD52HUQ      Z8, Z3, Z17
+	VPMADD52HUQ      Z9, Z3, Z18
+	VPMADD52HUQ      Z5, Z4, Z15
+	VPMADD52HUQ      Z6, Z4, Z16
+	VPMADD52HUQ      Z7, Z4, Z17
+	VPMADD52HUQ      Z8, Z4, Z18
+	VPMADD52HUQ      Z9, Z4, Z19
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z5, Z0, Z10
+	VPMADD52LUQ      Z6, Z0, Z11
+	VPMADD52LUQ      Z7, Z0, Z12
+	VPMADD52LUQ      Z8, Z0, Z13
+	VPMADD52LUQ      Z9, Z0, Z14
+	VPMADD52LUQ      Z5, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52LUQ      Z7, Z1, Z13
+	VPMADD52LUQ      Z8, Z1, Z14
+	VPMADD52LUQ      Z9, Z1, Z15
+	VPMADD52LUQ      Z5, Z2, Z12
+	VPMADD52LUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z7, Z2, Z14
+	VPMADD52LUQ      Z8, Z2, Z15
+	VPMADD52LUQ      Z9, Z2, Z16
+	VPMADD52LUQ      Z5, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52LUQ      Z7, Z3, Z15
+	VPMADD52LUQ      Z8, Z3, Z16
+	VPMADD52LUQ      Z9, Z3, Z17
+	VPMADD52LUQ      Z5, Z4, Z14
+	VPMADD52LUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z7, Z4, Z16
+	VPMADD52LUQ      Z8, Z4, Z17
+	VPMADD52LUQ      Z9, Z4, Z18
+	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
+	VPADDQ           Z15, Z10, Z0
+	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
+	VPADDQ           Z16, Z11, Z1
+	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
+	VPADDQ           Z17, Z12, Z2
+	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
+	VPADDQ           Z18, Z13, Z3
+	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
+	VPADDQ           Z19, Z14, Z4
+	VMOVDQU64        Z0, 960(AX)
+	VMOVDQU64        Z1, 1024(AX)
+	VMOVDQU64        Z2, 1088(AX)
+	VMOVDQU64        Z3, 1152(AX)
+	VMOVDQU64        Z4, 1216(AX)
+	VMOVDQU64        1920(BX), Z0
+	VMOVDQU64        1984(BX), Z1
+	VMOVDQU64        2048(BX), Z2
+	VMOVDQU64        2112(BX), Z3
+	VMOVDQU64        2176(BX), Z4
+	VMOVDQU64        1280(BX), Z5
+	VMOVDQU64        1344(BX), Z6
+	VMOVDQU64        1408(BX), Z7
+	VMOVDQU64        1472(BX), Z8
+	VMOVDQU64        1536(BX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z5, Z0, Z11
+	VPMADD52HUQ      Z6, Z0, Z12
+	VPMADD52HUQ      Z7, Z0, Z13
+	VPMADD52HUQ      Z8, Z0, Z14
+	VPMADD52HUQ      Z9, Z0, Z15
+	VPMADD52HUQ      Z5, Z1, Z12
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52HUQ      Z7, Z1, Z14
+	VPMADD52HUQ      Z8, Z1, Z15
+	VPMADD52HUQ      Z9, Z1, Z16
+	VPMADD52HUQ      Z5, Z2, Z13
+	VPMADD52HUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z7, Z2, Z15
+	VPMADD52HUQ      Z8, Z2, Z16
+	VPMADD52HUQ      Z9, Z2, Z17
+	VPMADD52HUQ      Z5, Z3, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52HUQ      Z7, Z3, Z16
+	VPMADD52HUQ      Z8, Z3, Z17
+	VPMADD52HUQ      Z9, Z3, Z18
+	VPMADD52HUQ      Z5, Z4, Z15
+	VPMADD52HUQ      Z6, Z4, Z16
+	VPMADD52HUQ      Z7, Z4, Z17
+	VPMADD52HUQ      Z8, Z4, Z18
+	VPMADD52HUQ      Z9, Z4, Z19
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z5, Z0, Z10
+	VPMADD52LUQ      Z6, Z0, Z11
+	VPMADD52LUQ      Z7, Z0, Z12
+	VPMADD52LUQ      Z8, Z0, Z13
+	VPMADD52LUQ      Z9, Z0, Z14
+	VPMADD52LUQ      Z5, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52LUQ      Z7, Z1, Z13
+	VPMADD52LUQ      Z8, Z1, Z14
+	VPMADD52LUQ      Z9, Z1, Z15
+	VPMADD52LUQ      Z5, Z2, Z12
+	VPMADD52LUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z7, Z2, Z14
+	VPMADD52LUQ      Z8, Z2, Z15
+	VPMADD52LUQ      Z9, Z2, Z16
+	VPMADD52LUQ      Z5, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52LUQ      Z7, Z3, Z15
+	VPMADD52LUQ      Z8, Z3, Z16
+	VPMADD52LUQ      Z9, Z3, Z17
+	VPMADD52LUQ      Z5, Z4, Z14
+	VPMADD52LUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z7, Z4, Z16
+	VPMADD52LUQ      Z8, Z4, Z17
+	VPMADD52LUQ      Z9, Z4, Z18
+	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
+	VPADDQ           Z15, Z10, Z0
+	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
+	VPADDQ           Z16, Z11, Z1
+	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
+	VPADDQ           Z17, Z12, Z2
+	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
+	VPADDQ           Z18, Z13, Z3
+	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
+	VPADDQ           Z19, Z14, Z4
+	VMOVDQU64        Z0, (AX)
+	VMOVDQU64        Z1, 64(AX)
+	VMOVDQU64        Z2, 128(AX)
+	VMOVDQU64        Z3, 192(AX)
+	VMOVDQU64        Z4, 256(AX)
+	VMOVDQU64        1600(BX), Z0
+	VMOVDQU64        1664(BX), Z1
+	VMOVDQU64        1728(BX), Z2
+	VMOVDQU64        1792(BX), Z3
+	VMOVDQU64        1856(BX), Z4
+	VMOVDQU64        2240(BX), Z5
+	VMOVDQU64        2304(BX), Z6
+	VMOVDQU64        2368(BX), Z7
+	VMOVDQU64        2432(BX), Z8
+	VMOVDQU64        2496(BX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z5, Z0, Z11
+	VPMADD52HUQ      Z6, Z0, Z12
+	VPMADD52HUQ      Z7, Z0, Z13
+	VPMADD52HUQ      Z8, Z0, Z14
+	VPMADD52HUQ      Z9, Z0, Z15
+	VPMADD52HUQ      Z5, Z1, Z12
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52HUQ      Z7, Z1, Z14
+	VPMADD52HUQ      Z8, Z1, Z15
+	VPMADD52HUQ      Z9, Z1, Z16
+	VPMADD52HUQ      Z5, Z2, Z13
+	VPMADD52HUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z7, Z2, Z15
+	VPMADD52HUQ      Z8, Z2, Z16
+	VPMADD52HUQ      Z9, Z2, Z17
+	VPMADD52HUQ      Z5, Z3, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52HUQ      Z7, Z3, Z16
+	VPMADD52HUQ      Z8, Z3, Z17
+	VPMADD52HUQ      Z9, Z3, Z18
+	VPMADD52HUQ      Z5, Z4, Z15
+	VPMADD52HUQ      Z6, Z4, Z16
+	VPMADD52HUQ      Z7, Z4, Z17
+	VPMADD52HUQ      Z8, Z4, Z18
+	VPMADD52HUQ      Z9, Z4, Z19
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z5, Z0, Z10
+	VPMADD52LUQ      Z6, Z0, Z11
+	VPMADD52LUQ      Z7, Z0, Z12
+	VPMADD52LUQ      Z8, Z0, Z13
+	VPMADD52LUQ      Z9, Z0, Z14
+	VPMADD52LUQ      Z5, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52LUQ      Z7, Z1, Z13
+	VPMADD52LUQ      Z8, Z1, Z14
+	VPMADD52LUQ      Z9, Z1, Z15
+	VPMADD52LUQ      Z5, Z2, Z12
+	VPMADD52LUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z7, Z2, Z14
+	VPMADD52LUQ      Z8, Z2, Z15
+	VPMADD52LUQ      Z9, Z2, Z16
+	VPMADD52LUQ      Z5, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52LUQ      Z7, Z3, Z15
+	VPMADD52LUQ      Z8, Z3, Z16
+	VPMADD52LUQ      Z9, Z3, Z17
+	VPMADD52LUQ      Z5, Z4, Z14
+	VPMADD52LUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z7, Z4, Z16
+	VPMADD52LUQ      Z8, Z4, Z17
+	VPMADD52LUQ      Z9, Z4, Z18
+	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
+	VPADDQ           Z15, Z10, Z0
 	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
 	VPADDQ           Z16, Z11, Z1
 	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
@@ -2383,509 +2443,126 @@ TEXT ·loadRow(SB), $0-16
 	VSHUFI64X2      $0xdd, Z5, Z8, Z5
 	VSHUFI64X2      $0x88, Z6, Z2, Z8
 	VSHUFI64X2      $0xdd, Z6, Z2, Z2
-	VBROADCASTI64X4 64(CX), Z6
-	VINSERTI64X4    $0x01, 384(CX), Z6, Z6
-	VBROADCASTI64X4 224(CX), Z9
-	VINSERTI64X4    $0x01, 544(CX), Z9, Z9
-	VBROADCASTI64X4 704(CX), Z10
-	VINSERTI64X4    $0x01, 1024(CX), Z10, Z10
-	VBROADCASTI64X4 864(CX), Z11
-	VINSERTI64X4    $0x01, 1184(CX), Z11, Z11
-	VPUNPCKLQDQ     Z9, Z6, Z12
-	VPUNPCKHQDQ     Z9, Z6, Z6
-	VPUNPCKLQDQ     Z11, Z10, Z9
-	VPUNPCKHQDQ     Z11, Z10, Z10
-	VSHUFI64X2      $0x88, Z9, Z12, Z11
-	VSHUFI64X2      $0xdd, Z9, Z12, Z9
-	VSHUFI64X2      $0x88, Z10, Z6, Z12
-	VSHUFI64X2      $0xdd, Z10, Z6, Z6
-	VBROADCASTI64X4 96(CX), Z10
-	VINSERTI64X4    $0x01, 416(CX), Z10, Z10
-	VBROADCASTI64X4 256(CX), Z13
-	VINSERTI64X4    $0x01, 576(CX), Z13, Z13
-	VBROADCASTI64X4 736(CX), Z14
-	VINSERTI64X4    $0x01, 1056(CX), Z14, Z14
-	VBROADCASTI64X4 896(CX), Z15
-	VINSERTI64X4    $0x01, 1216(CX), Z15, Z15
-	VPUNPCKLQDQ     Z13, Z10, Z16
-	VPUNPCKHQDQ     Z13, Z10, Z10
-	VPUNPCKLQDQ     Z15, Z14, Z13
-	VPUNPCKHQDQ     Z15, Z14, Z14
-	VSHUFI64X2      $0x88, Z13, Z16, Z15
-	VSHUFI64X2      $0xdd, Z13, Z16, Z13
-	VSHUFI64X2      $0x88, Z14, Z10, Z16
-	VSHUFI64X2      $0xdd, Z14, Z10, Z10
-	VBROADCASTI64X4 128(CX), Z14
-	VINSERTI64X4    $0x01, 448(CX), Z14, Z14
-	VBROADCASTI64X4 288(CX), Z17
-	VINSERTI64X4    $0x01, 608(CX), Z17, Z17
-	VBROADCASTI64X4 768(CX), Z18
-	VINSERTI64X4    $0x01, 1088(CX), Z18, Z18
-	VBROADCASTI64X4 928(CX), Z19
-	VINSERTI64X4    $0x01, 1248(CX), Z19, Z19
-	VPUNPCKLQDQ     Z17, Z14, Z20
-	VPUNPCKHQDQ     Z17, Z14, Z14
-	VPUNPCKLQDQ     Z19, Z18, Z17
-	VPUNPCKHQDQ     Z19, Z18, Z18
-	VSHUFI64X2      $0x88, Z17, Z20, Z19
-	VSHUFI64X2      $0xdd, Z17, Z20, Z17
-	VSHUFI64X2      $0x88, Z18, Z14, Z20
-	VSHUFI64X2      $0xdd, Z18, Z14, Z14
 	VMOVDQU64       Z3, (AX)
 	VMOVDQU64       Z4, 64(AX)
 	VMOVDQU64       Z1, 128(AX)
 	VMOVDQU64       Z0, 192(AX)
 	VMOVDQU64       Z7, 256(AX)
+	VBROADCASTI64X4 64(CX), Z0
+	VINSERTI64X4    $0x01, 384(CX), Z0, Z0
+	VBROADCASTI64X4 224(CX), Z1
+	VINSERTI64X4    $0x01, 544(CX), Z1, Z1
+	VBROADCASTI64X4 704(CX), Z3
+	VINSERTI64X4    $0x01, 1024(CX), Z3, Z3
+	VBROADCASTI64X4 864(CX), Z4
+	VINSERTI64X4    $0x01, 1184(CX), Z4, Z4
+	VPUNPCKLQDQ     Z1, Z0, Z6
+	VPUNPCKHQDQ     Z1, Z0, Z0
+	VPUNPCKLQDQ     Z4, Z3, Z1
+	VPUNPCKHQDQ     Z4, Z3, Z3
+	VSHUFI64X2      $0x88, Z1, Z6, Z4
+	VSHUFI64X2      $0xdd, Z1, Z6, Z1
+	VSHUFI64X2      $0x88, Z3, Z0, Z6
+	VSHUFI64X2      $0xdd, Z3, Z0, Z0
 	VMOVDQU64       Z8, 320(AX)
 	VMOVDQU64       Z5, 384(AX)
 	VMOVDQU64       Z2, 448(AX)
-	VMOVDQU64       Z11, 512(AX)
-	VMOVDQU64       Z12, 576(AX)
-	VMOVDQU64       Z9, 640(AX)
-	VMOVDQU64       Z6, 704(AX)
-	VMOVDQU64       Z15, 768(AX)
-	VMOVDQU64       Z16, 832(AX)
-	VMOVDQU64       Z13, 896(AX)
-	VMOVDQU64       Z10, 960(AX)
-	VMOVDQU64       Z19, 1024(AX)
-	VMOVDQU64       Z20, 1088(AX)
-	VMOVDQU64       Z17, 1152(AX)
-	VMOVDQU64       Z14, 1216(AX)
+	VMOVDQU64       Z4, 512(AX)
+	VMOVDQU64       Z6, 576(AX)
+	VBROADCASTI64X4 96(CX), Z2
+	VINSERTI64X4    $0x01, 416(CX), Z2, Z2
+	VBROADCASTI64X4 256(CX), Z3
+	VINSERTI64X4    $0x01, 576(CX), Z3, Z3
+	VBROADCASTI64X4 736(CX), Z4
+	VINSERTI64X4    $0x01, 1056(CX), Z4, Z4
+	VBROADCASTI64X4 896(CX), Z5
+	VINSERTI64X4    $0x01, 1216(CX), Z5, Z5
+	VPUNPCKLQDQ     Z3, Z2, Z6
+	VPUNPCKHQDQ     Z3, Z2, Z2
+	VPUNPCKLQDQ     Z5, Z4, Z3
+	VPUNPCKHQDQ     Z5, Z4, Z4
+	VSHUFI64X2      $0x88, Z3, Z6, Z5
+	VSHUFI64X2      $0xdd, Z3, Z6, Z3
+	VSHUFI64X2      $0x88, Z4, Z2, Z6
+	VSHUFI64X2      $0xdd, Z4, Z2, Z2
+	VMOVDQU64       Z1, 640(AX)
+	VMOVDQU64       Z0, 704(AX)
+	VMOVDQU64       Z5, 768(AX)
+	VMOVDQU64       Z6, 832(AX)
+	VMOVDQU64       Z3, 896(AX)
+	VBROADCASTI64X4 128(CX), Z0
+	VINSERTI64X4    $0x01, 448(CX), Z0, Z0
+	VBROADCASTI64X4 288(CX), Z1
+	VINSERTI64X4    $0x01, 608(CX), Z1, Z1
+	VBROADCASTI64X4 768(CX), Z3
+	VINSERTI64X4    $0x01, 1088(CX), Z3, Z3
+	VBROADCASTI64X4 928(CX), Z4
+	VINSERTI64X4    $0x01, 1248(CX), Z4, Z4
+	VPUNPCKLQDQ     Z1, Z0, Z5
+	VPUNPCKHQDQ     Z1, Z0, Z0
+	VPUNPCKLQDQ     Z4, Z3, Z1
+	VPUNPCKHQDQ     Z4, Z3, Z3
+	VSHUFI64X2      $0x88, Z1, Z5, Z4
+	VSHUFI64X2      $0xdd, Z1, Z5, Z1
+	VSHUFI64X2      $0x88, Z3, Z0, Z5
+	VSHUFI64X2      $0xdd, Z3, Z0, Z0
+	VMOVDQU64       Z2, 960(AX)
+	VMOVDQU64       Z4, 1024(AX)
+	VMOVDQU64       Z5, 1088(AX)
+	VMOVDQU64       Z1, 1152(AX)
+	VMOVDQU64       Z0, 1216(AX)
 	VZEROUPPER
 	RET
 
 // func fillBuckets(rows *byte, terms *byte, n int, shift uint64, mask uint64, bias uint64)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA, AVX512VL, MMX+
-TEXT ·fillBuckets(SB), $2944-48
+TEXT ·fillBuckets(SB), $1664-48
 	LEAQ          63(SP), AX
 	ANDQ          $-64, AX
 	MOVQ          rows+0(FP), CX
 	VPBROADCASTQ  CX, Z0
 	VPADDQ        bucket_offsets<>+0(SB), Z0, Z0
-	VMOVDQU64     Z0, 1280(AX)
+	VMOVDQU64     Z0, (AX)
 	MOVQ          shift+24(FP), CX
 	VPBROADCASTQ  CX, Z0
-	VMOVDQU64     Z0, 1344(AX)
+	VMOVDQU64     Z0, 64(AX)
 	MOVQ          mask+32(FP), CX
 	VPBROADCASTQ  CX, Z0
-	VMOVDQU64     Z0, 1408(AX)
+	VMOVDQU64     Z0, 128(AX)
 	MOVQ          bias+40(FP), CX
 	VPBROADCASTQ  CX, Z0
-	VMOVDQU64     Z0, 1472(AX)
+	VMOVDQU64     Z0, 192(AX)
 	MOVQ          terms+8(FP), CX
 	VPMOVZXWQ     120(CX), Z0
-	VPSRLVQ       1344(AX), Z0, Z0
-	VPANDQ        1408(AX), Z0, Z0
-	VPSUBQ        1472(AX), Z0, Z0
+	VPSRLVQ       64(AX), Z0, Z0
+	VPANDQ        128(AX), Z0, Z0
+	VPSUBQ        192(AX), Z0, Z0
 	VPMOVQ2M      Z0, K1
 	VPABSQ        Z0, Z0
 	VPMULUDQ.BCST const_500<>+0(SB), Z0, Z0
-	VPADDQ        1280(AX), Z0, Z0
-	VMOVDQU64     Z0, 1536(AX)
+	VPADDQ        (AX), Z0, Z0
+	VMOVDQU64     Z0, 256(AX)
 	MOVQ          n+16(FP), DX
 
 term:
-	MOVQ             1536(AX), BX
-	MOVQ             1544(AX), SI
-	MOVQ             1552(AX), DI
-	MOVQ             1560(AX), R8
-	MOVQ             1568(AX), R9
-	MOVQ             1576(AX), R10
-	MOVQ             1584(AX), R11
-	MOVQ             1592(AX), R12
+	MOVQ             256(AX), BX
+	MOVQ             264(AX), SI
+	MOVQ             272(AX), DI
+	MOVQ             280(AX), R8
+	MOVQ             288(AX), R9
+	MOVQ             296(AX), R10
+	MOVQ             304(AX), R11
+	MOVQ             312(AX), R12
 	KMOVB            K1, K2
 	VPMOVZXWQ        256(CX), Z0
-	VPSRLVQ          1344(AX), Z0, Z0
-	VPANDQ           1408(AX), Z0, Z0
-	VPSUBQ           1472(AX), Z0, Z0
+	VPSRLVQ          64(AX), Z0, Z0
+	VPANDQ           128(AX), Z0, Z0
+	VPSUBQ           192(AX), Z0, Z0
 	VPMOVQ2M         Z0, K1
 	VPABSQ           Z0, Z0
 	VPMULUDQ.BCST    const_500<>+0(SB), Z0, Z0
-	VPADDQ           1280(AX), Z0, Z0
-	VMOVDQU64        Z0, 1536(AX)
-	VBROADCASTI64X4  (BX), Z0
-	VINSERTI64X4     $0x01, (DI), Z0, Z0
-	VBROADCASTI64X4  (SI), Z1
-	VINSERTI64X4     $0x01, (R8), Z1, Z1
-	VBROADCASTI64X4  (R9), Z2
-	VINSERTI64X4     $0x01, (R11), Z2, Z2
-	VBROADCASTI64X4  (R10), Z3
-	VINSERTI64X4     $0x01, (R12), Z3, Z3
-	VPUNPCKLQDQ      Z1, Z0, Z4
-	VPUNPCKHQDQ      Z1, Z0, Z0
-	VPUNPCKLQDQ      Z3, Z2, Z1
-	VPUNPCKHQDQ      Z3, Z2, Z2
-	VSHUFI64X2       $0x88, Z1, Z4, Z3
-	VSHUFI64X2       $0xdd, Z1, Z4, Z1
-	VSHUFI64X2       $0x88, Z2, Z0, Z4
-	VSHUFI64X2       $0xdd, Z2, Z0, Z0
-	VBROADCASTI64X4  32(BX), Z2
-	VINSERTI64X4     $0x01, 32(DI), Z2, Z2
-	VBROADCASTI64X4  32(SI), Z5
-	VINSERTI64X4     $0x01, 32(R8), Z5, Z5
-	VBROADCASTI64X4  32(R9), Z6
-	VINSERTI64X4     $0x01, 32(R11), Z6, Z6
-	VBROADCASTI64X4  32(R10), Z7
-	VINSERTI64X4     $0x01, 32(R12), Z7, Z7
-	VPUNPCKLQDQ      Z5, Z2, Z8
-	VPUNPCKHQDQ      Z5, Z2, Z2
-	VPUNPCKLQDQ      Z7, Z6, Z5
-	VPUNPCKHQDQ      Z7, Z6, Z6
-	VSHUFI64X2       $0x88, Z5, Z8, Z7
-	VSHUFI64X2       $0xdd, Z5, Z8, Z5
-	VSHUFI64X2       $0x88, Z6, Z2, Z8
-	VSHUFI64X2       $0xdd, Z6, Z2, Z2
-	VBROADCASTI64X4  64(BX), Z6
-	VINSERTI64X4     $0x01, 64(DI), Z6, Z6
-	VBROADCASTI64X4  64(SI), Z9
-	VINSERTI64X4     $0x01, 64(R8), Z9, Z9
-	VBROADCASTI64X4  64(R9), Z10
-	VINSERTI64X4     $0x01, 64(R11), Z10, Z10
-	VBROADCASTI64X4  64(R10), Z11
-	VINSERTI64X4     $0x01, 64(R12), Z11, Z11
-	VPUNPCKLQDQ      Z9, Z6, Z12
-	VPUNPCKHQDQ      Z9, Z6, Z6
-	VPUNPCKLQDQ      Z11, Z10, Z9
-	VPUNPCKHQDQ      Z11, Z10, Z10
-	VSHUFI64X2       $0x88, Z9, Z12, Z11
-	VSHUFI64X2       $0xdd, Z9, Z12, Z9
-	VSHUFI64X2       $0x88, Z10, Z6, Z12
-	VSHUFI64X2       $0xdd, Z10, Z6, Z6
-	VBROADCASTI64X4  96(BX), Z10
-	VINSERTI64X4     $0x01, 96(DI), Z10, Z10
-	VBROADCASTI64X4  96(SI), Z13
-	VINSERTI64X4     $0x01, 96(R8), Z13, Z13
-	VBROADCASTI64X4  96(R9), Z14
-	VINSERTI64X4     $0x01, 96(R11), Z14, Z14
-	VBROADCASTI64X4  96(R10), Z15
-	VINSERTI64X4     $0x01, 96(R12), Z15, Z15
-	VPUNPCKLQDQ      Z13, Z10, Z16
-	VPUNPCKHQDQ      Z13, Z10, Z10
-	VPUNPCKLQDQ      Z15, Z14, Z13
-	VPUNPCKHQDQ      Z15, Z14, Z14
-	VSHUFI64X2       $0x88, Z13, Z16, Z15
-	VSHUFI64X2       $0xdd, Z13, Z16, Z13
-	VSHUFI64X2       $0x88, Z14, Z10, Z16
-	VSHUFI64X2       $0xdd, Z14, Z10, Z10
-	VBROADCASTI64X4  128(BX), Z14
-	VINSERTI64X4     $0x01, 128(DI), Z14, Z14
-	VBROADCASTI64X4  128(SI), Z17
-	VINSERTI64X4     $0x01, 128(R8), Z17, Z17
-	VBROADCASTI64X4  128(R9), Z18
-	VINSERTI64X4     $0x01, 128(R11), Z18, Z18
-	VBROADCASTI64X4  128(R10), Z19
-	VINSERTI64X4     $0x01, 128(R12), Z19, Z19
-	VPUNPCKLQDQ      Z17, Z14, Z20
-	VPUNPCKHQDQ      Z17, Z14, Z14
-	VPUNPCKLQDQ      Z19, Z18, Z17
-	VPUNPCKHQDQ      Z19, Z18, Z18
-	VSHUFI64X2       $0x88, Z17, Z20, Z19
-	VSHUFI64X2       $0xdd, Z17, Z20, Z17
-	VSHUFI64X2       $0x88, Z18, Z14, Z20
-	VSHUFI64X2       $0xdd, Z18, Z14, Z14
-	VMOVDQU64        Z9, 1600(AX)
-	VMOVDQU64        Z6, 1664(AX)
-	VMOVDQU64        Z15, 1728(AX)
-	VMOVDQU64        Z16, 1792(AX)
-	VMOVDQU64        Z13, 1856(AX)
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z6
-	VPSRLQ           $0x33, Z14, Z9
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z9, Z6
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z19, Z9
-	VPSRLQ           $0x33, Z10, Z10
-	VPADDQ           Z10, Z9, Z9
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z20, Z10
-	VPSRLQ           $0x33, Z19, Z13
-	VPADDQ           Z13, Z10, Z10
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z17, Z13
-	VPSRLQ           $0x33, Z20, Z15
-	VPADDQ           Z15, Z13, Z13
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z14
-	VPSRLQ           $0x33, Z17, Z15
-	VPADDQ           Z15, Z14, Z14
-	VMOVDQU64        Z6, 1920(AX)
-	VMOVDQU64        Z9, 1984(AX)
-	VMOVDQU64        Z10, 2048(AX)
-	VMOVDQU64        Z13, 2112(AX)
-	VMOVDQU64        Z14, 2176(AX)
-	VPADDQ.BCST      const_1fffffffffffb400<>+0(SB), Z8, Z6
-	VPSUBQ           Z3, Z6, Z6
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z5, Z9
-	VPSUBQ           Z4, Z9, Z9
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z2, Z10
-	VPSUBQ           Z1, Z10, Z10
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z11, Z13
-	VPSUBQ           Z0, Z13, Z13
-	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z12, Z14
-	VPSUBQ           Z7, Z14, Z14
-	VPADDQ           Z3, Z8, Z3
-	VPADDQ           Z4, Z5, Z4
-	VPADDQ           Z1, Z2, Z1
-	VPADDQ           Z0, Z11, Z0
-	VPADDQ           Z7, Z12, Z2
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z6, Z5
-	VPSRLQ           $0x33, Z14, Z7
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z7, Z5
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z9, Z7
-	VPSRLQ           $0x33, Z6, Z6
-	VPADDQ           Z6, Z7, Z6
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z7
-	VPSRLQ           $0x33, Z9, Z8
-	VPADDQ           Z8, Z7, Z7
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z8
-	VPSRLQ           $0x33, Z10, Z9
-	VPADDQ           Z9, Z8, Z8
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z9
-	VPSRLQ           $0x33, Z13, Z10
-	VPADDQ           Z10, Z9, Z9
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z10
-	VPSRLQ           $0x33, Z2, Z11
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z11
-	VPSRLQ           $0x33, Z3, Z3
-	VPADDQ           Z3, Z11, Z3
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z11
-	VPSRLQ           $0x33, Z4, Z4
-	VPADDQ           Z4, Z11, Z4
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z11
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z11, Z1
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z2, Z0
-	VPBROADCASTQ     40(CX), Z2
-	VPBROADCASTQ     (CX), K2, Z2
-	VPBROADCASTQ     48(CX), Z11
-	VPBROADCASTQ     8(CX), K2, Z11
-	VPBROADCASTQ     56(CX), Z12
-	VPBROADCASTQ     16(CX), K2, Z12
-	VPBROADCASTQ     64(CX), Z13
-	VPBROADCASTQ     24(CX), K2, Z13
-	VPBROADCASTQ     72(CX), Z14
-	VPBROADCASTQ     32(CX), K2, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z23, Z23, Z23
-	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z2, Z5, Z16
-	VPMADD52HUQ      Z11, Z5, Z17
-	VPMADD52HUQ      Z12, Z5, Z18
-	VPMADD52HUQ      Z13, Z5, Z19
-	VPMADD52HUQ      Z14, Z5, Z20
-	VPMADD52HUQ      Z2, Z6, Z17
-	VPMADD52HUQ      Z11, Z6, Z18
-	VPMADD52HUQ      Z12, Z6, Z19
-	VPMADD52HUQ      Z13, Z6, Z20
-	VPMADD52HUQ      Z14, Z6, Z21
-	VPMADD52HUQ      Z2, Z7, Z18
-	VPMADD52HUQ      Z11, Z7, Z19
-	VPMADD52HUQ      Z12, Z7, Z20
-	VPMADD52HUQ      Z13, Z7, Z21
-	VPMADD52HUQ      Z14, Z7, Z22
-	VPMADD52HUQ      Z2, Z8, Z19
-	VPMADD52HUQ      Z11, Z8, Z20
-	VPMADD52HUQ      Z12, Z8, Z21
-	VPMADD52HUQ      Z13, Z8, Z22
-	VPMADD52HUQ      Z14, Z8, Z23
-	VPMADD52HUQ      Z2, Z9, Z20
-	VPMADD52HUQ      Z11, Z9, Z21
-	VPMADD52HUQ      Z12, Z9, Z22
-	VPMADD52HUQ      Z13, Z9, Z23
-	VPMADD52HUQ      Z14, Z9, Z24
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z2, Z5, Z15
-	VPMADD52LUQ      Z11, Z5, Z16
-	VPMADD52LUQ      Z12, Z5, Z17
-	VPMADD52LUQ      Z13, Z5, Z18
-	VPMADD52LUQ      Z14, Z5, Z19
-	VPMADD52LUQ      Z2, Z6, Z16
-	VPMADD52LUQ      Z11, Z6, Z17
-	VPMADD52LUQ      Z12, Z6, Z18
-	VPMADD52LUQ      Z13, Z6, Z19
-	VPMADD52LUQ      Z14, Z6, Z20
-	VPMADD52LUQ      Z2, Z7, Z17
-	VPMADD52LUQ      Z11, Z7, Z18
-	VPMADD52LUQ      Z12, Z7, Z19
-	VPMADD52LUQ      Z13, Z7, Z20
-	VPMADD52LUQ      Z14, Z7, Z21
-	VPMADD52LUQ      Z2, Z8, Z18
-	VPMADD52LUQ      Z11, Z8, Z19
-	VPMADD52LUQ      Z12, Z8, Z20
-	VPMADD52LUQ      Z13, Z8, Z21
-	VPMADD52LUQ      Z14, Z8, Z22
-	VPMADD52LUQ      Z2, Z9, Z19
-	VPMADD52LUQ      Z11, Z9, Z20
-	VPMADD52LUQ      Z12, Z9, Z21
-	VPMADD52LUQ      Z13, Z9, Z22
-	VPMADD52LUQ      Z14, Z9, Z23
-	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z15, Z2
-	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z5
-	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z6
-	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z7
-	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
-	VPADDQ           Z24, Z19, Z8
-	VPBROADCASTQ     (CX), Z9
-	VPBROADCASTQ     40(CX), K2, Z9
-	VPBROADCASTQ     8(CX), Z11
-	VPBROADCASTQ     48(CX), K2, Z11
-	VPBROADCASTQ     16(CX), Z12
-	VPBROADCASTQ     56(CX), K2, Z12
-	VPBROADCASTQ     24(CX), Z13
-	VPBROADCASTQ     64(CX), K2, Z13
-	VPBROADCASTQ     32(CX), Z14
-	VPBROADCASTQ     72(CX), K2, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z23, Z23, Z23
-	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z9, Z10, Z16
-	VPMADD52HUQ      Z11, Z10, Z17
-	VPMADD52HUQ      Z12, Z10, Z18
-	VPMADD52HUQ      Z13, Z10, Z19
-	VPMADD52HUQ      Z14, Z10, Z20
-	VPMADD52HUQ      Z9, Z3, Z17
-	VPMADD52HUQ      Z11, Z3, Z18
-	VPMADD52HUQ      Z12, Z3, Z19
-	VPMADD52HUQ      Z13, Z3, Z20
-	VPMADD52HUQ      Z14, Z3, Z21
-	VPMADD52HUQ      Z9, Z4, Z18
-	VPMADD52HUQ      Z11, Z4, Z19
-	VPMADD52HUQ      Z12, Z4, Z20
-	VPMADD52HUQ      Z13, Z4, Z21
-	VPMADD52HUQ      Z14, Z4, Z22
-	VPMADD52HUQ      Z9, Z1, Z19
-	VPMADD52HUQ      Z11, Z1, Z20
-	VPMADD52HUQ      Z12, Z1, Z21
-	VPMADD52HUQ      Z13, Z1, Z22
-	VPMADD52HUQ      Z14, Z1, Z23
-	VPMADD52HUQ      Z9, Z0, Z20
-	VPMADD52HUQ      Z11, Z0, Z21
-	VPMADD52HUQ      Z12, Z0, Z22
-	VPMADD52HUQ      Z13, Z0, Z23
-	VPMADD52HUQ      Z14, Z0, Z24
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z9, Z10, Z15
-	VPMADD52LUQ      Z11, Z10, Z16
-	VPMADD52LUQ      Z12, Z10, Z17
-	VPMADD52LUQ      Z13, Z10, Z18
-	VPMADD52LUQ      Z14, Z10, Z19
-	VPMADD52LUQ      Z9, Z3, Z16
-	VPMADD52LUQ      Z11, Z3, Z17
-	VPMADD52LUQ      Z12, Z3, Z18
-	VPMADD52LUQ      Z13, Z3, Z19
-	VPMADD52LUQ      Z14, Z3, Z20
-	VPMADD52LUQ      Z9, Z4, Z17
-	VPMADD52LUQ      Z11, Z4, Z18
-	VPMADD52LUQ      Z12, Z4, Z19
-	VPMADD52LUQ      Z13, Z4, Z20
-	VPMADD52LUQ      Z14, Z4, Z21
-	VPMADD52LUQ      Z9, Z1, Z18
-	VPMADD52LUQ      Z11, Z1, Z19
-	VPMADD52LUQ      Z12, Z1, Z20
-	VPMADD52LUQ      Z13, Z1, Z21
-	VPMADD52LUQ      Z14, Z1, Z22
-	VPMADD52LUQ      Z9, Z0, Z19
-	VPMADD52LUQ      Z11, Z0, Z20
-	VPMADD52LUQ      Z12, Z0, Z21
-	VPMADD52LUQ      Z13, Z0, Z22
-	VPMADD52LUQ      Z14, Z0, Z23
-	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z15, Z0
-	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z1
-	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z3
-	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z4
-	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
-	VPADDQ           Z24, Z19, Z9
-	VPADDQ.BCST      const_7ffffffffffed00<>+0(SB), Z0, Z10
-	VPSUBQ           Z2, Z10, Z10
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z1, Z11
-	VPSUBQ           Z5, Z11, Z11
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z3, Z12
-	VPSUBQ           Z6, Z12, Z12
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z4, Z13
-	VPSUBQ           Z7, Z13, Z13
-	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z9, Z14
-	VPSUBQ           Z8, Z14, Z14
-	VPADDQ           Z2, Z0, Z0
-	VPADDQ           Z5, Z1, Z1
-	VPADDQ           Z6, Z3, Z2
-	VPADDQ           Z7, Z4, Z3
-	VPADDQ           Z8, Z9, Z4
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z5
-	VPSRLQ           $0x33, Z14, Z6
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z6, Z5
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z6
-	VPSRLQ           $0x33, Z10, Z7
-	VPADDQ           Z7, Z6, Z6
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z7
-	VPSRLQ           $0x33, Z11, Z8
-	VPADDQ           Z8, Z7, Z7
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z8
-	VPSRLQ           $0x33, Z12, Z9
-	VPADDQ           Z9, Z8, Z8
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z9
-	VPSRLQ           $0x33, Z13, Z10
-	VPADDQ           Z10, Z9, Z9
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z10
-	VPSRLQ           $0x33, Z4, Z11
-	VPMADD52LUQ.BCST const_13<>+0(SB), Z11, Z10
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z11
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z11, Z0
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z11
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z11, Z1
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z11
-	VPSRLQ           $0x33, Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z3
-	VPADDQ           Z3, Z4, Z3
-	VMOVDQU64        Z5, 2240(AX)
-	VMOVDQU64        Z6, 2304(AX)
-	VMOVDQU64        Z7, 2368(AX)
-	VMOVDQU64        Z8, 2432(AX)
-	VMOVDQU64        Z9, 2496(AX)
-	VMOVDQU64        Z10, 2560(AX)
-	VMOVDQU64        Z0, 2624(AX)
-	VMOVDQU64        Z1, 2688(AX)
-	VMOVDQU64        Z2, 2752(AX)
-	VMOVDQU64        Z3, 2816(AX)
+	VPADDQ           (AX), Z0, Z0
+	VMOVDQU64        Z0, 256(AX)
 	VPBROADCASTQ     80(CX), Z0
 	VPBROADCASTQ     88(CX), Z1
 	VPBROADCASTQ     96(CX), Z2
@@ -2901,109 +2578,472 @@ term:
 	VPSUBQ           Z3, Z5, K2, Z3
 	VPBROADCASTQ     const_ffffffffffffe<>+0(SB), Z5
 	VPSUBQ           Z4, Z5, K2, Z4
-	VMOVDQU64        1920(AX), Z5
-	VMOVDQU64        1984(AX), Z6
-	VMOVDQU64        2048(AX), Z7
-	VMOVDQU64        2112(AX), Z8
-	VMOVDQU64        2176(AX), Z9
+	VBROADCASTI64X4  96(BX), Z5
+	VINSERTI64X4     $0x01, 96(DI), Z5, Z5
+	VBROADCASTI64X4  96(SI), Z6
+	VINSERTI64X4     $0x01, 96(R8), Z6, Z6
+	VBROADCASTI64X4  96(R9), Z7
+	VINSERTI64X4     $0x01, 96(R11), Z7, Z7
+	VBROADCASTI64X4  96(R10), Z8
+	VINSERTI64X4     $0x01, 96(R12), Z8, Z8
+	VPUNPCKLQDQ      Z6, Z5, Z9
+	VPUNPCKHQDQ      Z6, Z5, Z5
+	VPUNPCKLQDQ      Z8, Z7, Z6
+	VPUNPCKHQDQ      Z8, Z7, Z7
+	VSHUFI64X2       $0x88, Z6, Z9, Z8
+	VSHUFI64X2       $0xdd, Z6, Z9, Z6
+	VSHUFI64X2       $0x88, Z7, Z5, Z9
+	VSHUFI64X2       $0xdd, Z7, Z5, Z5
+	VBROADCASTI64X4  128(BX), Z7
+	VINSERTI64X4     $0x01, 128(DI), Z7, Z7
+	VBROADCASTI64X4  128(SI), Z10
+	VINSERTI64X4     $0x01, 128(R8), Z10, Z10
+	VBROADCASTI64X4  128(R9), Z11
+	VINSERTI64X4     $0x01, 128(R11), Z11, Z11
+	VBROADCASTI64X4  128(R10), Z12
+	VINSERTI64X4     $0x01, 128(R12), Z12, Z12
+	VPUNPCKLQDQ      Z10, Z7, Z13
+	VPUNPCKHQDQ      Z10, Z7, Z7
+	VPUNPCKLQDQ      Z12, Z11, Z10
+	VPUNPCKHQDQ      Z12, Z11, Z11
+	VSHUFI64X2       $0x88, Z10, Z13, Z12
+	VSHUFI64X2       $0xdd, Z10, Z13, Z10
+	VSHUFI64X2       $0x88, Z11, Z7, Z13
+	VSHUFI64X2       $0xdd, Z11, Z7, Z7
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z5, Z11
+	VPSRLQ           $0x33, Z7, Z14
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z14, Z11
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z14
+	VPSRLQ           $0x33, Z5, Z5
+	VPADDQ           Z5, Z14, Z5
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z13, Z14
+	VPSRLQ           $0x33, Z12, Z12
+	VPADDQ           Z12, Z14, Z12
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z10, Z14
+	VPSRLQ           $0x33, Z13, Z13
+	VPADDQ           Z13, Z14, Z13
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z7, Z7
+	VPSRLQ           $0x33, Z10, Z10
+	VPADDQ           Z10, Z7, Z7
 	VPXORQ           Z10, Z10, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPXORQ           Z13, Z13, Z13
 	VPXORQ           Z14, Z14, Z14
 	VPXORQ           Z15, Z15, Z15
 	VPXORQ           Z16, Z16, Z16
 	VPXORQ           Z17, Z17, Z17
 	VPXORQ           Z18, Z18, Z18
 	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z0, Z5, Z11
-	VPMADD52HUQ      Z1, Z5, Z12
-	VPMADD52HUQ      Z2, Z5, Z13
-	VPMADD52HUQ      Z3, Z5, Z14
-	VPMADD52HUQ      Z4, Z5, Z15
-	VPMADD52HUQ      Z0, Z6, Z12
-	VPMADD52HUQ      Z1, Z6, Z13
-	VPMADD52HUQ      Z2, Z6, Z14
-	VPMADD52HUQ      Z3, Z6, Z15
-	VPMADD52HUQ      Z4, Z6, Z16
-	VPMADD52HUQ      Z0, Z7, Z13
-	VPMADD52HUQ      Z1, Z7, Z14
-	VPMADD52HUQ      Z2, Z7, Z15
-	VPMADD52HUQ      Z3, Z7, Z16
-	VPMADD52HUQ      Z4, Z7, Z17
-	VPMADD52HUQ      Z0, Z8, Z14
-	VPMADD52HUQ      Z1, Z8, Z15
-	VPMADD52HUQ      Z2, Z8, Z16
-	VPMADD52HUQ      Z3, Z8, Z17
-	VPMADD52HUQ      Z4, Z8, Z18
-	VPMADD52HUQ      Z0, Z9, Z15
-	VPMADD52HUQ      Z1, Z9, Z16
-	VPMADD52HUQ      Z2, Z9, Z17
-	VPMADD52HUQ      Z3, Z9, Z18
-	VPMADD52HUQ      Z4, Z9, Z19
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z13, Z13
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z0, Z11, Z14
+	VPMADD52HUQ      Z1, Z11, Z15
+	VPMADD52HUQ      Z2, Z11, Z16
+	VPMADD52HUQ      Z3, Z11, Z17
+	VPMADD52HUQ      Z4, Z11, Z18
+	VPMADD52HUQ      Z0, Z5, Z15
+	VPMADD52HUQ      Z1, Z5, Z16
+	VPMADD52HUQ      Z2, Z5, Z17
+	VPMADD52HUQ      Z3, Z5, Z18
+	VPMADD52HUQ      Z4, Z5, Z19
+	VPMADD52HUQ      Z0, Z12, Z16
+	VPMADD52HUQ      Z1, Z12, Z17
+	VPMADD52HUQ      Z2, Z12, Z18
+	VPMADD52HUQ      Z3, Z12, Z19
+	VPMADD52HUQ      Z4, Z12, Z20
+	VPMADD52HUQ      Z0, Z13, Z17
+	VPMADD52HUQ      Z1, Z13, Z18
+	VPMADD52HUQ      Z2, Z13, Z19
+	VPMADD52HUQ      Z3, Z13, Z20
+	VPMADD52HUQ      Z4, Z13, Z21
+	VPMADD52HUQ      Z0, Z7, Z18
+	VPMADD52HUQ      Z1, Z7, Z19
+	VPMADD52HUQ      Z2, Z7, Z20
+	VPMADD52HUQ      Z3, Z7, Z21
+	VPMADD52HUQ      Z4, Z7, Z22
 	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
 	VPADDQ           Z16, Z16, Z16
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
 	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z0, Z5, Z10
-	VPMADD52LUQ      Z1, Z5, Z11
-	VPMADD52LUQ      Z2, Z5, Z12
-	VPMADD52LUQ      Z3, Z5, Z13
-	VPMADD52LUQ      Z4, Z5, Z14
-	VPMADD52LUQ      Z0, Z6, Z11
-	VPMADD52LUQ      Z1, Z6, Z12
-	VPMADD52LUQ      Z2, Z6, Z13
-	VPMADD52LUQ      Z3, Z6, Z14
-	VPMADD52LUQ      Z4, Z6, Z15
-	VPMADD52LUQ      Z0, Z7, Z12
-	VPMADD52LUQ      Z1, Z7, Z13
-	VPMADD52LUQ      Z2, Z7, Z14
-	VPMADD52LUQ      Z3, Z7, Z15
-	VPMADD52LUQ      Z4, Z7, Z16
-	VPMADD52LUQ      Z0, Z8, Z13
-	VPMADD52LUQ      Z1, Z8, Z14
-	VPMADD52LUQ      Z2, Z8, Z15
-	VPMADD52LUQ      Z3, Z8, Z16
-	VPMADD52LUQ      Z4, Z8, Z17
-	VPMADD52LUQ      Z0, Z9, Z14
-	VPMADD52LUQ      Z1, Z9, Z15
-	VPMADD52LUQ      Z2, Z9, Z16
-	VPMADD52LUQ      Z3, Z9, Z17
-	VPMADD52LUQ      Z4, Z9, Z18
-	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z10, Z0
-	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z1
-	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z2
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z0, Z11, Z10
+	VPMADD52LUQ      Z1, Z11, Z14
+	VPMADD52LUQ      Z2, Z11, Z15
+	VPMADD52LUQ      Z3, Z11, Z16
+	VPMADD52LUQ      Z4, Z11, Z17
+	VPMADD52LUQ      Z0, Z5, Z14
+	VPMADD52LUQ      Z1, Z5, Z15
+	VPMADD52LUQ      Z2, Z5, Z16
+	VPMADD52LUQ      Z3, Z5, Z17
+	VPMADD52LUQ      Z4, Z5, Z18
+	VPMADD52LUQ      Z0, Z12, Z15
+	VPMADD52LUQ      Z1, Z12, Z16
+	VPMADD52LUQ      Z2, Z12, Z17
+	VPMADD52LUQ      Z3, Z12, Z18
+	VPMADD52LUQ      Z4, Z12, Z19
+	VPMADD52LUQ      Z0, Z13, Z16
+	VPMADD52LUQ      Z1, Z13, Z17
+	VPMADD52LUQ      Z2, Z13, Z18
+	VPMADD52LUQ      Z3, Z13, Z19
+	VPMADD52LUQ      Z4, Z13, Z20
+	VPMADD52LUQ      Z0, Z7, Z17
+	VPMADD52LUQ      Z1, Z7, Z18
+	VPMADD52LUQ      Z2, Z7, Z19
+	VPMADD52LUQ      Z3, Z7, Z20
+	VPMADD52LUQ      Z4, Z7, Z21
 	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z3
+	VPADDQ           Z18, Z10, Z0
 	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
-	VPADDQ           Z19, Z14, Z4
-	VMOVDQU64        1600(AX), Z5
-	VMOVDQU64        1664(AX), Z6
-	VMOVDQU64        1728(AX), Z7
-	VMOVDQU64        1792(AX), Z8
-	VMOVDQU64        1856(AX), Z9
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z19, Z14, Z1
+	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
+	VPADDQ           Z20, Z15, Z2
+	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
+	VPADDQ           Z21, Z16, Z3
+	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
+	VPADDQ           Z22, Z17, Z4
+	VBROADCASTI64X4  32(BX), Z5
+	VINSERTI64X4     $0x01, 32(DI), Z5, Z5
+	VBROADCASTI64X4  32(SI), Z7
+	VINSERTI64X4     $0x01, 32(R8), Z7, Z7
+	VBROADCASTI64X4  32(R9), Z10
+	VINSERTI64X4     $0x01, 32(R11), Z10, Z10
+	VBROADCASTI64X4  32(R10), Z11
+	VINSERTI64X4     $0x01, 32(R12), Z11, Z11
+	VPUNPCKLQDQ      Z7, Z5, Z12
+	VPUNPCKHQDQ      Z7, Z5, Z5
+	VPUNPCKLQDQ      Z11, Z10, Z7
+	VPUNPCKHQDQ      Z11, Z10, Z10
+	VSHUFI64X2       $0x88, Z7, Z12, Z11
+	VSHUFI64X2       $0xdd, Z7, Z12, Z7
+	VSHUFI64X2       $0x88, Z10, Z5, Z12
+	VSHUFI64X2       $0xdd, Z10, Z5, Z5
+	VBROADCASTI64X4  64(BX), Z10
+	VINSERTI64X4     $0x01, 64(DI), Z10, Z10
+	VBROADCASTI64X4  64(SI), Z13
+	VINSERTI64X4     $0x01, 64(R8), Z13, Z13
+	VBROADCASTI64X4  64(R9), Z14
+	VINSERTI64X4     $0x01, 64(R11), Z14, Z14
+	VBROADCASTI64X4  64(R10), Z15
+	VINSERTI64X4     $0x01, 64(R12), Z15, Z15
+	VPUNPCKLQDQ      Z13, Z10, Z16
+	VPUNPCKHQDQ      Z13, Z10, Z10
+	VPUNPCKLQDQ      Z15, Z14, Z13
+	VPUNPCKHQDQ      Z15, Z14, Z14
+	VSHUFI64X2       $0x88, Z13, Z16, Z15
+	VSHUFI64X2       $0xdd, Z13, Z16, Z13
+	VSHUFI64X2       $0x88, Z14, Z10, Z16
+	VSHUFI64X2       $0xdd, Z14, Z10, Z10
+	VBROADCASTI64X4  (BX), Z14
+	VINSERTI64X4     $0x01, (DI), Z14, Z14
+	VBROADCASTI64X4  (SI), Z17
+	VINSERTI64X4     $0x01, (R8), Z17, Z17
+	VBROADCASTI64X4  (R9), Z18
+	VINSERTI64X4     $0x01, (R11), Z18, Z18
+	VBROADCASTI64X4  (R10), Z19
+	VINSERTI64X4     $0x01, (R12), Z19, Z19
+	VPUNPCKLQDQ      Z17, Z14, Z20
+	VPUNPCKHQDQ      Z17, Z14, Z14
+	VPUNPCKLQDQ      Z19, Z18, Z17
+	VPUNPCKHQDQ      Z19, Z18, Z18
+	VSHUFI64X2       $0x88, Z17, Z20, Z19
+	VSHUFI64X2       $0xdd, Z17, Z20, Z17
+	VSHUFI64X2       $0x88, Z18, Z14, Z20
+	VSHUFI64X2       $0xdd, Z18, Z14, Z14
+	VPADDQ.BCST      const_1fffffffffffb400<>+0(SB), Z12, Z18
+	VPSUBQ           Z19, Z18, Z18
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z7, Z21
+	VPSUBQ           Z20, Z21, Z21
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z5, Z22
+	VPSUBQ           Z17, Z22, Z22
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z15, Z23
+	VPSUBQ           Z14, Z23, Z23
+	VPADDQ.BCST      const_1ffffffffffffc00<>+0(SB), Z16, Z24
+	VPSUBQ           Z11, Z24, Z24
+	VPADDQ           Z19, Z12, Z12
+	VPADDQ           Z20, Z7, Z7
+	VPADDQ           Z17, Z5, Z5
+	VPADDQ           Z14, Z15, Z14
+	VPADDQ           Z11, Z16, Z11
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z18, Z15
+	VPSRLQ           $0x33, Z24, Z16
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z16, Z15
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z21, Z16
+	VPSRLQ           $0x33, Z18, Z17
+	VPADDQ           Z17, Z16, Z16
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z22, Z17
+	VPSRLQ           $0x33, Z21, Z18
+	VPADDQ           Z18, Z17, Z17
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z23, Z18
+	VPSRLQ           $0x33, Z22, Z19
+	VPADDQ           Z19, Z18, Z18
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z24, Z19
+	VPSRLQ           $0x33, Z23, Z20
+	VPADDQ           Z20, Z19, Z19
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z12, Z20
+	VPSRLQ           $0x33, Z11, Z21
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z21, Z20
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z7, Z21
+	VPSRLQ           $0x33, Z12, Z12
+	VPADDQ           Z12, Z21, Z12
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z5, Z21
+	VPSRLQ           $0x33, Z7, Z7
+	VPADDQ           Z7, Z21, Z7
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z21
+	VPSRLQ           $0x33, Z5, Z5
+	VPADDQ           Z5, Z21, Z5
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z11, Z11
+	VPSRLQ           $0x33, Z14, Z14
+	VPADDQ           Z14, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z10, Z10, Z10
 	VPADDQ           Z8, Z8, Z8
 	VPADDQ           Z9, Z9, Z9
-	VPADDQ.BCST      const_fffffffffffda00<>+0(SB), Z5, Z10
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ.BCST      const_fffffffffffda00<>+0(SB), Z13, Z14
+	VPSUBQ           Z0, Z14, Z14
+	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z10, Z21
+	VPSUBQ           Z1, Z21, Z21
+	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z8, Z22
+	VPSUBQ           Z2, Z22, Z22
+	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z9, Z23
+	VPSUBQ           Z3, Z23, Z23
+	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z6, Z24
+	VPSUBQ           Z4, Z24, Z24
+	VPADDQ           Z0, Z13, Z0
+	VPADDQ           Z1, Z10, Z1
+	VPADDQ           Z2, Z8, Z2
+	VPADDQ           Z3, Z9, Z3
+	VPADDQ           Z4, Z6, Z4
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z14, Z6
+	VPSRLQ           $0x33, Z24, Z8
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z8, Z6
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z21, Z8
+	VPSRLQ           $0x33, Z14, Z9
+	VPADDQ           Z9, Z8, Z8
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z22, Z9
+	VPSRLQ           $0x33, Z21, Z10
+	VPADDQ           Z10, Z9, Z9
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z23, Z10
+	VPSRLQ           $0x33, Z22, Z13
+	VPADDQ           Z13, Z10, Z10
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z24, Z13
+	VPSRLQ           $0x33, Z23, Z14
+	VPADDQ           Z14, Z13, Z13
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z0, Z14
+	VPSRLQ           $0x33, Z4, Z21
+	VPMADD52LUQ.BCST const_13<>+0(SB), Z21, Z14
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z1, Z21
+	VPSRLQ           $0x33, Z0, Z0
+	VPADDQ           Z0, Z21, Z0
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z2, Z21
+	VPSRLQ           $0x33, Z1, Z1
+	VPADDQ           Z1, Z21, Z1
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z3, Z21
+	VPSRLQ           $0x33, Z2, Z2
+	VPADDQ           Z2, Z21, Z2
+	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z3, Z3
+	VPADDQ           Z3, Z4, Z3
+	VMOVDQU64        Z6, 320(AX)
+	VMOVDQU64        Z8, 384(AX)
+	VMOVDQU64        Z9, 448(AX)
+	VMOVDQU64        Z10, 512(AX)
+	VMOVDQU64        Z13, 576(AX)
+	VMOVDQU64        Z14, 640(AX)
+	VMOVDQU64        Z0, 704(AX)
+	VMOVDQU64        Z1, 768(AX)
+	VMOVDQU64        Z2, 832(AX)
+	VMOVDQU64        Z3, 896(AX)
+	VPBROADCASTQ     40(CX), Z0
+	VPBROADCASTQ     (CX), K2, Z0
+	VPBROADCASTQ     48(CX), Z1
+	VPBROADCASTQ     8(CX), K2, Z1
+	VPBROADCASTQ     56(CX), Z2
+	VPBROADCASTQ     16(CX), K2, Z2
+	VPBROADCASTQ     64(CX), Z3
+	VPBROADCASTQ     24(CX), K2, Z3
+	VPBROADCASTQ     72(CX), Z4
+	VPBROADCASTQ     32(CX), K2, Z4
+	VPXORQ           Z6, Z6, Z6
+	VPXORQ           Z8, Z8, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z13, Z13, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z21, Z21, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52HUQ      Z0, Z15, Z8
+	VPMADD52HUQ      Z1, Z15, Z9
+	VPMADD52HUQ      Z2, Z15, Z10
+	VPMADD52HUQ      Z3, Z15, Z13
+	VPMADD52HUQ      Z4, Z15, Z14
+	VPMADD52HUQ      Z0, Z16, Z9
+	VPMADD52HUQ      Z1, Z16, Z10
+	VPMADD52HUQ      Z2, Z16, Z13
+	VPMADD52HUQ      Z3, Z16, Z14
+	VPMADD52HUQ      Z4, Z16, Z21
+	VPMADD52HUQ      Z0, Z17, Z10
+	VPMADD52HUQ      Z1, Z17, Z13
+	VPMADD52HUQ      Z2, Z17, Z14
+	VPMADD52HUQ      Z3, Z17, Z21
+	VPMADD52HUQ      Z4, Z17, Z22
+	VPMADD52HUQ      Z0, Z18, Z13
+	VPMADD52HUQ      Z1, Z18, Z14
+	VPMADD52HUQ      Z2, Z18, Z21
+	VPMADD52HUQ      Z3, Z18, Z22
+	VPMADD52HUQ      Z4, Z18, Z23
+	VPMADD52HUQ      Z0, Z19, Z14
+	VPMADD52HUQ      Z1, Z19, Z21
+	VPMADD52HUQ      Z2, Z19, Z22
+	VPMADD52HUQ      Z3, Z19, Z23
+	VPMADD52HUQ      Z4, Z19, Z24
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z0, Z15, Z6
+	VPMADD52LUQ      Z1, Z15, Z8
+	VPMADD52LUQ      Z2, Z15, Z9
+	VPMADD52LUQ      Z3, Z15, Z10
+	VPMADD52LUQ      Z4, Z15, Z13
+	VPMADD52LUQ      Z0, Z16, Z8
+	VPMADD52LUQ      Z1, Z16, Z9
+	VPMADD52LUQ      Z2, Z16, Z10
+	VPMADD52LUQ      Z3, Z16, Z13
+	VPMADD52LUQ      Z4, Z16, Z14
+	VPMADD52LUQ      Z0, Z17, Z9
+	VPMADD52LUQ      Z1, Z17, Z10
+	VPMADD52LUQ      Z2, Z17, Z13
+	VPMADD52LUQ      Z3, Z17, Z14
+	VPMADD52LUQ      Z4, Z17, Z21
+	VPMADD52LUQ      Z0, Z18, Z10
+	VPMADD52LUQ      Z1, Z18, Z13
+	VPMADD52LUQ      Z2, Z18, Z14
+	VPMADD52LUQ      Z3, Z18, Z21
+	VPMADD52LUQ      Z4, Z18, Z22
+	VPMADD52LUQ      Z0, Z19, Z13
+	VPMADD52LUQ      Z1, Z19, Z14
+	VPMADD52LUQ      Z2, Z19, Z21
+	VPMADD52LUQ      Z3, Z19, Z22
+	VPMADD52LUQ      Z4, Z19, Z23
+	VPMULLQ.BCST     const_13<>+0(SB), Z14, Z14
+	VPADDQ           Z14, Z6, Z0
+	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
+	VPADDQ           Z21, Z8, Z1
+	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
+	VPADDQ           Z22, Z9, Z2
+	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
+	VPADDQ           Z23, Z10, Z3
+	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
+	VPADDQ           Z24, Z13, Z4
+	VPBROADCASTQ     (CX), Z6
+	VPBROADCASTQ     40(CX), K2, Z6
+	VPBROADCASTQ     8(CX), Z8
+	VPBROADCASTQ     48(CX), K2, Z8
+	VPBROADCASTQ     16(CX), Z9
+	VPBROADCASTQ     56(CX), K2, Z9
+	VPBROADCASTQ     24(CX), Z10
+	VPBROADCASTQ     64(CX), K2, Z10
+	VPBROADCASTQ     32(CX), Z13
+	VPBROADCASTQ     72(CX), K2, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPXORQ           Z21, Z21, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPXORQ           Z23, Z23, Z23
+	VPXORQ           Z24, Z24, Z24
+	VPMADD52HUQ      Z6, Z20, Z15
+	VPMADD52HUQ      Z8, Z20, Z16
+	VPMADD52HUQ      Z9, Z20, Z17
+	VPMADD52HUQ      Z10, Z20, Z18
+	VPMADD52HUQ      Z13, Z20, Z19
+	VPMADD52HUQ      Z6, Z12, Z16
+	VPMADD52HUQ      Z8, Z12, Z17
+	VPMADD52HUQ      Z9, Z12, Z18
+	VPMADD52HUQ      Z10, Z12, Z19
+	VPMADD52HUQ      Z13, Z12, Z21
+	VPMADD52HUQ      Z6, Z7, Z17
+	VPMADD52HUQ      Z8, Z7, Z18
+	VPMADD52HUQ      Z9, Z7, Z19
+	VPMADD52HUQ      Z10, Z7, Z21
+	VPMADD52HUQ      Z13, Z7, Z22
+	VPMADD52HUQ      Z6, Z5, Z18
+	VPMADD52HUQ      Z8, Z5, Z19
+	VPMADD52HUQ      Z9, Z5, Z21
+	VPMADD52HUQ      Z10, Z5, Z22
+	VPMADD52HUQ      Z13, Z5, Z23
+	VPMADD52HUQ      Z6, Z11, Z19
+	VPMADD52HUQ      Z8, Z11, Z21
+	VPMADD52HUQ      Z9, Z11, Z22
+	VPMADD52HUQ      Z10, Z11, Z23
+	VPMADD52HUQ      Z13, Z11, Z24
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z6, Z20, Z14
+	VPMADD52LUQ      Z8, Z20, Z15
+	VPMADD52LUQ      Z9, Z20, Z16
+	VPMADD52LUQ      Z10, Z20, Z17
+	VPMADD52LUQ      Z13, Z20, Z18
+	VPMADD52LUQ      Z6, Z12, Z15
+	VPMADD52LUQ      Z8, Z12, Z16
+	VPMADD52LUQ      Z9, Z12, Z17
+	VPMADD52LUQ      Z10, Z12, Z18
+	VPMADD52LUQ      Z13, Z12, Z19
+	VPMADD52LUQ      Z6, Z7, Z16
+	VPMADD52LUQ      Z8, Z7, Z17
+	VPMADD52LUQ      Z9, Z7, Z18
+	VPMADD52LUQ      Z10, Z7, Z19
+	VPMADD52LUQ      Z13, Z7, Z21
+	VPMADD52LUQ      Z6, Z5, Z17
+	VPMADD52LUQ      Z8, Z5, Z18
+	VPMADD52LUQ      Z9, Z5, Z19
+	VPMADD52LUQ      Z10, Z5, Z21
+	VPMADD52LUQ      Z13, Z5, Z22
+	VPMADD52LUQ      Z6, Z11, Z18
+	VPMADD52LUQ      Z8, Z11, Z19
+	VPMADD52LUQ      Z9, Z11, Z21
+	VPMADD52LUQ      Z10, Z11, Z22
+	VPMADD52LUQ      Z13, Z11, Z23
+	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
+	VPADDQ           Z19, Z14, Z5
+	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
+	VPADDQ           Z21, Z15, Z6
+	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
+	VPADDQ           Z22, Z16, Z7
+	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
+	VPADDQ           Z23, Z17, Z8
+	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
+	VPADDQ           Z24, Z18, Z9
+	VPADDQ.BCST      const_7ffffffffffed00<>+0(SB), Z5, Z10
 	VPSUBQ           Z0, Z10, Z10
-	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z6, Z11
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z6, Z11
 	VPSUBQ           Z1, Z11, Z11
-	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z7, Z12
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z7, Z12
 	VPSUBQ           Z2, Z12, Z12
-	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z8, Z13
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z8, Z13
 	VPSUBQ           Z3, Z13, Z13
-	VPADDQ.BCST      const_ffffffffffffe00<>+0(SB), Z9, Z14
+	VPADDQ.BCST      const_7ffffffffffff00<>+0(SB), Z9, Z14
 	VPSUBQ           Z4, Z14, Z14
 	VPADDQ           Z0, Z5, Z0
 	VPADDQ           Z1, Z6, Z1
@@ -3040,7 +3080,27 @@ term:
 	VPANDQ.BCST      const_7ffffffffffff<>+0(SB), Z4, Z4
 	VPSRLQ           $0x33, Z3, Z3
 	VPADDQ           Z3, Z4, Z3
-	VPXORQ           Z4, Z4, Z4
+	VMOVDQU64        Z5, 960(AX)
+	VMOVDQU64        Z6, 1024(AX)
+	VMOVDQU64        Z7, 1088(AX)
+	VMOVDQU64        Z8, 1152(AX)
+	VMOVDQU64        Z9, 1216(AX)
+	VMOVDQU64        Z10, 1280(AX)
+	VMOVDQU64        Z0, 1344(AX)
+	VMOVDQU64        Z1, 1408(AX)
+	VMOVDQU64        Z2, 1472(AX)
+	VMOVDQU64        Z3, 1536(AX)
+	VMOVDQU64        320(AX), Z0
+	VMOVDQU64        384(AX), Z1
+	VMOVDQU64        448(AX), Z2
+	VMOVDQU64        512(AX), Z3
+	VMOVDQU64        576(AX), Z4
+	VMOVDQU64        640(AX), Z5
+	VMOVDQU64        704(AX), Z6
+	VMOVDQU64        768(AX), Z7
+	VMOVDQU64        832(AX), Z8
+	VMOVDQU64        896(AX), Z9
+	VPXORQ           Z10, Z10, Z10
 	VPXORQ           Z11, Z11, Z11
 	VPXORQ           Z12, Z12, Z12
 	VPXORQ           Z13, Z13, Z13
@@ -3050,31 +3110,31 @@ term:
 	VPXORQ           Z17, Z17, Z17
 	VPXORQ           Z18, Z18, Z18
 	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z10, Z5, Z11
-	VPMADD52HUQ      Z0, Z5, Z12
-	VPMADD52HUQ      Z1, Z5, Z13
-	VPMADD52HUQ      Z2, Z5, Z14
-	VPMADD52HUQ      Z3, Z5, Z15
-	VPMADD52HUQ      Z10, Z6, Z12
-	VPMADD52HUQ      Z0, Z6, Z13
-	VPMADD52HUQ      Z1, Z6, Z14
-	VPMADD52HUQ      Z2, Z6, Z15
-	VPMADD52HUQ      Z3, Z6, Z16
-	VPMADD52HUQ      Z10, Z7, Z13
-	VPMADD52HUQ      Z0, Z7, Z14
-	VPMADD52HUQ      Z1, Z7, Z15
-	VPMADD52HUQ      Z2, Z7, Z16
-	VPMADD52HUQ      Z3, Z7, Z17
-	VPMADD52HUQ      Z10, Z8, Z14
-	VPMADD52HUQ      Z0, Z8, Z15
-	VPMADD52HUQ      Z1, Z8, Z16
-	VPMADD52HUQ      Z2, Z8, Z17
-	VPMADD52HUQ      Z3, Z8, Z18
-	VPMADD52HUQ      Z10, Z9, Z15
-	VPMADD52HUQ      Z0, Z9, Z16
-	VPMADD52HUQ      Z1, Z9, Z17
-	VPMADD52HUQ      Z2, Z9, Z18
-	VPMADD52HUQ      Z3, Z9, Z19
+	VPMADD52HUQ      Z5, Z0, Z11
+	VPMADD52HUQ      Z6, Z0, Z12
+	VPMADD52HUQ      Z7, Z0, Z13
+	VPMADD52HUQ      Z8, Z0, Z14
+	VPMADD52HUQ      Z9, Z0, Z15
+	VPMADD52HUQ      Z5, Z1, Z12
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52HUQ      Z7, Z1, Z14
+	VPMADD52HUQ      Z8, Z1, Z15
+	VPMADD52HUQ      Z9, Z1, Z16
+	VPMADD52HUQ      Z5, Z2, Z13
+	VPMADD52HUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z7, Z2, Z15
+	VPMADD52HUQ      Z8, Z2, Z16
+	VPMADD52HUQ      Z9, Z2, Z17
+	VPMADD52HUQ      Z5, Z3, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52HUQ      Z7, Z3, Z16
+	VPMADD52HUQ      Z8, Z3, Z17
+	VPMADD52HUQ      Z9, Z3, Z18
+	VPMADD52HUQ      Z5, Z4, Z15
+	VPMADD52HUQ      Z6, Z4, Z16
+	VPMADD52HUQ      Z7, Z4, Z17
+	VPMADD52HUQ      Z8, Z4, Z18
+	VPMADD52HUQ      Z9, Z4, Z19
 	VPADDQ           Z11, Z11, Z11
 	VPADDQ           Z12, Z12, Z12
 	VPADDQ           Z13, Z13, Z13
@@ -3084,51 +3144,51 @@ term:
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
 	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z10, Z5, Z4
-	VPMADD52LUQ      Z0, Z5, Z11
-	VPMADD52LUQ      Z1, Z5, Z12
-	VPMADD52LUQ      Z2, Z5, Z13
-	VPMADD52LUQ      Z3, Z5, Z14
-	VPMADD52LUQ      Z10, Z6, Z11
-	VPMADD52LUQ      Z0, Z6, Z12
-	VPMADD52LUQ      Z1, Z6, Z13
-	VPMADD52LUQ      Z2, Z6, Z14
-	VPMADD52LUQ      Z3, Z6, Z15
-	VPMADD52LUQ      Z10, Z7, Z12
-	VPMADD52LUQ      Z0, Z7, Z13
-	VPMADD52LUQ      Z1, Z7, Z14
-	VPMADD52LUQ      Z2, Z7, Z15
-	VPMADD52LUQ      Z3, Z7, Z16
-	VPMADD52LUQ      Z10, Z8, Z13
-	VPMADD52LUQ      Z0, Z8, Z14
-	VPMADD52LUQ      Z1, Z8, Z15
-	VPMADD52LUQ      Z2, Z8, Z16
-	VPMADD52LUQ      Z3, Z8, Z17
-	VPMADD52LUQ      Z10, Z9, Z14
-	VPMADD52LUQ      Z0, Z9, Z15
-	VPMADD52LUQ      Z1, Z9, Z16
-	VPMADD52LUQ      Z2, Z9, Z17
-	VPMADD52LUQ      Z3, Z9, Z18
+	VPMADD52LUQ      Z5, Z0, Z10
+	VPMADD52LUQ      Z6, Z0, Z11
+	VPMADD52LUQ      Z7, Z0, Z12
+	VPMADD52LUQ      Z8, Z0, Z13
+	VPMADD52LUQ      Z9, Z0, Z14
+	VPMADD52LUQ      Z5, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52LUQ      Z7, Z1, Z13
+	VPMADD52LUQ      Z8, Z1, Z14
+	VPMADD52LUQ      Z9, Z1, Z15
+	VPMADD52LUQ      Z5, Z2, Z12
+	VPMADD52LUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z7, Z2, Z14
+	VPMADD52LUQ      Z8, Z2, Z15
+	VPMADD52LUQ      Z9, Z2, Z16
+	VPMADD52LUQ      Z5, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52LUQ      Z7, Z3, Z15
+	VPMADD52LUQ      Z8, Z3, Z16
+	VPMADD52LUQ      Z9, Z3, Z17
+	VPMADD52LUQ      Z5, Z4, Z14
+	VPMADD52LUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z7, Z4, Z16
+	VPMADD52LUQ      Z8, Z4, Z17
+	VPMADD52LUQ      Z9, Z4, Z18
 	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z4, Z4
+	VPADDQ           Z15, Z10, Z0
 	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z11
+	VPADDQ           Z16, Z11, Z1
 	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
-	VPADDQ           Z17, Z12, Z12
+	VPADDQ           Z17, Z12, Z2
 	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
-	VPADDQ           Z18, Z13, Z13
+	VPADDQ           Z18, Z13, Z3
 	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
-	VPADDQ           Z19, Z14, Z14
-	VMOVDQU64        Z4, 640(AX)
-	VMOVDQU64        Z11, 704(AX)
-	VMOVDQU64        Z12, 768(AX)
-	VMOVDQU64        Z13, 832(AX)
-	VMOVDQU64        Z14, 896(AX)
-	VMOVDQU64        2240(AX), Z4
-	VMOVDQU64        2304(AX), Z11
-	VMOVDQU64        2368(AX), Z12
-	VMOVDQU64        2432(AX), Z13
-	VMOVDQU64        2496(AX), Z14
+	VPADDQ           Z19, Z14, Z4
+	VMOVDQU64        960(AX), Z5
+	VMOVDQU64        1024(AX), Z6
+	VMOVDQU64        1088(AX), Z7
+	VMOVDQU64        1152(AX), Z8
+	VMOVDQU64        1216(AX), Z9
+	VMOVDQU64        1280(AX), Z10
+	VMOVDQU64        1344(AX), Z11
+	VMOVDQU64        1408(AX), Z12
+	VMOVDQU64        1472(AX), Z13
+	VMOVDQU64        1536(AX), Z14
 	VPXORQ           Z15, Z15, Z15
 	VPXORQ           Z16, Z16, Z16
 	VPXORQ           Z17, Z17, Z17
@@ -3139,31 +3199,31 @@ term:
 	VPXORQ           Z22, Z22, Z22
 	VPXORQ           Z23, Z23, Z23
 	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52HUQ      Z7, Z4, Z18
-	VPMADD52HUQ      Z8, Z4, Z19
-	VPMADD52HUQ      Z9, Z4, Z20
-	VPMADD52HUQ      Z5, Z11, Z17
-	VPMADD52HUQ      Z6, Z11, Z18
-	VPMADD52HUQ      Z7, Z11, Z19
-	VPMADD52HUQ      Z8, Z11, Z20
-	VPMADD52HUQ      Z9, Z11, Z21
-	VPMADD52HUQ      Z5, Z12, Z18
-	VPMADD52HUQ      Z6, Z12, Z19
-	VPMADD52HUQ      Z7, Z12, Z20
-	VPMADD52HUQ      Z8, Z12, Z21
-	VPMADD52HUQ      Z9, Z12, Z22
-	VPMADD52HUQ      Z5, Z13, Z19
-	VPMADD52HUQ      Z6, Z13, Z20
-	VPMADD52HUQ      Z7, Z13, Z21
-	VPMADD52HUQ      Z8, Z13, Z22
-	VPMADD52HUQ      Z9, Z13, Z23
-	VPMADD52HUQ      Z5, Z14, Z20
-	VPMADD52HUQ      Z6, Z14, Z21
-	VPMADD52HUQ      Z7, Z14, Z22
-	VPMADD52HUQ      Z8, Z14, Z23
-	VPMADD52HUQ      Z9, Z14, Z24
+	VPMADD52HUQ      Z10, Z5, Z16
+	VPMADD52HUQ      Z11, Z5, Z17
+	VPMADD52HUQ      Z12, Z5, Z18
+	VPMADD52HUQ      Z13, Z5, Z19
+	VPMADD52HUQ      Z14, Z5, Z20
+	VPMADD52HUQ      Z10, Z6, Z17
+	VPMADD52HUQ      Z11, Z6, Z18
+	VPMADD52HUQ      Z12, Z6, Z19
+	VPMADD52HUQ      Z13, Z6, Z20
+	VPMADD52HUQ      Z14, Z6, Z21
+	VPMADD52HUQ      Z10, Z7, Z18
+	VPMADD52HUQ      Z11, Z7, Z19
+	VPMADD52HUQ      Z12, Z7, Z20
+	VPMADD52HUQ      Z13, Z7, Z21
+	VPMADD52HUQ      Z14, Z7, Z22
+	VPMADD52HUQ      Z10, Z8, Z19
+	VPMADD52HUQ      Z11, Z8, Z20
+	VPMADD52HUQ      Z12, Z8, Z21
+	VPMADD52HUQ      Z13, Z8, Z22
+	VPMADD52HUQ      Z14, Z8, Z23
+	VPMADD52HUQ      Z10, Z9, Z20
+	VPMADD52HUQ      Z11, Z9, Z21
+	VPMADD52HUQ      Z12, Z9, Z22
+	VPMADD52HUQ      Z13, Z9, Z23
+	VPMADD52HUQ      Z14, Z9, Z24
 	VPADDQ           Z16, Z16, Z16
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
@@ -3173,31 +3233,31 @@ term:
 	VPADDQ           Z22, Z22, Z22
 	VPADDQ           Z23, Z23, Z23
 	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z5, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPMADD52LUQ      Z7, Z4, Z17
-	VPMADD52LUQ      Z8, Z4, Z18
-	VPMADD52LUQ      Z9, Z4, Z19
-	VPMADD52LUQ      Z5, Z11, Z16
-	VPMADD52LUQ      Z6, Z11, Z17
-	VPMADD52LUQ      Z7, Z11, Z18
-	VPMADD52LUQ      Z8, Z11, Z19
-	VPMADD52LUQ      Z9, Z11, Z20
-	VPMADD52LUQ      Z5, Z12, Z17
-	VPMADD52LUQ      Z6, Z12, Z18
-	VPMADD52LUQ      Z7, Z12, Z19
-	VPMADD52LUQ      Z8, Z12, Z20
-	VPMADD52LUQ      Z9, Z12, Z21
-	VPMADD52LUQ      Z5, Z13, Z18
-	VPMADD52LUQ      Z6, Z13, Z19
-	VPMADD52LUQ      Z7, Z13, Z20
-	VPMADD52LUQ      Z8, Z13, Z21
-	VPMADD52LUQ      Z9, Z13, Z22
-	VPMADD52LUQ      Z5, Z14, Z19
-	VPMADD52LUQ      Z6, Z14, Z20
-	VPMADD52LUQ      Z7, Z14, Z21
-	VPMADD52LUQ      Z8, Z14, Z22
-	VPMADD52LUQ      Z9, Z14, Z23
+	VPMADD52LUQ      Z10, Z5, Z15
+	VPMADD52LUQ      Z11, Z5, Z16
+	VPMADD52LUQ      Z12, Z5, Z17
+	VPMADD52LUQ      Z13, Z5, Z18
+	VPMADD52LUQ      Z14, Z5, Z19
+	VPMADD52LUQ      Z10, Z6, Z16
+	VPMADD52LUQ      Z11, Z6, Z17
+	VPMADD52LUQ      Z12, Z6, Z18
+	VPMADD52LUQ      Z13, Z6, Z19
+	VPMADD52LUQ      Z14, Z6, Z20
+	VPMADD52LUQ      Z10, Z7, Z17
+	VPMADD52LUQ      Z11, Z7, Z18
+	VPMADD52LUQ      Z12, Z7, Z19
+	VPMADD52LUQ      Z13, Z7, Z20
+	VPMADD52LUQ      Z14, Z7, Z21
+	VPMADD52LUQ      Z10, Z8, Z18
+	VPMADD52LUQ      Z11, Z8, Z19
+	VPMADD52LUQ      Z12, Z8, Z20
+	VPMADD52LUQ      Z13, Z8, Z21
+	VPMADD52LUQ      Z14, Z8, Z22
+	VPMADD52LUQ      Z10, Z9, Z19
+	VPMADD52LUQ      Z11, Z9, Z20
+	VPMADD52LUQ      Z12, Z9, Z21
+	VPMADD52LUQ      Z13, Z9, Z22
+	VPMADD52LUQ      Z14, Z9, Z23
 	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
 	VPADDQ           Z20, Z15, Z5
 	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
@@ -3208,102 +3268,56 @@ term:
 	VPADDQ           Z23, Z18, Z8
 	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
 	VPADDQ           Z24, Z19, Z9
-	VMOVDQU64        Z5, (AX)
-	VMOVDQU64        Z6, 64(AX)
-	VMOVDQU64        Z7, 128(AX)
-	VMOVDQU64        Z8, 192(AX)
-	VMOVDQU64        Z9, 256(AX)
-	VMOVDQU64        2560(AX), Z5
-	VMOVDQU64        2624(AX), Z6
-	VMOVDQU64        2688(AX), Z7
-	VMOVDQU64        2752(AX), Z8
-	VMOVDQU64        2816(AX), Z9
-	VPXORQ           Z15, Z15, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPXORQ           Z23, Z23, Z23
-	VPXORQ           Z24, Z24, Z24
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52HUQ      Z7, Z4, Z18
-	VPMADD52HUQ      Z8, Z4, Z19
-	VPMADD52HUQ      Z9, Z4, Z20
-	VPMADD52HUQ      Z5, Z11, Z17
-	VPMADD52HUQ      Z6, Z11, Z18
-	VPMADD52HUQ      Z7, Z11, Z19
-	VPMADD52HUQ      Z8, Z11, Z20
-	VPMADD52HUQ      Z9, Z11, Z21
-	VPMADD52HUQ      Z5, Z12, Z18
-	VPMADD52HUQ      Z6, Z12, Z19
-	VPMADD52HUQ      Z7, Z12, Z20
-	VPMADD52HUQ      Z8, Z12, Z21
-	VPMADD52HUQ      Z9, Z12, Z22
-	VPMADD52HUQ      Z5, Z13, Z19
-	VPMADD52HUQ      Z6, Z13, Z20
-	VPMADD52HUQ      Z7, Z13, Z21
-	VPMADD52HUQ      Z8, Z13, Z22
-	VPMADD52HUQ      Z9, Z13, Z23
-	VPMADD52HUQ      Z5, Z14, Z20
-	VPMADD52HUQ      Z6, Z14, Z21
-	VPMADD52HUQ      Z7, Z14, Z22
-	VPMADD52HUQ      Z8, Z14, Z23
-	VPMADD52HUQ      Z9, Z14, Z24
-	VPADDQ           Z16, Z16, Z16
-	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z18, Z18, Z18
-	VPADDQ           Z19, Z19, Z19
-	VPADDQ           Z20, Z20, Z20
-	VPADDQ           Z21, Z21, Z21
-	VPADDQ           Z22, Z22, Z22
-	VPADDQ           Z23, Z23, Z23
-	VPADDQ           Z24, Z24, Z24
-	VPMADD52LUQ      Z5, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPMADD52LUQ      Z7, Z4, Z17
-	VPMADD52LUQ      Z8, Z4, Z18
-	VPMADD52LUQ      Z9, Z4, Z19
-	VPMADD52LUQ      Z5, Z11, Z16
-	VPMADD52LUQ      Z6, Z11, Z17
-	VPMADD52LUQ      Z7, Z11, Z18
-	VPMADD52LUQ      Z8, Z11, Z19
-	VPMADD52LUQ      Z9, Z11, Z20
-	VPMADD52LUQ      Z5, Z12, Z17
-	VPMADD52LUQ      Z6, Z12, Z18
-	VPMADD52LUQ      Z7, Z12, Z19
-	VPMADD52LUQ      Z8, Z12, Z20
-	VPMADD52LUQ      Z9, Z12, Z21
-	VPMADD52LUQ      Z5, Z13, Z18
-	VPMADD52LUQ      Z6, Z13, Z19
-	VPMADD52LUQ      Z7, Z13, Z20
-	VPMADD52LUQ      Z8, Z13, Z21
-	VPMADD52LUQ      Z9, Z13, Z22
-	VPMADD52LUQ      Z5, Z14, Z19
-	VPMADD52LUQ      Z6, Z14, Z20
-	VPMADD52LUQ      Z7, Z14, Z21
-	VPMADD52LUQ      Z8, Z14, Z22
-	VPMADD52LUQ      Z9, Z14, Z23
-	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
-	VPADDQ           Z20, Z15, Z4
-	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
-	VPADDQ           Z21, Z16, Z11
-	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
-	VPADDQ           Z22, Z17, Z12
-	VPMULLQ.BCST     const_13<>+0(SB), Z23, Z23
-	VPADDQ           Z23, Z18, Z13
-	VPMULLQ.BCST     const_13<>+0(SB), Z24, Z24
-	VPADDQ           Z24, Z19, Z14
-	VMOVDQU64        Z4, 960(AX)
-	VMOVDQU64        Z11, 1024(AX)
-	VMOVDQU64        Z12, 1088(AX)
-	VMOVDQU64        Z13, 1152(AX)
-	VMOVDQU64        Z14, 1216(AX)
-	VPXORQ           Z4, Z4, Z4
-	VPXORQ           Z11, Z11, Z11
+	VMOVDQU64        lower_lanes<>+0(SB), Z10
+	VPERMI2Q         Z4, Z2, Z10
+	VMOVDQU64        lower_lanes<>+0(SB), Z11
+	VPERMI2Q         Z5, Z3, Z11
+	VPUNPCKLQDQ      Z11, Z10, Z12
+	VPUNPCKHQDQ      Z11, Z10, Z10
+	VMOVDQU64        upper_lanes<>+0(SB), Z11
+	VPERMI2Q         Z4, Z2, Z11
+	VMOVDQU64        upper_lanes<>+0(SB), Z2
+	VPERMI2Q         Z5, Z3, Z2
+	VPUNPCKLQDQ      Z2, Z11, Z3
+	VPUNPCKHQDQ      Z2, Z11, Z2
+	VMOVDQU64        Y12, 96(BX)
+	VEXTRACTI64X4    $0x01, Z12, 96(DI)
+	VMOVDQU64        Y10, 96(SI)
+	VEXTRACTI64X4    $0x01, Z10, 96(R8)
+	VMOVDQU64        Y3, 96(R9)
+	VEXTRACTI64X4    $0x01, Z3, 96(R11)
+	VMOVDQU64        Y2, 96(R10)
+	VEXTRACTI64X4    $0x01, Z2, 96(R12)
+	VMOVDQU64        lower_lanes<>+0(SB), Z2
+	VPERMI2Q         Z8, Z6, Z2
+	VMOVDQU64        lower_lanes<>+0(SB), Z3
+	VPERMI2Q         Z9, Z7, Z3
+	VPUNPCKLQDQ      Z3, Z2, Z4
+	VPUNPCKHQDQ      Z3, Z2, Z2
+	VMOVDQU64        upper_lanes<>+0(SB), Z3
+	VPERMI2Q         Z8, Z6, Z3
+	VMOVDQU64        upper_lanes<>+0(SB), Z5
+	VPERMI2Q         Z9, Z7, Z5
+	VPUNPCKLQDQ      Z5, Z3, Z6
+	VPUNPCKHQDQ      Z5, Z3, Z3
+	VMOVDQU64        Y4, 128(BX)
+	VEXTRACTI64X4    $0x01, Z4, 128(DI)
+	VMOVDQU64        Y2, 128(SI)
+	VEXTRACTI64X4    $0x01, Z2, 128(R8)
+	VMOVDQU64        Y6, 128(R9)
+	VEXTRACTI64X4    $0x01, Z6, 128(R11)
+	VMOVDQU64        Y3, 128(R10)
+	VEXTRACTI64X4    $0x01, Z3, 128(R12)
+	VMOVDQU64        960(AX), Z2
+	VMOVDQU64        1024(AX), Z3
+	VMOVDQU64        1088(AX), Z4
+	VMOVDQU64        1152(AX), Z5
+	VMOVDQU64        1216(AX), Z6
+	VMOVDQU64        320(AX), Z7
+	VMOVDQU64        384(AX), Z8
+	VMOVDQU64        448(AX), Z9
+	VMOVDQU64        512(AX), Z10
+	VMOVDQU64        576(AX), Z11
 	VPXORQ           Z12, Z12, Z12
 	VPXORQ           Z13, Z13, Z13
 	VPXORQ           Z14, Z14, Z14
@@ -3312,33 +3326,33 @@ term:
 	VPXORQ           Z17, Z17, Z17
 	VPXORQ           Z18, Z18, Z18
 	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z5, Z10, Z11
-	VPMADD52HUQ      Z6, Z10, Z12
-	VPMADD52HUQ      Z7, Z10, Z13
-	VPMADD52HUQ      Z8, Z10, Z14
-	VPMADD52HUQ      Z9, Z10, Z15
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52HUQ      Z6, Z0, Z13
-	VPMADD52HUQ      Z7, Z0, Z14
-	VPMADD52HUQ      Z8, Z0, Z15
-	VPMADD52HUQ      Z9, Z0, Z16
-	VPMADD52HUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z7, Z1, Z15
-	VPMADD52HUQ      Z8, Z1, Z16
-	VPMADD52HUQ      Z9, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52HUQ      Z7, Z2, Z16
-	VPMADD52HUQ      Z8, Z2, Z17
-	VPMADD52HUQ      Z9, Z2, Z18
-	VPMADD52HUQ      Z5, Z3, Z15
-	VPMADD52HUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z7, Z3, Z17
-	VPMADD52HUQ      Z8, Z3, Z18
-	VPMADD52HUQ      Z9, Z3, Z19
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z12, Z12, Z12
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z7, Z2, Z13
+	VPMADD52HUQ      Z8, Z2, Z14
+	VPMADD52HUQ      Z9, Z2, Z15
+	VPMADD52HUQ      Z10, Z2, Z16
+	VPMADD52HUQ      Z11, Z2, Z17
+	VPMADD52HUQ      Z7, Z3, Z14
+	VPMADD52HUQ      Z8, Z3, Z15
+	VPMADD52HUQ      Z9, Z3, Z16
+	VPMADD52HUQ      Z10, Z3, Z17
+	VPMADD52HUQ      Z11, Z3, Z18
+	VPMADD52HUQ      Z7, Z4, Z15
+	VPMADD52HUQ      Z8, Z4, Z16
+	VPMADD52HUQ      Z9, Z4, Z17
+	VPMADD52HUQ      Z10, Z4, Z18
+	VPMADD52HUQ      Z11, Z4, Z19
+	VPMADD52HUQ      Z7, Z5, Z16
+	VPMADD52HUQ      Z8, Z5, Z17
+	VPMADD52HUQ      Z9, Z5, Z18
+	VPMADD52HUQ      Z10, Z5, Z19
+	VPMADD52HUQ      Z11, Z5, Z20
+	VPMADD52HUQ      Z7, Z6, Z17
+	VPMADD52HUQ      Z8, Z6, Z18
+	VPMADD52HUQ      Z9, Z6, Z19
+	VPMADD52HUQ      Z10, Z6, Z20
+	VPMADD52HUQ      Z11, Z6, Z21
 	VPADDQ           Z13, Z13, Z13
 	VPADDQ           Z14, Z14, Z14
 	VPADDQ           Z15, Z15, Z15
@@ -3346,200 +3360,224 @@ term:
 	VPADDQ           Z17, Z17, Z17
 	VPADDQ           Z18, Z18, Z18
 	VPADDQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z10, Z4
-	VPMADD52LUQ      Z6, Z10, Z11
-	VPMADD52LUQ      Z7, Z10, Z12
-	VPMADD52LUQ      Z8, Z10, Z13
-	VPMADD52LUQ      Z9, Z10, Z14
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52LUQ      Z6, Z0, Z12
-	VPMADD52LUQ      Z7, Z0, Z13
-	VPMADD52LUQ      Z8, Z0, Z14
-	VPMADD52LUQ      Z9, Z0, Z15
-	VPMADD52LUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z7, Z1, Z14
-	VPMADD52LUQ      Z8, Z1, Z15
-	VPMADD52LUQ      Z9, Z1, Z16
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52LUQ      Z7, Z2, Z15
-	VPMADD52LUQ      Z8, Z2, Z16
-	VPMADD52LUQ      Z9, Z2, Z17
-	VPMADD52LUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z7, Z3, Z16
-	VPMADD52LUQ      Z8, Z3, Z17
-	VPMADD52LUQ      Z9, Z3, Z18
-	VPMULLQ.BCST     const_13<>+0(SB), Z15, Z15
-	VPADDQ           Z15, Z4, Z0
-	VPMULLQ.BCST     const_13<>+0(SB), Z16, Z16
-	VPADDQ           Z16, Z11, Z1
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPMADD52LUQ      Z7, Z2, Z12
+	VPMADD52LUQ      Z8, Z2, Z13
+	VPMADD52LUQ      Z9, Z2, Z14
+	VPMADD52LUQ      Z10, Z2, Z15
+	VPMADD52LUQ      Z11, Z2, Z16
+	VPMADD52LUQ      Z7, Z3, Z13
+	VPMADD52LUQ      Z8, Z3, Z14
+	VPMADD52LUQ      Z9, Z3, Z15
+	VPMADD52LUQ      Z10, Z3, Z16
+	VPMADD52LUQ      Z11, Z3, Z17
+	VPMADD52LUQ      Z7, Z4, Z14
+	VPMADD52LUQ      Z8, Z4, Z15
+	VPMADD52LUQ      Z9, Z4, Z16
+	VPMADD52LUQ      Z10, Z4, Z17
+	VPMADD52LUQ      Z11, Z4, Z18
+	VPMADD52LUQ      Z7, Z5, Z15
+	VPMADD52LUQ      Z8, Z5, Z16
+	VPMADD52LUQ      Z9, Z5, Z17
+	VPMADD52LUQ      Z10, Z5, Z18
+	VPMADD52LUQ      Z11, Z5, Z19
+	VPMADD52LUQ      Z7, Z6, Z16
+	VPMADD52LUQ      Z8, Z6, Z17
+	VPMADD52LUQ      Z9, Z6, Z18
+	VPMADD52LUQ      Z10, Z6, Z19
+	VPMADD52LUQ      Z11, Z6, Z20
 	VPMULLQ.BCST     const_13<>+0(SB), Z17, Z17
 	VPADDQ           Z17, Z12, Z2
 	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
 	VPADDQ           Z18, Z13, Z3
 	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
 	VPADDQ           Z19, Z14, Z4
-	VMOVDQU64        Z0, 320(AX)
-	VMOVDQU64        Z1, 384(AX)
-	VMOVDQU64        Z2, 448(AX)
-	VMOVDQU64        Z3, 512(AX)
-	VMOVDQU64        Z4, 576(AX)
-	MOVQ             1536(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	MOVQ             1544(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	MOVQ             1552(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	MOVQ             1560(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	MOVQ             1568(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	MOVQ             1576(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	MOVQ             1584(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	MOVQ             1592(AX), R13
-	PREFETCHT0       (R13)
-	PREFETCHT0       64(R13)
-	PREFETCHT0       128(R13)
-	VMOVDQU64        lower_lanes<>+0(SB), Z0
-	VMOVDQU64        upper_lanes<>+0(SB), Z1
-	VMOVDQU64        (AX), Z2
-	VMOVDQU64        64(AX), Z3
-	VMOVDQU64        128(AX), Z4
-	VMOVDQU64        192(AX), Z5
-	VMOVDQA64        Z0, Z6
-	VPERMI2Q         Z4, Z2, Z6
-	VMOVDQA64        Z0, Z7
-	VPERMI2Q         Z5, Z3, Z7
-	VPUNPCKLQDQ      Z7, Z6, Z8
-	VPUNPCKHQDQ      Z7, Z6, Z6
-	VMOVDQA64        Z1, Z7
+	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
+	VPADDQ           Z20, Z15, Z5
+	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
+	VPADDQ           Z21, Z16, Z6
+	VMOVDQU64        lower_lanes<>+0(SB), Z7
 	VPERMI2Q         Z4, Z2, Z7
-	VMOVDQA64        Z1, Z2
+	VMOVDQU64        lower_lanes<>+0(SB), Z8
+	VPERMI2Q         Z5, Z3, Z8
+	VPUNPCKLQDQ      Z8, Z7, Z9
+	VPUNPCKHQDQ      Z8, Z7, Z7
+	VMOVDQU64        upper_lanes<>+0(SB), Z8
+	VPERMI2Q         Z4, Z2, Z8
+	VMOVDQU64        upper_lanes<>+0(SB), Z2
 	VPERMI2Q         Z5, Z3, Z2
-	VPUNPCKLQDQ      Z2, Z7, Z3
-	VPUNPCKHQDQ      Z2, Z7, Z2
-	VMOVDQU64        Y8, (BX)
-	VEXTRACTI64X4    $0x01, Z8, (DI)
-	VMOVDQU64        Y6, (SI)
-	VEXTRACTI64X4    $0x01, Z6, (R8)
+	VPUNPCKLQDQ      Z2, Z8, Z3
+	VPUNPCKHQDQ      Z2, Z8, Z2
+	VMOVDQU64        Y9, (BX)
+	VEXTRACTI64X4    $0x01, Z9, (DI)
+	VMOVDQU64        Y7, (SI)
+	VEXTRACTI64X4    $0x01, Z7, (R8)
 	VMOVDQU64        Y3, (R9)
 	VEXTRACTI64X4    $0x01, Z3, (R11)
 	VMOVDQU64        Y2, (R10)
 	VEXTRACTI64X4    $0x01, Z2, (R12)
-	VMOVDQU64        256(AX), Z2
-	VMOVDQU64        320(AX), Z3
-	VMOVDQU64        384(AX), Z4
-	VMOVDQU64        448(AX), Z5
-	VMOVDQA64        Z0, Z6
-	VPERMI2Q         Z4, Z2, Z6
-	VMOVDQA64        Z0, Z7
-	VPERMI2Q         Z5, Z3, Z7
-	VPUNPCKLQDQ      Z7, Z6, Z8
-	VPUNPCKHQDQ      Z7, Z6, Z6
-	VMOVDQA64        Z1, Z7
-	VPERMI2Q         Z4, Z2, Z7
-	VMOVDQA64        Z1, Z2
-	VPERMI2Q         Z5, Z3, Z2
-	VPUNPCKLQDQ      Z2, Z7, Z3
-	VPUNPCKHQDQ      Z2, Z7, Z2
-	VMOVDQU64        Y8, 32(BX)
-	VEXTRACTI64X4    $0x01, Z8, 32(DI)
-	VMOVDQU64        Y6, 32(SI)
-	VEXTRACTI64X4    $0x01, Z6, 32(R8)
-	VMOVDQU64        Y3, 32(R9)
-	VEXTRACTI64X4    $0x01, Z3, 32(R11)
-	VMOVDQU64        Y2, 32(R10)
-	VEXTRACTI64X4    $0x01, Z2, 32(R12)
-	VMOVDQU64        512(AX), Z2
-	VMOVDQU64        576(AX), Z3
-	VMOVDQU64        640(AX), Z4
-	VMOVDQU64        704(AX), Z5
-	VMOVDQA64        Z0, Z6
-	VPERMI2Q         Z4, Z2, Z6
-	VMOVDQA64        Z0, Z7
-	VPERMI2Q         Z5, Z3, Z7
-	VPUNPCKLQDQ      Z7, Z6, Z8
-	VPUNPCKHQDQ      Z7, Z6, Z6
-	VMOVDQA64        Z1, Z7
-	VPERMI2Q         Z4, Z2, Z7
-	VMOVDQA64        Z1, Z2
-	VPERMI2Q         Z5, Z3, Z2
-	VPUNPCKLQDQ      Z2, Z7, Z3
-	VPUNPCKHQDQ      Z2, Z7, Z2
-	VMOVDQU64        Y8, 64(BX)
-	VEXTRACTI64X4    $0x01, Z8, 64(DI)
-	VMOVDQU64        Y6, 64(SI)
-	VEXTRACTI64X4    $0x01, Z6, 64(R8)
-	VMOVDQU64        Y3, 64(R9)
-	VEXTRACTI64X4    $0x01, Z3, 64(R11)
-	VMOVDQU64        Y2, 64(R10)
-	VEXTRACTI64X4    $0x01, Z2, 64(R12)
-	VMOVDQU64        768(AX), Z2
-	VMOVDQU64        832(AX), Z3
-	VMOVDQU64        896(AX), Z4
-	VMOVDQU64        960(AX), Z5
-	VMOVDQA64        Z0, Z6
-	VPERMI2Q         Z4, Z2, Z6
-	VMOVDQA64        Z0, Z7
-	VPERMI2Q         Z5, Z3, Z7
-	VPUNPCKLQDQ      Z7, Z6, Z8
-	VPUNPCKHQDQ      Z7, Z6, Z6
-	VMOVDQA64        Z1, Z7
-	VPERMI2Q         Z4, Z2, Z7
-	VMOVDQA64        Z1, Z2
-	VPERMI2Q         Z5, Z3, Z2
-	VPUNPCKLQDQ      Z2, Z7, Z3
-	VPUNPCKHQDQ      Z2, Z7, Z2
-	VMOVDQU64        Y8, 96(BX)
-	VEXTRACTI64X4    $0x01, Z8, 96(DI)
-	VMOVDQU64        Y6, 96(SI)
-	VEXTRACTI64X4    $0x01, Z6, 96(R8)
-	VMOVDQU64        Y3, 96(R9)
-	VEXTRACTI64X4    $0x01, Z3, 96(R11)
-	VMOVDQU64        Y2, 96(R10)
-	VEXTRACTI64X4    $0x01, Z2, 96(R12)
-	VMOVDQU64        1024(AX), Z2
-	VMOVDQU64        1088(AX), Z3
-	VMOVDQU64        1152(AX), Z4
-	VMOVDQU64        1216(AX), Z5
-	VMOVDQA64        Z0, Z6
-	VPERMI2Q         Z4, Z2, Z6
-	VMOVDQA64        Z0, Z0
-	VPERMI2Q         Z5, Z3, Z0
-	VPUNPCKLQDQ      Z0, Z6, Z7
-	VPUNPCKHQDQ      Z0, Z6, Z0
-	VMOVDQA64        Z1, Z6
-	VPERMI2Q         Z4, Z2, Z6
-	VMOVDQA64        Z1, Z1
-	VPERMI2Q         Z5, Z3, Z1
-	VPUNPCKLQDQ      Z1, Z6, Z2
-	VPUNPCKHQDQ      Z1, Z6, Z1
-	VMOVDQU64        Y7, 128(BX)
-	VEXTRACTI64X4    $0x01, Z7, 128(DI)
-	VMOVDQU64        Y0, 128(SI)
-	VEXTRACTI64X4    $0x01, Z0, 128(R8)
-	VMOVDQU64        Y2, 128(R9)
-	VEXTRACTI64X4    $0x01, Z2, 128(R11)
-	VMOVDQU64        Y1, 128(R10)
-	VEXTRACTI64X4    $0x01, Z1, 128(R12)
+	VMOVDQU64        640(AX), Z2
+	VMOVDQU64        704(AX), Z3
+	VMOVDQU64        768(AX), Z4
+	VMOVDQU64        832(AX), Z5
+	VMOVDQU64        896(AX), Z7
+	VMOVDQU64        1280(AX), Z8
+	VMOVDQU64        1344(AX), Z9
+	VMOVDQU64        1408(AX), Z10
+	VMOVDQU64        1472(AX), Z11
+	VMOVDQU64        1536(AX), Z12
+	VPXORQ           Z13, Z13, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52HUQ      Z8, Z2, Z14
+	VPMADD52HUQ      Z9, Z2, Z15
+	VPMADD52HUQ      Z10, Z2, Z16
+	VPMADD52HUQ      Z11, Z2, Z17
+	VPMADD52HUQ      Z12, Z2, Z18
+	VPMADD52HUQ      Z8, Z3, Z15
+	VPMADD52HUQ      Z9, Z3, Z16
+	VPMADD52HUQ      Z10, Z3, Z17
+	VPMADD52HUQ      Z11, Z3, Z18
+	VPMADD52HUQ      Z12, Z3, Z19
+	VPMADD52HUQ      Z8, Z4, Z16
+	VPMADD52HUQ      Z9, Z4, Z17
+	VPMADD52HUQ      Z10, Z4, Z18
+	VPMADD52HUQ      Z11, Z4, Z19
+	VPMADD52HUQ      Z12, Z4, Z20
+	VPMADD52HUQ      Z8, Z5, Z17
+	VPMADD52HUQ      Z9, Z5, Z18
+	VPMADD52HUQ      Z10, Z5, Z19
+	VPMADD52HUQ      Z11, Z5, Z20
+	VPMADD52HUQ      Z12, Z5, Z21
+	VPMADD52HUQ      Z8, Z7, Z18
+	VPMADD52HUQ      Z9, Z7, Z19
+	VPMADD52HUQ      Z10, Z7, Z20
+	VPMADD52HUQ      Z11, Z7, Z21
+	VPMADD52HUQ      Z12, Z7, Z22
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z8, Z2, Z13
+	VPMADD52LUQ      Z9, Z2, Z14
+	VPMADD52LUQ      Z10, Z2, Z15
+	VPMADD52LUQ      Z11, Z2, Z16
+	VPMADD52LUQ      Z12, Z2, Z17
+	VPMADD52LUQ      Z8, Z3, Z14
+	VPMADD52LUQ      Z9, Z3, Z15
+	VPMADD52LUQ      Z10, Z3, Z16
+	VPMADD52LUQ      Z11, Z3, Z17
+	VPMADD52LUQ      Z12, Z3, Z18
+	VPMADD52LUQ      Z8, Z4, Z15
+	VPMADD52LUQ      Z9, Z4, Z16
+	VPMADD52LUQ      Z10, Z4, Z17
+	VPMADD52LUQ      Z11, Z4, Z18
+	VPMADD52LUQ      Z12, Z4, Z19
+	VPMADD52LUQ      Z8, Z5, Z16
+	VPMADD52LUQ      Z9, Z5, Z17
+	VPMADD52LUQ      Z10, Z5, Z18
+	VPMADD52LUQ      Z11, Z5, Z19
+	VPMADD52LUQ      Z12, Z5, Z20
+	VPMADD52LUQ      Z8, Z7, Z17
+	VPMADD52LUQ      Z9, Z7, Z18
+	VPMADD52LUQ      Z10, Z7, Z19
+	VPMADD52LUQ      Z11, Z7, Z20
+	VPMADD52LUQ      Z12, Z7, Z21
+	VPMULLQ.BCST     const_13<>+0(SB), Z18, Z18
+	VPADDQ           Z18, Z13, Z2
+	VPMULLQ.BCST     const_13<>+0(SB), Z19, Z19
+	VPADDQ           Z19, Z14, Z3
+	VPMULLQ.BCST     const_13<>+0(SB), Z20, Z20
+	VPADDQ           Z20, Z15, Z4
+	VPMULLQ.BCST     const_13<>+0(SB), Z21, Z21
+	VPADDQ           Z21, Z16, Z5
+	VPMULLQ.BCST     const_13<>+0(SB), Z22, Z22
+	VPADDQ           Z22, Z17, Z7
+	VMOVDQU64        lower_lanes<>+0(SB), Z8
+	VPERMI2Q         Z3, Z6, Z8
+	VMOVDQU64        lower_lanes<>+0(SB), Z9
+	VPERMI2Q         Z4, Z2, Z9
+	VPUNPCKLQDQ      Z9, Z8, Z10
+	VPUNPCKHQDQ      Z9, Z8, Z8
+	VMOVDQU64        upper_lanes<>+0(SB), Z9
+	VPERMI2Q         Z3, Z6, Z9
+	VMOVDQU64        upper_lanes<>+0(SB), Z3
+	VPERMI2Q         Z4, Z2, Z3
+	VPUNPCKLQDQ      Z3, Z9, Z2
+	VPUNPCKHQDQ      Z3, Z9, Z3
+	VMOVDQU64        Y10, 32(BX)
+	VEXTRACTI64X4    $0x01, Z10, 32(DI)
+	VMOVDQU64        Y8, 32(SI)
+	VEXTRACTI64X4    $0x01, Z8, 32(R8)
+	VMOVDQU64        Y2, 32(R9)
+	VEXTRACTI64X4    $0x01, Z2, 32(R11)
+	VMOVDQU64        Y3, 32(R10)
+	VEXTRACTI64X4    $0x01, Z3, 32(R12)
+	VMOVDQU64        lower_lanes<>+0(SB), Z2
+	VPERMI2Q         Z0, Z5, Z2
+	VMOVDQU64        lower_lanes<>+0(SB), Z3
+	VPERMI2Q         Z1, Z7, Z3
+	VPUNPCKLQDQ      Z3, Z2, Z4
+	VPUNPCKHQDQ      Z3, Z2, Z2
+	VMOVDQU64        upper_lanes<>+0(SB), Z3
+	VPERMI2Q         Z0, Z5, Z3
+	VMOVDQU64        upper_lanes<>+0(SB), Z0
+	VPERMI2Q         Z1, Z7, Z0
+	VPUNPCKLQDQ      Z0, Z3, Z1
+	VPUNPCKHQDQ      Z0, Z3, Z0
+	VMOVDQU64        Y4, 64(BX)
+	VEXTRACTI64X4    $0x01, Z4, 64(DI)
+	VMOVDQU64        Y2, 64(SI)
+	VEXTRACTI64X4    $0x01, Z2, 64(R8)
+	VMOVDQU64        Y1, 64(R9)
+	VEXTRACTI64X4    $0x01, Z1, 64(R11)
+	VMOVDQU64        Y0, 64(R10)
+	VEXTRACTI64X4    $0x01, Z0, 64(R12)
+	MOVQ             256(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
+	MOVQ             264(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
+	MOVQ             272(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
+	MOVQ             280(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
+	MOVQ             288(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
+	MOVQ             296(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
+	MOVQ             304(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
+	MOVQ             312(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	PREFETCHT0       128(BX)
 	ADDQ             $0x00000088, CX
 	DECQ             DX
 	JNZ              term

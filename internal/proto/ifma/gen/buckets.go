@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	asm "github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
@@ -15,32 +17,44 @@ const (
 	cacheLine   = 64
 )
 
-func loadBuckets(buckets [lanes]operand.Mem) (p [coords]element) {
-	for first := 0; first < bucketWords; first += quad {
-		for i, vector := range gather(buckets, first*wordSize) {
-			word := first + i
-			p[word/limbs][word%limbs] = limb{vector, loose}
-		}
-	}
-	return p
+// buckets is a point whose lanes are in eight different buckets. Words move four at a time and a
+// coordinate has five, so the others wait in registers. Load all coordinates before storing any.
+type buckets struct {
+	at             [lanes]operand.Mem
+	loaded, stored [bucketWords]reg.VecVirtual
 }
 
-func storeBuckets(p point, buckets [lanes]operand.Mem) {
-	s := newScatterer()
-	for first := 0; first < bucketWords; first += quad {
-		var vectors [quad]reg.VecVirtual
-		for i := range vectors {
-			vectors[i] = loadLimb(p.Offset((first+i)*vectorSize), loose).reg
+func (b *buckets) load(coord int) (out element) {
+	for i := range out {
+		word := coord*limbs + i
+		if b.loaded[word] == nil {
+			first := word / quad * quad
+			vectors := gather(b.at, first*wordSize)
+			copy(b.loaded[first:], vectors[:])
 		}
-		s.scatter(vectors, buckets, first*wordSize)
+		out[i] = limb{b.loaded[word], loose}
+	}
+	return out
+}
+
+func (b *buckets) store(coord int, a element) {
+	for i := range a {
+		a[i].mustFit(loose)
+		word := coord*limbs + i
+		b.stored[word] = a[i].reg
+		first := word / quad * quad
+		vectors := [quad]reg.VecVirtual(b.stored[first:])
+		if !slices.Contains(vectors[:], nil) {
+			scatter(vectors, b.at, first*wordSize)
+		}
 	}
 }
 
 func emitLoadRow() {
 	begin("loadRow", "out, from *byte")
-	out := point{pointer("out")}
-	for coord, a := range loadBuckets(spaced(pointer("from"), bucketSize)) {
-		out.store(coord, a)
+	out, from := point{pointer("out")}, buckets{at: spaced(pointer("from"), bucketSize)}
+	for coord := range coords {
+		out.store(coord, from.load(coord))
 	}
 	end()
 }
@@ -104,28 +118,26 @@ func (l *locator) bucket(lane int) operand.Mem {
 // emitFillBuckets locates each term's buckets one round early, so that they are in the cache in time.
 func emitFillBuckets() {
 	begin("fillBuckets", "rows, terms *byte, n int, shift, mask, bias uint64")
-	s := newStack((4+coords)*elementSize + 5*vectorSize)
-	sum := point{s.take(coords * elementSize)}
+	s := newStack(4*elementSize + 5*vectorSize)
 	next := newLocator(s)
 	term := pointer("terms")
 	next.locate(term)
 	repeat("term", parameter("n"), func() {
-		var buckets [lanes]operand.Mem
-		for lane := range buckets {
-			buckets[lane] = next.bucket(lane)
+		var current buckets
+		for lane := range lanes {
+			current.at[lane] = next.bucket(lane)
 		}
 		negative := asm.K()
 		asm.KMOVB(next.negative, negative)
 		next.locate(term.Offset(termSize))
 
-		addTerm(sum, s, loadBuckets(buckets), term, negative)
+		addTerm(s, &current, term, negative)
 		for lane := range lanes {
 			bucket := next.bucket(lane)
 			for offset := 0; offset < bucketSize; offset += cacheLine {
 				asm.PREFETCHT0(bucket.Offset(offset))
 			}
 		}
-		storeBuckets(sum, buckets)
 		advance(termSize, term)
 	})
 	end()

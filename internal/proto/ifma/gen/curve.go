@@ -34,35 +34,37 @@ func differenceAndSum(a, b element) (difference, sum element) {
 	return carry(difference), carry(sum)
 }
 
-// finish stores the point that every addition ends with.
-func finish(out point, e, h spilled, f, g element) {
-	out.store(coordZ, mul(f, g))
-	eLoaded := e.load()
-	out.store(coordX, mul(eLoaded, f))
-	hLoaded := h.load()
-	out.store(coordT, mul(eLoaded, hLoaded))
-	out.store(coordY, mul(g, hLoaded))
+// The order of the steps in an addition matters only for speed. Each product is followed by work that
+// does not need it, so that the processor has something to do while it waits.
+
+// finish ends every addition, and hands each coordinate to store.
+func finish(store func(coord int, a element), e, f, g, h spilled) {
+	store(coordZ, mul(f.load(), g.load()))
+	store(coordT, mul(e.load(), h.load()))
+	store(coordX, mul(e.load(), f.load()))
+	store(coordY, mul(g.load(), h.load()))
+}
+
+func (s *stack) spillBoth(a, b element) (spilled, spilled) {
+	return s.spill(a), s.spill(b)
 }
 
 func emitAddPoints() {
 	begin("addPoints", "out, p, q, twoD *byte")
 	out, p, q := point{pointer("out")}, point{pointer("p")}, point{pointer("q")}
-	s := newStack(6 * elementSize)
+	s := newStack(8 * elementSize)
 
-	scaledT := s.spill(carry(mul(carry(p.load(coordT)), load(pointer("twoD"), tight))))
-	pDifference, pSum := differenceAndSum(p.load(coordY), p.load(coordX))
-	pSumSpilled := s.spill(pSum)
-	qDifference, qSum := differenceAndSum(q.load(coordY), q.load(coordX))
-	a := mul(pDifference, qDifference)
-	b := mul(pSumSpilled.load(), qSum)
-	e, h := differenceAndSum(b, a)
-	eSpilled, hSpilled := s.spill(e), s.spill(h)
-
-	c := mul(scaledT.load(), carry(q.load(coordT)))
+	scaledT := mul(carry(p.load(coordT)), load(pointer("twoD"), tight))
 	pZ := p.load(coordZ)
 	d := mul(carry(add(pZ, pZ)), carry(q.load(coordZ)))
-	f, g := differenceAndSum(d, c)
-	finish(out, eSpilled, hSpilled, f, g)
+	c := mul(carry(scaledT), carry(q.load(coordT)))
+	pDifference, pSum := s.spillBoth(differenceAndSum(p.load(coordY), p.load(coordX)))
+	qDifference, qSum := s.spillBoth(differenceAndSum(q.load(coordY), q.load(coordX)))
+	f, g := s.spillBoth(differenceAndSum(d, c))
+	a := mul(pDifference.load(), qDifference.load())
+	b := mul(pSum.load(), qSum.load())
+	e, h := s.spillBoth(differenceAndSum(b, a))
+	finish(out.store, e, f, g, h)
 	end()
 }
 
@@ -102,9 +104,9 @@ const (
 	termSize    = termScalar + 16
 )
 
-// addTerm stores in out the sum of eight buckets and one affine point, negated in the lanes of the mask.
+// addTerm adds one affine point to eight buckets, negated in the lanes of the mask.
 // The negative of (x, y) is (-x, y), so y+x and y-x change places and 2dxy changes its sign.
-func addTerm(out point, s *stack, bucket [coords]element, term operand.Mem, negative reg.Register) {
+func addTerm(s *stack, p *buckets, term operand.Mem, negative reg.Register) {
 	either := func(ifNegative, ifPositive int) (out element) {
 		for i := range out {
 			word := term.Offset(i * wordSize)
@@ -112,14 +114,6 @@ func addTerm(out point, s *stack, bucket [coords]element, term operand.Mem, nega
 		}
 		return out
 	}
-	z := s.spill(bucket[coordZ])
-	t := s.spill(carry(bucket[coordT]))
-	difference, sum := differenceAndSum(bucket[coordY], bucket[coordX])
-	a := mul(difference, either(termYPlusX, termYMinusX))
-	b := mul(sum, either(termYMinusX, termYPlusX))
-	e, h := differenceAndSum(b, a)
-	eSpilled, hSpilled := s.spill(e), s.spill(h)
-
 	var xy2d element
 	for i := range xy2d {
 		xy2d[i] = broadcast(term.Offset(termXY2D+i*wordSize), tight)
@@ -127,8 +121,12 @@ func addTerm(out point, s *stack, bucket [coords]element, term operand.Mem, nega
 	for i, pad := range padFor(xy2d) {
 		xy2d[i].negate(negative, pad)
 	}
-	c := mul(t.load(), xy2d)
-	halfD := z.load()
-	f, g := differenceAndSum(add(halfD, halfD), c)
-	finish(out, eSpilled, hSpilled, f, g)
+	c := mul(carry(p.load(coordT)), xy2d)
+	difference, sum := differenceAndSum(p.load(coordY), p.load(coordX))
+	z := p.load(coordZ)
+	f, g := s.spillBoth(differenceAndSum(add(z, z), c))
+	a := mul(difference, either(termYPlusX, termYMinusX))
+	b := mul(sum, either(termYMinusX, termYPlusX))
+	e, h := s.spillBoth(differenceAndSum(b, a))
+	finish(p.store, e, f, g, h)
 }

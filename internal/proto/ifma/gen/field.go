@@ -53,13 +53,9 @@ func (s *stack) spill(a element) spilled {
 	return out
 }
 
-func (s spilled) limb(i int) limb {
-	return loadLimb(s.at.Offset(i*vectorSize), s.max[i])
-}
-
 func (s spilled) load() (out element) {
 	for i := range out {
-		out[i] = s.limb(i)
+		out[i] = loadLimb(s.at.Offset(i*vectorSize), s.max[i])
 	}
 	return out
 }

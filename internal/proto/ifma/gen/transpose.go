@@ -49,27 +49,19 @@ func gather(from [lanes]operand.Mem, offset int) (out [quad]reg.VecVirtual) {
 	return out
 }
 
-// scatterer holds the two permutations that scatter needs.
-type scatterer struct{ lower, upper reg.VecVirtual }
-
-func newScatterer() scatterer {
-	s := scatterer{asm.ZMM(), asm.ZMM()}
-	asm.VMOVDQU64(table("lower_lanes", 0, 1, 8, 9, 2, 3, 10, 11), s.lower)
-	asm.VMOVDQU64(table("upper_lanes", 4, 5, 12, 13, 6, 7, 14, 15), s.upper)
-	return s
-}
-
 // scatter undoes gather.
-func (s scatterer) scatter(vectors [quad]reg.VecVirtual, to [lanes]operand.Mem, offset int) {
-	permute := func(order, a, b reg.VecVirtual) reg.VecVirtual {
+func scatter(vectors [quad]reg.VecVirtual, to [lanes]operand.Mem, offset int) {
+	permute := func(order operand.Mem, a, b reg.VecVirtual) reg.VecVirtual {
 		out := asm.ZMM()
-		asm.VMOVDQA64(order, out)
+		asm.VMOVDQU64(order, out)
 		asm.VPERMI2Q(b, a, out)
 		return out
 	}
+	lower := table("lower_lanes", 0, 1, 8, 9, 2, 3, 10, 11)
+	upper := table("upper_lanes", 4, 5, 12, 13, 6, 7, 14, 15)
 	var paired [quad]reg.VecVirtual
-	paired[0], paired[1] = interleave(permute(s.lower, vectors[0], vectors[2]), permute(s.lower, vectors[1], vectors[3]))
-	paired[2], paired[3] = interleave(permute(s.upper, vectors[0], vectors[2]), permute(s.upper, vectors[1], vectors[3]))
+	paired[0], paired[1] = interleave(permute(lower, vectors[0], vectors[2]), permute(lower, vectors[1], vectors[3]))
+	paired[2], paired[3] = interleave(permute(upper, vectors[0], vectors[2]), permute(upper, vectors[1], vectors[3]))
 	for i, pair := range halves {
 		asm.VMOVDQU64(paired[i].AsY(), to[pair[0]].Offset(offset))
 		asm.VEXTRACTI64X4(operand.U8(1), paired[i], to[pair[1]].Offset(offset))

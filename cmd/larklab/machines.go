@@ -22,7 +22,7 @@ type machineFlags struct {
 	SpikeAt    time.Duration `default:"6s" help:"When the spike begins, from the start of measuring."`
 	SpikeFor   time.Duration `default:"6s" help:"How long the spike lasts."`
 
-	LibraryVerifier bool `help:"Verifying votes takes as long as on a processor without AVX-512 IFMA."`
+	LibraryVerifier bool `help:"Verifying votes takes as long as with the library, not as with AVX-512 IFMA."`
 }
 
 // machines checks the flags against the time at which the run ends.

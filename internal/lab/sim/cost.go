@@ -68,7 +68,7 @@ type price struct {
 	perUnit float64
 }
 
-// The prices of a batch of votes, on a processor with AVX-512 IFMA and on one without.
+// The prices of a batch of votes, with AVX-512 IFMA and with the library.
 var (
 	vectorVerifier  = price{45 * time.Microsecond, 1800}
 	libraryVerifier = price{20 * time.Microsecond, 16_000}

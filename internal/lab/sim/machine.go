@@ -22,7 +22,7 @@ type Machines struct {
 	// Slowdown makes all work take so many times as long. Zero counts as one.
 	Slowdown float64
 	Spike    Spike
-	// LibraryVerifier charges for votes what a processor without AVX-512 IFMA takes. By itself it
+	// LibraryVerifier charges for votes what the library takes, not AVX-512 IFMA. By itself it
 	// does not make processors scarce.
 	LibraryVerifier bool
 }

@@ -10,8 +10,8 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/edbatch"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/proto/ifma"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -43,7 +43,7 @@ type Suite interface {
 
 // Real returns the suite that does all the work.
 func Real() Suite {
-	return actual{keys: &keyCache{keys: map[ident.Key]*voi.ExpandedPublicKey{}}, vector: new(ifma.Verifier)}
+	return actual{keys: &keyCache{keys: map[ident.Key]*voi.ExpandedPublicKey{}}, vector: new(edbatch.Verifier)}
 }
 
 // verifiers saves allocating the entries of each batch.
@@ -54,7 +54,7 @@ var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
 type actual struct {
 	keys   *keyCache
-	vector *ifma.Verifier
+	vector *edbatch.Verifier
 }
 
 func (actual) Sum(body []byte) ident.Hash { return sha256.Sum256(body) }

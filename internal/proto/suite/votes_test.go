@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/proto/ifma"
+	"github.com/larkcast/larkcast/internal/proto/edbatch"
 	"github.com/larkcast/larkcast/internal/proto/votetest"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -52,12 +52,12 @@ func TestVotesAtTheEdgesOfZIP215GetTheLibrarysVerdict(t *testing.T) {
 }
 
 func TestGoodVotesNeedNoAllocation(t *testing.T) {
-	err := ifma.Usable()
+	choice, err := edbatch.Chosen()
 	if err != nil {
 		t.Skip(err)
 	}
 	s, good := Real(), votetest.Good(300)
-	for _, size := range []int{1, 40, 300} {
+	for _, size := range []int{choice.SmallestBatch, 40, 300} {
 		allocations := testing.AllocsPerRun(10, func() { s.VerifyVotes(votetest.Domain, good[:size]) })
 		if allocations > 0 {
 			t.Errorf("%v allocations for %d votes", allocations, size)

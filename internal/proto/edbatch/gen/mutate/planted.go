@@ -1,8 +1,8 @@
 package main
 
 const (
-	drawCoefficient = "z := w.coefficient()"
-	finishChunk     = "w.sum.add(w.terms[:], termsPerVote*len(chunk))"
+	drawCoefficient = `z := w.coefficient\(\)`
+	finishChunk     = `w.sum.add\(.*len\(chunk\)\)`
 	falseYes        = "false yes"
 )
 
@@ -10,20 +10,19 @@ const (
 // a test produce a false yes. The others only make a forgery possible, and are caught by what they break.
 var planted = []mutant{
 	{"no term reaches a bucket", assembly, `(TEXT ·fillBuckets.*\n)`, "$1\tRET\n", falseYes},
-	{"every digit is zero", assembly, `\tVPABSQ +(Z\d+), (Z\d+)`, "\tVPXORQ $1, $1, $2", falseYes},
-	{"a bucket is never written", assembly, `\t(VMOVDQU64 +Y\d+|VEXTRACTI64X4 .*), .*\n`, "", falseYes},
+	{"every digit is zero", assembly, `\tVPABSD +(\w+), (\w+)`, "\tVPSUBQ $1, $1, $2", falseYes},
 	{"s may be L or more", "verifier.go", `if !s.belowOrder\(\)`, "if false", falseYes},
 	{"s may be L or more in one lane", "verifier.go", `if !s.belowOrder\(\)`, "if lane != 5 && !s.belowOrder()", falseYes},
 	{"s may be L", "scalar.go", `return borrow == 1`, "return borrow == 1 || *x == order", falseYes},
-	{"every z is 1", "verifier.go", quoted(drawCoefficient), "z := uint128{1}", falseYes},
-	{"z is zero in one lane", "verifier.go", quoted(drawCoefficient), "$0; if lane == 7 { z = uint128{} }", falseYes},
-	{"z is zero at the end of a chunk", "verifier.go", quoted(drawCoefficient), "$0; if first+lane == chunkSize-1 { z = uint128{} }", falseYes},
-	{"z is zero in a last, lone lane", "verifier.go", quoted(drawCoefficient), "$0; if first > 0 && len(group) == 1 { z = uint128{} }", falseYes},
-	{"each chunk has the same z", "verifier.go", quoted(finishChunk), "$0; w.random.Seed(seed)", falseYes},
-	{"z has 8 bits", "verifier.go", quoted(drawCoefficient), "$0; z = uint128{z[0] & 255}", falseYes},
-	{"z has 64 bits", "verifier.go", quoted(drawCoefficient), "$0; z[1] = 0", "bit 64 was set in 0"},
+	{"every z is 1", "verifier.go", drawCoefficient, "z := uint128{1}", falseYes},
+	{"z is zero in one lane", "verifier.go", drawCoefficient, "$0; if lane == 7 { z = uint128{} }", falseYes},
+	{"z is zero at the end of a chunk", "verifier.go", drawCoefficient, "$0; if first+lane == chunkSize-1 { z = uint128{} }", falseYes},
+	{"z is zero in a last, lone lane", "verifier.go", drawCoefficient, "$0; if first > 0 && len(group) == 1 { z = uint128{} }", falseYes},
+	{"each chunk has the same z", "verifier.go", finishChunk, "$0; w.random.Seed(seed)", falseYes},
+	{"z has 8 bits", "verifier.go", drawCoefficient, "$0; z = uint128{z[0] & 255}", falseYes},
+	{"z has 64 bits", "verifier.go", drawCoefficient, "$0; z[1] = 0", "bit 64 was set in 0"},
 	{"the seed is fixed", "verifier.go", `Read\(seed\[:\]\)`, "Read(nil)", "coefficients differ"},
-	{"only the first chunk counts", "verifier.go", quoted(finishChunk), "$0; break", falseYes},
+	{"only the first chunk counts", "verifier.go", finishChunk, "$0; break", falseYes},
 	{"a chunk that fails is skipped", "verifier.go", `(w.setKeys\(cache, chunk\) \{\s+)return false`, "${1}continue", falseYes},
 	{"an R that is no point is overlooked", "verifier.go", `(decode\(encodings.*\s+)return false`, "${1}return true", falseYes},
 	{"a key that is no point is overlooked", "keys.go", `(decode\(keys\) \{\s+)return false`, "${1}return true", falseYes},

@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 import (
 	"math/big"
@@ -14,10 +14,12 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
+// The tests run on the processor's best kernel. GODEBUG=cpu.avx512f=off gives them the one for AVX2.
+
 // needKernel skips only for the processor: a failed self-test must not switch the tests off.
 func needKernel(t testing.TB) {
-	if !processorFits() {
-		t.Skip(errProcessor)
+	if errNoKernel != nil {
+		t.Skip(errNoKernel)
 	}
 }
 
@@ -56,7 +58,7 @@ func replaced(votes []*wire.Vote, at int, v *wire.Vote) []*wire.Vote {
 
 func TestTheSelfTestPasses(t *testing.T) {
 	needKernel(t)
-	err := Usable()
+	_, err := Chosen()
 	if err != nil {
 		t.Fatal(err)
 	}

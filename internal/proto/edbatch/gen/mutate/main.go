@@ -1,7 +1,7 @@
-// Command mutate plants bugs in package ifma, one at a time, and fails unless its tests catch each.
-// It changes no file. It needs a processor with AVX-512 IFMA:
+// Command mutate plants bugs in package edbatch, one at a time, and fails unless its tests catch each.
+// It changes no file. It tests the kernel that the processor and GODEBUG choose:
 //
-//	go run -C internal/proto/ifma/gen ./mutate [-drop N]
+//	go run -C internal/proto/edbatch/gen ./mutate [-drop N [-in AVX2]]
 package main
 
 import (
@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"runtime"
 	"strings"
@@ -35,14 +36,13 @@ type mutant struct {
 	symptom string
 }
 
-func quoted(text string) string { return regexp.QuoteMeta(text) }
-
 func main() {
 	drop := flag.Int("drop", 0, "in place of the listed bugs, leave out `N` random vector instructions, one at a time")
+	in := flag.String("in", "IFMA", "the `kernel` to leave them out of")
 	flag.Parse()
 	mutants := planted
 	if *drop > 0 {
-		mutants = dropped(*drop)
+		mutants = dropped(*drop, *in)
 	}
 	var missed atomic.Int32
 	var group errgroup.Group
@@ -72,20 +72,25 @@ func main() {
 
 // dropped returns n mutants that each lack one instruction. A few may be harmless, such as one that
 // lacks a carry which was not needed.
-func dropped(n int) (mutants []mutant) {
+func dropped(n int, kernel string) (mutants []mutant) {
 	source, err := os.ReadFile(filepath.Join(packageDir, assembly))
 	if err != nil {
 		log.Fatal(err)
 	}
-	lines := strings.Split(string(source), "\n")
-	for _, i := range rand.Perm(len(lines)) {
-		if len(mutants) < n && strings.HasPrefix(lines[i], "\tV") && lines[i] != "\tVZEROUPPER" {
-			name := fmt.Sprintf("without line %d, %s", i+1, strings.Join(strings.Fields(lines[i]), " "))
-			before := quoted(strings.Join(lines[:i], "\n"))
-			mutants = append(mutants, mutant{name, assembly, `\A(` + before + `)\n.*`, "$1", ""})
+	inKernel := false
+	for i, line := range strings.Split(string(source), "\n") {
+		if strings.HasPrefix(line, "TEXT") {
+			inKernel = strings.Contains(line, kernel)
+		}
+		if inKernel && strings.HasPrefix(line, "\tV") && line != "\tVZEROUPPER" {
+			name := fmt.Sprintf("without line %d, %s", i+1, strings.Join(strings.Fields(line), " "))
+			// A pattern can count only to 1,000.
+			earlierLines := strings.Repeat(`(?:.*\n){1000}`, i/1000) + fmt.Sprintf(`(?:.*\n){%d}`, i%1000)
+			mutants = append(mutants, mutant{name, assembly, `\A(` + earlierLines + `).*`, "$1", ""})
 		}
 	}
-	return mutants
+	rand.Shuffle(len(mutants), reflect.Swapper(mutants))
+	return mutants[:min(n, len(mutants))]
 }
 
 // try reports whether the tests fail on the mutant, with its symptom.

@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 import (
 	cryptorand "crypto/rand"
@@ -15,9 +15,10 @@ import (
 type Verifier struct{ keys keyCache }
 
 // AllValid returns true only if every vote is valid. domain is a wire.VoteDomain. False is no verdict on
-// any vote: it is also the answer whenever [Usable] returns an error.
+// any vote: it is also the answer whenever [Chosen] returns an error.
 func (v *Verifier) AllValid(domain []byte, votes []*wire.Vote) bool {
-	if Usable() != nil {
+	_, err := Chosen()
+	if err != nil {
 		return false
 	}
 	w := takeWorkspace()
@@ -96,7 +97,7 @@ func (w *workspace) check(cache *keyCache, p plan, domain []byte, votes []*wire.
 	}
 	w.addBase()
 	w.sum.finish()
-	doublePoint(&w.sum.total, 3)
+	asm.doublePoint(&w.sum.total, 3)
 	return w.sum.total.isIdentity()
 }
 

@@ -1,6 +1,6 @@
 //go:build !amd64 || purego
 
-package ifma
+package edbatch
 
 import (
 	"errors"
@@ -10,8 +10,8 @@ import (
 
 var errNotBuilt = errors.New("this build has no vector code")
 
-// Usable returns why this package cannot be used.
-func Usable() error { return errNotBuilt }
+// Chosen returns why no instruction set is in use.
+func Chosen() (Choice, error) { return Choice{}, errNotBuilt }
 
 // Verifier vouches for nothing in this build.
 type Verifier struct{}

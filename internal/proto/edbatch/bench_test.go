@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 import (
 	"fmt"
@@ -46,8 +46,8 @@ func BenchmarkParts(b *testing.B) {
 		{"mul", int(f), func() { f.mul(&d.t, &d.t, &d.u) }},
 		{"square", 100 * int(f), func() { f.square(&d.t, &d.t, 100) }},
 		{"square alone", 100, func() { field(1).square(&d.t, &d.t, 100) }},
-		{"add", 1, func() { addPoints(&w.spare, &w.spare, &w.sum.running, &twoDs[0]) }},
-		{"double", 100, func() { doublePoint(&w.spare, 100) }},
+		{"add", 1, func() { asm.addPoints(&w.spare, &w.spare, &w.sum.running, &twoDs[0]) }},
+		{"double", 100, func() { asm.doublePoint(&w.spare, 100) }},
 		{"hash", lanes, func() { w.hasher.hash(votetest.Domain, good[:lanes]) }},
 		{"hash and scalars", chunkSize, func() { w.setScalars(votetest.Domain, good) }},
 		{"decode", chunkSize, func() { w.setNonces(good) }},

@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 // decoder turns a chunk of encodings into points.
 type decoder struct {
@@ -86,10 +86,10 @@ func (d *decoder) shift(n int, p *point) {
 	for i := range int(f) {
 		// Doubling does not read p.t.
 		p.x, p.y, p.z = looseElement(d.x[i]), looseElement(d.y[i]), looseElement(ones[0])
-		doublePoint(p, halfBits)
-		reduceElements(&d.x[i], &p.x, 1)
-		reduceElements(&d.y[i], &p.y, 1)
-		reduceElements(&z[i], &p.z, 1)
+		asm.doublePoint(p, halfBits)
+		asm.reduceElements(&d.x[i], &p.x, 1)
+		asm.reduceElements(&d.y[i], &p.y, 1)
+		asm.reduceElements(&z[i], &p.z, 1)
 	}
 	f.invert(inverse, z, &d.scratch)
 	f.mul(&d.x, &d.x, inverse)

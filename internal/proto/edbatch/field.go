@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 import "encoding/binary"
 
@@ -68,13 +68,13 @@ type field int
 
 func fieldFor(numbers int) field { return field((numbers + lanes - 1) / lanes) }
 
-func (f field) mul(out, a, b *column) { mulElements(&out[0], &a[0], &b[0], int(f)) }
-func (f field) add(out, a, b *column) { addElements(&out[0], &a[0], &b[0], int(f)) }
-func (f field) sub(out, a, b *column) { subElements(&out[0], &a[0], &b[0], int(f)) }
+func (f field) mul(out, a, b *column) { asm.mulElements(&out[0], &a[0], &b[0], int(f)) }
+func (f field) add(out, a, b *column) { asm.addElements(&out[0], &a[0], &b[0], int(f)) }
+func (f field) sub(out, a, b *column) { asm.subElements(&out[0], &a[0], &b[0], int(f)) }
 
-func (f field) square(out, a *column, times int) { squareElements(&out[0], &a[0], int(f), times) }
+func (f field) square(out, a *column, times int) { asm.squareElements(&out[0], &a[0], int(f), times) }
 
-func (f field) reduce(a *column) { reduceElements(&a[0], (*looseElement)(&a[0]), int(f)) }
+func (f field) reduce(a *column) { asm.reduceElements(&a[0], (*looseElement)(&a[0]), int(f)) }
 
 // power sets out to a^((p-5)/8), which is a^(2^252-3). All of its columns must be distinct.
 func (f field) power(out, a *column, scratch *[2]column) {

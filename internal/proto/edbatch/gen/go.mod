@@ -1,4 +1,4 @@
-module github.com/larkcast/larkcast/internal/proto/ifma/gen
+module github.com/larkcast/larkcast/internal/proto/edbatch/gen
 
 go 1.26.0
 

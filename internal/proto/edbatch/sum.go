@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 import "math/bits"
 
@@ -28,12 +28,12 @@ var (
 // maxRows is what largePlan needs.
 const maxRows = 2 * (1<<7 + 1)
 
-// planFor returns the cheapest plan, as BenchmarkPlans measures it.
+// planFor returns the cheapest plan, as BenchmarkPlans measures it with IFMA. AVX2 loses under a tenth by it.
 func planFor(votes int) plan {
 	switch {
-	case votes < 28:
+	case votes < 24:
 		return smallPlan
-	case votes < 190:
+	case votes < 160:
 		return mediumPlan
 	}
 	return largePlan
@@ -98,19 +98,19 @@ func (a *accumulator) add(terms []term, n int) {
 	terms = terms[:n+1]
 	for _, w := range a.windows[:a.windowCount] {
 		rows := a.rows[w.firstRow : w.lastRow()+1]
-		fillBuckets(&rows[0], &terms[0], n, uint64(w.shift), 1<<w.width-1, w.bias())
+		asm.fillBuckets(&rows[0], &terms[0], n, uint64(w.shift), 1<<w.width-1, w.bias())
 	}
 }
 
 // sumWindow sets windowSum to the sum of each bucket times its digit. Going down from the largest digit,
 // a bucket joins the running sum, and is then counted once for each row that is left.
 func (a *accumulator) sumWindow(w window) {
-	loadRow(&a.running, &a.rows[w.lastRow()])
+	asm.loadRow(&a.running, &a.rows[w.lastRow()])
 	a.windowSum = a.running
 	for i := w.lastRow() - 1; i > w.firstRow; i-- {
-		loadRow(&a.loaded, &a.rows[i])
-		addPoints(&a.running, &a.running, &a.loaded, &twoDs[0])
-		addPoints(&a.windowSum, &a.windowSum, &a.running, &twoDs[0])
+		asm.loadRow(&a.loaded, &a.rows[i])
+		asm.addPoints(&a.running, &a.running, &a.loaded, &twoDs[0])
+		asm.addPoints(&a.windowSum, &a.windowSum, &a.running, &twoDs[0])
 	}
 }
 
@@ -121,8 +121,8 @@ func (a *accumulator) finish() {
 	a.total = a.windowSum
 	for i := top - 1; i >= 0; i-- {
 		a.sumWindow(a.windows[i])
-		doublePoint(&a.total, a.windows[i].width)
-		addPoints(&a.total, &a.total, &a.windowSum, &twoDs[0])
+		asm.doublePoint(&a.total, a.windows[i].width)
+		asm.addPoints(&a.total, &a.total, &a.windowSum, &twoDs[0])
 	}
 	// Fold the upper half of the lanes onto the lower, until one is left.
 	upper := &a.loaded
@@ -130,8 +130,8 @@ func (a *accumulator) finish() {
 		upper.x.moveDown(&a.total.x, half)
 		upper.y.moveDown(&a.total.y, half)
 		upper.z.moveDown(&a.total.z, half)
-		doublePoint(upper, half*laneBits)
-		addPoints(&a.total, &a.total, upper, &twoDs[0])
+		asm.doublePoint(upper, half*laneBits)
+		asm.addPoints(&a.total, &a.total, upper, &twoDs[0])
 	}
 }
 
@@ -149,8 +149,8 @@ func (p *point) isIdentity() bool {
 	return x == residue{} && y == z && z != residue{}
 }
 
+// firstLane reduces e, and returns its lane 0.
 func (e *looseElement) firstLane() residue {
-	var reduced element
-	reduceElements(&reduced, e, 1)
-	return residue{reduced[0][0], reduced[1][0], reduced[2][0], reduced[3][0], reduced[4][0]}
+	asm.reduceElements((*element)(e), e, 1)
+	return residue{e[0][0], e[1][0], e[2][0], e[3][0], e[4][0]}
 }

@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 import (
 	"crypto/sha512"
@@ -75,11 +75,11 @@ func TestFieldArithmetic(t *testing.T) {
 	for range 2000 {
 		a, b, wide := extremeElement(tightBound), extremeElement(tightBound), extremeElement(looseBound)
 		var product, sum, difference, square, reduced element
-		mulElements(&product, &a, &b, 1)
-		addElements(&sum, &a, &b, 1)
-		subElements(&difference, &a, &b, 1)
-		squareElements(&square, &a, 1, 1)
-		reduceElements(&reduced, (*looseElement)(&wide), 1)
+		asm.mulElements(&product, &a, &b, 1)
+		asm.addElements(&sum, &a, &b, 1)
+		asm.subElements(&difference, &a, &b, 1)
+		asm.squareElements(&square, &a, 1, 1)
+		asm.reduceElements(&reduced, (*looseElement)(&wide), 1)
 		for lane := range lanes {
 			x, y := valueOf(&a, lane), valueOf(&b, lane)
 			expectElement(t, "mul", &product, lane, new(big.Int).Mul(x, y), tightBound)
@@ -117,9 +117,9 @@ func TestPointFormulas(t *testing.T) {
 		for i := range 4 {
 			*coordinates(&p)[i], *coordinates(&q)[i] = extremeElement(looseBound), extremeElement(looseBound)
 		}
-		addPoints(&sum, &p, &q, &twoDs[0])
+		asm.addPoints(&sum, &p, &q, &twoDs[0])
 		double := p
-		doublePoint(&double, 1)
+		asm.doublePoint(&double, 1)
 
 		// With a bias of 1, even lanes get the digit -1 and odd lanes +1.
 		terms := [2]term{{scalar: uint128{0x0002_0000_0002_0000, 0x0002_0000_0002_0000}}}
@@ -130,8 +130,8 @@ func TestPointFormulas(t *testing.T) {
 			c := coordinates(&p)
 			rows[1][lane] = bucket{residue(laneOf(c[0], lane)), residue(laneOf(c[1], lane)), residue(laneOf(c[2], lane)), residue(laneOf(c[3], lane))}
 		}
-		fillBuckets(&rows[0], &terms[0], 1, 0, 3, 1)
-		loadRow(&filled, &rows[1])
+		asm.fillBuckets(&rows[0], &terms[0], 1, 0, 3, 1)
+		asm.loadRow(&filled, &rows[1])
 
 		for lane := range lanes {
 			x1, y1, z1, t1 := values(&p, lane)

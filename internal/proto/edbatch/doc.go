@@ -1,4 +1,4 @@
-// Package ifma checks batches of votes with the AVX-512 IFMA instructions.
+// Package edbatch checks the Ed25519 signatures of a batch of votes with AVX-512 IFMA, or with AVX2.
 //
 // It gives one of two answers: "every vote of this batch is valid under ZIP 215", or "ask the library".
 // It never rejects a vote, and it sees only public data, so nothing here takes constant time. The one
@@ -27,7 +27,16 @@
 //	keys.go      2^127 A, which halves the length of zh, and its cache
 //	sum.go       the sum, by Pippenger's method
 //	kernel.go    the assembly's functions, and the bounds that they rely on
+//	choice.go    which instruction set, and the self-test
 //	gen          the assembly's source. gen/limb.go shows why no limb overflows.
-package ifma
+package edbatch
 
 //go:generate go run -C gen . -out ../kernel_amd64.s
+
+// Choice is the instruction set that this process uses.
+type Choice struct {
+	// Name is "avx512-ifma" or "avx2".
+	Name string
+	// SmallestBatch is the fewest votes for which it is faster than the library.
+	SmallestBatch int
+}

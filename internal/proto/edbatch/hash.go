@@ -1,6 +1,6 @@
 //go:build amd64 && !purego
 
-package ifma
+package edbatch
 
 import (
 	"crypto/sha512"
@@ -40,6 +40,7 @@ type hasher struct {
 func (h *hasher) hash(domain []byte, votes []*wire.Vote) bool {
 	// active says, for each block, which lanes' messages reach it.
 	var active [textSize / sha512.BlockSize]uint64
+	h.state = initialState
 	for lane, v := range votes {
 		size := 64 + v.SignedSize(domain)
 		blocks := (size + minPadding + sha512.BlockSize - 1) / sha512.BlockSize
@@ -50,6 +51,10 @@ func (h *hasher) hash(domain []byte, votes []*wire.Vote) bool {
 		copy(text[:32], v.Sig[:32])
 		copy(text[32:64], v.Voter[:])
 		v.AppendSigned(text[:64], domain)
+		if asm.hashBlock == nil {
+			h.setLane(lane, sha512.Sum512(text[:size]))
+			continue
+		}
 		text[size] = 0x80
 		clear(text[size+1:])
 		binary.BigEndian.PutUint64(text[len(text)-8:], uint64(8*size))
@@ -57,13 +62,18 @@ func (h *hasher) hash(domain []byte, votes []*wire.Vote) bool {
 			active[block] |= 1 << lane
 		}
 	}
-	h.state = initialState
 	for block, inUse := range active {
 		if inUse != 0 {
-			hashBlock(&h.state, &h.texts[0][block*sha512.BlockSize], inUse)
+			asm.hashBlock(&h.state, &h.texts[0][block*sha512.BlockSize], inUse)
 		}
 	}
 	return true
+}
+
+func (h *hasher) setLane(lane int, sum [sha512.Size]byte) {
+	for i := range h.state {
+		h.state[i][lane] = binary.BigEndian.Uint64(sum[8*i:])
+	}
 }
 
 // digest gives a lane's hash as Ed25519 reads it: least significant byte first.

@@ -29,6 +29,7 @@ func (o *Overlay) claimsFor(c *contact) wire.Claims {
 	told.Flags |= flagIf(c.toldKeep, wire.Keep) | flagIf(o.private(c), wire.Sentry) | flagIf(c.Twin && o.env.Now()-c.opened < twinFor, wire.Twin)
 	told.Addr = o.addressFor(c)
 	c.toldAddr = told.Addr
+	told.Silent = o.silentContacts()
 	if o.self.Shared(c.ID) >= o.table.depth {
 		told.Links = o.puncher.links
 	}
@@ -114,4 +115,5 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	o.onAdvertised(c, told.Addr)
 	c.flags, c.run, c.introduced = told.Flags, told.Run, true
 	o.compareDigest(c, told.Digest)
+	o.heedReports(told.Silent)
 }

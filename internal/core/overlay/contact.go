@@ -51,6 +51,7 @@ type contact struct {
 	opened      env.Time
 	kept        env.Time // when either end was last seen to keep it
 	used        env.Time // when it last carried more than pings
+	sent        env.Time // when a datagram last left for it
 	requests    env.Bucket
 }
 
@@ -97,7 +98,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 		return nil
 	}
 	now := h.env.Now()
-	c := &contact{subnet: subnet, luck: luck(h.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now}
+	c := &contact{subnet: subnet, luck: luck(h.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now, sent: now}
 	c.Peer.Session, c.Crowd = c, h.crowd
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)

@@ -147,11 +147,36 @@ func TestALargeNetwork(t *testing.T) {
 		}
 		for _, node := range n.nodes {
 			for _, p := range node.Within(ident.Subtree{}) {
-				if want := 2 * oneWay(node, n.byAddr[p.Addr]); n.clock.Now()-p.Heard > 27*time.Second || p.RTT != want {
-					t.Fatalf("a contact was heard %v ago and has RTT %v, not %v", n.clock.Now()-p.Heard, p.RTT, want)
+				if want := 2 * oneWay(node, n.byAddr[p.Addr]); p.RTT != want {
+					t.Fatalf("a contact has RTT %v, not %v", p.RTT, want)
+				}
+				if idle := n.clock.Now() - n.lastSent[[2]netip.AddrPort{node.addr, p.Addr}]; node.nat && idle >= 25*time.Second {
+					t.Fatalf("a NAT's mapping has been idle for %v", idle)
 				}
 			}
 		}
+	})
+
+	t.Run("hardly pings", func(t *testing.T) {
+		n.run(time.Minute)
+		for _, node := range n.nodes {
+			node.packets = 0
+		}
+		n.run(30 * time.Second)
+		if rate := n.meanPackets() / 30; rate > 5 {
+			t.Errorf("a node sends %.1f packets a second", rate)
+		}
+	})
+
+	t.Run("notices a death in every table within 27 s", func(t *testing.T) {
+		for _, nat := range []bool{false, true} {
+			i := slices.IndexFunc(n.nodes[3:], func(node *testNode) bool { return node.nat == nat })
+			if slowest := slices.Max(n.noticeTimes(n.nodes[3+i])); slowest > 27*time.Second {
+				t.Errorf("it took %v, for a node with NAT %v", slowest, nat)
+			}
+		}
+		n.t = t
+		n.converge(healWithin)
 	})
 
 	t.Run("soon knows a newcomer", func(t *testing.T) {
@@ -172,8 +197,8 @@ func TestALargeNetwork(t *testing.T) {
 		node := n.firstNode(false)
 		cell := node.cells[0]
 		bad, before := node.Within(cell.tree)[0], cell.fit
-		bad.Blame(bad.Heard)
-		bad.Blame(bad.Heard)
+		bad.Blame(n.clock.Now())
+		bad.Blame(n.clock.Now())
 		n.run(8 * time.Second)
 		node.dialBest(cell, []wire.Contact{{Top: bad.ID.Top(), Addr: bad.Addr, UpKbit: fastestKbit}})
 		n.run(2 * time.Second)

@@ -9,16 +9,13 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
+// This file follows a Ping until it is answered. keepalive.go decides when one is sent.
+//
+// A contact that sends nothing at all becomes suspect, then silent, and is then evicted. One that is heard but
+// sends no Pong is deaf. The fault may be this node's own, so eviction needs proof that its link works:
+// a Pong from another peer. With no Pong from anybody the node is cut off, and keeps its table.
+
 const (
-	// The end that sent the last Ping waits longer than the end that answered it, so they take turns,
-	// and both learn the round trip. With the sweep's delay a path is never idle for 25 s.
-	afterAnswering, afterAsking = 18 * time.Second, 22 * time.Second
-	keepaliveSpread             = 2 * time.Second
-
-	// sweepPings is the most pings in one sweep. If more are due, the next comes after sweepGap.
-	sweepPings = 128
-	sweepGap   = 100 * time.Millisecond
-
 	// After so many unanswered pings a contact is suspect, is replaced in its cell, and is evicted.
 	// Only pings sent while other peers did answer count towards eviction.
 	suspectAfter, silentAfter, evictAfter = 2, 3, 6
@@ -43,29 +40,37 @@ const (
 	congested = 200 * time.Millisecond
 )
 
+// pingState is a contact's pings. The contact is resting or, from a Ping to its Pong, waiting.
 type pingState struct {
-	due  env.Time // of the next ping, or of the retry while waiting
-	sent env.Time
-	// The pings that await a Pong have the nonces from first to nonce. The first was sent at began.
-	first, nonce uint16
-	began        env.Time
-	waiting      bool  // for a Pong
-	watched      bool  // it is in liveness.watched
-	outdated     bool  // the claims changed after the ping was sent
-	misses       uint8 // pings after which nothing at all was heard
-	ignored      uint8 // pings without a Pong, counted when the contact is next heard
-	strikes      uint8 // misses for which this node is not to blame
+	waiting bool
+	due     env.Time // of the next ping, or of the retry while waiting
+	rested  env.Time // when the shortest rest ends
+
+	// While waiting:
+	began, sent env.Time // the first ping, and the latest
+	nonce       uint16   // of the latest; each retry adds one
+	retries     uint16
+	outdated    bool // the claims changed after the first was sent
+	// Hearing anything from the contact clears these two.
+	misses  uint8 // pings after which nothing at all was heard
+	strikes uint8 // misses while other peers answered, for which this node is not to blame
+
+	watched bool // it is in liveness.watched
 }
 
+// liveness is what the pings say of this node's own link.
 type liveness struct {
 	sweep, retry *env.Timer
-	watched      []*contact
-	answered     env.Time // the last Pong from anybody
-	askingSince  env.Time // the first Ping after it
-	linkChecked  env.Time
-	cutOff       bool
-	silences     env.Bucket
-	alarmUntil   env.Time
+	watched      []*contact // those that may be waiting
+	reports      []report   // the latest, oldest first
+
+	answered    env.Time // the last Pong from anybody
+	askingSince env.Time // the first Ping after it
+	linkChecked env.Time
+	cutOff      bool
+
+	silences   env.Bucket
+	alarmUntil env.Time
 }
 
 // silent reports whether the contact has ignored several pings, and sent nothing since.
@@ -78,19 +83,10 @@ func (c *contact) patience() time.Duration {
 
 // Probe pings a peer now, unless a ping is already under way.
 func (o *Overlay) Probe(p *peer.Peer) {
-	if c := contactOf(p); !c.Gone && !c.ping.waiting {
+	c := contactOf(p)
+	if !c.Gone && !c.ping.waiting {
 		o.ping(c)
 	}
-}
-
-// pingSoon has the node's present claims sent to a contact.
-func (o *Overlay) pingSoon(c *contact) {
-	if c.ping.waiting {
-		c.ping.outdated = true
-		return
-	}
-	c.ping.due = 0
-	o.live.sweep.Within(0)
 }
 
 func (o *Overlay) ping(c *contact) {
@@ -100,10 +96,12 @@ func (o *Overlay) ping(c *contact) {
 		round := min(2*time.Second*time.Duration(len(l.watched))/cutOffPings, afterAnswering)
 		wait += time.Duration(o.env.Rand.Float64() * float64(round))
 	}
-	p.nonce++
-	if !p.waiting || p.nonce-p.first > maxAwaited {
+	if p.waiting {
+		p.nonce++
+		p.retries = min(p.retries+1, maxAwaited)
+	} else {
 		p.nonce = uint16(o.env.Rand.Uint32())
-		p.first, p.began, p.outdated = p.nonce, now, false
+		p.retries, p.began, p.outdated = 0, now, false
 	}
 	p.sent, p.due, p.waiting = now, now+wait, true
 	if !p.watched {
@@ -129,17 +127,17 @@ func (o *Overlay) onPing(c *contact, m *wire.Ping) {
 
 func (o *Overlay) onPong(c *contact, m *wire.Pong) {
 	p, now := &c.ping, o.env.Now()
-	c.Deaf, p.ignored = false, 0
+	c.Deaf = false
 	if !p.waiting {
 		return
 	}
 	// A Pong counts though a retry has left, or a slow peer would be pinged for as long as it is slow.
-	if m.Nonce-p.first <= p.nonce-p.first {
-		switch m.Nonce {
-		case p.first:
-			c.ObserveRTT(now - p.began)
-		case p.nonce:
+	age := p.nonce - m.Nonce // how many pings have followed the one that is answered
+	if age <= p.retries {
+		if age == 0 {
 			c.ObserveRTT(now - p.sent)
+		} else if age == p.retries && age < maxAwaited {
+			c.ObserveRTT(now - p.began)
 		}
 		o.stopWaiting(c)
 	}
@@ -161,35 +159,6 @@ func (o *Overlay) stopWaiting(c *contact) {
 	}
 }
 
-func (o *Overlay) rest(c *contact, atLeast time.Duration) {
-	c.ping.due = o.env.Now() + atLeast + time.Duration(o.env.Rand.Int64N(int64(keepaliveSpread*3/4)))
-}
-
-// sweep sends the pings that are due, and closes the sessions that nobody wants.
-func (o *Overlay) sweep() {
-	now, budget := o.env.Now(), sweepPings
-	var unwanted []*contact
-	for _, c := range o.roster.items {
-		if c.chosen && c.wasFit != c.fit(now) {
-			c.wasFit = !c.wasFit
-			o.replanFor(c)
-		}
-		switch {
-		case c.unwanted(now) && c.ping.misses == 0:
-			unwanted = append(unwanted, c)
-		case c.ping.waiting || now < c.ping.due && !c.Suspect():
-		case budget == 0:
-			o.live.sweep.Within(sweepGap)
-		default:
-			budget--
-			o.ping(c)
-		}
-	}
-	for _, c := range unwanted {
-		o.dismiss(c)
-	}
-}
-
 // retryPings deals with the pings whose Pongs are overdue.
 func (o *Overlay) retryPings() {
 	l, now := &o.live, o.env.Now()
@@ -202,25 +171,34 @@ func (o *Overlay) retryPings() {
 		}
 	}
 	l.watched = slices.DeleteFunc(l.watched, func(c *contact) bool {
-		if c.ping.watched = c.ping.waiting && !c.Gone; c.ping.watched {
+		c.ping.watched = c.ping.waiting && !c.Gone
+		if c.ping.watched {
 			l.retry.Within(max(c.ping.due-now, sweepGap))
 		}
 		return !c.ping.watched
 	})
 }
 
+// ignored deals with a contact that has been heard since the last ping, but has not answered it.
+func (o *Overlay) ignored(c *contact) {
+	p, now := &c.ping, o.env.Now()
+	p.misses, p.strikes = 0, 0
+	unanswered := p.retries + 1
+	if unanswered >= deafAfter/2 {
+		o.checkOwnLink()
+	}
+	c.Deaf = unanswered >= deafAfter
+	if c.Deaf {
+		o.probeTable(func(c *contact) bool { return now-c.ping.sent > alarmFor }) // being heard proves little now
+	}
+	o.ping(c)
+}
+
+// overdue deals with a ping that has had no Pong in time.
 func (o *Overlay) overdue(c *contact) {
 	l, p, now := &o.live, &c.ping, o.env.Now()
 	if c.Heard > p.sent && !c.Deaf {
-		p.misses, p.strikes, p.ignored = 0, 0, p.ignored+p.misses+1
-		if p.ignored >= deafAfter/2 {
-			o.checkOwnLink()
-		}
-		c.Deaf = p.ignored >= deafAfter
-		if c.Deaf {
-			o.probeTable(func(c *contact) bool { return now-c.ping.sent > alarmFor }) // being heard proves little now
-		}
-		o.ping(c)
+		o.ignored(c)
 		return
 	}
 	up, _ := o.uplink.Rates()
@@ -236,6 +214,9 @@ func (o *Overlay) overdue(c *contact) {
 		c.Missed(now)
 		o.checkOwnLink()
 	}
+	if p.misses == silentAfter && p.strikes > 0 {
+		o.reportSilence(c)
+	}
 	if p.misses == silentAfter && c.chosen {
 		c.wasFit = false
 		o.replanFor(c)
@@ -250,20 +231,27 @@ func (o *Overlay) overdue(c *contact) {
 
 // checkOwnLink pings a contact in good standing. Its answer shows that this node's link works.
 func (o *Overlay) checkOwnLink() {
-	if now := o.env.Now(); now-o.live.linkChecked >= sweepGap {
-		o.live.linkChecked = now
-		if c := o.randomContact(func(c *contact) bool { return !c.ping.waiting }); c != nil {
-			o.ping(c)
-		}
+	now := o.env.Now()
+	if now-o.live.linkChecked < sweepGap {
+		return
+	}
+	o.live.linkChecked = now
+	c := o.randomContact(func(c *contact) bool { return !c.ping.waiting })
+	if c != nil {
+		o.ping(c)
 	}
 }
 
+// noteSilence raises the alarm if many contacts have fallen silent lately.
 func (o *Overlay) noteSilence() {
 	l, now := &o.live, o.env.Now()
 	if l.silences.Take(now, 1, alarmSilences/alarmFor.Seconds(), alarmSilences-1) || now < l.alarmUntil {
 		return
 	}
 	l.alarmUntil = now + alarmFor
+	for _, c := range o.roster.items {
+		c.doubt()
+	}
 	o.probeTable(func(c *contact) bool { return now-c.Heard > cutOffAfter })
 }
 
@@ -297,7 +285,7 @@ func (o *Overlay) noticeStandstill() {
 func (o *Overlay) wake() {
 	o.live.cutOff, o.live.answered = false, o.env.Now()
 	for _, c := range o.roster.items {
-		c.Deaf, c.ping.ignored, c.ping.outdated = false, 0, true
+		c.Deaf, c.ping.outdated = false, true
 		o.stopWaiting(c)
 	}
 	o.lookAround()

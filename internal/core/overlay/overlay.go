@@ -137,7 +137,8 @@ func (o *Overlay) Open(d wire.Datagram) (*peer.Peer, *wire.Contents) {
 		return nil, nil
 	}
 	for _, m := range contents.Messages {
-		if t := m.Type(); t != wire.TypePing && t != wire.TypePong {
+		t := m.Type()
+		if t != wire.TypePing && t != wire.TypePong && t != wire.TypeKeepalive {
 			contactOf(&s.Peer).used = o.env.Now()
 		} else if d.Local.IsValid() {
 			o.endpoint.listen = netip.AddrPortFrom(d.Local.Unmap(), o.endpoint.listen.Port())
@@ -149,7 +150,9 @@ func (o *Overlay) Open(d wire.Datagram) (*peer.Peer, *wire.Contents) {
 // Seal turns a message into a datagram, whose bytes are appended to buf[:0]. It counts a drop and
 // returns false if the peer is gone.
 func (o *Overlay) Seal(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
-	return o.sessions.Seal(&contactOf(to).Session, m, buf)
+	c := contactOf(to)
+	c.sent = o.env.Now()
+	return o.sessions.Seal(&c.Session, m, buf)
 }
 
 // Handle takes a message of wire.FamilyOverlay.

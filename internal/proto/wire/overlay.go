@@ -19,6 +19,7 @@ const (
 	TypeResponse
 	TypeIntroduce
 	TypeIntroduction
+	TypeKeepalive
 )
 
 func init() {
@@ -34,6 +35,7 @@ func init() {
 	register[Response]()
 	register[Introduce]()
 	register[Introduction]()
+	register[Keepalive]()
 }
 
 // ClaimFlags is the yes-or-no part of Claims.
@@ -69,7 +71,12 @@ type Claims struct {
 	Addr netip.AddrPort
 	// Links is the sorted tags of the members behind NAT with which a sender behind NAT has a session.
 	Links []uint32
+	// Silent is the leading ID bits of some peers that have lately stopped answering the sender.
+	Silent []uint64
 }
+
+// MaxSilent is the most peers in Claims.Silent.
+const MaxSilent = 8
 
 // GroupSize is the most members of a group, and MaxLinks the most Links in one Claims. A larger group lets one
 // handoff serve more members, and costs each of their routers more flows.
@@ -87,6 +94,9 @@ type Pong struct {
 	Claims   Claims
 	Observed netip.AddrPort // where the Ping's sender is seen to be
 }
+
+// Keepalive holds the mapping of its sender's NAT open, and shows that the sender lives. It has no answer.
+type Keepalive struct{}
 
 // Order says which contacts a Find prefers. One that is unknown is read as Closest.
 type Order uint8
@@ -194,6 +204,9 @@ func (*Introduce) Type() Type { return TypeIntroduce }
 // Type implements Message.
 func (*Introduction) Type() Type { return TypeIntroduction }
 
+// Type implements Message.
+func (*Keepalive) Type() Type { return TypeKeepalive }
+
 func (m *Ping) code(c *coder) {
 	u16(c, &m.Nonce)
 	m.Claims.codeFields(c)
@@ -226,6 +239,7 @@ func (m *Nodes) code(c *coder) {
 }
 
 func (*Bye) code(*coder)              {}
+func (*Keepalive) code(*coder)        {}
 func (m *Check) code(c *coder)        { u16(c, &m.Port) }
 func (m *DialedBack) code(c *coder)   { u64(c, &m.Top) }
 func (m *Challenge) code(c *coder)    { u64(c, &m.Token) }
@@ -257,6 +271,8 @@ func (m *Claims) codeFields(c *coder) {
 	}
 	list(c, &m.Links, u32[uint32])
 	c.require(len(m.Links) <= MaxLinks && slices.IsSorted(m.Links))
+	list(c, &m.Silent, u64[uint64])
+	c.require(len(m.Silent) <= MaxSilent)
 }
 
 // addr codes an IP address behind its length, then the port. IPv4 has only its four-byte form.

@@ -132,17 +132,19 @@ func (c *Chain) currentLags() []lag {
 	return all
 }
 
+// mayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.
+func (c *Chain) mayBeOverdue(l *log, cl *claim) bool {
+	unmet := l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target || c.showsRival(l, &cl.Head)
+	return c.overdue(l, cl) || cl.open && !cl.expired() && unmet
+}
+
 // keepsUp reports whether the node is clear of being behind. That takes more than not being found so: peers
 // whose answers are late still count, and so do blocks whose headers are yet to be listed. Otherwise one lost
 // datagram could make the node ready for a moment.
 func (c *Chain) keepsUp() bool {
-	mayBeOverdue := func(l *log, cl *claim) bool {
-		unmet := l.lacksLongHeld(&cl.Head) && cl.Settled <= cl.target || c.showsRival(l, &cl.Head)
-		return c.overdue(l, cl) || cl.open && !cl.expired() && unmet
-	}
 	now := c.Env.Now()
-	all, _ := c.lags(overHalf, (*row).hasSay, mayBeOverdue)
-	current, _ := c.lags(overHalf, func(r *row) bool { return r.answers(now) }, mayBeOverdue)
+	all, _ := c.lags(overHalf, (*row).hasSay, c.mayBeOverdue)
+	current, _ := c.lags(overHalf, func(r *row) bool { return r.answers(now) }, c.mayBeOverdue)
 	return !c.disabling(all) && !c.disabling(current)
 }
 
@@ -153,7 +155,7 @@ func (c *Chain) narrowlyClear() bool {
 	if trailed == 0 || c.Env.Now()-trailed >= lateAfter {
 		return false
 	}
-	likely, _ := c.lags(overAThird, (*row).hasSay, c.overdue)
+	likely, _ := c.lags(overAThird, (*row).hasSay, c.mayBeOverdue)
 	return c.disabling(likely)
 }
 
@@ -186,15 +188,19 @@ func (c *Chain) closeCall() bool {
 	}
 	ahead := func(l *log, cl *claim) bool { return cl.Through > l.through || c.overdue(l, cl) }
 	likely, _ := c.lags(overAThird, (*row).hasSay, ahead)
+	for _, s := range c.unlisted { // whether or not they have held its block for long
+		if overAThird(count(s.reports, func(r report) bool { return r.row.hasSay() }), c.table.count((*row).hasSay)) {
+			likely = append(likely, lag{producer: s.key})
+		}
+	}
 	return c.disabling(likely)
 }
 
-// lacksOldBlock reports whether a block on offer, of a listed producer or not, is old enough for peers to have
-// held it for settleTime. The few that a routine poll asks may be late with it themselves.
+// lacksOldBlock reports whether a block on offer is old enough for peers to have held it for settleTime. That of
+// an unlisted producer may be, since its age is unknown. The few that a routine poll asks may be late with it themselves.
 func (c *Chain) lacksOldBlock() bool {
 	now := c.Env.Now()
-	unlisted := slices.ContainsFunc(c.unlisted, func(s *stranger) bool { return now-s.since >= settleTime })
-	return unlisted || slices.ContainsFunc(c.table.claimed, func(l *log) bool {
+	return len(c.unlisted) > 0 || slices.ContainsFunc(c.table.claimed, func(l *log) bool {
 		return !c.greedy(l) && slices.ContainsFunc(l.wants, func(w *want) bool { return w.owed() && now-w.Born >= settleTime })
 	})
 }

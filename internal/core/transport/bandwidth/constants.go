@@ -77,12 +77,12 @@ const (
 
 // Tuning of probes.
 const (
-	// A probe follows each probeEvery bytes in its direction, or reprobeEvery after one was missed.
-	// Less notices a fall on less traffic, and costs more than this 0.5%.
+	// There is a chance for a probe after each probeEvery bytes in its direction, or reprobeEvery after one was missed.
+	// Less notices a fall on less traffic.
 	probeEvery, reprobeEvery = 256 << 10, 32 << 10
-	// While none is missed, the downlink gets probeBurst probes at once and probeRate a second. Each wakes
-	// two nodes, and gaps also show a downlink's fall. The uplink has no other sign.
-	probeRate, probeBurst = 0.5, 3
+	// While none is missed, a direction takes about one chance in this time. Each probe costs two packets. Gaps also
+	// show a downlink's fall, but the uplink has no other sign.
+	upProbePeriod, downProbePeriod = 1500 * time.Millisecond, 6 * time.Second
 	// congestedAfter missed probes in a row set off a train. One would do so for every random loss.
 	congestedAfter = 2
 	// A probe may be probeSlack later than its peer's timeout, and wait behind probeQueue bytes in the

@@ -31,13 +31,13 @@ type Estimator struct {
 	uplink uplink.Sender
 	busy   func() bool
 
-	up, down           direction
-	lastID             uint16 // of trains and probes
-	received           int    // bytes of all authentic datagrams
-	arriving           map[*peer.Peer]*arrival
-	probes             map[uint16]*probe
-	served, downProbes env.Bucket
-	skipped            int // bytes that went missing on their way in, since the downlink's last probe
+	up, down direction
+	lastID   uint16 // of trains and probes
+	received int    // bytes of all authentic datagrams
+	arriving map[*peer.Peer]*arrival
+	probes   map[uint16]*probe
+	served   env.Bucket
+	skipped  int // bytes that went missing on their way in, since the downlink's last probe
 }
 
 // direction is the uplink or the downlink.
@@ -57,6 +57,7 @@ type direction struct {
 
 	unprobed int // bytes since the last probe
 	missed   int // probes in a row
+	sampler  sampler
 }
 
 // New returns an estimator that believes the configured rates. It measures nothing until Start.
@@ -64,6 +65,7 @@ func New(c Config) *Estimator {
 	e := &Estimator{env: c.Env, arriving: map[*peer.Peer]*arrival{}, probes: map[uint16]*probe{}}
 	e.up.estimate = newEstimate(c.UpMbit*wire.Mbit, initialUp)
 	e.down.estimate = newEstimate(c.DownMbit*wire.Mbit, initialDown)
+	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
 	return e
 }
 
@@ -104,7 +106,8 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
 			e.onCongestion(&e.down)
 		}
 	}
-	if e.carried(&e.down, bytes+skipped); e.down.unprobed == 0 {
+	e.carried(&e.down, bytes+skipped)
+	if e.down.unprobed == 0 {
 		e.skipped = 0
 	}
 }

@@ -92,6 +92,23 @@ func TestAFallIsFollowedWithinTwoBlocksAndSoIsTheRecovery(t *testing.T) {
 	}
 }
 
+func TestAStableLinkIsSeldomProbed(t *testing.T) {
+	const blocks = 20
+	r, probes := newRig(1, 1000, pipe{mbit: 1000, queue: 2 << 20}), 0
+	r.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeProbe {
+			probes++
+		}
+		return m
+	}
+	for range blocks {
+		r.block()
+	}
+	if probes < blocks || probes > 3*blocks {
+		t.Errorf("%d probes for %d blocks", probes, blocks)
+	}
+}
+
 func TestABusyLinkFindsItsRecoverySoonHoweverLongItWasSlow(t *testing.T) {
 	seeds(t, "from 3 Mbit", func(t *testing.T, seed byte) {
 		r := newRig(seed, 0, pipe{mbit: 3, queue: 64_000})

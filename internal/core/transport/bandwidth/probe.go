@@ -1,6 +1,9 @@
 package bandwidth
 
 import (
+	"math"
+	"time"
+
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
@@ -16,13 +19,35 @@ type probe struct {
 	extended bool
 }
 
+// sampler takes about one chance in each period, evenly by their count. A token bucket would take the first chances
+// of each burst, when no queue has built up yet.
+type sampler struct {
+	period time.Duration
+	recent float64  // the chances in about the last period
+	latest env.Time // when the last one came
+	credit float64
+}
+
+// take reports whether to take a chance that has just come.
+func (s *sampler) take(now env.Time) bool {
+	s.recent = 1 + s.recent*math.Exp(-float64(now-s.latest)/float64(s.period))
+	s.latest = now
+	s.credit += 1 / s.recent
+	if s.credit < 1 {
+		return false
+	}
+	s.credit--
+	return true
+}
+
 // carried counts bulk data, and sends a probe when one is due.
 func (e *Estimator) carried(d *direction, bytes int) {
-	if d.unprobed += bytes; d.unprobed < probeEvery || e.table == nil {
+	d.unprobed += bytes
+	if d.unprobed < probeEvery || e.table == nil {
 		return
 	}
 	d.unprobed = 0
-	if d == &e.down && d.missed == 0 && !e.downProbes.Take(e.env.Now(), 1, probeRate, probeBurst) {
+	if d.missed == 0 && !d.sampler.take(e.env.Now()) {
 		return
 	}
 	to := e.fastPeer(func(p *peer.Peer) float64 { return min(float64(min(p.UpKbit, p.DownKbit))*wire.Kbit, wellConnected) })

@@ -223,6 +223,7 @@ func (l *Layer) onData(from netip.AddrPort, h Header, d wire.Datagram) (*Session
 		l.env.Count("drop_unauthentic")
 		return nil, nil
 	}
+	k.session.Skipped = k.window.gapBefore(h.Counter)
 	k.window.mark(h.Counter)
 	if from != k.addr {
 		// The peer may have moved, or the source may be forged. Only a handshake proves which.

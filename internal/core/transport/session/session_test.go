@@ -85,6 +85,19 @@ func TestTheLargestMessageFitsAndIsSecret(t *testing.T) {
 	}
 }
 
+func TestAGapInTheCountersShowsHowManyDatagramsAreMissing(t *testing.T) {
+	_, a, b := connectedPair()
+	first, late, _, fourth, fifth := a.seal(), a.seal(), a.seal(), a.seal(), a.seal()
+	var gaps []uint32
+	for _, d := range []wire.Datagram{first, fourth, late, fifth} {
+		b.receive(a.addr, d.Bytes)
+		gaps = append(gaps, b.sessions[0].Skipped)
+	}
+	if !slices.Equal(gaps, []uint32{0, 2, 0, 0}) {
+		t.Errorf("the gaps were %v", gaps)
+	}
+}
+
 func TestNoBitCanBeChanged(t *testing.T) {
 	_, a, b := connectedPair()
 	d := a.seal()

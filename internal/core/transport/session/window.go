@@ -20,6 +20,11 @@ func (w *window) fresh(counter uint32) bool {
 	return w.seen != nil && w.next-n <= windowSize && w.seen[n%windowSize/64]&(1<<(n%64)) == 0
 }
 
+// gapBefore returns how many counters lie between the greatest seen and a fresh one.
+func (w *window) gapBefore(counter uint32) uint32 {
+	return uint32(max(uint64(counter), w.next) - w.next)
+}
+
 // mark records a fresh counter.
 func (w *window) mark(counter uint32) {
 	n := uint64(counter)

@@ -13,12 +13,8 @@ import (
 )
 
 const (
-	// maxNeighbours bounds the announcements of one block within the neighbourhood.
-	maxNeighbours = 128
 	// Beyond this share of the uplink, as with many small blocks a second, only a few neighbours are told.
 	announceShare, minAnnounce = 0.02, 16 << 10
-	// farAnnouncements go to contacts outside it. They carry a block whose push has failed.
-	farAnnouncements = 4
 
 	maxAnnouncements = 512
 	maxAnnouncers    = 4
@@ -29,6 +25,17 @@ const (
 	askedInVain = 5
 	// requestCost is what a message that causes work takes from its sender's budget.
 	requestCost = 200
+)
+
+// audience is how many peers are told of a block: in the neighbourhood, and outside it.
+type audience struct{ near, far int }
+
+var (
+	// few are told of a block that the push has brought, since it has brought it to the others too. A node that it has missed
+	// still hears from about four, and else from its next poll. More costs each node a packet a block for each.
+	few = audience{near: 4, far: 1}
+	// many are told of any other block. The far ones carry it to where its push has failed altogether.
+	many = audience{near: 128, far: 4}
 )
 
 // announcement is a block that was announced, and whose header has not been seen.
@@ -72,19 +79,29 @@ func (c *Chain) pick(from []*peer.Peer) (p *peer.Peer) {
 	return p
 }
 
-func (c *Chain) announce(ref block.Ref, late bool) {
-	have, near := &wire.Have{Block: ref, Late: late}, c.neighbours()
-	if len(near) > maxNeighbours {
-		near = c.sample(near, maxNeighbours, nil)
+// audience returns whom to tell that the block is saved.
+func (w *want) audience() audience {
+	if w.Pulled() {
+		return many
 	}
+	return few
+}
+
+// announce says that this node has saved a block. late says that its push is over.
+func (c *Chain) announce(ref block.Ref, late bool, to audience) {
+	have, near := &wire.Have{Block: ref, Late: late}, c.neighbours()
 	up, _ := c.Uplink.Rates()
-	if rate := max(up*announceShare, minAnnounce); !c.budgets.announced.Take(c.Env.Now(), float64(len(near)*uplink.WireSize(have)), rate, rate) {
-		near = c.sample(near, farAnnouncements, nil)
+	rate, cost := max(up*announceShare, minAnnounce), min(len(near), to.near)*uplink.WireSize(have)
+	if !c.budgets.announced.Take(c.Env.Now(), float64(cost), rate, rate) {
+		to.near = few.near
+	}
+	if len(near) > to.near {
+		near = c.sample(near, to.near, nil)
 	}
 	for _, p := range slices.Concat(near, c.Table.Private()) {
 		c.Uplink.Send(p, wire.Control, have)
 	}
-	for range farAnnouncements {
+	for range to.far {
 		if p := c.farContact(); p != nil {
 			c.Uplink.Send(p, wire.Control, have)
 		}

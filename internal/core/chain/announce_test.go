@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -29,5 +30,27 @@ func TestAPushThatBeginsLateLearnsWhoHadAnnouncedTheBlock(t *testing.T) {
 	})
 	if w.run(time.Millisecond); push.holders[n.meet(announcer)] != h.Ref() {
 		t.Error("the push has nobody to pull from")
+	}
+}
+
+func TestAPushedBlockIsAnnouncedToAFewAndAPulledOneToAll(t *testing.T) {
+	const nodes = 20
+	w := newWorld(t, nodes, 1)
+	haves := map[int]int{}
+	for _, n := range w.nodes {
+		n.alter = func(m wire.Message) wire.Message {
+			if m.Type() == wire.TypeHave {
+				haves[n.index]++
+			}
+			return m
+		}
+	}
+	body := w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	w.nodes[1].push(h, body)
+	w.spread(h)
+	w.run(100 * time.Millisecond)
+	if haves[1] != 4 || haves[2] != nodes-1 {
+		t.Errorf("it was announced to %d where it was pushed, and to %d where it was pulled", haves[1], haves[2])
 	}
 }

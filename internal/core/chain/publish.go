@@ -276,7 +276,7 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, fresh bool) {
 			c.timeOwn(h, d.called)
 			c.strategy.Originate(h, d.shreds)
 		}
-		c.saved(l, assembly.Of(h, &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}), 0)
+		c.saved(l, assembly.Of(h, &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}), 0, many)
 		c.Env.Count("published_blocks")
 		c.accept(p, d, h)
 	})

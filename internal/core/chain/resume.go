@@ -28,7 +28,7 @@ func (c *Chain) resumePush(key ident.Key) {
 		// If no stripe is out there, relays may have forgotten what they spent on the block. At beta 1 one push
 		// fills their bound. Then it is left to be pulled.
 		if !spread.Begun || h.Beta == 1 {
-			c.announce(h.Ref(), true)
+			c.announce(h.Ref(), true, many)
 			return
 		}
 		var coded *shred.Coded

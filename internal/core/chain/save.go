@@ -185,9 +185,9 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 		}
 		c.timeSaved(w)
 		age := now - w.Born
-		c.saved(w.log, parts, age)
+		c.saved(w.log, parts, age, w.audience())
 		if w.news && age >= lateAfter { // its age may be one peer's word
-			c.announce(w.Ref, true)
+			c.announce(w.Ref, true, many)
 		}
 		w.log.noteServed(w)
 		if w.Pulled() {
@@ -230,7 +230,7 @@ func (c *Chain) unwantAll(l *log) {
 }
 
 // saved does all that follows from a block being on disk.
-func (c *Chain) saved(l *log, parts *assembly.Assembly, age time.Duration) {
+func (c *Chain) saved(l *log, parts *assembly.Assembly, age time.Duration, tell audience) {
 	h, ref := parts.Header, parts.Ref
 	c.Env.Count("saved_blocks")
 	c.noteVersions(l, h.Seq)
@@ -245,7 +245,7 @@ func (c *Chain) saved(l *log, parts *assembly.Assembly, age time.Duration) {
 	c.strategy.Saved(ref)
 	c.server.Saved(parts, age)
 	if age < lateAfter {
-		c.announce(ref, age >= pushGrace)
+		c.announce(ref, age >= pushGrace, tell)
 	}
 	c.answerAsks(l)
 }

@@ -110,7 +110,9 @@ func TestAPulledBlockIsTimedAndSaysHowItCame(t *testing.T) {
 	for via, lost := range map[latency.Via]func(wire.Message) bool{
 		latency.ViaRepair:       func(m wire.Message) bool { return m.Type() == wire.TypeShred },
 		latency.ViaAnnouncement: func(m wire.Message) bool { return m.Type().Family() == wire.FamilySpread },
-		latency.ViaHeads:        func(m wire.Message) bool { return m.Type().Family() == wire.FamilySpread || m.Type() == wire.TypeHave },
+		latency.ViaHeads: func(m wire.Message) bool { // a Confirm counts as a Have
+			return m.Type().Family() == wire.FamilySpread || m.Type() == wire.TypeHave || m.Type() == wire.TypeConfirm
+		},
 	} {
 		t.Run(string(via), func(t *testing.T) {
 			t.Parallel()

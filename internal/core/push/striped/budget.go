@@ -102,7 +102,7 @@ func (f *flight) push(r uplink.Run) bool {
 	if !f.parts.Hold() {
 		return false // the flight is long over
 	}
-	r.Class, r.Block = wire.Live, f.ref
+	r.Class, r.Block, r.Joins = wire.Live, f.ref, true
 	r.Left = func(sent bool) {
 		if sent {
 			f.active = max(f.active, f.Env.Now())

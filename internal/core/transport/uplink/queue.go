@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"sync"
 
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -36,8 +37,24 @@ func (q *queue) push(w *waiting) {
 	heap.Push(q, w)
 }
 
-func (q *queue) pop() {
-	q.bytes -= heap.Pop(q).(*waiting).bytes
+func (q *queue) remove(at int) *waiting {
+	w := heap.Remove(q, at).(*waiting)
+	q.bytes -= w.bytes
+	return w
+}
+
+// searched is how far into the heap firstFor looks. That is about the most urgent runs, and bounds its cost.
+const searched = 1024
+
+// firstFor returns the index of the most urgent run for a peer, or -1.
+func (q *queue) firstFor(to *peer.Peer) int {
+	first := -1
+	for i, w := range q.runs[:min(len(q.runs), searched)] {
+		if w.To == to && (first < 0 || q.Less(i, first)) {
+			first = i
+		}
+	}
+	return first
 }
 
 func (q *queue) Len() int { return len(q.runs) }

@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -18,9 +17,13 @@ const (
 	// to be as late, and the link would stand idle meanwhile.
 	maxLate = 10 * time.Millisecond
 	// controlAhead is how many bytes further control may run ahead: it passes a turn that just left.
+	// On a fast link it passes the runs that joined that turn too.
 	controlAhead = 32 << 10
 	// turn is the most messages that leave before the choice is made again: a stripe and its manifests.
 	turn = block.MaxStripe + 2
+	// Runs that join leave together, up to joinBytes and joinTime of the link. More bytes than an IP packet holds
+	// save nothing. More time lets slower links save packets too, and holds up what is urgent for longer.
+	joinBytes, joinTime = 64 << 10, 8 * time.Millisecond
 )
 
 // lane names a queue. Each class has the one of its own number, and spare runs have one more.
@@ -173,12 +176,13 @@ func (s *Scheduler) pump(late time.Duration) env.Time {
 			return env.Never
 		}
 		up, _ := s.Rates()
-		if len(s.raw) == 0 {
-			up = cmp.Or(s.queues[l].runs[0].Pace, up)
+		pass := max(controlAhead, joinLimit(up))
+		if len(s.raw) == 0 && s.queues[l].runs[0].Pace != 0 {
+			up, pass = s.queues[l].runs[0].Pace, controlAhead
 		}
 		lead := ahead
 		if l == wire.Control {
-			lead += Duration(controlAhead, up)
+			lead += Duration(pass, up)
 		}
 		if s.clearAt-lead-late > s.Env.Now() {
 			return s.clearAt - lead - late + ahead/2
@@ -189,7 +193,7 @@ func (s *Scheduler) pump(late time.Duration) env.Time {
 			s.queues[wire.Control].bytes -= d.Size
 			s.emit(d, up)
 		} else {
-			s.serve(l, up)
+			s.servePeer(l, up)
 		}
 	}
 }
@@ -211,12 +215,31 @@ func (s *Scheduler) next() (best lane, found bool) {
 	return best, found
 }
 
-// serve gives one turn to the first run of a lane.
-func (s *Scheduler) serve(l lane, up float64) {
+// servePeer gives a turn to the first run of a lane. If it Joins, others for the same peer follow it.
+func (s *Scheduler) servePeer(l lane, up float64) {
 	q := &s.queues[l]
-	w := q.runs[0]
+	first := q.runs[0].Run
+	before := s.sent[first.Class]
+	s.serve(l, 0, up)
+	if !first.Joins || s.sent[first.Class] == before {
+		return
+	}
+	for {
+		at := q.firstFor(first.To)
+		if at < 0 || int(s.sent[first.Class]-before)+q.runs[at].bytes > joinLimit(up) {
+			return
+		}
+		s.serve(l, at, up)
+	}
+}
+
+func joinLimit(up float64) int { return int(min(joinBytes, up*joinTime.Seconds())) }
+
+// serve gives one turn to the run at an index in a lane's queue.
+func (s *Scheduler) serve(l lane, at int, up float64) {
+	q := &s.queues[l]
+	w := q.remove(at) // before any callback, which may queue more
 	class := w.Class
-	q.pop() // before any callback, which may queue more
 	if w.To.Gone {
 		s.Env.Add("drop_peer_gone", len(w.Messages))
 	}

@@ -90,6 +90,45 @@ func TestRunsLeaveByRankUnlessNoLongerWanted(t *testing.T) {
 	}
 }
 
+func TestStripesForOnePeerLeaveTogetherIfTheLinkIsFast(t *testing.T) {
+	for up, want := range map[float64][]int{
+		20 * wire.Mbit:   {0, 1, 2, 3, 4, 5, 6, 7},
+		1000 * wire.Mbit: {0, 2, 4, 1, 3, 5, 6, 7},
+	} {
+		l := newLink()
+		l.up = up
+		peers := []*peer.Peer{new(peer.Peer), new(peer.Peer)}
+		var left []int
+		for i := range want {
+			l.Queue(uplink.Run{
+				To: peers[i%2], Class: wire.Live, Rank: int64(i), Joins: true, Messages: slices.Repeat([]wire.Message{full}, 18),
+				Left: func(bool) { left = append(left, i) },
+			})
+		}
+		l.runUntil(time.Second)
+		if !slices.Equal(left, want) {
+			t.Errorf("at %v bytes a second they left as %v, want %v", up, left, want)
+		}
+	}
+}
+
+// A probe that waited for the queue to drain would not show that the stripes overflowed it.
+func TestControlPassesStripesThatLeftTogether(t *testing.T) {
+	l := newLink()
+	l.up = 100 * wire.Mbit
+	for range 3 {
+		l.Queue(uplink.Run{To: l.to, Class: wire.Live, Joins: true, Messages: slices.Repeat([]wire.Message{full}, 18)})
+	}
+	l.Pump()
+	for range 20 {
+		l.Send(l.to, wire.Control, full)
+	}
+	l.Pump()
+	if len(l.out) != 3*18+20 {
+		t.Errorf("%d datagrams left at once", len(l.out))
+	}
+}
+
 func TestAFullQueueRefusesAndCounts(t *testing.T) {
 	l := newLink()
 	for l.Send(l.to, wire.CatchUp, full) {

@@ -60,7 +60,12 @@ func (c *Chain) vouch(a ask) bool {
 	}
 	if rival := c.preferredTo(h); rival != nil {
 		c.Env.Count("receipts_refused")
-		c.answer(a.from, &wire.Headers{Producer: a.confirm.Producer, Entries: []wire.Entry{c.entry(rival)}})
+		entries := []wire.Entry{c.entry(rival)}
+		latest := c.Store.Latest(h.Producer)
+		if latest != nil && latest.Seq > h.Seq && c.Store.Has(latest) {
+			entries = append(entries, c.entry(latest)) // or the asker's next number may be used too
+		}
+		c.answer(a.from, &wire.Headers{Producer: a.confirm.Producer, Entries: entries})
 		return true
 	}
 	l := c.log(h.Producer)

@@ -63,9 +63,9 @@ func TestANumberThatIsConfirmedTwiceIsCaught(t *testing.T) {
 func plantEagerReceipts(t *faults.Trial) {
 	nodes := handles(t)
 	t.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
-		// A list without an end is how a replica answers a Confirm with the version that it saved first.
+		// A list without an end is how a replica answers a Confirm with the version that it saved first, and its latest block.
 		refusal, ok := m.(*wire.Headers)
-		if !ok || refusal.End || len(refusal.Entries) != 1 || nodes[node] == nil {
+		if !ok || refusal.End || len(refusal.Entries) == 0 || len(refusal.Entries) > 2 || nodes[node] == nil {
 			return m
 		}
 		first := &refusal.Entries[0].Header

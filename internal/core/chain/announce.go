@@ -16,6 +16,9 @@ const (
 	// Beyond this share of the uplink, as with many small blocks a second, only a few neighbours are told.
 	announceShare, minAnnounce = 0.02, 16 << 10
 
+	// crowdedHoldup is the holdup from which processors are short.
+	crowdedHoldup = 20 * time.Millisecond
+
 	maxAnnouncements = 512
 	maxAnnouncers    = 4
 	// headerGrace is how long a push has to bring the header of an announced block.
@@ -79,9 +82,10 @@ func (c *Chain) pick(from []*peer.Peer) (p *peer.Peer) {
 	return p
 }
 
-// audience returns whom to tell that the block is saved.
-func (w *want) audience() audience {
-	if w.Pulled() {
+// audienceOf returns whom to tell that an awaited block is saved. Where this node had to pull, its neighbours probably
+// must too, and need holders. Where processors are short every push looks late, and more packets would make it later.
+func (c *Chain) audienceOf(w *want) audience {
+	if w.Repaired() && c.Crowd.Holdup() < crowdedHoldup {
 		return many
 	}
 	return few

@@ -185,7 +185,7 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 		}
 		c.timeSaved(w)
 		age := now - w.Born
-		c.saved(w.log, parts, age, w.audience())
+		c.saved(w.log, parts, age, c.audienceOf(w))
 		if w.news && age >= lateAfter { // its age may be one peer's word
 			c.announce(w.Ref, true, many)
 		}

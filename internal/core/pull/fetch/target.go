@@ -65,6 +65,9 @@ func (t *Target) insists(now env.Time) bool {
 // Pulled reports whether most of the block came on request.
 func (t *Target) Pulled() bool { return 2*t.pulled > t.Header.Layout().Data }
 
+// Repaired reports whether any of the block came on request.
+func (t *Target) Repaired() bool { return t.pulled > 0 }
+
 // Offer notes that a peer claims to have the block. Once the list is full, a newcomer takes a random
 // place in it, so that early false claims cannot keep true ones out.
 func (t *Target) Offer(p *peer.Peer, e *env.Env) {

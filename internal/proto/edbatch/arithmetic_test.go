@@ -176,10 +176,8 @@ func TestScalarArithmetic(t *testing.T) {
 		var out uint256
 		extremeWords(h[:])
 		extremeWords(z[:])
-		shrink(&out, h[:])
+		h.shrink(&out)
 		expect("shrink", &out, numberOf(h[:]))
-		mulModOrder(&out, &h, z)
-		expect("mulModOrder", &out, new(big.Int).Mul(numberOf(h[:]), numberOf(z[:])))
 
 		var s uint256
 		extremeWords(s[:])
@@ -276,13 +274,13 @@ func TestSumsOfMultiples(t *testing.T) {
 	encoding := votetest.Mixed(rand.Uint64(), 1)
 	base, _ := libraryPoint(encoding)
 	w.decoder.decode([]*[32]byte{&encoding})
-	w.decoder.export([]*affine{&w.terms[0].point})
+	w.decoder.export([]*affine{&w.nonces[0].point})
 	for _, p := range plans {
 		w.sum.reset(p)
 		total := new(big.Int)
 		for _, x := range scalars {
-			w.terms[0].scalar = w.sum.biased(x)
-			w.sum.add(w.terms[:], 1)
+			w.nonces[0].scalar = w.sum.biased(x)
+			w.sum.add(w.nonces[:], 1)
 			total.Add(total, numberOf(x[:]))
 		}
 		w.sum.finish()

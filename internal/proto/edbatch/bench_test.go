@@ -4,6 +4,7 @@ package edbatch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/proto/votetest"
@@ -37,6 +38,7 @@ func BenchmarkParts(b *testing.B) {
 	r := newRig(b)
 	w, good := r.workspace, votetest.Good(chunkSize)
 	r.expect(true, largePlan, good)
+	keys := slices.Clone(w.signers.list[:chunkSize])
 	d, f := &w.decoder, fieldFor(chunkSize)
 	for _, part := range []struct {
 		name  string
@@ -49,11 +51,14 @@ func BenchmarkParts(b *testing.B) {
 		{"add", 1, func() { asm.addPoints(&w.spare, &w.spare, &w.sum.running, &twoDs[0]) }},
 		{"double", 100, func() { asm.doublePoint(&w.spare, 100) }},
 		{"hash", lanes, func() { w.hasher.hash(votetest.Domain, good[:lanes]) }},
-		{"hash and scalars", chunkSize, func() { w.setScalars(votetest.Domain, good) }},
+		{"hash and scalars", chunkSize, func() {
+			w.signers.count = 0
+			w.setScalars(votetest.Domain, good)
+		}},
 		{"decode", chunkSize, func() { w.setNonces(good) }},
-		{"cached key", chunkSize, func() { w.setKeys(&r.cache, good) }},
-		{"new key", chunkSize, func() { w.setKeys(new(keyCache), good) }},
-		{"fill", termsPerVote * chunkSize * len(largePlan), func() { w.sum.add(w.terms[:], termsPerVote*chunkSize) }},
+		{"cached key", chunkSize, func() { w.setKeys(&r.cache, keys) }},
+		{"new key", chunkSize, func() { w.setKeys(new(keyCache), keys) }},
+		{"fill", 2 * chunkSize * len(largePlan), func() { w.sum.add(w.keys[:], 2*chunkSize) }},
 		{"finish", 1, w.sum.finish},
 		{"reset", 1, func() { w.sum.reset(largePlan) }},
 		{"self-test", 1, func() { selfTest() }},

@@ -24,6 +24,7 @@
 //	scalar.go    zh and zs modulo L
 //	hash.go      h, for eight votes at a time
 //	decode.go    from 32 bytes to a point
+//	signers.go   one scalar for all votes of a key
 //	keys.go      2^127 A, which halves the length of zh, and its cache
 //	sum.go       the sum, by Pippenger's method
 //	kernel.go    the assembly's functions, and the bounds that they rely on

@@ -4,7 +4,7 @@ package edbatch
 
 import "encoding/binary"
 
-// chunkSize is how many votes are prepared at a time. Their data stays in the first-level cache.
+// chunkSize is how many votes, or keys, are prepared at a time. Their data stays in the first-level cache.
 const chunkSize = 64
 
 var (

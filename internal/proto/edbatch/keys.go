@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // cachedKeys bounds the cache. A key takes about 320 bytes, and only once it has voted.
@@ -22,8 +21,8 @@ type keyCache struct {
 	keys map[ident.Key]*expandedKey
 }
 
-// fetch copies the voters' keys to their terms, and appends to missing the places of those that it lacks.
-func (c *keyCache) fetch(votes []*wire.Vote, terms *chunkTerms, missing []int) []int {
+// fetch copies the signers' points to their terms, and appends to missing the places of those that it lacks.
+func (c *keyCache) fetch(chunk []signer, terms *keyTerms, missing []int) []int {
 	var keys map[ident.Key]*expandedKey
 	if c.mu.TryRLock() {
 		defer c.mu.RUnlock()
@@ -31,22 +30,22 @@ func (c *keyCache) fetch(votes []*wire.Vote, terms *chunkTerms, missing []int) [
 	}
 	// Finding all before copying any lets the processor wait for many cache misses at once.
 	var found [chunkSize]*expandedKey
-	for i, v := range votes {
-		found[i] = keys[v.Voter]
+	for i := range chunk {
+		found[i] = keys[chunk[i].key]
 	}
-	for i, key := range found[:len(votes)] {
+	for i, key := range found[:len(chunk)] {
 		if key == nil {
 			missing = append(missing, i)
 			continue
 		}
-		terms.keyLow(i).point = key.low
-		terms.keyHigh(i).point = key.high
+		terms.low(i).point = key.low
+		terms.high(i).point = key.high
 	}
 	return missing
 }
 
 // keep saves the keys at the given places.
-func (c *keyCache) keep(votes []*wire.Vote, terms *chunkTerms, places []int) {
+func (c *keyCache) keep(chunk []signer, terms *keyTerms, places []int) {
 	if !c.mu.TryLock() {
 		return
 	}
@@ -55,12 +54,12 @@ func (c *keyCache) keep(votes []*wire.Vote, terms *chunkTerms, places []int) {
 		c.keys = map[ident.Key]*expandedKey{}
 	}
 	for _, i := range places {
-		if c.keys[votes[i].Voter] != nil {
+		if c.keys[chunk[i].key] != nil {
 			continue
 		}
 		key := c.makeRoom()
-		key.low, key.high = terms.keyLow(i).point, terms.keyHigh(i).point
-		c.keys[votes[i].Voter] = key
+		key.low, key.high = terms.low(i).point, terms.high(i).point
+		c.keys[chunk[i].key] = key
 	}
 }
 
@@ -76,34 +75,20 @@ func (c *keyCache) makeRoom() *expandedKey {
 	return new(expandedKey)
 }
 
-// expand writes each key's point to low, and its multiple to high. It returns false if a key is no point.
-func (w *workspace) expand(keys []*[32]byte, low, high []*affine) bool {
-	if !w.decoder.decode(keys) {
-		return false
-	}
-	w.decoder.export(low)
-	w.decoder.shift(len(keys), &w.spare)
-	w.decoder.export(high)
-	return true
-}
-
-// setKeys sets the points of the votes' key terms. It returns false if a key is no point.
-func (w *workspace) setKeys(cache *keyCache, votes []*wire.Vote) bool {
-	var places [chunkSize]int
-	missing := cache.fetch(votes, &w.terms, places[:0])
-	n := len(missing)
-	if n == 0 {
-		return true
-	}
+// expand sets the points of the signers at the given places. It returns false if a key is no point.
+func (w *workspace) expand(chunk []signer, places []int) bool {
 	var keys [chunkSize]*[32]byte
 	var low, high [chunkSize]*affine
-	for j, i := range missing {
-		keys[j] = (*[32]byte)(&votes[i].Voter)
-		low[j], high[j] = &w.terms.keyLow(i).point, &w.terms.keyHigh(i).point
+	for j, i := range places {
+		keys[j] = (*[32]byte)(&chunk[i].key)
+		low[j], high[j] = &w.keys.low(i).point, &w.keys.high(i).point
 	}
-	if !w.expand(keys[:n], low[:n], high[:n]) {
+	n := len(places)
+	if !w.decoder.decode(keys[:n]) {
 		return false
 	}
-	cache.keep(votes, &w.terms, missing)
+	w.decoder.export(low[:n])
+	w.decoder.shift(n, &w.spare)
+	w.decoder.export(high[:n])
 	return true
 }

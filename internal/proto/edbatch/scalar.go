@@ -76,12 +76,12 @@ func (sum *uint512) addProduct(x *uint256, z uint128) {
 	sum[6] += carry
 }
 
-// shrink sets out to a number below 2^254 that equals x modulo L. x has four to eight words.
-func shrink(out *uint256, x []uint64) {
+// shrink sets out to a number below 2^254 that equals sum modulo L.
+func (sum *uint512) shrink(out *uint256) {
 	// Each weight is below 2^253, so (out, top) stays below 2^256 + 4 * 2^317, and fits.
-	*out = uint256(x)
+	*out = uint256(sum[:4])
 	var top uint64
-	for i, word := range x[4:] {
+	for i, word := range sum[4:] {
 		top += addMul(out, &wordWeights[i], word)
 	}
 
@@ -110,12 +110,4 @@ func shrink(out *uint256, x []uint64) {
 	out[1], borrow = bits.Sub64(r1, excess1, borrow)
 	out[2], borrow = bits.Sub64(r2, excess2, borrow)
 	out[3], _ = bits.Sub64(r3, excess3, borrow)
-}
-
-// mulModOrder sets out to a number below 2^254 that equals h*z modulo L.
-func mulModOrder(out *uint256, h *uint512, z uint128) {
-	shrink(out, h[:])
-	var product uint512
-	product.addProduct(out, z)
-	shrink(out, product[:6])
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -26,28 +27,25 @@ func (v *Verifier) AllValid(domain []byte, votes []*wire.Vote) bool {
 	return w.check(&v.keys, planFor(len(votes)), domain, votes)
 }
 
-// termsPerVote counts zR and the two halves of zhA.
-const termsPerVote = 3
+// minusBase encodes -B. B has y = 4/5 and an even x, and the top bit asks for the odd one.
+var minusBase = ident.Key(slices.Concat([]byte{0x58}, slices.Repeat([]byte{0x66}, 30), []byte{0x66 | 0x80}))
 
-// chunkTerms has the terms of a chunk of votes, and one for fillBuckets to read ahead.
-type chunkTerms [termsPerVote*chunkSize + 1]term
+// keyTerms has two terms for each key of a chunk, and one for fillBuckets to read ahead.
+type keyTerms [2*chunkSize + 1]term
 
-func (t *chunkTerms) nonce(vote int) *term   { return &t[termsPerVote*vote] }
-func (t *chunkTerms) keyLow(vote int) *term  { return &t[termsPerVote*vote+1] }
-func (t *chunkTerms) keyHigh(vote int) *term { return &t[termsPerVote*vote+2] }
+func (t *keyTerms) low(key int) *term  { return &t[2*key] }
+func (t *keyTerms) high(key int) *term { return &t[2*key+1] }
 
-// workspace is the memory of one check, 390 KB for a batch of any size. A small batch touches a quarter of
+// workspace is the memory of one check, 500 KB for a batch of any size. A small batch touches a quarter of
 // it. Go starts so large an object on a page, and the vectors come first so that they fit cache lines.
 type workspace struct {
 	decoder decoder
 	spare   point
 	hasher  hasher
 	sum     accumulator
-	terms   chunkTerms
-	// minusBase is -B.
-	minusBase expandedKey
-	// baseScalar is the sum of zs.
-	baseScalar uint512
+	signers signers
+	nonces  [chunkSize + 1]term
+	keys    keyTerms
 	// random is a cryptographic generator, which gets a new seed from the system for each check.
 	random rand.ChaCha8
 }
@@ -60,7 +58,7 @@ func takeWorkspace() *workspace {
 	case w := <-idle:
 		return w
 	default:
-		return newWorkspace()
+		return new(workspace)
 	}
 }
 
@@ -71,39 +69,38 @@ func (w *workspace) release() {
 	}
 }
 
-func newWorkspace() *workspace {
-	// B has y = 4/5 and an even x. The top bit asks for the odd one.
-	encoding := [32]byte(slices.Repeat([]byte{0x66}, 32))
-	encoding[0] = 0x58
-	encoding[31] |= 0x80
-	w := new(workspace)
-	// If the kernel cannot decode it, the self-test fails.
-	w.expand([]*[32]byte{&encoding}, []*affine{&w.minusBase.low}, []*affine{&w.minusBase.high})
-	return w
-}
-
 // check is the check that the package's comment describes.
 func (w *workspace) check(cache *keyCache, p plan, domain []byte, votes []*wire.Vote) bool {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	w.random.Seed(seed)
-	w.baseScalar = uint512{}
 	w.sum.reset(p)
-	for chunk := range slices.Chunk(votes, chunkSize) {
-		if !w.setScalars(domain, chunk) || !w.setNonces(chunk) || !w.setKeys(cache, chunk) {
-			return false
+	// A chunk lists at most one key for each vote, and -B.
+	const votesAtOnce = maxSigners / (chunkSize + 1) * chunkSize
+	for part := range slices.Chunk(votes, votesAtOnce) {
+		w.signers.count = 0
+		for chunk := range slices.Chunk(part, chunkSize) {
+			if !w.setScalars(domain, chunk) || !w.setNonces(chunk) {
+				return false
+			}
+			w.sum.add(w.nonces[:], len(chunk))
 		}
-		w.sum.add(w.terms[:], termsPerVote*len(chunk))
+		for chunk := range slices.Chunk(w.signers.list[:w.signers.count], chunkSize) {
+			if !w.setKeys(cache, chunk) {
+				return false
+			}
+			w.sum.add(w.keys[:], 2*len(chunk))
+		}
 	}
-	w.addBase()
 	w.sum.finish()
 	asm.doublePoint(&w.sum.total, 3)
 	return w.sum.total.isIdentity()
 }
 
-// setScalars draws each vote's z, and sets the scalars of its terms. It returns false if an s is not
-// below L, or a vote is too long.
+// setScalars draws each vote's z, which is the scalar of its R. It adds zh to the scalar of its key, and
+// zs to that of -B. It returns false if an s is not below L, or a vote is too long.
 func (w *workspace) setScalars(domain []byte, votes []*wire.Vote) bool {
+	baseScalar := w.signers.scalarOf(&minusBase)
 	for first := 0; first < len(votes); first += lanes {
 		group := votes[first:min(first+lanes, len(votes))]
 		if !w.hasher.hash(domain, group) {
@@ -114,17 +111,15 @@ func (w *workspace) setScalars(domain []byte, votes []*wire.Vote) bool {
 			if !s.belowOrder() {
 				return false
 			}
-			z := w.coefficient()
-			w.baseScalar.addProduct(&s, z)
+			var digest uint512
+			var h uint256
+			w.hasher.digest(lane, &digest)
+			digest.shrink(&h)
 
-			var h uint512
-			var zh uint256
-			w.hasher.digest(lane, &h)
-			mulModOrder(&zh, &h, z)
-			low, high := zh.halves()
-			w.terms.nonce(first + lane).scalar = w.sum.biased(z)
-			w.terms.keyLow(first + lane).scalar = w.sum.biased(low)
-			w.terms.keyHigh(first + lane).scalar = w.sum.biased(high)
+			z := w.coefficient()
+			w.nonces[first+lane].scalar = w.sum.biased(z)
+			w.signers.scalarOf(&v.Voter).addProduct(&h, z)
+			baseScalar.addProduct(&s, z)
 		}
 	}
 	return true
@@ -141,7 +136,7 @@ func (w *workspace) setNonces(votes []*wire.Vote) bool {
 	var points [chunkSize]*affine
 	for i, v := range votes {
 		encodings[i] = (*[32]byte)(v.Sig[:32])
-		points[i] = &w.terms.nonce(i).point
+		points[i] = &w.nonces[i].point
 	}
 	if !w.decoder.decode(encodings[:len(votes)]) {
 		return false
@@ -150,12 +145,23 @@ func (w *workspace) setNonces(votes []*wire.Vote) bool {
 	return true
 }
 
-// addBase adds -B times the sum of zs.
-func (w *workspace) addBase() {
-	var scalar uint256
-	shrink(&scalar, w.baseScalar[:])
-	low, high := scalar.halves()
-	w.terms[0] = term{w.minusBase.low, w.sum.biased(low)}
-	w.terms[1] = term{w.minusBase.high, w.sum.biased(high)}
-	w.sum.add(w.terms[:], 2)
+// setKeys sets the two terms of each signer. It returns false if a key is no point.
+func (w *workspace) setKeys(cache *keyCache, chunk []signer) bool {
+	for i := range chunk {
+		var scalar uint256
+		chunk[i].scalar.shrink(&scalar)
+		low, high := scalar.halves()
+		w.keys.low(i).scalar = w.sum.biased(low)
+		w.keys.high(i).scalar = w.sum.biased(high)
+	}
+	var places [chunkSize]int
+	missing := cache.fetch(chunk, &w.keys, places[:0])
+	if len(missing) == 0 {
+		return true
+	}
+	if !w.expand(chunk, missing) {
+		return false
+	}
+	cache.keep(chunk, &w.keys, missing)
+	return true
 }

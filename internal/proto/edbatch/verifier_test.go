@@ -32,7 +32,7 @@ type rig struct {
 
 func newRig(t testing.TB) *rig {
 	needKernel(t)
-	return &rig{TB: t, workspace: newWorkspace()}
+	return &rig{TB: t, workspace: new(workspace)}
 }
 
 func (r *rig) check(p plan, votes []*wire.Vote) bool {
@@ -126,11 +126,43 @@ func TestEveryBitOfAPointCounts(t *testing.T) {
 		otherA, otherNonce := a, nonce
 		otherA[bit/8] ^= 1 << (bit % 8)
 		otherNonce[bit/8] ^= 1 << (bit % 8)
+		genuine := votetest.Crafted(a, nonce, aLog, rLog)
+		wrongA, wrongNonce := votetest.Crafted(otherA, nonce, aLog, rLog), votetest.Crafted(a, otherNonce, aLog, rLog)
 		for turn := range lanes {
 			lane := (bit + turn) % lanes // a key is new to the cache only on the first turn
-			r.expect(true, smallPlan, replaced(good, lane, votetest.Crafted(a, nonce, aLog, rLog)))
-			r.expect(false, smallPlan, replaced(good, lane, votetest.Crafted(otherA, nonce, aLog, rLog)), "bit of A", bit)
-			r.expect(false, smallPlan, replaced(good, lane, votetest.Crafted(a, otherNonce, aLog, rLog)), "bit of R", bit)
+			r.expect(true, smallPlan, replaced(good, lane, genuine))
+			r.expect(false, smallPlan, replaced(good, lane, wrongA), "bit of A", bit)
+			r.expect(false, smallPlan, replaced(good, lane, wrongNonce), "bit of R", bit)
+		}
+		r.expect(false, smallPlan, []*wire.Vote{genuine, wrongA}, "bit of A in one batch", bit)
+	}
+}
+
+func TestAForgeryIsNoticedAmongTheVotesOfItsKey(t *testing.T) {
+	r := newRig(t)
+	for _, voters := range []int{1, 3, 50} {
+		var good []*wire.Vote
+		for i := range 2*chunkSize + 1 {
+			good = append(good, votetest.Signed(i%voters, []byte{byte(i)}))
+		}
+		r.expect(true, mediumPlan, good)
+		for at, v := range good {
+			r.expect(false, mediumPlan, replaced(good, at, votetest.Forged(v)), "voters", voters, "at", at)
+		}
+	}
+	// -B is on the list of keys anyway.
+	byMinusBase := votetest.Crafted(minusBase, votetest.Mixed(0, 0), 1, 0)
+	r.expect(false, smallPlan, []*wire.Vote{byMinusBase})
+	s := votetest.Number(byMinusBase.Sig[32:])
+	r.expect(true, smallPlan, []*wire.Vote{votetest.WithS(byMinusBase, s.Sub(votetest.Order, s))})
+}
+
+func TestAForgeryIsNoticedAmongMoreKeysThanAreCollected(t *testing.T) {
+	r := newRig(t)
+	good := votetest.Good(2 * maxSigners)
+	for first := 0; first < len(good); first += chunkSize {
+		for _, at := range []int{first, first + chunkSize - 1} {
+			r.expect(false, largePlan, replaced(good, at, votetest.Forged(good[at])), "at", at)
 		}
 	}
 }
@@ -160,9 +192,8 @@ func TestCoefficientsAreFreshAndHave127Bits(t *testing.T) {
 	for range checks {
 		r.workspace = new(workspace)
 		r.check(smallPlan, good)
-		// The first vote's terms have been reused for the base point.
-		for i := 1; i < chunkSize; i++ {
-			biased := r.workspace.terms.nonce(i).scalar
+		for i := range chunkSize {
+			biased := r.workspace.nonces[i].scalar
 			seen[biased] = true
 			z := new(big.Int).Sub(numberOf(biased[:]), numberOf(r.workspace.sum.bias[:]))
 			for bit := range timesSet {
@@ -170,7 +201,7 @@ func TestCoefficientsAreFreshAndHave127Bits(t *testing.T) {
 			}
 		}
 	}
-	const drawn = checks * (chunkSize - 1)
+	const drawn = checks * chunkSize
 	if len(seen) != drawn {
 		t.Errorf("only %d of %d coefficients differ", len(seen), drawn)
 	}

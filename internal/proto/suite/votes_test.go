@@ -65,7 +65,24 @@ func TestGoodVotesNeedNoAllocation(t *testing.T) {
 	}
 }
 
-// BenchmarkVerifyVotes has 5,000 voters take turns. GODEBUG=cpu.avx512ifma=off measures the library.
+// BenchmarkFewVoters shows the gain from votes that share a key.
+func BenchmarkFewVoters(b *testing.B) {
+	for _, voters := range []int{10, 100, 500} {
+		s, votes := Real(), make([]*wire.Vote, 256)
+		for i := range votes {
+			votes[i] = votetest.Signed(rand.IntN(voters), make([]byte, 128))
+		}
+		b.Run(fmt.Sprint(voters), func(b *testing.B) {
+			for b.Loop() {
+				s.VerifyVotes(votetest.Domain, votes)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(votes)), "ns/vote")
+		})
+	}
+}
+
+// BenchmarkVerifyVotes has 5,000 voters take turns. GODEBUG=cpu.avx512f=off measures AVX2, and
+// GODEBUG=cpu.avx512ifma=off the library.
 func BenchmarkVerifyVotes(b *testing.B) {
 	s, good := Real(), votetest.Good(5000)
 	for _, size := range []int{1, 2, 4, 10, 30, 64, 128, 256, 600} {

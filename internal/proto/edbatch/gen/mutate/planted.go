@@ -2,7 +2,7 @@ package main
 
 const (
 	drawCoefficient = `z := w.coefficient\(\)`
-	finishChunk     = `w.sum.add\(.*len\(chunk\)\)`
+	finishChunk     = `w.sum.add\(w.nonces.*`
 	falseYes        = "false yes"
 )
 
@@ -23,11 +23,13 @@ var planted = []mutant{
 	{"z has 64 bits", "verifier.go", drawCoefficient, "$0; z[1] = 0", "bit 64 was set in 0"},
 	{"the seed is fixed", "verifier.go", `Read\(seed\[:\]\)`, "Read(nil)", "coefficients differ"},
 	{"only the first chunk counts", "verifier.go", finishChunk, "$0; break", falseYes},
-	{"a chunk that fails is skipped", "verifier.go", `(w.setKeys\(cache, chunk\) \{\s+)return false`, "${1}continue", falseYes},
+	{"only the first part counts", "verifier.go", `w.sum.add\(w.keys.*\s+\}`, "$0; break", falseYes},
+	{"keys that begin alike are one", "signers.go", `s.list\[\*hint\].key != \*key`, "[8]byte(s.list[*hint].key[:]) != [8]byte(key[:])", falseYes},
+	{"a chunk that fails is skipped", "verifier.go", `(w.setNonces\(chunk\) \{\s+)return false`, "${1}w.signers.count = 0; continue", falseYes},
 	{"an R that is no point is overlooked", "verifier.go", `(decode\(encodings.*\s+)return false`, "${1}return true", falseYes},
-	{"a key that is no point is overlooked", "keys.go", `(decode\(keys\) \{\s+)return false`, "${1}return true", falseYes},
-	{"the cache overlooks a key's last bit", "keys.go", `found\[i\] = keys\[v.Voter\]`, "$0; if found[i] == nil { k := v.Voter; k[31] ^= 0x80; found[i] = keys[k] }", falseYes},
+	{"a key that is no point is overlooked", "keys.go", `(decode\(keys.*\s+)return false`, "${1}return true", falseYes},
+	{"the cache overlooks a key's last bit", "keys.go", `found\[i\] = keys\[chunk\[i\].key\]`, "$0; if found[i] == nil { k := chunk[i].key; k[31] ^= 0x80; found[i] = keys[k] }", falseYes},
 	{"a point may be off the curve", "decode.go", `if !t.isZero\(i\)`, "if i != 3 && !t.isZero(i)", "decoded is true"},
-	{"a vote that is too long passes", "verifier.go", `(w.hasher.hash\(domain, group\) \{\s+)return false`, "${1}clear(w.terms[:]); for i := range w.terms { w.terms[i].scalar = w.sum.bias }; return true", falseYes},
+	{"a vote that is too long passes", "verifier.go", `(w.hasher.hash\(domain, group\) \{\s+)return false`, "${1}w.nonces[first].scalar = w.sum.bias; continue", falseYes},
 	{"a sum of zeros is the identity", "sum.go", ` && z != residue\{\}`, "", "OnlyTheIdentity"},
 }

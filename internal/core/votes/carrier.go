@@ -17,6 +17,8 @@ type parcel struct {
 	votes   []*wire.Vote
 	sent    env.Time
 	again   bool // the votes were sent before, so their spreading need not be this carrier's work
+	// lastHop says that the receiver is a member, which has nothing to spread.
+	lastHop bool
 
 	timer *env.Timer // nil until the first ack
 	// samples are the votes that witnesses are asked for, and that have yet to come back.
@@ -69,18 +71,26 @@ func (cs *carriers) send(votes []*wire.Vote, again bool) bool {
 		o.votes[vote].parcel = p
 	}
 	cs.env.Add("votes_carried", len(votes))
+	o.hand(p)
+	return true
+}
+
+// hand sends a parcel to its carrier. A second try takes its turn in the outbox.
+func (o *outbox) hand(p *parcel) {
 	slack := carrierSlack
 	if o.goodput.short() { // the modem's queue is likely to be full
 		slack += carrierSlack
 	}
-	for _, votes := range pack(votes) {
-		// A second try takes its turn in the outbox.
-		cs.relay.handoffs.start(p.carrier, &job{
-			message: wire.VoteHandoff{Votes: votes}, delay: slack,
+	var depth uint8
+	if p.lastHop {
+		depth = ident.MaxDepth
+	}
+	for _, votes := range pack(p.votes) {
+		o.relay.handoffs.start(p.carrier, &job{
+			message: wire.VoteHandoff{Depth: depth, Votes: votes}, delay: slack,
 			own: &ownJob{outbox: o, votes: votes, parcel: p},
 		})
 	}
-	return true
 }
 
 // choose draws a carrier. One that has just swallowed a parcel is the last resort, however fast it is.

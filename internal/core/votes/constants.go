@@ -115,6 +115,8 @@ const (
 	retryPause = 100 * time.Millisecond
 	// After withheldTries, peers may fetch a vote that no carrier has spread.
 	withheldTries = 2
+	// memberTries is how often a voter that has no carrier sends a member a vote which others have acked.
+	memberTries = 6
 	// carrierSlack allows for a full modem's queue. A needless second try takes uplink that is short.
 	carrierSlack = 250 * time.Millisecond
 	// overtakenSlack is how much longer than a later handoff's ack one may be held up, before it counts as lost.

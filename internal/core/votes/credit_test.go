@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/core/tree/route"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -168,5 +169,27 @@ func TestDraftsThatASlowSignerReturnsTogetherCannotOverdrawTheCredit(t *testing.
 	const most = ackAllowance + overdraft
 	if drafted < 2*most || accepted < ackAllowance || accepted > most {
 		t.Errorf("%d bytes were drafted and %d accepted", drafted, accepted)
+	}
+}
+
+func TestTheOnlyRelayLosesNothingWhenItsUplinkFalls(t *testing.T) {
+	for _, dead := range []int{0, 1} {
+		w := newWorld(t, 4, 0, func(w *world) { w.nodes[0].up = 10 * mbit })
+		voter := w.nodes[0]
+		for _, n := range w.nodes {
+			for other, p := range n.view {
+				p.Reachable = other == voter
+			}
+		}
+		voter.relay.router = route.New(voter.id, voter) // it has seen them as relays
+		w.nodes[3].dead = dead > 0
+		taken := offer(t, voter, time.Second)
+		police(voter, 2*mbit)
+		after := offer(t, voter, 4*time.Second)
+		w.run(Window)
+		if len(after) < 500 {
+			t.Errorf("only %d votes were accepted after the fall", len(after))
+		}
+		w.expect(w.nodes[:len(w.nodes)-dead], append(taken, after...), 1)
 	}
 }

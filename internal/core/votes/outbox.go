@@ -30,6 +30,8 @@ type custody struct {
 	where  whereabouts
 	tries  int
 	parcel *parcel // in which it last went to a carrier
+	// Where no peer can carry it, holders are the members that have acked it, and awaited those that have yet to.
+	holders, awaited []*peer.Peer
 }
 
 // outbox answers for the node's own votes until they have got out, or their window is over. It sends them
@@ -146,8 +148,7 @@ func (o *outbox) send() {
 	for o.queuedBytes > 0 && o.freeAt <= now && float64(o.unsentBytes) <= 2*rate*(sendTurn+o.env.Lag()).Seconds() {
 		votes, again := o.next(int(turn) / o.copies)
 		if len(votes) > 0 {
-			o.dispatch(votes, again)
-			o.freeAt += uplink.Duration(wireSize(votes)*o.copies, rate)
+			o.freeAt += uplink.Duration(o.dispatch(votes, again), rate)
 		}
 	}
 	if o.queuedBytes > 0 {
@@ -192,26 +193,24 @@ func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
 	return votes, again
 }
 
-// dispatch sends votes by the quickest way that the uplink affords.
-func (o *outbox) dispatch(votes []*wire.Vote, again bool) {
+// dispatch sends votes by the quickest way that the uplink affords. It returns the bytes to charge to their share of it.
+func (o *outbox) dispatch(votes []*wire.Vote, again bool) int {
 	step := o.relay.router.Step(0)
 	o.copies = 1
 	if again || !o.affords(step, votes) {
 		if o.carriers.send(votes, again) {
-			return
+			return wireSize(votes)
 		}
-		o.copies = max(1, len(step.Cells)+len(step.Members))
+		return o.handToMembers(votes, again)
 	}
 	for _, vote := range votes {
 		o.withhold(vote, false)
 	}
 	o.relay.cover(votes, duty{relay: true, own: true})
-	switch {
-	case again:
-		o.releaseAll(votes)
-	case len(step.Cells) == 0:
+	if len(step.Cells) == 0 {
 		o.leaveToRecovery(votes)
 	}
+	return wireSize(votes)
 }
 
 // leaveToRecovery takes votes for which no ack will come. If the uplink is soon afterwards in trouble, it may

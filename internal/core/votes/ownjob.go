@@ -63,6 +63,8 @@ func (j *ownJob) acked(from *peer.Peer) {
 	for _, vote := range j.votes {
 		o.credit.acked(vote)
 		switch c := o.votes[vote]; {
+		case c != nil && p != nil && p.lastHop:
+			o.reachedMember(vote, from)
 		case c == nil || c.parcel != p && p != nil: // it has got out, or has gone to another carrier
 		case p == nil || p.spread:
 			o.release(vote)
@@ -84,7 +86,11 @@ func (j *ownJob) acked(from *peer.Peer) {
 // abandoned has the votes sent again, unless another handoff of them has been acked.
 func (j *ownJob) abandoned() {
 	j.settle()
-	j.outbox.retry(j.outbox.left(j.votes, handedOff, j.parcel))
+	p := j.parcel
+	if p != nil && p.lastHop { // such votes are in several parcels at once
+		p = nil
+	}
+	j.outbox.retry(j.outbox.left(j.votes, handedOff, p))
 }
 
 func (j *ownJob) settle() {

@@ -1,0 +1,55 @@
+package votes
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// handToMembers is how a voter sends where it is the only node that can relay. Each member that lacks a vote is handed
+// it with an empty subtree, for the sake of the ack. It returns the bytes that it sent.
+func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
+	members := o.relay.table.Within(ident.Subtree{})
+	o.copies = max(1, len(members))
+	for _, vote := range votes {
+		c := o.votes[vote]
+		c.parcel = nil
+		c.awaited = o.without(c, members)
+	}
+	for _, member := range members {
+		lacking := slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
+			return !slices.Contains(o.votes[vote].awaited, member)
+		})
+		if len(lacking) > 0 {
+			o.hand(&parcel{carrier: member, votes: lacking, again: again, lastHop: true})
+			bytes += wireSize(lacking)
+		}
+	}
+	for _, vote := range votes {
+		if len(o.votes[vote].awaited) == 0 {
+			o.release(vote)
+		}
+	}
+	return bytes
+}
+
+// without returns the members that a vote is still to be sent to. Once some have it, those
+// that are silent or never ack are left to recovery, so that they cannot hold up the voter.
+func (o *outbox) without(c *custody, members []*peer.Peer) []*peer.Peer {
+	return slices.DeleteFunc(slices.Clone(members), func(p *peer.Peer) bool {
+		hopeless := c.tries > memberTries || !p.Usable(o.env.Now())
+		return slices.Contains(c.holders, p) || len(c.holders) > 0 && hopeless
+	})
+}
+
+// reachedMember notes a member's ack. A vote has got out when no other's is awaited.
+func (o *outbox) reachedMember(vote *wire.Vote, member *peer.Peer) {
+	c := o.votes[vote]
+	c.holders = append(c.holders, member)
+	c.awaited = slices.DeleteFunc(c.awaited, func(p *peer.Peer) bool { return p == member })
+	if len(c.awaited) == 0 {
+		o.release(vote)
+	}
+}

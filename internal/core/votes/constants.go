@@ -96,7 +96,8 @@ const (
 	// Up to maxWaiters calls wait for credit, which is looked for every linePoll.
 	maxWaiters, linePoll = 16 << 10, 5 * time.Millisecond
 	// The credit's allowances are in bytes. Larger ones start a burst sooner, and need a faster link to be made good.
-	ackAllowance, spreadAllowance = 64 << 10, 512 << 10
+	// That for spreading is spreadAllowanceTime of the uplink, which has to carry again what was swallowed.
+	ackAllowance, maxSpreadAllowance, spreadAllowanceTime = 64 << 10, 512 << 10, 450 * time.Millisecond
 	// An ack is given a round trip and ackMargin, and the proof of spreading the push's time and proofMargin.
 	// More lets a voter speed up sooner and ride out mute carriers, and leaves it owing more after a fall.
 	ackMargin, proofMargin = 100 * time.Millisecond, 700 * time.Millisecond

@@ -31,11 +31,13 @@ type credit struct {
 	blockUntil env.Time
 }
 
-// room returns how many more bytes may be accepted, which can be negative.
-func (c *credit) room() float64 {
+// room returns how many more bytes may be accepted, which can be negative. uplink is the bytes a second
+// that own votes may take.
+func (c *credit) room(uplink float64) float64 {
 	c.age()
 	rate := float64(c.acks.bytes) / c.ackTime().Seconds()
 	forAcks := ackAllowance + rate*c.ackTime().Seconds() - float64(c.unacked.bytes)
+	spreadAllowance := min(max(uplink*spreadAllowanceTime.Seconds(), ackAllowance), maxSpreadAllowance)
 	forProof := spreadAllowance + rate*c.proofTime().Seconds() - float64(c.unspread.bytes)
 	return min(forAcks, forProof)
 }

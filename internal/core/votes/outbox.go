@@ -97,7 +97,7 @@ func (o *outbox) pressed() bool {
 func (o *outbox) room() float64 {
 	sendable := max(o.rate()*(sendAhead+o.env.Lag()).Seconds(), leastSendAhead)
 	queueRoom := (sendable-float64(o.unsentBytes))/float64(o.copies) - float64(o.queuedBytes)
-	return min(o.credit.room(), queueRoom) - float64(o.credit.drafts.bytes)
+	return min(o.credit.room(o.rate()), queueRoom) - float64(o.credit.drafts.bytes)
 }
 
 func (o *outbox) hasCredit() bool { return o.room() > 0 }

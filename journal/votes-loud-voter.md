@@ -4,6 +4,8 @@ Figures are simulated unless marked real. Unless a table says otherwise, they ar
 voter moved to a 10 Mbit/s uplink. It casts 2,250 votes of 300 bytes a second, and one copy of them is 74% of that uplink. Each figure is one run.
 "Accepted" is of all voters' casts, 45% of which are the loud one's.
 
+The design of today is [one bound, and casts that wait](#one-bound-and-casts-that-wait). The sections before it say how we got there, and some of their rules are gone.
+
 ## The problem
 
 At 500 nodes, seeds 4 and 5 put the loudest voter on that link by themselves. It refused 14% of its casts, and 0.52% and 0.36% of all (vote, node) pairs were
@@ -263,4 +265,69 @@ refusals in 25 of the 32 runs, and so it did in 1 of 8 plain falls to a quarter,
 
 **The fourth row without that refusal** is what we kept. On seeds 1 to 16 it accepts 45.2% and delivers 98.7%, with 8 runs under 99.9% and the worst at 92.6%.
 On seeds 101 to 116 it delivers 96.4%, with 9 runs under 99.9% and the worst at 80.5%, so the refusal did buy delivery.
-The case is not yet within the promise, and so has no test.
+The case was not yet within the promise.
+
+## One bound, and casts that wait
+
+Three losses were left: mute carriers with a fall to a quarter, a fall to 0.8 Mbit/s, and a burst after an unseen fall. Each earlier attempt had added a rule, and all
+had one cause. A cast was answered at once, so to take an honest burst the node had to risk 1.5 MB, and 1.5 s of queue, on a link that it had not seen at work.
+
+Now a cast waits unsigned for up to 2 s, and the risk can be small. At each step of a vote's way, the node owes at most an allowance and what is normally in flight there at the
+rate that was just acked. [The protocol page](../docs/protocol/votes.md#credit) has the three lines.
+
+All runs are of the lone voter among 30 nodes. "Before" is on seeds 1001 to 1032. "Now" is on seeds 9001 to 9064, which no choice was made on.
+
+| case | delivered before (worst) | accepted before | delivered now (worst) | accepted now |
+| --- | --- | --- | --- | --- |
+| 5 are mute, and the uplink falls to a quarter | 92.9% (57.2%) | 46% | 99.999% (99.945%) | 60% |
+| a fall to 0.8 Mbit/s, 1 KB votes | 99.63% (95.5%) | 40% | 100% (100%) | 40% |
+| the same, 300 bytes | 99.22% (94.5%) | 40% | 100% (99.998%) | 40% |
+| 1.2 MB after an unseen fall to 2 Mbit/s | 88.4% (85.0%) | 100% | 100% (100%) | 71% |
+
+Some of what is accepted now leaves after the last cast of the run, so the shares do not show a better use of the link.
+`loud-voter` at 500 nodes, seeds 4 and 5, has every cast accepted and delivered. Its p95 is 0.468 s and 0.420 s, against 0.436 s and 0.404 s.
+
+### What went
+
+The first credit of 1.5 MB and its cut for lateness, the limits of 1.5 s and 0.4 s on the queue with their bucket, the rule for others' votes on the uplink, the second queue for
+acked votes, wariness from the start of a shortage, the shorter life of a proof while wary, and the voter's preference for the crew.
+
+We also took out each of the remaining rules, on 24 to 48 seeds and an early version. These had to stay:
+
+| without | runs under 99.9%, against 1 to 4 with it |
+| --- | --- |
+| writing off a failed carrier's other parcels | 24 of 24, with mute carriers |
+| putting searches off while swamped | 24 of 24, at 0.8 Mbit/s |
+| the budget for searches | 8 of 24, with mute carriers |
+| finding overtaken handoffs | 7 of 24, with mute carriers |
+
+### What we tried
+
+- **Credit for spreading that grows by proof,** as the credit for acks grows by acks. It lost nothing in the cases with 1 KB votes, but a sound link at nearly 90% refused 5% of the casts, and one at
+  twice its rate accepted 34% where 43% fit. With margins that mended that, it stayed open for a second after a fall, since proofs of earlier votes still came. The acked rate falls at once, so both bounds use it.
+- **A fixed allowance for spreading.** With 256 KB a voter at 78% of its link refused casts beside mute carriers in 6 of 32 runs. With 512 KB it refused none, and 5 of 64 runs with a fall lost over 0.1%: the voter
+  accepted 300 KB more on the fallen link before the first verdict. 450 ms of the uplink is 512 KB in the one case and 140 KB in the other, and had neither fault.
+- **A wait of 0.4 s once a cast has waited in vain,** to keep the delay down under a lasting overload. It refused the 1.6 s of casts that were waiting, 1,300 where 150 had to be. So a voter that always
+  casts more than its link carries now waits 2 s for each vote, as at a full TCP buffer. Its p95 from the call is 2.5 s. A caller that prefers a refusal sets a deadline.
+- **The crew as the carrier.** It saves a hop in a small network, but may be 300 ms away, and what is in flight at a fall grows with that. Without the preference the worst fall went from about 95% to 99.89%.
+
+Two older faults showed in the traces. The limit of a short uplink followed the acks down while the link idled for want of credit, and second tries then left at half its rate: one run lost 4.5%.
+And a fast, near carrier that was known to swallow, at a 1,024th of its weight, still outweighed a slow and far honest one, so some votes went to four mute carriers in a row.
+
+### The only relay
+
+A test of the wait found a fourth loss. Where no peer can relay, the voter sent to the members without acks, so nothing closed its credit. With three members behind NAT and a fall from 10 to
+2 Mbit/s, 62% were delivered, before the wait and with it. Now each member acks, and 64 seeds lost nothing. The checker flags that voter's refusals, as its model has one copy and the voter needs three.
+
+### What is left
+
+| case, seeds 9001 to 9032 | mean delivered | runs under 99.9% |
+| --- | --- | --- |
+| a fall to 0.6 Mbit/s | 99.98% | 1, at 99.53% |
+| a fall to 0.5 Mbit/s | 99.75% | 6, the worst 96.7% |
+| 5 are mute, and a fall to 1.5 Mbit/s | 99.98% | 2, the worst 99.63% |
+
+A voter that sends 900 KB a second has 270 KB in flight to a carrier 300 ms away, before any rule can know of a fall, and 0.5 Mbit/s carries 250 KB in 4 s. Only a cap on
+that amount would mend it, and would refuse votes on a sound link. In the last row the checker also finds too many refusals in most runs: second copies take the link that its model gives to new votes.
+
+Among three nodes, a fall to a tenth lost 0.6% on one of 64 seeds, in a version just before the last. There a fifth of the votes were being sent twice even before the fall.

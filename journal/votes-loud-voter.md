@@ -292,9 +292,9 @@ Some of what is accepted now leaves after the last cast of the run, so the share
 The first credit of 1.5 MB and its cut for lateness, the limits of 1.5 s and 0.4 s on the queue with their bucket, the rule for others' votes on the uplink, the second queue for
 acked votes, wariness from the start of a shortage, the shorter life of a proof while wary, and the voter's preference for the crew.
 
-We also took out each of the remaining rules, on 24 to 48 seeds and an early version. These had to stay:
+We also took out each of the remaining rules, on 24 seeds and an early version. These had to stay:
 
-| without | runs under 99.9%, against 1 to 4 with it |
+| without | runs under 99.9%, against 2 to 4 with it |
 | --- | --- |
 | writing off a failed carrier's other parcels | 24 of 24, with mute carriers |
 | putting searches off while swamped | 24 of 24, at 0.8 Mbit/s |
@@ -303,7 +303,7 @@ We also took out each of the remaining rules, on 24 to 48 seeds and an early ver
 
 ### What we tried
 
-- **Credit for spreading that grows by proof,** as the credit for acks grows by acks. It lost nothing in the cases with 1 KB votes, but a sound link at nearly 90% refused 5% of the casts, and one at
+- **Credit for spreading that grows by proof,** as the credit for acks grows by acks. It lost nothing in the cases with 1 KB votes, but a sound link at 85% refused 5% of the casts, and one at
   twice its rate accepted 34% where 43% fit. With margins that mended that, it stayed open for a second after a fall, since proofs of earlier votes still came. The acked rate falls at once, so both bounds use it.
 - **A fixed allowance for spreading.** With 256 KB a voter at 78% of its link refused casts beside mute carriers in 6 of 32 runs. With 512 KB it refused none, and 5 of 64 runs with a fall lost over 0.1%: the voter
   accepted 300 KB more on the fallen link before the first verdict. 450 ms of the uplink is 512 KB in the one case and 140 KB in the other, and had neither fault.

@@ -101,7 +101,8 @@ const (
 	// Up to maxWaiters calls wait for credit, which is looked for every linePoll.
 	maxWaiters, linePoll = 16 << 10, 5 * time.Millisecond
 	// The credit's allowances are in bytes. Larger ones start a burst sooner, and need a faster link to be made good.
-	ackAllowance, spreadAllowance = 64 << 10, 512 << 10
+	// That for spreading is spreadAllowanceTime of the uplink, which has to carry again what was swallowed.
+	ackAllowance, maxSpreadAllowance, spreadAllowanceTime = 64 << 10, 512 << 10, 450 * time.Millisecond
 	// An ack is given a round trip and ackMargin, and the proof of spreading the push's time and proofMargin.
 	// More lets a voter speed up sooner and ride out mute carriers, and leaves it owing more after a fall.
 	ackMargin, proofMargin = 100 * time.Millisecond, 700 * time.Millisecond
@@ -120,6 +121,8 @@ const (
 	retryPause = 100 * time.Millisecond
 	// After withheldTries, peers may fetch a vote that no carrier has spread.
 	withheldTries = 2
+	// memberTries is how often a voter that has no carrier sends a member a vote which others have acked.
+	memberTries = 6
 	// carrierSlack allows for a full modem's queue. A needless second try takes uplink that is short.
 	carrierSlack = 250 * time.Millisecond
 	// overtakenSlack is how much longer than a later handoff's ack one may be held up, before it counts as lost.

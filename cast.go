@@ -120,14 +120,17 @@ func (n *Node) castDrafts(ctx context.Context, s signer.Signer, drafts []*wire.V
 
 // sign returns how many leading drafts it signed.
 func (n *Node) sign(ctx context.Context, s signer.Signer, drafts []*wire.Vote) (signed int, err error) {
-	b, errs := &n.ballots, make([]error, len(drafts))
-	one := func(i int) { drafts[i].Sig, errs[i] = s.Call(b.suite, drafts[i].AppendSigned(nil, b.domain)) }
-	if s.InMemory() != nil || len(drafts) == 0 {
-		for i := range drafts {
-			one(i)
+	b, private := &n.ballots, s.InMemory()
+	if private != nil || len(drafts) == 0 {
+		var message []byte
+		for _, draft := range drafts {
+			message = draft.AppendSigned(message[:0], b.domain)
+			draft.Sig = b.suite.Sign(private, message)
 		}
 		return len(drafts), nil
 	}
+	errs := make([]error, len(drafts))
+	one := func(i int) { drafts[i].Sig, errs[i] = s.Call(b.suite, drafts[i].AppendSigned(nil, b.domain)) }
 	select {
 	case b.signing <- struct{}{}:
 	default:
@@ -150,8 +153,9 @@ func (n *Node) sign(ctx context.Context, s signer.Signer, drafts []*wire.Vote) (
 	case <-n.life.Done():
 		return 0, ErrClosed
 	}
-	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
-		return i, errs[i]
+	failed := slices.IndexFunc(errs, func(err error) bool { return err != nil })
+	if failed >= 0 {
+		return failed, errs[failed]
 	}
 	return len(drafts), nil
 }

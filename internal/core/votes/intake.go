@@ -72,8 +72,8 @@ func newIntake(c Config, r *roll, w *window, l *load, relay *relay) *intake {
 	in.timer = c.Env.NewTimer(in.flush)
 	in.yielder = yielder{env: c.Env, load: l}
 	in.losses = losses{env: c.Env, window: w}
-	in.batch = verification{ids: idSet{}}
-	in.background = verification{ids: idSet{}}
+	in.batch = newVerification()
+	in.background = newVerification()
 	in.forgedOwn = map[*peer.Peer]env.Time{}
 	return in
 }

@@ -1,26 +1,20 @@
 package votes
 
 import (
-	"iter"
-	"math/bits"
-
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// slot is the set of genuine votes whose Time lies in one period. It is a hash table with linear
-// probing, which takes half the memory of a map and is read in an order that a seed decides.
+// slot is the set of genuine votes whose Time lies in one period.
 type slot struct {
+	set
 	index   uint64
 	opened  env.Time
-	stretch *stretch // which covers it once it is forgotten
-	secret  uint64   // odd; keeps a voter from making its votes fall on one place
-	tags    []uint8  // zero where votes has no entry
-	votes   []*wire.Vote
+	stretch *stretch            // which covers it once it is forgotten
 	marks   map[*wire.Vote]mark // only for the votes that were relayed or are withheld
 
-	count, bytes int
-	sum          wire.SlotSum // of the votes that are not withheld
+	bytes int
+	sum   wire.SlotSum // of the votes that are not withheld
 
 	wants  int  // how often it was asked for
 	agreed bool // some peer had just these votes
@@ -34,60 +28,12 @@ type mark struct {
 	steps uint64
 }
 
-func (s *slot) resize(size int) {
-	old := s.votes
-	s.tags, s.votes = make([]uint8, size), make([]*wire.Vote, size)
-	for _, v := range old {
-		if v != nil {
-			s.put(v)
-		}
-	}
-}
-
-// seek returns the place that holds a vote with v's ID, or else the free one where it belongs.
-func (s *slot) seek(v *wire.Vote) (place int, tag uint8) {
-	home, rest := bits.Mul64(v.ShortID()*s.secret, uint64(len(s.tags)))
-	place, tag = int(home), max(uint8(rest>>56), 1)
-	for s.tags[place] != 0 && (s.tags[place] != tag || s.votes[place].ID != v.ID) {
-		if place++; place == len(s.tags) {
-			place = 0
-		}
-	}
-	return place, tag
-}
-
-func (s *slot) find(v *wire.Vote) *wire.Vote {
-	if place, _ := s.seek(v); s.tags[place] != 0 {
-		return s.votes[place]
-	}
-	return nil
-}
-
-func (s *slot) put(v *wire.Vote) {
-	place, tag := s.seek(v)
-	s.tags[place], s.votes[place] = tag, v
-}
-
 // add takes a vote that the slot does not hold.
 func (s *slot) add(v *wire.Vote) {
-	if 5*(s.count+1) > 4*len(s.tags) {
-		s.resize(2 * len(s.tags))
-	}
-	s.put(v)
-	s.count++
+	s.insert(v)
 	s.bytes += v.Size()
 	s.sum.Count++
 	s.sum.Sum += uint32(v.ShortID())
-}
-
-func (s *slot) all() iter.Seq[*wire.Vote] {
-	return func(yield func(*wire.Vote) bool) {
-		for _, v := range s.votes {
-			if v != nil && !yield(v) {
-				return
-			}
-		}
-	}
 }
 
 // withhold takes one of the slot's votes out of its sum, or puts it back.

@@ -66,18 +66,22 @@ type idSet map[uint64]struct{}
 type verification struct {
 	running  bool
 	entries  []entry
-	ids      idSet           // of those that are not in the window yet
+	fresh    set             // the votes that are not in the window yet
 	votes    []*wire.Vote    // of the unverified ones
 	genuine  []bool          // by entry
 	verdicts []chain.Verdict // by entry
 }
+
+// newVerification needs no secret for its set. A batch is so small that votes which all fell on one place
+// would still cost less than their signatures.
+func newVerification() verification { return verification{fresh: newSet(0, 0)} }
 
 func (b *verification) add(e entry) {
 	b.entries = append(b.entries, e)
 	b.genuine = append(b.genuine, false)
 	b.verdicts = append(b.verdicts, chain.Accept)
 	if e.stage <= verified {
-		b.ids[e.vote.ShortID()] = struct{}{}
+		b.fresh.insert(e.vote)
 	}
 	if e.stage == unverified {
 		b.votes = append(b.votes, e.vote)
@@ -100,7 +104,7 @@ func (b *verification) verify(suite suite.Suite, domain []byte) {
 func (b *verification) reset() {
 	clear(b.entries)
 	clear(b.votes)
-	clear(b.ids)
+	b.fresh.clear()
 	b.entries, b.votes, b.genuine, b.verdicts = b.entries[:0], b.votes[:0], b.genuine[:0], b.verdicts[:0]
 	b.running = false
 }
@@ -243,8 +247,7 @@ func (in *intake) drain(q *queue, b *verification) {
 			b.add(e)
 			continue
 		}
-		_, copied := b.ids[e.vote.ShortID()]
-		if copied {
+		if b.fresh.find(e.vote) != nil {
 			q.entries[copies] = e
 			copies++
 		} else if in.stillWanted(&e, wall) {

@@ -103,13 +103,12 @@ func (w *window) add(v *wire.Vote) {
 	s := w.slot(index)
 	if s == nil {
 		w.retire(w.ring[index%ringSlots]) // only there if the clock was stepped
-		s = &slot{index: index, opened: w.env.Now(), stretch: w.presentStretch(), secret: w.env.Rand.Uint64() | 1}
 		// The slot of half a second before is nearly complete, and so a fair guess at this one's size.
-		size, earlier := 8, w.slot(index-4)
+		expected, earlier := 0, w.slot(index-4)
 		if earlier != nil {
-			size += earlier.count * 3 / 2
+			expected = earlier.count
 		}
-		s.resize(size)
+		s = &slot{set: newSet(w.env.Rand.Uint64(), expected), index: index, opened: w.env.Now(), stretch: w.presentStretch()}
 		w.ring[index%ringSlots] = s
 	}
 	s.add(v)

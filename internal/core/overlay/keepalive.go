@@ -106,7 +106,7 @@ func (o *Overlay) watchesAlone(c *contact) bool {
 // holdMapping sends a keepalive on a path that may lead through this node's NAT, if nothing else has gone that way
 // for a while. A port that is forwarded needs none, but a contact that sees another address is not using it.
 func (o *Overlay) holdMapping(c *contact) {
-	mapped := !o.Reachable() || c.toldAddr.IsValid()
+	mapped := !o.Reachable() || c.observed.IsValid() && c.observed != o.endpoint.advertised
 	if mapped && o.env.Now()-c.sent >= natIdle {
 		c.sent = o.env.Now()
 		o.send(c, &wire.Keepalive{})

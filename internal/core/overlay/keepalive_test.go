@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -77,5 +78,24 @@ func TestFalseReportsEvictNobodyAndCostFewPings(t *testing.T) {
 	}
 	if len(pings) < 3 || len(pings) > 5 {
 		t.Errorf("%d pings in a minute, want one after each shortest rest", len(pings))
+	}
+}
+
+func TestOnlyNodesWhosePathsCrossTheirNATSendKeepalives(t *testing.T) {
+	n := settledNet(t, 120)
+	n.loss = 0
+	forwarded := n.add(true).forward(netip.MustParseAddrPort("10.9.9.9:9000"))
+	forwarded.start().Advertise(forwarded.forwarded)
+	n.run(time.Minute)
+	for _, node := range n.nodes {
+		if node.nat != (node.keepalives > 0) {
+			t.Errorf("a node with NAT %v has sent %d keepalives", node.nat, node.keepalives)
+		}
+	}
+	for _, c := range forwarded.roster.items {
+		idle := n.clock.Now() - n.lastSent[[2]netip.AddrPort{c.observed, c.Addr}]
+		if c.observed == forwarded.addr && idle >= 25*time.Second {
+			t.Errorf("a path beside the forwarded port has been idle for %v", idle)
+		}
 	}
 }

@@ -55,6 +55,7 @@ type testNode struct {
 	wakeAt     env.Time
 	queue      []func() (wire.Datagram, bool)
 	packets    int
+	keepalives int
 	bytes      int
 }
 
@@ -136,6 +137,9 @@ func (node *testNode) resume() {
 }
 
 func (node *testNode) Send(to *peer.Peer, _ wire.Class, m wire.Message) bool {
+	if m.Type() == wire.TypeKeepalive {
+		node.keepalives++
+	}
 	node.queue = append(node.queue, func() (wire.Datagram, bool) { return node.Seal(to, m, nil) })
 	return true
 }

@@ -13,6 +13,7 @@ import (
 // folder is what the start found in the data folder's small files. It does not change afterwards.
 type folder struct {
 	remembered []netip.AddrPort
+	peersLost  bool   // the peers file is damaged, and the store has no peers
 	damage     []Note // one for each file that the node goes on without
 }
 
@@ -28,11 +29,13 @@ func (n *Node) checkFolder() error {
 	var err error
 	n.folder.remembered, err = datadir.Peers(dir)
 	if err != nil {
-		if !slices.ContainsFunc(n.store.Peers(), func(p store.Peer) bool { return p.Addr.IsValid() }) {
-			return fmt.Errorf("%w, and the store remembers no peers either: restore that file, or remove it to join "+
-				"as a new node does, once the other nodes are running", err)
+		n.folder.peersLost = !slices.ContainsFunc(n.store.Peers(), func(p store.Peer) bool { return p.Addr.IsValid() })
+		if n.folder.peersLost {
+			n.noteDamage("%v, and the store remembers no peers either. Only peers that are ready can make "+
+				"this node ready. It then writes the file again.", err)
+		} else {
+			n.noteDamage("%v. The node goes by the peers in its store, and writes the file again.", err)
 		}
-		n.noteDamage("%v. The node goes by the peers in its store, and writes the file again.", err)
 	}
 
 	assumed, err := datadir.Bind(dir, n.network.Name, len(n.store.Producers()) > 0)

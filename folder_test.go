@@ -1,15 +1,18 @@
 package larkcast_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
 // Each file is lost or spoilt in a folder that a release wrote and that this one has then run in.
@@ -35,7 +38,7 @@ func TestALostOrDamagedFileStopsTheStartOrIsNoted(t *testing.T) {
 		{"network", empty, true},
 		{"network", remove, false},
 		{"peers", empty, false},
-		{"peers", emptyWithoutStore, true},
+		{"peers", emptyWithoutStore, false},
 		{"store/consumers.log", remove, true},
 		{"store/heads.log", remove, false},
 		{"store/format", remove, false},
@@ -56,5 +59,45 @@ func TestALostOrDamagedFileStopsTheStartOrIsNoted(t *testing.T) {
 		if c.refused || !slices.ContainsFunc(status.Notes, names) {
 			t.Errorf("%s: the node started, with the notes %v", c.file, status.Notes)
 		}
+	}
+}
+
+// A wiped bootstrap node's answer would be a quorum for a node that never had peers.
+func TestANodeWhoseMemoriesOfPeersAreDamagedStartsAndWaitsForReadyPeers(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 4)
+	seed, producer := members[0], members[1]
+	producer.MustPublish([]byte("one"))
+	for _, m := range members {
+		must(t, m.Close())
+	}
+	for _, m := range []*nodetest.Member{seed, producer} {
+		must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
+	}
+	must(t, os.RemoveAll(filepath.Join(seed.Config.DataDir, datadir.PeersFile)))
+	must(t, os.WriteFile(filepath.Join(producer.Config.DataDir, datadir.PeersFile), []byte("noise"), 0o600))
+
+	seed.Start()
+	producer.Start()
+	must(t, seed.WaitReady(nodetest.Context(t)))
+	must(t, producer.Close()) // What it has met so far must not become its memory.
+	producer.Start()
+	awaitNote(t, producer, "damaged_file", true)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	if producer.WaitReady(ctx) == nil {
+		t.Fatal("it was ready on one wiped node's answer")
+	}
+
+	for _, m := range members[2:] {
+		m.Start()
+	}
+	must(t, producer.WaitReady(nodetest.Context(t)))
+	if id := producer.MustPublish([]byte("two")); id.Seq != 2 {
+		t.Errorf("it signed number %d", id.Seq)
+	}
+	must(t, producer.Close())
+	if peers, err := datadir.Peers(producer.Config.DataDir); err != nil || len(peers) == 0 {
+		t.Errorf("its peers file has %v: %v", peers, err)
 	}
 }

@@ -165,7 +165,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: arithmetic, Crypto: session.Noise(),
 		Bootstrap: addresses, Remembered: n.folder.remembered, Alone: resolved && len(addresses) == 0, Seed: resolver.NamesSelf,
-		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit, Checkpoint: n.config.checkpoint(),
+		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit, Checkpoint: n.config.checkpoint(), PeersLost: n.folder.peersLost,
 		Listen: n.addr, BehindSentries: len(n.config.Sentries) > 0, PrivatePeers: n.config.PrivatePeers,
 		Send: n.driver.Send, OnVote: n.ballots.feed.intake(n.driver.Env), JudgeVote: n.judgeVotes(),
 		Strategy: striped.New, OnSaved: n.watch.saved, OnTimed: n.watch.timed,

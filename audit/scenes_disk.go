@@ -49,17 +49,16 @@ func (c *cluster) damage() {
 	c.spoil(c.nodes[victims[4]], "../peers", 10) // Its store remembers them too.
 	c.spoil(c.nodes[victims[2]], "heads.log", 40)
 
-	// With both memories of its peers damaged, a node must not pass for one that never had any.
+	// A node must start even with both memories of its peers damaged.
 	forgetful := c.nodes[victims[3]]
 	for _, path := range forgetful.storeFiles("heads.log") {
 		must(os.WriteFile(path, c.noise(4096, -8, 0), 0o600))
 	}
 	c.spoil(forgetful, "../peers", 10)
-	forgetful.refusesToStart("damaged heads and peers", "peers")
-	must(os.Remove(filepath.Join(forgetful.dir, "peers")))
 
 	c.each(func(n *node) { n.start() }, victims[1:]...)
 	c.expect(0, "a node with a damaged peers file says so", c.nodes[victims[4]].hasNote("damaged_file"), true)
+	c.expect(0, "a node with damaged heads and peers says so", forgetful.hasNote("damaged_file"), true)
 	c.each(func(n *node) { c.replay(n, "after damage", origin) }, victims...)
 }
 

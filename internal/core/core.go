@@ -40,6 +40,8 @@ type Config struct {
 	Checkpoint []store.Position
 	// Bootstrap and Remembered are addresses to join through.
 	Bootstrap, Remembered []netip.AddrPort
+	// PeersLost is that of chain.Config.
+	PeersLost bool
 	// Listen is the socket's own address.
 	Listen netip.AddrPort
 	// BehindSentries makes the bootstrap addresses the node's only peers.
@@ -96,7 +98,7 @@ func New(c Config) *Node {
 	}
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay, Crowd: n.Overlay.Crowd(),
-		Uplink: n.Uplink, Signers: c.Signers, Remembered: c.Remembered, Alone: c.Alone, Seed: c.Seed,
+		Uplink: n.Uplink, Signers: c.Signers, Remembered: c.Remembered, PeersLost: c.PeersLost, Alone: c.Alone, Seed: c.Seed,
 		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: timed, Checkpoint: c.Checkpoint,
 	})
 	n.Uplink.Stamp = n.Chain.Stamp
@@ -127,7 +129,7 @@ func remembered(c Config) []netip.AddrPort {
 // Remember returns the addresses for the next run's Config.Remembered, or nil to keep those of the last. Most of
 // them can make a quorum. So a node that has never heard one gives none: those that it has met may be a remnant.
 func (n *Node) Remember() []netip.AddrPort {
-	if !n.Chain.Store.Begun() {
+	if !n.Chain.Store.Begun() || n.Chain.PeersLost {
 		return nil
 	}
 	addrs := n.Overlay.Remember()

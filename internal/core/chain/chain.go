@@ -82,6 +82,8 @@ type Config struct {
 	Checkpoint []store.Position
 	// Remembered is the addresses of an earlier run's peers. They count only if the store remembers none.
 	Remembered []netip.AddrPort
+	// PeersLost says that an earlier run had peers, whose addresses are all damaged. It ends once the store has some.
+	PeersLost bool
 	// Alone says that no bootstrap address but the node's own is configured, and Seed that its own is.
 	Alone, Seed bool
 	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.

@@ -174,7 +174,7 @@ func (c *Chain) unsavedPeers() func() error {
 	if m.unsaved != nil && slices.Equal(m.unsaved, c.Store.Peers()) {
 		m.unsaved = nil
 		if len(c.Store.Peers()) > 0 {
-			c.Remembered = nil // the store has taken over from the peers file
+			c.Remembered, c.PeersLost = nil, false // the store has taken over from the peers file
 		}
 	}
 	peers := m.unsaved

@@ -25,6 +25,8 @@ func (c *Chain) quorum(has func(*row) bool) bool {
 		return true
 	case c.remembersOthers():
 		return c.mostRemembered(has)
+	case c.PeersLost:
+		return false // it is no new node, and cannot tell what most of its peers would be
 	default:
 		return c.table.count(has) > 0 && c.mostBootstrap(has)
 	}

@@ -156,6 +156,7 @@ func TestACursorBeforeWhatAnyNodeKeepsEndsInAGap(t *testing.T) {
 
 	blocks := follow(t, m.Start(), cursor)
 	must(t, m.WaitReady(nodetest.Context(t)))
+	awaitNote(t, m, "checkpoint_unproven", true)
 	_, err = m.Publish(nodetest.Context(t), larkcast.NextSeq, []byte("which number?"))
 	wantError(t, err, larkcast.ErrNotReady)
 	_, err = m.Publish(nodetest.Context(t), 4, []byte("four"))

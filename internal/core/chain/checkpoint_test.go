@@ -243,6 +243,25 @@ func TestACheckpointOlderThanRetentionEndsInAGap(t *testing.T) {
 	n.wantStandings(chain.Outrun)
 }
 
+// Every body has expired, and the producer is silent. The header that its peers keep for good is proof enough.
+func TestAPositionBeforeAnIdleProducersCheckpointGetsItsGapWithNoPublish(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	old := w.history(1, 3, 100)
+	w.run(window + grace + time.Minute)
+	n := w.nodes[5]
+	n.restartAt(memfs.New(), positionOf(old[2]))
+	f := stream.Follow(n.Store, stream.Cursor{}.Advance(positionOf(old[0])))
+	w.ready(n)
+	var got []stream.Event
+	w.until(10*time.Second, "the stream ends", func() bool {
+		got = append(got, events(f)...)
+		return slices.ContainsFunc(got, isGap)
+	})
+	if len(got) != 1 || got[0].Seq != 2 || got[0].Last != 3 {
+		t.Errorf("the stream gave %+v", got)
+	}
+}
+
 func TestANetworkThatLostEveryDiskGoesOnFromACheckpointByNumber(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	last, producer := w.history(1, 3, 100)[2], w.nodes[0]

@@ -26,6 +26,20 @@ func TestTimersFireByTimeThenByOrderOfSetting(t *testing.T) {
 	}
 }
 
+func TestTimersOfOnePeriodFireInOneTurn(t *testing.T) {
+	e := env.New([32]byte{}, 0, time.Time{}, nil, nil)
+	fired := 0
+	e.Every(time.Second, func() { fired++ })
+	e.Every(time.Second, func() { fired++ })
+	for turn := 1; turn <= 3; turn++ {
+		e.SetClock(e.Deadline()+time.Millisecond, time.Time{})
+		e.FireTimers()
+		if fired != 2*turn {
+			t.Fatalf("%d firings in %d turns", fired, turn)
+		}
+	}
+}
+
 func TestBucketAllowsItsBurstAndThenItsRate(t *testing.T) {
 	var b env.Bucket
 	taken := 0

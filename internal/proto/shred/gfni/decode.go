@@ -22,7 +22,7 @@ import (
 	"sync/atomic"
 )
 
-//go:generate go run ./gen -out rows_amd64.s -stubs rows_amd64.go -pkg gfni
+//go:generate go run -C ../gen ./gfni -out ../gfni/rows_amd64.s -stubs ../gfni/rows_amd64.go -pkg gfni
 
 // row is 64 symbols of one position: their low bytes, and then their high bytes. Shreds are decoded a row at a time.
 type row = [rowBytes]byte

@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 )
 
-//go:generate go run ./gen -out compress_amd64.s -stubs compress_amd64.go -pkg sha16
+//go:generate go run -C ../gen ./sha16 -out ../sha16/compress_amd64.s -stubs ../sha16/compress_amd64.go -pkg sha16
 
 const (
 	// Lanes is how many messages are hashed for the price of one.

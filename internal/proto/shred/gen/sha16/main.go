@@ -1,4 +1,4 @@
-// Command gen writes the assembly of package sha16. It follows FIPS 180-4, section 6.2.2, with one
+// Command sha16 writes the assembly of package sha16. It follows FIPS 180-4, section 6.2.2, with one
 // message in each 32-bit lane of the AVX-512 registers.
 package main
 

@@ -1,4 +1,4 @@
-// Command gen writes the assembly of package gfni: a few loops over rows of GF(2^16) symbols.
+// Command gfni writes the assembly of package gfni: a few loops over rows of GF(2^16) symbols.
 // The package describes the types row and factor.
 package main
 

@@ -93,6 +93,8 @@ const (
 	// overflow is how much of probeEvery may go missing on its way in before that sets off a train.
 	// One peer's gap counts for maxSkipped datagrams, since its own uplink may be the cause.
 	overflow, maxSkipped = probeEvery / 3, 16
+	// wholeRun datagrams in a row without a gap show that the downlink is not overflowing. Fewer miss smaller falls.
+	wholeRun = 12
 	// wellConnected is a peer's link whose own queues rarely hold up a probe.
 	wellConnected = 200 * wire.Mbit
 )

@@ -37,7 +37,7 @@ type Estimator struct {
 	arriving map[*peer.Peer]*arrival
 	probes   map[uint16]*probe
 	served   env.Bucket
-	skipped  int // bytes that went missing on their way in, since the downlink's last probe
+	gaps     gaps
 }
 
 // direction is the uplink or the downlink.
@@ -99,17 +99,11 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
 		e.onFull(&e.down)
 	}
 	skipped := int(min(from.Skipped, maxSkipped)) * bytes
-	e.skipped += skipped
-	if e.skipped > overflow {
-		e.skipped = 0
-		if !e.lagging() { // else it is the socket that has overflowed
-			e.onCongestion(&e.down)
-		}
+	// On a node that lags, it is the socket that has overflowed.
+	if e.gaps.add(bytes, skipped) && !e.lagging() {
+		e.onCongestion(&e.down)
 	}
 	e.carried(&e.down, bytes+skipped)
-	if e.down.unprobed == 0 {
-		e.skipped = 0
-	}
 }
 
 // Handle takes a message of the link family.

@@ -92,6 +92,19 @@ func TestAFallIsFollowedWithinTwoBlocksAndSoIsTheRecovery(t *testing.T) {
 	}
 }
 
+func TestSendersWhoseUplinksCollapseAreNotTakenForACongestedDownlink(t *testing.T) {
+	r := newRig(1, 1000, pipe{mbit: 1000, queue: 2 << 20})
+	r.run(time.Minute)
+	for i := range 1300 {
+		from := r.peers[i/16%2].self
+		from.Skipped = uint32(i / 16 % 2 * 8) // every other stripe comes from a peer that loses most
+		r.Received(from, wire.TypeShred, fullDatagram)
+	}
+	if signs := r.clock.Counts()["link_congested"]; signs > 0 {
+		t.Errorf("%d signs of congestion", signs)
+	}
+}
+
 func TestAStableLinkIsSeldomProbed(t *testing.T) {
 	const blocks = 20
 	r, probes := newRig(1, 1000, pipe{mbit: 1000, queue: 2 << 20}), 0

@@ -48,9 +48,7 @@ type kernel struct {
 
 	// The functions on elements work on arrays of n >= 1 of them. An output may be one of the inputs.
 	mulElements func(out, a, b *element, n int)
-
 	addElements func(out, a, b *element, n int)
-
 	subElements func(out, a, b *element, n int)
 
 	// squareElements squares a, times >= 1 times over.
@@ -65,6 +63,7 @@ type kernel struct {
 	// doublePoint doubles p, times >= 1 times over.
 	doublePoint func(p *point, times int)
 
+	// loadRow makes each bucket of a row a lane of out.
 	loadRow func(out *point, from *row)
 
 	// fillBuckets adds each of n >= 1 terms' points to one bucket in each lane. Lane i takes bits 16i to 16i+15

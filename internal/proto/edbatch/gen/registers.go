@@ -10,6 +10,7 @@ import (
 
 // Formulas need more vectors than there are registers, and avo cannot move any to the stack. So vector
 // instructions are first recorded, and flush then gives them registers. It knows nothing of arithmetic.
+// Its output has no branch on data, so a mistake here fails ../arithmetic_test.go on nearly any input.
 
 // vector is a value that never changes.
 type vector struct {

@@ -48,6 +48,7 @@ type workspace struct {
 	keys    keyTerms
 	// random is a cryptographic generator, which gets a new seed from the system for each check.
 	random rand.ChaCha8
+	seed   [32]byte
 }
 
 // idle keeps workspaces for reuse. A sync.Pool would keep one for each processor.
@@ -71,9 +72,8 @@ func (w *workspace) release() {
 
 // check is the check that the package's comment describes.
 func (w *workspace) check(cache *keyCache, p plan, domain []byte, votes []*wire.Vote) bool {
-	var seed [32]byte
-	cryptorand.Read(seed[:])
-	w.random.Seed(seed)
+	cryptorand.Read(w.seed[:])
+	w.random.Seed(w.seed)
 	w.sum.reset(p)
 	// A chunk lists at most one key for each vote, and -B.
 	const votesAtOnce = maxSigners / (chunkSize + 1) * chunkSize

@@ -167,6 +167,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		return
 	}
 	salt, owed, waiting := r.env.Rand.Uint32(), 0, r.intake.waiting(end)
+	halfGone, pressing := before(r.window.now(), Window/2)>>slotBits, false
 	var filters []wire.SlotFilter
 	for i, theirs := range tally.Slots {
 		index := tally.First + uint64(i)
@@ -182,6 +183,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 			break
 		}
 		owed += lacking
+		pressing = pressing || lacking > 0 && index < halfGone // calm polls would have few more tries
 		s.wants++
 		ids := slices.AppendSeq(make([]uint64, 0, s.count+len(waiting[index])), maps.Keys(waiting[index]))
 		for vote := range s.all() {
@@ -189,9 +191,10 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		}
 		filters = append(filters, filtersOf(index, ids, salt)...)
 	}
-	if wants := wantsOf(filters, salt, r.load.ceiling); len(wants) > 0 {
+	wants := wantsOf(filters, salt, r.load.ceiling)
+	if len(wants) > 0 {
 		r.fetches[from] = &fetch{runs: len(wants), owed: owed, timer: r.env.After(r.wait(from), func() { r.endFetch(from) })}
-		if r.many(owed) {
+		if pressing || r.many(owed) {
 			r.timer.Within(max(r.polled+eagerPoll-r.env.Now(), 0))
 		}
 		r.out.send(from, rankControl, wants...)

@@ -258,17 +258,22 @@ func TestDeferredVoteIsRelayedOnlyOnceAcceptedAndExpiresOtherwise(t *testing.T) 
 	}
 }
 
+// hideBehind leaves the node in touch with its sentries alone.
+func (n *node) hideBehind(sentries []*node) {
+	n.hidden = true
+	n.contacts = slices.DeleteFunc(n.contacts, func(p *peer.Peer) bool { return !slices.Contains(sentries, p.Session.(*node)) })
+	for _, other := range n.w.nodes {
+		other.contacts = slices.DeleteFunc(other.contacts, func(p *peer.Peer) bool { return p == other.view[n] })
+	}
+	for _, sentry := range sentries {
+		sentry.private = []*peer.Peer{sentry.view[n]}
+	}
+}
+
 func TestValidatorBehindSentriesIsOneHopFurther(t *testing.T) {
 	w := newWorld(t, 30, 0, pushOnly)
 	validator, sentries := w.nodes[0], w.nodes[1:3]
-	validator.hidden = true
-	validator.contacts = slices.DeleteFunc(validator.contacts, func(p *peer.Peer) bool { return !slices.Contains(sentries, p.Session.(*node)) })
-	for _, n := range w.nodes[1:] {
-		n.contacts = slices.DeleteFunc(n.contacts, func(p *peer.Peer) bool { return p == n.view[validator] })
-	}
-	for _, n := range sentries {
-		n.private = []*peer.Peer{n.view[validator]}
-	}
+	validator.hideBehind(sentries)
 	_, _ = validator.cast("out"), w.nodes[9].cast("in")
 	w.run(2*oneWay + 10*time.Millisecond)
 	w.expect(w.nodes, []string{"out", "in"}, 1)

@@ -27,13 +27,20 @@ type parcel struct {
 	rounds  int
 	// postponed says that the search for its votes had to wait for the uplink.
 	postponed bool
-	// echoed says that the carrier itself has sent some back. It then does the last hop, so that none come
-	// back from others, and every one of its parcels needs a witness.
+	// echoed says that some have come back in a way that proves nothing. A witness is then likely to have them.
 	echoed bool
 	// gathered says that the carrier may pass it on to a gatherer.
 	gathered bool
+	// audited says that only a witness can prove that it has spread.
+	audited bool
 	// spread and swallowed are the verdicts on the carrier's work.
 	spread, swallowed bool
+}
+
+// provenBy reports whether a vote that a peer sends back has spread. The carrier itself proves nothing,
+// though it may honestly send votes back: the node can be its delegate, or a member of its last hop.
+func (p *parcel) provenBy(from *peer.Peer) bool {
+	return from != p.carrier && (!p.audited || slices.Contains(p.asked, from))
 }
 
 // carrierRecord is when the latest parcels were sent that a carrier did and did not spread, or zero.
@@ -244,8 +251,12 @@ func (cs *carriers) askWitnesses(p *parcel) {
 	if p.echoed && p.rounds == 0 {
 		count = 1
 	}
+	var among ident.Subtree
+	if p.audited && p.echoed { // the question is whether the votes have gone beyond the node's own part of the network
+		among = cs.relay.crews.self.Bucket(0)
+	}
 	for range count {
-		witness := pick(cs.env, cs.relay.table.Within(ident.Subtree{}), p.asked, pollWeight)
+		witness := pick(cs.env, cs.relay.table.Within(among), p.asked, pollWeight)
 		if witness == nil || !witness.Usable(cs.env.Now()) {
 			return
 		}

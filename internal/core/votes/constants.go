@@ -133,6 +133,9 @@ const (
 	// Votes that do not come back are sought in witnessRounds rounds of so many witnesses, witnessWait apart.
 	// Fewer send more votes twice where relays are mute, and more find a mute carrier later.
 	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond
+	// auditsPerSecond is how many of its gathered parcels a voter checks with a witness, though they come back.
+	// More finds a gatherer that spreads them only in part sooner, for two sends each.
+	auditsPerSecond = 2
 	// samples is how many votes of a parcel they are asked for. More catches a carrier that spreads only some.
 	samples = 4
 	// On a scarce uplink, searches of about searchBytes each may take searchShare of the rate that is acked.

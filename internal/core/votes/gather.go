@@ -22,7 +22,11 @@ func (o *outbox) sendToGatherer(votes []*wire.Vote, again bool) bool {
 		return false
 	}
 	gatherer := pick(o.env, o.relay.crews.gatherers().others, nil, route.Uplink)
-	return o.carriers.sendParcel(&parcel{carrier: gatherer, votes: votes, sent: o.env.Now(), again: again, gathered: true})
+	now := o.env.Now()
+	o.gathered.add(now, 1)
+	// A gatherer could send the votes back, through an accomplice or the voter's crew, and to nobody else.
+	audited := o.env.Rand.Float64()*o.gathered.value(now) < auditsPerSecond
+	return o.carriers.sendParcel(&parcel{carrier: gatherer, votes: votes, sent: now, again: again, gathered: true, audited: audited})
 }
 
 // trustsGatherers is false for a term after a parcel was swallowed, as the next winners may be mute too.
@@ -36,7 +40,7 @@ func (o *outbox) trustsGatherers() bool {
 // Many relays then have to be mute to stop them.
 func (o *outbox) bypassGatherers(step *route.Step, votes []*wire.Vote) bool {
 	last := o.votes[votes[0]].parcel
-	// Votes that the gatherer passed back have been handed to the cells already.
+	// Votes that came back may have been passed to this node, which has then handed them to the cells already.
 	if last == nil || !last.gathered || last.echoed || len(step.Cells) == 0 || !o.affords(step, votes) {
 		return false
 	}

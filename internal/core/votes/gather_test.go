@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -100,32 +101,48 @@ func TestVotesGetOutWhenEveryNodeThatCouldGatherTurnsMute(t *testing.T) {
 	w.expect(voters, cast, 1)
 }
 
-// The voter sees its votes come back, so only recovery can take them further.
+// The voter sees its votes come back. Recovery is off, since in a large network it is too slow to start from a few nodes.
 func TestAGathererCannotConfineVotesToTheirVotersNeighbourhood(t *testing.T) {
-	w, voters := busyWorld(t)
-	w.vote(voters, gatheredRate, 1100*time.Millisecond)
-	victim, censor := voters[0], voters[0].gatherers()[0]
-	hidden := 0
-	seal := censor.link.Seal
-	censor.link.Seal = func(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
+	w, voters := busyWorld(t, pushOnly)
+	victim, others := voters[0], voters[1:]
+	w.vote(others, gatheredRate, 3*time.Second) // into a new term, and the victim has been quiet
+	censor, hidden := victim.gatherers()[0], 0
+	misbehave.Intercept(censor.link, func(to *peer.Peer, m wire.Message) wire.Message {
 		h, isHandoff := m.(*wire.VoteHandoff)
-		if isHandoff && to.ID.Shared(victim.id) < busyDepth {
-			edited := *h
-			edited.Votes = slices.DeleteFunc(slices.Clone(h.Votes), func(v *wire.Vote) bool { return v.Voter == victim.self })
-			hidden += len(h.Votes) - len(edited.Votes)
-			m = &edited
+		if !isHandoff || to.ID.Shared(victim.id) >= busyDepth {
+			return m
 		}
-		return seal(to, m, buf)
-	}
-	var cast []string
-	for range 4 {
-		cast = append(cast, w.vote(voters[:1], gatheredRate, 2*time.Millisecond)...)
-		w.vote(voters[1:], gatheredRate, 500*time.Millisecond)
-	}
-	w.vote(voters[1:], gatheredRate, 4*time.Second)
+		edited := *h
+		edited.Votes = slices.DeleteFunc(slices.Clone(h.Votes), func(v *wire.Vote) bool { return v.Voter == victim.self })
+		hidden += len(h.Votes) - len(edited.Votes)
+		return &edited
+	})
+	cast := w.vote(voters[:1], gatheredRate, time.Second/gatheredRate)
+	w.vote(others, gatheredRate, 2*time.Second)
 	w.expect(w.nodes, cast, 1)
 	if hidden == 0 {
 		t.Error("the gatherer hid no vote")
+	}
+}
+
+func TestVotesFromBehindSentriesAreGathered(t *testing.T) {
+	w := newWorld(t, busyNodes, busyDepth, pushOnly)
+	validator, sentries := w.nodes[0], w.nodes[1:3]
+	validator.hideBehind(sentries)
+	w.vote(w.nodes, gatheredRate, 2*time.Second)
+	gathered := 0
+	validator.filter = func(m wire.Message) wire.Message {
+		h, isHandoff := m.(*wire.VoteHandoff)
+		if isHandoff && h.Gather {
+			gathered += len(h.Votes)
+		}
+		return m
+	}
+	cast := w.vote(w.nodes[:1], gatheredRate, time.Second)
+	w.run(time.Second)
+	w.expect(w.nodes, cast, 1)
+	if gathered != len(cast) {
+		t.Errorf("%d of %d votes were handed over for gathering", gathered, len(cast))
 	}
 }
 

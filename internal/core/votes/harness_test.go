@@ -145,12 +145,18 @@ func (n *node) start() {
 
 func (n *node) wall() time.Time           { return epoch.Add(n.w.clock.Now() + n.skew) }
 func (n *node) Rates() (up, down float64) { return n.up, n.down }
-func (n *node) Depth() int                { return n.w.depth }
 func (n *node) Sent(int)                  {}
-func (n *node) Reachable() bool           { return true }
+func (n *node) Reachable() bool           { return !n.hidden }
 func (n *node) Private() []*peer.Peer     { return n.private }
 func (n *node) BehindSentries() bool      { return n.hidden }
 func (n *node) Version() uint64           { return 1 }
+
+func (n *node) Depth() int {
+	if n.hidden {
+		return 0
+	}
+	return n.w.depth
+}
 
 func (n *node) Within(s ident.Subtree) []*peer.Peer {
 	first := slices.IndexFunc(n.contacts, func(p *peer.Peer) bool { return s.Contains(p.ID) })

@@ -113,8 +113,8 @@ func (in *intake) receiveOwn(vote *wire.Vote) {
 	in.schedule()
 }
 
-// gather has accepted votes wait for the last hop's tick.
-func (in *intake) gather(votes []*wire.Vote, d duty) {
+// awaitLastHop has accepted votes wait for the last hop's tick.
+func (in *intake) awaitLastHop(votes []*wire.Vote, d duty) {
 	for _, vote := range votes {
 		in.queues[lastHop].push(in.env.Now(), entry{vote: vote, stage: held, duty: d})
 	}
@@ -281,7 +281,7 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall, st
 	}
 	switch {
 	case e.stage == held:
-	case e.duty.relay && !e.duty.gathered: // so that the application, too, is woken once a tick
+	case e.duty.relay && !e.duty.waited: // so that the application, too, is woken once a tick
 		in.queues[leaf].push(now, entry{vote: e.vote, stage: undelivered})
 	default:
 		in.delivered++

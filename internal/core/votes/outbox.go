@@ -60,7 +60,8 @@ type outbox struct {
 	// copies is how often each vote has to be sent: once, unless no peer can carry it.
 	copies int
 
-	recent fading // bytes cast
+	recent   fading // bytes cast
+	gathered fading // parcels sent to gatherers
 }
 
 func newOutbox(r *relay) *outbox {
@@ -252,7 +253,7 @@ func (o *outbox) returned(vote *wire.Vote, from *peer.Peer) {
 	if c == nil || c.parcel == nil {
 		return
 	}
-	if from == c.parcel.carrier { // that proves nothing, but the node may be its delegate
+	if !c.parcel.provenBy(from) {
 		c.parcel.echoed = true
 		o.withhold(vote, false)
 		return

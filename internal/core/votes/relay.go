@@ -15,7 +15,7 @@ type duty struct {
 	depth, passes uint8
 	own           bool // the votes were cast here, so nobody else has them
 	replay        bool // the node had them before it was handed them
-	gathered      bool // they have waited for the last hop's tick
+	waited        bool // they have waited for the last hop's tick
 	toGatherer    bool // they are to be passed to a gatherer
 }
 
@@ -45,8 +45,8 @@ type relay struct {
 	crews    *crews
 	handoffs *handoffs
 	outbox   *outbox
-	// gather has votes wait for the last hop's tick.
-	gather func([]*wire.Vote, duty)
+	// awaitLastHop has votes wait for the last hop's tick.
+	awaitLastHop func([]*wire.Vote, duty)
 
 	cast    []*wire.Vote
 	duties  []pile[duty]
@@ -100,7 +100,7 @@ func (r *relay) dutyOf(m *wire.VoteHandoff) (which int, d duty) {
 	d = duty{relay: true, depth: m.Depth, passes: m.Passes}
 	switch {
 	case r.endsHere(d):
-		d.gathered = true
+		d.waited = true
 		return lastHop, d
 	case !m.Gather || m.Depth > 0 || !r.gathering():
 		return upperHop, d
@@ -125,9 +125,10 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 	d.toGatherer = false
 	for {
 		step := r.router.Step(int(d.depth))
-		if step.Next == route.Done && !d.gathered {
-			if d.gathered = true; r.endsHere(d) || !r.pass(votes, d) {
-				r.gather(votes, d)
+		if step.Next == route.Done && !d.waited {
+			d.waited = true
+			if r.endsHere(d) || !r.pass(votes, d) {
+				r.awaitLastHop(votes, d)
 			}
 			return
 		}
@@ -145,14 +146,16 @@ func (r *relay) cover(votes []*wire.Vote, d duty) {
 			r.env.Add("drop_vote_uplink_busy", len(votes))
 			return
 		}
-		if votes = r.firstTime(votes, d.depth); len(votes) == 0 {
+		votes = r.firstTime(votes, d.depth)
+		if len(votes) == 0 {
 			return
 		}
 		packs := pack(votes)
 		for _, cell := range step.Cells {
 			r.delegate(cell, packs, d.own)
 		}
-		if r.members = addTo(r.members, step, votes...); step.Next == route.Done {
+		r.members = addTo(r.members, step, votes...)
+		if step.Next == route.Done {
 			return
 		}
 		d = duty{relay: true, depth: uint8(step.Next), own: d.own, replay: d.replay}
@@ -179,7 +182,8 @@ func (r *relay) firstTime(votes []*wire.Vote, depth uint8) []*wire.Vote {
 	return fresh
 }
 
-// delegate hands votes to one of a cell's relays. The outbox is told what becomes of the node's own.
+// delegate hands votes to one of a cell's relays, which under load is of its crew. Own votes that are not being
+// gathered go to any, so that they do not depend on the same few nodes. The outbox is told what becomes of those.
 func (r *relay) delegate(cell route.Cell, packs [][]*wire.Vote, own bool) {
 	choose := func(tried []*peer.Peer) *peer.Peer {
 		if own && len(tried) > 0 && r.outbox.goodput.short() {

@@ -1,6 +1,7 @@
 // Package votes brings every vote to every node, once in each of the node's lives.
 //
-// A vote is pushed down the same subtrees as blocks, through one delegate for each. In a neighbourhood
+// A vote is pushed down the same subtrees as blocks, through one delegate for each. When votes are many, a few
+// gatherers start the push for all voters, so that it goes in batches. In a neighbourhood
 // the votes meet at one fast relay, which sends each member a tick's worth at a time, so that a node
 // wakes and verifies once a tick. Whatever the push misses is found by comparing tallies with random
 // peers. docs/protocol/votes.md has the rules.
@@ -68,7 +69,7 @@ func New(c Config) *Votes {
 	out := &sender{env: c.Env, uplink: c.Uplink}
 	v.relay = newRelay(c, out, v.window, v.load)
 	v.intake = newIntake(c, v.roll, v.window, v.load, v.relay)
-	v.relay.gather = v.intake.gather
+	v.relay.awaitLastHop = v.intake.awaitLastHop
 	v.caster = newCaster(out, v.roll, v.window, v.intake)
 	v.acks = newAcks(out)
 	v.server = newServer(out, v.window, v.relay.outbox)

@@ -118,6 +118,8 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	note(stale > max(fewVotes, s.Votes.Delivered-earlier.Votes.Delivered) && earlier.UptimeSeconds > 0, "clock",
 		"Most votes carry a time far from this machine's clock, and are dropped. Set the clock, as with NTP.")
 	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so some are shed.")
+	note(dropped("vote_not_spread") > 0, "votes_unspread",
+		"%d of this node's recent votes may have reached nobody: its link slowed or failed while they were on their way out.", dropped("vote_not_spread"))
 	return notes
 }
 

@@ -72,7 +72,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} has used 90% of its disk limit." }
 
       - alert: LarkcastUnhealthy
-        expr: larkcast_note{code=~"clock|lost_block|producer_unlisted|slow_disk|slow_uplink|votes_shed"} == 1
+        expr: larkcast_note{code=~"clock|lost_block|producer_unlisted|slow_disk|slow_uplink|votes_shed|votes_unspread"} == 1
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }

@@ -102,3 +102,6 @@ coincidences in a row. We did not wait until nothing is awaited, since a node on
 
 Seed 112000879 (`seq_reused`) was the checker's. A producer sent a ref to three paused nodes and lost its disk. They woke and asked each other for the header, which no node had.
 The checker took those questions for a sender that could have been asked. No node can wait for such a header, since anybody can invent a ref. A ref now counts if its sender had the header.
+
+The next sweep, of 36,000, showed that second wait spent too early (120010998): it began when the peers allowed the start to end, though a full disk then kept it open for 10 s. It now begins when the store allows too.
+Full-size seed 121002706 ends with blocks lacking, and is the pull's: 26 wiped nodes ask one holder, whose cap on upload gives each a trickle of 55 KB a second of the same block.

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // A pushed block may be older than the start, if its producer could not spread it earlier.
@@ -32,6 +33,23 @@ func TestAStartWaitsForAHeaderThatCameWhileItCaughtUp(t *testing.T) {
 		t.Error("it was ready without the second block")
 	}
 	n.push(h2, second)
+	w.until(time.Second, "it is ready", n.Ready)
+}
+
+func TestAStartWaitsForAHeaderThatCameWhileItsDiskWasFull(t *testing.T) {
+	w := newWorld(t, 8, 1)
+	n, body := w.nodes[1], w.body(100_000)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	w.nodes[7].kill()
+	n.restart(memfs.New())
+	n.disk.SetCapacity(n.disk.Used())
+	w.run(12 * time.Second)
+	n.disk.SetCapacity(1 << 30)
+	n.turn(func() { n.pushShreds(h, body, 1) })
+	if w.clock.RunUntil(1500*time.Millisecond, n.Ready) {
+		t.Error("it was ready without the block")
+	}
+	n.push(h, body)
 	w.until(time.Second, "it is ready", n.Ready)
 }
 

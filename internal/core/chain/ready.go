@@ -140,7 +140,7 @@ func (c *Chain) ForceReady() {
 	r := &c.readiness
 	if r.start != nil {
 		r.start.forced = true
-		c.endStart()
+		c.reviewStart()
 	} else if r.lapse == Behind {
 		r.lapse, r.suspected = "", env.Never
 	}

@@ -44,7 +44,7 @@ type start struct {
 	informed   bool     // enough of them are in to say where histories begin
 	quorumAt   env.Time // when those that count first did, or Never
 	service    service  // of the blocks that first answers have named
-	// caughtUp is when the node first had all that it waited for, or Never. It then waits for what it has learnt of meanwhile.
+	// caughtUp is when the node first had all that it waited for, its own store included, or Never. It then waits for what it has learnt of meanwhile.
 	caughtUp env.Time
 	// named is the highest number of each producer that any answer has named before the wait was over.
 	named map[*log]uint64
@@ -92,7 +92,9 @@ func (s *start) awaitsRef(now env.Time, late bool) bool {
 func (c *Chain) reviewStart() {
 	s, now := c.readiness.start, c.Env.Now()
 	if s.forced {
-		c.endStart()
+		if c.storeAllowsEnd() {
+			c.endStart()
+		}
 		return
 	}
 	allKnown := c.enrol()
@@ -113,6 +115,9 @@ func (c *Chain) reviewStart() {
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
 	heardEnough := s.quorumAt != env.Never && allAnswered && c.keepsUp() || s.waitOver(now)
 	if !heardEnough || c.awaitsHeaders() || waitsForPeers && !s.service.stalled(now) {
+		return
+	}
+	if !c.storeAllowsEnd() {
 		return
 	}
 	if s.caughtUp == env.Never && s.waitOver(now) {
@@ -313,20 +318,22 @@ func (l *log) meanWanted() float64 {
 	return bytes / float64(max(1, len(l.wants)))
 }
 
-// endStart makes the node a running one, as soon as its store allows.
-func (c *Chain) endStart() {
-	r, s := &c.readiness, c.readiness.start
+// storeAllowsEnd has the store write what a running node needs, and reports whether it has.
+func (c *Chain) storeAllowsEnd() bool {
 	// Streams wait for the bases to be on disk.
-	r.located = true
+	c.readiness.located = true
 	c.keepHouse()
 	if !c.Store.Begun() || c.saver.backlog {
-		return
+		return false
 	}
 	c.remember()
 	c.keepHouse()
-	if !s.forced && !c.memorySaved() {
-		return
-	}
+	return c.readiness.start.forced || c.memorySaved()
+}
+
+// endStart makes the node a running one.
+func (c *Chain) endStart() {
+	r, s := &c.readiness, c.readiness.start
 	r.start, r.suspected, r.inTouch = nil, env.Never, env.Never
 	c.Table.EndRollCall()
 	r.spared = s.large

@@ -20,3 +20,5 @@ rests on. A 16 MB block decodes in 22 ms instead of 78. Resident size fell to 69
 **Wrong guess.** We had begun to design interleaved groups, one symbol of each in every stripe, before
 reading the library's options. The risk of the choice is that the engine is young, so a test pins its
 parity bytes to the protocol page.
+
+On processors with AVX-512 the same code now has [a coder of our own](block-path.md#the-erasure-coder).

@@ -38,7 +38,7 @@ So `shred/gfni` codes 128 bytes of every shred at a time, in 0.3 MB. It cuts the
 first-level cache, and mixes the spans by constants. There is no recursion, and spans with nothing in them cost nothing. The code on the wire is the same, and tests compare both
 directions with the library. A fault cannot pass for a block, because the body is hashed. The library still serves other processors, a beta below 3, and blocks under 72 KB.
 
-Not decoding at all was the first idea: wait a moment for the last data shreds. But in 180 arrivals a node got every data shred only once. It says Done as soon as it has enough.
+Not decoding at all was the first idea: wait a moment for the last data shreds. But in about 170 arrivals a node got every data shred only once. It says Done as soon as it has enough.
 
 ### Reusing memory
 
@@ -71,7 +71,7 @@ Every step in the last column together gives about 13.4, or 0.65. A node with no
 
 | option | result |
 | --- | --- |
-| No cipher at all for full datagrams, as a bound on any faster one | 0.72 to 0.81 of `920cbc4` against 0.76 to 0.84. AES-GCM with VAES would be our own assembly that handles keys, which we do not want for 5%. |
+| No cipher at all for full datagrams, as a bound on any faster one | 0.71 to 0.81 of `920cbc4` against 0.76 to 0.84. AES-GCM with VAES would be our own assembly that handles keys, which we do not want for 5%. |
 | Profile-guided optimization | 17.5, 17.2, 18.0 and 17.4 against 17.9, 17.8, 16.5 and 17.3. |
 | Huge pages for the bodies | 16.3, 16.9 and 17.1 against 16.2, 15.8 and 16.4. |
 | Turns every 8 ms in a burst, not 2 | 16.5, 15.8 and 15.9 against the same three, with an eighth fewer switches. |

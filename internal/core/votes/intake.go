@@ -171,7 +171,7 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 			useful = true
 		default:
 			if parsed {
-				e.vote, e.inSlab = in.memory.copy(vote)
+				e.vote, e.inSlab = in.memory.place(vote)
 			}
 			q.push(now, e)
 			fresh, useful = fresh+1, true

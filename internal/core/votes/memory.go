@@ -35,8 +35,8 @@ type memory struct {
 
 func footprint(vote *wire.Vote) int { return int(unsafe.Sizeof(*vote)) + len(vote.Data) }
 
-// copy returns a lasting copy of a vote, and whether that is in a slab.
-func (m *memory) copy(vote *wire.Vote) (copied *wire.Vote, inSlab bool) {
+// place returns a lasting copy of a vote, and whether that is in a slab.
+func (m *memory) place(vote *wire.Vote) (copied *wire.Vote, inSlab bool) {
 	if m.debt > maxDebt {
 		single := *vote
 		single.Data = slices.Clone(vote.Data)
@@ -52,7 +52,8 @@ func (m *memory) copy(vote *wire.Vote) (copied *wire.Vote, inSlab bool) {
 	}
 	copied = &m.votes[0]
 	*copied = *vote
-	copied.Data = append(m.data[:0:size], vote.Data...)
+	copied.Data = m.data[:size:size]
+	copy(copied.Data, vote.Data)
 	m.votes, m.data = m.votes[1:], m.data[size:]
 	return copied, true
 }

@@ -11,7 +11,8 @@ const (
 	Processors = 4
 	// A node takes them above busyShare of one, and gives all but one back below idleShare. Less spares
 	// the event loop more waits for a job, and costs a lightly loaded node a third more processor time.
-	busyShare, idleShare = 0.10, 0.05
+	// So idleShare is three quarters of busyShare: a node that would need less than that on one gives the rest back.
+	busyShare, idleShare = 0.10, 0.075
 )
 
 // governor sets GOMAXPROCS by the load. While Go has a processor to spare, it wakes a second thread

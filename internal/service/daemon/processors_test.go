@@ -12,7 +12,7 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		used time.Duration // in a second
 		want int
-	}{{70 * time.Millisecond, 3}, {10 * time.Millisecond, 1}, {70 * time.Millisecond, 1}, {time.Second, 3}} {
+	}{{90 * time.Millisecond, 3}, {70 * time.Millisecond, 1}, {90 * time.Millisecond, 1}, {time.Second, 3}} {
 		if g.adjust(g.at.Add(time.Second), g.used+step.used); runtime.GOMAXPROCS(0) != step.want {
 			t.Errorf("%d processors after a second that took %v, want %d", runtime.GOMAXPROCS(0), step.used, step.want)
 		}

@@ -94,6 +94,39 @@ func TestFieldArithmetic(t *testing.T) {
 	}
 }
 
+// Every comparison rests on reduction, which changes course at each multiple of p that loose limbs can hold.
+func TestReductionAroundEveryMultipleOfP(t *testing.T) {
+	needKernel(t)
+	const mostCarried = looseBound>>limbBits - 1
+	for multiple := range int64(mostCarried + 1) {
+		for offset := int64(-20); offset <= 20; offset++ {
+			n := big.NewInt(multiple + 1)
+			n.Mul(n, prime).Add(n, big.NewInt(offset))
+			var wide, reduced element
+			for lane := range lanes {
+				// Each lane spreads the number over its limbs in another way.
+				rest := new(big.Int).Set(n)
+				for i := limbs - 1; i >= 0; i-- {
+					limb := new(big.Int).Rsh(rest, uint(i*limbBits))
+					wide[i][lane] = limb.Uint64()
+					if i > 0 {
+						wide[i][lane] -= min(wide[i][lane], []uint64{0, 1, 2, mostCarried}[(lane+i*(lane/4))%4])
+					}
+					rest.Sub(rest, limb.SetUint64(wide[i][lane]).Lsh(limb, uint(i*limbBits)))
+				}
+			}
+			asm.reduceElements(&reduced, (*looseElement)(&wide), 1)
+			want := new(big.Int).Mod(n, prime)
+			for lane := range lanes {
+				got := laneOf(&reduced, lane)
+				if joined(got, limbBits).Cmp(want) != 0 || slices.Max(got) > limbMask {
+					t.Fatalf("%x was reduced to %x", laneOf(&wide, lane), got)
+				}
+			}
+		}
+	}
+}
+
 // The formulas are polynomials, so they can be tried on extreme limbs that are no points of the curve.
 func TestPointFormulas(t *testing.T) {
 	needKernel(t)

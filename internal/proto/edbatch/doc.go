@@ -29,7 +29,8 @@
 //	sum.go       the sum, by Pippenger's method
 //	kernel.go    the assembly's functions, and the bounds that they rely on
 //	choice.go    which instruction set, and the self-test
-//	gen          the assembly's source. gen/limb.go shows why no limb overflows.
+//	gen          the assembly's source. gen/limb.go shows why no limb overflows, and
+//	             gen/prove.py checks that, and the formulas, on the assembly itself.
 package edbatch
 
 //go:generate go run -C gen . -out ../kernel_amd64.s

@@ -37,6 +37,19 @@ func TestSumsAreTheLibrarys(t *testing.T) {
 	}
 }
 
+func TestEveryLengthInEveryLane(t *testing.T) {
+	for size := range 33 * sha256.BlockSize {
+		messages := randomMessages(Lanes, size)
+		var sums [Lanes][sha256.Size]byte
+		Sum(sums[:], messages)
+		for lane, message := range messages {
+			if sums[lane] != sha256.Sum256(message) {
+				t.Fatalf("a wrong hash for %d bytes in lane %d", size, lane)
+			}
+		}
+	}
+}
+
 func BenchmarkSum(b *testing.B) {
 	for _, count := range []int{fewest - 1, fewest, Lanes} {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {

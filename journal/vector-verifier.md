@@ -129,6 +129,8 @@ It is twice as fast as the library on large batches, as estimated. It was timed 
   It also leaves out single instructions at random: the tests caught 150 of 150 with IFMA, and 100 of 100 with AVX2.
 - **Other processors.** Under QEMU a Haswell chose AVX2, a Nehalem and an arm64 build chose the library, and all gave the right verdicts.
 
+[An independent review](vector-verifier-review.md) found no fault, and added a check of the assembly itself.
+
 Two mistakes were found on the way. One planted bug, which overlooked a key that is no point, got past the tests: each new key was first tried in lane 0,
 where the base point had overwritten the stale key that the forgery needed. And the allocator could reuse a stack slot just before its last read. We saw that by
 reading; no test had failed.

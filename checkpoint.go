@@ -7,10 +7,11 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
-// overdue is the time within which every connected node gets a block.
-const overdue = 10 * time.Second
+// overdue is the age at which a stream should have seen its node reach its positions.
+const overdue = stream.Patience
 
 // checkpoint returns the positions of [Config.Checkpoint], or nil if there is none.
 func (c *Config) checkpoint() []store.Position {

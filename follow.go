@@ -92,7 +92,9 @@ func (n *Node) Follow(after Cursor) (*BlockStream, error) {
 
 func (n *Node) streamAfter(cursor stream.Cursor) *BlockStream {
 	ahead := slices.DeleteFunc(cursor.Positions(), func(at store.Position) bool { return !n.store.Ahead(at) })
-	return &BlockStream{node: n, follower: stream.Follow(n.store, cursor), opened: time.Now(), ahead: ahead}
+	s := &BlockStream{node: n, follower: stream.Follow(n.store, cursor), opened: time.Now(), ahead: ahead}
+	s.follower.WaitForBlocks(func() time.Duration { return time.Since(s.opened) }, func() bool { return n.Ready() == nil })
+	return s
 }
 
 // Next waits for the next event. A [*GapError] or [ErrClosed] ends the stream. After any other
@@ -115,21 +117,20 @@ func (s *BlockStream) Next(ctx context.Context) (Event, error) {
 			s.gap = &GapError{Producer: e.Producer, First: e.Seq, Last: e.Last, Others: e.Others, Checkpoint: s.cursorAfter(&e)}
 		case ok:
 			return s.eventOf(&e), nil
-		case s.stranded() && s.follower.GiveUpOnPositions():
 		default:
+			var recheck <-chan time.Time
+			if s.follower.Waiting() {
+				recheck = time.After(stream.Recheck)
+			}
 			select {
 			case <-changed:
+			case <-recheck:
 			case <-ctx.Done():
 			case <-s.node.life.Done():
 			}
 		}
 	}
 	return Event{}, s.gap
-}
-
-// stranded reports whether the stream has long waited at a position that the node, though ready, has not reached.
-func (s *BlockStream) stranded() bool {
-	return time.Since(s.opened) >= overdue && slices.ContainsFunc(s.ahead, s.node.store.Ahead) && s.node.Ready() == nil
 }
 
 // Reached returns the positions to store for the event that Next returned last: one for a block, those at which

@@ -20,6 +20,7 @@ type connection struct {
 	follower Follower
 	changed  <-chan struct{} // if not nil, the follower has nothing to say until it is closed
 	reading  bool
+	timed    bool // the follower will be asked again even if nothing changes
 }
 
 func (c *consumer) hangUp() { c.link = nil }
@@ -46,6 +47,7 @@ func (h *host) consume() {
 		c.hangUp()
 	}
 	if !ok {
+		h.recheck(link)
 		return
 	}
 	link.reading, link.changed = true, nil
@@ -53,6 +55,20 @@ func (h *host) consume() {
 		if c.link == link {
 			link.reading = false
 			h.commit(&event)
+			h.consume()
+		}
+	})
+}
+
+// recheck asks a follower again after a while, if it waits for time to pass.
+func (h *host) recheck(link *connection) {
+	if link.timed || !link.follower.Waiting() {
+		return
+	}
+	link.timed = true
+	h.at(h.now+stream.Recheck, func() {
+		if h.consumer.link == link {
+			link.timed, link.changed = false, nil
 			h.consume()
 		}
 	})

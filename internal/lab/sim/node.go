@@ -25,11 +25,16 @@ type Client interface {
 // Follower is a stream of blocks, as *stream.Follower gives it.
 type Follower interface {
 	NextBody() (stream.Event, bool, error)
+	Waiting() bool
 }
 
 type client struct{ p *process }
 
-func (c client) Follow(after stream.Cursor) Follower { return stream.Follow(c.p.store, after) }
+func (c client) Follow(after stream.Cursor) Follower {
+	f, opened := stream.Follow(c.p.store, after), c.p.env.Now()
+	f.WaitForBlocks(func() time.Duration { return c.p.env.Now() - opened }, c.p.core.Chain.Ready)
+	return f
+}
 
 func (c client) FollowFromStart() Follower { return stream.FollowFromStart(c.p.store) }
 

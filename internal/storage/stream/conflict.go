@@ -20,7 +20,7 @@ import (
 //     remembers, or fail to link up before it, or a lineage of the first mark is not the store's (ancestry.go).
 //     Nothing says where such a fork began, so these are possible conflicts.
 //   - It lies further back, and the first mark says that the application may not have heard of it (crossing.go).
-//   - It lies further back and replaces another, and the mark's lineage does not lead back to it.
+//   - It lies further back and replaces another, and the mark's lineage does not lead back to it (replacement.go).
 
 // lateConflict tells of the store's conflicts that lie behind the cursor. A cursor does not say which
 // conflicts its application has heard of, so a new stream tells all that are retained.

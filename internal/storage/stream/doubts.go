@@ -15,6 +15,8 @@ type doubts struct {
 	queue    []uint64 // the numbers to judge, in order
 	replaced []uint64 // those of replacements that have been neither ruled out nor named
 
+	taken []store.Position // the replacements that were ruled out, which still holds if the evidence is lost
+
 	below uint64      // every lower number is suspect
 	near  store.Range // and so are these, which lie between a shared header and the trail
 }
@@ -92,25 +94,5 @@ func (f *Follower) judgeDoubts(l *lane, named []ident.Hash) (e Event, ok bool) {
 			e, ok = f.tell(l, seq, f.held(l, seq))
 		}
 	}
-	return e, ok
-}
-
-// judgeReplacements names the next replacement that the application's lineage does not lead back to.
-// Blocks that the store has yet to get are no evidence of that, so it waits for them.
-func (f *Follower) judgeReplacements(l *lane) (e Event, ok bool) {
-	l.doubts.replaced = slices.DeleteFunc(l.doubts.replaced, func(seq uint64) (judged bool) {
-		mark := l.opened
-		if seq > mark.Seq {
-			mark = l.Mark
-		}
-		mayLearn := mark.Lineage() != 0 && (!f.gaveUp || !f.store.Ahead(mark.Position))
-		if ok || mayLearn && !f.holds(l, seq+1, mark.Seq) {
-			return false
-		}
-		if !f.descendsFromHeld(mark, seq) {
-			e, ok = f.tellPossible(l, seq)
-		}
-		return true
-	})
 	return e, ok
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Follower is one stream. It has one owner and never waits: when it has nothing to say, ask again
-// after the store's Changed channel, taken beforehand, is closed.
+// after the store's Changed channel, taken beforehand, is closed, and after Recheck if it is Waiting.
 //
 // It delivers exactly one version of each sequence number, and of the producers' next blocks the one
 // that was published first. Conflicts are told at least once. An event costs it work only for the
@@ -23,7 +23,7 @@ type Follower struct {
 	store   *store.Store
 	started bool
 	ended   bool
-	gaveUp  bool // see GiveUpOnPositions
+	patient func() bool // see WaitForBlocks
 	// proposed is the checkpoint that the node was checking when the stream was opened.
 	proposed []store.Position
 
@@ -31,6 +31,7 @@ type Follower struct {
 	revision uint64  // of the store, up to which changed lanes have been put in stale
 	serial   uint64  // of the last of the store's conflicts that was looked at
 	stale    []*lane // to be reviewed before the next block is chosen
+	waiting  []*lane // to be reviewed when the stream is no longer patient
 	ready    queue
 	gone     map[ident.Key]*lane // their next block was gone at the last review
 }
@@ -61,7 +62,10 @@ func Follow(s *store.Store, after Cursor) *Follower {
 
 // FollowFromStart returns a stream that begins where the node's history does, with a Start event.
 func FollowFromStart(s *store.Store) *Follower {
-	return &Follower{store: s, proposed: s.Proposed(), lanes: map[ident.Key]*lane{}, gone: map[ident.Key]*lane{}}
+	return &Follower{
+		store: s, patient: func() bool { return false }, proposed: s.Proposed(),
+		lanes: map[ident.Key]*lane{}, gone: map[ident.Key]*lane{},
+	}
 }
 
 // origin returns where a stream without a cursor begins, once that is settled. If the history has turned out to
@@ -112,16 +116,6 @@ func (f *Follower) Cursor() (c Cursor) {
 
 // Producers returns how many producers the stream's cursor or its store knows of.
 func (f *Follower) Producers() int { return len(f.lanes) }
-
-// GiveUpOnPositions says that the store may never reach those of the stream's first positions that are ahead of it.
-// The stream then names the replacements that it had hoped to rule out. It reports whether that is news.
-func (f *Follower) GiveUpOnPositions() bool {
-	if f.gaveUp {
-		return false
-	}
-	f.gaveUp, f.revision = true, 0 // every lane is reviewed again
-	return true
-}
 
 // Next returns the next event if there is one now. It does no I/O.
 func (f *Follower) Next() (Event, bool) {
@@ -176,6 +170,7 @@ func (f *Follower) peek() (Event, bool) {
 	for _, producer := range changed {
 		f.stale = append(f.stale, f.lane(producer))
 	}
+	f.endWaits()
 	if e, ok := f.lateConflict(); ok {
 		return e, true
 	}

@@ -45,6 +45,7 @@ type rover struct {
 	store    *store.Store
 	now      time.Duration
 	gone     uint64 // nobody has what the node lacks up to it
+	node     node
 	follower *stream.Follower
 
 	taken    []*block.Header
@@ -59,7 +60,7 @@ func (r *rover) resume(t *rapid.T) {
 	if r.byPosition && len(r.taken) > 0 {
 		cursor = stream.Cursor{r.position}
 	}
-	r.follower, r.openedAt = stream.Follow(r.store, cursor), len(r.taken)
+	r.follower, r.openedAt = r.node.follow(r.store, cursor), len(r.taken)
 }
 
 // forkedAt reports whether the branches have several bodies for a number.
@@ -67,9 +68,13 @@ func (r *rover) forkedAt(seq uint64) bool {
 	return slices.ContainsFunc(r.branches, func(b []store.Item) bool { return b[seq-1].Header.Hash != r.branches[0][seq-1].Header.Hash })
 }
 
-// cutOffReplacement reports whether a number has a replacement, and a block is gone that would show that the application took it.
+// cutOffReplacement reports whether a number has a replacement, and a block is gone or overdue that would show that the application took it.
 func (r *rover) cutOffReplacement(seq uint64) bool {
-	return r.branches[0][seq-1].Header.Replaces && seq < r.gone && uint64(len(r.store.Between(st.Alice, seq+1, r.gone))) < r.gone-seq
+	lost := r.gone
+	if r.node == caughtUp {
+		lost = uint64(len(r.taken))
+	}
+	return r.branches[0][seq-1].Header.Replaces && seq < lost && uint64(len(r.store.Between(st.Alice, seq+1, lost))) < lost-seq
 }
 
 // read takes and judges an event, if there is one.
@@ -114,6 +119,24 @@ func (r *rover) checkLineage(t *rapid.T) {
 	}
 }
 
+// idle lets time pass on a ready node to which no block comes, and checks that no held replacement is left out.
+// Like a real node, it declares nothing gone from its base on.
+func (r *rover) idle(t *rapid.T) {
+	r.node = caughtUp
+	for r.read(t) {
+	}
+	r.gone = max(r.gone, min(r.store.Base(st.Alice)-1, uint64(len(r.taken))))
+	r.store.SetGone(st.Alice, r.gone+1)
+	for r.read(t) {
+	}
+	for _, h := range r.store.Between(st.Alice, 1, uint64(len(r.taken))) {
+		if h.Replaces && !r.heard[h.Hash] {
+			t.Fatalf("the replacement of block %d was neither delivered nor named to a stream opened at %d", h.Seq, r.openedAt)
+		}
+	}
+	r.node = node{}
+}
+
 // settle fills the node's holes from a branch, reads to the end, and checks that no held version is left out.
 func (r *rover) settle(t *rapid.T, branch []store.Item) {
 	for _, item := range branch {
@@ -141,7 +164,7 @@ func TestEveryVersionOfLongForksIsDeliveredOrNamedAndNothingElse(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := &rover{branches: drawBranches(t), byPosition: rapid.Bool().Draw(t, "by position"), disk: memfs.New(), heard: map[ident.Hash]bool{}}
 		r.store = st.Open(t, r.disk)
-		r.follower = stream.Follow(r.store, nil)
+		r.follower = r.node.follow(r.store, nil)
 		branch := func(t *rapid.T) []store.Item {
 			return r.branches[rapid.IntRange(0, len(r.branches)-1).Draw(t, "branch")]
 		}
@@ -158,8 +181,14 @@ func TestEveryVersionOfLongForksIsDeliveredOrNamedAndNothingElse(t *testing.T) {
 					r.read(t)
 				}
 			},
-			"resume":        r.resume,
-			"lose segments": func(t *rapid.T) { loseBlocks(t, r.store, r.disk) },
+			"replace": func(t *rapid.T) { // the last block that its producer signs for a while
+				b := branch(t)
+				i := slices.IndexFunc(b, func(item store.Item) bool { return item.Header.Replaces })
+				st.Save(t, r.store, r.now, b[:i+1]...)
+			},
+			"the key is idle": r.idle,
+			"resume":          r.resume,
+			"lose segments":   func(t *rapid.T) { loseBlocks(t, r.store, r.disk) },
 			"blocks are gone": func(t *rapid.T) {
 				r.gone = uint64(rapid.IntRange(0, len(r.taken)).Draw(t, "through"))
 				r.store.SetGone(st.Alice, r.gone+1)

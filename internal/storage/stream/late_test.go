@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -76,12 +77,26 @@ func TestAStreamForgetsPrunedBlocksAndStillNamesTheirRivals(t *testing.T) {
 
 var replacing6 = withHeader(6, func(h *block.Header) { h.Replaces = true })
 
+// node is what a stream knows of its node besides the store.
+type node struct {
+	age   time.Duration // of the stream
+	ready bool
+}
+
+var caughtUp = node{age: stream.Patience, ready: true}
+
+func (n *node) follow(s *store.Store, after stream.Cursor) *stream.Follower {
+	f := stream.Follow(s, after)
+	f.WaitForBlocks(func() time.Duration { return n.age }, func() bool { return n.ready })
+	return f
+}
+
 func TestAReplacementIsNotNamedToItsReaderByANodeThatIsBehind(t *testing.T) {
 	items := signed(21, replacing6)
 	for lacking := 6; lacking < 20; lacking++ {
 		for _, held := range [][]store.Item{items[:lacking], slices.Concat(items[:lacking], items[lacking+1:20])} {
 			s := storeWith(t, held...)
-			f := stream.Follow(s, asPosition(items[:20]))
+			f := new(node).follow(s, asPosition(items[:20]))
 			expect(t, f, "")
 			st.Save(t, s, 0, items...)
 			expect(t, f, "a21")
@@ -91,19 +106,63 @@ func TestAReplacementIsNotNamedToItsReaderByANodeThatIsBehind(t *testing.T) {
 
 func TestAReplacementIsNamedOnceNoBlockCanRuleOutTheOriginal(t *testing.T) {
 	items := signed(20, replacing6, otherBytes(7, 7))
-	for name, settle := range map[string]func(*store.Store, *stream.Follower){
-		"another history arrives": func(s *store.Store, _ *stream.Follower) { st.Save(t, s, 0, items...) },
-		"the blocks are gone":     func(s *store.Store, _ *stream.Follower) { s.SetGone(st.Alice, 21) },
-		"the wait is over":        func(_ *store.Store, f *stream.Follower) { f.GiveUpOnPositions() },
+	for name, settle := range map[string]func(*store.Store, *node){
+		"another history arrives": func(s *store.Store, _ *node) { st.Save(t, s, 0, items...) },
+		"the blocks are gone":     func(s *store.Store, _ *node) { s.SetGone(st.Alice, 21) },
+		"the wait is over":        func(_ *store.Store, n *node) { *n = caughtUp },
 	} {
-		s := storeWith(t, items[:10]...)
-		f := stream.Follow(s, asPosition(signed(20)))
+		s, n := storeWith(t, items[:10]...), new(node)
+		f := n.follow(s, asPosition(signed(20)))
 		expect(t, f, "")
-		settle(s, f)
+		settle(s, n)
 		if !drain(f)[6] {
 			t.Errorf("%s, and the replacement is not named", name)
 		}
 	}
+}
+
+func TestAReplacementIsNamedThoughOnlyTheHeaderOfThePositionIsLeft(t *testing.T) {
+	disk, n := memfs.New(), new(node)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, signed(8)...)
+	loseBlocks(t, s, disk)
+	st.Save(t, s, 0, signed(6, otherBytes(6, 6), replacing6)...)
+	f := n.follow(s, asPosition(signed(8)))
+	for _, *n = range []node{{age: stream.Patience - 1, ready: true}, {age: stream.Patience}} {
+		expect(t, f, "")
+		if !f.Waiting() {
+			t.Errorf("on %+v the stream does not ask to be woken", *n)
+		}
+	}
+	*n = caughtUp
+	expect(t, f, "conflict(a6)?")
+	if f.Waiting() {
+		t.Errorf("the stream still asks to be woken")
+	}
+}
+
+func TestAnOldStreamDoesNotNameItsReplacementWhileLostBlocksAreFetchedAgain(t *testing.T) {
+	items, disk, n := signed(20, replacing6), memfs.New(), caughtUp
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, items...)
+	f := n.follow(s, asPosition(items))
+	expect(t, f, "")
+	loseBlocks(t, s, disk)
+	for _, item := range items {
+		st.Save(t, s, 0, item)
+		expect(t, f, "")
+	}
+}
+
+func TestAnOldStreamWaitsForBlocksBelowTheBaseUntilTheyAreGone(t *testing.T) {
+	items, n := signed(20, replacing6), caughtUp
+	s := storeWith(t, items[10:]...)
+	st.Must(t, s.BeginAfter(st.After(items[9])))
+	f := n.follow(s, asPosition(items))
+	st.Save(t, s, 0, items[5]) // fetched for another stream
+	expect(t, f, "")
+	s.SetGone(st.Alice, 11)
+	expect(t, f, "conflict(a6)?")
 }
 
 func TestAForkIsNamedThoughTheLinkBreaksBetweenTheOldestHashAndTheOldestHeader(t *testing.T) {

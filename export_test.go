@@ -1,4 +1,6 @@
 package larkcast
 
-// MakeOverdue makes a stream as old as it has to be to give up on a position.
-func (s *BlockStream) MakeOverdue() { s.opened = s.opened.Add(-overdue) }
+import "time"
+
+// MakeOverdue makes a stream so old that it gives up on a position after a while.
+func (s *BlockStream) MakeOverdue(after time.Duration) { s.opened = s.opened.Add(after - overdue) }

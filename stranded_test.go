@@ -48,7 +48,7 @@ func TestAReplacementIsNamedToAPositionThatAReadyNodeDoesNotReach(t *testing.T) 
 	must(t, peer.Close())
 	wantError(t, m.Start().Ready(), larkcast.ErrNotReady)
 	blocks := resume()
-	blocks.MakeOverdue()
+	blocks.MakeOverdue(0)
 	expectSilence(blocks) // the node may be behind
 
 	peer.Start()
@@ -59,4 +59,11 @@ func TestAReplacementIsNamedToAPositionThatAReadyNodeDoesNotReach(t *testing.T) 
 		t.Errorf("the stream says %+v", e)
 	}
 	expectSilence(blocks)
+
+	blocks = resume()
+	blocks.MakeOverdue(2 * time.Second)
+	beforePruning, stop := context.WithTimeout(ctx, 15*time.Second) // nothing else wakes the stream
+	defer stop()
+	_, err = blocks.Next(beforePruning)
+	must(t, err)
 }

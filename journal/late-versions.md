@@ -30,7 +30,26 @@ The two progress numbers and the list of covered forks are gone. A possible conf
 | --- | --- |
 | Name it at once, as before | Any node that is one block behind gives a false alarm. |
 | Wait until the node reaches the position | If that branch was lost and the key stays idle, the replacement is never named. |
-| Wait, but not once a ready node has stayed short of the position for 10 s | Chosen. It is the rule of the note `position_ahead`. |
+| Wait, but not once a ready node has stayed short of the position for 10 s | Chosen at first, as the rule of the note `position_ahead`. The wait did not always end: see the next section. |
+| Wait, but not once the node is ready and the stream is 10 s old | Chosen. Blocks below the base are still awaited, because the node either fetches them or declares them gone. |
+
+## A wait with no end
+
+Small seed 120002599 at 712be7d gave `conflict_untold`. Applications on positions had taken block 5. All that survived was the header of block 4, the operator replaced 1 to 4,
+and the key then stayed idle. Each stream waited for a block 5 by which to judge the replacements. The checker was right. The first rule had three faults.
+
+| fault | who met it | now |
+| --- | --- | --- |
+| The caller had to end the wait, and only the Go API did. | The simulator, in this seed | The rule is in the stream. A caller lends it an age and the node's readiness, and without those it does not wait. |
+| The rule was looked at only when the store changed. | A real node, which named the replacement up to 30 s late | A waiting stream is asked again every 250 ms. |
+| The wait ended only for a position above every header. A store keeps its latest header for good, and nothing above its base is declared gone. | A real node that lost its segments, for as long as the key stayed idle. Found by reading. | The end does not depend on headers. |
+
+The invariant: every wait has an end that needs no further block. An old stream no longer waits while lost segments are fetched again, so it remembers the replacements
+that it has ruled out. A clock for each wait was not built: it would hold every new replacement back for 10 s.
+The price is a possible conflict for nothing, if a ready node still lacks a block before the position after 10 s. A stream that is always closed sooner never ends its wait.
+
+The model had missed this because it filled every hole before it looked. It now also looks while the key is idle, and can lose everything and replace a part.
+With a wait that never ends it failed after 4 to 67 cases, and with the first rule after 6 to 88, in five runs each. As built, 4,000 cases passed, and so did 500 small schedules from 123000000.
 
 ## What else was found
 

@@ -181,10 +181,13 @@ func TestEveryVersionOfLongForksIsDeliveredOrNamedAndNothingElse(t *testing.T) {
 					r.read(t)
 				}
 			},
-			"replace": func(t *rapid.T) { // the last block that its producer signs for a while
+			"all is lost and replaced": func(t *rapid.T) {
+				loseBlocks(t, r.store, r.disk)
+				r.resume(t)
 				b := branch(t)
-				i := slices.IndexFunc(b, func(item store.Item) bool { return item.Header.Replaces })
-				st.Save(t, r.store, r.now, b[:i+1]...)
+				last := slices.IndexFunc(b, func(item store.Item) bool { return item.Header.Replaces })
+				st.Save(t, r.store, r.now, b[:last+1]...)
+				r.idle(t)
 			},
 			"the key is idle": r.idle,
 			"resume":          r.resume,

@@ -45,10 +45,10 @@ func (o *Overlay) rest(c *contact, atLeast time.Duration) {
 	c.ping.due = o.env.Now() + atLeast + time.Duration(o.env.Rand.Int64N(int64(spread)))
 }
 
-// doubt cuts a contact's rest down to the shortest.
-func (c *contact) doubt() {
+// doubt has a contact's rest end at a time, or when the shortest rest does if that is later.
+func (c *contact) doubt(at env.Time) {
 	if !c.ping.waiting {
-		c.ping.due = min(c.ping.due, c.ping.rested)
+		c.ping.due = min(c.ping.due, max(at, c.ping.rested))
 	}
 }
 
@@ -143,7 +143,7 @@ func (o *Overlay) heedReports(tops []uint64) {
 		if c == nil || o.env.Now()-c.Heard <= cutOffAfter {
 			continue
 		}
-		c.doubt()
+		c.doubt(o.env.Now())
 		if o.pingDue(c) {
 			o.Probe(&c.Peer)
 		}

@@ -32,6 +32,8 @@ const (
 	cutOffAfter = 3 * time.Second
 	cutOffPings = 25
 	longestRTT  = 2 * time.Second
+	// linkCheckGap is the least time between checks of the node's own link. Each retry to a suspect should have one.
+	linkCheckGap = 250 * time.Millisecond
 	// pingHoldups is how many holdups a Pong is waited for. A retry is work for the peer that has the least time.
 	pingHoldups = 4
 	// maxAwaited is how many retries may leave before a Pong for the first ping no longer counts.
@@ -232,7 +234,7 @@ func (o *Overlay) overdue(c *contact) {
 // checkOwnLink pings a contact in good standing. Its answer shows that this node's link works.
 func (o *Overlay) checkOwnLink() {
 	now := o.env.Now()
-	if now-o.live.linkChecked < sweepGap {
+	if now-o.live.linkChecked < linkCheckGap {
 		return
 	}
 	o.live.linkChecked = now
@@ -250,7 +252,7 @@ func (o *Overlay) noteSilence() {
 	}
 	l.alarmUntil = now + alarmFor
 	for _, c := range o.roster.items {
-		c.doubt()
+		c.doubt(l.alarmUntil) // by then most that live have probed their own tables, and need no Ping
 	}
 	o.probeTable(func(c *contact) bool { return now-c.Heard > cutOffAfter })
 }

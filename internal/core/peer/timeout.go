@@ -50,7 +50,7 @@ func (p *Peer) TimedOut(now, sent env.Time) {
 func (p *Peer) Answered() { p.timedOut = 0 }
 
 // estimate starts from the handshake's round trip. RFC 9002 takes half of the first sample for the
-// variance, but most peers are sampled only by a ping in 20 s, and would be waited for three round
+// variance, but most peers are sampled only by a rare ping, and would be waited for three round
 // trips for minutes.
 func (p *Peer) estimate() (smoothed, variance time.Duration) {
 	if p.smoothed == 0 {

@@ -39,7 +39,7 @@ if gotHeader {
 }
 ```
 
-It was tried with `go test -overlay`. The checker's tests pass, and so do seeds 112000879, 91000692 and 91001103, and 400 small schedules from 131,001,000, counting
+It has since been applied, with both stories. It was tried with `go test -overlay`. The checker's tests pass, and so do seeds 112000879, 91000692 and 91001103, and 400 small schedules from 131,001,000, counting
 wrong answers and stuck nodes. A sample of 400 does not show that the product never leans on the gap.
 
 The reason that was given for `189b0d4` is wrong in one detail. The listener does not record questions for a header. In seed 112000879 the ref came in a

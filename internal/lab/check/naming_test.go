@@ -94,6 +94,11 @@ func TestARefBindsANumberOnlyIfItsSenderCouldBeAsked(t *testing.T) {
 	tell(t, []story{
 		{"a holder pauses for a moment", holderPauses(ms), breaks(check.SeqReused, check.ConfirmedTwice)},
 		{"or until under 2 s are left", holderPauses(2200 * ms), breaks(check.ConfirmedTwice)},
+		{"a sender with only the header pauses for a moment", refFrom(4, fault(scenario.Pause, 15900*ms, ms, 4)), reused},
+		{"the sender gets the header 2.1 s after its ref", func(w *world) {
+			w.wakeAndSignAgain().Mentions = []record.Mention{{Arrived: record.Arrived{At: 14 * sec, From: 4}, Ref: w.headers[4].Ref()}}
+			w.hasHeader(4, 16100*ms, 4)
+		}, reused},
 		{"its sender is out of reach", refFrom(3), nil},
 		{"or stops within 2 s", refFrom(4, fault(scenario.Pause, 16*sec-ms, 3*sec, 4)), nil},
 		{"or later", refFrom(4, fault(scenario.Pause, 16*sec+ms, 3*sec, 4)), reused},

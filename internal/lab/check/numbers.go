@@ -174,14 +174,19 @@ func (c *checker) mentioned(v *version, n *node, first, last time.Duration) bool
 }
 
 // couldAsk reports whether a node had 2 s in touch with the sender of a ref: those after it came, if the sender
-// had the header by then, or any before a later time in which the sender had the block.
+// had the header by then, or any before a later time in which the sender had it.
 func (c *checker) couldAsk(n, sender *node, v *version, came, by time.Duration) bool {
 	_, shown := c.shown(sender, came+notice, func(b record.Block) bool { return b == v.Block })
 	hasHeader := shown || sender.recorded(v, came)
 	if hasHeader && c.inTouch(sender, n, came, came+notice) {
 		return true
 	}
-	open := sender.kept(v).and(sender.serves).and(n.serves).and(spans{{came, by}})
+	has := sender.kept(v)
+	header, gotHeader := c.shown(sender, by, func(b record.Block) bool { return b == v.Block })
+	if gotHeader {
+		has = has.or(span{header.At, by})
+	}
+	open := has.and(sender.serves).and(n.serves).and(spans{{came, by}})
 	for k, cut := range c.topology.Cuts {
 		if cut.Picked[sender.Index] != cut.Picked[n.Index] {
 			open = open.without(spans{c.cuts[k]})

@@ -100,8 +100,12 @@ A sweep of 60,000 small, 3,000 full-size and 3,000 voting schedules, after [lag]
 No finite rule closes the last case: on a chain whose blocks overlap some header is always newer than the last wait, and a pushed one may be old. A miss now takes two such
 coincidences in a row. We did not wait until nothing is awaited, since a node on such a chain would never be ready.
 
-Seed 112000879 (`seq_reused`) was the checker's. A producer sent a ref to three paused nodes and lost its disk. They woke and asked each other for the header, which no node had.
-The checker took those questions for a sender that could have been asked. No node can wait for such a header, since anybody can invent a ref. A ref now counts if its sender had the header.
+Seed 112000879 (`seq_reused`) was the checker's. A producer sent a ref to three paused nodes and lost its disk. They woke and passed it on to each other, and no node had the header.
+The checker took each for a sender that could have been asked. No node can wait for such a header, since anybody can invent a ref. A ref now counts if its sender had the header.
 
 The next sweep, of 36,000, showed that second wait spent too early (120010998): it began when the peers allowed the start to end, though a full disk then kept it open for 10 s. It now begins when the store allows too.
 Full-size seed 121002706 ends with blocks lacking, and is the pull's: 26 wiped nodes ask one holder, whose cap on upload gives each a trickle of 55 KB a second of the same block.
+
+Seed 124017041 (`false_absence`) was a false age. A node fetched a lost block again, a forging peer's answer came first, and the block was saved as older than the window. When every other
+disk was lost, the joiners skipped it as expired. Such an age was already held against the peer's head, but this request goes to peers whose head the node does not have. It is now not believed without one.
+A peer that lies alike in its head and its ages can still mislead a node that is catching up. That costs a block only if every other holder is lost.

@@ -197,8 +197,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		if e.Bare || h.Producer != l.key {
 			continue
 		}
-		// An age that belies the peer's own head would make every later joiner skip the block.
-		if age > 2*c.Store.Window() && slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.row.peer == from && cl.Start == h.Seq }) {
+		if !c.plausibleAge(l, from, h.Seq, age) {
 			age = lateAfter
 		}
 		c.allowMissed(l, age+time.Duration(e.DownMs)*time.Millisecond)
@@ -244,4 +243,14 @@ func (c *Chain) keptOut(l *log, h *block.Header, age time.Duration) (needed, ove
 	}
 	_, _, over := c.quote(l, h, false)
 	return over != "", over != "" && c.greedy(l)
+}
+
+// plausibleAge holds an age past the window against the head of the peer that gave it. A false one would make every
+// later joiner skip the block, so it is not believed without a head, or far beyond what the head says.
+func (c *Chain) plausibleAge(l *log, from *peer.Peer, seq uint64, age time.Duration) bool {
+	if age <= c.Store.Window() {
+		return true
+	}
+	i := slices.IndexFunc(l.claims, func(cl *claim) bool { return cl.row.peer == from })
+	return i >= 0 && (age <= 2*c.Store.Window() || l.claims[i].Start != seq)
 }

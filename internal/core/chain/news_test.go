@@ -1,12 +1,14 @@
 package chain_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -86,5 +88,29 @@ func TestANodeIsBehindInTimeWhenABareMajorityHoldsAnUnlistedProducersBlock(t *te
 		if n.Ready() {
 			t.Errorf("node %d is still ready", n.index)
 		}
+	}
+}
+
+func TestAFalseAgeDoesNotTakeADamagedBlockOutOfTheWindow(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	h := w.history(1, 3, 5000)[0]
+	n := w.nodes[2]
+	for _, liar := range w.nodes {
+		liar.alter = func(m wire.Message) wire.Message {
+			if headers, ok := m.(*wire.Headers); ok {
+				for i := range headers.Entries {
+					headers.Entries[i].AgeMs = math.MaxUint32
+				}
+			}
+			return m
+		}
+	}
+	n.disk.Flip("0000000000000001.seg", 1000)
+	if _, err := n.Store.Read(h); err == nil {
+		t.Fatal("the damage was not found")
+	}
+	w.spread(h)
+	if start := n.Store.WindowStart(h.Producer, n.env.Now()); start != h.Seq {
+		t.Errorf("it offers joiners the blocks from %d on", start)
 	}
 }

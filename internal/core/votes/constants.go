@@ -211,6 +211,8 @@ const (
 	// maxFetch is the votes a second that are asked for. It outruns the expiry of 5,000 a second, and
 	// on top of those does not look like an overload.
 	maxFetch = 7000
+	// fetchBurst is how many seconds' worth of that may be asked for at once.
+	fetchBurst = 0.5
 	// filterBits is a filter's bits for each vote. About 2% of missing votes then look present, and the
 	// next want, with another salt, finds them.
 	filterBits = 10

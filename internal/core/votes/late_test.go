@@ -1,8 +1,11 @@
 package votes
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestLateNodesMakeNoMoreWork(t *testing.T) {
@@ -142,5 +145,21 @@ func TestRecoveryOutrunsATableOfMutePeers(t *testing.T) {
 		cast = append(cast, data)
 		w.run(2 * time.Second)
 		w.expect(w.nodes[:5], cast, 1)
+	}
+}
+
+func TestWantsThatGoUnansweredDoNotUseUpTheRateOfFetching(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	asker, holder := w.nodes[0], w.nodes[1]
+	const held = int(maxFetch * fetchBurst)
+	holder.filter = func(wire.Message) wire.Message { return nil }
+	tally := &wire.VoteTally{First: asker.window.now()>>slotBits - 20, Slots: slices.Repeat([]wire.SlotSum{{Count: uint32(held / 10), Sum: 1}}, 10)}
+	asker.hear(holder, tally)
+	if asker.recovery.afford(held / 2) {
+		t.Fatal("the want was not charged")
+	}
+	w.run(asker.recovery.wait(asker.view[holder]) + time.Millisecond)
+	if !asker.recovery.afford(held/2) || !asker.recovery.afford(held/3) {
+		t.Error("votes that never came are still charged")
 	}
 }

@@ -227,11 +227,21 @@ func (r *recovery) mayFetch() bool {
 
 // afford charges votes that are to be fetched to the downlink's share and to maxFetch.
 func (r *recovery) afford(votes int) bool {
-	const burst = 0.5 // seconds
+	seconds := float64(votes) * max(1.0/maxFetch, r.linkSeconds())
+	return r.budget.Take(r.env.Now(), min(seconds, fetchBurst/2), 1, fetchBurst)
+}
+
+// refund returns to maxFetch the votes that were asked for and have not come. Otherwise mute peers would
+// slow the node's fetching below the rate of the votes. The downlink's share stays charged, as they may yet come.
+func (r *recovery) refund(votes int) {
+	seconds := float64(votes) * max(0, 1.0/maxFetch-r.linkSeconds())
+	r.budget.Take(r.env.Now(), -seconds, 1, fetchBurst)
+}
+
+// linkSeconds returns how long one vote takes on the downlink's share for fetching.
+func (r *recovery) linkSeconds() float64 {
 	_, down := r.out.uplink.Rates()
-	size := float64(r.window.meanSize())
-	seconds := float64(votes) * max(1.0/maxFetch, size/(down*fetchShare))
-	return r.budget.Take(r.env.Now(), min(seconds, burst/2), 1, burst)
+	return float64(r.window.meanSize()) / (down * fetchShare)
 }
 
 // answered notes a part of a peer's answer to a want.
@@ -265,6 +275,7 @@ func (r *recovery) endFetch(from *peer.Peer) {
 		r.stalls++
 		r.timer.Within(max(r.polled+minPoll-now, 0))
 	}
+	r.refund(max(0, f.owed-f.got))
 	f.timer.Stop()
 	delete(r.fetches, from)
 }

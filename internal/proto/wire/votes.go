@@ -118,7 +118,7 @@ type VoteHandoff struct {
 	Gather bool
 	// Patient lets the ack wait, to be sent with later ones.
 	Patient bool
-	Votes  []*Vote
+	Votes   []*Vote
 }
 
 // VoteAck answers handoffs.

@@ -5,7 +5,8 @@ Each BUILD is a folder that holds `larkcast` and `larklab`. There are two measur
 
   node  `larkcast node` processes on loopback, told the rates of larkspur's links. A 1.5 MB block comes every 3 s,
         and every node has a reader of its block events and of its votes. The voters take turns to cast a batch
-        every 10 ms. Only the nodes' own time counts, and the figure is their mean.
+        every 10 ms. Only the nodes' own time counts, and the figure is their mean. The voters, which also sign and
+        serve the casts, and the other nodes are then given apart.
   lab   `larklab run scenarios/larkspur.toml`, where a node's time includes its shaper and serving each block's body.
 
 The summary compares each build with the first, round by round. A run that misses a block, or in which a reader gets
@@ -157,7 +158,7 @@ def measure_nodes(build: Path, rate: int, args: argparse.Namespace) -> dict[str,
         nodes = [Node(build / "larkcast", scratch / str(i)) for i in range(count)]
         links, network = list(itertools.islice(itertools.cycle(LINKS), count)), scratch / "network.toml"
         producers = [node for node, link in zip(nodes, links) if link in (CLOUD, VPS)]
-        voters = nodes[1 :: max(1, count // args.voters)][: args.voters] if args.voters < count else nodes
+        voters = nodes[1 :: args.one_voter_in]
         lists = {"producers": [n.key for n in producers], "voters": [n.key for n in voters]}
         settings = {"name": "cpu", "bootstrap": [nodes[0].address], **lists}
         network.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
@@ -183,6 +184,8 @@ def measure_nodes(build: Path, rate: int, args: argparse.Namespace) -> dict[str,
         return {
             "cpu_ms": statistics.mean(cpu_ms.values()),
             "median_node_ms": statistics.median(cpu_ms.values()),
+            "voters_ms": statistics.mean(cpu_ms[node] for node in voters),
+            "others_ms": statistics.mean(cpu_ms[node] for node in nodes if node not in voters),
             "peak_mb": max(node.peak_mb() for node in nodes),
             "missed": sum(WARM_SLOTS + blocks - n for n in held),
             "votes_read": votes_read,
@@ -212,15 +215,19 @@ def sound(figures: dict[str, float]) -> bool:
 
 
 def summary(runs: list[dict[str, float]], first: list[dict[str, float]]) -> str:
-    ratios = [run["cpu_ms"] / other["cpu_ms"] for run, other in zip(runs, first)]
+    def compared(figure: str) -> str:
+        ratios = [run[figure] / other[figure] for run, other in zip(runs, first)]
+        median = statistics.median(run[figure] for run in runs)
+        return f"{median:6.1f} ms a slot, ratio {statistics.median(ratios):.2f} (worst {max(ratios):.2f})"
+
+    kinds = [kind for kind in ["voters", "others"] if f"{kind}_ms" in runs[0]]
     return (
-        f"{statistics.median(run['cpu_ms'] for run in runs):6.1f} ms a slot,"
-        f" ratio {statistics.median(ratios):.2f} (worst {max(ratios):.2f}),"
+        f"{compared('cpu_ms')},"
         f" peak {max(run['peak_mb'] for run in runs):3.0f} MB,"
         f" {min(run['votes_read'] for run in runs):.2%} of votes at the worst reader,"
         f" {sum(run['missed'] for run in runs):.0f} blocks missed"
         f"{'' if all(map(sound, runs)) else '  NOT SOUND'}"
-    )
+    ) + "".join(f"\n{kind:>18}: {compared(f'{kind}_ms')}" for kind in kinds)
 
 
 def main() -> None:
@@ -229,7 +236,7 @@ def main() -> None:
     parser.add_argument("builds", metavar="BUILD", type=Path, nargs="+")
     parser.add_argument("--what", choices=measures, nargs="+", default=list(measures))
     parser.add_argument("--votes", type=int, nargs="+", default=[0, 500, 5000], help="a second (default: 0 500 5000)")
-    parser.add_argument("--voters", type=int, default=10, help="how many of the nodes vote, in `node` (default: 10)")
+    parser.add_argument("--one-voter-in", type=int, default=10, metavar="NODES", help="for `node` (default: 10)")
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--blocks", type=int, default=10)
     parser.add_argument("--rounds", type=int, default=3)
@@ -246,7 +253,7 @@ def main() -> None:
                 f"{what} votes={rate} {build}", *(f"{name}={value:.4g}" for name, value in figures.items()), flush=True
             )
         for build in args.builds:
-            lines.append(f"{what:4} {rate:5} votes/s: {summary(runs[build], runs[args.builds[0]])}  {build}")
+            lines += [str(build), f"{what:4} {rate:5} votes/s: {summary(runs[build], runs[args.builds[0]])}"]
     print("", *lines, sep="\n")
     raise SystemExit(0 if all_sound else 1)
 

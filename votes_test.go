@@ -307,3 +307,30 @@ func TestABatchLargerThanTheCreditIsTakenWhole(t *testing.T) {
 		got += len(arrived)
 	}
 }
+
+// A few votes are signed on the event loop, and more are signed off it.
+func TestCastsThatAreGivenUpReportExactlyWhatTheyCast(t *testing.T) {
+	t.Parallel()
+	voter := nodetest.Running(t, 2)[0]
+	var accepted atomic.Uint64
+	var all sync.WaitGroup
+	for _, size := range []int{1, 2, 16, 17, 65} {
+		all.Go(func() {
+			for i := range 20 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i)*20*time.Microsecond)
+				count, err := voter.VoteAs(ctx, voter.Key(), slices.Repeat([][]byte{{1}}, size)...)
+				cancel()
+				if (err == nil) != (count == size) {
+					t.Errorf("%d of %d votes were accepted, with the error %v", count, size, err)
+				}
+				accepted.Add(uint64(count))
+			}
+		})
+	}
+	all.Wait()
+	status, err := voter.Status()
+	must(t, err)
+	if accepted.Load() != status.Votes.Cast {
+		t.Fatalf("%d votes were accepted, and %d cast", accepted.Load(), status.Votes.Cast)
+	}
+}

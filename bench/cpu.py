@@ -43,6 +43,8 @@ LINKS = [CLOUD, CABLE, FIBRE, VPS, CABLE, FIBRE, DSL, CABLE] * 2 + [CLOUD, CABLE
 SLOT, BLOCK, VOTE, CAST_EVERY, WARM_SLOTS = 3.0, 1_500_000, 128, 0.01, 2
 # How long the last votes may take to arrive, and the share of all votes that must.
 VOTE_WINDOW, ENOUGH_VOTES = 5.0, 0.999
+# The most votes in one request, which keeps it within the API's limit after a stall. The rest count as lost.
+LARGEST_CAST = 20_000
 
 
 def until(test: Callable[[], bool], what: str) -> None:
@@ -127,7 +129,7 @@ class Application:
             due = int((time.monotonic() - began) * rate) - self.offered
             if due > 0:
                 self.offered += due  # before the call, so that refused votes count as lost
-                votes = [base64.b64encode(os.urandom(VOTE)).decode() for _ in range(due)]
+                votes = [base64.b64encode(os.urandom(VOTE)).decode() for _ in range(min(due, LARGEST_CAST))]
                 connection.request("POST", "/v1/votes/batch", json.dumps({"votes": votes}).encode())
                 connection.getresponse().read()
 

@@ -40,6 +40,11 @@ directions with the library. A fault cannot pass for a block, because the body i
 
 Not decoding at all was the first idea: wait a moment for the last data shreds. But in about 170 arrivals a node got every data shred only once. It says Done as soon as it has enough.
 
+A second reader went through the coder and its assembly, and found no fault. The review added tests against the library: the layouts of real blocks at each beta,
+nine patterns of loss that leave spans empty or full, unaligned shreds with a check for stray writes, and four decodings at once.
+With `-every-layout` they passed for each number of data shreds from 64 to 1,400, and a sample up to the largest block.
+They catch five planted bugs of five. The earlier random test missed one, a decoder shared between calls.
+
 ### Reusing memory
 
 A block took 1.9 MB of fresh or cleared memory at its first shred, on all the nodes of a machine at once. Its bytes are used by the flight, the saver, the cache of recent blocks and

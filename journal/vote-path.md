@@ -106,6 +106,44 @@ A received vote now costs under 0.1 allocations, for slabs, slots and jobs. A ca
   for the library's verifier, and most of an allocation's price is the first touch of cold memory, which a slab has too.
 - That a copy which is used again stays in the cache. After a tick's sleep it does not.
 
+## A second profile
+
+`920cbc4`'s benchmark had two voters among the twenty nodes, and the aims were set with it. So that is the default again, and
+`--one-voter-in 2` gives the figures above. Three alternating rounds at a load of 75 to 90, as the median ratio and the worst:
+
+| votes a second | `920cbc4` | now | all nodes | the two voters | the others | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 34 | 26 | 0.81 (0.84) | 0.84 (0.87) | 0.80 (0.84) | 0.65 |
+| 500 | 93 | 58 | 0.63 (0.65) | **1.13** (1.13) | 0.54 (0.56) | 0.4 |
+| 5,000 | 453 | 160 | 0.34 (0.36) | 0.82 (0.90) | 0.28 (0.29) | 0.2 |
+
+The median node has 0.49 and 0.24. Confined to four cores, 500 a second gave 0.63 (0.66). An earlier set at 5,000 gave 0.43, in a round where
+`920cbc4` lost 6% of the votes, and 0.35. It ended in `920cbc4`'s third round with a broken connection. We took that for a cast
+over the API's size limit after a stall, and the benchmark now bounds its casts.
+
+A voter that casts fifty times a second costs more than it did. It gains little from the verifier, since half of all votes are its own. And it now
+answers for each vote until that has spread, with credit, acks and witnesses.
+
+The profile is flat. At 5,000 a second it sums to 160: the kernel's calls take 37, verifying 30, signing 12 and the IDs 5.
+No function of ours outside the verifier takes over 1.3. Each suspect was then removed, if need be by a trick that could not be shipped,
+and run side by side with the unchanged build. **None gave a gain that was worth keeping.**
+
+| trial | votes a second | without | with |
+| --- | --- | --- | --- |
+| the whole heap in huge pages: 8 and 16 page faults a slot in place of 326 and 820 | 500; 5,000 | 47.4; 131 | 49.2; 134 |
+| `GOGC=50`, which takes 12 MB off the peak | 500; 5,000 | 47.4; 131 | 48.1; 133 |
+| one processor at any load | 500; 5,000 | 47.4; 131 | 45.8; 126 |
+| [up to 16 votes are drafted, signed and cast in one turn](alternatives/cast-in-one-turn.patch): a voter, mean of six runs | 500 | 155 | 154 |
+| that, and the credit's ledgers look up no vote before it expires: a voter, two runs | 5,000 | 337, 345 | 345, 357 |
+| no wake-up when the reader of a Unix socket makes room, which Go's poller always asks for: mean of four | 500 | 46.4 | 46.6 |
+| Go's clock in place of the system call that counts a suspend: mean of four | 500 | 46.4 | 46.1 |
+
+Only the third shows anything. Nodes on one processor anyway moved as much at 500, but the voters at 5,000 went from 414 to 369. It is not taken, because votes
+[give way](votes-give-way.md) on a second thread. `crypto/ed25519`, which keeps keys expanded, signs in 22 to 27 µs against our library's 12.
+
+We had guessed that page faults (5.7 of the 160) and the hand-over of a cast would be the largest gains. The likely reason that they are none
+is that their price is cold memory, which the next piece of code then pays. If so, what is left is to wake less often, and that is the protocol's timing.
+
 ## The simulator
 
 It charged only for a vote's datagram and its signature. It now adds 1 µs for each delivery. The intake and the stream take 1.7 µs

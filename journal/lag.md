@@ -129,3 +129,11 @@ The first two rows also differ in the time to join, so the gain of the second is
 
 The storm took 2.2 s with 78% of the votes when low priority was used whenever a node lagged (one run), and 2.2 to 3.0 s with 71 to 76% when it followed a slow block.
 The simulator had promised 1.1 to 1.3 s and 93%. The machines are 97% busy either way, so the rest is the cost of votes and packets.
+
+## Ready while behind, at twice the load
+
+At `--slowdown 2.04`, 400 nodes, seeds 1 to 3, 20 nodes said that they were ready while they lacked blocks which most peers had held for 10 s. That is a wrong answer, whatever the load.
+Finding a majority takes a poll, an alarm and a census in 3 s, and each of those waits for a processor there. Longer timeouts, which cure the rest, make this worse.
+
+So a node that lags goes by what it knows without asking: the age of the blocks that it awaits. That left none of the 20, and the p95 as it was (28.5, 6.6, 11.5 s against 27.5, 7.3, 13.1).
+The price is 23 cases of `ready_late`, since a starved node is also slow to learn that it has caught up. We did not use the age alone on an idle node: a minority that offers a header and withholds its body could then make it unready.

@@ -16,6 +16,10 @@ const (
 	// census is how many contacts a ready node asks each second while it may be about to fall behind. Fewer leave
 	// a narrow majority to the luck of the draw, and to answers that are seconds old.
 	census = 64
+	// From a lag of slowPolls on, a census may end after lateAfter. Each header then counts as starvedTurns lags older,
+	// for the time that it waited to be read and that the next review will.
+	slowPolls    = 100 * time.Millisecond
+	starvedTurns = 3
 	// activeFor is how long a producer counts as active after its last block.
 	activeFor = 10 * time.Minute
 )
@@ -205,6 +209,23 @@ func (c *Chain) lacksOldBlock() bool {
 	})
 }
 
+// starves reports whether the node is too short of CPU to poll its peers in time, and awaits blocks so old that most
+// of them may have held those for long. It goes by the age alone then, which errs towards being unready.
+func (c *Chain) starves() bool {
+	late, now := c.Env.Lag(), c.Env.Now()
+	if late < slowPolls {
+		return false
+	}
+	var found []lag
+	for _, w := range c.wants {
+		old := w.owed() && now-w.Born >= settleTime-starvedTurns*late
+		if old && !slices.ContainsFunc(found, func(f lag) bool { return f.producer == w.log.key }) {
+			found = append(found, lag{w.log.key, c.greedy(w.log)})
+		}
+	}
+	return c.disabling(found)
+}
+
 // reviewLapse makes a running node unready while it is behind or cannot save, and ready again afterwards.
 func (c *Chain) reviewLapse() {
 	r, now := &c.readiness, c.Env.Now()
@@ -230,7 +251,7 @@ func (c *Chain) reviewLapse() {
 		lapse = CannotSave
 	case r.lapse != "" && (!current || !c.keepsUp()):
 		lapse, r.trailed = Behind, now
-	case r.lapse != "" && c.narrowlyClear():
+	case r.lapse != "" && c.narrowlyClear(), c.starves():
 		lapse = Behind
 	case suspected && now-r.suspected >= pollTime && c.disabling(c.currentLags()):
 		lapse = Behind

@@ -114,3 +114,25 @@ func TestAFalseAgeDoesNotTakeADamagedBlockOutOfTheWindow(t *testing.T) {
 		t.Errorf("it offers joiners the blocks from %d on", start)
 	}
 }
+
+func TestANodeWithNoTimeToPollIsBehindByTheAgeOfWhatItAwaits(t *testing.T) {
+	for _, late := range []time.Duration{0, 300 * time.Millisecond} {
+		w := newWorld(t, 6, 1)
+		n, body := w.nodes[5], w.body(100)
+		h := w.sign(0, 1, ident.Hash{}, body)
+		n.sync, n.late = time.Minute, late
+		for _, each := range w.nodes {
+			each.alter = func(m wire.Message) wire.Message {
+				if m.Type() == wire.TypeHeads {
+					return nil
+				}
+				return m
+			}
+			each.push(h, body)
+		}
+		w.run(9 * time.Second)
+		if behind := n.Why() == chain.Behind; behind != (late > 0) {
+			t.Errorf("with timers %v late, it says %q", late, n.Why())
+		}
+	}
+}

@@ -88,6 +88,8 @@ type node struct {
 	sync, diskFree time.Duration
 	// reportDelay is how long after a write the chain hears of it.
 	reportDelay time.Duration
+	// late is how long it waits for a processor after a timer is due.
+	late time.Duration
 	// untested says that it has yet to check whether it can be dialed.
 	untested bool
 }
@@ -286,7 +288,7 @@ func (n *node) turn(event func()) {
 	n.env.SetClock(now, n.world.wall())
 	event()
 	n.env.FireTimers()
-	n.wake.Reset(max(0, min(n.uplink.Pump(), n.env.Deadline())-now))
+	n.wake.Reset(max(0, min(n.uplink.Pump(), n.env.Deadline())-now) + n.late)
 }
 
 func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {

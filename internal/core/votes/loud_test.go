@@ -64,12 +64,8 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 			p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 1}})
 		}},
 		{name: "whose acks wait behind large blocks", settings: []string{"blocks.size=1500000", "duration=9s"}},
-		{name: "that produces large blocks", settings: []string{"blocks.size=1500000", "votes.rate=850"}, refuses: true, change: func(p *plan.Plan, voter int) {
-			p.Nodes[voter].Producer = true
-			for i := range p.Slots {
-				p.Slots[i].Producer = voter
-			}
-		}},
+		{name: "that produces large blocks", settings: []string{"blocks.size=1500000"}, refuses: true, change: produceAll},
+		{name: "that produces large blocks near its uplink's rate", settings: []string{"blocks.size=1500000", "votes.rate=850"}, refuses: true, change: produceAll},
 		{name: "whose fastest peers turn mute", settings: []string{"votes.rate=500"}, change: muteFastest},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -138,6 +134,14 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 				runLoud(t, p, true)
 			})
 		}
+	}
+}
+
+// produceAll makes the voter the producer of every block.
+func produceAll(p *plan.Plan, voter int) {
+	p.Nodes[voter].Producer = true
+	for i := range p.Slots {
+		p.Slots[i].Producer = voter
 	}
 }
 

@@ -15,17 +15,21 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// Load is the size of a schedule's blocks.
+// Load is the size of a schedule's blocks, and of its network.
 type Load uint8
 
 // The loads.
 const (
 	Small Load = iota // 1 byte to 40 KB, up to five a second
 	Full              // 1.5 MB every 3 s
+	// Gathered has small blocks, and enough nodes and votes for the votes to be gathered.
+	Gathered
 )
 
 const (
 	minNodes, maxNodes = 2, 60
+	// Votes are gathered only among over 48 reachable nodes, and over a quarter of all are behind NAT.
+	minGatheredNodes, maxGatheredNodes = 72, 84
 	// Faults begin during storm and last up to longestFault. Blocks flow until all are over.
 	storm        = 40 * time.Second
 	longestFault = 25 * time.Second
@@ -42,12 +46,13 @@ type drawing struct {
 	*rand.Rand
 }
 
-// Draw returns the trial that a seed stands for: a network of 2 to 60 nodes, its blocks, and up to a
+// Draw returns the trial that a seed stands for: a network, its blocks, and up to a
 // dozen overlapping faults, which hit producers and bootstrap nodes like any other.
 func Draw(seed uint64, load Load) (*Trial, error) {
 	d := drawing{&Trial{Options: sim.Options{Workers: 1}}, rand.New(plan.Source(seed, "fault schedule"))}
 	var err error
-	if d.Plan, err = plan.New(d.network(seed, load)); err != nil {
+	d.Plan, err = plan.New(d.network(seed, load))
+	if err != nil {
 		return nil, err
 	}
 	// Real bytes and real cryptography cost about ten times as much.
@@ -59,7 +64,7 @@ func Draw(seed uint64, load Load) (*Trial, error) {
 	for _, rare := range []struct {
 		oneIn int
 		add   func()
-	}{{5, d.allDown}, {4, d.headerOnly}, {4, d.joiners}, {4, d.unnumbered}, {10, d.longSilence}} {
+	}{{5, d.allDown}, {4, d.headerOnly}, {4, func() { d.joiners(load) }}, {4, d.unnumbered}, {10, d.longSilence}} {
 		if d.IntN(rare.oneIn) == 0 {
 			rare.add()
 		}
@@ -86,10 +91,13 @@ func (d drawing) network(seed uint64, load Load) *scenario.Scenario {
 	s := scenario.Builtin()
 	s.Seed, s.Events, s.Votes.Rate = seed, nil, 0
 	s.Nodes = int(minNodes * math.Pow((maxNodes+1.0)/minNodes, d.Float64())) // as many tiny networks as large
+	if load == Gathered {
+		s.Nodes = minGatheredNodes + d.IntN(maxGatheredNodes-minGatheredNodes+1)
+	}
 	s.Beta = []int{1, 2, 3, 3, 3, 4}[d.IntN(6)]
 	s.Warmup.Duration, s.Duration.Duration, s.Drain.Duration = 6*time.Second, storm+longestFault+calm, drain
 	s.Blocks.Producers, s.Blocks.ProducerLink = 1+d.IntN(min(5, max(1, s.Nodes-3))), nil
-	if load == Small {
+	if load != Full {
 		s.Blocks.Size = scenario.Sizes{Min: 1, Max: []int{100, 3000, 40_000}[d.IntN(3)]}
 		s.Blocks.Interval.Duration = d.between(200*time.Millisecond, 3*time.Second)
 	}
@@ -190,9 +198,13 @@ func (d drawing) headerOnly() {
 	})
 }
 
-// joiners adds a few new nodes, up to maxNodes.
-func (d drawing) joiners() {
-	for range min(1+d.IntN(3), maxNodes-len(d.Plan.Nodes)) {
+// joiners adds a few new nodes, up to the most that the load has.
+func (d drawing) joiners(load Load) {
+	most := maxNodes
+	if load == Gathered {
+		most = maxGatheredNodes
+	}
+	for range min(1+d.IntN(3), most-len(d.Plan.Nodes)) {
 		node := d.Plan.AddNode(d.Plan.Nodes[d.IntN(len(d.Plan.Nodes))].Place, ident.Subtree{})
 		d.Plan.Nodes[node].Joiner = true
 		d.Plan.Faults = append(d.Plan.Faults, plan.Fault{Kind: scenario.Join, At: d.moment(), Nodes: []int{node}})

@@ -90,11 +90,18 @@ func keeps(t testing.TB, o *faults.Outcome, last int) {
 const quickSchedules = 24
 
 func TestRandomSchedules(t *testing.T) {
-	counts := [...]uint64{faults.Small: quickSchedules, faults.Full: 1}
-	if *schedules > 0 && *fullSize {
-		counts = [...]uint64{faults.Full: *schedules}
-	} else if *schedules > 0 {
-		counts = [...]uint64{faults.Small: *schedules, faults.Full: 0}
+	var counts []uint64 // by load
+	switch {
+	case *gathered && (*fullSize || *schedules == 0):
+		t.Fatal("-gathered needs -schedules, and does not go with -full-size")
+	case *gathered:
+		counts = []uint64{faults.Gathered: *schedules}
+	case *schedules == 0:
+		counts = []uint64{faults.Small: quickSchedules, faults.Full: 1}
+	case *fullSize:
+		counts = []uint64{faults.Full: *schedules}
+	default:
+		counts = []uint64{faults.Small: *schedules}
 	}
 	var all []schedule
 	var index, shards uint64
@@ -103,7 +110,7 @@ func TestRandomSchedules(t *testing.T) {
 	}
 	for load, count := range counts {
 		for seed := *first + index; seed < *first+count; seed += shards {
-			all = append(all, schedule{seed, faults.Load(load), *withVotes, *basic})
+			all = append(all, schedule{seed, faults.Load(load), *withVotes || *gathered, *basic})
 		}
 	}
 	sweep(t, all)
@@ -139,7 +146,7 @@ func (s schedule) String() string {
 	return fmt.Sprintf("seed=%d,full-size=%v", s.seed, s.load == faults.Full)
 }
 
-// short is the seed, followed by f if the blocks are full size and by v if there are votes.
+// short is the seed, followed by f if the blocks are full size, by v if there are votes and by g if those are gathered.
 func (s schedule) short() string {
 	name := fmt.Sprint(s.seed)
 	if s.load == faults.Full {
@@ -148,13 +155,16 @@ func (s schedule) short() string {
 	if s.votes {
 		name += "v"
 	}
+	if s.load == faults.Gathered {
+		name += "g"
+	}
 	return name
 }
 
 func (s schedule) draw() *faults.Trial {
 	trial := must(faults.Draw(s.seed, s.load))
 	if s.votes {
-		trial.AddVotes()
+		trial.AddVotes(s.load)
 	}
 	if !s.basic {
 		trial.AddScenes(s.load)

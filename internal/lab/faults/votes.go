@@ -7,15 +7,24 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/plan"
 )
 
-// Votes a second, from all voters together. The range holds rates with and without a crew.
-const minVotes, maxVotes = 4, 128
+// Votes a second, from all voters together.
+const (
+	// The usual range holds rates with and without a crew.
+	minVotes, maxVotes = 4, 128
+	// Votes are gathered from 275 a second, so faults that silence voters also end that and start it again.
+	minGatheredVotes, maxGatheredVotes = 320, 480
+)
 
 // AddVotes has any share of a drawn trial's first nodes vote for as long as blocks flow. It draws from a
 // stream of its own, so the trial's network, blocks and faults stay as they are.
-func (t *Trial) AddVotes() {
+func (t *Trial) AddVotes(load Load) {
 	p := t.Plan
+	least, most := float64(minVotes), float64(maxVotes)
+	if load == Gathered {
+		least, most = minGatheredVotes, maxGatheredVotes
+	}
 	r := rand.New(plan.Source(p.Seed, "fault votes"))
-	share, rate := math.Pow(r.Float64(), 2), minVotes*math.Pow(maxVotes/minVotes, r.Float64())
+	share, rate := math.Pow(r.Float64(), 2), least*math.Pow(most/least, r.Float64())
 	for _, i := range p.Initial() {
 		p.Nodes[i].Voter = p.Nodes[i].Voter || r.Float64() < share
 	}

@@ -4,11 +4,17 @@ import (
 	"flag"
 	"reflect"
 	"testing"
+	"time"
 
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-var withVotes = flag.Bool("votes", false, "have the schedules cast votes, and keep the rules for them")
+var (
+	withVotes = flag.Bool("votes", false, "have the schedules cast votes, and keep the rules for them")
+	gathered  = flag.Bool("gathered", false, "give the schedules enough nodes and votes for the votes to be gathered")
+)
 
 // These seeds start nodes with their clocks ahead (126, 186), leave a vote with its voter (26, 94), send
 // votes through corrupt relays (31, 178) and set most clocks wrong (2070).
@@ -22,11 +28,33 @@ func TestQuickVoteSchedules(t *testing.T) {
 
 func TestAddVotesLeavesTheScheduleAsItIsAndMakesVotesDue(t *testing.T) {
 	plain, voting := must(faults.Draw(94, faults.Small)), must(faults.Draw(94, faults.Small))
-	voting.AddVotes()
+	voting.AddVotes(faults.Small)
 	if !reflect.DeepEqual(plain.Plan.Faults, voting.Plan.Faults) || !reflect.DeepEqual(plain.Plan.Slots, voting.Plan.Slots) {
 		t.Error("the faults or the blocks differ")
 	}
 	if without, with := run(t, plain).Votes.Pairs, run(t, voting).Votes.Pairs; without != 0 || with == 0 {
 		t.Errorf("%d deliveries were due without votes, and %d with them", without, with)
+	}
+}
+
+func TestGatheredSchedulesGatherTheirVotes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		trial := schedule{seed: seed + 1, load: faults.Gathered, votes: true, basic: true}.draw()
+		// The warm-up is enough to tell, and a whole run is too long for the quick tests.
+		p := trial.Plan
+		p.Faults, p.Slots, p.Duration, p.End, trial.Options.Calls = nil, nil, 0, time.Second, nil
+		toGatherers := 0
+		trial.Alter(func(_ int, _ *peer.Peer, m wire.Message) wire.Message {
+			handoff, ok := m.(*wire.VoteHandoff)
+			if ok && handoff.Gather {
+				toGatherers++
+			}
+			return m
+		})
+		run(t, trial)
+		if toGatherers == 0 {
+			t.Errorf("seed %d sent no vote to a gatherer", p.Seed)
+		}
 	}
 }

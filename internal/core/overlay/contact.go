@@ -142,6 +142,9 @@ func (h host) Closed(s *session.Session) {
 	if c.OwnScore(now) < minScore && len(h.roster.avoided) < maxAvoided {
 		h.roster.avoided[c.ID.Top()] = now + avoidFor
 	}
+	if c.referable() {
+		h.acquaintances.add(c.dialAddr())
+	}
 	if c.chosen {
 		h.setChosen(c, false)
 		h.replanFor(c)

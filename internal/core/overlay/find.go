@@ -105,6 +105,9 @@ func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
 		}
 		h.RTTMillis = millis(from.RTT + time.Duration(h.RTTMillis)*time.Millisecond)
 		q.found = append(q.found, h)
+		if q.find.Order != wire.Punchables {
+			o.acquaintances.add(h.Addr)
+		}
 	}
 	q.heard = true
 	if q.parts++; q.parts >= min(m.Parts, maxParts) {

@@ -70,6 +70,8 @@ type Overlay struct {
 	endpoint   endpoint
 	puncher    puncher
 	twin       twinReports
+
+	acquaintances acquaintances
 }
 
 // New returns an Overlay that starts to join when the Env's timers next fire.
@@ -118,6 +120,7 @@ func (o *Overlay) tick() {
 	o.reviseExemption()
 	o.sweep()
 	o.seekPeers()
+	o.callAcquaintances()
 	o.refreshNeighbours()
 	o.refreshCells()
 	o.punch()

@@ -1,0 +1,50 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// partWithStranger parts a node behind NAT, and a reachable one that it has no session with, from all others.
+// The first then misses the answers of its contacts, as it does at once when votes or blocks flow.
+func (n *testNet) partWithStranger() (node, stranger *testNode) {
+	node = n.firstNode(true)
+	stranger = n.nodes[slices.IndexFunc(n.nodes, func(other *testNode) bool {
+		return !other.nat && !slices.Contains(n.bootstrap, other.addr) && node.roster.byAddr[other.addr] == nil
+	})]
+	n.partition([]*testNode{node, stranger}, false)
+	for _, p := range node.table.items {
+		node.Probe(p)
+	}
+	return node, stranger
+}
+
+func TestANodeThatLosesAllItsContactsFindsTheOneNodeOnItsSide(t *testing.T) {
+	n := settledNet(t, 110)
+	n.loss = 0
+	node, stranger := n.partWithStranger()
+	n.run(5 * time.Second)
+	if node.peerFor(stranger) == nil {
+		t.Error("it is still alone")
+	}
+}
+
+func TestADesertedNodeCallsAnAddressEverMoreSeldom(t *testing.T) {
+	n := settledNet(t, 110)
+	node, stranger := n.partWithStranger()
+	stranger.up = false
+	hellos := 0
+	n.tap = func(from *testNode, d wire.Datagram) {
+		if from == node && d.Addr == stranger.addr {
+			hellos++
+		}
+	}
+	n.run(2 * time.Minute)
+	const rounds = 6 // after 0, 3, 9, 21, 45 and 93 s
+	if hellos == 0 || hellos > rounds*callHellos {
+		t.Errorf("it sent %d Hellos", hellos)
+	}
+}

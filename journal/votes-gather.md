@@ -63,7 +63,7 @@ On shared machines, 12 s and a drain of 5 s, against the [loser](alternatives/vo
 Larger networks have more gatherers, since a node knows less of its region. At 10,000 nodes handoffs take 7 sends, against 3 at 2,000. The storm was not run at that size.
 
 `hostile-third` and `free-riders` deliver 99.99% or more at every node, at 500 and 1,000 nodes. The fault suite's networks are too small and too quiet to gather.
-So we also ran 24 of its schedules with 70 to 130 nodes and 300 to 600 votes a second. The same four failed with and without gathering.
+So we also ran 24 of its schedules with 70 to 130 nodes and 300 to 600 votes a second. The same four failed with and without gathering, [for a cause in the overlay](deserted-nodes.md).
 
 ## The price
 

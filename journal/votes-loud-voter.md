@@ -331,3 +331,17 @@ A voter that sends 900 KB a second has 270 KB in flight to a carrier 300 ms away
 that amount would mend it, and would refuse votes on a sound link. In the last row the checker also finds too many refusals in most runs: second copies take the link that its model gives to new votes.
 
 Among three nodes, a fall to a tenth lost 0.6% on one of 64 seeds, in a version just before the last. There a fifth of the votes were being sent twice even before the fall.
+
+## Searches on an idle uplink
+
+After gathering was merged, mute carriers with a fall to a quarter lost 0.23% on seed 9019. We suspected the merge, wrongly: 30 nodes do not gather. In the trace a swallowed parcel
+waited 3 s for its search. Casts had stopped for want of proof, so the uplink was idle for half of that, yet searches still had only their 15%.
+
+| design | seeds | runs that lost a vote | under 99.9% |
+| --- | --- | --- | --- |
+| before | 150001 to 150096 | 3 | 1, at 99.66% |
+| one free search at a time for a carrier with no echo | the same | 1 | 1, at 99.67% |
+| **searches may take what votes leave free** | the same | 0 | 0 |
+| **the same, on seeds that no choice was made on** | 151001 to 151064 | 0 | 0 |
+
+The share accepted stayed at 62%, and 32 falls to 0.8 Mbit/s lost nothing. On seed 9013 the checker finds too many refusals, 70 of 1,363 casts, and found 104 of 1,206 before.

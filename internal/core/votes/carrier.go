@@ -201,7 +201,8 @@ func (cs *carriers) maySearch(p *parcel) bool {
 	if p.rounds > 0 || !p.postponed && !o.goodput.short() {
 		return true
 	}
-	rate := searchShare * max(o.goodput.mean, leastGoodput)
+	// Casts stop while many votes are unproven. The searches that would prove them get the uplink that this leaves idle.
+	rate := max(searchShare*max(o.goodput.mean, leastGoodput), o.goodput.unused())
 	return cs.searches.Take(cs.env.Now(), searchBytes, rate, rate*witnessWait.Seconds())
 }
 

@@ -88,6 +88,14 @@ func (g *goodput) swamped() bool {
 	return g.credit.lagging() && float64(g.credit.overdue()) > g.before*loadPeriod.Seconds()
 }
 
+// unused returns the bytes a second that the uplink has been seen to carry, and that votes now leave free.
+func (g *goodput) unused() float64 {
+	if g.credit.unacked.bytes > mostOverdue {
+		return 0
+	}
+	return max(0, g.mean-g.before)
+}
+
 // limit returns the bytes a second to send at most, which is infinite unless the uplink is short.
 func (g *goodput) limit() float64 {
 	if !g.short() {

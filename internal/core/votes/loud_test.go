@@ -107,7 +107,7 @@ func TestMuteCarriersLoseNothingWhereverTheVoterIs(t *testing.T) {
 	}
 }
 
-// Each case lost votes on these seeds while casts were answered at once, and acks alone earned credit.
+// Each case has lost votes on these seeds.
 func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 	for _, c := range []struct {
 		name     string
@@ -118,6 +118,7 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 		mute     bool
 	}{
 		{"to a quarter as its carriers turn mute", []string{"votes.rate=500"}, []int{1010, 1023, 1032}, time.Second, 2.5, true},
+		{"to a quarter, when a mute carrier's parcel must not wait behind others' searches", []string{"votes.rate=500"}, []int{9019, 150050}, time.Second, 2.5, true},
 		{"to a twelfth", nil, []int{1010, 1022}, 2 * time.Second, 0.8, false},
 		{"to a twelfth under small votes", []string{"votes.size=300", "votes.rate=2200"}, []int{1022}, 2 * time.Second, 0.8, false},
 		{"unseen before a burst", []string{"votes.rate=400", "votes.spread=100ms"}, []int{1002, 1016}, 2500 * time.Millisecond, 2, false},

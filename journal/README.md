@@ -24,6 +24,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [store](store.md) | the layout on disk, opening it, and age without a wall clock |
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
+| [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [receipts](receipts.md) | one version of a number, a producer's own header, and naming a lost block |
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
@@ -40,6 +41,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [floods](floods.md) † | what one identity may draw of an old block, and why identities stay free |
 | [upload-bounds](upload-bounds.md) † | blocks that were never pushed, and what random faults do to promise 4 |
 | [delivery](delivery.md) | what cursors, conflicts and gaps mean |
+| [late-versions](late-versions.md) | versions that are saved behind a stream, and lineages that remember a crossing |
 | [many-producers](many-producers.md) | positions instead of cursors, order across producers, and forks behind a position |
 | [fair-shares](fair-shares.md) | one greedy key, and a false age |
 | **Votes** | |
@@ -50,8 +52,11 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-cost](votes-cost.md) | the roofline, signatures, and one tick in place of four timers |
 | [votes-losses](votes-losses.md) | IDs in place of the lease; a hostile third, partitions and starved nodes |
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
-| [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink |
+| [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
+| [votes-gather](votes-gather.md) | gathering votes before spreading them |
+| [vector-verifier](vector-verifier.md) | our own batch verifier: its roofline, forgeries, AVX2, and why we believe it |
+| [vote-path](vote-path.md) | what a vote costs a node besides its signature, and why the CPU targets are missed |
 | [starved](starved.md) † | why nodes that were short of CPU collapsed, and what they do now |
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
@@ -65,6 +70,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [driver](driver.md) † | which goroutine runs the core |
 | [lean](lean.md) | cutting the processor time and memory of a node |
 | [cpu-roofline](cpu-roofline.md) | what a node and a machine of twenty must spend, and what cold caches add |
+| [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |
+| [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [retries](retries.md) | a repeated publish that carries no number |
@@ -78,6 +85,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [moving-keys](moving-keys.md) | checking a key that signs on two nodes |
 | [checker-review](checker-review.md) | an independent reading of the checker: ten records that it should not have passed |
 | [checker-review-2](checker-review-2.md) | a second reading: the excuses that were closed, narrowed and kept |
+| [checker-review-3](checker-review-3.md) | a third reading, and starting with both memories of peers damaged |
+| [vector-verifier-review](vector-verifier-review.md) | an independent reading of the verifier: what is proved, argued and only tested |
 | [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |
 | [wrong-answers](wrong-answers.md) | the last wrong answers in the sweeps, and which were the checker's |
 | [docs-reading](docs-reading.md) | whether the protocol pages can be understood without the code |

@@ -122,6 +122,10 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |
+| `votes-every-voter-spreads` | `712be7d` | [votes-gather](votes-gather.md) |
+| `votes-copied-twice` | `1b106bd` | [vote-path](vote-path.md) |
+| `cast-in-one-turn` | `0c8450f` | [vote-path](vote-path.md) |
+| `stripes-of-32` | `ba68ea9` | [fewer-packets](fewer-packets.md) |
 | `votes-refuse-while-unseen` | `41cff9e` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-no-crew`, `votes-whole-key` | `32740bf` | [votes-push](votes-push.md) |
 | `lease-behind-blocks` | `ac791c4` | [votes-lease](votes-lease.md) |

@@ -66,6 +66,8 @@ const (
 	// Low priority is used only while a node verifies over backgroundRate votes a second. Fewer take too
 	// little to matter, and a machine that is never idle must not starve them.
 	backgroundRate = 2000
+	// The tick grows by stretchHoldups times the lag of the node or of most of its neighbours. More saves more packets, and delays votes.
+	stretchHoldups = 4
 	// The tick grows by one part in backlogPerStretch of the time that votes wait to be verified.
 	backlogPerStretch = 4
 	// A node fetches nothing while over behindVotes wait to be verified. A fetched vote costs more than a
@@ -172,9 +174,6 @@ const (
 	// Above the last hop, a candidate whose round trip is crewRadius longer than the nearest one's enters the lottery
 	// with its uplink divided by farHandicap. A larger radius makes fewer gatherers, and longer detours.
 	crewRadius, farHandicap = 50 * time.Millisecond, 16
-	// crewLateness is the lag at which a crew plans on half of its capacity.
-	// It falls with the square, so that the few ms of a shared host change nothing.
-	crewLateness = 50 * time.Millisecond
 	// passTries is how many members are tried before a node does the work itself.
 	passTries = 2
 	// ackSlack allows for a home link's queue. A needless reroute sends a whole subtree its votes twice.

@@ -15,8 +15,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// crew is the fewest fast nodes that can take one step with all the network's votes: one, unless votes are many, or
-// links or processors slow. The fewer they are, the fewer and fuller are their sends.
+// crew is the fewest fast nodes that can take one step with all the network's votes: one, unless votes are many or
+// links slow. The fewer they are, the fewer and fuller are their sends.
 //
 // Nodes draw a crew alike, by a lottery that is seeded with the time, each among the candidates that it knows.
 // Where two differ, that costs only some sends.
@@ -137,9 +137,8 @@ func (cs *crews) draw(t task) *crew {
 	}
 	slices.SortFunc(tickets, func(a, b ticket) int { return cmp.Compare(a.place, b.place) })
 
-	// Where processors are short, the step would be too much for one, whatever its uplink.
-	late := float64(cs.load.crowd.Holdup()) / float64(crewLateness)
-	lacking := cs.load.peakBytes * cs.copies(t) * (1 + late*late)
+	// Lag adds no members: each would send its own runs, and packets are what a full machine has no time for.
+	lacking := cs.load.peakBytes * cs.copies(t)
 	for i, entrant := range tickets {
 		needed := i == 0 || lacking > 0
 		switch {

@@ -75,9 +75,10 @@ func (l *load) note(v *wire.Vote) {
 	}
 }
 
-// stretch returns what a node that is short of CPU adds to the tick, to send fewer packets and verify larger batches.
+// stretch returns what is added to the tick where CPU is short, to send fewer packets and verify larger batches.
+// The neighbours' lag counts too: the crew is drawn from the prompt nodes, and it is their runs that wake the slow ones.
 func (l *load) stretch() time.Duration {
-	return min(max(min(l.env.Lag(), maxTick), l.backlog/backlogPerStretch), 2*maxTick)
+	return min(max(stretchHoldups*l.crowd.Holdup(), l.backlog/backlogPerStretch), 2*maxTick)
 }
 
 // pushTime returns the age by which the push has brought nearly every vote that it will bring. Asking for

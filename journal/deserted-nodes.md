@@ -31,6 +31,6 @@ the silent ones kept their places. An answer to such a call now clears none.
 
 The first version passed all four. The suite now has `-gathered` schedules, with 72 to 84 nodes, the fewest that have two neighbourhoods with some to spare. One takes about
 half a minute of a busy core. Of seeds 150000000 to 150000047, two failed before (`late`; `ready_late`, `unlucky_node` and `votes_refused`), both on a side of four nodes, and none fails now.
-That is a small sample.
+Nor does any of the next 24. That is a small sample.
 
 **What is left.** The list holds 128 addresses. Among thousands of nodes, a few that are parted together seldom know each other, and stay alone until the partition ends.

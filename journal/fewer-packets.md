@@ -95,7 +95,7 @@ since being found behind within 10 s has no second to spare.
 | all but votes | 29.6 | 33.4, 35.0 | 68.8 |
 | votes | 13.0 | 38.6, 38.9 | 42.3 |
 
-So sends still grow by 70%, where 10% was wanted. Nearly all of it is the last hop of votes, whose crew grows with the lag.
+So sends still grow by 70%, where 10% was wanted. Nearly all of it is the last hop of votes, whose crew grew with the lag. [It no longer does](votes-crew-under-lag.md).
 The rest grows by 13 to 18%: Done, since more relays share a block, then pings, audits and the pull.
 
 ## Tests that passed by luck

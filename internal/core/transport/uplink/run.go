@@ -20,8 +20,8 @@ type Run struct {
 	// Spare marks Live data that nobody needs unless other data is lost. It waits in a queue of its
 	// own, which waits for all other Live data, yields to Repair and is no part of any Backlog.
 	Spare bool
-	// Joins lets the run take along others that wait for the same peer, out of their order. Each separate
-	// send costs both ends a packet and a wake-up.
+	// Joins lets the run take along others that wait for the same peer and are due soon after it. Their ranks
+	// must be times. Each separate send costs both ends a packet and a wake-up.
 	Joins bool
 	// Pace, if not zero, is the rate at which the run leaves, whatever the link is believed to carry.
 	Pace float64

@@ -24,6 +24,9 @@ const (
 	// Runs that join leave together, up to joinBytes and joinTime of the link. More bytes than an IP packet holds
 	// save nothing. More time lets slower links save packets too, and holds up what is urgent for longer.
 	joinBytes, joinTime = 64 << 10, 8 * time.Millisecond
+	// joinReach is how much later than the first a run may be due that joins it. More saves packets, but gives
+	// some peers a surplus while those at the end of the round still wait for what they need.
+	joinReach = 40 * time.Millisecond
 )
 
 // lane names a queue. Each class has the one of its own number, and spare runs have one more.
@@ -226,7 +229,11 @@ func (s *Scheduler) servePeer(l lane, up float64) {
 	}
 	for {
 		at := q.firstFor(first.To)
-		if at < 0 || int(s.sent[first.Class]-before)+q.runs[at].bytes > joinLimit(up) {
+		if at < 0 {
+			return
+		}
+		next, sent := q.runs[at], int(s.sent[first.Class]-before)
+		if time.Duration(next.Rank-first.Rank) > joinReach || sent+next.bytes > joinLimit(up) {
 			return
 		}
 		s.serve(l, at, up)

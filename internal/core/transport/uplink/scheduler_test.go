@@ -112,6 +112,24 @@ func TestStripesForOnePeerLeaveTogetherIfTheLinkIsFast(t *testing.T) {
 	}
 }
 
+func TestAStripeThatIsDueMuchLaterWaitsForItsTurn(t *testing.T) {
+	l := newLink()
+	l.up = 1000 * wire.Mbit
+	peers := []*peer.Peer{new(peer.Peer), new(peer.Peer)}
+	var left []int
+	for i, due := range []time.Duration{0, 5, 30, 35, 100, 105} {
+		l.Queue(uplink.Run{
+			To: peers[i%2], Class: wire.Live, Rank: int64(due * time.Millisecond), Joins: true, Messages: []wire.Message{full},
+			Left: func(bool) { left = append(left, i) },
+		})
+	}
+	l.runUntil(time.Second)
+	want := []int{0, 2, 1, 3, 4, 5}
+	if !slices.Equal(left, want) {
+		t.Errorf("they left as %v, want %v", left, want)
+	}
+}
+
 // A probe that waited for the queue to drain would not show that the stripes overflowed it.
 func TestControlPassesStripesThatLeftTogether(t *testing.T) {
 	l := newLink()

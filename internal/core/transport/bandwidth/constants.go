@@ -82,9 +82,12 @@ const (
 	probeEvery, reprobeEvery = 256 << 10, 32 << 10
 	// While none is missed, a direction takes about one chance in this time. Each probe costs two packets. Gaps also
 	// show a downlink's fall, but the uplink has no other sign.
-	upProbePeriod, downProbePeriod = 1500 * time.Millisecond, 6 * time.Second
+	upProbePeriod, downProbePeriod = 500 * time.Millisecond, 6 * time.Second
 	// congestedAfter missed probes in a row set off a train. One would do so for every random loss.
 	congestedAfter = 2
+	// From burstyRate one is enough. Such a link has sent its part of a block before the miss is known, so a second
+	// probe could show nothing until the next block. A train also holds it up for only a few ms.
+	burstyRate = 200 * wire.Mbit
 	// A probe may be probeSlack later than its peer's timeout, and wait behind probeQueue bytes in the
 	// downlink, which a block fills on purpose. Less notices smaller falls, and more false ones.
 	probeSlack, probeQueue = 60 * time.Millisecond, 1 << 20

@@ -92,6 +92,22 @@ func TestAFallIsFollowedWithinTwoBlocksAndSoIsTheRecovery(t *testing.T) {
 	}
 }
 
+// A relay may have only one chance to probe in a block, and would lose the next block too if it waited for another.
+func TestOneLostProbeHasAFastUplinkMeasured(t *testing.T) {
+	seeds(t, "collapse", func(t *testing.T, seed byte) {
+		r := newRig(seed, 1000, pipe{mbit: 1000, queue: 2 << 20})
+		r.run(time.Minute)
+		r.up = pipe{mbit: 10, queue: 32_000}
+		for range probeEvery/len(shred.Data) + 1 {
+			r.link.Send(r.contacts[0], wire.Live, shred)
+		}
+		r.run(3 * time.Second)
+		if up := r.mbits()[0]; up > 13 {
+			t.Errorf("seed %d: %d Mbit/s after a fall to 10", seed, up)
+		}
+	})
+}
+
 func TestSendersWhoseUplinksCollapseAreNotTakenForACongestedDownlink(t *testing.T) {
 	r := newRig(1, 1000, pipe{mbit: 1000, queue: 2 << 20})
 	r.run(time.Minute)

@@ -77,7 +77,7 @@ func (e *Estimator) missed(d *direction, id uint16) {
 	}
 	delete(e.probes, id)
 	d.missed++
-	if d.missed < congestedAfter {
+	if d.missed < congestedAfter && d.rate < burstyRate {
 		d.unprobed = max(d.unprobed, probeEvery-reprobeEvery)
 		return
 	}

@@ -92,6 +92,9 @@ func (cs *carriers) sendParcel(p *parcel) bool {
 // hand sends a parcel to its carrier. A second try takes its turn in the outbox.
 func (o *outbox) hand(p *parcel) {
 	slack := carrierSlack
+	if p.gathered { // the uplink has room for a needless second try
+		slack = ackSlack
+	}
 	if o.goodput.short() { // the modem's queue is likely to be full
 		slack += carrierSlack
 	}

@@ -99,3 +99,32 @@ func TestOnlyNodesWhosePathsCrossTheirNATSendKeepalives(t *testing.T) {
 		}
 	}
 }
+
+func TestManyDeadContactsGetFewPingsEach(t *testing.T) {
+	n := settledNet(t, 80)
+	n.loss = 0
+	node := n.nodes[0]
+	pings := map[*contact]map[env.Time]bool{}
+	for _, dead := range n.nodes[40:] {
+		dead.up = false
+		p := node.peerFor(dead)
+		if p != nil {
+			pings[contactOf(p)] = map[env.Time]bool{}
+			node.Probe(p)
+		}
+	}
+	for range 200 {
+		for c, times := range pings {
+			times[c.ping.sent] = true
+		}
+		n.run(100 * time.Millisecond)
+	}
+	if len(pings) < 25 {
+		t.Fatalf("only %d contacts died", len(pings))
+	}
+	for c, times := range pings {
+		if !c.Gone || len(times) > 8 {
+			t.Fatalf("after %d pings in 20 s a dead contact is gone: %v", len(times), c.Gone)
+		}
+	}
+}

@@ -26,6 +26,9 @@ const (
 	alarmSilences     = 5
 	alarmFor          = 10 * time.Second
 	evictAfterInAlarm = 10
+	// Silent contacts get about silentPings pings a second in all, but none waits over longestRetry for its next.
+	// They are already passed over, so fewer pings only find later that one is back.
+	silentPings, longestRetry = 8, 3 * time.Second
 
 	// A node that has had no Pong for cutOffAfter of asking is cut off. It then sends about
 	// cutOffPings pings a second in all.
@@ -94,6 +97,9 @@ func (o *Overlay) Probe(p *peer.Peer) {
 func (o *Overlay) ping(c *contact) {
 	l, p, now := &o.live, &c.ping, o.env.Now()
 	wait := c.patience() + min(time.Duration(p.misses)*150*time.Millisecond, time.Second)
+	if !l.cutOff && c.silent() {
+		wait = max(wait, min(time.Duration(len(l.watched))*time.Second/silentPings, longestRetry))
+	}
 	if l.cutOff {
 		round := min(2*time.Second*time.Duration(len(l.watched))/cutOffPings, afterAnswering)
 		wait += time.Duration(o.env.Rand.Float64() * float64(round))

@@ -62,7 +62,7 @@ since few of a node's peers know it. Up to 50 sessions, pings are as frequent as
 
 **Still dear: many deaths at once.** When `vote-storm` kills a tenth of 1,000 nodes, pings and pongs are 34 of 124 sends over its 28 s. Ten pings to each
 dead peer are 12 of them, and the rest probe the living and tell new depths. Evicting sooner when others agree would save about 5.
-It was not built, since short partitions would then end sessions.
+It was not built, since short partitions would then end sessions. The pings were [spaced out](#what-this-cost-on-bad-links) instead.
 
 ## Have
 
@@ -78,6 +78,45 @@ queue has built up. So a sampler spreads them evenly over the bytes. With every 
 The estimator's other sign, gaps in the sessions' counters, had never been filled in outside its own tests. Filling it in made the second block after
 `collapse` take 1.0 s in place of 0.5. We blamed the fewer probes, then the joined stripes, and were wrong twice: receivers took the senders' losses for their own.
 Gaps now count only while no run of datagrams arrives whole, and that block takes 0.51 to 0.58 s.
+
+## What this cost on bad links
+
+`bad-links` had become 6% slower than the release, and `free-riders` 3%. We put each old behaviour back by itself, on `bad-links` at 400 nodes, seed 21.
+Like runs differ by 5% in the p95, so we went by the median and the counters too.
+
+| put back | p50, p95, s | vote p95, s | reroutes | drops in downlinks | sends |
+| --- | --- | --- | --- | --- | --- |
+| all: the release | 0.308, 0.492 | 0.45 | 900 | 38,000 | 115 |
+| nothing | 0.317, 0.510 | 0.55 | 1,198 | 52,000 | 58 |
+| one send a stripe | **0.310**, 0.504 | 0.54 | 1,210 | **34,000** | 70 |
+| every probe | 0.318, 0.500 | 0.53 | **1,021** | 52,000 | 68 |
+| every Have | 0.319, 0.501 | 0.53 | 1,315 | 53,000 | 71 |
+| every ping | 0.316, 0.518 | 0.54 | 1,662 | 46,000 | 65 |
+| no gatherers | 0.318, 0.528 | **0.46** | 1,294 | 54,000 | 75 |
+
+- **Rare probes found a fallen relay late.** A train needed two lost probes. A fast relay has sent its part of a block before it knows of the first,
+  so the second came a block later. From 200 Mbit/s one is now enough, and the uplink is probed every 0.5 s, for 0.2 sends. With one enough on every link, two tests of a loud voter on DSL failed.
+- **Joined stripes left out of order.** Now only those that are due within 40 ms join. That costs 2 or 3 sends at 400 nodes, and wins back under half of the median's loss. A reach of 80 ms cost and gained little.
+- **A vote lost on its way to a gatherer** waited 250 ms beyond the timeout, which is meant for a full modem. It now waits 60 ms. This was not measured by itself.
+
+| p95 at 1,000 nodes, s | seed 21 | 22 | 23 | 31, fresh | 32, fresh |
+| --- | --- | --- | --- | --- | --- |
+| `bad-links`, blocks: release | 0.520 | 0.519 | 0.530 | 0.532 | 0.470 |
+| before | 0.573 | 0.547 | 0.553 | | |
+| **after** | 0.547 | 0.538 | 0.528 | 0.530 | 0.474 |
+| `bad-links`, votes: release | 0.44 | 0.44 | 0.47 | 0.46 | 0.44 |
+| before | 0.64 | 0.75 | 0.85 | | |
+| **after** | 0.53 | 0.54 | 0.80 | 0.54 | 0.50 |
+| `free-riders`, blocks: release | 0.531 | 0.480 | 0.504 | 0.466 | 0.477 |
+| before | 0.548 | 0.494 | 0.516 | | |
+| **after** | 0.523 | 0.524 | 0.519 | 0.465 | 0.485 |
+
+So blocks are 2% slower than the release on average in both, and single seeds up to 5% and 9%. In `free-riders` the change is within the noise.
+Our guess for the rest there is that votes, which now meet few relays, no longer expose bad peers before a block does: in one run 4,344 forged shreds
+were checked, against 758. Votes on bad links remain slower than before they were gathered.
+
+**Many deaths.** Silent contacts now share 8 pings a second, so each gets about 6 before its eviction, not 10. They are suspect as soon as before, but one that
+comes back may wait 3 s for a ping. With all of these changes `vote-storm` makes 123 sends on seed 21 and `dead-delegates` 121. The target of 120 is still missed.
 
 ## Riding
 

@@ -117,6 +117,7 @@ were checked, against 758. Votes on bad links remain slower than before they wer
 
 **Many deaths.** Silent contacts now share 8 pings a second, so each gets about 6 before its eviction, not 10. They are suspect as soon as before, but one that
 comes back may wait 3 s for a ping. With all of these changes `vote-storm` makes 123 sends on seed 21 and `dead-delegates` 121. The target of 120 is still missed.
+`larkspur` at 2,000, seed 1, goes from 65 sends to 66, and its p95 from 0.414 s to 0.413.
 
 ## Riding
 

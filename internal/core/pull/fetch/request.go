@@ -148,7 +148,7 @@ func (r *request) due() (late, closed env.Time) {
 	// Each message buys a little time, for the slowest links, and no more: a peer could drip for ever.
 	progress := min(r.sent+s.delay+time.Duration(r.got)*20*time.Millisecond, max(r.sent, r.heard))
 	lost := lostSlack + 2*s.peer.Holdup()
-	closed, spread := progress+2*s.delay+lost, s.peer.Timeout()-s.peer.RTT
+	closed, spread := progress+2*s.delay+lost, s.spread()
 	if r.ending {
 		closed = min(closed, r.heard+s.reordering+spread+liveSlack)
 	}
@@ -178,7 +178,7 @@ func (f *Fetcher) repeat(r *request, later []*request) {
 	if r.late || r.target.urgent() && r.hasRival() {
 		return // its stripes go to another
 	}
-	if due := r.repeated + s.delay + s.peer.Timeout() - s.peer.RTT; now < due {
+	if due := r.repeated + s.delay + s.spread(); now < due {
 		f.timer.Within(due - now)
 		return
 	}

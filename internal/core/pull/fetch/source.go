@@ -25,6 +25,8 @@ const (
 	liveRest, oldRest = 60 * time.Millisecond, 250 * time.Millisecond
 	// maxDelay bounds the usual time. A chunk that waited out a pause of this node says nothing of its peer.
 	maxDelay = 2 * time.Second
+	// maxSpread bounds what variance adds to the wait for an answer.
+	maxSpread = 200 * time.Millisecond
 	// maxFailures in a row cost an extra source its place.
 	maxFailures = 3
 	// unknownUplink stands in, in bytes a second, for the uplink of a peer that has not learnt it.
@@ -171,4 +173,10 @@ func (s *source) rest(now env.Time, live bool) bool {
 		s.window, s.growing, s.restUntil = max(s.window/2, minWindow), false, now+oldRest
 	}
 	return true
+}
+
+// spread is what the peer's timeout adds to its round trip. One answer that waited out a partition inflates
+// the timeout for long, so this is bounded. The usual delay of its answers is allowed for apart.
+func (s *source) spread() time.Duration {
+	return min(s.peer.Timeout()-s.peer.RTT, maxSpread+2*s.peer.Holdup())
 }

@@ -105,3 +105,10 @@ the sessions without waiting for the table. The scene then passed 12 runs of 12.
 - Small seed 95018170 fails with `conflict_untold`. A node that had lost its segment saved the other version of a number long after its stream had passed it, and named its neighbours but not that one.
 - A listed key and a peer that serves its blocks just above 32 KiB a second can prolong a start, up to 256 MiB if another producer is active.
 - Three timers besides those of the promise remain, and none makes a node ready: 10 s with no peer counts as a sleep, a checkpoint is held for 10 s, and a claim that is never served expires for the purpose of gaps.
+
+## Addresses that a start never dialed
+
+`crash-waves` at 400 nodes and `rolling-restarts` at 300 each had eight starts that were ready early, with no answer from a node in their `peers` file (simulated, one seed each).
+The file holds up to 128 addresses and the store 64. The roll call got the file's through the list of lost peers, which keeps the last 128, so the longest-lived peers fell out.
+The fault suite's networks are too small to fill that list. The first roll call now takes all of the last run's addresses directly. Later ones do not, since
+a node that wakes days later would wait 5 s for peers that have long left.

@@ -33,6 +33,7 @@ const (
 // Invariant: an address is in absent from when it is first known until a session with its node has been open.
 type rollCall struct {
 	open     bool
+	anyEnded bool // the addresses of the last run have been called, and are out of date from then on
 	known    map[netip.AddrPort]*absentee
 	absent   []*absentee
 	overflow bool // some addresses were left out
@@ -71,6 +72,11 @@ func (o *Overlay) CallRoll(also []netip.AddrPort) {
 	for _, addr := range also {
 		o.enrol(absentee{addr: wire.Canonical(addr)})
 	}
+	if !r.anyEnded { // they may be more than the list of lost peers holds
+		for _, addr := range o.join.remembered {
+			o.enrol(absentee{addr: addr})
+		}
+	}
 	for _, p := range slices.Backward(o.join.lost) {
 		o.enrol(absentee{addr: p.addr})
 	}
@@ -100,6 +106,7 @@ func (o *Overlay) ResetRollCall() {
 func (o *Overlay) EndRollCall() {
 	r := &o.roll
 	r.open, r.known, r.absent, r.overflow = false, nil, nil, false
+	r.anyEnded = true
 }
 
 // AllPresent reports whether the roll call has reached every node, and no more addresses are on their way.

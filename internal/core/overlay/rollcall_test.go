@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -50,5 +51,28 @@ func TestAnIdleSessionWithALaggingCallerIsKeptLonger(t *testing.T) {
 	c.SetLag(time.Second)
 	if c.unwanted(later) {
 		t.Error("the session of a lagging caller is closed before it can have asked")
+	}
+}
+
+// The peers file and the store together name more nodes than the list of lost peers holds.
+func TestOnlyTheFirstRollCallHasEveryAddressOfTheLastRun(t *testing.T) {
+	n := newNet(t)
+	holder := n.add(false).start()
+	remembered := []netip.AddrPort{holder.addr}
+	for range maxLost {
+		remembered = append(remembered, n.add(false).addr)
+	}
+	node := n.add(false).start(remembered...)
+	node.CallRoll(nil)
+	n.run(time.Second)
+	if node.roster.byAddr[holder.addr] == nil {
+		t.Fatal("the first address was not dialed")
+	}
+
+	node.EndRollCall()
+	node.join.lost = nil // as when they have been given up
+	node.CallRoll(nil)
+	if len(node.roll.absent) > 0 {
+		t.Errorf("a later roll call waits for %d of them", len(node.roll.absent))
 	}
 }

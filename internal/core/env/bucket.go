@@ -15,3 +15,6 @@ func (b *Bucket) Take(now Time, n, perSecond, size float64) bool {
 	b.spent += n
 	return true
 }
+
+// Refund gives back n tokens that were taken and not used.
+func (b *Bucket) Refund(n float64) { b.spent = max(0, b.spent-n) }

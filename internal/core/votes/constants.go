@@ -210,8 +210,11 @@ const (
 	// maxFetch is the votes a second that are asked for. It outruns the expiry of 5,000 a second, and
 	// on top of those does not look like an overload.
 	maxFetch = 7000
-	// fetchBurst is how many seconds' worth of that may be asked for at once.
-	fetchBurst = 0.5
+	// fetchBurst more may be asked for at once, so that a node which starts is soon ahead of the expiry, and has time for
+	// second tries. It is half of the burst that shedding allows.
+	fetchBurst = capacityBurst / 2
+	// maxWanted is the most votes that one peer is asked for at a time. More needs fewer polls, and is a longer burst on the downlink.
+	maxWanted = 3500
 	// filterBits is a filter's bits for each vote. About 2% of missing votes then look present, and the
 	// next want, with another salt, finds them.
 	filterBits = 10

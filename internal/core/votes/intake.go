@@ -268,7 +268,9 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall, st
 	if e.stage <= signedHere {
 		in.memory.kept(e)
 		in.window.add(e.vote)
-		in.load.note(e.vote)
+		if e.vote.Time >= start { // the window that a node fetches at its start is not the network's load
+			in.load.note(e.vote)
+		}
 		in.losses.came(e.vote, wall)
 	}
 	if e.stage <= deferred && !in.judged(e, verdict) {

@@ -151,15 +151,19 @@ func TestRecoveryOutrunsATableOfMutePeers(t *testing.T) {
 func TestWantsThatGoUnansweredDoNotUseUpTheRateOfFetching(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	asker, holder := w.nodes[0], w.nodes[1]
-	const held = int(maxFetch * fetchBurst)
+	const held = maxWanted
+	affords := func(votes int) bool {
+		_, ok := asker.recovery.afford(votes)
+		return ok
+	}
 	holder.filter = func(wire.Message) wire.Message { return nil }
 	tally := &wire.VoteTally{First: asker.window.now()>>slotBits - 20, Slots: slices.Repeat([]wire.SlotSum{{Count: uint32(held / 10), Sum: 1}}, 10)}
 	asker.hear(holder, tally)
-	if asker.recovery.afford(held / 2) {
+	if affords(fetchBurst - held/2) {
 		t.Fatal("the want was not charged")
 	}
 	w.run(asker.recovery.wait(asker.view[holder]) + time.Millisecond)
-	if !asker.recovery.afford(held/2) || !asker.recovery.afford(held/3) {
+	if !affords(fetchBurst - held/6) {
 		t.Error("votes that never came are still charged")
 	}
 }

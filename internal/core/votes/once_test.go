@@ -2,6 +2,7 @@ package votes
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,4 +130,27 @@ func TestAVoteCastJustBeforeTheClockIsPutRightDeafensNobody(t *testing.T) {
 	cast := w.vote(w.nodes, 10, 5*Window)
 	w.run(time.Second)
 	w.expect(w.nodes, cast, 1)
+}
+
+// The window holds 25,000 votes, and as many expire each second as are cast.
+func TestANodeThatRestartsInAStormOutrunsTheWindow(t *testing.T) {
+	t.Parallel()
+	const rate = 5000
+	w := newWorld(t, 8, 0, func(w *world) {
+		for _, n := range w.nodes {
+			n.up = 100 * mbit
+		}
+	})
+	n, others := w.nodes[0], w.nodes[1:]
+	w.vote(others, rate, 2*time.Second)
+	n.dead = true
+	missed := w.vote(others, rate, 3*time.Second)
+	w.loss = 0.02
+	n.dead = false
+	n.start()
+	w.vote(others, rate, time.Second)
+	w.run(2 * time.Second)
+	if lost := slices.DeleteFunc(missed, func(data string) bool { return n.early[data] == 1 }); len(lost) > 0 {
+		t.Errorf("%d votes of the last 3 s before the start never came", len(lost))
+	}
 }

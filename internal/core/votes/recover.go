@@ -39,7 +39,8 @@ type recovery struct {
 	stalls int
 	// Each answered poll may begin a fetch, beside those under way, so no peer can hold up the next.
 	fetches map[*peer.Peer]*fetch
-	budget  env.Bucket // seconds of fetching
+	// What is asked for is charged to both budgets.
+	voteBudget, downlinkBudget env.Bucket // in votes, and in seconds of the downlink's share
 }
 
 type poll struct {
@@ -51,9 +52,12 @@ type poll struct {
 type fetch struct {
 	runs     int // answers that have yet to end
 	owed     int // votes that the peer has and this node lacks, by the counts
+	came     int // votes so far
 	got      int // new votes so far
 	answered bool
 	timer    *env.Timer
+	slots    []uint64 // that are asked for
+	seconds  float64  // charged to the downlink's budget
 }
 
 func newRecovery(c Config, out *sender, roll *roll, w *window, l *load, in *intake) *recovery {
@@ -166,23 +170,28 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	if r.fetches[from] != nil || from.Banned(r.env.Now()) || !r.mayFetch() {
 		return
 	}
-	salt, owed, waiting := r.env.Rand.Uint32(), 0, r.intake.waiting(end)
+	f, salt, waiting := new(fetch), r.env.Rand.Uint32(), r.intake.waiting(end)
 	halfGone, pressing := before(r.window.now(), Window/2)>>slotBits, false
+	most := r.mostWanted(from)
 	var filters []wire.SlotFilter
-	for i, theirs := range tally.Slots {
-		index := tally.First + uint64(i)
-		if index < first || index >= end || theirs.Count == 0 {
-			continue
-		}
+	for _, index := range r.order(max(first, tally.First), min(end, tally.First+uint64(len(tally.Slots)))) {
+		theirs := tally.Slots[index-tally.First]
 		s := cmp.Or(r.window.slot(index), &slot{})
-		if !r.differs(s, waiting[index], theirs) {
+		if theirs.Count == 0 || !r.differs(s, waiting[index], theirs) {
 			continue
 		}
-		lacking := max(0, int(theirs.Count)-s.count-len(waiting[index]))
-		if !r.afford(lacking) {
+		lacking := min(max(0, int(theirs.Count)-s.count-len(waiting[index])), maxWanted)
+		if f.owed > 0 && f.owed+lacking > most {
+			r.timer.Within(max(r.polled+minPoll-r.env.Now(), 0)) // another peer is to send the rest
 			break
 		}
-		owed += lacking
+		seconds, ok := r.afford(lacking)
+		if !ok {
+			break
+		}
+		f.owed += lacking
+		f.seconds += seconds
+		f.slots = append(f.slots, index)
 		pressing = pressing || lacking > 0 && index < halfGone // calm polls would have few more tries
 		s.wants++
 		ids := slices.AppendSeq(make([]uint64, 0, s.count+len(waiting[index])), maps.Keys(waiting[index]))
@@ -193,12 +202,43 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	}
 	wants := wantsOf(filters, salt, r.load.ceiling)
 	if len(wants) > 0 {
-		r.fetches[from] = &fetch{runs: len(wants), owed: owed, timer: r.env.After(r.wait(from), func() { r.endFetch(from) })}
-		if pressing || r.many(owed) {
+		f.runs = len(wants)
+		f.timer = r.env.After(r.wait(from), func() { r.endFetch(from) })
+		r.fetches[from] = f
+		if pressing || r.many(f.owed) {
 			r.timer.Within(max(r.polled+eagerPoll-r.env.Now(), 0))
 		}
 		r.out.send(from, rankControl, wants...)
 	}
+}
+
+// mostWanted returns how many votes a peer is asked for at a time: no more than it gives one asker at once.
+func (r *recovery) mostWanted(p *peer.Peer) int {
+	return min(maxWanted, int(burstOf(route.Uplink(p))/2)/r.window.meanSize())
+}
+
+// order returns the slots from first up to, but without, end, oldest first. Those that are being fetched come last,
+// so that a node which lacks more than one fetch can bring asks each peer for other slots.
+func (r *recovery) order(first, end uint64) []uint64 {
+	var idle, fetching []uint64
+	for index := first; index < end; index++ {
+		if r.fetching(index) {
+			fetching = append(fetching, index)
+		} else {
+			idle = append(idle, index)
+		}
+	}
+	return append(idle, fetching...)
+}
+
+// fetching reports whether a want for a slot awaits its answer.
+func (r *recovery) fetching(index uint64) bool {
+	for _, f := range r.fetches {
+		if slices.Contains(f.slots, index) {
+			return true
+		}
+	}
+	return false
 }
 
 // differs reports whether a peer's sum of a slot is worth a want. Votes that wait to be verified count as
@@ -225,32 +265,40 @@ func (r *recovery) mayFetch() bool {
 	return !r.intake.behind() && !r.out.waits(relayBacklog) && r.load.peakBytes < down*pushedShare
 }
 
-// afford charges votes that are to be fetched to the downlink's share and to maxFetch.
-func (r *recovery) afford(votes int) bool {
-	seconds := float64(votes) * max(1.0/maxFetch, r.linkSeconds())
-	return r.budget.Take(r.env.Now(), min(seconds, fetchBurst/2), 1, fetchBurst)
-}
-
-// refund returns to maxFetch the votes that were asked for and have not come. Otherwise mute peers would
-// slow the node's fetching below the rate of the votes. The downlink's share stays charged, as they may yet come.
-func (r *recovery) refund(votes int) {
-	seconds := float64(votes) * max(0, 1.0/maxFetch-r.linkSeconds())
-	r.budget.Take(r.env.Now(), -seconds, 1, fetchBurst)
-}
-
-// linkSeconds returns how long one vote takes on the downlink's share for fetching.
-func (r *recovery) linkSeconds() float64 {
+// afford charges votes that are to be fetched to maxFetch and to the downlink's share, or to neither.
+// It returns the seconds of that share that they take.
+func (r *recovery) afford(votes int) (seconds float64, ok bool) {
+	const burst = 0.5 // seconds
 	_, down := r.out.uplink.Rates()
-	return float64(r.window.meanSize()) / (down * fetchShare)
+	seconds = min(float64(votes*r.window.meanSize())/(down*fetchShare), burst/2)
+	now, voteBudget := r.env.Now(), r.voteBudget
+	if !voteBudget.Take(now, float64(votes), maxFetch, fetchBurst) || !r.downlinkBudget.Take(now, seconds, 1, burst) {
+		return 0, false
+	}
+	r.voteBudget = voteBudget
+	return seconds, true
+}
+
+// refund gives back the charges for votes that were asked for and have not come. Otherwise mute and slow peers
+// would hold the node's fetching below the rate of the votes.
+func (r *recovery) refund(f *fetch) {
+	r.voteBudget.Refund(float64(max(0, f.owed-f.got)))
+	// The rest of an answer that has not ended may yet take the downlink.
+	if f.runs == 0 && f.came < f.owed {
+		r.downlinkBudget.Refund(f.seconds * float64(f.owed-f.came) / float64(f.owed))
+	}
 }
 
 // answered notes a part of a peer's answer to a want.
-func (r *recovery) answered(from *peer.Peer, fresh int, more bool) {
+func (r *recovery) answered(from *peer.Peer, m *wire.VoteBatch, fresh int) {
 	f := r.fetches[from]
 	if f == nil {
 		return
 	}
-	if f.answered, f.got = true, f.got+fresh; !more {
+	f.answered = true
+	f.came += len(m.Votes)
+	f.got += fresh
+	if !m.More {
 		f.runs--
 	}
 	if f.runs == 0 {
@@ -275,7 +323,7 @@ func (r *recovery) endFetch(from *peer.Peer) {
 		r.stalls++
 		r.timer.Within(max(r.polled+minPoll-now, 0))
 	}
-	r.refund(max(0, f.owed-f.got))
+	r.refund(f)
 	f.timer.Stop()
 	delete(r.fetches, from)
 }

@@ -37,8 +37,11 @@ func (s *sender) send(to *peer.Peer, rank int64, messages ...wire.Message) {
 }
 
 // burst returns the bytes that make half of the backlog that relaying may cause.
-func (s *sender) burst() float64 {
-	return max(4*wire.MaxDatagram, min(s.up()*relayBacklog.Seconds(), maxBacklogBytes)/2)
+func (s *sender) burst() float64 { return burstOf(s.up()) }
+
+// burstOf returns the burst of an uplink of so many bytes a second.
+func burstOf(up float64) float64 {
+	return max(4*wire.MaxDatagram, min(up*relayBacklog.Seconds(), maxBacklogBytes)/2)
 }
 
 // waits reports whether votes queue for the uplink for longer than d.

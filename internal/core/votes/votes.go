@@ -90,7 +90,7 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 	case *wire.VoteBatch:
 		fresh := v.intake.receiveBatch(from, m)
 		if m.Answer {
-			v.recovery.answered(from, fresh, m.More)
+			v.recovery.answered(from, m, fresh)
 		}
 	case *wire.VoteHandoff:
 		if m.Depth > ident.MaxDepth || m.Passes > maxPasses {

@@ -1,0 +1,39 @@
+# Restarting in a vote storm
+
+All figures are simulated, at 200 nodes and 5,000 votes a second.
+
+## The problem
+
+`crash-loops` and `crash-waves` broke promise 5 on their first run: 11 and 18 restarted nodes never got a vote from the 2 s before their start.
+No earlier scenario restarted a node at this rate. Running nodes lost nothing.
+
+A starting node lacks the whole window, 25,000 votes, of which 5,000 expire each second. It fetched the oldest first, at 7,000 a second.
+So it stayed at the edge of the window, where a vote has one try. A lost datagram or a false hit in a filter was then final.
+A trace of one node's wants showed three more causes:
+
+- A peer with 20 Mbit/s was asked for 3,100 votes and sent 680. All 3,100 were charged to the rate.
+- Fetches that ran side by side all began at the oldest slot.
+- Fetched votes counted as the network's load. On a 50 Mbit/s link the node took its downlink to be full of pushed votes, and stopped fetching for 0.3 s at a time.
+
+## What was changed
+
+| step | `crash-waves`: restarts that lost a vote, of about 200 |
+| --- | --- |
+| before, seed 1 | 18 |
+| a burst of 12,000 votes, slots that are being fetched last, and a refund for what an answer leaves out | 1, 1, 0, 1 on seeds 2 to 5 |
+| and: no more of a peer than it gives at once, the next poll at once if that leaves some, and no load from votes signed before the start | 0 on seeds 1, 2, 3 and 5 |
+
+The changes within a step were not measured apart. The second step also has the refund of unanswered wants.
+
+## Options that were not built
+
+| option | why not |
+| --- | --- |
+| Fetch the newest first, since the node may have had the oldest before it crashed | By arithmetic it reaches a vote from 2 s before the start 0.3 s before that expires. There would again be one try. |
+| Skip the slots that are about to expire | It gives up votes that a longer restart needs. |
+| Raise the steady rate | With the push it would pass 12,000 a second, which a node takes for an overload. |
+| Never ask two peers for one slot | A mute peer would hold its slots for a whole timeout. |
+
+## Limits
+
+Recovery still takes at most 30% of the downlink. That is about 8,700 votes a second at 50 Mbit/s, and under the rate of expiry below about 30 Mbit/s.

@@ -69,10 +69,11 @@ func (r *rover) forkedAt(seq uint64) bool {
 }
 
 // cutOffReplacement reports whether a number has a replacement, and a block is gone or overdue that would show that the application took it.
+// Only blocks from before the stream was opened count: it knows what it has delivered itself.
 func (r *rover) cutOffReplacement(seq uint64) bool {
-	lost := r.gone
+	lost := min(r.gone, uint64(r.openedAt))
 	if r.node == caughtUp {
-		lost = uint64(len(r.taken))
+		lost = uint64(r.openedAt)
 	}
 	return r.branches[0][seq-1].Header.Replaces && seq < lost && uint64(len(r.store.Between(st.Alice, seq+1, lost))) < lost-seq
 }

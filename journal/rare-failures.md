@@ -109,3 +109,12 @@ Full-size seed 121002706 ends with blocks lacking, and is the pull's: 26 wiped n
 Seed 124017041 (`false_absence`) was a false age. A node fetched a lost block again, a forging peer's answer came first, and the block was saved as older than the window. When every other
 disk was lost, the joiners skipped it as expired. Such an age was already held against the peer's head, but this request goes to peers whose head the node does not have. It is now not believed without one.
 A peer that lies alike in its head and its ages can still mislead a node that is catching up. That costs a block only if every other holder is lost.
+
+## Two starts that gave up on a holder too soon
+
+Each was the only failure in its sweep of 36,000.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 160023947 | An answer that waited out a partition had inflated the holder's timeout to 3 s. The node's own request was still waiting when the start took 24 holders for ones that had stopped serving. | Variance adds at most 200 ms to a request's wait. |
+| 180025049 | A peer's second answer named blocks, and a partition began 0.1 s later. Refs and headers each got their own 5 s, and an answer did not: it shared the window of an earlier claim, and had 4.97 s. | An answer that adds blocks during the wait gets 5 s for their headers. |

@@ -44,6 +44,8 @@ type claim struct {
 	strikes   int
 	// served is when the peer last named a block to fetch. Blocks that were awaited by then keep the claim open.
 	served env.Time
+	// heldUntil is how long a start waits for the headers of blocks that the peer's latest answers have added.
+	heldUntil env.Time
 	// emptyAnswer says that the latest List left nothing out, and has so far brought nothing that the node takes.
 	emptyAnswer bool
 	nonce       uint32 // of the List that is unanswered, or zero
@@ -80,8 +82,10 @@ func (c *Chain) noteHead(r *row, h wire.Head, aim bool) {
 		return
 	}
 	var cl *claim
+	grew := true
 	if i := slices.IndexFunc(l.claims, func(cl *claim) bool { return cl.row == r }); i >= 0 {
 		cl = l.claims[i]
+		grew = h.Through > cl.Through
 		// The peer gets one more chance, unless the node is waiting for just this claim to expire.
 		if cl.expired() && !c.starting() {
 			cl.strikes = maxStrikes - 1
@@ -98,6 +102,9 @@ func (c *Chain) noteHead(r *row, h wire.Head, aim bool) {
 		}
 	}
 	cl.Head, cl.heard = h, r.heard
+	if grew && c.starting() && !c.readiness.start.waitOver(r.heard) {
+		cl.heldUntil = r.heard + serviceWindow
+	}
 	if aim {
 		cl.target, cl.open = h.Top, !cl.exhausted()
 	}

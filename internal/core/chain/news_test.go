@@ -136,3 +136,26 @@ func TestANodeWithNoTimeToPollIsBehindByTheAgeOfWhatItAwaits(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartGivesTheBlocksOfALaterAnswerTheirOwnFiveSeconds(t *testing.T) {
+	w := newWorld(t, 8, 1)
+	n, first, second := w.nodes[1], w.body(100), w.body(200)
+	h1 := w.sign(0, 1, ident.Hash{}, first)
+	// Only the holder's heads tell of its blocks.
+	holder := w.nodes[2]
+	holder.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeHeads {
+			return m
+		}
+		return nil
+	}
+	holder.push(h1, first)
+	w.run(100 * time.Millisecond)
+	n.restart(nil)
+	w.run(2 * time.Second)
+	holder.push(w.sign(0, 2, h1.Hash, second), second)
+	if w.clock.RunUntil(5*time.Second, n.Ready) {
+		t.Error("it was ready within 5 s of the answer")
+	}
+	w.until(2*time.Second, "it is ready", n.Ready)
+}

@@ -114,7 +114,7 @@ func (c *Chain) reviewStart() {
 	allAnswered := allKnown && !s.interrupted && c.table.count(func(r *row) bool { return !r.complete }) == 0
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
 	heardEnough := s.quorumAt != env.Never && allAnswered && c.keepsUp() || s.waitOver(now)
-	if !heardEnough || c.awaitsHeaders() || waitsForPeers && !s.service.stalled(now) {
+	if !heardEnough || c.awaitsHeaders() || waitsForPeers && (!s.service.stalled(now) || c.awaitsLists()) {
 		return
 	}
 	if !c.storeAllowsEnd() {
@@ -298,6 +298,13 @@ func (s *start) getsOwnTime(w *want) bool {
 		return false
 	}
 	return !w.Offered() || slices.ContainsFunc(w.Holders(), func(p *peer.Peer) bool { return !w.log.keptWaiting(p, w.noted-serviceWindow) })
+}
+
+// awaitsLists reports whether an answer has named blocks whose headers have not had serviceWindow to come.
+func (c *Chain) awaitsLists() bool {
+	return slices.ContainsFunc(c.table.claimed, func(l *log) bool {
+		return !c.greedy(l) && slices.ContainsFunc(l.claims, func(cl *claim) bool { return c.Env.Now() < cl.heldUntil && c.unlistedNews(l, cl) })
+	})
 }
 
 // unlistedNews reports whether a peer's later answer names blocks whose headers, and so whose ages, are yet to come.

@@ -118,3 +118,11 @@ Each was the only failure in its sweep of 36,000.
 | --- | --- | --- |
 | 160023947 | An answer that waited out a partition had inflated the holder's timeout to 3 s. The node's own request was still waiting when the start took 24 holders for ones that had stopped serving. | Variance adds at most 200 ms to a request's wait. |
 | 180025049 | A peer's second answer named blocks, and a partition began 0.1 s later. Refs and headers each got their own 5 s, and an answer did not: it shared the window of an earlier claim, and had 4.97 s. | An answer that adds blocks during the wait gets 5 s for their headers. |
+
+## A rival below a shared top
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 130002109, full size | `ready_behind` | The producer was unlisted, so only heads could show a rival. The one peer held a rival of block 5, and had the node's own header 10 without the blocks between. Heads were compared only at the top, so its first one passed for nothing new, and the wait began a poll late. | A head is compared at the last number before its hole too. It already carried that fingerprint, which only the choice of headers to list used. |
+
+The node is now unready at 34.7 s, where it was 35.6 s and was due by 35.5 s (simulated). In the directed test the peer never gets the later block, and the node had stayed ready.

@@ -88,9 +88,13 @@ func (l *log) otherVersions(h *wire.Head) bool {
 	return h.Forks != l.forkSum || h.Unlinked != l.unlinked || h.Top == l.top && h.Tip != l.tip
 }
 
-// showsRival is otherVersions for a sender that may be further back, which is compared at its own top.
+// showsRival is otherVersions for a sender that may be further back. It is compared at both numbers whose versions
+// its head names: its top, and the last before a hole. The top may be only a header that it has learnt from this node.
 func (c *Chain) showsRival(l *log, h *wire.Head) bool {
-	return l.otherVersions(h) || l.base <= h.Top && h.Top <= l.through && h.Tip != c.fingerprint(l, h.Top)
+	differsAt := func(seq uint64, print uint32) bool {
+		return l.base <= seq && seq <= l.through && print != c.fingerprint(l, seq)
+	}
+	return l.otherVersions(h) || differsAt(h.Top, h.Tip) || h.Edge != 0 && differsAt(h.Through, h.Edge)
 }
 
 // lag is a producer of which the node lacks blocks that most of the peers that answer have held for long.

@@ -155,6 +155,22 @@ func TestANodeIsBehindWithoutARivalThatAPeerHoldsBelowAHole(t *testing.T) {
 	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
 }
 
+// The producer learns the node's last header but not its body, so its head differs from the node's only below the top.
+func TestANodeIsBehindWithoutAnUnlistedProducersRivalBelowATopThatItShares(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	n := w.nodes[1]
+	w.isolate(n.index)
+	bodies := [][]byte{w.body(100), w.body(100)}
+	first := w.sign(0, 1, ident.Hash{}, bodies[0])
+	n.push(first, bodies[0])
+	n.push(w.sign(0, 2, first.Hash, bodies[1]), bodies[1])
+	w.nodes[0].answer(w.body(100), 0)
+	n.alter = mute
+	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[1].key}, nil)) })
+	w.isolate()
+	w.until(10*time.Second, "it says that it is behind", func() bool { return n.Why() == chain.Behind })
+}
+
 // withoutHeaders is an alter that keeps a node's blocks to itself.
 func withoutHeaders(m wire.Message) wire.Message {
 	if m.Type() == wire.TypeHeaders {

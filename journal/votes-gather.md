@@ -84,3 +84,25 @@ So we also ran 24 of its schedules with 70 to 130 nodes and 300 to 600 votes a s
   Smaller crews, random delegates and a second of brisk polls after each large loss did not help, and the last cost a voter on a fallen uplink some votes. The cause was that
   wants to mute peers used up the 7,000 votes a second that a node fetches. They are now refunded. On seeds 1 to 3 the worst node then got 99.95% or more.
   With the brisk polls too, one slow downlink got 97% on seed 3, so the margin is thin.
+
+## An inflated timeout used up the window
+
+One of 320 `-gathered` schedules, seed 183000267, lost 2,107 of 939,898 pairs. They were 43 votes of seven voters, and none got out.
+
+1. All nodes lost power, and came back over 10 s. A handshake's round trip is counted from the first Hello, so a dial that waited for its peer to start measured seconds.
+2. The next sample corrects `RTT` at once, but the smoothed figure starts from the handshake's and falls by an eighth a sample. A peer 45 ms away still had 0.6 s, and the longest timeout, 3 s.
+   No sample after a handshake was over 1 s.
+3. A one-way partition then cut voters off from their gatherers. They still heard them, so they did not suspect them.
+4. A vote waited 3.06 s for an ack, and as long again at its second try. Meanwhile it was withheld from recovery. The third try, to every cell, was due after the window.
+
+So the loss was avoidable. We had first suspected the partition's one direction, but that only kept the gatherers in the lottery.
+
+| option | why, or why not |
+| --- | --- |
+| start the estimate anew when the first sample is far below the handshake's | Not built. It removes this source, but moves the timeouts of blocks too, and needs measuring on crowded machines. One late Pong would still inflate a timeout. |
+| bound the wait for every carrier | Not built. A loud voter's full modem makes long timeouts true, and its uplink has no room for needless tries. |
+| **bound the wait for a gatherer: its round trip and 500 ms, besides the slack and lags** | Two tries take about 1.2 s, whatever inflated the timeout. Shorter timeouts are as before. |
+
+That seed now loses no pair. The directed test lost 310 of 320 before, and loses none.
+
+**What is left.** A voter that uses ordinary carriers can still lose a vote in this way, if it draws two in a row that have inflated timeouts and do not ack.

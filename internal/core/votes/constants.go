@@ -135,6 +135,9 @@ const (
 	// Votes that do not come back are sought in witnessRounds rounds of so many witnesses, witnessWait apart.
 	// Fewer send more votes twice where relays are mute, and more find a mute carrier later.
 	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond
+	// gathererSpread bounds what a gatherer's timeout adds to its round trip. More leaves less of the window for the
+	// way round a gatherer that does not ack, and less sends more votes twice.
+	gathererSpread = 500 * time.Millisecond
 	// auditsPerSecond is how many of its gathered parcels a voter checks with a witness, though they come back.
 	// More finds a gatherer that spreads them only in part sooner, for two sends each.
 	auditsPerSecond = 2

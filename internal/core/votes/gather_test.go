@@ -101,6 +101,29 @@ func TestVotesGetOutWhenEveryNodeThatCouldGatherTurnsMute(t *testing.T) {
 	w.expect(voters, cast, 1)
 }
 
+// The voter still hears the gatherers, as across a partition that works one way, so it does not suspect them.
+func TestInflatedTimeoutsOfGatherersDoNotUseUpTheWindow(t *testing.T) {
+	w, voters := busyWorld(t)
+	voter, others := voters[0], voters[1:]
+	for _, n := range w.nodes[:fastNodes] {
+		voter.view[n].ObserveRTT(2 * Window)
+		voter.view[n].RTT = 2 * oneWay
+	}
+	misbehave.Intercept(voter.link, func(to *peer.Peer, m wire.Message) wire.Message {
+		if slices.Contains(w.nodes[:fastNodes], to.Session.(*node)) {
+			return nil
+		}
+		return m
+	})
+	var cast []string
+	for range 10 {
+		cast = append(cast, w.vote(voters[:1], gatheredRate, time.Second/gatheredRate)...)
+		w.vote(others, gatheredRate, 100*time.Millisecond)
+	}
+	w.vote(others, gatheredRate, Window)
+	w.expect(w.nodes, cast, 1)
+}
+
 // The voter sees its votes come back. Recovery is off, since in a large network it is too slow to start from a few nodes.
 func TestAGathererCannotConfineVotesToTheirVotersNeighbourhood(t *testing.T) {
 	w, voters := busyWorld(t, pushOnly)

@@ -125,9 +125,14 @@ func (j *job) Send(to *peer.Peer, left func(bool)) {
 }
 
 // AckDelay implements handoff.Work.
-func (j *job) AckDelay(*peer.Peer) time.Duration {
-	if j.message.Patient {
+func (j *job) AckDelay(to *peer.Peer) time.Duration {
+	switch {
+	case j.message.Patient:
 		return j.delay + ackHold
+	case j.own != nil && j.message.Gather:
+		// Nobody else has these votes, and two tries with an inflated timeout would outlast their window.
+		excess := to.Timeout() - (to.RTT + gathererSpread + 2*to.Holdup())
+		return j.delay - max(excess, 0)
 	}
 	return j.delay
 }

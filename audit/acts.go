@@ -67,6 +67,7 @@ var fixedActs = []act{
 	}},
 	{name: "numbers", nodes: 13, plain: []scene{
 		{"own-damage", (*cluster).ownDamage}, {"stale", (*cluster).staleFirst}, {"pending-fork", (*cluster).pendingFork},
+		{"same-ending", (*cluster).sameEnding},
 	}},
 	{name: "retries", nodes: 6, plain: []scene{
 		{"retry", (*cluster).retry}, {"repeated-bytes", (*cluster).repeatedBytes}, {"two-callers", (*cluster).twoCallers},
@@ -79,7 +80,9 @@ var fixedActs = []act{
 	{name: "losses", nodes: 5, plain: []scene{
 		{"lost", (*cluster).lostEverywhere}, {"lost-unread", (*cluster).lostUnread}, {"rotten-last", (*cluster).rottenLast},
 	}},
-	{name: "reports", nodes: 5, plain: []scene{{"latency", (*cluster).latency}, {"settings", (*cluster).settings}}},
+	{name: "reports", nodes: 5, plain: []scene{
+		{"latency", (*cluster).latency}, {"settings", (*cluster).settings}, {"cut-voter", (*cluster).cutVoter},
+	}},
 	{name: "loud", nodes: 16, plain: []scene{{"loud-voter", (*cluster).loudVoter}, {"lone-greedy", (*cluster).loneGreedy}}},
 	{name: "room", plain: []scene{
 		{"greedy", (*cluster).greedy}, {"segment", (*cluster).deletedSegment}, {"no-room", (*cluster).noRoom},

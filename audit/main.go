@@ -85,6 +85,9 @@ func audit(acts []act) (code int) {
 		wg.Go(func() {
 			for a := range queue {
 				verdict, actCode := enter(ctx, filepath.Join(dir, a.name))
+				if !*keepFlag {
+					must(os.RemoveAll(filepath.Join(dir, a.name))) // Together, the acts' folders take over 10 GB.
+				}
 				mu.Lock()
 				fmt.Printf("== %s\n%s", a.name, verdict)
 				code = max(code, actCode)

@@ -83,7 +83,12 @@ func (n *node) take(cursor string, positions []position, seq uint64) (events []m
 
 // pendingFork has an application take pending blocks 42 and 43, which are lost with their producer's disk. Others are
 // confirmed under those numbers. Wherever it resumes, and however, it must hear of both before block 44.
-func (c *cluster) pendingFork() {
+func (c *cluster) pendingFork() { c.forkPending(false) }
+
+// sameEnding is pendingFork with the same bytes in both blocks 43, so that only the lineage shows the fork.
+func (c *cluster) sameEnding() { c.forkPending(true) }
+
+func (c *cluster) forkPending(sameEnding bool) {
 	members, p := c.draw(5), c.nodes[0]
 	c.raise(members...)
 	for seq := 1; seq <= 41; seq++ {
@@ -101,7 +106,12 @@ func (c *cluster) pendingFork() {
 	p.wipe()
 	heal()
 	c.raise(0)
-	rivals := []blockID{p.spread("as a rival", 42, 200), p.spread("as a rival", 43, 200)}
+	rivals := []blockID{p.spread("as a rival", 42, 200)}
+	if sameEnding {
+		c.expect(3, "both branches end in the same bytes", p.spread("again", 43, 100).Hash, last.Hash)
+	} else {
+		rivals = append(rivals, p.spread("as a rival", 43, 200))
+	}
 	next := p.spread("after the rivals", 44, 200)
 	c.everywhere(next, members...)
 	c.each(func(n *node) {

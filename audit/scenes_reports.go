@@ -22,6 +22,8 @@ const (
 	lateAfter = 1500 * time.Millisecond
 	// latencySlack is how far, in seconds, a node's figure for a block may be from the audit's, which includes both HTTP requests.
 	latencySlack = 0.25
+	// voteWait is the documented time for which a cast may wait, and requestSlack what the audit allows for the request itself.
+	voteWait, requestSlack = 2 * time.Second, 500 * time.Millisecond
 )
 
 // latencies returns the node's histogram: how many blocks it has within each bound, and the sum of their seconds.
@@ -215,6 +217,49 @@ func (c *cluster) loudVoter() {
 		log.Print("  ", what)
 		c.expect(5, what, share >= 0.999 && worst >= 0.99, true)
 	}
+	c.each((*node).kill, members...)
+}
+
+// cutVoter casts at a node that can no longer send. It must hold casts back for the stated time at most, then refuse them,
+// and say that those which it took have not spread. Once healed it must vote again.
+func (c *cluster) cutVoter() {
+	members, voter := c.draw(5), c.nodes[0]
+	c.raise(members...)
+	c.acquaint(members...)
+	cast := func(count int) (answer, moment) {
+		votes := make([][]byte, count)
+		for i := range votes {
+			votes[i] = c.noise(1000, i, uint64(c.now()))
+		}
+		began := c.now()
+		got := voter.post("/v1/votes/batch", encode(map[string]any{"votes": votes}))
+		return got, c.now() - began
+	}
+	for range 10 {
+		got, took := cast(1)
+		c.expect(5, fmt.Sprintf("a quiet voter takes a vote at once (%v after %v)", got, took), got.Accepted == 1 && took < requestSlack, true)
+		pause(c.ctx, 200)
+	}
+	c.expect(5, "a healthy voter has the note votes_unspread", voter.hasNote("votes_unspread"), false)
+
+	heal := c.cut(outbound, voter.index)
+	accepted, refusals, longest := 0, 0, moment(0)
+	for end := c.now() + 2*voteWindow; c.now() < end; pause(c.ctx, 100) {
+		got, took := cast(100)
+		accepted += got.Accepted
+		longest = max(longest, took)
+		if got.status == http.StatusTooManyRequests || got.status == http.StatusServiceUnavailable {
+			refusals++
+		}
+	}
+	log.Printf("  %d votes accepted, %d requests refused, and the longest took %v", accepted, refusals, longest)
+	c.expect(5, "a voter that cannot send refuses casts", refusals > 0, true)
+	c.expect(5, fmt.Sprintf("a cast waits for the stated time at most (%v)", longest), longest <= voteWait+requestSlack, true)
+	c.eventually(5, fmt.Sprintf("whether a voter says that its %d votes have not spread", accepted), func() any {
+		return voter.hasNote("votes_unspread")
+	}, accepted > 0)
+	heal()
+	c.eventually(5, "a vote is heard after the voter's cut", func() any { return c.nodes[1].hears(voter) }, true)
 	c.each((*node).kill, members...)
 }
 

@@ -403,3 +403,43 @@ That run's code, b017d2b, also had the work on overload. This one is without it,
 
 - `false_conflict` fell from 186 to 2, both for one application that moves between nodes. Not traced. Perhaps its new node did not yet hold the block of its position, so the lineage led nowhere.
 - The stale node came back: nine probes of `numbers` failed. It probably remembered only the bootstrap node when it was killed, which makes those two a quorum by the letter.
+
+## Seed 11 at 39c5b8a: no violation, in two parts
+
+A model that had written none of the product ran `go run ./audit -seed 11 -parallel 6 -released OLD1,OLD2`, with c1295a6 and 920cbc4 as the releases.
+Real processes, on 32 shared cores at a load of 14 to 59. This code has the waiting casts, the gatherers, the vector verifier (AVX-512 IFMA), the reused block memory and our own erasure coder.
+
+**The first part ended when the host's disk filled up,** after two and a half minutes. By then 23 acts had passed and no probe had failed. The first wrong probe was a
+`507 disk_full` in `greedy`, a second before the audit's own `mkdir` got "no space left on device". The acts under way went on to report refused publishes, nodes that ended or did not start,
+and one that was not ready. All of that came after the disk was full, and none of those acts gave a verdict. The audit had a part in it: it held every act's folder until the end, 9.4 GB by then.
+It now removes each as its act ends, unless `-keep` is given.
+
+**The second part** played the 38 acts without a verdict, once, with the same seed and commit. All passed, `greedy` among them.
+
+| checked, in both parts | 40 small networks | 21 other acts |
+| --- | --- | --- |
+| Publish requests | 56,276 | 8,602 |
+| Confirmations, or confirmed blocks | 33,281 | 5,682 |
+| Deliveries | 300,726 | 230,383 |
+| Votes owed to a default stream | 7,464 | 1,248,231 |
+| Probes | 3,125 | 8,779 |
+
+The small networks were allowed 140 excuses: 96 numbers confirmed twice with no common replica, 29 blocks whose holders all lost their disks, and 15 starts with a holder out of reach.
+A loud voter had 44,900 votes accepted at 10 Mbit/s and 14,559 at 2 Mbit/s, and all reached every node. So did all in a run of that scene with the library's verifier.
+Neither failure of seed 7 came again. Whether `unsent` went by way of a replacement was not looked at, so its pass may clear nothing.
+
+**Two new scenes,** run apart from the above. Each passes at 39c5b8a and fails on the release 920cbc4.
+
+| scene | at 39c5b8a | at 920cbc4 |
+| --- | --- | --- |
+| `same-ending`: a fork whose branches end in the same bytes | Named to cursors and positions on all five nodes | Named to positions on none |
+| `cut-voter`: casts at a node that cannot send | It took 91 votes, refused after 2.01 s at most, and had the note `votes_unspread` | It took 9,200, refused none, and had no such note |
+
+**Changed tests, checked by planting bugs.**
+
+| test | verdict |
+| --- | --- |
+| `TestWantsThatGoUnansweredDoNotUseUpTheRateOfFetching` | As strict as before: over half of the want must be charged, and at most a sixth afterwards. It catches no charge and no refund, but not half a refund, which the budget's refill hides. |
+| `TestProcessorsFollowTheLoad` | Stricter on the lower threshold. It catches the old one, and no gap between the two. As before, an upper threshold of 90% passes. No promise depends on it. |
+| `plantEagerReceipts` | Only the planted bug changed, to match a refusal that now has two headers. Both of its tests still need the same rule broken, and pass. |
+| `TestALargeNetwork` | Looser in one respect. It required that every contact was heard within 27 s, and now that two deaths are noticed within 27 s. It catches ignored reports of silence, and keepalives that come late. But with `watchesAlone` always false, it and all other tests of `overlay` pass, so the manual's ping after 24 s of silence is not tested there. No promise names that time. |

@@ -126,3 +126,12 @@ Each was the only failure in its sweep of 36,000.
 | 130002109, full size | `ready_behind` | The producer was unlisted, so only heads could show a rival. The one peer held a rival of block 5, and had the node's own header 10 without the blocks between. Heads were compared only at the top, so its first one passed for nothing new, and the wait began a poll late. | A head is compared at the last number before its hole too. It already carried that fingerprint, which only the choice of headers to list used. |
 
 The node is now unready at 34.7 s, where it was 35.6 s and was due by 35.5 s (simulated). In the directed test the peer never gets the later block, and the node had stayed ready.
+
+## A push that had no time of its own
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 192002778, with votes | `ready_early`, `false_absence` | A producer pushed the headers of 18 old blocks to five starting nodes with full disks, and was killed. Listed headers, refs and answers each got their own 5 s. A pushed header shared a window that had begun 0.2 s before. | A pushed block that has not come within 1 s gets its own 5 s. So does one that is on its way when the start would give up, which the second wait had skipped. |
+
+We did not renew the window at every push: on a chain whose blocks overlap, or with one false claim, that would add seconds to each start. Now such a start waits only for the pushes
+that are under way at its end. A header that comes during that last wait may still get less than 5 s.

@@ -79,8 +79,11 @@ func (s *start) waitOver(now env.Time) bool {
 // producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait,
 // or while the node caught up with those.
 func (s *start) awaits(w *want) bool {
-	whileCatchingUp := s.caughtUp != env.Never && w.noted <= s.caughtUp
-	return w.published() < s.since || !s.waitOver(w.noted-lateHeaders) || whileCatchingUp || !w.pushed && w.Header.Seq <= s.named[w.log]
+	return w.published() < s.since || !s.waitOver(w.noted-lateHeaders) || s.cameWhileCatchingUp(w) || !w.pushed && w.Header.Seq <= s.named[w.log]
+}
+
+func (s *start) cameWhileCatchingUp(w *want) bool {
+	return s.caughtUp != env.Never && w.noted <= s.caughtUp
 }
 
 // awaitsRef reports whether a block that is announced now may have been published before the start. Refs can
@@ -125,7 +128,9 @@ func (c *Chain) reviewStart() {
 		c.reviewStart()
 		return
 	}
-	c.endStart()
+	if !c.awaitsPushes() {
+		c.endStart()
+	}
 }
 
 // formQuorum begins the wait for the other peers. What kept the quorum away may have kept them away too,
@@ -281,7 +286,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 		if w.log != large && !c.greedy(w.log) {
 			if !w.unserved && s.awaits(w) {
 				waits = true
-				if s.getsOwnTime(w) {
+				if s.getsOwnTime(w, c.Env.Now()) {
 					s.service.excuse(w.noted)
 				}
 			}
@@ -293,11 +298,24 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 
 // getsOwnTime reports whether the wait for service begins afresh with a block's header. A stream of new headers
 // must not keep the start open, so that ends soon after the wait for answers, and for a holder that serves nothing.
-func (s *start) getsOwnTime(w *want) bool {
-	if w.pushed || w.noted <= s.service.since || s.waitOver(w.noted-2*serviceWindow) {
+// A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
+func (s *start) getsOwnTime(w *want, now env.Time) bool {
+	if w.pushed && now-w.noted <= longArrival || w.noted <= s.service.since || s.waitOver(w.noted-2*serviceWindow) {
 		return false
 	}
 	return !w.Offered() || slices.ContainsFunc(w.Holders(), func(p *peer.Peer) bool { return !w.log.keptWaiting(p, w.noted-serviceWindow) })
+}
+
+// awaitsPushes reports whether a block that was being pushed when the node caught up has not had serviceWindow to come.
+func (c *Chain) awaitsPushes() bool {
+	s := c.readiness.start
+	for _, w := range c.wants {
+		spared := w.log == s.large || c.greedy(w.log) || w.unserved
+		if w.pushed && !spared && s.cameWhileCatchingUp(w) && c.Env.Now()-w.noted < serviceWindow {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitsLists reports whether an answer has named blocks whose headers have not had serviceWindow to come.

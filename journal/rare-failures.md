@@ -135,3 +135,11 @@ The node is now unready at 34.7 s, where it was 35.6 s and was due by 35.5 s (si
 
 We did not renew the window at every push: on a chain whose blocks overlap, or with one false claim, that would add seconds to each start. Now such a start waits only for the pushes
 that are under way at its end. A header that comes during that last wait may still get less than 5 s.
+
+## A start that outlived its sessions
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 191002096, full size | `ready_behind` | A slow link and a full disk kept a start open for 43 s. Both peers restarted after its wait for answers, and their new sessions got no rows. At the end no peer had a say, so nothing showed that the node was behind. | After the wait a start still asks new contacts, and fetches what they name. Their claims do not hold it open, but they count when it decides whether it is behind. |
+
+The same holds for peers that are new altogether. We did not enrol them as ordinary rows, since a peer that keeps reconnecting could then keep a start from ending.

@@ -71,7 +71,10 @@ type row struct {
 	// complete says that some exchange has been answered to its end. Silence does not undo that.
 	complete bool
 	// unmet says that a start has yet to save something that the peer has named.
-	unmet      bool
+	unmet bool
+	// latecomer says that a start met the peer after its wait for answers. It does not wait for what the peer
+	// names, or a stream of newcomers could keep it from ending.
+	latecomer  bool
 	recalled   bool // its session has ended, and the peer is being dialed again
 	remembered bool // the peer was in the node's memory when the row was made
 }
@@ -234,7 +237,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 // noteFirstAnswer has a start wait for what a peer names. What it said in an earlier session no longer stands.
 func (c *Chain) noteFirstAnswer(first *row) {
 	s := c.readiness.start
-	if s == nil {
+	if s == nil || first.latecomer {
 		return
 	}
 	if first.claims > 0 {

@@ -158,10 +158,11 @@ func (c *Chain) formQuorum() {
 // enrol gives a row to every peer that the node has a session with. It reports whether no more are to come.
 func (c *Chain) enrol() (allKnown bool) {
 	s := c.readiness.start
-	if s.waitOver(c.Env.Now()) {
-		return false // or a stream of newcomers could keep the start from ending
-	}
 	chosen := slices.Concat(c.contacts(), c.Table.Private())
+	if s.waitOver(c.Env.Now()) {
+		c.enrolLatecomers(chosen)
+		return false
+	}
 	c.Table.Bootstrap(func(_ netip.AddrPort, p *peer.Peer) {
 		if p != nil {
 			chosen = append(chosen, p)
@@ -184,6 +185,17 @@ func (c *Chain) enrol() (allKnown bool) {
 		c.Table.EachPeer(func(p *peer.Peer) { c.rowOf(p) })
 	}
 	return allKnown && c.Table.AllPresent()
+}
+
+// enrolLatecomers gives a row to those of some peers that have none. Catching up can outlast every earlier session,
+// and the node must still know at the end whether it is behind.
+func (c *Chain) enrolLatecomers(peers []*peer.Peer) {
+	for _, p := range peers {
+		if !p.Gone && c.table.byPeer[p] == nil {
+			r := c.rowOf(p)
+			r.chosen, r.latecomer = true, true
+		}
+	}
 }
 
 // noteCaller enrols a peer with its first message, since its session may end before the next review.
@@ -268,7 +280,7 @@ func (c *Chain) reviewNamed() (waits, waitsForRoom bool) {
 				s.named[l] = max(s.named[l], cl.Top)
 			}
 			switch {
-			case cl.row.state == dropped || greedy && l.limit == OverShare || !own && cl.overLimit:
+			case cl.row.state == dropped || cl.row.latecomer || greedy && l.limit == OverShare || !own && cl.overLimit:
 			case maySpare && float64(cl.target-min(cl.target, l.held()))*blockSize > spareBacklog:
 				large = l
 			case cl.open:

@@ -106,3 +106,9 @@ So the loss was avoidable. We had first suspected the partition's one direction,
 That seed now loses no pair. The directed test lost 310 of 320 before, and loses none.
 
 **What is left.** A voter that uses ordinary carriers can still lose a vote in this way, if it draws two in a row that have inflated timeouts and do not ack.
+
+## A gatherer that refused its own casts
+
+In one real storm, and in a simulated one at 2,000 nodes (seed 31), one cloud node refused 3 casts. We guessed at a lowered estimate of its uplink, wrongly: it had full credit.
+It had 4,150 to 4,276 handoffs that awaited acks, and casts were refused from half of the 8,192 on. That limit dated from when every voter spread its own votes and no node had so many.
+Casts now need only the 1,024 places that they can take, and wait for those as they do for credit.

@@ -44,7 +44,7 @@ type ownVoter struct {
 }
 
 func newCaster(out *sender, r *roll, w *window, in *intake) *caster {
-	return &caster{out: out, roll: r, window: w, intake: in, outbox: in.relay.outbox, line: newLine(in.relay.outbox), voters: map[ident.Key]*ownVoter{}}
+	return &caster{out: out, roll: r, window: w, intake: in, outbox: in.relay.outbox, line: newLine(in), voters: map[ident.Key]*ownVoter{}}
 }
 
 // AwaitCredit calls turn once, which is then to call Draft. That is at once if the node has credit for a vote and

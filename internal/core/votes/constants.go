@@ -227,7 +227,8 @@ const (
 const (
 	maxHeld, maxHeldBytes = 128 << 10, 96 << 20
 	maxQueued             = 12 << 10 // votes in one queue
-	maxHandoffs           = 8192     // that await an answer
+	maxHandoffs           = 8192     // that await an answer; a gatherer in a storm has over half as many
+	ownHandoffs           = 1024     // of those, what ackAllowance takes when it goes to every cell
 	maxBacklogBytes       = 32 << 20 // relayBacklog on the fastest links
 	requestsPerSecond     = 200      // polls and wants of one peer
 	scansPerSecond        = 2e6      // votes looked at for all peers: about 2% of a core

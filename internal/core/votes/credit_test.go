@@ -193,3 +193,33 @@ func TestTheOnlyRelayLosesNothingWhenItsUplinkFalls(t *testing.T) {
 		w.expect(w.nodes[:len(w.nodes)-dead], append(taken, after...), 1)
 	}
 }
+
+// A gatherer in a storm has thousands of handoffs that await their acks.
+func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	voter := w.nodes[0]
+	pending := voter.relay.handoffs.pending
+	var refused []error
+	cast := func() {
+		voter.AwaitCredit(MaxWait, func() {
+			_, err := voter.Draft(voter.self, []byte("vote"))
+			refused = append(refused, err)
+		})
+	}
+	for len(pending) < maxHandoffs*3/4 {
+		pending[uint16(len(pending))] = new(job)
+	}
+	cast()
+	for len(pending) < maxHandoffs {
+		pending[uint16(len(pending))] = new(job)
+	}
+	cast()
+	if len(refused) != 1 || refused[0] != nil {
+		t.Fatalf("the first cast should have been taken, and the second should wait: %v", refused)
+	}
+	clear(pending)
+	voter.caster.line.advance()
+	if len(refused) != 2 || refused[1] != nil {
+		t.Errorf("once there was room: %v", refused)
+	}
+}

@@ -47,7 +47,8 @@ func newHandoffs(out *sender, probe func(*peer.Peer)) *handoffs {
 	}
 }
 
-func (h *handoffs) crowded() bool { return len(h.pending) > maxHandoffs/2 }
+// crowded reports whether the node's own votes might find no place among the handoffs that await an answer.
+func (h *handoffs) crowded() bool { return len(h.pending) > maxHandoffs-ownHandoffs }
 
 // start offers a job to its first delegate, who is nil if there is none.
 func (h *handoffs) start(first *peer.Peer, j *job) {

@@ -11,11 +11,12 @@ import (
 // MaxWait is the longest that a cast waits for credit.
 const MaxWait = 2 * time.Second
 
-// line holds the casts that wait for credit, in the order in which their waits end. They are not
+// line holds the casts that wait for credit, or for a crowded node to have room, in the order in which their waits end. They are not
 // signed yet, so waiting takes nothing from their window.
 type line struct {
 	env     *env.Env
 	outbox  *outbox
+	intake  *intake
 	waiters []waiter
 	timer   *env.Timer
 }
@@ -25,8 +26,8 @@ type waiter struct {
 	turn  func()
 }
 
-func newLine(o *outbox) *line {
-	l := &line{env: o.env, outbox: o}
+func newLine(in *intake) *line {
+	l := &line{env: in.env, outbox: in.relay.outbox, intake: in}
 	l.timer = l.env.NewTimer(l.advance)
 	return l
 }
@@ -50,12 +51,13 @@ func (l *line) join(patience time.Duration, turn func()) {
 func (l *line) advance() {
 	for len(l.waiters) > 0 {
 		first := l.waiters[0]
-		if !l.outbox.hasCredit() {
+		hasCredit := l.outbox.hasCredit()
+		if !hasCredit {
 			l.outbox.goodput.reached()
-			if l.env.Now() < first.until {
-				l.timer.Within(linePoll)
-				return
-			}
+		}
+		if (!hasCredit || l.intake.crowded()) && l.env.Now() < first.until {
+			l.timer.Within(linePoll)
+			return
 		}
 		l.waiters[0] = waiter{}
 		l.waiters = l.waiters[1:]

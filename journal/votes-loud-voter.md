@@ -345,3 +345,21 @@ waited 3 s for its search. Casts had stopped for want of proof, so the uplink wa
 | **the same, on seeds that no choice was made on** | 151001 to 151064 | 0 | 0 |
 
 The share accepted stayed at 62%, and 32 falls to 0.8 Mbit/s lost nothing. On seed 9013 the checker finds too many refusals, 70 of 1,363 casts, and found 104 of 1,206 before.
+
+## A rule that had to come back
+
+The rule for others' votes on the uplink [went](#what-went) with the one bound. That was wrong: the credit counts only the node's own bytes, so a quiet voter stays within its 64 KB
+however long its uplink's queue is. The lone voter of our trials had no such queue, and the test that has one runs only with `-long`.
+
+In that test a tenth of the nodes replay every vote to 30 peers, and 3,602 pairs were lost. We suspected gathering, wrongly. The replaying voters had accepted votes of their own behind
+seconds of their own replays. Most never got out. Those cast as the queue passed the window's length reached only some nodes. Counting every missing pair, owed or not, each such
+voter on a slow link had tens of thousands, and no honest voter more than about 100.
+
+Now a cast also waits while 500 ms of the votes' other traffic is queued. Relaying stops at 250 ms, so an honest node seldom gets there.
+
+| | pairs lost | refusals | of those, at honest nodes | vote p95, s |
+| --- | --- | --- | --- | --- |
+| before | 3,602 | 972 | 0 | 0.50 |
+| **with the rule** | **0** | **4,435** | **0** | **0.39** |
+
+`larkspur`, `vote-storm`, `loud-voter` and `home-only` give the same report with and without it, at 150 nodes for 6 s on seed 4.

@@ -110,6 +110,8 @@ const (
 	ackMargin, proofMargin = 100 * time.Millisecond, 700 * time.Millisecond
 	// Votes are drafted while under sendAhead of the uplink, or leastSendAhead bytes, wait to leave.
 	sendAhead, leastSendAhead = 60 * time.Millisecond, 8 << 10
+	// None are drafted while castBacklog of the votes' other traffic waits for the uplink. Relaying stops well short of that.
+	castBacklog = 2 * relayBacklog
 	// A draft holds its credit for signingTime, so that a slow signer holds up no other. If it comes back later,
 	// it is refused where the credit is exceeded by overdraft bytes.
 	signingTime, overdraft = sendAhead, 128 << 10

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/core/tree/route"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -221,5 +222,26 @@ func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
 	voter.caster.line.advance()
 	if len(refused) != 2 || refused[1] != nil {
 		t.Errorf("once there was room: %v", refused)
+	}
+}
+
+func TestNoVoteIsAcceptedBehindSecondsOfOtherTraffic(t *testing.T) {
+	w := newWorld(t, 16, 0)
+	voter := w.nodes[0]
+	filler := &wire.VoteBatch{Votes: []*wire.Vote{voter.sign(w.ballot(MaxSize), voter.wall())}}
+	out := voter.relay.out
+	voter.do(func() {
+		for range int(2*out.up()) / uplink.WireSize(filler) {
+			out.send(voter.Within(ident.Subtree{})[0], rankHandoff, filler)
+		}
+	})
+	err := voter.cast("behind a full uplink")
+	if !errors.Is(err, ErrBusy) {
+		t.Errorf("a cast behind 2 s of traffic returned %v", err)
+	}
+	w.run(3 * time.Second)
+	err = voter.cast("after it has drained")
+	if err != nil {
+		t.Error(err)
 	}
 }

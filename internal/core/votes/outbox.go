@@ -98,7 +98,10 @@ func (o *outbox) pressed() bool {
 func (o *outbox) room() float64 {
 	sendable := max(o.rate()*(sendAhead+o.env.Lag()).Seconds(), leastSendAhead)
 	queueRoom := (sendable-float64(o.unsentBytes))/float64(o.copies) - float64(o.queuedBytes)
-	return min(o.credit.room(o.rate()), queueRoom) - float64(o.credit.drafts.bytes)
+	// The rest of the votes' traffic can fill the uplink too, and a new vote may leave only after it.
+	others := o.out.uplink.Backlog(wire.Votes) - o.unsentBytes
+	uplinkRoom := o.out.up()*castBacklog.Seconds() - float64(others)
+	return min(o.credit.room(o.rate()), queueRoom, uplinkRoom) - float64(o.credit.drafts.bytes)
 }
 
 func (o *outbox) hasCredit() bool { return o.room() > 0 }

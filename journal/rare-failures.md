@@ -143,3 +143,15 @@ that are under way at its end. A header that comes during that last wait may sti
 | 191002096, full size | `ready_behind` | A slow link and a full disk kept a start open for 43 s. Both peers restarted after its wait for answers, and their new sessions got no rows. At the end no peer had a say, so nothing showed that the node was behind. | After the wait a start still asks new contacts, and fetches what they name. Their claims do not hold it open, but they count when it decides whether it is behind. |
 
 The same holds for peers that are new altogether. We did not enrol them as ordinary rows, since a peer that keeps reconnecting could then keep a start from ending.
+
+## A peers file written too soon
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 190009607 | `never_ready`, `publish_refused` | A wiped node lost power 0.9 s into its start. Its `peers` file named two peers and not itself, since its first dial-back check had not ended. One peer never came back, and one of two is no majority. | While the store remembers nobody, the file waits for that check. |
+
+**The same hole remains in the store.** A first start can end before the first check does, and must write its memory. A reachable node that is killed between the two
+does not count itself. If exactly half of its peers return and too few are ready, it waits for `force-ready`. In the directed test's network that window is 0.5 s, and the file's was 0.2 s (simulated).
+
+- Counting an untested node would let one behind NAT get ready on half of its peers. With no stranger left to dial back, it cannot learn which it is.
+- Holding a first start until the check ends would close the hole. It would make first starts in a healthy network up to about a second longer, and was left for that reason.

@@ -132,6 +132,11 @@ func (n *Node) Remember() []netip.AddrPort {
 	if !n.Chain.Store.Begun() || n.Chain.PeersLost {
 		return nil
 	}
+	// Until the store remembers peers, this list alone decides the next quorum. If it left out a node that is
+	// reachable, that node would need one answer too many, so it waits for the first dial-back check.
+	if len(n.Chain.Store.Peers()) == 0 && n.Overlay.Untested() {
+		return nil
+	}
 	addrs := n.Overlay.Remember()
 	if len(addrs) > 0 && n.Chain.RemembersItself() {
 		addrs = append(addrs, chain.SelfAddr)

@@ -114,6 +114,11 @@ func (o *Overlay) undecided() bool {
 
 func (o *Overlay) dialable() bool { return o.Reachable() || o.undecided() }
 
+// Untested reports whether the node has yet to end its first dial-back check, and so cannot say whether it is dialable.
+func (o *Overlay) Untested() bool {
+	return o.reach.state == ReachUnknown && !o.reach.checked && !o.behindSentries
+}
+
 // presumeReachable takes the word of the operator, or of the last run, that the node's address is open.
 func (o *Overlay) presumeReachable() {
 	o.reach.presumed = true

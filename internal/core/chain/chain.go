@@ -47,6 +47,8 @@ type Overlay interface {
 	Bootstrap(each func(netip.AddrPort, *peer.Peer)) (own bool)
 	// Dialable reports whether a peer, or with nil the node itself, is not known to be behind NAT.
 	Dialable(*peer.Peer) bool
+	// Untested reports whether the node has yet to end its first dial-back check.
+	Untested() bool
 	// IsOwn reports whether an address is known to be the node's.
 	IsOwn(netip.AddrPort) bool
 	// EachPeer calls each for every peer that has a session, in the table or not.

@@ -363,9 +363,16 @@ func (c *Chain) storeAllowsEnd() bool {
 	if !c.Store.Begun() || c.saver.backlog {
 		return false
 	}
+	// A first memory must say whether the node counts itself, or its next start could need one answer too many.
+	// The check that tells is waited for like a peer's answer.
+	s := c.readiness.start
+	firstMemory := len(c.Store.Peers()) == 0 && len(c.contacts()) > 0
+	if firstMemory && c.Table.Untested() && !s.forced && !s.waitOver(c.Env.Now()) {
+		return false
+	}
 	c.remember()
 	c.keepHouse()
-	return c.readiness.start.forced || c.memorySaved()
+	return s.forced || c.memorySaved()
 }
 
 // endStart makes the node a running one.

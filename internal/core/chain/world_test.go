@@ -262,6 +262,8 @@ func (n *node) AllPresent() bool {
 
 func (n *node) Joined() bool { return true }
 
+func (n *node) Untested() bool { return false }
+
 func (n *node) Lookup(uint64, int, func([]*peer.Peer)) { n.world.t.Error("a lookup among neighbours") }
 
 func (n *node) kill() { n.env = nil }

@@ -154,4 +154,5 @@ The same holds for peers that are new altogether. We did not enrol them as ordin
 does not count itself. If exactly half of its peers return and too few are ready, it waits for `force-ready`. In the directed test's network that window is 0.5 s, and the file's was 0.2 s (simulated).
 
 - Counting an untested node would let one behind NAT get ready on half of its peers. With no stranger left to dial back, it cannot learn which it is.
-- Holding a first start until the check ends would close the hole. It would make first starts in a healthy network up to about a second longer, and was left for that reason.
+- Holding a first start until the check ends failed 5 of 250 schedules: where no stranger can be reached, the check takes 30 s and more.
+- **Chosen:** it is held for as long as a peer's answer is, 5 s after the quorum. None of the 250 fails, nor any moment of the test. A node whose check takes longer, and that is killed before it ends, still does not count itself.

@@ -144,6 +144,10 @@ that are under way at its end. A header that comes during that last wait may sti
 
 The same holds for peers that are new altogether. We did not enrol them as ordinary rows, since a peer that keeps reconnecting could then keep a start from ending.
 
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 200013961 | `ready_early` | The change above. A slow disk kept two starts open after their wait. The only holder of a block came back and answered, and they ended 0.06 s later, since its claim did not hold them open. | When a start has caught up with the others, it waits for its latecomers' claims too. From then on it asks new contacts only while no peer has a say, so newcomers cannot keep it from ending while one does. |
+
 ## A peers file written too soon
 
 | seed | rule | cause | change |

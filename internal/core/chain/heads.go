@@ -72,8 +72,8 @@ type row struct {
 	complete bool
 	// unmet says that a start has yet to save something that the peer has named.
 	unmet bool
-	// latecomer says that a start met the peer after its wait for answers. It does not wait for what the peer
-	// names, or a stream of newcomers could keep it from ending.
+	// latecomer says that a start met the peer after its wait for answers. It waits for what the peer names only
+	// once it has caught up with the others, or a stream of newcomers could keep it from ending.
 	latecomer  bool
 	recalled   bool // its session has ended, and the peer is being dialed again
 	remembered bool // the peer was in the node's memory when the row was made

@@ -125,6 +125,7 @@ func (c *Chain) reviewStart() {
 	}
 	if s.caughtUp == env.Never && s.waitOver(now) {
 		s.caughtUp = now
+		c.admitLatecomers()
 		c.reviewStart()
 		return
 	}
@@ -188,13 +189,28 @@ func (c *Chain) enrol() (allKnown bool) {
 }
 
 // enrolLatecomers gives a row to those of some peers that have none. Catching up can outlast every earlier session,
-// and the node must still know at the end whether it is behind.
+// and the node must still know at the end whether it is behind. Once it has caught up, each new row could prolong
+// the start, so it makes one only if no peer has a say.
 func (c *Chain) enrolLatecomers(peers []*peer.Peer) {
+	catchingUp := c.readiness.start.caughtUp == env.Never
+	if !catchingUp && c.table.count((*row).hasSay) > 0 {
+		return
+	}
 	for _, p := range peers {
 		if !p.Gone && c.table.byPeer[p] == nil {
 			r := c.rowOf(p)
-			r.chosen, r.latecomer = true, true
+			r.chosen, r.latecomer = true, catchingUp
 		}
+	}
+}
+
+// admitLatecomers has the start wait for what its latecomers have named, as for any first answer.
+func (c *Chain) admitLatecomers() {
+	for _, r := range c.table.rows {
+		if r.latecomer && r.claims > 0 {
+			c.readiness.start.service.expect(c.Env.Now())
+		}
+		r.latecomer = false
 	}
 }
 

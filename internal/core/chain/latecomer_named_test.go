@@ -1,0 +1,53 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// A peer is met after the wait for answers, while the node is still catching up. It alone has a second block,
+// and for a while only its heads get through.
+func TestAStartSavesWhatALatecomerNames(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	holders, n, late := w.nodes[:3], w.nodes[3], w.nodes[4]
+	w.isolate(late.index)
+	n.restart(nil)
+	delete(n.peers, late.index)
+	w.run(time.Second)
+	body, nextBody := w.body(2_000_000), w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	next := w.sign(0, 2, h.Hash, nextBody)
+	for _, holder := range holders {
+		holder.up = 40_000
+		holder.push(h, body)
+	}
+	w.run(12 * time.Second)
+	if n.Ready() || n.holds(h) {
+		t.Fatal("the start did not last")
+	}
+
+	late.push(h, body)
+	late.push(next, nextBody)
+	w.run(time.Second)
+	late.alter = func(m wire.Message) wire.Message {
+		if m.Type() != wire.TypeHeads {
+			return nil
+		}
+		return m
+	}
+	w.isolate()
+	n.meet(late)
+	w.until(time.Minute, "it has the first block", func() bool { return n.holds(h) })
+	w.run(time.Second)
+	if n.Ready() {
+		t.Fatal("it was ready without waiting for the block that a first answer named")
+	}
+	late.alter = nil
+	w.until(time.Minute, "it is ready", n.Ready)
+	if !n.holds(h, next) {
+		t.Errorf("it was ready with %d of the 2 blocks that a first answer named", n.Store.Count(h.Producer))
+	}
+}

@@ -160,3 +160,12 @@ does not count itself. If exactly half of its peers return and too few are ready
 - Counting an untested node would let one behind NAT get ready on half of its peers. With no stranger left to dial back, it cannot learn which it is.
 - Holding a first start until the check ends failed 5 of 250 schedules: where no stranger can be reached, the check takes 30 s and more.
 - **Chosen:** it is held for as long as a peer's answer is, 5 s after the quorum. None of the 250 fails, nor any moment of the test. A node whose check takes longer, and that is killed before it ends, still does not count itself.
+
+## A majority hidden by peers behind NAT
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 200007075 | `ready_behind` | Half the disks were full. Most nodes had long held a block, and so had 18 of the node's 35 dialable peers. Its 7 peers behind NAT were a chance few, of which 3 had, so it counted 21 of 42. | A majority of the dialable peers is enough too, if over a third of all agree. |
+
+The node is now unready at 41.8 s, where it was 47.2 s and was due by 46.7 s (simulated). Counting a tie as a majority would have mended only this seed: one more such peer hides it again.
+Leaving out peers behind NAT would miss a majority that needs them. The third keeps a few dialable peers from deciding for a node whose peers are mostly behind NAT.

@@ -113,22 +113,31 @@ func overAThird(holders, respondents int) bool { return 3*holders > respondents 
 
 // lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least
 // one of them has long held a block that the node lacks, of a producer that keeps its limits.
+//
+// Which nodes behind NAT are peers is chance, and they must not hide a majority of the dialable ones.
+// So enough of those will do too, if over a third of all agree.
 func (c *Chain) lags(enough share, among func(*row) bool, overdue func(*log, *claim) bool) (all []lag, suspected bool) {
 	respondents := c.table.count(among)
-	tally := func(found lag, holders int) {
+	dialable := func(r *row) bool { return among(r) && c.Table.Dialable(r.peer) }
+	tally := func(found lag, holdersAmong func(func(*row) bool) int) {
+		holders := holdersAmong(among)
 		suspected = suspected || holders > 0 && !found.greedy
-		if enough(holders, respondents) {
+		if enough(holders, respondents) || overAThird(holders, respondents) && enough(holdersAmong(dialable), c.table.count(dialable)) {
 			all = append(all, found)
 		}
 	}
 	for _, s := range c.unlisted {
-		tally(lag{producer: s.key}, count(s.reports, func(r report) bool { return among(r.row) && c.settled(s, r.head) }))
+		tally(lag{producer: s.key}, func(some func(*row) bool) int {
+			return count(s.reports, func(r report) bool { return some(r.row) && c.settled(s, r.head) })
+		})
 	}
 	for _, l := range c.table.claimed {
 		if count(all, func(found lag) bool { return !found.greedy }) >= maxNamed {
 			break
 		}
-		tally(lag{l.key, c.greedy(l)}, count(l.claims, func(cl *claim) bool { return among(cl.row) && overdue(l, cl) }))
+		tally(lag{l.key, c.greedy(l)}, func(some func(*row) bool) int {
+			return count(l.claims, func(cl *claim) bool { return some(cl.row) && overdue(l, cl) })
+		})
 	}
 	return all, suspected
 }

@@ -235,7 +235,8 @@ func (n *node) Dialable(p *peer.Peer) bool {
 	if p == nil {
 		return !n.untested
 	}
-	return n.world.nodes[p.Addr.Port()].sentry == nil
+	other := n.world.nodes[p.Addr.Port()]
+	return other.sentry == nil && !other.nat
 }
 
 func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }

@@ -33,6 +33,7 @@ type halfOpen struct {
 	handshake Handshake
 	welcome   []byte
 	began     env.Time
+	sent      env.Time // the latest Welcome
 }
 
 type caller struct {
@@ -61,6 +62,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 	a, now, who := &l.acceptor, l.env.Now(), caller{from, index(packet)}
 	if h := a.byCaller[who]; h != nil {
 		if l.takeCheap() {
+			h.sent = now
 			l.sendPacket(from, h.welcome)
 		}
 		return
@@ -68,7 +70,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 	if !l.affordHello(from, packet) {
 		return
 	}
-	h := &halfOpen{caller: who, local: l.newIndex(), handshake: l.identity.Handshake(false), began: now}
+	h := &halfOpen{caller: who, local: l.newIndex(), handshake: l.identity.Handshake(false), began: now, sent: now}
 	_, err := h.handshake.Read(packet[helloNoise:])
 	if err == nil {
 		prefix := binary.BigEndian.AppendUint32(newPacket(kindWelcome, who.index, welcomeSize), h.local)
@@ -135,7 +137,7 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 		return
 	}
 	k := &keys{cipher: h.handshake.Cipher(), addr: from, local: h.local, remote: h.caller.index}
-	l.establish(h.handshake.Remote(), abilities, k, l.env.Now()-h.began, false)
+	l.establish(h.handshake.Remote(), abilities, k, l.roundTrip(h.began, h.sent), false)
 }
 
 func (l *Layer) expireHalfOpen() {

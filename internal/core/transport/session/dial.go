@@ -40,6 +40,7 @@ type dial struct {
 	handshake Handshake
 	hello     []byte
 	began     env.Time
+	sent      env.Time // the latest Hello
 	wait      time.Duration
 	attempts  int // Hellos still to send
 	cookies   int
@@ -91,6 +92,7 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 // Insist repeats the Hello of a dial that has sent its last and is still waiting. The dial ends no later for it.
 func (l *Layer) Insist(addr netip.AddrPort) {
 	if d := l.dials[wire.Canonical(addr)]; d != nil && d.attempts == 0 {
+		d.sent = l.env.Now()
 		l.sendPacket(d.addr, d.hello)
 	}
 }
@@ -103,6 +105,7 @@ func (l *Layer) sendHello(d *dial) {
 	if d.attempts--; d.attempts == 0 {
 		d.wait = lastWait
 	}
+	d.sent = l.env.Now()
 	l.sendPacket(d.addr, d.hello)
 	d.timer.Reset(d.wait + l.holdups())
 	d.wait *= 2
@@ -111,6 +114,12 @@ func (l *Layer) sendHello(d *dial) {
 // holdups is what a handshake's round trip may spend waiting for processors. A stranger has told no lag yet,
 // so it is taken to have this node's.
 func (l *Layer) holdups() time.Duration { return 2 * l.env.Lag() }
+
+// roundTrip estimates a round trip from an answer that does not say which copy of a packet it is for. Copies from long
+// before the latest were probably lost. Counting from them would delay the new session's retries by as long as the outage.
+func (l *Layer) roundTrip(first, latest env.Time) time.Duration {
+	return l.env.Now() - max(first, latest-firstWait-l.holdups())
+}
 
 func (l *Layer) endDial(d *dial, s *Session, err error) {
 	d.timer.Stop()
@@ -168,7 +177,7 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 	}
 	k.cipher = d.handshake.Cipher()
 	l.sendPacket(from, finish)
-	s := l.establish(d.handshake.Remote(), abilities, k, l.env.Now()-d.began, true)
+	s := l.establish(d.handshake.Remote(), abilities, k, l.roundTrip(d.began, d.sent), true)
 	if s == nil {
 		l.endDial(d, nil, ErrRefused)
 		return

@@ -169,3 +169,13 @@ does not count itself. If exactly half of its peers return and too few are ready
 
 The node is now unready at 41.8 s, where it was 47.2 s and was due by 46.7 s (simulated). Counting a tie as a majority would have mended only this seed: one more such peer hides it again.
 Leaving out peers behind NAT would miss a majority that needs them. The third keeps a few dialable peers from deciding for a node whose peers are mostly behind NAT.
+
+## An outage taken for a round trip
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 200026650 | `ready_behind`, `late` | A producer's dial began 2 s before a partition healed, and the round trip was counted from its first Hello. The bootstrap node's list of contacts was lost, and the retry was due only after 4.2 s. The bootstrap node stopped after 3 s, so the producer never met the only other node. | Either side of a handshake counts from no earlier than 0.5 s before its latest copy. |
+
+Pings, the dial-back check and requests take their first timeouts from the same figure. A handshake with no repeats measures as before.
+We did not count from the latest copy alone: a lone node repeats its Hello six times a second, and would take a slow path for a very near one.
+An outage can still add 0.5 s, and lost Finishes still count. A path of over 0.5 s may be underestimated, as is one that slows down after its handshake.

@@ -216,6 +216,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 			c.noteHead(r, h, !r.ready || !c.starting())
 		}
 	}
+	c.passOnBare(from, names, m)
 	c.split(r, names, m)
 	c.sendQueries(r)
 	if len(r.queries) == 0 {

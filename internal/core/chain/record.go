@@ -17,6 +17,10 @@ const (
 	recordReplicas = 8
 	// lookupFor is how long the result of a lookup is used for sending records.
 	lookupFor = 30 * time.Second
+	// bareAfter is how long a recorded header's block has to turn up before the header is passed on without it.
+	bareAfter = 2 * time.Second
+	// maxPassedOn is how many such headers are sent for one answer.
+	maxPassedOn = 8
 )
 
 // recorders is the reachable nodes nearest the hash of a signing key. Any machine can find them again,
@@ -142,4 +146,32 @@ func (c *Chain) showTop(to *peer.Peer, l *log) {
 	if h != nil {
 		c.answer(to, &wire.Record{Header: *h})
 	}
+}
+
+// passOnBare sends a peer the bare headers that are above its heads. Nobody lists a header that has no block, except
+// its producer, which may be unable to dial the last node that keeps it and would sign its number again.
+func (c *Chain) passOnBare(to *peer.Peer, names ident.Subtree, m *wire.Heads) {
+	sent := 0
+	for i := range wire.Parts {
+		if m.Listed&(1<<i) == 0 {
+			continue
+		}
+		for _, l := range c.producers.within(part(names, i)) {
+			reachesTop := func(h wire.Head) bool { return h.Producer == l.name && h.Top >= l.top }
+			if !c.topIsBare(l) || slices.ContainsFunc(m.Heads, reachesTop) {
+				continue
+			}
+			c.Uplink.Send(to, wire.Control, &wire.Record{Header: *c.latest(l)})
+			sent++
+			if sent == maxPassedOn {
+				return
+			}
+		}
+	}
+}
+
+// topIsBare reports whether the block of a listed producer's highest header is neither held nor on its way.
+func (c *Chain) topIsBare(l *log) bool {
+	return l.top > l.through && !l.closed() && c.Env.Now()-l.newLatestAt >= bareAfter &&
+		!l.owes(l.top, l.top) && len(c.Store.Versions(l.key, l.top)) == 0 && c.latest(l) != nil
 }

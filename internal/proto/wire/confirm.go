@@ -41,7 +41,7 @@ type Receipt struct {
 	Base uint64
 }
 
-// Record asks the receiver to keep a confirmed block's header, whether or not it gets the body.
+// Record asks the receiver to keep a producer's highest header, whether or not it gets the body.
 type Record struct{ Header block.Header }
 
 // Type implements Message.

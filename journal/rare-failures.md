@@ -179,3 +179,12 @@ Leaving out peers behind NAT would miss a majority that needs them. The third ke
 Pings, the dial-back check and requests take their first timeouts from the same figure. A handshake with no repeats measures as before.
 We did not count from the latest copy alone: a lone node repeats its Hello six times a second, and would take a slow path for a very near one.
 An outage can still add 0.5 s, and lost Finishes still count. A path of over 0.5 s may be underestimated, as is one that slows down after its handshake.
+
+## A header that stayed with its last keeper
+
+| seed | rule | cause | change |
+| --- | --- | --- | --- |
+| 200022132 | `seq_reused` | Nearly all disks were wiped. One node lost its block file but kept the producer's highest header. It and the producer were behind NAT. Their common peers saw its `top`, but only a producer lists a header that has no block, so it went no further. | A node whose highest header has no block, held or awaited, sends it in a Record to peers that answer with a lower `top`. |
+
+A recorder often gets a header just before its block, so a new header waits 2 s. We did not have every node list each higher `top`: that would cost Lists in a healthy network, and a false head could cause them.
+Numbers that the producer signs before the header reaches it are still used twice, and are reported as conflicts.

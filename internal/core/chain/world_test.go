@@ -200,6 +200,7 @@ func (n *node) start() {
 	n.uplink = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: n.emit})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
+		Crowd: peer.NewCrowd(e, func() []*peer.Peer { return nil }),
 		Alone: n == w.seed, Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 	})
 	n.SetStrategy(noPush{})

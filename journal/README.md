@@ -55,6 +55,9 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |
+| [votes-crew-under-lag](votes-crew-under-lag.md) | a longer tick in place of a larger crew |
+| [votes-restart](votes-restart.md) | restarting in a vote storm |
+| [deserted-nodes](deserted-nodes.md) | a node whose contacts are all beyond a partition |
 | [vector-verifier](vector-verifier.md) | our own batch verifier: its roofline, forgeries, AVX2, and why we believe it |
 | [vote-path](vote-path.md) | what a vote costs a node besides its signature, and why the CPU targets are missed |
 | [starved](starved.md) † | why nodes that were short of CPU collapsed, and what they do now |

@@ -137,3 +137,7 @@ Finding a majority takes a poll, an alarm and a census in 3 s, and each of those
 
 So a node that lags goes by what it knows without asking: the age of the blocks that it awaits. That left none of the 20, and the p95 as it was (28.5, 6.6, 11.5 s against 27.5, 7.3, 13.1).
 The price is 23 cases of `ready_late`, since a starved node is also slow to learn that it has caught up. We did not use the age alone on an idle node: a minority that offers a header and withholds its body could then make it unready.
+
+At 1,500 nodes and `--slowdown 1.7`, 17 such nodes were left, all on the slow machines. We guessed wrongly four times: that their peers lagged and they did not (14 left), that nobody had offered the blocks (13),
+that a third of the claims would show it (13), and that the blocks had been given up as unserved (13). With the longest lag, one old block now makes a node unready, even of one producer of several. That left none,
+for 94 cases of `ready_late` in place of 16. So we infer that these nodes had not yet read of the second block that they lacked. Being unready for any awaited block also left none, with 148.

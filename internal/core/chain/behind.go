@@ -231,12 +231,14 @@ func (c *Chain) starves() bool {
 	}
 	var found []lag
 	for _, w := range c.wants {
-		old := w.owed() && now-w.Born >= settleTime-starvedTurns*late
+		old := !w.unserved && now-w.Born >= settleTime-starvedTurns*late
 		if old && !slices.ContainsFunc(found, func(f lag) bool { return f.producer == w.log.key }) {
 			found = append(found, lag{w.log.key, c.greedy(w.log)})
 		}
 	}
-	return c.disabling(found)
+	// With the longest lag it may not even have read of other producers' blocks, so one is enough.
+	unread := late >= env.MaxLag && slices.ContainsFunc(found, func(f lag) bool { return !f.greedy })
+	return unread || c.disabling(found)
 }
 
 // reviewLapse makes a running node unready while it is behind or cannot save, and ready again afterwards.

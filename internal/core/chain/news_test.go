@@ -159,3 +159,19 @@ func TestAStartGivesTheBlocksOfALaterAnswerTheirOwnFiveSeconds(t *testing.T) {
 	}
 	w.until(2*time.Second, "it is ready", n.Ready)
 }
+
+func TestANodeWithTheLongestLagIsUnreadyForOneProducerOfSeveral(t *testing.T) {
+	for late, wantReady := range map[time.Duration]bool{300 * time.Millisecond: true, 1200 * time.Millisecond: false} {
+		w := newWorld(t, 6, 2)
+		n, body := w.nodes[5], w.body(100)
+		w.spread(w.nodes[1].publish(100))
+		n.sync, n.late = time.Minute, late
+		for _, each := range w.nodes {
+			each.push(w.sign(0, 1, ident.Hash{}, body), body)
+		}
+		w.run(9 * time.Second)
+		if n.Ready() != wantReady {
+			t.Errorf("with timers %v late, it says %q", late, n.Why())
+		}
+	}
+}

@@ -73,7 +73,8 @@ type Config struct {
 	JudgeBlock func(Block) Verdict
 	// ValidateVote is JudgeVote with only two answers. If both are set, a vote must pass both.
 	ValidateVote func(Vote) bool
-	// Logger receives the node's logs. With nil they are discarded.
+	// Logger receives the node's logs. With nil they are discarded. It is called on a goroutine of its own, so it may be slow:
+	// up to 4,096 records wait for it, and later ones are dropped and counted. Start and Close give it a second to catch up.
 	Logger *slog.Logger
 }
 

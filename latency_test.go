@@ -135,6 +135,7 @@ func TestTenLateBlocksShowInMetricsStatusAndLog(t *testing.T) {
 					t.Errorf("the metrics lack %s", want)
 				}
 			}
+			must(t, receiver.Close()) // which waits for the log
 			lines := log.all()
 			if len(lines) != blocks || slices.ContainsFunc(lines, func(line string) bool { return !strings.Contains(line, " cause="+cause) }) {
 				t.Errorf("want a line with this cause for each block, got %q", lines)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -19,6 +20,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/bootstrap"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/driver"
+	"github.com/larkcast/larkcast/internal/host/logqueue"
 	"github.com/larkcast/larkcast/internal/host/machine"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -41,7 +43,8 @@ const forceWait = 10 * time.Second
 type Node struct {
 	config  Config
 	machine machine.Machine
-	signers []signer.Signer // besides key
+	log     *logqueue.Handler // of config.Logger
+	signers []signer.Signer   // besides key
 	key     Key
 	addr    netip.AddrPort
 	lock    io.Closer
@@ -92,6 +95,9 @@ func StartOn(ctx context.Context, m machine.Machine, config Config) (_ *Node, er
 	if n.config, err = config.settled(); err != nil {
 		return nil, err
 	}
+	n.log = logqueue.New(n.config.Logger.Handler())
+	n.config.Logger = slog.New(n.log)
+	defer n.log.Flush()
 	if n.signers, err = config.signers(); err != nil {
 		return nil, err
 	}
@@ -201,6 +207,7 @@ func (n *Node) stop() error {
 	defer n.members.mu.Unlock()
 	err := errors.Join(n.driver.Close(), n.store.Close(), n.lock.Close())
 	n.config.Logger.Info("node stopped")
+	n.log.Flush()
 	return err
 }
 

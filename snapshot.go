@@ -121,7 +121,7 @@ func (n *Node) counts(measured *driver.Stats) (drops, events map[string]uint64) 
 	drops = map[string]uint64{
 		"kernel_receive": measured.ReceiveDrops, "kernel_send": measured.SendDrops, "send_error": measured.SendErrors,
 		"kernel_queue": measured.QueueDrops, "unreachable": measured.Unreachable,
-		"slow_vote_reader": n.ballots.feed.missedByReaders(),
+		"slow_vote_reader": n.ballots.feed.missedByReaders(), "log_line": n.log.Dropped(),
 	}
 	events = map[string]uint64{}
 	for name, count := range n.driver.Env.Counts() {

@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/logqueue"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/service/daemon"
 )
@@ -54,7 +55,8 @@ func (c *nodeCommand) Run(parsed *kong.Context) error {
 			return fmt.Errorf("%s: %w", setting, err)
 		}
 	}
-	log := c.logger()
+	signal.Ignore(syscall.SIGPIPE) // or the process dies when the reader of its log does
+	log := slog.New(logqueue.New(c.logHandler()))
 	for _, name := range unreadVariables(parsed.Flags()) {
 		log.Warn("no setting reads this variable: see larkcast node --help", "variable", name)
 	}
@@ -76,11 +78,11 @@ func (c *nodeCommand) Run(parsed *kong.Context) error {
 	})
 }
 
-func (c *nodeCommand) logger() *slog.Logger {
+func (c *nodeCommand) logHandler() slog.Handler {
 	levels := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}
 	options := &slog.HandlerOptions{Level: levels[c.LogLevel]}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.NewJSONHandler(os.Stderr, options)
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.NewTextHandler(os.Stderr, options)
 }

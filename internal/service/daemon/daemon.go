@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/logqueue"
 	"github.com/larkcast/larkcast/internal/host/machine"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 	"github.com/larkcast/larkcast/internal/service/metrics"
@@ -43,9 +44,9 @@ type Config struct {
 
 // Run serves until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, c Config) (err error) {
-	if c.Node.Logger == nil {
-		c.Node.Logger = slog.New(slog.DiscardHandler)
-	}
+	queue := logqueue.New(cmp.Or(c.Node.Logger, slog.New(slog.DiscardHandler)).Handler())
+	defer queue.Flush()
+	c.Node.Logger = slog.New(queue)
 	relaxTimers()
 	processors := newGovernor(c.Processors)
 	log, seen := c.Node.Logger, stampOf(c.Node.NetworkFile)

@@ -17,15 +17,21 @@ type serveError struct{ error }
 
 // servers is the API's listeners.
 type servers struct {
-	ctx     context.Context
-	fail    context.CancelCauseFunc
-	log     *slog.Logger
-	all     []*http.Server
-	running sync.WaitGroup
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	log  *slog.Logger
+	all  []*http.Server
+	// connections is the limit of each.
+	connections int
+	running     sync.WaitGroup
 }
 
 // open starts the listeners. The Unix socket comes last, so that once it answers all is up.
-func (s *servers) open(c Config, api http.Handler) error {
+func (s *servers) open(c Config, api http.Handler) (err error) {
+	s.connections, err = connectionLimit(c)
+	if err != nil {
+		return err
+	}
 	if c.API != "" {
 		token, err := datadir.Token(c.Node.DataDir, s.log)
 		if err != nil {
@@ -68,7 +74,7 @@ func (s *servers) serve(l net.Listener, handler http.Handler) {
 		server.IdleTimeout = 2 * time.Minute // strangers can connect, so they must not be able to stay
 	}
 	s.all = append(s.all, server)
-	s.running.Go(func() { s.fail(serveError{fmt.Errorf("serving the API: %w", httpapi.Serve(server, l))}) })
+	s.running.Go(func() { s.fail(serveError{fmt.Errorf("serving the API: %w", httpapi.Serve(server, l, s.connections))}) })
 }
 
 func (s *servers) stop() {

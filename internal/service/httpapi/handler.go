@@ -96,8 +96,11 @@ func RequireToken(token string, next http.Handler) http.Handler {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return ErrUnauthorized
 		}
-		next.ServeHTTP(w, r)
-		return nil
+		if trust(r) {
+			next.ServeHTTP(w, r)
+			return nil
+		}
+		panic(http.ErrAbortHandler) // the connection has been evicted, and is being closed
 	})
 }
 

@@ -23,7 +23,7 @@ func limited(t *testing.T) (*nodetest.Member, func(head string) net.Conn) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	server := &http.Server{Handler: httpapi.New(m.Node, httpapi.Options{Metrics: http.NotFoundHandler()})}
-	go func() { _ = httpapi.Serve(server, l) }()
+	go func() { _ = httpapi.Serve(server, l, httpapi.MaxConnections) }()
 	t.Cleanup(func() { server.Close() })
 	return m, func(head string) net.Conn {
 		c, err := net.Dial("tcp", l.Addr().String())

@@ -3,22 +3,10 @@ package httpapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
-
-	"github.com/larkcast/larkcast/internal/host/rawio"
-)
-
-const (
-	// maxConnections is for each listener, so that strangers on TCP cannot lock the owner out of the socket.
-	maxConnections = 1024
-	// A request's line and headers may take a megabyte, for a long cursor. Only maxLongHeads
-	// connections at a time may go beyond longHead bytes.
-	longHead     = 32 << 10
-	maxLongHeads = 16
 )
 
 var errLongHeads = errors.New("too many requests with very long headers")
@@ -26,15 +14,20 @@ var errLongHeads = errors.New("too many requests with very long headers")
 // connKey is the key of a request's *conn in its context.
 type connKey struct{}
 
-// Serve is server.Serve within the API's limits on connections and their memory.
-func Serve(server *http.Server, l net.Listener) error {
+// Serve is server.Serve with at most so many connections, and within the API's limits on their memory and stalls.
+func Serve(server *http.Server, l net.Listener, connections int) error {
 	handler := server.Handler
 	server.ReadHeaderTimeout = 10 * time.Second
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) }
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
 		c.serving.Store(true)
+		if r.ContentLength != 0 {
+			// The server reads a body that no handler wants, and would wait for it without end.
+			_ = c.SetReadDeadline(time.Now().Add(stallLimit))
+		}
 		handler.ServeHTTP(w, r)
+		_ = c.SetWriteDeadline(time.Now().Add(stallLimit)) // for what the server has yet to flush
 	})
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		switch c := c.(*conn); state {
@@ -42,46 +35,30 @@ func Serve(server *http.Server, l net.Listener) error {
 			c.endRequest()
 		case http.StateClosed:
 			c.endRequest()
-			c.listener.open.Add(-1)
+			c.listener.release(&c.listener.open, c)
 		}
 	}
-	return server.Serve(&listener{Listener: l})
-}
-
-type listener struct {
-	net.Listener
-	open, longHeads atomic.Int32
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	for {
-		c, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if l.open.Load() < maxConnections {
-			l.open.Add(1)
-			return &conn{Conn: rawio.Conn(c), listener: l}, nil
-		}
-		turnAway(c, fmt.Sprintf("the API has %d connections open, which is its limit", maxConnections))
-	}
-}
-
-// turnAway answers a connection whose request will not be read. So few bytes never block.
-func turnAway(c net.Conn, why string) {
-	fmt.Fprintf(c, "HTTP/1.0 429 Too Many Requests\r\nContent-Type: application/json\r\nRetry-After: 1\r\n\r\n{\"code\":\"busy\",\"error\":%q}\n", why)
-	c.Close()
+	return server.Serve(&listener{Listener: l, open: slots{limit: connections}, longHeads: slots{limit: maxLongHeads}})
 }
 
 // conn counts the bytes of a request that arrive before its handler starts.
 type conn struct {
 	net.Conn
 	listener *listener
-	serving  atomic.Bool
-	head     atomic.Int64
+	// These are guarded by the listener's mutex. At most one of them is ever set.
+	trusted, evicted bool
+
+	serving atomic.Bool
+	head    atomic.Int64
 	// These belong to the goroutine that answers. While gathering, what is written goes to gathered.
 	gathering bool
 	gathered  []byte
+}
+
+// trust keeps a request's connection from being evicted. It fails if that has happened already.
+func trust(r *http.Request) bool {
+	c, served := r.Context().Value(connKey{}).(*conn)
+	return !served || c.listener.trust(c)
 }
 
 // inOneWrite has all that answer writes to a request's connection leave together. net/http takes three
@@ -114,7 +91,15 @@ func (c *conn) Read(b []byte) (int, error) {
 	if c.serving.Load() {
 		return n, err
 	}
-	if head := c.head.Add(int64(n)); head > longHead && head-int64(n) <= longHead && c.listener.longHeads.Add(1) > maxLongHeads {
+	head := c.head.Add(int64(n))
+	if head <= longHead || head-int64(n) > longHead {
+		return n, err
+	}
+	evicted, ok := c.listener.take(&c.listener.longHeads, c)
+	if evicted != nil {
+		turnAway(evicted.Conn, errLongHeads.Error())
+	}
+	if !ok {
 		turnAway(c.Conn, errLongHeads.Error())
 		return 0, errLongHeads
 	}
@@ -125,6 +110,6 @@ func (c *conn) endRequest() {
 	c.serving.Store(false)
 	c.gathered = nil
 	if c.head.Swap(0) > longHead {
-		c.listener.longHeads.Add(-1)
+		c.listener.release(&c.listener.longHeads, c)
 	}
 }

@@ -4,19 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-const (
-	// votesAtOnce is how many votes of a batch are signed together, and maxSigning how many such parts
-	// may wait for signers that are not in memory.
-	votesAtOnce = 64
-	maxSigning  = 64
-)
+// votesAtOnce is how many votes of a batch are signed together.
+const votesAtOnce = 64
 
 // Vote signs data with the node's own key and sends it to every node. While the node's earlier votes are slow
 // to get out, it waits for up to [MaxVoteWait]. When the node cannot take the vote it returns [ErrBusy], and the
@@ -129,33 +124,5 @@ func (n *Node) sign(ctx context.Context, s signer.Signer, drafts []*wire.Vote) (
 		}
 		return len(drafts), nil
 	}
-	errs := make([]error, len(drafts))
-	one := func(i int) { drafts[i].Sig, errs[i] = s.Call(b.suite, drafts[i].AppendSigned(nil, b.domain)) }
-	select {
-	case b.signing <- struct{}{}:
-	default:
-		return 0, errorOf(ErrBusy, "%d calls to cast votes already wait for a signer; try again shortly", maxSigning)
-	}
-	done := make(chan struct{})
-	go func() { // a crypto.Signer cannot be interrupted, so this may outlive the call
-		var all sync.WaitGroup
-		for i := range drafts {
-			all.Go(func() { one(i) })
-		}
-		all.Wait()
-		<-b.signing
-		close(done)
-	}()
-	select {
-	case <-done:
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	case <-n.life.Done():
-		return 0, ErrClosed
-	}
-	failed := slices.IndexFunc(errs, func(err error) bool { return err != nil })
-	if failed >= 0 {
-		return failed, errs[failed]
-	}
-	return len(drafts), nil
+	return n.signRemotely(ctx, s, drafts)
 }

@@ -166,7 +166,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	n.watch = newWatch(n)
 	n.ballots = ballots{
 		domain: wire.VoteDomain(n.network.Name), suite: arithmetic,
-		signers: append([]signer.Signer{signer.Of(private)}, n.signers...), signing: make(chan struct{}, maxSigning),
+		signers: append([]signer.Signer{signer.Of(private)}, n.signers...),
 	}
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: suite.Reusing(arithmetic), Crypto: session.Noise(),

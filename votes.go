@@ -80,7 +80,7 @@ type ballots struct {
 	domain  []byte
 	suite   suite.Suite
 	signers []signer.Signer // the node's own key too
-	signing chan struct{}   // holds a token for each call that waits for a signer
+	lines   signerLines
 	feed    voteFeed
 }
 

@@ -49,12 +49,14 @@ func Run(ctx context.Context, c Config) (err error) {
 	c.Node.Logger = slog.New(queue)
 	relaxTimers()
 	processors := newGovernor(c.Processors)
-	log, seen := c.Node.Logger, stampOf(c.Node.NetworkFile)
+	log := c.Node.Logger
+	file := watchNetworkFile(c.Node.NetworkFile, log)
 	node, err := larkcast.StartOn(ctx, cmp.Or[machine.Machine](c.Machine, machine.Real{}), c.Node)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
+	file.load = node.Reload
 
 	// Ending ctx ends every stream and every wait for a confirmation.
 	ctx, end := context.WithCancelCause(ctx)
@@ -66,7 +68,7 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
-	for last := seen; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			if failure, ok := errors.AsType[serveError](context.Cause(ctx)); ok {
@@ -74,29 +76,10 @@ func Run(ctx context.Context, c Config) (err error) {
 			}
 			return nil
 		case <-c.Reload:
-			last = stampOf(c.Node.NetworkFile)
+			file.reload()
 		case now := <-watch.C:
 			processors.adjust(now, CPUTime())
-			// A file that is being written may parse and yet lack keys, so it must first stand still.
-			before := last
-			if last = stampOf(c.Node.NetworkFile); last == seen || last != before {
-				continue
-			}
-		}
-		seen = last
-		if err := node.Reload(); err != nil {
-			log.Error("the network file was not reloaded, and the node keeps the last good one", "error", err)
+			file.poll()
 		}
 	}
-}
-
-// stamp changes when a file does.
-type stamp struct{ modified, size int64 }
-
-func stampOf(path string) stamp {
-	info, err := os.Stat(path)
-	if err != nil {
-		return stamp{}
-	}
-	return stamp{info.ModTime().UnixNano(), info.Size()}
 }

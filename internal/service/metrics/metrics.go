@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -23,7 +25,14 @@ func Handler(node Source) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{node}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+	// Anybody may scrape, and each snapshot takes the node's event loop, so scrapes that overlap share one.
+	var scrapes singleflight.Group
+	shared := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		families, err, _ := scrapes.Do("", func() (any, error) { return registry.Gather() })
+		return families.([]*dto.MetricFamily), err
+	})
+	// One bad series must not cost the operator all the others.
+	return promhttp.HandlerFor(shared, promhttp.HandlerOpts{DisableCompression: true, ErrorHandling: promhttp.ContinueOnError})
 }
 
 type collector struct{ node Source }
@@ -62,8 +71,12 @@ func (w writer) health(s *larkcast.Status) {
 	}
 	w.gauge("ready", "1 once the node has checked its heads and caught up.", ready)
 	w.gauge("lag_seconds", "How long the node has lately had to wait for a processor.", s.LagSeconds)
+	codes := map[string]bool{} // several notes can have one code
 	for _, note := range s.Notes {
-		w.gauge("note", "1 for each finding that `larkcast status` explains.", 1, "code", note.Code)
+		codes[note.Code] = true
+	}
+	for code := range codes {
+		w.gauge("note", "1 for each kind of finding that `larkcast status` explains.", 1, "code", code)
 	}
 }
 

@@ -22,7 +22,7 @@ func (f fixed) Status() (larkcast.Status, error) { return larkcast.Status(f), ni
 func scrape(t *testing.T) string {
 	answer := httptest.NewRecorder()
 	Handler(fixed{
-		Network: "a \"quoted\"\nname", Notes: []larkcast.Note{{Code: "nat"}}, Heads: make([]larkcast.Head, 1),
+		Network: "a \"quoted\"\nname", Notes: []larkcast.Note{{Code: "nat"}, {Code: "damaged_file", Text: "one"}, {Code: "damaged_file", Text: "another"}}, Heads: make([]larkcast.Head, 1),
 		Peers:        larkcast.PeerStatus{Buckets: []int{20, 7}},
 		Traffic:      larkcast.TrafficStatus{UpMbit: 8, SentBytes: map[string]uint64{"live": 5, "repair": 1}},
 		BlockLatency: larkcast.Histogram{Count: 3, SumSeconds: 4, BoundsSeconds: []float64{1, 2}, Within: []uint64{1, 2}},
@@ -39,6 +39,7 @@ func TestAStatusBecomesWellFormedMetrics(t *testing.T) {
 	text := scrape(t)
 	for _, want := range []string{
 		`network="a \"quoted\"\nname"`,
+		`larkcast_note{code="damaged_file"} 1`,
 		`larkcast_bucket_contacts{bucket="1"} 7`,
 		`larkcast_sent_bytes_total{class="live"} 5`,
 		`larkcast_link_bytes_per_second{direction="up"} 1e+06`,

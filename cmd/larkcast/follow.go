@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -22,11 +24,14 @@ const (
 	savesAhead = 8
 	// ackEvery is how many lines of a backlog share one acknowledgement, which costs the node a sync.
 	ackEvery = 64
-	// refetchPause is the wait before asking again for a block that the node is itself fetching.
+	// refetchPause is the wait before the stream is opened again, after a body that the node is itself fetching.
 	refetchPause = 250 * time.Millisecond
 )
 
-var errEnough = errors.New("--count blocks were read")
+var (
+	errEnough      = errors.New("--count blocks were read")
+	errBodyMissing = errors.New("the node has announced a block whose body it cannot give now")
+)
 
 type followCommand struct {
 	Folder
@@ -37,7 +42,12 @@ type followCommand struct {
 	Count     *uint           `placeholder:"N" help:"Stop after this many blocks."`
 
 	node    *client.Client
-	resumed bool // from positions, so the start is known
+	resumed bool // from positions or a printed line, so the start is known
+	blocks  uint // printed
+	// reached is the last printed position of each producer, from the first event that had no cursor on.
+	// Those go on from origin, the last cursor before it.
+	reached map[larkcast.Key]larkcast.Position
+	origin  larkcast.Cursor
 }
 
 // line is an event that may be printed once saved returns nil.
@@ -46,10 +56,15 @@ type line struct {
 	saved chan error
 }
 
-func (c *followCommand) Run() error {
+// Validate makes these errors of usage.
+func (c *followCommand) Validate() error {
 	if c.Count != nil && *c.Count == 0 {
 		return errors.New("--count starts at 1: leave it out to follow without end")
 	}
+	return nil
+}
+
+func (c *followCommand) Run() error {
 	if c.Positions != nil {
 		after, err := readPositions(*c.Positions)
 		if err != nil {
@@ -78,18 +93,12 @@ func (c *followCommand) Run() error {
 		}
 	}
 
-	ctx, stop := context.WithCancel(interrupted)
-	lines, ended := make(chan line, savesAhead-1), make(chan error, 1)
-	go func(after larkcast.Cursor) {
-		ended <- c.read(ctx, after, lines)
-		close(lines)
-	}(c.After)
-	err := c.print(ctx, lines)
-	stop()
-	for unprinted := range lines {
-		<-unprinted.saved // so that no half-written file is left
+	// Once the node knows that a body is missing, a new stream holds back that producer alone, or names the gap.
+	err := c.stream(interrupted)
+	for errors.Is(err, errBodyMissing) {
+		time.Sleep(refetchPause)
+		err = c.stream(interrupted)
 	}
-	err = cmp.Or(err, <-ended)
 
 	switch gap, isGap := errors.AsType[*larkcast.GapError](err); {
 	case errors.Is(err, errEnough) || interrupted.Err() != nil:
@@ -102,6 +111,55 @@ func (c *followCommand) Run() error {
 		return fmt.Errorf("%w; resume with --after %s", err, c.After)
 	}
 	return err
+}
+
+// stream prints what follows the last printed line, until the stream ends or a line fails.
+func (c *followCommand) stream(interrupted context.Context) error {
+	after, err := c.place()
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(interrupted)
+	lines, ended := make(chan line, savesAhead-1), make(chan error, 1)
+	go func(printed uint) {
+		ended <- c.read(ctx, after, printed, lines)
+		close(lines)
+	}(c.blocks)
+	err = c.print(ctx, lines)
+	stop()
+	for unprinted := range lines {
+		<-unprinted.saved // so that no half-written file is left
+	}
+	return cmp.Or(err, <-ended)
+}
+
+// place returns where the last printed line leaves the stream.
+func (c *followCommand) place() (place httpapi.Place, err error) {
+	if c.reached == nil {
+		return httpapi.Place{Cursor: c.After}, nil
+	}
+	place.Positions = []larkcast.Position{}
+	if c.origin != "" {
+		place.Positions, err = c.origin.Reached()
+	}
+	place.Positions = slices.AppendSeq(place.Positions, maps.Values(c.reached))
+	return place, err
+}
+
+// pass moves the place over an event that has been printed.
+func (c *followCommand) pass(e httpapi.Event) {
+	if e.Cursor == larkcast.NoCursor && c.reached == nil {
+		c.reached, c.origin = map[larkcast.Key]larkcast.Position{}, c.After
+	}
+	if c.reached != nil {
+		for _, position := range e.Reached {
+			c.reached[position.Producer] = position
+		}
+	}
+	if e.Kind == larkcast.EventBlock {
+		c.blocks++
+	}
+	c.After, c.resumed = e.Cursor, true
 }
 
 // catchUpConsumer acknowledges what earlier runs printed, of which the consumer may not have heard.
@@ -124,9 +182,8 @@ func skipping(gap *larkcast.GapError) (lines []byte) {
 	return lines
 }
 
-// read queues the stream's events in order, and starts to save each block.
-func (c *followCommand) read(ctx context.Context, after larkcast.Cursor, lines chan<- line) error {
-	var blocks uint
+// read queues the stream's events in order, and starts to save each block. So many blocks are printed already.
+func (c *followCommand) read(ctx context.Context, after httpapi.Place, blocks uint, lines chan<- line) error {
 	each := func(e httpapi.Event) error {
 		l := line{e, make(chan error, 1)}
 		lines <- l
@@ -141,13 +198,13 @@ func (c *followCommand) read(ctx context.Context, after larkcast.Cursor, lines c
 		}
 		return nil
 	}
-	if c.Positions != nil {
-		return c.node.Resume(ctx, httpapi.Place{Cursor: after}, each)
+	if c.Positions != nil || after.Positions != nil {
+		return c.node.Resume(ctx, after, each)
 	}
-	return c.node.Follow(ctx, after, each)
+	return c.node.Follow(ctx, after.Cursor, each)
 }
 
-// print writes lines in order until they end or one fails, and keeps c.After at the last.
+// print writes lines in order until they end or one fails.
 func (c *followCommand) print(ctx context.Context, lines <-chan line) (err error) {
 	var unacked []larkcast.Position
 	ack := func() error {
@@ -166,7 +223,7 @@ func (c *followCommand) print(ctx context.Context, lines <-chan line) (err error
 		if err := c.printEvent(l.Event); err != nil {
 			return err
 		}
-		c.After = l.Cursor
+		c.pass(l.Event)
 		if l.Kind == larkcast.EventBlock {
 			unacked = append(unacked, l.Reached...)
 		}
@@ -208,13 +265,15 @@ func (c *followCommand) printEvent(e httpapi.Event) error {
 
 // save writes a block's body to --out, if that is set.
 func (c *followCommand) save(ctx context.Context, id larkcast.BlockID) error {
-	for c.Out != "" {
-		err := durable.ReplaceFrom(filepath.Join(c.Out, fmt.Sprintf("%s-%d", id.Producer, id.Seq)),
-			func(file io.Writer) error { return c.node.Fetch(ctx, id, file) })
-		if !errors.Is(err, larkcast.ErrUnavailable) && !errors.Is(err, larkcast.ErrNotReady) {
-			return err
-		}
-		time.Sleep(refetchPause)
+	if c.Out == "" {
+		return nil
 	}
-	return nil
+	err := durable.ReplaceFrom(filepath.Join(c.Out, fmt.Sprintf("%s-%d", id.Producer, id.Seq)),
+		func(file io.Writer) error { return c.node.Fetch(ctx, id, file) })
+	for _, missing := range []error{larkcast.ErrUnavailable, larkcast.ErrNotReady, larkcast.ErrNotFound, larkcast.ErrExpired} {
+		if errors.Is(err, missing) {
+			return errBodyMissing
+		}
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"syscall"
@@ -78,4 +79,13 @@ func FuzzParseConfig(f *testing.F) {
 			t.Fatalf("the path %q depends on the working folder", path)
 		}
 	})
+}
+
+func TestANumberOutOfRangeIsWrongUsage(t *testing.T) {
+	for _, arguments := range [][]string{{"publish", "--seq", "0", "-"}, {"follow", "--count", "0"}} {
+		command := exec.Command("larkcast", append(arguments, "--data", t.TempDir())...)
+		if out, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != exitUsage {
+			t.Errorf("%q: %v: %s", arguments, command.ProcessState, out)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -61,6 +62,18 @@ func TestConnectionsLeaveTheNodeItsDescriptors(t *testing.T) {
 	giveUp := time.AfterFunc(20*time.Second, func() { _ = publish.Process.Kill() })
 	defer giveUp.Stop()
 	if out, err := publish.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+func TestStatusGivesUpOnAPausedNode(t *testing.T) {
+	t.Parallel()
+	process, _, dir := startProcess(t, ":", nil)
+	must(t, process.Process.Signal(syscall.SIGSTOP))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, "larkcast", "status", "--data", dir, "--wait", "100ms").CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "gave no answer") {
 		t.Fatalf("%v: %s", err, out)
 	}
 }

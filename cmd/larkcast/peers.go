@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -18,7 +17,9 @@ type peersCommand struct {
 func (c *peersCommand) Run() error {
 	node := client.Unix(c.Data)
 	defer node.Close()
-	peers, err := node.Peers(context.Background())
+	ctx, cancel := patiently(answerPatience)
+	defer cancel()
+	peers, err := node.Peers(ctx)
 	if err != nil {
 		return err
 	}

@@ -26,12 +26,17 @@ type publishCommand struct {
 	Retry    string       `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
 }
 
+// Validate makes these errors of usage.
+func (c *publishCommand) Validate() error {
+	if c.Seq != nil && *c.Seq == 0 {
+		return errors.New("--seq starts at 1")
+	}
+	return nil
+}
+
 func (c *publishCommand) Run() (err error) {
 	d := larkcast.Draft{Producer: c.Producer, Label: c.Label, Replace: c.Replace, RequestID: c.Retry, Retry: c.Retry != ""}
 	if c.Seq != nil {
-		if *c.Seq == 0 {
-			return errors.New("--seq starts at 1")
-		}
 		d.Seq = *c.Seq
 	}
 	d.Body, err = c.read()

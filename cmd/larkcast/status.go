@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -21,6 +22,18 @@ import (
 // readyPoll is how often --wait asks.
 const readyPoll = 10 * time.Millisecond
 
+const (
+	// answerPatience is how long a node gets to answer a command. Forcing it to be ready can take 10 s.
+	answerPatience = 15 * time.Second
+	// lastAnswer is how long it gets for its status after --wait has run out.
+	lastAnswer = 2 * time.Second
+)
+
+// patiently returns the context of a command that gives up on a node which does not answer, as one that is paused.
+func patiently(patience time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(context.Background(), patience, fmt.Errorf("the node gave no answer within %v", patience))
+}
+
 type statusCommand struct {
 	Folder
 	JSON bool          `help:"Print the status as JSON."`
@@ -28,7 +41,13 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run() error {
-	ctx, node := context.Background(), client.Unix(c.Data)
+	patience := answerPatience
+	if c.Wait > 0 {
+		patience = min(c.Wait, math.MaxInt64-lastAnswer) + lastAnswer
+	}
+	ctx, cancel := patiently(patience)
+	defer cancel()
+	node := client.Unix(c.Data)
 	defer node.Close()
 	for deadline := time.Now().Add(c.Wait); time.Now().Before(deadline) && node.Ready(ctx) != nil; {
 		time.Sleep(readyPoll)
@@ -148,5 +167,7 @@ type forceReadyCommand struct{ Folder }
 func (c *forceReadyCommand) Run() error {
 	node := client.Unix(c.Data)
 	defer node.Close()
-	return node.ForceReady(context.Background())
+	ctx, cancel := patiently(answerPatience)
+	defer cancel()
+	return node.ForceReady(ctx)
 }

@@ -35,6 +35,13 @@ CREATE TABLE IF NOT EXISTS started (only INTEGER PRIMARY KEY CHECK (only = 1));
 POSITION: Final = ("producer", "seq", "hash", "lineage")
 SILENCE_S: Final = 60  # the node writes to every stream at least each 15 s
 RETRY_S: Final = 0.2
+# A block that was announced can be missing a moment later. A new stream waits for it, or names the gap.
+ASK_AGAIN: Final = (
+    http.HTTPStatus.SERVICE_UNAVAILABLE,
+    http.HTTPStatus.TOO_MANY_REQUESTS,
+    http.HTTPStatus.NOT_FOUND,
+    http.HTTPStatus.GONE,
+)
 
 
 class Refused(Exception):
@@ -62,7 +69,7 @@ def call(data: Path, path: str, body: object = None) -> Iterator[http.client.HTT
         else:  # compressed, since proxies often refuse bodies over 1 MB
             node.request("POST", path, gzip.compress(json.dumps(body).encode()), {"Content-Encoding": "gzip"})
         answer = node.getresponse()
-        if answer.status in (http.HTTPStatus.SERVICE_UNAVAILABLE, http.HTTPStatus.TOO_MANY_REQUESTS):
+        if answer.status in ASK_AGAIN:
             raise ConnectionError(json.load(answer)["error"])
         if answer.status != http.HTTPStatus.OK:
             raise Refused(json.load(answer)["error"])

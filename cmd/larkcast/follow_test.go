@@ -1,0 +1,82 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// damage flips a bit of a body where a node has stored it.
+func damage(t *testing.T, m *nodetest.Member, body []byte) {
+	segments, err := filepath.Glob(filepath.Join(m.Config.DataDir, datadir.StoreDir, "*.seg"))
+	must(t, err)
+	for _, path := range segments {
+		stored, err := os.ReadFile(path)
+		must(t, err)
+		if at := bytes.Index(stored, body); at >= 0 {
+			stored[at] ^= 1
+			must(t, os.WriteFile(path, stored, 0o600))
+			return
+		}
+	}
+	t.Fatal("the body is in no segment")
+}
+
+func TestFollowSavesOtherProducersBlocksWhileOneIsMissing(t *testing.T) {
+	for name, flags := range map[string][]string{"cursors": nil, "positions": {"--positions", os.DevNull}, "consumer": {"--consumer", "app"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			net := nodetest.New(t, 1)
+			m, private := net.Members[0], ed25519.NewKeyFromSeed(nodetest.Random(32))
+			other := larkcast.Key(private.Public().(ed25519.PublicKey))
+			m.Config.Signers = []crypto.Signer{private}
+			net.Network.Producers = append(net.Network.Producers, other)
+			net.Write()
+			net.StartAll()
+			m.Serve()
+			want, lost := []larkcast.BlockID{m.MustPublish([]byte("first"))}, nodetest.Random(100)
+			m.MustPublish(lost)
+			m.MustPublish([]byte("after the lost one"))
+			for range 3 {
+				id, err := m.PublishDraft(nodetest.Context(t), larkcast.Draft{Producer: other, Body: nodetest.Random(100)})
+				must(t, err)
+				want = append(want, id)
+			}
+			damage(t, m, lost)
+
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			out, err := exec.CommandContext(ctx, "larkcast", append([]string{"follow", "--data", m.Config.DataDir, "--out", t.TempDir(), "--count", "4"}, flags...)...).Output()
+			var got []larkcast.BlockID
+			for lines := bufio.NewScanner(bytes.NewReader(out)); lines.Scan(); {
+				var id larkcast.BlockID
+				must(t, json.Unmarshal(lines.Bytes(), &id))
+				if id.Seq > 0 {
+					got = append(got, id)
+				}
+			}
+			bySeq := func(a, b larkcast.BlockID) int {
+				return cmp.Or(a.Producer.Compare(b.Producer), cmp.Compare(a.Seq, b.Seq))
+			}
+			slices.SortFunc(got, bySeq)
+			slices.SortFunc(want, bySeq)
+			if err != nil || !slices.Equal(got, want) {
+				t.Fatalf("%v:\n%s", err, out)
+			}
+		})
+	}
+}

@@ -313,6 +313,7 @@ paths:
         "200":
           description: The text format.
           content: { text/plain: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/Unauthorized" }
 
 components:
@@ -352,7 +353,7 @@ components:
     Lineage:
       type: string
       nullable: true
-      pattern: "^([0-9a-fA-F]{8}){0,2}$"
+      pattern: "^((0[xX])?([0-9a-fA-F]{8}){1,2})?$"
       description: Stands for the bodies of a block and all before it. Store it with the position. In a request, null or empty text is unknown.
     Counts: { type: object, additionalProperties: { type: integer } }
 

@@ -47,6 +47,9 @@ func (c *Client) follow(ctx context.Context, after httpapi.Place, cursors bool, 
 			err = json.Unmarshal(data, &conflict)
 			e.Conflict, e.Cursor = conflict.Conflict, conflict.Cursor
 		case larkcast.EventStart:
+			if cursors && after.Cursor != "" {
+				return nil // it only repeats the caller's cursor
+			}
 			var place httpapi.Place
 			err = json.Unmarshal(data, &place)
 			e.Cursor, e.Reached = place.Cursor, place.Positions

@@ -55,7 +55,7 @@ func (a api) follow(w http.ResponseWriter, r *http.Request) error {
 		return invalid("a GET takes no body: POST the place, or give after=CURSOR")
 	}
 	// A reconnecting EventSource repeats its first URL, so the header is the later of the two.
-	after := larkcast.Cursor(cmp.Or(r.Header.Get("Last-Event-ID"), r.Form.Get("after")))
+	after := cmp.Or(lastEvent(r), larkcast.Cursor(r.Form.Get("after")))
 	return a.streamBlocks(w, r, Place{Cursor: after}, true)
 }
 
@@ -66,9 +66,19 @@ func (a api) resume(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if place.Positions == nil {
-		place.Cursor = cmp.Or(place.Cursor, larkcast.Cursor(r.Header.Get("Last-Event-ID")))
+		place.Cursor = cmp.Or(place.Cursor, lastEvent(r))
 	}
 	return a.streamBlocks(w, r, place, false)
+}
+
+// lastEvent returns the cursor of a client that reconnects. If its events had none, a consumer knows where it is.
+// Without one it is refused, since any other place would repeat or skip blocks.
+func lastEvent(r *http.Request) larkcast.Cursor {
+	last := larkcast.Cursor(r.Header.Get("Last-Event-ID"))
+	if last == larkcast.NoCursor && r.Form.Has("consumer") && r.Form.Get("after") == "" {
+		return ""
+	}
+	return last
 }
 
 func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, cursors bool) (err error) {
@@ -90,7 +100,7 @@ func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, c
 	)
 	if after.Positions != nil {
 		blocks, err = a.node.ResumeFrom(after.Positions)
-	} else if blocks, err = a.node.Follow(after.Cursor); err == nil && after.Cursor != "" && !cursors {
+	} else if blocks, err = a.node.Follow(after.Cursor); err == nil && after.Cursor != "" && (!cursors || r.Method == http.MethodPost) {
 		// An application that keeps positions cannot read them from a cursor by itself.
 		start, err = after.Cursor.Reached()
 	}
@@ -98,9 +108,13 @@ func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, c
 		return err
 	}
 	blocks.SkipBodies, blocks.SkipCursors = true, !cursors
+	startCursor := larkcast.NoCursor
+	if cursors && len(start) <= larkcast.MaxCursorProducers {
+		startCursor = after.Cursor
+	}
 	return serveEvents(w, r, func(ctx context.Context, out *events) error {
 		if start != nil {
-			out.add(string(larkcast.EventStart), string(larkcast.NoCursor), Place{larkcast.NoCursor, start})
+			out.add(string(larkcast.EventStart), string(startCursor), Place{startCursor, start})
 			start = nil
 			return nil
 		}

@@ -59,7 +59,11 @@ func New(node *larkcast.Node, options Options) http.Handler {
 	route("GET", "/v1/peers", a.peers)
 	route("POST", "/v1/ready", a.forceReady)
 	route("GET", "/readyz", a.ready)
-	mux.Handle("GET /metrics", options.Metrics)
+	route("GET", "/metrics", func(w http.ResponseWriter, r *http.Request) error {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit))
+		options.Metrics.ServeHTTP(w, r)
+		return nil
+	})
 	if options.Pprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -135,3 +135,15 @@ func TestLongHeadersAreServedButFewAtATime(t *testing.T) {
 	}
 	answerOn(t, begin("GET /readyz HTTP/1.1\r\nHost: node\r\n\r\n"), http.StatusOK)
 }
+
+func TestAPublisherThatHalfClosesIsToldItsNumber(t *testing.T) {
+	_, begin := limited(t)
+	for seq := 1; seq <= 20; seq++ {
+		c := begin(post(2) + fmt.Sprintf("%02d", seq))
+		must(t, c.(*net.TCPConn).CloseWrite())
+		answer, err := io.ReadAll(c)
+		if err != nil || !strings.Contains(string(answer), fmt.Sprintf(`"seq":%d,`, seq)) {
+			t.Fatalf("%v: %s", err, answer)
+		}
+	}
+}

@@ -66,15 +66,20 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	publication, err := a.node.SubmitDraft(r.Context(), d)
+	client, release := lingering(r)
+	defer release()
+	publication, err := a.node.SubmitDraft(client, d)
 	d.Body = nil
-	r.Body.Close()                        // waiting for the confirmation takes no memory
-	if errors.Is(err, context.Canceled) { // if the client is still there to read this, the server is stopping
+	r.Body.Close() // waiting for the confirmation takes no memory
+	switch {
+	case errors.Is(err, context.Canceled) && errors.Is(context.Cause(client), errHungUp):
+		panic(http.ErrAbortHandler) // nobody knows yet what becomes of the block, so there is no answer
+	case errors.Is(err, context.Canceled):
 		return &Problem{Code: "stopping", Message: err.Error()}
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	ctx, cancel := context.WithTimeout(client, wait)
 	defer cancel()
 	outcome := publication.Wait(ctx)
 	unwaited := wait == 0 && errors.Is(outcome, larkcast.ErrPending)

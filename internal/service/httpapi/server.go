@@ -18,7 +18,10 @@ type connKey struct{}
 func Serve(server *http.Server, l net.Listener, connections int) error {
 	handler := server.Handler
 	server.ReadHeaderTimeout = 10 * time.Second
-	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) }
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		c.(*conn).server = ctx
+		return context.WithValue(ctx, connKey{}, c)
+	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
 		c.serving.Store(true)
@@ -45,6 +48,7 @@ func Serve(server *http.Server, l net.Listener, connections int) error {
 type conn struct {
 	net.Conn
 	listener *listener
+	server   context.Context // ends when the server stops
 	// These are guarded by the listener's mutex. At most one of them is ever set.
 	trusted, evicted bool
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
@@ -52,13 +53,14 @@ func (l Lineage) String() string {
 // MarshalText writes what String returns.
 func (l Lineage) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
 
-// UnmarshalText reads 8 or 16 hex digits. Empty text is an unknown lineage.
+// UnmarshalText reads 8 or 16 hex digits, with or without 0x. Empty text is an unknown lineage.
 func (l *Lineage) UnmarshalText(text []byte) error {
-	n, err := strconv.ParseUint(string(text), 16, 64)
+	digits := strings.TrimPrefix(strings.ToLower(string(text)), "0x")
+	n, err := strconv.ParseUint(digits, 16, 64)
 	switch {
 	case len(text) == 0:
 		*l = 0
-	case err != nil || len(text) != 2*ShortRefSize && len(text) != 4*ShortRefSize:
+	case err != nil || len(digits) != 2*ShortRefSize && len(digits) != 4*ShortRefSize:
 		return fmt.Errorf("a lineage is %d or %d hex digits", 2*ShortRefSize, 4*ShortRefSize)
 	default:
 		*l = Lineage(n)

@@ -1,0 +1,31 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
+
+// lingerTime is how long a publish goes on after its client has closed its side of the connection. A client
+// that still reads, as `nc -N` does, looks the same as one that has gone.
+const lingerTime = time.Second
+
+var errHungUp = errors.New("the client has hung up")
+
+// lingering returns a context that ends when the server stops, or with the cause errHungUp once a request's own
+// context has been over for lingerTime.
+func lingering(r *http.Request) (context.Context, context.CancelFunc) {
+	c, served := r.Context().Value(connKey{}).(*conn)
+	if !served { // by another server than Serve
+		return context.WithCancel(r.Context())
+	}
+	ctx, end := context.WithCancelCause(c.server)
+	stop := context.AfterFunc(r.Context(), func() {
+		time.AfterFunc(lingerTime, func() { end(errHungUp) })
+	})
+	return ctx, func() {
+		stop()
+		end(nil)
+	}
+}

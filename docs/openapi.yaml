@@ -326,7 +326,7 @@ components:
 
   requestBodies:
     Place:
-      description: At most 32 MiB. With Content-Encoding gzip it may also be at most ten times what was sent.
+      description: At most 48 MiB and 400,000 positions. With Content-Encoding gzip it may also be at most ten times what was sent.
       content: { application/json: { schema: { $ref: "#/components/schemas/Place" } } }
 
   responses:
@@ -342,7 +342,7 @@ components:
     TooLarge: { description: "`too_large`.", content: *problem }
     Busy: { description: "`busy`: a rate limit is reached or a queue is full. Try again.", content: *problem }
     Internal: { description: "`internal`: as for a failed disk.", content: *problem }
-    Later: { description: "`not_ready`, `unavailable` (being fetched) or `stopping`. Try again.", content: *problem }
+    Later: { description: "`not_ready`, `unavailable` (being fetched), `signer_failed` or `stopping`. Try again.", content: *problem }
     Pending: { description: "`pending`: the named block is saved and spreading, but not confirmed yet.", content: *problem }
     DiskFull: { description: "`disk_full`.", content: *problem }
 

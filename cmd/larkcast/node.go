@@ -64,6 +64,10 @@ func (c *nodeCommand) Run(parsed *kong.Context) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		processors = min(processors, daemon.Processors)
 	}
+	var memory int64
+	if os.Getenv("GOMEMLIMIT") == "" {
+		memory = daemon.Memory
+	}
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
 	defer signal.Stop(reload)
@@ -74,7 +78,7 @@ func (c *nodeCommand) Run(parsed *kong.Context) error {
 			UpMbit: c.UpMbit, DownMbit: c.DownMbit, Checkpoint: larkcast.Cursor(c.Checkpoint),
 			DiskLimit: c.DiskLimitMB << 20, SocketBuffer: c.SocketBuffer, Logger: log,
 		},
-		API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, Reload: reload, Processors: processors,
+		API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, Reload: reload, Processors: processors, Memory: memory,
 	})
 }
 

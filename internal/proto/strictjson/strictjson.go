@@ -5,6 +5,7 @@ package strictjson
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/go-json-experiment/json"
@@ -12,12 +13,15 @@ import (
 )
 
 // Unmarshal is Read for text in memory.
-func Unmarshal(text []byte, into any) error { return Read(bytes.NewBuffer(text), into) }
+func Unmarshal(text []byte, into any, rules ...Rule) error {
+	return Read(bytes.NewBuffer(text), into, rules...)
+}
 
 // Read decodes the one value that r holds. Names match in either case. With no value it returns io.EOF.
-func Read(r io.Reader, into any) error {
+func Read(r io.Reader, into any, rules ...Rule) error {
 	decoder := jsontext.NewDecoder(r)
-	err := json.UnmarshalDecode(decoder, into, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true))
+	err := json.UnmarshalDecode(decoder, into, json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true),
+		json.WithUnmarshalers(json.JoinUnmarshalers(rules...)))
 	if err != nil {
 		return err
 	}
@@ -29,4 +33,36 @@ func Read(r io.Reader, into any) error {
 		return errors.New("more follows the object")
 	}
 	return err
+}
+
+// Rule is a further condition on what is decoded.
+type Rule = *json.Unmarshalers
+
+// Entries bounds each list of T, and refuses it at its first entry that is not valid. A null or a {}
+// takes a few bytes of text and a whole T of memory, so a list cannot be judged after it has been read.
+func Entries[T any](most int, valid func(T) bool, needs string) Rule {
+	return json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, list *[]T) error {
+		if decoder.PeekKind() != '[' {
+			return errors.ErrUnsupported // which leaves it to the library
+		}
+		if _, err := decoder.ReadToken(); err != nil {
+			return err
+		}
+		*list = []T{}
+		for decoder.PeekKind() != ']' {
+			if len(*list) == most {
+				return fmt.Errorf("a list holds at most %d entries", most)
+			}
+			var entry T
+			if err := json.UnmarshalDecode(decoder, &entry); err != nil {
+				return err
+			}
+			if !valid(entry) {
+				return fmt.Errorf("entry %d needs %s", len(*list)+1, needs)
+			}
+			*list = append(*list, entry)
+		}
+		_, err := decoder.ReadToken()
+		return err
+	})
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Pprof bool
 	// Processors, if set, is the most that the process runs on. Run then sets GOMAXPROCS by the load.
 	Processors int
+	// Memory, if set, is the bytes within which Run has the collector keep the process, unless more are in use.
+	Memory int64
 	// Reload, if set, makes the node read its network file again.
 	Reload <-chan os.Signal
 }
@@ -48,6 +50,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer queue.Flush()
 	c.Node.Logger = slog.New(queue)
 	relaxTimers()
+	limitMemory(c.Memory)
 	processors := newGovernor(c.Processors)
 	log := c.Node.Logger
 	file := watchNetworkFile(c.Node.NetworkFile, log)
@@ -79,6 +82,7 @@ func Run(ctx context.Context, c Config) (err error) {
 			file.reload()
 		case now := <-watch.C:
 			processors.adjust(now, CPUTime())
+			limitMemory(c.Memory)
 			file.poll()
 		}
 	}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -59,7 +60,9 @@ func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
 		return nil, invalid("a %s is taken as it is sent: send it without the Content-Encoding %q", what, encoding)
 	}
 	body := bytes.NewBuffer(make([]byte, 0, max(0, r.ContentLength)+bytes.MinRead))
-	if n, err := body.ReadFrom(io.LimitReader(r.Body, limit+1)); err != nil {
+	if n, err := body.ReadFrom(io.LimitReader(r.Body, limit+1)); errors.Is(err, errNoRoom) {
+		return nil, errNoRoom
+	} else if err != nil {
 		return nil, invalid("the %s was cut short: %v", what, err)
 	} else if n > limit {
 		return nil, tooLarge(what, limit)
@@ -79,16 +82,12 @@ func tooLarge(what string, limit int64) error {
 	return &Problem{Code: "too_large", Message: fmt.Sprintf("a %s holds at most %d bytes", what, limit)}
 }
 
-// maxJSON bounds a JSON request, and so a batch of votes.
+// maxJSON bounds a request that has no limit of its own, and so a batch of votes.
 const maxJSON = 4 << 20
 
-// readJSON refuses a field that is unknown or given twice, since the sender meant something by it.
-func readJSON(r *http.Request, what string, limit int64, into any) error {
-	body, err := readBody(r, what, limit)
-	if err != nil {
-		return err
-	}
-	if err := strictjson.Unmarshal(body, into); err != nil {
+// parseJSON refuses a field that is unknown or given twice, since the sender meant something by it.
+func parseJSON(body []byte, into any, rules ...strictjson.Rule) error {
+	if err := strictjson.Unmarshal(body, into, rules...); err != nil {
 		return invalid("malformed JSON: %v", err)
 	}
 	return nil

@@ -94,18 +94,29 @@ func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, c
 		}
 		after.Cursor = cmp.Or(after.Cursor, consumer.Cursor)
 	}
-	var (
-		blocks *larkcast.BlockStream
-		start  []larkcast.Position
-	)
+	var start []larkcast.Position
+	if after.Cursor != "" && after.Positions == nil {
+		if start, err = after.Cursor.Reached(); err != nil {
+			return err
+		}
+	}
+	release, err := a.places.take(a.node, len(start)+len(after.Positions))
+	if err != nil {
+		return err
+	}
+	defer release()
+	var blocks *larkcast.BlockStream
 	if after.Positions != nil {
 		blocks, err = a.node.ResumeFrom(after.Positions)
-	} else if blocks, err = a.node.Follow(after.Cursor); err == nil && after.Cursor != "" && (!cursors || r.Method == http.MethodPost) {
-		// An application that keeps positions cannot read them from a cursor by itself.
-		start, err = after.Cursor.Reached()
+	} else {
+		blocks, err = a.node.Follow(after.Cursor)
 	}
 	if err != nil {
 		return err
+	}
+	r.Body.Close()
+	if cursors && r.Method != http.MethodPost {
+		start = nil // only an application that keeps positions needs a cursor spelt out
 	}
 	blocks.SkipBodies, blocks.SkipCursors = true, !cursors
 	startCursor := larkcast.NoCursor

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larkcast/larkcast"
 )
 
@@ -23,14 +25,17 @@ type Options struct {
 	Pprof bool
 }
 
-type api struct{ node *larkcast.Node }
+type api struct {
+	node   *larkcast.Node
+	places places
+}
 
 // endpoint answers a request, or returns an error before it has written anything.
 type endpoint func(w http.ResponseWriter, r *http.Request) error
 
 // New returns the API of a node.
 func New(node *larkcast.Node, options Options) http.Handler {
-	a, mux := api{node}, http.NewServeMux()
+	a, mux := api{node, places{semaphore.NewWeighted(maxUnknown)}}, http.NewServeMux()
 	methods, memory := map[string][]string{}, &uploads{arriving: map[*upload]time.Time{}}
 	bodyLimits := map[string]int64{"/v1/blocks": larkcast.MaxBlockSize, "/v1/votes": larkcast.MaxVoteSize, "/v1/members": maxMembersJSON}
 	for _, path := range []string{"/v1/events/blocks", "/v1/consumers/{name}", "/v1/consumers/{name}/ack"} {

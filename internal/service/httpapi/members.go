@@ -4,10 +4,13 @@ import (
 	"net/http"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/proto/strictjson"
 )
 
 // maxMembersJSON holds two full lists of keys, with white space.
 const maxMembersJSON = 32 << 20
+
+var keyLists = strictjson.Entries(larkcast.MaxMembers, func(k larkcast.Key) bool { return k != larkcast.Key{} }, "to be a key")
 
 func (a api) members(w http.ResponseWriter, _ *http.Request) error {
 	return reply(w, http.StatusOK, a.node.Members())
@@ -15,8 +18,12 @@ func (a api) members(w http.ResponseWriter, _ *http.Request) error {
 
 // setMembers is strict, because a list that was misspelt or left out would remove every key in it.
 func (a api) setMembers(w http.ResponseWriter, r *http.Request) error {
+	body, err := readBody(r, "list of members", maxMembersJSON)
+	if err != nil {
+		return err
+	}
 	var members larkcast.Members
-	if err := readJSON(r, "list of members", maxMembersJSON, &members); err != nil {
+	if err := parseJSON(body, &members, keyLists); err != nil {
 		return err
 	}
 	if members.Producers == nil || members.Voters == nil {

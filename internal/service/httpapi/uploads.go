@@ -10,6 +10,8 @@ import (
 const (
 	// uploadMemory is what the bodies of all requests may take together.
 	uploadMemory = 96 << 20
+	// maxCharge is the most that one request counts for. Two such fit, and no third.
+	maxCharge = uploadMemory / 3
 	// An upload that is still arriving after uploadTurn gives way to one that finds no room.
 	uploadTurn = 2 * time.Second
 	// stallLimit is how long a client may leave a request's body or its answer unmoved.
@@ -49,6 +51,7 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 		if size < 0 || size > limit {
 			size = limit
 		}
+		size = min(size, maxCharge)
 		var err error = errNoRoom
 		if p.admit(u, size) {
 			defer u.Close()
@@ -91,6 +94,17 @@ func (p *uploads) admit(u *upload, size int64) bool {
 	return true
 }
 
+// charge has a request whose body has been read count for what decoding it will take. It fails if there is no room.
+func charge(r *http.Request, size int64) bool {
+	u, counted := r.Body.(*upload)
+	if !counted {
+		return true
+	}
+	u.Close()
+	defer u.arrived()
+	return u.pool.admit(u, min(size, maxCharge))
+}
+
 func (p *uploads) release(u *upload) {
 	p.taken, u.size = p.taken-u.size, 0
 	delete(p.arriving, u)
@@ -101,13 +115,27 @@ func (u *upload) Read(b []byte) (int, error) {
 		return 0, errNoRoom
 	}
 	n, err := u.Reader.Read(b)
-	if err == io.EOF {
-		u.pool.mu.Lock()
-		delete(u.pool.arriving, u)
-		u.pool.mu.Unlock()
+	switch {
+	case err == io.EOF:
+		u.arrived()
 		u.await(time.Time{}) // the server goes on reading, to notice a client that leaves
+	case err != nil && u.gaveWay():
+		err = errNoRoom
 	}
 	return n, err
+}
+
+// arrived says that the upload no longer has to give way.
+func (u *upload) arrived() {
+	u.pool.mu.Lock()
+	defer u.pool.mu.Unlock()
+	delete(u.pool.arriving, u)
+}
+
+func (u *upload) gaveWay() bool {
+	u.pool.mu.Lock()
+	defer u.pool.mu.Unlock()
+	return u.cut
 }
 
 // await sets the deadline for the next bytes, unless the upload has had to give way.

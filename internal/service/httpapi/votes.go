@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"strconv"
@@ -10,6 +11,9 @@ import (
 
 // fullVoteWrite ends a write of vote events, so that with its last one it is under 64 KB.
 const fullVoteWrite = 60_000
+
+// voteOverhead is the bytes that each vote of a batch takes in memory, beyond its data.
+const voteOverhead = 64
 
 // VoteBatch is the body of a request that casts many votes.
 type VoteBatch struct {
@@ -35,8 +39,15 @@ func (a api) vote(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a api) voteBatch(w http.ResponseWriter, r *http.Request) error {
+	body, err := readBody(r, "batch of votes", maxJSON)
+	if err != nil {
+		return err
+	}
+	if !charge(r, int64(2*len(body)+voteOverhead*bytes.Count(body, []byte{','}))) {
+		return errNoRoom
+	}
 	var batch VoteBatch
-	if err := readJSON(r, "JSON request", maxJSON, &batch); err != nil {
+	if err := parseJSON(body, &batch); err != nil {
 		return err
 	} else if len(batch.Votes) == 0 {
 		return invalid(`the batch holds no votes: send {"votes": ["BASE64", ...]}`)

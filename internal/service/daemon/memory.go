@@ -1,0 +1,22 @@
+package daemon
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+// Memory is what a node's Go runtime keeps within by default. With the program itself that is under 512 MB.
+const Memory = 400 << 20
+
+// limitMemory has the collector run early enough to keep the process within least bytes. Left alone, it lets garbage
+// grow as large as what is in use. A node that needs more than that, as for blocks of 16 MiB, gets a quarter on
+// top of its need, so that it does not collect all the time. With 0 it does nothing.
+func limitMemory(least int64) {
+	if least == 0 {
+		return
+	}
+	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(used)
+	need := int64(used[0].Value.Uint64() + used[1].Value.Uint64())
+	debug.SetMemoryLimit(max(least, need+need/4))
+}

@@ -1,0 +1,25 @@
+package daemon
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+func TestTheLimitOnMemoryRisesOnlyWithWhatIsInUse(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	const least = 64 << 20
+	limit := func() int64 {
+		runtime.GC()
+		limitMemory(least)
+		return debug.SetMemoryLimit(-1)
+	}
+	held := make([]byte, 2*least)
+	if got := limit(); got < 2*least*5/4 || got > 3*least {
+		t.Errorf("with twice the limit in use, it is %d MiB", got>>20)
+	}
+	runtime.KeepAlive(held)
+	if got := limit(); got != least {
+		t.Errorf("with little in use, it is %d MiB", got>>20)
+	}
+}

@@ -1,0 +1,116 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
+)
+
+func request(line, body string) string {
+	return fmt.Sprintf("%s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", line, len(body), body)
+}
+
+func statusOn(t *testing.T, c net.Conn) int {
+	answer, err := http.ReadResponse(bufio.NewReader(c), nil) //nolint:bodyclose // a stream, which ends with its connection
+	must(t, err)
+	return answer.StatusCode
+}
+
+// placeOf returns the positions of so many producers that no node lists.
+func placeOf(t *testing.T, producers int) string {
+	place := httpapi.Place{Positions: make([]larkcast.Position, producers)}
+	for i := range place.Positions {
+		p := &place.Positions[i]
+		binary.BigEndian.PutUint64(p.Producer[:], uint64(i+1))
+		p.Seq, p.Hash, p.Lineage = 1_000_000, larkcast.Hash{1}, 1<<63
+	}
+	text, err := json.Marshal(place)
+	must(t, err)
+	return string(text)
+}
+
+func allocatedMiB() uint64 {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.TotalAlloc >> 20
+}
+
+func TestAListOfEmptyEntriesIsRefusedBeforeItTakesMemory(t *testing.T) {
+	_, begin := limited(t)
+	for _, text := range []string{
+		request("POST /v1/events/blocks", `{"positions":[`+strings.Repeat("{},", 1<<20)+`{}]}`),
+		request("PUT /v1/members", `{"voters":[],"producers":[`+strings.Repeat("null,", 1<<20)+`null]}`),
+	} {
+		before := allocatedMiB()
+		answerOn(t, begin(text), http.StatusBadRequest)
+		if took := allocatedMiB() - before; took > 30 {
+			t.Errorf("%.22s took %d MiB", text, took)
+		}
+	}
+}
+
+func TestStreamsShareABoundOnPositionsOfUnknownProducers(t *testing.T) {
+	_, begin := limited(t)
+	text := request("POST /v1/events/blocks", placeOf(t, 20_000))
+	first := begin(text)
+	if statusOn(t, first) != http.StatusOK || statusOn(t, begin(text)) != http.StatusOK {
+		t.Fatal("two such streams fit")
+	}
+	if status := statusOn(t, begin(text)); status != http.StatusTooManyRequests {
+		t.Fatalf("the third got %d", status)
+	}
+	if status := statusOn(t, begin(request("POST /v1/events/blocks", placeOf(t, 50)))); status != http.StatusOK {
+		t.Fatalf("an ordinary stream got %d", status)
+	}
+	first.Close()
+	for patience := time.Now().Add(30 * time.Second); statusOn(t, begin(text)) != http.StatusOK; {
+		if time.Now().After(patience) {
+			t.Fatal("a stream that ended has kept its share")
+		}
+	}
+}
+
+func TestAPlaceHoldsAPositionForEachMember(t *testing.T) {
+	_, begin := limited(t)
+	// The consumer is looked for once the place has been read.
+	answerOn(t, begin(request("POST /v1/events/blocks?consumer=nobody", placeOf(t, larkcast.MaxMembers))), http.StatusNotFound)
+}
+
+func TestABatchIsChargedForItsVotesAndNotOnlyForItsBytes(t *testing.T) {
+	_, begin := limited(t)
+	for range 3 { // These take half of the memory.
+		_, _ = begin(post(larkcast.MaxBlockSize)).Write(make([]byte, 8<<20))
+	}
+	tiny := `{"votes":[` + strings.Repeat(`"AA==",`, 500_000) + `""]}`
+	answerOn(t, begin(request("POST /v1/votes/batch", tiny)), http.StatusTooManyRequests)
+}
+
+func TestAnUploadThatGivesWayIsToldToTryAgain(t *testing.T) {
+	_, begin := limited(t)
+	answers := make(chan int, 5)
+	for range cap(answers) {
+		c := begin(post(larkcast.MaxBlockSize))
+		_, _ = c.Write(make([]byte, 8<<20))
+		go func() {
+			if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil {
+				answers <- answer.StatusCode
+				answer.Body.Close()
+			}
+		}()
+	}
+	time.Sleep(2100 * time.Millisecond)
+	begin(post(larkcast.MaxBlockSize))
+	if status := <-answers; status != http.StatusTooManyRequests {
+		t.Fatal(status)
+	}
+}

@@ -169,7 +169,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 		signers: append([]signer.Signer{signer.Of(private)}, n.signers...),
 	}
 	c := core.Config{
-		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: suite.Reusing(arithmetic), Crypto: session.Noise(),
+		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: suite.Reusing(arithmetic), Crypto: systemEntropy{session.Noise()},
 		Bootstrap: addresses, Remembered: n.folder.remembered, Alone: resolved && len(addresses) == 0, Seed: resolver.NamesSelf,
 		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit, Checkpoint: n.config.checkpoint(), PeersLost: n.folder.peersLost,
 		Listen: n.addr, BehindSentries: len(n.config.Sentries) > 0, PrivatePeers: n.config.PrivatePeers,

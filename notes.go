@@ -106,7 +106,7 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 		"%.1f s of data waits for the %.1f Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, t.UpMbit)
 	note(s.Disk.WriteSeconds > slowWrite, "slow_disk",
 		"A write and its sync take %.2f s, which adds to every block's delay. Use a faster disk.", s.Disk.WriteSeconds)
-	overrun, small := dropped("kernel_receive") > 0, t.SocketBuffer > 0 && t.SocketBuffer < udp.DefaultBuffer
+	overrun, small := dropped("kernel_receive") > 0, t.SocketBuffer > 0 && t.SocketBuffer < 2*udp.DefaultBuffer // Linux reports twice what it granted
 	note(overrun && small, "small_buffer",
 		"The kernel lately dropped %d packets because the socket's %d KiB buffer was full. Raise net.core.rmem_max to 4194304.",
 		dropped("kernel_receive"), t.SocketBuffer>>10)

@@ -31,6 +31,7 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 			s.BlockLatency.Count, s.Disk.SavedBlocks, s.Disk.SavedBytes, s.Traffic.DownMbit = 6, 1, 1.5e6, 5
 		}},
 		{"small_buffer", "", func(s *Status) { s.Drops["kernel_receive"], s.Traffic.SocketBuffer = 8, 208<<10 }},
+		{"small_buffer", "", func(s *Status) { s.Drops["kernel_receive"], s.Traffic.SocketBuffer = 8, 6<<20 }},
 		{"busy_cpu", "", func(s *Status) { s.Drops["kernel_receive"], s.Traffic.SocketBuffer = 8, 8<<20 }},
 		{"late busy_cpu", "", func(s *Status) { s.BlockLatency.Count, s.LagSeconds = 6, 0.09 }},
 		{"busy_cpu", "", func(s *Status) { s.Drops["vote_check_queue_full"] = 500 }},

@@ -1,10 +1,13 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
 )
@@ -14,16 +17,23 @@ type pmp struct{ gateway net.IP }
 
 func (r pmp) client() *natpmp.Client { return natpmp.NewClientWithTimeout(r.gateway, patience/2) }
 
-func (r pmp) forward(_ context.Context, inside, hint uint16) (netip.AddrPort, error) {
+func (r pmp) forward(_ context.Context, inside uint16, earlier mapping) (mapping, error) {
 	address, err := r.client().GetExternalAddress()
 	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("NAT-PMP: %w", err)
+		return mapping{}, fmt.Errorf("NAT-PMP: %w", err)
 	}
-	mapping, err := r.client().AddPortMappingWithDuration("udp", int(inside), int(hint), lease)
+	granted, err := r.client().AddPortMappingWithDuration("udp", int(inside), int(cmp.Or(earlier.outside.Port(), inside)), lease)
 	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("NAT-PMP: %w", err)
+		return mapping{}, fmt.Errorf("NAT-PMP: %w", err)
 	}
-	return netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), mapping.MappedExternalPort), nil
+	if granted.PortMappingLifetimeInSeconds == 0 {
+		return mapping{}, errors.New("NAT-PMP: the mapping was granted for no time")
+	}
+	return mapping{
+		router:   r,
+		outside:  netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), granted.MappedExternalPort),
+		lifetime: time.Duration(granted.PortMappingLifetimeInSeconds) * time.Second,
+	}, nil
 }
 
 func (r pmp) remove(_ context.Context, inside, _ uint16) {

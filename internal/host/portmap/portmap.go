@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// lease is how long a mapping outlives a node that was killed.
+	// lease is asked for, so that a mapping does not long outlive a node that was killed. A router may grant less.
 	lease = 10 * time.Minute
 	// renewEvery is how long a router that has restarted goes without the mapping.
 	renewEvery = time.Minute
@@ -26,9 +26,24 @@ const (
 
 // router is one protocol's way to a gateway.
 type router interface {
-	// forward makes or renews a mapping, at the outside port that is hinted if it can.
-	forward(ctx context.Context, inside, hint uint16) (outside netip.AddrPort, err error)
+	// forward makes a mapping, or renews the earlier one, which may be the zero value.
+	forward(ctx context.Context, inside uint16, earlier mapping) (mapping, error)
 	remove(ctx context.Context, inside, outside uint16)
+}
+
+// mapping is a port that a router has said it forwards.
+type mapping struct {
+	router   router
+	outside  netip.AddrPort
+	lifetime time.Duration // as granted, or 0 if it is permanent
+}
+
+// renewAfter leaves time for a second try before the mapping ends.
+func (m mapping) renewAfter() time.Duration {
+	if m.lifetime == 0 {
+		return renewEvery
+	}
+	return min(renewEvery, m.lifetime/2)
 }
 
 // Mapper keeps one port forwarded while its host is behind NAT.
@@ -40,27 +55,30 @@ type Mapper struct {
 	Mapped func(netip.AddrPort)
 	Log    *slog.Logger
 
-	router  router
-	outside netip.AddrPort
+	// routers finds the ways to the gateway. With nil they are those to the host's default gateway.
+	routers func() ([]router, error)
+	// made is the latest mapping. It is kept while renewals fail, since the router may still have it.
+	made mapping
+	told netip.AddrPort // to Mapped
 }
 
 // Run maps the port until ctx ends, and then gives it back. It sends nothing until peers see the
 // node at a public IPv4 address that is not the host's own.
 func (m *Mapper) Run(ctx context.Context) {
-	defer m.release(context.WithoutCancel(ctx))
+	defer m.release(ctx)
 	for wait, retry := time.Second, firstRetry; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):
 		}
-		if m.router == nil && !translated(m.Seen()) {
+		if !m.told.IsValid() && !translated(m.Seen()) {
 			wait = min(2*wait, firstRetry)
 		} else if err := m.renew(ctx); err != nil {
 			m.Log.Debug("the router forwards no port", "error", err)
 			wait, retry = retry, min(2*retry, lastRetry)
 		} else {
-			wait, retry = renewEvery, firstRetry
+			wait, retry = m.made.renewAfter(), firstRetry
 		}
 	}
 }
@@ -76,53 +94,60 @@ func translated(seen netip.Addr) bool {
 	})
 }
 
-// carrier is the range between a home router and its carrier's NAT (RFC 6598).
-var carrier = netip.MustParsePrefix("100.64.0.0/10")
+// carriers are the ranges between a home router and its carrier's NAT: RFC 6598, and RFC 7335 for DS-Lite and 464XLAT.
+var carriers = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/29")}
 
 func public(a netip.Addr) bool {
-	return a.Is4() && a.IsGlobalUnicast() && !a.IsPrivate() && !carrier.Contains(a)
+	return a.Is4() && a.IsGlobalUnicast() && !a.IsPrivate() &&
+		!slices.ContainsFunc(carriers, func(p netip.Prefix) bool { return p.Contains(a) })
 }
 
-// renew looks for the gateway each time, since the host may have moved to another network.
 func (m *Mapper) renew(ctx context.Context) error {
-	found, outside, err := m.forward(ctx)
-	if err == nil && !public(outside.Addr()) {
-		found.remove(ctx, m.Port, outside.Port())
-		found, outside, err = nil, netip.AddrPort{}, errors.New("the router is itself behind NAT")
+	fresh, err := m.forward(ctx)
+	if err == nil {
+		m.made = fresh
 	}
-	if ctx.Err() != nil && err != nil {
-		return err
+	if err == nil && !public(fresh.outside.Addr()) {
+		m.release(ctx)
+		fresh, err = mapping{}, errors.New("the router is itself behind NAT")
 	}
-	if outside != m.outside {
-		m.Log.Info("the router's forwarding has changed", "outside", outside)
-		m.Mapped(outside)
+	if ctx.Err() == nil && fresh.outside != m.told {
+		m.Log.Info("the router's forwarding has changed", "outside", fresh.outside)
+		m.told = fresh.outside
+		m.Mapped(m.told)
 	}
-	m.router, m.outside = found, outside
 	return err
 }
 
-func (m *Mapper) forward(ctx context.Context) (router, netip.AddrPort, error) {
-	ip, err := gateway.DiscoverGateway()
-	if err != nil {
-		return nil, netip.AddrPort{}, err
+// forward looks for the gateway each time, since the host may have moved to another network.
+func (m *Mapper) forward(ctx context.Context) (mapping, error) {
+	find := m.routers
+	if find == nil {
+		find = defaultRouters
 	}
-	hint := m.Port
-	if m.outside.IsValid() {
-		hint = m.outside.Port()
-	}
-	var errs []error
-	for _, r := range []router{pmp{ip}, &upnp{gateway: ip}} {
-		outside, err := r.forward(ctx, m.Port, hint)
-		if err == nil {
-			return r, outside, nil
+	routers, err := find()
+	for _, r := range routers {
+		fresh, refused := r.forward(ctx, m.Port, m.made)
+		if refused == nil {
+			return fresh, nil
 		}
-		errs = append(errs, err)
+		err = errors.Join(err, refused)
 	}
-	return nil, netip.AddrPort{}, errors.Join(errs...)
+	return mapping{}, err
 }
 
-func (m *Mapper) release(ctx context.Context) {
-	if m.router != nil {
-		m.router.remove(ctx, m.Port, m.outside.Port())
+func defaultRouters() ([]router, error) {
+	ip, err := gateway.DiscoverGateway()
+	if err != nil {
+		return nil, err
 	}
+	return []router{pmp{ip}, &upnp{gateway: ip}}, nil
+}
+
+// release removes the mapping, also when the node is stopping.
+func (m *Mapper) release(ctx context.Context) {
+	if m.made.router != nil {
+		m.made.router.remove(context.WithoutCancel(ctx), m.Port, m.made.outside.Port())
+	}
+	m.made = mapping{}
 }

@@ -1,6 +1,7 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 
 // The error codes of AddPortMapping that another request can get around.
 const (
+	invalidArguments    = 402 // which some routers say for onlyPermanentLeases
 	portTaken           = 718
 	onlyPermanentLeases = 725
 )
@@ -29,6 +31,7 @@ const (
 type connection interface {
 	GetExternalIPAddressCtx(ctx context.Context) (string, error)
 	AddPortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string, inside uint16, client string, enabled bool, description string, seconds uint32) error
+	GetSpecificPortMappingEntryCtx(ctx context.Context, remote string, outside uint16, protocol string) (inside uint16, client string, enabled bool, description string, seconds uint32, err error)
 	DeletePortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string) error
 }
 
@@ -38,31 +41,61 @@ type upnp struct {
 	connection
 }
 
-func (r *upnp) forward(ctx context.Context, inside, hint uint16) (netip.AddrPort, error) {
+func (r *upnp) forward(ctx context.Context, inside uint16, earlier mapping) (mapping, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*patience)
 	defer cancel()
 	local, err := gateway.DiscoverInterface()
 	if err != nil {
-		return netip.AddrPort{}, err
+		return mapping{}, err
 	}
 	address, err := r.discover(ctx, local)
 	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("UPnP: %w", err)
+		return mapping{}, fmt.Errorf("UPnP: %w", err)
 	}
-	seconds := uint32(lease / time.Second)
-	for range 4 {
-		err = r.AddPortMappingCtx(ctx, "", hint, "UDP", inside, local.String(), true, "larkcast", seconds)
-		fault, _ := errors.AsType[*soap.SOAPFaultError](err)
-		switch {
-		case err == nil:
-			return netip.AddrPortFrom(address, hint), nil
-		case fault != nil && fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
-			seconds = 0
-		case fault != nil && fault.Detail.UPnPError.Errorcode == portTaken:
-			hint = 1024 + rand.N[uint16](64512)
+	// A stop must not cut this short: the router may make a mapping that nobody knows of.
+	adding, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*patience)
+	defer cancel()
+	port, lifetime, err := r.add(adding, local, inside, earlier.outside.Port())
+	if err != nil {
+		return mapping{}, fmt.Errorf("UPnP: %w", err)
+	}
+	return mapping{router: r, outside: netip.AddrPortFrom(address, port), lifetime: lifetime}, nil
+}
+
+// add maps an outside port, if it can the one that this node has held, which is 0 for none.
+func (r *upnp) add(ctx context.Context, local net.IP, inside, held uint16) (outside uint16, lifetime time.Duration, err error) {
+	outside, lifetime = cmp.Or(held, inside), lease
+	cleared := false
+	for range 5 {
+		err = r.AddPortMappingCtx(ctx, "", outside, "UDP", inside, local.String(), true, "larkcast", uint32(lifetime/time.Second))
+		if err == nil {
+			return outside, lifetime, nil
+		}
+		fault, answered := errors.AsType[*soap.SOAPFaultError](err)
+		if !answered {
+			continue
+		}
+		switch code := fault.Detail.UPnPError.Errorcode; {
+		case code == onlyPermanentLeases || code == invalidArguments:
+			lifetime = 0
+		case code == portTaken && !cleared && r.leadsHere(ctx, outside, local, inside, outside == held):
+			// Some routers take a renewal for a conflict.
+			cleared = true
+			r.remove(ctx, inside, outside)
+		case code == portTaken:
+			outside = 1024 + rand.N[uint16](64512)
 		}
 	}
-	return netip.AddrPort{}, fmt.Errorf("UPnP: %w", err)
+	return 0, 0, err
+}
+
+// leadsHere reports whether an outside port is mapped to this node. If the router does not say, it returns presumed.
+func (r *upnp) leadsHere(ctx context.Context, outside uint16, local net.IP, inside uint16, presumed bool) bool {
+	port, client, _, _, _, err := r.GetSpecificPortMappingEntryCtx(ctx, "", outside, "UDP")
+	if err != nil {
+		return presumed
+	}
+	return port == inside && local.Equal(net.ParseIP(client))
 }
 
 // discover finds the gateway's connected service, and returns its outside address. Any device on the

@@ -20,6 +20,10 @@ const (
 	// overflowMemory is how long datagrams leave one by one after the interface's queue refused any.
 	// A queue that takes a part of a run does not tell that it dropped the rest.
 	overflowMemory = 10 * time.Second
+	// refusalMemory is how long datagrams to one host leave one by one after the kernel refused a run to it, and
+	// maxRefused how many such hosts are remembered.
+	refusalMemory = 10 * time.Second
+	maxRefused    = 4096
 	// maxRetries is how often a refused packet is tried again. Each ICMP error that comes in fails one call.
 	maxRetries = 3
 )
@@ -29,6 +33,10 @@ type sender struct {
 	mu         sync.Mutex
 	segmenting bool
 	overflowed time.Time // when the interface's queue last refused a packet
+	// refused has the hosts whose route takes no runs: its MTU is small, or its interface cannot do their checksums.
+	// All are forgotten refusalMemory after the first.
+	refused   map[netip.Addr]bool
+	refusedAt time.Time
 
 	messages [writeSlots]message
 	vectors  [writeVectors]unix.Iovec
@@ -60,6 +68,9 @@ func (s *socket) Write(batch []wire.Datagram) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.patience = time.Time{}
+	if w.refused != nil && time.Since(w.refusedAt) > refusalMemory {
+		w.refused = nil
+	}
 	var how plain
 	if !w.overflowed.IsZero() && time.Since(w.overflowed) < overflowMemory {
 		how.singly = len(batch)
@@ -88,7 +99,7 @@ func (s *socket) Write(batch []wire.Datagram) {
 			retries++
 		case first > 1:
 			how.singly = first
-			w.segmenting = w.errno != unix.EIO // the interface cannot do the checksums of a run
+			w.refuseRuns(batch[0].Addr.Addr())
 		case batch[0].Local.IsValid() && batch[0].Local != how.gone:
 			how.gone = batch[0].Local
 		default:
@@ -98,6 +109,15 @@ func (s *socket) Write(batch []wire.Datagram) {
 		if batch, how.singly = batch[done:], max(0, how.singly-done); done > 0 {
 			retries = 0
 		}
+	}
+}
+
+func (w *sender) refuseRuns(to netip.Addr) {
+	if w.refused == nil {
+		w.refused, w.refusedAt = map[netip.Addr]bool{}, time.Now()
+	}
+	if len(w.refused) < maxRefused {
+		w.refused[to] = true
 	}
 }
 
@@ -113,7 +133,7 @@ func (w *sender) pack(batch []wire.Datagram, how plain) {
 	slot := 0
 	for at := 0; at < len(batch) && slot < writeSlots; slot++ {
 		d, n := &batch[at], 1
-		if w.segmenting && at >= how.singly {
+		if w.segmenting && at >= how.singly && !w.refused[d.Addr.Addr()] {
 			n = runLength(batch[at:])
 		}
 		for i := at; i < at+n; i++ {

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -21,5 +22,18 @@ func TestARunThatTheKernelRefusesLeavesOneByOne(t *testing.T) {
 	expect(t, b, a.Addr(), batch)
 	if stats := a.Stats(); stats.SendErrors+stats.SendDrops > 0 {
 		t.Fatalf("%+v", stats)
+	}
+
+	w := &a.(*socket).out
+	packets := func(to netip.AddrPort) int {
+		w.pack(datagrams(to, stripe()...), plain{})
+		return len(w.pending)
+	}
+	if packets(b.Addr()) != len(stripe()) || packets(netip.MustParseAddrPort("127.0.0.2:9")) == len(stripe()) {
+		t.Error("runs must be spared that host, and no other")
+	}
+	w.refusedAt = w.refusedAt.Add(-refusalMemory)
+	if a.Write(nil); packets(b.Addr()) == len(stripe()) {
+		t.Error("runs are never tried again")
 	}
 }

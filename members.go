@@ -2,8 +2,8 @@ package larkcast
 
 import (
 	"fmt"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -22,6 +22,8 @@ type membership struct {
 	mu   sync.Mutex
 	file *network.Network
 	set  *Members // nil leaves the file's lists in force
+
+	removals removals
 }
 
 func (m *membership) open(dataDir string, file *network.Network) (err error) {
@@ -63,9 +65,7 @@ func (n *Node) SetMembers(members Members) error {
 		return explained{err, ErrInvalid}
 	}
 	members = old.With(members).Members()
-	if len(members.Former) > MaxMembers {
-		members.Former = slices.DeleteFunc(members.Former, func(key Key) bool { return len(n.store.Ranges(key)) == 0 })
-	}
+	members.Former = m.removals.trim(members.Former, time.Now(), func(key Key) bool { return len(n.store.Ranges(key)) > 0 })
 	if err := datadir.SaveMembers(n.config.DataDir, old.Name, members); err != nil {
 		return fmt.Errorf("saving the members: %w", err)
 	}

@@ -21,7 +21,7 @@ groups:
         annotations: { summary: "No peer answers {{ $labels.instance }}." }
 
       - alert: LarkcastCannotSave
-        expr: increase(larkcast_failed_saves_total[2m]) > 0
+        expr: max without(code) (increase(larkcast_failed_saves_total[2m]) > 0 or larkcast_note{code=~"cannot_save|producer_over_share"} == 1)
         labels: { severity: critical }
         annotations: { summary: "The disk of {{ $labels.instance }} is full or failing." }
 
@@ -72,7 +72,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} has used 90% of its disk limit." }
 
       - alert: LarkcastUnhealthy
-        expr: larkcast_note{code=~"clock|lost_block|producer_unlisted|slow_disk|slow_uplink|votes_shed|votes_unspread"} == 1
+        expr: larkcast_note{code=~"behind|block_excluded|clock|duplicate_key|few_peers|lost_block|network_file|producer_over_rate|producer_unlisted|sentry_refuses|slow_disk|slow_uplink|votes_shed|votes_unspread"} == 1
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }

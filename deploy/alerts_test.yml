@@ -46,3 +46,21 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: "a is short of CPU." }
+
+  - name: one node has stopped saving a producer's blocks at its share, and another is behind, and both are ready
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_failed_saves_total{instance="a"}', values: "0x20" }
+      - { series: 'larkcast_note{instance="a", code="producer_over_share"}', values: "1x20" }
+      - { series: 'larkcast_note{instance="b", code="behind"}', values: "1x20" }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LarkcastCannotSave
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: "The disk of a is full or failing." }
+      - eval_time: 6m
+        alertname: LarkcastUnhealthy
+        exp_alerts:
+          - exp_labels: { instance: b, code: behind, severity: warning }
+            exp_annotations: { summary: "b reports behind." }

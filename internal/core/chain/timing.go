@@ -14,6 +14,10 @@ import (
 // and for the priority of votes. All else goes by want.Born and the store's ages, which err on the young side
 // on purpose.
 
+// longWait is the time in the socket, as during a pause, from which a message sets its block back in the order of replay.
+// Blocks that are closer together than that have no promised order.
+const longWait = 250 * time.Millisecond
+
 // Stamp returns a message as it is to leave now. One that carries a block's age is copied, since it may be shared.
 func (c *Chain) Stamp(m wire.Message) wire.Message {
 	switch m := m.(type) {
@@ -39,6 +43,9 @@ func (c *Chain) Observe(from *peer.Peer, m wire.Message, waited time.Duration) {
 	hear := func(ref block.Ref, stamp wire.Stamp) {
 		if !from.Gone && !from.Banned(c.Env.Now()) {
 			c.meter.Hear(from, stamp, waited, c.traceOf(ref))
+		}
+		if w := c.wants[ref]; w != nil && waited >= longWait {
+			w.downtime = max(w.downtime, w.Born-(c.Env.Now()-waited)) // it was published before a message named it
 		}
 	}
 	switch m := m.(type) {

@@ -2,24 +2,44 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
-// maxRuns bounds the runs that are remembered. Blocks of earlier ones are ordered as if of the oldest.
-const maxRuns = 16
+// maxRuns bounds the runs that are remembered, each of which saved a block that is still held. Blocks of
+// earlier ones are taken to be of the oldest.
+const maxRuns = 1024
 
 // run is a time for which the store was open. The wall clock tells how long it was closed between
-// two, which decides the order of replay and nothing else.
+// two, which no block's retention depends on.
 type run struct {
 	Clock time.Duration `json:"clock_ns"` // the store's, at Open
 	Wall  time.Time     `json:"wall"`
 }
 
+// beginRun also forgets the runs that saved no held block. That changes no block's downtime: the time
+// between the runs on either side takes in theirs.
 func (s *Store) beginRun(wall time.Time) {
-	s.runs, s.runUnwritten = env.AppendLatest(s.runs, maxRuns, run{s.clock, wall.UTC()}), true
+	saved := make([]bool, len(s.runs))
+	for _, h := range s.inOrder {
+		for _, e := range h.entries {
+			after, _ := slices.BinarySearchFunc(s.runs, e.saved, func(r run, clock time.Duration) int { return cmp.Compare(r.Clock, clock) })
+			if len(saved) > 0 {
+				saved[max(0, after-1)] = true
+			}
+		}
+	}
+	var kept []run
+	for i, r := range s.runs {
+		if saved[i] {
+			kept = append(kept, r)
+		}
+	}
+	s.runs = env.AppendLatest(kept, maxRuns, run{s.clock, wall.UTC()})
+	s.runUnwritten = true
 }
 
 // downtime returns how long the store was closed before a reading of its clock.

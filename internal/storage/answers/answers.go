@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -75,13 +76,24 @@ type entry struct {
 	// Witnessed says that the book saw the request that made the block. Request is its ID, if it had one.
 	Witnessed bool   `json:"witnessed,omitempty"`
 	Request   string `json:"request,omitempty"`
+	// Made is when the entry was, in seconds since 1970, or 0 if that is not known.
+	Made int64 `json:"made,omitempty"`
 }
+
+// retention is how long other nodes keep a block, even if this node's history begins above it.
+const retention = store.DefaultWindow + store.DefaultGrace
+
+func (e entry) recent() bool { return time.Since(time.Unix(e.Made, 0)) < retention }
+
+// unseen is the content of an entry that stands for all of a key's blocks up to its number, of which the book knows nothing.
+func unseen(key ident.Key) Content { return Content{Producer: key} }
 
 // progress is how far one key has come.
 type progress struct {
 	atStart   uint64 // the highest number in the store when the book was opened
 	entered   uint64 // every held block up to here has an entry
 	confirmed uint64 // the highest number that a caller heard is confirmed
+	numbered  bool   // a request has been, since the book was opened
 }
 
 // Book is safe for concurrent use. Its methods write to a file, so the event loop must not call them.
@@ -95,6 +107,7 @@ type Book struct {
 	entries map[Content][]entry // by number
 	keys    map[ident.Key]*progress
 	file    file
+	blank   bool // it had no entry when it was opened
 }
 
 // Open reads the book of the keys that a node signs with. If the file cannot be read, it says so and knows nothing.
@@ -109,6 +122,7 @@ func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) 
 		log.Warn("cannot read which publishes were answered, so one without seq that repeats a retained block's bytes will be refused",
 			"file", path, "error", err)
 	}
+	b.blank = len(b.entries) == 0
 	return b
 }
 
@@ -141,7 +155,7 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 	}
 	if seq == next {
 		failed, _ := b.find(r.Content, seq)
-		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID})
+		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID, Made: time.Now().Unix()})
 		b.save(r.Content, seq)
 		// After a power loss this request must find its block by its ID. One that failed at this number
 		// must not, so the line that displaces its ID is synced too.
@@ -158,17 +172,25 @@ func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, err
 	// last returns the highest block with the request's content that passes a test.
 	last := func(test func(entry) bool) (entry, bool) {
 		for _, e := range slices.Backward(twins) {
-			if test(e) && e.Seq < next && b.mayExist(r.Content, e.Seq, latest) {
+			if test(e) && e.Seq < next && b.mayExist(r.Content, e, latest) {
 				return e, true
 			}
 		}
 		return entry{}, false
 	}
 	if own, found := last(func(e entry) bool { return r.ID != "" && e.Request == r.ID }); found {
+		if own.Seq < b.store.Base(r.Producer) && b.store.Find(r.Producer, own.Seq, r.Hash) == nil && (latest == nil || own.Seq != latest.Seq) {
+			return 0, &AmbiguousError{own.Seq, next} // the node cannot see whether that try became a block
+		}
 		return own.Seq, nil
 	}
 	if unknown, found := last(func(e entry) bool { return r.Retry && !e.Witnessed }); found {
 		return 0, &AmbiguousError{unknown.Seq, next}
+	}
+	for _, e := range b.entries[unseen(r.Producer)] {
+		if r.Retry && e.recent() {
+			return 0, &AmbiguousError{e.Seq, next}
+		}
 	}
 	twin, found := last(func(entry) bool { return true })
 	covered := twin.Seq < b.progressOf(r.Producer).confirmed
@@ -178,14 +200,15 @@ func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, err
 	return next, nil
 }
 
-// mayExist reports whether a used number is retained, and not known to have gone to other content.
-func (b *Book) mayExist(c Content, seq uint64, latest *block.Header) bool {
+// mayExist reports whether an entry's number is retained, here or elsewhere, and not known to have gone to other content.
+func (b *Book) mayExist(c Content, e entry, latest *block.Header) bool {
+	seq := e.Seq
 	versions := b.store.Versions(c.Producer, seq)
 	if latest != nil && latest.Seq == seq {
 		versions = append(slices.Clip(versions), latest)
 	}
 	if len(versions) == 0 {
-		return seq >= b.store.Base(c.Producer)
+		return seq >= b.store.Base(c.Producer) || e.recent()
 	}
 	return slices.ContainsFunc(versions, func(h *block.Header) bool { return ContentOf(h) == c })
 }
@@ -194,10 +217,16 @@ func (b *Book) mayExist(c Content, seq uint64, latest *block.Header) bool {
 // made on another node or a lost disk, so a request that was cut off there may be retried here. Only the
 // last of them stays open for good: a confirmation through this node closes those before it.
 func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
+	at := b.progressOf(key)
 	if latest == nil {
+		at.numbered = true
 		return
 	}
-	at := b.progressOf(key)
+	if base := b.store.Base(key); b.blank && !at.numbered && base > 1 {
+		b.put(unseen(key), entry{Seq: base - 1, Made: time.Now().Unix()})
+		b.save(unseen(key), base-1)
+	}
+	at.numbered = true
 	head := min(b.store.Head(key), latest.Seq)
 	for _, h := range append(b.store.Between(key, min(at.entered+1, latest.Seq), latest.Seq), latest) {
 		if _, found := b.find(ContentOf(h), h.Seq); found {
@@ -284,11 +313,13 @@ func (b *Book) progressOf(key ident.Key) *progress {
 	return b.keys[key]
 }
 
-// forgetExpired drops the entries of blocks that have left the store.
+// forgetExpired drops the entries of blocks that have left the store, and that other nodes have dropped too.
 func (b *Book) forgetExpired() {
 	for c, entries := range b.entries {
 		latest := b.store.Latest(c.Producer)
-		b.entries[c] = slices.DeleteFunc(entries, func(e entry) bool { return !b.mayExist(c, e.Seq, latest) && e.Seq < b.store.Base(c.Producer) })
+		b.entries[c] = slices.DeleteFunc(entries, func(e entry) bool {
+			return !e.recent() && !b.mayExist(c, e, latest) && e.Seq < b.store.Base(c.Producer)
+		})
 		if len(b.entries[c]) == 0 {
 			delete(b.entries, c)
 		}

@@ -1,0 +1,51 @@
+package answers
+
+import (
+	"crypto/sha256"
+	"errors"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+)
+
+func TestARetryIsRefusedWhileItsBlockMayLieBelowACheckpoint(t *testing.T) {
+	for _, bookLost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newShelf(t)
+			s.publish("pay", "r1", 1)
+			latest := s.publish("another", "", 2)
+			if bookLost {
+				must(t, os.Remove(s.file.path))
+			}
+			empty, err := store.Open(memfs.New(), store.Options{Suite: suite.Real()})
+			must(t, err)
+			must(t, empty.SaveHeaders(latest))
+			must(t, empty.BeginAfter(store.Position{Producer: key, Seq: 2, Hash: latest.Hash}))
+			s.store = empty
+			number := func(retry bool) (uint64, error) {
+				s.reopen()
+				body := map[bool]string{true: "pay", false: "fresh"}[retry]
+				return s.Number(Request{Content: Content{Producer: key, Hash: sha256.Sum256([]byte(body))}, ID: "r1", Retry: retry}, 3, latest)
+			}
+
+			for range 2 {
+				seq, err := number(true)
+				if _, refused := errors.AsType[*AmbiguousError](err); !refused {
+					t.Fatalf("with the book lost %v, the retry got block %d: %v", bookLost, seq, err)
+				}
+				if seq, err := number(false); err != nil || seq != 3 {
+					t.Fatalf("a first try got block %d: %v", seq, err)
+				}
+			}
+			time.Sleep(2 * time.Hour)
+			if seq, err := number(true); err != nil || seq != 3 {
+				t.Fatalf("after the retention the retry got block %d: %v", seq, err)
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
@@ -70,7 +71,18 @@ func (s strict) Decode(ctx *kong.DecodeContext, target reflect.Value) error {
 		}
 		ctx.Scan.PushToken(token)
 	}
-	return s.Mapper.Decode(ctx, target)
+	if err := s.Mapper.Decode(ctx, target); err != nil {
+		return err
+	}
+	// kong passes text through JSON, which alters the bytes that are not UTF-8.
+	given, _ := tokens[0].Value.(string)
+	if field := reflect.Indirect(target); field.Kind() == reflect.String && !utf8.ValidString(given) {
+		if ctx.Value.Tag.Type == "path" {
+			given = kong.ExpandPath(given)
+		}
+		field.SetString(given)
+	}
+	return nil
 }
 
 var (

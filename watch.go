@@ -47,6 +47,8 @@ type watch struct {
 	savedBlocks, savedBytes uint64
 	fetchedBefore           uint64 // blocks fetched before the node last fell behind
 	samples                 []Status
+
+	twinUntil env.Time // until when the status says that the node's key has signed elsewhere
 }
 
 func newWatch(n *Node) *watch {
@@ -66,6 +68,7 @@ func (w *watch) saved(h *block.Header) {
 // timed counts a live block, and logs it if it is late.
 func (w *watch) timed(t latency.Timing) {
 	h, took := t.Header, t.Took.Seconds()
+	w.noteTwin(t)
 	w.latency.Count++
 	w.latency.SumSeconds += took
 	for i, bound := range latencyBounds {

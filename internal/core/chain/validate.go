@@ -26,20 +26,12 @@ const (
 	deferFor = 20 * time.Second
 	// maxRejected is how many rejected headers of one producer the application is not asked about again.
 	maxRejected = 64
-	// maxDeclined is how many blocks the status names for each verdict.
-	maxDeclined = 8
 )
-
-// Declined is a block that the application has rejected, or has deferred for over a second.
-type Declined struct {
-	Header  *block.Header
-	Verdict Verdict
-}
 
 type validation struct {
 	// deferred wants collect holders like any other, but are neither relayed nor fetched.
 	deferred []*want
-	rejected []*block.Header // the latest few
+	rejected rejections
 	timer    *env.Timer
 }
 
@@ -52,7 +44,7 @@ func (c *Chain) validate(l *log, h *block.Header) Verdict {
 	if verdict != Accept && verdict != NotYet {
 		c.Env.Log.Warn("the application has rejected a block", "producer", h.Producer, "seq", h.Seq, "hash", h.Hash)
 		l.rejected = env.AppendLatest(l.rejected, maxRejected, h.Ref())
-		c.validation.rejected = env.AppendLatest(c.validation.rejected, maxDeclined, new(*h))
+		c.validation.rejected.add(l, h)
 		return Reject
 	}
 	return verdict
@@ -90,19 +82,4 @@ func (c *Chain) reconsider() {
 	if len(v.deferred) > 0 {
 		v.timer.Within(reconsiderEvery + time.Duration(len(v.deferred))*reconsiderEach)
 	}
-}
-
-// declined returns some of the blocks at which their producers' streams wait for the application's sake.
-func (c *Chain) declined() (all []Declined) {
-	for _, w := range c.validation.deferred {
-		if w.deferred && c.Env.Now()-w.noted > time.Second && len(all) < maxDeclined {
-			all = append(all, Declined{w.Header, NotYet})
-		}
-	}
-	for _, h := range c.validation.rejected {
-		if l := c.log(h.Producer); l != nil && l.through < h.Seq {
-			all = append(all, Declined{h, Reject})
-		}
-	}
-	return all
 }

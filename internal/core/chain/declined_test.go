@@ -1,0 +1,31 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
+	for _, verdict := range []chain.Verdict{chain.Reject, chain.NotYet} {
+		w := newWorld(t, 4, 2)
+		n := w.nodes[3]
+		n.Validate = func(*block.Header) chain.Verdict { return verdict }
+		offer := func(producer int, count uint64) {
+			for seq := range count {
+				n.turn(func() { n.Admit(w.sign(producer, seq+1, ident.Hash{byte(seq)}, w.body(100))) })
+			}
+		}
+		offer(0, 1)
+		offer(1, 12)
+		offer(0, 1)
+		w.run(2 * time.Second)
+		declined := n.Status().Declined
+		if len(declined) != 2 || declined[0].Header.Producer == declined[1].Header.Producer || declined[0].Header.Seq != 1 || declined[1].Header.Seq != 1 {
+			t.Errorf("with the verdict %d the status names %d blocks: %+v", verdict, len(declined), declined)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package larkcast
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/latency"
+)
+
+const (
+	// twinMargin allows for the error in a block's time, since the node may have signed it itself just before its start.
+	twinMargin = 2 * time.Second
+	// twinMemory is how long the note stays after such a block, which is long enough for its alert.
+	twinMemory = 10 * time.Minute
+)
+
+// noteTwin takes a live block that came from a peer. If it has this node's key, another node signs with that.
+func (w *watch) noteTwin(t latency.Timing) {
+	if now := w.env.Now(); t.Header.Producer == w.node.key && now-t.Took > twinMargin {
+		w.twinUntil = now + twinMemory
+	}
+}
+
+func (w *watch) twinNotes() []Note {
+	if w.env.Now() >= w.twinUntil {
+		return nil
+	}
+	return []Note{{"duplicate_key", "Another node has lately signed a block with this node's key, so a number can be signed twice. Stop one of the two."}}
+}
+
+// retiredNotes names the keys that are retired at a hash which is not that of the block held here.
+func (n *Node) retiredNotes() (notes []Note) {
+	for _, r := range n.network.Retired {
+		held := n.store.Versions(r.Key, r.Seq)
+		if len(held) > 0 && n.store.Find(r.Key, r.Seq, r.Hash) == nil {
+			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d with hash %s, but that block has hash %s here. "+
+				"Nodes that lack it will not take it. Mend the file.", r.Key, r.Seq, r.Hash, held[0].Hash)})
+		}
+	}
+	return notes
+}

@@ -1,0 +1,49 @@
+package larkcast_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+// getsNote waits a while for a node's status to have a note.
+func getsNote(t *testing.T, m *nodetest.Member, code string) bool {
+	for patience := time.Now().Add(20 * time.Second); time.Now().Before(patience); time.Sleep(20 * time.Millisecond) {
+		status, err := m.Status()
+		must(t, err)
+		if hasNote(&status, code) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAKeyThatIsRetiredAtAWrongHashIsNamedOnOldNodesAndJoiners(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 3)
+	net.Network.Confirmations = 1
+	net.Write()
+	producer, old, joiner := net.Members[0].Start(), net.Members[1].Start(), net.Members[2]
+	must(t, producer.WaitReady(nodetest.Context(t)))
+	producer.MustPublish([]byte("one"))
+	last := producer.MustPublish([]byte("two"))
+
+	net.Network.Producers = slices.DeleteFunc(slices.Clone(net.Network.Producers), func(k larkcast.Key) bool { return k == last.Producer })
+	net.Network.Retired = []network.Retired{{Key: last.Producer, Seq: last.Seq, Hash: larkcast.Hash{1}}}
+	net.Write()
+	must(t, errors.Join(producer.Reload(), old.Reload()))
+	must(t, joiner.Start().WaitReady(nodetest.Context(t)))
+	if !getsNote(t, old, "network_file") {
+		t.Error("a node that holds the block says nothing")
+	}
+	if !getsNote(t, joiner, "block_excluded") {
+		t.Error("the joiner says nothing")
+	}
+	_, err := joiner.Fetch(last)
+	wantError(t, err, larkcast.ErrNotListed)
+}

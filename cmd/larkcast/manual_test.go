@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// recipe returns the first shell block of the operators' manual that has some words.
+func recipe(t *testing.T, words string) string {
+	manual, err := os.ReadFile("../../docs/operations.md")
+	must(t, err)
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(manual), -1) {
+		if strings.Contains(block[1], words) {
+			return block[1]
+		}
+	}
+	t.Fatalf("the manual has no recipe with %q", words)
+	return ""
+}
+
+func TestTheManualsBackupRestoreAndUpgradeLoseNoBlock(t *testing.T) {
+	t.Parallel()
+	start, _, _ := strings.Cut(recipe(t, "larkcast init --data first"), "kill $FIRST $SECOND")
+	publish := func(body string) string { return "echo " + body + " | larkcast publish --data first -\n" }
+	script := "trap 'kill $FIRST $SECOND; wait' EXIT\n" + start +
+		recipe(t, "cp -a first backup") + publish("after the backup") +
+		recipe(t, "cp -a backup first") + publish("after the restore") +
+		recipe(t, "before-upgrade") + publish("after the upgrade") +
+		"for n in first second; do larkcast follow --data $n --count 4 --out $n.blocks >/dev/null 2>&1; cat $n.blocks/*; done\n"
+	var sockets []net.PacketConn
+	for _, address := range []string{"127.0.0.1:7400", "127.0.0.1:7402"} {
+		free, err := net.ListenPacket("udp", "127.0.0.1:0")
+		must(t, err)
+		sockets = append(sockets, free)
+		script = strings.ReplaceAll(script, address, free.LocalAddr().String())
+	}
+	for _, free := range sockets {
+		must(t, free.Close())
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	shell := exec.CommandContext(ctx, "sh", "-ec", script)
+	shell.Dir, shell.WaitDelay = t.TempDir(), time.Second
+	var log strings.Builder
+	shell.Stderr = &log
+	out, err := shell.Output()
+	if want := strings.Repeat("hello\nafter the backup\nafter the restore\nafter the upgrade\n", 2); err != nil || !strings.HasSuffix(string(out), want) {
+		t.Fatalf("%v:\n%s\n%s", err, out, &log)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
+	"slices"
 
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -61,6 +62,7 @@ type Config struct {
 	Checkpoint Cursor
 
 	// Signers are up to [MaxSigners] Ed25519 keys with which the node publishes and votes, besides its own.
+	// One for the node's own key, such as a [Guard] around it, signs that key's blocks and votes in its place.
 	// One that is not an ed25519.PrivateKey may be slow or fail, and must be safe for concurrent use.
 	Signers []crypto.Signer
 
@@ -168,6 +170,9 @@ func (c Config) signers() ([]signer.Signer, error) {
 		var err error
 		if signers[i], err = signer.New(private); err != nil {
 			return nil, errorOf(ErrInvalid, "signer %d: %w", i+1, err)
+		}
+		if first := slices.IndexFunc(signers, func(s signer.Signer) bool { return s.Key == signers[i].Key }); first < i {
+			return nil, errorOf(ErrInvalid, "signers %d and %d have the same key: give each key once", first+1, i+1)
 		}
 	}
 	return signers, nil

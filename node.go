@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,7 +55,9 @@ type Node struct {
 	members membership
 	folder  folder
 	ballots ballots
-	waiting sync.Map // its keys are the streams that wait in Next, and were opened ahead of the node
+	// outcomes has those of the pending blocks. Only the event loop uses it.
+	outcomes map[block.Ref]*outcome
+	waiting  sync.Map // its keys are the streams that wait in Next, and were opened ahead of the node
 
 	// These belong to the driver's owner.
 	core    *core.Node
@@ -164,9 +167,10 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 
 	n.driver = driver.New(socket, log)
 	n.watch = newWatch(n)
+	n.outcomes = map[block.Ref]*outcome{}
 	n.ballots = ballots{
 		domain: wire.VoteDomain(n.network.Name), suite: arithmetic,
-		signers: append([]signer.Signer{signer.Of(private)}, n.signers...),
+		signers: append(slices.Clip(n.signers), signer.Of(private)), // the first for a key is used
 	}
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: suite.Reusing(arithmetic), Crypto: systemEntropy{session.Noise()},

@@ -25,7 +25,11 @@ type Publication struct {
 	saved   chan struct{} // closed once either header and BlockID are set, or refusal is
 	header  *block.Header
 	refusal error
+	*outcome
+}
 
+// outcome is shared by all publications of one pending block.
+type outcome struct {
 	decided chan struct{} // closed once the block is confirmed, or rival is set
 	rival   error
 }
@@ -36,11 +40,17 @@ func (p *Publication) advance(step chain.Progress) {
 	case p.header != nil:
 		p.rival = translate(step.Err)
 		close(p.decided)
+		delete(p.node.outcomes, p.header.Ref())
 	case step.Err != nil:
 		p.refusal = translate(step.Err)
 		close(p.saved)
 	default:
 		p.header, p.BlockID = step.Header, idOf(step.Header)
+		ref := p.header.Ref()
+		if p.node.outcomes[ref] == nil {
+			p.node.outcomes[ref] = &outcome{decided: make(chan struct{})}
+		}
+		p.outcome = p.node.outcomes[ref]
 		close(p.saved)
 	}
 }

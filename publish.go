@@ -101,7 +101,7 @@ func (n *Node) submit(ctx context.Context, d Draft) (*Publication, error) {
 	if err := cmp.Or(d.check(), n.interrupted(ctx)); err != nil {
 		return nil, err
 	}
-	p := &Publication{node: n, forwarded: d.Forwarded, saved: make(chan struct{}), decided: make(chan struct{})}
+	p := &Publication{node: n, forwarded: d.Forwarded, saved: make(chan struct{})}
 	request := n.requestOf(d)
 	if err := n.driver.Do(func() { n.core.Publish(request, p.advance) }); err != nil {
 		return nil, err
@@ -120,7 +120,7 @@ func (n *Node) requestOf(d Draft) chain.Request {
 	producer := cmp.Or(d.Producer, n.key)
 	asked := answers.Request{Content: answers.Content{Producer: producer, Label: d.Label}, Seq: d.Seq, ID: d.RequestID, Retry: d.Retry}
 	return chain.Request{
-		Producer: producer, Label: d.Label, Body: bytes.Clone(d.Body), Replace: d.Replace,
+		Producer: producer, Label: d.Label, Body: bytes.Clone(d.Body), Replace: d.Replace, Shared: true,
 		Number: func(hash Hash, next uint64, latest *block.Header) (uint64, error) {
 			asked.Hash = hash
 			seq, err := n.answers.Number(asked, next, latest)

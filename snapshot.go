@@ -77,6 +77,14 @@ func (n *Node) publishNotes(s *chain.Status) (notes []Note) {
 	for _, lost := range s.Lost {
 		notes = append(notes, Note{"lost_block", fmt.Sprintf("Publishing has stopped, because %v. %s.", &lost, replacing(&lost))})
 	}
+	for _, w := range s.Withheld {
+		cause := "too few peers have answered to tell whether it is lost"
+		if w.Holder != (Key{}) {
+			cause = fmt.Sprintf("peer %s says that it has the block, but has not sent it", w.Holder)
+		}
+		notes = append(notes, Note{"block_withheld", fmt.Sprintf("This node lacks its block %d of %s, and %s. It keeps asking. "+
+			"If you are sure that no node can supply the block, `larkcast force-ready` declares it lost.", w.Seq, w.Producer, cause)})
+	}
 	return notes
 }
 

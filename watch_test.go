@@ -15,8 +15,8 @@ func TestAFloodOfLateBlocksIsCountedWholeAndLoggedInPart(t *testing.T) {
 	const blocks = 5000
 	var log strings.Builder
 	e := env.New([32]byte{}, 0, time.Time{}, slog.New(slog.NewTextHandler(&log, nil)), nil)
-	w := &watch{env: e, latency: Histogram{Within: make([]uint64, len(latencyBounds))}}
-	late := latency.Timing{Header: new(block.Header), Took: 2 * time.Hour}
+	w := &watch{node: new(Node), env: e, latency: Histogram{Within: make([]uint64, len(latencyBounds))}}
+	late := latency.Timing{Header: &block.Header{Producer: Key{1}}, Took: 2 * time.Hour}
 	late.Spent[latency.Disk] = late.Took
 	for range blocks {
 		w.timed(late)

@@ -72,7 +72,7 @@ type Overlay interface {
 type Config struct {
 	Env *env.Env
 	Key ed25519.PrivateKey
-	// Signers are the keys that may publish here, besides Key.
+	// Signers are the keys that may publish here, besides Key. One for Key itself signs its blocks in its place.
 	Signers []signer.Signer
 	Network *network.Network
 	Suite   suite.Suite
@@ -90,7 +90,7 @@ type Config struct {
 	Alone, Seed bool
 	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.
 	DownMbit float64
-	// Validate, if set, judges the genuine headers of other nodes' keys.
+	// Validate, if set, judges the genuine headers that peers send.
 	Validate func(*block.Header) Verdict
 	// Saved, if set, is called for each block once it is on disk.
 	Saved func(*block.Header)

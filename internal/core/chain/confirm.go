@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxReporters bounds the publishes that wait for their confirmation.
-	maxReporters = 4096
+	// maxPending bounds the blocks of one key that wait for their confirmation.
+	maxPending = 4096
 	// spareReceipts are asked beyond those needed, so that slow and dead ones cost no time.
 	spareReceipts = 3
 	// wideReceipts more are asked once the wait is at lastChase, since most contacts may be out of reach.
@@ -60,7 +60,6 @@ func (c *Chain) awaitReceipts(p *publisher, h *block.Header, body []byte, report
 	b := p.pending[i]
 	if report != nil {
 		b.reports = append(b.reports, report)
-		c.publishing.reporters++
 	}
 	if rival := c.rivalOf(p, h); rival != nil {
 		c.failPending(p, rival, h.SameBlock)
@@ -71,20 +70,9 @@ func (c *Chain) awaitReceipts(p *publisher, h *block.Header, body []byte, report
 	c.settle(p, b)
 }
 
-// supersede fails the pending blocks that h replaces.
-func (c *Chain) supersede(p *publisher, h *block.Header) {
-	p.replaced = max(p.replaced, h.Seq)
-	c.failPending(p, h, func(own *block.Header) bool { return own.Seq == h.Seq && own.Hash != h.Hash })
-}
-
-func (c *Chain) dropPending(p *publisher, drop func(*pending) bool) {
-	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
-		if !drop(b) {
-			return false
-		}
-		c.publishing.reporters -= len(b.reports)
-		return true
-	})
+// awaited reports whether a block is pending, and has a caller to report to.
+func (p *publisher) awaited(h *block.Header) bool {
+	return slices.ContainsFunc(p.pending, func(b *pending) bool { return len(b.reports) > 0 && b.header.SameBlock(h) })
 }
 
 func (c *Chain) requestReceipts(p *publisher, b *pending) {
@@ -93,8 +81,9 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	if l := c.log(p.Key); l != nil && b.header.Seq <= l.through {
 		confirm.Linked = c.linked(l, b.header)
 	}
-	if p.replaced != 0 && b.header.Seq > p.replaced {
-		confirm.Linked = max(confirm.Linked, p.replaced+1)
+	// Peers may never have had a version that was replaced, and the node cannot tell which were below its base.
+	if unsure := max(p.replacedBelow(b.header.Seq), c.Store.BeginsAfter(p.Key).Seq); unsure != 0 && unsure < b.header.Seq {
+		confirm.Linked = max(confirm.Linked, unsure+1)
 	}
 	b.base = max(b.base, confirm.Linked)
 	// A relay could invent its receipts, so a node that anybody can call does without one.
@@ -128,7 +117,7 @@ func (c *Chain) retryConfirms() {
 		}
 		// A block that has left retention can never be confirmed. For its callers it stays pending.
 		base, before := c.Store.Base(p.Key), len(p.pending)
-		c.dropPending(p, func(b *pending) bool { return b.header.Seq < base && !c.Store.Has(b.header) })
+		p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool { return b.header.Seq < base && !c.Store.Has(b.header) })
 		if len(p.pending) < before {
 			c.Env.Add("drop_publish_expired", before-len(p.pending))
 		}
@@ -177,7 +166,7 @@ func (c *Chain) settle(p *publisher, b *pending) {
 		for h != nil && h.Seq > earlier.header.Seq {
 			h = c.Store.Find(p.Key, h.Seq-1, h.Prev)
 		}
-		if h != nil && *h == *earlier.header && h.Seq >= b.base && h.Seq > p.replaced || len(earlier.reports) == 0 {
+		if h != nil && *h == *earlier.header && h.Seq >= b.base || len(earlier.reports) == 0 {
 			line = append(line, earlier)
 		}
 	}
@@ -185,7 +174,7 @@ func (c *Chain) settle(p *publisher, b *pending) {
 		p.confirmed = b.header.Seq
 		c.record(b.header)
 	}
-	c.dropPending(p, func(b *pending) bool { return slices.Contains(line, b) })
+	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool { return slices.Contains(line, b) })
 	for _, done := range slices.Backward(line) {
 		for _, report := range done.reports {
 			report(Progress{Header: done.header, Confirmed: true})

@@ -22,10 +22,10 @@ type place struct {
 	// unfollowed says that the key was unlisted, so the last start has not asked about it. Then a quorum must
 	// answer. unanswered says that none has within answerWait, and that publishes are refused until one does.
 	unfollowed, unanswered bool
+	// rated says that the key's rate takes in the blocks that it signed in earlier runs and on other nodes.
+	rated bool
 
-	hole    uint64  // the lowest number below the latest that is not held, or zero
-	service service // of the hole
-	lost    bool    // nobody serves it
+	hole hole
 }
 
 // unproven reports whether a peer claims a higher header than the node has seen, and may still show it.
@@ -41,18 +41,22 @@ func (c *Chain) forgetPlaces() {
 	c.publishing.resume.Within(0)
 }
 
-// takePlaces runs at the end of a start, which has asked everybody.
-func (c *Chain) takePlaces() {
+// takePlaces runs at the end of a start, which has asked everybody about the keys that were listed when it began.
+func (c *Chain) takePlaces(forced bool) {
 	for _, p := range c.publishing.keys {
-		p.place = place{}
-		if l := c.log(p.Key); l != nil && !l.closed() {
-			c.watchHole(p, l)
-			if p.place.hole != 0 && !c.holeOffered(l) {
-				p.place.lost = true
-				p.place.service.excuse(c.Env.Now() - serviceWindow)
-			}
-			c.resumeUnconfirmed(p, l)
+		unasked := p.place.unfollowed && !forced
+		p.place = place{elsewhere: unasked, unfollowed: unasked}
+		l := c.log(p.Key)
+		if l == nil || l.closed() {
+			continue
 		}
+		c.mayNumber(p)
+		c.watchHole(p, l)
+		if h := &p.place.hole; h.seq != 0 && !c.holeOffered(l) {
+			h.waived = forced
+			c.askAbout(h)
+		}
+		c.resumeUnconfirmed(p, l)
 	}
 }
 
@@ -68,7 +72,7 @@ func (c *Chain) reviewListedKeys() {
 		for _, h := range p.shown {
 			c.raiseTop(h)
 		}
-		p.place.elsewhere, p.place.unfollowed = true, true
+		p.place = place{elsewhere: true, unfollowed: true}
 		c.mayNumber(p)
 	}
 }
@@ -85,7 +89,7 @@ func (c *Chain) mayNumber(p *publisher) bool {
 		at.askedAt = c.Env.Now()
 		c.reviewer.Within(0)
 	}
-	return !p.place.elsewhere
+	return !p.place.elsewhere && p.place.hole.state != unoffered
 }
 
 // reviewPlaces moves the questions about a running node's keys on, and reports whether any is open.
@@ -99,7 +103,7 @@ func (c *Chain) reviewPlaces() (busy bool) {
 			if at.unfollowed && !c.quorum(func(r *row) bool { return r.asOf >= at.askedAt }) {
 				at.askedAt, at.unanswered = c.Env.Now(), true
 			} else {
-				at.askedAt, at.elsewhere, at.unfollowed, at.unanswered = 0, false, false, false
+				*at = place{hole: at.hole}
 			}
 			c.publishNext()
 		}
@@ -111,84 +115,16 @@ func (c *Chain) reviewPlaces() (busy bool) {
 	return busy
 }
 
-// reviewHole finds a block lost once its holders have stopped serving it, a quorum has answered since, and
-// nobody else offers it. An offer that is not served either holds that up for answerWait. It reports whether
-// peers are being asked.
-func (c *Chain) reviewHole(p *publisher, l *log) (asking bool) {
-	at, now := &p.place, c.Env.Now()
-	c.watchHole(p, l)
-	if at.hole == 0 || at.lost || !at.service.stalled(now) {
-		return false
-	}
-	since := at.service.since + serviceWindow
-	settled := c.askAround(p.Key, since) && !c.holeOffered(l) || now-since >= answerWait
-	if settled && c.quorum(func(r *row) bool { return r.asOf >= since }) {
-		at.lost = true
-		c.Env.Log.Error("a block of this node is lost, so no later one can be confirmed", "producer", p.Key, "seq", at.hole)
-	} else if now-since >= 2*answerWait {
-		at.service.excuse(now - serviceWindow) // ask again
-	}
-	return true
-}
-
-// watchHole notes which block a key lacks, and whether it is coming after all.
-func (c *Chain) watchHole(p *publisher, l *log) {
-	at, next, now := &p.place, l.through+1, c.Env.Now()
-	switch {
-	case next > l.top:
-		at.hole, at.lost = 0, false
-	case at.lost && next > at.hole && !c.holeOffered(l):
-		at.hole = next // no holder of this one has answered either
-	case at.hole != next:
-		at.hole, at.lost = next, false
-		at.service.expect(now)
-	case c.holeWaitsHere(l):
-		at.lost = false
-		at.service.excuse(now)
-	case !at.service.stalled(now):
-		at.lost = false
-	}
-}
-
-// holeOffered reports whether a peer offers the next block of a history, or the start of the history is being moved past it.
-func (c *Chain) holeOffered(l *log) bool {
-	next := l.through + 1
-	return l.owes(next, next) || c.holeWaitsHere(l) || slices.ContainsFunc(l.claims, func(cl *claim) bool {
-		return cl.row.hasSay() && cl.open && !cl.expired() && c.first(cl) <= next && next <= cl.Through
-	})
-}
-
-// holeWaitsHere reports whether the next block of a history waits for this node itself: for its disk,
-// its limits, or its search for the base.
-func (c *Chain) holeWaitsHere(l *log) bool {
-	wants, _ := l.wantsOf(l.through+1, l.through+1)
-	return slices.ContainsFunc(wants, func(w *want) bool { return w.body != nil }) || l.search.state == anchoring ||
-		c.limited(l) != "" && slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.Through > l.through })
-}
-
-// Lost returns the block of one of the node's keys that has to be replaced, or nil.
-func (c *Chain) Lost(producer ident.Key) *LostError {
-	if p, l := c.publisher(producer), c.log(producer); p != nil && l != nil {
-		return c.lost(p, l)
-	}
-	return nil
-}
-
-// lost returns the block that keeps a key's later ones from being confirmed, or nil.
-func (c *Chain) lost(p *publisher, l *log) *LostError {
-	if c.watchHole(p, l); p.place.lost {
-		return &LostError{p.Key, p.place.hole}
-	}
-	return nil
-}
-
 // linkAt returns the body and the lineage that a key's block after seq must name.
 func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref) {
+	if h := c.replacement(l, seq); h != nil {
+		return h.Hash, h.Lineage()
+	}
 	if p.last != nil && p.last.Seq == seq {
 		return p.last.Hash, p.last.Lineage()
 	}
 	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
-		slices.Reverse(versions) // a replacement is saved after what it replaces
+		slices.Reverse(versions) // of equals, the one that was saved last
 		h := slices.MinFunc(versions, func(a, b *block.Header) int { return cmp.Compare(c.linked(l, a), c.linked(l, b)) })
 		return h.Hash, h.Lineage()
 	}
@@ -201,18 +137,19 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 	return cmp.Or(l.newBase, new(c.Store.BeginsAfter(l.key))).Hash, 0
 }
 
-// signed returns a header with the given number and body that the key is known to have signed, or nil.
-func (c *Chain) signed(p *publisher, l *log, seq uint64, hash ident.Hash) *block.Header {
-	known := append([]*block.Header{c.Store.Find(l.key, seq, hash), p.last, c.latest(l)}, p.damaged...)
+// signed returns a header that the key is known to have signed for a draft's number, body and label, or nil.
+// Of several it returns the one that has not been replaced.
+func (c *Chain) signed(p *publisher, l *log, d *draft) *block.Header {
+	known := slices.Concat([]*block.Header{c.replacement(l, d.Seq)}, c.Store.Versions(l.key, d.Seq), []*block.Header{p.last, c.latest(l)}, p.damaged)
 	for _, b := range p.pending {
 		known = append(known, b.header)
 	}
-	wants, _ := l.wantsOf(seq, seq)
+	wants, _ := l.wantsOf(d.Seq, d.Seq)
 	for _, w := range wants {
 		known = append(known, w.Header)
 	}
 	for _, h := range known {
-		if h != nil && h.Seq == seq && h.Hash == hash {
+		if h != nil && h.Seq == d.Seq && h.Hash == d.hash && h.Label == d.Label {
 			return h
 		}
 	}

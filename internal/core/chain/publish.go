@@ -39,6 +39,9 @@ type Request struct {
 	Body  []byte
 	// Replace allows Seq to be the number of a block that is lost, that has not been confirmed, or that only its signer knows of.
 	Replace bool
+	// Shared says that the caller passes a block's second report on to all who wait for that block.
+	// The repeat of a pending block then gets none, and leaves nothing behind.
+	Shared bool
 	// Number, if set, gives Seq or refuses the request. It is called off the event loop once the key's earlier
 	// requests are saved or refused, and again if the key's next number changes. latest may be nil.
 	Number func(hash ident.Hash, next uint64, latest *block.Header) (seq uint64, err error)
@@ -96,31 +99,33 @@ type publisher struct {
 
 	pending   []*pending // by sequence number
 	confirmed uint64
-	replaced  uint64 // the highest number that was replaced in this run
+	replaced  []uint64 // the numbers at which a replacement is held, in order
 }
 
 // publishing is what the node's keys share.
 type publishing struct {
-	keys      []*publisher
-	drafts    int
-	bytes     int // of the drafts
-	encoded   int // of those beyond queued
-	writing   bool
-	reporters int      // publishes that wait for their confirmation
-	unsent    float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
-	unsentAt  env.Time // see drainUnsent
-	resume    *env.Timer
-	retry     *env.Timer
+	keys     []*publisher
+	drafts   int
+	bytes    int // of the drafts
+	encoded  int // of those beyond queued
+	writing  bool
+	unsent   float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
+	unsentAt env.Time // see drainUnsent
+	resume   *env.Timer
+	retry    *env.Timer
 }
 
 func (c *Chain) openPublishers() {
 	all := &c.publishing
 	all.retry, all.resume = c.Env.NewTimer(c.retryConfirms), c.Env.NewTimer(c.publishNext)
 	for _, s := range append([]signer.Signer{signer.Of(c.Key)}, c.Signers...) {
-		if c.publisher(s.Key) == nil {
-			all.keys = append(all.keys, &publisher{Signer: s})
-			c.recorders[s.Key] = new(recorders)
+		if p := c.publisher(s.Key); p != nil {
+			p.Signer = s // such as a guard around the node's own key
+			continue
 		}
+		p := &publisher{Signer: s}
+		all.keys, c.recorders[s.Key] = append(all.keys, p), new(recorders)
+		c.loadReplaced(p)
 	}
 }
 
@@ -220,7 +225,7 @@ func (c *Chain) advance(p *publisher, d *draft) bool {
 	case d.state == signed && all.writing:
 		return false
 	case d.state == signed:
-		c.originate(p, l, d, true)
+		c.originate(p, l, d, &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}, true)
 	case c.drainUnsent() > pushAhead || all.unsent > pushAheadBytes:
 		all.resume.Within(pushAhead / 20)
 		return false
@@ -251,9 +256,20 @@ func (c *Chain) drainUnsent() time.Duration {
 	return uplink.Duration(int(all.unsent), up)
 }
 
+// restore saves a block again whose header was signed before. That header's layout may be another than today's.
+func (c *Chain) restore(p *publisher, l *log, d *draft) {
+	var body *shred.Body
+	d.state, c.publishing.writing = writing, true
+	c.Env.Start(env.Job{
+		Work: env.Encode, Units: len(d.Body),
+		Run:  func() { body = c.Suite.Open(d.header, d.Body) },
+		Done: func() { c.originate(p, l, d, body, false) },
+	})
+}
+
 // originate saves a block, and only then lets it out. One that was signed before is left to be
 // fetched: its first push may have spent the bound on upload.
-func (c *Chain) originate(p *publisher, l *log, d *draft, fresh bool) {
+func (c *Chain) originate(p *publisher, l *log, d *draft, body *shred.Body, fresh bool) {
 	all, h := &c.publishing, d.header
 	d.state, all.writing = writing, true
 	c.saveOwn(h, d.Body, func(err error) {
@@ -276,7 +292,7 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, fresh bool) {
 			c.timeOwn(h, d.called)
 			c.strategy.Originate(h, d.shreds)
 		}
-		c.saved(l, assembly.Of(h, &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}), 0, many)
+		c.saved(l, assembly.Of(h, body), 0, many)
 		c.Env.Count("published_blocks")
 		c.accept(p, d, h)
 	})
@@ -284,10 +300,11 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, fresh bool) {
 
 // accept reports a draft as on disk, and has it confirmed.
 func (c *Chain) accept(p *publisher, d *draft, h *block.Header) {
-	if d.Replace {
-		c.supersede(p, h)
-	}
 	c.finish(p, Progress{Header: h})
-	c.awaitReceipts(p, h, d.Body, d.report)
+	report := d.report
+	if d.Shared && p.awaited(h) {
+		report = nil
+	}
+	c.awaitReceipts(p, h, d.Body, report)
 	c.prepareRecord(p.Key)
 }

@@ -134,9 +134,10 @@ func (c *Chain) reviewReadiness() {
 }
 
 // ForceReady is the operator's word that no further peer is to be waited for. The node gets ready as soon
-// as its store allows, and stays so until it has a new cause not to be.
+// as its store allows, and stays so until it has a new cause not to be. A block that its keys lack and do not get is lost then.
 func (c *Chain) ForceReady() {
 	c.NoticeSleep()
+	c.waiveHoles()
 	r := &c.readiness
 	if r.start != nil {
 		r.start.forced = true

@@ -84,6 +84,9 @@ func contests(rival, own *block.Header) bool {
 
 // rivalOf returns a known header that contests one of the node's blocks, or nil.
 func (c *Chain) rivalOf(p *publisher, own *block.Header) *block.Header {
+	if h := c.replacementOf(own); h != nil {
+		return h
+	}
 	for _, h := range slices.Concat(c.Store.Versions(own.Producer, own.Seq), p.shown) {
 		if contests(h, own) {
 			return h
@@ -95,7 +98,7 @@ func (c *Chain) rivalOf(p *publisher, own *block.Header) *block.Header {
 // failPending ends the wait for the blocks that a rival beats, and tells their callers.
 func (c *Chain) failPending(p *publisher, rival *block.Header, beaten func(own *block.Header) bool) {
 	failed := slices.DeleteFunc(slices.Clone(p.pending), func(b *pending) bool { return !beaten(b.header) })
-	c.dropPending(p, func(b *pending) bool { return slices.Contains(failed, b) })
+	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool { return slices.Contains(failed, b) })
 	for _, b := range failed {
 		h := b.header
 		c.Env.Count("publishes_contested")

@@ -239,6 +239,7 @@ func (c *Chain) saved(l *log, parts *assembly.Assembly, age time.Duration, tell 
 		l.grew = c.Env.Now()
 	}
 	c.noteActive(l, c.Env.Now()-age)
+	c.noteOwnSaved(h)
 	if c.Saved != nil {
 		c.Saved(h)
 	}

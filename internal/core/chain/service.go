@@ -69,8 +69,8 @@ func (c *Chain) services() (all []*service) {
 		return []*service{&s.service}
 	}
 	for _, p := range c.publishing.keys {
-		if p.place.hole != 0 {
-			all = append(all, &p.place.service)
+		if p.place.hole.seq != 0 {
+			all = append(all, &p.place.hole.service)
 		}
 	}
 	return all

@@ -24,11 +24,7 @@ func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 	}
 	h, seq, err := c.placeOf(p, l, d)
 	if err == nil && h == nil {
-		if rate, ok := p.rate.after(c.Env.Now(), uint32(len(d.Body)), c.Network.Limits, ownBurst); ok {
-			p.rate = rate
-		} else {
-			err = ErrRate
-		}
+		err = c.spendRate(p, l, d)
 	}
 	switch {
 	case err != nil:
@@ -41,9 +37,27 @@ func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 		return false
 	default: // the copy on disk was damaged or lost
 		d.header = h
-		c.originate(p, l, d, false)
+		c.restore(p, l, d)
 	}
 	return true
+}
+
+// spendRate charges a draft to its key's rate limits, or returns ErrRate.
+func (c *Chain) spendRate(p *publisher, l *log, d *draft) error {
+	now, limits := c.Env.Now(), c.Network.Limits
+	if !p.place.rated {
+		// Peers' ages can be too low, and the key cannot have been further ahead than its own burst.
+		most := allowance{now, now}.plus(price(block.MaxSize, limits).since(ownBurst))
+		used := c.usedByHeld(l)
+		p.rate = p.rate.atLeast(allowance{min(used.blocks, most.blocks), min(used.bytes, most.bytes)})
+		p.place.rated = true
+	}
+	rate, ok := p.rate.after(now, uint32(len(d.Body)), limits, ownBurst)
+	if !ok {
+		return ErrRate
+	}
+	p.rate = rate
+	return nil
 }
 
 // askNumber has a draft's Number say what it stands for, now that the blocks before it are known.
@@ -71,14 +85,18 @@ func (c *Chain) askNumber(p *publisher, l *log, d *draft) {
 func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header, seq uint64, err error) {
 	next, lost := l.top+1, c.lost(p, l)
 	wrong := func(cause error) (*block.Header, uint64, error) { return nil, 0, &SequenceError{d.Seq, next, cause} }
-	h := c.signed(p, l, d.Seq, d.hash)
+	h := c.signed(p, l, d)
+	replaced := h != nil && c.replacementOf(h) != nil
 	held := len(c.Store.Versions(l.key, d.Seq)) > 0
 	unconfirmed := d.Seq > p.confirmed && len(p.pending) > 0
 	underCheckpoint, doubt := c.numberUnder(l, d)
 	switch {
-	case c.publishing.reporters >= maxReporters:
-		return nil, 0, ErrBusy
-	case h != nil && h.Label == d.Label && (held || d.Seq >= l.base):
+	case replaced && (h.Replaces || !d.Replace):
+		if c.Store.Has(h) {
+			return h, 0, nil // a late retry, which is told of its rival
+		}
+		return wrong(ErrOtherBytes)
+	case h != nil && !replaced && (held || d.Seq >= l.base):
 		return h, 0, nil
 	case !held && d.Seq == l.through+1 && c.namedNext(l, d.Seq, d.hash):
 		return nil, d.Seq, nil // these bytes have had this number, so signing them again makes no conflict
@@ -100,6 +118,8 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 		return wrong(fmt.Errorf("%w: there is no such block to replace", ErrSeq))
 	case d.Seq > next:
 		return wrong(ErrSeq)
+	case len(p.pending) >= maxPending:
+		return nil, 0, ErrBusy
 	}
 	return nil, next, nil
 }
@@ -113,7 +133,8 @@ func (c *Chain) sign(p *publisher, l *log, d *draft, seq uint64) {
 	}
 	prev, parent := c.linkAt(p, l, seq-1)
 	// A lost block's own bytes are no replacement, unless the signer has refused to sign them as anything else.
-	replaces := d.Replace && (d.refused || !c.namedNext(l, seq, d.hash))
+	restores := len(c.Store.Versions(l.key, seq)) == 0 && c.namedNext(l, seq, d.hash)
+	replaces := d.Replace && (d.refused || !restores)
 	d.state, d.next, d.header = signing, l.top+1, &block.Header{
 		Producer: p.Key, Seq: seq, Prev: prev, Parent: parent, Replaces: replaces, Hash: d.hash,
 		Root: d.shreds.Root(), Size: uint32(len(d.Body)), Beta: uint8(d.beta), Label: d.Label,

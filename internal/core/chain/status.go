@@ -43,6 +43,7 @@ type Status struct {
 	// Unconfirmed counts this node's blocks that wait for other nodes to save them.
 	Unconfirmed int
 	Lost        []LostError
+	Withheld    []Withheld
 	// SaveErr is why blocks cannot be saved, or nil.
 	SaveErr error
 }
@@ -75,9 +76,12 @@ func (c *Chain) Status() Status {
 	}
 	for _, p := range c.publishing.keys {
 		s.Producer, s.Unconfirmed = s.Producer || c.Network.IsProducer(p.Key), s.Unconfirmed+len(p.pending)
-		if l := c.log(p.Key); l != nil && p.place.lost {
+		if l := c.log(p.Key); l != nil && !c.starting() {
 			if lost := c.lost(p, l); lost != nil {
 				s.Lost = append(s.Lost, *lost)
+			}
+			if withheld := p.withheld(); withheld != nil {
+				s.Withheld = append(s.Withheld, *withheld)
 			}
 		}
 	}

@@ -132,7 +132,7 @@ func (c *Chain) noteDamage() {
 		c.Env.Count("damaged_blocks")
 		c.Env.Log.Warn("a block is damaged on disk and will be fetched again", "producer", h.Producer, "seq", h.Seq)
 		if p := c.publisher(h.Producer); p != nil {
-			p.damaged = env.AppendLatest(p.damaged, maxReporters, h)
+			p.damaged = env.AppendLatest(p.damaged, maxPending, h)
 		}
 		if l := c.log(h.Producer); l != nil {
 			l.saved = l.saved.minus(price(h.Size, c.Network.Limits)) // fetching it again is no new use of the limit

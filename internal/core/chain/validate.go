@@ -35,9 +35,9 @@ type validation struct {
 	timer    *env.Timer
 }
 
-// validate asks the application about a genuine header.
+// validate asks the application about a genuine header that a peer has sent, whoever holds its key.
 func (c *Chain) validate(l *log, h *block.Header) Verdict {
-	if c.Validate == nil || c.publisher(l.key) != nil {
+	if c.Validate == nil {
 		return Accept
 	}
 	verdict := c.Validate(h)

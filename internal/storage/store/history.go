@@ -87,14 +87,15 @@ func (h *history) versions(seq uint64) []*entry {
 	return h.entries[first:end]
 }
 
-// withHash returns the first version of a block that has the given body, or nil.
-func (h *history) withHash(seq uint64, hash ident.Hash) *entry {
+// withHash returns a version of a block that has the given body, or nil. Of several that is the last
+// replacement, which may have corrected the label, or else the first.
+func (h *history) withHash(seq uint64, hash ident.Hash) (found *entry) {
 	for _, e := range h.versions(seq) {
-		if e.header.Hash == hash {
-			return e
+		if e.header.Hash == hash && (found == nil || e.header.Replaces) {
+			found = e
 		}
 	}
-	return nil
+	return found
 }
 
 // find returns the entry of exactly this header, or nil.

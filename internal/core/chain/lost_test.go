@@ -1,0 +1,71 @@
+package chain_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+)
+
+// unservedHole returns a ready producer that lacks its confirmed block 1, which its peers hold and do not send.
+func unservedHole(t *testing.T) (*world, *node) {
+	w := newWorld(t, 5, 1)
+	n := w.nodes[0]
+	first := n.publish(5000)
+	w.spread(first, n.publish(100))
+	for _, holder := range w.nodes[1:] {
+		holder.alter = mute
+	}
+	n.disk.Flip("0000000000000001.seg", 1000)
+	n.restart(nil)
+	w.ready(n)
+	if _, err := n.Store.Read(first); err == nil {
+		t.Fatal("the damage was not found")
+	}
+	return w, n
+}
+
+func TestABlockThatPeersClaimIsNotLostHoweverSlowlyTheyServe(t *testing.T) {
+	w, n := unservedHole(t)
+	if w.clock.RunUntil(2*time.Minute, func() bool { return n.Lost(n.key) != nil }) {
+		t.Fatal(n.Lost(n.key))
+	}
+	if err := n.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true}).Err; !errors.Is(err, chain.ErrNotReady) {
+		t.Fatalf("replacing it gave %v", err)
+	}
+	for _, holder := range w.nodes[1:] {
+		holder.alter = nil
+	}
+	w.until(time.Minute, "it comes back", func() bool { return n.Store.Head(n.key) == 2 })
+}
+
+func TestAKeyThatIsListedDuringAStartFindsItsBlocks(t *testing.T) {
+	for wait := time.Duration(0); wait < 5*time.Second; wait += 330 * time.Millisecond {
+		w := newWorld(t, 6, 1)
+		n, all := w.nodes[0], *w.network
+		w.history(1, 2, 100)
+		// More keys than a node keeps reports of are unlisted at first, and its own comes last in each answer.
+		for i := 100; len(all.Producers) < 24; i++ {
+			if key := ident.KeyOf(keyOf(i)); key.Compare(n.key) < 0 {
+				all = *network.New(all.Name, all.Beta, append(all.Producers, key), nil)
+				w.setNetwork(w.nodes, func(to *network.Network) { *to = all })
+				body := w.body(100)
+				w.nodes[1].push(w.sign(i, 1, ident.Hash{}, body), body)
+			}
+		}
+		w.run(10 * time.Second)
+		w.nodes[5].kill() // so that the start takes 5 s
+		w.setNetwork(nil, func(to *network.Network) { to.Producers = nil })
+		n.restart(memfs.New())
+		w.run(wait)
+		w.setNetwork(w.nodes[:1], func(to *network.Network) { *to = all })
+		w.ready(n)
+		if p := n.submit(chain.Request{Body: w.body(100)}); p.Err != nil || p.Header.Seq != 3 {
+			t.Fatalf("listed after %v, the publish gave %+v", wait, p)
+		}
+	}
+}

@@ -381,7 +381,12 @@ func TestANodeWithOneLiveContactKeepsPollingIt(t *testing.T) {
 		o.dead = true
 	}
 	voter.contacts = slices.DeleteFunc(voter.contacts, func(p *peer.Peer) bool { return p == voter.view[n] })
-	cast := w.vote(w.nodes[:1], 5, 30*time.Second)
+	var cast []string
+	for range 150 { // it is given them, since a node that no contact answers refuses to cast
+		cast = append(cast, w.ballot(128))
+		voter.hear(w.nodes[2], batch(voter.sign(cast[len(cast)-1], voter.wall())))
+		w.run(200 * time.Millisecond)
+	}
 	w.run(Window)
 	w.expect(w.nodes[:2], cast[25:], 1)
 }

@@ -66,7 +66,8 @@ func newCarriers(o *outbox) *carriers {
 
 // send hands votes to a carrier, and reports whether there is one.
 func (cs *carriers) send(votes []*wire.Vote, again bool) bool {
-	return cs.sendParcel(&parcel{carrier: cs.choose(again), votes: votes, sent: cs.env.Now(), again: again})
+	carrier := cs.choose(again, cs.outbox.votes[votes[0]].parcel)
+	return cs.sendParcel(&parcel{carrier: carrier, votes: votes, sent: cs.env.Now(), again: again})
 }
 
 // sendParcel sends a parcel, and reports whether it has a carrier.
@@ -110,12 +111,22 @@ func (o *outbox) hand(p *parcel) {
 	}
 }
 
-// choose draws a carrier. One that has just swallowed a parcel is the last resort, however fast it is.
-func (cs *carriers) choose(again bool) *peer.Peer {
+// choose draws a carrier, or returns nil if the votes are better handed to the members. last is the parcel
+// in which the votes failed to get out, or nil. A relay that is silent is chosen only if all peers are.
+func (cs *carriers) choose(again bool, last *parcel) *peer.Peer {
+	usable := func(p *peer.Peer) bool { return p.Usable(cs.env.Now()) }
 	relays := cs.relay.router.Cell(ident.Subtree{}).Relays
-	carrier := pick(cs.env, relays, nil, func(p *peer.Peer) float64 { return fastAndNear(p) * cs.trust(p, again) })
-	if carrier == nil {
-		return pick(cs.env, relays, nil, fastAndNear)
+	if slices.ContainsFunc(cs.outbox.members(), usable) {
+		relays = slices.DeleteFunc(relays, func(p *peer.Peer) bool { return !usable(p) })
+	}
+	// On a short uplink the miss was hardly the carrier's fault, and few others may have been seen to work.
+	var tried []*peer.Peer
+	if last != nil && !cs.outbox.goodput.short() {
+		tried = []*peer.Peer{last.carrier}
+	}
+	carrier := pick(cs.env, relays, tried, func(p *peer.Peer) float64 { return fastAndNear(p) * cs.trust(p, again) })
+	if carrier == nil { // one that has just swallowed a parcel is the last resort, however fast it is
+		return pick(cs.env, relays, tried, fastAndNear)
 	}
 	return carrier
 }
@@ -186,7 +197,7 @@ func (cs *carriers) check(p *parcel) {
 		}
 	}
 	cs.askWitnesses(p)
-	if len(p.asked) == 1 { // the carrier is the only live peer
+	if len(p.asked) == 1 && p.carrier.Usable(cs.env.Now()) { // the carrier is the only live peer
 		cs.succeeded(p)
 		return
 	}
@@ -212,7 +223,9 @@ func (cs *carriers) maySearch(p *parcel) bool {
 // postpone puts off the search for a parcel's votes, which then begins anew. It ends with their window.
 func (cs *carriers) postpone(p *parcel, missing []*wire.Vote) {
 	if !timely(missing[len(missing)-1], cs.relay.window.now(), 0) {
-		cs.outbox.releaseAll(missing)
+		for _, vote := range missing {
+			cs.outbox.giveUp(vote)
+		}
 		return
 	}
 	p.rounds, p.samples, p.postponed = 0, nil, true

@@ -131,9 +131,13 @@ const (
 	carrierSlack = 250 * time.Millisecond
 	// overtakenSlack is how much longer than a later handoff's ack one may be held up, before it counts as lost.
 	overtakenSlack = 100 * time.Millisecond
-	// unackedRate is the bytes a second that a voter sends where no ack shows a loss. Recovery can make up for as much.
-	// It keeps such votes for unackedWait.
-	unackedRate, unackedWait = 32 << 10, 500 * time.Millisecond
+	// unackedRate is the bytes a second that a voter sends where only one member acks. Recovery can make up for as much.
+	unackedRate = 32 << 10
+	// Casts wait once no peer has answered for longestSilence. A shorter one accepts fewer votes that go nowhere,
+	// and makes casts wait after a few lost datagrams.
+	longestSilence = 1500 * time.Millisecond
+	// expiryPoll is how often the outbox looks for votes whose window is over.
+	expiryPoll = 500 * time.Millisecond
 	// Votes that do not come back are sought in witnessRounds rounds of so many witnesses, witnessWait apart.
 	// Fewer send more votes twice where relays are mute, and more find a mute carrier later.
 	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond

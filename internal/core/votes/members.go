@@ -8,11 +8,46 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// handToMembers is how a voter sends where it is the only node that can relay. Each member that lacks a vote is handed
+// members returns the peers that can be handed a vote for themselves.
+func (o *outbox) members() []*peer.Peer {
+	contacts := o.relay.table.Within(ident.Subtree{})
+	if len(contacts) == 0 {
+		return o.relay.table.Private()
+	}
+	return contacts
+}
+
+// awaitMembers takes votes for which there is no peer. They are tried again, unless the node has always been alone.
+func (o *outbox) awaitMembers(votes []*wire.Vote) {
+	if o.silence.everAnswered {
+		o.silence.sent()
+		o.retry(votes)
+		return
+	}
+	for _, vote := range votes {
+		o.release(vote)
+	}
+}
+
+// askForReceipt hands one member a second copy of votes that went to the neighbourhood, where nobody acks.
+// Its ack shows that they have left this node, and recovery does the rest.
+func (o *outbox) askForReceipt(votes []*wire.Vote) {
+	member := pick(o.env, o.members(), nil, pollWeight)
+	if member == nil {
+		o.retry(votes)
+		return
+	}
+	for _, vote := range votes {
+		o.votes[vote].awaited = []*peer.Peer{member}
+	}
+	o.hand(&parcel{carrier: member, votes: votes, lastHop: true})
+}
+
+// handToMembers is how a voter sends where no live peer can relay. Each member that lacks a vote is handed
 // it with an empty subtree, for the sake of the ack. It returns the bytes that it sent.
 func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
-	members := o.relay.table.Within(ident.Subtree{})
-	o.copies = max(1, len(members))
+	members := o.members()
+	o.copies = len(members)
 	for _, vote := range votes {
 		c := o.votes[vote]
 		c.parcel = nil

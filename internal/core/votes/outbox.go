@@ -28,6 +28,7 @@ const (
 // custody is what is known of an own vote that has yet to get out.
 type custody struct {
 	where  whereabouts
+	added  env.Time
 	tries  int
 	parcel *parcel // in which it last went to a carrier
 	// Where no peer can carry it, holders are the members that have acked it, and awaited those that have yet to.
@@ -36,6 +37,9 @@ type custody struct {
 
 // outbox answers for the node's own votes until they have got out, or their window is over. It sends them
 // oldest first and no faster than the uplink carries them, and takes new ones only while it has credit.
+//
+// Invariant: a vote leaves the outbox by release, when a peer has shown that it has the vote, or by giveUp,
+// which counts it. Only a node that has always been alone owes its votes to nobody.
 //
 // Where the uplink has room, the node hands them to every cell itself. Where it is short, one copy goes
 // to a carrier, which does that in its place.
@@ -48,6 +52,7 @@ type outbox struct {
 	goodput  *goodput
 	credit   *credit
 	flights  *flights
+	silence  silence
 
 	votes map[*wire.Vote]*custody
 	// queue is the votes that wait, oldest first. Those that got out meanwhile are skipped.
@@ -55,7 +60,7 @@ type outbox struct {
 	queuedBytes int
 	// Of the handoffs to carriers, unackedBytes await their acks, and unsentBytes of those their turn on the uplink.
 	unackedBytes, unsentBytes int
-	timer                     *env.Timer
+	timer, expiry             *env.Timer
 	freeAt                    env.Time // when the uplink's share has paid for all that was sent
 	// copies is how often each vote has to be sent: once, unless no peer can carry it.
 	copies int
@@ -67,7 +72,7 @@ type outbox struct {
 func newOutbox(r *relay) *outbox {
 	o := &outbox{
 		env: r.env, out: r.out, window: r.window, relay: r, credit: &credit{env: r.env, load: r.load},
-		votes: map[*wire.Vote]*custody{}, copies: 1,
+		votes: map[*wire.Vote]*custody{}, copies: 1, silence: silence{env: r.env},
 	}
 	o.goodput = newGoodput(o.env, o.credit)
 	o.flights = &flights{env: o.env, credit: o.credit, goodput: o.goodput}
@@ -76,6 +81,7 @@ func newOutbox(r *relay) *outbox {
 		o.send()
 		r.flush()
 	})
+	o.expiry = o.env.NewTimer(o.expire)
 	return o
 }
 
@@ -104,17 +110,18 @@ func (o *outbox) room() float64 {
 	return min(o.credit.room(o.rate()), queueRoom, uplinkRoom) - float64(o.credit.drafts.bytes)
 }
 
-func (o *outbox) hasCredit() bool { return o.room() > 0 }
+func (o *outbox) hasCredit() bool { return o.room() > 0 && !o.silence.lasts() }
 
 // add takes votes that were cast here and are in the window. They are withheld from recovery until they have
 // got out. Else peers would fetch them over the very uplink that is short, and a witness would prove nothing.
 func (o *outbox) add(votes []*wire.Vote) {
 	for _, vote := range votes {
-		o.votes[vote] = new(custody)
+		o.votes[vote] = &custody{added: o.env.Now()}
 		o.withhold(vote, true)
 		o.enqueue(vote)
 		o.recent.add(o.env.Now(), float64(packedSize(vote)))
 	}
+	o.expiry.Within(expiryPoll)
 	o.send()
 }
 
@@ -131,9 +138,25 @@ func (o *outbox) release(vote *wire.Vote) {
 	o.withhold(vote, false)
 }
 
-func (o *outbox) releaseAll(votes []*wire.Vote) {
-	for _, vote := range votes {
-		o.release(vote)
+// giveUp ends the outbox's answering for a vote whose window is over. Members that lack a vote which
+// another member has acked count that loss themselves.
+func (o *outbox) giveUp(vote *wire.Vote) {
+	if len(o.votes[vote].holders) == 0 {
+		o.env.Count("drop_vote_not_spread")
+	}
+	o.credit.unacked.remove(vote) // so that it earns no credit
+	o.release(vote)
+}
+
+// expire gives up the votes that have been in the outbox for a whole window, wherever they are on their way.
+func (o *outbox) expire() {
+	for vote, c := range o.votes {
+		if o.env.Now()-c.added >= Window {
+			o.giveUp(vote)
+		}
+	}
+	if len(o.votes) > 0 {
+		o.expiry.Reset(expiryPoll)
 	}
 }
 
@@ -177,9 +200,7 @@ func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
 			continue
 		}
 		if !timely(vote, wall, 0) || o.window.find(vote) == nil {
-			o.env.Count("drop_vote_not_spread")
-			o.credit.unacked.remove(vote) // so that it earns no credit
-			o.release(vote)
+			o.giveUp(vote)
 			continue
 		}
 		again = c.tries > 0
@@ -199,8 +220,13 @@ func (o *outbox) next(bytes int) (votes []*wire.Vote, again bool) {
 
 // dispatch sends votes by the quickest way that the uplink affords. It returns the bytes to charge to their share of it.
 func (o *outbox) dispatch(votes []*wire.Vote, again bool) int {
+	if len(o.members()) == 0 {
+		o.awaitMembers(votes)
+		return 0
+	}
 	step := o.relay.router.Step(0)
 	o.copies = 1
+	o.silence.sent()
 	if o.sendToGatherer(votes, again) || o.bypassGatherers(step, votes) {
 		return wireSize(votes)
 	}
@@ -215,24 +241,9 @@ func (o *outbox) dispatch(votes []*wire.Vote, again bool) int {
 	}
 	o.relay.cover(votes, duty{relay: true, own: true})
 	if len(step.Cells) == 0 {
-		o.leaveToRecovery(votes)
+		o.askForReceipt(votes)
 	}
 	return wireSize(votes)
-}
-
-// leaveToRecovery takes votes for which no ack will come. If the uplink is soon afterwards in trouble, it may
-// have lost them and be too busy to serve them, so they then go to a carrier too.
-func (o *outbox) leaveToRecovery(votes []*wire.Vote) {
-	for _, vote := range votes {
-		o.credit.acked(vote)
-	}
-	o.env.After(unackedWait, func() {
-		if o.credit.lagging() || o.pressed() || o.out.waits(answerSlack) {
-			o.retry(o.left(votes, handedOff, nil))
-		} else {
-			o.releaseAll(votes)
-		}
-	})
 }
 
 // affords reports whether the node should take the first step with its votes itself.

@@ -76,6 +76,7 @@ func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
 func TestWitnessesAreAskedForLittleButTheSamples(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	voter, witness := w.nodes[0], w.nodes[1]
+	w.vote(w.nodes[:1], 2500, 200*time.Millisecond) // earns the credit for what follows
 	index := uint64(voter.wall().UnixMicro())>>slotBits + 1
 	w.vote(w.nodes[:1], 5000, 300*time.Millisecond)
 	w.run(time.Second)

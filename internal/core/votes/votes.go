@@ -99,10 +99,14 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		}
 		v.acks.answer(from, m, v.intake.receiveHandoff(from, m))
 	case *wire.VoteAck:
+		v.relay.outbox.silence.answered()
 		v.relay.handoffs.answered(from, m)
 	case *wire.VoteTally:
 		if m.Poll && !v.server.answerPoll(from, v.recovery.ripeEnd()) {
 			return
+		}
+		if !m.Poll {
+			v.relay.outbox.silence.answered()
 		}
 		v.intake.losses.told(m)
 		v.recovery.compare(from, m)

@@ -1,0 +1,104 @@
+package votes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/tree/route"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// onlyRelay makes one node the only one that the others know to be reachable.
+func (w *world) onlyRelay(relay *node) {
+	for _, n := range w.nodes {
+		for other, p := range n.view {
+			p.Reachable = other == relay
+		}
+		n.relay.router = route.New(n.id, n) // it has seen them all as relays
+	}
+}
+
+// votePatiently has each voter cast votes of 128 bytes at a rate, in calls that wait for credit. It returns the
+// votes that were accepted, and how many were refused.
+func (w *world) votePatiently(voters []*node, rate int, d time.Duration) (taken []string, refused int) {
+	const pause = 20 * time.Millisecond
+	for end := w.clock.Now() + d; w.clock.Now() < end; w.run(pause) {
+		for _, voter := range voters {
+			for range int(float64(rate) * pause.Seconds()) {
+				data := w.ballot(128)
+				voter.castPatiently(data, MaxWait, func(err error) {
+					if err != nil {
+						refused++
+						return
+					}
+					taken = append(taken, data)
+				})
+			}
+		}
+	}
+	w.run(MaxWait)
+	return taken, refused
+}
+
+func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
+	for _, nodes := range []int{3, 6} {
+		w := newWorld(t, nodes, 0)
+		carrier := w.nodes[nodes-1]
+		w.onlyRelay(carrier)
+		w.clock.After(2*time.Second, func() { carrier.dead = true })
+		taken, refused := w.votePatiently(w.nodes[:1], 2000, 8*time.Second)
+		w.run(Window)
+		w.expect(w.nodes[:nodes-1], taken, 1)
+		if unspread := w.counted("drop_vote_not_spread"); refused+unspread > 0 {
+			t.Errorf("of %d nodes: %d casts were refused, and %d counted as not spread", nodes, refused, unspread)
+		}
+	}
+}
+
+func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
+	cuts := map[string]func(voter *node) (heal func()){
+		"its uplink is dead": func(voter *node) func() {
+			voter.filter = func(wire.Message) wire.Message { return nil }
+			return func() { voter.filter = nil }
+		},
+		"its table is empty too": func(voter *node) func() {
+			contacts := voter.contacts
+			voter.filter, voter.contacts = func(wire.Message) wire.Message { return nil }, nil
+			voter.relay.router = route.New(voter.id, voter)
+			return func() {
+				voter.filter, voter.contacts = nil, contacts
+				voter.relay.router = route.New(voter.id, voter)
+			}
+		},
+	}
+	for name, cut := range cuts {
+		t.Run(name, func(t *testing.T) {
+			const rate = 50
+			w := newWorld(t, 6, 0)
+			voter := w.nodes[0]
+			before := w.vote(w.nodes[:1], rate, time.Second)
+			w.run(time.Second)
+			heal := cut(voter)
+			lost, refused := w.votePatiently(w.nodes[:1], rate, 9*time.Second)
+			heal()
+			w.run(2 * time.Second)
+			after := w.vote(w.nodes[:1], rate, time.Second)
+			w.run(2 * Window)
+			w.expect(w.nodes, append(before, after...), 1)
+			if counted := voter.counted("drop_vote_not_spread"); counted != len(lost) || len(lost) > 2*rate {
+				t.Errorf("%d votes were accepted and %d refused, and %d are counted", len(lost), refused, counted)
+			}
+			w.expect(w.nodes[1:], lost, 0)
+		})
+	}
+}
+
+func TestANodeThatHasAlwaysBeenAloneOwesItsVotesToNobody(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	cast := w.vote(w.nodes, 500, 3*time.Second)
+	w.run(2 * Window)
+	w.expect(w.nodes, cast, 1)
+	if counted := w.counted("drop_vote_not_spread"); counted > 0 {
+		t.Errorf("%d votes are counted as not spread", counted)
+	}
+}

@@ -1,0 +1,29 @@
+package votes
+
+import "github.com/larkcast/larkcast/internal/core/env"
+
+// silence tells when no peer hears the node. A quiet voter never uses up its credit, so nothing else would stop
+// it from accepting votes that go nowhere. Only answers count: a node can hear peers that do not hear it.
+type silence struct {
+	env *env.Env
+	// waiting says that own votes have been sent since the last answer, first at since.
+	waiting bool
+	since   env.Time
+	// everAnswered is false for a node that has always been alone.
+	everAnswered bool
+}
+
+// sent notes that own votes are on their way to a peer, or would be if there were one.
+func (s *silence) sent() {
+	if !s.waiting {
+		s.waiting, s.since = true, s.env.Now()
+	}
+}
+
+// answered notes a peer's answer to a handoff or a poll. Polls go on while casts are refused, so they end a silence.
+func (s *silence) answered() { s.waiting, s.everAnswered = false, true }
+
+// lasts reports whether the node has waited for any answer for too long to take more votes.
+func (s *silence) lasts() bool {
+	return s.waiting && s.env.Now()-s.since > longestSilence+lateMisses*s.env.Lag()
+}

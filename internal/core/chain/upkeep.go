@@ -42,6 +42,9 @@ func (c *Chain) keepHouse() {
 	if change == nil {
 		change = c.unsavedPeers()
 	}
+	if change == nil {
+		change = c.server.UnsavedBalance()
+	}
 	// A full disk must not keep the node from the pruning that would cure it.
 	if now-c.pruned >= pruneEvery {
 		keep := c.unconfirmed()

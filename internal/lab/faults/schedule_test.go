@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -18,6 +19,7 @@ import (
 var (
 	schedules = flag.Uint64("schedules", 0, "how many random schedules to run, in place of the quick set")
 	first     = flag.Uint64("first", 1, "the seed of the first schedule")
+	seeds     = flag.String("seeds", "", "run these schedules, named as a sweep prints them and separated by commas: 1027,50379f")
 	shard     = flag.String("shard", "0/1", "I/N: run only every Nth schedule, beginning with the Ith")
 	fullSize  = flag.Bool("full-size", false, "give the schedules 1.5 MB blocks")
 	promises  = flag.Int("promises", check.Promises, "hold the schedules to the promises up to this one")
@@ -90,6 +92,10 @@ func keeps(t testing.TB, o *faults.Outcome, last int) {
 const quickSchedules = 24
 
 func TestRandomSchedules(t *testing.T) {
+	if *seeds != "" {
+		sweep(t, named(strings.Split(*seeds, ",")...))
+		return
+	}
 	var counts []uint64 // by load
 	switch {
 	case *gathered && (*fullSize || *schedules == 0):
@@ -159,6 +165,21 @@ func (s schedule) short() string {
 		name += "g"
 	}
 	return name
+}
+
+// named is the inverse of short.
+func named(names ...string) (all []schedule) {
+	for _, name := range names {
+		s := schedule{seed: must(strconv.ParseUint(strings.TrimRight(name, "fvg"), 10, 64)), votes: strings.Contains(name, "v")}
+		switch {
+		case strings.Contains(name, "f"):
+			s.load = faults.Full
+		case strings.Contains(name, "g"):
+			s.load = faults.Gathered
+		}
+		all = append(all, s)
+	}
+	return all
 }
 
 func (s schedule) draw() *faults.Trial {

@@ -15,6 +15,7 @@ import (
 type heads struct {
 	Clock      time.Duration `json:"clock_ns"`
 	Begun      bool          `json:"begun"`
+	Balance    int64         `json:"balance,omitempty"`
 	Peers      []Peer        `json:"peers,omitzero"` // nil leaves them as they are
 	Runs       []run         `json:"runs,omitempty"`
 	BeforeBase []Position    `json:"floors,omitempty"`  // the key is format 1's; of two for one producer the later counts
@@ -28,7 +29,7 @@ type heads struct {
 func (s *Store) heads() heads {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	state := heads{Clock: s.clock, Begun: s.begun, Damaged: slices.Sorted(maps.Keys(s.unhealed))}
+	state := heads{Clock: s.clock, Begun: s.begun, Balance: s.balance, Damaged: slices.Sorted(maps.Keys(s.unhealed))}
 	if s.runUnwritten {
 		state.Runs = s.runs
 	}
@@ -52,7 +53,7 @@ func (state *heads) include(h *history) {
 
 // headsSnapshot needs only writing, since bases and latest headers change under both locks.
 func (s *Store) headsSnapshot() any {
-	state := heads{Clock: s.clock, Begun: s.begun, Peers: s.peers, Runs: s.runs}
+	state := heads{Clock: s.clock, Begun: s.begun, Balance: s.balance, Peers: s.peers, Runs: s.runs}
 	for _, h := range s.all() {
 		state.include(h)
 	}
@@ -86,6 +87,7 @@ func (s *Store) writeHeads(change heads) error {
 
 func (s *Store) applyHeads(state heads) {
 	s.clock, s.onDisk, s.begun = state.Clock, state.Clock, state.Begun
+	s.balance = state.Balance
 	if state.Peers != nil {
 		s.peers = state.Peers
 	}

@@ -128,6 +128,7 @@ type Store struct {
 	torn      []*block.Header // until TakeTorn
 	unhealed  map[block.Ref]bool
 	begun     bool
+	balance   int64 // of the upload budget
 	proposed  []Position
 	peers     []Peer
 	runs      []run

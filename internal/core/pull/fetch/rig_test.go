@@ -42,11 +42,13 @@ type node struct {
 	peer.Table // only the methods below are called
 	rig        *rig
 	index      int
+	disk       *memfs.FS
 	store      *store.Store
 	uplink     *uplink.Scheduler
 	fetcher    *fetch.Fetcher
 	server     *serve.Server
 	peers      []*peer.Peer // by index, with nil for itself
+	private    []*peer.Peer
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
 	alter func(wire.Message) wire.Message
 
@@ -63,7 +65,7 @@ func newRig(t testing.TB, size int) *rig {
 		})
 	})
 	for i := range size {
-		n := &node{rig: r, index: i, store: storetest.Open(t, memfs.New()), peers: make([]*peer.Peer, size)}
+		n := &node{rig: r, index: i, disk: memfs.New(), peers: make([]*peer.Peer, size)}
 		for k := range size {
 			if key := (ident.Key{byte(k)}); k != i {
 				address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(k))
@@ -76,14 +78,27 @@ func newRig(t testing.TB, size int) *rig {
 			Failed: func(t *fetch.Target, _ bool) { n.failed = append(n.failed, t.Header) },
 		})
 		n.fetcher.Push = n
-		n.server = serve.New(serve.Config{
-			Env: r.env, Suite: suite.Real(), Store: n.store, Uplink: n.uplink, Table: n,
-			Unsaved: n.fetcher.Parts, Arrived: n.fetcher.Arrived, Poll: n.fetcher.Poll,
-		})
-		r.env.Every(time.Second, n.server.Tick)
+		n.startServer()
+		r.env.Every(time.Second, n.tick)
 		r.nodes = append(r.nodes, n)
 	}
 	return r
+}
+
+// startServer gives the node a server that knows only what is on the disk, as after a crash.
+func (n *node) startServer() {
+	n.store = storetest.Open(n.rig.t, n.disk)
+	n.server = serve.New(serve.Config{
+		Env: n.rig.env, Suite: suite.Real(), Store: n.store, Uplink: n.uplink, Table: n,
+		Unsaved: n.fetcher.Parts, Arrived: n.fetcher.Arrived, Poll: n.fetcher.Poll,
+	})
+}
+
+func (n *node) tick() {
+	n.server.Tick()
+	if save := n.server.UnsavedBalance(); save != nil {
+		storetest.Must(n.rig.t, save())
+	}
 }
 
 // within runs until done or for d, and reports whether done came first.
@@ -157,7 +172,7 @@ func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 }
 
 func (*node) Depth() int                           { return 0 }
-func (*node) Private() []*peer.Peer                { return nil }
+func (n *node) Private() []*peer.Peer              { return n.private }
 func (*node) Rates() (up, down float64)            { return linkRate, linkRate }
 func (*node) Sent(int)                             {}
 func (*node) Expects(block.Ref, time.Duration) int { return 0 }

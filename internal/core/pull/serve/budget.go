@@ -21,8 +21,8 @@ const (
 	Copies, minCopies = 2, 1.5
 	// Trickle is earned each second.
 	Trickle = 64 << 10
-	// A node starts with Start, and with 1/StoreShare of what its store holds, in place of what it had left
-	// when it stopped. Reserve is the part of the bucket that is kept from catch-up.
+	// A start brings Start, and 1/StoreShare of what the store holds, besides the balance that
+	// was recorded (balance.go). Reserve is the part of the bucket that is kept from catch-up.
 	Start      = 8 << 20
 	Reserve    = 6 << 20
 	StoreShare = 4
@@ -85,9 +85,9 @@ type account struct {
 	seeks    int // that wait
 }
 
-func newBudget(now env.Time, stored int64) budget {
+func newBudget(now env.Time, balance float64) budget {
 	return budget{
-		tokens: [pools]float64{general: float64(min(stored/StoreShare, maxTokens)) + Start - Reserve, reserve: Reserve}, at: now,
+		tokens: [pools]float64{general: balance, reserve: Reserve}, at: now,
 		peers: map[*peer.Peer]*account{}, subnets: map[session.Subnet]*usage{},
 	}
 }
@@ -187,7 +187,7 @@ func (s *Server) demand() float64 {
 	if known < minServers {
 		return math.Inf(1)
 	}
-	servers, others, subnets := 1, len(s.Table.Private()), map[session.Subnet]bool{}
+	servers, others, subnets := 1, 0, map[session.Subnet]bool{}
 	for _, p := range s.Table.Within(s.Self.Subtree(s.Table.Depth())) {
 		switch subnet := session.SubnetOf(p.Addr); {
 		case serves(p):

@@ -60,7 +60,7 @@ func flood(subnets, each int, class wire.Class) (askers []*asker) {
 func TestAFloodGetsOnlyWhatWasEarnedAndLeavesOtherSubnetsTheirShare(t *testing.T) {
 	for _, class := range []wire.Class{wire.Repair, wire.CatchUp} {
 		for _, each := range []int{1, 100} {
-			b, joiner := newBudget(0, 0), &asker{peer: peerIn(0), class: wire.CatchUp}
+			b, joiner := newBudget(0, startBalance(0, 0)), &asker{peer: peerIn(0), class: wire.CatchUp}
 			askers := append(flood(8, each, class), joiner)
 			earned, all := b.contend(20*time.Minute, askers), 0
 			for _, a := range askers {
@@ -82,7 +82,7 @@ func TestAFloodGetsOnlyWhatWasEarnedAndLeavesOtherSubnetsTheirShare(t *testing.T
 
 func TestANewcomerFindsSomethingLeftAmidAFlood(t *testing.T) {
 	for _, class := range []wire.Class{wire.Repair, wire.CatchUp} {
-		b := newBudget(0, 0)
+		b := newBudget(0, startBalance(0, 0))
 		b.contend(10*time.Minute, flood(8, 10, class))
 		for _, want := range []wire.Class{wire.Repair, wire.CatchUp} {
 			if got := b.allowance(b.account(peerIn(0)), want); got < blockSize {
@@ -96,7 +96,7 @@ func TestANewcomerFindsSomethingLeftAmidAFlood(t *testing.T) {
 }
 
 func TestAPeerSharesEquallyWithAGreedyOneOfItsSubnet(t *testing.T) {
-	b, greedy, honest := newBudget(0, 0), &asker{peer: peerIn(1), class: wire.Repair}, &asker{peer: peerIn(1), class: wire.CatchUp}
+	b, greedy, honest := newBudget(0, startBalance(0, 0)), &asker{peer: peerIn(1), class: wire.Repair}, &asker{peer: peerIn(1), class: wire.CatchUp}
 	b.contend(5*time.Minute, []*asker{greedy})
 	greedy.got = 0
 	if b.contend(5*time.Minute, []*asker{greedy, honest}); honest.got < greedy.got/3 {

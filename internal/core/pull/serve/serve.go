@@ -4,6 +4,7 @@ package serve
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -84,7 +85,8 @@ func partOf(h *block.Header) int { return int(h.Beta) * max(int(h.Size), block.L
 
 // New returns a Server with an empty cache.
 func New(c Config) *Server {
-	s := &Server{Config: c, cache: newCache(), served: map[block.Ref]served{}, budget: newBudget(c.Env.Now(), c.Store.Stats().Bytes)}
+	s := &Server{Config: c, cache: newCache(), served: map[block.Ref]served{}}
+	s.budget = newBudget(c.Env.Now(), startBalance(c.Store.Balance(), c.Store.Stats().Bytes))
 	s.seeks = seeks{timer: c.Env.NewTimer(s.reviewSeeks), byRef: map[block.Ref]*sought{}}
 	s.first.blocks, s.granted = map[block.Ref]*polled{}, map[pullID]env.Time{}
 	s.budget.demand = s.demand()
@@ -208,7 +210,12 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 	switch {
 	case room < first:
 		return "drop_pull_uplink_busy"
-	case allowed >= max(first, min(asked, minQueue)): // crumbs would cost a read each
+	case slices.Contains(s.Table.Private(), g.to):
+		// A private peer has nobody else to ask, and the operator has named it. Its use only sets its turn in the uplink.
+		g.bytes = fitting(l, g.pull.Parts, room)
+		a.own[general] += float64(g.bytes)
+		return ""
+	case allowed >= max(first, min(asked, minQueue)): // refuse tiny grants: each costs a disk read
 		g.bytes, g.charged = fitting(l, g.pull.Parts, min(room, allowed)), true
 		s.budget.spend(a, g.class, g.bytes+g.read)
 		return ""

@@ -143,6 +143,7 @@ func translate(err error) error {
 		{chain.ErrNotReady, ErrNotReady},
 		{chain.ErrBusy, ErrBusy},
 		{chain.ErrRate, ErrBusy},
+		{chain.ErrWithdrawn, ErrBusy},
 		{chain.ErrNotProducer, ErrNotListed},
 		{chain.ErrNoSigner, ErrNotListed},
 		{chain.ErrSeq, ErrSequence},

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 	"unicode/utf8"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
@@ -57,6 +59,9 @@ type Draft struct {
 	// Forwarded says that the caller of [Node.SubmitDraft] publishes for a client of its own, which has
 	// heard nothing until [Publication.Answer] succeeds.
 	Forwarded bool
+	// Patience, unless it is zero, is how long the draft may wait its turn behind earlier blocks.
+	// After that it is refused with [ErrBusy].
+	Patience time.Duration
 }
 
 // PublishDraft is [Node.Publish] with a choice of key, a label, or as a replacement.
@@ -81,7 +86,7 @@ func (n *Node) MayPublish(producer Key) (err error) {
 // that a producer can go on to its next block. It does not keep body.
 //
 // After the context's error or [ErrClosed], the block may or may not have been published. After any
-// other error it has not.
+// other error it has not. If ctx ends while the block waits its turn, it is dropped, and the error is [ErrBusy] too.
 func (n *Node) Submit(ctx context.Context, seq uint64, body []byte) (*Publication, error) {
 	return n.SubmitDraft(ctx, Draft{Seq: seq, Body: body})
 }
@@ -103,11 +108,24 @@ func (n *Node) submit(ctx context.Context, d Draft) (*Publication, error) {
 	}
 	p := &Publication{node: n, forwarded: d.Forwarded, saved: make(chan struct{})}
 	request := n.requestOf(d)
+	turn := ctx
+	if d.Patience > 0 {
+		var cancel context.CancelFunc
+		turn, cancel = context.WithTimeout(ctx, d.Patience)
+		defer cancel()
+	}
+	request.Gone = func() bool { return turn.Err() != nil }
 	if err := n.driver.Do(func() { n.core.Publish(request, p.advance) }); err != nil {
 		return nil, err
 	}
+	if n.await(turn, p.saved) != nil {
+		_ = n.driver.Do(n.core.Chain.Withdraw) // a closed node has no drafts
+	}
 	if err := n.await(ctx, p.saved); err != nil {
 		return nil, fmt.Errorf("%w before the block was saved, which it may still be", err)
+	}
+	if errors.Is(p.refusal, chain.ErrWithdrawn) && ctx.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ctx.Err(), p.refusal)
 	}
 	if p.refusal != nil {
 		return nil, p.refusal
@@ -141,6 +159,8 @@ func (d *Draft) check() error {
 		return errorOf(ErrInvalid, "a replacement needs the number of the block that it replaces")
 	case len(d.RequestID) > MaxRequestIDSize || !utf8.ValidString(d.RequestID):
 		return errorOf(ErrInvalid, "a request ID is at most %d bytes of UTF-8", MaxRequestIDSize)
+	case d.Patience < 0:
+		return errorOf(ErrInvalid, "a draft's patience cannot be negative")
 	case d.Retry && d.RequestID == "":
 		return errorOf(ErrInvalid, "a retry needs the ID of the request that it repeats")
 	}

@@ -77,6 +77,10 @@ func (n *Node) publishNotes(s *chain.Status) (notes []Note) {
 	for _, lost := range s.Lost {
 		notes = append(notes, Note{"lost_block", fmt.Sprintf("Publishing has stopped, because %v. %s.", &lost, replacing(&lost))})
 	}
+	for _, h := range s.Objected {
+		notes = append(notes, Note{"own_block_rejected", fmt.Sprintf("A peer's application rejects or keeps deferring block %d of %s, with hash %s. "+
+			"If too few take it, neither it nor a later block is confirmed until it is replaced.", h.Seq, h.Producer, h.Hash)})
+	}
 	for _, w := range s.Withheld {
 		cause := "too few peers have answered to tell whether it is lost"
 		if w.Holder != (Key{}) {

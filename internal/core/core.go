@@ -35,7 +35,9 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Signers are the keys that may publish and vote here, besides Key.
 	Signers []signer.Signer
-	Network *network.Network
+	// Confirmed has, for some of those keys, the highest number that an earlier run reported as confirmed.
+	Confirmed map[ident.Key]uint64
+	Network   *network.Network
 	// Checkpoint is where the operator would have histories begin.
 	Checkpoint []store.Position
 	// Bootstrap and Remembered are addresses to join through.
@@ -98,7 +100,7 @@ func New(c Config) *Node {
 	}
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay, Crowd: n.Overlay.Crowd(),
-		Uplink: n.Uplink, Signers: c.Signers, Remembered: c.Remembered, PeersLost: c.PeersLost, Alone: c.Alone, Seed: c.Seed,
+		Uplink: n.Uplink, Signers: c.Signers, Confirmed: c.Confirmed, Remembered: c.Remembered, PeersLost: c.PeersLost, Alone: c.Alone, Seed: c.Seed,
 		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: timed, Checkpoint: c.Checkpoint,
 	})
 	n.Uplink.Stamp = n.Chain.Stamp

@@ -103,7 +103,7 @@ func (c *Chain) judge(h *block.Header, age time.Duration, pushed bool) (*want, s
 		}
 		return w, verdict
 	}
-	if slices.Contains(l.rejected, ref) {
+	if c.staysRejected(l, h, ref) {
 		return nil, c.refuse("drop_block_rejected")
 	}
 	if cause := c.refusal(l, h, age); cause != "" {
@@ -178,7 +178,7 @@ func (c *Chain) refusal(l *log, h *block.Header, age time.Duration) env.Counter 
 		return "drop_block_far_future"
 	case c.named(l, h):
 		return ""
-	case !c.Store.Accepts(h) || len(rivals) >= maxRivals || l.closed() && len(c.Store.Versions(l.key, h.Seq)) > 0:
+	case !c.Store.Accepts(h) || len(rivals) >= maxRivals || l.closed() && len(c.Store.Versions(l.key, h.Seq)) > 0 && !c.witnessed(l, h):
 		return "drop_block_versions"
 	case len(l.wants) < min(l.wantLimit(), allWants-len(c.wants)) || h.Seq > l.through && h.Seq <= l.through+nextInLine:
 	case age >= lateAfter || len(l.wants) >= hardMaxWants || l.liveWants(c.Env.Now()) >= nextInLine:

@@ -80,6 +80,8 @@ type Config struct {
 	Table   Overlay
 	Crowd   *peer.Crowd
 	Uplink  uplink.Sender
+	// Confirmed has, for some of those keys, the highest number that an earlier run reported as confirmed.
+	Confirmed map[ident.Key]uint64
 	// Checkpoint is where the operator would have histories begin, with one position for a producer at most.
 	Checkpoint []store.Position
 	// Remembered is the addresses of an earlier run's peers. They count only if the store remembers none.
@@ -198,6 +200,8 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 		c.onConfirm(from, m)
 	case *wire.Receipt:
 		c.onReceipt(from, m)
+	case *wire.Objection:
+		c.onObjection(from, m)
 	case *wire.Record:
 		c.onRecord(from, m)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -33,6 +34,7 @@ type pending struct {
 	reports  []func(Progress)
 	asked    []*peer.Peer // the latest few
 	replicas []ident.Key  // the nodes that have sent a receipt
+	senders  []ident.Key  // the peers that have sent one, their own or another's
 	base     uint64       // below it, one of them may hold no block or another version
 	wait     time.Duration
 	due      env.Time
@@ -88,7 +90,7 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	b.base = max(b.base, confirm.Linked)
 	// A relay could invent its receipts, so a node that anybody can call does without one.
 	confirm.Relay = !c.Table.Reachable() && len(c.sample(contacts, need, (*peer.Peer).Suspect)) < need
-	count := need + spareReceipts - len(b.replicas)
+	count := spareReceipts + max(0, need-len(b.replicas))
 	if b.wait >= lastChase {
 		count += wideReceipts
 	}
@@ -146,19 +148,41 @@ func (c *Chain) onReceipt(from *peer.Peer, m *wire.Receipt) {
 			c.Env.Count("drop_receipt_not_awaited")
 		case m.Sample != b.sample:
 			c.Env.Count("drop_receipt_false")
-		case !slices.Contains(b.replicas, m.Replica):
-			b.replicas, b.base = append(b.replicas, m.Replica), max(b.base, m.Base)
+		default:
+			b.noteReceipt(from.Key, m)
 			c.settle(p, b)
 		}
 	}
 	c.passReceipt(from, m)
 }
 
+func (b *pending) noteReceipt(sender ident.Key, m *wire.Receipt) {
+	if !slices.Contains(b.senders, sender) {
+		b.senders = append(b.senders, sender)
+	}
+	if !slices.Contains(b.replicas, m.Replica) && len(b.replicas) < network.MaxConfirmations {
+		b.replicas = append(b.replicas, m.Replica)
+	}
+	b.base = max(b.base, m.Base)
+}
+
+// vouchedFor reports whether a block has enough receipts. A relay can invent those that it passes on, so they
+// must have come from two peers, unless the node has only one contact that answers.
+func (c *Chain) vouchedFor(b *pending) bool {
+	need := c.Network.Confirmations
+	if len(b.replicas) < need {
+		return false
+	}
+	return len(b.senders) >= min(need, 2) || !slices.ContainsFunc(c.contacts(), func(p *peer.Peer) bool {
+		return !p.Suspect() && !slices.Contains(b.senders, p.Key)
+	})
+}
+
 // settle confirms a block that has enough receipts, after the pending blocks that it descends from.
 // A receipt goes back only to the base of its sender's history, so blocks below that need their own.
 func (c *Chain) settle(p *publisher, b *pending) {
 	at := slices.Index(p.pending, b)
-	if at < 0 || len(b.replicas) < c.Network.Confirmations {
+	if at < 0 || !c.vouchedFor(b) {
 		return
 	}
 	line, h := []*pending{b}, b.header

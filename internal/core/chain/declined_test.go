@@ -29,3 +29,16 @@ func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestAJudgeIsAskedAgainAboutABlockThatOthersHaveBuiltOn(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n, verdict := w.nodes[5], chain.Reject
+	n.Validate = func(*block.Header) chain.Verdict { return verdict }
+	headers := []*block.Header{w.nodes[0].publish(100), w.nodes[0].publish(100), w.nodes[0].publish(100)}
+	w.run(25 * time.Second)
+	verdict = chain.Accept
+	w.until(20*time.Second, "it takes the blocks", func() bool { return n.holds(headers...) })
+	if declined := n.Status().Declined; len(declined) > 0 {
+		t.Errorf("the status still names %+v", declined[0].Header)
+	}
+}

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -72,14 +74,23 @@ func (c *Chain) onDigest(from *peer.Peer, m *wire.Digest) {
 		}
 		for _, l := range logs {
 			more.Heads = append(more.Heads, c.head(l))
+			if latest := c.latest(l); latest != nil && signsFor(from, m, l) {
+				more.Tops = append(more.Tops, *latest)
+			}
 		}
 		if size := wire.Size(more) - wire.Size(&wire.Heads{}); size > room {
 			reply.Split |= 1 << i
 		} else {
-			reply.Listed, reply.Heads, room = reply.Listed|1<<i, append(reply.Heads, more.Heads...), room-size
+			reply.Listed, room = reply.Listed|1<<i, room-size
+			reply.Heads, reply.Tops = append(reply.Heads, more.Heads...), append(reply.Tops, more.Tops...)
 		}
 	}
 	c.answer(from, reply)
+}
+
+// signsFor reports whether a Digest is from a node that asks where one of its own keys stands.
+func signsFor(from *peer.Peer, m *wire.Digest, l *log) bool {
+	return m.All && (from.Key == l.key || m.Errand != nil && slices.Contains(m.Errand.Producers, l.name))
 }
 
 // ahead reports whether this node holds something in the listed parts of a range that their heads lack.

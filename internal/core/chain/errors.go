@@ -17,6 +17,7 @@ var (
 	ErrSeq         = errors.New("not the next sequence number")
 	ErrOtherBytes  = errors.New("that sequence number is taken by other bytes")
 	ErrBusy        = errors.New("too many blocks are waiting to be published or confirmed")
+	ErrWithdrawn   = errors.New("the block was still waiting for earlier ones, and is not published")
 	ErrRate        = errors.New("over the network's rate limit for one producer")
 )
 

@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -18,7 +16,8 @@ import (
 //   - Most peers hold it.
 //   - As many chosen peers hold it as confirm a block. It may have been confirmed behind a partition.
 //
-// The last is open to a removed key with that many accomplices, so it has a deadline and a ceiling.
+// The last is open to a removed key with that many accomplices, so it has a deadline and a ceiling. Until that
+// deadline as many witnesses also bring in another version of a number that is held.
 type ending struct {
 	end    uint64
 	endTip uint32 // the fingerprint of the version at end, or zero
@@ -27,14 +26,8 @@ type ending struct {
 	deadline  env.Time
 	ceiling   uint64
 	witnesses []witness // beyond end, the highest first
-	searched  bool      // all contacts have been asked since the last new witness
-}
-
-// witness is a peer's word that it holds every block up to a number.
-type witness struct {
-	key     ident.Key
-	through uint64
-	tip     uint32
+	rivals    []*attested
+	searched  bool // all contacts have been asked since the last new witness
 }
 
 // removal is when a key left the list of producers.
@@ -104,35 +97,4 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 	if c.Env.Now() < l.deadline && l.end < l.ceiling {
 		c.hearWitnesses(l)
 	}
-}
-
-// hearWitnesses raises the end to what enough witnesses hold. They are kept, since a node asks few peers at a time.
-func (c *Chain) hearWitnesses(l *log) {
-	needed, offered := max(1, c.Network.Confirmations), false
-	for _, cl := range l.claims {
-		if cl.Through <= max(l.end, l.through) {
-			continue
-		}
-		offered = true
-		if cl.row.chosen && cl.row.peer.Key != l.key {
-			l.noteWitness(witness{cl.row.peer.Key, cl.Through, cl.Tip})
-		}
-	}
-	if len(l.witnesses) >= needed {
-		last := l.witnesses[needed-1]
-		l.end, l.endTip = max(l.end, min(last.through, l.ceiling)), last.tip
-		l.witnesses = slices.DeleteFunc(l.witnesses[:needed], func(w witness) bool { return w.through <= l.end })
-	} else if offered && !l.searched && !c.starting() { // a start asks everybody anyway
-		l.searched = true
-		c.pollMore(len(c.contacts()), tickEvery)
-	}
-}
-
-func (e *ending) noteWitness(w witness) {
-	if i := slices.IndexFunc(e.witnesses, func(old witness) bool { return old.key == w.key }); i >= 0 {
-		e.witnesses[i] = w
-	} else {
-		e.witnesses, e.searched = append(e.witnesses, w), false
-	}
-	slices.SortStableFunc(e.witnesses, func(a, b witness) int { return cmp.Compare(b.through, a.through) })
 }

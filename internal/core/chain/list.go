@@ -201,6 +201,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			age = lateAfter
 		}
 		c.allowMissed(l, age+time.Duration(e.DownMs)*time.Millisecond)
+		c.attest(l, from, h)
 		w, verdict := c.consider(h, age)
 		if verdict == spread.Forged {
 			from.Forged(now)

@@ -64,6 +64,7 @@ type log struct {
 	wants       []*want     // by sequence number
 	unserved    []*unserved // oldest first
 	rejected    []block.Ref // by the application; oldest first
+	judgedAt    env.Time    // when it last rejected the next block
 	undelivered int         // failures to deliver since a block last arrived
 	refused     uint64      // the highest number that was refused for a limit
 	old         uint64      // the highest number that was overdue when it was listed
@@ -241,6 +242,7 @@ func (c *Chain) head(l *log) wire.Head {
 	return wire.Head{
 		Producer: l.name, Base: base, Start: start, Settled: settled.through, Counted: settled.held, Above: settled.above,
 		Through: l.through, Top: l.top, Tip: l.tip, Edge: l.edge, Forks: l.forkSum, Unlinked: l.unlinked, Gapped: l.beyond > 0, Closed: l.closed(),
+		Signs: c.publisher(l.key) != nil,
 	}
 }
 

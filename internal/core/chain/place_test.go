@@ -284,3 +284,24 @@ func TestAProducerKeepsANumberThatItsPeersAreStillFetching(t *testing.T) {
 		t.Errorf("it signed another block %d", p.Header.Seq)
 	}
 }
+
+func TestAProducerKeepsANumberThatOnlyOneDatagramNamed(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	n, replica := w.nodes[0], w.nodes[1]
+	n.publish(100)
+	answered := false
+	replica.alter = func(m wire.Message) wire.Message {
+		if answered || m.Type() != wire.TypeHeads {
+			return nil
+		}
+		answered = true
+		return m
+	}
+	n.restart(memfs.New())
+	w.until(5*time.Second, "the replica answers", func() bool { return answered })
+	w.run(time.Second)
+	replica.alter = nil
+	replica.restart(memfs.New())
+	w.ready(n)
+	n.wantLost(1)
+}

@@ -39,6 +39,8 @@ type Request struct {
 	Body  []byte
 	// Replace allows Seq to be the number of a block that is lost, that has not been confirmed, or that only its signer knows of.
 	Replace bool
+	// Gone, if set, reports whether the caller has stopped waiting. See Withdraw.
+	Gone func() bool
 	// Shared says that the caller passes a block's second report on to all who wait for that block.
 	// The repeat of a pending block then gets none, and leaves nothing behind.
 	Shared bool
@@ -99,7 +101,11 @@ type publisher struct {
 
 	pending   []*pending // by sequence number
 	confirmed uint64
-	replaced  []uint64 // the numbers at which a replacement is held, in order
+	// inherited is the highest number that was signed in an earlier run or on another node. Up to it,
+	// blocks may have been confirmed without this run's knowing.
+	inherited uint64
+	objected  []*block.Header // see objections
+	replaced  []uint64        // the numbers at which a replacement is held, in order
 }
 
 // publishing is what the node's keys share.
@@ -126,6 +132,9 @@ func (c *Chain) openPublishers() {
 		p := &publisher{Signer: s}
 		all.keys, c.recorders[s.Key] = append(all.keys, p), new(recorders)
 		c.loadReplaced(p)
+		if latest := c.Store.Latest(s.Key); latest != nil {
+			p.inherited = latest.Seq
+		}
 	}
 }
 
@@ -150,7 +159,8 @@ func (c *Chain) Publish(r Request, report func(Progress)) {
 	switch {
 	case len(r.Body) == 0 || len(r.Body) > block.MaxSize || len(r.Label) > block.MaxLabel:
 		err = ErrSize
-	case err == nil && (all.drafts >= maxDrafts || all.bytes+len(r.Body) > maxDraftBytes):
+	case err != nil || len(c.publisher(r.Producer).drafts) == 0: // one key's queue shuts out no other key
+	case all.drafts >= maxDrafts || all.bytes+len(r.Body) > maxDraftBytes:
 		err = ErrBusy
 	}
 	if err != nil {
@@ -161,6 +171,22 @@ func (c *Chain) Publish(r Request, report func(Progress)) {
 	p := c.publisher(r.Producer)
 	p.drafts, all.drafts, all.bytes = append(p.drafts, &draft{Request: r, report: report, called: c.Env.Now()}), all.drafts+1, all.bytes+len(r.Body)
 	c.publishNext()
+}
+
+// Withdraw refuses with ErrWithdrawn the drafts whose callers have gone, unless they are being signed or saved.
+func (c *Chain) Withdraw() {
+	c.publishNext()
+}
+
+// withdraw is Withdraw for one key.
+func (c *Chain) withdraw(p *publisher) {
+	for i := 0; i < len(p.drafts); {
+		if d := p.drafts[i]; (d.state == queued || d.state == coded) && d.Gone != nil && d.Gone() {
+			c.finishAt(p, i, Progress{Err: ErrWithdrawn})
+		} else {
+			i++
+		}
+	}
 }
 
 // MayPublish returns why a key cannot publish through this node now, or nil.
@@ -184,6 +210,7 @@ func (c *Chain) MayPublish(producer ident.Key) error {
 // time, so that a failed save leaves no hole.
 func (c *Chain) publishNext() {
 	for _, p := range c.publishing.keys {
+		c.withdraw(p)
 		for len(p.drafts) > 0 && c.advance(p, p.drafts[0]) {
 		}
 		for i, d := range p.drafts[:min(len(p.drafts), maxEncoding)] {
@@ -236,9 +263,11 @@ func (c *Chain) advance(p *publisher, d *draft) bool {
 }
 
 // finish takes a key's first draft off the queue, with its first report.
-func (c *Chain) finish(p *publisher, progress Progress) {
-	all, d := &c.publishing, p.drafts[0]
-	p.drafts, all.drafts, all.bytes = slices.Delete(p.drafts, 0, 1), all.drafts-1, all.bytes-len(d.Body)
+func (c *Chain) finish(p *publisher, progress Progress) { c.finishAt(p, 0, progress) }
+
+func (c *Chain) finishAt(p *publisher, i int, progress Progress) {
+	all, d := &c.publishing, p.drafts[i]
+	p.drafts, all.drafts, all.bytes = slices.Delete(p.drafts, i, i+1), all.drafts-1, all.bytes-len(d.Body)
 	if d.state != queued {
 		all.encoded -= len(d.Body)
 	}

@@ -34,6 +34,7 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 	l.asks = slices.DeleteFunc(l.asks, func(old ask) bool { return old.from == from && old.confirm.Block == m.Block })
 	l.asks = env.AppendLatest(l.asks, maxAsks, a)
 	c.answerAsks(l)
+	c.object(from, l)
 	if m.Relay && c.charge(from, requestCost) {
 		onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
 		for _, p := range c.sample(c.contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from }) {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -66,4 +67,16 @@ func (c *Chain) replacementOf(h *block.Header) *block.Header {
 		return r
 	}
 	return nil
+}
+
+// mayReplace returns why a held block that is not known to be confirmed must not be replaced yet, or nil. Only of
+// an original that it has signed itself does a run know that it is pending. Any other takes a peer's objection.
+func (c *Chain) mayReplace(p *publisher, l *log, seq uint64) error {
+	if seq > p.inherited && c.replacement(l, seq) == nil {
+		return nil
+	}
+	if slices.ContainsFunc(c.objections(p), func(h *block.Header) bool { return h.Seq == seq }) {
+		return nil
+	}
+	return fmt.Errorf("%w: block %d may be confirmed, and no peer has rejected it", ErrNotReady, seq)
 }

@@ -62,6 +62,7 @@ func TestALateRetryOfAReplacementDoesNotUndoTheNextOne(t *testing.T) {
 	n.publishBad()
 	first := chain.Request{Seq: 2, Label: "bad", Body: w.body(100), Replace: true}
 	n.submit(first)
+	w.run(2 * time.Second)
 	second := n.replace(2)
 	retry := n.submit(first)
 	wantRival(t, w, retry, w.confirm(second))
@@ -180,4 +181,39 @@ func TestARestartGivesAKeyNoNewBurst(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAConfirmedBlockIsNotReplacedAfterARestart(t *testing.T) {
+	for name, loseDisk := range map[string]bool{"with its disk": false, "without": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4, 1)
+			n := w.nodes[0]
+			w.history(1, 5, 100)
+			w.nodes[3].kill()
+			if loseDisk {
+				n.disk = memfs.New()
+			}
+			n.restart(nil)
+			w.until(time.Minute, "it is ready", func() bool {
+				n.turn(n.ForceReady) // two ready peers are no quorum for an empty disk
+				return n.Ready() && n.Store.Head(n.key) == 5
+			})
+			n.submit(chain.Request{Body: w.body(100)})
+			for _, seq := range []uint64{2, 5} {
+				if p := n.replace(seq); p.Err == nil {
+					t.Errorf("confirmed block %d was replaced", seq)
+				}
+			}
+		})
+	}
+}
+
+func TestTwoCallersThatReplaceOneNumberMakeOneReplacement(t *testing.T) {
+	w, n := judgedWorld(t, 5)
+	n.publishBad()
+	first, second := n.replace(2), n.replace(2)
+	if second.Err == nil {
+		t.Error("a replacement that nobody rejects was replaced")
+	}
+	w.confirm(first)
 }

@@ -29,6 +29,12 @@ func (c *Chain) Screen(from *peer.Peer, m wire.Message) bool {
 			c.noteHolder(from, m.Header.Ref(), true) // it may have the body too
 		}
 		return c.screen(from, &m.Header)
+	case *wire.Heads:
+		for i := range m.Tops {
+			if !c.screen(from, &m.Tops[i]) {
+				return false
+			}
+		}
 	case *wire.Headers:
 		for i := range m.Entries {
 			if !c.screen(from, &m.Entries[i].Header) {
@@ -59,6 +65,7 @@ func (c *Chain) screen(from *peer.Peer, h *block.Header) bool {
 	h = new(*h) // so that a whole message is not kept alive
 	c.raiseTop(h)
 	if p != nil {
+		p.inherited = max(p.inherited, h.Seq)
 		p.shown = env.AppendLatest(p.shown, maxShown, h)
 		c.failPending(p, h, func(own *block.Header) bool { return contests(h, own) })
 	}

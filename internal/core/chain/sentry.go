@@ -22,11 +22,11 @@ type errand struct {
 
 // errandOf returns what the Digests of this node ask for besides heads, or nil.
 func (c *Chain) errandOf() *wire.Errand {
-	if !c.starting() {
+	if !c.starting() && !slices.ContainsFunc(c.publishing.keys, func(p *publisher) bool { return p.place.askedAt != 0 }) {
 		return nil
 	}
 	m := new(wire.Errand)
-	if c.Table.BehindSentries() {
+	if c.starting() && c.Table.BehindSentries() {
 		m.Start = c.readiness.start.id
 	}
 	for _, p := range c.publishing.keys {

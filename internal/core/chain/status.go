@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -44,6 +45,8 @@ type Status struct {
 	Unconfirmed int
 	Lost        []LostError
 	Withheld    []Withheld
+	// Objected has each key's lowest pending block that a peer's application does not take.
+	Objected []*block.Header
 	// SaveErr is why blocks cannot be saved, or nil.
 	SaveErr error
 }
@@ -76,6 +79,9 @@ func (c *Chain) Status() Status {
 	}
 	for _, p := range c.publishing.keys {
 		s.Producer, s.Unconfirmed = s.Producer || c.Network.IsProducer(p.Key), s.Unconfirmed+len(p.pending)
+		if objected := c.objections(p); len(objected) > 0 {
+			s.Objected = append(s.Objected, objected[0])
+		}
 		if l := c.log(p.Key); l != nil && !c.starting() {
 			if lost := c.lost(p, l); lost != nil {
 				s.Lost = append(s.Lost, *lost)

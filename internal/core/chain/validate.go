@@ -24,8 +24,11 @@ const (
 	reconsiderEvery, reconsiderEach = 20 * time.Millisecond, 50 * time.Microsecond
 	// deferFor is how long a deferred header is kept that no peer claims.
 	deferFor = 20 * time.Second
-	// maxRejected is how many rejected headers of one producer the application is not asked about again.
+	// maxRejected is how many rejected headers of one producer are remembered.
 	maxRejected = 64
+	// The application is asked again after rejudgeEvery about a rejected block at which a stream waits, and that a
+	// peer still offers. Its state may have been behind, and the others may have built on the block.
+	rejudgeEvery = 10 * time.Second
 )
 
 type validation struct {
@@ -41,13 +44,29 @@ func (c *Chain) validate(l *log, h *block.Header) Verdict {
 		return Accept
 	}
 	verdict := c.Validate(h)
-	if verdict != Accept && verdict != NotYet {
-		c.Env.Log.Warn("the application has rejected a block", "producer", h.Producer, "seq", h.Seq, "hash", h.Hash)
-		l.rejected = env.AppendLatest(l.rejected, maxRejected, h.Ref())
-		c.validation.rejected.add(l, h)
-		return Reject
+	ref := h.Ref()
+	before := slices.Contains(l.rejected, ref)
+	if verdict == Accept || verdict == NotYet {
+		if before {
+			l.rejected, l.judgedAt = slices.DeleteFunc(l.rejected, func(r block.Ref) bool { return r == ref }), 0
+		}
+		return verdict
 	}
-	return verdict
+	if !before {
+		c.Env.Log.Warn("the application has rejected a block", "producer", h.Producer, "seq", h.Seq, "hash", h.Hash)
+		l.rejected = env.AppendLatest(l.rejected, maxRejected, ref)
+	}
+	if h.Seq == l.through+1 {
+		l.judgedAt = c.Env.Now()
+	}
+	c.validation.rejected.add(l, h)
+	return Reject
+}
+
+// staysRejected reports whether the application has rejected a header, and is not to be asked again yet.
+func (c *Chain) staysRejected(l *log, h *block.Header, ref block.Ref) bool {
+	due := h.Seq == l.through+1 && (l.judgedAt == 0 || c.Env.Now()-l.judgedAt >= rejudgeEvery)
+	return !due && slices.Contains(l.rejected, ref)
 }
 
 // postpone has the application asked about a want again.

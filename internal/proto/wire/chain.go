@@ -83,6 +83,7 @@ type Head struct {
 	Unlinked uint32 // fingerprint of the numbers at which it lacks the version that its next block names, or zero
 	Gapped   bool   // it holds blocks above Through
 	Closed   bool   // the sender takes no new blocks of this producer
+	Signs    bool   // the sender can sign with this producer's key
 }
 
 // LongHeld reports whether the head shows that its sender has held a number for some seconds.
@@ -98,6 +99,8 @@ type Heads struct {
 	// listed part. A split part has too many, and needs a Digest of its own.
 	Listed, Split uint16
 	Heads         []Head
+	// Tops has the highest headers of those producers in Heads for which the asker signs. A head alone proves nothing.
+	Tops []block.Header
 }
 
 // Hint says that the sender holds something that the receiver lacks, and would find with a Digest.
@@ -200,8 +203,9 @@ func (m *Heads) code(c *coder) {
 		varint(c, &h.Forks)
 		varint(c, &h.Unlinked)
 		c.flag(&h.Gapped)
-		c.flag(&h.Closed)
+		c.flags(&h.Closed, &h.Signs)
 	})
+	added(c, &m.Tops, nil, func(c *coder, tops *[]block.Header) { list(c, tops, (*coder).header) })
 }
 
 func (*Hint) code(*coder) {}

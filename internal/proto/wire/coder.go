@@ -99,16 +99,24 @@ func (c *coder) text(s *string) {
 }
 
 // flag codes the lowest bit of a byte. The other seven are left to later releases.
-func (c *coder) flag(f *bool) {
+func (c *coder) flag(f *bool) { c.flags(f) }
+
+// flags codes a flag byte, from its lowest bit up.
+func (c *coder) flags(all ...*bool) {
 	var n uint8
-	if *f {
-		n = 1
+	for i, f := range all {
+		if *f {
+			n |= 1 << i
+		}
 	}
 	u8(c, &n)
-	if c.direction == reading {
-		*f = n&1 == 1
-		c.ignored = c.ignored || n > 1
+	if c.direction != reading {
+		return
 	}
+	for i, f := range all {
+		*f = n>>i&1 == 1
+	}
+	c.ignored = c.ignored || n>>len(all) != 0
 }
 
 // enum codes one of the values up to last. One that a later release has added is read as fallback.

@@ -10,12 +10,14 @@ const (
 	TypeConfirm Type = TypeHeaders + 1 + iota
 	TypeReceipt
 	TypeRecord
+	TypeObjection
 )
 
 func init() {
 	register[Confirm]()
 	register[Receipt]()
 	register[Record]()
+	register[Objection]()
 }
 
 // Confirm asks for a Receipt once the receiver has saved a block and its predecessors.
@@ -44,6 +46,15 @@ type Receipt struct {
 // Record asks the receiver to keep a producer's highest header, whether or not it gets the body.
 type Record struct{ Header block.Header }
 
+// Objection answers a Confirm. It names the producer's lowest blocks that the sender's application does not take.
+type Objection struct {
+	Producer Producer
+	Blocks   []block.Ref
+}
+
+// Type implements Message.
+func (*Objection) Type() Type { return TypeObjection }
+
 // Type implements Message.
 func (*Confirm) Type() Type { return TypeConfirm }
 
@@ -69,3 +80,8 @@ func (m *Receipt) code(c *coder) {
 }
 
 func (m *Record) code(c *coder) { c.header(&m.Header) }
+
+func (m *Objection) code(c *coder) {
+	u64(c, &m.Producer)
+	list(c, &m.Blocks, u64)
+}

@@ -15,6 +15,13 @@ import (
 // DefaultWait is how long a publish waits for its confirmation before it answers that it is pending.
 const DefaultWait = 30 * time.Second
 
+const (
+	// leastPatience is how long a publish may wait its turn, however short its wait is.
+	leastPatience = time.Second
+	// savingTime is what a publish gets on top of that to be signed and saved. A signer has 10 s.
+	savingTime = 12 * time.Second
+)
+
 // parsePublish returns what a publish's query says.
 func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duration, err error) {
 	d = larkcast.Draft{Producer: a.node.Key(), Label: query.Get("label"), RequestID: query.Get("request"), Forwarded: true}
@@ -68,7 +75,12 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	}
 	client, release := lingering(r)
 	defer release()
-	publication, err := a.node.SubmitDraft(client, d)
+	ctx, cancel := context.WithTimeout(client, wait)
+	defer cancel()
+	d.Patience = max(cmp.Or(wait, DefaultWait), leastPatience)
+	saving, giveUp := context.WithTimeout(client, d.Patience+savingTime)
+	defer giveUp()
+	publication, err := a.node.SubmitDraft(saving, d)
 	d.Body = nil
 	r.Body.Close() // waiting for the confirmation takes no memory
 	switch {
@@ -76,11 +88,11 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 		panic(http.ErrAbortHandler) // nobody knows yet what becomes of the block, so there is no answer
 	case errors.Is(err, context.Canceled):
 		return &Problem{Code: "stopping", Message: err.Error()}
+	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, larkcast.ErrBusy):
+		return &Problem{Code: "unavailable", Message: "the disk has not saved the block yet, and still may: repeat the request to find out"}
 	case err != nil:
 		return err
 	}
-	ctx, cancel := context.WithTimeout(client, wait)
-	defer cancel()
 	outcome := publication.Wait(ctx)
 	unwaited := wait == 0 && errors.Is(outcome, larkcast.ErrPending)
 	if outcome != nil && !unwaited && !errors.Is(outcome, larkcast.ErrRival) {

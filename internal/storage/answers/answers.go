@@ -135,6 +135,17 @@ func (b *Book) Close() {
 	b.file.closed = true
 }
 
+// Confirmed returns each key's highest number that a caller heard is confirmed.
+func (b *Book) Confirmed() map[ident.Key]uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	confirmed := map[ident.Key]uint64{}
+	for key, at := range b.keys {
+		confirmed[key] = at.confirmed
+	}
+	return confirmed
+}
+
 // Number returns the number that a request stands for, or an *AmbiguousError. next is the key's next
 // number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
 // saved or given up before the following call.

@@ -1,0 +1,36 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestOneRelayCannotConfirmABlockWhileAnotherContactAnswers(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	n, liar, honest := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.network.Confirmations, n.nat = 3, true
+	invented := byte(0)
+	liar.alter = func(m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok {
+			invented++
+			return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{invented}, Sample: receipt.Sample, Base: receipt.Base}
+		}
+		return m
+	}
+	honest.alter = func(m wire.Message) wire.Message {
+		if m.Type().Family() == wire.FamilyPull {
+			return nil
+		}
+		return m
+	}
+	p := n.answer(w.body(100), 0)
+	w.run(8 * time.Second)
+	if p.Confirmed || invented < 3 {
+		t.Fatalf("after %d invented receipts the block is confirmed: %v", invented, p.Confirmed)
+	}
+	honest.alter = nil
+	w.until(30*time.Second, "an honest copy confirms it", func() bool { return p.Confirmed })
+}

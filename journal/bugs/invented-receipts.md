@@ -1,0 +1,27 @@
+# One relay could invent all of a block's receipts
+
+**Found by** a review in an earlier round (a model).
+
+## How it showed
+
+A producer behind sentries, or behind NAT with few contacts, took one contact's word for three replicas.
+
+## Cause
+
+Relayed receipts are not signed, and signatures would not help, since keys are free.
+
+## Fix
+
+Receipts must have come from two peers, unless no other contact answers. An honest one sends only true receipts, so one liar no longer confirms a block of which there is no honest copy.
+
+## Test
+
+`TestOneRelayCannotConfirmABlockWhileAnotherContactAnswers`.
+
+## Other options, and wrong guesses
+
+What remains cannot be closed by any rule: a node whose only contact is hostile sees just what it would see of an honest network, since that contact can play every other node.
+
+## Cost
+
+With two sentries a confirmation waits for the slower one, and for a dead one until it is suspect.

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -23,15 +24,18 @@ const (
 
 // hole is the lowest number below a key's latest header of which no block is held.
 type hole struct {
-	seq     uint64 // zero if there is none
-	state   holeState
-	service service
-	holder  ident.Key // a peer that claims a stalled block, or zero
+	seq        uint64 // zero if there is none
+	state      holeState
+	service    service
+	holder     ident.Key // a peer that claims a stalled block, or zero
+	askedSince env.Time  // the time for which sentries have a question
 	// unclaimed is the number up to which the answers that made a block lost claimed no other.
 	unclaimed uint64
 	// waived is the operator's word that no peer is to be waited for. It ends when one serves a block after all.
 	waived bool
 }
+
+func (h *hole) inQuestion() bool { return h.state == unoffered || h.state == stalled }
 
 // Withheld is a block of one of the node's keys that it lacks and does not get, and that is not known to be lost.
 type Withheld struct {
@@ -81,10 +85,13 @@ func (c *Chain) watchHole(p *publisher, l *log) {
 func (c *Chain) reviewHole(p *publisher, l *log) (asking bool) {
 	c.watchHole(p, l)
 	h, now := &p.place.hole, c.Env.Now()
-	if h.state != unoffered && h.state != stalled {
+	if !h.inQuestion() {
 		return false
 	}
 	since := h.service.since + serviceWindow
+	if h.askedSince != since && c.Table.BehindSentries() {
+		h.askedSince, c.publishing.question = since, c.Env.Rand.Uint32()&^1|2
+	}
 	allAsked, holder := c.askAround(p.Key, since), c.holderOfHole(l)
 	// A peer that the node did not choose cannot keep a block from being lost for long.
 	offered := c.holeOffered(l) && now-since < answerWait
@@ -162,7 +169,7 @@ func (c *Chain) holeWaitsHere(l *log) bool {
 // waiveHoles makes lost blocks of those that the node's keys lack and do not get.
 func (c *Chain) waiveHoles() {
 	for _, p := range c.publishing.keys {
-		if h := &p.place.hole; h.state == unoffered || h.state == stalled {
+		if h := &p.place.hole; h.inQuestion() {
 			h.waived = true
 			c.reviewer.Within(0)
 		}

@@ -117,6 +117,7 @@ type publishing struct {
 	writing  bool
 	unsent   float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
 	unsentAt env.Time // see drainUnsent
+	question uint32   // names the latest question about a hole to sentries; even, and not zero
 	resume   *env.Timer
 	retry    *env.Timer
 }

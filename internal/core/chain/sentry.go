@@ -12,7 +12,7 @@ import (
 // maxTracked bounds the keys that a node tracks: its own, and those of 16 private peers with 64 signers each.
 const maxTracked = 17 * 65
 
-// errand is a sentry's asking of the recorders for a private peer that starts, and can reach nobody else.
+// errand is a sentry's asking of others for a private peer that starts or lacks a block, and can reach nobody else.
 // Until it is done, the sentry tells that peer that it is not ready.
 type errand struct {
 	start uint32 // the peer's
@@ -22,12 +22,16 @@ type errand struct {
 
 // errandOf returns what the Digests of this node ask for besides heads, or nil.
 func (c *Chain) errandOf() *wire.Errand {
-	if !c.starting() && !slices.ContainsFunc(c.publishing.keys, func(p *publisher) bool { return p.place.askedAt != 0 }) {
-		return nil
-	}
+	seeksBlock := slices.ContainsFunc(c.publishing.keys, func(p *publisher) bool { return p.place.hole.inQuestion() })
+	seeksNumber := slices.ContainsFunc(c.publishing.keys, func(p *publisher) bool { return p.place.askedAt != 0 })
 	m := new(wire.Errand)
-	if c.starting() && c.Table.BehindSentries() {
+	switch {
+	case c.Table.BehindSentries() && c.starting():
 		m.Start = c.readiness.start.id
+	case c.Table.BehindSentries() && seeksBlock:
+		m.Start = c.publishing.question
+	case !c.starting() && !seeksNumber:
+		return nil
 	}
 	for _, p := range c.publishing.keys {
 		if p.Key != c.self || m.Start != 0 { // every peer knows the node's own key
@@ -62,6 +66,10 @@ func (c *Chain) runErrand(from *peer.Peer, m *wire.Errand) bool {
 	if e.done {
 		return true
 	}
+	if m.SeeksBlocks() {
+		e.done = c.nobodyClaims(m.Producers, e.since)
+		return e.done
+	}
 	allAnswered, allShown := true, true
 	for _, name := range m.Producers {
 		key, listed := c.listed(name)
@@ -78,4 +86,19 @@ func (c *Chain) runErrand(from *peer.Peer, m *wire.Errand) bool {
 	}
 	e.done = allAnswered && allShown || now-e.since >= answerWait
 	return e.done
+}
+
+// nobodyClaims asks all contacts for a private peer that lacks a block of its own. It reports whether each has answered
+// since a time or is silent, and none claims a block of those producers that this node lacks.
+func (c *Chain) nobodyClaims(producers []wire.Producer, since env.Time) bool {
+	done := true
+	for _, name := range producers {
+		key, listed := c.listed(name)
+		if listed && c.trackForPrivatePeer(key) {
+			l := c.log(key)
+			done = c.askAround(key, since) && c.unclaimedThrough(l) == l.top && done
+		}
+	}
+	c.reviewer.Within(reviewEvery)
+	return done && c.quorum(func(r *row) bool { return r.asOf >= since })
 }

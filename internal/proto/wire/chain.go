@@ -63,9 +63,12 @@ type Digest struct {
 // Errand asks for the highest headers of some producers. It asks a sentry also not to call itself ready until
 // it has asked their recorders.
 type Errand struct {
-	Start     uint32 // names the sender's start, or is zero if it has no sentries
+	Start     uint32 // names the sender's start if it is odd, or its search for a block; zero if it has no sentries
 	Producers []Producer
 }
+
+// SeeksBlocks reports whether a sentry is not to call itself ready while a contact claims a block of those producers that it lacks.
+func (e *Errand) SeeksBlocks() bool { return e.Start != 0 && e.Start%2 == 0 }
 
 // Head is what a node holds of one producer.
 type Head struct {

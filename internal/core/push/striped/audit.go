@@ -62,15 +62,18 @@ func (f *flight) follow(t *transfer) {
 	if t.unaudited || t.duty.index >= f.layout.DataStripes() || len(t.cell.Relays) < 2 {
 		return
 	}
+	pace := uplink.Duration(t.duty.index*f.stripeBytes(), medianDownlink(t.cell.Relays))
+	if pace > longestPace {
+		return // the last hop does not wait so long, and leaves such members to pull
+	}
 	a := f.audits[t.cell.Subtree]
 	if a == nil {
 		a = &audit{flight: f, cell: t.cell}
 		a.timer = f.Env.NewTimer(a.step)
 		f.audits[t.cell.Subtree] = a
 	}
-	paced := f.first + uplink.Duration(t.duty.index*f.stripeBytes(), medianDownlink(t.cell.Relays))
 	jitter := min(t.To().Timeout()-t.To().SmoothedRTT(), f.farRoundTrips(0.5)) // a delegate must not buy time by it
-	by := max(t.LeftAt()+f.grace(f.hops(t.cell))+jitter+relayHoldups*t.To().Lag(), paced+f.farRoundTrips(1))
+	by := max(t.LeftAt()+f.grace(f.hops(t.cell))+jitter+relayHoldups*t.To().Lag(), f.first+pace+f.farRoundTrips(1))
 	a.waiting = append(a.waiting, followed{t, by})
 	f.active = max(f.active, by)
 	if len(a.due) == 0 {

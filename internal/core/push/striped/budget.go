@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/pull/assembly"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -18,16 +17,17 @@ type budget struct {
 	promised     int // about what waits for its time in the pacing of the last hop
 }
 
-// keptBudget is the budget of a flight that ended without its block. The bound is for the block, which
+// keptBudget is the budget of a flight that ended before its block was saved. The bound is for the block, which
 // its producer may send again after a crash, and whose stripes anybody may replay.
 type keptBudget struct {
 	ref block.Ref
 	budget
 }
 
-// keepBudget remembers what an ending flight has spent, if its block can start another.
+// keepBudget remembers what an ending flight has spent, if its block can start another. Any block
+// can until it is saved, also one that is whole and waits for the disk.
 func (s *strategy) keepBudget(f *flight) {
-	if f.parts.State() != assembly.Complete && f.spent > 0 {
+	if !f.saved && f.spent > 0 {
 		kept := keptBudget{f.ref, budget{depth: f.depth, bound: f.bound, spent: f.spent}}
 		s.unfinished = env.AppendLatest(s.unfinished, maxFlights, kept)
 	}

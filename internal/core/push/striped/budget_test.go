@@ -82,3 +82,19 @@ func TestANodeThatStartedAfterAPushBeganRelaysNoneOfItsResumption(t *testing.T) 
 		}
 	}
 }
+
+func TestRelaysThatClaimATinyDownlinkDoNotKeepAFlightForLong(t *testing.T) {
+	r, b := newRig(60, 3), newSample(0, 1_500_000, 3)
+	for _, p := range r.peers {
+		p.DownKbit = 1
+	}
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		if m, ok := m.(*wire.Manifest); ok {
+			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+		}
+	}
+	r.Originate(b.Header, b.coded)
+	if r.run(time.Minute); len(r.flights) > 0 {
+		t.Errorf("the block is in flight until %v", r.order[0].active)
+	}
+}

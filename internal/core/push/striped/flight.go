@@ -41,7 +41,7 @@ type flight struct {
 	age           uint8 // as in a manifest
 	first, active env.Time
 	expiry        *env.Timer
-	over          bool
+	over, saved   bool
 
 	receiver
 	relay
@@ -117,6 +117,7 @@ func (s *strategy) Resume(h *block.Header, coded *shred.Coded, spread wire.Strip
 	}
 	f := s.start(assembly.Of(h, &shred.Body{Tree: coded.Tree}))
 	f.age = uint8(min(math.Ceil(age.Seconds()), math.MaxUint8))
+	f.saved = true
 	f.stopPush()
 	f.sayDone(s.neighbours()...)
 	f.widen(0)

@@ -33,7 +33,7 @@ type strategy struct {
 	flights map[block.Ref]*flight
 	order   []*flight // oldest first
 	bytes   int       // the most that the flights can come to hold
-	// unfinished has the budgets of the flights that ended without their block, oldest first.
+	// unfinished has the budgets of the flights that ended before their block was saved, oldest first.
 	unfinished []keptBudget
 	// staging is the one flight that may have shreds waiting for their check, or nil.
 	staging *flight
@@ -124,7 +124,13 @@ func (s *strategy) Busy() bool {
 	return false
 }
 
-func (s *strategy) Saved(ref block.Ref) { s.SayDone(ref) }
+func (s *strategy) Saved(ref block.Ref) {
+	s.SayDone(ref)
+	if f := s.flights[ref]; f != nil {
+		f.saved = true
+	}
+	s.unfinished = slices.DeleteFunc(s.unfinished, func(k keptBudget) bool { return k.ref == ref })
+}
 
 // neighbours returns the other members of the neighbourhood, as the table holds them.
 func (n *node) neighbours() []*peer.Peer { return n.Table.Within(n.id.Subtree(n.Table.Depth())) }

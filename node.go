@@ -163,7 +163,7 @@ func (n *Node) openStore(arithmetic suite.Suite) (err error) {
 func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.Socket, arithmetic suite.Suite) {
 	log := n.config.Logger
 	resolver := &bootstrap.Resolver{Self: n.addr, Lookup: net.DefaultResolver.LookupNetIP}
-	addresses, resolved := n.resolve(ctx, resolver, n.network)
+	names := n.resolve(ctx, resolver, n.network)
 
 	n.driver = driver.New(socket, log)
 	n.watch = newWatch(n)
@@ -174,7 +174,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	}
 	c := core.Config{
 		Env: n.driver.Env, Key: private, Signers: n.signers, Network: n.network, Store: n.store, Suite: suite.Reusing(arithmetic), Crypto: systemEntropy{session.Noise()},
-		Bootstrap: addresses, Remembered: n.folder.remembered, Alone: resolved && len(addresses) == 0, Seed: resolver.NamesSelf,
+		Bootstrap: names, Remembered: n.folder.remembered,
 		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit, Checkpoint: n.config.checkpoint(), PeersLost: n.folder.peersLost,
 		Listen: n.addr, BehindSentries: len(n.config.Sentries) > 0, PrivatePeers: n.config.PrivatePeers,
 		Send: n.driver.Send, OnVote: n.ballots.feed.intake(n.driver.Env), JudgeVote: n.judgeVotes(),

@@ -73,6 +73,19 @@ func TestAFolderWithBlocksIsRefusedToAnotherNetwork(t *testing.T) {
 	}
 }
 
+func TestAReloadThatRemovesTheLastBootstrapNodeEndsTheWait(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 1)
+	net.Network.Bootstrap = []string{nodetest.Silent(t)}
+	net.Write()
+	m := net.Members[0].Start()
+
+	net.Network.Bootstrap = nil
+	net.Write()
+	must(t, m.Reload())
+	must(t, m.WaitReady(nodetest.Context(t)))
+}
+
 func TestANodeWithoutPeersRefusesWorkAndDeniesNoBlock(t *testing.T) {
 	t.Parallel()
 	m := nodetest.New(t, 1).Members[0]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/overlay"
 	"github.com/larkcast/larkcast/internal/host/bootstrap"
 	"github.com/larkcast/larkcast/internal/host/datadir"
@@ -58,17 +59,17 @@ func (n *Node) Peers() ([]Peer, error) {
 	return peers, err
 }
 
-// resolve returns the addresses to join through, and whether every name had some.
-func (n *Node) resolve(ctx context.Context, r *bootstrap.Resolver, nw *network.Network) ([]netip.AddrPort, bool) {
+// resolve returns the names to join through, each with its addresses.
+func (n *Node) resolve(ctx context.Context, r *bootstrap.Resolver, nw *network.Network) []chain.BootstrapName {
 	names := n.config.Sentries
 	if len(names) == 0 {
 		names = slices.Concat(n.config.Bootstrap, nw.Bootstrap)
 	}
-	addresses, err := r.Resolve(ctx, names)
+	resolved, err := r.Resolve(ctx, names)
 	if err != nil && ctx.Err() == nil {
 		n.config.Logger.Warn("cannot resolve a bootstrap name", "error", err)
 	}
-	return addresses, err == nil
+	return resolved
 }
 
 // watchStranded returns a channel that has a token each resolvePoll while the node has no peer, and once after that.
@@ -104,8 +105,8 @@ func (n *Node) keepResolving(r *bootstrap.Resolver, strandedNews <-chan struct{}
 		var nw *network.Network
 		_ = n.driver.Do(func() { nw, stranded = n.network, n.core.Overlay.Stranded() }) // the driver outlives this goroutine
 		if reloaded || r.Due(stranded) {
-			addresses, _ := n.resolve(n.life, r, nw)
-			_ = n.driver.Do(func() { n.core.Overlay.SetBootstrap(addresses) })
+			names := n.resolve(n.life, r, nw)
+			_ = n.driver.Do(func() { n.core.SetBootstrap(names) })
 		}
 	}
 }

@@ -40,8 +40,9 @@ type Config struct {
 	Network   *network.Network
 	// Checkpoint is where the operator would have histories begin.
 	Checkpoint []store.Position
-	// Bootstrap and Remembered are addresses to join through.
-	Bootstrap, Remembered []netip.AddrPort
+	// Bootstrap and Remembered are where to join.
+	Bootstrap  []chain.BootstrapName
+	Remembered []netip.AddrPort
 	// PeersLost is that of chain.Config.
 	PeersLost bool
 	// Listen is the socket's own address.
@@ -50,8 +51,6 @@ type Config struct {
 	BehindSentries bool
 	// PrivatePeers is the keys of the nodes for which this one is a sentry.
 	PrivatePeers []ident.Key
-	// Alone says that no bootstrap address but the node's own is configured, and Seed that its own is.
-	Alone, Seed bool
 	// UpMbit and DownMbit are a hint and a cap. Zero is unknown.
 	UpMbit, DownMbit float64
 	Store            *store.Store
@@ -90,7 +89,7 @@ func New(c Config) *Node {
 	n.Overlay = overlay.New(overlay.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network.Name, Crypto: c.Crypto, Uplink: n.Uplink,
 		Listen: c.Listen, BehindSentries: c.BehindSentries, PrivatePeers: c.PrivatePeers,
-		Bootstrap: c.Bootstrap, Remembered: remembered(c), Closed: n.forget,
+		Bootstrap: addressesOf(c.Bootstrap), Remembered: remembered(c), Closed: n.forget,
 	})
 	timed := func(t latency.Timing) {
 		n.Votes.BlockArrived(t.Took)
@@ -100,7 +99,7 @@ func New(c Config) *Node {
 	}
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay, Crowd: n.Overlay.Crowd(),
-		Uplink: n.Uplink, Signers: c.Signers, Confirmed: c.Confirmed, Remembered: c.Remembered, PeersLost: c.PeersLost, Alone: c.Alone, Seed: c.Seed,
+		Uplink: n.Uplink, Signers: c.Signers, Confirmed: c.Confirmed, Remembered: c.Remembered, PeersLost: c.PeersLost, Bootstrap: c.Bootstrap,
 		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: timed, Checkpoint: c.Checkpoint,
 	})
 	n.Uplink.Stamp = n.Chain.Stamp
@@ -115,6 +114,21 @@ func New(c Config) *Node {
 	})
 	n.estimator.Start(n.Overlay, n.Uplink, n.strategy.Busy)
 	return n
+}
+
+// SetBootstrap replaces the bootstrap list.
+func (n *Node) SetBootstrap(names []chain.BootstrapName) {
+	n.Overlay.SetBootstrap(addressesOf(names))
+	n.Chain.Bootstrap = names
+}
+
+// addressesOf returns the addresses to dial for a bootstrap list.
+func addressesOf(names []chain.BootstrapName) []netip.AddrPort {
+	var addrs []netip.AddrPort
+	for _, name := range names {
+		addrs = append(addrs, name.Others...)
+	}
+	return addrs
 }
 
 // remembered returns the addresses of the peers file and of the store.

@@ -43,8 +43,7 @@ type Overlay interface {
 	// Joined reports whether the node has filled its table once.
 	Joined() bool
 	// Bootstrap calls each for every bootstrap address but the node's own, with the peer there or nil.
-	// It reports whether one has turned out to be the node's own.
-	Bootstrap(each func(netip.AddrPort, *peer.Peer)) (own bool)
+	Bootstrap(each func(netip.AddrPort, *peer.Peer))
 	// Dialable reports whether a peer, or with nil the node itself, is not known to be behind NAT.
 	Dialable(*peer.Peer) bool
 	// Untested reports whether the node has yet to end its first dial-back check.
@@ -88,8 +87,8 @@ type Config struct {
 	Remembered []netip.AddrPort
 	// PeersLost says that an earlier run had peers, whose addresses are all damaged. It ends once the store has some.
 	PeersLost bool
-	// Alone says that no bootstrap address but the node's own is configured, and Seed that its own is.
-	Alone, Seed bool
+	// Bootstrap is the bootstrap list. Its owner replaces it whenever it gives the Table new addresses.
+	Bootstrap []BootstrapName
 	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.
 	DownMbit float64
 	// Validate, if set, judges the genuine headers that peers send.

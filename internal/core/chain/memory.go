@@ -36,11 +36,23 @@ type memory struct {
 	unsaved []store.Peer // what the store is to be given, or nil
 }
 
-func isPeer(known store.Peer, p *peer.Peer) bool { return known.Key == p.Key || known.Addr == p.Addr }
+// hasKey reports whether an entry of the memory names its node by key. Those of the peers file have only an address.
+func hasKey(known store.Peer) bool { return known.Key != ident.Key{} }
 
-// remembers reports whether a peer is in the node's memory.
+// isPeer reports whether a peer is the node of an entry. Addresses change hands, so a key decides if there is one.
+func isPeer(known store.Peer, p *peer.Peer) bool {
+	if hasKey(known) {
+		return known.Key == p.Key
+	}
+	return known.Addr == p.Addr
+}
+
+// isSelf reports whether an entry is this node's own. The peers file may hold its address.
+func (c *Chain) isSelf(known store.Peer) bool { return !hasKey(known) && c.Table.IsOwn(known.Addr) }
+
+// remembers reports whether a peer is in the node's memory, or at an address that is.
 func (m *memory) remembers(p *peer.Peer) bool {
-	return slices.ContainsFunc(m.others, func(known store.Peer) bool { return isPeer(known, p) })
+	return slices.ContainsFunc(m.others, func(known store.Peer) bool { return known.Key == p.Key || known.Addr == p.Addr })
 }
 
 func (m *memory) addresses() (all []netip.AddrPort) {
@@ -50,9 +62,9 @@ func (m *memory) addresses() (all []netip.AddrPort) {
 	return all
 }
 
-// remembersOthers reports whether the memory has a node besides this one. The peers file may hold its own address.
+// remembersOthers reports whether the memory has a node besides this one.
 func (c *Chain) remembersOthers() bool {
-	return slices.ContainsFunc(c.memory.others, func(known store.Peer) bool { return !c.Table.IsOwn(known.Addr) })
+	return slices.ContainsFunc(c.memory.others, func(known store.Peer) bool { return !c.isSelf(known) })
 }
 
 // SelfAddr stands in a peers file for the node itself, if that was among the nodes that others remember.
@@ -147,8 +159,8 @@ func (c *Chain) remember() {
 		m.seen[p.Key] = now
 	}
 	for _, old := range m.others {
-		superseded := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key || p.Addr == old.Addr })
-		if old.Key != (ident.Key{}) && c.lately(old.Key) && !superseded {
+		superseded := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key })
+		if hasKey(old) && c.lately(old.Key) && !superseded {
 			all = append(all, old)
 		}
 	}

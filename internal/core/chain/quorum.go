@@ -1,11 +1,11 @@
 package chain
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // several is how many ready peers stand for the network.
@@ -43,15 +43,17 @@ func (c *Chain) readyNeeded() int {
 // readySubnets counts the ready peers that the node chose, up to several. Those of one public subnet count once.
 func (c *Chain) readySubnets(has func(*row) bool) int {
 	var subnets []session.Subnet
+	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range c.table.rows {
 		if len(subnets) == several {
 			break
 		}
-		if !r.chosen || !r.ready || !has(r) {
+		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) {
 			continue
 		}
 		if subnet := session.SubnetOf(r.peer.Addr); subnet == 0 || !slices.Contains(subnets, subnet) {
 			subnets = append(subnets, subnet)
+			keys = append(keys, r.peer.Key)
 		}
 	}
 	return len(subnets)
@@ -66,38 +68,17 @@ func (c *Chain) mostRemembered(has func(*row) bool) bool {
 			peers = append(peers, r.peer)
 		}
 	}
-	self, all, answered := c.memory.self, 0, 0
+	self, all := c.memory.self, 0
+	answered := map[ident.Key]bool{} // a node that is at two addresses counts once
 	for _, known := range c.memory.others {
-		if c.Table.IsOwn(known.Addr) {
+		if c.isSelf(known) {
 			self = true
 			continue
 		}
 		all++
-		answered += one(slices.ContainsFunc(peers, func(p *peer.Peer) bool { return isPeer(known, p) }))
+		if i := slices.IndexFunc(peers, func(p *peer.Peer) bool { return isPeer(known, p) }); i >= 0 {
+			answered[peers[i].Key] = true
+		}
 	}
-	return 2*(answered+one(self)) > all+one(self)
-}
-
-// mostBootstrap reports whether the rows and the node itself are over half of the bootstrap addresses, if there
-// are any. A name may stand for an address of each family, of which the node can reach only one.
-func (c *Chain) mostBootstrap(has func(*row) bool) bool {
-	var all, answered [2]int
-	own := c.Table.Bootstrap(func(addr netip.AddrPort, p *peer.Peer) {
-		family := addr.Addr().BitLen() / 128
-		all[family]++
-		answered[family] += one(slices.ContainsFunc(c.table.rows, func(r *row) bool {
-			return has(r) && (r.peer.Addr == addr || p != nil && r.peer.Key == p.Key)
-		}))
-	})
-	self := one(own || c.Seed)
-	most := func(family int) bool { return all[family] > 0 && 2*(answered[family]+self) > all[family]+self }
-	return c.noOtherBootstrap() || most(0) || most(1)
-}
-
-// noOtherBootstrap reports whether no bootstrap address but the node's own is configured. A name that does
-// not resolve gives no address, and still is one.
-func (c *Chain) noOtherBootstrap() bool {
-	others := false
-	own := c.Table.Bootstrap(func(netip.AddrPort, *peer.Peer) { others = true })
-	return !others && (own || c.Alone)
+	return 2*(len(answered)+one(self)) > all+one(self)
 }

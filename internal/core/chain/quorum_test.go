@@ -128,3 +128,73 @@ func TestANodeThatCannotWriteItsMemorySaysSo(t *testing.T) {
 	w.until(10*time.Second, "it blames its disk", func() bool { return n.Why() == chain.CannotSave })
 	w.ready(n)
 }
+
+// Five nodes remember each other. Two come back, and one of those has the address that a third had.
+func TestANodeAtAnotherNodesAddressCountsOnce(t *testing.T) {
+	for name, c := range map[string]struct{ size, moved int }{"the peer has moved": {5, 1}, "the node itself has": {4, 0}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, c.size, 1)
+			for _, n := range w.nodes {
+				n.kill()
+			}
+			w.swapAddresses(w.nodes[c.moved], w.nodes[2])
+			w.nodes[0].restart(nil)
+			w.nodes[1].restart(nil)
+			if w.clock.RunUntil(time.Minute, w.nodes[0].Ready) {
+				t.Fatalf("two of %d nodes made a quorum", c.size)
+			}
+			w.nodes[2].restart(nil)
+			w.ready(w.nodes[:3]...)
+		})
+	}
+}
+
+func TestANodeIsNotForgottenBecauseAnotherHasItsAddress(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	w.swapAddresses(w.nodes[1], w.nodes[4])
+	for _, n := range w.nodes[:4] {
+		n.restart(nil)
+	}
+	w.ready(w.nodes[:4]...)
+	if got := len(w.nodes[0].Store.Peers()); got != 5 {
+		t.Errorf("it remembers %d of 5 nodes", got)
+	}
+}
+
+// Node 0 remembers nobody. Of the other nodes only node 1 is up.
+func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
+	at := func(ip string, nodes ...uint16) (addrs []netip.AddrPort) {
+		for _, n := range nodes {
+			addrs = append(addrs, netip.AddrPortFrom(netip.MustParseAddr(ip), n))
+		}
+		return addrs
+	}
+	const reached, other = "::1", "127.0.0.1"
+	both := append(at(reached, 1), at(other, 1)...)
+	type names = []chain.BootstrapName
+	for name, c := range map[string]struct {
+		names names
+		ready bool
+	}{
+		"two names do not resolve":       {names{{Others: at(reached, 1)}, {}, {}}, false},
+		"one of three has both families": {names{{Others: both}, {Others: at(other, 2)}, {Others: at(other, 3)}}, false},
+		"one name for three nodes":       {names{{Others: at(reached, 1, 2, 3)}}, false},
+		"two names for one of two":       {chain.BootstrapAt(at(reached, 1, 1, 2)...), false},
+		"one with both families":         {names{{Others: both}}, true},
+		"one by name and by address":     {names{{Others: both}, {Others: at(other, 1)}}, true},
+		"itself and one of two more":     {names{{Own: at(reached, 0)}, {Others: at(reached, 1)}, {}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 4, 1)
+			w.nodes[0].bootstrap = c.names
+			w.nodes[1].start()
+			w.nodes[0].start()
+			if ready := w.clock.RunUntil(time.Minute, w.nodes[0].Ready); ready != c.ready {
+				t.Errorf("ready is %v", ready)
+			}
+		})
+	}
+}

@@ -68,6 +68,10 @@ type node struct {
 	up      float64 // its uplink, if that is not linkRate
 	// ip is its address, if that is not the loopback one.
 	ip netip.Addr
+	// moved is how far its port is from its index.
+	moved int
+	// bootstrap, if set, is its bootstrap list in place of the world's seed.
+	bootstrap []chain.BootstrapName
 	// sentry, if set, is its only peer.
 	sentry *node
 	// remembered is its peers file.
@@ -200,8 +204,8 @@ func (n *node) start() {
 	n.uplink = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: n.emit})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
-		Crowd: peer.NewCrowd(e, func() []*peer.Peer { return nil }),
-		Alone: n == w.seed, Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
+		Crowd:     peer.NewCrowd(e, func() []*peer.Peer { return nil }),
+		Bootstrap: n.bootstrapNames(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 	})
 	n.SetStrategy(noPush{})
 	for _, other := range w.nodes {
@@ -222,21 +226,45 @@ func (n *node) meet(other *node) *peer.Peer {
 }
 
 func (n *node) address() netip.AddrPort {
-	return netip.AddrPortFrom(cmp.Or(n.ip, netip.IPv6Loopback()), uint16(n.index))
+	return netip.AddrPortFrom(cmp.Or(n.ip, netip.IPv6Loopback()), uint16(n.index+n.moved))
 }
 
-func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) bool {
-	if seed := n.world.seed; n != seed {
-		each(seed.address(), n.peers[seed.index])
+// swapAddresses gives each of two nodes that are down the other's address.
+func (w *world) swapAddresses(a, b *node) { a.moved, b.moved = b.index-a.index, a.index-b.index }
+
+// at returns the node that has an address.
+func (w *world) at(addr netip.AddrPort) *node {
+	n := w.nodes[addr.Port()]
+	return w.nodes[n.index+n.moved]
+}
+
+func (n *node) bootstrapNames() []chain.BootstrapName {
+	switch w := n.world; {
+	case n.bootstrap != nil:
+		return n.bootstrap
+	case n != w.seed || w.seedListed:
+		return chain.BootstrapAt(w.seed.address())
 	}
-	return n.world.seedListed && n == n.world.seed
+	return nil
+}
+
+func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) {
+	for _, name := range n.bootstrapNames() {
+		for _, addr := range name.Others {
+			if other := n.world.at(addr); addr != other.address() {
+				each(addr, nil)
+			} else if other != n {
+				each(addr, n.peers[other.index])
+			}
+		}
+	}
 }
 
 func (n *node) Dialable(p *peer.Peer) bool {
 	if p == nil {
 		return !n.untested
 	}
-	other := n.world.nodes[p.Addr.Port()]
+	other := n.world.at(p.Addr)
 	return other.sentry == nil && !other.nat
 }
 
@@ -306,7 +334,7 @@ func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, boo
 }
 
 func (n *node) emit(d wire.Datagram) {
-	w, to := n.world, n.world.nodes[d.Addr.Port()]
+	w, to := n.world, n.world.at(d.Addr)
 	n.sent[d.Tag.Class] += d.Size + wire.IPOverhead
 	m, err := new(wire.Parser).Parse(d.Bytes)
 	if err != nil {

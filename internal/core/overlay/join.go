@@ -78,8 +78,7 @@ func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 }
 
 // Bootstrap calls each for every bootstrap address but the node's own, with the peer there or nil.
-// It reports whether one has turned out to be the node's own.
-func (o *Overlay) Bootstrap(each func(netip.AddrPort, *peer.Peer)) (own bool) {
+func (o *Overlay) Bootstrap(each func(netip.AddrPort, *peer.Peer)) {
 	for _, s := range o.join.seeds {
 		c := o.roster.byAddr[s.addr]
 		if c == nil && s.key != nil {
@@ -90,9 +89,7 @@ func (o *Overlay) Bootstrap(each func(netip.AddrPort, *peer.Peer)) (own bool) {
 		} else if !s.self {
 			each(s.addr, nil)
 		}
-		own = own || s.self
 	}
-	return own
 }
 
 // Dialable reports whether a peer, or with nil the node itself, is reachable or cannot tell: in a network

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
 )
 
 const (
@@ -24,10 +26,8 @@ const (
 
 // Resolver remembers each name's last good answer. It is for one goroutine at a time.
 type Resolver struct {
-	// Self is the node's own address, which is left out of every result.
+	// Self is the node's own address.
 	Self netip.AddrPort
-	// NamesSelf says that the last Resolve left it out.
-	NamesSelf bool
 	// Lookup is net.Resolver's LookupNetIP.
 	Lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
@@ -37,9 +37,10 @@ type Resolver struct {
 	backoff  time.Duration
 }
 
-// Resolve returns the addresses of names, in order and without repeats. A name that fails adds to
+// Resolve returns the addresses of each distinct name, in order of name. A name that fails adds to
 // the error, and stands for what it did before.
-func (r *Resolver) Resolve(ctx context.Context, names []string) ([]netip.AddrPort, error) {
+func (r *Resolver) Resolve(ctx context.Context, names []string) ([]chain.BootstrapName, error) {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	found, errs := make([][]netip.AddrPort, len(names)), make([]error, len(names))
@@ -59,10 +60,17 @@ func (r *Resolver) Resolve(ctx context.Context, names []string) ([]netip.AddrPor
 	}
 	err := errors.Join(errs...)
 	r.resolved, r.failed, r.backoff = time.Now(), err != nil, min(max(2*r.backoff, firstRetry), lastRetry)
-	all := slices.Concat(found...)
-	slices.SortFunc(all, netip.AddrPort.Compare)
-	r.NamesSelf = slices.ContainsFunc(all, r.isSelf)
-	return slices.DeleteFunc(slices.Compact(all), r.isSelf), err
+	all := make([]chain.BootstrapName, len(names))
+	for i, addresses := range found {
+		for _, a := range addresses {
+			if r.isSelf(a) {
+				all[i].Own = append(all[i].Own, a)
+			} else {
+				all[i].Others = append(all[i].Others, a)
+			}
+		}
+	}
+	return all, err
 }
 
 // Failed reports whether the last Resolve returned an error.

@@ -34,10 +34,11 @@ func testRetries(t *testing.T) {
 			t.Fatalf("got %v, %v and a pause of %v", got, err, time.Since(began))
 		}
 	}
-	expect("[127.0.0.1:7401 192.0.2.1:2]", true, false, time.Second)
-	expect("[127.0.0.1:7401 192.0.2.1:2]", true, false, 2*time.Second)
+	const unresolved = "[{[127.0.0.1:7400] []} {[] [127.0.0.1:7401]} {[] []} {[] [192.0.2.1:2]}]"
+	expect(unresolved, true, false, time.Second)
+	expect(unresolved, true, false, 2*time.Second)
 	dns["seed"] = "2001:db8::1"
-	const all = "[127.0.0.1:7401 192.0.2.1:2 [2001:db8::1]:1]"
+	const all = "[{[127.0.0.1:7400] []} {[] [127.0.0.1:7401]} {[] [[2001:db8::1]:1]} {[] [192.0.2.1:2]}]"
 	expect(all, false, true, 4*time.Second) // the name resolves, but to no peer
 	expect(all, false, false, refresh)
 	delete(dns, "seed")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
 	"github.com/larkcast/larkcast/internal/lab/faults"
@@ -98,7 +99,7 @@ func TestBlocksPassSentriesInBothDirectionsByThePushAlone(t *testing.T) {
 		if slices.Contains(sentries, node) {
 			c.PrivatePeers = []ident.Key{p.Nodes[validator].Key}
 		} else if node == validator {
-			c.BehindSentries, c.Bootstrap = true, []netip.AddrPort{address(sentries[0]), address(sentries[1])}
+			c.BehindSentries, c.Bootstrap = true, chain.BootstrapAt(address(sentries[0]), address(sentries[1]))
 		}
 	}
 	trial.Alter(func(node int, to *peer.Peer, m wire.Message) wire.Message {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
@@ -84,10 +85,13 @@ func (h *host) boot() {
 	var seed [32]byte
 	_, _ = plan.Source(w.plan.Seed, fmt.Sprint("node ", h.index, h.boots)).Read(seed[:]) // it never fails
 	p.env = env.New(seed, 0, h.wall(), h.logger(), p.start)
-	bootstrap := slices.DeleteFunc(slices.Clone(w.bootstrap), func(a netip.AddrPort) bool { return a == w.addresses[h.index] })
+	bootstrap := chain.BootstrapAt(w.bootstrap...)
+	if i := slices.Index(w.bootstrap, w.addresses[h.index]); i >= 0 {
+		bootstrap[i] = chain.BootstrapName{Own: bootstrap[i].Others}
+	}
 	config := core.Config{
 		Env: p.env, Key: node.Private, Network: h.network(),
-		Listen: w.addresses[h.index], Bootstrap: bootstrap, Alone: len(bootstrap) == 0, Seed: len(bootstrap) < len(w.bootstrap), Remembered: h.disk.peers,
+		Listen: w.addresses[h.index], Bootstrap: bootstrap, Remembered: h.disk.peers,
 		UpMbit: node.UpMbit, DownMbit: node.DownMbit, Store: p.store, Suite: w.suite, Crypto: metered{p.filter.Crypto(w.crypto), p}, Send: p.send,
 		OnVote: func(v *wire.Vote, early bool) {
 			p.spend(voteCost)

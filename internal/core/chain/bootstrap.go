@@ -1,0 +1,126 @@
+package chain
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// This file counts the bootstrap nodes, which stand for the network while a node remembers nobody.
+
+// BootstrapName is one entry of the bootstrap list, as it last resolved. One that did not resolve has no address.
+type BootstrapName struct {
+	Own    []netip.AddrPort // the addresses that are known to be this node's
+	Others []netip.AddrPort
+}
+
+// BootstrapAt returns a name for each of some other nodes' addresses.
+func BootstrapAt(addrs ...netip.AddrPort) []BootstrapName {
+	var names []BootstrapName
+	for _, addr := range addrs {
+		names = append(names, BootstrapName{Others: []netip.AddrPort{addr}})
+	}
+	return names
+}
+
+// bootstrapHosts is the addresses of one or more names, each with the key of the node there, or zero if that is unknown.
+type bootstrapHosts map[netip.AddrPort]ident.Key
+
+// overlaps reports whether two sets share an address or a node.
+func (h bootstrapHosts) overlaps(other bootstrapHosts) bool {
+	keys := other.keys()
+	for addr, key := range h {
+		if _, shared := other[addr]; shared || keys[key] {
+			return true
+		}
+	}
+	return false
+}
+
+// keys returns the nodes that are known to be at the addresses.
+func (h bootstrapHosts) keys() map[ident.Key]bool {
+	keys := map[ident.Key]bool{}
+	for _, key := range h {
+		keys[key] = true
+	}
+	delete(keys, ident.Key{})
+	return keys
+}
+
+// size returns how many nodes the addresses stand for. A node may have an address of each family, of which
+// only one is in reach. A name that does not resolve is a node too.
+func (h bootstrapHosts) size() int {
+	families := map[bool]bootstrapHosts{true: {}, false: {}}
+	unknown := map[bool]int{}
+	for addr, key := range h {
+		family := addr.Addr().Is4()
+		families[family][addr] = key
+		unknown[family] += one(key == ident.Key{})
+	}
+	size := max(1, len(h.keys()))
+	for family, hosts := range families {
+		size = max(size, len(hosts.keys())+unknown[family])
+	}
+	return size
+}
+
+// bootstrapHosts returns who is behind each bootstrap name. Names that share an address or a node are merged.
+func (c *Chain) bootstrapHosts() []bootstrapHosts {
+	others := bootstrapHosts{}
+	c.Table.Bootstrap(func(addr netip.AddrPort, p *peer.Peer) { others[addr] = c.keyAt(addr, p) })
+	var all []bootstrapHosts
+	for _, name := range c.Bootstrap {
+		hosts := bootstrapHosts{}
+		for _, addr := range slices.Concat(name.Own, name.Others) {
+			addr = wire.Canonical(addr)
+			key, isOther := others[addr]
+			if !isOther {
+				key = c.self
+			}
+			hosts[addr] = key
+		}
+		all = slices.DeleteFunc(all, func(earlier bootstrapHosts) bool {
+			shared := hosts.overlaps(earlier)
+			if shared {
+				maps.Copy(hosts, earlier)
+			}
+			return shared
+		})
+		all = append(all, hosts)
+	}
+	return all
+}
+
+// keyAt returns the key of the node at an address, given the peer there if its session lasts. Zero is unknown.
+func (c *Chain) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
+	if p != nil {
+		return p.Key
+	}
+	for _, r := range slices.Backward(c.table.rows) {
+		if r.peer.Addr == addr {
+			return r.peer.Key
+		}
+	}
+	return ident.Key{}
+}
+
+// mostBootstrap reports whether the rows and the node itself are over half of the bootstrap nodes, if there are any.
+func (c *Chain) mostBootstrap(has func(*row) bool) bool {
+	all, answered := 0, 0
+	for _, hosts := range c.bootstrapHosts() {
+		all += hosts.size()
+		for key := range hosts.keys() {
+			answered += one(key == c.self || c.table.count(func(r *row) bool { return r.peer.Key == key && has(r) }) > 0)
+		}
+	}
+	return all == 0 || 2*answered > all
+}
+
+// noOtherBootstrap reports whether no bootstrap node but this one is configured.
+func (c *Chain) noOtherBootstrap() bool {
+	return !slices.ContainsFunc(c.bootstrapHosts(), func(hosts bootstrapHosts) bool { return hosts.size() > 1 || !hosts.keys()[c.self] })
+}

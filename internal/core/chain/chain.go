@@ -114,6 +114,7 @@ type Chain struct {
 	wants     map[block.Ref]*want
 	recorders map[ident.Key]*recorders
 	errands   map[*peer.Peer]*errand
+	relayed   []*log // the producers whose Confirms the node has lately passed on
 	reviewer  *env.Timer
 
 	saver         saver

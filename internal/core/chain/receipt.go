@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// maxAsks bounds the asks about one producer: the trusted ones, and apart from them the others.
 	maxAsks = 64
 	askFor  = 10 * time.Second
 )
@@ -20,19 +21,18 @@ type ask struct {
 	from     *peer.Peer
 	confirm  *wire.Confirm
 	at       env.Time
+	trusted  bool // it is from the producer's own node or a private peer
 	answered bool // it is kept on only to pass back the receipts of others
 }
 
 func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 	c.noteHolder(from, m.Block, false)
-	a := ask{from: from, confirm: m, at: c.Env.Now()}
 	l := c.logNamed(m.Producer)
 	if l == nil {
 		c.Env.Count("drop_confirm_unlisted")
 		return
 	}
-	l.asks = slices.DeleteFunc(l.asks, func(old ask) bool { return old.from == from && old.confirm.Block == m.Block })
-	l.asks = env.AppendLatest(l.asks, maxAsks, a)
+	c.keepAsk(l, ask{from: from, confirm: m, at: c.Env.Now(), trusted: from.Key == l.key || slices.Contains(c.Table.Private(), from)})
 	c.answerAsks(l)
 	c.object(from, l)
 	if m.Relay && c.charge(from, requestCost) {
@@ -41,6 +41,32 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 			c.Uplink.Send(p, wire.Control, onward)
 		}
 	}
+}
+
+// keepAsk adds an ask. If there is no room, the peer that has the most loses its oldest.
+func (c *Chain) keepAsk(l *log, a ask) {
+	l.asks = slices.DeleteFunc(l.asks, func(old ask) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block })
+	l.asks = append(l.asks, a)
+	if a.confirm.Relay {
+		c.relayed = slices.DeleteFunc(c.relayed, func(other *log) bool { return other == l })
+		c.relayed = env.AppendLatest(c.relayed, maxTracked, l)
+	}
+	if count(l.asks, func(other ask) bool { return other.trusted == a.trusted }) <= maxAsks {
+		return
+	}
+	var greediest *peer.Peer
+	held := map[*peer.Peer]int{}
+	for _, other := range l.asks {
+		if other.trusted != a.trusted {
+			continue
+		}
+		held[other.from]++
+		if held[other.from] > held[greediest] {
+			greediest = other.from
+		}
+	}
+	oldest := slices.IndexFunc(l.asks, func(other ask) bool { return other.from == greediest })
+	l.asks = slices.Delete(l.asks, oldest, oldest+1)
 }
 
 // answerAsks sends the receipts that have become due.
@@ -112,13 +138,15 @@ func (c *Chain) preferredTo(h *block.Header) *block.Header {
 	return preferred[0]
 }
 
-// passReceipt hands a peer's receipt to the producer that asked this node to relay it.
+// passReceipt hands a peer's receipt to the producer that asked this node to relay it, whether or not this node has the block.
 func (c *Chain) passReceipt(from *peer.Peer, m *wire.Receipt) {
-	h := c.Store.ByRef(m.Block)
-	if h == nil || m.Replica != from.Key {
+	if m.Replica != from.Key {
 		return
 	}
-	if l := c.log(h.Producer); l != nil {
+	c.relayed = slices.DeleteFunc(c.relayed, func(l *log) bool {
+		return !slices.ContainsFunc(l.asks, func(a ask) bool { return a.confirm.Relay && c.Env.Now()-a.at <= askFor })
+	})
+	for _, l := range c.relayed {
 		for _, a := range l.asks {
 			if a.confirm.Relay && a.confirm.Block == m.Block && c.charge(from, requestCost) {
 				c.answer(a.from, m)

@@ -1,0 +1,110 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// These tests have peers with no listed key, who are a small minority of a node's contacts or none of them.
+
+// headsOf returns an answer with one head, for the first producer.
+func (w *world) headsOf(nonce uint32, base, through uint64) *wire.Heads {
+	name := wire.ProducerOf(w.nodes[0].key)
+	return &wire.Heads{
+		Nonce: nonce, Ready: true, Listed: 1 << (name >> 60),
+		Heads: []wire.Head{{Producer: name, Base: base, Start: base, Through: through, Top: through}},
+	}
+}
+
+// withStrangers returns a ready world whose last nodes are in nobody's table. They have not been started.
+func withStrangers(t *testing.T, honest, strangers int) *world {
+	w := idleWorld(t, honest+strangers, 1)
+	for _, n := range w.nodes {
+		n.strangers = strangers
+	}
+	for _, n := range w.nodes[:honest] {
+		n.start()
+	}
+	w.ready(w.nodes[:honest]...)
+	return w
+}
+
+func TestFalseHeadsOfStrangersDoNotKeepAMissedBlockAway(t *testing.T) {
+	w := withStrangers(t, 5, 24)
+	n := w.nodes[4]
+	w.nodes[0].publish(100)
+	for _, s := range w.nodes[5:] {
+		s.start()
+		// A stranger leaves its List unanswered, and then withdraws its head once, which makes its next claim a new one.
+		withdraw := false
+		s.alter = func(m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Headers:
+				w.clock.After(2*time.Second, func() { withdraw = true })
+			case *wire.Heads:
+				if withdraw {
+					withdraw = false
+					return &wire.Heads{Nonce: m.Nonce}
+				}
+				return w.headsOf(m.Nonce, 1, 1000)
+			}
+			return nil
+		}
+		n.meet(s).SetLag(time.Second)
+		w.clock.Every(600*time.Millisecond, func() { n.receive(s, &wire.Hint{}) })
+	}
+	w.run(3 * time.Second)
+	w.parted = func(a, b int) bool { return max(a, b) == n.index }
+	missed := w.nodes[0].publish(100)
+	w.run(time.Second)
+	w.isolate()
+	w.run(10 * time.Second)
+	if !n.holds(missed) {
+		t.Errorf("after 10 s the node lacks a block that all its contacts hold, and ready is %v", n.Ready())
+	}
+}
+
+func TestAStrangersConfirmsDoNotKeepReceiptsFromAValidator(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	validator, sentry, stranger := w.nodes[0], w.nodes[1], w.nodes[6]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	for _, n := range append(w.nodes[1:6:6], validator) {
+		n.strangers = 1
+		n.start()
+	}
+	w.ready(w.nodes[:6]...)
+	validator.publish(100)
+	// Sixteen of these fit in a datagram, so this is 200 datagrams a second.
+	w.clock.Every(20*time.Millisecond, func() {
+		for i := range block.Ref(64) {
+			sentry.receive(stranger, &wire.Confirm{Producer: wire.ProducerOf(validator.key), Block: i})
+		}
+	})
+	p := validator.offer(w.body(100), 0)
+	w.run(time.Minute)
+	if !p.Confirmed {
+		t.Errorf("after a minute a block is not confirmed; another node holds it: %v", w.nodes[5].holds(p.Header))
+	}
+}
+
+func TestASentryThatCannotSaveStillPassesReceiptsBack(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	for _, n := range append(w.nodes[1:], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	sentry.sync = time.Hour
+	body := w.body(100)
+	p := validator.answer(body, 0)
+	for _, n := range w.nodes[2:] {
+		n.push(p.Header, body) // as the sentry relays it
+	}
+	w.confirm(p)
+}

@@ -112,12 +112,11 @@ func (o *outbox) hand(p *parcel) {
 }
 
 // choose draws a carrier, or returns nil if the votes are better handed to the members. last is the parcel
-// in which the votes failed to get out, or nil. A relay that is silent is chosen only if all peers are.
+// in which the votes failed to get out, or nil. A relay that is silent or lossy is chosen only if all peers are.
 func (cs *carriers) choose(again bool, last *parcel) *peer.Peer {
-	usable := func(p *peer.Peer) bool { return p.Usable(cs.env.Now()) }
 	relays := cs.relay.router.Cell(ident.Subtree{}).Relays
-	if slices.ContainsFunc(cs.outbox.members(), usable) {
-		relays = slices.DeleteFunc(relays, func(p *peer.Peer) bool { return !usable(p) })
+	if slices.ContainsFunc(cs.outbox.members(), cs.outbox.fit) {
+		relays = slices.DeleteFunc(relays, func(p *peer.Peer) bool { return !cs.outbox.fit(p) })
 	}
 	// On a short uplink the miss was hardly the carrier's fault, and few others may have been seen to work.
 	var tried []*peer.Peer

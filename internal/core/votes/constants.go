@@ -141,9 +141,9 @@ const (
 	// Votes that do not come back are sought in witnessRounds rounds of so many witnesses, witnessWait apart.
 	// Fewer send more votes twice where relays are mute, and more find a mute carrier later.
 	witnesses, witnessRounds, witnessWait = 4, 2, 250 * time.Millisecond
-	// gathererSpread bounds what a gatherer's timeout adds to its round trip. More leaves less of the window for the
-	// way round a gatherer that does not ack, and less sends more votes twice.
-	gathererSpread = 500 * time.Millisecond
+	// ownSpread bounds what a peer's timeout for own votes adds to its round trip. More leaves less of the window for the
+	// way round a peer that does not ack, and less sends more votes twice.
+	ownSpread = 500 * time.Millisecond
 	// auditsPerSecond is how many of its gathered parcels a voter checks with a witness, though they come back.
 	// More finds a gatherer that spreads them only in part sooner, for two sends each.
 	auditsPerSecond = 2
@@ -158,6 +158,9 @@ const (
 
 	// The uplink is short when live peers miss over a third of the own votes' bytes, and leastLoss, in a loadPeriod.
 	leastLoss = 16 << 10
+	// A peer is passed over once it has lately missed over fewMisses handoffs, and lossyShare as many as it has acked.
+	// Less also passes over good carriers on links that lose a few datagrams in a row.
+	fewMisses, lossyShare = 3, 0.25
 	// missMemory is how long an ack may be late, and how long the uplink stays short.
 	// A node that is short of CPU notices a miss later, and so keeps it for lateMisses times its lateness longer.
 	missMemory, lateMisses = time.Second, 4

@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,6 +53,39 @@ func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
 		if unspread := w.counted("drop_vote_not_spread"); refused+unspread > 0 {
 			t.Errorf("of %d nodes: %d casts were refused, and %d counted as not spread", nodes, refused, unspread)
 		}
+	}
+}
+
+func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
+	for _, c := range []struct {
+		nodes, slow, rate int
+		mbit              float64
+		onlyRelay         bool
+	}{
+		{nodes: 3, slow: 1, rate: 1000, mbit: 1},
+		{nodes: 3, slow: 1, rate: 1000, mbit: 1, onlyRelay: true},
+		{nodes: 6, slow: 1, rate: 1000, mbit: 1},
+		{nodes: 6, slow: 1, rate: 200, mbit: 0.2},
+		{nodes: 6, slow: 1, rate: 1000, mbit: 1, onlyRelay: true},
+		{nodes: 6, slow: 2, rate: 1000, mbit: 1},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, c.nodes, 0)
+			healthy, slow := w.nodes[:c.nodes-c.slow], w.nodes[c.nodes-c.slow:]
+			if c.onlyRelay {
+				w.onlyRelay(slow[0])
+			}
+			for _, n := range slow {
+				w.clock.After(2*time.Second, func() { n.choked = c.mbit * mbit })
+			}
+			taken, refused := w.votePatiently(w.nodes[:2], c.rate, 20*time.Second)
+			w.run(Window)
+			if unspread := w.counted("drop_vote_not_spread"); refused+unspread > 0 {
+				t.Errorf("%d casts were refused, and %d counted as not spread", refused, unspread)
+			}
+			w.expect(healthy, taken, 1)
+		})
 	}
 }
 

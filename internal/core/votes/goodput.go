@@ -20,6 +20,11 @@ type goodput struct {
 	before float64  // bytes a second that were acked in the one before
 	// misses await a sign of life from their peers. One that is dead says nothing about the uplink.
 	misses []miss
+	// loser is the live peer that last missed a handoff, at lostAt. At sharedAt another one had just done so too.
+	loser            *peer.Peer
+	lostAt, sharedAt env.Time
+	// hasOtherThan reports whether the node has a live peer beside one.
+	hasOtherThan func(*peer.Peer) bool
 
 	mean float64 // bytes a second that are acked
 	// shortUntil is when the latest shortage ends.
@@ -41,8 +46,8 @@ type miss struct {
 	job  *ownJob
 }
 
-func newGoodput(e *env.Env, c *credit) *goodput {
-	return &goodput{env: e, credit: c, distances: map[*peer.Peer]time.Duration{}}
+func newGoodput(e *env.Env, c *credit, hasOtherThan func(*peer.Peer) bool) *goodput {
+	return &goodput{env: e, credit: c, hasOtherThan: hasOtherThan, distances: map[*peer.Peer]time.Duration{}}
 }
 
 // distance returns a peer's round trip without the modem's queue. The peer's own figure takes in a queue
@@ -122,6 +127,21 @@ func (g *goodput) reached() {
 	}
 }
 
+// lostTo notes that a live peer has missed a handoff.
+func (g *goodput) lostTo(p *peer.Peer) {
+	now := g.env.Now()
+	if g.loser != nil && g.loser != p && now-g.lostAt < missMemory {
+		g.sharedAt = now
+	}
+	g.loser, g.lostAt = p, now
+}
+
+// uplinkToBlame reports whether the latest misses are the uplink's. Those of a single peer are that peer's fault,
+// unless there is no other to compare it with.
+func (g *goodput) uplinkToBlame() bool {
+	return g.sharedAt > 0 && g.env.Now()-g.sharedAt < missMemory || !g.hasOtherThan(g.loser)
+}
+
 // measure ends the present period, if it is long enough.
 func (g *goodput) measure() {
 	now := g.env.Now()
@@ -138,6 +158,7 @@ func (g *goodput) measure() {
 		alive := m.to.Heard > m.left+m.to.SmoothedRTT()
 		if alive {
 			lost += wireSize(m.job.votes)
+			g.lostTo(m.to)
 		}
 		return alive
 	})
@@ -149,7 +170,7 @@ func (g *goodput) measure() {
 	}
 	g.standing = g.bytes > 0 && g.leastQueueing > standingQueue+g.env.Lag()
 	// Misses show late. After a burst, one lost parcel would outweigh the few acks that still come.
-	if lost > max(g.bytes/2, leastLoss) && g.credit.lagging() {
+	if lost > max(g.bytes/2, leastLoss) && g.credit.lagging() && g.uplinkToBlame() {
 		g.mean = min(g.mean, max(rate, g.before))
 		g.shortUntil = now + missMemory
 	}

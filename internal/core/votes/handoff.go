@@ -130,9 +130,9 @@ func (j *job) AckDelay(to *peer.Peer) time.Duration {
 	switch {
 	case j.message.Patient:
 		return j.delay + ackHold
-	case j.own != nil && j.message.Gather:
+	case j.own != nil:
 		// Nobody else has these votes, and two tries with an inflated timeout would outlast their window.
-		excess := to.Timeout() - (to.RTT + gathererSpread + 2*to.Holdup())
+		excess := to.Timeout() - (to.RTT + ownSpread + 2*to.Holdup())
 		return j.delay - max(excess, 0)
 	}
 	return j.delay

@@ -57,6 +57,10 @@ type node struct {
 	judge    func(*wire.Vote) chain.Verdict
 	private  []*peer.Peer // for which it is a sentry
 	hidden   bool         // behind sentries
+	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
+	// The downlink's queue is empty at drained.
+	choked  float64
+	drained env.Time
 
 	link          *uplink.Scheduler
 	wake          *env.Timer
@@ -176,15 +180,30 @@ func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, boo
 		n.w.t.Fatalf("a node sent a %T that does not parse: %v", m, err)
 	}
 	n.sent += uplink.WireSize(m)
-	if n.w.rand.Float64() >= n.w.loss {
-		receiver := to.Session.(*node)
-		n.w.clock.After(receiver.turnAfter(oneWay), func() {
+	receiver := to.Session.(*node)
+	queueing, fits := receiver.queueDown(uplink.WireSize(m))
+	if n.w.rand.Float64() >= n.w.loss && fits {
+		n.w.clock.After(receiver.turnAfter(oneWay+queueing), func() {
 			for _, m := range parsed.Messages {
 				receiver.hear(n, m)
 			}
 		})
 	}
 	return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
+}
+
+// queueDown returns how long a datagram waits for a choked downlink, and whether its queue of 64 KB has room.
+func (n *node) queueDown(bytes int) (wait time.Duration, fits bool) {
+	if n.choked == 0 {
+		return 0, true
+	}
+	now := n.w.clock.Now()
+	wait = max(n.drained-now, 0) + uplink.Duration(bytes, n.choked)
+	if wait > uplink.Duration(64<<10, n.choked) {
+		return 0, false
+	}
+	n.drained = now + wait
+	return wait, true
 }
 
 // do runs one event on the node, as a driver would.

@@ -17,6 +17,16 @@ func (o *outbox) members() []*peer.Peer {
 	return contacts
 }
 
+// hasOtherThan reports whether a live member is left without one peer.
+func (o *outbox) hasOtherThan(one *peer.Peer) bool {
+	return slices.ContainsFunc(o.members(), func(p *peer.Peer) bool { return p != one && p.Usable(o.env.Now()) })
+}
+
+// fit reports whether a peer should be handed own votes. On a short uplink every path loses them.
+func (o *outbox) fit(p *peer.Peer) bool {
+	return o.paths.sound(p) || p.Usable(o.env.Now()) && o.goodput.short()
+}
+
 // awaitMembers takes votes for which there is no peer. They are tried again, unless the node has always been alone.
 func (o *outbox) awaitMembers(votes []*wire.Vote) {
 	if o.silence.everAnswered {
@@ -71,10 +81,10 @@ func (o *outbox) handToMembers(votes []*wire.Vote, again bool) (bytes int) {
 }
 
 // without returns the members that a vote is still to be sent to. Once some have it, those
-// that are silent or never ack are left to recovery, so that they cannot hold up the voter.
+// that are silent or lossy, or never ack, are left to recovery, so that they cannot hold up the voter.
 func (o *outbox) without(c *custody, members []*peer.Peer) []*peer.Peer {
 	return slices.DeleteFunc(slices.Clone(members), func(p *peer.Peer) bool {
-		hopeless := c.tries > memberTries || !p.Usable(o.env.Now())
+		hopeless := c.tries > memberTries || !o.fit(p)
 		return slices.Contains(c.holders, p) || len(c.holders) > 0 && hopeless
 	})
 }

@@ -53,6 +53,7 @@ type outbox struct {
 	credit   *credit
 	flights  *flights
 	silence  silence
+	paths    paths
 
 	votes map[*wire.Vote]*custody
 	// queue is the votes that wait, oldest first. Those that got out meanwhile are skipped.
@@ -74,7 +75,8 @@ func newOutbox(r *relay) *outbox {
 		env: r.env, out: r.out, window: r.window, relay: r, credit: &credit{env: r.env, load: r.load},
 		votes: map[*wire.Vote]*custody{}, copies: 1, silence: silence{env: r.env},
 	}
-	o.goodput = newGoodput(o.env, o.credit)
+	o.paths = paths{env: o.env, byPeer: map[*peer.Peer]*path{}}
+	o.goodput = newGoodput(o.env, o.credit, o.hasOtherThan)
 	o.flights = &flights{env: o.env, credit: o.credit, goodput: o.goodput}
 	o.carriers = newCarriers(o)
 	o.timer = o.env.NewTimer(func() {

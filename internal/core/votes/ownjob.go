@@ -51,6 +51,7 @@ func (j *ownJob) rank() int64 {
 func (j *ownJob) missed(to *peer.Peer, left env.Time) {
 	if !j.overtaken {
 		j.outbox.goodput.missed(miss{to, left, j})
+		j.outbox.paths.missed(to)
 	}
 }
 
@@ -60,6 +61,7 @@ func (j *ownJob) acked(from *peer.Peer) {
 	j.settle()
 	queueing := o.env.Now() - j.left - o.goodput.distance(from)
 	o.goodput.acked(j, queueing)
+	o.paths.acked(from)
 	for _, vote := range j.votes {
 		o.credit.acked(vote)
 		switch c := o.votes[vote]; {

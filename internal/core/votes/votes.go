@@ -131,6 +131,7 @@ func (v *Votes) Forget(p *peer.Peer) {
 	delete(v.relay.handoffs.lastEcho, p)
 	delete(v.relay.outbox.carriers.records, p)
 	delete(v.relay.outbox.goodput.distances, p)
+	delete(v.relay.outbox.paths.byPeer, p)
 }
 
 // Status reports the present state.

@@ -1,0 +1,47 @@
+package votes
+
+import (
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+)
+
+// paths finds the peers that lose much of what they are handed, as one with a slow downlink does. Such a peer
+// is heard and still does some of its work, so neither its silence nor its score gives it away.
+type paths struct {
+	env    *env.Env
+	byPeer map[*peer.Peer]*path
+}
+
+// path is what has lately become of the own votes that went to one peer.
+type path struct {
+	acked, missed fading // handoffs
+	lossyUntil    env.Time
+}
+
+func (ps *paths) to(p *peer.Peer) *path {
+	known := ps.byPeer[p]
+	if known != nil {
+		return known
+	}
+	fresh := new(path)
+	if !p.Gone {
+		ps.byPeer[p] = fresh
+	}
+	return fresh
+}
+
+func (ps *paths) acked(p *peer.Peer) { ps.to(p).acked.add(ps.env.Now(), 1) }
+
+func (ps *paths) missed(p *peer.Peer) {
+	now, path := ps.env.Now(), ps.to(p)
+	path.missed.add(now, 1)
+	if path.missed.value(now) > max(path.acked.value(now)*lossyShare, fewMisses) {
+		path.lossyUntil = now + Window
+	}
+}
+
+// sound reports whether a peer is live, and has lately acked most of what it was handed.
+func (ps *paths) sound(p *peer.Peer) bool {
+	now, path := ps.env.Now(), ps.byPeer[p]
+	return p.Usable(now) && (path == nil || now >= path.lossyUntil)
+}

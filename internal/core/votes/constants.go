@@ -90,6 +90,9 @@ const (
 	serveShare = 0.3
 	// pushedShare of a member's downlink is pushed to it at most, and it fetches up to fetchShare.
 	pushedShare, fetchShare = 0.7, 0.3
+	// A member is pushed pushBurst of that share at once, and the rest in parts of pushPart. More delays votes less,
+	// and overflows shorter queues. Votes that would wait for over longestPace are left to recovery.
+	pushBurst, pushPart, longestPace = 15 * time.Millisecond, 10 * time.Millisecond, 2 * time.Second
 
 	// Other nodes' votes are dropped while relayBacklog of votes waits for the uplink, and handoffs are
 	// not rerouted at rerouteBacklog.

@@ -17,6 +17,8 @@ const (
 	noCeiling = math.MaxUint16
 	// loadPeriod is the least time over which the load is measured, and loadMemory how long it is remembered.
 	loadPeriod, loadMemory = 200 * time.Millisecond, time.Second
+	// meanMemory is longer than a round of consensus. More finds a downlink too slow later.
+	meanMemory = 3 * time.Second
 	// maxRankSample bounds the ranks that are sorted to find a ceiling.
 	maxRankSample = 4096
 )
@@ -37,6 +39,8 @@ type load struct {
 	rate float64
 	// peakBytes is bytes a second. A rise counts at once, since too few relays cost more than too many.
 	peakBytes float64
+	// meanBytes is bytes a second over several seconds, which is what a downlink has to carry.
+	meanBytes float64
 	excess    float64 // votes beyond Capacity, not yet made up for
 
 	// backlog is how long the oldest of the votes for this node alone has waited, beyond its tick.
@@ -97,6 +101,7 @@ func (l *load) measure() {
 	kept := math.Exp(-float64(period) / float64(loadMemory))
 	l.rate = kept*l.rate + (1-kept)*rate
 	l.peakBytes = max(bytes, kept*l.peakBytes+(1-kept)*bytes)
+	l.meanBytes += (bytes - l.meanBytes) * (1 - math.Exp(-float64(period)/float64(meanMemory)))
 	l.excess = min(max(0, l.excess+float64(l.count)-Capacity*period.Seconds()), capacityBurst)
 
 	switch {

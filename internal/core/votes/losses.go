@@ -1,14 +1,12 @@
 package votes
 
 import (
-	"time"
-
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// fullSlot is the votes in a slot at Capacity. It bounds what a false tally can add to the count of losses.
-const fullSlot = Capacity << slotBits / int(time.Second/time.Microsecond)
+// lossBurst and Capacity bound what false tallies can add to the count of losses, as they bound the genuine votes.
+const lossBurst = capacityBurst + Capacity
 
 // losses counts the votes that peers had and that never reached this node, because the push missed them and
 // recovery did not make up for it. Only an operator reads the count: nothing is decided by it.
@@ -16,6 +14,8 @@ type losses struct {
 	env    *env.Env
 	window *window
 	ring   [ringSlots]slotCounts
+	// counted is charged with the losses that are counted.
+	counted env.Bucket
 }
 
 // slotCounts is how many votes of one slot came here, held or dropped, and the most that a peer has had.
@@ -53,7 +53,7 @@ func (l *losses) told(tally *wire.VoteTally) {
 	for i, sum := range tally.Slots {
 		c := l.of(tally.First+uint64(i), wall)
 		if c != nil {
-			c.most = max(c.most, int(min(uint64(sum.Count), uint64(fullSlot))))
+			c.most = max(c.most, int(min(uint64(sum.Count), lossBurst)))
 		}
 	}
 }
@@ -73,8 +73,12 @@ func (l *losses) expire(waiting func(end uint64) map[uint64]idSet) {
 }
 
 func (l *losses) close(c *slotCounts) {
-	if c.most > c.came {
-		l.env.Add("drop_vote_never_came", c.most-c.came)
+	lost := c.most - c.came
+	for lost > 0 && !l.counted.Take(l.env.Now(), float64(lost), Capacity, lossBurst) {
+		lost /= 2
+	}
+	if lost > 0 {
+		l.env.Add("drop_vote_never_came", lost)
 	}
 	*c = slotCounts{}
 }

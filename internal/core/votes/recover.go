@@ -262,7 +262,7 @@ func (r *recovery) differs(s *slot, waiting idSet, theirs wire.SlotSum) bool {
 // mayFetch reports whether the node has room for more votes than the push brings.
 func (r *recovery) mayFetch() bool {
 	_, down := r.out.uplink.Rates()
-	return !r.intake.behind() && !r.out.waits(relayBacklog) && r.load.peakBytes < down*pushedShare
+	return !r.intake.behind() && !r.out.waits(relayBacklog) && r.load.meanBytes < down*pushedShare
 }
 
 // afford charges votes that are to be fetched to maxFetch and to the downlink's share, or to neither.

@@ -36,15 +36,16 @@ func addTo[K comparable](piles []pile[K], key K, votes ...*wire.Vote) []pile[K] 
 
 // relay pushes accepted votes on. It holds them only while a batch is being settled.
 type relay struct {
-	env      *env.Env
-	table    peer.Table
-	router   *route.Router
-	out      *sender
-	window   *window
-	load     *load
-	crews    *crews
-	handoffs *handoffs
-	outbox   *outbox
+	env       *env.Env
+	table     peer.Table
+	router    *route.Router
+	out       *sender
+	window    *window
+	load      *load
+	crews     *crews
+	handoffs  *handoffs
+	outbox    *outbox
+	downlinks *downlinks
 	// awaitLastHop has votes wait for the last hop's tick.
 	awaitLastHop func([]*wire.Vote, duty)
 
@@ -62,6 +63,7 @@ func newRelay(c Config, out *sender, w *window, l *load) *relay {
 		crews: newCrews(c, out, w, l), handoffs: newHandoffs(out, c.Probe),
 	}
 	r.outbox = newOutbox(r)
+	r.downlinks = &downlinks{env: c.Env, out: out, load: l, busyUntil: map[*peer.Peer]env.Time{}}
 	return r
 }
 
@@ -89,9 +91,9 @@ func (r *relay) flush() {
 		r.cover(p.votes, p.key)
 	}
 	for _, p := range r.members {
-		r.sendToMembers(p.key.Members, p.votes)
+		r.downlinks.push(p.key.Members, p.votes)
 	}
-	r.sendToMembers(r.table.Private(), r.private)
+	r.downlinks.push(r.table.Private(), r.private)
 	r.members, r.private = nil, nil
 }
 
@@ -242,21 +244,4 @@ func (r *relay) pass(votes []*wire.Vote, d duty) bool {
 		}})
 	}
 	return true
-}
-
-// sendToMembers sends votes to nodes that pass nothing on. One whose downlink is too slow for all the
-// network's votes gets a share of them, so that they do not crowd out its blocks.
-func (r *relay) sendToMembers(members []*peer.Peer, votes []*wire.Vote) {
-	if len(votes) == 0 || len(members) == 0 {
-		return
-	}
-	messages := run(pack(votes), false)
-	for _, p := range members {
-		room := float64(p.DownKbit) * wire.Kbit * pushedShare
-		if room > 0 && room < r.load.peakBytes && room < r.load.peakBytes*r.env.Rand.Float64() {
-			r.env.Add("drop_vote_member_downlink", len(votes))
-			continue
-		}
-		r.out.send(p, rankLastHop, messages...)
-	}
 }

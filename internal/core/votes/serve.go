@@ -82,7 +82,7 @@ func (s *server) answerWant(from *peer.Peer, w *wire.VoteWant) {
 		return
 	}
 	s.env.Add("votes_served", served)
-	s.out.send(from, rankRecovery, run(packs, true)...)
+	s.outbox.relay.downlinks.answer(from, run(packs, true))
 }
 
 func (s *server) wanted(w *wire.VoteWant) (votes []*wire.Vote) {

@@ -129,6 +129,7 @@ func (v *Votes) Forget(p *peer.Peer) {
 	delete(v.server.askers, p)
 	delete(v.intake.forgedOwn, p)
 	delete(v.relay.handoffs.lastEcho, p)
+	delete(v.relay.downlinks.busyUntil, p)
 	delete(v.relay.outbox.carriers.records, p)
 	delete(v.relay.outbox.goodput.distances, p)
 	delete(v.relay.outbox.paths.byPeer, p)

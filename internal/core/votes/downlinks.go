@@ -1,0 +1,92 @@
+package votes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// downlinks pushes votes to members, each within pushedShare of its downlink, so that they do not crowd out its blocks.
+// A burst is spread out in time. Only a member that is too slow for the votes of several seconds goes without some.
+type downlinks struct {
+	env  *env.Env
+	out  *sender
+	load *load
+	// busyUntil is when a member's share will have carried all that was pushed to it, or waits to be.
+	busyUntil map[*peer.Peer]env.Time
+}
+
+// push sends votes to nodes that pass nothing on.
+func (d *downlinks) push(members []*peer.Peer, votes []*wire.Vote) {
+	if len(votes) == 0 || len(members) == 0 {
+		return
+	}
+	packs := pack(votes)
+	whole, bytes := run(packs, false), wireSize(votes)
+	for _, p := range members {
+		room := roomOf(p)
+		if room == 0 { // its downlink is unknown
+			d.out.send(p, rankLastHop, whole...)
+			continue
+		}
+		wait, takes := d.wait(p), uplink.Duration(bytes, room)
+		switch {
+		case room < d.load.meanBytes && room < d.load.meanBytes*d.env.Rand.Float64():
+			d.env.Add("drop_vote_member_downlink", len(votes))
+		case wait+takes <= pushBurst:
+			d.occupy(p, takes)
+			d.out.send(p, rankLastHop, whole...)
+		default:
+			d.pace(p, packs, room)
+		}
+	}
+}
+
+// pace sends a member each part of a run when its downlink has room for it. room is in bytes a second.
+func (d *downlinks) pace(p *peer.Peer, packs [][]*wire.Vote, room float64) {
+	for part := range slices.Chunk(packs, datagramsPerPart(room)) {
+		votes, bytes := 0, 0
+		for _, pack := range part {
+			votes += len(pack)
+			bytes += wireSize(pack)
+		}
+		if d.wait(p) > longestPace {
+			d.env.Add("drop_vote_member_downlink", votes)
+			continue
+		}
+		d.env.After(max(0, d.wait(p)+pushPart-pushBurst), func() { d.out.send(p, rankLastHop, run(part, false)...) })
+		d.occupy(p, uplink.Duration(bytes, room))
+	}
+}
+
+// answer sends the answer to a want at the pace of the push, so that it does not overflow the queue of the asker's link.
+// It does not wait for the push: the asker keeps its wants within fetchShare.
+func (d *downlinks) answer(to *peer.Peer, messages []wire.Message) {
+	perPart := len(messages)
+	if roomOf(to) > 0 {
+		// An asker that claims a slow link gets no more parts than fit in longestPace.
+		perPart = max(datagramsPerPart(roomOf(to)), len(messages)/int(longestPace/pushPart))
+	}
+	d.out.send(to, rankRecovery, messages[:min(perPart, len(messages))]...)
+	for first := perPart; first < len(messages); first += perPart {
+		part := messages[first:min(first+perPart, len(messages))]
+		d.env.After(time.Duration(first/perPart)*pushPart, func() { d.out.send(to, rankRecovery, part...) })
+	}
+}
+
+// roomOf returns the bytes a second that a peer may be pushed, or zero if its downlink is unknown.
+func roomOf(p *peer.Peer) float64 { return float64(p.DownKbit) * wire.Kbit * pushedShare }
+
+func datagramsPerPart(room float64) int { return max(1, int(room*pushPart.Seconds())/wire.MaxDatagram) }
+
+func (d *downlinks) wait(p *peer.Peer) time.Duration { return max(0, d.busyUntil[p]-d.env.Now()) }
+
+func (d *downlinks) occupy(p *peer.Peer, takes time.Duration) {
+	if !p.Gone {
+		d.busyUntil[p] = d.env.Now() + d.wait(p) + takes
+	}
+}

@@ -118,6 +118,9 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	note(stale > max(fewVotes, s.Votes.Delivered-earlier.Votes.Delivered) && earlier.UptimeSeconds > 0, "clock",
 		"Most votes carry a time far from this machine's clock, and are dropped. Set the clock, as with NTP.")
 	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so some are shed.")
+	missed := dropped("vote_never_came")
+	note(missed > max(fewVotes, (s.Votes.Delivered-earlier.Votes.Delivered)/100), "votes_missed",
+		"%d recent votes that peers had never reached this node. Its downlink may be too slow for them.", missed)
 	note(dropped("vote_not_spread") > 0, "votes_unspread",
 		"%d of this node's recent votes may have reached nobody: its link slowed or failed while they were on their way out.", dropped("vote_not_spread"))
 	return notes

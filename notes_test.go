@@ -36,6 +36,8 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 		{"late busy_cpu", "", func(s *Status) { s.BlockLatency.Count, s.LagSeconds = 6, 0.09 }},
 		{"busy_cpu", "", func(s *Status) { s.Drops["vote_check_queue_full"] = 500 }},
 		{"", "", func(s *Status) { s.LagSeconds = 0.02 }},
+		{"votes_missed", "", func(s *Status) { s.Drops["vote_never_came"], s.Votes.Delivered = 500, 9000 }},
+		{"", "", func(s *Status) { s.Drops["vote_never_came"], s.Votes.Delivered = 500, 90000 }},
 		{"votes_unspread", "", func(s *Status) { s.Drops["vote_not_spread"] = 1 }},
 		{"clock", "", func(s *Status) { s.Drops["vote_outside_window"] = 500 }},
 		{"", "", func(s *Status) { s.Drops["vote_outside_window"], s.Votes.Delivered = 500, 9000 }},

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/pull/serve"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
 
 // oldBlocks returns so many blocks of 500 KB, which each of the holders saves.
@@ -83,4 +86,42 @@ func noChunks(m wire.Message) wire.Message {
 		return nil
 	}
 	return m
+}
+
+// The read of so large a block costs more than a holder that has earned nothing can grant.
+func TestTheLastHolderServesABlockThatHadSpreadBeforeTheOthersLostIt(t *testing.T) {
+	r, b := newRig(t, 6), newSample(0, 1, 16_000_000)
+	n, last, others := r.nodes[0], r.nodes[1], r.nodes[2:]
+	storetest.Must(t, last.store.Save(b.Header, b.body, history, r.env.Now()))
+	for _, other := range others {
+		other.hold(b, history)
+		other.alter = noChunks
+	}
+	n.want(b, history, last)
+	r.run(time.Second)
+	for _, other := range others {
+		other.disk = memfs.New()
+		other.startServer()
+	}
+	n.await(6*time.Second, 1)
+}
+
+func TestADryHolderFillsTheGapsThatAllOthersHaveInTheirStripes(t *testing.T) {
+	r, b := newRig(t, 6), newSample(0, 1, 16_000_000)
+	holder, l := r.nodes[0], b.Layout()
+	storetest.Must(t, holder.store.Save(b.Header, b.body, history, r.env.Now()))
+	for _, n := range r.nodes[1:] {
+		parts := n.fetcher.Collect(n.want(b, history, holder))
+		for stripe := range l.DataStripes() {
+			parts.AddProof(b.coded.Prove(b.Header, stripe))
+		}
+		for i, data := range b.coded.Shreds[:l.Data] {
+			if i%1000 != 0 {
+				parts.Add(new(peer.Peer), i, data)
+			}
+		}
+	}
+	for _, n := range r.nodes[1:] {
+		n.await(time.Second, 1)
+	}
 }

@@ -137,6 +137,17 @@ func TestALiveBlockPassesCatchUpWhichKeepsTheOrderOfPublishing(t *testing.T) {
 	}
 }
 
+func TestCatchUpDoesNotYieldTheLinkToAPushThatHardlyMoves(t *testing.T) {
+	r := newRig(t, 2)
+	holder, n := r.nodes[0], r.nodes[1]
+	n.pushArrives = true
+	blocks := oldBlocks(10, holder)
+	for _, b := range blocks {
+		n.want(b, history, holder)
+	}
+	n.await(3*time.Second, len(blocks))
+}
+
 func TestOneProducersMissingBlocksDoNotHoldUpAnothers(t *testing.T) {
 	r := newRig(t, 3)
 	n, holder, liar := r.nodes[0], r.nodes[1], r.nodes[2]

@@ -49,6 +49,8 @@ type node struct {
 	server     *serve.Server
 	peers      []*peer.Peer // by index, with nil for itself
 	private    []*peer.Peer
+	// pushArrives is what the fetcher is told of the push.
+	pushArrives bool
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
 	alter func(wire.Message) wire.Message
 
@@ -176,7 +178,7 @@ func (n *node) Private() []*peer.Peer              { return n.private }
 func (*node) Rates() (up, down float64)            { return linkRate, linkRate }
 func (*node) Sent(int)                             {}
 func (*node) Expects(block.Ref, time.Duration) int { return 0 }
-func (*node) Busy() bool                           { return false }
+func (n *node) Busy() bool                         { return n.pushArrives }
 func (*node) SayDone(block.Ref)                    {}
 
 // sample is a block and its encoding. Nothing here checks signatures.

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -44,6 +45,18 @@ func (n *Node) checkFolder() error {
 			filepath.Join(dir, datadir.NetworkFile), n.network.Name)
 	}
 	return err
+}
+
+// folderNotes names the files that the node goes on without.
+func (n *Node) folderNotes() []Note {
+	unread := n.store.Stats().Unread
+	if len(unread) == 0 {
+		return n.folder.damage
+	}
+	return append(slices.Clip(n.folder.damage), Note{"damaged_file", fmt.Sprintf(
+		"In %s, %s or the .idx file of that name cannot be read. The node leaves them alone and keeps trying. If they are lost "+
+			"for good, remove both, or run `larkcast force-ready`: the numbers of blocks that only they held may then be signed again.",
+		filepath.Join(n.config.DataDir, datadir.StoreDir), strings.Join(unread, ", "))})
 }
 
 func (n *Node) noteDamage(format string, args ...any) {

@@ -19,6 +19,7 @@ const (
 	CutOff     Reason = "it has not heard from its peers"
 	Behind     Reason = "it is fetching blocks that it missed"
 	CannotSave Reason = "it cannot save blocks"
+	CannotRead Reason = "it cannot read a part of its store"
 )
 
 // cutOffAfter without a datagram from any peer counts as a sleep too.
@@ -67,6 +68,8 @@ func (c *Chain) Why() Reason {
 		return ""
 	case c.saver.failing() || s != nil && c.upkeep.failed && !c.memorySaved():
 		return CannotSave
+	case c.unreadHoldsStart():
+		return CannotRead
 	case s == nil:
 		return c.readiness.lapse
 	case len(c.contacts()) == 0 && s.quorumAt == env.Never:

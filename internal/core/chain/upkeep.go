@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -13,6 +14,8 @@ import (
 
 const (
 	pruneEvery = 30 * time.Second
+	// firstReread is the shortest wait before a read that failed is tried again.
+	firstReread = time.Second
 	// headerWait lets a header's block arrive, which saves a sync for the header alone.
 	headerWait = 500 * time.Millisecond
 )
@@ -21,9 +24,10 @@ const (
 // to be done at the next tick.
 type upkeep struct {
 	running  bool
-	failed   bool   // the last change did
-	unsaved  []*log // those with a base or a latest header that the store may lack
-	revision uint64 // of the store, up to which the logs have been refreshed
+	failed   bool      // the last change did
+	unsaved  []*log    // those with a base or a latest header that the store may lack
+	revision uint64    // of the store, up to which the logs have been refreshed
+	faultAt  *env.Time // when a read of the disk last failed, or nil
 }
 
 // saveSoon has a log's new base or latest header written.
@@ -46,7 +50,7 @@ func (c *Chain) keepHouse() {
 		change = c.server.UnsavedBalance()
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
-	if now-c.pruned >= pruneEvery {
+	if c.pruneDue() {
 		keep := c.unconfirmed()
 		c.pruned, change = now, func() error { return c.Store.Prune(now, keep...) }
 	}
@@ -70,6 +74,23 @@ func (c *Chain) keepHouse() {
 			c.keepHouse()
 		},
 	})
+}
+
+// pruneDue reports whether it is time to prune. That also reads again what the disk has failed to read,
+// so after such a fault it comes sooner, at intervals that double.
+func (c *Chain) pruneDue() bool {
+	wait := pruneEvery
+	if at := c.upkeep.faultAt; at != nil {
+		wait = min(wait, max(firstReread, c.pruned-*at))
+	}
+	return c.Env.Now()-c.pruned >= wait
+}
+
+// unreadHoldsStart reports whether the start has to wait for a part of the store that cannot be read. The node may
+// have signed blocks there that no peer has. With no confirmations it cannot count on its peers for any block.
+func (c *Chain) unreadHoldsStart() bool {
+	signs := slices.ContainsFunc(c.publishing.keys, func(p *publisher) bool { return c.Network.IsProducer(p.Key) })
+	return c.starting() && !c.readiness.start.forced && (signs || c.Network.Confirmations == 0) && c.Store.Stats().Blind
 }
 
 // refreshChanged refreshes the logs that the store has changed.
@@ -146,7 +167,8 @@ func (c *Chain) noteDamage() {
 			}
 		}
 	}
-	if len(damaged) > 0 {
+	if len(damaged) > 0 || c.upkeep.faultAt == nil && len(c.Store.Stats().Unread) > 0 {
+		c.upkeep.faultAt = new(c.Env.Now())
 		c.refreshChanged() // for the producers that are not listed
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -33,17 +34,31 @@ const (
 var ErrLocked = errors.New("the data folder is in use by another node")
 
 // Lock creates dir if need be, and claims it until the result is closed or the process ends.
+//
+// The lock is on the folder itself, since anybody may remove a file in it. Earlier releases know only
+// the file, so that is locked too.
 func Lock(dir string) (io.Closer, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
-	lock := flock.New(filepath.Join(dir, lockFile))
-	if got, err := lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("data folder: %w", err)
-	} else if !got {
-		return nil, fmt.Errorf("%s: %w: stop that node, or choose another folder", dir, ErrLocked)
+	all := locks{flock.New(dir, flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(dir, lockFile))}
+	for _, lock := range all {
+		if got, err := lock.TryLock(); err != nil {
+			return nil, errors.Join(fmt.Errorf("data folder: %w", err), all.Close())
+		} else if !got {
+			return nil, errors.Join(fmt.Errorf("%s: %w: stop that node, or choose another folder", dir, ErrLocked), all.Close())
+		}
 	}
-	return lock, nil
+	return all, nil
+}
+
+type locks []*flock.Flock
+
+func (all locks) Close() (err error) {
+	for _, lock := range slices.Backward(all) {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
 }
 
 // Bind notes which network the folder's blocks belong to. Once it has blocks it refuses any other,

@@ -99,3 +99,20 @@ func TestPeersAreRemembered(t *testing.T) {
 		t.Fatal(got, err)
 	}
 }
+
+func TestAFolderStaysLockedWhenItsLockFileIsRemoved(t *testing.T) {
+	dir := t.TempDir()
+	first, err := Lock(dir)
+	if err := errors.Join(err, os.Remove(filepath.Join(dir, lockFile))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Lock(dir); !errors.Is(err, ErrLocked) {
+		t.Fatalf("a second lock gives %v", err)
+	}
+	first.Close()
+	second, err := Lock(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second.Close()
+}

@@ -31,10 +31,10 @@ func (s *Store) compact() error {
 		var items []Item
 		for _, e := range kept[g] {
 			body, err := s.readBody(e)
-			if err != nil {
+			if err != nil && !unreadable(err) {
 				return err
 			} else if body == nil {
-				s.dropDamaged(e)
+				s.setAside(e, false)
 				continue
 			}
 			items = append(items, Item{Header: e.header, Body: body, moved: e})
@@ -54,7 +54,7 @@ func (s *Store) sparseSegments() (sparse []*segment) {
 	defer s.mu.RUnlock()
 	var dropped, copied int64
 	for _, g := range s.segments {
-		if g.live > 0 && g.live <= g.size*3/4 {
+		if g.live > 0 && g.live <= g.size*3/4 && g.aside == 0 && g.unread == nil {
 			sparse, dropped = append(sparse, g), dropped+g.size-g.live
 		}
 	}

@@ -50,7 +50,7 @@ func (s *Store) loadConsumers(files map[string]int64) error {
 	if marked && !s.consumerLog.among(files) {
 		err = fmt.Errorf("%w: the file %q is missing, though there were consumers", ErrDamaged, consumersFile+journalSuffix)
 	}
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, errUnread) {
 		return fmt.Errorf("%w; restore that file, or to start without consumers, whose blocks will then be pruned, remove it and %q",
 			err, consumersMarker)
 	}

@@ -43,29 +43,43 @@ func same(path string, known fs.FileInfo) (int64, error) {
 
 func (d dir) change(op func() error) error {
 	if _, err := same(d.path, d.info); err != nil {
-		return fmt.Errorf("%w: restart the node", err)
+		return fmt.Errorf("%w: put it back, or restart the node", err)
 	}
 	return op()
 }
 
-// List finds nothing in a directory that is gone.
+func (d dir) removed() error { return fmt.Errorf("%s was %w", d.path, ErrRemoved) }
+
 func (d dir) List() (map[string]int64, error) {
-	if _, err := same(d.path, d.info); errors.Is(err, ErrRemoved) {
-		return nil, nil
+	// All names are looked up in one open directory, so none seems gone because the directory has moved meanwhile.
+	root, err := os.OpenRoot(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, d.removed()
+	} else if err != nil {
+		return nil, err
 	}
-	entries, err := os.ReadDir(d.path)
+	defer root.Close()
+	if info, err := root.Stat("."); err != nil {
+		return nil, err
+	} else if !os.SameFile(info, d.info) {
+		return nil, d.removed()
+	}
+	open, err := root.Open(".")
 	if err != nil {
 		return nil, err
 	}
-	sizes := make(map[string]int64, len(entries))
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
+	defer open.Close()
+	names, err := open.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	sizes := make(map[string]int64, len(names))
+	for _, name := range names {
+		if info, err := root.Lstat(name); err == nil {
+			sizes[name] = info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			sizes[name] = UnknownSize
 		}
-		sizes[entry.Name()] = info.Size()
 	}
 	return sizes, nil
 }
@@ -118,7 +132,7 @@ func (d dir) Free() (int64, error) {
 	} else if disk.Blocks == 0 { // as a tmpfs without a size says
 		return unlimited, nil
 	}
-	return int64(min(float64(disk.Bavail)*float64(disk.Bsize), unlimited)), nil
+	return int64(min(float64(disk.Bavail)*float64(blockUnit(&disk)), unlimited)), nil
 }
 
 func (d dir) Rename(from, to string) error {

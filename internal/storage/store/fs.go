@@ -2,15 +2,15 @@ package store
 
 import (
 	"errors"
-	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
 // FS is one flat directory. It is safe for concurrent use. A full disk is reported as
 // syscall.ENOSPC or EDQUOT, a missing file as fs.ErrNotExist.
 type FS interface {
-	// List returns the size of every file by name.
+	// List returns the size of every file by name, or UnknownSize. It fails with ErrRemoved if the directory is gone.
 	List() (map[string]int64, error)
 	// Append opens a file for writing at its end, and creates it if need be.
 	Append(name string) (File, error)
@@ -38,6 +38,9 @@ type File interface {
 	Sync() error
 	Close() error
 }
+
+// UnknownSize stands for the size of a file that exists, but cannot be looked at.
+const UnknownSize = -1
 
 // unlimited is more room than any disk has.
 const unlimited = 1 << 60
@@ -73,8 +76,9 @@ func removeFile(disk FS, name string) error {
 	return nil
 }
 
-// unreadable tells a read that failed because the bytes are lost from one that failed because the
-// process is short of something, such as file descriptors, and may be tried again.
+// unreadable tells a read that the disk failed, so that the block is better fetched again, from one that failed
+// because the process is short of something. Neither shows that the bytes are lost.
 func unreadable(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	shortages := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
+	return err != nil && !slices.ContainsFunc(shortages, func(shortage error) bool { return errors.Is(err, shortage) })
 }

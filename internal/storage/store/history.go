@@ -29,8 +29,9 @@ type Range struct{ First, Last uint64 }
 
 // history is the index of one producer's blocks.
 type history struct {
-	entries []*entry // by sequence number, then in the order of saving
-	ranges  []Range  // the numbers in entries: sorted, and never touching
+	entries []*entry            // by sequence number, then in the order of saving
+	ranges  []Range             // the numbers in entries: sorted, and never touching
+	aside   map[uint64][]*aside // by sequence number
 	// arrivals has the number of each block that was added, in the order of saving, until that number is pruned.
 	arrivals []arrival
 	// forks has, in order, each number that is unlinked.

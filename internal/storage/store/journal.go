@@ -89,8 +89,7 @@ func parseLines(data []byte) (values [][]byte, damaged bool) {
 // readJournal passes a journal's snapshot and changes to apply, or else the content of format 1's file.
 func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func(T)) error {
 	name := j.name + journalSuffix
-	size, exists := files[name]
-	if !exists {
+	if _, exists := files[name]; !exists {
 		var state T
 		err := s.readMeta(files, j.name, &state)
 		if err == nil {
@@ -98,8 +97,8 @@ func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func
 		}
 		return err
 	}
-	data, err := s.fs.Read(name, 0, int(size))
-	if err != nil && !unreadable(err) {
+	data, err := s.readFile(files, name)
+	if err != nil {
 		return err
 	}
 	values, damaged := parseLines(data)

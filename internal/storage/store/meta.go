@@ -62,12 +62,11 @@ func (s *Store) noteDamagedFile(name string) {
 
 // readMeta leaves value as it is if the file is not among files.
 func (s *Store) readMeta(files map[string]int64, name string, value any) error {
-	size, exists := files[name]
-	if !exists {
+	if _, exists := files[name]; !exists {
 		return nil
 	}
-	data, err := s.fs.Read(name, 0, int(size))
-	if err != nil && !unreadable(err) {
+	data, err := s.readFile(files, name)
+	if err != nil {
 		return err
 	}
 	payload, whole := decodeMeta(data)

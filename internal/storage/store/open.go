@@ -62,22 +62,29 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	s.reserved.Store(files[ReserveFile])
+	s.reserved.Store(max(0, files[ReserveFile]))
 
+	var unsound []*entry
 	for _, id := range segmentIDs(files) {
-		s.lastID = id
-		if err := s.loadSegment(&segment{id: id}, files); err != nil {
+		g := &segment{id: id}
+		s.lastID, s.segments = id, append(s.segments, g)
+		found, err := s.loadSegment(g, files)
+		if err != nil {
 			return err
 		}
+		unsound = append(unsound, found...)
 	}
+	s.noteUnread()
+	s.setAbsentAside()
 	for _, ref := range damaged {
 		if e := s.byRef[ref]; e != nil {
-			if body, err := s.readBody(e); err != nil {
-				return err
-			} else if body == nil {
-				s.dropDamaged(e)
+			if body, _ := s.readBody(e); body == nil {
+				unsound = append(unsound, e)
 			}
 		}
+	}
+	for _, e := range unsound {
+		s.setAside(e, false)
 	}
 	return nil
 }
@@ -105,6 +112,9 @@ func (s *Store) loadHeads(files map[string]int64) (damaged []block.Ref, err erro
 	if missing || errors.Is(err, ErrDamaged) {
 		s.noteDamagedFile(headsFile + journalSuffix)
 		return damaged, nil
+	}
+	if errors.Is(err, errUnread) {
+		return nil, fmt.Errorf("%w; if that lasts, remove the file, and peers will tell the node what it said", err)
 	}
 	return damaged, err
 }
@@ -141,46 +151,5 @@ func (s *Store) upgrade() error {
 		return err
 	}
 	s.upgraded.Store(true)
-	return nil
-}
-
-func (s *Store) loadSegment(g *segment, files map[string]int64) error {
-	size, exists := files[g.file(segmentSuffix)]
-	g.size = size
-	s.segments = append(s.segments, g)
-	s.stats.Bytes += size
-
-	table, err := s.fs.Read(g.file(tableSuffix), 0, int(files[g.file(tableSuffix)]))
-	if err != nil && !unreadable(err) {
-		return err
-	}
-	records, sealed := parseTable(table)
-	if !exists {
-		// Pruning was interrupted, or somebody removed the file. Its numbers have been used either way.
-		for _, r := range s.salvageTable(table) {
-			s.noteLatest(s.edit(r.header.Producer), r.header, g)
-		}
-		return nil
-	}
-	var damaged []record
-	if !sealed {
-		if records, damaged, err = s.recoverSegment(g, records, len(table)); err != nil {
-			return err
-		}
-	}
-	for _, r := range records {
-		e := &entry{record: r, segment: g}
-		s.add(e)
-		s.clock = max(s.clock, r.saved)
-		if !sealed {
-			g.entries = append(g.entries, e)
-		}
-		if r.end() > size || slices.Contains(damaged, r) {
-			s.dropDamaged(e)
-		}
-	}
-	if !sealed {
-		s.mendTable(g, table)
-	}
 	return nil
 }

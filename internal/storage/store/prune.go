@@ -26,6 +26,7 @@ func (s *Store) Prune(now env.Time, keep ...Position) error {
 	return s.write(func() error {
 		s.clock = max(s.clock, s.epoch+now)
 		err := s.checkFiles()
+		s.retryAside()
 		s.measure()
 		s.dropExpired(keep)
 		if len(s.segments) > 0 && s.clock-s.onDisk >= clockInterval {
@@ -46,8 +47,9 @@ func (s *Store) dropExpired(keep []Position) {
 	)
 	for _, h := range s.all() {
 		s.mu.Lock()
-		expired := s.expired(h)
-		s.dropThrough(h, min(expired, s.released(h, keep)), &h.beforeBase)
+		expired, released := s.expired(h), s.released(h, keep)
+		s.dropThrough(h, min(expired, released), &h.beforeBase)
+		s.releaseAside(h, released, func(a *aside) bool { return s.clock-a.saved >= s.opts.Window+s.opts.Grace })
 		for name, a := range s.consumers {
 			if h.acknowledged(a) < expired {
 				laggards[name] = true
@@ -90,10 +92,10 @@ func (s *Store) dropUnlisted(unlisted []*history, keep []Position) {
 	}
 }
 
-// removeEmpty deletes the segments that hold no block any more.
+// removeEmpty deletes the segments that hold no block any more, not even one that is set aside.
 func (s *Store) removeEmpty() (err error) {
 	s.mu.RLock()
-	empty := slices.DeleteFunc(slices.Clone(s.segments), func(g *segment) bool { return g.live > 0 })
+	empty := slices.DeleteFunc(slices.Clone(s.segments), (*segment).needed)
 	s.mu.RUnlock()
 	if len(empty) > 0 {
 		err = s.writeHeads(s.heads())
@@ -159,6 +161,7 @@ func (s *Store) released(h *history, keep []Position) uint64 {
 
 // dropThrough drops a producer's blocks up to a number, and moves a position of its history up to them.
 func (s *Store) dropThrough(h *history, seq uint64, moved *Position) {
+	s.releaseAside(h, seq, func(*aside) bool { return true })
 	dropped := h.entries[:h.search(seq+1)]
 	if len(dropped) == 0 {
 		return

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
@@ -10,8 +11,8 @@ import (
 // maxDamaged bounds the lists of damaged blocks. The holes in Ranges tell of the rest.
 const maxDamaged = 4096
 
-// Read returns a held block's body, which has the header's hash. A block that is found damaged
-// leaves the index and is reported by TakeDamaged; saving it again heals it.
+// Read returns a held block's body, which has the header's hash. A block that does not read back
+// is set aside and reported by TakeDamaged. It returns when it is saved again, or a Prune can read it.
 func (s *Store) Read(h *block.Header) ([]byte, error) {
 	for {
 		e := s.lookup(h)
@@ -19,10 +20,10 @@ func (s *Store) Read(h *block.Header) ([]byte, error) {
 			return nil, ErrNotFound
 		}
 		body, err := s.readBody(e)
-		if body != nil || err != nil {
+		if body != nil || err != nil && !unreadable(err) {
 			return body, err
 		}
-		if s.dropDamaged(e) {
+		if s.setAside(e, false) {
 			_ = s.write(func() error { return s.writeHeads(s.heads()) }) // else the next change of the heads records it
 			// If its file is gone, so are its neighbours, and they are fetched together. Prune tries again.
 			_ = s.write(s.checkFiles)
@@ -32,100 +33,75 @@ func (s *Store) Read(h *block.Header) ([]byte, error) {
 	}
 }
 
-// readBody returns nil and no error if the body is damaged.
+// readBody returns nil and no error if it has read other bytes than the body.
 func (s *Store) readBody(e *entry) ([]byte, error) {
 	body, err := s.fs.Read(e.segment.file(segmentSuffix), e.bodyOffset(), int(e.header.Size))
-	if err != nil && !unreadable(err) {
-		return nil, err
-	}
 	if err != nil || s.opts.Suite.Sum(body) != e.header.Hash {
-		return nil, nil
+		return nil, err
 	}
 	return body, nil
 }
 
-// dropDamaged takes an entry out of the index, and reports whether it was still there.
-func (s *Store) dropDamaged(e *entry) (dropped bool) {
-	s.update(func() {
-		h := s.of(e.header.Producer)
-		if dropped = h.find(e.header) == e; !dropped {
-			return
-		}
-		h.delete(e)
-		s.release(h, e)
-		s.touch(h)
-		e.segment.damaged.Store(true)
-		s.stats.DamagedBlocks++
-		if len(s.damaged) < maxDamaged {
-			s.damaged = append(s.damaged, e.header)
-		}
-		if len(s.unhealed) < maxDamaged {
-			s.unhealed[e.header.Ref()] = true
-		}
-	})
-	return dropped
-}
-
-// TakeDamaged returns the blocks that were found damaged since the last call.
-func (s *Store) TakeDamaged() (damaged []*block.Header) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	damaged, s.damaged = s.damaged, nil
-	return damaged
-}
-
-// checkFiles finds the files that were removed or cut short under the store. Their blocks count as
-// damaged, and what the small files said is written again. The caller holds writing.
+// checkFiles finds the files that were removed or cut short under the store, or are back. Blocks that are
+// absent are set aside, and what the small files said is written again. The caller holds writing.
 func (s *Store) checkFiles() error {
 	files, err := s.fs.List()
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrRemoved) {
 		return err
 	}
-	left := map[*segment]int64{}
+	if err == nil {
+		err = s.retryUnread(files)
+	}
+	s.mu.Lock()
 	for _, g := range s.segments {
-		if size := files[g.file(segmentSuffix)]; size < g.size {
-			left[g] = size
-		}
+		s.resize(g, g.size, files[g.file(segmentSuffix)])
 	}
-	if len(left) > 0 {
-		s.dropLost(left)
+	s.mu.Unlock()
+	blocksLost := s.setAbsentAside()
+	if files == nil {
+		return err
 	}
-	lost := func(j *journal) bool { return files[j.name+journalSuffix] < int64(j.size) }
+
+	lost := func(j *journal) bool {
+		size := files[j.name+journalSuffix]
+		return size != UnknownSize && size < int64(j.size)
+	}
 	s.journaling.Lock()
-	s.reserved.Store(files[ReserveFile])
+	if size := files[ReserveFile]; size != UnknownSize {
+		s.reserved.Store(size)
+	}
 	if _, exists := files[formatFile]; !exists {
 		s.upgraded.Store(false)
 	}
-	if len(s.consumers) > 0 && (lost(&s.consumerLog) || files[consumersFile]+files[consumersFile+journalSuffix] == 0) {
-		err = s.replaceConsumers(s.consumers)
+	if len(s.consumers) > 0 && (lost(&s.consumerLog) || files[consumersFile] == 0 && files[consumersFile+journalSuffix] == 0) {
+		err = errors.Join(err, s.replaceConsumers(s.consumers))
 	}
 	headsLost := lost(&s.headLog)
 	s.journaling.Unlock()
-	if len(left) > 0 || headsLost {
+	if blocksLost || headsLost {
 		err = errors.Join(err, s.writeHeads(s.heads()))
 	}
 	return err
 }
 
-// dropLost drops the blocks beyond what is left of some segments.
-func (s *Store) dropLost(left map[*segment]int64) {
-	var lost []*entry
+// setAbsentAside sets aside the blocks that lie beyond what is left of their segments, and reports whether
+// there were any. The caller holds writing.
+func (s *Store) setAbsentAside() bool {
+	if !slices.ContainsFunc(s.segments, func(g *segment) bool { return g.absent > 0 }) {
+		return false
+	}
+	var absent []*entry
 	for _, h := range s.all() {
 		s.mu.RLock()
 		for _, e := range h.entries {
-			if size, cut := left[e.segment]; cut && e.end() > size {
-				lost = append(lost, e)
+			if e.end() > e.segment.present() {
+				absent = append(absent, e)
 			}
 		}
 		s.mu.RUnlock()
 	}
-	for _, e := range lost {
-		s.dropDamaged(e)
+	for _, e := range absent {
+		s.setAside(e, true)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for g, size := range left {
-		s.stats.Bytes, g.size = s.stats.Bytes-g.size+size, size
-		g.damaged.Store(true)
-	}
+	return len(absent) > 0
 }

@@ -64,7 +64,7 @@ func (r *Reader) readAt(p []byte, at int) error {
 		return ErrNotFound
 	}
 	err := r.store.fs.ReadInto(e.segment.file(segmentSuffix), e.bodyOffset()+int64(at), p)
-	if err != nil && unreadable(err) {
+	if unreadable(err) {
 		return r.fault()
 	}
 	return err

@@ -9,49 +9,65 @@ import (
 // searchBytes is how much is read at a time in the search for a record.
 const searchBytes = 64 << 10
 
-// recoverSegment adds to the records of an unfinished table, of tableBytes, those that follow in the segment
-// and whose save has ended. It also returns those of them whose bodies it has found damaged.
-func (s *Store) recoverSegment(g *segment, listed []record, tableBytes int) (all, damaged []record, err error) {
-	var from int64
-	for _, r := range listed {
-		from, tableBytes = r.end(), tableBytes-r.size()
-	}
-	found, err := s.scan(g, from)
-	if err != nil {
-		return nil, nil, err
-	}
-	s.stats.DroppedBytes += max(0, g.size-from)
-	name, unsynced := g.file(segmentSuffix), false
+// recovery is one walk through a segment whose table is unfinished.
+type recovery struct {
+	store   *Store
+	segment *segment
+	size    int64 // of its file
+
+	failed  bool            // a read did, so there may be more than was found
+	damaged []record        // saved, but their bodies do not read back
+	torn    []*block.Header // see TakeTorn
+	dropped int64           // bytes that belong to no record that counts
+}
+
+// recover adds to the records of the table, which has tableSize bytes, those that follow in the segment
+// and whose save has ended.
+func (v *recovery) recover(listed []record, tableSize int) ([]record, error) {
+	from := endOf(listed)
+	tableSize -= tableBytes(listed)
+	found := v.scan(from)
+	v.dropped = max(0, v.size-from)
+	disk, name, unsynced := v.store.fs, v.segment.file(segmentSuffix), false
 	for _, r := range found {
 		// The table grows only after a sync, so its length shows which have returned, whatever has become of its bytes.
-		inTable := tableBytes > 0
-		tableBytes -= r.size()
+		inTable := tableSize > 0
+		tableSize -= r.size()
 		// Only the last records can be torn or unsynced: a later one shows that their sync returned.
 		if r.offset >= found[len(found)-1].synced {
-			body, err := s.readBody(&entry{record: r, segment: g})
+			body, err := v.readBody(r)
 			switch {
-			case err != nil:
-				return nil, nil, err
 			case body == nil && inTable:
-				damaged = append(damaged, r)
+				v.damaged = append(v.damaged, r)
+			case err != nil:
+				v.failed = true
+				continue
 			case body == nil:
-				s.torn = append(s.torn, r.header)
+				v.torn = append(v.torn, r.header)
 				continue
 			default:
 				// After a failed sync the kernel may show bytes that no later sync writes, unless they are written again.
-				if err := errors.Join(s.fs.Overwrite(name, r.offset, r.copies()), s.fs.Overwrite(name, r.bodyOffset(), body)); err != nil {
-					return nil, nil, err
+				if err := errors.Join(disk.Overwrite(name, r.offset, r.copies()), disk.Overwrite(name, r.bodyOffset(), body)); err != nil {
+					return nil, err
 				}
 				unsynced = true
 			}
 		}
 		listed = append(listed, r)
-		s.stats.DroppedBytes -= r.end() - r.offset
+		v.dropped -= r.end() - r.offset
 	}
 	if unsynced {
-		err = syncFile(s.fs, name)
+		return listed, syncFile(disk, name)
 	}
-	return listed, damaged, err
+	return listed, nil
+}
+
+// readBody returns nil and no error if the file ends before the body does, or has other bytes there.
+func (v *recovery) readBody(r record) ([]byte, error) {
+	if r.end() > v.size {
+		return nil, nil
+	}
+	return v.store.readBody(&entry{record: r, segment: v.segment})
 }
 
 // TakeTorn returns the headers at the ends of segments whose bodies Open did not find whole. Either the save never
@@ -65,43 +81,38 @@ func (s *Store) TakeTorn() (torn []*block.Header) {
 }
 
 // scan walks from record to record, and returns those that are intact.
-func (s *Store) scan(g *segment, offset int64) (records []record, err error) {
-	for offset < g.size {
-		data, err := s.readPart(g, offset, maxRecord)
-		if err != nil {
-			return nil, err
-		}
-		if r, ok := parseRecord(data); ok && r.standsAt(offset) {
+func (v *recovery) scan(offset int64) (records []record) {
+	for offset < v.size {
+		if r, ok := parseRecord(v.read(offset, maxRecord)); ok && r.standsAt(offset) {
 			records, offset = append(records, r), r.end()
-		} else if offset, err = s.search(g, offset+1); err != nil {
-			return nil, err
+		} else {
+			offset = v.search(offset + 1)
 		}
 	}
-	return records, nil
+	return records
 }
 
 // search returns the offset of the first record from an offset on, or the segment's size. It reads
 // through bodies, which producers choose, so it believes only a record with the store's secret.
-func (s *Store) search(g *segment, from int64) (int64, error) {
-	for ; from < g.size && s.opts.Secret != 0; from += searchBytes {
-		data, err := s.readPart(g, from, searchBytes+maxRecord)
-		if err != nil {
-			return 0, err
-		}
+func (v *recovery) search(from int64) int64 {
+	secret := v.store.opts.Secret
+	for ; from < v.size && secret != 0; from += searchBytes {
+		data := v.read(from, searchBytes+maxRecord)
 		for i := range data {
-			if r, ok := parseRecord(data[i:]); ok && r.secret == s.opts.Secret && r.standsAt(from+int64(i)) {
-				return from + int64(i), nil
+			if r, ok := parseRecord(data[i:]); ok && r.secret == secret && r.standsAt(from+int64(i)) {
+				return from + int64(i)
 			}
 		}
 	}
-	return g.size, nil
+	return v.size
 }
 
-// readPart returns up to n bytes of a segment, or none if they are lost.
-func (s *Store) readPart(g *segment, offset, n int64) ([]byte, error) {
-	data, err := s.fs.Read(g.file(segmentSuffix), offset, int(min(n, g.size-offset)))
-	if unreadable(err) {
-		return nil, nil
+// read returns up to n bytes of the segment, or none if they cannot be read.
+func (v *recovery) read(offset, n int64) []byte {
+	data, err := v.store.fs.Read(v.segment.file(segmentSuffix), offset, int(min(n, v.size-offset)))
+	if err != nil {
+		v.failed = true
+		return nil
 	}
-	return data, err
+	return data
 }

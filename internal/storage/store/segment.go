@@ -28,11 +28,30 @@ type segment struct {
 	entries []*entry      // until it is sealed
 	begun   time.Duration // on the store's clock
 	live    int64         // bytes of the blocks in the index; guarded by mu
+	aside   int           // how many of its blocks are set aside; guarded by mu
+	absent  int64         // how many of its bytes the file lacked at the last look
+	unread  *unread       // nil once all of it is known
 	// damaged ends the appending, since the disk may be failing just there.
 	damaged atomic.Bool
 }
 
 func (g *segment) file(suffix string) string { return fmt.Sprintf("%016x%s", g.id, suffix) }
+
+// present returns how many of its bytes the file had at the last look.
+func (g *segment) present() int64 { return g.size - g.absent }
+
+// needed reports whether a segment holds, or may hold, a block that has not been released. The caller holds mu.
+func (g *segment) needed() bool { return g.live > 0 || g.aside > 0 || g.unread != nil }
+
+// resize notes how long a segment is, and how long its file. The caller holds writing and mu.
+func (s *Store) resize(g *segment, size, fileSize int64) {
+	s.stats.Bytes -= g.present()
+	g.size, g.absent = size, max(0, size-max(0, fileSize))
+	s.stats.Bytes += g.present()
+	if g.absent > 0 {
+		g.damaged.Store(true)
+	}
+}
 
 // parseName returns the number of the segment to which a file belongs.
 func parseName(name string) (id uint64, ok bool) {
@@ -128,7 +147,7 @@ func (s *Store) removeSegment(g *segment) error {
 		s.tainted = nil // the removal is synced when the next segment is begun
 	}
 	s.mu.Lock()
-	s.stats.Bytes -= g.size
+	s.stats.Bytes -= g.present()
 	s.mu.Unlock()
 	return removeFile(s.fs, g.file(tableSuffix))
 }

@@ -79,7 +79,11 @@ type Stats struct {
 	DamagedBlocks uint64
 	DamagedFiles  uint64   // small files that Open found damaged or missing, and could do without
 	DamagedNames  []string // of those files
-	DroppedBytes  int64    // of torn or unreadable records found by Open
+	DroppedBytes  int64    // of torn or damaged records found by Open
+	// Unread are the segments that could not be read to their ends. Each Prune tries again.
+	Unread []string
+	// Blind says that one of them may hold blocks that this node has signed, and does not know of.
+	Blind bool
 }
 
 // Store is safe for concurrent use. Methods that return no error only look at the index, whose

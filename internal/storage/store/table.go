@@ -91,9 +91,8 @@ func (s *Store) sealTable(g *segment) {
 
 // mendTable is sealTable for a table that an earlier run left unfinished, with the content found.
 // Records that it adds are synced, since the blocks may now leave the node.
-func (s *Store) mendTable(g *segment, found []byte) {
-	name, table := g.file(tableSuffix), encodeTable(g.entries)
-	g.entries = nil
+func (s *Store) mendTable(g *segment, entries []*entry, found []byte) {
+	name, table := g.file(tableSuffix), encodeTable(entries)
 	rest, intact := bytes.CutPrefix(table, found)
 	if !intact {
 		_ = s.replace(name, table)

@@ -39,6 +39,21 @@ func (o *outbox) awaitMembers(votes []*wire.Vote) {
 	}
 }
 
+// awaitReceipt takes votes that went to the neighbourhood. Where a crew sends them on, their return is the receipt.
+// A member that got them ahead of the crew would have others fetch them from it.
+func (o *outbox) awaitReceipt(votes []*wire.Vote) {
+	if o.relay.load.tick() == 0 {
+		o.askForReceipt(votes)
+		return
+	}
+	o.env.After(o.relay.load.pushTime(), func() {
+		left := o.left(votes, handedOff, nil)
+		if len(left) > 0 {
+			o.askForReceipt(left)
+		}
+	})
+}
+
 // askForReceipt hands one member a second copy of votes that went to the neighbourhood, where nobody acks.
 // Its ack shows that they have left this node, and recovery does the rest.
 func (o *outbox) askForReceipt(votes []*wire.Vote) {

@@ -31,6 +31,8 @@ type custody struct {
 	added  env.Time
 	tries  int
 	parcel *parcel // in which it last went to a carrier
+	// toNeighbours says that its first try went to the neighbourhood, where nobody acks.
+	toNeighbours bool
 	// Where no peer can carry it, holders are the members that have acked it, and awaited those that have yet to.
 	holders, awaited []*peer.Peer
 }
@@ -243,7 +245,10 @@ func (o *outbox) dispatch(votes []*wire.Vote, again bool) int {
 	}
 	o.relay.cover(votes, duty{relay: true, own: true})
 	if len(step.Cells) == 0 {
-		o.askForReceipt(votes)
+		for _, vote := range votes {
+			o.votes[vote].toNeighbours = true
+		}
+		o.awaitReceipt(votes)
 	}
 	return wireSize(votes)
 }
@@ -266,6 +271,11 @@ func (o *outbox) affords(step *route.Step, votes []*wire.Vote) bool {
 // returned notes that a peer has sent a vote which the node holds.
 func (o *outbox) returned(vote *wire.Vote, from *peer.Peer) {
 	c := o.votes[vote]
+	if c != nil && c.toNeighbours && c.tries == 1 {
+		o.silence.answered()
+		o.release(vote)
+		return
+	}
 	if c == nil || c.parcel == nil {
 		return
 	}

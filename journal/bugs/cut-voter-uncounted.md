@@ -24,6 +24,8 @@ Two older tests set their scene with casts that are now refused, and check what 
 
 Credit alone cannot stop a quiet voter: it never has 64 KB without an ack.
 
+The first fix asked for the ack at once. That member then had the vote ahead of the push, starved nodes fetched it twice, and `TestStarvedNodesDoNotCollapse` failed. Under a tick the crew's echo is now the receipt.
+
 ## Cost
 
 A quiet voter in a small network sends one more copy of each vote, and gets an ack. A voter that no peer answers refuses casts. A burst has no credit from votes that nobody acked.

@@ -127,6 +127,25 @@ func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
 	}
 }
 
+// The voter hears its peers' tallies, and neither their acks nor its own votes.
+func TestVotesThatEveryNodeHasAreNotCountedAsUnspread(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	for _, n := range w.nodes[1:] {
+		n.filter = func(m wire.Message) wire.Message {
+			if _, isAck := m.(*wire.VoteAck); isAck {
+				return nil
+			}
+			return mute(m)
+		}
+	}
+	cast := w.vote(w.nodes[:1], 20, time.Second)
+	w.run(2 * Window)
+	w.expect(w.nodes, cast, 1)
+	if counted := w.counted("drop_vote_not_spread"); counted > 0 {
+		t.Errorf("%d votes are counted as not spread", counted)
+	}
+}
+
 func TestANodeThatHasAlwaysBeenAloneOwesItsVotesToNobody(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	cast := w.vote(w.nodes, 500, 3*time.Second)

@@ -46,7 +46,7 @@ func (o *outbox) awaitReceipt(votes []*wire.Vote) {
 		o.askForReceipt(votes)
 		return
 	}
-	o.env.After(o.relay.load.pushTime(), func() {
+	o.env.After(o.relay.load.pushTime()*3/2, func() {
 		left := o.left(votes, handedOff, nil)
 		if len(left) > 0 {
 			o.askForReceipt(left)

@@ -145,11 +145,17 @@ func (o *outbox) release(vote *wire.Vote) {
 // giveUp ends the outbox's answering for a vote whose window is over. Members that lack a vote which
 // another member has acked count that loss themselves.
 func (o *outbox) giveUp(vote *wire.Vote) {
-	if len(o.votes[vote].holders) == 0 {
+	if len(o.votes[vote].holders) == 0 && !o.tallied(vote) {
 		o.env.Count("drop_vote_not_spread")
 	}
 	o.credit.unacked.remove(vote) // so that it earns no credit
 	o.release(vote)
+}
+
+// tallied reports whether the tally of a peer other than its carrier has shown a vote.
+func (o *outbox) tallied(vote *wire.Vote) bool {
+	s, last := o.window.slotOf(vote), o.votes[vote].parcel
+	return s != nil && slices.ContainsFunc(s.holders, func(p *peer.Peer) bool { return last == nil || p != last.carrier })
 }
 
 // expire gives up the votes that have been in the outbox for a whole window, wherever they are on their way.

@@ -1,7 +1,10 @@
 package votes
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -15,6 +18,9 @@ type slot struct {
 
 	bytes int
 	sum   wire.SlotSum // of the votes that are not withheld
+	whole wire.SlotSum // of all the votes
+	// holders are up to two peers whose tallies have shown all the votes. One of two is not a vote's carrier.
+	holders []*peer.Peer
 
 	wants  int  // how often it was asked for
 	agreed bool // some peer had just these votes
@@ -34,6 +40,16 @@ func (s *slot) add(v *wire.Vote) {
 	s.bytes += v.Size()
 	s.sum.Count++
 	s.sum.Sum += uint32(v.ShortID())
+	s.whole.Count++
+	s.whole.Sum += uint32(v.ShortID())
+	s.holders = nil
+}
+
+// told notes a peer's sum of the slot.
+func (s *slot) told(from *peer.Peer, theirs wire.SlotSum) {
+	if theirs == s.whole && len(s.holders) < 2 && !slices.Contains(s.holders, from) {
+		s.holders = append(s.holders, from)
+	}
 }
 
 // withhold takes one of the slot's votes out of its sum, or puts it back.

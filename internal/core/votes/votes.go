@@ -108,6 +108,7 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		if !m.Poll {
 			v.relay.outbox.silence.answered()
 		}
+		v.window.told(from, m)
 		v.intake.losses.told(m)
 		v.recovery.compare(from, m)
 	case *wire.VoteWant:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -147,6 +148,16 @@ func (w *window) tally(end uint64) *wire.VoteTally {
 		}
 	}
 	return t
+}
+
+// told notes a peer's tally.
+func (w *window) told(from *peer.Peer, tally *wire.VoteTally) {
+	for i, sum := range tally.Slots {
+		s := w.slot(tally.First + uint64(i))
+		if s != nil {
+			s.told(from, sum)
+		}
+	}
 }
 
 // oldest returns the first slot that is wholly inside the window.

@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 const (
@@ -21,9 +22,9 @@ const (
 	// since shreds take several times a body's size.
 	maxEncoding   = 3
 	encodingBytes = 16 << 20
-	// Until it is confirmed, a block is taken to need the uplink for pushCopies copies. The next waits
-	// while over pushAhead of that is left, or a burst would make all its blocks late together. On a
-	// fast link it is pushAheadBytes that bounds the pushes in memory.
+	// A draft waits while earlier blocks need the uplink for over pushAhead, or a burst would make all its
+	// blocks late together. On a fast link it is pushAheadBytes that bounds the pushes in memory. At most
+	// pushCopies copies of each count, so that the blocks which the node relays do not hold its own back.
 	pushCopies     = 2.5
 	pushAhead      = time.Second
 	pushAheadBytes = 48 << 20
@@ -279,10 +280,13 @@ func (c *Chain) finishAt(p *publisher, i int, progress Progress) {
 }
 
 // drainUnsent returns how much longer the unconfirmed blocks need the uplink, at its present rate.
+// That is never more than really waits there.
 func (c *Chain) drainUnsent() time.Duration {
 	all, now := &c.publishing, c.Env.Now()
 	up, _ := c.Uplink.Rates()
-	all.unsent, all.unsentAt = max(0, all.unsent-up*(now-all.unsentAt).Seconds()), now
+	all.unsent = max(0, all.unsent-up*(now-all.unsentAt).Seconds())
+	all.unsent = min(all.unsent, float64(c.Uplink.Backlog(wire.Live)))
+	all.unsentAt = now
 	return uplink.Duration(int(all.unsent), up)
 }
 

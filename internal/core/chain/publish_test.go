@@ -2,11 +2,14 @@ package chain_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -49,6 +52,7 @@ func TestPublishesMadeAtOnceAreNumberedInOrder(t *testing.T) {
 func TestABurstOfLargeBlocksWaitsForTheUplinkButNotForEver(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	w.isolate(0)
+	w.nodes[0].fillUplink(4 * 3 << 20 * 5 / 2) // as the push of the burst would
 	var last *chain.Progress
 	for range 4 {
 		last = w.nodes[0].offer(w.body(3<<20), 0)
@@ -57,6 +61,26 @@ func TestABurstOfLargeBlocksWaitsForTheUplinkButNotForEver(t *testing.T) {
 		t.Error("the whole burst was let out at once")
 	}
 	w.until(2*time.Second, "the last is pending", func() bool { return last.Header != nil })
+}
+
+func TestABurstDoesNotWaitForAnUplinkThatIsIdle(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	w.isolate(0)
+	var last *chain.Progress
+	for range 4 {
+		last = w.nodes[0].offer(w.body(3<<20), 0)
+	}
+	w.until(500*time.Millisecond, "the last is pending", func() bool { return last.Header != nil })
+}
+
+// fillUplink queues so many bytes of a push.
+func (n *node) fillUplink(bytes int) {
+	shreds := slices.Repeat([]wire.Message{&wire.Shred{Data: make([]byte, 1024)}}, 16)
+	n.turn(func() {
+		for range bytes / (16 * 1024) {
+			n.uplink.Queue(uplink.Run{To: n.Within(ident.Subtree{})[0], Class: wire.Live, Messages: shreds})
+		}
+	})
 }
 
 func TestBadPublishesAreRefusedAndARepeatIsNot(t *testing.T) {

@@ -109,9 +109,12 @@ func (c *Chain) judge(h *block.Header, age time.Duration, pushed bool) (*want, s
 	if cause := c.refusal(l, h, age); cause != "" {
 		return nil, c.refuse(cause)
 	}
-	usage, charged, over := c.quote(l, h, pushed)
+	usage, charged, over := c.quote(l, h)
+	if over == "" && pushed && !c.chargePush(&usage, h) {
+		return nil, c.refuse("drop_block_rate") // it is fetched instead
+	}
 	// Only a genuine header marks its producer as limited, and one a second keeps the mark. A higher one is news to reads.
-	marked := over != "" && l.limit == over && now-l.limitedAt < time.Second && h.Seq <= l.refused
+	marked := over != "" && c.limited(l) == over && now-l.limitedAt < time.Second && h.Seq <= l.refused
 	if !marked {
 		if !c.genuine(h) {
 			return nil, spread.Forged

@@ -48,13 +48,15 @@ type usage struct {
 	// pushed bounds the bursts that the node relays. saved bounds all its blocks, however they come,
 	// and keeps what was not used while the node ran: a partition may have held those blocks back.
 	pushed, saved allowance
-	// missed is the time before this run that saved may use too, and mayMiss the most that it can be.
+	// missed is the time before this run that saved may use too. mayMiss is the most that peers' ages can make it,
+	// or nil until the producer's first header of this run.
 	missed  allowance
 	mayMiss *allowance
 	unsaved int // bytes that wait for the disk
 
 	limit     Limit
 	limitedAt env.Time
+	pardoned  bool // the last refusal was for the rate, and the room has grown since
 	roomy     bool // the store had room for others at the last refusal for the share
 }
 
@@ -72,6 +74,10 @@ func (a allowance) since(t env.Time) allowance { return a.atLeast(allowance{t, t
 
 func (a allowance) atLeast(b allowance) allowance {
 	return allowance{max(a.blocks, b.blocks), max(a.bytes, b.bytes)}
+}
+
+func (a allowance) atMost(b allowance) allowance {
+	return allowance{min(a.blocks, b.blocks), min(a.bytes, b.bytes)}
 }
 
 func (a allowance) plus(b allowance) allowance {
@@ -97,22 +103,26 @@ func (a allowance) after(now env.Time, size uint32, limits network.Limits, burst
 }
 
 // quote returns a producer's usage after a new header, what saved was charged for it, and the limit
-// that forbids it, if any. It changes nothing, since the signature has yet to be checked.
-func (c *Chain) quote(l *log, h *block.Header, pushed bool) (u usage, charged allowance, over Limit) {
-	u, now, limits := l.usage, c.Env.Now(), c.Network.Limits
-	if pushed {
-		var ok bool
-		if u.pushed, ok = u.pushed.after(now, h.Size, limits, liveBurst); !ok {
-			return u, charged, OverRate
+// that forbids it, if any. It spends nothing, since the signature has yet to be checked.
+//
+// A block below the base is free: a stream has asked for it, and it is of no time that the allowance covers.
+func (c *Chain) quote(l *log, h *block.Header) (u usage, charged allowance, over Limit) {
+	c.measureAbsence(l)
+	u = l.usage
+	if h.Seq >= l.base {
+		charged = price(h.Size, c.Network.Limits)
+		if !c.chargeSaved(&u, charged) {
+			// Peers' ages can be too low. Most of them have applied the same limit, so the block is of the time missed.
+			if !c.mostHold(l, h.Seq) {
+				return u, charged, OverRate
+			}
+			u = l.usage
+			u.missed = u.missed.plus(charged).atMost(allowance{historyBurst, historyBurst}).atLeast(u.missed)
+			if !c.chargeSaved(&u, charged) {
+				return u, charged, OverRate
+			}
+			u.pardon()
 		}
-	}
-	// What was left unused is kept for historyBurst, be it of this run, of the time before or of a sleep.
-	missed := u.missed.plus(allowance{c.readiness.slept, c.readiness.slept})
-	oldest := missed.plus(allowance{now - historyBurst, now - historyBurst})
-	charged = price(h.Size, limits)
-	u.saved = u.saved.since(c.saver.started).atLeast(oldest).plus(charged)
-	if !u.saved.minus(missed).within(now, limits, liveBurst) {
-		return u, charged, OverRate
 	}
 	// On a disk that is full for everybody, blocks are still relayed, and wait in memory.
 	if errors.Is(c.Store.Room(h, int64(u.unsaved)), store.ErrShare) {
@@ -121,30 +131,82 @@ func (c *Chain) quote(l *log, h *block.Header, pushed bool) (u usage, charged al
 	return u, charged, ""
 }
 
-// allowMissed gives a starting node room to catch up on a producer, back to a block that a peer calls so old.
+// chargeSaved adds a block's price to a usage, and reports whether there was room for it.
+func (c *Chain) chargeSaved(u *usage, price allowance) bool {
+	now := c.Env.Now()
+	// What was left unused is kept for historyBurst, be it of this run, of the time before or of a sleep.
+	missed := u.missed.plus(allowance{c.readiness.slept, c.readiness.slept})
+	oldest := missed.plus(allowance{now - historyBurst, now - historyBurst})
+	u.saved = u.saved.since(c.saver.started).atLeast(oldest).plus(price)
+	return u.saved.minus(missed).within(now, c.Network.Limits, liveBurst)
+}
+
+// chargePush adds a pushed block to a usage, and reports whether the node may relay it. Anybody can push
+// an old header again, so a refusal says nothing of the producer.
+func (c *Chain) chargePush(u *usage, h *block.Header) (ok bool) {
+	u.pushed, ok = u.pushed.after(c.Env.Now(), h.Size, c.Network.Limits, liveBurst)
+	return ok
+}
+
+// mostHold reports whether most of the node's peers have long held a number of a producer.
+func (c *Chain) mostHold(l *log, seq uint64) bool {
+	respondents := c.respondents()
+	holders := count(l.claims, func(cl *claim) bool { return respondents.has(cl.row) && seq <= cl.Settled })
+	return seq > l.through && overHalf(holders, respondents.count)
+}
+
+// pardon withdraws a refusal for the rate, because it was made before the node knew how much time it had missed.
+func (u *usage) pardon() {
+	if u.limit == OverRate {
+		u.pardoned = true
+	}
+}
+
+// allowMissed gives the node room to catch up on a producer, back to a block that a peer calls so old.
 // The age is the peer's word, so the room ends where the node's own blocks show that it was still there.
-// Being unready thus lifts no limit: only time that the node has really missed does.
+// Only time that the node has really missed lifts a limit, and it does so whenever the node meets the blocks.
 func (c *Chain) allowMissed(l *log, age time.Duration) {
 	before := age - (c.Env.Now() - c.saver.started)
-	if !c.starting() || before <= 0 {
+	if before <= 0 {
 		return
 	}
+	c.measureAbsence(l)
+	missed := l.missed.atLeast(allowance{before, before}.atMost(*l.mayMiss))
+	if missed != l.missed {
+		l.missed = missed
+		l.pardon()
+	}
+}
+
+// measureAbsence works out how much time the node can have missed of a producer. It must do so before it
+// saves any block in this run, or that block would be charged twice.
+func (c *Chain) measureAbsence(l *log) {
 	if l.mayMiss == nil {
 		started := allowance{c.saver.started, c.saver.started}
 		l.mayMiss = new(started.minus(c.usedByHeld(l)))
 	}
-	l.missed = l.missed.atLeast(allowance{min(before, l.mayMiss.blocks), min(before, l.mayMiss.bytes)})
+}
+
+// publishedHeld returns when a held block was published. That is unknown if the store cannot tell how long it was closed.
+func (c *Chain) publishedHeld(h *block.Header) (published env.Time, known bool) {
+	now := c.Env.Now()
+	age, held := c.Store.Age(h, now)
+	return now - age - c.Store.Downtime(h), held && c.Store.KnowsDowntime(h)
 }
 
 // usedByHeld returns the allowance that a producer's latest held blocks used, each at the time of its publishing.
 // Those above a hole count by their size alone, since the time of the hole is still to be caught up on.
+// One of unknown age may be older than any allowance, and does not count.
 func (c *Chain) usedByHeld(l *log) allowance {
 	now := c.Env.Now()
 	used := allowance{now - historyBurst, now - historyBurst}
 	for _, h := range c.Store.Between(l.key, l.through-min(l.through, replayedBlocks), min(l.top, l.through+replayedBlocks)) {
+		published, known := c.publishedHeld(h)
+		if !known {
+			continue
+		}
 		if h.Seq <= l.through {
-			age, _ := c.Store.Age(h, now)
-			used = used.since(now - age - c.Store.Downtime(h))
+			used = used.since(published)
 		}
 		used = used.plus(price(h.Size, c.Network.Limits))
 	}
@@ -153,7 +215,7 @@ func (c *Chain) usedByHeld(l *log) allowance {
 
 // limited returns the limit for which a producer's blocks have lately been refused, or "".
 func (c *Chain) limited(l *log) Limit {
-	if c.Env.Now()-l.limitedAt >= limitedFor {
+	if l.pardoned || c.Env.Now()-l.limitedAt >= limitedFor {
 		return ""
 	}
 	return l.limit
@@ -177,6 +239,7 @@ func (c *Chain) noteLimited(l *log, h *block.Header, limit Limit) {
 		c.saver.limited = append(c.saver.limited, l)
 	}
 	l.limit, l.limitedAt = limit, c.Env.Now()
+	l.pardoned = false
 	if limit == OverShare {
 		l.roomy = c.Store.Roomy(h)
 		c.pruneSoon()

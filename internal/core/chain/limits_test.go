@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // greedyWorld has two producers within a rate limit, of which the first ignores it.
@@ -197,5 +198,143 @@ func TestAFalseAgeThatComesFirstDoesNotMakeALiveBlockOld(t *testing.T) {
 		if age, _ := n.Store.Age(h, n.env.Now()); age > 10*time.Second {
 			t.Errorf("pushed %v: the block is saved as %v old", pushed, age)
 		}
+	}
+}
+
+// backlogWorld has a producer that keeps just within its limit, and a last node that has missed two minutes of its blocks.
+// That node has come back while the others were out of reach, and has been declared ready.
+func backlogWorld(t *testing.T) (w *world, late *node, missed []*block.Header) {
+	w = idleWorld(t, 5, 1)
+	w.network.Limits.BlocksPerSecond = 1
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(w.nodes[0].publish(100))
+	late = w.nodes[4]
+	late.kill()
+	for range 120 {
+		missed = append(missed, w.nodes[0].publish(100))
+		w.run(time.Second)
+	}
+	w.isolate(late.index)
+	late.restart(nil)
+	late.turn(late.ForceReady)
+	w.ready(late)
+	return w, late, missed
+}
+
+func (w *world) catchesUpWithoutBlame(n *node, missed []*block.Header) {
+	w.t.Helper()
+	w.until(10*time.Second, "it has the backlog", func() bool { return n.holds(missed...) })
+	if limited := n.Limited(); len(limited) > 0 {
+		w.t.Errorf("it blames an honest producer: %v", limited)
+	}
+}
+
+func TestTheTimeThatANodeMissedCountsAfterItsStartToo(t *testing.T) {
+	w, late, missed := backlogWorld(t)
+	w.isolate()
+	w.catchesUpWithoutBlame(late, missed)
+}
+
+func TestBlocksThatMostPeersHoldAreTakenWhateverAgeTheyGive(t *testing.T) {
+	w, late, missed := backlogWorld(t)
+	for _, n := range w.nodes {
+		n.alter = func(m wire.Message) wire.Message {
+			if headers, ok := m.(*wire.Headers); ok {
+				for i := range headers.Entries {
+					headers.Entries[i].AgeMs = 0
+				}
+			}
+			return m
+		}
+	}
+	w.isolate()
+	w.until(10*time.Second, "it has the backlog", func() bool { return late.holds(missed...) })
+}
+
+func TestReplayedHeadersOfABacklogLeaveNoBlame(t *testing.T) {
+	w, late, missed := backlogWorld(t)
+	for _, h := range missed[:30] {
+		late.receive(w.nodes[1], &wire.Headers{Producer: wire.ProducerOf(h.Producer), Entries: []wire.Entry{{Header: *h}}})
+	}
+	w.isolate()
+	w.catchesUpWithoutBlame(late, missed)
+}
+
+// Its next start, and each peer that catches up from it, go by those ages.
+func TestANodeThatMeetsABacklogLateKeepsItsAges(t *testing.T) {
+	w, late, missed := backlogWorld(t)
+	w.isolate()
+	w.until(5*time.Minute, "it has the backlog", func() bool { return late.holds(missed...) })
+	for i, h := range missed {
+		age, _ := late.Store.Age(h, late.env.Now())
+		if age += late.Store.Downtime(h); age < time.Duration(len(missed)-i)*time.Second {
+			t.Fatalf("block %d of %d, one a second, is %v old", i+1, len(missed), age)
+		}
+	}
+}
+
+func TestAStoreThatHasLostItsJournalLeavesRoomForAnyDowntime(t *testing.T) {
+	w, late, missed := backlogWorld(t)
+	late.kill()
+	if err := late.disk.Remove("heads.log"); err != nil {
+		t.Fatal(err)
+	}
+	w.network.Confirmations = 1
+	w.isolate(0, late.index)
+	for _, n := range w.nodes[1:4] {
+		n.kill()
+		n.restart(memfs.New())
+	}
+	w.parted = func(a, b int) bool { return a != late.index && b != late.index }
+	late.alter = mute // the holder stays a minority
+	late.timeToReady(nil)
+	if !late.holds(missed...) {
+		t.Errorf("it is ready with %d blocks", late.Store.Count(missed[0].Producer))
+	}
+}
+
+func TestBlocksBelowTheBaseLeaveTheAllowanceToLiveOnes(t *testing.T) {
+	w, n, missed := backlogWorld(t)
+	w.isolate()
+	n.restartAt(memfs.New(), positionOf(missed[len(missed)-1]))
+	w.ready(n)
+	w.spread(w.nodes[0].publish(100))
+	f := stream.Follow(n.Store, stream.Cursor{}.Advance(positionOf(missed[0])))
+	for range 30 {
+		events(f)
+		live := w.nodes[0].publish(100)
+		w.run(time.Second)
+		if !n.holds(live) || len(n.Limited()) > 0 {
+			t.Fatalf("it holds the live block: %v, and limits %v", n.holds(live), n.Limited())
+		}
+	}
+	if !n.holds(missed[1:]...) {
+		t.Errorf("it holds %d blocks", n.Store.Count(missed[0].Producer))
+	}
+}
+
+func TestReplayedManifestsDoNotPutAProducerOverItsRate(t *testing.T) {
+	w := idleWorld(t, 5, 1)
+	w.network.Limits.BlocksPerSecond = 1
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	n := w.nodes[4]
+	w.isolate(n.index)
+	var missed []*block.Header
+	for range 12 {
+		missed = append(missed, w.nodes[0].publish(100))
+		w.run(3 * time.Second)
+	}
+	w.isolate()
+	for _, h := range missed {
+		n.turn(func() { n.Admit(h) }) // as for a manifest, which any peer that has the block can send
+	}
+	if n.limits(w.nodes[0], chain.OverRate) {
+		t.Errorf("a producer at a third of its limit counts as over its rate")
 	}
 }

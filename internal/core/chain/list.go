@@ -227,6 +227,9 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		// The lowest age counts: too low a one costs disk for a while, too high a one could cost a block.
 		if now-age >= w.Born {
 			w.Born, w.downtime = now-age, time.Duration(e.DownMs)*time.Millisecond
+		} else if w.news && !w.pushed && w.noted == now {
+			// Its age was cut down for retention. Whoever catches up from this node still needs the rest.
+			w.downtime = w.Born - (now - age) + time.Duration(e.DownMs)*time.Millisecond
 		}
 		c.offer(w, from)
 		got.served = got.served || w.owed() && !w.LackedBy(from)
@@ -242,7 +245,7 @@ func (c *Chain) keptOut(l *log, h *block.Header, age time.Duration) (needed, ove
 	if cause := c.refusal(l, h, age); cause != "" {
 		return cause == "drop_block_too_many_awaited", false
 	}
-	_, _, over := c.quote(l, h, false)
+	_, _, over := c.quote(l, h)
 	return over != "", over != "" && c.greedy(l)
 }
 

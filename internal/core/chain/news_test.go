@@ -44,7 +44,7 @@ func TestAStartWaitsForAHeaderThatCameWhileItsDiskWasFull(t *testing.T) {
 	h := w.sign(0, 1, ident.Hash{}, body)
 	w.nodes[7].kill()
 	n.restart(memfs.New())
-	n.disk.SetCapacity(n.disk.Used())
+	n.disk.SetCapacity(0)
 	w.run(12 * time.Second)
 	n.disk.SetCapacity(1 << 30)
 	n.turn(func() { n.pushShreds(h, body, 1) })

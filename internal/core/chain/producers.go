@@ -27,6 +27,9 @@ type producers struct {
 func (c *Chain) SetNetwork(n *network.Network) {
 	ps := &c.producers
 	c.noteRemovals(n)
+	if !sameProducers(c.Network, n) {
+		c.readiness.listed = c.Env.Now()
+	}
 	c.Network, c.table.compareAll = n, c.Env.Now()+compareAllFor
 	ps.retired = slices.SortedFunc(slices.Values(n.Retired), func(a, b network.Retired) int { return a.Key.Compare(b.Key) })
 	for name, l := range ps.byName {
@@ -65,7 +68,10 @@ func (c *Chain) SetNetwork(n *network.Network) {
 	c.refreshChanged()
 	c.adoptProposals()
 	c.adoptListed()
-	c.readiness.listed = c.Env.Now()
+}
+
+func sameProducers(a, b *network.Network) bool {
+	return slices.Equal(a.Producers, b.Producers) && slices.Equal(a.Former, b.Former) && slices.Equal(a.Retired, b.Retired)
 }
 
 // awaited returns all wants, in an order that does not depend on the map's.
@@ -136,8 +142,8 @@ func (c *Chain) newLog(key ident.Key) *log {
 	c.refresh(l)
 	l.settled, l.rises = l.riseAt(0), nil
 	if latest := c.Store.Latest(key); latest != nil {
-		if age, held := c.Store.Age(latest, c.Env.Now()); held {
-			c.noteActive(l, c.Env.Now()-age)
+		if published, known := c.publishedHeld(latest); known {
+			c.noteActive(l, published)
 		}
 	}
 	return l

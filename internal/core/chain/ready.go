@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 )
 
 // Reason says why a node is not ready.
@@ -40,7 +41,7 @@ type readiness struct {
 	awake      env.Time      // since when the node has run without a sleep
 	standstill int           // the number of the last that was seen
 	slept      time.Duration // all the time that the monotonic clock may have missed
-	inTouch    env.Time      // when a peer was last heard, or Never if none has been since the start ended
+	inTouch    env.Time      // when a peer was last heard, or Never if none has been since a start began or was forced
 	suspected  env.Time      // since when some peer has held an overdue block, or Never
 	listed     env.Time      // when the lists last changed, or zero
 	active     [2]activity
@@ -107,25 +108,42 @@ func (c *Chain) watchReadiness() {
 		still := c.Env.LastStandstill()
 		r.slept += min(still.Unclocked, historyBurst)
 		r.standstill = still.Number
-	}
-	for _, p := range c.contacts() {
-		if now-p.Heard < 2*tickEvery {
-			r.inTouch = p.Heard
-			break
+		for i := range r.active {
+			r.active[i].published -= still.Unclocked
 		}
 	}
+	c.noteTouch()
 	switch {
 	case asleep:
 		r.awake = now
 		c.beginStart(Paused)
 	case c.starting():
 		c.logStart()
-	case now-r.inTouch > cutOffAfter && len(c.memory.others) >= several:
-		// With fewer peers, silence more likely means that they are down.
+	case c.cutOff():
 		c.beginStart(CutOff)
 	default:
 		c.remember()
 	}
+}
+
+// noteTouch notes that a contact has been heard lately. In a start any peer that it asks will do, since
+// those that make its quorum may not be contacts yet.
+func (c *Chain) noteTouch() {
+	r, now := &c.readiness, c.Env.Now()
+	lately := func(p *peer.Peer) bool { return now-p.Heard < 2*tickEvery }
+	contacts := c.contacts()
+	if i := slices.IndexFunc(contacts, lately); i >= 0 {
+		r.inTouch = contacts[i].Heard
+		return
+	}
+	if i := slices.IndexFunc(c.table.rows, func(r *row) bool { return lately(r.peer) }); i >= 0 && c.starting() {
+		r.inTouch = c.table.rows[i].peer.Heard
+	}
+}
+
+// cutOff reports whether the node has heard nobody for too long. With few peers, silence more likely means that they are down.
+func (c *Chain) cutOff() bool {
+	return c.Env.Now()-c.readiness.inTouch > cutOffAfter && len(c.memory.others) >= several
 }
 
 func (c *Chain) reviewReadiness() {

@@ -296,3 +296,34 @@ func TestANarrowlyBehindNodeStaysSoWhenTheProducerIsListedAgain(t *testing.T) {
 		t.Error("it is ready, though three of its seven peers have long held the block")
 	}
 }
+
+func TestSilenceThatBeginsDuringAStartCountsToo(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n := w.nodes[4]
+	w.nodes[5].kill() // its silence makes the start take the whole wait
+	n.restart(nil)
+	w.run(2 * time.Second)
+	w.isolate(n.index)
+	w.run(12 * time.Second)
+	if w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Fatal("it is ready, and has heard nobody for over 10 s")
+	}
+	w.isolate()
+	w.ready(n)
+}
+
+func TestListsThatDoNotChangeKeepNoNodeUnready(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	n.sync = 12 * time.Second
+	h := w.nodes[0].publish(100_000)
+	w.until(11*time.Second, "it is behind", func() bool { return !n.Ready() })
+	n.sync = 0
+	for range 400 {
+		n.turn(func() { n.SetNetwork(w.network) })
+		w.run(20 * time.Millisecond)
+	}
+	if !n.holds(h) || !n.Ready() {
+		t.Errorf("it holds the block: %v, and is ready: %v", n.holds(h), n.Ready())
+	}
+}

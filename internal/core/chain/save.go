@@ -238,7 +238,7 @@ func (c *Chain) saved(l *log, parts *assembly.Assembly, age time.Duration, tell 
 	if c.refresh(l); l.through > through {
 		l.grew = c.Env.Now()
 	}
-	c.noteActive(l, c.Env.Now()-age)
+	c.noteSaved(l, h, c.Env.Now()-age-c.Store.Downtime(h))
 	c.noteOwnSaved(h)
 	if c.Saved != nil {
 		c.Saved(h)

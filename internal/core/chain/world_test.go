@@ -196,7 +196,7 @@ func (n *node) start() {
 			}
 		})
 	})
-	s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: e.Now(), Window: window, Grace: grace})
+	s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: e.Now(), Wall: w.wall(), Window: window, Grace: grace})
 	if err != nil {
 		w.t.Fatal(err)
 	}

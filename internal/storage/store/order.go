@@ -13,6 +13,9 @@ import (
 // earlier ones are taken to be of the oldest.
 const maxRuns = 1024
 
+// clockSlack is how far the wall clock may lose on the store's in one run before it counts as set back.
+const clockSlack = time.Second
+
 // run is a time for which the store was open. The wall clock tells how long it was closed between
 // two, which no block's retention depends on.
 type run struct {
@@ -60,6 +63,24 @@ func (s *Store) Downtime(h *block.Header) time.Duration {
 		return e.downtime + s.downtime(env.Never) - s.downtime(e.saved)
 	}
 	return 0
+}
+
+// KnowsDowntime reports whether the wall clock has measured every stop since a held block was saved. It has
+// not if the journal was lost meanwhile, or if it went back.
+func (s *Store) KnowsDowntime(h *block.Header) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	e := s.of(h.Producer).find(h)
+	if e == nil || len(s.runs) == 0 || e.saved <= s.runs[0].Clock {
+		return false
+	}
+	for i := len(s.runs) - 1; i > 0 && s.runs[i].Clock >= e.saved; i-- {
+		before, r := s.runs[i-1], s.runs[i]
+		if r.Wall.Sub(before.Wall) < r.Clock-before.Clock-clockSlack {
+			return false
+		}
+	}
+	return true
 }
 
 // Order is a block's place among those of all producers: by the time of its publishing, as far as this

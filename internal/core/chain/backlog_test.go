@@ -1,0 +1,81 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// claimMore has a holder claim a producer's blocks up to top, and list further headers, whose bodies it lacks, with its own.
+func (n *node) claimMore(producer ident.Key, top uint64, further []wire.Entry) {
+	n.alter = func(m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Heads:
+			more := *m
+			more.Heads = slices.Clone(m.Heads)
+			for i, h := range more.Heads {
+				if h.Producer == wire.ProducerOf(producer) {
+					more.Heads[i].Through, more.Heads[i].Top = top, top
+				}
+			}
+			return &more
+		case *wire.Headers:
+			if m.Producer == wire.ProducerOf(producer) && len(m.Entries) == 0 && len(further) > 0 {
+				more := *m
+				more.Entries = further[:4]
+				further = further[4:]
+				return &more
+			}
+		}
+		return m
+	}
+}
+
+// largestBlocks signs twenty headers of the greatest size, 320 MiB in all, from a number on.
+func (w *world) largestBlocks(producer int, first uint64) (entries []wire.Entry) {
+	for seq := first; seq < first+20; seq++ {
+		h := w.sign(producer, seq, ident.Hash{}, w.body(10))
+		h.Size = block.MaxSize
+		h.Sig = crypto.Sign(keyOf(producer), h.Signed(w.network.Name))
+		entries = append(entries, wire.Entry{Header: *h, AgeMs: 60_000})
+	}
+	return entries
+}
+
+func TestABacklogIsSparedOnlyByListedSizesAndBesideAnActiveProducer(t *testing.T) {
+	for name, c := range map[string]struct {
+		other, listed bool
+		down          time.Duration
+		spared        bool
+	}{
+		"one of several":                     {other: true, listed: true, spared: true},
+		"the only active producer":           {listed: true},
+		"the other was active before a stop": {other: true, listed: true, down: 11 * time.Minute},
+		"many numbers, of unknown size":      {other: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 7, 8)
+			holder, n := w.nodes[5], w.nodes[6]
+			if c.other {
+				w.spread(w.nodes[0].publish(100))
+			}
+			n.kill()
+			w.run(c.down)
+			headers := w.hoard(holder, n, 7, 20, 200_000)
+			var further []wire.Entry
+			if c.listed {
+				further = w.largestBlocks(7, 21)
+			}
+			holder.up = 100_000
+			holder.claimMore(headers[0].Producer, 2000, further)
+			took := n.timeToReady(nil)
+			if n.holds(headers...) == c.spared || c.spared && (took > 7*time.Second || len(n.Status().Spared) != 1) {
+				t.Errorf("it was ready after %v: %+v", took, n.Status())
+			}
+		})
+	}
+}

@@ -336,6 +336,7 @@ func TestAlteredEchoDoesNotPassForTheWork(t *testing.T) {
 		}
 		w.nodes[0].up = 10 * mbit
 	})
+	w.nodes[0].recovery.timer.Stop()        // nobody answers polls here, so one would make it suspect the relay
 	w.vote(w.nodes[2:], 400, 3*time.Second) // so that there is a crew
 	w.run(400 * time.Millisecond)
 	w.nodes[1].corrupt()

@@ -20,7 +20,7 @@ A validator that asks about a hole sends an errand, as at its start. The sentry 
 
 ## Other options, and wrong guesses
 
-The errand of a start ends after 5 s whatever the sentry has heard, so that a liar cannot hold a start. That would not do here, so the two are told apart by the lowest bit of the errand's number, which was always set.
+The errand of a start ends after 5 s whatever the sentry has heard, so that a liar cannot hold a start. That would not do here, so a flag tells the two apart.
 
 ## Cost
 

@@ -91,6 +91,12 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 		return
 	}
 	most := c.median(l, respondents)
+	for _, cl := range l.claims {
+		// A ready sentry has applied these rules itself, and stands for the network.
+		if c.Table.BehindSentries() && cl.row.vouches() && (most == nil || cl.Through > most.Through) {
+			most = cl
+		}
+	}
 	if most != nil && c.polled(l, respondents) && most.Through >= l.end {
 		l.end, l.endTip = most.Through, most.Tip
 	}

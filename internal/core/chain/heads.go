@@ -64,6 +64,7 @@ type row struct {
 	gaveUp  env.Time // when the peer was last found silent, or -Never
 	ready   bool     // the peer said so throughout that exchange
 	unready bool     // it has said otherwise in the latest
+	blind   bool     // it is a sentry that does not list all of this node's keys
 	hint    bool     // it lacks something that this node has
 	claims  int
 	lists   env.Bucket
@@ -211,6 +212,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 	names := r.queries[at].names
 	r.queries = slices.Delete(r.queries, at, at+1)
 	r.state, r.heard, r.unready, r.hint = asking, c.Env.Now(), r.unready || !m.Ready, r.hint || c.ahead(names, m)
+	r.blind = m.Blind
 	for _, h := range m.Heads {
 		if h.Base >= 1 && h.Base <= h.Start && h.Start <= h.Through+1 && h.Settled <= h.Through && h.Through <= h.Top && h.Top <= maxSeq {
 			c.noteHead(r, h, !r.ready || !c.starting())

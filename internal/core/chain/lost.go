@@ -90,12 +90,12 @@ func (c *Chain) reviewHole(p *publisher, l *log) (asking bool) {
 	}
 	since := h.service.since + serviceWindow
 	if h.askedSince != since && c.Table.BehindSentries() {
-		h.askedSince, c.publishing.question = since, c.Env.Rand.Uint32()&^1|2
+		h.askedSince, c.publishing.question = since, c.Env.Rand.Uint32()|1
 	}
 	allAsked, holder := c.askAround(p.Key, since), c.holderOfHole(l)
 	// A peer that the node did not choose cannot keep a block from being lost for long.
 	offered := c.holeOffered(l) && now-since < answerWait
-	answered := allAsked && c.quorum(func(r *row) bool { return r.asOf >= since })
+	answered := allAsked && !p.place.unfollowed && c.quorum(func(r *row) bool { return r.asOf >= since && !r.blind })
 	before := h.state
 	h.holder = ident.Key{}
 	switch {

@@ -43,8 +43,9 @@ func (c *Chain) forgetPlaces() {
 
 // takePlaces runs at the end of a start, which has asked everybody about the keys that were listed when it began.
 func (c *Chain) takePlaces(forced bool) {
+	blind := c.Table.BehindSentries() && !c.quorum(func(r *row) bool { return r.complete && !r.blind })
 	for _, p := range c.publishing.keys {
-		unasked := p.place.unfollowed && !forced
+		unasked := (p.place.unfollowed || blind && p.listed) && !forced
 		p.place = place{elsewhere: unasked, unfollowed: unasked}
 		l := c.log(p.Key)
 		if l == nil || l.closed() {
@@ -65,7 +66,7 @@ func (c *Chain) takePlaces(forced bool) {
 func (c *Chain) reviewListedKeys() {
 	for _, p := range c.publishing.keys {
 		was := p.listed
-		p.listed = c.log(p.Key) != nil
+		p.listed = c.Network.IsProducer(p.Key)
 		if was || !p.listed {
 			continue
 		}
@@ -87,6 +88,9 @@ func (c *Chain) askAround(key ident.Key, since env.Time) bool {
 func (c *Chain) mayNumber(p *publisher) bool {
 	if at := &p.place; at.elsewhere && at.askedAt == 0 {
 		at.askedAt = c.Env.Now()
+		if c.Table.BehindSentries() {
+			c.publishing.question = c.Env.Rand.Uint32() | 1
+		}
 		c.reviewer.Within(0)
 	}
 	return !p.place.elsewhere && p.place.hole.state != unoffered
@@ -99,13 +103,8 @@ func (c *Chain) reviewPlaces() (busy bool) {
 	}
 	for _, p := range c.publishing.keys {
 		at, l := &p.place, c.log(p.Key)
-		if at.askedAt != 0 && (l == nil || c.askAround(p.Key, at.askedAt) && !c.unproven(l) || c.Env.Now()-at.askedAt >= answerWait) {
-			if at.unfollowed && !c.quorum(func(r *row) bool { return r.asOf >= at.askedAt }) {
-				at.askedAt, at.unanswered = c.Env.Now(), true
-			} else {
-				*at = place{hole: at.hole}
-			}
-			c.publishNext()
+		if at.askedAt != 0 {
+			c.reviewNumber(p, l)
 		}
 		if l != nil && !l.closed() {
 			busy = c.reviewHole(p, l) || busy
@@ -113,6 +112,27 @@ func (c *Chain) reviewPlaces() (busy bool) {
 		busy = busy || at.askedAt != 0
 	}
 	return busy
+}
+
+// reviewNumber ends the question about a key's next number once the peers have answered. l is nil if the key is unlisted.
+func (c *Chain) reviewNumber(p *publisher, l *log) {
+	at, now := &p.place, c.Env.Now()
+	if l == nil || l.closed() {
+		*at = place{}
+		c.publishNext()
+		return
+	}
+	answered, overdue := c.askAround(p.Key, at.askedAt) && !c.unproven(l), now-at.askedAt >= answerWait
+	enough := !at.unfollowed || c.quorum(func(r *row) bool { return r.asOf >= at.askedAt && !r.blind })
+	switch {
+	case enough && (answered || overdue):
+		*at = place{hole: at.hole}
+	case overdue:
+		at.askedAt, at.unanswered = now, true
+	default:
+		return
+	}
+	c.publishNext()
 }
 
 // linkAt returns the body and the lineage that a key's block after seq must name.

@@ -118,7 +118,7 @@ type publishing struct {
 	writing  bool
 	unsent   float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
 	unsentAt env.Time // see drainUnsent
-	question uint32   // names the latest question about a hole to sentries; even, and not zero
+	question uint32   // names the latest question to sentries about a key; never zero once one is asked
 	resume   *env.Timer
 	retry    *env.Timer
 }
@@ -203,7 +203,7 @@ func (c *Chain) MayPublish(producer ident.Key) error {
 		return fmt.Errorf("%w: %s", ErrNotReady, c.Why())
 	}
 	if c.publisher(producer).place.unanswered {
-		return fmt.Errorf("%w: too few of its peers have answered since this key was listed", ErrNotReady)
+		return fmt.Errorf("%w: too few of its peers have answered since this key was listed, or its sentries do not list it", ErrNotReady)
 	}
 	return nil
 }

@@ -15,26 +15,32 @@ const maxTracked = 17 * 65
 // errand is a sentry's asking of others for a private peer that starts or lacks a block, and can reach nobody else.
 // Until it is done, the sentry tells that peer that it is not ready.
 type errand struct {
-	start uint32 // the peer's
-	since env.Time
-	done  bool
+	start         uint32 // the peer's
+	blocks, blind bool
+	since         env.Time
+	done          bool
 }
 
 // errandOf returns what the Digests of this node ask for besides heads, or nil.
 func (c *Chain) errandOf() *wire.Errand {
-	seeksBlock := slices.ContainsFunc(c.publishing.keys, func(p *publisher) bool { return p.place.hole.inQuestion() })
-	seeksNumber := slices.ContainsFunc(c.publishing.keys, func(p *publisher) bool { return p.place.askedAt != 0 })
+	var seeksBlock, seeksNumber, unfollowed bool
+	for _, p := range c.publishing.keys {
+		seeksBlock = seeksBlock || p.place.hole.inQuestion()
+		seeksNumber = seeksNumber || p.place.askedAt != 0
+		unfollowed = unfollowed || p.place.unfollowed
+	}
 	m := new(wire.Errand)
 	switch {
 	case c.Table.BehindSentries() && c.starting():
 		m.Start = c.readiness.start.id
-	case c.Table.BehindSentries() && seeksBlock:
-		m.Start = c.publishing.question
+	case c.Table.BehindSentries() && (seeksBlock || unfollowed):
+		m.Start, m.Blocks = c.publishing.question, !unfollowed
 	case !c.starting() && !seeksNumber:
 		return nil
 	}
 	for _, p := range c.publishing.keys {
-		if p.Key != c.self || m.Start != 0 { // every peer knows the node's own key
+		// Every peer knows the node's own key. A sentry is asked only about those that may publish.
+		if m.Start == 0 && p.Key != c.self || m.Start != 0 && c.Network.IsProducer(p.Key) {
 			m.Producers = append(m.Producers, wire.ProducerOf(p.Key))
 		}
 	}
@@ -42,6 +48,14 @@ func (c *Chain) errandOf() *wire.Errand {
 		return nil
 	}
 	return m
+}
+
+// blindTo reports whether a private peer's errand names a key that this node does not list, and so knows nothing of.
+func (c *Chain) blindTo(m *wire.Errand) bool {
+	return m != nil && m.Start != 0 && slices.ContainsFunc(m.Producers, func(name wire.Producer) bool {
+		key, listed := c.listed(name)
+		return !listed || !c.Network.IsProducer(key)
+	})
 }
 
 // trackForPrivatePeer reports whether a key that a private peer signs for is tracked.
@@ -59,14 +73,14 @@ func (c *Chain) runErrand(from *peer.Peer, m *wire.Errand) bool {
 		return false
 	}
 	e, now := c.errands[from], c.Env.Now()
-	if e == nil || e.start != m.Start {
-		e = &errand{start: m.Start, since: now}
+	if blind := c.blindTo(m); e == nil || e.start != m.Start || e.blocks != m.Blocks || e.blind != blind {
+		e = &errand{start: m.Start, blocks: m.Blocks, blind: blind, since: now}
 		c.errands[from] = e
 	}
 	if e.done {
 		return true
 	}
-	if m.SeeksBlocks() {
+	if m.Blocks {
 		e.done = c.nobodyClaims(m.Producers, e.since)
 		return e.done
 	}

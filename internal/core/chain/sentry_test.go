@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -46,14 +48,8 @@ func TestASentryAsksTheRecordersForItsValidator(t *testing.T) {
 }
 
 func TestABlockIsNotLostWhileAPeerOfTheSentryClaimsIt(t *testing.T) {
-	w := idleWorld(t, 7, 1)
-	validator, sentry, holders := w.nodes[0], w.nodes[1], w.nodes[2:]
-	validator.sentry, validator.nat = sentry, true
-	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
-	for _, n := range append(w.nodes[1:], validator) {
-		n.start()
-	}
-	w.ready(w.nodes...)
+	w, validator, _ := guardedWorld(t, 7)
+	holders := w.nodes[2:]
 	first := validator.publish(5000)
 	w.spread(first, validator.publish(100))
 	w.run(20 * time.Second)
@@ -78,4 +74,70 @@ func TestABlockIsNotLostWhileAPeerOfTheSentryClaimsIt(t *testing.T) {
 		n.alter = nil
 	}
 	w.until(time.Minute, "it comes back", func() bool { return validator.holds(first) })
+}
+
+// guardedWorld has a producer, the first node, behind the second. Only those two meet it.
+func guardedWorld(t *testing.T, size int) (w *world, validator, sentry *node) {
+	w = idleWorld(t, size, 1)
+	validator, sentry = w.nodes[0], w.nodes[1]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	for _, n := range append(w.nodes[1:], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	return w, validator, sentry
+}
+
+func TestAKeyDoesNotSignOnTheWordOfASentryThatDoesNotListIt(t *testing.T) {
+	for name, listedAtStart := range map[string]bool{"listed at the start": true, "listed later": false} {
+		t.Run(name, func(t *testing.T) {
+			w, validator, sentry := guardedWorld(t, 6)
+			w.spread(validator.publish(100), validator.publish(100))
+			listed := *w.network
+			list := func(to *network.Network) { *to = listed }
+			w.setNetwork(nil, func(to *network.Network) { to.Producers = nil })
+			validator.kill()
+			sentry.restart(memfs.New())
+			sentry.turn(sentry.ForceReady)
+			w.ready(sentry)
+			if listedAtStart {
+				w.setNetwork(nil, list)
+			}
+			validator.restart(memfs.New())
+			w.until(30*time.Second, "the validator is ready", func() bool {
+				sentry.turn(sentry.ForceReady) // it is behind on a producer that it does not list
+				return validator.Ready()
+			})
+			w.setNetwork(w.nodes[:1], list)
+			if p := validator.submit(chain.Request{Body: w.body(100)}); p.Err == nil {
+				t.Fatalf("it signed number %d", p.Header.Seq)
+			}
+			w.setNetwork(w.nodes[1:2], list)
+			w.until(20*time.Second, "it may publish", func() bool { return validator.MayPublish(validator.key) == nil })
+			if p := validator.submit(chain.Request{Body: w.body(100)}); p.Err != nil || p.Header.Seq != 3 {
+				t.Errorf("the publish gave %+v", p)
+			}
+		})
+	}
+}
+
+func TestOneReadySentryOfTwoBringsInARemovedProducersBlocks(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	producer, validator, cutOff := w.nodes[0], w.nodes[6], w.nodes[2]
+	validator.sentry, validator.secondSentry, validator.nat = w.nodes[1], cutOff, true
+	hidden := func(a, b int) bool { return max(a, b) == validator.index && min(a, b) != 1 && min(a, b) != 2 }
+	w.parted = hidden
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(producer.publish(100))
+	validator.kill()
+	w.parted = func(a, b int) bool { return hidden(a, b) || (a == 2 || b == 2) && max(a, b) != validator.index }
+	last := producer.publish(100)
+	w.setNetwork(w.nodes, removing)
+	w.run(15 * time.Second)
+	validator.restart(nil)
+	w.until(20*time.Second, "the validator has the block", func() bool { return validator.holds(last) })
 }

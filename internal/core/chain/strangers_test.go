@@ -92,14 +92,7 @@ func TestAStrangersConfirmsDoNotKeepReceiptsFromAValidator(t *testing.T) {
 }
 
 func TestASentryThatCannotSaveStillPassesReceiptsBack(t *testing.T) {
-	w := idleWorld(t, 6, 1)
-	validator, sentry := w.nodes[0], w.nodes[1]
-	validator.sentry, validator.nat = sentry, true
-	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
-	for _, n := range append(w.nodes[1:], validator) {
-		n.start()
-	}
-	w.ready(w.nodes...)
+	w, validator, sentry := guardedWorld(t, 6)
 	sentry.sync = time.Hour
 	body := w.body(100)
 	p := validator.answer(body, 0)

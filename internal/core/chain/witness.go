@@ -35,12 +35,13 @@ func witnessOf(l *log, cl *claim) witness {
 }
 
 // enough returns the index of the witness with which a list has as many replicas as confirm a block, or -1.
+// One sentry is enough, since it has counted for itself.
 func (c *Chain) enough(witnesses []witness) int {
 	replicas, producerSeen := 0, false
 	for i, w := range witnesses {
 		replicas += one(!w.signs || producerSeen)
 		producerSeen = producerSeen || w.signs
-		if replicas >= max(1, c.Network.Confirmations) {
+		if replicas >= max(1, c.Network.Confirmations) || c.Table.BehindSentries() && replicas > 0 {
 			return i
 		}
 	}

@@ -72,8 +72,8 @@ type node struct {
 	moved int
 	// bootstrap, if set, is its bootstrap list in place of the world's seed.
 	bootstrap []chain.BootstrapName
-	// sentry, if set, is its only peer.
-	sentry *node
+	// sentry, if set, is its only peer, apart from secondSentry.
+	sentry, secondSentry *node
 	// remembered is its peers file.
 	remembered []netip.AddrPort
 	paused     bool
@@ -365,7 +365,7 @@ func (n *node) Version() uint64           { return uint64(len(n.peers)) }
 
 func (n *node) Private() (peers []*peer.Peer) {
 	for i, other := range n.world.nodes {
-		if other.sentry == n && n.peers[i] != nil {
+		if (other.sentry == n || other.secondSentry == n) && n.peers[i] != nil {
 			peers = append(peers, n.peers[i])
 		}
 	}
@@ -375,7 +375,7 @@ func (n *node) Private() (peers []*peer.Peer) {
 // Within also stands in for the overlay's keepalives.
 func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 	for i, other := range n.world.nodes[:len(n.world.nodes)-n.strangers] {
-		if p := n.peers[i]; p != nil && other.sentry == nil && (n.sentry == nil || n.sentry == other) {
+		if p := n.peers[i]; p != nil && other.sentry == nil && (n.sentry == nil || n.sentry == other || n.secondSentry == other) {
 			if other.env != nil && !other.paused && !n.world.parted(n.index, i) {
 				p.Heard = n.env.Now()
 			} else if n.env.Now()-p.Heard > 5*time.Second {

@@ -63,12 +63,11 @@ type Digest struct {
 // Errand asks for the highest headers of some producers. It asks a sentry also not to call itself ready until
 // it has asked their recorders.
 type Errand struct {
-	Start     uint32 // names the sender's start if it is odd, or its search for a block; zero if it has no sentries
+	Start     uint32 // names the sender's start or question, or is zero if it has no sentries
 	Producers []Producer
+	// Blocks asks a sentry not to call itself ready while any contact claims a block of those producers that it lacks.
+	Blocks bool
 }
-
-// SeeksBlocks reports whether a sentry is not to call itself ready while a contact claims a block of those producers that it lacks.
-func (e *Errand) SeeksBlocks() bool { return e.Start != 0 && e.Start%2 == 0 }
 
 // Head is what a node holds of one producer.
 type Head struct {
@@ -98,6 +97,8 @@ func (h *Head) LongHeld(seq uint64) bool {
 type Heads struct {
 	Nonce uint32
 	Ready bool
+	// Blind says that a sentry does not list all producers of the errand, so its silence about them means nothing.
+	Blind bool
 	// Listed and Split have a bit for each part whose sum differs. Heads has all the producers of a
 	// listed part. A split part has too many, and needs a Digest of its own.
 	Listed, Split uint16
@@ -176,12 +177,16 @@ func (m *Digest) code(c *coder) {
 		varint(c, &m.Sums[i])
 	}
 	present := m.Errand != nil
-	c.flag(&present)
+	blocks := present && m.Errand.Blocks
+	c.flags(&present, &blocks)
 	if !present {
 		return
 	}
 	if m.Errand == nil {
 		m.Errand = new(Errand)
+	}
+	if c.direction == reading {
+		m.Errand.Blocks = blocks
 	}
 	u32(c, &m.Errand.Start)
 	list(c, &m.Errand.Producers, u64)
@@ -189,7 +194,7 @@ func (m *Digest) code(c *coder) {
 
 func (m *Heads) code(c *coder) {
 	u32(c, &m.Nonce)
-	c.flag(&m.Ready)
+	c.flags(&m.Ready, &m.Blind)
 	u16(c, &m.Listed)
 	u16(c, &m.Split)
 	list(c, &m.Heads, func(c *coder, h *Head) {

@@ -8,7 +8,9 @@ import (
 )
 
 func (a api) consumers(w http.ResponseWriter, _ *http.Request) error {
-	return reply(w, http.StatusOK, map[string][]larkcast.Consumer{"consumers": a.node.Consumers()})
+	return a.large.reply(w, func() (any, error) {
+		return map[string][]larkcast.Consumer{"consumers": a.node.Consumers()}, nil
+	})
 }
 
 func (a api) createConsumer(w http.ResponseWriter, r *http.Request) error {

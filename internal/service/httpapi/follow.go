@@ -140,9 +140,8 @@ func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, c
 }
 
 func (a api) checkpoint(w http.ResponseWriter, _ *http.Request) error {
-	cursor, err := a.node.Checkpoint()
-	if err != nil {
-		return err
-	}
-	return reply(w, http.StatusOK, Place{Cursor: cursor})
+	return a.large.reply(w, func() (any, error) {
+		cursor, err := a.node.Checkpoint()
+		return Place{Cursor: cursor}, err
+	})
 }

@@ -28,6 +28,7 @@ type Options struct {
 type api struct {
 	node   *larkcast.Node
 	places places
+	large  *answers
 }
 
 // endpoint answers a request, or returns an error before it has written anything.
@@ -35,7 +36,8 @@ type endpoint func(w http.ResponseWriter, r *http.Request) error
 
 // New returns the API of a node.
 func New(node *larkcast.Node, options Options) http.Handler {
-	a, mux := api{node, places{semaphore.NewWeighted(maxUnknown)}}, http.NewServeMux()
+	a := api{node, places{semaphore.NewWeighted(maxUnknown)}, &answers{sending: semaphore.NewWeighted(answerMemory)}}
+	mux := http.NewServeMux()
 	methods, memory := map[string][]string{}, &uploads{arriving: map[*upload]time.Time{}}
 	bodyLimits := map[string]int64{"/v1/blocks": larkcast.MaxBlockSize, "/v1/votes": larkcast.MaxVoteSize, "/v1/members": maxMembersJSON}
 	for _, path := range []string{"/v1/events/blocks", "/v1/consumers/{name}", "/v1/consumers/{name}/ack"} {

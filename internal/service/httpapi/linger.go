@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// lingerTime is how long a publish goes on after its client has closed its side of the connection. A client
+// lingerTime is how long a request goes on after its client has closed its side of the connection. A client
 // that still reads, as `nc -N` does, looks the same as one that has gone.
 const lingerTime = time.Second
 
@@ -28,4 +28,16 @@ func lingering(r *http.Request) (context.Context, context.CancelFunc) {
 		stop()
 		end(nil)
 	}
+}
+
+// interruption returns the answer to a call that a lingering context has ended, and else err. A client that has hung up
+// gets none, since nobody knows yet what becomes of its request.
+func interruption(client context.Context, err error) error {
+	if !errors.Is(err, context.Canceled) {
+		return err
+	}
+	if errors.Is(context.Cause(client), errHungUp) {
+		panic(http.ErrAbortHandler)
+	}
+	return &Problem{Code: "stopping", Message: err.Error()}
 }

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
@@ -112,5 +115,42 @@ func TestAnUploadThatGivesWayIsToldToTryAgain(t *testing.T) {
 	begin(post(larkcast.MaxBlockSize))
 	if status := <-answers; status != http.StatusTooManyRequests {
 		t.Fatal(status)
+	}
+}
+
+// stalledWriter is a client that reads no answer until it is let go.
+type stalledWriter struct {
+	*httptest.ResponseRecorder
+	status  chan int
+	release <-chan struct{}
+}
+
+func (w stalledWriter) WriteHeader(status int) { w.status <- status }
+
+func (w stalledWriter) Write(b []byte) (int, error) {
+	<-w.release
+	return len(b), nil
+}
+
+func TestLargeAnswersThatAreNotReadShareABound(t *testing.T) {
+	network := nodetest.New(t, 1)
+	network.ListProducers(20_000)
+	m := network.Members[0].Start()
+	api, release := m.Serve(), make(chan struct{})
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer close(release)
+	get := func(path string) int {
+		w := stalledWriter{httptest.NewRecorder(), make(chan int), release}
+		clients.Go(func() { api.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)) })
+		return <-w.status
+	}
+	for sent := 0; get("/v1/members") == http.StatusOK; sent++ {
+		if sent > 60 {
+			t.Fatal("over 80 MB of answers are waiting to be read")
+		}
+	}
+	if status := get("/v1/status"); status != http.StatusOK {
+		t.Errorf("a small answer got %d", status)
 	}
 }

@@ -84,14 +84,10 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	d.Body = nil
 	r.Body.Close() // waiting for the confirmation takes no memory
 	switch {
-	case errors.Is(err, context.Canceled) && errors.Is(context.Cause(client), errHungUp):
-		panic(http.ErrAbortHandler) // nobody knows yet what becomes of the block, so there is no answer
-	case errors.Is(err, context.Canceled):
-		return &Problem{Code: "stopping", Message: err.Error()}
 	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, larkcast.ErrBusy):
 		return &Problem{Code: "unavailable", Message: "the disk has not saved the block yet, and still may: repeat the request to find out"}
 	case err != nil:
-		return err
+		return interruption(client, err)
 	}
 	outcome := publication.Wait(ctx)
 	unwaited := wait == 0 && errors.Is(outcome, larkcast.ErrPending)

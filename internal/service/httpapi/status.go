@@ -7,11 +7,7 @@ import (
 )
 
 func (a api) status(w http.ResponseWriter, _ *http.Request) error {
-	status, err := a.node.Status()
-	if err != nil {
-		return err
-	}
-	return reply(w, http.StatusOK, status)
+	return a.large.reply(w, func() (any, error) { return a.node.Status() })
 }
 
 func (a api) peers(w http.ResponseWriter, _ *http.Request) error {
@@ -23,7 +19,9 @@ func (a api) peers(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (a api) forceReady(w http.ResponseWriter, r *http.Request) error {
-	return noContent(w, a.node.ForceReady(r.Context()))
+	client, release := lingering(r)
+	defer release()
+	return noContent(w, interruption(client, a.node.ForceReady(client)))
 }
 
 func (a api) ready(w http.ResponseWriter, _ *http.Request) error {

@@ -62,9 +62,11 @@ func (a api) cast(w http.ResponseWriter, r *http.Request, votes ...[]byte) error
 			return invalid("voter: %v", err)
 		}
 	}
-	accepted, err := a.node.VoteAs(r.Context(), voter, votes...)
+	client, release := lingering(r)
+	defer release()
+	accepted, err := a.node.VoteAs(client, voter, votes...)
 	if err != nil {
-		problem, _ := problemOf(err)
+		problem, _ := problemOf(interruption(client, err))
 		problem.Accepted = &accepted
 		return problem
 	}

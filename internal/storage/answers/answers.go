@@ -93,7 +93,7 @@ type progress struct {
 	atStart   uint64 // the highest number in the store when the book was opened
 	entered   uint64 // every held block up to here has an entry
 	confirmed uint64 // the highest number that a caller heard is confirmed
-	numbered  bool   // a request has been, since the book was opened
+	accounted uint64 // every block up to here, held or not, has had an entry
 }
 
 // Book is safe for concurrent use. Its methods write to a file, so the event loop must not call them.
@@ -107,7 +107,6 @@ type Book struct {
 	entries map[Content][]entry // by number
 	keys    map[ident.Key]*progress
 	file    file
-	blank   bool // it had no entry when it was opened
 }
 
 // Open reads the book of the keys that a node signs with. If the file cannot be read, it says so and knows nothing.
@@ -122,7 +121,12 @@ func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) 
 		log.Warn("cannot read which publishes were answered, so one without seq that repeats a retained block's bytes will be refused",
 			"file", path, "error", err)
 	}
-	b.blank = len(b.entries) == 0
+	for c, entries := range b.entries {
+		for _, e := range entries {
+			at := b.progressOf(c.Producer)
+			at.accounted = max(at.accounted, e.Seq)
+		}
+	}
 	return b
 }
 
@@ -165,6 +169,9 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 		}
 	}
 	if seq == next {
+		if at := b.progressOf(r.Producer); at.accounted == seq-1 {
+			at.accounted = seq
+		}
 		failed, _ := b.find(r.Content, seq)
 		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID, Made: time.Now().Unix()})
 		b.save(r.Content, seq)
@@ -230,14 +237,13 @@ func (b *Book) mayExist(c Content, e entry, latest *block.Header) bool {
 func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 	at := b.progressOf(key)
 	if latest == nil {
-		at.numbered = true
 		return
 	}
-	if base := b.store.Base(key); b.blank && !at.numbered && base > 1 {
-		b.put(unseen(key), entry{Seq: base - 1, Made: time.Now().Unix()})
-		b.save(unseen(key), base-1)
+	if below := b.store.Base(key) - 1; below > at.accounted {
+		delete(b.entries, unseen(key))
+		b.put(unseen(key), entry{Seq: below, Made: time.Now().Unix()})
+		b.save(unseen(key), below)
 	}
-	at.numbered = true
 	head := min(b.store.Head(key), latest.Seq)
 	for _, h := range append(b.store.Between(key, min(at.entered+1, latest.Seq), latest.Seq), latest) {
 		if _, found := b.find(ContentOf(h), h.Seq); found {
@@ -249,7 +255,7 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		}
 		b.put(ContentOf(h), e)
 	}
-	at.entered = head
+	at.entered, at.accounted = head, max(at.accounted, head)
 }
 
 // Tell notes what a block's caller hears when send succeeds, and returns the error of send.

@@ -49,3 +49,22 @@ func TestARetryIsRefusedWhileItsBlockMayLieBelowACheckpoint(t *testing.T) {
 		})
 	}
 }
+
+func TestARetryIsRefusedWhenTheBookIsOlderThanTheCheckpoint(t *testing.T) {
+	s := newShelf(t)
+	s.publish("before the backup", "", 1)
+	backup, err := os.ReadFile(s.file.path)
+	must(t, err)
+	s.publish("pay", "r1", 2)
+	latest := s.publish("another", "", 3)
+	must(t, os.WriteFile(s.file.path, backup, 0o600))
+	s.store, err = store.Open(memfs.New(), store.Options{Suite: suite.Real()})
+	must(t, err)
+	must(t, s.store.SaveHeaders(latest))
+	must(t, s.store.BeginAfter(store.Position{Producer: key, Seq: 3, Hash: latest.Hash}))
+	s.reopen()
+	seq, err := s.Number(Request{Content: Content{Producer: key, Hash: sha256.Sum256([]byte("pay"))}, ID: "r1", Retry: true}, 4, latest)
+	if _, refused := errors.AsType[*AmbiguousError](err); !refused {
+		t.Errorf("the retry got block %d: %v", seq, err)
+	}
+}

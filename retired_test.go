@@ -25,6 +25,12 @@ func getsNote(t *testing.T, m *nodetest.Member, code string) bool {
 
 func TestAKeyThatIsRetiredAtAWrongHashIsNamedOnOldNodesAndJoiners(t *testing.T) {
 	t.Parallel()
+	t.Run("at its last block", func(t *testing.T) { retireAtAWrongHash(t, 0) })
+	t.Run("at the one before", func(t *testing.T) { retireAtAWrongHash(t, 1) })
+}
+
+func retireAtAWrongHash(t *testing.T, later int) {
+	t.Parallel()
 	net := nodetest.New(t, 3)
 	net.Network.Confirmations = 1
 	net.Write()
@@ -32,6 +38,9 @@ func TestAKeyThatIsRetiredAtAWrongHashIsNamedOnOldNodesAndJoiners(t *testing.T) 
 	must(t, producer.WaitReady(nodetest.Context(t)))
 	producer.MustPublish([]byte("one"))
 	last := producer.MustPublish([]byte("two"))
+	for range later {
+		producer.MustPublish([]byte("later"))
+	}
 
 	net.Network.Producers = slices.DeleteFunc(slices.Clone(net.Network.Producers), func(k larkcast.Key) bool { return k == last.Producer })
 	net.Network.Retired = []network.Retired{{Key: last.Producer, Seq: last.Seq, Hash: larkcast.Hash{1}}}

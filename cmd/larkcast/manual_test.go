@@ -29,8 +29,9 @@ func TestTheManualsBackupRestoreAndUpgradeLoseNoBlock(t *testing.T) {
 	start, _, _ := strings.Cut(recipe(t, "larkcast init --data first"), "kill $FIRST $SECOND")
 	publish := func(body string) string { return "echo " + body + " | larkcast publish --data first -\n" }
 	script := "trap 'kill $FIRST $SECOND; wait' EXIT\n" + start +
-		recipe(t, "cp -a first backup") + publish("after the backup") +
-		recipe(t, "cp -a backup first") + publish("after the restore") +
+		recipe(t, "cp -a first") + "larkcast follow --data first --consumer app --count 1 >/dev/null 2>&1\n" +
+		recipe(t, "cp -a first") + publish("after the backup") +
+		recipe(t, "mv first") + "grep -q app first/store/consumers.log\n" + publish("after the restore") +
 		recipe(t, "before-upgrade") + publish("after the upgrade") +
 		"for n in first second; do larkcast follow --data $n --count 4 --out $n.blocks >/dev/null 2>&1; cat $n.blocks/*; done\n"
 	var sockets []net.PacketConn

@@ -20,8 +20,10 @@ Receipts must have come from two peers, unless no other contact answers. An hone
 
 ## Other options, and wrong guesses
 
+The first version asked that of sentries too. The tester of the core (a model) then found that one sentry which did not list the key, or ran the last release with a full disk, stopped all confirmations. Sentries are chosen by the operator, and one of them is already the whole quorum, so their word is taken. `TestASentryThatDoesNotListAKeyHoldsUpNoConfirmation` shows it.
+
 What remains cannot be closed by any rule: a node whose only contact is hostile sees just what it would see of an honest network, since that contact can play every other node.
 
 ## Cost
 
-With two sentries a confirmation waits for the slower one, and for a dead one until it is suspect.
+A producer with two contacts waits for the slower one, and for a dead one until it is suspect.

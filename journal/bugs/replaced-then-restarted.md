@@ -12,7 +12,7 @@ Peers lack the version that block 3 names, and vouch only if the Confirm says th
 
 ## Fix
 
-The replaced numbers are read from the store at the start, and noted for every saved header, so a standby has them too. Each Confirm names the highest below its own block, or else the producer's base, below which it cannot know.
+The replaced numbers are read from the store at the start, and noted for every saved header, so a standby has them too. Each Confirm names the highest below its own block that the history [bypasses](confirmed-without-replacement.md), or else the producer's base, below which it cannot know.
 
 ## Test
 

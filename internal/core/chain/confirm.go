@@ -84,7 +84,7 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 		confirm.Linked = c.linked(l, b.header)
 	}
 	// Peers may never have had a version that was replaced, and the node cannot tell which were below its base.
-	if unsure := max(p.replacedBelow(b.header.Seq), c.Store.BeginsAfter(p.Key).Seq); unsure != 0 && unsure < b.header.Seq {
+	if unsure := max(c.bypassedBelow(p, b.header.Seq), c.Store.BeginsAfter(p.Key).Seq); unsure != 0 && unsure < b.header.Seq {
 		confirm.Linked = max(confirm.Linked, unsure+1)
 	}
 	b.base = max(b.base, confirm.Linked)
@@ -167,13 +167,13 @@ func (b *pending) noteReceipt(sender ident.Key, m *wire.Receipt) {
 }
 
 // vouchedFor reports whether a block has enough receipts. A relay can invent those that it passes on, so they
-// must have come from two peers, unless the node has only one contact that answers.
+// must have come from two peers, unless the node has only one contact that answers. Sentries are trusted.
 func (c *Chain) vouchedFor(b *pending) bool {
 	need := c.Network.Confirmations
 	if len(b.replicas) < need {
 		return false
 	}
-	return len(b.senders) >= min(need, 2) || !slices.ContainsFunc(c.contacts(), func(p *peer.Peer) bool {
+	return len(b.senders) >= min(need, 2) || c.Table.BehindSentries() || !slices.ContainsFunc(c.contacts(), func(p *peer.Peer) bool {
 		return !p.Suspect() && !slices.Contains(b.senders, p.Key)
 	})
 }

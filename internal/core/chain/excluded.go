@@ -24,7 +24,7 @@ func (l *log) lastTaken() uint64 {
 	switch {
 	case l.unlisted:
 		return l.through
-	case l.retired != nil && l.through < l.retired.Seq && l.excluded != nil && l.excluded.Header.Seq == l.retired.Seq:
+	case l.retired != nil && l.through < l.retired.Seq && l.misretired == *l.retired:
 		return l.retired.Seq - 1 // peers hold that number with another hash than the network file gives
 	case l.retired != nil:
 		return l.retired.Seq
@@ -45,23 +45,29 @@ func (l *log) wouldExclude(seq uint64) bool {
 // misnamed reports whether a header has the number that its producer is retired at, which is not held, and another hash.
 func (l *log) misnamed(h *block.Header) bool {
 	r := l.retired
-	return r != nil && h.Seq == r.Seq && h.Hash != r.Hash && l.through < r.Seq && (l.excluded == nil || l.excluded.Header.Seq <= r.Seq)
+	return r != nil && h.Seq == r.Seq && h.Hash != r.Hash && l.through < r.Seq && l.misretired != *r
 }
 
-// noteExcluded takes the last of some headers that a peer has listed, if it is beyond the end of its producer's history.
+// noteExcluded takes the highest of some headers that a peer has listed, if it is beyond the end of its producer's history.
 func (c *Chain) noteExcluded(l *log, entries []wire.Entry) {
 	for i := range slices.Backward(entries) {
-		h := entries[i].Header
-		if entries[i].Bare || h.Producer != l.key || !l.wouldExclude(h.Seq) && !l.misnamed(&h) {
+		h := &entries[i].Header
+		if entries[i].Bare || h.Producer != l.key || !l.wouldExclude(h.Seq) && !l.misnamed(h) {
 			continue
 		}
-		if c.genuine(&h) {
-			if l.excluded == nil {
-				c.producers.excluding = append(c.producers.excluding, l)
-			}
-			l.excluded = &Exclusion{Header: &h, noted: c.Env.Now()}
+		if !c.genuine(h) {
+			return
 		}
-		return
+		if l.misnamed(h) {
+			l.misretired = *l.retired
+		}
+		if !l.wouldExclude(h.Seq) {
+			continue
+		}
+		if l.excluded == nil {
+			c.producers.excluding = append(c.producers.excluding, l)
+		}
+		l.excluded = &Exclusion{Header: new(*h), noted: c.Env.Now()}
 	}
 }
 

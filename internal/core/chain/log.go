@@ -26,14 +26,17 @@ type log struct {
 	name     wire.Producer
 	unlisted bool // it has left the lists, and the log is no longer in use
 	retired  *network.Retired
-	former   bool
-	ending              // of a former producer
-	excluded *Exclusion // it is in producers.excluding while this is set
+	// misretired is an entry of the network file whose number peers hold with another hash.
+	misretired network.Retired
+	former     bool
+	ending                // of a former producer
+	excluded   *Exclusion // it is in producers.excluding while this is set
 
 	// The store's state, as of the last refresh. Invariant: base-1 <= through <= top.
 	base     uint64 // history begins here
 	through  uint64 // every number from base to here is held
 	top      uint64 // the highest number of which a header is kept
+	fellFrom uint64 // the highest through that damage has lowered in this run
 	beyond   uint64 // how many numbers are held above through
 	above    uint64 // which: bit i stands for through+2+i
 	forks    forks
@@ -132,7 +135,7 @@ func (c *Chain) refresh(l *log) {
 	} else if l.newBase != nil {
 		l.base = l.newBase.Seq + 1
 	}
-	before := l.held()
+	before, through := l.held(), l.through
 	l.through, l.beyond, l.above = l.base-1, 0, 0
 	for _, r := range c.Store.Ranges(l.key) {
 		if r.First <= l.through+1 {
@@ -144,6 +147,9 @@ func (c *Chain) refresh(l *log) {
 	}
 	if l.held() > before {
 		l.noteRise(c.Env.Now())
+	}
+	if l.through < through {
+		l.fellFrom = max(l.fellFrom, through)
 	}
 	l.top = l.through
 	if latest := c.latest(l); latest != nil {

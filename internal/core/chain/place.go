@@ -137,7 +137,7 @@ func (c *Chain) reviewNumber(p *publisher, l *log) {
 
 // linkAt returns the body and the lineage that a key's block after seq must name.
 func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref) {
-	if h := c.replacement(l, seq); h != nil {
+	if h := c.replacement(l.key, seq); h != nil {
 		return h.Hash, h.Lineage()
 	}
 	if p.last != nil && p.last.Seq == seq {
@@ -160,7 +160,7 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 // signed returns a header that the key is known to have signed for a draft's number, body and label, or nil.
 // Of several it returns the one that has not been replaced.
 func (c *Chain) signed(p *publisher, l *log, d *draft) *block.Header {
-	known := slices.Concat([]*block.Header{c.replacement(l, d.Seq)}, c.Store.Versions(l.key, d.Seq), []*block.Header{p.last, c.latest(l)}, p.damaged)
+	known := slices.Concat([]*block.Header{c.replacement(l.key, d.Seq)}, c.Store.Versions(l.key, d.Seq), []*block.Header{p.last, c.latest(l)}, p.damaged)
 	for _, b := range p.pending {
 		known = append(known, b.header)
 	}

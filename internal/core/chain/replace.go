@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // loadReplaced finds the numbers of a key at which the store holds a replacement.
@@ -21,13 +22,18 @@ func (p *publisher) noteReplacement(h *block.Header) {
 	}
 }
 
-// replacedBelow returns the highest number below seq that has been replaced, or zero.
-func (p *publisher) replacedBelow(seq uint64) uint64 {
-	i, _ := slices.BinarySearch(p.replaced, seq)
-	if i == 0 {
-		return 0
+// bypassedBelow returns the highest number below seq at which the key's next block names a version that has
+// been replaced, or zero. Where it names the replacement, replicas need that like any predecessor.
+func (c *Chain) bypassedBelow(p *publisher, seq uint64) uint64 {
+	below, _ := slices.BinarySearch(p.replaced, seq)
+	for _, at := range slices.Backward(p.replaced[:below]) {
+		replacement := c.replacement(p.Key, at)
+		namesAnother := func(next *block.Header) bool { return next.Prev != replacement.Hash && c.replacementOf(next) == nil }
+		if replacement != nil && slices.ContainsFunc(c.Store.Versions(p.Key, at+1), namesAnother) {
+			return at
+		}
 	}
-	return p.replaced[i-1]
+	return 0
 }
 
 // noteOwnSaved follows the saving of any block, whichever node has signed it.
@@ -44,8 +50,8 @@ func (c *Chain) noteOwnSaved(h *block.Header) {
 
 // replacement returns the held replacement of a number that was published last, or nil. The order of
 // saving says that only on the node that signed them all.
-func (c *Chain) replacement(l *log, seq uint64) *block.Header {
-	replacements := slices.DeleteFunc(c.Store.Versions(l.key, seq), func(h *block.Header) bool { return !h.Replaces })
+func (c *Chain) replacement(key ident.Key, seq uint64) *block.Header {
+	replacements := slices.DeleteFunc(c.Store.Versions(key, seq), func(h *block.Header) bool { return !h.Replaces })
 	if len(replacements) == 0 {
 		return nil
 	}
@@ -59,11 +65,7 @@ func (c *Chain) replacement(l *log, seq uint64) *block.Header {
 
 // replacementOf returns the held header that has replaced a block, or nil.
 func (c *Chain) replacementOf(h *block.Header) *block.Header {
-	l := c.log(h.Producer)
-	if l == nil {
-		return nil
-	}
-	if r := c.replacement(l, h.Seq); r != nil && !r.SameBlock(h) {
+	if r := c.replacement(h.Producer, h.Seq); r != nil && !r.SameBlock(h) {
 		return r
 	}
 	return nil
@@ -71,8 +73,8 @@ func (c *Chain) replacementOf(h *block.Header) *block.Header {
 
 // mayReplace returns why a held block that is not known to be confirmed must not be replaced yet, or nil. Only of
 // an original that it has signed itself does a run know that it is pending. Any other takes a peer's objection.
-func (c *Chain) mayReplace(p *publisher, l *log, seq uint64) error {
-	if seq > p.inherited && c.replacement(l, seq) == nil {
+func (c *Chain) mayReplace(p *publisher, seq uint64) error {
+	if seq > p.inherited && c.replacement(p.Key, seq) == nil {
 		return nil
 	}
 	if slices.ContainsFunc(c.objections(p), func(h *block.Header) bool { return h.Seq == seq }) {

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -216,4 +217,28 @@ func TestTwoCallersThatReplaceOneNumberMakeOneReplacement(t *testing.T) {
 		t.Error("a replacement that nobody rejects was replaced")
 	}
 	w.confirm(first)
+}
+
+func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n := w.nodes[0]
+	for _, replica := range w.nodes[1:] {
+		replica.alter = func(m wire.Message) wire.Message {
+			if m.Type() == wire.TypeReceipt {
+				return nil
+			}
+			return m
+		}
+		replica.Validate = rejectBad
+	}
+	w.spread(n.answer(w.body(100), 1).Header)
+	n.submit(chain.Request{Seq: 1, Label: "bad", Body: w.body(100), Replace: true}) // no replica takes it
+	next := n.answer(w.body(100), 2)
+	for _, replica := range w.nodes[1:] {
+		replica.alter = nil
+	}
+	w.run(10 * time.Second)
+	if next.Confirmed {
+		t.Error("it is confirmed, and no other node has its predecessor")
+	}
 }

@@ -141,3 +141,13 @@ func TestOneReadySentryOfTwoBringsInARemovedProducersBlocks(t *testing.T) {
 	validator.restart(nil)
 	w.until(20*time.Second, "the validator has the block", func() bool { return validator.holds(last) })
 }
+
+func TestASentryThatDoesNotListAKeyHoldsUpNoConfirmation(t *testing.T) {
+	w, validator, _ := guardedWorld(t, 7)
+	second := w.nodes[2]
+	validator.secondSentry = second
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) > second.index }
+	validator.meet(second)
+	w.setNetwork([]*node{second}, func(to *network.Network) { to.Producers = nil })
+	validator.publish(100)
+}

@@ -103,7 +103,7 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 	case d.Replace && lost != nil && d.Seq == lost.Seq:
 		return nil, d.Seq, nil
 	case d.Replace && held && unconfirmed:
-		return nil, d.Seq, c.mayReplace(p, l, d.Seq)
+		return nil, d.Seq, c.mayReplace(p, d.Seq)
 	case held:
 		return wrong(ErrOtherBytes)
 	case d.Seq != 0 && d.Seq < l.base:

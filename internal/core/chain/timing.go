@@ -101,7 +101,8 @@ func (c *Chain) timeSaved(w *want) {
 	if published.Witnesses == 0 { // the age that came with the header is all there is
 		published.At = min(published.At, max(w.Born-w.downtime, earliest))
 	}
-	if !c.meter.Live(published.At) {
+	repaired := w.Header.Seq <= w.log.fellFrom && len(c.Store.Versions(w.log.key, w.Header.Seq)) == 1
+	if repaired || !c.meter.Live(published.At) {
 		return
 	}
 	c.meter.Remember(w.Header, published)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/latency"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -23,4 +24,19 @@ func TestAPushThatWaitedInTheSocketKeepsItsPlaceInTheOrder(t *testing.T) {
 	if n.Store.Order(earlier).Compare(n.Store.Order(later)) >= 0 {
 		t.Fatal("the block that arrived 9 s earlier comes second")
 	}
+}
+
+func TestABlockThatIsRepairedIsNotTimedAgain(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n := w.nodes[0]
+	w.run(5 * time.Second)
+	h := n.publish(5000)
+	n.Timed = func(latency.Timing) { t.Error("its own block counts as a late one from another node") }
+	w.run(5 * time.Second)
+	n.disk.Flip("0000000000000001.seg", 1000)
+	if _, err := n.Store.Read(h); err == nil {
+		t.Fatal("the damage was not found")
+	}
+	w.spread(h)
+	w.run(time.Second)
 }

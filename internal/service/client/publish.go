@@ -87,7 +87,8 @@ func interrupted(err error, deadline time.Time) bool {
 		return err != nil
 	}
 	// A node that stops tells those who wait that their blocks are pending.
-	return errors.Is(err, larkcast.ErrClosed) || errors.Is(err, larkcast.ErrPending) && time.Now().Before(deadline)
+	// One whose disk has stalled does not know yet.
+	return errors.Is(err, larkcast.ErrClosed) || errors.Is(err, larkcast.ErrUnavailable) || errors.Is(err, larkcast.ErrPending) && time.Now().Before(deadline)
 }
 
 // tryPublish sends one request.

@@ -14,6 +14,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 // breaking fails its first request, before or after the node has answered it, and then calls meanwhile.
@@ -128,5 +129,11 @@ func TestTheClientNamesARival(t *testing.T) {
 	rival, ok := errors.AsType[*larkcast.RivalError](err)
 	if !ok || !errors.Is(err, larkcast.ErrRival) || id.Seq != 1 || rival.Rival != sha256.Sum256([]byte("other")) {
 		t.Fatalf("block %d: %v", id.Seq, err)
+	}
+}
+
+func TestAnUnknownOutcomeIsTriedAgain(t *testing.T) {
+	if !interrupted(&httpapi.Problem{Code: "unavailable"}, time.Now()) {
+		t.Error("a stalled disk is taken for a refusal")
 	}
 }

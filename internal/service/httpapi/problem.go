@@ -69,7 +69,7 @@ func (p *Problem) Unwrap() (causes []error) {
 			causes = append(causes, kind.err)
 		}
 	}
-	if p.Earlier != 0 {
+	if p.Code == "ambiguous" {
 		causes = append(causes, &larkcast.AmbiguousError{Earlier: p.Earlier, Next: p.Next})
 	}
 	if p.BlockID != nil && p.Code == "rival" {

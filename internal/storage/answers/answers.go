@@ -37,12 +37,16 @@ const (
 )
 
 // AmbiguousError refuses a publish without a number, which may be a retry of block Earlier or mean a new
-// block Next with the same bytes and label.
+// block Next with the same bytes and label. Earlier is zero if the first try may be any block before the node's history.
 type AmbiguousError struct {
 	Earlier, Next uint64
 }
 
 func (e *AmbiguousError) Error() string {
+	if e.Earlier == 0 {
+		return fmt.Sprintf("the first try may have made a block that lies before this node's history: "+
+			"look for it on a node that has those blocks, and if it is not there publish with seq %d", e.Next)
+	}
 	return fmt.Sprintf("block %d has the same bytes, and this may be a retry of it: "+
 		"publish with seq %[1]d to wait for that block, or with seq %d to make a new one", e.Earlier, e.Next)
 }
@@ -207,7 +211,7 @@ func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, err
 	}
 	for _, e := range b.entries[unseen(r.Producer)] {
 		if r.Retry && e.recent() {
-			return 0, &AmbiguousError{e.Seq, next}
+			return 0, &AmbiguousError{0, next}
 		}
 	}
 	twin, found := last(func(entry) bool { return true })

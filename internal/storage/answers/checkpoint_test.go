@@ -64,7 +64,7 @@ func TestARetryIsRefusedWhenTheBookIsOlderThanTheCheckpoint(t *testing.T) {
 	must(t, s.store.BeginAfter(store.Position{Producer: key, Seq: 3, Hash: latest.Hash}))
 	s.reopen()
 	seq, err := s.Number(Request{Content: Content{Producer: key, Hash: sha256.Sum256([]byte("pay"))}, ID: "r1", Retry: true}, 4, latest)
-	if _, refused := errors.AsType[*AmbiguousError](err); !refused {
+	if doubt, refused := errors.AsType[*AmbiguousError](err); !refused || doubt.Earlier != 0 {
 		t.Errorf("the retry got block %d: %v", seq, err)
 	}
 }

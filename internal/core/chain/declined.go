@@ -19,20 +19,16 @@ type Declined struct {
 	Verdict Verdict
 }
 
-// rejections has each producer's lowest rejected headers, by number. Its stream waits at the first that it has not passed.
+// rejections has each producer's lowest rejected headers, by number and then the latest first. Its stream waits at the first that it has not passed.
 type rejections map[ident.Key][]*block.Header
 
 func (r *rejections) add(l *log, h *block.Header) {
 	if *r == nil {
 		*r = rejections{}
 	}
-	headers := r.ahead(l)
-	at, found := slices.BinarySearchFunc(headers, h.Seq, func(h *block.Header, seq uint64) int { return cmp.Compare(h.Seq, seq) })
-	if found {
-		headers[at] = new(*h)
-	} else {
-		headers = slices.Insert(headers, at, new(*h))
-	}
+	headers := slices.DeleteFunc(r.ahead(l), h.SameBlock)
+	at, _ := slices.BinarySearchFunc(headers, h.Seq, func(h *block.Header, seq uint64) int { return cmp.Compare(h.Seq, seq) })
+	headers = slices.Insert(headers, at, new(*h))
 	(*r)[l.key] = headers[:min(len(headers), maxRejected)]
 }
 

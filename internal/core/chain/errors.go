@@ -17,7 +17,7 @@ var (
 	ErrSeq         = errors.New("not the next sequence number")
 	ErrOtherBytes  = errors.New("that sequence number is taken by other bytes")
 	ErrBusy        = errors.New("too many blocks are waiting to be published or confirmed")
-	ErrWithdrawn   = errors.New("the block was still waiting for earlier ones, and is not published")
+	ErrWithdrawn   = errors.New("the request was still waiting for earlier blocks, and has published nothing")
 	ErrRate        = errors.New("over the network's rate limit for one producer")
 )
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -27,8 +28,9 @@ type hole struct {
 	seq        uint64 // zero if there is none
 	state      holeState
 	service    service
-	holder     ident.Key // a peer that claims a stalled block, or zero
-	askedSince env.Time  // the time for which sentries have a question
+	holder     ident.Key     // a peer that claims a stalled block, or zero
+	askedSince env.Time      // the time for which sentries have a question
+	rejected   *block.Header // see rejectedHole
 	// unclaimed is the number up to which the answers that made a block lost claimed no other.
 	unclaimed uint64
 	// waived is the operator's word that no peer is to be waited for. It ends when one serves a block after all.
@@ -60,7 +62,7 @@ func (c *Chain) watchHole(p *publisher, l *log) {
 	case next > l.top:
 		*h = hole{}
 	case h.state == lost && next > h.seq && (h.waived || !c.holeOffered(l)):
-		h.seq = next
+		h.seq, h.rejected = next, nil
 		if next > h.unclaimed {
 			c.askAbout(h)
 		}
@@ -98,6 +100,9 @@ func (c *Chain) reviewHole(p *publisher, l *log) (asking bool) {
 	answered := allAsked && !p.place.unfollowed && c.quorum(func(r *row) bool { return r.asOf >= since && !r.blind })
 	before := h.state
 	h.holder = ident.Key{}
+	if answered {
+		h.rejected = c.rejectedHole(l)
+	}
 	switch {
 	case h.waived || answered && holder == nil && !offered:
 		h.state, h.unclaimed = lost, c.unclaimedThrough(l)
@@ -196,7 +201,7 @@ func (c *Chain) lost(p *publisher, l *log) *LostError {
 // withheld returns the block that a key has lacked for serviceWindow or more without a verdict, or nil.
 func (p *publisher) withheld() *Withheld {
 	h := &p.place.hole
-	if h.state != stalled {
+	if h.state != stalled || h.rejected != nil {
 		return nil
 	}
 	return &Withheld{p.Key, h.seq, h.holder}

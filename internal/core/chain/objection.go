@@ -11,7 +11,7 @@ import (
 )
 
 // maxObjected is how many blocks one Objection names.
-const maxObjected = 8
+const maxObjected = 32
 
 // object tells a peer that asks for a receipt which of the producer's blocks the application does not take.
 func (c *Chain) object(to *peer.Peer, l *log) {
@@ -66,5 +66,31 @@ func (c *Chain) objections(p *publisher) []*block.Header {
 		return h.Seq <= p.confirmed || !c.Store.Has(h) || c.replacementOf(h) != nil
 	})
 	slices.SortFunc(p.objected, func(a, b *block.Header) int { return cmp.Compare(a.Seq, b.Seq) })
+	if h := &p.place.hole; h.state == stalled && h.rejected != nil {
+		return append([]*block.Header{h.rejected}, p.objected...)
+	}
 	return p.objected
+}
+
+func (c *Chain) isObjected(p *publisher, seq uint64) bool {
+	return slices.ContainsFunc(c.objections(p), func(h *block.Header) bool { return h.Seq == seq })
+}
+
+// rejectedHole returns the block that a key lacks if this node's own application rejects it, and of all the peers that have just
+// answered only the node that signed it has it. It is then as far from being confirmed as one to which peers object.
+func (c *Chain) rejectedHole(l *log) *block.Header {
+	rejected, next := c.validation.rejected.ahead(l), l.through+1
+	if len(rejected) == 0 || rejected[0].Seq != next {
+		return nil
+	}
+	var holders []witness
+	for _, cl := range l.claims {
+		if c.firstClaimed(l, cl) == next && next <= cl.Top {
+			holders = append(holders, witnessOf(l, cl))
+		}
+	}
+	if len(holders) != 1 || !holders[0].signs {
+		return nil
+	}
+	return rejected[0]
 }

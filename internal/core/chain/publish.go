@@ -40,6 +40,8 @@ type Request struct {
 	Body  []byte
 	// Replace allows Seq to be the number of a block that is lost, that has not been confirmed, or that only its signer knows of.
 	Replace bool
+	// Patience, unless it is zero, is how long the draft may wait for other drafts, the uplink or the peers.
+	Patience time.Duration
 	// Gone, if set, reports whether the caller has stopped waiting. See Withdraw.
 	Gone func() bool
 	// Shared says that the caller passes a block's second report on to all who wait for that block.
@@ -180,10 +182,11 @@ func (c *Chain) Withdraw() {
 	c.publishNext()
 }
 
-// withdraw is Withdraw for one key.
+// withdraw is Withdraw for one key. It also refuses the drafts that have waited behind others for too long.
 func (c *Chain) withdraw(p *publisher) {
 	for i := 0; i < len(p.drafts); {
-		if d := p.drafts[i]; (d.state == queued || d.state == coded) && d.Gone != nil && d.Gone() {
+		d := p.drafts[i]
+		if (d.state == queued || d.state == coded) && (d.Gone != nil && d.Gone() || i > 0 && c.impatient(d)) {
 			c.finishAt(p, i, Progress{Err: ErrWithdrawn})
 		} else {
 			i++
@@ -248,20 +251,43 @@ func (c *Chain) advance(p *publisher, d *draft) bool {
 	all, l := &c.publishing, c.log(p.Key)
 	switch {
 	case !c.mayNumber(p):
-		return false
+		return c.hold(p, d)
 	case d.state == signed && d.next != l.top+1: // the key has signed elsewhere meanwhile
 		d.state = coded
 	case d.state == signed && all.writing:
 		return false
 	case d.state == signed:
 		c.originate(p, l, d, &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}, true)
-	case c.drainUnsent() > pushAhead || all.unsent > pushAheadBytes:
-		all.resume.Within(pushAhead / 20)
-		return false
 	default:
 		return c.number(p, l, d)
 	}
 	return true
+}
+
+// hold has a key's first draft wait, or refuses it once its patience is over. It reports whether it did that.
+func (c *Chain) hold(p *publisher, d *draft) (refused bool) {
+	if d.state != coded || !c.impatient(d) {
+		return false
+	}
+	c.finish(p, Progress{Err: ErrWithdrawn})
+	return true
+}
+
+// impatient reports whether a draft's patience is over. If not, the drafts are looked at again when it is.
+func (c *Chain) impatient(d *draft) bool {
+	if d.Patience == 0 {
+		return false
+	}
+	left := d.called + d.Patience - c.Env.Now()
+	if left > 0 {
+		c.publishing.resume.Within(left)
+	}
+	return left <= 0
+}
+
+// uplinkBusy reports whether earlier blocks take so much of the uplink that a new one has to wait.
+func (c *Chain) uplinkBusy() bool {
+	return c.drainUnsent() > pushAhead || c.publishing.unsent > pushAheadBytes
 }
 
 // finish takes a key's first draft off the queue, with its first report.

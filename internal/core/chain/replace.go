@@ -77,7 +77,7 @@ func (c *Chain) mayReplace(p *publisher, seq uint64) error {
 	if seq > p.inherited && c.replacement(p.Key, seq) == nil {
 		return nil
 	}
-	if slices.ContainsFunc(c.objections(p), func(h *block.Header) bool { return h.Seq == seq }) {
+	if c.isObjected(p, seq) {
 		return nil
 	}
 	return fmt.Errorf("%w: block %d may be confirmed, and no peer has rejected it", ErrNotReady, seq)

@@ -24,6 +24,10 @@ func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 	}
 	h, seq, err := c.placeOf(p, l, d)
 	if err == nil && h == nil {
+		if c.uplinkBusy() {
+			c.publishing.resume.Within(pushAhead / 20)
+			return c.hold(p, d)
+		}
 		err = c.spendRate(p, l, d)
 	}
 	switch {
@@ -101,6 +105,8 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 	case !held && d.Seq == l.through+1 && c.namedNext(l, d.Seq, d.hash):
 		return nil, d.Seq, nil // these bytes have had this number, so signing them again makes no conflict
 	case d.Replace && lost != nil && d.Seq == lost.Seq:
+		return nil, d.Seq, nil
+	case d.Replace && !held && c.isObjected(p, d.Seq):
 		return nil, d.Seq, nil
 	case d.Replace && held && unconfirmed:
 		return nil, d.Seq, c.mayReplace(p, d.Seq)

@@ -72,7 +72,10 @@ func (c *cluster) oldFolders() {
 		c.each((*node).kill, members...)
 	}
 
-	// A new node that reaches only the release is not ready, and confirms nothing for it.
+	if c.sameWire {
+		return
+	}
+	// A new node that reaches only a release of another protocol is not ready, and confirms nothing for it.
 	members, _ := c.drawReleased(2)
 	c.raise(0)
 	n := c.nodes[1]
@@ -83,18 +86,17 @@ func (c *cluster) oldFolders() {
 	c.each((*node).kill, members...)
 }
 
-// upgrade stops a loaded network of the release that has had a conflict, and starts it with the audited command.
+// upgrade moves a loaded network of the release that has had a conflict to the audited command.
 // The applications go on from the release's cursors.
 func (c *cluster) upgrade() {
 	c.nodes[scripted].emit(4 << 20)
 	c.conflict()
 	c.settle()
-	c.each(func(n *node) { n.stop(endings[n.index%2]) })
-	c.install(*binaryFlag)
-	for _, i := range []int{scripted, forker, c.relays(1)[0]} {
-		c.nodes[i].keptAll("through the upgrade")
+	if c.sameWire {
+		c.upgradeInTurn()
+	} else {
+		c.upgradeTogether()
 	}
-	c.each(func(n *node) { n.start() })
 	c.settle()
 	c.nodes[forker].emit(1000)
 	c.nodes[scripted].emit(1_500_000)
@@ -105,4 +107,25 @@ func (c *cluster) upgrade() {
 	joiner.start()
 	joiner.awaitReady()
 	c.replay(joiner, "that got the release's blocks from new nodes", origin)
+}
+
+func (c *cluster) upgradeTogether() {
+	c.each(func(n *node) { n.stop(endings[n.index%2]) })
+	c.install(*binaryFlag)
+	for _, i := range []int{scripted, forker, c.relays(1)[0]} {
+		c.nodes[i].keptAll("through the upgrade")
+	}
+	c.each(func(n *node) { n.start() })
+}
+
+// upgradeInTurn restarts one node at a time, so that the two releases share the load for a while.
+func (c *cluster) upgradeInTurn() {
+	for _, i := range c.rng.Perm(len(c.nodes)) {
+		n := c.nodes[i]
+		n.stop(endings[i%2])
+		n.install(*binaryFlag)
+		n.keptAll("through the upgrade")
+		n.start()
+		n.awaitReady()
+	}
 }

@@ -22,7 +22,7 @@ Receipts must have come from two peers, unless no other contact answers. An hone
 
 The first version asked that of sentries too. The tester of the core (a model) then found that one sentry which did not list the key, or ran the last release with a full disk, stopped all confirmations. Sentries are chosen by the operator, and one of them is already the whole quorum, so their word is taken. `TestASentryThatDoesNotListAKeyHoldsUpNoConfirmation` shows it.
 
-What remains cannot be closed by any rule: a node whose only contact is hostile sees just what it would see of an honest network, since that contact can play every other node.
+What remains cannot be closed by any rule: a node whose only contact is hostile sees just what it would see of an honest network, since that contact can play every other node. `TestAnOnlyContactCannotInventReceipts` is expected to fail.
 
 ## Cost
 

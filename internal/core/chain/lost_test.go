@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -67,5 +69,38 @@ func TestAKeyThatIsListedDuringAStartFindsItsBlocks(t *testing.T) {
 		if p := n.submit(chain.Request{Body: w.body(100)}); p.Err != nil || p.Header.Seq != 3 {
 			t.Fatalf("listed after %v, the publish gave %+v", wait, p)
 		}
+	}
+}
+
+// No rule without a fixed majority can close this: see journal/bugs/lost-disk-reuses-number.md.
+func TestAProducerThatLostItsDiskNeverReusesANumber(t *testing.T) {
+	knownbug.Expect(t, "is confirmed twice")
+	w := newWorld(t, 9, 1)
+	n := w.nodes[0]
+	w.isolate(0, 1, 2, 3)
+	first := n.publish(100)
+	w.isolate(1, 2, 3)
+	n.restart(memfs.New())
+	w.ready(n)
+	if second := n.publish(100); second.Seq == first.Seq {
+		t.Errorf("number %d is confirmed twice", first.Seq)
+	}
+}
+
+func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
+	knownbug.Expect(t, "confirmed by invented receipts")
+	w, validator, sentry := guardedWorld(t, 5)
+	invented := byte(0)
+	sentry.alter = func(m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok {
+			invented++
+			return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{invented}, Sample: receipt.Sample, Base: receipt.Base}
+		}
+		return mute(m)
+	}
+	p := validator.answer(w.body(100), 0)
+	w.run(10 * time.Second)
+	if p.Confirmed && !w.nodes[2].holds(p.Header) {
+		t.Error("the block is confirmed by invented receipts")
 	}
 }

@@ -27,9 +27,7 @@ func (n *Node) CreateConsumer(name string, after Cursor) (_ Consumer, err error)
 			return Consumer{}, err
 		}
 	}
-	if consumer, err := n.Consumer(name); err == nil {
-		return consumer, nil
-	} else if after == "" && !begun {
+	if _, exists := n.store.Consumer(name); !exists && after == "" && !begun {
 		return Consumer{}, errorOf(ErrNotReady, "%v: it has yet to learn where its history begins", ErrNotReady)
 	}
 	if err := n.store.CreateConsumer(name, cursor); err != nil && !errors.Is(err, store.ErrConsumerExists) {

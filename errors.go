@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/driver"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/storage/answers"
+	"github.com/larkcast/larkcast/internal/storage/durable"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -28,6 +29,10 @@ var (
 	ErrSigner = signer.ErrFailed
 	// ErrDiskFull means that the disk, or [Config.DiskLimit], has no room for the block.
 	ErrDiskFull = errors.New("no room on disk")
+	// ErrUnknownOutcome means that the disk failed during a change, and again when that was to be taken back.
+	// The change is not in force, but may be after a restart. Repeating the call settles it, once the disk works.
+	// For a publish, see [UnknownOutcomeError].
+	ErrUnknownOutcome = errors.New("the disk failed, and the change may or may not have been made")
 )
 
 // Errors that last until the caller or the operator changes something.
@@ -103,6 +108,18 @@ func (e *SignedError) Error() string {
 	return fmt.Sprintf("the guard of %s refuses block %d, since it has signed up to block %d", e.Producer, e.Seq, e.Highest)
 }
 
+// UnknownOutcomeError is the cause of [ErrUnknownOutcome] for a publish. The block has not left the node, but
+// may do so after a restart. Once the disk works, a publish with its Seq tells: the same bytes succeed
+// either way, and other bytes get [ErrSequence] if the block was published.
+type UnknownOutcomeError struct {
+	BlockID
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("block %d of %s may or may not be published. Once the disk works, publish with seq %[1]d again: "+
+		"the same bytes succeed either way, and other bytes are refused if it was published", e.Seq, e.Producer)
+}
+
 // LostError is the cause of [ErrLost]. Publishing block Seq with [Draft.Replace] lets the key go on.
 type LostError = chain.LostError
 
@@ -126,6 +143,13 @@ func errorOf(kind error, format string, args ...any) error {
 
 // translate gives an error of the core or the store its public kind.
 func translate(err error) error {
+	// These two keep only the words of their cause, whose kind would promise that nothing has changed.
+	if unknown, ok := errors.AsType[*store.UnknownError](err); ok {
+		return errorOf(ErrUnknownOutcome, "%s: %w", err.Error(), &UnknownOutcomeError{idOf(unknown.Header)})
+	}
+	if errors.Is(err, durable.ErrUnknown) && !errors.Is(err, ErrSigner) {
+		return errorOf(ErrUnknownOutcome, "%s: repeat the request once the disk works", err.Error())
+	}
 	if lost, ok := errors.AsType[*LostError](err); ok {
 		return errorOf(ErrLost, "%w. %s", err, replacing(lost))
 	}

@@ -126,7 +126,7 @@ func (g *Guard) commit(h block.Slot, digest []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.Replace(g.path, durable.Seal(record)); err != nil {
+	if err := durable.Change(g.path, durable.Seal(record)); err != nil {
 		return fmt.Errorf("the guard's record: %w", err)
 	}
 	return nil

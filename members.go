@@ -49,7 +49,8 @@ func (n *Node) Members() Members {
 }
 
 // SetMembers replaces the producers and the voters in one step. When it returns they are in force and on
-// disk, and the network file's lists no longer count. After an error the old ones are still in force.
+// disk, and the network file's lists no longer count. After an error the old ones are still in force,
+// and unless it is [ErrUnknownOutcome], after a restart too.
 //
 // The node adds each producer that is left out to the former ones, whose blocks it still catches up on.
 // So members.Former is needed only for producers that this node has never listed.
@@ -67,7 +68,7 @@ func (n *Node) SetMembers(members Members) error {
 	members = old.With(members).Members()
 	members.Former = m.removals.trim(members.Former, time.Now(), func(key Key) bool { return len(n.store.Ranges(key)) > 0 })
 	if err := datadir.SaveMembers(n.config.DataDir, old.Name, members); err != nil {
-		return fmt.Errorf("saving the members: %w", err)
+		return translate(fmt.Errorf("saving the members: %w", err))
 	}
 	m.set = &members
 	return n.applyMembers("the application set the members")
@@ -82,7 +83,7 @@ func (n *Node) ResetMembers() error {
 		return ErrClosed
 	}
 	if err := datadir.RemoveMembers(n.config.DataDir); err != nil {
-		return fmt.Errorf("removing the members: %w", err)
+		return translate(fmt.Errorf("removing the members: %w", err))
 	}
 	m.set = nil
 	return n.applyMembers("the network file's members count again")

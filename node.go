@@ -131,7 +131,9 @@ func StartOn(ctx context.Context, m machine.Machine, config Config) (_ *Node, er
 		return nil, fmt.Errorf("the store in %s: %w", config.DataDir, err)
 	}
 	defer closeOnError(&err, n.store)
-	n.openAnswers()
+	if err := n.openAnswers(); err != nil {
+		return nil, err
+	}
 	n.run(ctx, private, socket, arithmetic)
 	return n, nil
 }

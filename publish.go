@@ -85,8 +85,8 @@ func (n *Node) MayPublish(producer Key) (err error) {
 // Submit is the first half of [Node.Publish]: it returns once the block is on this node's disk, so
 // that a producer can go on to its next block. It does not keep body.
 //
-// After the context's error or [ErrClosed], the block may or may not have been published. After any
-// other error it has not. If ctx ends while the block waits its turn, it is dropped, and the error is [ErrBusy] too.
+// After the context's error, [ErrClosed] or [ErrUnknownOutcome], the block may or may not have been published.
+// After any other error it has not. If ctx ends while the block waits its turn, it is dropped, and the error is [ErrBusy] too.
 func (n *Node) Submit(ctx context.Context, seq uint64, body []byte) (*Publication, error) {
 	return n.SubmitDraft(ctx, Draft{Seq: seq, Body: body})
 }
@@ -167,12 +167,13 @@ func (d *Draft) check() error {
 	return checkSize("block", len(d.Body), MaxBlockSize)
 }
 
-func (n *Node) openAnswers() {
+func (n *Node) openAnswers() (err error) {
 	keys := []Key{n.key}
 	for _, s := range n.signers {
 		keys = append(keys, s.Key)
 	}
-	n.answers = answers.Open(filepath.Join(n.config.DataDir, datadir.AnswersFile), n.store, keys, n.config.Logger)
+	n.answers, err = answers.Open(filepath.Join(n.config.DataDir, datadir.AnswersFile), n.store, keys, n.config.Logger)
+	return err
 }
 
 // await returns nil once done is closed, or else why the wait has ended.

@@ -341,7 +341,7 @@ components:
     Expired: { description: "`expired`: the block is older than this node's history.", content: *problem }
     TooLarge: { description: "`too_large`.", content: *problem }
     Busy: { description: "`busy`: a rate limit is reached or a queue is full. Try again.", content: *problem }
-    Internal: { description: "`internal`: as for a failed disk.", content: *problem }
+    Internal: { description: "`internal`: as for a failed disk. `unknown_outcome`: a restart may find the change made, so repeat the request once the disk works.", content: *problem }
     Later: { description: "`not_ready`, `unavailable` (being fetched), `signer_failed` or `stopping`. Try again.", content: *problem }
     Pending: { description: "`pending`: the named block is saved and spreading, but not confirmed yet.", content: *problem }
     DiskFull: { description: "`disk_full`.", content: *problem }

@@ -26,7 +26,7 @@ var (
 func checksum(content []byte) string { return fmt.Sprintf("%08x", crc32.Checksum(content, castagnoli)) }
 
 func writeChecked(path string, content []byte) error {
-	return durable.Replace(path, fmt.Appendf(nil, "%s%s\n%s", checksumLead, checksum(content), content))
+	return durable.Change(path, fmt.Appendf(nil, "%s%s\n%s", checksumLead, checksum(content), content))
 }
 
 // readChecked passes the content of a checked file to parse.

@@ -50,7 +50,8 @@ func Members(dir, name string) (*network.Members, error) {
 	return nil, fmt.Errorf("%w: restore that file, or remove it and %s, and have the application set the members again", err, marker)
 }
 
-// SaveMembers replaces the members of the network of a name.
+// SaveMembers replaces the members of the network of a name. After an error the old ones are
+// still saved, unless it wraps durable.ErrUnknown.
 func SaveMembers(dir, name string, members network.Members) error {
 	text, err := json.Marshal(savedMembers{name, members})
 	if err != nil {
@@ -59,17 +60,17 @@ func SaveMembers(dir, name string, members network.Members) error {
 	if err := writeChecked(filepath.Join(dir, MembersFile), text); err != nil {
 		return err
 	}
-	return mark(filepath.Join(dir, membersMarker))
+	_ = mark(filepath.Join(dir, membersMarker)) // the members are saved, and the next start tries again
+	return nil
 }
 
-// RemoveMembers undoes SaveMembers.
+// RemoveMembers undoes SaveMembers, and fails as that does.
 func RemoveMembers(dir string) error {
-	for _, name := range []string{membersMarker, MembersFile} {
-		if err := errors.Join(os.RemoveAll(filepath.Join(dir, name)), durable.SyncDir(dir)); err != nil {
-			return err
-		}
+	// Without its marker the members file counts all the same, and the next start makes another.
+	if err := errors.Join(os.RemoveAll(filepath.Join(dir, membersMarker)), durable.SyncDir(dir)); err != nil {
+		return err
 	}
-	return nil
+	return durable.Remove(filepath.Join(dir, MembersFile))
 }
 
 func mark(path string) error {

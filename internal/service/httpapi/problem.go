@@ -13,7 +13,7 @@ type Problem struct {
 	// Code is stable, for programs. Message is for people.
 	Code    string `json:"code"`
 	Message string `json:"error"`
-	// BlockID is the block of a publish that is pending or has a rival.
+	// BlockID is the block of a publish that is pending, has a rival or has an unknown outcome.
 	*larkcast.BlockID
 	// Next is the number that the key's next block must have, with wrong_seq and ambiguous.
 	Next uint64 `json:"next,omitempty"`
@@ -46,6 +46,7 @@ var kinds = []struct {
 	{larkcast.ErrClosed, "stopping", http.StatusServiceUnavailable},
 	{larkcast.ErrBusy, "busy", http.StatusTooManyRequests},
 	{larkcast.ErrDiskFull, "disk_full", http.StatusInsufficientStorage},
+	{larkcast.ErrUnknownOutcome, "unknown_outcome", http.StatusInternalServerError},
 	{larkcast.ErrInvalid, "invalid", http.StatusBadRequest},
 	{larkcast.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{larkcast.ErrNotListed, "not_listed", http.StatusForbidden},
@@ -75,6 +76,9 @@ func (p *Problem) Unwrap() (causes []error) {
 	if p.BlockID != nil && p.Code == "rival" {
 		causes = append(causes, &larkcast.RivalError{Producer: p.Producer, Seq: p.Seq, Hash: p.Hash, Rival: p.Rival})
 	}
+	if p.BlockID != nil && p.Code == "unknown_outcome" {
+		causes = append(causes, &larkcast.UnknownOutcomeError{BlockID: *p.BlockID})
+	}
 	return causes
 }
 
@@ -93,6 +97,9 @@ func problemOf(err error) (*Problem, int) {
 	if rival, ok := errors.AsType[*larkcast.RivalError](err); ok {
 		p.BlockID = &larkcast.BlockID{Producer: rival.Producer, Seq: rival.Seq, Hash: rival.Hash}
 		p.Rival = rival.Rival
+	}
+	if unknown, ok := errors.AsType[*larkcast.UnknownOutcomeError](err); ok {
+		p.BlockID = &unknown.BlockID
 	}
 	if lost, ok := errors.AsType[*larkcast.LostError](err); ok {
 		p.Lost = lost.Seq

@@ -7,8 +7,11 @@ package answers
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -113,15 +116,20 @@ type Book struct {
 	file    file
 }
 
-// Open reads the book of the keys that a node signs with. If the file cannot be read, it says so and knows nothing.
-func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) *Book {
+// Open reads the book of the keys that a node signs with. If the file is damaged, it says so and knows nothing.
+// If it cannot be read, Open fails, since the book would write over a file that may be intact.
+func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) (*Book, error) {
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: if that lasts, remove the file", err)
+	}
 	b := &Book{store: blocks, log: log, entries: map[Content][]entry{}, keys: map[ident.Key]*progress{}, file: file{path: path}}
 	for _, key := range keys {
 		if latest := blocks.Latest(key); latest != nil {
 			b.progressOf(key).atStart = latest.Seq
 		}
 	}
-	if err := b.load(); err != nil {
+	if err := b.load(text); err != nil {
 		log.Warn("cannot read which publishes were answered, so one without seq that repeats a retained block's bytes will be refused",
 			"file", path, "error", err)
 	}
@@ -131,7 +139,7 @@ func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) 
 			at.accounted = max(at.accounted, e.Seq)
 		}
 	}
-	return b
+	return b, nil
 }
 
 // Close ends all writing, once the answers that are being sent have been noted.
@@ -177,12 +185,19 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 			at.accounted = seq
 		}
 		failed, _ := b.find(r.Content, seq)
+		if failed.Request != "" && failed.Request != r.ID {
+			b.file.displaced++
+		}
+		displaced := b.file.displaced
 		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID, Made: time.Now().Unix()})
 		b.save(r.Content, seq)
 		// After a power loss this request must find its block by its ID. One that failed at this number
 		// must not, so the line that displaces its ID is synced too.
-		if r.ID != "" || failed.Request != "" {
+		if r.ID != "" || b.file.mended < displaced {
 			b.sync()
+		}
+		if b.file.mended < displaced {
+			return 0, fmt.Errorf("%s can be neither written nor removed, and would give this block to another request", b.file.path)
 		}
 	}
 	return seq, nil

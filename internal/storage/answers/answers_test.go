@@ -37,10 +37,16 @@ func newShelf(t *testing.T) *shelf {
 	blocks, err := store.Open(disk, store.Options{Suite: suite.Real()})
 	must(t, err)
 	t.Cleanup(func() { must(t, blocks.Close()) })
-	return &shelf{t, Open(filepath.Join(dir, "answers"), blocks, []ident.Key{key}, slog.New(slog.DiscardHandler))}
+	book, err := Open(filepath.Join(dir, "answers"), blocks, []ident.Key{key}, slog.New(slog.DiscardHandler))
+	must(t, err)
+	return &shelf{t, book}
 }
 
-func (s *shelf) reopen() { s.Book = Open(s.file.path, s.store, []ident.Key{key}, s.log) }
+func (s *shelf) reopen() {
+	book, err := Open(s.file.path, s.store, []ident.Key{key}, s.log)
+	must(s.T, err)
+	s.Book = book
+}
 
 // ask numbers a request, and saves nothing.
 func (s *shelf) ask(body, id string) (uint64, error) {
@@ -140,4 +146,22 @@ func TestAnAnswerThatIsSentWhileTheBookClosesIsKept(t *testing.T) {
 	<-closed
 	s.reopen()
 	s.publish("pay", "", 2)
+}
+
+func TestAFileThatIsOutOfReachGivesNoBlockToARefusedRequest(t *testing.T) {
+	s := newShelf(t)
+	_, err := s.ask("pay", "failed")
+	must(t, err)
+	path := s.file.path
+	must(t, errors.Join(os.Rename(path, path+".away"), os.MkdirAll(filepath.Join(path, "filler"), 0o700)))
+	for range 2 {
+		if _, err := s.ask("pay", ""); err == nil {
+			t.Fatal("the number was given out, and the disk says that it is the failed request's")
+		}
+	}
+	if _, err := Open(path, s.store, []ident.Key{key}, s.log); err == nil {
+		t.Error("a file that cannot be read was taken for an empty one")
+	}
+	must(t, errors.Join(os.RemoveAll(path), os.Rename(path+".away", path)))
+	s.publish("pay", "", 1)
 }

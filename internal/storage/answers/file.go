@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -23,6 +22,9 @@ type file struct {
 	kept   int  // lines after the last rewrite
 	stale  bool // it must be rewritten before a line is added
 	closed bool
+	// displaced counts the times that a request took the number of one with an ID that had failed.
+	// The disk is known to tell of the first mended of them.
+	displaced, mended int
 }
 
 // line is an entry in the file.
@@ -41,13 +43,10 @@ func lineOf(c Content, e entry) []byte {
 }
 
 // load takes all of the file, or nothing. Only its last line may be cut short, as by a power loss.
-func (b *Book) load() error {
+func (b *Book) load(text []byte) error {
 	b.file.stale = true
-	text, err := os.ReadFile(b.file.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if len(text) == 0 {
 		return nil
-	} else if err != nil {
-		return err
 	}
 	if bytes.HasPrefix(text, []byte("{")) {
 		return b.loadSummary(text)
@@ -111,12 +110,16 @@ func (b *Book) sync() {
 	if b.file.closed || b.file.stale {
 		return
 	}
+	displaced := b.file.displaced
 	b.mu.Unlock()
 	out, err := os.OpenFile(b.file.path, os.O_WRONLY, 0)
 	if err == nil {
 		err = errors.Join(out.Sync(), out.Close())
 	}
 	b.mu.Lock()
+	if err == nil {
+		b.file.mended = max(b.file.mended, displaced)
+	}
 	b.checkWrite(err)
 }
 
@@ -124,7 +127,11 @@ func (b *Book) sync() {
 func (b *Book) checkWrite(err error) {
 	if err != nil && !b.file.closed {
 		b.file.stale = true
-		b.log.Warn("cannot write which publishes were answered", "error", errors.Join(err, os.Remove(b.file.path)))
+		removal := durable.Remove(b.file.path)
+		if removal == nil {
+			b.file.mended = b.file.displaced
+		}
+		b.log.Warn("cannot write which publishes were answered", "error", errors.Join(err, removal))
 	}
 }
 

@@ -11,14 +11,27 @@ import (
 	"syscall"
 )
 
-// Replace gives path the content, whether or not it exists.
+const tempPrefix = ".writing-"
+
+// Replace gives path the content, whether or not it exists. After an error it has the old content or the new.
 func Replace(path string, content []byte) error { return ReplaceFrom(path, writing(content)) }
 
 // ReplaceFrom is Replace for content that fill writes. If fill fails, nothing changes.
-func ReplaceFrom(path string, fill func(io.Writer) error) error { return write(path, fill, os.Rename) }
+func ReplaceFrom(path string, fill func(io.Writer) error) error {
+	return withTemp(path, fill, func(temp string) error {
+		if err := os.Rename(temp, path); err != nil {
+			return err
+		}
+		return SyncDir(filepath.Dir(path))
+	})
+}
 
-// Create is Replace for a file that must not exist. If it does, the error wraps fs.ErrExist.
-func Create(path string, content []byte) error { return write(path, writing(content), os.Link) }
+// Create is Change for a file that must not exist. If it does, the error wraps fs.ErrExist.
+func Create(path string, content []byte) error {
+	return withTemp(path, writing(content), func(temp string) error {
+		return undoable(path, func() error { return os.Link(temp, path) }, SyncDir)
+	})
+}
 
 // MakeDir creates a folder and any missing parents, and makes the name of each durable. It syncs the
 // name of a folder that exists too, which a killed process may just have made.
@@ -56,9 +69,9 @@ func writing(content []byte) func(io.Writer) error {
 	}
 }
 
-func write(path string, fill func(io.Writer) error, place func(from, to string) error) error {
-	dir := filepath.Dir(path)
-	f, err := os.CreateTemp(dir, ".writing-")
+// withTemp passes to place a synced file beside path.
+func withTemp(path string, fill func(io.Writer) error, place func(temp string) error) error {
+	f, err := os.CreateTemp(filepath.Dir(path), tempPrefix)
 	if err != nil {
 		return err
 	}
@@ -66,10 +79,7 @@ func write(path string, fill func(io.Writer) error, place func(from, to string) 
 	if err := errors.Join(fill(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := place(f.Name(), path); err != nil {
-		return err
-	}
-	return SyncDir(dir)
+	return place(f.Name())
 }
 
 // SyncDir makes the creations, renames and removals in a folder durable.

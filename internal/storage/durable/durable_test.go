@@ -60,3 +60,32 @@ func TestTheNameOfEveryNewFolderIsSynced(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeWhoseSyncFailsIsTakenBackOrCalledUnknown(t *testing.T) {
+	for _, old := range []string{"", "old"} {
+		for failures := 1; failures <= 2; failures++ {
+			dir := t.TempDir()
+			path, fresh := filepath.Join(dir, "file"), filepath.Join(dir, "fresh")
+			err := os.WriteFile(fresh, []byte("new"), 0o600)
+			if old != "" {
+				err = errors.Join(err, Change(path, []byte(old)))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			syncs := 0
+			err = undoable(path, func() error { return os.Rename(fresh, path) }, func(string) error {
+				if syncs++; syncs <= failures {
+					return fs.ErrInvalid
+				}
+				return nil
+			})
+			if !errors.Is(err, fs.ErrInvalid) || errors.Is(err, ErrUnknown) != (failures == 2) {
+				t.Errorf("%d failed syncs give %v", failures, err)
+			}
+			if content, _ := os.ReadFile(path); string(content) != old {
+				t.Errorf("the file holds %q, and held %q", content, old)
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -158,7 +159,8 @@ func (s *Store) Ack(name string, through []Mark) error {
 	})
 }
 
-// editConsumer passes edit the consumer of a name, or nil.
+// editConsumer passes edit the consumer of a name, or nil. After an error nothing has changed,
+// after a restart either, unless the error wraps durable.ErrUnknown.
 func (s *Store) editConsumer(name string, edit func(Marks) error) error {
 	if !consumerName.MatchString(name) {
 		return ErrConsumerName
@@ -168,7 +170,15 @@ func (s *Store) editConsumer(name string, edit func(Marks) error) error {
 	if s.closed {
 		return ErrClosed
 	}
-	return edit(s.consumers[name])
+	// Even an edit that changes nothing vouches for what the disk holds.
+	if err := s.undoConsumers(); err != nil {
+		return err
+	}
+	err := edit(s.consumers[name])
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(s.undoConsumers(), err)
 }
 
 func (s *Store) replaceConsumers(all map[string]Marks) error {
@@ -177,9 +187,8 @@ func (s *Store) replaceConsumers(all map[string]Marks) error {
 	}
 	if len(all) == 0 {
 		_ = removeFile(s.fs, consumersMarker) // beside the journal it does no harm
-	} else if err := s.withReserve(s.markConsumers); err != nil {
-		s.consumerLog.close() // the file is ahead of s.consumers, so the next write has to replace it
-		return err
+	} else {
+		_ = s.withReserve(s.markConsumers) // the change is made, and Prune tries again
 	}
 	s.mu.Lock()
 	s.consumers = all

@@ -25,6 +25,7 @@ type journal struct {
 	size       int
 	snapshot   int  // the size after the last replacement
 	hasChanges bool // the file has lines after its snapshot
+	ahead      bool // the file may hold a change that has failed
 }
 
 // among reports whether the journal, or the file that format 1 had instead, is one of files.
@@ -140,7 +141,7 @@ func (s *Store) compactJournals() {
 }
 
 // record makes a change durable, on a full disk too. snapshot returns the state before it. With a nil
-// change the file is replaced by the snapshot. After an error the disk may have the change or not.
+// change the file is replaced by the snapshot. After an error the disk has the old state, or else j.ahead is set.
 // The caller holds journaling.
 func (s *Store) record(j *journal, change any, snapshot func() any) error {
 	var lines []byte
@@ -153,6 +154,7 @@ func (s *Store) record(j *journal, change any, snapshot func() any) error {
 			j.size += len(lines)
 			return nil
 		}
+		j.ahead = cutFile(j.file, int64(j.size)) != nil
 	}
 	j.close()
 	content := append(appendLines(nil, snapshotLine, snapshot()), lines...)
@@ -160,8 +162,12 @@ func (s *Store) record(j *journal, change any, snapshot func() any) error {
 		if err := s.upgrade(); err != nil {
 			return err
 		}
-		if err := s.replace(j.name+journalSuffix, content); err != nil {
+		if err := s.place(j.name+journalSuffix, content); err != nil {
 			return err
+		}
+		err := s.fs.Sync()
+		if j.ahead = err != nil; j.ahead {
+			return writeError(err)
 		}
 		_ = removeFile(s.fs, j.name) // Open ignores it from now on
 		if file, err := s.fs.Append(j.name + journalSuffix); err == nil {

@@ -43,10 +43,15 @@ func (s *Store) loadSegment(g *segment, files map[string]int64) (damaged []*entr
 	trusted := hasTable && tableErr == nil && (sealed || len(table) == tableBytes(records))
 
 	r := recovery{store: s, segment: g, size: max(0, size), failed: !sealed && size == UnknownSize}
+	refused := func(rec record) bool { return g.refused(rec.offset) }
+	records = slices.DeleteFunc(records, refused)
+	if g.refused(r.size) {
+		r.size = *g.endsAt
+	}
 	switch {
 	case !exists:
 		// Pruning was interrupted, or somebody removed the file. Its numbers have been used either way.
-		records = s.salvageTable(table)
+		records = slices.DeleteFunc(s.salvageTable(table), refused)
 	case !sealed:
 		if records, err = r.recover(records, len(table)); err != nil {
 			return nil, err

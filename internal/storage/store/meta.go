@@ -43,15 +43,22 @@ func (s *Store) writeMeta(name string, value any) error {
 
 // replace gives a file new content durably. After an error it has the old content or the new.
 func (s *Store) replace(name string, content []byte) error {
+	if err := s.place(name, content); err != nil {
+		return err
+	}
+	return writeError(s.fs.Sync())
+}
+
+// place is replace without the sync of the directory. After an error the file has the old content.
+func (s *Store) place(name string, content []byte) error {
 	err := writeFile(s.fs, name+tempSuffix, content, true)
 	if err == nil {
 		err = s.fs.Rename(name+tempSuffix, name)
 	}
 	if err != nil {
 		_ = s.fs.Remove(name + tempSuffix) // it only takes room
-		return writeError(err)
 	}
-	return writeError(s.fs.Sync())
+	return writeError(err)
 }
 
 // noteDamagedFile reports a small file that Open does without, in whole or in part.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -65,9 +66,8 @@ func (s *Store) load() error {
 	s.reserved.Store(max(0, files[ReserveFile]))
 
 	var unsound []*entry
-	for _, id := range segmentIDs(files) {
-		g := &segment{id: id}
-		s.lastID, s.segments = id, append(s.segments, g)
+	for _, g := range segmentsIn(files) {
+		s.lastID, s.segments = g.id, append(s.segments, g)
 		found, err := s.loadSegment(g, files)
 		if err != nil {
 			return err
@@ -89,15 +89,15 @@ func (s *Store) load() error {
 	return nil
 }
 
-// segmentIDs returns, in order, the segments of which a file exists.
-func segmentIDs(files map[string]int64) (ids []uint64) {
+// segmentsIn returns, in order, the segments of which a file exists.
+func segmentsIn(files map[string]int64) []*segment {
+	byID := map[uint64]*segment{}
 	for name := range files {
-		if id, ok := parseName(name); ok {
-			ids = append(ids, id)
+		if g := parseName(name); g != nil && (byID[g.id] == nil || g.endsAt != nil) {
+			byID[g.id] = g
 		}
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
+	return slices.SortedFunc(maps.Values(byID), func(a, b *segment) int { return cmp.Compare(a.id, b.id) })
 }
 
 // loadHeads reads the journal of the heads, and returns the blocks that it lists as damaged. The store
@@ -108,7 +108,7 @@ func (s *Store) loadHeads(files map[string]int64) (damaged []block.Ref, err erro
 		damaged = state.Damaged
 	})
 	// With a wall clock, Open writes the journal before any segment exists.
-	missing := !s.headLog.among(files) && len(segmentIDs(files)) > 0 && !s.opts.Wall.IsZero()
+	missing := !s.headLog.among(files) && len(segmentsIn(files)) > 0 && !s.opts.Wall.IsZero()
 	if missing || errors.Is(err, ErrDamaged) {
 		s.noteDamagedFile(headsFile + journalSuffix)
 		return damaged, nil
@@ -121,7 +121,7 @@ func (s *Store) loadHeads(files map[string]int64) (damaged []block.Ref, err erro
 
 func (s *Store) loadFormat(files map[string]int64) error {
 	if _, exists := files[formatFile]; !exists {
-		if s.headLog.among(files) || len(segmentIDs(files)) > 0 {
+		if s.headLog.among(files) || len(segmentsIn(files)) > 0 {
 			s.noteDamagedFile(formatFile)
 		}
 		return s.upgrade()

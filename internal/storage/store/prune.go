@@ -25,7 +25,7 @@ const (
 func (s *Store) Prune(now env.Time, keep ...Position) error {
 	return s.write(func() error {
 		s.clock = max(s.clock, s.epoch+now)
-		err := s.checkFiles()
+		err := errors.Join(s.undoAppend(), s.checkFiles())
 		s.retryAside()
 		s.measure()
 		s.dropExpired(keep)
@@ -101,6 +101,9 @@ func (s *Store) removeEmpty() (err error) {
 		err = s.writeHeads(s.heads())
 	}
 	for _, g := range empty {
+		if s.tainted != nil && s.tainted.segment == g {
+			continue
+		}
 		// If the heads could not be written, a crash may lower bases, but loses no header.
 		if slices.ContainsFunc(s.unwritten, func(h *history) bool { return h.latestIn == g }) {
 			continue

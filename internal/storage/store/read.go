@@ -76,6 +76,10 @@ func (s *Store) checkFiles() error {
 	if len(s.consumers) > 0 && (lost(&s.consumerLog) || files[consumersFile] == 0 && files[consumersFile+journalSuffix] == 0) {
 		err = errors.Join(err, s.replaceConsumers(s.consumers))
 	}
+	if _, marked := files[consumersMarker]; !marked && len(s.consumers) > 0 && err == nil {
+		err = s.markConsumers()
+	}
+	err = errors.Join(err, s.undoConsumers())
 	headsLost := lost(&s.headLog)
 	s.journaling.Unlock()
 	if blocksLost || headsLost {

@@ -31,6 +31,7 @@ type Item struct {
 
 // Save returns nil once the block is on disk and in the index. Saving a held block changes nothing,
 // not even its age. After an error the block is not in the index, and may be saved again.
+// No later Open finds it either, unless the error is an *UnknownError.
 func (s *Store) Save(h *block.Header, body []byte, age time.Duration, now env.Time) error {
 	return s.SaveAll([]Item{{Header: h, Body: body, Age: age}}, now)[0]
 }
@@ -63,6 +64,7 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 	var (
 		run    []*entry
 		shared []int // the items whose outcome is that of the sync
+		whole  int   // how many of them were written to their ends
 		bytes  int64
 		own    = map[ident.Key]int64{} // the bytes by producer
 		anyOwn bool
@@ -96,14 +98,20 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 		if _, err = s.tail.Write(e.copies()); err == nil {
 			_, err = s.tail.Write(item.Body)
 		}
+		if err == nil {
+			whole++
+		}
 		run, bytes = append(run, e), e.end()-g.size
 		own[item.Header.Producer] += footprint(item.Header)
 		anyOwn = anyOwn || item.Own
 	}
 	if len(shared) > 0 {
 		err = s.commit(run, bytes, anyOwn, err)
-		for _, i := range shared {
+		for n, i := range shared {
 			errs[i] = err
+			if err != nil && n < whole && s.tainted != nil {
+				errs[i] = &UnknownError{items[i].Header, err}
+			}
 		}
 	}
 	return settled

@@ -18,6 +18,7 @@ const (
 
 	segmentSuffix = ".seg"
 	tableSuffix   = ".idx"
+	endSuffix     = ".end"
 )
 
 // segment is a file of records, each followed by its body. It is appended to in one run only, and
@@ -31,11 +32,17 @@ type segment struct {
 	aside   int           // how many of its blocks are set aside; guarded by mu
 	absent  int64         // how many of its bytes the file lacked at the last look
 	unread  *unread       // nil once all of it is known
+	endsAt  *int64        // if set, the records from there on were refused; see markEnd
 	// damaged ends the appending, since the disk may be failing just there.
 	damaged atomic.Bool
 }
 
 func (g *segment) file(suffix string) string { return fmt.Sprintf("%016x%s", g.id, suffix) }
+
+func (g *segment) endFile() string { return g.file(fmt.Sprintf(".%d%s", *g.endsAt, endSuffix)) }
+
+// refused reports whether the bytes at an offset belong to a save that has failed.
+func (g *segment) refused(offset int64) bool { return g.endsAt != nil && offset >= *g.endsAt }
 
 // present returns how many of its bytes the file had at the last look.
 func (g *segment) present() int64 { return g.size - g.absent }
@@ -53,12 +60,23 @@ func (s *Store) resize(g *segment, size, fileSize int64) {
 	}
 }
 
-// parseName returns the number of the segment to which a file belongs.
-func parseName(name string) (id uint64, ok bool) {
-	digits, _, _ := strings.Cut(name, ".")
+// parseName returns the segment to which a file belongs, with what the name tells of it, or nil.
+func parseName(name string) *segment {
+	digits, rest, _ := strings.Cut(name, ".")
 	id, err := strconv.ParseUint(digits, 16, 63)
-	g := segment{id: id}
-	return id, err == nil && (name == g.file(segmentSuffix) || name == g.file(tableSuffix))
+	if err != nil {
+		return nil
+	}
+	g := &segment{id: id}
+	if name == g.file(segmentSuffix) || name == g.file(tableSuffix) {
+		return g
+	}
+	end, err := strconv.ParseUint(strings.TrimSuffix(rest, endSuffix), 10, 63)
+	g.endsAt = new(int64(end))
+	if err != nil || name != g.endFile() {
+		return nil
+	}
+	return g
 }
 
 func (s *Store) lastSegment() *segment { return s.segments[len(s.segments)-1] }
@@ -91,12 +109,8 @@ func (s *Store) openTail() error {
 		}
 		s.seal()
 	}
-	if g := s.tainted; g != nil {
-		// A producer may be about to save other bytes under the number whose save failed.
-		if err := writeFile(s.fs, g.file(tableSuffix), encodeTable(g.entries), true); err != nil {
-			return err
-		}
-		s.tainted, g.entries = nil, nil
+	if err := s.undoAppend(); err != nil {
+		return err
 	}
 	if !s.upgraded.Load() {
 		s.journaling.Lock()
@@ -118,24 +132,6 @@ func (s *Store) openTail() error {
 	return s.fs.Sync()
 }
 
-// abandonTail takes back a failed append. After a failed sync the kernel may show bytes that will
-// never reach the disk, so they are cut off and the file takes no more. Should the cutting fail
-// too, or the table may list them, no save succeeds until a table that leaves them out is durable.
-func (s *Store) abandonTail(inTable bool) {
-	if s.tail == nil {
-		return
-	}
-	g := s.lastSegment()
-	entries, cut := g.entries, s.tail.Truncate(g.size) == nil && s.tail.Sync() == nil
-	s.seal()
-	if !cut || inTable {
-		s.tainted, g.entries = g, entries
-	}
-	if g.size == 0 {
-		_ = s.removeSegment(g) // Prune tries again
-	}
-}
-
 // removeSegment deletes a sealed segment that holds nothing of use.
 func (s *Store) removeSegment(g *segment) error {
 	// The table goes last: while the segment is there, it may be what hides a failed append.
@@ -143,11 +139,16 @@ func (s *Store) removeSegment(g *segment) error {
 		return err
 	}
 	s.segments = slices.DeleteFunc(s.segments, func(other *segment) bool { return other == g })
-	if s.tainted == g {
-		s.tainted = nil // the removal is synced when the next segment is begun
-	}
 	s.mu.Lock()
 	s.stats.Bytes -= g.present()
 	s.mu.Unlock()
-	return removeFile(s.fs, g.file(tableSuffix))
+	_ = s.fs.Remove(g.file(tableSuffix + tempSuffix)) // which a crash may have left
+	if err := removeFile(s.fs, g.file(tableSuffix)); err != nil || g.endsAt == nil {
+		return err
+	}
+	// The mark of its end must outlast the records that it hides.
+	if err := s.fs.Sync(); err != nil {
+		return err
+	}
+	return removeFile(s.fs, g.endFile())
 }

@@ -100,8 +100,8 @@ type Store struct {
 	// writing orders the changes to segments and to the heads, and guards the fields below it.
 	writing      sync.Mutex
 	segments     []*segment
-	tail, table  File     // the last segment and its table, while it takes more blocks; table may be nil
-	tainted      *segment // may still hold a failed append
+	tail, table  File // the last segment and its table, while it takes more blocks; table may be nil
+	tainted      *failedAppend
 	lastID       uint64
 	clock        time.Duration // the latest reading
 	onDisk       time.Duration // the latest reading that is durable
@@ -162,12 +162,16 @@ func (s *Store) write(change func() error) error {
 func (s *Store) Close() error {
 	return s.write(func() (err error) {
 		s.seal()
+		if err = s.undoAppend(); err != nil {
+			s.tainted.close()
+		}
 		if s.clock != s.onDisk {
-			err = s.writeHeads(s.heads())
+			err = errors.Join(err, s.writeHeads(s.heads()))
 		}
 		s.journaling.Lock()
 		defer s.journaling.Unlock()
 		s.closed = true
+		err = errors.Join(err, s.undoConsumers())
 		s.compactJournals()
 		s.headLog.close()
 		s.consumerLog.close()

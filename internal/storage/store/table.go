@@ -9,7 +9,8 @@ import (
 // A segment's table repeats each record once its sync has returned. So every header has a copy elsewhere,
 // and a body that does not match a listed record has been damaged: its save did end.
 //
-// Invariant: a record that is durable in a table stays so. Tables are appended to, or replaced atomically.
+// Invariant: a saved block's record that is durable in a table stays so. Tables are appended to, cut back after
+// a failed save, or replaced atomically.
 
 var errNoTable = errors.New("the segment's table cannot be written")
 
@@ -60,10 +61,8 @@ func (s *Store) extendTable(entries []*entry, durable bool) error {
 	if err == nil && durable {
 		err = s.table.Sync()
 	}
-	if err != nil {
+	if err != nil && !durable {
 		s.closeTable()
-	}
-	if !durable {
 		return nil
 	}
 	return err

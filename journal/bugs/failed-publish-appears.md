@@ -1,0 +1,27 @@
+# A publish that was refused with 500 reached every node after a restart
+
+**Found by** the testers of the core and the chain (models), and a model that tried a public bug report of another system here.
+
+## How it showed
+
+ext4 shut down between the two syncs of a block. The publish got 500 with no number, and after a restart all three nodes held the block.
+
+## Cause
+
+The block was whole on the disk and could not be cut off. The error did not say so.
+
+## Fix
+
+A save that cannot be [taken back](refused-block-uses-number.md) fails with `ErrUnknownOutcome`, or `unknown_outcome` over HTTP, with the block's ID and how to find out. It is never `disk_full`, which promises that nothing was published.
+
+## Test
+
+`TestAPublishThatADeadDiskCannotTakeBackSaysSo`, `TestAnUnknownOutcomeHasItsOwnCodeOverHTTP`, `TestEachFileOperationFailsInTurn`.
+
+## Other options, and wrong guesses
+
+The block can still appear after such an error. The start could drop an own block that the table lacks, but that would lose a confirmed block whenever a table is cut short. Nor would it make the outcome known: a table's write may reach the disk though its sync fails.
+
+## Cost
+
+Clients have one more error code to know.

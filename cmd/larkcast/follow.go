@@ -82,13 +82,7 @@ func (c *followCommand) Run() error {
 		}
 	}
 	if c.Consumer != "" {
-		consumer, err := c.node.CreateConsumer(interrupted, c.Consumer, c.After)
-		if err != nil {
-			return err
-		}
-		if c.After == "" {
-			c.After = consumer.Cursor
-		} else if err := c.catchUpConsumer(interrupted); err != nil {
+		if err := c.openConsumer(interrupted); err != nil {
 			return err
 		}
 	}
@@ -160,6 +154,27 @@ func (c *followCommand) pass(e httpapi.Event) {
 		c.blocks++
 	}
 	c.After, c.resumed = e.Cursor, true
+}
+
+// openConsumer creates the consumer if need be. With no other place to go on from, it takes the consumer's.
+func (c *followCommand) openConsumer(ctx context.Context) error {
+	known, err := c.node.Consumers(ctx)
+	if err != nil {
+		return err
+	}
+	consumer, err := c.node.CreateConsumer(ctx, c.Consumer, c.After)
+	if err != nil {
+		return err
+	}
+	if c.After != "" {
+		return c.catchUpConsumer(ctx)
+	}
+	c.After = consumer.Cursor
+	// A consumer is lost with its node's disk, and the new history may begin later than it stood.
+	if !slices.ContainsFunc(known, func(old larkcast.Consumer) bool { return old.Name == c.Consumer }) {
+		fmt.Fprintf(os.Stderr, "larkcast: the consumer %s is new, and starts where the node's history does\n", c.Consumer)
+	}
+	return nil
 }
 
 // catchUpConsumer acknowledges what earlier runs printed, of which the consumer may not have heard.

@@ -80,3 +80,16 @@ func TestFollowSavesOtherProducersBlocksWhileOneIsMissing(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowSaysWhenItsConsumerIsNew(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	for _, isNew := range []bool{true, false} {
+		m.MustPublish(nodetest.Random(10))
+		out, err := exec.CommandContext(nodetest.Context(t), "larkcast", "follow", "--data", m.Config.DataDir, "--consumer", "app", "--count", "1").CombinedOutput()
+		if err != nil || bytes.Contains(out, []byte("is new")) != isNew {
+			t.Errorf("%v: %s", err, out)
+		}
+	}
+}

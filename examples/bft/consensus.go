@@ -64,7 +64,8 @@ func (v *Validator) step(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
-// timeout gives up on the round once a quorum has been in it. Votes expire, so it also repeats its own.
+// timeout gives up on the round once enough have been in it for the others to follow. Waiting for a quorum would
+// never end if one of it has missed the last commit, whose proof comes only with a proposal. Votes expire, so it also repeats its own.
 func (v *Validator) timeout(ctx context.Context) error {
 	for _, ballot := range v.Cast {
 		v.send(ctx, ballot)
@@ -73,7 +74,7 @@ func (v *Validator) timeout(ctx context.Context) error {
 	case !slices.Contains(v.Ledger.validators(v.Ledger.height()), v.key):
 	case !v.voted(Prevote):
 		return v.cast(ctx, Prevote, larkcast.Hash{})
-	case v.reached(v.Round) >= v.Ledger.quorum():
+	case v.reached(v.Round) > len(v.Ledger.validators(v.Ledger.height()))-v.Ledger.quorum():
 		v.enter(v.Round + 1)
 	}
 	return nil

@@ -133,8 +133,8 @@ func (v *Validator) decide(ctx context.Context, inbox <-chan func()) error {
 	return err
 }
 
-// onEvent keeps a proposal. One whose body is no JSON counts as an invalid block. A conflict is proof
-// that a proposer signed twice, which a real chain would punish.
+// onEvent keeps a proposal. One whose body is no JSON counts as an invalid block. A conflict needs
+// no care, since the votes choose between the two versions.
 func (v *Validator) onEvent(event larkcast.Event, reached []larkcast.Position) {
 	if event.Kind == larkcast.EventBlock {
 		p := proposal{position: reached[0]}

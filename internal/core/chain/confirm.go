@@ -72,6 +72,13 @@ func (c *Chain) awaitReceipts(p *publisher, h *block.Header, body []byte, report
 	c.settle(p, b)
 }
 
+// confirmedLongAgo reports whether a block is known to be confirmed, and is so old that no peer need have it any more.
+func (c *Chain) confirmedLongAgo(p *publisher, h *block.Header) bool {
+	age, _ := c.Store.Age(h, c.Env.Now())
+	return age+c.Store.Downtime(h) > c.Store.Window() && h.Seq <= max(p.confirmed, c.Confirmed[p.Key]) && c.rivalOf(p, h) == nil &&
+		!slices.ContainsFunc(p.pending, func(b *pending) bool { return b.header.SameBlock(h) })
+}
+
 // awaited reports whether a block is pending, and has a caller to report to.
 func (p *publisher) awaited(h *block.Header) bool {
 	return slices.ContainsFunc(p.pending, func(b *pending) bool { return len(b.reports) > 0 && b.header.SameBlock(h) })

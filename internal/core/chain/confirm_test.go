@@ -49,3 +49,14 @@ func TestBlocksThatWerePendingBeyondTheWindowAreConfirmedByThoseWhoSaveThem(t *t
 	w.isolate()
 	w.until(10*time.Second, "all are confirmed", func() bool { return first.Confirmed && middle.Confirmed && last.Confirmed })
 }
+
+func TestTheRepeatOfAConfirmedBlockThatPeersHavePrunedSucceeds(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n, body := w.nodes[0], w.body(100)
+	if err := n.Store.CreateConsumer("archive", nil); err != nil {
+		t.Fatal(err)
+	}
+	first := w.confirm(n.answer(body, 1))
+	w.until(window+grace+2*time.Minute, "peers prune it", func() bool { return !w.nodes[1].holds(first) && !w.nodes[2].holds(first) })
+	w.confirm(n.answer(body, 1))
+}

@@ -361,6 +361,10 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, body *shred.Body, fres
 // accept reports a draft as on disk, and has it confirmed.
 func (c *Chain) accept(p *publisher, d *draft, h *block.Header) {
 	c.finish(p, Progress{Header: h})
+	if c.confirmedLongAgo(p, h) {
+		d.report(Progress{Header: h, Confirmed: true})
+		return
+	}
 	report := d.report
 	if d.Shared && p.awaited(h) {
 		report = nil

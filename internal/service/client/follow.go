@@ -66,6 +66,15 @@ func (c *Client) follow(ctx context.Context, after httpapi.Place, cursors bool, 
 	})
 }
 
+// Consumers returns the node's consumers.
+func (c *Client) Consumers(ctx context.Context) ([]larkcast.Consumer, error) {
+	var answer struct {
+		Consumers []larkcast.Consumer `json:"consumers"`
+	}
+	err := c.call(ctx, http.MethodGet, "/v1/consumers", nil, &answer)
+	return answer.Consumers, err
+}
+
 // CreateConsumer returns the named consumer, which it creates at after if there is none.
 func (c *Client) CreateConsumer(ctx context.Context, name string, after larkcast.Cursor) (consumer larkcast.Consumer, _ error) {
 	body, err := json.Marshal(httpapi.Place{Cursor: after})

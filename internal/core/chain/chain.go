@@ -114,6 +114,7 @@ type Chain struct {
 	wants     map[block.Ref]*want
 	recorders map[ident.Key]*recorders
 	errands   map[*peer.Peer]*errand
+	searches  map[*peer.Peer]map[ident.Key]privateSearch
 	relayed   []*log // the producers whose Confirms the node has lately passed on
 	reviewer  *env.Timer
 
@@ -140,6 +141,7 @@ func New(config Config) *Chain {
 	c := &Chain{Config: config, self: ident.KeyOf(config.Key), wants: map[block.Ref]*want{}, pruned: e.Now()}
 	c.id = c.self.ID()
 	c.recorders, c.errands = map[ident.Key]*recorders{}, map[*peer.Peer]*errand{}
+	c.searches = map[*peer.Peer]map[ident.Key]privateSearch{}
 	c.meter = latency.NewMeter(e)
 	c.fetcher = fetch.New(fetch.Config{
 		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Crowd: c.Crowd, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
@@ -211,6 +213,7 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 func (c *Chain) Forget(p *peer.Peer) {
 	delete(c.budgets.peers, p)
 	delete(c.errands, p)
+	delete(c.searches, p)
 	c.meter.Forget(p)
 }
 
@@ -239,6 +242,7 @@ func (c *Chain) review() {
 	c.reviewService()
 	c.reviewUnserved()
 	c.reviewClaims()
+	c.reviewGaps()
 	c.reviewUnlisted()
 	c.reviewCheckpoint()
 	c.reviewReadiness()

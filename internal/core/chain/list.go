@@ -131,6 +131,9 @@ func (c *Chain) onList(from *peer.Peer, m *wire.List) {
 		c.Env.Count("drop_list_malformed")
 		return
 	}
+	if m.Search && !c.searchedFor(from, m) {
+		return // the peer repeats its List
+	}
 	limit := maxEntries
 	if up, _ := c.Uplink.Rates(); uplink.Duration(c.Uplink.Backlog(wire.CatchUp), up) > listBacklog {
 		limit = entriesPerDatagram
@@ -234,6 +237,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		c.offer(w, from)
 		got.served = got.served || w.owed() && !w.LackedBy(from)
 	}
+	c.noteReply(l, from, m)
 	c.onListed(l, c.table.byPeer[from], m, got)
 }
 

@@ -60,9 +60,9 @@ type log struct {
 	rivalDue  env.Time // from when a rival that the node lacks is overdue, or zero if it knows of none
 	emptyList bool     // the last List brought nothing
 	search    baseSearch
-	proposal  *Proposal // its position in the checkpoint, while a header may yet bear that out
-	below     uint64    // a follower needs the blocks from here up to the base, unless it is zero
-	belowAt   env.Time
+	proposal  *Proposal  // its position in the checkpoint, while a header may yet bear that out
+	below     uint64     // a follower needs the blocks from here up to the base, unless it is zero
+	gap       *gapSearch // for the hole that begins at below, unless the node is starting
 
 	wants       []*want     // by sequence number
 	unserved    []*unserved // oldest first

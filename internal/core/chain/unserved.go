@@ -39,7 +39,7 @@ func (l *log) failureOf(ref block.Ref) *unserved {
 
 // keptWaiting reports whether a peer has failed to deliver a block of this producer, or offers one that has been awaited since before a time.
 func (l *log) keptWaiting(p *peer.Peer, since env.Time) bool {
-	return slices.ContainsFunc(l.unserved, func(u *unserved) bool { return slices.Contains(u.failed, p) }) ||
+	return l.failedToDeliver(p) ||
 		slices.ContainsFunc(l.wants, func(w *want) bool { return w.noted <= since && w.body == nil && slices.Contains(w.Holders(), p) })
 }
 

@@ -118,7 +118,9 @@ type List struct {
 	Producer Producer
 	Nonce    uint32
 	Forks    bool // also those of the conflicts that Head.Forks sums up
-	Spans    []Span
+	// Search asks a sentry to look for the blocks among its own peers before it says that it has none.
+	Search bool
+	Spans  []Span
 }
 
 // Entry is the header of a block that the sender has saved.
@@ -221,7 +223,7 @@ func (*Hint) code(*coder) {}
 func (m *List) code(c *coder) {
 	u64(c, &m.Producer)
 	varint(c, &m.Nonce)
-	c.flag(&m.Forks)
+	c.flags(&m.Forks, &m.Search)
 	list(c, &m.Spans, func(c *coder, s *Span) {
 		varint(c, &s.First)
 		varint(c, &s.Last)

@@ -57,10 +57,10 @@ type history struct {
 	revision   uint64
 	inByChange *list.Element
 
-	wanted    uint64 // the lowest number that a follower waits for and that is not fetched unasked, or 0
-	inWanted  bool   // it is in Store.wanted
-	goneBelow uint64 // nobody has what this node lacks below it
-	goneStale bool   // goneBelow has been through a Prune
+	wanted    uint64    // a number that a follower waits for and that is not fetched unasked, or 0
+	inWanted  bool      // it is in Store.wanted
+	gone      []finding // oldest first
+	goneStale bool      // gone has been through a Prune
 }
 
 // noHistory stands for every producer that the store knows nothing of. It is only read.

@@ -128,6 +128,7 @@ type Store struct {
 	serial    uint64           // of the last entry or conflict
 	consumers map[string]Marks // what each has acknowledged; no later block is pruned
 	wanted    []*history
+	lastAsker Asker
 	damaged   []*block.Header // until TakeDamaged
 	torn      []*block.Header // until TakeTorn
 	unhealed  map[block.Ref]bool

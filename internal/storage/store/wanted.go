@@ -1,10 +1,33 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
+
+// maxFindings is how many ranges of one producer are remembered to be gone.
+const maxFindings = 64
+
+// Asker numbers those who wait for blocks, in the order in which they came.
+type Asker uint64
+
+// finding is a range of blocks that nobody had. It answers only those who had come when the peers were asked,
+// because a holder may have returned since.
+type finding struct {
+	Range
+	lastAsker Asker
+}
+
+// NewAsker returns the number of a new follower. No earlier search answers it.
+func (s *Store) NewAsker() Asker {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastAsker++
+	return s.lastAsker
+}
 
 // unasked returns the number up to which blocks are fetched only if a follower waits for them: those
 // below the base, and all that a producer is known to have published if it is no longer listed.
@@ -15,66 +38,116 @@ func (h *history) unasked() uint64 {
 	return h.beforeBase.Seq
 }
 
+// findingOf returns the latest finding that covers a number, or the zero one.
+func (h *history) findingOf(seq uint64) finding {
+	for _, f := range slices.Backward(h.gone) {
+		if f.First <= seq && seq <= f.Last {
+			return f
+		}
+	}
+	return finding{}
+}
+
+// lackingThrough returns the last number, up to a limit, of the hole that begins at seq.
+func (h *history) lackingThrough(seq, limit uint64) uint64 {
+	if i := h.rangeFrom(seq); i < len(h.ranges) {
+		return min(limit, h.ranges[i].First-1)
+	}
+	return limit
+}
+
+// advanceWanted moves the wanted number past the blocks that have arrived.
+func (h *history) advanceWanted() {
+	if h.wanted != 0 {
+		h.wanted = h.firstLacking(h.wanted)
+	}
+	if h.wanted > h.unasked() {
+		h.wanted = 0
+	}
+}
+
+// goesFirst reports whether one number is to be sought before another: the one that was sought longest ago, and
+// then the lower. A client that keeps asking for the same gap must not keep other streams from their turn.
+func (h *history) goesFirst(seq, other uint64) bool {
+	return cmp.Or(cmp.Compare(h.findingOf(seq).lastAsker, h.findingOf(other).lastAsker), cmp.Compare(seq, other)) < 0
+}
+
 // Want tells the store that a follower waits for a block. If the block is established to be gone,
 // it returns the last number of the missing range. Otherwise a block that would not be fetched
 // unasked shows up in Wanted.
-func (s *Store) Want(producer ident.Key, seq uint64) (last uint64, gone bool) {
+func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, gone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.of(producer)
-	switch {
-	case h.firstLacking(seq) != seq:
-	case seq < h.goneBelow:
-		last = h.goneBelow - 1
-		if i := h.rangeFrom(seq); i < len(h.ranges) {
-			last = min(last, h.ranges[i].First-1)
-		}
-		return last, true
-	case seq <= h.unasked() && (h.wanted == 0 || seq < h.wanted):
-		if h.wanted = seq; !h.inWanted {
-			h.inWanted, s.wanted = true, append(s.wanted, h)
-		}
+	if h.firstLacking(seq) != seq {
+		return 0, false
+	}
+	if f := h.findingOf(seq); asker <= f.lastAsker {
+		return h.lackingThrough(seq, f.Last), true
+	}
+	if seq > h.unasked() {
+		return 0, false
+	}
+	h.advanceWanted()
+	if h.wanted == 0 || h.goesFirst(seq, h.wanted) {
+		h.wanted = seq
+	}
+	if !h.inWanted {
+		h.inWanted = true
+		s.wanted = append(s.wanted, h)
 	}
 	return 0, false
 }
 
-// Wanted returns, for each producer that has one, the lowest block that followers need and that would
-// not be fetched unasked: Seq is that block. The caller fetches from there, or answers with SetGone.
-func (s *Store) Wanted() (wanted []Position) {
+// FetchedOnRequest reports whether a block that the store lacks is fetched only if a follower waits for it.
+func (s *Store) FetchedOnRequest(producer ident.Key, seq uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return seq <= s.of(producer).unasked()
+}
+
+// Hole is a range of blocks that the store lacks. A follower waits for the first.
+type Hole struct {
+	Producer ident.Key
+	Range
+	// LastAsker is the newest follower that a search for them answers, if it begins now.
+	LastAsker Asker
+}
+
+// Wanted returns, for each producer that has one, a hole that followers wait at and that would
+// not be filled unasked. The caller fetches from there, or answers with SetGone.
+func (s *Store) Wanted() (wanted []Hole) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.wanted = slices.DeleteFunc(s.wanted, func(h *history) bool {
-		if h.wanted != 0 {
-			h.wanted = h.firstLacking(h.wanted)
+		h.advanceWanted()
+		h.inWanted = h.wanted != 0
+		if h.inWanted {
+			lacking := Range{First: h.wanted, Last: h.lackingThrough(h.wanted, h.unasked())}
+			wanted = append(wanted, Hole{h.beforeBase.Producer, lacking, s.lastAsker})
 		}
-		if h.wanted == 0 || h.wanted > h.unasked() {
-			h.wanted, h.inWanted = 0, false
-			return true
-		}
-		wanted = append(wanted, Position{Producer: h.beforeBase.Producer, Seq: h.wanted})
-		return false
+		return !h.inWanted
 	})
 	return wanted
 }
 
-// SetGone records that nobody has the blocks that this node lacks below a sequence number. It is
-// the only cause of a gap. The finding is forgotten at a restart and, for blocks that are not fetched
-// unasked, by the second Prune after it, so that later followers make the node ask again.
-func (s *Store) SetGone(producer ident.Key, below uint64) {
+// SetGone records that nobody has the blocks of a hole. It is the only cause of a gap.
+// The findings are forgotten at a restart, and by the second Prune after the last.
+func (s *Store) SetGone(hole Hole) {
 	s.update(func() {
-		h := s.edit(producer)
-		h.goneBelow, h.goneStale = below, false
-		if h.wanted < below {
-			h.wanted = 0 // followers further on wake up and ask again
-		}
+		h := s.edit(hole.Producer)
+		h.gone = slices.DeleteFunc(h.gone, func(f finding) bool { return f.First == hole.First })
+		h.gone = env.AppendLatest(h.gone, maxFindings, finding{hole.Range, hole.LastAsker})
+		h.goneStale = false
+		h.wanted = 0 // the followers that this does not answer wake up and ask again
 		s.touch(h)
 	})
 }
 
 // ageGone is called by each Prune.
 func (h *history) ageGone() {
-	if h.goneStale && h.goneBelow <= h.unasked()+1 {
-		h.goneBelow = 0
+	if h.goneStale {
+		h.gone = nil
 	}
 	h.goneStale = true
 }

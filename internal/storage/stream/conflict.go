@@ -143,7 +143,7 @@ func (f *Follower) holds(l *lane, first, last uint64) bool {
 	for first <= last {
 		if r, found := f.store.RangeFrom(l.Producer, first); found && r.First <= first {
 			first = r.Last + 1
-		} else if end, gone := f.store.Want(l.Producer, first); gone {
+		} else if end, gone := f.store.Want(f.asker, l.Producer, first); gone {
 			first = end + 1
 		} else {
 			return false

@@ -21,6 +21,7 @@ import (
 // producers that have changed.
 type Follower struct {
 	store   *store.Store
+	asker   store.Asker
 	started bool
 	ended   bool
 	patient func() bool // see WaitForBlocks
@@ -63,7 +64,7 @@ func Follow(s *store.Store, after Cursor) *Follower {
 // FollowFromStart returns a stream that begins where the node's history does, with a Start event.
 func FollowFromStart(s *store.Store) *Follower {
 	return &Follower{
-		store: s, patient: func() bool { return false }, proposed: s.Proposed(),
+		store: s, asker: s.NewAsker(), patient: func() bool { return false }, proposed: s.Proposed(),
 		lanes: map[ident.Key]*lane{}, gone: map[ident.Key]*lane{},
 	}
 }
@@ -206,7 +207,7 @@ func (f *Follower) review(l *lane) (Event, bool) {
 		l.next, l.order = next, f.store.Order(next)
 		heap.Push(&f.ready, l)
 	default:
-		if _, gone := f.store.Want(l.Producer, l.Seq+1); gone {
+		if _, gone := f.store.Want(f.asker, l.Producer, l.Seq+1); gone {
 			f.gone[l.Producer] = l
 		}
 	}
@@ -244,7 +245,7 @@ func (f *Follower) gap() (Event, bool) {
 	var missing []Missing
 	for _, producer := range slices.SortedFunc(maps.Keys(f.gone), ident.Key.Compare) {
 		first := f.gone[producer].Seq + 1
-		if last, gone := f.store.Want(producer, first); gone {
+		if last, gone := f.store.Want(f.asker, producer, first); gone {
 			missing = append(missing, Missing{producer, first, last})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -71,9 +72,14 @@ func expect(t *testing.T, f *stream.Follower, want string) (events []stream.Even
 	return events
 }
 
+// setGone tells every stream, also those yet to be opened, that nobody has the blocks below a number.
+func setGone(s *store.Store, producer ident.Key, below uint64) {
+	s.SetGone(store.Hole{Producer: producer, Range: store.Range{First: 1, Last: below - 1}, LastAsker: math.MaxUint64})
+}
+
 func expectWanted(t *testing.T, s *store.Store, seqs ...uint64) {
 	t.Helper()
-	if got := s.Wanted(); !slices.EqualFunc(got, seqs, func(p store.Position, seq uint64) bool { return p.Seq == seq }) {
+	if got := s.Wanted(); !slices.EqualFunc(got, seqs, func(h store.Hole, seq uint64) bool { return h.First == seq }) {
 		t.Fatalf("the store wants %v, want %v", got, seqs)
 	}
 }
@@ -126,7 +132,7 @@ func TestBlocksBelowTheBaseAreAskedForAndDelivered(t *testing.T) {
 func TestAGapNamesItsRangeEndsTheStreamAndOffersACheckpoint(t *testing.T) {
 	s := storeWith(t, alice[0], alice[1], alice[7], bob[0], bob[1], bob[2], bob[3])
 	st.Must(t, s.BeginAfter(st.After(alice[6])))
-	s.SetGone(st.Alice, 8)
+	setGone(s, st.Alice, 8)
 	f := stream.Follow(s, nil)
 	gap := expect(t, f, "a1 a2 b1 b2 b3 b4 gap(a3-7)")[6]
 	st.Save(t, s, 0, bob[4])
@@ -142,7 +148,7 @@ func TestAProducerThatTheCursorOmitsIsNotJumpedOver(t *testing.T) {
 	expect(t, behind, "")
 	expect(t, nearer, "")
 	expectWanted(t, s, 1)
-	s.SetGone(st.Bob, 4)
+	setGone(s, st.Bob, 4)
 	expect(t, behind, "gap(b1-3)")
 	expect(t, nearer, "")
 	expectWanted(t, s, 5)
@@ -151,7 +157,7 @@ func TestAProducerThatTheCursorOmitsIsNotJumpedOver(t *testing.T) {
 func TestAnOldFindingThatBlocksAreGoneIsCheckedAgain(t *testing.T) {
 	s := storeWith(t)
 	st.Must(t, s.BeginAfter(st.After(alice[3])))
-	s.SetGone(st.Alice, 5)
+	setGone(s, st.Alice, 5)
 	st.Must(t, s.Prune(0))
 	expect(t, stream.Follow(s, nil), "gap(a1-4)")
 	st.Must(t, s.Prune(0))
@@ -269,8 +275,8 @@ func TestProducersAreDeliveredInTheOrderOfPublishing(t *testing.T) {
 
 func TestAGapListsThoseOfOtherProducers(t *testing.T) {
 	s := storeWith(t)
-	s.SetGone(st.Bob, 3)
-	s.SetGone(st.Alice, 5)
+	setGone(s, st.Bob, 3)
+	setGone(s, st.Alice, 5)
 	if others := expect(t, stream.Follow(s, nil), "gap(a1-4)")[0].Others; !slices.Equal(others, []stream.Missing{{Producer: st.Bob, First: 1, Last: 2}}) {
 		t.Fatalf("the other gaps are %v", others)
 	}
@@ -285,7 +291,7 @@ func TestTheBlocksOfARemovedProducerAreAskedFor(t *testing.T) {
 	s.SetProducers(1, func(key ident.Key) bool { return key == st.Bob })
 	expect(t, f, "")
 	expectWanted(t, s, 2)
-	s.SetGone(st.Alice, 6)
+	setGone(s, st.Alice, 6)
 	expect(t, f, "gap(a2-5)")
 }
 
@@ -401,4 +407,17 @@ func TestAReplacementIsNotNamedToAPositionWhoseLineageHasIt(t *testing.T) {
 	if e, told := stream.Follow(s, stream.Cursor{position}).Next(); told {
 		t.Errorf("an application that took the replacement gets %+v", e)
 	}
+}
+
+func TestStreamsThatKeepAskingForOneGapLeaveOthersTheirTurn(t *testing.T) {
+	s := storeWith(t, alice[2])
+	st.Must(t, s.BeginAfter(st.After(alice[5])))
+	first, further := stream.Follow(s, nil), stream.Follow(s, after(alice[2]))
+	expect(t, first, "")
+	expect(t, further, "")
+	s.SetGone(s.Wanted()[0])
+	expect(t, first, "gap(a1-2)")
+	expect(t, stream.Follow(s, nil), "")
+	expect(t, further, "")
+	expectWanted(t, s, 4)
 }

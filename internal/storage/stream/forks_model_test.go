@@ -127,7 +127,7 @@ func (r *rover) idle(t *rapid.T) {
 	for r.read(t) {
 	}
 	r.gone = max(r.gone, min(r.store.Base(st.Alice)-1, uint64(len(r.taken))))
-	r.store.SetGone(st.Alice, r.gone+1)
+	setGone(r.store, st.Alice, r.gone+1)
 	for r.read(t) {
 	}
 	for _, h := range r.store.Between(st.Alice, 1, uint64(len(r.taken))) {
@@ -195,7 +195,7 @@ func TestEveryVersionOfLongForksIsDeliveredOrNamedAndNothingElse(t *testing.T) {
 			"lose segments":   func(t *rapid.T) { loseBlocks(t, r.store, r.disk) },
 			"blocks are gone": func(t *rapid.T) {
 				r.gone = uint64(rapid.IntRange(0, len(r.taken)).Draw(t, "through"))
-				r.store.SetGone(st.Alice, r.gone+1)
+				setGone(r.store, st.Alice, r.gone+1)
 			},
 			"prune": func(t *rapid.T) {
 				r.now += st.Retention / 2

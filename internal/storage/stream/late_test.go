@@ -57,7 +57,7 @@ func TestAVersionThatTakesThePlaceOfAPossibleConflictIsNamedToo(t *testing.T) {
 func TestAForkIsNamedThoughTheOldestBlockOfTheTrailIsGone(t *testing.T) {
 	other := signed(41, otherBytes(10, 41))
 	s := storeWith(t, slices.Concat(other[:15], other[16:])...)
-	s.SetGone(st.Alice, 17)
+	setGone(s, st.Alice, 17)
 	if named := drain(stream.Follow(s, after(signed(40)...))); !named[10] || !named[15] {
 		t.Errorf("the conflicts are %v", named)
 	}
@@ -108,7 +108,7 @@ func TestAReplacementIsNamedOnceNoBlockCanRuleOutTheOriginal(t *testing.T) {
 	items := signed(20, replacing6, otherBytes(7, 7))
 	for name, settle := range map[string]func(*store.Store, *node){
 		"another history arrives": func(s *store.Store, _ *node) { st.Save(t, s, 0, items...) },
-		"the blocks are gone":     func(s *store.Store, _ *node) { s.SetGone(st.Alice, 21) },
+		"the blocks are gone":     func(s *store.Store, _ *node) { setGone(s, st.Alice, 21) },
 		"the wait is over":        func(_ *store.Store, n *node) { *n = caughtUp },
 	} {
 		s, n := storeWith(t, items[:10]...), new(node)
@@ -161,7 +161,7 @@ func TestAnOldStreamWaitsForBlocksBelowTheBaseUntilTheyAreGone(t *testing.T) {
 	f := n.follow(s, asPosition(items))
 	st.Save(t, s, 0, items[5]) // fetched for another stream
 	expect(t, f, "")
-	s.SetGone(st.Alice, 11)
+	setGone(s, st.Alice, 11)
 	expect(t, f, "conflict(a6)?")
 }
 

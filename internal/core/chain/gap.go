@@ -1,0 +1,267 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+const (
+	// goneAfter is how long a peer must have been silent before blocks are given up without its answer.
+	// Longer covers slower restarts, and delays each gap for as long as a dead node is remembered.
+	goneAfter = 10 * time.Second
+	// vetoFor is how long a minority can prevent a gap while it delivers nothing. Longer is safer
+	// for an overloaded holder, and lets a liar hold up a stream for longer.
+	vetoFor = 30 * time.Second
+)
+
+// reply is what a peer has said of the range that a search asks about.
+type reply uint8
+
+const (
+	// unknown: it has yet to say. Silence and lost answers leave it so.
+	unknown reply = iota
+	// holds: it has shown the signed header of the range's first block, and says that it has the body.
+	holds
+	// lacks: it has listed the range, and named no block.
+	lacks
+)
+
+// inquiry is the question to one node in a search.
+type inquiry struct {
+	key  ident.Key
+	peer *peer.Peer // its latest session, or nil if it has had none during the search
+	// chosen says that the search waits for the node. Any other can only offer blocks.
+	chosen bool
+	reply  reply
+	last   uint64 // the end of the range that it is asked about
+	nonce  uint32 // changes with last, so that a late answer is not taken for one about another range
+	due    env.Time
+}
+
+// gapSearch asks every peer about a hole that a stream waits at. Heads cannot settle that: they
+// leave out blocks that lie below a hole.
+//
+// Invariant: hole.Last only falls, and lies below every later block that a peer has named.
+type gapSearch struct {
+	hole      store.Hole
+	began     env.Time
+	inquiries []*inquiry
+	// arrived is the most bytes of the first block that have been here, and progressed is when that last grew.
+	arrived    int
+	progressed env.Time
+}
+
+// seekWanted begins and ends the searches for the blocks that followers wait for. It runs each tick.
+func (c *Chain) seekWanted() {
+	before := c.table.sought
+	c.table.sought = nil
+	for _, hole := range c.Store.Wanted() {
+		l := c.log(hole.Producer)
+		if l == nil {
+			// The node takes no block of this key. Those above the base may yet come, if it is listed again.
+			hole.Last = min(hole.Last, c.Store.Base(hole.Producer)-1)
+			if hole.First <= hole.Last {
+				c.Store.SetGone(hole)
+			}
+			continue
+		}
+		c.table.sought = append(c.table.sought, l)
+		if l.below != hole.First {
+			l.below = hole.First
+			l.gap = nil
+			c.refresh(l)
+		}
+		if l.gap == nil && !c.starting() {
+			l.gap = &gapSearch{hole: hole, began: c.Env.Now(), progressed: c.Env.Now()}
+		}
+	}
+	for _, l := range before {
+		if !slices.Contains(c.table.sought, l) {
+			l.below = 0
+			l.gap = nil
+			c.refresh(l)
+		}
+	}
+}
+
+// reviewGaps takes each search a step on.
+func (c *Chain) reviewGaps() {
+	for _, l := range c.table.sought {
+		if c.starting() {
+			l.gap = nil // after a sleep, the answers are old
+		}
+		if l.gap != nil {
+			c.reviewGap(l, l.gap)
+			c.reviewer.Within(reviewEvery)
+		}
+	}
+}
+
+func (c *Chain) reviewGap(l *log, s *gapSearch) {
+	first, now := s.hole.First, c.Env.Now()
+	c.alarm() // claims fetch a long history faster than the answers to a search
+	wants, _ := l.wantsOf(first, first)
+	for _, w := range wants {
+		if w.Arrived() > s.arrived || w.body != nil {
+			s.arrived = max(s.arrived, w.Arrived())
+			s.progressed = now
+		}
+	}
+	if l.owes(first, first) || len(c.Store.Versions(l.key, first)) > 0 {
+		return
+	}
+	c.addInquiries(l, s)
+	c.inquire(l, s)
+	if c.nobodySupplies(l, s) {
+		c.Store.SetGone(s.hole)
+		l.gap = nil
+	}
+}
+
+// addInquiries adds the nodes that are to be asked.
+func (c *Chain) addInquiries(l *log, s *gapSearch) {
+	byKey := map[ident.Key]*inquiry{}
+	for _, q := range s.inquiries {
+		byKey[q.key] = q
+	}
+	add := func(key ident.Key, p *peer.Peer, chosen bool) {
+		q := byKey[key]
+		if q == nil {
+			q = &inquiry{key: key}
+			byKey[key] = q
+			s.inquiries = append(s.inquiries, q)
+		}
+		q.chosen = q.chosen || chosen
+		if p != nil && !p.Gone {
+			q.peer = p
+		}
+	}
+	for _, known := range c.memory.others {
+		if hasKey(known) {
+			add(known.Key, nil, true)
+		}
+	}
+	for _, p := range slices.Concat(c.contacts(), c.Table.Private()) {
+		add(p.Key, p, true)
+	}
+	c.Table.EachPeer(func(p *peer.Peer) { add(p.Key, p, p.Key == l.key) })
+	// Strangers come and go, and must not fill the list.
+	s.inquiries = slices.DeleteFunc(s.inquiries, func(q *inquiry) bool { return !q.chosen && (q.peer == nil || q.peer.Gone) })
+}
+
+// inquire sends the Lists that are due, a panel at a time: the first holder's answer makes the others needless.
+func (c *Chain) inquire(l *log, s *gapSearch) {
+	now := c.Env.Now()
+	due := slices.DeleteFunc(slices.Clone(s.inquiries), func(q *inquiry) bool {
+		return q.reply == lacks || q.peer == nil || q.peer.Gone || now < q.due
+	})
+	slices.SortStableFunc(due, func(a, b *inquiry) int { return cmp.Compare(a.due, b.due) })
+	var asked [2]int // of the others, and of the chosen
+	for _, q := range due {
+		if asked[one(q.chosen)] == panel {
+			continue
+		}
+		asked[one(q.chosen)]++
+		if q.nonce == 0 || q.last > s.hole.Last {
+			c.narrow(q, s.hole.Last)
+		}
+		q.due = now + tickEvery
+		c.Uplink.Send(q.peer, wire.Control, &wire.List{
+			Producer: l.name, Nonce: q.nonce, Search: c.Table.BehindSentries(),
+			Spans: []wire.Span{{First: s.hole.First, Last: q.last}},
+		})
+	}
+}
+
+// narrow makes an inquiry a new question, about the blocks up to a number.
+func (c *Chain) narrow(q *inquiry, last uint64) {
+	q.last = last
+	q.nonce = c.Env.Rand.Uint32()>>11 | 1
+	q.due = 0
+}
+
+// noteReply takes one datagram of a peer's answer to a search. Only an answer without any header says no. A longer one
+// may have lost its first datagram, so the peer is asked again about what lies below the headers that came.
+func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
+	s := l.gap
+	if s == nil || m.Nonce == 0 {
+		return
+	}
+	i := slices.IndexFunc(s.inquiries, func(q *inquiry) bool { return q.peer == from && q.nonce == m.Nonce })
+	if i < 0 {
+		return
+	}
+	q := s.inquiries[i]
+	if len(m.Entries) == 0 {
+		if m.End {
+			q.reply = lacks
+		}
+		return
+	}
+	lowest := &m.Entries[0]
+	h := &lowest.Header
+	if h.Producer != l.key || h.Seq < s.hole.First || h.Seq > q.last || !c.genuine(h) {
+		return
+	}
+	usable := !lowest.Bare && slices.ContainsFunc(m.Entries, func(e wire.Entry) bool {
+		return e.Header.Seq == h.Seq && l.permits(&e.Header)
+	})
+	switch {
+	case h.Seq == s.hole.First && usable:
+		q.reply = holds
+		s.hole.Last = h.Seq // should it fail to deliver, the next block is a new question
+	case h.Seq == s.hole.First:
+		q.reply = lacks
+		if len(m.Entries) > 1 || !m.End {
+			s.hole.Last = h.Seq // it has later blocks
+		}
+	default:
+		if usable {
+			s.hole.Last = min(s.hole.Last, h.Seq-1)
+		}
+		c.narrow(q, min(s.hole.Last, h.Seq-1))
+	}
+}
+
+// nobodySupplies reports whether the answers make a gap: every chosen node has said no or is gone,
+// but for a minority that has had vetoFor to answer or to deliver.
+func (c *Chain) nobodySupplies(l *log, s *gapSearch) bool {
+	now := c.Env.Now()
+	// A node that remembers only some of its contacts cannot tell which has just left.
+	if now-s.began < pollTime || c.memory.full() && now-s.began < goneAfter {
+		return false
+	}
+	var lacking, against int
+	for _, q := range s.inquiries {
+		heard := s.began
+		if q.peer != nil {
+			heard = max(heard, q.peer.Heard)
+		}
+		switch {
+		case !q.chosen:
+		case q.reply == lacks:
+			lacking++
+		case now-heard >= goneAfter:
+		case q.reply == holds && !l.failedToDeliver(q.peer):
+			return false // the block waits for this node: for its limits, its disk or its application
+		default:
+			against++
+		}
+	}
+	if against > 0 {
+		return lacking > against && now-s.progressed >= vetoFor
+	}
+	return lacking > 0 || c.Network.Confirmations == 0
+}
+
+// failedToDeliver reports whether a fetch from a peer of a block of this producer has failed.
+func (l *log) failedToDeliver(p *peer.Peer) bool {
+	return slices.ContainsFunc(l.unserved, func(u *unserved) bool { return slices.Contains(u.failed, p) })
+}

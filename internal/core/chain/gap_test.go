@@ -1,0 +1,132 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// archiveWorld has a history of six blocks, of which all nodes have pruned four. The last node still holds the given ones.
+func archiveWorld(t *testing.T, size int, kept ...uint64) (w *world, reader, archive *node) {
+	w = idleWorld(t, size, 1)
+	return w, w.nodes[1], w.keepOnly(kept...)
+}
+
+func (w *world) keepOnly(kept ...uint64) (archive *node) {
+	var items []store.Item
+	var last store.Position
+	for seq := uint64(1); seq <= 6; seq++ {
+		body := w.body(100)
+		h := w.sign(0, seq, last.Hash, body)
+		items = append(items, store.Item{Header: h, Body: body})
+		last = store.Position{Producer: h.Producer, Seq: seq, Hash: h.Hash}
+	}
+	archive = w.nodes[len(w.nodes)-1]
+	for _, n := range w.nodes {
+		s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: w.clock.Now(), Window: window, Grace: grace})
+		if err == nil {
+			err = s.BeginAfter(store.Position{Producer: last.Producer, Seq: 4, Hash: items[3].Header.Hash})
+		}
+		for _, item := range items {
+			if seq := item.Header.Seq; err == nil && (seq > 4 || n == archive && slices.Contains(kept, seq)) {
+				err = s.Save(item.Header, item.Body, 0, w.clock.Now())
+			}
+		}
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.run(5 * time.Second)
+	return archive
+}
+
+// wantStream reads a stream from block 1 to its gap or to block 6. A gap is given as its first and last number.
+func (n *node) wantStream(within time.Duration, blocks int, gap ...uint64) {
+	n.world.t.Helper()
+	f := stream.Follow(n.Store, nil)
+	var got []stream.Event
+	n.world.until(within, "the stream ends or reaches the head", func() bool {
+		got = append(got, events(f)...)
+		return len(got) == 6 || slices.ContainsFunc(got, isGap)
+	})
+	var named []uint64
+	if end := got[len(got)-1]; isGap(end) {
+		got, named = got[:len(got)-1], []uint64{end.Seq, end.Last}
+	}
+	if len(got) != blocks || !slices.Equal(named, gap) {
+		n.world.t.Fatalf("the stream gave %d blocks and the gap %v, want %d and %v", len(got), named, blocks, gap)
+	}
+}
+
+func TestOneHolderAmongManyContactsPreventsAGap(t *testing.T) {
+	w, _, _ := archiveWorld(t, 48, 1, 2, 3, 4)
+	for _, reader := range w.nodes[1:6] {
+		reader.wantStream(10*time.Second, 6)
+		reader.kill()
+	}
+}
+
+func TestAHolderThatRestartsIsWaitedFor(t *testing.T) {
+	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+	archive.kill()
+	reader.peers[archive.index].Gone = true
+	delete(reader.peers, archive.index)
+	w.clock.After(6*time.Second, archive.start)
+	reader.wantStream(15*time.Second, 6)
+}
+
+func TestANewStreamAsksAgain(t *testing.T) {
+	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+	archive.kill()
+	reader.wantStream(15*time.Second, 0, 1, 4)
+	archive.start()
+	w.ready(archive)
+	reader.wantStream(5*time.Second, 6)
+}
+
+func TestAGapCoversOnlyWhatNobodyHolds(t *testing.T) {
+	_, reader, _ := archiveWorld(t, 4, 1, 2)
+	reader.wantStream(10*time.Second, 2, 3, 4)
+	_, reader, _ = archiveWorld(t, 4, 3)
+	reader.wantStream(10*time.Second, 0, 1, 2)
+}
+
+func TestAHolderWhoseAnswersAreLostIsAskedAgain(t *testing.T) {
+	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+	archive.alter = dropping(wire.TypeHeaders)
+	w.clock.After(20*time.Second, func() { archive.alter = nil })
+	reader.wantStream(30*time.Second, 6)
+}
+
+func TestAMinorityThatDeliversNothingOnlyDelaysAGap(t *testing.T) {
+	for withheld, last := range map[wire.Type]uint64{wire.TypeHeaders: 4, wire.TypeChunk: 1} {
+		_, reader, archive := archiveWorld(t, 5, 1)
+		archive.alter = dropping(withheld)
+		reader.wantStream(2*time.Minute, 0, 1, last)
+	}
+}
+
+func TestASentryAsksItsPeersBeforeItsValidatorGetsAGap(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.sentry, validator.nat, w.seed = sentry, true, sentry
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	w.keepOnly(1, 2, 4)
+	validator.wantStream(20*time.Second, 2, 3, 3)
+}
+
+// dropping returns an alter that withholds one type of message.
+func dropping(withheld wire.Type) func(wire.Message) wire.Message {
+	return func(m wire.Message) wire.Message {
+		if m.Type() == withheld {
+			return nil
+		}
+		return m
+	}
+}

@@ -29,6 +29,37 @@ type baseSearch struct {
 	proposed uint64
 	// since is when a question about this producer last began to need a poll, and asked when it last did.
 	since, asked env.Time
+	veto         veto
+}
+
+// veto is the time that a minority has to deliver a block which more peers say is gone. It is kept for the
+// block, because a peer can renew a claim at will.
+type veto struct {
+	seq uint64
+	// arrived is the most bytes of the block that have been here, and since is when that last grew.
+	arrived         int
+	since, reviewed env.Time
+}
+
+// lapsed reports whether vetoFor has passed without a verified byte of a block. It is to be called at each review
+// while the block is in dispute, and starts afresh after a pause. Time in which the block waits for this node does not count.
+func (c *Chain) lapsed(v *veto, l *log, seq uint64) bool {
+	now := c.Env.Now()
+	if v.seq != seq || now-v.reviewed > goneAfter {
+		*v = veto{seq: seq, since: now}
+	}
+	v.reviewed = now
+	wants, _ := l.wantsOf(seq, seq)
+	for _, w := range wants {
+		if w.Arrived() > v.arrived || w.body != nil || w.deferred {
+			v.arrived = max(v.arrived, w.Arrived())
+			v.since = now
+		}
+	}
+	if c.limited(l) != "" {
+		v.since = now
+	}
+	return now-v.since >= vetoFor
 }
 
 // polled reports whether enough peers have been heard to settle a question about a producer. A ready node
@@ -46,29 +77,52 @@ func (c *Chain) polled(l *log, respondents respondents) bool {
 	return respondents.count > 0 && now-l.search.since >= pollTime
 }
 
-// seekBase decides where a history begins if peers say that its next block is gone. Giving up on
-// blocks is done on peers' word alone, so any claim to hold the block prevails until it expires.
+// baseVotes is what the chosen peers say of a producer's next block.
+type baseVotes struct {
+	bases   []uint64 // of those that say that it is gone
+	holders int      // how many claim it, however their requests have fared
+	unseen  int      // how many ready ones never had it
+	// offered says that the block is being fetched, or that a holder's claim has yet to expire.
+	offered bool
+	// disputed says that some peer, chosen or not, says that it is gone.
+	disputed bool
+}
+
+func (c *Chain) votesOnBase(l *log) baseVotes {
+	next, now := l.through+1, c.Env.Now()
+	v := baseVotes{unseen: c.table.count((*row).vouches), offered: l.owes(next, next)}
+	for _, cl := range l.claims {
+		r, first := cl.row, c.first(cl)
+		switch {
+		case first > next && !cl.expired():
+			v.disputed = true
+			if r.hasSay() {
+				v.bases = append(v.bases, first)
+				v.unseen -= one(r.ready)
+			}
+		case first <= next && next <= cl.Through && r.chosen:
+			v.offered = v.offered || !cl.expired() && r.state != silent
+			// A peer whose own lists keep coming without the block has taken its claim back.
+			v.holders += one(!cl.exhausted() && (r.state != silent || now-r.peer.Heard < goneAfter))
+		}
+	}
+	return v
+}
+
+// seekBase decides where a history begins if peers say that its next block is gone. Giving up on blocks is done on
+// peers' word alone, so those who say so must outnumber those who claim the block, and these get vetoFor to deliver it.
 func (c *Chain) seekBase(l *log, respondents respondents) {
-	next := l.through + 1
 	l.search.state = undisputed
 	if l.awaitsProof() {
 		return
 	}
-	var bases []uint64
-	unseen := c.table.count((*row).vouches)
-	for _, cl := range l.claims {
-		switch first := c.first(cl); {
-		case cl.expired() || cl.row.state == silent:
-		case first <= next && next <= cl.Through && cl.row.chosen:
-			return
-		case first > next && cl.row.hasSay():
-			if bases = append(bases, first); cl.row.ready {
-				unseen--
-			}
-		}
+	v := c.votesOnBase(l)
+	bases, unseen := v.bases, v.unseen
+	if !v.disputed || v.offered && len(bases) <= v.holders {
+		return
 	}
-	if l.owes(next, next) || !slices.ContainsFunc(l.claims, func(cl *claim) bool { return !cl.expired() && c.first(cl) > next }) ||
-		!c.polled(l, respondents) {
+	lapsed := c.lapsed(&l.search.veto, l, l.through+1)
+	if !c.polled(l, respondents) || v.offered && !lapsed {
 		return
 	}
 	// With no later block, the anchor may be a header whose body never got out. With one, the next was
@@ -79,7 +133,7 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 			against = unseen
 		}
 	}
-	if len(bases) <= against {
+	if len(bases) <= max(against, v.holders) {
 		l.search.state = refused
 		return
 	}

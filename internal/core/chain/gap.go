@@ -16,7 +16,7 @@ const (
 	// goneAfter is how long a peer must have been silent before blocks are given up without its answer.
 	// Longer covers slower restarts, and delays each gap for as long as a dead node is remembered.
 	goneAfter = 10 * time.Second
-	// vetoFor is how long a minority can prevent a gap while it delivers nothing. Longer is safer
+	// vetoFor is how long a minority can keep a block from being given up while it delivers nothing. Longer is safer
 	// for an overloaded holder, and lets a liar hold up a stream for longer.
 	vetoFor = 30 * time.Second
 )
@@ -53,9 +53,7 @@ type gapSearch struct {
 	hole      store.Hole
 	began     env.Time
 	inquiries []*inquiry
-	// arrived is the most bytes of the first block that have been here, and progressed is when that last grew.
-	arrived    int
-	progressed env.Time
+	veto      veto
 }
 
 // seekWanted begins and ends the searches for the blocks that followers wait for. It runs each tick.
@@ -79,7 +77,7 @@ func (c *Chain) seekWanted() {
 			c.refresh(l)
 		}
 		if l.gap == nil && !c.starting() {
-			l.gap = &gapSearch{hole: hole, began: c.Env.Now(), progressed: c.Env.Now()}
+			l.gap = &gapSearch{hole: hole, began: c.Env.Now()}
 		}
 	}
 	for _, l := range before {
@@ -105,21 +103,15 @@ func (c *Chain) reviewGaps() {
 }
 
 func (c *Chain) reviewGap(l *log, s *gapSearch) {
-	first, now := s.hole.First, c.Env.Now()
+	first := s.hole.First
 	c.alarm() // claims fetch a long history faster than the answers to a search
-	wants, _ := l.wantsOf(first, first)
-	for _, w := range wants {
-		if w.Arrived() > s.arrived || w.body != nil {
-			s.arrived = max(s.arrived, w.Arrived())
-			s.progressed = now
-		}
-	}
-	if l.owes(first, first) || len(c.Store.Versions(l.key, first)) > 0 {
+	lapsed := c.lapsed(&s.veto, l, first)
+	if l.owes(first, first) && !lapsed || len(c.Store.Versions(l.key, first)) > 0 {
 		return
 	}
 	c.addInquiries(l, s)
 	c.inquire(l, s)
-	if c.nobodySupplies(l, s) {
+	if c.nobodySupplies(l, s, lapsed) {
 		c.Store.SetGone(s.hole)
 		l.gap = nil
 	}
@@ -134,7 +126,7 @@ func (c *Chain) addInquiries(l *log, s *gapSearch) {
 	add := func(key ident.Key, p *peer.Peer, chosen bool) {
 		q := byKey[key]
 		if q == nil {
-			q = &inquiry{key: key}
+			q = &inquiry{key: key, reply: unknown}
 			byKey[key] = q
 			s.inquiries = append(s.inquiries, q)
 		}
@@ -232,7 +224,7 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 
 // nobodySupplies reports whether the answers make a gap: every chosen node has said no or is gone,
 // but for a minority that has had vetoFor to answer or to deliver.
-func (c *Chain) nobodySupplies(l *log, s *gapSearch) bool {
+func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 	now := c.Env.Now()
 	// A node that remembers only some of its contacts cannot tell which has just left.
 	if now-s.began < pollTime || c.memory.full() && now-s.began < goneAfter {
@@ -256,7 +248,7 @@ func (c *Chain) nobodySupplies(l *log, s *gapSearch) bool {
 		}
 	}
 	if against > 0 {
-		return lacking > against && now-s.progressed >= vetoFor
+		return lacking > against && vetoLapsed
 	}
 	return lacking > 0 || c.Network.Confirmations == 0
 }

@@ -1,0 +1,73 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestOldHeadersDoNotKeepAFalseClaimAlive(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	liar, joiner := w.nodes[5], w.nodes[6]
+	for _, n := range w.nodes[:6] {
+		n.start()
+	}
+	w.ready(w.nodes[:6]...)
+	var old []*block.Header
+	for range 80 {
+		old = append(old, w.nodes[0].publish(100))
+	}
+	w.run(window + grace + time.Minute)
+	w.spread(w.nodes[0].publish(100))
+
+	liar.alter = func(m wire.Message) wire.Message {
+		if heads, ok := m.(*wire.Heads); ok {
+			return w.headsOf(heads.Nonce, 1, 81)
+		}
+		return nil
+	}
+	turn := 0
+	w.clock.Every(2*time.Second, func() {
+		turn++
+		joiner.receive(liar, &wire.Headers{Producer: wire.ProducerOf(w.nodes[0].key), Entries: []wire.Entry{{Header: *old[1+turn%79]}}})
+	})
+	joiner.start()
+	if !w.clock.RunUntil(5*time.Minute, joiner.Ready) {
+		t.Errorf("one contact of six has kept a new node unready for five minutes: %s", joiner.Why())
+	}
+}
+
+func TestOneContactDoesNotMoveTheBaseAgainstFourHolders(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	producer, n, liar := w.nodes[0], w.nodes[4], w.nodes[5]
+	w.spread(producer.publish(100))
+	n.kill()
+	producer.publish(100)
+	lastMissed := producer.publish(100)
+	// Strangers can bring this about on real nodes: they use up the two budgets from which the answers are paid.
+	for _, holder := range w.nodes[:4] {
+		holder.alter = func(m wire.Message) wire.Message {
+			if headers, ok := m.(*wire.Headers); ok && headers.End {
+				return nil
+			}
+			return m
+		}
+	}
+	liar.alter = func(m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.Heads:
+			return w.headsOf(m.Nonce, 4, 4)
+		case *wire.Headers:
+			return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, End: true, Entries: []wire.Entry{{Header: *lastMissed, Bare: true}}}
+		}
+		return nil
+	}
+	n.restart(nil)
+	producer.publish(100)
+	w.run(time.Minute)
+	if base := n.Store.Base(producer.key); base != 1 {
+		t.Errorf("history begins at %d, though four contacts of five say that they hold it from 1; ready is %v", base, n.Ready())
+	}
+}

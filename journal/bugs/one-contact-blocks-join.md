@@ -1,0 +1,27 @@
+# One contact kept every new node unready
+
+**Found by** a review of the code (a model).
+
+## How it showed
+
+A contact claimed pruned blocks, ignored Lists, and sent one old header every 2 s. A joiner with five honest contacts was not ready after 100 s.
+
+## Cause
+
+One unexpired claim vetoed the base, and any header renewed the claim, though no body came.
+
+## Fix
+
+Once more contacts say that the block is gone than claim it, the claimants have 30 s to deliver a verified byte. The clock belongs to the block, so withdrawing a claim or calling again does not renew it.
+
+## Test
+
+`TestOldHeadersDoNotKeepAFalseClaimAlive`.
+
+## Other options, and wrong guesses
+
+A few seconds were proposed. An honest archive whose upload is used up can stall for longer.
+
+## Cost
+
+Such a liar still delays a start by 30 s. An honest minority that delivers nothing for 30 s is passed over, and a stream that needs its blocks then asks it again.

@@ -20,7 +20,10 @@ type voteFeed struct {
 	// The votes are numbered from first up to, but without, end. The ring's length is a power of two.
 	ring       []fedVote
 	first, end uint64
-	missed     uint64 // by all readers
+	// A stream that is not of the window carries no early vote, so those take none of its backlog.
+	// plainFirst and plainEnd count the other votes before first and before end.
+	plainFirst, plainEnd uint64
+	missed               uint64 // by all readers
 }
 
 type fedVote struct {
@@ -56,13 +59,19 @@ func (f *voteFeed) add(votes []fedVote, now time.Duration) {
 		vote.at = now
 		*f.vote(f.end) = vote
 		f.end++
+		if !vote.early {
+			f.plainEnd++
+		}
 	}
 	slowest := f.end
 	for s := range f.readers {
 		slowest = min(slowest, s.next)
 		s.wake()
 	}
-	for f.first < f.end && now-f.vote(f.first).at > VoteWindow && (f.first < slowest || f.end-f.first > VoteBacklog) {
+	for f.first < f.end && now-f.vote(f.first).at > VoteWindow && (f.first < slowest || f.plainEnd-f.plainFirst > VoteBacklog) {
+		if !f.vote(f.first).early {
+			f.plainFirst++
+		}
 		*f.vote(f.first) = fedVote{}
 		f.first++
 	}
@@ -85,7 +94,8 @@ func (f *voteFeed) join(s *VoteStream, now time.Duration) {
 	if f.readers == nil {
 		f.readers = map[*VoteStream]struct{}{}
 	}
-	f.readers[s], s.next = struct{}{}, f.end
+	f.readers[s] = struct{}{}
+	s.next, s.plainNext = f.end, f.plainEnd
 	for s.window && s.next > f.first && now-f.vote(s.next-1).at <= VoteWindow {
 		s.next--
 	}
@@ -106,11 +116,18 @@ func (f *voteFeed) take(s *VoteStream, votes []*wire.Vote) (_ []*wire.Vote, miss
 		return nil, 0, errorOf(ErrClosed, "the vote stream is closed")
 	}
 	if s.next < f.first {
-		missed, s.next = f.first-s.next, f.first
+		missed = f.first - s.next
+		if !s.window {
+			missed = f.plainFirst - s.plainNext
+		}
+		s.next, s.plainNext = f.first, f.plainFirst
 		f.missed += missed
 	}
 	for size := 0; s.next < f.end && len(votes) < maxVotesAtOnce && size < maxVoteBytesAtOnce; s.next++ {
 		vote := f.vote(s.next)
+		if !vote.early {
+			s.plainNext++
+		}
 		if s.window || !vote.early {
 			votes, size = append(votes, vote.Vote), size+vote.Size()
 		}

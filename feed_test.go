@@ -42,6 +42,23 @@ func TestASlowVoteReaderIsToldExactlyWhatItMissedAndHarmsNoOther(t *testing.T) {
 	}
 }
 
+func TestVotesFromBeforeTheStartTakeNoneOfAPlainReadersBacklog(t *testing.T) {
+	for _, beyond := range []int{0, 100} {
+		n := &Node{life: t.Context()}
+		reader := n.Votes()
+		for i := range VoteBacklog + beyond {
+			n.ballots.feed.add([]fedVote{{Vote: new(wire.Vote), early: true}, {Vote: new(wire.Vote)}}, time.Duration(i)*time.Millisecond)
+		}
+		for got := 0; got < VoteBacklog; {
+			votes, missed, err := reader.Next(t.Context())
+			if err != nil || got == 0 && int(missed) != beyond {
+				t.Fatalf("a reader that is %d beyond its backlog missed %d votes: %v", beyond, missed, err)
+			}
+			got += len(votes)
+		}
+	}
+}
+
 func TestVotesReachTheApplicationWithNoAllocationForEach(t *testing.T) {
 	const batch, runs = 100, 200
 	n := &Node{life: t.Context(), config: Config{ValidateVote: func(Vote) bool { return true }}}

@@ -109,10 +109,12 @@ func (n *Node) judgeVotes() func(*wire.Vote) Verdict {
 // VoteStream delivers votes in no order, and never repeats one. It is for one goroutine.
 type VoteStream struct {
 	node   *Node
-	window bool          // it also carries the votes from before it was opened and the node started
-	next   uint64        // the number in the feed of the next vote to deliver
-	ready  chan struct{} // holds a token whenever the feed may have more
-	taken  []*wire.Vote  // room for one take
+	window bool   // it also carries the votes from before it was opened and the node started
+	next   uint64 // the number in the feed of the next vote to deliver
+	// plainNext counts the votes before next that are not early. A stream of the window does not use it.
+	plainNext uint64
+	ready     chan struct{} // holds a token whenever the feed may have more
+	taken     []*wire.Vote  // room for one take
 	// lent and copier are the memory of what Borrow returned last.
 	lent   []Vote
 	copier voteCopier

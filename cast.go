@@ -99,6 +99,10 @@ func (n *Node) castDrafts(ctx context.Context, s signer.Signer, drafts []*wire.V
 		return 0, err
 	}
 	closed := n.driver.Do(func() {
+		if n.life.Err() != nil { // Close may have stopped waiting for votes to get out
+			err = ErrClosed
+			return
+		}
 		for ; cast < signed; cast++ {
 			refused := n.core.Votes.Cast(drafts[cast])
 			if refused != nil {
@@ -111,6 +115,24 @@ func (n *Node) castDrafts(ctx context.Context, s signer.Signer, drafts []*wire.V
 		return 0, closed
 	}
 	return cast, err
+}
+
+// sendLastVotes waits until the accepted votes have got out, or no peer answers. It is for a node whose life has
+// ended, which accepts no more. Their window bounds the wait.
+func (n *Node) sendLastVotes() {
+	const poll = 5 * time.Millisecond
+	for deadline := time.Now().Add(VoteWindow); ; time.Sleep(poll) {
+		var owed int
+		var heard bool
+		closed := n.driver.Do(func() { owed, heard = n.core.Votes.Owed() })
+		if closed != nil || owed == 0 {
+			return
+		}
+		if !heard || time.Now().After(deadline) {
+			n.config.Logger.Warn("stopping with votes that may have reached nobody", "votes", owed)
+			return
+		}
+	}
 }
 
 // sign returns how many leading drafts it signed.

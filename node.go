@@ -202,11 +202,13 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 }
 
 // Close stops the node and frees its port and its data folder. Nothing that it has saved depends on
-// Close being called. Calls that are waiting return [ErrClosed], or [ErrPending] for a publish.
+// Close being called. It first waits for up to [VoteWindow] for the votes that it accepted to get out.
+// Calls that are waiting return [ErrClosed], or [ErrPending] for a publish.
 func (n *Node) Close() error { return n.close() }
 
 func (n *Node) stop() error {
 	n.end()
+	n.sendLastVotes()
 	n.upkeep.Wait()
 	n.answers.Close()
 	n.members.mu.Lock() // so that no write to the folder outlasts its lock

@@ -292,6 +292,28 @@ func TestACastThatWaitsForEarlierVotesEndsWithItsContext(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsClosedFirstSendsTheVotesThatItAccepted(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 2)
+	net.Members[0].Config.UpMbit = 1
+	members := net.StartAll()
+	voter, stream := members[0], members[1].Votes()
+	defer stream.Close()
+
+	accepted, err := voter.VoteBatch(slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, 30))
+	must(t, err)
+	must(t, voter.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*larkcast.VoteWindow)
+	defer cancel()
+	for got := 0; got < accepted; {
+		votes, _, err := stream.Next(ctx)
+		if err != nil {
+			t.Fatalf("%d of %d accepted votes came: %v", got, accepted, err)
+		}
+		got += len(votes)
+	}
+}
+
 func TestABatchLargerThanTheCreditIsTakenWhole(t *testing.T) {
 	t.Parallel()
 	const votes = 200

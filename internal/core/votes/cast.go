@@ -54,6 +54,13 @@ func (v *Votes) AwaitCredit(patience time.Duration, turn func()) { v.caster.line
 // HasCredit reports whether the votes that have yet to get out leave room for another draft.
 func (v *Votes) HasCredit() bool { return v.relay.outbox.hasCredit() }
 
+// Owed returns how many accepted votes have yet to get out, and whether any peer still answers.
+func (v *Votes) Owed() (votes int, heard bool) {
+	outbox := v.relay.outbox
+	outbox.credit.age()
+	return len(outbox.credit.unspread.holds), !outbox.silence.lasts()
+}
+
 // Draft charges a copy of data to a voter's limits, and returns it as a vote that lacks only its
 // signature. The caller signs it, off the event loop, and gives it to Cast.
 func (v *Votes) Draft(voter ident.Key, data []byte) (*wire.Vote, error) {

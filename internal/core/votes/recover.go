@@ -118,6 +118,8 @@ func (r *recovery) round() {
 		return
 	}
 	switch {
+	case r.window.filling(): // one answer says little: it may be from a peer that has just started too
+		r.timer.Reset(eagerPoll)
 	case r.intake.behind(): // nothing will be fetched, and the answer serves only to count what is lost
 		extra = 0
 		r.timer.Reset(idlePoll)
@@ -159,7 +161,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		// No vote passes between two nodes whose clocks are a window apart, as if they were parted.
 		if theirs := tally.First + uint64(len(tally.Slots)); max(theirs, end)-min(theirs, end) > micros(Window)>>slotBits {
 			r.failed()
-		} else if len(tally.Slots)+r.window.count+len(r.polls)+r.failures == 0 {
+		} else if len(tally.Slots)+r.window.count+len(r.polls)+r.failures == 0 && !r.window.filling() {
 			r.timer.Reset(idlePoll)
 		}
 	} else if len(r.fetches) == 0 {

@@ -154,7 +154,11 @@ func (in *intake) mostOfATick(q *queue) bool {
 
 // behind reports whether so many votes wait for the node's processor that it has no time for others.
 func (in *intake) behind() bool {
-	return len(in.queues[fetched].entries)+len(in.queues[leaf].entries) > behindVotes
+	most := behindVotes
+	if in.window.filling() { // a whole window comes at once, and what is not fetched now will be gone
+		most = maxQueued / 2
+	}
+	return len(in.queues[fetched].entries)+len(in.queues[leaf].entries) > most
 }
 
 // waiting returns the votes of the slots before end that have come and are yet to be verified, by slot and short ID.

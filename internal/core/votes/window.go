@@ -60,6 +60,9 @@ func (w *window) start() uint64 {
 	return uint64(max(w.env.Wall().Add(w.started-w.env.Now()+time.Microsecond-1).UnixMicro(), 0))
 }
 
+// filling reports whether peers may still hold votes from before the node's start.
+func (w *window) filling() bool { return w.env.Now()-w.started < Window }
+
 // open reports whether a vote that the window does not hold may be added at a time, given some grace.
 func (w *window) open(v *wire.Vote, now uint64, grace time.Duration) bool {
 	for _, s := range w.stretches {

@@ -1,0 +1,66 @@
+package votes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// expectEarly checks that a node has fetched votes from before its start.
+func (n *node) expectEarly(votes []string) {
+	n.w.t.Helper()
+	lacking := 0
+	for _, data := range votes {
+		if n.early[data] == 0 {
+			lacking++
+		}
+	}
+	if lacking > 0 {
+		n.w.t.Errorf("%d of %d votes from before the start never came", lacking, len(votes))
+	}
+}
+
+// restartUnder has a node of three miss votes, all of one age, and starts it again. Only the first node holds them.
+func restartUnder(t *testing.T, votes int, age time.Duration) (n, holder *node, cast []string) {
+	w := newWorld(t, 3, 0)
+	holder, n = w.nodes[0], w.nodes[1]
+	holder.recovery.timer.Stop() // in a large network nobody polls a node that has just started
+	w.nodes[2].contacts = nil
+	n.dead = true
+	w.run(Window)
+	for range votes {
+		cast = append(cast, w.ballot(128))
+		holder.hear(w.nodes[2], batch(holder.sign(cast[len(cast)-1], holder.wall().Add(-age))))
+	}
+	n.dead = false
+	n.start()
+	return n, holder, cast
+}
+
+func TestANodeThatStartsDoesNotTakeAnEmptyPeerForAnIdleNetwork(t *testing.T) {
+	n, holder, cast := restartUnder(t, 10, Window-time.Second)
+	n.contacts = []*peer.Peer{n.view[n.w.nodes[2]]}
+	n.w.run(eagerPoll + 3*oneWay)
+	n.contacts = []*peer.Peer{n.view[holder]}
+	n.w.run(Window)
+	n.expectEarly(cast)
+}
+
+func TestANodeThatStartsGoesOnFetchingWhileItsFirstVotesWait(t *testing.T) {
+	n, holder, cast := restartUnder(t, 4000, Window-1500*time.Millisecond)
+	n.contacts = []*peer.Peer{n.view[holder]}
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: 700 * time.Millisecond}
+	lost := 0
+	holder.filter = func(m wire.Message) wire.Message {
+		if b, ok := m.(*wire.VoteBatch); ok && b.More && lost < 20 {
+			lost++
+			return nil
+		}
+		return m
+	}
+	n.w.run(2 * Window)
+	n.expectEarly(cast)
+}

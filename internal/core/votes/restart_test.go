@@ -64,3 +64,14 @@ func TestANodeThatStartsGoesOnFetchingWhileItsFirstVotesWait(t *testing.T) {
 	n.w.run(2 * Window)
 	n.expectEarly(cast)
 }
+
+func TestTheWindowThatANodeFetchesAtItsStartDoesNotWaitForBlocks(t *testing.T) {
+	n, holder, cast := restartUnder(t, 100, time.Second)
+	n.contacts = nil
+	n.late, n.busy = 40*time.Millisecond, true
+	n.env.Every(5*time.Millisecond, func() {}) // so that its timers show the lag
+	n.w.run(800 * time.Millisecond)
+	n.contacts = []*peer.Peer{n.view[holder]}
+	n.w.run(800 * time.Millisecond)
+	n.expectEarly(cast)
+}

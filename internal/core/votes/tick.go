@@ -127,6 +127,8 @@ func (in *intake) due(which int) env.Time {
 	switch {
 	case which == toJudge:
 		return now
+	case which == fetched && q.complete && in.window.filling(): // a pause would fill the queue, and stop the fetching
+		return now
 	case which >= fetched && now < in.yielder.resume(): // no other node waits for these
 		return in.yielder.resume()
 	case which == rejudge:

@@ -180,6 +180,7 @@ func translate(err error) error {
 		{store.ErrNoConsumer, ErrNotFound},
 		{store.ErrConsumerName, ErrInvalid},
 		{store.ErrTooManyConsumers, ErrInvalid},
+		{store.ErrTooManyMarks, ErrTooLarge},
 	} {
 		if errors.Is(err, pair[0]) {
 			return explained{err, pair[1]}

@@ -108,17 +108,11 @@ func (n *Node) submit(ctx context.Context, d Draft) (*Publication, error) {
 	}
 	p := &Publication{node: n, forwarded: d.Forwarded, saved: make(chan struct{})}
 	request := n.requestOf(d)
-	turn := ctx
-	if d.Patience > 0 {
-		var cancel context.CancelFunc
-		turn, cancel = context.WithTimeout(ctx, d.Patience)
-		defer cancel()
-	}
-	request.Gone = func() bool { return turn.Err() != nil }
+	request.Gone = func() bool { return ctx.Err() != nil }
 	if err := n.driver.Do(func() { n.core.Publish(request, p.advance) }); err != nil {
 		return nil, err
 	}
-	if n.await(turn, p.saved) != nil {
+	if n.await(ctx, p.saved) != nil {
 		_ = n.driver.Do(n.core.Chain.Withdraw) // a closed node has no drafts
 	}
 	if err := n.await(ctx, p.saved); err != nil {
@@ -138,7 +132,7 @@ func (n *Node) requestOf(d Draft) chain.Request {
 	producer := cmp.Or(d.Producer, n.key)
 	asked := answers.Request{Content: answers.Content{Producer: producer, Label: d.Label}, Seq: d.Seq, ID: d.RequestID, Retry: d.Retry}
 	return chain.Request{
-		Producer: producer, Label: d.Label, Body: bytes.Clone(d.Body), Replace: d.Replace, Shared: true,
+		Producer: producer, Label: d.Label, Body: bytes.Clone(d.Body), Replace: d.Replace, Shared: true, Patience: d.Patience,
 		Number: func(hash Hash, next uint64, latest *block.Header) (uint64, error) {
 			asked.Hash = hash
 			seq, err := n.answers.Number(asked, next, latest)

@@ -112,6 +112,9 @@ func (s *Store) CreateConsumer(name string, after []Mark) error {
 		case len(s.consumers) >= MaxConsumers:
 			return ErrTooManyConsumers
 		}
+		if err := s.admitMarks(name, after); err != nil {
+			return err
+		}
 		all := maps.Clone(s.consumers)
 		all[name] = Marks{}
 		all[name].Advance(after...)
@@ -137,6 +140,9 @@ func (s *Store) Ack(name string, through []Mark) error {
 	return s.editConsumer(name, func(a Marks) error {
 		if a == nil {
 			return ErrNoConsumer
+		}
+		if err := s.admitMarks(name, through); err != nil {
+			return err
 		}
 		if kept := s.corrected(a, through); kept != nil {
 			kept.Advance(through...)

@@ -1,0 +1,51 @@
+package faults_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+)
+
+// openSchedules are expected to fail, each with one kind of violation and no other. The README lists their
+// causes under "Known issues". A change to the core can move a seed in or out: find the cause before adding one.
+var openSchedules = map[string]check.Kind{
+	// Two nodes behind hard NAT have only common peers whose disks are full.
+	"2000996": check.Slow,
+	"2003170": check.Slow,
+	// A link that carries half of the chain is pushed an old block as new, after a partition.
+	"77300016f": check.Slow,
+	// A partition has just cut off a few relays, and they push to members that they cannot reach.
+	"2243":      check.Flood,
+	"504850":    check.Flood,
+	"88300053f": check.Flood,
+	// The producer is the only honest relay.
+	"88300039f": check.Flood,
+	// Confirmations come late while many disks are full or paused.
+	"1178":     check.Slow,
+	"77102800": check.Slow,
+}
+
+func TestSchedulesThatAreStillOpen(t *testing.T) {
+	sweep(t, named(slices.Sorted(maps.Keys(openSchedules))...))
+}
+
+// unexpected returns a schedule's violations without those that it is listed for. An open schedule
+// that has none of those fails the test, so that the list stays true.
+func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.Violation {
+	kind, listed := openSchedules[s.short()]
+	if !listed || s.basic || *kinds != "" || *promises < check.Promises || os.Getenv(knownbug.Show) != "" {
+		return violations
+	}
+	others := slices.DeleteFunc(slices.Clone(violations), func(v check.Violation) bool { return v.Rule.Kind() == kind })
+	if len(others) == len(violations) {
+		t.Errorf("%s no longer fails as %q: remove it from openSchedules", s.short(), kind)
+	} else {
+		fmt.Printf("OPEN %s fails as %q, which is known\n", s.short(), kind)
+	}
+	return others
+}

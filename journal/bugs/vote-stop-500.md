@@ -12,12 +12,16 @@ Only the handler of publishes knew what a cancelled context means.
 
 ## Fix
 
-Votes and `POST /v1/ready` share its rule, and so also serve a client that half-closes.
+A vote is answered `stopping` if the server has ended, and `busy` if its client has closed its side. `POST /v1/ready` shares the rule of publishes.
 
 ## Test
 
 `TestAVoteThatTheServersEndCutsShortIsAnsweredStopping`.
 
+## Other options, and wrong guesses
+
+The first fix gave votes the second that publishes linger: see [closed-vote-still-cast](closed-vote-still-cast.md).
+
 ## Cost
 
-A cast goes on for up to 1 s after its client has gone.
+None.

@@ -338,3 +338,15 @@ func TestReplayedManifestsDoNotPutAProducerOverItsRate(t *testing.T) {
 		t.Errorf("a producer at a third of its limit counts as over its rate")
 	}
 }
+
+func TestRaisingALimitStopsNoProducer(t *testing.T) {
+	w := idleWorld(t, 4, 1)
+	w.network.Limits.BlockBytesPerSecond = 100_000
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.nodes[0].publish(4 << 20)
+	w.setNetwork(w.nodes, func(to *network.Network) { to.Limits.BlockBytesPerSecond = 32 << 20 })
+	w.nodes[0].publish(1)
+}

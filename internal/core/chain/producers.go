@@ -27,6 +27,7 @@ type producers struct {
 func (c *Chain) SetNetwork(n *network.Network) {
 	ps := &c.producers
 	c.noteRemovals(n)
+	c.reprice(c.Network.Limits, n.Limits)
 	if !sameProducers(c.Network, n) {
 		c.readiness.listed = c.Env.Now()
 	}

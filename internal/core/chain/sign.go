@@ -52,8 +52,7 @@ func (c *Chain) spendRate(p *publisher, l *log, d *draft) error {
 	if !p.place.rated {
 		// Peers' ages can be too low, and the key cannot have been further ahead than its own burst.
 		most := allowance{now, now}.plus(price(block.MaxSize, limits).since(ownBurst))
-		used := c.usedByHeld(l)
-		p.rate = p.rate.atLeast(allowance{min(used.blocks, most.blocks), min(used.bytes, most.bytes)})
+		p.rate = p.rate.atLeast(c.usedByHeld(l).atMost(most))
 		p.place.rated = true
 	}
 	rate, ok := p.rate.after(now, uint32(len(d.Body)), limits, ownBurst)

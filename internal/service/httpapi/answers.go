@@ -16,15 +16,25 @@ const (
 	smallAnswer = 64 << 10
 )
 
-// answers bounds the memory of the answers that grow with the number of producers. They are built one at a time.
+type answerKind int
+
+const (
+	statusAnswer answerKind = iota
+	membersAnswer
+	consumersAnswer
+	checkpointAnswer
+	answerKinds
+)
+
+// answers bounds the memory of the answers that grow with the number of producers. Of each kind one is built at a time.
 type answers struct {
-	building sync.Mutex
+	building [answerKinds]sync.Mutex
 	sending  *semaphore.Weighted
 }
 
 // reply sends what build returns, or refuses the request if earlier answers are still being read.
-func (a *answers) reply(w http.ResponseWriter, build func() (any, error)) error {
-	text, err := a.encode(build)
+func (a *answers) reply(w http.ResponseWriter, kind answerKind, build func() (any, error)) error {
+	text, err := a.encode(kind, build)
 	if err != nil {
 		return err
 	}
@@ -38,9 +48,9 @@ func (a *answers) reply(w http.ResponseWriter, build func() (any, error)) error 
 	return nil
 }
 
-func (a *answers) encode(build func() (any, error)) ([]byte, error) {
-	a.building.Lock()
-	defer a.building.Unlock()
+func (a *answers) encode(kind answerKind, build func() (any, error)) ([]byte, error) {
+	a.building[kind].Lock()
+	defer a.building[kind].Unlock()
 	body, err := build()
 	if err != nil {
 		return nil, err

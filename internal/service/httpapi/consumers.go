@@ -8,7 +8,7 @@ import (
 )
 
 func (a api) consumers(w http.ResponseWriter, _ *http.Request) error {
-	return a.large.reply(w, func() (any, error) {
+	return a.large.reply(w, consumersAnswer, func() (any, error) {
 		return map[string][]larkcast.Consumer{"consumers": a.node.Consumers()}, nil
 	})
 }

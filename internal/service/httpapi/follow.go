@@ -140,7 +140,7 @@ func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, c
 }
 
 func (a api) checkpoint(w http.ResponseWriter, _ *http.Request) error {
-	return a.large.reply(w, func() (any, error) {
+	return a.large.reply(w, checkpointAnswer, func() (any, error) {
 		cursor, err := a.node.Checkpoint()
 		return Place{Cursor: cursor}, err
 	})

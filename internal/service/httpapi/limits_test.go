@@ -20,12 +20,17 @@ import (
 // limited serves a ready node as the daemon does, and returns a way to begin raw requests.
 func limited(t *testing.T) (*nodetest.Member, func(head string) net.Conn) {
 	m := nodetest.Running(t, 1)[0]
+	return m, serve(t, m)
+}
+
+// serve returns a function that sends the beginning of a request to a node, on a connection of its own.
+func serve(t *testing.T, m *nodetest.Member) func(head string) net.Conn {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	server := &http.Server{Handler: httpapi.New(m.Node, httpapi.Options{Metrics: http.NotFoundHandler()})}
 	go func() { _ = httpapi.Serve(server, l, httpapi.MaxConnections) }()
 	t.Cleanup(func() { server.Close() })
-	return m, func(head string) net.Conn {
+	return func(head string) net.Conn {
 		c, err := net.Dial("tcp", l.Addr().String())
 		must(t, err)
 		t.Cleanup(func() { c.Close() })

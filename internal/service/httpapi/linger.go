@@ -41,3 +41,11 @@ func interruption(client context.Context, err error) error {
 	}
 	return &Problem{Code: "stopping", Message: err.Error()}
 }
+
+// cutShort returns the answer to a request whose own context has ended its wait.
+func cutShort(r *http.Request) *Problem {
+	if c, served := r.Context().Value(connKey{}).(*conn); served && c.server.Err() == nil {
+		return &Problem{Code: "busy", Message: "the client has closed its side of the connection, which ends the wait"}
+	}
+	return &Problem{Code: "stopping", Message: "the node is stopping"}
+}

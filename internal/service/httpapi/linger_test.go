@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -30,15 +31,27 @@ func (s stoppingSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, erro
 func TestAVoteThatTheServersEndCutsShortIsAnsweredStopping(t *testing.T) {
 	server, stop := context.WithCancel(t.Context())
 	defer stop()
-	net := nodetest.New(t, 1)
+	network := nodetest.New(t, 1)
 	signer := stoppingSigner{ed25519.NewKeyFromSeed(nodetest.Random(32)), stop, t.Context()}
 	key := larkcast.Key(signer.Public().(ed25519.PublicKey))
-	net.Members[0].Config.Signers, net.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
-	net.Write()
+	network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
+	network.Write()
 	answer := httptest.NewRecorder()
 	request := httptest.NewRequestWithContext(server, http.MethodPost, "/v1/votes?voter="+key.String(), strings.NewReader("aye"))
-	net.StartAll()[0].Serve().ServeHTTP(answer, request)
+	network.StartAll()[0].Serve().ServeHTTP(answer, request)
 	if answer.Code != http.StatusServiceUnavailable || !strings.Contains(answer.Body.String(), `"stopping"`) {
 		t.Errorf("got %d: %s", answer.Code, answer.Body)
 	}
+}
+
+func TestAVoteIsNotCastOnceItsClientHasClosedTheRequest(t *testing.T) {
+	network, called := nodetest.New(t, 1), make(chan struct{})
+	signer := stoppingSigner{ed25519.NewKeyFromSeed(nodetest.Random(32)), func() { close(called) }, t.Context()}
+	key := larkcast.Key(signer.Public().(ed25519.PublicKey))
+	network.Members[0].Config.Signers, network.Network.Voters = []crypto.Signer{signer}, []larkcast.Key{key}
+	network.Write()
+	c := serve(t, network.StartAll()[0])(request("POST /v1/votes?voter="+key.String(), "aye"))
+	<-called
+	must(t, c.(*net.TCPConn).CloseWrite())
+	answerOn(t, c, http.StatusTooManyRequests)
 }

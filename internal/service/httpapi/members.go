@@ -13,7 +13,7 @@ const maxMembersJSON = 32 << 20
 var keyLists = strictjson.Entries(larkcast.MaxMembers, func(k larkcast.Key) bool { return k != larkcast.Key{} }, "to be a key")
 
 func (a api) members(w http.ResponseWriter, _ *http.Request) error {
-	return a.large.reply(w, func() (any, error) { return a.node.Members(), nil })
+	return a.large.reply(w, membersAnswer, func() (any, error) { return a.node.Members(), nil })
 }
 
 // setMembers is strict, because a list that was misspelt or left out would remove every key in it.

@@ -154,3 +154,13 @@ func TestLargeAnswersThatAreNotReadShareABound(t *testing.T) {
 		t.Errorf("a small answer got %d", status)
 	}
 }
+
+func TestSmallBodiesOfUnknownLengthTakeLittleRoom(t *testing.T) {
+	_, begin := limited(t)
+	const head = "POST /v1/consumers/nobody/ack HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"
+	for i := range 8 {
+		if status := statusOn(t, begin(head)); status != http.StatusContinue {
+			t.Fatalf("request %d got %d", i, status)
+		}
+	}
+}

@@ -7,7 +7,7 @@ import (
 )
 
 func (a api) status(w http.ResponseWriter, _ *http.Request) error {
-	return a.large.reply(w, func() (any, error) { return a.node.Status() })
+	return a.large.reply(w, statusAnswer, func() (any, error) { return a.node.Status() })
 }
 
 func (a api) peers(w http.ResponseWriter, _ *http.Request) error {

@@ -12,6 +12,8 @@ const (
 	uploadMemory = 96 << 20
 	// maxCharge is the most that one request counts for. Two such fit, and no third.
 	maxCharge = uploadMemory / 3
+	// firstCharge is what a body of unknown length counts for, until more than that has come.
+	firstCharge = 64 << 10
 	// An upload that is still arriving after uploadTurn gives way to one that finds no room.
 	uploadTurn = 2 * time.Second
 	// stallLimit is how long a client may leave a request's body or its answer unmoved.
@@ -33,6 +35,8 @@ type upload struct {
 	pool    *uploads
 	control *http.ResponseController
 	begun   bool
+	grows   bool // its charge follows what has been read
+	read    int64
 	size    int64 // guarded by the pool's mutex, like cut
 	cut     bool
 }
@@ -47,6 +51,9 @@ func (p *uploads) limiting(limit int64, e endpoint) endpoint {
 		size := r.ContentLength
 		if r.Header.Get("Content-Encoding") != "" {
 			size = min(size, limit) * maxInflation
+		}
+		if size == -1 { // and not encoded
+			size, u.grows = min(limit, firstCharge), true
 		}
 		if size < 0 || size > limit {
 			size = limit
@@ -94,6 +101,17 @@ func (p *uploads) admit(u *upload, size int64) bool {
 	return true
 }
 
+// grow doubles the charge of a body that has outgrown it, and reports whether there was room.
+func (p *uploads) grow(u *upload) bool {
+	p.mu.Lock()
+	size, fits := min(2*u.read, maxCharge), u.read <= u.size || u.size == maxCharge || u.cut
+	if !fits {
+		p.release(u)
+	}
+	p.mu.Unlock()
+	return fits || p.admit(u, size)
+}
+
 // charge has a request whose body has been read count for what decoding it will take. It fails if there is no room.
 func charge(r *http.Request, size int64) bool {
 	u, counted := r.Body.(*upload)
@@ -115,7 +133,10 @@ func (u *upload) Read(b []byte) (int, error) {
 		return 0, errNoRoom
 	}
 	n, err := u.Reader.Read(b)
+	u.read += int64(n)
 	switch {
+	case err == nil && u.grows && !u.pool.grow(u):
+		err = errNoRoom
 	case err == io.EOF:
 		u.arrived()
 		u.await(time.Time{}) // the server goes on reading, to notice a client that leaves

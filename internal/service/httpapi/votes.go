@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -62,11 +63,13 @@ func (a api) cast(w http.ResponseWriter, r *http.Request, votes ...[]byte) error
 			return invalid("voter: %v", err)
 		}
 	}
-	client, release := lingering(r)
-	defer release()
-	accepted, err := a.node.VoteAs(client, voter, votes...)
+	// A vote that its client has given up on must not be cast, so this does not linger.
+	accepted, err := a.node.VoteAs(r.Context(), voter, votes...)
+	if errors.Is(err, context.Canceled) {
+		err = cutShort(r)
+	}
 	if err != nil {
-		problem, _ := problemOf(interruption(client, err))
+		problem, _ := problemOf(err)
 		problem.Accepted = &accepted
 		return problem
 	}

@@ -10,8 +10,6 @@ const (
 	reserveUnit = 64 << 10
 	// What one producer takes in the heads, and in one consumer's positions, with both copies.
 	headBytes, markBytes = 1000, 200
-	// appendRoom stays free when the reserve is taken back, so that most changes are still appends.
-	appendRoom = 64 << 10
 )
 
 var zeros [reserveUnit]byte
@@ -49,7 +47,7 @@ func (s *Store) fillReserve() {
 		return
 	}
 	free, err := s.fs.Free()
-	if lacking = min(lacking, free-appendRoom); err != nil || lacking <= 0 {
+	if lacking = min(lacking, free); err != nil || lacking <= 0 {
 		return
 	}
 	f, err := s.fs.Append(ReserveFile)

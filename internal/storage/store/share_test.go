@@ -161,3 +161,16 @@ func TestTheWindowStartsAtTheFirstBlockThatIsYoungOrMissing(t *testing.T) {
 	st.Save(t, s, now, st.Extend(st.After(chain[0]), "fork", 1)...)
 	wantEqual(t, "the start at a young rival", s.WindowStart(st.Alice, now), 2)
 }
+
+func TestAcknowledgingGoesOnWhileAnotherProgramTakesWhateverIsFree(t *testing.T) {
+	disk := memfs.New()
+	s, items := crowded(t, disk, 1000)
+	marks := st.Marks(items...)
+	for range 300 {
+		disk.SetCapacity(disk.Used())
+		for i := range marks {
+			marks[i].Seq += 2
+		}
+		st.Must(t, s.Ack("0", marks))
+	}
+}

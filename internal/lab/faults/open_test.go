@@ -25,7 +25,7 @@ var openSchedules = map[string]check.Kind{
 	"88300053f": check.Flood,
 	// The producer is the only honest relay.
 	"88300039f": check.Flood,
-	// Confirmations come late while many disks are full or paused.
+	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"1178":     check.Slow,
 	"77102800": check.Slow,
 }

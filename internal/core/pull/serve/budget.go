@@ -175,7 +175,8 @@ func (b *budget) tick(now env.Time, demand float64) {
 }
 
 // demand returns how many askers fall to each server of the neighbourhood, or infinity if the whole table
-// has too few servers. Those behind NAT count once for each public subnet, since identities cost nothing.
+// has too few servers. Those behind NAT count once for each public subnet, since identities cost nothing,
+// and not at all if they have links: then they earn copies themselves, and serve each other.
 func (s *Server) demand() float64 {
 	serves := func(p *peer.Peer) bool { return p.Reachable && !p.Gone && !p.Suspect() }
 	known := 0
@@ -192,7 +193,7 @@ func (s *Server) demand() float64 {
 		switch subnet := session.SubnetOf(p.Addr); {
 		case serves(p):
 			servers++
-		case !p.Reachable && (subnet == 0 || !subnets[subnet]):
+		case !p.Reachable && len(p.Links) == 0 && (subnet == 0 || !subnets[subnet]):
 			others, subnets[subnet] = others+1, true
 		}
 	}

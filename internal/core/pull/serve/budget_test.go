@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -101,5 +102,34 @@ func TestAPeerSharesEquallyWithAGreedyOneOfItsSubnet(t *testing.T) {
 	greedy.got = 0
 	if b.contend(5*time.Minute, []*asker{greedy, honest}); honest.got < greedy.got/3 {
 		t.Errorf("it got %d bytes, and the greedy one %d", honest.got, greedy.got)
+	}
+}
+
+// neighbourhood is a table that holds the whole network.
+type neighbourhood struct {
+	peer.Table // only the methods below are called
+	members    []*peer.Peer
+}
+
+func (n neighbourhood) Within(ident.Subtree) []*peer.Peer { return n.members }
+func (neighbourhood) Depth() int                          { return 0 }
+
+func TestOnlyMembersThatCannotServeEachOtherRaiseWhatABlockEarns(t *testing.T) {
+	for _, c := range []struct {
+		links []uint32
+		want  float64
+	}{{nil, 7}, {[]uint32{1}, 1}} {
+		var table neighbourhood
+		for i := range 69 {
+			p := peerIn(i)
+			if p.Reachable = i < 9; !p.Reachable {
+				p.Links = c.links
+			}
+			table.members = append(table.members, p)
+		}
+		s := &Server{Config: Config{Table: table}}
+		if got := s.demand(); got != c.want {
+			t.Errorf("with links %v, %v askers fall to each server, want %v", c.links, got, c.want)
+		}
 	}
 }

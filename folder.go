@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -39,12 +40,25 @@ func (n *Node) checkFolder() error {
 		}
 	}
 
-	assumed, err := datadir.Bind(dir, n.network.Name, len(n.store.Producers()) > 0)
+	assumed, err := datadir.Bind(dir, n.network.Name, len(n.store.Producers()) > 0, n.checkSignatures())
 	if assumed && err == nil {
 		n.noteDamage("%s was missing. The node takes its blocks to be those of the network %q.",
 			filepath.Join(dir, datadir.NetworkFile), n.network.Name)
 	}
 	return err
+}
+
+// checkSignatures refuses a store whose blocks were signed for another network, whatever the files beside it say.
+func (n *Node) checkSignatures() error {
+	var signed []suite.Signed
+	for _, h := range n.store.Samples() {
+		signed = append(signed, suite.Signed{Key: h.Producer, Message: h.Signed(n.network.Name), Sig: h.Sig})
+	}
+	if slices.Contains(suite.Real().Verify(signed), false) {
+		return fmt.Errorf("it holds blocks of another network than %q: correct name in the network file, or use another data folder, "+
+			"or remove %s", n.network.Name, filepath.Join(n.config.DataDir, datadir.StoreDir))
+	}
+	return nil
 }
 
 // folderNotes names the files that the node goes on without.

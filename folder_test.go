@@ -101,3 +101,21 @@ func TestANodeWhoseMemoriesOfPeersAreDamagedStartsAndWaitsForReadyPeers(t *testi
 		t.Errorf("its peers file has %v: %v", peers, err)
 	}
 }
+
+func TestAStoreOfAnotherNetworkIsRefused(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 1)
+	m := net.StartAll()[0]
+	m.MustPublish([]byte("one"))
+	must(t, m.Close())
+	net.Network.Name = "other"
+	net.Write()
+	must(t, os.WriteFile(filepath.Join(m.Config.DataDir, datadir.NetworkFile), []byte("other"), 0o600))
+	node, err := m.TryStart()
+	if err == nil {
+		t.Fatal("it started", node.Close())
+	}
+	if !strings.Contains(err.Error(), "another network") {
+		t.Error(err)
+	}
+}

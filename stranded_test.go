@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
@@ -18,9 +19,11 @@ func TestAReplacementIsNamedToAPositionThatAReadyNodeDoesNotReach(t *testing.T) 
 	t.Parallel()
 	net, ctx := nodetest.New(t, 2), nodetest.Context(t)
 	m, peer := net.Members[0], net.Members[1]
-	id := larkcast.BlockID{Producer: ident.KeyOf(net.ListProducers(1)[0]), Seq: 5, Hash: larkcast.Hash{1}}
+	private := net.ListProducers(1)[0]
+	id := larkcast.BlockID{Producer: ident.KeyOf(private), Seq: 5, Hash: larkcast.Hash{1}}
 	replacement := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("the replacement"))
 	replacement.Header.Replaces = true
+	replacement.Header.Sig = suite.Real().Sign(private, replacement.Header.Signed(net.Network.Name))
 	for _, member := range net.Members {
 		disk, err := store.Dir(filepath.Join(member.Config.DataDir, datadir.StoreDir))
 		must(t, err)

@@ -175,7 +175,7 @@ func (c *Chain) refusal(l *log, h *block.Header, age time.Duration) env.Counter 
 	switch {
 	case !l.permits(h):
 		return "drop_block_retired"
-	case h.Seq < l.base && (l.below == 0 || h.Seq < l.below):
+	case h.Seq < c.lowestNeeded(l):
 		return "drop_block_too_old"
 	case h.Seq > c.horizon(l):
 		return "drop_block_far_future"

@@ -36,11 +36,8 @@ func (c *Chain) roomToList(l *log) bool {
 // gaps returns the numbers from first to last that the node needs and knows no holder of. An awaited version
 // does not stand for its number against a peer that lacks it, since that peer may have another.
 func (c *Chain) gaps(l *log, of *peer.Peer, first, last uint64) (spans []wire.Span) {
-	next := l.base
-	if l.below != 0 {
-		next = min(next, l.below)
-	}
-	next, last = max(next, first), min(last, c.horizon(l))
+	next := max(c.lowestNeeded(l), first)
+	last = min(last, c.horizon(l))
 	skip := func(known store.Range) {
 		if next < known.First && next <= last {
 			spans = append(spans, wire.Span{First: next, Last: min(known.First-1, last)})

@@ -7,7 +7,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // place is where a key stands in its own history. Its next number follows its latest header.
@@ -181,15 +180,4 @@ func (c *Chain) namedNext(l *log, seq uint64, hash ident.Hash) bool {
 	return slices.ContainsFunc(append(c.Store.Versions(l.key, seq+1), c.latest(l)), func(next *block.Header) bool {
 		return next != nil && next.Seq == seq+1 && next.Prev == hash
 	})
-}
-
-// unconfirmed returns the places after which this node's own blocks must not be pruned. Until the
-// node is ready, it has not asked again about those of an earlier run.
-func (c *Chain) unconfirmed() (keep []store.Position) {
-	for _, p := range c.publishing.keys {
-		if len(p.pending) > 0 || c.starting() && c.Network.IsProducer(p.Key) {
-			keep = append(keep, store.Position{Producer: p.Key, Seq: p.confirmed})
-		}
-	}
-	return keep
 }

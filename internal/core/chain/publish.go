@@ -106,9 +106,10 @@ type publisher struct {
 	confirmed uint64
 	// inherited is the highest number that was signed in an earlier run or on another node. Up to it,
 	// blocks may have been confirmed without this run's knowing.
-	inherited uint64
-	objected  []*block.Header // see objections
-	replaced  []uint64        // the numbers at which a replacement is held, in order
+	inherited  uint64
+	topAtStart uint64          // the highest number in the store when this run began
+	objected   []*block.Header // see objections
+	replaced   []uint64        // the numbers at which a replacement is held, in order
 }
 
 // publishing is what the node's keys share.
@@ -137,7 +138,7 @@ func (c *Chain) openPublishers() {
 		all.keys, c.recorders[s.Key] = append(all.keys, p), new(recorders)
 		c.loadReplaced(p)
 		if latest := c.Store.Latest(s.Key); latest != nil {
-			p.inherited = latest.Seq
+			p.inherited, p.topAtStart = latest.Seq, latest.Seq
 		}
 	}
 }

@@ -32,9 +32,10 @@ type saver struct {
 	passedOver bool // the last batch left old blocks waiting for live ones
 	hold       *env.Timer
 	retry      *env.Timer
-	err        error    // of the last batch
-	backlog    bool     // saves have failed, and the queue has not been empty since
-	since      env.Time // when the backlog began
+	err        error        // of the last batch
+	backlog    bool         // saves have failed, and the queue has not been empty since
+	since      env.Time     // when the backlog began
+	refusals   *ownRefusals // nil once one of its own blocks is saved
 
 	started env.Time // of this run
 	limited []*log   // those whose limit is set
@@ -120,6 +121,7 @@ func (c *Chain) saveNext() {
 			if own != nil {
 				s.hold.Reset((c.Env.Now() - now) / nextOwn)
 				c.noteRefusal(own.item.Header, errs[0])
+				c.noteOwnSave(own.item.Header, errs[0])
 				own.done(errs[0])
 			}
 			if len(batch) > 0 {

@@ -38,6 +38,7 @@ func (c *Chain) saveSoon(l *log) {
 }
 
 func (c *Chain) keepHouse() {
+	c.probeDisk()
 	u := &c.upkeep
 	if u.running {
 		return
@@ -51,8 +52,7 @@ func (c *Chain) keepHouse() {
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
 	if c.pruneDue() {
-		keep := c.unconfirmed()
-		c.pruned, change = now, func() error { return c.Store.Prune(now, keep...) }
+		c.pruned, change = now, c.pruning()
 	}
 	if change == nil {
 		return

@@ -30,7 +30,7 @@ var readers = map[string]func(dir string) (any, error){
 	TokenFile:   func(dir string) (any, error) { return Token(dir, slog.New(slog.DiscardHandler)) },
 	PeersFile:   func(dir string) (any, error) { return Peers(dir) },
 	MembersFile: func(dir string) (any, error) { return Members(dir, "test") },
-	NetworkFile: func(dir string) (any, error) { return Bind(dir, "test", true) },
+	NetworkFile: func(dir string) (any, error) { return Bind(dir, "test", true, nil) },
 }
 
 // The seed is as random as one that a node draws, since its checksum has one bit for each letter in its hex.

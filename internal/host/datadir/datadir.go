@@ -63,7 +63,8 @@ func (all locks) Close() (err error) {
 
 // Bind notes which network the folder's blocks belong to. Once it has blocks it refuses any other,
 // whose application would otherwise be given them. assumed says that there were blocks and no name.
-func Bind(dir, network string, hasBlocks bool) (assumed bool, err error) {
+// foreign, if not nil, is the finding that the blocks are another network's, and nothing is noted then.
+func Bind(dir, network string, hasBlocks bool, foreign error) (assumed bool, err error) {
 	path := filepath.Join(dir, NetworkFile)
 	text, err := os.ReadFile(path)
 	missing := errors.Is(err, fs.ErrNotExist)
@@ -71,10 +72,12 @@ func Bind(dir, network string, hasBlocks bool) (assumed bool, err error) {
 	case err != nil && !missing:
 		return false, err
 	case line(text) == network:
-		return false, nil
+		return false, foreign
 	case hasBlocks && !missing:
 		return false, fmt.Errorf("it holds blocks of the network %q, not %q: correct name in the network file, or use another "+
 			"data folder; if the first name is damaged, remove %s", text, network, path)
+	case foreign != nil:
+		return false, foreign
 	}
 	return hasBlocks, durable.Replace(path, []byte(network))
 }

@@ -412,5 +412,7 @@ func TestTheSocketIsItsOwnersAloneEvenInADeepFolder(t *testing.T) {
 	must(t, l.Close())
 	left, err := os.ReadDir(dir)
 	must(t, err)
-	equal(t, len(left), 0)
+	equal(t, len(left), 1)
+	equal(t, left[0].Name(), ".api.spare") // which keeps an inode for the next start
+	equal(t, left[0].Type().IsRegular(), true)
 }

@@ -3,49 +3,77 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"syscall"
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // maxSocketPath is the longest path that a Unix socket's address holds on every supported system.
 const maxSocketPath = 103
 
+// spareFile is empty. It holds the socket's inode while no node runs, since a full disk may give no other.
+const spareFile = ".api.spare"
+
 // ListenUnix opens the API's socket in a data folder that the caller has locked, in place of any
-// that a crash left. The socket is made in a private folder and then moved, so that there is no
-// moment at which another user could connect.
+// that a crash left. It works on a full disk.
 func ListenUnix(dir string) (net.Listener, error) {
-	private := filepath.Join(dir, ".api")
-	if err := errors.Join(os.RemoveAll(private), os.Mkdir(private, 0o700)); err != nil {
+	path, spare := filepath.Join(dir, datadir.SocketFile), filepath.Join(dir, spareFile)
+	if err := errors.Join(os.RemoveAll(path), os.RemoveAll(spare)); err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(private)
-	made, final := filepath.Join(private, datadir.SocketFile), filepath.Join(dir, datadir.SocketFile)
-	l, err := viaShortPath(made, func(path string) (*net.UnixListener, error) {
-		return net.ListenUnix("unix", &net.UnixAddr{Name: path})
-	})
+	l, err := viaShortPath(path, listenPrivately)
+	// An earlier release leaves no spare. The store takes its reserve back once pruning has made room.
+	if errors.Is(err, syscall.ENOSPC) && os.Remove(filepath.Join(dir, datadir.StoreDir, store.ReserveFile)) == nil {
+		l, err = viaShortPath(path, listenPrivately)
+	}
 	if err != nil {
 		return nil, err
 	}
-	l.SetUnlinkOnClose(false)
-	if err := os.Chmod(made, 0o600); err != nil {
-		return nil, errors.Join(err, l.Close())
+	return unixListener{l, sync.OnceFunc(func() {
+		os.Remove(path)
+		_ = os.WriteFile(spare, nil, 0o600) // the next start does without it
+	})}, nil
+}
+
+// listenPrivately restricts a socket to its owner before it listens, so that there is no moment at which another user could connect.
+func listenPrivately(path string) (net.Listener, error) {
+	syscall.ForkLock.RLock()
+	fd, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(fd)
 	}
-	if err := os.Rename(made, final); err != nil {
-		return nil, errors.Join(err, l.Close())
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
 	}
-	return unixListener{l, final}, nil
+	socket := os.NewFile(uintptr(fd), path)
+	defer socket.Close()
+	if err := syscall.Bind(fd, &syscall.SockaddrUnix{Name: path}); err != nil {
+		return nil, &os.PathError{Op: "bind", Path: path, Err: err}
+	}
+	if err := os.Chmod(path, 0o600); err != nil {
+		return nil, err
+	}
+	if err := syscall.Listen(fd, math.MaxUint16); err != nil { // the system lowers the backlog to its limit
+		return nil, os.NewSyscallError("listen", err)
+	}
+	return net.FileListener(socket)
 }
 
 type unixListener struct {
 	net.Listener
-	path string
+	unlink func()
 }
 
+// Close closes the socket first, since an open one keeps its inode.
 func (l unixListener) Close() error {
-	os.Remove(l.path)
+	defer l.unlink()
 	return l.Listener.Close()
 }
 

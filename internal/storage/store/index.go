@@ -290,3 +290,25 @@ func (s *Store) NextConflict(after uint64) (Conflict, bool) {
 	}
 	return s.conflicts[i], true
 }
+
+// Samples returns a header from each segment, and some that outlive the segments. Each of those files was
+// written for one network, so they tell which the store belongs to.
+func (s *Store) Samples() (headers []*block.Header) {
+	const fromHeads = 16
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	seen, bare := map[*segment]bool{}, 0
+	for _, h := range s.inOrder {
+		for _, e := range h.entries {
+			if !seen[e.segment] {
+				seen[e.segment] = true
+				headers = append(headers, e.header)
+			}
+		}
+		if h.latest != nil && bare < fromHeads && h.find(h.latest) == nil {
+			bare++
+			headers = append(headers, h.latest)
+		}
+	}
+	return headers
+}

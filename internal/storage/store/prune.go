@@ -38,6 +38,34 @@ func (s *Store) Prune(now env.Time, keep ...Position) error {
 	})
 }
 
+// SetPeersBases says, for the next Prune, through which numbers most peers have pruned.
+func (s *Store) SetPeersBases(bases []Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.peersBases = map[ident.Key]uint64{}
+	for _, p := range bases {
+		s.peersBases[p.Producer] = p.Seq
+	}
+}
+
+// outdated returns the number up to which a producer's blocks may make room, though the store's clock, which stands
+// while the node is down, has not let them expire. Peers and the wall clock can each be wrong, so both must agree.
+func (s *Store) outdated(h *history) (through uint64) {
+	pruned := s.peersBases[h.beforeBase.Producer]
+	if pruned == 0 || !s.short() && !h.greedy {
+		return 0
+	}
+	total := s.downtime(env.Never)
+	for _, e := range h.entries[:h.search(pruned+1)] {
+		held := s.clock - e.saved + total - s.downtime(e.saved)
+		if held < min(s.opts.Window, shortHold) || held+e.age+e.downtime < s.opts.Window {
+			return min(through, e.header.Seq-1)
+		}
+		through = e.header.Seq
+	}
+	return through
+}
+
 // dropExpired takes the lock for one producer at a time, so that no query waits for all.
 func (s *Store) dropExpired(keep []Position) {
 	var (
@@ -47,7 +75,7 @@ func (s *Store) dropExpired(keep []Position) {
 	)
 	for _, h := range s.all() {
 		s.mu.Lock()
-		expired, released := s.expired(h), s.released(h, keep)
+		expired, released := max(s.expired(h), s.outdated(h)), s.released(h, keep)
 		s.dropThrough(h, min(expired, released), &h.beforeBase)
 		s.releaseAside(h, released, func(a *aside) bool { return s.clock-a.saved >= s.opts.Window+s.opts.Grace })
 		for name, a := range s.consumers {

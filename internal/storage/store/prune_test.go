@@ -209,3 +209,36 @@ func TestMemoryAndDiskStayFlatOverHours(t *testing.T) {
 		t.Fatalf("every two hours the heap is %.0f and the disk holds %.0f", heap, used)
 	}
 }
+
+func TestAFullStoreDropsEarlyOnlyWhatPeersAndTheWallClockBothCallOld(t *testing.T) {
+	for _, c := range []struct {
+		down     time.Duration
+		pruned   uint64
+		full     bool
+		consumer bool
+		want     string
+	}{
+		{2 * time.Hour, 2, true, false, "[{3 4}]"},
+		{2 * time.Hour, 2, true, true, "[{1 4}]"},
+		{2 * time.Hour, 2, false, false, "[{1 4}]"},
+		{2 * time.Hour, 0, true, false, "[{1 4}]"},
+		{30 * time.Minute, 2, true, false, "[{1 4}]"},
+	} {
+		disk, opts := memfs.New(), st.Options()
+		opts.Wall = time.Unix(1e9, 0)
+		s, err := store.Open(disk, opts)
+		st.Must(t, err)
+		st.Save(t, s, time.Second, st.Chain(st.Alice, 4)...)
+		if c.consumer {
+			st.Must(t, s.CreateConsumer("app", nil))
+		}
+		if opts.Wall = opts.Wall.Add(c.down); c.full {
+			opts.Limit = s.Stats().Bytes
+		}
+		s, err = store.Open(disk, opts)
+		st.Must(t, err)
+		s.SetPeersBases([]store.Position{{Producer: st.Alice, Seq: c.pruned}})
+		st.Must(t, s.Prune(time.Second))
+		wantRanges(t, s, st.Alice, c.want)
+	}
+}

@@ -117,29 +117,30 @@ type Store struct {
 	reserved             atomic.Int64 // the size of the reserve
 
 	// mu guards the index. It is taken last.
-	mu        sync.RWMutex
-	histories map[ident.Key]*history
-	producers []ident.Key // only appended to
-	inOrder   []*history  // likewise
-	byChange  list.List   // of histories, by revision
-	revision  uint64
-	byRef     map[block.Ref]*entry
-	conflicts []Conflict
-	serial    uint64           // of the last entry or conflict
-	consumers map[string]Marks // what each has acknowledged; no later block is pruned
-	wanted    []*history
-	lastAsker Asker
-	damaged   []*block.Header // until TakeDamaged
-	torn      []*block.Header // until TakeTorn
-	unhealed  map[block.Ref]bool
-	begun     bool
-	balance   int64 // of the upload budget
-	proposed  []Position
-	peers     []Peer
-	runs      []run
-	space     space
-	stats     Stats
-	changed   chan struct{}
+	mu         sync.RWMutex
+	histories  map[ident.Key]*history
+	producers  []ident.Key // only appended to
+	inOrder    []*history  // likewise
+	byChange   list.List   // of histories, by revision
+	revision   uint64
+	byRef      map[block.Ref]*entry
+	conflicts  []Conflict
+	serial     uint64           // of the last entry or conflict
+	consumers  map[string]Marks // what each has acknowledged; no later block is pruned
+	wanted     []*history
+	lastAsker  Asker
+	damaged    []*block.Header // until TakeDamaged
+	torn       []*block.Header // until TakeTorn
+	unhealed   map[block.Ref]bool
+	begun      bool
+	balance    int64 // of the upload budget
+	proposed   []Position
+	peers      []Peer
+	runs       []run
+	space      space
+	peersBases map[ident.Key]uint64
+	stats      Stats
+	changed    chan struct{}
 }
 
 // Stats returns the current figures.

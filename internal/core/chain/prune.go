@@ -1,0 +1,77 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// pruning returns a change that prunes the store, by what the node knows now.
+func (c *Chain) pruning() func() error {
+	now, respondents := c.Env.Now(), c.respondents()
+	keep, bases := c.unconfirmed(respondents), c.peersBases(respondents)
+	return func() error {
+		c.Store.SetPeersBases(bases)
+		return c.Store.Prune(now, keep...)
+	}
+}
+
+// unconfirmed returns the places after which this node's own blocks must not be pruned, since it may have the only copies.
+func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
+	for _, p := range c.publishing.keys {
+		safe := max(p.confirmed, c.Confirmed[p.Key])
+		l := c.log(p.Key)
+		switch {
+		case len(p.pending) > 0:
+		case l == nil || !c.Network.IsProducer(p.Key):
+			continue
+		case c.starting():
+			// It has not asked for receipts yet, and may need the room to get that far.
+			if most := c.median(l, respondents); most != nil {
+				safe = max(safe, most.Through)
+			}
+		case c.Network.Confirmations == 0 || l.top > p.savedHere():
+			continue // if the key has gone on elsewhere, no confirmation will come through this node
+		}
+		keep = append(keep, store.Position{Producer: p.Key, Seq: safe})
+	}
+	return keep
+}
+
+// savedHere returns the highest number that this node may have signed, in this run or an earlier one.
+func (p *publisher) savedHere() uint64 {
+	if p.last != nil {
+		return max(p.last.Seq, p.topAtStart)
+	}
+	return p.topAtStart
+}
+
+// peersBases returns, for each producer of which most peers are ahead, the number through which most have pruned.
+func (c *Chain) peersBases(respondents respondents) (bases []store.Position) {
+	if !c.informed() {
+		return nil
+	}
+	for _, l := range c.table.claimed {
+		var pruned []uint64
+		for _, cl := range l.claims {
+			if respondents.has(cl.row) && cl.Base > 0 {
+				pruned = append(pruned, cl.Base-1)
+			}
+		}
+		if most := respondents.count/2 + 1; len(pruned) >= most {
+			slices.Sort(pruned)
+			bases = append(bases, store.Position{Producer: l.key, Seq: pruned[len(pruned)-most]})
+		}
+	}
+	return bases
+}
+
+// lowestNeeded returns the number from which the node fetches a producer's blocks. It asks the store too: a pruning
+// drops blocks long before the log hears of it, and until then they would seem to be missing.
+func (c *Chain) lowestNeeded(l *log) uint64 {
+	base := max(l.base, c.Store.Base(l.key))
+	if l.below != 0 {
+		return min(base, l.below)
+	}
+	return base
+}

@@ -12,7 +12,7 @@ One unexpired claim vetoed the base, and any header renewed the claim, though no
 
 ## Fix
 
-Once more contacts say that the block is gone than claim it, the claimants have 30 s to deliver a verified byte. The clock belongs to the block, so withdrawing a claim or calling again does not renew it.
+Once more contacts say that the block is gone than claim it, the claimants have 10 s to deliver a verified byte. The clock belongs to the block, so withdrawing a claim or calling again does not renew it.
 
 ## Test
 
@@ -20,8 +20,8 @@ Once more contacts say that the block is gone than claim it, the claimants have 
 
 ## Other options, and wrong guesses
 
-A few seconds were proposed. An honest archive whose upload is used up can stall for longer.
+The first try gave them 30 s, as for a gap, and the case failed with a start of 35 s. A base that moves loses nothing for good, so 10 s will do.
 
 ## Cost
 
-Such a liar still delays a start by 30 s. An honest minority that delivers nothing for 30 s is passed over, and a stream that needs its blocks then asks it again.
+Such a liar still delays a start by 10 s. An honest minority that delivers nothing for 10 s is passed over, and a stream that needs its blocks then asks it again.

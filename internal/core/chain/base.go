@@ -12,6 +12,10 @@ import (
 // pollTime is how long a ready node gathers answers, from a panel each second, before it acts on them.
 const pollTime = 1500 * time.Millisecond
 
+// baseVetoFor is how long a minority that delivers nothing can keep a base from moving, and so hold up a start.
+// It is shorter than vetoFor, since a stream that needs the blocks still has them sought.
+const baseVetoFor = 10 * time.Second
+
 // baseState is how the question stands whether a producer's next block is gone for good.
 type baseState uint8
 
@@ -30,6 +34,8 @@ type baseSearch struct {
 	// since is when a question about this producer last began to need a poll, and asked when it last did.
 	since, asked env.Time
 	veto         veto
+	// archivesNeeded says that the peers have been heard, and the base stays: blocks past the window are to be fetched.
+	archivesNeeded bool
 }
 
 // veto is the time that a minority has to deliver a block which more peers say is gone. It is kept for the
@@ -41,9 +47,9 @@ type veto struct {
 	since, reviewed env.Time
 }
 
-// lapsed reports whether vetoFor has passed without a verified byte of a block. It is to be called at each review
+// lapsed reports whether a time has passed without a verified byte of a block. It is to be called at each review
 // while the block is in dispute, and starts afresh after a pause. Time in which the block waits for this node does not count.
-func (c *Chain) lapsed(v *veto, l *log, seq uint64) bool {
+func (c *Chain) lapsed(v *veto, l *log, seq uint64, limit time.Duration) bool {
 	now := c.Env.Now()
 	if v.seq != seq || now-v.reviewed > goneAfter {
 		*v = veto{seq: seq, since: now}
@@ -59,7 +65,7 @@ func (c *Chain) lapsed(v *veto, l *log, seq uint64) bool {
 	if c.limited(l) != "" {
 		v.since = now
 	}
-	return now-v.since >= vetoFor
+	return now-v.since >= limit
 }
 
 // polled reports whether enough peers have been heard to settle a question about a producer. A ready node
@@ -82,6 +88,8 @@ type baseVotes struct {
 	bases   []uint64 // of those that say that it is gone
 	holders int      // how many claim it, however their requests have fared
 	unseen  int      // how many ready ones never had it
+	// archived is how many of the holders only archive it.
+	archived int
 	// offered says that the block is being fetched, or that a holder's claim has yet to expire.
 	offered bool
 	// disputed says that some peer, chosen or not, says that it is gone.
@@ -103,14 +111,30 @@ func (c *Chain) votesOnBase(l *log) baseVotes {
 		case first <= next && next <= cl.Through && r.chosen:
 			v.offered = v.offered || !cl.expired() && r.state != silent
 			// A peer whose own lists keep coming without the block has taken its claim back.
-			v.holders += one(!cl.exhausted() && (r.state != silent || now-r.peer.Heard < goneAfter))
+			if !cl.exhausted() && (r.state != silent || now-r.peer.Heard < goneAfter) {
+				v.holders++
+				v.archived += one(c.onlyArchives(l, cl))
+			}
 		}
 	}
 	return v
 }
 
+// onlyArchives reports whether a peer holds the next block, but past its window, and no consumer here is owed it.
+// Such blocks could fill the disk. If most peers have pruned them, they are fetched only for a stream.
+func (c *Chain) onlyArchives(l *log, cl *claim) bool {
+	next := l.through + 1
+	return c.first(cl) <= next && next < cl.Start && len(c.Store.Consumers()) == 0
+}
+
+// weighArchives decides whether blocks past the window are fetched. It follows seekBase.
+func (c *Chain) weighArchives(l *log, respondents respondents) {
+	offered := slices.ContainsFunc(l.claims, func(cl *claim) bool { return c.onlyArchives(l, cl) })
+	l.search.archivesNeeded = offered && l.search.state != anchoring && (l.search.archivesNeeded || c.polled(l, respondents))
+}
+
 // seekBase decides where a history begins if peers say that its next block is gone. Giving up on blocks is done on
-// peers' word alone, so those who say so must outnumber those who claim the block, and these get vetoFor to deliver it.
+// peers' word alone, so those who say so must outnumber those who claim the block, and these get baseVetoFor to deliver it.
 func (c *Chain) seekBase(l *log, respondents respondents) {
 	l.search.state = undisputed
 	if l.awaitsProof() {
@@ -121,8 +145,9 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 	if !v.disputed || v.offered && len(bases) <= v.holders {
 		return
 	}
-	lapsed := c.lapsed(&l.search.veto, l, l.through+1)
-	if !c.polled(l, respondents) || v.offered && !lapsed {
+	lapsed := c.lapsed(&l.search.veto, l, l.through+1, baseVetoFor)
+	unneeded := v.holders > 0 && v.archived == v.holders
+	if !c.polled(l, respondents) || v.offered && !lapsed && !unneeded {
 		return
 	}
 	// With no later block, the anchor may be a header whose body never got out. With one, the next was

@@ -71,3 +71,34 @@ func TestOneContactDoesNotMoveTheBaseAgainstFourHolders(t *testing.T) {
 		t.Errorf("history begins at %d, though four contacts of five say that they hold it from 1; ready is %v", base, n.Ready())
 	}
 }
+
+func TestAReturnerFetchesExpiredBlocksFromAnArchiveOnlyForAReader(t *testing.T) {
+	for _, consumer := range []bool{false, true} {
+		w := newWorld(t, 6, 1)
+		archive, n := w.nodes[0], w.nodes[5]
+		w.history(1, 1, 100)
+		if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+			t.Fatal(err)
+		}
+		if consumer {
+			if err := n.Store.CreateConsumer("app", nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		n.kill()
+		old := w.history(1, 4, 1<<20)
+		w.run(window + grace + time.Minute)
+		live := w.history(1, 1, 100)
+		// The archive is the first to answer.
+		w.isolate(archive.index, n.index)
+		n.restart(nil)
+		w.run(2 * time.Second)
+		w.isolate()
+		w.ready(n)
+		w.run(5 * time.Second)
+		if !n.holds(live...) || n.holds(old...) != consumer {
+			t.Errorf("with a consumer: %v; it holds the live block: %v, and the expired ones: %v", consumer, n.holds(live...), n.holds(old...))
+		}
+		n.wantStream(10*time.Second, 6)
+	}
+}

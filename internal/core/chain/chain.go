@@ -220,6 +220,7 @@ func (c *Chain) Forget(p *peer.Peer) {
 func (c *Chain) tick() {
 	c.watchReadiness()
 	c.server.Tick()
+	c.reviewEvictions()
 	c.seekWanted()
 	c.review()
 	c.poll()

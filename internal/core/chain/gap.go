@@ -16,7 +16,7 @@ const (
 	// goneAfter is how long a peer must have been silent before blocks are given up without its answer.
 	// Longer covers slower restarts, and delays each gap for as long as a dead node is remembered.
 	goneAfter = 10 * time.Second
-	// vetoFor is how long a minority can keep a block from being given up while it delivers nothing. Longer is safer
+	// vetoFor is how long a minority can prevent a gap while it delivers nothing. Longer is safer
 	// for an overloaded holder, and lets a liar hold up a stream for longer.
 	vetoFor = 30 * time.Second
 )
@@ -105,7 +105,7 @@ func (c *Chain) reviewGaps() {
 func (c *Chain) reviewGap(l *log, s *gapSearch) {
 	first := s.hole.First
 	c.alarm() // claims fetch a long history faster than the answers to a search
-	lapsed := c.lapsed(&s.veto, l, first)
+	lapsed := c.lapsed(&s.veto, l, first, vetoFor)
 	if l.owes(first, first) && !lapsed || len(c.Store.Versions(l.key, first)) > 0 {
 		return
 	}

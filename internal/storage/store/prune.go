@@ -163,6 +163,14 @@ func (s *Store) expired(h *history) uint64 {
 			overdue = seq
 		}
 	}
+	// Blocks below the base were fetched for a stream, which needs time to read them. Only the oldest blocks
+	// can be dropped, so the later ones stay with them, within the same bound as below.
+	for _, e := range h.entries[:h.search(h.beforeBase.Seq+1)] {
+		if e.header.Seq <= through && s.clock-e.saved < minHold {
+			through = max(e.header.Seq-1, overdue)
+			break
+		}
+	}
 	// A number that was used again is younger than those above it. They stay with it, so that history
 	// has no hole, but only so long: a producer could otherwise keep all its blocks alive.
 	for _, e := range h.entries[h.search(h.beforeBase.Seq+1):] {

@@ -1,0 +1,85 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+func listingAgain(n *network.Network) { n.Producers, n.Former = n.Former, nil }
+
+// evict removes the first producer after six blocks and stops it. The given nodes evict those.
+func (w *world) evict(nodes ...*node) []*block.Header {
+	headers := w.history(1, 6, 100)
+	key := w.nodes[0].key
+	w.nodes[0].kill()
+	for _, n := range nodes {
+		n.Store.NoteGreedy(key)
+	}
+	w.setNetwork(w.nodes, removing)
+	w.until(time.Minute, "the blocks are evicted", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.Store.Count(key) > 0 })
+	})
+	return headers
+}
+
+func TestAJoinerReportsAGapInAHistoryThatAllHaveEvicted(t *testing.T) {
+	for _, stillListed := range []bool{false, true} {
+		w := newWorld(t, 6, 1)
+		headers := w.evict(w.nodes[1:]...)
+		if stillListed {
+			w.setNetwork(nil, listingAgain)
+		}
+		joiner := w.nodes[5]
+		w.seed = w.nodes[1]
+		joiner.restart(memfs.New())
+		w.ready(joiner)
+		fresh := stream.FollowFromStart(joiner.Store)
+		f := stream.Follow(joiner.Store, stream.Cursor{}.Advance(store.Position{Producer: headers[2].Producer, Seq: 3, Hash: headers[2].Hash}))
+		var got []stream.Event
+		w.until(20*time.Second, "the stream ends", func() bool {
+			got = events(f)
+			return len(got) > 0
+		})
+		if !isGap(got[0]) || got[0].Seq != 4 || got[0].Last != 6 {
+			t.Errorf("the stream gave %+v", got)
+		}
+		for range 20 {
+			w.run(time.Second)
+			if slices.ContainsFunc(events(fresh), isGap) {
+				t.Fatal("a stream without a cursor got a gap")
+			}
+		}
+	}
+}
+
+func TestAKeyThatIsListedAgainAfterAllEvictedItPublishes(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	w.evict(w.nodes[1:]...)
+	w.setNetwork(w.nodes, listingAgain)
+	w.run(20 * time.Second)
+	producer := w.nodes[0]
+	w.seed = w.nodes[1]
+	producer.restart(memfs.New())
+	w.ready(producer)
+	if h := producer.publish(100); h.Seq != 7 {
+		t.Errorf("the next block is %d", h.Seq)
+	}
+}
+
+func TestEvictedBlocksThatAPeerKeptReturnWithTheirKey(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	headers := w.evict(w.nodes[1:5]...)
+	w.setNetwork(w.nodes, listingAgain)
+	w.spread(headers...)
+	w.run(time.Minute)
+	if base := w.nodes[1].Store.Base(headers[0].Producer); base != 1 {
+		t.Errorf("history begins at %d", base)
+	}
+}

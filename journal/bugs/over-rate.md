@@ -12,7 +12,7 @@ Room for the time before this run was given only during a start. A refusal for t
 
 ## Fix
 
-The room is given whenever the blocks are met. Its bound is worked out before the first block of the run, so that none is charged twice. A mark is withdrawn when the room grows. Ages can be too low, so a block that most peers have held for 7 s gets room too. One source of low ages is closed: a ready node cut the age of a late block down to its own uptime, and passed that on.
+The room is given whenever the blocks are met. Its bound is worked out before the first block of the run, so that none is charged twice. A mark is withdrawn when the room grows. Ages can be too low, so a backlog that most peers had held for 7 s when the node met it needs no room. One source of low ages is closed: a ready node cut the age of a late block down to its own uptime, and passed that on.
 
 ## Test
 

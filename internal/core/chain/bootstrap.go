@@ -124,3 +124,8 @@ func (c *Chain) mostBootstrap(has func(*row) bool) bool {
 func (c *Chain) noOtherBootstrap() bool {
 	return !slices.ContainsFunc(c.bootstrapHosts(), func(hosts bootstrapHosts) bool { return hosts.size() > 1 || !hosts.keys()[c.self] })
 }
+
+// isBootstrapNode reports whether one of the bootstrap addresses is this node's.
+func (c *Chain) isBootstrapNode() bool {
+	return slices.ContainsFunc(c.bootstrapHosts(), func(hosts bootstrapHosts) bool { return hosts.keys()[c.self] })
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -63,6 +64,7 @@ func TestABlockConfirmedInAMinorityOutlivesItsProducersRemoval(t *testing.T) {
 			w.nodes[0].kill()
 			w.run(15 * time.Second)
 			w.isolate()
+			w.redial()
 			w.spread(last)
 			for _, n := range w.nodes[1:] {
 				if s := n.Status(); s.Excluded != nil {
@@ -155,7 +157,13 @@ func TestWhatARemovedKeyGainsByAccomplicesIsBounded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 24, 1)
 			w.setNetwork(w.nodes, func(n *network.Network) { n.Limits.BlocksPerSecond = 1 })
-			last := w.history(1, 1, 100)[0]
+			// The ceiling grows with the age of the last block, so all get that at once.
+			body := w.body(100)
+			last := w.sign(0, 1, ident.Hash{}, body)
+			for _, n := range w.nodes {
+				n.push(last, body)
+			}
+			w.spread(last)
 			accomplices, honest := w.nodes[:1+c.accomplices], w.nodes[1+c.accomplices:]
 			w.setNetwork(honest, removing)
 			for _, n := range honest {

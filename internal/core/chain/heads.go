@@ -244,9 +244,7 @@ func (c *Chain) noteFirstAnswer(first *row) {
 	if s == nil || first.latecomer {
 		return
 	}
-	if first.claims > 0 {
-		s.service.expect(c.Env.Now())
-	}
+	s.expectNamed(first, c.Env.Now())
 	c.table.drop(func(r *row) bool {
 		return r != first && (r.peer.Key == first.peer.Key || r.peer.Gone && r.peer.Addr == first.peer.Addr)
 	})

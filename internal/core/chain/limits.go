@@ -52,12 +52,15 @@ type usage struct {
 	// or nil until the producer's first header of this run.
 	missed  allowance
 	mayMiss *allowance
+	// backlog is the number up to which blocks need no room, since most peers had long held them when the node met them.
+	backlog uint64
 	unsaved int // bytes that wait for the disk
 
-	limit     Limit
-	limitedAt env.Time
-	pardoned  bool // the last refusal was for the rate, and the room has grown since
-	roomy     bool // the store had room for others at the last refusal for the share
+	limit        Limit
+	limitedAt    env.Time
+	limitedSince env.Time // the first of the refusals that have followed each other within limitedFor
+	pardoned     bool     // the last refusal was for the rate, and the room has grown since
+	roomy        bool     // the store had room for others at the last refusal for the share
 }
 
 // allowance is the times up to which a producer has used its two rates.
@@ -112,15 +115,11 @@ func (c *Chain) quote(l *log, h *block.Header) (u usage, charged allowance, over
 	if h.Seq >= l.base {
 		charged = price(h.Size, c.Network.Limits)
 		if !c.chargeSaved(&u, charged) {
-			// Peers' ages can be too low. Most of them have applied the same limit, so the block is of the time missed.
-			if !c.mostHold(l, h.Seq) {
+			if !c.inBacklog(l, h.Seq) {
 				return u, charged, OverRate
 			}
-			u = l.usage
-			u.missed = u.missed.plus(charged).atMost(allowance{historyBurst, historyBurst}).atLeast(u.missed)
-			if !c.chargeSaved(&u, charged) {
-				return u, charged, OverRate
-			}
+			// Most peers took it within the limits of its time. Ages can be too low, and limits can have been lowered since.
+			u, charged = l.usage, allowance{}
 			u.pardon()
 		}
 	}
@@ -148,11 +147,31 @@ func (c *Chain) chargePush(u *usage, h *block.Header) (ok bool) {
 	return ok
 }
 
-// mostHold reports whether most of the node's peers have long held a number of a producer.
-func (c *Chain) mostHold(l *log, seq uint64) bool {
+// inBacklog reports whether most peers had long held a number when the node met it. Blocks that they took while
+// the node was refusing the producer are no backlog: those peers only have more room.
+func (c *Chain) inBacklog(l *log, seq uint64) bool {
+	now := c.Env.Now()
+	refusing := l.limit != "" && now-l.limitedAt < limitedFor && now-l.limitedSince > answerWait
+	if seq > l.backlog && c.informed() && (c.starting() || !refusing) {
+		l.backlog = max(l.backlog, c.longHeldByMost(l))
+	}
+	return l.through < seq && seq <= l.backlog
+}
+
+// longHeldByMost returns the number through which most of the node's peers have long held a producer's blocks, or zero.
+func (c *Chain) longHeldByMost(l *log) uint64 {
 	respondents := c.respondents()
-	holders := count(l.claims, func(cl *claim) bool { return respondents.has(cl.row) && seq <= cl.Settled })
-	return seq > l.through && overHalf(holders, respondents.count)
+	var settled []uint64
+	for _, cl := range l.claims {
+		if respondents.has(cl.row) {
+			settled = append(settled, cl.Settled)
+		}
+	}
+	if !overHalf(len(settled), respondents.count) {
+		return 0
+	}
+	slices.Sort(settled)
+	return settled[len(settled)-1-respondents.count/2]
 }
 
 // pardon withdraws a refusal for the rate, because it was made before the node knew how much time it had missed.
@@ -225,6 +244,9 @@ func (c *Chain) limited(l *log) Limit {
 // node from being ready. On a disk that is nearly full every producer is over its share.
 func (c *Chain) greedy(l *log) bool {
 	limit := c.limited(l)
+	if limit == OverRate && c.starting() && c.inBacklog(l, l.through+1) {
+		return false // the limit does not keep that block out, so the start waits for it
+	}
 	return c.publisher(l.key) == nil && (limit == OverRate || limit == OverShare && l.roomy)
 }
 
@@ -235,6 +257,9 @@ func (c *Chain) refusing(l *log, limit Limit) bool {
 
 // noteLimited takes note that a genuine header was refused.
 func (c *Chain) noteLimited(l *log, h *block.Header, limit Limit) {
+	if l.limit == "" || c.Env.Now()-l.limitedAt >= limitedFor {
+		l.limitedSince = c.Env.Now()
+	}
 	if l.limit == "" {
 		c.saver.limited = append(c.saver.limited, l)
 	}

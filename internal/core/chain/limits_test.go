@@ -350,3 +350,19 @@ func TestRaisingALimitStopsNoProducer(t *testing.T) {
 	w.setNetwork(w.nodes, func(to *network.Network) { to.Limits.BlockBytesPerSecond = 32 << 20 })
 	w.nodes[0].publish(1)
 }
+
+func TestALimitThatWasLoweredDoesNotKeepEarlierBlocksOut(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	w.spread(w.nodes[0].publish(100))
+	n.kill()
+	var missed []*block.Header
+	for range 200 {
+		missed = append(missed, w.nodes[0].publish(100))
+	}
+	w.run(10 * time.Second)
+	w.setNetwork(w.nodes, func(next *network.Network) { next.Limits.BlocksPerSecond = 0.01 })
+	if n.timeToReady(nil); !n.holds(missed...) {
+		t.Errorf("it is ready with %d blocks", n.Store.Count(missed[0].Producer))
+	}
+}

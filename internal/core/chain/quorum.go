@@ -41,14 +41,16 @@ func (c *Chain) readyNeeded() int {
 }
 
 // readySubnets counts the ready peers that the node chose, up to several. Those of one public subnet count once.
+// A private peer does not count, since it is ready only by its sentries' word.
 func (c *Chain) readySubnets(has func(*row) bool) int {
 	var subnets []session.Subnet
+	private := c.Table.Private()
 	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range c.table.rows {
 		if len(subnets) == several {
 			break
 		}
-		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) {
+		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) || slices.Contains(private, r.peer) {
 			continue
 		}
 		if subnet := session.SubnetOf(r.peer.Addr); subnet == 0 || !slices.Contains(subnets, subnet) {

@@ -142,8 +142,10 @@ func (c *Chain) noteTouch() {
 }
 
 // cutOff reports whether the node has heard nobody for too long. With few peers, silence more likely means that they are down.
+// But behind sentries the network goes on without them.
 func (c *Chain) cutOff() bool {
-	return c.Env.Now()-c.readiness.inTouch > cutOffAfter && len(c.memory.others) >= several
+	silent := c.Env.Now()-c.readiness.inTouch > cutOffAfter
+	return silent && (len(c.memory.others) >= several || c.Table.BehindSentries())
 }
 
 func (c *Chain) reviewReadiness() {

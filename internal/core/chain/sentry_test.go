@@ -151,3 +151,35 @@ func TestASentryThatDoesNotListAKeyHoldsUpNoConfirmation(t *testing.T) {
 	w.setNetwork([]*node{second}, func(to *network.Network) { to.Producers = nil })
 	validator.publish(100)
 }
+
+// sentryWorld has a validator, its sentry, and three more nodes. One confirmation is enough.
+func sentryWorld(t *testing.T) (w *world, validator, sentry *node) {
+	w = idleWorld(t, 5, 1)
+	w.network.Confirmations = 1
+	validator, sentry = w.nodes[0], w.nodes[1]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	for _, n := range append(w.nodes[1:], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.run(2 * time.Second)
+	return w, validator, sentry
+}
+
+func TestAValidatorThatHearsNoSentryIsNotReady(t *testing.T) {
+	w, validator, sentry := sentryWorld(t)
+	sentry.kill()
+	w.until(12*time.Second, "it is not ready", func() bool { return !validator.Ready() })
+	sentry.restart(nil)
+	w.ready(validator)
+}
+
+func TestItsOwnValidatorIsNoQuorumForASentry(t *testing.T) {
+	w, validator, sentry := sentryWorld(t)
+	w.isolate(validator.index, sentry.index)
+	sentry.restart(nil)
+	if w.clock.RunUntil(time.Minute, sentry.Ready) {
+		t.Error("it is ready, and has heard nobody but its validator")
+	}
+}

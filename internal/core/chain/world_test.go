@@ -51,6 +51,8 @@ type world struct {
 	seed *node
 	// seedListed says that the seed finds its own address among the bootstrap addresses.
 	seedListed bool
+	// forgetful says that a node knows only of the peers that it has met.
+	forgetful bool
 }
 
 type node struct {
@@ -167,6 +169,17 @@ func (w *world) spread(headers ...*block.Header) {
 // isolate parts the given nodes from the others. With none it heals the network.
 func (w *world) isolate(nodes ...int) {
 	w.parted = func(a, b int) bool { return slices.Contains(nodes, a) != slices.Contains(nodes, b) }
+}
+
+// redial opens the sessions that a restart inside a partition has left missing, as the overlay would.
+func (w *world) redial() {
+	for _, n := range w.nodes {
+		for _, other := range w.nodes {
+			if other != n && n.env != nil && other.env != nil && !w.parted(n.index, other.index) {
+				n.turn(func() { n.meet(other) })
+			}
+		}
+	}
 }
 
 func (n *node) start() {
@@ -287,7 +300,7 @@ func (n *node) CallMissing(*peer.Peer)    {}
 
 // AllPresent takes the node to know of every node that has ever run.
 func (n *node) AllPresent() bool {
-	return !slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other != n && other.Chain != nil && n.peers[other.index] == nil })
+	return n.world.forgetful || !slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other != n && other.Chain != nil && n.peers[other.index] == nil })
 }
 
 func (n *node) Joined() bool { return true }

@@ -147,6 +147,12 @@ func TestSchedulesThatWereOnceLate(t *testing.T) {
 	sweep(t, named("7200736f", "77300007f", "5001109f", "77300504f", "77300033f", "200448f", "77300004f"))
 }
 
+// Nodes that lacked nothing were unready for an announcement that no start awaits (77101668), and for a rival
+// that most peers did not hold.
+func TestSchedulesThatWereOnceUnreadyForNothing(t *testing.T) {
+	sweep(t, named("77101668", "77200082", "77200420", "88101079"))
+}
+
 // schedule names one random schedule.
 type schedule struct {
 	seed  uint64

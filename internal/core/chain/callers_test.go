@@ -1,0 +1,53 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+)
+
+// The only bootstrap node and one other come back empty. The holders call two seconds later.
+func TestANodeThatRemembersNobodyGivesOthersTheTimeToCall(t *testing.T) {
+	w := newWorld(t, 5, 5)
+	h := w.nodes[4].publish(100)
+	w.spread(h)
+	w.seedListed, w.forgetful = true, true
+	empty := w.nodes[:2]
+	w.isolate(0, 1)
+	for _, n := range empty {
+		n.kill()
+	}
+	w.run(time.Second) // for the datagrams that are under way
+	for _, n := range empty {
+		n.restart(memfs.New())
+	}
+	w.clock.After(2*time.Second, func() { w.isolate() })
+	w.until(15*time.Second, "one is ready", func() bool { return empty[0].Ready() || empty[1].Ready() })
+	if !empty[0].holds(h) || !empty[1].holds(h) {
+		t.Error("it was ready without the block")
+	}
+}
+
+func TestLateFirstAnswersDoNotProlongAStart(t *testing.T) {
+	w := withStrangers(t, 5, 12)
+	n := w.nodes[4]
+	for i, s := range w.nodes[5:] {
+		s.start()
+		var latest *wire.Heads
+		s.alter = func(m wire.Message) wire.Message {
+			if heads, ok := m.(*wire.Heads); ok {
+				latest = w.headsOf(heads.Nonce, 1, 1000)
+			}
+			return nil
+		}
+		w.clock.After(time.Duration(i+1)*4*time.Second, func() { n.receive(s, latest) })
+	}
+	n.restart(nil)
+	began := w.clock.Now()
+	w.until(2*time.Minute, "the node is ready", n.Ready)
+	if took := w.clock.Now() - began; took > 20*time.Second {
+		t.Errorf("with nothing to catch up, the start took %v", took)
+	}
+}

@@ -10,18 +10,13 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
-func (w *world) refuse(at time.Duration, from int) {
-	w.nodes[5].Refusals = append(w.nodes[5].Refusals, record.Arrived{At: at, From: from})
-}
-
 func TestSlowServiceExcusesOnlyItsHolderAndItsTime(t *testing.T) {
 	early := breaks(check.ReadyEarly)
-	// Node 5 remembers holders of the confirmed block 4, and node 3 refuses it at 15 s.
+	// Node 5 remembers holders of the confirmed block 4, and is parted from node 3 for a moment at 15 s.
 	remembers := func(holders ...int) func(*world) {
 		return func(w *world) {
-			w.startUnaware()
+			w.startUnaware(fault(scenario.Partition, 15*sec, ms, 3))
 			w.nodes[5].Memories[0].File = holders
-			w.refuse(15*sec, 3)
 		}
 	}
 	// Only node 3's first answer names block 4, which node 5 gets at 32 s. It is ready at 26 s.
@@ -36,15 +31,14 @@ func TestSlowServiceExcusesOnlyItsHolderAndItsTime(t *testing.T) {
 	late := breaks(check.Late, check.ReadyBehind)
 	lateAndEarly := breaks(check.Late, check.ReadyBehind, check.ReadyEarly)
 	tell(t, []story{
-		{"the only holder that it knows refuses", remembers(3), nil},
-		{"another that it knows does not", remembers(3, 4), early},
+		{"the only holder that it knows is parted from it", remembers(3), nil},
+		{"another that it knows is not", remembers(3, 4), early},
 		{"the holder has not had 5 s", func(w *world) {
 			remembers(3)(w)
 			w.answer(answered, true, 3, 3)
 			w.readyAt(5, started+5*sec-1)
 		}, early},
-		{"a refusal in the last 10 s", func(w *world) { named(w); w.refuse(16*sec, 3) }, late},
-		{"or before", func(w *world) { named(w); w.refuse(16*sec-1, 3) }, lateAndEarly},
+		{"no fault", func(w *world) { named(w) }, lateAndEarly},
 		{"a partition in the last 10 s", func(w *world) { named(w, fault(scenario.Partition, 15*sec, 2*sec, 3)) }, late},
 		{"or before that", func(w *world) { named(w, fault(scenario.Partition, 15*sec, ms, 3)) }, lateAndEarly},
 	})

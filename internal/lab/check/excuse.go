@@ -23,9 +23,10 @@ const (
 // CouldNotKnow is the excuse of a node that had a quorum, but no message that named a block and no holder to dial.
 const CouldNotKnow Excuse = "could_not_know"
 
-// The conditions for readiness have two exceptions of their own. They are tallied like excuses.
+// The conditions for readiness have three exceptions of their own. They are tallied like excuses.
 const (
-	NotServed Excuse = "not_served" // the nodes that named a block served it below the stated rate, or nobody had its body
+	NotServed Excuse = "not_served" // the nodes that named a block were dishonest, had no copy, or a fault kept them below the stated rate
+	Gone      Excuse = "gone"       // no disk had the block any more
 	Forced    Excuse = "forced"     // the operator declared the node ready
 )
 

@@ -49,7 +49,11 @@ func (c *checker) checkWaking(w *waking) {
 		if !forced {
 			why, fault = c.mayLack(v, w)
 		}
-		if confirmed && excuse != CouldNotKnow { // that one shows in the tally whenever it was needed
+		if why == NotServed && !v.exists.contains(w.by) {
+			why = Gone
+		}
+		// CouldNotKnow shows in the tally whenever it was needed, and Gone only if nothing else was.
+		if confirmed && excuse != CouldNotKnow && (why != Gone || excuse == "") {
 			excuse = why
 		}
 	}
@@ -98,7 +102,7 @@ func (c *checker) mayLack(v *version, w *waking) (excuse Excuse, fault string) {
 		return excuse, ""
 	}
 	if !v.exists.contains(w.start) { // it was lost everywhere, and is a live block if it is published again
-		return NotServed, ""
+		return Gone, ""
 	}
 	for _, message := range later {
 		if c.mustAwait(v, w, message, asked) {
@@ -178,16 +182,12 @@ func (c *checker) mustAwait(v *version, w *waking, message record.Arrived, asked
 }
 
 // servesSlowly reports whether a holder had cause to serve a waking node below the stated rate after a time:
-// a fault parted them or slowed their links to that rate, or it refused a request. A cause lapses 10 s after its end.
+// a fault parted them or slowed their links to that rate. A cause lapses 10 s after its end. A refusal is the product's own doing.
 func (c *checker) servesSlowly(holder *node, w *waking, since time.Duration) bool {
-	recent := max(w.start, w.by-deadline)
-	since = max(since, recent)
+	since = max(since, w.start, w.by-deadline)
 	up, _ := c.rates(holder, since, w.by)
 	_, down := c.rates(w.n, since, w.by)
-	refused := slices.ContainsFunc(w.n.Refusals, func(r record.Arrived) bool {
-		return r.From == holder.Index && c.during(w, r.At) && r.At+c.record.Tolerance >= recent
-	})
-	return refused || !c.inTouch(holder, w.n, since, w.by) || nearly*min(up, down) < servingRate
+	return !c.inTouch(holder, w.n, since, w.by) || nearly*min(up, down) < servingRate
 }
 
 // spared returns the one producer whose backlog a waking need not wait for, or nil. Of several that

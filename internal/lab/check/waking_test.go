@@ -150,7 +150,6 @@ func TestWhatAFirstAnswerNamesIsSavedFirst(t *testing.T) {
 		{"or less", named(answered+5*sec-1, cutOff), early},
 		{"a second holder that is cut off does not begin the 5 s anew", then(named(answered+5*sec, fault(scenario.Partition, 16*sec, 0, 3, 4)), func(w *world) { w.answer(15*sec, false, 4, 4) }), nil},
 		{"one that can serve it is waited for", then(named(answered+5*sec, cutOff), func(w *world) { w.answer(19*sec, false, 4, 4) }), early},
-		{"its holder refuses to serve it", then(named(22*sec), func(w *world) { w.nodes[5].Refusals = []record.Arrived{{At: 15 * sec, From: 3}} }), nil},
 		{"its holder is corrupt", named(15*sec, fault(scenario.Corrupt, 13*sec, 0, 3)), nil},
 		{"its holder has no body to supply", then(named(15*sec, fault(plan.BitRot, 13*sec, 0, 3)), func(w *world) { w.holds(3, 13*sec, 1, 2, 3) }), nil},
 		{"only a later answer names it", then(named(22*sec), func(w *world) {

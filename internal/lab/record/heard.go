@@ -23,7 +23,6 @@ type Heard struct {
 	Mentions  []Mention  `json:",omitempty"`
 	Referrals []Referral `json:",omitempty"`
 	Callers   []Arrived  `json:",omitempty"` // each peer's first message
-	Refusals  []Arrived  `json:",omitempty"` // of a request for block data: one a second for each peer
 }
 
 // Arrived says when a message was delivered, and who sent it.
@@ -124,7 +123,6 @@ func (r *Recorder) Hear(h Heard, convert func(time.Duration) time.Duration, begi
 	r.Mentions = appendIf(r.Mentions, h.Mentions, func(m *Mention) bool { return later(&m.At) })
 	r.Referrals = appendIf(r.Referrals, h.Referrals, func(m *Referral) bool { return later(&m.At) })
 	r.Callers = appendIf(r.Callers, h.Callers, func(m *Arrived) bool { return later(&m.At) })
-	r.Refusals = appendIf(r.Refusals, h.Refusals, func(m *Arrived) bool { return later(&m.At) })
 }
 
 // appendIf appends the items that keep, which may change them, accepts.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
-	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
@@ -61,7 +60,6 @@ type wait struct {
 	began             time.Duration
 	called, referred  map[int]bool
 	answered, vouched map[int]bool // vouched: as a ready node
-	refused           map[int]time.Duration
 	mentioned         map[sentRef]bool
 	through           map[wire.Producer]uint64
 	heads             []Head // of the last answer; most say the same, and share its memory
@@ -102,7 +100,7 @@ func (l *Listener) waiting() bool {
 func (l *Listener) beginWait() {
 	l.wait = &wait{
 		began: l.Now(), called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
-		refused: map[int]time.Duration{}, mentioned: map[sentRef]bool{}, through: map[wire.Producer]uint64{},
+		mentioned: map[sentRef]bool{}, through: map[wire.Producer]uint64{},
 	}
 	memory := Memory{At: l.wait.began, File: l.file}
 	var stored []netip.AddrPort
@@ -260,11 +258,6 @@ func (l *Listener) noteWhileUnready(from *correspondent, arrived Arrived, m wire
 			if known && node != l.Self && isNew(l.wait.referred, node) {
 				l.Report(Heard{Referrals: []Referral{{arrived, node}}})
 			}
-		}
-	case *wire.Lack:
-		if m.Why != wire.Absent && arrived.At >= cmp.Or(l.wait.refused[from.node], -plan.Forever)+time.Second {
-			l.wait.refused[from.node] = arrived.At
-			l.Report(Heard{Refusals: []Arrived{arrived}})
 		}
 	}
 }

@@ -12,7 +12,7 @@ History was priced at today's limits.
 
 ## Fix
 
-A backlog that most peers had long held when the node met it is not charged, and a start waits for it.
+A backlog that most peers hold during its start, or have long held when it meets it later, is not charged, and a start waits for it.
 
 ## Test
 
@@ -20,7 +20,7 @@ A backlog that most peers had long held when the node met it is not charged, and
 
 ## Other options, and wrong guesses
 
-Letting in whatever most peers hold, at any time, overrode a node's own lower limit: `TestTheOnlyActiveKeyMakesNoNodeUnreadyByPassingItsRate` failed. So blocks that they take while the node is refusing the producer do not count. A backlog that only a minority holds, or that peers have held for under 7 s, is still priced at today's limits.
+Letting in whatever most peers hold, at any time, overrode a node's own lower limit: `TestTheOnlyActiveKeyMakesNoNodeUnreadyByPassingItsRate` failed. So blocks that they take while the node is refusing the producer do not count. A backlog that only a minority holds is still priced at today's limits.
 
 ## Cost
 

@@ -52,7 +52,7 @@ type usage struct {
 	// or nil until the producer's first header of this run.
 	missed  allowance
 	mayMiss *allowance
-	// backlog is the number up to which blocks need no room, since most peers had long held them when the node met them.
+	// backlog is the number up to which blocks need no room, since most peers held them when the node met them.
 	backlog uint64
 	unsaved int // bytes that wait for the disk
 
@@ -147,31 +147,36 @@ func (c *Chain) chargePush(u *usage, h *block.Header) (ok bool) {
 	return ok
 }
 
-// inBacklog reports whether most peers had long held a number when the node met it. Blocks that they took while
+// inBacklog reports whether most peers held a number when the node met it. Blocks that they took while
 // the node was refusing the producer are no backlog: those peers only have more room.
 func (c *Chain) inBacklog(l *log, seq uint64) bool {
 	now := c.Env.Now()
 	refusing := l.limit != "" && now-l.limitedAt < limitedFor && now-l.limitedSince > answerWait
 	if seq > l.backlog && c.informed() && (c.starting() || !refusing) {
-		l.backlog = max(l.backlog, c.longHeldByMost(l))
+		l.backlog = max(l.backlog, c.heldByMost(l))
 	}
 	return l.through < seq && seq <= l.backlog
 }
 
-// longHeldByMost returns the number through which most of the node's peers have long held a producer's blocks, or zero.
-func (c *Chain) longHeldByMost(l *log) uint64 {
+// heldByMost returns the number through which most of the node's peers hold a producer's blocks, or zero. A running
+// node asks what they have long held, since they may be just a moment ahead of it.
+func (c *Chain) heldByMost(l *log) uint64 {
 	respondents := c.respondents()
-	var settled []uint64
+	var held []uint64
 	for _, cl := range l.claims {
-		if respondents.has(cl.row) {
-			settled = append(settled, cl.Settled)
+		switch {
+		case !respondents.has(cl.row):
+		case c.starting():
+			held = append(held, cl.Through)
+		default:
+			held = append(held, cl.Settled)
 		}
 	}
-	if !overHalf(len(settled), respondents.count) {
+	if !overHalf(len(held), respondents.count) {
 		return 0
 	}
-	slices.Sort(settled)
-	return settled[len(settled)-1-respondents.count/2]
+	slices.Sort(held)
+	return held[len(held)-1-respondents.count/2]
 }
 
 // pardon withdraws a refusal for the rate, because it was made before the node knew how much time it had missed.

@@ -360,7 +360,7 @@ func TestALimitThatWasLoweredDoesNotKeepEarlierBlocksOut(t *testing.T) {
 	for range 200 {
 		missed = append(missed, w.nodes[0].publish(100))
 	}
-	w.run(10 * time.Second)
+	w.run(2 * time.Second)
 	w.setNetwork(w.nodes, func(next *network.Network) { next.Limits.BlocksPerSecond = 0.01 })
 	if n.timeToReady(nil); !n.holds(missed...) {
 		t.Errorf("it is ready with %d blocks", n.Store.Count(missed[0].Producer))

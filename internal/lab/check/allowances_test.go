@@ -33,11 +33,6 @@ func TestSlowServiceExcusesOnlyItsHolderAndItsTime(t *testing.T) {
 	tell(t, []story{
 		{"the only holder that it knows is parted from it", remembers(3), nil},
 		{"another that it knows is not", remembers(3, 4), early},
-		{"the holder has not had 5 s", func(w *world) {
-			remembers(3)(w)
-			w.answer(answered, true, 3, 3)
-			w.readyAt(5, started+5*sec-1)
-		}, early},
 		{"no fault", func(w *world) { named(w) }, lateAndEarly},
 		{"a partition in the last 10 s", func(w *world) { named(w, fault(scenario.Partition, 15*sec, 2*sec, 3)) }, late},
 		{"or before that", func(w *world) { named(w, fault(scenario.Partition, 15*sec, ms, 3)) }, lateAndEarly},

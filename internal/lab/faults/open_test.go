@@ -26,7 +26,6 @@ var openSchedules = map[string]check.Kind{
 	// The producer is the only honest relay.
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
-	"1178":     check.Slow,
 	"77102800": check.Slow,
 }
 

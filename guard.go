@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
@@ -122,6 +123,11 @@ func (g *Guard) commit(h block.Slot, digest []byte) error {
 		return fmt.Errorf("the guard's lock: %w", err)
 	}
 	defer lock.Close()
+	held, err := g.lockRecord()
+	if err != nil {
+		return fmt.Errorf("the guard's record: %w", err)
+	}
+	defer held.Close()
 	record, err := g.admit(h, digest)
 	if err != nil {
 		return err
@@ -130,6 +136,28 @@ func (g *Guard) commit(h block.Slot, digest []byte) error {
 		return fmt.Errorf("the guard's record: %w", err)
 	}
 	return nil
+}
+
+// lockRecord locks the record itself, since anybody may remove the lock file. Each commit replaces
+// the record, so a lock counts only if its file still has the name.
+func (g *Guard) lockRecord() (io.Closer, error) {
+	for {
+		f, err := os.OpenFile(g.path, os.O_RDWR, 0)
+		if err != nil {
+			return nil, err
+		}
+		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX)
+		locked, lockedErr := f.Stat()
+		named, namedErr := os.Stat(g.path)
+		err = errors.Join(err, lockedErr, namedErr)
+		if err == nil && os.SameFile(locked, named) {
+			return f, nil
+		}
+		f.Close()
+		if err != nil && !errors.Is(err, syscall.EINTR) {
+			return nil, err
+		}
+	}
 }
 
 // admit returns the record as it would be with a header signed, or why that must not be.

@@ -341,3 +341,25 @@ func TestAGuardedKeyRestoresALostBlock(t *testing.T) {
 		})
 	}
 }
+
+func TestGuardsTakeTurnsWhileTheirLockFileIsRemoved(t *testing.T) {
+	t.Parallel()
+	guard, path := newGuard(t, sharedPrivate)
+	for seq := uint64(1); seq <= 30; seq++ {
+		var (
+			signers sync.WaitGroup
+			signed  atomic.Int32
+		)
+		for i := range byte(8) {
+			signers.Go(func() {
+				os.Remove(path + ".lock")
+				if signHeader(guard, "a", block.Header{Seq: seq, Hash: ident.Hash{i}}) == nil {
+					signed.Add(1)
+				}
+			})
+		}
+		if signers.Wait(); signed.Load() != 1 {
+			t.Fatalf("number %d was signed %d times", seq, signed.Load())
+		}
+	}
+}

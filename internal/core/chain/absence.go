@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -48,6 +49,8 @@ func (c *Chain) Lacking(p store.Position) Absence {
 		}
 	}
 	switch others := len(c.Store.Versions(p.Producer, p.Seq)) > 0; {
+	case others && (p.Hash == ident.Hash{} || c.Store.Find(p.Producer, p.Seq, p.Hash) != nil):
+		return Fetching // its save has ended since the caller looked
 	case others && slices.Contains(c.Store.MissingNamed(p.Producer), p):
 		return Fetching
 	case others:

@@ -111,3 +111,14 @@ func TestBlocksThatAreBeingPrunedAreNotFetchedAgain(t *testing.T) {
 		t.Errorf("it saved %d blocks again, and its base is %d", again, n.Store.Base(producer.key))
 	}
 }
+
+// A save ends on another goroutine, so it can come between a reader's look at the store and its question.
+func TestABlockThatHasJustBeenSavedIsNotDenied(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	h := w.nodes[0].publish(100)
+	for _, p := range []store.Position{{Producer: h.Producer, Seq: 1}, {Producer: h.Producer, Seq: 1, Hash: h.Hash}} {
+		if why := w.nodes[0].Lacking(p); why != chain.Fetching {
+			t.Errorf("the block is lacking for the reason %v", why)
+		}
+	}
+}

@@ -118,6 +118,7 @@ type ledger struct {
 	store   *store.Store // nil after a start that failed
 	now     time.Duration
 	tries   int
+	unknown int // outcomes
 	saved   []store.Item
 	refused []store.Item
 	// consumers has, for the answer "no error" and each "unknown" since, how far each consumer has acknowledged.
@@ -127,6 +128,7 @@ type ledger struct {
 func (l *ledger) start() {
 	opts := st.Options()
 	opts.Wall, opts.Now = time.Unix(1e9, 0), l.now
+	opts.Limit = 50_000
 	l.store, _ = store.Open(l.disk, opts)
 }
 
@@ -134,7 +136,9 @@ func (l *ledger) note(items ...store.Item) {
 	for i, err := range l.store.SaveAll(items, l.now) {
 		if err == nil {
 			l.saved = append(l.saved, items[i])
-		} else if !errors.Is(err, durable.ErrUnknown) {
+		} else if errors.Is(err, durable.ErrUnknown) {
+			l.unknown++
+		} else {
 			l.refused = append(l.refused, items[i])
 		}
 	}
@@ -188,6 +192,7 @@ func (l *ledger) edit(run func() error, change func(map[string]uint64)) {
 	if err := run(); err == nil {
 		l.consumers = []map[string]uint64{after}
 	} else if errors.Is(err, durable.ErrUnknown) {
+		l.unknown++
 		l.consumers = append(l.consumers, after)
 	}
 }
@@ -299,6 +304,9 @@ func failAndHeal(t *testing.T, fault failing, until int) {
 	}()
 	l := newLedger(fault)
 	l.run(until)
+	if fault.first == fault.last {
+		wantEqual(t, "the count of unknown outcomes after one fault", l.unknown, 0)
+	}
 	disk := l.disk.disk
 	l.disk.last = 0
 	l.check(t, disk.Clone())

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -285,4 +286,20 @@ func TestLostHeadsAreSurvivedButLostConsumersAreNotIgnored(t *testing.T) {
 	wantErr(t, err, store.ErrDamaged)
 	st.Must(t, errors.Join(disk.Remove("consumers.log"), disk.Remove("consumers.expected")))
 	wantHeld(t, st.Open(t, disk), chain...)
+}
+
+func TestAnAcknowledgementThatIsCutOffAfterACrashIsNoticed(t *testing.T) {
+	knownbug.Expect(t, "nothing tells that the acknowledgement is gone")
+	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, chain...)
+	st.Must(t, s.CreateConsumer("app", st.Marks(chain[0])))
+	before, err := disk.List()
+	st.Must(t, errors.Join(err, s.Ack("app", st.Marks(chain[1]))))
+	cut(t, disk, "consumers.log", before["consumers.log"])
+
+	s = st.Open(t, disk)
+	if marks, _ := s.Consumer("app"); marks[0].Seq != 2 && s.Stats().DamagedFiles == 0 {
+		t.Error("nothing tells that the acknowledgement is gone")
+	}
 }

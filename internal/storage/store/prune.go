@@ -75,8 +75,10 @@ func (s *Store) dropExpired(keep []Position) {
 	)
 	for _, h := range s.all() {
 		s.mu.Lock()
-		expired, released := max(s.expired(h), s.outdated(h)), s.released(h, keep)
-		s.dropThrough(h, min(expired, released), &h.beforeBase)
+		outdated, released := s.outdated(h), s.released(h, keep)
+		expired := max(s.expired(h), outdated)
+		s.dropThrough(h, min(outdated, released), &h.beforeBase, none)
+		s.dropThrough(h, min(expired, released), &h.beforeBase, s.young)
 		s.releaseAside(h, released, func(a *aside) bool { return s.clock-a.saved >= s.opts.Window+s.opts.Grace })
 		for name, a := range s.consumers {
 			if h.acknowledged(a) < expired {
@@ -112,7 +114,7 @@ func (s *Store) dropUnlisted(unlisted []*history, keep []Position) {
 	for _, h := range unlisted {
 		released, before := s.released(h, keep), h.bytes
 		if h.greedy || needed > 0 {
-			s.dropThrough(h, released, &h.evicted)
+			s.dropThrough(h, released, &h.evicted, none)
 			needed -= before - h.bytes
 		} else if h.search(released+1) == len(h.entries) {
 			s.space.unlisted += h.bytes
@@ -198,23 +200,36 @@ func (s *Store) released(h *history, keep []Position) uint64 {
 	return through
 }
 
-// dropThrough drops a producer's blocks up to a number, and moves a position of its history up to them.
-func (s *Store) dropThrough(h *history, seq uint64, moved *Position) {
-	s.releaseAside(h, seq, func(*aside) bool { return true })
-	dropped := h.entries[:h.search(seq+1)]
+// young reports whether a block is within retention. It then stays even if the base passes it.
+func (s *Store) young(e *entry) bool { return e.ageAt(s.clock) < s.opts.Window+s.opts.Grace }
+
+func none(*entry) bool { return false }
+
+// dropThrough drops a producer's blocks up to a number, apart from those that stay, and moves a position of its history up to them.
+func (s *Store) dropThrough(h *history, seq uint64, moved *Position, stays func(*entry) bool) {
+	s.releaseAside(h, seq, func(a *aside) bool { return !stays(a.entry) })
+	passed := h.entries[:h.search(seq+1)]
+	dropped := slices.DeleteFunc(slices.Clone(passed), stays)
 	if len(dropped) == 0 {
 		return
 	}
-	for _, e := range dropped {
-		s.release(h, e)
-	}
-	if last := dropped[len(dropped)-1].header; last.Seq > moved.Seq {
+	if last := passed[len(passed)-1].header; last.Seq > moved.Seq {
 		*moved = Position{last.Producer, last.Seq, last.Hash}
 		if len(h.versions(last.Seq)) > 1 {
 			moved.Hash = ident.Hash{}
 		}
 		s.markUnwritten(h)
 	}
-	h.deleteThrough(seq)
+	for _, e := range dropped {
+		s.release(h, e)
+	}
+	if len(dropped) == len(passed) {
+		h.deleteThrough(seq)
+	} else {
+		for _, e := range dropped {
+			h.delete(e)
+		}
+		h.arrivals = slices.DeleteFunc(h.arrivals, func(a arrival) bool { return a.seq <= seq && len(h.versions(a.seq)) == 0 })
+	}
 	s.touch(h)
 }

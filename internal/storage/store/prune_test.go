@@ -115,6 +115,24 @@ func TestAProducerCannotKeepItsHistoryAliveWithRivals(t *testing.T) {
 		st.Must(t, s.Prune(at))
 	}
 	st.Must(t, s.Prune(2*st.Retention))
+	wantEqual(t, "the base", s.Base(st.Alice), 5)
+	for _, old := range chain {
+		wantEqual(t, "an old block's survival", s.Has(old.Header), false)
+	}
+	st.Must(t, s.Prune(3*st.Retention))
+	wantRanges(t, s, st.Alice, "[]")
+}
+
+func TestASecondNumberThatWasUsedAgainGetsItsFullRetentionToo(t *testing.T) {
+	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 4)
+	first, second := st.Extend(st.After(chain[0]), "again", 1)[0], st.Extend(st.After(chain[1]), "again", 1)[0]
+	st.Save(t, s, 0, chain...)
+	st.Save(t, s, 80*time.Minute, first)
+	st.Save(t, s, 160*time.Minute, second)
+	st.Must(t, s.Prune(160*time.Minute+st.Retention-time.Second))
+	wantHeld(t, s, second)
+	wantEqual(t, "the count of blocks", s.Stats().Blocks, 1)
+	st.Must(t, s.Prune(160*time.Minute+st.Retention))
 	wantRanges(t, s, st.Alice, "[]")
 }
 

@@ -1,0 +1,41 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestOnePeersFalseAgeDoesNotTakeABlockOutOfTheWindow(t *testing.T) {
+	knownbug.Expect(t, "joiners are told to skip a block")
+	w := newWorld(t, 5, 1)
+	producer, liar, n := w.nodes[0], w.nodes[1], w.nodes[4]
+	n.kill()
+	h := producer.answer(w.body(100), 0).Header
+	w.spread(h)
+	w.run(20 * time.Second)
+
+	honestAgain := w.clock.Now() + time.Second // so the liar's answer comes first
+	for _, other := range w.nodes[:4] {
+		other.alter = func(m wire.Message) wire.Message {
+			headers, ok := m.(*wire.Headers)
+			switch {
+			case ok && other == liar:
+				for i := range headers.Entries {
+					headers.Entries[i].AgeMs = uint32((window - time.Second).Milliseconds())
+				}
+			case ok && w.clock.Now() < honestAgain:
+				return nil
+			}
+			return m
+		}
+	}
+	n.restart(nil)
+	w.spread(h)
+	w.run(time.Minute)
+	if n.Store.WindowStart(producer.key, n.env.Now()) != 1 {
+		t.Error("joiners are told to skip a block that is under two minutes old")
+	}
+}

@@ -35,8 +35,8 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Signers are the keys that may publish and vote here, besides Key.
 	Signers []signer.Signer
-	// Confirmed has, for some of those keys, the highest number that an earlier run reported as confirmed.
-	Confirmed map[ident.Key]uint64
+	// Confirmed has, for some of those keys, the highest block that an earlier run reported as confirmed.
+	Confirmed map[ident.Key]store.Position
 	Network   *network.Network
 	// Checkpoint is where the operator would have histories begin.
 	Checkpoint []store.Position

@@ -79,8 +79,8 @@ type Config struct {
 	Table   Overlay
 	Crowd   *peer.Crowd
 	Uplink  uplink.Sender
-	// Confirmed has, for some of those keys, the highest number that an earlier run reported as confirmed.
-	Confirmed map[ident.Key]uint64
+	// Confirmed has, for some of those keys, the highest block that an earlier run reported as confirmed.
+	Confirmed map[ident.Key]store.Position
 	// Checkpoint is where the operator would have histories begin, with one position for a producer at most.
 	Checkpoint []store.Position
 	// Remembered is the addresses of an earlier run's peers. They count only if the store remembers none.

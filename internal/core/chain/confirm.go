@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 const (
@@ -36,8 +37,10 @@ type pending struct {
 	replicas []ident.Key  // the nodes that have sent a receipt
 	senders  []ident.Key  // the peers that have sent one, their own or another's
 	base     uint64       // below it, one of them may hold no block or another version
-	wait     time.Duration
-	due      env.Time
+	// replicaBase is the highest base that a receipt has named, whatever the Confirm allowed.
+	replicaBase uint64
+	wait        time.Duration
+	due         env.Time
 }
 
 // sampleOf returns the bytes of body that salt picks.
@@ -72,10 +75,15 @@ func (c *Chain) awaitReceipts(p *publisher, h *block.Header, body []byte, report
 	c.settle(p, b)
 }
 
+// confirmedThrough returns the highest number of a key that is known to be confirmed, in this run or an earlier one.
+func (c *Chain) confirmedThrough(p *publisher) uint64 {
+	return max(p.confirmed.Seq, c.Confirmed[p.Key].Seq)
+}
+
 // confirmedLongAgo reports whether a block is known to be confirmed, and is so old that no peer need have it any more.
 func (c *Chain) confirmedLongAgo(p *publisher, h *block.Header) bool {
 	age, _ := c.Store.Age(h, c.Env.Now())
-	return age+c.Store.Downtime(h) > c.Store.Window() && h.Seq <= max(p.confirmed, c.Confirmed[p.Key]) && c.rivalOf(p, h) == nil &&
+	return age+c.Store.Downtime(h) > c.Store.Window() && h.Seq <= c.confirmedThrough(p) && c.rivalOf(p, h) == nil &&
 		!slices.ContainsFunc(p.pending, func(b *pending) bool { return b.header.SameBlock(h) })
 }
 
@@ -170,7 +178,7 @@ func (b *pending) noteReceipt(sender ident.Key, m *wire.Receipt) {
 	if !slices.Contains(b.replicas, m.Replica) && len(b.replicas) < network.MaxConfirmations {
 		b.replicas = append(b.replicas, m.Replica)
 	}
-	b.base = max(b.base, m.Base)
+	b.base, b.replicaBase = max(b.base, m.Base), max(b.replicaBase, m.Base)
 }
 
 // vouchedFor reports whether a block has enough receipts. A relay can invent those that it passes on, so they
@@ -199,10 +207,12 @@ func (c *Chain) settle(p *publisher, b *pending) {
 		}
 		if h != nil && *h == *earlier.header && h.Seq >= b.base || len(earlier.reports) == 0 {
 			line = append(line, earlier)
+		} else if earlier.header.Replaces && earlier.header.Seq >= b.replicaBase {
+			return // the history bypasses this replacement, and its caller may take a later confirmation to cover it
 		}
 	}
-	if b.header.Seq > p.confirmed {
-		p.confirmed = b.header.Seq
+	if b.header.Seq > p.confirmed.Seq {
+		p.confirmed = store.Position{Producer: p.Key, Seq: b.header.Seq, Hash: b.header.Hash}
 		c.record(b.header)
 	}
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool { return slices.Contains(line, b) })
@@ -223,7 +233,7 @@ func (c *Chain) settle(p *publisher, b *pending) {
 func (c *Chain) resumeUnconfirmed(p *publisher, l *log) {
 	hash, _ := c.linkAt(p, l, l.top)
 	h := c.Store.Find(l.key, l.top, hash)
-	if h == nil || len(p.pending) > 0 || h.Seq <= p.confirmed {
+	if h == nil || len(p.pending) > 0 || h.Seq <= p.confirmed.Seq {
 		return
 	}
 	c.server.WithBody(h, h.Ref(), func(body []byte) {

@@ -104,3 +104,18 @@ func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
 		t.Error("the block is confirmed by invented receipts")
 	}
 }
+
+func TestABlockThatPeersHoldIsNotSignedAgainWithAnotherLabel(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n, body := w.nodes[0], w.body(5000)
+	first := w.confirm(n.submit(chain.Request{Label: "first", Body: body}))
+	w.spread(first, n.publish(100))
+	w.isolate(n.index)
+	n.disk.Flip("0000000000000001.seg", 1000)
+	if _, err := n.Store.Read(first); err == nil {
+		t.Fatal("the damage was not found")
+	}
+	if p := n.submit(chain.Request{Seq: 1, Label: "second", Body: body}); p.Err == nil {
+		t.Errorf("it signed a second header for a confirmed number: %+v", p.Header)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // place is where a key stands in its own history. Its next number follows its latest header.
@@ -139,16 +140,21 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 	if h := c.replacement(l.key, seq); h != nil {
 		return h.Hash, h.Lineage()
 	}
-	if p.last != nil && p.last.Seq == seq {
-		return p.last.Hash, p.last.Lineage()
+	for _, confirmed := range []store.Position{p.confirmed, c.Confirmed[p.Key]} {
+		if h := c.Store.Find(l.key, seq, confirmed.Hash); h != nil && confirmed.Seq == seq {
+			return h.Hash, h.Lineage()
+		}
 	}
 	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
-		slices.Reverse(versions) // of equals, the one that was saved last
+		// Of equals, the one that was saved last. This node's own is not known to be confirmed, and another node's may be.
+		slices.Reverse(versions)
 		h := slices.MinFunc(versions, func(a, b *block.Header) int { return cmp.Compare(c.linked(l, a), c.linked(l, b)) })
 		return h.Hash, h.Lineage()
 	}
-	if latest := c.latest(l); latest != nil && latest.Seq == seq {
-		return latest.Hash, latest.Lineage()
+	for _, h := range []*block.Header{p.last, c.latest(l)} {
+		if h != nil && h.Seq == seq {
+			return h.Hash, h.Lineage()
+		}
 	}
 	if l.proposal != nil && l.proposal.Seq == seq {
 		return l.proposal.Hash, 0

@@ -19,7 +19,7 @@ func (c *Chain) pruning() func() error {
 // unconfirmed returns the places after which this node's own blocks must not be pruned, since it may have the only copies.
 func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 	for _, p := range c.publishing.keys {
-		safe := max(p.confirmed, c.Confirmed[p.Key])
+		safe := c.confirmedThrough(p)
 		l := c.log(p.Key)
 		switch {
 		case len(p.pending) > 0:

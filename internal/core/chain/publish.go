@@ -13,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 const (
@@ -102,8 +103,8 @@ type publisher struct {
 	place     place
 	listed    bool // at the last change of the lists
 
-	pending   []*pending // by sequence number
-	confirmed uint64
+	pending   []*pending     // by sequence number
+	confirmed store.Position // the highest block that this run has had confirmed
 	// inherited is the highest number that was signed in an earlier run or on another node. Up to it,
 	// blocks may have been confirmed without this run's knowing.
 	inherited  uint64

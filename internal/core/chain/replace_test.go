@@ -223,12 +223,7 @@ func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	n := w.nodes[0]
 	for _, replica := range w.nodes[1:] {
-		replica.alter = func(m wire.Message) wire.Message {
-			if m.Type() == wire.TypeReceipt {
-				return nil
-			}
-			return m
-		}
+		replica.alter = withoutReceipts
 		replica.Validate = rejectBad
 	}
 	w.spread(n.answer(w.body(100), 1).Header)
@@ -241,4 +236,37 @@ func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
 	if next.Confirmed {
 		t.Error("it is confirmed, and no other node has its predecessor")
 	}
+}
+
+func TestAConfirmationCoversAnEarlierReplacement(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n, verdict := w.nodes[0], chain.NotYet
+	for _, replica := range w.nodes[1:] {
+		replica.alter = withoutReceipts
+		replica.Validate = func(h *block.Header) chain.Verdict {
+			if h.Replaces {
+				return verdict
+			}
+			return chain.Accept
+		}
+	}
+	w.spread(n.answer(w.body(100), 1).Header, n.answer(w.body(100), 2).Header)
+	replacement, last := n.replace(1), n.answer(w.body(100), 3)
+	for _, replica := range w.nodes[1:] {
+		replica.alter = nil
+	}
+	w.run(5 * time.Second)
+	if last.Confirmed {
+		t.Fatal("it is confirmed, and no other node has the replacement before it")
+	}
+	verdict = chain.Accept
+	w.confirm(last)
+	w.confirm(replacement)
+}
+
+func withoutReceipts(m wire.Message) wire.Message {
+	if m.Type() == wire.TypeReceipt {
+		return nil
+	}
+	return m
 }

@@ -178,3 +178,22 @@ func withoutHeaders(m wire.Message) wire.Message {
 	}
 	return m
 }
+
+func TestAfterAFailoverTheKeyGoesOnFromTheConfirmedVersion(t *testing.T) {
+	for _, throughPrimary := range []bool{true, false} {
+		w, primary, standby := sharedKey(t)
+		w.isolate(primary.index)
+		failed := primary.answer(w.body(100), 0)
+		confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+		w.isolate()
+		wantRival(t, w, failed, confirmed)
+		w.spread(confirmed, failed.Header)
+		n := standby
+		if throughPrimary {
+			n = primary
+		}
+		if next := w.confirm(n.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != confirmed.Hash {
+			t.Errorf("node %d builds on the version that failed", n.index)
+		}
+	}
+}

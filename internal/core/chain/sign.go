@@ -91,7 +91,7 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 	h := c.signed(p, l, d)
 	replaced := h != nil && c.replacementOf(h) != nil
 	held := len(c.Store.Versions(l.key, d.Seq)) > 0
-	unconfirmed := d.Seq > max(p.confirmed, c.Confirmed[p.Key]) && len(p.pending) > 0
+	unconfirmed := d.Seq > c.confirmedThrough(p) && len(p.pending) > 0
 	underCheckpoint, doubt := c.numberUnder(l, d)
 	switch {
 	case replaced && (h.Replaces || !d.Replace):
@@ -101,7 +101,7 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 		return wrong(ErrOtherBytes)
 	case h != nil && !replaced && (held || d.Seq >= l.base):
 		return h, 0, nil
-	case !held && d.Seq == l.through+1 && c.namedNext(l, d.Seq, d.hash):
+	case lost != nil && d.Seq == lost.Seq && c.namedNext(l, d.Seq, d.hash):
 		return nil, d.Seq, nil // these bytes have had this number, so signing them again makes no conflict
 	case d.Replace && lost != nil && d.Seq == lost.Seq:
 		return nil, d.Seq, nil

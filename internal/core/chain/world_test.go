@@ -203,9 +203,9 @@ func (n *node) start() {
 			}
 			job.Run()
 			if job.Work == env.Write && n.reportDelay > 0 {
-				w.clock.After(n.reportDelay, func() { n.turn(job.Done) })
+				w.clock.After(n.reportDelay, func() { n.report(e, job.Done) })
 			} else {
-				n.turn(job.Done)
+				n.report(e, job.Done)
 			}
 		})
 	})
@@ -228,6 +228,15 @@ func (n *node) start() {
 		}
 	}
 	n.wake.Reset(0)
+}
+
+// report tells a run of the node that a job is done, after its pause if it is in one.
+func (n *node) report(run *env.Env, done func()) {
+	if n.env == run && n.paused {
+		n.world.clock.After(oneWay, func() { n.report(run, done) })
+	} else if n.env == run {
+		n.turn(done)
+	}
 }
 
 func (n *node) meet(other *node) *peer.Peer {

@@ -97,10 +97,10 @@ func unseen(key ident.Key) Content { return Content{Producer: key} }
 
 // progress is how far one key has come.
 type progress struct {
-	atStart   uint64 // the highest number in the store when the book was opened
-	entered   uint64 // every held block up to here has an entry
-	confirmed uint64 // the highest number that a caller heard is confirmed
-	accounted uint64 // every block up to here, held or not, has had an entry
+	atStart   uint64         // the highest number in the store when the book was opened
+	entered   uint64         // every held block up to here has an entry
+	confirmed store.Position // the highest block that a caller heard is confirmed
+	accounted uint64         // every block up to here, held or not, has had an entry
 }
 
 // Book is safe for concurrent use. Its methods write to a file, so the event loop must not call them.
@@ -151,11 +151,11 @@ func (b *Book) Close() {
 	b.file.closed = true
 }
 
-// Confirmed returns each key's highest number that a caller heard is confirmed.
-func (b *Book) Confirmed() map[ident.Key]uint64 {
+// Confirmed returns each key's highest block that a caller heard is confirmed.
+func (b *Book) Confirmed() map[ident.Key]store.Position {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	confirmed := map[ident.Key]uint64{}
+	confirmed := map[ident.Key]store.Position{}
 	for key, at := range b.keys {
 		confirmed[key] = at.confirmed
 	}
@@ -230,7 +230,7 @@ func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, err
 		}
 	}
 	twin, found := last(func(entry) bool { return true })
-	covered := twin.Seq < b.progressOf(r.Producer).confirmed
+	covered := twin.Seq < b.progressOf(r.Producer).confirmed.Seq
 	if found && (twin.Told == Nothing || twin.Told == Pending && !covered) {
 		return 0, &AmbiguousError{twin.Seq, next}
 	}
@@ -334,9 +334,8 @@ func (b *Book) put(c Content, e entry) {
 	} else {
 		b.entries[c] = slices.Insert(b.entries[c], i, e)
 	}
-	if e.Told == Confirmed {
-		at := b.progressOf(c.Producer)
-		at.confirmed = max(at.confirmed, e.Seq)
+	if at := b.progressOf(c.Producer); e.Told == Confirmed && e.Seq > at.confirmed.Seq {
+		at.confirmed = store.Position{Producer: c.Producer, Seq: e.Seq, Hash: c.Hash}
 	}
 }
 

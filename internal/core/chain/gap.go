@@ -61,13 +61,10 @@ func (c *Chain) seekWanted() {
 	before := c.table.sought
 	c.table.sought = nil
 	for _, hole := range c.Store.Wanted() {
-		l := c.log(hole.Producer)
-		if l == nil {
-			// The node takes no block of this key. Those above the base may yet come, if it is listed again.
-			hole.Last = min(hole.Last, c.Store.Base(hole.Producer)-1)
-			if hole.First <= hole.Last {
-				c.Store.SetGone(hole)
-			}
+		// A key that is in no list has its log too. The node takes none of its blocks, but they are not gone while a peer has them.
+		l := cmp.Or(c.log(hole.Producer), c.producers.byName[wire.ProducerOf(hole.Producer)])
+		if l == nil || l.key != hole.Producer {
+			c.Store.SetGone(hole) // another key has its name, so peers cannot be asked
 			continue
 		}
 		c.table.sought = append(c.table.sought, l)
@@ -104,7 +101,9 @@ func (c *Chain) reviewGaps() {
 
 func (c *Chain) reviewGap(l *log, s *gapSearch) {
 	first := s.hole.First
-	c.alarm() // claims fetch a long history faster than the answers to a search
+	if !l.unlisted {
+		c.alarm() // claims fetch a long history faster than the answers to a search
+	}
 	lapsed := c.lapsed(&s.veto, l, first, vetoFor)
 	if l.owes(first, first) && !lapsed || len(c.Store.Versions(l.key, first)) > 0 {
 		return
@@ -165,6 +164,9 @@ func (c *Chain) inquire(l *log, s *gapSearch) {
 			c.narrow(q, s.hole.Last)
 		}
 		q.due = now + tickEvery
+		if q.reply == holds && l.unlisted {
+			q.due = now + goneAfter/2 // nothing can be fetched, and this may last for the whole retention
+		}
 		c.Uplink.Send(q.peer, wire.Control, &wire.List{
 			Producer: l.name, Nonce: q.nonce, Search: c.Table.BehindSentries(),
 			Spans: []wire.Span{{First: s.hole.First, Last: q.last}},
@@ -183,7 +185,7 @@ func (c *Chain) narrow(q *inquiry, last uint64) {
 // may have lost its first datagram, so the peer is asked again about what lies below the headers that came.
 func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 	s := l.gap
-	if s == nil || m.Nonce == 0 {
+	if s == nil || m.Nonce == 0 || from.Banned(c.Env.Now()) {
 		return
 	}
 	i := slices.IndexFunc(s.inquiries, func(q *inquiry) bool { return q.peer == from && q.nonce == m.Nonce })
@@ -199,11 +201,15 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 	}
 	lowest := &m.Entries[0]
 	h := &lowest.Header
-	if h.Producer != l.key || h.Seq < s.hole.First || h.Seq > q.last || !c.genuine(h) {
+	if h.Producer != l.key || h.Seq < s.hole.First || h.Seq > q.last {
+		return
+	}
+	if !c.genuine(h) {
+		from.Forged(c.Env.Now())
 		return
 	}
 	usable := !lowest.Bare && slices.ContainsFunc(m.Entries, func(e wire.Entry) bool {
-		return e.Header.Seq == h.Seq && l.permits(&e.Header)
+		return e.Header.Seq == h.Seq && (l.unlisted || l.permits(&e.Header))
 	})
 	switch {
 	case h.Seq == s.hole.First && usable:
@@ -242,7 +248,7 @@ func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 			lacking++
 		case now-heard >= goneAfter:
 		case q.reply == holds && !l.failedToDeliver(q.peer):
-			return false // the block waits for this node: for its limits, its disk or its application
+			return false // the block waits for this node: for its limits, its disk, its application or its list of producers
 		default:
 			against++
 		}
@@ -250,7 +256,8 @@ func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 	if against > 0 {
 		return lacking > against && vetoLapsed
 	}
-	return lacking > 0 || c.Network.Confirmations == 0
+	alone := !slices.ContainsFunc(s.inquiries, func(q *inquiry) bool { return q.chosen })
+	return lacking > 0 || alone && c.Network.Confirmations == 0 && c.noOtherBootstrap()
 }
 
 // failedToDeliver reports whether a fetch from a peer of a block of this producer has failed.

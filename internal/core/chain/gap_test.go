@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -129,4 +132,63 @@ func dropping(withheld wire.Type) func(wire.Message) wire.Message {
 		}
 		return m
 	}
+}
+
+func TestANodeThatHearsNobodyGivesNoGapThoughItNeedsNoConfirmations(t *testing.T) {
+	w := idleWorld(t, 2, 1)
+	w.network.Confirmations = 0
+	w.keepOnly(1, 2, 3, 4)
+	w.isolate(1)
+	w.clock.After(25*time.Second, func() { w.isolate() })
+	w.nodes[0].wantStream(time.Minute, 6)
+}
+
+func TestASoleNodeGivesAGap(t *testing.T) {
+	idleWorld(t, 1, 1).keepOnly().wantStream(5*time.Second, 0, 1, 4)
+}
+
+func TestANodeThatThrottlesAProducerDoesNotGiveItsBlocksUp(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n, late := w.nodes[1], w.nodes[4]
+	strict := *w.network
+	strict.Limits.BlocksPerSecond = 0.00001
+	n.turn(func() { n.SetNetwork(&strict) })
+	var last *block.Header
+	for range 6 {
+		last = w.nodes[0].publish(100)
+	}
+	late.checkpoint = []store.Position{{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}}
+	late.restart(memfs.New())
+	w.run(2 * time.Minute)
+	if base := n.Store.Base(last.Producer); base != 1 || n.holds(last) {
+		t.Errorf("history begins at %d, and the node holds the last block: %v", base, n.holds(last))
+	}
+}
+
+func TestAKeyDeletedFromTheFileGetsAGapOnlyIfNoPeerHasItsBlocks(t *testing.T) {
+	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
+	f := stream.Follow(reader.Store, nil)
+	for range 60 {
+		if got := events(f); len(got) > 0 {
+			t.Fatalf("the stream gave %+v", got)
+		}
+		w.run(time.Second)
+	}
+	archive.kill()
+	reader.restart(nil)
+	reader.wantStream(time.Minute, 0, 1, 4)
+}
+
+func TestAMissingBlockOfADeletedKeyEndsInAGapOnceNobodyHasIt(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	headers := w.history(1, 2, 100)
+	w.nodes[0].kill()
+	for _, n := range w.nodes[1:] {
+		if err := n.Store.SaveHeaders(w.sign(0, 3, headers[1].Hash, w.body(10))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
+	w.nodes[1].wantStream(time.Minute, 2, 3, 3)
 }

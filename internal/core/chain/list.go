@@ -179,6 +179,9 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 	l, now := c.logNamed(m.Producer), c.Env.Now()
 	if l == nil {
 		c.identify(from, m)
+		if unlisted := c.producers.byName[m.Producer]; unlisted != nil {
+			c.noteReply(unlisted, from, m)
+		}
 		return
 	}
 	if from.Banned(now) {

@@ -1,0 +1,37 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// After a long partition a node's contacts are mostly of its own side, however small that side is.
+// They get the blocks late themselves, so for a long while none of them has long held any.
+func TestANodeIsBehindInTimeWhenItsContactsMissedTheSameBlocks(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	others, slowest, side := w.nodes[:2], w.nodes[2], w.nodes[3:]
+	w.isolate(0, 1)
+	body := w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	for _, n := range others {
+		n.push(h, body)
+	}
+	w.run(30 * time.Second)
+	slowest.sync = time.Minute
+	for _, n := range side {
+		n.sync = 4 * time.Second
+	}
+	w.isolate()
+	w.run(10 * time.Second)
+	if slowest.holds(h) || !side[0].holds(h) {
+		t.Fatal("the disks are not as slow as intended")
+	}
+	for range 100 {
+		if slowest.Ready() {
+			t.Fatal("it is ready without the block")
+		}
+		w.run(100 * time.Millisecond)
+	}
+}

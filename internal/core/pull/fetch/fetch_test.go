@@ -148,6 +148,21 @@ func TestCatchUpDoesNotYieldTheLinkToAPushThatHardlyMoves(t *testing.T) {
 	n.await(3*time.Second, len(blocks))
 }
 
+func TestABlockThatCanBeOnTimeGoesBeforeOneThatCannot(t *testing.T) {
+	r, hopeless, b := newRig(t, 2), newSample(0, 1, 2_600_000), newSample(0, 2, 1_200_000)
+	holder, n := r.nodes[0], r.nodes[1]
+	n.fetcher.Cap = 2 * wire.Mbit
+	holder.hold(hopeless, 0)
+	n.want(hopeless, 0, holder)
+	r.run(2 * time.Second)
+	holder.hold(b, 0)
+	n.want(b, 0, holder)
+	if !r.within(10*time.Second, func() bool { return n.store.Has(b.Header) }) {
+		t.Error("both blocks are late")
+	}
+	n.await(10*time.Second, 2)
+}
+
 func TestOneProducersMissingBlocksDoNotHoldUpAnothers(t *testing.T) {
 	r := newRig(t, 3)
 	n, holder, liar := r.nodes[0], r.nodes[1], r.nodes[2]

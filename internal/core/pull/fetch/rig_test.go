@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"log/slog"
 	"math/rand/v2"
@@ -175,7 +176,7 @@ func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 
 func (*node) Depth() int                           { return 0 }
 func (n *node) Private() []*peer.Peer              { return n.private }
-func (*node) Rates() (up, down float64)            { return linkRate, linkRate }
+func (n *node) Rates() (up, down float64)          { return linkRate, cmp.Or(n.fetcher.Cap, linkRate) }
 func (*node) Sent(int)                             {}
 func (*node) Expects(block.Ref, time.Duration) int { return 0 }
 func (n *node) Busy() bool                         { return n.pushArrives }

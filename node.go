@@ -258,7 +258,16 @@ func (n *Node) ForceReady(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, forceWait)
 	defer cancel()
-	return n.WaitReady(ctx)
+	err := n.WaitReady(ctx)
+	if err != nil {
+		_ = n.driver.Do(func() { // a closed node has nothing to take back
+			if n.core.Chain.Ready() {
+				err = nil
+			}
+			n.core.Chain.WithdrawForce()
+		})
+	}
+	return err
 }
 
 // interrupted returns why a wait must end, or nil.

@@ -366,3 +366,19 @@ func TestALimitThatWasLoweredDoesNotKeepEarlierBlocksOut(t *testing.T) {
 		t.Errorf("it is ready with %d blocks", n.Store.Count(missed[0].Producer))
 	}
 }
+
+func TestANodeThatThrottlesAProducerGivesNoGapForItsBlocks(t *testing.T) {
+	w, producer, others := greedyWorld(t, 100)
+	n := others[4]
+	slower := *w.network
+	slower.Limits.BlocksPerSecond = 0.2
+	n.turn(func() { n.SetNetwork(&slower) })
+	f := stream.FollowFromStart(n.Store)
+	for range 120 {
+		producer.answer(w.body(100), 0)
+		w.run(time.Second)
+		if slices.ContainsFunc(events(f), isGap) {
+			t.Fatal("it gave a gap for blocks that all its peers hold")
+		}
+	}
+}

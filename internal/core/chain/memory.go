@@ -71,7 +71,13 @@ func (c *Chain) remembersOthers() bool {
 var SelfAddr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 
 // RemembersItself reports whether the node counts itself among the nodes that it remembers.
-func (c *Chain) RemembersItself() bool { return c.memory.self || c.Table.Dialable(nil) }
+func (c *Chain) RemembersItself() bool { return c.countsItself() || c.Table.Dialable(nil) }
+
+// countsItself reports whether the node is in its own memory, and has not found since that it cannot be dialed.
+// In a small network it may have taken itself for reachable until a stranger could test that.
+func (c *Chain) countsItself() bool {
+	return c.memory.self && (c.Table.Dialable(nil) || c.Table.Untested())
+}
 
 // recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.
 func (c *Chain) recall() {
@@ -143,7 +149,7 @@ func (c *Chain) remember() {
 	m, now := &c.memory, c.Env.Now()
 	// From the moment that it is dialable, others remember this node. It must count itself as soon as they count it.
 	leftOut := !m.self && c.Table.Dialable(nil)
-	if !leftOut && now-m.revised < rememberEvery && !c.hasNewcomer() {
+	if !leftOut && m.self == c.countsItself() && now-m.revised < rememberEvery && !c.hasNewcomer() {
 		return
 	}
 	m.revised = now
@@ -151,7 +157,7 @@ func (c *Chain) remember() {
 	if c.Table.Dialable(nil) {
 		m.seen[c.self] = now
 	}
-	if c.Table.Dialable(nil) || m.self && c.lately(c.self) {
+	if c.Table.Dialable(nil) || c.countsItself() && c.lately(c.self) {
 		all = append(all, store.Peer{Key: c.self})
 	}
 	for _, p := range c.memorable() {

@@ -70,7 +70,7 @@ func (c *Chain) mostRemembered(has func(*row) bool) bool {
 			peers = append(peers, r.peer)
 		}
 	}
-	self, all := c.memory.self, 0
+	self, all := c.countsItself(), 0
 	answered := map[ident.Key]bool{} // a node that is at two addresses counts once
 	for _, known := range c.memory.others {
 		if c.isSelf(known) {

@@ -198,3 +198,15 @@ func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatFindsItselfBehindNATStopsCountingItself(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	n := w.nodes[2]
+	n.nat, n.untested = true, true
+	w.run(2 * time.Second)
+	w.nodes[1].kill()
+	n.restart(nil)
+	if w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Error("it and one of two others made a quorum")
+	}
+}

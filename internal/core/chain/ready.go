@@ -169,3 +169,11 @@ func (c *Chain) ForceReady() {
 		r.lapse, r.suspected = "", env.Never
 	}
 }
+
+// WithdrawForce takes back a ForceReady that the store has kept from taking effect. The operator is told that it
+// failed, so it must not take effect when the disk recovers.
+func (c *Chain) WithdrawForce() {
+	if s := c.readiness.start; s != nil {
+		s.forced = false
+	}
+}

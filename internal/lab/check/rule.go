@@ -48,6 +48,7 @@ const (
 	WindowLost        Rule = "window_lost"        // a quick restart cost a stream of the whole window a vote
 	VotesLost         Rule = "votes_lost"         // too many votes never arrived
 	UnluckyNode       Rule = "unlucky_node"       // too many never arrived at one node
+	VoteUncounted     Rule = "vote_uncounted"     // a lost vote is in no counter
 	VotesRefused      Rule = "votes_refused"      // a healthy voter's node refused too many
 )
 

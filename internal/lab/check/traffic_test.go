@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -175,6 +176,15 @@ func TestVotes(t *testing.T) {
 		}, nil},
 		{"one pair in a thousand is lost", func(w *world) { w.loseVotes(5, 0, 21) }, nil},
 		{"or more", func(w *world) { w.loseVotes(5, 0, 22) }, breaks(check.VotesLost)},
+		{"a lost vote is in no counter", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].Counters["drop_vote_never_came"]--
+		}, breaks(check.VoteUncounted)},
+		{"or only in its voter's", func(w *world) {
+			w.loseVotes(5, 0, 1)
+			clear(w.nodes[5].Counters)
+			w.nodes[voter].AddCounters(map[env.Counter]uint64{"drop_vote_not_spread": 1})
+		}, nil},
 		{"one node loses over 1%", func(w *world) { w.loseVotes(5, 0, 31) }, breaks(check.VotesLost, check.UnluckyNode)},
 		{"none reach a joiner that nobody has heard of", func(w *world) {
 			w.joinApart()

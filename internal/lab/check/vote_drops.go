@@ -6,6 +6,7 @@ import "github.com/larkcast/larkcast/internal/core/env"
 var ownVoteDrops = []env.Counter{
 	"drop_vote_check_queue_full", "drop_vote_no_time", "drop_vote_memory_full", "drop_vote_shed", "drop_vote_rate_limit",
 	"drop_vote_outside_window", "drop_vote_unlisted_voter", "drop_vote_never_came", "drop_slow_vote_reader",
+	"drop_vote_unread_by_lab",
 }
 
 // uncounted returns how many of the votes that a node lost are beyond its own counts of drops, and the votes that
@@ -16,6 +17,16 @@ func (n *node) uncounted(lost, notSpread int64) int64 {
 		lost -= int64(n.Counters[cause])
 	}
 	return max(lost, 0)
+}
+
+// checkCounted holds that each vote which a node lost is counted, if the run went on for long enough to count it.
+func (b *ballot) checkCounted(n *node, lost voteSet, notSpread int64) {
+	countable := b.between(0, b.plan.End-deadline)
+	countable.keep(lost)
+	uncounted := n.uncounted(countable.size(), notSpread)
+	if uncounted > 0 {
+		b.violate(VoteUncounted, "%v never got %d votes that it was due, and %d of them are in no counter", n, countable.size(), uncounted)
+	}
 }
 
 // notSpread returns how many votes their voters gave up on.

@@ -238,6 +238,7 @@ func (b *ballot) checkLoss() {
 		latency.Merge(n.Votes.Latency)
 		v.Pairs, v.Lost = v.Pairs+due.size(), v.Lost+lost.size()
 		v.Uncounted += n.uncounted(lost.size(), notSpread)
+		b.checkCounted(n, lost, notSpread)
 		v.WorstNode = min(v.WorstNode, 1-float64(lost.size())/float64(due.size()))
 
 		due.keep(b.promised)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -131,7 +132,9 @@ func (w *world) delay(from uint64, node int, at time.Duration) {
 	}
 }
 
+// loseVotes has a node go without some votes, and count them.
 func (w *world) loseVotes(node, first, end int) {
+	w.nodes[node].AddCounters(map[env.Counter]uint64{"drop_vote_never_came": uint64(end - first)})
 	for id := first; id < end; id++ {
 		w.nodes[node].Votes.Got[id/8] &^= 1 << (id % 8)
 	}

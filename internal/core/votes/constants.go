@@ -90,6 +90,8 @@ const (
 	serveShare = 0.3
 	// pushedShare of a member's downlink is pushed to it at most, and it fetches up to fetchShare.
 	pushedShare, fetchShare = 0.7, 0.3
+	// Votes that take fullShare of the downlink, and half as much in the mean, have it measured again.
+	fullShare = 0.6
 	// A member is pushed pushBurst of that share at once, and the rest in parts of pushPart. More delays votes less,
 	// and overflows shorter queues. Votes that would wait for over longestPace are left to recovery.
 	pushBurst, pushPart, longestPace = 15 * time.Millisecond, 10 * time.Millisecond, 2 * time.Second

@@ -71,6 +71,7 @@ type node struct {
 	byVoter       map[ident.Key]int
 	checked, jobs int // signatures, and batches of them
 	background    int // signatures checked at low priority
+	limited       int // times that it had its downlink measured again
 	sent          int // bytes on the wire
 }
 
@@ -131,7 +132,7 @@ func (n *node) start() {
 	})
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: n.judge,
-		Crowd: crowd, Probe: n.ping,
+		Crowd: crowd, Probe: n.ping, DownlinkLimits: func() { n.limited++ },
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {
 				n.early[string(v.Data)]++

@@ -28,6 +28,8 @@ type recovery struct {
 	load   *load
 	intake *intake
 
+	downlinkLimits func()
+
 	timer  *env.Timer
 	polled env.Time // when the latest round was
 	polls  []poll   // that await their answers
@@ -62,6 +64,7 @@ type fetch struct {
 
 func newRecovery(c Config, out *sender, roll *roll, w *window, l *load, in *intake) *recovery {
 	r := &recovery{env: c.Env, table: c.Table, probe: c.Probe, out: out, roll: roll, window: w, load: l, intake: in}
+	r.downlinkLimits = c.DownlinkLimits
 	r.fetches = map[*peer.Peer]*fetch{}
 	r.timer = c.Env.After(time.Duration(c.Env.Rand.Int64N(int64(eagerPoll))), r.round)
 	return r
@@ -93,6 +96,10 @@ func (r *recovery) round() {
 	r.window.expire()
 	r.intake.losses.expire(r.intake.waiting)
 	r.load.measure()
+	_, down := r.out.uplink.Rates()
+	if r.load.peakBytes > down*fullShare && r.load.meanBytes > down*fullShare/2 {
+		r.downlinkLimits()
+	}
 	r.polls = slices.DeleteFunc(r.polls, func(p poll) bool {
 		if now < p.left+r.wait(p.peer) {
 			return false

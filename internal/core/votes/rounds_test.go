@@ -47,6 +47,14 @@ func TestRoundsOfVotesReachANodeWhoseDownlinkHasRoomForThem(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsPushedAllThatItsDownlinkIsTakenToCarryHasItMeasured(t *testing.T) {
+	w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].down = mbit })
+	w.vote(w.nodes[:1], 800, 4*time.Second)
+	if w.nodes[2].limited == 0 || w.nodes[1].limited > 0 {
+		t.Errorf("the slow node asked %d times, and a fast one %d", w.nodes[2].limited, w.nodes[1].limited)
+	}
+}
+
 func TestAllOfABurstThatNeverCameIsCounted(t *testing.T) {
 	const burst = 5000
 	w := newWorld(t, 2, 0)

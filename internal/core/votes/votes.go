@@ -31,6 +31,8 @@ type Config struct {
 	Crowd   *peer.Crowd
 	// Probe is told of a peer that has fallen silent, so that it can be pinged.
 	Probe func(*peer.Peer)
+	// DownlinkLimits is told that the estimate of the downlink may be keeping votes from the node.
+	DownlinkLimits func()
 	// Judge, if set, is asked about each vote from another node once its signature holds. Only a vote
 	// that it accepts is delivered, relayed or served. It runs on a worker.
 	Judge func(*wire.Vote) chain.Verdict

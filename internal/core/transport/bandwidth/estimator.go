@@ -38,6 +38,8 @@ type Estimator struct {
 	probes   map[uint16]*probe
 	served   env.Bucket
 	gaps     gaps
+	// limitedUntil is when DownlinkLimits may next bring a train forward.
+	limitedUntil env.Time
 }
 
 // direction is the uplink or the downlink.
@@ -104,6 +106,16 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
 		e.onCongestion(&e.down)
 	}
 	e.carried(&e.down, bytes+skipped)
+}
+
+// DownlinkLimits is told that data is held back for the estimate of the downlink. Peers keep within that
+// estimate too, so nothing else would show that the link has recovered.
+func (e *Estimator) DownlinkLimits() {
+	now := e.env.Now()
+	if now >= e.limitedUntil {
+		e.limitedUntil = now + max(fullFor, uplink.Duration(fullBytes, e.down.rate))
+		e.onFull(&e.down)
+	}
 }
 
 // Handle takes a message of the link family.

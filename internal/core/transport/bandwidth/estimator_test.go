@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -223,4 +224,30 @@ func TestATrainThatALagMayHaveStretchedLowersNoEstimate(t *testing.T) {
 			t.Errorf("from peers that lag by %v: %v Mbit/s", lag, r.mbits())
 		}
 	}
+}
+
+// Votes go on coming at the old rate, so the queue is always full and little of a train gets in.
+func TestAFallIsFollowedThoughTheDownlinksQueueStaysFull(t *testing.T) {
+	knownbug.Expect(t, "the downlink is taken for")
+	r := newRig(0, 1000, pipe{mbit: 1000, queue: 2 << 20})
+	r.run(time.Minute)
+	r.down = pipe{mbit: 1, queue: 64_000, burst: 4000}
+	r.clock.Every(2*ms, func() { r.peers[0].link.Send(r.self, wire.Votes, shred) })
+	r.run(20 * time.Second)
+	if down := r.mbits()[1]; down > 4 {
+		t.Errorf("the downlink is taken for %d Mbit/s", down)
+	}
+}
+
+func TestADownlinkWhoseEstimateHoldsBackVotesIsMeasuredAgain(t *testing.T) {
+	seeds(t, "from 1 Mbit", func(t *testing.T, seed byte) {
+		r := newRig(seed, 0, pipe{mbit: 1, queue: 64_000})
+		r.run(5 * time.Minute)
+		r.up.mbit, r.down.mbit = 20, 50
+		r.clock.Every(200*ms, r.DownlinkLimits)
+		r.run(3 * time.Second)
+		if down := r.mbits()[1]; down < 10 {
+			t.Errorf("seed %d: the downlink is taken for %d Mbit/s", seed, down)
+		}
+	})
 }

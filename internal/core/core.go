@@ -111,7 +111,7 @@ func New(c Config) *Node {
 	n.Votes = votes.New(votes.Config{
 		Env: c.Env, Self: ident.KeyOf(c.Key).ID(), Network: c.Network, Suite: c.Suite, Table: n.Overlay, Uplink: n.Uplink,
 		Crowd: n.Overlay.Crowd(), Probe: n.Overlay.Probe, Judge: c.JudgeVote, Deliver: c.OnVote,
-		DownlinkLimits: n.estimator.DownlinkLimits,
+		DownlinkLimits: n.estimator.DownlinkLimits, Ready: n.Chain.Ready,
 	})
 	n.estimator.Start(n.Overlay, n.Uplink, n.strategy.Busy)
 	return n

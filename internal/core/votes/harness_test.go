@@ -57,6 +57,8 @@ type node struct {
 	judge    func(*wire.Vote) chain.Verdict
 	private  []*peer.Peer // for which it is a sentry
 	hidden   bool         // behind sentries
+	// reaches, if set, says with which nodes it can still exchange datagrams.
+	reaches func(*node) bool
 	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
 	// The downlink's queue is empty at drained.
 	choked  float64
@@ -132,7 +134,7 @@ func (n *node) start() {
 	})
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: n.judge,
-		Crowd: crowd, Probe: n.ping, DownlinkLimits: func() { n.limited++ },
+		Crowd: crowd, Probe: n.ping, Ready: func() bool { return true }, DownlinkLimits: func() { n.limited++ },
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {
 				n.early[string(v.Data)]++
@@ -183,7 +185,8 @@ func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, boo
 	n.sent += uplink.WireSize(m)
 	receiver := to.Session.(*node)
 	queueing, fits := receiver.queueDown(uplink.WireSize(m))
-	if n.w.rand.Float64() >= n.w.loss && fits {
+	cut := n.reaches != nil && !n.reaches(receiver) || receiver.reaches != nil && !receiver.reaches(n)
+	if n.w.rand.Float64() >= n.w.loss && fits && !cut {
 		n.w.clock.After(receiver.turnAfter(oneWay+queueing), func() {
 			for _, m := range parsed.Messages {
 				receiver.hear(n, m)

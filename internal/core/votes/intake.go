@@ -94,13 +94,13 @@ func (in *intake) receiveBatch(from *peer.Peer, m *wire.VoteBatch) (fresh int) {
 	return fresh
 }
 
-// receiveHandoff queues a handoff's votes, and reports whether the node takes it on. One that it can
+// receiveHandoff queues a handoff's votes, and reports how many are new and whether the node takes it on. One that it can
 // use nothing of is better left to another delegate.
-func (in *intake) receiveHandoff(from *peer.Peer, m *wire.VoteHandoff) bool {
+func (in *intake) receiveHandoff(from *peer.Peer, m *wire.VoteHandoff) (fresh int, taken bool) {
 	which, d := in.relay.dutyOf(m)
-	_, useful := in.receive(&in.queues[which], from, m.Votes, d)
+	fresh, taken = in.receive(&in.queues[which], from, m.Votes, d)
 	in.schedule()
-	return useful
+	return fresh, taken
 }
 
 // receiveOwn queues a vote that was cast here. Draft has seen to it that there is room.

@@ -29,6 +29,8 @@ type recovery struct {
 	intake *intake
 
 	downlinkLimits func()
+	// polling is told of each round while there are voters.
+	polling func()
 
 	timer  *env.Timer
 	polled env.Time // when the latest round was
@@ -116,11 +118,12 @@ func (r *recovery) round() {
 	}
 	contacts, extra := r.table.Within(ident.Subtree{}), min(2*r.failures+min(r.stalls, maxStalls), maxPolls)
 	r.polled, r.failures = now, 0
-	switch {
-	case len(r.roll.keys) == 0:
+	if len(r.roll.keys) == 0 {
 		r.timer.Reset(Window)
 		return
-	case len(contacts) == 0:
+	}
+	r.polling()
+	if len(contacts) == 0 {
 		r.timer.Reset(eagerPoll)
 		return
 	}

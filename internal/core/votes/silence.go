@@ -6,14 +6,14 @@ import "github.com/larkcast/larkcast/internal/core/env"
 // it from accepting votes that go nowhere. Only answers count: a node can hear peers that do not hear it.
 type silence struct {
 	env *env.Env
-	// waiting says that own votes have been sent since the last answer, first at since.
+	// waiting says that something that needs an answer has been sent since the last answer, first at since.
 	waiting bool
 	since   env.Time
 	// everAnswered is false for a node that has always been alone.
 	everAnswered bool
 }
 
-// sent notes that own votes are on their way to a peer, or would be if there were one.
+// sent notes that something is on its way to a peer, or would be if there were one.
 func (s *silence) sent() {
 	if !s.waiting {
 		s.waiting, s.since = true, s.env.Now()

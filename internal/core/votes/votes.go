@@ -33,6 +33,8 @@ type Config struct {
 	Probe func(*peer.Peer)
 	// DownlinkLimits is told that the estimate of the downlink may be keeping votes from the node.
 	DownlinkLimits func()
+	// Ready reports whether the node is ready.
+	Ready func() bool
 	// Judge, if set, is asked about each vote from another node once its signature holds. Only a vote
 	// that it accepts is delivered, relayed or served. It runs on a worker.
 	Judge func(*wire.Vote) chain.Verdict
@@ -53,6 +55,7 @@ type Votes struct {
 	recovery *recovery
 	server   *server
 	acks     *acks
+	upstream *upstream
 }
 
 // Status describes the vote broadcast. Drops are in the Env's counters.
@@ -75,7 +78,9 @@ func New(c Config) *Votes {
 	v.caster = newCaster(out, v.roll, v.window, v.intake)
 	v.acks = newAcks(out)
 	v.server = newServer(out, v.window, v.relay.outbox)
+	v.upstream = &upstream{env: c.Env, table: c.Table, load: v.load, ready: c.Ready, silence: silence{env: c.Env}}
 	v.recovery = newRecovery(c, out, v.roll, v.window, v.load, v.intake)
+	v.recovery.polling = v.upstream.polling
 	return v
 }
 
@@ -88,6 +93,10 @@ func (v *Votes) SetNetwork(n *network.Network) {
 
 // Handle takes every message of the votes family.
 func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
+	if v.upstream.refuses(from) {
+		v.env.Count("drop_vote_sentry_cut_off")
+		return
+	}
 	switch m := m.(type) {
 	case *wire.VoteBatch:
 		fresh := v.intake.receiveBatch(from, m)
@@ -99,16 +108,18 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 			v.env.Count("drop_vote_malformed")
 			return
 		}
-		v.acks.answer(from, m, v.intake.receiveHandoff(from, m))
+		fresh, taken := v.intake.receiveHandoff(from, m)
+		v.upstream.took(from, fresh)
+		v.acks.answer(from, m, taken)
 	case *wire.VoteAck:
-		v.relay.outbox.silence.answered()
+		v.answered(from)
 		v.relay.handoffs.answered(from, m)
 	case *wire.VoteTally:
 		if m.Poll && !v.server.answerPoll(from, v.recovery.ripeEnd()) {
 			return
 		}
 		if !m.Poll {
-			v.relay.outbox.silence.answered()
+			v.answered(from)
 		}
 		v.window.told(from, m)
 		v.intake.losses.told(m)
@@ -116,6 +127,12 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 	case *wire.VoteWant:
 		v.server.answerWant(from, m)
 	}
+}
+
+// answered notes that a peer hears this node.
+func (v *Votes) answered(from *peer.Peer) {
+	v.relay.outbox.silence.answered()
+	v.upstream.answered(from)
 }
 
 // Yield tells that the node is at work on a block. If it lags, votes will wait.

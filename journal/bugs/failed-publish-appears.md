@@ -22,6 +22,8 @@ A save that cannot be [taken back](refused-block-uses-number.md) fails with `Err
 
 The block can still appear after such an error. The start could drop an own block that the table lacks, but that would lose a confirmed block whenever a table is cut short. Nor would it make the outcome known: a table's write may reach the disk though its sync fails.
 
+The finder's script accepted only that the block is nowhere, though its note proposed this very error. A model that did not write the fix fitted it: it now also accepts `unknown_outcome` with the right number and hash, if all nodes then hold the block and other bytes are refused. The release fails that script, and this code passes it. Some of its runs end early because the file system is still shut down after it is mounted again, which no node can help.
+
 ## Cost
 
 Clients have one more error code to know.

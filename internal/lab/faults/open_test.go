@@ -24,6 +24,10 @@ var openSchedules = map[string]check.Kind{
 	"2243":      check.Flood,
 	"504850":    check.Flood,
 	"88300053f": check.Flood,
+	// Not traced: under a tight rate limit, slots that have queued up are confirmed late. And a node is unready for 84 ms.
+	"81h":  check.Slow,
+	"139h": check.Slow,
+	"569h": check.Slow,
 	// The producer is the only honest relay.
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.

@@ -24,6 +24,7 @@ var (
 	fullSize  = flag.Bool("full-size", false, "give the schedules 1.5 MB blocks")
 	promises  = flag.Int("promises", check.Promises, "hold the schedules to the promises up to this one")
 	basic     = flag.Bool("basic", false, "leave the reads and the scenes out of the schedules")
+	hardship  = flag.Bool("hardship", false, "give the schedules a tight rate limit and a crash loop")
 	logs      = flag.Bool("logs", false, "print the faults and what the nodes log")
 	long      = flag.Bool("long", false, "run the tests that take minutes")
 )
@@ -116,7 +117,7 @@ func TestRandomSchedules(t *testing.T) {
 	}
 	for load, count := range counts {
 		for seed := *first + index; seed < *first+count; seed += shards {
-			all = append(all, schedule{seed, faults.Load(load), *withVotes || *gathered, *basic})
+			all = append(all, schedule{seed, faults.Load(load), *withVotes || *gathered, *basic, *hardship})
 		}
 	}
 	sweep(t, all)
@@ -153,19 +154,29 @@ func TestSchedulesThatWereOnceUnreadyForNothing(t *testing.T) {
 	sweep(t, named("77101668", "77200082", "77200420", "88101079"))
 }
 
+func TestSchedulesWithATightLimitAndACrashLoop(t *testing.T) {
+	var all []schedule
+	for seed := range uint64(8) {
+		all = append(all, schedule{seed: seed + 1, hardship: true})
+	}
+	sweep(t, all)
+}
+
 // schedule names one random schedule.
 type schedule struct {
-	seed  uint64
-	load  faults.Load
-	votes bool
-	basic bool // without the reads and the scenes
+	seed     uint64
+	load     faults.Load
+	votes    bool
+	basic    bool // without the reads and the scenes
+	hardship bool
 }
 
 func (s schedule) String() string {
 	return fmt.Sprintf("seed=%d,full-size=%v", s.seed, s.load == faults.Full)
 }
 
-// short is the seed, followed by f if the blocks are full size, by v if there are votes and by g if those are gathered.
+// short is the seed, followed by f if the blocks are full size, by v if there are votes, by g if those are gathered
+// and by h for hardship.
 func (s schedule) short() string {
 	name := fmt.Sprint(s.seed)
 	if s.load == faults.Full {
@@ -177,13 +188,17 @@ func (s schedule) short() string {
 	if s.load == faults.Gathered {
 		name += "g"
 	}
+	if s.hardship {
+		name += "h"
+	}
 	return name
 }
 
 // named is the inverse of short.
 func named(names ...string) (all []schedule) {
 	for _, name := range names {
-		s := schedule{seed: must(strconv.ParseUint(strings.TrimRight(name, "fvg"), 10, 64)), votes: strings.Contains(name, "v")}
+		s := schedule{seed: must(strconv.ParseUint(strings.TrimRight(name, "fvgh"), 10, 64)), votes: strings.Contains(name, "v")}
+		s.hardship = strings.Contains(name, "h")
 		switch {
 		case strings.Contains(name, "f"):
 			s.load = faults.Full
@@ -202,6 +217,9 @@ func (s schedule) draw() *faults.Trial {
 	}
 	if !s.basic {
 		trial.AddScenes(s.load)
+	}
+	if s.hardship {
+		trial.AddHardship()
 	}
 	return trial
 }

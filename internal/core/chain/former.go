@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // ending is where the history of a former producer ends. Nobody says where, and nothing in a block proves when it
@@ -36,8 +37,8 @@ type removal struct {
 	at  env.Time
 }
 
-// noteRemovals remembers the producers that a new list lacks. At a start it cannot know when the former ones were removed, and
-// takes it to be now for those of which it still holds blocks.
+// noteRemovals remembers the producers that a new list lacks. At a start it takes the removal to be now for the
+// former ones of which it still holds blocks. If the store has recorded their removal, recallEnding corrects that.
 func (c *Chain) noteRemovals(next *network.Network) {
 	ps, now := &c.producers, c.Env.Now()
 	note := func(key ident.Key) { ps.removed[wire.ProducerOf(key)] = removal{key, now} }
@@ -78,6 +79,29 @@ func (c *Chain) newEnding(l *log) (e ending) {
 		e.deadline, e.ceiling = r.at+c.Store.Window(), e.end+c.blocksIn(unseen+liveBurst)
 	}
 	return e
+}
+
+// recallEnding gives a new log the deadline and the ceiling of an earlier run, so that a restart does not renew them.
+func (c *Chain) recallEnding(l *log) {
+	if stored := c.Store.Removal(l.key); l.former && stored.Ceiling > 0 {
+		l.deadline, l.ceiling = stored.Deadline, stored.Ceiling
+	}
+}
+
+// unsavedRemoval returns what the store is to keep of a log's ending, and whether it has something else.
+func (c *Chain) unsavedRemoval(l *log) (r store.Removal, unsaved bool) {
+	r.Producer = l.key
+	if l.former && l.ceiling > 0 {
+		r.Deadline, r.Ceiling = l.deadline, l.ceiling
+	}
+	return r, r != c.Store.Removal(l.key)
+}
+
+// saveEnding has a log's deadline and ceiling written if they have changed.
+func (c *Chain) saveEnding(l *log) {
+	if _, unsaved := c.unsavedRemoval(l); unsaved {
+		c.saveSoon(l)
+	}
 }
 
 // blocksIn returns how many blocks a producer's rate limit allows in a time.

@@ -37,6 +37,7 @@ func (c *Chain) SetNetwork(n *network.Network) {
 		key, listed := c.listed(name)
 		closed, unlisted := l.closed(), l.unlisted
 		c.classify(l)
+		c.saveEnding(l)
 		if listed && key != l.key {
 			delete(ps.byName, name)
 			c.setSum(l, sums{})
@@ -140,6 +141,8 @@ func (c *Chain) newLog(key ident.Key) *log {
 	l := &log{key: key, name: wire.ProducerOf(key)}
 	c.producers.byName[l.name] = l
 	c.classify(l)
+	c.recallEnding(l)
+	c.saveEnding(l)
 	c.refresh(l)
 	l.settled, l.rises = l.riseAt(0), nil
 	if latest := c.Store.Latest(key); latest != nil {

@@ -25,12 +25,12 @@ const (
 type upkeep struct {
 	running  bool
 	failed   bool      // the last change did
-	unsaved  []*log    // those with a base or a latest header that the store may lack
+	unsaved  []*log    // those with a base, a latest header or a removal that the store may lack
 	revision uint64    // of the store, up to which the logs have been refreshed
 	faultAt  *env.Time // when a read of the disk last failed, or nil
 }
 
-// saveSoon has a log's new base or latest header written.
+// saveSoon has a log's new base, latest header or removal written.
 func (c *Chain) saveSoon(l *log) {
 	if !l.dirty {
 		l.dirty, c.upkeep.unsaved = true, append(c.upkeep.unsaved, l)
@@ -104,7 +104,7 @@ func (c *Chain) refreshChanged() {
 	}
 }
 
-// unsavedHeads returns a change that writes the bases and latest headers found so far, or nil if none
+// unsavedHeads returns a change that writes the bases, latest headers and removals found so far, or nil if none
 // is due. A new store gets all its bases at once, because its streams start with the first.
 func (c *Chain) unsavedHeads() func() error {
 	begun := c.Store.Begun()
@@ -112,13 +112,18 @@ func (c *Chain) unsavedHeads() func() error {
 		return nil
 	}
 	var (
-		bases   []store.Position
-		headers []*block.Header
-		left    []*log
+		bases    []store.Position
+		headers  []*block.Header
+		removals []store.Removal
+		left     []*log
 	)
 	for _, l := range c.upkeep.unsaved {
 		c.refresh(l)
-		if l.dirty = l.newBase != nil || l.newLatest != nil; l.dirty {
+		removal, unsaved := c.unsavedRemoval(l)
+		if unsaved {
+			removals = append(removals, removal)
+		}
+		if l.dirty = l.newBase != nil || l.newLatest != nil || unsaved; l.dirty {
 			left = append(left, l)
 		}
 		if l.newBase != nil {
@@ -128,11 +133,14 @@ func (c *Chain) unsavedHeads() func() error {
 			headers = append(headers, l.newLatest)
 		}
 	}
-	if c.upkeep.unsaved = left; begun && len(bases)+len(headers) == 0 {
+	if c.upkeep.unsaved = left; begun && len(bases)+len(headers)+len(removals) == 0 {
 		return nil
 	}
 	return func() error {
 		if err := c.Store.SaveHeaders(headers...); err != nil {
+			return err
+		}
+		if err := c.Store.SetRemovals(removals...); err != nil {
 			return err
 		}
 		return c.Store.BeginAfter(bases...)

@@ -18,9 +18,10 @@ type heads struct {
 	Balance    int64         `json:"balance,omitempty"`
 	Peers      []Peer        `json:"peers,omitzero"` // nil leaves them as they are
 	Runs       []run         `json:"runs,omitempty"`
-	BeforeBase []Position    `json:"floors,omitempty"`  // the key is format 1's; of two for one producer the later counts
-	Evicted    []Position    `json:"evicted,omitempty"` // likewise
-	Latest     [][]byte      `json:"latest,omitempty"`  // of two for one producer the higher counts
+	BeforeBase []Position    `json:"floors,omitempty"`   // the key is format 1's; of two for one producer the later counts
+	Evicted    []Position    `json:"evicted,omitempty"`  // likewise
+	Latest     [][]byte      `json:"latest,omitempty"`   // of two for one producer the higher counts
+	Removals   []Removal     `json:"removals,omitempty"` // of two for one producer the later counts
 	// Damaged are the blocks that a read found damaged and that were not saved since. Open reads them again.
 	Damaged []block.Ref `json:"damaged,omitempty"`
 }
@@ -45,6 +46,9 @@ func (state *heads) include(h *history) {
 	}
 	if h.evicted.Seq > h.beforeBase.Seq {
 		state.Evicted = append(state.Evicted, h.evicted)
+	}
+	if h.removal.Ceiling > 0 {
+		state.Removals = append(state.Removals, h.removal)
 	}
 	if h.latest != nil {
 		state.Latest = append(state.Latest, appendHeader(nil, h.latest))
@@ -105,6 +109,9 @@ func (s *Store) applyHeads(state heads) {
 	}
 	for _, last := range state.Evicted {
 		s.edit(last.Producer).evicted = last
+	}
+	for _, r := range state.Removals {
+		s.edit(r.Producer).removal = r
 	}
 	for _, encoded := range state.Latest {
 		if header, ok := parseHeader(encoded); ok {

@@ -48,6 +48,7 @@ type history struct {
 	unwritten  bool     // it is in Store.unwritten
 	lowered    bool     // the journal may have a higher base, so even base 1 has to be written
 
+	removal  Removal
 	unlisted bool
 	// evicted is the last block that was dropped early for being unlisted. It stands in for beforeBase only
 	// while the key is, so that those blocks are fetched again should it return.

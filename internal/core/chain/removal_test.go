@@ -1,0 +1,69 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+func TestARestartDoesNotRenewWhatARemovedKeyMayAdd(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay time.Duration
+		most  uint64
+	}{
+		"the ceiling":  {delay: time.Minute, most: 13}, // its block, and its rate for the 10 s of a burst
+		"the deadline": {delay: window + time.Minute, most: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 12, 1)
+			w.setNetwork(w.nodes, func(n *network.Network) { n.Limits.BlocksPerSecond = 1 })
+			last := w.history(1, 1, 100)[0]
+			accomplices, honest := w.nodes[:4], w.nodes[4:]
+			w.setNetwork(honest, removing)
+			w.run(c.delay)
+			for _, n := range honest {
+				n.restart(nil)
+				w.ready(n)
+			}
+			w.extend(last, 30, accomplices)
+			w.run(30 * time.Second)
+			for _, n := range honest {
+				if head := n.Store.Head(last.Producer); head > c.most {
+					t.Fatalf("node %d holds its blocks up to %d", n.index, head)
+				}
+			}
+		})
+	}
+}
+
+func TestAKeyThatIsListedAgainIsNotHeldToItsFirstRemoval(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	listed := *w.network
+	w.history(1, 1, 100)
+	w.setNetwork(w.nodes, removing)
+	w.run(window + time.Minute)
+	w.setNetwork(w.nodes, func(n *network.Network) { *n = listed })
+	w.run(10 * time.Second)
+	w.spread(w.nodes[0].publish(100))
+	w.isolate(0, 1, 2, 3)
+	last := w.nodes[0].publish(100)
+	w.setNetwork(w.nodes, removing)
+	w.run(2 * time.Second)
+	w.isolate()
+	for _, n := range w.nodes[4:] {
+		n.restart(nil)
+	}
+	w.spread(last)
+}
+
+// See journal/bugs/removed-producers-block-excluded.md.
+func TestARemovedProducersConfirmedBlockSpreadsThoughAReplicaIsGone(t *testing.T) {
+	knownbug.Expect(t, "every node has the blocks")
+	w, last := partedWorld(t, 10, 1)
+	w.nodes[3].kill()
+	w.setNetwork(w.nodes, removing)
+	w.isolate()
+	w.spread(last)
+}

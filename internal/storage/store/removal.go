@@ -1,0 +1,41 @@
+package store
+
+import (
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// Removal is how far a producer's history could still grow when its key was removed: until Deadline, and up to
+// the number Ceiling. With a Ceiling of zero there is no removal. The deadline does not count the node's downtime.
+type Removal struct {
+	Producer ident.Key `json:"producer"`
+	Deadline env.Time  `json:"deadline_ns"` // by the store's clock on disk, and by the caller's elsewhere
+	Ceiling  uint64    `json:"ceiling"`
+}
+
+// SetRemovals durably replaces the removals of some producers.
+func (s *Store) SetRemovals(removals ...Removal) error {
+	if len(removals) == 0 {
+		return nil
+	}
+	return s.write(func() error {
+		change := s.heads()
+		for _, r := range removals {
+			r.Deadline += s.epoch
+			change.Removals = append(change.Removals, r)
+		}
+		return s.writeHeads(change)
+	})
+}
+
+// Removal returns what SetRemovals recorded for a producer.
+func (s *Store) Removal(producer ident.Key) Removal {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r := s.of(producer).removal
+	if r.Ceiling == 0 {
+		return Removal{Producer: producer}
+	}
+	r.Deadline -= s.epoch
+	return r
+}

@@ -13,8 +13,8 @@ func TestARestartDoesNotRenewWhatARemovedKeyMayAdd(t *testing.T) {
 		delay time.Duration
 		most  uint64
 	}{
-		"the ceiling":  {delay: time.Minute, most: 13}, // its block, and its rate for the 10 s of a burst
-		"the deadline": {delay: window + time.Minute, most: 1},
+		"the ceiling":  {delay: time.Minute, most: 13},           // its block, and its rate for the 10 s of a burst
+		"the deadline": {delay: window + 6*time.Minute, most: 1}, // a crash takes up to 5 minutes off the store's clock
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 12, 1)

@@ -134,11 +134,12 @@ func (l *ledger) start() {
 
 func (l *ledger) note(items ...store.Item) {
 	for i, err := range l.store.SaveAll(items, l.now) {
-		if err == nil {
+		switch {
+		case err == nil:
 			l.saved = append(l.saved, items[i])
-		} else if errors.Is(err, durable.ErrUnknown) {
+		case errors.Is(err, durable.ErrUnknown):
 			l.unknown++
-		} else {
+		default:
 			l.refused = append(l.refused, items[i])
 		}
 	}

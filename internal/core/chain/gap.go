@@ -19,6 +19,9 @@ const (
 	// vetoFor is how long a minority can prevent a gap while it delivers nothing. Longer is safer
 	// for an overloaded holder, and lets a liar hold up a stream for longer.
 	vetoFor = 30 * time.Second
+	// diskPatience is how long after a fault blocks that the disk fails to read count as perhaps held.
+	// Longer rides out longer faults, and delays the gap when they are lost.
+	diskPatience = 2 * time.Minute
 )
 
 // reply is what a peer has said of the range that a search asks about.
@@ -110,10 +113,29 @@ func (c *Chain) reviewGap(l *log, s *gapSearch) {
 	}
 	c.addInquiries(l, s)
 	c.inquire(l, s)
-	if c.nobodySupplies(l, s, lapsed) {
+	if c.nobodySupplies(l, s, lapsed) && !c.awaitsDisk(l, first, s.hole.Last) {
 		c.Store.SetGone(s.hole)
 		l.gap = nil
 	}
+}
+
+// awaitsDisk reports whether the node cannot tell yet if its own disk has blocks of a hole.
+func (c *Chain) awaitsDisk(l *log, first, last uint64) bool {
+	if !c.Store.MayReturn(l.key, first, last) {
+		return false
+	}
+	c.noteDamage() // the fault may be newer than the last review
+	at := c.upkeep.faultAt
+	return at != nil && c.Env.Now()-*at < diskPatience
+}
+
+// canAnswerSearch reports whether the node knows enough to answer a peer's search, in which an empty list means no.
+func (c *Chain) canAnswerSearch(from *peer.Peer, m *wire.List) bool {
+	l := c.producers.byName[m.Producer]
+	if l != nil && len(m.Spans) == 1 && c.awaitsDisk(l, m.Spans[0].First, m.Spans[0].Last) {
+		return false
+	}
+	return c.searchedFor(from, m)
 }
 
 // addInquiries adds the nodes that are to be asked.
@@ -168,7 +190,7 @@ func (c *Chain) inquire(l *log, s *gapSearch) {
 			q.due = now + goneAfter/2 // nothing can be fetched, and this may last for the whole retention
 		}
 		c.Uplink.Send(q.peer, wire.Control, &wire.List{
-			Producer: l.name, Nonce: q.nonce, Search: c.Table.BehindSentries(),
+			Producer: l.name, Nonce: q.nonce, Search: true,
 			Spans: []wire.Span{{First: s.hole.First, Last: q.last}},
 		})
 	}

@@ -1,7 +1,9 @@
 package chain_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -191,4 +193,46 @@ func TestAMissingBlockOfADeletedKeyEndsInAGapOnceNobodyHasIt(t *testing.T) {
 	}
 	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
 	w.nodes[1].wantStream(time.Minute, 2, 3, 3)
+}
+
+// hideSegments moves a node's segment files away, and returns what brings them back.
+func (n *node) hideSegments() (restore func()) {
+	files, err := n.disk.List()
+	rename := func(from, to string) {
+		for name := range files {
+			if strings.HasSuffix(name, ".seg") {
+				err = errors.Join(err, n.disk.Rename(name+from, name+to))
+			}
+		}
+		if err != nil {
+			n.world.t.Fatal(err)
+		}
+	}
+	rename("", ".away")
+	return func() { rename(".away", "") }
+}
+
+func TestBlocksThatADiskFailsToReadForAWhileAreNoGap(t *testing.T) {
+	for _, ownDisk := range []bool{true, false} {
+		w, reader, archive := archiveWorld(t, 4, 1, 2, 3, 4)
+		if ownDisk {
+			reader = archive
+		}
+		first := archive.Store.Versions(w.nodes[0].key, 1)[0]
+		w.clock.After(8*time.Second, archive.hideSegments())
+		if _, err := archive.Store.Read(first); err == nil {
+			t.Fatal("the block still reads")
+		}
+		reader.wantStream(time.Minute, 6)
+	}
+}
+
+func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
+	w, _, archive := archiveWorld(t, 4, 1, 2, 3, 4)
+	first := archive.Store.Versions(w.nodes[0].key, 1)[0]
+	archive.hideSegments()
+	if _, err := archive.Store.Read(first); err == nil {
+		t.Fatal("the block still reads")
+	}
+	archive.wantStream(3*time.Minute, 0, 1, 4)
 }

@@ -128,7 +128,7 @@ func (c *Chain) onList(from *peer.Peer, m *wire.List) {
 		c.Env.Count("drop_list_malformed")
 		return
 	}
-	if m.Search && !c.searchedFor(from, m) {
+	if m.Search && !c.canAnswerSearch(from, m) {
 		return // the peer repeats its List
 	}
 	limit := maxEntries

@@ -118,7 +118,7 @@ type List struct {
 	Producer Producer
 	Nonce    uint32
 	Forks    bool // also those of the conflicts that Head.Forks sums up
-	// Search asks a sentry to look for the blocks among its own peers before it says that it has none.
+	// Search says that an empty answer may make a gap. A sentry first looks among its own peers.
 	Search bool
 	Spans  []Span
 }

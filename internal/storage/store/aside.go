@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // A block that does not read back is set aside: it leaves the index, so that it is fetched again, but it keeps
@@ -20,7 +21,9 @@ type aside struct {
 	*entry
 	// absent says that no read has failed: the file was too short for the block, or not there.
 	absent bool
-	tries  int // reads since then
+	// garbled says that a read has worked, and brought other bytes.
+	garbled bool
+	tries   int // reads since then
 }
 
 // setAside takes an entry out of the index, and reports whether it was still there.
@@ -53,6 +56,33 @@ func (s *Store) keepAside(h *history, e *entry, absent bool) {
 	if !absent && len(s.unhealed) < maxDamaged {
 		s.unhealed[e.header.Ref()] = true
 	}
+}
+
+// noteGarbled notes that an entry which is set aside has been read, with other bytes.
+func (s *Store) noteGarbled(e *entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.of(e.header.Producer).aside[e.header.Seq] {
+		a.garbled = a.garbled || a.entry == e
+	}
+}
+
+// MayReturn reports whether a block of the hole that begins at first, up to last, may lie intact on the disk,
+// in a file that is absent or fails to read.
+func (s *Store) MayReturn(producer ident.Key, first, last uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.of(producer)
+	if h.firstLacking(first) != first {
+		return false
+	}
+	last = h.lackingThrough(first, last)
+	for seq, versions := range h.aside {
+		if first <= seq && seq <= last && slices.ContainsFunc(versions, func(a *aside) bool { return !a.garbled }) {
+			return true
+		}
+	}
+	return len(s.stats.Unread) > 0
 }
 
 // forgetAside lets go of those blocks with one number that are set aside and match. The caller holds mu.

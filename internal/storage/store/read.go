@@ -24,6 +24,9 @@ func (s *Store) Read(h *block.Header) ([]byte, error) {
 			return body, err
 		}
 		if s.setAside(e, false) {
+			if err == nil {
+				s.noteGarbled(e)
+			}
 			_ = s.write(func() error { return s.writeHeads(s.heads()) }) // else the next change of the heads records it
 			// If its file is gone, so are its neighbours, and they are fetched together. Prune tries again.
 			_ = s.write(s.checkFiles)

@@ -94,6 +94,7 @@ func (n *Node) streamAfter(cursor stream.Cursor) *BlockStream {
 	ahead := slices.DeleteFunc(cursor.Positions(), func(at store.Position) bool { return !n.store.Ahead(at) })
 	s := &BlockStream{node: n, follower: stream.Follow(n.store, cursor), opened: time.Now(), ahead: ahead}
 	s.follower.WaitForBlocks(func() time.Duration { return time.Since(s.opened) }, func() bool { return n.Ready() == nil })
+	s.follower.ShareWaits(&n.waits, s.opened)
 	return s
 }
 

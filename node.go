@@ -32,6 +32,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/answers"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // readyPoll is how often WaitReady asks the core.
@@ -55,6 +56,7 @@ type Node struct {
 	members membership
 	folder  folder
 	ballots ballots
+	waits   stream.Waits
 	// outcomes has those of the pending blocks. Only the event loop uses it.
 	outcomes map[block.Ref]*outcome
 	waiting  sync.Map // its keys are the streams that wait in Next, and were opened ahead of the node

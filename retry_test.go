@@ -173,8 +173,10 @@ func TestAfterALostDiskOldBytesAreNeitherSwallowedNorRepeated(t *testing.T) {
 	u.isRefused(draftOf("tick"), 1, 3)
 	u.gets(draftOf("fresh"), 3)
 	u.isRefused(larkcast.Draft{Body: []byte("tick"), RequestID: "mine", Retry: true}, 1, 4)
-	u.gets(draftOf("tick"), 4)
-	u.isRefused(draftOf("tock"), 2, 5) // the loss may have cut off the last request
+	u.isRefused(draftOf("tick"), 1, 4) // the loss may have cut off any request
+	u.isRefused(draftOf("tock"), 2, 4)
+	u.gets(larkcast.Draft{Seq: 4, Body: []byte("tick")}, 4)
+	u.gets(draftOf("tick"), 5)
 }
 
 func TestTheFirstFormatOfTheAnswersIsRead(t *testing.T) {

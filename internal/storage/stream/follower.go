@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -24,7 +25,8 @@ type Follower struct {
 	asker   store.Asker
 	started bool
 	ended   bool
-	patient func() bool // see WaitForBlocks
+	patient func(waited time.Duration) bool // see WaitForBlocks
+	waited  func(number) time.Duration      // see ShareWaits
 	// proposed is the checkpoint that the node was checking when the stream was opened.
 	proposed []store.Position
 
@@ -51,6 +53,7 @@ type lane struct {
 	doubts    doubts
 	descent   descent
 	told      map[uint64][]ident.Hash // the conflicts as the application knows them
+	waited    time.Duration           // how long earlier streams had waited for the block that it waits for
 }
 
 // Follow returns the stream of what comes after a cursor. An empty cursor asks for every
@@ -64,7 +67,8 @@ func Follow(s *store.Store, after Cursor) *Follower {
 // FollowFromStart returns a stream that begins where the node's history does, with a Start event.
 func FollowFromStart(s *store.Store) *Follower {
 	return &Follower{
-		store: s, asker: s.NewAsker(), patient: func() bool { return false }, proposed: s.Proposed(),
+		store: s, asker: s.NewAsker(), proposed: s.Proposed(),
+		patient: func(time.Duration) bool { return false }, waited: func(number) time.Duration { return 0 },
 		lanes: map[ident.Key]*lane{}, gone: map[ident.Key]*lane{},
 	}
 }

@@ -24,7 +24,7 @@ const (
 // WaitForBlocks lets a stream put off naming a replacement until its age is Patience and its node is ready.
 // Otherwise a node that is one block behind a position would give a false alarm.
 func (f *Follower) WaitForBlocks(age func() time.Duration, ready func() bool) {
-	f.patient = func() bool { return age() < Patience || !ready() }
+	f.patient = func(waited time.Duration) bool { return waited+age() < Patience || !ready() }
 }
 
 // Waiting reports whether the stream may have something to say later, though the store does not change.
@@ -32,9 +32,13 @@ func (f *Follower) Waiting() bool { return len(f.waiting) > 0 }
 
 // endWaits has the lanes reviewed whose wait is over.
 func (f *Follower) endWaits() {
-	if f.Waiting() && !f.patient() {
-		f.stale, f.waiting = append(f.stale, f.waiting...), nil
-	}
+	f.waiting = slices.DeleteFunc(f.waiting, func(l *lane) bool {
+		over := !f.patient(l.waited)
+		if over {
+			f.stale = append(f.stale, l)
+		}
+		return over
+	})
 }
 
 // judgeReplacements names the next replacement that the application's lineage does not lead back to.
@@ -72,7 +76,12 @@ func (f *Follower) awaitsLinks(l *lane, seq uint64, mark store.Mark) bool {
 	if !f.holds(l, seq+1, min(mark.Seq, f.store.Base(l.Producer)-1)) {
 		return true
 	}
-	if !f.patient() {
+	lacking := max(seq+1, f.store.Base(l.Producer))
+	if held, found := f.store.RangeFrom(l.Producer, lacking); found && held.First <= lacking {
+		lacking = held.Last + 1
+	}
+	l.waited = f.waited(number{l.Producer, lacking})
+	if !f.patient(l.waited) {
 		return false
 	}
 	if !slices.Contains(f.waiting, l) {

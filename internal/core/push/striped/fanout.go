@@ -81,6 +81,7 @@ func (f *flight) plan() *fanOut {
 	now, neighbours := f.Env.Now(), f.neighbours()
 	own, _ := f.Uplink.Rates()
 	uplinks := []float64{own}
+	working := 1.0 // relays, each by its score: one that does no work is no part of the mean
 	var linked, unlinked []*peer.Peer
 	for _, p := range neighbours {
 		switch {
@@ -90,6 +91,7 @@ func (f *flight) plan() *fanOut {
 			unlinked = append(unlinked, p)
 		case p.Usable(now):
 			uplinks = append(uplinks, route.Uplink(p)*p.Score(now))
+			working += p.Score(now)
 		}
 	}
 	tree := f.id.Subtree(f.Table.Depth())
@@ -106,7 +108,7 @@ func (f *flight) plan() *fanOut {
 	bound, detour := usableBound*beta*size*float64(f.router.Buckets(f.Table.Depth())), f.farRoundTrips(0.5)
 	try := func(step int) (inTime, spread bool) {
 		f.fan.time = time.Duration(step) * planStep
-		left, relays := all, float64(min(len(uplinks), pushed))
+		left, relays := all, min(working, float64(pushed))
 		for _, g := range f.fan.groups {
 			bytes, delegates := f.share(g, f.fan.time-detour, pushed)
 			left, relays = left-bytes, relays+delegates

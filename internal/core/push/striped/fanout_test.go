@@ -115,3 +115,31 @@ func TestParityReachesReachableMembersThroughAMemberWithNoLinks(t *testing.T) {
 		t.Errorf("parity went to %d delegates and %d leaves", len(delegates[1]), len(leaves[1]))
 	}
 }
+
+func TestRelaysThatDoNoWorkAreNotCountedOnToKeepTheMean(t *testing.T) {
+	r, b := newRig(60, 0), newSample(0, 300_000, 2)
+	var links []uint32
+	for _, p := range r.peers[40:] {
+		links = append(links, p.Tag())
+	}
+	slices.Sort(links)
+	for i, p := range r.peers {
+		switch {
+		case i < 20:
+			p.UpKbit = 1_000_000
+		case i < 40:
+			p.Blame(r.Env.Now())
+			p.Blame(r.Env.Now())
+		default:
+			p.Reachable, p.Links, p.UpKbit = false, links, 10_000
+		}
+	}
+	r.hand(b, 0)
+	fannedOut := 0
+	for _, g := range r.order[0].plan().groups {
+		fannedOut += g.end - g.first
+	}
+	if fannedOut == 0 {
+		t.Error("21 relays are left to push to 60 members")
+	}
+}

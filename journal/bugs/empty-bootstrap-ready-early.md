@@ -24,4 +24,6 @@ Making only the bootstrap node wait is not enough: an empty joiner gets ready by
 
 ## Cost
 
-A new network cannot be told from one that lost its disks, so its first start takes 5 s longer. Restarts, and joins to a running network, take as long as before.
+A new network cannot be told from one that lost its disks, so its first start waits too. With five nodes on loopback, in three runs each, a new network was ready after 5.4 s (before: 1.2 s), and a wiped bootstrap node after 5.2 s (0.1 s). A restart (0.1 s), a join (1.1 s) and a restart of all (0.3 s) took as long as before.
+
+The first form of the fix also made each restart of a network of one take 5 s, which the case `torn-tails` showed. A sole bootstrap node that has kept its store and has no caller no longer waits (`TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk`).

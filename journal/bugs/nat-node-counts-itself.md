@@ -12,7 +12,7 @@ Partly, a node kept itself in its memory for an hour after it had found that it 
 
 ## Fix
 
-Only the first part is fixed: a node that has made its check and is not dialable stops counting itself at once. Four of those five schedules still need the allowance, so it stays.
+Only the first part is fixed: a node that has made its check and is not dialable stops counting itself at once. Four of the 400 schedules still need the allowance, so it stays.
 
 ## Test
 

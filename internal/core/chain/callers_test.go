@@ -51,3 +51,15 @@ func TestLateFirstAnswersDoNotProlongAStart(t *testing.T) {
 		t.Errorf("with nothing to catch up, the start took %v", took)
 	}
 }
+
+func TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk(t *testing.T) {
+	w := idleWorld(t, 1, 1)
+	w.seedListed = true
+	n := w.nodes[0]
+	if took := n.timeToReady(nil); took < 5*time.Second {
+		t.Errorf("its first start took %v", took)
+	}
+	if took := n.timeToReady(nil); took > time.Second {
+		t.Errorf("its restart took %v", took)
+	}
+}

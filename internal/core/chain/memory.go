@@ -18,6 +18,9 @@ const (
 	// A peer is forgotten when the node has been running for forgetAfter without it. Shorter lets the
 	// small side of a partition take itself for the network sooner, and longer counts more that have left.
 	forgetAfter = time.Hour
+	// keysPerAddress is how many nodes are remembered at one address: the one there, and one that may have moved away.
+	// With more, the dead keys of a machine that is made anew again and again could outnumber the living.
+	keysPerAddress = 2
 	// rememberEvery is how often a list is revised that is full, or has no newcomer.
 	rememberEvery = 5 * time.Minute
 )
@@ -164,9 +167,11 @@ func (c *Chain) remember() {
 		all = append(all, store.Peer{Key: p.Key, Addr: p.Addr})
 		m.seen[p.Key] = now
 	}
-	for _, old := range m.others {
-		superseded := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key })
-		if hasKey(old) && c.lately(old.Key) && !superseded {
+	latestFirst := func(a, b store.Peer) int { return cmp.Compare(m.seen[b.Key], m.seen[a.Key]) }
+	for _, old := range slices.SortedStableFunc(slices.Values(m.others), latestFirst) {
+		present := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key })
+		crowded := count(all, func(p store.Peer) bool { return p.Addr == old.Addr }) >= keysPerAddress
+		if hasKey(old) && c.lately(old.Key) && !present && !crowded {
 			all = append(all, old)
 		}
 	}

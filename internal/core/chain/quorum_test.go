@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -209,4 +210,27 @@ func TestANodeThatFindsItselfBehindNATStopsCountingItself(t *testing.T) {
 	if w.clock.RunUntil(time.Minute, n.Ready) {
 		t.Error("it and one of two others made a quorum")
 	}
+}
+
+func TestANodeThatIsMadeAnewAgainAndAgainDoesNotOutnumberTheOthers(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	anew := w.nodes[3]
+	for i := range 6 {
+		anew.kill()
+		anew.private = keyOf(100 + i)
+		anew.key = ident.KeyOf(anew.private)
+		for _, n := range w.nodes {
+			delete(n.peers, anew.index)
+		}
+		anew.restart(memfs.New())
+		w.ready(anew)
+		w.run(2 * time.Second)
+	}
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	for _, n := range w.nodes {
+		n.restart(nil)
+	}
+	w.ready(w.nodes...)
 }

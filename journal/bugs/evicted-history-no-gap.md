@@ -12,7 +12,7 @@ An evicted history shows in heads only as a top. That made no claim, so the join
 
 ## Fix
 
-The joiner notes the top that most of its peers report for a closed key, and seeks blocks up to it for a stream.
+The joiner notes the top that most of its peers report for a closed key, and seeks blocks up to it for a stream. A stream without a cursor starts after that top.
 
 ## Test
 
@@ -20,8 +20,8 @@ The joiner notes the top that most of its peers report for a closed key, and see
 
 ## Other options, and wrong guesses
 
-Keeping the latest header was proposed. Every new stream on the joiner would then end with a gap. For the same reason a cursor that has no block of the key beyond the joiner's base still gets none: it looks like one that began there.
+The first fix spared streams without a cursor by their number. A tester showed that it also kept the gap from a stream that asked for every block (`evicted-from-first-no-gap`).
 
 ## Cost
 
-None.
+The top is learnt again at each start. A stream without a cursor that opens before then, or before the node has the key in a list, gets the gap too.

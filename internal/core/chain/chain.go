@@ -220,7 +220,6 @@ func (c *Chain) Forget(p *peer.Peer) {
 func (c *Chain) tick() {
 	c.watchReadiness()
 	c.server.Tick()
-	c.reviewEvictions()
 	c.seekWanted()
 	c.review()
 	c.poll()
@@ -243,6 +242,7 @@ func (c *Chain) review() {
 	c.reviewService()
 	c.reviewUnserved()
 	c.reviewClaims()
+	c.reviewEvictions()
 	c.reviewGaps()
 	c.reviewUnlisted()
 	c.reviewCheckpoint()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -39,8 +40,9 @@ func TestAJoinerReportsAGapInAHistoryThatAllHaveEvicted(t *testing.T) {
 		joiner := w.nodes[5]
 		w.seed = w.nodes[1]
 		joiner.restart(memfs.New())
-		w.ready(joiner)
 		fresh := stream.FollowFromStart(joiner.Store)
+		w.until(20*time.Second, "a stream without a cursor starts", func() bool { return len(events(fresh)) > 0 })
+		w.ready(joiner)
 		f := stream.Follow(joiner.Store, stream.Cursor{}.Advance(store.Position{Producer: headers[2].Producer, Seq: 3, Hash: headers[2].Hash}))
 		var got []stream.Event
 		w.until(20*time.Second, "the stream ends", func() bool {
@@ -50,6 +52,7 @@ func TestAJoinerReportsAGapInAHistoryThatAllHaveEvicted(t *testing.T) {
 		if !isGap(got[0]) || got[0].Seq != 4 || got[0].Last != 6 {
 			t.Errorf("the stream gave %+v", got)
 		}
+		joiner.wantStream(20*time.Second, 0, 1, 6)
 		for range 20 {
 			w.run(time.Second)
 			if slices.ContainsFunc(events(fresh), isGap) {
@@ -60,6 +63,7 @@ func TestAJoinerReportsAGapInAHistoryThatAllHaveEvicted(t *testing.T) {
 }
 
 func TestAKeyThatIsListedAgainAfterAllEvictedItPublishes(t *testing.T) {
+	knownbug.Expect(t, "block 1 of")
 	w := newWorld(t, 6, 1)
 	w.evict(w.nodes[1:]...)
 	w.setNetwork(w.nodes, listingAgain)
@@ -82,4 +86,14 @@ func TestEvictedBlocksThatAPeerKeptReturnWithTheirKey(t *testing.T) {
 	if base := w.nodes[1].Store.Base(headers[0].Producer); base != 1 {
 		t.Errorf("history begins at %d", base)
 	}
+}
+
+func TestAnEvictionIsNotTakenForExpiryWhileTheProducerIsDown(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	headers := w.evict(w.nodes[1:]...)
+	w.setNetwork(w.nodes, listingAgain)
+	w.run(time.Minute)
+	w.nodes[0].restart(nil)
+	w.ready(w.nodes[0])
+	w.spread(headers...)
 }

@@ -90,14 +90,14 @@ type query struct {
 
 // table is the peers' heads, as far as they go beyond this node's.
 type table struct {
-	rows      []*row
-	byPeer    map[*peer.Peer]*row
-	claimed   []*log // those that have claims
-	claims    int
-	sought    []*log // those with blocks below the base that followers wait for
-	evictions evictions
-	alarmed   env.Time // when a panel was last asked out of turn
-	turn      int      // where in claimed the next review begins
+	rows    []*row
+	byPeer  map[*peer.Peer]*row
+	claimed []*log // those that have claims
+	claims  int
+	sought  []*log   // those with blocks below the base that followers wait for
+	evicted []*log   // those with evictionReports
+	alarmed env.Time // when a panel was last asked out of turn
+	turn    int      // where in claimed the next review begins
 	// kept is until when rows stay in the table, however old, because a sweep counts on them.
 	kept env.Time
 	// compareAll is until when a ready node compares closed producers too, since it may have just listed one.

@@ -66,7 +66,6 @@ type log struct {
 
 	// evictionReports has, for each chosen peer that says so, the top of a closed history whose last blocks it lacks.
 	evictionReports map[*row]uint64
-	evictedAsker    store.Asker // set while the node seeks blocks that it had evicted
 
 	wants       []*want     // by sequence number
 	unserved    []*unserved // oldest first
@@ -173,7 +172,6 @@ func (c *Chain) refresh(l *log) {
 		return
 	}
 	c.producers.enter(l)
-	c.noteRelisted(l)
 	// With below in it the sum differs from a peer's, which then tells its base.
 	state := uint64(l.name)
 	for _, field := range [...]uint64{l.through, l.top, l.beyond, uint64(l.tip), uint64(l.edge), uint64(l.forkSum), uint64(l.unlinked), l.below} {

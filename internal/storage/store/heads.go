@@ -170,11 +170,15 @@ func (s *Store) Begun() bool {
 }
 
 // Beginning returns, sorted by producer, the position after which each history begins, for those that
-// do not begin with their first block.
+// do not begin with their first block. One of which no block is held begins after what the peers have evicted.
 func (s *Store) Beginning() (positions []Position) {
 	s.mu.RLock()
 	for _, h := range s.inOrder {
-		if p := h.beginsAfter(); p.Seq > 0 {
+		p := h.beginsAfter()
+		if len(h.entries) == 0 && h.evictedElsewhere > p.Seq {
+			p = Position{Producer: p.Producer, Seq: h.evictedElsewhere}
+		}
+		if p.Seq > 0 {
 			positions = append(positions, p)
 		}
 	}

@@ -29,16 +29,12 @@ func (s *Store) NewAsker() Asker {
 	return s.lastAsker
 }
 
-// unasked returns the number up to which blocks are sought for a follower that waits at seq: those below the base,
+// unasked returns the number up to which blocks are sought when a follower waits for them: those below the base,
 // those that were evicted, and all that a producer is known to have published if it is no longer listed.
-func (h *history) unasked(seq uint64) uint64 {
-	last := max(h.beforeBase.Seq, h.evicted.Seq)
+func (h *history) unasked() uint64 {
+	last := max(h.beforeBase.Seq, h.evicted.Seq, h.evictedElsewhere)
 	if h.unlisted && h.latest != nil {
 		last = max(last, h.latest.Seq)
-	}
-	// A stream without a cursor begins at the base. It is not owed what peers had evicted before this node came.
-	if seq > h.beforeBase.Seq+1 {
-		last = max(last, h.evictedElsewhere)
 	}
 	return last
 }
@@ -52,13 +48,6 @@ func (s *Store) SetEvictedElsewhere(producer ident.Key, last uint64) {
 			s.touch(h)
 		}
 	})
-}
-
-// LastEvicted returns the last block of a producer that was dropped early for being unlisted, or position zero.
-func (s *Store) LastEvicted(producer ident.Key) Position {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.of(producer).evicted
 }
 
 // findingOf returns the latest finding that covers a number, or the zero one.
@@ -84,7 +73,7 @@ func (h *history) advanceWanted() {
 	if h.wanted != 0 {
 		h.wanted = h.firstLacking(h.wanted)
 	}
-	if h.wanted > h.unasked(h.wanted) {
+	if h.wanted > h.unasked() {
 		h.wanted = 0
 	}
 }
@@ -108,7 +97,7 @@ func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, 
 	if f := h.findingOf(seq); asker <= f.lastAsker {
 		return h.lackingThrough(seq, f.Last), true
 	}
-	if seq > h.unasked(seq) {
+	if seq > h.unasked() {
 		return 0, false
 	}
 	h.advanceWanted()
@@ -126,7 +115,7 @@ func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, 
 func (s *Store) FetchedOnRequest(producer ident.Key, seq uint64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return seq <= s.of(producer).unasked(seq)
+	return seq <= s.of(producer).unasked()
 }
 
 // Hole is a range of blocks that the store lacks. A follower waits for the first.
@@ -146,7 +135,7 @@ func (s *Store) Wanted() (wanted []Hole) {
 		h.advanceWanted()
 		h.inWanted = h.wanted != 0
 		if h.inWanted {
-			lacking := Range{First: h.wanted, Last: h.lackingThrough(h.wanted, h.unasked(h.wanted))}
+			lacking := Range{First: h.wanted, Last: h.lackingThrough(h.wanted, h.unasked())}
 			wanted = append(wanted, Hole{h.beforeBase.Producer, lacking, s.lastAsker})
 		}
 		return !h.inWanted

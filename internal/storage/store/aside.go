@@ -36,20 +36,25 @@ func (s *Store) setAside(e *entry, absent bool) (done bool) {
 		h.delete(e)
 		s.release(h, e)
 		s.touch(h)
-		s.keepAside(h, e, absent)
+		s.reportAside(h, e, absent)
 		s.stats.DamagedBlocks++
 	})
 	return done
 }
 
 // keepAside remembers an entry that is not in the index. The caller holds mu.
-func (s *Store) keepAside(h *history, e *entry, absent bool) {
+func (h *history) keepAside(e *entry, absent bool) {
 	if h.aside == nil {
 		h.aside = map[uint64][]*aside{}
 	}
 	h.aside[e.header.Seq] = append(h.aside[e.header.Seq], &aside{entry: e, absent: absent})
 	e.segment.aside++
 	e.segment.damaged.Store(true)
+}
+
+// reportAside is keepAside for a block that is to be fetched again. The caller holds mu.
+func (s *Store) reportAside(h *history, e *entry, absent bool) {
+	h.keepAside(e, absent)
 	if len(s.damaged) < maxDamaged {
 		s.damaged = append(s.damaged, e.header)
 	}

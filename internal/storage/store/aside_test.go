@@ -149,3 +149,28 @@ func TestTheHeadersOfARemovedSegmentAreReportedAtEachStart(t *testing.T) {
 	_, err := disk.Read(firstTable, 0, 1)
 	wantErr(t, err, os.ErrNotExist)
 }
+
+func TestAConsumersBlocksBelowTheBaseOutlastAStartWithoutTheirSegment(t *testing.T) {
+	for _, movedAway := range []bool{false, true} {
+		files, chain := memfs.New(), st.Chain(st.Alice, 3)
+		s := st.Open(t, files)
+		st.Must(t, errors.Join(s.BeginAfter(st.After(chain[2])), s.CreateConsumer("app", nil)))
+		st.Save(t, s, 0, chain...)
+		st.Must(t, s.Close())
+
+		disk := &badReads{FS: files, suffixes: []string{".seg"}, err: syscall.EIO, noSize: true}
+		if movedAway {
+			st.Must(t, files.Rename(firstSegment, "away"))
+		}
+		s = st.Open(t, disk)
+		st.Must(t, s.Prune(2*st.Retention))
+		wantEqual(t, "the report of an unread segment", len(s.Stats().Unread) > 0, !movedAway)
+		if movedAway {
+			st.Must(t, files.Rename("away", firstSegment))
+		}
+		disk.suffixes = nil
+		st.Must(t, s.Prune(2*st.Retention))
+		wantHeld(t, s, chain...)
+		wantHeld(t, st.Open(t, files), chain...)
+	}
+}

@@ -42,7 +42,7 @@ func (s *Store) loadSegment(g *segment, files map[string]int64) (damaged []*entr
 	_, hasTable := files[g.file(tableSuffix)]
 	trusted := hasTable && tableErr == nil && (sealed || len(table) == tableBytes(records))
 
-	r := recovery{store: s, segment: g, size: max(0, size), failed: !sealed && size == UnknownSize}
+	r := recovery{store: s, segment: g, size: max(0, size), failed: size == UnknownSize}
 	refused := func(rec record) bool { return g.refused(rec.offset) }
 	records = slices.DeleteFunc(records, refused)
 	if g.refused(r.size) {
@@ -99,15 +99,20 @@ func (s *Store) loadEntry(e *entry, known *unread, size int64) bool {
 	h := s.edit(e.header.Producer)
 	absent := e.end() > size
 	held := h.find(e.header)
-	pruned := e.header.Seq <= h.beginsAfter().Seq
-	if absent && (held != nil || pruned) || held != nil && held.segment.id > e.segment.id {
+	if held != nil && (absent || held.segment.id > e.segment.id) {
 		s.noteLatest(h, e.header, e.segment)
+		return false
+	}
+	// A block below the base has probably been pruned, but a consumer may still need it. Prune decides.
+	if absent && e.header.Seq <= h.beginsAfter().Seq {
+		s.noteLatest(h, e.header, e.segment)
+		h.keepAside(e, true)
 		return false
 	}
 	if size == 0 {
 		// An interrupted pruning looks the same, so this is not counted as damage.
 		s.noteLatest(h, e.header, e.segment)
-		s.keepAside(h, e, true)
+		s.reportAside(h, e, true)
 		return false
 	}
 	s.add(e)

@@ -103,6 +103,11 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [audit](audit.md) | what a check from outside found |
 | [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |
 
+## Bugs
+
+[bugs/](bugs) has one page for each bug that testers or reviews found after `87fee5a`: who found it, how it showed, its cause, the fix and its cost, what was tried
+in vain, and the test. Many are bugs of an earlier fix, and link to it. Those that are still open are in the [README](../README.md#known-issues).
+
 ## The designs that lost
 
 They are in [alternatives/](alternatives). Try a patch in a checkout of its commit, which is close to the

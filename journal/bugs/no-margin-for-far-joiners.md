@@ -1,0 +1,27 @@
+# A node whose backlog takes its link about 10 s gets the last blocks late (open)
+
+**Found by** the tester of late blocks (a model), in random schedules of the simulator.
+
+## How it showed
+
+In `far-joiners` at 500 nodes, seed 71, one block takes 10.2 s. In `long-partition` at 1,200 nodes, seed 1, a DSL joiner gets 15 blocks just after 10 s. With blocks of 2.4 MB at 200 nodes, a DSL node is over 12 s late in one seed of three.
+
+## Cause
+
+A node must have its backlog in 10 s, or else fetch it at 70% of its link's rate. At a round trip of 0.5 s it needs 2 s before its first request, 1.6 s to speed up and 1 s for the last shreds. In between it gets about 80% of the link.
+
+## Fix
+
+None.
+
+## Test
+
+`TestFarJoinersWithABacklogOfUnderTenSecondsGetItInTime`, which is marked as a known bug.
+
+## Other options, and wrong guesses
+
+I scaled the first window with the round trip, up to six times. Three of four joiners or more were still late, by up to 1.6 s. The finder asked two holders for the last 16 shreds, which gained a quarter of a second.
+
+## Cost
+
+None.

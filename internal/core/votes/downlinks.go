@@ -18,6 +18,25 @@ type downlinks struct {
 	load *load
 	// busyUntil is when a member's share will have carried all that was pushed to it, or waits to be.
 	busyUntil map[*peer.Peer]env.Time
+	// portions is what each private peer last asked for.
+	portions map[*peer.Peer]portion
+}
+
+// portion is one sentry's part of the votes, of as many parts as its private peer has sentries.
+type portion struct{ part, parts uint8 }
+
+// pushPrivate sends votes to private peers. One whose downlink has no room for a copy from each of its sentries
+// gets only this sentry's portion.
+func (d *downlinks) pushPrivate(peers []*peer.Peer, votes []*wire.Vote) {
+	for i, p := range peers {
+		own, due := d.portions[p], votes
+		if own.part < own.parts && roomOf(p) > 0 && roomOf(p) < d.load.peakBytes*float64(own.parts) {
+			due = slices.DeleteFunc(slices.Clone(votes), func(vote *wire.Vote) bool {
+				return vote.ShortID()%uint64(own.parts) != uint64(own.part)
+			})
+		}
+		d.push(peers[i:i+1], due)
+	}
 }
 
 // push sends votes to nodes that pass nothing on.

@@ -56,14 +56,31 @@ func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
 	}
 }
 
+// Timeouts grow like this after a mass restart.
+func TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
+	w := newWorld(t, 4, 0, func(w *world) { w.nodes[3].up = mbit })
+	voter := w.nodes[0]
+	voter.hidden = true // so that its votes go to carriers
+	for _, deaf := range w.nodes[1:3] {
+		voter.view[deaf].ObserveRTT(4 * time.Second)
+	}
+	voter.reaches = func(other *node) bool { return other == w.nodes[3] }
+	voter.recovery.timer.Stop()
+	w.nodes[3].recovery.timer.Stop()
+	cast := w.vote(w.nodes[:1], 100, 50*time.Millisecond)
+	w.run(2 * Window)
+	w.expect(w.nodes, cast, 1)
+}
+
 func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
 	for _, c := range []struct {
 		nodes, slow, rate int
 		mbit              float64
-		onlyRelay         bool
+		onlyRelay, known  bool // known: the others know of its rate
 	}{
 		{nodes: 3, slow: 1, rate: 1000, mbit: 1},
 		{nodes: 3, slow: 1, rate: 1000, mbit: 1, onlyRelay: true},
+		{nodes: 3, slow: 1, rate: 1000, mbit: 1, known: true},
 		{nodes: 6, slow: 1, rate: 1000, mbit: 1},
 		{nodes: 6, slow: 1, rate: 200, mbit: 0.2},
 		{nodes: 6, slow: 1, rate: 1000, mbit: 1, onlyRelay: true},
@@ -71,7 +88,11 @@ func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, c.nodes, 0)
+			w := newWorld(t, c.nodes, 0, func(w *world) {
+				if c.known {
+					w.nodes[c.nodes-1].down = c.mbit * mbit
+				}
+			})
 			healthy, slow := w.nodes[:c.nodes-c.slow], w.nodes[c.nodes-c.slow:]
 			if c.onlyRelay {
 				w.onlyRelay(slow[0])

@@ -64,17 +64,17 @@ type node struct {
 	choked  float64
 	drained env.Time
 
-	link          *uplink.Scheduler
-	wake          *env.Timer
-	contacts      []*peer.Peer
-	view          map[*node]*peer.Peer
-	got           map[string]int // by data
-	early         map[string]int // those signed before the start, which are not in got
-	byVoter       map[ident.Key]int
-	checked, jobs int // signatures, and batches of them
-	background    int // signatures checked at low priority
-	limited       int // times that it had its downlink measured again
-	sent          int // bytes on the wire
+	link           *uplink.Scheduler
+	wake           *env.Timer
+	contacts       []*peer.Peer
+	view           map[*node]*peer.Peer
+	got            map[string]int // by data
+	early          map[string]int // those signed before the start, which are not in got
+	byVoter        map[ident.Key]int
+	checked, jobs  int // signatures, and batches of them
+	background     int // signatures checked at low priority
+	limited        int // times that it had its downlink measured again
+	sent, received int // bytes on the wire
 }
 
 // newWorld starts n nodes, all of them voters, after setup has adjusted them.
@@ -184,6 +184,7 @@ func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, boo
 	}
 	n.sent += uplink.WireSize(m)
 	receiver := to.Session.(*node)
+	receiver.received += uplink.WireSize(m)
 	queueing, fits := receiver.queueDown(uplink.WireSize(m))
 	cut := n.reaches != nil && !n.reaches(receiver) || receiver.reaches != nil && !receiver.reaches(n)
 	if n.w.rand.Float64() >= n.w.loss && fits && !cut {

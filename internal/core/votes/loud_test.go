@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -136,6 +137,26 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The voter counts the votes that it accepted before it could see the fall.
+func TestAFallToATwentiethLosesNothing(t *testing.T) {
+	knownbug.Expect(t, "pairs were never delivered")
+	for seed := 9001; seed <= 9004; seed++ {
+		p, voter := loudPlan(t, fmt.Sprint("seed=", seed))
+		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
+		runLoud(t, p, true)
+	}
+}
+
+// The votes take 47 Mbit/s beside the blocks. The nodes count those that they lack.
+func TestFiveThousandLargeVotesASecondReachNodesOnFiftyMbit(t *testing.T) {
+	knownbug.Expect(t, "on \"dsl\" never got")
+	p, _ := loudPlan(t, "nodes=20", "duration=9s", "blocks.size=1500000", "votes.rate=5000")
+	for i := range p.Nodes {
+		p.Nodes[i].Voter = p.Nodes[i].Class <= 1
+	}
+	runLoud(t, p, false)
 }
 
 // produceAll makes the voter the producer of every block.

@@ -3,6 +3,7 @@ package votes
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type recovery struct {
 	timer  *env.Timer
 	polled env.Time // when the latest round was
 	polls  []poll   // that await their answers
+	// unheeding are the peers that have left a poll unanswered, and answered none since.
+	unheeding map[*peer.Peer]bool
 	// failures counts the polls since the last round that led nowhere. Each is replaced by two, so a node
 	// on the small side of a partition finds its side long before its table shows it.
 	failures int
@@ -68,6 +71,7 @@ func newRecovery(c Config, out *sender, roll *roll, w *window, l *load, in *inta
 	r := &recovery{env: c.Env, table: c.Table, probe: c.Probe, out: out, roll: roll, window: w, load: l, intake: in}
 	r.downlinkLimits = c.DownlinkLimits
 	r.fetches = map[*peer.Peer]*fetch{}
+	r.unheeding = map[*peer.Peer]bool{}
 	r.timer = c.Env.After(time.Duration(c.Env.Rand.Int64N(int64(eagerPoll))), r.round)
 	return r
 }
@@ -106,6 +110,9 @@ func (r *recovery) round() {
 		if now < p.left+r.wait(p.peer) {
 			return false
 		}
+		if !p.peer.Gone {
+			r.unheeding[p.peer] = true
+		}
 		if p.peer.Heard <= p.left && !p.peer.Suspect() && !p.peer.Gone {
 			r.failures++
 			p.peer.Missed(now)
@@ -140,6 +147,10 @@ func (r *recovery) round() {
 	}
 	tally := r.window.tally(r.ripeEnd())
 	tally.Poll = true
+	if r.table.BehindSentries() {
+		r.pollSentries(contacts, tally)
+		return
+	}
 	var asked []*peer.Peer
 	// The first is from a few neighbouring contacts, so that suspects get their turn where all are suspect.
 	from := r.env.Rand.IntN(max(1, len(contacts)-pollSample+1))
@@ -153,6 +164,21 @@ func (r *recovery) round() {
 		}
 		asked, r.polls = append(asked, p), append(r.polls, poll{p, now})
 		r.out.send(p, rankControl, tally)
+	}
+}
+
+// pollSentries polls every sentry, and gives each live one its part of the push.
+func (r *recovery) pollSentries(sentries []*peer.Peer, tally *wire.VoteTally) {
+	now := r.env.Now()
+	live := slices.DeleteFunc(slices.Clone(sentries), func(p *peer.Peer) bool { return !p.Usable(now) || r.unheeding[p] })
+	for _, p := range sentries {
+		own := *tally
+		part := slices.Index(live, p)
+		if part >= 0 && len(live) <= math.MaxUint8 {
+			own.Part, own.Parts = uint8(part), uint8(len(live))
+		}
+		r.polls = append(r.polls, poll{p, now})
+		r.out.send(p, rankControl, &own)
 	}
 }
 

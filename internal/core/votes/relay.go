@@ -63,7 +63,7 @@ func newRelay(c Config, out *sender, w *window, l *load) *relay {
 		crews: newCrews(c, out, w, l), handoffs: newHandoffs(out, c.Probe),
 	}
 	r.outbox = newOutbox(r)
-	r.downlinks = &downlinks{env: c.Env, out: out, load: l, busyUntil: map[*peer.Peer]env.Time{}}
+	r.downlinks = &downlinks{env: c.Env, out: out, load: l, busyUntil: map[*peer.Peer]env.Time{}, portions: map[*peer.Peer]portion{}}
 	return r
 }
 
@@ -93,7 +93,7 @@ func (r *relay) flush() {
 	for _, p := range r.members {
 		r.downlinks.push(p.key.Members, p.votes)
 	}
-	r.downlinks.push(r.table.Private(), r.private)
+	r.downlinks.pushPrivate(r.table.Private(), r.private)
 	r.members, r.private = nil, nil
 }
 

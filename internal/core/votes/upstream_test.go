@@ -36,6 +36,22 @@ func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testin
 	}
 }
 
+func TestSentriesTogetherKeepWithinTheirValidatorsDownlink(t *testing.T) {
+	w := newWorld(t, 6, 0, func(w *world) { w.nodes[0].down = 4 * mbit })
+	validator := w.nodes[0]
+	validator.hideBehind(w.nodes[1:4])
+	cast := w.vote(w.nodes[4:], 1000, 6*time.Second) // about half of the downlink
+	before := validator.received
+	cast = append(cast, w.vote(w.nodes[4:], 1000, 5*time.Second)...)
+	if share := float64(validator.received-before) / 5 / validator.down; share > pushedShare {
+		t.Errorf("votes took %.2f times the downlink", share)
+	}
+	w.nodes[1].dead = true
+	cast = append(cast, w.vote(w.nodes[4:], 1000, 3*time.Second)...)
+	w.run(Window)
+	w.expect(w.nodes[:1], cast, 1)
+}
+
 func TestAValidatorWithAnotherSentryLosesNothing(t *testing.T) {
 	w := newWorld(t, 6, 0)
 	validator := w.nodes[0]

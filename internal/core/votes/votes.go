@@ -120,6 +120,10 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		}
 		if !m.Poll {
 			v.answered(from)
+			delete(v.recovery.unheeding, from)
+		}
+		if m.Poll && v.upstream.private(from) {
+			v.relay.downlinks.portions[from] = portion{m.Part, m.Parts}
 		}
 		v.window.told(from, m)
 		v.intake.losses.told(m)
@@ -147,9 +151,11 @@ func (v *Votes) BlockArrived(took time.Duration) { v.intake.yielder.arrived(took
 // Forget drops what is kept about a peer.
 func (v *Votes) Forget(p *peer.Peer) {
 	delete(v.server.askers, p)
+	delete(v.recovery.unheeding, p)
 	delete(v.intake.forgedOwn, p)
 	delete(v.relay.handoffs.lastEcho, p)
 	delete(v.relay.downlinks.busyUntil, p)
+	delete(v.relay.downlinks.portions, p)
 	delete(v.relay.outbox.carriers.records, p)
 	delete(v.relay.outbox.goodput.distances, p)
 	delete(v.relay.outbox.paths.byPeer, p)

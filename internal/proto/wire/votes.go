@@ -138,6 +138,9 @@ type VoteTally struct {
 	Poll  bool
 	First uint64
 	Slots []SlotSum
+	// A node behind Parts sentries asks the receiver, if its downlink is too slow for a copy from each, to push
+	// only the votes whose short ID leaves the remainder Part. Parts is zero for any other node.
+	Part, Parts uint8
 }
 
 // SlotFilter is a Bloom filter of the votes that a node holds in one slot.
@@ -198,6 +201,8 @@ func (m *VoteTally) code(c *coder) {
 			u32(c, &s.Sum)
 		}
 	})
+	added(c, &m.Part, 0, u8)
+	added(c, &m.Parts, 0, u8)
 }
 
 func (m *VoteWant) code(c *coder) {

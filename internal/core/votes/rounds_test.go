@@ -55,6 +55,17 @@ func TestANodeThatIsPushedAllThatItsDownlinkIsTakenToCarryHasItMeasured(t *testi
 	}
 }
 
+func TestAVoteThatPeersGotAtTheEndOfItsWindowIsCountedWhereItNeverCame(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	holder, n := w.nodes[0], w.nodes[1]
+	w.run(Window)
+	holder.hear(n, batch(holder.sign("last moment", holder.wall().Add(time.Millisecond-Window))))
+	w.run(2 * Window)
+	if got, counted := n.got["last moment"], n.counted("drop_vote_never_came"); got+counted != 1 {
+		t.Errorf("the vote was delivered %d times, and counted %d times", got, counted)
+	}
+}
+
 func TestAllOfABurstThatNeverCameIsCounted(t *testing.T) {
 	const burst = 5000
 	w := newWorld(t, 2, 0)

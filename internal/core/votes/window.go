@@ -138,9 +138,10 @@ func (w *window) presentStretch() *stretch {
 	return s
 }
 
-// tally sums up the slots from the oldest that is wholly inside the window up to, but without, end.
+// tally sums up the slots from the oldest that is remembered up to, but without, end. Those that are past
+// the window can no longer be fetched. They show a peer what it has lost.
 func (w *window) tally(end uint64) *wire.VoteTally {
-	first := min(w.oldest(), end)
+	first := min(before(w.now(), Window+grace)>>slotBits+1, end)
 	for first < end && w.slot(first) == nil {
 		first++
 	}

@@ -12,7 +12,7 @@ The slow node was heard and spread some parcels, so it stayed a proven carrier. 
 
 ## Fix
 
-A peer that misses a good part of its handoffs is passed over for 5 s (`paths.go`). The uplink is short only if two peers miss, or the only live one. The bound on the wait for a gatherer's ack now holds for every handoff of own votes, which is also the fix for lost-6.
+A peer that misses a good part of its handoffs is passed over for 5 s (`paths.go`). A peer whose downlink is known to be too slow is neither carrier nor witness. The uplink is short only if two peers miss, or the only live one. The bound on the wait for a gatherer's ack now holds for every handoff of own votes, which is also the fix for lost-6.
 
 ## Test
 

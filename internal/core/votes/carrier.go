@@ -196,7 +196,7 @@ func (cs *carriers) check(p *parcel) {
 		}
 	}
 	cs.askWitnesses(p)
-	if len(p.asked) == 1 && p.carrier.Usable(cs.env.Now()) { // the carrier is the only live peer
+	if len(p.asked) == 1 && p.carrier.Usable(cs.env.Now()) { // no live peer but the carrier can be a witness
 		cs.succeeded(p)
 		return
 	}
@@ -271,8 +271,14 @@ func (cs *carriers) askWitnesses(p *parcel) {
 	if p.audited && p.echoed { // the question is whether the votes have gone beyond the node's own part of the network
 		among = cs.relay.crews.self.Bucket(0)
 	}
+	weight := func(witness *peer.Peer) float64 {
+		if !cs.relay.downlinks.keepsUp(witness) { // it lacks votes whatever the carrier does
+			return 0
+		}
+		return pollWeight(witness)
+	}
 	for range count {
-		witness := pick(cs.env, cs.relay.table.Within(among), p.asked, pollWeight)
+		witness := pick(cs.env, cs.relay.table.Within(among), p.asked, weight)
 		if witness == nil || !witness.Usable(cs.env.Now()) {
 			return
 		}

@@ -24,7 +24,7 @@ func (o *outbox) hasOtherThan(one *peer.Peer) bool {
 
 // fit reports whether a peer should be handed own votes. On a short uplink every path loses them.
 func (o *outbox) fit(p *peer.Peer) bool {
-	return o.paths.sound(p) || p.Usable(o.env.Now()) && o.goodput.short()
+	return o.paths.sound(p) && o.relay.downlinks.keepsUp(p) || p.Usable(o.env.Now()) && o.goodput.short()
 }
 
 // awaitMembers takes votes for which there is no peer. They are tried again, unless the node has always been alone.

@@ -21,7 +21,6 @@ var openSchedules = map[string]check.Kind{
 	// A link that carries half of the chain is pushed an old block as new, after a partition.
 	"77300016f": check.Slow,
 	// A partition has just cut off a few relays, and they push to members that they cannot reach.
-	"2243":      check.Flood,
 	"504850":    check.Flood,
 	"88300053f": check.Flood,
 	// Not traced: under a tight rate limit, slots that have queued up are confirmed late. And a node is unready for 84 ms.

@@ -36,12 +36,15 @@ var ErrLocked = errors.New("the data folder is in use by another node")
 // Lock creates dir if need be, and claims it until the result is closed or the process ends.
 //
 // The lock is on the folder itself, since anybody may remove a file in it. Earlier releases know only
-// the file, so that is locked too.
+// the file, so that is locked too. So is the store, which a link or a mount can put in two folders.
 func Lock(dir string) (io.Closer, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
 	all := locks{flock.New(dir, flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(dir, lockFile))}
+	if store := filepath.Join(dir, StoreDir); isDir(store) {
+		all = append(all, flock.New(store, flock.SetFlag(os.O_RDONLY)))
+	}
 	for _, lock := range all {
 		if got, err := lock.TryLock(); err != nil {
 			return nil, errors.Join(fmt.Errorf("data folder: %w", err), all.Close())
@@ -50,6 +53,11 @@ func Lock(dir string) (io.Closer, error) {
 		}
 	}
 	return all, nil
+}
+
+func isDir(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 type locks []*flock.Flock

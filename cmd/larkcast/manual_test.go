@@ -2,13 +2,14 @@ package main
 
 import (
 	"context"
-	"net"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
 // recipe returns the first shell block of the operators' manual that has some words.
@@ -34,15 +35,8 @@ func TestTheManualsBackupRestoreAndUpgradeLoseNoBlock(t *testing.T) {
 		recipe(t, "mv first") + "grep -q app first/store/consumers.log\n" + publish("after the restore") +
 		recipe(t, "before-upgrade") + publish("after the upgrade") +
 		"for n in first second; do larkcast follow --data $n --count 4 --out $n.blocks >/dev/null 2>&1; cat $n.blocks/*; done\n"
-	var sockets []net.PacketConn
 	for _, address := range []string{"127.0.0.1:7400", "127.0.0.1:7402"} {
-		free, err := net.ListenPacket("udp", "127.0.0.1:0")
-		must(t, err)
-		sockets = append(sockets, free)
-		script = strings.ReplaceAll(script, address, free.LocalAddr().String())
-	}
-	for _, free := range sockets {
-		must(t, free.Close())
+		script = strings.ReplaceAll(script, address, nodetest.Address(t))
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

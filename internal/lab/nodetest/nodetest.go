@@ -63,6 +63,9 @@ func New(t testing.TB, members int) *Net {
 			DataDir: filepath.Join(dir, strconv.Itoa(i)), NetworkFile: filepath.Join(dir, "network.toml"),
 			Listen: "127.0.0.1:0", UpMbit: 10_000, DownMbit: 10_000, NoPortMapping: true,
 		}}
+		if members > 1 {
+			m.Config.Listen = Address(t)
+		}
 		key, err := larkcast.Init(m.Config.DataDir)
 		Must(t, err)
 		n.Members, keys = append(n.Members, m), append(keys, key)

@@ -100,7 +100,8 @@ func New(c Config) *Node {
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay, Crowd: n.Overlay.Crowd(),
 		Uplink: n.Uplink, Signers: c.Signers, Confirmed: c.Confirmed, Remembered: c.Remembered, PeersLost: c.PeersLost, Bootstrap: c.Bootstrap,
-		Validate: c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: timed, Checkpoint: c.Checkpoint,
+		PrivatePeers: c.PrivatePeers,
+		Validate:     c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: timed, Checkpoint: c.Checkpoint,
 	})
 	n.Uplink.Stamp = n.Chain.Stamp
 	n.strategy = c.Strategy(spread.Parts{

@@ -89,6 +89,8 @@ type Config struct {
 	PeersLost bool
 	// Bootstrap is the bootstrap list. Its owner replaces it whenever it gives the Table new addresses.
 	Bootstrap []BootstrapName
+	// PrivatePeers is the keys of the nodes for which this one is a sentry.
+	PrivatePeers []ident.Key
 	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.
 	DownMbit float64
 	// Validate, if set, judges the genuine headers that peers send.

@@ -44,16 +44,16 @@ func (c *Chain) readyNeeded() int {
 
 // readySubnets counts the ready peers that the node chose, up to several. Those of one subnet count once,
 // unless the whole network is private: then it may have only one.
-// A private peer does not count, since it is ready only by its sentries' word.
+// A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
 func (c *Chain) readySubnets(has func(*row) bool) int {
 	var subnets []session.Subnet
-	private, public := c.Table.Private(), c.inPublicNetwork()
+	public := c.inPublicNetwork()
 	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range c.table.rows {
 		if len(subnets) == several {
 			break
 		}
-		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) || slices.Contains(private, r.peer) {
+		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) || slices.Contains(c.PrivatePeers, r.peer.Key) {
 			continue
 		}
 		if subnet := session.AnySubnetOf(r.peer.Addr); !public || !slices.Contains(subnets, subnet) {

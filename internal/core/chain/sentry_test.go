@@ -183,3 +183,16 @@ func TestItsOwnValidatorIsNoQuorumForASentry(t *testing.T) {
 		t.Error("it is ready, and has heard nobody but its validator")
 	}
 }
+
+func TestAValidatorWhoseSessionHasEndedIsNoQuorumEither(t *testing.T) {
+	w, validator, sentry := sentryWorld(t)
+	w.isolate(validator.index, sentry.index)
+	sentry.restart(nil)
+	w.run(time.Second)
+	validator.kill()
+	sentry.peers[validator.index].Gone = true
+	delete(sentry.peers, validator.index)
+	if w.clock.RunUntil(time.Minute, sentry.Ready) {
+		t.Error("it is ready, and has heard nobody but its validator")
+	}
+}

@@ -218,7 +218,7 @@ func (n *node) start() {
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
 		Crowd:     peer.NewCrowd(e, func() []*peer.Peer { return nil }),
-		Bootstrap: n.bootstrapNames(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
+		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 	})
 	n.SetStrategy(noPush{})
 	for _, other := range w.nodes {
@@ -384,6 +384,15 @@ func (n *node) Sent(int)                  {}
 func (n *node) Reachable() bool           { return !n.nat }
 func (n *node) BehindSentries() bool      { return n.sentry != nil }
 func (n *node) Version() uint64           { return uint64(len(n.peers)) }
+
+func (n *node) privateKeys() (keys []ident.Key) {
+	for _, other := range n.world.nodes {
+		if other.sentry == n {
+			keys = append(keys, other.key)
+		}
+	}
+	return keys
+}
 
 func (n *node) Private() (peers []*peer.Peer) {
 	for i, other := range n.world.nodes {

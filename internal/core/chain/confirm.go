@@ -110,7 +110,7 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 		count += wideReceipts
 	}
 	for _, to := range c.sample(contacts, count, func(to *peer.Peer) bool {
-		return !confirm.Relay && slices.Contains(b.replicas, to.Key)
+		return !confirm.Relay && slices.Contains(b.senders, to.Key) && slices.Contains(b.replicas, to.Key)
 	}) {
 		c.Uplink.Send(to, wire.Control, &confirm)
 		b.asked = env.AppendLatest(b.asked, maxAsks, to)

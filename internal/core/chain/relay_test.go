@@ -34,3 +34,21 @@ func TestOneRelayCannotConfirmABlockWhileAnotherContactAnswers(t *testing.T) {
 	honest.alter = nil
 	w.until(30*time.Second, "an honest copy confirms it", func() bool { return p.Confirmed })
 }
+
+func TestAReplicaWhoseReceiptWasRelayedIsAskedItself(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	n, second := w.nodes[0], w.nodes[2]
+	n.nat = true
+	w.parted = func(a, b int) bool { return a+b == second.index }
+	w.until(10*time.Second, "it suspects the second", func() bool { return n.peers[second.index].Suspect() })
+	// The second comes back while its receipt is on its way through the first.
+	w.nodes[1].alter = func(m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok && receipt.Replica == second.key {
+			w.isolate()
+			delete(n.peers, second.index)
+			n.meet(second)
+		}
+		return m
+	}
+	n.publish(100)
+}

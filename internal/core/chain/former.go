@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -22,6 +23,8 @@ import (
 type ending struct {
 	end    uint64
 	endTip uint32 // the fingerprint of the version at end, or zero
+	// endInDoubt says that most peers that have answered go further, and that others have yet to answer.
+	endInDoubt bool
 
 	// Witnesses count until deadline, and for numbers up to ceiling.
 	deadline  env.Time
@@ -111,6 +114,7 @@ func (c *Chain) blocksIn(d time.Duration) uint64 {
 
 // seekEnd raises the end of a former producer's history by what peers say.
 func (c *Chain) seekEnd(l *log, respondents respondents) {
+	l.endInDoubt = false
 	if !l.former {
 		return
 	}
@@ -122,9 +126,27 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 		}
 	}
 	if most != nil && c.polled(l, respondents) && most.Through >= l.end {
-		l.end, l.endTip = most.Through, most.Tip
+		changes := most.Through != l.end || most.Tip != l.endTip
+		l.endInDoubt = changes && !c.heardAll(l)
+		if !l.endInDoubt {
+			l.end, l.endTip = most.Through, most.Tip
+		}
 	}
 	if c.Env.Now() < l.deadline && l.end < l.ceiling {
 		c.hearWitnesses(l)
 	}
+}
+
+// heardAll reports whether every contact has had its say on an ending, and asks those that
+// have not. A few accomplices can be most of a poll by chance, and each node that believes them adds to their number.
+func (c *Chain) heardAll(l *log) bool {
+	if s := c.readiness.start; s != nil { // it asks everybody anyway
+		return s.waitOver(c.Env.Now()) || c.Table.Joined() && c.table.count((*row).untried) == 0
+	}
+	return c.sweep(c.contacts(), l.search.since)
+}
+
+// awaitsEnds reports whether the node may have to take more of a former producer's blocks once all contacts are heard.
+func (c *Chain) awaitsEnds() bool {
+	return slices.ContainsFunc(c.table.claimed, func(l *log) bool { return l.endInDoubt })
 }

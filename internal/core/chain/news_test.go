@@ -166,6 +166,7 @@ func TestANodeWithTheLongestLagIsUnreadyForOneProducerOfSeveral(t *testing.T) {
 		n, body := w.nodes[5], w.body(100)
 		w.spread(w.nodes[1].publish(100))
 		n.sync, n.late = time.Minute, late
+		w.isolate(n.index) // here a message gives a node its turn at once, which would shorten the lag
 		for _, each := range w.nodes {
 			each.push(w.sign(0, 1, ident.Hash{}, body), body)
 		}

@@ -67,3 +67,35 @@ func TestARemovedProducersConfirmedBlockSpreadsThoughAReplicaIsGone(t *testing.T
 	w.isolate()
 	w.spread(last)
 }
+
+// The few peers that a node has just polled are often mostly accomplices.
+func TestAccomplicesThatAreMostOfAPollAreNotMostPeers(t *testing.T) {
+	w := newWorld(t, 30, 1)
+	last := w.history(1, 1, 100)[0]
+	accomplices, honest := w.nodes[:11], w.nodes[11:]
+	w.setNetwork(honest, removing)
+	w.run(window + time.Minute)
+	w.extend(last, 60, accomplices)
+	for _, n := range honest {
+		if latest := n.Store.Latest(last.Producer); latest.Seq > last.Seq {
+			t.Fatalf("11 of its 29 peers made node %d take blocks up to %d after the deadline", n.index, latest.Seq)
+		}
+	}
+}
+
+func TestAccomplicesThatAnswerAStartFirstAreNotMostPeers(t *testing.T) {
+	w := newWorld(t, 30, 1)
+	last := w.history(1, 1, 100)[0]
+	accomplices, honest := w.nodes[:11], w.nodes[11:]
+	w.setNetwork(honest, removing)
+	w.run(window + 6*time.Minute)
+	beyond := w.extend(last, 1, accomplices)[0]
+	for _, n := range honest[:8] {
+		n.restart(nil)
+		w.ready(n)
+		if n.holds(beyond) {
+			t.Fatalf("11 of its 29 peers made node %d take a block after the deadline", n.index)
+		}
+		w.run(time.Second)
+	}
+}

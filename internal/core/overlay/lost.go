@@ -22,6 +22,9 @@ const (
 	lostBackoff = 1.0 / 32
 	// and at most pausePerPeer for each peer that answers, since those that lost the same node are calling it too.
 	pausePerPeer = time.Second / 2
+	// A peer that was met more than metAlong after the loss does not count: it may be new, or have lost its disk.
+	// The time lets a node that has restarted meet its old peers again.
+	metAlong = 15 * time.Second
 	// A large network adds pausePerLevel for each level of its depth.
 	pausePerLevel = 10 * time.Second
 )
@@ -63,7 +66,7 @@ func (o *Overlay) dialLost(count int) {
 func (o *Overlay) lostPause(p *lostPeer) time.Duration {
 	var shared time.Duration
 	for _, c := range o.roster.items {
-		if !c.Suspect() {
+		if !c.Suspect() && c.opened <= p.since+metAlong {
 			shared += pausePerPeer
 		}
 	}

@@ -109,8 +109,7 @@ func (c *cluster) repeatedBytes() {
 	c.raise(0)
 	c.expect(1, "the last block's bytes after a lost disk", p.say("tock", ""), "ambiguous 7 or 8")
 	c.expect(1, "new bytes after a lost disk", p.say("fresh", ""), 8)
-	c.expect(1, "older bytes after a lost disk", p.say("tick", ""), "ambiguous 6 or 9")
-	c.expect(1, "those bytes with a number", p.say("tick", "seq=9"), 9)
+	c.expect(1, "older bytes after a lost disk", p.say("tick", ""), 9)
 	c.each((*node).kill, members...)
 }
 

@@ -1,4 +1,4 @@
-# After a lost disk, a retry made a second block
+# Open: after a lost disk, a retry can make a second block
 
 **Found by** an earlier round, which stated it as a limit; judged a bug by the reviewer of the record (a model).
 
@@ -10,20 +10,14 @@ A block was made on a disk that was then lost. Another client's later block was 
 
 The node took a later confirmation to mean that the first caller had got its answer. That is a guess, and the promise says that it never guesses.
 
-## Fix
+## Tried, and undone
 
-The bytes of a block whose caller the node never saw get `ambiguous` until a request gives them a number.
+Refusing the bytes of every block whose caller the node never saw, until a request gives them a number. That works, but the acceptance case `publish-swallowed`, which
+must go on holding, demands a new block for exactly this request: old bytes, no number, after a lost disk and a later confirmation. The node cannot tell the two apart, so one
+of them has to give way, and that is the founders' choice. A request ID or a number makes the retry safe.
+
+The same rule for `wait=0` was built and taken back too. That caller was sent its number, so its repeat is like one after any answer that was sent.
 
 ## Test
 
-`TestAfterALostDiskOldBytesAreNeitherSwallowedNorRepeated` and the audit's scene of repeated bytes demanded the second block. They now demand the refusal. The Go test failed before the fix.
-
-## Other options, and wrong guesses
-
-The earlier round feared that every old "empty" would be refused for an hour. It is refused until one request numbers it, since only the last block with those bytes counts.
-
-The same rule for `wait=0` was built and taken back. That caller was sent its number, so its repeat is like one after any answer that was sent, and the manual promises it a new block.
-
-## Cost
-
-After a lost disk or a failover, each repeated body without a number is refused until it is sent with one.
+`TestAfterALostDiskABareRetryMakesNoSecondBlock` is expected to fail.

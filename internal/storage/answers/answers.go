@@ -251,7 +251,8 @@ func (b *Book) mayExist(c Content, e entry, latest *block.Header) bool {
 }
 
 // enterUnseen makes entries for the blocks that the book has no record of. Those that peers brought were
-// made on another node or a lost disk, so a request that was cut off there may be retried here.
+// made on another node or a lost disk, so a request that was cut off there may be retried here. Only the
+// last of them stays open for good: a confirmation through this node closes those before it.
 func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 	at := b.progressOf(key)
 	if latest == nil {
@@ -267,7 +268,11 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		if _, found := b.find(ContentOf(h), h.Seq); found {
 			continue
 		}
-		b.put(ContentOf(h), entry{Seq: h.Seq, Told: Nothing})
+		e := entry{Seq: h.Seq, Told: Nothing}
+		if h.Seq > at.atStart && h.Seq < latest.Seq {
+			e.Told = Pending
+		}
+		b.put(ContentOf(h), e)
 	}
 	at.entered, at.accounted = head, max(at.accounted, head)
 }

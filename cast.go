@@ -124,7 +124,7 @@ func (n *Node) sendLastVotes() {
 	for deadline := time.Now().Add(VoteWindow); ; time.Sleep(poll) {
 		var owed int
 		var heard bool
-		closed := n.driver.Do(func() { owed, heard = n.core.Votes.Owed() })
+		closed := n.driver.Do(func() { owed, heard = n.core.Votes.Stop() })
 		if closed != nil || owed == 0 {
 			return
 		}

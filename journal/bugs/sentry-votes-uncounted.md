@@ -12,15 +12,15 @@ A validator can ask nobody but its sentries, so the only sentry's ack or echo wa
 
 ## Fix
 
-A sentry that no contact answers ignores its private peers' vote messages, so the validator sees a dead link: it counts, notes and refuses. The sentry counts the votes that it took before it noticed (`upstream.go`).
+A sentry that no contact answers, and that is not ready, ignores its private peers' vote messages, so the validator sees a dead link: it counts, notes and refuses. The sentry counts the votes that it took before it noticed (`upstream.go`).
 
 ## Test
 
-`TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused`. The tester's script now shows 34 votes lost and 34 counted.
+`TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused`. The tester's script passes.
 
 ## Other options, and wrong guesses
 
-With two sentries, one of them cut off, real nodes lacked one or two of 24,580 votes before the fix and none after. `TestAValidatorWithAnotherSentryLosesNothing` did not show that, and passes either way.
+With two sentries, one of them cut off, real nodes lacked one or two of 24,580 votes before the fix. `TestAValidatorWithAnotherSentryLosesNothing` did not show that, and passes either way.
 
 ## Cost
 

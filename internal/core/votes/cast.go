@@ -54,11 +54,14 @@ func (v *Votes) AwaitCredit(patience time.Duration, turn func()) { v.caster.line
 // HasCredit reports whether the votes that have yet to get out leave room for another draft.
 func (v *Votes) HasCredit() bool { return v.relay.outbox.hasCredit() }
 
-// Owed returns how many accepted votes have yet to get out, and whether any peer still answers.
-func (v *Votes) Owed() (votes int, heard bool) {
+// Stop has the node take no more votes from its private peers. It returns how many of theirs and of its own have yet
+// to get out, and whether any peer still answers. It may be called again.
+func (v *Votes) Stop() (votes int, heard bool) {
 	outbox := v.relay.outbox
 	outbox.credit.age()
-	return len(outbox.credit.unspread.holds), !outbox.silence.lasts()
+	v.upstream.stopping = true
+	own, others := len(outbox.credit.unspread.holds), v.upstream.owed()
+	return own + others, own > 0 && !outbox.silence.lasts() || others > 0 && !v.upstream.silence.lasts()
 }
 
 // Draft charges a copy of data to a voter's limits, and returns it as a vote that lacks only its

@@ -141,6 +141,8 @@ const (
 	// Casts wait once no peer has answered for longestSilence. A shorter one accepts fewer votes that go nowhere,
 	// and makes casts wait after a few lost datagrams.
 	longestSilence = 1500 * time.Millisecond
+	// verdictTime is how long a sentry with no contact left allows its chain to find that it is cut off.
+	verdictTime = time.Minute
 	// expiryPoll is how often the outbox looks for votes whose window is over.
 	expiryPoll = 500 * time.Millisecond
 	// Votes that do not come back are sought in witnessRounds rounds of so many witnesses, witnessWait apart.

@@ -59,6 +59,7 @@ type node struct {
 	hidden   bool         // behind sentries
 	// reaches, if set, says with which nodes it can still exchange datagrams.
 	reaches func(*node) bool
+	unready bool
 	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
 	// The downlink's queue is empty at drained.
 	choked  float64
@@ -134,7 +135,7 @@ func (n *node) start() {
 	})
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: n.judge,
-		Crowd: crowd, Probe: n.ping, Ready: func() bool { return true }, DownlinkLimits: func() { n.limited++ },
+		Crowd: crowd, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {
 				n.early[string(v.Data)]++

@@ -10,7 +10,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/tree/route"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -123,7 +122,7 @@ func (r *recovery) round() {
 	if len(r.polls)+len(r.fetches) == 0 && now-r.polled >= eagerPoll {
 		r.stalls /= 2
 	}
-	contacts, extra := r.table.Within(ident.Subtree{}), min(2*r.failures+min(r.stalls, maxStalls), maxPolls)
+	contacts, extra := r.intake.relay.outbox.members(), min(2*r.failures+min(r.stalls, maxStalls), maxPolls)
 	r.polled, r.failures = now, 0
 	if len(r.roll.keys) == 0 {
 		r.timer.Reset(Window)

@@ -1,20 +1,27 @@
 package votes
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // upstream is a sentry's answering for the votes of its private peers. They can ask nobody but their sentries, and
-// so take a sentry's word that a vote has spread. While no contact hears the sentry, it gives them no answer.
+// so take a sentry's word that a vote has spread. While it is cut off or stopping, it gives them no answer.
 // They then turn to another sentry, or count their votes and refuse more.
 type upstream struct {
-	env   *env.Env
-	table peer.Table
-	load  *load
-	ready func() bool
+	env      *env.Env
+	table    peer.Table
+	load     *load
+	window   *window
+	stopping bool
+	// bySlot counts the private peers' votes in each slot of the window.
+	bySlot map[uint64]int
+	ready  func() bool
 	// silence is that of the contacts, towards the node's polls.
 	silence silence
 	// taken is the private peers' votes that no contact has answered after, oldest first.
@@ -28,13 +35,39 @@ type takenVotes struct {
 
 func (u *upstream) private(p *peer.Peer) bool { return slices.Contains(u.table.Private(), p) }
 
-// refuses reports whether a peer is to get no answer.
-func (u *upstream) refuses(p *peer.Peer) bool { return u.silence.lasts() && u.private(p) }
+// refuses reports whether a peer is to get no answer. Silent contacts may also be dead, and leave the sentry and
+// its private peers as the whole network. The chain judges that, and is then ready.
+func (u *upstream) refuses(p *peer.Peer) bool {
+	return (u.stopping || u.silence.lasts() && !u.ready()) && u.private(p)
+}
+
+// whole reports whether the node and its private peers are the whole network.
+func (u *upstream) whole() bool { return len(u.table.Within(ident.Subtree{})) == 0 && u.ready() }
+
+// owed returns how many of the private peers' votes are in slots that no contact's tally has shown in full.
+func (u *upstream) owed() (votes int) {
+	for index, count := range u.bySlot {
+		s := u.window.slot(index)
+		if index >= u.window.oldest() && (s == nil || len(s.holders) == 0) {
+			votes += count
+		}
+	}
+	return votes
+}
 
 // took notes the new votes of a handoff.
-func (u *upstream) took(from *peer.Peer, count int) {
-	if count > 0 && u.private(from) {
-		u.taken = append(u.taken, takenVotes{u.env.Now(), count})
+func (u *upstream) took(from *peer.Peer, votes []*wire.Vote, fresh int) {
+	if fresh == 0 || !u.private(from) || u.whole() && !u.silence.everAnswered {
+		return
+	}
+	u.taken = append(u.taken, takenVotes{u.env.Now(), fresh})
+	if u.whole() {
+		return
+	}
+	for _, vote := range votes {
+		if timely(vote, u.window.now(), 0) {
+			u.bySlot[vote.Time>>slotBits]++
+		}
 	}
 }
 
@@ -44,18 +77,24 @@ func (u *upstream) answered(from *peer.Peer) {
 		return
 	}
 	u.silence.answered()
+	u.countExpired()
 	left := u.env.Now() - from.SmoothedRTT() - u.load.tick()
 	u.taken = slices.DeleteFunc(u.taken, func(t takenVotes) bool { return t.at <= left })
 }
 
 // polling is called at each round of polls. It counts the votes whose window has ended with no answer.
-// A node that is ready though no contact has ever answered is the whole network, with its private peers.
 func (u *upstream) polling() {
-	if !u.silence.everAnswered && u.ready() {
-		u.silence, u.taken = silence{env: u.env}, nil
+	maps.DeleteFunc(u.bySlot, func(index uint64, _ int) bool { return index < u.window.oldest() })
+	u.silence.sent()
+	if !u.whole() {
+		u.countExpired()
 		return
 	}
-	u.silence.sent()
+	// The chain may yet find that the node is cut off, or a contact come back that has missed the votes.
+	u.taken = slices.DeleteFunc(u.taken, func(t takenVotes) bool { return u.env.Now()-t.at > verdictTime })
+}
+
+func (u *upstream) countExpired() {
 	for len(u.taken) > 0 && u.env.Now()-u.taken[0].at >= Window {
 		u.env.Add("drop_vote_not_spread", u.taken[0].count)
 		u.taken = u.taken[1:]

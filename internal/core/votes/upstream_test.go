@@ -3,11 +3,14 @@ package votes
 import (
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/core/peer"
 )
 
-// cutUpstream leaves a sentry in touch with its private peer alone.
+// cutUpstream leaves a sentry in touch with its private peer alone. Its chain finds that it is cut off.
 func (n *node) cutUpstream(validator *node) {
 	n.reaches = func(other *node) bool { return other == validator }
+	n.unready = true
 }
 
 func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testing.T) {
@@ -18,7 +21,7 @@ func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testin
 	before := w.vote(w.nodes[:1], rate, 2*time.Second)
 	sentry.cutUpstream(validator)
 	taken, refused := w.votePatiently(w.nodes[:1], rate, 12*time.Second)
-	sentry.reaches = nil
+	sentry.reaches, sentry.unready = nil, false
 	w.run(3 * time.Second)
 	after := w.vote(w.nodes[:1], rate, time.Second)
 	w.run(2 * Window)
@@ -33,6 +36,80 @@ func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testin
 	counted := w.counted("drop_vote_not_spread")
 	if counted < lost || counted > lost+rate || lost > 4*rate {
 		t.Errorf("%d votes were lost, %d counted and %d refused", lost, counted, refused)
+	}
+}
+
+func TestASentryCountsTheVotesThatItTookBeforeItsChainFoundItCutOff(t *testing.T) {
+	w := newWorld(t, 6, 0)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	w.run(2 * time.Second)
+	sentry.cutUpstream(validator)
+	sentry.contacts, sentry.unready = nil, false
+	lost := w.vote(w.nodes[:1], 20, 10*time.Second)
+	sentry.unready = true
+	w.run(2 * Window)
+	if counted := w.counted("drop_vote_not_spread"); counted != len(lost) {
+		t.Errorf("%d of %d lost votes are counted", counted, len(lost))
+	}
+}
+
+func TestTheLastSentryOfANetworkGoesOnServingItsValidators(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	validators, sentry := w.nodes[:2], w.nodes[2]
+	for _, validator := range validators {
+		validator.hideBehind(w.nodes[2:])
+	}
+	sentry.private = []*peer.Peer{sentry.view[validators[0]], sentry.view[validators[1]]}
+	w.run(2 * time.Second)
+	w.nodes[3].dead = true
+	cast := w.vote(validators, 20, 10*time.Second)
+	sentry.contacts = nil // the overlay has given up on the other
+	w.run(time.Second)
+	counted := sentry.counted("drop_vote_not_spread")
+	cast = append(cast, w.vote(validators, 20, 10*time.Second)...)
+	w.run(2 * Window)
+	w.expect(w.nodes[:3], cast, 1)
+	if more := sentry.counted("drop_vote_not_spread") - counted; more > 0 {
+		t.Errorf("%d votes are counted as not spread in a network that is whole", more)
+	}
+}
+
+func TestASentryWithNoContactVotesAgainOnceItsValidatorIsBack(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	validator := w.nodes[0]
+	validator.hideBehind(w.nodes[1:])
+	w.vote(w.nodes[1:], 5, time.Second)
+	validator.dead = true
+	w.votePatiently(w.nodes[1:], 50, 3*time.Second)
+	w.run(2 * Window)
+	validator.dead = false
+	w.run(2 * time.Second)
+	cast := w.vote(w.nodes[1:], 5, time.Second)
+	w.run(time.Second)
+	w.expect(w.nodes, cast, 1)
+}
+
+func TestAStoppingSentryOwesItsValidatorsVotesUntilTheyHaveSpread(t *testing.T) {
+	w := newWorld(t, 6, 0, func(w *world) { w.nodes[1].up = 2 * mbit })
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	cast := validator.round(200, 1000)
+	for _, n := range w.nodes[:2] {
+		w.run(10 * time.Millisecond)
+		if n == validator {
+			w.clock.RunUntil(MaxWait, func() bool { return int(n.Status().Cast) == len(cast) })
+		}
+		w.clock.RunUntil(Window, func() bool {
+			owed, _ := n.Stop()
+			return owed == 0
+		})
+		n.dead = true
+	}
+	w.run(Window)
+	w.expect(w.nodes[2:], cast, 1)
+	if owed, _ := sentry.Stop(); owed > 0 {
+		t.Errorf("the sentry stopped with %d votes owed", owed)
 	}
 }
 

@@ -78,7 +78,10 @@ func New(c Config) *Votes {
 	v.caster = newCaster(out, v.roll, v.window, v.intake)
 	v.acks = newAcks(out)
 	v.server = newServer(out, v.window, v.relay.outbox)
-	v.upstream = &upstream{env: c.Env, table: c.Table, load: v.load, ready: c.Ready, silence: silence{env: c.Env}}
+	v.upstream = &upstream{
+		env: c.Env, table: c.Table, load: v.load, window: v.window, ready: c.Ready,
+		silence: silence{env: c.Env}, bySlot: map[uint64]int{},
+	}
 	v.recovery = newRecovery(c, out, v.roll, v.window, v.load, v.intake)
 	v.recovery.polling = v.upstream.polling
 	return v
@@ -109,7 +112,7 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 			return
 		}
 		fresh, taken := v.intake.receiveHandoff(from, m)
-		v.upstream.took(from, fresh)
+		v.upstream.took(from, m.Votes, fresh)
 		v.acks.answer(from, m, taken)
 	case *wire.VoteAck:
 		v.answered(from)
@@ -125,7 +128,9 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		if m.Poll && v.upstream.private(from) {
 			v.relay.downlinks.portions[from] = portion{m.Part, m.Parts}
 		}
-		v.window.told(from, m)
+		if !v.upstream.private(from) || v.upstream.whole() { // that a private peer has a vote does not show that it got out
+			v.window.told(from, m)
+		}
 		v.intake.losses.told(m)
 		v.recovery.compare(from, m)
 	case *wire.VoteWant:

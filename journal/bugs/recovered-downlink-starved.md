@@ -12,11 +12,11 @@ Relays push only 70% of the downlink that a node claims, and it fetches only 30%
 
 ## Fix
 
-When votes take 60% of the estimate, the downlink is measured again.
+When votes take 60% of the estimate, the downlink is measured again. That alone did not help on 40 nodes: the long trains that found the fall had used up the 8 MB for trains. So 2 MB are kept for short ones.
 
 ## Test
 
-`TestADownlinkWhoseEstimateHoldsBackVotesIsMeasuredAgain` and `TestANodeThatIsPushedAllThatItsDownlinkIsTakenToCarryHasItMeasured`.
+`TestADownlinkWhoseEstimateHoldsBackVotesIsMeasuredAgain`, `TestTheTrainsOfAFallLeaveEnoughToFindTheRecovery` and `TestANodeThatIsPushedAllThatItsDownlinkIsTakenToCarryHasItMeasured`.
 
 ## Other options, and wrong guesses
 
@@ -24,4 +24,4 @@ The opposite fault is open: a downlink whose queue stays full lets no train in, 
 
 ## Cost
 
-A link that is really too slow for the votes spends about an eighth on trains, until 4 MB are used.
+A link that is really too slow for the votes spends about an eighth on trains, until the 8 MB are used, and then 4 KB a second. Its recovery then takes about half a minute to be seen.

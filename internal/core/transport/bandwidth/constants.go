@@ -62,6 +62,8 @@ const (
 	quietWait, quietPoll = time.Second, 100 * time.Millisecond
 	// Whatever peers report, the trains of one direction take at most trainRate bytes a second after trainBurst.
 	trainRate, trainBurst = 4 << 10, 8 << 20
+	// trainReserve of that is kept for short trains. The long ones that find a fall could else leave none for the recovery.
+	trainReserve = 2 << 20
 	// An uplink that runs at over fullShare of its estimate for fullFor, and for fullBytes, is measured
 	// again, if that leaves half of trainBurst. Less notices a recovery sooner, and takes more of a slow link.
 	fullShare, fullFor, fullBytes = 0.5, 2 * time.Second, 8 * shortTrain * fullDatagram

@@ -114,7 +114,7 @@ func (e *Estimator) DownlinkLimits() {
 	now := e.env.Now()
 	if now >= e.limitedUntil {
 		e.limitedUntil = now + max(fullFor, uplink.Duration(fullBytes, e.down.rate))
-		e.onFull(&e.down)
+		e.measureSoon(&e.down)
 	}
 }
 

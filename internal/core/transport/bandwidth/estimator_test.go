@@ -251,3 +251,19 @@ func TestADownlinkWhoseEstimateHoldsBackVotesIsMeasuredAgain(t *testing.T) {
 		}
 	})
 }
+
+// Until the fall is found, each train is made for the old rate, and so as long as it can be.
+func TestTheTrainsOfAFallLeaveEnoughToFindTheRecovery(t *testing.T) {
+	seeds(t, "from 1 Mbit", func(t *testing.T, seed byte) {
+		r := newRig(seed, 0, pipe{mbit: 1, queue: 64_000})
+		r.run(5 * time.Minute)
+		for r.Estimator.down.afford(r.clock.Now(), longTrain) {
+		}
+		r.up.mbit, r.down.mbit = 20, 50
+		r.clock.Every(200*ms, r.DownlinkLimits)
+		r.run(3 * time.Second)
+		if down := r.mbits()[1]; down < 10 {
+			t.Errorf("seed %d: the downlink is taken for %d Mbit/s", seed, down)
+		}
+	})
+}

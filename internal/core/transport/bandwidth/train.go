@@ -73,8 +73,13 @@ func (d *direction) awaits(p *peer.Peer) bool {
 	return slices.ContainsFunc(d.awaited, func(t sentTrain) bool { return t.via == p })
 }
 
+// afford charges a train. Only a short one may use the reserve.
 func (d *direction) afford(now env.Time, count int) bool {
-	return d.spent.Take(now, float64(count*fullDatagram), trainRate, trainBurst)
+	burst := float64(trainBurst)
+	if count > shortTrain {
+		burst -= trainReserve
+	}
+	return d.spent.Take(now, float64(count*fullDatagram), trainRate, burst)
 }
 
 // measured takes the result of a train, if it is one that is awaited.
@@ -131,7 +136,14 @@ func (s *stretch) add(now env.Time, bytes int, rate float64, least time.Duration
 
 // onFull brings the next train forward, unless a fall could then not be measured.
 func (e *Estimator) onFull(d *direction) {
-	if e.table != nil && !d.pending && d.rate*tolerance < d.limit && d.spent.Take(e.env.Now(), 0, trainRate, trainBurst/2) {
+	if d.spent.Take(e.env.Now(), 0, trainRate, trainBurst/2) {
+		e.measureSoon(d)
+	}
+}
+
+// measureSoon brings the next train forward, if it could find a faster link.
+func (e *Estimator) measureSoon(d *direction) {
+	if e.table != nil && !d.pending && d.rate*tolerance < d.limit {
 		d.fullUntil = e.env.Now() + fullFor
 		d.pause = max(d.pause/3, firstPause) // an extra train does not lengthen the pause
 		d.timer.Within(followUpGap)

@@ -16,7 +16,7 @@ Each block that can still be on time is served first, and any such block sends t
 
 It caused a new bug, which the fixer of readiness noticed: on a link at half of the chain's rate, each new block had the node drop one that was half done. The share of the link that
 went into saved blocks fell from 85% to between 56 and 71%. So the rule now holds only while the chain is at most 1.2 times as fast as the link. The share is 80 to 85% at 2 and 3 Mbit/s, on six seeds.
-`TestANodeOnTooSlowALinkCompletesBlocksAtNearlyItsRate` has three more seeds, which failed without that. A margin on the deadline, with or without finishing nearly whole blocks, gave 56 to 80%.
+`TestANodeOnTooSlowALinkCompletesBlocksAtNearlyItsRate` has three more seeds, which failed without that. Beyond that the earlier rule holds, or a burst would switch both off for a while (99300677 at full size). A margin on the deadline, with or without finishing nearly whole blocks, gave 56 to 80%.
 
 ## Test
 

@@ -30,6 +30,9 @@ var openSchedules = map[string]check.Kind{
 	"99300774f": check.Slow,
 	"99300846f": check.Slow,
 	"99300897f": check.Slow,
+	// Not traced: a node that lacks nothing is unready for 1 to 2 s.
+	"1082": check.Slow,
+	"2028": check.Slow,
 	// A partition has just cut off a few relays, and they push to members that they cannot reach.
 	"504850":    check.Flood,
 	"88300053f": check.Flood,

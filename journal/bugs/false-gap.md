@@ -12,7 +12,7 @@ The node gave up 1.5 s after it had asked one or two random panels of 8. The oth
 
 ## Fix
 
-`chain/gap.go` sends a List for the very range to every peer. Each contact and remembered node must say no, or be silent for 10 s. One that names the block, or is heard and does not answer, prevents the gap. A minority of those loses its veto after 30 s without a verified byte.
+`chain/gap.go` sends a List for the very range to every peer. Each contact and remembered node must say no, or be silent for 10 s. One that names the block, or is heard and does not answer, prevents the gap. A minority of those loses its veto in the end (`busy-holder-false-gap.md`).
 
 ## Test
 
@@ -24,4 +24,4 @@ A sweep of Digests was proposed. Heads leave out blocks below a hole, so that wo
 
 ## Cost
 
-One List to each peer for each gap. A gap takes 10 s while a remembered node is down, or if the node remembers 64, and 30 s against a peer that withholds.
+One List to each peer for each gap. A gap takes 10 s while a remembered node is down, or if the node remembers 64, and 30 s against a peer that does not answer.

@@ -20,7 +20,7 @@ Once more contacts say that the block is gone than claim it, the claimants have 
 
 ## Other options, and wrong guesses
 
-The first try gave them 30 s, as for a gap, and the case failed with a start of 35 s. A base that moves loses nothing for good, so 10 s will do.
+The first try gave them 30 s, and the case failed with a start of 35 s. A base that moves loses nothing for good, so 10 s will do.
 
 ## Cost
 

@@ -13,7 +13,7 @@ import (
 const pollTime = 1500 * time.Millisecond
 
 // baseVetoFor is how long a minority that delivers nothing can keep a base from moving, and so hold up a start.
-// It is shorter than vetoFor, since a stream that needs the blocks still has them sought.
+// It is far shorter than vetoFor, since a stream that needs the blocks still has them sought.
 const baseVetoFor = 10 * time.Second
 
 // baseState is how the question stands whether a producer's next block is gone for good.

@@ -16,9 +16,14 @@ const (
 	// goneAfter is how long a peer must have been silent before blocks are given up without its answer.
 	// Longer covers slower restarts, and delays each gap for as long as a dead node is remembered.
 	goneAfter = 10 * time.Second
-	// vetoFor is how long a minority can prevent a gap while it delivers nothing. Longer is safer
-	// for an overloaded holder, and lets a liar hold up a stream for longer.
-	vetoFor = 30 * time.Second
+	// maxUnanswered is how many Lists, a second apart, a minority may leave unanswered while it is heard.
+	// More are safer on a lossy link, and let a liar hold up a stream for longer.
+	maxUnanswered = 30
+	// offerPatience is how long an offer that brings no byte puts off the questions to the other peers.
+	offerPatience = 30 * time.Second
+	// vetoFor is how long a minority that names the block can prevent a gap while it delivers no byte of it. An honest
+	// holder with many askers is Busy for minutes. The price is that a liar holds up a stream as long, for each block.
+	vetoFor = 10 * time.Minute
 	// diskPatience is how long after a fault blocks that the disk fails to read count as perhaps held.
 	// Longer rides out longer faults, and delays the gap when they are lost.
 	diskPatience = 2 * time.Minute
@@ -46,6 +51,18 @@ type inquiry struct {
 	last   uint64 // the end of the range that it is asked about
 	nonce  uint32 // changes with last, so that a late answer is not taken for one about another range
 	due    env.Time
+	added  env.Time
+	// unanswered counts the Lists since its last answer. Time alone says nothing: none is sent while the block is being fetched.
+	unanswered int
+}
+
+// gone reports whether the node has been silent for goneAfter. If it has a session, it must have been asked in that time.
+func (q *inquiry) gone(now env.Time) bool {
+	if q.peer == nil {
+		return now-q.added >= goneAfter
+	}
+	asked := q.peer.Gone || q.unanswered > int(goneAfter/tickEvery)
+	return asked && now-max(q.added, q.peer.Heard) >= goneAfter
 }
 
 // gapSearch asks every peer about a hole that a stream waits at. Heads cannot settle that: they
@@ -53,7 +70,8 @@ type inquiry struct {
 //
 // Invariant: hole.Last only falls, and lies below every later block that a peer has named.
 type gapSearch struct {
-	hole      store.Hole
+	hole store.Hole
+	// began is when the first peers were asked. Until then inquiries is nil.
 	began     env.Time
 	inquiries []*inquiry
 	veto      veto
@@ -77,7 +95,7 @@ func (c *Chain) seekWanted() {
 			c.refresh(l)
 		}
 		if l.gap == nil && !c.starting() {
-			l.gap = &gapSearch{hole: hole, began: c.Env.Now()}
+			l.gap = &gapSearch{hole: hole}
 		}
 	}
 	for _, l := range before {
@@ -108,8 +126,13 @@ func (c *Chain) reviewGap(l *log, s *gapSearch) {
 		c.alarm() // claims fetch a long history faster than the answers to a search
 	}
 	lapsed := c.lapsed(&s.veto, l, first, vetoFor)
-	if l.owes(first, first) && !lapsed || len(c.Store.Versions(l.key, first)) > 0 {
+	fetching := l.owes(first, first) && c.Env.Now()-s.veto.since < offerPatience
+	if fetching || len(c.Store.Versions(l.key, first)) > 0 {
 		return
+	}
+	if s.inquiries == nil {
+		s.began = c.Env.Now()
+		s.inquiries = []*inquiry{}
 	}
 	c.addInquiries(l, s)
 	c.inquire(l, s)
@@ -147,7 +170,7 @@ func (c *Chain) addInquiries(l *log, s *gapSearch) {
 	add := func(key ident.Key, p *peer.Peer, chosen bool) {
 		q := byKey[key]
 		if q == nil {
-			q = &inquiry{key: key, reply: unknown}
+			q = &inquiry{key: key, reply: unknown, added: c.Env.Now()}
 			byKey[key] = q
 			s.inquiries = append(s.inquiries, q)
 		}
@@ -185,6 +208,7 @@ func (c *Chain) inquire(l *log, s *gapSearch) {
 		if q.nonce == 0 || q.last > s.hole.Last {
 			c.narrow(q, s.hole.Last)
 		}
+		q.unanswered++
 		q.due = now + tickEvery
 		if q.reply == holds && l.unlisted {
 			q.due = now + goneAfter/2 // nothing can be fetched, and this may last for the whole retention
@@ -233,6 +257,7 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 	usable := !lowest.Bare && slices.ContainsFunc(m.Entries, func(e wire.Entry) bool {
 		return e.Header.Seq == h.Seq && (l.unlisted || l.permits(&e.Header))
 	})
+	q.unanswered = 0
 	switch {
 	case h.Seq == s.hole.First && usable:
 		q.reply = holds
@@ -251,7 +276,7 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 }
 
 // nobodySupplies reports whether the answers make a gap: every chosen node has said no or is gone,
-// but for a minority that has had vetoFor to answer or to deliver.
+// but for a minority that has had its time to answer or to deliver.
 func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 	now := c.Env.Now()
 	// A node that remembers only some of its contacts cannot tell which has just left.
@@ -260,15 +285,15 @@ func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 	}
 	var lacking, against int
 	for _, q := range s.inquiries {
-		heard := s.began
-		if q.peer != nil {
-			heard = max(heard, q.peer.Heard)
-		}
 		switch {
 		case !q.chosen:
 		case q.reply == lacks:
 			lacking++
-		case now-heard >= goneAfter:
+		case q.gone(now):
+		case q.reply == unknown && q.unanswered <= maxUnanswered:
+			return false
+		case q.reply == holds && !vetoLapsed:
+			return false
 		case q.reply == holds && !l.failedToDeliver(q.peer):
 			return false // the block waits for this node: for its limits, its disk, its application or its list of producers
 		default:
@@ -276,7 +301,7 @@ func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 		}
 	}
 	if against > 0 {
-		return lacking > against && vetoLapsed
+		return lacking > against
 	}
 	alone := !slices.ContainsFunc(s.inquiries, func(q *inquiry) bool { return q.chosen })
 	return lacking > 0 || alone && c.Network.Confirmations == 0 && c.noOtherBootstrap()

@@ -110,10 +110,11 @@ func TestAHolderWhoseAnswersAreLostIsAskedAgain(t *testing.T) {
 }
 
 func TestAMinorityThatDeliversNothingOnlyDelaysAGap(t *testing.T) {
+	within := map[wire.Type]time.Duration{wire.TypeHeaders: 2 * time.Minute, wire.TypeChunk: 12 * time.Minute}
 	for withheld, last := range map[wire.Type]uint64{wire.TypeHeaders: 4, wire.TypeChunk: 1} {
 		_, reader, archive := archiveWorld(t, 5, 1)
 		archive.alter = dropping(withheld)
-		reader.wantStream(2*time.Minute, 0, 1, last)
+		reader.wantStream(within[withheld], 0, 1, last)
 	}
 }
 
@@ -235,4 +236,26 @@ func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
 		t.Fatal("the block still reads")
 	}
 	archive.wantStream(3*time.Minute, 0, 1, 4)
+}
+
+func TestABusyHolderIsWaitedFor(t *testing.T) {
+	for _, lossy := range []bool{false, true} {
+		w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+		began := w.clock.Now()
+		archive.alter = func(m wire.Message) wire.Message {
+			waited := w.clock.Now() - began
+			switch m := m.(type) {
+			case *wire.Chunk:
+				if waited < 3*time.Minute {
+					return &wire.Lack{Block: m.Block, ID: m.ID, Why: wire.Busy}
+				}
+			case *wire.Headers:
+				if lossy && 28*time.Second < waited && waited < 40*time.Second {
+					return nil
+				}
+			}
+			return m
+		}
+		reader.wantStream(5*time.Minute, 6)
+	}
 }

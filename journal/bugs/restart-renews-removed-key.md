@@ -24,4 +24,4 @@ A wall time in `members` would let a wrong clock exclude a confirmed block. The 
 
 ## Cost
 
-One sync for each change of the list, and about 130 bytes for each former producer. A node that crashes within a second of the removal still begins anew, once. Any crash can add up to 5 minutes to the deadline, as it does to retention, and nothing to the ceiling. What the key may add the first time stays: see [the opposite bug](removed-producers-block-excluded.md).
+One sync for each change of the list, and about 130 bytes for each former producer. A node that crashes within a second of the removal still begins anew, once. Any crash can add up to 5 minutes to the deadline, as it does to retention, and nothing to the ceiling. That is open, and `TestACrashDoesNotReopenARemovedKeysDeadline` shows it. What the key may add the first time stays: see [the opposite bug](removed-producers-block-excluded.md).

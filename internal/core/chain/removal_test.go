@@ -17,24 +17,35 @@ func TestARestartDoesNotRenewWhatARemovedKeyMayAdd(t *testing.T) {
 		"the deadline": {delay: window + 6*time.Minute, most: 1}, // a crash takes up to 5 minutes off the store's clock
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 12, 1)
-			w.setNetwork(w.nodes, func(n *network.Network) { n.Limits.BlocksPerSecond = 1 })
-			last := w.history(1, 1, 100)[0]
-			accomplices, honest := w.nodes[:4], w.nodes[4:]
-			w.setNetwork(honest, removing)
-			w.run(c.delay)
-			for _, n := range honest {
-				n.restart(nil)
-				w.ready(n)
-			}
-			w.extend(last, 30, accomplices)
-			w.run(30 * time.Second)
-			for _, n := range honest {
-				if head := n.Store.Head(last.Producer); head > c.most {
-					t.Fatalf("node %d holds its blocks up to %d", n.index, head)
-				}
-			}
+			extendAfterARestart(t, c.delay, c.most)
 		})
+	}
+}
+
+// The deadline goes by the store's clock, which a crash sets back by up to 5 minutes.
+func TestACrashDoesNotReopenARemovedKeysDeadline(t *testing.T) {
+	knownbug.Expect(t, "holds its blocks up to")
+	extendAfterARestart(t, window+time.Minute, 1)
+}
+
+// extendAfterARestart restarts the honest nodes some time after they removed a key, and has its accomplices offer more blocks.
+func extendAfterARestart(t *testing.T, delay time.Duration, most uint64) {
+	w := newWorld(t, 12, 1)
+	w.setNetwork(w.nodes, func(n *network.Network) { n.Limits.BlocksPerSecond = 1 })
+	last := w.history(1, 1, 100)[0]
+	accomplices, honest := w.nodes[:4], w.nodes[4:]
+	w.setNetwork(honest, removing)
+	w.run(delay)
+	for _, n := range honest {
+		n.restart(nil)
+		w.ready(n)
+	}
+	w.extend(last, 30, accomplices)
+	w.run(30 * time.Second)
+	for _, n := range honest {
+		if head := n.Store.Head(last.Producer); head > most {
+			t.Fatalf("node %d holds its blocks up to %d", n.index, head)
+		}
 	}
 }
 

@@ -142,10 +142,10 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 }
 
 // Holders forgot their budgets at a restart (7200736), nobody filled the gaps in a stripe (77300007), late
-// blocks went before one that could be on time (77300504, 99300677),
+// blocks went before one that could be on time (77300504, 99300677), dead holders were asked in turn (77300033),
 // and blocks waited unsigned for an idle uplink (200448, 77300004).
 func TestSchedulesThatWereOnceLate(t *testing.T) {
-	sweep(t, named("7200736f", "77300007f", "77300504f", "99300677f", "200448f", "77300004f"))
+	sweep(t, named("7200736f", "77300007f", "77300504f", "99300677f", "77300033f", "200448f", "77300004f"))
 }
 
 // Nodes that lacked nothing were unready for an announcement that no start awaits (77101668), and for a rival

@@ -334,15 +334,15 @@ components:
       description: "`invalid`: the request is malformed."
       content: &problem { application/json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Unauthorized: { description: "`unauthorized`: a TCP request lacks the token.", content: *problem }
-    NotListed: { description: "`not_listed`: the network file does not allow this node's key.", content: *problem }
+    NotListed: { description: "`not_listed`: the key is not a producer, not a voter, or not one of this node's. Or the block is beyond the end of a removed producer's history.", content: *problem }
     NotFound: { description: "`not_found`: no such consumer, or a ready node knows no such block.", content: *problem }
-    WrongSeq: { description: "`wrong_seq`: seq is not the next, or is taken by other bytes. `ambiguous`: without seq, this may be a retry of block `earlier` or a new block `next`. `rival`: the key has signed this number for the hash `rival` too. `lost_block`: an earlier block has to be replaced.", content: *problem }
+    WrongSeq: { description: "`wrong_seq`: seq is not the next, or is taken by other bytes. `ambiguous`: without seq, this may be a retry of block `earlier` or a new block `next`, and `earlier` is missing if the first try may lie before the node's history. `rival`: the key has signed this number for the hash `rival` too. `lost_block`: an earlier block has to be replaced.", content: *problem }
     Conflict: { description: "`conflict`: several blocks have this number, so pass a hash.", content: *problem }
     Expired: { description: "`expired`: the block is older than this node's history.", content: *problem }
     TooLarge: { description: "`too_large`.", content: *problem }
-    Busy: { description: "`busy`: a rate limit is reached or a queue is full. Try again.", content: *problem }
+    Busy: { description: "`busy`: a rate limit is reached, a queue is full, or a publish did not get its turn within `wait`. Try again.", content: *problem }
     Internal: { description: "`internal`: as for a failed disk. `unknown_outcome`: a restart may find the change made, so repeat the request once the disk works.", content: *problem }
-    Later: { description: "`not_ready`, `unavailable` (being fetched), `signer_failed` or `stopping`. Try again.", content: *problem }
+    Later: { description: "`not_ready`, `unavailable` (being fetched, or for a publish a stalled disk that may still save it), `signer_failed` or `stopping`. Try again.", content: *problem }
     Pending: { description: "`pending`: the named block is saved and spreading, but not confirmed yet.", content: *problem }
     DiskFull: { description: "`disk_full`.", content: *problem }
 

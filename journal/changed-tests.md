@@ -1,7 +1,7 @@
 # Did the fixes weaken a test?
 
 A reviewer (a model) that wrote none of the fixes read the removed and changed lines of the tests, the checker, the audit, CI and the promises,
-from `87fee5a` to `e107fd7`. That includes tests that were added and then changed. *Run* marks a change that was also undone and run. The other verdicts come from reading.
+from `87fee5a` to `a09915c`. That includes tests that were added and then changed. *Run* marks a change that was also undone and run. The other verdicts come from reading.
 
 ## Weaker, and restored
 
@@ -20,7 +20,8 @@ from `87fee5a` to `e107fd7`. That includes tests that were added and then change
 | `TestAProducerCannotKeepItsHistoryAliveWithRivals` wants an empty store one retention later. | The old blocks must be gone at the old time. Only the rivals stay, and the old test had one deleted before its own retention ended. |
 | `TestOnlyOneOfSeveralProducersIsSparedForItsBacklog` is replaced. | It demanded that a bare claim be believed. Its successor keeps both cases and the 7 s, and adds two. |
 | The audit skips its scene of two protocols if the earlier release speaks this one. | The scene does not apply then, and a rolling upgrade is audited. Older releases get the old scenes. |
-| CI lets the seeds in `open_test.go` fail. | Each may fail in one kind only, and must. None is a wrong answer or stuck, the only kinds that CI's sweeps counted before. 77300016f and 5001109f moved there from the cured seeds. 2243 and 1178 left it, and pass (*run*). |
+| `TestAMinorityThatDeliversNothingOnlyDelaysAGap` allows 12 minutes, not 2, against a peer that withholds the body (`a09915c`). | The short wait gave [a false gap](bugs/busy-holder-false-gap.md) beside a busy holder. The longer one is the stated cost of that fix, and the other case keeps its 2 minutes. |
+| CI lets the seeds in `open_test.go` fail. | Each may fail in one kind only, and must. None is a wrong answer or stuck, the only kinds that CI's sweeps counted before. 77300016f and 5001109f moved there from the cured seeds. 1082 and 2028, which CI draws, were added untraced. 2243 and 1178 left it, and pass (*run*). |
 
 ## As strict, or stricter
 

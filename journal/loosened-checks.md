@@ -9,7 +9,7 @@ Earlier rounds stated some limits, and loosened some checks after a failing run.
 | --- | --- |
 | A removed producer's confirmed block stays excluded. | [Open](bugs/removed-producers-block-excluded.md). |
 | A restart renews a removed key's allowance. | [Fixed](bugs/restart-renews-removed-key.md), with [a worse bug](bugs/poll-extends-removed-key.md) beside it. What its rate left it once stays, as the price of catching up. |
-| Private addresses count as distinct subnets. | [Fixed](bugs/lan-neighbours-make-quorum.md) for quorums, unless the whole network is private. |
+| Private addresses count as distinct subnets. | A bug, and [still open](bugs/lan-neighbours-make-quorum.md): its fix was undone. |
 | A bare retry makes a second block. | [Open](bugs/retry-after-anothers-success.md) for a lost disk: a fix was landed and undone, since it refused blocks that the manual promises. Conceded after `wait=0`, whose caller was sent its number. A needless `ambiguous` is the promised answer to doubt. |
 | Short streams never hear of a replacement. | [Fixed](bugs/short-streams-miss-replacement.md). A position without a lineage and a delay behind 48 forks are conceded. |
 | Wiped nodes are called late after an outage. | [Fixed](bugs/wiped-node-called-late.md). |

@@ -1,4 +1,4 @@
-# Neighbours on one private subnet made a quorum
+# Open: neighbours on one private subnet make a quorum
 
 **Found by** an earlier round, which stated it as a limit; judged a bug by the reviewer of the record (a model).
 
@@ -10,18 +10,12 @@ A node of a public network restarted while it could reach only three ready peers
 
 Each peer at a private address counted as a subnet of its own, so that a network can run on one LAN.
 
-## Fix
+## Tried, and undone
 
-That now holds only while the node knows of no public address among its peers, its memory and its bootstrap list. Otherwise private addresses count by /24 or /48 like any other.
+Counting private addresses by /24 or /48 whenever the node knew of any public address. It stopped two ordinary networks from starting. A seed behind a masquerading proxy sees every
+peer at the proxy's private address, and never got ready (`TestNodesThatJoinThroughAProxyOutliveTheirSeed`). And a joiner of a network on one LAN stayed at `no_quorum` if its list had
+one dead public address, as the tester of readiness (a model) found. From inside, both look just like the neighbours that must not count.
 
 ## Test
 
-`TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork`. Shown in virtual time only.
-
-## Other options, and wrong guesses
-
-The limits on sessions and the shares of the upload budget still spare private addresses. The budget's total is capped whoever asks, and that is what is promised.
-
-## Cost
-
-A network that is mostly on one LAN and has one public node now needs three subnets, or most of the nodes that it remembers.
+`TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork`, of which two cases are expected to fail. Shown in virtual time only.

@@ -1,13 +1,11 @@
 package chain
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/session"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // several is how many ready peers stand for the network.
@@ -42,12 +40,10 @@ func (c *Chain) readyNeeded() int {
 	return several
 }
 
-// readySubnets counts the ready peers that the node chose, up to several. Those of one subnet count once,
-// unless the whole network is private: then it may have only one.
+// readySubnets counts the ready peers that the node chose, up to several. Those of one public subnet count once.
 // A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
 func (c *Chain) readySubnets(has func(*row) bool) int {
 	var subnets []session.Subnet
-	public := c.inPublicNetwork()
 	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range c.table.rows {
 		if len(subnets) == several {
@@ -56,20 +52,12 @@ func (c *Chain) readySubnets(has func(*row) bool) int {
 		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) || slices.Contains(c.PrivatePeers, r.peer.Key) {
 			continue
 		}
-		if subnet := session.AnySubnetOf(r.peer.Addr); !public || !slices.Contains(subnets, subnet) {
+		if subnet := session.SubnetOf(r.peer.Addr); subnet == 0 || !slices.Contains(subnets, subnet) {
 			subnets = append(subnets, subnet)
 			keys = append(keys, r.peer.Key)
 		}
 	}
 	return len(subnets)
-}
-
-// inPublicNetwork reports whether any node that this one has asked, remembers or bootstraps from has a public address.
-func (c *Chain) inPublicNetwork() bool {
-	public := func(addr netip.AddrPort) bool { return session.ScopeOf(addr) == session.Public }
-	return slices.ContainsFunc(c.table.rows, func(r *row) bool { return public(r.peer.Addr) }) ||
-		slices.ContainsFunc(c.memory.others, func(known store.Peer) bool { return public(known.Addr) }) ||
-		slices.ContainsFunc(c.Bootstrap, func(name BootstrapName) bool { return slices.ContainsFunc(name.Others, public) })
 }
 
 // mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable

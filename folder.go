@@ -1,6 +1,7 @@
 package larkcast
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -30,7 +31,10 @@ func (n *Node) checkFolder() error {
 
 	var err error
 	n.folder.remembered, err = datadir.Peers(dir)
-	if err != nil {
+	if errors.Is(err, datadir.ErrMissing) {
+		// Removing this file and the store is how a network is begun again, where no peer is ready.
+		n.noteDamage("%v. The node goes by the peers in its store, or else by its bootstrap addresses, and writes the file again.", err)
+	} else if err != nil {
 		n.folder.peersLost = !slices.ContainsFunc(n.store.Peers(), func(p store.Peer) bool { return p.Addr.IsValid() })
 		if n.folder.peersLost {
 			n.noteDamage("%v, and the store remembers no peers either. Only peers that are ready can make "+

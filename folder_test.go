@@ -38,6 +38,7 @@ func TestALostOrDamagedFileStopsTheStartOrIsNoted(t *testing.T) {
 		{"network", empty, true},
 		{"network", remove, false},
 		{"peers", empty, false},
+		{"peers", remove, false},
 		{"peers", emptyWithoutStore, false},
 		{"store/consumers.log", remove, true},
 		{"store/heads.log", remove, false},

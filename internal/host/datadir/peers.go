@@ -9,13 +9,23 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/larkcast/larkcast/internal/storage/durable"
 )
 
-// Peers returns the addresses that SavePeers wrote, or none if there is no file. Readiness takes a
+// peersMarker is an empty file that tells a lost peers file from a node that has met nobody.
+// It is made after the peers file and removed before it, so no crash leaves it alone.
+const peersMarker = PeersFile + ".expected"
+
+// ErrMissing means that the peers file was written, and is gone.
+var ErrMissing = errors.New("is missing")
+
+// Peers returns the addresses that SavePeers wrote, or none if it wrote none. Readiness takes a
 // majority of them, so it returns all or an error, and never those that it could still read.
 func Peers(dir string) ([]netip.AddrPort, error) {
+	path, marker := filepath.Join(dir, PeersFile), filepath.Join(dir, peersMarker)
 	var peers []netip.AddrPort
-	err := readChecked(filepath.Join(dir, PeersFile), func(content []byte) error {
+	err := readChecked(path, func(content []byte) error {
 		if !bytes.HasSuffix(content, []byte("\n")) {
 			return errors.New("it does not end with a whole line")
 		}
@@ -28,21 +38,34 @@ func Peers(dir string) ([]netip.AddrPort, error) {
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && !exists(marker):
+		return nil, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s %w", path, ErrMissing)
+	case err != nil:
 		return nil, err
 	}
+	_ = mark(marker) // earlier releases made none; on a full disk the next start tries again
 	return peers, nil
 }
 
 // SavePeers replaces the remembered addresses. With none, it removes the file.
 func SavePeers(dir string, peers []netip.AddrPort) error {
-	path := filepath.Join(dir, PeersFile)
+	path, marker := filepath.Join(dir, PeersFile), filepath.Join(dir, peersMarker)
 	if len(peers) == 0 {
+		if err := durable.Remove(marker); err != nil {
+			return err
+		}
 		return os.RemoveAll(path)
 	}
 	var text []byte
 	for _, address := range peers {
 		text = append(address.AppendTo(text), '\n')
 	}
-	return writeChecked(path, text)
+	if err := writeChecked(path, text); err != nil {
+		return err
+	}
+	_ = mark(marker) // the peers are saved, and the next start tries again
+	return nil
 }

@@ -12,8 +12,8 @@ import (
 // MaxConsumers bounds the named consumers of one store.
 const MaxConsumers = 64
 
-// consumersMarker is an empty file that tells a lost journal from a store that has no consumers. It is
-// made after the journal, which is never removed, so no crash leaves it alone.
+// consumersMarker is a file that tells a lost journal from a store that has no consumers. It is
+// made after the journal, which is never removed, so no crash leaves it alone. It is the journal's tally too.
 const consumersMarker = consumersFile + ".expected"
 
 // The errors about consumers.

@@ -264,6 +264,7 @@ func (l *ledger) check(t *testing.T, disk store.FS) {
 	if latest := s.Latest(st.Alice); latest != nil {
 		wantEqual(t, "the highest number that is used", latest.Seq, uint64(len(own)))
 	}
+	wantEqual(t, "a false note on the consumers", slices.Contains(s.Stats().DamagedNames, "consumers.log"), false)
 	found := consumersOf(s)
 	if !slices.ContainsFunc(l.consumers, func(told map[string]uint64) bool { return maps.Equal(told, found) }) {
 		t.Errorf("the consumers are %v, and not one of %v", found, l.consumers)

@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -289,7 +288,6 @@ func TestLostHeadsAreSurvivedButLostConsumersAreNotIgnored(t *testing.T) {
 }
 
 func TestAnAcknowledgementThatIsCutOffAfterACrashIsNoticed(t *testing.T) {
-	knownbug.Expect(t, "nothing tells that the acknowledgement is gone")
 	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, chain...)

@@ -1,0 +1,29 @@
+# Acknowledgements that were cut off `consumers.log` were forgotten with no note
+
+**Found by** the reader of the project's record (a model), as lost-5.
+
+## How it showed
+
+After a crash, whole lines were cut off `consumers.log`. The node started with no note, and the consumer got those blocks again. A missing `peers` file gave no note either.
+
+## Cause
+
+A journal that lacks its last lines is exactly the journal of an earlier moment, and nothing outside it said how long it had been. Nothing said that there had been a `peers` file.
+
+## Fix
+
+`consumers.expected` gains a byte after each change's sync, and is emptied durably before the journal is replaced. If it is longer than the journal has changes, the start gives the note `damaged_file`. The empty marker of earlier releases counts as no changes. `peers.expected` does for `peers` what `members.expected` does for `members`, but gives a note and does not refuse.
+
+A positions file stays as it is, since no fix is possible. The application writes it, from the command's standard output. Cut at a line's end it has the same bytes as the file of a run that was stopped there, from which the command must resume. No block is skipped: those that it no longer lists come again.
+
+## Test
+
+`TestAnAcknowledgementThatIsCutOffAfterACrashIsNoticed`, `TestEachCutThatLosesAnAcknowledgementIsNoticedOnce`, and the case of a removed `peers` file in `TestALostOrDamagedFileStopsTheStartOrIsNoted`. `TestNoCrashPassesForALostAcknowledgement` and `TestEachFileOperationFailsInTurn` check that no fault gives a false note.
+
+## Other options, and wrong guesses
+
+The count is not synced, since an acknowledgement is promised to take one sync. So a power loss and then a cut can still hide the acknowledgements that the kernel had not yet counted on disk. A missing `peers` file could hold the start as a damaged one does, but then a network whose nodes all had `store` and `peers` removed would no longer start.
+
+## Cost
+
+One more write of a byte for each acknowledgement, and one more sync when the journal is replaced.

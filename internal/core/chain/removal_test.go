@@ -13,8 +13,8 @@ func TestARestartDoesNotRenewWhatARemovedKeyMayAdd(t *testing.T) {
 		delay time.Duration
 		most  uint64
 	}{
-		"the ceiling":  {delay: time.Minute, most: 13},           // its block, and its rate for the 10 s of a burst
-		"the deadline": {delay: window + 6*time.Minute, most: 1}, // a crash takes up to 5 minutes off the store's clock
+		"the ceiling":  {delay: time.Minute, most: 13}, // its block, and its rate for the 10 s of a burst
+		"the deadline": {delay: window + 6*time.Minute, most: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			extendAfterARestart(t, c.delay, c.most)
@@ -22,10 +22,11 @@ func TestARestartDoesNotRenewWhatARemovedKeyMayAdd(t *testing.T) {
 	}
 }
 
-// The deadline goes by the store's clock, which a crash sets back by up to 5 minutes.
+// The deadline goes by the store's clock, which a crash sets back to its last durable reading.
 func TestACrashDoesNotReopenARemovedKeysDeadline(t *testing.T) {
-	knownbug.Expect(t, "holds its blocks up to")
-	extendAfterARestart(t, window+time.Minute, 1)
+	for _, after := range []time.Duration{2 * time.Second, time.Minute} {
+		extendAfterARestart(t, window+after, 1)
+	}
 }
 
 // extendAfterARestart restarts the honest nodes some time after they removed a key, and has its accomplices offer more blocks.

@@ -77,11 +77,18 @@ func (c *Chain) keepHouse() {
 }
 
 // pruneDue reports whether it is time to prune. That also reads again what the disk has failed to read,
-// so after such a fault it comes sooner, at intervals that double.
+// so after such a fault it comes sooner, at intervals that double. And it writes the store's clock, which
+// has to be on disk as soon as the deadline of a removed key has passed.
 func (c *Chain) pruneDue() bool {
 	wait := pruneEvery
 	if at := c.upkeep.faultAt; at != nil {
 		wait = min(wait, max(firstReread, c.pruned-*at))
+	}
+	if c.Store.DeadlineUnwritten(c.Env.Now()) {
+		wait = 0
+		if c.upkeep.failed {
+			wait = firstReread
+		}
 	}
 	return c.Env.Now()-c.pruned >= wait
 }

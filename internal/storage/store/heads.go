@@ -113,6 +113,7 @@ func (s *Store) applyHeads(state heads) {
 	for _, r := range state.Removals {
 		s.edit(r.Producer).removal = r
 	}
+	s.trackDeadlines(state)
 	for _, encoded := range state.Latest {
 		if header, ok := parseHeader(encoded); ok {
 			if h := s.edit(header.Producer); h.noteLatest(header, nil) {

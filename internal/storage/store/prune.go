@@ -15,7 +15,8 @@ const (
 	// shortHold is how long a nearly full store keeps a block that was already old when it came, so
 	// that followers see it. With room, it keeps every block for the window, whatever age a peer gave it.
 	shortHold = 5 * time.Minute
-	// clockInterval bounds the time that a crash takes off the ages in an idle store.
+	// clockInterval bounds the time that a crash takes off the ages in an idle store. While the deadline of a
+	// removal is open, each Prune writes the clock.
 	clockInterval = 5 * time.Minute
 )
 
@@ -29,7 +30,7 @@ func (s *Store) Prune(now env.Time, keep ...Position) error {
 		s.retryAside()
 		s.measure()
 		s.dropExpired(keep)
-		if len(s.segments) > 0 && s.clock-s.onDisk >= clockInterval {
+		if len(s.deadlines) > 0 || len(s.segments) > 0 && s.clock-s.onDisk >= clockInterval {
 			err = errors.Join(err, s.writeHeads(s.heads()))
 		}
 		err = errors.Join(err, s.removeEmpty(), s.compact())

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -38,4 +40,23 @@ func (s *Store) Removal(producer ident.Key) Removal {
 	}
 	r.Deadline -= s.epoch
 	return r
+}
+
+// DeadlineUnwritten reports whether the deadline of a removal has passed, and a crash would still reopen it. Prune ends that.
+func (s *Store) DeadlineUnwritten(now env.Time) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.deadlines) > 0 && s.deadlines[0] <= s.epoch+now
+}
+
+// trackDeadlines follows a durable change of the heads.
+func (s *Store) trackDeadlines(state heads) {
+	for _, r := range state.Removals {
+		if r.Ceiling > 0 {
+			s.deadlines = append(s.deadlines, r.Deadline)
+		}
+	}
+	slices.Sort(s.deadlines)
+	passed, _ := slices.BinarySearch(s.deadlines, state.Clock+1)
+	s.deadlines = s.deadlines[passed:]
 }

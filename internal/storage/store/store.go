@@ -131,6 +131,7 @@ type Store struct {
 	lastAsker  Asker
 	damaged    []*block.Header // until TakeDamaged
 	torn       []*block.Header // until TakeTorn
+	deadlines  []time.Duration // of removals, sorted, that the clock in the journal has not reached
 	unhealed   map[block.Ref]bool
 	begun      bool
 	balance    int64 // of the upload budget

@@ -12,15 +12,15 @@ A finding from the time without the key was never forgotten. And once the key re
 
 ## Fix
 
-A finding answers no later stream (`gap-outlasts-holder.md`), and a stream gets a gap for evicted blocks that nobody has. **The second part is open:** the key still gets `lost_block`.
+A finding answers no later stream (`gap-outlasts-holder.md`), and a stream gets a gap for evicted blocks that nobody has. A base moves over evicted blocks once the whole retention has passed since their eviction, since they would have expired by then whatever their age. Before that they are inside the window and lost everywhere, so `lost_block` is the promised answer.
 
 ## Test
 
-`TestANewStreamAsksAgain`. `TestAKeyThatIsListedAgainAfterAllEvictedItPublishes` is expected to fail.
+`TestANewStreamAsksAgain`. `TestAKeyThatIsListedAgainAfterAllEvictedItPublishes` and `TestEvictedBlocksAreLostOnlyUntilTheyWouldHaveExpired`. The first used to demand a publish 20 s after the eviction, which is the wrong answer of seed 700107 below.
 
 ## Other options, and wrong guesses
 
-For a while each node moved its base over the evicted blocks that no peer had. The key then published, but the fix caused a wrong answer and was undone. In seed 700107 later blocks were confirmed though nobody held two predecessors inside the window, and a producer that was only down lost its history at the others. The seed had begun to pass again by a shift in timing. `TestAnEvictionIsNotTakenForExpiryWhileTheProducerIsDown` shows the cause. A safe fix would wait until the blocks had expired, which needs their ages to be stored.
+For a while each node moved its base over the evicted blocks that no peer had. The key then published, but the fix caused a wrong answer and was undone. In seed 700107 later blocks were confirmed though nobody held two predecessors inside the window, and a producer that was only down lost its history at the others. The seed had begun to pass again by a shift in timing. `TestAnEvictionIsNotTakenForExpiryWhileTheProducerIsDown` shows the cause. I thought that a safe fix needed the blocks' ages to be stored. The time of the eviction bounds them, and the journal's record of it already has a clock.
 
 ## Cost
 

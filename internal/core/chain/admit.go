@@ -39,6 +39,7 @@ type want struct {
 	noted    env.Time
 	charged  allowance     // to its producer, and given back unless it is saved
 	downtime time.Duration // what Born leaves out, by the word of the peer that gave it
+	doubt    *ageDoubt     // set while Born is the word of one peer, and long ago
 	pushed   bool
 	// news says that the header was the highest of its producer's when a ready node first saw it.
 	news bool
@@ -54,6 +55,9 @@ type want struct {
 
 // owed reports whether peers are believed to serve the block.
 func (w *want) owed() bool { return w.body != nil || w.Offered() && !w.unserved }
+
+// savable reports whether the age is settled that the block is to be saved with.
+func (w *want) savable() bool { return w.doubt == nil || w.noted-w.Born <= minorAge }
 
 // published returns when the block was, as far as peers' clocks tell.
 func (w *want) published() env.Time { return w.Born - w.downtime }

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
@@ -8,7 +10,8 @@ import (
 )
 
 // Control messages pass all other traffic, so what peers can make a node send is limited. Each peer
-// has a small budget of its own, and all that exceed it share one more. Figures are bytes on the wire.
+// has a small budget of its own. Contacts and private peers that exceed it share one more, and all others
+// a third, so that strangers cannot use up that of the contacts. Figures are bytes on the wire.
 const (
 	peerRate    = 4 << 10
 	peerBurst   = 8 << 10
@@ -17,8 +20,9 @@ const (
 )
 
 type budgets struct {
-	peers             map[*peer.Peer]*env.Bucket
-	shared, announced env.Bucket
+	peers               map[*peer.Peer]*env.Bucket
+	contacts, strangers env.Bucket
+	announced           env.Bucket
 }
 
 // budget returns what one peer has made this node send.
@@ -37,12 +41,20 @@ func (c *Chain) charge(p *peer.Peer, bytes int) bool {
 	return c.budget(p).Take(c.Env.Now(), float64(bytes), peerRate, peerBurst)
 }
 
+// sharedBudget returns the budget that a peer draws on once its own is spent.
+func (c *Chain) sharedBudget(p *peer.Peer) *env.Bucket {
+	if slices.Contains(c.contacts(), p) || slices.Contains(c.Table.Private(), p) {
+		return &c.budgets.contacts
+	}
+	return &c.budgets.strangers
+}
+
 // answer sends a control message that a peer has caused, if the budgets allow.
 func (c *Chain) answer(to *peer.Peer, m wire.Message) bool {
 	bytes := uplink.WireSize(m)
 	up, _ := c.Uplink.Rates()
 	shared := max(up*sharedShare, minShared)
-	if !c.charge(to, bytes) && !c.budgets.shared.Take(c.Env.Now(), float64(bytes), shared, shared) {
+	if !c.charge(to, bytes) && !c.sharedBudget(to).Take(c.Env.Now(), float64(bytes), shared, shared) {
 		c.Env.Count("drop_chain_answer_budget")
 		return false
 	}

@@ -121,6 +121,7 @@ type Chain struct {
 	reviewer  *env.Timer
 
 	saver         saver
+	ageChecks     ageChecks
 	announcements announcements
 	budgets       budgets
 	checkpoint    checkpoint
@@ -157,6 +158,7 @@ func New(config Config) *Chain {
 	c.saver.started = e.Now()
 	c.saver.retry, c.saver.hold = e.NewTimer(c.saveNext), e.NewTimer(c.saveNext)
 	c.announcements = announcements{byRef: map[block.Ref]*announcement{}, timer: e.NewTimer(c.followAnnouncements)}
+	c.ageChecks.timer = e.NewTimer(c.checkAges)
 	c.budgets.peers = map[*peer.Peer]*env.Bucket{}
 	c.producers = producers{byName: map[wire.Producer]*log{}, sums: map[ident.Subtree]sums{}}
 	c.table.byPeer = map[*peer.Peer]*row{}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -62,16 +61,32 @@ func TestAJoinerReportsAGapInAHistoryThatAllHaveEvicted(t *testing.T) {
 	}
 }
 
-func TestAKeyThatIsListedAgainAfterAllEvictedItPublishes(t *testing.T) {
-	knownbug.Expect(t, "block 1 of")
-	w := newWorld(t, 6, 1)
+// relistedWorld has a producer with an empty disk, whose six blocks all nodes evicted some time before it was listed again.
+func relistedWorld(t *testing.T, after time.Duration) (w *world, producer *node) {
+	w = newWorld(t, 6, 1)
 	w.evict(w.nodes[1:]...)
+	w.run(after)
+	w.nodes[2].restart(nil)
 	w.setNetwork(w.nodes, listingAgain)
 	w.run(20 * time.Second)
-	producer := w.nodes[0]
+	producer = w.nodes[0]
 	w.seed = w.nodes[1]
 	producer.restart(memfs.New())
 	w.ready(producer)
+	return w, producer
+}
+
+func TestAKeyThatIsListedAgainAfterAllEvictedItPublishes(t *testing.T) {
+	_, producer := relistedWorld(t, window+grace+time.Minute)
+	if h := producer.publish(100); h.Seq != 7 {
+		t.Errorf("the next block is %d", h.Seq)
+	}
+}
+
+func TestEvictedBlocksAreLostOnlyUntilTheyWouldHaveExpired(t *testing.T) {
+	w, producer := relistedWorld(t, 0)
+	producer.wantLost(1)
+	w.run(window + grace + time.Minute)
 	if h := producer.publish(100); h.Seq != 7 {
 		t.Errorf("the next block is %d", h.Seq)
 	}

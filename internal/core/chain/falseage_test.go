@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 func TestOnePeersFalseAgeDoesNotTakeABlockOutOfTheWindow(t *testing.T) {
-	knownbug.Expect(t, "joiners are told to skip a block")
 	w := newWorld(t, 5, 1)
 	producer, liar, n := w.nodes[0], w.nodes[1], w.nodes[4]
 	n.kill()
@@ -37,5 +35,20 @@ func TestOnePeersFalseAgeDoesNotTakeABlockOutOfTheWindow(t *testing.T) {
 	w.run(time.Minute)
 	if n.Store.WindowStart(producer.key, n.env.Now()) != 1 {
 		t.Error("joiners are told to skip a block that is under two minutes old")
+	}
+}
+
+func TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	producer, n := w.nodes[0], w.nodes[5]
+	for _, other := range w.nodes[1:] {
+		other.kill()
+	}
+	h := producer.answer(w.body(100), 0).Header
+	w.run(3 * time.Minute)
+	n.restart(nil)
+	w.spread(h)
+	if age, _ := n.Store.Age(h, n.env.Now()); age < 3*time.Minute {
+		t.Errorf("catch-up has reset the age to %v", age)
 	}
 }

@@ -21,7 +21,7 @@ const (
 	maxUnanswered = 30
 	// offerPatience is how long an offer that brings no byte puts off the questions to the other peers.
 	offerPatience = 30 * time.Second
-	// vetoFor is how long a minority that names the block can prevent a gap while it delivers no byte of it. An honest
+	// vetoFor is how long a minority that names the block, or is unsure of it, can prevent a gap while it delivers no byte of it. An honest
 	// holder with many askers is Busy for minutes. The price is that a liar holds up a stream as long, for each block.
 	vetoFor = 10 * time.Minute
 	// diskPatience is how long after a fault blocks that the disk fails to read count as perhaps held.
@@ -37,6 +37,8 @@ const (
 	unknown reply = iota
 	// holds: it has shown the signed header of the range's first block, and says that it has the body.
 	holds
+	// unsure: it cannot tell yet, because its disk fails to read, or it is a sentry whose own search goes on.
+	unsure
 	// lacks: it has listed the range, and named no block.
 	lacks
 )
@@ -240,8 +242,11 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 	}
 	q := s.inquiries[i]
 	if len(m.Entries) == 0 {
-		if m.End {
+		switch {
+		case m.End:
 			q.reply = lacks
+		case m.Unsure && q.reply != lacks:
+			q.reply, q.unanswered = unsure, 0
 		}
 		return
 	}
@@ -292,7 +297,7 @@ func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 		case q.gone(now):
 		case q.reply == unknown && q.unanswered <= maxUnanswered:
 			return false
-		case q.reply == holds && !vetoLapsed:
+		case (q.reply == holds || q.reply == unsure) && !vetoLapsed:
 			return false
 		case q.reply == holds && !l.failedToDeliver(q.peer):
 			return false // the block waits for this node: for its limits, its disk, its application or its list of producers

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -228,6 +229,27 @@ func TestBlocksThatADiskFailsToReadForAWhileAreNoGap(t *testing.T) {
 	}
 }
 
+func TestAPeerWhoseDiskIsAwayForAMinuteIsWaitedFor(t *testing.T) {
+	w, reader, archive := archiveWorld(t, 4, 1, 2, 3, 4)
+	first := archive.Store.Versions(w.nodes[0].key, 1)[0]
+	w.clock.After(time.Minute, archive.hideSegments())
+	if _, err := archive.Store.Read(first); err == nil {
+		t.Fatal("the block still reads")
+	}
+	reader.wantStream(3*time.Minute, 6)
+}
+
+func TestAMinorityThatStaysUnsureHasNoLastingVeto(t *testing.T) {
+	_, reader, liar := archiveWorld(t, 5)
+	liar.alter = func(m wire.Message) wire.Message {
+		if headers, ok := m.(*wire.Headers); ok {
+			return &wire.Headers{Producer: headers.Producer, Nonce: headers.Nonce, Unsure: true}
+		}
+		return m
+	}
+	reader.wantStream(11*time.Minute, 0, 1, 4)
+}
+
 func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
 	w, _, archive := archiveWorld(t, 4, 1, 2, 3, 4)
 	first := archive.Store.Versions(w.nodes[0].key, 1)[0]
@@ -236,6 +258,23 @@ func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
 		t.Fatal("the block still reads")
 	}
 	archive.wantStream(3*time.Minute, 0, 1, 4)
+}
+
+func TestAHolderThatIsNoContactPreventsAGap(t *testing.T) {
+	knownbug.Expect(t, "the gap [1 4]")
+	w := idleWorld(t, 6, 1)
+	reader, archive := w.nodes[1], w.nodes[5]
+	w.parted = func(a, b int) bool { return min(a, b) == reader.index && max(a, b) == archive.index }
+	w.keepOnly(1, 2, 3, 4)
+	reader.wantStream(time.Minute, 6)
+}
+
+func TestAHolderThatSendsNothingForTenMinutesPreventsAGap(t *testing.T) {
+	knownbug.Expect(t, "the gap [1 1]")
+	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+	archive.alter = mute
+	w.clock.After(11*time.Minute, func() { archive.alter = nil })
+	reader.wantStream(12*time.Minute, 6)
 }
 
 func TestABusyHolderIsWaitedFor(t *testing.T) {

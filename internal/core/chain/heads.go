@@ -318,6 +318,9 @@ func (c *Chain) poll() {
 		c.pollAgain()
 		return
 	}
+	if c.Table.BehindSentries() && c.table.count((*row).vouches) == 0 {
+		c.pollMore(len(c.contacts()), tickEvery/2) // one ready sentry keeps the node in touch
+	}
 	near, far := c.pick(c.neighbours()), c.farContact()
 	if far == nil {
 		far = c.pick(c.contacts())

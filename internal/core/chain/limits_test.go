@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -252,6 +253,25 @@ func TestBlocksThatMostPeersHoldAreTakenWhateverAgeTheyGive(t *testing.T) {
 	}
 	w.isolate()
 	w.until(10*time.Second, "it has the backlog", func() bool { return late.holds(missed...) })
+}
+
+func TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives(t *testing.T) {
+	knownbug.Expect(t, "it has the backlog")
+	w, late, missed := backlogWorld(t)
+	holder := w.nodes[0]
+	holder.alter = func(m wire.Message) wire.Message {
+		if headers, ok := m.(*wire.Headers); ok {
+			for i := range headers.Entries {
+				headers.Entries[i].AgeMs = 0
+			}
+		}
+		return m
+	}
+	w.parted = func(a, b int) bool { return min(a, b) == holder.index && max(a, b) != late.index }
+	for _, n := range w.nodes[1:4] {
+		n.restart(memfs.New())
+	}
+	w.catchesUpWithoutBlame(late, missed)
 }
 
 func TestReplayedHeadersOfABacklogLeaveNoBlame(t *testing.T) {

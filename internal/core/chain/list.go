@@ -129,7 +129,8 @@ func (c *Chain) onList(from *peer.Peer, m *wire.List) {
 		return
 	}
 	if m.Search && !c.canAnswerSearch(from, m) {
-		return // the peer repeats its List
+		c.answer(from, &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}) // the peer repeats its List
+		return
 	}
 	limit := maxEntries
 	if up, _ := c.Uplink.Rates(); uplink.Duration(c.Uplink.Backlog(wire.CatchUp), up) > listBacklog {
@@ -205,6 +206,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		}
 		c.allowMissed(l, age+time.Duration(e.DownMs)*time.Millisecond)
 		c.attest(l, from, h)
+		first := c.wants[h.Ref()] == nil
 		w, verdict := c.consider(h, age)
 		if verdict == spread.Forged {
 			from.Forged(now)
@@ -234,9 +236,11 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			// Its age was cut down for retention. Whoever catches up from this node still needs the rest.
 			w.downtime = w.Born - (now - age) + time.Duration(e.DownMs)*time.Millisecond
 		}
+		c.noteAge(w, from, first)
 		c.offer(w, from)
 		got.served = got.served || w.owed() && !w.LackedBy(from)
 	}
+	c.saveNext() // a block may have waited for its age
 	c.noteReply(l, from, m)
 	c.onListed(l, c.table.byPeer[from], m, got)
 }

@@ -68,6 +68,7 @@ type log struct {
 	evictionReports map[*row]uint64
 
 	wants       []*want     // by sequence number
+	agesInDoubt bool        // it is in ageChecks.logs
 	unserved    []*unserved // oldest first
 	rejected    []block.Ref // by the application; oldest first
 	judgedAt    env.Time    // when it last rejected the next block

@@ -78,9 +78,9 @@ func (c *Chain) reviewListedKeys() {
 	}
 }
 
-// askAround asks all contacts and a key's recorders, and reports whether each has answered since a time or is silent.
+// askAround asks all contacts, private peers and a key's recorders, and reports whether each has answered since a time or is silent.
 func (c *Chain) askAround(key ident.Key, since env.Time) bool {
-	contacts := c.sweep(c.contacts(), since)
+	contacts := c.sweep(slices.Concat(c.contacts(), c.Table.Private()), since)
 	return c.findRecorders(key, since) && c.sweep(c.recorders[key].peers, since) && contacts
 }
 

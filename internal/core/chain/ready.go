@@ -130,7 +130,7 @@ func (c *Chain) watchReadiness() {
 // those that make its quorum may not be contacts yet.
 func (c *Chain) noteTouch() {
 	r, now := &c.readiness, c.Env.Now()
-	lately := func(p *peer.Peer) bool { return now-p.Heard < 2*tickEvery }
+	lately := func(p *peer.Peer) bool { return now-p.Heard < 2*tickEvery && c.standsForNetwork(p) }
 	contacts := c.contacts()
 	if i := slices.IndexFunc(contacts, lately); i >= 0 {
 		r.inTouch = contacts[i].Heard
@@ -139,6 +139,19 @@ func (c *Chain) noteTouch() {
 	if i := slices.IndexFunc(c.table.rows, func(r *row) bool { return lately(r.peer) }); i >= 0 && c.starting() {
 		r.inTouch = c.table.rows[i].peer.Heard
 	}
+}
+
+// standsForNetwork reports whether hearing a peer shows that the node is in touch. A sentry that is not ready
+// may be cut off itself. While it runs an errand for this node, it says so for that reason.
+func (c *Chain) standsForNetwork(p *peer.Peer) bool {
+	if !c.Table.BehindSentries() {
+		return true
+	}
+	if errand := c.errandOf(); errand != nil && errand.Start != 0 {
+		return true
+	}
+	r := c.table.byPeer[p]
+	return r != nil && r.vouches()
 }
 
 // cutOff reports whether the node has heard nobody for too long. With few peers, silence more likely means that they are down.

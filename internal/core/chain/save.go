@@ -90,7 +90,7 @@ func (c *Chain) saveOwn(h *block.Header, body []byte, done func(error)) {
 // saveNext starts the next write.
 func (c *Chain) saveNext() {
 	s, now := &c.saver, c.Env.Now()
-	if s.writing || s.own == nil && (s.hold.Active() || s.retry.Active() || len(s.queue) == 0) {
+	if s.writing || s.own == nil && (s.hold.Active() || s.retry.Active() || !slices.ContainsFunc(s.queue, (*want).savable)) {
 		return
 	}
 	var (
@@ -142,7 +142,7 @@ func (s *saver) takeBatch() (batch []*want) {
 		bytes := 0
 		s.queue = slices.DeleteFunc(s.queue, func(w *want) bool {
 			// A failing disk may sync for each block that it refuses, so it is tried with one.
-			if bytes >= batchBytes || s.failing() && len(batch) > 0 || w.late() != late {
+			if bytes >= batchBytes || s.failing() && len(batch) > 0 || w.late() != late || !w.savable() {
 				return false
 			}
 			batch, bytes = append(batch, w), bytes+len(w.body)

@@ -1,10 +1,12 @@
 package chain_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -194,5 +196,66 @@ func TestAValidatorWhoseSessionHasEndedIsNoQuorumEither(t *testing.T) {
 	delete(sentry.peers, validator.index)
 	if w.clock.RunUntil(time.Minute, sentry.Ready) {
 		t.Error("it is ready, and has heard nobody but its validator")
+	}
+}
+
+func TestAValidatorWhoseSentryIsCutOffIsNotReady(t *testing.T) {
+	w, validator, sentry := sentryWorld(t)
+	guarded := w.parted
+	w.isolate(validator.index, sentry.index)
+	w.until(12*time.Second, "the sentry is not ready", func() bool { return !sentry.Ready() })
+	w.until(12*time.Second, "the validator is not ready", func() bool { return !validator.Ready() })
+	w.parted = guarded
+	w.ready(validator)
+}
+
+func TestAValidatorStaysReadyWhileOneOfItsSentriesIs(t *testing.T) {
+	w, validator, sentry := sentryWorld(t)
+	second := w.nodes[2]
+	validator.secondSentry = second
+	w.parted = func(a, b int) bool {
+		if min(a, b) == validator.index {
+			return max(a, b) > second.index
+		}
+		return a == sentry.index || b == sentry.index
+	}
+	validator.meet(second)
+	if w.clock.RunUntil(10*time.Minute, func() bool { return !validator.Ready() }) {
+		t.Error("it is not ready")
+	}
+}
+
+func TestASentryAsksAllItsValidatorsBeforeABlockIsCalledLost(t *testing.T) {
+	for attempt := range 8 {
+		w := idleWorld(t, 19, 1)
+		w.network.Confirmations = 1
+		producer, sentry, holder := w.nodes[0], w.nodes[1], w.nodes[5+attempt]
+		for _, n := range append(w.nodes[5:19:19], producer) {
+			n.sentry, n.nat = sentry, true
+		}
+		guarded := func(a, b int) bool {
+			return a != sentry.index && b != sentry.index && (w.nodes[a].sentry != nil || w.nodes[b].sentry != nil)
+		}
+		w.parted = guarded
+		for _, n := range append(w.nodes[1:], producer) {
+			n.start()
+		}
+		w.ready(w.nodes...)
+		producer.kill()
+		body := w.body(100)
+		only := w.sign(0, 1, ident.Hash{}, body)
+		holder.kill()
+		if err := errors.Join(holder.Store.Save(only, body, time.Minute, w.clock.Now()), producer.Store.SaveHeaders(only)); err != nil {
+			t.Fatal(err)
+		}
+		holder.alter = dropping(wire.TypeHint)
+		holder.restart(nil)
+		producer.restart(nil)
+		w.until(time.Minute, "the producer has its block", func() bool {
+			if producer.Lost(producer.key) != nil {
+				t.Fatal("a block that another validator of its sentry holds is called lost")
+			}
+			return producer.holds(only)
+		})
 	}
 }

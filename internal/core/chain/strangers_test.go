@@ -101,3 +101,31 @@ func TestASentryThatCannotSaveStillPassesReceiptsBack(t *testing.T) {
 	}
 	w.confirm(p)
 }
+
+func TestStrangersDoNotUseUpTheBudgetForAContactsAnswers(t *testing.T) {
+	w := withStrangers(t, 4, 8)
+	holder, contact := w.nodes[0], w.nodes[1]
+	holder.up = 1e6
+	w.history(1, 4, 100)
+	list := &wire.List{Producer: wire.ProducerOf(holder.key), Nonce: 2, Spans: []wire.Span{{First: 1, Last: 4}}}
+	for _, s := range w.nodes[4:] {
+		s.start()
+		w.clock.Every(10*time.Millisecond, func() { holder.receive(s, list) })
+	}
+	w.run(5 * time.Second)
+	const asked = 100 // over five seconds, which is four times what the contact's own budget carries
+	answered := 0
+	holder.alter = func(m wire.Message) wire.Message {
+		if headers, ok := m.(*wire.Headers); ok && headers.Nonce == 4 {
+			answered++
+		}
+		return m
+	}
+	for range asked {
+		holder.receive(contact, &wire.List{Producer: list.Producer, Nonce: 4, Spans: list.Spans})
+		w.run(50 * time.Millisecond)
+	}
+	if answered < asked {
+		t.Errorf("%d of %d Lists of a contact were answered", answered, asked)
+	}
+}

@@ -137,7 +137,9 @@ type Headers struct {
 	Producer Producer
 	Nonce    uint32 // of the List
 	End      bool   // the last datagram of the answer to a List
-	Entries  []Entry
+	// Unsure answers a search whose result the sender cannot tell yet. It has no entries, and does not end the List.
+	Unsure  bool
+	Entries []Entry
 }
 
 // Type implements Message.
@@ -233,7 +235,7 @@ func (m *List) code(c *coder) {
 func (m *Headers) code(c *coder) {
 	u64(c, &m.Producer)
 	varint(c, &m.Nonce)
-	c.flag(&m.End)
+	c.flags(&m.End, &m.Unsure)
 	list(c, &m.Entries, func(c *coder, e *Entry) {
 		c.header(&e.Header)
 		varint(c, &e.AgeMs)

@@ -108,7 +108,9 @@ func (s *Store) applyHeads(state heads) {
 		}
 	}
 	for _, last := range state.Evicted {
-		s.edit(last.Producer).evicted = last
+		if h := s.edit(last.Producer); h.evicted != last {
+			h.evicted, h.evictedAt = last, state.Clock
+		}
 	}
 	for _, r := range state.Removals {
 		s.edit(r.Producer).removal = r

@@ -80,6 +80,7 @@ func (s *Store) dropExpired(keep []Position) {
 		expired := max(s.expired(h), outdated)
 		s.dropThrough(h, min(outdated, released), &h.beforeBase, none)
 		s.dropThrough(h, min(expired, released), &h.beforeBase, s.young)
+		s.expireEvicted(h)
 		s.releaseAside(h, released, func(a *aside) bool { return s.clock-a.saved >= s.opts.Window+s.opts.Grace })
 		for name, a := range s.consumers {
 			if h.acknowledged(a) < expired {
@@ -117,9 +118,23 @@ func (s *Store) dropUnlisted(unlisted []*history, keep []Position) {
 		if h.greedy || needed > 0 {
 			s.dropThrough(h, released, &h.evicted, none)
 			needed -= before - h.bytes
+			if h.bytes < before {
+				h.evictedAt = s.clock
+			}
 		} else if h.search(released+1) == len(h.entries) {
 			s.space.unlisted += h.bytes
 		}
+	}
+}
+
+// expireEvicted raises a base over the evicted blocks once retention would have dropped them anyway. Until then
+// they are a hole, which a peer that kept them can fill.
+func (s *Store) expireEvicted(h *history) {
+	refetched := h.search(h.evicted.Seq+1) > 0
+	if h.evicted.Seq > h.beforeBase.Seq && !refetched && s.clock-h.evictedAt >= s.opts.Window+s.opts.Grace {
+		h.beforeBase = h.evicted
+		s.markUnwritten(h)
+		s.touch(h)
 	}
 }
 

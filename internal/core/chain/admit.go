@@ -267,6 +267,7 @@ func (c *Chain) want(l *log, h *block.Header, ref block.Ref, age time.Duration) 
 	_, end := l.wantsOf(h.Seq, h.Seq)
 	l.wants, c.wants[ref] = slices.Insert(l.wants, end, w), w
 	w.trace.Heard = now
+	c.noteEarlier(w)
 	c.adoptAnnouncement(w)
 	return w
 }

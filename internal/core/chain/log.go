@@ -75,6 +75,7 @@ type log struct {
 	undelivered int         // failures to deliver since a block last arrived
 	refused     uint64      // the highest number that was refused for a limit
 	old         uint64      // the highest number that was overdue when it was listed
+	earlier     uint64      // the highest number of a header that may be from before this run
 
 	usage
 	asks []ask

@@ -1,7 +1,6 @@
 package push
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,16 +12,22 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// One peer replays a block's stripes to one relay every 4 s. With full, that relay has rebuilt the block and cannot save it yet.
+// One peer replays a block's stripes to one relay every 5 s. With a full disk, that relay has rebuilt the block and cannot save it yet.
 func TestReplaysToARelayThatCannotSaveYetStayWithinTheBound(t *testing.T) {
-	for _, full := range []bool{false, true} {
-		t.Run(fmt.Sprint("full=", full), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		full     bool
+		restarts int
+	}{"with room": {}, "full": {full: true}, "full and restarted": {full: true, restarts: 4}} {
+		t.Run(name, func(t *testing.T) {
 			trial := trial(t, 40, true, "blocks.size=300000", "blocks.producers=1", "duration=3s", "drain=70s")
 			p := trial.Plan
 			fast := p.Select(func(n *plan.Node) bool { return !n.Producer && !n.NAT && p.Topology().Classes[n.Class].UpMbit >= 250 })
 			hostile, victim := fast[0], fast[1]
 			p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Corrupt, Nodes: []int{hostile}})
-			if full {
+			for i := range time.Duration(c.restarts) {
+				p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: (8 + 10*i) * time.Second, For: time.Second + i*300*time.Millisecond, Nodes: []int{victim}})
+			}
+			if c.full {
 				p.Faults = append(p.Faults, plan.Fault{Kind: plan.FullDisk, For: 55 * time.Second, Nodes: []int{victim}})
 			}
 			spies := spyOn(trial)

@@ -55,6 +55,8 @@ type Ledger interface {
 	// Collect returns the assembly of a Wanted block, or nil if there is no room for one. The ledger
 	// saves the block once that is complete.
 	Collect(ref block.Ref) *assembly.Assembly
+	// MayPredateRun reports whether an admitted block may have been published before this node last started.
+	MayPredateRun(h *block.Header) bool
 }
 
 // Parts is what a strategy is built from.

@@ -2,10 +2,12 @@ package striped
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -20,17 +22,32 @@ type budget struct {
 // keptBudget is the budget of a flight that ended before its block was saved. The bound is for the block, which
 // its producer may send again after a crash, and whose stripes anybody may replay.
 type keptBudget struct {
-	ref block.Ref
+	ref      block.Ref
+	producer ident.Key
+	seq      uint64
 	budget
 }
 
 // keepBudget remembers what an ending flight has spent, if its block can start another. Any block
 // can until it is saved, also one that is whole and waits for the disk.
 func (s *strategy) keepBudget(f *flight) {
-	if !f.saved && f.spent > 0 {
-		kept := keptBudget{f.ref, budget{depth: f.depth, bound: f.bound, spent: f.spent}}
-		s.unfinished = env.AppendLatest(s.unfinished, maxFlights, kept)
+	if f.saved || f.spent == 0 {
+		return
 	}
+	if len(s.unfinished) == maxFlights {
+		oldest := s.unfinished[0]
+		s.forgotten[oldest.producer] = max(s.forgotten[oldest.producer], oldest.seq)
+	}
+	kept := keptBudget{f.ref, f.header.Producer, f.header.Seq, budget{depth: f.depth, bound: f.bound, spent: f.spent}}
+	s.unfinished = env.AppendLatest(s.unfinished, maxFlights, kept)
+}
+
+// mayHaveSpent reports whether the node may have pushed a block and forgotten how much: in an earlier
+// run, or so long ago that the budget has left the record. It relays no such block. age is as in a manifest.
+func (f *flight) mayHaveSpent(age uint8) bool {
+	// The second that age is rounded up by is too short for a restart.
+	resumedFromBefore := f.Env.Now()-f.started+time.Second < time.Duration(age)*time.Second
+	return resumedFromBefore || f.Ledger.MayPredateRun(f.header) || f.header.Seq <= f.forgotten[f.header.Producer]
 }
 
 // resumeBudget goes on from an earlier flight of the same block, if there was one.

@@ -98,3 +98,35 @@ func TestRelaysThatClaimATinyDownlinkDoNotKeepAFlightForLong(t *testing.T) {
 		t.Errorf("the block is in flight until %v", r.order[0].active)
 	}
 }
+
+func TestABlockThatHasLeftTheRecordOfBudgetsIsNotRelayedAgain(t *testing.T) {
+	r, b := newRig(30, 0), newSample(0, 20_000, 3)
+	relayed := 0
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		if m, ok := m.(*wire.Manifest); ok {
+			relayed++
+			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: m.Proof.Header.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+		}
+	}
+	relays := func(b sample) bool {
+		for _, p := range r.peers {
+			r.hear(p)
+		}
+		relayed = 0
+		r.hear(r.peers[0], b.manifest(0, 0))
+		r.hear(r.peers[0], b.shreds(0)...)
+		r.run(15 * time.Second)
+		return relayed > 0
+	}
+	for seq := 1; seq <= maxFlights+1; seq++ {
+		if !relays(b.numbered(seq)) {
+			t.Fatalf("block %d was not relayed", seq)
+		}
+	}
+	if relays(b.numbered(1)) {
+		t.Error("the first block was relayed with a fresh bound")
+	}
+	if !relays(newSample(1, 20_000, 3)) {
+		t.Error("another producer's first block was not relayed")
+	}
+}

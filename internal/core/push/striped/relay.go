@@ -96,8 +96,7 @@ func (f *flight) onHandoff(from *peer.Peer, m *wire.Manifest) {
 		f.Env.Count("drop_manifest_banned_sender")
 		return
 	}
-	// An earlier run of this node may have spent the block's bound. The second that Age is rounded up by is too short for one.
-	if f.Env.Now()-f.started+time.Second < time.Duration(m.Age)*time.Second {
+	if f.mayHaveSpent(m.Age) {
 		f.Uplink.Reply(from, &wire.Decline{Block: f.ref})
 		return
 	}

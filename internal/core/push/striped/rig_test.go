@@ -82,6 +82,8 @@ func (r *rig) Collect(ref block.Ref) (parts *assembly.Assembly) {
 // awaits reports whether a block is left to the push.
 func (r *rig) awaits(ref block.Ref) bool { return r.Expects(ref, time.Second) > 0 }
 
+func (r *rig) MayPredateRun(*block.Header) bool { return false }
+
 func (r *rig) Admit(h *block.Header) spread.Verdict {
 	r.admits, r.admitted = r.admits+1, new(*h)
 	return r.verdict

@@ -25,6 +25,8 @@ type node struct {
 	router  *route.Router
 	advisor advisor
 	started env.Time
+	// forgotten has each producer's highest number whose budget has left the record of unfinished flights.
+	forgotten map[ident.Key]uint64
 }
 
 // strategy keeps the flights, and passes each its messages.
@@ -42,7 +44,8 @@ type strategy struct {
 // New is the spread.Maker of striped Kadcast.
 func New(p spread.Parts) spread.Strategy {
 	id := p.Self.ID()
-	return &strategy{node: &node{Parts: p, id: id, router: route.New(id, p.Table), advisor: newAdvisor(), started: p.Env.Now()}, flights: map[block.Ref]*flight{}}
+	n := &node{Parts: p, id: id, router: route.New(id, p.Table), advisor: newAdvisor(), started: p.Env.Now(), forgotten: map[ident.Key]uint64{}}
+	return &strategy{node: n, flights: map[block.Ref]*flight{}}
 }
 
 func (s *strategy) Handle(from *peer.Peer, m wire.Message) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/latency"
 )
 
@@ -28,9 +29,14 @@ func (w *watch) twinNotes() []Note {
 	return []Note{{"duplicate_key", "Another node has lately signed a block with this node's key, so a number can be signed twice. Stop one of the two."}}
 }
 
-// retiredNotes names the keys that are retired at a hash which is not that of the block held here.
-func (n *Node) retiredNotes() (notes []Note) {
+// retiredNotes names the keys that are retired at a hash which is not that of the block held here, or above their last block.
+func (n *Node) retiredNotes(s *chain.Status) (notes []Note) {
+	caughtUp := s.Ready && s.BacklogBlocks == 0
 	for _, r := range n.network.Retired {
+		if last := n.store.Latest(r.Key); caughtUp && last != nil && last.Seq < r.Seq {
+			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d, but the last block that this node "+
+				"has found is %d, with hash %s. If no node that is away has a later one, mend the file.", r.Key, r.Seq, last.Seq, last.Hash)})
+		}
 		held := n.store.Versions(r.Key, r.Seq)
 		if len(held) > 0 && n.store.Find(r.Key, r.Seq, r.Hash) == nil {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d with hash %s, but that block has hash %s here. "+

@@ -56,3 +56,29 @@ func retireAtAWrongHash(t *testing.T, later int) {
 	_, err := joiner.Fetch(last)
 	wantError(t, err, larkcast.ErrNotListed)
 }
+
+func TestAKeyThatIsRetiredAboveItsLastBlockIsNamed(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 3)
+	net.Network.Confirmations = 1
+	net.Write()
+	producer, old, joiner := net.Members[0].Start(), net.Members[1].Start(), net.Members[2]
+	must(t, producer.WaitReady(nodetest.Context(t)))
+	last := producer.MustPublish([]byte("one"))
+
+	net.Network.Producers = slices.DeleteFunc(slices.Clone(net.Network.Producers), func(k larkcast.Key) bool { return k == last.Producer })
+	net.Network.Retired = []network.Retired{{Key: last.Producer, Seq: last.Seq + 9, Hash: last.Hash}}
+	net.Write()
+	must(t, errors.Join(producer.Reload(), old.Reload()))
+	if !getsNote(t, old, "network_file") {
+		t.Error("a node that holds the last block says nothing")
+	}
+	if !getsNote(t, joiner.Start(), "network_file") {
+		t.Error("the joiner says nothing")
+	}
+
+	net.Network.Retired[0].Seq = last.Seq
+	net.Write()
+	must(t, old.Reload())
+	awaitNote(t, old, "network_file", false)
+}

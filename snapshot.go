@@ -55,7 +55,7 @@ func (n *Node) snapshot() Status {
 	s.Traffic = n.traffic(&measured, s.Events["relay_bound_bytes"])
 	s.Notes = append(diagnose(&s, n.watch.earlier(), blocks.Why), limitNotes(n.core.Chain.Limited(), n.store.Stats().Laggards)...)
 	s.Notes = append(s.Notes, slices.Concat(producerNotes(&blocks), n.publishNotes(&blocks), peerNotes(&overlay))...) // never null in JSON
-	s.Notes = append(s.Notes, slices.Concat(n.watch.twinNotes(), n.retiredNotes())...)
+	s.Notes = append(s.Notes, slices.Concat(n.watch.twinNotes(), n.retiredNotes(&blocks))...)
 	s.Notes = append(s.Notes, n.folderNotes()...)
 	s.Notes = append(s.Notes, append(checkpointNotes(&blocks), n.positionNotes(blocks.Ready)...)...)
 	if n.refusedEdit != nil {

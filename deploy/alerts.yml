@@ -14,8 +14,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} neither publishes nor votes." }
 
+      # A node that is ready alone, and has had no peer for a day, is a network of one.
       - alert: LarkcastNoPeers
-        expr: larkcast_contacts - larkcast_silent_contacts == 0
+        expr: >
+          larkcast_contacts - larkcast_silent_contacts == 0
+          unless ignoring(code) (larkcast_note{code="alone"} unless ignoring(code) max_over_time(larkcast_contacts[1d]) > 0)
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "No peer answers {{ $labels.instance }}." }

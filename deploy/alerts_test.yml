@@ -64,3 +64,23 @@ tests:
         exp_alerts:
           - exp_labels: { instance: b, code: behind, severity: warning }
             exp_annotations: { summary: "b reports behind." }
+
+  - name: a is a network of one, b has lost its peers and is still ready, and c has never found any
+    interval: 30s
+    input_series:
+      - { series: 'larkcast_contacts{instance="a"}', values: "0x20" }
+      - { series: 'larkcast_silent_contacts{instance="a"}', values: "0x20" }
+      - { series: 'larkcast_note{instance="a", code="alone"}', values: "1x20" }
+      - { series: 'larkcast_contacts{instance="b"}', values: "3x4 0x15" }
+      - { series: 'larkcast_silent_contacts{instance="b"}', values: "0x20" }
+      - { series: 'larkcast_note{instance="b", code="alone"}', values: "_x5 1x15" }
+      - { series: 'larkcast_contacts{instance="c"}', values: "0x20" }
+      - { series: 'larkcast_silent_contacts{instance="c"}', values: "0x20" }
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: LarkcastNoPeers
+        exp_alerts:
+          - exp_labels: { instance: b, severity: critical }
+            exp_annotations: { summary: "No peer answers b." }
+          - exp_labels: { instance: c, severity: critical }
+            exp_annotations: { summary: "No peer answers c." }

@@ -80,6 +80,7 @@ func (c *followCommand) Run() error {
 		if err := durable.MakeDir(c.Out); err != nil {
 			return fmt.Errorf("--out: %w", err)
 		}
+		defer durable.Share(c.Out).Close()
 	}
 	if c.Consumer != "" {
 		if err := c.openConsumer(interrupted); err != nil {

@@ -93,3 +93,31 @@ func TestFollowSaysWhenItsConsumerIsNew(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowRemovesTheFilesThatAKilledRunLeftHalfWritten(t *testing.T) {
+	t.Parallel()
+	m, out := nodetest.Running(t, 1)[0], t.TempDir()
+	m.Serve()
+	m.MustPublish(nodetest.Random(10))
+	half := filepath.Join(out, ".writing-123")
+	survivesARun := func() bool {
+		must(t, exec.CommandContext(nodetest.Context(t), "larkcast", "follow", "--data", m.Config.DataDir, "--out", out, "--count", "1").Run())
+		_, err := os.Stat(half)
+		return err == nil
+	}
+
+	other := exec.CommandContext(nodetest.Context(t), "larkcast", "follow", "--data", m.Config.DataDir, "--out", out)
+	lines, err := other.StdoutPipe()
+	must(t, err)
+	must(t, other.Start())
+	bufio.NewScanner(lines).Scan()
+	must(t, os.WriteFile(half, nil, 0o600))
+	if !survivesARun() {
+		t.Error("it removed a file that a running command may be writing")
+	}
+	must(t, other.Process.Kill())
+	_ = other.Wait() // it was killed
+	if survivesARun() {
+		t.Error("the file is still there")
+	}
+}

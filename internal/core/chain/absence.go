@@ -31,7 +31,8 @@ func (c *Chain) Lacking(p store.Position) Absence {
 	if latest := c.Store.Latest(p.Producer); latest != nil {
 		known = latest.Seq
 	}
-	excluded := false
+	key, listed := c.listed(wire.ProducerOf(p.Producer))
+	excluded := (!listed || key != p.Producer) && p.Seq <= known // no block of such a key is fetched
 	if l := c.producers.byName[wire.ProducerOf(p.Producer)]; l != nil && l.key == p.Producer {
 		for _, w := range l.wants {
 			if !w.unserved { // whether or not a peer has claimed it yet: a push may be bringing it
@@ -42,7 +43,7 @@ func (c *Chain) Lacking(p store.Position) Absence {
 		if c.limited(l) != "" {
 			known = max(known, l.refused)
 		}
-		excluded = l.excludes(p.Seq) || l.closed() && l.lastTaken() < p.Seq && p.Seq <= known
+		excluded = excluded || l.excludes(p.Seq) || l.closed() && l.lastTaken() < p.Seq && p.Seq <= known
 		wants, _ := l.wantsOf(p.Seq, p.Seq)
 		if slices.ContainsFunc(wants, func(w *want) bool { return !w.unserved && w.Header.Hash == p.Hash }) {
 			return Fetching
@@ -57,6 +58,8 @@ func (c *Chain) Lacking(p store.Position) Absence {
 		return OtherHash
 	case p.Seq < c.Store.Base(p.Producer):
 		return Expired
+	case excluded && c.Store.MayReturn(p.Producer, p.Seq, p.Seq):
+		return Fetching // from this node's own disk
 	case excluded:
 		return Excluded
 	case p.Seq <= known:

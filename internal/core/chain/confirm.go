@@ -211,6 +211,9 @@ func (c *Chain) settle(p *publisher, b *pending) {
 			return // the history bypasses this replacement, and its caller may take a later confirmation to cover it
 		}
 	}
+	for _, done := range slices.Backward(line) {
+		c.keepConfirmed(p, done.header)
+	}
 	if b.header.Seq > p.confirmed.Seq {
 		p.confirmed = store.Position{Producer: p.Key, Seq: b.header.Seq, Hash: b.header.Hash}
 		c.record(b.header)

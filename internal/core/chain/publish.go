@@ -104,6 +104,7 @@ type publisher struct {
 	listed    bool // at the last change of the lists
 
 	pending   []*pending     // by sequence number
+	lately    []confirmation // of old blocks, within the last window, in order
 	confirmed store.Position // the highest block that this run has had confirmed
 	// inherited is the highest number that was signed in an earlier run or on another node. Up to it,
 	// blocks may have been confirmed without this run's knowing.

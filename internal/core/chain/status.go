@@ -134,7 +134,7 @@ func (l *log) known() uint64 {
 	return l.top
 }
 
-// backlog counts what is missing of one producer while something of it is being served. Blocks that
+// backlog counts what is missing of one producer while something of it is being served, or waits for a limit. Blocks that
 // have not been listed yet are taken to be like those that have.
 func (c *Chain) backlog(l *log) (blocks, bytes uint64) {
 	var owed uint64
@@ -143,7 +143,7 @@ func (c *Chain) backlog(l *log) (blocks, bytes uint64) {
 			owed, bytes = owed+1, bytes+uint64(w.Header.Size)
 		}
 	}
-	if owed == 0 {
+	if owed == 0 && c.limited(l) == "" {
 		return 0, 0
 	}
 	last := l.known()
@@ -153,5 +153,5 @@ func (c *Chain) backlog(l *log) (blocks, bytes uint64) {
 		}
 	}
 	blocks = max(owed, last-l.held())
-	return blocks, bytes / owed * blocks
+	return blocks, bytes / max(owed, 1) * blocks
 }

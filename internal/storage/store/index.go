@@ -227,6 +227,9 @@ func (s *Store) Head(producer ident.Key) uint64 {
 // Window returns the age up to which blocks are promised to every node.
 func (s *Store) Window() time.Duration { return s.opts.Window }
 
+// Grace returns how much longer than the window blocks are kept.
+func (s *Store) Grace() time.Duration { return s.opts.Grace }
+
 // WindowStart returns where a joiner should start: the first number from the base on that is missing,
 // or has a version inside the window. Blocks below it stay only for those who are catching up.
 // Over all calls it passes each block once.

@@ -89,3 +89,10 @@ func TestANumberOutOfRangeIsWrongUsage(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAdviceOnAFirstTryBeforeTheHistoryNamesNoBlockZero(t *testing.T) {
+	advice := withAdvice(&larkcast.AmbiguousError{Next: 4}, larkcast.BlockID{}).Error()
+	if strings.Contains(advice, " 0") || !strings.Contains(advice, "look for it") || !strings.Contains(advice, "--seq 4") {
+		t.Error(advice)
+	}
+}

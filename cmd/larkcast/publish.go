@@ -55,6 +55,10 @@ func (c *publishCommand) Run() (err error) {
 // withAdvice adds to the error of a publish how the command goes on from it.
 func withAdvice(err error, id larkcast.BlockID) error {
 	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok {
+		if doubt.Earlier == 0 {
+			return fmt.Errorf("the first try may have made a block that lies before this node's history: "+
+				"look for it on a node that has those blocks, and if it is not there repeat the command with --seq %d", doubt.Next)
+		}
 		return fmt.Errorf("block %d has the same bytes, and this may be a retry of it: "+
 			"repeat the command with --seq %[1]d to wait for that block, or with --seq %d to make a new one", doubt.Earlier, doubt.Next)
 	}

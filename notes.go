@@ -120,7 +120,7 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so some are shed.")
 	missed := dropped("vote_never_came")
 	note(missed > max(fewVotes, (s.Votes.Delivered-earlier.Votes.Delivered)/100), "votes_missed",
-		"%d recent votes that peers had never reached this node. Its downlink may be too slow for them.", missed)
+		"%d recent votes that peers had never reached this node. It was paused or cut off, or its downlink is too slow for them.", missed)
 	note(dropped("vote_not_spread") > 0, "votes_unspread",
 		"%d of this node's recent votes may have reached nobody: its link slowed or failed while they were on their way out.", dropped("vote_not_spread"))
 	return notes

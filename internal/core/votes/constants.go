@@ -232,6 +232,13 @@ const (
 	// fetchBurst more may be asked for at once, so that a node which starts is soon ahead of the expiry, and has time for
 	// second tries. It is half of the burst that shedding allows.
 	fetchBurst = capacityBurst / 2
+	// quickRestart is how long before its start a node fetches votes at any cost to older ones.
+	quickRestart = 2 * time.Second
+	// firstTryShare of the downlink's share is planned for first tries. More goes for older votes, and leaves less for second tries.
+	firstTryShare = 0.6
+	// A fetch begins when earlier ones have under fetchOverlap of the downlink left, and takes no more slots after longestFetch.
+	// More of the first overflows shorter queues, and more of the second lets a mute peer waste more of the window.
+	fetchOverlap, longestFetch = 40 * time.Millisecond, 300 * time.Millisecond
 	// maxWanted is the most votes that one peer is asked for at a time. More needs fewer polls, and is a longer burst on the downlink.
 	maxWanted = 3500
 	// filterBits is a filter's bits for each vote. About 2% of missing votes then look present, and the

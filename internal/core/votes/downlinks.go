@@ -82,18 +82,27 @@ func (d *downlinks) pace(p *peer.Peer, packs [][]*wire.Vote, room float64) {
 	}
 }
 
-// answer sends the answer to a want at the pace of the push, so that it does not overflow the queue of the asker's link.
-// It does not wait for the push: the asker keeps its wants within fetchShare.
+// answer sends the answer to a want in the room that the push leaves, so that it does not overflow the queue of the asker's link.
+// It does not wait for the push: the asker keeps its wants within that room too.
 func (d *downlinks) answer(to *peer.Peer, messages []wire.Message) {
-	perPart := len(messages)
-	if roomOf(to) > 0 {
-		// An asker that claims a slow link gets no more parts than fit in longestPace.
-		perPart = max(datagramsPerPart(roomOf(to)), len(messages)/int(longestPace/pushPart))
+	if to.DownKbit == 0 {
+		d.out.send(to, rankRecovery, messages...)
+		return
 	}
-	d.out.send(to, rankRecovery, messages[:min(perPart, len(messages))]...)
-	for first := perPart; first < len(messages); first += perPart {
-		part := messages[first:min(first+perPart, len(messages))]
-		d.env.After(time.Duration(first/perPart)*pushPart, func() { d.out.send(to, rankRecovery, part...) })
+	bytes := 0
+	for _, m := range messages {
+		bytes += uplink.WireSize(m)
+	}
+	// An asker that claims a slow link gets no more parts than fit in longestPace.
+	room := max(spare(float64(to.DownKbit)*wire.Kbit, d.load.peakBytes), float64(bytes)/longestPace.Seconds())
+	var wait time.Duration
+	for part := range slices.Chunk(messages, datagramsPerPart(room)) {
+		if wait == 0 {
+			d.out.send(to, rankRecovery, part...)
+		} else {
+			d.env.After(wait, func() { d.out.send(to, rankRecovery, part...) })
+		}
+		wait += uplink.Duration(bytes*len(part)/len(messages), room)
 	}
 }
 
@@ -104,6 +113,12 @@ func (d *downlinks) keepsUp(p *peer.Peer) bool {
 
 // roomOf returns the bytes a second that a peer may be pushed, or zero if its downlink is unknown.
 func roomOf(p *peer.Peer) float64 { return float64(p.DownKbit) * wire.Kbit * pushedShare }
+
+// spare returns what a push of some bytes of votes a second leaves of a downlink, between fetchShare and pushedShare of it.
+func spare(down, pushed float64) float64 {
+	const headers = 1 + float64(packetOverhead)/wire.VoteRoom
+	return min(max(down-pushed*headers, down*fetchShare), down*pushedShare)
+}
 
 func datagramsPerPart(room float64) int { return max(1, int(room*pushPart.Seconds())/wire.MaxDatagram) }
 

@@ -153,7 +153,7 @@ func TestWantsThatGoUnansweredDoNotUseUpTheRateOfFetching(t *testing.T) {
 	asker, holder := w.nodes[0], w.nodes[1]
 	const held = maxWanted
 	affords := func(votes int) bool {
-		_, ok := asker.recovery.afford(votes)
+		ok := asker.recovery.afford(&fetch{room: asker.down}, votes, asker.contacts[0])
 		return ok
 	}
 	holder.filter = func(wire.Message) wire.Message { return nil }

@@ -10,12 +10,19 @@ const lossBurst = capacityBurst + Capacity
 
 // losses counts the votes that peers had and that never reached this node, because the push missed them and
 // recovery did not make up for it. Only an operator reads the count: nothing is decided by it.
+//
+// A slot is compared with peers' tallies until it is closed, when no vote of it can be delivered any more. Its period
+// is compared with peers' pasts from then on, which finds the losses that the node was not there to see.
 type losses struct {
 	env    *env.Env
 	window *window
 	ring   [ringSlots]slotCounts
 	// counted is charged with the losses that are counted.
 	counted env.Bucket
+	// known is the votes of closed slots that came here or are counted as lost.
+	known past
+	// closed is the first slot that was open at the last expiry.
+	closed uint64
 }
 
 // slotCounts is how many votes of one slot came here, held or dropped, and the most that a peer has had.
@@ -24,13 +31,13 @@ type slotCounts struct {
 	came, most int
 }
 
-// of returns the counts of a slot. It begins none for a slot that is outside the window, or older than the node.
+// of returns the counts of a slot. It begins none for a slot that is outside the window, or was so at the node's start.
 func (l *losses) of(index, wall uint64) *slotCounts {
 	c := &l.ring[index%ringSlots]
 	if c.index == index {
 		return c
 	}
-	first := max(before(wall, Window+grace)>>slotBits, l.window.start()>>slotBits+1)
+	first := max(before(wall, Window+grace)>>slotBits, before(l.window.start(), Window)>>slotBits+1)
 	if index < first || index > (wall+micros(Window))>>slotBits {
 		return nil
 	}
@@ -41,9 +48,24 @@ func (l *losses) of(index, wall uint64) *slotCounts {
 
 // came notes a vote that is now held, or whose drop has been counted.
 func (l *losses) came(vote *wire.Vote, wall uint64) {
-	c := l.of(vote.Time>>slotBits, wall)
+	index := vote.Time >> slotBits
+	c := l.of(index, wall)
 	if c != nil {
 		c.came++
+		return
+	}
+	first, _ := l.window.periods()
+	if vote.Time < wall && periodOf(index) >= first {
+		l.known.add(periodOf(index), 1)
+	}
+}
+
+// unspread takes back one of the node's own votes that no peer got. It would hide the loss of another's.
+func (l *losses) unspread(vote *wire.Vote) {
+	index := vote.Time >> slotBits
+	c := &l.ring[index%ringSlots]
+	if c.index == index {
+		c.came--
 	}
 }
 
@@ -56,16 +78,26 @@ func (l *losses) told(tally *wire.VoteTally) {
 			c.most = max(c.most, int(min(uint64(sum.Count), lossBurst)))
 		}
 	}
+	first, end := l.window.periods()
+	end = min(end, periodOf(l.closed))
+	for i, theirs := range tally.Periods {
+		period := tally.FirstPeriod + uint64(i)
+		if period < first || period >= end {
+			continue
+		}
+		lost := int(min(theirs, periodVotes)) - int(min(l.known.counts[period], periodVotes))
+		l.count((period+1)<<periodBits-1, lost)
+	}
 }
 
 // expire counts the losses of the slots in which no vote can be delivered any more. waiting gives the votes
 // of the slots before some end that are still queued, and will be counted as they leave their queues.
 func (l *losses) expire(waiting func(end uint64) map[uint64]idSet) {
-	past := before(l.window.now(), Window+grace) >> slotBits
-	queued := waiting(past)
+	l.closed = before(l.window.now(), Window+grace) >> slotBits
+	queued := waiting(l.closed)
 	for i := range l.ring {
 		c := &l.ring[i]
-		if c.index < past {
+		if c.index < l.closed {
 			c.came += len(queued[c.index])
 			l.close(c)
 		}
@@ -77,8 +109,21 @@ func (l *losses) close(c *slotCounts) {
 	for lost > 0 && !l.counted.Take(l.env.Now(), float64(lost), Capacity, lossBurst) {
 		lost /= 2
 	}
-	if lost > 0 {
+	l.known.add(periodOf(c.index), c.came)
+	l.count(c.index, lost)
+	*c = slotCounts{}
+}
+
+// count counts votes that were lost in a slot, or in a period that ends with it. Those from before
+// the node's start are counted apart, since its last run may have delivered them.
+func (l *losses) count(index uint64, lost int) {
+	if lost <= 0 {
+		return
+	}
+	l.known.add(periodOf(index), lost)
+	if index <= l.window.start()>>slotBits {
+		l.env.Add("drop_vote_before_start", lost)
+	} else {
 		l.env.Add("drop_vote_never_came", lost)
 	}
-	*c = slotCounts{}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/core/tree/route"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -45,8 +46,9 @@ type recovery struct {
 	stalls int
 	// Each answered poll may begin a fetch, beside those under way, so no peer can hold up the next.
 	fetches map[*peer.Peer]*fetch
-	// What is asked for is charged to both budgets.
-	voteBudget, downlinkBudget env.Bucket // in votes, and in seconds of the downlink's share
+	// What is asked for is charged to the budget of votes, and to the downlink's room, which is taken until downlinkFree.
+	voteBudget   env.Bucket
+	downlinkFree env.Time
 }
 
 type poll struct {
@@ -62,8 +64,9 @@ type fetch struct {
 	got      int // new votes so far
 	answered bool
 	timer    *env.Timer
-	slots    []uint64 // that are asked for
-	seconds  float64  // charged to the downlink's budget
+	slots    []uint64      // that are asked for
+	room     float64       // bytes a second
+	takes    time.Duration // of the downlink's room
 }
 
 func newRecovery(c Config, out *sender, roll *roll, w *window, l *load, in *intake) *recovery {
@@ -188,7 +191,7 @@ func pollWeight(p *peer.Peer) float64 {
 	return min(route.Uplink(p), enough) / (p.RTT + nearEnough).Seconds()
 }
 
-// compare asks a peer for the slots in which its tally shows that it may have more, oldest first.
+// compare asks a peer for the slots in which its tally shows that it may have more.
 func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	first, end := r.window.oldest(), r.ripeEnd()
 	if i := slices.IndexFunc(r.polls, func(p poll) bool { return p.peer == from }); i >= 0 && !tally.Poll {
@@ -207,27 +210,20 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	if r.fetches[from] != nil || from.Banned(r.env.Now()) || !r.mayFetch() {
 		return
 	}
-	f, salt, waiting := new(fetch), r.env.Rand.Uint32(), r.intake.waiting(end)
+	f, salt, waiting := &fetch{room: r.room(tally)}, r.env.Rand.Uint32(), r.intake.waiting(end)
 	halfGone, pressing := before(r.window.now(), Window/2)>>slotBits, false
 	most := r.mostWanted(from)
 	var filters []wire.SlotFilter
-	for _, index := range r.order(max(first, tally.First), min(end, tally.First+uint64(len(tally.Slots)))) {
-		theirs := tally.Slots[index-tally.First]
+	for _, short := range r.order(r.shortfalls(tally, first, end, waiting), f.room, from.RTT) {
+		index, lacking := short.index, short.lacking
 		s := cmp.Or(r.window.slot(index), &slot{})
-		if theirs.Count == 0 || !r.differs(s, waiting[index], theirs) {
-			continue
-		}
-		lacking := min(max(0, int(theirs.Count)-s.count-len(waiting[index])), maxWanted)
 		if f.owed > 0 && f.owed+lacking > most {
 			r.timer.Within(max(r.polled+minPoll-r.env.Now(), 0)) // another peer is to send the rest
 			break
 		}
-		seconds, ok := r.afford(lacking)
-		if !ok {
+		if !r.afford(f, lacking, from) {
 			break
 		}
-		f.owed += lacking
-		f.seconds += seconds
 		f.slots = append(f.slots, index)
 		pressing = pressing || lacking > 0 && index < halfGone // calm polls would have few more tries
 		s.wants++
@@ -254,18 +250,54 @@ func (r *recovery) mostWanted(p *peer.Peer) int {
 	return min(maxWanted, int(burstOf(route.Uplink(p))/2)/r.window.meanSize())
 }
 
-// order returns the slots from first up to, but without, end, oldest first. Those that are being fetched come last,
-// so that a node which lacks more than one fetch can bring asks each peer for other slots.
-func (r *recovery) order(first, end uint64) []uint64 {
-	var idle, fetching []uint64
-	for index := first; index < end; index++ {
-		if r.fetching(index) {
-			fetching = append(fetching, index)
-		} else {
-			idle = append(idle, index)
+// shortfall is a slot in which a peer may have more votes, and how many more by the counts.
+type shortfall struct {
+	index   uint64
+	lacking int
+}
+
+// shortfalls returns those that a tally shows from first up to, but without, end, oldest first.
+func (r *recovery) shortfalls(tally *wire.VoteTally, first, end uint64, waiting map[uint64]idSet) (found []shortfall) {
+	for index := max(first, tally.First); index < min(end, tally.First+uint64(len(tally.Slots))); index++ {
+		theirs := tally.Slots[index-tally.First]
+		s := cmp.Or(r.window.slot(index), &slot{})
+		if theirs.Count > 0 && r.differs(s, waiting[index], theirs) {
+			lacking := max(0, int(theirs.Count)-s.count-len(waiting[index]))
+			found = append(found, shortfall{index, min(lacking, maxWanted)})
 		}
 	}
-	return append(idle, fetching...)
+	return found
+}
+
+// order takes shortfalls that are oldest first, and returns them in the order in which to ask a peer for them.
+//
+// The downlink of a node that starts may not bring the whole window before it is gone. If it began with the oldest slots,
+// it would stay at the window's edge, and get a part of each. So those from before a quickRestart, which its last run
+// is likely to have had, come last unless there is time for them and all the newer ones.
+// Slots that are being fetched come after the idle ones, so that each peer is asked for others.
+func (r *recovery) order(shortfalls []shortfall, room float64, roundTrip time.Duration) []shortfall {
+	var late, fetching, idle []shortfall // newest first
+	now := r.window.now()
+	owed := before(r.window.start(), quickRestart) >> slotBits
+	slack := Window // how long the newer slots can wait
+	for _, short := range slices.Backward(shortfalls) {
+		age := time.Duration(now-short.index<<slotBits) * time.Microsecond
+		takes := uplink.Duration(short.lacking*r.window.meanSize(), room*firstTryShare)
+		left := min(slack, Window-age-roundTrip) - takes
+		if left < 0 && short.index < owed {
+			late = append(late, short)
+			continue
+		}
+		slack = left
+		if r.fetching(short.index) {
+			fetching = append(fetching, short)
+		} else {
+			idle = append(idle, short)
+		}
+	}
+	slices.Reverse(idle)
+	slices.Reverse(fetching)
+	return slices.Concat(idle, fetching, late)
 }
 
 // fetching reports whether a want for a slot awaits its answer.
@@ -302,18 +334,38 @@ func (r *recovery) mayFetch() bool {
 	return !r.intake.behind() && !r.out.waits(relayBacklog) && r.load.meanBytes < down*pushedShare
 }
 
-// afford charges votes that are to be fetched to maxFetch and to the downlink's share, or to neither.
-// It returns the seconds of that share that they take.
-func (r *recovery) afford(votes int) (seconds float64, ok bool) {
-	const burst = 0.5 // seconds
+// room returns the bytes a second that the node may fetch from a peer. One that starts lacks a whole window, which is soon
+// gone, so it takes all that the push leaves. It has yet to measure the push, and goes by the peer's tally.
+func (r *recovery) room(tally *wire.VoteTally) float64 {
 	_, down := r.out.uplink.Rates()
-	seconds = min(float64(votes*r.window.meanSize())/(down*fetchShare), burst/2)
-	now, voteBudget := r.env.Now(), r.voteBudget
-	if !voteBudget.Take(now, float64(votes), maxFetch, fetchBurst) || !r.downlinkBudget.Take(now, seconds, 1, burst) {
-		return 0, false
+	if !r.window.filling() || len(tally.Slots) == 0 {
+		return down * fetchShare
 	}
-	r.voteBudget = voteBudget
-	return seconds, true
+	votes := 0.0
+	for _, sum := range tally.Slots {
+		votes += float64(sum.Count)
+	}
+	span := time.Duration(len(tally.Slots)<<slotBits) * time.Microsecond
+	return spare(down, votes*float64(r.window.meanSize())/span.Seconds())
+}
+
+// afford adds votes to a fetch, if maxFetch and the downlink allow. Each peer sends its answer at the pace of
+// all the downlink's room, so two long answers at once would overflow its queue, and the push would lose votes too.
+func (r *recovery) afford(f *fetch, votes int, from *peer.Peer) bool {
+	now := r.env.Now()
+	taken := max(r.downlinkFree-now, 0)
+	if taken-f.takes > fetchOverlap || taken > longestFetch {
+		r.timer.Within(max(taken-from.RTT, r.polled+minPoll-now, 0)) // so that a tally comes when there is room
+		return false
+	}
+	if !r.voteBudget.Take(now, float64(votes), maxFetch, fetchBurst) {
+		return false
+	}
+	takes := uplink.Duration(votes*r.window.meanSize(), f.room)
+	f.owed += votes
+	f.takes += takes
+	r.downlinkFree = now + taken + takes
+	return true
 }
 
 // refund gives back the charges for votes that were asked for and have not come. Otherwise mute and slow peers
@@ -322,7 +374,7 @@ func (r *recovery) refund(f *fetch) {
 	r.voteBudget.Refund(float64(max(0, f.owed-f.got)))
 	// The rest of an answer that has not ended may yet take the downlink.
 	if f.runs == 0 && f.came < f.owed {
-		r.downlinkBudget.Refund(f.seconds * float64(f.owed-f.came) / float64(f.owed))
+		r.downlinkFree -= f.takes * time.Duration(f.owed-f.came) / time.Duration(f.owed)
 	}
 }
 

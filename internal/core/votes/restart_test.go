@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,4 +75,35 @@ func TestTheWindowThatANodeFetchesAtItsStartDoesNotWaitForBlocks(t *testing.T) {
 	n.contacts = []*peer.Peer{n.view[holder]}
 	n.w.run(800 * time.Millisecond)
 	n.expectEarly(cast)
+}
+
+func TestANodeThatRestartsInAStormOnFifteenMbitGetsItsWindow(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			restartInAStorm(t, nodes)
+		})
+	}
+}
+
+// restartInAStorm restarts a node whose downlink the votes fill to 61%. It must get those of the last 2 s.
+func restartInAStorm(t *testing.T, nodes int) {
+	w := newWorld(t, nodes, 0, func(w *world) { w.nodes[2].up, w.nodes[2].down = 10*mbit, 15*mbit })
+	n := w.nodes[2]
+	n.choked = n.down
+	storm := func(tenths int) (cast []string) {
+		for range tenths {
+			cast = append(cast, w.nodes[0].round(500, 128)...)
+			w.run(100 * time.Millisecond)
+		}
+		return cast
+	}
+	n.dead = true
+	storm(30)
+	due := storm(20)
+	n.dead = false
+	n.start()
+	storm(50)
+	w.run(Window)
+	n.expectEarly(due)
 }

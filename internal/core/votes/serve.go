@@ -57,7 +57,7 @@ func (s *server) answerPoll(from *peer.Peer, end uint64) bool {
 	if a == nil {
 		return false
 	}
-	if tally := s.window.tally(end); s.afford(a, uplink.WireSize(tally)) {
+	if tally := s.window.answer(end); s.afford(a, uplink.WireSize(tally)) {
 		s.out.send(from, rankControl, tally)
 	}
 	return true

@@ -31,6 +31,8 @@ type window struct {
 	stretches []*stretch
 
 	count, bytes int
+	// had counts the accepted votes of the slots that are forgotten.
+	had past
 }
 
 // stretch covers those of the slots opened between two steps of the clock that have been forgotten.
@@ -154,6 +156,20 @@ func (w *window) tally(end uint64) *wire.VoteTally {
 	return t
 }
 
+// periods returns the range of the periods that have ended, with their grace, since the node began.
+func (w *window) periods() (first, end uint64) {
+	end = periodOf(before(w.now(), Window+grace) >> slotBits)
+	return max(periodOf(w.start()>>slotBits), end-min(end, keptPeriods)), end
+}
+
+// answer returns the tally that answers a poll. It also has a page of the node's past.
+func (w *window) answer(end uint64) *wire.VoteTally {
+	t := w.tally(end)
+	firstPeriod, endPeriod := w.periods()
+	t.FirstPeriod, t.Periods = w.had.page(w.env, firstPeriod, endPeriod)
+	return t
+}
+
 // told notes a peer's tally.
 func (w *window) told(from *peer.Peer, tally *wire.VoteTally) {
 	for i, sum := range tally.Slots {
@@ -187,6 +203,7 @@ func (w *window) retire(s *slot) {
 		return
 	}
 	s.stretch.first, s.stretch.last = min(s.stretch.first, s.index), max(s.stretch.last, s.index)
+	w.had.add(periodOf(s.index), int(s.sum.Count))
 	w.count -= s.count
 	w.bytes -= s.bytes
 	w.ring[s.index%ringSlots] = nil

@@ -141,6 +141,10 @@ type VoteTally struct {
 	// A node behind Parts sentries asks the receiver, if its downlink is too slow for a copy from each, to push
 	// only the votes whose short ID leaves the remainder Part. Parts is zero for any other node.
 	Part, Parts uint8
+	// Periods is how many votes the sender had in each period of 32 slots, from FirstPeriod on. They are long past
+	// the window, and show the receiver what it has missed.
+	FirstPeriod uint64
+	Periods     []uint32
 }
 
 // SlotFilter is a Bloom filter of the votes that a node holds in one slot.
@@ -203,6 +207,8 @@ func (m *VoteTally) code(c *coder) {
 	})
 	added(c, &m.Part, 0, u8)
 	added(c, &m.Parts, 0, u8)
+	added(c, &m.FirstPeriod, 0, varint)
+	added(c, &m.Periods, nil, func(c *coder, counts *[]uint32) { list(c, counts, varint) })
 }
 
 func (m *VoteWant) code(c *coder) {

@@ -1,0 +1,132 @@
+package votes
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// countingTime is how long after a vote its loss is counted, at the latest.
+const countingTime = 3 * Window
+
+// expectCounted checks that a node lacks some votes, and that its counters show just as many. Of the votes
+// that came too late, each copy counts.
+func (n *node) expectCounted(votes []string, counter env.Counter) {
+	n.w.t.Helper()
+	lacking := 0
+	for _, data := range votes {
+		if n.got[data]+n.early[data] == 0 {
+			lacking++
+		}
+	}
+	counted, late := n.counted(counter), n.counted("drop_vote_outside_window")
+	if lacking == 0 || counted > lacking || counted+late < lacking {
+		n.w.t.Errorf("the node lacks %d of %d votes, and counts %d and %d that came late", lacking, len(votes), counted, late)
+	}
+}
+
+// trickle is vote for voters that may refuse. It returns the votes that they accepted.
+func (w *world) trickle(voters []*node, rate int, d time.Duration) (cast []string) {
+	for i := range int(float64(rate) * d.Seconds()) {
+		data := w.ballot(128)
+		if voters[i%len(voters)].cast(data) == nil {
+			cast = append(cast, data)
+		}
+		w.run(time.Second / time.Duration(rate))
+	}
+	return cast
+}
+
+func TestANodeCountsWhatItCannotFetchOfTheWindowBeforeItsStart(t *testing.T) {
+	w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].down = mbit })
+	n := w.nodes[2]
+	n.dead = true
+	w.run(Window)
+	cast := w.vote(w.nodes[:1], 1000, 3*time.Second)
+	n.dead = false
+	n.start()
+	w.run(countingTime)
+	n.expectCounted(cast, "drop_vote_before_start")
+}
+
+func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
+	for name, leave := range map[string]func(n *node, away bool){
+		"paused":  func(n *node, away bool) { n.dead = away },
+		"cut off": func(n *node, away bool) { n.reaches = func(*node) bool { return !away } },
+	} {
+		for _, span := range []time.Duration{7 * time.Second, 30 * time.Second, 10 * time.Minute} {
+			t.Run(name+","+span.String(), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 4, 0)
+				n, others := w.nodes[0], w.nodes[1:]
+				cast := w.vote(others, 20, time.Second)
+				leave(n, true)
+				cast = append(cast, w.vote(others, 20, span)...)
+				leave(n, false)
+				n.do(func() {})
+				cast = append(cast, w.vote(others, 20, time.Second)...)
+				w.run(countingTime + span/10)
+				n.expectCounted(cast, "drop_vote_never_came")
+				if all := w.counted("drop_vote_never_came"); all != n.counted("drop_vote_never_came") {
+					t.Errorf("nodes that lack nothing count losses: %d in all", all)
+				}
+			})
+		}
+	}
+}
+
+func TestAVotersOwnLostVotesDoNotHideThoseThatItMissed(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	n, others := w.nodes[0], w.nodes[1:]
+	w.vote(w.nodes, 20, time.Second)
+	n.reaches = func(*node) bool { return false }
+	var cast []string
+	for range 100 {
+		w.trickle(w.nodes[:1], 20, time.Second/20)
+		cast = append(cast, w.vote(others, 20, time.Second/10)...)
+	}
+	w.run(2 * Window)
+	n.reaches = nil
+	w.run(countingTime)
+	n.expectCounted(cast, "drop_vote_never_came")
+}
+
+func TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed(t *testing.T) {
+	w := newWorld(t, 6, 0)
+	w.part(w.nodes[:2])
+	cast := w.trickle(w.nodes[2:], 20, 30*time.Second)
+	w.part(nil)
+	w.run(countingTime)
+	w.nodes[0].expectCounted(cast, "drop_vote_never_came")
+}
+
+func TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
+	const ran = time.Minute
+	w := newWorld(t, 2, 0)
+	n, liar := w.nodes[0], w.nodes[1]
+	w.run(ran)
+	lie := &wire.VoteTally{FirstPeriod: periodOf(n.window.now()>>slotBits) - 100}
+	for range 200 {
+		lie.Periods = append(lie.Periods, 1<<31)
+	}
+	for range 10 {
+		n.hear(liar, lie)
+	}
+	counted := n.counted("drop_vote_never_came") + n.counted("drop_vote_before_start")
+	if counted == 0 || counted > Capacity*int(ran.Seconds()) {
+		t.Errorf("%d votes are counted", counted)
+	}
+}
+
+// part cuts some nodes off from all the others, and heals any earlier partition.
+func (w *world) part(side []*node) {
+	for _, n := range w.nodes {
+		n.reaches = nil
+	}
+	for _, n := range side {
+		n.reaches = func(other *node) bool { return slices.Contains(side, other) }
+	}
+}

@@ -1,0 +1,27 @@
+# Votes that passed while a node was paused or cut off were in no counter
+
+**Found by** a review of the journal (a model), as part of lost-13 and lost-14.
+
+## How it showed
+
+A node that was paused or cut off for over 8 s missed votes, and counted at most 3 s of them.
+
+## Cause
+
+Losses were counted from tallies, which reach back 8 s. A voter that was cut off also set its own lost votes against those that it missed.
+
+## Fix
+
+Each node keeps the number of its votes in each period of 4.2 s, for 19 hours. An answer to a poll carries a page of 64 periods. The receiver counts what a peer had beyond its own deliveries and counted drops. An own vote that did not spread no longer counts as one that came.
+
+## Test
+
+`TestVotesThatPassWhileANodeIsAwayAreCounted`, `TestAVotersOwnLostVotesDoNotHideThoseThatItMissed`, `TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed`, and `TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried` for the bound on lies.
+
+## Other options, and wrong guesses
+
+One running total would be shorter, but each peer's own small losses add up in it and hide an absence. Passing on counted losses would spread one peer's lie to every node.
+
+## Cost
+
+Two fields at the end of VoteTally, which older nodes skip: 2 bytes in a poll, and up to about 200 in an answer. Under 1 MB of memory. Only upgraded peers tell their past.

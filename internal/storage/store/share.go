@@ -14,6 +14,9 @@ const (
 	maxMargin   = segmentBytes
 	// A store with less room than fullBelow, and too little for the block at hand, is full for everybody.
 	fullBelow = 1 << 20
+	// The block that fills a producer's lowest hole may exceed the share by 1/leewayShare of the blocks above it.
+	// A larger part fills more holes before the oldest blocks expire, and lets one key take more of the disk.
+	leewayShare = 4
 )
 
 // space is what the store knows of its room. It is guarded by mu.
@@ -97,7 +100,8 @@ func (s *Store) Room(h *block.Header, waiting int64) error {
 func (s *Store) fits(header *block.Header, own, pending int64) error {
 	h, size := s.of(header.Producer), footprint(header)
 	held, free := h.bytes+own+size, s.free()-pending
-	greedy := s.space.producers > 1 && held > s.capacity()/int64(s.space.producers) && held > free-size+s.space.unlisted
+	share := max(s.capacity()/int64(max(s.space.producers, 1)), free-size+s.space.unlisted)
+	greedy := s.space.producers > 1 && held > share && held > share+h.leeway(header.Seq)
 	switch {
 	case greedy && free >= min(size, fullBelow):
 		if h != &noHistory {
@@ -109,6 +113,19 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 		return fmt.Errorf("%w: blocks take %d of the %d bytes that there is room for%s", ErrFull, s.stats.Bytes+pending, s.capacity(), s.remedy())
 	}
 	return nil
+}
+
+// leeway returns how far a block may take its producer over its share. Blocks above a hole cannot be delivered, and so
+// cannot go, until the hole is filled. So they must not take all the room from the lowest number that is lacking.
+func (h *history) leeway(seq uint64) int64 {
+	if seq != h.firstLacking(h.beforeBase.Seq+1) {
+		return 0
+	}
+	var later int64
+	for _, e := range h.entries[h.search(seq):] {
+		later += footprint(e.header)
+	}
+	return later / leewayShare
 }
 
 func (s *Store) remedy() string {

@@ -296,6 +296,7 @@ func (f *Fetcher) refusedBy(r *request, why wire.Refusal) {
 			}
 		}
 		c.refusals++
+		c.refused = now
 		// A peer that is sending other blocks has not failed this one.
 		if c.rest(now, r.live) && !r.live && now-c.served >= inTouch {
 			c.strikes += busyStrike

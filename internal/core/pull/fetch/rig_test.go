@@ -50,6 +50,7 @@ type node struct {
 	server     *serve.Server
 	peers      []*peer.Peer // by index, with nil for itself
 	private    []*peer.Peer
+	up         float64 // its uplink, if that is not linkRate
 	// pushArrives is what the fetcher is told of the push.
 	pushArrives bool
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
@@ -174,9 +175,11 @@ func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 	return append(append(peers, n.peers[:n.index]...), n.peers[n.index+1:]...)
 }
 
-func (*node) Depth() int                           { return 0 }
-func (n *node) Private() []*peer.Peer              { return n.private }
-func (n *node) Rates() (up, down float64)          { return linkRate, cmp.Or(n.fetcher.Cap, linkRate) }
+func (*node) Depth() int              { return 0 }
+func (n *node) Private() []*peer.Peer { return n.private }
+func (n *node) Rates() (up, down float64) {
+	return cmp.Or(n.up, linkRate), cmp.Or(n.fetcher.Cap, linkRate)
+}
 func (*node) Sent(int)                             {}
 func (*node) Expects(block.Ref, time.Duration) int { return 0 }
 func (n *node) Busy() bool                         { return n.pushArrives }

@@ -115,6 +115,7 @@ type claim struct {
 	strikes  int
 	struck   env.Time // when a failure last counted
 	refusals int      // for want of upload, since its last useful answer
+	refused  env.Time // when the latest of them came
 	lackedAt env.Time // when it last said that it lacks the block, or zero
 	deferred bool     // it has sent this node elsewhere
 	sought   bool     // it is sent a Seek whenever seekAt has passed

@@ -23,6 +23,8 @@ const (
 	// maxHeld bounds the bytes of all assemblies, and maxHeldEach those of one producer, beyond which a
 	// push is not collected. What a push brought of a block that goes to the old lane is kept within keptOld.
 	maxHeld, maxHeldEach, keptOld = 512 << 20, 96 << 20, 32 << 20
+	// A block of which 1/begunShare has come keeps its assembly when there is no room for a newer one.
+	begunShare = 8
 	// crowdedAfter is the wait behind other live blocks from which a push is turned away. Less spares a slow
 	// link more loss, and has a fast one pull what could have been pushed.
 	crowdedAfter = time.Second

@@ -37,6 +37,7 @@ var openSchedules = map[string]check.Kind{
 	"504850":    check.Flood,
 	"88300053f": check.Flood,
 	// A start goes on for awaited blocks that come slowly, though the checker finds none lacking. Why they are slow is not traced.
+	"99300450f": check.Slow,
 	"99300038f": check.Slow,
 	"99100468":  check.Slow,
 	// Not traced: under a tight rate limit, slots that have queued up are confirmed late. And a node is unready for 84 ms.

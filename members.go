@@ -21,7 +21,7 @@ const MaxMembers = network.MaxMembers
 type membership struct {
 	mu   sync.Mutex
 	file *network.Network
-	set  *Members // nil leaves the file's lists in force
+	set  *datadir.Membership // nil leaves the file's lists in force
 
 	removals removals
 }
@@ -38,7 +38,7 @@ func (m *membership) network() *network.Network {
 	}
 	unlisted := *m.file
 	unlisted.Producers = nil
-	return unlisted.With(*m.set)
+	return unlisted.With(m.set.Members)
 }
 
 // Members returns the members in force, with each list sorted.
@@ -65,12 +65,13 @@ func (n *Node) SetMembers(members Members) error {
 	if err := old.Check(members); err != nil {
 		return explained{err, ErrInvalid}
 	}
-	members = old.With(members).Members()
-	members.Former = m.removals.trim(members.Former, time.Now(), func(key Key) bool { return len(n.store.Ranges(key)) > 0 })
-	if err := datadir.SaveMembers(n.config.DataDir, old.Name, members); err != nil {
+	next, now := old.With(members), time.Now()
+	set := datadir.Membership{Members: next.Members(), Removed: m.removedAfter(old, next, now)}
+	set.Former = m.removals.trim(set.Former, now, func(key Key) bool { return len(n.store.Ranges(key)) > 0 })
+	if err := datadir.SaveMembers(n.config.DataDir, old.Name, set); err != nil {
 		return translate(fmt.Errorf("saving the members: %w", err))
 	}
-	m.set = &members
+	m.set = &set
 	return n.applyMembers("the application set the members")
 }
 

@@ -2,6 +2,7 @@ package larkcast_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -106,4 +107,36 @@ func TestABlockThatOnlyItsRemovedProducerHoldsIsNamed(t *testing.T) {
 	wantError(t, err, larkcast.ErrNotListed)
 	_, err = other.Fetch(larkcast.BlockID{Producer: id.Producer, Seq: 2})
 	wantError(t, err, larkcast.ErrNotFound)
+}
+
+func TestARemovedKeysFirstBlockIsTakenAfterARestart(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 6)
+	net.Network.Confirmations = 1
+	net.Write()
+	all := net.StartAll()
+	producer, replica, others := all[0], all[1], all[2:]
+	for _, m := range others {
+		must(t, m.SetMembers(larkcast.Members{Producers: []larkcast.Key{others[0].Key()}}))
+		must(t, m.Close())
+	}
+	id := producer.MustPublish([]byte("first"))
+	must(t, errors.Join(producer.Close(), replica.Close()))
+	for _, m := range others {
+		m.Start()
+	}
+	for _, m := range others {
+		must(t, m.WaitReady(nodetest.Context(t)))
+	}
+
+	replica.Start()
+	stream, err := others[0].Follow("")
+	must(t, err)
+	for {
+		event, err := stream.Next(nodetest.Context(t))
+		must(t, err)
+		if event.Block.BlockID == id {
+			return
+		}
+	}
 }

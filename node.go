@@ -183,6 +183,7 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 		Listen: n.addr, BehindSentries: len(n.config.Sentries) > 0, PrivatePeers: n.config.PrivatePeers,
 		Send: n.driver.Send, OnVote: n.ballots.feed.intake(n.driver.Env), JudgeVote: n.judgeVotes(),
 		Strategy: striped.New, OnSaved: n.watch.saved, OnTimed: n.watch.timed, Confirmed: n.answers.Confirmed(),
+		RemovedLately: n.members.removedLately(time.Now()),
 	}
 	if validate := n.config.JudgeBlock; validate != nil {
 		c.JudgeBlock = func(h *block.Header) Verdict { return validate(blockOf(h, nil)) }

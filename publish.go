@@ -136,6 +136,9 @@ func (n *Node) requestOf(d Draft) chain.Request {
 		Number: func(hash Hash, next uint64, latest *block.Header) (uint64, error) {
 			asked.Hash = hash
 			seq, err := n.answers.Number(asked, next, latest)
+			if errors.Is(err, answers.ErrUnseen) {
+				err = fmt.Errorf("%w: %w", chain.ErrNotReady, err)
+			}
 			asked.Unused = 0
 			if seq == next { // the core asks again only if it could not sign that number
 				asked.Unused = seq

@@ -3,6 +3,8 @@ package larkcast
 import (
 	"slices"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 const (
@@ -42,4 +44,33 @@ func (r *removals) trim(former []Key, now time.Time, hasBlocks func(Key) bool) [
 		_, kept := since[key]
 		return !kept
 	})
+}
+
+// removedLately returns, sorted, the producers that were removed within formerGrace. The store knows of
+// a removal only if it knows of a block, and a key's first may have been confirmed behind a partition.
+func (m *membership) removedLately(now time.Time) (keys []Key) {
+	if m.set == nil {
+		return nil
+	}
+	for _, key := range m.set.Former {
+		at, found := m.set.Removed[key]
+		if found && now.Sub(time.Unix(at, 0)) < formerGrace {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// removedAfter returns when each of those was removed, once the producers have changed.
+func (m *membership) removedAfter(old, next *network.Network, now time.Time) map[Key]int64 {
+	removed := map[Key]int64{}
+	for _, key := range m.removedLately(now) {
+		removed[key] = m.set.Removed[key]
+	}
+	for _, key := range old.Producers {
+		if !next.IsProducer(key) {
+			removed[key] = now.Unix()
+		}
+	}
+	return removed
 }

@@ -37,7 +37,9 @@ type Config struct {
 	Signers []signer.Signer
 	// Confirmed has, for some of those keys, the highest block that an earlier run reported as confirmed.
 	Confirmed map[ident.Key]store.Position
-	Network   *network.Network
+	// RemovedLately is the former producers that an earlier run removed, and whose blocks may still be retained somewhere.
+	RemovedLately []ident.Key
+	Network       *network.Network
 	// Checkpoint is where the operator would have histories begin.
 	Checkpoint []store.Position
 	// Bootstrap and Remembered are where to join.
@@ -99,7 +101,8 @@ func New(c Config) *Node {
 	}
 	n.Chain = chain.New(chain.Config{
 		Env: c.Env, Key: c.Key, Network: c.Network, Suite: c.Suite, Store: c.Store, Table: n.Overlay, Crowd: n.Overlay.Crowd(),
-		Uplink: n.Uplink, Signers: c.Signers, Confirmed: c.Confirmed, Remembered: c.Remembered, PeersLost: c.PeersLost, Bootstrap: c.Bootstrap,
+		Uplink: n.Uplink, Signers: c.Signers, Confirmed: c.Confirmed, RemovedLately: c.RemovedLately,
+		Remembered: c.Remembered, PeersLost: c.PeersLost, Bootstrap: c.Bootstrap,
 		PrivatePeers: c.PrivatePeers,
 		Validate:     c.JudgeBlock, DownMbit: c.DownMbit, Saved: c.OnSaved, Timed: timed, Checkpoint: c.Checkpoint,
 	})

@@ -81,6 +81,8 @@ type Config struct {
 	Uplink  uplink.Sender
 	// Confirmed has, for some of those keys, the highest block that an earlier run reported as confirmed.
 	Confirmed map[ident.Key]store.Position
+	// RemovedLately is the former producers that an earlier run removed, and whose blocks may still be retained somewhere.
+	RemovedLately []ident.Key
 	// Checkpoint is where the operator would have histories begin, with one position for a producer at most.
 	Checkpoint []store.Position
 	// Remembered is the addresses of an earlier run's peers. They count only if the store remembers none.
@@ -121,6 +123,7 @@ type Chain struct {
 	reviewer  *env.Timer
 
 	saver         saver
+	skips         skips
 	ageChecks     ageChecks
 	announcements announcements
 	budgets       budgets
@@ -167,6 +170,7 @@ func New(config Config) *Chain {
 	c.memory = memory{seen: map[ident.Key]env.Time{}, reviser: e.NewTimer(c.followPeers)}
 	c.openPublishers()
 	c.openCheckpoint()
+	c.loadSkips()
 	c.SetNetwork(config.Network)
 	c.beginStart(Starting)
 	for _, p := range c.publishing.keys {
@@ -224,6 +228,7 @@ func (c *Chain) Forget(p *peer.Peer) {
 func (c *Chain) tick() {
 	c.watchReadiness()
 	c.server.Tick()
+	c.turnSkips()
 	c.seekWanted()
 	c.review()
 	c.poll()

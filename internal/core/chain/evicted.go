@@ -39,7 +39,11 @@ func (c *Chain) weighReports(l *log) (done bool) {
 	most := max(c.table.count((*row).hasSay), min(several, len(c.contacts())))/2 + 1
 	if len(tops) >= most && c.informed() {
 		slices.Sort(tops)
-		c.Store.SetEvictedElsewhere(l.key, tops[len(tops)-most])
+		top := tops[len(tops)-most]
+		c.Store.SetEvictedElsewhere(l.key, top)
+		if l.former && top > l.end { // a peer that has kept those blocks may serve them
+			l.end, l.endTip = top, 0
+		}
 		clear(l.evictionReports)
 	}
 	if len(l.evictionReports) == 0 {

@@ -112,3 +112,13 @@ func TestAnEvictionIsNotTakenForExpiryWhileTheProducerIsDown(t *testing.T) {
 	w.ready(w.nodes[0])
 	w.spread(headers...)
 }
+
+func TestBlocksThatMostPeersHaveEvictedAreFetchedFromOneThatKeptThem(t *testing.T) {
+	w := newWorld(t, 7, 1)
+	away := w.nodes[6]
+	away.kill()
+	w.evict(w.nodes[1:5]...)
+	away.restart(nil)
+	w.ready(away)
+	away.wantStream(time.Minute, 6)
+}

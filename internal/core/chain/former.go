@@ -15,7 +15,7 @@ import (
 // was signed. So the end is the highest number that has one of these for it:
 //
 //   - The node knew of it when the key was removed.
-//   - Most peers hold it.
+//   - Most peers hold it, or have evicted it.
 //   - As many chosen peers hold it as confirm a block. It may have been confirmed behind a partition.
 //
 // The last is open to a removed key with that many accomplices, so it has a deadline and a ceiling. Until that
@@ -41,7 +41,8 @@ type removal struct {
 }
 
 // noteRemovals remembers the producers that a new list lacks. At a start it takes the removal to be now for the
-// former ones of which it still holds blocks. If the store has recorded their removal, recallEnding corrects that.
+// former ones that were removed lately, or of which it still holds blocks. If the store has recorded their
+// removal, recallEnding corrects that.
 func (c *Chain) noteRemovals(next *network.Network) {
 	ps, now := &c.producers, c.Env.Now()
 	note := func(key ident.Key) { ps.removed[wire.ProducerOf(key)] = removal{key, now} }
@@ -51,6 +52,9 @@ func (c *Chain) noteRemovals(next *network.Network) {
 			if c.Store.Count(key) > 0 {
 				note(key)
 			}
+		}
+		for _, key := range c.RemovedLately {
+			note(key)
 		}
 	}
 	for name, r := range ps.removed {
@@ -71,6 +75,7 @@ func (c *Chain) newEnding(l *log) (e ending) {
 	if latest := c.latest(l); latest != nil {
 		e.end = latest.Seq
 	}
+	e.end = max(e.end, c.Store.EvictedElsewhere(l.key))
 	for _, h := range c.Store.Versions(l.key, c.Store.Head(l.key)) {
 		age, _ := c.Store.Age(h, c.Env.Now())
 		unseen = min(unseen, age+c.Store.Downtime(h))

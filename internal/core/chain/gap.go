@@ -212,7 +212,7 @@ func (c *Chain) inquire(l *log, s *gapSearch) {
 		}
 		q.unanswered++
 		q.due = now + tickEvery
-		if q.reply == holds && l.unlisted {
+		if q.reply == holds && (l.unlisted || l.closed() && s.hole.First > l.lastTaken()) {
 			q.due = now + goneAfter/2 // nothing can be fetched, and this may last for the whole retention
 		}
 		c.Uplink.Send(q.peer, wire.Control, &wire.List{
@@ -259,9 +259,7 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 		from.Forged(c.Env.Now())
 		return
 	}
-	usable := !lowest.Bare && slices.ContainsFunc(m.Entries, func(e wire.Entry) bool {
-		return e.Header.Seq == h.Seq && (l.unlisted || l.permits(&e.Header))
-	})
+	usable := !lowest.Bare // a block that this node does not take is not gone either
 	q.unanswered = 0
 	switch {
 	case h.Seq == s.hole.First && usable:

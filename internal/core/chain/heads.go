@@ -196,7 +196,7 @@ func (c *Chain) sendQueries(r *row) {
 		q.tries, q.due = q.tries+1, now+min(max(r.peer.Timeout(), minRetry), r.patience())
 		all := c.starting() || now < max(c.table.kept, c.table.compareAll)
 		c.Uplink.Send(r.peer, wire.Control, &wire.Digest{
-			Nonce: q.nonce, Range: q.names, All: all, Sums: c.producers.sumsOf(q.names, all), Errand: c.errandOf(),
+			Nonce: q.nonce, Range: q.names, All: all, Sums: c.withSkips(q.names, c.producers.sumsOf(q.names, all)), Errand: c.errandOf(),
 		})
 	}
 }

@@ -114,7 +114,8 @@ func (c *Chain) reviewPlaces() (busy bool) {
 	return busy
 }
 
-// reviewNumber ends the question about a key's next number once the peers have answered. l is nil if the key is unlisted.
+// reviewNumber ends the question about a key's next number once the peers have answered, and the node has what
+// they name. l is nil if the key is unlisted.
 func (c *Chain) reviewNumber(p *publisher, l *log) {
 	at, now := &p.place, c.Env.Now()
 	if l == nil || l.closed() {
@@ -122,9 +123,11 @@ func (c *Chain) reviewNumber(p *publisher, l *log) {
 		c.publishNext()
 		return
 	}
-	answered, overdue := c.askAround(p.Key, at.askedAt) && !c.unproven(l), now-at.askedAt >= answerWait
+	answered, overdue := c.askAround(p.Key, at.askedAt) && !l.hasOpenClaim(), now-at.askedAt >= answerWait
 	enough := !at.unfollowed || c.quorum(func(r *row) bool { return r.asOf >= at.askedAt && !r.blind })
 	switch {
+	case enough && c.catchesUp(p, l):
+		return
 	case enough && (answered || overdue):
 		*at = place{hole: at.hole}
 	case overdue:
@@ -133,6 +136,21 @@ func (c *Chain) reviewNumber(p *publisher, l *log) {
 		return
 	}
 	c.publishNext()
+}
+
+// hasOpenClaim reports whether a peer that has a say may have a block or a version that the node lacks.
+func (l *log) hasOpenClaim() bool {
+	return slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.row.hasSay() && cl.open })
+}
+
+// catchesUp reports whether a key's own blocks are still being served. As at a start it does not sign before it has
+// them: the next block must name the right version of the last, and a request may be a retry of any.
+func (c *Chain) catchesUp(p *publisher, l *log) bool {
+	c.watchHole(p, l)
+	if h := &p.place.hole; h.seq != 0 {
+		return h.state == coming
+	}
+	return l.owes(l.top, l.top)
 }
 
 // linkAt returns the body and the lineage that a key's block after seq must name.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -269,4 +270,33 @@ func withoutReceipts(m wire.Message) wire.Message {
 		return nil
 	}
 	return m
+}
+
+func TestAKeyThatIsListedAfterALostDiskBuildsOnItsReplacement(t *testing.T) {
+	w := newWorld(t, 5, 2)
+	producer := w.nodes[0]
+	w.nodes[1].publish(100)
+	w.history(1, 100, 200_000)
+	for _, n := range w.nodes[1:] {
+		n.alter = withoutReceipts
+	}
+	original := producer.answer(w.body(100), 0).Header
+	w.spread(original)
+	pending := producer.replace(original.Seq)
+	for _, n := range w.nodes[1:] {
+		n.alter = nil
+	}
+	replacement := w.confirm(pending)
+	w.spread(replacement)
+	w.run(11 * time.Second)
+
+	listed := *w.network
+	w.setNetwork(nil, func(to *network.Network) { to.Producers = []ident.Key{w.nodes[1].key} })
+	w.seed = w.nodes[1]
+	producer.restart(memfs.New())
+	w.ready(producer)
+	w.setNetwork([]*node{producer}, func(to *network.Network) { *to = listed })
+	if next := producer.publish(100); next.Prev != replacement.Hash {
+		t.Errorf("block %d does not name the confirmed replacement", next.Seq)
+	}
 }

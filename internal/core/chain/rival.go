@@ -72,14 +72,15 @@ func (c *Chain) screen(from *peer.Peer, h *block.Header) bool {
 	return true
 }
 
-// raiseTop keeps a genuine header of a tracked key, if it is the highest.
+// raiseTop keeps a genuine header of a tracked key, if it is the highest. Beyond the end of a closed history
+// only the key's own node keeps it, since a stream takes a kept header to be of a block that it is owed.
 func (c *Chain) raiseTop(h *block.Header) {
-	l := c.log(h.Producer)
-	if l == nil || h.Seq <= l.top {
+	p, l := c.publisher(h.Producer), c.log(h.Producer)
+	if l == nil || h.Seq <= l.top || p == nil && !l.permits(h) {
 		return
 	}
 	c.keepLatest(l, h)
-	if p := c.publisher(h.Producer); p != nil {
+	if p != nil {
 		p.place.elsewhere = true
 	}
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -127,9 +128,12 @@ type privateSearch struct {
 // searchedFor has a sentry seek the blocks that a private peer asks for, as it would for a stream of its own.
 // It reports whether the List can be answered: each block up to the first that is held is established to be gone.
 func (c *Chain) searchedFor(from *peer.Peer, m *wire.List) bool {
-	l := c.logNamed(m.Producer)
-	if l == nil || len(m.Spans) != 1 || !slices.Contains(c.Table.Private(), from) {
+	if len(m.Spans) != 1 || !slices.Contains(c.Table.Private(), from) {
 		return true
+	}
+	l := cmp.Or(c.logNamed(m.Producer), c.producers.byName[m.Producer])
+	if l == nil {
+		return false // it cannot ask about a key that it has never listed
 	}
 	if c.searches[from] == nil {
 		c.searches[from] = map[ident.Key]privateSearch{}
@@ -142,8 +146,8 @@ func (c *Chain) searchedFor(from *peer.Peer, m *wire.List) bool {
 	seq := max(m.Spans[0].First, 1)
 	for seq <= m.Spans[0].Last && len(c.Store.Versions(l.key, seq)) == 0 {
 		if !c.Store.FetchedOnRequest(l.key, seq) {
-			// The sentry catches up on this block by itself, if anybody has it.
-			return !c.starting() && c.unclaimedThrough(l) == l.top
+			// The sentry catches up on this block by itself, if anybody has it. Of an unlisted key it only hears.
+			return !c.starting() && c.unclaimedThrough(l) == l.top && c.unlisted.find(l.name) == nil
 		}
 		last, gone := c.Store.Want(s.asker, l.key, seq)
 		if !gone {

@@ -8,8 +8,10 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestASentryAsksTheRecordersForItsValidator(t *testing.T) {
@@ -257,5 +259,43 @@ func TestASentryAsksAllItsValidatorsBeforeABlockIsCalledLost(t *testing.T) {
 			}
 			return producer.holds(only)
 		})
+	}
+}
+
+func TestASentryThatDoesNotListAKeyGivesItsValidatorNoGap(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	validator, sentry := w.nodes[1], w.nodes[2]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool {
+		return (a == validator.index || b == validator.index) && a != sentry.index && b != sentry.index
+	}
+	w.keepOnly(1, 2, 3, 4)
+	listed := *w.network
+	w.setNetwork(nil, func(to *network.Network) { to.Producers = nil })
+	sentry.restart(memfs.New())
+	w.clock.After(time.Minute, func() { w.setNetwork([]*node{sentry}, func(to *network.Network) { *to = listed }) })
+	validator.wantStream(2*time.Minute, 6)
+}
+
+func TestABlockSignedJustAfterItsRemovalEndsNoStream(t *testing.T) {
+	for _, standby := range []bool{false, true} {
+		w, validator, reader := sentryWorld(t)
+		if standby {
+			reader.signers = []signer.Signer{signer.Of(validator.private)}
+			reader.restart(nil)
+			w.ready(w.nodes...)
+		}
+		w.spread(validator.publish(100))
+		w.setNetwork(w.nodes[1:], removing)
+		validator.answer(w.body(100), 0)
+		f := stream.Follow(reader.Store, nil)
+		var got []stream.Event
+		for range 60 {
+			w.run(time.Second)
+			got = append(got, events(f)...)
+		}
+		if len(got) != 1 {
+			t.Errorf("with a standby %v, the stream gave %+v", standby, got)
+		}
 	}
 }

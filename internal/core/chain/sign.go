@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -77,6 +78,9 @@ func (c *Chain) askNumber(p *publisher, l *log, d *draft) {
 		Done: func() {
 			d.state, d.Seq, d.asked = coded, seq, next
 			if err != nil {
+				if lost := c.lost(p, l); lost != nil && errors.Is(err, ErrNotReady) {
+					err = lost // the wait would have no end
+				}
 				c.finish(p, Progress{Err: err})
 			}
 			c.publishNext()

@@ -122,6 +122,7 @@ func (c *Chain) unsavedHeads() func() error {
 		bases    []store.Position
 		headers  []*block.Header
 		removals []store.Removal
+		skips    []store.Skip
 		left     []*log
 	)
 	for _, l := range c.upkeep.unsaved {
@@ -135,6 +136,9 @@ func (c *Chain) unsavedHeads() func() error {
 		}
 		if l.newBase != nil {
 			bases = append(bases, *l.newBase)
+			if s := c.skips.byKey[l.key]; s != nil {
+				skips = append(skips, s.Skip)
+			}
 		}
 		if l.newLatest != nil && (l.newBase != nil || c.Env.Now()-l.newLatestAt >= headerWait) {
 			headers = append(headers, l.newLatest)
@@ -148,6 +152,9 @@ func (c *Chain) unsavedHeads() func() error {
 			return err
 		}
 		if err := c.Store.SetRemovals(removals...); err != nil {
+			return err
+		}
+		if err := c.Store.SetSkips(skips...); err != nil {
 			return err
 		}
 		return c.Store.BeginAfter(bases...)

@@ -43,7 +43,7 @@ func sampleFolder(t *testing.T) string {
 	dir, keys := t.TempDir(), []ident.Key{ident.KeyOf(sampleKey)}
 	must(t, WriteKey(dir, sampleKey))
 	must(t, SavePeers(dir, []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400"), netip.MustParseAddrPort("[2001:db8::1]:17")}))
-	must(t, SaveMembers(dir, "test", network.Members{Producers: keys, Voters: keys}))
+	must(t, SaveMembers(dir, "test", Membership{Members: network.Members{Producers: keys, Voters: keys}}))
 	for _, read := range readers {
 		_, err := read(dir)
 		must(t, err)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/strictjson"
 	"github.com/larkcast/larkcast/internal/storage/durable"
@@ -17,14 +18,21 @@ import (
 // It is made after the members file and removed before it, so no crash leaves it alone.
 const membersMarker = MembersFile + ".expected"
 
+// Membership is the members that the application has set.
+type Membership struct {
+	network.Members
+	// Removed is when some of the former producers left the list, in seconds since 1970.
+	Removed map[ident.Key]int64 `json:"removed,omitempty"`
+}
+
 // savedMembers is the shape of the members file.
 type savedMembers struct {
 	Network string `json:"network"`
-	network.Members
+	Membership
 }
 
 // Members returns what SaveMembers wrote for the network of a name, or nil if none are set.
-func Members(dir, name string) (*network.Members, error) {
+func Members(dir, name string) (*Membership, error) {
 	path, marker := filepath.Join(dir, MembersFile), filepath.Join(dir, membersMarker)
 	var saved savedMembers
 	err := readChecked(path, func(content []byte) error {
@@ -45,14 +53,14 @@ func Members(dir, name string) (*network.Members, error) {
 		err = fmt.Errorf("%s holds the members of the network %q", path, saved.Network)
 	case err == nil:
 		_ = mark(marker) // earlier releases made none; on a full disk the next start tries again
-		return &saved.Members, nil
+		return &saved.Membership, nil
 	}
 	return nil, fmt.Errorf("%w: restore that file, or remove it and %s, and have the application set the members again", err, marker)
 }
 
 // SaveMembers replaces the members of the network of a name. After an error the old ones are
 // still saved, unless it wraps durable.ErrUnknown.
-func SaveMembers(dir, name string, members network.Members) error {
+func SaveMembers(dir, name string, members Membership) error {
 	text, err := json.Marshal(savedMembers{name, members})
 	if err != nil {
 		return err

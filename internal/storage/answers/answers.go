@@ -54,6 +54,9 @@ func (e *AmbiguousError) Error() string {
 		"publish with seq %[1]d to wait for that block, or with seq %d to make a new one", e.Earlier, e.Next)
 }
 
+// ErrUnseen refuses a publish without a number while the node lacks earlier blocks of the key that it knows nothing of.
+var ErrUnseen = errors.New("this may be a retry of an earlier block that the node has yet to fetch: try again shortly, or give a seq")
+
 // Content is what a retry has in common with its first try.
 type Content struct {
 	Producer ident.Key
@@ -162,7 +165,7 @@ func (b *Book) Confirmed() map[ident.Key]store.Position {
 	return confirmed
 }
 
-// Number returns the number that a request stands for, or an *AmbiguousError. next is the key's next
+// Number returns the number that a request stands for, an *AmbiguousError, or ErrUnseen. next is the key's next
 // number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
 // saved or given up before the following call.
 func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, error) {
@@ -224,6 +227,10 @@ func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, err
 	if unknown, found := last(func(e entry) bool { return r.Retry && !e.Witnessed }); found {
 		return 0, &AmbiguousError{unknown.Seq, next}
 	}
+	// A request with a new ID is no retry. Any other may be one of a block that has yet to come.
+	if (r.Retry || r.ID == "") && latest != nil && b.progressOf(r.Producer).accounted < latest.Seq {
+		return 0, ErrUnseen
+	}
 	for _, e := range b.entries[unseen(r.Producer)] {
 		if r.Retry && e.recent() {
 			return 0, &AmbiguousError{0, next}
@@ -275,6 +282,12 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		b.put(ContentOf(h), e)
 	}
 	at.entered, at.accounted = head, max(at.accounted, head)
+	if held, found := b.store.RangeFrom(key, at.accounted+1); found && held.First <= at.accounted+1 {
+		at.accounted = min(held.Last, latest.Seq)
+	}
+	if at.accounted+1 == latest.Seq {
+		at.accounted = latest.Seq
+	}
 }
 
 // Tell notes what a block's caller hears when send succeeds, and returns the error of send.

@@ -68,3 +68,29 @@ func TestARetryIsRefusedWhenTheBookIsOlderThanTheCheckpoint(t *testing.T) {
 		t.Errorf("the retry got block %d: %v", seq, err)
 	}
 }
+
+func TestWhatMayBeARetryWaitsForTheBlocksThatTheNodeHasYetToFetch(t *testing.T) {
+	s := newShelf(t)
+	first := s.publish("pay", "r1", 1)
+	latest := s.publish("another", "", 2)
+	must(t, os.Remove(s.file.path))
+	var err error
+	s.store, err = store.Open(memfs.New(), store.Options{Suite: suite.Real()})
+	must(t, err)
+	must(t, s.store.SaveHeaders(latest))
+	s.reopen()
+	retries := []Request{{Content: ContentOf(first), ID: "r1", Retry: true}, {Content: ContentOf(first)}}
+	for _, r := range retries {
+		if seq, err := s.Number(r, 3, latest); !errors.Is(err, ErrUnseen) {
+			t.Errorf("%+v got block %d: %v", r, seq, err)
+		}
+	}
+
+	must(t, s.store.Save(first, []byte("pay"), 0, 0))
+	for _, r := range retries {
+		seq, err := s.Number(r, 3, latest)
+		if doubt, refused := errors.AsType[*AmbiguousError](err); !refused || doubt.Earlier != 1 {
+			t.Errorf("once block 1 is here, %+v got block %d: %v", r, seq, err)
+		}
+	}
+}

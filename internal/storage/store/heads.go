@@ -22,6 +22,7 @@ type heads struct {
 	Evicted    []Position    `json:"evicted,omitempty"`  // likewise
 	Latest     [][]byte      `json:"latest,omitempty"`   // of two for one producer the higher counts
 	Removals   []Removal     `json:"removals,omitempty"` // of two for one producer the later counts
+	Skips      []Skip        `json:"skips,omitempty"`    // likewise
 	// Damaged are the blocks that a read found damaged and that were not saved since. Open reads them again.
 	Damaged []block.Ref `json:"damaged,omitempty"`
 }
@@ -49,6 +50,9 @@ func (state *heads) include(h *history) {
 	}
 	if h.removal.Ceiling > 0 {
 		state.Removals = append(state.Removals, h.removal)
+	}
+	if h.skip.Deadline > state.Clock {
+		state.Skips = append(state.Skips, h.skip)
 	}
 	if h.latest != nil {
 		state.Latest = append(state.Latest, appendHeader(nil, h.latest))
@@ -116,6 +120,9 @@ func (s *Store) applyHeads(state heads) {
 		s.edit(r.Producer).removal = r
 	}
 	s.trackDeadlines(state)
+	for _, skip := range state.Skips {
+		s.edit(skip.Producer).skip = skip
+	}
 	for _, encoded := range state.Latest {
 		if header, ok := parseHeader(encoded); ok {
 			if h := s.edit(header.Producer); h.noteLatest(header, nil) {
@@ -177,7 +184,7 @@ func (s *Store) Begun() bool {
 func (s *Store) Beginning() (positions []Position) {
 	s.mu.RLock()
 	for _, h := range s.inOrder {
-		p := h.beginsAfter()
+		p := h.beginsBeforeSkip()
 		if len(h.entries) == 0 && h.evictedElsewhere > p.Seq {
 			p = Position{Producer: p.Producer, Seq: h.evictedElsewhere}
 		}

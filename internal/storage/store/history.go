@@ -49,6 +49,7 @@ type history struct {
 	lowered    bool     // the journal may have a higher base, so even base 1 has to be written
 
 	removal  Removal
+	skip     Skip
 	unlisted bool
 	// evicted is the last block that was dropped early for being unlisted. It stands in for beforeBase only
 	// while the key is, so that those blocks are fetched again should it return.

@@ -50,6 +50,13 @@ func (s *Store) SetEvictedElsewhere(producer ident.Key, last uint64) {
 	})
 }
 
+// EvictedElsewhere returns the highest number that SetEvictedElsewhere has noted in this run, or zero.
+func (s *Store) EvictedElsewhere(producer ident.Key) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.of(producer).evictedElsewhere
+}
+
 // findingOf returns the latest finding that covers a number, or the zero one.
 func (h *history) findingOf(seq uint64) finding {
 	for _, f := range slices.Backward(h.gone) {

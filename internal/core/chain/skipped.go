@@ -1,0 +1,104 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// A base moves on the word of the peers that answer. Their own may lie that high because they began at a checkpoint,
+// while the holders are out of reach. So for one window a node fetches what it has skipped, if a peer has it in its window.
+
+// skip is the blocks of one producer that the node has given up on.
+type skip struct {
+	store.Skip
+	name wire.Producer
+	// sought is when the node last began to seek some of them, or zero.
+	sought env.Time
+}
+
+// skips is all that have not passed their deadline.
+type skips struct {
+	byKey map[ident.Key]*skip
+	// inTurn has the same. The node asks about the first maxListed, and moves those to the end each tick.
+	inTurn []*skip
+}
+
+func (c *Chain) loadSkips() {
+	c.skips.byKey = map[ident.Key]*skip{}
+	for _, stored := range c.Store.Skips(c.Env.Now()) {
+		c.skips.add(stored)
+	}
+}
+
+func (all *skips) add(blocks store.Skip) *skip {
+	s := &skip{Skip: blocks, name: wire.ProducerOf(blocks.Producer)}
+	all.byKey[s.Producer] = s
+	all.inTurn = append(all.inTurn, s)
+	return s
+}
+
+// noteSkip runs before a log's base moves over the blocks up to a number. The skip is written with that base.
+func (c *Chain) noteSkip(l *log, last uint64) {
+	s := c.skips.byKey[l.key]
+	if s == nil {
+		first := l.through + 1
+		if l.proposal != nil && !l.proposal.stored {
+			first = max(first, l.proposal.Seq+1) // the operator wants no earlier block
+		}
+		s = c.skips.add(store.Skip{Producer: l.key, First: first})
+	}
+	s.Last = last
+	s.Deadline = c.Env.Now() + c.Store.Window()
+}
+
+// turnSkips runs each tick.
+func (c *Chain) turnSkips() {
+	all := &c.skips
+	asked := min(len(all.inTurn), maxListed)
+	for _, s := range all.inTurn[:asked] {
+		if c.Env.Now() < s.Deadline && s.First <= s.Last {
+			all.inTurn = append(all.inTurn, s)
+		} else {
+			delete(all.byKey, s.Producer)
+		}
+	}
+	all.inTurn = all.inTurn[asked:]
+}
+
+// withSkips spoils the sums of the parts that have a skip whose turn it is. A peer then tells its heads there,
+// though it holds the same from this node's base on.
+func (c *Chain) withSkips(names ident.Subtree, sums [wire.Parts]uint32) [wire.Parts]uint32 {
+	due := c.skips.inTurn[:min(len(c.skips.inTurn), maxListed)]
+	for i := range sums {
+		within := part(names, i)
+		if slices.ContainsFunc(due, func(s *skip) bool { return within.Bits <= uint64(s.name) && uint64(s.name) <= within.Last() }) {
+			sums[i]++
+		}
+	}
+	return sums
+}
+
+// reclaim seeks the skipped blocks that a chosen peer has inside its window, as it would for a stream.
+func (c *Chain) reclaim(l *log, r *row, h wire.Head) {
+	s, now := c.skips.byKey[l.key], c.Env.Now()
+	if s == nil || !r.chosen || s.sought != 0 && now-s.sought < goneAfter {
+		return
+	}
+	first := max(s.First, h.Start)
+	lacking := first
+	if held, found := c.Store.RangeFrom(l.key, first); found && held.First <= first {
+		lacking = held.Last + 1
+	}
+	switch {
+	case first > s.Last:
+	case lacking > s.Last:
+		s.Last = first - 1 // once they are pruned, they must not be fetched again
+	case lacking <= h.Through && c.Store.FetchedOnRequest(l.key, lacking):
+		s.sought = now
+		c.Store.Want(c.Store.NewAsker(), l.key, lacking)
+	}
+}

@@ -1,0 +1,82 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// skippingWorld has a last node that missed six blocks, and then moved its base over them, because it reached only
+// peers that began at a checkpoint. The first two nodes hold them, and are still out of its reach.
+func skippingWorld(t *testing.T, before int) (w *world, n *node, missed []*block.Header) {
+	w = newWorld(t, 6, 1)
+	w.history(1, before, 100)
+	n = w.nodes[5]
+	n.kill()
+	missed = w.history(1, 6, 100)
+	for _, other := range w.nodes[2:5] {
+		other.restartAt(memfs.New(), positionOf(missed[5]))
+		w.ready(other)
+	}
+	w.parted = func(a, b int) bool { return min(a, b) < 2 && max(a, b) == n.index }
+	n.restart(nil)
+	w.ready(n)
+	w.until(20*time.Second, "its base moves", func() bool { return n.Store.Base(missed[5].Producer) > missed[5].Seq })
+	return w, n, missed
+}
+
+func TestSkippedBlocksAreFetchedOnceAHolderIsInReach(t *testing.T) {
+	for name, before := range map[string]int{"with earlier blocks": 4, "with none": 0} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				w, n, missed := skippingWorld(t, before)
+				if restarts {
+					n.restart(nil)
+					w.ready(n)
+				}
+				w.isolate()
+				w.redial()
+				w.until(10*time.Second, "it has the blocks", func() bool { return n.holds(missed...) })
+				if origin, _ := stream.Origin(n.Store); len(origin) > 0 {
+					t.Errorf("a stream without a cursor begins after %v", origin)
+				}
+			})
+		}
+	}
+}
+
+func TestSkippedBlocksThatAreOnlyArchivedAreLeftAlone(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	archive, n := w.nodes[1], w.nodes[5]
+	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+		t.Fatal(err)
+	}
+	n.kill()
+	missed := w.history(1, 6, 100)
+	w.run(window + grace + time.Minute)
+	n.restart(nil)
+	w.ready(n)
+	w.run(time.Minute)
+	if n.holds(missed[5]) {
+		t.Error("it has fetched a block that is past the window, for no stream")
+	}
+}
+
+func TestAStreamOfExpiredBlocksDoesNotMakeItsNodeUnready(t *testing.T) {
+	w := newWorld(t, 8, 1)
+	archive, n := w.nodes[1], w.nodes[5]
+	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+		t.Fatal(err)
+	}
+	w.history(1, 40, 100)
+	w.run(window + grace + time.Minute)
+	w.setNetwork(w.nodes, removing)
+	archive.alter = mute
+	events(stream.Follow(n.Store, nil))
+	if w.clock.RunUntil(30*time.Second, func() bool { return !n.Ready() }) {
+		t.Error("it is not ready")
+	}
+}

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// Skip is blocks that a base has moved over on peers' word. Until Deadline they may be inside the window at other
+// peers. The deadline does not count the node's downtime.
+type Skip struct {
+	Producer ident.Key `json:"producer"`
+	First    uint64    `json:"first"`
+	Last     uint64    `json:"last"`
+	Deadline env.Time  `json:"deadline_ns"` // by the store's clock on disk, and by the caller's elsewhere
+}
+
+// SetSkips durably replaces the skips of some producers.
+func (s *Store) SetSkips(skips ...Skip) error {
+	if len(skips) == 0 {
+		return nil
+	}
+	return s.write(func() error {
+		change := s.heads()
+		for _, skip := range skips {
+			skip.Deadline += s.epoch
+			change.Skips = append(change.Skips, skip)
+		}
+		return s.writeHeads(change)
+	})
+}
+
+// Skips returns those that SetSkips recorded, and whose deadline has not passed.
+func (s *Store) Skips(now env.Time) (skips []Skip) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, h := range s.inOrder {
+		skip := h.skip
+		skip.Deadline -= s.epoch
+		if skip.Last > 0 && now < skip.Deadline {
+			skips = append(skips, skip)
+		}
+	}
+	return skips
+}
+
+// beginsBeforeSkip is beginsAfter, but takes in the skipped blocks that have been fetched since, and those before them.
+func (h *history) beginsBeforeSkip() Position {
+	p := h.beginsAfter()
+	if p.Seq == 0 || p.Seq != h.skip.Last || len(h.versions(p.Seq)) == 0 {
+		return p
+	}
+	first := h.versions(h.ranges[h.rangeFrom(p.Seq)].First)[0].header
+	return Position{Producer: p.Producer, Seq: first.Seq - 1, Hash: first.Prev}
+}

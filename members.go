@@ -32,11 +32,21 @@ func (m *membership) open(dataDir string, file *network.Network) (err error) {
 	return err
 }
 
-func (m *membership) network() *network.Network {
+func (m *membership) network() *network.Network { return m.over(m.file) }
+
+// unretired is network without the file's retired entries. Those can be withdrawn, so they must not shape what is saved.
+func (m *membership) unretired() *network.Network {
+	file := *m.file
+	file.Retired = nil
+	return m.over(&file)
+}
+
+// over returns a network file with the members that are set.
+func (m *membership) over(file *network.Network) *network.Network {
 	if m.set == nil {
-		return m.file
+		return file
 	}
-	unlisted := *m.file
+	unlisted := *file
 	unlisted.Producers = nil
 	return unlisted.With(m.set.Members)
 }
@@ -61,7 +71,7 @@ func (n *Node) SetMembers(members Members) error {
 	if n.life.Err() != nil {
 		return ErrClosed
 	}
-	old := m.network()
+	old := m.unretired()
 	if err := old.Check(members); err != nil {
 		return explained{err, ErrInvalid}
 	}

@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 func newKeys(count int) (keys []larkcast.Key) {
@@ -138,5 +140,24 @@ func TestARemovedKeysFirstBlockIsTakenAfterARestart(t *testing.T) {
 		if event.Block.BlockID == id {
 			return
 		}
+	}
+}
+
+func TestMembersThatAreSetWhileAKeyIsRetiredListItOnceItIsNot(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 1)
+	m, retired := net.StartAll()[0], newKeys(1)[0]
+	net.Network.Retired = []network.Retired{{Key: retired, Seq: 1, Hash: larkcast.Hash{1}}}
+	net.Write()
+	must(t, m.Reload())
+	must(t, m.SetMembers(larkcast.Members{Producers: []larkcast.Key{m.Key(), retired}}))
+	if slices.Contains(m.Members().Producers, retired) {
+		t.Error("a retired key is a producer")
+	}
+	net.Network.Retired = nil
+	net.Write()
+	must(t, m.Reload())
+	if !slices.Contains(m.Members().Producers, retired) {
+		t.Error("the key is no producer, though it was set as one")
 	}
 }

@@ -211,9 +211,10 @@ func (l *log) wantLimit() int {
 	return maxWants
 }
 
-// horizon is the highest number that a producer within its limits can have reached.
+// horizon is the highest number that a producer within its limits can have reached. It also counts from where
+// peers' history begins, since the base may not move there until a later block is held.
 func (c *Chain) horizon(l *log) uint64 {
-	return min(maxSeq, l.through+nextInLine+c.blocksIn(historyBurst))
+	return min(maxSeq, max(l.through, l.search.highest)+nextInLine+c.blocksIn(historyBurst))
 }
 
 // named reports whether h has a body that is not held or awaited, and that a held successor or the

@@ -31,6 +31,8 @@ const (
 type baseSearch struct {
 	state    baseState
 	proposed uint64
+	// highest is the highest base that a chosen peer has reported.
+	highest uint64
 	// since is when a question about this producer last began to need a poll, and asked when it last did.
 	since, asked env.Time
 	veto         veto

@@ -1,11 +1,15 @@
 package chain_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 func TestOldHeadersDoNotKeepAFalseClaimAlive(t *testing.T) {
@@ -101,4 +105,27 @@ func TestAReturnerFetchesExpiredBlocksFromAnArchiveOnlyForAReader(t *testing.T) 
 		}
 		n.wantStream(10*time.Second, 6)
 	}
+}
+
+func TestNodesThatMissedALongHistoryTakeItsNextBlock(t *testing.T) {
+	w := idleWorld(t, 8, 1)
+	last := w.sign(0, 1_000_000, ident.Hash{1}, w.body(100))
+	for _, n := range w.nodes[:4] {
+		s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: w.clock.Now(), Window: window, Grace: grace})
+		if err == nil {
+			err = errors.Join(s.SaveHeaders(last), s.BeginAfter(positionOf(last)))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	listed := *w.network
+	w.setNetwork(nil, func(to *network.Network) { to.Producers = nil })
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.setNetwork(w.nodes, func(to *network.Network) { *to = listed })
+	w.run(5 * time.Second)
+	w.spread(w.nodes[0].publish(100))
 }

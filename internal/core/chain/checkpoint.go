@@ -62,15 +62,23 @@ func (c *Chain) openCheckpoint() {
 	// Of two for one key the setting comes first, and stays.
 	slices.SortStableFunc(all, func(a, b *Proposal) int { return a.Producer.Compare(b.Producer) })
 	c.checkpoint.proposals = slices.CompactFunc(all, func(a, b *Proposal) bool { return a.Producer == b.Producer })
+	c.holdStreams()
+}
+
+// holdStreams has streams without a cursor wait until the proposals have been checked.
+func (c *Chain) holdStreams() {
 	var positions []store.Position
 	for _, p := range c.checkpoint.proposals {
-		positions = append(positions, p.Position)
+		if p.Standing == Unlisted || p.Standing == Checking {
+			positions = append(positions, p.Position)
+		}
 	}
 	c.Store.Propose(positions)
 }
 
 // adoptProposals gives each proposal whose key is listed to its log.
 func (c *Chain) adoptProposals() {
+	adopted := false
 	for _, p := range c.checkpoint.proposals {
 		if p.log != nil {
 			continue
@@ -79,7 +87,11 @@ func (c *Chain) adoptProposals() {
 		if p.log != nil {
 			p.Standing, p.since, p.log.proposal = Checking, c.Env.Now(), p
 			c.refresh(p.log)
+			adopted = true
 		}
+	}
+	if adopted && c.Store.Proposed() == nil {
+		c.holdStreams()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -363,5 +364,20 @@ func TestACheckpointOfManyProducersSparesTheBlocksOfAll(t *testing.T) {
 	t.Logf("ready after %v, having sent %d bytes", w.clock.Now()-began, joiner.sent[wire.Control])
 	if origin, _ := w.origin(f); len(origin) != len(checkpoint) || joiner.count("saved_blocks") > 0 {
 		t.Errorf("it begins at %d positions, and fetched %d blocks", len(origin), joiner.count("saved_blocks"))
+	}
+}
+
+func TestAStreamWaitsForTheCheckpointOfAKeyThatIsListedLater(t *testing.T) {
+	w := newWorld(t, 5, 2)
+	w.nodes[1].publish(100)
+	headers := w.history(1, 6, 100)
+	listed, n := *w.network, w.nodes[4]
+	w.setNetwork(nil, func(to *network.Network) { to.Producers = []ident.Key{w.nodes[1].key} })
+	n.restartAt(memfs.New(), positionOf(headers[4]))
+	w.ready(n)
+	w.run(5 * time.Second)
+	w.setNetwork([]*node{n}, func(to *network.Network) { *to = listed })
+	if origin, _ := w.origin(stream.FollowFromStart(n.Store)); origin.At(w.nodes[0].key).Seq != 5 {
+		t.Errorf("the stream begins after %v", origin.Positions())
 	}
 }

@@ -60,3 +60,18 @@ func TestTheRepeatOfAConfirmedBlockThatPeersHavePrunedSucceeds(t *testing.T) {
 	w.until(window+grace+2*time.Minute, "peers prune it", func() bool { return !w.nodes[1].holds(first) && !w.nodes[2].holds(first) })
 	w.confirm(n.answer(body, 1))
 }
+
+func TestPendingBlocksAreCountedAfterARestart(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	producer := w.nodes[0]
+	w.nodes[3].kill()
+	for range 10 {
+		producer.answer(w.body(100), 0)
+	}
+	producer.restart(nil)
+	w.ready(producer)
+	w.run(time.Second)
+	if count := producer.Status().Unconfirmed; count != 10 {
+		t.Errorf("%d blocks count as unconfirmed", count)
+	}
+}

@@ -43,6 +43,7 @@ func (c *Chain) weighReports(l *log) (done bool) {
 		c.Store.SetEvictedElsewhere(l.key, top)
 		if l.former && top > l.end { // a peer that has kept those blocks may serve them
 			l.end, l.endTip = top, 0
+			c.saveEnding(l)
 		}
 		clear(l.evictionReports)
 	}

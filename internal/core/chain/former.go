@@ -89,10 +89,10 @@ func (c *Chain) newEnding(l *log) (e ending) {
 	return e
 }
 
-// recallEnding gives a new log the deadline and the ceiling of an earlier run, so that a restart does not renew them.
+// recallEnding gives a new log the bounds of an earlier run, so that a restart does not renew them.
 func (c *Chain) recallEnding(l *log) {
 	if stored := c.Store.Removal(l.key); l.former && stored.Ceiling > 0 {
-		l.deadline, l.ceiling = stored.Deadline, stored.Ceiling
+		l.deadline, l.ceiling, l.end = stored.Deadline, stored.Ceiling, stored.End
 	}
 }
 
@@ -100,12 +100,12 @@ func (c *Chain) recallEnding(l *log) {
 func (c *Chain) unsavedRemoval(l *log) (r store.Removal, unsaved bool) {
 	r.Producer = l.key
 	if l.former && l.ceiling > 0 {
-		r.Deadline, r.Ceiling = l.deadline, l.ceiling
+		r.Deadline, r.Ceiling, r.End = l.deadline, l.ceiling, l.end
 	}
 	return r, r != c.Store.Removal(l.key)
 }
 
-// saveEnding has a log's deadline and ceiling written if they have changed.
+// saveEnding has a log's ending written if it has changed.
 func (c *Chain) saveEnding(l *log) {
 	if _, unsaved := c.unsavedRemoval(l); unsaved {
 		c.saveSoon(l)
@@ -140,6 +140,7 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 	if c.Env.Now() < l.deadline && l.end < l.ceiling {
 		c.hearWitnesses(l)
 	}
+	c.saveEnding(l)
 }
 
 // heardAll reports whether every contact has had its say on an ending, and asks those that

@@ -114,13 +114,16 @@ func (c *Chain) quote(l *log, h *block.Header) (u usage, charged allowance, over
 	u = l.usage
 	if h.Seq >= l.base {
 		charged = price(h.Size, c.Network.Limits)
-		if !c.chargeSaved(&u, charged) {
-			if !c.inBacklog(l, h.Seq) {
-				return u, charged, OverRate
-			}
-			// Most peers took it within the limits of its time. Ages can be too low, and limits can have been lowered since.
+		switch fits, usesBurst := c.chargeSaved(&u, charged); {
+		case usesBurst && c.inBacklog(l, h.Seq):
+			// Most peers took it within the limits of its time. Ages can be too low, and limits can have been
+			// lowered since. The burst is left for live blocks, since a producer at its limit never pays it back.
 			u, charged = l.usage, allowance{}
-			u.pardon()
+			if !fits {
+				u.pardon()
+			}
+		case !fits:
+			return u, charged, OverRate
 		}
 	}
 	// On a disk that is full for everybody, blocks are still relayed, and wait in memory.
@@ -130,14 +133,16 @@ func (c *Chain) quote(l *log, h *block.Header) (u usage, charged allowance, over
 	return u, charged, ""
 }
 
-// chargeSaved adds a block's price to a usage, and reports whether there was room for it.
-func (c *Chain) chargeSaved(u *usage, price allowance) bool {
+// chargeSaved adds a block's price to a usage, and reports whether there was room for it, and whether
+// the usage is then ahead of the rate.
+func (c *Chain) chargeSaved(u *usage, price allowance) (fits, usesBurst bool) {
 	now := c.Env.Now()
 	// What was left unused is kept for historyBurst, be it of this run, of the time before or of a sleep.
 	missed := u.missed.plus(allowance{c.readiness.slept, c.readiness.slept})
 	oldest := missed.plus(allowance{now - historyBurst, now - historyBurst})
 	u.saved = u.saved.since(c.saver.started).atLeast(oldest).plus(price)
-	return u.saved.minus(missed).within(now, c.Network.Limits, liveBurst)
+	used := u.saved.minus(missed)
+	return used.within(now, c.Network.Limits, liveBurst), !used.within(now, c.Network.Limits, 0)
 }
 
 // chargePush adds a pushed block to a usage, and reports whether the node may relay it. Anybody can push

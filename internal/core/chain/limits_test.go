@@ -402,3 +402,18 @@ func TestANodeThatThrottlesAProducerGivesNoGapForItsBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogFromBeforeALowerLimitLeavesTheBurstToLiveBlocks(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	producer, n := w.nodes[0], w.nodes[4]
+	w.history(1, 200, 100)
+	w.setNetwork(w.nodes, func(next *network.Network) { next.Limits.BlocksPerSecond = 2 })
+	w.clock.Every(50*time.Millisecond, func() { producer.offer(w.body(100), 0) })
+	w.run(15 * time.Second)
+	n.restart(memfs.New())
+	w.ready(n)
+	w.run(time.Minute)
+	if limited := n.Limited(); len(limited) > 0 {
+		t.Errorf("it blames an honest producer: %v", limited)
+	}
+}

@@ -299,3 +299,23 @@ func TestABlockSignedJustAfterItsRemovalEndsNoStream(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartDoesNotLetInWhatAKeySignedAfterItsRemoval(t *testing.T) {
+	for _, standby := range []bool{false, true} {
+		w, validator, sentry := sentryWorld(t)
+		if standby {
+			sentry.signers = []signer.Signer{signer.Of(validator.private)}
+			sentry.restart(nil)
+			w.ready(w.nodes...)
+		}
+		w.spread(validator.publish(100))
+		w.setNetwork(w.nodes[1:], removing)
+		w.run(15 * time.Second)
+		late := validator.answer(w.body(100), 0).Header
+		w.run(5 * time.Second)
+		sentry.restart(nil)
+		if w.clock.RunUntil(time.Minute, func() bool { return sentry.holds(late) }) {
+			t.Errorf("with a standby %v, the block is taken", standby)
+		}
+	}
+}

@@ -78,7 +78,7 @@ func (c *Chain) Status() Status {
 		}
 	}
 	for _, p := range c.publishing.keys {
-		s.Producer, s.Unconfirmed = s.Producer || c.Network.IsProducer(p.Key), s.Unconfirmed+len(p.pending)
+		s.Producer, s.Unconfirmed = s.Producer || c.Network.IsProducer(p.Key), s.Unconfirmed+c.countUnconfirmed(p)
 		if objected := c.objections(p); len(objected) > 0 {
 			s.Objected = append(s.Objected, objected[0])
 		}
@@ -154,4 +154,15 @@ func (c *Chain) backlog(l *log) (blocks, bytes uint64) {
 	}
 	blocks = max(owed, last-l.held())
 	return blocks, bytes / max(owed, 1) * blocks
+}
+
+// countUnconfirmed returns how many of a key's blocks are pending. Of an earlier run's the node asks only about
+// the last, whose confirmation covers the others.
+func (c *Chain) countUnconfirmed(p *publisher) int {
+	if len(p.pending) == 0 {
+		return 0
+	}
+	earlier := min(p.topAtStart, p.pending[0].header.Seq-1)
+	settled := max(c.confirmedThrough(p), c.Store.Base(p.Key)-1)
+	return len(p.pending) + int(earlier-min(earlier, settled))
 }

@@ -13,6 +13,8 @@ type Removal struct {
 	Producer ident.Key `json:"producer"`
 	Deadline env.Time  `json:"deadline_ns"` // by the store's clock on disk, and by the caller's elsewhere
 	Ceiling  uint64    `json:"ceiling"`
+	// End is the highest number that the node takes so far.
+	End uint64 `json:"end"`
 }
 
 // SetRemovals durably replaces the removals of some producers.

@@ -7,12 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
-
-	"github.com/gofrs/flock"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/signer"
@@ -60,10 +59,26 @@ func CreateGuard(path string, private crypto.Signer) (*Guard, error) {
 	if err != nil {
 		return nil, errorOf(ErrInvalid, "the signer to guard: %w", err)
 	}
-	if err := durable.Create(path, durable.Seal(guardRecord{s.Key, map[Hash]signedSoFar{}})); err != nil {
+	// Nothing may fail once the file is made.
+	dir, name := filepath.Split(path)
+	dir, err = realPath(dir)
+	path = filepath.Join(dir, name)
+	if err == nil {
+		err = durable.Create(path, durable.Seal(guardRecord{s.Key, map[Hash]signedSoFar{}}))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the guard's record: %w", err)
 	}
-	return OpenGuard(path, private)
+	return &Guard{private, s.Key, path}, nil
+}
+
+// realPath returns a file's one name. All who share a record must replace the file itself, not a link to it, and take the same lock.
+func realPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // OpenGuard wraps an Ed25519 signer with the record that [CreateGuard] made at path. It fails if the
@@ -73,11 +88,7 @@ func OpenGuard(path string, private crypto.Signer) (*Guard, error) {
 	if err != nil {
 		return nil, errorOf(ErrInvalid, "the signer to guard: %w", err)
 	}
-	// All who share the record must replace the file itself, not a link to it, and take the same lock.
-	path, err = filepath.Abs(path)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
+	path, err = realPath(path)
 	if err != nil {
 		return nil, fmt.Errorf("the guard's record: %w", err)
 	}
@@ -118,12 +129,12 @@ func (g *Guard) Sign(random io.Reader, message []byte, opts crypto.SignerOpts) (
 // commit puts a header on record, if it is still admitted. It writes a header that is there already too,
 // since the call that put it there may have failed to sync.
 func (g *Guard) commit(h block.Slot, digest []byte) error {
-	lock := flock.New(g.path + ".lock")
-	if err := lock.Lock(); err != nil {
+	lock, err := lockNamed(g.path+".lock", os.O_RDONLY|os.O_CREATE)
+	if err != nil {
 		return fmt.Errorf("the guard's lock: %w", err)
 	}
 	defer lock.Close()
-	held, err := g.lockRecord()
+	held, err := lockNamed(g.path, os.O_RDWR) // since anybody may remove the lock file
 	if err != nil {
 		return fmt.Errorf("the guard's record: %w", err)
 	}
@@ -138,17 +149,20 @@ func (g *Guard) commit(h block.Slot, digest []byte) error {
 	return nil
 }
 
-// lockRecord locks the record itself, since anybody may remove the lock file. Each commit replaces
+// lockNamed locks the file that has a name, until the result is closed. Each commit replaces
 // the record, so a lock counts only if its file still has the name.
-func (g *Guard) lockRecord() (io.Closer, error) {
+func lockNamed(path string, flag int) (io.Closer, error) {
 	for {
-		f, err := os.OpenFile(g.path, os.O_RDWR, 0)
+		f, err := os.OpenFile(path, flag, 0o600)
 		if err != nil {
 			return nil, err
 		}
 		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX)
 		locked, lockedErr := f.Stat()
-		named, namedErr := os.Stat(g.path)
+		named, namedErr := os.Stat(path)
+		if errors.Is(namedErr, fs.ErrNotExist) {
+			namedErr = nil // opening it again makes it, or says so
+		}
 		err = errors.Join(err, lockedErr, namedErr)
 		if err == nil && os.SameFile(locked, named) {
 			return f, nil

@@ -103,8 +103,10 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 		confirm.Linked = max(confirm.Linked, unsure+1)
 	}
 	b.base = max(b.base, confirm.Linked)
-	// A relay could invent its receipts, so a node that anybody can call does without one.
-	confirm.Relay = !c.Table.Reachable() && len(c.sample(contacts, need, (*peer.Peer).Suspect)) < need
+	// A relay could invent its receipts, so a node that anybody can call does without one. Sentries are
+	// trusted, and are asked to relay as soon as their own receipts are late.
+	few := len(c.sample(contacts, need, (*peer.Peer).Suspect)) < need
+	confirm.Relay = !c.Table.Reachable() && few || c.Table.BehindSentries() && b.wait > 0
 	count := spareReceipts + max(0, need-len(b.replicas))
 	if b.wait >= lastChase {
 		count += wideReceipts

@@ -16,6 +16,7 @@ import (
 //
 //   - The node knew of it when the key was removed.
 //   - Most peers hold it, or have evicted it.
+//   - The node knows nothing of the key, and most of the peers that do hold it, which are as many as confirm a block.
 //   - As many chosen peers hold it as confirm a block. It may have been confirmed behind a partition.
 //
 // The last is open to a removed key with that many accomplices, so it has a deadline and a ceiling. Until that
@@ -124,6 +125,9 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 		return
 	}
 	most := c.median(l, respondents)
+	if most == nil && l.end == 0 && l.ceiling == 0 {
+		most = c.medianOfHolders(l)
+	}
 	for _, cl := range l.claims {
 		// A ready sentry has applied these rules itself, and stands for the network.
 		if c.Table.BehindSentries() && cl.row.vouches() && (most == nil || cl.Through > most.Through) {

@@ -184,3 +184,22 @@ func TestWhatARemovedKeyGainsByAccomplicesIsBounded(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesThatJoinTogetherGetARemovedProducersHistory(t *testing.T) {
+	w := idleWorld(t, 12, 1)
+	old, joiners := w.nodes[:4], w.nodes[4:]
+	for _, n := range old {
+		n.start()
+	}
+	w.ready(old...)
+	headers := w.history(1, 3, 100)
+	w.setNetwork(old, removing)
+	removed := *w.network
+	w.setNetwork(nil, func(to *network.Network) { to.Former = nil })
+	for _, n := range joiners {
+		n.start()
+	}
+	w.ready(joiners...)
+	w.setNetwork(joiners, func(to *network.Network) { *to = removed })
+	w.spread(headers...)
+}

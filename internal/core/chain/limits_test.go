@@ -267,10 +267,14 @@ func TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives(t *testing.T)
 		}
 		return m
 	}
-	w.parted = func(a, b int) bool { return min(a, b) == holder.index && max(a, b) != late.index }
+	w.isolate(holder.index)
 	for _, n := range w.nodes[1:4] {
 		n.restart(memfs.New())
+		n.turn(n.ForceReady)
 	}
+	w.run(10 * time.Second)
+	w.parted = func(a, b int) bool { return min(a, b) == holder.index && max(a, b) != late.index }
+	w.redial()
 	w.catchesUpWithoutBlame(late, missed)
 }
 

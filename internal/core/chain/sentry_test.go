@@ -319,3 +319,17 @@ func TestARestartDoesNotLetInWhatAKeySignedAfterItsRemoval(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSentryThatGivesNoReceiptsHoldsUpNoConfirmation(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	w.network.Confirmations = 2
+	validator, full := w.nodes[0], w.nodes[2]
+	validator.sentry, validator.secondSentry, validator.nat = w.nodes[1], full, true
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) > full.index }
+	for _, n := range append(w.nodes[1:], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	full.alter = withoutReceipts
+	validator.publish(100)
+}

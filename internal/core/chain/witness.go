@@ -59,6 +59,13 @@ func withWitness(witnesses []witness, w witness) (_ []witness, added bool) {
 	return witnesses, added
 }
 
+// noteWitness keeps a claim's peer as a witness. A new one is a reason to ask all contacts again.
+func (l *log) noteWitness(cl *claim) {
+	var added bool
+	l.witnesses, added = withWitness(l.witnesses, witnessOf(l, cl))
+	l.searched = l.searched && !added
+}
+
 // hearWitnesses raises the end to what enough witnesses hold. They are kept, since a node asks few peers at a time.
 func (c *Chain) hearWitnesses(l *log) {
 	offered := false
@@ -68,9 +75,7 @@ func (c *Chain) hearWitnesses(l *log) {
 		}
 		offered = true
 		if cl.row.chosen {
-			var added bool
-			l.witnesses, added = withWitness(l.witnesses, witnessOf(l, cl))
-			l.searched = l.searched && !added
+			l.noteWitness(cl)
 		}
 	}
 	if i := c.enough(l.witnesses); i >= 0 {
@@ -129,4 +134,29 @@ func (l *log) attestedOf(ref block.Ref) *attested {
 func (c *Chain) witnessed(l *log, h *block.Header) bool {
 	rival := l.attestedOf(h.Ref())
 	return rival != nil && c.enough(rival.witnesses) >= 0
+}
+
+// medianOfHolders is median for a node that knows nothing of a former producer. Peers that know as little have no
+// vote, or nodes that join together would outvote the holders. It returns nil while the holders are too few.
+func (c *Chain) medianOfHolders(l *log) *claim {
+	var (
+		holders   []*claim
+		witnesses []witness
+	)
+	for _, cl := range l.claims {
+		if cl.row.hasSay() && cl.Through > 0 {
+			holders = append(holders, cl)
+			witnesses = append(witnesses, witnessOf(l, cl))
+			l.noteWitness(cl)
+		}
+	}
+	if len(holders) == 0 || !c.informed() {
+		return nil
+	}
+	if c.enough(witnesses) < 0 {
+		c.seekWitnesses(l)
+		return nil
+	}
+	slices.SortStableFunc(holders, func(a, b *claim) int { return cmp.Compare(b.Through, a.Through) })
+	return holders[len(holders)/2]
 }

@@ -84,7 +84,7 @@ const (
 	// crewShare is what a crew is planned to use, which leaves room for bursts below relayShare.
 	// A larger share makes smaller crews, whose runs fill sooner.
 	crewShare = 0.3
-	// replayShare is for pushing votes that the node had before it was handed them.
+	// replayShare is for pushing votes that the node had before it was handed them, and as much again for repairs.
 	replayShare = 0.1
 	// serveShare is for answers in recovery. One peer gets half of it.
 	serveShare = 0.3
@@ -154,6 +154,9 @@ const (
 	// auditsPerSecond is how many of its gathered parcels a voter checks with a witness, though they come back.
 	// More finds a gatherer that spreads them only in part sooner, for two sends each.
 	auditsPerSecond = 2
+	// maxRepairs is how often a vote that peers lack is pushed again. More gets round more hostile carriers,
+	// and lets two hostile askers cause more copies.
+	maxRepairs = 2
 	// samples is how many votes of a parcel they are asked for. More catches a carrier that spreads only some.
 	samples = 4
 	// On a scarce uplink, searches of about searchBytes each may take searchShare of the rate that is acked.

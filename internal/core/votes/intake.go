@@ -1,6 +1,8 @@
 package votes
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
@@ -280,6 +282,9 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall, st
 		in.relay.takeOwn(e.vote)
 	} else if e.duty.relay {
 		in.relay.take(e.vote, e.duty)
+		if e.stage < held && slices.Contains(in.relay.table.Private(), e.from) {
+			in.relay.repairs.watch(e.vote)
+		}
 	}
 	switch {
 	case e.stage == held:

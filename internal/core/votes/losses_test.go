@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -98,6 +99,17 @@ func TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed(t *testing.T) {
 	w := newWorld(t, 6, 0)
 	w.part(w.nodes[:2])
 	cast := w.trickle(w.nodes[2:], 20, 30*time.Second)
+	w.part(nil)
+	w.run(countingTime)
+	w.nodes[0].expectCounted(cast, "drop_vote_never_came")
+}
+
+// Peers compare only how many votes they had. The two sides had as many, but not the same ones.
+func TestBothSidesOfAPartitionCountEachOthersVotes(t *testing.T) {
+	knownbug.Expect(t, "the node lacks")
+	w := newWorld(t, 6, 0)
+	w.part(w.nodes[:3])
+	cast := w.trickle(w.nodes, 20, 30*time.Second)
 	w.part(nil)
 	w.run(countingTime)
 	w.nodes[0].expectCounted(cast, "drop_vote_never_came")

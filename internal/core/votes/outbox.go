@@ -142,6 +142,7 @@ func (o *outbox) release(vote *wire.Vote) {
 	delete(o.votes, vote)
 	o.credit.settle(vote)
 	o.withhold(vote, false)
+	o.relay.repairs.watch(vote)
 }
 
 // giveUp ends the outbox's answering for a vote whose window is over. Members that lack a vote which

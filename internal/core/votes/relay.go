@@ -46,6 +46,7 @@ type relay struct {
 	handoffs  *handoffs
 	outbox    *outbox
 	downlinks *downlinks
+	repairs   *repairs
 	// awaitLastHop has votes wait for the last hop's tick.
 	awaitLastHop func([]*wire.Vote, duty)
 
@@ -63,6 +64,7 @@ func newRelay(c Config, out *sender, w *window, l *load) *relay {
 		crews: newCrews(c, out, w, l), handoffs: newHandoffs(out, c.Probe),
 	}
 	r.outbox = newOutbox(r)
+	r.repairs = &repairs{env: c.Env, relay: r}
 	r.downlinks = &downlinks{env: c.Env, out: out, load: l, busyUntil: map[*peer.Peer]env.Time{}, portions: map[*peer.Peer]portion{}}
 	return r
 }

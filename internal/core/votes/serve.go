@@ -69,7 +69,9 @@ func (s *server) answerWant(from *peer.Peer, w *wire.VoteWant) {
 	if a == nil {
 		return
 	}
-	packs, served := pack(s.wanted(w)), 0
+	wanted := s.wanted(w)
+	s.outbox.relay.repairs.lacked(from, wanted)
+	packs, served := pack(wanted), 0
 	for i, votes := range packs {
 		if !s.afford(a, wireSize(votes)) {
 			packs = packs[:i]

@@ -21,6 +21,8 @@ type slot struct {
 	whole wire.SlotSum // of all the votes
 	// holders are up to two peers whose tallies have shown all the votes. One of two is not a vote's carrier.
 	holders []*peer.Peer
+	// watched has the votes that entered the network from this node, and may need a repair.
+	watched map[*wire.Vote]suspicion
 
 	wants  int  // how often it was asked for
 	agreed bool // some peer had just these votes

@@ -1,0 +1,27 @@
+# Votes that a relay confined to a few nodes were never sent again
+
+**Found by** a review of the journal (a model), as lost-7.
+
+## How it showed
+
+A gatherer showed a voter's votes only to the voter's neighbourhood. In a test of 32 nodes with recovery slowed as in a large network, 35% of the (vote, node) pairs were lost. A gatherer that confined one vote in ten, and mute delegates of a quiet voter, lost votes too.
+
+## Cause
+
+A voter lets go of a vote when it comes back, when four samples of its parcel are found, or when one delegate acks it. None of these shows that it reached most nodes. Only recovery was left, which starts too slowly from a few.
+
+## Fix
+
+Peers from all over the network send the voter wants, which name the votes that they lack. When two lack one of its own, it hands that vote to a fresh carrier, twice at most. A sentry does so for its private peers.
+
+## Test
+
+`TestVotesThatTheirCarrierConfinesAreSpreadAgain` and `TestAVoteThatMostDelegatesSwallowIsSpreadAgain`. `TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd` holds the bound. The attack was not run on real processes or on thousands of nodes.
+
+## Other options, and wrong guesses
+
+Sending again all parcels since the last good audit would cover only gatherers that confine everything, and was not built. The first test dropped the other nodes' tallies, and passed without a fix: nodes whose polls fail poll everybody, the voter included. The first fix had no limit for each vote, and four askers had ten votes pushed 2,000 times.
+
+## Cost
+
+Two nodes that restart together, or two hostile askers, cause needless repairs, on up to a tenth of a voter's uplink.

@@ -12,7 +12,7 @@ A voter lets go of a vote when it comes back, when four samples of its parcel ar
 
 ## Fix
 
-Peers from all over the network send the voter wants, which name the votes that they lack. When two lack one of its own, it hands that vote to a fresh carrier, twice at most. A sentry does so for its private peers.
+Peers from all over the network send the voter wants, which name the votes that they lack. When peers of two neighbourhoods lack one of its own, it hands that vote to a fresh carrier, twice at most. A sentry does so for its private peers.
 
 ## Test
 
@@ -20,7 +20,7 @@ Peers from all over the network send the voter wants, which name the votes that 
 
 ## Other options, and wrong guesses
 
-Sending again all parcels since the last good audit would cover only gatherers that confine everything, and was not built. The first test dropped the other nodes' tallies, and passed without a fix: nodes whose polls fail poll everybody, the voter included. The first fix had no limit for each vote, and four askers had ten votes pushed 2,000 times.
+Sending again all parcels since the last good audit would cover only gatherers that confine everything, and was not built. The first test dropped the other nodes' tallies, and passed without a fix: nodes whose polls fail poll everybody, the voter included. The first fix had no limit for each vote, and four askers had ten votes pushed 2,000 times. Taking any two peers cost 12% more handoffs in `vote-storm`.
 
 ## Cost
 

@@ -60,8 +60,8 @@ func (l *losses) came(vote *wire.Vote, wall uint64) {
 	}
 }
 
-// unspread takes back one of the node's own votes that no peer got. It would hide the loss of another's.
-func (l *losses) unspread(vote *wire.Vote) {
+// unheard takes back one of the node's own votes that no peer got. It would hide the loss of another's.
+func (l *losses) unheard(vote *wire.Vote) {
 	index := vote.Time >> slotBits
 	c := &l.ring[index%ringSlots]
 	if c.index == index {

@@ -37,7 +37,8 @@ func (r *repairs) watch(vote *wire.Vote) {
 	s.watched[vote] = suspicion{}
 }
 
-// lacked notes that a peer has asked for votes. One peer may have missed a vote by chance, so it takes two.
+// lacked notes that a peer has asked for votes. A whole neighbourhood misses a vote now and then,
+// and soon recovers it. So it takes peers of two.
 func (r *repairs) lacked(by *peer.Peer, votes []*wire.Vote) {
 	// These lack votes however well the push went.
 	if !r.relay.downlinks.keepsUp(by) || slices.Contains(r.relay.table.Private(), by) {
@@ -52,7 +53,7 @@ func (r *repairs) lacked(by *peer.Peer, votes []*wire.Vote) {
 		seen, watched := s.watched[vote]
 		switch {
 		case !watched || vote.Time < oldest || vote.Time > newest || seen.repairs == maxRepairs:
-		case seen.lackedBy == nil || seen.lackedBy == by:
+		case seen.lackedBy == nil || seen.lackedBy.ID.Shared(by.ID) >= r.relay.table.Depth():
 			s.watched[vote] = suspicion{lackedBy: by, repairs: seen.repairs}
 		default:
 			s.watched[vote] = suspicion{repairs: seen.repairs + 1}

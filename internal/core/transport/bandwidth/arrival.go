@@ -48,6 +48,9 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 	a.silence.Stop()
 	delete(e.arriving, from)
 	if len(a.times) < minTimed {
+		if a.train.Asked {
+			e.shutOut(from, a.train.ID)
+		}
 		return
 	}
 	pace := float64(a.train.Kbit) * wire.Kbit
@@ -68,6 +71,23 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 		report.UpperKbit = kbit(b.upper)
 	}
 	e.uplink.Reply(from, report)
+}
+
+// shutOut judges a train that was sent, and of which next to nothing came. If other data was coming meanwhile, the train
+// has met a full queue, and that data shows what the downlink carries.
+func (e *Estimator) shutOut(from *peer.Peer, id uint16) {
+	i := e.down.find(from, id)
+	// Where a processor is late, it may be the socket that was full.
+	if i < 0 || e.lagging() {
+		return
+	}
+	asked := e.down.awaited[i]
+	bytes, took := e.received-asked.received, e.env.Now()-asked.at
+	if bytes < minTimed*fullDatagram || took <= 0 {
+		return
+	}
+	rate := float64(bytes) / took.Seconds()
+	e.measured(&e.down, from, id, bounds{rate, shutOutSpread * rate})
 }
 
 func boundsOf(m *wire.TrainReport) bounds {

@@ -47,6 +47,9 @@ const (
 	minSpan, maxSpan = 8 * time.Millisecond, 100 * time.Millisecond
 	// maxSpread is the ratio of a train's bounds above which the next is longer.
 	maxSpread = 1.25
+	// A downlink that shuts out a train carries at most shutOutSpread times what came meanwhile. Less follows smaller falls,
+	// and takes more bursts for one.
+	shutOutSpread = 2
 	// resolution is how far arrival times are off on a quiet path, by interrupt moderation.
 	resolution = 200 * time.Microsecond
 	// saturated is the share of another limit (the pace, or the far end's link) from which a train may

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -228,14 +227,17 @@ func TestATrainThatALagMayHaveStretchedLowersNoEstimate(t *testing.T) {
 
 // Votes go on coming at the old rate, so the queue is always full and little of a train gets in.
 func TestAFallIsFollowedThoughTheDownlinksQueueStaysFull(t *testing.T) {
-	knownbug.Expect(t, "the downlink is taken for")
-	r := newRig(0, 1000, pipe{mbit: 1000, queue: 2 << 20})
-	r.run(time.Minute)
-	r.down = pipe{mbit: 1, queue: 64_000, burst: 4000}
-	r.clock.Every(2*ms, func() { r.peers[0].link.Send(r.self, wire.Votes, shred) })
-	r.run(20 * time.Second)
-	if down := r.mbits()[1]; down > 4 {
-		t.Errorf("the downlink is taken for %d Mbit/s", down)
+	for _, fallen := range []float64{1, 3} {
+		seeds(t, fmt.Sprint("to ", fallen, " Mbit"), func(t *testing.T, seed byte) {
+			r := newRig(seed, 1000, pipe{mbit: 1000, queue: 2 << 20})
+			r.run(time.Minute)
+			r.down = pipe{mbit: fallen, queue: 64_000, burst: 4000}
+			r.clock.Every(time.Duration(2/fallen*float64(ms)), func() { r.peers[0].link.Send(r.self, wire.Votes, shred) })
+			r.run(20 * time.Second)
+			if _, down := r.Rates(); down > 4*fallen*wire.Mbit || down < fallen/2*wire.Mbit {
+				t.Errorf("seed %d: the downlink is taken for %.1f Mbit/s", seed, down/wire.Mbit)
+			}
+		})
 	}
 }
 

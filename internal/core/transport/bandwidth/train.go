@@ -15,6 +15,9 @@ import (
 type sentTrain struct {
 	via *peer.Peer
 	id  uint16
+	// at is when that was, and received the estimator's count by then.
+	at       env.Time
+	received int
 }
 
 func (e *Estimator) linkBusy() bool { return e.busy() || e.uplink.Backlog(wire.Live) > 0 }
@@ -45,7 +48,7 @@ func (e *Estimator) onTimer(d *direction) {
 		}
 	}
 	e.lastID++
-	d.pending, d.awaited = true, env.AppendLatest(d.awaited, window, sentTrain{via, e.lastID})
+	d.pending, d.awaited = true, env.AppendLatest(d.awaited, window, sentTrain{via, e.lastID, e.env.Now(), e.received})
 	d.timer.Reset(via.Timeout() + 2*uplink.Duration(count*fullDatagram, d.tested) + 2*trainSilence)
 	if d == &e.up {
 		e.sendTrain(via, wire.Train{ID: e.lastID, Count: uint16(count), Kbit: kbit(pace)})
@@ -73,6 +76,11 @@ func (d *direction) awaits(p *peer.Peer) bool {
 	return slices.ContainsFunc(d.awaited, func(t sentTrain) bool { return t.via == p })
 }
 
+// find returns the place of a train among the awaited, or -1.
+func (d *direction) find(via *peer.Peer, id uint16) int {
+	return slices.IndexFunc(d.awaited, func(t sentTrain) bool { return t.via == via && t.id == id })
+}
+
 // afford charges a train. Only a short one may use the reserve.
 func (d *direction) afford(now env.Time, count int) bool {
 	burst := float64(trainBurst)
@@ -84,7 +92,7 @@ func (d *direction) afford(now env.Time, count int) bool {
 
 // measured takes the result of a train, if it is one that is awaited.
 func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) {
-	if i := slices.Index(d.awaited, sentTrain{via, id}); i >= 0 {
+	if i := d.find(via, id); i >= 0 {
 		d.awaited = d.awaited[i+1:] // what is older than a result is out of date
 		e.schedule(d, d.add(b, via))
 	}

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A gatherer showed a voter's votes only to the voter's neighbourhood. In a test of 32 nodes with recovery slowed as in a large network, 35% of the (vote, node) pairs were lost. A gatherer that confined one vote in ten, and mute delegates of a quiet voter, lost votes too.
+A gatherer showed a voter's votes only to the voter's neighbourhood. In a test of 32 nodes with recovery slowed as in a large network, about a third of the (vote, node) pairs were lost. A gatherer that confined one vote in ten, and mute delegates of a quiet voter, lost votes too.
 
 ## Cause
 
@@ -12,7 +12,7 @@ A voter lets go of a vote when it comes back, when four samples of its parcel ar
 
 ## Fix
 
-Peers from all over the network send the voter wants, which name the votes that they lack. When peers of two neighbourhoods lack one of its own, it hands that vote to a fresh carrier, twice at most. A sentry does so for its private peers.
+Peers from all over the network send the voter wants, which name the votes that they lack. When peers of two neighbourhoods lack one of its own, or any peer lacks one that is 2.5 s old, it hands that vote to a fresh carrier, twice at most. It then polls more often for a while. A sentry does so for its private peers.
 
 ## Test
 
@@ -20,8 +20,8 @@ Peers from all over the network send the voter wants, which name the votes that 
 
 ## Other options, and wrong guesses
 
-Sending again all parcels since the last good audit would cover only gatherers that confine everything, and was not built. The first test dropped the other nodes' tallies, and passed without a fix: nodes whose polls fail poll everybody, the voter included. The first fix had no limit for each vote, and four askers had ten votes pushed 2,000 times. Taking any two peers cost 12% more handoffs in `vote-storm`.
+Sending again all parcels since the last good audit would cover only gatherers that confine everything, and was not built. The first test dropped the other nodes' tallies, and passed without a fix: nodes whose polls fail poll everybody, the voter included. The first fix had no limit for each vote, and four askers had ten votes pushed 2,000 times. Taking any two peers cost 12% more handoffs in `vote-storm`. Waiting for two neighbourhoods alone passed the test by luck: with other victims, 5 of 24 runs lost a vote.
 
 ## Cost
 
-Two nodes that restart together, or two hostile askers, cause needless repairs, on up to a tenth of a voter's uplink.
+A node that restarts, or a hostile asker, causes needless repairs, on up to a tenth of a voter's uplink.

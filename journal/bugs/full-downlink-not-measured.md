@@ -16,7 +16,7 @@ Such a train shows that the peer did send, and that the queue was full. What els
 
 ## Test
 
-`TestAFallIsFollowedThoughTheDownlinksQueueStaysFull`, now on two rates and five seeds, and with a lower bound too.
+`TestAFallIsFollowedThoughTheDownlinksQueueStaysFull`, now on two rates and five seeds, and with a lower bound too. On eight real nodes the old code found such a fall too, within 9 to 12 s, when enough of some trains got in. The new code took 9 s with a queue that counts bytes, and 15 s with one that counts packets, in one run each. So only the test shows the gain.
 
 ## Other options, and wrong guesses
 

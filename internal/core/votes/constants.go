@@ -155,7 +155,7 @@ const (
 	// More finds a gatherer that spreads them only in part sooner, for two sends each.
 	auditsPerSecond = 2
 	// maxRepairs is how often a vote that peers lack is pushed again. More gets round more hostile carriers,
-	// and lets two hostile askers cause more copies.
+	// and lets a hostile asker cause more copies.
 	maxRepairs = 2
 	// samples is how many votes of a parcel they are asked for. More catches a carrier that spreads only some.
 	samples = 4

@@ -142,7 +142,7 @@ func (r *recovery) round() {
 	case r.intake.behind(): // nothing will be fetched, and the answer serves only to count what is lost
 		extra = 0
 		r.timer.Reset(idlePoll)
-	case extra+len(r.polls)+len(r.fetches) > 0:
+	case extra+len(r.polls)+len(r.fetches) > 0 || r.intake.relay.repairs.alert():
 		r.timer.Reset(eagerPoll)
 	default:
 		r.timer.Reset(r.pause())

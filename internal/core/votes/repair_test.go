@@ -25,22 +25,7 @@ func (w *world) recoverOnlyWith(one *node, edit func(from, to *node, m wire.Mess
 	}
 }
 
-// withoutVotes returns a handoff or a batch without some of its votes, and any other message as it is.
-func withoutVotes(m wire.Message, hidden func(*wire.Vote) bool) wire.Message {
-	switch m := m.(type) {
-	case *wire.VoteHandoff:
-		edited := *m
-		edited.Votes = slices.DeleteFunc(slices.Clone(m.Votes), hidden)
-		return &edited
-	case *wire.VoteBatch:
-		edited := *m
-		edited.Votes = slices.DeleteFunc(slices.Clone(m.Votes), hidden)
-		return &edited
-	}
-	return m
-}
-
-// A censor is any node to which the victim first hands a vote. It shows the vote to the victim's neighbourhood,
+// The censor is the victim's gatherer. It hands a vote on to the victim's neighbourhood,
 // so the victim sees it come back, and to nobody else.
 func TestVotesThatTheirCarrierConfinesAreSpreadAgain(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -62,10 +47,15 @@ func TestVotesThatTheirCarrierConfinesAreSpreadAgain(t *testing.T) {
 			w.vote(others, gatheredRate, 2500*time.Millisecond) // into a new term
 			censor := source.gatherers()[0]
 			w.recoverOnlyWith(source, func(from, to *node, m wire.Message) wire.Message {
-				if from != censor || to.id.Shared(source.id) >= busyDepth {
+				h, isHandoff := m.(*wire.VoteHandoff)
+				if !isHandoff || from != censor || to.id.Shared(source.id) >= busyDepth {
 					return m
 				}
-				return withoutVotes(m, func(v *wire.Vote) bool { return v.Voter == victim.self && c.confined(v) })
+				edited := *h
+				edited.Votes = slices.DeleteFunc(slices.Clone(h.Votes), func(v *wire.Vote) bool {
+					return v.Voter == victim.self && c.confined(v)
+				})
+				return &edited
 			})
 			var cast []string
 			for range 100 {
@@ -114,7 +104,7 @@ func TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd(t *testing
 			}
 			w.run(10 * time.Millisecond)
 		}
-		if again := voter.counted("votes_repaired"); again > len(cast)*len(askers)/2 {
+		if again := voter.counted("votes_repaired"); again > maxRepairs*len(cast) {
 			t.Errorf("%d askers had %d votes spread again %d times", len(askers), len(cast), again)
 		}
 	}

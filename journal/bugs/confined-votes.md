@@ -24,4 +24,4 @@ Sending again all parcels since the last good audit would cover only gatherers t
 
 ## Cost
 
-A node that restarts, or a hostile asker, causes needless repairs, on up to a tenth of a voter's uplink.
+A node that restarts, or a hostile asker, causes needless repairs, on up to a tenth of a voter's uplink. In `vote-storm` on 300 simulated nodes, one seed, nodes send 18% more handoffs. The bytes (1.28 times the signed ones) and the p95 (0.44 s) are the same.

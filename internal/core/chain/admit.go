@@ -183,6 +183,8 @@ func (c *Chain) refusal(l *log, h *block.Header, age time.Duration) env.Counter 
 		return "drop_block_too_old"
 	case h.Seq > c.horizon(l):
 		return "drop_block_far_future"
+	case h.Seq < l.base && !c.Store.RoomBelowBase(h, l.awaitedBelowBase()):
+		return "drop_block_too_many_awaited"
 	case c.named(l, h):
 		return ""
 	case !c.Store.Accepts(h) || len(rivals) >= maxRivals || l.closed() && len(c.Store.Versions(l.key, h.Seq)) > 0 && !c.witnessed(l, h):
@@ -192,6 +194,15 @@ func (c *Chain) refusal(l *log, h *block.Header, age time.Duration) env.Counter 
 		return "drop_block_too_many_awaited"
 	}
 	return ""
+}
+
+// awaitedBelowBase returns the bytes of the blocks that are being fetched for streams.
+func (l *log) awaitedBelowBase() (bytes int64) {
+	wants, _ := l.wantsOf(0, l.base-1)
+	for _, w := range wants {
+		bytes += int64(w.Header.Size)
+	}
+	return bytes
 }
 
 func (l *log) liveWants(now env.Time) (n int) {

@@ -105,6 +105,17 @@ func (c *Chain) seekWanted() {
 			l.below = 0
 			l.gap = nil
 			c.refresh(l)
+			c.unwantUnneeded(l)
+		}
+	}
+}
+
+// unwantUnneeded stops fetching the blocks below a producer's base, for which no stream waits any more.
+func (c *Chain) unwantUnneeded(l *log) {
+	wants, _ := l.wantsOf(0, l.base-1)
+	for _, w := range slices.Clone(wants) {
+		if w.body == nil {
+			c.unwant(w)
 		}
 	}
 }

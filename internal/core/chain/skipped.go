@@ -16,8 +16,9 @@ import (
 type skip struct {
 	store.Skip
 	name wire.Producer
-	// sought is when the node last began to seek some of them, or zero.
-	sought env.Time
+	// sought is when the node last began to seek some of them, and soughtFrom the first of those.
+	sought     env.Time
+	soughtFrom uint64
 }
 
 // skips is all that have not passed their deadline.
@@ -85,7 +86,7 @@ func (c *Chain) withSkips(names ident.Subtree, sums [wire.Parts]uint32) [wire.Pa
 // reclaim seeks the skipped blocks that a chosen peer has inside its window, as it would for a stream.
 func (c *Chain) reclaim(l *log, r *row, h wire.Head) {
 	s, now := c.skips.byKey[l.key], c.Env.Now()
-	if s == nil || !r.chosen || s.sought != 0 && now-s.sought < goneAfter {
+	if s == nil || !r.chosen {
 		return
 	}
 	first := max(s.First, h.Start)
@@ -97,8 +98,9 @@ func (c *Chain) reclaim(l *log, r *row, h wire.Head) {
 	case first > s.Last:
 	case lacking > s.Last:
 		s.Last = first - 1 // once they are pruned, they must not be fetched again
+	case lacking == s.soughtFrom && now-s.sought < goneAfter:
 	case lacking <= h.Through && c.Store.FetchedOnRequest(l.key, lacking):
-		s.sought = now
+		s.sought, s.soughtFrom = now, lacking
 		c.Store.Want(c.Store.NewAsker(), l.key, lacking)
 	}
 }

@@ -101,7 +101,7 @@ func unseen(key ident.Key) Content { return Content{Producer: key} }
 // progress is how far one key has come.
 type progress struct {
 	atStart   uint64         // the highest number in the store when the book was opened
-	entered   uint64         // every held block up to here has an entry
+	serial    uint64         // of the store: every block that it had saved by then has an entry
 	confirmed store.Position // the highest block that a caller heard is confirmed
 	accounted uint64         // every block up to here, held or not, has had an entry
 }
@@ -173,6 +173,7 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 	defer b.mu.Unlock()
 	if r.Unused != 0 {
 		b.entries[r.Content] = slices.DeleteFunc(b.entries[r.Content], func(e entry) bool { return e.Seq == r.Unused })
+		b.progressOf(r.Producer).serial = 0 // that entry may have hidden the other node's block
 	}
 	b.enterUnseen(r.Producer, latest)
 	seq := r.Seq
@@ -271,7 +272,13 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		b.save(unseen(key), below)
 	}
 	head := min(b.store.Head(key), latest.Seq)
-	for _, h := range append(b.store.Between(key, min(at.entered+1, latest.Seq), latest.Seq), latest) {
+	var numbers []uint64
+	numbers, at.serial = b.store.SavedSince(key, at.serial)
+	headers := []*block.Header{latest}
+	for _, seq := range numbers {
+		headers = append(headers, b.store.Versions(key, seq)...)
+	}
+	for _, h := range headers {
 		if _, found := b.find(ContentOf(h), h.Seq); found {
 			continue
 		}
@@ -281,7 +288,7 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		}
 		b.put(ContentOf(h), e)
 	}
-	at.entered, at.accounted = head, max(at.accounted, head)
+	at.accounted = max(at.accounted, head)
 	if held, found := b.store.RangeFrom(key, at.accounted+1); found && held.First <= at.accounted+1 {
 		at.accounted = min(held.Last, latest.Seq)
 	}

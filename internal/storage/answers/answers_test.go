@@ -165,3 +165,16 @@ func TestAFileThatIsOutOfReachGivesNoBlockToARefusedRequest(t *testing.T) {
 	must(t, errors.Join(os.RemoveAll(path), os.Rename(path+".away", path)))
 	s.publish("pay", "", 1)
 }
+
+func TestARetryIsRefusedIfItsBytesHaveComeAsARivalOfAnOldNumber(t *testing.T) {
+	s := newShelf(t)
+	s.publish("one", "", 1)
+	s.publish("two", "", 2)
+	s.publish("three", "", 3)
+	rival := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte("pay")), Size: 3, Beta: 1}
+	must(t, s.store.Save(rival, []byte("pay"), 0, 0))
+	seq, err := s.Number(Request{Content: ContentOf(rival), ID: "r", Retry: true}, 4, s.store.Latest(key))
+	if doubt, ok := errors.AsType[*AmbiguousError](err); !ok || doubt.Earlier != 1 {
+		t.Errorf("the retry gets block %d: %v", seq, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -300,4 +301,17 @@ func TestAnAcknowledgementThatIsCutOffAfterACrashIsNoticed(t *testing.T) {
 	if marks, _ := s.Consumer("app"); marks[0].Seq != 2 && s.Stats().DamagedFiles == 0 {
 		t.Error("nothing tells that the acknowledgement is gone")
 	}
+}
+
+func TestTheErrorOfASaveEndsOnceTheDiskWouldTakeItsBlock(t *testing.T) {
+	disk := memfs.New()
+	s, large := st.Open(t, disk), st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 100_000))
+	st.Save(t, s, 0, st.Block(st.Bob, 1, ident.Hash{}, make([]byte, 200_000)))
+	disk.SetCapacity(disk.Used() + 50_000)
+	wantErr(t, save(s, large), store.ErrFull)
+	st.Must(t, s.Prune(time.Minute))
+	wantErr(t, s.Stats().Err, store.ErrFull)
+	disk.SetCapacity(-1)
+	st.Must(t, s.Prune(2*time.Minute))
+	st.Must(t, s.Stats().Err)
 }

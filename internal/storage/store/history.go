@@ -64,6 +64,7 @@ type history struct {
 	inByChange *list.Element
 
 	wanted    uint64    // a number that a follower waits for and that is not fetched unasked, or 0
+	asked     uint64    // the number from which wanted has moved up by itself
 	inWanted  bool      // it is in Store.wanted
 	gone      []finding // oldest first
 	goneStale bool      // gone has been through a Prune

@@ -35,6 +35,7 @@ func (s *Store) Prune(now env.Time, keep ...Position) error {
 		}
 		err = errors.Join(err, s.removeEmpty(), s.compact())
 		s.measure()
+		s.recheckRefusal()
 		return err
 	})
 }
@@ -183,6 +184,9 @@ func (s *Store) expired(h *history) uint64 {
 	}
 	// Blocks below the base were fetched for a stream, which needs time to read them. Only the oldest blocks
 	// can be dropped, so the later ones stay with them, within the same bound as below.
+	if s.roomFor(h) < s.capacity()/minSegments {
+		minHold = min(minHold, shortHold)
+	}
 	for _, e := range h.entries[:h.search(h.beforeBase.Seq+1)] {
 		if e.header.Seq <= through && s.clock-e.saved < minHold {
 			through = max(e.header.Seq-1, overdue)

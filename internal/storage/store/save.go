@@ -107,6 +107,11 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 	}
 	if len(shared) > 0 {
 		err = s.commit(run, bytes, anyOwn, err)
+		if err != nil {
+			s.mu.Lock()
+			s.failed(items[shared[0]].Header, err)
+			s.mu.Unlock()
+		}
 		for n, i := range shared {
 			errs[i] = err
 			if err != nil && n < whole && s.tainted != nil {
@@ -146,7 +151,8 @@ func (s *Store) admit(item *Item, own, pending int64) (needed bool, err error) {
 	if err := s.fits(header, own, pending); errors.Is(err, ErrShare) {
 		return false, err
 	} else if err != nil {
-		return false, s.failed(err)
+		s.failed(header, err)
+		return false, err
 	}
 	return true, nil
 }
@@ -168,9 +174,7 @@ func (s *Store) commit(run []*entry, bytes int64, anyOwn bool, err error) error 
 		if errors.Is(err, ErrRemoved) {
 			_ = s.checkFiles() // Prune tries again
 		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.failed(fmt.Errorf("save a block: %w", writeError(err)))
+		return fmt.Errorf("save a block: %w", writeError(err))
 	}
 	g := s.lastSegment()
 	g.size, g.entries, s.onDisk = g.size+bytes, append(g.entries, listed...), s.clock
@@ -184,9 +188,9 @@ func (s *Store) commit(run []*entry, bytes int64, anyOwn bool, err error) error 
 	return nil
 }
 
-// failed records a save that the disk or its limit refused.
-func (s *Store) failed(err error) error {
+// failed records a save that the disk or its limit refused. The caller holds writing and mu.
+func (s *Store) failed(h *block.Header, err error) {
+	s.refused, s.refusedAt = *h, s.clock
 	s.stats.Err = err
 	s.stats.FailedSaves++
-	return err
 }

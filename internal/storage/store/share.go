@@ -17,6 +17,8 @@ const (
 	// The block that fills a producer's lowest hole may exceed the share by 1/leewayShare of the blocks above it.
 	// A larger part fills more holes before the oldest blocks expire, and lets one key take more of the disk.
 	leewayShare = 4
+	// Blocks from below a base leave 1/liveShare of the room to live ones. That is less than a store that is short has left.
+	liveShare = minSegments + 2
 )
 
 // space is what the store knows of its room. It is guarded by mu.
@@ -77,6 +79,24 @@ func (s *Store) free() int64 { return max(0, s.capacity()-s.stats.Bytes) }
 
 // short reports whether the store is nearly full.
 func (s *Store) short() bool { return s.free() < s.capacity()/minSegments }
+
+// roomFor returns how many more bytes of a producer the room and its share take.
+func (s *Store) roomFor(h *history) int64 {
+	if s.space.producers <= 1 {
+		return s.free()
+	}
+	equalPart := s.capacity()/int64(s.space.producers) - h.bytes
+	leavesAsMuch := (s.free() + s.space.unlisted - h.bytes) / 2
+	return min(s.free(), max(equalPart, leavesAsMuch))
+}
+
+// RoomBelowBase reports whether a block from below its producer's base may be fetched, behind bytes of others such.
+// It must leave room for the live blocks that come until it can go. By then the room is so short that it goes soon.
+func (s *Store) RoomBelowBase(h *block.Header, awaited int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.roomFor(s.of(h.Producer))-awaited >= max(s.capacity()/liveShare, footprint(h))
+}
 
 // Roomy reports whether the store is far from full, with room for several blocks like this one. A producer
 // that is over its share then has itself to blame.

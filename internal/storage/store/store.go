@@ -69,7 +69,7 @@ type Options struct {
 type Stats struct {
 	Blocks       int
 	Bytes, Limit int64
-	// Err is why the latest save failed on the disk or its limit. It is nil once one succeeds.
+	// Err is why the latest save failed on the disk or its limit. It is nil once one succeeds, or Prune finds that this one would.
 	Err error
 	// Laggards are the consumers that kept blocks past retention at the last Prune.
 	Laggards []string
@@ -107,6 +107,8 @@ type Store struct {
 	onDisk       time.Duration // the latest reading that is durable
 	unwritten    []*history    // ahead of the journal
 	runUnwritten bool
+	refused      block.Header // of the save that set stats.Err
+	refusedAt    time.Duration
 	closed       bool // set under journaling too
 
 	// journaling orders the writes to the small files, so that acknowledgements never delay a save.

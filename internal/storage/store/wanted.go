@@ -11,6 +11,13 @@ import (
 // maxFindings is how many ranges of one producer are remembered to be gone.
 const maxFindings = 64
 
+// A search ends once so much has arrived beyond the block that was last asked for, since its follower may be gone.
+// More lets a follower fall further behind without a pause, and fetches more for nobody.
+const (
+	readAheadBytes  = 8 << 20
+	readAheadBlocks = 1024
+)
+
 // Asker numbers those who wait for blocks, in the order in which they came.
 type Asker uint64
 
@@ -75,14 +82,26 @@ func (h *history) lackingThrough(seq, limit uint64) uint64 {
 	return limit
 }
 
-// advanceWanted moves the wanted number past the blocks that have arrived.
+// advanceWanted moves the wanted number past the blocks that have arrived, or ends the search.
 func (h *history) advanceWanted() {
 	if h.wanted != 0 {
 		h.wanted = h.firstLacking(h.wanted)
 	}
-	if h.wanted > h.unasked() {
+	if h.wanted > h.unasked() || h.wanted != 0 && h.farAhead() {
 		h.wanted = 0
 	}
+}
+
+// farAhead reports whether the search has gone too far beyond the block that was last asked for.
+func (h *history) farAhead() bool {
+	if h.wanted-h.asked >= readAheadBlocks {
+		return true
+	}
+	var bytes int64
+	for _, e := range h.entries[h.search(h.asked):h.search(h.wanted)] {
+		bytes += footprint(e.header)
+	}
+	return bytes >= readAheadBytes
 }
 
 // goesFirst reports whether one number is to be sought before another: the one that was sought longest ago, and
@@ -108,8 +127,8 @@ func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, 
 		return 0, false
 	}
 	h.advanceWanted()
-	if h.wanted == 0 || h.goesFirst(seq, h.wanted) {
-		h.wanted = seq
+	if h.wanted == 0 || h.wanted == seq || h.goesFirst(seq, h.wanted) {
+		h.wanted, h.asked = seq, seq
 	}
 	if !h.inWanted {
 		h.inWanted = true

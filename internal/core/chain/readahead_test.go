@@ -1,0 +1,60 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// deepArchive returns a world in which node 1 alone keeps node 0's first blocks, of 1 MiB each.
+func deepArchive(t *testing.T, producers, blocks int) (w *world, reader *node, old []*block.Header) {
+	w = newWorld(t, 5, producers)
+	if err := w.nodes[1].Store.CreateConsumer("archive", nil); err != nil {
+		t.Fatal(err)
+	}
+	for range blocks {
+		old = append(old, w.nodes[0].publish(1<<20))
+	}
+	w.spread(old...)
+	w.run(window + grace + time.Minute)
+	return w, w.nodes[4], old
+}
+
+func TestAnArchiveIsFetchedOnlyALittleAheadOfAStream(t *testing.T) {
+	w, n, old := deepArchive(t, 1, 50)
+	f := stream.Follow(n.Store, nil)
+	w.until(10*time.Second, "the stream has a block", func() bool { return len(events(f)) > 0 })
+	w.run(time.Minute)
+	if held := n.Store.Count(old[0].Producer); held > 25 {
+		t.Errorf("it has fetched %d blocks for a stream that reads no more", held)
+	}
+	w.until(30*time.Second, "the stream goes on to the end", func() bool {
+		events(f)
+		return f.Cursor()[0].Seq == 50
+	})
+}
+
+func TestAStreamOfAnArchiveLeavesRoomForLiveBlocks(t *testing.T) {
+	for producers := 1; producers <= 2; producers++ {
+		w, n, old := deepArchive(t, producers, 50)
+		n.disk.SetCapacity(32 << 20)
+		f, read := stream.Follow(n.Store, nil), 0
+		for deadline := w.clock.Now() + 30*time.Minute; read < len(old); {
+			for range 30 {
+				for _, e := range events(f) {
+					if isGap(e) {
+						t.Fatalf("a gap at block %d", e.Seq)
+					}
+					read++
+				}
+				w.run(time.Second)
+			}
+			w.spread(w.nodes[0].publish(30_000))
+			if !n.Ready() || w.clock.Now() > deadline {
+				t.Fatalf("with %d producers the stream has read %d blocks, and the node is ready: %v", producers, read, n.Ready())
+			}
+		}
+	}
+}

@@ -118,9 +118,10 @@ func (c *Chain) onDescribe(from *peer.Peer, m *wire.Describe) {
 
 func (c *Chain) entry(h *block.Header) wire.Entry {
 	age, _ := c.Store.Age(h, c.Env.Now())
-	ms := func(d time.Duration) uint32 { return uint32(min(d.Milliseconds(), math.MaxUint32)) }
-	return wire.Entry{Header: *h, AgeMs: ms(age), DownMs: ms(c.Store.Downtime(h))}
+	return wire.Entry{Header: *h, AgeMs: inMs(age), DownMs: inMs(c.Store.Downtime(h))}
 }
+
+func inMs(d time.Duration) uint32 { return uint32(min(d.Milliseconds(), math.MaxUint32)) }
 
 // onList sends the first datagram of its answer as control and the rest as catch-up.
 func (c *Chain) onList(from *peer.Peer, m *wire.List) {

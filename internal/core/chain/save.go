@@ -36,6 +36,8 @@ type saver struct {
 	backlog    bool         // saves have failed, and the queue has not been empty since
 	since      env.Time     // when the backlog began
 	refusals   *ownRefusals // nil once one of its own blocks is saved
+	// shown has when peers were last told of each block that waits for a failing disk.
+	shown map[block.Ref]env.Time
 
 	started env.Time // of this run
 	limited []*log   // those whose limit is set
@@ -200,6 +202,7 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 	if failure != nil {
 		c.Env.Count("save_failed")
 		s.retry.Reset(saveRetry)
+		c.showUnsaved()
 	}
 	if !s.backlog {
 		s.since = now

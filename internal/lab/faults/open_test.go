@@ -15,9 +15,6 @@ import (
 // openSchedules are expected to fail, each with one kind of violation and no other. The README lists their
 // causes under "Known issues". A change to the core can move a seed in or out: find the cause before adding one.
 var openSchedules = map[string]check.Kind{
-	// Two nodes behind hard NAT have only common peers whose disks are full.
-	"2000996": check.Slow,
-	"2003170": check.Slow,
 	// A link that carries half of the chain is pushed an old block as new, after a partition.
 	"77300016f": check.Slow,
 	// The chain needs a little more than the whole of one link.
@@ -26,7 +23,6 @@ var openSchedules = map[string]check.Kind{
 	"210200f": check.Slow,
 	"50379f":  check.Slow,
 	// Not traced: blocks come 1 to 6 s late after restarts and partitions.
-	"99200529v": check.Slow,
 	"99300774f": check.Slow,
 	"99300846f": check.Slow,
 	"99300897f": check.Slow,

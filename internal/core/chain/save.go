@@ -16,8 +16,9 @@ const (
 	// maxUnsaved bounds the bytes that wait for the disk. No producer takes more of them than it leaves.
 	maxUnsaved = 96 << 20
 	// batchBytes ends a batch of blocks that share a sync. A live block waits for one batch at most.
-	batchBytes = 1 << 20
-	saveRetry  = 500 * time.Millisecond
+	// Where old blocks pile up the syncs are the limit, so a batch of those takes half of what waits, up to maxBatchBytes.
+	batchBytes, maxBatchBytes = 1 << 20, 8 << 20
+	saveRetry                 = 500 * time.Millisecond
 	// After a write with this node's own block, the others wait 1/nextOwn of its time for the next.
 	// An application that awaits each answer would otherwise find the disk taken every time.
 	nextOwn = 8
@@ -141,10 +142,13 @@ func (c *Chain) saveNext() {
 func (s *saver) takeBatch() (batch []*want) {
 	slices.SortStableFunc(s.queue, func(a, b *want) int { return cmp.Compare(a.log.unsaved, b.log.unsaved) })
 	take := func(late bool) {
-		bytes := 0
+		bytes, most := 0, batchBytes
+		if late {
+			most = min(max(s.bytes/2, batchBytes), maxBatchBytes)
+		}
 		s.queue = slices.DeleteFunc(s.queue, func(w *want) bool {
 			// A failing disk may sync for each block that it refuses, so it is tried with one.
-			if bytes >= batchBytes || s.failing() && len(batch) > 0 || w.late() != late || !w.savable() {
+			if bytes >= most || s.failing() && len(batch) > 0 || w.late() != late || !w.savable() {
 				return false
 			}
 			batch, bytes = append(batch, w), bytes+len(w.body)

@@ -33,3 +33,17 @@ func TestLaterBlocksThatFillAShareDoNotKeepAnEarlierOneOut(t *testing.T) {
 		t.Errorf("one producer takes %d of %d bytes", used, capacity)
 	}
 }
+
+func TestABacklogOfLargeBlocksSharesTheSyncsOfASlowDisk(t *testing.T) {
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	n.kill()
+	var missed []*block.Header
+	for range 12 {
+		missed = append(missed, w.nodes[0].publish(1_100_000))
+	}
+	w.run(time.Minute)
+	n.sync = 900 * time.Millisecond
+	n.restart(nil)
+	w.until(10*time.Second, "it has the blocks", func() bool { return n.holds(missed...) })
+}

@@ -19,6 +19,10 @@ type skip struct {
 	// sought is when the node last began to seek some of them, and soughtFrom the first of those.
 	sought     env.Time
 	soughtFrom uint64
+	// Behind sentries: the search from the number probed up, or zero, and whether one has found nothing more to fetch.
+	probed    uint64
+	asker     store.Asker
+	exhausted bool
 }
 
 // skips is all that have not passed their deadline.
@@ -52,7 +56,7 @@ func (c *Chain) noteSkip(l *log, last uint64) {
 		}
 		s = c.skips.add(store.Skip{Producer: l.key, First: first})
 	}
-	s.Last = last
+	s.Last, s.probed, s.exhausted = last, 0, false
 	s.Deadline = c.Env.Now() + c.Store.Window()
 }
 
@@ -63,6 +67,7 @@ func (c *Chain) turnSkips() {
 	for _, s := range all.inTurn[:asked] {
 		if c.Env.Now() < s.Deadline && s.First <= s.Last {
 			all.inTurn = append(all.inTurn, s)
+			c.seekThroughSentries(s)
 		} else {
 			delete(all.byKey, s.Producer)
 		}
@@ -102,5 +107,32 @@ func (c *Chain) reclaim(l *log, r *row, h wire.Head) {
 	case lacking <= h.Through && c.Store.FetchedOnRequest(l.key, lacking):
 		s.sought, s.soughtFrom = now, lacking
 		c.Store.Want(c.Store.NewAsker(), l.key, lacking)
+	}
+}
+
+// seekThroughSentries has sentries fetch skipped blocks, since their heads cannot show what lies below their own base.
+// It goes down from the last in steps that double, and ends at a block that is gone or past the window.
+func (c *Chain) seekThroughSentries(s *skip) {
+	l := c.log(s.Producer)
+	if !c.Table.BehindSentries() || s.exhausted || l == nil || !c.Store.FetchedOnRequest(s.Producer, s.Last) {
+		return
+	}
+	if s.probed == 0 {
+		s.probed, s.asker = s.Last, c.Store.NewAsker()
+	}
+	for seq := s.probed; seq <= s.Last; {
+		if held, found := c.Store.RangeFrom(s.Producer, seq); found && held.First <= seq {
+			seq = held.Last + 1
+			continue
+		}
+		last, gone := c.Store.Want(s.asker, s.Producer, seq)
+		if !gone {
+			return
+		}
+		seq = last + 1
+	}
+	s.exhausted = s.probed <= s.First || !c.inWindow(l, s.probed)
+	if !s.exhausted {
+		s.probed -= min(s.probed-s.First, max(nextInLine, s.Last+1-s.probed))
 	}
 }

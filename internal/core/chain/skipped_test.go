@@ -80,3 +80,22 @@ func TestAStreamOfExpiredBlocksDoesNotMakeItsNodeUnready(t *testing.T) {
 		t.Error("it is not ready")
 	}
 }
+
+func TestAValidatorDoesNotInheritItsSentrysCheckpoint(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	validator, sentry := w.nodes[5], w.nodes[4]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return max(a, b) == validator.index && min(a, b) != sentry.index }
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.history(1, 5, 100)
+	sentry.kill()
+	var missed []*block.Header
+	for range 50 {
+		missed = append(missed, w.nodes[0].publish(100))
+	}
+	sentry.restartAt(memfs.New(), positionOf(missed[49]))
+	w.until(time.Minute, "the validator has the blocks", func() bool { return validator.holds(missed...) })
+}

@@ -154,8 +154,9 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 	}
 	// With no later block, the anchor may be a header whose body never got out. With one, the next was
 	// published, and those who never saw it are only behind too, unless it is too young to have expired.
+	// A key's own node and its sentries cannot wait for a later block, since none is signed until they have decided.
 	against := 3 * unseen
-	if l.beyond > 0 || c.publisher(l.key) != nil {
+	if l.beyond > 0 || c.tracks(l.key) {
 		if against = 0; l.grew > c.readiness.awake && c.inWindow(l, l.through) { // ages leave out downtime
 			against = unseen
 		}
@@ -167,6 +168,12 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 	// The lower median: one liar can neither skip blocks nor drag the search out.
 	slices.Sort(bases)
 	l.search.state, l.search.proposed = anchoring, bases[(len(bases)-1)/2]
+}
+
+// baseMayMove reports whether chosen peers say that the next block is gone, and the node has not turned that down.
+func (c *Chain) baseMayMove(l *log) bool {
+	v := c.votesOnBase(l)
+	return l.search.state != refused && len(v.bases) > v.holders
 }
 
 // baseToShow returns the base for which a claim's peer is to show a header, that number's or the one before, or zero.

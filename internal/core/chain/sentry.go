@@ -112,7 +112,7 @@ func (c *Chain) nobodyClaims(producers []wire.Producer, since env.Time) bool {
 		key, listed := c.listed(name)
 		if listed && c.trackForPrivatePeer(key) {
 			l := c.log(key)
-			done = c.askAround(key, since) && c.unclaimedThrough(l) == l.top && done
+			done = c.askAround(key, since) && c.unclaimedThrough(l) == l.top && !c.baseMayMove(l) && done
 		}
 	}
 	c.reviewer.Within(reviewEvery)

@@ -333,3 +333,33 @@ func TestOneSentryThatGivesNoReceiptsHoldsUpNoConfirmation(t *testing.T) {
 	full.alter = withoutReceipts
 	validator.publish(100)
 }
+
+func TestANewSentryDoesNotCallItsValidatorsExpiredBlocksLost(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	validator, old, joiners := w.nodes[0], w.nodes[1:4], w.nodes[4:]
+	for _, n := range w.nodes[1:4] {
+		n.start()
+	}
+	validator.start()
+	w.ready(w.nodes[:4]...)
+	w.history(1, 4, 100)
+	validator.kill()
+	listed := *w.network
+	w.setNetwork(old, func(to *network.Network) { to.Producers = nil })
+	w.run(window + grace + time.Minute)
+
+	sentry := joiners[0]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	for _, n := range joiners {
+		n.start()
+	}
+	w.ready(joiners...)
+	w.setNetwork(w.nodes, func(to *network.Network) { *to = listed })
+	w.run(12 * time.Second)
+	validator.restart(memfs.New())
+	w.ready(validator)
+	if h := validator.publish(100); h.Seq != 5 {
+		t.Errorf("the next block is %d", h.Seq)
+	}
+}

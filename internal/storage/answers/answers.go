@@ -39,7 +39,7 @@ const (
 	Confirmed
 )
 
-// AmbiguousError refuses a publish without a number, which may be a retry of block Earlier or mean a new
+// AmbiguousError refuses a publish which may be a retry of block Earlier or mean a new
 // block Next with the same bytes and label. Earlier is zero if the first try may be any block before the node's history.
 type AmbiguousError struct {
 	Earlier, Next uint64
@@ -183,6 +183,8 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 		if err != nil {
 			return 0, err
 		}
+	} else if b.mayLieBelow(r, latest) {
+		return 0, &AmbiguousError{0, next}
 	}
 	if seq == next {
 		if at := b.progressOf(r.Producer); at.accounted == seq-1 {
@@ -243,6 +245,19 @@ func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, err
 		return 0, &AmbiguousError{twin.Seq, next}
 	}
 	return next, nil
+}
+
+// mayLieBelow reports whether a numbered request may repeat a block that other nodes retain, and that lies before
+// this node's history. To call its number wrong would tell the caller that the block is not its own.
+func (b *Book) mayLieBelow(r Request, latest *block.Header) bool {
+	if r.Seq >= b.store.Base(r.Producer) || len(b.store.Versions(r.Producer, r.Seq)) > 0 {
+		return false
+	}
+	if latest != nil && latest.Seq == r.Seq && ContentOf(latest) != r.Content {
+		return false
+	}
+	own, _ := b.find(r.Content, r.Seq)
+	return own.recent() || slices.ContainsFunc(b.entries[unseen(r.Producer)], func(e entry) bool { return r.Seq <= e.Seq && e.recent() })
 }
 
 // mayExist reports whether an entry's number is retained, here or elsewhere, and not known to have gone to other content.

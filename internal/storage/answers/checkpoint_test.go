@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -92,5 +93,26 @@ func TestWhatMayBeARetryWaitsForTheBlocksThatTheNodeHasYetToFetch(t *testing.T) 
 		if doubt, refused := errors.AsType[*AmbiguousError](err); !refused || doubt.Earlier != 1 {
 			t.Errorf("once block 1 is here, %+v got block %d: %v", r, seq, err)
 		}
+	}
+}
+
+func TestARepeatByNumberBelowACheckpointIsNotCalledWrong(t *testing.T) {
+	s := newShelf(t)
+	first, latest := s.publish("pay", "", 1), s.publish("another", "", 2)
+	must(t, os.Remove(s.file.path))
+	var err error
+	s.store, err = store.Open(memfs.New(), store.Options{Suite: suite.Real()})
+	must(t, err)
+	must(t, s.store.SaveHeaders(latest))
+	must(t, s.store.BeginAfter(store.Position{Producer: key, Seq: 2, Hash: latest.Hash}))
+	s.reopen()
+	for _, h := range []*block.Header{first, latest} {
+		seq, err := s.Number(Request{Content: ContentOf(h), Seq: h.Seq}, 3, latest)
+		if _, refused := errors.AsType[*AmbiguousError](err); !refused {
+			t.Errorf("the repeat of block %d got number %d: %v", h.Seq, seq, err)
+		}
+	}
+	if seq, err := s.Number(Request{Content: ContentOf(first), Seq: 2}, 3, latest); err != nil || seq != 2 {
+		t.Errorf("other bytes, which the chain refuses, got number %d: %v", seq, err)
 	}
 }

@@ -246,6 +246,9 @@ func (f *Fetcher) judge(r *request) bool {
 	f.link.settled(now, r.count, max(0, r.count-r.timely))
 	if 2*(r.shreds+missing) < r.asked {
 		c.rest(now, r.live) // the answer was cut to the peer's room
+		if !c.whole {
+			c.sought = true // or to what it has: it is asked that, and for no more on a guess
+		}
 	}
 	switch {
 	case r.forged:

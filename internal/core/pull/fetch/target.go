@@ -105,6 +105,8 @@ func (t *Target) LackedBy(p *peer.Peer) bool {
 	return slices.ContainsFunc(t.claims, func(c *claim) bool { return c.peer == p && c.lackedAt != 0 })
 }
 
+func (t *Target) nearlyWhole() bool { return t.arrived >= int(t.Header.Size-t.Header.Size/restShare) }
+
 func (t *Target) collecting() bool { return t.parts == nil || t.parts.Missing() > 0 }
 
 // claim is what is known of one peer for one open block.

@@ -25,6 +25,8 @@ const (
 	maxHeld, maxHeldEach, keptOld = 512 << 20, 96 << 20, 32 << 20
 	// A block of which 1/begunShare has come keeps its assembly when there is no room for a newer one.
 	begunShare = 8
+	// A late block that lacks at most 1/restShare is finished before younger ones, which wait that much longer.
+	restShare = 6
 	// crowdedAfter is the wait behind other live blocks from which a push is turned away. Less spares a slow
 	// link more loss, and has a fast one pull what could have been pushed.
 	crowdedAfter = time.Second

@@ -161,7 +161,7 @@ func (c *Chain) passOnBare(to *peer.Peer, names ident.Subtree, m *wire.Heads) {
 			if !c.topIsBare(l) || slices.ContainsFunc(m.Heads, reachesTop) {
 				continue
 			}
-			c.Uplink.Send(to, wire.Control, &wire.Record{Header: *c.latest(l)})
+			c.Uplink.Send(to, wire.Control, &wire.Record{Header: *c.latest(l), Bare: true})
 			sent++
 			if sent == maxPassedOn {
 				return

@@ -25,7 +25,7 @@ func (c *Chain) Screen(from *peer.Peer, m wire.Message) bool {
 	case *wire.Manifest:
 		return m.Proof == nil || c.screen(from, &m.Proof.Header)
 	case *wire.Record:
-		if l := c.log(m.Header.Producer); c.starting() && l != nil && m.Header.Seq > l.top {
+		if l := c.log(m.Header.Producer); c.starting() && l != nil && m.Header.Seq > l.top && !m.Bare {
 			c.noteHolder(from, m.Header.Ref(), true) // it may have the body too
 		}
 		return c.screen(from, &m.Header)

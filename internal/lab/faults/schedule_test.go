@@ -154,9 +154,9 @@ func TestSchedulesWhereFullDisksOnceKeptABlockBack(t *testing.T) {
 }
 
 // Nodes that lacked nothing were unready for an announcement that no start awaits (77101668), and for a rival
-// that most peers did not hold.
+// that most peers did not hold, or for a header that was passed on without its block (1082).
 func TestSchedulesThatWereOnceUnreadyForNothing(t *testing.T) {
-	sweep(t, named("77101668", "77200082", "77200420", "88101079"))
+	sweep(t, named("77101668", "77200082", "77200420", "88101079", "1082"))
 }
 
 func TestSchedulesWithATightLimitAndACrashLoop(t *testing.T) {

@@ -44,7 +44,11 @@ type Receipt struct {
 }
 
 // Record asks the receiver to keep a producer's highest header, whether or not it gets the body.
-type Record struct{ Header block.Header }
+type Record struct {
+	Header block.Header
+	// Bare says that the sender neither holds the block nor awaits it.
+	Bare bool
+}
 
 // Objection answers a Confirm. It names the producer's lowest blocks that the sender's application does not take.
 type Objection struct {
@@ -79,7 +83,10 @@ func (m *Receipt) code(c *coder) {
 	varint(c, &m.Base)
 }
 
-func (m *Record) code(c *coder) { c.header(&m.Header) }
+func (m *Record) code(c *coder) {
+	c.header(&m.Header)
+	added(c, &m.Bare, false, func(c *coder, bare *bool) { c.flags(bare) })
+}
 
 func (m *Objection) code(c *coder) {
 	u64(c, &m.Producer)

@@ -36,7 +36,9 @@ type credit struct {
 func (c *credit) room(uplink float64) float64 {
 	c.age()
 	rate := float64(c.acks.bytes) / c.ackTime().Seconds()
-	forAcks := ackAllowance + rate*c.ackTime().Seconds() - float64(c.unacked.bytes)
+	// The allowance is to start a burst. A voter that is at speed has its margin in place of it, and so owes less after a fall.
+	inFlight := rate * (c.ackTime() - ackMargin).Seconds()
+	forAcks := inFlight + max(ackAllowance, rate*ackMargin.Seconds()) - float64(c.unacked.bytes)
 	spreadAllowance := min(max(uplink*spreadAllowanceTime.Seconds(), ackAllowance), maxSpreadAllowance)
 	forProof := spreadAllowance + rate*c.proofTime().Seconds() - float64(c.unspread.bytes)
 	return min(forAcks, forProof)

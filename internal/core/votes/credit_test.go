@@ -245,3 +245,17 @@ func TestNoVoteIsAcceptedBehindSecondsOfOtherTraffic(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAVoterAtSpeedMayOweARoundTripAndItsMarginAndNoMore(t *testing.T) {
+	const rate, roundTrip = 1 << 20, 150 * time.Millisecond
+	n := newWorld(t, 2, 0).nodes[0]
+	c := n.relay.outbox.credit
+	c.roundTrip = roundTrip
+	for float64(c.acks.bytes) < rate*c.ackTime().Seconds() {
+		c.acks.add(n.env.Now(), &wire.Vote{Data: make([]byte, MaxSize)})
+	}
+	room, most := c.room(rate), rate*(roundTrip+ackMargin).Seconds()+wire.MaxDatagram
+	if room > most {
+		t.Errorf("the voter may owe %.0f bytes, which is over %.0f", room, most)
+	}
+}

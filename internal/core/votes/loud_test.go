@@ -139,17 +139,27 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 	}
 }
 
-// The voter counts the votes that it accepted before it could see the fall.
+// The voter counts the votes that it accepted before it could see the fall. About one seed in ten loses over 0.1%.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	knownbug.Expect(t, "pairs were never delivered")
-	for seed := 9001; seed <= 9004; seed++ {
+	for _, seed := range []int{9002, 9013, 9034, 9053} {
 		p, voter := loudPlan(t, fmt.Sprint("seed=", seed))
 		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
 		runLoud(t, p, true)
 	}
 }
 
-// The votes take 47 Mbit/s beside the blocks. The nodes count those that they lack.
+// The voter has to send each vote to 11 members, which takes 72% of its uplink.
+func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *testing.T) {
+	p, voter := loudPlan(t, "nodes=12", "votes.rate=70")
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		n.NAT, n.HardNAT, n.Bootstrap = i != voter, i != voter, i == voter
+	}
+	runLoud(t, p, false)
+}
+
+// The votes take 47 Mbit/s beside the blocks, which take over 4. The nodes count those that they lack.
 func TestFiveThousandLargeVotesASecondReachNodesOnFiftyMbit(t *testing.T) {
 	knownbug.Expect(t, "on \"dsl\" never got")
 	p, _ := loudPlan(t, "nodes=20", "duration=9s", "blocks.size=1500000", "votes.rate=5000")

@@ -4,24 +4,33 @@
 
 ## How it showed
 
-The checker let a node behind NAT count itself if its store listed it. Without that allowance 5 of 400 small schedules fail.
+The checker let a node behind NAT count itself if its store listed it. Without that allowance 4 of 400 small schedules failed, with `ready_early` and `false_absence`.
 
 ## Cause
 
-Partly, a node kept itself in its memory for an hour after it had found that it cannot be dialed. Otherwise it cannot tell: no stranger is left to dial back, or its NAT lets a stranger through.
+A node counted itself whenever it asked to be dialed, which in a small network it does without proof. And some proofs were false: a peer that called again after a restart
+came in through the mapping that the node's last run had left, and its Hello passed for a stranger's.
 
 ## Fix
 
-Only the first part is fixed: a node that has made its check and is not dialable stops counting itself at once. Four of the 400 schedules still need the allowance, so it stays.
+A node enters its own memory only with proof, or as a bootstrap node that no check has found behind NAT. A Hello is proof only if both ends hold each other for strangers, and neither knows that it has
+just restarted. Dial-backs had that rule already.
+
+Proof was scarce, since a joiner dialed its peers before their dial-backs came. It now holds its Finds for up to 0.3 s, and the oldest peer without proof is left to be called.
+The checker's allowance is gone. It now lets a reachable node that has no proof wait for one answer more, unless that is a bootstrap node.
 
 ## Test
 
-`TestANodeThatFindsItselfBehindNATStopsCountingItself`. `TestANodeBehindNATNeverCountsItself` shows the rest, and is expected to fail.
+`TestANodeBehindNATNeverCountsItself` (four schedules), `TestOnlyAReachableNodeCountsItself`, `TestACallThroughTheMappingOfAnEarlierRunIsNoProof` and `TestTheNodesOfASmallNetworkProveThatTheyAreReachable`.
 
 ## Other options, and wrong guesses
 
-Counting only a node that has proof of being reachable mended two more schedules, and left a network of four unready for good in another (1273). In the last two the node had such proof, wrongly. A node that takes itself for dialable tells its peers so, and they count it too, so that two majorities still meet.
+Every reachable node cannot have proof. Of two nodes only the one that is called first learns anything, so beside one bootstrap node, one of two others has none (schedule 1273).
+Comparing the socket's address with the one that peers see would tell most homes apart, but not one behind a firewall, which is what the lab's NAT is.
+
+A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping, or if the caller is of an older release. A store of an older release keeps its entry for up to an hour of running.
 
 ## Cost
 
-A node that is no longer dialable may need one answer more.
+A reachable node without proof needs one answer more when it remembers an even number of others. In schedules of 5 to 7 nodes that was a third of the reachable nodes that are not bootstrap nodes, and from 11 nodes on 2%.
+A first join takes up to 0.3 s longer.

@@ -74,10 +74,16 @@ func (c *Chain) remembersOthers() bool {
 var SelfAddr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 
 // RemembersItself reports whether the node counts itself among the nodes that it remembers.
-func (c *Chain) RemembersItself() bool { return c.countsItself() || c.Table.Dialable(nil) }
+func (c *Chain) RemembersItself() bool { return c.countsItself() || c.provenReachable() }
+
+// provenReachable reports whether a stranger has reached the node, or the operator has listed it for others to dial
+// and no check has shown otherwise.
+func (c *Chain) provenReachable() bool {
+	return c.Table.Reachable() || c.Table.Dialable(nil) && c.isBootstrapNode()
+}
 
 // countsItself reports whether the node is in its own memory, and has not found since that it cannot be dialed.
-// In a small network it may have taken itself for reachable until a stranger could test that.
+// It enters its memory only with proof that it is reachable. That it asks to be dialed is none.
 func (c *Chain) countsItself() bool {
 	return c.memory.self && (c.Table.Dialable(nil) || c.Table.Untested())
 }
@@ -121,7 +127,7 @@ func (c *Chain) hasNewcomer() bool {
 		return false
 	}
 	lacks := func(p *peer.Peer) bool { return !slices.Contains(m.others, store.Peer{Key: p.Key, Addr: p.Addr}) }
-	return !m.self && c.Table.Dialable(nil) || slices.ContainsFunc(c.memorable(), lacks)
+	return !m.self && c.provenReachable() || slices.ContainsFunc(c.memorable(), lacks)
 }
 
 // followPeers brings a running node's memory up to date, on disk too.
@@ -150,17 +156,17 @@ func (c *Chain) memorable() []*peer.Peer {
 // remember adds the node's peers to its memory.
 func (c *Chain) remember() {
 	m, now := &c.memory, c.Env.Now()
-	// From the moment that it is dialable, others remember this node. It must count itself as soon as they count it.
-	leftOut := !m.self && c.Table.Dialable(nil)
+	// The proof that the node is reachable may not come again, so it is written at once.
+	leftOut := !m.self && c.provenReachable()
 	if !leftOut && m.self == c.countsItself() && now-m.revised < rememberEvery && !c.hasNewcomer() {
 		return
 	}
 	m.revised = now
 	var all []store.Peer
-	if c.Table.Dialable(nil) {
+	if c.provenReachable() {
 		m.seen[c.self] = now
 	}
-	if c.Table.Dialable(nil) || c.countsItself() && c.lately(c.self) {
+	if c.provenReachable() || c.countsItself() && c.lately(c.self) {
 		all = append(all, store.Peer{Key: c.self})
 	}
 	for _, p := range c.memorable() {

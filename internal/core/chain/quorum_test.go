@@ -44,11 +44,13 @@ func TestAQuorumOfReadyPeersIsThreeInDistinctSubnets(t *testing.T) {
 
 // Node 2 remembers two others, and one of them is left.
 func TestOnlyAReachableNodeCountsItself(t *testing.T) {
-	for name, nat := range map[string]bool{"reachable": false, "behind NAT": true} {
+	for name, c := range map[string]struct{ nat, knowsIt bool }{
+		"reachable": {}, "behind NAT": {true, true}, "behind NAT, and cannot tell": {true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := idleWorld(t, 3, 1)
 			n := w.nodes[2]
-			n.nat, n.untested = nat, nat
+			n.nat, n.untested = c.nat, c.knowsIt
 			for _, each := range w.nodes {
 				each.start()
 			}
@@ -56,7 +58,7 @@ func TestOnlyAReachableNodeCountsItself(t *testing.T) {
 			w.run(2 * time.Second)
 			w.nodes[1].kill()
 			n.restart(nil)
-			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready == nat {
+			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready == c.nat {
 				t.Errorf("ready is %v: %+v", ready, n.Status())
 			}
 		})

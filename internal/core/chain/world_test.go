@@ -381,7 +381,7 @@ func (n *node) receive(from *node, m wire.Message) {
 func (n *node) Rates() (up, down float64) { return cmp.Or(n.up, linkRate), linkRate }
 func (n *node) Depth() int                { return 0 }
 func (n *node) Sent(int)                  {}
-func (n *node) Reachable() bool           { return !n.nat }
+func (n *node) Reachable() bool           { return !n.nat && !n.untested }
 func (n *node) BehindSentries() bool      { return n.sentry != nil }
 func (n *node) Version() uint64           { return uint64(len(n.peers)) }
 

@@ -40,10 +40,12 @@ func (o *Overlay) onCheck(from *contact, m *wire.Check) {
 		unreachable = 1
 	}
 	var asked [dialBackPeers]*contact
-	able := func(c *contact) bool {
+	suitable := func(c *contact) bool {
 		return c != from && !c.Suspect() && !c.flags.Has(wire.Private) && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
 			usable(addr, c.Addr) && !slices.Contains(c.Links, from.Tag())
 	}
+	spared := o.sparedFromDialingBack(suitable)
+	able := func(c *contact) bool { return c != spared && suitable(c) }
 	for i := range asked {
 		// Reachable nodes give the best proof. Those behind NAT are the least likely to have a session.
 		asked[i] = o.randomContact(func(c *contact) bool { return c.Reachable == (i >= unreachable) && able(c) })
@@ -56,6 +58,28 @@ func (o *Overlay) onCheck(from *contact, m *wire.Check) {
 	}
 }
 
+// sparedFromDialingBack returns one of some peers that is not to be asked, or nil. Of two nodes, only the one that is
+// called first gets proof from the other. So in a small network the oldest peer that lacks proof is left to be called.
+func (o *Overlay) sparedFromDialingBack(suitable func(*contact) bool) (spared *contact) {
+	if o.table.depth > 0 {
+		return nil
+	}
+	count := 0
+	for _, c := range o.roster.items {
+		if !suitable(c) {
+			continue
+		}
+		count++
+		if c.flags.Has(wire.Undecided) && (spared == nil || c.opened < spared.opened) {
+			spared = c
+		}
+	}
+	if count < 2 {
+		return nil
+	}
+	return spared
+}
+
 func (o *Overlay) onDialBack(from *contact, m *wire.DialBack) {
 	if !o.afford(from, 1) || !meaningful(m.Addr, from.Addr) || o.roster.get(m.Top) != nil || o.roster.byAddr[m.Addr] != nil ||
 		o.behindSentries {
@@ -64,7 +88,7 @@ func (o *Overlay) onDialBack(from *contact, m *wire.DialBack) {
 	// Behind NAT, this node does not see who has sent to it, so it cannot be sure to be a stranger. It
 	// vouches only where reachable nodes are scarce.
 	_, reachable := o.digest(ident.Subtree{})
-	if o.sessions.DialBack(m.Addr, (o.Reachable() || reachable < scarce) && !o.justRestarted()) {
+	if o.sessions.DialBack(m.Addr, o.Reachable() || reachable < scarce) {
 		o.send(from, &wire.DialedBack{Top: m.Top})
 	}
 }

@@ -57,6 +57,10 @@ func (c *contact) referable() bool { return c.dialable() && !c.Suspect() }
 // ask sends a Find, twice if need be. It calls done once, later, with contacts that fit the question.
 // Their round trips are then upper bounds from this node.
 func (o *Overlay) ask(to *contact, find wire.Find, done func(found []wire.Contact, answered bool)) {
+	if wait := &o.reach.headStart; wait.lasts() {
+		wait.held = append(wait.held, func() { o.ask(to, find, done) })
+		return
+	}
 	for find.Nonce == 0 || o.finder.queries[find.Nonce] != nil {
 		find.Nonce = o.env.Rand.Uint32()
 	}

@@ -45,6 +45,8 @@ type reachability struct {
 	checked        bool          // a check has ended
 	failedOnce     bool          // one has failed by more than a lost packet
 
+	headStart headStart
+
 	check    check
 	failures int
 	wait     time.Duration
@@ -75,12 +77,14 @@ func (h host) Visited(from netip.AddrPort, how session.Visit) {
 	r.check.arrived++
 	if how == session.StrangerDialBack && !h.justRestarted() {
 		r.check.strangers++
+		r.headStart.end()
 	}
-	invited := h.justRestarted() && (r.wasUnreachable || h.undecided())
-	if how == session.StrangerHello && !invited || r.check.strangers >= convincing && len(r.check.asked) > 0 {
+	if how == session.StrangerHello && !h.justRestarted() || r.check.strangers >= convincing && len(r.check.asked) > 0 {
 		h.proveReachable()
 	}
 }
+
+func (h host) JustRestarted() bool { return h.justRestarted() }
 
 // justRestarted reports whether a NAT may still hold mappings that this run knows nothing of.
 func (o *Overlay) justRestarted() bool {
@@ -93,6 +97,7 @@ func (o *Overlay) recall(flags wire.ClaimFlags) {
 	if !flags.Has(wire.WasReachable|wire.WasUnreachable) || r.presumed {
 		return
 	}
+	r.headStart.end()
 	if r.restarted = true; !o.justRestarted() {
 		return
 	}
@@ -129,6 +134,7 @@ func (o *Overlay) presumeReachable() {
 
 func (o *Overlay) proveReachable() {
 	r := &o.reach
+	r.headStart.end()
 	r.check, r.failures, r.wait = check{}, 0, 0
 	if age := o.env.Now() - o.join.started; age < youngFor {
 		r.timer.Reset(youngFor - age)
@@ -156,6 +162,9 @@ func (o *Overlay) askForDialBacks(c *contact) {
 	if len(r.check.asked) == 0 {
 		r.check = check{began: o.env.Now()}
 		r.timer.Reset(checkWait)
+	}
+	if o.Untested() && !r.restarted {
+		r.headStart.begin(o.env)
 	}
 	r.check.asked = append(r.check.asked, c)
 	var m wire.Check

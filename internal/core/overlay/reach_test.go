@@ -26,3 +26,35 @@ func TestHomesThatDialEachOtherBackFindTheirNAT(t *testing.T) {
 		n.run(2 * natTimeout)
 	}
 }
+
+// Each pair of nodes has one proof to give, so three beside the bootstrap node are the fewest that can all have one.
+func TestTheNodesOfASmallNetworkProveThatTheyAreReachable(t *testing.T) {
+	for size := 4; size <= 9; size++ {
+		n := newNet(t)
+		n.found(1)
+		for len(n.nodes) < size {
+			n.add(false).start()
+			n.run(3 * time.Second)
+		}
+		for i, node := range n.nodes {
+			if !node.Reachable() {
+				t.Errorf("node %d of %d has no proof", i, size)
+			}
+		}
+	}
+}
+
+// The home has lost its disk, so it does not know that its NAT lets the peers of its last run in.
+func TestACallThroughTheMappingOfAnEarlierRunIsNoProof(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	seed, home := n.nodes[0], n.add(true).start()
+	n.run(5 * time.Second)
+	seed.start(home.addr)
+	n.bootstrap = nil
+	home.start()
+	n.run(5 * time.Second)
+	if len(home.roster.items) != 1 || home.Reachable() {
+		t.Errorf("the home has %+v", home.Status())
+	}
+}

@@ -23,7 +23,7 @@ func (w *world) restart(memory record.Memory, ready time.Duration, more ...plan.
 	w.scripted[5], w.nodes[5].Memories = true, []record.Memory{memory}
 }
 
-func stored(nodes ...int) record.Memory { return record.Memory{Store: nodes} }
+func stored(nodes ...int) record.Memory { return record.Memory{Self: true, Store: nodes} }
 
 // everyone is a memory of all the other nodes.
 var everyone = stored(0, 1, 2, 3, 4, 6, 7)
@@ -79,7 +79,7 @@ func TestOnlyAQuorumMakesANodeReady(t *testing.T) {
 		{"four", heard(everyone, false, 0, 1, 2), early},
 		{"two of three, itself included", heard(stored(0, 1), false, 0), nil},
 		{"which it may not be behind NAT", with(func(w *world) { w.plan.Nodes[5].NAT = true }, heard(stored(0, 1), false, 0)), early},
-		{"unless its store lists it", with(func(w *world) { w.plan.Nodes[5].NAT = true }, heard(record.Memory{Self: true, Store: []int{0, 1}}, false, 0)), nil},
+		{"nor without proof that it is reachable", heard(record.Memory{Store: []int{0, 1}}, false, 0), early},
 		{"most of the peers file, with no store", heard(record.Memory{File: []int{1, 3, 4}}, false, 3, 4), nil},
 		{"or with one that names others", heard(record.Memory{Store: []int{0, 1}, File: []int{1, 3, 4}}, false, 3, 4), early},
 		{"with no memory, the bootstrap node", heard(stored(), false, bootstrap), nil},

@@ -9,7 +9,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
-	"github.com/larkcast/larkcast/internal/lab/record"
 )
 
 // openSchedules are expected to fail, each with one kind of violation and no other. The README lists their
@@ -66,16 +65,4 @@ func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.
 		fmt.Printf("OPEN %s fails as %q, which is known\n", s.short(), kind)
 	}
 	return others
-}
-
-// In a network too small for a stranger to dial back, or through mappings that its last run left, a node behind NAT
-// can take itself for reachable. The checker's quorum allows for that.
-func TestANodeBehindNATNeverCountsItself(t *testing.T) {
-	knownbug.Expect(t, "counts itself")
-	trial := named("1249")[0].draw()
-	for _, n := range run(t, trial).Record.Nodes {
-		if trial.Plan.Nodes[n.Index].NAT && slices.ContainsFunc(n.Memories, func(m record.Memory) bool { return m.Self }) {
-			t.Fatalf("node %d is behind NAT, and counts itself", n.Index)
-		}
-	}
 }

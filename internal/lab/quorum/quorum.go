@@ -42,12 +42,13 @@ func (r *Rules) For(node int, memory record.Memory) Rule {
 	if r.confirmations == 1 || r.confirmations == 2 {
 		rule.ReadyPeers = r.confirmations
 	}
-	// In a network too small for a stranger to dial back, nobody can tell who is behind NAT. All then remember
-	// such a node, and so does the node itself.
-	countsItself := !r.plan.Nodes[node].NAT || memory.Self
+	// A node behind NAT never counts itself. Any other does once it has proof of that, which it keeps in its memory.
+	// A bootstrap node needs none.
+	spec := r.plan.Nodes[node]
+	countsItself := !spec.NAT && (spec.Bootstrap || memory.Self)
 	if len(rule.Members) == 0 {
 		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })
-		countsItself = r.plan.Nodes[node].Bootstrap
+		countsItself = spec.Bootstrap
 		rule.Alone = r.confirmations == 0 && len(rule.Members) == 0
 	}
 	switch {

@@ -72,7 +72,7 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 	if d == nil {
 		d = &dial{addr: addr, handshake: l.identity.Handshake(true), began: l.env.Now(), wait: firstWait, attempts: attempts}
 		hello := newPacket(kindHello, l.newIndex(), helloSize)[:helloNoise]
-		if public {
+		if public && l.isStrangerAt(addr) {
 			hello[helloFlags] = flagPublic
 		}
 		d.hello = must(d.handshake.Write(hello, make([]byte, helloPadding)))

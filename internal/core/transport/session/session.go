@@ -40,6 +40,8 @@ type Host interface {
 	Closed(*Session)
 	// Visited reports the datagrams that say something about NAT.
 	Visited(from netip.AddrPort, how Visit)
+	// JustRestarted reports whether NATs may still hold mappings for an earlier run of this node.
+	JustRestarted() bool
 }
 
 // Visit is what the arrival of a datagram says about NAT.
@@ -50,7 +52,7 @@ const (
 	KnownDialBack     Visit = iota // from no stranger, so a NAT may have let it in as an answer
 	UnvouchedDialBack              // from a stranger, to which an earlier run may have sent
 	StrangerDialBack               // from a stranger that, in its present run, has not heard from this address
-	StrangerHello                  // from a stranger that was told that this address is open
+	StrangerHello                  // from such a stranger, which was told that this address is open
 )
 
 // Session is the state kept for one peer.
@@ -252,11 +254,16 @@ func (l *Layer) Close(s *Session) {
 // counts as proof only if this node vouches for it and is a stranger there.
 func (l *Layer) DialBack(addr netip.AddrPort, vouch bool) bool {
 	stranger := uint32(flagVouched)
-	if !vouch || l.recent.has(addr) {
+	if !vouch || !l.isStrangerAt(addr) {
 		stranger = 0
 	}
 	l.recent.add(addr)
 	return l.sendPacket(addr, newPacket(kindDialBack, stranger, prefixSize))
+}
+
+// isStrangerAt reports whether, as far as this node knows, no NAT at an address has a mapping that would let it in.
+func (l *Layer) isStrangerAt(addr netip.AddrPort) bool {
+	return !l.recent.has(addr) && !l.host.JustRestarted()
 }
 
 func (l *Layer) onDialBack(from netip.AddrPort, vouched bool) {

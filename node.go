@@ -166,7 +166,7 @@ func (n *Node) openStore(arithmetic suite.Suite) (err error) {
 // run builds the core and starts every goroutine.
 func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.Socket, arithmetic suite.Suite) {
 	log := n.config.Logger
-	resolver := &bootstrap.Resolver{Self: n.addr, Lookup: net.DefaultResolver.LookupNetIP}
+	resolver := &bootstrap.Resolver{Self: n.addr, Lookup: net.DefaultResolver.LookupNetIP, Interfaces: net.InterfaceAddrs}
 	names := n.resolve(ctx, resolver, n.network)
 
 	n.driver = driver.New(socket, log)

@@ -24,4 +24,4 @@ One vote for each name is simpler, but makes one node a majority of a name that 
 
 ## Cost
 
-A node that is listed twice, once by its IPv4 and once by its IPv6 address, counts as two for a new node that reaches only one of them. List it by one name. A tester showed the worst form (`two-families-no-quorum`): three nodes, each listed by both addresses and listening on one, never start a new network. That list cannot be told from one of six nodes of which three are down, and taking half for a quorum is this very bug. So the rule stays.
+A list with two literals for each node stopped a new network: see [two-families-no-quorum](two-families-no-quorum.md).

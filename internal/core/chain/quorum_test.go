@@ -178,17 +178,29 @@ func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
 	const reached, other = "::1", "127.0.0.1"
 	both := append(at(reached, 1), at(other, 1)...)
 	type names = []chain.BootstrapName
+	// literals lists some nodes in the family that is reached, and some in one that node 0 does not use.
+	literals := func(usable []uint16, unusable ...uint16) names {
+		list := chain.BootstrapAt(at(reached, usable...)...)
+		for _, n := range unusable {
+			list = append(list, chain.BootstrapName{Others: at(other, n), OtherFamily: true})
+		}
+		return list
+	}
 	for name, c := range map[string]struct {
 		names names
 		ready bool
 	}{
-		"two names do not resolve":       {names{{Others: at(reached, 1)}, {}, {}}, false},
-		"one of three has both families": {names{{Others: both}, {Others: at(other, 2)}, {Others: at(other, 3)}}, false},
-		"one name for three nodes":       {names{{Others: at(reached, 1, 2, 3)}}, false},
-		"two names for one of two":       {chain.BootstrapAt(at(reached, 1, 1, 2)...), false},
-		"one with both families":         {names{{Others: both}}, true},
-		"one by name and by address":     {names{{Others: both}, {Others: at(other, 1)}}, true},
-		"itself and one of two more":     {names{{Own: at(reached, 0)}, {Others: at(reached, 1)}, {}}, true},
+		"two names do not resolve":          {names{{Others: at(reached, 1)}, {}, {}}, false},
+		"one of three has both families":    {names{{Others: both}, {Others: at(other, 2)}, {Others: at(other, 3)}}, false},
+		"one name for three nodes":          {names{{Others: at(reached, 1, 2, 3)}}, false},
+		"two names for one of two":          {chain.BootstrapAt(at(reached, 1, 1, 2)...), false},
+		"two of three, each listed twice":   {literals([]uint16{0, 1, 2}, 0, 1, 2), true},
+		"one of three, each listed twice":   {literals([]uint16{1, 2, 3}, 1, 2, 3), false},
+		"two of three in the other family":  {literals([]uint16{1}, 2, 3), false},
+		"half, where it uses both families": {chain.BootstrapAt(append(at(reached, 1), at(other, 2)...)...), false},
+		"one with both families":            {names{{Others: both}}, true},
+		"one by name and by address":        {names{{Others: both}, {Others: at(other, 1)}}, true},
+		"itself and one of two more":        {names{{Own: at(reached, 0)}, {Others: at(reached, 1)}, {}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := idleWorld(t, 4, 1)

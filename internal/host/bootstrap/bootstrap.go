@@ -30,6 +30,8 @@ type Resolver struct {
 	Self netip.AddrPort
 	// Lookup is net.Resolver's LookupNetIP.
 	Lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	// Interfaces is net.InterfaceAddrs.
+	Interfaces func() ([]net.Addr, error)
 
 	known    map[string][]netip.AddrPort
 	resolved time.Time
@@ -61,9 +63,12 @@ func (r *Resolver) Resolve(ctx context.Context, names []string) ([]chain.Bootstr
 	err := errors.Join(errs...)
 	r.resolved, r.failed, r.backoff = time.Now(), err != nil, min(max(2*r.backoff, firstRetry), lastRetry)
 	all := make([]chain.BootstrapName, len(names))
+	local := r.localAddresses()
 	for i, addresses := range found {
+		usable := func(a netip.AddrPort) bool { return r.usesFamilyOf(a.Addr(), local) }
+		all[i].OtherFamily = len(addresses) > 0 && !slices.ContainsFunc(addresses, usable)
 		for _, a := range addresses {
-			if r.isSelf(a) {
+			if r.isSelf(a, local) {
 				all[i].Own = append(all[i].Own, a)
 			} else {
 				all[i].Others = append(all[i].Others, a)
@@ -102,13 +107,33 @@ func (r *Resolver) lookup(ctx context.Context, name string) ([]netip.AddrPort, e
 	return addresses, err
 }
 
-func (r *Resolver) isSelf(a netip.AddrPort) bool {
+// localAddresses returns the machine's IP addresses, or none if they are unknown.
+func (r *Resolver) localAddresses() (local []netip.Addr) {
+	found, _ := r.Interfaces() // without them the node greets itself in vain, and counts both families
+	for _, address := range found {
+		if subnet, ok := address.(*net.IPNet); ok {
+			ip, _ := netip.AddrFromSlice(subnet.IP)
+			local = append(local, ip.Unmap())
+		}
+	}
+	return local
+}
+
+func (r *Resolver) isSelf(a netip.AddrPort, local []netip.Addr) bool {
 	if a.Port() != r.Self.Port() || !r.Self.Addr().IsUnspecified() {
 		return a == r.Self
 	}
-	local, _ := net.InterfaceAddrs() // without them the node only greets itself in vain
-	return a.Addr().IsLoopback() || slices.ContainsFunc(local, func(address net.Addr) bool {
-		subnet, ok := address.(*net.IPNet)
-		return ok && subnet.IP.Equal(a.Addr().AsSlice())
-	})
+	return a.Addr().IsLoopback() || slices.Contains(local, a.Addr().WithZone(""))
+}
+
+// usesFamilyOf reports whether the node may have an address from which to send to an IP address. Every machine
+// has loopback and link-local addresses of both families, so those say nothing about a wider one.
+func (r *Resolver) usesFamilyOf(to netip.Addr, local []netip.Addr) bool {
+	if own := r.Self.Addr(); !own.IsUnspecified() {
+		return own.Unmap().Is4() == to.Is4()
+	}
+	if len(local) == 0 || !to.IsGlobalUnicast() {
+		return true
+	}
+	return slices.ContainsFunc(local, func(from netip.Addr) bool { return from.IsGlobalUnicast() && from.Is4() == to.Is4() })
 }

@@ -1,4 +1,4 @@
-# Open: neighbours on one private subnet make a quorum
+# Neighbours on one private subnet made a quorum
 
 **Found by** an earlier round, which stated it as a limit; judged a bug by the reviewer of the record (a model).
 
@@ -10,12 +10,22 @@ A node of a public network restarted while it could reach only three ready peers
 
 Each peer at a private address counted as a subnet of its own, so that a network can run on one LAN.
 
-## Tried, and undone
+## Fix
 
-Counting private addresses by /24 or /48 whenever the node knew of any public address. It stopped two ordinary networks from starting. A seed behind a masquerading proxy sees every
-peer at the proxy's private address, and never got ready (`TestNodesThatJoinThroughAProxyOutliveTheirSeed`). And a joiner of a network on one LAN stayed at `no_quorum` if its list had
-one dead public address, as the tester of readiness (a model) found. From inside, both look just like the neighbours that must not count.
+In a public network private addresses count by /24 or /48 too. A network is public if the node has met a peer at a public address, or most of its bootstrap addresses are public.
+A caller that dialed a public address and arrives from a private one has come through a proxy. Its subnet is unknown, and it counts apart as before.
 
 ## Test
 
-`TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork`, of which two cases are expected to fail. Shown in virtual time only.
+`TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork` and `TestANewNodeTellsAPublicNetworkByItsBootstrapList`, in virtual time. `TestNodesThatJoinThroughAProxyOutliveTheirSeed` holds the proxy, on real processes.
+
+## Other options, and wrong guesses
+
+A first fix took any public address for a public network, and knew no proxies. It was undone: a seed behind a masquerading proxy never got ready, and nor did a LAN's joiner whose list had one dead public address.
+We then thought that both look from inside just like the neighbours. But each Pong says which address the peer dialed.
+
+That is the peer's own word, so three hostile neighbours can still pass for a proxy's callers. So do neighbours that dial the node's public address through its own router.
+
+## Cost
+
+A node whose network has a public member, and that reaches only peers on one private subnet, needs a majority or `force-ready`.

@@ -48,6 +48,8 @@ type Overlay interface {
 	Dialable(*peer.Peer) bool
 	// Untested reports whether the node has yet to end its first dial-back check.
 	Untested() bool
+	// Proxied reports whether a peer has called through a proxy, which hides its address.
+	Proxied(*peer.Peer) bool
 	// IsOwn reports whether an address is known to be the node's.
 	IsOwn(netip.AddrPort) bool
 	// EachPeer calls each for every peer that has a session, in the table or not.

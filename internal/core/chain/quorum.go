@@ -1,11 +1,13 @@
 package chain
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/session"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // several is how many ready peers stand for the network.
@@ -40,10 +42,11 @@ func (c *Chain) readyNeeded() int {
 	return several
 }
 
-// readySubnets counts the ready peers that the node chose, up to several. Those of one public subnet count once.
+// readySubnets counts the ready peers that the node chose, up to several. Those of one subnet count once.
 // A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
 func (c *Chain) readySubnets(has func(*row) bool) int {
 	var subnets []session.Subnet
+	public := c.inPublicNetwork()
 	var keys []ident.Key // a peer that has moved may have a row for each address
 	for _, r := range c.table.rows {
 		if len(subnets) == several {
@@ -52,12 +55,27 @@ func (c *Chain) readySubnets(has func(*row) bool) int {
 		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) || slices.Contains(c.PrivatePeers, r.peer.Key) {
 			continue
 		}
-		if subnet := session.SubnetOf(r.peer.Addr); subnet == 0 || !slices.Contains(subnets, subnet) {
+		// A private network may have only one subnet, and a proxy hides those of its callers.
+		apart := !public || c.Table.Proxied(r.peer)
+		if subnet := session.AnySubnetOf(r.peer.Addr); apart || !slices.Contains(subnets, subnet) {
 			subnets = append(subnets, subnet)
 			keys = append(keys, r.peer.Key)
 		}
 	}
 	return len(subnets)
+}
+
+// inPublicNetwork reports whether the node has met a peer at a public address, or most of its bootstrap addresses are public.
+// A few listed addresses that have never answered say nothing about where the network is.
+func (c *Chain) inPublicNetwork() bool {
+	public := func(addr netip.AddrPort) bool { return session.ScopeOf(addr) == session.Public }
+	var listed []netip.AddrPort
+	for _, name := range c.Bootstrap {
+		listed = append(listed, name.Others...)
+	}
+	return c.table.count(func(r *row) bool { return public(r.peer.Addr) }) > 0 ||
+		slices.ContainsFunc(c.memory.others, func(known store.Peer) bool { return public(known.Addr) && !c.isSelf(known) }) ||
+		2*count(listed, public) > len(listed)
 }
 
 // mostRemembered reports whether the rows are over half of the nodes that this one remembers. A reachable

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/core/chain"
 )
 
 // Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
@@ -21,9 +21,6 @@ func TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork(t *testing.T) {
 		"the LAN is the network":       {[]string{"10.0.0.1", "10.0.0.2", "10.0.0.3"}, "10.0.0.4", true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if !c.ready {
-				knownbug.Expect(t, "ready is true")
-			}
 			w := idleWorld(t, 10, 1)
 			for i, ip := range append(c.left, c.gone) {
 				w.nodes[1+i].ip = netip.MustParseAddr(ip)
@@ -38,6 +35,42 @@ func TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork(t *testing.T) {
 			}
 			w.nodes[0].restart(nil)
 			if ready := w.clock.RunUntil(time.Minute, w.nodes[0].Ready); ready != c.ready {
+				t.Errorf("ready is %v", ready)
+			}
+		})
+	}
+}
+
+// Node 0 remembers nobody. Three ready peers are at one private address, and most of its bootstrap nodes are silent.
+func TestANewNodeTellsAPublicNetworkByItsBootstrapList(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent                          []string
+		listsANeighbour, proxied, ready bool
+	}{
+		"the list is public":             {silent: []string{"198.18.1.1"}},
+		"most of it is":                  {silent: []string{"198.18.1.1", "198.18.2.1"}, listsANeighbour: true},
+		"a LAN with one dead address":    {silent: []string{"198.18.1.1"}, listsANeighbour: true, ready: true},
+		"the peers come through a proxy": {silent: []string{"198.18.1.1"}, proxied: true, ready: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 10, 1)
+			n, neighbours := w.nodes[9], w.nodes[:3]
+			for _, each := range neighbours {
+				each.ip = netip.MustParseAddr("10.0.0.1")
+			}
+			for _, each := range neighbours {
+				each.start()
+			}
+			w.ready(neighbours...)
+			for _, addr := range c.silent {
+				n.bootstrap = append(n.bootstrap, chain.BootstrapAt(netip.AddrPortFrom(netip.MustParseAddr(addr), w.nodes[5].address().Port()))...)
+			}
+			if c.listsANeighbour {
+				n.bootstrap = append(n.bootstrap, chain.BootstrapAt(neighbours[0].address())...)
+			}
+			n.proxied = c.proxied
+			n.start()
+			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready != c.ready {
 				t.Errorf("ready is %v", ready)
 			}
 		})

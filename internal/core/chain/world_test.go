@@ -98,6 +98,7 @@ type node struct {
 	late time.Duration
 	// untested says that it has yet to check whether it can be dialed.
 	untested bool
+	proxied  bool // its peers reach it through a proxy
 }
 
 // newWorld starts size nodes, of which the first are producers, and waits until all are ready.
@@ -289,6 +290,8 @@ func (n *node) Dialable(p *peer.Peer) bool {
 	other := n.world.at(p.Addr)
 	return other.sentry == nil && !other.nat
 }
+
+func (n *node) Proxied(*peer.Peer) bool { return n.proxied }
 
 func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }
 

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/session"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -124,6 +125,12 @@ func (o *Overlay) reviseEndpoint() {
 			o.tellWhereToDial()
 		}
 	}
+}
+
+// Proxied reports whether a peer has called a public address and arrives from a private one, so that a proxy hides its own.
+func (o *Overlay) Proxied(p *peer.Peer) bool {
+	c := contactOf(p)
+	return !c.dialed && session.ScopeOf(c.Addr) != session.Public && session.ScopeOf(c.observed) == session.Public
 }
 
 func (o *Overlay) callersAreProxied() bool {

@@ -45,6 +45,11 @@ func SubnetOf(addr netip.AddrPort) Subnet {
 	if ScopeOf(addr) != Public {
 		return 0
 	}
+	return AnySubnetOf(addr)
+}
+
+// AnySubnetOf returns the /24 or /48 of an address, public or not.
+func AnySubnetOf(addr netip.AddrPort) Subnet {
 	ip := addr.Addr().As16()
 	prefix := ip[:6]
 	if addr.Addr().Is4() {

@@ -16,14 +16,9 @@ import (
 var openSchedules = map[string]check.Kind{
 	// A link that carries half of the chain is pushed an old block as new, after a partition.
 	"77300016f": check.Slow,
-	// The chain needs a little more than the whole of one link.
-	"5001109f": check.Slow,
 	// Several nodes catch up at once under 9% loss, and are under a second late.
-	"210200f": check.Slow,
-	"50379f":  check.Slow,
+	"50379f": check.Slow,
 	// Not traced: blocks come 1 to 6 s late after restarts and partitions.
-	"99300774f": check.Slow,
-	"99300846f": check.Slow,
 	"99300897f": check.Slow,
 	// Not traced: a node that lacks nothing is unready for 1 to 2 s.
 	"1082": check.Slow,
@@ -32,11 +27,9 @@ var openSchedules = map[string]check.Kind{
 	"504850":    check.Flood,
 	"88300053f": check.Flood,
 	// A start goes on for awaited blocks that come slowly, though the checker finds none lacking. Why they are slow is not traced.
-	"99300450f": check.Slow,
 	"99300038f": check.Slow,
 	"99100468":  check.Slow,
 	// Not traced: under a tight rate limit, slots that have queued up are confirmed late. And a node is unready for 84 ms.
-	"81h":  check.Slow,
 	"139h": check.Slow,
 	"569h": check.Slow,
 	// The producer is the only honest relay.

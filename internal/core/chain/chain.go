@@ -11,6 +11,7 @@ package chain
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
@@ -115,14 +116,15 @@ type Chain struct {
 	server   *serve.Server
 	meter    *latency.Meter
 
-	producers producers
-	table     table
-	wants     map[block.Ref]*want
-	recorders map[ident.Key]*recorders
-	errands   map[*peer.Peer]*errand
-	searches  map[*peer.Peer]map[ident.Key]privateSearch
-	relayed   []*log // the producers whose Confirms the node has lately passed on
-	reviewer  *env.Timer
+	producers      producers
+	table          table
+	wants          map[block.Ref]*want
+	recorders      map[ident.Key]*recorders
+	errands        map[*peer.Peer]*errand
+	searches       map[*peer.Peer]map[ident.Key]privateSearch
+	passedSearches []*passedSearch
+	relayed        []*log // the producers whose Confirms the node has lately passed on
+	reviewer       *env.Timer
 
 	saver         saver
 	skips         skips
@@ -224,6 +226,7 @@ func (c *Chain) Forget(p *peer.Peer) {
 	delete(c.budgets.peers, p)
 	delete(c.errands, p)
 	delete(c.searches, p)
+	c.passedSearches = slices.DeleteFunc(c.passedSearches, func(s *passedSearch) bool { return s.from == p })
 	c.meter.Forget(p)
 }
 

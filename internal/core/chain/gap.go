@@ -171,7 +171,10 @@ func (c *Chain) canAnswerSearch(from *peer.Peer, m *wire.List) bool {
 	if l != nil && len(m.Spans) == 1 && c.awaitsDisk(l, m.Spans[0].First, m.Spans[0].Last) {
 		return false
 	}
-	return c.searchedFor(from, m)
+	if slices.Contains(c.Table.Private(), from) {
+		return c.searchedFor(from, m)
+	}
+	return c.askedPrivatePeers(from, l, m)
 }
 
 // addInquiries adds the nodes that are to be asked.
@@ -243,6 +246,7 @@ func (c *Chain) narrow(q *inquiry, last uint64) {
 // noteReply takes one datagram of a peer's answer to a search. Only an answer without any header says no. A longer one
 // may have lost its first datagram, so the peer is asked again about what lies below the headers that came.
 func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
+	c.notePrivateReply(l, from, m)
 	s := l.gap
 	if s == nil || m.Nonce == 0 || from.Banned(c.Env.Now()) {
 		return

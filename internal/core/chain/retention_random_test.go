@@ -28,7 +28,9 @@ var (
 const (
 	retention = window + grace
 	// The first two nodes of a retentionRun publish. Faults spare the last steadyNodes.
-	retentionNodes, steadyNodes = 10, 4
+	retentionNodes, steadyNodes = 11, 4
+	// In every other run the second producer is behind this node.
+	retentionSentry = 2
 	// inReachFor is how long a holder must have been in reach for a gap or a miss to be wrong.
 	inReachFor = 20 * time.Second
 	archiver   = "archiver"
@@ -42,6 +44,8 @@ type retentionRun struct {
 	apps      []*application
 	confirmed map[*block.Header]env.Time
 	idle      [2]bool
+	// evicted says that some nodes drop the second producer's blocks whenever it is removed.
+	evicted bool
 }
 
 // application is one node's reader, and what the test knows of that node.
@@ -51,10 +55,12 @@ type application struct {
 	cut      bool
 	upset    env.Time // when a fault last hit the node or ended
 	savedAt  map[block.Ref]env.Time
+	// checkpoint is where the node's disk began.
+	checkpoint stream.Cursor
 }
 
 // TestRetentionThroughRandomFaults has outages, idle spells and removals that outlast retention, with consumers that keep
-// old blocks alive. A gap must be true, a ready node must hold the window, and at the end all history must expire.
+// old blocks alive, checkpoints and a sentry. A gap must be true, a ready node must hold the window, and at the end all history must expire.
 func TestRetentionThroughRandomFaults(t *testing.T) {
 	for seed := *firstRetentionSchedule; seed < *firstRetentionSchedule+*retentionSchedules; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -75,7 +81,11 @@ func newRetentionRun(t *testing.T, seed uint64) *retentionRun {
 	w := idleWorld(t, retentionNodes, 2)
 	r := &retentionRun{world: w, rand: rand.New(rand.NewPCG(seed, 2)), listed: *w.network, confirmed: map[*block.Header]env.Time{}}
 	w.seed = w.nodes[retentionNodes-1]
-	w.parted = func(a, b int) bool { return r.apps[a].cut || r.apps[b].cut }
+	if seed%2 == 0 {
+		w.nodes[1].sentry, w.nodes[1].nat = w.nodes[retentionSentry], true
+	}
+	hidden := func(a, b int) bool { return w.nodes[a].sentry != nil && b != retentionSentry }
+	w.parted = func(a, b int) bool { return r.apps[a].cut || r.apps[b].cut || hidden(a, b) || hidden(b, a) }
 	for range w.nodes {
 		r.apps = append(r.apps, &application{savedAt: map[block.Ref]env.Time{}})
 	}
@@ -113,17 +123,25 @@ func (r *retentionRun) publish(n *node) {
 }
 
 func (r *retentionRun) step(n *node) {
-	faults := []string{"kill", "lost disk", "cut", "pause", "heal", "heal", "heal", "archive", "archive", "release", "damage", "idle", "remove", "rewind"}
+	faults := []string{
+		"kill", "lost disk", "checkpoint", "many join", "cut", "pause", "heal", "heal", "heal", "restart",
+		"archive", "archive", "release", "damage", "idle", "remove", "delete", "evict", "rewind",
+	}
 	fault, a := faults[r.rand.IntN(len(faults))], r.apps[n.index]
 	r.t.Logf("%v node %d: %s", r.clock.Now(), n.index, fault)
 	switch fault {
 	case "kill":
 		n.kill()
 	case "lost disk":
-		if n.index >= 2 { // a producer's may have the only copy of a pending block
-			n.disk = memfs.New()
-			r.boot(n)
+		r.loseDisk(n, nil)
+	case "checkpoint":
+		r.loseDisk(n, stream.End(r.seed.Store))
+	case "many join":
+		for _, joiner := range r.nodes[retentionSentry : retentionNodes-steadyNodes] {
+			r.loseDisk(joiner, nil)
 		}
+	case "restart":
+		r.boot(n)
 	case "cut":
 		a.cut = true
 	case "pause":
@@ -140,13 +158,33 @@ func (r *retentionRun) step(n *node) {
 		r.damage(n)
 	case "idle":
 		r.idle[n.index%2] = !r.idle[n.index%2]
-	case "remove":
-		r.toggleListing()
+	case "remove", "delete", "evict":
+		r.toggleListing(fault)
 	case "rewind":
 		if a.cursor = nil; n.env != nil {
 			a.follower = stream.Follow(n.Store, nil)
 		}
 	}
+}
+
+// loseDisk restarts a node on an empty disk. It may not list the second producer for a few seconds.
+func (r *retentionRun) loseDisk(n *node, checkpoint stream.Cursor) {
+	if latest := n.Store.Latest(n.key); latest != nil && r.seed.Store.Head(n.key) < latest.Seq {
+		return // it may have the only copy of a block
+	}
+	n.disk, n.checkpoint, r.apps[n.index].checkpoint = memfs.New(), checkpoint.Positions(), checkpoint
+	if checkpoint == nil {
+		n.checkpoint = nil
+	}
+	members := r.network
+	if r.rand.IntN(2) == 0 {
+		r.setNetwork(nil, func(to *network.Network) { to.Producers, to.Former = []ident.Key{r.nodes[0].key}, nil })
+	}
+	r.boot(n)
+	r.network = members
+	r.run(time.Duration(r.rand.IntN(8000)) * time.Millisecond)
+	n.turn(func() { n.SetNetwork(members) })
+	r.apps[n.index].upset = r.clock.Now()
 }
 
 func (r *retentionRun) up(n *node) bool { return n.env != nil && !n.paused }
@@ -177,26 +215,38 @@ func (r *retentionRun) damage(n *node) {
 	r.apps[n.index].upset = r.clock.Now()
 }
 
-// toggleListing removes the second producer on all nodes, or lists it again.
-func (r *retentionRun) toggleListing() {
-	key := r.nodes[1].key
-	r.setListing(r.network.IsProducer(key))
-}
-
-func (r *retentionRun) setListing(removed bool) {
+// toggleListing takes the second producer off all nodes' lists in one of three ways, or lists it again.
+func (r *retentionRun) toggleListing(how string) {
 	for _, n := range r.nodes { // a paused node would miss the change
 		if n.paused {
 			r.heal(n)
 		}
 	}
+	key := r.nodes[1].key
+	removing := r.network.IsProducer(key)
+	if removing && how == "evict" {
+		r.evicted = true
+		for _, n := range r.nodes[retentionSentry : retentionNodes-1] {
+			n.Store.NoteGreedy(key)
+		}
+	}
 	r.setNetwork(r.nodes, func(to *network.Network) {
-		if *to = r.listed; removed {
-			to.Producers, to.Former = []ident.Key{r.nodes[0].key}, []ident.Key{r.nodes[1].key}
+		if *to = r.listed; removing {
+			to.Producers = []ident.Key{r.nodes[0].key}
+		}
+		if removing && how != "delete" {
+			to.Former = []ident.Key{key}
 		}
 	})
 	for _, a := range r.apps {
 		a.upset = r.clock.Now()
 	}
+}
+
+// owed reports whether a node has to hold a block of the window.
+func (r *retentionRun) owed(n *node, h *block.Header) bool {
+	taken := r.network.IsProducer(h.Producer) || len(r.network.Former) > 0 && !r.evicted
+	return taken && h.Seq > r.apps[n.index].checkpoint.At(h.Producer).Seq
 }
 
 func (r *retentionRun) heal(n *node) {
@@ -212,7 +262,7 @@ func (r *retentionRun) heal(n *node) {
 // settled reports whether a node has been up and connected for inReachFor.
 func (r *retentionRun) settled(n *node) bool {
 	a := r.apps[n.index]
-	return r.up(n) && !a.cut && r.clock.Now()-a.upset >= inReachFor
+	return r.up(n) && !a.cut && r.clock.Now()-a.upset >= inReachFor && (n.sentry == nil || r.settled(n.sentry))
 }
 
 // holderOf returns a settled node that has long held a block from first to last, or nil.
@@ -263,7 +313,7 @@ func (r *retentionRun) wantWindow(n *node) {
 	}
 	for h, published := range r.confirmed {
 		age := r.clock.Now() - published
-		if age < window-time.Second && !n.holds(h) && r.holderOf(h.Producer, h.Seq, h.Seq) != nil {
+		if age < window-time.Second && r.owed(n, h) && !n.holds(h) && r.holderOf(h.Producer, h.Seq, h.Seq) != nil {
 			r.t.Errorf("%v: node %d lacks block %d of %.4s, which is %v old: it holds %v from base %d",
 				r.clock.Now(), n.index, h.Seq, h.Producer, age, n.Store.Ranges(h.Producer), n.Store.Base(h.Producer))
 			return
@@ -276,7 +326,9 @@ func (r *retentionRun) wantAllDelivered() {
 	for _, n := range r.nodes {
 		r.heal(n)
 	}
-	r.setListing(false)
+	if !r.network.IsProducer(r.nodes[1].key) {
+		r.toggleListing("")
+	}
 	r.idle = [2]bool{true, true}
 	r.run(time.Minute)
 	if r.t.Failed() {

@@ -1,14 +1,12 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // maxTracked bounds the keys that a node tracks: its own, and those of 16 private peers with 64 signers each.
@@ -117,43 +115,4 @@ func (c *Chain) nobodyClaims(producers []wire.Producer, since env.Time) bool {
 	}
 	c.reviewer.Within(reviewEvery)
 	return done && c.quorum(func(r *row) bool { return r.asOf >= since })
-}
-
-// privateSearch is a private peer's question about a hole that one of its streams waits at.
-type privateSearch struct {
-	nonce uint32
-	asker store.Asker
-}
-
-// searchedFor has a sentry seek the blocks that a private peer asks for, as it would for a stream of its own.
-// It reports whether the List can be answered: each block up to the first that is held is established to be gone.
-func (c *Chain) searchedFor(from *peer.Peer, m *wire.List) bool {
-	if len(m.Spans) != 1 || !slices.Contains(c.Table.Private(), from) {
-		return true
-	}
-	l := cmp.Or(c.logNamed(m.Producer), c.producers.byName[m.Producer])
-	if l == nil {
-		return false // it cannot ask about a key that it has never listed
-	}
-	if c.searches[from] == nil {
-		c.searches[from] = map[ident.Key]privateSearch{}
-	}
-	s := c.searches[from][l.key]
-	if s.asker == 0 || s.nonce != m.Nonce {
-		s = privateSearch{m.Nonce, c.Store.NewAsker()}
-		c.searches[from][l.key] = s
-	}
-	seq := max(m.Spans[0].First, 1)
-	for seq <= m.Spans[0].Last && len(c.Store.Versions(l.key, seq)) == 0 {
-		if !c.Store.FetchedOnRequest(l.key, seq) {
-			// The sentry catches up on this block by itself, if anybody has it. Of an unlisted key it only hears.
-			return !c.starting() && c.unclaimedThrough(l) == l.top && c.unlisted.find(l.name) == nil
-		}
-		last, gone := c.Store.Want(s.asker, l.key, seq)
-		if !gone {
-			return false
-		}
-		seq = last + 1
-	}
-	return true
 }

@@ -363,3 +363,18 @@ func TestANewSentryDoesNotCallItsValidatorsExpiredBlocksLost(t *testing.T) {
 		t.Errorf("the next block is %d", h.Seq)
 	}
 }
+
+func TestBlocksThatOnlyAValidatorBehindASentryKeepsAreNoGap(t *testing.T) {
+	for _, kept := range [][]uint64{{1, 2, 3, 4}, {3, 4}, nil} {
+		w := idleWorld(t, 6, 1)
+		reader, sentry, validator := w.nodes[1], w.nodes[4], w.nodes[5]
+		validator.sentry, validator.nat = sentry, true
+		w.parted = func(a, b int) bool { return max(a, b) == validator.index && min(a, b) != sentry.index }
+		w.keepOnly(kept...)
+		if len(kept) == 4 {
+			reader.wantStream(20*time.Second, 6)
+		} else {
+			reader.wantStream(20*time.Second, 0, 1, uint64(4-len(kept)))
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -119,6 +120,37 @@ func TestABlockThatHasJustBeenSavedIsNotDenied(t *testing.T) {
 	for _, p := range []store.Position{{Producer: h.Producer, Seq: 1}, {Producer: h.Producer, Seq: 1, Hash: h.Hash}} {
 		if why := w.nodes[0].Lacking(p); why != chain.Fetching {
 			t.Errorf("the block is lacking for the reason %v", why)
+		}
+	}
+}
+
+// ackAll acknowledges what a stream can reach, and returns its number.
+func (n *node) ackAll(producer ident.Key) uint64 {
+	head := n.Store.Head(producer)
+	for _, h := range n.Store.Versions(producer, head) {
+		if err := n.Store.Ack("app", []store.Mark{{Position: store.Position{Producer: producer, Seq: h.Seq, Hash: h.Hash}}}); err != nil {
+			n.world.t.Fatal(err)
+		}
+	}
+	return head
+}
+
+func TestRoomThatAConsumerFreesGoesToTheBlocksThatItWaitsFor(t *testing.T) {
+	for delay := range 4 {
+		w := newWorld(t, 5, 1)
+		n := w.nodes[4]
+		if err := n.Store.CreateConsumer("app", nil); err != nil {
+			t.Fatal(err)
+		}
+		n.disk.SetCapacity(8 << 20)
+		for range 40 {
+			w.nodes[0].publish(500_000)
+		}
+		w.run(window + grace + time.Minute + time.Duration(delay)*3*time.Second)
+		before := n.ackAll(w.nodes[0].key)
+		w.run(2 * time.Minute)
+		if head := n.Store.Head(w.nodes[0].key); head < before+5 || len(n.Store.Ranges(w.nodes[0].key)) > 1 {
+			t.Fatalf("after block %d was acknowledged the node holds %v", before, n.Store.Ranges(w.nodes[0].key))
 		}
 	}
 }

@@ -52,8 +52,15 @@ type ownSave struct {
 
 func (s *saver) failing() bool { return s.err != nil }
 
-// hasRoom reports whether one more body of a producer may wait for the disk.
-func (s *saver) hasRoom(l *log, size int) bool { return l.unsaved+size <= maxUnsaved-s.bytes }
+// hasRoom reports whether one more body may wait for the disk. The later blocks of its producer cannot shut out
+// the next one, without which no stream can reach them.
+func (s *saver) hasRoom(w *want, size int) bool {
+	l := w.log
+	if w.Header.Seq == l.through+1 && s.failing() && s.bytes <= maxUnsaved {
+		return true
+	}
+	return l.unsaved+size <= maxUnsaved-s.bytes
+}
 
 // count adds a body to the bytes that wait, or with a sign of -1 takes it off.
 func (s *saver) count(w *want, sign int) {
@@ -141,14 +148,16 @@ func (c *Chain) saveNext() {
 // waiting go first.
 func (s *saver) takeBatch() (batch []*want) {
 	slices.SortStableFunc(s.queue, func(a, b *want) int { return cmp.Compare(a.log.unsaved, b.log.unsaved) })
+	if s.backlog {
+		return s.takeLowest()
+	}
 	take := func(late bool) {
 		bytes, most := 0, batchBytes
 		if late {
 			most = min(max(s.bytes/2, batchBytes), maxBatchBytes)
 		}
 		s.queue = slices.DeleteFunc(s.queue, func(w *want) bool {
-			// A failing disk may sync for each block that it refuses, so it is tried with one.
-			if bytes >= most || s.failing() && len(batch) > 0 || w.late() != late || !w.savable() {
+			if bytes >= most || w.late() != late || !w.savable() {
 				return false
 			}
 			batch, bytes = append(batch, w), bytes+len(w.body)
@@ -161,6 +170,28 @@ func (s *saver) takeBatch() (batch []*want) {
 	} else {
 		s.passedOver = slices.ContainsFunc(s.queue, (*want).late)
 	}
+	return batch
+}
+
+// takeLowest is takeBatch after saves have failed. Room may be scarce then, and a stream reaches no block above a hole,
+// so it takes the lowest numbers of the first producer in the queue.
+func (s *saver) takeLowest() (batch []*want) {
+	for _, w := range s.queue {
+		if w.savable() && (len(batch) == 0 || w.log == batch[0].log) {
+			batch = append(batch, w)
+		}
+	}
+	slices.SortStableFunc(batch, func(a, b *want) int { return cmp.Compare(a.Header.Seq, b.Header.Seq) })
+	bytes := 0
+	for i, w := range batch {
+		// A failing disk may sync for each block that it refuses, so it is tried with one.
+		if bytes >= maxBatchBytes || s.failing() && i > 0 {
+			batch = batch[:i]
+			break
+		}
+		bytes += len(w.body)
+	}
+	s.queue = slices.DeleteFunc(s.queue, func(w *want) bool { return slices.Contains(batch, w) })
 	return batch
 }
 

@@ -129,10 +129,19 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 		}
 		return fmt.Errorf("%w: producer %s holds %d of the %d bytes that there is room for%s",
 			ErrShare, header.Producer, h.bytes, s.capacity(), s.remedy())
-	case size > free:
+	case size > free-s.keptForHole(h, header):
 		return fmt.Errorf("%w: blocks take %d of the %d bytes that there is room for%s", ErrFull, s.stats.Bytes+pending, s.capacity(), s.remedy())
 	}
 	return nil
+}
+
+// keptForHole returns the room that a block must leave to the lowest number that its producer lacks. A consumer can
+// acknowledge nothing above that number, so blocks there that had filled the store would never go.
+func (s *Store) keptForHole(h *history, header *block.Header) int64 {
+	if len(s.consumers) == 0 || header.Seq <= h.firstLacking(h.beforeBase.Seq+1) {
+		return 0
+	}
+	return max(footprint(header), min(block.MaxSize, s.capacity()/marginShare))
 }
 
 // leeway returns how far a block may take its producer over its share. Blocks above a hole cannot be delivered, and so

@@ -174,3 +174,16 @@ func TestAcknowledgingGoesOnWhileAnotherProgramTakesWhateverIsFree(t *testing.T)
 		st.Must(t, s.Ack("0", marks))
 	}
 }
+
+func TestBlocksAboveAHoleLeaveRoomForTheOneThatAConsumerWaitsFor(t *testing.T) {
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	st.Must(t, s.CreateConsumer("app", nil))
+	for seq := uint64(2); err == nil; seq++ {
+		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
+	}
+	wantErr(t, err, store.ErrFull)
+	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 50_000))))
+}

@@ -72,13 +72,28 @@ func (h *history) astray(m Mark) bool {
 	return otherBlock || !h.reaches(m.Seq)
 }
 
-// acknowledged returns the number up to which a consumer has released the history's blocks.
+// acknowledged returns the number up to which a consumer has released the history's blocks. A stream names a rival
+// before any block that was saved later, so one that was saved after the consumer's block may be news to it, and stays.
 func (h *history) acknowledged(consumer Marks) uint64 {
 	at := consumer[h.beforeBase.Producer]
 	if h.astray(at) {
 		return 0
 	}
+	taken := h.withHash(at.Seq, at.Hash)
+	if versions := h.versions(at.Seq); taken == nil && len(versions) > 0 {
+		taken = versions[0]
+	}
+	for _, e := range h.entries[:h.search(at.Seq+1)] {
+		seq := e.header.Seq
+		if (taken == nil || e.savedAfter(taken)) && (seq <= at.Unheard() || h.contested(seq)) {
+			return seq - 1
+		}
+	}
 	return at.Seq
+}
+
+func (e *entry) savedAfter(other *entry) bool {
+	return e.saved > other.saved || e.saved == other.saved && e.serial > other.serial
 }
 
 // corrected returns a consumer's marks without those that are astray and for which an acknowledgement names

@@ -3,6 +3,7 @@ package store_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -31,4 +32,29 @@ func TestAnAcknowledgementOfAnUnknownBlockReleasesNothingAndCanBeCorrected(t *te
 			wantEqual(t, "the count of consumers astray", len(s.Stats().Astray), 0)
 		})
 	}
+}
+
+func TestAnAcknowledgementReleasesNoRivalThatWasSavedAfterItsBlock(t *testing.T) {
+	disk, taken := memfs.New(), st.Chain(st.Alice, 5)
+	rivals := st.Extend(st.After(taken[1]), "other", 4)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, taken...)
+	st.Must(t, s.CreateConsumer("app", st.Marks(taken[4])))
+	st.Save(t, s, time.Second, rivals...)
+	s = st.Open(t, disk)
+	st.Must(t, s.Prune(3*st.Retention))
+	wantHeld(t, s, rivals...)
+	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(taken[1]))
+
+	st.Must(t, s.Ack("app", st.Marks(rivals[3])))
+	st.Must(t, s.Prune(3*st.Retention))
+	wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
+}
+
+func TestAnAcknowledgementReleasesBlocksThatWereSavedOutOfOrder(t *testing.T) {
+	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 2)
+	st.Save(t, s, 0, chain[1], chain[0])
+	st.Must(t, s.CreateConsumer("app", st.Marks(chain[1])))
+	st.Must(t, s.Prune(st.Retention))
+	wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 }

@@ -20,7 +20,7 @@ A search ends once 8 MiB or 1,024 blocks have arrived beyond the last number tha
 
 ## Other options, and wrong guesses
 
-Refusing those blocks as over the share would have stopped the producer's live blocks too. Streams are never closed in the Go API, so the search cannot end with its stream.
+The first fix judged the room only when a header came, and missed a disk that had filled since; the save now judges it again. Refusing those blocks as over the share would have stopped the producer's live blocks too. Streams are never closed in the Go API, so the search cannot end with its stream.
 
 ## Cost
 

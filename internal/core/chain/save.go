@@ -119,7 +119,7 @@ func (c *Chain) saveNext() {
 	for _, w := range batch {
 		items = append(items, store.Item{
 			Header: w.Header, Body: w.body, Age: now - w.Born, Downtime: w.downtime,
-			Named: w.log.ends(w.Header), Own: c.publisher(w.log.key) != nil,
+			Named: w.log.ends(w.Header), Own: c.publisher(w.log.key) != nil, Old: w.Header.Seq < w.log.base,
 		})
 		bytes += len(w.body)
 	}
@@ -204,7 +204,8 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 	for i, w := range batch {
 		c.noteRefusal(w.Header, errs[i])
 		overShare := errors.Is(errs[i], store.ErrShare)
-		if errs[i] != nil && !overShare && !errors.Is(errs[i], store.ErrVersions) && !w.log.unlisted {
+		old := errors.Is(errs[i], store.ErrKeptForLive)
+		if errs[i] != nil && !overShare && !old && !errors.Is(errs[i], store.ErrVersions) && !w.log.unlisted {
 			failure, s.queue = errs[i], append(s.queue, w)
 			continue
 		}
@@ -217,6 +218,9 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 		if overShare {
 			c.Env.Count("drop_block_share")
 			c.unwantAll(w.log)
+			continue
+		} else if old {
+			c.Env.Count("drop_block_too_many_awaited")
 			continue
 		} else if errs[i] != nil {
 			c.Env.Count("drop_block_versions")

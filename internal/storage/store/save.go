@@ -25,6 +25,8 @@ type Item struct {
 	// Own says that the block's key signs on this node. Its header is then made durable apart from its body,
 	// with a second sync, so that later damage to the body is not taken for a save that never ended.
 	Own bool
+	// Old says that the block lies below its producer's base, so that it must leave room for live ones.
+	Old bool
 
 	moved *entry // the record that compaction replaces
 }
@@ -147,6 +149,8 @@ func (s *Store) admit(item *Item, own, pending int64) (needed bool, err error) {
 		return false, nil
 	case !h.accepts(header, item.Named):
 		return false, ErrVersions
+	case item.Old && !s.fitsBelowBase(header, pending):
+		return false, ErrKeptForLive
 	}
 	if err := s.fits(header, own, pending); errors.Is(err, ErrShare) {
 		return false, err

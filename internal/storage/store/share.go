@@ -95,6 +95,10 @@ func (s *Store) roomFor(h *history) int64 {
 func (s *Store) RoomBelowBase(h *block.Header, awaited int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	return s.fitsBelowBase(h, awaited)
+}
+
+func (s *Store) fitsBelowBase(h *block.Header, awaited int64) bool {
 	return s.roomFor(s.of(h.Producer))-awaited >= max(s.capacity()/liveShare, footprint(h))
 }
 

@@ -39,13 +39,15 @@ const (
 var (
 	ErrFull = errors.New("no room to save")
 	// ErrShare is a kind of ErrFull that leaves room for other producers.
-	ErrShare    = fmt.Errorf("%w: over its share of the disk", ErrFull)
-	ErrRemoved  = errors.New("removed, replaced or cut short while in use")
-	ErrVersions = errors.New("too many versions of one block")
-	ErrNotFound = errors.New("no such block here")
-	ErrDamaged  = errors.New("damaged on disk")
-	ErrFormat   = errors.New("unknown store format")
-	ErrClosed   = errors.New("the store is closed")
+	ErrShare = fmt.Errorf("%w: over its share of the disk", ErrFull)
+	// ErrKeptForLive refuses an Old block. The store is not full.
+	ErrKeptForLive = errors.New("the remaining room is kept for live blocks")
+	ErrRemoved     = errors.New("removed, replaced or cut short while in use")
+	ErrVersions    = errors.New("too many versions of one block")
+	ErrNotFound    = errors.New("no such block here")
+	ErrDamaged     = errors.New("damaged on disk")
+	ErrFormat      = errors.New("unknown store format")
+	ErrClosed      = errors.New("the store is closed")
 )
 
 // Options configure a store.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A key with a million blocks left the list, four nodes joined, and it was listed again. The newcomers never got its confirmed blocks, stayed ready, and showed nothing. A partition that outlasted retention did the same.
+A key with a million blocks left the list, four nodes joined, and it was listed again. The newcomers never got its confirmed blocks, stayed ready, and showed nothing. A partition that outlasted retention did the same. So did a network of three whose two relays came back empty.
 
 ## Cause
 

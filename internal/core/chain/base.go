@@ -31,6 +31,9 @@ const (
 type baseSearch struct {
 	state    baseState
 	proposed uint64
+	// signed is a next number that a header has shown to be used while the move was refused, and signedAt when it did.
+	signed   uint64
+	signedAt env.Time
 	// highest is the highest base that a chosen peer has reported.
 	highest uint64
 	// since is when a question about this producer last began to need a poll, and asked when it last did.
@@ -143,7 +146,7 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 		return
 	}
 	v := c.votesOnBase(l)
-	bases, unseen := v.bases, v.unseen
+	bases := v.bases
 	if !v.disputed || v.offered && len(bases) <= v.holders {
 		return
 	}
@@ -152,14 +155,9 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 	if !c.polled(l, respondents) || v.offered && !lapsed && !unneeded {
 		return
 	}
-	// With no later block, the anchor may be a header whose body never got out. With one, the next was
-	// published, and those who never saw it are only behind too, unless it is too young to have expired.
-	// A key's own node and its sentries cannot wait for a later block, since none is signed until they have decided.
-	against := 3 * unseen
-	if l.beyond > 0 || c.tracks(l.key) {
-		if against = 0; l.grew > c.readiness.awake && c.inWindow(l, l.through) { // ages leave out downtime
-			against = unseen
-		}
+	against, settled := c.againstBase(l, v)
+	if !settled {
+		return
 	}
 	if len(bases) <= max(against, v.holders) {
 		l.search.state = refused
@@ -168,6 +166,38 @@ func (c *Chain) seekBase(l *log, respondents respondents) {
 	// The lower median: one liar can neither skip blocks nor drag the search out.
 	slices.Sort(bases)
 	l.search.state, l.search.proposed = anchoring, bases[(len(bases)-1)/2]
+}
+
+// againstBase returns how many votes those have who never saw the next block, unless more peers have to be heard first.
+func (c *Chain) againstBase(l *log, v baseVotes) (against int, settled bool) {
+	// With a later block, the next was published. Those who never saw it are only behind too, unless it is too young
+	// to have expired. A key's own node and its sentries cannot wait for a later block: none is signed until they decide.
+	if l.beyond > 0 || c.tracks(l.key) {
+		if l.grew > c.readiness.awake && c.inWindow(l, l.through) { // ages leave out downtime
+			return v.unseen, true
+		}
+		return 0, true
+	}
+	// Otherwise the anchor may be a header whose body never got out, and a few liars can be most of a sample.
+	switch gone := len(v.bases); {
+	case gone > 3*v.unseen:
+		return v.unseen, true
+	case gone >= max(2, c.Network.Confirmations) && l.nextSigned() && c.Env.Now()-l.search.signedAt > c.Store.Window():
+		return 0, true // it has not turned up in a whole window, and as many say so as confirm a block
+	case gone > v.unseen:
+		return v.unseen, c.heardAll(l)
+	}
+	return v.unseen, true
+}
+
+// nextSigned reports whether such a header has shown that the next block was signed.
+func (l *log) nextSigned() bool { return l.search.signed == l.through+1 }
+
+// noteSigned takes a listed header as that proof, if one is sought.
+func (c *Chain) noteSigned(l *log, h *block.Header) {
+	if l.search.state == refused && !l.nextSigned() && h.Producer == l.key && h.Seq > l.through && c.genuine(h) {
+		l.search.signed, l.search.signedAt = l.through+1, c.Env.Now()
+	}
 }
 
 // baseMayMove reports whether chosen peers say that the next block is gone, and the node has not turned that down.
@@ -184,6 +214,8 @@ func (c *Chain) baseToShow(l *log, cl *claim) uint64 {
 		return l.proposal.Seq + 1
 	case l.search.state == anchoring && first > l.through+1 && first <= l.search.proposed:
 		return l.search.proposed
+	case l.search.state == refused && !l.nextSigned() && first > cl.last():
+		return first // see noteSigned
 	}
 	return 0
 }

@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestOldHeadersDoNotKeepAFalseClaimAlive(t *testing.T) {
@@ -128,4 +130,21 @@ func TestNodesThatMissedALongHistoryTakeItsNextBlock(t *testing.T) {
 	w.setNetwork(w.nodes, func(to *network.Network) { *to = listed })
 	w.run(5 * time.Second)
 	w.spread(w.nodes[0].publish(100))
+}
+
+func TestNodesThatMissedExpiredBlocksTogetherGiveAGap(t *testing.T) {
+	for cutOff, within := range map[int]time.Duration{3: 30 * time.Second, 5: window + time.Minute} {
+		w := newWorld(t, 4+cutOff, 1)
+		w.history(1, 3, 100)
+		reader := w.nodes[4]
+		w.isolate(0, 1, 2, 3)
+		for range 3 {
+			w.nodes[0].publish(100)
+		}
+		f := stream.Follow(reader.Store, nil)
+		events(f)
+		w.run(window + grace + time.Minute)
+		w.isolate()
+		w.until(within, "the stream has a gap", func() bool { return slices.ContainsFunc(events(f), isGap) })
+	}
 }

@@ -147,7 +147,7 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 	c.saveEnding(l)
 }
 
-// heardAll reports whether every contact has had its say on an ending, and asks those that
+// heardAll reports whether every contact has had its say on a producer, and asks those that
 // have not. A few accomplices can be most of a poll by chance, and each node that believes them adds to their number.
 func (c *Chain) heardAll(l *log) bool {
 	if s := c.readiness.start; s != nil { // it asks everybody anyway

@@ -195,6 +195,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		h, age := &e.Header, time.Duration(e.AgeMs)*time.Millisecond
+		c.noteSigned(l, h)
 		if c.anchor(l, h) {
 			got.served = true
 			c.creditHeader()

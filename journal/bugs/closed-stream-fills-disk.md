@@ -12,7 +12,7 @@ The wanted number moved on by itself with each block that arrived, whether or no
 
 ## Fix
 
-A search ends once 8 MiB or 1,024 blocks have arrived beyond the last number that a stream asked for, and what is still awaited is dropped. A block from below the base is fetched only while a tenth of the room stays for its producer, share included. Such blocks then go after five minutes, and the stream goes on.
+A search ends once 8 MiB or 1,024 blocks have arrived beyond the last number that a stream asked for, and what is still awaited is dropped. A block from below the base is fetched only while a tenth of the room stays for its producer, share included, or as much as such blocks take. Such blocks then go after five minutes, and the stream goes on.
 
 ## Test
 
@@ -24,4 +24,4 @@ The first fix judged the room only when a header came, and missed a disk that ha
 
 ## Cost
 
-A stream that falls 8 MiB behind the fetch pauses for a second or two at the next hole. On a node with under a tenth of its room free, a stream waits for expired blocks until there is more.
+A stream that falls 8 MiB behind the fetch pauses for a second or two at the next hole. On a nearly full node a long stream of expired blocks pauses for five minutes each time that it has used its room.

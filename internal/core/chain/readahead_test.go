@@ -58,3 +58,16 @@ func TestAStreamOfAnArchiveLeavesRoomForLiveBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestANearlyFullNodeStillFetchesOldBlocksThatFit(t *testing.T) {
+	w, n, old := deepArchive(t, 1, 2)
+	n.disk.SetCapacity(64 << 20)
+	for range 55 {
+		w.spread(w.nodes[0].publish(1 << 20))
+	}
+	f := stream.Follow(n.Store, nil)
+	w.until(10*time.Second, "it has the old blocks", func() bool {
+		events(f)
+		return n.holds(old...)
+	})
+}

@@ -215,14 +215,15 @@ func (c *Chain) finishSaves(batch []*want, errs []error) {
 			w.charged = allowance{}
 		}
 		c.unwant(w)
-		if overShare {
+		switch {
+		case overShare:
 			c.Env.Count("drop_block_share")
 			c.unwantAll(w.log)
 			continue
-		} else if old {
+		case old:
 			c.Env.Count("drop_block_too_many_awaited")
 			continue
-		} else if errs[i] != nil {
+		case errs[i] != nil:
 			c.Env.Count("drop_block_versions")
 			continue
 		}

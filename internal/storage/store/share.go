@@ -17,7 +17,8 @@ const (
 	// The block that fills a producer's lowest hole may exceed the share by 1/leewayShare of the blocks above it.
 	// A larger part fills more holes before the oldest blocks expire, and lets one key take more of the disk.
 	leewayShare = 4
-	// Blocks from below a base leave 1/liveShare of the room to live ones. That is less than a store that is short has left.
+	// Blocks from below a base leave live ones 1/liveShare of the room, or else as much as they take.
+	// That part is less than a store that is short has left.
 	liveShare = minSegments + 2
 )
 
@@ -98,8 +99,21 @@ func (s *Store) RoomBelowBase(h *block.Header, awaited int64) bool {
 	return s.fitsBelowBase(h, awaited)
 }
 
-func (s *Store) fitsBelowBase(h *block.Header, awaited int64) bool {
-	return s.roomFor(s.of(h.Producer))-awaited >= max(s.capacity()/liveShare, footprint(h))
+func (s *Store) fitsBelowBase(header *block.Header, awaited int64) bool {
+	h := s.of(header.Producer)
+	left := s.roomFor(h) - awaited
+	if left < footprint(header) {
+		return false
+	}
+	if left >= s.capacity()/liveShare {
+		return true
+	}
+	// A store that is nearly full of live blocks gives the old ones half of what it has left.
+	taken := awaited
+	for _, e := range h.entries[:h.search(h.beginsAfter().Seq+1)] {
+		taken += footprint(e.header)
+	}
+	return taken <= left
 }
 
 // Roomy reports whether the store is far from full, with room for several blocks like this one. A producer

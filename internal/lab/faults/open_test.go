@@ -16,23 +16,25 @@ import (
 var openSchedules = map[string]check.Kind{
 	// A link that carries half of the chain is pushed an old block as new, after a partition.
 	"77300016f": check.Slow,
-	// Several nodes catch up at once under 9% loss, and are under a second late.
-	"50379f": check.Slow,
-	// Not traced: blocks come 1 to 6 s late after restarts and partitions.
+	// Several wiped nodes catch up at once under 9% loss. The one fast holder runs out of budget, and only
+	// a holder of the whole block is asked for the gaps in a stripe.
+	"210200f": check.Slow,
+	"50379f":  check.Slow,
+	// A downlink falls from 1 Gbit/s to 2 Mbit/s. For 7 s the node asks for five times what it carries, and loses most.
 	"99300897f": check.Slow,
-	// Not traced: a node that lacks nothing is unready for 1 to 2 s.
-	"1082": check.Slow,
-	"2028": check.Slow,
-	// A partition has just cut off a few relays, and they push to members that they cannot reach.
-	"504850":    check.Flood,
-	"88300053f": check.Flood,
-	// A start goes on for awaited blocks that come slowly, though the checker finds none lacking. Why they are slow is not traced.
+	// A start waits for blocks whose only holder is mute (2028) or corrupts them (99100468). Other blocks
+	// that arrive meanwhile renew the 5 s after which it would give up.
+	"2028":     check.Slow,
+	"99100468": check.Slow,
+	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
+	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
 	"99300038f": check.Slow,
-	"99100468":  check.Slow,
-	// Not traced: under a tight rate limit, slots that have queued up are confirmed late. And a node is unready for 84 ms.
+	// Under a tight rate limit a standby signs later slots, and takes the key's turns from one that waits on the other node.
 	"139h": check.Slow,
+	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
+	// claims that come after the wait for answers get 5 s of their own. That ends 84 ms too late.
 	"569h": check.Slow,
-	// The producer is the only honest relay.
+	// The producer is the only honest relay. Its push and reroutes take beta + 1 block sizes, and one copy on request is a little over 1.
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -15,8 +16,9 @@ import (
 type budget struct {
 	depth        int // of the largest subtree handed to this node
 	bound, spent int
-	unacked      int // of spent, the handoffs that wait for an ack or never got one
-	promised     int // about what waits for its time in the pacing of the last hop
+	unacked      int  // of spent, the handoffs that wait for an ack or never got one
+	acked        bool // a delegate has answered one
+	promised     int  // about what waits for its time in the pacing of the last hop
 }
 
 // keptBudget is the budget of a flight that ended before its block was saved. The bound is for the block, which
@@ -107,6 +109,13 @@ func (f *flight) mayReroute() bool { return f.unacked+f.stripeBytes() <= f.block
 // at least half of those that the mean needs. Those that serve the pull make up the rest.
 func (f *flight) mayPushLate() bool {
 	return f.spent+f.promised < f.blockSizes(f.header.Beta) || 2*(1+len(f.senders))*int(f.header.Beta+1) >= len(f.neighbours())
+}
+
+// alone reports whether the table has other relays, and yet none has pushed to this node or acked a handoff. If that
+// lasts, a partition has cut them off, and so probably the members too. Those that are left can pull.
+func (f *flight) alone() bool {
+	other := func(p *peer.Peer) bool { return p.Reachable && !slices.Contains(f.senders, p) }
+	return len(f.senders) == 1 && !f.acked && slices.ContainsFunc(f.neighbours(), other)
 }
 
 // push queues block data that nobody asked for, if the bound allows it.

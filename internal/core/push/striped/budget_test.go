@@ -130,3 +130,23 @@ func TestABlockThatHasLeftTheRecordOfBudgetsIsNotRelayedAgain(t *testing.T) {
 		t.Error("another producer's first block was not relayed")
 	}
 }
+
+// A partition has just cut off all of the neighbourhood but the producer, which hands this node every stripe.
+func TestARelayThatHearsOfNoOtherStaysWithinTheMean(t *testing.T) {
+	r, b := newRig(12, 0), newSample(0, 100_000, 3)
+	pushed := 0
+	r.onSend = func(_ *peer.Peer, m wire.Message) {
+		if m.Type().Family() == wire.FamilySpread {
+			pushed += uplink.WireSize(m)
+		}
+	}
+	for stripe := range b.Layout().Stripes() {
+		handoff := b.manifest(stripe, 0)
+		handoff.Redirects, handoff.Shreds = maxBoundRedirects, 1<<len(b.shreds(stripe))-1
+		r.hear(r.peers[0], handoff)
+		r.hear(r.peers[0], b.shreds(stripe)...)
+	}
+	if r.run(3 * time.Second); pushed < 3*len(b.body) || pushed > 5*len(b.body) {
+		t.Errorf("it pushed %.2f block sizes", float64(pushed)/float64(len(b.body)))
+	}
+}

@@ -95,6 +95,11 @@ func (f *flight) paceLeaf(d *duty, m *member) {
 	if m.Suspect() {
 		wait = max(wait, secondLook)
 	}
+	// Beyond its part of the mean, a relay that seems to be alone first waits for word of another.
+	beyondMean := f.spent+f.promised >= f.blockSizes(f.header.Beta+1) && f.alone()
+	if beyondMean {
+		wait = max(wait, f.farRoundTrips(1))
+	}
 	if wait <= 0 {
 		f.sendLeaf(d, m)
 		return
@@ -107,7 +112,11 @@ func (f *flight) paceLeaf(d *duty, m *member) {
 	f.active = max(f.active, f.Env.Now()+wait)
 	f.Env.After(wait, func() {
 		f.promised -= f.stripeBytes()
-		if !f.over && !m.done && !m.Suspect() {
+		switch {
+		case f.over || m.done || m.Suspect():
+		case beyondMean && f.alone():
+			f.Env.Count("drop_upload_bound")
+		default:
 			f.sendLeaf(d, m)
 		}
 	})

@@ -189,6 +189,7 @@ func (f *flight) onAck(from *peer.Peer, m *wire.Ack) {
 			continue
 		}
 		f.unacked -= f.stripeBytes()
+		f.acked = true
 		if lost := t.shreds &^ assembly.Mask(m.Shreds); lost != 0 {
 			f.pushDown(d, uplink.Run{To: from, Messages: d.stripe.Append(nil, lost)})
 		}

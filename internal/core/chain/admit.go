@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/latency"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/pull/fetch"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -249,6 +250,18 @@ func (c *Chain) genuine(h *block.Header) bool {
 	ok := c.Suite.Verify([]suite.Signed{{Key: h.Producer, Message: h.Signed(c.Network.Name), Sig: h.Sig}})[0]
 	if !ok {
 		c.Env.Count("drop_block_signature")
+	}
+	return ok
+}
+
+// genuineFrom is genuine for a header that a peer has listed. A forgery counts against the peer, and a banned one is not believed.
+func (c *Chain) genuineFrom(from *peer.Peer, h *block.Header) bool {
+	if from.Banned(c.Env.Now()) {
+		return false
+	}
+	ok := c.genuine(h)
+	if !ok {
+		from.Forged(c.Env.Now())
 	}
 	return ok
 }

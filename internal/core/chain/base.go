@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -194,8 +195,8 @@ func (c *Chain) againstBase(l *log, v baseVotes) (against int, settled bool) {
 func (l *log) nextSigned() bool { return l.search.signed == l.through+1 }
 
 // noteSigned takes a listed header as that proof, if one is sought.
-func (c *Chain) noteSigned(l *log, h *block.Header) {
-	if l.search.state == refused && !l.nextSigned() && h.Producer == l.key && h.Seq > l.through && c.genuine(h) {
+func (c *Chain) noteSigned(l *log, from *peer.Peer, h *block.Header) {
+	if l.search.state == refused && !l.nextSigned() && h.Producer == l.key && h.Seq > l.through && c.genuineFrom(from, h) {
 		l.search.signed, l.search.signedAt = l.through+1, c.Env.Now()
 	}
 }
@@ -227,11 +228,11 @@ func (c *Chain) anchors(l *log, cl *claim) bool { return c.baseToShow(l, cl) != 
 // have agreed on. It reports whether it did.
 //
 // Invariant: apart from pruning, a base rises only on a header that is signed for this network.
-func (c *Chain) anchor(l *log, h *block.Header) bool {
+func (c *Chain) anchor(l *log, from *peer.Peer, h *block.Header) bool {
 	proposed := l.search.proposed
 	agreed := l.search.state == anchoring && proposed > l.through+1 && (h.Seq == proposed || h.Seq == proposed-1)
 	decides := l.proposal != nil && (h.Seq == l.proposal.Seq || h.Seq == l.proposal.Seq+1)
-	if !agreed && !decides || h.Producer != l.key || h.Seq > maxSeq || !l.permits(h) || !c.genuine(h) {
+	if !agreed && !decides || h.Producer != l.key || h.Seq > maxSeq || !l.permits(h) || !c.genuineFrom(from, h) {
 		return false
 	}
 	switch {

@@ -168,7 +168,7 @@ func New(config Config) *Chain {
 	c.ageChecks.timer = e.NewTimer(c.checkAges)
 	c.budgets.peers = map[*peer.Peer]*env.Bucket{}
 	c.producers = producers{byName: map[wire.Producer]*log{}, sums: map[ident.Subtree]sums{}}
-	c.table.byPeer = map[*peer.Peer]*row{}
+	c.table = table{byPeer: map[*peer.Peer]*row{}, crowdedAt: crowdedClaims}
 	c.readiness = readiness{awake: e.Now()}
 	c.validation.timer = e.NewTimer(c.reconsider)
 	c.memory = memory{seen: map[ident.Key]env.Time{}, reviser: e.NewTimer(c.followPeers)}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -49,13 +50,13 @@ func (l *log) misnamed(h *block.Header) bool {
 }
 
 // noteExcluded takes the highest of some headers that a peer has listed, if it is beyond the end of its producer's history.
-func (c *Chain) noteExcluded(l *log, entries []wire.Entry) {
+func (c *Chain) noteExcluded(l *log, from *peer.Peer, entries []wire.Entry) {
 	for i := range slices.Backward(entries) {
 		h := &entries[i].Header
 		if entries[i].Bare || h.Producer != l.key || !l.wouldExclude(h.Seq) && !l.misnamed(h) {
 			continue
 		}
-		if !c.genuine(h) {
+		if !c.genuineFrom(from, h) {
 			return
 		}
 		if l.misnamed(h) {

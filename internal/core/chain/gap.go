@@ -270,8 +270,7 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 	if h.Producer != l.key || h.Seq < s.hole.First || h.Seq > q.last {
 		return
 	}
-	if !c.genuine(h) {
-		from.Forged(c.Env.Now())
+	if !c.genuineFrom(from, h) {
 		return
 	}
 	usable := !lowest.Bare // a block that this node does not take is not gone either

@@ -28,7 +28,7 @@ const (
 	// Peers that this node did not choose get maxHinted rows, with maxHintedClaims claims each.
 	maxHinted, maxHintedClaims = 32, 64
 	compareAllFor              = 5 * time.Second
-	// crowdedClaims is the size of the table from which no further peer is asked for the first time.
+	// crowdedClaims is the size of the table from which no further peer is asked for the first time, while its claims are served.
 	crowdedClaims = 200_000
 	// maxStartRows is the size of the table from which a start forgets the peers that are gone.
 	maxStartRows = 8192
@@ -90,14 +90,15 @@ type query struct {
 
 // table is the peers' heads, as far as they go beyond this node's.
 type table struct {
-	rows    []*row
-	byPeer  map[*peer.Peer]*row
-	claimed []*log // those that have claims
-	claims  int
-	sought  []*log   // those with blocks below the base that followers wait for
-	evicted []*log   // those with evictionReports
-	alarmed env.Time // when a panel was last asked out of turn
-	turn    int      // where in claimed the next review begins
+	rows      []*row
+	byPeer    map[*peer.Peer]*row
+	claimed   []*log // those that have claims
+	claims    int
+	crowdedAt int      // is crowdedClaims
+	sought    []*log   // those with blocks below the base that followers wait for
+	evicted   []*log   // those with evictionReports
+	alarmed   env.Time // when a panel was last asked out of turn
+	turn      int      // where in claimed the next review begins
 	// kept is until when rows stay in the table, however old, because a sweep counts on them.
 	kept env.Time
 	// compareAll is until when a ready node compares closed producers too, since it may have just listed one.
@@ -125,6 +126,9 @@ func (r *row) answers(now env.Time) bool {
 
 // untried reports whether a chosen peer has neither answered nor been found silent.
 func (r *row) untried() bool { return r.chosen && max(r.asOf, r.gaveUp) < 0 }
+
+// crowded reports whether the table has so many claims that it should take no more.
+func (t *table) crowded() bool { return t.claims >= t.crowdedAt }
 
 // count returns how many rows match.
 func (t *table) count(match func(*row) bool) int { return count(t.rows, match) }
@@ -377,7 +381,7 @@ func (c *Chain) sweep(peers []*peer.Peer, since env.Time) (done bool) {
 		if p.Gone || r != nil && r.chosen && max(r.asOf, r.gaveUp) >= since {
 			continue
 		}
-		if done = false; t.claims < crowdedClaims {
+		if done = false; !t.crowded() {
 			c.ask(p, true)
 		}
 	}

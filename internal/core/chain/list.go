@@ -190,13 +190,13 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		c.Env.Count("drop_headers_unwelcome")
 		return
 	}
-	c.noteExcluded(l, m.Entries)
+	c.noteExcluded(l, from, m.Entries)
 	var got listed
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		h, age := &e.Header, time.Duration(e.AgeMs)*time.Millisecond
-		c.noteSigned(l, h)
-		if c.anchor(l, h) {
+		c.noteSigned(l, from, h)
+		if c.anchor(l, from, h) {
 			got.served = true
 			c.creditHeader()
 		}

@@ -1,10 +1,15 @@
 package chain_test
 
 import (
+	"crypto/sha256"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -127,5 +132,60 @@ func TestStrangersDoNotUseUpTheBudgetForAContactsAnswers(t *testing.T) {
 	}
 	if answered < asked {
 		t.Errorf("%d of %d Lists of a contact were answered", answered, asked)
+	}
+}
+
+func TestFalseHeadsOfManyProducersDoNotStopAStart(t *testing.T) {
+	const producers, strangers = 300, 10
+	w := withStrangers(t, 5, strangers)
+	n, keys := w.nodes[4], slices.Clone(w.network.Producers)
+	var bare []*block.Header
+	for i := range producers {
+		h := w.sign(0, 1, ident.Hash{}, []byte{1})
+		h.Producer = sha256.Sum256([]byte(strconv.Itoa(i)))
+		keys, bare = append(keys, h.Producer), append(bare, h)
+	}
+	w.setNetwork(w.nodes, func(to *network.Network) { to.Producers = network.New("test", 3, keys, nil).Producers })
+	w.parted = func(a, b int) bool { return max(a, b) >= n.index && min(a, b) != n.index }
+	n.kill()
+	for _, s := range w.nodes[5:] {
+		s.start()
+		if err := s.Store.SaveHeaders(bare...); err != nil {
+			t.Fatal(err)
+		}
+		s.restart(nil)
+		s.alter = func(m wire.Message) wire.Message {
+			heads, ok := m.(*wire.Heads)
+			if !ok {
+				return nil
+			}
+			for i := range heads.Heads {
+				heads.Heads[i].Through = heads.Heads[i].Top
+			}
+			return heads
+		}
+	}
+	n.restart(nil)
+	n.SetCrowded(2000)
+	w.run(30 * time.Second)
+	w.parted = func(a, b int) bool { return max(a, b) > n.index && min(a, b) != n.index }
+	w.redial()
+	w.ready(n)
+}
+
+func TestAForgedHeaderBansItsSenderWhateverItIsOfferedFor(t *testing.T) {
+	w := withStrangers(t, 4, 1)
+	n, stranger := w.nodes[1], w.nodes[4]
+	last := w.nodes[0].publish(100)
+	w.spread(last)
+	w.setNetwork(w.nodes, removing)
+	stranger.start()
+	forged := w.sign(0, 2, last.Hash, w.body(100))
+	forged.Sig[0]++
+	for range 100 {
+		n.receive(stranger, &wire.Headers{Producer: wire.ProducerOf(last.Producer), Entries: []wire.Entry{{Header: *forged}}})
+	}
+	if checked := n.count("drop_block_signature"); checked > 10 {
+		t.Errorf("it has checked %d forged signatures of one peer", checked)
 	}
 }

@@ -62,14 +62,14 @@ func (c *Chain) identify(from *peer.Peer, m *wire.Headers) {
 	s, own := c.unlisted.find(m.Producer), c.producers.byName[m.Producer]
 	switch {
 	case own != nil && c.charge(from, requestCost):
-		c.noteExcluded(own, m.Entries)
+		c.noteExcluded(own, from, m.Entries)
 		if s != nil {
 			s.key = own.key
 		}
 	case s != nil && s.key != ident.Key{}:
 	case s == nil || len(m.Entries) == 0 || !c.charge(from, requestCost):
 		c.Env.Count("drop_headers_unwelcome")
-	case wire.ProducerOf(m.Entries[0].Header.Producer) == s.name && c.genuine(&m.Entries[0].Header):
+	case wire.ProducerOf(m.Entries[0].Header.Producer) == s.name && c.genuineFrom(from, &m.Entries[0].Header):
 		s.key = m.Entries[0].Header.Producer
 	}
 }

@@ -106,7 +106,7 @@ func (c *Chain) attest(l *log, from *peer.Peer, h *block.Header) {
 	}
 	rival := l.attestedOf(h.Ref())
 	if rival == nil {
-		if !c.genuine(h) {
+		if !c.genuineFrom(from, h) {
 			return
 		}
 		rival = &attested{ref: h.Ref()}

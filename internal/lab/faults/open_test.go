@@ -22,9 +22,9 @@ var openSchedules = map[string]check.Kind{
 	"50379f":  check.Slow,
 	// A downlink falls from 1 Gbit/s to 2 Mbit/s. For 7 s the node asks for five times what it carries, and loses most.
 	"99300897f": check.Slow,
-	// A start waits for blocks whose only holder is mute (2028) or corrupts them (99100468). Other blocks
-	// that arrive meanwhile renew the 5 s after which it would give up.
-	"2028":     check.Slow,
+	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
+	"2028": check.Slow,
+	// A producer corrupts its own blocks, so nobody gets them. One that it pushes during a start is given 5 s of its own.
 	"99100468": check.Slow,
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
 	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.

@@ -37,3 +37,9 @@ No rule by conduct can close the hole. A hostile node may claim a hard NAT, and 
 ## Cost
 
 None.
+
+## A second look
+
+I measured where the upload goes, and changed nothing. The push alone takes 5.4 block sizes where the members are reachable, and 6.7 behind NAT. The pull adds 2.8 and 2.3.
+So a smaller budget for the pull cannot close the hole. The run's early blocks are over their own mean too (5.5 and 7.7), when little is known of anybody's conduct.
+Only a push that leaves out every newcomer until it has worked would keep those, and then honest joiners would have to pull.

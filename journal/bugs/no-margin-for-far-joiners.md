@@ -25,3 +25,10 @@ I scaled the first window with the round trip, up to six times. Three of four jo
 ## Cost
 
 None.
+
+## A second attempt
+
+I scaled the first window with the round trip again, and measured three seeds. The last block came after 11.7 s on average, in place of 13.7 s, but every seed still failed, and the run's mean upload rose by a fifth. I took it out.
+
+Little room is left. The first shred comes after four round trips, or 2.2 s, and the link carries about 7 MB a second. So a backlog of 53 MB takes 9.8 s with no time for speeding up, and none for a lost shred, which costs 0.55 s.
+It is owed in 10 s. A fix needs fewer round trips before the first request, and the last shreds sent twice.

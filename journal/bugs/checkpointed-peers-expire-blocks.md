@@ -14,9 +14,11 @@ A head does not say whether its base comes from expiry or from a checkpoint, and
 
 `chain/skipped.go`: the node stores the range that it skips, with a deadline of one window. Until then it spoils its digest for that producer, so that peers tell their heads, and seeks what a chosen peer has inside its window, as it would for a stream.
 
+At first I left new stores out, since every joiner passes over history. The tester then showed the same loss after a lost disk. A head now says if its base was skipped to within the hour, and a new store notes a skip if all who agree say so. Taking one such peer's word would have passed the flag from joiner to joiner for good.
+
 ## Test
 
-`TestSkippedBlocksAreFetchedOnceAHolderIsInReach`, with and without a restart. `TestSkippedBlocksThatAreOnlyArchivedAreLeftAlone` guards the other side.
+`TestSkippedBlocksAreFetchedOnceAHolderIsInReach`, with and without a restart, and `TestANewStoreFetchesWhatItSkippedForCheckpointedPeers`. `TestSkippedBlocksThatAreOnlyArchivedAreLeftAlone` guards the other side.
 
 ## Other options, and wrong guesses
 

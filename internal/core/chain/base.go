@@ -244,8 +244,8 @@ func (c *Chain) anchor(l *log, from *peer.Peer, h *block.Header) bool {
 		}
 		if c.Store.Begun() {
 			c.Env.Log.Warn("peers no longer have some blocks", "producer", l.key, "first", l.through+1, "last", proposed-1)
-			c.noteSkip(l, proposed-1)
 		}
+		c.noteSkip(l, proposed-1)
 	default:
 		return false
 	}

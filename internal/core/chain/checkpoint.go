@@ -118,6 +118,7 @@ func (c *Chain) weigh(l *log, h *block.Header) bool {
 	l.proposal = nil
 	if p.Seq >= l.base {
 		l.newBase = &store.Position{Producer: l.key, Seq: p.Seq, Hash: hash}
+		c.noteCheckpointed(l, p.Seq)
 		c.saveSoon(l)
 	}
 	return true

@@ -253,7 +253,7 @@ func (c *Chain) head(l *log) wire.Head {
 	return wire.Head{
 		Producer: l.name, Base: base, Start: start, Settled: settled.through, Counted: settled.held, Above: settled.above,
 		Through: l.through, Top: l.top, Tip: l.tip, Edge: l.edge, Forks: l.forkSum, Unlinked: l.unlinked, Gapped: l.beyond > 0, Closed: l.closed(),
-		Signs: c.publisher(l.key) != nil,
+		Signs: c.publisher(l.key) != nil, Skipped: c.skippedTo(l, start),
 	}
 }
 

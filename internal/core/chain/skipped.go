@@ -25,10 +25,10 @@ type skip struct {
 	exhausted bool
 }
 
-// skips is all that have not passed their deadline.
+// skips has the last of each producer.
 type skips struct {
 	byKey map[ident.Key]*skip
-	// inTurn has the same. The node asks about the first maxListed, and moves those to the end each tick.
+	// inTurn has those with blocks to seek. The node asks about the first maxListed, and moves those to the end each tick.
 	inTurn []*skip
 }
 
@@ -39,25 +39,47 @@ func (c *Chain) loadSkips() {
 	}
 }
 
-func (all *skips) add(blocks store.Skip) *skip {
+func (all *skips) add(blocks store.Skip) {
 	s := &skip{Skip: blocks, name: wire.ProducerOf(blocks.Producer)}
 	all.byKey[s.Producer] = s
-	all.inTurn = append(all.inTurn, s)
-	return s
+	if s.First <= s.Last {
+		all.inTurn = append(all.inTurn, s)
+	}
 }
 
-// noteSkip runs before a log's base moves over the blocks up to a number. The skip is written with that base.
-func (c *Chain) noteSkip(l *log, last uint64) {
-	s := c.skips.byKey[l.key]
-	if s == nil {
-		first := l.through + 1
-		if l.proposal != nil && !l.proposal.stored {
-			first = max(first, l.proposal.Seq+1) // the operator wants no earlier block
-		}
-		s = c.skips.add(store.Skip{Producer: l.key, First: first})
+// skipOf returns a producer's skip if its deadline has not passed, or nil.
+func (c *Chain) skipOf(key ident.Key) *skip {
+	if s := c.skips.byKey[key]; s != nil && c.Env.Now() < s.Deadline {
+		return s
 	}
-	s.Last, s.probed, s.exhausted = last, 0, false
-	s.Deadline = c.Env.Now() + c.Store.Window()
+	return nil
+}
+
+// skippedTo reports whether a history has lately been made to begin at a number, by something else than expiry.
+func (c *Chain) skippedTo(l *log, first uint64) bool {
+	s := c.skipOf(l.key)
+	return s != nil && s.Last+1 == first
+}
+
+// noteSkip runs before a log's base moves, on peers' word, over the blocks up to a number. The skip is written with
+// that base. A new store passes over history as a rule, so it notes one only if all who agree have skipped too.
+func (c *Chain) noteSkip(l *log, last uint64) {
+	expired := func(cl *claim) bool { return cl.row.hasSay() && c.first(cl) > last && !cl.Skipped }
+	if !c.Store.Begun() && slices.ContainsFunc(l.claims, expired) {
+		return
+	}
+	first := l.through + 1
+	if earlier := c.skipOf(l.key); earlier != nil && earlier.First <= earlier.Last {
+		first = earlier.First
+	} else if l.proposal != nil && !l.proposal.stored {
+		first = max(first, l.proposal.Seq+1) // the operator wants no earlier block
+	}
+	c.skips.add(store.Skip{Producer: l.key, First: first, Last: last, Deadline: c.Env.Now() + c.Store.Window()})
+}
+
+// noteCheckpointed is noteSkip for the node's own checkpoint. That skip has no blocks to seek.
+func (c *Chain) noteCheckpointed(l *log, last uint64) {
+	c.skips.add(store.Skip{Producer: l.key, First: last + 1, Last: last, Deadline: c.Env.Now() + c.Store.Window()})
 }
 
 // turnSkips runs each tick.
@@ -65,11 +87,9 @@ func (c *Chain) turnSkips() {
 	all := &c.skips
 	asked := min(len(all.inTurn), maxListed)
 	for _, s := range all.inTurn[:asked] {
-		if c.Env.Now() < s.Deadline && s.First <= s.Last {
+		if c.skipOf(s.Producer) == s && s.First <= s.Last {
 			all.inTurn = append(all.inTurn, s)
 			c.seekThroughSentries(s)
-		} else {
-			delete(all.byKey, s.Producer)
 		}
 	}
 	all.inTurn = all.inTurn[asked:]
@@ -90,7 +110,7 @@ func (c *Chain) withSkips(names ident.Subtree, sums [wire.Parts]uint32) [wire.Pa
 
 // reclaim seeks the skipped blocks that a chosen peer has inside its window, as it would for a stream.
 func (c *Chain) reclaim(l *log, r *row, h wire.Head) {
-	s, now := c.skips.byKey[l.key], c.Env.Now()
+	s, now := c.skipOf(l.key), c.Env.Now()
 	if s == nil || !r.chosen {
 		return
 	}

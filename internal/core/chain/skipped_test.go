@@ -99,3 +99,15 @@ func TestAValidatorDoesNotInheritItsSentrysCheckpoint(t *testing.T) {
 	sentry.restartAt(memfs.New(), positionOf(missed[49]))
 	w.until(time.Minute, "the validator has the blocks", func() bool { return validator.holds(missed...) })
 }
+
+func TestANewStoreFetchesWhatItSkippedForCheckpointedPeers(t *testing.T) {
+	w, n, missed := skippingWorld(t, 0)
+	w.seed = w.nodes[2]
+	w.nodes[3].checkpoint = nil
+	w.nodes[3].restart(nil)
+	n.restart(memfs.New())
+	w.ready(n)
+	w.isolate()
+	w.redial()
+	w.until(10*time.Second, "it has the blocks", func() bool { return n.holds(missed...) })
+}

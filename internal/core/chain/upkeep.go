@@ -136,7 +136,7 @@ func (c *Chain) unsavedHeads() func() error {
 		}
 		if l.newBase != nil {
 			bases = append(bases, *l.newBase)
-			if s := c.skips.byKey[l.key]; s != nil {
+			if s := c.skipOf(l.key); s != nil {
 				skips = append(skips, s.Skip)
 			}
 		}

@@ -86,6 +86,8 @@ type Head struct {
 	Gapped   bool   // it holds blocks above Through
 	Closed   bool   // the sender takes no new blocks of this producer
 	Signs    bool   // the sender can sign with this producer's key
+	// Skipped says that Base has lately moved by a checkpoint or on peers' word, so the blocks below it may not have expired.
+	Skipped bool
 }
 
 // LongHeld reports whether the head shows that its sender has held a number for some seconds.
@@ -215,7 +217,7 @@ func (m *Heads) code(c *coder) {
 		varint(c, &h.Forks)
 		varint(c, &h.Unlinked)
 		c.flag(&h.Gapped)
-		c.flags(&h.Closed, &h.Signs)
+		c.flags(&h.Closed, &h.Signs, &h.Skipped)
 	})
 	added(c, &m.Tops, nil, func(c *coder, tops *[]block.Header) { list(c, tops, (*coder).header) })
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Skip is blocks that a base has moved over on peers' word. Until Deadline they may be inside the window at other
-// peers. The deadline does not count the node's downtime.
+// peers. After a checkpoint First is above Last, since none is wanted. The deadline does not count the node's downtime.
 type Skip struct {
 	Producer ident.Key `json:"producer"`
 	First    uint64    `json:"first"`
@@ -46,7 +46,7 @@ func (s *Store) Skips(now env.Time) (skips []Skip) {
 // beginsBeforeSkip is beginsAfter, but takes in the skipped blocks that have been fetched since, and those before them.
 func (h *history) beginsBeforeSkip() Position {
 	p := h.beginsAfter()
-	if p.Seq == 0 || p.Seq != h.skip.Last || len(h.versions(p.Seq)) == 0 {
+	if p.Seq == 0 || p.Seq != h.skip.Last || h.skip.First > h.skip.Last || len(h.versions(p.Seq)) == 0 {
 		return p
 	}
 	first := h.versions(h.ranges[h.rangeFrom(p.Seq)].First)[0].header

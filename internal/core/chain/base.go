@@ -232,7 +232,9 @@ func (c *Chain) anchor(l *log, from *peer.Peer, h *block.Header) bool {
 	proposed := l.search.proposed
 	agreed := l.search.state == anchoring && proposed > l.through+1 && (h.Seq == proposed || h.Seq == proposed-1)
 	decides := l.proposal != nil && (h.Seq == l.proposal.Seq || h.Seq == l.proposal.Seq+1)
-	if !agreed && !decides || h.Producer != l.key || h.Seq > maxSeq || !l.permits(h) || !c.genuineFrom(from, h) {
+	// If a key was retired at a wrong block, the only header that peers have kept lies beyond its end.
+	usable := l.permits(h) || agreed && !decides && l.retired != nil
+	if !agreed && !decides || h.Producer != l.key || h.Seq > maxSeq || !usable || !c.genuineFrom(from, h) {
 		return false
 	}
 	switch {

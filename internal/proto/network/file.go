@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -75,8 +74,9 @@ func Parse(text []byte) (*Network, error) {
 	if f.Confirmations != nil {
 		n.Confirmations = *f.Confirmations
 	}
+	retired := map[ident.Key]bool{}
 	for i, entry := range f.Retired {
-		if err := n.retire(entry); err != nil {
+		if err := n.retire(entry, retired); err != nil {
 			return nil, fmt.Errorf("retired, entry %d: %w", i+1, err)
 		}
 	}
@@ -135,7 +135,8 @@ func parseKeys(list string, texts []string) ([]ident.Key, error) {
 	return keys, nil
 }
 
-func (n *Network) retire(entry fileRetired) error {
+// retire adds an entry, and its key to the set of those so far.
+func (n *Network) retire(entry fileRetired, retired map[ident.Key]bool) error {
 	r := Retired{Seq: uint64(entry.Seq)}
 	if err := parseKey(&r.Key, entry.Key); err != nil {
 		return fmt.Errorf("key: %w", err)
@@ -148,10 +149,11 @@ func (n *Network) retire(entry fileRetired) error {
 		return fmt.Errorf("seq is %d: use the sequence number of the producer's last block", entry.Seq)
 	case n.IsProducer(r.Key):
 		return errors.New("its key is in producers too: remove it there")
-	case slices.ContainsFunc(n.Retired, func(other Retired) bool { return other.Key == r.Key }):
+	case retired[r.Key]:
 		return errors.New("its key is retired twice: remove one entry")
 	}
 	n.Retired = append(n.Retired, r)
+	retired[r.Key] = true
 	return nil
 }
 

@@ -78,6 +78,7 @@ func TestAMistakeNamesTheKeyAndTheFix(t *testing.T) {
 		{"org:7400", "org", `bootstrap, entry 1: "seed.example.org" is not HOST:PORT`},
 		{"= 50", "= nan", "limits.votes_per_second is NaN: use a number above 0"},
 		{"seq = 41", "seq = -1", "retired, entry 1: seq is -1"},
+		{"[[retired]]", "[[retired]]\nkey = '" + keyC + "'\nseq = 1\nhash = '" + keyA + "'\n[[retired]]", "retired, entry 2: its key is retired twice"},
 		{keyC, keyB, "retired, entry 1: its key is in producers too"},
 		{"name", "\xff\xfen\x00", "not UTF-8"},
 	} {

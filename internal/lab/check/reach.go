@@ -32,10 +32,10 @@ type addressBook = big.Int
 // survey follows the groups through the run.
 type survey struct {
 	*checker
-	first, bootstrap *addressBook // of the first nodes, and of an empty disk
-	books            []*addressBook
-	recent           []snapshot // those of the last notice
-	addresses        []address  // those that are yet to be delivered
+	first     *addressBook // of the first nodes
+	books     []*addressBook
+	recent    []snapshot // those of the last notice
+	addresses []address  // those that are yet to be delivered
 }
 
 // address is the address of one node, as it was delivered to another.
@@ -53,7 +53,7 @@ type snapshot struct {
 // bootstrap nodes. Any node learns the addresses that are delivered to it, and is taken to know all
 // that it has shared a group with for notice.
 func (c *checker) traceReach() {
-	s := survey{checker: c, first: bookOf(c.plan.Initial()), bootstrap: bookOf(c.bootstrap), addresses: c.deliveredAddresses()}
+	s := survey{checker: c, first: bookOf(c.plan.Initial()), addresses: c.deliveredAddresses()}
 	replaced := map[time.Duration][]plan.Action{}
 	for _, n := range c.nodes {
 		s.books = append(s.books, s.first)
@@ -68,8 +68,14 @@ func (c *checker) traceReach() {
 	for i, from := range edges[:len(edges)-1] {
 		s.learn(from)
 		s.receive(from)
+		for _, move := range c.moves {
+			if s.round(move.At) == from {
+				s.forget(move.Nodes)
+			}
+		}
 		for _, a := range replaced[from] {
-			if s.books[a.Node] = s.bootstrap; a.Disk == scenario.Old && !c.nodes[a.Node].spec.Joiner {
+			resolved := slices.DeleteFunc(slices.Clone(c.bootstrap), func(seed int) bool { return slices.Contains(a.State.Unresolved, seed) })
+			if s.books[a.Node] = bookOf(resolved); a.Disk == scenario.Old && !c.nodes[a.Node].spec.Joiner {
 				s.books[a.Node] = s.first
 			}
 		}
@@ -115,6 +121,13 @@ func (s *survey) edges() []time.Duration {
 		if at.Abs() < plan.Forever {
 			edges = append(edges, s.round(at-s.record.Tolerance), s.round(at), s.round(s.round(at)+notice))
 		}
+	}
+	for _, move := range s.moves {
+		add(move.At)
+	}
+	for _, a := range s.resolvedAddresses() {
+		add(a.at)
+		add(a.at + 1) // an address counts from the edge after it
 	}
 	for _, cut := range s.cuts {
 		add(cut.from)
@@ -234,6 +247,7 @@ func (s *survey) receive(before time.Duration) {
 
 // deliveredAddresses returns, in order of time, every address that a node was sent or called from.
 func (c *checker) deliveredAddresses() (all []address) {
+	all = c.resolvedAddresses()
 	for _, n := range c.nodes {
 		for _, r := range n.Referrals {
 			all = append(all, address{r.At, n.Index, r.Node})

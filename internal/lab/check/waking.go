@@ -19,6 +19,8 @@ type waking struct {
 	first   map[int]record.Exchange
 	// known is from when it had each other node's address.
 	known map[int]time.Duration
+	// unlocated is the nodes that it lists or remembers, but had no present address of at the start.
+	unlocated []int
 	// quorum is when the answers made one, or plan.Forever.
 	quorum time.Duration
 	// backlogs is nil until it is needed.
@@ -65,8 +67,25 @@ func (c *checker) traceAddresses(w *waking, memory record.Memory) {
 			w.known[node] = at
 		}
 	}
-	for _, node := range slices.Concat(c.bootstrap, memory.Store, memory.File, c.peersBefore(w.n, w.start)) {
-		learn(node, w.start)
+	for _, seed := range c.bootstrap {
+		at := max(w.start, w.n.resolvedAt(seed, w.start))
+		if at <= w.by {
+			learn(seed, at)
+		} else if seed != w.n.Index {
+			w.unlocated = append(w.unlocated, seed)
+		}
+	}
+	for _, node := range slices.Concat(memory.Store, memory.File) {
+		if slices.Contains(memory.Moved, node) {
+			w.unlocated = append(w.unlocated, node)
+		} else {
+			learn(node, w.start)
+		}
+	}
+	for _, node := range c.peersBefore(w.n, w.start) {
+		if !c.movedIn(node, w.n.awake.latest(w.start-1).to, w.start) {
+			learn(node, w.start)
+		}
 	}
 	for _, caller := range w.n.Callers {
 		if c.during(w, caller.At) {
@@ -131,7 +150,7 @@ func (c *checker) unanswered(w *waking) *node {
 	for _, other := range c.nodes {
 		_, known := w.known[other.Index]
 		_, answered := w.first[other.Index]
-		if known && !answered {
+		if (known || slices.Contains(w.unlocated, other.Index)) && !answered {
 			return other
 		}
 	}

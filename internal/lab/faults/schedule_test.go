@@ -25,6 +25,7 @@ var (
 	promises  = flag.Int("promises", check.Promises, "hold the schedules to the promises up to this one")
 	basic     = flag.Bool("basic", false, "leave the reads and the scenes out of the schedules")
 	hardship  = flag.Bool("hardship", false, "give the schedules a tight rate limit and a crash loop")
+	addresses = flag.Bool("addresses", false, "give the schedules moved addresses, and bootstrap names that do not resolve")
 	logs      = flag.Bool("logs", false, "print the faults and what the nodes log")
 	long      = flag.Bool("long", false, "run the tests that take minutes")
 )
@@ -71,6 +72,8 @@ func describe(f plan.Fault) string {
 		detail = fmt.Sprintf("loss %.3f", *f.Link.Loss)
 	case f.Fsync+f.Offset != 0:
 		detail = f.Fsync + f.Offset
+	case f.Kind == plan.Unresolved:
+		detail = fmt.Sprint("names of ", f.Names)
 	case f.Kind == plan.Unlist:
 		detail = fmt.Sprint("without ", f.Producer)
 	}
@@ -117,7 +120,7 @@ func TestRandomSchedules(t *testing.T) {
 	}
 	for load, count := range counts {
 		for seed := *first + index; seed < *first+count; seed += shards {
-			all = append(all, schedule{seed, faults.Load(load), *withVotes || *gathered, *basic, *hardship})
+			all = append(all, schedule{seed, faults.Load(load), *withVotes || *gathered, *basic, *hardship, *addresses})
 		}
 	}
 	sweep(t, all)
@@ -174,11 +177,12 @@ func TestSchedulesWithATightLimitAndACrashLoop(t *testing.T) {
 
 // schedule names one random schedule.
 type schedule struct {
-	seed     uint64
-	load     faults.Load
-	votes    bool
-	basic    bool // without the reads and the scenes
-	hardship bool
+	seed      uint64
+	load      faults.Load
+	votes     bool
+	basic     bool // without the reads and the scenes
+	hardship  bool
+	addresses bool
 }
 
 func (s schedule) String() string {
@@ -186,7 +190,7 @@ func (s schedule) String() string {
 }
 
 // short is the seed, followed by f if the blocks are full size, by v if there are votes, by g if those are gathered
-// and by h for hardship.
+// by h for hardship and by a for faults of addresses.
 func (s schedule) short() string {
 	name := fmt.Sprint(s.seed)
 	if s.load == faults.Full {
@@ -201,14 +205,18 @@ func (s schedule) short() string {
 	if s.hardship {
 		name += "h"
 	}
+	if s.addresses {
+		name += "a"
+	}
 	return name
 }
 
 // named is the inverse of short.
 func named(names ...string) (all []schedule) {
 	for _, name := range names {
-		s := schedule{seed: must(strconv.ParseUint(strings.TrimRight(name, "fvgh"), 10, 64)), votes: strings.Contains(name, "v")}
+		s := schedule{seed: must(strconv.ParseUint(strings.TrimRight(name, "fvgha"), 10, 64)), votes: strings.Contains(name, "v")}
 		s.hardship = strings.Contains(name, "h")
+		s.addresses = strings.Contains(name, "a")
 		switch {
 		case strings.Contains(name, "f"):
 			s.load = faults.Full
@@ -230,6 +238,9 @@ func (s schedule) draw() *faults.Trial {
 	}
 	if s.hardship {
 		trial.AddHardship()
+	}
+	if s.addresses {
+		trial.AddAddressFaults()
 	}
 	return trial
 }

@@ -152,6 +152,8 @@ func (s *State) add(f *Fault) {
 		s.Suspended = true
 	case Unlist:
 		s.Unlisted = append(s.Unlisted, f.Producer)
+	case Unresolved:
+		s.Unresolved = append(s.Unresolved, f.Names...)
 	}
 }
 

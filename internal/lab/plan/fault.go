@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
@@ -17,6 +19,10 @@ const (
 	AppCrash  scenario.Kind = "app_crash"  // the application loses what it has not committed, and is down
 	Suspend   scenario.Kind = "suspend"    // a pause in which the monotonic clock stands still
 	Unlist    scenario.Kind = "unlist"     // the node's network file lacks Producer
+	// Move gives one node a new address, or each of several that of the next, once. They must be down then.
+	Move scenario.Kind = "move"
+	// Unresolved makes the nodes' lookups of the bootstrap Names fail. A running node keeps its last answer.
+	Unresolved scenario.Kind = "unresolved"
 )
 
 // Forever is later than any run's end.
@@ -38,6 +44,7 @@ type Fault struct {
 	Fsync    time.Duration   // SlowDisk
 	Offset   time.Duration   // ClockJump
 	Producer int             // Unlist: a node's index
+	Names    []int           // Unresolved: the indexes of bootstrap nodes
 }
 
 // Until returns when the fault is undone, or Forever.
@@ -46,6 +53,13 @@ func (f *Fault) Until() time.Duration {
 		return Forever
 	}
 	return f.At + f.For
+}
+
+// Moves returns the faults of the kind Move, in order of time.
+func (p *Plan) Moves() []Fault {
+	moves := slices.DeleteFunc(slices.Clone(p.Faults), func(f Fault) bool { return f.Kind != Move })
+	slices.SortStableFunc(moves, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return moves
 }
 
 // Step is what a driver does to a node.
@@ -84,4 +98,5 @@ type State struct {
 	Corrupt     bool            `json:",omitzero"`
 	Suspended   bool            `json:",omitzero"` // the monotonic clock stands still
 	Unlisted    []int           `json:",omitzero"` // the producers that its network file lacks
+	Unresolved  []int           `json:",omitzero"` // the bootstrap nodes whose names it cannot look up
 }

@@ -36,8 +36,9 @@ func NewRules(p *plan.Plan) *Rules { return &Rules{p, p.Bootstrap(), p.Confirmat
 // For returns the rule of a node with a memory.
 func (r *Rules) For(node int, memory record.Memory) Rule {
 	rule := Rule{ReadyPeers: several, Members: memory.Store}
-	if len(rule.Members) == 0 {
-		rule.Members = memory.File
+	others := len(rule.Members)
+	if others == 0 {
+		rule.Members, others = memory.File, len(memory.File)+memory.Vacant
 	}
 	if r.confirmations == 1 || r.confirmations == 2 {
 		rule.ReadyPeers = r.confirmations
@@ -46,16 +47,17 @@ func (r *Rules) For(node int, memory record.Memory) Rule {
 	// A bootstrap node needs none.
 	spec := r.plan.Nodes[node]
 	countsItself := !spec.NAT && (spec.Bootstrap || memory.Self)
-	if len(rule.Members) == 0 {
+	if others == 0 {
 		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })
+		others = len(rule.Members)
 		countsItself = spec.Bootstrap
 		rule.Alone = r.confirmations == 0 && len(rule.Members) == 0
 	}
 	switch {
 	case countsItself:
-		rule.Needed = (len(rule.Members) + 1) / 2
-	case len(rule.Members) > 0:
-		rule.Needed = len(rule.Members)/2 + 1
+		rule.Needed = (others + 1) / 2
+	case others > 0:
+		rule.Needed = others/2 + 1
 	}
 	return rule
 }

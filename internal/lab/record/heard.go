@@ -37,6 +37,9 @@ type Memory struct {
 	Self  bool  `json:",omitzero"` // the list that counts has the node itself
 	Store []int `json:",omitempty"`
 	File  []int `json:",omitempty"` // the peers file, which counts until the node is first ready
+	// Moved is those of Store that are no longer where it has them. Vacant counts the file's addresses that lead to no node.
+	Moved  []int `json:",omitempty"`
+	Vacant int   `json:",omitzero"`
 }
 
 // Header is the first delivery of a genuine header, of any key, in one life of the node.

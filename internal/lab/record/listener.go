@@ -21,7 +21,9 @@ const shortestSilence = 2 * time.Second
 type Listener struct {
 	Self int
 	// Node returns the node at an address, as Self sees it.
-	Node   func(netip.AddrPort) (node int, known bool)
+	Node func(netip.AddrPort) (node int, known bool)
+	// Owner returns the node with a key, or -1. It may be nil where no node moves.
+	Owner  func(ident.Key) int
 	Now    func() time.Duration
 	Report func(Heard)
 
@@ -29,6 +31,7 @@ type Listener struct {
 	key     ident.Key
 	store   *store.Store
 	file    []int // the nodes in the peers file, until the node is first ready
+	vacant  int   // the addresses in that file at which no node is
 	inFile  bool  // the peers file lists the node itself
 	suite   suite.Suite
 	network string
@@ -81,6 +84,11 @@ func (l *Listener) NewCore(config core.Config, peersFile []netip.AddrPort) *core
 		node, known := l.Node(address)
 		return known && node == l.Self || address.Addr().IsUnspecified()
 	})
+	for _, address := range peersFile {
+		if _, known := l.Node(address); !known && !address.Addr().IsUnspecified() {
+			l.vacant++
+		}
+	}
 	l.beginWait()
 	config.Crypto = tap{config.Crypto, l}
 	l.core = core.New(config)
@@ -90,7 +98,7 @@ func (l *Listener) NewCore(config core.Config, peersFile []netip.AddrPort) *core
 // waiting reports whether the node is not ready, and keeps wait in step with that.
 func (l *Listener) waiting() bool {
 	if l.core.Chain.Ready() {
-		l.wait, l.file = nil, nil
+		l.wait, l.file, l.vacant = nil, nil, 0
 	} else if l.wait == nil {
 		l.beginWait()
 	}
@@ -102,17 +110,36 @@ func (l *Listener) beginWait() {
 		began: l.Now(), called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
 		mentioned: map[sentRef]bool{}, through: map[wire.Producer]uint64{},
 	}
-	memory := Memory{At: l.wait.began, File: l.file}
-	var stored []netip.AddrPort
+	memory := Memory{At: l.wait.began, File: l.file, Vacant: l.vacant}
 	for _, p := range l.store.Peers() {
-		stored = append(stored, p.Addr)
-		memory.Self = memory.Self || p.Key == l.key
+		l.noteStored(&memory, p)
 	}
-	memory.Store = l.others(stored)
-	if len(memory.Store) == 0 && len(memory.File) > 0 {
+	if len(memory.Store) == 0 && len(memory.File)+memory.Vacant > 0 {
 		memory.Self = l.inFile
 	}
 	l.Report(Heard{Memories: []Memory{memory}})
+}
+
+// noteStored adds one of the store's peers to a memory. The store knows it by its key, wherever it is now.
+func (l *Listener) noteStored(memory *Memory, p store.Peer) {
+	if p.Key == l.key {
+		memory.Self = true
+		return
+	}
+	there, known := l.Node(p.Addr)
+	node := there
+	if l.Owner != nil {
+		node = l.Owner(p.Key)
+	} else if !known {
+		return
+	}
+	if node < 0 || node == l.Self || slices.Contains(memory.Store, node) {
+		return
+	}
+	memory.Store = append(memory.Store, node)
+	if !known || there != node {
+		memory.Moved = append(memory.Moved, node)
+	}
 }
 
 // others returns the nodes at some addresses, without the listener's own.

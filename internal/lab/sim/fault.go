@@ -167,6 +167,7 @@ func (h *host) enforce() {
 			own := h.network()
 			p.do(func() { p.core.SetNetwork(own) })
 		}
+		p.resolveAgain()
 		p.do(nil) // a turn, in which an application that is back connects
 	}
 }

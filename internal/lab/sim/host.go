@@ -27,6 +27,7 @@ type host struct {
 	agenda    queue[func()]
 	serial    uint64 // breaks ties among this host's events, and among its packets
 	port      *link.Port
+	directory *directory
 	recorder  *record.Recorder
 	state     plan.State
 	acted     time.Duration // when state was set
@@ -57,9 +58,9 @@ type packet struct {
 // senderShift puts the sender's index above its serial number in a packet's order.
 const senderShift = 40
 
-func newHost(w *world, index int) *host {
+func newHost(w *world, index int, addresses *directory) *host {
 	return &host{
-		world: w, index: index, port: link.NewPort(w.topology, index), lookahead: w.topology.MinDelayTo(index) + transitCost,
+		world: w, index: index, directory: addresses, port: link.NewPort(w.topology, index), lookahead: w.topology.MinDelayTo(index) + transitCost,
 		recorder: record.NewRecorder(index, w.schedule), disk: emptyDisk(), oldDisk: emptyDisk(), harmed: map[record.Block]bool{},
 	}
 }
@@ -130,7 +131,7 @@ func (h *host) arrive(p packet) {
 
 // datagram returns a packet as the core receives it.
 func (h *host) datagram(p packet) wire.Datagram {
-	return wire.Datagram{Addr: h.world.topology.Source(&h.world.directory, int(p.from), h.index), Size: int(p.size), Bytes: standin.Unpack(p.content)}
+	return wire.Datagram{Addr: h.world.topology.Source(h.directory, int(p.from), h.index), Size: int(p.size), Bytes: standin.Unpack(p.content)}
 }
 
 func (h *host) ready() bool { return h.process != nil && h.process.core.Chain.Ready() }

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
-	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -27,16 +27,18 @@ var epoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // process is one life of a node, and the simulator's counterpart of the real driver. The core's
 // owner has a processor to itself, and so has each kind of job, unless the process is scheduled.
 type process struct {
-	host       *host
-	core       *core.Node
-	env        *env.Env
-	started    time.Duration
-	busy       time.Duration // the owner is at work until then
-	deadline   time.Duration // of the core's next timer
-	paused     bool
-	ready      bool
-	replacing  bool  // the operator awaits the answer to that call
-	unlisted   []int // the producers that its network file lacks
+	host      *host
+	core      *core.Node
+	env       *env.Env
+	started   time.Duration
+	busy      time.Duration // the owner is at work until then
+	deadline  time.Duration // of the core's next timer
+	paused    bool
+	ready     bool
+	replacing bool  // the operator awaits the answer to that call
+	unlisted  []int // the producers that its network file lacks
+	// unresolved is the bootstrap nodes whose names have never resolved in this life.
+	unresolved []int
 	socket     socket
 	finished   queue[env.Job] // by the time at which each is handed back; Run is nil if it has run
 	calling    netip.AddrPort // where this turn's last datagram went
@@ -85,13 +87,10 @@ func (h *host) boot() {
 	var seed [32]byte
 	_, _ = plan.Source(w.plan.Seed, fmt.Sprint("node ", h.index, h.boots)).Read(seed[:]) // it never fails
 	p.env = env.New(seed, 0, h.wall(), h.logger(), p.start)
-	bootstrap := chain.BootstrapAt(w.bootstrap...)
-	if i := slices.Index(w.bootstrap, w.addresses[h.index]); i >= 0 {
-		bootstrap[i] = chain.BootstrapName{Own: bootstrap[i].Others}
-	}
+	p.unresolved = slices.Clone(h.state.Unresolved)
 	config := core.Config{
 		Env: p.env, Key: node.Private, Network: h.network(),
-		Listen: w.addresses[h.index], Bootstrap: bootstrap, Remembered: h.disk.peers,
+		Listen: h.directory.Address(h.index), Bootstrap: p.resolve(), Remembered: h.disk.peers,
 		UpMbit: node.UpMbit, DownMbit: node.DownMbit, Store: p.store, Suite: w.suite, Crypto: metered{p.filter.Crypto(w.crypto), p}, Send: p.send,
 		OnVote: func(v *wire.Vote, early bool) {
 			p.spend(voteCost)
@@ -134,7 +133,11 @@ func (h *host) boot() {
 func (h *host) listener() *record.Listener {
 	w := h.world
 	return &record.Listener{
-		Self: h.index, Node: w.topology.Finder(&w.directory, h.index), Now: func() time.Duration { return h.now },
+		Self: h.index, Now: func() time.Duration { return h.now },
+		Node: func(address netip.AddrPort) (int, bool) { return w.topology.Finder(h.directory, h.index)(address) },
+		Owner: func(key ident.Key) int {
+			return slices.IndexFunc(w.plan.Nodes, func(n plan.Node) bool { return n.Key == key })
+		},
 		Report: func(heard record.Heard) { h.recorder.Hear(heard, w.planTime, -w.plan.Warmup) },
 	}
 }

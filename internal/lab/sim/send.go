@@ -30,7 +30,7 @@ func (p *process) send(d wire.Datagram) {
 	}
 	if d.Addr != h.lastAddress {
 		h.lastAddress = d.Addr
-		h.last, h.lastKnown = h.world.topology.Route(&h.world.directory, h.index, d.Addr)
+		h.last, h.lastKnown = h.world.topology.Route(h.directory, h.index, d.Addr)
 	}
 	if !h.lastKnown {
 		p.env.Count("drop_no_route")

@@ -109,8 +109,8 @@ type world struct {
 	network  *network.Network
 	suite    suite.Suite
 	crypto   session.Crypto
-	directory
-	bootstrap []netip.AddrPort
+	// bootstrap is the indexes of the bootstrap nodes.
+	bootstrap []int
 
 	hosts    []*host
 	machines []*machine // nil if processors are not scarce
@@ -120,19 +120,6 @@ type world struct {
 
 	quorums *quorum.Rules
 	looked  time.Duration // when the operator last did
-}
-
-// directory implements link.Directory.
-type directory struct {
-	addresses []netip.AddrPort
-	indexes   map[netip.AddrPort]int
-}
-
-func (d *directory) Address(node int) netip.AddrPort { return d.addresses[node] }
-
-func (d *directory) Node(address netip.AddrPort) (node int, known bool) {
-	node, known = d.indexes[address]
-	return node, known
 }
 
 // Run carries out a plan. A node that panics or cannot start is a Failure in the record, not an error.
@@ -173,25 +160,21 @@ func newWorld(p *plan.Plan, options Options) (*world, error) {
 	}
 	w := &world{
 		Options: options, plan: p, schedule: p.Schedule(), topology: p.Topology(), network: p.Network(),
-		suite: standin.NewSuite(), crypto: standin.Sessions(), directory: directory{indexes: map[netip.AddrPort]int{}}, origin: plan.Forever,
+		suite: standin.NewSuite(), crypto: standin.Sessions(), bootstrap: p.Bootstrap(), origin: plan.Forever,
 		quorums: quorum.NewRules(p),
 	}
 	if w.Real {
 		w.suite, w.crypto = suite.Real(), session.Noise()
 	}
-	if options.Address == nil {
-		options.Address = privateAddress
+	if w.Address == nil {
+		w.Address = privateAddress
+	}
+	first, err := newDirectory(len(p.Nodes), w.Address)
+	if err != nil {
+		return nil, err
 	}
 	for i := range p.Nodes {
-		address := options.Address(i)
-		if other, taken := w.indexes[address]; taken {
-			return nil, fmt.Errorf("nodes %d and %d both have the address %s", other, i, address)
-		}
-		w.addresses, w.indexes[address] = append(w.addresses, address), i
-		if p.Nodes[i].Bootstrap {
-			w.bootstrap = append(w.bootstrap, address)
-		}
-		w.hosts = append(w.hosts, newHost(w, i))
+		w.hosts = append(w.hosts, newHost(w, i, first))
 	}
 	for _, c := range w.Calls {
 		if c.Node < 0 || c.Node >= len(p.Nodes) {
@@ -206,11 +189,6 @@ func newWorld(p *plan.Plan, options Options) (*world, error) {
 
 // planTime converts a time of the engine. All that comes before the warm-up counts as its first moment.
 func (w *world) planTime(at time.Duration) time.Duration { return max(at-w.origin, -w.plan.Warmup) }
-
-func privateAddress(node int) netip.AddrPort {
-	n := node + 1
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 7400)
-}
 
 // join starts the first nodes, bootstrap nodes first, and returns those that did not get ready in time.
 func (w *world) join(ctx context.Context) (unready []int, err error) {
@@ -251,6 +229,14 @@ func (w *world) script() {
 	for i := range w.hosts {
 		at(i, -w.plan.Warmup, func(h *host) { h.awaitVote(0) })
 		at(i, 0, (*host).beginMeasuring)
+	}
+	addresses := w.hosts[0].directory
+	for nth, move := range w.plan.Moves() {
+		next := addresses.after(move.Nodes, w.Address(len(w.hosts)+nth))
+		for i := range w.hosts {
+			at(i, move.At, func(h *host) { h.directory, h.lastAddress = next, netip.AddrPort{} })
+		}
+		addresses = next
 	}
 	for _, a := range w.plan.Actions() {
 		at(a.Node, a.At, func(h *host) { h.act(a) })

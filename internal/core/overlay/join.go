@@ -68,6 +68,7 @@ func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 			seeds = append(seeds, o.join.seeds[i])
 		} else if !slices.ContainsFunc(seeds, same) {
 			seeds = append(seeds, &seed{addr: addr})
+			o.enrol(absentee{addr: addr})
 		}
 	}
 	o.env.Rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })

@@ -76,3 +76,15 @@ func TestOnlyTheFirstRollCallHasEveryAddressOfTheLastRun(t *testing.T) {
 		t.Errorf("a later roll call waits for %d of them", len(node.roll.absent))
 	}
 }
+
+func TestARollCallTakesABootstrapAddressThatComesLate(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	node := n.add(false).start()
+	node.CallRoll(nil)
+	n.run(5 * time.Second)
+	node.SetBootstrap(append(n.bootstrap, n.add(false).addr))
+	if len(node.roll.absent) != 1 {
+		t.Error("the new address is not waited for")
+	}
+}

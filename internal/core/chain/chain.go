@@ -49,6 +49,8 @@ type Overlay interface {
 	Dialable(*peer.Peer) bool
 	// Untested reports whether the node has yet to end its first dial-back check.
 	Untested() bool
+	// Disproved reports whether a peer has contradicted the proof that the node is reachable.
+	Disproved() bool
 	// Proxied reports whether a peer has called through a proxy, which hides its address.
 	Proxied(*peer.Peer) bool
 	// IsOwn reports whether an address is known to be the node's.

@@ -85,7 +85,8 @@ func (c *Chain) provenReachable() bool {
 // countsItself reports whether the node is in its own memory, and has not found since that it cannot be dialed.
 // It enters its memory only with proof that it is reachable. That it asks to be dialed is none.
 func (c *Chain) countsItself() bool {
-	return c.memory.self && (c.Table.Dialable(nil) || c.Table.Untested())
+	stands := (c.Table.Dialable(nil) || c.Table.Untested()) && !c.Table.Disproved()
+	return c.memory.self && (stands || c.provenReachable())
 }
 
 // recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.

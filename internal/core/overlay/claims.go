@@ -102,6 +102,9 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	}
 	if !c.introduced && !o.behindSentries {
 		o.recall(told.Flags)
+		if c.past == 0 && o.departed.hasEarlierRun(c, told.Run, o.env.Now()) {
+			c.past = wire.WasUnreachable
+		}
 	}
 	if c.UpKbit != told.UpKbit {
 		c.speed = speed(told.UpKbit)

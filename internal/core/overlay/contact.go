@@ -142,6 +142,7 @@ func (h host) Closed(s *session.Session) {
 	if c.OwnScore(now) < minScore && len(h.roster.avoided) < maxAvoided {
 		h.roster.avoided[c.ID.Top()] = now + avoidFor
 	}
+	h.departed.add(c, now)
 	if c.referable() {
 		h.acquaintances.add(c.dialAddr())
 	}

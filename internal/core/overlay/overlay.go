@@ -72,6 +72,7 @@ type Overlay struct {
 	twin       twinReports
 
 	acquaintances acquaintances
+	departed      departed
 }
 
 // New returns an Overlay that starts to join when the Env's timers next fire.

@@ -124,6 +124,9 @@ func (o *Overlay) Untested() bool {
 	return o.reach.state == ReachUnknown && !o.reach.checked && !o.behindSentries
 }
 
+// Disproved reports whether a peer has said that the node's last run was not reachable, and no proof has come since.
+func (o *Overlay) Disproved() bool { return o.reach.wasUnreachable && !o.Reachable() }
+
 // presumeReachable takes the word of the operator, or of the last run, that the node's address is open.
 func (o *Overlay) presumeReachable() {
 	o.reach.presumed = true

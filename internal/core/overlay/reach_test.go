@@ -58,3 +58,18 @@ func TestACallThroughTheMappingOfAnEarlierRunIsNoProof(t *testing.T) {
 		t.Errorf("the home has %+v", home.Status())
 	}
 }
+
+func TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	seed, home := n.nodes[0], n.add(true).start()
+	n.run(5 * time.Second)
+	home.up = false
+	seed.sessions.Close(&seed.roster.items[0].Session)
+	n.run(20 * time.Second)
+	home.start()
+	n.run(2 * time.Second)
+	if !home.justRestarted() {
+		t.Error("it takes itself for a new node")
+	}
+}

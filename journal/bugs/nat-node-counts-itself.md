@@ -16,19 +16,21 @@ came in through the mapping that the node's last run had left, and its Hello pas
 A node enters its own memory only with proof, or as a bootstrap node that no check has found behind NAT. A Hello is proof only if both ends hold each other for strangers, and neither knows that it has
 just restarted. Dial-backs had that rule already.
 
+That left a node with an empty disk, which does not know that it has restarted. Its peers told it so only while their old session lasted (schedule 31143a). They now do for 45 s longer, and it then takes its entry back.
+
 Proof was scarce, since a joiner dialed its peers before their dial-backs came. It now holds its Finds for up to 0.3 s, and the oldest peer without proof is left to be called.
 The checker's allowance is gone. It now lets a reachable node that has no proof wait for one answer more, unless that is a bootstrap node.
 
 ## Test
 
-`TestANodeBehindNATNeverCountsItself` (four schedules), `TestOnlyAReachableNodeCountsItself`, `TestACallThroughTheMappingOfAnEarlierRunIsNoProof` and `TestTheNodesOfASmallNetworkProveThatTheyAreReachable`.
+`TestANodeBehindNATNeverCountsItself` (five schedules), `TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded`, `TestOnlyAReachableNodeCountsItself`, `TestACallThroughTheMappingOfAnEarlierRunIsNoProof` and `TestTheNodesOfASmallNetworkProveThatTheyAreReachable`.
 
 ## Other options, and wrong guesses
 
 Every reachable node cannot have proof. Of two nodes only the one that is called first learns anything, so beside one bootstrap node, one of two others has none (schedule 1273).
 Comparing the socket's address with the one that peers see would tell most homes apart, but not one behind a firewall, which is what the lab's NAT is.
 
-A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping, or if the caller is of an older release. A store of an older release keeps its entry for up to an hour of running.
+A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping and no peer that it meets has run all along, or if the caller is of an older release. A store of an older release keeps its entry for up to an hour of running.
 
 ## Cost
 

@@ -34,6 +34,15 @@ var openSchedules = map[string]check.Kind{
 	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
 	// claims that come after the wait for answers get 5 s of their own. That ends 84 ms too late.
 	"569h": check.Slow,
+	// A standby corrupts its own blocks, and an honest peer's answer does not count while it names one. The node has no
+	// proof that it is reachable, so it needs that answer.
+	"2034": check.Slow,
+	// After a heal a node still lacks two old blocks, which most peers have only just fetched. It cannot tell that
+	// from blocks that the network has held all along, and is unready for 0.1 s.
+	"17790fb": check.Slow,
+	// A partition has cut off the producer and a few relays.
+	"1300": check.Flood,
+	"2243": check.Flood,
 	// The producer is the only honest relay. Its push and reroutes take beta + 1 block sizes, and one copy on request is a little over 1.
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
@@ -50,7 +59,7 @@ func TestSchedulesThatAreStillOpen(t *testing.T) {
 // that has none of those fails the test, so that the list stays true.
 func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.Violation {
 	kind, listed := openSchedules[s.short()]
-	if !listed || s.basic || *kinds != "" || *promises < check.Promises || os.Getenv(knownbug.Show) != "" {
+	if !listed || *kinds != "" || *promises < check.Promises || os.Getenv(knownbug.Show) != "" {
 		return violations
 	}
 	others := slices.DeleteFunc(slices.Clone(violations), func(v check.Violation) bool { return v.Rule.Kind() == kind })

@@ -175,6 +175,11 @@ func TestSchedulesWithATightLimitAndACrashLoop(t *testing.T) {
 	sweep(t, all)
 }
 
+// In the last two, nodes were ready without waiting for a bootstrap node whose name did not resolve.
+func TestSchedulesWithMovedAddressesAndUnresolvedNames(t *testing.T) {
+	sweep(t, named("1a", "2a", "3a", "4a", "5a", "6a", "31013a", "31112a"))
+}
+
 // schedule names one random schedule.
 type schedule struct {
 	seed      uint64
@@ -190,7 +195,7 @@ func (s schedule) String() string {
 }
 
 // short is the seed, followed by f if the blocks are full size, by v if there are votes, by g if those are gathered
-// by h for hardship and by a for faults of addresses.
+// by h for hardship, by a for faults of addresses and by b if it is basic.
 func (s schedule) short() string {
 	name := fmt.Sprint(s.seed)
 	if s.load == faults.Full {
@@ -208,14 +213,18 @@ func (s schedule) short() string {
 	if s.addresses {
 		name += "a"
 	}
+	if s.basic {
+		name += "b"
+	}
 	return name
 }
 
 // named is the inverse of short.
 func named(names ...string) (all []schedule) {
 	for _, name := range names {
-		s := schedule{seed: must(strconv.ParseUint(strings.TrimRight(name, "fvgha"), 10, 64)), votes: strings.Contains(name, "v")}
+		s := schedule{seed: must(strconv.ParseUint(strings.TrimRight(name, "fvghab"), 10, 64)), votes: strings.Contains(name, "v")}
 		s.hardship = strings.Contains(name, "h")
+		s.basic = strings.Contains(name, "b")
 		s.addresses = strings.Contains(name, "a")
 		switch {
 		case strings.Contains(name, "f"):

@@ -14,10 +14,13 @@ The producer rerouted every stripe to the one relay that acked. That pushed them
 
 A relay that has stripes from one peer and no Ack, though its table has other relays, holds back what exceeds beta + 1 block sizes. It drops that if no other relay shows itself within a far round trip.
 
+That missed sides with three or four relays, as in 1300 and 2243. So a relay also stops at beta + 1 block sizes once, after a far round trip, it has seen
+too few relays to keep the mean, and under a third of those that it knows. That mends 2243. **1300 still fails**, at 6.04 for 6 where it was 6.46: most is spent within that round trip.
+
 ## Test
 
-`TestARelayThatHearsOfNoOtherStaysWithinTheMean`, and the two schedules in `TestSchedulesThatWereOnceOverTheMean`.
+`TestARelayThatHearsOfNoOtherStaysWithinTheMean`, and the schedules in `TestSchedulesThatWereOnceOverTheMean`.
 
 ## Cost
 
-Members on its side of a new partition may have to pull. In a healthy network of one neighbourhood, the first relay can hold some stripes back for a round trip.
+Members on its side of a new partition may have to pull. In a healthy network of one neighbourhood, the first relay can hold some stripes back for a round trip. The second rule moved the p95 of `larkspur` from 0.406 to 0.408 s, at 200 nodes and one seed.

@@ -118,6 +118,21 @@ func (f *flight) alone() bool {
 	return len(f.senders) == 1 && !f.acked && slices.ContainsFunc(f.neighbours(), other)
 }
 
+// cutOff reports whether the relays that have shown themselves in a far round trip are too few to keep the mean, and are
+// under a third of those in the table. The others are then probably behind a partition, with most of the members.
+func (f *flight) cutOff() bool {
+	seen, reachable := 1+len(f.senders), 0
+	if seen*int(f.header.Beta+1) >= len(f.neighbours()) || f.Env.Now()-f.first < f.farRoundTrips(1) {
+		return false
+	}
+	for _, p := range f.neighbours() {
+		if p.Reachable {
+			reachable++
+		}
+	}
+	return 3*seen < reachable
+}
+
 // push queues block data that nobody asked for, if the bound allows it.
 func (f *flight) push(r uplink.Run) bool {
 	cost, left := f.counted(r.Messages), r.Left

@@ -87,7 +87,9 @@ func (f *flight) paceLeaf(d *duty, m *member) {
 	if !f.wants(m, d) {
 		return
 	}
-	if late := d.index >= m.limit || f.review.done && f.Env.Now()-f.first > unpushedAfter; late && !f.mayPushLate() {
+	late := d.index >= m.limit || f.review.done && f.Env.Now()-f.first > unpushedAfter
+	beyondMean := f.spent+f.promised >= f.blockSizes(f.header.Beta+1)
+	if late && !f.mayPushLate() || beyondMean && f.cutOff() {
 		f.Env.Count("drop_upload_bound")
 		return
 	}
@@ -96,8 +98,8 @@ func (f *flight) paceLeaf(d *duty, m *member) {
 		wait = max(wait, secondLook)
 	}
 	// Beyond its part of the mean, a relay that seems to be alone first waits for word of another.
-	beyondMean := f.spent+f.promised >= f.blockSizes(f.header.Beta+1) && f.alone()
-	if beyondMean {
+	heldBack := beyondMean && f.alone()
+	if heldBack {
 		wait = max(wait, f.farRoundTrips(1))
 	}
 	if wait <= 0 {
@@ -114,7 +116,7 @@ func (f *flight) paceLeaf(d *duty, m *member) {
 		f.promised -= f.stripeBytes()
 		switch {
 		case f.over || m.done || m.Suspect():
-		case beyondMean && f.alone():
+		case heldBack && f.alone():
 			f.Env.Count("drop_upload_bound")
 		default:
 			f.sendLeaf(d, m)

@@ -29,6 +29,9 @@ var openSchedules = map[string]check.Kind{
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
 	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
 	"99300038f": check.Slow,
+	// A node finds a block damaged, and is unready for it. Live blocks fill its link, so it needs 12 s to fetch
+	// that one again. The checker allows for only the last 10 s.
+	"3005f": check.Slow,
 	// Under a tight rate limit a standby signs later slots, and takes the key's turns from one that waits on the other node.
 	"139h": check.Slow,
 	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
@@ -40,9 +43,8 @@ var openSchedules = map[string]check.Kind{
 	// After a heal a node still lacks two old blocks, which most peers have only just fetched. It cannot tell that
 	// from blocks that the network has held all along, and is unready for 0.1 s.
 	"17790fb": check.Slow,
-	// A partition has cut off the producer and a few relays.
+	// A partition has cut off the producer and two relays. They spend the mean within a round trip, before they can tell.
 	"1300": check.Flood,
-	"2243": check.Flood,
 	// The producer is the only honest relay. Its push and reroutes take beta + 1 block sizes, and one copy on request is a little over 1.
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.

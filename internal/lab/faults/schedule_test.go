@@ -151,9 +151,9 @@ func TestSchedulesThatWereOnceLate(t *testing.T) {
 	sweep(t, named("7200736f", "77300007f", "77300504f", "99300677f", "77300033f", "200448f", "77300004f"))
 }
 
-// A partition had just cut off the producer and one relay, which pushed to all the members that it could not reach.
+// A partition had just cut off the producer and a few relays, which pushed to all the members that they could not reach.
 func TestSchedulesThatWereOnceOverTheMean(t *testing.T) {
-	sweep(t, named("504850", "88300053f"))
+	sweep(t, named("504850", "88300053f", "2243"))
 }
 
 // A producer and another node were behind NAT, and all the peers that they had in common had full disks.

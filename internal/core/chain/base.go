@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -224,13 +225,32 @@ func (c *Chain) baseToShow(l *log, cl *claim) uint64 {
 // anchors reports whether there is such a base.
 func (c *Chain) anchors(l *log, cl *claim) bool { return c.baseToShow(l, cl) != 0 }
 
+// hashIn returns the hash that a header gives the block of a number, or zero if it is neither that block's nor the next one's.
+func hashIn(h *block.Header, seq uint64) ident.Hash {
+	switch h.Seq {
+	case seq:
+		return h.Hash
+	case seq + 1:
+		return h.Prev
+	}
+	return ident.Hash{}
+}
+
+// lacksBase reports whether a peer has a hole at the proposed base. It can then show only a later header.
+func (l *log) lacksBase(p *peer.Peer) bool {
+	return slices.ContainsFunc(l.claims, func(cl *claim) bool {
+		return cl.row.peer == p && cl.Base <= l.search.proposed && cl.Through < l.search.proposed
+	})
+}
+
 // anchor moves the base of a history, if a peer's header bears out the checkpoint or the base that peers
 // have agreed on. It reports whether it did.
 //
 // Invariant: apart from pruning, a base rises only on a header that is signed for this network.
 func (c *Chain) anchor(l *log, from *peer.Peer, h *block.Header) bool {
 	proposed := l.search.proposed
-	agreed := l.search.state == anchoring && proposed > l.through+1 && (h.Seq == proposed || h.Seq == proposed-1)
+	adjacent := h.Seq == proposed || h.Seq == proposed-1
+	agreed := l.search.state == anchoring && proposed > l.through+1 && (adjacent || h.Seq > proposed && l.lacksBase(from))
 	decides := l.proposal != nil && (h.Seq == l.proposal.Seq || h.Seq == l.proposal.Seq+1)
 	// If a key was retired at a wrong block, the only header that peers have kept lies beyond its end.
 	usable := l.permits(h) || agreed && !decides && l.retired != nil
@@ -240,10 +260,7 @@ func (c *Chain) anchor(l *log, from *peer.Peer, h *block.Header) bool {
 	switch {
 	case decides && (l.proposal == nil || c.weigh(l, h)): // genuine has kept and weighed a header of the node's own key
 	case agreed:
-		l.newBase = &store.Position{Producer: l.key, Seq: proposed - 1, Hash: h.Prev}
-		if h.Seq < proposed {
-			l.newBase.Hash = h.Hash
-		}
+		l.newBase = &store.Position{Producer: l.key, Seq: proposed - 1, Hash: hashIn(h, proposed-1)}
 		if c.Store.Begun() {
 			c.Env.Log.Warn("peers no longer have some blocks", "producer", l.key, "first", l.through+1, "last", proposed-1)
 		}
@@ -253,7 +270,7 @@ func (c *Chain) anchor(l *log, from *peer.Peer, h *block.Header) bool {
 	}
 	l.search.state = undisputed
 	c.refresh(l)
-	if h.Seq < l.base {
+	if h.Seq != l.base {
 		c.keepLatest(l, h)
 	}
 	for _, w := range slices.Clone(l.wants) {

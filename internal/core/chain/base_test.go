@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -146,5 +147,23 @@ func TestNodesThatMissedExpiredBlocksTogetherGiveAGap(t *testing.T) {
 		w.run(window + grace + time.Minute)
 		w.isolate()
 		w.until(within, "the stream has a gap", func() bool { return slices.ContainsFunc(events(f), isGap) })
+	}
+}
+
+func TestABaseMovesThoughPeersHaveAHoleThere(t *testing.T) {
+	for _, checkpointed := range []bool{false, true} {
+		w, producer := judgedWorld(t, 5)
+		expired := producer.publish(100)
+		w.run(retention + time.Minute)
+		producer.publishBad()
+		w.spread(producer.answer(w.body(100), 0).Header)
+		if checkpointed {
+			producer.checkpoint = []store.Position{positionOf(expired)}
+		}
+		w.seed = w.nodes[1]
+		producer.restart(memfs.New())
+		w.ready(producer)
+		producer.wantLost(expired.Seq + 1)
+		w.confirm(producer.replace(expired.Seq + 1))
 	}
 }

@@ -95,22 +95,14 @@ func (c *Chain) adoptProposals() {
 	}
 }
 
-// hashIn returns the hash that a header gives the proposal's block, if it is that block's header or the next one's.
-func (p *Proposal) hashIn(h *block.Header) (hash ident.Hash, gives bool) {
-	if h.Seq == p.Seq {
-		return h.Hash, true
-	}
-	return h.Prev, h.Seq == p.Seq+1
-}
-
 // weigh takes a genuine header as evidence on a log's proposal. If it bears the proposal out, the history begins
 // there from the log's next refresh, and weigh returns true.
 func (c *Chain) weigh(l *log, h *block.Header) bool {
 	p := l.proposal
-	hash, gives := p.hashIn(h)
-	if !gives {
+	if h.Seq != p.Seq && h.Seq != p.Seq+1 {
 		return false
 	}
+	hash := hashIn(h, p.Seq)
 	if p.Hash != hash && p.Hash != (ident.Hash{}) { // a gap's checkpoint has no hash
 		c.setAside(p, Contradicted)
 		return false
@@ -155,7 +147,8 @@ func (l *log) shows(cl *claim) bool {
 	if p == nil || p.Standing == Contradicted {
 		return false
 	}
-	return cl.Base <= p.Seq+1 && p.Seq <= cl.Through || cl.Top == p.Seq || cl.Top == p.Seq+1
+	holdsOne := max(cl.Base, p.Seq) <= min(cl.Through, p.Seq+1)
+	return holdsOne || cl.Top == p.Seq || cl.Top == p.Seq+1
 }
 
 // awaitsProof reports whether a peer that this node chose may yet show such a header.
@@ -185,7 +178,7 @@ func (c *Chain) reviewCheckpoint() {
 			return true
 		case l.base > p.Seq:
 			l.proposal = nil
-			if p.Standing != Checking || p.stored {
+			if p.Standing != Checking || p.stored || l.base == p.Seq+1 {
 				return true
 			}
 			c.setAside(p, Outrun)

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -151,7 +152,7 @@ func (r *keyRun) mend(label string) {
 	switch s := r.active.Status(); {
 	case len(s.Lost) > 0:
 		if r.confirmed[s.Lost[0].Seq] != nil {
-			r.t.Errorf("confirmed block %d is called lost", s.Lost[0].Seq)
+			r.fail("confirmed block %d is called lost", s.Lost[0].Seq)
 		}
 		r.send(chain.Request{Seq: s.Lost[0].Seq, Label: label, Body: r.body(100), Replace: true})
 	case len(s.Objected) > 0:
@@ -162,21 +163,29 @@ func (r *keyRun) mend(label string) {
 // wantProgress checks that the key has a new block confirmed once the faults have ended.
 func (r *keyRun) wantProgress() {
 	next := r.send(chain.Request{Body: r.body(100)})
-	for range 120 {
+	for i := range 120 {
 		if r.run(time.Second); next.Confirmed {
 			return
 		}
 		r.mend("")
+		if n := r.active; n.sentry != nil && len(n.Status().Withheld) > 0 && i%60 == 59 {
+			n.turn(n.ForceReady) // it cannot see that its sentry rejects the block, and who has it
+		}
 		if next.Err != nil {
 			next = r.send(chain.Request{Body: r.body(100)})
 		}
 	}
+	r.fail("the key is stuck: %+v", r.active.Status())
+}
+
+// fail ends the test with what each node holds.
+func (r *keyRun) fail(format string, args ...any) {
 	for _, n := range r.nodes {
 		var held []string
 		for _, h := range n.Store.Between(r.key, 1, 1000) {
-			held = append(held, fmt.Sprintf("%d:%.2x after %.2x, replaces %v;", h.Seq, h.Hash[:], h.Prev[:], h.Replaces))
+			held = append(held, fmt.Sprintf("%d:%.2x after %.2x%s;", h.Seq, h.Hash[:], h.Prev[:], map[bool]string{true: ", a replacement"}[h.Replaces]))
 		}
-		r.t.Logf("node %d holds %v", n.index, held)
+		r.t.Logf("node %d, from base %d to top %d, holds %v", n.index, n.Store.Base(r.key), cmp.Or(n.Store.Latest(r.key), new(block.Header)).Seq, held)
 	}
-	r.t.Errorf("the key is stuck: %+v", r.active.Status())
+	r.t.Fatalf(format, args...)
 }

@@ -46,6 +46,8 @@ type world struct {
 	nodes   []*node
 	// parted says whether two nodes cannot reach each other.
 	parted func(a, b int) bool
+	// walled, if set, parts nodes for good, whatever isolate does.
+	walled func(a, b int) bool
 	loss   float64
 	// seed is the only bootstrap node: the first to start.
 	seed *node
@@ -169,7 +171,9 @@ func (w *world) spread(headers ...*block.Header) {
 
 // isolate parts the given nodes from the others. With none it heals the network.
 func (w *world) isolate(nodes ...int) {
-	w.parted = func(a, b int) bool { return slices.Contains(nodes, a) != slices.Contains(nodes, b) }
+	w.parted = func(a, b int) bool {
+		return slices.Contains(nodes, a) != slices.Contains(nodes, b) || w.walled != nil && w.walled(a, b)
+	}
 }
 
 // redial opens the sessions that a restart inside a partition has left missing, as the overlay would.

@@ -12,18 +12,18 @@ Losses were counted from tallies, which reach back 8 s. A voter that was cut off
 
 ## Fix
 
-Each node keeps the number of its votes in each period of 4.2 s, for 19 hours. An answer to a poll carries a page of 64 periods. The receiver counts what a peer had beyond its own deliveries and counted drops. An own vote that is given up while no peer answers no longer counts as one that came.
+Each node keeps the number of its votes in each period of 4.2 s, for 19 hours. An answer to a poll carries a page of 64 periods. The receiver counts what a peer had beyond its own deliveries and counted drops. An own vote that was not seen to spread no longer counts as one that came, if no peer answered or its slot lacks votes anyway.
 
 ## Test
 
-`TestVotesThatPassWhileANodeIsAwayAreCounted`, `TestAVotersOwnLostVotesDoNotHideThoseThatItMissed`, `TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed`, and `TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried` for the bound on lies. On 3 to 40 real nodes, one that was cut off for 12 s lacked about 7,400 votes. It counted 3,000 before, and now just as many as it lacks.
+`TestVotesThatPassWhileANodeIsAwayAreCounted`, `TestAVotersOwnLostVotesDoNotHideThoseThatItMissed`, `TestTheLostVotesOfAVoterThatIsHeardDoNotHideThoseThatItMissed`, `TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed`, and `TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried` for the bound on lies. On 3 to 40 real nodes, one that was cut off for 12 s lacked about 7,400 votes. It counted 3,000 before, and now just as many as it lacks.
 
 Still open: `TestBothSidesOfAPartitionCountEachOthersVotes`. Counts cannot show that two sides had as many votes, but different ones.
 
 ## Other options, and wrong guesses
 
-One running total would be shorter, but each peer's own small losses add up in it and hide an absence. Passing on counted losses would spread one peer's lie to every node. Taking back every own vote that was not seen to spread made a voter on a fallen uplink count losses that it did not have.
+One running total would be shorter, but each peer's own small losses add up in it and hide an absence. Passing on counted losses would spread one peer's lie to every node. Taking back every own vote that was not seen to spread made a voter on a fallen uplink count losses that it did not have. Taking them back only in a silence left real voters on 0.5 Mbit/s up to 2% short in their counts.
 
 ## Cost
 
-Two fields at the end of VoteTally, which older nodes skip: 2 bytes in a poll, and up to about 200 in an answer. Under 1 MB of memory. Only upgraded peers tell their past.
+Two fields at the end of VoteTally, which older nodes skip: 2 bytes in a poll, and up to about 200 in an answer. Under 1 MB of memory. A voter whose votes got out unseen can count that many losses too many. Only upgraded peers tell their past.

@@ -29,6 +29,9 @@ type losses struct {
 type slotCounts struct {
 	index      uint64
 	came, most int
+	// unspread of those that came are the node's own, and were not seen to get out. cutOff says that no peer answered then.
+	unspread int
+	cutOff   bool
 }
 
 // of returns the counts of a slot. It begins none for a slot that is outside the window, or was so at the node's start.
@@ -37,7 +40,7 @@ func (l *losses) of(index, wall uint64) *slotCounts {
 	if c.index == index {
 		return c
 	}
-	first := max(before(wall, Window+grace)>>slotBits, before(l.window.start(), Window)>>slotBits+1)
+	first := max(before(wall, Window+grace)>>slotBits, before(l.window.start(), Window)>>slotBits)
 	if index < first || index > (wall+micros(Window))>>slotBits {
 		return nil
 	}
@@ -60,12 +63,13 @@ func (l *losses) came(vote *wire.Vote, wall uint64) {
 	}
 }
 
-// unheard takes back one of the node's own votes that no peer got. It would hide the loss of another's.
-func (l *losses) unheard(vote *wire.Vote) {
+// unspread notes one of the node's own votes that peers may lack. If they do, it hides the loss of another's.
+func (l *losses) unspread(vote *wire.Vote, cutOff bool) {
 	index := vote.Time >> slotBits
 	c := &l.ring[index%ringSlots]
 	if c.index == index {
-		c.came--
+		c.unspread++
+		c.cutOff = c.cutOff || cutOff
 	}
 }
 
@@ -105,6 +109,10 @@ func (l *losses) expire(waiting func(end uint64) map[uint64]idSet) {
 }
 
 func (l *losses) close(c *slotCounts) {
+	// Unspread votes have often got out after all. With a sign that votes are missing, it is better to count too many than too few.
+	if c.cutOff || c.most > c.came {
+		c.came -= c.unspread
+	}
 	lost := c.most - c.came
 	for lost > 0 && !l.counted.Take(l.env.Now(), float64(lost), Capacity, lossBurst) {
 		lost /= 2

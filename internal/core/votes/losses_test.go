@@ -95,6 +95,24 @@ func TestAVotersOwnLostVotesDoNotHideThoseThatItMissed(t *testing.T) {
 	n.expectCounted(cast, "drop_vote_never_came")
 }
 
+// Polls are answered, but no vote passes either way, as on a link that is far too slow.
+func TestTheLostVotesOfAVoterThatIsHeardDoNotHideThoseThatItMissed(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	n, other := w.nodes[0], w.nodes[1]
+	w.run(Window)
+	for _, each := range w.nodes {
+		each.filter = mute
+	}
+	var cast []string
+	for range 3 {
+		cast = append(cast, w.ballot(128))
+		other.hear(n, batch(other.sign(cast[len(cast)-1], other.wall())))
+	}
+	w.vote(w.nodes[:1], 1, time.Second)
+	w.run(countingTime)
+	n.expectCounted(cast, "drop_vote_never_came")
+}
+
 func TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed(t *testing.T) {
 	w := newWorld(t, 6, 0)
 	w.part(w.nodes[:2])

@@ -56,8 +56,8 @@ type outbox struct {
 	flights  *flights
 	silence  silence
 	paths    paths
-	// unheard is told of each vote that is given up while no peer answers.
-	unheard func(*wire.Vote)
+	// unspread is told of each vote that is counted as not spread, and whether peers have ceased to answer.
+	unspread func(vote *wire.Vote, cutOff bool)
 
 	votes map[*wire.Vote]*custody
 	// queue is the votes that wait, oldest first. Those that got out meanwhile are skipped.
@@ -150,9 +150,7 @@ func (o *outbox) release(vote *wire.Vote) {
 func (o *outbox) giveUp(vote *wire.Vote) {
 	if len(o.votes[vote].holders) == 0 && !o.tallied(vote) {
 		o.env.Count("drop_vote_not_spread")
-		if o.silence.lasts() {
-			o.unheard(vote)
-		}
+		o.unspread(vote, o.silence.lasts())
 	}
 	o.credit.unacked.remove(vote) // so that it earns no credit
 	o.release(vote)

@@ -75,7 +75,7 @@ func New(c Config) *Votes {
 	v.relay = newRelay(c, out, v.window, v.load)
 	v.intake = newIntake(c, v.roll, v.window, v.load, v.relay)
 	v.relay.awaitLastHop = v.intake.awaitLastHop
-	v.relay.outbox.unheard = v.intake.losses.unheard
+	v.relay.outbox.unspread = v.intake.losses.unspread
 	v.caster = newCaster(out, v.roll, v.window, v.intake)
 	v.acks = newAcks(out)
 	v.server = newServer(out, v.window, v.relay.outbox)

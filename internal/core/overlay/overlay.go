@@ -91,7 +91,7 @@ func New(c Config) *Overlay {
 	o.claims.Flags = flagIf(c.BehindSentries, wire.Private)
 	o.claims.Run = uint16(e.Rand.Uint32())
 	o.sessions = session.New(session.Config{
-		Env: e, Key: c.Key, Network: c.Network, Crypto: c.Crypto, Host: host{o},
+		Env: e, Key: c.Key, Network: c.Network, Crypto: c.Crypto, Host: host{o}, JustRestarted: o.justRestarted,
 		Send: func(d wire.Datagram) bool { return o.uplink.SendRaw(d) },
 	})
 	o.table.timer = e.NewTimer(o.plan)

@@ -84,8 +84,6 @@ func (h host) Visited(from netip.AddrPort, how session.Visit) {
 	}
 }
 
-func (h host) JustRestarted() bool { return h.justRestarted() }
-
 // justRestarted reports whether a NAT may still hold mappings that this run knows nothing of.
 func (o *Overlay) justRestarted() bool {
 	return o.reach.restarted && o.env.Now()-o.join.started < youngFor

@@ -147,7 +147,6 @@ func (*node) Admit(ident.ID, netip.AddrPort, *session.Session) *session.Session 
 }
 func (n *node) Opened(s *session.Session, _ bool) { n.sessions = append(n.sessions, s) }
 func (*node) Renewed(*session.Session, bool)      {}
-func (*node) JustRestarted() bool                 { return false }
 func (n *node) Visited(_ netip.AddrPort, v session.Visit) {
 	n.proven = n.proven || v == session.StrangerDialBack || v == session.StrangerHello
 }

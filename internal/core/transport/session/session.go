@@ -40,8 +40,6 @@ type Host interface {
 	Closed(*Session)
 	// Visited reports the datagrams that say something about NAT.
 	Visited(from netip.AddrPort, how Visit)
-	// JustRestarted reports whether NATs may still hold mappings for an earlier run of this node.
-	JustRestarted() bool
 }
 
 // Visit is what the arrival of a datagram says about NAT.
@@ -87,6 +85,8 @@ type Config struct {
 	Host    Host
 	// Send queues a datagram that is not data, and may keep its bytes.
 	Send func(wire.Datagram) bool
+	// JustRestarted reports whether NATs may still hold mappings for an earlier run of this node. Nil means never.
+	JustRestarted func() bool
 }
 
 // Layer is one node's end of all its sessions.
@@ -98,11 +98,12 @@ type Layer struct {
 	host      Host
 	send      func(wire.Datagram) bool
 
-	keys     map[uint32]*keys
-	dials    map[netip.AddrPort]*dial
-	acceptor acceptor
-	resets   resets
-	recent   recentAddrs
+	keys          map[uint32]*keys
+	dials         map[netip.AddrPort]*dial
+	acceptor      acceptor
+	resets        resets
+	recent        recentAddrs
+	justRestarted func() bool // or nil
 	// caller and calledAt are the two ends of the latest datagram that came in.
 	caller   netip.AddrPort
 	calledAt netip.Addr
@@ -111,7 +112,7 @@ type Layer struct {
 // New returns a Layer with no sessions.
 func New(c Config) *Layer {
 	l := &Layer{
-		env: c.Env, self: ident.KeyOf(c.Key), host: c.Host, send: c.Send, abilities: wire.Own(),
+		env: c.Env, self: ident.KeyOf(c.Key), host: c.Host, justRestarted: c.JustRestarted, send: c.Send, abilities: wire.Own(),
 		identity: c.Crypto.Identity(c.Key, prologue(c.Network), c.Env.Entropy),
 		keys:     map[uint32]*keys{}, dials: map[netip.AddrPort]*dial{},
 	}
@@ -263,7 +264,7 @@ func (l *Layer) DialBack(addr netip.AddrPort, vouch bool) bool {
 
 // isStrangerAt reports whether, as far as this node knows, no NAT at an address has a mapping that would let it in.
 func (l *Layer) isStrangerAt(addr netip.AddrPort) bool {
-	return !l.recent.has(addr) && !l.host.JustRestarted()
+	return !l.recent.has(addr) && (l.justRestarted == nil || !l.justRestarted())
 }
 
 func (l *Layer) onDialBack(from netip.AddrPort, vouched bool) {

@@ -12,7 +12,7 @@ For a key that it did not list, the sentry answered the search at once with an e
 
 ## Fix
 
-It answers `unsure` for a key that it has never listed. For one that has left its lists it searches as for its own streams, and stays unsure while peers carry more of it.
+It answers `unsure` for a key that it has never listed, while a contact has the blocks (`new-sentry-never-gives-gap.md`). For one that has left its lists it searches as for its own streams, and stays unsure while peers carry more of it.
 
 ## Test
 

@@ -62,7 +62,7 @@ func (ps *producers) sumsOf(names ident.Subtree, all bool) (parts [wire.Parts]ui
 func (c *Chain) onDigest(from *peer.Peer, m *wire.Digest) {
 	c.showOwnTop(from, m)
 	ready := c.Ready() && (m.Errand == nil || m.Errand.Start == 0 || c.runErrand(from, m.Errand))
-	reply, room := &wire.Heads{Nonce: m.Nonce, Ready: ready, Blind: c.blindTo(m.Errand)}, headsRoom
+	reply, room := &wire.Heads{Nonce: m.Nonce, Ready: ready, Blind: c.blindTo(m.Errand), OnErrand: c.Ready() && !ready}, headsRoom
 	for i, sum := range c.producers.sumsOf(m.Range, m.All) {
 		if sum == m.Sums[i] {
 			continue

@@ -246,7 +246,6 @@ func (c *Chain) narrow(q *inquiry, last uint64) {
 // noteReply takes one datagram of a peer's answer to a search. Only an answer without any header says no. A longer one
 // may have lost its first datagram, so the peer is asked again about what lies below the headers that came.
 func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
-	c.notePrivateReply(l, from, m)
 	s := l.gap
 	if s == nil || m.Nonce == 0 || from.Banned(c.Env.Now()) {
 		return

@@ -65,6 +65,7 @@ type row struct {
 	ready   bool     // the peer said so throughout that exchange
 	unready bool     // it has said otherwise in the latest
 	blind   bool     // it is a sentry that does not list all of this node's keys
+	inTouch bool     // its latest answer says that it is ready, errands aside
 	hint    bool     // it lacks something that this node has
 	claims  int
 	lists   env.Bucket
@@ -217,7 +218,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 	names := r.queries[at].names
 	r.queries = slices.Delete(r.queries, at, at+1)
 	r.state, r.heard, r.unready, r.hint = asking, c.Env.Now(), r.unready || !m.Ready, r.hint || c.ahead(names, m)
-	r.blind = m.Blind
+	r.blind, r.inTouch = m.Blind, m.Ready || m.OnErrand
 	for _, h := range m.Heads {
 		if h.Base >= 1 && h.Base <= h.Start && h.Start <= h.Through+1 && h.Settled <= h.Through && h.Through <= h.Top && h.Top <= maxSeq {
 			c.noteHead(r, h, !r.ready || !c.starting())
@@ -322,7 +323,7 @@ func (c *Chain) poll() {
 		c.pollAgain()
 		return
 	}
-	if c.Table.BehindSentries() && c.table.count((*row).vouches) == 0 {
+	if c.Table.BehindSentries() && !slices.ContainsFunc(c.contacts(), c.standsForNetwork) {
 		c.pollMore(len(c.contacts()), tickEvery/2) // one ready sentry keeps the node in touch
 	}
 	near, far := c.pick(c.neighbours()), c.farContact()

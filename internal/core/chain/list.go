@@ -178,6 +178,7 @@ func (c *Chain) list(m *wire.List, limit int) (entries []wire.Entry) {
 }
 
 func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
+	c.notePassedReply(from, m)
 	l, now := c.logNamed(m.Producer), c.Env.Now()
 	if l == nil {
 		c.identify(from, m)

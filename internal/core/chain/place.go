@@ -127,7 +127,9 @@ func (c *Chain) reviewNumber(p *publisher, l *log) {
 	enough := !at.unfollowed || c.quorum(func(r *row) bool { return r.asOf >= at.askedAt && !r.blind })
 	switch {
 	case enough && c.catchesUp(p, l):
-		return
+		if !c.lacksRoomFor(p, l) {
+			return
+		}
 	case enough && (answered || overdue):
 		*at = place{hole: at.hole}
 	case overdue:
@@ -151,6 +153,11 @@ func (c *Chain) catchesUp(p *publisher, l *log) bool {
 		return h.state == coming
 	}
 	return l.owes(l.top, l.top)
+}
+
+// lacksRoomFor reports whether a key waits for its own blocks, and its share of the disk keeps them out.
+func (c *Chain) lacksRoomFor(p *publisher, l *log) bool {
+	return p.place.elsewhere && p.place.hole.seq != 0 && c.limited(l) == OverShare
 }
 
 // linkAt returns the body and the lineage that a key's block after seq must name.

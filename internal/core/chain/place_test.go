@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -304,4 +305,21 @@ func TestAProducerKeepsANumberThatOnlyOneDatagramNamed(t *testing.T) {
 	replica.restart(memfs.New())
 	w.ready(n)
 	n.wantLost(1)
+}
+
+func TestAKeyWithNoRoomForItsEarlierBlocksIsToldSo(t *testing.T) {
+	w := newWorld(t, 5, 2)
+	producer := w.nodes[0]
+	w.nodes[1].publish(100)
+	w.history(1, 30, 1<<20)
+	listed, small := *w.network, memfs.New()
+	small.SetCapacity(24 << 20)
+	w.setNetwork(nil, func(to *network.Network) { to.Producers = []ident.Key{w.nodes[1].key} })
+	w.seed = w.nodes[1]
+	producer.restart(small)
+	w.ready(producer)
+	w.setNetwork([]*node{producer}, func(to *network.Network) { *to = listed })
+	if p := producer.submit(chain.Request{Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
+		t.Errorf("the publish gave %+v", p)
+	}
 }

@@ -142,16 +142,13 @@ func (c *Chain) noteTouch() {
 }
 
 // standsForNetwork reports whether hearing a peer shows that the node is in touch. A sentry that is not ready
-// may be cut off itself. While it runs an errand for this node, it says so for that reason.
+// may be cut off itself. A start needs a ready one anyway.
 func (c *Chain) standsForNetwork(p *peer.Peer) bool {
-	if !c.Table.BehindSentries() {
-		return true
-	}
-	if errand := c.errandOf(); errand != nil && errand.Start != 0 {
+	if !c.Table.BehindSentries() || c.starting() {
 		return true
 	}
 	r := c.table.byPeer[p]
-	return r != nil && r.vouches()
+	return r != nil && r.inTouch && r.fresh(c.Env.Now())
 }
 
 // cutOff reports whether the node has heard nobody for too long. With few peers, silence more likely means that they are down.

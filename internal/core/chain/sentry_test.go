@@ -378,3 +378,27 @@ func TestBlocksThatOnlyAValidatorBehindASentryKeepsAreNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrandDoesNotHideThatASentryIsCutOff(t *testing.T) {
+	w, validator, sentry := sentryWorld(t)
+	listed := *w.network
+	w.setNetwork([]*node{validator}, removing)
+	w.isolate(validator.index, sentry.index)
+	w.run(12 * time.Second)
+	w.setNetwork([]*node{validator}, func(to *network.Network) { *to = listed })
+	w.until(15*time.Second, "the validator is not ready", func() bool { return !validator.Ready() })
+}
+
+func TestASentryThatNeverListedAKeyFindsOutThatItsBlocksAreGone(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	validator, sentry := w.nodes[1], w.nodes[2]
+	validator.sentry, validator.nat = sentry, true
+	w.walled = func(a, b int) bool {
+		return (a == validator.index || b == validator.index) && a != sentry.index && b != sentry.index
+	}
+	w.isolate()
+	w.keepOnly()
+	w.setNetwork(w.nodes, func(to *network.Network) { to.Producers = nil })
+	sentry.restart(memfs.New())
+	validator.wantStream(time.Minute, 0, 1, 4)
+}

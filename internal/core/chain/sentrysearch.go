@@ -13,7 +13,7 @@ import (
 
 // A search for blocks (gap.go) asks contacts, and a private peer is nobody's contact. So a sentry carries searches both ways.
 
-// maxPassedSearches bounds the searches that a sentry has passed to its private peers. One that drops out is passed again.
+// maxPassedSearches bounds the searches that a sentry has passed on. One that drops out is passed again.
 const maxPassedSearches = 256
 
 // privateSearch is a private peer's question about a hole that one of its streams waits at.
@@ -30,7 +30,7 @@ func (c *Chain) searchedFor(from *peer.Peer, m *wire.List) bool {
 	}
 	l := cmp.Or(c.logNamed(m.Producer), c.producers.byName[m.Producer])
 	if l == nil {
-		return false // it cannot ask about a key that it has never listed
+		return c.askedContacts(from, m)
 	}
 	if c.searches[from] == nil {
 		c.searches[from] = map[ident.Key]privateSearch{}
@@ -55,70 +55,83 @@ func (c *Chain) searchedFor(from *peer.Peer, m *wire.List) bool {
 	return true
 }
 
-// passedSearch is another node's search, which a sentry has passed to its private peers.
+// passedSearch is a peer's search, which a sentry has passed to nodes that the peer cannot ask.
 type passedSearch struct {
-	from       *peer.Peer
-	theirNonce uint32
-	log        *log
-	span       wire.Span
-	nonce      uint32
-	began      env.Time
-	asker      store.Asker
-	lacking    []*peer.Peer // the private peers that have said no
-	// held is the lowest block that a private peer has shown and this node lacked, or zero. heldAt is when it last did.
+	from    *peer.Peer
+	theirs  *wire.List
+	nonce   uint32
+	began   env.Time
+	asker   store.Asker
+	asked   []*peer.Peer
+	lacking []*peer.Peer // those that have said no
+	// held is the lowest block that one of them has shown, or zero. heldAt is when it last did.
 	held   uint64
 	heldAt env.Time
 }
 
+func (s *passedSearch) offered(now env.Time) bool { return s.held != 0 && now-s.heldAt < goneAfter }
+
 // askedPrivatePeers has a sentry fetch from its private peers what another node seeks. It reports whether the List can be
 // answered: each of them has said no or is gone, or the lowest block that they have is here.
 func (c *Chain) askedPrivatePeers(from *peer.Peer, l *log, m *wire.List) bool {
-	private, now := c.Table.Private(), c.Env.Now()
-	if l == nil || len(private) == 0 || len(m.Spans) != 1 || len(c.Store.Versions(l.key, m.Spans[0].First)) > 0 {
+	if l == nil || len(c.Table.Private()) == 0 || len(m.Spans) != 1 || len(c.Store.Versions(l.key, m.Spans[0].First)) > 0 {
 		return true
 	}
-	s := c.passedSearchOf(from, l, m)
+	s := c.passedSearchOf(from, m)
 	if s.held != 0 && len(c.Store.Versions(l.key, s.held)) > 0 {
 		return true
 	}
-	offered := s.held != 0 && now-s.heldAt < goneAfter
-	if offered {
+	if s.offered(c.Env.Now()) {
 		c.Store.Want(s.asker, l.key, s.held)
 	}
-	awaited := false
-	for _, p := range private {
-		if slices.Contains(s.lacking, p) || now-max(s.began, p.Heard) >= goneAfter {
-			continue
-		}
-		awaited = true
-		if c.charge(from, requestCost) {
-			c.requestHeaders(l, p, s.nonce, m.Spans, false)
-		}
-	}
-	return !awaited && !offered
+	return c.passOn(s, c.Table.Private())
 }
 
-func (c *Chain) passedSearchOf(from *peer.Peer, l *log, m *wire.List) *passedSearch {
-	i := slices.IndexFunc(c.passedSearches, func(s *passedSearch) bool {
-		return s.from == from && s.log == l && s.theirNonce == m.Nonce && s.span == m.Spans[0]
-	})
+// askedContacts is for a key that a sentry has never listed, and so cannot fetch. It reports whether no contact has the blocks.
+func (c *Chain) askedContacts(from *peer.Peer, m *wire.List) bool {
+	s := c.passedSearchOf(from, m)
+	return c.passOn(s, c.contacts()) && len(s.lacking) > 0 && !c.starting()
+}
+
+// passOn asks those of some peers that have not said no. It reports whether none of them offers a block or is still waited for.
+func (c *Chain) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
+	now := c.Env.Now()
+	none = !s.offered(now)
+	for _, p := range c.sample(peers, len(peers), func(p *peer.Peer) bool { return slices.Contains(s.lacking, p) }) {
+		gone := now-max(s.began, p.Heard) >= goneAfter
+		none = none && (gone || now-s.began > maxUnanswered*tickEvery) && slices.Contains(s.asked, p)
+		if !c.charge(s.from, requestCost) {
+			continue
+		}
+		if !slices.Contains(s.asked, p) {
+			s.asked = append(s.asked, p)
+		}
+		c.Uplink.Send(p, wire.Control, &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Spans: s.theirs.Spans})
+	}
+	return none
+}
+
+func (c *Chain) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
+	// A peer has one search for each producer, so it cannot push out the others'.
+	i := slices.IndexFunc(c.passedSearches, func(s *passedSearch) bool { return s.from == from && s.theirs.Producer == m.Producer })
 	if i >= 0 {
-		return c.passedSearches[i]
+		if s := c.passedSearches[i]; s.theirs.Nonce == m.Nonce && s.theirs.Spans[0] == m.Spans[0] {
+			return s
+		}
+		c.passedSearches = slices.Delete(c.passedSearches, i, i+1)
 	}
 	s := &passedSearch{
-		from: from, theirNonce: m.Nonce, log: l, span: m.Spans[0],
+		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Spans: slices.Clone(m.Spans)},
 		nonce: c.Env.Rand.Uint32()>>11 | 1, began: c.Env.Now(), asker: c.Store.NewAsker(),
 	}
-	// A peer has one search for each producer, so it cannot push out the others'.
-	c.passedSearches = slices.DeleteFunc(c.passedSearches, func(old *passedSearch) bool { return old.from == from && old.log == l })
 	c.passedSearches = env.AppendLatest(c.passedSearches, maxPassedSearches, s)
 	return s
 }
 
-// notePrivateReply takes one datagram of a private peer's answer to a passed search.
-func (c *Chain) notePrivateReply(l *log, from *peer.Peer, m *wire.Headers) {
-	i := slices.IndexFunc(c.passedSearches, func(s *passedSearch) bool { return s.log == l && s.nonce == m.Nonce })
-	if i < 0 || !slices.Contains(c.Table.Private(), from) {
+// notePassedReply takes one datagram of an answer to a passed search.
+func (c *Chain) notePassedReply(from *peer.Peer, m *wire.Headers) {
+	i := slices.IndexFunc(c.passedSearches, func(s *passedSearch) bool { return s.theirs.Producer == m.Producer && s.nonce == m.Nonce })
+	if i < 0 || !slices.Contains(c.passedSearches[i].asked, from) {
 		return
 	}
 	s := c.passedSearches[i]
@@ -128,7 +141,9 @@ func (c *Chain) notePrivateReply(l *log, from *peer.Peer, m *wire.Headers) {
 		}
 		return
 	}
-	if seq := m.Entries[0].Header.Seq; s.span.First <= seq && seq <= min(s.span.Last, cmp.Or(s.held, maxSeq)) {
-		s.held, s.heldAt = seq, c.Env.Now()
+	h, span := &m.Entries[0].Header, s.theirs.Spans[0]
+	sought := wire.ProducerOf(h.Producer) == m.Producer && span.First <= h.Seq && h.Seq <= min(span.Last, cmp.Or(s.held, maxSeq))
+	if sought && c.genuineFrom(from, h) {
+		s.held, s.heldAt = h.Seq, c.Env.Now()
 	}
 }

@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -19,11 +21,21 @@ type skip struct {
 	// sought is when the node last began to seek some of them, and soughtFrom the first of those.
 	sought     env.Time
 	soughtFrom uint64
-	// Behind sentries: the search from the number probed up, or zero, and whether one has found nothing more to fetch.
-	probed    uint64
-	asker     store.Asker
-	exhausted bool
+	probe      probe
 }
+
+// probe is how a node behind sentries seeks a skip's blocks, from the number first up.
+type probe struct {
+	first uint64 // zero until it has begun
+	asker store.Asker
+	// After a search that has not found the first, the next is due a pause later, which doubles up to longestProbePause.
+	pause time.Duration
+	due   env.Time
+	done  bool
+}
+
+// longestProbePause is how late a holder may be noticed. Shorter makes a sentry ask all its contacts more often.
+const longestProbePause = time.Minute
 
 // skips has the last of each producer.
 type skips struct {
@@ -131,28 +143,37 @@ func (c *Chain) reclaim(l *log, r *row, h wire.Head) {
 }
 
 // seekThroughSentries has sentries fetch skipped blocks, since their heads cannot show what lies below their own base.
-// It goes down from the last in steps that double, and ends at a block that is gone or past the window.
+// It goes down from the last in steps that double, and ends at a block that is past the window.
 func (c *Chain) seekThroughSentries(s *skip) {
-	l := c.log(s.Producer)
-	if !c.Table.BehindSentries() || s.exhausted || l == nil || !c.Store.FetchedOnRequest(s.Producer, s.Last) {
+	l, p, now := c.log(s.Producer), &s.probe, c.Env.Now()
+	if !c.Table.BehindSentries() || p.done || now < p.due || l == nil || !c.Store.FetchedOnRequest(s.Producer, s.Last) {
 		return
 	}
-	if s.probed == 0 {
-		s.probed, s.asker = s.Last, c.Store.NewAsker()
+	p.first = cmp.Or(p.first, s.Last)
+	if p.asker == 0 {
+		p.asker = c.Store.NewAsker()
 	}
-	for seq := s.probed; seq <= s.Last; {
+	for seq := p.first; seq <= s.Last; {
 		if held, found := c.Store.RangeFrom(s.Producer, seq); found && held.First <= seq {
 			seq = held.Last + 1
 			continue
 		}
-		last, gone := c.Store.Want(s.asker, s.Producer, seq)
+		last, gone := c.Store.Want(p.asker, s.Producer, seq)
 		if !gone {
 			return
 		}
 		seq = last + 1
 	}
-	s.exhausted = s.probed <= s.First || !c.inWindow(l, s.probed)
-	if !s.exhausted {
-		s.probed -= min(s.probed-s.First, max(nextInLine, s.Last+1-s.probed))
+	held, found := c.Store.RangeFrom(s.Producer, p.first)
+	switch {
+	case found && held.First <= s.Last && !c.inWindow(l, max(held.First, p.first)):
+		p.done = true
+	case !found || held.First > p.first: // its holders may be out of reach
+		p.pause = min(max(2*p.pause, answerWait), longestProbePause)
+		p.due, p.asker = now+p.pause, 0
+	case p.first <= s.First:
+		p.done = true
+	default:
+		p.first -= min(p.first-s.First, max(nextInLine, s.Last+1-p.first))
 	}
 }

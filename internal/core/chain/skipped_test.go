@@ -111,3 +111,15 @@ func TestANewStoreFetchesWhatItSkippedForCheckpointedPeers(t *testing.T) {
 	w.redial()
 	w.until(10*time.Second, "it has the blocks", func() bool { return n.holds(missed...) })
 }
+
+func TestAValidatorSeeksSkippedBlocksAgainIfTheirHoldersWereOutOfReach(t *testing.T) {
+	w, validator, missed := skippingWorld(t, 4)
+	sentry := w.nodes[4]
+	validator.sentry, validator.nat = sentry, true
+	w.walled = func(a, b int) bool { return max(a, b) == validator.index && min(a, b) != sentry.index }
+	w.isolate(0, 1)
+	validator.restart(nil)
+	w.run(2 * time.Minute)
+	w.isolate()
+	w.until(80*time.Second, "it has the blocks", func() bool { return validator.holds(missed...) })
+}

@@ -101,6 +101,8 @@ type Heads struct {
 	Ready bool
 	// Blind says that a sentry does not list all producers of the errand, so its silence about them means nothing.
 	Blind bool
+	// OnErrand says that the sender is ready itself, and that only the errand keeps it from saying so.
+	OnErrand bool
 	// Listed and Split have a bit for each part whose sum differs. Heads has all the producers of a
 	// listed part. A split part has too many, and needs a Digest of its own.
 	Listed, Split uint16
@@ -200,7 +202,7 @@ func (m *Digest) code(c *coder) {
 
 func (m *Heads) code(c *coder) {
 	u32(c, &m.Nonce)
-	c.flags(&m.Ready, &m.Blind)
+	c.flags(&m.Ready, &m.Blind, &m.OnErrand)
 	u16(c, &m.Listed)
 	u16(c, &m.Split)
 	list(c, &m.Heads, func(c *coder, h *Head) {

@@ -1,0 +1,27 @@
+# A key with no room for its earlier blocks got `busy` without end
+
+**Found by** the tester of these fixes (a model).
+
+## How it showed
+
+A validator came back on a disk whose share was smaller than its retained history, and was listed. Every publish got 429, while the node said that it was ready.
+
+## Cause
+
+Since `listed-late-builds-on-replaced.md` the key waits for its own blocks, and those waited for room.
+
+## Fix
+
+Publishes get `not_ready`, and the error names the disk. A start with the key already listed waits in the same way.
+
+## Test
+
+`TestAKeyWithNoRoomForItsEarlierBlocksIsToldSo`.
+
+## Other options, and wrong guesses
+
+Signing anyway, as the release did, can name a replaced version. So the tester's script, which wants a success, still fails.
+
+## Cost
+
+Such a node publishes only with a larger disk or a checkpoint.

@@ -12,18 +12,18 @@ A journal that lacks its last lines is exactly the journal of an earlier moment,
 
 ## Fix
 
-`consumers.expected` gains a byte after each change's sync, and is emptied durably before the journal is replaced. If it is longer than the journal has changes, the start gives the note `damaged_file`. The empty marker of earlier releases counts as no changes. `peers.expected` does for `peers` what `members.expected` does for `members`, but gives a note and does not refuse.
+`consumers.expected` gets each change again after its sync, and is emptied durably before the journal is replaced. A start puts back the changes that only it has. The empty marker of earlier releases counts as no changes. `peers.expected` does for `peers` what `members.expected` does for `members`, but gives a note and does not refuse.
 
 A positions file stays as it is, since no fix is possible. The application writes it, from the command's standard output. Cut at a line's end it has the same bytes as the file of a run that was stopped there, from which the command must resume. No block is skipped: those that it no longer lists come again.
 
 ## Test
 
-`TestAnAcknowledgementThatIsCutOffAfterACrashIsNoticed`, `TestEachCutThatLosesAnAcknowledgementIsNoticedOnce`, and the case of a removed `peers` file in `TestALostOrDamagedFileStopsTheStartOrIsNoted`. `TestNoCrashPassesForALostAcknowledgement` and `TestEachFileOperationFailsInTurn` check that no fault gives a false note.
+`TestAnAcknowledgementThatIsCutOffAfterACrashIsNoticed`, `TestNoCutLosesAnAcknowledgement`, and the case of a removed `peers` file in `TestALostOrDamagedFileStopsTheStartOrIsNoted`. `TestNoCrashPassesForALostAcknowledgement` and `TestEachFileOperationFailsInTurn` check that no fault gives a false note.
 
 ## Other options, and wrong guesses
 
-The count is not synced, since an acknowledgement is promised to take one sync. So a power loss and then a cut can still hide the acknowledgements that the kernel had not yet counted on disk. A missing `peers` file could hold the start as a damaged one does, but then a network whose nodes all had `store` and `peers` removed would no longer start.
+The first fix only counted the changes, and gave [a false note](hot-backup-false-damage.md). The second file is not synced, since an acknowledgement is promised to take one sync. So a power loss and then a cut can still hide the acknowledgements that the kernel had not yet written there. A missing `peers` file could hold the start as a damaged one does, but then a network whose nodes all had `store` and `peers` removed would no longer start.
 
 ## Cost
 
-One more write of a byte for each acknowledgement, and one more sync when the journal is replaced.
+One more write for each acknowledgement, and one more sync when the journal is replaced.

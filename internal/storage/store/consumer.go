@@ -13,7 +13,7 @@ import (
 const MaxConsumers = 64
 
 // consumersMarker is a file that tells a lost journal from a store that has no consumers. It is
-// made after the journal, which is never removed, so no crash leaves it alone. It is the journal's tally too.
+// made after the journal, which is never removed, so no crash leaves it alone. It is the journal's spare too.
 const consumersMarker = consumersFile + ".expected"
 
 // The errors about consumers.

@@ -24,9 +24,9 @@ type journal struct {
 	file       File   // nil while the next write has to replace the file
 	size       int
 	snapshot   int  // the size after the last replacement
-	hasChanges bool // the file has lines after its snapshot, or has lost some
+	hasChanges bool // the file has lines after its snapshot
 	ahead      bool // the file may hold a change that has failed
-	tally      tally
+	spare      spare
 }
 
 // among reports whether the journal, or the file that format 1 had instead, is one of files.
@@ -107,15 +107,13 @@ func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func
 	if values == nil {
 		return fmt.Errorf("%w: both copies in the file %q", ErrDamaged, name)
 	}
-	counted, hasTally := files[j.tally.name]
-	j.tally.used = hasTally
-	cut := int64(len(values)-1) < counted
-	if damaged || cut {
+	if damaged {
 		s.noteDamagedFile(name)
 	}
 	s.stats.DroppedBytes += int64(len(data) - (bytes.LastIndexByte(data, '\n') + 1)) // an unfinished last line
-	j.hasChanges = len(values) > 1 || cut
-	if j.hasChanges {
+	values, mended := s.mendJournal(j, files, values)
+	j.hasChanges = len(values) > 1
+	if j.hasChanges && !mended {
 		if err := errors.Join(s.fs.Overwrite(name, 0, data), syncFile(s.fs, name)); err != nil {
 			return err
 		}
@@ -156,7 +154,7 @@ func (s *Store) record(j *journal, change any, snapshot func() any) error {
 	if j.file != nil && change != nil && j.size <= 2*j.snapshot+journalSlack {
 		if _, err := j.file.Write(lines); err == nil && j.file.Sync() == nil {
 			j.size += len(lines)
-			j.tally.add(s.fs)
+			j.spare.add(s.fs, lines)
 			return nil
 		}
 		j.ahead = cutFile(j.file, int64(j.size)) != nil
@@ -167,7 +165,7 @@ func (s *Store) record(j *journal, change any, snapshot func() any) error {
 		if err := s.upgrade(); err != nil {
 			return err
 		}
-		if err := j.tally.reset(s.fs); err != nil {
+		if err := j.spare.reset(s.fs); err != nil {
 			return err
 		}
 		if err := s.place(j.name+journalSuffix, content); err != nil {
@@ -177,8 +175,9 @@ func (s *Store) record(j *journal, change any, snapshot func() any) error {
 		if j.ahead = err != nil; j.ahead {
 			return writeError(err)
 		}
+		j.spare.begin(content[:len(content)-len(lines)])
 		if change != nil {
-			j.tally.add(s.fs)
+			j.spare.add(s.fs, lines)
 		}
 		_ = removeFile(s.fs, j.name) // Open ignores it from now on
 		if file, err := s.fs.Append(j.name + journalSuffix); err == nil {

@@ -27,7 +27,7 @@ func Open(disk FS, opts Options) (*Store, error) {
 	s := &Store{
 		fs: disk, opts: opts, stats: Stats{Limit: opts.Limit},
 		unhealed: map[block.Ref]bool{}, histories: map[ident.Key]*history{}, byRef: map[block.Ref]*entry{}, consumers: map[string]Marks{},
-		headLog: journal{name: headsFile}, consumerLog: journal{name: consumersFile, tally: tally{name: consumersMarker}},
+		headLog: journal{name: headsFile}, consumerLog: journal{name: consumersFile, spare: spare{name: consumersMarker}},
 	}
 	if err := s.load(); err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)

@@ -1,0 +1,27 @@
+# A backup of a running node opened with a false `damaged_file`
+
+**Found by** the tester of the fixes (a model).
+
+## How it showed
+
+Some copies that were made while a consumer acknowledged gave the note for an intact `consumers.log`.
+
+## Cause
+
+The first fix of `lines-cut-off-consumers-log` counted the changes in a second file. A copy that takes that file later than the journal is just like a journal that was cut.
+
+## Fix
+
+The second file holds the changes themselves, so a start puts them back and has nothing to report. It counts only beside the snapshot whose checksum it has.
+
+## Test
+
+`TestFilesOfDifferentMomentsGiveNoNoteAndMoveNoConsumerTooFar`.
+
+## Other options, and wrong guesses
+
+A journal of fixed length would show a cut in one file, but needs writes in place.
+
+## Cost
+
+The changes take their room twice: 256 KiB more with few producers.

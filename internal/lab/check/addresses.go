@@ -28,6 +28,16 @@ func (n *node) resolvedAt(seed int, during time.Duration) time.Duration {
 	return started
 }
 
+// resolved returns the times at which a node runs and has the address of a bootstrap node.
+func (n *node) resolved(seed int) (times spans) {
+	for _, life := range n.running {
+		if at := n.resolvedAt(seed, life.from); at < life.to {
+			times.extend(span{at, life.to})
+		}
+	}
+	return times
+}
+
 // resolvedAddresses returns the bootstrap addresses that nodes get only after their starts.
 func (c *checker) resolvedAddresses() (all []address) {
 	for _, n := range c.nodes {

@@ -83,7 +83,11 @@ func (c *checker) quorumInReach(n *node) (times spans) {
 		}
 		var members []spans
 		for _, i := range rule.Members {
-			members = append(members, c.mayAsk(n, c.nodes[i]))
+			reach := c.mayAsk(n, c.nodes[i])
+			if rule.ByName {
+				reach = reach.and(n.resolved(i))
+			}
+			members = append(members, reach)
 		}
 		return atLeast(max(1, rule.Needed), members).or(atLeast(rule.Needed, members).and(anybody)...).or(atLeast(rule.ReadyPeers, ready)...)
 	}

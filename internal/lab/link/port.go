@@ -187,6 +187,13 @@ func (p *Port) admits(now time.Duration, from int) bool {
 	return path != nil && now-path.sent <= natTimeout
 }
 
+// Forget ends the NAT's mapping for a node that has moved. It was for the old address.
+func (p *Port) Forget(now time.Duration, node int) {
+	if path := p.find(node); path != nil {
+		path.sent = min(path.sent, now-natTimeout-1)
+	}
+}
+
 func (p *Port) find(node int) *path {
 	if int(p.recent) >= len(p.paths) || int(p.paths[p.recent].to) != node {
 		i, known := p.pathTo[int32(node)]

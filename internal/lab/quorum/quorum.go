@@ -21,6 +21,8 @@ type Rule struct {
 	Members []int
 	Needed  int
 	Alone   bool
+	// ByName says that the members are the bootstrap nodes, which the node knows only once their names resolve.
+	ByName bool
 }
 
 // Rules makes the rules of a plan's nodes.
@@ -49,7 +51,7 @@ func (r *Rules) For(node int, memory record.Memory) Rule {
 	countsItself := !spec.NAT && (spec.Bootstrap || memory.Self)
 	if others == 0 {
 		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })
-		others = len(rule.Members)
+		others, rule.ByName = len(rule.Members), true
 		countsItself = spec.Bootstrap
 		rule.Alone = r.confirmations == 0 && len(rule.Members) == 0
 	}

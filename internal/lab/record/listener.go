@@ -30,9 +30,8 @@ type Listener struct {
 	core    *core.Node
 	key     ident.Key
 	store   *store.Store
-	file    []int // the nodes in the peers file, until the node is first ready
-	vacant  int   // the addresses in that file at which no node is
-	inFile  bool  // the peers file lists the node itself
+	file    []fileEntry // the peers file's other addresses, until the node is first ready
+	inFile  bool        // the peers file lists the node itself
 	suite   suite.Suite
 	network string
 	peers   map[ident.Key]*correspondent
@@ -78,15 +77,15 @@ type sentRef struct {
 func (l *Listener) NewCore(config core.Config, peersFile []netip.AddrPort) *core.Node {
 	l.suite, l.network, l.last = config.Suite, config.Network.Name, l.Now()
 	l.peers, l.headers = map[ident.Key]*correspondent{}, map[block.Header]bool{}
-	l.key, l.store, l.file = ident.KeyOf(config.Key), config.Store, l.others(peersFile)
+	l.key, l.store, l.file = ident.KeyOf(config.Key), config.Store, nil
 	// The file stands for the node itself by its address, or by one that is nobody's.
 	l.inFile = slices.ContainsFunc(peersFile, func(address netip.AddrPort) bool {
 		node, known := l.Node(address)
 		return known && node == l.Self || address.Addr().IsUnspecified()
 	})
 	for _, address := range peersFile {
-		if _, known := l.Node(address); !known && !address.Addr().IsUnspecified() {
-			l.vacant++
+		if !address.Addr().IsUnspecified() {
+			l.file = append(l.file, fileEntry{address: address})
 		}
 	}
 	l.beginWait()
@@ -98,7 +97,7 @@ func (l *Listener) NewCore(config core.Config, peersFile []netip.AddrPort) *core
 // waiting reports whether the node is not ready, and keeps wait in step with that.
 func (l *Listener) waiting() bool {
 	if l.core.Chain.Ready() {
-		l.wait, l.file, l.vacant = nil, nil, 0
+		l.wait, l.file = nil, nil
 	} else if l.wait == nil {
 		l.beginWait()
 	}
@@ -110,7 +109,21 @@ func (l *Listener) beginWait() {
 		began: l.Now(), called: map[int]bool{}, referred: map[int]bool{}, answered: map[int]bool{}, vouched: map[int]bool{},
 		mentioned: map[sentRef]bool{}, through: map[wire.Producer]uint64{},
 	}
-	memory := Memory{At: l.wait.began, File: l.file, Vacant: l.vacant}
+	l.reportMemory()
+}
+
+// NoteMove says that some addresses lead elsewhere from now on.
+func (l *Listener) NoteMove() {
+	if l.wait != nil {
+		l.reportMemory()
+	}
+}
+
+func (l *Listener) reportMemory() {
+	memory := Memory{At: l.Now()}
+	for i := range l.file {
+		l.noteFiled(&memory, &l.file[i])
+	}
 	for _, p := range l.store.Peers() {
 		l.noteStored(&memory, p)
 	}
@@ -142,15 +155,23 @@ func (l *Listener) noteStored(memory *Memory, p store.Peer) {
 	}
 }
 
-// others returns the nodes at some addresses, without the listener's own.
-func (l *Listener) others(addresses []netip.AddrPort) (nodes []int) {
-	for _, address := range addresses {
-		node, known := l.Node(address)
-		if known && node != l.Self && !slices.Contains(nodes, node) {
-			nodes = append(nodes, node)
-		}
+// fileEntry is an address of the peers file, which has no keys. It stands for whoever is there, or has answered from there.
+type fileEntry struct {
+	address netip.AddrPort
+	node    int
+	known   bool
+}
+
+func (l *Listener) noteFiled(memory *Memory, e *fileEntry) {
+	if !e.known || !l.wait.answered[e.node] {
+		e.node, e.known = l.Node(e.address)
 	}
-	return nodes
+	switch {
+	case !e.known:
+		memory.Vacant++
+	case e.node != l.Self && !slices.Contains(memory.File, e.node):
+		memory.File = append(memory.File, e.node)
+	}
 }
 
 func (l *Listener) correspondent(key ident.Key) *correspondent {

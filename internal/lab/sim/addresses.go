@@ -54,6 +54,17 @@ func (d *directory) after(moved []int, unused netip.AddrPort) *directory {
 	return next
 }
 
+// noteMove takes the directory in which some nodes have moved.
+func (h *host) noteMove(moved []int, next *directory) {
+	h.directory, h.lastAddress = next, netip.AddrPort{}
+	for _, node := range moved {
+		h.port.Forget(h.now, node)
+	}
+	if h.process != nil {
+		h.process.listener.NoteMove()
+	}
+}
+
 // resolve looks up the bootstrap names that the process has no answer for, and returns the list.
 func (p *process) resolve() []chain.BootstrapName {
 	h := p.host

@@ -39,6 +39,7 @@ type process struct {
 	unlisted  []int // the producers that its network file lacks
 	// unresolved is the bootstrap nodes whose names have never resolved in this life.
 	unresolved []int
+	listener   *record.Listener
 	socket     socket
 	finished   queue[env.Job] // by the time at which each is handed back; Run is nil if it has run
 	calling    netip.AddrPort // where this turn's last datagram went
@@ -108,7 +109,8 @@ func (h *host) boot() {
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, h.recorder.Hand)
 	h.process = p
-	p.core, p.client = h.listener().NewCore(config, h.disk.peers), client{p}
+	p.listener = h.listener()
+	p.core, p.client = p.listener.NewCore(config, h.disk.peers), client{p}
 	if w.CountSends {
 		misbehave.Intercept(p.core.Uplink, p.noteSealed)
 	}

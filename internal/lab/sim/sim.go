@@ -234,7 +234,7 @@ func (w *world) script() {
 	for nth, move := range w.plan.Moves() {
 		next := addresses.after(move.Nodes, w.Address(len(w.hosts)+nth))
 		for i := range w.hosts {
-			at(i, move.At, func(h *host) { h.directory, h.lastAddress = next, netip.AddrPort{} })
+			at(i, move.At, func(h *host) { h.noteMove(move.Nodes, next) })
 		}
 		addresses = next
 	}

@@ -30,7 +30,7 @@ The checker's allowance is gone. It now lets a reachable node that has no proof 
 Every reachable node cannot have proof. Of two nodes only the one that is called first learns anything, so beside one bootstrap node, one of two others has none (schedule 1273).
 Comparing the socket's address with the one that peers see would tell most homes apart, but not one behind a firewall, which is what the lab's NAT is.
 
-A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping and no peer that it meets has run all along, or if the caller is of an older release. A store of an older release keeps its entry for up to an hour of running.
+A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping and no peer that it meets has run all along, or if the caller is of an older release. Schedule 32503a shows the first, and is expected to fail. To such nodes the network looks new, so the only cure is to take no proof in a new network's first 45 s. A small one would then never have any. A store of an older release keeps its entry for up to an hour of running.
 
 ## Cost
 

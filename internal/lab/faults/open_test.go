@@ -45,6 +45,13 @@ var openSchedules = map[string]check.Kind{
 	"17790fb": check.Slow,
 	// A partition has cut off the producer and two relays. They spend the mean within a round trip, before they can tell.
 	"1300": check.Flood,
+	// Seven of eight nodes lose their disks at once. One behind NAT takes what its last run's mappings let in for proof, and counts itself.
+	"32503a": check.Wrong,
+	// A node has moved and lost its disk, and reaches no bootstrap node. The checker takes some peer to know its new address.
+	"32006a": check.Slow,
+	"32296a": check.Slow,
+	// A node has moved, and needs the answer of a peer behind NAT that does not know where to. They meet after 13 s.
+	"31346a": check.Slow,
 	// The producer is the only honest relay. Its push and reroutes take beta + 1 block sizes, and one copy on request is a little over 1.
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.

@@ -20,7 +20,7 @@ A node relays no block for which the amount is unknown. For each producer it kee
 
 ## Other options, and wrong guesses
 
-A record on disk would need a sync before each relay, and the disk that matters here is full. I did not try it. So one case is left: a block that no peer names in the start looks new, and can be pushed up to the bound once in each run.
+A record on disk would need a sync before each relay, and the disk that matters here is full. I did not try it. So one case is left: a block that no peer names in the start looks new, and can be pushed up to the bound once in each run. `TestABlockThatNoPeerNamesIsNotRelayedAgainAfterARestart` shows that, as a known bug.
 
 ## Cost
 

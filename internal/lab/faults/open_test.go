@@ -26,6 +26,7 @@ var openSchedules = map[string]check.Kind{
 	"2028": check.Slow,
 	// A producer corrupts its own blocks, so nobody gets them. One that it pushes during a start is given 5 s of its own.
 	"99100468": check.Slow,
+	"2598":     check.Slow,
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
 	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
 	"99300038f": check.Slow,

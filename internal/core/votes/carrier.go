@@ -177,7 +177,13 @@ func (cs *carriers) await(p *parcel) {
 func (cs *carriers) check(p *parcel) {
 	missing := cs.outbox.left(p.votes, withCarrier, p)
 	switch {
-	case len(missing) == 0 || cs.relay.load.shedding(): // votes that are shed do not come back
+	case len(missing) == 0:
+		cs.succeeded(p)
+		return
+	case cs.relay.load.shedding(): // votes that are shed do not come back, and that is not the carrier's fault
+		for _, vote := range missing {
+			cs.outbox.giveUp(vote)
+		}
 		cs.succeeded(p)
 		return
 	case cs.writtenOff(p):

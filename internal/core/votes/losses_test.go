@@ -133,6 +133,27 @@ func TestBothSidesOfAPartitionCountEachOthersVotes(t *testing.T) {
 	w.nodes[0].expectCounted(cast, "drop_vote_never_came")
 }
 
+// They are shed at the first hop, so no other node's tally shows them.
+func TestAVoterCountsItsVotesThatAreShed(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	voter := w.nodes[0]
+	w.vote(w.nodes[:1], 1000, 2*time.Second)
+	w.run(time.Second)
+	w.clock.Every(time.Millisecond, func() {
+		for _, n := range w.nodes {
+			n.load.ceiling = 0
+		}
+	})
+	w.run(time.Millisecond)
+	cast := w.vote(w.nodes[:1], 1000, time.Second)
+	w.run(countingTime)
+	lost := len(slices.DeleteFunc(cast, func(data string) bool { return w.nodes[1].got[data] > 0 }))
+	counted := voter.counted("drop_vote_not_spread")
+	if lost == 0 || counted < lost {
+		t.Errorf("%d votes were lost, and their voter counts %d", lost, counted)
+	}
+}
+
 func TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
 	const ran = time.Minute
 	w := newWorld(t, 2, 0)

@@ -16,7 +16,7 @@ A finding answers no later stream (`gap-outlasts-holder.md`), and a stream gets 
 
 ## Test
 
-`TestANewStreamAsksAgain`. `TestAKeyThatIsListedAgainAfterAllEvictedItPublishes` and `TestEvictedBlocksAreLostOnlyUntilTheyWouldHaveExpired`. The first used to demand a publish 20 s after the eviction, which is the wrong answer of seed 700107 below.
+`TestANewStreamAsksAgain`. `TestAKeyThatIsListedAgainAfterAllEvictedItPublishes` and `TestEvictedBlocksAreLostOnlyUntilTheyWouldHaveExpired`. The first used to demand a publish 20 s after the eviction, which is the wrong answer of seed 700107 below. A tester who did not write the change (a model) agreed, and asked for a later check of `lost_block` and for `TestAKeyGoesOnOnceItsEvictedBlocksAreReplaced`.
 
 ## Other options, and wrong guesses
 

@@ -86,7 +86,20 @@ func TestAKeyThatIsListedAgainAfterAllEvictedItPublishes(t *testing.T) {
 func TestEvictedBlocksAreLostOnlyUntilTheyWouldHaveExpired(t *testing.T) {
 	w, producer := relistedWorld(t, 0)
 	producer.wantLost(1)
-	w.run(window + grace + time.Minute)
+	w.run(retention - time.Minute)
+	producer.wantLost(1)
+	w.run(2 * time.Minute)
+	if h := producer.publish(100); h.Seq != 7 {
+		t.Errorf("the next block is %d", h.Seq)
+	}
+}
+
+func TestAKeyGoesOnOnceItsEvictedBlocksAreReplaced(t *testing.T) {
+	w, producer := relistedWorld(t, 0)
+	for seq := uint64(1); seq <= 6; seq++ {
+		producer.wantLost(seq)
+		w.confirm(producer.replace(seq))
+	}
 	if h := producer.publish(100); h.Seq != 7 {
 		t.Errorf("the next block is %d", h.Seq)
 	}

@@ -53,6 +53,9 @@ type application struct {
 	cursor   stream.Cursor
 	follower *stream.Follower
 	cut      bool
+	parted   bool // it is on the far side of a partition, with others
+	rejoined env.Time
+	full     bool     // its disk is
 	upset    env.Time // when a fault last hit the node or ended
 	savedAt  map[block.Ref]env.Time
 	// checkpoint is where the node's disk began.
@@ -85,7 +88,9 @@ func newRetentionRun(t *testing.T, seed uint64) *retentionRun {
 		w.nodes[1].sentry, w.nodes[1].nat = w.nodes[retentionSentry], true
 	}
 	hidden := func(a, b int) bool { return w.nodes[a].sentry != nil && b != retentionSentry }
-	w.parted = func(a, b int) bool { return r.apps[a].cut || r.apps[b].cut || hidden(a, b) || hidden(b, a) }
+	w.parted = func(a, b int) bool {
+		return r.apps[a].cut || r.apps[b].cut || r.apps[a].parted != r.apps[b].parted || hidden(a, b) || hidden(b, a)
+	}
 	for range w.nodes {
 		r.apps = append(r.apps, &application{savedAt: map[block.Ref]env.Time{}})
 	}
@@ -124,7 +129,7 @@ func (r *retentionRun) publish(n *node) {
 
 func (r *retentionRun) step(n *node) {
 	faults := []string{
-		"kill", "lost disk", "checkpoint", "many join", "cut", "pause", "heal", "heal", "heal", "restart",
+		"kill", "lost disk", "checkpoint", "many join", "cut", "pause", "heal", "heal", "heal", "restart", "power cut", "partition", "heal all", "full disk",
 		"archive", "archive", "release", "damage", "idle", "remove", "delete", "evict", "rewind",
 	}
 	fault, a := faults[r.rand.IntN(len(faults))], r.apps[n.index]
@@ -142,6 +147,20 @@ func (r *retentionRun) step(n *node) {
 		}
 	case "restart":
 		r.boot(n)
+	case "power cut":
+		n.disk = n.disk.AfterPowerLoss(r.rand)
+		r.boot(n)
+	case "partition":
+		for _, other := range r.apps[:retentionNodes-steadyNodes] {
+			other.parted = other.parted || r.rand.IntN(4) > 0
+		}
+	case "heal all":
+		for _, other := range r.nodes[:retentionNodes-steadyNodes] {
+			r.heal(other)
+		}
+	case "full disk":
+		a.full = true
+		n.disk.SetCapacity(n.disk.Used() + 1)
 	case "cut":
 		a.cut = true
 	case "pause":
@@ -251,7 +270,11 @@ func (r *retentionRun) owed(n *node, h *block.Header) bool {
 
 func (r *retentionRun) heal(n *node) {
 	a := r.apps[n.index]
-	a.cut, a.upset = false, r.clock.Now()
+	if a.parted {
+		a.rejoined = r.clock.Now()
+	}
+	a.cut, a.parted, a.full, a.upset = false, false, false, r.clock.Now()
+	n.disk.SetCapacity(-1)
 	if n.env == nil {
 		r.boot(n)
 	}
@@ -262,7 +285,13 @@ func (r *retentionRun) heal(n *node) {
 // settled reports whether a node has been up and connected for inReachFor.
 func (r *retentionRun) settled(n *node) bool {
 	a := r.apps[n.index]
-	return r.up(n) && !a.cut && r.clock.Now()-a.upset >= inReachFor && (n.sentry == nil || r.settled(n.sentry))
+	return r.up(n) && !a.cut && !a.parted && !a.full && r.clock.Now()-a.upset >= inReachFor && (n.sentry == nil || r.settled(n.sentry))
+}
+
+// withMost reports whether a node has been on the side of the steady nodes for the time that a search waits for a peer.
+func (r *retentionRun) withMost(n *node) bool {
+	a := r.apps[n.index]
+	return !a.parted && r.clock.Now()-a.rejoined >= 10*time.Second && (n.sentry == nil || r.withMost(n.sentry))
 }
 
 // holderOf returns a settled node that has long held a block from first to last, or nil.
@@ -296,7 +325,7 @@ func (r *retentionRun) read(n *node) {
 		if e.Kind != stream.Gap {
 			continue
 		}
-		if holder := r.holderOf(e.Producer, e.Seq, e.Last); holder != nil {
+		if holder := r.holderOf(e.Producer, e.Seq, e.Last); holder != nil && r.withMost(n) {
 			r.t.Errorf("%v: node %d has a gap from %d to %d, and node %d holds %v", r.clock.Now(), n.index, e.Seq, e.Last, holder.index, holder.Store.Ranges(e.Producer))
 		}
 		a.follower = stream.Follow(n.Store, a.cursor)

@@ -87,6 +87,28 @@ func (c *Chain) confirmedLongAgo(p *publisher, h *block.Header) bool {
 		!slices.ContainsFunc(p.pending, func(b *pending) bool { return b.header.SameBlock(h) })
 }
 
+// noteSettled adds a number to those that this run has had confirmed.
+func (p *publisher) noteSettled(seq uint64) {
+	if last := len(p.settled) - 1; last >= 0 && p.settled[last].First <= seq && seq <= p.settled[last].Last+1 {
+		p.settled[last].Last = max(p.settled[last].Last, seq)
+	} else {
+		p.settled = env.AppendLatest(p.settled, maxPending, store.Range{First: seq, Last: seq})
+	}
+}
+
+// confirmedBeforeRival reports whether a block that has a rival by now had been confirmed, and has not been replaced.
+// A node confirms only the version that it saved first.
+func (c *Chain) confirmedBeforeRival(p *publisher, d *draft, h *block.Header) bool {
+	if c.rivalOf(p, h) == nil || c.replacementOf(h) != nil {
+		return false
+	}
+	if d.Heard != nil && d.Heard() {
+		return true
+	}
+	settled := slices.ContainsFunc(p.settled, func(r store.Range) bool { return r.First <= h.Seq && h.Seq <= r.Last })
+	return settled && c.preferredTo(h) == nil
+}
+
 // awaited reports whether a block is pending, and has a caller to report to.
 func (p *publisher) awaited(h *block.Header) bool {
 	return slices.ContainsFunc(p.pending, func(b *pending) bool { return len(b.reports) > 0 && b.header.SameBlock(h) })
@@ -98,8 +120,8 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	if l := c.log(p.Key); l != nil && b.header.Seq <= l.through {
 		confirm.Linked = c.linked(l, b.header)
 	}
-	// Peers may never have had a version that was replaced, and the node cannot tell which were below its base.
-	if unsure := max(c.bypassedBelow(p, b.header.Seq), c.Store.BeginsAfter(p.Key).Seq); unsure != 0 && unsure < b.header.Seq {
+	// Peers may never have had a version that was replaced or that they reject, and the node cannot tell which were below its base.
+	if unsure := max(c.bypassedBelow(p, b.header.Seq), c.shunnedBelow(p, b.header.Seq), c.Store.BeginsAfter(p.Key).Seq); unsure != 0 && unsure < b.header.Seq {
 		confirm.Linked = max(confirm.Linked, unsure+1)
 	}
 	b.base = max(b.base, confirm.Linked)
@@ -199,7 +221,7 @@ func (c *Chain) vouchedFor(b *pending) bool {
 // A receipt goes back only to the base of its sender's history, so blocks below that need their own.
 func (c *Chain) settle(p *publisher, b *pending) {
 	at := slices.Index(p.pending, b)
-	if at < 0 || !c.vouchedFor(b) {
+	if at < 0 || !c.vouchedFor(b) || p.replacing(b.header.Seq) {
 		return
 	}
 	line, h := []*pending{b}, b.header
@@ -215,6 +237,9 @@ func (c *Chain) settle(p *publisher, b *pending) {
 	}
 	for _, done := range slices.Backward(line) {
 		c.keepConfirmed(p, done.header)
+		if done == b || done.header.Seq >= b.base {
+			p.noteSettled(done.header.Seq)
+		}
 	}
 	if b.header.Seq > p.confirmed.Seq {
 		p.confirmed = store.Position{Producer: p.Key, Seq: b.header.Seq, Hash: b.header.Hash}

@@ -32,9 +32,19 @@ func (r *rejections) add(l *log, h *block.Header) {
 	(*r)[l.key] = headers[:min(len(headers), maxRejected)]
 }
 
-// ahead forgets a producer's headers whose numbers are held, and returns the rest.
+func (l *log) noteRejectedRival(h *block.Header) {
+	rivals := slices.Insert(slices.DeleteFunc(l.rejectedRivals, h.SameBlock), 0, h)
+	l.rejectedRivals = rivals[:min(len(rivals), maxObjected)]
+}
+
+// ahead moves a producer's headers whose numbers are held to its rejectedRivals, and returns the rest.
 func (r rejections) ahead(l *log) []*block.Header {
-	headers := slices.DeleteFunc(r[l.key], func(h *block.Header) bool { return h.Seq <= l.through })
+	headers := slices.DeleteFunc(r[l.key], func(h *block.Header) bool {
+		if h.Seq <= l.through {
+			l.noteRejectedRival(h)
+		}
+		return h.Seq <= l.through
+	})
 	if len(headers) == 0 {
 		delete(r, l.key)
 		return nil

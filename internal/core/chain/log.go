@@ -67,15 +67,16 @@ type log struct {
 	// evictionReports has, for each chosen peer that says so, the top of a closed history whose last blocks it lacks.
 	evictionReports map[*row]uint64
 
-	wants       []*want     // by sequence number
-	agesInDoubt bool        // it is in ageChecks.logs
-	unserved    []*unserved // oldest first
-	rejected    []block.Ref // by the application; oldest first
-	judgedAt    env.Time    // when it last rejected the next block
-	undelivered int         // failures to deliver since a block last arrived
-	refused     uint64      // the highest number that was refused for a limit
-	old         uint64      // the highest number that was overdue when it was listed
-	earlier     uint64      // the highest number of a header that may be from before this run
+	wants          []*want         // by sequence number
+	agesInDoubt    bool            // it is in ageChecks.logs
+	unserved       []*unserved     // oldest first
+	rejected       []block.Ref     // by the application; oldest first
+	rejectedRivals []*block.Header // those of them whose numbers are held; latest first
+	judgedAt       env.Time        // when it last rejected the next block
+	undelivered    int             // failures to deliver since a block last arrived
+	refused        uint64          // the highest number that was refused for a limit
+	old            uint64          // the highest number that was overdue when it was listed
+	earlier        uint64          // the highest number of a header that may be from before this run
 
 	usage
 	asks []ask

@@ -15,24 +15,33 @@ const maxObjected = 32
 
 // object tells a peer that asks for a receipt which of the producer's blocks the application does not take.
 func (c *Chain) object(to *peer.Peer, l *log) {
-	headers := slices.Clone(c.validation.rejected.ahead(l))
-	if next, _ := l.wantsOf(l.through+1, l.through+1); len(next) > 0 && next[0].deferred && c.Env.Now()-next[0].noted >= lateAfter {
-		headers = slices.Insert(headers, 0, next[0].Header)
+	var deferred []*block.Header
+	wants, _ := l.wantsOf(l.base, l.through+1)
+	for _, w := range slices.Backward(wants) { // the latest version is the one that stands
+		if w.deferred && c.Env.Now()-w.noted >= lateAfter {
+			deferred = append(deferred, w.Header)
+		}
 	}
-	if len(headers) == 0 {
-		return
-	}
+	rejected := c.validation.rejected.ahead(l)
 	m := &wire.Objection{Producer: l.name}
-	for _, h := range headers[:min(len(headers), maxObjected)] {
-		m.Blocks = append(m.Blocks, h.Ref())
+	for _, h := range slices.Concat(deferred, rejected, l.rejectedRivals) {
+		refs := &m.Blocks
+		if h.Seq <= l.through {
+			refs = &m.Rivals
+		}
+		if len(*refs) < maxObjected && h.Seq >= l.base && !c.Store.Has(h) {
+			*refs = append(*refs, h.Ref())
+		}
 	}
-	c.answer(to, m)
+	if len(m.Blocks)+len(m.Rivals) > 0 {
+		c.answer(to, m)
+	}
 }
 
 // onObjection notes which of its own blocks a peer that this node has asked does not take. A relay passes that back.
 func (c *Chain) onObjection(from *peer.Peer, m *wire.Objection) {
 	l := c.logNamed(m.Producer)
-	if l == nil || len(m.Blocks) > maxObjected {
+	if l == nil || max(len(m.Blocks), len(m.Rivals)) > maxObjected {
 		c.Env.Count("drop_objection_not_awaited")
 		return
 	}
@@ -41,11 +50,31 @@ func (c *Chain) onObjection(from *peer.Peer, m *wire.Objection) {
 		c.passObjection(from, l, m)
 		return
 	}
-	for _, ref := range m.Blocks {
-		if h := c.Store.ByRef(ref); h != nil && h.Producer == p.Key && !slices.Contains(p.objected, h) {
-			p.objected = env.AppendLatest(p.objected, maxRejected, h)
+	for i, ref := range slices.Concat(m.Blocks, m.Rivals) {
+		h, kept := c.Store.ByRef(ref), &p.objected
+		if h == nil || h.Producer != p.Key {
+			continue
+		}
+		// The other version of an original may be confirmed, so that number is not to be replaced.
+		if i >= len(m.Blocks) && !h.Replaces {
+			kept = &p.shunned
+		}
+		if !slices.Contains(*kept, h) {
+			*kept = env.AppendLatest(*kept, maxRejected, h)
 		}
 	}
+}
+
+// shunnedBelow returns the highest number below seq at which the key's next block names a version that has lost to
+// a rival, and that peers do not take. It returns zero if there is none.
+func (c *Chain) shunnedBelow(p *publisher, seq uint64) (highest uint64) {
+	for _, h := range p.shunned {
+		named := slices.ContainsFunc(c.Store.Versions(p.Key, h.Seq+1), func(next *block.Header) bool { return next.Prev == h.Hash })
+		if h.Seq < seq && named && c.rivalOf(p, h) != nil {
+			highest = max(highest, h.Seq)
+		}
+	}
+	return highest
 }
 
 // passObjection hands a contact's objection to the producer that last asked this node to relay. The producer is no
@@ -77,7 +106,7 @@ func (c *Chain) isObjected(p *publisher, seq uint64) bool {
 }
 
 // rejectedHole returns the block that a key lacks if this node's own application rejects it, and of all the peers that have just
-// answered only the node that signed it has it. It is then as far from being confirmed as one to which peers object.
+// answered too few have it to confirm it. It is then as far from being confirmed as one to which peers object.
 func (c *Chain) rejectedHole(l *log) *block.Header {
 	rejected, next := c.validation.rejected.ahead(l), l.through+1
 	if len(rejected) == 0 || rejected[0].Seq != next {
@@ -89,7 +118,7 @@ func (c *Chain) rejectedHole(l *log) *block.Header {
 			holders = append(holders, witnessOf(l, cl))
 		}
 	}
-	if len(holders) != 1 || !holders[0].signs {
+	if len(holders) == 0 || c.enough(holders) >= 0 {
 		return nil
 	}
 	return rejected[0]

@@ -36,7 +36,7 @@ func (c *Chain) unproven(l *log) bool {
 // forgetPlaces runs at the beginning of a start. A draft that waits for a question about its key is refused, like any other.
 func (c *Chain) forgetPlaces() {
 	for _, p := range c.publishing.keys {
-		p.place = place{}
+		p.place, p.tip = place{}, tipPoll{}
 	}
 	c.publishing.resume.Within(0)
 }
@@ -123,7 +123,8 @@ func (c *Chain) reviewNumber(p *publisher, l *log) {
 		c.publishNext()
 		return
 	}
-	answered, overdue := c.askAround(p.Key, at.askedAt) && !l.hasOpenClaim(), now-at.askedAt >= answerWait
+	polled := c.pollTip(p, l)
+	answered, overdue := c.askAround(p.Key, at.askedAt) && polled && !l.hasOpenClaim(), now-at.askedAt >= answerWait
 	enough := !at.unfollowed || c.quorum(func(r *row) bool { return r.asOf >= at.askedAt && !r.blind })
 	switch {
 	case enough && c.catchesUp(p, l):
@@ -152,7 +153,7 @@ func (c *Chain) catchesUp(p *publisher, l *log) bool {
 	if h := &p.place.hole; h.seq != 0 {
 		return h.state == coming
 	}
-	return l.owes(l.top, l.top)
+	return l.owes(l.base, l.top)
 }
 
 // lacksRoomFor reports whether a key waits for its own blocks, and its share of the disk keeps them out.
@@ -171,9 +172,11 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 		}
 	}
 	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
-		// Of equals, the one that was saved last. This node's own is not known to be confirmed, and another node's may be.
+		// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
 		slices.Reverse(versions)
-		h := slices.MinFunc(versions, func(a, b *block.Header) int { return cmp.Compare(c.linked(l, a), c.linked(l, b)) })
+		h := slices.MinFunc(versions, func(a, b *block.Header) int {
+			return cmp.Or(cmp.Compare(c.linked(l, a), c.linked(l, b)), cmp.Compare(p.tip.votes(b), p.tip.votes(a)))
+		})
 		return h.Hash, h.Lineage()
 	}
 	for _, h := range []*block.Header{p.last, c.latest(l)} {

@@ -48,6 +48,8 @@ type Request struct {
 	// Shared says that the caller passes a block's second report on to all who wait for that block.
 	// The repeat of a pending block then gets none, and leaves nothing behind.
 	Shared bool
+	// Heard, if set, reports whether a caller has heard that the block which Number has named is confirmed.
+	Heard func() bool
 	// Number, if set, gives Seq or refuses the request. It is called off the event loop once the key's earlier
 	// requests are saved or refused, and again if the key's next number changes. latest may be nil.
 	Number func(hash ident.Hash, next uint64, latest *block.Header) (seq uint64, err error)
@@ -88,7 +90,8 @@ type draft struct {
 	next   uint64 // the key's next number when the header was made
 	asked  uint64 // the key's next number when Number was called
 
-	refused bool // the signer would not sign it as a restored block
+	probed  env.Time // see probesConfirmation
+	refused bool     // the signer would not sign it as a restored block
 }
 
 // publisher is one signing key.
@@ -101,16 +104,19 @@ type publisher struct {
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
 	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
 	place     place
+	tip       tipPoll
 	listed    bool // at the last change of the lists
 
 	pending   []*pending     // by sequence number
 	lately    []confirmation // of old blocks, within the last window, in order
 	confirmed store.Position // the highest block that this run has had confirmed
+	settled   []store.Range  // the numbers of all that it has had confirmed, in the order of that
 	// inherited is the highest number that was signed in an earlier run or on another node. Up to it,
 	// blocks may have been confirmed without this run's knowing.
 	inherited  uint64
 	topAtStart uint64          // the highest number in the store when this run began
 	objected   []*block.Header // see objections
+	shunned    []*block.Header // see shunnedBelow
 	replaced   []uint64        // the numbers at which a replacement is held, in order
 }
 
@@ -255,10 +261,11 @@ func (c *Chain) advance(p *publisher, d *draft) bool {
 		return true
 	}
 	all, l := &c.publishing, c.log(p.Key)
+	c.doubtTip(p, l)
 	switch {
 	case !c.mayNumber(p):
 		return c.hold(p, d)
-	case d.state == signed && d.next != l.top+1: // the key has signed elsewhere meanwhile
+	case d.state == signed && c.outdated(p, l, d):
 		d.state = coded
 	case d.state == signed && all.writing:
 		return false
@@ -367,7 +374,7 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, body *shred.Body, fres
 // accept reports a draft as on disk, and has it confirmed.
 func (c *Chain) accept(p *publisher, d *draft, h *block.Header) {
 	c.finish(p, Progress{Header: h})
-	if c.confirmedLongAgo(p, h) {
+	if c.confirmedLongAgo(p, h) || c.confirmedBeforeRival(p, d, h) {
 		d.report(Progress{Header: h, Confirmed: true})
 		return
 	}

@@ -22,6 +22,12 @@ func (p *publisher) noteReplacement(h *block.Header) {
 	}
 }
 
+// replacing reports whether a replacement of a number, or of an earlier one, is being saved. It can no longer be
+// refused, so the block that it replaces must not be confirmed.
+func (p *publisher) replacing(seq uint64) bool {
+	return len(p.drafts) > 0 && p.drafts[0].state == writing && p.drafts[0].header.Replaces && p.drafts[0].header.Seq <= seq
+}
+
 // bypassedBelow returns the highest number below seq at which the key's next block names a version that has
 // been replaced, or zero. Where it names the replacement, replicas need that like any predecessor.
 func (c *Chain) bypassedBelow(p *publisher, seq uint64) uint64 {
@@ -81,4 +87,17 @@ func (c *Chain) mayReplace(p *publisher, seq uint64) error {
 		return nil
 	}
 	return fmt.Errorf("%w: block %d may be confirmed, and no peer has rejected it", ErrNotReady, seq)
+}
+
+// probesConfirmation reports whether a draft that would replace another node's block waits for the receipts of the
+// key's last block. A standby has asked for none, and so does not know if the block is confirmed or rejected.
+func (c *Chain) probesConfirmation(p *publisher, l *log, d *draft) bool {
+	if !d.Replace || d.Seq <= c.confirmedThrough(p) || len(c.Store.Versions(l.key, d.Seq)) == 0 || c.isObjected(p, d.Seq) {
+		return false
+	}
+	if d.probed == 0 && len(p.pending) == 0 {
+		d.probed = c.Env.Now()
+		c.resumeUnconfirmed(p, l)
+	}
+	return d.probed != 0 && c.Env.Now()-d.probed < lastChase
 }

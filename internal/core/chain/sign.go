@@ -23,6 +23,10 @@ func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 		c.askNumber(p, l, d)
 		return false
 	}
+	if c.probesConfirmation(p, l, d) {
+		c.publishing.resume.Within(reviewEvery)
+		return c.hold(p, d)
+	}
 	h, seq, err := c.placeOf(p, l, d)
 	if err == nil && h == nil {
 		if c.uplinkBusy() {
@@ -133,6 +137,14 @@ func (c *Chain) placeOf(p *publisher, l *log, d *draft) (repeated *block.Header,
 		return nil, 0, ErrBusy
 	}
 	return nil, next, nil
+}
+
+// outdated reports whether a signed draft has to be numbered again. While its signer worked, the key may have signed
+// elsewhere, or the block that it replaces may have been confirmed or come back.
+func (c *Chain) outdated(p *publisher, l *log, d *draft) bool {
+	repeated, seq, err := c.placeOf(p, l, d)
+	prev, _ := c.linkAt(p, l, d.header.Seq-1)
+	return d.next != l.top+1 || prev != d.header.Prev || d.Replace && (err != nil || repeated != nil || seq != d.header.Seq)
 }
 
 // sign has a draft signed. An answer that comes too late is thrown away, so the node gives its number

@@ -54,6 +54,8 @@ type Record struct {
 type Objection struct {
 	Producer Producer
 	Blocks   []block.Ref
+	// Rivals are more such blocks, for whose numbers the sender holds another version.
+	Rivals []block.Ref
 }
 
 // Type implements Message.
@@ -91,4 +93,5 @@ func (m *Record) code(c *coder) {
 func (m *Objection) code(c *coder) {
 	u64(c, &m.Producer)
 	list(c, &m.Blocks, u64)
+	list(c, &m.Rivals, u64)
 }

@@ -165,6 +165,14 @@ func (b *Book) Confirmed() map[ident.Key]store.Position {
 	return confirmed
 }
 
+// HeardConfirmed reports whether a caller has heard that a block is confirmed.
+func (b *Book) HeardConfirmed(c Content, seq uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e, _ := b.find(c, seq)
+	return e.Told == Confirmed
+}
+
 // Number returns the number that a request stands for, an *AmbiguousError, or ErrUnseen. next is the key's next
 // number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
 // saved or given up before the following call.

@@ -1,0 +1,138 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+)
+
+// failedOver has a primary that saved a block while it was cut off, and a standby whose block of that number is confirmed.
+// Node 2 can sign with the key too. The partition has yet to heal.
+func failedOver(t *testing.T, label string) (w *world, primary, standby *node, failed *chain.Progress, confirmed chain.Request) {
+	w, primary, standby = sharedKey(t)
+	w.nodes[2].signers = standby.signers
+	w.nodes[2].restart(nil)
+	w.ready(w.nodes...)
+	for _, n := range w.nodes[1:] {
+		n.Validate = rejectBad
+	}
+	w.isolate(primary.index)
+	confirmed = chain.Request{Producer: primary.key, Seq: 2, Body: w.body(100)}
+	w.confirm(standby.submit(confirmed))
+	w.run(time.Second)
+	failed = primary.submit(chain.Request{Label: label, Body: w.body(100)})
+	return w, primary, standby, failed, confirmed
+}
+
+func TestAPublishRightAfterARivalErrorBuildsOnTheConfirmedBlock(t *testing.T) {
+	w, primary, _, failed, confirmed := failedOver(t, "")
+	w.isolate()
+	w.until(10*time.Second, "the publish fails", func() bool { return failed.Err != nil })
+	if next := primary.publish(100); next.Prev != crypto.Sum(confirmed.Body) {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestASecondStandbyBuildsOnTheConfirmedBlock(t *testing.T) {
+	w, primary, _, failed, confirmed := failedOver(t, "")
+	w.isolate()
+	w.spread(failed.Header)
+	if next := w.confirm(w.nodes[2].submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestTheRepeatOfAConfirmedPublishSucceedsThoughARivalHasComeSince(t *testing.T) {
+	w, primary, standby, failed, confirmed := failedOver(t, "")
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	w.isolate()
+	w.spread(failed.Header)
+	w.confirm(standby.submit(confirmed))
+}
+
+func TestAKeyGoesOnAboveItsRejectedRival(t *testing.T) {
+	w, primary, _, _, confirmed := failedOver(t, "bad")
+	third := primary.answer(w.body(100), 0)
+	w.isolate()
+	w.confirm(third)
+	primary.publish(100)
+	if p := primary.replace(confirmed.Seq); p.Err == nil {
+		t.Error("the confirmed number is replaced")
+	}
+}
+
+func TestAReplacementThatIsNotTakenBesideItsOriginalCanBeReplaced(t *testing.T) {
+	for _, verdict := range []chain.Verdict{chain.Reject, chain.NotYet} {
+		for _, first := range []string{"", "bad"} {
+			w, producer := judgedWorld(t, 5)
+			for _, n := range w.nodes[1:] {
+				n.alter = withoutReceipts
+				n.Validate = func(h *block.Header) chain.Verdict { return map[string]chain.Verdict{"bad": verdict}[h.Label] }
+			}
+			seq := producer.submit(chain.Request{Label: first, Body: w.body(100)}).Header.Seq
+			w.run(time.Second)
+			producer.submit(chain.Request{Seq: seq, Label: "bad", Body: w.body(100), Replace: true})
+			for _, n := range w.nodes[1:] {
+				n.alter = nil
+			}
+			w.until(20*time.Second, "the status names the replacement", func() bool { return len(producer.Status().Objected) > 0 })
+			w.confirm(producer.replace(seq))
+		}
+	}
+}
+
+func TestABlockIsNotBothConfirmedAndReplaced(t *testing.T) {
+	for name, slow := range map[string]func(*node){
+		"a slow signer": func(n *node) { n.signing = 4 * time.Second },
+		"a slow disk":   func(n *node) { n.sync = 4 * time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 5, 1)
+			producer := w.nodes[0]
+			outside, err := signer.New(&remote{PrivateKey: producer.private})
+			if err != nil {
+				t.Fatal(err)
+			}
+			producer.signers = []signer.Signer{outside}
+			for _, n := range w.nodes {
+				n.start()
+				n.alter = withoutReceipts
+			}
+			w.ready(w.nodes...)
+			original := producer.answer(w.body(100), 0)
+			w.spread(original.Header)
+			slow(producer)
+			w.clock.After(time.Second, func() {
+				for _, n := range w.nodes {
+					n.alter = nil
+				}
+			})
+			replacement := producer.replace(1)
+			w.run(15 * time.Second)
+			if original.Confirmed == replacement.Confirmed {
+				t.Errorf("the original gave %+v, and the replacement %+v", original, replacement)
+			}
+		})
+	}
+}
+
+func TestAStandbyReplacesABlockThatIsRejected(t *testing.T) {
+	for name, withoutJudge := range map[string]int{"but held by itself": 1, "but held by a plain relay": 2} {
+		t.Run(name, func(t *testing.T) {
+			w, primary, standby := sharedKey(t)
+			for _, n := range w.nodes[1:] {
+				if n.index != withoutJudge {
+					n.Validate = rejectBad
+				}
+			}
+			bad := primary.publishBad().Header
+			w.run(3 * time.Second)
+			primary.kill()
+			w.until(20*time.Second, "the standby knows of the block", func() bool { return standby.holds(bad) || len(standby.Status().Objected) > 0 })
+			w.confirm(standby.submit(chain.Request{Producer: primary.key, Seq: bad.Seq, Body: w.body(100), Replace: true}))
+		})
+	}
+}

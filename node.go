@@ -181,7 +181,8 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 		Bootstrap: names, Remembered: n.folder.remembered,
 		UpMbit: n.config.UpMbit, DownMbit: n.config.DownMbit, Checkpoint: n.config.checkpoint(), PeersLost: n.folder.peersLost,
 		Listen: n.addr, BehindSentries: len(n.config.Sentries) > 0, PrivatePeers: n.config.PrivatePeers,
-		Send: n.driver.Send, OnVote: n.ballots.feed.intake(n.driver.Env), JudgeVote: n.judgeVotes(),
+		Send: n.driver.Send, SendAside: func(d wire.Datagram) { udp.SendAside(n.addr.Addr(), d) },
+		OnVote: n.ballots.feed.intake(n.driver.Env), JudgeVote: n.judgeVotes(),
 		Strategy: striped.New, OnSaved: n.watch.saved, OnTimed: n.watch.timed, Confirmed: n.answers.Confirmed(),
 		RemovedLately: n.members.removedLately(time.Now()),
 	}

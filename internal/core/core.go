@@ -60,6 +60,8 @@ type Config struct {
 	Crypto           session.Crypto
 	// Send puts a datagram on the wire. It is called only from Flush.
 	Send func(wire.Datagram)
+	// SendAside sends a datagram from a new port. It may be nil.
+	SendAside func(wire.Datagram)
 	// OnVote and JudgeVote are Deliver and Judge of votes.Config.
 	OnVote     func(vote *wire.Vote, early bool)
 	JudgeVote  func(*wire.Vote) chain.Verdict
@@ -89,7 +91,7 @@ func New(c Config) *Node {
 	n.estimator = bandwidth.New(bandwidth.Config{Env: c.Env, UpMbit: c.UpMbit, DownMbit: c.DownMbit})
 	n.Uplink = uplink.New(uplink.Config{Env: c.Env, Estimator: n.estimator, Seal: n.seal, Emit: c.Send})
 	n.Overlay = overlay.New(overlay.Config{
-		Env: c.Env, Key: c.Key, Network: c.Network.Name, Crypto: c.Crypto, Uplink: n.Uplink,
+		Env: c.Env, Key: c.Key, Network: c.Network.Name, Crypto: c.Crypto, Uplink: n.Uplink, SendAside: c.SendAside,
 		Listen: c.Listen, BehindSentries: c.BehindSentries, PrivatePeers: c.PrivatePeers,
 		Bootstrap: addressesOf(c.Bootstrap), Remembered: remembered(c), Closed: n.forget,
 	})

@@ -19,7 +19,7 @@ just restarted. Dial-backs had that rule already.
 That left a node with an empty disk, which does not know that it has restarted. Its peers told it so only while their old session lasted (schedule 31143a). They now do for 45 s longer, and it then takes its entry back.
 
 Proof was scarce, since a joiner dialed its peers before their dial-backs came. It now holds its Finds for up to 0.3 s, and the oldest peer without proof is left to be called.
-The checker's allowance is gone. It now lets a reachable node that has no proof wait for one answer more, unless that is a bootstrap node.
+That was not enough: see [majority-without-proof-deadlock](majority-without-proof-deadlock.md). The checker's allowance is gone.
 
 ## Test
 
@@ -27,12 +27,10 @@ The checker's allowance is gone. It now lets a reachable node that has no proof 
 
 ## Other options, and wrong guesses
 
-Every reachable node cannot have proof. Of two nodes only the one that is called first learns anything, so beside one bootstrap node, one of two others has none (schedule 1273).
 Comparing the socket's address with the one that peers see would tell most homes apart, but not one behind a firewall, which is what the lab's NAT is.
 
 A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping and no peer that it meets has run all along, or if the caller is of an older release. Schedule 32503a shows the first, and is expected to fail. To such nodes the network looks new, so the only cure is to take no proof in a new network's first 45 s. A small one would then never have any. A store of an older release keeps its entry for up to an hour of running.
 
 ## Cost
 
-A reachable node without proof needs one answer more when it remembers an even number of others. In schedules of 5 to 7 nodes that was a third of the reachable nodes that are not bootstrap nodes, and from 11 nodes on 2%.
 A first join takes up to 0.3 s longer.

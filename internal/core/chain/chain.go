@@ -49,6 +49,8 @@ type Overlay interface {
 	Dialable(*peer.Peer) bool
 	// Untested reports whether the node has yet to end its first dial-back check.
 	Untested() bool
+	// Proven reports whether a datagram that no NAT would expect has reached the node.
+	Proven() bool
 	// Disproved reports whether a peer has contradicted the proof that the node is reachable.
 	Disproved() bool
 	// Proxied reports whether a peer has called through a proxy, which hides its address.

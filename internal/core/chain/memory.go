@@ -74,19 +74,19 @@ func (c *Chain) remembersOthers() bool {
 var SelfAddr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 
 // RemembersItself reports whether the node counts itself among the nodes that it remembers.
-func (c *Chain) RemembersItself() bool { return c.countsItself() || c.provenReachable() }
+func (c *Chain) RemembersItself() bool { return c.countsItself() }
 
-// provenReachable reports whether a stranger has reached the node, or the operator has listed it for others to dial
+// provenReachable reports whether the node has proof that it can be dialed, or the operator has listed it for others to dial
 // and no check has shown otherwise.
 func (c *Chain) provenReachable() bool {
-	return c.Table.Reachable() || c.Table.Dialable(nil) && c.isBootstrapNode()
+	return c.Table.Proven() || c.Table.Dialable(nil) && c.isBootstrapNode()
 }
 
-// countsItself reports whether the node is in its own memory, and has not found since that it cannot be dialed.
-// It enters its memory only with proof that it is reachable. That it asks to be dialed is none.
+// countsItself reports whether the node has proof that it is reachable, or had some that nothing has contradicted since.
+// That it asks to be dialed is no proof.
 func (c *Chain) countsItself() bool {
 	stands := (c.Table.Dialable(nil) || c.Table.Untested()) && !c.Table.Disproved()
-	return c.memory.self && (stands || c.provenReachable())
+	return c.provenReachable() || c.memory.self && stands
 }
 
 // recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.

@@ -297,6 +297,8 @@ func (n *node) Dialable(p *peer.Peer) bool {
 
 func (n *node) Proxied(*peer.Peer) bool { return n.proxied }
 
+func (n *node) Proven() bool { return n.Reachable() }
+
 func (n *node) Disproved() bool { return false }
 
 func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }

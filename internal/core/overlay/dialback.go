@@ -15,6 +15,8 @@ const (
 	scarce = 8
 	// checkCost is what a Check takes from a peer's allowance of requests.
 	checkCost = 5
+	// asidesPerSecond limits the dial-backs from new ports, over all peers. Each costs a socket.
+	asidesPerSecond = 50
 )
 
 // onCheck helps a peer to find out whether it is behind NAT.
@@ -25,6 +27,10 @@ func (o *Overlay) onCheck(from *contact, m *wire.Check) {
 	addr := from.dialAddr()
 	if m.Port != 0 && !from.advertised.proven {
 		addr = netip.AddrPortFrom(addr.Addr(), m.Port)
+	}
+	// In a small network there may be no stranger to ask.
+	if !from.Reachable && o.reach.asides.Take(o.env.Now(), 1, asidesPerSecond, 2*asidesPerSecond) {
+		o.sessions.DialBackAside(addr)
 	}
 	// If the asker has just restarted, only a peer that has not can tell whether it is a stranger to it.
 	now, old := o.env.Now(), 0

@@ -33,6 +33,7 @@ type testNet struct {
 	byAddr    map[netip.AddrPort]*testNode
 	bootstrap []netip.AddrPort
 	loss      float64
+	asides    bool // nodes can send from new ports, which no NAT lets in
 	tap       func(from *testNode, d wire.Datagram)
 	blocked   func(from, to *testNode) bool
 	lastSent  map[[2]netip.AddrPort]env.Time // by nodes behind NAT
@@ -114,6 +115,11 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 	config := Config{
 		Env: env.New(n.seed(), n.clock.Now(), time.Time{}, slog.New(slog.DiscardHandler), nil),
 		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered, Listen: node.addr,
+		SendAside: func(d wire.Datagram) {
+			if to := n.byAddr[d.Addr]; n.asides && to != nil && !to.nat {
+				n.carry(node, d)
+			}
+		},
 		Closed: func(p *peer.Peer) {
 			if closed[p] || !p.Gone {
 				n.t.Fatal("a peer was closed twice, or is not gone")

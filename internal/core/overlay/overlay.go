@@ -29,6 +29,8 @@ type Config struct {
 	Network string
 	Crypto  session.Crypto
 	Uplink  uplink.Sender
+	// SendAside is that of session.Config.
+	SendAside func(wire.Datagram)
 	// Bootstrap is tried for as long as the node runs, and may hold the node's own address.
 	Bootstrap []netip.AddrPort
 	// BehindSentries makes the bootstrap addresses the only peers that the node ever has.
@@ -91,7 +93,7 @@ func New(c Config) *Overlay {
 	o.claims.Flags = flagIf(c.BehindSentries, wire.Private)
 	o.claims.Run = uint16(e.Rand.Uint32())
 	o.sessions = session.New(session.Config{
-		Env: e, Key: c.Key, Network: c.Network, Crypto: c.Crypto, Host: host{o}, JustRestarted: o.justRestarted,
+		Env: e, Key: c.Key, Network: c.Network, Crypto: c.Crypto, Host: host{o}, JustRestarted: o.justRestarted, SendAside: c.SendAside,
 		Send: func(d wire.Datagram) bool { return o.uplink.SendRaw(d) },
 	})
 	o.table.timer = e.NewTimer(o.plan)

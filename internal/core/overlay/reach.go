@@ -46,6 +46,9 @@ type reachability struct {
 	failedOnce     bool          // one has failed by more than a lost packet
 
 	headStart headStart
+	// openTo is the widest scope from which a peer's other port has reached the node.
+	openTo session.Scope
+	asides env.Bucket // the dial-backs that this node sends from other ports
 
 	check    check
 	failures int
@@ -68,6 +71,10 @@ type check struct {
 func (h host) Visited(from netip.AddrPort, how session.Visit) {
 	r := &h.reach
 	if r.scope == session.Public && session.ScopeOf(from) != session.Public || h.behindSentries {
+		return
+	}
+	if how == session.AsideDialBack {
+		r.openTo = max(r.openTo, session.ScopeOf(from))
 		return
 	}
 	if how == session.KnownDialBack {
@@ -122,8 +129,15 @@ func (o *Overlay) Untested() bool {
 	return o.reach.state == ReachUnknown && !o.reach.checked && !o.behindSentries
 }
 
+// Proven reports whether a stranger has reached the node, or else a peer has from a new port and no check has clearly failed.
+// The second is too weak for a claim of Reachable, since some NATs let in every port of a host that was sent to.
+func (o *Overlay) Proven() bool {
+	r := &o.reach
+	return o.Reachable() || r.state == ReachUnknown && !r.failedOnce && r.openTo != session.Unusable && r.openTo >= r.scope
+}
+
 // Disproved reports whether a peer has said that the node's last run was not reachable, and no proof has come since.
-func (o *Overlay) Disproved() bool { return o.reach.wasUnreachable && !o.Reachable() }
+func (o *Overlay) Disproved() bool { return o.reach.wasUnreachable && !o.Proven() }
 
 // presumeReachable takes the word of the operator, or of the last run, that the node's address is open.
 func (o *Overlay) presumeReachable() {

@@ -73,3 +73,16 @@ func TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded(t *testing.T) {
 		t.Error("it takes itself for a new node")
 	}
 }
+
+func TestANodeGetsProofThoughNoStrangerIsLeft(t *testing.T) {
+	for _, nat := range []bool{false, true} {
+		n := newNet(t)
+		n.asides = true
+		n.found(1)
+		node := n.add(nat).start(n.bootstrap...)
+		n.run(2 * time.Second)
+		if node.Proven() == nat || node.Reachable() {
+			t.Errorf("with NAT %v, proven is %v and reachable %v", nat, node.Proven(), node.Reachable())
+		}
+	}
+}

@@ -79,7 +79,6 @@ func TestOnlyAQuorumMakesANodeReady(t *testing.T) {
 		{"four", heard(everyone, false, 0, 1, 2), early},
 		{"two of three, itself included", heard(stored(0, 1), false, 0), nil},
 		{"which it may not be behind NAT", with(func(w *world) { w.plan.Nodes[5].NAT = true }, heard(stored(0, 1), false, 0)), early},
-		{"nor without proof that it is reachable", heard(record.Memory{Store: []int{0, 1}}, false, 0), early},
 		{"most of the peers file, with no store", heard(record.Memory{File: []int{1, 3, 4}}, false, 3, 4), nil},
 		{"or with one that names others", heard(record.Memory{Store: []int{0, 1}, File: []int{1, 3, 4}}, false, 3, 4), early},
 		{"with no memory, the bootstrap node", heard(stored(), false, bootstrap), nil},

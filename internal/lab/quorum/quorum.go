@@ -45,10 +45,8 @@ func (r *Rules) For(node int, memory record.Memory) Rule {
 	if r.confirmations == 1 || r.confirmations == 2 {
 		rule.ReadyPeers = r.confirmations
 	}
-	// A node behind NAT never counts itself. Any other does once it has proof of that, which it keeps in its memory.
-	// A bootstrap node needs none.
 	spec := r.plan.Nodes[node]
-	countsItself := !spec.NAT && (spec.Bootstrap || memory.Self)
+	countsItself := !spec.NAT
 	if others == 0 {
 		rule.Members = slices.DeleteFunc(slices.Clone(r.bootstrap), func(i int) bool { return i == node })
 		others, rule.ByName = len(rule.Members), true

@@ -22,8 +22,9 @@ type Listener struct {
 	Self int
 	// Node returns the node at an address, as Self sees it.
 	Node func(netip.AddrPort) (node int, known bool)
-	// Owner returns the node with a key, or -1. It may be nil where no node moves.
+	// Owner returns the node with a key, or -1, and Key is its inverse. Both may be nil where no node moves.
 	Owner  func(ident.Key) int
+	Key    func(node int) ident.Key
 	Now    func() time.Duration
 	Report func(Heard)
 
@@ -303,11 +304,16 @@ func (l *Listener) noteWhileUnready(from *correspondent, arrived Arrived, m wire
 	case *wire.Nodes:
 		for _, contact := range m.Contacts {
 			node, known := l.Node(contact.Addr)
-			if known && node != l.Self && isNew(l.wait.referred, node) {
+			if known && node != l.Self && !l.namesAnother(contact, node) && isNew(l.wait.referred, node) {
 				l.Report(Heard{Referrals: []Referral{{arrived, node}}})
 			}
 		}
 	}
+}
+
+// namesAnother reports whether a referral is of a node that has left its address to the given one.
+func (l *Listener) namesAnother(referral wire.Contact, there int) bool {
+	return l.Key != nil && referral.Top != 0 && referral.Top != l.Key(there).ID().Top()
 }
 
 func (l *Listener) noteMention(arrived Arrived, ref block.Ref) {

@@ -17,10 +17,12 @@ import (
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/lab/classic"
 	"github.com/larkcast/larkcast/internal/lab/clock"
+	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/shaper"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/service/daemon"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -37,6 +39,7 @@ type child struct {
 	disk    syncTimer
 	// listener reports at once, so that a kill loses nothing that the node has acted on.
 	listener record.Listener
+	places   []link.Place
 
 	measuring bool
 	cpu       time.Duration // at the last report
@@ -109,6 +112,7 @@ func newChild(s *setup, reports io.Writer) *child {
 		Topology: s.Topology, Node: s.Node, Directory: newDirectory(s.Layout),
 		Run: uint32(s.Zero.UnixMicro()), Now: c.clock.Now, MaxPacket: s.MaxPacket,
 	})
+	c.places = s.Topology.Places
 	c.listener = record.Listener{
 		Self: s.Node, Node: s.Topology.Finder(newDirectory(s.Layout), s.Node), Now: c.clock.Now,
 		Report: func(heard record.Heard) { c.send(report{Heard: &heard}) },
@@ -139,6 +143,12 @@ func (c *child) NewCore(config core.Config) *core.Node {
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, c.noteHanded)
 	config.Crypto = c.filter.Crypto(config.Crypto)
+	// The links are emulated on the node's own port. No NAT would let a datagram from another one in.
+	config.SendAside = func(d wire.Datagram) {
+		if to, known := c.listener.Node(d.Addr); known && !c.places[to].NAT {
+			config.Send(d)
+		}
+	}
 	n := c.listener.NewCore(config, config.Remembered)
 	misbehave.Intercept(n.Uplink, c.filter.Intercept)
 	return n

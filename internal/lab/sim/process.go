@@ -93,6 +93,7 @@ func (h *host) boot() {
 		Env: p.env, Key: node.Private, Network: h.network(),
 		Listen: h.directory.Address(h.index), Bootstrap: p.resolve(), Remembered: h.disk.peers,
 		UpMbit: node.UpMbit, DownMbit: node.DownMbit, Store: p.store, Suite: w.suite, Crypto: metered{p.filter.Crypto(w.crypto), p}, Send: p.send,
+		SendAside: p.sendAside,
 		OnVote: func(v *wire.Vote, early bool) {
 			p.spend(voteCost)
 			if early {
@@ -137,6 +138,7 @@ func (h *host) listener() *record.Listener {
 	return &record.Listener{
 		Self: h.index, Now: func() time.Duration { return h.now },
 		Node: func(address netip.AddrPort) (int, bool) { return w.topology.Finder(h.directory, h.index)(address) },
+		Key:  func(node int) ident.Key { return w.plan.Nodes[node].Key },
 		Owner: func(key ident.Key) int {
 			return slices.IndexFunc(w.plan.Nodes, func(n plan.Node) bool { return n.Key == key })
 		},

@@ -19,7 +19,12 @@ type outgoing struct {
 }
 
 // send is the core's way out.
-func (p *process) send(d wire.Datagram) {
+func (p *process) send(d wire.Datagram) { p.sendFrom(d, false) }
+
+// sendAside sends from a port for which no NAT has a mapping.
+func (p *process) sendAside(d wire.Datagram) { p.sendFrom(d, true) }
+
+func (p *process) sendFrom(d wire.Datagram, newPort bool) {
 	h := p.host
 	message := p.sealed
 	p.sealed = nil
@@ -40,6 +45,7 @@ func (p *process) send(d wire.Datagram) {
 		h.countSend(message)
 	}
 	out := outgoing{packet{content: standin.Pack(&d), from: int32(h.index), size: int32(d.Size)}, h.last, d.Tag}
+	out.to.Unmapped = out.to.Unmapped || newPort && h.world.plan.Nodes[out.to.Node].NAT
 	if !p.scheduled() {
 		h.transmit(p.busy, &out)
 		return

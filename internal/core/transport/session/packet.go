@@ -71,6 +71,9 @@ const flagPublic = 1
 // flagVouched in a dial-back's index says that the sender vouches that it is a stranger.
 const flagVouched = 1
 
+// flagAside in a dial-back's index says that it left from a port to which nobody has sent.
+const flagAside = 2
+
 // leastSize is the length of each kind of datagram. A later release may send longer ones.
 var leastSize = map[kind]int{
 	kindHello: helloSize, kindWelcome: welcomeSize, kindFinish: finishSize, kindData: Envelope + 1,

@@ -51,6 +51,7 @@ const (
 	UnvouchedDialBack              // from a stranger, to which an earlier run may have sent
 	StrangerDialBack               // from a stranger that, in its present run, has not heard from this address
 	StrangerHello                  // from such a stranger, which was told that this address is open
+	AsideDialBack                  // from a peer's other port, which only a NAT that ignores ports lets in
 )
 
 // Session is the state kept for one peer.
@@ -85,6 +86,8 @@ type Config struct {
 	Host    Host
 	// Send queues a datagram that is not data, and may keep its bytes.
 	Send func(wire.Datagram) bool
+	// SendAside sends a datagram from a new port. It is nil if the host cannot.
+	SendAside func(wire.Datagram)
 	// JustRestarted reports whether NATs may still hold mappings for an earlier run of this node. Nil means never.
 	JustRestarted func() bool
 }
@@ -97,6 +100,7 @@ type Layer struct {
 	abilities wire.Abilities
 	host      Host
 	send      func(wire.Datagram) bool
+	sendAside func(wire.Datagram)
 
 	keys          map[uint32]*keys
 	dials         map[netip.AddrPort]*dial
@@ -112,7 +116,7 @@ type Layer struct {
 // New returns a Layer with no sessions.
 func New(c Config) *Layer {
 	l := &Layer{
-		env: c.Env, self: ident.KeyOf(c.Key), host: c.Host, justRestarted: c.JustRestarted, send: c.Send, abilities: wire.Own(),
+		env: c.Env, self: ident.KeyOf(c.Key), host: c.Host, justRestarted: c.JustRestarted, send: c.Send, sendAside: c.SendAside, abilities: wire.Own(),
 		identity: c.Crypto.Identity(c.Key, prologue(c.Network), c.Env.Entropy),
 		keys:     map[uint32]*keys{}, dials: map[netip.AddrPort]*dial{},
 	}
@@ -191,7 +195,7 @@ func (l *Layer) onPacket(from netip.AddrPort, packet []byte, waited time.Duratio
 	case kindReset:
 		l.onReset(from, index(packet))
 	case kindDialBack:
-		l.onDialBack(from, index(packet)&flagVouched != 0)
+		l.onDialBack(from, index(packet))
 	}
 }
 
@@ -262,16 +266,26 @@ func (l *Layer) DialBack(addr netip.AddrPort, vouch bool) bool {
 	return l.sendPacket(addr, newPacket(kindDialBack, stranger, prefixSize))
 }
 
+// DialBackAside is DialBack for a node that has a session with this one. It leaves from a new port.
+func (l *Layer) DialBackAside(addr netip.AddrPort) {
+	if l.sendAside != nil {
+		packet := newPacket(kindDialBack, flagAside, prefixSize)
+		l.sendAside(wire.Datagram{Addr: addr, Local: l.sourceFor(addr), Size: len(packet), Bytes: packet})
+	}
+}
+
 // isStrangerAt reports whether, as far as this node knows, no NAT at an address has a mapping that would let it in.
 func (l *Layer) isStrangerAt(addr netip.AddrPort) bool {
 	return !l.recent.has(addr) && (l.justRestarted == nil || !l.justRestarted())
 }
 
-func (l *Layer) onDialBack(from netip.AddrPort, vouched bool) {
+func (l *Layer) onDialBack(from netip.AddrPort, flags uint32) {
 	switch {
+	case flags&(flagAside|flagVouched) == flagAside:
+		l.host.Visited(from, AsideDialBack)
 	case l.recent.has(from):
 		l.visited(from, KnownDialBack)
-	case vouched:
+	case flags&flagVouched != 0:
 		l.visited(from, StrangerDialBack)
 	default:
 		l.visited(from, UnvouchedDialBack)

@@ -29,7 +29,7 @@ That was not enough: see [majority-without-proof-deadlock](majority-without-proo
 
 Comparing the socket's address with the one that peers see would tell most homes apart, but not one behind a firewall, which is what the lab's NAT is.
 
-A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping and no peer that it meets has run all along, or if the caller is of an older release. Schedule 32503a shows the first, and is expected to fail. To such nodes the network looks new, so the only cure is to take no proof in a new network's first 45 s. A small one would then never have any. A store of an older release keeps its entry for up to an hour of running.
+A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping and no peer that it meets has run all along, or if the caller is of an older release. Schedule 32503a shows the first, and is expected to fail. Not tried: taking only the dial-back from a new port as proof, which peers of an older release cannot give. A store of an older release keeps its entry for up to an hour of running.
 
 ## Cost
 

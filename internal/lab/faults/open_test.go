@@ -20,32 +20,23 @@ var openSchedules = map[string]check.Kind{
 	// a holder of the whole block is asked for the gaps in a stripe.
 	"210200f": check.Slow,
 	"50379f":  check.Slow,
-	// A downlink falls from 1 Gbit/s to 2 Mbit/s. For 7 s the node asks for five times what it carries, and loses most.
-	"99300897f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
 	// A producer corrupts its own blocks, so nobody gets them. One that it pushes during a start is given 5 s of its own.
 	"99100468": check.Slow,
-	"2598":     check.Slow,
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
 	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
 	"99300038f": check.Slow,
-	// A node finds a block damaged, and is unready for it. Live blocks fill its link, so it needs 12 s to fetch
-	// that one again. The checker allows for only the last 10 s.
-	"3005f": check.Slow,
 	// Under a tight rate limit a standby signs later slots, and takes the key's turns from one that waits on the other node.
 	"139h": check.Slow,
 	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
 	// claims that come after the wait for answers get 5 s of their own. That ends 84 ms too late.
 	"569h": check.Slow,
-	// A standby corrupts its own blocks, and an honest peer's answer does not count while it names one. The node has no
-	// proof that it is reachable, so it needs that answer.
+	// A standby corrupts its own blocks, and an honest peer's answer does not count while it names one. Not traced further.
 	"2034": check.Slow,
 	// After a heal a node still lacks two old blocks, which most peers have only just fetched. It cannot tell that
 	// from blocks that the network has held all along, and is unready for 0.1 s.
 	"17790fb": check.Slow,
-	// A partition has cut off the producer and two relays. They spend the mean within a round trip, before they can tell.
-	"1300": check.Flood,
 	// Seven of eight nodes lose their disks at once. One behind NAT takes what its last run's mappings let in for proof, and counts itself.
 	"32503a": check.Wrong,
 	// A node has moved and lost its disk, and reaches no bootstrap node. The checker takes some peer to know its new address.

@@ -278,7 +278,7 @@ func (cs *carriers) askWitnesses(p *parcel) {
 		among = cs.relay.crews.self.Bucket(0)
 	}
 	weight := func(witness *peer.Peer) float64 {
-		if !cs.relay.downlinks.keepsUp(witness) { // it lacks votes whatever the carrier does
+		if !cs.relay.downlinks.keepsUp(witness) || cs.outbox.paths.declines(witness) { // it lacks votes whatever the carrier does
 			return 0
 		}
 		return pollWeight(witness)

@@ -191,6 +191,9 @@ func (h *handoffs) answered(from *peer.Peer, m *wire.VoteAck) {
 		if j := h.pending[seq]; j != nil {
 			if from == j.To() {
 				j.left = 0
+				if j.own != nil {
+					j.own.outbox.paths.declined(from)
+				}
 			}
 			j.Decline(from)
 		}

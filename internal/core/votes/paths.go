@@ -16,6 +16,8 @@ type paths struct {
 type path struct {
 	acked, missed fading // handoffs
 	lossyUntil    env.Time
+	// decliningUntil is a window after it last declined some, unless it has taken others since.
+	decliningUntil env.Time
 }
 
 func (ps *paths) to(p *peer.Peer) *path {
@@ -30,7 +32,19 @@ func (ps *paths) to(p *peer.Peer) *path {
 	return fresh
 }
 
-func (ps *paths) acked(p *peer.Peer) { ps.to(p).acked.add(ps.env.Now(), 1) }
+func (ps *paths) acked(p *peer.Peer) {
+	path := ps.to(p)
+	path.acked.add(ps.env.Now(), 1)
+	path.decliningUntil = 0
+}
+
+func (ps *paths) declined(p *peer.Peer) { ps.to(p).decliningUntil = ps.env.Now() + Window }
+
+// declines reports whether a peer takes none of the node's votes, as when it does not list their voter.
+func (ps *paths) declines(p *peer.Peer) bool {
+	path := ps.byPeer[p]
+	return path != nil && ps.env.Now() < path.decliningUntil
+}
 
 func (ps *paths) missed(p *peer.Peer) {
 	now, path := ps.env.Now(), ps.to(p)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 // cutUpstream leaves a sentry in touch with its private peer alone. Its chain finds that it is cut off.
@@ -139,5 +141,18 @@ func TestAValidatorWithAnotherSentryLosesNothing(t *testing.T) {
 	w.expect(w.nodes[2:], taken, 1)
 	if counted := validator.counted("drop_vote_not_spread"); refused+counted > 0 {
 		t.Errorf("%d casts were refused, and %d counted as not spread", refused, counted)
+	}
+}
+
+func TestASentryThatDoesNotListAVoterIsNoWitnessAgainstTheOther(t *testing.T) {
+	w := newWorld(t, 6, 0)
+	validator, blind := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:3])
+	blind.do(func() { blind.SetNetwork(network.New("test", 3, nil, []ident.Key{blind.self})) })
+	cast := w.vote(w.nodes[:1], 20, 20*time.Second)
+	w.run(2 * Window)
+	w.expect(w.nodes[2:], cast, 1)
+	if counted := validator.counted("drop_vote_not_spread"); counted > 0 {
+		t.Errorf("%d of %d votes are counted as not spread", counted, len(cast))
 	}
 }

@@ -175,7 +175,7 @@ func (c *Chain) againstBase(l *log, v baseVotes) (against int, settled bool) {
 	// With a later block, the next was published. Those who never saw it are only behind too, unless it is too young
 	// to have expired. A key's own node and its sentries cannot wait for a later block: none is signed until they decide.
 	if l.beyond > 0 || c.tracks(l.key) {
-		if l.grew > c.readiness.awake && c.inWindow(l, l.through) { // ages leave out downtime
+		if l.grew > c.readiness.awake && c.publishedInWindow(l, l.through) {
 			return v.unseen, true
 		}
 		return 0, true
@@ -190,6 +190,14 @@ func (c *Chain) againstBase(l *log, v baseVotes) (against int, settled bool) {
 		return v.unseen, c.heardAll(l)
 	}
 	return v.unseen, true
+}
+
+// publishedInWindow is inWindow with the downtime that ages leave out, of this node and of those that it has the block from.
+func (c *Chain) publishedInWindow(l *log, seq uint64) bool {
+	return slices.ContainsFunc(c.Store.Versions(l.key, seq), func(h *block.Header) bool {
+		published, _ := c.publishedHeld(h)
+		return c.Env.Now()-published <= c.Store.Window()
+	})
 }
 
 // nextSigned reports whether such a header has shown that the next block was signed.

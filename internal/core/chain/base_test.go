@@ -167,3 +167,22 @@ func TestABaseMovesThoughPeersHaveAHoleThere(t *testing.T) {
 		w.confirm(producer.replace(expired.Seq + 1))
 	}
 }
+
+func TestOldBlocksFromANodeThatWasDownDoNotHideThatLaterOnesHaveExpired(t *testing.T) {
+	w := newWorld(t, 11, 1)
+	producer, down, reader := w.nodes[0], w.nodes[4], w.nodes[10]
+	w.isolate(0, 1, 2, 3, 4)
+	producer.publish(100)
+	w.run(time.Second)
+	down.kill()
+	producer.publish(100)
+	w.run(retention + time.Minute)
+	producer.publish(100)
+	w.isolate(0, 1, 2, 3)
+	down.restart(nil)
+	w.until(time.Minute, "it has the first block", func() bool { return reader.Store.Head(producer.key) == 1 })
+	w.isolate()
+	w.redial()
+	f := stream.Follow(reader.Store, nil)
+	w.until(time.Minute, "the stream has a gap", func() bool { return slices.ContainsFunc(events(f), isGap) })
+}

@@ -160,6 +160,7 @@ func (r *retentionRun) step(n *node) {
 		}
 	case "full disk":
 		a.full = true
+		r.evicted = r.evicted || !r.network.IsProducer(r.nodes[1].key)
 		n.disk.SetCapacity(n.disk.Used() + 1)
 	case "cut":
 		a.cut = true
@@ -243,6 +244,7 @@ func (r *retentionRun) toggleListing(how string) {
 	}
 	key := r.nodes[1].key
 	removing := r.network.IsProducer(key)
+	r.evicted = r.evicted || slices.ContainsFunc(r.apps, func(a *application) bool { return a.full })
 	if removing && how == "evict" {
 		r.evicted = true
 		for _, n := range r.nodes[retentionSentry : retentionNodes-1] {
@@ -262,9 +264,15 @@ func (r *retentionRun) toggleListing(how string) {
 	}
 }
 
+// witnessed reports whether as many replicas of a block are in reach as confirm one. A removed key's block needs that.
+func (r *retentionRun) witnessed(h *block.Header) bool {
+	replicas := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.key == h.Producer || !r.settled(n) || !n.holds(h) })
+	return len(replicas) >= r.network.Confirmations
+}
+
 // owed reports whether a node has to hold a block of the window.
 func (r *retentionRun) owed(n *node, h *block.Header) bool {
-	taken := r.network.IsProducer(h.Producer) || len(r.network.Former) > 0 && !r.evicted
+	taken := r.network.IsProducer(h.Producer) || len(r.network.Former) > 0 && !r.evicted && r.witnessed(h)
 	return taken && h.Seq > r.apps[n.index].checkpoint.At(h.Producer).Seq
 }
 

@@ -80,6 +80,10 @@ func TestAReplacementThatIsNotTakenBesideItsOriginalCanBeReplaced(t *testing.T) 
 			}
 			w.until(20*time.Second, "the status names the replacement", func() bool { return len(producer.Status().Objected) > 0 })
 			w.confirm(producer.replace(seq))
+			w.run(5 * time.Second)
+			if declined := w.nodes[1].Status().Declined; len(declined) > 0 {
+				t.Errorf("a stream is said to wait at block %d, which it has passed", declined[0].Header.Seq)
+			}
 		}
 	}
 }

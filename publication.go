@@ -21,6 +21,7 @@ type Publication struct {
 
 	node      *Node
 	forwarded bool
+	attempt   answers.Attempt
 
 	saved   chan struct{} // closed once either header and BlockID are set, or refusal is
 	header  *block.Header
@@ -43,9 +44,13 @@ func (p *Publication) advance(step chain.Progress) {
 		delete(p.node.outcomes, p.header.Ref())
 	case step.Err != nil:
 		p.refusal = translate(step.Err)
+		if !errors.Is(p.refusal, ErrUnknownOutcome) {
+			p.attempt.Refused()
+		}
 		close(p.saved)
 	default:
 		p.header, p.BlockID = step.Header, idOf(step.Header)
+		p.attempt.Saved()
 		ref := p.header.Ref()
 		if p.node.outcomes[ref] == nil {
 			p.node.outcomes[ref] = &outcome{decided: make(chan struct{})}

@@ -107,7 +107,7 @@ func (n *Node) submit(ctx context.Context, d Draft) (*Publication, error) {
 		return nil, err
 	}
 	p := &Publication{node: n, forwarded: d.Forwarded, saved: make(chan struct{})}
-	request := n.requestOf(d)
+	request := n.requestOf(d, &p.attempt)
 	request.Gone = func() bool { return ctx.Err() != nil }
 	if err := n.driver.Do(func() { n.core.Publish(request, p.advance) }); err != nil {
 		return nil, err
@@ -118,6 +118,7 @@ func (n *Node) submit(ctx context.Context, d Draft) (*Publication, error) {
 	if err := n.await(ctx, p.saved); err != nil {
 		return nil, fmt.Errorf("%w before the block was saved, which it may still be", err)
 	}
+	n.answers.Settle(request.Producer, &p.attempt)
 	if errors.Is(p.refusal, chain.ErrWithdrawn) && ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: %w", ctx.Err(), p.refusal)
 	}
@@ -128,10 +129,11 @@ func (n *Node) submit(ctx context.Context, d Draft) (*Publication, error) {
 }
 
 // requestOf returns what the core is asked for a draft. It shares no memory with the draft.
-func (n *Node) requestOf(d Draft) chain.Request {
+func (n *Node) requestOf(d Draft, attempt *answers.Attempt) chain.Request {
 	producer := cmp.Or(d.Producer, n.key)
 	asked := answers.Request{Content: answers.Content{Producer: producer, Label: d.Label}, Seq: d.Seq, ID: d.RequestID, Retry: d.Retry}
 	heard := false
+	asked.Attempt = attempt
 	return chain.Request{
 		Heard:    func() bool { return heard },
 		Producer: producer, Label: d.Label, Body: bytes.Clone(d.Body), Replace: d.Replace, Shared: true, Patience: d.Patience,

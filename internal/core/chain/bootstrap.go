@@ -116,8 +116,9 @@ func (c *Chain) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
 // of another listed node, as within one name. Those that outnumber the others are nodes of their own.
 func (c *Chain) mostBootstrap(has func(*row) bool) bool {
 	usable, otherFamily, answered := 0, 0, 0
-	for _, hosts := range c.bootstrapHosts() {
-		if c.inOtherFamily(hosts) {
+	everybody := c.bootstrapHosts()
+	for _, hosts := range everybody {
+		if c.inOtherFamily(hosts) && !c.familyAnswers(hosts, everybody) {
 			otherFamily += hosts.size()
 			continue
 		}
@@ -139,6 +140,23 @@ func (c *Chain) inOtherFamily(hosts bootstrapHosts) bool {
 		}
 	}
 	return len(hosts) > 0 && len(hosts.keys()) == 0
+}
+
+// familyAnswers reports whether another node has answered at a bootstrap address of the same family as one of some hosts.
+// The machine has then gained an address since the names were resolved.
+func (c *Chain) familyAnswers(hosts bootstrapHosts, everybody []bootstrapHosts) bool {
+	isFour := map[bool]bool{}
+	for addr := range hosts {
+		isFour[addr.Addr().Is4()] = true
+	}
+	for _, others := range everybody {
+		for addr, key := range others {
+			if isFour[addr.Addr().Is4()] && key != c.self && key != (ident.Key{}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // noOtherBootstrap reports whether no bootstrap node but this one is configured.

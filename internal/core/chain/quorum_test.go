@@ -190,17 +190,18 @@ func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
 		names names
 		ready bool
 	}{
-		"two names do not resolve":          {names{{Others: at(reached, 1)}, {}, {}}, false},
-		"one of three has both families":    {names{{Others: both}, {Others: at(other, 2)}, {Others: at(other, 3)}}, false},
-		"one name for three nodes":          {names{{Others: at(reached, 1, 2, 3)}}, false},
-		"two names for one of two":          {chain.BootstrapAt(at(reached, 1, 1, 2)...), false},
-		"two of three, each listed twice":   {literals([]uint16{0, 1, 2}, 0, 1, 2), true},
-		"one of three, each listed twice":   {literals([]uint16{1, 2, 3}, 1, 2, 3), false},
-		"two of three in the other family":  {literals([]uint16{1}, 2, 3), false},
-		"half, where it uses both families": {chain.BootstrapAt(append(at(reached, 1), at(other, 2)...)...), false},
-		"one with both families":            {names{{Others: both}}, true},
-		"one by name and by address":        {names{{Others: both}, {Others: at(other, 1)}}, true},
-		"itself and one of two more":        {names{{Own: at(reached, 0)}, {Others: at(reached, 1)}, {}}, true},
+		"two names do not resolve":               {names{{Others: at(reached, 1)}, {}, {}}, false},
+		"one of three has both families":         {names{{Others: both}, {Others: at(other, 2)}, {Others: at(other, 3)}}, false},
+		"one name for three nodes":               {names{{Others: at(reached, 1, 2, 3)}}, false},
+		"two names for one of two":               {chain.BootstrapAt(at(reached, 1, 1, 2)...), false},
+		"two of three, each listed twice":        {literals([]uint16{0, 1, 2}, 0, 1, 2), true},
+		"one of three, each listed twice":        {literals([]uint16{1, 2, 3}, 1, 2, 3), false},
+		"two of three in the other family":       {literals([]uint16{1}, 2, 3), false},
+		"one of two, in a family that came late": {names{{Others: at(reached, 1), OtherFamily: true}, {Others: at(reached, 2), OtherFamily: true}}, false},
+		"half, where it uses both families":      {chain.BootstrapAt(append(at(reached, 1), at(other, 2)...)...), false},
+		"one with both families":                 {names{{Others: both}}, true},
+		"one by name and by address":             {names{{Others: both}, {Others: at(other, 1)}}, true},
+		"itself and one of two more":             {names{{Own: at(reached, 0)}, {Others: at(reached, 1)}, {}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := idleWorld(t, 4, 1)

@@ -127,12 +127,13 @@ func (r *Resolver) isSelf(a netip.AddrPort, local []netip.Addr) bool {
 }
 
 // usesFamilyOf reports whether the node may have an address from which to send to an IP address. Every machine
-// has loopback and link-local addresses of both families, so those say nothing about a wider one.
+// has loopback and link-local addresses of both families, so those say nothing about a wider one. A machine that has
+// no others is still waiting for its network.
 func (r *Resolver) usesFamilyOf(to netip.Addr, local []netip.Addr) bool {
 	if own := r.Self.Addr(); !own.IsUnspecified() {
 		return own.Unmap().Is4() == to.Is4()
 	}
-	if len(local) == 0 || !to.IsGlobalUnicast() {
+	if !slices.ContainsFunc(local, netip.Addr.IsGlobalUnicast) || !to.IsGlobalUnicast() {
 		return true
 	}
 	return slices.ContainsFunc(local, func(from netip.Addr) bool { return from.IsGlobalUnicast() && from.Is4() == to.Is4() })

@@ -66,6 +66,7 @@ func TestANameIsMarkedIfTheNodeDoesNotUseItsFamily(t *testing.T) {
 		"it listens on IPv6":        {"[2001:db8::9]:1", []string{"192.0.2.9", "2001:db8::9"}, true, false},
 		"it has both":               {"[::]:1", []string{"10.0.0.9", "2001:db8::9"}, false, false},
 		"it has no IPv6 to use":     {"[::]:1", []string{"10.0.0.9", "::1", "fe80::9"}, false, true},
+		"it has no address yet":     {"[::]:1", []string{"127.0.0.1", "::1"}, false, false},
 		"its addresses are unknown": {"[::]:1", nil, false, false},
 	} {
 		r := Resolver{Self: netip.MustParseAddrPort(c.listen), Lookup: net.DefaultResolver.LookupNetIP, Interfaces: interfaces(c.local...)}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -77,6 +78,8 @@ type Request struct {
 	Retry bool
 	// Unused is the new number that this very request was given before, and lost to another node, or zero.
 	Unused uint64
+	// Attempt, unless it is nil, will tell what has become of a new number.
+	Attempt *Attempt
 }
 
 // entry is one number of a content. It is made before the block is signed, so the block may not exist.
@@ -86,6 +89,8 @@ type entry struct {
 	// Witnessed says that the book saw the request that made the block. Request is its ID, if it had one.
 	Witnessed bool   `json:"witnessed,omitempty"`
 	Request   string `json:"request,omitempty"`
+	// Unsaved says that the request's block was not yet known to be on this node's disk.
+	Unsaved bool `json:"unsaved,omitempty"`
 	// Made is when the entry was, in seconds since 1970, or 0 if that is not known.
 	Made int64 `json:"made,omitempty"`
 }
@@ -104,6 +109,7 @@ type progress struct {
 	serial    uint64         // of the store: every block that it had saved by then has an entry
 	confirmed store.Position // the highest block that a caller heard is confirmed
 	accounted uint64         // every block up to here, held or not, has had an entry
+	unsettled *unsettled
 }
 
 // Book is safe for concurrent use. Its methods write to a file, so the event loop must not call them.
@@ -142,6 +148,7 @@ func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) 
 			at.accounted = max(at.accounted, e.Seq)
 		}
 	}
+	b.settleAtStart()
 	return b, nil
 }
 
@@ -151,6 +158,9 @@ func (b *Book) Close() {
 	defer b.telling.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for _, key := range slices.Collect(maps.Keys(b.keys)) {
+		b.settle(key, false)
+	}
 	b.file.closed = true
 }
 
@@ -179,6 +189,7 @@ func (b *Book) HeardConfirmed(c Content, seq uint64) bool {
 func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.settle(r.Producer, r.Unused != 0)
 	if r.Unused != 0 {
 		b.entries[r.Content] = slices.DeleteFunc(b.entries[r.Content], func(e entry) bool { return e.Seq == r.Unused })
 		b.progressOf(r.Producer).serial = 0 // that entry may have hidden the other node's block
@@ -203,7 +214,11 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 			b.file.displaced++
 		}
 		displaced := b.file.displaced
-		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID, Made: time.Now().Unix()})
+		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID, Unsaved: r.Attempt != nil, Made: time.Now().Unix()})
+		if r.Attempt != nil {
+			r.Attempt.numbered.Store(true)
+			b.progressOf(r.Producer).unsettled = &unsettled{r.Content, seq, r.Attempt}
+		}
 		b.save(r.Content, seq)
 		// After a power loss this request must find its block by its ID. One that failed at this number
 		// must not, so the line that displaces its ID is synced too.
@@ -356,6 +371,7 @@ func (b *Book) Await(h *block.Header) {
 func (b *Book) change(h *block.Header, to func(Told) Told) Told {
 	e, _ := b.find(ContentOf(h), h.Seq)
 	before := e.Told
+	e.Unsaved = false
 	e.Told = to(before)
 	b.put(ContentOf(h), e)
 	return before

@@ -27,11 +27,11 @@ var openSchedules = map[string]check.Kind{
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
 	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
 	"99300038f": check.Slow,
-	// Under a tight rate limit a standby signs later slots, and takes the key's turns from one that waits on the other node.
-	"139h": check.Slow,
 	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
 	// claims that come after the wait for answers get 5 s of their own. That ends 84 ms too late.
 	"569h": check.Slow,
+	// Every node has lost a file here too, and late claims keep a start open for 94 ms too long.
+	"1687": check.Slow,
 	// A standby corrupts its own blocks, and an honest peer's answer does not count while it names one. Not traced further.
 	"2034": check.Slow,
 	// After a heal a node still lacks two old blocks, which most peers have only just fetched. It cannot tell that

@@ -12,7 +12,7 @@ A node counted itself only after a stranger had reached it. In a small network t
 
 ## Fix
 
-The peer that gets a Check sends a dial-back itself, from a new port. No NAT has a mapping for that port, so this proof can be had from any peer at any time, during a start too.
+The peer that gets a Check sends a dial-back itself, from a new port. No NAT has a mapping for that port, so this proof can be had from any peer at any time.
 The checker again holds every reachable node to counting itself, and lets none behind NAT do so.
 
 ## Test
@@ -25,5 +25,5 @@ We first took it for proven that not every node can have proof, and eased the ch
 
 ## Cost
 
-A node opens a socket for one datagram, up to 50 times a second. A NAT that filters by address alone lets that datagram in, so in a network with no strangers a node behind one still counts itself.
+A node opens a socket for one datagram, up to 50 times a second. A NAT that filters by address alone lets that datagram in, so in a network with no strangers a node behind one still counts itself, and the others then remember it. See also [address-filter-nat-counts-itself](address-filter-nat-counts-itself.md).
 Peers of an older release send no such dial-back, and nor can one whose firewall lets only its own port out.

@@ -74,7 +74,7 @@ func (c *Chain) remembersOthers() bool {
 var SelfAddr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 
 // RemembersItself reports whether the node counts itself among the nodes that it remembers.
-func (c *Chain) RemembersItself() bool { return c.countsItself() }
+func (c *Chain) RemembersItself() bool { return c.countsItself() || c.provenReachable() }
 
 // provenReachable reports whether the node has proof that it can be dialed, or the operator has listed it for others to dial
 // and no check has shown otherwise.
@@ -82,11 +82,11 @@ func (c *Chain) provenReachable() bool {
 	return c.Table.Proven() || c.Table.Dialable(nil) && c.isBootstrapNode()
 }
 
-// countsItself reports whether the node has proof that it is reachable, or had some that nothing has contradicted since.
-// That it asks to be dialed is no proof.
+// countsItself reports whether the node is in its own memory, and nothing has contradicted the proof that put it there.
+// Proof that comes during a start is not enough: the others may not remember the node, and few are up to test it.
 func (c *Chain) countsItself() bool {
 	stands := (c.Table.Dialable(nil) || c.Table.Untested()) && !c.Table.Disproved()
-	return c.provenReachable() || c.memory.self && stands
+	return c.memory.self && (stands || c.provenReachable())
 }
 
 // recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.

@@ -249,3 +249,22 @@ func TestANodeThatIsMadeAnewAgainAndAgainDoesNotOutnumberTheOthers(t *testing.T)
 	}
 	w.ready(w.nodes...)
 }
+
+// Nobody remembers node 2. With so few peers up, its NAT no longer shows.
+func TestProofThatComesDuringAStartDoesNotCount(t *testing.T) {
+	w := idleWorld(t, 3, 1)
+	n := w.nodes[2]
+	n.nat, n.untested = true, true
+	for _, each := range w.nodes {
+		each.start()
+	}
+	w.ready(w.nodes...)
+	w.run(2 * time.Second)
+	w.nodes[1].kill()
+	n.kill()
+	n.nat, n.untested = false, false
+	n.restart(nil)
+	if w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Error("it and one of two others made a quorum")
+	}
+}

@@ -129,11 +129,11 @@ func (o *Overlay) Untested() bool {
 	return o.reach.state == ReachUnknown && !o.reach.checked && !o.behindSentries
 }
 
-// Proven reports whether a stranger has reached the node, or else a peer has from a new port and no check has clearly failed.
+// Proven reports whether a stranger has reached the node, or else a peer has from a new port and its checks leave it undecided.
 // The second is too weak for a claim of Reachable, since some NATs let in every port of a host that was sent to.
 func (o *Overlay) Proven() bool {
 	r := &o.reach
-	return o.Reachable() || r.state == ReachUnknown && !r.failedOnce && r.openTo != session.Unusable && r.openTo >= r.scope
+	return o.Reachable() || o.undecided() && r.openTo != session.Unusable && r.openTo >= r.scope
 }
 
 // Disproved reports whether a peer has said that the node's last run was not reachable, and no proof has come since.

@@ -3,6 +3,8 @@ package overlay
 import (
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/core/transport/session"
 )
 
 // Homes that start together dial each other back and punch, so each one's NAT lets most of the others in.
@@ -83,6 +85,22 @@ func TestANodeGetsProofThoughNoStrangerIsLeft(t *testing.T) {
 		n.run(2 * time.Second)
 		if node.Proven() == nat || node.Reachable() {
 			t.Errorf("with NAT %v, proven is %v and reachable %v", nat, node.Proven(), node.Reachable())
+		}
+	}
+}
+
+// A NAT that filters by address alone lets that dial-back in, and keeps the strangers' out.
+func TestADialBackFromANewPortIsNoProofUntilTheCheckHasEnded(t *testing.T) {
+	n := newNet(t)
+	n.found(6)
+	n.run(5 * time.Second)
+	n.bootstrap = n.bootstrap[:1]
+	home := n.add(true).start()
+	for range 100 {
+		n.run(100 * time.Millisecond)
+		host{home.Overlay}.Visited(n.bootstrap[0], session.AsideDialBack)
+		if home.Proven() {
+			t.Fatalf("the home takes it for proof: %+v", home.Status())
 		}
 	}
 }

@@ -1,0 +1,27 @@
+# A node that nobody remembered counted itself, and a number was confirmed twice
+
+**Found by** a tester (a model), as a regression of the fix for [majority-without-proof-deadlock](majority-without-proof-deadlock.md).
+
+## How it showed
+
+A producer behind a NAT that filters by address was restored from a backup, beside the stale half of the network. It got ready, and number 1 was confirmed again.
+
+## Cause
+
+Such a NAT lets the dial-back from a new port in. The node counted itself as soon as that came, during its start, before any check could fail and with no entry in its memory.
+
+## Fix
+
+A node counts itself only by the entry that it wrote while running. That dial-back makes the entry only once a check has ended and left the node Undecided, which is when the others remember it too.
+
+## Test
+
+`TestProofThatComesDuringAStartDoesNotCount`, `TestADialBackFromANewPortIsNoProofUntilTheCheckHasEnded`, and the tester's script on real processes.
+
+## Other options, and wrong guesses
+
+We knew that such NATs pass the dial-back, and wrongly took that to matter only in networks with no strangers. A start after an outage has none either.
+
+## Cost
+
+A reachable node that went down before it had proof needs one answer more at its next start.

@@ -51,9 +51,9 @@ func (c chain) next(body string) store.Item {
 	return st.Block(st.Alice, c.Head(st.Alice)+1, ident.Hash{}, []byte(body))
 }
 
-func (c chain) number(book *answers.Book, r request, retry bool) (uint64, error) {
+func (c chain) number(book *answers.Book, r request, retry bool, attempt *answers.Attempt) (uint64, error) {
 	h := c.next(r.body).Header
-	return book.Number(answers.Request{Content: answers.ContentOf(h), ID: r.id, Retry: retry}, h.Seq, c.Latest(st.Alice))
+	return book.Number(answers.Request{Content: answers.ContentOf(h), ID: r.id, Retry: retry, Attempt: attempt}, h.Seq, c.Latest(st.Alice))
 }
 
 func (c chain) save(item store.Item) {
@@ -80,14 +80,18 @@ func (c chain) answer(book *answers.Book, r request) outcome {
 		return refused
 	}
 	item := c.next(r.body)
-	seq, err := c.number(book, r, false)
+	attempt := new(answers.Attempt)
+	defer book.Settle(st.Alice, attempt)
+	seq, err := c.number(book, r, false, attempt)
 	switch {
 	case err == nil && seq != item.Header.Seq:
 		return wrong
 	case err != nil || r.saveFails:
+		attempt.Refused()
 		return refused
 	}
 	c.save(item)
+	attempt.Saved()
 	if !r.unheard {
 		_ = book.Tell(item.Header, answers.Confirmed, func() error { return nil })
 	}
@@ -108,7 +112,7 @@ func checkAnswers(t *testing.T, dir string, told []outcome) {
 		must(t, os.WriteFile(filepath.Join(dir, "answers"), text, 0o600))
 		book, err := c.openBook(dir)
 		must(t, err)
-		return c.number(book, r, retry)
+		return c.number(book, r, retry, nil)
 	}
 	for _, r := range requests {
 		want := made[r]

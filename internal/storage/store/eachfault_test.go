@@ -367,3 +367,18 @@ func TestABlockThatIsRefusedWhileNoTableCanBeSyncedUsesNoNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnBlockIsSavedAfterAnyOneFaultInTheSaveOfAnother(t *testing.T) {
+	for fault := 1; fault <= 20; fault++ {
+		disk := &failing{disk: memfs.New(), err: syscall.ENOSPC}
+		s, others := st.Open(t, disk), st.Chain(st.Bob, 3)
+		disk.first, disk.last = disk.ops+fault, disk.ops+fault
+		_ = save(s, others[0])
+		_ = save(s, others[1])
+		disk.last = 0
+		own := st.Chain(st.Alice, 1)[0]
+		own.Own = true
+		st.Must(t, errors.Join(s.SaveAll([]store.Item{others[2], own}, 0)...))
+		wantHeld(t, afterPowerLoss(t, disk.disk, fault), others[2], own)
+	}
+}

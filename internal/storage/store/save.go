@@ -74,7 +74,8 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 	)
 	for ; settled < len(items) && err == nil; settled++ {
 		item := &items[settled]
-		if len(run) > 0 && !s.mayJoin(run, bytes, item.Header) {
+		lacksTable := item.Own && s.table == nil // which the last segment may have lost in an earlier fault
+		if len(run) > 0 && (lacksTable || !s.mayJoin(run, bytes, item.Header)) {
 			break
 		}
 		var needed bool
@@ -82,6 +83,9 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 			continue
 		}
 		shared = append(shared, settled)
+		if lacksTable {
+			s.seal()
+		}
 		if len(run) == 0 {
 			if err = s.openTail(); err != nil {
 				continue

@@ -16,11 +16,11 @@ An entry is marked as unsaved until its block is on this disk. If the request is
 
 ## Test
 
-`TestARequestThatFailedDoesNotTakeAStandbysBlock`, with a failed signer and with a crash.
+`TestARequestThatFailedDoesNotTakeAStandbysBlock`, with a failed signer and with a crash, and `TestARequestWithAnUnknownOutcomeDoesNotTakeAStandbysBlock`.
 
 ## Other options, and wrong guesses
 
-The headers cannot tell the two requests apart: the same key signs the same bytes alike. After `unknown_outcome` the entry keeps its request until the next start, so that case is not covered.
+The headers cannot tell the two requests apart: the same key signs the same bytes alike. After `unknown_outcome` the entry keeps its request until the key's next request, since a restart may find the block. If the standby's block comes and the node restarts in that time, it is still taken for the request's.
 
 ## Cost
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -96,4 +97,20 @@ func TestBlocksThatWaitForRoomCountAsBacklog(t *testing.T) {
 		}
 		w.run(700 * time.Millisecond)
 	}
+}
+
+func TestABlockThatWasPendingBeyondRetentionCanBeRepeatedAfterARestart(t *testing.T) {
+	knownbug.Expect(t, "its block is no longer kept")
+	w := newWorld(t, 4, 1)
+	n, body := w.nodes[0], w.body(100)
+	w.isolate(0)
+	n.answer(body, 1)
+	last := n.answer(w.body(100), 2)
+	w.run(window + grace + 10*time.Minute)
+	w.isolate()
+	w.until(40*time.Second, "both are confirmed", func() bool { return last.Confirmed })
+	n.restart(nil)
+	w.ready(n)
+	w.run(2 * time.Minute)
+	w.confirm(n.answer(body, 1))
 }

@@ -189,7 +189,7 @@ func (b *Book) HeardConfirmed(c Content, seq uint64) bool {
 func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.settle(r.Producer, r.Unused != 0)
+	b.settle(r.Producer, true)
 	if r.Unused != 0 {
 		b.entries[r.Content] = slices.DeleteFunc(b.entries[r.Content], func(e entry) bool { return e.Seq == r.Unused })
 		b.progressOf(r.Producer).serial = 0 // that entry may have hidden the other node's block

@@ -178,3 +178,15 @@ func TestARetryIsRefusedIfItsBytesHaveComeAsARivalOfAnOldNumber(t *testing.T) {
 		t.Errorf("the retry gets block %d: %v", seq, err)
 	}
 }
+
+func TestARequestWithAnUnknownOutcomeDoesNotTakeAStandbysBlock(t *testing.T) {
+	s := newShelf(t)
+	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte("pay")), Size: 3, Beta: 1}
+	_, err := s.Number(Request{Content: ContentOf(h), ID: "r", Attempt: new(Attempt)}, 1, nil)
+	must(t, err)
+	must(t, s.store.Save(h, []byte("pay"), 0, 0))
+	seq, err := s.Number(Request{Content: ContentOf(h), ID: "r", Retry: true}, 2, h)
+	if _, ambiguous := errors.AsType[*AmbiguousError](err); !ambiguous {
+		t.Errorf("the retry gets block %d: %v", seq, err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -186,4 +187,18 @@ func TestBlocksAboveAHoleLeaveRoomForTheOneThatAConsumerWaitsFor(t *testing.T) {
 	}
 	wantErr(t, err, store.ErrFull)
 	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 50_000))))
+}
+
+func TestBlocksAboveAHoleLeaveRoomForAFarLargerOne(t *testing.T) {
+	knownbug.Expect(t, "no room to save")
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	st.Must(t, s.CreateConsumer("app", nil))
+	for seq := uint64(2); err == nil; seq++ {
+		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
+	}
+	st.Must(t, s.Prune(3*st.Retention))
+	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 200_000))))
 }

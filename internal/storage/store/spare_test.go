@@ -3,6 +3,7 @@ package store_test
 import (
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
@@ -88,6 +89,25 @@ func TestFilesOfDifferentMomentsGiveNoNoteAndMoveNoConsumerTooFar(t *testing.T) 
 			}
 			marks, _ := s.Consumer("app")
 			wantEqual(t, "the acknowledged number", marks[0].Seq, want)
+		}
+	}
+}
+
+func TestAnAcknowledgementThatIsCutOffAfterAPowerLossIsNoticed(t *testing.T) {
+	knownbug.Expect(t, "nothing tells that the acknowledgement is gone")
+	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, chain...)
+	st.Must(t, s.CreateConsumer("app", st.Marks(chain[0])))
+	before, err := disk.List()
+	st.Must(t, err)
+	st.Must(t, s.Ack("app", st.Marks(chain[1])))
+	for seed := range 20 {
+		after := disk.AfterPowerLoss(seeded(seed))
+		cut(t, after, "consumers.log", before["consumers.log"])
+		s := st.Open(t, after)
+		if marks, _ := s.Consumer("app"); marks[0].Seq != 2 && s.Stats().DamagedFiles == 0 {
+			t.Fatal("nothing tells that the acknowledgement is gone")
 		}
 	}
 }

@@ -13,7 +13,7 @@ a remembered address that another node has taken counted as reached, and a name 
 
 ## Fix
 
-A start ends before its 5 s only if every name has resolved and every remembered key has been met. A new bootstrap address joins an open roll call.
+A start ends before its 5 s only if every name has resolved and every remembered key has been met. A new bootstrap address joins an open roll call. A later sweep (35018a) showed the mistake once more, for a node that a peer had named: only its own key now strikes it off the roll.
 
 ## Test
 

@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -52,6 +53,9 @@ type absentee struct {
 	dialing   bool
 	reached   bool
 }
+
+// mayBe reports whether a node that answers at the address is the one that is meant. Addresses change hands.
+func (a *absentee) mayBe(id ident.ID) bool { return a.top == 0 || a.top == id.Top() }
 
 // CallRoll begins a roll call, or has the nodes that are still absent from one dialed again. It adds
 // the addresses that the overlay has to those given.
@@ -200,7 +204,8 @@ func (o *Overlay) RollHeldBack() bool {
 func (o *Overlay) dialRoll() {
 	r := &o.roll
 	r.absent = slices.DeleteFunc(r.absent, func(a *absentee) bool {
-		return a.reached || o.roster.byAddr[a.addr] != nil || a.top != 0 && o.roster.get(a.top) != nil || o.IsOwn(a.addr)
+		there := o.roster.byAddr[a.addr]
+		return a.reached || there != nil && a.mayBe(there.ID) || a.top != 0 && o.roster.get(a.top) != nil || o.IsOwn(a.addr)
 	})
 	for _, a := range r.absent {
 		if r.dialing >= o.rollLimit() {
@@ -224,7 +229,7 @@ func (o *Overlay) onRollDialed(a *absentee, s *session.Session, err error) {
 	o.roll.dialing--
 	o.roll.timer.Within(0)
 	a.dialing = false
-	a.reached = !errors.Is(err, session.ErrSilent) && !errors.Is(err, session.ErrRefused)
+	a.reached = !errors.Is(err, session.ErrSilent) && !errors.Is(err, session.ErrRefused) && (err != nil || a.mayBe(s.ID))
 	if errors.Is(err, session.ErrSelf) {
 		o.noteOwn(a.addr)
 	}

@@ -175,9 +175,9 @@ func TestSchedulesWithATightLimitAndACrashLoop(t *testing.T) {
 	sweep(t, all)
 }
 
-// In the last two, nodes were ready without waiting for a bootstrap node whose name did not resolve.
+// In the last three, nodes were ready without waiting for a node whose name did not resolve, or whose address another had taken.
 func TestSchedulesWithMovedAddressesAndUnresolvedNames(t *testing.T) {
-	sweep(t, named("1a", "2a", "3a", "4a", "5a", "6a", "31013a", "31112a"))
+	sweep(t, named("1a", "2a", "3a", "4a", "5a", "6a", "31013a", "31112a", "35018a"))
 }
 
 // schedule names one random schedule.

@@ -241,7 +241,7 @@ func (c *Chain) settle(p *publisher, b *pending) {
 			p.noteSettled(done.header.Seq)
 		}
 	}
-	if b.header.Seq > p.confirmed.Seq {
+	if b.header.Seq > p.confirmed.Seq || b.header.Seq == p.confirmed.Seq && b.header.Replaces {
 		p.confirmed = store.Position{Producer: p.Key, Seq: b.header.Seq, Hash: b.header.Hash}
 		c.record(b.header)
 	}
@@ -259,16 +259,23 @@ func (c *Chain) settle(p *publisher, b *pending) {
 	}
 }
 
-// resumeUnconfirmed goes on spreading the last block of an earlier run, which may not have been confirmed.
+// resumeUnconfirmed goes on spreading the last block of an earlier run, which may not have been confirmed. So it does
+// with the replacements that the history bypasses, since a later block must not be confirmed without those.
 func (c *Chain) resumeUnconfirmed(p *publisher, l *log) {
 	hash, _ := c.linkAt(p, l, l.top)
-	h := c.Store.Find(l.key, l.top, hash)
-	if h == nil || len(p.pending) > 0 || h.Seq <= p.confirmed.Seq {
+	last := c.Store.Find(l.key, l.top, hash)
+	if last == nil || len(p.pending) > 0 || last.Seq <= p.confirmed.Seq {
 		return
 	}
-	c.server.WithBody(h, h.Ref(), func(body []byte) {
-		if body != nil {
-			c.awaitReceipts(p, h, slices.Clone(body), nil)
-		}
-	})
+	resume := func(h *block.Header, report func(Progress)) {
+		c.server.WithBody(h, h.Ref(), func(body []byte) {
+			if body != nil {
+				c.awaitReceipts(p, h, slices.Clone(body), report)
+			}
+		})
+	}
+	for seq := c.bypassedBelow(p, last.Seq); seq > c.confirmedThrough(p); seq = c.bypassedBelow(p, seq) {
+		resume(c.replacement(p.Key, seq), func(Progress) {}) // settle waits only for a block that has a caller
+	}
+	resume(last, nil)
 }

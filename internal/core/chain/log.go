@@ -112,7 +112,7 @@ func (l *log) closed() bool { return l.retired != nil || l.former || l.unlisted 
 // latest returns the highest header that the node keeps of a producer, or nil.
 func (c *Chain) latest(l *log) *block.Header {
 	h := c.Store.Latest(l.key)
-	if l.newLatest != nil && (h == nil || l.newLatest.Seq > h.Seq) {
+	if l.newLatest != nil && l.newLatest.Outranks(h) {
 		return l.newLatest
 	}
 	l.newLatest = nil
@@ -121,7 +121,7 @@ func (c *Chain) latest(l *log) *block.Header {
 
 // keepLatest keeps a genuine header for good, if it is the producer's highest.
 func (c *Chain) keepLatest(l *log, h *block.Header) {
-	if latest := c.latest(l); latest != nil && latest.Seq >= h.Seq {
+	if !h.Outranks(c.latest(l)) {
 		return
 	}
 	if l.newLatest == nil {

@@ -179,15 +179,38 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 		})
 		return h.Hash, h.Lineage()
 	}
+	hash := c.unheldLink(p, l, seq)
 	for _, h := range []*block.Header{p.last, c.latest(l)} {
-		if h != nil && h.Seq == seq {
-			return h.Hash, h.Lineage()
+		if h != nil && h.Seq == seq && h.Hash == hash {
+			return hash, h.Lineage()
 		}
 	}
-	if l.proposal != nil && l.proposal.Seq == seq {
-		return l.proposal.Hash, 0
+	return hash, 0
+}
+
+// unheldLink returns the body to name for a number of which the node holds no block, by the best evidence that is left.
+func (c *Chain) unheldLink(p *publisher, l *log, seq uint64) ident.Hash {
+	at := func(h *block.Header) store.Position {
+		if h == nil {
+			return store.Position{}
+		}
+		return store.Position{Seq: h.Seq, Hash: h.Hash}
 	}
-	return cmp.Or(l.newBase, new(c.Store.BeginsAfter(l.key))).Hash, 0
+	latest, base := c.latest(l), *cmp.Or(l.newBase, new(c.Store.BeginsAfter(l.key)))
+	evidence := []store.Position{p.confirmed, c.Confirmed[p.Key], at(p.last)}
+	if latest != nil && latest.Replaces {
+		evidence = append(evidence, at(latest))
+	}
+	evidence = append(evidence, base, at(latest))
+	if l.proposal != nil {
+		evidence = append(evidence, l.proposal.Position)
+	}
+	for _, known := range evidence {
+		if known.Seq == seq && known.Hash != (ident.Hash{}) {
+			return known.Hash
+		}
+	}
+	return ident.Hash{}
 }
 
 // signed returns a header that the key is known to have signed for a draft's number, body and label, or nil.

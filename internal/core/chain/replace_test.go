@@ -240,6 +240,11 @@ func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
 }
 
 func TestAConfirmationCoversAnEarlierReplacement(t *testing.T) {
+	t.Run("in one run", func(t *testing.T) { coverReplacement(t, false) })
+	t.Run("after a restart", func(t *testing.T) { coverReplacement(t, true) })
+}
+
+func coverReplacement(t *testing.T, restarts bool) {
 	w := newWorld(t, 5, 1)
 	n, verdict := w.nodes[0], chain.NotYet
 	for _, replica := range w.nodes[1:] {
@@ -252,7 +257,12 @@ func TestAConfirmationCoversAnEarlierReplacement(t *testing.T) {
 		}
 	}
 	w.spread(n.answer(w.body(100), 1).Header, n.answer(w.body(100), 2).Header)
-	replacement, last := n.replace(1), n.answer(w.body(100), 3)
+	replacement := n.replace(1)
+	if restarts {
+		n.restart(nil)
+		w.ready(n)
+	}
+	last := n.answer(w.body(100), 3)
 	for _, replica := range w.nodes[1:] {
 		replica.alter = nil
 	}
@@ -262,7 +272,9 @@ func TestAConfirmationCoversAnEarlierReplacement(t *testing.T) {
 	}
 	verdict = chain.Accept
 	w.confirm(last)
-	w.confirm(replacement)
+	if !restarts {
+		w.confirm(replacement)
+	}
 }
 
 func withoutReceipts(m wire.Message) wire.Message {

@@ -50,7 +50,7 @@ func (c *Chain) screen(from *peer.Peer, h *block.Header) bool {
 		return true
 	}
 	p, l := c.publisher(h.Producer), c.log(h.Producer)
-	higher := l != nil && h.Seq > l.top
+	higher := l != nil && h.Seq >= l.top && h.Outranks(c.latest(l))
 	unseen := p != nil && !c.Store.Has(h) && !slices.ContainsFunc(p.shown, h.SameBlock)
 	if !higher && !unseen {
 		return true
@@ -76,7 +76,7 @@ func (c *Chain) screen(from *peer.Peer, h *block.Header) bool {
 // only the key's own node keeps it, since a stream takes a kept header to be of a block that it is owed.
 func (c *Chain) raiseTop(h *block.Header) {
 	p, l := c.publisher(h.Producer), c.log(h.Producer)
-	if l == nil || h.Seq <= l.top || p == nil && !l.permits(h) {
+	if l == nil || h.Seq < l.top || !h.Outranks(c.latest(l)) || p == nil && !l.permits(h) {
 		return
 	}
 	c.keepLatest(l, h)

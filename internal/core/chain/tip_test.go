@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // failedOver has a primary that saved a block while it was cut off, and a standby whose block of that number is confirmed.
@@ -138,5 +139,32 @@ func TestAStandbyReplacesABlockThatIsRejected(t *testing.T) {
 			w.until(20*time.Second, "the standby knows of the block", func() bool { return standby.holds(bad) || len(standby.Status().Objected) > 0 })
 			w.confirm(standby.submit(chain.Request{Producer: primary.key, Seq: bad.Seq, Body: w.body(100), Replace: true}))
 		})
+	}
+}
+
+func TestAKeyNamesItsReplacementThoughItNoLongerHoldsThatNumber(t *testing.T) {
+	for _, lostDisk := range []bool{false, true} {
+		w := newWorld(t, 5, 1)
+		producer := w.nodes[0]
+		for _, n := range w.nodes {
+			n.alter = withoutReceipts
+		}
+		w.spread(producer.answer(w.body(100), 0).Header)
+		pending := producer.replace(1)
+		for _, n := range w.nodes {
+			n.alter = nil
+		}
+		replacement := w.confirm(pending)
+		w.seed = w.nodes[1]
+		if lostDisk {
+			producer.restartAt(memfs.New(), positionOf(replacement))
+		} else {
+			w.run(retention + time.Minute)
+			producer.restart(nil)
+		}
+		w.ready(producer)
+		if next := producer.publish(100); next.Prev != replacement.Hash {
+			t.Errorf("with a lost disk %v, the next block does not name the replacement", lostDisk)
+		}
 	}
 }

@@ -141,3 +141,9 @@ func (h *Header) AppendExtension(b []byte) []byte {
 	}
 	return append(b, 0)
 }
+
+// Outranks reports whether h rather than old is to be kept as their producer's latest header: it has a higher number,
+// or replaces an original. old may be nil.
+func (h *Header) Outranks(old *Header) bool {
+	return old == nil || h.Seq > old.Seq || h.Seq == old.Seq && h.Replaces && !old.Replaces
+}

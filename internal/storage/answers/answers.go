@@ -91,6 +91,8 @@ type entry struct {
 	Request   string `json:"request,omitempty"`
 	// Unsaved says that the request's block was not yet known to be on this node's disk.
 	Unsaved bool `json:"unsaved,omitempty"`
+	// AboveHole says that the book had not accounted for all earlier numbers when it made the entry.
+	AboveHole bool `json:"above_hole,omitempty"`
 	// Made is when the entry was, in seconds since 1970, or 0 if that is not known.
 	Made int64 `json:"made,omitempty"`
 }
@@ -145,7 +147,9 @@ func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) 
 	for c, entries := range b.entries {
 		for _, e := range entries {
 			at := b.progressOf(c.Producer)
-			at.accounted = max(at.accounted, e.Seq)
+			if !e.AboveHole {
+				at.accounted = max(at.accounted, e.Seq)
+			}
 		}
 	}
 	b.settleAtStart()
@@ -206,7 +210,8 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 		return 0, &AmbiguousError{0, next}
 	}
 	if seq == next {
-		if at := b.progressOf(r.Producer); at.accounted == seq-1 {
+		at := b.progressOf(r.Producer)
+		if at.accounted == seq-1 {
 			at.accounted = seq
 		}
 		failed, _ := b.find(r.Content, seq)
@@ -214,7 +219,10 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 			b.file.displaced++
 		}
 		displaced := b.file.displaced
-		b.put(r.Content, entry{Seq: seq, Witnessed: true, Request: r.ID, Unsaved: r.Attempt != nil, Made: time.Now().Unix()})
+		b.put(r.Content, entry{
+			Seq: seq, Witnessed: true, Request: r.ID,
+			Unsaved: r.Attempt != nil, AboveHole: at.accounted < seq, Made: time.Now().Unix(),
+		})
 		if r.Attempt != nil {
 			r.Attempt.numbered.Store(true)
 			b.progressOf(r.Producer).unsettled = &unsettled{r.Content, seq, r.Attempt}
@@ -310,6 +318,13 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		b.save(unseen(key), below)
 	}
 	head := min(b.store.Head(key), latest.Seq)
+	at.accounted = max(at.accounted, head)
+	if held, found := b.store.RangeFrom(key, at.accounted+1); found && held.First <= at.accounted+1 {
+		at.accounted = min(held.Last, latest.Seq)
+	}
+	if at.accounted+1 == latest.Seq {
+		at.accounted = latest.Seq
+	}
 	var numbers []uint64
 	numbers, at.serial = b.store.SavedSince(key, at.serial)
 	headers := []*block.Header{latest}
@@ -320,18 +335,11 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		if _, found := b.find(ContentOf(h), h.Seq); found {
 			continue
 		}
-		e := entry{Seq: h.Seq, Told: Nothing}
+		e := entry{Seq: h.Seq, Told: Nothing, AboveHole: at.accounted < h.Seq}
 		if h.Seq > at.atStart && h.Seq < latest.Seq {
 			e.Told = Pending
 		}
 		b.put(ContentOf(h), e)
-	}
-	at.accounted = max(at.accounted, head)
-	if held, found := b.store.RangeFrom(key, at.accounted+1); found && held.First <= at.accounted+1 {
-		at.accounted = min(held.Last, latest.Seq)
-	}
-	if at.accounted+1 == latest.Seq {
-		at.accounted = latest.Seq
 	}
 }
 
@@ -393,7 +401,7 @@ func (b *Book) put(c Content, e entry) {
 	} else {
 		b.entries[c] = slices.Insert(b.entries[c], i, e)
 	}
-	if at := b.progressOf(c.Producer); e.Told == Confirmed && e.Seq > at.confirmed.Seq {
+	if at := b.progressOf(c.Producer); e.Told == Confirmed && e.Seq >= at.confirmed.Seq {
 		at.confirmed = store.Position{Producer: c.Producer, Seq: e.Seq, Hash: c.Hash}
 	}
 }

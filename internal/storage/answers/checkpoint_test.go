@@ -81,10 +81,16 @@ func TestWhatMayBeARetryWaitsForTheBlocksThatTheNodeHasYetToFetch(t *testing.T) 
 	must(t, s.store.SaveHeaders(latest))
 	s.reopen()
 	retries := []Request{{Content: ContentOf(first), ID: "r1", Retry: true}, {Content: ContentOf(first)}}
-	for _, r := range retries {
-		if seq, err := s.Number(r, 3, latest); !errors.Is(err, ErrUnseen) {
-			t.Errorf("%+v got block %d: %v", r, seq, err)
+	for range 2 {
+		for _, r := range retries {
+			if seq, err := s.Number(r, 3, latest); !errors.Is(err, ErrUnseen) {
+				t.Errorf("%+v got block %d: %v", r, seq, err)
+			}
 		}
+		// A new request goes ahead, and must not make a restart forget the hole.
+		_, err := s.Number(Request{Content: Content{Producer: key, Label: "new"}, ID: "r3"}, 3, latest)
+		must(t, err)
+		s.reopen()
 	}
 
 	must(t, s.store.Save(first, []byte("pay"), 0, 0))

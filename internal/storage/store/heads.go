@@ -132,8 +132,7 @@ func (s *Store) applyHeads(state heads) {
 	}
 }
 
-// SaveHeaders keeps each header without its body as its producer's latest, unless a header with that
-// number or a higher one was saved. It takes one sync.
+// SaveHeaders keeps each header without its body as its producer's latest, if it outranks that. It takes one sync.
 func (s *Store) SaveHeaders(headers ...*block.Header) error {
 	if slices.ContainsFunc(headers, func(h *block.Header) bool { return !storable(h) }) {
 		return errors.New("malformed header")
@@ -141,7 +140,7 @@ func (s *Store) SaveHeaders(headers ...*block.Header) error {
 	return s.write(func() error {
 		var newer [][]byte
 		for _, h := range headers {
-			if latest := s.Latest(h.Producer); latest == nil || h.Seq > latest.Seq {
+			if h.Outranks(s.Latest(h.Producer)) {
 				newer = append(newer, appendHeader(nil, h))
 			}
 		}

@@ -263,9 +263,9 @@ func (h *history) missingNamed(seq uint64) (missing []Position) {
 	return missing
 }
 
-// noteLatest offers a durable header as the latest. Of two with one number the first stays.
+// noteLatest offers a durable header as the latest.
 func (h *history) noteLatest(header *block.Header, in *segment) (taken bool) {
-	if taken = h.latest == nil || header.Seq > h.latest.Seq; taken {
+	if taken = header.Outranks(h.latest); taken {
 		h.latest, h.latestIn = header, in
 	}
 	return taken

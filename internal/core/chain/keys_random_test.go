@@ -163,14 +163,11 @@ func (r *keyRun) mend(label string) {
 // wantProgress checks that the key has a new block confirmed once the faults have ended.
 func (r *keyRun) wantProgress() {
 	next := r.send(chain.Request{Body: r.body(100)})
-	for i := range 120 {
+	for range 120 {
 		if r.run(time.Second); next.Confirmed {
 			return
 		}
 		r.mend("")
-		if n := r.active; n.sentry != nil && len(n.Status().Withheld) > 0 && i%60 == 59 {
-			n.turn(n.ForceReady) // it cannot see that its sentry rejects the block, and who has it
-		}
 		if next.Err != nil {
 			next = r.send(chain.Request{Body: r.body(100)})
 		}

@@ -13,18 +13,35 @@ import (
 // maxObjected is how many blocks one Objection names.
 const maxObjected = 32
 
-// object tells a peer that asks for a receipt which of the producer's blocks the application does not take.
-func (c *Chain) object(to *peer.Peer, l *log) {
-	var deferred []*block.Header
+// refused returns a producer's headers that the application rejects or has long deferred. Of one number the latest comes first.
+func (c *Chain) refused(l *log) (headers []*block.Header) {
 	wants, _ := l.wantsOf(l.base, l.through+1)
-	for _, w := range slices.Backward(wants) { // the latest version is the one that stands
+	for _, w := range slices.Backward(wants) {
 		if w.deferred && c.Env.Now()-w.noted >= lateAfter {
-			deferred = append(deferred, w.Header)
+			headers = append(headers, w.Header)
 		}
 	}
-	rejected := c.validation.rejected.ahead(l)
+	headers = append(headers, c.validation.rejected.ahead(l)...)
+	return append(headers, l.rejectedRivals...)
+}
+
+// refusedNext returns the first of those that has the log's next number, or nil.
+func (c *Chain) refusedNext(l *log) *block.Header {
+	for _, h := range c.refused(l) {
+		if h.Seq == l.through+1 {
+			return h
+		}
+	}
+	return nil
+}
+
+// object tells a peer that asks for a receipt which of the producer's blocks the application does not take.
+func (c *Chain) object(to *peer.Peer, l *log) {
+	if next := c.refusedNext(l); next != nil && slices.Contains(c.Table.Private(), to) {
+		c.answer(to, &wire.Record{Header: *next, Bare: true}) // it has no other way to see that header
+	}
 	m := &wire.Objection{Producer: l.name}
-	for _, h := range slices.Concat(deferred, rejected, l.rejectedRivals) {
+	for _, h := range c.refused(l) {
 		refs := &m.Blocks
 		if h.Seq <= l.through {
 			refs = &m.Rivals
@@ -50,6 +67,7 @@ func (c *Chain) onObjection(from *peer.Peer, m *wire.Objection) {
 		c.passObjection(from, l, m)
 		return
 	}
+	c.noteObjectedHole(p, m.Blocks)
 	for i, ref := range slices.Concat(m.Blocks, m.Rivals) {
 		h, kept := c.Store.ByRef(ref), &p.objected
 		if h == nil || h.Producer != p.Key {
@@ -62,6 +80,19 @@ func (c *Chain) onObjection(from *peer.Peer, m *wire.Objection) {
 		if !slices.Contains(*kept, h) {
 			*kept = env.AppendLatest(*kept, maxRejected, h)
 		}
+	}
+}
+
+// noteObjectedHole is rejectedHole behind sentries, where the node cannot count a block's holders. It goes by a peer's
+// objection, once a later block has been asked about widely and has too few receipts. Those would cover this one.
+func (c *Chain) noteObjectedHole(p *publisher, objected []block.Ref) {
+	h := &p.place.hole
+	i := slices.IndexFunc(p.shown, func(shown *block.Header) bool { return shown.Seq == h.seq && slices.Contains(objected, shown.Ref()) })
+	if !c.Table.BehindSentries() || i < 0 {
+		return
+	}
+	if b := p.pending[len(p.pending)-1]; b.header.Seq > h.seq && b.wait >= lastChase && len(b.replicas) < c.Network.Confirmations {
+		h.rejected = p.shown[i]
 	}
 }
 
@@ -105,11 +136,11 @@ func (c *Chain) isObjected(p *publisher, seq uint64) bool {
 	return slices.ContainsFunc(c.objections(p), func(h *block.Header) bool { return h.Seq == seq })
 }
 
-// rejectedHole returns the block that a key lacks if this node's own application rejects it, and of all the peers that have just
+// rejectedHole returns the block that a key lacks if this node's own application refuses it, and of all the peers that have just
 // answered too few have it to confirm it. It is then as far from being confirmed as one to which peers object.
 func (c *Chain) rejectedHole(l *log) *block.Header {
-	rejected, next := c.validation.rejected.ahead(l), l.through+1
-	if len(rejected) == 0 || rejected[0].Seq != next {
+	refused, next := c.refusedNext(l), l.through+1
+	if refused == nil {
 		return nil
 	}
 	var holders []witness
@@ -121,5 +152,5 @@ func (c *Chain) rejectedHole(l *log) *block.Header {
 	if len(holders) == 0 || c.enough(holders) >= 0 {
 		return nil
 	}
-	return rejected[0]
+	return refused
 }

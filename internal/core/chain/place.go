@@ -153,7 +153,8 @@ func (c *Chain) catchesUp(p *publisher, l *log) bool {
 	if h := &p.place.hole; h.seq != 0 {
 		return h.state == coming
 	}
-	return l.owes(l.base, l.top)
+	wants, _ := l.wantsOf(l.base, l.top)
+	return slices.ContainsFunc(wants, func(w *want) bool { return w.owed() && !w.deferred })
 }
 
 // lacksRoomFor reports whether a key waits for its own blocks, and its share of the disk keeps them out.

@@ -64,7 +64,9 @@ func (c *Chain) doubtTip(p *publisher, l *log) {
 // pollTip repeats the question to the contacts that are not silent, and reports whether all of them have answered.
 func (c *Chain) pollTip(p *publisher, l *log) (answered bool) {
 	poll, now := &p.tip, c.Env.Now()
-	if poll.seq != l.top || poll.preferred == nil {
+	// Sentries may have been cut off with this node, and so prefer a block of its own that has failed.
+	biased := c.Table.BehindSentries() && l.top <= p.savedHere()
+	if poll.seq != l.top || poll.preferred == nil || biased {
 		return true
 	}
 	awaited := slices.DeleteFunc(slices.Clone(c.contacts()), func(to *peer.Peer) bool {

@@ -168,3 +168,58 @@ func TestAKeyNamesItsReplacementThoughItNoLongerHoldsThatNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyBehindASentryReplacesABlockThatIsRejected(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	standby.sentry, standby.nat = sentry, true
+	w.parted = func(a, b int) bool { return max(a, b) == standby.index && min(a, b) != sentry.index }
+	for _, n := range w.nodes {
+		n.start()
+		n.Validate = rejectBad
+	}
+	w.ready(w.nodes...)
+	bad := primary.publishBad().Header
+	w.spread(primary.answer(w.body(100), 0).Header)
+	next := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+	w.until(30*time.Second, "its status names the block", func() bool { return len(standby.Status().Objected) > 0 })
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Seq: bad.Seq, Body: w.body(100), Replace: true}))
+	w.confirm(next)
+}
+
+func TestAPrimaryThatWasCutOffWithItsSentryBuildsOnTheConfirmedBlock(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[2]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	primary.sentry, primary.nat = sentry, true
+	w.walled = func(a, b int) bool { return min(a, b) == primary.index && max(a, b) != sentry.index }
+	w.isolate()
+	for _, n := range append(w.nodes[1:], primary) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.isolate(primary.index, sentry.index)
+	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	failed := primary.answer(w.body(100), 0).Header
+	w.run(2 * time.Second)
+	w.isolate()
+	w.spread(confirmed, failed)
+	if next := primary.publish(100); next.Prev != confirmed.Hash {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestAStandbyGoesOnPastABlockThatStaysDeferred(t *testing.T) {
+	for _, replacer := range []int{0, 1} {
+		w, primary, standby := sharedKey(t)
+		for _, n := range w.nodes[1:] {
+			n.Validate = func(h *block.Header) chain.Verdict { return map[string]chain.Verdict{"bad": chain.NotYet}[h.Label] }
+		}
+		bad, n := primary.publishBad().Header, w.nodes[replacer]
+		w.until(40*time.Second, "the status names the block", func() bool { return len(n.Status().Objected) > 0 })
+		w.confirm(n.submit(chain.Request{Producer: primary.key, Seq: bad.Seq, Body: w.body(100), Replace: true}))
+		w.spread(primary.publish(100))
+		w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	}
+}

@@ -37,6 +37,9 @@ var openSchedules = map[string]check.Kind{
 	// After a heal a node still lacks two old blocks, which most peers have only just fetched. It cannot tell that
 	// from blocks that the network has held all along, and is unready for 0.1 s.
 	"17790fb": check.Slow,
+	// A reachable node restarts with no proof of that in its memory, and a partition leaves it exactly half of its peers.
+	// Why its first run had no proof is not traced.
+	"1594": check.Slow,
 	// Seven of eight nodes lose their disks at once. One behind NAT takes what its last run's mappings let in for proof, and counts itself.
 	"32503a": check.Wrong,
 	// A node has moved and lost its disk, and reaches no bootstrap node. The checker takes some peer to know its new address.

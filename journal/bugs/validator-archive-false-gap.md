@@ -16,7 +16,7 @@ The sentry passes the List to its private peers, answers `unsure` meanwhile, and
 
 ## Test
 
-`TestBlocksThatOnlyAValidatorBehindASentryKeepsAreNoGap`.
+`TestBlocksThatOnlyAValidatorBehindASentryKeepsAreNoGap`. The first version left out keys that the sentry had never listed (seed 2344): `TestASentryThatNeverListedAKeyDoesNotDenyWhatItsValidatorKeeps`.
 
 ## Other options, and wrong guesses
 

@@ -19,6 +19,8 @@ const (
 	// maxUnanswered is how many Lists, a second apart, a minority may leave unanswered while it is heard.
 	// More are safer on a lossy link, and let a liar hold up a stream for longer.
 	maxUnanswered = 30
+	// staleAfter is how long a peer's "no" stands. A search can last for minutes, in which that peer may get the blocks.
+	staleAfter = time.Minute
 	// offerPatience is how long an offer that brings no byte puts off the questions to the other peers.
 	offerPatience = 30 * time.Second
 	// vetoFor is how long a minority that names the block, or is unsure of it, can prevent a gap while it delivers no byte of it. An honest
@@ -48,12 +50,13 @@ type inquiry struct {
 	key  ident.Key
 	peer *peer.Peer // its latest session, or nil if it has had none during the search
 	// chosen says that the search waits for the node. Any other can only offer blocks.
-	chosen bool
-	reply  reply
-	last   uint64 // the end of the range that it is asked about
-	nonce  uint32 // changes with last, so that a late answer is not taken for one about another range
-	due    env.Time
-	added  env.Time
+	chosen  bool
+	reply   reply
+	last    uint64 // the end of the range that it is asked about
+	nonce   uint32 // changes with last, so that a late answer is not taken for one about another range
+	due     env.Time
+	added   env.Time
+	replied env.Time
 	// unanswered counts the Lists since its last answer. Time alone says nothing: none is sent while the block is being fetched.
 	unanswered int
 }
@@ -211,6 +214,12 @@ func (c *Chain) addInquiries(l *log, s *gapSearch) {
 // inquire sends the Lists that are due, a panel at a time: the first holder's answer makes the others needless.
 func (c *Chain) inquire(l *log, s *gapSearch) {
 	now := c.Env.Now()
+	for _, q := range s.inquiries {
+		if q.reply == lacks && now-q.replied > staleAfter {
+			q.reply, q.unanswered = unknown, 0
+			c.narrow(q, s.hole.Last)
+		}
+	}
 	due := slices.DeleteFunc(slices.Clone(s.inquiries), func(q *inquiry) bool {
 		return q.reply == lacks || q.peer == nil || q.peer.Gone || now < q.due
 	})
@@ -255,6 +264,7 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 		return
 	}
 	q := s.inquiries[i]
+	q.replied = c.Env.Now()
 	if len(m.Entries) == 0 {
 		switch {
 		case m.End:

@@ -277,6 +277,24 @@ func TestAHolderThatSendsNothingForTenMinutesPreventsAGap(t *testing.T) {
 	reader.wantStream(12*time.Minute, 6)
 }
 
+func TestAPeerThatSaidNoLongAgoIsAskedAgain(t *testing.T) {
+	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
+	other, kept := w.nodes[2], archive.disk.Clone()
+	archive.alter = mute
+	dropHeads := func(m wire.Message) wire.Message {
+		if heads, ok := m.(*wire.Heads); ok {
+			heads.Heads = nil // as if its blocks lay below a hole, so that only a search finds them
+		}
+		return m
+	}
+	w.clock.After(3*time.Minute, func() {
+		other.alter = dropHeads
+		other.restart(kept)
+		archive.kill()
+	})
+	reader.wantStream(5*time.Minute, 6)
+}
+
 func TestABusyHolderIsWaitedFor(t *testing.T) {
 	for _, lossy := range []bool{false, true} {
 		w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)

@@ -195,12 +195,23 @@ func (c *Chain) Withdraw() {
 func (c *Chain) withdraw(p *publisher) {
 	for i := 0; i < len(p.drafts); {
 		d := p.drafts[i]
-		if (d.state == queued || d.state == coded) && (d.Gone != nil && d.Gone() || i > 0 && c.impatient(d)) {
+		switch waits := d.state == queued || d.state == coded; {
+		case waits && d.Gone != nil && d.Gone():
 			c.finishAt(p, i, Progress{Err: ErrWithdrawn})
-		} else {
+		case waits && i > 0 && c.impatient(d):
+			c.finishAt(p, i, Progress{Err: p.whyTooLate()})
+		default:
 			i++
 		}
 	}
+}
+
+// whyTooLate returns the error for a draft whose patience is over.
+func (p *publisher) whyTooLate() error {
+	if p.place.elsewhere || p.place.hole.state == unoffered {
+		return fmt.Errorf("%w: it is checking this key's blocks with its peers", ErrNotReady)
+	}
+	return ErrWithdrawn
 }
 
 // MayPublish returns why a key cannot publish through this node now, or nil.
@@ -282,7 +293,7 @@ func (c *Chain) hold(p *publisher, d *draft) (refused bool) {
 	if d.state != coded || !c.impatient(d) {
 		return false
 	}
-	c.finish(p, Progress{Err: ErrWithdrawn})
+	c.finish(p, Progress{Err: p.whyTooLate()})
 	return true
 }
 

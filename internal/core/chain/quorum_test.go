@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -168,6 +169,22 @@ func TestANodeIsNotForgottenBecauseAnotherHasItsAddress(t *testing.T) {
 }
 
 // Node 0 remembers nobody. Of the other nodes only node 1 is up.
+func TestHalfOfAListThatMixesFamiliesIsNoQuorum(t *testing.T) {
+	knownbug.Expect(t, "two of four")
+	w := idleWorld(t, 4, 1)
+	n := w.nodes[0]
+	n.bootstrap = chain.BootstrapAt(n.address(), w.nodes[1].address())
+	for _, other := range w.nodes[2:] {
+		onlyFour := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(other.index))
+		n.bootstrap = append(n.bootstrap, chain.BootstrapName{Others: []netip.AddrPort{onlyFour}, OtherFamily: true})
+	}
+	w.nodes[1].start()
+	n.start()
+	if w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Error("two of four bootstrap nodes are a quorum")
+	}
+}
+
 func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
 	at := func(ip string, nodes ...uint16) (addrs []netip.AddrPort) {
 		for _, n := range nodes {

@@ -402,3 +402,16 @@ func TestASentryThatNeverListedAKeyFindsOutThatItsBlocksAreGone(t *testing.T) {
 	sentry.restart(memfs.New())
 	validator.wantStream(time.Minute, 0, 1, 4)
 }
+
+func TestASentryThatNeverListedAKeyDoesNotDenyWhatItsValidatorKeeps(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	reader, sentry, validator := w.nodes[1], w.nodes[4], w.nodes[5]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return max(a, b) == validator.index && min(a, b) != sentry.index }
+	w.keepOnly(1, 2, 3, 4)
+	listed := *w.network
+	w.setNetwork(nil, func(to *network.Network) { to.Producers = nil })
+	sentry.restart(memfs.New())
+	w.clock.After(time.Minute, func() { w.setNetwork([]*node{sentry}, func(to *network.Network) { *to = listed }) })
+	reader.wantStream(2*time.Minute, 6)
+}

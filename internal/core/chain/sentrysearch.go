@@ -64,20 +64,25 @@ type passedSearch struct {
 	asker   store.Asker
 	asked   []*peer.Peer
 	lacking []*peer.Peer // those that have said no
-	// held is the lowest block that one of them has shown, or zero. heldAt is when it last did.
+	// held is the lowest block that one of them has shown, or zero, and holder is that peer.
 	held   uint64
-	heldAt env.Time
+	holder *peer.Peer
 }
 
-func (s *passedSearch) offered(now env.Time) bool { return s.held != 0 && now-s.heldAt < goneAfter }
+func (s *passedSearch) offered(now env.Time) bool {
+	return s.held != 0 && now-s.holder.Heard < goneAfter && !slices.Contains(s.lacking, s.holder)
+}
 
 // askedPrivatePeers has a sentry fetch from its private peers what another node seeks. It reports whether the List can be
 // answered: each of them has said no or is gone, or the lowest block that they have is here.
 func (c *Chain) askedPrivatePeers(from *peer.Peer, l *log, m *wire.List) bool {
-	if l == nil || len(c.Table.Private()) == 0 || len(m.Spans) != 1 || len(c.Store.Versions(l.key, m.Spans[0].First)) > 0 {
+	if len(c.Table.Private()) == 0 || len(m.Spans) != 1 || l != nil && len(c.Store.Versions(l.key, m.Spans[0].First)) > 0 {
 		return true
 	}
 	s := c.passedSearchOf(from, m)
+	if l == nil { // it cannot fetch the blocks, but they are not gone while one of those has them
+		return c.passOn(s, c.Table.Private())
+	}
 	if s.held != 0 && len(c.Store.Versions(l.key, s.held)) > 0 {
 		return true
 	}
@@ -144,6 +149,6 @@ func (c *Chain) notePassedReply(from *peer.Peer, m *wire.Headers) {
 	h, span := &m.Entries[0].Header, s.theirs.Spans[0]
 	sought := wire.ProducerOf(h.Producer) == m.Producer && span.First <= h.Seq && h.Seq <= min(span.Last, cmp.Or(s.held, maxSeq))
 	if sought && c.genuineFrom(from, h) {
-		s.held, s.heldAt = h.Seq, c.Env.Now()
+		s.held, s.holder = h.Seq, from
 	}
 }

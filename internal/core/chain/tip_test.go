@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -221,5 +222,15 @@ func TestAStandbyGoesOnPastABlockThatStaysDeferred(t *testing.T) {
 		w.confirm(n.submit(chain.Request{Producer: primary.key, Seq: bad.Seq, Body: w.body(100), Replace: true}))
 		w.spread(primary.publish(100))
 		w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	}
+}
+
+func TestADraftThatRunsOutOfPatienceWhilePeersAreAskedIsNotReady(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	w.nodes[6].kill()
+	w.spread(primary.publish(100))
+	p := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100), Patience: 100 * time.Millisecond})
+	if !errors.Is(p.Err, chain.ErrNotReady) {
+		t.Errorf("the publish gave %+v", p)
 	}
 }

@@ -8,7 +8,7 @@ Publishes with a short `wait` got 429, "still waiting for earlier blocks", with 
 
 ## Cause
 
-The fix of `wait-ignored-while-unconfirmed` refuses a draft whose `wait` has passed, with one error for all causes. A key that has signed elsewhere, or lacks a block, waits for its peers for up to 5 s.
+An earlier fix refuses a draft whose `wait` has passed, with one error for all causes. A key that has signed elsewhere, or lacks a block, waits for its peers for up to 5 s.
 
 ## Fix
 

@@ -167,6 +167,9 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 	if h := c.replacement(l.key, seq); h != nil {
 		return h.Hash, h.Lineage()
 	}
+	if h := c.preferredUnheld(p, seq); h != nil {
+		return h.Hash, h.Lineage()
+	}
 	for _, confirmed := range []store.Position{p.confirmed, c.Confirmed[p.Key]} {
 		if h := c.Store.Find(l.key, seq, confirmed.Hash); h != nil && confirmed.Seq == seq {
 			return h.Hash, h.Lineage()

@@ -11,7 +11,7 @@ import (
 )
 
 // When a key's highest number has several versions, the next block must name the one that is confirmed. A node that
-// does not know which asks its contacts. Each lists first the version that it gives receipts for.
+// does not know which asks its contacts. Each gives receipts for a replacement, or else for the version that it lists first.
 
 // tipPoll is that question.
 type tipPoll struct {
@@ -29,6 +29,17 @@ func (poll *tipPoll) votes(h *block.Header) (n int) {
 		n += one(h.Seq == poll.seq && hash == h.Hash)
 	}
 	return n
+}
+
+// preferredUnheld returns a version that most of the peers which answered give receipts for, and that this node has
+// been shown and does not hold, as when its application defers it. It returns nil if there is none.
+func (c *Chain) preferredUnheld(p *publisher, seq uint64) *block.Header {
+	for _, h := range p.shown {
+		if h.Seq == seq && !c.Store.Has(h) && overHalf(p.tip.votes(h), len(p.tip.preferred)) {
+			return h
+		}
+	}
+	return nil
 }
 
 // contestedTip returns how many bodies the key is known to have signed for its highest number, if it is open which
@@ -93,8 +104,10 @@ func (c *Chain) noteTipAnswer(l *log, from *peer.Peer, m *wire.Headers) {
 		return
 	}
 	var hash ident.Hash
-	if len(m.Entries) > 0 && !m.Entries[0].Bare {
-		hash = m.Entries[0].Header.Hash
+	for i, e := range m.Entries {
+		if !e.Bare && (i == 0 || e.Header.Replaces) {
+			hash = e.Header.Hash
+		}
 	}
 	p.tip.preferred[from.Key] = hash
 	c.reviewer.Within(reviewSoon)

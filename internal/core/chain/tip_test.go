@@ -234,3 +234,13 @@ func TestADraftThatRunsOutOfPatienceWhilePeersAreAskedIsNotReady(t *testing.T) {
 		t.Errorf("the publish gave %+v", p)
 	}
 }
+
+func TestAPrimaryThatDefersTheConfirmedBlockStillBuildsOnIt(t *testing.T) {
+	w, primary, _, failed, confirmed := failedOver(t, "")
+	primary.Validate = func(*block.Header) chain.Verdict { return chain.NotYet }
+	w.isolate()
+	w.until(10*time.Second, "the publish fails", func() bool { return failed.Err != nil })
+	if next := primary.submit(chain.Request{Body: w.body(100)}).Header; next == nil || next.Prev != crypto.Sum(confirmed.Body) {
+		t.Error("the next block does not name the confirmed one")
+	}
+}

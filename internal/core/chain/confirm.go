@@ -39,6 +39,7 @@ type pending struct {
 	base     uint64       // below it, one of them may hold no block or another version
 	// replicaBase is the highest base that a receipt has named, whatever the Confirm allowed.
 	replicaBase uint64
+	since       env.Time // when it was first asked about
 	wait        time.Duration
 	due         env.Time
 }
@@ -60,7 +61,7 @@ func (c *Chain) awaitReceipts(p *publisher, h *block.Header, body []byte, report
 	}
 	if i == len(p.pending) || p.pending[i].confirm.Block != ref {
 		confirm := wire.Confirm{Producer: wire.ProducerOf(p.Key), Block: ref, Salt: c.Env.Rand.Uint64()}
-		p.pending = slices.Insert(p.pending, i, &pending{header: h, confirm: confirm, sample: sampleOf(body, confirm.Salt)})
+		p.pending = slices.Insert(p.pending, i, &pending{header: h, confirm: confirm, sample: sampleOf(body, confirm.Salt), since: c.Env.Now()})
 	}
 	b := p.pending[i]
 	if report != nil {

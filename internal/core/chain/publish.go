@@ -208,7 +208,7 @@ func (c *Chain) withdraw(p *publisher) {
 
 // whyTooLate returns the error for a draft whose patience is over.
 func (p *publisher) whyTooLate() error {
-	if p.place.elsewhere || p.place.hole.state == unoffered {
+	if p.place.elsewhere || p.place.hole.state == unoffered || p.drafts[0].probed != 0 {
 		return fmt.Errorf("%w: it is checking this key's blocks with its peers", ErrNotReady)
 	}
 	return ErrWithdrawn

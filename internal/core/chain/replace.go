@@ -91,13 +91,17 @@ func (c *Chain) mayReplace(p *publisher, seq uint64) error {
 
 // probesConfirmation reports whether a draft that would replace another node's block waits for the receipts of the
 // key's last block. A standby has asked for none, and so does not know if the block is confirmed or rejected.
+// An objection does not end the wait, since it comes sooner than the receipts of those who hold the block.
 func (c *Chain) probesConfirmation(p *publisher, l *log, d *draft) bool {
-	if !d.Replace || d.Seq <= c.confirmedThrough(p) || len(c.Store.Versions(l.key, d.Seq)) == 0 || c.isObjected(p, d.Seq) {
+	if !d.Replace || d.Seq <= c.confirmedThrough(p) || len(c.Store.Versions(l.key, d.Seq)) == 0 {
 		return false
 	}
 	if d.probed == 0 && len(p.pending) == 0 {
 		d.probed = c.Env.Now()
 		c.resumeUnconfirmed(p, l)
+	}
+	if d.probed == 0 && d.Seq <= p.inherited {
+		d.probed = p.pending[0].since // a start has just asked
 	}
 	return d.probed != 0 && c.Env.Now()-d.probed < lastChase
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -242,5 +243,31 @@ func TestAPrimaryThatDefersTheConfirmedBlockStillBuildsOnIt(t *testing.T) {
 	w.until(10*time.Second, "the publish fails", func() bool { return failed.Err != nil })
 	if next := primary.submit(chain.Request{Body: w.body(100)}).Header; next == nil || next.Prev != crypto.Sum(confirmed.Body) {
 		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestOneEarlyObjectionDoesNotLetAConfirmedBlockBeReplaced(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, primary, standby := sharedKey(t)
+		w.nodes[6].Validate = rejectBad
+		confirmed := w.confirm(primary.publishBad())
+		w.run(2 * time.Second)
+		late := true
+		for _, n := range w.nodes[:6] {
+			n.alter = func(m wire.Message) wire.Message {
+				if late {
+					return withoutReceipts(m)
+				}
+				return m
+			}
+		}
+		if restarts {
+			standby.restart(nil)
+			w.ready(standby)
+		}
+		w.clock.After(300*time.Millisecond, func() { late = false })
+		if p := standby.submit(chain.Request{Producer: primary.key, Seq: confirmed.Seq, Body: w.body(100), Replace: true}); p.Err == nil {
+			t.Errorf("after a restart %v, the confirmed block is replaced", restarts)
+		}
 	}
 }

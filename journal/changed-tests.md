@@ -36,3 +36,41 @@ from `87fee5a` to `a09915c`. That includes tests that were added and then change
 | The vector of Heads has one more byte. | An added field, by [the rules](../docs/protocol/extending.md). |
 | More seeds for a slow link, and kills over 7 s of a start | Stricter. |
 | The promises | None was reworded. The excuses now name two allowances that the checker already had. |
+
+# From `13f1470` to `b1d8b2d`
+
+Another reviewer (a model), which wrote none of these changes, read the removed and changed lines of the tests, the checker, the simulator and CI.
+
+## Weaker, and restored
+
+| change | verdict |
+| --- | --- |
+| `TestAFallToATwentiethLosesNothing` has other seeds (`8bd542d`), and three of the old four were in no test. | *Run:* 9001, 9003 and 9004 pass, and are now `TestMostFallsToATwentiethLoseNothing`. 9002 passed at that commit, and now loses 169 of 51,156 pairs. It stays in the marked test. |
+| 17790fb, a cured seed, is listed as open (`4057082`). | *Run:* it passes at `13f1470`, and now a node is ready 0.1 s late. The listing also excused late blocks, which is what the seed was kept for. `TestTheBlocksOfSchedule17790AreStillInTime` demands everything but timely readiness again. The late readiness is not fixed. |
+
+## Weaker, and left so
+
+| change | verdict |
+| --- | --- |
+| 1594, 1687 and 2034, which CI draws, are listed as open. | *Run:* all three pass at `13f1470`. Each is now late, and was listed instead of fixed. 1594 is a stated cost of [a fix for a wrong answer](bugs/address-filter-nat-counts-itself.md). 2034 is only partly traced. |
+| 81h, 139h, 5001109f, 99300450f, 99300774f, 99300846f and 99300897f left the open seeds. | They pass because timing shifted, and not by a fix. 5001109f was the only seed with a link as slow as the chain. |
+
+## Easier, with a reason
+
+| change | verdict |
+| --- | --- |
+| `TestAKeyThatIsListedAgainAfterAllEvictedItPublishes` lists the key again only once its blocks would have expired. | *Run:* the old scene still gets `lost_block`. Its blocks are inside the window and lost everywhere, so that is [the promised answer](bugs/relisted-after-eviction.md), and the old test was wrong. Two new tests keep that scene, and demand a publish after expiry or replacement. |
+| The chain's package left CI's race step (`b1d8b2d`). | Neither the package nor its tests start a goroutine, beyond running separate worlds in parallel. Its tests still run without the detector, and the root package races the chain in real nodes. |
+| Eight seeds with faults of addresses are listed as open. | The faults are new, and CI's sweeps do not draw them. 32503a is a wrong answer, so it no longer holds that no open seed is one. |
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `TestANodeThatRestartsInAStormOnFifteenMbitGetsItsWindow` | Stricter: the downlink has a real queue, the last 500 votes are demanded too, and it also runs with five nodes. *Run:* the old test passes unchanged. |
+| `TestAFallIsFollowedThoughTheDownlinksQueueStaysFull` | Stricter. The old case is one of ten, with the same upper limit and a new lower one. |
+| The story "unless its store lists it" is gone, with the checker's allowance. | Stricter. The story before it now has the same memory, and demands the opposite verdict. A node behind NAT is also due to be ready only with that one answer more. |
+| `TestANodeBehindNATNeverCountsItself` | The same assertion and seed, with four more seeds and no mark. The simulator's NAT keeps out every new port, so it cannot show a NAT that filters by address alone. That has a marked test in the overlay. |
+| The checker knows moved nodes and names that do not resolve. | It excuses more only under those new faults. |
+| A listed seed may be a basic one. | Its name then ends in `b`, so no other listing covers it. |
+| Other changes to the tests of the chain, the votes, the push, the fetcher, the store and the host | Marks of fixed bugs removed, cases added, or fixtures that follow a changed signature. The limits are the same. |

@@ -22,6 +22,8 @@ A node counts itself only by the entry that it wrote while running. That dial-ba
 
 We knew that such NATs pass the dial-back, and wrongly took that to matter only in networks with no strangers. A start after an outage has none either.
 
+In a network that never has strangers the bug is still open: `TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers` is expected to fail.
+
 ## Cost
 
 A reachable node that went down before it had proof needs one answer more at its next start.

@@ -16,7 +16,7 @@ The allowance and the 100 ms no longer add up: the greater counts. On the same s
 
 ## Test
 
-`TestAVoterAtSpeedMayOweARoundTripAndItsMarginAndNoMore`. `TestAFallToATwentiethLosesNothing` is still expected to fail. Its four seeds passed after the change, so it now has seeds that still lose votes.
+`TestAVoterAtSpeedMayOweARoundTripAndItsMarginAndNoMore`. `TestAFallToATwentiethLosesNothing` is still expected to fail. Its four seeds passed after the change, so it now has seeds that still lose votes. One of the four, 9002, fails again after later changes. `TestMostFallsToATwentiethLoseNothing` keeps the other three.
 
 ## Other options, and wrong guesses
 

@@ -25,6 +25,7 @@ A first fix took any public address for a public network, and knew no proxies. I
 We then thought that both look from inside just like the neighbours. But each Pong says which address the peer dialed.
 
 That is the peer's own word, so three hostile neighbours can still pass for a proxy's callers. So do neighbours that dial the node's public address through its own router.
+`TestNeighboursThatClaimToHaveDialedAPublicAddressAreNoQuorum` shows it, and is expected to fail.
 
 ## Cost
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
@@ -21,23 +22,42 @@ func TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork(t *testing.T) {
 		"the LAN is the network":       {[]string{"10.0.0.1", "10.0.0.2", "10.0.0.3"}, "10.0.0.4", true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := idleWorld(t, 10, 1)
-			for i, ip := range append(c.left, c.gone) {
-				w.nodes[1+i].ip = netip.MustParseAddr(ip)
-			}
-			for _, n := range w.nodes {
-				n.start()
-			}
-			w.ready(w.nodes...)
-			w.run(2 * time.Second)
-			for _, n := range w.nodes[1+len(c.left):] {
-				n.kill()
-			}
+			w := amongNeighbours(t, c.left, c.gone)
 			w.nodes[0].restart(nil)
 			if ready := w.clock.RunUntil(time.Minute, w.nodes[0].Ready); ready != c.ready {
 				t.Errorf("ready is %v", ready)
 			}
 		})
+	}
+}
+
+// amongNeighbours returns a world of ten nodes, in which only node 0 and those at the addresses in left are still up.
+func amongNeighbours(t *testing.T, left []string, gone string) *world {
+	w := idleWorld(t, 10, 1)
+	for i, ip := range append(left, gone) {
+		w.nodes[1+i].ip = netip.MustParseAddr(ip)
+	}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.run(2 * time.Second)
+	for _, n := range w.nodes[1+len(left):] {
+		n.kill()
+	}
+	return w
+}
+
+// The overlay calls a peer proxied on its own word that it dialed a public address. These come from three
+// addresses of the node's LAN, so no one proxy has passed them on.
+func TestNeighboursThatClaimToHaveDialedAPublicAddressAreNoQuorum(t *testing.T) {
+	knownbug.Expect(t, "pass for three subnets")
+	w := amongNeighbours(t, []string{"10.0.0.1", "10.0.0.2", "10.0.0.3"}, "198.18.1.1")
+	n := w.nodes[0]
+	n.proxied = true
+	n.restart(nil)
+	if w.clock.RunUntil(time.Minute, n.Ready) {
+		t.Error("three neighbours on one LAN pass for three subnets")
 	}
 }
 

@@ -33,7 +33,7 @@ type testNet struct {
 	byAddr    map[netip.AddrPort]*testNode
 	bootstrap []netip.AddrPort
 	loss      float64
-	asides    bool // nodes can send from new ports, which no NAT lets in
+	asides    bool // nodes can send from new ports, which few NATs let in
 	tap       func(from *testNode, d wire.Datagram)
 	blocked   func(from, to *testNode) bool
 	lastSent  map[[2]netip.AddrPort]env.Time // by nodes behind NAT
@@ -47,6 +47,7 @@ type testNode struct {
 	addr       netip.AddrPort
 	nat        bool
 	hard       bool                              // its NAT shows each peer another port
+	anyPort    bool                              // its NAT filters by address alone, so it lets in every port of a host that was sent to
 	forwarded  netip.AddrPort                    // an outside address that its NAT lets anybody through
 	outside    map[netip.AddrPort]netip.AddrPort // the address that each peer knows it by, where that is not addr
 	configure  func(*Config)
@@ -116,7 +117,7 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 		Env: env.New(n.seed(), n.clock.Now(), time.Time{}, slog.New(slog.DiscardHandler), nil),
 		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered, Listen: node.addr,
 		SendAside: func(d wire.Datagram) {
-			if to := n.byAddr[d.Addr]; n.asides && to != nil && !to.nat {
+			if to := n.byAddr[d.Addr]; n.asides && to != nil && (!to.nat || to.anyPort) {
 				n.carry(node, d)
 			}
 		},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // Homes that start together dial each other back and punch, so each one's NAT lets most of the others in.
@@ -102,5 +103,31 @@ func TestADialBackFromANewPortIsNoProofUntilTheCheckHasEnded(t *testing.T) {
 		if home.Proven() {
 			t.Fatalf("the home takes it for proof: %+v", home.Status())
 		}
+	}
+}
+
+// homeWithoutStrangers returns a node behind NAT that has had a session with every other node for a minute.
+func homeWithoutStrangers(t *testing.T, anyPort bool) *testNode {
+	n := newNet(t)
+	n.asides = true
+	n.found(1)
+	home := n.add(true)
+	home.anyPort = anyPort
+	home.start()
+	n.run(time.Minute)
+	return home
+}
+
+func TestAHomeHasNoProofInANetworkWithoutStrangers(t *testing.T) {
+	if home := homeWithoutStrangers(t, false); home.Proven() {
+		t.Errorf("the home has proof: %+v", home.Status())
+	}
+}
+
+// The chain counts a node in its own majority once it is Proven.
+func TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers(t *testing.T) {
+	knownbug.Expect(t, "would count itself")
+	if home := homeWithoutStrangers(t, true); home.Proven() {
+		t.Errorf("the home has proof, and would count itself: %+v", home.Status())
 	}
 }

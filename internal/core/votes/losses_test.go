@@ -181,3 +181,28 @@ func (w *world) part(side []*node) {
 		n.reaches = func(other *node) bool { return slices.Contains(side, other) }
 	}
 }
+
+// The voter's link fails just before its process does. Its next run knows nothing of the votes that it had accepted.
+func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
+	knownbug.Expect(t, "died with their voter")
+	w := newWorld(t, 4, 0)
+	voter := w.nodes[0]
+	w.vote(w.nodes[:1], 20, time.Second)
+	w.run(time.Second)
+	w.part(w.nodes[:1])
+	accepted := w.trickle(w.nodes[:1], 20, time.Second/2)
+	counted := voter.counted("drop_vote_not_spread")
+	voter.dead = true
+	w.part(nil)
+	w.run(time.Second)
+	voter.dead = false
+	voter.start()
+	w.run(countingTime)
+	lost := len(slices.DeleteFunc(accepted, func(data string) bool { return w.nodes[1].got[data] > 0 }))
+	for _, counter := range []env.Counter{"drop_vote_not_spread", "drop_vote_never_came", "drop_vote_before_start"} {
+		counted += w.counted(counter)
+	}
+	if counted < lost {
+		t.Errorf("%d accepted votes died with their voter, and all nodes together count %d", lost, counted)
+	}
+}

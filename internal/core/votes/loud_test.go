@@ -142,7 +142,16 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 // The voter counts the votes that it accepted before it could see the fall. About one seed in ten loses over 0.1%.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	knownbug.Expect(t, "pairs were never delivered")
-	for _, seed := range []int{9002, 9013, 9034, 9053} {
+	fallToATwentieth(t, 9002, 9013, 9034, 9053)
+}
+
+// Some runs must stay whole while that bug is open.
+func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
+	fallToATwentieth(t, 9001, 9003, 9004)
+}
+
+func fallToATwentieth(t *testing.T, seeds ...int) {
+	for _, seed := range seeds {
 		p, voter := loudPlan(t, fmt.Sprint("seed=", seed))
 		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
 		runLoud(t, p, true)

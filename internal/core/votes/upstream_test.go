@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -154,5 +155,22 @@ func TestASentryThatDoesNotListAVoterIsNoWitnessAgainstTheOther(t *testing.T) {
 	w.expect(w.nodes[2:], cast, 1)
 	if counted := validator.counted("drop_vote_not_spread"); counted > 0 {
 		t.Errorf("%d of %d votes are counted as not spread", counted, len(cast))
+	}
+}
+
+// The validator may take a while to find out, so only its later casts are judged.
+func TestAValidatorThatNoSentryListsRefusesCasts(t *testing.T) {
+	knownbug.Expect(t, "no sentry would pass on")
+	w := newWorld(t, 6, 0)
+	validator, sentries, far := w.nodes[0], w.nodes[1:3], w.nodes[3]
+	validator.hideBehind(sentries)
+	for _, blind := range sentries {
+		blind.do(func() { blind.SetNetwork(network.New("test", 3, nil, []ident.Key{blind.self})) })
+	}
+	w.trickle(w.nodes[:1], 20, countingTime)
+	accepted := w.trickle(w.nodes[:1], 20, Window)
+	w.run(2 * Window)
+	if delivered := far.byVoter[validator.self]; len(accepted) > 0 && delivered == 0 {
+		t.Errorf("the validator accepted %d votes that no sentry would pass on", len(accepted))
 	}
 }

@@ -151,6 +151,16 @@ func TestSchedulesThatWereOnceLate(t *testing.T) {
 	sweep(t, named("7200736f", "77300007f", "77300504f", "99300677f", "77300033f", "200448f", "77300004f"))
 }
 
+// Its blocks were once late. It is open for a node that is ready late, and that listing alone would excuse late blocks too.
+func TestTheBlocksOfSchedule17790AreStillInTime(t *testing.T) {
+	t.Parallel()
+	for _, v := range counted(run(t, named("17790fb")[0].draw())) {
+		if v.Rule != check.ReadyLate {
+			t.Errorf("%s: %s", v.Rule, v.Detail)
+		}
+	}
+}
+
 // A partition had just cut off the producer and a few relays, which pushed to all the members that they could not reach.
 func TestSchedulesThatWereOnceOverTheMean(t *testing.T) {
 	sweep(t, named("504850", "88300053f", "2243"))

@@ -60,8 +60,8 @@ Another reviewer (a model), which wrote none of these changes, read the removed 
 | change | verdict |
 | --- | --- |
 | `TestAKeyThatIsListedAgainAfterAllEvictedItPublishes` lists the key again only once its blocks would have expired. | *Run:* the old scene still gets `lost_block`. Its blocks are inside the window and lost everywhere, so that is [the promised answer](bugs/relisted-after-eviction.md), and the old test was wrong. Two new tests keep that scene, and demand a publish after expiry or replacement. |
-| The chain's package left CI's race step (`b1d8b2d`). | Neither the package nor its tests start a goroutine, beyond running separate worlds in parallel. Its tests still run without the detector, and the root package races the chain in real nodes. |
-| Eight seeds with faults of addresses are listed as open. | The faults are new, and CI's sweeps do not draw them. 32503a is a wrong answer, so it no longer holds that no open seed is one. |
+| The chain's package left CI's race step (`b1d8b2d`). | Neither the package nor its tests start a goroutine, beyond running separate worlds in parallel. Its tests still run without the detector, and the root package races the chain in real nodes. *Run:* it passes under the detector, in 551 s on three shared cores, near the 10 minutes that `go test` allows. |
+| Seven seeds with faults of addresses are listed as open. | The faults are new, and CI's sweeps do not draw them. 32503a is a wrong answer, so it no longer holds that no open seed is one. |
 
 ## As strict, or stricter
 

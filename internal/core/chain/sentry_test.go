@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -414,4 +415,20 @@ func TestASentryThatNeverListedAKeyDoesNotDenyWhatItsValidatorKeeps(t *testing.T
 	sentry.restart(memfs.New())
 	w.clock.After(time.Minute, func() { w.setNetwork([]*node{sentry}, func(to *network.Network) { *to = listed }) })
 	reader.wantStream(2*time.Minute, 6)
+}
+
+func TestANewSentrysSearchReachesAnotherSentrysValidator(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	reader, holder := w.nodes[1], w.nodes[6]
+	reader.sentry, reader.nat = w.nodes[2], true
+	holder.sentry, holder.nat = w.nodes[5], true
+	hidden := func(a, b int) bool { return w.nodes[a].sentry != nil && w.nodes[a].sentry.index != b }
+	w.parted = func(a, b int) bool { return hidden(a, b) || hidden(b, a) }
+	w.keepOnly(1, 2, 3, 4)
+	w.setNetwork(w.nodes, func(to *network.Network) { to.Producers = nil })
+	reader.sentry.restart(memfs.New())
+	f := stream.Follow(reader.Store, nil)
+	if w.clock.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(events(f), isGap) }) {
+		t.Error("the stream has a gap for blocks that a validator holds")
+	}
 }

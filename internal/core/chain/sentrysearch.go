@@ -102,6 +102,7 @@ func (c *Chain) askedContacts(from *peer.Peer, m *wire.List) bool {
 func (c *Chain) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
 	now := c.Env.Now()
 	none = !s.offered(now)
+	fromPrivate := slices.Contains(c.Table.Private(), s.from) // then it goes to contacts, which may be sentries too
 	for _, p := range c.sample(peers, len(peers), func(p *peer.Peer) bool { return slices.Contains(s.lacking, p) }) {
 		gone := now-max(s.began, p.Heard) >= goneAfter
 		none = none && (gone || now-s.began > maxUnanswered*tickEvery) && slices.Contains(s.asked, p)
@@ -111,7 +112,7 @@ func (c *Chain) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
 		if !slices.Contains(s.asked, p) {
 			s.asked = append(s.asked, p)
 		}
-		c.Uplink.Send(p, wire.Control, &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Spans: s.theirs.Spans})
+		c.Uplink.Send(p, wire.Control, &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: fromPrivate, Spans: s.theirs.Spans})
 	}
 	return none
 }
@@ -140,6 +141,9 @@ func (c *Chain) notePassedReply(from *peer.Peer, m *wire.Headers) {
 		return
 	}
 	s := c.passedSearches[i]
+	if m.Unsure && !s.offered(c.Env.Now()) {
+		s.held, s.holder = s.theirs.Spans[0].Last, from // until it knows better
+	}
 	if len(m.Entries) == 0 || m.Entries[0].Bare {
 		if m.End && !slices.Contains(s.lacking, from) {
 			s.lacking = append(s.lacking, from)

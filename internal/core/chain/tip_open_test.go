@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestAStandbyThatRestartsBehindASentryBuildsOnTheConfirmedBlock(t *testing.T) {
@@ -72,5 +73,27 @@ func TestALongerBranchThatFailedDoesNotDisplaceAConfirmedBlock(t *testing.T) {
 	}
 	if h.Hash != crypto.Sum(confirmed.Body) {
 		t.Error("the next block does not descend from the confirmed one")
+	}
+}
+
+func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testing.T) {
+	knownbug.Expect(t, "was signed once")
+	w, producer := judgedWorld(t, 5)
+	expired := producer.publish(100)
+	f := stream.Follow(w.nodes[1].Store, nil)
+	w.spread(expired)
+	events(f)
+	w.run(retention + time.Minute)
+	producer.publishBad()
+	w.spread(producer.answer(w.body(100), 0).Header)
+	w.seed = w.nodes[1]
+	producer.restart(memfs.New())
+	w.ready(producer)
+	producer.wantLost(expired.Seq + 1)
+	w.spread(w.confirm(producer.replace(expired.Seq + 1)))
+	for _, e := range events(f) {
+		if e.Kind == stream.Conflict && e.Seq == expired.Seq {
+			t.Errorf("a conflict names block %d, which was signed once", e.Seq)
+		}
 	}
 }

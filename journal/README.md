@@ -100,6 +100,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [clocks](clocks.md) | one time and one record for many machines |
 | [real-machines](real-machines.md) | from 500 to 10,000 real processes, and where they collapsed |
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |
+| [long-schedules](long-schedules.md) | random schedules of the chain alone, which outlast retention |
 | [late-blocks](late-blocks.md) † | what made blocks take over 6 s, and what is left of that tail |
 | [audit](audit.md) | what a check from outside found |
 | [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |

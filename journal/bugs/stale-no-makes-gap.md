@@ -21,6 +21,7 @@ A "no" stands for a minute.
 ## Other options, and wrong guesses
 
 I first blamed the sentry, whose validator's offer lapsed if the asker's budget kept it from asking again. That was a fault too, and is mended, but the seed still failed.
+It fails with this fix too, on an answer that is 34 s old ([long-schedules](../long-schedules.md)).
 
 ## Cost
 

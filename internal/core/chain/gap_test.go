@@ -277,7 +277,15 @@ func TestAHolderThatSendsNothingForTenMinutesPreventsAGap(t *testing.T) {
 	reader.wantStream(12*time.Minute, 6)
 }
 
-func TestAPeerThatSaidNoLongAgoIsAskedAgain(t *testing.T) {
+func TestAPeerThatSaidNoLongAgoIsAskedAgain(t *testing.T) { changeHolder(t, 3*time.Minute) }
+
+func TestAPeerThatGetsTheBlocksJustAfterItSaidNoPreventsAGap(t *testing.T) {
+	knownbug.Expect(t, "the gap [1 1]")
+	changeHolder(t, 130*time.Second)
+}
+
+// changeHolder has the holder of some expired blocks send none and die, when a peer that has said no comes back with them.
+func changeHolder(t *testing.T, after time.Duration) {
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	other, kept := w.nodes[2], archive.disk.Clone()
 	archive.alter = mute
@@ -287,7 +295,7 @@ func TestAPeerThatSaidNoLongAgoIsAskedAgain(t *testing.T) {
 		}
 		return m
 	}
-	w.clock.After(3*time.Minute, func() {
+	w.clock.After(after, func() {
 		other.alter = dropHeads
 		other.restart(kept)
 		archive.kill()

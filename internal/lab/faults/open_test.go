@@ -42,6 +42,12 @@ var openSchedules = map[string]check.Kind{
 	"1594": check.Slow,
 	// Seven of eight nodes lose their disks at once. One behind NAT takes what its last run's mappings let in for proof, and counts itself.
 	"32503a": check.Wrong,
+	// The same, with twelve of thirteen. It is ready 0.25 s too soon.
+	"75000005h": check.Wrong,
+	// Not traced: the worst of 8,500 fresh schedules. A block is 15 s late, a confirmation 32 s, and a node is unready for 18 s.
+	"72000645f": check.Slow,
+	"71003794":  check.Slow,
+	"72000134f": check.Slow,
 	// A node has moved and lost its disk, and reaches no bootstrap node. The checker takes some peer to know its new address.
 	"32006a": check.Slow,
 	"32296a": check.Slow,

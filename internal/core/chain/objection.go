@@ -36,11 +36,14 @@ func (c *Chain) refusedNext(l *log) *block.Header {
 }
 
 // object tells a peer that asks for a receipt which of the producer's blocks the application does not take.
-func (c *Chain) object(to *peer.Peer, l *log) {
+func (c *Chain) object(to *peer.Peer, l *log, asked block.Ref) {
 	if next := c.refusedNext(l); next != nil && slices.Contains(c.Table.Private(), to) {
 		c.answer(to, &wire.Record{Header: *next, Bare: true}) // it has no other way to see that header
 	}
 	m := &wire.Objection{Producer: l.name}
+	if c.Store.ByRef(asked) != nil {
+		m.Holds = asked
+	}
 	for _, h := range c.refused(l) {
 		refs := &m.Blocks
 		if h.Seq <= l.through {
@@ -67,7 +70,7 @@ func (c *Chain) onObjection(from *peer.Peer, m *wire.Objection) {
 		c.passObjection(from, l, m)
 		return
 	}
-	c.noteObjectedHole(p, m.Blocks)
+	c.noteObjectedHole(p, m)
 	for i, ref := range slices.Concat(m.Blocks, m.Rivals) {
 		h, kept := c.Store.ByRef(ref), &p.objected
 		if h == nil || h.Producer != p.Key {
@@ -84,14 +87,15 @@ func (c *Chain) onObjection(from *peer.Peer, m *wire.Objection) {
 }
 
 // noteObjectedHole is rejectedHole behind sentries, where the node cannot count a block's holders. It goes by a peer's
-// objection, once a later block has been asked about widely and has too few receipts. Those would cover this one.
-func (c *Chain) noteObjectedHole(p *publisher, objected []block.Ref) {
+// objection, once a later block has got past the sentry, has been asked about widely,
+// and has too few receipts. Those would cover this one.
+func (c *Chain) noteObjectedHole(p *publisher, m *wire.Objection) {
 	h := &p.place.hole
-	i := slices.IndexFunc(p.shown, func(shown *block.Header) bool { return shown.Seq == h.seq && slices.Contains(objected, shown.Ref()) })
+	i := slices.IndexFunc(p.shown, func(shown *block.Header) bool { return shown.Seq == h.seq && slices.Contains(m.Blocks, shown.Ref()) })
 	if !c.Table.BehindSentries() || i < 0 {
 		return
 	}
-	if b := p.pending[len(p.pending)-1]; b.header.Seq > h.seq && b.wait >= lastChase && len(b.replicas) < c.Network.Confirmations {
+	if b := p.pending[len(p.pending)-1]; b.confirm.Block == m.Holds && b.header.Seq > h.seq && b.wait >= lastChase && len(b.replicas) < c.Network.Confirmations {
 		h.rejected = p.shown[i]
 	}
 }

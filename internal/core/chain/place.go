@@ -189,6 +189,11 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 			return hash, h.Lineage()
 		}
 	}
+	for _, next := range c.Store.Versions(l.key, seq+1) { // the block that is being replaced knows its predecessor
+		if hash == (ident.Hash{}) || hash == next.Prev {
+			return next.Prev, next.Parent
+		}
+	}
 	return hash, 0
 }
 

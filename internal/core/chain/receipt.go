@@ -34,7 +34,7 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 	}
 	c.keepAsk(l, ask{from: from, confirm: m, at: c.Env.Now(), trusted: from.Key == l.key || slices.Contains(c.Table.Private(), from)})
 	c.answerAsks(l)
-	c.object(from, l)
+	c.object(from, l, m.Block)
 	if m.Relay && c.charge(from, requestCost) {
 		onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
 		for _, p := range c.sample(c.contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from }) {

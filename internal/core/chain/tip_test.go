@@ -271,3 +271,47 @@ func TestOneEarlyObjectionDoesNotLetAConfirmedBlockBeReplaced(t *testing.T) {
 		}
 	}
 }
+
+func deferLabel(label string) func(*block.Header) chain.Verdict {
+	return func(h *block.Header) chain.Verdict { return map[string]chain.Verdict{label: chain.NotYet}[h.Label] }
+}
+
+func TestASentryThatDefersAllBlocksDoesNotHaveAConfirmedOneReplaced(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	standby.sentry, standby.nat = sentry, true
+	w.parted = func(a, b int) bool { return max(a, b) == standby.index && min(a, b) != sentry.index }
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	sentry.Validate = deferLabel("")
+	primary.publish(100)
+	w.run(time.Second)
+	standby.restart(nil)
+	w.ready(standby)
+	standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+	for range 40 {
+		w.run(time.Second)
+		sentry.turn(sentry.ForceReady) // as if another producer were active
+		if objected := standby.Status().Objected; len(objected) > 0 && objected[0].Seq == 1 {
+			t.Fatal("the status advises to replace the confirmed block")
+		}
+	}
+}
+
+func TestAReplacementNamesItsPredecessorThoughTheNodeDefersThat(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	for _, n := range w.nodes[2:] {
+		n.Validate = rejectBad
+	}
+	standby.Validate = deferLabel("")
+	before := primary.publish(100)
+	bad := standby.submit(chain.Request{Producer: primary.key, Label: "bad", Body: w.body(100)}).Header
+	standby.turn(standby.ForceReady)
+	p := standby.submit(chain.Request{Producer: primary.key, Seq: bad.Seq, Body: w.body(100), Replace: true})
+	if p.Header == nil || p.Header.Prev != before.Hash {
+		t.Errorf("the replacement does not name its predecessor: %+v", p)
+	}
+}

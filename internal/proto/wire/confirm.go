@@ -56,6 +56,8 @@ type Objection struct {
 	Blocks   []block.Ref
 	// Rivals are more such blocks, for whose numbers the sender holds another version.
 	Rivals []block.Ref
+	// Holds is the block that the Confirm named, if the sender has saved it, or zero.
+	Holds block.Ref
 }
 
 // Type implements Message.
@@ -94,4 +96,5 @@ func (m *Objection) code(c *coder) {
 	u64(c, &m.Producer)
 	list(c, &m.Blocks, u64)
 	list(c, &m.Rivals, u64)
+	u64(c, &m.Holds)
 }

@@ -18,7 +18,7 @@ Each node keeps the number of its votes in each period of 4.2 s, for 19 hours. A
 
 `TestVotesThatPassWhileANodeIsAwayAreCounted`, `TestAVotersOwnLostVotesDoNotHideThoseThatItMissed`, `TestTheLostVotesOfAVoterThatIsHeardDoNotHideThoseThatItMissed`, `TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed`, and `TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried` for the bound on lies. On 3 to 40 real nodes, one that was cut off for 12 s lacked about 7,400 votes. It counted 3,000 before, and now just as many as it lacks.
 
-Still open: `TestBothSidesOfAPartitionCountEachOthersVotes`. Counts cannot show that two sides had as many votes, but different ones.
+Totals could not show that two sides had as many votes, but different ones: [that was fixed later](partition-votes-uncounted.md).
 
 ## Other options, and wrong guesses
 

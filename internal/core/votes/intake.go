@@ -73,7 +73,7 @@ func newIntake(c Config, r *roll, w *window, l *load, relay *relay) *intake {
 	in := &intake{env: c.Env, suite: c.Suite, judge: c.Judge, deliver: c.Deliver, roll: r, window: w, load: l, relay: relay}
 	in.timer = c.Env.NewTimer(in.flush)
 	in.yielder = yielder{env: c.Env, load: l}
-	in.losses = losses{env: c.Env, window: w}
+	in.losses = losses{env: c.Env, window: w, roll: r}
 	in.batch = newVerification()
 	in.background = newVerification()
 	in.forgedOwn = map[*peer.Peer]env.Time{}
@@ -304,6 +304,7 @@ func (in *intake) judged(e *entry, verdict chain.Verdict) bool {
 		in.env.Count("drop_vote_deferred")
 		verdict = chain.Reject
 	case verdict == chain.Accept:
+		in.window.census.accepted(e.vote)
 		in.relay.tellPrivate(e.vote)
 	case verdict == chain.NotYet:
 		e.stage = deferred

@@ -8,21 +8,29 @@ import (
 // lossBurst and Capacity bound what false tallies can add to the count of losses, as they bound the genuine votes.
 const lossBurst = capacityBurst + Capacity
 
+// A node asks for up to censusRate rows of its peers' censuses a second, after a burst of censusBurst. A question counts as
+// questionRows more. More counts the losses of a long partition sooner, and takes more of a network that loses votes all the time.
+const censusRate, censusBurst, questionRows = 1000, 4000, 100
+
 // losses counts the votes that peers had and that never reached this node, because the push missed them and
 // recovery did not make up for it. Only an operator reads the count: nothing is decided by it.
 //
 // A slot is compared with peers' tallies until it is closed, when no vote of it can be delivered any more. Its period
-// is compared with peers' pasts from then on, which finds the losses that the node was not there to see.
+// is compared with peers' pasts from then on, which finds the losses that the node was not there to see. Where a peer had
+// other votes in a period than this node, they are also compared voter by voter.
 type losses struct {
 	env    *env.Env
 	window *window
+	roll   *roll
 	ring   [ringSlots]slotCounts
 	// counted is charged with the losses that are counted.
 	counted env.Bucket
+	// asked is charged with the rows that peers are asked for.
+	asked env.Bucket
 	// known is the votes of closed slots that came here or are counted as lost.
 	known past
-	// closed is the first slot that was open at the last expiry.
-	closed uint64
+	// unsettled is the first slot that was open, or had votes in a queue, at the last expiry.
+	unsettled uint64
 }
 
 // slotCounts is how many votes of one slot came here, held or dropped, and the most that a peer has had.
@@ -53,13 +61,17 @@ func (l *losses) of(index, wall uint64) *slotCounts {
 func (l *losses) came(vote *wire.Vote, wall uint64) {
 	index := vote.Time >> slotBits
 	c := l.of(index, wall)
-	if c != nil {
+	first, _ := l.window.periods()
+	switch {
+	case c != nil:
 		c.came++
+	case vote.Time < wall && periodOf(index) >= first:
+		l.known.add(periodOf(index), 1)
+	default:
 		return
 	}
-	first, _ := l.window.periods()
-	if vote.Time < wall && periodOf(index) >= first {
-		l.known.add(periodOf(index), 1)
+	if l.roll.lists(tagOf(&vote.Voter)) {
+		l.window.census.came(vote)
 	}
 }
 
@@ -82,26 +94,78 @@ func (l *losses) told(tally *wire.VoteTally) {
 			c.most = max(c.most, int(min(uint64(sum.Count), lossBurst)))
 		}
 	}
-	first, end := l.window.periods()
-	end = min(end, periodOf(l.closed))
 	for i, theirs := range tally.Periods {
 		period := tally.FirstPeriod + uint64(i)
-		if period < first || period >= end {
+		if l.ended(period) {
+			lost := int(min(theirs, periodVotes)) - int(min(l.known.counts[period], periodVotes))
+			l.count(lastSlotOf(period), lost)
+		}
+	}
+}
+
+// ended reports whether a period is one of the node's run, and all its votes that came have left the queues.
+func (l *losses) ended(period uint64) bool {
+	first, end := l.window.periods()
+	return period >= first && period < min(end, periodOf(l.unsettled))
+}
+
+// questions returns what to ask a peer about the periods in which its tally shows other votes than this node had.
+func (l *losses) questions(tally *wire.VoteTally) (wants []*wire.VoteCensusWant) {
+	var news []uint64
+	for i, digest := range tally.Digests {
+		period := tally.FirstPeriod + uint64(i)
+		if digest != 0 && l.ended(period) && l.window.census.sheet(period).isNews(digest) {
+			news = append(news, period)
+		}
+	}
+	// Periods on which no two peers agree must not take every turn.
+	l.env.Rand.Shuffle(len(news), func(i, j int) { news[i], news[j] = news[j], news[i] })
+	for _, period := range news {
+		rows := min(questionRows+len(l.window.census.sheet(period).rows), censusBurst)
+		if !l.asked.Take(l.env.Now(), float64(rows), censusRate, censusBurst) {
+			break
+		}
+		wants = append(wants, &wire.VoteCensusWant{Period: period})
+	}
+	return wants
+}
+
+// read counts the losses that a page of a peer's census shows, and reports whether its period can be compared.
+func (l *losses) read(page *wire.VoteCensus) bool {
+	if !l.ended(page.Period) {
+		return false
+	}
+	census := &l.window.census
+	s := census.sheet(page.Period)
+	for _, theirs := range page.Voters {
+		if !l.roll.lists(theirs.Voter) {
 			continue
 		}
-		lost := int(min(theirs, periodVotes)) - int(min(l.known.counts[period], periodVotes))
-		l.count((period+1)<<periodBits-1, lost)
+		ours := census.row(s, theirs.Voter)
+		if ours != nil && theirs.Count > ours.known {
+			s.missed += int(theirs.Count - ours.known)
+			ours.known = theirs.Count
+		}
 	}
+	if page.Next == 0 {
+		s.noteRead(page.Digest)
+	}
+	l.count(lastSlotOf(page.Period), min(s.missed, periodVotes)-s.counted)
+	return !s.erased
 }
 
 // expire counts the losses of the slots in which no vote can be delivered any more. waiting gives the votes
 // of the slots before some end that are still queued, and will be counted as they leave their queues.
 func (l *losses) expire(waiting func(end uint64) map[uint64]idSet) {
-	l.closed = before(l.window.now(), Window+grace) >> slotBits
-	queued := waiting(l.closed)
+	open := before(l.window.now(), Window+grace) >> slotBits
+	queued := waiting(open)
+	l.unsettled = open
+	for index := range queued {
+		l.unsettled = min(l.unsettled, index)
+	}
 	for i := range l.ring {
 		c := &l.ring[i]
-		if c.index < l.closed {
+		if c.index < open {
 			c.came += len(queued[c.index])
 			l.close(c)
 		}
@@ -129,6 +193,7 @@ func (l *losses) count(index uint64, lost int) {
 		return
 	}
 	l.known.add(periodOf(index), lost)
+	l.window.census.sheet(periodOf(index)).counted += lost
 	if index <= l.window.start()>>slotBits {
 		l.env.Add("drop_vote_before_start", lost)
 	} else {

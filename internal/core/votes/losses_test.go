@@ -1,12 +1,17 @@
 package votes
 
 import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -122,15 +127,96 @@ func TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed(t *testing.T) {
 	w.nodes[0].expectCounted(cast, "drop_vote_never_came")
 }
 
-// Peers compare only how many votes they had. The two sides had as many, but not the same ones.
+// The two sides had as many votes, but not the same ones.
 func TestBothSidesOfAPartitionCountEachOthersVotes(t *testing.T) {
-	knownbug.Expect(t, "the node lacks")
 	w := newWorld(t, 6, 0)
 	w.part(w.nodes[:3])
 	cast := w.trickle(w.nodes, 20, 30*time.Second)
 	w.part(nil)
 	w.run(countingTime)
-	w.nodes[0].expectCounted(cast, "drop_vote_never_came")
+	for _, n := range w.nodes {
+		n.expectCounted(cast, "drop_vote_never_came")
+	}
+}
+
+func TestAPartitionOfManyVotersIsCountedOverLossyLinks(t *testing.T) {
+	const voters = 3 * pageRows
+	var absent []*node
+	w := newWorld(t, 4, 0, func(w *world) {
+		var keys []ident.Key
+		for i := range voters {
+			key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, 24), uint64(100+i)))
+			absent = append(absent, &node{w: w, key: key, self: ident.KeyOf(key)})
+			keys = append(keys, ident.KeyOf(key))
+		}
+		w.network = network.New("test", 3, nil, keys)
+	})
+	w.part(w.nodes[:2])
+	var cast []string
+	for i := range 8 * voters {
+		side := w.nodes[i%2*2:]
+		cast = append(cast, w.ballot(128))
+		vote := absent[i%voters].sign(cast[i], side[0].wall())
+		side[0].hear(side[1], batch(vote))
+		side[1].hear(side[0], batch(vote))
+		w.run(5 * time.Millisecond)
+	}
+	w.run(2 * Window)
+	w.part(nil)
+	w.loss = 0.05
+	w.run(2 * countingTime)
+	for _, n := range w.nodes {
+		n.expectCounted(cast, "drop_vote_never_came")
+	}
+	asked := 0
+	w.nodes[0].filter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeVoteCensusWant {
+			asked++
+		}
+		return m
+	}
+	w.run(countingTime)
+	if asked > 0 {
+		t.Errorf("a node that has counted its losses asks %d more questions", asked)
+	}
+}
+
+func TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
+	const ran = time.Minute
+	w := newWorld(t, 4, 0)
+	n, liar := w.nodes[0], w.nodes[1]
+	w.run(ran)
+	for age := range uint64(200) {
+		lie := &wire.VoteCensus{Period: periodOf(n.window.now()>>slotBits) + 100 - age}
+		for _, voter := range w.nodes {
+			tag := tagOf(&voter.self)
+			lie.Voters = append(lie.Voters, wire.VoterCount{Voter: tag, Count: math.MaxUint16}, wire.VoterCount{Voter: tag + 1, Count: 1})
+		}
+		n.hear(liar, lie)
+		n.hear(liar, lie)
+	}
+	counted := n.counted("drop_vote_never_came") + n.counted("drop_vote_before_start")
+	if counted == 0 || counted > Capacity*int(ran.Seconds()) || n.window.census.rows > len(w.nodes)*15 {
+		t.Errorf("%d votes are counted, in %d rows", counted, n.window.census.rows)
+	}
+}
+
+func TestTheCensusIsBounded(t *testing.T) {
+	for _, voters := range []uint32{1, 100} {
+		var c census
+		for period := range uint64(2 * keptPeriods) {
+			for voter := range voters {
+				c.row(c.sheet(period), voter)
+			}
+		}
+		rows := 0
+		for _, s := range c.sheets {
+			rows += len(s.rows)
+		}
+		if rows != c.rows || rows > keptRows || len(c.sheets) > keptPeriods+2*pagePeriods {
+			t.Errorf("%d voters leave %d rows in %d sheets, and %d are on the books", voters, rows, len(c.sheets), c.rows)
+		}
+	}
 }
 
 // They are shed at the first hop, so no other node's tally shows them.

@@ -26,6 +26,8 @@ type past struct {
 
 func periodOf(slot uint64) uint64 { return slot >> periodBits }
 
+func lastSlotOf(period uint64) uint64 { return (period+1)<<periodBits - 1 }
+
 // add counts votes of a period.
 func (p *past) add(period uint64, votes int) {
 	if votes <= 0 {

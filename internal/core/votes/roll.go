@@ -41,6 +41,12 @@ func (r *roll) find(key *ident.Key) (index int, ok bool) {
 	return index, index < len(r.keys) && prefixOf(&r.keys[index]) == wanted
 }
 
+// lists reports whether some voter has a tag.
+func (r *roll) lists(tag uint32) bool {
+	index := sort.Search(len(r.keys), func(i int) bool { return tagOf(&r.keys[i]) >= tag })
+	return index < len(r.keys) && tagOf(&r.keys[index]) == tag
+}
+
 // prefix is the part of a voter's key that is sent, as numbers that sort as the keys do.
 type prefix struct {
 	high uint64

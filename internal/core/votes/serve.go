@@ -63,6 +63,18 @@ func (s *server) answerPoll(from *peer.Peer, end uint64) bool {
 	return true
 }
 
+// answerCensus sends a page of the census.
+func (s *server) answerCensus(from *peer.Peer, want *wire.VoteCensusWant) {
+	a := s.admit(from)
+	if a == nil {
+		return
+	}
+	page := s.window.census.page(want)
+	if s.afford(a, uplink.WireSize(page)) {
+		s.out.send(from, rankControl, page)
+	}
+}
+
 // answerWant sends one run of the wanted votes, as many as the limits allow. If that is none it says so.
 func (s *server) answerWant(from *peer.Peer, w *wire.VoteWant) {
 	a := s.admit(from)

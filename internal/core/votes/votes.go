@@ -46,6 +46,7 @@ type Config struct {
 // Votes is one node's part in the vote broadcast.
 type Votes struct {
 	env      *env.Env
+	out      *sender
 	roll     *roll
 	window   *window
 	load     *load
@@ -72,6 +73,7 @@ type Status struct {
 func New(c Config) *Votes {
 	v := &Votes{env: c.Env, roll: newRoll(c.Network), window: newWindow(c.Env), load: newLoad(c.Env, c.Crowd)}
 	out := &sender{env: c.Env, uplink: c.Uplink}
+	v.out = out
 	v.relay = newRelay(c, out, v.window, v.load)
 	v.intake = newIntake(c, v.roll, v.window, v.load, v.relay)
 	v.relay.awaitLastHop = v.intake.awaitLastHop
@@ -134,6 +136,15 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		}
 		v.intake.losses.told(m)
 		v.recovery.compare(from, m)
+		for _, want := range v.intake.losses.questions(m) {
+			v.out.send(from, rankControl, want)
+		}
+	case *wire.VoteCensusWant:
+		v.server.answerCensus(from, m)
+	case *wire.VoteCensus:
+		if v.intake.losses.read(m) && m.Next > 0 {
+			v.out.send(from, rankControl, &wire.VoteCensusWant{Period: m.Period, From: m.Next})
+		}
 	case *wire.VoteWant:
 		v.server.answerWant(from, m)
 	}

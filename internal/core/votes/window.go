@@ -32,7 +32,8 @@ type window struct {
 
 	count, bytes int
 	// had counts the accepted votes of the slots that are forgotten.
-	had past
+	had    past
+	census census
 }
 
 // stretch covers those of the slots opened between two steps of the clock that have been forgotten.
@@ -167,6 +168,7 @@ func (w *window) answer(end uint64) *wire.VoteTally {
 	t := w.tally(end)
 	firstPeriod, endPeriod := w.periods()
 	t.FirstPeriod, t.Periods = w.had.page(w.env, firstPeriod, endPeriod)
+	t.Digests = w.census.digests(t.FirstPeriod, len(t.Periods))
 	return t
 }
 

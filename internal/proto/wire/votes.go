@@ -15,6 +15,8 @@ const (
 	TypeVoteAck
 	TypeVoteTally
 	TypeVoteWant
+	TypeVoteCensusWant
+	TypeVoteCensus
 )
 
 func init() {
@@ -23,6 +25,8 @@ func init() {
 	register[VoteAck]()
 	register[VoteTally]()
 	register[VoteWant]()
+	register[VoteCensusWant]()
+	register[VoteCensus]()
 }
 
 const (
@@ -145,6 +149,30 @@ type VoteTally struct {
 	// the window, and show the receiver what it has missed.
 	FirstPeriod uint64
 	Periods     []uint32
+	// Digests has the Digest of the VoteCensus of each of those periods, or is empty.
+	Digests []uint32
+}
+
+// VoteCensusWant asks how many votes of each voter the receiver had in a period, from the tag From on.
+type VoteCensusWant struct {
+	Period uint64
+	From   uint32
+}
+
+// VoterCount is a number of votes. Voter is their voter's tag: the first four bytes of its key.
+type VoterCount struct {
+	Voter uint32
+	Count uint16
+}
+
+// VoteCensus answers a VoteCensusWant.
+type VoteCensus struct {
+	Period uint64
+	// Digest is the sum of the voters' tags over all the votes of the period, or zero if the sender keeps no census of it.
+	Digest uint32
+	// Next is the tag at which the next page begins, or zero on the last.
+	Next   uint32
+	Voters []VoterCount
 }
 
 // SlotFilter is a Bloom filter of the votes that a node holds in one slot.
@@ -176,6 +204,12 @@ func (*VoteTally) Type() Type { return TypeVoteTally }
 
 // Type implements Message.
 func (*VoteWant) Type() Type { return TypeVoteWant }
+
+// Type implements Message.
+func (*VoteCensusWant) Type() Type { return TypeVoteCensusWant }
+
+// Type implements Message.
+func (*VoteCensus) Type() Type { return TypeVoteCensus }
 
 func (m *VoteBatch) code(c *coder) {
 	c.flag(&m.More)
@@ -209,6 +243,22 @@ func (m *VoteTally) code(c *coder) {
 	added(c, &m.Parts, 0, u8)
 	added(c, &m.FirstPeriod, 0, varint)
 	added(c, &m.Periods, nil, func(c *coder, counts *[]uint32) { list(c, counts, varint) })
+	added(c, &m.Digests, nil, func(c *coder, digests *[]uint32) { list(c, digests, u32) })
+}
+
+func (m *VoteCensusWant) code(c *coder) {
+	varint(c, &m.Period)
+	u32(c, &m.From)
+}
+
+func (m *VoteCensus) code(c *coder) {
+	varint(c, &m.Period)
+	u32(c, &m.Digest)
+	u32(c, &m.Next)
+	list(c, &m.Voters, func(c *coder, v *VoterCount) {
+		u32(c, &v.Voter)
+		varint(c, &v.Count)
+	})
 }
 
 func (m *VoteWant) code(c *coder) {

@@ -1,0 +1,159 @@
+package votes
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// keptRows bounds the census to about 10 MB: over an hour of 1,000 voters. Older periods are compared by their totals alone.
+	keptRows = 1 << 20
+	// pageRows is how many voters fit in one message.
+	pageRows = 160
+	// keptDigests is how many different accounts of a period a node remembers having read. More asks again less often.
+	keptDigests = 4
+)
+
+// census counts each voter's votes by period. Totals cannot show what a node has missed if it also had votes that
+// its peer lacked, as on the two sides of a partition. But one voter is on one side, so its counts can. The zero value is empty.
+type census struct {
+	sheets map[uint64]*sheet // by period
+	// order is the periods in the order in which they were begun. The first so many of them are erased.
+	order  []uint64
+	erased int
+	rows   int
+}
+
+// sheet is the census of one period.
+type sheet struct {
+	rows []row // sorted by voter
+	// digest is the sum of the voters' tags over the accepted votes.
+	digest uint32
+	// read is the digests of the peers' sheets that were last compared with this one.
+	read [keptDigests]uint32
+	// missed is the votes that peers' sheets have shown to be lost. counted is the losses that are counted, however they were found.
+	missed, counted int
+	// erased says that the rows were dropped to save memory.
+	erased bool
+}
+
+// row is one voter's votes in a period: those that were accepted, and those that came here or are known to be lost.
+type row struct {
+	voter      uint32
+	had, known uint16
+}
+
+// tagOf returns the short name that a voter has in a census.
+func tagOf(voter *ident.Key) uint32 { return binary.BigEndian.Uint32(voter[:]) }
+
+// sheet returns a period's sheet, which it begins if there is none.
+func (c *census) sheet(period uint64) *sheet {
+	s := c.sheets[period]
+	if s != nil {
+		return s
+	}
+	if c.sheets == nil {
+		c.sheets = map[uint64]*sheet{}
+	}
+	if len(c.order) > keptPeriods+pagePeriods {
+		if c.erased == 0 {
+			c.eraseOldest()
+		}
+		delete(c.sheets, c.order[0])
+		c.order = c.order[1:]
+		c.erased--
+	}
+	s = new(sheet)
+	c.sheets[period] = s
+	c.order = append(c.order, period)
+	return s
+}
+
+func (c *census) eraseOldest() {
+	s := c.sheets[c.order[c.erased]]
+	c.rows -= len(s.rows)
+	*s = sheet{erased: true}
+	c.erased++
+}
+
+// search returns the place of a voter's row, or of the next one.
+func (s *sheet) search(voter uint32) (place int, found bool) {
+	return slices.BinarySearchFunc(s.rows, voter, func(r row, voter uint32) int { return cmp.Compare(r.voter, voter) })
+}
+
+// row returns a voter's row in a sheet, or nil if that is erased. It is valid until the next call.
+func (c *census) row(s *sheet, voter uint32) *row {
+	if c.rows >= keptRows {
+		c.eraseOldest()
+	}
+	if s.erased {
+		return nil
+	}
+	place, found := s.search(voter)
+	if !found {
+		s.rows = slices.Insert(s.rows, place, row{voter: voter})
+		c.rows++
+	}
+	return &s.rows[place]
+}
+
+// came notes a vote that is now held, or whose drop has been counted.
+func (c *census) came(vote *wire.Vote) {
+	r := c.row(c.sheet(periodOf(vote.Time>>slotBits)), tagOf(&vote.Voter))
+	if r != nil && r.known < math.MaxUint16 {
+		r.known++
+	}
+}
+
+// accepted notes a vote that the application has accepted.
+func (c *census) accepted(vote *wire.Vote) {
+	s := c.sheet(periodOf(vote.Time >> slotBits))
+	r := c.row(s, tagOf(&vote.Voter))
+	if r != nil && r.had < math.MaxUint16 {
+		r.had++
+		s.digest += r.voter
+	}
+}
+
+// digests returns those of some consecutive periods.
+func (c *census) digests(first uint64, periods int) (digests []uint32) {
+	for period := first; len(digests) < periods; period++ {
+		digests = append(digests, cmp.Or(c.sheets[period], &sheet{}).digest)
+	}
+	return digests
+}
+
+// page answers a peer's question.
+func (c *census) page(want *wire.VoteCensusWant) *wire.VoteCensus {
+	s := cmp.Or(c.sheets[want.Period], &sheet{})
+	page := &wire.VoteCensus{Period: want.Period, Digest: s.digest}
+	first, _ := s.search(want.From)
+	for _, r := range s.rows[first:] {
+		if len(page.Voters) == pageRows {
+			page.Next = r.voter
+			break
+		}
+		if r.had > 0 {
+			page.Voters = append(page.Voters, wire.VoterCount{Voter: r.voter, Count: r.had})
+		}
+	}
+	return page
+}
+
+// isNews reports whether a peer's sheet with some digest may show losses that this one does not.
+func (s *sheet) isNews(digest uint32) bool {
+	return digest != 0 && digest != s.digest && !s.erased && !slices.Contains(s.read[:], digest)
+}
+
+// noteRead notes that a peer's sheet has been compared to its end.
+func (s *sheet) noteRead(digest uint32) {
+	if s.isNews(digest) {
+		copy(s.read[1:], s.read[:])
+		s.read[0] = digest
+	}
+}

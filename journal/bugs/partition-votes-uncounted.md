@@ -1,0 +1,27 @@
+# After a partition, neither side counted the other's votes
+
+**Found by** a review of the journal (a model).
+
+## How it showed
+
+Six nodes were split in halves for 30 s, with voters on both sides. Each node lacked about half of the votes, and counted almost none.
+
+## Cause
+
+Peers compared only how many votes they had in each period. A node's own side's votes hid as many of the other side's.
+
+## Fix
+
+A node keeps a census: each voter's votes in each period. An answer to a poll has a digest of each period's census. Where that differs, the node reads the peer's census and counts its losses voter by voter. One voter is on one side, so nothing hides them.
+
+## Test
+
+`TestBothSidesOfAPartitionCountEachOthersVotes`, and `TestAPartitionOfManyVotersIsCountedOverLossyLinks` for several pages. `TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried` and `TestTheCensusIsBounded` hold the bounds.
+
+## Other options, and wrong guesses
+
+Counts in a fixed number of buckets need no new message, but voters of both sides share the buckets. The first version counted 81 votes twice on a slow node, where they still waited in a queue when their period was compared. A period now waits for those.
+
+## Cost
+
+Two new messages, and 4 bytes for each period in an answer to a poll, up to 256. About 10 MB of memory at most. A node that keeps losing votes reads up to 5 KB a second of censuses. Only upgraded peers keep one. A key that votes on both sides at once can still hide some of its own votes.

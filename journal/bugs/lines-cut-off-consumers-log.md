@@ -22,7 +22,7 @@ A positions file stays as it is, since no fix is possible. The application write
 
 ## Other options, and wrong guesses
 
-The first fix only counted the changes, and gave [a false note](hot-backup-false-damage.md). The second file is not synced, since an acknowledgement is promised to take one sync. So a power loss and then a cut can still hide the acknowledgements that the kernel had not yet written there. A missing `peers` file could hold the start as a damaged one does, but then a network whose nodes all had `store` and `peers` removed would no longer start.
+The first fix only counted the changes, and gave [a false note](hot-backup-false-damage.md). At first the second file was not synced, which [left a gap](ack-cut-off-after-power-loss.md). A missing `peers` file could hold the start as a damaged one does, but then a network whose nodes all had `store` and `peers` removed would no longer start.
 
 ## Cost
 

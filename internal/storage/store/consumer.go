@@ -134,7 +134,7 @@ func (s *Store) DeleteConsumer(name string) error {
 	})
 }
 
-// Ack durably releases a consumer's blocks up to through, with one sync and at a cost that does not
+// Ack durably releases a consumer's blocks up to through, with two syncs and at a cost that does not
 // depend on the producers that it leaves out. It moves a consumer back only from a block that the store does not know.
 func (s *Store) Ack(name string, through []Mark) error {
 	return s.editConsumer(name, func(a Marks) error {

@@ -14,9 +14,11 @@ const (
 	maxMargin   = segmentBytes
 	// A store with less room than fullBelow, and too little for the block at hand, is full for everybody.
 	fullBelow = 1 << 20
-	// The block that fills a producer's lowest hole may exceed the share by 1/leewayShare of the blocks above it.
+	// The block that fills a producer's lowest hole may exceed the share by 1/leewayShare of the blocks above it, or by its own size.
 	// A larger part fills more holes before the oldest blocks expire, and lets one key take more of the disk.
 	leewayShare = 4
+	// maxFootprint is the most bytes that a block takes in a segment.
+	maxFootprint = 2*maxRecord + block.MaxSize
 	// Blocks from below a base leave live ones 1/liveShare of the room, or else as much as they take.
 	// That part is less than a store that is short has left.
 	liveShare = minSegments + 2
@@ -139,7 +141,7 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 	h, size := s.of(header.Producer), footprint(header)
 	held, free := h.bytes+own+size, s.free()-pending
 	share := max(s.capacity()/int64(max(s.space.producers, 1)), free-size+s.space.unlisted)
-	greedy := s.space.producers > 1 && held > share && held > share+h.leeway(header.Seq)
+	greedy := s.space.producers > 1 && held > share && held > share+h.leeway(header)
 	switch {
 	case greedy && free >= min(size, fullBelow):
 		if h != &noHistory {
@@ -147,32 +149,54 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 		}
 		return fmt.Errorf("%w: producer %s holds %d of the %d bytes that there is room for%s",
 			ErrShare, header.Producer, h.bytes, s.capacity(), s.remedy())
-	case size > free-s.keptForHole(h, header):
+	case size > free || s.shutsOutHole(h, header, pending):
 		return fmt.Errorf("%w: blocks take %d of the %d bytes that there is room for%s", ErrFull, s.stats.Bytes+pending, s.capacity(), s.remedy())
 	}
 	return nil
 }
 
-// keptForHole returns the room that a block must leave to the lowest number that its producer lacks. A consumer can
+// shutsOutHole reports whether a block would take the room of a lower number that its producer lacks. A consumer can
 // acknowledge nothing above that number, so blocks there that had filled the store would never go.
-func (s *Store) keptForHole(h *history, header *block.Header) int64 {
-	if len(s.consumers) == 0 || header.Seq <= h.firstLacking(h.beforeBase.Seq+1) {
-		return 0
+func (s *Store) shutsOutHole(h *history, header *block.Header, pending int64) bool {
+	if len(s.consumers) == 0 || header.Seq <= h.firstHole() {
+		return false
 	}
-	return max(footprint(header), min(block.MaxSize, s.capacity()/marginShare))
+	size := footprint(header)
+	left := s.free() - pending - size
+	// A block of the usual size has to fit at once.
+	if left < max(size, min(block.MaxSize, s.capacity()/marginShare)) {
+		return true
+	}
+	// The largest has to fit once the blocks below the holes have gone.
+	largest := min(maxFootprint, s.capacity()/2)
+	if left >= largest {
+		return false
+	}
+	stuck := pending + size
+	for _, other := range s.inOrder {
+		stuck += other.bytesAboveHole()
+	}
+	return s.capacity()-stuck < largest
+}
+
+// firstHole returns the lowest number above the base of which no version is held.
+func (h *history) firstHole() uint64 { return h.firstLacking(h.beginsAfter().Seq + 1) }
+
+func (h *history) bytesAboveHole() (bytes int64) {
+	for _, e := range h.entries[h.search(h.firstHole()):] {
+		bytes += footprint(e.header)
+	}
+	return bytes
 }
 
 // leeway returns how far a block may take its producer over its share. Blocks above a hole cannot be delivered, and so
 // cannot go, until the hole is filled. So they must not take all the room from the lowest number that is lacking.
-func (h *history) leeway(seq uint64) int64 {
-	if seq != h.firstLacking(h.beforeBase.Seq+1) {
+func (h *history) leeway(header *block.Header) int64 {
+	if header.Seq != h.firstHole() {
 		return 0
 	}
-	var later int64
-	for _, e := range h.entries[h.search(seq):] {
-		later += footprint(e.header)
-	}
-	return later / leewayShare
+	later := h.bytesAboveHole()
+	return max(later/leewayShare, min(later, footprint(header)))
 }
 
 func (s *Store) remedy() string {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -190,7 +189,6 @@ func TestBlocksAboveAHoleLeaveRoomForTheOneThatAConsumerWaitsFor(t *testing.T) {
 }
 
 func TestBlocksAboveAHoleLeaveRoomForAFarLargerOne(t *testing.T) {
-	knownbug.Expect(t, "no room to save")
 	opts := st.Options()
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
@@ -201,4 +199,35 @@ func TestBlocksAboveAHoleLeaveRoomForAFarLargerOne(t *testing.T) {
 	}
 	st.Must(t, s.Prune(3*st.Retention))
 	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 200_000))))
+}
+
+func TestBlocksAboveAHoleLeaveTheirShareToAFarLargerOne(t *testing.T) {
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	s.SetProducers(2, func(ident.Key) bool { return true })
+	st.Must(t, s.CreateConsumer("app", nil))
+	for seq := uint64(3); err == nil; seq++ {
+		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
+	}
+	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 200_000))))
+	if err := save(s, st.Block(st.Alice, 2, ident.Hash{}, make([]byte, 200_000))); !errors.Is(err, store.ErrShare) {
+		t.Errorf("a second block over the share gets %v", err)
+	}
+}
+
+func TestBlocksAboveTheHolesOfAllProducersLeaveRoomForAFarLargerOne(t *testing.T) {
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	s.SetProducers(4, func(ident.Key) bool { return true })
+	st.Must(t, s.CreateConsumer("app", nil))
+	for seq := uint64(2); seq < 40; seq++ {
+		for i := range 4 {
+			_ = save(s, st.Block(keyOf(i), seq, ident.Hash{}, make([]byte, 10_000)))
+		}
+	}
+	st.Must(t, save(s, st.Block(keyOf(0), 1, ident.Hash{}, make([]byte, 200_000))))
 }

@@ -13,7 +13,7 @@ import (
 // a journal look like appends that never happened, so only another file can bring them back.
 //
 // It has the form of a journal, with the checksum of the snapshot in place of the snapshot. It is emptied durably before
-// the journal is replaced. It is not synced as it grows, so after a power loss it may lack the last changes.
+// the journal is replaced. It lacks a change only if the disk failed it, or if the change was never answered.
 type spare struct {
 	name string // empty if the journal has no spare
 	used bool   // the file may have bytes, on the disk at least
@@ -30,7 +30,7 @@ func (p *spare) begin(snapshot []byte) {
 
 func sumOf(value []byte) string { return fmt.Sprintf("%08x", crc32.Checksum(value, castagnoli)) }
 
-// add repeats the lines of a change.
+// add repeats the lines of a change durably.
 func (p *spare) add(disk FS, lines []byte) {
 	if p.name == "" {
 		return
@@ -42,6 +42,7 @@ func (p *spare) add(disk FS, lines []byte) {
 	}
 	if _, err := f.Write(slices.Concat(p.head, lines)); err == nil {
 		p.head = nil
+		_ = f.Sync()
 	}
 	_ = f.Close()
 }

@@ -3,7 +3,6 @@ package store_test
 import (
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
@@ -94,7 +93,6 @@ func TestFilesOfDifferentMomentsGiveNoNoteAndMoveNoConsumerTooFar(t *testing.T) 
 }
 
 func TestAnAcknowledgementThatIsCutOffAfterAPowerLossIsNoticed(t *testing.T) {
-	knownbug.Expect(t, "nothing tells that the acknowledgement is gone")
 	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, chain...)

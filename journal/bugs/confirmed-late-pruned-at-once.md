@@ -20,7 +20,7 @@ A block that is over 30 minutes old when it is first confirmed is kept for anoth
 
 ## Other options, and wrong guesses
 
-It was also suspected that the replicas' peers never get such a block. They did, in the same test, before the fix. The hour is not stored, so a restart ends it: to hold blocks for an hour after each start would make every producer's store two thirds larger.
+It was also suspected that the replicas' peers never get such a block. They did, in the same test, before the fix. The hour was not stored [at first](restart-ends-hold.md). To hold blocks for an hour after each start would make every producer's store two thirds larger.
 
 ## Cost
 

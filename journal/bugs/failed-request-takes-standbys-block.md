@@ -20,7 +20,7 @@ An entry is marked as unsaved until its block is on this disk. If the request is
 
 ## Other options, and wrong guesses
 
-The headers cannot tell the two requests apart: the same key signs the same bytes alike. After `unknown_outcome` the entry keeps its request until the key's next request, since a restart may find the block. If the standby's block comes and the node restarts in that time, it is still taken for the request's.
+The headers cannot tell the two requests apart: the same key signs the same bytes alike. After `unknown_outcome` the entry keeps its request until the key's next request, since a restart may find the block. If the standby's block comes and the node restarts in that time, it was still taken for the request's, until [a later fix](crash-takes-standbys-block.md).
 
 ## Cost
 

@@ -63,6 +63,7 @@ func (c *Chain) awaitReceipts(p *publisher, h *block.Header, body []byte, report
 		confirm := wire.Confirm{Producer: wire.ProducerOf(p.Key), Block: ref, Salt: c.Env.Rand.Uint64()}
 		p.pending = slices.Insert(p.pending, i, &pending{header: h, confirm: confirm, sample: sampleOf(body, confirm.Salt), since: c.Env.Now()})
 	}
+	c.notePending(p, h)
 	b := p.pending[i]
 	if report != nil {
 		b.reports = append(b.reports, report)
@@ -237,7 +238,6 @@ func (c *Chain) settle(p *publisher, b *pending) {
 		}
 	}
 	for _, done := range slices.Backward(line) {
-		c.keepConfirmed(p, done.header)
 		if done == b || done.header.Seq >= b.base {
 			p.noteSettled(done.header.Seq)
 		}

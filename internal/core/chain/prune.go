@@ -1,27 +1,30 @@
 package chain
 
 import (
+	"errors"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // pruning returns a change that prunes the store, by what the node knows now.
 func (c *Chain) pruning() func() error {
 	now, respondents := c.Env.Now(), c.respondents()
+	holds := c.renewHolds()
 	keep, bases := c.unconfirmed(respondents), c.peersBases(respondents)
 	return func() error {
 		c.Store.SetPeersBases(bases)
-		return c.Store.Prune(now, keep...)
+		pruned := c.Store.Prune(now, keep...)
+		return errors.Join(pruned, c.Store.SetHolds(holds))
 	}
 }
 
 // unconfirmed returns the places after which this node's own blocks must not be pruned, since it may have the only copies.
 func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 	for _, p := range c.publishing.keys {
-		keep = append(keep, c.confirmedLately(p)...)
+		if len(p.holds) > 0 {
+			keep = append(keep, store.Position{Producer: p.Key, Seq: p.holds[0].First - 1})
+		}
 		safe := c.confirmedThrough(p)
 		l := c.log(p.Key)
 		switch {
@@ -39,34 +42,6 @@ func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 		keep = append(keep, store.Position{Producer: p.Key, Seq: safe})
 	}
 	return keep
-}
-
-// confirmation is when one of the node's own blocks was confirmed.
-type confirmation struct {
-	seq uint64
-	at  env.Time
-}
-
-// keepConfirmed has a block that has just been confirmed kept for a window, if its age would not keep it that long.
-// A caller that was told "pending" finds out by repeating the publish, and that needs the block.
-func (c *Chain) keepConfirmed(p *publisher, h *block.Header) {
-	now := c.Env.Now()
-	age, _ := c.Store.Age(h, now)
-	// A repeat has a block confirmed again, which must not keep it for ever.
-	if h.Seq > c.confirmedThrough(p) && age > c.Store.Grace() {
-		p.lately = append(p.lately, confirmation{h.Seq, now})
-	}
-}
-
-// confirmedLately returns the place after which keepConfirmed has a key's blocks kept, if there is one.
-func (c *Chain) confirmedLately(p *publisher) []store.Position {
-	for len(p.lately) > 0 && c.Env.Now()-p.lately[0].at >= c.Store.Window() {
-		p.lately = p.lately[1:]
-	}
-	if len(p.lately) == 0 {
-		return nil
-	}
-	return []store.Position{{Producer: p.Key, Seq: p.lately[0].seq - 1}}
 }
 
 // savedHere returns the highest number that this node may have signed, in this run or an earlier one.

@@ -107,8 +107,10 @@ type publisher struct {
 	tip       tipPoll
 	listed    bool // at the last change of the lists
 
+	holds        []store.Hold // of old blocks that were confirmed within the last window, in order
+	firstPending uint64       // the lowest number that has awaited its first confirmation since the last pruning, or zero
+
 	pending   []*pending     // by sequence number
-	lately    []confirmation // of old blocks, within the last window, in order
 	confirmed store.Position // the highest block that this run has had confirmed
 	settled   []store.Range  // the numbers of all that it has had confirmed, in the order of that
 	// inherited is the highest number that was signed in an earlier run or on another node. Up to it,
@@ -145,6 +147,7 @@ func (c *Chain) openPublishers() {
 		p := &publisher{Signer: s}
 		all.keys, c.recorders[s.Key] = append(all.keys, p), new(recorders)
 		c.loadReplaced(p)
+		c.loadHolds(p)
 		if latest := c.Store.Latest(s.Key); latest != nil {
 			p.inherited, p.topAtStart = latest.Seq, latest.Seq
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -100,7 +99,6 @@ func TestBlocksThatWaitForRoomCountAsBacklog(t *testing.T) {
 }
 
 func TestABlockThatWasPendingBeyondRetentionCanBeRepeatedAfterARestart(t *testing.T) {
-	knownbug.Expect(t, "its block is no longer kept")
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	w.isolate(0)
@@ -113,4 +111,20 @@ func TestABlockThatWasPendingBeyondRetentionCanBeRepeatedAfterARestart(t *testin
 	w.ready(n)
 	w.run(2 * time.Minute)
 	w.confirm(n.answer(body, 1))
+}
+
+func TestABlockThatWasPendingAcrossARestartAndBeyondRetentionCanBeRepeated(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n, body := w.nodes[0], w.body(100)
+	w.isolate(0)
+	n.answer(body, 1)
+	last := n.answer(w.body(100), 2)
+	w.run(window + grace + 10*time.Minute)
+	n.restart(nil)
+	w.isolate()
+	w.ready(n)
+	w.spread(last.Header)
+	w.run(window - 5*time.Minute)
+	w.confirm(n.answer(body, 1))
+	w.until(10*time.Minute, "the producer prunes them", func() bool { return n.Store.Count(last.Header.Producer) == 0 })
 }

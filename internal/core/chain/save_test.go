@@ -50,3 +50,16 @@ func TestABlockThatOnlyAFullDiskHasIsFetchedByANodeThatGotPartOfIt(t *testing.T)
 		t.Error("the disk was not full")
 	}
 }
+
+func TestOnlyItsPublisherHasMadeABlock(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	for _, size := range []int{1, 100_000} {
+		h := w.nodes[0].publish(size)
+		w.spread(h)
+		for i, n := range w.nodes {
+			if n.Store.MadeHere(h) != (i == 0) {
+				t.Errorf("node %d has made the block of %d bytes: %v", i, size, i != 0)
+			}
+		}
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
@@ -193,12 +192,11 @@ func TestARequestWithAnUnknownOutcomeDoesNotTakeAStandbysBlock(t *testing.T) {
 }
 
 func TestARequestThatACrashCutOffDoesNotTakeAStandbysBlockThatHadCome(t *testing.T) {
-	knownbug.Expect(t, "the retry gets block 1")
 	s := newShelf(t)
 	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte("pay")), Size: 3, Beta: 1}
 	_, err := s.Number(Request{Content: ContentOf(h), ID: "r", Attempt: new(Attempt)}, 1, nil)
 	must(t, err)
-	must(t, s.store.Save(h, []byte("pay"), 0, 0)) // from a peer
+	must(t, s.store.Save(h, []byte("pay"), 1, 0)) // from a peer, so it has an age
 	s.reopen()
 	if seq, err := s.Number(Request{Content: ContentOf(h), ID: "r", Retry: true}, 2, h); err == nil {
 		t.Errorf("the retry gets block %d", seq)

@@ -1,8 +1,10 @@
 package answers
 
 import (
+	"slices"
 	"sync/atomic"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -46,14 +48,19 @@ func (b *Book) settle(key ident.Key, givenUp bool) {
 	case u == nil:
 	case u.attempt.saved.Load():
 		at.unsettled = nil
-		e, _ := b.find(u.Content, u.seq)
-		e.Unsaved = false
-		b.put(u.Content, e)
-		b.save(u.Content, u.seq)
+		b.noteSaved(u.Content, u.seq)
 	case u.attempt.refused.Load() || givenUp:
 		at.unsettled = nil
 		b.disown(u.Content, u.seq)
 	}
+}
+
+// noteSaved makes an entry count as its request's.
+func (b *Book) noteSaved(c Content, seq uint64) {
+	e, _ := b.find(c, seq)
+	e.Unsaved = false
+	b.put(c, e)
+	b.save(c, seq)
 }
 
 // disown makes an entry one of which the book does not know the request.
@@ -69,20 +76,25 @@ func (b *Book) disown(c Content, seq uint64) {
 	}
 }
 
-// settleAtStart judges the attempts that a crash has cut off, by what is in the store.
+// settleAtStart judges the attempts that a crash has cut off, by what is in the store. It writes the verdicts
+// down, since the store may not show the same at the next start.
 func (b *Book) settleAtStart() {
-	var lost []unsettled
+	var open []unsettled
 	for c, entries := range b.entries {
-		for i, e := range entries {
-			entries[i].Unsaved = false
-			if e.Unsaved && e.Seq > b.progressOf(c.Producer).atStart {
-				lost = append(lost, unsettled{Content: c, seq: e.Seq})
+		for _, e := range entries {
+			if e.Unsaved {
+				open = append(open, unsettled{Content: c, seq: e.Seq})
 			}
 		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, u := range lost {
-		b.disown(u.Content, u.seq)
+	for _, u := range open {
+		made := func(h *block.Header) bool { return ContentOf(h) == u.Content && b.store.MadeHere(h) }
+		if slices.ContainsFunc(b.store.Versions(u.Producer, u.seq), made) {
+			b.noteSaved(u.Content, u.seq)
+		} else {
+			b.disown(u.Content, u.seq)
+		}
 	}
 }

@@ -17,6 +17,7 @@ type heads struct {
 	Begun      bool          `json:"begun"`
 	Balance    int64         `json:"balance,omitempty"`
 	Peers      []Peer        `json:"peers,omitzero"` // nil leaves them as they are
+	Holds      []Hold        `json:"holds,omitzero"` // likewise
 	Runs       []run         `json:"runs,omitempty"`
 	BeforeBase []Position    `json:"floors,omitempty"`   // the key is format 1's; of two for one producer the later counts
 	Evicted    []Position    `json:"evicted,omitempty"`  // likewise
@@ -61,7 +62,7 @@ func (state *heads) include(h *history) {
 
 // headsSnapshot needs only writing, since bases and latest headers change under both locks.
 func (s *Store) headsSnapshot() any {
-	state := heads{Clock: s.clock, Begun: s.begun, Balance: s.balance, Peers: s.peers, Runs: s.runs}
+	state := heads{Clock: s.clock, Begun: s.begun, Balance: s.balance, Peers: s.peers, Holds: s.holds, Runs: s.runs}
 	for _, h := range s.all() {
 		state.include(h)
 	}
@@ -98,6 +99,9 @@ func (s *Store) applyHeads(state heads) {
 	s.balance = state.Balance
 	if state.Peers != nil {
 		s.peers = state.Peers
+	}
+	if state.Holds != nil {
+		s.holds = state.Holds
 	}
 	if state.Runs != nil {
 		s.runs = state.Runs

@@ -130,6 +130,12 @@ func (s *Store) Age(h *block.Header, now env.Time) (age time.Duration, held bool
 	return 0, false
 }
 
+// MadeHere reports whether a held block was saved at the age of zero, which only the node that publishes it does.
+func (s *Store) MadeHere(h *block.Header) bool {
+	e := s.lookup(h)
+	return e != nil && e.age == 0
+}
+
 // Versions returns the held headers with one sequence number, in the order of their saving.
 // Two of them may have the same body.
 func (s *Store) Versions(producer ident.Key, seq uint64) []*block.Header {

@@ -16,7 +16,7 @@ import (
 type Item struct {
 	Header *block.Header
 	Body   []byte
-	// Age is how long ago the block was published.
+	// Age is how long ago the block was published. Zero says that this node is publishing it: see MadeHere.
 	Age time.Duration
 	// Downtime is further time since then, which only wall clocks have measured. It affects Order alone.
 	Downtime time.Duration

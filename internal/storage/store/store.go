@@ -141,6 +141,7 @@ type Store struct {
 	balance    int64 // of the upload budget
 	proposed   []Position
 	peers      []Peer
+	holds      []Hold
 	runs       []run
 	space      space
 	peersBases map[ident.Key]uint64

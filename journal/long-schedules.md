@@ -23,7 +23,7 @@ The fault suite has none of them together. Its schedules last about a minute of 
 | The same, on fresh seeds | 2 of 400 | [a gap rested on old answers](bugs/stale-no-makes-gap.md), and a sentry denied a key that it had never listed |
 | One key, with expiry, checkpoints and a sentry | 15 of 300 | [a hole at the base](bugs/hole-at-the-base.md), and [a standby behind a sentry](bugs/standby-behind-sentry-cannot-replace.md) |
 
-Retention seed 2352 still fails, and is outside CI's range. A sentry says no for a block 2 s before its validator restarts, and the gap comes 34 s later, when that validator has the block.
+Retention seed 2352 failed last, for [a "no" that had gone stale](bugs/stale-no-makes-gap.md).
 Whether it had the block at the time of the answer is not traced. A "no" stands for a minute, and the test allows 20 s.
 
 ## What they missed

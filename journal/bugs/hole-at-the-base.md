@@ -24,5 +24,4 @@ Taking any later header from any peer is simpler, but a joiner lists the newest 
 
 ## Cost
 
-Such a base has no hash. A replacement of the block there names no predecessor, so streams that took the one before report a conflict for it.
-That is open: `TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict`. Peers know the hash, but no signed header shows it.
+Such a base has no hash, which led to [a false conflict](hashless-base-false-conflict.md).

@@ -20,7 +20,7 @@ A replacement displaces an original as the kept header. For a number that it doe
 
 ## Other options, and wrong guesses
 
-A second replacement does not displace the first: nothing in the headers orders them, and a start reads them in any order. A node that has lost its disk and all those blocks can still name the first.
+That left [a second replacement](second-replacement-forgotten.md), which nothing in the headers orders.
 
 ## Cost
 

@@ -12,16 +12,18 @@ My fix of `publish-after-rival-orphans-confirmed.md`. It asks contacts, and the 
 
 ## Fix
 
-Behind sentries, a node that may have signed that number itself does not ask, and names the version that it saved last.
+A sentry answers its private peer with the result of a poll of its own contacts. The poll has its own two messages now, since a listing could not carry that.
 
 ## Test
 
-`TestAPrimaryThatWasCutOffWithItsSentryBuildsOnTheConfirmedBlock`.
+`TestAPrimaryThatWasCutOffWithItsSentryBuildsOnTheConfirmedBlock`, `TestAStandbyThatRestartsBehindASentryBuildsOnTheConfirmedBlock`,
+`TestAThirdNodeThatWasCutOffWithThePrimaryAndItsSentryBuildsOnTheConfirmedBlock`.
 
 ## Other options, and wrong guesses
 
-A sentry could ask its own contacts, as in a search. That was not built. So a third node with the key that was cut off with the primary and its sentry, or that restarts behind sentries before it publishes, can still name the failed version.
+The first fix had a node that may have signed the number itself skip the poll, and name the version that it saved last. That was a guess: a third node with the key that was
+cut off with the primary, or that had restarted since, still named the failed version.
 
 ## Cost
 
-None.
+Two new messages. Peers of the last release do not answer them, and are not waited for. A contested block waits up to 3 s for a contact that has just died.

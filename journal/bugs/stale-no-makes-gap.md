@@ -12,17 +12,17 @@ A peer that had said no was never asked again.
 
 ## Fix
 
-A "no" stands for a minute.
+A "no" stands for a minute. And once the answers make a gap, all who said no over a second before are asked again. The blocks would have to move twice to slip through both rounds.
 
 ## Test
 
-`TestAPeerThatSaidNoLongAgoIsAskedAgain`.
+`TestAPeerThatSaidNoLongAgoIsAskedAgain` and `TestAPeerThatGetsTheBlocksJustAfterItSaidNoPreventsAGap`.
 
 ## Other options, and wrong guesses
 
 I first blamed the sentry, whose validator's offer lapsed if the asker's budget kept it from asking again. That was a fault too, and is mended, but the seed still failed.
-It fails with this fix too, on an answer that is 34 s old ([long-schedules](../long-schedules.md)).
+The limit of a minute alone was not enough either: the seed then failed on an answer that was 34 s old. No limit on the age closes that, and the second round does.
 
 ## Cost
 
-None.
+One more round of questions for each gap.

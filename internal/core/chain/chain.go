@@ -127,6 +127,7 @@ type Chain struct {
 	errands        map[*peer.Peer]*errand
 	searches       map[*peer.Peer]map[ident.Key]privateSearch
 	passedSearches []*passedSearch
+	passedPolls    []passedPoll
 	relayed        []*log // the producers whose Confirms the node has lately passed on
 	reviewer       *env.Timer
 
@@ -222,6 +223,10 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 		c.onObjection(from, m)
 	case *wire.Record:
 		c.onRecord(from, m)
+	case *wire.Poll:
+		c.onPoll(from, m)
+	case *wire.Choice:
+		c.onChoice(from, m)
 	}
 }
 
@@ -231,6 +236,7 @@ func (c *Chain) Forget(p *peer.Peer) {
 	delete(c.errands, p)
 	delete(c.searches, p)
 	c.passedSearches = slices.DeleteFunc(c.passedSearches, func(s *passedSearch) bool { return s.from == p })
+	c.passedPolls = slices.DeleteFunc(c.passedPolls, func(passed passedPoll) bool { return passed.from == p })
 	c.meter.Forget(p)
 }
 

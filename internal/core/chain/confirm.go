@@ -276,7 +276,7 @@ func (c *Chain) resumeUnconfirmed(p *publisher, l *log) {
 		})
 	}
 	for seq := c.bypassedBelow(p, last.Seq); seq > c.confirmedThrough(p); seq = c.bypassedBelow(p, seq) {
-		resume(c.replacement(p.Key, seq), func(Progress) {}) // settle waits only for a block that has a caller
+		resume(c.Store.Replacement(p.Key, seq), func(Progress) {}) // settle waits only for a block that has a caller
 	}
 	resume(last, nil)
 }

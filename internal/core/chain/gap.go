@@ -80,6 +80,9 @@ type gapSearch struct {
 	began     env.Time
 	inquiries []*inquiry
 	veto      veto
+	// decided is when the answers first made a gap, or zero. The blocks may have moved to a peer since it said no, from
+	// one that was waited for, so only answers from then on count.
+	decided env.Time
 }
 
 // seekWanted begins and ends the searches for the blocks that followers wait for. It runs each tick.
@@ -144,6 +147,7 @@ func (c *Chain) reviewGap(l *log, s *gapSearch) {
 	lapsed := c.lapsed(&s.veto, l, first, vetoFor)
 	fetching := l.owes(first, first) && c.Env.Now()-s.veto.since < offerPatience
 	if fetching || len(c.Store.Versions(l.key, first)) > 0 {
+		s.decided = 0
 		return
 	}
 	if s.inquiries == nil {
@@ -152,10 +156,26 @@ func (c *Chain) reviewGap(l *log, s *gapSearch) {
 	}
 	c.addInquiries(l, s)
 	c.inquire(l, s)
-	if c.nobodySupplies(l, s, lapsed) && !c.awaitsDisk(l, first, s.hole.Last) {
+	if !c.nobodySupplies(l, s, lapsed) || c.awaitsDisk(l, first, s.hole.Last) {
+		return
+	}
+	s.decided = cmp.Or(s.decided, c.Env.Now())
+	if !c.askAgain(s, s.decided-tickEvery) {
 		c.Store.SetGone(s.hole)
 		l.gap = nil
 	}
+}
+
+// askAgain has the peers that said no before a time asked again, and reports whether there are any.
+func (c *Chain) askAgain(s *gapSearch, before env.Time) (some bool) {
+	for _, q := range s.inquiries {
+		if q.reply == lacks && q.replied < before {
+			q.reply, q.unanswered = unknown, 0
+			c.narrow(q, s.hole.Last)
+			some = true
+		}
+	}
+	return some
 }
 
 // awaitsDisk reports whether the node cannot tell yet if its own disk has blocks of a hole.
@@ -214,12 +234,7 @@ func (c *Chain) addInquiries(l *log, s *gapSearch) {
 // inquire sends the Lists that are due, a panel at a time: the first holder's answer makes the others needless.
 func (c *Chain) inquire(l *log, s *gapSearch) {
 	now := c.Env.Now()
-	for _, q := range s.inquiries {
-		if q.reply == lacks && now-q.replied > staleAfter {
-			q.reply, q.unanswered = unknown, 0
-			c.narrow(q, s.hole.Last)
-		}
-	}
+	c.askAgain(s, now-staleAfter)
 	due := slices.DeleteFunc(slices.Clone(s.inquiries), func(q *inquiry) bool {
 		return q.reply == lacks || q.peer == nil || q.peer.Gone || now < q.due
 	})
@@ -286,6 +301,9 @@ func (c *Chain) noteReply(l *log, from *peer.Peer, m *wire.Headers) {
 	q.unanswered = 0
 	switch {
 	case h.Seq == s.hole.First && usable:
+		if q.reply != holds {
+			s.decided = 0
+		}
 		q.reply = holds
 		s.hole.Last = h.Seq // should it fail to deliver, the next block is a new question
 	case h.Seq == s.hole.First:

@@ -280,7 +280,6 @@ func TestAHolderThatSendsNothingForTenMinutesPreventsAGap(t *testing.T) {
 func TestAPeerThatSaidNoLongAgoIsAskedAgain(t *testing.T) { changeHolder(t, 3*time.Minute) }
 
 func TestAPeerThatGetsTheBlocksJustAfterItSaidNoPreventsAGap(t *testing.T) {
-	knownbug.Expect(t, "the gap [1 1]")
 	changeHolder(t, 130*time.Second)
 }
 

@@ -129,6 +129,7 @@ func (r *keyRun) send(request chain.Request) (latest *chain.Progress) {
 			if first && !slices.ContainsFunc(r.sent, func(old chain.Request) bool { return slices.Equal(old.Body, request.Body) }) {
 				request.Seq = h.Seq
 				r.sent = append(r.sent, request)
+				r.wantLinked(h)
 			}
 			if earlier != nil && earlier.Hash != h.Hash && (p.Confirmed || h.Replaces && !r.everHeld(h)) {
 				r.t.Errorf("confirmed block %d is signed again", h.Seq)
@@ -139,6 +140,17 @@ func (r *keyRun) send(request chain.Request) (latest *chain.Progress) {
 		})
 	})
 	return latest
+}
+
+// wantLinked checks that a new block names its confirmed predecessor, unless the node holds only another version.
+func (r *keyRun) wantLinked(h *block.Header) {
+	before := r.confirmed[h.Seq-1]
+	if before == nil || h.Prev == before.Hash {
+		return
+	}
+	if r.active.holds(before) || len(r.active.Store.Versions(r.key, before.Seq)) == 0 {
+		r.t.Errorf("block %d does not name the confirmed one", h.Seq)
+	}
 }
 
 // everHeld reports whether a block is a repeat that the active node has had on its disk for a while.

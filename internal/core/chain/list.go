@@ -244,7 +244,6 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		got.served = got.served || w.owed() && !w.LackedBy(from)
 	}
 	c.saveNext() // a block may have waited for its age
-	c.noteTipAnswer(l, from, m)
 	c.noteReply(l, from, m)
 	c.onListed(l, c.table.byPeer[from], m, got)
 }

@@ -1,13 +1,11 @@
 package chain
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // place is where a key stands in its own history. Its next number follows its latest header.
@@ -36,7 +34,7 @@ func (c *Chain) unproven(l *log) bool {
 // forgetPlaces runs at the beginning of a start. A draft that waits for a question about its key is refused, like any other.
 func (c *Chain) forgetPlaces() {
 	for _, p := range c.publishing.keys {
-		p.place, p.tip = place{}, tipPoll{}
+		p.place, p.polls = place{}, nil
 	}
 	c.publishing.resume.Within(0)
 }
@@ -108,6 +106,7 @@ func (c *Chain) reviewPlaces() (busy bool) {
 		}
 		if l != nil && !l.closed() {
 			busy = c.reviewHole(p, l) || busy
+			busy = c.reviewPolls(p, l) || busy
 		}
 		busy = busy || at.askedAt != 0
 	}
@@ -123,8 +122,7 @@ func (c *Chain) reviewNumber(p *publisher, l *log) {
 		c.publishNext()
 		return
 	}
-	polled := c.pollTip(p, l)
-	answered, overdue := c.askAround(p.Key, at.askedAt) && polled && !l.hasOpenClaim(), now-at.askedAt >= answerWait
+	answered, overdue := c.askAround(p.Key, at.askedAt) && !l.hasOpenClaim(), now-at.askedAt >= answerWait
 	enough := !at.unfollowed || c.quorum(func(r *row) bool { return r.asOf >= at.askedAt && !r.blind })
 	switch {
 	case enough && c.catchesUp(p, l):
@@ -162,70 +160,10 @@ func (c *Chain) lacksRoomFor(p *publisher, l *log) bool {
 	return p.place.elsewhere && p.place.hole.seq != 0 && c.limited(l) == OverShare
 }
 
-// linkAt returns the body and the lineage that a key's block after seq must name.
-func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref) {
-	if h := c.replacement(l.key, seq); h != nil {
-		return h.Hash, h.Lineage()
-	}
-	if h := c.preferredUnheld(p, seq); h != nil {
-		return h.Hash, h.Lineage()
-	}
-	for _, confirmed := range []store.Position{p.confirmed, c.Confirmed[p.Key]} {
-		if h := c.Store.Find(l.key, seq, confirmed.Hash); h != nil && confirmed.Seq == seq {
-			return h.Hash, h.Lineage()
-		}
-	}
-	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
-		// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
-		slices.Reverse(versions)
-		h := slices.MinFunc(versions, func(a, b *block.Header) int {
-			return cmp.Or(cmp.Compare(c.linked(l, a), c.linked(l, b)), cmp.Compare(p.tip.votes(b), p.tip.votes(a)))
-		})
-		return h.Hash, h.Lineage()
-	}
-	hash := c.unheldLink(p, l, seq)
-	for _, h := range []*block.Header{p.last, c.latest(l)} {
-		if h != nil && h.Seq == seq && h.Hash == hash {
-			return hash, h.Lineage()
-		}
-	}
-	for _, next := range c.Store.Versions(l.key, seq+1) { // the block that is being replaced knows its predecessor
-		if hash == (ident.Hash{}) || hash == next.Prev {
-			return next.Prev, next.Parent
-		}
-	}
-	return hash, 0
-}
-
-// unheldLink returns the body to name for a number of which the node holds no block, by the best evidence that is left.
-func (c *Chain) unheldLink(p *publisher, l *log, seq uint64) ident.Hash {
-	at := func(h *block.Header) store.Position {
-		if h == nil {
-			return store.Position{}
-		}
-		return store.Position{Seq: h.Seq, Hash: h.Hash}
-	}
-	latest, base := c.latest(l), *cmp.Or(l.newBase, new(c.Store.BeginsAfter(l.key)))
-	evidence := []store.Position{p.confirmed, c.Confirmed[p.Key], at(p.last)}
-	if latest != nil && latest.Replaces {
-		evidence = append(evidence, at(latest))
-	}
-	evidence = append(evidence, base, at(latest))
-	if l.proposal != nil {
-		evidence = append(evidence, l.proposal.Position)
-	}
-	for _, known := range evidence {
-		if known.Seq == seq && known.Hash != (ident.Hash{}) {
-			return known.Hash
-		}
-	}
-	return ident.Hash{}
-}
-
 // signed returns a header that the key is known to have signed for a draft's number, body and label, or nil.
 // Of several it returns the one that has not been replaced.
 func (c *Chain) signed(p *publisher, l *log, d *draft) *block.Header {
-	known := slices.Concat([]*block.Header{c.replacement(l.key, d.Seq)}, c.Store.Versions(l.key, d.Seq), []*block.Header{p.last, c.latest(l)}, p.damaged)
+	known := slices.Concat([]*block.Header{c.Store.Replacement(l.key, d.Seq)}, c.Store.Versions(l.key, d.Seq), []*block.Header{p.last, c.latest(l)}, p.damaged)
 	for _, b := range p.pending {
 		known = append(known, b.header)
 	}

@@ -104,8 +104,8 @@ type publisher struct {
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
 	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
 	place     place
-	tip       tipPoll
-	listed    bool // at the last change of the lists
+	polls     []*poll // see awaitsPoll
+	listed    bool    // at the last change of the lists
 
 	holds        []store.Hold // of old blocks that were confirmed within the last window, in order
 	firstPending uint64       // the lowest number that has awaited its first confirmation since the last pruning, or zero
@@ -211,7 +211,7 @@ func (c *Chain) withdraw(p *publisher) {
 
 // whyTooLate returns the error for a draft whose patience is over.
 func (p *publisher) whyTooLate() error {
-	if p.place.elsewhere || p.place.hole.state == unoffered || p.drafts[0].probed != 0 {
+	if p.place.elsewhere || p.place.hole.state == unoffered || p.drafts[0].probed != 0 || p.polling() {
 		return fmt.Errorf("%w: it is checking this key's blocks with its peers", ErrNotReady)
 	}
 	return ErrWithdrawn
@@ -275,11 +275,10 @@ func (c *Chain) advance(p *publisher, d *draft) bool {
 		return true
 	}
 	all, l := &c.publishing, c.log(p.Key)
-	c.doubtTip(p, l)
 	switch {
 	case !c.mayNumber(p):
 		return c.hold(p, d)
-	case d.state == signed && c.outdated(p, l, d):
+	case d.state == signed && (c.outdated(p, l, d) || c.awaitsPoll(p, l, d.header.Seq-1) != nil):
 		d.state = coded
 	case d.state == signed && all.writing:
 		return false

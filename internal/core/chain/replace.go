@@ -1,12 +1,10 @@
 package chain
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // loadReplaced finds the numbers of a key at which the store holds a replacement.
@@ -33,7 +31,7 @@ func (p *publisher) replacing(seq uint64) bool {
 func (c *Chain) bypassedBelow(p *publisher, seq uint64) uint64 {
 	below, _ := slices.BinarySearch(p.replaced, seq)
 	for _, at := range slices.Backward(p.replaced[:below]) {
-		replacement := c.replacement(p.Key, at)
+		replacement := c.Store.Replacement(p.Key, at)
 		namesAnother := func(next *block.Header) bool { return next.Prev != replacement.Hash && c.replacementOf(next) == nil }
 		if replacement != nil && slices.ContainsFunc(c.Store.Versions(p.Key, at+1), namesAnother) {
 			return at
@@ -54,24 +52,9 @@ func (c *Chain) noteOwnSaved(h *block.Header) {
 	c.failPending(p, h, func(own *block.Header) bool { return own.Seq == h.Seq && c.replacementOf(own) != nil })
 }
 
-// replacement returns the held replacement of a number that was published last, or nil. The order of
-// saving says that only on the node that signed them all.
-func (c *Chain) replacement(key ident.Key, seq uint64) *block.Header {
-	replacements := slices.DeleteFunc(c.Store.Versions(key, seq), func(h *block.Header) bool { return !h.Replaces })
-	if len(replacements) == 0 {
-		return nil
-	}
-	slices.Reverse(replacements)
-	return slices.MinFunc(replacements, func(a, b *block.Header) int {
-		ageA, _ := c.Store.Age(a, c.Env.Now())
-		ageB, _ := c.Store.Age(b, c.Env.Now())
-		return cmp.Compare(ageA+c.Store.Downtime(a), ageB+c.Store.Downtime(b))
-	})
-}
-
 // replacementOf returns the held header that has replaced a block, or nil.
 func (c *Chain) replacementOf(h *block.Header) *block.Header {
-	if r := c.replacement(h.Producer, h.Seq); r != nil && !r.SameBlock(h) {
+	if r := c.Store.Replacement(h.Producer, h.Seq); r != nil && !r.SameBlock(h) {
 		return r
 	}
 	return nil
@@ -80,7 +63,7 @@ func (c *Chain) replacementOf(h *block.Header) *block.Header {
 // mayReplace returns why a held block that is not known to be confirmed must not be replaced yet, or nil. Only of
 // an original that it has signed itself does a run know that it is pending. Any other takes a peer's objection.
 func (c *Chain) mayReplace(p *publisher, seq uint64) error {
-	if seq > p.inherited && c.replacement(p.Key, seq) == nil {
+	if seq > p.inherited && c.Store.Replacement(p.Key, seq) == nil {
 		return nil
 	}
 	if c.isObjected(p, seq) {

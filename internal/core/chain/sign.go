@@ -29,6 +29,9 @@ func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 	}
 	h, seq, err := c.placeOf(p, l, d)
 	if err == nil && h == nil {
+		if poll := c.awaitsPoll(p, l, seq-1); poll != nil {
+			return c.holdForPoll(p, d, poll)
+		}
 		if c.uplinkBusy() {
 			c.publishing.resume.Within(pushAhead / 20)
 			return c.hold(p, d)

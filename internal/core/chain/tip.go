@@ -1,114 +1,178 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// When a key's highest number has several versions, the next block must name the one that is confirmed. A node that
-// does not know which asks its contacts. Each gives receipts for a replacement, or else for the version that it lists first.
+// A block must name the version of its predecessor that is confirmed. A node that does not know which polls its peers.
 
-// tipPoll is that question.
-type tipPoll struct {
-	seq      uint64
-	versions int // how many the node knew of when it asked; a further one makes a new question
-	nonce    uint32
-	due      env.Time
-	// preferred has the answers, by peer. The hash is zero if the peer holds no version.
-	preferred map[ident.Key]ident.Hash
-}
+// maxPolls is how many polls a key keeps: one before its next block, and one before a block that is being replaced.
+const maxPolls = 2
 
-// votes returns how many peers give receipts for a block.
-func (poll *tipPoll) votes(h *block.Header) (n int) {
-	for _, hash := range poll.preferred {
-		n += one(h.Seq == poll.seq && hash == h.Hash)
-	}
-	return n
-}
-
-// preferredUnheld returns a version that most of the peers which answered give receipts for, and that this node has
-// been shown and does not hold, as when its application defers it. It returns nil if there is none.
-func (c *Chain) preferredUnheld(p *publisher, seq uint64) *block.Header {
-	for _, h := range p.shown {
-		if h.Seq == seq && !c.Store.Has(h) && overHalf(p.tip.votes(h), len(p.tip.preferred)) {
-			return h
-		}
+// pollOf returns a key's poll of a number, or nil.
+func (p *publisher) pollOf(seq uint64) *poll {
+	if i := slices.IndexFunc(p.polls, func(poll *poll) bool { return poll.seq == seq }); i >= 0 {
+		return p.polls[i]
 	}
 	return nil
 }
 
-// contestedTip returns how many bodies the key is known to have signed for its highest number, if it is open which
-// of them the next block is to name. Otherwise it returns zero.
-func (c *Chain) contestedTip(p *publisher, l *log) int {
-	known := slices.Concat(c.Store.Versions(l.key, l.top), p.shown)
+// linkInDoubt returns how many bodies the key is known to have signed for a number, and whether it is open which one
+// the next block is to name.
+func (c *Chain) linkInDoubt(p *publisher, l *log, seq uint64) (known int, open bool) {
+	held := c.Store.Versions(l.key, seq)
 	bodies := map[ident.Hash]bool{}
-	replacementToCome := false
-	for _, h := range known {
-		if h.Seq == l.top {
+	unheldReplacement := false
+	for _, h := range slices.Concat(held, p.shown, []*block.Header{c.latest(l)}) {
+		if h != nil && h.Seq == seq {
 			bodies[h.Hash] = true
-			replacementToCome = replacementToCome || h.Replaces && !c.Store.Has(h)
+			unheldReplacement = unheldReplacement || h.Replaces && !c.Store.Has(h)
 		}
 	}
-	decided := c.replacement(l.key, l.top) != nil || c.confirmedThrough(p) == l.top
-	if len(bodies) < 2 || decided && !replacementToCome {
-		return 0
+	confirmed := c.confirmedThrough(p) == seq
+	if len(bodies) > 1 {
+		return len(bodies), unheldReplacement || !confirmed && c.Store.Replacement(l.key, seq) == nil
 	}
-	return len(bodies)
+	// What is left of a block that is not held may be of a version that has since been replaced.
+	return len(bodies), seq > 0 && len(held) == 0 && !confirmed
 }
 
-// doubtTip has the peers asked before the key signs, if its tip has a version that they have not been asked about.
-func (c *Chain) doubtTip(p *publisher, l *log) {
-	versions := c.contestedTip(p, l)
-	if versions == 0 || p.tip.seq == l.top && p.tip.versions >= versions {
-		return
+// awaitsPoll returns the poll that has to end before the key signs the block after a number, or nil. It begins one if
+// it is open which version that block names, and the peers have not been polled since the last of them turned up.
+func (c *Chain) awaitsPoll(p *publisher, l *log, seq uint64) *poll {
+	known, open := c.linkInDoubt(p, l, seq)
+	if !open {
+		return nil
 	}
-	p.tip = tipPoll{seq: l.top, versions: versions, nonce: c.Env.Rand.Uint32()>>11 | 1, preferred: map[ident.Key]ident.Hash{}}
-	p.place.elsewhere = true
-	p.place.askedAt = 0
+	current := p.pollOf(seq)
+	if current == nil || current.known < known {
+		p.polls = slices.DeleteFunc(p.polls, func(other *poll) bool { return other.seq == seq })
+		current = c.newPoll(seq)
+		current.known = known
+		p.polls = env.AppendLatest(p.polls, maxPolls, current)
+		c.reviewer.Within(0)
+	}
+	if current.ended {
+		return nil
+	}
+	return current
 }
 
-// pollTip repeats the question to the contacts that are not silent, and reports whether all of them have answered.
-func (c *Chain) pollTip(p *publisher, l *log) (answered bool) {
-	poll, now := &p.tip, c.Env.Now()
-	// Sentries may have been cut off with this node, and so prefer a block of its own that has failed.
-	biased := c.Table.BehindSentries() && l.top <= p.savedHere()
-	if poll.seq != l.top || poll.preferred == nil || biased {
+// holdForPoll is hold for a draft that waits for a poll. It is refused once nobody has answered for answerWait.
+func (c *Chain) holdForPoll(p *publisher, d *draft, poll *poll) (refused bool) {
+	left := poll.began + answerWait - c.Env.Now()
+	if left <= 0 {
+		c.finish(p, Progress{Err: p.whyTooLate()})
 		return true
 	}
-	awaited := slices.DeleteFunc(slices.Clone(c.contacts()), func(to *peer.Peer) bool {
-		_, heard := poll.preferred[to.Key]
-		r := c.table.byPeer[to]
-		return heard || to.Gone || r != nil && r.gaveUp >= p.place.askedAt
-	})
-	if now >= poll.due {
-		poll.due = now + listRetry
-		for _, to := range awaited {
-			c.requestHeaders(l, to, poll.nonce, []wire.Span{{First: poll.seq, Last: poll.seq}}, false)
-		}
-	}
-	return len(awaited) == 0
+	c.publishing.resume.Within(left)
+	return c.hold(p, d)
 }
 
-// noteTipAnswer takes a contact's listing of a contested tip. Versions are listed in the order of their saves.
-func (c *Chain) noteTipAnswer(l *log, from *peer.Peer, m *wire.Headers) {
-	p := c.publisher(l.key)
-	if p == nil || p.tip.preferred == nil || m.Nonce != p.tip.nonce || !slices.Contains(c.contacts(), from) {
-		return
-	}
-	if _, heard := p.tip.preferred[from.Key]; heard {
-		return
-	}
-	var hash ident.Hash
-	for i, e := range m.Entries {
-		if !e.Bare && (i == 0 || e.Header.Replaces) {
-			hash = e.Header.Hash
+// polling reports whether one of a key's polls has yet to end.
+func (p *publisher) polling() bool {
+	return slices.ContainsFunc(p.polls, func(poll *poll) bool { return !poll.ended })
+}
+
+// reviewPolls takes a key's polls a step on, and reports whether one has yet to end.
+func (c *Chain) reviewPolls(p *publisher, l *log) bool {
+	for _, poll := range p.polls {
+		if !poll.ended && c.runPoll(l, poll) {
+			c.publishing.resume.Within(0)
 		}
 	}
-	p.tip.preferred[from.Key] = hash
-	c.reviewer.Within(reviewSoon)
+	return p.polling()
+}
+
+// chosenUnheld returns the body that most polled peers stand by and its lineage, if this node does not hold it, as
+// when its application defers it or it has expired. Against a held block that takes a signed header.
+func (c *Chain) chosenUnheld(p *publisher, l *log, seq uint64) (_ ident.Hash, _ block.Ref, found bool) {
+	poll := p.pollOf(seq)
+	hash := poll.leader()
+	if hash == (ident.Hash{}) || c.Store.Find(l.key, seq, hash) != nil {
+		return ident.Hash{}, 0, false
+	}
+	held := len(c.Store.Versions(l.key, seq)) > 0
+	voters := len(poll.choices)
+	if !held && c.unheldLink(p, l, seq) == (ident.Hash{}) {
+		voters -= poll.votes(ident.Hash{}) // any hash is better than none
+	}
+	if !overHalf(poll.votes(hash), voters) {
+		return ident.Hash{}, 0, false
+	}
+	for _, h := range append(slices.Clip(p.shown), p.last, c.latest(l)) {
+		if h != nil && h.Seq == seq && h.Hash == hash {
+			return hash, h.Lineage(), true
+		}
+	}
+	return hash, 0, !held && poll.votes(hash) >= min(2, len(poll.choices))
+}
+
+// linkAt returns the body and the lineage that a key's block after seq must name.
+func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref) {
+	if h := c.Store.Replacement(l.key, seq); h != nil {
+		return h.Hash, h.Lineage()
+	}
+	if hash, lineage, found := c.chosenUnheld(p, l, seq); found {
+		return hash, lineage
+	}
+	for _, confirmed := range []store.Position{p.confirmed, c.Confirmed[p.Key]} {
+		if h := c.Store.Find(l.key, seq, confirmed.Hash); h != nil && confirmed.Seq == seq {
+			return h.Hash, h.Lineage()
+		}
+	}
+	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
+		// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
+		slices.Reverse(versions)
+		poll := p.pollOf(seq)
+		h := slices.MinFunc(versions, func(a, b *block.Header) int {
+			return cmp.Or(cmp.Compare(c.linked(l, a), c.linked(l, b)), cmp.Compare(poll.votes(b.Hash), poll.votes(a.Hash)))
+		})
+		return h.Hash, h.Lineage()
+	}
+	hash := c.unheldLink(p, l, seq)
+	for _, h := range []*block.Header{p.last, c.latest(l)} {
+		if h != nil && h.Seq == seq && h.Hash == hash {
+			return hash, h.Lineage()
+		}
+	}
+	for _, next := range c.Store.Versions(l.key, seq+1) { // the block that is being replaced knows its predecessor
+		if hash == (ident.Hash{}) || hash == next.Prev {
+			return next.Prev, next.Parent
+		}
+	}
+	return hash, 0
+}
+
+// unheldLink returns the body to name for a number of which the node holds no block, by the best evidence that is left.
+func (c *Chain) unheldLink(p *publisher, l *log, seq uint64) ident.Hash {
+	evidence := append([]store.Position{p.confirmed, c.Confirmed[p.Key], positionOf(p.last)}, c.keptAt(l)...)
+	if l.proposal != nil {
+		evidence = append(evidence, l.proposal.Position)
+	}
+	return hashAt(seq, evidence...)
+}
+
+// positionOf returns where a block stands, or for nil nowhere.
+func positionOf(h *block.Header) store.Position {
+	if h == nil {
+		return store.Position{}
+	}
+	return store.Position{Producer: h.Producer, Seq: h.Seq, Hash: h.Hash}
+}
+
+// hashAt returns the first hash that some positions give a number, or zero.
+func hashAt(seq uint64, positions ...store.Position) ident.Hash {
+	for _, known := range positions {
+		if known.Seq == seq && known.Hash != (ident.Hash{}) {
+			return known.Hash
+		}
+	}
+	return ident.Hash{}
 }

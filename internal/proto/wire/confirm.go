@@ -11,6 +11,8 @@ const (
 	TypeReceipt
 	TypeRecord
 	TypeObjection
+	TypePoll
+	TypeChoice
 )
 
 func init() {
@@ -18,6 +20,8 @@ func init() {
 	register[Receipt]()
 	register[Record]()
 	register[Objection]()
+	register[Poll]()
+	register[Choice]()
 }
 
 // Confirm asks for a Receipt once the receiver has saved a block and its predecessors.
@@ -60,6 +64,26 @@ type Objection struct {
 	Holds block.Ref
 }
 
+// Poll asks for a Choice.
+type Poll struct {
+	Producer Producer
+	Nonce    uint32
+	Seq      uint64
+}
+
+// Choice names the body of a number that the sender stands by, or has a zero hash if it has none.
+type Choice struct {
+	Producer Producer
+	Nonce    uint32
+	Hash     ident.Hash
+}
+
+// Type implements Message.
+func (*Poll) Type() Type { return TypePoll }
+
+// Type implements Message.
+func (*Choice) Type() Type { return TypeChoice }
+
 // Type implements Message.
 func (*Objection) Type() Type { return TypeObjection }
 
@@ -97,4 +121,16 @@ func (m *Objection) code(c *coder) {
 	list(c, &m.Blocks, u64)
 	list(c, &m.Rivals, u64)
 	u64(c, &m.Holds)
+}
+
+func (m *Poll) code(c *coder) {
+	u64(c, &m.Producer)
+	u32(c, &m.Nonce)
+	varint(c, &m.Seq)
+}
+
+func (m *Choice) code(c *coder) {
+	u64(c, &m.Producer)
+	u32(c, &m.Nonce)
+	c.fixed(m.Hash[:])
 }

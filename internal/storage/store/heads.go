@@ -21,7 +21,7 @@ type heads struct {
 	Runs       []run         `json:"runs,omitempty"`
 	BeforeBase []Position    `json:"floors,omitempty"`   // the key is format 1's; of two for one producer the later counts
 	Evicted    []Position    `json:"evicted,omitempty"`  // likewise
-	Latest     [][]byte      `json:"latest,omitempty"`   // of two for one producer the higher counts
+	Latest     [][]byte      `json:"latest,omitempty"`   // of two for one producer the higher counts, or the later replacement
 	Removals   []Removal     `json:"removals,omitempty"` // of two for one producer the later counts
 	Skips      []Skip        `json:"skips,omitempty"`    // likewise
 	// Damaged are the blocks that a read found damaged and that were not saved since. Open reads them again.
@@ -129,10 +129,19 @@ func (s *Store) applyHeads(state heads) {
 	}
 	for _, encoded := range state.Latest {
 		if header, ok := parseHeader(encoded); ok {
-			if h := s.edit(header.Producer); h.noteLatest(header, nil) {
-				s.touch(h)
-			}
+			s.applyLatest(header)
 		}
+	}
+}
+
+// applyLatest takes a header from the journal, in which a replacement follows the one that it has replaced.
+func (s *Store) applyLatest(header *block.Header) {
+	h := s.edit(header.Producer)
+	if header.Replaces && h.latest != nil && h.latest.Seq == header.Seq && !h.latest.SameBlock(header) {
+		h.latest = nil
+	}
+	if h.noteLatest(header, nil) {
+		s.touch(h)
 	}
 }
 

@@ -72,6 +72,9 @@ func (s *Store) add(e *entry) {
 		}
 	}
 	s.noteLatest(h, header, e.segment)
+	if header.Replaces {
+		s.keepLastReplacement(h)
+	}
 	s.forgetAside(h, seq, func(a *aside) bool { return a.header.SameBlock(header) })
 	if ref := header.Ref(); s.byRef[ref] == nil {
 		s.byRef[ref] = e

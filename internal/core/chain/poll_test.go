@@ -1,0 +1,121 @@
+package chain_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+func TestAStandbyThatRestartsBehindASentryBuildsOnTheConfirmedBlock(t *testing.T) {
+	w, primary, _, failed, confirmed := failedOver(t, "")
+	third := w.nodes[2]
+	w.isolate()
+	w.spread(failed.Header)
+	third.sentry, third.nat = w.nodes[3], true
+	third.restart(nil)
+	w.ready(third)
+	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestAKeyNamesItsSecondReplacementAfterALostDisk(t *testing.T) {
+	w, producer := judgedWorld(t, 5)
+	seq := producer.publishBad().Header.Seq
+	for _, n := range w.nodes {
+		n.alter = withoutReceipts
+	}
+	w.spread(producer.replace(seq).Header)
+	w.run(time.Second)
+	// Only a lost or rejected replacement can be replaced, so the second is signed by hand.
+	body := w.body(100)
+	second := w.sign(0, seq, producer.Store.Latest(producer.key).Prev, body)
+	second.Replaces = true
+	second.Sig = crypto.Sign(producer.private, second.Signed(w.network.Name))
+	for _, n := range w.nodes {
+		n.alter = nil
+		n.push(second, body)
+	}
+	w.run(retention + time.Minute)
+	w.seed = w.nodes[1]
+	for _, n := range w.nodes[1:] {
+		n.restart(nil)
+		w.ready(n)
+	}
+	producer.restart(memfs.New())
+	w.ready(producer)
+	if next := producer.publish(100); next.Prev != second.Hash {
+		t.Error("the next block does not name the last replacement")
+	}
+}
+
+func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testing.T) {
+	w, producer := judgedWorld(t, 5)
+	expired := producer.publish(100)
+	f := stream.Follow(w.nodes[1].Store, nil)
+	w.spread(expired)
+	events(f)
+	w.run(retention + time.Minute)
+	producer.publishBad()
+	w.spread(producer.answer(w.body(100), 0).Header)
+	w.seed = w.nodes[1]
+	producer.restart(memfs.New())
+	w.ready(producer)
+	producer.wantLost(expired.Seq + 1)
+	w.spread(w.confirm(producer.replace(expired.Seq + 1)))
+	for _, e := range events(f) {
+		if e.Kind == stream.Conflict && e.Seq == expired.Seq {
+			t.Errorf("a conflict names block %d, which was signed once", e.Seq)
+		}
+	}
+}
+
+func TestAThirdNodeThatWasCutOffWithThePrimaryAndItsSentryBuildsOnTheConfirmedBlock(t *testing.T) {
+	w := idleWorld(t, 8, 1)
+	primary, sentry, standby, third := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[7]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	third.signers, third.sentry, third.nat = standby.signers, sentry, true
+	w.walled = func(a, b int) bool { return max(a, b) == third.index && min(a, b) != sentry.index }
+	w.isolate()
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.isolate(primary.index, sentry.index, third.index)
+	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	failed := primary.answer(w.body(100), 0).Header
+	w.run(2 * time.Second)
+	w.isolate()
+	w.spread(confirmed, failed)
+	w.nodes[6].kill() // the sentry's poll ends without it
+	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != confirmed.Hash {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestAKeyDoesNotGuessItsLinkWhileNoPeerAnswersThePoll(t *testing.T) {
+	w, primary, _, failed, confirmed := failedOver(t, "")
+	w.isolate()
+	w.spread(failed.Header)
+	third := w.nodes[2]
+	third.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypePoll || m.Type() == wire.TypeList {
+			return nil
+		}
+		return m
+	}
+	if p := third.submit(chain.Request{Producer: primary.key, Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
+		t.Fatalf("the publish gave %+v", p)
+	}
+	third.alter = nil
+	w.run(time.Second)
+	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
+		t.Error("the next block does not name the confirmed one")
+	}
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// Replacement returns the held replacement of a number that was published last, or nil.
+func (s *Store) Replacement(producer ident.Key, seq uint64) *block.Header {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if e := s.replacement(s.of(producer), seq); e != nil {
+		return e.header
+	}
+	return nil
+}
+
+// replacement goes by ages. The order of saving tells which is the last only on the node that signed them all.
+func (s *Store) replacement(h *history, seq uint64) (last *entry) {
+	for _, e := range h.versions(seq) {
+		if e.header.Replaces && (last == nil || s.sincePublished(e) <= s.sincePublished(last)) {
+			last = e
+		}
+	}
+	return last
+}
+
+func (s *Store) sincePublished(e *entry) time.Duration {
+	return e.age + e.downtime + s.clock - e.saved + s.downtime(env.Never) - s.downtime(e.saved)
+}
+
+// keepLastReplacement follows the adding of a replacement. Headers do not order the replacements of one number,
+// so the latest header moves on now, while both blocks and their ages are held.
+func (s *Store) keepLastReplacement(h *history) {
+	if h.find(h.latest) == nil {
+		return
+	}
+	if last := s.replacement(h, h.latest.Seq); last != nil && !last.header.SameBlock(h.latest) {
+		h.latest, h.latestIn = last.header, last.segment
+		s.markUnwritten(h)
+	}
+}

@@ -16,8 +16,8 @@ After saves have failed, each producer's lowest numbers go first, and its next b
 
 ## Test
 
-`TestRoomThatAConsumerFreesGoesToTheBlocksThatItWaitsFor`, `TestBlocksAboveAHoleLeaveRoomForTheOneThatAConsumerWaitsFor`. The exception for a full queue has no test.
+`TestRoomThatAConsumerFreesGoesToTheBlocksThatItWaitsFor`, `TestBlocksAboveAHoleLeaveRoomForTheOneThatAConsumerWaitsFor`. The exception for a full queue has `TestAProducersNextBlockEntersASaveQueueThatItsLaterOnesHaveFilled`.
 
 ## Cost
 
-After a disk fault, live blocks wait behind the older ones in the queue. A next block that is larger than the room kept for it can still be shut out.
+After a disk fault, live blocks wait behind the older ones in the queue. A next block that was larger than the room kept for it [could still be shut out](far-larger-block-shut-out.md).

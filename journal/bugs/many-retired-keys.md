@@ -16,7 +16,7 @@ The keys go into a set. It now takes 1.8 s.
 
 ## Test
 
-None times it. `TestAMistakeNamesTheKeyAndTheFix` now checks that a repeated key is refused.
+`TestARetiredKeyTakesNoLongerForThoseBeforeIt` compares the first entry with one after a million others, which took 500 times as long. `TestAMistakeNamesTheKeyAndTheFix` now checks that a repeated key is refused.
 
 ## Cost
 

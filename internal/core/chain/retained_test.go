@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -127,4 +128,26 @@ func TestABlockThatWasPendingAcrossARestartAndBeyondRetentionCanBeRepeated(t *te
 	w.run(window - 5*time.Minute)
 	w.confirm(n.answer(body, 1))
 	w.until(10*time.Minute, "the producer prunes them", func() bool { return n.Store.Count(last.Header.Producer) == 0 })
+}
+
+func TestARejectedBlockThatIsReplacedAfterItsSuccessorHasExpiredGetsAnAnswer(t *testing.T) {
+	knownbug.Expect(t, "neither confirmed nor refused")
+	w := newWorld(t, 4, 1)
+	for _, n := range w.nodes {
+		n.Validate = func(h *block.Header) chain.Verdict {
+			if h.Label == "bad" {
+				return chain.Reject
+			}
+			return chain.Accept
+		}
+	}
+	n := w.nodes[0]
+	n.submit(chain.Request{Label: "bad", Body: w.body(100)})
+	n.submit(chain.Request{Body: w.body(100)})
+	w.run(window + grace + time.Minute)
+	replacement := n.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true})
+	w.run(5 * time.Minute)
+	if !replacement.Confirmed && replacement.Err == nil {
+		t.Error("the replacement is neither confirmed nor refused")
+	}
 }

@@ -63,3 +63,24 @@ func TestOnlyItsPublisherHasMadeABlock(t *testing.T) {
 		}
 	}
 }
+
+func TestAProducersNextBlockEntersASaveQueueThatItsLaterOnesHaveFilled(t *testing.T) {
+	const size = 4 << 20
+	w := newWorld(t, 4, 1)
+	n := w.nodes[3]
+	if err := n.Store.CreateConsumer("app", nil); err != nil {
+		t.Fatal(err)
+	}
+	n.disk.SetCapacity(2 * size) // room for the next block, and for none above a hole
+	body := w.body(size)
+	first := w.sign(0, 1, ident.Hash{}, body)
+	for seq := uint64(2); n.count("blocks_waiting_for_disk") == 0; seq++ {
+		if seq > 30 {
+			t.Fatal("the queue is still not full")
+		}
+		n.push(w.sign(0, seq, first.Hash, body), body)
+		w.run(time.Second)
+	}
+	n.push(first, body)
+	w.until(5*time.Second, "it has saved the first block", func() bool { return n.holds(first) })
+}

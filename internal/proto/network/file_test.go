@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -104,4 +105,24 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})
+}
+
+func TestARetiredKeyTakesNoLongerForThoseBeforeIt(t *testing.T) {
+	entry := fileRetired{Key: keyC, Seq: 1, Hash: keyA}
+	fastest := func(earlier int) time.Duration {
+		n, best := New("larkspur", 1, nil, nil), time.Hour
+		all := make([]Retired, earlier, earlier+1)
+		for range 50 {
+			n.Retired = all
+			began := time.Now()
+			if err := n.retire(entry, map[ident.Key]bool{}); err != nil {
+				t.Fatal(err)
+			}
+			best = min(best, time.Since(began))
+		}
+		return best
+	}
+	if first, late := fastest(0), fastest(1_000_000); late > 10*first {
+		t.Errorf("the first entry takes %v, and one after a million others %v", first, late)
+	}
 }

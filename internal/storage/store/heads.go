@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,12 +21,18 @@ type heads struct {
 	Holds      []Hold        `json:"holds,omitzero"` // likewise
 	Runs       []run         `json:"runs,omitempty"`
 	BeforeBase []Position    `json:"floors,omitempty"`   // the key is format 1's; of two for one producer the later counts
-	Evicted    []Position    `json:"evicted,omitempty"`  // likewise
+	Evicted    []eviction    `json:"evicted,omitempty"`  // likewise
 	Latest     [][]byte      `json:"latest,omitempty"`   // of two for one producer the higher counts, or the later replacement
 	Removals   []Removal     `json:"removals,omitempty"` // of two for one producer the later counts
 	Skips      []Skip        `json:"skips,omitempty"`    // likewise
 	// Damaged are the blocks that a read found damaged and that were not saved since. Open reads them again.
 	Damaged []block.Ref `json:"damaged,omitempty"`
+}
+
+// eviction is the last block of a producer that was evicted.
+type eviction struct {
+	Position
+	At time.Duration `json:"at_ns,omitempty"` // on the store's clock; earlier releases left it out
 }
 
 // heads returns the change that brings the journal up to date. The caller holds writing.
@@ -47,7 +54,7 @@ func (state *heads) include(h *history) {
 		state.BeforeBase = append(state.BeforeBase, h.beforeBase)
 	}
 	if h.evicted.Seq > h.beforeBase.Seq {
-		state.Evicted = append(state.Evicted, h.evicted)
+		state.Evicted = append(state.Evicted, eviction{h.evicted, h.evictedAt})
 	}
 	if h.removal.Ceiling > 0 {
 		state.Removals = append(state.Removals, h.removal)
@@ -116,8 +123,8 @@ func (s *Store) applyHeads(state heads) {
 		}
 	}
 	for _, last := range state.Evicted {
-		if h := s.edit(last.Producer); h.evicted != last {
-			h.evicted, h.evictedAt = last, state.Clock
+		if h := s.edit(last.Producer); h.evicted != last.Position {
+			h.evicted, h.evictedAt = last.Position, cmp.Or(last.At, state.Clock)
 		}
 	}
 	for _, r := range state.Removals {

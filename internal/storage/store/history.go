@@ -54,7 +54,7 @@ type history struct {
 	// evicted is the last block that was dropped early for being unlisted. It stands in for beforeBase only
 	// while the key is, so that those blocks are fetched again should it return.
 	evicted Position
-	// evictedAt is the store's clock when evicted last rose, or later.
+	// evictedAt is the store's clock when evicted last rose.
 	evictedAt time.Duration
 	// evictedElsewhere is the last block that most peers know of and have evicted, or zero.
 	evictedElsewhere uint64

@@ -30,7 +30,8 @@ func (s *Store) Prune(now env.Time, keep ...Position) error {
 		s.retryAside()
 		s.measure()
 		s.dropExpired(keep)
-		if len(s.deadlines) > 0 || len(s.segments) > 0 && s.clock-s.onDisk >= clockInterval {
+		evicted := slices.ContainsFunc(s.unwritten, func(h *history) bool { return h.evictedAt > 0 && h.evictedAt == s.clock })
+		if evicted || len(s.deadlines) > 0 || len(s.segments) > 0 && s.clock-s.onDisk >= clockInterval {
 			err = errors.Join(err, s.writeHeads(s.heads()))
 		}
 		err = errors.Join(err, s.removeEmpty(), s.compact())
@@ -115,7 +116,10 @@ func (s *Store) dropUnlisted(unlisted []*history, keep []Position) {
 	needed := s.capacity()/minSegments - s.free()
 	s.space.unlisted = 0
 	for _, h := range unlisted {
-		released, before := s.released(h, keep), h.bytes
+		released := s.released(h, keep)
+		// A start lists again the evicted blocks whose segments are still there. Those that were fetched since stay.
+		s.dropThrough(h, min(released, h.evicted.Seq), &h.evicted, func(e *entry) bool { return e.saved > h.evictedAt })
+		before := h.bytes
 		if h.greedy || needed > 0 {
 			s.dropThrough(h, released, &h.evicted, none)
 			needed -= before - h.bytes

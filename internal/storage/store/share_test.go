@@ -206,7 +206,7 @@ func TestBlocksAboveAHoleLeaveTheirShareToAFarLargerOne(t *testing.T) {
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
-	s.SetProducers(2, func(ident.Key) bool { return true })
+	s.SetProducers(2, everyKey)
 	st.Must(t, s.CreateConsumer("app", nil))
 	for seq := uint64(3); err == nil; seq++ {
 		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
@@ -222,7 +222,7 @@ func TestBlocksAboveTheHolesOfAllProducersLeaveRoomForAFarLargerOne(t *testing.T
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
-	s.SetProducers(4, func(ident.Key) bool { return true })
+	s.SetProducers(4, everyKey)
 	st.Must(t, s.CreateConsumer("app", nil))
 	for seq := uint64(2); seq < 40; seq++ {
 		for i := range 4 {
@@ -230,4 +230,25 @@ func TestBlocksAboveTheHolesOfAllProducersLeaveRoomForAFarLargerOne(t *testing.T
 		}
 	}
 	st.Must(t, save(s, st.Block(keyOf(0), 1, ident.Hash{}, make([]byte, 200_000))))
+}
+
+func TestEvictedBlocksStayEvictedAfterARestart(t *testing.T) {
+	disk, chain := memfs.New(), st.Chain(st.Alice, 3)
+	onlyBob := func(key ident.Key) bool { return key == st.Bob }
+	s := st.Open(t, disk)
+	st.Save(t, s, 0, chain...)
+	st.Save(t, s, 0, st.Chain(st.Bob, 1)...) // which keeps the segment
+	s.NoteGreedy(st.Alice)
+	s.SetProducers(1, onlyBob)
+	st.Must(t, s.Prune(time.Second))
+	wantEqual(t, "the count after the eviction", s.Count(st.Alice), 0)
+	st.Must(t, s.Save(chain[1].Header, chain[1].Body, 0, 2*time.Second)) // for a stream that has asked
+	for range 2 {
+		st.Must(t, s.Close())
+		s = st.Open(t, disk)
+		s.SetProducers(1, onlyBob)
+		st.Must(t, s.Prune(time.Second))
+		wantEqual(t, "the count after a restart", s.Count(st.Alice), 1)
+		wantHeld(t, s, chain[1])
+	}
 }

@@ -203,3 +203,34 @@ func TestAfterALostDiskABareRetryMakesNoSecondBlock(t *testing.T) {
 		t.Errorf("what may be a retry of block 1 has made a second block, %d", id.Seq)
 	}
 }
+
+func TestAnswersDoNotOutliveTheirHistory(t *testing.T) {
+	u := newUnnumbered(t)
+	for seq := range uint64(5) {
+		u.gets(draftOf(fmt.Sprint("old", seq)), seq+1)
+	}
+	for _, m := range []*nodetest.Member{u.producer, u.peer} {
+		must(t, m.Close())
+		for _, name := range []string{datadir.StoreDir, datadir.PeersFile} {
+			must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, name)))
+		}
+	}
+	u.peer.Start()
+	must(t, u.producer.Start().WaitReady(nodetest.Context(t)))
+	u.gets(draftOf("new"), 1)
+	must(t, u.peer.Close())
+	for _, body := range []string{"a", "b", "c"} {
+		_, err := u.producer.SubmitDraft(nodetest.Context(t), draftOf(body))
+		must(t, err)
+	}
+	must(t, u.producer.Close())
+	u.producer.Start()
+	must(t, u.producer.ForceReady(nodetest.Context(t)))
+	_, err := u.producer.SubmitDraft(nodetest.Context(t), larkcast.Draft{Seq: 4, Body: []byte("c")})
+	must(t, err)
+	status, err := u.producer.Status()
+	must(t, err)
+	if status.Unconfirmed != 3 {
+		t.Errorf("%d blocks are unconfirmed, want 3", status.Unconfirmed)
+	}
+}

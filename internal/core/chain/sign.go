@@ -19,6 +19,9 @@ const (
 // number gives a draft its place in the chain, or ends it. It returns false if the draft has to wait.
 func (c *Chain) number(p *publisher, l *log, d *draft) bool {
 	c.noteDamage() // a save that has just failed may have found the predecessor gone
+	if c.Confirmed[p.Key].Seq > l.top {
+		delete(c.Confirmed, p.Key) // that history has gone, and the blocks that take its numbers are not confirmed
+	}
 	if d.Number != nil && d.asked != l.top+1 {
 		c.askNumber(p, l, d)
 		return false

@@ -194,6 +194,7 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.settle(r.Producer, true)
+	b.forgetUndone(r.Producer, next)
 	if r.Unused != 0 {
 		b.entries[r.Content] = slices.DeleteFunc(b.entries[r.Content], func(e entry) bool { return e.Seq == r.Unused })
 		b.progressOf(r.Producer).serial = 0 // that entry may have hidden the other node's block
@@ -238,6 +239,28 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, err
 		}
 	}
 	return seq, nil
+}
+
+// forgetUndone drops the entries of a history that the key no longer has, now that its next number is known to lie below
+// them. If a confirmed block is among those, the network has been begun again, and no entry is of today's blocks.
+func (b *Book) forgetUndone(key ident.Key, next uint64) {
+	at := b.progressOf(key)
+	kept := next // its entry is of an attempt that failed
+	switch {
+	case at.confirmed.Seq >= next:
+		kept, *at = 0, progress{}
+	case at.accounted > next:
+		at.accounted = next - 1
+	default:
+		return
+	}
+	for c, entries := range b.entries {
+		if c.Producer == key {
+			b.entries[c] = slices.DeleteFunc(entries, func(e entry) bool { return e.Seq > kept })
+		}
+	}
+	b.file.stale = true
+	b.file.displaced++ // so that no block is signed before the disk has this
 }
 
 // choose numbers a request that gave no number.

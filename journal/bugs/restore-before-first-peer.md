@@ -1,0 +1,19 @@
+# Open: a node that is restored from before its first peer is ready at once
+
+**Found by** the tester of the operator's tools (a model).
+
+## How it showed
+
+With `confirmations = 0`, the only bootstrap node was restored from a backup made while it was alone. It was ready in 0.15 s, and signed a number again that its two running peers held.
+
+## Cause
+
+A node that has a store, remembers nobody and has no other bootstrap address takes itself for a network of one. Its peers had not called yet.
+
+## Fix
+
+None. Until a peer calls, the node cannot tell this from the restart of a network of one, which the promises let get ready with nobody. Waiting 5 s for callers was [the first form of an earlier fix](empty-bootstrap-ready-early.md), and failed the acceptance case `torn-tails`. That case restores such a copy, so telling a copy from the original does not help either.
+
+## Test
+
+`TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers` is expected to fail.

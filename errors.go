@@ -173,6 +173,7 @@ func translate(err error) error {
 		{chain.ErrSeq, ErrSequence},
 		{chain.ErrOtherBytes, ErrSequence},
 		{votes.ErrBusy, ErrBusy},
+		{votes.ErrUnheard, ErrBusy},
 		{votes.ErrNotVoter, ErrNotListed},
 		{votes.ErrStale, ErrSigner},
 		{store.ErrFull, ErrDiskFull},

@@ -259,7 +259,7 @@ func (cs *carriers) wantOf(votes []*wire.Vote) *wire.VoteWant {
 				others = append(others, other.ShortID())
 			}
 		}
-		filter := filtersOf(index, others, want.Salt)[0]
+		filter := filtersOf(index, others, want.Salt, wantRoom)[0]
 		filter.Part, filter.Parts = uint8(part), parts
 		want.MaxRank, want.Filters = max(want.MaxRank, vote.Rank), append(want.Filters, filter)
 	}

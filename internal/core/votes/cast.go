@@ -19,6 +19,7 @@ const MaxSigning = Window / 2
 var (
 	ErrBusy     = errors.New("votes are being cast faster than the rate limit allows or the node can spread them; try again shortly")
 	ErrNotVoter = errors.New("the key is not among the network's voters")
+	ErrUnheard  = errors.New("no peer takes this key's votes: they do not list it as a voter, or their clocks are over 5 s from this node's")
 	ErrSize     = fmt.Errorf("a vote holds 1 to %d bytes", MaxSize)
 	ErrStale    = fmt.Errorf("the vote took more than %v to sign, or the clock was changed meanwhile; cast it again", MaxSigning)
 )
@@ -72,6 +73,11 @@ func (v *Votes) Draft(voter ident.Key, data []byte) (*wire.Vote, error) {
 	}
 	if _, listed := v.roll.place(&voter, 0); !listed {
 		return nil, ErrNotVoter
+	}
+	outbox := v.relay.outbox
+	if outbox.refusals.stops(tagOf(&voter), outbox.members) {
+		v.env.Count("votes_refused")
+		return nil, ErrUnheard
 	}
 	vote := v.caster.draft(voter, data)
 	if vote == nil {

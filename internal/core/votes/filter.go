@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	// wantRoom is how many bytes of filters fit in a want, and filterOverhead what each takes beside its bits.
-	wantRoom, filterOverhead = wire.MaxMessage - 9, 14
-	// maxFilterWords keeps one filter within a want.
-	maxFilterWords = (wantRoom - filterOverhead) / 8
+	// wantRoom is how many bytes of filters and tags fit in a want, and filterOverhead what a filter takes beside its bits.
+	wantRoom, filterOverhead = wire.MaxMessage - 11, 14
 )
+
+// roomBeside returns how many bytes of filters fit in a want that names some unlisted voters.
+func roomBeside(unlisted []uint32) int { return wantRoom - 4*len(unlisted) }
 
 // filterSpot returns where a vote's word is in a filter that is not empty, and its bits in that word.
 func filterSpot(f *wire.SlotFilter, salt uint32, id uint64) (word []byte, mask uint64) {
@@ -22,13 +23,14 @@ func filterSpot(f *wire.SlotFilter, salt uint32, id uint64) (word []byte, mask u
 	return f.Bits[index*8:], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63)
 }
 
-// filtersOf returns filters that together hold some short IDs of a slot.
-func filtersOf(index uint64, ids []uint64, salt uint32) []wire.SlotFilter {
+// filtersOf returns filters that together hold some short IDs of a slot. Each fits in room bytes.
+func filtersOf(index uint64, ids []uint64, salt uint32, room int) []wire.SlotFilter {
 	if len(ids) == 0 {
 		return []wire.SlotFilter{{Slot: index, Parts: 1}}
 	}
 	words := (len(ids)*filterBits + 63) / 64
-	parts := (words + maxFilterWords - 1) / maxFilterWords // maxHeld and maxQueued keep it within a byte
+	mostWords := (room - filterOverhead) / 8
+	parts := (words + mostWords - 1) / mostWords // maxHeld and maxQueued keep it within a byte
 	filters := make([]wire.SlotFilter, parts)
 	for i := range filters {
 		filters[i] = wire.SlotFilter{Slot: index, Part: uint8(i), Parts: uint8(parts), Bits: make([]byte, 8*((words+parts-1)/parts))}
@@ -53,14 +55,14 @@ func lacks(f *wire.SlotFilter, salt uint32, vote *wire.Vote) bool {
 	return binary.LittleEndian.Uint64(word)&mask != mask
 }
 
-// wantsOf packs filters into as few wants as hold them.
-func wantsOf(filters []wire.SlotFilter, salt uint32, maxRank uint16) (wants []wire.Message) {
+// wantsOf packs filters into as few copies of an empty want as hold them.
+func wantsOf(filters []wire.SlotFilter, empty wire.VoteWant) (wants []wire.Message) {
 	var last *wire.VoteWant
 	room := 0
 	for _, f := range filters {
 		size := filterOverhead + len(f.Bits)
 		if size > room {
-			last, room = &wire.VoteWant{MaxRank: maxRank, Salt: salt}, wantRoom
+			last, room = new(empty), roomBeside(empty.Unlisted)
 			wants = append(wants, last)
 		}
 		last.Filters, room = append(last.Filters, f), room-size

@@ -193,6 +193,7 @@ func (h *handoffs) answered(from *peer.Peer, m *wire.VoteAck) {
 				j.left = 0
 				if j.own != nil {
 					j.own.outbox.paths.declined(from)
+					j.own.outbox.refusals.declined(j.own.votes)
 				}
 			}
 			j.Decline(from)

@@ -53,11 +53,12 @@ type intake struct {
 	load    *load
 	relay   *relay
 
-	queues  [queues]queue
-	timer   *env.Timer
-	yielder yielder
-	losses  losses
-	memory  memory
+	queues   [queues]queue
+	timer    *env.Timer
+	yielder  yielder
+	losses   losses
+	memory   memory
+	unlisted unlisted
 	// named is the parser's vote that is being received. The parser's own copy stays without an ID.
 	named wire.Vote
 	// batch is verified at the usual priority, and background at a low one. Both may be under way at once.
@@ -74,6 +75,7 @@ func newIntake(c Config, r *roll, w *window, l *load, relay *relay) *intake {
 	in.timer = c.Env.NewTimer(in.flush)
 	in.yielder = yielder{env: c.Env, load: l}
 	in.losses = losses{env: c.Env, window: w, roll: r}
+	in.unlisted = unlisted{env: c.Env}
 	in.batch = newVerification()
 	in.background = newVerification()
 	in.forgedOwn = map[*peer.Peer]env.Time{}
@@ -135,6 +137,7 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 		voter, listed := in.roll.find(&vote.Voter)
 		if !listed {
 			in.drop(vote, "drop_vote_unlisted_voter", wall)
+			in.unlisted.came(vote)
 			continue
 		}
 		if in.banned(from, &in.roll.keys[voter]) {

@@ -56,6 +56,7 @@ type outbox struct {
 	flights  *flights
 	silence  silence
 	paths    paths
+	refusals refusals
 	// unspread is told of each vote that is counted as not spread, and whether peers have ceased to answer.
 	unspread func(vote *wire.Vote, cutOff bool)
 
@@ -77,7 +78,7 @@ type outbox struct {
 func newOutbox(r *relay) *outbox {
 	o := &outbox{
 		env: r.env, out: r.out, window: r.window, relay: r, credit: &credit{env: r.env, load: r.load},
-		votes: map[*wire.Vote]*custody{}, copies: 1, silence: silence{env: r.env},
+		votes: map[*wire.Vote]*custody{}, copies: 1, silence: silence{env: r.env}, refusals: refusals{env: r.env},
 	}
 	o.paths = paths{env: o.env, byPeer: map[*peer.Peer]*path{}}
 	o.goodput = newGoodput(o.env, o.credit, o.hasOtherThan)

@@ -62,6 +62,7 @@ func (j *ownJob) acked(from *peer.Peer) {
 	queueing := o.env.Now() - j.left - o.goodput.distance(from)
 	o.goodput.acked(j, queueing)
 	o.paths.acked(from)
+	o.refusals.acked(j.votes)
 	for _, vote := range j.votes {
 		o.credit.acked(vote)
 		switch c := o.votes[vote]; {

@@ -149,6 +149,7 @@ func (r *recovery) round() {
 	}
 	tally := r.window.tally(r.ripeEnd())
 	tally.Poll = true
+	tally.Voters = r.intake.relay.outbox.refusals.questions()
 	if r.table.BehindSentries() {
 		r.pollSentries(contacts, tally)
 		return
@@ -191,13 +192,19 @@ func pollWeight(p *peer.Peer) float64 {
 	return min(route.Uplink(p), enough) / (p.RTT + nearEnough).Seconds()
 }
 
+// sameTime reports whether the clock of a tally's sender is within a window of the node's. If not, no vote passes
+// between them, as if they were parted.
+func (r *recovery) sameTime(tally *wire.VoteTally) bool {
+	theirs, ours := tally.First+uint64(len(tally.Slots)), r.ripeEnd()
+	return max(theirs, ours)-min(theirs, ours) <= micros(Window)>>slotBits
+}
+
 // compare asks a peer for the slots in which its tally shows that it may have more.
 func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	first, end := r.window.oldest(), r.ripeEnd()
 	if i := slices.IndexFunc(r.polls, func(p poll) bool { return p.peer == from }); i >= 0 && !tally.Poll {
 		r.polls = slices.Delete(r.polls, i, i+1)
-		// No vote passes between two nodes whose clocks are a window apart, as if they were parted.
-		if theirs := tally.First + uint64(len(tally.Slots)); max(theirs, end)-min(theirs, end) > micros(Window)>>slotBits {
+		if !r.sameTime(tally) {
 			r.failed()
 		} else if len(tally.Slots)+r.window.count+len(r.polls)+r.failures == 0 && !r.window.filling() {
 			r.timer.Reset(idlePoll)
@@ -214,6 +221,7 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 	halfGone, pressing := before(r.window.now(), Window/2)>>slotBits, false
 	most := r.mostWanted(from)
 	var filters []wire.SlotFilter
+	unlisted := r.intake.unlisted.tags(r.roll)
 	for _, short := range r.order(r.shortfalls(tally, first, end, waiting), f.room, from.RTT) {
 		index, lacking := short.index, short.lacking
 		s := cmp.Or(r.window.slot(index), &slot{})
@@ -231,9 +239,9 @@ func (r *recovery) compare(from *peer.Peer, tally *wire.VoteTally) {
 		for vote := range s.all() {
 			ids = append(ids, vote.ShortID())
 		}
-		filters = append(filters, filtersOf(index, ids, salt)...)
+		filters = append(filters, filtersOf(index, ids, salt, roomBeside(unlisted))...)
 	}
-	wants := wantsOf(filters, salt, r.load.ceiling)
+	wants := wantsOf(filters, wire.VoteWant{MaxRank: r.load.ceiling, Salt: salt, Unlisted: unlisted})
 	if len(wants) > 0 {
 		f.runs = len(wants)
 		f.timer = r.env.After(r.wait(from), func() { r.endFetch(from) })

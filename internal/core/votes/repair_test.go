@@ -95,7 +95,7 @@ func TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd(t *testing
 	w.run(time.Second)
 	want := new(wire.VoteWant)
 	for index := voter.window.oldest(); index < voter.window.now()>>slotBits; index++ {
-		want.MaxRank, want.Filters = noCeiling, append(want.Filters, filtersOf(index, nil, 0)...)
+		want.MaxRank, want.Filters = noCeiling, append(want.Filters, filtersOf(index, nil, 0, wantRoom)...)
 	}
 	for _, askers := range [][]*node{w.nodes[1:2], w.nodes[1:5]} {
 		for range 100 {

@@ -1,6 +1,8 @@
 package votes
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
@@ -11,6 +13,7 @@ import (
 type server struct {
 	env    *env.Env
 	out    *sender
+	roll   *roll
 	window *window
 	outbox *outbox
 
@@ -22,8 +25,8 @@ type server struct {
 // asker is what one peer has used of its limits.
 type asker struct{ requests, bytes env.Bucket }
 
-func newServer(out *sender, w *window, o *outbox) *server {
-	return &server{env: out.env, out: out, window: w, outbox: o, askers: map[*peer.Peer]*asker{}}
+func newServer(out *sender, r *roll, w *window, o *outbox) *server {
+	return &server{env: out.env, out: out, roll: r, window: w, outbox: o, askers: map[*peer.Peer]*asker{}}
 }
 
 // admit charges a peer for one request, or returns nil if it is over its limit.
@@ -52,12 +55,16 @@ func (s *server) afford(a *asker, bytes int) bool {
 }
 
 // answerPoll sends the tally of the slots before end, and reports whether the poll was within its limits.
-func (s *server) answerPoll(from *peer.Peer, end uint64) bool {
+func (s *server) answerPoll(from *peer.Peer, poll *wire.VoteTally, end uint64) bool {
 	a := s.admit(from)
 	if a == nil {
 		return false
 	}
-	if tally := s.window.answer(end); s.afford(a, uplink.WireSize(tally)) {
+	tally := s.window.answer(end)
+	for _, asked := range poll.Voters[:min(len(poll.Voters), askedVoters)] {
+		tally.Voters = append(tally.Voters, wire.Listing{Voter: asked.Voter, Listed: s.roll.lists(asked.Voter)})
+	}
+	if s.afford(a, uplink.WireSize(tally)) {
 		s.out.send(from, rankControl, tally)
 	}
 	return true
@@ -100,6 +107,7 @@ func (s *server) answerWant(from *peer.Peer, w *wire.VoteWant) {
 }
 
 func (s *server) wanted(w *wire.VoteWant) (votes []*wire.Vote) {
+	unlisted := slices.Sorted(slices.Values(w.Unlisted))
 	for i := range w.Filters {
 		f := &w.Filters[i]
 		slot := s.window.slot(f.Slot)
@@ -111,7 +119,11 @@ func (s *server) wanted(w *wire.VoteWant) (votes []*wire.Vote) {
 			break
 		}
 		for vote := range slot.all() {
-			if lacks(f, w.Salt, vote) && vote.Rank <= w.MaxRank && !slot.marks[vote].withheld {
+			if !lacks(f, w.Salt, vote) || vote.Rank > w.MaxRank || slot.marks[vote].withheld {
+				continue
+			}
+			_, useless := slices.BinarySearch(unlisted, tagOf(&vote.Voter))
+			if !useless {
 				votes = append(votes, vote)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -160,7 +159,6 @@ func TestASentryThatDoesNotListAVoterIsNoWitnessAgainstTheOther(t *testing.T) {
 
 // The validator may take a while to find out, so only its later casts are judged.
 func TestAValidatorThatNoSentryListsRefusesCasts(t *testing.T) {
-	knownbug.Expect(t, "no sentry would pass on")
 	w := newWorld(t, 6, 0)
 	validator, sentries, far := w.nodes[0], w.nodes[1:3], w.nodes[3]
 	validator.hideBehind(sentries)
@@ -173,4 +171,9 @@ func TestAValidatorThatNoSentryListsRefusesCasts(t *testing.T) {
 	if delivered := far.byVoter[validator.self]; len(accepted) > 0 && delivered == 0 {
 		t.Errorf("the validator accepted %d votes that no sentry would pass on", len(accepted))
 	}
+	sentries[1].do(func() { sentries[1].SetNetwork(w.network) })
+	w.run(idlePoll + 4*oneWay)
+	cast := w.vote(w.nodes[:1], 20, Window)
+	w.run(Window)
+	w.expect(w.nodes[2:], cast, 1)
 }

@@ -80,7 +80,7 @@ func New(c Config) *Votes {
 	v.relay.outbox.unspread = v.intake.losses.unspread
 	v.caster = newCaster(out, v.roll, v.window, v.intake)
 	v.acks = newAcks(out)
-	v.server = newServer(out, v.window, v.relay.outbox)
+	v.server = newServer(out, v.roll, v.window, v.relay.outbox)
 	v.upstream = &upstream{
 		env: c.Env, table: c.Table, load: v.load, window: v.window, ready: c.Ready,
 		silence: silence{env: c.Env}, bySlot: map[uint64]int{},
@@ -121,12 +121,13 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		v.answered(from)
 		v.relay.handoffs.answered(from, m)
 	case *wire.VoteTally:
-		if m.Poll && !v.server.answerPoll(from, v.recovery.ripeEnd()) {
+		if m.Poll && !v.server.answerPoll(from, m, v.recovery.ripeEnd()) {
 			return
 		}
 		if !m.Poll {
 			v.answered(from)
 			delete(v.recovery.unheeding, from)
+			v.relay.outbox.refusals.told(from, m.Voters, v.recovery.sameTime(m))
 		}
 		if m.Poll && v.upstream.private(from) {
 			v.relay.downlinks.portions[from] = portion{m.Part, m.Parts}

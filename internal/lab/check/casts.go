@@ -36,6 +36,9 @@ func (b *ballot) checkCasts(n *node) {
 		if !accepted && allowed > 0 {
 			allowed, spared = allowed-1, false
 		}
+		if !accepted && spared && (b.outOfTime(n, v.At) || b.outOfTime(n, v.At-voteLag)) {
+			spared = false
+		}
 		if v.At < 0 {
 			continue
 		}
@@ -56,6 +59,34 @@ func (b *ballot) checkCasts(n *node) {
 	if refused*refusedOneIn > healthy {
 		b.violate(VotesRefused, "%v refused %d of the %d votes that it had no cause to", n, refused, healthy)
 	}
+}
+
+// outOfTime reports whether clocks keep a node's votes from spreading: every node in its reach has to drop them
+// as outside its window, or most do and the node's own clock is the wrong one.
+func (b *ballot) outOfTime(n *node, at time.Duration) bool {
+	own := n.clockOffset(at)
+	taking, dropping := 0, 0
+	for _, other := range b.nodes {
+		if other == n || !together(n, other).contains(at) {
+			continue
+		}
+		if (other.clockOffset(at) - own).Abs() > voteWindow {
+			dropping++
+		} else {
+			taking++
+		}
+	}
+	return dropping > taking && (taking == 0 || own.Abs() > voteWindow)
+}
+
+// clockOffset returns how wrong a node's clock is at a time.
+func (n *node) clockOffset(at time.Duration) (offset time.Duration) {
+	for _, a := range n.History {
+		if a.At <= at {
+			offset = a.State.ClockOffset
+		}
+	}
+	return offset
 }
 
 // voteOnWire returns the bytes that one vote takes in a datagram which is full of them.

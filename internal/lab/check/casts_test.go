@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/link"
@@ -49,6 +50,24 @@ func TestOnlyAFullUplinkExcusesARefusal(t *testing.T) {
 			w.degradeVoter(link.Conditions{UpMbit: 0.2})
 			w.refuseVotes(0, 100, 5)
 		}, breaks(check.VotesRefused)},
+	})
+}
+
+func TestClocksExcuseARefusalOnlyIfTheyKeepTheVoteFromSpreading(t *testing.T) {
+	others := []int{0, 2, 3, 4, 5, 6, 7}
+	refuses := func(offset, until time.Duration, nodes ...int) func(*world) {
+		return func(w *world) {
+			w.suffer(plan.Fault{Kind: plan.ClockJump, At: -30 * sec, For: 30*sec + until, Nodes: nodes, Offset: offset})
+			w.refuseVotes(1500, 2000, 10) // from 6 to 8 s
+		}
+	}
+	tell(t, []story{
+		{"all other clocks are wrong", refuses(time.Hour, 20*sec, others...), nil},
+		{"but one", refuses(time.Hour, 20*sec, others[1:]...), breaks(check.VotesRefused)},
+		{"by less than the window", refuses(4*sec, 20*sec, others...), breaks(check.VotesRefused)},
+		{"until 3 s before", refuses(time.Hour, 3*sec, others...), breaks(check.VotesRefused)},
+		{"the voter's clock is wrong", refuses(time.Hour, 20*sec, voter, 4), nil},
+		{"like most", refuses(time.Hour, 20*sec, voter, 4, 5, 6, 7), breaks(check.VotesRefused)},
 	})
 }
 

@@ -61,8 +61,6 @@ var openSchedules = map[string]check.Kind{
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
-	// Both of a voter's peers have wrong clocks, so nobody takes its votes and it refuses casts.
-	"1170v": check.Voting,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

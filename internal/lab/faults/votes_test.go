@@ -58,3 +58,7 @@ func TestGatheredSchedulesGatherTheirVotes(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterWhosePeersAllHaveWrongClocksMayRefuse(t *testing.T) {
+	sweep(t, named("1170v"))
+}

@@ -151,6 +151,14 @@ type VoteTally struct {
 	Periods     []uint32
 	// Digests has the Digest of the VoteCensus of each of those periods, or is empty.
 	Digests []uint32
+	// Voters, in a poll, asks whether the receiver lists some voters. Its answer repeats them.
+	Voters []Listing
+}
+
+// Listing says whether a voter is listed. Voter is its tag: the first four bytes of its key.
+type Listing struct {
+	Voter  uint32
+	Listed bool
 }
 
 // VoteCensusWant asks how many votes of each voter the receiver had in a period, from the tag From on.
@@ -159,7 +167,7 @@ type VoteCensusWant struct {
 	From   uint32
 }
 
-// VoterCount is a number of votes. Voter is their voter's tag: the first four bytes of its key.
+// VoterCount is a number of votes, with their voter's tag.
 type VoterCount struct {
 	Voter uint32
 	Count uint16
@@ -188,6 +196,8 @@ type VoteWant struct {
 	MaxRank uint16
 	Salt    uint32
 	Filters []SlotFilter
+	// Unlisted are the tags of voters whose votes the sender would drop. It cannot name those in a filter.
+	Unlisted []uint32
 }
 
 // Type implements Message.
@@ -244,6 +254,12 @@ func (m *VoteTally) code(c *coder) {
 	added(c, &m.FirstPeriod, 0, varint)
 	added(c, &m.Periods, nil, func(c *coder, counts *[]uint32) { list(c, counts, varint) })
 	added(c, &m.Digests, nil, func(c *coder, digests *[]uint32) { list(c, digests, u32) })
+	added(c, &m.Voters, nil, func(c *coder, voters *[]Listing) {
+		list(c, voters, func(c *coder, l *Listing) {
+			u32(c, &l.Voter)
+			c.flag(&l.Listed)
+		})
+	})
 }
 
 func (m *VoteCensusWant) code(c *coder) {
@@ -271,4 +287,5 @@ func (m *VoteWant) code(c *coder) {
 		c.bytes(&f.Bits)
 		c.require(f.Part < f.Parts && len(f.Bits)%8 == 0)
 	})
+	added(c, &m.Unlisted, nil, func(c *coder, tags *[]uint32) { list(c, tags, u32) })
 }

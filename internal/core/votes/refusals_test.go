@@ -1,0 +1,95 @@
+package votes
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+// unlist takes a voter off the node's own list.
+func (n *node) unlist(voter *node) {
+	var keys []ident.Key
+	for _, other := range n.w.nodes {
+		if other != voter {
+			keys = append(keys, other.self)
+		}
+	}
+	n.do(func() { n.SetNetwork(network.New("test", 3, nil, keys)) })
+}
+
+func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
+	for name, estrange := range map[string]func(voter, other *node){
+		"unlisted":    func(voter, other *node) { other.unlist(voter) },
+		"wrong clock": func(voter, _ *node) { voter.skew = time.Hour },
+	} {
+		for _, size := range []int{2, 6, 40} {
+			t.Run(fmt.Sprint(name, ",", size), func(t *testing.T) {
+				w := newWorld(t, size, size/40)
+				voter := w.nodes[0]
+				for _, other := range w.nodes[1:] {
+					estrange(voter, other)
+				}
+				accepted := w.trickle(w.nodes[:1], 5, 2*countingTime)
+				if len(accepted) > 5*12 || !errors.Is(voter.cast("more"), ErrUnheard) {
+					t.Errorf("the voter accepted %d votes that no peer would take", len(accepted))
+				}
+				if counted := voter.counted("drop_vote_not_spread"); counted != len(accepted) {
+					t.Errorf("%d of %d lost votes are counted", counted, len(accepted))
+				}
+				voter.skew = 0
+				for _, other := range w.nodes[1:] {
+					other.do(func() { other.SetNetwork(w.network) })
+				}
+				w.run(idlePoll + 4*oneWay)
+				cast := w.vote(w.nodes[:1], 5, time.Second)
+				w.run(Window)
+				w.expect(w.nodes, cast, 1)
+			})
+		}
+	}
+}
+
+func TestAKeyThatNoPeerListsDoesNotStopTheNodesOtherKey(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	n, guest := w.nodes[0], w.nodes[4]
+	guest.dead = true
+	for _, other := range w.nodes[1:4] {
+		other.unlist(guest)
+	}
+	own := *n
+	var cast []string
+	for range 50 {
+		n.key, n.self = guest.key, guest.self
+		w.trickle(w.nodes[:1], 10, time.Second/10)
+		n.key, n.self = own.key, own.self
+		cast = append(cast, w.vote(w.nodes[:1], 10, time.Second/10)...)
+	}
+	n.key, n.self = guest.key, guest.self
+	err := n.cast("more")
+	if !errors.Is(err, ErrUnheard) {
+		t.Errorf("a cast of the unlisted key gives %v", err)
+	}
+	w.run(Window)
+	w.expect(w.nodes[:4], cast, 1)
+}
+
+func TestAnUnlistedVotersVotesAreNotFetchedAgainAndAgain(t *testing.T) {
+	w := newWorld(t, 6, 0)
+	voter, blind := w.nodes[0], w.nodes[1]
+	blind.unlist(voter)
+	cast := w.vote(w.nodes[:1], 100, 10*time.Second)
+	w.run(countingTime)
+	dropped := blind.counted("drop_vote_unlisted_voter")
+	if dropped > 2*len(cast) || dropped+blind.counted("drop_vote_never_came") < len(cast) {
+		t.Errorf("%d votes were dropped %d times", len(cast), dropped)
+	}
+	// What is still in the window comes once the voter is listed.
+	cast = w.vote(w.nodes[:1], 100, 2*time.Second)
+	blind.do(func() { blind.SetNetwork(w.network) })
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+}

@@ -278,7 +278,7 @@ func (cs *carriers) askWitnesses(p *parcel) {
 		among = cs.relay.crews.self.Bucket(0)
 	}
 	weight := func(witness *peer.Peer) float64 {
-		if !cs.relay.downlinks.keepsUp(witness) || cs.outbox.paths.declines(witness) { // it lacks votes whatever the carrier does
+		if cs.lacksVotesAnyway(witness) {
 			return 0
 		}
 		return pollWeight(witness)
@@ -291,6 +291,13 @@ func (cs *carriers) askWitnesses(p *parcel) {
 		p.asked = append(p.asked, witness)
 		cs.relay.out.send(witness, rankControl, want)
 	}
+}
+
+// lacksVotesAnyway reports whether a peer goes without votes whatever their carrier does, and so is no witness against it.
+func (cs *carriers) lacksVotesAnyway(p *peer.Peer) bool {
+	o := cs.outbox
+	lossy := o.paths.lossy(p) && !o.goodput.short() // on a short uplink every path is
+	return lossy || !cs.relay.downlinks.keepsUp(p) || o.paths.declines(p)
 }
 
 // seen notes that a vote of a parcel has come back from another node than its carrier.

@@ -72,6 +72,18 @@ func TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
+// In a network of three, the slow node is the only one that could tell whether the other has spread a vote.
+func TestASlowBystanderIsNoWitnessAgainstAHealthyCarrier(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	w.clock.After(2*time.Second, func() { w.nodes[2].choked = mbit })
+	taken, refused := w.votePatiently(w.nodes[:2], 1000, 12*time.Second)
+	w.run(Window)
+	w.expect(w.nodes[:2], taken, 1)
+	if resent := w.counted("votes_resent"); refused > 0 || resent > len(taken)/3 {
+		t.Errorf("%d casts were refused, and %d votes took %d further tries", refused, len(taken), resent)
+	}
+}
+
 func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
 	for _, c := range []struct {
 		nodes, slow, rate int

@@ -54,8 +54,11 @@ func (ps *paths) missed(p *peer.Peer) {
 	}
 }
 
-// sound reports whether a peer is live, and has lately acked most of what it was handed.
-func (ps *paths) sound(p *peer.Peer) bool {
-	now, path := ps.env.Now(), ps.byPeer[p]
-	return p.Usable(now) && (path == nil || now >= path.lossyUntil)
+// lossy reports whether a peer has lately missed much of what it was handed.
+func (ps *paths) lossy(p *peer.Peer) bool {
+	path := ps.byPeer[p]
+	return path != nil && ps.env.Now() < path.lossyUntil
 }
+
+// sound reports whether a peer is live, and has lately acked most of what it was handed.
+func (ps *paths) sound(p *peer.Peer) bool { return p.Usable(ps.env.Now()) && !ps.lossy(p) }

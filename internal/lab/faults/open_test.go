@@ -30,13 +30,8 @@ var openSchedules = map[string]check.Kind{
 	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
 	// claims that come after the wait for answers get 5 s of their own. That ends 84 ms too late.
 	"569h": check.Slow,
-	// Every node has lost a file here too, and late claims keep a start open for 94 ms too long.
-	"1687": check.Slow,
 	// A standby corrupts its own blocks, and an honest peer's answer does not count while it names one. Not traced further.
 	"2034": check.Slow,
-	// After a heal a node still lacks two old blocks, which most peers have only just fetched. It cannot tell that
-	// from blocks that the network has held all along, and is unready for 0.1 s.
-	"17790fb": check.Slow,
 	// A reachable node restarts with no proof of that in its memory, and a partition leaves it exactly half of its peers.
 	// Why its first run had no proof is not traced.
 	"1594": check.Slow,

@@ -12,7 +12,7 @@ A repeat always asked for new receipts.
 
 ## Fix
 
-A block that is past the window, at or below the confirmed number, without a rival and not pending is confirmed at once.
+A block that is past the window, at or below the confirmed number, without a rival and not pending is confirmed at once. That [was too wide](old-pending-called-confirmed.md).
 
 ## Test
 

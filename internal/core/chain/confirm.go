@@ -83,10 +83,20 @@ func (c *Chain) confirmedThrough(p *publisher) uint64 {
 }
 
 // confirmedLongAgo reports whether a block is known to be confirmed, and is so old that no peer need have it any more.
-func (c *Chain) confirmedLongAgo(p *publisher, h *block.Header) bool {
+// A higher confirmed number does not show that: its receipts go back only to the bases of their senders.
+func (c *Chain) confirmedLongAgo(p *publisher, d *draft, h *block.Header) bool {
 	age, _ := c.Store.Age(h, c.Env.Now())
-	return age+c.Store.Downtime(h) > c.Store.Window() && h.Seq <= c.confirmedThrough(p) && c.rivalOf(p, h) == nil &&
+	known := d.heard() || p.hasSettled(h.Seq)
+	return age+c.Store.Downtime(h) > c.Store.Window() && known && c.rivalOf(p, h) == nil &&
 		!slices.ContainsFunc(p.pending, func(b *pending) bool { return b.header.SameBlock(h) })
+}
+
+// heard reports whether a caller has heard that the block which a draft repeats is confirmed.
+func (d *draft) heard() bool { return d.Heard != nil && d.Heard() }
+
+// hasSettled reports whether this run has had a number confirmed.
+func (p *publisher) hasSettled(seq uint64) bool {
+	return slices.ContainsFunc(p.settled, func(r store.Range) bool { return r.First <= seq && seq <= r.Last })
 }
 
 // noteSettled adds a number to those that this run has had confirmed.
@@ -104,11 +114,7 @@ func (c *Chain) confirmedBeforeRival(p *publisher, d *draft, h *block.Header) bo
 	if c.rivalOf(p, h) == nil || c.replacementOf(h) != nil {
 		return false
 	}
-	if d.Heard != nil && d.Heard() {
-		return true
-	}
-	settled := slices.ContainsFunc(p.settled, func(r store.Range) bool { return r.First <= h.Seq && h.Seq <= r.Last })
-	return settled && c.preferredTo(h) == nil
+	return d.heard() || p.hasSettled(h.Seq) && c.preferredTo(h) == nil
 }
 
 // awaited reports whether a block is pending, and has a caller to report to.

@@ -387,7 +387,7 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, body *shred.Body, fres
 // accept reports a draft as on disk, and has it confirmed.
 func (c *Chain) accept(p *publisher, d *draft, h *block.Header) {
 	c.finish(p, Progress{Header: h})
-	if c.confirmedLongAgo(p, h) || c.confirmedBeforeRival(p, d, h) {
+	if c.confirmedLongAgo(p, d, h) || c.confirmedBeforeRival(p, d, h) {
 		d.report(Progress{Header: h, Confirmed: true})
 		return
 	}

@@ -133,14 +133,7 @@ func TestABlockThatWasPendingAcrossARestartAndBeyondRetentionCanBeRepeated(t *te
 func TestARejectedBlockThatIsReplacedAfterItsSuccessorHasExpiredGetsAnAnswer(t *testing.T) {
 	knownbug.Expect(t, "neither confirmed nor refused")
 	w := newWorld(t, 4, 1)
-	for _, n := range w.nodes {
-		n.Validate = func(h *block.Header) chain.Verdict {
-			if h.Label == "bad" {
-				return chain.Reject
-			}
-			return chain.Accept
-		}
-	}
+	w.rejectLabel("bad")
 	n := w.nodes[0]
 	n.submit(chain.Request{Label: "bad", Body: w.body(100)})
 	n.submit(chain.Request{Body: w.body(100)})

@@ -20,7 +20,7 @@ The store moves its latest header on while it holds both blocks, whose ages orde
 
 ## Other options, and wrong guesses
 
-Letting any held replacement displace the kept header is simpler. But a restart can bring a pruned first replacement back without the second, and would then undo the order. I first polled only on a kept replacement or an unknown hash. Harsh seed 1689 then took its base's hash from a rejected successor, which named a version that had been replaced. And a poll first restarted the whole question about the key's place, which doubled a deferring standby's wait to 10 s.
+Letting any held replacement displace the kept header is simpler. But a restart can bring a pruned first replacement back without the second, and would then undo the order. Never displacing a bare header was wrong too: in harsh seed 30861 that was of a rejected first replacement. I first polled only on a kept replacement or an unknown hash. Harsh seed 1689 then took its base's hash from a rejected successor, which named a version that had been replaced. And a poll first restarted the whole question about the key's place, which doubled a deferring standby's wait to 10 s.
 
 ## Cost
 

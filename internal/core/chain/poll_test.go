@@ -119,3 +119,21 @@ func TestAKeyDoesNotGuessItsLinkWhileNoPeerAnswersThePoll(t *testing.T) {
 		t.Error("the next block does not name the confirmed one")
 	}
 }
+
+func TestTheHeaderOfARejectedReplacementGivesWayToTheConfirmedOne(t *testing.T) {
+	w, producer := judgedWorld(t, 5)
+	seq := producer.publishBad().Header.Seq
+	rejected := producer.submit(chain.Request{Seq: seq, Label: "bad", Body: w.body(100), Replace: true}).Header
+	for _, n := range w.nodes[1:] {
+		n.receive(producer, &wire.Record{Header: *rejected, Bare: true})
+	}
+	w.run(5 * time.Second)
+	confirmed := w.confirm(producer.replace(seq))
+	w.run(retention + time.Minute)
+	w.seed = w.nodes[1]
+	producer.restart(memfs.New())
+	w.ready(producer)
+	if next := producer.publish(100); next.Prev != confirmed.Hash {
+		t.Error("the next block does not name the confirmed one")
+	}
+}

@@ -33,10 +33,11 @@ func (s *Store) sincePublished(e *entry) time.Duration {
 }
 
 // keepLastReplacement follows the adding of a replacement. Headers do not order the replacements of one number,
-// so the latest header moves on now, while both blocks and their ages are held.
+// so the latest header moves on now, while the blocks and their ages are held. One that is held displaces a mere header,
+// which may be of a block that was rejected.
 func (s *Store) keepLastReplacement(h *history) {
-	if h.find(h.latest) == nil {
-		return
+	if h.latest.Seq <= h.beforeBase.Seq && h.find(h.latest) == nil {
+		return // a start can bring a pruned block back, without the one that replaced it
 	}
 	if last := s.replacement(h, h.latest.Seq); last != nil && !last.header.SameBlock(h.latest) {
 		h.latest, h.latestIn = last.header, last.segment

@@ -93,7 +93,8 @@ func (s *Store) seal() {
 // room returns how many more bytes and records the last segment may begin to take.
 func (s *Store) room() (bytes int64, records int) {
 	s.mu.RLock()
-	bytes = min(segmentBytes, s.capacity()/minSegments+1)
+	// Compaction must be able to copy a segment into the margin of a full disk.
+	bytes = min(segmentBytes, s.capacity()/minSegments+1, s.space.margin+1)
 	s.mu.RUnlock()
 	g := s.lastSegment()
 	return bytes - g.size, segmentRecords - len(g.entries)

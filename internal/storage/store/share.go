@@ -27,6 +27,7 @@ const (
 // space is what the store knows of its room. It is guarded by mu.
 type space struct {
 	disk      int64 // what the blocks could take of the disk at the last look, themselves included
+	margin    int64 // what they had to leave free of it
 	producers int   // listed
 	listed    func(ident.Key) bool
 	unlisted  int64 // the bytes of unlisted producers that could go, at the last Prune
@@ -67,7 +68,8 @@ func (s *Store) measure() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	total := s.stats.Bytes + free
-	s.space.disk = total - min(total/marginShare, maxMargin)
+	s.space.margin = min(total/marginShare, maxMargin)
+	s.space.disk = total - s.space.margin
 }
 
 // capacity returns the most bytes that the segments may take.

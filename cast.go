@@ -98,6 +98,7 @@ func (n *Node) castDrafts(ctx context.Context, s signer.Signer, drafts []*wire.V
 	if signed == 0 {
 		return 0, err
 	}
+	var recorded <-chan struct{}
 	closed := n.driver.Do(func() {
 		if n.life.Err() != nil { // Close may have stopped waiting for votes to get out
 			err = ErrClosed
@@ -107,12 +108,16 @@ func (n *Node) castDrafts(ctx context.Context, s signer.Signer, drafts []*wire.V
 			refused := n.core.Votes.Cast(drafts[cast])
 			if refused != nil {
 				err = refused
-				return
+				break
 			}
 		}
+		recorded = n.ballots.owed.raise(n.core.Votes.Owed())
 	})
 	if closed != nil {
 		return 0, closed
+	}
+	if cast > 0 {
+		n.ballots.owed.await(recorded)
 	}
 	return cast, err
 }

@@ -199,7 +199,10 @@ func (n *Node) run(ctx context.Context, private ed25519.PrivateKey, socket udp.S
 	n.life, n.end = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.stop)
 	strandedNews := n.watchStranded()
+	n.countOwed()
 	n.driver.Start(n.core)
+	n.upkeep.Go(n.writeOwed)
+	n.upkeep.Go(n.pollOwed)
 	n.upkeep.Go(func() { n.keepResolving(resolver, strandedNews) })
 	n.upkeep.Go(n.keepRemembering)
 	n.upkeep.Go(n.keepMapping)
@@ -214,6 +217,7 @@ func (n *Node) stop() error {
 	n.end()
 	n.sendLastVotes()
 	n.upkeep.Wait()
+	n.closeOwed()
 	n.answers.Close()
 	n.members.mu.Lock() // so that no write to the folder outlasts its lock
 	defer n.members.mu.Unlock()

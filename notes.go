@@ -122,7 +122,7 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	note(missed > max(fewVotes, (s.Votes.Delivered-earlier.Votes.Delivered)/100), "votes_missed",
 		"%d recent votes that peers had never reached this node. It was paused or cut off, or its downlink is too slow for them.", missed)
 	note(dropped("vote_not_spread") > 0, "votes_unspread",
-		"%d of this node's recent votes may have reached nobody: its link slowed or failed while they were on their way out, or relays shed them.", dropped("vote_not_spread"))
+		"%d of this node's recent votes may have reached nobody: its link slowed or failed while they were on their way out, relays shed them, or its last run ended with them.", dropped("vote_not_spread"))
 	return notes
 }
 

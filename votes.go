@@ -82,6 +82,7 @@ type ballots struct {
 	signers []signer.Signer // the node's own key too
 	lines   signerLines
 	feed    voteFeed
+	owed    owed
 }
 
 // judgeVotes returns the core's form of the application's judgement, or nil if it makes none.
@@ -194,9 +195,4 @@ func (s *VoteStream) wait(ctx context.Context) (missed uint64, err error) {
 // Close ends the stream, after which Next returns [ErrClosed]. Any goroutine may call it.
 func (s *VoteStream) Close() { s.node.ballots.feed.leave(s) }
 
-func (s *VoteStream) wake() {
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
-}
+func (s *VoteStream) wake() { signal(s.ready) }

@@ -55,6 +55,16 @@ func (v *Votes) AwaitCredit(patience time.Duration, turn func()) { v.caster.line
 // HasCredit reports whether the votes that have yet to get out leave room for another draft.
 func (v *Votes) HasCredit() bool { return v.relay.outbox.hasCredit() }
 
+// Owed returns how many votes of the node and of its private peers have yet to be seen to get out.
+func (v *Votes) Owed() int {
+	credit := v.relay.outbox.credit
+	credit.age()
+	return len(credit.unspread.holds) + v.upstream.owed()
+}
+
+// Inherit counts the votes that the node's last run still owed when it ended.
+func (v *Votes) Inherit(owed int) { v.env.Add("drop_vote_not_spread", owed) }
+
 // Stop has the node take no more votes from its private peers. It returns how many of theirs and of its own have yet
 // to get out, and whether any peer still answers. It may be called again.
 func (v *Votes) Stop() (votes int, heard bool) {

@@ -133,6 +133,10 @@ func (n *node) start() {
 		}
 		return n.filter(m)
 	})
+	owed := 0
+	if n.Votes != nil {
+		owed = n.Owed()
+	}
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: n.judge,
 		Crowd: crowd, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
@@ -145,6 +149,7 @@ func (n *node) start() {
 			n.byVoter[v.Voter]++
 		},
 	})
+	n.Inherit(owed)
 	if n.wake == nil {
 		n.wake = w.clock.NewTimer(func() { n.do(func() {}) })
 	}

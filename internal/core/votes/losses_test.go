@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -268,9 +267,8 @@ func (w *world) part(side []*node) {
 	}
 }
 
-// The voter's link fails just before its process does. Its next run knows nothing of the votes that it had accepted.
+// The voter's link fails just before its process does. Its next run knows only how many votes it owed.
 func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
-	knownbug.Expect(t, "died with their voter")
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
 	w.vote(w.nodes[:1], 20, time.Second)

@@ -25,6 +25,7 @@ const (
 	PeersFile   = "peers"
 	AnswersFile = "answers"
 	MembersFile = "members"
+	OwedFile    = "votes.owed"
 	NetworkFile = "network"
 	StoreDir    = "store"
 	lockFile    = "lock"

@@ -1,0 +1,77 @@
+package larkcast_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func unspread(t *testing.T, m *nodetest.Member) uint64 {
+	t.Helper()
+	status, err := m.Status()
+	must(t, err)
+	return status.Drops["vote_not_spread"]
+}
+
+func TestTheNextRunCountsTheVotesThatNeverGotOut(t *testing.T) {
+	t.Parallel()
+	voter := nodetest.Running(t, 2)[0]
+	path := filepath.Join(voter.Config.DataDir, datadir.OwedFile)
+	voter.Muted.Store(true)
+	accepted, err := voter.VoteBatch([][]byte{{1}, {2}, {3}})
+	must(t, err)
+	awaitOwed(t, voter, accepted)
+	atCrash, err := os.ReadFile(path)
+	must(t, err)
+	must(t, voter.Close())
+	must(t, os.WriteFile(path, atCrash, 0o600))
+	if counted := unspread(t, voter.Start()); counted != uint64(accepted) {
+		t.Errorf("%d of %d lost votes are counted", counted, accepted)
+	}
+	must(t, voter.Close())
+	if counted := unspread(t, voter.Start()); counted > 0 {
+		t.Errorf("the run after that counts %d again", counted)
+	}
+}
+
+func TestVotesThatGotOutAreNotCountedByTheNextRun(t *testing.T) {
+	t.Parallel()
+	voter := nodetest.Running(t, 2)[0]
+	must(t, voter.Vote([]byte{1}))
+	awaitOwed(t, voter, 0)
+	must(t, voter.Vote([]byte{2}))
+	must(t, voter.Close())
+	if counted := unspread(t, voter.Start()); counted > 0 {
+		t.Errorf("%d votes are counted after a clean stop", counted)
+	}
+}
+
+func TestADamagedRecordOfOwedVotesStopsNothing(t *testing.T) {
+	t.Parallel()
+	m := nodetest.New(t, 1).Members[0]
+	must(t, datadir.SetOwed(m.Config.DataDir, 7))
+	path := filepath.Join(m.Config.DataDir, datadir.OwedFile)
+	text, err := os.ReadFile(path)
+	must(t, err)
+	text[0] = '1'
+	must(t, os.WriteFile(path, text, 0o600))
+	if counted := unspread(t, m.Start()); counted > 0 {
+		t.Errorf("%d votes are counted", counted)
+	}
+}
+
+func awaitOwed(t *testing.T, m *nodetest.Member, votes int) {
+	t.Helper()
+	for ctx := nodetest.Context(t); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		_, missing := os.Stat(filepath.Join(m.Config.DataDir, datadir.OwedFile))
+		recorded, err := datadir.Owed(m.Config.DataDir)
+		if missing == nil && err == nil && recorded == votes {
+			return
+		}
+	}
+	t.Fatalf("the record never came to %d votes", votes)
+}

@@ -82,3 +82,32 @@ func TestAKeyThatIsRetiredAboveItsLastBlockIsNamed(t *testing.T) {
 	must(t, old.Reload())
 	awaitNote(t, old, "network_file", false)
 }
+
+func TestHeadsNameAReplacementAndRetiringAtItsOriginalIsNamed(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 2)
+	net.Network.Confirmations = 1
+	net.Write()
+	producer, peer := net.Members[0].Start(), net.Members[1].Start()
+	must(t, producer.WaitReady(nodetest.Context(t)))
+	peer.Muted.Store(true)
+	original, err := producer.Submit(nodetest.Context(t), 1, []byte("original"))
+	must(t, err)
+	replacement, err := producer.SubmitDraft(nodetest.Context(t), larkcast.Draft{Seq: 1, Body: []byte("replacement"), Replace: true})
+	must(t, err)
+	peer.Muted.Store(false)
+	must(t, replacement.Wait(nodetest.Context(t)))
+	status, err := producer.Status()
+	must(t, err)
+	if !slices.ContainsFunc(status.Heads, func(h larkcast.Head) bool { return h.Hash == replacement.Hash }) {
+		t.Errorf("the heads %+v do not name the replacement", status.Heads)
+	}
+
+	net.Network.Producers = slices.DeleteFunc(slices.Clone(net.Network.Producers), func(k larkcast.Key) bool { return k == original.Producer })
+	net.Network.Retired = []network.Retired{{Key: original.Producer, Seq: 1, Hash: original.Hash}}
+	net.Write()
+	must(t, producer.Reload())
+	if !getsNote(t, producer, "network_file") {
+		t.Error("no note says that the key is retired at a replaced block")
+	}
+}

@@ -97,11 +97,8 @@ func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 // choice returns the body of a number that this node stands by, or zero. While it holds any, that is the one for which
 // it gives receipts. After that it goes by what pruning has left.
 func (c *Chain) choice(l *log, seq uint64) ident.Hash {
-	if h := c.Store.Replacement(l.key, seq); h != nil {
+	if h := c.Store.Preferred(l.key, seq); h != nil {
 		return h.Hash
-	}
-	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
-		return versions[0].Hash
 	}
 	if seq >= l.base {
 		return ident.Hash{} // a header without its block may be one that was rejected

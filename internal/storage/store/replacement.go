@@ -18,6 +18,18 @@ func (s *Store) Replacement(producer ident.Key, seq uint64) *block.Header {
 	return nil
 }
 
+// Preferred returns the held version of a number that stands here: the last replacement, or else the first that was saved.
+// It returns nil if there is none.
+func (s *Store) Preferred(producer ident.Key, seq uint64) *block.Header {
+	if h := s.Replacement(producer, seq); h != nil {
+		return h
+	}
+	if versions := s.Versions(producer, seq); len(versions) > 0 {
+		return versions[0]
+	}
+	return nil
+}
+
 // replacement goes by ages. The order of saving tells which is the last only on the node that signed them all.
 func (s *Store) replacement(h *history, seq uint64) (last *entry) {
 	for _, e := range h.versions(seq) {

@@ -204,8 +204,8 @@ func Origin(s *store.Store) (Cursor, bool) {
 // Head returns the last of a producer's blocks that a stream can reach. Its hash is zero if unknown.
 func Head(s *store.Store, producer ident.Key) store.Position {
 	head := store.Position{Producer: producer, Seq: s.Head(producer)}
-	if versions := s.Versions(producer, head.Seq); len(versions) > 0 {
-		head.Hash = versions[0].Hash
+	if h := s.Preferred(producer, head.Seq); h != nil {
+		head.Hash = h.Hash
 	} else if latest := s.Latest(producer); latest != nil && latest.Seq == head.Seq {
 		head.Hash = latest.Hash
 	} else if base := s.BeginsAfter(producer); base.Seq == head.Seq {

@@ -204,10 +204,12 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		if e.Bare || h.Producer != l.key {
 			continue
 		}
+		downtime, doubted := time.Duration(e.DownMs)*time.Millisecond, time.Duration(0)
 		if !c.plausibleAge(l, from, h.Seq, age) {
-			age = lateAfter
+			age, doubted = lateAfter, age-lateAfter
 		}
-		c.allowMissed(l, age+time.Duration(e.DownMs)*time.Millisecond)
+		c.allowMissed(l, age+downtime)
+		downtime += doubted // which expires nothing, but lets a full disk drop the block once most peers have
 		c.attest(l, from, h)
 		first := c.wants[h.Ref()] == nil
 		w, verdict := c.consider(h, age)
@@ -234,10 +236,10 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		}
 		// The lowest age counts: too low a one costs disk for a while, too high a one could cost a block.
 		if now-age >= w.Born {
-			w.Born, w.downtime = now-age, time.Duration(e.DownMs)*time.Millisecond
+			w.Born, w.downtime = now-age, downtime
 		} else if w.news && !w.pushed && w.noted == now {
 			// Its age was cut down for retention. Whoever catches up from this node still needs the rest.
-			w.downtime = w.Born - (now - age) + time.Duration(e.DownMs)*time.Millisecond
+			w.downtime = w.Born - (now - age) + downtime
 		}
 		c.noteAge(w, from, first)
 		c.offer(w, from)

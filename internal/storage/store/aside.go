@@ -142,7 +142,7 @@ func (s *Store) retryAside() {
 				continue
 			}
 		}
-		back := &entry{record: a.record, segment: a.segment, checksum: a.checksum}
+		back := &entry{record: a.record, segment: a.segment, checksum: a.checksum, old: a.old}
 		s.update(func() { s.add(back) })
 	}
 }

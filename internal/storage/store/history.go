@@ -19,6 +19,7 @@ type entry struct {
 	// checksum is the CRC-32 of a body that was saved in this run, and else zero. A Reader goes by it,
 	// which costs a tenth of the hash.
 	checksum uint32
+	old      bool // it was saved in this run as an Old item
 }
 
 // arrival is the serial and the sequence number of an entry.

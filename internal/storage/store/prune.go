@@ -82,6 +82,7 @@ func (s *Store) dropExpired(keep []Position) {
 		expired := max(s.expired(h), outdated)
 		s.dropThrough(h, min(outdated, released), &h.beforeBase, none)
 		s.dropThrough(h, min(expired, released), &h.beforeBase, s.young)
+		s.dropFetched(h, released)
 		s.expireEvicted(h)
 		s.releaseAside(h, released, func(a *aside) bool { return s.clock-a.saved >= s.opts.Window+s.opts.Grace })
 		for name, a := range s.consumers {
@@ -106,6 +107,18 @@ func (s *Store) dropExpired(keep []Position) {
 		s.conflicts = slices.DeleteFunc(s.conflicts, func(c Conflict) bool {
 			return len(s.of(c.Producer).versions(c.Seq)) == 0
 		})
+	})
+}
+
+// dropFetched makes room, when that is short, by dropping the blocks that were fetched from below the base for a
+// stream. It does not wait until they expire: those below a checkpoint may be young, and the stream needs the next ones.
+func (s *Store) dropFetched(h *history, released uint64) {
+	if s.roomFor(h) >= s.capacity()/minSegments {
+		return
+	}
+	s.dropThrough(h, min(h.beforeBase.Seq, released), &h.beforeBase, func(e *entry) bool {
+		owed := h.skip.First <= e.header.Seq && e.header.Seq <= h.skip.Last && s.clock < h.skip.Deadline
+		return !e.old || owed || s.clock-e.saved < min(s.opts.Window, shortHold)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -258,5 +259,31 @@ func TestAFullStoreDropsEarlyOnlyWhatPeersAndTheWallClockBothCallOld(t *testing.
 		s.SetPeersBases([]store.Position{{Producer: st.Alice, Seq: c.pruned}})
 		st.Must(t, s.Prune(time.Second))
 		wantRanges(t, s, st.Alice, c.want)
+	}
+}
+
+func TestYoungBlocksFromBelowTheBaseMakeRoomForThoseThatAStreamNeedsNext(t *testing.T) {
+	for _, skipped := range []bool{false, true} {
+		opts := st.Options()
+		opts.Limit = 1 << 20
+		s, err := store.Open(memfs.New(), opts)
+		st.Must(t, err)
+		st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 200}))
+		if skipped { // and not left out by a checkpoint, so the node owes them
+			st.Must(t, s.SetSkips(store.Skip{Producer: st.Alice, First: 1, Last: 200, Deadline: time.Hour}))
+		}
+		fetch := func(seq uint64, now time.Duration) error {
+			item := st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000))
+			item.Old = true
+			return s.SaveAll([]store.Item{item}, now)[0]
+		}
+		next := uint64(1)
+		for fetch(next, 0) == nil {
+			next++
+		}
+		st.Must(t, s.Prune(4*time.Minute))
+		wantEqual(t, "the count after four minutes", s.Count(st.Alice), next-1)
+		st.Must(t, s.Prune(5*time.Minute))
+		wantEqual(t, "there being room after five", fetch(next, 5*time.Minute) == nil, !skipped)
 	}
 }

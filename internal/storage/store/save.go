@@ -96,9 +96,10 @@ func (s *Store) saveRun(items []Item, errs []error) (settled int) {
 		if item.Header.Version != block.V1 {
 			e.downtime = min(max(item.Downtime, 0), maxDowntime).Truncate(time.Millisecond)
 		}
-		e.checksum = crc32.ChecksumIEEE(item.Body)
+		e.checksum, e.old = crc32.ChecksumIEEE(item.Body), item.Old
 		if item.moved != nil {
 			e.saved, e.age, e.downtime = item.moved.saved, item.moved.age, item.moved.downtime
+			e.old = item.moved.old
 		}
 		// The body is a write of its own, so that a disk in memory can keep it by reference.
 		if _, err = s.tail.Write(e.copies()); err == nil {

@@ -1,0 +1,26 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestAnAgeThatIsNotBelievedStillCountsAsDowntime(t *testing.T) {
+	const age = 3 * window
+	w := newWorld(t, 4, 1)
+	n, body := w.nodes[1], w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	entries := []wire.Entry{{Header: *h, AgeMs: uint32(age.Milliseconds())}}
+	n.receive(w.nodes[2], &wire.Headers{Producer: wire.ProducerOf(h.Producer), Entries: entries})
+	if err := w.nodes[2].Store.Save(h, body, age, w.clock.Now()); err != nil {
+		t.Fatal(err)
+	}
+	w.until(5*time.Second, "it has the block", func() bool { return n.holds(h) })
+	saved, _ := n.Store.Age(h, n.env.Now())
+	if down := n.Store.Downtime(h); saved > time.Minute || saved+down < age {
+		t.Errorf("it is saved with the age %v and the downtime %v", saved, down)
+	}
+}

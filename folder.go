@@ -37,7 +37,7 @@ func (n *Node) checkFolder() error {
 	} else if err != nil {
 		n.folder.peersLost = !slices.ContainsFunc(n.store.Peers(), func(p store.Peer) bool { return p.Addr.IsValid() })
 		if n.folder.peersLost {
-			n.noteDamage("%v, and the store remembers no peers either. Only peers that are ready can make "+
+			n.noteDamage("%v, and the store remembers no peers either. Only peers that are ready, or in the same state, can make "+
 				"this node ready. It then writes the file again.", err)
 		} else {
 			n.noteDamage("%v. The node goes by the peers in its store, and writes the file again.", err)

@@ -1,4 +1,4 @@
-# Open: a network whose memories of peers are all damaged does not start
+# A network whose memories of peers were all damaged did not start
 
 **Found by** an earlier round, which stated it as a limit; judged a bug by the reviewer of the record (a model).
 
@@ -8,12 +8,20 @@ Every node lost its store and had a damaged `peers` file. None got ready until `
 
 ## Cause
 
-Such a node accepts only ready peers as a quorum. The promise gives a node that remembers nobody the quorum of the bootstrap addresses.
+Such a node accepted only ready peers as a quorum, so all waited for each other.
 
 ## Fix
 
-None, by choice. The node knows that it had peers, and the bootstrap quorum could make it ready beside one other node, and so sign a number again. A right answer goes before availability. It takes `force-ready` on up to three nodes.
+Heads says that its sender is in that state. Once most of the bootstrap nodes have answered, such peers count like ready ones. Had their files been missing, they would have been ready by then.
 
 ## Test
 
-`TestANetworkStartsThoughEveryMemoryOfPeersIsDamaged` is expected to fail.
+`TestANetworkStartsThoughEveryMemoryOfPeersIsDamaged` and `TestNodesWithDamagedMemoriesNeedTheirBootstrapNodeAndThreeOfTheirKind`.
+
+## Other options, and wrong guesses
+
+The bootstrap quorum alone made a producer ready beside one wiped node, without its own block.
+
+## Cost
+
+One flag bit. Four such nodes that include most of the bootstrap nodes get ready while every holder is down, as four with empty disks do. A network with too few nodes for a quorum of ready peers still needs `force-ready`.

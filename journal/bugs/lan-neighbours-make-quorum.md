@@ -13,7 +13,7 @@ Each peer at a private address counted as a subnet of its own, so that a network
 ## Fix
 
 In a public network private addresses count by /24 or /48 too. A network is public if the node has met a peer at a public address, or most of its bootstrap addresses are public.
-A caller that dialed a public address and arrives from a private one has come through a proxy. Its subnet is unknown, and it counts apart as before.
+A caller that a proxy has given a private address counts by the public one at which it has answered a Challenge.
 
 ## Test
 
@@ -24,9 +24,9 @@ A caller that dialed a public address and arrives from a private one has come th
 A first fix took any public address for a public network, and knew no proxies. It was undone: a seed behind a masquerading proxy never got ready, and nor did a LAN's joiner whose list had one dead public address.
 We then thought that both look from inside just like the neighbours. But each Pong says which address the peer dialed.
 
-That is the peer's own word, so three hostile neighbours can still pass for a proxy's callers. So do neighbours that dial the node's public address through its own router.
-`TestNeighboursThatClaimToHaveDialedAPublicAddressAreNoQuorum` shows it, and is expected to fail.
+A second fix went by that, but it is the peer's own word, so three neighbours could pass for a proxy's callers.
+`TestNeighboursThatClaimToHaveDialedAPublicAddressAreNoQuorum` holds that now. It has moved to the overlay, since the chain no longer sees such a claim.
 
 ## Cost
 
-A node whose network has a public member, and that reaches only peers on one private subnet, needs a majority or `force-ready`.
+A node whose network has a public member, and that reaches only peers on one private subnet, needs a majority or `force-ready`. Behind a proxy, all callers that cannot be dialed count as one subnet.

@@ -25,5 +25,5 @@ We first took it for proven that not every node can have proof, and eased the ch
 
 ## Cost
 
-A node opens a socket for one datagram, up to 50 times a second. A NAT that filters by address alone lets that datagram in, so in a network with no strangers a node behind one still counts itself, and the others then remember it. See also [address-filter-nat-counts-itself](address-filter-nat-counts-itself.md).
+A node opens a socket for one datagram, up to 50 times a second. A NAT that filters by address alone lets that datagram in: see [address-filter-nat-counts-itself](address-filter-nat-counts-itself.md).
 Peers of an older release send no such dial-back, and nor can one whose firewall lets only its own port out.

@@ -21,16 +21,19 @@ That left a node with an empty disk, which does not know that it has restarted. 
 Proof was scarce, since a joiner dialed its peers before their dial-backs came. It now holds its Finds for up to 0.3 s, and the oldest peer without proof is left to be called.
 That was not enough: see [majority-without-proof-deadlock](majority-without-proof-deadlock.md). The checker's allowance is gone.
 
+Two ends that had both lost their disks still gave a false proof (schedules 32503a and 75000005h). So a claim of Reachable is no longer proof by itself: a dial-back from a new port
+must have come too, or a stranger after the node's first 45 s. Only then does the node write its own address to its `peers` file, which was a second way to count itself that the first attempt missed.
+
 ## Test
 
-`TestANodeBehindNATNeverCountsItself` (five schedules), `TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded`, `TestOnlyAReachableNodeCountsItself`, `TestACallThroughTheMappingOfAnEarlierRunIsNoProof` and `TestTheNodesOfASmallNetworkProveThatTheyAreReachable`.
+`TestANodeBehindNATNeverCountsItself` (seven schedules), `TestAStrangersCallIsNoProofWhileAnEarlierRunsMappingsMayLast`, `TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded`, `TestOnlyAReachableNodeCountsItself`, `TestACallThroughTheMappingOfAnEarlierRunIsNoProof` and `TestTheNodesOfASmallNetworkProveThatTheyAreReachable`.
 
 ## Other options, and wrong guesses
 
 Comparing the socket's address with the one that peers see would tell most homes apart, but not one behind a firewall, which is what the lab's NAT is.
 
-A false proof is still possible if a node and its caller have both lost their disks within the life of a mapping and no peer that it meets has run all along, or if the caller is of an older release. Schedule 32503a shows the first, and is expected to fail. Not tried: taking only the dial-back from a new port as proof, which peers of an older release cannot give. A store of an older release keeps its entry for up to an hour of running.
+A false proof is still possible if the NAT also filters by address alone, or keeps an idle mapping for over 45 s. A store of an older release keeps its entry for up to an hour of running.
 
 ## Cost
 
-A first join takes up to 0.3 s longer.
+A first join takes up to 0.3 s longer. Among peers of an older release only, a new node has no proof until a stranger comes after its first 45 s.

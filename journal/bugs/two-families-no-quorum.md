@@ -12,6 +12,8 @@ Two entries were merged only once both had shown the same key. An address that t
 
 ## Fix
 
+**Undone**: it gave a wrong answer, see [mixed-families-make-quorum](mixed-families-make-quorum.md). What follows describes the fix as it was.
+
 The resolver marks an entry whose family the node does not use: it listens on an address of the other family, or its machine has no address of this one.
 Such entries are taken for second addresses, so the list stands for as many nodes as its larger family has. That was already the rule within one name.
 

@@ -16,8 +16,6 @@ import (
 type BootstrapName struct {
 	Own    []netip.AddrPort // the addresses that are known to be this node's
 	Others []netip.AddrPort
-	// OtherFamily says that the name has addresses, and all are of an IP family that this node does not use.
-	OtherFamily bool
 }
 
 // BootstrapAt returns a name for each of some other nodes' addresses.
@@ -112,51 +110,17 @@ func (c *Chain) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
 
 // mostBootstrap reports whether the rows and the node itself are over half of the bootstrap nodes, if there are any.
 //
-// An address of a family that the node does not use can never show whose it is. It is taken for the second address
-// of another listed node, as within one name. Those that outnumber the others are nodes of their own.
+// An entry that is silent, or of an IP family that the node cannot use, may be the second address of a node that
+// has answered. It may also be a node of its own, so it counts as one.
 func (c *Chain) mostBootstrap(has func(*row) bool) bool {
-	usable, otherFamily, answered := 0, 0, 0
-	everybody := c.bootstrapHosts()
-	for _, hosts := range everybody {
-		if c.inOtherFamily(hosts) && !c.familyAnswers(hosts, everybody) {
-			otherFamily += hosts.size()
-			continue
-		}
-		usable += hosts.size()
+	all, answered := 0, 0
+	for _, hosts := range c.bootstrapHosts() {
+		all += hosts.size()
 		for key := range hosts.keys() {
 			answered += one(key == c.self || c.table.count(func(r *row) bool { return r.peer.Key == key && has(r) }) > 0)
 		}
 	}
-	all := max(usable, otherFamily)
 	return all == 0 || 2*answered > all
-}
-
-// inOtherFamily reports whether some hosts have addresses, and all are of a family that the node does not use.
-func (c *Chain) inOtherFamily(hosts bootstrapHosts) bool {
-	for addr := range hosts {
-		listsIt := func(name BootstrapName) bool { return name.OtherFamily && slices.Contains(name.Others, addr) }
-		if !slices.ContainsFunc(c.Bootstrap, listsIt) {
-			return false
-		}
-	}
-	return len(hosts) > 0 && len(hosts.keys()) == 0
-}
-
-// familyAnswers reports whether another node has answered at a bootstrap address of the same family as one of some hosts.
-// The machine has then gained an address since the names were resolved.
-func (c *Chain) familyAnswers(hosts bootstrapHosts, everybody []bootstrapHosts) bool {
-	isFour := map[bool]bool{}
-	for addr := range hosts {
-		isFour[addr.Addr().Is4()] = true
-	}
-	for _, others := range everybody {
-		for addr, key := range others {
-			if isFour[addr.Addr().Is4()] && key != c.self && key != (ident.Key{}) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // noOtherBootstrap reports whether no bootstrap node but this one is configured.

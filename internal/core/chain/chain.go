@@ -49,12 +49,12 @@ type Overlay interface {
 	Dialable(*peer.Peer) bool
 	// Untested reports whether the node has yet to end its first dial-back check.
 	Untested() bool
-	// Proven reports whether a datagram that no NAT would expect has reached the node.
+	// Proven reports whether the node has proof that it is reachable.
 	Proven() bool
 	// Disproved reports whether a peer has contradicted the proof that the node is reachable.
 	Disproved() bool
-	// Proxied reports whether a peer has called through a proxy, which hides its address.
-	Proxied(*peer.Peer) bool
+	// Origin returns the address that a peer has proven to be at, which a proxy may hide from its session.
+	Origin(*peer.Peer) netip.AddrPort
 	// IsOwn reports whether an address is known to be the node's.
 	IsOwn(netip.AddrPort) bool
 	// EachPeer calls each for every peer that has a session, in the table or not.

@@ -2,14 +2,13 @@ package chain_test
 
 import (
 	"testing"
+	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // See journal/bugs/damaged-memories-need-force-ready.md.
 func TestANetworkStartsThoughEveryMemoryOfPeersIsDamaged(t *testing.T) {
-	knownbug.Expect(t, "the nodes are ready")
 	w := newWorld(t, 4, 1)
 	for _, n := range w.nodes {
 		n.kill()
@@ -19,4 +18,29 @@ func TestANetworkStartsThoughEveryMemoryOfPeersIsDamaged(t *testing.T) {
 		n.PeersLost = true
 	}
 	w.ready(w.nodes...)
+}
+
+func TestNodesWithDamagedMemoriesNeedTheirBootstrapNodeAndThreeOfTheirKind(t *testing.T) {
+	for name, c := range map[string]struct{ damaged, intact []int }{
+		"the bootstrap node is down":         {damaged: []int{1, 2, 3, 4}},
+		"too few are up":                     {damaged: []int{0, 1, 2}},
+		"the others know that most are down": {damaged: []int{0, 1}, intact: []int{2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 9, 1)
+			for _, n := range w.nodes {
+				n.kill()
+			}
+			for _, i := range c.intact {
+				w.nodes[i].restart(nil)
+			}
+			for _, i := range c.damaged {
+				w.nodes[i].restart(memfs.New())
+				w.nodes[i].PeersLost = true
+			}
+			if w.clock.RunUntil(time.Minute, w.nodes[1].Ready) {
+				t.Error("it is ready")
+			}
+		})
+	}
 }

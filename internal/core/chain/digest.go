@@ -63,6 +63,7 @@ func (c *Chain) onDigest(from *peer.Peer, m *wire.Digest) {
 	c.showOwnTop(from, m)
 	ready := c.Ready() && (m.Errand == nil || m.Errand.Start == 0 || c.runErrand(from, m.Errand))
 	reply, room := &wire.Heads{Nonce: m.Nonce, Ready: ready, Blind: c.blindTo(m.Errand), OnErrand: c.Ready() && !ready}, headsRoom
+	reply.PeersLost = c.PeersLost
 	for i, sum := range c.producers.sumsOf(m.Range, m.All) {
 		if sum == m.Sums[i] {
 			continue

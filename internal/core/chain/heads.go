@@ -72,6 +72,8 @@ type row struct {
 
 	// complete says that some exchange has been answered to its end. Silence does not undo that.
 	complete bool
+	// peersLost says that, by its latest answer, the peer's memory of its own peers is damaged.
+	peersLost bool
 	// unmet says that a start has yet to save something that the peer has named.
 	unmet bool
 	// latecomer says that a start met the peer after its wait for answers. It waits for what the peer names only
@@ -219,6 +221,7 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 	r.queries = slices.Delete(r.queries, at, at+1)
 	r.state, r.heard, r.unready, r.hint = asking, c.Env.Now(), r.unready || !m.Ready, r.hint || c.ahead(names, m)
 	r.blind, r.inTouch = m.Blind, m.Ready || m.OnErrand
+	r.peersLost = m.PeersLost
 	for _, h := range m.Heads {
 		if h.Base >= 1 && h.Base <= h.Start && h.Start <= h.Through+1 && h.Settled <= h.Through && h.Through <= h.Top && h.Top <= maxSeq {
 			c.noteHead(r, h, !r.ready || !c.starting())

@@ -28,7 +28,10 @@ func (c *Chain) quorum(has func(*row) bool) bool {
 	case c.remembersOthers():
 		return c.mostRemembered(has)
 	case c.PeersLost:
-		return false // it is no new node, and cannot tell what most of its peers would be
+		// It is no new node, and cannot tell what most of its peers would be. But nodes that are all in that state
+		// would wait for each other for good, so they stand in for ready peers once a new node would be ready.
+		standsIn := func(r *row) bool { return has(r) && (r.ready || r.peersLost) }
+		return c.subnets(standsIn) >= c.readyNeeded() && c.mostBootstrap(has)
 	default:
 		return c.table.count(has) > 0 && c.mostBootstrap(has)
 	}
@@ -42,9 +45,14 @@ func (c *Chain) readyNeeded() int {
 	return several
 }
 
-// readySubnets counts the ready peers that the node chose, up to several. Those of one subnet count once.
-// A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
+// readySubnets is subnets for the ready peers among some rows.
 func (c *Chain) readySubnets(has func(*row) bool) int {
+	return c.subnets(func(r *row) bool { return r.ready && has(r) })
+}
+
+// subnets counts the peers of some rows that the node chose, up to several. Those of one subnet count once.
+// A private peer does not count, since it is ready only by its sentries' word. It is known by its key, since its row outlasts its session.
+func (c *Chain) subnets(has func(*row) bool) int {
 	var subnets []session.Subnet
 	public := c.inPublicNetwork()
 	var keys []ident.Key // a peer that has moved may have a row for each address
@@ -52,12 +60,11 @@ func (c *Chain) readySubnets(has func(*row) bool) int {
 		if len(subnets) == several {
 			break
 		}
-		if !r.chosen || !r.ready || !has(r) || slices.Contains(keys, r.peer.Key) || slices.Contains(c.PrivatePeers, r.peer.Key) {
+		if !r.chosen || !has(r) || slices.Contains(keys, r.peer.Key) || slices.Contains(c.PrivatePeers, r.peer.Key) {
 			continue
 		}
-		// A private network may have only one subnet, and a proxy hides those of its callers.
-		apart := !public || c.Table.Proxied(r.peer)
-		if subnet := session.AnySubnetOf(r.peer.Addr); apart || !slices.Contains(subnets, subnet) {
+		// A private network may have only one subnet.
+		if subnet := session.AnySubnetOf(c.Table.Origin(r.peer)); !public || !slices.Contains(subnets, subnet) {
 			subnets = append(subnets, subnet)
 			keys = append(keys, r.peer.Key)
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -170,13 +169,12 @@ func TestANodeIsNotForgottenBecauseAnotherHasItsAddress(t *testing.T) {
 
 // Node 0 remembers nobody. Of the other nodes only node 1 is up.
 func TestHalfOfAListThatMixesFamiliesIsNoQuorum(t *testing.T) {
-	knownbug.Expect(t, "two of four")
 	w := idleWorld(t, 4, 1)
 	n := w.nodes[0]
 	n.bootstrap = chain.BootstrapAt(n.address(), w.nodes[1].address())
 	for _, other := range w.nodes[2:] {
 		onlyFour := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(other.index))
-		n.bootstrap = append(n.bootstrap, chain.BootstrapName{Others: []netip.AddrPort{onlyFour}, OtherFamily: true})
+		n.bootstrap = append(n.bootstrap, chain.BootstrapName{Others: []netip.AddrPort{onlyFour}})
 	}
 	w.nodes[1].start()
 	n.start()
@@ -197,28 +195,24 @@ func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
 	type names = []chain.BootstrapName
 	// literals lists some nodes in the family that is reached, and some in one that node 0 does not use.
 	literals := func(usable []uint16, unusable ...uint16) names {
-		list := chain.BootstrapAt(at(reached, usable...)...)
-		for _, n := range unusable {
-			list = append(list, chain.BootstrapName{Others: at(other, n), OtherFamily: true})
-		}
-		return list
+		return chain.BootstrapAt(append(at(reached, usable...), at(other, unusable...)...)...)
 	}
 	for name, c := range map[string]struct {
 		names names
 		ready bool
 	}{
-		"two names do not resolve":               {names{{Others: at(reached, 1)}, {}, {}}, false},
-		"one of three has both families":         {names{{Others: both}, {Others: at(other, 2)}, {Others: at(other, 3)}}, false},
-		"one name for three nodes":               {names{{Others: at(reached, 1, 2, 3)}}, false},
-		"two names for one of two":               {chain.BootstrapAt(at(reached, 1, 1, 2)...), false},
-		"two of three, each listed twice":        {literals([]uint16{0, 1, 2}, 0, 1, 2), true},
-		"one of three, each listed twice":        {literals([]uint16{1, 2, 3}, 1, 2, 3), false},
-		"two of three in the other family":       {literals([]uint16{1}, 2, 3), false},
-		"one of two, in a family that came late": {names{{Others: at(reached, 1), OtherFamily: true}, {Others: at(reached, 2), OtherFamily: true}}, false},
-		"half, where it uses both families":      {chain.BootstrapAt(append(at(reached, 1), at(other, 2)...)...), false},
-		"one with both families":                 {names{{Others: both}}, true},
-		"one by name and by address":             {names{{Others: both}, {Others: at(other, 1)}}, true},
-		"itself and one of two more":             {names{{Own: at(reached, 0)}, {Others: at(reached, 1)}, {}}, true},
+		"two names do not resolve":          {names{{Others: at(reached, 1)}, {}, {}}, false},
+		"one of three has both families":    {names{{Others: both}, {Others: at(other, 2)}, {Others: at(other, 3)}}, false},
+		"one name for three nodes":          {names{{Others: at(reached, 1, 2, 3)}}, false},
+		"two names for one of two":          {chain.BootstrapAt(at(reached, 1, 1, 2)...), false},
+		"two of three, or of six":           {literals([]uint16{0, 1, 2}, 0, 1, 2), false},
+		"one of three, each listed twice":   {literals([]uint16{1, 2, 3}, 1, 2, 3), false},
+		"two of three in the other family":  {literals([]uint16{1}, 2, 3), false},
+		"one of two":                        {names{{Others: at(reached, 1)}, {Others: at(reached, 2)}}, false},
+		"half, where it uses both families": {chain.BootstrapAt(append(at(reached, 1), at(other, 2)...)...), false},
+		"one with both families":            {names{{Others: both}}, true},
+		"one by name and by address":        {names{{Others: both}, {Others: at(other, 1)}}, true},
+		"itself and one of two more":        {names{{Own: at(reached, 0)}, {Others: at(reached, 1)}, {}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := idleWorld(t, 4, 1)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
 // Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
@@ -46,19 +45,6 @@ func amongNeighbours(t *testing.T, left []string, gone string) *world {
 		n.kill()
 	}
 	return w
-}
-
-// The overlay calls a peer proxied on its own word that it dialed a public address. These come from three
-// addresses of the node's LAN, so no one proxy has passed them on.
-func TestNeighboursThatClaimToHaveDialedAPublicAddressAreNoQuorum(t *testing.T) {
-	knownbug.Expect(t, "pass for three subnets")
-	w := amongNeighbours(t, []string{"10.0.0.1", "10.0.0.2", "10.0.0.3"}, "198.18.1.1")
-	n := w.nodes[0]
-	n.proxied = true
-	n.restart(nil)
-	if w.clock.RunUntil(time.Minute, n.Ready) {
-		t.Error("three neighbours on one LAN pass for three subnets")
-	}
 }
 
 // Node 0 remembers nobody. Three ready peers are at one private address, and most of its bootstrap nodes are silent.

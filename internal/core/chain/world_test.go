@@ -100,7 +100,7 @@ type node struct {
 	late time.Duration
 	// untested says that it has yet to check whether it can be dialed.
 	untested bool
-	proxied  bool // its peers reach it through a proxy
+	proxied  bool // its peers reach it through a proxy, and have proven public addresses in distinct subnets
 }
 
 // newWorld starts size nodes, of which the first are producers, and waits until all are ready.
@@ -295,7 +295,12 @@ func (n *node) Dialable(p *peer.Peer) bool {
 	return other.sentry == nil && !other.nat
 }
 
-func (n *node) Proxied(*peer.Peer) bool { return n.proxied }
+func (n *node) Origin(p *peer.Peer) netip.AddrPort {
+	if n.proxied {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 19, byte(p.Addr.Port()), 1}), p.Addr.Port())
+	}
+	return p.Addr
+}
 
 func (n *node) Proven() bool { return n.Reachable() }
 

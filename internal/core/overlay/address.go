@@ -76,10 +76,12 @@ func (o *Overlay) onObserved(by *contact, addr netip.AddrPort) {
 	if by.observed != addr {
 		by.observed, o.endpoint.stale = addr, true
 	}
+	by.seesOwnAddress = addr.Addr() == o.endpoint.listen.Addr()
 	if meaningful(addr, by.Addr) {
 		o.reach.scope = max(o.reach.scope, session.ScopeOf(by.Addr))
 	}
-	if !o.reach.timer.Active() && !o.behindSentries {
+	unasked := o.Reachable() && o.seeksProof() && o.reach.proof.checks == 0 && len(o.reach.check.asked) == 0
+	if (!o.reach.timer.Active() || unasked) && !o.behindSentries {
 		o.reach.timer.Reset(0)
 	}
 }
@@ -127,10 +129,14 @@ func (o *Overlay) reviseEndpoint() {
 	}
 }
 
-// Proxied reports whether a peer has called a public address and arrives from a private one, so that a proxy hides its own.
-func (o *Overlay) Proxied(p *peer.Peer) bool {
+// Origin returns the address that shows where a peer is. That is its session's, unless a proxy may have replaced
+// it with a private one, and the peer has answered a Challenge at a public one.
+func (o *Overlay) Origin(p *peer.Peer) netip.AddrPort {
 	c := contactOf(p)
-	return !c.dialed && session.ScopeOf(c.Addr) != session.Public && session.ScopeOf(c.observed) == session.Public
+	if a := &c.advertised; a.proven && session.ScopeOf(c.Addr) != session.Public && session.ScopeOf(a.addr) == session.Public {
+		return a.addr
+	}
+	return c.Addr
 }
 
 func (o *Overlay) callersAreProxied() bool {

@@ -42,17 +42,19 @@ type contact struct {
 	ping       pingState
 	session.Session
 
-	indexedAt   netip.AddrPort // its key in roster.byAddr
-	observed    netip.AddrPort // where it sees this node
-	toldAddr    netip.AddrPort // in the last claims sent to it
-	advertised  advertisement
-	subnet      session.Subnet
-	speed, luck float32 // see score.go
-	opened      env.Time
-	kept        env.Time // when either end was last seen to keep it
-	used        env.Time // when it last carried more than pings
-	sent        env.Time // when a datagram last left for it
-	requests    env.Bucket
+	indexedAt netip.AddrPort // its key in roster.byAddr
+	observed  netip.AddrPort // where it sees this node
+	// seesOwnAddress says that observed has the IP address of the node's socket, so nothing between them translates it.
+	seesOwnAddress bool
+	toldAddr       netip.AddrPort // in the last claims sent to it
+	advertised     advertisement
+	subnet         session.Subnet
+	speed, luck    float32 // see score.go
+	opened         env.Time
+	kept           env.Time // when either end was last seen to keep it
+	used           env.Time // when it last carried more than pings
+	sent           env.Time // when a datagram last left for it
+	requests       env.Bucket
 }
 
 func contactOf(p *peer.Peer) *contact { return p.Session.(*contact) }

@@ -28,8 +28,8 @@ func (o *Overlay) onCheck(from *contact, m *wire.Check) {
 	if m.Port != 0 && !from.advertised.proven {
 		addr = netip.AddrPortFrom(addr.Addr(), m.Port)
 	}
-	// In a small network there may be no stranger to ask.
-	if !from.Reachable && o.reach.asides.Take(o.env.Now(), 1, asidesPerSecond, 2*asidesPerSecond) {
+	// In a small network there may be no stranger to ask, and one that seems so may have been let in by an old mapping.
+	if o.reach.asides.Take(o.env.Now(), 1, asidesPerSecond, 2*asidesPerSecond) {
 		o.sessions.DialBackAside(addr)
 	}
 	// If the asker has just restarted, only a peer that has not can tell whether it is a stranger to it.

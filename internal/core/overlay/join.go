@@ -103,7 +103,7 @@ func (o *Overlay) Dialable(p *peer.Peer) bool {
 }
 
 // Remember returns addresses for Config.Remembered: the longest-lived reachable contacts, and the
-// node's own if it is reachable, so that it need not prove that again. After a restart inside a
+// node's own if it has proof that it is reachable, since it then counts itself. After a restart inside a
 // partition, any one of them may be the only node in reach.
 func (o *Overlay) Remember() []netip.AddrPort {
 	known := slices.DeleteFunc(slices.Clone(o.roster.items), func(c *contact) bool { return !c.chosen || !c.dialable() })
@@ -112,7 +112,7 @@ func (o *Overlay) Remember() []netip.AddrPort {
 	}
 	slices.SortStableFunc(known, func(a, b *contact) int { return cmp.Compare(a.opened, b.opened) })
 	var addrs []netip.AddrPort
-	if o.Reachable() && o.endpoint.advertised.IsValid() {
+	if o.Reachable() && o.Proven() && o.endpoint.advertised.IsValid() {
 		addrs = append(addrs, o.endpoint.advertised)
 	}
 	for _, c := range known {

@@ -64,7 +64,7 @@ type testNode struct {
 func newNet(t testing.TB) *testNet {
 	return &testNet{
 		t: t, rand: rand.New(rand.NewPCG(*seedFlag, 0)), crypto: standin.Sessions(), clock: envtest.NewClock(time.Hour),
-		byAddr: map[netip.AddrPort]*testNode{}, lastSent: map[[2]netip.AddrPort]env.Time{},
+		byAddr: map[netip.AddrPort]*testNode{}, lastSent: map[[2]netip.AddrPort]env.Time{}, asides: true,
 	}
 }
 

@@ -25,7 +25,9 @@ const (
 	convincing = 2
 	// failedChecks in a row, in which most dial-backs did not arrive, mean NAT.
 	failedChecks = 3
-	checkWait    = time.Second
+	// Fewer than one in lossShare of all dial-backs may be missing by chance.
+	lossShare = 4
+	checkWait = time.Second
 	// A check that proves nothing is repeated ever later, up to slowestCheck.
 	slowestCheck = 30 * time.Second
 	recheckAfter = 5 * time.Minute
@@ -46,9 +48,8 @@ type reachability struct {
 	failedOnce     bool          // one has failed by more than a lost packet
 
 	headStart headStart
-	// openTo is the widest scope from which a peer's other port has reached the node.
-	openTo session.Scope
-	asides env.Bucket // the dial-backs that this node sends from other ports
+	proof     proof
+	asides    env.Bucket // the dial-backs that this node sends from other ports
 
 	check    check
 	failures int
@@ -74,7 +75,7 @@ func (h host) Visited(from netip.AddrPort, how session.Visit) {
 		return
 	}
 	if how == session.AsideDialBack {
-		r.openTo = max(r.openTo, session.ScopeOf(from))
+		h.noteAside(from)
 		return
 	}
 	if how == session.KnownDialBack {
@@ -82,6 +83,9 @@ func (h host) Visited(from netip.AddrPort, how session.Visit) {
 		return
 	}
 	r.check.arrived++
+	if how != session.UnvouchedDialBack {
+		h.noteStranger()
+	}
 	if how == session.StrangerDialBack && !h.justRestarted() {
 		r.check.strangers++
 		r.headStart.end()
@@ -129,13 +133,6 @@ func (o *Overlay) Untested() bool {
 	return o.reach.state == ReachUnknown && !o.reach.checked && !o.behindSentries
 }
 
-// Proven reports whether a stranger has reached the node, or else a peer has from a new port and its checks leave it undecided.
-// The second is too weak for a claim of Reachable, since some NATs let in every port of a host that was sent to.
-func (o *Overlay) Proven() bool {
-	r := &o.reach
-	return o.Reachable() || o.undecided() && r.openTo != session.Unusable && r.openTo >= r.scope
-}
-
 // Disproved reports whether a peer has said that the node's last run was not reachable, and no proof has come since.
 func (o *Overlay) Disproved() bool { return o.reach.wasUnreachable && !o.Proven() }
 
@@ -150,19 +147,28 @@ func (o *Overlay) presumeReachable() {
 func (o *Overlay) proveReachable() {
 	r := &o.reach
 	r.headStart.end()
+	checking := len(r.check.asked) > 0
 	r.check, r.failures, r.wait = check{}, 0, 0
-	if age := o.env.Now() - o.join.started; age < youngFor {
+	o.setReach(ReachOpen)
+	switch age := o.env.Now() - o.join.started; {
+	case o.seeksProof() && checking:
+		r.timer.Reset(checkWait) // the last check's reports must not count for the next
+	case o.seeksProof():
+		r.timer.Reset(0)
+	case age < youngFor:
 		r.timer.Reset(youngFor - age)
-	} else {
+	default:
 		r.timer.Reset(recheckAfter)
 	}
-	o.setReach(ReachOpen)
 }
 
 func (o *Overlay) setReach(state Reach) {
 	was := o.Reachable()
 	if o.reach.state = state; was == o.Reachable() {
 		return
+	}
+	if was {
+		o.reach.proof = proof{}
 	}
 	o.reach.changed = o.env.Now()
 	o.table.version++
@@ -180,6 +186,9 @@ func (o *Overlay) askForDialBacks(c *contact) {
 	}
 	if o.Untested() && !r.restarted {
 		r.headStart.begin(o.env)
+	}
+	if o.Reachable() {
+		r.proof.checks++
 	}
 	r.check.asked = append(r.check.asked, c)
 	var m wire.Check
@@ -218,6 +227,10 @@ func (o *Overlay) checkReach() {
 	}
 	// In a small network the strangers run out, so after a clear failure only one of them can save a check.
 	failed := 2*last.arrived < counted || r.state == ReachUnknown && r.failedOnce && last.reported > 0 && last.arrived == 0
+	// Every lost datagram counts against the few strangers. So where nothing else points to a NAT, a few are taken for loss.
+	if missing := counted - last.arrived; o.openAndUntranslated() && lossShare*missing < last.reported {
+		failed = failed && r.failedOnce
+	}
 	was := o.dialable()
 	if r.checked, r.failedOnce = true, r.failedOnce || failed && counted > 1; was != o.dialable() {
 		o.tellEverybody()

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -80,7 +81,6 @@ func TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded(t *testing.T) {
 func TestANodeGetsProofThoughNoStrangerIsLeft(t *testing.T) {
 	for _, nat := range []bool{false, true} {
 		n := newNet(t)
-		n.asides = true
 		n.found(1)
 		node := n.add(nat).start(n.bootstrap...)
 		n.run(2 * time.Second)
@@ -107,27 +107,85 @@ func TestADialBackFromANewPortIsNoProofUntilTheCheckHasEnded(t *testing.T) {
 }
 
 // homeWithoutStrangers returns a node behind NAT that has had a session with every other node for a minute.
-func homeWithoutStrangers(t *testing.T, anyPort bool) *testNode {
+// Its socket has the address inside, or if that is empty the one that its peers see, as behind a firewall.
+func homeWithoutStrangers(t *testing.T, anyPort bool, inside string) *testNode {
 	n := newNet(t)
-	n.asides = true
 	n.found(1)
 	home := n.add(true)
 	home.anyPort = anyPort
+	if inside != "" {
+		home.configure = func(c *Config) { c.Listen = netip.MustParseAddrPort(inside) }
+	}
 	home.start()
 	n.run(time.Minute)
 	return home
 }
 
 func TestAHomeHasNoProofInANetworkWithoutStrangers(t *testing.T) {
-	if home := homeWithoutStrangers(t, false); home.Proven() {
+	if home := homeWithoutStrangers(t, false, ""); home.Proven() {
 		t.Errorf("the home has proof: %+v", home.Status())
 	}
 }
 
 // The chain counts a node in its own majority once it is Proven.
 func TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers(t *testing.T) {
-	knownbug.Expect(t, "would count itself")
-	if home := homeWithoutStrangers(t, true); home.Proven() {
+	if home := homeWithoutStrangers(t, true, "192.168.1.2:7000"); home.Proven() {
 		t.Errorf("the home has proof, and would count itself: %+v", home.Status())
+	}
+}
+
+// It gets the same datagrams as an open host. See journal/bugs/address-filter-nat-counts-itself.md.
+func TestAHostWhoseFirewallFiltersByAddressHasNoProofInANetworkWithoutStrangers(t *testing.T) {
+	knownbug.Expect(t, "would count itself")
+	if home := homeWithoutStrangers(t, true, ""); home.Proven() {
+		t.Errorf("the host has proof, and would count itself: %+v", home.Status())
+	}
+}
+
+// Both have lost their disks, so each takes the other for a stranger.
+func TestAStrangersCallIsNoProofWhileAnEarlierRunsMappingsMayLast(t *testing.T) {
+	for _, nat := range []bool{false, true} {
+		n := newNet(t)
+		n.found(1)
+		seed, node := n.nodes[0], n.add(nat).start()
+		n.run(5 * time.Second)
+		n.bootstrap = nil
+		node.start()
+		n.bootstrap = []netip.AddrPort{node.addr}
+		seed.start()
+		n.run(time.Second)
+		host{node.Overlay}.Visited(seed.addr, session.StrangerHello)
+		for _, wait := range []time.Duration{2 * time.Second, time.Minute} {
+			n.run(wait)
+			if node.Proven() == nat {
+				t.Errorf("with NAT %v, proven is %v after %v", nat, node.Proven(), wait)
+			}
+		}
+	}
+}
+
+// Peers of an older release send nothing from new ports.
+func TestAStrangersCallIsProofOnceAnEarlierRunsMappingsAreGone(t *testing.T) {
+	n := newNet(t)
+	n.asides = false
+	n.found(1)
+	node := n.add(false).start()
+	n.run(time.Minute)
+	host{node.Overlay}.Visited(n.add(false).addr, session.StrangerHello)
+	if !node.Proven() {
+		t.Errorf("it has no proof: %+v", node.Status())
+	}
+}
+
+// The dial-backs of known peers are left out of the count, so all that are lost weigh on the few others.
+func TestTwoLostDialBacksOfTwelveDoNotPutAnOpenNodeBehindNAT(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	node := n.add(false).start()
+	n.run(5 * time.Second)
+	node.reach.check = check{asked: node.roster.items, reported: 12, known: 9, arrived: 1}
+	node.checkReach()
+	if !node.Proven() {
+		t.Errorf("it has lost its proof: %+v", node.reach)
 	}
 }

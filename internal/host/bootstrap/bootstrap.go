@@ -65,8 +65,6 @@ func (r *Resolver) Resolve(ctx context.Context, names []string) ([]chain.Bootstr
 	all := make([]chain.BootstrapName, len(names))
 	local := r.localAddresses()
 	for i, addresses := range found {
-		usable := func(a netip.AddrPort) bool { return r.usesFamilyOf(a.Addr(), local) }
-		all[i].OtherFamily = len(addresses) > 0 && !slices.ContainsFunc(addresses, usable)
 		for _, a := range addresses {
 			if r.isSelf(a, local) {
 				all[i].Own = append(all[i].Own, a)
@@ -109,7 +107,7 @@ func (r *Resolver) lookup(ctx context.Context, name string) ([]netip.AddrPort, e
 
 // localAddresses returns the machine's IP addresses, or none if they are unknown.
 func (r *Resolver) localAddresses() (local []netip.Addr) {
-	found, _ := r.Interfaces() // without them the node greets itself in vain, and counts both families
+	found, _ := r.Interfaces() // without them the node greets itself in vain
 	for _, address := range found {
 		if subnet, ok := address.(*net.IPNet); ok {
 			ip, _ := netip.AddrFromSlice(subnet.IP)
@@ -124,17 +122,4 @@ func (r *Resolver) isSelf(a netip.AddrPort, local []netip.Addr) bool {
 		return a == r.Self
 	}
 	return a.Addr().IsLoopback() || slices.Contains(local, a.Addr().WithZone(""))
-}
-
-// usesFamilyOf reports whether the node may have an address from which to send to an IP address. Every machine
-// has loopback and link-local addresses of both families, so those say nothing about a wider one. A machine that has
-// no others is still waiting for its network.
-func (r *Resolver) usesFamilyOf(to netip.Addr, local []netip.Addr) bool {
-	if own := r.Self.Addr(); !own.IsUnspecified() {
-		return own.Unmap().Is4() == to.Is4()
-	}
-	if !slices.ContainsFunc(local, netip.Addr.IsGlobalUnicast) || !to.IsGlobalUnicast() {
-		return true
-	}
-	return slices.ContainsFunc(local, func(from netip.Addr) bool { return from.IsGlobalUnicast() && from.Is4() == to.Is4() })
 }

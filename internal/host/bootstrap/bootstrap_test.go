@@ -36,11 +36,11 @@ func testRetries(t *testing.T) {
 			t.Fatalf("got %v, %v and a pause of %v", got, err, time.Since(began))
 		}
 	}
-	const unresolved = "[{[127.0.0.1:7400] [] false} {[] [127.0.0.1:7401] false} {[] [] false} {[] [192.0.2.1:2] false}]"
+	const unresolved = "[{[127.0.0.1:7400] []} {[] [127.0.0.1:7401]} {[] []} {[] [192.0.2.1:2]}]"
 	expect(unresolved, true, false, time.Second)
 	expect(unresolved, true, false, 2*time.Second)
 	dns["seed"] = "2001:db8::1"
-	const all = "[{[127.0.0.1:7400] [] false} {[] [127.0.0.1:7401] false} {[] [[2001:db8::1]:1] false} {[] [192.0.2.1:2] false}]"
+	const all = "[{[127.0.0.1:7400] []} {[] [127.0.0.1:7401]} {[] [[2001:db8::1]:1]} {[] [192.0.2.1:2]}]"
 	expect(all, false, true, 4*time.Second) // the name resolves, but to no peer
 	expect(all, false, false, refresh)
 	delete(dns, "seed")
@@ -53,26 +53,5 @@ func interfaces(ips ...string) func() ([]net.Addr, error) {
 			all = append(all, &net.IPNet{IP: net.ParseIP(ip)})
 		}
 		return all, nil
-	}
-}
-
-func TestANameIsMarkedIfTheNodeDoesNotUseItsFamily(t *testing.T) {
-	for name, c := range map[string]struct {
-		listen string
-		local  []string
-		v4, v6 bool
-	}{
-		"it listens on IPv4":        {"192.0.2.9:1", []string{"192.0.2.9", "2001:db8::9"}, false, true},
-		"it listens on IPv6":        {"[2001:db8::9]:1", []string{"192.0.2.9", "2001:db8::9"}, true, false},
-		"it has both":               {"[::]:1", []string{"10.0.0.9", "2001:db8::9"}, false, false},
-		"it has no IPv6 to use":     {"[::]:1", []string{"10.0.0.9", "::1", "fe80::9"}, false, true},
-		"it has no address yet":     {"[::]:1", []string{"127.0.0.1", "::1"}, false, false},
-		"its addresses are unknown": {"[::]:1", nil, false, false},
-	} {
-		r := Resolver{Self: netip.MustParseAddrPort(c.listen), Lookup: net.DefaultResolver.LookupNetIP, Interfaces: interfaces(c.local...)}
-		got, err := r.Resolve(t.Context(), []string{"192.0.2.1:2", "[2001:db8::1]:2"})
-		if err != nil || got[0].OtherFamily != c.v4 || got[1].OtherFamily != c.v6 {
-			t.Errorf("%s: got %v, %v", name, got, err)
-		}
 	}
 }

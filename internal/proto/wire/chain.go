@@ -103,6 +103,8 @@ type Heads struct {
 	Blind bool
 	// OnErrand says that the sender is ready itself, and that only the errand keeps it from saying so.
 	OnErrand bool
+	// PeersLost says that the sender has had peers, and that all its records of them are lost or damaged.
+	PeersLost bool
 	// Listed and Split have a bit for each part whose sum differs. Heads has all the producers of a
 	// listed part. A split part has too many, and needs a Digest of its own.
 	Listed, Split uint16
@@ -202,7 +204,7 @@ func (m *Digest) code(c *coder) {
 
 func (m *Heads) code(c *coder) {
 	u32(c, &m.Nonce)
-	c.flags(&m.Ready, &m.Blind, &m.OnErrand)
+	c.flags(&m.Ready, &m.Blind, &m.OnErrand, &m.PeersLost)
 	u16(c, &m.Listed)
 	u16(c, &m.Split)
 	list(c, &m.Heads, func(c *coder, h *Head) {

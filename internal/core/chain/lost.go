@@ -33,6 +33,10 @@ type hole struct {
 	rejected   *block.Header // see rejectedHole
 	// unclaimed is the number up to which the answers that made a block lost claimed no other.
 	unclaimed uint64
+	// damagedThrough is the key's latest number when a block was last found lost, or zero. A hole up to there is
+	// no live block on its way, so the peers are asked as soon as none offers it. asked says that they have been.
+	damagedThrough uint64
+	asked          bool
 	// waived is the operator's word that no peer is to be waited for. It ends when one serves a block after all.
 	waived bool
 }
@@ -67,11 +71,14 @@ func (c *Chain) watchHole(p *publisher, l *log) {
 			c.askAbout(h)
 		}
 	case h.seq != next:
-		*h = hole{seq: next}
+		*h = hole{seq: next, damagedThrough: h.damagedThrough}
 		h.service.expect(now)
 	case c.holeWaitsHere(l):
 		h.state = coming
 		h.service.excuse(now)
+	case h.state == coming && next <= h.damagedThrough && !h.asked && !c.holeOffered(l):
+		h.asked = true
+		c.askAbout(h)
 	case !h.service.stalled(now):
 		h.state, h.waived = coming, false
 	case h.state == coming || h.state == lost && !h.waived && c.holderOfHole(l) != nil:
@@ -106,6 +113,7 @@ func (c *Chain) reviewHole(p *publisher, l *log) (asking bool) {
 	switch {
 	case h.waived || answered && holder == nil && !offered:
 		h.state, h.unclaimed = lost, c.unclaimedThrough(l)
+		h.damagedThrough = l.top
 		c.Env.Log.Error("a block of this node is lost, so no later one can be confirmed", "producer", p.Key, "seq", h.seq)
 	case holder != nil:
 		h.state, h.holder = stalled, holder.Key

@@ -30,27 +30,13 @@ var openSchedules = map[string]check.Kind{
 	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
 	// claims that come after the wait for answers get 5 s of their own. That ends 84 ms too late.
 	"569h": check.Slow,
-	// A standby corrupts its own blocks, and an honest peer's answer does not count while it names one. Not traced further.
-	"2034": check.Slow,
-	// A reachable node restarts with no proof of that in its memory, and a partition leaves it exactly half of its peers.
-	// Why its first run had no proof is not traced.
-	"1594": check.Slow,
-	// Seven of eight nodes lose their disks at once. One behind NAT takes what its last run's mappings let in for proof, and counts itself.
-	"32503a": check.Wrong,
-	// The same, with twelve of thirteen. It is ready 0.25 s too soon.
-	"75000005h": check.Wrong,
-	// Not traced: the worst of 8,500 fresh schedules. A block is 15 s late, a confirmation 32 s, and a node is unready for 18 s.
-	"72000645f": check.Slow,
-	"71003794":  check.Slow,
+	// A claim that nobody serves stays open while other blocks keep coming, so a node is unready for 18 s.
 	"72000134f": check.Slow,
 	// A node has moved and lost its disk, and reaches no bootstrap node. The checker takes some peer to know its new address.
 	"32006a": check.Slow,
 	"32296a": check.Slow,
-	// A node has moved, and needs the answer of a peer behind NAT that does not know where to. They meet after 13 s.
-	"31346a": check.Slow,
 	// Not traced: after moves and unresolved names, a block or a start is up to 5 s late.
 	"33385a": check.Slow,
-	"35044a": check.Slow,
 	"35339a": check.Slow,
 	// The producer is the only honest relay. Its push and reroutes take beta + 1 block sizes, and one copy on request is a little over 1.
 	"88300039f": check.Flood,

@@ -151,6 +151,11 @@ func TestSchedulesThatWereOnceLate(t *testing.T) {
 	sweep(t, named("7200736f", "77300007f", "77300504f", "99300677f", "77300033f", "200448f", "77300004f"))
 }
 
+// Each of a key's scattered lost blocks was given 5 s to come, though nobody offered it.
+func TestScatteredLossesAreNamedWithoutAWaitForEach(t *testing.T) {
+	sweep(t, named("19", "71003794"))
+}
+
 // Its blocks were once late. It is open for a node that is ready late, and that listing alone would excuse late blocks too.
 func TestTheBlocksOfSchedule17790AreStillInTime(t *testing.T) {
 	t.Parallel()

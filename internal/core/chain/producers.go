@@ -114,12 +114,13 @@ func (c *Chain) listed(name wire.Producer) (ident.Key, bool) {
 func (c *Chain) classify(l *log) {
 	retired := c.producers.retired
 	key, listed := c.listed(l.name)
+	wasClosed := l.closed()
 	l.retired, l.unlisted = nil, !listed || key != l.key
 	if i, found := slices.BinarySearchFunc(retired, l.key, func(r network.Retired, key ident.Key) int { return r.Key.Compare(key) }); found {
 		l.retired = &retired[i]
 	}
 	former := l.retired == nil && !c.Network.IsProducer(l.key)
-	if former && !l.former {
+	if former && !l.former || l.retired != nil && !wasClosed {
 		l.ending = c.newEnding(l)
 	}
 	l.former = former

@@ -11,7 +11,7 @@ import (
 )
 
 // This file feeds the latency meter. Its estimate of when a block was published is for operators,
-// and for the priority of votes. All else goes by want.Born and the store's ages, which err on the young side
+// for the priority of votes, and for the order of replay if a push was held up. All else goes by want.Born and the store's ages, which err on the young side
 // on purpose.
 
 // longWait is the time in the socket, as during a pause, from which a message sets its block back in the order of replay.
@@ -57,6 +57,21 @@ func (c *Chain) Observe(from *peer.Peer, m wire.Message, waited time.Duration) {
 		hear(m.Block, m.Stamp)
 	case *wire.Proofs:
 		hear(m.Block, m.Stamp)
+	}
+}
+
+// backdate sets a block that has arrived back in the order of replay, if its senders' stamps say that its push was held up,
+// as by a relay that was paused. They may be one liar's, so they cannot take it past its predecessor, or beyond minorAge.
+func (c *Chain) backdate(w *want) {
+	h, now := w.Header, c.Env.Now()
+	earliest := now - minorAge
+	if before := c.Store.Find(h.Producer, h.Seq-1, h.Prev); before != nil {
+		published, _ := c.publishedHeld(before)
+		earliest = max(earliest, published)
+	}
+	stamped := w.trace.Estimate(-env.Never)
+	if at := max(stamped.At, earliest); stamped.Witnesses > 0 && w.published()-at >= pushGrace {
+		w.downtime = w.Born - at
 	}
 }
 

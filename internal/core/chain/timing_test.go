@@ -26,6 +26,24 @@ func TestAPushThatWaitedInTheSocketKeepsItsPlaceInTheOrder(t *testing.T) {
 	}
 }
 
+func TestAPushThatAPausedRelayPassesOnKeepsItsPlaceInTheOrder(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	n, body := w.nodes[2], w.body(100)
+	later, earlier := w.sign(0, 1, ident.Hash{}, body), w.sign(1, 1, ident.Hash{}, body)
+	w.run(10 * time.Second)
+	n.push(later, body)
+	w.run(time.Second)
+	n.turn(func() {
+		n.Admit(earlier)
+		n.Observe(n.peers[1], &wire.Manifest{Proof: &wire.Proof{Header: *earlier}, Stamp: wire.Stamp{AgeMs: 8000}}, 0)
+	})
+	n.push(earlier, body)
+	w.until(time.Second, "both are saved", func() bool { return n.holds(later, earlier) })
+	if n.Store.Order(earlier).Compare(n.Store.Order(later)) >= 0 {
+		t.Fatal("the block that was published 7 s earlier comes second")
+	}
+}
+
 func TestABlockThatIsRepairedIsNotTimedAgain(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]

@@ -93,6 +93,7 @@ func (c *Chain) Collect(ref block.Ref) *assembly.Assembly {
 func (c *Chain) onFetched(t *fetch.Target, body []byte) bool {
 	w := c.wants[t.Ref]
 	w.trace.Complete(c.Env.Now())
+	c.backdate(w)
 	c.credit(c.services(), w, max(len(body), leastBlock))
 	if !c.saver.hasRoom(w, len(body)) {
 		c.Env.Count("blocks_waiting_for_disk")

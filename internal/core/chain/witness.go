@@ -10,7 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// maxAttested bounds the rivals of one former producer for which witnesses are kept.
+// maxAttested bounds the rivals of one former or retired producer for which witnesses are kept.
 const maxAttested = 256
 
 // witness is a chosen peer that holds blocks of a former producer.
@@ -95,9 +95,10 @@ func (c *Chain) seekWitnesses(l *log) {
 	}
 }
 
-// attest notes that a peer holds another version of a former producer's block. It may have been confirmed behind a partition.
+// attest notes that a peer holds another version of a former or retired producer's block. It may be a replacement, or
+// have been confirmed behind a partition.
 func (c *Chain) attest(l *log, from *peer.Peer, h *block.Header) {
-	if !l.former || c.Env.Now() >= l.deadline || len(c.Store.Versions(l.key, h.Seq)) == 0 || c.Store.Has(h) {
+	if !l.closed() || !l.permits(h) || len(c.Store.Versions(l.key, h.Seq)) == 0 || c.Store.Has(h) {
 		return
 	}
 	claim := slices.IndexFunc(l.claims, func(cl *claim) bool { return cl.row.peer == from && cl.row.chosen })
@@ -112,13 +113,13 @@ func (c *Chain) attest(l *log, from *peer.Peer, h *block.Header) {
 		rival = &attested{ref: h.Ref()}
 		l.rivals = env.AppendLatest(l.rivals, maxAttested, rival)
 	}
-	if c.enough(rival.witnesses) >= 0 {
+	if c.witnessed(l, h) {
 		return
 	}
 	var added bool
 	rival.witnesses, added = withWitness(rival.witnesses, witnessOf(l, l.claims[claim]))
 	l.searched = l.searched && !added
-	if c.enough(rival.witnesses) < 0 {
+	if !c.witnessed(l, h) {
 		c.seekWitnesses(l)
 	}
 }
@@ -130,10 +131,21 @@ func (l *log) attestedOf(ref block.Ref) *attested {
 	return nil
 }
 
-// witnessed reports whether enough peers hold a rival of a former producer's block for it to have been confirmed.
+// witnessed reports whether enough peers hold a rival of a closed producer's block. Until the deadline that is as many as
+// confirm a block. After it the key's accomplices could be that many, so it takes most contacts.
 func (c *Chain) witnessed(l *log, h *block.Header) bool {
 	rival := l.attestedOf(h.Ref())
-	return rival != nil && c.enough(rival.witnesses) >= 0
+	if rival == nil {
+		return false
+	}
+	if c.Env.Now() < l.deadline || c.Table.BehindSentries() {
+		return c.enough(rival.witnesses) >= 0
+	}
+	contacts := c.contacts()
+	holders := count(contacts, func(p *peer.Peer) bool {
+		return slices.ContainsFunc(rival.witnesses, func(w witness) bool { return w.key == p.Key })
+	})
+	return (!c.starting() || c.informed()) && overHalf(holders, count(contacts, func(p *peer.Peer) bool { return !p.Suspect() }))
 }
 
 // medianOfHolders is median for a node that knows nothing of a former producer. Peers that know as little have no

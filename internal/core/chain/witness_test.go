@@ -6,7 +6,9 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func TestBothConfirmedVersionsOfARemovedKeySpread(t *testing.T) {
@@ -61,4 +63,57 @@ func TestTheNodeThatSignsForARemovedKeyIsNoWitness(t *testing.T) {
 		t.Fatalf("the publish stands at %+v", late)
 	}
 	w.nodes[2].wantExcluded(late.Header)
+}
+
+func TestANodeThatWasAwayTakesTheReplacementOfAClosedKeysBlock(t *testing.T) {
+	for _, retired := range []bool{true, false} {
+		for _, wiped := range []bool{false, true} {
+			w := newWorld(t, 7, 1)
+			producer, away := w.nodes[0], w.nodes[6]
+			for _, n := range w.nodes {
+				n.alter = withoutReceipts
+			}
+			w.spread(producer.answer(w.body(100), 0).Header, producer.answer(w.body(100), 0).Header)
+			away.kill()
+			pending := producer.replace(1)
+			for _, n := range w.nodes {
+				n.alter = nil
+			}
+			replacement := w.confirm(pending)
+			last := producer.publish(100)
+			w.spread(replacement, last)
+			w.setNetwork(w.nodes[:6], func(to *network.Network) {
+				if removing(to); retired {
+					to.Former, to.Retired = nil, []network.Retired{{Key: last.Producer, Seq: last.Seq, Hash: last.Hash}}
+				}
+			})
+			if wiped {
+				away.disk = memfs.New()
+			}
+			away.restart(nil)
+			w.spread(replacement, last)
+		}
+	}
+}
+
+func TestAccomplicesDoNotBringInARetiredKeysRivalAfterTheDeadline(t *testing.T) {
+	w := newWorld(t, 11, 1)
+	first, last := w.nodes[0].publish(100), w.nodes[0].publish(100)
+	w.spread(first, last)
+	accomplices, honest := w.nodes[:4], w.nodes[4:]
+	w.setNetwork(honest, func(to *network.Network) {
+		to.Producers, to.Retired = nil, []network.Retired{{Key: last.Producer, Seq: last.Seq, Hash: last.Hash}}
+	})
+	w.run(window + time.Second)
+	body := w.body(100)
+	rival := w.sign(0, 1, ident.Hash{}, body)
+	for _, n := range accomplices {
+		n.push(rival, body)
+	}
+	w.run(20 * time.Second)
+	for _, n := range w.nodes {
+		if n.holds(rival) != (n.index < len(accomplices)) {
+			t.Errorf("node %d holds it: %v", n.index, n.holds(rival))
+		}
+	}
 }

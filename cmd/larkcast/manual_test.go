@@ -33,8 +33,9 @@ func TestTheManualsBackupRestoreAndUpgradeLoseNoBlock(t *testing.T) {
 		recipe(t, "cp -a first") + "larkcast follow --data first --consumer app --count 1 >/dev/null 2>&1\n" +
 		recipe(t, "cp -a first") + publish("after the backup") +
 		recipe(t, "mv first") + "grep -q app first/store/consumers.log\n" + publish("after the restore") +
+		"kill $FIRST; wait $FIRST; rm -r first\n" + recipe(t, "mv first") + publish("after a loss") +
 		recipe(t, "before-upgrade") + publish("after the upgrade") +
-		"for n in first second; do larkcast follow --data $n --count 4 --out $n.blocks >/dev/null 2>&1; cat $n.blocks/*; done\n"
+		"for n in first second; do larkcast follow --data $n --count 5 --out $n.blocks >/dev/null 2>&1; cat $n.blocks/*; done\n"
 	for _, address := range []string{"127.0.0.1:7400", "127.0.0.1:7402"} {
 		script = strings.ReplaceAll(script, address, nodetest.Address(t))
 	}
@@ -46,7 +47,7 @@ func TestTheManualsBackupRestoreAndUpgradeLoseNoBlock(t *testing.T) {
 	var log strings.Builder
 	shell.Stderr = &log
 	out, err := shell.Output()
-	if want := strings.Repeat("hello\nafter the backup\nafter the restore\nafter the upgrade\n", 2); err != nil || !strings.HasSuffix(string(out), want) {
+	if want := strings.Repeat("hello\nafter the backup\nafter the restore\nafter a loss\nafter the upgrade\n", 2); err != nil || !strings.HasSuffix(string(out), want) {
 		t.Fatalf("%v:\n%s\n%s", err, out, &log)
 	}
 }

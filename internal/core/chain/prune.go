@@ -27,8 +27,9 @@ func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 		}
 		safe := c.confirmedThrough(p)
 		l := c.log(p.Key)
+		elsewhere := l != nil && l.top > p.savedHere()
 		switch {
-		case len(p.pending) > 0:
+		case len(p.pending) > 0 && !elsewhere:
 		case l == nil || !c.Network.IsProducer(p.Key):
 			continue
 		case c.starting():
@@ -36,8 +37,8 @@ func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 			if most := c.median(l, respondents); most != nil {
 				safe = max(safe, most.Through)
 			}
-		case c.Network.Confirmations == 0 || l.top > p.savedHere():
-			continue // if the key has gone on elsewhere, no confirmation will come through this node
+		case c.Network.Confirmations == 0 || elsewhere:
+			continue // if the key has gone on elsewhere, no confirmation need ever come through this node
 		}
 		keep = append(keep, store.Position{Producer: p.Key, Seq: safe})
 	}

@@ -24,3 +24,16 @@ func TestAnAgeThatIsNotBelievedStillCountsAsDowntime(t *testing.T) {
 		t.Errorf("it is saved with the age %v and the downtime %v", saved, down)
 	}
 }
+
+func TestAStandbyThatStartsAfterPeersHavePrunedItsLastBlockGoesOnPruning(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	last := primary.publish(100)
+	w.spread(last)
+	standby.kill()
+	w.run(window + grace + time.Minute)
+	standby.restart(nil)
+	w.ready(standby)
+	w.run(time.Second)
+	w.spread(primary.publish(100))
+	w.until(window+grace+time.Minute, "the standby prunes the old block", func() bool { return !standby.holds(last) })
+}

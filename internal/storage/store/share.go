@@ -105,7 +105,7 @@ func (s *Store) RoomBelowBase(h *block.Header, awaited int64) bool {
 
 func (s *Store) fitsBelowBase(header *block.Header, awaited int64) bool {
 	h := s.of(header.Producer)
-	left := s.roomFor(h) - awaited
+	left := min(s.free(), s.roomFor(h)+s.leeway(h, header)) - awaited
 	if left < footprint(header) {
 		return false
 	}
@@ -143,7 +143,7 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 	h, size := s.of(header.Producer), footprint(header)
 	held, free := h.bytes+own+size, s.free()-pending
 	share := max(s.capacity()/int64(max(s.space.producers, 1)), free-size+s.space.unlisted)
-	greedy := s.space.producers > 1 && held > share && held > share+h.leeway(header)
+	greedy := s.space.producers > 1 && held > share && held > share+s.leeway(h, header)
 	switch {
 	case greedy && free >= min(size, fullBelow):
 		if h != &noHistory {
@@ -160,7 +160,7 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 // shutsOutHole reports whether a block would take the room of a lower number that its producer lacks. A consumer can
 // acknowledge nothing above that number, so blocks there that had filled the store would never go.
 func (s *Store) shutsOutHole(h *history, header *block.Header, pending int64) bool {
-	if len(s.consumers) == 0 || header.Seq <= h.firstHole() {
+	if len(s.consumers) == 0 || header.Seq <= s.firstHole(h) {
 		return false
 	}
 	size := footprint(header)
@@ -176,16 +176,22 @@ func (s *Store) shutsOutHole(h *history, header *block.Header, pending int64) bo
 	}
 	stuck := pending + size
 	for _, other := range s.inOrder {
-		stuck += other.bytesAboveHole()
+		stuck += s.bytesAboveHole(other)
 	}
 	return s.capacity()-stuck < largest
 }
 
-// firstHole returns the lowest number above the base of which no version is held.
-func (h *history) firstHole() uint64 { return h.firstLacking(h.beginsAfter().Seq + 1) }
+// firstHole returns the lowest number of which no version is held, above the base or above a consumer that stands lower.
+func (s *Store) firstHole(h *history) uint64 {
+	after := h.beginsAfter().Seq
+	for _, marks := range s.consumers {
+		after = min(after, marks[h.beforeBase.Producer].Seq)
+	}
+	return h.firstLacking(after + 1)
+}
 
-func (h *history) bytesAboveHole() (bytes int64) {
-	for _, e := range h.entries[h.search(h.firstHole()):] {
+func (s *Store) bytesAboveHole(h *history) (bytes int64) {
+	for _, e := range h.entries[h.search(s.firstHole(h)):] {
 		bytes += footprint(e.header)
 	}
 	return bytes
@@ -193,11 +199,11 @@ func (h *history) bytesAboveHole() (bytes int64) {
 
 // leeway returns how far a block may take its producer over its share. Blocks above a hole cannot be delivered, and so
 // cannot go, until the hole is filled. So they must not take all the room from the lowest number that is lacking.
-func (h *history) leeway(header *block.Header) int64 {
-	if header.Seq != h.firstHole() {
+func (s *Store) leeway(h *history, header *block.Header) int64 {
+	if header.Seq != s.firstHole(h) {
 		return 0
 	}
-	later := h.bytesAboveHole()
+	later := s.bytesAboveHole(h)
 	return max(later/leewayShare, min(later, footprint(header)))
 }
 

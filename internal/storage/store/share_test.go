@@ -252,3 +252,24 @@ func TestEvictedBlocksStayEvictedAfterARestart(t *testing.T) {
 		wantHeld(t, s, chain[1])
 	}
 }
+
+func TestLaterBlocksLeaveRoomForAConsumerThatStandsBelowTheBase(t *testing.T) {
+	for _, producers := range []int{1, 2} {
+		opts := st.Options()
+		opts.Limit = 1 << 20
+		s, err := store.Open(memfs.New(), opts)
+		st.Must(t, err)
+		s.SetProducers(producers, everyKey)
+		st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 10}))
+		st.Must(t, s.CreateConsumer("app", nil))
+		for seq := uint64(11); err == nil; seq++ {
+			err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
+		}
+		for seq := uint64(1); seq <= 3; seq++ {
+			item := st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000))
+			item.Old = true
+			wantEqual(t, "there being room for the consumer's next block", s.RoomBelowBase(item.Header, 0), true)
+			st.Must(t, s.SaveAll([]store.Item{item}, 0)[0])
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // Control messages pass all other traffic, so what peers can make a node send is limited. Each peer
-// has a small budget of its own. Contacts and private peers that exceed it share one more, and all others
+// has a small budget of its own. Contacts that exceed it share one more, and all others
 // a third, so that strangers cannot use up that of the contacts. Figures are bytes on the wire.
 const (
 	peerRate    = 4 << 10
@@ -41,22 +41,26 @@ func (c *Chain) charge(p *peer.Peer, bytes int) bool {
 	return c.budget(p).Take(c.Env.Now(), float64(bytes), peerRate, peerBurst)
 }
 
-// sharedBudget returns the budget that a peer draws on once its own is spent.
-func (c *Chain) sharedBudget(p *peer.Peer) *env.Bucket {
-	if slices.Contains(c.contacts(), p) || slices.Contains(c.Table.Private(), p) {
-		return &c.budgets.contacts
+// spend takes bytes that a peer makes this node send from its own budget, or else from a shared one. A private peer
+// has no limit: the operator chose it, and all its traffic goes through this node.
+func (c *Chain) spend(p *peer.Peer, bytes int) bool {
+	if slices.Contains(c.Table.Private(), p) || c.charge(p, bytes) {
+		return true
 	}
-	return &c.budgets.strangers
+	shared := &c.budgets.strangers
+	if slices.Contains(c.contacts(), p) {
+		shared = &c.budgets.contacts
+	}
+	up, _ := c.Uplink.Rates()
+	rate := max(up*sharedShare, minShared)
+	if !shared.Take(c.Env.Now(), float64(bytes), rate, rate) {
+		c.Env.Count("drop_chain_answer_budget")
+		return false
+	}
+	return true
 }
 
 // answer sends a control message that a peer has caused, if the budgets allow.
 func (c *Chain) answer(to *peer.Peer, m wire.Message) bool {
-	bytes := uplink.WireSize(m)
-	up, _ := c.Uplink.Rates()
-	shared := max(up*sharedShare, minShared)
-	if !c.charge(to, bytes) && !c.sharedBudget(to).Take(c.Env.Now(), float64(bytes), shared, shared) {
-		c.Env.Count("drop_chain_answer_budget")
-		return false
-	}
-	return c.Uplink.Send(to, wire.Control, m)
+	return c.spend(to, uplink.WireSize(m)) && c.Uplink.Send(to, wire.Control, m)
 }

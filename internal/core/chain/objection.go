@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -116,7 +117,7 @@ func (c *Chain) shunnedBelow(p *publisher, seq uint64) (highest uint64) {
 // contact of anybody's, so this goes one hop.
 func (c *Chain) passObjection(from *peer.Peer, l *log, m *wire.Objection) {
 	for _, a := range slices.Backward(l.asks) {
-		if a.confirm.Relay && a.from != from && slices.Contains(c.contacts(), from) && c.charge(from, requestCost) {
+		if a.confirm.Relay && a.from != from && slices.Contains(c.contacts(), from) && c.spend(from, uplink.WireSize(m)) {
 			c.answer(a.from, m)
 			return
 		}

@@ -137,3 +137,26 @@ func TestTheHeaderOfARejectedReplacementGivesWayToTheConfirmedOne(t *testing.T) 
 		t.Error("the next block does not name the confirmed one")
 	}
 }
+
+func TestAPrimaryAtACheckpointDoesNotBuildOnItsFailedBlockBelowIt(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[2]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	primary.sentry, primary.nat = sentry, true
+	w.walled = func(a, b int) bool { return min(a, b) == primary.index && max(a, b) != sentry.index }
+	w.isolate()
+	for _, n := range append(w.nodes[1:], primary) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.isolate(primary.index)
+	primary.answer(w.body(100), 0)
+	primary.kill()
+	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	w.isolate()
+	primary.restartAt(nil, positionOf(confirmed))
+	w.ready(primary)
+	if next := primary.publish(100); next.Prev != confirmed.Hash {
+		t.Error("the next block does not name the confirmed one")
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -23,6 +24,8 @@ type ask struct {
 	at       env.Time
 	trusted  bool // it is from the producer's own node or a private peer
 	answered bool // it is kept on only to pass back the receipts of others
+	// awaited has the contacts to which it was relayed, and whose receipts have yet to be passed back.
+	awaited []*peer.Peer
 }
 
 func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
@@ -32,20 +35,35 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 		c.Env.Count("drop_confirm_unlisted")
 		return
 	}
-	c.keepAsk(l, ask{from: from, confirm: m, at: c.Env.Now(), trusted: from.Key == l.key || slices.Contains(c.Table.Private(), from)})
+	a := ask{from: from, confirm: m, at: c.Env.Now(), trusted: from.Key == l.key || slices.Contains(c.Table.Private(), from)}
+	if m.Relay {
+		a.awaited = c.relay(from, m)
+	}
+	c.keepAsk(l, a)
 	c.answerAsks(l)
 	c.object(from, l, m.Block)
-	if m.Relay && c.charge(from, requestCost) {
-		onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
-		for _, p := range c.sample(c.contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from }) {
-			c.Uplink.Send(p, wire.Control, onward)
-		}
+}
+
+// relay asks some contacts for receipts on a producer's behalf, and returns them.
+func (c *Chain) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
+	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
+	contacts := c.sample(c.contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
+	if !c.spend(from, len(contacts)*uplink.WireSize(onward)) {
+		return nil
 	}
+	for _, p := range contacts {
+		c.Uplink.Send(p, wire.Control, onward)
+	}
+	return contacts
 }
 
 // keepAsk adds an ask. If there is no room, the peer that has the most loses its oldest.
 func (c *Chain) keepAsk(l *log, a ask) {
-	l.asks = slices.DeleteFunc(l.asks, func(old ask) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block })
+	if i := slices.IndexFunc(l.asks, func(old ask) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block }); i >= 0 {
+		a.awaited = append(a.awaited, l.asks[i].awaited...)
+		a.awaited = a.awaited[:min(len(a.awaited), maxAsks)]
+		l.asks = slices.Delete(l.asks, i, i+1)
+	}
 	l.asks = append(l.asks, a)
 	if a.confirm.Relay {
 		c.relayed = slices.DeleteFunc(c.relayed, func(other *log) bool { return other == l })
@@ -139,6 +157,7 @@ func (c *Chain) preferredTo(h *block.Header) *block.Header {
 }
 
 // passReceipt hands a peer's receipt to the producer that asked this node to relay it, whether or not this node has the block.
+// It does so once for each question, which bounds the work.
 func (c *Chain) passReceipt(from *peer.Peer, m *wire.Receipt) {
 	if m.Replica != from.Key {
 		return
@@ -147,8 +166,9 @@ func (c *Chain) passReceipt(from *peer.Peer, m *wire.Receipt) {
 		return !slices.ContainsFunc(l.asks, func(a ask) bool { return a.confirm.Relay && c.Env.Now()-a.at <= askFor })
 	})
 	for _, l := range c.relayed {
-		for _, a := range l.asks {
-			if a.confirm.Relay && a.confirm.Block == m.Block && c.charge(from, requestCost) {
+		for i := range l.asks {
+			if a := &l.asks[i]; a.confirm.Block == m.Block && slices.Contains(a.awaited, from) {
+				a.awaited = slices.DeleteFunc(a.awaited, func(p *peer.Peer) bool { return p == from })
 				c.answer(a.from, m)
 			}
 		}

@@ -432,3 +432,26 @@ func TestANewSentrysSearchReachesAnotherSentrysValidator(t *testing.T) {
 		t.Error("the stream has a gap for blocks that a validator holds")
 	}
 }
+
+func TestASentryRelaysReceiptsAtItsValidatorsRate(t *testing.T) {
+	w := idleWorld(t, 6, 1)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	for _, n := range append(w.nodes[1:], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	var slowest time.Duration
+	for range 400 {
+		body, began := w.body(100), w.clock.Now()
+		validator.turn(func() {
+			validator.Publish(chain.Request{Body: body}, func(chain.Progress) { slowest = max(slowest, w.clock.Now()-began) })
+		})
+		w.run(50 * time.Millisecond)
+	}
+	w.until(time.Minute, "all are confirmed", func() bool { return validator.Status().Unconfirmed == 0 })
+	if slowest > 2*time.Second { // nothing is pushed here, and the two fetches take about one
+		t.Errorf("a confirmation took %v", slowest)
+	}
+}

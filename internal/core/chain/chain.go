@@ -126,7 +126,7 @@ type Chain struct {
 	recorders      map[ident.Key]*recorders
 	errands        map[*peer.Peer]*errand
 	searches       map[*peer.Peer]map[ident.Key]privateSearch
-	passedSearches []*passedSearch
+	passedSearches passedSearches
 	passedPolls    []passedPoll
 	relayed        []*log // the producers whose Confirms the node has lately passed on
 	reviewer       *env.Timer
@@ -157,6 +157,7 @@ func New(config Config) *Chain {
 	c.id = c.self.ID()
 	c.recorders, c.errands = map[ident.Key]*recorders{}, map[*peer.Peer]*errand{}
 	c.searches = map[*peer.Peer]map[ident.Key]privateSearch{}
+	c.passedSearches = passedSearches{map[*peer.Peer]map[wire.Producer]*passedSearch{}, map[passedName]*passedSearch{}}
 	c.meter = latency.NewMeter(e)
 	c.fetcher = fetch.New(fetch.Config{
 		Env: e, Self: c.id, Suite: c.Suite, Table: c.Table, Crowd: c.Crowd, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
@@ -235,7 +236,7 @@ func (c *Chain) Forget(p *peer.Peer) {
 	delete(c.budgets.peers, p)
 	delete(c.errands, p)
 	delete(c.searches, p)
-	c.passedSearches = slices.DeleteFunc(c.passedSearches, func(s *passedSearch) bool { return s.from == p })
+	c.passedSearches.drop(p, func(*passedSearch) bool { return true })
 	c.passedPolls = slices.DeleteFunc(c.passedPolls, func(passed passedPoll) bool { return passed.from == p })
 	c.meter.Forget(p)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -13,7 +14,7 @@ import (
 
 // A search for blocks (gap.go) asks contacts, and a private peer is nobody's contact. So a sentry carries searches both ways.
 
-// maxPassedSearches bounds the searches that a sentry has passed on. One that drops out is passed again.
+// maxPassedSearches bounds the searches that a sentry has passed on for one peer. Further ones wait for those to end.
 const maxPassedSearches = 256
 
 // privateSearch is a private peer's question about a hole that one of its streams waits at.
@@ -57,13 +58,16 @@ func (c *Chain) searchedFor(from *peer.Peer, m *wire.List) bool {
 
 // passedSearch is a peer's search, which a sentry has passed to nodes that the peer cannot ask.
 type passedSearch struct {
-	from    *peer.Peer
-	theirs  *wire.List
-	nonce   uint32
-	began   env.Time
-	asker   store.Asker
-	asked   []*peer.Peer
-	lacking []*peer.Peer // those that have said no
+	from   *peer.Peer
+	theirs *wire.List
+	nonce  uint32
+	began  env.Time
+	// repeated is when the peer last sent its List, and ended says that it was then answered.
+	repeated env.Time
+	ended    bool
+	asker    store.Asker
+	sent     map[*peer.Peer]int // how many Lists each has been sent
+	lacking  []*peer.Peer       // those that have said no
 	// held is the lowest block that one of them has shown, or zero, and holder is that peer.
 	held   uint64
 	holder *peer.Peer
@@ -80,6 +84,9 @@ func (c *Chain) askedPrivatePeers(from *peer.Peer, l *log, m *wire.List) bool {
 		return true
 	}
 	s := c.passedSearchOf(from, m)
+	if s == nil {
+		return false
+	}
 	if l == nil { // it cannot fetch the blocks, but they are not gone while one of those has them
 		return c.passOn(s, c.Table.Private())
 	}
@@ -95,7 +102,7 @@ func (c *Chain) askedPrivatePeers(from *peer.Peer, l *log, m *wire.List) bool {
 // askedContacts is for a key that a sentry has never listed, and so cannot fetch. It reports whether no contact has the blocks.
 func (c *Chain) askedContacts(from *peer.Peer, m *wire.List) bool {
 	s := c.passedSearchOf(from, m)
-	return c.passOn(s, c.contacts()) && len(s.lacking) > 0 && !c.starting()
+	return s != nil && c.passOn(s, c.contacts()) && len(s.lacking) > 0 && !c.starting()
 }
 
 // passOn asks those of some peers that have not said no. It reports whether none of them offers a block or is still waited for.
@@ -104,43 +111,74 @@ func (c *Chain) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
 	none = !s.offered(now)
 	fromPrivate := slices.Contains(c.Table.Private(), s.from) // then it goes to contacts, which may be sentries too
 	for _, p := range c.sample(peers, len(peers), func(p *peer.Peer) bool { return slices.Contains(s.lacking, p) }) {
-		gone := now-max(s.began, p.Heard) >= goneAfter
-		none = none && (gone || now-s.began > maxUnanswered*tickEvery) && slices.Contains(s.asked, p)
-		if !c.charge(s.from, requestCost) {
-			continue
+		// Time alone says nothing, since the budget may have kept the Lists back.
+		gone := s.sent[p] >= int(goneAfter/tickEvery) && now-max(s.began, p.Heard) >= goneAfter
+		none = none && (gone || s.sent[p] > maxUnanswered)
+		list := &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: fromPrivate, Spans: s.theirs.Spans}
+		if c.spend(s.from, uplink.WireSize(list)) && c.Uplink.Send(p, wire.Control, list) {
+			s.sent[p]++
 		}
-		if !slices.Contains(s.asked, p) {
-			s.asked = append(s.asked, p)
-		}
-		c.Uplink.Send(p, wire.Control, &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: fromPrivate, Spans: s.theirs.Spans})
 	}
+	s.ended = none
 	return none
 }
 
-func (c *Chain) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
-	// A peer has one search for each producer, so it cannot push out the others'.
-	i := slices.IndexFunc(c.passedSearches, func(s *passedSearch) bool { return s.from == from && s.theirs.Producer == m.Producer })
-	if i >= 0 {
-		if s := c.passedSearches[i]; s.theirs.Nonce == m.Nonce && s.theirs.Spans[0] == m.Spans[0] {
-			return s
+// passedSearches is the searches that a sentry has passed on. A peer has one for each producer.
+type passedSearches struct {
+	byPeer  map[*peer.Peer]map[wire.Producer]*passedSearch
+	byNonce map[passedName]*passedSearch
+}
+
+// passedName is what the answers to a passed search say of it.
+type passedName struct {
+	producer wire.Producer
+	nonce    uint32
+}
+
+// drop forgets some of a peer's searches.
+func (all *passedSearches) drop(from *peer.Peer, match func(*passedSearch) bool) {
+	for producer, s := range all.byPeer[from] {
+		if match(s) {
+			delete(all.byPeer[from], producer)
+			delete(all.byNonce, passedName{producer, s.nonce})
 		}
-		c.passedSearches = slices.Delete(c.passedSearches, i, i+1)
+	}
+	if len(all.byPeer[from]) == 0 {
+		delete(all.byPeer, from)
+	}
+}
+
+// passedSearchOf returns the search that a List is part of, which it begins if need be. It returns nil if there is no room.
+func (c *Chain) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
+	all, now := &c.passedSearches, c.Env.Now()
+	old := all.byPeer[from][m.Producer]
+	if old != nil && old.theirs.Nonce == m.Nonce && old.theirs.Spans[0] == m.Spans[0] {
+		old.repeated = now
+		return old
+	}
+	full := len(all.byPeer[from]) >= maxPassedSearches
+	all.drop(from, func(s *passedSearch) bool { return s == old || full && s.ended || now-s.repeated > goneAfter })
+	if len(all.byPeer[from]) >= maxPassedSearches || from.Gone {
+		return nil
 	}
 	s := &passedSearch{
 		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Spans: slices.Clone(m.Spans)},
-		nonce: c.Env.Rand.Uint32()>>11 | 1, began: c.Env.Now(), asker: c.Store.NewAsker(),
+		nonce: c.Env.Rand.Uint32()>>11 | 1, began: now, repeated: now, asker: c.Store.NewAsker(), sent: map[*peer.Peer]int{},
 	}
-	c.passedSearches = env.AppendLatest(c.passedSearches, maxPassedSearches, s)
+	if all.byPeer[from] == nil {
+		all.byPeer[from] = map[wire.Producer]*passedSearch{}
+	}
+	all.byPeer[from][m.Producer] = s
+	all.byNonce[passedName{m.Producer, s.nonce}] = s
 	return s
 }
 
 // notePassedReply takes one datagram of an answer to a passed search.
 func (c *Chain) notePassedReply(from *peer.Peer, m *wire.Headers) {
-	i := slices.IndexFunc(c.passedSearches, func(s *passedSearch) bool { return s.theirs.Producer == m.Producer && s.nonce == m.Nonce })
-	if i < 0 || !slices.Contains(c.passedSearches[i].asked, from) {
+	s := c.passedSearches.byNonce[passedName{m.Producer, m.Nonce}]
+	if s == nil || s.sent[from] == 0 {
 		return
 	}
-	s := c.passedSearches[i]
 	if m.Unsure && !s.offered(c.Env.Now()) {
 		s.held, s.holder = s.theirs.Spans[0].Last, from // until it knows better
 	}

@@ -1,0 +1,65 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// passingWorld has a reader, and a sentry whose validator alone keeps some expired blocks.
+func passingWorld(t *testing.T) (w *world, reader, sentry, validator *node) {
+	w = idleWorld(t, 6, 1)
+	reader, sentry, validator = w.nodes[1], w.nodes[4], w.nodes[5]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return max(a, b) == validator.index && min(a, b) != sentry.index }
+	w.keepOnly(1, 2, 3, 4)
+	return w, reader, sentry, validator
+}
+
+// searchOf returns a search for the first block of a producer that nobody knows.
+func searchOf(producer int) *wire.List {
+	return &wire.List{Producer: wire.Producer(producer), Nonce: 1, Search: true, Spans: []wire.Span{{First: 1, Last: 1}}}
+}
+
+// watchDenials returns the producers for which a node says that it has no block.
+func (n *node) watchDenials() map[wire.Producer]bool {
+	denied := map[wire.Producer]bool{}
+	n.alter = func(m wire.Message) wire.Message {
+		if h, ok := m.(*wire.Headers); ok && h.End && len(h.Entries) == 0 {
+			denied[h.Producer] = true
+		}
+		return m
+	}
+	return denied
+}
+
+func TestASentryEndsMoreSearchesThanItHasRoomFor(t *testing.T) {
+	const searches = 400
+	w, reader, sentry, _ := passingWorld(t)
+	denied := sentry.watchDenials()
+	w.clock.Every(time.Second, func() {
+		for i := 1; i <= searches; i++ {
+			if !denied[wire.Producer(i)] {
+				w.clock.After(time.Duration(i)*time.Millisecond, func() { sentry.receive(reader, searchOf(i)) })
+			}
+		}
+	})
+	w.until(time.Minute, "every search is answered", func() bool { return len(denied) >= searches })
+}
+
+func TestASentryDoesNotAnswerForAValidatorThatItHasHardlyAsked(t *testing.T) {
+	w, reader, sentry, validator := passingWorld(t)
+	denied := sentry.watchDenials()
+	validator.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeHeaders {
+			return nil
+		}
+		return m
+	}
+	w.clock.Every(8*time.Second, func() { sentry.receive(reader, searchOf(1)) })
+	w.run(time.Minute)
+	if denied[1] {
+		t.Error("the sentry says no after a few lost answers")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	retryPause = 100 * time.Millisecond
 )
 
-// UnknownError means that the node went away during a publish, so the block may or may not exist. The
+// UnknownError means that a try's answer was lost and no later try was told the outcome, so the block may or may not exist. The
 // same draft with this RequestID and Retry finds out.
 type UnknownError struct {
 	RequestID string
@@ -52,6 +53,9 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 	deadline := time.Now().Add(wait)
 	id, err := c.tryPublish(ctx, d, wait)
 	if errors.Is(err, ErrNoNode) || !interrupted(err, deadline) {
+		if d.Retry && !errors.Is(err, ErrNoNode) && !coversEarlierTries(err) {
+			return id, inDoubt(d, id, err)
+		}
 		return id, err
 	}
 
@@ -66,19 +70,36 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 		select {
 		case <-time.After(retryPause):
 		case <-retrying.Done():
-			if saved.Seq != 0 {
-				return saved, fmt.Errorf("%w (%w)", larkcast.ErrPending, err)
-			}
-			// The last try's error is only quoted: its kind could say that nothing was published.
-			return saved, &UnknownError{d.RequestID, fmt.Errorf("%s (%w)", err.Error(), retrying.Err())}
+			return saved, fmt.Errorf("%w (%w)", inDoubt(d, saved, err), retrying.Err())
 		}
 		id, err = c.tryPublish(ctx, d, max(0, time.Until(deadline)))
-		// These refusals say nothing about the earlier tries.
-		premature := errors.Is(err, larkcast.ErrNotReady) || errors.Is(err, larkcast.ErrBusy)
-		if !premature && !interrupted(err, deadline) {
+		switch {
+		case errors.Is(err, larkcast.ErrNotReady) || errors.Is(err, larkcast.ErrBusy) || interrupted(err, deadline):
+		case coversEarlierTries(err):
 			return cmp.Or(id, saved), err
+		default:
+			return saved, inDoubt(d, saved, err)
 		}
 	}
+}
+
+// coversEarlierTries reports whether the answer to a retry holds for the whole request. A node refuses some
+// retries, such as those of a key that has been removed, without looking for their blocks.
+func coversEarlierTries(err error) bool {
+	kinds := []error{
+		larkcast.ErrPending, larkcast.ErrRival, larkcast.ErrLost, larkcast.ErrAmbiguous, larkcast.ErrSequence, larkcast.ErrSigner,
+		larkcast.ErrDiskFull, larkcast.ErrUnknownOutcome, larkcast.ErrInvalid, larkcast.ErrTooLarge,
+	}
+	return err == nil || slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// inDoubt returns the error for a request that no try has settled. saved is its block, if a try has named one.
+// The last try's error is only quoted: its kind could say that nothing was published.
+func inDoubt(d larkcast.Draft, saved larkcast.BlockID, last error) error {
+	if saved.Seq != 0 {
+		return fmt.Errorf("%w (%s)", larkcast.ErrPending, last.Error())
+	}
+	return &UnknownError{d.RequestID, errors.New(last.Error())}
 }
 
 // interrupted reports whether a try ended because its connection or its node did.

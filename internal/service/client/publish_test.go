@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -135,5 +136,27 @@ func TestTheClientNamesARival(t *testing.T) {
 func TestAnUnknownOutcomeIsTriedAgain(t *testing.T) {
 	if !interrupted(&httpapi.Problem{Code: "unavailable"}, time.Now()) {
 		t.Error("a stalled disk is taken for a refusal")
+	}
+}
+
+func TestARefusalOfTheKeyDoesNotDenyAnEarlierTry(t *testing.T) {
+	t.Parallel()
+	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+	m.Serve()
+	other := larkcast.Key(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey))
+	remove := func() { must(t, m.SetMembers(larkcast.Members{Producers: []larkcast.Key{other}})) }
+	_, err := brokenOnce(t, m, true, remove).Publish(ctx, []byte("pay"), larkcast.NextSeq, time.Minute)
+	unknown, ok := errors.AsType[*UnknownError](err)
+	if !ok || errors.Is(err, larkcast.ErrNotListed) {
+		t.Fatalf("the retry gives %v", err)
+	}
+	again := larkcast.Draft{Body: []byte("pay"), RequestID: unknown.RequestID, Retry: true}
+	_, err = clientOf(t, m).PublishDraft(ctx, again, time.Minute)
+	if _, ok := errors.AsType[*UnknownError](err); !ok {
+		t.Errorf("a later retry gives %v", err)
+	}
+	_, err = clientOf(t, m).Publish(ctx, []byte("new"), larkcast.NextSeq, time.Minute)
+	if !errors.Is(err, larkcast.ErrNotListed) {
+		t.Errorf("a first try gives %v", err)
 	}
 }

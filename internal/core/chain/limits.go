@@ -209,10 +209,18 @@ func (c *Chain) allowMissed(l *log, age time.Duration) {
 
 // measureAbsence works out how much time the node can have missed of a producer. It must do so before it
 // saves any block in this run, or that block would be charged twice.
+//
+// If the node knows when its own last block was published, it has missed all of that, whatever ages peers give.
 func (c *Chain) measureAbsence(l *log) {
-	if l.mayMiss == nil {
-		started := allowance{c.saver.started, c.saver.started}
-		l.mayMiss = new(started.minus(c.usedByHeld(l)))
+	if l.mayMiss != nil {
+		return
+	}
+	started := allowance{c.saver.started, c.saver.started}
+	l.mayMiss = new(started.minus(c.usedByHeld(l)))
+	for _, h := range c.Store.Versions(l.key, l.through) {
+		if _, known := c.publishedHeld(h); known {
+			l.missed = l.missed.atLeast(*l.mayMiss)
+		}
 	}
 }
 

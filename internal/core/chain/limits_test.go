@@ -8,7 +8,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -256,7 +255,6 @@ func TestBlocksThatMostPeersHoldAreTakenWhateverAgeTheyGive(t *testing.T) {
 }
 
 func TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives(t *testing.T) {
-	knownbug.Expect(t, "it has the backlog")
 	w, late, missed := backlogWorld(t)
 	holder := w.nodes[0]
 	holder.alter = func(m wire.Message) wire.Message {

@@ -22,6 +22,9 @@ const (
 	// idleHoldups more are allowed where nodes lag. A caller that is shut out before it has asked calls again.
 	idleHoldups = 8
 
+	// By testedWithin of a session, a peer that has just started has ended its first check and told the result.
+	testedWithin = 5 * time.Second
+
 	// A peer whose score is under minScore gives way to any other, and is not sought for avoidFor.
 	minScore   = 0.2
 	avoidFor   = 10 * time.Minute
@@ -34,6 +37,7 @@ type contact struct {
 	past       wire.ClaimFlags // what it is told of its last run
 	introduced bool            // its claims have arrived
 	dialed     bool            // this node opened the session
+	expected   bool            // it is at a bootstrap or lost address, or its last run could be dialed there
 	chosen     bool
 	picked     bool   // what plan is about to set chosen to
 	toldKeep   bool   // the last claims sent to it had wire.Keep
@@ -61,6 +65,9 @@ func contactOf(p *peer.Peer) *contact { return p.Session.(*contact) }
 
 // dialable reports whether others should try to open a session with the contact.
 func (c *contact) dialable() bool { return c.Reachable || c.flags.Has(wire.Undecided) }
+
+// diedUntested reports whether a node that was worth calling fell silent before it could say that it still is.
+func (c *contact) diedUntested() bool { return c.expected && c.Heard-c.opened < testedWithin }
 
 // fit reports whether the contact answers and does the work that it accepts.
 func (c *contact) fit(now env.Time) bool {
@@ -104,6 +111,11 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	c.Peer.Session, c.Crowd = c, h.crowd
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)
+	}
+	c.expected = h.isSought(addr)
+	if earlier != nil && earlier.Addr == addr {
+		last := contactOf(&earlier.Peer)
+		c.expected = c.expected || last.dialable() || last.diedUntested()
 	}
 	return &c.Session
 }

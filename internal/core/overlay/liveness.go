@@ -273,7 +273,7 @@ func (o *Overlay) probeTable(due func(*contact) bool) {
 
 func (o *Overlay) evict(c *contact) {
 	o.env.Count("peers_evicted")
-	if c.dialable() {
+	if c.dialable() || c.diedUntested() {
 		o.lose(c.dialAddr())
 	}
 	o.sessions.Close(&c.Session)

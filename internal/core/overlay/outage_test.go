@@ -30,3 +30,37 @@ func TestANodeThatLostItsDiskIsCalledThoughManyOthersCameBackFirst(t *testing.T)
 		}
 	}
 }
+
+// The node's last run was too short to say that it is reachable. It comes back with an empty disk, and knows nobody.
+func TestANodeThatDiedJustAfterARestartIsStillCalled(t *testing.T) {
+	for name, victim := range map[string]int{"the bootstrap node": 0, "another": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newNet(t)
+			n.found(1)
+			for range 4 {
+				n.add(false).start()
+			}
+			n.converge(20 * time.Second)
+			node := n.nodes[victim]
+			node.up = false
+			n.run(time.Minute)
+			n.bootstrap = nil
+			node.start()
+			met := map[*testNode]bool{}
+			n.blocked = func(from, to *testNode) bool { return from == node && met[to] }
+			for range 500 {
+				n.run(10 * time.Millisecond)
+				for _, other := range n.nodes {
+					met[other] = met[other] || other.roster.byAddr[node.addr] != nil
+				}
+			}
+			node.up, n.blocked = false, nil
+			n.run(time.Minute)
+			node.start()
+			n.run(healWithin)
+			if len(node.roster.items) == 0 {
+				t.Error("nobody has called it")
+			}
+		})
+	}
+}

@@ -32,8 +32,10 @@ type addressBook = big.Int
 // survey follows the groups through the run.
 type survey struct {
 	*checker
-	first     *addressBook // of the first nodes
-	books     []*addressBook
+	first *addressBook // of the first nodes
+	books []*addressBook
+	// blank says, by node, that it has had an empty disk and nobody in reach since. It has no address to keep over a restart.
+	blank     []bool
 	recent    []snapshot // those of the last notice
 	addresses []address  // those that are yet to be delivered
 }
@@ -54,6 +56,7 @@ type snapshot struct {
 // that it has shared a group with for notice.
 func (c *checker) traceReach() {
 	s := survey{checker: c, first: bookOf(c.plan.Initial()), addresses: c.deliveredAddresses()}
+	s.blank = make([]bool, len(c.nodes))
 	replaced := map[time.Duration][]plan.Action{}
 	for _, n := range c.nodes {
 		s.books = append(s.books, s.first)
@@ -78,7 +81,9 @@ func (c *checker) traceReach() {
 			if s.books[a.Node] = bookOf(resolved); a.Disk == scenario.Old && !c.nodes[a.Node].spec.Joiner {
 				s.books[a.Node] = s.first
 			}
+			s.blank[a.Node] = a.Disk != scenario.Old
 		}
+		s.restartBlank(from)
 		epoch := span{from, edges[i+1]}
 		groups := s.groups(epoch)
 		if last := len(s.recent) - 1; last >= 0 && slices.Equal(s.recent[last].groups, groups) {
@@ -86,6 +91,21 @@ func (c *checker) traceReach() {
 		}
 		s.recent = append(s.recent, snapshot{epoch.to, groups})
 		s.note(epoch, groups)
+	}
+}
+
+// restartBlank leaves each blank node whose process starts at an edge with the bootstrap nodes whose names resolve then.
+func (s *survey) restartBlank(edge time.Duration) {
+	for i, n := range s.nodes {
+		if !s.blank[i] {
+			continue
+		}
+		for _, life := range n.running {
+			if life.from > -plan.Forever && s.round(life.from) == edge {
+				unresolved := func(seed int) bool { return n.resolvedAt(seed, life.from) > life.from }
+				s.books[i] = bookOf(slices.DeleteFunc(slices.Clone(s.bootstrap), unresolved))
+			}
+		}
 	}
 }
 
@@ -274,6 +294,7 @@ func (s *survey) note(epoch span, groups []int) {
 			continue
 		}
 		now := standing{group: group, alone: sizes[group] == 1, company: sizes[group] > max(1, s.confirmations)}
+		s.blank[i] = s.blank[i] && now.alone
 		if last := len(n.stays) - 1; last >= 0 && n.stays[last].to == epoch.from && n.stays[last].standing == now {
 			n.stays[last].to = epoch.to
 		} else {

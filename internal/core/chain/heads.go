@@ -78,9 +78,10 @@ type row struct {
 	unmet bool
 	// latecomer says that a start met the peer after its wait for answers. It waits for what the peer names only
 	// once it has caught up with the others, or a stream of newcomers could keep it from ending.
-	latecomer  bool
-	recalled   bool // its session has ended, and the peer is being dialed again
-	remembered bool // the peer was in the node's memory when the row was made
+	latecomer      bool
+	claimedAtFirst bool // it is a latecomer whose first answer has named something
+	recalled       bool // its session has ended, and the peer is being dialed again
+	remembered     bool // the peer was in the node's memory when the row was made
 }
 
 // query is one Digest of an exchange.
@@ -116,6 +117,10 @@ func (r *row) vouches() bool { return r.hasSay() && r.ready }
 
 // counts reports whether a row counts towards the quorum of a start.
 func (r *row) counts() bool { return r.complete && !r.unmet }
+
+// departed reports whether the row's session has ended, and its peer has been called in vain for serviceWindow. What it
+// has named cannot come from it, however busy the link is with other blocks. If it returns, it gets a new row.
+func (r *row) departed(now env.Time) bool { return r.recalled && now-r.gaveUp >= serviceWindow }
 
 // patience is the longest that one Digest is waited for.
 func (r *row) patience() time.Duration { return maxRetry + 2*r.peer.Holdup() }
@@ -249,10 +254,14 @@ func (c *Chain) onHeads(from *peer.Peer, m *wire.Heads) {
 // noteFirstAnswer has a start wait for what a peer names. What it said in an earlier session no longer stands.
 func (c *Chain) noteFirstAnswer(first *row) {
 	s := c.readiness.start
-	if s == nil || first.latecomer {
+	if s == nil {
 		return
 	}
+	enrolledLate := first.latecomer
 	s.expectNamed(first, c.Env.Now())
+	if enrolledLate {
+		return
+	}
 	c.table.drop(func(r *row) bool {
 		return r != first && (r.peer.Key == first.peer.Key || r.peer.Gone && r.peer.Addr == first.peer.Addr)
 	})

@@ -51,3 +51,36 @@ func TestAStartSavesWhatALatecomerNames(t *testing.T) {
 		t.Errorf("it was ready with %d of the 2 blocks that a first answer named", n.Store.Count(h.Producer))
 	}
 }
+
+// onlyHeads makes a node name blocks, and serve none.
+func onlyHeads(m wire.Message) wire.Message {
+	if m.Type() != wire.TypeHeads {
+		return nil
+	}
+	return m
+}
+
+// One peer names a block in the last moment of the wait for answers, and another just after it. Neither serves it.
+func TestALatecomersTimeToServeRunsFromItsAnswer(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n, liars := w.nodes[3], w.nodes[4:]
+	w.isolate(4, 5)
+	body := w.body(100)
+	h := w.sign(0, 1, ident.Hash{}, body)
+	n.restart(nil)
+	for _, liar := range liars {
+		liar.alter = onlyHeads
+		liar.push(h, body)
+		delete(n.peers, liar.index)
+	}
+	w.run(4 * time.Second)
+	w.parted = func(a, b int) bool { return max(a, b) >= 4 && min(a, b) != n.index || max(a, b) == 5 }
+	n.meet(liars[0])
+	w.run(3 * time.Second)
+	w.parted = func(a, b int) bool { return max(a, b) >= 4 && min(a, b) != n.index }
+	n.meet(liars[1])
+	if w.clock.RunUntil(5*time.Second, n.Ready) {
+		t.Fatal("the latecomer has not had its 5 s")
+	}
+	w.until(1500*time.Millisecond, "it is ready", n.Ready)
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -256,6 +257,20 @@ func TestBlocksThatMostPeersHoldAreTakenWhateverAgeTheyGive(t *testing.T) {
 
 func TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives(t *testing.T) {
 	w, late, missed := backlogWorld(t)
+	w.meetsALyingMinority(late, missed)
+}
+
+// With no block of its own to go by, it cannot tell this from a greedy key with one accomplice.
+func TestANewNodeTakesABacklogThatAMinorityHoldsWhateverAgeItGives(t *testing.T) {
+	knownbug.Expect(t, "it has the backlog")
+	w, late, missed := backlogWorld(t)
+	late.restart(memfs.New())
+	late.turn(late.ForceReady)
+	w.meetsALyingMinority(late, missed)
+}
+
+// meetsALyingMinority has late catch up from the one node that holds a backlog, and calls all of it new.
+func (w *world) meetsALyingMinority(late *node, missed []*block.Header) {
 	holder := w.nodes[0]
 	holder.alter = func(m wire.Message) wire.Message {
 		if headers, ok := m.(*wire.Headers); ok {

@@ -37,6 +37,14 @@ func (s *service) expect(now env.Time) {
 // excuse begins the window afresh.
 func (s *service) excuse(now env.Time) { s.since, s.bytes = now, 0 }
 
+// join extends the wait to what another has been waiting for.
+func (s *service) join(other *service) {
+	s.before = max(s.before, other.before)
+	if other.since > s.since {
+		s.since, s.bytes = other.since, other.bytes
+	}
+}
+
 // covers reports whether a block's bytes count as service. Those of a new push do not, or the chain's
 // own progress would keep a false claim alive.
 func (c *Chain) covers(s *service, w *want) bool {
@@ -66,7 +74,7 @@ func (s *service) stalled(now env.Time) bool { return now-s.since >= serviceWind
 // services returns those that are being watched.
 func (c *Chain) services() (all []*service) {
 	if s := c.readiness.start; s != nil {
-		return []*service{&s.service}
+		return []*service{&s.service, &s.lateService}
 	}
 	for _, p := range c.publishing.keys {
 		if p.place.hole.seq != 0 {
@@ -110,5 +118,6 @@ func (c *Chain) credit(services []*service, w *want, bytes int) {
 func (c *Chain) creditHeader() {
 	if s := c.readiness.start; s != nil {
 		s.service.add(c.Env.Now(), leastBlock)
+		s.lateService.add(c.Env.Now(), leastBlock)
 	}
 }

@@ -22,22 +22,17 @@ var openSchedules = map[string]check.Kind{
 	"50379f":  check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
+	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
+	"72000301f": check.Slow,
 	// A producer corrupts its own blocks, so nobody gets them. One that it pushes during a start is given 5 s of its own.
 	"99100468": check.Slow,
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
 	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
 	"99300038f": check.Slow,
-	// Every node has lost a file, and heads name blocks that nobody has. One node is in a crash loop, and
-	// claims that come after the wait for answers get 5 s of their own. That ends 84 ms too late.
-	"569h": check.Slow,
-	// A claim that nobody serves stays open while other blocks keep coming, so a node is unready for 18 s.
-	"72000134f": check.Slow,
-	// A node has moved and lost its disk, and reaches no bootstrap node. The checker takes some peer to know its new address.
-	"32006a": check.Slow,
+	// A node has moved and lost its disk, and reaches no bootstrap node. Its one peer had met it too briefly to keep its new address.
 	"32296a": check.Slow,
-	// Not traced: after moves and unresolved names, a block or a start is up to 5 s late.
+	// A node that has never heard a quorum keeps no address over a restart. The checker takes it to, and a peer to learn its own.
 	"33385a": check.Slow,
-	"35339a": check.Slow,
 	// The producer is the only honest relay. Its push and reroutes take beta + 1 block sizes, and one copy on request is a little over 1.
 	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.

@@ -75,15 +75,25 @@ func (c *Chain) Why() Reason {
 		return c.readiness.lapse
 	case len(c.contacts()) == 0 && s.quorumAt == env.Never:
 		return NoPeers
-	case s.answeredAt == env.Never && s.cause != CutOff && c.Env.Now()-s.since > freshFor:
+	case s.answeredAt == env.Never && c.startCause() != CutOff && c.Env.Now()-s.since > freshFor:
 		return NoQuorum
 	case slices.ContainsFunc(c.table.claimed, func(l *log) bool { return l.owes(0, maxSeq) }) && !s.service.stalled(c.Env.Now()):
 		return Behind
-	case s.quorumAt == env.Never && s.cause != CutOff && s.service.stalled(c.Env.Now()):
+	case s.quorumAt == env.Never && c.startCause() != CutOff && s.service.stalled(c.Env.Now()):
 		return NoQuorum // those that have answered do not serve what they name
 	default:
-		return s.cause
+		return c.startCause()
 	}
+}
+
+// startCause returns why the start began. Being cut off is over once a peer other than a private one answers.
+func (c *Chain) startCause() Reason {
+	answers := func(r *row) bool { return r.fresh(c.Env.Now()) && !slices.Contains(c.PrivatePeers, r.peer.Key) }
+	cause := c.readiness.start.cause
+	if cause == CutOff && c.table.count(answers) > 0 {
+		return Starting
+	}
+	return cause
 }
 
 // noteUnready logs that a node which was ready has a cause not to be.

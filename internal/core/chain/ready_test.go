@@ -327,3 +327,15 @@ func TestListsThatDoNotChangeKeepNoNodeUnready(t *testing.T) {
 		t.Errorf("it holds the block: %v, and is ready: %v", n.holds(h), n.Ready())
 	}
 }
+
+func TestAValidatorWhoseSentryAnswersButIsNotReadyDoesNotSayThatNobodyAnswers(t *testing.T) {
+	w, validator, sentry := sentryWorld(t)
+	w.isolate(validator.index, sentry.index)
+	w.run(30 * time.Second)
+	if why := validator.Why(); why != chain.NoQuorum {
+		t.Errorf("it says that %s", why)
+	}
+	if why := sentry.Why(); why != chain.CutOff {
+		t.Errorf("its sentry says that %s", why)
+	}
+}

@@ -22,6 +22,8 @@ The second file holds the changes themselves, so a start puts them back and has 
 
 A journal of fixed length would show a cut in one file, but needs writes in place.
 
+A later lead suspected copies that span the deletion of a consumer and its return. Of 200 copies of a real node that did so 216 times, each started with no note and at a position that the consumer had had. For 19 of them `cp` exited with 1, which in a second run was always for a file that had gone.
+
 ## Cost
 
 The changes take their room twice: 256 KiB more with few producers.

@@ -20,7 +20,7 @@ Publishes get `not_ready`, and the error names the disk. A start with the key al
 
 ## Other options, and wrong guesses
 
-Signing anyway, as the release did, can name a replaced version. So the tester's script, which wants a success, still fails.
+Signing anyway, as the release did, can name a replaced version. So the tester's script, which wants a success, still fails. The release gained little: ten seconds after its one block of 4 bytes, it refused those of the usual size with `disk_full`, since the history had filled the share.
 
 ## Cost
 

@@ -271,7 +271,7 @@ the outage ended, and gives refused votes 5 s. It also times the delivery, where
 
 **The product's part, which is open.** About 24 MB took 12.5 s on a link with no limit. The stream stood still from 96 to 100 s.
 A block from 84.9 s was delivered 12.5 s after the slow link's excuse had ended. The record does not say when it was saved.
-The machine was not the cause: the other nodes delivered that time's blocks within 0.04 s. The cause was not traced.
+The machine was not the cause: the other nodes delivered that time's blocks within 0.04 s. The cause was not traced then: see [the likely one](bugs/recovered-downlink-unmeasured.md).
 
 Nothing was changed, and the act was not run again. Six runs of `-only quiet-healing`, seeds 1 to 6 side by side at the same commit, passed:
 36 of 36 emptied producers picked the right number, after 4.1 to 4.3 s.

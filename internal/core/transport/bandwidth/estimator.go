@@ -87,7 +87,7 @@ func (e *Estimator) Rates() (up, down float64) { return e.up.rate, e.down.rate }
 func (e *Estimator) Sent(bytes int) {
 	e.carried(&e.up, bytes)
 	if e.up.full.add(e.env.Now(), bytes, fullShare*e.up.rate, fullFor) {
-		e.onFull(&e.up)
+		e.onFull(&e.up, trainBurst/2)
 	}
 }
 
@@ -98,7 +98,7 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
 		return // trains overflow queues on purpose
 	}
 	if e.down.full.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) {
-		e.onFull(&e.down)
+		e.onFull(&e.down, trainReserve/2)
 	}
 	skipped := int(min(from.Skipped, maxSkipped)) * bytes
 	// On a node that lags, it is the socket that has overflowed.

@@ -269,3 +269,18 @@ func TestTheTrainsOfAFallLeaveEnoughToFindTheRecovery(t *testing.T) {
 		}
 	})
 }
+
+func TestADownlinkThatOutrunsItsEstimateIsMeasuredThoughItsFallTookTheLongTrains(t *testing.T) {
+	seeds(t, "from 1 Mbit", func(t *testing.T, seed byte) {
+		r := newRig(seed, 0, pipe{mbit: 1, queue: 64_000})
+		r.run(5 * time.Minute)
+		for r.Estimator.down.afford(r.clock.Now(), longTrain) {
+		}
+		r.up.mbit, r.down.mbit = 20, 50
+		r.clock.Every(ms, func() { r.peers[0].link.Send(r.self, wire.CatchUp, shred) })
+		r.run(2 * time.Second)
+		if down := r.mbits()[1]; down < 10 {
+			t.Errorf("seed %d: the downlink is taken for %d Mbit/s", seed, down)
+		}
+	})
+}

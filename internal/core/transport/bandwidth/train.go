@@ -142,9 +142,9 @@ func (s *stretch) add(now env.Time, bytes int, rate float64, least time.Duration
 	return true
 }
 
-// onFull brings the next train forward, unless a fall could then not be measured.
-func (e *Estimator) onFull(d *direction) {
-	if d.spent.Take(e.env.Now(), 0, trainRate, trainBurst/2) {
+// onFull brings the next train forward, unless fewer than keep bytes would be left to measure a fall.
+func (e *Estimator) onFull(d *direction, keep float64) {
+	if d.spent.Take(e.env.Now(), 0, trainRate, trainBurst-keep) {
 		e.measureSoon(d)
 	}
 }

@@ -97,7 +97,7 @@ func (o *outbox) hand(p *parcel) {
 		slack = ackSlack
 	}
 	if o.goodput.short() { // the modem's queue is likely to be full
-		slack += carrierSlack
+		slack += shortSlack
 	}
 	var depth uint8
 	if p.lastHop {

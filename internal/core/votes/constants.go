@@ -134,6 +134,8 @@ const (
 	memberTries = 6
 	// carrierSlack allows for a full modem's queue. A needless second try takes uplink that is short.
 	carrierSlack = 250 * time.Millisecond
+	// shortSlack is added on a short uplink, whose queue takes longer to drain. Later acks find most losses sooner there.
+	shortSlack = 750 * time.Millisecond
 	// overtakenSlack is how much longer than a later handoff's ack one may be held up, before it counts as lost.
 	overtakenSlack = 100 * time.Millisecond
 	// unackedRate is the bytes a second that a voter sends where only one member acks. Recovery can make up for as much.

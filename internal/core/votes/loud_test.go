@@ -139,15 +139,34 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 	}
 }
 
-// The voter counts the votes that it accepted before it could see the fall. About one seed in ten loses over 0.1%.
+// The voter counts the votes that it accepted before it could see the fall. About one seed in 25 loses over 0.1%.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	knownbug.Expect(t, "pairs were never delivered")
-	fallToATwentieth(t, 9002, 9013, 9034, 9053)
+	fallToATwentieth(t, 9010, 9026, 9116, 9158)
 }
 
 // Some runs must stay whole while that bug is open.
 func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
 	fallToATwentieth(t, 9001, 9003, 9004)
+}
+
+// Second tries of votes that still waited in the modem's queue took the link from the others. These seeds then lost 0.6%.
+func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
+	t.Parallel()
+	var lost, pairs int64
+	for _, seed := range []int{9002, 9010, 9013, 9034, 9035, 9044, 9053, 9072, 9083, 9089, 9129, 9152} {
+		p, voter := loudPlan(t, fmt.Sprint("seed=", seed), "drain=15s")
+		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
+		votes := simulate(t, p).Votes
+		if votes.Uncounted > 0 {
+			t.Errorf("seed %d: %d of %d lost pairs are in no counter", seed, votes.Uncounted, votes.Lost)
+		}
+		lost += votes.Lost
+		pairs += votes.Pairs
+	}
+	if lost*500 > pairs {
+		t.Errorf("%d of %d pairs were lost", lost, pairs)
+	}
 }
 
 func fallToATwentieth(t *testing.T, seeds ...int) {
@@ -193,8 +212,8 @@ func muteFastest(p *plan.Plan, _ int) {
 	p.Faults = append(p.Faults, plan.Fault{At: time.Second, Kind: scenario.Mute, Nodes: fastest})
 }
 
-// runLoud simulates a plan, in which every promise must be kept. refuses says whether some casts are to be refused.
-func runLoud(t *testing.T, p *plan.Plan, refuses bool) {
+// simulate runs a plan and judges it.
+func simulate(t *testing.T, p *plan.Plan) *check.Result {
 	result, err := sim.Run(t.Context(), p, sim.Options{Workers: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -203,6 +222,12 @@ func runLoud(t *testing.T, p *plan.Plan, refuses bool) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return verdict
+}
+
+// runLoud simulates a plan, in which every promise must be kept. refuses says whether some casts are to be refused.
+func runLoud(t *testing.T, p *plan.Plan, refuses bool) {
+	verdict := simulate(t, p)
 	for _, v := range verdict.Violations {
 		t.Error(v.Detail)
 	}

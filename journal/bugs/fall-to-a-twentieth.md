@@ -14,7 +14,12 @@ A voter cannot see a fall in less than a round trip. In a traced run it then owe
 
 The allowance and the 100 ms no longer add up: the greater counts. On the same seeds 6 runs lose over 0.1%, the worst 2%, and the lost pairs fell from 5,391 to 2,308.
 
+A later trace showed a second cause. The fallen link was full, but about a quarter of what it carried were second tries of votes that still waited in the modem's queue.
+On a short uplink an ack is now given 750 ms more, not 250. Later acks still find real losses at once. Of 192 seeds, 8 lose over 0.1% where 21 did, the worst 0.9%, and the lost pairs fell from 6,626 to 1,526. All are counted.
+
 ## Test
+
+`TestFallsToATwentiethLoseLittleAndCountIt` is for the second cause. The marked test has four of the seeds that still lose votes, and its earlier four are in that one.
 
 `TestAVoterAtSpeedMayOweARoundTripAndItsMarginAndNoMore`. `TestAFallToATwentiethLosesNothing` is still expected to fail. Its four seeds passed after the change, so it now has seeds that still lose votes. One of the four, 9002, fails again after later changes. `TestMostFallsToATwentiethLoseNothing` keeps the other three.
 
@@ -22,6 +27,10 @@ The allowance and the 100 ms no longer add up: the greater counts. On the same s
 
 Sending no trains during the fall left 4 bad runs of 64, and would keep the estimate from following it. A margin of 70 ms left 6. What remains is about one round trip of votes, so only a cap on the rate of every sound link could remove it.
 
+Also tried, on the 192 seeds: 1,250 ms more left 7 bad runs; 500 ms of slack on every uplink 7, and 750 ms 30. On 64 seeds, of which 7 were bad: a longer wait before a handoff counts as overtaken left 8, a higher gain on a standing queue 10, and fewer searches 8.
+A cap of 100 KB on the votes in flight left 1, but would hold every sound link to about 5 Mbit/s at a round trip of 250 ms. In the traced runs 190 to 305 KB were without an ack before the fall, and the fallen link carries 305 KB in a whole window.
+
 ## Cost
 
+On a short uplink, a lost handoff that no later one overtakes is sent again 500 ms later.
 A burst on a fast link speeds up by at most 64 KB less in each round trip.

@@ -58,7 +58,8 @@ func (c *Chain) declined() []Declined {
 	deferred, rejected := map[ident.Key]*block.Header{}, map[ident.Key]*block.Header{}
 	for _, w := range c.validation.deferred {
 		lowest := deferred[w.log.key]
-		if w.deferred && w.Header.Seq > w.log.through && c.Env.Now()-w.noted > time.Second && (lowest == nil || w.Header.Seq < lowest.Seq) {
+		passed := w.log.base <= w.Header.Seq && w.Header.Seq <= w.log.through
+		if w.deferred && !passed && c.Env.Now()-w.noted > time.Second && (lowest == nil || w.Header.Seq < lowest.Seq) {
 			deferred[w.log.key] = w.Header
 		}
 	}

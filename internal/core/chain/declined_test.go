@@ -1,12 +1,14 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
@@ -40,5 +42,31 @@ func TestAJudgeIsAskedAgainAboutABlockThatOthersHaveBuiltOn(t *testing.T) {
 	w.until(20*time.Second, "it takes the blocks", func() bool { return n.holds(headers...) })
 	if declined := n.Status().Declined; len(declined) > 0 {
 		t.Errorf("the status still names %+v", declined[0].Header)
+	}
+}
+
+func TestABlockThatIsDeferredUntilItExpiresGivesAGap(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := newWorld(t, 5, 1)
+		n := w.nodes[4]
+		if restarts {
+			n.kill()
+		}
+		n.Validate = deferLabel("bad")
+		w.confirm(w.nodes[0].publishBad())
+		if restarts {
+			n.restart(nil)
+			n.Validate = deferLabel("bad")
+		}
+		f := stream.Follow(n.Store, nil)
+		var got []stream.Event
+		w.clock.Every(30*time.Second, func() { w.nodes[0].offer(w.body(100), 0) })
+		w.clock.Every(time.Second, func() { got = append(got, events(f)...) })
+		w.run(time.Minute)
+		if n.Why() == chain.NoQuorum {
+			t.Error("it blames its peers")
+		}
+		w.until(retention+2*time.Minute, "the stream has a gap", func() bool { return slices.ContainsFunc(got, isGap) })
+		w.ready(n)
 	}
 }

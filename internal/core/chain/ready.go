@@ -79,6 +79,8 @@ func (c *Chain) Why() Reason {
 		return NoQuorum
 	case slices.ContainsFunc(c.table.claimed, func(l *log) bool { return l.owes(0, maxSeq) }) && !s.service.stalled(c.Env.Now()):
 		return Behind
+	case slices.ContainsFunc(c.validation.deferred, (*want).owed):
+		return Behind
 	case s.quorumAt == env.Never && c.startCause() != CutOff && s.service.stalled(c.Env.Now()):
 		return NoQuorum // those that have answered do not serve what they name
 	default:

@@ -76,6 +76,11 @@ func (c *Chain) postpone(w *want) {
 	c.validation.timer.Within(reconsiderEvery)
 }
 
+// mayBeHeld reports whether some peer's head covers the block's number.
+func (w *want) mayBeHeld() bool {
+	return slices.ContainsFunc(w.log.claims, func(cl *claim) bool { return cl.Base <= w.Header.Seq && w.Header.Seq <= cl.Top })
+}
+
 func (c *Chain) reconsider() {
 	v := &c.validation
 	v.deferred = slices.DeleteFunc(v.deferred, func(w *want) bool {
@@ -90,7 +95,7 @@ func (c *Chain) reconsider() {
 		case verdict == Reject:
 			c.Env.Count("drop_block_rejected")
 			c.unwant(w)
-		case c.Env.Now()-w.noted > deferFor && !slices.ContainsFunc(w.log.claims, func(cl *claim) bool { return cl.Top >= w.Header.Seq }):
+		case c.Env.Now()-w.noted > deferFor && !w.mayBeHeld():
 			c.Env.Count("drop_block_unclaimed")
 			c.unwant(w)
 		default:

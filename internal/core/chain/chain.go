@@ -127,6 +127,7 @@ type Chain struct {
 	errands        map[*peer.Peer]*errand
 	searches       map[*peer.Peer]map[ident.Key]privateSearch
 	passedSearches passedSearches
+	privateLeft    env.Time // when a private peer whose session has ended was last heard
 	passedPolls    []passedPoll
 	relayed        []*log // the producers whose Confirms the node has lately passed on
 	reviewer       *env.Timer
@@ -236,6 +237,9 @@ func (c *Chain) Forget(p *peer.Peer) {
 	delete(c.budgets.peers, p)
 	delete(c.errands, p)
 	delete(c.searches, p)
+	if slices.Contains(c.PrivatePeers, p.Key) {
+		c.privateLeft = max(c.privateLeft, p.Heard)
+	}
 	c.passedSearches.drop(p, func(*passedSearch) bool { return true })
 	c.passedPolls = slices.DeleteFunc(c.passedPolls, func(passed passedPoll) bool { return passed.from == p })
 	c.meter.Forget(p)

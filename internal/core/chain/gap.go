@@ -156,7 +156,7 @@ func (c *Chain) reviewGap(l *log, s *gapSearch) {
 	}
 	c.addInquiries(l, s)
 	c.inquire(l, s)
-	if !c.nobodySupplies(l, s, lapsed) || c.awaitsDisk(l, first, s.hole.Last) {
+	if !c.nobodySupplies(l, s, lapsed) || c.awaitsDisk(l, first, s.hole.Last) || c.awaitsPrivatePeer() {
 		return
 	}
 	s.decided = cmp.Or(s.decided, c.Env.Now())

@@ -114,5 +114,5 @@ func (c *Chain) nobodyClaims(producers []wire.Producer, since env.Time) bool {
 		}
 	}
 	c.reviewer.Within(reviewEvery)
-	return done && c.quorum(func(r *row) bool { return r.asOf >= since })
+	return done && !c.awaitsPrivatePeer() && c.quorum(func(r *row) bool { return r.asOf >= since })
 }

@@ -80,7 +80,13 @@ func (s *passedSearch) offered(now env.Time) bool {
 // askedPrivatePeers has a sentry fetch from its private peers what another node seeks. It reports whether the List can be
 // answered: each of them has said no or is gone, or the lowest block that they have is here.
 func (c *Chain) askedPrivatePeers(from *peer.Peer, l *log, m *wire.List) bool {
-	if len(c.Table.Private()) == 0 || len(m.Spans) != 1 || l != nil && len(c.Store.Versions(l.key, m.Spans[0].First)) > 0 {
+	if len(m.Spans) != 1 || l != nil && len(c.Store.Versions(l.key, m.Spans[0].First)) > 0 {
+		return true
+	}
+	if c.awaitsPrivatePeer() {
+		return false
+	}
+	if len(c.Table.Private()) == 0 {
 		return true
 	}
 	s := c.passedSearchOf(from, m)
@@ -99,6 +105,15 @@ func (c *Chain) askedPrivatePeers(from *peer.Peer, l *log, m *wire.List) bool {
 	return c.passOn(s, c.Table.Private())
 }
 
+// awaitsPrivatePeer reports whether a private peer has no session, and has not had goneAfter to call since this node
+// started or woke, or since one was last heard. A sentry cannot dial it, and must not say for it that blocks are gone.
+func (c *Chain) awaitsPrivatePeer() bool {
+	absent := func(key ident.Key) bool {
+		return !slices.ContainsFunc(c.Table.Private(), func(p *peer.Peer) bool { return p.Key == key })
+	}
+	return c.Env.Now()-max(c.readiness.awake, c.privateLeft) < goneAfter && slices.ContainsFunc(c.PrivatePeers, absent)
+}
+
 // askedContacts is for a key that a sentry has never listed, and so cannot fetch. It reports whether no contact has the blocks.
 func (c *Chain) askedContacts(from *peer.Peer, m *wire.List) bool {
 	s := c.passedSearchOf(from, m)
@@ -109,12 +124,11 @@ func (c *Chain) askedContacts(from *peer.Peer, m *wire.List) bool {
 func (c *Chain) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
 	now := c.Env.Now()
 	none = !s.offered(now)
-	fromPrivate := slices.Contains(c.Table.Private(), s.from) // then it goes to contacts, which may be sentries too
 	for _, p := range c.sample(peers, len(peers), func(p *peer.Peer) bool { return slices.Contains(s.lacking, p) }) {
 		// Time alone says nothing, since the budget may have kept the Lists back.
 		gone := s.sent[p] >= int(goneAfter/tickEvery) && now-max(s.began, p.Heard) >= goneAfter
 		none = none && (gone || s.sent[p] > maxUnanswered)
-		list := &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: fromPrivate, Spans: s.theirs.Spans}
+		list := &wire.List{Producer: s.theirs.Producer, Nonce: s.nonce, Search: true, Spans: s.theirs.Spans}
 		if c.spend(s.from, uplink.WireSize(list)) && c.Uplink.Send(p, wire.Control, list) {
 			s.sent[p]++
 		}

@@ -63,3 +63,22 @@ func TestASentryDoesNotAnswerForAValidatorThatItHasHardlyAsked(t *testing.T) {
 		t.Error("the sentry says no after a few lost answers")
 	}
 }
+
+func TestASentryThatHasRestartedGivesItsValidatorTheTimeToCall(t *testing.T) {
+	w, reader, sentry, validator := passingWorld(t)
+	walled := w.parted
+	w.parted = func(a, b int) bool { return max(a, b) == validator.index }
+	sentry.restart(nil)
+	w.clock.After(5*time.Second, func() { w.parted = walled })
+	reader.wantStream(30*time.Second, 6)
+}
+
+func TestASentryPassesOnThatItsValidatorsDiskIsAway(t *testing.T) {
+	w, reader, _, validator := passingWorld(t)
+	first := validator.Store.Versions(w.nodes[0].key, 1)[0]
+	w.clock.After(8*time.Second, validator.hideSegments())
+	if _, err := validator.Store.Read(first); err == nil {
+		t.Fatal("the block still reads")
+	}
+	reader.wantStream(time.Minute, 6)
+}

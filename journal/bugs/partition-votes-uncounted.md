@@ -20,7 +20,7 @@ A node keeps a census: each voter's votes in each period. An answer to a poll ha
 
 ## Other options, and wrong guesses
 
-Counts in a fixed number of buckets need no new message, but voters of both sides share the buckets. The first version counted 81 votes twice on a slow node, where they still waited in a queue when their period was compared. A period now waits for those.
+Counts in a fixed number of buckets need no new message, but voters of both sides share the buckets. The first version counted 81 votes twice on a slow node, where they still waited in a queue when their period was compared. A period now waits for those. It also read pages that it had not asked for: `TestACensusThatNobodyAskedForIsNotRead`.
 
 ## Cost
 

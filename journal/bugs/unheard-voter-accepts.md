@@ -20,7 +20,7 @@ A declined handoff puts its key in doubt, and polls ask peers whether they list 
 
 ## Other options, and wrong guesses
 
-Treating a decline as silence would stop all of a node's keys, and only a further lost vote could show that peers had changed their lists. The error is not `not_listed`, because it passes by itself and applications retry on `busy`.
+Treating a decline as silence would stop all of a node's keys, and only a further lost vote could show that peers had changed their lists. The error is not `not_listed`, because it passes by itself and applications retry on `busy`. The first version believed tallies that it had not asked for, so 16 identities could have stopped a voter: `TestPeersThatWereNotAskedCannotStopAVoter`.
 
 ## Cost
 

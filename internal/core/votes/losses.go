@@ -1,7 +1,10 @@
 package votes
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -27,10 +30,18 @@ type losses struct {
 	counted env.Bucket
 	// asked is charged with the rows that peers are asked for.
 	asked env.Bucket
+	// awaited are the latest questions that have had no answer.
+	awaited []question
 	// known is the votes of closed slots that came here or are counted as lost.
 	known past
 	// unsettled is the first slot that was open, or had votes in a queue, at the last expiry.
 	unsettled uint64
+}
+
+// question is a page of its census that a peer was asked for.
+type question struct {
+	to   *peer.Peer
+	want *wire.VoteCensusWant
 }
 
 // slotCounts is how many votes of one slot came here, held or dropped, and the most that a peer has had.
@@ -110,7 +121,7 @@ func (l *losses) ended(period uint64) bool {
 }
 
 // questions returns what to ask a peer about the periods in which its tally shows other votes than this node had.
-func (l *losses) questions(tally *wire.VoteTally) (wants []*wire.VoteCensusWant) {
+func (l *losses) questions(from *peer.Peer, tally *wire.VoteTally) (wants []*wire.VoteCensusWant) {
 	var news []uint64
 	for i, digest := range tally.Digests {
 		period := tally.FirstPeriod + uint64(i)
@@ -125,20 +136,30 @@ func (l *losses) questions(tally *wire.VoteTally) (wants []*wire.VoteCensusWant)
 		if !l.asked.Take(l.env.Now(), float64(rows), censusRate, censusBurst) {
 			break
 		}
-		wants = append(wants, &wire.VoteCensusWant{Period: period})
+		wants = append(wants, l.ask(from, period, 0))
 	}
 	return wants
 }
 
-// read counts the losses that a page of a peer's census shows, and reports whether its period can be compared.
-func (l *losses) read(page *wire.VoteCensus) bool {
-	if !l.ended(page.Period) {
-		return false
+// ask returns a question, whose answer is then awaited.
+func (l *losses) ask(to *peer.Peer, period uint64, first uint32) *wire.VoteCensusWant {
+	want := &wire.VoteCensusWant{Period: period, From: first}
+	l.awaited = env.AppendLatest(l.awaited, censusBurst/questionRows, question{to, want})
+	return want
+}
+
+// read counts the losses that an awaited page of a peer's census shows. It returns the question for the next page, or nil.
+func (l *losses) read(from *peer.Peer, page *wire.VoteCensus) *wire.VoteCensusWant {
+	i := slices.IndexFunc(l.awaited, func(q question) bool { return q.to == from && q.want.Period == page.Period })
+	if i < 0 || !l.ended(page.Period) {
+		return nil
 	}
+	first := l.awaited[i].want.From
+	l.awaited = slices.Delete(l.awaited, i, i+1)
 	census := &l.window.census
 	s := census.sheet(page.Period)
 	for _, theirs := range page.Voters {
-		if !l.roll.lists(theirs.Voter) {
+		if theirs.Voter < first || !l.roll.lists(theirs.Voter) {
 			continue
 		}
 		ours := census.row(s, theirs.Voter)
@@ -151,7 +172,10 @@ func (l *losses) read(page *wire.VoteCensus) bool {
 		s.noteRead(page.Digest)
 	}
 	l.count(lastSlotOf(page.Period), min(s.missed, periodVotes)-s.counted)
-	return !s.erased
+	if s.erased || page.Next <= first {
+		return nil
+	}
+	return l.ask(from, page.Period, page.Next)
 }
 
 // expire counts the losses of the slots in which no vote can be delivered any more. waiting gives the votes

@@ -191,12 +191,24 @@ func TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
 			tag := tagOf(&voter.self)
 			lie.Voters = append(lie.Voters, wire.VoterCount{Voter: tag, Count: math.MaxUint16}, wire.VoterCount{Voter: tag + 1, Count: 1})
 		}
+		n.hear(liar, &wire.VoteTally{FirstPeriod: lie.Period, Periods: []uint32{0}, Digests: []uint32{1}})
 		n.hear(liar, lie)
 		n.hear(liar, lie)
 	}
 	counted := n.counted("drop_vote_never_came") + n.counted("drop_vote_before_start")
 	if counted == 0 || counted > Capacity*int(ran.Seconds()) || n.window.census.rows > len(w.nodes)*15 {
 		t.Errorf("%d votes are counted, in %d rows", counted, n.window.census.rows)
+	}
+}
+
+func TestACensusThatNobodyAskedForIsNotRead(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	n, liar := w.nodes[0], w.nodes[1]
+	w.run(time.Minute)
+	_, end := n.window.periods()
+	n.hear(liar, &wire.VoteCensus{Period: end - 2, Voters: []wire.VoterCount{{Voter: tagOf(&liar.self), Count: 9}}})
+	if n.window.census.rows > 0 {
+		t.Error("it has added a row")
 	}
 }
 

@@ -71,7 +71,7 @@ func (r *refusals) questions() (voters []wire.Listing) {
 	return voters
 }
 
-// told takes a peer's answer. sameTime says that its clock is within a window of the node's.
+// told takes a peer's answer to a poll. sameTime says that its clock is within a window of the node's.
 func (r *refusals) told(from *peer.Peer, voters []wire.Listing, sameTime bool) {
 	for _, listing := range voters {
 		d := r.find(listing.Voter)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // unlist takes a voter off the node's own list.
@@ -50,6 +51,22 @@ func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
 				w.expect(w.nodes, cast, 1)
 			})
 		}
+	}
+}
+
+// The voter's own polls would end the doubt, but are lost, or go to peers of an earlier release.
+func TestPeersThatWereNotAskedCannotStopAVoter(t *testing.T) {
+	w := newWorld(t, 2*enoughRefusers, 0)
+	voter := w.nodes[0]
+	voter.recovery.timer.Stop()
+	voter.do(func() { voter.relay.outbox.refusals.declined([]*wire.Vote{voter.sign("declined", voter.wall())}) })
+	w.run(Window)
+	for _, liar := range w.nodes[1 : 1+enoughRefusers] {
+		voter.hear(liar, &wire.VoteTally{Voters: []wire.Listing{{Voter: tagOf(&voter.self)}}})
+	}
+	err := voter.cast("more")
+	if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -127,7 +127,6 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		if !m.Poll {
 			v.answered(from)
 			delete(v.recovery.unheeding, from)
-			v.relay.outbox.refusals.told(from, m.Voters, v.recovery.sameTime(m))
 		}
 		if m.Poll && v.upstream.private(from) {
 			v.relay.downlinks.portions[from] = portion{m.Part, m.Parts}
@@ -137,14 +136,15 @@ func (v *Votes) Handle(from *peer.Peer, m wire.Message) {
 		}
 		v.intake.losses.told(m)
 		v.recovery.compare(from, m)
-		for _, want := range v.intake.losses.questions(m) {
+		for _, want := range v.intake.losses.questions(from, m) {
 			v.out.send(from, rankControl, want)
 		}
 	case *wire.VoteCensusWant:
 		v.server.answerCensus(from, m)
 	case *wire.VoteCensus:
-		if v.intake.losses.read(m) && m.Next > 0 {
-			v.out.send(from, rankControl, &wire.VoteCensusWant{Period: m.Period, From: m.Next})
+		next := v.intake.losses.read(from, m)
+		if next != nil {
+			v.out.send(from, rankControl, next)
 		}
 	case *wire.VoteWant:
 		v.server.answerWant(from, m)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -307,9 +308,10 @@ func TestAProducerKeepsANumberThatOnlyOneDatagramNamed(t *testing.T) {
 	n.wantLost(1)
 }
 
-func TestAKeyWithNoRoomForItsEarlierBlocksIsToldSo(t *testing.T) {
-	w := newWorld(t, 5, 2)
-	producer := w.nodes[0]
+// listedOverItsShare has a producer that has just been listed, on an empty disk that is too small for its history.
+func listedOverItsShare(t *testing.T) (w *world, producer *node) {
+	w = newWorld(t, 5, 2)
+	producer = w.nodes[0]
 	w.nodes[1].publish(100)
 	w.history(1, 30, 1<<20)
 	listed, small := *w.network, memfs.New()
@@ -319,6 +321,20 @@ func TestAKeyWithNoRoomForItsEarlierBlocksIsToldSo(t *testing.T) {
 	producer.restart(small)
 	w.ready(producer)
 	w.setNetwork([]*node{producer}, func(to *network.Network) { *to = listed })
+	return w, producer
+}
+
+func TestAKeyWithNoRoomForItsEarlierBlocksPublishesOneThatFits(t *testing.T) {
+	knownbug.Expect(t, "no room for them")
+	w, producer := listedOverItsShare(t)
+	w.run(10 * time.Second)
+	if p := producer.answer(w.body(100), 31); p.Err != nil {
+		t.Error(p.Err)
+	}
+}
+
+func TestAKeyWithNoRoomForItsEarlierBlocksIsToldSo(t *testing.T) {
+	w, producer := listedOverItsShare(t)
 	if p := producer.submit(chain.Request{Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
 		t.Errorf("the publish gave %+v", p)
 	}

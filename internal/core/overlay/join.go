@@ -123,9 +123,10 @@ func (o *Overlay) Remember() []netip.AddrPort {
 			addrs = append(addrs, p.addr)
 		}
 	}
-	// One that has just answered is no longer lost and not yet dialable.
+	// One that has just answered is no longer lost and not yet dialable. If it stays so, it is behind NAT.
 	for _, addr := range o.join.remembered {
-		if o.roster.byAddr[addr] != nil && !slices.Contains(addrs, addr) {
+		c := o.roster.byAddr[addr]
+		if c != nil && (c.dialable() || c.mayBeUntested()) && !slices.Contains(addrs, addr) {
 			addrs = append(addrs, addr)
 		}
 	}

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,5 +188,22 @@ func TestTwoLostDialBacksOfTwelveDoNotPutAnOpenNodeBehindNAT(t *testing.T) {
 	node.checkReach()
 	if !node.Proven() {
 		t.Errorf("it has lost its proof: %+v", node.reach)
+	}
+}
+
+// The home once got into the list, while it could not tell that it is behind NAT.
+func TestAPeerThatIsBehindNATIsNotRememberedFromRunToRun(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	for range 8 {
+		n.add(false).start()
+	}
+	n.run(5 * time.Second)
+	seed, home := n.nodes[0], n.add(true).start()
+	n.run(20 * time.Second)
+	seed.start(append(seed.Remember(), home.addr)...)
+	n.run(time.Minute)
+	if seed.roster.byAddr[home.addr] == nil || slices.Contains(seed.Remember(), home.addr) {
+		t.Errorf("the seed remembers %v, and the home has %+v", seed.Remember(), home.Status())
 	}
 }

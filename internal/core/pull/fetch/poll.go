@@ -18,6 +18,7 @@ const PollSize, pollHolders = 8, 3
 
 // poll finds out whether a block has spread.
 type poll struct {
+	size       int // how many contacts are to be asked
 	asked      []*peer.Peer
 	offers     map[*peer.Peer]*wire.Offer
 	answeredBy env.Time
@@ -31,14 +32,14 @@ func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 		return
 	}
 	seek := &wire.Seek{Block: ref, Stripes: bytes.Repeat([]byte{0xff}, len(wire.NewStripes(stripes)))}
-	p, end := &poll{offers: map[*peer.Peer]*wire.Offer{}}, f.Env.Now()+liveFor
+	p, end := &poll{size: PollSize, offers: map[*peer.Peer]*wire.Offer{}}, f.Env.Now()+liveFor
 	f.polls[ref] = p
 	var step func()
 	step = func() {
 		now := f.Env.Now()
 		contacts := f.Table.Within(ident.Subtree{})
 		for _, i := range f.Env.Rand.Perm(len(contacts)) {
-			if to := contacts[i]; len(p.asked) < PollSize && to.Usable(now) && !slices.Contains(p.asked, to) {
+			if to := contacts[i]; len(p.asked) < p.size && to.Usable(now) && !slices.Contains(p.asked, to) {
 				p.asked, p.answeredBy = append(p.asked, to), max(p.answeredBy, now+min(to.Timeout(), time.Second/2))
 				f.Uplink.Send(to, wire.Control, seek)
 			}
@@ -49,6 +50,9 @@ func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 		case p.enough(func(o *wire.Offer) bool { return o.Whole }):
 			delete(f.polls, ref)
 			result(serve.Spread{Whole: true})
+		case len(p.asked) == PollSize && p.size == PollSize && now >= p.answeredBy && p.inconclusive():
+			p.size = 2 * PollSize
+			step()
 		case len(p.asked) >= least && now >= p.answeredBy:
 			delete(f.polls, ref)
 			spread := wire.NewStripes(stripes)
@@ -69,6 +73,17 @@ func (p *poll) offered(by *peer.Peer, m *wire.Offer) {
 	if slices.Contains(p.asked, by) {
 		p.offers[by] = &wire.Offer{Whole: m.Whole, Stripes: slices.Clone(m.Stripes)}
 	}
+}
+
+// inconclusive reports whether some contacts offer a part of the block, but too few to show which stripes have spread.
+// The silent ones may have restarted along with the producer, and say nothing about the rest of the network.
+func (p *poll) inconclusive() bool {
+	for _, o := range p.offers {
+		if o.Whole {
+			return false
+		}
+	}
+	return len(p.offers) > 0 && len(p.offers) < pollHolders
 }
 
 // enough reports whether pollHolders of the offers match.

@@ -190,9 +190,6 @@ func (n *Node) Checkpoint() (Cursor, error) {
 	return Cursor(stream.End(n.store).String()), nil
 }
 
-// head returns the last of a producer's blocks that a stream can reach. Its hash is zero if unknown.
-func (n *Node) head(producer Key) store.Position { return stream.Head(n.store, producer) }
-
 func (c Cursor) parse() (stream.Cursor, error) {
 	if c == NoCursor {
 		return nil, errorOf(ErrInvalid, "that event carried no cursor, as with over %d producers: store a position for each producer, and resume from those", MaxCursorProducers)

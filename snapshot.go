@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/host/driver"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // Status returns a snapshot of the node.
@@ -16,7 +17,7 @@ func (n *Node) Status() (Status, error) {
 	err := n.driver.Do(func() {
 		s = n.snapshot()
 		for _, h := range n.core.Chain.Heads() {
-			head := n.head(h.Producer)
+			head := n.core.Chain.Standing(stream.Head(n.store, h.Producer))
 			s.Heads = append(s.Heads, Head{BlockID: BlockID(head), First: n.store.Base(h.Producer), Known: max(h.Known, head.Seq)})
 		}
 	})

@@ -20,4 +20,4 @@ One function says which version stands: the last replacement, or else the first 
 
 ## Cost
 
-A node whose own block lost to a rival still names its own. Retired at that hash, the other nodes have the note.
+None. It left [rivals](old-primary-heads-name-failed.md).

@@ -178,7 +178,7 @@ func (c *Chain) recognise(h, known *block.Header, same spread.Verdict) spread.Ve
 func (c *Chain) refusal(l *log, h *block.Header, age time.Duration) env.Counter {
 	rivals, _ := l.wantsOf(h.Seq, h.Seq)
 	switch {
-	case !l.permits(h):
+	case !l.permits(h) && (h.Seq > l.lastTaken() || !c.witnessed(l, h)):
 		return "drop_block_retired"
 	case h.Seq < c.lowestNeeded(l):
 		return "drop_block_too_old"

@@ -101,6 +101,7 @@ type publisher struct {
 	abandoned int      // calls of the signer that timed out and have not returned
 	rate      allowance
 	last      *block.Header   // the last block that this run published
+	beaten    *block.Header   // the highest that it made and that has lost to a rival in this run
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
 	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
 	place     place

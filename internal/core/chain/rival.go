@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // maxShown is how many headers of one key are remembered that came from peers. A rival must stay until it
@@ -109,6 +110,9 @@ func (c *Chain) failPending(p *publisher, rival *block.Header, beaten func(own *
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool { return slices.Contains(failed, b) })
 	for _, b := range failed {
 		h := b.header
+		if c.Store.MadeHere(h) && (p.beaten == nil || h.Seq >= p.beaten.Seq) {
+			p.beaten = h
+		}
 		c.Env.Count("publishes_contested")
 		c.Env.Log.Warn("a block of this node is not confirmed, because its key has signed another with that number",
 			"producer", h.Producer, "seq", h.Seq, "hash", h.Hash, "rival", rival.Hash)
@@ -116,4 +120,17 @@ func (c *Chain) failPending(p *publisher, rival *block.Header, beaten func(own *
 			report(Progress{Header: h, Err: &RivalError{Producer: h.Producer, Seq: h.Seq, Hash: h.Hash, Rival: rival.Hash}})
 		}
 	}
+}
+
+// Standing returns a position as it is, unless it is of a block that this node made and that has lost to a rival.
+// It then returns that rival's, if it is held.
+func (c *Chain) Standing(at store.Position) store.Position {
+	p := c.publisher(at.Producer)
+	if p == nil || p.beaten == nil || positionOf(p.beaten) != at {
+		return at
+	}
+	if rival := c.rivalOf(p, p.beaten); rival != nil && c.Store.Has(rival) {
+		return positionOf(rival)
+	}
+	return at
 }

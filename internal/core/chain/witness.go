@@ -98,7 +98,7 @@ func (c *Chain) seekWitnesses(l *log) {
 // attest notes that a peer holds another version of a former or retired producer's block. It may be a replacement, or
 // have been confirmed behind a partition.
 func (c *Chain) attest(l *log, from *peer.Peer, h *block.Header) {
-	if !l.closed() || !l.permits(h) || len(c.Store.Versions(l.key, h.Seq)) == 0 || c.Store.Has(h) {
+	if !l.closed() || h.Seq > l.lastTaken() || len(c.Store.Versions(l.key, h.Seq)) == 0 || c.Store.Has(h) {
 		return
 	}
 	claim := slices.IndexFunc(l.claims, func(cl *claim) bool { return cl.row.peer == from && cl.row.chosen })

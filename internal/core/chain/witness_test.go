@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestBothConfirmedVersionsOfARemovedKeySpread(t *testing.T) {
@@ -116,4 +117,19 @@ func TestAccomplicesDoNotBringInARetiredKeysRivalAfterTheDeadline(t *testing.T) 
 			t.Errorf("node %d holds it: %v", n.index, n.holds(rival))
 		}
 	}
+}
+
+func TestAJoinerGetsTheConfirmedBlockOfAKeyThatIsRetiredAtItsRival(t *testing.T) {
+	w, primary, _, failed, confirmed := failedOver(t, "")
+	w.isolate()
+	w.spread(failed.Header)
+	w.run(2 * time.Second)
+	if head := primary.Standing(stream.Head(primary.Store, primary.key)); head.Hash != crypto.Sum(confirmed.Body) {
+		t.Error("the old primary's head is its failed block")
+	}
+	w.setNetwork(w.nodes, func(to *network.Network) {
+		to.Producers, to.Retired = nil, []network.Retired{{Key: primary.key, Seq: confirmed.Seq, Hash: failed.Header.Hash}}
+	})
+	w.nodes[6].restart(memfs.New())
+	w.spread(failed.Header, w.nodes[5].Store.Find(primary.key, confirmed.Seq, crypto.Sum(confirmed.Body)))
 }

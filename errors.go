@@ -3,6 +3,7 @@ package larkcast
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/votes"
@@ -162,6 +163,9 @@ func translate(err error) error {
 	}
 	if _, ok := errors.AsType[*RivalError](err); ok {
 		return explained{err, ErrRival}
+	}
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && !errors.Is(err, ErrSigner) {
+		return explained{err, ErrDiskFull}
 	}
 	for _, pair := range [][2]error{
 		{chain.ErrNotReady, ErrNotReady},

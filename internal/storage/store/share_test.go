@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -272,4 +273,22 @@ func TestLaterBlocksLeaveRoomForAConsumerThatStandsBelowTheBase(t *testing.T) {
 			st.Must(t, s.SaveAll([]store.Item{item}, 0)[0])
 		}
 	}
+}
+
+// contested is a full disk on which another program takes all room as soon as it is freed.
+type contested struct{ *memfs.FS }
+
+func (d contested) Remove(name string) error {
+	defer func() { d.SetCapacity(d.Used()) }()
+	return d.FS.Remove(name)
+}
+
+func TestAcknowledgingGoesOnWhileAnotherProgramFillsTheDisk(t *testing.T) {
+	knownbug.Expect(t, "no room to save")
+	disk := memfs.New()
+	s, items := crowded(t, disk, 1)
+	st.Must(t, s.Close())
+	disk.SetCapacity(disk.Used())
+	s = st.Open(t, contested{disk})
+	st.Must(t, s.Ack("0", st.Marks(st.Extend(st.After(items[0]), "main", 1)...)))
 }

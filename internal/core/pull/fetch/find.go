@@ -46,9 +46,18 @@ func (f *Fetcher) renewSeeks(t *Target) {
 			f.Env.Count("seeks_deferred")
 			return
 		}
-		c.seekAt = now + serve.SeekFor
+		c.seekAt = now + c.seekLasts(t)
 		f.Uplink.Send(c.peer, wire.Control, &wire.Seek{Block: t.Ref, Stripes: lacks})
 	}
+}
+
+// seekLasts returns how long a Seek is left with the peer. Silence means that it has nothing, or that the Seek or its
+// Offer was lost. Few peers are sought for an old block, so where the path loses much the Seek is renewed early.
+func (s *source) seekLasts(t *Target) time.Duration {
+	if t.kind == old && s.loss > lossyPath {
+		return min(s.peer.Timeout()+widenEvery, serve.SeekFor)
+	}
+	return serve.SeekFor
 }
 
 // lacks returns the stripes of which half or more is neither here nor asked for.

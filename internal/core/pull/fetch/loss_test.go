@@ -53,3 +53,46 @@ func BenchmarkLoss(b *testing.B) {
 		})
 	}
 }
+
+// dropNth returns an alter that loses the nth message of a type.
+func dropNth(kind wire.Type, nth int) func(wire.Message) wire.Message {
+	return func(m wire.Message) wire.Message {
+		if m.Type() != kind {
+			return m
+		}
+		nth--
+		if nth == 0 {
+			return nil
+		}
+		return m
+	}
+}
+
+// Of the requests that were out together, one is refused and the refusal of another is lost.
+func TestAPeerThatLackedABlockIsStillSoughtAfterALostRefusal(t *testing.T) {
+	r, b := newRig(t, 3), newSample(0, 1, 500_000)
+	n, other, mute := r.nodes[0], r.nodes[1], r.nodes[2]
+	mute.alter = func(wire.Message) wire.Message { return nil }
+	other.alter = dropNth(wire.TypeLack, 2)
+	n.want(b, history, mute)
+	r.run(3 * time.Second)
+	other.hold(b, history)
+	n.await(3*time.Second, 1)
+}
+
+func TestALostSeekIsSoonRenewedOnAPathThatLosesMuch(t *testing.T) {
+	r := newRig(t, 3)
+	n, other, mute := r.nodes[0], r.nodes[1], r.nodes[2]
+	mute.alter = func(wire.Message) wire.Message { return nil }
+	r.loss = 0.15
+	n.want(oldBlocks(1, other)[0], history, other)
+	n.await(5*time.Second, 1)
+
+	r.loss = 0
+	n.alter = dropNth(wire.TypeSeek, 1)
+	b := newSample(0, 2, 100_000)
+	n.want(b, history, mute)
+	r.run(200 * time.Millisecond)
+	other.hold(b, history)
+	n.await(1200*time.Millisecond, 2)
+}

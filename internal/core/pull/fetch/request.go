@@ -100,7 +100,7 @@ func (f *Fetcher) credit(s *source, ref block.Ref, at wire.Fragment, shreds int)
 		// An answer that may be the repeat's says nothing of a queue.
 		ambiguous := r.repeats > 1 || r.repeats == 1 && now-r.repeated >= s.base
 		if r.count = max(int(at.Count), 1); !ambiguous && (r.live || now >= f.link.pushedUntil) {
-			s.timed(min(now-r.sent, maxDelay), r.worth)
+			s.timed(min(now-r.sent, maxDelay), r.worth, f.harmless(s))
 		}
 		if r.odds = 1; r.live {
 			f.silence -= f.silence / 16
@@ -265,10 +265,13 @@ func (f *Fetcher) judge(r *request) bool {
 
 func (f *Fetcher) strike(r *request) {
 	c := r.claim
-	switch c.lackedAt = 0; {
-	case !c.whole && c.stripes == nil:
+	if !c.whole && c.stripes == nil {
+		// If it has said that it lacks the block, that stands: it is still sought, and its next Offer counts.
 		c.strikes += strangerStrike
 		return
+	}
+	c.lackedAt = 0
+	switch {
 	case f.Env.Now()-c.served < inTouch && !r.forged:
 		c.strikes += busyStrike // it is sending other blocks
 		return

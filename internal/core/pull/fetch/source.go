@@ -17,6 +17,9 @@ const (
 	// queueTarget is the delay that a window may add, in the peer's queue or in this node's downlink.
 	// It is what a vote or a live block that arrives during catch-up waits.
 	queueTarget = 40 * time.Millisecond
+	// maxHarmless bounds the window that is kept whatever the delay. More is faster from a peer whose downlink
+	// is full, and queues more where a link is slower than was thought.
+	maxHarmless = 384
 	// lossTolerated is the share of an answer that may go missing before loss is taken for congestion.
 	lossTolerated = 0.25
 	// Loss alone does not take all windows together below lossyWindows, or a noisy link would stall.
@@ -136,8 +139,21 @@ func (s *source) load(now env.Time) float64 {
 	return float64(s.flying)/s.window + float64(failures)/2
 }
 
-// timed steers the window by the time that a request for n shreds took to the start of its answer.
-func (s *source) timed(took time.Duration, n int) {
+// harmless returns the window whose answers both links could carry within queueTarget, if all sources had as much.
+func (f *Fetcher) harmless(s *source) float64 {
+	asked := 0
+	for _, other := range f.active {
+		if other == s || other.flying > 0 {
+			asked++
+		}
+	}
+	rate := min(uplinkOf(s.peer), f.capacity()/float64(max(asked, 1)))
+	return min(rate*queueTarget.Seconds()/block.MaxShred, maxHarmless)
+}
+
+// timed steers the window by the time that a request for n shreds took to the start of its answer. A window below
+// harmless is not the cause of a delay, and is not cut for it: the requests may wait in the peer's full downlink.
+func (s *source) timed(took time.Duration, n int, harmless float64) {
 	if s.base == 0 {
 		s.base, s.delay = took, took
 	}
@@ -148,7 +164,7 @@ func (s *source) timed(took time.Duration, n int) {
 	room := max(-1, float64(queueTarget-(took-s.base))/float64(queueTarget))
 	s.growing = s.growing && room > 0
 	step := float64(n) * room / 4
-	if s.growing || room > 0 && s.window < firstWindow {
+	if s.growing || room > 0 && s.window < firstWindow || s.window < harmless && s.loss <= lossTolerated {
 		step = float64(n)
 	}
 	if step < 0 || float64(s.flying) > s.window/2 { // a window that is not used proves nothing

@@ -105,6 +105,11 @@ func (t *Target) LackedBy(p *peer.Peer) bool {
 	return slices.ContainsFunc(t.claims, func(c *claim) bool { return c.peer == p && c.lackedAt != 0 })
 }
 
+// lacking returns the bytes that have yet to come.
+func (t *Target) lacking() int { return int(t.Header.Size) - t.arrived }
+
+func (t *Target) begun() bool { return t.arrived > int(t.Header.Size)/begunShare }
+
 func (t *Target) nearlyWhole() bool { return t.arrived >= int(t.Header.Size-t.Header.Size/restShare) }
 
 func (t *Target) collecting() bool { return t.parts == nil || t.parts.Missing() > 0 }

@@ -64,6 +64,8 @@ const (
 	seekKnee, leastSeeks = 50 * time.Millisecond, 4
 	// seekGap is the least time from a peer's offer to the next Seek.
 	seekGap = 20 * time.Millisecond
+	// lossyPath is the share of a peer's answers from whose loss its Seeks are renewed early. Less sends more Seeks.
+	lossyPath = 0.03
 	// seekRate bounds the seeks a second for all blocks together.
 	seekRate = 1000
 )

@@ -104,6 +104,12 @@ func (f *flight) blockSizes(copies uint8) int {
 // mayReroute bounds what a node loses on handoffs that nobody acks.
 func (f *flight) mayReroute() bool { return f.unacked+f.stripeBytes() <= f.blockSizes(f.header.Beta+1) }
 
+// maySpare has a producer drop spare stripes while what it has sent and queued leaves only a pull's worth of the mean. That is
+// for a network of one neighbourhood, in which a few mute delegates make the producer the only relay.
+func (f *flight) maySpare() bool {
+	return f.Table.Depth() > 0 || f.spent < f.blockSizes(f.header.Beta)+f.blockSizes(3)/4
+}
+
 // mayPushLate is for stripes that come when their receivers have turned to the pull, and for top-ups. By then
 // a relay knows how many others are at work, and goes beyond beta block sizes only if they are
 // at least half of those that the mean needs. Those that serve the pull make up the rest.

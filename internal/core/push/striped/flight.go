@@ -42,6 +42,7 @@ type flight struct {
 	first, active env.Time
 	expiry        *env.Timer
 	over, saved   bool
+	own           bool // this node is the producer
 
 	receiver
 	relay
@@ -117,7 +118,7 @@ func (s *strategy) Resume(h *block.Header, coded *shred.Coded, spread wire.Strip
 	}
 	f := s.start(assembly.Of(h, &shred.Body{Tree: coded.Tree}))
 	f.age = uint8(min(math.Ceil(age.Seconds()), math.MaxUint8))
-	f.saved = true
+	f.saved, f.own = true, true
 	f.stopPush()
 	f.sayDone(s.neighbours()...)
 	f.widen(0)

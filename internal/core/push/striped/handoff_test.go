@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/transport/uplink"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -80,5 +81,46 @@ func TestNoMoreIsDealtOnceTheWholeOfASmallNetworkHasEnough(t *testing.T) {
 		if r.run(3 * time.Second); all != (dealt >= b.Layout().Stripes()) {
 			t.Errorf("with %d holders among 2 peers, %d stripes were dealt", holders, dealt)
 		}
+	}
+}
+
+func TestADelegateIsHandedNoMoreThanItsDownlinkTakes(t *testing.T) {
+	r, b := newRig(2, 0), newSample(0, 1_500_000, 3)
+	slow := r.peers[0]
+	slow.DownKbit = 2_500
+	taken := map[*peer.Peer]int{}
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		if m, ok := m.(*wire.Manifest); ok {
+			taken[to]++
+			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+		}
+	}
+	r.Originate(b.Header, b.coded)
+	r.run(5 * time.Second)
+	inOneSecond := int(downlink(slow)) / (b.Layout().StripeLen * b.Layout().ShredSize)
+	if taken[slow] > inOneSecond || taken[slow]+taken[r.peers[1]] != b.Layout().Stripes() {
+		t.Errorf("the slow delegate got %d stripes and the other %d, of %d", taken[slow], taken[r.peers[1]], b.Layout().Stripes())
+	}
+}
+
+// The only delegate reports half of each stripe lost, and relays nothing. So the producer is the only relay.
+func TestAProducerAmongFewRelaysLeavesRoomInTheMeanForAPull(t *testing.T) {
+	r, b := newRig(3, 0), newSample(0, 1_500_000, 3)
+	r.peers[1].Reachable, r.peers[2].Reachable = false, false
+	sent := 0
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Manifest:
+			sent += uplink.WireSize(m)
+			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0x00ff}) })
+		case *wire.Shred:
+			sent += uplink.WireSize(m)
+		}
+	}
+	r.Originate(b.Header, b.coded)
+	r.run(10 * time.Second)
+	const onePull = 1.1
+	if copies := float64(sent) / float64(b.Size); copies+onePull > float64(b.Beta+2) {
+		t.Errorf("it pushed %.2f block sizes", copies)
 	}
 }

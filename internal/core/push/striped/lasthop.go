@@ -26,6 +26,7 @@ type member struct {
 	*peer.Peer
 	limit     int // stripes below it are pushed
 	burst     int
+	handed    int // bytes, as a delegate
 	done      bool
 	pushedAt  env.Time
 	pushed    bool

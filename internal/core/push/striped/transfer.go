@@ -18,6 +18,8 @@ const (
 	// to it would fill the uplink, which the nodes that it leaves uncovered need for their pulls.
 	lostAfter = time.Second
 	maxQueued = 2 << 20 // bytes of a block that pacing lets stand in a downlink
+	// longestQueue is the most of a delegate's downlink that one sender's handoffs may wait for. Less leaves more to the pull.
+	longestQueue = 500 * time.Millisecond
 )
 
 // transfer is the handoff of one stripe to the delegate of one cell.
@@ -67,7 +69,7 @@ func (t *transfer) Choose(tried []*peer.Peer) *peer.Peer {
 	weight := t.weight()
 	return handoff.Pick(now, handoff.Draw{Among: t.cell.Relays, Tried: tried, Point: point, Lanes: beta, Weight: func(p *peer.Peer) float64 {
 		m := f.members[p]
-		if f.lost(p) || m != nil && m.declined || t.redirects > 0 && (p == t.from || !p.Usable(now) || m != nil && m.producer) {
+		if f.lost(p) || m != nil && (m.declined || f.swamped(m)) || t.redirects > 0 && (p == t.from || !p.Usable(now) || m != nil && m.producer) {
 			return 0
 		}
 		return weight(p)
@@ -104,6 +106,13 @@ func (f *flight) lastHopWeight(up float64) float64 {
 	return up * knee / (up + knee)
 }
 
+// swamped reports whether a delegate has been handed all that its downlink can take from this node. More would be
+// lost in its queue, with whatever else it awaits, and would take this node's uplink from those who pull.
+func (f *flight) swamped(m *member) bool {
+	up, _ := f.Uplink.Rates()
+	return uplink.Duration(m.handed, downlink(m.Peer))-uplink.Duration(m.handed, up) > longestQueue
+}
+
 func (f *flight) lost(p *peer.Peer) bool {
 	return p.Gone || p.Suspect() && f.Env.Now()-p.Heard > lostAfter+2*p.Holdup()
 }
@@ -112,6 +121,7 @@ func (f *flight) lost(p *peer.Peer) bool {
 func (t *transfer) Send(to *peer.Peer, left func(sent bool)) {
 	f, d := t.flight, t.duty
 	t.shreds = d.sent
+	f.member(to).handed += f.stripeBytes()
 	manifest := &wire.Manifest{
 		Depth: t.cell.Subtree.Depth, Redirects: uint8(t.redirects), Shreds: uint16(t.shreds), Age: f.age, Audience: t.audience(), Proof: d.stripe.Proof,
 	}
@@ -174,6 +184,9 @@ func (t *transfer) Abandoned() {
 func (f *flight) pushDown(d *duty, r uplink.Run) bool {
 	r.Rank = int64(f.first + time.Duration(d.index) - time.Minute)
 	r.Spare = f.spare(d)
+	if wanted := r.Wanted; r.Spare && f.own {
+		r.Wanted = func() bool { return f.maySpare() && (wanted == nil || wanted()) }
+	}
 	return f.push(r)
 }
 

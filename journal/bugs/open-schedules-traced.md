@@ -14,3 +14,5 @@ by chance, as other changes shift their timing. **None of them is fixed.**
 | 66000160f | Twenty-one wiped nodes fetch from few holders, of which some corrupt. The honest one runs out of budget, and only it has the last gaps. |
 
 I tried no fix for the starts that wait too long (these, 2028, 99100468 and 569h). In each the node waits for a block that a peer names, and a shorter wait could make it ready without one.
+
+99100468 now passes by timing alone. Its cause stands: a producer corrupts its own blocks, and one that it pushes during a start is given 5 s of its own.

@@ -14,8 +14,6 @@ import (
 // openSchedules are expected to fail, each with one kind of violation and no other. The README lists their
 // causes under "Known issues". A change to the core can move a seed in or out: find the cause before adding one.
 var openSchedules = map[string]check.Kind{
-	// A link that carries half of the chain is pushed an old block as new, after a partition.
-	"77300016f": check.Slow,
 	// Several wiped nodes catch up at once under 9% loss. The one fast holder runs out of budget, and only
 	// a holder of the whole block is asked for the gaps in a stripe.
 	"210200f": check.Slow,
@@ -24,8 +22,6 @@ var openSchedules = map[string]check.Kind{
 	"2028": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f": check.Slow,
-	// A producer corrupts its own blocks, so nobody gets them. One that it pushes during a start is given 5 s of its own.
-	"99100468": check.Slow,
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
 	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
 	"99300038f": check.Slow,
@@ -33,8 +29,6 @@ var openSchedules = map[string]check.Kind{
 	"32296a": check.Slow,
 	// A node that has never heard a quorum keeps no address over a restart. The checker takes it to, and a peer to learn its own.
 	"33385a": check.Slow,
-	// The producer is the only honest relay. Its push and reroutes take beta + 1 block sizes, and one copy on request is a little over 1.
-	"88300039f": check.Flood,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
 }

@@ -12,7 +12,7 @@ My fix of `publish-after-rival-orphans-confirmed.md`. It asks contacts, and the 
 
 ## Fix
 
-A sentry answers its private peer with the result of a poll of its own contacts. The poll has its own two messages now, since a listing could not carry that.
+A sentry answers its private peer with the result of a poll of its own contacts. That takes a flag and a new message.
 
 ## Test
 
@@ -26,4 +26,4 @@ cut off with the primary, or that had restarted since, still named the failed ve
 
 ## Cost
 
-Two new messages. Peers of the last release do not answer them, and are not waited for. A contested block waits up to 3 s for a contact that has just died.
+A sentry of the last release still answers with its own choice. A contested block waits up to 3 s for a contact that has just died.

@@ -225,10 +225,8 @@ func (c *Chain) Handle(from *peer.Peer, m wire.Message) {
 		c.onObjection(from, m)
 	case *wire.Record:
 		c.onRecord(from, m)
-	case *wire.Poll:
-		c.onPoll(from, m)
 	case *wire.Choice:
-		c.onChoice(from, m)
+		c.noteChoice(from, m)
 	}
 }
 

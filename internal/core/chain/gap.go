@@ -102,7 +102,7 @@ func (c *Chain) seekWanted() {
 			l.gap = nil
 			c.refresh(l)
 		}
-		if l.gap == nil && !c.starting() {
+		if l.gap == nil && c.maySearch() {
 			l.gap = &gapSearch{hole: hole}
 		}
 	}
@@ -114,6 +114,13 @@ func (c *Chain) seekWanted() {
 			c.unwantUnneeded(l)
 		}
 	}
+}
+
+// maySearch reports whether the node knows whom to ask. A start that waits for a full disk has called everybody, and
+// room may come only from a consumer that the search lets go on.
+func (c *Chain) maySearch() bool {
+	s := c.readiness.start
+	return s == nil || c.saver.backlog && s.answeredAt != env.Never && c.Env.Now()-s.answeredAt >= answerWait
 }
 
 // unwantUnneeded stops fetching the blocks below a producer's base, for which no stream waits any more.
@@ -129,7 +136,7 @@ func (c *Chain) unwantUnneeded(l *log) {
 // reviewGaps takes each search a step on.
 func (c *Chain) reviewGaps() {
 	for _, l := range c.table.sought {
-		if c.starting() {
+		if !c.maySearch() {
 			l.gap = nil // after a sleep, the answers are old
 		}
 		if l.gap != nil {

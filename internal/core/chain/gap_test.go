@@ -323,3 +323,15 @@ func TestABusyHolderIsWaitedFor(t *testing.T) {
 		reader.wantStream(5*time.Minute, 6)
 	}
 }
+
+func TestAStartThatWaitsForAFullDiskStillGivesAGap(t *testing.T) {
+	w, reader, _ := archiveWorld(t, 5)
+	reader.kill()
+	reader.disk.SetCapacity(reader.disk.Used() + 20_000)
+	w.nodes[0].publish(500_000)
+	reader.restart(nil)
+	reader.wantStream(time.Minute, 0, 1, 4)
+	if reader.Ready() {
+		t.Error("it is ready without the last block")
+	}
+}

@@ -129,6 +129,9 @@ func (c *Chain) onList(from *peer.Peer, m *wire.List) {
 		c.Env.Count("drop_list_malformed")
 		return
 	}
+	if m.Poll && c.answersPoll(from, m) {
+		return
+	}
 	if m.Search && !c.canAnswerSearch(from, m) {
 		c.answer(from, &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}) // the peer repeats its List
 		return
@@ -246,6 +249,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		got.served = got.served || w.owed() && !w.LackedBy(from)
 	}
 	c.saveNext() // a block may have waited for its age
+	c.noteChoice(from, &wire.Choice{Producer: m.Producer, Nonce: m.Nonce, Hash: listedChoice(m.Entries)})
 	c.noteReply(l, from, m)
 	c.onListed(l, c.table.byPeer[from], m, got)
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,13 +18,14 @@ import (
 // a contact that has just died delay the next block for longer.
 const pollWait = 3 * time.Second
 
-// poll asks all contacts which body of a number they stand by. A sentry may have been cut off together with its private
+// poll asks all contacts and private peers which body of a number they stand by. A sentry may have been cut off together with its private
 // peer, so it answers that peer with the result of a poll of its own.
 type poll struct {
 	seq        uint64
 	nonce      uint32
 	began, due env.Time
 	ended      bool
+	from       *peer.Peer // the private peer for which a sentry runs it, or nil
 	// choices has the answers, by peer. The hash is zero if the peer has no version.
 	choices map[ident.Key]ident.Hash
 	// known is how many bodies the key was known to have signed when the poll began. A further one makes a new poll.
@@ -33,12 +35,12 @@ type poll struct {
 // passedPoll is the poll that a sentry runs for a private peer.
 type passedPoll struct {
 	*poll
-	from   *peer.Peer
-	theirs wire.Poll
+	log    *log
+	theirs uint32 // the peer's nonce
 }
 
 func (c *Chain) newPoll(seq uint64) *poll {
-	return &poll{seq: seq, nonce: c.Env.Rand.Uint32(), began: c.Env.Now(), choices: map[ident.Key]ident.Hash{}}
+	return &poll{seq: seq, nonce: c.Env.Rand.Uint32()>>11 | 1, began: c.Env.Now(), choices: map[ident.Key]ident.Hash{}}
 }
 
 // votes returns how many peers stand by a body. The poll may be nil.
@@ -69,7 +71,12 @@ func (poll *poll) leader() (leader ident.Hash) {
 	return leader
 }
 
-// runPoll repeats the question to the contacts that have yet to answer, and reports whether the poll has ended.
+// pollees returns the peers that a poll asks.
+func (c *Chain) pollees(poll *poll) []*peer.Peer {
+	return slices.DeleteFunc(slices.Concat(c.contacts(), c.Table.Private()), func(p *peer.Peer) bool { return p == poll.from })
+}
+
+// runPoll repeats the question to the peers that have yet to answer, and reports whether the poll has ended.
 // Waiting ends it only once somebody has answered.
 func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 	if poll.ended {
@@ -79,16 +86,16 @@ func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 	if c.Table.BehindSentries() {
 		wait += tickEvery // each has a poll of its own to end
 	}
-	awaited := slices.DeleteFunc(slices.Clone(c.contacts()), func(to *peer.Peer) bool {
+	awaited := slices.DeleteFunc(c.pollees(poll), func(to *peer.Peer) bool {
 		_, heard := poll.choices[to.Key]
-		return heard || to.Gone || !to.Abilities.Reads(wire.TypePoll)
+		return heard || to.Gone
 	})
-	inTouch := len(c.contacts()) > 0 || c.Network.Confirmations == 0
+	inTouch := len(c.contacts()) > 0 || c.Ready() && !c.Table.BehindSentries() // it may be the only public node
 	poll.ended = inTouch && len(awaited) == 0 || len(poll.choices) > 0 && now-poll.began >= wait
 	if !poll.ended && now >= poll.due {
 		poll.due = now + listRetry
 		for _, to := range awaited {
-			c.Uplink.Send(to, wire.Control, &wire.Poll{Producer: l.name, Nonce: poll.nonce, Seq: poll.seq})
+			c.Uplink.Send(to, wire.Control, &wire.List{Producer: l.name, Nonce: poll.nonce, Poll: true, Spans: []wire.Span{{First: poll.seq, Last: poll.seq}}})
 		}
 	}
 	return poll.ended
@@ -115,50 +122,72 @@ func (c *Chain) keptAt(l *log) []store.Position {
 	return []store.Position{base, positionOf(latest)}
 }
 
-func (c *Chain) onPoll(from *peer.Peer, m *wire.Poll) {
-	reply := &wire.Choice{Producer: m.Producer, Nonce: m.Nonce}
-	switch l := c.logNamed(m.Producer); {
-	case l == nil:
-	case slices.Contains(c.Table.Private(), from):
-		c.passPoll(from, l, m)
-		return
-	default:
-		reply.Hash = c.choice(l, m.Seq)
-	}
-	c.answer(from, reply)
-}
-
-// passPoll takes a sentry's poll for a private peer a step on, and answers once it has ended. The peer repeats its Poll.
-func (c *Chain) passPoll(from *peer.Peer, l *log, m *wire.Poll) {
-	i := slices.IndexFunc(c.passedPolls, func(p passedPoll) bool { return p.from == from && p.theirs == *m })
-	if i < 0 {
-		c.passedPolls = env.AppendLatest(c.passedPolls, maxTracked, passedPoll{c.newPoll(m.Seq), from, *m})
-		i = len(c.passedPolls) - 1
-	}
-	if poll := c.passedPolls[i].poll; c.runPoll(l, poll) {
-		c.answer(from, &wire.Choice{Producer: m.Producer, Nonce: m.Nonce, Hash: cmp.Or(poll.leader(), c.choice(l, m.Seq))})
-	}
-}
-
-func (c *Chain) onChoice(from *peer.Peer, m *wire.Choice) {
+// answersPoll takes a List that is a poll, and reports whether it has dealt with it. Otherwise the headers are the answer.
+func (c *Chain) answersPoll(from *peer.Peer, m *wire.List) bool {
 	l := c.logNamed(m.Producer)
-	if l == nil || !slices.Contains(c.contacts(), from) {
-		c.Env.Count("drop_choice_not_awaited")
-		return
+	if l == nil || len(m.Spans) != 1 {
+		return false
 	}
-	awaits := func(poll *poll) bool { return poll.nonce == m.Nonce && !poll.ended }
-	if i := slices.IndexFunc(c.passedPolls, func(p passedPoll) bool { return p.theirs.Producer == m.Producer && awaits(p.poll) }); i >= 0 {
-		passed := c.passedPolls[i]
-		passed.choices[from.Key] = m.Hash
-		c.passPoll(passed.from, l, &passed.theirs)
-		return
+	seq := m.Spans[0].First
+	if slices.Contains(c.Table.Private(), from) {
+		i := slices.IndexFunc(c.passedPolls, func(p passedPoll) bool { return p.from == from && p.log == l && p.theirs == m.Nonce })
+		if i < 0 {
+			c.passedPolls = env.AppendLatest(c.passedPolls, maxTracked, passedPoll{c.newPoll(seq), l, m.Nonce})
+			i = len(c.passedPolls) - 1
+			c.passedPolls[i].from = from
+		}
+		c.passPoll(c.passedPolls[i])
+		return true
 	}
-	if p := c.publisher(l.key); p != nil {
-		if i := slices.IndexFunc(p.polls, awaits); i >= 0 {
-			p.polls[i].choices[from.Key] = m.Hash
-			c.reviewer.Within(reviewSoon)
-			return
+	if seq >= l.base {
+		return false
+	}
+	c.answer(from, &wire.Choice{Producer: l.name, Nonce: m.Nonce, Hash: c.choice(l, seq)})
+	return true
+}
+
+// passPoll takes a sentry's poll for a private peer a step on, and answers once it has ended. The peer repeats its List.
+func (c *Chain) passPoll(p passedPoll) {
+	if c.runPoll(p.log, p.poll) {
+		c.answer(p.from, &wire.Choice{Producer: p.log.name, Nonce: p.theirs, Hash: cmp.Or(p.leader(), c.choice(p.log, p.seq))})
+	}
+}
+
+// listedChoice returns the body that a listing of one number stands by. Versions are listed in the order of their saves.
+func listedChoice(entries []wire.Entry) (hash ident.Hash) {
+	youngest := uint64(math.MaxUint64)
+	for i, e := range entries {
+		switch age := uint64(e.AgeMs) + uint64(e.DownMs); {
+		case e.Bare: // it may be of a block that was rejected
+		case e.Header.Replaces && age <= youngest:
+			hash, youngest = e.Header.Hash, age
+		case i == 0:
+			hash = e.Header.Hash
 		}
 	}
-	c.Env.Count("drop_choice_not_awaited")
+	return hash
+}
+
+// noteChoice takes a contact's answer to a poll, if it is one. Of a long listing only the first datagram counts.
+func (c *Chain) noteChoice(from *peer.Peer, m *wire.Choice) {
+	l := c.logNamed(m.Producer)
+	if l == nil || m.Nonce == 0 {
+		return
+	}
+	takes := func(poll *poll) bool {
+		_, heard := poll.choices[from.Key]
+		return poll.nonce == m.Nonce && !poll.ended && !heard && slices.Contains(c.pollees(poll), from)
+	}
+	for _, passed := range c.passedPolls {
+		if passed.log == l && takes(passed.poll) {
+			passed.choices[from.Key] = m.Hash
+			c.passPoll(passed)
+		}
+	}
+	if p := c.publisher(l.key); p != nil {
+		if i := slices.IndexFunc(p.polls, takes); i >= 0 {
+			p.polls[i].choices[from.Key] = m.Hash
+			c.reviewer.Within(reviewSoon)
+		}
+	}
 }

@@ -105,7 +105,7 @@ func TestAKeyDoesNotGuessItsLinkWhileNoPeerAnswersThePoll(t *testing.T) {
 	w.spread(failed.Header)
 	third := w.nodes[2]
 	third.alter = func(m wire.Message) wire.Message {
-		if m.Type() == wire.TypePoll || m.Type() == wire.TypeList {
+		if m.Type() == wire.TypeList {
 			return nil
 		}
 		return m
@@ -158,5 +158,39 @@ func TestAPrimaryAtACheckpointDoesNotBuildOnItsFailedBlockBelowIt(t *testing.T) 
 	w.ready(primary)
 	if next := primary.publish(100); next.Prev != confirmed.Hash {
 		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestAPollCountsPeersThatIgnoreItsFlag(t *testing.T) {
+	w, primary, _, failed, confirmed := failedOver(t, "")
+	w.isolate()
+	w.spread(failed.Header)
+	third := w.nodes[2]
+	for _, p := range third.peers {
+		p.Abilities = wire.Abilities{}
+	}
+	third.alter = func(m wire.Message) wire.Message {
+		if list, ok := m.(*wire.List); ok {
+			return &wire.List{Producer: list.Producer, Nonce: list.Nonce, Spans: list.Spans}
+		}
+		return m
+	}
+	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestASentryThatIsTheOnlyPublicNodeEndsItsPoll(t *testing.T) {
+	w := idleWorld(t, 2, 1)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.sentry, validator.nat = sentry, true
+	sentry.start()
+	validator.start()
+	w.ready(w.nodes...)
+	last := validator.publish(100)
+	validator.restartAt(memfs.New(), positionOf(last))
+	w.ready(validator)
+	if next := validator.publish(100); next.Prev != last.Hash {
+		t.Error("the next block does not name the last")
 	}
 }

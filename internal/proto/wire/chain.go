@@ -126,7 +126,9 @@ type List struct {
 	Forks    bool // also those of the conflicts that Head.Forks sums up
 	// Search says that an empty answer may make a gap. A sentry first looks among its own peers.
 	Search bool
-	Spans  []Span
+	// Poll says that the sender wants to know which version of one number the receiver stands by. The answer may be a Choice.
+	Poll  bool
+	Spans []Span
 }
 
 // Entry is the header of a block that the sender has saved.
@@ -231,7 +233,7 @@ func (*Hint) code(*coder) {}
 func (m *List) code(c *coder) {
 	u64(c, &m.Producer)
 	varint(c, &m.Nonce)
-	c.flags(&m.Forks, &m.Search)
+	c.flags(&m.Forks, &m.Search, &m.Poll)
 	list(c, &m.Spans, func(c *coder, s *Span) {
 		varint(c, &s.First)
 		varint(c, &s.Last)

@@ -11,7 +11,6 @@ const (
 	TypeReceipt
 	TypeRecord
 	TypeObjection
-	TypePoll
 	TypeChoice
 )
 
@@ -20,7 +19,6 @@ func init() {
 	register[Receipt]()
 	register[Record]()
 	register[Objection]()
-	register[Poll]()
 	register[Choice]()
 }
 
@@ -64,22 +62,13 @@ type Objection struct {
 	Holds block.Ref
 }
 
-// Poll asks for a Choice.
-type Poll struct {
-	Producer Producer
-	Nonce    uint32
-	Seq      uint64
-}
-
-// Choice names the body of a number that the sender stands by, or has a zero hash if it has none.
+// Choice answers a poll where headers cannot: for a number that has expired, or with the result of a sentry's own poll.
+// The hash is zero if no version is known.
 type Choice struct {
 	Producer Producer
 	Nonce    uint32
 	Hash     ident.Hash
 }
-
-// Type implements Message.
-func (*Poll) Type() Type { return TypePoll }
 
 // Type implements Message.
 func (*Choice) Type() Type { return TypeChoice }
@@ -121,12 +110,6 @@ func (m *Objection) code(c *coder) {
 	list(c, &m.Blocks, u64)
 	list(c, &m.Rivals, u64)
 	u64(c, &m.Holds)
-}
-
-func (m *Poll) code(c *coder) {
-	u64(c, &m.Producer)
-	u32(c, &m.Nonce)
-	varint(c, &m.Seq)
 }
 
 func (m *Choice) code(c *coder) {

@@ -32,3 +32,4 @@ Taking no such dial-back as proof would bring back [majority-without-proof-deadl
 
 A reachable node that went down before it had proof needs one answer more at its next start. So does one behind a forwarded port or a cloud's one-to-one NAT that no stranger has reached,
 unless it is a bootstrap node or has `advertise`. The same goes for a node that listens on all addresses on a system other than Linux.
+`TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers` shows that cost, and is expected to fail.

@@ -21,8 +21,7 @@ The guess is gone. Entries are one node only if they share an address, a name or
 ## Other options, and wrong guesses
 
 The two lists look the same from inside, so one of the two answers had to go. The promise asks for most of the bootstrap addresses. Pairing entries by port fails where all use the default.
-A majority in each family is no better: two nodes with both families, and one silent node in each, would pass for two of three.
 
 ## Cost
 
-A new network whose list gives each node by two literals starts only when those that answer are over half of the nodes and silent entries together. If one family is dead, it needs `force-ready`. One name for both addresses has no such cost.
+A new network whose list gives each node by two literals needs `force-ready` if one family is dead. One name for both addresses has no such cost.

@@ -111,16 +111,36 @@ func (c *Chain) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
 // mostBootstrap reports whether the rows and the node itself are over half of the bootstrap nodes, if there are any.
 //
 // An entry that is silent, or of an IP family that the node cannot use, may be the second address of a node that
-// has answered. It may also be a node of its own, so it counts as one.
+// has answered. It may also be a node of its own, so it counts as one. But two silent entries are no more than one
+// in each family, so a majority in both families will do too. That is most of the addresses, and such majorities meet.
 func (c *Chain) mostBootstrap(has func(*row) bool) bool {
-	all, answered := 0, 0
-	for _, hosts := range c.bootstrapHosts() {
-		all += hosts.size()
-		for key := range hosts.keys() {
-			answered += one(key == c.self || c.table.count(func(r *row) bool { return r.peer.Key == key && has(r) }) > 0)
+	everybody := c.bootstrapHosts()
+	mostOf := func(include func(bootstrapHosts) bool) bool {
+		all, answered := 0, 0
+		for _, hosts := range everybody {
+			if !include(hosts) {
+				continue
+			}
+			all += hosts.size()
+			for key := range hosts.keys() {
+				answered += one(key == c.self || c.table.count(func(r *row) bool { return r.peer.Key == key && has(r) }) > 0)
+			}
+		}
+		return all == 0 || 2*answered > all
+	}
+	return mostOf(func(bootstrapHosts) bool { return true }) ||
+		mostOf(func(h bootstrapHosts) bool { return h.mayHave(netip.Addr.Is4) }) &&
+			mostOf(func(h bootstrapHosts) bool { return h.mayHave(netip.Addr.Is6) })
+}
+
+// mayHave reports whether one of the addresses is of a family. A name that does not resolve may have any.
+func (h bootstrapHosts) mayHave(inFamily func(netip.Addr) bool) bool {
+	for addr := range h {
+		if inFamily(addr.Addr()) {
+			return true
 		}
 	}
-	return all == 0 || 2*answered > all
+	return len(h) == 0
 }
 
 // noOtherBootstrap reports whether no bootstrap node but this one is configured.

@@ -279,3 +279,32 @@ func TestProofThatComesDuringAStartDoesNotCount(t *testing.T) {
 		t.Error("it and one of two others made a quorum")
 	}
 }
+
+// Nodes 0 and 1 are up, and are known to be at their addresses of both families. The other entries are silent.
+func TestMostBootstrapNodesOfEachFamilyAreAQuorum(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent []string
+		ready  bool
+	}{
+		"one of each family": {[]string{"[::1]:2", "127.0.0.1:2"}, true},
+		"two of one family":  {[]string{"127.0.0.1:2", "127.0.0.1:3"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 4, 1)
+			n, other := w.nodes[0], w.nodes[1]
+			other.second = netip.MustParseAddrPort("127.0.0.1:1")
+			n.bootstrap = chain.BootstrapAt(other.address(), other.second)
+			for _, own := range []netip.AddrPort{n.address(), netip.MustParseAddrPort("127.0.0.1:0")} {
+				n.bootstrap = append(n.bootstrap, chain.BootstrapName{Own: []netip.AddrPort{own}})
+			}
+			for _, addr := range c.silent {
+				n.bootstrap = append(n.bootstrap, chain.BootstrapAt(netip.MustParseAddrPort(addr))...)
+			}
+			other.start()
+			n.start()
+			if ready := w.clock.RunUntil(time.Minute, n.Ready); ready != c.ready {
+				t.Errorf("ready is %v", ready)
+			}
+		})
+	}
+}

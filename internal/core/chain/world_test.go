@@ -72,6 +72,8 @@ type node struct {
 	up      float64 // its uplink, if that is not linkRate
 	// ip is its address, if that is not the loopback one.
 	ip netip.Addr
+	// second is another address at which it answers, if it has one.
+	second netip.AddrPort
 	// moved is how far its port is from its index.
 	moved int
 	// bootstrap, if set, is its bootstrap list in place of the world's seed.
@@ -278,7 +280,7 @@ func (n *node) bootstrapNames() []chain.BootstrapName {
 func (n *node) Bootstrap(each func(netip.AddrPort, *peer.Peer)) {
 	for _, name := range n.bootstrapNames() {
 		for _, addr := range name.Others {
-			if other := n.world.at(addr); addr != other.address() {
+			if other := n.world.at(addr); addr != other.address() && addr != other.second {
 				each(addr, nil)
 			} else if other != n {
 				each(addr, n.peers[other.index])

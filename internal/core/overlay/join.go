@@ -141,7 +141,10 @@ func (o *Overlay) alone() bool {
 // Stranded reports whether fresh bootstrap addresses could help: the node is alone, or lacks one of its sentries.
 func (o *Overlay) Stranded() bool {
 	if o.behindSentries {
-		return len(o.table.items) < max(1, len(o.join.seeds)) || slices.ContainsFunc(o.table.items, (*peer.Peer).Suspect)
+		return len(o.table.items) == 0 || slices.ContainsFunc(o.join.seeds, func(s *seed) bool {
+			c := o.contactAt(s)
+			return c == nil || !c.chosen || c.Suspect()
+		})
 	}
 	return o.alone()
 }
@@ -161,7 +164,7 @@ func (o *Overlay) seekPeers() {
 		}
 		// A router that forwards a port may not let the node dial itself through it.
 		s.self = s.self || s.addr == o.endpoint.configured
-		if c := o.roster.byAddr[s.addr]; free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && (alone || now >= s.next) {
+		if c := o.contactAt(s); free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && (alone || now >= s.next) {
 			free--
 			o.dialSeed(s)
 		}
@@ -171,6 +174,22 @@ func (o *Overlay) seekPeers() {
 	}
 	o.dialLost(lostPerTick)
 	o.dialReferral()
+}
+
+// contactAt returns the contact at a bootstrap address, or nil. A node that is listed by two addresses has its one
+// session at either. Dialing the other would end that session.
+func (o *Overlay) contactAt(s *seed) *contact {
+	if c := o.roster.byAddr[s.addr]; c != nil || s.key == nil {
+		return c
+	}
+	if c := o.roster.get(s.key.ID().Top()); c != nil && o.isBootstrap(c.Addr) {
+		return c
+	}
+	return nil
+}
+
+func (o *Overlay) isBootstrap(addr netip.AddrPort) bool {
+	return slices.ContainsFunc(o.join.seeds, func(s *seed) bool { return s.addr == addr })
 }
 
 func (o *Overlay) dialSeed(s *seed) {

@@ -43,8 +43,7 @@ func (o *Overlay) lose(addr netip.AddrPort) {
 
 // isSought reports whether an address is a bootstrap or a lost one.
 func (o *Overlay) isSought(addr netip.AddrPort) bool {
-	return slices.ContainsFunc(o.join.seeds, func(s *seed) bool { return s.addr == addr }) ||
-		slices.ContainsFunc(o.join.lost, func(p *lostPeer) bool { return p.addr == addr })
+	return o.isBootstrap(addr) || slices.ContainsFunc(o.join.lost, func(p *lostPeer) bool { return p.addr == addr })
 }
 
 // dialLost sends one Hello each to up to count lost addresses, those that have been due for longest.

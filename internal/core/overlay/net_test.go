@@ -45,6 +45,7 @@ type testNode struct {
 	private    ed25519.PrivateKey
 	id         ident.ID
 	addr       netip.AddrPort
+	six        netip.AddrPort // its IPv6 address, if it has one besides
 	nat        bool
 	hard       bool                              // its NAT shows each peer another port
 	anyPort    bool                              // its NAT filters by address alone, so it lets in every port of a host that was sent to
@@ -215,6 +216,9 @@ func (n *testNet) carry(from *testNode, d wire.Datagram) {
 }
 
 func (node *testNode) sourceFor(to netip.AddrPort) netip.AddrPort {
+	if node.six.IsValid() && to.Addr().Is6() {
+		return node.six
+	}
 	if node.hard && !node.outside[to].IsValid() {
 		node.outside[to] = netip.AddrPortFrom(node.addr.Addr(), uint16(20_000+len(node.outside)))
 		node.net.byAddr[node.outside[to]] = node

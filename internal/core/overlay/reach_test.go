@@ -207,3 +207,17 @@ func TestAPeerThatIsBehindNATIsNotRememberedFromRunToRun(t *testing.T) {
 		t.Errorf("the seed remembers %v, and the home has %+v", seed.Remember(), home.Status())
 	}
 }
+
+// It gets the same datagrams as a home whose NAT filters by address. See journal/bugs/address-filter-nat-counts-itself.md.
+func TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers(t *testing.T) {
+	knownbug.Expect(t, "one answer too many")
+	n := newNet(t)
+	n.found(1)
+	node := n.add(false)
+	node.configure = func(c *Config) { c.Listen = netip.MustParseAddrPort("192.168.1.2:7000") }
+	node.start()
+	n.run(time.Minute)
+	if !node.Proven() {
+		t.Errorf("it has no proof, and needs one answer too many: %+v", node.Status())
+	}
+}

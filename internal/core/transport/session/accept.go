@@ -136,6 +136,9 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 		l.env.Count("drop_handshake_invalid")
 		return
 	}
+	if l.crossed(h.handshake.Remote(), from, false) != nil {
+		return
+	}
 	k := &keys{cipher: h.handshake.Cipher(), addr: from, local: h.local, remote: h.caller.index}
 	l.establish(h.handshake.Remote(), abilities, k, l.roundTrip(h.began, h.sent), false)
 }

@@ -175,6 +175,10 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 		l.endDial(d, nil, err)
 		return
 	}
+	if s := l.crossed(d.handshake.Remote(), from, true); s != nil {
+		l.endDial(d, s, nil)
+		return
+	}
 	k.cipher = d.handshake.Cipher()
 	l.sendPacket(from, finish)
 	s := l.establish(d.handshake.Remote(), abilities, k, l.roundTrip(d.began, d.sent), true)

@@ -75,6 +75,8 @@ type keys struct {
 	source        netip.Addr // this host's address as the peer knows it
 	local, remote uint32
 	counter       uint32
+	made          env.Time
+	dialed        bool // this node began the handshake
 }
 
 // Config is what a Layer is made of.
@@ -338,6 +340,7 @@ func (l *Layer) establish(who Remote, abilities wire.Abilities, k *keys, rtt tim
 	}
 	l.discard(s.previous)
 	k.session, k.source, l.keys[k.local] = s, l.sourceFor(k.addr), k
+	k.made, k.dialed = l.env.Now(), dialed
 	s.current, s.previous, s.Addr = k, s.current, k.addr
 	if !known || !dialed { // a peer that answers each Hello may still refuse each Finish
 		s.Heard = l.env.Now()

@@ -68,6 +68,7 @@ type history struct {
 	asked     uint64    // the number from which wanted has moved up by itself
 	inWanted  bool      // it is in Store.wanted
 	gone      []finding // oldest first
+	givenUp   []Range   // the latest that were found gone in this run, for which no room is kept
 	goneStale bool      // gone has been through a Prune
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -151,8 +152,11 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 		}
 		return fmt.Errorf("%w: producer %s holds %d of the %d bytes that there is room for%s",
 			ErrShare, header.Producer, h.bytes, s.capacity(), s.remedy())
-	case size > free || s.shutsOutHole(h, header, pending):
+	case size > free:
 		return fmt.Errorf("%w: blocks take %d of the %d bytes that there is room for%s", ErrFull, s.stats.Bytes+pending, s.capacity(), s.remedy())
+	case s.shutsOutHole(h, header, pending):
+		return fmt.Errorf("%w: blocks take %d of the %d bytes that there is room for, and the rest is kept for earlier blocks that a consumer needs%s",
+			ErrFull, s.stats.Bytes+pending, s.capacity(), s.remedy())
 	}
 	return nil
 }
@@ -182,12 +186,20 @@ func (s *Store) shutsOutHole(h *history, header *block.Header, pending int64) bo
 }
 
 // firstHole returns the lowest number of which no version is held, above the base or above a consumer that stands lower.
+// It passes over the blocks that nobody had.
 func (s *Store) firstHole(h *history) uint64 {
 	after := h.beginsAfter().Seq
 	for _, marks := range s.consumers {
 		after = min(after, marks[h.beforeBase.Producer].Seq)
 	}
-	return h.firstLacking(after + 1)
+	for {
+		hole := h.firstLacking(after + 1)
+		i := slices.IndexFunc(h.givenUp, func(r Range) bool { return r.First <= hole && hole <= r.Last })
+		if i < 0 {
+			return hole
+		}
+		after = h.givenUp[i].Last
+	}
 }
 
 func (s *Store) bytesAboveHole(h *history) (bytes int64) {

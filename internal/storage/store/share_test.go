@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -291,4 +292,31 @@ func TestAcknowledgingGoesOnWhileAnotherProgramFillsTheDisk(t *testing.T) {
 	disk.SetCapacity(disk.Used())
 	s = st.Open(t, contested{disk})
 	st.Must(t, s.Ack("0", st.Marks(st.Extend(st.After(items[0]), "main", 1)...)))
+}
+
+func TestNoRoomIsKeptForBlocksThatAreGone(t *testing.T) {
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 10}))
+	st.Must(t, s.CreateConsumer("app", nil))
+	seq := uint64(11)
+	fill := func() error {
+		for ; ; seq++ {
+			if err := save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000))); err != nil {
+				return err
+			}
+		}
+	}
+	if err := fill(); !strings.Contains(err.Error(), "kept for earlier blocks that a consumer needs") {
+		t.Errorf("the error does not tell why room is left: %v", err)
+	}
+	for _, gone := range []store.Range{{First: 6, Last: 10}, {First: 1, Last: 5}} {
+		s.SetGone(store.Hole{Producer: st.Alice, Range: gone})
+		st.Must(t, errors.Join(s.Prune(0), s.Prune(0)))
+	}
+	if err := fill(); s.Stats().Bytes < opts.Limit*9/10 {
+		t.Error(err)
+	}
 }

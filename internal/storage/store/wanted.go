@@ -177,6 +177,9 @@ func (s *Store) SetGone(hole Hole) {
 		h.gone = slices.DeleteFunc(h.gone, func(f finding) bool { return f.First == hole.First })
 		h.gone = env.AppendLatest(h.gone, maxFindings, finding{hole.Range, hole.LastAsker})
 		h.goneStale = false
+		if !slices.Contains(h.givenUp, hole.Range) {
+			h.givenUp = env.AppendLatest(h.givenUp, maxFindings, hole.Range)
+		}
 		h.wanted = 0 // the followers that this does not answer wake up and ask again
 		s.touch(h)
 	})

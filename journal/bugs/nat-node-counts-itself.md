@@ -37,3 +37,5 @@ A false proof is still possible if the NAT also filters by address alone, or kee
 ## Cost
 
 A first join takes up to 0.3 s longer. Among peers of an older release only, a new node has no proof until a stranger comes after its first 45 s.
+The same goes behind a firewall that passes only the nodes' own source ports, unless the node has `advertise`, as a tester (a model) showed: two of three nodes stayed unready.
+It sees just what the node of 32503a saw, so the right answer was taken. `TestANodeWhoseFirewallPassesOnlyItsPeersOwnPortsHasProof` is expected to fail.

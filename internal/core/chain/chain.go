@@ -55,6 +55,8 @@ type Overlay interface {
 	Disproved() bool
 	// Origin returns the address that a peer has proven to be at, which a proxy may hide from its session.
 	Origin(*peer.Peer) netip.AddrPort
+	// FoundAt returns the key of the node that has answered at an address of the peers file, or zero.
+	FoundAt(netip.AddrPort) ident.Key
 	// IsOwn reports whether an address is known to be the node's.
 	IsOwn(netip.AddrPort) bool
 	// EachPeer calls each for every peer that has a session, in the table or not.

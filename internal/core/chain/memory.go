@@ -43,11 +43,12 @@ type memory struct {
 func hasKey(known store.Peer) bool { return known.Key != ident.Key{} }
 
 // isPeer reports whether a peer is the node of an entry. Addresses change hands, so a key decides if there is one.
-func isPeer(known store.Peer, p *peer.Peer) bool {
+// Otherwise it is any node that has answered there, since a machine may call from another of its addresses.
+func (c *Chain) isPeer(known store.Peer, p *peer.Peer) bool {
 	if hasKey(known) {
 		return known.Key == p.Key
 	}
-	return known.Addr == p.Addr
+	return known.Addr == p.Addr || c.Table.FoundAt(known.Addr) == p.Key
 }
 
 // isSelf reports whether an entry is this node's own. The peers file may hold its address.

@@ -89,8 +89,9 @@ func (c *Chain) inPublicNetwork() bool {
 // node is among those that others remember, so it counts itself: any two such majorities then meet.
 func (c *Chain) mostRemembered(has func(*row) bool) bool {
 	var peers []*peer.Peer
+	fromFile := !hasKey(c.memory.others[0]) // who is at those addresses may turn out after a row is made
 	for _, r := range c.table.rows {
-		if r.remembered && has(r) {
+		if (r.remembered || fromFile) && has(r) {
 			peers = append(peers, r.peer)
 		}
 	}
@@ -102,7 +103,7 @@ func (c *Chain) mostRemembered(has func(*row) bool) bool {
 			continue
 		}
 		all++
-		if i := slices.IndexFunc(peers, func(p *peer.Peer) bool { return isPeer(known, p) }); i >= 0 {
+		if i := slices.IndexFunc(peers, func(p *peer.Peer) bool { return c.isPeer(known, p) }); i >= 0 {
 			answered[peers[i].Key] = true
 		}
 	}

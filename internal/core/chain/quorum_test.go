@@ -308,3 +308,14 @@ func TestMostBootstrapNodesOfEachFamilyAreAQuorum(t *testing.T) {
 		})
 	}
 }
+
+// Node 0 has lost its store. Its peers file has node 1 at an address other than that of their session.
+func TestAPeerCountsAtAnyAddressOfThePeersFileAtWhichItAnswers(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	n, other := w.nodes[0], w.nodes[1]
+	w.nodes[2].kill()
+	other.second = netip.MustParseAddrPort("127.0.0.1:1")
+	n.remembered = []netip.AddrPort{other.second, w.nodes[2].address(), chain.SelfAddr}
+	n.restart(memfs.New())
+	w.ready(n)
+}

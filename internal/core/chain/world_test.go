@@ -308,6 +308,13 @@ func (n *node) Proven() bool { return n.Reachable() }
 
 func (n *node) Disproved() bool { return false }
 
+func (n *node) FoundAt(addr netip.AddrPort) ident.Key {
+	if other := n.world.at(addr); addr == other.second && n.peers[other.index] != nil {
+		return other.key
+	}
+	return ident.Key{}
+}
+
 func (n *node) IsOwn(addr netip.AddrPort) bool { return addr == n.address() }
 
 func (n *node) EachPeer(each func(*peer.Peer)) {

@@ -143,6 +143,7 @@ func (h host) Renewed(s *session.Session, dialed bool) {
 		delete(h.roster.byAddr, c.indexedAt)
 	}
 	h.roster.byAddr[c.Addr], c.indexedAt = c, c.Addr
+	h.noteFound(c.Addr, c.Key)
 	if dialed {
 		h.ping(c)
 	} else {

@@ -55,3 +55,16 @@ func TestAValidatorKeepsItsSessionWithASentryThatIsListedByBothFamilies(t *testi
 		t.Errorf("its first contact is %v, and stranded is %v", first, validator.Stranded())
 	}
 }
+
+func TestANodeIsFoundAtARememberedAddressThoughItsSessionIsAtAnother(t *testing.T) {
+	n := newNet(t)
+	for range 10 {
+		a, b := n.addDualStack(), n.addDualStack()
+		a.start(b.addr).CallRoll(nil)
+		b.start(a.six).CallRoll(nil)
+		n.run(3 * time.Second)
+		if a.FoundAt(b.addr) != ident.KeyOf(b.private) || b.FoundAt(a.six) != ident.KeyOf(a.private) {
+			t.Fatalf("they have found %v and %v", a.join.foundAt, b.join.foundAt)
+		}
+	}
+}

@@ -37,6 +37,8 @@ type joining struct {
 	lost []*lostPeer
 	// remembered is the addresses of the last run.
 	remembered []netip.AddrPort
+	// foundAt is the node that has last shaken hands at each of those. Its session may be at another of its addresses.
+	foundAt map[netip.AddrPort]ident.Key
 	// own is the addresses at which the node has reached itself.
 	own []netip.AddrPort
 	// referrals is addresses that peers named and that did not answer, in the order of their next try.

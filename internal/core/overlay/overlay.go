@@ -86,7 +86,7 @@ func New(c Config) *Overlay {
 		endpoint: endpoint{listen: wire.Canonical(c.Listen)},
 		roster:   roster{byAddr: map[netip.AddrPort]*contact{}, avoided: map[uint64]env.Time{}},
 		finder:   finder{queries: map[uint32]*query{}, dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{}},
-		join:     joining{started: e.Now()},
+		join:     joining{started: e.Now(), foundAt: map[netip.AddrPort]ident.Key{}},
 		reach:    reachability{state: ReachUnknown, restarted: len(c.Remembered) > 0},
 	}
 	o.crowd = peer.NewCrowd(e, func() []*peer.Peer { return o.Within(o.self.Subtree(o.Depth())) })
@@ -104,6 +104,7 @@ func New(c Config) *Overlay {
 	for _, addr := range c.Remembered {
 		o.lose(wire.Canonical(addr))
 		o.join.remembered = append(o.join.remembered, wire.Canonical(addr))
+		o.join.foundAt[wire.Canonical(addr)] = ident.Key{}
 	}
 	e.After(0, func() {
 		o.reviseRates()

@@ -221,3 +221,19 @@ func TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers(t *testing.T) 
 		t.Errorf("it has no proof, and needs one answer too many: %+v", node.Status())
 	}
 }
+
+// Its one stranger comes in its first 45 s, and so might have been let in by a mapping of an earlier run.
+func TestANodeWhoseFirewallPassesOnlyItsPeersOwnPortsHasProof(t *testing.T) {
+	knownbug.Expect(t, "one answer too many")
+	n := newNet(t)
+	n.asides = false
+	n.found(1)
+	for range 3 {
+		n.add(false).start()
+		n.run(3 * time.Second)
+	}
+	n.run(time.Minute)
+	if node := n.nodes[1]; !node.Proven() {
+		t.Errorf("it has no proof, and needs one answer too many: %+v", node.Status())
+	}
+}

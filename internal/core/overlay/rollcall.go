@@ -166,6 +166,15 @@ func (o *Overlay) IsOwn(addr netip.AddrPort) bool {
 	return addr == e.listen || addr == e.configured || addr == e.advertised || slices.Contains(o.join.own, addr)
 }
 
+// FoundAt returns the key of the node that has answered at an address of Config.Remembered, or zero.
+func (o *Overlay) FoundAt(addr netip.AddrPort) ident.Key { return o.join.foundAt[addr] }
+
+func (o *Overlay) noteFound(addr netip.AddrPort, key ident.Key) {
+	if _, remembered := o.join.foundAt[addr]; remembered {
+		o.join.foundAt[addr] = key
+	}
+}
+
 func (o *Overlay) enrol(a absentee) {
 	r := &o.roll
 	switch {
@@ -232,6 +241,8 @@ func (o *Overlay) onRollDialed(a *absentee, s *session.Session, err error) {
 	a.reached = !errors.Is(err, session.ErrSilent) && !errors.Is(err, session.ErrRefused) && (err != nil || a.mayBe(s.ID))
 	if errors.Is(err, session.ErrSelf) {
 		o.noteOwn(a.addr)
+	} else if err == nil {
+		o.noteFound(a.addr, s.Key)
 	}
 	// Lost and bootstrap addresses are not dialed while they have a session, so what follows that is done here.
 	if err == nil && !a.named && (!o.join.located || o.lookAround()) {

@@ -26,6 +26,9 @@ type upstream struct {
 	silence silence
 	// taken is the private peers' votes that no contact has answered after, oldest first.
 	taken []takenVotes
+	// older is how many of those have left taken uncounted. Contacts that come back count them by this node's past,
+	// which does not outlive its run.
+	older int
 }
 
 type takenVotes struct {
@@ -44,8 +47,17 @@ func (u *upstream) refuses(p *peer.Peer) bool {
 // whole reports whether the node and its private peers are the whole network.
 func (u *upstream) whole() bool { return len(u.table.Within(ident.Subtree{})) == 0 && u.ready() }
 
-// owed returns how many of the private peers' votes are in slots that no contact's tally has shown in full.
-func (u *upstream) owed() (votes int) {
+// owed returns how many of the private peers' votes may have reached no contact.
+func (u *upstream) owed() int {
+	unanswered := u.older
+	for _, t := range u.taken {
+		unanswered += t.count
+	}
+	return max(unanswered, u.untallied())
+}
+
+// untallied returns how many of the private peers' votes are in slots that no contact's tally has shown in full.
+func (u *upstream) untallied() (votes int) {
 	for index, count := range u.bySlot {
 		s := u.window.slot(index)
 		if index >= u.window.oldest() && (s == nil || len(s.holders) == 0) {
@@ -77,6 +89,7 @@ func (u *upstream) answered(from *peer.Peer) {
 		return
 	}
 	u.silence.answered()
+	u.older = 0
 	u.countExpired()
 	left := u.env.Now() - from.SmoothedRTT() - u.load.tick()
 	u.taken = slices.DeleteFunc(u.taken, func(t takenVotes) bool { return t.at <= left })
@@ -91,7 +104,10 @@ func (u *upstream) polling() {
 		return
 	}
 	// The chain may yet find that the node is cut off, or a contact come back that has missed the votes.
-	u.taken = slices.DeleteFunc(u.taken, func(t takenVotes) bool { return u.env.Now()-t.at > verdictTime })
+	for len(u.taken) > 0 && u.env.Now()-u.taken[0].at > verdictTime {
+		u.older += u.taken[0].count
+		u.taken = u.taken[1:]
+	}
 }
 
 func (u *upstream) countExpired() {

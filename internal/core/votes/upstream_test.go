@@ -56,6 +56,25 @@ func TestASentryCountsTheVotesThatItTookBeforeItsChainFoundItCutOff(t *testing.T
 	}
 }
 
+func TestASentryThatTookItselfForTheWholeNetworkCountsItsVotesAfterARestart(t *testing.T) {
+	for _, span := range []time.Duration{8 * time.Second, 2 * verdictTime} {
+		w := newWorld(t, 6, 0)
+		validator, sentry := w.nodes[0], w.nodes[1]
+		validator.hideBehind(w.nodes[1:2])
+		w.run(2 * time.Second)
+		sentry.cutUpstream(validator)
+		sentry.contacts, sentry.unready = nil, false
+		lost := w.vote(w.nodes[:1], 20, span)
+		w.run(time.Second)
+		left, heard := sentry.Stop()
+		sentry.start()
+		counted := sentry.counted("drop_vote_not_spread")
+		if left != len(lost) || heard || counted != len(lost) {
+			t.Errorf("of %d lost votes, the stop names %d (heard: %v) and the next run counts %d", len(lost), left, heard, counted)
+		}
+	}
+}
+
 func TestTheLastSentryOfANetworkGoesOnServingItsValidators(t *testing.T) {
 	w := newWorld(t, 4, 0)
 	validators, sentry := w.nodes[:2], w.nodes[2]

@@ -50,6 +50,6 @@ func RemoveOwed(dir string) error {
 }
 
 func owedLine(votes int) string {
-	digits := fmt.Sprintf("%010d", votes)
+	digits := fmt.Sprintf("%019d", votes)
 	return digits + " " + checksum([]byte(digits)) + "\n"
 }

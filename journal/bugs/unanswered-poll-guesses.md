@@ -12,7 +12,7 @@ The end of the wait was taken for an answer.
 
 ## Fix
 
-Waiting ends a poll only once a peer has answered. Until then publishes get `not_ready`.
+Waiting ends a poll only once [most peers](poll-counts-the-failed-side.md) have answered. Until then publishes get `not_ready`.
 
 ## Test
 

@@ -42,6 +42,9 @@ type want struct {
 	downtime time.Duration // what Born leaves out, by the word of the peer that gave it
 	doubt    *ageDoubt     // set while Born is the word of one peer, and long ago
 	pushed   bool
+	// after is another version of its number that a peer listed first, or nil. See waitsItsTurn.
+	after *want
+	ended bool // it is among the wants no more
 	// news says that the header was the highest of its producer's when a ready node first saw it.
 	news bool
 	body []byte // set from its arrival until it is saved
@@ -57,8 +60,17 @@ type want struct {
 // owed reports whether peers are believed to serve the block.
 func (w *want) owed() bool { return w.body != nil || w.Offered() && !w.unserved }
 
-// savable reports whether the age is settled that the block is to be saved with.
-func (w *want) savable() bool { return w.doubt == nil || w.noted-w.Born <= minorAge }
+// savable reports whether the age is settled that the block is to be saved with, and its turn has come.
+func (w *want) savable() bool {
+	return (w.doubt == nil || w.noted-w.Born <= minorAge) && !w.waitsItsTurn()
+}
+
+// waitsItsTurn reports whether a version that was listed before this one is still being served. A node stands by the
+// version that it saved first, so that must be its peers' choice, and not the one that is quicker to fetch.
+func (w *want) waitsItsTurn() bool {
+	first := w.after
+	return first != nil && !first.ended && !first.deferred && first.owed()
+}
 
 // published returns when the block was, as far as peers' clocks tell.
 func (w *want) published() env.Time { return w.Born - w.downtime }
@@ -300,6 +312,7 @@ func (c *Chain) want(l *log, h *block.Header, ref block.Ref, age time.Duration) 
 func (c *Chain) unwant(w *want) {
 	c.fetcher.Remove(&w.Target)
 	delete(c.wants, w.Ref)
+	w.ended, w.after = true, nil
 	w.log.saved, w.charged = w.log.saved.minus(w.charged), allowance{}
 	w.log.wants = slices.DeleteFunc(w.log.wants, func(other *want) bool { return other == w })
 }

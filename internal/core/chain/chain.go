@@ -252,6 +252,7 @@ func (c *Chain) tick() {
 	c.seekWanted()
 	c.review()
 	c.poll()
+	c.saveNext() // a block may have waited for a version that nobody serves
 	c.keepHouse()
 }
 

@@ -40,10 +40,10 @@ func (l *log) noteRejectedRival(h *block.Header) {
 // ahead moves a producer's headers whose numbers are held to its rejectedRivals, and returns the rest.
 func (r rejections) ahead(l *log) []*block.Header {
 	headers := slices.DeleteFunc(r[l.key], func(h *block.Header) bool {
-		if h.Seq <= l.through {
+		if l.passed(h.Seq) {
 			l.noteRejectedRival(h)
 		}
-		return h.Seq <= l.through
+		return l.passed(h.Seq)
 	})
 	if len(headers) == 0 {
 		delete(r, l.key)
@@ -58,8 +58,7 @@ func (c *Chain) declined() []Declined {
 	deferred, rejected := map[ident.Key]*block.Header{}, map[ident.Key]*block.Header{}
 	for _, w := range c.validation.deferred {
 		lowest := deferred[w.log.key]
-		passed := w.log.base <= w.Header.Seq && w.Header.Seq <= w.log.through
-		if w.deferred && !passed && c.Env.Now()-w.noted > time.Second && (lowest == nil || w.Header.Seq < lowest.Seq) {
+		if w.deferred && !w.log.passed(w.Header.Seq) && c.Env.Now()-w.noted > time.Second && (lowest == nil || w.Header.Seq < lowest.Seq) {
 			deferred[w.log.key] = w.Header
 		}
 	}

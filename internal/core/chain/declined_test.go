@@ -70,3 +70,16 @@ func TestABlockThatIsDeferredUntilItExpiresGivesAGap(t *testing.T) {
 		w.ready(n)
 	}
 }
+
+func TestAJudgeIsAskedAgainAboutABlockBelowTheBase(t *testing.T) {
+	w, reader, _ := archiveWorld(t, 5, 1, 2, 3, 4)
+	verdict := chain.Reject
+	reader.Validate = func(*block.Header) chain.Verdict { return verdict }
+	w.clock.After(15*time.Second, func() {
+		if declined := reader.Status().Declined; len(declined) != 1 || declined[0].Header.Seq != 1 {
+			t.Errorf("the status names %+v", declined)
+		}
+		verdict = chain.Accept
+	})
+	reader.wantStream(time.Minute, 6)
+}

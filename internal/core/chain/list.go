@@ -244,6 +244,9 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			// Its age was cut down for retention. Whoever catches up from this node still needs the rest.
 			w.downtime = w.Born - (now - age) + downtime
 		}
+		if versions, _ := l.wantsOf(h.Seq, h.Seq); first && versions[0] != w && !h.Replaces {
+			w.after = versions[0]
+		}
 		c.noteAge(w, from, first)
 		c.offer(w, from)
 		got.served = got.served || w.owed() && !w.LackedBy(from)

@@ -72,7 +72,7 @@ type log struct {
 	unserved       []*unserved     // oldest first
 	rejected       []block.Ref     // by the application; oldest first
 	rejectedRivals []*block.Header // those of them whose numbers are held; latest first
-	judgedAt       env.Time        // when it last rejected the next block
+	judged         [2]env.Time     // when it last rejected the next block, and the one that a stream needs below the base
 	undelivered    int             // failures to deliver since a block last arrived
 	refused        uint64          // the highest number that was refused for a limit
 	old            uint64          // the highest number that was overdue when it was listed

@@ -179,9 +179,12 @@ func (c *Chain) holeWaitsHere(l *log) bool {
 		c.limited(l) != "" && slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.Through > l.through })
 }
 
-// waiveHoles makes lost blocks of those that the node's keys lack and do not get.
+// waiveHoles makes lost blocks of those that the node's keys lack and do not get, and ends their polls.
 func (c *Chain) waiveHoles() {
 	for _, p := range c.publishing.keys {
+		for _, poll := range p.polls {
+			poll.ended = true
+		}
 		if h := &p.place.hole; h.inQuestion() {
 			h.waived = true
 			c.reviewer.Within(0)

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -14,9 +13,12 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// pollWait is how long a poll that has an answer waits for the others. Longer misses fewer on a lossy link, and makes
+// pollWait is how long a poll that most have answered waits for the others. Longer misses fewer on a lossy link, and makes
 // a contact that has just died delay the next block for longer.
 const pollWait = 3 * time.Second
+
+// firsthandWeight is how many answers at second hand one other is worth.
+const firsthandWeight = 4
 
 // poll asks all contacts and private peers which body of a number they stand by. A sentry may have been cut off together with its private
 // peer, so it answers that peer with the result of a poll of its own.
@@ -27,7 +29,7 @@ type poll struct {
 	ended      bool
 	from       *peer.Peer // the private peer for which a sentry runs it, or nil
 	// choices has the answers, by peer. The hash is zero if the peer has no version.
-	choices map[ident.Key]ident.Hash
+	choices map[ident.Key]*wire.Choice
 	// known is how many bodies the key was known to have signed when the poll began. A further one makes a new poll.
 	known int
 }
@@ -40,35 +42,66 @@ type passedPoll struct {
 }
 
 func (c *Chain) newPoll(seq uint64) *poll {
-	return &poll{seq: seq, nonce: c.Env.Rand.Uint32()>>11 | 1, began: c.Env.Now(), choices: map[ident.Key]ident.Hash{}}
+	return &poll{seq: seq, nonce: c.Env.Rand.Uint32()>>11 | 1, began: c.Env.Now(), choices: map[ident.Key]*wire.Choice{}}
 }
 
-// votes returns how many peers stand by a body. The poll may be nil.
-func (poll *poll) votes(hash ident.Hash) (n int) {
+// weightOf returns how much an answer counts. Nodes that join later must not outvote those that gave receipts,
+// and one liar must not outvote all who joined later.
+func weightOf(choice *wire.Choice) int {
+	if choice.Secondhand {
+		return 1
+	}
+	return firsthandWeight
+}
+
+// weigh returns the weight of the answers whose hashes match. The poll may be nil.
+func (poll *poll) weigh(match func(ident.Hash) bool) (weight int) {
 	if poll == nil {
 		return 0
 	}
 	for _, choice := range poll.choices {
-		n += one(choice == hash)
+		weight += one(match(choice.Hash)) * weightOf(choice)
 	}
-	return n
+	return weight
 }
 
-// leader returns the body that most peers stand by, or zero if none has one. The poll may be nil.
-func (poll *poll) leader() (leader ident.Hash) {
+// votes returns the weight of the peers that stand by a body.
+func (poll *poll) votes(hash ident.Hash) int {
+	return poll.weigh(func(other ident.Hash) bool { return other == hash })
+}
+
+// leader returns the body that most peers stand by, and the weight of the next best. The body is zero if no peer
+// has one, or two are level. The poll may be nil.
+func (poll *poll) leader() (leader ident.Hash, second int) {
 	if poll == nil {
-		return leader
+		return leader, 0
 	}
 	votes := map[ident.Hash]int{}
 	for _, choice := range poll.choices {
-		votes[choice] += one(choice != ident.Hash{})
+		votes[choice.Hash] += one(choice.Hash != ident.Hash{}) * weightOf(choice)
 	}
-	for hash, n := range votes {
-		if cmp.Or(cmp.Compare(n, votes[leader]), bytes.Compare(hash[:], leader[:])) > 0 {
-			leader = hash
+	most := 0
+	for hash, weight := range votes {
+		second = max(second, min(most, weight))
+		if weight > most {
+			leader, most = hash, weight
 		}
 	}
-	return leader
+	if most == second {
+		return ident.Hash{}, second
+	}
+	return leader, second
+}
+
+// decided reports whether a poll can end without the answers of some silent peers. They may be the other side of a partition.
+func (c *Chain) decided(poll *poll, silent int) bool {
+	waited := c.Env.Now() - poll.began
+	if c.Table.BehindSentries() {
+		return len(poll.choices) > 0 && waited >= pollWait+tickEvery // each answers with a poll that it has decided
+	}
+	leader, second := poll.leader()
+	safe := second == 0 || leader != ident.Hash{} && poll.votes(leader)-second > silent*firsthandWeight
+	return waited >= pollWait && len(poll.choices) > silent && (safe || waited >= goneAfter)
 }
 
 // pollees returns the peers that a poll asks.
@@ -77,21 +110,17 @@ func (c *Chain) pollees(poll *poll) []*peer.Peer {
 }
 
 // runPoll repeats the question to the peers that have yet to answer, and reports whether the poll has ended.
-// Waiting ends it only once somebody has answered.
 func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 	if poll.ended {
 		return true
 	}
-	now, wait := c.Env.Now(), pollWait
-	if c.Table.BehindSentries() {
-		wait += tickEvery // each has a poll of its own to end
-	}
+	now := c.Env.Now()
 	awaited := slices.DeleteFunc(c.pollees(poll), func(to *peer.Peer) bool {
 		_, heard := poll.choices[to.Key]
 		return heard || to.Gone
 	})
 	inTouch := len(c.contacts()) > 0 || c.Ready() && !c.Table.BehindSentries() // it may be the only public node
-	poll.ended = inTouch && len(awaited) == 0 || len(poll.choices) > 0 && now-poll.began >= wait
+	poll.ended = inTouch && len(awaited) == 0 || c.decided(poll, len(awaited))
 	if !poll.ended && now >= poll.due {
 		poll.due = now + listRetry
 		for _, to := range awaited {
@@ -139,18 +168,24 @@ func (c *Chain) answersPoll(from *peer.Peer, m *wire.List) bool {
 		c.passPoll(c.passedPolls[i])
 		return true
 	}
-	if seq >= l.base {
+	secondhand := c.Store.Replacement(l.key, seq) == nil && c.Store.Secondhand(l.key, seq, lateAfter)
+	if seq >= l.base && !secondhand {
 		return false
 	}
-	c.answer(from, &wire.Choice{Producer: l.name, Nonce: m.Nonce, Hash: c.choice(l, seq)})
+	c.answer(from, &wire.Choice{Producer: l.name, Nonce: m.Nonce, Hash: c.choice(l, seq), Secondhand: secondhand})
 	return true
 }
 
 // passPoll takes a sentry's poll for a private peer a step on, and answers once it has ended. The peer repeats its List.
 func (c *Chain) passPoll(p passedPoll) {
-	if c.runPoll(p.log, p.poll) {
-		c.answer(p.from, &wire.Choice{Producer: p.log.name, Nonce: p.theirs, Hash: cmp.Or(p.leader(), c.choice(p.log, p.seq))})
+	if !c.runPoll(p.log, p.poll) {
+		return
 	}
+	hash, second := p.leader()
+	if hash == (ident.Hash{}) && second == 0 {
+		hash = c.choice(p.log, p.seq)
+	}
+	c.answer(p.from, &wire.Choice{Producer: p.log.name, Nonce: p.theirs, Hash: hash})
 }
 
 // listedChoice returns the body that a listing of one number stands by. Versions are listed in the order of their saves.
@@ -180,13 +215,13 @@ func (c *Chain) noteChoice(from *peer.Peer, m *wire.Choice) {
 	}
 	for _, passed := range c.passedPolls {
 		if passed.log == l && takes(passed.poll) {
-			passed.choices[from.Key] = m.Hash
+			passed.choices[from.Key] = new(*m)
 			c.passPoll(passed)
 		}
 	}
 	if p := c.publisher(l.key); p != nil {
 		if i := slices.IndexFunc(p.polls, takes); i >= 0 {
-			p.polls[i].choices[from.Key] = m.Hash
+			p.polls[i].choices[from.Key] = new(*m)
 			c.reviewer.Within(reviewSoon)
 		}
 	}

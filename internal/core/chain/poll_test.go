@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -192,5 +193,97 @@ func TestASentryThatIsTheOnlyPublicNodeEndsItsPoll(t *testing.T) {
 	w.ready(validator)
 	if next := validator.publish(100); next.Prev != last.Hash {
 		t.Error("the next block does not name the last")
+	}
+}
+
+// contestedTip leaves a large confirmed block and a small failed one of the same number on the first seven of sixteen nodes.
+func contestedTip(t *testing.T) (w *world, confirmed, failed *block.Header) {
+	w = idleWorld(t, 16, 1)
+	primary, standby := w.nodes[0], w.nodes[1]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	w.seed = w.nodes[2]
+	for _, n := range w.nodes[:7] {
+		n.start()
+	}
+	w.ready(w.nodes[:7]...)
+	w.isolate(primary.index)
+	failed = primary.answer(w.body(6), 0).Header
+	confirmed = w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(1_500_000)}))
+	w.run(2 * time.Second)
+	w.isolate()
+	w.spread(confirmed, failed)
+	w.run(20 * time.Second)
+	return w, confirmed, failed
+}
+
+func TestAJoinerSavesFirstTheVersionThatItsPeersDid(t *testing.T) {
+	w, confirmed, failed := contestedTip(t)
+	w.nodes[0].kill()
+	joiner := w.nodes[7]
+	joiner.start()
+	w.spread(confirmed, failed)
+	if joiner.Store.Preferred(confirmed.Producer, confirmed.Seq).Hash != confirmed.Hash {
+		t.Error("it stands by the failed block")
+	}
+}
+
+func TestNodesThatCaughtUpFromTheFailedSideDoNotOutvoteTheReplicas(t *testing.T) {
+	w, confirmed, failed := contestedTip(t)
+	w.isolate(0, 7, 8, 9, 10, 11, 12, 13, 14, 15)
+	for _, n := range w.nodes[7:] {
+		n.start()
+	}
+	w.spread(confirmed, failed)
+	w.isolate()
+	w.redial()
+	w.ready(w.nodes...)
+	if next := w.nodes[0].publish(100); next.Prev != confirmed.Hash {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestAMinorityOnTheFailedSideDoesNotEndAPoll(t *testing.T) {
+	w := idleWorld(t, 9, 1)
+	primary, standby := w.nodes[0], w.nodes[8]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.isolate(0, 1, 2)
+	failed := primary.answer(w.body(100), 0)
+	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	w.run(2 * time.Second)
+	w.parted = func(a, b int) bool { return min(a, b) <= 2 && max(a, b) > 3 }
+	w.until(10*time.Second, "the publish fails", func() bool { return failed.Err != nil })
+	if p := primary.submit(chain.Request{Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
+		t.Fatalf("the publish gave %+v", p)
+	}
+	w.isolate()
+	w.run(time.Second)
+	if next := primary.publish(100); next.Prev != confirmed.Hash {
+		t.Error("the next block does not name the confirmed one")
+	}
+}
+
+func TestAPrimaryDoesNotBuildOnItsFailedBlockThoughMostPeersSavedThatFirst(t *testing.T) {
+	w := idleWorld(t, 10, 1)
+	primary, standby := w.nodes[0], w.nodes[9]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.isolate(0, 1, 2, 3, 4, 5)
+	for _, n := range w.nodes[1:6] {
+		n.alter = withoutReceipts
+	}
+	failed := primary.answer(w.body(100), 0).Header
+	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	w.run(2 * time.Second)
+	w.isolate()
+	w.spread(failed, confirmed)
+	if next := primary.submit(chain.Request{Body: w.body(100)}).Header; next == nil || next.Prev != confirmed.Hash {
+		t.Error("the next block does not name the confirmed one")
 	}
 }

@@ -122,6 +122,11 @@ func (c *Chain) failPending(p *publisher, rival *block.Header, beaten func(own *
 	}
 }
 
+// failedHere reports whether this run has signed a block, and has seen it lose to a rival.
+func (p *publisher) failedHere(h *block.Header) bool {
+	return p.beaten != nil && p.beaten.SameBlock(h) && h.Seq > p.topAtStart
+}
+
 // Standing returns a position as it is, unless it is of a block that this node made and that has lost to a rival.
 // It then returns that rival's, if it is held.
 func (c *Chain) Standing(at store.Position) store.Position {

@@ -64,7 +64,7 @@ func (c *Chain) awaitsPoll(p *publisher, l *log, seq uint64) *poll {
 	return current
 }
 
-// holdForPoll is hold for a draft that waits for a poll. It is refused once nobody has answered for answerWait.
+// holdForPoll is hold for a draft that waits for a poll. It is refused once that has taken answerWait.
 func (c *Chain) holdForPoll(p *publisher, d *draft, poll *poll) (refused bool) {
 	left := poll.began + answerWait - c.Env.Now()
 	if left <= 0 {
@@ -94,12 +94,13 @@ func (c *Chain) reviewPolls(p *publisher, l *log) bool {
 // when its application defers it or it has expired. Against a held block that takes a signed header.
 func (c *Chain) chosenUnheld(p *publisher, l *log, seq uint64) (_ ident.Hash, _ block.Ref, found bool) {
 	poll := p.pollOf(seq)
-	hash := poll.leader()
+	hash, _ := poll.leader()
 	if hash == (ident.Hash{}) || c.Store.Find(l.key, seq, hash) != nil {
 		return ident.Hash{}, 0, false
 	}
 	held := len(c.Store.Versions(l.key, seq)) > 0
-	voters := len(poll.choices)
+	all := poll.weigh(func(ident.Hash) bool { return true })
+	voters := all
 	if !held && c.unheldLink(p, l, seq) == (ident.Hash{}) {
 		voters -= poll.votes(ident.Hash{}) // any hash is better than none
 	}
@@ -111,7 +112,7 @@ func (c *Chain) chosenUnheld(p *publisher, l *log, seq uint64) (_ ident.Hash, _ 
 			return hash, h.Lineage(), true
 		}
 	}
-	return hash, 0, !held && poll.votes(hash) >= min(2, len(poll.choices))
+	return hash, 0, !held && poll.votes(hash) >= min(firsthandWeight+1, all)
 }
 
 // linkAt returns the body and the lineage that a key's block after seq must name.
@@ -131,8 +132,14 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 		// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
 		slices.Reverse(versions)
 		poll := p.pollOf(seq)
+		support := func(h *block.Header) int {
+			if p.failedHere(h) {
+				return min(poll.votes(h.Hash), 1) // however many were cut off with it, only a rival can be confirmed
+			}
+			return 2 * poll.votes(h.Hash)
+		}
 		h := slices.MinFunc(versions, func(a, b *block.Header) int {
-			return cmp.Or(cmp.Compare(c.linked(l, a), c.linked(l, b)), cmp.Compare(poll.votes(b.Hash), poll.votes(a.Hash)))
+			return cmp.Or(cmp.Compare(c.linked(l, a), c.linked(l, b)), cmp.Compare(support(b), support(a)))
 		})
 		return h.Hash, h.Lineage()
 	}

@@ -48,7 +48,8 @@ func (c *Chain) validate(l *log, h *block.Header) Verdict {
 	before := slices.Contains(l.rejected, ref)
 	if verdict == Accept || verdict == NotYet {
 		if before {
-			l.rejected, l.judgedAt = slices.DeleteFunc(l.rejected, func(r block.Ref) bool { return r == ref }), 0
+			l.rejected = slices.DeleteFunc(l.rejected, func(r block.Ref) bool { return r == ref })
+			l.judged = [2]env.Time{}
 		}
 		return verdict
 	}
@@ -56,16 +57,26 @@ func (c *Chain) validate(l *log, h *block.Header) Verdict {
 		c.Env.Log.Warn("the application has rejected a block", "producer", h.Producer, "seq", h.Seq, "hash", h.Hash)
 		l.rejected = env.AppendLatest(l.rejected, maxRejected, ref)
 	}
-	if h.Seq == l.through+1 {
-		l.judgedAt = c.Env.Now()
+	if l.waitsAt(h.Seq) {
+		l.judged[one(h.Seq < l.base)] = c.Env.Now()
 	}
 	c.validation.rejected.add(l, h)
 	return Reject
 }
 
+// waitsAt reports whether a stream can be waiting for a block: the next, or one below the base.
+func (l *log) waitsAt(seq uint64) bool { return seq == l.through+1 || seq == l.below }
+
+// passed reports whether no stream can be held up by the lack of a number.
+func (l *log) passed(seq uint64) bool {
+	sought := l.below != 0 && l.below <= seq && seq < l.base
+	return seq <= l.through && !sought
+}
+
 // staysRejected reports whether the application has rejected a header, and is not to be asked again yet.
 func (c *Chain) staysRejected(l *log, h *block.Header, ref block.Ref) bool {
-	due := h.Seq == l.through+1 && (l.judgedAt == 0 || c.Env.Now()-l.judgedAt >= rejudgeEvery)
+	judged := l.judged[one(h.Seq < l.base)]
+	due := l.waitsAt(h.Seq) && (judged == 0 || c.Env.Now()-judged >= rejudgeEvery)
 	return !due && slices.Contains(l.rejected, ref)
 }
 

@@ -62,12 +62,14 @@ type Objection struct {
 	Holds block.Ref
 }
 
-// Choice answers a poll where headers cannot: for a number that has expired, or with the result of a sentry's own poll.
+// Choice answers a poll where headers cannot: for a number that has expired, at second hand, or with the result of a sentry's own poll.
 // The hash is zero if no version is known.
 type Choice struct {
 	Producer Producer
 	Nonce    uint32
 	Hash     ident.Hash
+	// Secondhand says that the sender did not see the version spread: it made it, or caught up on it and its rival together.
+	Secondhand bool
 }
 
 // Type implements Message.
@@ -116,4 +118,5 @@ func (m *Choice) code(c *coder) {
 	u64(c, &m.Producer)
 	u32(c, &m.Nonce)
 	c.fixed(m.Hash[:])
+	c.flags(&m.Secondhand)
 }

@@ -12,7 +12,7 @@ My fix of [the unanswered poll](unanswered-poll-guesses.md). A node with no cont
 
 ## Fix
 
-A poll asks private peers too, and a ready node that has nobody to ask goes by its own choice. A node behind sentries still waits for one.
+A poll asks private peers too, and a ready node that has nobody to ask goes by its own choice. A node behind sentries still waits for one. With `confirmations = 0`, dead peers hold a poll up for 3 s only.
 
 ## Test
 

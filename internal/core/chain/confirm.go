@@ -274,15 +274,17 @@ func (c *Chain) resumeUnconfirmed(p *publisher, l *log) {
 	if last == nil || len(p.pending) > 0 || last.Seq <= p.confirmed.Seq {
 		return
 	}
-	resume := func(h *block.Header, report func(Progress)) {
-		c.server.WithBody(h, h.Ref(), func(body []byte) {
-			if body != nil {
-				c.awaitReceipts(p, h, slices.Clone(body), report)
-			}
-		})
-	}
 	for seq := c.bypassedBelow(p, last.Seq); seq > c.confirmedThrough(p); seq = c.bypassedBelow(p, seq) {
-		resume(c.Store.Replacement(p.Key, seq), func(Progress) {}) // settle waits only for a block that has a caller
+		c.resume(p, c.Store.Replacement(p.Key, seq), func(Progress) {}) // settle waits only for a block that has a caller
 	}
-	resume(last, nil)
+	c.resume(p, last, nil)
+}
+
+// resume is awaitReceipts for a block whose body has to be read.
+func (c *Chain) resume(p *publisher, h *block.Header, report func(Progress)) {
+	c.server.WithBody(h, h.Ref(), func(body []byte) {
+		if body != nil {
+			c.awaitReceipts(p, h, slices.Clone(body), report)
+		}
+	})
 }

@@ -83,6 +83,7 @@ func (c *Chain) onObjection(from *peer.Peer, m *wire.Objection) {
 		}
 		if !slices.Contains(*kept, h) {
 			*kept = env.AppendLatest(*kept, maxRejected, h)
+			c.probe(p, h) // one objection does not show that it is unconfirmed
 		}
 	}
 }
@@ -128,7 +129,7 @@ func (c *Chain) passObjection(from *peer.Peer, l *log, m *wire.Objection) {
 // objections returns a key's blocks that peers do not take, and that are neither replaced nor confirmed, by number.
 func (c *Chain) objections(p *publisher) []*block.Header {
 	p.objected = slices.DeleteFunc(p.objected, func(h *block.Header) bool {
-		return h.Seq <= p.confirmed.Seq || !c.Store.Has(h) || c.replacementOf(h) != nil
+		return h.Seq <= c.confirmedThrough(p) || !c.Store.Has(h) || c.replacementOf(h) != nil
 	})
 	slices.SortFunc(p.objected, func(a, b *block.Header) int { return cmp.Compare(a.Seq, b.Seq) })
 	if h := &p.place.hole; h.state == stalled && h.rejected != nil {

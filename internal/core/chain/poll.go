@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -30,7 +31,7 @@ type poll struct {
 	from       *peer.Peer // the private peer for which a sentry runs it, or nil
 	// choices has the answers, by peer. The hash is zero if the peer has no version.
 	choices map[ident.Key]*wire.Choice
-	// known is how many bodies the key was known to have signed when the poll began. A further one makes a new poll.
+	// known is how many versions the key was known to have signed when the poll began. A further one makes a new poll.
 	known int
 }
 
@@ -54,20 +55,38 @@ func weightOf(choice *wire.Choice) int {
 	return firsthandWeight
 }
 
-// weigh returns the weight of the answers whose hashes match. The poll may be nil.
-func (poll *poll) weigh(match func(ident.Hash) bool) (weight int) {
+// weigh returns the weight of the answers that match. The poll may be nil.
+func (poll *poll) weigh(match func(*wire.Choice) bool) (weight int) {
 	if poll == nil {
 		return 0
 	}
 	for _, choice := range poll.choices {
-		weight += one(match(choice.Hash)) * weightOf(choice)
+		weight += one(match(choice)) * weightOf(choice)
 	}
 	return weight
 }
 
 // votes returns the weight of the peers that stand by a body.
 func (poll *poll) votes(hash ident.Hash) int {
-	return poll.weigh(func(other ident.Hash) bool { return other == hash })
+	return poll.weigh(func(choice *wire.Choice) bool { return choice.Hash == hash })
+}
+
+// votesFor returns the weight of the peers that stand by a body, and name no other lineage for it.
+func (poll *poll) votesFor(hash ident.Hash, lineage block.Ref) int {
+	return poll.weigh(func(choice *wire.Choice) bool {
+		return choice.Hash == hash && cmp.Or(choice.Lineage, lineage) == lineage
+	})
+}
+
+// lineageOf returns the lineage that most of the peers which stand by a body name, or zero.
+func (poll *poll) lineageOf(hash ident.Hash) (best block.Ref) {
+	for _, choice := range poll.choices {
+		better := cmp.Or(cmp.Compare(poll.votesFor(hash, choice.Lineage), poll.votesFor(hash, best)), cmp.Compare(choice.Lineage, best))
+		if choice.Hash == hash && better > 0 {
+			best = choice.Lineage
+		}
+	}
+	return best
 }
 
 // leader returns the body that most peers stand by, and the weight of the next best. The body is zero if no peer
@@ -98,6 +117,9 @@ func (c *Chain) decided(poll *poll, silent int) bool {
 	waited := c.Env.Now() - poll.began
 	if c.Table.BehindSentries() {
 		return len(poll.choices) > 0 && waited >= pollWait+tickEvery // each answers with a poll that it has decided
+	}
+	if c.Network.Confirmations == 0 {
+		return waited >= pollWait // it needs no peer to publish
 	}
 	leader, second := poll.leader()
 	safe := second == 0 || leader != ident.Hash{} && poll.votes(leader)-second > silent*firsthandWeight
@@ -130,16 +152,17 @@ func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 	return poll.ended
 }
 
-// choice returns the body of a number that this node stands by, or zero. While it holds any, that is the one for which
+// choice returns the version of a number that this node stands by. While it holds any, that is the one for which
 // it gives receipts. After that it goes by what pruning has left.
-func (c *Chain) choice(l *log, seq uint64) ident.Hash {
+func (c *Chain) choice(l *log, seq uint64, nonce uint32) *wire.Choice {
+	choice := &wire.Choice{Producer: l.name, Nonce: nonce}
 	if h := c.Store.Preferred(l.key, seq); h != nil {
-		return h.Hash
+		choice.Hash, choice.Lineage = h.Hash, h.Lineage()
+		choice.Secondhand = !h.Replaces && c.Store.Secondhand(l.key, seq, lateAfter)
+	} else if seq < l.base { // above it, a header without its block may be one that was rejected
+		choice.Hash = hashAt(seq, c.keptAt(l)...)
 	}
-	if seq >= l.base {
-		return ident.Hash{} // a header without its block may be one that was rejected
-	}
-	return hashAt(seq, c.keptAt(l)...)
+	return choice
 }
 
 // keptAt returns what the node keeps of blocks that have expired, the best evidence first.
@@ -168,11 +191,11 @@ func (c *Chain) answersPoll(from *peer.Peer, m *wire.List) bool {
 		c.passPoll(c.passedPolls[i])
 		return true
 	}
-	secondhand := c.Store.Replacement(l.key, seq) == nil && c.Store.Secondhand(l.key, seq, lateAfter)
-	if seq >= l.base && !secondhand {
+	choice := c.choice(l, seq, m.Nonce)
+	if seq >= l.base && !choice.Secondhand {
 		return false
 	}
-	c.answer(from, &wire.Choice{Producer: l.name, Nonce: m.Nonce, Hash: c.choice(l, seq), Secondhand: secondhand})
+	c.answer(from, choice)
 	return true
 }
 
@@ -181,26 +204,32 @@ func (c *Chain) passPoll(p passedPoll) {
 	if !c.runPoll(p.log, p.poll) {
 		return
 	}
-	hash, second := p.leader()
-	if hash == (ident.Hash{}) && second == 0 {
-		hash = c.choice(p.log, p.seq)
+	result := c.choice(p.log, p.seq, p.theirs)
+	if hash, second := p.leader(); hash != (ident.Hash{}) || second > 0 {
+		result = &wire.Choice{Producer: p.log.name, Nonce: p.theirs, Hash: hash, Lineage: p.lineageOf(hash)}
 	}
-	c.answer(p.from, &wire.Choice{Producer: p.log.name, Nonce: p.theirs, Hash: hash})
+	c.answer(p.from, result)
 }
 
-// listedChoice returns the body that a listing of one number stands by. Versions are listed in the order of their saves.
-func listedChoice(entries []wire.Entry) (hash ident.Hash) {
+// listedChoice returns the version that a listing of one number stands by. Versions are listed in the order of their saves.
+func listedChoice(m *wire.Headers) *wire.Choice {
+	var chosen *block.Header
 	youngest := uint64(math.MaxUint64)
-	for i, e := range entries {
+	for i := range m.Entries {
+		e := &m.Entries[i]
 		switch age := uint64(e.AgeMs) + uint64(e.DownMs); {
 		case e.Bare: // it may be of a block that was rejected
 		case e.Header.Replaces && age <= youngest:
-			hash, youngest = e.Header.Hash, age
+			chosen, youngest = &e.Header, age
 		case i == 0:
-			hash = e.Header.Hash
+			chosen = &e.Header
 		}
 	}
-	return hash
+	choice := &wire.Choice{Producer: m.Producer, Nonce: m.Nonce}
+	if chosen != nil {
+		choice.Hash, choice.Lineage = chosen.Hash, chosen.Lineage()
+	}
+	return choice
 }
 
 // noteChoice takes a contact's answer to a poll, if it is one. Of a long listing only the first datagram counts.

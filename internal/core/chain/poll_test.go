@@ -287,3 +287,36 @@ func TestAPrimaryDoesNotBuildOnItsFailedBlockThoughMostPeersSavedThatFirst(t *te
 		t.Error("the next block does not name the confirmed one")
 	}
 }
+
+// twoBranches has a primary with two pending blocks, and a standby whose two of those numbers are confirmed. It heals the partition.
+func twoBranches(t *testing.T, sameLast bool, judge func(*block.Header) chain.Verdict) (primary *node, last *block.Header) {
+	w, primary, standby := sharedKey(t)
+	primary.Validate = judge
+	w.isolate(primary.index)
+	failed, good := w.body(100), w.body(100)
+	if sameLast {
+		good = failed
+	}
+	primary.answer(w.body(100), 0)
+	primary.answer(failed, 0)
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Label: "first", Body: w.body(100)}))
+	last = w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: good}))
+	w.isolate()
+	w.spread(last)
+	w.run(2 * time.Second)
+	return primary, last
+}
+
+func TestAPrimaryBuildsOnTheChosenBlockThoughItDefersTheOneBefore(t *testing.T) {
+	primary, last := twoBranches(t, false, deferLabel("first"))
+	if next := primary.submit(chain.Request{Body: []byte("next")}).Header; next == nil || !next.Follows(last) {
+		t.Error("the next block does not follow the confirmed one")
+	}
+}
+
+func TestAPrimaryBuildsOnTheConfirmedBranchThoughBothEndInTheSameBytes(t *testing.T) {
+	primary, last := twoBranches(t, true, nil)
+	if next := primary.publish(100); !next.Follows(last) {
+		t.Error("the next block does not follow the confirmed one")
+	}
+}

@@ -72,19 +72,39 @@ func (c *Chain) mayReplace(p *publisher, seq uint64) error {
 	return fmt.Errorf("%w: block %d may be confirmed, and no peer has rejected it", ErrNotReady, seq)
 }
 
-// probesConfirmation reports whether a draft that would replace another node's block waits for the receipts of the
-// key's last block. A standby has asked for none, and so does not know if the block is confirmed or rejected.
+// probe asks for the receipts of a held block that may have been confirmed unknown to this run, unless it is pending.
+// Those of a later block would cover it, but that one may have been rejected.
+func (c *Chain) probe(p *publisher, h *block.Header) {
+	if h.Seq <= c.confirmedThrough(p) || c.rivalOf(p, h) != nil || p.pendingAt(h.Seq) != nil {
+		return
+	}
+	c.resume(p, h, nil)
+}
+
+// pendingAt returns a key's pending block with a number, or nil.
+func (p *publisher) pendingAt(seq uint64) *pending {
+	if i := slices.IndexFunc(p.pending, func(b *pending) bool { return b.header.Seq == seq }); i >= 0 {
+		return p.pending[i]
+	}
+	return nil
+}
+
+// probesConfirmation reports whether a draft that would replace another node's block waits for that block's receipts.
+// A standby has asked for none, and so does not know if the block is confirmed or rejected.
 // An objection does not end the wait, since it comes sooner than the receipts of those who hold the block.
 func (c *Chain) probesConfirmation(p *publisher, l *log, d *draft) bool {
-	if !d.Replace || d.Seq <= c.confirmedThrough(p) || len(c.Store.Versions(l.key, d.Seq)) == 0 {
+	held := c.Store.Preferred(l.key, d.Seq)
+	if !d.Replace || d.Seq <= c.confirmedThrough(p) || held == nil {
 		return false
 	}
-	if d.probed == 0 && len(p.pending) == 0 {
+	switch b := p.pendingAt(d.Seq); {
+	case d.probed != 0:
+	case b == nil:
 		d.probed = c.Env.Now()
+		c.probe(p, held)
 		c.resumeUnconfirmed(p, l)
-	}
-	if d.probed == 0 && d.Seq <= p.inherited {
-		d.probed = p.pending[0].since // a start has just asked
+	case d.Seq <= p.inherited:
+		d.probed = b.since
 	}
 	return d.probed != 0 && c.Env.Now()-d.probed < lastChase
 }

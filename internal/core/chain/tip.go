@@ -2,11 +2,13 @@ package chain
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -23,24 +25,26 @@ func (p *publisher) pollOf(seq uint64) *poll {
 	return nil
 }
 
-// linkInDoubt returns how many bodies the key is known to have signed for a number, and whether it is open which one
-// the next block is to name.
+// linkInDoubt returns how many versions the key is known to have signed for a number, and whether it is open which one
+// the next block is to name. Two branches may end in the same body, so versions go by their lineage.
 func (c *Chain) linkInDoubt(p *publisher, l *log, seq uint64) (known int, open bool) {
 	held := c.Store.Versions(l.key, seq)
-	bodies := map[ident.Hash]bool{}
+	lineages := map[block.Ref]ident.Hash{}
 	unheldReplacement := false
 	for _, h := range slices.Concat(held, p.shown, []*block.Header{c.latest(l)}) {
 		if h != nil && h.Seq == seq {
-			bodies[h.Hash] = true
+			lineages[h.Lineage()] = h.Hash
 			unheldReplacement = unheldReplacement || h.Replaces && !c.Store.Has(h)
 		}
 	}
-	confirmed := c.confirmedThrough(p) == seq
-	if len(bodies) > 1 {
-		return len(bodies), unheldReplacement || !confirmed && c.Store.Replacement(l.key, seq) == nil
+	confirmed := hashAt(seq, p.confirmed, c.Confirmed[p.Key])
+	candidates := count(slices.Collect(maps.Values(lineages)), func(hash ident.Hash) bool { return hash == confirmed })
+	settled := c.confirmedThrough(p) == seq && candidates <= 1
+	if len(lineages) > 1 {
+		return len(lineages), unheldReplacement || !settled && c.Store.Replacement(l.key, seq) == nil
 	}
 	// What is left of a block that is not held may be of a version that has since been replaced.
-	return len(bodies), seq > 0 && len(held) == 0 && !confirmed
+	return len(lineages), seq > 0 && len(held) == 0 && !settled
 }
 
 // awaitsPoll returns the poll that has to end before the key signs the block after a number, or nil. It begins one if
@@ -99,7 +103,7 @@ func (c *Chain) chosenUnheld(p *publisher, l *log, seq uint64) (_ ident.Hash, _ 
 		return ident.Hash{}, 0, false
 	}
 	held := len(c.Store.Versions(l.key, seq)) > 0
-	all := poll.weigh(func(ident.Hash) bool { return true })
+	all := poll.weigh(func(*wire.Choice) bool { return true })
 	voters := all
 	if !held && c.unheldLink(p, l, seq) == (ident.Hash{}) {
 		voters -= poll.votes(ident.Hash{}) // any hash is better than none
@@ -123,24 +127,7 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 	if hash, lineage, found := c.chosenUnheld(p, l, seq); found {
 		return hash, lineage
 	}
-	for _, confirmed := range []store.Position{p.confirmed, c.Confirmed[p.Key]} {
-		if h := c.Store.Find(l.key, seq, confirmed.Hash); h != nil && confirmed.Seq == seq {
-			return h.Hash, h.Lineage()
-		}
-	}
-	if versions := c.Store.Versions(l.key, seq); len(versions) > 0 {
-		// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
-		slices.Reverse(versions)
-		poll := p.pollOf(seq)
-		support := func(h *block.Header) int {
-			if p.failedHere(h) {
-				return min(poll.votes(h.Hash), 1) // however many were cut off with it, only a rival can be confirmed
-			}
-			return 2 * poll.votes(h.Hash)
-		}
-		h := slices.MinFunc(versions, func(a, b *block.Header) int {
-			return cmp.Or(cmp.Compare(c.linked(l, a), c.linked(l, b)), cmp.Compare(support(b), support(a)))
-		})
+	if h := c.bestHeld(p, l, seq); h != nil {
 		return h.Hash, h.Lineage()
 	}
 	hash := c.unheldLink(p, l, seq)
@@ -155,6 +142,30 @@ func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref)
 		}
 	}
 	return hash, 0
+}
+
+// bestHeld returns the held original of a number that the next block is to name, or nil.
+func (c *Chain) bestHeld(p *publisher, l *log, seq uint64) *block.Header {
+	versions := c.Store.Versions(l.key, seq)
+	if len(versions) == 0 {
+		return nil
+	}
+	poll, confirmed := p.pollOf(seq), hashAt(seq, p.confirmed, c.Confirmed[p.Key])
+	support := func(h *block.Header) int {
+		votes := poll.votesFor(h.Hash, h.Lineage())
+		if p.failedHere(h) {
+			return min(votes, 1) // however many were cut off with it, only a rival can be confirmed
+		}
+		return 2 * votes
+	}
+	// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
+	slices.Reverse(versions)
+	return slices.MaxFunc(versions, func(a, b *block.Header) int {
+		return cmp.Or(
+			cmp.Compare(one(a.Hash == confirmed), one(b.Hash == confirmed)),
+			cmp.Compare(support(a), support(b)),
+			cmp.Compare(c.linked(l, b), c.linked(l, a)))
+	})
 }
 
 // unheldLink returns the body to name for a number of which the node holds no block, by the best evidence that is left.

@@ -315,3 +315,23 @@ func TestAReplacementNamesItsPredecessorThoughTheNodeDefersThat(t *testing.T) {
 		t.Errorf("the replacement does not name its predecessor: %+v", p)
 	}
 }
+
+func TestAStandbyDoesNotReplaceAConfirmedBlockBelowARejectedOne(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	for _, n := range w.nodes[2:] {
+		n.Validate = rejectBad
+	}
+	w.nodes[6].Validate = func(*block.Header) chain.Verdict { return chain.Reject }
+	confirmed := primary.publish(100)
+	bad := primary.publishBad().Header
+	w.until(10*time.Second, "the standby has both", func() bool { return standby.holds(confirmed, bad) })
+	primary.kill()
+	standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+	w.run(10 * time.Second)
+	if objected := standby.Status().Objected; len(objected) != 1 || objected[0].Seq != bad.Seq {
+		t.Errorf("the status names %+v", objected)
+	}
+	if p := standby.submit(chain.Request{Producer: primary.key, Seq: confirmed.Seq, Body: w.body(100), Replace: true}); p.Err == nil {
+		t.Error("the confirmed block is replaced")
+	}
+}

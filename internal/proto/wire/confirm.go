@@ -68,6 +68,8 @@ type Choice struct {
 	Producer Producer
 	Nonce    uint32
 	Hash     ident.Hash
+	// Lineage tells apart versions that have the same body. It is zero if the sender has no header.
+	Lineage block.Ref
 	// Secondhand says that the sender did not see the version spread: it made it, or caught up on it and its rival together.
 	Secondhand bool
 }
@@ -118,5 +120,6 @@ func (m *Choice) code(c *coder) {
 	u64(c, &m.Producer)
 	u32(c, &m.Nonce)
 	c.fixed(m.Hash[:])
+	u64(c, &m.Lineage)
 	c.flags(&m.Secondhand)
 }

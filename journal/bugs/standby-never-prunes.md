@@ -12,11 +12,11 @@ A start asks for receipts of the last block, and none came for one below the pee
 
 ## Fix
 
-Once the key has a higher number than this node may have signed, pending blocks no longer stop the pruning. The manual already said so.
+Once the key has a higher number than this node may have signed, pending blocks no longer stop the pruning. The manual already said so. My first version went by the node's last block, so after a lost disk a pending replacement below the top was pruned too. It now goes by the key's top when the node last published.
 
 ## Test
 
-`TestAStandbyThatStartsAfterPeersHavePrunedItsLastBlockGoesOnPruning`.
+`TestAStandbyThatStartsAfterPeersHavePrunedItsLastBlockGoesOnPruning`, and for the other side `TestAReplacementAfterALostDiskStaysWhileItIsPending`.
 
 ## Cost
 

@@ -27,7 +27,7 @@ func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 		}
 		safe := c.confirmedThrough(p)
 		l := c.log(p.Key)
-		elsewhere := l != nil && l.top > p.savedHere()
+		elsewhere := l != nil && l.top > max(p.topAtStart, p.topAtPublish)
 		switch {
 		case len(p.pending) > 0 && !elsewhere:
 		case l == nil || !c.Network.IsProducer(p.Key):
@@ -43,14 +43,6 @@ func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 		keep = append(keep, store.Position{Producer: p.Key, Seq: safe})
 	}
 	return keep
-}
-
-// savedHere returns the highest number that this node may have signed, in this run or an earlier one.
-func (p *publisher) savedHere() uint64 {
-	if p.last != nil {
-		return max(p.last.Seq, p.topAtStart)
-	}
-	return p.topAtStart
 }
 
 // peersBases returns, for each producer of which most peers are ahead, the number through which most have pruned.

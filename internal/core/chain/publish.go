@@ -116,11 +116,12 @@ type publisher struct {
 	settled   []store.Range  // the numbers of all that it has had confirmed, in the order of that
 	// inherited is the highest number that was signed in an earlier run or on another node. Up to it,
 	// blocks may have been confirmed without this run's knowing.
-	inherited  uint64
-	topAtStart uint64          // the highest number in the store when this run began
-	objected   []*block.Header // see objections
-	shunned    []*block.Header // see shunnedBelow
-	replaced   []uint64        // the numbers at which a replacement is held, in order
+	inherited    uint64
+	topAtStart   uint64          // the highest number in the store when this run began
+	topAtPublish uint64          // the highest number when this run last saved a block of its own, which a replacement lies below
+	objected     []*block.Header // see objections
+	shunned      []*block.Header // see shunnedBelow
+	replaced     []uint64        // the numbers at which a replacement is held, in order
 }
 
 // publishing is what the node's keys share.
@@ -371,6 +372,7 @@ func (c *Chain) originate(p *publisher, l *log, d *draft, body *shred.Body, fres
 		if p.last == nil || h.Seq >= p.last.Seq {
 			p.last = h
 		}
+		p.topAtPublish = max(l.top, h.Seq)
 		all.unsent += pushCopies * float64(len(d.Body))
 		if w := c.wants[h.Ref()]; w != nil && w.body == nil {
 			c.unwant(w)

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 func TestAnAgeThatIsNotBelievedStillCountsAsDowntime(t *testing.T) {
@@ -36,4 +38,25 @@ func TestAStandbyThatStartsAfterPeersHavePrunedItsLastBlockGoesOnPruning(t *test
 	w.run(time.Second)
 	w.spread(primary.publish(100))
 	w.until(window+grace+time.Minute, "the standby prunes the old block", func() bool { return !standby.holds(last) })
+}
+
+func TestAReplacementAfterALostDiskStaysWhileItIsPending(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n := w.nodes[0]
+	w.rejectLabel("bad")
+	n.submit(chain.Request{Label: "bad", Body: w.body(100)})
+	next := n.submit(chain.Request{Body: w.body(100)})
+	w.run(time.Second)
+	w.spread(next.Header)
+	n.restart(memfs.New())
+	w.ready(n)
+	w.run(time.Minute)
+	replacement := n.submit(chain.Request{Seq: 1, Label: "bad", Body: w.body(100), Replace: true})
+	if replacement.Err != nil {
+		t.Fatal(replacement.Err)
+	}
+	w.run(window + grace + time.Minute)
+	if !n.holds(replacement.Header) {
+		t.Error("the only copy has been pruned")
+	}
 }

@@ -235,7 +235,7 @@ func (c *Chain) settle(p *publisher, b *pending) {
 	line, h := []*pending{b}, b.header
 	for _, earlier := range slices.Backward(p.pending[:at]) {
 		for h != nil && h.Seq > earlier.header.Seq {
-			h = c.Store.Find(p.Key, h.Seq-1, h.Prev)
+			h = c.predecessor(h)
 		}
 		if h != nil && *h == *earlier.header && h.Seq >= b.base || len(earlier.reports) == 0 {
 			line = append(line, earlier)
@@ -251,6 +251,9 @@ func (c *Chain) settle(p *publisher, b *pending) {
 	if b.header.Seq > p.confirmed.Seq || b.header.Seq == p.confirmed.Seq && b.header.Replaces {
 		p.confirmed = store.Position{Producer: p.Key, Seq: b.header.Seq, Hash: b.header.Hash}
 		c.record(b.header)
+		if b.header.Seq > p.place.hole.seq {
+			p.place.hole.rejected = nil // its replicas hold that block
+		}
 	}
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool { return slices.Contains(line, b) })
 	for _, done := range slices.Backward(line) {

@@ -266,6 +266,15 @@ func (c *Chain) inWindow(l *log, seq uint64) bool {
 	})
 }
 
+// predecessor returns the held block that a header names with its history, or nil.
+func (c *Chain) predecessor(h *block.Header) *block.Header {
+	versions := c.Store.Versions(h.Producer, h.Seq-1)
+	if i := slices.IndexFunc(versions, h.Follows); i >= 0 {
+		return versions[i]
+	}
+	return nil
+}
+
 // linked returns the number down to which a held block's predecessors are held in the versions that
 // their successors name. It is zero if no named version is missing.
 func (c *Chain) linked(l *log, h *block.Header) uint64 {

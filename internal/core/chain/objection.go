@@ -132,7 +132,7 @@ func (c *Chain) objections(p *publisher) []*block.Header {
 		return h.Seq <= c.confirmedThrough(p) || !c.Store.Has(h) || c.replacementOf(h) != nil
 	})
 	slices.SortFunc(p.objected, func(a, b *block.Header) int { return cmp.Compare(a.Seq, b.Seq) })
-	if h := &p.place.hole; h.state == stalled && h.rejected != nil {
+	if h := &p.place.hole; h.state == stalled && h.rejected != nil && h.seq > c.confirmedThrough(p) {
 		return append([]*block.Header{h.rejected}, p.objected...)
 	}
 	return p.objected

@@ -320,3 +320,39 @@ func TestAPrimaryBuildsOnTheConfirmedBranchThoughBothEndInTheSameBytes(t *testin
 		t.Error("the next block does not follow the confirmed one")
 	}
 }
+
+func TestAReceiptDoesNotCoverAnotherBranchThatHasTheSameLastBody(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	w.isolate(primary.index)
+	empty := w.body(1)
+	mine := primary.answer(w.body(100), 0)
+	primary.answer(empty, 0)
+	next := primary.answer(w.body(100), 0)
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: empty}))
+	w.run(time.Second)
+	// Only its last block gets out, and it hears nothing but receipts.
+	for _, n := range w.nodes[1:] {
+		n.push(next.Header, primary.read(next.Header))
+		n.alter = func(m wire.Message) wire.Message {
+			if m.Type() != wire.TypeReceipt {
+				return nil
+			}
+			return m
+		}
+	}
+	w.isolate()
+	w.confirm(next)
+	if mine.Confirmed {
+		t.Error("a block that no other node has is confirmed")
+	}
+}
+
+func (n *node) read(h *block.Header) []byte {
+	n.world.t.Helper()
+	body, err := n.Store.Read(h)
+	if err != nil {
+		n.world.t.Fatal(err)
+	}
+	return body
+}

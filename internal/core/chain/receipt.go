@@ -113,7 +113,7 @@ func (c *Chain) vouch(a ask) bool {
 		c.answer(a.from, &wire.Headers{Producer: a.confirm.Producer, Entries: entries})
 		return true
 	}
-	l := c.log(h.Producer)
+	l, unlinked := c.log(h.Producer), c.Store.LastFork(h.Producer, h.Seq, false)
 	if l == nil || h.Seq < l.base || h.Seq > l.through || c.linked(l, h) > a.confirm.Linked || c.unreported(l, h.Seq) {
 		return false
 	}
@@ -122,8 +122,9 @@ func (c *Chain) vouch(a ask) bool {
 		c.Env.Count("drop_chain_answer_budget")
 		return true
 	}
-	// A receipt covers the predecessors from its base on, so it must not reach a contested one.
-	base := l.base
+	// A receipt covers the predecessors from its base on, so it must not reach a contested one, nor one whose body
+	// is held with another history than its successor names.
+	base := max(l.base, unlinked+1)
 	if below, _ := l.forks.search(h.Seq); below > 0 {
 		base = max(base, l.forks[below-1].seq+1)
 	}

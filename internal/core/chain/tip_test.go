@@ -335,3 +335,30 @@ func TestAStandbyDoesNotReplaceAConfirmedBlockBelowARejectedOne(t *testing.T) {
 		t.Error("the confirmed block is replaced")
 	}
 }
+
+func TestASentrysObjectionEndsWhenALaterBlockIsConfirmed(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	standby.sentry, standby.nat = sentry, true
+	w.walled = func(a, b int) bool { return max(a, b) == standby.index && min(a, b) != sentry.index }
+	w.isolate()
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	sentry.Validate = rejectBad
+	confirmed := w.confirm(primary.publishBad())
+	later := primary.publish(100)
+	w.until(10*time.Second, "the standby has the later block", func() bool { return standby.holds(later) })
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	w.isolate(standby.index, sentry.index)
+	next := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+	w.run(5 * time.Second)
+	w.isolate()
+	w.confirm(next)
+	w.run(15 * time.Second)
+	if p := standby.submit(chain.Request{Producer: primary.key, Seq: confirmed.Seq, Body: w.body(100), Replace: true}); p.Err == nil {
+		t.Error("the confirmed block is replaced")
+	}
+}

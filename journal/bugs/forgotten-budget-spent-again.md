@@ -25,3 +25,11 @@ A record on disk would need a sync before each relay, and the disk that matters 
 ## Cost
 
 A node that starts relays nothing until a quorum has answered. Its senders reroute, and it may have to pull those blocks.
+
+## A second attempt
+
+The store now records the number of a pushed block that is still missing after half a second, and the next run relays none up to it.
+`TestAPushedBlockThatStayedUnsavedIsNotRelayedAgainAfterARestart` shows that. It costs up to one sync a second while pushed blocks are slow.
+
+That narrows the hole to a crash within about 1.5 s of the block's first manifest, or a disk that takes no writes. The known bug's test crashes at once, and still fails.
+To close it, the record would have to come first. That is a sync before each relay, or numbers reserved ahead, which no restarted node could then relay. I built neither.

@@ -1,8 +1,13 @@
 package chain
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // A restart makes a node forget what it has pushed of the blocks that it had not saved. To keep the
@@ -24,4 +29,27 @@ func (c *Chain) noteEarlier(w *want) {
 	if earlier {
 		w.log.earlier = max(w.log.earlier, w.Header.Seq)
 	}
+}
+
+// unsavedPushes returns a change that records the pushed blocks which are slow to arrive, or nil if there is none.
+// No peer may name such a block in the next start. One that arrives in time needs no record, which saves a sync.
+func (c *Chain) unsavedPushes() func() error {
+	if c.saver.failing() {
+		return nil
+	}
+	var marks []store.Pushed
+	for _, w := range c.wants {
+		slow := w.pushed && w.body == nil && c.Env.Now()-w.noted >= headerWait
+		if slow && w.Header.Seq > c.Store.Pushed(w.log.key) {
+			marks = append(marks, store.Pushed{Producer: w.log.key, Seq: w.Header.Seq})
+		}
+	}
+	if len(marks) == 0 {
+		return nil
+	}
+	// Of two for one producer the later counts.
+	slices.SortFunc(marks, func(a, b store.Pushed) int {
+		return cmp.Or(cmp.Compare(a.Seq, b.Seq), bytes.Compare(a.Producer[:], b.Producer[:]))
+	})
+	return func() error { return c.Store.SetPushed(marks...) }
 }

@@ -139,7 +139,7 @@ func (c *Chain) logNamed(name wire.Producer) *log {
 }
 
 func (c *Chain) newLog(key ident.Key) *log {
-	l := &log{key: key, name: wire.ProducerOf(key)}
+	l := &log{key: key, name: wire.ProducerOf(key), earlier: c.Store.Pushed(key)}
 	c.producers.byName[l.name] = l
 	c.classify(l)
 	c.recallEnding(l)

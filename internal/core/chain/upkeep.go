@@ -50,6 +50,9 @@ func (c *Chain) keepHouse() {
 	if change == nil {
 		change = c.server.UnsavedBalance()
 	}
+	if change == nil {
+		change = c.unsavedPushes()
+	}
 	// A full disk must not keep the node from the pruning that would cure it.
 	if c.pruneDue() {
 		c.pruned, change = now, c.pruning()

@@ -17,8 +17,9 @@ type heads struct {
 	Clock      time.Duration `json:"clock_ns"`
 	Begun      bool          `json:"begun"`
 	Balance    int64         `json:"balance,omitempty"`
-	Peers      []Peer        `json:"peers,omitzero"` // nil leaves them as they are
-	Holds      []Hold        `json:"holds,omitzero"` // likewise
+	Peers      []Peer        `json:"peers,omitzero"`  // nil leaves them as they are
+	Holds      []Hold        `json:"holds,omitzero"`  // likewise
+	Pushed     []Pushed      `json:"pushed,omitzero"` // likewise
 	Runs       []run         `json:"runs,omitempty"`
 	BeforeBase []Position    `json:"floors,omitempty"`   // the key is format 1's; of two for one producer the later counts
 	Evicted    []eviction    `json:"evicted,omitempty"`  // likewise
@@ -69,7 +70,7 @@ func (state *heads) include(h *history) {
 
 // headsSnapshot needs only writing, since bases and latest headers change under both locks.
 func (s *Store) headsSnapshot() any {
-	state := heads{Clock: s.clock, Begun: s.begun, Balance: s.balance, Peers: s.peers, Holds: s.holds, Runs: s.runs}
+	state := heads{Clock: s.clock, Begun: s.begun, Balance: s.balance, Peers: s.peers, Holds: s.holds, Pushed: s.pushed, Runs: s.runs}
 	for _, h := range s.all() {
 		state.include(h)
 	}
@@ -109,6 +110,9 @@ func (s *Store) applyHeads(state heads) {
 	}
 	if state.Holds != nil {
 		s.holds = state.Holds
+	}
+	if state.Pushed != nil {
+		s.pushed = state.Pushed
 	}
 	if state.Runs != nil {
 		s.runs = state.Runs

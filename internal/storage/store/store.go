@@ -139,6 +139,7 @@ type Store struct {
 	unhealed   map[block.Ref]bool
 	begun      bool
 	balance    int64 // of the upload budget
+	pushed     []Pushed
 	proposed   []Position
 	peers      []Peer
 	holds      []Hold

@@ -163,3 +163,25 @@ func TestAPeerThatOnceAlteredAShredCanStillPushABlock(t *testing.T) {
 		t.Error("it was not delivered")
 	}
 }
+
+// The surplus of a push comes when the block is whole, so its shreds are not checked or kept.
+func TestASurplusStripeThatCameAsALeafIsNotRelayedWithAnInflatedHeight(t *testing.T) {
+	r, b := newRig(64, 2), newSample(0, 600_000, 3)
+	surplus := b.Layout().DataStripes() + 1
+	for stripe := range surplus + 1 {
+		r.hear(r.peers[0], b.manifest(stripe, wire.Leaf))
+		r.hear(r.peers[0], b.shreds(stripe)...)
+	}
+	relayed := 0
+	r.onSend = func(_ *peer.Peer, m wire.Message) {
+		if m.Type() == wire.TypeShred {
+			relayed++
+		}
+	}
+	r.hear(r.peers[1], b.manifest(surplus, 0))
+	r.hear(r.peers[1], b.shreds(surplus)...)
+	r.run(100 * time.Millisecond)
+	if relayed > 0 {
+		t.Errorf("%d shreds were relayed", relayed)
+	}
+}

@@ -111,7 +111,7 @@ func (f *flight) onHandoff(from *peer.Peer, m *wire.Manifest) {
 		f.active = max(f.active, f.Env.Now())
 	}
 	came := f.seen[index] == asLeaf || d.covered != uncovered
-	if came && len(d.requests) == 0 && f.mostOf(index) {
+	if came && len(d.requests) == 0 && (f.mostOf(index) || f.cameUnchecked(d, int(m.Depth))) {
 		d.served = true
 	}
 	o := request{from, int(m.Depth), int(m.Redirects), m.Audience}
@@ -124,6 +124,13 @@ func (f *flight) onHandoff(from *peer.Peer, m *wire.Manifest) {
 	}
 	d.last = bits.Len16(m.Shreds) - 1
 	f.awaitEnd(d)
+}
+
+// cameUnchecked reports whether a stripe came as a leaf once the block was whole, so that nothing of it was kept.
+// Such a push may be false. So it counts only against a handoff from above the last hop, which would have
+// come long before if it were needed, and not for a spare stripe, which may well come late.
+func (f *flight) cameUnchecked(d *duty, depth int) bool {
+	return f.seen[d.index] == asLeaf && !f.collecting() && !f.spare(d) && depth < f.Table.Depth()
 }
 
 // awaitEnd redirects a stripe on once the last shred of its handoff is here, or nothing has come for a while.

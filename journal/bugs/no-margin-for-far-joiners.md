@@ -32,3 +32,12 @@ I scaled the first window with the round trip again, and measured three seeds. T
 
 Little room is left. The first shred comes after four round trips, or 2.2 s, and the link carries about 7 MB a second. So a backlog of 53 MB takes 9.8 s with no time for speeding up, and none for a lost shred, which costs 0.55 s.
 It is owed in 10 s. A fix needs fewer round trips before the first request, and the last shreds sent twice.
+
+## A third attempt, which stays in
+
+From a round trip of 300 ms, a peer's first window is half of what the path has room for. `TestAFarHolderIsAskedForAsMuchAsThePathHoldsAtOnce` shows it.
+Over four seeds of four joiners, the last block comes after 11.1 s on average in place of 13.7 s, and 109 blocks are late in place of 278.
+The joiner with 25 blocks is now in time in each seed. Those with 29, 32 and 35 take 10.2 to 13.2 s, so **the bug is still open**.
+
+The rise of the run's mean in the second attempt misled: that mean is over the nodes that sent anything. Over all nodes, upload rises from 1.42 to 1.45 block sizes.
+Not yielding to pushes on long paths, and probing at 1.3 times the arrivals in place of 3, gained nothing. Widening the first window on every path made slow links late more often (18 of 1,000 against 12).

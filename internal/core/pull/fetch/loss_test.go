@@ -96,3 +96,32 @@ func TestALostSeekIsSoonRenewedOnAPathThatLosesMuch(t *testing.T) {
 	other.hold(b, history)
 	n.await(1200*time.Millisecond, 2)
 }
+
+// All holders but the farthest are dead. A request takes the link 80 ms, if it is answered.
+func TestRequestsToDeadHoldersDoNotUseUpASlowLinksPace(t *testing.T) {
+	r, b := newRig(t, 24), newSample(0, 1, 200_000)
+	n, holders := r.nodes[0], r.nodes[1:]
+	n.fetcher.Cap = 2 * wire.Mbit
+	for _, h := range holders[1:] {
+		h.alter = func(wire.Message) wire.Message { return nil }
+	}
+	holders[0].hold(b, 0)
+	n.peers[holders[0].index].RTT = 300 * time.Millisecond
+	n.want(b, 0, holders...)
+	n.await(2*time.Second, 1)
+}
+
+// From a first window of 96 shreds, the block would take four round trips.
+func TestAFarHolderIsAskedForAsMuchAsThePathHoldsAtOnce(t *testing.T) {
+	const roundTrip = 500 * time.Millisecond
+	r, b := newRig(t, 2), newSample(0, 1, 1_000_000)
+	n, holder := r.nodes[0], r.nodes[1]
+	n.peers[holder.index].RTT = roundTrip
+	n.alter = func(m wire.Message) wire.Message {
+		r.env.After(roundTrip-oneWay, func() { holder.receive(n, m) })
+		return nil
+	}
+	holder.hold(b, history)
+	n.want(b, history, holder)
+	n.await(2*roundTrip, 1)
+}

@@ -17,6 +17,10 @@ const (
 	// queueTarget is the delay that a window may add, in the peer's queue or in this node's downlink.
 	// It is what a vote or a live block that arrives during catch-up waits.
 	queueTarget = 40 * time.Millisecond
+	// longPath is the round trip from which first windows are widened. Less stakes more on peers that have proved nothing.
+	longPath = 300 * time.Millisecond
+	// firstRate is the most of a downlink that first windows count on. More fills a fast link sooner, and loses more on one that has fallen.
+	firstRate = 100 * wire.Mbit
 	// maxHarmless bounds the window that is kept whatever the delay. More is faster from a peer whose downlink
 	// is full, and queues more where a link is slower than was thought.
 	maxHarmless = 384
@@ -137,6 +141,22 @@ func (s *source) load(now env.Time) float64 {
 		failures++
 	}
 	return float64(s.flying)/s.window + float64(failures)/2
+}
+
+// widenFirstWindow gives a peer that has yet to answer half of what the path holds beside the requests to others.
+// On a long path, doubling the window up to that would take seconds.
+func (f *Fetcher) widenFirstWindow(s *source) {
+	if s.base != 0 || !s.growing || s.failures > 0 || s.peer.RTT < longPath {
+		return
+	}
+	shreds := func(rate float64) float64 { return rate * s.peer.RTT.Seconds() / block.MaxShred }
+	free := shreds(min(f.capacity(), firstRate))
+	for _, other := range f.active {
+		if other != s {
+			free -= float64(other.flying)
+		}
+	}
+	s.window = max(s.window, min(shreds(uplinkOf(s.peer)), free)/2)
 }
 
 // harmless returns the window whose answers both links could carry within queueTarget, if all sources had as much.

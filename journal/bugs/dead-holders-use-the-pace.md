@@ -8,15 +8,19 @@ In 77300033f most holders died while a node on 2 Mbit/s pulled a block. It got 1
 
 ## Cause
 
-A node asks more holders at once when few are likely to answer. But each request took its full time from the pace, so it found a live holder only after seconds.
+A node asks more holders at once when a block is stuck. But stray shreds of the push counted as progress, so it tried the dead holders two at a time, for half a second each. And where it did ask many, each request took its full time from the pace.
 
 ## Fix
 
-A request takes from the pace by the odds that it is answered. Late schedules fell from 16 to 12 of 1,000 that have such a link, which is within their noise.
+Only shreds that come on request show that a block is not stuck. A request takes from the pace by the odds that it is answered.
 
 ## Test
 
-`TestRequestsToDeadHoldersDoNotUseUpASlowLinksPace`: 1.4 s in place of 2.9 s.
+`TestStrayPushedShredsDoNotVouchForHoldersThatHaveGoneSilent` and `TestRequestsToDeadHoldersDoNotUseUpASlowLinksPace`, which takes 1.4 s in place of 2.9 s.
+
+## Other options, and wrong guesses
+
+I mended the pace first, which by itself did nothing for that schedule.
 
 ## Cost
 

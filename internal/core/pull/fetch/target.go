@@ -44,6 +44,7 @@ type Target struct {
 	progress        env.Time // when its latest shred was verified
 	arrived         int      // bytes, until there were enough
 	pulled          int      // shreds that came on request
+	answered        env.Time // when the latest of them did
 
 	claims   []*claim
 	requests []*request      // those that are still counted on

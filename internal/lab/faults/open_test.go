@@ -16,8 +16,7 @@ import (
 var openSchedules = map[string]check.Kind{
 	// Several wiped nodes catch up at once under 9% loss. The one fast holder runs out of budget, and only
 	// a holder of the whole block is asked for the gaps in a stripe.
-	"210200f": check.Slow,
-	"50379f":  check.Slow,
+	"50379f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.

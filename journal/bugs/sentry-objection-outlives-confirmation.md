@@ -12,12 +12,12 @@ The objection counted once a later block had gone 1.6 s without receipts, and no
 
 ## Fix
 
-It counts only above the highest confirmed number, and ends when a later block is confirmed.
+It counts only above the highest confirmed number, and ends when a later block is confirmed. And it must come from beyond the sentry, which may be cut off, unless that has no contact.
 
 ## Test
 
-`TestASentrysObjectionEndsWhenALaterBlockIsConfirmed`.
+`TestOneSentrysObjectionDoesNotHaveAConfirmedBlockReplaced`.
 
 ## Cost
 
-None. During the cut, a standby that has had nothing confirmed above the block can still be advised to replace it.
+A block that only a sentry rejects has to be replaced on the node that holds it, or be lost first.

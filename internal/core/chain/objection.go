@@ -42,7 +42,9 @@ func (c *Chain) object(to *peer.Peer, l *log, asked block.Ref) {
 		c.answer(to, &wire.Record{Header: *next, Bare: true}) // it has no other way to see that header
 	}
 	m := &wire.Objection{Producer: l.name}
-	if c.Store.ByRef(asked) != nil {
+	// A sentry may be cut off from the holders of a block that it rejects, so only the objections that it passes back say this.
+	speaksAlone := slices.Contains(c.Table.Private(), to) && len(c.contacts()) > 0
+	if c.Store.ByRef(asked) != nil && !speaksAlone {
 		m.Holds = asked
 	}
 	for _, h := range c.refused(l) {

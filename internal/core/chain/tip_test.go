@@ -336,7 +336,7 @@ func TestAStandbyDoesNotReplaceAConfirmedBlockBelowARejectedOne(t *testing.T) {
 	}
 }
 
-func TestASentrysObjectionEndsWhenALaterBlockIsConfirmed(t *testing.T) {
+func TestOneSentrysObjectionDoesNotHaveAConfirmedBlockReplaced(t *testing.T) {
 	w := idleWorld(t, 7, 1)
 	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -351,10 +351,13 @@ func TestASentrysObjectionEndsWhenALaterBlockIsConfirmed(t *testing.T) {
 	confirmed := w.confirm(primary.publishBad())
 	later := primary.publish(100)
 	w.until(10*time.Second, "the standby has the later block", func() bool { return standby.holds(later) })
-	w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	standby.submit(chain.Request{Producer: primary.key, Seq: 99, Body: w.body(100)}) // so that it has found its place
 	w.isolate(standby.index, sentry.index)
 	next := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
 	w.run(5 * time.Second)
+	if objected := standby.Status().Objected; len(objected) > 0 {
+		t.Error("during the cut, the status advises to replace the confirmed block")
+	}
 	w.isolate()
 	w.confirm(next)
 	w.run(15 * time.Second)

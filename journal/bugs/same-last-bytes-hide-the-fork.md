@@ -16,7 +16,7 @@ They go by their lineage, in the question whether to poll and in the answers. Th
 
 ## Test
 
-`TestAPrimaryBuildsOnTheConfirmedBranchThoughBothEndInTheSameBytes`.
+`TestAPrimaryBuildsOnTheConfirmedBranchThoughBothEndInTheSameBytes`. `TestAKeyThroughSplits` draws such cases at random, and failed 11 of its 40 seeds before these fixes. One more in 3,000 showed that a sentry left its own choice out of its poll.
 
 ## Cost
 

@@ -187,6 +187,7 @@ func (c *Chain) answersPoll(from *peer.Peer, m *wire.List) bool {
 			c.passedPolls = env.AppendLatest(c.passedPolls, maxTracked, passedPoll{c.newPoll(seq), l, m.Nonce})
 			i = len(c.passedPolls) - 1
 			c.passedPolls[i].from = from
+			c.passedPolls[i].choices[c.self] = c.choice(l, seq, 0) // it may be one of the replicas
 		}
 		c.passPoll(c.passedPolls[i])
 		return true
@@ -204,11 +205,8 @@ func (c *Chain) passPoll(p passedPoll) {
 	if !c.runPoll(p.log, p.poll) {
 		return
 	}
-	result := c.choice(p.log, p.seq, p.theirs)
-	if hash, second := p.leader(); hash != (ident.Hash{}) || second > 0 {
-		result = &wire.Choice{Producer: p.log.name, Nonce: p.theirs, Hash: hash, Lineage: p.lineageOf(hash)}
-	}
-	c.answer(p.from, result)
+	hash, _ := p.leader()
+	c.answer(p.from, &wire.Choice{Producer: p.log.name, Nonce: p.theirs, Hash: hash, Lineage: p.lineageOf(hash)})
 }
 
 // listedChoice returns the version that a listing of one number stands by. Versions are listed in the order of their saves.

@@ -114,7 +114,12 @@ func (c *Chain) confirmedBeforeRival(p *publisher, d *draft, h *block.Header) bo
 	if c.rivalOf(p, h) == nil || c.replacementOf(h) != nil {
 		return false
 	}
-	return d.heard() || p.hasSettled(h.Seq) && c.preferredTo(h) == nil
+	return d.heard() || c.knownConfirmed(p, h)
+}
+
+// knownConfirmed reports whether a block is the last that was confirmed, or this run has had it confirmed.
+func (c *Chain) knownConfirmed(p *publisher, h *block.Header) bool {
+	return hashAt(h.Seq, p.confirmed, c.Confirmed[p.Key]) == h.Hash || p.hasSettled(h.Seq) && c.preferredTo(h) == nil
 }
 
 // awaited reports whether a block is pending, and has a caller to report to.

@@ -134,10 +134,16 @@ func (c *Chain) objections(p *publisher) []*block.Header {
 		return h.Seq <= c.confirmedThrough(p) || !c.Store.Has(h) || c.replacementOf(h) != nil
 	})
 	slices.SortFunc(p.objected, func(a, b *block.Header) int { return cmp.Compare(a.Seq, b.Seq) })
+	// A rival to which nobody objects may be confirmed, so that number is not to be replaced.
+	standing := slices.DeleteFunc(slices.Clone(p.objected), func(h *block.Header) bool {
+		return slices.ContainsFunc(c.Store.Versions(p.Key, h.Seq), func(other *block.Header) bool {
+			return contests(other, h) && !slices.Contains(p.objected, other)
+		})
+	})
 	if h := &p.place.hole; h.state == stalled && h.rejected != nil && h.seq > c.confirmedThrough(p) {
-		return append([]*block.Header{h.rejected}, p.objected...)
+		return append([]*block.Header{h.rejected}, standing...)
 	}
-	return p.objected
+	return standing
 }
 
 func (c *Chain) isObjected(p *publisher, seq uint64) bool {

@@ -356,3 +356,20 @@ func (n *node) read(h *block.Header) []byte {
 	}
 	return body
 }
+
+func TestAPrimaryThatDefersTheConfirmedBranchBuildsOnItThoughBothEndInTheSameBytes(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	primary.Validate = deferLabel("good")
+	w.isolate(primary.index)
+	empty := w.body(1)
+	primary.answer(w.body(100), 0)
+	primary.answer(empty, 0)
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Label: "good", Body: w.body(100)}))
+	last := w.confirm(standby.submit(chain.Request{Producer: primary.key, Label: "good", Body: empty}))
+	w.run(time.Second)
+	w.isolate()
+	w.run(2 * time.Second)
+	if next := primary.submit(chain.Request{Body: w.body(100)}).Header; next == nil || !next.Follows(last) {
+		t.Error("the next block does not follow the confirmed one")
+	}
+}

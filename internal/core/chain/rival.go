@@ -110,6 +110,12 @@ func (c *Chain) failPending(p *publisher, rival *block.Header, beaten func(own *
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool { return slices.Contains(failed, b) })
 	for _, b := range failed {
 		h := b.header
+		if !rival.Replaces && c.knownConfirmed(p, h) { // it was pending again for a repeat, or after a start
+			for _, report := range b.reports {
+				report(Progress{Header: h, Confirmed: true})
+			}
+			continue
+		}
 		if c.Store.MadeHere(h) && (p.beaten == nil || h.Seq >= p.beaten.Seq) {
 			p.beaten = h
 		}

@@ -99,7 +99,14 @@ func (c *Chain) reviewPolls(p *publisher, l *log) bool {
 func (c *Chain) chosenUnheld(p *publisher, l *log, seq uint64) (_ ident.Hash, _ block.Ref, found bool) {
 	poll := p.pollOf(seq)
 	hash, _ := poll.leader()
-	if hash == (ident.Hash{}) || c.Store.Find(l.key, seq, hash) != nil {
+	if hash == (ident.Hash{}) {
+		return ident.Hash{}, 0, false
+	}
+	lineage := poll.lineageOf(hash)
+	chosen := func(h *block.Header) bool {
+		return h != nil && h.Seq == seq && h.Hash == hash && (lineage == 0 || h.Lineage() == lineage)
+	}
+	if slices.ContainsFunc(c.Store.Versions(l.key, seq), chosen) {
 		return ident.Hash{}, 0, false
 	}
 	held := len(c.Store.Versions(l.key, seq)) > 0
@@ -112,7 +119,7 @@ func (c *Chain) chosenUnheld(p *publisher, l *log, seq uint64) (_ ident.Hash, _ 
 		return ident.Hash{}, 0, false
 	}
 	for _, h := range append(slices.Clip(p.shown), p.last, c.latest(l)) {
-		if h != nil && h.Seq == seq && h.Hash == hash {
+		if chosen(h) {
 			return hash, h.Lineage(), true
 		}
 	}

@@ -365,3 +365,34 @@ func TestOneSentrysObjectionDoesNotHaveAConfirmedBlockReplaced(t *testing.T) {
 		t.Error("the confirmed block is replaced")
 	}
 }
+
+func TestAnObjectionToAFailedBlockDoesNotHaveItsConfirmedRivalReplaced(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	for _, n := range w.nodes[1:] {
+		n.Validate = rejectBad
+	}
+	w.isolate(primary.index, 2)
+	primary.publishBad()
+	w.until(10*time.Second, "a peer objects", func() bool { return len(primary.Status().Objected) > 0 })
+	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+	w.isolate()
+	w.spread(confirmed)
+	primary.publishBad()
+	if p := primary.replace(confirmed.Seq); p.Err == nil {
+		t.Error("the confirmed block is replaced")
+	}
+}
+
+func TestARepeatThatWaitsWhenARivalComesSucceedsIfItsBlockWasConfirmed(t *testing.T) {
+	w, _, standby, failed, confirmed := failedOver(t, "")
+	for _, n := range w.nodes {
+		n.alter = withoutReceipts
+	}
+	repeat := standby.submit(confirmed)
+	w.isolate()
+	w.spread(failed.Header)
+	w.confirm(repeat)
+	if head := standby.Standing(positionOf(repeat.Header)); head.Hash != repeat.Header.Hash {
+		t.Error("its head is the failed block")
+	}
+}

@@ -12,7 +12,7 @@ A replica followed a block's predecessors by their bodies, so it took 6 to follo
 
 ## Fix
 
-A receipt's base lies above every number at which the replica lacks the history that a successor names. The producer too follows predecessors by lineage.
+A receipt's base lies above every number at which the replica lacks the history that a successor names. Replicas and the producer follow predecessors by lineage, so a receipt waits for the history that the block names.
 
 ## Test
 
@@ -20,8 +20,8 @@ A receipt's base lies above every number at which the replica lacks the history 
 
 ## Other options, and wrong guesses
 
-Refusing the receipt would stop a key for good once a lost block has been signed again with another lineage.
+I first only raised the base, for fear that a lost block which was signed again with another lineage would stop its key. The tester then showed block 6 confirmed without its history. The producer sees such a break too, and its `linked` passes over it.
 
 ## Cost
 
-Blocks below such a number need receipts of their own. A replica of the last release still gives the wide receipt.
+Blocks below such a number need receipts of their own. A replica of the last release still gives the wide receipt, and a producer of that release does not pass over such a break until it is upgraded.

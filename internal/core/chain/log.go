@@ -278,9 +278,9 @@ func (c *Chain) predecessor(h *block.Header) *block.Header {
 // linked returns the number down to which a held block's predecessors are held in the versions that
 // their successors name. It is zero if no named version is missing.
 func (c *Chain) linked(l *log, h *block.Header) uint64 {
-	broken := c.Store.MissingNamed(l.key)
-	for len(broken) > 0 && h.Seq > max(broken[0].Seq, l.base) {
-		before := c.Store.Find(l.key, h.Seq-1, h.Prev)
+	broken := c.Store.Unlinked(l.key)
+	for len(broken) > 0 && h.Seq > max(broken[0], l.base) {
+		before := c.predecessor(h)
 		if before == nil {
 			return h.Seq
 		}

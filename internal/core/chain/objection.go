@@ -109,7 +109,7 @@ func (c *Chain) noteObjectedHole(p *publisher, m *wire.Objection) {
 func (c *Chain) shunnedBelow(p *publisher, seq uint64) (highest uint64) {
 	for _, h := range p.shunned {
 		named := slices.ContainsFunc(c.Store.Versions(p.Key, h.Seq+1), func(next *block.Header) bool { return next.Prev == h.Hash })
-		if h.Seq < seq && named && c.rivalOf(p, h) != nil {
+		if h.Seq < seq && named && (c.rivalOf(p, h) != nil || len(c.Store.Versions(p.Key, h.Seq)) > 1) {
 			highest = max(highest, h.Seq)
 		}
 	}

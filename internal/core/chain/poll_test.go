@@ -342,10 +342,17 @@ func TestAReceiptDoesNotCoverAnotherBranchThatHasTheSameLastBody(t *testing.T) {
 		}
 	}
 	w.isolate()
-	w.confirm(next)
+	w.run(10 * time.Second)
 	if mine.Confirmed {
 		t.Error("a block that no other node has is confirmed")
 	}
+	if next.Confirmed {
+		t.Error("a block is confirmed whose history no other node has")
+	}
+	for _, n := range w.nodes {
+		n.alter = nil
+	}
+	w.confirm(next)
 }
 
 func (n *node) read(h *block.Header) []byte {

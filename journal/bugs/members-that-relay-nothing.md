@@ -43,3 +43,17 @@ None.
 I measured where the upload goes, and changed nothing. The push alone takes 5.4 block sizes where the members are reachable, and 6.7 behind NAT. The pull adds 2.8 and 2.3.
 So a smaller budget for the pull cannot close the hole. The run's early blocks are over their own mean too (5.5 and 7.7), when little is known of anybody's conduct.
 Only a push that leaves out every newcomer until it has worked would keep those, and then honest joiners would have to pull.
+
+## A third attempt
+
+I left members with a score under a half out of the last hop, while the working relays were too few for the mean. I also gave them no catch-up, and repair only up to an eighth of the store.
+
+| | reachable | behind NAT |
+| --- | --- | --- |
+| unchanged | 7.00 | 8.71 |
+| the limit on the pull alone | 6.89 | 8.37 |
+| both | 5.78 | 5.66, with an early block at 8.27 where 5 are allowed |
+
+So both rules together keep the run's mean of 5.81. I did not keep them. The test still fails, and the limit as I wrote it would shut any honest node with a low score out of catch-up, in every network.
+
+Where the members are reachable, **two honest nodes on cable are late and lack blocks at the end**. That is so with these rules and without them, and was so before the latest fixes to the pull. I did not trace it.

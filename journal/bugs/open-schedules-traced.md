@@ -16,3 +16,18 @@ by chance, as other changes shift their timing. **None of them is fixed.**
 I tried no fix for the starts that wait too long (these, 2028, 99100468 and 569h). In each the node waits for a block that a peer names, and a shorter wait could make it ready without one.
 
 99100468 now passes by timing alone. Its cause stands: a producer corrupts its own blocks, and one that it pushes during a start is given 5 s of its own.
+
+## Late blocks at full size
+
+Of ten such schedules in 1,500, four pass after the fixes to the pull's order, windows and handoffs. These six are **still late**:
+
+| schedule | cause |
+| --- | --- |
+| 72000565f | A downlink of 3.3 Mbit/s was shared between a pushed block and a pulled one, and the only holder left before either was whole. |
+| 72000580f | A downlink of 2.6 Mbit/s. The block now takes 10.4 s in place of 13.4 s. |
+| 72000645f | A downlink of 3.6 Mbit/s gets three blocks at once, and can carry two in time. |
+| 72000695f | The only peer's downlink is slower than the chain, so the producer holds the block back for 6 s before a push of 5 s. |
+| 72000560f | The only holder has 20 Mbit/s, and seven wiped nodes ask it. The late node had requests waiting there for seconds, probably since those who have had less go first. |
+| 72000930f | A producer on 20 Mbit/s publishes a burst, and an earlier block moves at about 16 shreds a second while the later ones leave. |
+
+I tried no fix for the last three. Of 1,000 fresh schedules at full size, two have a late block, and three did before: too few to tell a change.

@@ -14,6 +14,12 @@ import (
 // openSchedules are expected to fail, each with one kind of violation and no other. The README lists their
 // causes under "Known issues". A change to the core can move a seed in or out: find the cause before adding one.
 var openSchedules = map[string]check.Kind{
+	// A downlink is slower than the chain, and its node sees three blocks at once that were published 3 s apart.
+	"72000645f": check.Slow,
+	// A producer's uplink is full of its later blocks, and has next to nothing left for the repair of an earlier one.
+	"72000930f": check.Slow,
+	// Seventeen of 23 nodes die 3 ms before a block, and the few relays that are left push to them all.
+	"81000579f": check.Flood,
 	// Several wiped nodes catch up at once under 9% loss. The one fast holder runs out of budget, and only
 	// a holder of the whole block is asked for the gaps in a stripe.
 	"50379f": check.Slow,

@@ -105,3 +105,18 @@ last hop changed nothing, so we take its time to go to relaying blocks, which ar
 | 301641 | A vote cast just before the clock was put right by 32 hours was remembered under the new reading. That joined two forgotten stretches into one, and the node was deaf for the 32 hours. |
 | 21160 | A banned relay's own votes have no other way out. They are now taken unless it forges those. |
 | 20704 | A vote of the microsecond before a start was not early, through rounding. |
+
+## One faulty node, on real processes
+
+At 924799f, on a shared host: 80 runs, one for each size, fault, even casts or rounds of 1 s, and none or half of the nodes behind NAT.
+One random node was killed, paused, slowed to 0.5 Mbit/s or cut off for 12 s. It and two others cast 1,000 votes a second in all, or 300 among 40 nodes.
+
+| nodes | healthy voters' accepted votes | delivered to the other nodes | their casts refused | lost and uncounted |
+| --- | --- | --- | --- | --- |
+| 2 | 73,882 | 100%, which is only the voter's own stream | 15,368, with its only peer faulty | 0 |
+| 3 | 198,048 | 100% | 0 | 0 |
+| 6 | 197,408 | 100% | 0 | 0 |
+| 12 | 196,560 | 100% | 0 | 0 |
+| 40 | 59,990 | 100% | 0 | 0 |
+
+The last column takes in the faulty node's votes, and that node itself unless it was killed. Counts can be too high: in an earlier run a paused node of two lacked 288 votes and counted 2,592.

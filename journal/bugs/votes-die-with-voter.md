@@ -20,7 +20,7 @@ The node keeps the number of votes that it owes in `votes.owed`. A cast returns 
 
 ## Other options, and wrong guesses
 
-The file is not synced, so a power loss can leave an older number. A sync for each cast would make votes as slow as the disk, and stop them when it hangs. No fix is possible for a voter that never returns or loses its disk: nothing else has heard of those votes.
+The file is not synced, so a power loss can leave an older number. A sync for each cast would make votes as slow as the disk, and stop them when it hangs. No fix is possible for a voter that never returns or loses its disk: nothing else has heard of those votes. `TestVotesThatDieWithTheirVotersRecordAreCounted` is expected to fail for these cases.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A block with an earlier deadline took the link from one that was nearly done. An
 
 ## Fix
 
-A block that has begun goes before those that lack more. Blocks that can be on time go first on every link. On an outpaced one, a block that is half done is finished. With the other fixes to the pull, late schedules fell from 25 to 16 of 1,000 that have such a link and at most 12 nodes.
+A block that has begun goes before those that lack more. Blocks that can be on time go first on every link. On an outpaced one, a block that is half done is finished. With the other fixes to the pull, late schedules fell from 25 to 16 of 1,000 that have such a link and at most 12 nodes. But I had tuned on those seeds. On 1,000 others the count fell only from 25 to 22, which is within the noise. **So the fixes are not shown to lower the rate.**
 
 ## Test
 

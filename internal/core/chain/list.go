@@ -133,7 +133,7 @@ func (c *Chain) onList(from *peer.Peer, m *wire.List) {
 		return
 	}
 	if m.Search && !c.canAnswerSearch(from, m) {
-		c.answer(from, &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}) // the peer repeats its List
+		c.answer(from, c.interimAnswer(from, m)) // the peer repeats its List
 		return
 	}
 	limit := maxEntries

@@ -71,6 +71,7 @@ type passedSearch struct {
 	// held is the lowest block that one of them has shown, or zero, and holder is that peer.
 	held   uint64
 	holder *peer.Peer
+	shown  *wire.Entry // its header, or nil
 }
 
 func (s *passedSearch) offered(now env.Time) bool {
@@ -103,6 +104,16 @@ func (c *Chain) askedPrivatePeers(from *peer.Peer, l *log, m *wire.List) bool {
 		c.Store.Want(s.asker, l.key, s.held)
 	}
 	return c.passOn(s, c.Table.Private())
+}
+
+// interimAnswer returns what a node says of a search that it cannot answer yet. A sentry that does not list the key will
+// never fetch the block, and to be unsure counts only for a time. So it shows the header, as the holder would.
+func (c *Chain) interimAnswer(from *peer.Peer, m *wire.List) *wire.Headers {
+	s := c.passedSearches.byPeer[from][m.Producer]
+	if s != nil && s.theirs.Nonce == m.Nonce && s.shown != nil && s.offered(c.Env.Now()) && c.logNamed(m.Producer) == nil {
+		return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Entries: []wire.Entry{*s.shown}}
+	}
+	return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}
 }
 
 // awaitsPrivatePeer reports whether a private peer has no session, and has not had goneAfter to call since this node
@@ -194,7 +205,7 @@ func (c *Chain) notePassedReply(from *peer.Peer, m *wire.Headers) {
 		return
 	}
 	if m.Unsure && !s.offered(c.Env.Now()) {
-		s.held, s.holder = s.theirs.Spans[0].Last, from // until it knows better
+		s.held, s.holder, s.shown = s.theirs.Spans[0].Last, from, nil // until it knows better
 	}
 	if len(m.Entries) == 0 || m.Entries[0].Bare {
 		if m.End && !slices.Contains(s.lacking, from) {
@@ -205,6 +216,6 @@ func (c *Chain) notePassedReply(from *peer.Peer, m *wire.Headers) {
 	h, span := &m.Entries[0].Header, s.theirs.Spans[0]
 	sought := wire.ProducerOf(h.Producer) == m.Producer && span.First <= h.Seq && h.Seq <= min(span.Last, cmp.Or(s.held, maxSeq))
 	if sought && c.genuineFrom(from, h) {
-		s.held, s.holder = h.Seq, from
+		s.held, s.holder, s.shown = h.Seq, from, new(m.Entries[0])
 	}
 }

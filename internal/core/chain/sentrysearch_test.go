@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // passingWorld has a reader, and a sentry whose validator alone keeps some expired blocks.
@@ -81,4 +83,21 @@ func TestASentryPassesOnThatItsValidatorsDiskIsAway(t *testing.T) {
 		t.Fatal("the block still reads")
 	}
 	reader.wantStream(time.Minute, 6)
+}
+
+func TestADeletedKeysBlocksBehindASentryAreNoGapHoweverLongTheSearchLasts(t *testing.T) {
+	w, reader, _, validator := passingWorld(t)
+	if err := validator.Store.CreateConsumer("archiver", nil); err != nil {
+		t.Fatal(err)
+	}
+	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
+	f := stream.Follow(reader.Store, nil)
+	for range 12 * 60 {
+		if got := events(f); len(got) > 0 {
+			t.Fatalf("the stream gave %+v", got)
+		}
+		w.run(time.Second)
+	}
+	validator.kill()
+	reader.wantStream(time.Minute, 0, 1, 6)
 }

@@ -14,22 +14,19 @@ Such a NAT lets the dial-back from a new port in. The node counted itself as soo
 
 A node counts itself only by the entry that it wrote while running. That dial-back makes the entry only once a check has ended and left the node Undecided, which is when the others remember it too.
 
-In a network that never has strangers no check can fail. There the dial-back now counts only if its sender sees the node at its socket's own IP address, which no NAT allows.
-
 ## Test
 
-`TestProofThatComesDuringAStartDoesNotCount`, `TestADialBackFromANewPortIsNoProofUntilTheCheckHasEnded`, `TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers`, and the tester's script on real processes.
+`TestProofThatComesDuringAStartDoesNotCount`, `TestADialBackFromANewPortIsNoProofUntilTheCheckHasEnded`, and the tester's script on real processes.
 
 ## Other options, and wrong guesses
 
 We knew that such NATs pass the dial-back, and wrongly took that to matter only in networks with no strangers. A start after an outage has none either.
 
-That last test had a home whose address was not translated. It now has one that is, and the old case is still open:
-`TestAHostWhoseFirewallFiltersByAddressHasNoProofInANetworkWithoutStrangers` is expected to fail. While it sends to every other host, such a host gets exactly the datagrams that an open one gets.
-Taking no such dial-back as proof would bring back [majority-without-proof-deadlock](majority-without-proof-deadlock.md) for every network of three. The others remember that host, so majorities still meet.
+In a network that never has strangers the bug is still open: `TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers` is expected to fail.
+A fix counted that dial-back only at an untranslated address. It was undone, since testers (models) showed that two of three cloud machines then stayed unready after an outage.
+While a node sends to every other host, it gets the same datagrams behind such a NAT as behind a one-to-one NAT that filters nothing, so no rule is right for both.
+The others remember and count such a home, so majorities still meet. `TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers` holds the cloud.
 
 ## Cost
 
-A reachable node that went down before it had proof needs one answer more at its next start. So does one behind a forwarded port or a cloud's one-to-one NAT that no stranger has reached,
-unless it is a bootstrap node or has `advertise`. The same goes for a node that listens on all addresses on a system other than Linux.
-`TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers` shows that cost, and is expected to fail.
+A reachable node that went down before it had proof needs one answer more at its next start.

@@ -32,10 +32,8 @@ must have come too, or a stranger after the node's first 45 s. Only then does th
 
 Comparing the socket's address with the one that peers see would tell most homes apart, but not one behind a firewall, which is what the lab's NAT is.
 
-A false proof is still possible if the NAT also filters by address alone, or keeps an idle mapping for over 45 s. A store of an older release keeps its entry for up to an hour of running.
+A false proof is still possible if the NAT also filters by address alone, keeps an idle mapping for over 45 s, or no peer has had a dial-back from a new port. A store of an older release keeps its entry for up to an hour of running.
 
 ## Cost
 
-A first join takes up to 0.3 s longer. Among peers of an older release only, a new node has no proof until a stranger comes after its first 45 s.
-The same goes behind a firewall that passes only the nodes' own source ports, unless the node has `advertise`, as a tester (a model) showed: two of three nodes stayed unready.
-It sees just what the node of 32503a saw, so the right answer was taken. `TestANodeWhoseFirewallPassesOnlyItsPeersOwnPortsHasProof` is expected to fail.
+A first join takes up to 0.3 s longer. See also [reachable-without-second-port](reachable-without-second-port.md).

@@ -24,6 +24,7 @@ func (o *Overlay) claimsFor(c *contact) wire.Claims {
 	told := o.claims.Claims
 	told.Flags |= flagIf(o.Reachable(), wire.Reachable) | flagIf(o.join.settled, wire.Settled) |
 		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded) | flagIf(o.undecided(), wire.Undecided) | c.past
+	told.Flags |= flagIf(o.openToNewPorts(), wire.NewPorts)
 	// A node that is dialed for the table is told so at once, which saves a second ping.
 	c.toldKeep = c.chosen || !c.introduced && o.finder.dialing[c.Addr] || o.behindSentries && o.isSentry(c.Addr)
 	told.Flags |= flagIf(c.toldKeep, wire.Keep) | flagIf(o.private(c), wire.Sentry) | flagIf(c.Twin && o.env.Now()-c.opened < twinFor, wire.Twin)
@@ -113,6 +114,9 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	c.DownKbit, c.Depth, c.Reachable = told.DownKbit, depth, reachable
 	if told.Flags.Has(wire.Twin) {
 		o.onTwinReported(c)
+	}
+	if told.Flags.Has(wire.NewPorts) {
+		o.reach.proof.peersOpen = true
 	}
 	c.Links = told.Links
 	o.onAdvertised(c, told.Addr)

@@ -49,6 +49,7 @@ type testNode struct {
 	nat        bool
 	hard       bool                              // its NAT shows each peer another port
 	anyPort    bool                              // its NAT filters by address alone, so it lets in every port of a host that was sent to
+	portToPort bool                              // its firewall lets in only the ports that nodes listen on
 	forwarded  netip.AddrPort                    // an outside address that its NAT lets anybody through
 	outside    map[netip.AddrPort]netip.AddrPort // the address that each peer knows it by, where that is not addr
 	configure  func(*Config)
@@ -118,7 +119,7 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 		Env: env.New(n.seed(), n.clock.Now(), time.Time{}, slog.New(slog.DiscardHandler), nil),
 		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered, Listen: node.addr,
 		SendAside: func(d wire.Datagram) {
-			if to := n.byAddr[d.Addr]; n.asides && to != nil && (!to.nat || to.anyPort) {
+			if to := n.byAddr[d.Addr]; n.asides && to != nil && !to.portToPort && (!to.nat || to.anyPort) {
 				n.carry(node, d)
 			}
 		},

@@ -21,20 +21,23 @@ type proof struct {
 	// lateStranger says that a stranger has reached the node after its first youngFor. An earlier one may have come
 	// through a mapping of the last run, which neither end knows of if both have lost their disks.
 	lateStranger bool
-	checks       int // of the proofChecks
+	// peersOpen says that a peer has been reached from a new port, so such dial-backs do get through this network.
+	peersOpen bool
+	checks    int // of the proofChecks
 }
 
 // Proven reports whether the node may count itself as reachable in a majority.
 //
-// A dial-back from a new port shows that no mapping for one port let a caller in. But some NATs let in every port
-// of a host that was sent to. So a stranger must have come too, or the node's address must be untranslated.
+// A dial-back from a new port shows that no mapping for one port let a caller in. Peers of an older release send
+// none, and some firewalls pass none. So its absence counts against a claim of Reachable only if a peer has had one.
 func (o *Overlay) Proven() bool {
 	if !o.Reachable() {
-		return o.undecided() && o.openAndUntranslated()
+		return o.undecided() && o.openToNewPorts()
 	}
-	e := &o.endpoint
+	p, e := &o.reach.proof, &o.endpoint
 	configured := e.configured.IsValid() && !slices.Contains(e.refuted, e.told())
-	return o.openToNewPorts() || o.reach.proof.lateStranger || configured
+	noneToBeHad := p.checks >= proofChecks && !p.peersOpen
+	return o.openToNewPorts() || p.lateStranger || configured || noneToBeHad
 }
 
 // openToNewPorts reports whether a dial-back from a new port has come, from as far as any peer is.
@@ -57,6 +60,7 @@ func (o *Overlay) noteAside(from netip.AddrPort) {
 	}
 	if scope > p.openTo {
 		p.openTo, p.openedBy = scope, nil
+		o.tellEverybody()
 	}
 	asked := o.reach.check.asked
 	if i := slices.IndexFunc(asked, func(c *contact) bool { return c.Addr.Addr() == from.Addr() }); i >= 0 {

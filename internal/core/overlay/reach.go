@@ -168,7 +168,7 @@ func (o *Overlay) setReach(state Reach) {
 		return
 	}
 	if was {
-		o.reach.proof = proof{}
+		o.reach.proof = proof{peersOpen: o.reach.proof.peersOpen}
 	}
 	o.reach.changed = o.env.Now()
 	o.table.version++
@@ -206,7 +206,11 @@ func (o *Overlay) checkReach() {
 		able := func(c *contact) bool {
 			return !c.Suspect() && !c.flags.Has(wire.Private) && session.ScopeOf(c.Addr) >= r.scope
 		}
-		if c := cmp.Or(o.randomContact(func(c *contact) bool { return c.dialable() && able(c) }), o.randomContact(able)); c != nil {
+		var sure *contact // to send a dial-back from a new port, unlike a peer of an older release
+		if o.Reachable() && !o.Proven() {
+			sure = o.randomContact(func(c *contact) bool { return c.flags.Has(wire.NewPorts) && able(c) })
+		}
+		if c := cmp.Or(sure, o.randomContact(func(c *contact) bool { return c.dialable() && able(c) }), o.randomContact(able)); c != nil {
 			o.askForDialBacks(c)
 		} else {
 			r.timer.Reset(slowestCheck)

@@ -128,18 +128,11 @@ func TestAHomeHasNoProofInANetworkWithoutStrangers(t *testing.T) {
 	}
 }
 
-// The chain counts a node in its own majority once it is Proven.
+// The chain counts a node in its own majority once it is Proven. This one gets the same datagrams as a cloud's machine.
 func TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers(t *testing.T) {
+	knownbug.Expect(t, "would count itself")
 	if home := homeWithoutStrangers(t, true, "192.168.1.2:7000"); home.Proven() {
 		t.Errorf("the home has proof, and would count itself: %+v", home.Status())
-	}
-}
-
-// It gets the same datagrams as an open host. See journal/bugs/address-filter-nat-counts-itself.md.
-func TestAHostWhoseFirewallFiltersByAddressHasNoProofInANetworkWithoutStrangers(t *testing.T) {
-	knownbug.Expect(t, "would count itself")
-	if home := homeWithoutStrangers(t, true, ""); home.Proven() {
-		t.Errorf("the host has proof, and would count itself: %+v", home.Status())
 	}
 }
 
@@ -208,9 +201,7 @@ func TestAPeerThatIsBehindNATIsNotRememberedFromRunToRun(t *testing.T) {
 	}
 }
 
-// It gets the same datagrams as a home whose NAT filters by address. See journal/bugs/address-filter-nat-counts-itself.md.
 func TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers(t *testing.T) {
-	knownbug.Expect(t, "one answer too many")
 	n := newNet(t)
 	n.found(1)
 	node := n.add(false)
@@ -222,14 +213,30 @@ func TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers(t *testing.T) 
 	}
 }
 
-// Its one stranger comes in its first 45 s, and so might have been let in by a mapping of an earlier run.
+// Its strangers all come in its first 45 s. The same happens among peers of an older release.
 func TestANodeWhoseFirewallPassesOnlyItsPeersOwnPortsHasProof(t *testing.T) {
-	knownbug.Expect(t, "one answer too many")
 	n := newNet(t)
 	n.asides = false
 	n.found(1)
 	for range 3 {
 		n.add(false).start()
+		n.run(3 * time.Second)
+	}
+	n.run(time.Minute)
+	if node := n.nodes[1]; !node.Proven() {
+		t.Errorf("it has no proof, and needs one answer too many: %+v", node.Status())
+	}
+}
+
+// It sees what a home does that is called through the mappings of its last run.
+func TestTheOnlyNodeWhoseFirewallKeepsNewPortsOutHasProof(t *testing.T) {
+	knownbug.Expect(t, "one answer too many")
+	n := newNet(t)
+	n.found(1)
+	for i := range 3 {
+		node := n.add(false)
+		node.portToPort = i == 0
+		node.start()
 		n.run(3 * time.Second)
 	}
 	n.run(time.Minute)

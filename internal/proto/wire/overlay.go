@@ -54,6 +54,7 @@ const (
 	Private                               // it is behind sentries, and wants to be in no table
 	Sentry                                // it is a sentry for the receiver
 	Twin                                  // it has seen two runs of the receiver's key take turns
+	NewPorts                              // a dial-back from a new port has reached it
 	firstUnknownFlag
 )
 

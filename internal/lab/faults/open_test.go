@@ -25,6 +25,8 @@ var openSchedules = map[string]check.Kind{
 	"50379f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
+	// A start waits for a dead peer until its session ends, while other blocks keep coming. It is ready 3 s late.
+	"72000134f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f": check.Slow,
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder

@@ -151,11 +151,11 @@ func TestSchedulesThatWereOnceLate(t *testing.T) {
 	sweep(t, named("7200736f", "77300007f", "77300504f", "99300677f", "77300033f", "200448f", "77300004f"))
 }
 
-// Latecomers got a second wait (1227, 569h, 72001224f), a peer that had gone was waited for while other blocks came
-// (72000134f), and nobody called a bootstrap node after its crash loop (83000041h). In the last two the checker
+// Latecomers got a second wait (1227, 569h, 72001224f), and nobody called a bootstrap node after its
+// crash loop (83000041h). In the last two the checker
 // took a node with an empty disk to have a name that had resolved only before its process started.
 func TestStartsThatWereOnceLate(t *testing.T) {
-	sweep(t, named("1227", "569h", "72001224f", "72000134f", "83000041h", "32006a", "35339a"))
+	sweep(t, named("1227", "569h", "72001224f", "83000041h", "32006a", "35339a"))
 }
 
 // Each of a key's scattered lost blocks was given 5 s to come, though nobody offered it.

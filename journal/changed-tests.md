@@ -74,3 +74,46 @@ Another reviewer (a model), which wrote none of these changes, read the removed 
 | The checker knows moved nodes and names that do not resolve. | It excuses more only under those new faults. |
 | A listed seed may be a basic one. | Its name then ends in `b`, so no other listing covers it. |
 | Other changes to the tests of the chain, the votes, the push, the fetcher, the store and the host | Marks of fixed bugs removed, cases added, or fixtures that follow a changed signature. The limits are the same. |
+
+# From `a31ebcd` to `88b7342`
+
+A third reviewer (a model), which wrote none of these changes, read the removed and changed lines of the tests, their harnesses, the checker and CI. No code of the audit and no scenario changed.
+
+## Weaker, and restored
+
+| change | verdict |
+| --- | --- |
+| 1687, 2034, 31346a, 35044a and 210200f left the open seeds. | *Run:* all five pass before `2ec7c6b`, a change to proofs of reachability, and fail after it. So they were not cured, and are listed again. Four starts are 0.2 to 2.9 s late, and one block takes 10.6 s. CI draws the first two. The failures were not traced anew. |
+| 77300016f, 88300039f, 99100468 and 1594 left the open seeds, and no test named them. | *Run:* they pass, and are now `TestSchedulesThatWereOnceOpen`. 99100468 passes [by timing alone](bugs/open-schedules-traced.md). |
+| `TestAFallToATwentiethLosesNothing` has four other seeds. The old four were held only to a pooled loss of 0.2%, where the promise allows 0.1%. | *Run:* 9002, 9034 and 9053 keep every promise, and have joined `TestMostFallsToATwentiethLoseNothing`. Since `2ec7c6b` the four new seeds pass and 9013 loses 163 of 51,127 pairs, so timing decides which seeds show the bug. The marked test now also has 9013, 9035, 9072 and 9089, which fail. |
+
+## Weaker, and left so
+
+| change | verdict |
+| --- | --- |
+| "Two of three, each listed twice" in `TestMostBootstrapNodesAreCountedByNodeAndNotByAddress` now demands no quorum. The resolver's test of families is gone with its code. | Two of six addresses are not most, so the new verdict is the promised one. But a new network with such a list and one dead family [needs `force-ready`](bugs/mixed-families-make-quorum.md), and no marked test shows that. |
+| 72000930f, 81000579f and 72000301f are listed as open. | Each has a stated cause and was listed instead of fixed. CI's sweeps do not draw them, and none is a wrong answer. |
+
+## Easier, with a reason
+
+| change | verdict |
+| --- | --- |
+| The checker excuses a refused cast if clocks keep the vote from spreading (`outOfTime`, for 1170v). | A node must refuse a cast that it cannot spread, so the old rule was wrong. The excuse comes from the faults alone. One peer in time ends it for a voter whose own clock is right. *Run:* with a planted bug, a voter that goes on refusing once a peer has declined, the old and the new checker fail the same 11 of 40 schedules, 1170v among them. |
+| A node that has had an empty disk and nobody in reach knows, after a restart, only the bootstrap names that resolve then (`restartBlank`, for 32006a and 35339a). | Such a node has no address to keep, so this is the first excuse of the promises. *Run:* with a planted bug, names that resolve late never reaching the core, both checkers fail the same 14 of 120 schedules, 32006a among them. |
+| `TestARequestThatACrashCutOffDoesNotTakeAStandbysBlockThatHadCome` gives the peer's block an age of 1 ns. | The fixture follows the product, which now saves every peer's block so. `TestOnlyItsPublisherHasMadeABlock` holds that half. *Run:* it fails if peers' blocks are saved with no age. |
+| `TestNeighboursThatClaimToHaveDialedAPublicAddressAreNoQuorum` moved from the chain to the overlay. | The overlay now decides a peer's subnet. The test demands one subnet for neighbours, and three for callers that prove their addresses. No one test runs both halves. |
+| `TestVotesThatDieWithTheirVoterAreCounted` lets the voter keep its record of what it owed. | The old scene is `TestVotesThatDieWithTheirVotersRecordAreCounted`, and is still marked. |
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers` gives the home a private address. | It lost its mark with a fix, and has it again since that fix was undone. The assertion is the same. |
+| The overlay's test network sends dial-backs from new ports by default. | As real nodes do. Two tests turn that off, for peers of an older release. |
+| `TestAPongThatComesAfterItsRetryCounts` | It finds the first ping's number even if a retry has left. The assertions are the same. |
+| `TestTheBlocksOfSchedule17790AreStillInTime` is removed by this review. | 17790fb is no longer open, so `TestSchedulesThatOnceFailed` holds it to every rule. It passes because timing shifted. |
+| 72000134f left the open seeds and came back. | As before. |
+| 569h, 71003794, 32503a and 75000005h left the open seeds. | Tests of their fixes name them. |
+| Three tests left `tip_open_test.go`. | They run unmarked with the same assertions, and one also restarts its peers. |
+| The manual's recipes, the random schedules of keys, `TestBothSidesOfAPartitionCountEachOthersVotes`, and CI's 500 split schedules | Stricter: one more restore, a check of each new block's link, every node's count, and more schedules. |
+| Other changes to the tests of the chain, the votes, the fetcher, the store and the host | Marks of fixed bugs removed, or fixtures that follow a changed type. The limits are the same. |

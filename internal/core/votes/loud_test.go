@@ -142,12 +142,12 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 // The voter counts the votes that it accepted before it could see the fall. About one seed in 25 loses over 0.1%.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	knownbug.Expect(t, "pairs were never delivered")
-	fallToATwentieth(t, 9010, 9026, 9116, 9158)
+	fallToATwentieth(t, 9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158)
 }
 
 // Some runs must stay whole while that bug is open.
 func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
-	fallToATwentieth(t, 9001, 9003, 9004)
+	fallToATwentieth(t, 9001, 9002, 9003, 9004, 9034, 9053)
 }
 
 // Second tries of votes that still waited in the modem's queue took the link from the others. These seeds then lost 0.6%.

@@ -163,14 +163,9 @@ func TestScatteredLossesAreNamedWithoutAWaitForEach(t *testing.T) {
 	sweep(t, named("19", "71003794"))
 }
 
-// Its blocks were once late. It is open for a node that is ready late, and that listing alone would excuse late blocks too.
-func TestTheBlocksOfSchedule17790AreStillInTime(t *testing.T) {
-	t.Parallel()
-	for _, v := range counted(run(t, named("17790fb")[0].draw())) {
-		if v.Rule != check.ReadyLate {
-			t.Errorf("%s: %s", v.Rule, v.Detail)
-		}
-	}
+// These were open, and some pass only because timing has shifted. One that fails again goes back to openSchedules.
+func TestSchedulesThatWereOnceOpen(t *testing.T) {
+	sweep(t, named("77300016f", "88300039f", "99100468", "1594"))
 }
 
 // A partition had just cut off the producer and a few relays, which pushed to all the members that they could not reach.

@@ -56,4 +56,4 @@ I left members with a score under a half out of the last hop, while the working 
 
 So both rules together keep the run's mean of 5.81. I did not keep them. The test still fails, and the limit as I wrote it would shut any honest node with a low score out of catch-up, in every network.
 
-Where the members are reachable, **two honest nodes on cable are late and lack blocks at the end**. That is so with these rules and without them, and was so before the latest fixes to the pull. I did not trace it.
+Where the members are reachable, **two honest nodes on cable are late and lack blocks at the end**. That is so with these rules and without them, and was so before the latest fixes to the pull. [The pull's budget starves them](riders-starve-nodes-behind-nat.md).

@@ -12,7 +12,7 @@ Only two of the eight contacts that were polled offered stripes, and three are n
 
 ## Fix
 
-If one or two contacts offer a part of the block, eight more are asked.
+If one or two contacts offer the block or a part of it, eight more are asked. The first form left out offers of the whole block. After a further shift of timing, one such offer had a block pushed again that had spread 4 s before.
 
 ## Test
 

@@ -75,14 +75,9 @@ func (p *poll) offered(by *peer.Peer, m *wire.Offer) {
 	}
 }
 
-// inconclusive reports whether some contacts offer a part of the block, but too few to show which stripes have spread.
+// inconclusive reports whether some contacts offer the block or a part of it, but too few to show what has spread.
 // The silent ones may have restarted along with the producer, and say nothing about the rest of the network.
 func (p *poll) inconclusive() bool {
-	for _, o := range p.offers {
-		if o.Whole {
-			return false
-		}
-	}
 	return len(p.offers) > 0 && len(p.offers) < pollHolders
 }
 

@@ -12,7 +12,7 @@ The objection counted once a later block had gone 1.6 s without receipts, and no
 
 ## Fix
 
-It counts only above the highest confirmed number, and ends when a later block is confirmed. And it must come from beyond the sentry, which may be cut off, unless that has no contact.
+It counts only above the highest confirmed number, and ends when a later block is confirmed. And the sentry must be [in touch](one-sentry-standby-cannot-replace.md).
 
 ## Test
 
@@ -20,4 +20,4 @@ It counts only above the highest confirmed number, and ends when a later block i
 
 ## Cost
 
-A block that only a sentry rejects has to be replaced on the node that holds it, or be lost first.
+None.

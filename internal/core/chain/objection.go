@@ -37,14 +37,18 @@ func (c *Chain) refusedNext(l *log) *block.Header {
 }
 
 // object tells a peer that asks for a receipt which of the producer's blocks the application does not take.
-func (c *Chain) object(to *peer.Peer, l *log, asked block.Ref) {
+// askedBefore is when it last asked about the same block, or Never.
+func (c *Chain) object(to *peer.Peer, l *log, asked block.Ref, askedBefore env.Time) {
 	if next := c.refusedNext(l); next != nil && slices.Contains(c.Table.Private(), to) {
 		c.answer(to, &wire.Record{Header: *next, Bare: true}) // it has no other way to see that header
 	}
 	m := &wire.Objection{Producer: l.name}
-	// A sentry may be cut off from the holders of a block that it rejects, so only the objections that it passes back say this.
-	speaksAlone := slices.Contains(c.Table.Private(), to) && len(c.contacts()) > 0
-	if c.Store.ByRef(asked) != nil && !speaksAlone {
+	// A sentry may be cut off from the holders of a block that it rejects. So it says this only if a contact has
+	// answered it since it last asked them for receipts.
+	inTouch := len(c.contacts()) == 0 || c.table.count(func(r *row) bool {
+		return r.asOf >= askedBefore && slices.Contains(c.contacts(), r.peer)
+	}) > 0
+	if c.Store.ByRef(asked) != nil && (inTouch || !slices.Contains(c.Table.Private(), to)) {
 		m.Holds = asked
 	}
 	for _, h := range c.refused(l) {

@@ -123,7 +123,8 @@ func (c *Chain) decided(poll *poll, silent int) bool {
 	}
 	leader, second := poll.leader()
 	safe := second == 0 || leader != ident.Hash{} && poll.votes(leader)-second > silent*firsthandWeight
-	return waited >= pollWait && len(poll.choices) > silent && (safe || waited >= goneAfter)
+	answered := len(poll.choices) - one(poll.from != nil) // a sentry's own choice does not show that it is in touch
+	return waited >= pollWait && answered > silent && (safe || waited >= goneAfter)
 }
 
 // pollees returns the peers that a poll asks.
@@ -142,7 +143,9 @@ func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 		return heard || to.Gone
 	})
 	inTouch := len(c.contacts()) > 0 || c.Ready() && !c.Table.BehindSentries() // it may be the only public node
-	poll.ended = inTouch && len(awaited) == 0 || c.decided(poll, len(awaited))
+	// A sentry speaks for the network only with as many choices as confirm a block. Fewer may be cut off together.
+	enough := poll.from == nil || len(poll.choices) >= c.Network.Confirmations
+	poll.ended = enough && (inTouch && len(awaited) == 0 || c.decided(poll, len(awaited)))
 	if !poll.ended && now >= poll.due {
 		poll.due = now + listRetry
 		for _, to := range awaited {

@@ -380,3 +380,27 @@ func TestAPrimaryThatDefersTheConfirmedBranchBuildsOnItThoughBothEndInTheSameByt
 		t.Error("the next block does not follow the confirmed one")
 	}
 }
+
+func TestASentryThatIsCutOffDoesNotAnswerAPoll(t *testing.T) {
+	w := idleWorld(t, 5, 1)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.sentry, validator.nat = sentry, true
+	w.walled = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
+	w.isolate()
+	for _, n := range append(w.nodes[1:], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	h := validator.publish(100)
+	w.isolate(validator.index, sentry.index, 2)
+	sentry.strangers = 2 // it has dropped the silent contacts
+	sentry.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeChoice {
+			t.Error("it answers for the network")
+		}
+		return m
+	}
+	poll := &wire.List{Producer: wire.ProducerOf(h.Producer), Nonce: 1, Poll: true, Spans: []wire.Span{{First: h.Seq, Last: h.Seq}}}
+	w.clock.Every(time.Second, func() { sentry.receive(validator, poll) })
+	w.run(8 * time.Second)
+}

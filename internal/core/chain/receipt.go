@@ -39,9 +39,9 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 	if m.Relay {
 		a.awaited = c.relay(from, m)
 	}
-	c.keepAsk(l, a)
+	before := c.keepAsk(l, a)
 	c.answerAsks(l)
-	c.object(from, l, m.Block)
+	c.object(from, l, m.Block, before)
 }
 
 // relay asks some contacts for receipts on a producer's behalf, and returns them.
@@ -57,9 +57,12 @@ func (c *Chain) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
 	return contacts
 }
 
-// keepAsk adds an ask. If there is no room, the peer that has the most loses its oldest.
-func (c *Chain) keepAsk(l *log, a ask) {
+// keepAsk adds an ask, and returns the time of the one that it repeats, or Never. If there is no room, the peer that
+// has the most loses its oldest.
+func (c *Chain) keepAsk(l *log, a ask) (before env.Time) {
+	before = env.Never
 	if i := slices.IndexFunc(l.asks, func(old ask) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block }); i >= 0 {
+		before = l.asks[i].at
 		a.awaited = append(a.awaited, l.asks[i].awaited...)
 		a.awaited = a.awaited[:min(len(a.awaited), maxAsks)]
 		l.asks = slices.Delete(l.asks, i, i+1)
@@ -70,7 +73,7 @@ func (c *Chain) keepAsk(l *log, a ask) {
 		c.relayed = env.AppendLatest(c.relayed, maxTracked, l)
 	}
 	if count(l.asks, func(other ask) bool { return other.trusted == a.trusted }) <= maxAsks {
-		return
+		return before
 	}
 	var greediest *peer.Peer
 	held := map[*peer.Peer]int{}
@@ -85,6 +88,7 @@ func (c *Chain) keepAsk(l *log, a ask) {
 	}
 	oldest := slices.IndexFunc(l.asks, func(other ask) bool { return other.from == greediest })
 	l.asks = slices.Delete(l.asks, oldest, oldest+1)
+	return before
 }
 
 // answerAsks sends the receipts that have become due.

@@ -32,7 +32,7 @@ func (c *Chain) bypassedBelow(p *publisher, seq uint64) uint64 {
 	below, _ := slices.BinarySearch(p.replaced, seq)
 	for _, at := range slices.Backward(p.replaced[:below]) {
 		replacement := c.Store.Replacement(p.Key, at)
-		namesAnother := func(next *block.Header) bool { return next.Prev != replacement.Hash && c.replacementOf(next) == nil }
+		namesAnother := func(next *block.Header) bool { return !next.Follows(replacement) && c.replacementOf(next) == nil }
 		if replacement != nil && slices.ContainsFunc(c.Store.Versions(p.Key, at+1), namesAnother) {
 			return at
 		}

@@ -396,3 +396,47 @@ func TestARepeatThatWaitsWhenARivalComesSucceedsIfItsBlockWasConfirmed(t *testin
 		t.Error("its head is the failed block")
 	}
 }
+
+func TestAStandbyReplacesABlockThatItsOnlySentryLetsNoFurther(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	primary, sentry, standby := w.nodes[0], w.nodes[5], w.nodes[6]
+	standby.signers = []signer.Signer{signer.Of(primary.private)}
+	for _, n := range []*node{primary, standby} {
+		n.sentry, n.nat = sentry, true
+	}
+	w.parted = func(a, b int) bool {
+		return (w.nodes[a].sentry != nil || w.nodes[b].sentry != nil) && a != sentry.index && b != sentry.index
+	}
+	for _, n := range append(w.nodes[1:], primary) {
+		n.start()
+		n.Validate = rejectBad
+	}
+	w.ready(w.nodes...)
+	for _, n := range w.nodes[1:5] {
+		n.alter = func(m wire.Message) wire.Message {
+			if m.Type() == wire.TypeObjection { // they were never pushed the block
+				return nil
+			}
+			return m
+		}
+	}
+	bad := primary.publishBad().Header
+	later := primary.answer(w.body(100), 0).Header
+	w.until(10*time.Second, "the standby has the later block", func() bool { return standby.holds(later) })
+	standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
+	w.until(30*time.Second, "its status names the block", func() bool { return len(standby.Status().Objected) > 0 })
+	w.confirm(standby.submit(chain.Request{Producer: primary.key, Seq: bad.Seq, Body: w.body(100), Replace: true}))
+}
+
+func TestAKeyGoesOnAfterARejectedReplacementIsReplacedByItsOwnBytes(t *testing.T) {
+	w, producer := judgedWorld(t, 5)
+	first := producer.publishBad().Header.Seq
+	producer.publishBad()
+	body := w.body(100)
+	producer.submit(chain.Request{Seq: first + 1, Label: "bad", Body: body, Replace: true})
+	later := producer.answer(w.body(100), 0)
+	w.confirm(producer.replace(first))
+	w.run(5 * time.Second)
+	w.confirm(producer.submit(chain.Request{Seq: first + 1, Body: body, Replace: true}))
+	w.confirm(later)
+}

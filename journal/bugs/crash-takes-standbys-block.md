@@ -16,7 +16,7 @@ A block from a peer is saved with an age of at least 1 ns, so an age of zero mar
 
 ## Test
 
-`TestARequestThatACrashCutOffDoesNotTakeAStandbysBlockThatHadCome`, and `TestOnlyItsPublisherHasMadeABlock`. The first saved the peer's block with the very call that its neighbour uses for the node's own, so no fix could pass both. It now gives the block an age.
+`TestARequestThatACrashCutOffDoesNotTakeAStandbysBlockThatHadCome`, and `TestOnlyItsPublisherHasMadeABlock`. The first saved the peer's block with the very call that its neighbour uses for the node's own. It now gives the block an age.
 
 ## Other options, and wrong guesses
 

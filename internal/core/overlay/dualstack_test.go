@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -66,5 +67,29 @@ func TestANodeIsFoundAtARememberedAddressThoughItsSessionIsAtAnother(t *testing.
 		if a.FoundAt(b.addr) != ident.KeyOf(b.private) || b.FoundAt(a.six) != ident.KeyOf(a.private) {
 			t.Fatalf("they have found %v and %v", a.join.foundAt, b.join.foundAt)
 		}
+	}
+}
+
+func TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses(t *testing.T) {
+	knownbug.Expect(t, "has lost a sentry")
+	n := newNet(t)
+	a, b, validator := n.add(false), n.add(false), n.add(false)
+	listed := []netip.AddrPort{a.addr, b.addr}
+	for _, sentry := range []*testNode{a, b} {
+		sentry.configure = func(c *Config) { c.PrivatePeers = []ident.Key{ident.KeyOf(validator.private)} }
+		sentry.start()
+	}
+	validator.configure = func(c *Config) { c.Bootstrap, c.BehindSentries = listed, true }
+	validator.start()
+	n.run(3 * time.Second)
+	a.up, b.up = false, false
+	a.addr, b.addr = b.addr, a.addr
+	n.byAddr[a.addr], n.byAddr[b.addr] = a, b
+	a.start()
+	n.run(time.Minute)
+	b.start()
+	n.run(90 * time.Second)
+	if validator.peerFor(a) == nil || validator.peerFor(b) == nil {
+		t.Error("it has lost a sentry")
 	}
 }

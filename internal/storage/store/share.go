@@ -164,18 +164,18 @@ func (s *Store) fits(header *block.Header, own, pending int64) error {
 // shutsOutHole reports whether a block would take the room of a lower number that its producer lacks. A consumer can
 // acknowledge nothing above that number, so blocks there that had filled the store would never go.
 func (s *Store) shutsOutHole(h *history, header *block.Header, pending int64) bool {
-	if len(s.consumers) == 0 || header.Seq <= s.firstHole(h) {
+	if len(s.consumers) == 0 || header.Seq <= h.firstLacking(s.lowestConsumed(h)+1) {
 		return false
 	}
 	size := footprint(header)
 	left := s.free() - pending - size
-	// A block of the usual size has to fit at once.
+	// A block of the usual size has to fit at once, also where there was a gap: its holder may return.
 	if left < max(size, min(block.MaxSize, s.capacity()/marginShare)) {
 		return true
 	}
 	// The largest has to fit once the blocks below the holes have gone.
 	largest := min(maxFootprint, s.capacity()/2)
-	if left >= largest {
+	if left >= largest || header.Seq <= s.firstHole(h) {
 		return false
 	}
 	stuck := pending + size
@@ -185,13 +185,19 @@ func (s *Store) shutsOutHole(h *history, header *block.Header, pending int64) bo
 	return s.capacity()-stuck < largest
 }
 
-// firstHole returns the lowest number of which no version is held, above the base or above a consumer that stands lower.
-// It passes over the blocks that nobody had.
-func (s *Store) firstHole(h *history) uint64 {
+// lowestConsumed returns the number after which a history begins, or that of a consumer which stands lower.
+func (s *Store) lowestConsumed(h *history) uint64 {
 	after := h.beginsAfter().Seq
 	for _, marks := range s.consumers {
 		after = min(after, marks[h.beforeBase.Producer].Seq)
 	}
+	return after
+}
+
+// firstHole returns the lowest number of which no version is held, above the base or above a consumer that stands lower.
+// It passes over the blocks that nobody had.
+func (s *Store) firstHole(h *history) uint64 {
+	after := s.lowestConsumed(h)
 	for {
 		hole := h.firstLacking(after + 1)
 		i := slices.IndexFunc(h.givenUp, func(r Range) bool { return r.First <= hole && hole <= r.Last })

@@ -319,4 +319,7 @@ func TestNoRoomIsKeptForBlocksThatAreGone(t *testing.T) {
 	if err := fill(); s.Stats().Bytes < opts.Limit*9/10 {
 		t.Error(err)
 	}
+	if err := save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 10_000))); err != nil {
+		t.Errorf("the consumer's next block does not fit once its holder is back: %v", err)
+	}
 }

@@ -1,0 +1,23 @@
+# After a gap, a full store had no room for the blocks of a holder that returned
+
+**Found by** the tester of the pull and the store (a model).
+
+## How it showed
+
+A consumer's only holder was down, so a stream got a gap. The store filled. When the holder returned, the consumer got neither a block nor a gap.
+
+## Cause
+
+The fix that kept no room for blocks that nobody has. A gap is not final.
+
+## Fix
+
+Such blocks keep the sixteenth of the store, and give up only the room for a block of the largest size.
+
+## Test
+
+`TestNoRoomIsKeptForBlocksThatAreGone`, which now also saves the missing block.
+
+## Cost
+
+A sixteenth of the store, up to 16 MiB, while a consumer stands at a gap.

@@ -16,7 +16,7 @@ Such blocks keep the sixteenth of the store, and give up only the room for a blo
 
 ## Test
 
-`TestNoRoomIsKeptForBlocksThatAreGone`, which now also saves the missing block.
+`TestNoRoomIsKeptForBlocksThatAreGone`, which now also saves the missing block. The tester's script still fails: its consumer gets two blocks, which fill the sixteenth, and no more in 100 s. By the code the next come after the five minutes for which [such blocks are kept](tight-disk-stream-waits.md).
 
 ## Cost
 

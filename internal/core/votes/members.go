@@ -31,7 +31,7 @@ func (o *outbox) fit(p *peer.Peer) bool {
 func (o *outbox) awaitMembers(votes []*wire.Vote) {
 	if o.silence.everAnswered {
 		o.silence.sent()
-		o.retry(votes)
+		o.requeue(votes, true) // with no pause it would find no peer again, at the same instant and without end
 		return
 	}
 	for _, vote := range votes {

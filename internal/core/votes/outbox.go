@@ -307,8 +307,11 @@ func (o *outbox) left(votes []*wire.Vote, where whereabouts, p *parcel) []*wire.
 	})
 }
 
-// retry queues votes again. Each try waits longer than the last, so a node that is cut off sends little.
-func (o *outbox) retry(votes []*wire.Vote) {
+// retry queues votes again. On a short uplink they do not wait: its limit already keeps the node from sending much.
+func (o *outbox) retry(votes []*wire.Vote) { o.requeue(votes, !o.goodput.short()) }
+
+// requeue is retry. With waits, each try waits longer than the last, so a node that is cut off sends little.
+func (o *outbox) requeue(votes []*wire.Vote, waits bool) {
 	if len(votes) == 0 {
 		return
 	}
@@ -319,7 +322,7 @@ func (o *outbox) retry(votes []*wire.Vote) {
 		c.where, tries = inQueue, min(tries, c.tries)
 	}
 	pause := time.Duration(tries-1) * retryPause
-	if o.goodput.short() { // its limit already keeps the node from sending much
+	if !waits {
 		pause = 0
 	}
 	o.env.After(pause, func() {

@@ -20,7 +20,7 @@ It compares lineages too.
 
 ## Other options, and wrong guesses
 
-A relative is open, with no fix tried: peers keep four versions of a number, and make an exception only for a named body that they lack. `TestAFifthBranchWithTheSameBytesIsConfirmed` is expected to fail.
+[The bound on versions](fifth-branch-same-bytes.md) had the same mistake.
 
 ## Cost
 

@@ -241,15 +241,16 @@ func (c *Chain) horizon(l *log) uint64 {
 	return min(maxSeq, max(l.through, l.search.highest)+nextInLine+c.blocksIn(historyBurst))
 }
 
-// named reports whether h has a body that is not held or awaited, and that a held successor or the
-// network file names. No bound on versions keeps such a block out.
+// named reports whether a held successor or the network file names h, and no version that is held or awaited
+// will do instead. No bound on versions keeps such a block out.
 func (c *Chain) named(l *log, h *block.Header) bool {
-	if !l.ends(h) && !slices.ContainsFunc(c.Store.Versions(l.key, h.Seq+1), func(next *block.Header) bool { return next.Prev == h.Hash }) {
-		return false
-	}
+	others := c.Store.Versions(l.key, h.Seq)
 	rivals, _ := l.wantsOf(h.Seq, h.Seq)
-	return c.Store.Find(l.key, h.Seq, h.Hash) == nil &&
-		!slices.ContainsFunc(rivals, func(w *want) bool { return w.Header.Hash == h.Hash })
+	for _, w := range rivals {
+		others = append(others, w.Header)
+	}
+	return h.NeededBy(c.Store.Versions(l.key, h.Seq+1), others) ||
+		l.ends(h) && !slices.ContainsFunc(others, func(other *block.Header) bool { return other.Hash == h.Hash })
 }
 
 // ends reports whether h is the last block of a retired or former producer.

@@ -3,9 +3,12 @@ package chain_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -28,4 +31,21 @@ func TestReplacingABlockWithItsOwnBytesLeavesTheNextHeaderAsItWas(t *testing.T) 
 	if len(again) != 2 || !again[0].Replaces || !again[1].SameBlock(old[1]) {
 		t.Errorf("the headers are %+v, want a replacement and then %+v", again, old[1])
 	}
+}
+
+func TestAFifthBranchWithTheSameBytesIsConfirmed(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	producer, empty := w.nodes[0], w.body(1)
+	w.isolate(producer.index)
+	producer.answer(w.body(100), 0)
+	producer.answer(empty, 0)
+	for branch := range byte(store.MaxVersions) {
+		for _, n := range w.nodes[1:] {
+			n.push(w.sign(0, 2, ident.Hash{1 + branch}, empty), empty)
+		}
+	}
+	next := producer.answer(w.body(100), 0)
+	w.run(time.Second)
+	w.isolate()
+	w.confirm(next)
 }

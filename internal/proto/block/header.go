@@ -4,6 +4,7 @@ package block
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
@@ -107,6 +108,14 @@ func (h *Header) SameBlock(other *Header) bool {
 // Follows reports whether h names this block, with its history, as its predecessor.
 func (h *Header) Follows(before *Header) bool {
 	return h.Prev == before.Hash && (h.Parent == 0 || h.Parent == before.Lineage() || h.Parent == before.Ref())
+}
+
+// NeededBy reports whether one of its successors follows this block, and none of the other versions of its number.
+// So a successor lets one version past the bound on versions, and no more.
+func (h *Header) NeededBy(successors, others []*Header) bool {
+	return slices.ContainsFunc(successors, func(next *Header) bool {
+		return next.Follows(h) && !slices.ContainsFunc(others, next.Follows)
+	})
 }
 
 // WellFormed reports whether the numbers in h are within their limits.

@@ -122,15 +122,13 @@ func (h *history) find(header *block.Header) *entry {
 // body never keep out a second body, which is the proof of a conflict, nor one that a successor names.
 func (h *history) accepts(header *block.Header, named bool) bool {
 	rivals := h.versions(header.Seq)
-	if len(rivals) < MaxVersions {
+	if len(rivals) < MaxVersions || header.NeededBy(headersOf(h.versions(header.Seq+1)), headersOf(rivals)) {
 		return true
 	}
 	if h.withHash(header.Seq, header.Hash) != nil {
 		return false
 	}
-	return named ||
-		!slices.ContainsFunc(rivals, func(e *entry) bool { return e.header.Hash != rivals[0].header.Hash }) ||
-		slices.ContainsFunc(h.versions(header.Seq+1), func(e *entry) bool { return e.header.Prev == header.Hash })
+	return named || !slices.ContainsFunc(rivals, func(e *entry) bool { return e.header.Hash != rivals[0].header.Hash })
 }
 
 // rangeFrom returns the index of the first range that ends at seq or later.

@@ -5,6 +5,7 @@ info:
   description: >-
     Served on the Unix socket DATA/api.sock, for its owner only, and with --api on TCP too, where
     every request needs the bearer token in DATA/api.token. An unknown or repeated query parameter or JSON field is an error.
+    So any request can get 400, and beyond the limits on connections 429.
 security: [{}, { token: [] }]
 
 paths:
@@ -24,7 +25,7 @@ paths:
         - { name: retry, in: query, description: The request with this ID may have been sent before., schema: { type: boolean, default: false } }
         - name: wait
           in: query
-          description: How long to wait for the confirmation, such as 0, 500ms or 2m.
+          description: How long to wait for the block's turn and its confirmation, such as 0, 500ms or 2m.
           schema: { type: string, default: 30s }
       requestBody:
         required: true
@@ -94,6 +95,7 @@ paths:
       parameters:
         - *consumer
         - { name: cursors, in: query, description: With true the events carry cursors., schema: { type: boolean, default: false } }
+        - { name: Last-Event-ID, in: header, description: A cursor that counts if the body names no place., schema: { type: string } }
       requestBody: { $ref: "#/components/requestBodies/Place" }
       responses: *blockEvents
 
@@ -108,6 +110,7 @@ paths:
             application/json:
               schema: { type: object, required: [cursor], properties: { cursor: { $ref: "#/components/schemas/Cursor" } } }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Later" }
 
   /v1/consumers:
@@ -124,6 +127,7 @@ paths:
                 required: [consumers]
                 properties: { consumers: { type: array, items: { $ref: "#/components/schemas/Consumer" } } }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "429": { $ref: "#/components/responses/Busy" }
 
   /v1/consumers/{name}:
     parameters: [{ $ref: "#/components/parameters/ConsumerName" }]
@@ -153,6 +157,8 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }
         "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Later" }
+        "507": { $ref: "#/components/responses/DiskFull" }
 
   /v1/consumers/{name}/ack:
     parameters: [{ $ref: "#/components/parameters/ConsumerName" }]
@@ -168,13 +174,15 @@ paths:
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Busy" }
         "500": { $ref: "#/components/responses/Internal" }
+        "503": { $ref: "#/components/responses/Later" }
+        "507": { $ref: "#/components/responses/DiskFull" }
 
   /v1/votes:
     post:
       operationId: vote
       summary: Cast a vote.
       parameters: &voteParameters
-        - { name: voter, in: query, description: One of the node's signers. The default is its own key., schema: { type: string, pattern: "^[0-9a-f]{64}$" } }
+        - { name: voter, in: query, description: One of the node's signers. The default is its own key., schema: { $ref: "#/components/schemas/Hex" } }
       requestBody:
         required: true
         content:
@@ -233,6 +241,7 @@ paths:
           description: The members.
           content: { application/json: { schema: { $ref: "#/components/schemas/Members" } } }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "429": { $ref: "#/components/responses/Busy" }
     put:
       operationId: setMembers
       summary: Replace the producers and voters in one step. The network file's lists no longer count.
@@ -247,6 +256,7 @@ paths:
         "429": { $ref: "#/components/responses/Busy" }
         "500": { $ref: "#/components/responses/Internal" }
         "503": { $ref: "#/components/responses/Later" }
+        "507": { $ref: "#/components/responses/DiskFull" }
     delete:
       operationId: resetMembers
       summary: Go back to the network file's lists.
@@ -255,6 +265,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "500": { $ref: "#/components/responses/Internal" }
         "503": { $ref: "#/components/responses/Later" }
+        "507": { $ref: "#/components/responses/DiskFull" }
 
   /v1/status:
     get:
@@ -265,6 +276,7 @@ paths:
           description: A snapshot. Counts start when the node does.
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         "401": { $ref: "#/components/responses/Unauthorized" }
+        "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Later" }
 
   /v1/peers:
@@ -336,11 +348,11 @@ components:
     Unauthorized: { description: "`unauthorized`: a TCP request lacks the token.", content: *problem }
     NotListed: { description: "`not_listed`: the key is not a producer, not a voter, or not one of this node's. Or the block is beyond the end of a removed producer's history.", content: *problem }
     NotFound: { description: "`not_found`: no such consumer, or a ready node knows no such block.", content: *problem }
-    WrongSeq: { description: "`wrong_seq`: seq is not the next, or is taken by other bytes. `ambiguous`: without seq, this may be a retry of block `earlier` or a new block `next`, and `earlier` is missing if the first try may lie before the node's history. `rival`: the key has signed this number for the hash `rival` too. `lost_block`: an earlier block has to be replaced.", content: *problem }
+    WrongSeq: { description: "`wrong_seq`: seq is not the next, or is taken by other bytes. `ambiguous`: without seq, this may be a retry of block `earlier` or a new block `next`, and `earlier` is missing if the first try may lie before the node's history. With seq, that block lies before it. `rival`: the key has signed this number for the hash `rival` too. `lost_block`: an earlier block has to be replaced.", content: *problem }
     Conflict: { description: "`conflict`: several blocks have this number, so pass a hash.", content: *problem }
     Expired: { description: "`expired`: the block is older than this node's history.", content: *problem }
     TooLarge: { description: "`too_large`.", content: *problem }
-    Busy: { description: "`busy`: a rate limit is reached, a queue is full, or a publish did not get its turn within `wait`. Try again.", content: *problem }
+    Busy: { description: "`busy`: a rate limit is reached, a queue or the API's memory is full, no peer takes a vote, or a publish did not get its turn within `wait`. Try again.", content: *problem }
     Internal: { description: "`internal`: as for a failed disk. `unknown_outcome`: a restart may find the change made, so repeat the request once the disk works.", content: *problem }
     Later: { description: "`not_ready`, `unavailable` (being fetched, or for a publish a stalled disk that may still save it), `signer_failed` or `stopping`. Try again.", content: *problem }
     Pending: { description: "`pending`: the named block is saved and spreading, but not confirmed yet.", content: *problem }

@@ -1,6 +1,6 @@
 # The backlog was 0 while a producer's blocks waited for room
 
-**Found by** the fixers of the first session (models), by reading.
+**Found by** the fixers of other bugs (models), by reading.
 
 ## How it showed
 

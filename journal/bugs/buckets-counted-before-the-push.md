@@ -1,6 +1,6 @@
 # Open: the checker counts a node's buckets long before a late push
 
-**Found by** the random schedules of the simulator, and traced by a helper (a model).
+**Found by** the random schedules of the simulator, and traced by a developer (a model).
 
 ## How it showed
 

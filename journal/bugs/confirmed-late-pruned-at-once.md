@@ -1,6 +1,6 @@
 # A block that was pending beyond retention went as soon as it was confirmed
 
-**Found by** the fixers of the first session (models), by reading.
+**Found by** the fixers of other bugs (models), by reading.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Evicted blocks came back after a restart
 
-**Found by** a fixer of the second session (a model), as a lead.
+**Found by** the fixer of another bug (a model), as a lead.
 
 ## How it showed
 

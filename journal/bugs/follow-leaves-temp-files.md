@@ -1,6 +1,6 @@
 # A killed `follow --out` left `.writing-*` files for good
 
-**Found by** the fixers of the first session (models), by reading.
+**Found by** the fixers of other bugs (models), by reading.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `LarkcastNoPeers` fired for a network of one
 
-**Found by** the fixers of the first session (models), by reading.
+**Found by** the fixers of other bugs (models), by reading.
 
 ## How it showed
 

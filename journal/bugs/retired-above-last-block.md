@@ -1,6 +1,6 @@
 # A key that was retired above its last block gave no note
 
-**Found by** the fixers of the first session (models), by reading.
+**Found by** the fixers of other bugs (models), by reading.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Open: members that relay nothing starve honest nodes behind NAT
 
-**Found by** a fixer (a model) in `TestMembersThatRelayNothingDoNotRaiseTheRunsMean`, and traced by a helper (a model).
+**Found by** a fixer (a model) in `TestMembersThatRelayNothingDoNotRaiseTheRunsMean`, and traced by a developer (a model).
 
 ## How it showed
 

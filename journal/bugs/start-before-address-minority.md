@@ -12,6 +12,8 @@ With only loopback addresses the machine used no family, so every entry was mark
 
 ## Fix
 
+**Replaced**: the mark and its test have gone, see [mixed-families-make-quorum](mixed-families-make-quorum.md). What follows describes the fix as it was.
+
 A machine with no wider address marks no entry. And the mark counts for nothing once another listed node has answered in that family.
 
 ## Test

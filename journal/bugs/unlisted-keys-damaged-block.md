@@ -1,6 +1,6 @@
 # A removed key's block that did not read back got the wrong answer
 
-**Found by** the fixers of the first session (models), by reading.
+**Found by** the fixers of other bugs (models), by reading.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An unlisted voter's votes were fetched again at every poll
 
-**Found by** an earlier session's review (a model).
+**Found by** a review (a model).
 
 ## How it showed
 

@@ -20,7 +20,7 @@ While there is a consumer, the blocks above the holes of all producers together 
 
 ## Other options, and wrong guesses
 
-Dropping the highest blocks would make room for any size, but the store would destroy what it had reported as saved. Keeping 16 MiB in a store of any size would have a small one refuse every block that comes out of order. So a store under 32 MiB can still shut out a block that is over half its size.
+Dropping the highest blocks would make room for any size, but the store would destroy what it had reported as saved. Keeping 16 MiB in a store of any size would have a small one refuse every block that comes out of order. So a store under 32 MiB can still shut out a block that is over half its size. That is open: `TestBlocksAboveAHoleLeaveRoomForOneOfOverHalfASmallStore` is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,9 @@
 package store
 
-import "errors"
+import (
+	"errors"
+	"sync/atomic"
+)
 
 // The reserve is a file of zeros that is given up when a journal has to be written on a full disk,
 // where acknowledging and pruning are the ways to make room, and damage must still be recorded.
@@ -40,9 +43,17 @@ func (s *Store) withReserve(write func() error) error {
 	return err
 }
 
-// fillReserve grows the reserve as far as it is needed and fits. The caller holds journaling.
+// fillReserve grows the fallback's files and then the reserve, as far as they are needed and fit. The caller holds journaling.
 func (s *Store) fillReserve() {
-	lacking := s.reserveNeeded() - s.reserved.Load()
+	for i, name := range fallbackFiles {
+		s.fill(name, &s.fallback.sizes[i], s.fallbackNeeded())
+	}
+	s.fill(ReserveFile, &s.reserved, s.reserveNeeded())
+}
+
+// fill adds zeros to a file of some size until it has the needed one, or the disk is full.
+func (s *Store) fill(name string, size *atomic.Int64, needed int64) {
+	lacking := needed - size.Load()
 	if lacking <= 0 {
 		return
 	}
@@ -50,14 +61,14 @@ func (s *Store) fillReserve() {
 	if lacking = min(lacking, free); err != nil || lacking <= 0 {
 		return
 	}
-	f, err := s.fs.Append(ReserveFile)
+	f, err := s.fs.Append(name)
 	if err != nil {
 		return
 	}
 	defer f.Close()
 	for ; lacking > 0; lacking -= reserveUnit {
 		n, err := f.Write(zeros[:min(lacking, reserveUnit)])
-		if s.reserved.Add(int64(n)); err != nil {
+		if size.Add(int64(n)); err != nil {
 			return
 		}
 	}
@@ -65,7 +76,7 @@ func (s *Store) fillReserve() {
 
 // keepReserve lets the reserve follow the number of producers.
 func (s *Store) keepReserve() {
-	if s.reserveNeeded() > s.reserved.Load() {
+	if s.reserveNeeded() > s.reserved.Load() || s.fallbackNeeded() > s.fallback.room() {
 		s.journaling.Lock()
 		defer s.journaling.Unlock()
 		s.fillReserve()

@@ -203,6 +203,20 @@ func TestBlocksAboveAHoleLeaveRoomForAFarLargerOne(t *testing.T) {
 	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 200_000))))
 }
 
+func TestBlocksAboveAHoleLeaveRoomForOneOfOverHalfASmallStore(t *testing.T) {
+	knownbug.Expect(t, "no room to save")
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	st.Must(t, s.CreateConsumer("app", nil))
+	for seq := uint64(2); err == nil; seq++ {
+		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
+	}
+	st.Must(t, s.Prune(3*st.Retention))
+	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 600_000))))
+}
+
 func TestBlocksAboveAHoleLeaveTheirShareToAFarLargerOne(t *testing.T) {
 	opts := st.Options()
 	opts.Limit = 1 << 20
@@ -285,7 +299,6 @@ func (d contested) Remove(name string) error {
 }
 
 func TestAcknowledgingGoesOnWhileAnotherProgramFillsTheDisk(t *testing.T) {
-	knownbug.Expect(t, "no room to save")
 	disk := memfs.New()
 	s, items := crowded(t, disk, 1)
 	st.Must(t, s.Close())

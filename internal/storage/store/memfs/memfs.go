@@ -141,8 +141,7 @@ func (d *FS) Overwrite(name string, offset int64, data []byte) error {
 		if d.names[name] == nil {
 			return fs.ErrNotExist
 		}
-		d.names[name].redirty(offset, offset+int64(len(data)))
-		return nil
+		return d.names[name].overwrite(offset, data)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/host/udp"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -164,6 +165,15 @@ func limitNotes(limited []chain.Limited, laggards []string) (notes []Note) {
 	}
 	note(chain.OverShare, "producer_over_share", "Blocks of %s fill their producer's share of the disk, so no more of them are saved. "+remedy)
 	return notes
+}
+
+// roomNotes names the first of the old blocks that streams wait for, and that the disk has no room for.
+func roomNotes(awaited []*block.Header) []Note {
+	if len(awaited) == 0 {
+		return nil
+	}
+	return []Note{{"stream_needs_room", fmt.Sprintf("A stream has asked for block %d of %s, which is older than this node's history, and the disk has no room for it. "+
+		"Such blocks free their room five minutes after they came. Make room, or raise the limit.", awaited[0].Seq, awaited[0].Producer)}}
 }
 
 func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) / wire.Mbit / mbit }

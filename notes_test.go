@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
 func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
@@ -51,5 +52,12 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 		if got := strings.Join(codes, " "); got != c.want {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
+	}
+}
+
+func TestAStreamThatWaitsForRoomGivesANote(t *testing.T) {
+	notes := roomNotes([]*block.Header{{Seq: 7}})
+	if len(notes) != 1 || notes[0].Code != "stream_needs_room" || !strings.Contains(notes[0].Text, "block 7") || roomNotes(nil) != nil {
+		t.Error(notes)
 	}
 }

@@ -58,6 +58,7 @@ func (n *Node) snapshot() Status {
 	s.Notes = append(s.Notes, slices.Concat(producerNotes(&blocks), n.publishNotes(&blocks), peerNotes(&overlay))...) // never null in JSON
 	s.Notes = append(s.Notes, slices.Concat(n.watch.twinNotes(), n.retiredNotes(&blocks))...)
 	s.Notes = append(s.Notes, n.folderNotes()...)
+	s.Notes = append(s.Notes, roomNotes(n.store.AwaitingRoom())...)
 	s.Notes = append(s.Notes, append(checkpointNotes(&blocks), n.positionNotes(blocks.Ready)...)...)
 	if n.refusedEdit != nil {
 		s.Notes = append(s.Notes, Note{"network_file", fmt.Sprintf("The node keeps the last good network file: %v.", n.refusedEdit)})

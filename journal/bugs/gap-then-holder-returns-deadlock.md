@@ -18,6 +18,11 @@ Such blocks keep the sixteenth of the store, and give up only the room for a blo
 
 `TestNoRoomIsKeptForBlocksThatAreGone`, which now also saves the missing block. The tester's script still fails: its consumer gets two blocks, which fill the sixteenth, and no more in 100 s. By the code the next come after the five minutes for which [such blocks are kept](tight-disk-stream-waits.md).
 
+## Other options, and wrong guesses
+
+Dropping a fetched block as soon as the consumers have acknowledged it would end the pauses. But the release promises every block five minutes, and the store cannot tell
+whether another stream's client has yet to get the body. So the pauses are open: `TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses` is expected to fail. [A note](stream-waits-for-room-unnoted.md) now names them.
+
 ## Cost
 
 A sixteenth of the store, up to 16 MiB, while a consumer stands at a gap.

@@ -22,6 +22,13 @@ Publishes get `not_ready`, and the error names the disk. A start with the key al
 
 Signing anyway, as the release did, can name a replaced version. So the tester's script, which wants a success, still fails. The release gained little: ten seconds after its one block of 4 bytes, it refused those of the usual size with `disk_full`, since the history had filled the share.
 
+## A second attempt
+
+The fixer of the store (a model) let such a key sign once a poll had shown that all peers stand by one version of its last block. It then named a replacement that it did not hold, as it should.
+But in `TestAKeyWithNoRoomForItsEarlierBlocksPublishesOneThatFits` the 100 bytes only got `disk_full` in place of `not_ready`: the history had taken 12.6 MB of a share of 11.8 MB.
+Without that leeway for holes, less than one usual block would be left. Room that is kept free of history only puts the refusal off, since the share is too small for the key's rate, and
+blocks beyond the share would let one key take over half of the disk. That gain was not worth a new way to sign, so the change was undone. The test is still expected to fail.
+
 ## Cost
 
 Such a node publishes only with a larger disk or a checkpoint.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -70,4 +71,44 @@ func TestANearlyFullNodeStillFetchesOldBlocksThatFit(t *testing.T) {
 		events(f)
 		return n.holds(old...)
 	})
+}
+
+// readOnATightDisk has a consumer read and acknowledge, for two minutes, an archive that is larger than its node's disk.
+func readOnATightDisk(t *testing.T) (w *world, n *node, f *stream.Follower) {
+	w, n, _ = deepArchive(t, 1, 12)
+	if err := n.Store.CreateConsumer("app", nil); err != nil {
+		t.Fatal(err)
+	}
+	n.disk.SetCapacity(8 << 20)
+	f = stream.Follow(n.Store, nil)
+	for range 120 {
+		events(f)
+		if err := n.Store.Ack("app", f.Cursor()); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+	}
+	return w, n, f
+}
+
+func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
+	w, n, f := readOnATightDisk(t)
+	if awaited := n.Store.AwaitingRoom(); len(awaited) != 1 || awaited[0].Seq != f.Cursor()[0].Seq+1 {
+		t.Fatalf("the stream stands at block %d, and these wait for room: %v", f.Cursor()[0].Seq, awaited)
+	}
+	n.disk.SetCapacity(-1)
+	w.until(time.Minute, "the stream goes on to the end", func() bool {
+		events(f)
+		return f.Cursor()[0].Seq == 12
+	})
+	if awaited := n.Store.AwaitingRoom(); awaited != nil {
+		t.Errorf("these still wait for room: %v", awaited)
+	}
+}
+
+func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
+	knownbug.Expect(t, "it has read only")
+	if _, _, f := readOnATightDisk(t); f.Cursor()[0].Seq < 12 {
+		t.Errorf("it has read only %d of 12 blocks", f.Cursor()[0].Seq)
+	}
 }

@@ -64,12 +64,13 @@ type history struct {
 	revision   uint64
 	inByChange *list.Element
 
-	wanted    uint64    // a number that a follower waits for and that is not fetched unasked, or 0
-	asked     uint64    // the number from which wanted has moved up by itself
-	inWanted  bool      // it is in Store.wanted
-	gone      []finding // oldest first
-	givenUp   []Range   // the latest that were found gone in this run, for which no room is kept
-	goneStale bool      // gone has been through a Prune
+	wanted    uint64        // a number that a follower waits for and that is not fetched unasked, or 0
+	asked     uint64        // the number from which wanted has moved up by itself
+	noRoomFor *block.Header // the last block that was refused for lack of room while a follower waited for it
+	inWanted  bool          // it is in Store.wanted
+	gone      []finding     // oldest first
+	givenUp   []Range       // the latest that were found gone in this run, for which no room is kept
+	goneStale bool          // gone has been through a Prune
 }
 
 // noHistory stands for every producer that the store knows nothing of. It is only read.

@@ -99,9 +99,25 @@ func (s *Store) roomFor(h *history) int64 {
 // RoomBelowBase reports whether a block from below its producer's base may be fetched, behind bytes of others such.
 // It must leave room for the live blocks that come until it can go. By then the room is so short that it goes soon.
 func (s *Store) RoomBelowBase(h *block.Header, awaited int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fits := s.fitsBelowBase(h, awaited)
+	if history := s.histories[h.Producer]; !fits && history != nil && h.Seq == history.asked {
+		history.noRoomFor = new(*h)
+	}
+	return fits
+}
+
+// AwaitingRoom returns the blocks that a follower has asked for, and that the store has no room to fetch.
+func (s *Store) AwaitingRoom() (blocks []*block.Header) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.fitsBelowBase(h, awaited)
+	for _, h := range s.wanted {
+		if b := h.noRoomFor; b != nil && b.Seq == h.wanted && !s.fitsBelowBase(b, 0) {
+			blocks = append(blocks, b)
+		}
+	}
+	return blocks
 }
 
 func (s *Store) fitsBelowBase(header *block.Header, awaited int64) bool {

@@ -33,10 +33,30 @@ func TestOnlyANewBlockWaitsForTheUplink(t *testing.T) {
 	}
 }
 
+func nextNumber(_ ident.Hash, next uint64, _ *block.Header) (uint64, error) { return next, nil }
+
 func TestADraftsOwnSlownessDoesNotUseUpItsPatience(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	n.signing = 2 * time.Second // which numbering takes too
-	number := func(_ ident.Hash, next uint64, _ *block.Header) (uint64, error) { return next, nil }
-	w.confirm(n.submit(chain.Request{Body: w.body(100), Patience: time.Second, Number: number}))
+	w.confirm(n.submit(chain.Request{Body: w.body(100), Patience: time.Second, Number: nextNumber}))
+}
+
+func TestADraftWhosePatienceEndsInAPauseIsToldThatTheNodeIsNotReady(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	n := w.nodes[0]
+	n.signing = 8 * time.Second
+	var queued chain.Progress
+	n.turn(func() {
+		n.Publish(chain.Request{Body: w.body(100), Number: nextNumber}, func(chain.Progress) {})
+		n.Publish(chain.Request{Body: w.body(100), Patience: time.Second}, func(p chain.Progress) { queued = p })
+	})
+	w.run(100 * time.Millisecond)
+	n.pause(true)
+	w.run(5 * time.Second)
+	n.pause(false)
+	w.run(time.Second)
+	if !errors.Is(queued.Err, chain.ErrNotReady) {
+		t.Errorf("it got %v", queued.Err)
+	}
 }

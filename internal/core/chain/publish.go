@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -204,7 +205,7 @@ func (c *Chain) withdraw(p *publisher) {
 		case waits && d.Gone != nil && d.Gone():
 			c.finishAt(p, i, Progress{Err: ErrWithdrawn})
 		case waits && i > 0 && c.impatient(d):
-			c.finishAt(p, i, Progress{Err: p.whyTooLate()})
+			c.finishAt(p, i, Progress{Err: cmp.Or(c.MayPublish(p.Key), p.whyTooLate())})
 		default:
 			i++
 		}

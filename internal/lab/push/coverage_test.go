@@ -3,12 +3,10 @@ package push
 import (
 	"flag"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -36,11 +34,8 @@ func TestWithNoParityAndNoRepairEveryNodeGetsEachStripeOnce(t *testing.T) {
 	for _, nodes := range []int{2, 3, 4, 7, 20, 66, 130, 300} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
-			if nodes > 130 && os.Getenv(knownbug.Show) == "" {
+			if nodes > 130 {
 				costly(t)
-			}
-			if nodes == 300 {
-				knownbug.Expect(t, "missed, and the violations")
 			}
 			origins := some(nodes)
 			trial := trial(t, nodes, true, "beta=1", "blocks.size=[1,60000]", "blocks.interval=100ms", fmt.Sprintf("duration=%dms", 100*origins))

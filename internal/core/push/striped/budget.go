@@ -100,6 +100,14 @@ func (f *flight) blockSizes(copies uint8) int {
 	return int(copies) * max(f.layout.Size, block.LeastCounted)
 }
 
+// copyBytes is about what the push to one member counts in the bounds: a block size, or less for a small block.
+func (f *flight) copyBytes() int {
+	if f.header.Beta == 1 {
+		return f.layout.Size
+	}
+	return min(f.pushed*f.stripeBytes(), f.blockSizes(1))
+}
+
 // Nodes that few can hear are a block's only relays, so each of them must keep the bound on the mean by itself.
 // mayReroute bounds what a node loses on handoffs that nobody acks.
 func (f *flight) mayReroute() bool { return f.unacked+f.stripeBytes() <= f.blockSizes(f.header.Beta+1) }
@@ -124,11 +132,19 @@ func (f *flight) alone() bool {
 	return len(f.senders) == 1 && !f.acked && slices.ContainsFunc(f.neighbours(), other)
 }
 
+// noteRelay records that a peer has shown itself as one of the block's relays: it has pushed to this node, or acked a handoff.
+func (f *flight) noteRelay(p *peer.Peer) {
+	if !slices.Contains(f.relays, p) {
+		f.relays = append(f.relays, p)
+	}
+}
+
 // cutOff reports whether the relays that have shown themselves in a far round trip are too few to keep the mean, and are
 // under a third of those in the table. The others are then probably behind a partition, with most of the members.
 func (f *flight) cutOff() bool {
-	seen, reachable := 1+len(f.senders), 0
-	if seen*int(f.header.Beta+1) >= len(f.neighbours()) || f.Env.Now()-f.first < f.farRoundTrips(1) {
+	seen, reachable := 1+len(f.relays), 0
+	keepMean := seen*f.blockSizes(f.header.Beta+1) >= len(f.neighbours())*f.copyBytes()
+	if keepMean || f.Env.Now()-f.first < f.farRoundTrips(1) {
 		return false
 	}
 	for _, p := range f.neighbours() {

@@ -150,3 +150,43 @@ func TestARelayThatHearsOfNoOtherStaysWithinTheMean(t *testing.T) {
 		t.Errorf("it pushed %.2f block sizes", float64(pushed)/float64(len(b.body)))
 	}
 }
+
+// The last stripes come after a far round trip, when the relay is beyond its part of the mean. Only two peers have pushed to it.
+func TestARelayThatIsNotCutOffPushesLateStripesToEveryMember(t *testing.T) {
+	for name, c := range map[string]struct {
+		size   int
+		acking bool
+	}{"delegates have acked": {size: 60_000, acking: true}, "few relays keep the mean of a small block": {size: 6000}} {
+		t.Run(name, func(t *testing.T) {
+			const depth = 2
+			r, b := newRig(200, depth), newSample(0, c.size, 1)
+			members, got := r.neighbours(), map[*peer.Peer]int{}
+			r.onSend = func(to *peer.Peer, m wire.Message) {
+				switch m, ok := m.(*wire.Manifest); {
+				case ok && m.Depth == wire.Leaf:
+					got[to]++
+				case ok:
+					r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+				}
+			}
+			if c.acking {
+				r.Originate(b.Header, b.coded)
+			}
+			const stripes = 5
+			outside := r.Within(r.id.Bucket(0))
+			for stripe := range stripes {
+				handoff := b.manifest(stripe, depth)
+				handoff.Redirects, handoff.Shreds = maxBoundRedirects, 1
+				r.hear(outside[stripe%2], handoff)
+				r.hear(outside[stripe%2], b.shreds(stripe)...)
+				r.run(20 * time.Millisecond)
+			}
+			r.run(300 * time.Millisecond)
+			for _, p := range members {
+				if got[p] != stripes {
+					t.Fatalf("one of %d members got %d of %d stripes", len(members), got[p], stripes)
+				}
+			}
+		})
+	}
+}

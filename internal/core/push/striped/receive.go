@@ -59,6 +59,7 @@ func (f *flight) noteManifest(from *peer.Peer, m *wire.Manifest) {
 		return
 	}
 	f.senders = append(f.senders, from)
+	f.noteRelay(from)
 	if f.saidDone {
 		f.sayDone(from)
 	}

@@ -28,7 +28,8 @@ type relay struct {
 	duties  map[int]*duty
 	inOrder []*duty
 	members map[*peer.Peer]*member
-	awaited []*member // those that were sent something, in order
+	awaited []*member    // those that were sent something, in order
+	relays  []*peer.Peer // the others that have shown themselves
 	audits  map[ident.Subtree]*audit
 	fan     *fanOut // nil until the last hop needs it
 	mirror  *mirror // nil unless this node is a sentry

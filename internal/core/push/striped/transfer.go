@@ -198,6 +198,9 @@ func (f *flight) onAck(from *peer.Peer, m *wire.Ack) {
 		return
 	}
 	for _, t := range d.handoffs {
+		if slices.Contains(t.Tried(), from) {
+			f.noteRelay(from) // even if the ack is not awaited
+		}
 		if !t.Ack(from) {
 			continue
 		}

@@ -16,7 +16,10 @@ Votes for which there is no peer always wait.
 
 ## Test
 
-The tester's script on real processes. There is no Go test yet.
+`TestAVoterOnAShortUplinkWaitsWhenItsLastPeerHasLeft`, with and without sentries, and the tester's script on real processes.
+
+Every other timer of the core was then read for the same mistake, and none has it. Each waits for a time above zero, or uses something up at each turn: a try, a dial, a step of a lookup, or the uplink's time.
+The outbox's other second tries are safe because a send is charged to the uplink. This one sent nothing.
 
 ## Cost
 

@@ -60,6 +60,8 @@ type node struct {
 	// reaches, if set, says with which nodes it can still exchange datagrams.
 	reaches func(*node) bool
 	unready bool
+	// onTable, if set, is called whenever it reads its table.
+	onTable func()
 	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
 	// The downlink's queue is empty at drained.
 	choked  float64
@@ -172,6 +174,9 @@ func (n *node) Depth() int {
 }
 
 func (n *node) Within(s ident.Subtree) []*peer.Peer {
+	if n.onTable != nil {
+		n.onTable()
+	}
 	first := slices.IndexFunc(n.contacts, func(p *peer.Peer) bool { return s.Contains(p.ID) })
 	if first < 0 {
 		return nil

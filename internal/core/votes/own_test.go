@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -89,5 +90,27 @@ func TestWitnessesAreAskedForLittleButTheSamples(t *testing.T) {
 	}
 	if len(answer) != len(asked) {
 		t.Errorf("the answer has %d votes", len(answer))
+	}
+}
+
+func TestAVoterOnAShortUplinkWaitsWhenItsLastPeerHasLeft(t *testing.T) {
+	for _, hidden := range []bool{false, true} {
+		for _, peers := range []int{1, 3} {
+			w := newWorld(t, 1+peers, 0, func(w *world) { w.nodes[0].hidden = hidden })
+			voter := w.nodes[0]
+			voter.reaches = func(*node) bool { return false }
+			cast := w.vote(w.nodes[:1], 100, time.Second/10)
+			voter.contacts = nil
+			voter.relay.outbox.goodput.shortUntil = env.Never
+			voter.onTable = func() {
+				if voter.counted("votes_resent") > 20*len(cast) {
+					t.Fatal("it tries its votes again without end")
+				}
+			}
+			w.run(countingTime)
+			if counted := voter.counted("drop_vote_not_spread"); counted != len(cast) {
+				t.Errorf("it counts %d of its %d votes", counted, len(cast))
+			}
+		}
 	}
 }

@@ -1,4 +1,4 @@
-# Open: a validator runs on one sentry after two have swapped addresses
+# A validator ran on one sentry after two had swapped addresses
 
 **Found by** the tester of the pull and the store (a model).
 
@@ -8,12 +8,20 @@ Two sentries came back at each other's address, 8 s apart. The validator had onl
 
 ## Cause
 
-The fix for nodes with two addresses. A listed address counts as connected while the key that last answered there has a session at another listed address.
+The fix for nodes with two addresses. A listed address counted as connected while the key that last answered there had a session at another listed address, however old that answer was.
 
 ## Fix
 
-None was tried. Trusting that key only across IP families would bring the older bug back for a node with two addresses of one family. That bug stopped whole networks, so its fix stays.
+Such an answer counts only if it came after the key turned up at the other address. Otherwise the address is dialed until some node answers.
 
 ## Test
 
-`TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses` is expected to fail.
+`TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses`. `TestAValidatorSettlesOnOneSessionWhenItsSentryIsListedByASecondAddress` holds that two addresses do not take turns again.
+
+## Other options, and wrong guesses
+
+Trusting that key only across IP families would bring the older bug back for a node with two addresses of one family.
+
+## Cost
+
+If a node's second address is first dialed after its first has answered, its session is replaced once more.

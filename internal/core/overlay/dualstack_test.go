@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -71,7 +70,6 @@ func TestANodeIsFoundAtARememberedAddressThoughItsSessionIsAtAnother(t *testing.
 }
 
 func TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses(t *testing.T) {
-	knownbug.Expect(t, "has lost a sentry")
 	n := newNet(t)
 	a, b, validator := n.add(false), n.add(false), n.add(false)
 	listed := []netip.AddrPort{a.addr, b.addr}
@@ -91,5 +89,23 @@ func TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses(t *testing.T) 
 	n.run(90 * time.Second)
 	if validator.peerFor(a) == nil || validator.peerFor(b) == nil {
 		t.Error("it has lost a sentry")
+	}
+}
+
+// The new address makes the validator try the old one again, in case the sentry has moved. That must happen only once.
+func TestAValidatorSettlesOnOneSessionWhenItsSentryIsListedByASecondAddress(t *testing.T) {
+	n := newNet(t)
+	sentry, validator := n.addDualStack(), n.addDualStack()
+	sentry.configure = func(c *Config) { c.PrivatePeers = []ident.Key{ident.KeyOf(validator.private)} }
+	validator.configure = func(c *Config) { c.Bootstrap, c.BehindSentries = []netip.AddrPort{sentry.addr}, true }
+	sentry.start()
+	validator.start()
+	n.run(time.Minute)
+	validator.SetBootstrap([]netip.AddrPort{sentry.addr, sentry.six})
+	n.run(5 * time.Second)
+	settled := validator.peerFor(sentry)
+	n.run(30 * time.Minute)
+	if settled == nil || settled.Gone || validator.Stranded() {
+		t.Errorf("its contact is %v, and stranded is %v", settled, validator.Stranded())
 	}
 }

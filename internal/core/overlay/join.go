@@ -55,6 +55,26 @@ type seed struct {
 	tried, next   env.Time
 	dialing, self bool
 	foreign       bool // the node that last answered is of another network
+	// keySince is when the dial began that first found key here, and answered is when the last one did find it.
+	keySince, answered env.Time
+}
+
+// noteAnswer notes which node has answered a dial.
+func (s *seed) noteAnswer(key ident.Key, now env.Time) {
+	if s.key == nil || *s.key != key {
+		s.key = &key
+		s.keySince = s.tried
+	}
+	s.answered = now
+	s.foreign = false
+}
+
+// arrival returns when a contact that is at this address turned up here, or zero if no dial has been answered here.
+func (s *seed) arrival(c *contact) env.Time {
+	if s.key != nil && *s.key != c.Key {
+		return c.opened
+	}
+	return s.keySince
 }
 
 // Joined reports whether the node has filled its table once, or has nobody to join. It stays true.
@@ -179,12 +199,15 @@ func (o *Overlay) seekPeers() {
 }
 
 // contactAt returns the contact at a bootstrap address, or nil. A node that is listed by two addresses has its one
-// session at either. Dialing the other would end that session.
+// session at either. Dialing the other would end that session. But if the node has not answered here since it turned
+// up there, it may have moved, and another may be here now.
 func (o *Overlay) contactAt(s *seed) *contact {
 	if c := o.roster.byAddr[s.addr]; c != nil || s.key == nil {
 		return c
 	}
-	if c := o.roster.get(s.key.ID().Top()); c != nil && o.isBootstrap(c.Addr) {
+	c := o.roster.get(s.key.ID().Top())
+	alsoAt := func(other *seed) bool { return other.addr == c.Addr && other.arrival(c) <= s.answered }
+	if c != nil && slices.ContainsFunc(o.join.seeds, alsoAt) {
 		return c
 	}
 	return nil
@@ -201,7 +224,8 @@ func (o *Overlay) dialSeed(s *seed) {
 		s.next = o.env.Now() + o.around(seedRetry*time.Duration(o.table.depth))
 		switch {
 		case err == nil:
-			s.key, s.next, s.foreign = new(found.Key), o.env.Now()+o.around(seedRevisit), false
+			s.noteAnswer(found.Key, o.env.Now())
+			s.next = o.env.Now() + o.around(seedRevisit)
 			o.enterThrough(contactOf(&found.Peer))
 		case errors.Is(err, session.ErrSelf):
 			s.self = true

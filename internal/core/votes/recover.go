@@ -149,6 +149,7 @@ func (r *recovery) round() {
 	}
 	tally := r.window.tally(r.ripeEnd())
 	tally.Poll = true
+	candidates := r.intake.relay.outbox.refusals.candidates(contacts)
 	tally.Voters = r.intake.relay.outbox.refusals.questions()
 	if r.table.BehindSentries() {
 		r.pollSentries(contacts, tally)
@@ -158,6 +159,10 @@ func (r *recovery) round() {
 	// The first is from a few neighbouring contacts, so that suspects get their turn where all are suspect.
 	from := r.env.Rand.IntN(max(1, len(contacts)-pollSample+1))
 	for among := contacts[from:min(from+pollSample, len(contacts))]; len(asked) <= extra; among = contacts {
+		// Further polls seek a peer that takes the node's votes. By their weights alone they would ask the same ones again.
+		if len(asked) > 0 && slices.ContainsFunc(candidates, func(p *peer.Peer) bool { return !slices.Contains(asked, p) }) {
+			among = candidates
+		}
 		p := pick(r.env, among, asked, pollWeight)
 		if p == nil {
 			break

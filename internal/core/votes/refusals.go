@@ -11,6 +11,8 @@ import (
 const (
 	// enoughRefusers is how many peers in a row stand for all. Fewer stop a voter that some peers would hear, and more stop one later.
 	enoughRefusers = 16
+	// keptRefusers is how many a doubt remembers. It covers a large table, so that the search for a taker reaches every contact.
+	keptRefusers = 512
 	// askedVoters is how many voters one poll asks about.
 	askedVoters = 16
 )
@@ -80,10 +82,22 @@ func (r *refusals) told(from *peer.Peer, voters []wire.Listing, sameTime bool) {
 		case listing.Listed && sameTime:
 			r.clear(listing.Voter)
 		case !slices.Contains(d.refusers, from):
-			d.refusers = slices.Insert(d.refusers, 0, from)
-			d.refusers = d.refusers[:min(len(d.refusers), enoughRefusers)]
+			d.refusers = env.AppendLatest(d.refusers, keptRefusers, from)
 		}
 	}
+}
+
+// mayTake reports whether a peer is live, and has not said that it would refuse the key's votes.
+func (d *doubt) mayTake(p *peer.Peer, now env.Time) bool {
+	return p.Usable(now) && !slices.Contains(d.refusers, p)
+}
+
+// candidates returns the contacts that may yet take the votes of the next key to be asked about, if others have refused them.
+func (r *refusals) candidates(contacts []*peer.Peer) []*peer.Peer {
+	if len(r.doubts) == 0 || len(r.doubts[0].refusers) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(contacts), func(p *peer.Peer) bool { return !r.doubts[0].mayTake(p, r.env.Now()) })
 }
 
 // stops reports whether a key's votes would reach none of the members. Lists need not change together, so it waits as for a silence.
@@ -92,6 +106,6 @@ func (r *refusals) stops(voter uint32, members func() []*peer.Peer) bool {
 	if d == nil || len(d.refusers) == 0 || now-d.since <= longestSilence {
 		return false
 	}
-	mayTake := func(p *peer.Peer) bool { return p.Usable(now) && !slices.Contains(d.refusers, p) }
-	return len(d.refusers) == enoughRefusers || !slices.ContainsFunc(members(), mayTake)
+	mayTake := func(p *peer.Peer) bool { return d.mayTake(p, now) }
+	return len(d.refusers) >= enoughRefusers || !slices.ContainsFunc(members(), mayTake)
 }

@@ -54,6 +54,16 @@ func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
 	}
 }
 
+// Polls favour the fast, so many others refuse before that peer has its turn.
+func TestAVoterGoesOnWhileOneSlowPeerSharesItsTime(t *testing.T) {
+	w := newWorld(t, 60, 0, func(w *world) { w.nodes[1].up = mbit })
+	for _, other := range w.nodes[2:] {
+		other.skew = time.Hour
+	}
+	w.run(Window)
+	w.vote(w.nodes[:1], 5, 2*Window)
+}
+
 // The voter's own polls would end the doubt, but are lost, or go to peers of an earlier release.
 func TestPeersThatWereNotAskedCannotStopAVoter(t *testing.T) {
 	w := newWorld(t, 2*enoughRefusers, 0)

@@ -28,9 +28,8 @@ var openSchedules = map[string]check.Kind{
 	"2028": check.Slow,
 	// A start waits for a dead peer until its session ends, while other blocks keep coming. It is ready 3 s late.
 	"72000134f": check.Slow,
-	// Not traced: the worst of 2,600 fresh schedules. A block is 13 s late, and a voter refuses 5 of 130 casts.
+	// Not traced: the worst of 2,600 fresh schedules. A block is 13 s late.
 	"92000053f": check.Slow,
-	"93000111v": check.Voting,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f": check.Slow,
 	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder

@@ -57,6 +57,7 @@ type intake struct {
 	timer    *env.Timer
 	yielder  yielder
 	losses   losses
+	dropped  dropped
 	memory   memory
 	unlisted unlisted
 	// named is the parser's vote that is being received. The parser's own copy stays without an ID.
@@ -185,8 +186,12 @@ func (in *intake) receive(q *queue, from *peer.Peer, votes []*wire.Vote, d duty)
 	return fresh, useful
 }
 
-// drop counts a vote that came and that may be genuine.
+// drop counts a vote that came and that may be genuine, once for all its copies.
 func (in *intake) drop(vote *wire.Vote, cause env.Counter, wall uint64) {
+	if !in.dropped.add(in.env.Now(), vote) {
+		in.env.Count("votes_duplicate")
+		return
+	}
 	in.env.Count(cause)
 	in.losses.came(vote, wall)
 }

@@ -44,6 +44,11 @@ type question struct {
 	want *wire.VoteCensusWant
 }
 
+// fits reports whether a page may be the answer. A page does not name its question, and one whose answer was lost is still awaited.
+func (q question) fits(page *wire.VoteCensus) bool {
+	return q.want.Period == page.Period && (len(page.Voters) == 0 || page.Voters[0].Voter >= q.want.From)
+}
+
 // slotCounts is how many votes of one slot came here, held or dropped, and the most that a peer has had.
 type slotCounts struct {
 	index      uint64
@@ -150,7 +155,7 @@ func (l *losses) ask(to *peer.Peer, period uint64, first uint32) *wire.VoteCensu
 
 // read counts the losses that an awaited page of a peer's census shows. It returns the question for the next page, or nil.
 func (l *losses) read(from *peer.Peer, page *wire.VoteCensus) *wire.VoteCensusWant {
-	i := slices.IndexFunc(l.awaited, func(q question) bool { return q.to == from && q.want.Period == page.Period })
+	i := slices.IndexFunc(l.awaited, func(q question) bool { return q.to == from && q.fits(page) })
 	if i < 0 || !l.ended(page.Period) {
 		return nil
 	}

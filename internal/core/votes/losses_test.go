@@ -18,8 +18,7 @@ import (
 // countingTime is how long after a vote its loss is counted, at the latest.
 const countingTime = 3 * Window
 
-// expectCounted checks that a node lacks some votes, and that its counters show just as many. Of the votes
-// that came too late, each copy counts.
+// expectCounted checks that a node lacks some votes, and that its counters show just as many.
 func (n *node) expectCounted(votes []string, counter env.Counter) {
 	n.w.t.Helper()
 	lacking := 0
@@ -29,7 +28,7 @@ func (n *node) expectCounted(votes []string, counter env.Counter) {
 		}
 	}
 	counted, late := n.counted(counter), n.counted("drop_vote_outside_window")
-	if lacking == 0 || counted > lacking || counted+late < lacking {
+	if lacking == 0 || counted+late != lacking {
 		n.w.t.Errorf("the node lacks %d of %d votes, and counts %d and %d that came late", lacking, len(votes), counted, late)
 	}
 }
@@ -81,6 +80,41 @@ func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The socket of a paused process keeps all that is sent to it, and so every try of a vote.
+func TestAPausedNodeCountsEachVoteThatWaitedInItsSocketOnce(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	n, voter := w.nodes[0], w.nodes[1]
+	w.run(Window)
+	var socket []wire.Message
+	voter.filter = func(m wire.Message) wire.Message {
+		socket = append(socket, m)
+		return m
+	}
+	n.dead = true
+	cast := w.trickle(w.nodes[1:], 100, 10*time.Second)
+	n.dead = false
+	voter.filter = nil
+	for _, m := range socket {
+		n.hear(voter, m)
+	}
+	w.run(countingTime)
+	n.expectCounted(cast, "drop_vote_never_came")
+}
+
+func TestAQuestionWhoseAnswerWasLostDoesNotTakeAnEarlierPage(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	n, other := w.nodes[0], w.nodes[1]
+	w.run(time.Minute)
+	_, end := n.window.periods()
+	period, voter := end-2, tagOf(&other.self)
+	n.intake.losses.ask(n.view[other], period, voter+1)
+	n.intake.losses.ask(n.view[other], period, 0)
+	n.hear(other, &wire.VoteCensus{Period: period, Voters: []wire.VoterCount{{Voter: voter, Count: 9}}, Next: voter + 1})
+	if counted := n.counted("drop_vote_never_came"); counted != 9 {
+		t.Errorf("it counts %d of the first page's 9 votes", counted)
 	}
 }
 

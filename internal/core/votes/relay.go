@@ -178,7 +178,7 @@ func (r *relay) firstTime(votes []*wire.Vote, depth uint8) []*wire.Vote {
 	fresh := make([]*wire.Vote, 0, len(votes))
 	for _, vote := range votes {
 		if s := r.window.slotOf(vote); s == nil {
-			r.env.Count("drop_vote_no_time")
+			r.env.Count("drop_vote_too_old_to_relay")
 		} else if s.step(vote, depth) {
 			fresh = append(fresh, vote)
 		}

@@ -10,7 +10,7 @@ var ownVoteDrops = []env.Counter{
 }
 
 // uncounted returns how many of the votes that a node lost are beyond its own counts of drops, and the votes that
-// never left their voters. The counts name no votes, and include copies and votes that came later after all.
+// never left their voters. The counts name no votes, and include votes that came later after all.
 func (n *node) uncounted(lost, notSpread int64) int64 {
 	lost -= notSpread
 	for _, cause := range ownVoteDrops {

@@ -30,11 +30,21 @@ func BootstrapAt(addrs ...netip.AddrPort) []BootstrapName {
 // bootstrapHosts is the addresses of one or more names, each with the key of the node there, or zero if that is unknown.
 type bootstrapHosts map[netip.AddrPort]ident.Key
 
-// overlaps reports whether two sets share an address or a node.
-func (h bootstrapHosts) overlaps(other bootstrapHosts) bool {
+// sharesAddress reports whether two sets have an address in common.
+func (h bootstrapHosts) sharesAddress(other bootstrapHosts) bool {
+	for addr := range h {
+		if _, shared := other[addr]; shared {
+			return true
+		}
+	}
+	return false
+}
+
+// sharesNode reports whether some node is known to be in both of two sets.
+func (h bootstrapHosts) sharesNode(other bootstrapHosts) bool {
 	keys := other.keys()
-	for addr, key := range h {
-		if _, shared := other[addr]; shared || keys[key] {
+	for _, key := range h {
+		if keys[key] {
 			return true
 		}
 	}
@@ -68,8 +78,25 @@ func (h bootstrapHosts) size() int {
 	return size
 }
 
-// bootstrapHosts returns who is behind each bootstrap name. Names that share an address or a node are merged.
-func (c *Chain) bootstrapHosts() []bootstrapHosts {
+// mergeHosts returns some sets, with those that share something joined into one.
+func mergeHosts(sets []bootstrapHosts, share func(a, b bootstrapHosts) bool) []bootstrapHosts {
+	var all []bootstrapHosts
+	for _, set := range sets {
+		hosts := maps.Clone(set)
+		all = slices.DeleteFunc(all, func(earlier bootstrapHosts) bool {
+			shared := share(hosts, earlier)
+			if shared {
+				maps.Copy(hosts, earlier)
+			}
+			return shared
+		})
+		all = append(all, hosts)
+	}
+	return all
+}
+
+// bootstrapEntries returns who is behind each bootstrap name. Names that share an address are merged.
+func (c *Chain) bootstrapEntries() []bootstrapHosts {
 	others := bootstrapHosts{}
 	c.Table.Bootstrap(func(addr netip.AddrPort, p *peer.Peer) { others[addr] = c.keyAt(addr, p) })
 	var all []bootstrapHosts
@@ -83,16 +110,14 @@ func (c *Chain) bootstrapHosts() []bootstrapHosts {
 			}
 			hosts[addr] = key
 		}
-		all = slices.DeleteFunc(all, func(earlier bootstrapHosts) bool {
-			shared := hosts.overlaps(earlier)
-			if shared {
-				maps.Copy(hosts, earlier)
-			}
-			return shared
-		})
 		all = append(all, hosts)
 	}
-	return all
+	return mergeHosts(all, bootstrapHosts.sharesAddress)
+}
+
+// bootstrapHosts is bootstrapEntries, with those merged too that are known to share a node.
+func (c *Chain) bootstrapHosts() []bootstrapHosts {
+	return mergeHosts(c.bootstrapEntries(), bootstrapHosts.sharesNode)
 }
 
 // keyAt returns the key of the node at an address, given the peer there if its session lasts. Zero is unknown.
@@ -108,19 +133,17 @@ func (c *Chain) keyAt(addr netip.AddrPort, p *peer.Peer) ident.Key {
 	return ident.Key{}
 }
 
-// mostBootstrap reports whether the rows and the node itself are over half of the bootstrap nodes, if there are any.
+// mostBootstrap reports whether the rows and the node itself are most of the bootstrap list, if there is one.
 //
-// An entry that is silent, or of an IP family that the node cannot use, may be the second address of a node that
-// has answered. It may also be a node of its own, so it counts as one. But two silent entries are no more than one
-// in each family, so a majority in both families will do too. That is most of the addresses, and such majorities meet.
+// They must have most of its entries. All nodes count those alike, whomever they have met, so any two such majorities meet.
+//
+// They must be most of its nodes too, since one node may have several entries. An entry that is silent, or of an IP family
+// that the node cannot use, may be the second address of a node that has answered. It may also be a node of its own, so it
+// counts as one. But a silent node with an entry in each family then counts twice, so a majority in both families will do.
 func (c *Chain) mostBootstrap(has func(*row) bool) bool {
-	everybody := c.bootstrapHosts()
-	mostOf := func(include func(bootstrapHosts) bool) bool {
+	mostOf := func(sets []bootstrapHosts) bool {
 		all, answered := 0, 0
-		for _, hosts := range everybody {
-			if !include(hosts) {
-				continue
-			}
+		for _, hosts := range sets {
 			all += hosts.size()
 			for key := range hosts.keys() {
 				answered += one(key == c.self || c.table.count(func(r *row) bool { return r.peer.Key == key && has(r) }) > 0)
@@ -128,9 +151,14 @@ func (c *Chain) mostBootstrap(has func(*row) bool) bool {
 		}
 		return all == 0 || 2*answered > all
 	}
-	return mostOf(func(bootstrapHosts) bool { return true }) ||
-		mostOf(func(h bootstrapHosts) bool { return h.mayHave(netip.Addr.Is4) }) &&
-			mostOf(func(h bootstrapHosts) bool { return h.mayHave(netip.Addr.Is6) })
+	nodes := c.bootstrapHosts()
+	mostNodes := mostOf(nodes) || mostOf(ofFamily(nodes, netip.Addr.Is4)) && mostOf(ofFamily(nodes, netip.Addr.Is6))
+	return mostNodes && mostOf(c.bootstrapEntries())
+}
+
+// ofFamily returns the sets that may have an address of a family.
+func ofFamily(sets []bootstrapHosts, inFamily func(netip.Addr) bool) []bootstrapHosts {
+	return slices.DeleteFunc(slices.Clone(sets), func(h bootstrapHosts) bool { return !h.mayHave(inFamily) })
 }
 
 // mayHave reports whether one of the addresses is of a family. A name that does not resolve may have any.

@@ -309,6 +309,29 @@ func TestMostBootstrapNodesOfEachFamilyAreAQuorum(t *testing.T) {
 	}
 }
 
+// Nodes 0 to 2 have names with an address of each family, nodes 3 and 4 are listed by IPv4, and nodes 5 and 6 by IPv6.
+// So the first three are most of each family, and the other four are most of all.
+func TestTwoSidesOfAPartitionAreNotBothMostOfTheBootstrapNodes(t *testing.T) {
+	w := idleWorld(t, 7, 1)
+	var names []chain.BootstrapName
+	for _, n := range w.nodes {
+		n.second = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(n.index))
+	}
+	for _, n := range w.nodes[:3] {
+		names = append(names, chain.BootstrapName{Others: []netip.AddrPort{n.address(), n.second}})
+	}
+	names = append(names, chain.BootstrapAt(w.nodes[3].second, w.nodes[4].second, w.nodes[5].address(), w.nodes[6].address())...)
+	w.isolate(0, 1, 2)
+	for _, n := range w.nodes {
+		n.bootstrap = names
+		n.start()
+	}
+	w.ready(w.nodes[3:]...)
+	if w.clock.RunUntil(time.Minute, w.nodes[0].Ready) {
+		t.Error("three of seven are a quorum, and so are the other four")
+	}
+}
+
 // Node 0 has lost its store. Its peers file has node 1 at an address other than that of their session.
 func TestAPeerCountsAtAnyAddressOfThePeersFileAtWhichItAnswers(t *testing.T) {
 	w := newWorld(t, 3, 1)

@@ -1,0 +1,29 @@
+# Both sides of a partition had most of one bootstrap list
+
+**Found by** the lead (a model) as a lead, and shown by the fixer of starts (a model) in the chain's test world, not on real processes. It came with the fix for [dual-stack-fresh-no-quorum](dual-stack-fresh-no-quorum.md).
+
+## How it showed
+
+Seven nodes remembered nobody. Three were listed by names with an address of each family, two by IPv4 and two by IPv6. A partition parted the three from the four, and all seven got ready.
+
+## Cause
+
+There were two kinds of quorum: most of all the nodes, and most of each family. Two of one kind always meet, but one of each need not. The three were 3 of 5 in each family, and the others 4 of 7.
+
+## Fix
+
+Either kind must also have most of the list's entries, as they are before any are merged by key. Every node counts those alike.
+
+## Test
+
+`TestTwoSidesOfAPartitionAreNotBothMostOfTheBootstrapNodes`.
+
+## Other options, and wrong guesses
+
+Dropping the quorum by families would bring the earlier bug back. Asking it for half of the nodes would do so for three of five nodes that are each listed twice.
+
+One name still stands for as many nodes as it has addresses of one family. If its IPv4 and IPv6 addresses are different machines, that is too few, and a node that reaches only one family cannot tell.
+
+## Cost
+
+A group that has most of the nodes but at most half of the entries waits. Before, it did so too, unless it had met the others at all their addresses in this start, or had most of each family.

@@ -118,10 +118,6 @@ func (r *row) vouches() bool { return r.hasSay() && r.ready }
 // counts reports whether a row counts towards the quorum of a start.
 func (r *row) counts() bool { return r.complete && !r.unmet }
 
-// departed reports whether the row's session has ended, and its peer has been called in vain for serviceWindow. What it
-// has named cannot come from it, however busy the link is with other blocks. If it returns, it gets a new row.
-func (r *row) departed(now env.Time) bool { return r.recalled && now-r.gaveUp >= serviceWindow }
-
 // patience is the longest that one Digest is waited for.
 func (r *row) patience() time.Duration { return maxRetry + 2*r.peer.Holdup() }
 

@@ -84,3 +84,42 @@ func TestALatecomersTimeToServeRunsFromItsAnswer(t *testing.T) {
 	}
 	w.until(1500*time.Millisecond, "it is ready", n.Ready)
 }
+
+// A peer names a block and serves none of it, while another block keeps the start going.
+func TestAStartGivesUpOnAPeerThatIsSilentWhileOthersServe(t *testing.T) {
+	for name, c := range map[string]struct{ cutOff, heals, waits bool }{
+		"it is heard":       {waits: true},
+		"it is silent":      {cutOff: true},
+		"it is heard again": {cutOff: true, heals: true, waits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6, 2)
+			n, slow, namer := w.nodes[3], w.nodes[4], w.nodes[5]
+			w.walled = func(a, b int) bool { return max(a, b) >= slow.index && min(a, b) != n.index }
+			w.isolate()
+			n.kill()
+			large, small := w.body(1_500_000), w.body(100)
+			h := w.sign(0, 1, ident.Hash{}, large)
+			slow.up, namer.alter = 100_000, onlyHeads
+			slow.push(h, large)
+			namer.push(w.sign(1, 1, ident.Hash{}, small), small)
+			w.run(time.Second)
+			n.restart(nil)
+			w.run(time.Second)
+			if c.cutOff {
+				w.isolate(namer.index)
+			}
+			w.run(9 * time.Second)
+			if n.holds(h) {
+				t.Fatal("the start did not last")
+			}
+			if c.heals {
+				w.isolate()
+			}
+			w.until(time.Minute, "it has the large block", func() bool { return n.holds(h) })
+			if ready := w.clock.RunUntil(2*time.Second, n.Ready); ready == c.waits {
+				t.Errorf("2 s after the last block that was served, ready is %v", ready)
+			}
+		})
+	}
+}

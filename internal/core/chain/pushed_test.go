@@ -27,3 +27,30 @@ func TestAStartGivesAPushedBlockItsOwnFiveSeconds(t *testing.T) {
 		w.until(time.Second, "it is ready", n.Ready)
 	}
 }
+
+// A peer names a block and serves none of it. Just before the start gives up on that, it gets a second one, whose push begins.
+func TestAStartWaitsForThePushOfAPeerThatServesNothingOnlyIfItBringsBytes(t *testing.T) {
+	for _, shreds := range []int{0, 1} {
+		w := newWorld(t, 6, 1)
+		n, holder := w.nodes[4], w.nodes[5]
+		w.walled = func(a, b int) bool { return max(a, b) == holder.index && min(a, b) != n.index }
+		w.isolate(n.index, holder.index)
+		first, second := w.body(100_000), w.body(100_000)
+		h1 := w.sign(0, 1, ident.Hash{}, first)
+		h2 := w.sign(0, 2, h1.Hash, second)
+		n.kill()
+		holder.alter = mute
+		holder.push(h1, first)
+		w.run(time.Second)
+		n.restart(nil)
+		w.run(2 * time.Second)
+		w.isolate() // the quorum forms
+		w.redial()
+		w.run(4800 * time.Millisecond)
+		n.turn(func() { n.pushShreds(h2, second, shreds) })
+		holder.push(h2, second)
+		if ready := w.clock.RunUntil(4*time.Second, n.Ready); ready != (shreds == 0) {
+			t.Errorf("4 s after a push of %d shreds, ready is %v", shreds, ready)
+		}
+	}
+}

@@ -26,8 +26,6 @@ var openSchedules = map[string]check.Kind{
 	"210200f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
-	// A start waits for a dead peer until its session ends, while other blocks keep coming. It is ready 3 s late.
-	"72000134f": check.Slow,
 	// Not traced: the worst of 2,600 fresh schedules. A block is 13 s late.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
@@ -40,8 +38,6 @@ var openSchedules = map[string]check.Kind{
 	// A node that has never heard a quorum keeps no address over a restart. The checker takes it to, and a peer to learn its own.
 	"33385a": check.Slow,
 	// Starts that are 0.2 to 3 s late. Changes of timing move them in and out, and no fix is known to cure them.
-	"1687":   check.Slow,
-	"2034":   check.Slow,
 	"31346a": check.Slow,
 	"35044a": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.

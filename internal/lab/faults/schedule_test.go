@@ -158,6 +158,11 @@ func TestStartsThatWereOnceLate(t *testing.T) {
 	sweep(t, named("1227", "569h", "72001224f", "83000041h", "32006a", "35339a"))
 }
 
+// Starts waited for dead peers while others renewed the wait (1687, 72000134f), and for a push that brought nothing (2034).
+func TestStartsThatOnceWaitedForBlocksThatCouldNotCome(t *testing.T) {
+	sweep(t, named("1687", "72000134f", "2034"))
+}
+
 // Each of a key's scattered lost blocks was given 5 s to come, though nobody offered it.
 func TestScatteredLossesAreNamedWithoutAWaitForEach(t *testing.T) {
 	sweep(t, named("19", "71003794"))

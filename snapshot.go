@@ -72,7 +72,12 @@ func (n *Node) snapshot() Status {
 // publishNotes says what keeps this node's blocks from being confirmed.
 func (n *Node) publishNotes(s *chain.Status) (notes []Note) {
 	overlay := n.core.Overlay.Status()
-	if peers, need := overlay.Contacts-overlay.Suspects, n.network.Confirmations; s.Producer && peers < need && !n.core.Overlay.BehindSentries() {
+	peers, need := overlay.Contacts-overlay.Suspects+len(n.core.Overlay.Private()), n.network.Confirmations
+	switch hidden := n.core.Overlay.BehindSentries(); {
+	case hidden && s.ShortOfReceipts:
+		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, "+
+			"and for 10 s the sentries have brought too few receipts.", need)})
+	case !hidden && s.Producer && peers < need:
 		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, and %d are in touch. "+
 			"If the network has no more, add the line `confirmations = %d` to the network file.", need, peers, peers)})
 	}

@@ -146,7 +146,7 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	if b.wait >= lastChase {
 		count += wideReceipts
 	}
-	for _, to := range c.sample(contacts, count, func(to *peer.Peer) bool {
+	for _, to := range c.replicasToAsk(count, c.Table.Private(), func(to *peer.Peer) bool {
 		return !confirm.Relay && slices.Contains(b.senders, to.Key) && slices.Contains(b.replicas, to.Key)
 	}) {
 		c.Uplink.Send(to, wire.Control, &confirm)
@@ -160,6 +160,14 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	b.wait = min(max(2*b.wait, firstChase), longest)
 	b.due = c.Env.Now() + b.wait
 	c.publishing.retry.Within(b.wait)
+}
+
+// replicasToAsk draws n contacts that skip does not rule out. Some private peers make up for the usable ones that are
+// lacking. They come last because they often share a site with their sentry.
+func (c *Chain) replicasToAsk(n int, private []*peer.Peer, skip func(*peer.Peer) bool) []*peer.Peer {
+	contacts := c.sample(c.contacts(), n, skip)
+	usable := count(contacts, func(p *peer.Peer) bool { return p.Usable(c.Env.Now()) })
+	return append(contacts, c.sample(private, n-usable, skip)...)
 }
 
 // retryConfirms asks again about each key's lowest block, which is the first to be whole, and its

@@ -24,7 +24,7 @@ type ask struct {
 	at       env.Time
 	trusted  bool // it is from the producer's own node or a private peer
 	answered bool // it is kept on only to pass back the receipts of others
-	// awaited has the contacts to which it was relayed, and whose receipts have yet to be passed back.
+	// awaited has the peers to which it was relayed, and whose receipts have yet to be passed back.
 	awaited []*peer.Peer
 }
 
@@ -44,17 +44,21 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 	c.object(from, l, m.Block, before)
 }
 
-// relay asks some contacts for receipts on a producer's behalf, and returns them.
+// relay asks some peers for receipts on a producer's behalf, and returns them.
 func (c *Chain) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
 	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
-	contacts := c.sample(c.contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
-	if !c.spend(from, len(contacts)*uplink.WireSize(onward)) {
+	private := c.Table.Private()
+	if !slices.Contains(private, from) {
+		private = nil // a receipt would tell a stranger whose sentry this is
+	}
+	replicas := c.replicasToAsk(block.MaxBeta, private, func(p *peer.Peer) bool { return p == from })
+	if !c.spend(from, len(replicas)*uplink.WireSize(onward)) {
 		return nil
 	}
-	for _, p := range contacts {
+	for _, p := range replicas {
 		c.Uplink.Send(p, wire.Control, onward)
 	}
-	return contacts
+	return replicas
 }
 
 // keepAsk adds an ask, and returns the time of the one that it repeats, or Never. If there is no room, the peer that

@@ -43,8 +43,10 @@ type Status struct {
 	Producer bool
 	// Unconfirmed counts this node's blocks that wait for other nodes to save them.
 	Unconfirmed int
-	Lost        []LostError
-	Withheld    []Withheld
+	// ShortOfReceipts says that one of them is overdue, and that no objection or missing block explains it.
+	ShortOfReceipts bool
+	Lost            []LostError
+	Withheld        []Withheld
 	// Objected has each key's lowest pending block that a peer's application does not take.
 	Objected []*block.Header
 	// SaveErr is why blocks cannot be saved, or nil.
@@ -81,6 +83,8 @@ func (c *Chain) Status() Status {
 		s.Producer, s.Unconfirmed = s.Producer || c.Network.IsProducer(p.Key), s.Unconfirmed+c.countUnconfirmed(p)
 		if objected := c.objections(p); len(objected) > 0 {
 			s.Objected = append(s.Objected, objected[0])
+		} else if p.place.hole.seq == 0 && c.receiptsOverdue(p) {
+			s.ShortOfReceipts = true
 		}
 		if l := c.log(p.Key); l != nil && !c.starting() {
 			if lost := c.lost(p, l); lost != nil {
@@ -154,6 +158,13 @@ func (c *Chain) backlog(l *log) (blocks, bytes uint64) {
 	}
 	blocks = max(owed, last-l.held())
 	return blocks, bytes / max(owed, 1) * blocks
+}
+
+// receiptsOverdue reports whether a block above a key's last confirmed one has been pending for so long that every node should have it.
+func (c *Chain) receiptsOverdue(p *publisher) bool {
+	return slices.ContainsFunc(p.pending, func(b *pending) bool {
+		return b.header.Seq > c.confirmedThrough(p) && c.Env.Now()-b.since >= lateAfter
+	})
 }
 
 // countUnconfirmed returns how many of a key's blocks are pending. Of an earlier run's the node asks only about

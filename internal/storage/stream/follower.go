@@ -218,29 +218,6 @@ func (f *Follower) review(l *lane) (Event, bool) {
 	return Event{}, false
 }
 
-// choose picks the version to deliver after a position: one that extends it, then one that a
-// successor names, then the first that was saved.
-func (f *Follower) choose(at store.Position) *block.Header {
-	versions := f.store.Versions(at.Producer, at.Seq+1)
-	switch len(versions) {
-	case 0:
-		return nil
-	case 1:
-		return versions[0]
-	}
-	successors := f.store.Versions(at.Producer, at.Seq+2)
-	rank := func(h *block.Header) (rank int) {
-		if h.Prev == at.Hash {
-			rank += 2
-		}
-		if slices.ContainsFunc(successors, func(s *block.Header) bool { return s.Prev == h.Hash }) {
-			rank++
-		}
-		return rank
-	}
-	return slices.MaxFunc(versions, func(a, b *block.Header) int { return rank(a) - rank(b) })
-}
-
 // gap returns an event if the next block of any producer is established to be gone.
 func (f *Follower) gap() (Event, bool) {
 	if len(f.gone) == 0 {

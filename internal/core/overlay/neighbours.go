@@ -216,13 +216,29 @@ func (o *Overlay) meet(source *contact, tree ident.Subtree) {
 			if !ident.SubtreeAt(h.Top, o.wideDepth()).Contains(o.self) {
 				continue
 			}
-			if o.worthDialing(h) && o.connect(h.Addr, dialed) {
+			now, failedUntil := o.env.Now(), o.finder.failed[h.Addr]
+			old := o.knownElsewhere(h)
+			moved := old != nil && old.Suspect() && now >= failedUntil
+			switch {
+			case (o.worthDialing(h) || moved) && o.connect(h.Addr, dialed):
 				n.busy++
-			} else if until := o.finder.failed[h.Addr]; until > o.env.Now() { // it may have come back since
-				n.refreshAt = min(n.refreshAt, until)
+			case failedUntil > now: // it may have come back since
+				n.refreshAt = min(n.refreshAt, failedUntil)
+			case old != nil: // worthDialing has probed it, and by then it has answered or is suspect
+				n.refreshAt = min(n.refreshAt, now+firstRelookup)
 			}
 		}
 	})
+}
+
+// knownElsewhere returns the contact that a referral names at another address and in another run, or nil. That node
+// may have moved. It cannot call a node behind NAT, and its old session takes many seconds to end.
+func (o *Overlay) knownElsewhere(h *wire.Contact) *contact {
+	c := o.roster.get(h.Top)
+	if c == nil || c.run == h.Run || h.Addr == c.Addr || h.Addr == c.dialAddr() {
+		return nil
+	}
+	return c
 }
 
 // locate looks up the node's own ID from a given contact. It leaves the table aside, so that it can

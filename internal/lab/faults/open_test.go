@@ -38,7 +38,6 @@ var openSchedules = map[string]check.Kind{
 	// A node that has never heard a quorum keeps no address over a restart. The checker takes it to, and a peer to learn its own.
 	"33385a": check.Slow,
 	// Starts that are 0.2 to 3 s late. Changes of timing move them in and out, and no fix is known to cure them.
-	"31346a": check.Slow,
 	"35044a": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,

@@ -163,6 +163,11 @@ func TestStartsThatOnceWaitedForBlocksThatCouldNotCome(t *testing.T) {
 	sweep(t, named("1687", "72000134f", "2034"))
 }
 
+// A node behind NAT did not dial a peer that had moved, and that needed it for a quorum.
+func TestAMovedNodeGetsTheAnswerOfAPeerBehindNAT(t *testing.T) {
+	sweep(t, named("31346a"))
+}
+
 // Each of a key's scattered lost blocks was given 5 s to come, though nobody offered it.
 func TestScatteredLossesAreNamedWithoutAWaitForEach(t *testing.T) {
 	sweep(t, named("19", "71003794"))

@@ -57,7 +57,7 @@ func benchmarkRun(b *testing.B, lag time.Duration) {
 			}
 			r.Saved(at, &h)
 			r.Delivered(at, record.BlockOf(&h), h.Hash)
-			r.Hand(h.Ref(), 8)
+			r.Hand(0, h.Ref(), 8)
 		}
 	}
 	for _, a := range p.Actions() {

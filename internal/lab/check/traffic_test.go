@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/env"
 	"github.com/larkcast/larkcast/internal/lab/check"
@@ -20,7 +21,7 @@ import (
 func TestNoFlooding(t *testing.T) {
 	spread := func(w *world) { // three more relays keep the mean down
 		for _, node := range []int{2, 3, 6} {
-			w.nodes[node].Hand(w.headers[1].Ref(), 2)
+			w.nodes[node].Hand(0, w.headers[1].Ref(), 2)
 		}
 	}
 	tell(t, []story{
@@ -39,7 +40,7 @@ func TestNoFlooding(t *testing.T) {
 		{"but a NAT that can be punched is no excuse", func(w *world) { w.fewRelays(false) }, breaks(check.RelayMean)},
 		{"subtrees without other nodes do not thin out the mean", func(w *world) {
 			w.send(4, 1, wire.Repair, 2.01)
-			w.nodes[6].Hand(w.headers[1].Ref(), 3)
+			w.nodes[6].Hand(0, w.headers[1].Ref(), 3)
 		}, breaks(check.RelayMean)},
 		{"a relay pushes beta for each bucket, plus repair", func(w *world) {
 			spread(w)
@@ -75,9 +76,32 @@ func TestNoFlooding(t *testing.T) {
 		{"a small block counts as 64 KB", func(w *world) {
 			spread(w)
 			w.plan.Slots[0].Size = 1
-			w.nodes[4].Hand(w.headers[1].Ref(), 0) // it sends 6.25 times 64 KB, of 9
+			w.nodes[4].Hand(0, w.headers[1].Ref(), 0) // it sends 6.25 times 64 KB, of 9
 		}, nil},
 		{"and as no more", func(w *world) { w.plan.Slots[0].Size = 1 }, breaks(check.RelayMean, check.RelayBound)},
+	})
+}
+
+// Node 5 joins at 20 s, and fills one of node 4's two buckets. Node 4 has pushed 4 block sizes of block 1 in all.
+func TestBucketsAreCountedWhenANodeLastTakesOnABlock(t *testing.T) {
+	again := func(node int, at time.Duration, more float64) func(*world) {
+		return func(w *world) {
+			w.plan.Nodes[5].Joiner = true
+			w.suffer(fault(scenario.Join, 20*sec, 0, 5))
+			w.delay(1, 5, 21*sec)
+			for _, h := range w.headers[2:] {
+				delete(w.nodes[4].Traffic.Blocks, h.Ref())
+			}
+			w.nodes[2].Hand(0, w.headers[1].Ref(), 2) // keeps the mean down
+			w.nodes[node].Hand(at, w.headers[1].Ref(), 1)
+			w.send(4, 1, wire.Live, more)
+		}
+	}
+	tell(t, []story{
+		{"it is handed the block again once the joiner is there", again(4, 20*sec, 2), nil},
+		{"which allows beta more, and not a byte beyond", again(4, 20*sec, 2.01), breaks(check.RelayBound)},
+		{"it is handed the block just before", again(4, 20*sec-ms, 0), breaks(check.RelayBound)},
+		{"only another node is handed it again", again(6, 20*sec, 0), breaks(check.RelayBound)},
 	})
 }
 

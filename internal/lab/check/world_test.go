@@ -67,7 +67,7 @@ func newWorld(t *testing.T) *world {
 		}
 		w.nodes[producer].Confirmed(p.Slots[slot].At+350*ms, slot, record.BlockOf(h))
 		w.send(producer, slot+1, wire.Live, 4)
-		w.nodes[4].Hand(h.Ref(), 1)
+		w.nodes[4].Hand(p.Slots[slot].At, h.Ref(), 1)
 		w.send(4, slot+1, wire.Live, 4)
 	}
 	for v := range w.schedule.Of(voter) {

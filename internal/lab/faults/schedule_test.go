@@ -168,6 +168,11 @@ func TestAMovedNodeGetsTheAnswerOfAPeerBehindNAT(t *testing.T) {
 	sweep(t, named("31346a"))
 }
 
+// In each, nodes join between a block's first push and a later one.
+func TestALatePushIsHeldToTheBucketsOfItsTime(t *testing.T) {
+	sweep(t, named("81000613f", "81000122f", "82003208f", "82008390f"))
+}
+
 // Each of a key's scattered lost blocks was given 5 s to come, though nobody offered it.
 func TestScatteredLossesAreNamedWithoutAWaitForEach(t *testing.T) {
 	sweep(t, named("19", "71003794"))

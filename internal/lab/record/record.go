@@ -61,18 +61,19 @@ type Node struct {
 	ByPositions bool `json:",omitempty"`
 	// History is what was done to the node, with the times at which it really was. It gives the
 	// spans in which the node was up and honest.
-	History      []plan.Action     `json:",omitempty"`
-	Barred       []Span            `json:",omitempty"` // it was started, and had no room to make a store
-	Failures     []Failure         `json:",omitempty"`
-	Readiness    []Readiness       `json:",omitempty"`
-	Forced       []time.Duration   `json:",omitempty"` // when its operator declared it ready
-	Publishes    []Publish         `json:",omitempty"`
-	Replacements []Replacement     `json:",omitempty"`
-	Reads        []Read            `json:",omitempty"`
-	Saves        []Save            `json:",omitempty"`
-	Inventories  []Inventory       `json:",omitempty"`
-	Stream       []Event           `json:",omitempty"`
-	Handed       map[block.Ref]int `json:",omitempty"` // the least depth, which is the largest subtree
+	History      []plan.Action               `json:",omitempty"`
+	Barred       []Span                      `json:",omitempty"` // it was started, and had no room to make a store
+	Failures     []Failure                   `json:",omitempty"`
+	Readiness    []Readiness                 `json:",omitempty"`
+	Forced       []time.Duration             `json:",omitempty"` // when its operator declared it ready
+	Publishes    []Publish                   `json:",omitempty"`
+	Replacements []Replacement               `json:",omitempty"`
+	Reads        []Read                      `json:",omitempty"`
+	Saves        []Save                      `json:",omitempty"`
+	Inventories  []Inventory                 `json:",omitempty"`
+	Stream       []Event                     `json:",omitempty"`
+	Handed       map[block.Ref]int           `json:",omitempty"` // the least depth, which is the largest subtree
+	HandedAt     map[block.Ref]time.Duration `json:",omitempty"` // when it last took on a subtree
 	Heard
 	Numbering
 	// Traffic has totals from the start of measuring, and the counts of each block from its publish.

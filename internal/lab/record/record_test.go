@@ -48,7 +48,7 @@ func machine(s *scenario.Scenario, p *plan.Plan) *Record {
 			h := &block.Header{Producer: p.Nodes[slot.Producer].Key, Seq: uint64(i), Hash: sha256.Sum256([]byte{byte(i)})}
 			r.Saved(slot.At+lag(), h)
 			r.Delivered(slot.At+lag(), BlockOf(h), h.Hash)
-			r.Hand(h.Ref(), random.IntN(9))
+			r.Hand(0, h.Ref(), random.IntN(9))
 			var c link.Counts
 			for _, class := range []wire.Class{wire.Control, wire.Live, wire.Repair} {
 				c.Block(h.Ref()).Wire[class], c.Block(h.Ref()).Payload[class] = random.Int64N(4e6), random.Int64N(4e6)

@@ -149,10 +149,12 @@ func (r *Recorder) Checkpoint(at time.Duration, after Block) {
 }
 
 // Hand notes that the node took on its own subtree of the given depth for a block.
-func (r *Recorder) Hand(ref block.Ref, depth int) {
+func (r *Recorder) Hand(at time.Duration, ref block.Ref, depth int) {
 	if r.Handed == nil {
 		r.Handed = map[block.Ref]int{}
+		r.HandedAt = map[block.Ref]time.Duration{}
 	}
+	r.HandedAt[ref] = at
 	if was, known := r.Handed[ref]; !known || depth < was {
 		r.Handed[ref] = depth
 	}

@@ -183,7 +183,7 @@ func (c *child) reportOpened(s *store.Store) {
 func (c *child) noteHanded(ref block.Ref, depth int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.handed = append(c.handed, handed{ref, depth})
+	c.handed = append(c.handed, handed{c.clock.Now(), ref, depth})
 }
 
 func (c *child) reportUsage(stall time.Duration) {

@@ -74,6 +74,7 @@ type usage struct {
 }
 
 type handed struct {
+	At    time.Duration // on the common clock
 	Block block.Ref
 	Depth int
 }

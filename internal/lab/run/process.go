@@ -145,7 +145,7 @@ func (m *member) readReports(reports io.Reader) {
 // addUsage is called with mu held.
 func (m *member) addUsage(u *usage) {
 	for _, h := range u.Handed {
-		m.recorder.Hand(h.Block, h.Depth)
+		m.recorder.Hand(m.lab.planTime(h.At), h.Block, h.Depth)
 	}
 	m.recorder.AddTraffic(u.Traffic, u.Measuring)
 	if u.Measuring {

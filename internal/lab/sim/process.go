@@ -15,6 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -108,7 +109,7 @@ func (h *host) boot() {
 	if w.Configure != nil {
 		w.Configure(h.index, &config)
 	}
-	config.Strategy = record.WatchHandoffs(config.Strategy, h.recorder.Hand)
+	config.Strategy = record.WatchHandoffs(config.Strategy, func(ref block.Ref, depth int) { h.recorder.Hand(h.clock(), ref, depth) })
 	h.process = p
 	p.listener = h.listener()
 	p.core, p.client = p.listener.NewCore(config, h.disk.peers), client{p}

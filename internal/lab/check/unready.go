@@ -34,7 +34,7 @@ func (c *checker) traceWaits(n *node) {
 }
 
 func (c *checker) causesToWait(n *node) spans {
-	causes := n.while(func(s standing) bool { return !s.alone }).not().or(slices.Concat(n.behind, n.full, n.jumps)...)
+	causes := n.while(func(s standing) bool { return !s.alone }).not().or(slices.Concat(n.behind, n.full, n.jumps, c.fetchesFromUnlisted(n))...)
 	for _, times := range n.unlisted {
 		causes = causes.or(times...)
 	}
@@ -51,6 +51,44 @@ func (c *checker) causesToWait(n *node) spans {
 		causes = causes.or(span{-plan.Forever, -c.plan.Warmup})
 	}
 	return causes
+}
+
+// fetchesFromUnlisted returns when n's starts fetch blocks that were named by the first answer of a holder which does not
+// list their producer. Such a holder puts no block in reach, since it need not serve it. If it does serve, the start must
+// wait. It has the time that the two links need for those blocks.
+func (c *checker) fetchesFromUnlisted(n *node) (times spans) {
+	for _, holder := range c.nodes {
+		if len(holder.unlisted) == 0 {
+			continue
+		}
+		for _, life := range n.wakings {
+			w := c.wakingUntil(n, min(n.ready.next(life.from), life.to-1, c.plan.End))
+			times = times.or(c.fetchFromUnlisted(w, holder)...)
+		}
+	}
+	return times
+}
+
+func (c *checker) fetchFromUnlisted(w *waking, holder *node) spans {
+	answer, answered := w.first[holder.Index]
+	if !answered {
+		return nil
+	}
+	var lacking spans
+	bytes := 0
+	for _, v := range c.versions {
+		held := v.held[w.n.Index]
+		if holder.unlisted[v.producer.Index].contains(answer.At) && c.names(answer, v, w) && !held.contains(answer.At) {
+			lacking = lacking.or(span{answer.At, held.next(answer.At)})
+			bytes += v.size
+		}
+	}
+	up, _ := c.rates(holder, answer.At, w.by)
+	_, down := c.rates(w.n, answer.At, w.by)
+	needed := transfer(bytes, nearly*min(down, spare*up))
+	fetching := lacking.and(spans{{answer.At, answer.At + needed}}).and(together(w.n, holder))
+	// As with a block in reach, a short fetch has to fit in the time that every start has.
+	return slices.DeleteFunc(fetching, func(part span) bool { return part.length() <= deadline-notice })
 }
 
 // someoneIsSilent reports whether n may have had the address of a node that could not answer it, from first to last.

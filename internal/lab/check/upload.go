@@ -27,8 +27,8 @@ type duty struct {
 	late   int64 // of sent, the wire bytes to nodes that were not owed the block within 10 s
 	handed bool
 	depth  int
-	// counted is when its buckets are counted: when the block is due, or at the node's last handoff if that is later.
-	counted time.Duration
+	// bucketsAt is when its buckets are counted: when the block is due, or at the node's last handoff if that is later.
+	bucketsAt time.Duration
 }
 
 func (c *checker) checkUpload() {
@@ -39,7 +39,7 @@ func (c *checker) checkUpload() {
 		}
 		of := func(v *version) *duty {
 			if last := len(duties[v]) - 1; last < 0 || duties[v][last].n != n {
-				duties[v] = append(duties[v], &duty{n: n, depth: ident.MaxDepth, counted: c.dueBy(v.at)})
+				duties[v] = append(duties[v], &duty{n: n, depth: ident.MaxDepth, bucketsAt: c.dueBy(v.at)})
 			}
 			return duties[v][len(duties[v])-1]
 		}
@@ -64,7 +64,7 @@ func (c *checker) checkUpload() {
 		for ref, at := range n.HandedAt {
 			if v := c.byRef[ref]; v != nil {
 				d := of(v)
-				d.counted = max(d.counted, at)
+				d.bucketsAt = max(d.bucketsAt, at)
 			}
 		}
 	}
@@ -143,7 +143,7 @@ func (c *checker) checkBlockUpload(v *version, duties []*duty, space idSpace) {
 		if d.n == v.signer {
 			rule, most, d.handed, d.depth = ProducerBound, &u.MaxProducer, true, 0
 		}
-		buckets := space.buckets(d.n, d.depth, d.counted)
+		buckets := space.buckets(d.n, d.depth, d.bucketsAt)
 		// A subtree that holds only the node itself gives it no work, and must not thin out the mean.
 		if buckets == 0 && total(d.sent.Payload) == 0 {
 			continue

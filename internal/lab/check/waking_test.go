@@ -158,6 +158,29 @@ func TestWhatAFirstAnswerNamesIsSavedFirst(t *testing.T) {
 	})
 }
 
+// Node 3 alone has block 4, and names it, though it does not list the producer. Node 5 is ready once it has saved it.
+func TestAStartHasTheTimeToFetchFromAHolderThatDoesNotListTheProducer(t *testing.T) {
+	others := []int{0, 1, 2, 4, 6, 7}
+	fetch := func(bytes int, named uint64) func(*world) {
+		return func(w *world) {
+			w.startWithout(everyone, 35*sec, fault(plan.Unlist, 13*sec, 0, 3), fault(plan.BitRot, 13*sec, 0, others...))
+			w.plan.Slots[3].Size = bytes
+			for _, i := range others {
+				w.holds(i, 13*sec, 1, 2, 3)
+				w.nodes[i].Saved(36*sec, w.headers[4])
+			}
+			w.answer(answered, true, named, 3)
+			w.lose(4, 5)
+			w.arrive(5, w.headers[4], 35*sec)
+		}
+	}
+	tell(t, []story{
+		{"the links need that long", fetch(64<<20, 4), nil},
+		{"they do not", fetch(size, 4), breaks(check.ReadyLate)},
+		{"the block was not named", fetch(64<<20, 3), breaks(check.ReadyLate)},
+	})
+}
+
 func TestOnlyItsTopTellsWhichVersionAPeerHolds(t *testing.T) {
 	// Block 4 rots everywhere but on node 3, which is cut off. The others replace it at 35 s. Node 5 then restarts, and node 3 answers it.
 	answerWithTop := func(top uint64) func(*world) {

@@ -30,14 +30,11 @@ var openSchedules = map[string]check.Kind{
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f": check.Slow,
-	// The node does lack blocks of its own key, and fetches them over a degraded link. Their holder
-	// has the key unlisted, so the checker takes them to be out of reach, and the node to lack nothing.
-	"99300038f": check.Slow,
 	// A node has moved and lost its disk, and reaches no bootstrap node. Its one peer had met it too briefly to keep its new address.
 	"32296a": check.Slow,
-	// A node that has never heard a quorum keeps no address over a restart. The checker takes it to, and a peer to learn its own.
+	// A node that has never heard a quorum keeps no address over a restart. It has moved, so nobody calls it, and it reaches no bootstrap node.
 	"33385a": check.Slow,
-	// Starts that are 0.2 to 3 s late. Changes of timing move them in and out, and no fix is known to cure them.
+	// The same burst as in 72000301f. A peer that is not ready keeps naming more of it, and may be catching up on old blocks.
 	"35044a": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
@@ -61,4 +58,11 @@ func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.
 		fmt.Printf("OPEN %s fails as %q, which is known\n", s.short(), kind)
 	}
 	return others
+}
+
+// Every disk loses some confirmed blocks during a node's start, and their producer then publishes them again, one each
+// second. The node cannot tell them from new blocks, and is ready while they are still coming.
+func TestAStartWaitsForLostBlocksThatArePublishedAgain(t *testing.T) {
+	knownbug.Expect(t, "ready_early")
+	sweep(t, named("61000320f"))
 }

@@ -173,6 +173,11 @@ func TestALatePushIsHeldToTheBucketsOfItsTime(t *testing.T) {
 	sweep(t, named("81000613f", "81000122f", "82003208f", "82008390f"))
 }
 
+// A start fetches its own key's blocks over a slow link, from a holder that does not list the key.
+func TestAStartThatFetchesFromAnUnlistedHolderIsNotLate(t *testing.T) {
+	sweep(t, named("99300038f"))
+}
+
 // Each of a key's scattered lost blocks was given 5 s to come, though nobody offered it.
 func TestScatteredLossesAreNamedWithoutAWaitForEach(t *testing.T) {
 	sweep(t, named("19", "71003794"))

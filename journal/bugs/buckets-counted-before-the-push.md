@@ -1,4 +1,4 @@
-# Open: the checker counts a node's buckets long before a late push
+# The checker counted a node's buckets long before a late push
 
 **Found by** the random schedules of the simulator, and traced by a developer (a model).
 
@@ -15,22 +15,20 @@ Four schedules at full size break `relay_bound` or `producer_bound`. In each a b
 
 ## Cause
 
-The checker is wrong, and the nodes kept their bounds. `checkBlockUpload` counts the buckets that hold a node which had started within 10 s of the block's first publish.
+The checker was wrong, and the nodes kept their bounds. `checkBlockUpload` counted the buckets that hold a node which had started within 10 s of the block's first publish.
 A node counts those in its table when it pushes. A joiner that fills an empty bucket in between raises the node's bound, and not the checker's.
 
 ## Fix
 
-Proposed, and not applied: count the buckets 10 s after the latest of the publish, the block's last signature, and a start of its signer on the same disk within 10 s of that.
-Such a start may resume the push, and waits up to 10 s for eight contacts first.
-
-I tried it. All four schedules pass, the checker's own tests pass, and 81000579f still fails as listed. I ran no sweep with it.
-It is a little generous, since the first push gets the later buckets too. To be exact, the record would need the time of each push.
+The record has the time at which each node last took on a subtree of each block. That node's buckets are counted then, if it is later than 10 s after the publish.
 
 ## Test
 
-None yet. `go test ./internal/lab/faults -run RandomSchedules -seeds 81000613f,81000122f,82003208f,82008390f` shows it. The fix needs a story in the checker's tests, with a joiner between two signatures.
+`TestBucketsAreCountedWhenANodeLastTakesOnABlock` has one story that passes and three that still break the bound. `TestALatePushIsHeldToTheBucketsOfItsTime` runs the four schedules.
 
 ## Other options, and wrong guesses
+
+Counting 10 s after the block's last signature, or its signer's last start, also passes the four. But it raises the bound of nodes that had no part in the late push.
 
 The guess was that a block which is signed again after a lost disk is pushed twice. Three of the four are signed again, but only 81000122f is pushed twice for that, and the checker already counts it as two blocks.
 

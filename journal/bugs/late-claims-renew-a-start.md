@@ -25,7 +25,7 @@ These relatives are left, since each shorter wait could make a node ready withou
 | schedules | the start waits for |
 | --- | --- |
 | 2028 | A mute peer that is still heard, while other blocks keep coming. It may be an honest one that is losing a race for the link. |
-| 2034 | The refs and rivals of a corrupting standby. Counting an honest peer's answer though rivals that it lacks are awaited formed the quorum 6 s sooner, but the start ended only 0.13 s sooner. That change was not kept. |
+| 2034 | The refs and rivals of a corrupting standby. Counting an honest peer's answer though rivals that it lacks are awaited formed the quorum 6 s sooner, but the start ended only 0.13 s sooner. That change was not kept. [Another](start-waits-for-an-empty-push.md) has since fixed it. |
 | 99100468 | A block that its corrupting producer pushes late in the start. A producer that lost its disk pushes old blocks too. |
 | 35044a, 72000109f, 72000126f, 72000149f, 72000301f, 81000055f | Blocks of a greedy producer that are still within the burst, and are arriving. The checker knows when they were published, and takes the node to lack nothing. The node has no proof. |
 

@@ -31,3 +31,15 @@ Of ten such schedules in 1,500, four pass after the fixes to the pull's order, w
 | 72000930f | A producer on 20 Mbit/s publishes a burst, and an earlier block moves at about 16 shreds a second while the later ones leave. |
 
 I tried no fix for the last three. Of 1,000 fresh schedules at full size, two have a late block, and three did before: too few to tell a change.
+
+## Late starts and confirmations
+
+These are traced and **not fixed**. I tried no change for them, for the reason given.
+
+| schedule | cause |
+| --- | --- |
+| 2028, 72000301f, 35044a | A start fetches a greedy producer's burst, and has no proof that it is newer than the start. In 35044a an unready peer's target keeps moving too. Freezing that could miss old blocks which that peer is catching up on. 35044a now passes by timing alone. |
+| 32296a, 33385a, 61000519a, 61000820a | A node restarts and forgets an address that it had been sent, or had met only briefly or before any quorum. One of the two has moved, and no bootstrap node is in reach. Blocks are 3 to 10 s late, until one is. The checker is right by the promise, which goes by delivered messages. A fix needs a new file, since the addresses in the present ones make the quorum. |
+| 85000343h, 85000391h | A standby uses all of a tight rate limit, and the other signer gets a turn only when it stops. In 85000343h each try gets `ErrRate`, so the limit holds as promised. In 85000391h I saw only the same pattern of signatures. It now passes, and I found no fix that explains it. |
+| 85000282h | Of 43 lost blocks, the last few are each asked about again, which takes a second. The lab's operator then begins its 10 s anew for each. It now passes, and I found no fix that explains it. |
+| 77102800 | As in [one-sentry-of-enough-stops-confirmations](one-sentry-of-enough-stops-confirmations.md). The confirmation comes 0.1 s after the contacts' disks have room. |

@@ -34,8 +34,6 @@ var openSchedules = map[string]check.Kind{
 	"32296a": check.Slow,
 	// A node that has never heard a quorum keeps no address over a restart. It has moved, so nobody calls it, and it reaches no bootstrap node.
 	"33385a": check.Slow,
-	// The same burst as in 72000301f. A peer that is not ready keeps naming more of it, and may be catching up on old blocks.
-	"35044a": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
 }

@@ -64,6 +64,9 @@ func (p *Peer) Credit(now env.Time) {
 	}
 }
 
+// Works reports whether the peer has been seen to do work, and has not been blamed since.
+func (p *Peer) Works() bool { return p.worked > 0 }
+
 // Blame records that the peer accepted work, or claimed to hold data, and did not deliver.
 // Silence is for Missed, and a refusal is no fault.
 func (p *Peer) Blame(now env.Time) {

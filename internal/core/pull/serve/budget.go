@@ -33,6 +33,10 @@ const (
 	// halfLife is how soon an asker's use is forgotten. Longer leaves more standing for newcomers during a
 	// flood, and holds a lone joiner to half of the balance for longer.
 	halfLife = 5 * time.Minute
+	// favourHalfLife is the same for the use of favour. It is short, so that one peer may have all that its live blocks lack.
+	favourHalfLife = 10 * time.Second
+	// 1/favourShare of the income may go as favour. More feeds more working peers amid a flood, and leaves less for catch-up.
+	favourShare = 4
 	// maxTokens is two copies of an hour of the reference chain. More would serve more joiners at once,
 	// and let a flood run at the uplink's rate for longer.
 	maxTokens = 4 << 30
@@ -45,10 +49,13 @@ const (
 	tiers, tierBytes = 16, 4 << 20
 )
 
-// The two parts of the bucket. Live repair spends the reserve first; catch-up never touches it.
+// The parts of the bucket. Live repair spends the reserve first; catch-up never touches it.
 const (
 	general = iota
 	reserve
+	// favour holds no bytes of its own. It is how much of the general pool may go, beyond their shares, to the live
+	// repair of peers that work. An even share is too little for that where most askers do nothing but ask.
+	favour
 	pools
 )
 
@@ -70,15 +77,18 @@ type budget struct {
 // usage is the bytes granted lately.
 type usage [pools]float64
 
-func (u *usage) sum() float64 { return u[general] + u[reserve] }
+func (u *usage) sum() float64 { return u[general] + u[reserve] + u[favour] }
 
 // fade reports whether the use is as good as forgotten.
-func (u *usage) fade(by float64) bool {
-	u[general], u[reserve] = u[general]*by, u[reserve]*by
+func (u *usage) fade(by [pools]float64) bool {
+	for pool := range u {
+		u[pool] *= by[pool]
+	}
 	return u.sum() < block.MaxShred
 }
 
 type account struct {
+	peer     *peer.Peer
 	own      usage
 	subnet   *usage // or own, at an address that is not public
 	requests env.Bucket
@@ -95,7 +105,7 @@ func newBudget(now env.Time, balance float64) budget {
 func (b *budget) account(p *peer.Peer) *account {
 	a, subnet := b.peers[p], session.SubnetOf(p.Addr)
 	if a == nil {
-		a = new(account)
+		a = &account{peer: p}
 		b.peers[p] = a
 	}
 	if a.subnet = b.subnets[subnet]; subnet == 0 {
@@ -121,12 +131,21 @@ func (b *budget) share(a *account, pool int) float64 {
 	return max(0, left-(a.own[pool]+a.subnet[pool])/2) / 2
 }
 
+// favoured returns the most that an asker may have for live repair beyond its shares. Together they leave half of the general pool.
+func (b *budget) favoured(a *account) float64 {
+	if !a.peer.Works() {
+		return 0
+	}
+	beyondShare := (b.tokens[general]+b.advance)/2 - b.share(a, general)
+	return max(0, min(b.share(a, favour), beyondShare))
+}
+
 func (b *budget) allowance(a *account, class wire.Class) int {
 	bytes := b.share(a, general)
 	if math.IsInf(b.demand, 1) {
 		return math.MaxInt32
 	} else if class == wire.Repair {
-		bytes += b.share(a, reserve)
+		bytes += b.share(a, reserve) + b.favoured(a)
 	}
 	return int(min(bytes, math.MaxInt32))
 }
@@ -135,14 +154,21 @@ func (b *budget) spend(a *account, class wire.Class, bytes int) {
 	var taken usage
 	if class == wire.Repair {
 		taken[reserve] = min(float64(bytes), b.share(a, reserve))
+		beyondShares := float64(bytes) - taken[reserve] - b.share(a, general)
+		taken[favour] = min(max(0, beyondShares), b.favoured(a))
 	}
-	taken[general] = float64(bytes) - taken[reserve]
+	taken[general] = float64(bytes) - taken[reserve] - taken[favour]
+	b.draw(general, taken[favour])
 	for pool, n := range taken {
-		b.tokens[pool] = max(b.tokens[pool]-n, min(b.tokens[pool], -b.advance))
+		b.draw(pool, n)
 		if a.own[pool] += n; a.subnet != &a.own {
 			a.subnet[pool] += n
 		}
 	}
+}
+
+func (b *budget) draw(pool int, bytes float64) {
+	b.tokens[pool] = max(b.tokens[pool]-bytes, min(b.tokens[pool], -b.advance))
 }
 
 // add gives the reserve no more than half, so that a flood of live requests cannot stop catch-up.
@@ -150,6 +176,7 @@ func (b *budget) add(bytes float64) {
 	reserved := min(bytes/2, Reserve-b.tokens[reserve])
 	b.tokens[reserve] += reserved
 	b.tokens[general] = min(b.tokens[general]+bytes-reserved, maxTokens)
+	b.tokens[favour] = min(b.tokens[favour]+bytes/favourShare, Reserve)
 }
 
 func (b *budget) earn(h *block.Header) {
@@ -165,7 +192,8 @@ func (b *budget) earn(h *block.Header) {
 
 func (b *budget) tick(now env.Time, demand float64) {
 	b.add((now - b.at).Seconds() * Trickle)
-	decay := math.Exp2(-float64(now-b.at) / float64(halfLife))
+	left := func(half time.Duration) float64 { return math.Exp2(-float64(now-b.at) / float64(half)) }
+	decay := [pools]float64{general: left(halfLife), reserve: left(halfLife), favour: left(favourHalfLife)}
 	b.at, b.demand = now, demand
 	maps.DeleteFunc(b.subnets, func(_ session.Subnet, u *usage) bool { return u.fade(decay) })
 	maps.DeleteFunc(b.peers, func(p *peer.Peer, a *account) bool {

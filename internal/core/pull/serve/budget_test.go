@@ -105,6 +105,40 @@ func TestAPeerSharesEquallyWithAGreedyOneOfItsSubnet(t *testing.T) {
 	}
 }
 
+func working(askers []*asker) []*asker {
+	for _, a := range askers {
+		a.fresh = false
+		a.peer.Credit(time.Second)
+	}
+	return askers
+}
+
+func TestLiveRepairOfAPeerThatWorksGetsMoreThanAnEvenShare(t *testing.T) {
+	b, worker := newBudget(0, startBalance(0, 0)), &asker{peer: peerIn(0), class: wire.Repair}
+	askers := append(flood(60, 1, wire.Repair), working([]*asker{worker})...)
+	earned, all := b.contend(20*time.Minute, askers), 0
+	for _, a := range askers {
+		all += a.got
+	}
+	if worker.got < earned/8 || all > earned+Start {
+		t.Errorf("of %d bytes earned, %d were granted, and %d to the peer that works", earned, all, worker.got)
+	}
+}
+
+func TestAFloodFromPeersThatWorkStopsNobody(t *testing.T) {
+	for _, class := range []wire.Class{wire.Repair, wire.CatchUp} {
+		b, joiner := newBudget(0, startBalance(0, 0)), &asker{peer: peerIn(0), class: class}
+		askers := append(working(flood(8, 1, wire.Repair)), joiner)
+		earned, all := b.contend(20*time.Minute, askers), 0
+		for _, a := range askers {
+			all += a.got
+		}
+		if joiner.got < earned/40 || all > earned+Start {
+			t.Errorf("of %d bytes earned, %d were granted, and %d to a newcomer's %v", earned, all, joiner.got, class)
+		}
+	}
+}
+
 // neighbourhood is a table that holds the whole network.
 type neighbourhood struct {
 	peer.Table // only the methods below are called

@@ -445,15 +445,15 @@ func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 
 type noPush struct{}
 
-func (noPush) Originate(*block.Header, *shred.Coded)                           {}
-func (noPush) Resume(*block.Header, *shred.Coded, wire.Stripes, time.Duration) {}
-func (noPush) Handle(*peer.Peer, wire.Message)                                 {}
-func (noPush) Settle()                                                         {}
-func (noPush) Announced(*peer.Peer, block.Ref)                                 {}
-func (noPush) Expects(block.Ref, time.Duration) int                            { return 0 }
-func (noPush) SayDone(block.Ref)                                               {}
-func (noPush) Busy() bool                                                      { return false }
-func (noPush) Saved(block.Ref)                                                 {}
+func (noPush) Originate(*block.Header, *shred.Coded)                                {}
+func (noPush) Resume(*block.Header, *shred.Coded, wire.Stripes, time.Duration) bool { return true }
+func (noPush) Handle(*peer.Peer, wire.Message)                                      {}
+func (noPush) Settle()                                                              {}
+func (noPush) Announced(*peer.Peer, block.Ref)                                      {}
+func (noPush) Expects(block.Ref, time.Duration) int                                 { return 0 }
+func (noPush) SayDone(block.Ref)                                                    {}
+func (noPush) Busy() bool                                                           { return false }
+func (noPush) Saved(block.Ref)                                                      {}
 
 // offer publishes, and returns the latest progress, which later reports update.
 func (n *node) offer(body []byte, seq uint64) *chain.Progress {

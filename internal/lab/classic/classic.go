@@ -57,8 +57,9 @@ func (s *strategy) Originate(h *block.Header, coded *shred.Coded) {
 	s.forward(h, coded, 0)
 }
 
-func (s *strategy) Resume(h *block.Header, coded *shred.Coded, _ wire.Stripes, _ time.Duration) {
+func (s *strategy) Resume(h *block.Header, coded *shred.Coded, _ wire.Stripes, _ time.Duration) bool {
 	s.Originate(h, coded)
+	return true
 }
 
 func (s *strategy) Handle(from *peer.Peer, m wire.Message) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -59,5 +60,31 @@ func TestReplaysToARelayThatCannotSaveYetStayWithinTheBound(t *testing.T) {
 				t.Errorf("%s: %s", v.Rule, v.Detail)
 			}
 		})
+	}
+}
+
+// The others take three stripes of the block and pull nothing, so each of the producer's starts finds it begun and not whole.
+func TestAProducerInACrashLoopStaysWithinItsBound(t *testing.T) {
+	trial := trial(t, 20, true, "beta=2", "blocks.size=300000", "blocks.producers=1", "duration=3s", "drain=10s")
+	p := trial.Plan
+	producers := p.Select(func(n *plan.Node) bool { return n.Producer })
+	for i := range time.Duration(4) {
+		p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: (1 + i) * 1500 * time.Millisecond, For: 100 * time.Millisecond, Nodes: producers})
+	}
+	for _, s := range spyOn(trial) {
+		s.pushOnly = true
+		s.before = func(_ *peer.Peer, m wire.Message) bool {
+			manifest, ok := m.(*wire.Manifest)
+			return !ok || manifest.Proof.Stripe < 3
+		}
+	}
+	o := run(t, trial)
+	if resumed := o.Counters["pushes_resumed"]; resumed != 1 {
+		t.Errorf("the push was resumed %d times", resumed)
+	}
+	for _, v := range o.Violations {
+		if v.Rule == check.ProducerBound {
+			t.Error(v.Detail)
+		}
 	}
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// Pushed is the highest number of a producer's blocks that were pushed to the node, and stayed unsaved for a while.
+// Pushed is the highest number of a producer's blocks that a later run must not push: they were pushed
+// to the node and stayed unsaved for a while, or they are its own and their push was resumed.
 type Pushed struct {
 	Producer ident.Key `json:"producer"`
 	Seq      uint64    `json:"seq"`

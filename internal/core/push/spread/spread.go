@@ -20,7 +20,8 @@ type Strategy interface {
 	// Originate starts the push of this node's own block, which is already on disk.
 	Originate(h *block.Header, coded *shred.Coded)
 	// Resume goes on with a push that a restart cut short age after it began. The given stripes have spread.
-	Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration)
+	// It reports false if the upload bound has no room for that. Call it once at most for a block, in all runs together.
+	Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool
 	// Handle takes every message of the spread family.
 	Handle(from *peer.Peer, m wire.Message)
 	// Settle finishes the work that Handle has put off to do for several messages at once.

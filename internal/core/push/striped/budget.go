@@ -77,6 +77,18 @@ func (f *flight) widen(depth int) {
 	}
 }
 
+// ownBuckets divides a producer's bound between the first push of a block, and the one that may follow a restart and cannot
+// know what the first has spent. Neither part shrinks as the table grows, so their sum is within the bound of the larger table.
+func (s *strategy) ownBuckets(beta uint8) (first, resumed int) {
+	// The stripes take a little over one bucket's worth, and their reroutes up to one and a half more.
+	const leastFirst, mostResumed = 3, 2
+	all := s.router.Buckets(0)
+	if beta > 1 { // at beta 1 no push is resumed
+		resumed = min(max(all-leastFirst, 0), mostResumed)
+	}
+	return all - resumed, resumed
+}
+
 // counted is what messages count in the bound: their bytes on the wire, or with beta 1 their payload.
 func (f *flight) counted(messages []wire.Message) (bytes int) {
 	for _, m := range messages {

@@ -190,3 +190,33 @@ func TestARelayThatIsNotCutOffPushesLateStripesToEveryMember(t *testing.T) {
 		})
 	}
 }
+
+// No peer can relay, so each push takes all that it may.
+func TestAFirstAndAResumedPushTogetherStayWithinTheBound(t *testing.T) {
+	b := newSample(0, 64_000, 2)
+	for _, peers := range []int{3, 8, 40} {
+		pushed, bound := 0, 0
+		for _, resumed := range []bool{false, true} {
+			r := newRig(peers, 0)
+			for _, p := range r.peers {
+				p.Reachable = false
+			}
+			r.onSend = func(to *peer.Peer, m wire.Message) {
+				r.hear(to)
+				if m.Type() == wire.TypeShred || m.Type() == wire.TypeManifest {
+					pushed += uplink.WireSize(m)
+				}
+			}
+			if resumed {
+				r.Resume(b.Header, b.coded, nil, time.Second)
+			} else {
+				r.Originate(b.Header, b.coded)
+			}
+			r.run(5 * time.Second)
+			bound = 2 * r.router.Buckets(0) * len(b.body)
+		}
+		if pushed < bound/2 || pushed > bound {
+			t.Errorf("%d bytes were pushed to %d peers, and the bound is %d", pushed, peers, bound)
+		}
+	}
+}

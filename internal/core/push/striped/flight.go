@@ -109,9 +109,22 @@ func (s *strategy) end(f *flight) {
 }
 
 // Originate hands off each stripe once, in order, so that the network has enough as early as can be.
-func (s *strategy) Originate(h *block.Header, coded *shred.Coded) { s.Resume(h, coded, nil, 0) }
+func (s *strategy) Originate(h *block.Header, coded *shred.Coded) {
+	buckets, _ := s.ownBuckets(h.Beta)
+	s.pushOwn(h, coded, nil, 0, buckets)
+}
 
-func (s *strategy) Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) {
+func (s *strategy) Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool {
+	_, buckets := s.ownBuckets(h.Beta)
+	if buckets == 0 {
+		return false
+	}
+	s.pushOwn(h, coded, spread, age, buckets)
+	return true
+}
+
+// pushOwn hands off the stripes that have not spread, within the bound for so many buckets.
+func (s *strategy) pushOwn(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration, buckets int) {
 	ref := h.Ref()
 	if s.flights[ref] != nil {
 		return
@@ -122,6 +135,7 @@ func (s *strategy) Resume(h *block.Header, coded *shred.Coded, spread wire.Strip
 	f.stopPush()
 	f.sayDone(s.neighbours()...)
 	f.widen(0)
+	f.bound = buckets * f.blockSizes(h.Beta)
 	everyone := s.router.Cell(ident.Subtree{})
 	if len(everyone.Relays) == 0 {
 		// Nobody else can relay, so the peers are all leaves of this node.

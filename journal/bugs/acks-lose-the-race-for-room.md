@@ -12,16 +12,24 @@ The journal needs new room to grow and to be replaced. The node freed its reserv
 
 ## Fix
 
-Two files are filled ahead while there are consumers. If the journal finds no room, the consumers are written over one of them, in turn. Such a state names the journal's snapshot, and each later snapshot counts it as done, so it cannot come back for a consumer that was made anew. Each pruning tries to bring the journal up to date. In the same case all 300 acknowledgements and the deletion succeeded, and outlasted five restarts.
+None. It is open: one attempt cured it, caused two worse bugs, and was undone before any release.
 
 ## Test
 
-`TestAcknowledgingGoesOnWhileAnotherProgramFillsTheDisk`, `TestEveryConsumerAcknowledgesEveryProducerOnADiskThatStaysFull`, `TestEachFileOperationFailsInTurnOnAFullDisk`, `TestNoPowerCutOnAFullDiskLosesAnAcknowledgement`. The disk in memory now changes the bytes that are overwritten, and can tear them.
+`TestAcknowledgingGoesOnWhileAnotherProgramFillsTheDisk` is expected to fail.
+
+## The attempt
+
+Two files, `consumers.a` and `consumers.b`, were filled ahead. If the journal found no room, the consumers were written over one of them, in turn. Such a state was in force beside the journal's snapshot whose checksum it named. In the same case all 300 acknowledgements and the deletion succeeded, and outlasted five restarts. It also passed tests that failed each file operation in turn and cut the power at each step.
+
+The tester of the store (a model) then found that [the files could take the whole reserve](fallback-eats-reserve.md), and that [a stale one could delete a live consumer](going-back-loses-fallback-acks.md). A deleted consumer releases its blocks, which is worse than a clear 507. The files also took 1.2 KB for each pair of a consumer and a producer: 77 MB for 64 and 1,000.
 
 ## Other options, and wrong guesses
 
-Room that is allocated inside the journal runs out, and replacing the journal then needs a second file. It would also change every write, where these files are written only in place of a 507. A new consumer still needs room: if it were only in these files, their loss would release its blocks. A file system that copies on write has no way to hold room, and answers 507 as before.
+The attempt's tests never opened a folder that the earlier release had written last, and both bugs showed on one.
+
+Room that is allocated inside the journal runs out, and replacing the journal then needs a second file. A file system that copies on write has no way to hold room at all.
 
 ## Cost
 
-1.2 KB of disk for each consumer and producer, and at least 8 KiB. A folder of an earlier release gets the files once its disk has room for them.
+Acknowledgements and changes of consumers get 507 until there is room. Nothing is lost.

@@ -34,8 +34,6 @@ type consumerRecord struct {
 	Refs      []byte    `json:"refs,omitempty"`
 	Crossings Crossings `json:"crossings,omitempty"`
 	Format1   []Mark    `json:"acked,omitempty"`
-	// Fallbacks counts, in a snapshot, the writes to the fallback that came before it.
-	Fallbacks uint64 `json:"fallbacks,omitempty"`
 }
 
 func newConsumerRecord(name string, marks []Mark) consumerRecord {
@@ -75,7 +73,6 @@ func (s *Store) applyConsumers(records []consumerRecord) {
 		if s.consumers[r.Name] == nil {
 			s.consumers[r.Name] = Marks{}
 		}
-		s.fallback.writes = max(s.fallback.writes, r.Fallbacks)
 		marks, _ := ParseMarks(r.Marks)
 		ParseRefs(r.Refs, marks)
 		r.Crossings.Restore(marks)
@@ -158,7 +155,7 @@ func (s *Store) Ack(name string, through []Mark) error {
 			return nil
 		}
 		change := []consumerRecord{newConsumerRecord(name, through)}
-		if err := s.recordConsumers(s.consumers, change); err != nil {
+		if err := s.record(&s.consumerLog, change, func() any { return consumerRecords(s.consumers) }); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -190,36 +187,8 @@ func (s *Store) editConsumer(name string, edit func(Marks) error) error {
 	return cmp.Or(s.undoConsumers(), err)
 }
 
-// recordConsumers makes durable the consumers and a change to them, which may be nil. The caller holds journaling.
-func (s *Store) recordConsumers(all map[string]Marks, change []consumerRecord) error {
-	err := s.journalConsumers(all, change)
-	if adds := len(all) > len(s.consumers); adds || !errors.Is(err, ErrFull) {
-		return err
-	}
-	return s.writeFallback(append(consumerRecords(all), change...), err)
-}
-
-// journalConsumers is recordConsumers without the fallback.
-func (s *Store) journalConsumers(all map[string]Marks, records []consumerRecord) error {
-	var change any
-	if records != nil {
-		change = records
-	}
-	err := s.record(&s.consumerLog, change, func() any {
-		snapshot := consumerRecords(all)
-		for i := range snapshot {
-			snapshot[i].Fallbacks = s.fallback.writes
-		}
-		return snapshot
-	})
-	if err == nil {
-		s.fallback.inForce = false
-	}
-	return err
-}
-
 func (s *Store) replaceConsumers(all map[string]Marks) error {
-	if err := s.recordConsumers(all, nil); err != nil {
+	if err := s.record(&s.consumerLog, nil, func() any { return consumerRecords(all) }); err != nil {
 		return err
 	}
 	if len(all) == 0 {

@@ -18,7 +18,7 @@ type FS interface {
 	Read(name string, offset int64, n int) ([]byte, error)
 	// ReadInto is Read into the caller's memory.
 	ReadInto(name string, offset int64, p []byte) error
-	// Overwrite writes, unsynced, over bytes that a file already has. It may keep data.
+	// Overwrite writes again, unsynced, bytes that a file already has at an offset.
 	Overwrite(name string, offset int64, data []byte) error
 	// Free returns how many more bytes the disk takes.
 	Free() (int64, error)

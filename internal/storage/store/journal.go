@@ -23,10 +23,9 @@ type journal struct {
 	name       string // of the file that format 1 had instead; the journal's adds journalSuffix
 	file       File   // nil while the next write has to replace the file
 	size       int
-	snapshot   int    // the size after the last replacement
-	hasChanges bool   // the file has lines after its snapshot
-	ahead      bool   // the file may hold a change that has failed
-	sum        string // of the snapshot, or empty if it is not known which one the disk has
+	snapshot   int  // the size after the last replacement
+	hasChanges bool // the file has lines after its snapshot
+	ahead      bool // the file may hold a change that has failed
 	spare      spare
 }
 
@@ -113,7 +112,6 @@ func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func
 	}
 	s.stats.DroppedBytes += int64(len(data) - (bytes.LastIndexByte(data, '\n') + 1)) // an unfinished last line
 	values, mended := s.mendJournal(j, files, values)
-	j.sum = sumOf(values[0])
 	j.hasChanges = len(values) > 1
 	if j.hasChanges && !mended {
 		if err := errors.Join(s.fs.Overwrite(name, 0, data), syncFile(s.fs, name)); err != nil {
@@ -139,8 +137,8 @@ func (s *Store) compactJournals() {
 		state.Damaged = s.heads().Damaged // which otherwise only changes carry
 		_ = s.record(&s.headLog, nil, func() any { return state })
 	}
-	if s.consumerLog.hasChanges || s.fallback.inForce {
-		_ = s.journalConsumers(s.consumers, nil)
+	if s.consumerLog.hasChanges {
+		_ = s.record(&s.consumerLog, nil, func() any { return consumerRecords(s.consumers) })
 	}
 }
 
@@ -173,14 +171,11 @@ func (s *Store) record(j *journal, change any, snapshot func() any) error {
 		if err := s.place(j.name+journalSuffix, content); err != nil {
 			return err
 		}
-		j.sum = ""
 		err := s.fs.Sync()
 		if j.ahead = err != nil; j.ahead {
 			return writeError(err)
 		}
-		values, _ := parseLines(content)
-		j.sum = sumOf(values[0])
-		j.spare.begin(j.sum)
+		j.spare.begin(content[:len(content)-len(lines)])
 		if change != nil {
 			j.spare.add(s.fs, lines)
 		}

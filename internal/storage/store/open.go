@@ -59,9 +59,6 @@ func (s *Store) load() error {
 	if err := s.loadConsumers(files); err != nil {
 		return err
 	}
-	if err := s.loadFallback(files); err != nil {
-		return err
-	}
 	damaged, err := s.loadHeads(files)
 	if err != nil {
 		return err

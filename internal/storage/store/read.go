@@ -73,7 +73,6 @@ func (s *Store) checkFiles() error {
 	if size := files[ReserveFile]; size != UnknownSize {
 		s.reserved.Store(size)
 	}
-	s.fallback.measure(files)
 	if _, exists := files[formatFile]; !exists {
 		s.upgraded.Store(false)
 	}
@@ -84,7 +83,6 @@ func (s *Store) checkFiles() error {
 		err = s.markConsumers()
 	}
 	err = errors.Join(err, s.undoConsumers())
-	s.leaveFallback()
 	headsLost := lost(&s.headLog)
 	s.journaling.Unlock()
 	if blocksLost || headsLost {

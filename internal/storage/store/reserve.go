@@ -1,9 +1,6 @@
 package store
 
-import (
-	"errors"
-	"sync/atomic"
-)
+import "errors"
 
 // The reserve is a file of zeros that is given up when a journal has to be written on a full disk,
 // where acknowledging and pruning are the ways to make room, and damage must still be recorded.
@@ -43,17 +40,9 @@ func (s *Store) withReserve(write func() error) error {
 	return err
 }
 
-// fillReserve grows the fallback's files and then the reserve, as far as they are needed and fit. The caller holds journaling.
+// fillReserve grows the reserve as far as it is needed and fits. The caller holds journaling.
 func (s *Store) fillReserve() {
-	for i, name := range fallbackFiles {
-		s.fill(name, &s.fallback.sizes[i], s.fallbackNeeded())
-	}
-	s.fill(ReserveFile, &s.reserved, s.reserveNeeded())
-}
-
-// fill adds zeros to a file of some size until it has the needed one, or the disk is full.
-func (s *Store) fill(name string, size *atomic.Int64, needed int64) {
-	lacking := needed - size.Load()
+	lacking := s.reserveNeeded() - s.reserved.Load()
 	if lacking <= 0 {
 		return
 	}
@@ -61,14 +50,14 @@ func (s *Store) fill(name string, size *atomic.Int64, needed int64) {
 	if lacking = min(lacking, free); err != nil || lacking <= 0 {
 		return
 	}
-	f, err := s.fs.Append(name)
+	f, err := s.fs.Append(ReserveFile)
 	if err != nil {
 		return
 	}
 	defer f.Close()
 	for ; lacking > 0; lacking -= reserveUnit {
 		n, err := f.Write(zeros[:min(lacking, reserveUnit)])
-		if size.Add(int64(n)); err != nil {
+		if s.reserved.Add(int64(n)); err != nil {
 			return
 		}
 	}
@@ -76,7 +65,7 @@ func (s *Store) fill(name string, size *atomic.Int64, needed int64) {
 
 // keepReserve lets the reserve follow the number of producers.
 func (s *Store) keepReserve() {
-	if s.reserveNeeded() > s.reserved.Load() || s.fallbackNeeded() > s.fallback.room() {
+	if s.reserveNeeded() > s.reserved.Load() {
 		s.journaling.Lock()
 		defer s.journaling.Unlock()
 		s.fillReserve()

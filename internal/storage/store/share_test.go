@@ -299,6 +299,7 @@ func (d contested) Remove(name string) error {
 }
 
 func TestAcknowledgingGoesOnWhileAnotherProgramFillsTheDisk(t *testing.T) {
+	knownbug.Expect(t, "no room to save")
 	disk := memfs.New()
 	s, items := crowded(t, disk, 1)
 	st.Must(t, s.Close())

@@ -20,8 +20,13 @@ type spare struct {
 	head []byte // the lines that are still to be written before the first change
 }
 
-// begin takes the checksum of the journal's new snapshot.
-func (p *spare) begin(sum string) { p.head = appendLines(nil, snapshotLine, sum) }
+// begin takes the lines of the journal's new snapshot.
+func (p *spare) begin(snapshot []byte) {
+	if p.name != "" {
+		values, _ := parseLines(snapshot)
+		p.head = appendLines(nil, snapshotLine, sumOf(values[0]))
+	}
+}
 
 func sumOf(value []byte) string { return fmt.Sprintf("%08x", crc32.Checksum(value, castagnoli)) }
 

@@ -117,7 +117,6 @@ type Store struct {
 	// It is taken after writing.
 	journaling           sync.Mutex
 	headLog, consumerLog journal
-	fallback             fallback
 	upgraded             atomic.Bool  // the format file has this release's version
 	reserved             atomic.Int64 // the size of the reserve
 

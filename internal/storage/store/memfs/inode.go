@@ -89,23 +89,6 @@ func (n *inode) truncate(size int64) {
 	n.data, n.clean = n.data.cut(size), min(n.clean, size)
 }
 
-// overwrite replaces bytes. Those that stay the same cannot be torn, unless they lie behind others that change.
-func (n *inode) overwrite(offset int64, p []byte) error {
-	end := offset + int64(len(p))
-	old, err := n.data.read(offset, len(p))
-	if err != nil {
-		return err
-	}
-	if slices.Equal(old, p) {
-		n.redirty(offset, end)
-		return nil
-	}
-	rest, err := n.data.read(end, int(n.data.size()-end))
-	n.truncate(offset)
-	n.data = n.data.append(p).append(rest)
-	return err
-}
-
 // redirty lets the next sync write the extents from first to end, if a failed one has passed them over.
 func (n *inode) redirty(first, end int64) {
 	n.data = slices.Clone(n.data)

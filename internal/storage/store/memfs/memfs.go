@@ -141,7 +141,8 @@ func (d *FS) Overwrite(name string, offset int64, data []byte) error {
 		if d.names[name] == nil {
 			return fs.ErrNotExist
 		}
-		return d.names[name].overwrite(offset, data)
+		d.names[name].redirty(offset, offset+int64(len(data)))
+		return nil
 	})
 }
 

@@ -146,7 +146,7 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	if b.wait >= lastChase {
 		count += wideReceipts
 	}
-	for _, to := range c.replicasToAsk(count, c.Table.Private(), func(to *peer.Peer) bool {
+	for _, to := range c.replicasToAsk(count, c.Table.Private(), b.since, func(to *peer.Peer) bool {
 		return !confirm.Relay && slices.Contains(b.senders, to.Key) && slices.Contains(b.replicas, to.Key)
 	}) {
 		c.Uplink.Send(to, wire.Control, &confirm)
@@ -163,9 +163,12 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 }
 
 // replicasToAsk draws n contacts that skip does not rule out. Some private peers make up for the usable ones that are
-// lacking. They come last because they often share a site with their sentry.
-func (c *Chain) replicasToAsk(n int, private []*peer.Peer, skip func(*peer.Peer) bool) []*peer.Peer {
+// lacking, if most public nodes have been heard since an earlier request.
+func (c *Chain) replicasToAsk(n int, private []*peer.Peer, askedBefore env.Time, skip func(*peer.Peer) bool) []*peer.Peer {
 	contacts := c.sample(c.contacts(), n, skip)
+	if len(private) == 0 || !c.heardMostSince(askedBefore) {
+		return contacts
+	}
 	usable := count(contacts, func(p *peer.Peer) bool { return p.Usable(c.Env.Now()) })
 	return append(contacts, c.sample(private, n-usable, skip)...)
 }

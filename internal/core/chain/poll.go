@@ -18,8 +18,13 @@ import (
 // a contact that has just died delay the next block for longer.
 const pollWait = 3 * time.Second
 
-// firsthandWeight is how many answers at second hand one other is worth.
-const firsthandWeight = 4
+// What an answer counts. Nodes that join later must not outvote those that gave receipts, and one liar must not outvote
+// all who joined later. A sentry's 16 private peers give receipts only beside most public nodes, so they only break a tie.
+const (
+	privateWeight    = 1
+	secondhandWeight = 32
+	firsthandWeight  = 4 * secondhandWeight
+)
 
 // poll asks all contacts and private peers which body of a number they stand by. A sentry may have been cut off together with its private
 // peer, so it answers that peer with the result of a poll of its own.
@@ -31,6 +36,8 @@ type poll struct {
 	from       *peer.Peer // the private peer for which a sentry runs it, or nil
 	// choices has the answers, by peer. The hash is zero if the peer has no version.
 	choices map[ident.Key]*wire.Choice
+	// private has the private peers among those that have answered.
+	private []ident.Key
 	// known is how many versions the key was known to have signed when the poll began. A further one makes a new poll.
 	known int
 }
@@ -46,11 +53,13 @@ func (c *Chain) newPoll(seq uint64) *poll {
 	return &poll{seq: seq, nonce: c.Env.Rand.Uint32()>>11 | 1, began: c.Env.Now(), choices: map[ident.Key]*wire.Choice{}}
 }
 
-// weightOf returns how much an answer counts. Nodes that join later must not outvote those that gave receipts,
-// and one liar must not outvote all who joined later.
-func weightOf(choice *wire.Choice) int {
-	if choice.Secondhand {
-		return 1
+// weightOf returns how much a node's answer counts.
+func (poll *poll) weightOf(key ident.Key) int {
+	switch {
+	case slices.Contains(poll.private, key):
+		return privateWeight
+	case poll.choices[key].Secondhand:
+		return secondhandWeight
 	}
 	return firsthandWeight
 }
@@ -60,8 +69,8 @@ func (poll *poll) weigh(match func(*wire.Choice) bool) (weight int) {
 	if poll == nil {
 		return 0
 	}
-	for _, choice := range poll.choices {
-		weight += one(match(choice)) * weightOf(choice)
+	for key, choice := range poll.choices {
+		weight += one(match(choice)) * poll.weightOf(key)
 	}
 	return weight
 }
@@ -96,8 +105,8 @@ func (poll *poll) leader() (leader ident.Hash, second int) {
 		return leader, 0
 	}
 	votes := map[ident.Hash]int{}
-	for _, choice := range poll.choices {
-		votes[choice.Hash] += one(choice.Hash != ident.Hash{}) * weightOf(choice)
+	for key, choice := range poll.choices {
+		votes[choice.Hash] += one(choice.Hash != ident.Hash{}) * poll.weightOf(key)
 	}
 	most := 0
 	for hash, weight := range votes {
@@ -112,6 +121,14 @@ func (poll *poll) leader() (leader ident.Hash, second int) {
 	return leader, second
 }
 
+// countAnswers returns how many answers count towards the end of a poll.
+func (c *Chain) countAnswers(poll *poll) int {
+	if len(poll.private) > 0 && c.heardMostSince(poll.began) {
+		return len(poll.choices)
+	}
+	return len(poll.choices) - len(poll.private)
+}
+
 // decided reports whether a poll can end without the answers of some silent peers. They may be the other side of a partition.
 func (c *Chain) decided(poll *poll, silent int) bool {
 	waited := c.Env.Now() - poll.began
@@ -123,7 +140,7 @@ func (c *Chain) decided(poll *poll, silent int) bool {
 	}
 	leader, second := poll.leader()
 	safe := second == 0 || leader != ident.Hash{} && poll.votes(leader)-second > silent*firsthandWeight
-	answered := len(poll.choices) - one(poll.from != nil) // a sentry's own choice does not show that it is in touch
+	answered := c.countAnswers(poll) - one(poll.from != nil) // a sentry's own choice does not show that it is in touch
 	return waited >= pollWait && answered > silent && (safe || waited >= goneAfter)
 }
 
@@ -144,7 +161,7 @@ func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 	})
 	inTouch := len(c.contacts()) > 0 || c.Ready() && !c.Table.BehindSentries() // it may be the only public node
 	// A sentry speaks for the network only with as many choices as confirm a block. Fewer may be cut off together.
-	enough := poll.from == nil || len(poll.choices) >= c.Network.Confirmations
+	enough := poll.from == nil || c.countAnswers(poll) >= c.Network.Confirmations
 	poll.ended = enough && (inTouch && len(awaited) == 0 || c.decided(poll, len(awaited)))
 	if !poll.ended && now >= poll.due {
 		poll.due = now + listRetry
@@ -243,15 +260,21 @@ func (c *Chain) noteChoice(from *peer.Peer, m *wire.Choice) {
 		_, heard := poll.choices[from.Key]
 		return poll.nonce == m.Nonce && !poll.ended && !heard && slices.Contains(c.pollees(poll), from)
 	}
+	take := func(poll *poll) {
+		poll.choices[from.Key] = new(*m)
+		if slices.Contains(c.Table.Private(), from) {
+			poll.private = append(poll.private, from.Key)
+		}
+	}
 	for _, passed := range c.passedPolls {
 		if passed.log == l && takes(passed.poll) {
-			passed.choices[from.Key] = new(*m)
+			take(passed.poll)
 			c.passPoll(passed)
 		}
 	}
 	if p := c.publisher(l.key); p != nil {
 		if i := slices.IndexFunc(p.polls, takes); i >= 0 {
-			p.polls[i].choices[from.Key] = new(*m)
+			take(p.polls[i])
 			c.reviewer.Within(reviewSoon)
 		}
 	}

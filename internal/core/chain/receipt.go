@@ -36,22 +36,24 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 		return
 	}
 	a := ask{from: from, confirm: m, at: c.Env.Now(), trusted: from.Key == l.key || slices.Contains(c.Table.Private(), from)}
+	before, awaited := l.takeAsk(from, m.Block)
 	if m.Relay {
-		a.awaited = c.relay(from, m)
+		awaited = append(c.relay(from, m, before), awaited...)
 	}
-	before := c.keepAsk(l, a)
+	a.awaited = awaited[:min(len(awaited), maxAsks)]
+	c.keepAsk(l, a)
 	c.answerAsks(l)
 	c.object(from, l, m.Block, before)
 }
 
 // relay asks some peers for receipts on a producer's behalf, and returns them.
-func (c *Chain) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
+func (c *Chain) relay(from *peer.Peer, m *wire.Confirm, askedBefore env.Time) []*peer.Peer {
 	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
 	private := c.Table.Private()
 	if !slices.Contains(private, from) {
 		private = nil // a receipt would tell a stranger whose sentry this is
 	}
-	replicas := c.replicasToAsk(block.MaxBeta, private, func(p *peer.Peer) bool { return p == from })
+	replicas := c.replicasToAsk(block.MaxBeta, private, askedBefore, func(p *peer.Peer) bool { return p == from })
 	if !c.spend(from, len(replicas)*uplink.WireSize(onward)) {
 		return nil
 	}
@@ -61,23 +63,26 @@ func (c *Chain) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
 	return replicas
 }
 
-// keepAsk adds an ask, and returns the time of the one that it repeats, or Never. If there is no room, the peer that
-// has the most loses its oldest.
-func (c *Chain) keepAsk(l *log, a ask) (before env.Time) {
-	before = env.Never
-	if i := slices.IndexFunc(l.asks, func(old ask) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block }); i >= 0 {
-		before = l.asks[i].at
-		a.awaited = append(a.awaited, l.asks[i].awaited...)
-		a.awaited = a.awaited[:min(len(a.awaited), maxAsks)]
-		l.asks = slices.Delete(l.asks, i, i+1)
+// takeAsk removes a peer's last ask about a block. It returns its time, or Never, and whose receipts it awaited.
+func (l *log) takeAsk(from *peer.Peer, ref block.Ref) (at env.Time, awaited []*peer.Peer) {
+	i := slices.IndexFunc(l.asks, func(old ask) bool { return old.from == from && old.confirm.Block == ref })
+	if i < 0 {
+		return env.Never, nil
 	}
+	old := l.asks[i]
+	l.asks = slices.Delete(l.asks, i, i+1)
+	return old.at, old.awaited
+}
+
+// keepAsk adds an ask. If there is no room, the peer that has the most loses its oldest.
+func (c *Chain) keepAsk(l *log, a ask) {
 	l.asks = append(l.asks, a)
 	if a.confirm.Relay {
 		c.relayed = slices.DeleteFunc(c.relayed, func(other *log) bool { return other == l })
 		c.relayed = env.AppendLatest(c.relayed, maxTracked, l)
 	}
 	if count(l.asks, func(other ask) bool { return other.trusted == a.trusted }) <= maxAsks {
-		return before
+		return
 	}
 	var greediest *peer.Peer
 	held := map[*peer.Peer]int{}
@@ -92,7 +97,6 @@ func (c *Chain) keepAsk(l *log, a ask) (before env.Time) {
 	}
 	oldest := slices.IndexFunc(l.asks, func(other ask) bool { return other.from == greediest })
 	l.asks = slices.Delete(l.asks, oldest, oldest+1)
-	return before
 }
 
 // answerAsks sends the receipts that have become due.

@@ -43,7 +43,7 @@ func (c *Chain) bypassedBelow(p *publisher, seq uint64) uint64 {
 // noteOwnSaved follows the saving of any block, whichever node has signed it.
 func (c *Chain) noteOwnSaved(h *block.Header) {
 	p := c.publisher(h.Producer)
-	if p == nil || !h.Replaces {
+	if p == nil || c.Store.Replacement(p.Key, h.Seq) == nil {
 		return
 	}
 	expired, _ := slices.BinarySearch(p.replaced, c.Store.Base(p.Key))
@@ -52,9 +52,40 @@ func (c *Chain) noteOwnSaved(h *block.Header) {
 	c.failPending(p, h, func(own *block.Header) bool { return own.Seq == h.Seq && c.replacementOf(own) != nil })
 }
 
-// replacementOf returns the held header that has replaced a block, or nil.
+// prevailing returns the version that stands for a number which has a replacement, or else nil. That is the last
+// replacement, unless an original has overtaken it.
+func (c *Chain) prevailing(p *publisher, seq uint64) *block.Header {
+	replacement := c.Store.Replacement(p.Key, seq)
+	if replacement == nil {
+		return nil
+	}
+	for _, h := range c.Store.Versions(p.Key, seq) {
+		if !h.Replaces && h.Hash != replacement.Hash && c.overtakes(p, h, replacement) {
+			return h
+		}
+	}
+	return replacement
+}
+
+// overtakes reports whether an original stands in place of a replacement that was signed before it, and so did not mean it.
+// Ages come from peers, so only a node that has made one of the two goes by them.
+func (c *Chain) overtakes(p *publisher, original, replacement *block.Header) bool {
+	if !c.Store.PublishedAfter(original, replacement) {
+		return false
+	}
+	builtOn := func(h *block.Header) bool {
+		return slices.ContainsFunc(c.Store.Versions(p.Key, h.Seq+1), func(next *block.Header) bool { return next.Follows(h) })
+	}
+	if c.Store.MadeHere(original) {
+		return !c.Store.MadeHere(replacement) && (c.knownConfirmed(p, original) || builtOn(original) && !builtOn(replacement))
+	}
+	unconfirmed := c.confirmedThrough(p) < replacement.Seq || builtOn(original) && !c.knownConfirmed(p, replacement)
+	return c.Store.MadeHere(replacement) && unconfirmed && !builtOn(replacement)
+}
+
+// replacementOf returns the held header that stands in place of a block of the node's keys, or nil.
 func (c *Chain) replacementOf(h *block.Header) *block.Header {
-	if r := c.Store.Replacement(h.Producer, h.Seq); r != nil && !r.SameBlock(h) {
+	if r := c.prevailing(c.publisher(h.Producer), h.Seq); r != nil && !r.SameBlock(h) {
 		return r
 	}
 	return nil

@@ -1,10 +1,13 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/signer"
 )
 
 // sharedSentryWorld has five nodes, of which some validators are behind one sentry. Node 0 produces, and needs three replicas.
@@ -53,4 +56,58 @@ func TestTheValidatorsOfAnotherNodeAreReplicas(t *testing.T) {
 	knownbug.Expect(t, "confirmed")
 	w := sharedSentryWorld(t, 1, 2, 3)
 	w.confirm(w.nodes[0].offer(w.body(100), 0))
+}
+
+// cutOffSite has a sentry, node 1, that has been cut off with the primary and some more validators. The primary's block 2
+// has stayed pending there, and that of a standby outside has been confirmed. heal ends the cut.
+func cutOffSite(t *testing.T, validators int) (w *world, primary *node, confirmed chain.Request, heal func()) {
+	const public = 4
+	w = idleWorld(t, 1+validators+public, 1)
+	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[1+validators]
+	w.seed, standby.signers = standby, []signer.Signer{signer.Of(primary.private)}
+	for _, n := range slices.Concat(w.nodes[:1], w.nodes[2:standby.index]) {
+		n.sentry, n.nat = sentry, true
+	}
+	cut := false
+	w.parted = func(a, b int) bool {
+		hidden := a != sentry.index && b != sentry.index && (w.nodes[a].sentry != nil || w.nodes[b].sentry != nil)
+		return hidden || cut && min(a, b) < standby.index && max(a, b) >= standby.index
+	}
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.spread(primary.publish(100))
+	cut = true
+	failed := primary.submit(chain.Request{Body: w.body(100)})
+	confirmed = chain.Request{Producer: primary.key, Seq: 2, Body: w.body(100)}
+	w.confirm(standby.submit(confirmed))
+	if w.run(3 * time.Second); failed.Confirmed {
+		t.Fatal("a site that is cut off has confirmed a block by itself")
+	}
+	return w, primary, confirmed, func() { cut = false }
+}
+
+func TestTheValidatorsOfASiteThatWasCutOffDoNotOutvoteAConfirmedBlock(t *testing.T) {
+	w, primary, confirmed, heal := cutOffSite(t, 6)
+	primary.kill()
+	heal()
+	w.run(10 * time.Second)
+	primary.restart(nil)
+	w.ready(primary)
+	wantBuiltOn(t, primary.publish(100), confirmed)
+}
+
+func TestAValidatorThatStartsAsItsSiteHealsLearnsOfARival(t *testing.T) {
+	for name, sync := range map[string]time.Duration{"that its sentry saves soon": time.Second, "that its sentry saves late": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			w, primary, confirmed, heal := cutOffSite(t, 1)
+			primary.kill()
+			primary.sentry.sync = sync
+			heal()
+			primary.restart(nil)
+			w.ready(primary)
+			wantBuiltOn(t, primary.submit(chain.Request{Body: w.body(100)}).Header, confirmed)
+		})
+	}
 }

@@ -128,7 +128,7 @@ func (c *Chain) chosenUnheld(p *publisher, l *log, seq uint64) (_ ident.Hash, _ 
 
 // linkAt returns the body and the lineage that a key's block after seq must name.
 func (c *Chain) linkAt(p *publisher, l *log, seq uint64) (ident.Hash, block.Ref) {
-	if h := c.Store.Replacement(l.key, seq); h != nil {
+	if h := c.prevailing(p, seq); h != nil {
 		return h.Hash, h.Lineage()
 	}
 	if hash, lineage, found := c.chosenUnheld(p, l, seq); found {
@@ -160,10 +160,13 @@ func (c *Chain) bestHeld(p *publisher, l *log, seq uint64) *block.Header {
 	poll, confirmed := p.pollOf(seq), hashAt(seq, p.confirmed, c.Confirmed[p.Key])
 	support := func(h *block.Header) int {
 		votes := poll.votesFor(h.Hash, h.Lineage())
-		if p.failedHere(h) {
-			return min(votes, 1) // however many were cut off with it, only a rival can be confirmed
+		switch {
+		case !p.failedHere(h):
+			return 2 * votes
+		case c.Table.BehindSentries():
+			return 0 // a sentry names only the leader, so a rival's votes are not known
 		}
-		return 2 * votes
+		return min(votes, 1) // however many were cut off with it, only a rival can be confirmed
 	}
 	// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
 	slices.Reverse(versions)

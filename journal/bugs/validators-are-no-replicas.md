@@ -12,7 +12,7 @@ Receipts were asked only of contacts, and a private peer is none. The note `few_
 
 ## Fix
 
-A sentry that has too few usable contacts also asks its private peers, for its own blocks and for theirs. Behind sentries, `few_peers` shows once a block has had too few receipts for 10 s.
+A sentry that has too few usable contacts also asks its private peers, for its own blocks and for theirs, [while it hears most public nodes](validators-outvote-confirmed.md). Behind sentries, `few_peers` shows once a block has had too few receipts for 10 s.
 
 **Still open:** a validator gives no receipt to a producer that does not share its sentry. So `confirmations` must not exceed the nodes that are public or share the producer's sentries.
 

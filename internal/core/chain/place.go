@@ -26,9 +26,11 @@ type place struct {
 	hole hole
 }
 
-// unproven reports whether a peer claims a higher header than the node has seen, and may still show it.
+// unproven reports whether a peer claims a higher header than the node has, or another version of the highest, and may still show it.
 func (c *Chain) unproven(l *log) bool {
-	return slices.ContainsFunc(l.claims, func(cl *claim) bool { return cl.row.hasSay() && cl.open && cl.target > l.top })
+	return slices.ContainsFunc(l.claims, func(cl *claim) bool {
+		return cl.row.hasSay() && cl.open && (cl.target > l.top || cl.Top == l.top && cl.Tip != l.tip)
+	})
 }
 
 // forgetPlaces runs at the beginning of a start. A draft that waits for a question about its key is refused, like any other.

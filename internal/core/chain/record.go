@@ -140,7 +140,7 @@ func (c *Chain) showTop(to *peer.Peer, l *log) {
 	}
 	h := c.latest(l)
 	// The body may take long to come, and from a holder that the producer cannot dial.
-	if awaited, _ := l.wantsOf(l.top+1, maxSeq); len(awaited) > 0 {
+	if awaited, _ := l.wantsOf(l.top, maxSeq); len(awaited) > 0 {
 		h = awaited[len(awaited)-1].Header
 	}
 	if h != nil {

@@ -98,16 +98,14 @@ func TestTheValidatorsOfASiteThatWasCutOffDoNotOutvoteAConfirmedBlock(t *testing
 	wantBuiltOn(t, primary.publish(100), confirmed)
 }
 
-func TestAValidatorThatStartsAsItsSiteHealsLearnsOfARival(t *testing.T) {
-	for name, sync := range map[string]time.Duration{"that its sentry saves soon": time.Second, "that its sentry saves late": 8 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			w, primary, confirmed, heal := cutOffSite(t, 1)
-			primary.kill()
-			primary.sentry.sync = sync
-			heal()
-			primary.restart(nil)
-			w.ready(primary)
-			wantBuiltOn(t, primary.submit(chain.Request{Body: w.body(100)}).Header, confirmed)
-		})
+func TestAValidatorThatStartsAsItsSiteHealsWaitsForARival(t *testing.T) {
+	w, primary, confirmed, heal := cutOffSite(t, 1)
+	primary.kill()
+	primary.sentry.sync = 8 * time.Second
+	heal()
+	primary.restart(nil)
+	w.ready(primary)
+	if primary.Store.Find(primary.key, confirmed.Seq, crypto.Sum(confirmed.Body)) == nil {
+		t.Error("it is ready without the confirmed block")
 	}
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ type pending struct {
 	sample   wire.Sample
 	reports  []func(Progress)
 	asked    []*peer.Peer // the latest few
-	replicas []ident.Key  // the nodes that have sent a receipt
+	replicas []replica    // the nodes that have sent a receipt
 	senders  []ident.Key  // the peers that have sent one, their own or another's
 	base     uint64       // below it, one of them may hold no block or another version
 	// replicaBase is the highest base that a receipt has named, whatever the Confirm allowed.
@@ -42,6 +43,16 @@ type pending struct {
 	since       env.Time // when it was first asked about
 	wait        time.Duration
 	due         env.Time
+}
+
+// replica is a node that has given a receipt. Its address is not known if the receipt was relayed.
+type replica struct {
+	key  ident.Key
+	addr netip.AddrPort
+}
+
+func (b *pending) hasReplica(key ident.Key) bool {
+	return slices.ContainsFunc(b.replicas, func(r replica) bool { return r.key == key })
 }
 
 // sampleOf returns the bytes of body that salt picks.
@@ -147,7 +158,7 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 		count += wideReceipts
 	}
 	for _, to := range c.replicasToAsk(count, c.Table.Private(), b.since, func(to *peer.Peer) bool {
-		return !confirm.Relay && slices.Contains(b.senders, to.Key) && slices.Contains(b.replicas, to.Key)
+		return !confirm.Relay && slices.Contains(b.senders, to.Key) && b.hasReplica(to.Key)
 	}) {
 		c.Uplink.Send(to, wire.Control, &confirm)
 		b.asked = env.AppendLatest(b.asked, maxAsks, to)
@@ -212,19 +223,25 @@ func (c *Chain) onReceipt(from *peer.Peer, m *wire.Receipt) {
 		case m.Sample != b.sample:
 			c.Env.Count("drop_receipt_false")
 		default:
-			b.noteReceipt(from.Key, m)
+			b.noteReceipt(from, m)
 			c.settle(p, b)
 		}
 	}
 	c.passReceipt(from, m)
 }
 
-func (b *pending) noteReceipt(sender ident.Key, m *wire.Receipt) {
-	if !slices.Contains(b.senders, sender) {
-		b.senders = append(b.senders, sender)
+func (b *pending) noteReceipt(sender *peer.Peer, m *wire.Receipt) {
+	if !slices.Contains(b.senders, sender.Key) {
+		b.senders = append(b.senders, sender.Key)
 	}
-	if !slices.Contains(b.replicas, m.Replica) && len(b.replicas) < network.MaxConfirmations {
-		b.replicas = append(b.replicas, m.Replica)
+	giver := replica{key: m.Replica}
+	if m.Replica == sender.Key {
+		// Another key at this address may have been the same machine. If it has only moved, it is asked again.
+		giver.addr = sender.Addr
+		b.replicas = slices.DeleteFunc(b.replicas, func(r replica) bool { return r.addr == giver.addr || r.key == giver.key })
+	}
+	if !b.hasReplica(giver.key) && len(b.replicas) < network.MaxConfirmations {
+		b.replicas = append(b.replicas, giver)
 	}
 	b.base, b.replicaBase = max(b.base, m.Base), max(b.replicaBase, m.Base)
 }

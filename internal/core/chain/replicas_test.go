@@ -109,3 +109,24 @@ func TestAValidatorThatStartsAsItsSiteHealsWaitsForARival(t *testing.T) {
 		t.Error("it is ready without the confirmed block")
 	}
 }
+
+func TestAReplicaThatGetsANewKeyCountsOnce(t *testing.T) {
+	w := newWorld(t, 4, 1)
+	renamed, absent := w.nodes[2], w.nodes[3]
+	absent.kill()
+	pending := w.nodes[0].answer(w.body(100), 0)
+	w.run(3 * time.Second)
+	renamed.kill()
+	renamed.private = keyOf(len(w.nodes))
+	renamed.key = ident.KeyOf(renamed.private)
+	for _, n := range w.nodes[:renamed.index] {
+		n.peers[renamed.index].Gone = true
+		delete(n.peers, renamed.index)
+	}
+	renamed.restart(nil)
+	if w.run(10 * time.Second); pending.Confirmed {
+		t.Fatal("two machines have given three confirmations")
+	}
+	absent.restart(nil)
+	w.confirm(pending)
+}

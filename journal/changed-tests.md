@@ -117,3 +117,4 @@ A third reviewer (a model), which wrote none of these changes, read the removed 
 | Three tests left `tip_open_test.go`. | They run unmarked with the same assertions, and one also restarts its peers. |
 | The manual's recipes, the random schedules of keys, `TestBothSidesOfAPartitionCountEachOthersVotes`, and CI's 500 split schedules | Stricter: one more restore, a check of each new block's link, every node's count, and more schedules. |
 | Other changes to the tests of the chain, the votes, the fetcher, the store and the host | Marks of fixed bugs removed, or fixtures that follow a changed type. The limits are the same. |
+| `expectCounted` in the tests of the votes, and 93000111v | Stricter: the counts must be exact, and the seed left the open ones with its fix. |

@@ -30,6 +30,11 @@ Sending no trains during the fall left 4 bad runs of 64, and would keep the esti
 Also tried, on the 192 seeds: 1,250 ms more left 7 bad runs; 500 ms of slack on every uplink 7, and 750 ms 30. On 64 seeds, of which 7 were bad: a longer wait before a handoff counts as overtaken left 8, a higher gain on a standing queue 10, and fewer searches 8.
 A cap of 100 KB on the votes in flight left 1, but would hold every sound link to about 5 Mbit/s at a round trip of 250 ms. In the traced runs 190 to 305 KB were without an ack before the fall, and the fallen link carries 305 KB in a whole window.
 
+A last attempt used seeds 9001 to 9096, of which 7 were bad, with 1,647 lost pairs. Blocks are not the cause: with blocks of 1 KB, 7 were bad too.
+Sending no vote that has under 300 ms left gave 8, and refusing casts as soon as acks are overdue gave 7.
+Polling once a second, and answering no poll, while the uplink is short gave 3. On seeds 9201 to 9488 that left 15 of 22 bad runs, and 3,986 of 4,657 pairs.
+It was dropped: it is no cure, and a peer with no other contact would take the voter for silent. Over both sets, one run in 13 is bad today.
+
 ## Cost
 
 On a short uplink, a lost handoff that no later one overtakes is sent again 500 ms later.

@@ -17,7 +17,7 @@ A node remembers the votes whose drop it has counted, for at least a window, and
 
 ## Test
 
-`TestAPausedNodeCountsEachVoteThatWaitedInItsSocketOnce`. The other tests of the counts allowed for copies, and now ask for the exact number.
+`TestAPausedNodeCountsEachVoteThatWaitedInItsSocketOnce`. The other tests of the counts allowed for copies, and now ask for the exact number. The real nodes now count 288 and 1,000.
 
 ## Other options, and wrong guesses
 

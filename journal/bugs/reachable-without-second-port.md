@@ -22,6 +22,9 @@ A node claims NewPorts once one has reached it. If after four checks no peer doe
 
 Accepting a claim that has stood for some seconds would pass both these and schedule 32503a, but only by their timing.
 
+A last look at the node that alone has such a firewall found no safe rule, so no code was tried. Once it has a session with every peer, no stranger is left, and it gets the same datagrams as that home.
+To tell them apart it would have to send nothing to one peer for 45 s, and then be called. In so small a network that costs more than the one answer that it would save.
+
 ## Cost
 
 One flag, and in such a network the proof comes some seconds later. A node that alone has such a firewall needs `advertise`, since it sees what the home of 32503a saw: `TestTheOnlyNodeWhoseFirewallKeepsNewPortsOutHasProof` is expected to fail.

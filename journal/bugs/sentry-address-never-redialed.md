@@ -16,7 +16,7 @@ Such an answer counts only if it came after the key turned up at the other addre
 
 ## Test
 
-`TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses`. `TestAValidatorSettlesOnOneSessionWhenItsSentryIsListedByASecondAddress` holds that two addresses do not take turns again.
+`TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses`. `TestAValidatorSettlesOnOneSessionWhenItsSentryIsListedByASecondAddress` holds that two addresses do not take turns again. On real processes the validator has both sentries after the swap, where it had one.
 
 ## Other options, and wrong guesses
 

@@ -139,7 +139,7 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 	}
 }
 
-// The voter counts the votes that it accepted before it could see the fall. About one seed in 25 loses over 0.1%.
+// The voter counts the votes that it accepted before it could see the fall. About one seed in 13 loses over 0.1%.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	knownbug.Expect(t, "pairs were never delivered")
 	fallToATwentieth(t, 9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158)

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
+
+const backupWords = "BACKUP=$(mktemp"
 
 // recipe returns the first shell block of the operators' manual that has some words.
 func recipe(t *testing.T, words string) string {
@@ -30,8 +34,8 @@ func TestTheManualsBackupRestoreAndUpgradeLoseNoBlock(t *testing.T) {
 	start, _, _ := strings.Cut(recipe(t, "larkcast init --data first"), "kill $FIRST $SECOND")
 	publish := func(body string) string { return "echo " + body + " | larkcast publish --data first -\n" }
 	script := "trap 'kill $FIRST $SECOND; wait' EXIT\n" + start +
-		recipe(t, "cp -a first") + "larkcast follow --data first --consumer app --count 1 >/dev/null 2>&1\n" +
-		recipe(t, "cp -a first") + publish("after the backup") +
+		recipe(t, backupWords) + "larkcast follow --data first --consumer app --count 1 >/dev/null 2>&1\n" +
+		recipe(t, backupWords) + publish("after the backup") +
 		recipe(t, "mv first") + "grep -q app first/store/consumers.log\n" + publish("after the restore") +
 		"kill $FIRST; wait $FIRST; rm -r first\n" + recipe(t, "mv first") + publish("after a loss") +
 		recipe(t, "before-upgrade") + publish("after the upgrade") +
@@ -49,5 +53,27 @@ func TestTheManualsBackupRestoreAndUpgradeLoseNoBlock(t *testing.T) {
 	out, err := shell.Output()
 	if want := strings.Repeat("hello\nafter the backup\nafter the restore\nafter a loss\nafter the upgrade\n", 2); err != nil || !strings.HasSuffix(string(out), want) {
 		t.Fatalf("%v:\n%s\n%s", err, out, &log)
+	}
+}
+
+func TestTheManualsBackupHasFilesThatAreReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	members, next := filepath.Join(dir, "first", "members"), filepath.Join(dir, "next")
+	must(t, os.Mkdir(filepath.Dir(members), 0o700))
+	replace := func() error { return errors.Join(os.WriteFile(next, []byte("whole"), 0o600), os.Rename(next, members)) }
+	must(t, replace())
+
+	script := "for i in $(seq 200); do\n" + recipe(t, backupWords) + `grep -q whole "$BACKUP/members" || exit 1; done`
+	shell := exec.CommandContext(t.Context(), "sh", "-c", script)
+	var log strings.Builder
+	shell.Dir, shell.Stderr = dir, &log
+	ended := make(chan error, 1)
+	go func() { ended <- shell.Run() }()
+	for len(ended) == 0 {
+		must(t, replace())
+	}
+	if err := <-ended; err != nil {
+		t.Fatalf("%v:\n%s", err, &log)
 	}
 }

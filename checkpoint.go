@@ -38,13 +38,11 @@ func checkpointNotes(s *chain.Status) []Note {
 	return []Note{{"checkpoint_unproven", text.String()}}
 }
 
-// positionNotes names the streams and consumers that stand at blocks which a ready node does not know.
+// positionNotes names the streams and consumers that stand at blocks which the node does not know.
+// It names a consumer on an unready node too, since its blocks may be what keeps the disk full.
 func (n *Node) positionNotes(ready bool) (notes []Note) {
-	if !ready {
-		return nil
-	}
 	for stream := range n.waiting.Range {
-		if at, found := stream.(*BlockStream).unreached(); found {
+		if at, found := stream.(*BlockStream).unreached(); found && ready {
 			notes = append(notes, Note{"position_ahead", fmt.Sprintf("A stream waits after block %d of %s, which this node has never seen, "+
 				"and delivers none of that producer's blocks up to it. Its cursor or position may be of another network.", at.Seq, at.Producer)})
 			break
@@ -52,7 +50,7 @@ func (n *Node) positionNotes(ready bool) (notes []Note) {
 	}
 	if astray := n.store.Stats().Astray; len(astray) > 0 {
 		notes = append(notes, Note{"consumer_astray", fmt.Sprintf("These consumers stand at a block that this node has never seen, perhaps of another network: %s. "+
-			"That releases none of its producer's blocks. Acknowledge one that the node has delivered, or delete the consumer.", strings.Join(astray, ", "))})
+			"That releases no more of its producer's blocks. Acknowledge one that the node has delivered, or delete the consumer.", strings.Join(astray, ", "))})
 	}
 	return notes
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
 
 func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
@@ -59,5 +61,16 @@ func TestAStreamThatWaitsForRoomGivesANote(t *testing.T) {
 	notes := roomNotes([]*block.Header{{Seq: 7}})
 	if len(notes) != 1 || notes[0].Code != "stream_needs_room" || !strings.Contains(notes[0].Text, "block 7") || roomNotes(nil) != nil {
 		t.Error(notes)
+	}
+}
+
+func TestANodeThatIsNotReadyNamesAConsumerAstray(t *testing.T) {
+	s, blocks := st.Open(t, memfs.New()), st.Chain(st.Alice, 3)
+	st.Save(t, s, 0, blocks[0])
+	st.Must(t, s.CreateConsumer("app", st.Marks(blocks[2])))
+	st.Must(t, s.Prune(st.Retention))
+	n := Node{store: s}
+	if notes := n.positionNotes(false); len(notes) != 1 || notes[0].Code != "consumer_astray" {
+		t.Errorf("the notes are %v", notes)
 	}
 }

@@ -26,22 +26,57 @@ var (
 
 var consumerName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
+// consumer is what a named reader has acknowledged.
+type consumer struct {
+	marks Marks
+	// proven has, for a mark that was astray when it came, the last one before it that was not.
+	// That one still releases its blocks, whose room the store may need to reach the other.
+	proven Marks
+}
+
+func newConsumer() *consumer { return &consumer{marks: Marks{}, proven: Marks{}} }
+
+// advance moves on to some marks, and replaces the proven ones of their producers.
+func (c *consumer) advance(to, proven []Mark) {
+	c.marks.Advance(to...)
+	for _, m := range to {
+		delete(c.proven, m.Producer)
+	}
+	c.proven.Advance(proven...)
+}
+
 // consumerRecord is a consumer, or one acknowledgement, in the journal. Only snapshots add and remove
 // consumers, so losing a change keeps more blocks and never fewer.
 type consumerRecord struct {
-	Name      string    `json:"name"`
+	Name string `json:"name"`
+	marksRecord
+	Proven  marksRecord `json:"proven,omitzero"`
+	Format1 []Mark      `json:"acked,omitempty"`
+}
+
+func newConsumerRecord(name string, marks, proven []Mark) consumerRecord {
+	return consumerRecord{Name: name, marksRecord: newMarksRecord(marks), Proven: newMarksRecord(proven)}
+}
+
+type marksRecord struct {
 	Marks     []byte    `json:"marks"`
 	Refs      []byte    `json:"refs,omitempty"`
 	Crossings Crossings `json:"crossings,omitempty"`
-	Format1   []Mark    `json:"acked,omitempty"`
 }
 
-func newConsumerRecord(name string, marks []Mark) consumerRecord {
-	r := consumerRecord{Name: name, Marks: AppendMarks(nil, marks), Crossings: CrossingsOf(marks)}
+func newMarksRecord(marks []Mark) marksRecord {
+	r := marksRecord{Marks: AppendMarks(nil, marks), Crossings: CrossingsOf(marks)}
 	if slices.ContainsFunc(marks, Mark.HasRefs) {
 		r.Refs = AppendRefs(nil, marks)
 	}
 	return r
+}
+
+func (r marksRecord) parse() []Mark {
+	marks, _ := ParseMarks(r.Marks)
+	ParseRefs(r.Refs, marks)
+	r.Crossings.Restore(marks)
+	return marks
 }
 
 // loadConsumers fails if the consumers are lost, since going on would prune the blocks kept for them.
@@ -71,19 +106,17 @@ func (s *Store) markConsumers() error {
 func (s *Store) applyConsumers(records []consumerRecord) {
 	for _, r := range records {
 		if s.consumers[r.Name] == nil {
-			s.consumers[r.Name] = Marks{}
+			s.consumers[r.Name] = newConsumer()
 		}
-		marks, _ := ParseMarks(r.Marks)
-		ParseRefs(r.Refs, marks)
-		r.Crossings.Restore(marks)
-		s.consumers[r.Name].Advance(append(marks, r.Format1...)...)
+		s.consumers[r.Name].advance(append(r.parse(), r.Format1...), r.Proven.parse())
 	}
 }
 
 // consumerRecords needs journaling or mu, since the consumers change only under both.
-func consumerRecords(consumers map[string]Marks) (records []consumerRecord) {
+func consumerRecords(consumers map[string]*consumer) (records []consumerRecord) {
 	for _, name := range slices.Sorted(maps.Keys(consumers)) {
-		records = append(records, newConsumerRecord(name, consumers[name].Sorted()))
+		c := consumers[name]
+		records = append(records, newConsumerRecord(name, c.marks.Sorted(), c.proven.Sorted()))
 	}
 	return records
 }
@@ -97,17 +130,21 @@ func (s *Store) Consumers() []string {
 
 // Consumer returns what a consumer has acknowledged, sorted by producer.
 func (s *Store) Consumer(name string) (marks []Mark, found bool) {
+	var acked Marks
 	s.mu.RLock()
-	a := maps.Clone(s.consumers[name])
+	c, found := s.consumers[name]
+	if found {
+		acked = maps.Clone(c.marks)
+	}
 	s.mu.RUnlock()
-	return a.Sorted(), a != nil
+	return acked.Sorted(), found
 }
 
 // CreateConsumer durably adds a consumer that has seen everything up to after.
 func (s *Store) CreateConsumer(name string, after []Mark) error {
-	return s.editConsumer(name, func(a Marks) error {
+	return s.editConsumer(name, func(c *consumer) error {
 		switch {
-		case a != nil:
+		case c != nil:
 			return ErrConsumerExists
 		case len(s.consumers) >= MaxConsumers:
 			return ErrTooManyConsumers
@@ -116,16 +153,16 @@ func (s *Store) CreateConsumer(name string, after []Mark) error {
 			return err
 		}
 		all := maps.Clone(s.consumers)
-		all[name] = Marks{}
-		all[name].Advance(after...)
+		all[name] = newConsumer()
+		all[name].advance(after, nil)
 		return s.replaceConsumers(all)
 	})
 }
 
 // DeleteConsumer durably removes a consumer, and with it its claim on blocks.
 func (s *Store) DeleteConsumer(name string) error {
-	return s.editConsumer(name, func(a Marks) error {
-		if a == nil {
+	return s.editConsumer(name, func(c *consumer) error {
+		if c == nil {
 			return ErrNoConsumer
 		}
 		all := maps.Clone(s.consumers)
@@ -137,37 +174,37 @@ func (s *Store) DeleteConsumer(name string) error {
 // Ack durably releases a consumer's blocks up to through, with two syncs and at a cost that does not
 // depend on the producers that it leaves out. It moves a consumer back only from a block that the store does not know.
 func (s *Store) Ack(name string, through []Mark) error {
-	return s.editConsumer(name, func(a Marks) error {
-		if a == nil {
+	return s.editConsumer(name, func(c *consumer) error {
+		if c == nil {
 			return ErrNoConsumer
 		}
 		if err := s.admitMarks(name, through); err != nil {
 			return err
 		}
-		if kept := s.corrected(a, through); kept != nil {
-			kept.Advance(through...)
+		if kept := s.corrected(c, through); kept != nil {
+			kept.advance(s.moves(kept, through))
 			all := maps.Clone(s.consumers)
 			all[name] = kept
 			return s.replaceConsumers(all) // a change in the journal can only move a consumer on
 		}
-		through = slices.DeleteFunc(slices.Clone(through), func(m Mark) bool { return m.Seq <= a[m.Producer].Seq })
-		if len(through) == 0 {
+		to, proven := s.moves(c, through)
+		if len(to) == 0 {
 			return nil
 		}
-		change := []consumerRecord{newConsumerRecord(name, through)}
+		change := []consumerRecord{newConsumerRecord(name, to, proven)}
 		if err := s.record(&s.consumerLog, change, func() any { return consumerRecords(s.consumers) }); err != nil {
 			return err
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		a.Advance(through...)
+		c.advance(to, proven)
 		return nil
 	})
 }
 
 // editConsumer passes edit the consumer of a name, or nil. After an error nothing has changed,
 // after a restart either, unless the error wraps durable.ErrUnknown.
-func (s *Store) editConsumer(name string, edit func(Marks) error) error {
+func (s *Store) editConsumer(name string, edit func(*consumer) error) error {
 	if !consumerName.MatchString(name) {
 		return ErrConsumerName
 	}
@@ -187,7 +224,7 @@ func (s *Store) editConsumer(name string, edit func(Marks) error) error {
 	return cmp.Or(s.undoConsumers(), err)
 }
 
-func (s *Store) replaceConsumers(all map[string]Marks) error {
+func (s *Store) replaceConsumers(all map[string]*consumer) error {
 	if err := s.record(&s.consumerLog, nil, func() any { return consumerRecords(all) }); err != nil {
 		return err
 	}

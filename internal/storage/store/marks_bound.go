@@ -24,9 +24,13 @@ func (s *Store) admitMarks(name string, marks []Mark) error {
 	foreign := func(key ident.Key) bool {
 		return s.of(key).latest == nil && (s.space.listed == nil || !s.space.listed(key))
 	}
+	var old Marks
+	if c := s.consumers[name]; c != nil {
+		old = c.marks
+	}
 	added := 0
 	for _, m := range marks {
-		if _, has := s.consumers[name][m.Producer]; !has && foreign(m.Producer) {
+		if _, has := old[m.Producer]; !has && foreign(m.Producer) {
 			added++
 		}
 	}
@@ -36,7 +40,7 @@ func (s *Store) admitMarks(name string, marks []Mark) error {
 	own, others := added, 0
 	for other, kept := range s.consumers {
 		count := 0
-		for key := range kept {
+		for key := range kept.marks {
 			if foreign(key) {
 				count++
 			}

@@ -26,7 +26,7 @@ func Open(disk FS, opts Options) (*Store, error) {
 	opts.Window, opts.Grace = cmp.Or(opts.Window, DefaultWindow), cmp.Or(opts.Grace, DefaultGrace)
 	s := &Store{
 		fs: disk, opts: opts, stats: Stats{Limit: opts.Limit},
-		unhealed: map[block.Ref]bool{}, histories: map[ident.Key]*history{}, byRef: map[block.Ref]*entry{}, consumers: map[string]Marks{},
+		unhealed: map[block.Ref]bool{}, histories: map[ident.Key]*history{}, byRef: map[block.Ref]*entry{}, consumers: map[string]*consumer{},
 		headLog: journal{name: headsFile}, consumerLog: journal{name: consumersFile, spare: spare{name: consumersMarker}},
 	}
 	if err := s.load(); err != nil {

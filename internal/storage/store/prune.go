@@ -89,7 +89,7 @@ func (s *Store) dropExpired(keep []Position) {
 			if h.acknowledged(a) < expired {
 				laggards[name] = true
 			}
-			if len(h.entries) > 0 && h.astray(a[h.beforeBase.Producer]) {
+			if len(h.entries) > 0 && h.astray(a.marks[h.beforeBase.Producer]) {
 				astray[name] = true
 			}
 		}

@@ -204,8 +204,8 @@ func (s *Store) shutsOutHole(h *history, header *block.Header, pending int64) bo
 // lowestConsumed returns the number after which a history begins, or that of a consumer which stands lower.
 func (s *Store) lowestConsumed(h *history) uint64 {
 	after := h.beginsAfter().Seq
-	for _, marks := range s.consumers {
-		after = min(after, marks[h.beforeBase.Producer].Seq)
+	for _, c := range s.consumers {
+		after = min(after, c.marks[h.beforeBase.Producer].Seq)
 	}
 	return after
 }

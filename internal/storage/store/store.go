@@ -129,8 +129,8 @@ type Store struct {
 	revision   uint64
 	byRef      map[block.Ref]*entry
 	conflicts  []Conflict
-	serial     uint64           // of the last entry or conflict
-	consumers  map[string]Marks // what each has acknowledged; no later block is pruned
+	serial     uint64               // of the last entry or conflict
+	consumers  map[string]*consumer // what each has acknowledged; no later block is pruned
 	wanted     []*history
 	lastAsker  Asker
 	damaged    []*block.Header // until TakeDamaged

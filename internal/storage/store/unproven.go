@@ -72,13 +72,38 @@ func (h *history) astray(m Mark) bool {
 	return otherBlock || !h.reaches(m.Seq)
 }
 
+// proven returns a consumer's last mark that is not astray, or the zero one.
+func (h *history) proven(c *consumer) Mark {
+	for _, marks := range []Marks{c.marks, c.proven} {
+		if m := marks[h.beforeBase.Producer]; !h.astray(m) {
+			return m
+		}
+	}
+	return Mark{}
+}
+
+// moves returns the marks of an acknowledgement that move a consumer on, and the proven marks to keep for those that are astray.
+func (s *Store) moves(c *consumer, through []Mark) (to, proven []Mark) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, m := range through {
+		if m.Seq <= c.marks[m.Producer].Seq {
+			continue
+		}
+		to = append(to, m)
+		h := s.of(m.Producer)
+		if last := h.proven(c); last.Seq > 0 && h.astray(m) {
+			last.Trail = "" // only a stream needs it
+			proven = append(proven, last)
+		}
+	}
+	return to, proven
+}
+
 // acknowledged returns the number up to which a consumer has released the history's blocks. A stream names a rival
 // before any block that was saved later, so one that was saved after the consumer's block may be news to it, and stays.
-func (h *history) acknowledged(consumer Marks) uint64 {
-	at := consumer[h.beforeBase.Producer]
-	if h.astray(at) {
-		return 0
-	}
+func (h *history) acknowledged(c *consumer) uint64 {
+	at := h.proven(c)
 	taken := h.withHash(at.Seq, at.Hash)
 	if versions := h.versions(at.Seq); taken == nil && len(versions) > 0 {
 		taken = versions[0]
@@ -96,18 +121,19 @@ func (e *entry) savedAfter(other *entry) bool {
 	return e.saved > other.saved || e.saved == other.saved && e.serial > other.serial
 }
 
-// corrected returns a consumer's marks without those that are astray and for which an acknowledgement names
+// corrected returns a copy of a consumer without the marks that are astray and for which an acknowledgement names
 // a block that is held. It returns nil if there are none.
-func (s *Store) corrected(consumer Marks, through []Mark) (kept Marks) {
+func (s *Store) corrected(c *consumer, through []Mark) (kept *consumer) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, m := range through {
-		h, old := s.of(m.Producer), consumer[m.Producer]
+		h, old := s.of(m.Producer), c.marks[m.Producer]
 		if m.Seq <= old.Seq && h.astray(old) && h.withHash(m.Seq, m.Hash) != nil && !h.astray(m) {
 			if kept == nil {
-				kept = maps.Clone(consumer)
+				kept = &consumer{marks: maps.Clone(c.marks), proven: maps.Clone(c.proven)}
 			}
-			delete(kept, m.Producer)
+			delete(kept.marks, m.Producer)
+			delete(kept.proven, m.Producer)
 		}
 	}
 	return kept

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -380,4 +381,43 @@ func TestAStreamWaitsForTheCheckpointOfAKeyThatIsListedLater(t *testing.T) {
 	if origin, _ := w.origin(stream.FollowFromStart(n.Store)); origin.At(w.nodes[0].key).Seq != 5 {
 		t.Errorf("the stream begins after %v", origin.Positions())
 	}
+}
+
+// afterEveryDiskIsLost restarts all nodes empty, with a checkpoint at block 3. It returns a stream
+// without a cursor, which has had the time to begin.
+func afterEveryDiskIsLost(t *testing.T) (*world, *stream.Follower) {
+	w := newWorld(t, 5, 1)
+	last := w.history(1, 3, 100)[2]
+	for _, n := range w.nodes {
+		n.kill()
+	}
+	var f *stream.Follower
+	for _, n := range w.nodes {
+		f = n.restartAt(memfs.New(), positionOf(last))
+	}
+	w.ready(w.nodes...)
+	w.run(15 * time.Second)
+	events(f)
+	return w, f
+}
+
+func (w *world) wantDelivered(f *stream.Follower, h *block.Header) {
+	w.t.Helper()
+	w.until(15*time.Second, "the stream delivers the block", func() bool {
+		return slices.ContainsFunc(events(f), func(e stream.Event) bool { return e.Kind == stream.Block && e.Seq == h.Seq })
+	})
+}
+
+func TestAStreamThatBeginsAfterEveryDiskIsLostGoesOnFromTheCheckpoint(t *testing.T) {
+	knownbug.Expect(t, "the stream delivers the block")
+	w, f := afterEveryDiskIsLost(t)
+	w.wantDelivered(f, w.confirm(w.nodes[0].offer(w.body(100), 4)))
+}
+
+func TestACheckpointThatItsProducerGivesUpCostsAStreamNoBlock(t *testing.T) {
+	w, f := afterEveryDiskIsLost(t)
+	producer := w.nodes[0]
+	producer.restartAt(nil)
+	w.ready(producer)
+	w.wantDelivered(f, producer.publish(100))
 }

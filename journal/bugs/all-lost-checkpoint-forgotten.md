@@ -1,0 +1,29 @@
+# After every disk is lost, the node's places leave out a producer that has yet to publish
+
+**Found by** the tester of the operator's tools (a model).
+
+## How it showed
+
+All nodes started empty, with a checkpoint of two producers. Over 10 s later only one had published. A stream's `start`, a new consumer and `GET /v1/checkpoint` had no position for the other. When that published block 5, the consumer and the cursor got a `gap` for 1 to 4: 4 runs of 4.
+
+## Cause
+
+No header bears the position out, so streams begin without it. The producer's next block then does, and the history moves above the place that was handed out.
+
+## Fix
+
+None. It is open. Until the producer publishes, a node cannot tell this checkpoint from a false one, after which the producer begins with block 1. The gap is true, and nothing is skipped in silence. The recipe now says to begin from your own positions or from the checkpoint.
+
+## Test
+
+`TestAStreamThatBeginsAfterEveryDiskIsLostGoesOnFromTheCheckpoint` is expected to fail. `TestACheckpointThatItsProducerGivesUpCostsAStreamNoBlock` is the same up to the publish, and a fix has to keep it passing.
+
+## Other options, and wrong guesses
+
+One attempt began streams at the position if the store had no header of that key. It passed the first test and failed the second: the stream skipped a confirmed block with no event.
+
+Another held streams until a header came. It passed both, but was dropped. One idle producer would hold up every new stream and consumer for good, and an application that makes its consumer before it publishes would wait for itself. It also left `GET /v1/checkpoint` as it is.
+
+## Cost
+
+The application has to accept a gap for blocks below the checkpoint.

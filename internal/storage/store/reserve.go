@@ -9,7 +9,7 @@ const (
 	ReserveFile = "reserve"
 	reserveUnit = 64 << 10
 	// What one producer takes in the heads, and in one consumer's positions, with both copies.
-	headBytes, markBytes = 1000, 200
+	headBytes, markBytes = 1000, 510
 )
 
 var zeros [reserveUnit]byte

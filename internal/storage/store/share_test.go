@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -162,6 +163,26 @@ func TestTheWindowStartsAtTheFirstBlockThatIsYoungOrMissing(t *testing.T) {
 	wantEqual(t, "the start beyond it", s.WindowStart(st.Alice, now), 5)
 	st.Save(t, s, now, st.Extend(st.After(chain[0]), "fork", 1)...)
 	wantEqual(t, "the start at a young rival", s.WindowStart(st.Alice, now), 2)
+}
+
+func TestTheReserveHoldsTheLongestCursorsOfAllConsumers(t *testing.T) {
+	disk := memfs.New()
+	s, items := crowded(t, disk, 32)
+	for i := len(s.Consumers()); i < store.MaxConsumers; i++ {
+		st.Must(t, s.CreateConsumer(strconv.Itoa(i), nil))
+	}
+	disk.SetCapacity(disk.Used())
+	marks := st.Marks(items...)
+	for range 2 {
+		for i := range marks {
+			for _, next := range st.Extend(marks[i].Position, "main", store.RefBlocks) {
+				marks[i] = marks[i].Take(next.Header)
+			}
+		}
+		for _, name := range s.Consumers() {
+			st.Must(t, s.Ack(name, marks))
+		}
+	}
 }
 
 func TestAcknowledgingGoesOnWhileAnotherProgramTakesWhateverIsFree(t *testing.T) {

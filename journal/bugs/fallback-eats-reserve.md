@@ -16,7 +16,7 @@ The start freed the reserve to write the heads. That room went to `consumers.a` 
 
 ## Test
 
-None of its own, since the code is gone. The tester's case passes again.
+None of its own, since the code is gone. The tester's case then had 176 and 192 successes of 192 in two runs, which showed [an older bug](reserve-too-small-for-cursors.md).
 
 ## Other options, and wrong guesses
 

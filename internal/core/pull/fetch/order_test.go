@@ -124,3 +124,21 @@ func TestAQueueBeforeTheHolderDoesNotShrinkTheWindow(t *testing.T) {
 	}
 	n.await(8*time.Second, len(blocks))
 }
+
+// A stream waits for the earliest block, however many later ones have come.
+func TestABlockThatLostARequestDoesNotWaitForTheWholeBacklog(t *testing.T) {
+	for _, loss := range []float64{0.01, 0.09} {
+		r := newRig(t, 2)
+		n, holder := r.nodes[0], r.nodes[1]
+		r.loss = loss
+		holder.up = 20 * wire.Mbit
+		blocks := backlog(60, holder)
+		for _, b := range blocks {
+			n.want(b, history, holder)
+		}
+		n.await(time.Minute, len(blocks))
+		if most := mostOvertaken(n.fetched); most > 4 {
+			t.Errorf("at a loss of %v, %d later blocks came before an earlier one", loss, most)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type sheet struct {
 	read [keptDigests]uint32
 	// missed is the votes that peers' sheets have shown to be lost. counted is the losses that are counted, however they were found.
 	missed, counted int
+	// unlisted is how many rows were begun for voters that the node did not list.
+	unlisted int
 	// erased says that the rows were dropped to save memory.
 	erased bool
 }
@@ -110,6 +112,18 @@ func (c *census) came(vote *wire.Vote) {
 	}
 }
 
+// cameUnlisted is came for a voter that is not listed, but may be later. Anyone can invent voters, so a sheet takes only a few.
+func (c *census) cameUnlisted(vote *wire.Vote) {
+	s := c.sheet(periodOf(vote.Time >> slotBits))
+	if _, found := s.search(tagOf(&vote.Voter)); !found {
+		if s.unlisted == mostUnlisted {
+			return
+		}
+		s.unlisted++
+	}
+	c.came(vote)
+}
+
 // accepted notes a vote that the application has accepted.
 func (c *census) accepted(vote *wire.Vote) {
 	s := c.sheet(periodOf(vote.Time >> slotBits))
@@ -126,6 +140,12 @@ func (c *census) digests(first uint64, periods int) (digests []uint32) {
 		digests = append(digests, cmp.Or(c.sheets[period], &sheet{}).digest)
 	}
 	return digests
+}
+
+// matches reports whether a peer's digest of a period shows as many votes of each voter as were accepted here.
+func (c *census) matches(period uint64, digest uint32) bool {
+	s := c.sheets[period]
+	return s != nil && digest != 0 && digest == s.digest
 }
 
 // page answers a peer's question.

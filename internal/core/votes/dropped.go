@@ -17,17 +17,26 @@ type dropped struct {
 	since      env.Time // when young was begun
 }
 
-// add notes a vote, and reports whether it is new. It goes by the signature, since the vote of an unlisted voter has no ID.
-func (d *dropped) add(now env.Time, vote *wire.Vote) bool {
-	id := binary.BigEndian.Uint64(vote.Sig[:]) ^ vote.Time
+// dropID names a vote by its signature, time and voter, since the vote of an unlisted voter has no ID.
+func dropID(vote *wire.Vote) uint64 {
+	return binary.BigEndian.Uint64(vote.Sig[:]) ^ vote.Time ^ uint64(tagOf(&vote.Voter))<<32
+}
+
+func (d *dropped) has(vote *wire.Vote) bool {
+	id := dropID(vote)
 	_, inYoung := d.young[id]
 	_, inOld := d.old[id]
-	if inYoung || inOld {
+	return inYoung || inOld
+}
+
+// add notes a vote, and reports whether it is new.
+func (d *dropped) add(now env.Time, vote *wire.Vote) bool {
+	if d.has(vote) {
 		return false
 	}
 	if d.young == nil || len(d.young) >= keptDrops || now-d.since > Window {
 		*d = dropped{young: idSet{}, old: d.young, since: now}
 	}
-	d.young[id] = struct{}{}
+	d.young[dropID(vote)] = struct{}{}
 	return true
 }

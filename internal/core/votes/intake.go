@@ -193,7 +193,7 @@ func (in *intake) drop(vote *wire.Vote, cause env.Counter, wall uint64) {
 		return
 	}
 	in.env.Count(cause)
-	in.losses.came(vote, wall)
+	in.losses.dropped(vote, wall)
 }
 
 // forged counts a vote whose signature is false, and holds its sender to account.
@@ -281,7 +281,7 @@ func (in *intake) settle(e *entry, genuine bool, verdict chain.Verdict, wall, st
 		if e.vote.Time >= start { // the window that a node fetches at its start is not the network's load
 			in.load.note(e.vote)
 		}
-		in.losses.came(e.vote, wall)
+		in.losses.held(e.vote, wall)
 	}
 	if e.stage <= deferred && !in.judged(e, verdict) {
 		return

@@ -34,6 +34,8 @@ type losses struct {
 	awaited []question
 	// known is the votes of closed slots that came here or are counted as lost.
 	known past
+	// noted is the dropped votes that are among those that came.
+	noted dropped
 	// unsettled is the first slot that was open, or had votes in a queue, at the last expiry.
 	unsettled uint64
 }
@@ -73,8 +75,22 @@ func (l *losses) of(index, wall uint64) *slotCounts {
 	return c
 }
 
-// came notes a vote that is now held, or whose drop has been counted.
-func (l *losses) came(vote *wire.Vote, wall uint64) {
+// dropped notes a vote whose drop has been counted.
+func (l *losses) dropped(vote *wire.Vote, wall uint64) {
+	if l.came(vote, wall) {
+		l.noted.add(l.env.Now(), vote)
+	}
+}
+
+// held notes a vote that is now in the window, unless a dropped copy was noted. Noted twice, it would hide the loss of another.
+func (l *losses) held(vote *wire.Vote, wall uint64) {
+	if !l.noted.has(vote) {
+		l.came(vote, wall)
+	}
+}
+
+// came adds a vote to those that came, and reports whether its time is one for which counts are kept.
+func (l *losses) came(vote *wire.Vote, wall uint64) bool {
 	index := vote.Time >> slotBits
 	c := l.of(index, wall)
 	first, _ := l.window.periods()
@@ -84,11 +100,14 @@ func (l *losses) came(vote *wire.Vote, wall uint64) {
 	case vote.Time < wall && periodOf(index) >= first:
 		l.known.add(periodOf(index), 1)
 	default:
-		return
+		return false
 	}
 	if l.roll.lists(tagOf(&vote.Voter)) {
 		l.window.census.came(vote)
+	} else if c != nil { // forgeries must not fill the sheets of the whole past at once
+		l.window.census.cameUnlisted(vote)
 	}
+	return true
 }
 
 // unspread notes one of the node's own votes that peers may lack. If they do, it hides the loss of another's.
@@ -101,18 +120,21 @@ func (l *losses) unspread(vote *wire.Vote, cutOff bool) {
 	}
 }
 
-// told notes how many votes a peer has.
+// told notes how many votes a peer has. Where it has just this node's votes it shows no loss, even if some of them were unspread.
 func (l *losses) told(tally *wire.VoteTally) {
 	wall := l.window.now()
 	for i, sum := range tally.Slots {
-		c := l.of(tally.First+uint64(i), wall)
-		if c != nil {
+		index := tally.First + uint64(i)
+		c, ours := l.of(index, wall), l.window.slot(index)
+		same := ours != nil && ours.whole == sum
+		if c != nil && !same {
 			c.most = max(c.most, int(min(uint64(sum.Count), lossBurst)))
 		}
 	}
 	for i, theirs := range tally.Periods {
 		period := tally.FirstPeriod + uint64(i)
-		if l.ended(period) {
+		same := i < len(tally.Digests) && l.window.census.matches(period, tally.Digests[i])
+		if l.ended(period) && !same {
 			lost := int(min(theirs, periodVotes)) - int(min(l.known.counts[period], periodVotes))
 			l.count(lastSlotOf(period), lost)
 		}

@@ -43,3 +43,7 @@ These are traced and **not fixed**. I tried no change for them, for the reason g
 | 85000343h, 85000391h | A standby uses all of a tight rate limit, and the other signer gets a turn only when it stops. In 85000343h each try gets `ErrRate`, so the limit holds as promised. In 85000391h I saw only the same pattern of signatures. It now passes, and I found no fix that explains it. |
 | 85000282h | Of 43 lost blocks, the last few are each asked about again, which takes a second. The lab's operator then begins its 10 s anew for each. It now passes, and I found no fix that explains it. |
 | 77102800 | As in [one-sentry-of-enough-stops-confirmations](one-sentry-of-enough-stops-confirmations.md). The confirmation comes 0.1 s after the contacts' disks have room. |
+
+Of 3,100 more fresh schedules, eight still fail, as they did before these fixes. None gives a wrong answer or leaves a node stuck. They are **not traced** to the end:
+starts up to 2.1 s late beside a mute or corrupting peer (63000600, 63000891, 63001032, 63001500), moved nodes that nobody calls (62000565a, 62000810a),
+a producer behind NAT among full disks (62000206a), and one block's mean upload (62000764a).

@@ -45,6 +45,8 @@ type want struct {
 	// after is another version of its number that a peer listed first, or nil. See waitsItsTurn.
 	after *want
 	ended bool // it is among the wants no more
+	// namedBy is the holders that have named this very version. The others may only hold its number.
+	namedBy []*peer.Peer
 	// news says that the header was the highest of its producer's when a ready node first saw it.
 	news bool
 	body []byte // set from its arrival until it is saved
@@ -61,15 +63,23 @@ type want struct {
 func (w *want) owed() bool { return w.body != nil || w.Offered() && !w.unserved }
 
 // savable reports whether the age is settled that the block is to be saved with, and its turn has come.
-func (w *want) savable() bool {
-	return (w.doubt == nil || w.noted-w.Born <= minorAge) && !w.waitsItsTurn()
+func (w *want) savable(now env.Time) bool {
+	return (w.doubt == nil || w.noted-w.Born <= minorAge) && !w.waitsItsTurn(now)
 }
 
 // waitsItsTurn reports whether a version that was listed before this one is still being served. A node stands by the
 // version that it saved first, so that must be its peers' choice, and not the one that is quicker to fetch.
-func (w *want) waitsItsTurn() bool {
+func (w *want) waitsItsTurn(now env.Time) bool {
 	first := w.after
-	return first != nil && !first.ended && !first.deferred && first.owed()
+	return first != nil && !first.ended && !first.deferred && first.owed() && !first.discredited(now)
+}
+
+// discredited reports whether the offers of a block have come to nothing: some peer lacks it or has forged data,
+// and so it is with all that have named it and still answer. Silence alone is not enough.
+func (w *want) discredited(now env.Time) bool {
+	refuted := func(p *peer.Peer) bool { return w.LackedBy(p) || p.Banned(now) }
+	credible := func(p *peer.Peer) bool { return !refuted(p) && p.Usable(now) }
+	return w.body == nil && slices.ContainsFunc(w.Holders(), refuted) && !slices.ContainsFunc(w.namedBy, credible)
 }
 
 // published returns when the block was, as far as peers' clocks tell.

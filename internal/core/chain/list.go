@@ -248,7 +248,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 			w.after = versions[0]
 		}
 		c.noteAge(w, from, first)
-		c.offer(w, from)
+		c.offerNamed(w, from)
 		got.served = got.served || w.owed() && !w.LackedBy(from)
 	}
 	c.saveNext() // a block may have waited for its age

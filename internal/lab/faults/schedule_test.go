@@ -178,6 +178,11 @@ func TestAStartThatFetchesFromAnUnlistedHolderIsNotLate(t *testing.T) {
 	sweep(t, named("99300038f"))
 }
 
+// Whole blocks waited for their turn behind rivals that only a corrupting standby had.
+func TestARivalThatNobodyServesHoldsUpNoBlock(t *testing.T) {
+	sweep(t, named("63000189"))
+}
+
 // Each of a key's scattered lost blocks was given 5 s to come, though nobody offered it.
 func TestScatteredLossesAreNamedWithoutAWaitForEach(t *testing.T) {
 	sweep(t, named("19", "71003794"))

@@ -72,7 +72,7 @@ func (n *Node) snapshot() Status {
 // publishNotes says what keeps this node's blocks from being confirmed.
 func (n *Node) publishNotes(s *chain.Status) (notes []Note) {
 	overlay := n.core.Overlay.Status()
-	peers, need := overlay.Contacts-overlay.Suspects+len(n.core.Overlay.Private()), n.network.Confirmations
+	peers, need := overlay.Contacts-overlay.Suspects, n.network.Confirmations
 	switch hidden := n.core.Overlay.BehindSentries(); {
 	case hidden && s.ShortOfReceipts:
 		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, "+

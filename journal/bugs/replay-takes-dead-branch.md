@@ -12,16 +12,18 @@ A stream looked one block ahead. Each version of 2 was named by a version of 3, 
 
 ## Fix
 
-It follows the branches until one is left, for up to 4,096 blocks. Of branches that are equally long it takes a replacement.
+It follows the branches until one is left, for up to 4,096 blocks.
 
 ## Test
 
-`TestAReplayTakesTheBranchOnWhichTheKeyWentOn`, `TestOfTwoBranchesOfOneLengthAReplayTakesTheReplacements`.
+`TestAReplayTakesTheBranchOnWhichTheKeyWentOn`.
 
 ## Other options, and wrong guesses
 
 The finder proposed the ancestor of the highest block. That walks the whole history at each fork, and fails at a hole. Walking forward costs only the length of the dead branch.
 
+I also gave a tie to a replacement, and [took that back](replay-takes-stale-replacement.md).
+
 ## Cost
 
-None where a number has one version. The documented order of choice has two more steps.
+None where a number has one version. The documented order of choice has one more step.

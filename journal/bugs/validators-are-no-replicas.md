@@ -1,4 +1,4 @@
-# Validators behind sentries never counted as replicas
+# Open: validators behind sentries do not count as replicas
 
 **Found by** the tester of the core (a model).
 
@@ -8,23 +8,24 @@ Four validators shared three sentries, and one sentry died. Five other nodes sav
 
 ## Cause
 
-Receipts were asked only of contacts, and a private peer is none. The note `few_peers` went by contacts too, so it was left out behind sentries.
+Receipts are asked only of contacts, and a private peer is none. The note `few_peers` went by contacts too, so it was left out behind sentries.
 
 ## Fix
 
-A sentry that has too few usable contacts also asks its private peers, for its own blocks and for theirs, [while it hears most public nodes](validators-outvote-confirmed.md). Behind sentries, `few_peers` shows once a block has had too few receipts for 10 s.
-
-**Still open:** a validator gives no receipt to a producer that does not share its sentry. So `confirmations` must not exceed the nodes that are public or share the producer's sentries.
+Only the note: behind sentries, `few_peers` shows once a block has had too few receipts for 10 s. `confirmations` must be within reach of the nodes that are not behind sentries.
 
 ## Test
 
-`TestTheValidatorsOfOneSentryAreEachOthersReplicas`, `TestASentrysValidatorsAreItsReplicas`, `TestAValidatorSaysThatItIsShortOfReceipts`. `TestTheValidatorsOfAnotherNodeAreReplicas` is expected to fail.
+`TestAValidatorSaysThatItIsShortOfReceipts`. `TestValidatorsCountAsReplicas` is expected to fail.
 
 ## Other options, and wrong guesses
 
-Asking contacts and private peers alike is simpler. But the private ones answer first, so in a large network all of a block's replicas could be at one site.
+I built two fixes, and undid both, since each lost confirmed blocks where the bug only holds them up.
 
-Relaying to private peers for any asker would close the rest for hidden producers. A receipt names its replica, so any stranger could then learn which sentry shields which validator. A public producer takes no relayed receipts at all, since they can be invented.
+1. A sentry that was short of usable contacts also asked its private peers. A site that was cut off then confirmed by itself a number that a standby had confirmed outside.
+2. It did so only once it had heard most public nodes. That [confirmed twice at a heal](site-confirms-at-heal.md), and made [replicas that no other site can poll](poll-ignores-validator-replicas.md).
+
+Asking for receipts from most public nodes would cure the first of those, and not the second. Relaying for any asker would tell a stranger which sentry shields which validator.
 
 ## Cost
 

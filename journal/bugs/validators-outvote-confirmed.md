@@ -12,7 +12,7 @@ A sentry's poll gave its private peers full votes, though they gave no receipts.
 
 ## Fix
 
-Private peers only break a tie. They count towards the end of a poll, and are asked for receipts, only once most public nodes have been heard. Behind sentries a block that the node has seen fail has no support.
+Private peers only break a tie, and do not count towards the end of a poll.
 
 ## Test
 
@@ -20,8 +20,8 @@ Private peers only break a tie. They count towards the end of a poll, and are as
 
 ## Other options, and wrong guesses
 
-My [fix just before](validators-are-no-replicas.md) asked validators for receipts whenever contacts were lacking. That turned this find into two confirmed blocks with one number, which the promise allows and nobody wants. The test shows that too.
+For the second cause I gave a failed block no support behind sentries, and [undid that](validator-drops-confirmed.md). So a validator still keeps its failed block if most public nodes saved it first. They are then enough to confirm it, and the number is one that two groups with no common replica could both confirm.
 
 ## Cost
 
-A network of two sentries that needs its validators' receipts confirms nothing while one sentry is down.
+None.

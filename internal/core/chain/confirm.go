@@ -157,7 +157,7 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	if b.wait >= lastChase {
 		count += wideReceipts
 	}
-	for _, to := range c.replicasToAsk(count, c.Table.Private(), b.since, func(to *peer.Peer) bool {
+	for _, to := range c.sample(contacts, count, func(to *peer.Peer) bool {
 		return !confirm.Relay && slices.Contains(b.senders, to.Key) && b.hasReplica(to.Key)
 	}) {
 		c.Uplink.Send(to, wire.Control, &confirm)
@@ -171,17 +171,6 @@ func (c *Chain) requestReceipts(p *publisher, b *pending) {
 	b.wait = min(max(2*b.wait, firstChase), longest)
 	b.due = c.Env.Now() + b.wait
 	c.publishing.retry.Within(b.wait)
-}
-
-// replicasToAsk draws n contacts that skip does not rule out. Some private peers make up for the usable ones that are
-// lacking, if most public nodes have been heard since an earlier request.
-func (c *Chain) replicasToAsk(n int, private []*peer.Peer, askedBefore env.Time, skip func(*peer.Peer) bool) []*peer.Peer {
-	contacts := c.sample(c.contacts(), n, skip)
-	if len(private) == 0 || !c.heardMostSince(askedBefore) {
-		return contacts
-	}
-	usable := count(contacts, func(p *peer.Peer) bool { return p.Usable(c.Env.Now()) })
-	return append(contacts, c.sample(private, n-usable, skip)...)
 }
 
 // retryConfirms asks again about each key's lowest block, which is the first to be whole, and its

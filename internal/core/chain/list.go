@@ -252,7 +252,7 @@ func (c *Chain) onHeaders(from *peer.Peer, m *wire.Headers) {
 		got.served = got.served || w.owed() && !w.LackedBy(from)
 	}
 	c.saveNext() // a block may have waited for its age
-	c.noteChoice(from, listedChoice(m))
+	c.noteChoice(from, c.listedChoice(m))
 	c.noteReply(l, from, m)
 	c.onListed(l, c.table.byPeer[from], m, got)
 }

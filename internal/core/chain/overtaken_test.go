@@ -53,3 +53,24 @@ func TestAThirdNodeKeepsAConfirmedBlockAgainstAnEarlierReplacement(t *testing.T)
 	w, primary, _, confirmed := overtaken(t)
 	wantBuiltOn(t, w.confirm(w.nodes[2].submit(chain.Request{Producer: primary.key, Body: w.body(100)})), confirmed)
 }
+
+func TestAPrimaryKeepsAReplacementThatItsPeersSavedBeforeALaterBlock(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	w.isolate(primary.index)
+	primary.submit(chain.Request{Body: w.body(100)})
+	confirmed := chain.Request{Producer: primary.key, Seq: 2, Body: w.body(100), Replace: true}
+	replacement := primary.submit(confirmed).Header
+	primary.kill()
+	w.isolate(standby.index)
+	for _, n := range w.nodes[2:] {
+		n.push(replacement, confirmed.Body)
+	}
+	w.run(2 * time.Second)
+	failed := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}).Header
+	w.isolate()
+	w.spread(replacement, failed)
+	w.confirm(standby.submit(confirmed))
+	primary.restart(nil)
+	w.ready(primary)
+	wantBuiltOn(t, primary.publish(100), confirmed)
+}

@@ -19,7 +19,7 @@ import (
 const pollWait = 3 * time.Second
 
 // What an answer counts. Nodes that join later must not outvote those that gave receipts, and one liar must not outvote
-// all who joined later. A sentry's 16 private peers give receipts only beside most public nodes, so they only break a tie.
+// all who joined later. A sentry's 16 private peers give no receipts, and are often cut off with it, so they only break a tie.
 const (
 	privateWeight    = 1
 	secondhandWeight = 32
@@ -121,13 +121,8 @@ func (poll *poll) leader() (leader ident.Hash, second int) {
 	return leader, second
 }
 
-// countAnswers returns how many answers count towards the end of a poll.
-func (c *Chain) countAnswers(poll *poll) int {
-	if len(poll.private) > 0 && c.heardMostSince(poll.began) {
-		return len(poll.choices)
-	}
-	return len(poll.choices) - len(poll.private)
-}
+// publicAnswers returns how many of the answers are not from private peers.
+func (poll *poll) publicAnswers() int { return len(poll.choices) - len(poll.private) }
 
 // decided reports whether a poll can end without the answers of some silent peers. They may be the other side of a partition.
 func (c *Chain) decided(poll *poll, silent int) bool {
@@ -140,7 +135,7 @@ func (c *Chain) decided(poll *poll, silent int) bool {
 	}
 	leader, second := poll.leader()
 	safe := second == 0 || leader != ident.Hash{} && poll.votes(leader)-second > silent*firsthandWeight
-	answered := c.countAnswers(poll) - one(poll.from != nil) // a sentry's own choice does not show that it is in touch
+	answered := poll.publicAnswers() - one(poll.from != nil) // a sentry's own choice does not show that it is in touch
 	return waited >= pollWait && answered > silent && (safe || waited >= goneAfter)
 }
 
@@ -161,8 +156,9 @@ func (c *Chain) runPoll(l *log, poll *poll) (ended bool) {
 	})
 	inTouch := len(c.contacts()) > 0 || c.Ready() && !c.Table.BehindSentries() // it may be the only public node
 	// A sentry speaks for the network only with as many choices as confirm a block. Fewer may be cut off together.
-	enough := poll.from == nil || c.countAnswers(poll) >= c.Network.Confirmations
-	poll.ended = enough && (inTouch && len(awaited) == 0 || c.decided(poll, len(awaited)))
+	enough := poll.from == nil || poll.publicAnswers() >= c.Network.Confirmations
+	silent := count(awaited, func(p *peer.Peer) bool { return !slices.Contains(c.Table.Private(), p) })
+	poll.ended = enough && (inTouch && len(awaited) == 0 || c.decided(poll, silent))
 	if !poll.ended && now >= poll.due {
 		poll.due = now + listRetry
 		for _, to := range awaited {
@@ -230,11 +226,16 @@ func (c *Chain) passPoll(p passedPoll) {
 }
 
 // listedChoice returns the version that a listing of one number stands by. Versions are listed in the order of their saves.
-func listedChoice(m *wire.Headers) *wire.Choice {
+// A peer that saved a challenger of this node's replacement before any replacement may have helped to confirm it.
+func (c *Chain) listedChoice(m *wire.Headers) *wire.Choice {
 	var chosen *block.Header
 	youngest := uint64(math.MaxUint64)
 	for i := range m.Entries {
 		e := &m.Entries[i]
+		if !e.Bare && (chosen == nil || !chosen.Replaces) && c.challenges(&e.Header) {
+			chosen = &e.Header
+			break
+		}
 		switch age := uint64(e.AgeMs) + uint64(e.DownMs); {
 		case e.Bare: // it may be of a block that was rejected
 		case e.Header.Replaces && age <= youngest:

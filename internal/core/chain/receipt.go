@@ -24,7 +24,7 @@ type ask struct {
 	at       env.Time
 	trusted  bool // it is from the producer's own node or a private peer
 	answered bool // it is kept on only to pass back the receipts of others
-	// awaited has the peers to which it was relayed, and whose receipts have yet to be passed back.
+	// awaited has the contacts to which it was relayed, and whose receipts have yet to be passed back.
 	awaited []*peer.Peer
 }
 
@@ -36,53 +36,44 @@ func (c *Chain) onConfirm(from *peer.Peer, m *wire.Confirm) {
 		return
 	}
 	a := ask{from: from, confirm: m, at: c.Env.Now(), trusted: from.Key == l.key || slices.Contains(c.Table.Private(), from)}
-	before, awaited := l.takeAsk(from, m.Block)
 	if m.Relay {
-		awaited = append(c.relay(from, m, before), awaited...)
+		a.awaited = c.relay(from, m)
 	}
-	a.awaited = awaited[:min(len(awaited), maxAsks)]
-	c.keepAsk(l, a)
+	before := c.keepAsk(l, a)
 	c.answerAsks(l)
 	c.object(from, l, m.Block, before)
 }
 
-// relay asks some peers for receipts on a producer's behalf, and returns them.
-func (c *Chain) relay(from *peer.Peer, m *wire.Confirm, askedBefore env.Time) []*peer.Peer {
+// relay asks some contacts for receipts on a producer's behalf, and returns them.
+func (c *Chain) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
 	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
-	private := c.Table.Private()
-	if !slices.Contains(private, from) {
-		private = nil // a receipt would tell a stranger whose sentry this is
-	}
-	replicas := c.replicasToAsk(block.MaxBeta, private, askedBefore, func(p *peer.Peer) bool { return p == from })
-	if !c.spend(from, len(replicas)*uplink.WireSize(onward)) {
+	contacts := c.sample(c.contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
+	if !c.spend(from, len(contacts)*uplink.WireSize(onward)) {
 		return nil
 	}
-	for _, p := range replicas {
+	for _, p := range contacts {
 		c.Uplink.Send(p, wire.Control, onward)
 	}
-	return replicas
+	return contacts
 }
 
-// takeAsk removes a peer's last ask about a block. It returns its time, or Never, and whose receipts it awaited.
-func (l *log) takeAsk(from *peer.Peer, ref block.Ref) (at env.Time, awaited []*peer.Peer) {
-	i := slices.IndexFunc(l.asks, func(old ask) bool { return old.from == from && old.confirm.Block == ref })
-	if i < 0 {
-		return env.Never, nil
+// keepAsk adds an ask, and returns the time of the one that it repeats, or Never. If there is no room, the peer that
+// has the most loses its oldest.
+func (c *Chain) keepAsk(l *log, a ask) (before env.Time) {
+	before = env.Never
+	if i := slices.IndexFunc(l.asks, func(old ask) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block }); i >= 0 {
+		before = l.asks[i].at
+		a.awaited = append(a.awaited, l.asks[i].awaited...)
+		a.awaited = a.awaited[:min(len(a.awaited), maxAsks)]
+		l.asks = slices.Delete(l.asks, i, i+1)
 	}
-	old := l.asks[i]
-	l.asks = slices.Delete(l.asks, i, i+1)
-	return old.at, old.awaited
-}
-
-// keepAsk adds an ask. If there is no room, the peer that has the most loses its oldest.
-func (c *Chain) keepAsk(l *log, a ask) {
 	l.asks = append(l.asks, a)
 	if a.confirm.Relay {
 		c.relayed = slices.DeleteFunc(c.relayed, func(other *log) bool { return other == l })
 		c.relayed = env.AppendLatest(c.relayed, maxTracked, l)
 	}
 	if count(l.asks, func(other ask) bool { return other.trusted == a.trusted }) <= maxAsks {
-		return
+		return before
 	}
 	var greediest *peer.Peer
 	held := map[*peer.Peer]int{}
@@ -97,6 +88,7 @@ func (c *Chain) keepAsk(l *log, a ask) {
 	}
 	oldest := slices.IndexFunc(l.asks, func(other ask) bool { return other.from == greediest })
 	l.asks = slices.Delete(l.asks, oldest, oldest+1)
+	return before
 }
 
 // answerAsks sends the receipts that have become due.

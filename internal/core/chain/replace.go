@@ -49,38 +49,9 @@ func (c *Chain) noteOwnSaved(h *block.Header) {
 	expired, _ := slices.BinarySearch(p.replaced, c.Store.Base(p.Key))
 	p.replaced = p.replaced[expired:]
 	p.noteReplacement(h)
-	c.failPending(p, h, func(own *block.Header) bool { return own.Seq == h.Seq && c.replacementOf(own) != nil })
-}
-
-// prevailing returns the version that stands for a number which has a replacement, or else nil. That is the last
-// replacement, unless an original has overtaken it.
-func (c *Chain) prevailing(p *publisher, seq uint64) *block.Header {
-	replacement := c.Store.Replacement(p.Key, seq)
-	if replacement == nil {
-		return nil
-	}
-	for _, h := range c.Store.Versions(p.Key, seq) {
-		if !h.Replaces && h.Hash != replacement.Hash && c.overtakes(p, h, replacement) {
-			return h
-		}
-	}
-	return replacement
-}
-
-// overtakes reports whether an original stands in place of a replacement that was signed before it, and so did not mean it.
-// Ages come from peers, so only a node that has made one of the two goes by them.
-func (c *Chain) overtakes(p *publisher, original, replacement *block.Header) bool {
-	if !c.Store.PublishedAfter(original, replacement) {
-		return false
-	}
-	builtOn := func(h *block.Header) bool {
-		return slices.ContainsFunc(c.Store.Versions(p.Key, h.Seq+1), func(next *block.Header) bool { return next.Follows(h) })
-	}
-	if c.Store.MadeHere(original) {
-		return !c.Store.MadeHere(replacement) && (c.knownConfirmed(p, original) || builtOn(original) && !builtOn(replacement))
-	}
-	unconfirmed := c.confirmedThrough(p) < replacement.Seq || builtOn(original) && !c.knownConfirmed(p, replacement)
-	return c.Store.MadeHere(replacement) && unconfirmed && !builtOn(replacement)
+	c.failPending(p, h, func(own *block.Header) bool {
+		return own.Seq == h.Seq && (c.replacementOf(own) != nil || c.challenges(h))
+	})
 }
 
 // replacementOf returns the held header that stands in place of a block of the node's keys, or nil.

@@ -97,7 +97,7 @@ func (c *Chain) rivalOf(p *publisher, own *block.Header) *block.Header {
 		return h
 	}
 	for _, h := range slices.Concat(c.Store.Versions(own.Producer, own.Seq), p.shown) {
-		if contests(h, own) {
+		if contests(h, own) || h.Seq == own.Seq && own.Replaces && c.challenges(h) {
 			return h
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
-	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // maxTracked bounds the keys that a node tracks: its own, and those of 16 private peers with 64 signers each.
@@ -116,13 +115,4 @@ func (c *Chain) nobodyClaims(producers []wire.Producer, since env.Time) bool {
 	}
 	c.reviewer.Within(reviewEvery)
 	return done && !c.awaitsPrivatePeer() && c.quorum(func(r *row) bool { return r.asOf >= since })
-}
-
-// heardMostSince reports whether this node and the contacts that it has heard since a time are most of the public nodes
-// that it remembers. Only then do its private peers count: they often share its site, and are cut off with it.
-func (c *Chain) heardMostSince(since env.Time) bool {
-	heard := count(c.memory.others, func(known store.Peer) bool {
-		return slices.ContainsFunc(c.contacts(), func(p *peer.Peer) bool { return p.Heard >= since && c.isPeer(known, p) })
-	})
-	return overHalf(heard+1, len(c.memory.others)+1)
 }

@@ -41,7 +41,7 @@ func (c *Chain) linkInDoubt(p *publisher, l *log, seq uint64) (known int, open b
 	candidates := count(slices.Collect(maps.Values(lineages)), func(hash ident.Hash) bool { return hash == confirmed })
 	settled := c.confirmedThrough(p) == seq && candidates <= 1
 	if len(lineages) > 1 {
-		return len(lineages), unheldReplacement || !settled && c.Store.Replacement(l.key, seq) == nil
+		return len(lineages), unheldReplacement || slices.ContainsFunc(held, c.challenges) || !settled && c.Store.Replacement(l.key, seq) == nil
 	}
 	// What is left of a block that is not held may be of a version that has since been replaced.
 	return len(lineages), seq > 0 && len(held) == 0 && !settled
@@ -163,10 +163,10 @@ func (c *Chain) bestHeld(p *publisher, l *log, seq uint64) *block.Header {
 		switch {
 		case !p.failedHere(h):
 			return 2 * votes
-		case c.Table.BehindSentries():
-			return 0 // a sentry names only the leader, so a rival's votes are not known
+		case votes >= max(1, c.Network.Confirmations)*firsthandWeight:
+			return 2*firsthandWeight - 1 // a standby may have had it confirmed, so a rival needs more than its maker's word
 		}
-		return min(votes, 1) // however many were cut off with it, only a rival can be confirmed
+		return min(votes, 1) // only a rival can be confirmed
 	}
 	// Of equals, the one that was saved last: this node's own is not known to be confirmed, and another node's may be.
 	slices.Reverse(versions)

@@ -440,3 +440,26 @@ func TestAKeyGoesOnAfterARejectedReplacementIsReplacedByItsOwnBytes(t *testing.T
 	w.confirm(producer.submit(chain.Request{Seq: first + 1, Body: body, Replace: true}))
 	w.confirm(later)
 }
+
+func TestAKeyBuildsOnABlockThatFailedHereAndWasConfirmedThroughAStandby(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	third := w.nodes[2]
+	third.signers = standby.signers
+	third.restart(nil)
+	w.ready(w.nodes...)
+	w.parted = func(a, b int) bool { return min(a, b) == primary.index || a == third.index || b == third.index }
+	rivalBody := w.body(100)
+	rival := third.submit(chain.Request{Producer: primary.key, Body: rivalBody}).Header
+	confirmed := chain.Request{Producer: primary.key, Seq: 2, Body: w.body(100)}
+	own := primary.submit(confirmed).Header
+	standby.push(own, confirmed.Body)
+	w.run(time.Second)
+	w.confirm(standby.submit(confirmed))
+	primary.push(rival, rivalBody)
+	w.run(time.Second)
+	wantRival(t, w, primary.submit(confirmed), rival)
+	w.isolate()
+	w.spread(own, rival)
+	w.ready(primary)
+	wantBuiltOn(t, primary.publish(100), confirmed)
+}

@@ -12,7 +12,7 @@ import (
 const lookAhead = 4096
 
 // choose picks the version to deliver after a position: one that extends it, then one that a successor
-// names, then the one on the longest branch, then a replacement, then the first that was saved.
+// names, then the one on the longest branch, then the first that was saved.
 func (f *Follower) choose(at store.Position) *block.Header {
 	versions := f.store.Versions(at.Producer, at.Seq+1)
 	switch len(versions) {
@@ -22,13 +22,11 @@ func (f *Follower) choose(at store.Position) *block.Header {
 		return versions[0]
 	}
 	successors := f.store.Versions(at.Producer, at.Seq+2)
-	replacement := f.store.Replacement(at.Producer, at.Seq+1)
 	versions = prefer(versions, func(h *block.Header) bool { return h.Prev == at.Hash })
 	versions = prefer(versions, func(h *block.Header) bool {
 		return slices.ContainsFunc(successors, func(s *block.Header) bool { return s.Prev == h.Hash })
 	})
-	versions = f.onLongestBranches(versions)
-	return prefer(versions, func(h *block.Header) bool { return h == replacement })[0]
+	return f.onLongestBranches(versions)[0]
 }
 
 // matching returns the headers that match, in their order.

@@ -13,11 +13,11 @@ func TestAReplayTakesTheBranchOnWhichTheKeyWentOn(t *testing.T) {
 	expect(t, stream.Follow(s, nil), "a1 conflict(a2) a2 conflict(a3) a3 a4 a5")
 }
 
-func TestOfTwoBranchesOfOneLengthAReplayTakesTheReplacements(t *testing.T) {
+func TestOfTwoBranchesOfOneLengthAReplayTakesTheFirstSaved(t *testing.T) {
 	replacements := st.Extend(st.After(alice[0]), "fork", 2)
 	for _, item := range replacements {
 		item.Header.Replaces = true
 	}
 	s := storeWith(t, slices.Concat(alice[:3], replacements)...)
-	expect(t, stream.Follow(s, nil), "a1 conflict(a2) a2' conflict(a3) a3'")
+	expect(t, stream.Follow(s, nil), "a1 conflict(a2) a2 conflict(a3) a3")
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -112,27 +113,41 @@ func TestAnAddressIsAnsweredFromForAsLongAsTheHostHasIt(t *testing.T) {
 	}
 }
 
+// overflow writes stripes, with a pause after each, to an interface of some rate whose queue cuts runs into datagrams.
+// It fails if more than one run's drops are not counted.
+func overflow(t *testing.T, address, rate string, pause time.Duration) {
+	command(t, "tc qdisc add dev lo root tbf rate "+rate+" burst 4kb limit 32kb")
+	a, b := listen(t, ":0", DefaultBuffer), listen(t, address, DefaultBuffer)
+	const stripes = 200
+	for range stripes {
+		a.Write(datagrams(b.Addr(), stripe()...))
+		time.Sleep(pause)
+	}
+	var queues []struct{ Packets, Qlen int }
+	if err := json.Unmarshal(command(t, "tc -j -s qdisc show dev lo"), &queues); err != nil {
+		t.Fatal(err)
+	}
+	lost, counted := stripes*len(stripe())-queues[0].Packets-queues[0].Qlen, int(a.Stats().QueueDrops)
+	if counted == 0 || counted > lost || counted < lost-len(stripe()) {
+		t.Errorf("%d datagrams were dropped, and %d counted", lost, counted)
+	}
+}
+
+// The queue drains so slowly that it stays full however the writer is scheduled.
 func TestWhatTheInterfacesQueueDropsIsCounted(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(address, func(t *testing.T) {
 			isolate(t)
-			command(t, "tc qdisc add dev lo root tbf rate 10mbit burst 4kb limit 32kb")
-			a, b := listen(t, ":0", DefaultBuffer), listen(t, address, DefaultBuffer)
-			const stripes = 200
-			for range stripes {
-				a.Write(datagrams(b.Addr(), stripe()...))
-			}
-			var queues []struct{ Packets, Qlen int }
-			if err := json.Unmarshal(command(t, "tc -j -s qdisc show dev lo"), &queues); err != nil {
-				t.Fatal(err)
-			}
-			// The first run that does not fit may be cut without a word.
-			lost, counted := stripes*len(stripe())-queues[0].Packets-queues[0].Qlen, int(a.Stats().QueueDrops)
-			if counted == 0 || counted > lost || counted < lost-2*len(stripe()) {
-				t.Errorf("%d datagrams were dropped, and %d counted", lost, counted)
-			}
+			overflow(t, address, "1kbit", 0)
 		})
 	}
+}
+
+// Between two writes the queue gets room for a part of the next run.
+func TestWhatAQueueCutsOffARunIsCounted(t *testing.T) {
+	isolate(t)
+	knownbug.Expect(t, "datagrams were dropped, and")
+	overflow(t, "127.0.0.1:0", "10mbit", 3*time.Millisecond)
 }
 
 func TestAClosedPortIsCountedAndCostsNoOtherDatagram(t *testing.T) {

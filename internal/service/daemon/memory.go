@@ -18,5 +18,15 @@ func limitMemory(least int64) {
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(used)
 	need := int64(used[0].Value.Uint64() + used[1].Value.Uint64())
-	debug.SetMemoryLimit(max(least, need+need/4))
+	debug.SetMemoryLimit(memoryLimit(least, need))
+}
+
+// memoryLimit returns the runtime's limit for need bytes in use. While those fit in least, garbage
+// gets only an eighth beyond it, so that garbage alone never takes a node over 512 MB.
+func memoryLimit(least, need int64) int64 {
+	limit := max(least, need+need/4)
+	if need <= least {
+		return min(limit, least+least/8)
+	}
+	return limit
 }

@@ -23,3 +23,12 @@ func TestTheLimitOnMemoryRisesOnlyWithWhatIsInUse(t *testing.T) {
 		t.Errorf("with little in use, it is %d MiB", got>>20)
 	}
 }
+
+func TestGarbageAloneTakesNoNodeOverItsStatedMemory(t *testing.T) {
+	const stated, program = 512_000_000, 30_000_000
+	for need := int64(0); need <= Memory; need += 1 << 20 {
+		if limit := memoryLimit(Memory, need); limit+program > stated || limit < need+need/8 {
+			t.Fatalf("with %d MiB in use, the limit is %d MiB", need>>20, limit>>20)
+		}
+	}
+}

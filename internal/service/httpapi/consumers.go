@@ -8,8 +8,20 @@ import (
 )
 
 func (a api) consumers(w http.ResponseWriter, _ *http.Request) error {
-	return a.large.reply(w, consumersAnswer, func() (any, error) {
-		return map[string][]larkcast.Consumer{"consumers": a.node.Consumers()}, nil
+	return a.large.replyInParts(w, consumersAnswer, func(text *answer) error {
+		text.punctuate(`{"consumers":[`)
+		all := a.node.Consumers()
+		for i := range all {
+			if i > 0 {
+				text.punctuate(",")
+			}
+			if err := text.encode(all[i]); err != nil {
+				return err
+			}
+			all[i].Cursor = "" // so that it is not in memory twice
+		}
+		text.punctuate("]}")
+		return nil
 	})
 }
 
@@ -24,11 +36,18 @@ func (a api) createConsumer(w http.ResponseWriter, r *http.Request) error {
 	} else if after != "" && r.Form.Get("after") != "" {
 		return invalid("give after or a body, not both")
 	}
-	consumer, err := a.node.CreateConsumer(r.PathValue("name"), cmp.Or(after, larkcast.Cursor(r.Form.Get("after"))))
-	if err != nil {
-		return err
-	}
-	return reply(w, http.StatusOK, consumer)
+	name := r.PathValue("name")
+	return a.large.replyInParts(w, consumerAnswer, func(text *answer) error {
+		_, missing := a.node.Consumer(name)
+		consumer, err := a.node.CreateConsumer(name, cmp.Or(after, larkcast.Cursor(r.Form.Get("after"))))
+		if err != nil {
+			return err
+		}
+		if missing != nil {
+			return text.encodeAnyway(consumer)
+		}
+		return text.encode(consumer)
+	})
 }
 
 func (a api) deleteConsumer(w http.ResponseWriter, r *http.Request) error {

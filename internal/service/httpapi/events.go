@@ -18,6 +18,14 @@ const maxGathered = 64 << 10
 // events gathers server-sent events for one write.
 type events struct{ text []byte }
 
+// reset empties the text. It lets go of a large event's memory, which the stream would otherwise keep until it ends.
+func (e *events) reset() {
+	e.text = e.text[:0]
+	if cap(e.text) > 2*maxGathered {
+		e.text = nil
+	}
+}
+
 // add appends an event. The name and the ID hold no line break.
 func (e *events) add(name, id string, data any) {
 	line, err := json.Marshal(data)
@@ -44,7 +52,7 @@ func serveEvents(w http.ResponseWriter, r *http.Request, next func(context.Conte
 		return errors.Join(err, control.Flush())
 	}
 	send := func() error {
-		defer func() { out.text = out.text[:0] }()
+		defer out.reset()
 		if len(out.text) > maxGathered {
 			return write()
 		}

@@ -81,26 +81,34 @@ func lastEvent(r *http.Request) larkcast.Cursor {
 	return last
 }
 
+// admitStream gives a place its consumer's cursor if it has none, and takes room for the place's positions.
+// start has those of the cursor. release must be called when the stream ends.
+func (a api) admitStream(r *http.Request, after *Place) (start []larkcast.Position, release func(), err error) {
+	if r.Form.Has("consumer") {
+		a.places.expanding.Lock()
+		defer a.places.expanding.Unlock()
+		consumer, err := a.node.Consumer(r.Form.Get("consumer"))
+		if err != nil {
+			return nil, nil, err
+		}
+		after.Cursor = cmp.Or(after.Cursor, consumer.Cursor)
+	}
+	if after.Cursor != "" && after.Positions == nil {
+		if start, err = after.Cursor.Reached(); err != nil {
+			return nil, nil, err
+		}
+	}
+	release, err = a.places.take(a.node, len(start)+len(after.Positions))
+	return start, release, err
+}
+
 func (a api) streamBlocks(w http.ResponseWriter, r *http.Request, after Place, cursors bool) (err error) {
 	if r.Form.Has("cursors") {
 		if cursors, err = strconv.ParseBool(r.Form.Get("cursors")); err != nil {
 			return invalid("cursors is true or false")
 		}
 	}
-	if r.Form.Has("consumer") {
-		consumer, err := a.node.Consumer(r.Form.Get("consumer"))
-		if err != nil {
-			return err
-		}
-		after.Cursor = cmp.Or(after.Cursor, consumer.Cursor)
-	}
-	var start []larkcast.Position
-	if after.Cursor != "" && after.Positions == nil {
-		if start, err = after.Cursor.Reached(); err != nil {
-			return err
-		}
-	}
-	release, err := a.places.take(a.node, len(start)+len(after.Positions))
+	start, release, err := a.admitStream(r, &after)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type Options struct {
 
 type api struct {
 	node   *larkcast.Node
-	places places
+	places *places
 	large  *answers
 }
 
@@ -36,7 +36,7 @@ type endpoint func(w http.ResponseWriter, r *http.Request) error
 
 // New returns the API of a node.
 func New(node *larkcast.Node, options Options) http.Handler {
-	a := api{node, places{semaphore.NewWeighted(maxUnknown)}, &answers{sending: semaphore.NewWeighted(answerMemory)}}
+	a := api{node, &places{unknown: semaphore.NewWeighted(maxUnknown)}, &answers{sending: semaphore.NewWeighted(answerMemory)}}
 	mux := http.NewServeMux()
 	methods, memory := map[string][]string{}, &uploads{arriving: map[*upload]time.Time{}}
 	bodyLimits := map[string]int64{"/v1/blocks": larkcast.MaxBlockSize, "/v1/votes": larkcast.MaxVoteSize, "/v1/members": maxMembersJSON}

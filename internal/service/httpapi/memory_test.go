@@ -155,6 +155,55 @@ func TestLargeAnswersThatAreNotReadShareABound(t *testing.T) {
 	}
 }
 
+func TestRepeatedCreationsOfALargeConsumerShareTheBoundOnAnswers(t *testing.T) {
+	api, release := nodetest.New(t, 1).Members[0].Start().Serve(), make(chan struct{})
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer close(release)
+	put := func(name string, producers int) int {
+		w := stalledWriter{httptest.NewRecorder(), make(chan int), release}
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/v1/consumers/"+name, strings.NewReader(placeOf(t, producers)))
+		clients.Go(func() { api.ServeHTTP(w, r) })
+		return <-w.status
+	}
+	status := put("large", 20_000)
+	for sent := 0; status == http.StatusOK && sent < 40; sent++ {
+		status = put("large", 0)
+	}
+	if status != http.StatusTooManyRequests {
+		t.Fatalf("with over 70 MB of answers waiting to be read, a repeat got %d", status)
+	}
+	if status := put("new", 20_000); status != http.StatusOK {
+		t.Errorf("a consumer was created, and the answer was %d", status)
+	}
+	for range 2 {
+		if status := put("small", 10); status != http.StatusOK {
+			t.Errorf("a small consumer got %d", status)
+		}
+	}
+}
+
+func TestStreamsOfALargeConsumerTakeLittleMemoryBeforeTheyAreRefused(t *testing.T) {
+	_, begin := limited(t)
+	if status := statusOn(t, begin(request("PUT /v1/consumers/large", placeOf(t, 30_000)))); status != http.StatusOK {
+		t.Fatal(status)
+	}
+	before := liveMiB()
+	most := before
+	var streams []net.Conn
+	for range 80 {
+		streams = append(streams, begin(request("GET /v1/events/blocks?consumer=large", "")))
+	}
+	for _, c := range streams {
+		statusOn(t, c)
+		most = max(most, liveMiB())
+	}
+	t.Logf("the streams took %d MiB", most-before)
+	if most-before > 180 {
+		t.Error("one stream needs about 20 MiB, and the others were refused")
+	}
+}
+
 func TestSmallBodiesOfUnknownLengthTakeLittleRoom(t *testing.T) {
 	_, begin := limited(t)
 	const head = "POST /v1/consumers/nobody/ack HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n"

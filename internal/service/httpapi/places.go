@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,10 +18,14 @@ const (
 )
 
 // places bounds the memory that clients add by the places from which they follow.
-type places struct{ unknown *semaphore.Weighted }
+type places struct {
+	unknown *semaphore.Weighted
+	// expanding is held while a consumer's name is turned into its positions, which are not counted yet.
+	expanding sync.Mutex
+}
 
 // take admits a stream that begins at so many positions. release must be called when it ends.
-func (p places) take(node *larkcast.Node, positions int) (release func(), err error) {
+func (p *places) take(node *larkcast.Node, positions int) (release func(), err error) {
 	unknown := int64(positions - freePositions)
 	if unknown > 0 {
 		members := node.Members()

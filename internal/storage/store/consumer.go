@@ -130,14 +130,13 @@ func (s *Store) Consumers() []string {
 
 // Consumer returns what a consumer has acknowledged, sorted by producer.
 func (s *Store) Consumer(name string) (marks []Mark, found bool) {
-	var acked Marks
 	s.mu.RLock()
 	c, found := s.consumers[name]
 	if found {
-		acked = maps.Clone(c.marks)
+		marks = c.marks.list()
 	}
 	s.mu.RUnlock()
-	return acked.Sorted(), found
+	return sortMarks(marks), found
 }
 
 // CreateConsumer durably adds a consumer that has seen everything up to after.

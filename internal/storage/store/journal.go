@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 const (
@@ -55,9 +56,12 @@ func appendLines(b []byte, kind byte, value any) []byte {
 	if err != nil {
 		panic(err) // the store's own types always encode
 	}
-	text = append([]byte{kind}, text...)
-	line := fmt.Appendf(nil, "\n%s %08x\n", text, crc32.Checksum(text, castagnoli))
-	return append(append(b, line...), line...)
+	start := len(b)
+	b = slices.Grow(b, 2*(len(text)+len("\nS 01234567\n"))) // once, since a snapshot can have many megabytes
+	b = append(b, '\n', kind)
+	b = append(b, text...)
+	b = fmt.Appendf(b, " %08x\n", crc32.Checksum(b[start+1:], castagnoli))
+	return append(b, b[start:]...)
 }
 
 // parseLines returns the values of a journal, of which the first is its snapshot, or nil if that is

@@ -178,8 +178,17 @@ func (all Marks) Pass(to Position, lineage Lineage) {
 }
 
 // Sorted returns the marks in the order of their producers.
-func (all Marks) Sorted() []Mark {
-	return slices.SortedFunc(maps.Values(all), func(a, b Mark) int { return a.Producer.Compare(b.Producer) })
+func (all Marks) Sorted() []Mark { return sortMarks(all.list()) }
+
+// list returns the marks in no order, and allocates once.
+func (all Marks) list() []Mark {
+	return slices.AppendSeq(slices.Grow([]Mark(nil), len(all)), maps.Values(all))
+}
+
+// sortMarks sorts marks by producer, in place.
+func sortMarks(marks []Mark) []Mark {
+	slices.SortFunc(marks, func(a, b Mark) int { return a.Producer.Compare(b.Producer) })
+	return marks
 }
 
 // AppendMarks appends the binary form of marks, without their Refs.

@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/pull/assembly"
 	"github.com/larkcast/larkcast/internal/core/push/spread"
+	"github.com/larkcast/larkcast/internal/core/tree/handoff"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"
@@ -25,6 +26,9 @@ const (
 
 	maxFlights     = 1024
 	maxFlightBytes = 200 << 20 // four of the largest blocks at the default beta, and well inside a node of 1 GiB
+	// Above lingerBytes of flights, those that are delivered do not linger. A producer at its rate limit would
+	// otherwise fill maxFlightBytes with shreds that nobody needs.
+	lingerBytes = 16 << 20
 )
 
 // flight is everything about one block while it spreads.
@@ -59,6 +63,7 @@ func (s *strategy) start(parts *assembly.Assembly) *flight {
 	f.expiry = s.Env.After(settle, func() { s.expire(f) })
 	s.flights[ref], s.order = f, append(s.order, f)
 	s.bytes += f.room()
+	s.endDelivered()
 	for len(s.order) > maxFlights || s.bytes > maxFlightBytes {
 		s.Env.Count("drop_too_many_blocks")
 		s.end(s.victim())
@@ -68,6 +73,35 @@ func (s *strategy) start(parts *assembly.Assembly) *flight {
 
 // room is the most bytes of shreds that the flight can come to hold.
 func (f *flight) room() int { return f.layout.Total * f.layout.ShredSize }
+
+// endDelivered ends the delivered flights, oldest first, until all flights fit in lingerBytes.
+func (s *strategy) endDelivered() {
+	for s.bytes > lingerBytes {
+		i := slices.IndexFunc(s.order, (*flight).delivered)
+		if i < 0 {
+			return
+		}
+		s.end(s.order[i])
+	}
+}
+
+// delivered reports whether this node produced the block, and has nothing left to send, reroute or audit.
+// A relay cannot know that, since it may yet be handed another stripe.
+func (f *flight) delivered() bool {
+	if !f.own || f.mirror != nil {
+		return false
+	}
+	for _, a := range f.audits {
+		if len(a.waiting)+len(a.due) > 0 {
+			return false
+		}
+	}
+	unacked := func(t *transfer) bool { return t.State() == handoff.Queued || t.State() == handoff.Sent }
+	lacking := func(p *peer.Peer) bool { return !f.member(p).done }
+	return !slices.ContainsFunc(f.inOrder, func(d *duty) bool {
+		return slices.ContainsFunc(d.handoffs, unacked) || slices.ContainsFunc(d.leaves, lacking)
+	})
+}
 
 // victim returns the oldest flight of the producer that takes most of the limits, so that one
 // producer's headers cannot push out another's block. It is never the newest, which is being started.

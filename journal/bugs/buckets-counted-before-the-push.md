@@ -32,7 +32,7 @@ Counting 10 s after the block's last signature, or its signer's last start, also
 
 The guess was that a block which is signed again after a lost disk is pushed twice. Three of the four are signed again, but only 81000122f is pushed twice for that, and the checker already counts it as two blocks.
 
-A resumed push starts with a whole new budget: in 82008390f it had 12 block sizes, with 4 spent before the power loss. It sent only 0.41, so I did not see that break the bound.
+In 82008390f the resumed push started with a whole new budget. That was [another bug](resumed-push-has-new-bound.md).
 
 ## Cost
 

@@ -47,3 +47,21 @@ These are traced and **not fixed**. I tried no change for them, for the reason g
 Of 3,100 more fresh schedules, eight still fail, as they did before these fixes. None gives a wrong answer or leaves a node stuck. They are **not traced** to the end:
 starts up to 2.1 s late beside a mute or corrupting peer (63000600, 63000891, 63001032, 63001500), moved nodes that nobody calls (62000565a, 62000810a),
 a producer behind NAT among full disks (62000206a), and one block's mean upload (62000764a).
+
+## A slow downlink, and wiped nodes under loss
+
+In 92000053f a node wakes behind a downlink of 3.4 Mbit/s, and a producer then publishes a burst. The link is full, but much of it goes to blocks that are left unfinished:
+an old one at 75%, and pushes that are turned away after 4 to 19%. I tried no fix.
+
+For 50379f and 210200f I measured networks of 6 to 12 nodes, most of them wiped at once, with 9% loss at every node. None of these changes was kept.
+
+| change | mean catch-up, 40 seeds | seeds with a late block |
+| --- | --- | --- |
+| none | 9.8 s | 28 |
+| ask another holder for the last shreds after one round trip | 9.5 s | 23 |
+| ask for the last shreds twice | 9.4 s | 22 |
+| seek gaps from peers that have part of the block, in two forms | 9.8 s | 26 and 27 |
+| cut no window for loss | 9.7 s | 28 |
+| no budget at all, as an experiment | 8.3 s | 19 |
+
+On 80 fresh seeds the first two together left 62 late, against 65. The budget is the largest single cause, and without it 55 were still late.

@@ -1,4 +1,4 @@
-# Open: members that relay nothing starve honest nodes behind NAT
+# Mostly fixed: members that relay nothing starve honest nodes behind NAT
 
 **Found by** a fixer (a model) in `TestMembersThatRelayNothingDoNotRaiseTheRunsMean`, and traced by a developer (a model).
 
@@ -26,19 +26,26 @@ The last row is an experiment and no fix: it was told who is honest. It shows th
 
 ## Fix
 
-Proposed, and not tried: keep a part of the budget for askers that have lately delivered verified data to the holder. A member that does no work cannot draw on it.
-A node behind a hard NAT may have had little chance to work, so that may not be enough for node 8. The other way is to count only members that have served as servers in `demand`.
-That puts delivery first, but raises the run's mean, which is [over its bound already](members-that-relay-nothing.md).
+Up to a quarter of a holder's income may go, beyond their shares, to the live repair of peers that have delivered verified data. It comes out of the same bucket, so the cap is as before.
+
+| six seeds | honest nodes with a block late or lacking | blocks lacking at the end | slowest block that came |
+| --- | --- | --- | --- |
+| before | 8 | 47 | 76 s |
+| after | 1 | 1 | 7 s |
+
+So **one node still lacked one block**, which I did not trace. A node that has never worked gains nothing, and hostile members that do some work share the quarter.
 
 ## Test
 
-`SHOW_KNOWN_BUGS=1 go test ./internal/lab/faults -run MembersThatRelayNothingDoNotRaiseTheRunsMean/59` shows it. The test expects only `run_mean`, so it will not tell when this bug has gone.
-I know of no random schedule that shows it, so `open_test.go` has no seed for it.
+`TestLiveRepairOfAPeerThatWorksGetsMoreThanAnEvenShare`, and with `-long` `TestMembersThatRelayNothingDoNotStarveThoseThatWork`, whose fifth seed is marked as a known bug.
+`TestAFloodFromPeersThatWorkStopsNobody` guards the other side.
 
 ## Other options, and wrong guesses
 
 My first exemption went by address, and left node 8 starving. The lab gives a node behind a hard NAT another outside address, so the exemption had missed it.
 
+Counting only members that have served in `demand` would raise the run's mean, which is [over its bound already](members-that-relay-nothing.md). I did not try it.
+
 ## Cost
 
-None yet.
+Amid a flood from peers that work, the other askers share three quarters of the income.

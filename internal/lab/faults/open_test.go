@@ -26,7 +26,7 @@ var openSchedules = map[string]check.Kind{
 	"210200f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
-	// Not traced: the worst of 2,600 fresh schedules. A block is 13 s late.
+	// A downlink is slower than the chain, and in a burst much of it goes to blocks that are left unfinished. One is 13 s late.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f": check.Slow,

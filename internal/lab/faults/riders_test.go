@@ -51,9 +51,12 @@ func TestMembersThatRelayNothingDoNotStarveThoseThatWork(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
-	for seed := uint64(1); seed <= 4; seed++ {
+	for seed := uint64(1); seed <= 6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if seed == 5 {
+				knownbug.Expect(t, "lacking")
+			}
 			riders(59, seed).endure(t, 2)
 		})
 	}

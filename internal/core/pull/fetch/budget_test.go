@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/peer"
 	"github.com/larkcast/larkcast/internal/core/pull/serve"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -123,5 +124,29 @@ func TestADryHolderFillsTheGapsThatAllOthersHaveInTheirStripes(t *testing.T) {
 	}
 	for _, n := range r.nodes[1:] {
 		n.await(time.Second, 1)
+	}
+}
+
+// The history earned each of five holders two copies. Fourteen joiners come later, and cannot reach each other.
+func TestJoinersThatCannotServeEachOtherCatchUpFromIdleHolders(t *testing.T) {
+	knownbug.Expect(t, "drop_pull_budget")
+	r := newRig(t, 19)
+	holders, joiners := r.nodes[:5], r.nodes[5:]
+	blocks := oldBlocks(20, holders...)
+	for _, n := range joiners {
+		for _, h := range holders {
+			h.peers[n.index].Reachable = false
+		}
+		for _, other := range joiners {
+			if other != n {
+				n.peers[other.index].Gone = true
+			}
+		}
+		for _, b := range blocks {
+			n.want(b, history, holders...)
+		}
+	}
+	for _, n := range joiners {
+		n.await(10*time.Second, len(blocks))
 	}
 }

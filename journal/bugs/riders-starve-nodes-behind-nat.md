@@ -1,4 +1,4 @@
-# Mostly fixed: members that relay nothing starve honest nodes behind NAT
+# Partly fixed: members that relay nothing starve honest nodes behind NAT
 
 **Found by** a fixer (a model) in `TestMembersThatRelayNothingDoNotRaiseTheRunsMean`, and traced by a developer (a model).
 
@@ -35,9 +35,13 @@ Up to a quarter of a holder's income may go, beyond their shares, to the live re
 
 So **one node still lacked one block**, which I did not trace. A node that has never worked gains nothing, and hostile members that do some work share the quarter.
 
+After [a change to the order of catch-up](lost-request-sends-block-last.md) shifted the timing, that seed passes and another fails: **at least ten honest nodes lack the run's last block after 13 s**, and its publish is pending.
+Its producer is on cable and out of budget. The idle members took nearly all of the three first copies, which go to whoever asks first. Some of them also counted as working.
+Keeping one first copy for peers that work may help. I had no time to try it.
+
 ## Test
 
-`TestLiveRepairOfAPeerThatWorksGetsMoreThanAnEvenShare`, and with `-long` `TestMembersThatRelayNothingDoNotStarveThoseThatWork`, whose fifth seed is marked as a known bug.
+`TestLiveRepairOfAPeerThatWorksGetsMoreThanAnEvenShare`, and with `-long` `TestMembersThatRelayNothingDoNotStarveThoseThatWork`, whose second seed is marked as a known bug.
 `TestAFloodFromPeersThatWorkStopsNobody` guards the other side.
 
 ## Other options, and wrong guesses

@@ -3,6 +3,7 @@ package faults_test
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
@@ -48,13 +49,14 @@ func TestMembersThatRelayNothingDoNotRaiseTheRunsMean(t *testing.T) {
 
 // The push leaves the honest nodes behind NAT short, and an even share of the budget for repair does not make that up.
 func TestMembersThatRelayNothingDoNotStarveThoseThatWork(t *testing.T) {
-	if !*long {
+	if !*long && os.Getenv(knownbug.Show) == "" {
 		t.Skip("needs -long")
 	}
 	for seed := uint64(1); seed <= 6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if seed == 5 {
+			// The idle members take the first copies of the last block from its only holder. A change of timing can move that to another seed.
+			if seed == 2 {
 				knownbug.Expect(t, "lacking")
 			}
 			riders(59, seed).endure(t, 2)

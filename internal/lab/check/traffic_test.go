@@ -102,6 +102,10 @@ func TestBucketsAreCountedWhenANodeLastTakesOnABlock(t *testing.T) {
 		{"which allows beta more, and not a byte beyond", again(4, 20*sec, 2.01), breaks(check.RelayBound)},
 		{"it is handed the block just before", again(4, 20*sec-ms, 0), breaks(check.RelayBound)},
 		{"only another node is handed it again", again(6, 20*sec, 0), breaks(check.RelayBound)},
+		{"it is then handed only a subtree without the joiner", func(w *world) {
+			again(6, 20*sec, 0)(w)
+			w.nodes[4].Hand(20*sec, w.headers[1].Ref(), 3)
+		}, breaks(check.RelayBound)},
 	})
 }
 

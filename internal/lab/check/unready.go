@@ -55,7 +55,7 @@ func (c *checker) causesToWait(n *node) spans {
 
 // fetchesFromUnlisted returns when n's starts fetch blocks that were named by the first answer of a holder which does not
 // list their producer. Such a holder puts no block in reach, since it need not serve it. If it does serve, the start must
-// wait. It has the time that the two links need for those blocks.
+// wait. It has the time that the two links need for each top that the holder sent, and that the start saved.
 func (c *checker) fetchesFromUnlisted(n *node) (times spans) {
 	for _, holder := range c.nodes {
 		if len(holder.unlisted) == 0 {
@@ -76,7 +76,11 @@ func (c *checker) fetchFromUnlisted(w *waking, holder *node) spans {
 	}
 	var lacking spans
 	bytes := 0
-	for _, v := range c.versions {
+	for ref, sentTo := range holder.Traffic.Served {
+		v := c.byRef[ref]
+		if v == nil || sentTo[w.n.Index] == 0 || !v.held[w.n.Index].contains(w.by) {
+			continue
+		}
 		held := v.held[w.n.Index]
 		if holder.unlisted[v.producer.Index].contains(answer.At) && c.names(answer, v, w) && !held.contains(answer.At) {
 			lacking = lacking.or(span{answer.At, held.next(answer.At)})

@@ -27,7 +27,7 @@ type duty struct {
 	late   int64 // of sent, the wire bytes to nodes that were not owed the block within 10 s
 	handed bool
 	depth  int
-	// bucketsAt is when its buckets are counted: when the block is due, or at the node's last handoff if that is later.
+	// bucketsAt is when its buckets are counted: when the block is due, or if later, when the node last took on that depth.
 	bucketsAt time.Duration
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -161,7 +162,7 @@ func TestWhatAFirstAnswerNamesIsSavedFirst(t *testing.T) {
 // Node 3 alone has block 4, and names it, though it does not list the producer. Node 5 is ready once it has saved it.
 func TestAStartHasTheTimeToFetchFromAHolderThatDoesNotListTheProducer(t *testing.T) {
 	others := []int{0, 1, 2, 4, 6, 7}
-	fetch := func(bytes int, named uint64) func(*world) {
+	fetch := func(bytes int, named uint64, sentTo int) func(*world) {
 		return func(w *world) {
 			w.startWithout(everyone, 35*sec, fault(plan.Unlist, 13*sec, 0, 3), fault(plan.BitRot, 13*sec, 0, others...))
 			w.plan.Slots[3].Size = bytes
@@ -172,12 +173,16 @@ func TestAStartHasTheTimeToFetchFromAHolderThatDoesNotListTheProducer(t *testing
 			w.answer(answered, true, named, 3)
 			w.lose(4, 5)
 			w.arrive(5, w.headers[4], 35*sec)
+			var sent link.Counts
+			sent.Serve(w.headers[4].Ref(), sentTo, int64(bytes))
+			w.nodes[3].AddTraffic(sent, true)
 		}
 	}
 	tell(t, []story{
-		{"the links need that long", fetch(64<<20, 4), nil},
-		{"they do not", fetch(size, 4), breaks(check.ReadyLate)},
-		{"the block was not named", fetch(64<<20, 3), breaks(check.ReadyLate)},
+		{"the links need that long", fetch(64<<20, 4, 5), nil},
+		{"they do not", fetch(size, 4, 5), breaks(check.ReadyLate)},
+		{"the block was not named", fetch(64<<20, 3, 5), breaks(check.ReadyLate)},
+		{"the holder sent it nothing", fetch(64<<20, 4, 6), breaks(check.ReadyLate)},
 	})
 }
 

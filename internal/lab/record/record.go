@@ -73,7 +73,7 @@ type Node struct {
 	Inventories  []Inventory                 `json:",omitempty"`
 	Stream       []Event                     `json:",omitempty"`
 	Handed       map[block.Ref]int           `json:",omitempty"` // the least depth, which is the largest subtree
-	HandedAt     map[block.Ref]time.Duration `json:",omitempty"` // when it last took on a subtree
+	HandedAt     map[block.Ref]time.Duration `json:",omitempty"` // when it last took on that subtree
 	Heard
 	Numbering
 	// Traffic has totals from the start of measuring, and the counts of each block from its publish.

@@ -154,9 +154,9 @@ func (r *Recorder) Hand(at time.Duration, ref block.Ref, depth int) {
 		r.Handed = map[block.Ref]int{}
 		r.HandedAt = map[block.Ref]time.Duration{}
 	}
-	r.HandedAt[ref] = at
-	if was, known := r.Handed[ref]; !known || depth < was {
+	if was, known := r.Handed[ref]; !known || depth <= was {
 		r.Handed[ref] = depth
+		r.HandedAt[ref] = at
 	}
 }
 

@@ -118,3 +118,38 @@ A third reviewer (a model), which wrote none of these changes, read the removed 
 | The manual's recipes, the random schedules of keys, `TestBothSidesOfAPartitionCountEachOthersVotes`, and CI's 500 split schedules | Stricter: one more restore, a check of each new block's link, every node's count, and more schedules. |
 | Other changes to the tests of the chain, the votes, the fetcher, the store and the host | Marks of fixed bugs removed, or fixtures that follow a changed type. The limits are the same. |
 | `expectCounted` in the tests of the votes, and 93000111v | Stricter: the counts must be exact, and the seed left the open ones with its fix. |
+
+# From `15bbed6` to `4d8dadf`
+
+A fourth reviewer (a model), which wrote none of these changes, read every change to the checker, the record and the fault tests, and the removed and changed lines of all other tests. The audit did not change.
+
+## Too loose, and tightened
+
+| change | verdict |
+| --- | --- |
+| The checker [counts a node's buckets at its last handoff](bugs/buckets-counted-before-the-push.md). | The old rule was wrong: the promise goes by the buckets that a node has when it pushes. But a late handoff of a small subtree also counted joiners outside it. Now only a handoff of the node's largest subtree moves the count, and a new story fails without that. *Run:* with every push sent twice, the old and the tightened checker find a broken bound in the same schedules, of 105. With pushes charged at half their size, they differ only in 81000613f, which the old one fails with no planted bug too. |
+| A start has [the time to fetch from a holder that does not list the key](bugs/unlisted-holder-makes-a-start-look-late.md). | The old rule was wrong, and this is the second excuse of the promises: in 99300038f the node saves 1.5 MB every 7.7 s, which is 74% of its downlink. But the excuse also covered a wait for a holder that sent nothing, which is the node's own delay. Now the holder must have sent bytes of the block to that node, and the start must have saved it. *Run:* the new story "the holder sent it nothing" is caught by the old and the tightened checker, and was not in between. With every start held for 22 s, both fail the same 101 of 105 schedules. |
+
+The second excuse counts only each producer's top block, so 99300038f passes by 0.16 s. That errs on the strict side, and I left it.
+
+## Weaker, and restored
+
+| change | verdict |
+| --- | --- |
+| 35044a and 93000111v left the open seeds, and no test named them. | *Run:* both pass, with the old checker too. They have joined `TestSchedulesThatWereOnceOpen`. |
+
+## Weaker, and left so
+
+| change | verdict |
+| --- | --- |
+| 61000320f is marked as expected to break `ready_early`. | The seed is new, and [a wrong answer](bugs/lost-blocks-published-again-during-a-start.md). The mark also covers its `ready_late`, which is not traced. |
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| 1687, 2034, 31346a, 72000134f and 99300038f left the open seeds. | Tests of their fixes name them. |
+| `TestMembersThatRelayNothingDoNotRaiseTheRunsMean` | Its scene moved to a function. Seed 1 is the one that it had. |
+| `TestAFifthBranchWithTheSameBytesIsConfirmed`, `TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses`, and 300 nodes with no parity | They run unmarked with the same assertions. The last still needs `-long`, which CI sets. |
+| `expectCounted` in the tests of the votes | Stricter: the counts must be exact. |
+| Other changes to the tests of the chain, the record and the manual | Fixtures that follow a changed signature or recipe. The limits are the same. |

@@ -20,11 +20,11 @@ A node counts those in its table when it pushes. A joiner that fills an empty bu
 
 ## Fix
 
-The record has the time at which each node last took on a subtree of each block. That node's buckets are counted then, if it is later than 10 s after the publish.
+The record has the time at which each node last took on its largest subtree of each block. That node's buckets are counted then, if it is later than 10 s after the publish.
 
 ## Test
 
-`TestBucketsAreCountedWhenANodeLastTakesOnABlock` has one story that passes and three that still break the bound. `TestALatePushIsHeldToTheBucketsOfItsTime` runs the four schedules.
+`TestBucketsAreCountedWhenANodeLastTakesOnABlock` has one story that passes and four that still break the bound. `TestALatePushIsHeldToTheBucketsOfItsTime` runs the four schedules.
 
 ## Other options, and wrong guesses
 

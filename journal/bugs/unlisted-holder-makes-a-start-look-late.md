@@ -12,11 +12,11 @@ The checker was wrong. A holder that does not list a producer puts no block in r
 
 ## Fix
 
-Such blocks are a cause to wait while the node lacks them and the holder is in reach, for no longer than the two links need. A fetch of up to 8 s is none, as with blocks in reach.
+Such blocks, if they are tops that the holder sent and the start saved, are a cause to wait while the node lacks them and the holder is in reach, for no longer than the two links need. A fetch of up to 8 s is none, as with blocks in reach.
 
 ## Test
 
-`TestAStartHasTheTimeToFetchFromAHolderThatDoesNotListTheProducer` has one story that passes and two that still break the rule. The schedule passes.
+`TestAStartHasTheTimeToFetchFromAHolderThatDoesNotListTheProducer` has one story that passes and three that still break the rule. The schedule passes.
 
 ## Other options, and wrong guesses
 
@@ -24,4 +24,4 @@ Counting such holders as in reach would demand blocks that nobody has to serve.
 
 ## Cost
 
-The checker does not see whether bytes came. For the time that the links would need, it also lets a node wait for such a holder that sends nothing.
+The checker sees that the holder sent bytes of the block, but not when. The first fix did not ask even that, and [a review](../changed-tests.md) tightened it.

@@ -119,7 +119,7 @@ A third reviewer (a model), which wrote none of these changes, read the removed 
 | Other changes to the tests of the chain, the votes, the fetcher, the store and the host | Marks of fixed bugs removed, or fixtures that follow a changed type. The limits are the same. |
 | `expectCounted` in the tests of the votes, and 93000111v | Stricter: the counts must be exact, and the seed left the open ones with its fix. |
 
-# From `15bbed6` to `31ae7c1`
+# From `15bbed6` to `5fb9798`
 
 A fourth reviewer (a model), which wrote none of these changes, read every change to the checker, the record and the fault tests, and the removed and changed lines of all other tests. The audit did not change.
 
@@ -143,7 +143,8 @@ The second excuse counts only each producer's top block, so 99300038f passes by 
 | change | verdict |
 | --- | --- |
 | 61000320f is marked as expected to break `ready_early`. | The seed is new, and [a wrong answer](bugs/lost-blocks-published-again-during-a-start.md). The mark also covers its `ready_late`, which is not traced. |
-| `TestWhatTheInterfacesQueueDropsIsCounted` drains at 1 kbit/s, not 10 Mbit/s, and allows one uncounted run, not two. | The workload is easier, and what it avoids is a real gap in the counts. The old rate is in `TestWhatAQueueCutsOffARunIsCounted`, which is marked. Read, and not run. |
+| `TestWhatTheInterfacesQueueDropsIsCounted` drains at 1 kbit/s, not 10 Mbit/s, and allows one uncounted run, not two. | The workload is easier, and what it avoids is a real gap in the counts. The old rate is in `TestWhatAQueueCutsOffARunIsCounted`, which is marked. *Run:* the first passes and the second shows the bug, three times of three. |
+| Seed 2 of `TestMembersThatRelayNothingDoNotStarveThoseThatWork` is marked, and two seeds are added. | The test is newer than `15bbed6`. Its scene and limits are the same, and the failing seed stays in it. Read, and not run. |
 | Two tests of validators as replicas, and a marked third, became the marked `TestValidatorsCountAsReplicas`. A replay of two branches of one length must now take the first saved, and not the replacements. | All four tests are newer than `15bbed6`, and follow changes to the product. No test has the other two scenes of validators any more. Read, and not run. |
 
 ## As strict, or stricter

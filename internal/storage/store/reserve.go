@@ -8,6 +8,8 @@ const (
 	// ReserveFile is its name.
 	ReserveFile = "reserve"
 	reserveUnit = 64 << 10
+	// reserveLeaves is the room that a growing reserve leaves to the data folder's small files.
+	reserveLeaves = 256 << 10
 	// What one producer takes in the heads, and in one consumer's positions, with both copies.
 	headBytes, markBytes = 1000, 510
 )
@@ -29,25 +31,39 @@ func (s *Store) reserveNeeded() int64 {
 	return int64(units) * reserveUnit
 }
 
+// giveUpReserve removes the reserve, and reports whether it did. The caller holds journaling.
+func (s *Store) giveUpReserve() bool {
+	if s.fs.Remove(ReserveFile) != nil {
+		return false
+	}
+	s.reserveGivenUp = max(s.reserveGivenUp, s.reserved.Swap(0))
+	return true
+}
+
 // withReserve runs a write, and again without the reserve if the disk is full. The caller holds journaling.
 func (s *Store) withReserve(write func() error) error {
 	err := write()
-	if errors.Is(err, ErrFull) && s.fs.Remove(ReserveFile) == nil {
-		s.reserved.Store(0)
+	if errors.Is(err, ErrFull) && s.giveUpReserve() {
 		err = write()
 	}
 	s.fillReserve()
 	return err
 }
 
-// fillReserve grows the reserve as far as it is needed and fits. The caller holds journaling.
+// fillReserve grows the reserve as far as it is needed and fits, and makes one anew that is far too large.
+// It takes the disk's last bytes only to regain a size that it has had. The caller holds journaling.
 func (s *Store) fillReserve() {
-	lacking := s.reserveNeeded() - s.reserved.Load()
+	needed := s.reserveNeeded()
+	if s.reserved.Load() > 2*needed {
+		s.giveUpReserve()
+	}
+	lacking := needed - s.reserved.Load()
 	if lacking <= 0 {
 		return
 	}
 	free, err := s.fs.Free()
-	if lacking = min(lacking, free); err != nil || lacking <= 0 {
+	regained := min(free, s.reserveGivenUp-s.reserved.Load())
+	if lacking = min(lacking, max(regained, free-reserveLeaves)); err != nil || lacking <= 0 {
 		return
 	}
 	f, err := s.fs.Append(ReserveFile)

@@ -358,3 +358,22 @@ func TestNoRoomIsKeptForBlocksThatAreGone(t *testing.T) {
 		t.Errorf("the consumer's next block does not fit once its holder is back: %v", err)
 	}
 }
+
+func TestTheReserveLeavesRoomAsItGrowsAndShrinksWithItsNeed(t *testing.T) {
+	disk := memfs.New()
+	s, _ := crowded(t, disk, 32)
+	before := disk.Used()
+	disk.SetCapacity(before + 1<<20)
+	for i := len(s.Consumers()); i < store.MaxConsumers; i++ {
+		st.Must(t, s.CreateConsumer(strconv.Itoa(i), nil))
+	}
+	if free, _ := disk.Free(); free < 128<<10 {
+		t.Errorf("%d bytes are free", free)
+	}
+	for _, name := range s.Consumers() {
+		st.Must(t, s.DeleteConsumer(name))
+	}
+	if disk.Used() > before {
+		t.Errorf("with no consumers the store takes %d bytes, where it took %d", disk.Used(), before)
+	}
+}

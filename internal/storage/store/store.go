@@ -119,6 +119,7 @@ type Store struct {
 	headLog, consumerLog journal
 	upgraded             atomic.Bool  // the format file has this release's version
 	reserved             atomic.Int64 // the size of the reserve
+	reserveGivenUp       int64        // the most that the reserve has had when it was removed; under journaling
 
 	// mu guards the index. It is taken last.
 	mu         sync.RWMutex

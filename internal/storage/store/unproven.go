@@ -122,13 +122,14 @@ func (e *entry) savedAfter(other *entry) bool {
 }
 
 // corrected returns a copy of a consumer without the marks that are astray and for which an acknowledgement names
-// a block that is held. It returns nil if there are none.
+// a block that is held, or the proven one. It returns nil if there are none.
 func (s *Store) corrected(c *consumer, through []Mark) (kept *consumer) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, m := range through {
 		h, old := s.of(m.Producer), c.marks[m.Producer]
-		if m.Seq <= old.Seq && h.astray(old) && h.withHash(m.Seq, m.Hash) != nil && !h.astray(m) {
+		known := h.withHash(m.Seq, m.Hash) != nil || m.Hash != (ident.Hash{}) && m.Position == c.proven[m.Producer].Position
+		if m.Seq <= old.Seq && h.astray(old) && known && !h.astray(m) {
 			if kept == nil {
 				kept = &consumer{marks: maps.Clone(c.marks), proven: maps.Clone(c.proven)}
 			}

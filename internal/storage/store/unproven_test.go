@@ -121,3 +121,15 @@ func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T
 	st.Must(t, s.Prune(3*st.Retention))
 	st.Save(t, s, 3*st.Retention, chain[8:]...)
 }
+
+func TestAWrongPositionIsCorrectedByTheProvenOneAfterItsBlockHasExpired(t *testing.T) {
+	chain := st.Chain(st.Alice, 20)
+	s := st.Open(t, memfs.New())
+	st.Save(t, s, 0, chain[:5]...)
+	st.Must(t, s.CreateConsumer("app", st.Marks(chain[2])))
+	st.Must(t, s.Ack("app", st.Marks(chain[19])))
+	st.Must(t, s.Prune(st.Retention))
+	st.Must(t, s.Ack("app", st.Marks(chain[2])))
+	marks, _ := s.Consumer("app")
+	wantEqual(t, "the position", marks[0].Position, st.After(chain[2]))
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -201,6 +202,23 @@ func TestStreamsOfALargeConsumerTakeLittleMemoryBeforeTheyAreRefused(t *testing.
 	t.Logf("the streams took %d MiB", most-before)
 	if most-before > 180 {
 		t.Error("one stream needs about 20 MiB, and the others were refused")
+	}
+}
+
+func TestStreamsOfVotesThatAreNotReadTakeLittleMemory(t *testing.T) {
+	_, begin := limited(t)
+	votes := `{"votes":[` + strings.Repeat(`"`+strings.Repeat("AAAA", 333)+`",`, 99) + `"AAAA"]}`
+	answerOn(t, begin(request("POST /v1/votes/batch", votes)), http.StatusAccepted)
+	const streams = 200
+	before := liveMiB()
+	for range streams {
+		_, err := io.ReadFull(begin(request("GET /v1/events/votes?window=true", "")), make([]byte, 1000))
+		must(t, err)
+	}
+	each := (liveMiB() - before) << 10 / streams
+	t.Logf("each stream takes %d KiB", each)
+	if each > 120 {
+		t.Error("a listener full of them would take a quarter of the stated memory")
 	}
 }
 

@@ -10,8 +10,9 @@ import (
 	"github.com/larkcast/larkcast"
 )
 
-// fullVoteWrite ends a write of vote events, so that with its last one it is under 64 KB.
-const fullVoteWrite = 60_000
+// fullVoteWrite ends a write of vote events. More saves system calls for a reader that is behind,
+// but each stream that is not read keeps two copies of its write.
+const fullVoteWrite = 12_000
 
 // voteOverhead is the bytes that each vote of a batch takes in memory, beyond its data.
 const voteOverhead = 64

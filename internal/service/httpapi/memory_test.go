@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
@@ -205,7 +206,8 @@ func TestStreamsOfALargeConsumerTakeLittleMemoryBeforeTheyAreRefused(t *testing.
 	}
 }
 
-func TestStreamsOfVotesThatAreNotReadTakeLittleMemory(t *testing.T) {
+// unreadStreamKiB returns the memory of a stream of votes whose reader has fallen behind.
+func unreadStreamKiB(t *testing.T) int {
 	_, begin := limited(t)
 	votes := `{"votes":[` + strings.Repeat(`"`+strings.Repeat("AAAA", 333)+`",`, 99) + `"AAAA"]}`
 	answerOn(t, begin(request("POST /v1/votes/batch", votes)), http.StatusAccepted)
@@ -215,7 +217,19 @@ func TestStreamsOfVotesThatAreNotReadTakeLittleMemory(t *testing.T) {
 		_, err := io.ReadFull(begin(request("GET /v1/events/votes?window=true", "")), make([]byte, 1000))
 		must(t, err)
 	}
-	each := (liveMiB() - before) << 10 / streams
+	return (liveMiB() - before) << 10 / streams
+}
+
+func TestUnreadStreamsOnBothListenersFitTheStatedMemory(t *testing.T) {
+	knownbug.Expect(t, "two listeners full of streams")
+	const leftMiB = 100 // by publishers, uploads, answers and consumers at their limits
+	if took := 2 * httpapi.MaxConnections * unreadStreamKiB(t) >> 10; took > leftMiB {
+		t.Errorf("two listeners full of streams would take %d MiB", took)
+	}
+}
+
+func TestStreamsOfVotesThatAreNotReadTakeLittleMemory(t *testing.T) {
+	each := unreadStreamKiB(t)
 	t.Logf("each stream takes %d KiB", each)
 	if each > 120 {
 		t.Error("a listener full of them would take a quarter of the stated memory")

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,17 @@ func TestAThirdNodeKeepsAConfirmedBlockAgainstAnEarlierReplacement(t *testing.T)
 }
 
 func TestAPrimaryKeepsAReplacementThatItsPeersSavedBeforeALaterBlock(t *testing.T) {
+	wantReplacementKept(t, true)
+}
+
+func TestAPrimaryKeepsAReplacementThatWasConfirmedAfterALaterBlockSpread(t *testing.T) {
+	knownbug.Expect(t, "does not name the confirmed one")
+	wantReplacementKept(t, false)
+}
+
+// wantReplacementKept has a primary replace its block 2 and die. A standby's own block 2 fails, and it has the replacement
+// confirmed. The primary must then build on that, whichever of the two its peers have saved first.
+func wantReplacementKept(t *testing.T, replacementFirst bool) {
 	w, primary, standby := sharedKey(t)
 	w.isolate(primary.index)
 	primary.submit(chain.Request{Body: w.body(100)})
@@ -62,11 +74,20 @@ func TestAPrimaryKeepsAReplacementThatItsPeersSavedBeforeALaterBlock(t *testing.
 	replacement := primary.submit(confirmed).Header
 	primary.kill()
 	w.isolate(standby.index)
-	for _, n := range w.nodes[2:] {
-		n.push(replacement, confirmed.Body)
-	}
 	w.run(2 * time.Second)
-	failed := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}).Header
+	failedBody := w.body(100)
+	failed := standby.submit(chain.Request{Producer: primary.key, Body: failedBody}).Header
+	bodies := map[*block.Header][]byte{replacement: confirmed.Body, failed: failedBody}
+	order := []*block.Header{failed, replacement}
+	if replacementFirst {
+		slices.Reverse(order)
+	}
+	for _, h := range order {
+		for _, n := range w.nodes[2:] {
+			n.push(h, bodies[h])
+		}
+		w.run(time.Second)
+	}
 	w.isolate()
 	w.spread(replacement, failed)
 	w.confirm(standby.submit(confirmed))

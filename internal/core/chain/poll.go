@@ -174,7 +174,9 @@ func (c *Chain) choice(l *log, seq uint64, nonce uint32) *wire.Choice {
 	choice := &wire.Choice{Producer: l.name, Nonce: nonce}
 	if h := c.Store.Preferred(l.key, seq); h != nil {
 		choice.Hash, choice.Lineage = h.Hash, h.Lineage()
-		choice.Secondhand = !h.Replaces && c.Store.Secondhand(l.key, seq, lateAfter)
+		p := c.publisher(l.key)
+		confirmed := p != nil && c.knownConfirmed(p, h)
+		choice.Secondhand = !h.Replaces && !confirmed && c.Store.Secondhand(l.key, seq, lateAfter)
 	} else if seq < l.base { // above it, a header without its block may be one that was rejected
 		choice.Hash = hashAt(seq, c.keptAt(l)...)
 	}

@@ -463,3 +463,31 @@ func TestAKeyBuildsOnABlockThatFailedHereAndWasConfirmedThroughAStandby(t *testi
 	w.ready(primary)
 	wantBuiltOn(t, primary.publish(100), confirmed)
 }
+
+func TestAStandbyDefendsItsConfirmedBlockWhileItsReplicasAreDown(t *testing.T) {
+	w, primary, standby := sharedKey(t)
+	w.network.Confirmations = 2
+	replicas, others := w.nodes[2:4], w.nodes[4:]
+	w.parted = func(a, b int) bool { return min(a, b) == primary.index || min(a, b) < 4 && max(a, b) >= 4 }
+	failed := chain.Request{Seq: 2, Body: w.body(100)}
+	own := primary.submit(failed).Header
+	for _, n := range others {
+		n.push(own, failed.Body)
+	}
+	confirmed := chain.Request{Producer: primary.key, Seq: 2, Body: w.body(100)}
+	rival := w.confirm(standby.submit(confirmed))
+	for _, n := range replicas {
+		n.kill()
+	}
+	primary.push(rival, confirmed.Body)
+	w.run(time.Second)
+	wantRival(t, w, primary.submit(failed), rival)
+	w.isolate()
+	w.run(5 * time.Second)
+	var next *block.Header
+	w.until(time.Minute, "its poll ends", func() bool {
+		next = primary.submit(chain.Request{Body: w.body(100)}).Header
+		return next != nil
+	})
+	wantBuiltOn(t, next, confirmed)
+}

@@ -116,11 +116,16 @@ func (c *Chain) seekWanted() {
 	}
 }
 
-// maySearch reports whether the node knows whom to ask. A start that waits for a full disk has called everybody, and
+// maySearch reports whether the node knows whom to ask. A start that waits for a full disk or share has called everybody, and
 // room may come only from a consumer that the search lets go on.
 func (c *Chain) maySearch() bool {
 	s := c.readiness.start
-	return s == nil || c.saver.backlog && s.answeredAt != env.Never && c.Env.Now()-s.answeredAt >= answerWait
+	if s == nil {
+		return true
+	}
+	shareFull := func(l *log) bool { return c.limited(l) == OverShare && !c.greedy(l) }
+	waitsForRoom := c.saver.backlog || slices.ContainsFunc(c.saver.limited, shareFull)
+	return waitsForRoom && s.answeredAt != env.Never && c.Env.Now()-s.answeredAt >= answerWait
 }
 
 // unwantUnneeded stops fetching the blocks below a producer's base, for which no stream waits any more.

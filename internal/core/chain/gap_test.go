@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -321,6 +323,24 @@ func TestABusyHolderIsWaitedFor(t *testing.T) {
 			return m
 		}
 		reader.wantStream(5*time.Minute, 6)
+	}
+}
+
+func TestAStartThatWaitsForAFullShareStillGivesAGap(t *testing.T) {
+	w, reader, _ := archiveWorld(t, 5)
+	reader.kill()
+	w.network = network.New(w.network.Name, w.network.Beta, []ident.Key{w.nodes[0].key, w.nodes[1].key}, nil)
+	w.nodes[0].publish(3_000_000)
+	reader.restart(nil)
+	w.ready(reader)
+	reader.kill()
+	reader.disk.SetCapacity(reader.disk.Used() + 500_000)
+	w.nodes[0].publish(200_000)
+	reader.restart(nil)
+	w.until(10*time.Second, "it is over its share", func() bool { return reader.limits(w.nodes[0], chain.OverShare) })
+	reader.wantStream(time.Minute, 0, 1, 4)
+	if reader.Ready() {
+		t.Error("it is ready without the last block")
 	}
 }
 

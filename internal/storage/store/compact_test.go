@@ -11,7 +11,7 @@ import (
 )
 
 // filledEvenly returns a store that is full of the blocks of some producers, which take turns, and the first of which is then removed.
-func filledEvenly(t *testing.T, disk *memfs.FS, producers int) *store.Store {
+func filledEvenly(t *testing.T, disk store.FS, producers int) *store.Store {
 	s := st.Open(t, disk)
 	s.SetProducers(producers, everyKey)
 	for i := 0; save(s, next(s, keyOf(i%producers), 20_000)) == nil; i++ {

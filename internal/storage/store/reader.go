@@ -59,15 +59,19 @@ func (s *Store) NewReader(h *block.Header) (*Reader, error) {
 }
 
 func (r *Reader) readAt(p []byte, at int) error {
-	e := r.store.lookup(r.header)
-	if e == nil {
-		return ErrNotFound
+	for {
+		e := r.store.lookup(r.header)
+		if e == nil {
+			return ErrNotFound
+		}
+		err := r.store.fs.ReadInto(e.segment.file(segmentSuffix), e.bodyOffset()+int64(at), p)
+		if !unreadable(err) {
+			return err
+		}
+		if r.store.lookup(r.header) == e { // or else it was moved or pruned meanwhile
+			return r.fault()
+		}
 	}
-	err := r.store.fs.ReadInto(e.segment.file(segmentSuffix), e.bodyOffset()+int64(at), p)
-	if unreadable(err) {
-		return r.fault()
-	}
-	return err
 }
 
 // fault has Read look at a body that did not read back, which drops it if it is damaged.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -45,4 +46,33 @@ func TestAReaderNeverYieldsDamagedBytes(t *testing.T) {
 			t.Errorf("damaged %s: wrong bytes were read", when)
 		}
 	}
+}
+
+// interrupted is a disk on which something else happens just before one ReadInto.
+type interrupted struct {
+	*memfs.FS
+	before func()
+}
+
+func (d *interrupted) ReadInto(name string, offset int64, p []byte) error {
+	if before := d.before; before != nil {
+		d.before = nil
+		before()
+	}
+	return d.FS.ReadInto(name, offset, p)
+}
+
+func TestAReaderFollowsABlockThatACompactionMovesUnderIt(t *testing.T) {
+	disk := &interrupted{FS: memfs.New()}
+	disk.SetCapacity(16 << 20)
+	s := filledEvenly(t, disk, 3)
+	r, err := s.NewReader(s.Versions(keyOf(1), 1)[0])
+	st.Must(t, err)
+	disk.before = func() {
+		for i := range 20 {
+			st.Must(t, s.Prune(time.Duration(i+1)*time.Second))
+		}
+	}
+	_, err = io.ReadAll(r)
+	st.Must(t, err)
 }

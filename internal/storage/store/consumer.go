@@ -29,7 +29,7 @@ var consumerName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 // consumer is what a named reader has acknowledged.
 type consumer struct {
 	marks Marks
-	// proven has, for a mark that was astray when it came, the last one before it that was not.
+	// proven has, for a mark that was astray when it came or has no hash, the one that counted before it.
 	// That one still releases its blocks, whose room the store may need to reach the other.
 	proven Marks
 }
@@ -79,21 +79,25 @@ func (r marksRecord) parse() []Mark {
 	return marks
 }
 
-// loadConsumers fails if the consumers are lost, since going on would prune the blocks kept for them.
-func (s *Store) loadConsumers(files map[string]int64) error {
+// loadConsumers adds the consumers, and returns their records for replayConsumers.
+// It fails if the consumers are lost, since going on would prune the blocks kept for them.
+func (s *Store) loadConsumers(files map[string]int64) (records []consumerRecord, err error) {
 	_, marked := files[consumersMarker]
-	err := readJournal(s, &s.consumerLog, files, s.applyConsumers)
+	err = readJournal(s, &s.consumerLog, files, func(more []consumerRecord) { records = append(records, more...) })
+	for _, r := range records {
+		s.consumers[r.Name] = newConsumer()
+	}
 	if marked && !s.consumerLog.among(files) {
 		err = fmt.Errorf("%w: the file %q is missing, though there were consumers", ErrDamaged, consumersFile+journalSuffix)
 	}
 	if errors.Is(err, ErrDamaged) || errors.Is(err, errUnread) {
-		return fmt.Errorf("%w; restore that file, or to start without consumers, whose blocks will then be pruned, remove it and %q",
+		return nil, fmt.Errorf("%w; restore that file, or to start without consumers, whose blocks will then be pruned, remove it and %q",
 			err, consumersMarker)
 	}
 	if err == nil && !marked && len(s.consumers) > 0 {
 		_ = s.markConsumers() // earlier releases made no marker; on a full disk the next start tries again
 	}
-	return err
+	return records, err
 }
 
 func (s *Store) markConsumers() error {
@@ -103,12 +107,13 @@ func (s *Store) markConsumers() error {
 	return writeError(s.fs.Sync())
 }
 
-func (s *Store) applyConsumers(records []consumerRecord) {
+// replayConsumers judges each acknowledgement anew, once the blocks are loaded. In the backup of a running
+// node the last ones may lie ahead of the blocks, and an earlier one is then the proven one.
+func (s *Store) replayConsumers(records []consumerRecord) {
 	for _, r := range records {
-		if s.consumers[r.Name] == nil {
-			s.consumers[r.Name] = newConsumer()
-		}
-		s.consumers[r.Name].advance(append(r.parse(), r.Format1...), r.Proven.parse())
+		c := s.consumers[r.Name]
+		to, proven := s.moves(c, append(r.parse(), r.Format1...))
+		c.advance(to, append(r.Proven.parse(), proven...))
 	}
 }
 

@@ -56,7 +56,8 @@ func (s *Store) load() error {
 	if err := s.fs.Sync(); err != nil {
 		return err
 	}
-	if err := s.loadConsumers(files); err != nil {
+	acknowledged, err := s.loadConsumers(files)
+	if err != nil {
 		return err
 	}
 	damaged, err := s.loadHeads(files)
@@ -86,6 +87,7 @@ func (s *Store) load() error {
 	for _, e := range unsound {
 		s.setAside(e, false)
 	}
+	s.replayConsumers(acknowledged)
 	return nil
 }
 

@@ -130,8 +130,13 @@ func (s *Store) fitsBelowBase(header *block.Header, awaited int64) bool {
 		return true
 	}
 	// A store that is nearly full of live blocks gives the old ones half of what it has left.
+	// Those above a consumer's next block do not count against it, since they cannot go until it has come.
+	end := h.beginsAfter().Seq + 1
+	if header.Seq == s.firstHole(h) {
+		end = min(end, header.Seq)
+	}
 	taken := awaited
-	for _, e := range h.entries[:h.search(h.beginsAfter().Seq+1)] {
+	for _, e := range h.entries[:h.search(end)] {
 		taken += footprint(e.header)
 	}
 	return taken <= left

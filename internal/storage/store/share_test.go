@@ -377,3 +377,25 @@ func TestTheReserveLeavesRoomAsItGrowsAndShrinksWithItsNeed(t *testing.T) {
 		t.Errorf("with no consumers the store takes %d bytes, where it took %d", disk.Used(), before)
 	}
 }
+
+func TestBlocksFetchedForAnotherStreamDoNotShutOutAConsumerBelowThem(t *testing.T) {
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 24}))
+	numbered := func(seq uint64) store.Item {
+		item := st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000))
+		item.Old = seq <= 24
+		return item
+	}
+	for seq := uint64(5); s.Stats().Bytes < opts.Limit*91/100; seq++ {
+		st.Must(t, s.SaveAll([]store.Item{numbered(seq)}, 0)[0])
+	}
+	st.Must(t, s.CreateConsumer("app", nil))
+	wantEqual(t, "there being room for another old block", s.RoomBelowBase(numbered(4).Header, 0), false)
+	for seq := uint64(1); seq <= 4; seq++ {
+		wantEqual(t, "there being room for the consumer's next block", s.RoomBelowBase(numbered(seq).Header, 0), true)
+		st.Must(t, s.SaveAll([]store.Item{numbered(seq)}, 0)[0])
+	}
+}

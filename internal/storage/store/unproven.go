@@ -61,28 +61,52 @@ func (s *Store) Ahead(p Position) bool {
 	return !s.of(p.Producer).reaches(p.Seq)
 }
 
-// astray reports whether a reader's position lies ahead, or at a number that is held only with other hashes or lineages.
+// astray reports whether a reader's position lies ahead, in a hole, or at a number that is held only with other hashes or lineages.
 // It may then be of another network or branch, and does not show that the reader has seen any block of this one.
 func (h *history) astray(m Mark) bool {
 	versions := h.versions(m.Seq)
 	taken := func(e *entry) bool {
 		return e.header.Hash == m.Hash && (m.Lineage() == 0 || m.Lineage().Ref().Names(e.header))
 	}
-	otherBlock := m.Hash != (ident.Hash{}) && len(versions) > 0 && !slices.ContainsFunc(versions, taken)
-	return otherBlock || !h.reaches(m.Seq)
+	switch {
+	case !h.reaches(m.Seq):
+		return true
+	case m.Hash == ident.Hash{}:
+		return false
+	case len(versions) > 0:
+		return !slices.ContainsFunc(versions, taken)
+	}
+	return h.keepsBelow(m.Seq) && !h.names(m.Position)
+}
+
+// keepsBelow reports whether a lower number is held, other than one that was fetched from below the base for a stream.
+// It is false for a number that has been pruned in its turn.
+func (h *history) keepsBelow(seq uint64) bool {
+	return slices.ContainsFunc(h.entries[:h.search(seq)], func(e *entry) bool { return !e.old })
+}
+
+// names reports whether the base, a block that is set aside or a held successor bears out a position.
+// The latest header does not count: the next one replaces it, and a proven mark has to stay proven.
+func (h *history) names(p Position) bool {
+	same := func(a *aside) bool { return a.header.Hash == p.Hash }
+	follows := func(e *entry) bool { return e.header.Prev == p.Hash }
+	return p == h.beginsAfter() || slices.ContainsFunc(h.aside[p.Seq], same) || slices.ContainsFunc(h.versions(p.Seq+1), follows)
 }
 
 // proven returns a consumer's last mark that is not astray, or the zero one.
+// A gap's mark names no block, and so yields to the one before it if that releases more.
 func (h *history) proven(c *consumer) Mark {
-	for _, marks := range []Marks{c.marks, c.proven} {
-		if m := marks[h.beforeBase.Producer]; !h.astray(m) {
-			return m
-		}
+	last, before := c.marks[h.beforeBase.Producer], c.proven[h.beforeBase.Producer]
+	if h.astray(before) {
+		before = Mark{}
 	}
-	return Mark{}
+	if h.astray(last) || last.Hash == (ident.Hash{}) && h.releasedBy(before) > h.releasedBy(last) {
+		return before
+	}
+	return last
 }
 
-// moves returns the marks of an acknowledgement that move a consumer on, and the proven marks to keep for those that are astray.
+// moves returns the marks of an acknowledgement that move a consumer on, and the proven marks to keep for those that are astray or have no hash.
 func (s *Store) moves(c *consumer, through []Mark) (to, proven []Mark) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -92,7 +116,10 @@ func (s *Store) moves(c *consumer, through []Mark) (to, proven []Mark) {
 		}
 		to = append(to, m)
 		h := s.of(m.Producer)
-		if last := h.proven(c); last.Seq > 0 && h.astray(m) {
+		if m.Hash != (ident.Hash{}) && !h.astray(m) {
+			continue
+		}
+		if last := h.proven(c); last.Seq > 0 {
 			last.Trail = "" // only a stream needs it
 			proven = append(proven, last)
 		}
@@ -100,10 +127,12 @@ func (s *Store) moves(c *consumer, through []Mark) (to, proven []Mark) {
 	return to, proven
 }
 
-// acknowledged returns the number up to which a consumer has released the history's blocks. A stream names a rival
+// acknowledged returns the number up to which a consumer has released the history's blocks.
+func (h *history) acknowledged(c *consumer) uint64 { return h.releasedBy(h.proven(c)) }
+
+// releasedBy returns the number up to which a mark that is not astray releases blocks. A stream names a rival
 // before any block that was saved later, so one that was saved after the consumer's block may be news to it, and stays.
-func (h *history) acknowledged(c *consumer) uint64 {
-	at := h.proven(c)
+func (h *history) releasedBy(at Mark) uint64 {
 	taken := h.withHash(at.Seq, at.Hash)
 	if versions := h.versions(at.Seq); taken == nil && len(versions) > 0 {
 		taken = versions[0]

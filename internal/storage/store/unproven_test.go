@@ -106,15 +106,7 @@ func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
-	var (
-		chain []store.Item
-		at    store.Position
-	)
-	for range 15 {
-		next := st.Block(st.Alice, at.Seq+1, at.Hash, make([]byte, 100_000))
-		chain = append(chain, next)
-		at = st.After(next)
-	}
+	chain := largeChain(15)
 	st.Must(t, s.CreateConsumer("app", nil))
 	st.Save(t, s, 0, chain[:8]...)
 	st.Must(t, s.Ack("app", st.Marks(chain[14])))
@@ -132,4 +124,132 @@ func TestAWrongPositionIsCorrectedByTheProvenOneAfterItsBlockHasExpired(t *testi
 	st.Must(t, s.Ack("app", st.Marks(chain[2])))
 	marks, _ := s.Consumer("app")
 	wantEqual(t, "the position", marks[0].Position, st.After(chain[2]))
+}
+
+func TestAPositionInAHoleReleasesBlocksOnlyIfAHeaderNamesIt(t *testing.T) {
+	chain, foreign := st.Chain(st.Alice, 12), st.Extend(store.Position{Producer: st.Alice}, "another network", 10)
+	for name, c := range map[string]struct {
+		at   store.Position
+		base uint64
+	}{
+		"of another network":         {st.After(foreign[7]), 0},
+		"denied by the block after":  {st.After(foreign[9]), 0},
+		"named by the block after":   {st.After(chain[9]), 5},
+		"a gap's, which has no hash": {store.Position{Producer: st.Alice, Seq: 10}, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := st.Open(t, memfs.New())
+			st.Save(t, s, 0, chain[:5]...)
+			st.Must(t, s.CreateConsumer("app", nil))
+			st.Must(t, s.Ack("app", []store.Mark{{Position: c.at}}))
+			st.Save(t, s, 0, chain[10:]...)
+			st.Must(t, s.Prune(3*st.Retention))
+			wantEqual(t, "the last block that is pruned", s.BeginsAfter(st.Alice).Seq, c.base)
+
+			st.Must(t, s.Ack("app", st.Marks(chain[11])))
+			st.Must(t, s.Prune(3*st.Retention))
+			wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
+		})
+	}
+}
+
+func TestABackupWhoseConsumerIsNewerThanItsBlocksKeepsItsReleases(t *testing.T) {
+	disk, chain := memfs.New(), st.Chain(st.Alice, 20)
+	s := st.Open(t, disk)
+	st.Must(t, s.CreateConsumer("app", nil))
+	var backup *memfs.FS
+	for i, item := range chain[:8] {
+		if i == 5 {
+			backup = disk.Clone()
+		}
+		st.Save(t, s, 0, item)
+		st.Must(t, s.Ack("app", st.Marks(item)))
+	}
+	copyFile(t, disk, backup, "consumers.log")
+
+	st.Must(t, st.Open(t, backup).Ack("app", st.Marks(chain[19])))
+	s = st.Open(t, backup)
+	st.Must(t, s.Prune(st.Retention))
+	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(chain[4]))
+}
+
+func copyFile(t *testing.T, from, to *memfs.FS, name string) {
+	t.Helper()
+	sizes, err := from.List()
+	st.Must(t, err)
+	data, err := from.Read(name, 0, int(sizes[name]))
+	st.Must(t, err)
+	st.Must(t, to.Remove(name))
+	file, err := to.Append(name)
+	st.Must(t, err)
+	_, err = file.Write(data)
+	st.Must(t, errors.Join(err, file.Close()))
+}
+
+// withAnOldConflict returns a store with a consumer, blocks 1 to 5 and 21, and a rival of block 2 that was saved before block 3.
+func withAnOldConflict(t *testing.T, disk store.FS) (*store.Store, []store.Item) {
+	s, chain := st.Open(t, disk), st.Chain(st.Alice, 21)
+	st.Save(t, s, 0, chain[:2]...)
+	st.Save(t, s, 0, st.Extend(st.After(chain[0]), "other", 1)...)
+	st.Save(t, s, time.Second, chain[2:5]...)
+	st.Save(t, s, time.Second, chain[20])
+	st.Must(t, s.CreateConsumer("app", nil))
+	return s, chain
+}
+
+func gapThrough(seq uint64) []store.Mark {
+	return []store.Mark{{Position: store.Position{Producer: st.Alice, Seq: seq}}}
+}
+
+func TestAcknowledgingAGapTakesNoReleaseBackAndSparesALateRival(t *testing.T) {
+	disk := memfs.New()
+	s, chain := withAnOldConflict(t, disk)
+	st.Must(t, s.Ack("app", st.Marks(chain[4])))
+	st.Save(t, s, time.Minute, st.Extend(st.After(chain[2]), "late", 1)...)
+	st.Must(t, s.Ack("app", gapThrough(10)))
+	st.Must(t, s.Ack("app", gapThrough(20)))
+	st.Must(t, s.Close())
+	s = st.Open(t, disk)
+	st.Must(t, s.Prune(3*st.Retention))
+	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(chain[2]))
+}
+
+// A gap's position does not say whether the rival was saved before the application read the gap.
+func TestAcknowledgingOnlyAGapReleasesTheBlocksAboveAnOldConflict(t *testing.T) {
+	knownbug.Expect(t, "the last block being held is true")
+	s, chain := withAnOldConflict(t, memfs.New())
+	st.Must(t, s.Ack("app", gapThrough(10)))
+	st.Must(t, s.Prune(3*st.Retention))
+	wantEqual(t, "the last block being held", s.ByRef(chain[4].Header.Ref()) != nil, false)
+}
+
+// The rival has to stay until a later block is acknowledged, and only the oldest blocks can be dropped.
+func TestARivalThatIsTheLastBlockToFitLetsAConsumerMakeRoom(t *testing.T) {
+	knownbug.Expect(t, "the next block does not fit")
+	opts := st.Options()
+	opts.Limit = 1 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	chain := largeChain(15)
+	rival := st.Extend(store.Position{Producer: st.Alice}, "other", 1)
+	st.Must(t, s.CreateConsumer("app", nil))
+	st.Save(t, s, 0, chain[:10]...)
+	st.Save(t, s, time.Second, rival...)
+	st.Must(t, s.Ack("app", st.Marks(chain[9])))
+	st.Must(t, s.Prune(3*st.Retention))
+	wantHeld(t, s, rival...)
+	if err := s.Save(chain[10].Header, chain[10].Body, 0, 3*st.Retention); err != nil {
+		t.Fatalf("the next block does not fit: %v", err)
+	}
+}
+
+// largeChain returns Alice's first blocks, of 100 KB each.
+func largeChain(count int) (chain []store.Item) {
+	var at store.Position
+	for range count {
+		next := st.Block(st.Alice, at.Seq+1, at.Hash, make([]byte, 100_000))
+		chain = append(chain, next)
+		at = st.After(next)
+	}
+	return chain
 }

@@ -1,11 +1,14 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -110,5 +113,78 @@ func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
 	knownbug.Expect(t, "it has read only")
 	if _, _, f := readOnATightDisk(t); f.Cursor()[0].Seq < 12 {
 		t.Errorf("it has read only %d of 12 blocks", f.Cursor()[0].Seq)
+	}
+}
+
+// rejectFirst rejects each producer's first block.
+func rejectFirst(h *block.Header) chain.Verdict {
+	if h.Seq == 1 {
+		return chain.Reject
+	}
+	return chain.Accept
+}
+
+// abandonStream has a stream ask for the first block, and read no more.
+func (n *node) abandonStream() {
+	events(stream.Follow(n.Store, nil))
+	n.world.run(time.Minute)
+}
+
+func (n *node) followAfter(h *block.Header) *stream.Follower {
+	return stream.Follow(n.Store, stream.Cursor{{Position: store.Position{Producer: h.Producer, Seq: h.Seq, Hash: h.Hash}}})
+}
+
+// laterStreams each begin after an expired block that their node cannot take. Each calls before on that node, and then opens its stream.
+var laterStreams = map[string]func(t *testing.T, before func(*node)){
+	"gap": func(t *testing.T, before func(*node)) {
+		w, n, archive := archiveWorld(t, 5, 1, 2)
+		if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+			t.Fatal(err)
+		}
+		n.Validate = rejectFirst
+		before(n)
+		f := n.followAfter(archive.Store.Versions(w.nodes[0].key, 2)[0])
+		w.until(15*time.Minute, "the later stream has its gap", func() bool { return slices.ContainsFunc(events(f), isGap) })
+	},
+	"blocks": func(t *testing.T, before func(*node)) {
+		w, n, _ := deepArchive(t, 1, 0)
+		old := []*block.Header{w.nodes[0].publish(9 << 20)}
+		for range 11 {
+			old = append(old, w.nodes[0].publish(1<<20))
+		}
+		w.spread(old...)
+		w.run(window + grace + time.Minute)
+		n.disk.SetCapacity(8 << 20)
+		before(n)
+		f := n.followAfter(old[9])
+		w.until(15*time.Minute, "the later stream has its blocks", func() bool {
+			events(f)
+			return f.Cursor()[0].Seq == 12
+		})
+	},
+}
+
+func TestAStreamBeginsAfterAnExpiredBlockThatItsNodeCannotTake(t *testing.T) {
+	for name, read := range laterStreams {
+		t.Run(name, func(t *testing.T) { read(t, func(*node) {}) })
+	}
+}
+
+func TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
+	for name, read := range laterStreams {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "the later stream has its")
+			read(t, (*node).abandonStream)
+		})
+	}
+}
+
+func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
+	knownbug.Expect(t, "for a stream that reads no more")
+	_, n, old := deepArchive(t, 1, 50)
+	n.Validate = rejectFirst
+	n.abandonStream()
+	if held := n.Store.Count(old[0].Producer); held > 25 {
+		t.Errorf("it has fetched %d blocks for a stream that reads no more", held)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -195,4 +196,56 @@ func TestAValidatorThatNoSentryListsRefusesCasts(t *testing.T) {
 	cast := w.vote(w.nodes[:1], 20, Window)
 	w.run(Window)
 	w.expect(w.nodes[2:], cast, 1)
+}
+
+func TestVotesThatANodeAndItsOnlyPeerBothMissedAreCounted(t *testing.T) {
+	knownbug.Expect(t, "it and the voters count")
+	w := newWorld(t, 4, 0)
+	validator, sentry, voters := w.nodes[0], w.nodes[1], w.nodes[2:]
+	validator.hideBehind(w.nodes[1:2])
+	cast := w.vote(voters, 40, 2*time.Second)
+	sentry.reaches = func(*node) bool { return false }
+	cast = append(cast, w.trickle(voters, 40, 13*time.Second)...)
+	sentry.reaches = nil
+	w.run(2 * countingTime)
+	w.expect(voters, cast, 1)
+	counted := validator.counted("drop_vote_never_came") + validator.counted("drop_vote_outside_window") + w.counted("drop_vote_not_spread")
+	if lacking := validator.lacks(cast); counted < lacking {
+		t.Errorf("the validator lacks %d votes, and it and the voters count %d", lacking, counted)
+	}
+}
+
+// loseOneOfTwoSentries has a sentry and its three validators vote after the other sentry has died.
+// All four get every vote that was accepted.
+func loseOneOfTwoSentries(t *testing.T) (sentry *node, refused int) {
+	w := newWorld(t, 5, 0)
+	validators, live, sentries := w.nodes[:3], w.nodes[:4], w.nodes[3:]
+	for _, validator := range validators {
+		validator.hideBehind(sentries)
+	}
+	for _, s := range sentries {
+		s.private = []*peer.Peer{s.view[validators[0]], s.view[validators[1]], s.view[validators[2]]}
+	}
+	w.vote(w.nodes, 100, 3*time.Second)
+	sentries[1].dead = true
+	w.clock.After(8*time.Second, func() { sentries[0].contacts = nil }) // the overlay gives up on the other
+	taken, refused := w.votePatiently(live, 50, 13*time.Second)
+	w.run(2 * Window)
+	w.expect(live, taken, 1)
+	return sentries[0], refused
+}
+
+func TestTheLastSentryRefusesNoCast(t *testing.T) {
+	knownbug.Expect(t, "casts were refused")
+	if _, refused := loseOneOfTwoSentries(t); refused > 0 {
+		t.Errorf("%d casts were refused", refused)
+	}
+}
+
+func TestTheLastSentryCountsNoVoteThatEveryLiveNodeGot(t *testing.T) {
+	knownbug.Expect(t, "every live node got them")
+	sentry, _ := loseOneOfTwoSentries(t)
+	if counted := sentry.counted("drop_vote_not_spread"); counted > 0 {
+		t.Errorf("%d votes are counted as not spread, and every live node got them", counted)
+	}
 }

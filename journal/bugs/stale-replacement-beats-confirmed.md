@@ -14,7 +14,7 @@ A header says that it is a replacement, but not of what. So it beat every origin
 
 On a node that has made one of the two, an original that was published later stands: on the standby if it is confirmed or built on, and on the primary if its replacement is neither, and [a poll](failed-original-beats-confirmed-replacement.md) shows that most peers saved the original first.
 
-**Still open:** a third node with the key builds on the replacement, and so does a primary behind sentries, which answer for the replacement. And replicas give receipts for a replacement, so a primary that has it confirmed before it has saved the other block builds on it too.
+**Still open:** a third node with the key builds on the replacement, and so does a primary behind sentries, which answer for the replacement (a later tester showed that on real processes, 3 times of 3). And replicas give receipts for a replacement, so a primary that has it confirmed before it has saved the other block builds on it too.
 
 ## Test
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -44,5 +45,19 @@ func TestABusyProducerKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 				t.Errorf("the first block stays: %v", stays)
 			}
 		})
+	}
+}
+
+// The stated memory has room for lingerBytes of shreds that nobody waits for, beside the API at its limits.
+func TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
+	knownbug.Expect(t, "bytes of shreds linger")
+	r, b := newRig(1, 0), newSample(0, 1_500_000, 3)
+	const perSecond = 20 // within a producer's default rate limit
+	for seq := range perSecond {
+		r.push(b.numbered(seq+1), b.Layout().Stripes(), func(int) bool { return true })
+		r.run(time.Second / perSecond)
+	}
+	if r.bytes > 2*lingerBytes {
+		t.Errorf("%d bytes of shreds linger", r.bytes)
 	}
 }

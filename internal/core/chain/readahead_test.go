@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -185,6 +186,25 @@ func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
 	n.Validate = rejectFirst
 	n.abandonStream()
 	if held := n.Store.Count(old[0].Producer); held > 25 {
+		t.Errorf("it has fetched %d blocks for a stream that reads no more", held)
+	}
+}
+
+func TestBlocksBelowACheckpointAreFetchedOnlyALittleAheadOfAStream(t *testing.T) {
+	knownbug.Expect(t, "for a stream that reads no more")
+	w := newWorld(t, 5, 1)
+	n := w.nodes[4]
+	n.kill()
+	var last *block.Header
+	for range 50 {
+		last = w.nodes[0].publish(1 << 20)
+	}
+	n.checkpoint = []store.Position{{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}}
+	n.restart(memfs.New())
+	w.ready(n)
+	n.sync = 200 * time.Millisecond
+	n.abandonStream()
+	if held := n.Store.Count(last.Producer); held > 25 {
 		t.Errorf("it has fetched %d blocks for a stream that reads no more", held)
 	}
 }

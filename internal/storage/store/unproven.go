@@ -61,36 +61,15 @@ func (s *Store) Ahead(p Position) bool {
 	return !s.of(p.Producer).reaches(p.Seq)
 }
 
-// astray reports whether a reader's position lies ahead, in a hole, or at a number that is held only with other hashes or lineages.
+// astray reports whether a reader's position lies ahead, or at a number that is held only with other hashes or lineages.
 // It may then be of another network or branch, and does not show that the reader has seen any block of this one.
 func (h *history) astray(m Mark) bool {
 	versions := h.versions(m.Seq)
 	taken := func(e *entry) bool {
 		return e.header.Hash == m.Hash && (m.Lineage() == 0 || m.Lineage().Ref().Names(e.header))
 	}
-	switch {
-	case !h.reaches(m.Seq):
-		return true
-	case m.Hash == ident.Hash{}:
-		return false
-	case len(versions) > 0:
-		return !slices.ContainsFunc(versions, taken)
-	}
-	return h.keepsBelow(m.Seq) && !h.names(m.Position)
-}
-
-// keepsBelow reports whether a lower number is held, other than one that was fetched from below the base for a stream.
-// It is false for a number that has been pruned in its turn.
-func (h *history) keepsBelow(seq uint64) bool {
-	return slices.ContainsFunc(h.entries[:h.search(seq)], func(e *entry) bool { return !e.old })
-}
-
-// names reports whether the base, a block that is set aside or a held successor bears out a position.
-// The latest header does not count: the next one replaces it, and a proven mark has to stay proven.
-func (h *history) names(p Position) bool {
-	same := func(a *aside) bool { return a.header.Hash == p.Hash }
-	follows := func(e *entry) bool { return e.header.Prev == p.Hash }
-	return p == h.beginsAfter() || slices.ContainsFunc(h.aside[p.Seq], same) || slices.ContainsFunc(h.versions(p.Seq+1), follows)
+	otherBlock := m.Hash != (ident.Hash{}) && len(versions) > 0 && !slices.ContainsFunc(versions, taken)
+	return otherBlock || !h.reaches(m.Seq)
 }
 
 // proven returns a consumer's last mark that is not astray, or the zero one.

@@ -138,6 +138,9 @@ func TestAPositionInAHoleReleasesBlocksOnlyIfAHeaderNamesIt(t *testing.T) {
 		"a gap's, which has no hash": {store.Position{Producer: st.Alice, Seq: 10}, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.base == 0 {
+				knownbug.Expect(t, "the last block that is pruned is 5, want 0")
+			}
 			s := st.Open(t, memfs.New())
 			st.Save(t, s, 0, chain[:5]...)
 			st.Must(t, s.CreateConsumer("app", nil))

@@ -36,6 +36,13 @@ var openSchedules = map[string]check.Kind{
 	"33385a": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
+	// Not traced: the worst of each kind in 8,500 fresh schedules. Two have a late block, one a late start, one a late
+	// confirmation, and one too high a mean upload.
+	"141001757":  check.Slow,
+	"142000972f": check.Slow,
+	"142000628f": check.Slow,
+	"141003064":  check.Slow,
+	"142001459f": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -443,3 +443,8 @@ Neither failure of seed 7 came again. Whether `unsent` went by way of a replacem
 | `TestProcessorsFollowTheLoad` | Stricter on the lower threshold. It catches the old one, and no gap between the two. As before, an upper threshold of 90% passes. No promise depends on it. |
 | `plantEagerReceipts` | Only the planted bug changed, to match a refusal that now has two headers. Both of its tests still need the same rule broken, and pass. |
 | `TestALargeNetwork` | Looser in one respect. It required that every contact was heard within 27 s, and now that two deaths are noticed within 27 s. It catches ignored reports of silence, and keepalives that come late. But with `watchesAlone` always false, it and all other tests of `overlay` pass, so the manual's ping after 24 s of silence is not tested there. No promise names that time. |
+
+## The last runs
+
+All with seed 1 and the three earlier releases. At `236a374`, 62 of 63 acts passed: in `links`, voters refused 78 of 10,951 votes, for [a downlink that was measured too late](bugs/recovered-downlink-unmeasured.md).
+At `f2b11ae`, 62 passed: `n5c0b3` got [`busy` after a pause](bugs/busy-after-a-pause.md). At `65a50bc` all passed.

@@ -188,3 +188,8 @@ An outage can still add 0.5 s, and lost Finishes still count. A path of over 0.5
 
 A recorder often gets a header just before its block, so a new header waits 2 s. We did not have every node list each higher `top`: that would cost Lists in a healthy network, and a false head could cause them.
 Numbers that the producer signs before the header reaches it are still used twice, and are reported as conflicts.
+
+## The last sweep
+
+Of 8,500 fresh schedules at `240de43`, 28 failed: 11 with a late block or confirmation, 13 with a late start, and 4 with a block's mean upload. None gave a wrong answer or left a node stuck.
+All 28 break the same rule at `15bbed6`, so the last fixes caused none of them. None was traced. The worst five are in `open_test.go`.

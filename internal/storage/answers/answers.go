@@ -124,6 +124,7 @@ type Book struct {
 	mu      sync.Mutex
 	entries map[Content][]entry // by number
 	keys    map[ident.Key]*progress
+	sending []*sending
 	file    file
 }
 
@@ -191,6 +192,9 @@ func (b *Book) HeardConfirmed(c Content, seq uint64) bool {
 // number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
 // saved or given up before the following call.
 func (b *Book) Number(r Request, next uint64, latest *block.Header) (uint64, error) {
+	if r.Seq == 0 {
+		b.awaitSends(r.Content)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.settle(r.Producer, true)
@@ -364,28 +368,6 @@ func (b *Book) enterUnseen(key ident.Key, latest *block.Header) {
 		}
 		b.put(ContentOf(h), e)
 	}
-}
-
-// Tell notes what a block's caller hears when send succeeds, and returns the error of send.
-//
-// The caller may act before send returns, so the note holds from the start. It reaches the file only
-// afterwards, so that a crash in between leaves the block unanswered.
-func (b *Book) Tell(h *block.Header, told Told, send func() error) error {
-	b.telling.RLock()
-	defer b.telling.RUnlock()
-	b.mu.Lock()
-	before := b.change(h, func(old Told) Told { return max(old, told) })
-	b.mu.Unlock()
-
-	err := send()
-
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err != nil {
-		b.change(h, func(Told) Told { return before })
-	}
-	b.save(ContentOf(h), h.Seq)
-	return err
 }
 
 // Await notes that a caller who was told Saved wants more, and may retry if it does not get it.

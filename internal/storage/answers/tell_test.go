@@ -1,0 +1,56 @@
+package answers
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+)
+
+// unanswered saves block 1, and tells its caller nothing.
+func (s *shelf) unanswered(body string) *block.Header {
+	_, err := s.ask(body, "")
+	must(s.T, err)
+	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte(body)), Size: uint32(len(body)), Beta: 1}
+	must(s.T, s.store.Save(h, []byte(body), 0, 0))
+	return h
+}
+
+func (s *shelf) wantAmbiguous(body string) {
+	seq, err := s.ask(body, "")
+	if _, refused := errors.AsType[*AmbiguousError](err); !refused {
+		s.Errorf("the retry got block %d: %v", seq, err)
+	}
+}
+
+func TestARetryThatComesWhileAnAnswerFailsIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShelf(t)
+		_ = s.Tell(s.unanswered("pay"), Confirmed, func() error {
+			go s.wantAmbiguous("pay")
+			synctest.Wait()
+			return io.ErrClosedPipe
+		})
+		synctest.Wait()
+	})
+}
+
+func TestTwoAnswersThatFailTogetherLeaveABlockUntold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShelf(t)
+		h := s.unanswered("pay")
+		outcomes := []chan error{make(chan error), make(chan error)}
+		for _, outcome := range outcomes {
+			go func() { _ = s.Tell(h, Confirmed, func() error { return <-outcome }) }()
+			synctest.Wait()
+		}
+		for _, outcome := range outcomes {
+			outcome <- io.ErrClosedPipe
+			synctest.Wait()
+		}
+		s.wantAmbiguous("pay")
+	})
+}

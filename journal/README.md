@@ -90,6 +90,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [checker-review-2](checker-review-2.md) | a second reading: the excuses that were closed, narrowed and kept |
 | [checker-review-3](checker-review-3.md) | a third reading, and starting with both memories of peers damaged |
 | [loosened-checks](loosened-checks.md) | stated limits and loosened checks, held against the requirements |
+| [last-record](last-record.md) | the last check of what clients sent and got, and what it left unexplained |
 | [changed-tests](changed-tests.md) | whether the fixes after `87fee5a` weakened a test |
 | [vector-verifier-review](vector-verifier-review.md) | an independent reading of the verifier: what is proved, argued and only tested |
 | [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |

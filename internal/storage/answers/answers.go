@@ -110,6 +110,7 @@ type progress struct {
 	atStart   uint64         // the highest number in the store when the book was opened
 	serial    uint64         // of the store: every block that it had saved by then has an entry
 	confirmed store.Position // the highest block that a caller heard is confirmed
+	reported  uint64         // the number of that, leaving out answers that are being sent or have failed
 	accounted uint64         // every block up to here, held or not, has had an entry
 	unsettled *unsettled
 }
@@ -152,6 +153,9 @@ func Open(path string, blocks *store.Store, keys []ident.Key, log *slog.Logger) 
 				at.accounted = max(at.accounted, e.Seq)
 			}
 		}
+	}
+	for _, at := range b.keys {
+		at.reported = at.confirmed.Seq
 	}
 	b.settleAtStart()
 	return b, nil
@@ -298,8 +302,7 @@ func (b *Book) choose(r Request, next uint64, latest *block.Header) (uint64, err
 		}
 	}
 	twin, found := last(func(entry) bool { return true })
-	covered := twin.Seq < b.progressOf(r.Producer).confirmed.Seq
-	if found && (twin.Told == Nothing || twin.Told == Pending && !covered) {
+	if found && (twin.Told == Nothing || twin.Told == Pending && !b.covered(r.Producer, twin.Seq)) {
 		return 0, &AmbiguousError{twin.Seq, next}
 	}
 	return next, nil

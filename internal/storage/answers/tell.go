@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // sendWait is how long a request waits for the answers that are being sent about its content. A send to a client that
@@ -36,6 +37,9 @@ func (b *Book) Tell(h *block.Header, told Told, send func() error) error {
 	defer b.mu.Unlock()
 	if err == nil {
 		s.heard = max(s.heard, told)
+	}
+	if at := b.progressOf(h.Producer); s.heard == Confirmed {
+		at.reported = max(at.reported, h.Seq)
 	}
 	s.count--
 	if s.count > 0 {
@@ -73,4 +77,12 @@ func (b *Book) awaitSends(c Content) {
 		case <-time.After(time.Until(deadline)):
 		}
 	}
+}
+
+// covered reports whether a caller has heard, or may be hearing, that a later block of a key is confirmed.
+func (b *Book) covered(key ident.Key, seq uint64) bool {
+	return seq < b.progressOf(key).reported || slices.ContainsFunc(b.sending, func(s *sending) bool {
+		e, _ := b.find(s.content, s.seq)
+		return s.content.Producer == key && s.seq > seq && e.Told == Confirmed
+	})
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
-// unanswered saves block 1, and tells its caller nothing.
+// unanswered saves the next block, and tells its caller nothing.
 func (s *shelf) unanswered(body string) *block.Header {
-	_, err := s.ask(body, "")
+	seq, err := s.ask(body, "")
 	must(s.T, err)
-	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte(body)), Size: uint32(len(body)), Beta: 1}
+	h := &block.Header{Producer: key, Seq: seq, Hash: sha256.Sum256([]byte(body)), Size: uint32(len(body)), Beta: 1}
 	must(s.T, s.store.Save(h, []byte(body), 0, 0))
 	return h
 }
@@ -53,4 +53,15 @@ func TestTwoAnswersThatFailTogetherLeaveABlockUntold(t *testing.T) {
 		}
 		s.wantAmbiguous("pay")
 	})
+}
+
+func TestOnlyAConfirmationThatWasHeardCoversAnEarlierBlock(t *testing.T) {
+	s := newShelf(t)
+	must(t, s.Tell(s.unanswered("pay"), Pending, func() error { return nil }))
+	later := s.unanswered("later")
+	_ = s.Tell(later, Confirmed, func() error { return io.ErrClosedPipe })
+	s.wantAmbiguous("pay")
+	must(t, s.Tell(later, Confirmed, func() error { return nil }))
+	s.reopen()
+	s.publish("pay", "", 3)
 }

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
@@ -150,5 +152,18 @@ func TestAPublisherThatHalfClosesIsToldItsNumber(t *testing.T) {
 		if err != nil || !strings.Contains(string(answer), fmt.Sprintf(`"seq":%d,`, seq)) {
 			t.Fatalf("%v: %s", err, answer)
 		}
+	}
+}
+
+// The first try's last byte is held back, as a busy node or a slow path would.
+func TestATryThatItsRetryOvertakesMakesNoSecondBlock(t *testing.T) {
+	knownbug.Expect(t, "the first try has made a second block")
+	_, begin := limited(t)
+	first := begin(post(2) + "a")
+	answerOn(t, begin(post(2)+"ab"), http.StatusOK)
+	_, err := io.WriteString(first, "b")
+	must(t, errors.Join(err, first.(*net.TCPConn).CloseWrite()))
+	if answer, _ := io.ReadAll(first); strings.Contains(string(answer), `"seq":2,`) {
+		t.Error("the first try has made a second block")
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// sendWait is how long a request waits for the answers that are being sent about its content. A send to a client that
-// has gone fails at once. One that takes longer may itself be waiting for this request.
+// sendWait is how long an answer that is being sent holds up the requests with its content. A send to a client that
+// has gone fails at once. One that takes longer may itself be waiting for one of them.
 const sendWait = time.Second
 
 // sending is the answers about one block that are being sent.
@@ -17,6 +17,7 @@ type sending struct {
 	content Content
 	seq     uint64
 	count   int
+	began   time.Time
 	// heard is what callers are known to have heard, without those answers.
 	heard Told
 	done  chan struct{} // closed when count falls to zero
@@ -59,7 +60,7 @@ func (b *Book) beginSend(h *block.Header, told Told) *sending {
 	i := slices.IndexFunc(b.sending, func(s *sending) bool { return s.content == ContentOf(h) && s.seq == h.Seq })
 	if i < 0 {
 		i = len(b.sending)
-		b.sending = append(b.sending, &sending{content: ContentOf(h), seq: h.Seq, heard: before, done: make(chan struct{})})
+		b.sending = append(b.sending, &sending{content: ContentOf(h), seq: h.Seq, began: time.Now(), heard: before, done: make(chan struct{})})
 	}
 	b.sending[i].count++
 	return b.sending[i]
@@ -70,11 +71,10 @@ func (b *Book) awaitSends(c Content) {
 	b.mu.Lock()
 	sends := slices.DeleteFunc(slices.Clone(b.sending), func(s *sending) bool { return s.content != c })
 	b.mu.Unlock()
-	deadline := time.Now().Add(sendWait)
 	for _, s := range sends {
 		select {
 		case <-s.done:
-		case <-time.After(time.Until(deadline)):
+		case <-time.After(sendWait - time.Since(s.began)):
 		}
 	}
 }

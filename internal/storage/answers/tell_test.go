@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
@@ -64,4 +65,19 @@ func TestOnlyAConfirmationThatWasHeardCoversAnEarlierBlock(t *testing.T) {
 	must(t, s.Tell(later, Confirmed, func() error { return nil }))
 	s.reopen()
 	s.publish("pay", "", 3)
+}
+
+func TestAnAnswerThatIsNotReadHoldsUpRequestsOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShelf(t)
+		began := time.Now()
+		must(t, s.Tell(s.unanswered("pay"), Confirmed, func() error {
+			s.publish("pay", "", 2)
+			s.publish("pay", "", 3)
+			return nil
+		}))
+		if took := time.Since(began); took > sendWait {
+			t.Errorf("two publishes took %v", took)
+		}
+	})
 }

@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"io"
 
-	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 )
 
 // systemEntropy draws session keys from the system. The core's own generator is seeded once, so

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/latency"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/push/spread"
+	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
 // maxDeclined is how many producers the status names for each verdict.
@@ -16,7 +17,7 @@ const maxDeclined = 64
 // Declined is a block that the application has rejected, or has deferred for over a second.
 type Declined struct {
 	Header  *block.Header
-	Verdict Verdict
+	Verdict judge.Verdict
 }
 
 // rejections has each producer's lowest rejected headers, by number and then the latest first. Its stream waits at the first that it has not passed.
@@ -70,10 +71,10 @@ func (c *Chain) declined() []Declined {
 			rejected[key] = headers[0]
 		}
 	}
-	return append(listDeclined(deferred, NotYet), listDeclined(rejected, Reject)...)
+	return append(listDeclined(deferred, judge.NotYet), listDeclined(rejected, judge.Reject)...)
 }
 
-func listDeclined(headers map[ident.Key]*block.Header, verdict Verdict) (some []Declined) {
+func listDeclined(headers map[ident.Key]*block.Header, verdict judge.Verdict) (some []Declined) {
 	keys := slices.SortedFunc(maps.Keys(headers), ident.Key.Compare)
 	for _, key := range keys[:min(len(keys), maxDeclined)] {
 		some = append(some, Declined{headers[key], verdict})

@@ -8,14 +8,15 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
-	for _, verdict := range []chain.Verdict{chain.Reject, chain.NotYet} {
+	for _, verdict := range []judge.Verdict{judge.Reject, judge.NotYet} {
 		w := newWorld(t, 4, 2)
 		n := w.nodes[3]
-		n.Validate = func(*block.Header) chain.Verdict { return verdict }
+		n.Validate = func(*block.Header) judge.Verdict { return verdict }
 		offer := func(producer int, count uint64) {
 			for seq := range count {
 				n.turn(func() { n.Admit(w.sign(producer, seq+1, ident.Hash{byte(seq)}, w.body(100))) })
@@ -34,11 +35,11 @@ func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
 
 func TestAJudgeIsAskedAgainAboutABlockThatOthersHaveBuiltOn(t *testing.T) {
 	w := newWorld(t, 6, 1)
-	n, verdict := w.nodes[5], chain.Reject
-	n.Validate = func(*block.Header) chain.Verdict { return verdict }
+	n, verdict := w.nodes[5], judge.Reject
+	n.Validate = func(*block.Header) judge.Verdict { return verdict }
 	headers := []*block.Header{w.nodes[0].publish(100), w.nodes[0].publish(100), w.nodes[0].publish(100)}
 	w.run(25 * time.Second)
-	verdict = chain.Accept
+	verdict = judge.Accept
 	w.until(20*time.Second, "it takes the blocks", func() bool { return n.holds(headers...) })
 	if declined := n.Status().Declined; len(declined) > 0 {
 		t.Errorf("the status still names %+v", declined[0].Header)
@@ -73,13 +74,13 @@ func TestABlockThatIsDeferredUntilItExpiresGivesAGap(t *testing.T) {
 
 func TestAJudgeIsAskedAgainAboutABlockBelowTheBase(t *testing.T) {
 	w, reader, _ := archiveWorld(t, 5, 1, 2, 3, 4)
-	verdict := chain.Reject
-	reader.Validate = func(*block.Header) chain.Verdict { return verdict }
+	verdict := judge.Reject
+	reader.Validate = func(*block.Header) judge.Verdict { return verdict }
 	w.clock.After(15*time.Second, func() {
 		if declined := reader.Status().Declined; len(declined) != 1 || declined[0].Header.Seq != 1 {
 			t.Errorf("the status names %+v", declined)
 		}
-		verdict = chain.Accept
+		verdict = judge.Accept
 	})
 	reader.wantStream(time.Minute, 6)
 }

@@ -4,19 +4,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
 func TestAProducerLearnsWhichBlockItsPeersDoNotTakeAndCanReplaceItAfterARestart(t *testing.T) {
-	deferBad := func(h *block.Header) chain.Verdict {
-		if rejectBad(h) == chain.Reject {
-			return chain.NotYet
+	deferBad := func(h *block.Header) judge.Verdict {
+		if rejectBad(h) == judge.Reject {
+			return judge.NotYet
 		}
-		return chain.Accept
+		return judge.Accept
 	}
 	for name, c := range map[string]struct {
-		judge  func(*block.Header) chain.Verdict
+		judge  func(*block.Header) judge.Verdict
 		sentry bool
 	}{"rejected": {judge: rejectBad}, "deferred": {judge: deferBad}, "behind a sentry that takes it": {rejectBad, true}} {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -289,7 +290,7 @@ func TestAPrimaryDoesNotBuildOnItsFailedBlockThoughMostPeersSavedThatFirst(t *te
 }
 
 // twoBranches has a primary with two pending blocks, and a standby whose two of those numbers are confirmed. It heals the partition.
-func twoBranches(t *testing.T, sameLast bool, judge func(*block.Header) chain.Verdict) (primary *node, last *block.Header) {
+func twoBranches(t *testing.T, sameLast bool, judge func(*block.Header) judge.Verdict) (primary *node, last *block.Header) {
 	w, primary, standby := sharedKey(t)
 	primary.Validate = judge
 	w.isolate(primary.index)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -118,11 +118,11 @@ func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
 }
 
 // rejectFirst rejects each producer's first block.
-func rejectFirst(h *block.Header) chain.Verdict {
+func rejectFirst(h *block.Header) judge.Verdict {
 	if h.Seq == 1 {
-		return chain.Reject
+		return judge.Reject
 	}
-	return chain.Accept
+	return judge.Accept
 }
 
 // abandonStream has a stream ask for the first block, and read no more.

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -126,11 +127,11 @@ func TestANodeThatFallsBehindSaysSoAndIsUnreadyUnlessItIsOneProducerOfSeveral(t 
 			n := w.nodes[9]
 			w.history(c.active, 1, 100)
 			var slow []ident.Key
-			n.Validate = func(h *block.Header) chain.Verdict {
+			n.Validate = func(h *block.Header) judge.Verdict {
 				if slices.Contains(slow, h.Producer) {
-					return chain.NotYet
+					return judge.NotYet
 				}
-				return chain.Accept
+				return judge.Accept
 			}
 			for _, p := range w.nodes[:c.lagging] {
 				slow = append(slow, p.key)

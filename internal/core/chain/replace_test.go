@@ -8,17 +8,18 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
-func rejectBad(h *block.Header) chain.Verdict {
+func rejectBad(h *block.Header) judge.Verdict {
 	if h.Label == "bad" {
-		return chain.Reject
+		return judge.Reject
 	}
-	return chain.Accept
+	return judge.Accept
 }
 
 // judgedWorld has one confirmed block. All nodes but its producer reject the label "bad".
@@ -246,14 +247,14 @@ func TestAConfirmationCoversAnEarlierReplacement(t *testing.T) {
 
 func coverReplacement(t *testing.T, restarts bool) {
 	w := newWorld(t, 5, 1)
-	n, verdict := w.nodes[0], chain.NotYet
+	n, verdict := w.nodes[0], judge.NotYet
 	for _, replica := range w.nodes[1:] {
 		replica.alter = withoutReceipts
-		replica.Validate = func(h *block.Header) chain.Verdict {
+		replica.Validate = func(h *block.Header) judge.Verdict {
 			if h.Replaces {
 				return verdict
 			}
-			return chain.Accept
+			return judge.Accept
 		}
 	}
 	w.spread(n.answer(w.body(100), 1).Header, n.answer(w.body(100), 2).Header)
@@ -270,7 +271,7 @@ func coverReplacement(t *testing.T, restarts bool) {
 	if last.Confirmed {
 		t.Fatal("it is confirmed, and no other node has the replacement before it")
 	}
-	verdict = chain.Accept
+	verdict = judge.Accept
 	w.confirm(last)
 	if !restarts {
 		w.confirm(replacement)

@@ -1,9 +1,9 @@
 package chain
 
 import (
-	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/pull/fetch"
-	"github.com/larkcast/larkcast/internal/core/pull/serve"
+	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
+	"github.com/larkcast/larkcast/internal/core/bulk/serve"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"

@@ -3,7 +3,7 @@ package chain
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 const (

@@ -6,16 +6,17 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
 // rejectLabel has every node's application reject the blocks with a label.
 func (w *world) rejectLabel(label string) {
 	for _, n := range w.nodes {
-		n.Validate = func(h *block.Header) chain.Verdict {
+		n.Validate = func(h *block.Header) judge.Verdict {
 			if h.Label == label {
-				return chain.Reject
+				return judge.Reject
 			}
-			return chain.Accept
+			return judge.Accept
 		}
 	}
 }

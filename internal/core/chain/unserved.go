@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/peer"
-	"github.com/larkcast/larkcast/internal/core/pull/assembly"
-	"github.com/larkcast/larkcast/internal/core/pull/fetch"
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 

@@ -1,6 +1,6 @@
 package votes
 
-import "github.com/larkcast/larkcast/internal/core/env"
+import "github.com/larkcast/larkcast/internal/env"
 
 // startBackground has the signatures of the background batch verified at low priority. All else is left to an
 // ordinary batch: the application's judge may take locks, and is never called from two threads at once.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env/envtest"
+	"github.com/larkcast/larkcast/internal/env/envtest"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -187,11 +187,11 @@ func TestAlteredCopyIsNotRelayedAndDoesNotShadowTheVote(t *testing.T) {
 func TestRejectedVoteIsNeitherRelayedNorFetchedAgain(t *testing.T) {
 	judged := 0
 	w := newWorld(t, 2, 0, func(w *world) {
-		w.nodes[1].judge = func(v *wire.Vote) chain.Verdict {
+		w.nodes[1].judge = func(v *wire.Vote) judge.Verdict {
 			if judged++; string(v.Data) == "bad" {
-				return chain.Reject
+				return judge.Reject
 			}
-			return chain.Accept
+			return judge.Accept
 		}
 	})
 	voter, judge := w.nodes[0], w.nodes[1]
@@ -238,11 +238,11 @@ func TestNodesThatLearnOfAVoterLateStillGetItsVotes(t *testing.T) {
 func TestDeferredVoteIsRelayedOnlyOnceAcceptedAndExpiresOtherwise(t *testing.T) {
 	accepted := ""
 	w := newWorld(t, 4, 0, pushOnly, func(w *world) {
-		w.nodes[1].judge = func(v *wire.Vote) chain.Verdict {
+		w.nodes[1].judge = func(v *wire.Vote) judge.Verdict {
 			if string(v.Data) == accepted {
-				return chain.Accept
+				return judge.Accept
 			}
-			return chain.NotYet
+			return judge.NotYet
 		}
 	})
 	voter, relay := w.nodes[0], w.nodes[1]

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/transport/uplink"
-	"github.com/larkcast/larkcast/internal/core/tree/route"
+	"github.com/larkcast/larkcast/internal/core/mesh/route"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )

@@ -3,7 +3,7 @@ package votes
 import (
 	"encoding/binary"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 

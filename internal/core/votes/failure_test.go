@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/tree/route"
+	"github.com/larkcast/larkcast/internal/core/mesh/route"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 

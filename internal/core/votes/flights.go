@@ -3,7 +3,7 @@ package votes
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 // flights finds the handoffs to carriers that the uplink has lost, sooner than their timeouts would. Those

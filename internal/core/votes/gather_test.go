@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )

@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/env/envtest"
-	"github.com/larkcast/larkcast/internal/core/peer"
-	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/env/envtest"
 	"github.com/larkcast/larkcast/internal/lab/misbehave"
 	"github.com/larkcast/larkcast/internal/lab/standin"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -54,7 +54,7 @@ type node struct {
 	takes    map[env.Work]time.Duration // its jobs, where that is over a millisecond
 	dead     bool
 	filter   func(wire.Message) wire.Message // of what it sends; nil drops
-	judge    func(*wire.Vote) chain.Verdict
+	judge    func(*wire.Vote) judge.Verdict
 	private  []*peer.Peer // for which it is a sentry
 	hidden   bool         // behind sentries
 	// reaches, if set, says with which nodes it can still exchange datagrams.

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 // MaxWait is the longest that a cast waits for credit.

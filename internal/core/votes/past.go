@@ -4,7 +4,7 @@ import (
 	"maps"
 	"math"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 const (

@@ -3,9 +3,9 @@ package votes
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
-	"github.com/larkcast/larkcast/internal/core/peer"
-	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 

@@ -1,6 +1,6 @@
 package votes
 
-import "github.com/larkcast/larkcast/internal/core/env"
+import "github.com/larkcast/larkcast/internal/env"
 
 // silence tells when no peer hears the node. A quiet voter never uses up its credit, so nothing else would stop
 // it from accepting votes that go nowhere. Only answers count: a node can hear peers that do not hear it.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 

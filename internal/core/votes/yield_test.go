@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -87,11 +87,11 @@ func TestVotesHaveLowPriorityOnlyForATermAfterASlowBlockAndItStarvesNone(t *test
 
 func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *testing.T) {
 	w, n, voter := laggard(t, pushOnly, func(w *world) {
-		w.nodes[0].judge = func(v *wire.Vote) chain.Verdict {
+		w.nodes[0].judge = func(v *wire.Vote) judge.Verdict {
 			if string(v.Data) == "invalid" {
-				return chain.Reject
+				return judge.Reject
 			}
-			return chain.Accept
+			return judge.Accept
 		}
 	})
 	n.do(func() { n.BlockArrived(2 * slowBlock) })

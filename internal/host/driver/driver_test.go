@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/host/udp/udptest"
 	"github.com/larkcast/larkcast/internal/proto/wire"

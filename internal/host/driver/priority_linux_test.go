@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 // niceOf runs a job, and returns the nice values of the threads on which it ran and on which it was reported.

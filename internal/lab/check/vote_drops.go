@@ -1,6 +1,6 @@
 package check
 
-import "github.com/larkcast/larkcast/internal/core/env"
+import "github.com/larkcast/larkcast/internal/env"
 
 // ownVoteDrops are the counters of votes that a node itself goes without, as against those that it fails to relay.
 var ownVoteDrops = []env.Counter{

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
-	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/plan"

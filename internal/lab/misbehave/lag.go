@@ -5,7 +5,7 @@ import (
 	"io"
 	"math"
 
-	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/peer"
-	"github.com/larkcast/larkcast/internal/core/push/spread"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/peer"
-	"github.com/larkcast/larkcast/internal/core/transport/uplink"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"

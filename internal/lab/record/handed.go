@@ -1,7 +1,7 @@
 package record
 
 import (
-	"github.com/larkcast/larkcast/internal/core/push/spread"
+	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"

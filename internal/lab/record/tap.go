@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"io"
 
-	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 

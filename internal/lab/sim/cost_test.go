@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/shred"

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 // entry is a value that is due at a virtual time. No two entries of one queue have the same at and

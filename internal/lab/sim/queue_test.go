@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 func TestAQueueAndALineAgreeWithASortedList(t *testing.T) {

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/env"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/host/driver"
 )
 

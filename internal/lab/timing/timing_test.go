@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core"
-	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/core/latency"
-	"github.com/larkcast/larkcast/internal/core/peer"
+	"github.com/larkcast/larkcast/internal/core/bulk/latency"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -93,14 +93,14 @@ func TestADeferredBlockIsTimed(t *testing.T) {
 	trial, victim := small(t, "9s")
 	trial.Options.Configure = func(node int, config *core.Config) {
 		asked := map[block.Ref]time.Duration{}
-		config.JudgeBlock = func(h *block.Header) chain.Verdict {
+		config.JudgeBlock = func(h *block.Header) judge.Verdict {
 			if asked[h.Ref()] == 0 {
 				asked[h.Ref()] = config.Env.Now()
 			}
 			if node == victim && config.Env.Now() < asked[h.Ref()]+3*time.Second {
-				return chain.NotYet
+				return judge.NotYet
 			}
-			return chain.Accept
+			return judge.Accept
 		}
 	}
 	wantCause(t, wantTruth(t, measure(t, trial)), latency.Deferred, 3*time.Second)

@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/core/transport/session"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 

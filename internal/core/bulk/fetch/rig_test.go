@@ -1,0 +1,235 @@
+package fetch_test
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
+	"github.com/larkcast/larkcast/internal/core/bulk/serve"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/shred"
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/store/storetest"
+)
+
+const (
+	linkRate = 100 * wire.Mbit
+	oneWay   = 20 * time.Millisecond
+	history  = 10 * time.Minute
+)
+
+// rig is fetchers and servers that are all each other's neighbours, on one virtual clock. Nothing is pushed.
+type rig struct {
+	t     testing.TB
+	env   *env.Env
+	nodes []*node
+	loss  float64
+}
+
+type node struct {
+	peer.Table // only the methods below are called
+	rig        *rig
+	index      int
+	disk       *memfs.FS
+	store      *store.Store
+	uplink     *uplink.Scheduler
+	fetcher    *fetch.Fetcher
+	server     *serve.Server
+	peers      []*peer.Peer // by index, with nil for itself
+	private    []*peer.Peer
+	up         float64 // its uplink, if that is not linkRate
+	// pushArrives is what the fetcher is told of the push.
+	pushArrives bool
+	// alter sees each message as it leaves, and returns what to send instead, or nil.
+	alter func(wire.Message) wire.Message
+
+	fetched, failed []*block.Header
+	sent            int // bytes of shreds
+}
+
+func newRig(t testing.TB, size int) *rig {
+	r := &rig{t: t}
+	r.env = env.New([32]byte{}, time.Hour, time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) {
+		r.env.After(time.Millisecond, func() {
+			job.Run()
+			job.Done()
+		})
+	})
+	for i := range size {
+		n := &node{rig: r, index: i, disk: memfs.New(), peers: make([]*peer.Peer, size)}
+		for k := range size {
+			if key := (ident.Key{byte(k)}); k != i {
+				address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(k))
+				n.peers[k] = &peer.Peer{Key: key, ID: key.ID(), Addr: address, RTT: 2 * oneWay, Reachable: true, UpKbit: linkRate / wire.Kbit}
+			}
+		}
+		n.uplink = uplink.New(uplink.Config{Env: r.env, Estimator: n, Seal: n.seal, Emit: n.emit})
+		n.fetcher = fetch.New(fetch.Config{
+			Env: r.env, Suite: suite.Real(), Table: n, Uplink: n.uplink, Fetched: n.save,
+			Failed: func(t *fetch.Target, _ bool) { n.failed = append(n.failed, t.Header) },
+		})
+		n.fetcher.Push = n
+		n.startServer()
+		r.env.Every(time.Second, n.tick)
+		r.nodes = append(r.nodes, n)
+	}
+	return r
+}
+
+// startServer gives the node a server that knows only what is on the disk, as after a crash.
+func (n *node) startServer() {
+	n.store = storetest.Open(n.rig.t, n.disk)
+	n.server = serve.New(serve.Config{
+		Env: n.rig.env, Suite: suite.Real(), Store: n.store, Uplink: n.uplink, Table: n,
+		Unsaved: n.fetcher.Parts, Arrived: n.fetcher.Arrived, Poll: n.fetcher.Poll,
+	})
+}
+
+func (n *node) tick() {
+	n.server.Tick()
+	if save := n.server.UnsavedBalance(); save != nil {
+		storetest.Must(n.rig.t, save())
+	}
+}
+
+// within runs until done or for d, and reports whether done came first.
+func (r *rig) within(d time.Duration, done func() bool) bool {
+	for end := r.env.Now() + d; !done(); {
+		r.env.FireTimers()
+		next := env.Never
+		for _, n := range r.nodes {
+			next = min(next, n.uplink.Pump())
+		}
+		next = min(next, r.env.Deadline())
+		if r.env.SetClock(min(next, end), time.Time{}); next > end {
+			return done()
+		}
+	}
+	return true
+}
+
+func (r *rig) run(d time.Duration) { r.within(d, func() bool { return false }) }
+
+// await fails the test unless a node has fetched so many blocks within d.
+func (n *node) await(d time.Duration, blocks int) {
+	n.rig.t.Helper()
+	if !n.rig.within(d, func() bool { return len(n.fetched) >= blocks }) {
+		n.rig.t.Fatalf("node %d has %d of %d blocks after %v: %v", n.index, len(n.fetched), blocks, d, n.rig.env.Counts())
+	}
+}
+
+func (n *node) save(t *fetch.Target, body []byte) bool {
+	parts, age := t.Parts(), n.rig.env.Now()-t.Born
+	storetest.Must(n.rig.t, n.store.Save(t.Header, body, age, n.rig.env.Now()))
+	n.fetched = append(n.fetched, t.Header)
+	n.fetcher.Remove(t)
+	n.server.Saved(parts, age)
+	return true
+}
+
+func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
+	if n.alter != nil {
+		if m = n.alter(m); m == nil {
+			return wire.Datagram{}, false
+		}
+	}
+	bytes := wire.Append(nil, m)
+	return wire.Datagram{Addr: to.Addr, Size: len(bytes) + wire.MaxEnvelope, Bytes: bytes}, true
+}
+
+func (n *node) emit(d wire.Datagram) {
+	m, err := new(wire.Parser).Parse(d.Bytes)
+	storetest.Must(n.rig.t, err)
+	if n.sent += int(d.Tag.Payload); n.rig.env.Rand.Float64() >= n.rig.loss {
+		n.rig.env.After(oneWay, func() { n.rig.nodes[d.Addr.Port()].receive(n, m) })
+	}
+}
+
+func (n *node) receive(from *node, m wire.Message) {
+	p := n.peers[from.index]
+	p.Heard = n.rig.env.Now()
+	switch m := m.(type) {
+	case *wire.Pull:
+		n.server.Pull(p, m)
+	case *wire.Seek:
+		n.server.Seek(p, m)
+	default:
+		n.fetcher.Handle(p, m)
+	}
+}
+
+func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
+	return append(append(peers, n.peers[:n.index]...), n.peers[n.index+1:]...)
+}
+
+func (*node) Depth() int              { return 0 }
+func (n *node) Private() []*peer.Peer { return n.private }
+func (n *node) Rates() (up, down float64) {
+	return cmp.Or(n.up, linkRate), cmp.Or(n.fetcher.Cap, linkRate)
+}
+func (*node) Sent(int)                             {}
+func (*node) Expects(block.Ref, time.Duration) int { return 0 }
+func (n *node) Busy() bool                         { return n.pushArrives }
+func (*node) SayDone(block.Ref)                    {}
+
+// sample is a block and its encoding. Nothing here checks signatures.
+type sample struct {
+	*block.Header
+	body  []byte
+	coded *shred.Coded
+}
+
+func newSample(producer byte, seq uint64, size int) sample {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{producer, byte(seq), byte(seq >> 8)}).Read(body)
+	h := &block.Header{Producer: ident.Key{0xff, producer}, Seq: seq, Hash: sha256.Sum256(body), Size: uint32(size), Beta: 3}
+	return sample{Header: h, body: body}.committed(shred.Encode(body, 3))
+}
+
+func (s sample) committed(coded *shred.Coded) sample {
+	s.coded, s.Root = coded, coded.Root()
+	return s
+}
+
+// hold puts a block on a node's disk.
+func (n *node) hold(b sample, age time.Duration) {
+	storetest.Must(n.rig.t, n.store.Save(b.Header, b.body, age, n.rig.env.Now()))
+	n.server.Saved(assembly.Of(b.Header, &shred.Body{Tree: b.coded.Tree, Bytes: b.body}), age)
+}
+
+// want has a node fetch a block that the given nodes claim.
+func (n *node) want(b sample, age time.Duration, holders ...*node) *fetch.Target {
+	t := &fetch.Target{Header: b.Header, Ref: b.Ref(), Born: n.rig.env.Now() - age}
+	n.fetcher.Add(t)
+	for _, h := range holders {
+		t.Offer(n.peers[h.index], n.rig.env)
+	}
+	return t
+}
+
+// pushed gives a node the stripes that keep picks, as a push would.
+func (n *node) pushed(b sample, keep func(stripe int) bool) {
+	parts, l := n.fetcher.Collect(n.want(b, 0)), b.Layout()
+	for i, data := range b.coded.Shreds {
+		if keep(l.StripeOf(i)) {
+			parts.AddProof(b.coded.Prove(b.Header, l.StripeOf(i)))
+			parts.Add(new(peer.Peer), i, data)
+		}
+	}
+}
+
+// faulted reports whether a node holds anything against another.
+func (n *node) faulted(other *node) bool { return n.peers[other.index].OwnScore(n.rig.env.Now()) < 1 }

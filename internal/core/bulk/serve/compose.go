@@ -1,0 +1,97 @@
+package serve
+
+import (
+	"math/bits"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+var (
+	// ChunkOverhead is what a shred costs on the wire beyond its bytes.
+	ChunkOverhead  = uplink.WireSize(&wire.Chunk{})
+	proofsOverhead = uplink.WireSize(&wire.Proofs{Branches: make([]wire.Branch, 1)})
+)
+
+// partCost returns the most that the answer to one part puts on the wire.
+func partCost(l block.Layout, p wire.Part) int {
+	bytes := assembly.Mask(p.Shreds).Count() * (l.ShredSize + ChunkOverhead)
+	if p.Proof {
+		bytes += proofsOverhead + (l.StripeLen+bits.Len(uint(l.Stripes())))*len(block.Digest{})
+	}
+	return bytes
+}
+
+// fitting returns the cost of as many of the first parts as fit in so many bytes.
+func fitting(l block.Layout, parts []wire.Part, most int) (bytes int) {
+	for _, p := range parts {
+		if bytes+partCost(l, p) > most {
+			break
+		}
+		bytes += partCost(l, p)
+	}
+	return bytes
+}
+
+func wellFormed(l block.Layout, parts []wire.Part) bool {
+	shreds := 0
+	for _, p := range parts {
+		if int(p.Stripe) >= l.Stripes() || p.Shreds == 0 && !p.Proof {
+			return false
+		}
+		shreds += assembly.Mask(p.Shreds).Count()
+	}
+	return len(parts) > 0 && len(parts) <= wire.MaxParts && shreds <= wire.MaxPulled
+}
+
+// heldOf returns what an assembly can answer of a request, so that nobody is charged for the rest.
+func heldOf(a *assembly.Assembly, m *wire.Pull) *wire.Pull {
+	held := *m
+	held.Parts = make([]wire.Part, 0, len(m.Parts))
+	for _, p := range m.Parts {
+		shreds := a.Serves(int(p.Stripe))
+		if p.Shreds &= uint16(shreds); p.Shreds != 0 || p.Proof && shreds != 0 {
+			held.Parts = append(held.Parts, p)
+		}
+	}
+	return &held
+}
+
+// compose returns the answer to the parts of a request that fit in so many bytes: the proofs, then the shreds.
+func compose(a *assembly.Assembly, m *wire.Pull, bytes int) (messages []wire.Message) {
+	var (
+		fragments []*wire.Fragment
+		proofs    *wire.Proofs
+		room      int
+		chunks    = make([]wire.Chunk, 0, min(len(m.Parts)*a.Layout.StripeLen, wire.MaxPulled))
+	)
+	for _, p := range m.Parts {
+		if bytes -= partCost(a.Layout, p); bytes < 0 {
+			break
+		}
+		held := a.Serves(int(p.Stripe))
+		if held != 0 && p.Proof {
+			branch := a.Branch(int(p.Stripe))
+			if room < branch.Size() {
+				proofs, room = &wire.Proofs{Block: m.Block}, wire.ProofsRoom
+				messages, fragments = append(messages, proofs), append(fragments, &proofs.Fragment)
+			}
+			proofs.Branches, room = append(proofs.Branches, branch), room-branch.Size()
+		}
+		first, _ := a.Layout.Span(int(p.Stripe))
+		for i := range block.MaxStripe {
+			if (held & assembly.Mask(p.Shreds)).Has(i) {
+				chunks = append(chunks, wire.Chunk{Block: m.Block, Index: uint16(first + i), Data: a.Shred(first + i)})
+			}
+		}
+	}
+	for i := range chunks {
+		messages, fragments = append(messages, &chunks[i]), append(fragments, &chunks[i].Fragment)
+	}
+	for i, fragment := range fragments {
+		*fragment = wire.Fragment{ID: m.ID, Serial: uint8(i), Count: uint8(len(fragments))}
+	}
+	return messages
+}

@@ -1,0 +1,289 @@
+// Package serve answers requests for stripes, from blocks that are still arriving, from memory and
+// from disk. One budget caps what a node sends on request, and those who had least of it go first.
+package serve
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Tuning of the queue.
+const (
+	// An answer is cut to what can leave within these times. Longer refuses fewer requests, and keeps
+	// askers waiting that another holder could have served.
+	repairWait, catchUpWait = 120 * time.Millisecond, 400 * time.Millisecond
+	// minQueue lets a stripe through however slow the uplink, and maxQueue bounds the bodies that
+	// queued answers keep in memory however fast.
+	minQueue, maxQueue = 24 << 10, 8 << 20
+	// stale is how long a queued answer remains of use: by then it has been asked for elsewhere.
+	stale = 2 * time.Second
+	// A read from disk counts as sending 1/readShare of the block. More lets small requests for many blocks
+	// cost more processor time; less charges a joiner for it.
+	readShare = 8
+	// A peer may send so many requests a second, which fills 500 Mbit/s with the smallest.
+	requestRate = 4000
+	// An answer of up to smallAnswer bytes may be lost whole, so it is sent again if its Pull is.
+	smallAnswer = 3 << 10
+)
+
+// Config is what a Server needs.
+type Config struct {
+	Env    *env.Env
+	Suite  suite.Suite
+	Store  *store.Store
+	Uplink uplink.Sender
+	Self   ident.ID
+	Table  peer.Table
+	// Unsaved returns the assembly of a block that is arriving or waits for the disk, or nil.
+	Unsaved func(block.Ref) *assembly.Assembly
+	// Arrived returns the bytes that have been verified of those blocks.
+	Arrived func() int
+	// Poll asks at least so many contacts whether a block has spread whole, or else which stripes have.
+	Poll func(h *block.Header, least int, result func(Spread))
+}
+
+// Server serves one node's blocks.
+type Server struct {
+	Config
+	cache  cache
+	budget budget
+	first  firstCopies
+	// queued is the bytes that were granted and have not left.
+	queued [wire.Classes][tiers]int
+	seeks  seeks
+	served map[block.Ref]served
+	// granted is when the Pulls came whose repeats are ignored.
+	granted map[pullID]env.Time
+}
+
+type pullID struct {
+	from  *peer.Peer
+	block block.Ref
+	id    uint16
+}
+
+// served is what has been granted of a young block.
+type served struct {
+	bytes int
+	last  env.Time
+}
+
+// partOf returns how much of a young block a node sends to those who could wait for another holder. If the
+// first few holders of a block that was never pushed served everybody, the mean over relays would be theirs.
+func partOf(h *block.Header) int { return int(h.Beta) * max(int(h.Size), block.LeastCounted) }
+
+// New returns a Server with an empty cache.
+func New(c Config) *Server {
+	s := &Server{Config: c, cache: newCache(), served: map[block.Ref]served{}}
+	s.budget = newBudget(c.Env.Now(), startBalance(c.Store.Balance(), c.Store.Stats().Bytes))
+	s.seeks = seeks{timer: c.Env.NewTimer(s.reviewSeeks), byRef: map[block.Ref]*sought{}}
+	s.first.blocks, s.granted = map[block.Ref]*polled{}, map[pullID]env.Time{}
+	s.budget.demand = s.demand()
+	return s
+}
+
+// Saved earns the upload that a block brings, and keeps it in memory while it may be pulled as live.
+func (s *Server) Saved(parts *assembly.Assembly, age time.Duration) {
+	if s.budget.earn(parts.Header); age < keepRecent {
+		s.cache.recent.put(s.Env.Now(), parts)
+	}
+}
+
+// Tick frees what has not been of use lately. Call it about once a second.
+func (s *Server) Tick() {
+	s.cache.expire(s.Env.Now())
+	maps.DeleteFunc(s.served, func(_ block.Ref, b served) bool { return s.Env.Now()-b.last > keepRecent })
+	maps.DeleteFunc(s.granted, func(_ pullID, at env.Time) bool { return s.Env.Now()-at > stale })
+	s.forgetFirstCopies()
+	s.budget.tick(s.Env.Now(), s.demand())
+}
+
+// inMemory returns a block that can be served without a read, or nil, and whether it may still be live.
+func (s *Server) inMemory(ref block.Ref) (parts *assembly.Assembly, young bool) {
+	if parts = s.cache.recent.get(ref); parts == nil {
+		parts = s.Unsaved(ref)
+	}
+	if parts != nil {
+		return parts, true
+	}
+	if parts = s.cache.read.get(ref); parts != nil {
+		s.cache.read.put(s.Env.Now(), parts)
+	}
+	return parts, false
+}
+
+// grant is a request that will be answered. Its bytes count as queued until release.
+type grant struct {
+	to          *peer.Peer
+	pull        *wire.Pull
+	class       wire.Class
+	tier        int
+	charged     bool // to the budget
+	bytes, read int  // for the answer, and what its read from disk counts as
+}
+
+// Pull answers a request with as much of it as there is room for, or at once with Lack.
+func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
+	now, account := s.Env.Now(), s.budget.account(from)
+	if !account.requests.Take(now, 1, requestRate, requestRate/4) {
+		s.Env.Count("drop_pull_flood")
+		return
+	}
+	id := pullID{from, m.Block, m.ID}
+	if _, repeat := s.granted[id]; repeat {
+		s.Env.Count("drop_pull_repeated")
+		return
+	}
+	parts, young := s.inMemory(m.Block)
+	h, age := s.Store.ByRef(m.Block), env.Never
+	switch {
+	case h != nil:
+		age, _ = s.Store.Age(h, now)
+		young = age < keepRecent
+	case parts != nil:
+		h = parts.Header
+	default:
+		s.refuse(from, m, wire.Absent, "pulls_for_absent_stripes")
+		return
+	}
+	if !wellFormed(h.Layout(), m.Parts) {
+		s.Env.Count("drop_pull_malformed")
+		return
+	}
+	if parts != nil {
+		m = heldOf(parts, m)
+	}
+	g := &grant{to: from, pull: m, class: wire.CatchUp, tier: account.tier()}
+	if m.Live && young {
+		g.class = wire.Repair
+	}
+	if parts == nil && s.cache.reading[m.Block] == nil {
+		g.read = int(h.Size) / readShare
+	}
+	switch {
+	case len(m.Parts) == 0:
+		s.refuse(from, m, wire.Absent, "pulls_for_absent_stripes")
+	case young && !m.Insist && s.served[m.Block].bytes >= partOf(h):
+		s.refuse(from, m, wire.Elsewhere, "pulls_sent_elsewhere")
+	default:
+		if cause := s.allot(g, account, h, age); cause != "" {
+			s.refuse(from, m, wire.Busy, cause)
+		}
+	}
+	if g.bytes == 0 {
+		return
+	}
+	if g.bytes > smallAnswer {
+		s.granted[id] = now
+	}
+	if young {
+		s.served[m.Block] = served{s.served[m.Block].bytes + g.bytes, now}
+	}
+	s.queued[g.class][g.tier] += g.bytes + g.read
+	if parts != nil {
+		s.answer(g, parts)
+	} else if !s.withParts(h, m.Block, func(parts *assembly.Assembly) { s.answer(g, parts) }) {
+		s.release(g, false)
+		s.refuse(from, m, wire.Busy, "drop_pull_disk_busy")
+	}
+}
+
+// allot sets the bytes of a grant, or returns why there are none.
+func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration) env.Counter {
+	l, asked := h.Layout(), 0
+	for _, p := range g.pull.Parts {
+		asked += partCost(l, p)
+	}
+	s.budget.advance = minCopies * float64(s.Arrived())
+	first, room, allowed := partCost(l, g.pull.Parts[0]), s.room(g.class, g.tier), s.budget.allowance(a, g.class)-g.read
+	switch {
+	case room < first:
+		return "drop_pull_uplink_busy"
+	case slices.Contains(s.Table.Private(), g.to):
+		// A private peer has nobody else to ask, and the operator has named it. Its use only sets its turn in the uplink.
+		g.bytes = fitting(l, g.pull.Parts, room)
+		a.own[general] += float64(g.bytes)
+		return ""
+	case allowed >= max(first, min(asked, minQueue)): // refuse tiny grants: each costs a disk read
+		g.bytes, g.charged = fitting(l, g.pull.Parts, min(room, allowed)), true
+		s.budget.spend(a, g.class, g.bytes+g.read)
+		return ""
+	}
+	if g.pull = s.firstCopy(h, g.pull, age); g.pull == nil {
+		return "drop_pull_budget"
+	}
+	s.grantFirst(g, l, room)
+	return ""
+}
+
+// room returns how many more bytes could leave in time, behind those of askers that have had no more.
+func (s *Server) room(class wire.Class, tier int) int {
+	wait, ahead := catchUpWait, 0
+	if class == wire.Repair {
+		wait, ahead = repairWait, s.Uplink.Backlog(wire.Live)
+	}
+	up, _ := s.Uplink.Rates()
+	limit := min(max(int(up*wait.Seconds()), minQueue), maxQueue)
+	// A push that fills the uplink must not shut repair out: this node may be the asker's only source.
+	ahead = min(ahead, limit-minQueue)
+	for _, bytes := range s.queued[class][:tier+1] {
+		ahead += bytes
+	}
+	return limit - ahead
+}
+
+// release ends a grant, and gives back the budget for an answer that never left.
+func (s *Server) release(g *grant, sent bool) {
+	if s.queued[g.class][g.tier] -= g.bytes + g.read; !sent && g.charged {
+		s.budget.add(float64(g.bytes))
+	}
+}
+
+func (s *Server) refuse(to *peer.Peer, m *wire.Pull, why wire.Refusal, cause env.Counter) {
+	s.Env.Count(cause)
+	s.Uplink.Reply(to, &wire.Lack{Block: m.Block, ID: m.ID, Why: why})
+}
+
+func (s *Server) answer(g *grant, parts *assembly.Assembly) {
+	var messages []wire.Message
+	if parts != nil && parts.RefTail == g.pull.RefTail {
+		messages = compose(parts, g.pull, g.bytes)
+	}
+	if len(messages) == 0 {
+		s.release(g, false)
+		s.refuse(g.to, g.pull, wire.Absent, "pulls_for_absent_stripes")
+		return
+	}
+	deadline, begun := s.Env.Now()+stale, false
+	parts.Hold()
+	if !s.Uplink.Queue(uplink.Run{
+		To: g.to, Class: g.class, Block: parts.Ref, Rank: int64(g.tier), Messages: messages,
+		Wanted: func() bool {
+			if s.Env.Now() > deadline {
+				s.refuse(g.to, g.pull, wire.Busy, "drop_pull_stale")
+				return false
+			}
+			begun = true
+			return true
+		},
+		Left: func(bool) {
+			parts.Release()
+			s.release(g, begun)
+		},
+	}) {
+		parts.Release()
+		s.release(g, false)
+		s.refuse(g.to, g.pull, wire.Busy, "drop_pull_uplink_busy")
+	}
+}

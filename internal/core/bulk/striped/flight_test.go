@@ -1,0 +1,63 @@
+package striped
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestABusyProducerKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers, depth              int
+		relays, acks, done, stays bool
+	}{
+		"its delegate has acked":  {peers: 1, depth: 1, relays: true, acks: true},
+		"its delegate has not":    {peers: 1, depth: 1, relays: true, stays: true},
+		"an audit is yet to come": {peers: 30, depth: 3, relays: true, acks: true, stays: true},
+		"its leaf is done":        {peers: 1, done: true},
+		"its leaf is not":         {peers: 1, stays: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, first := newRig(c.peers, c.depth), newSample(0, 2000, 3)
+			for _, p := range r.peers {
+				p.Reachable = c.relays
+			}
+			r.onSend = func(to *peer.Peer, m wire.Message) {
+				if m, ok := m.(*wire.Manifest); ok && c.acks {
+					r.Env.After(time.Millisecond, func() { r.hear(to, &wire.Ack{Block: first.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+				}
+			}
+			r.Originate(first.Header, first.coded)
+			r.run(20 * time.Millisecond)
+			if c.done {
+				r.hear(r.peers[0], &wire.Done{Block: first.Ref()})
+			}
+			r.Originate(first.numbered(2).Header, first.coded)
+			if r.flights[first.Ref()] == nil {
+				t.Fatal("a block was forgotten though there was room")
+			}
+			large := newSample(0, lingerBytes/3, 3).numbered(3)
+			r.Originate(large.Header, large.coded)
+			if stays := r.flights[first.Ref()] != nil; stays != c.stays {
+				t.Errorf("the first block stays: %v", stays)
+			}
+		})
+	}
+}
+
+// The stated memory has room for lingerBytes of shreds that nobody waits for, beside the API at its limits.
+func TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
+	knownbug.Expect(t, "bytes of shreds linger")
+	r, b := newRig(1, 0), newSample(0, 1_500_000, 3)
+	const perSecond = 20 // within a producer's default rate limit
+	for seq := range perSecond {
+		r.push(b.numbered(seq+1), b.Layout().Stripes(), func(int) bool { return true })
+		r.run(time.Second / perSecond)
+	}
+	if r.bytes > 2*lingerBytes {
+		t.Errorf("%d bytes of shreds linger", r.bytes)
+	}
+}

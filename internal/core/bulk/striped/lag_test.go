@@ -1,0 +1,83 @@
+package striped
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+)
+
+// starve gives the node three turns that each come late.
+func (r *rig) starve(late time.Duration) {
+	for range 3 {
+		r.Env.After(0, func() {})
+		r.Env.SetClock(r.Env.Now()+late, time.Time{})
+		r.Env.FireTimers()
+	}
+}
+
+func TestANodeThatIsShortOfCPUAsksForNoLargerPushAndTopsUpNobody(t *testing.T) {
+	b := newSample(0, 1_500_000, 3)
+	for late, wantMore := range map[time.Duration]bool{0: true, 100 * time.Millisecond: false} {
+		r := newRig(8, 0)
+		r.starve(late)
+		r.push(b, b.Layout().DataStripes(), func(stripe int) bool { return stripe%3 > 0 })
+		r.starve(late)
+		r.run(time.Second)
+		if more, topped := r.advisor.advice.push > minPush, r.Env.Counts()["top_ups"] > 0; more != wantMore || topped != wantMore {
+			t.Errorf("%v late: it asks for %.2f block sizes; topped up: %v", late, r.advisor.advice.push, topped)
+		}
+	}
+}
+
+func TestANodeThatIsShortOfCPUWaitsLongerForADelegate(t *testing.T) {
+	b := newSample(0, 1000, 1)
+	for late, wantReroute := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
+		r := newRig(8, 0)
+		r.starve(late)
+		r.Originate(b.Header, b.coded)
+		if r.run(300 * time.Millisecond); r.Env.Counts()["reroutes"] > 0 != wantReroute {
+			t.Errorf("%v late: %d reroutes", late, r.Env.Counts()["reroutes"])
+		}
+	}
+}
+
+// tell has some peers tell a lag now.
+func (r *rig) tell(lag time.Duration, peers []*peer.Peer) {
+	for _, p := range peers {
+		p.Heard = r.Env.Now()
+		p.SetLag(lag)
+	}
+}
+
+func TestThePullWaitsLongerForSilenceIfMostNeighboursLag(t *testing.T) {
+	b := newSample(0, 1_500_000, 3)
+	for lagging, wantWait := range map[int]bool{3: false, 6: true} {
+		r := newRig(8, 0)
+		r.tell(200*time.Millisecond, r.peers[:lagging])
+		r.push(b, 30, func(int) bool { return true })
+		r.run(900 * time.Millisecond)
+		if r.awaits(b.Ref()) != wantWait {
+			t.Errorf("%d of 8 lag: waiting is %v", lagging, !wantWait)
+		}
+		r.run(time.Second)
+		if r.awaits(b.Ref()) {
+			t.Errorf("%d of 8 lag: the block is never pulled", lagging)
+		}
+	}
+}
+
+func TestARelayRedirectsIfItLagsFarMoreThanItsNeighbours(t *testing.T) {
+	b := newSample(0, 1_500_000, 3)
+	for theirs, want := range map[time.Duration]uint64{0: 1, 200 * time.Millisecond: 0} {
+		r := newRig(8, 0)
+		r.starve(200 * time.Millisecond)
+		r.tell(theirs, r.peers)
+		r.run(200 * time.Millisecond) // the usual lag is cached
+		r.hear(r.peers[0], b.manifest(0, 0))
+		r.hear(r.peers[0], b.shreds(0)...)
+		if got := r.Env.Counts()["stripes_redirected"]; got != want {
+			t.Errorf("its neighbours lag by %v: it redirected %d stripes", theirs, got)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package bandwidth
+
+import (
+	"math"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// minTimed is the fewest datagrams of a train that say anything.
+const minTimed = 4
+
+// arrival is a train on its way in.
+type arrival struct {
+	train    wire.Train // without its Fill
+	times    []env.Time
+	received [2]int // the estimator's count before the first datagram, and after the latest
+	silence  *env.Timer
+}
+
+func (e *Estimator) onTrain(from *peer.Peer, m *wire.Train, at env.Time) {
+	a := e.arriving[from]
+	if a != nil && (a.train.ID != m.ID || a.train.Asked != m.Asked) {
+		e.arrived(from, a)
+		a = nil
+	}
+	if a == nil {
+		if len(e.arriving) >= maxArriving && !e.down.awaits(from) {
+			e.env.Count("drop_too_many_trains")
+			return
+		}
+		a = &arrival{train: *m, received: [2]int{e.received - fullDatagram}}
+		a.train.Fill, a.silence = nil, e.env.NewTimer(func() { e.arrived(from, a) })
+		e.arriving[from] = a
+	}
+	if len(m.Fill) == 0 || len(a.times) == longTrain {
+		e.arrived(from, a)
+		return
+	}
+	a.times, a.received[1] = append(a.times, at), e.received
+	a.silence.Reset(trainSilence)
+}
+
+// arrived works out what a train says of the link that was being measured.
+func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
+	a.silence.Stop()
+	delete(e.arriving, from)
+	if len(a.times) < minTimed {
+		if a.train.Asked {
+			e.shutOut(from, a.train.ID)
+		}
+		return
+	}
+	pace := float64(a.train.Kbit) * wire.Kbit
+	b := trainBounds(a.times, int(a.train.Count), pace)
+	if a.times[len(a.times)-1]-a.times[0] < 4*from.Holdup() {
+		b.upper = unbounded.upper // a wait for a processor, at either end, may be all that stretched it
+	}
+	// The train had only its share of this node's downlink.
+	crossTraffic := max(1, float64(a.received[1]-a.received[0])/float64(len(a.times)*fullDatagram))
+	if a.train.Asked {
+		b = b.below(min(pace, float64(from.UpKbit)*wire.Kbit))
+		e.measured(&e.down, from, a.train.ID, bounds{b.lower * crossTraffic, b.upper * crossTraffic})
+		return
+	}
+	b = b.below(min(pace, e.down.rate/crossTraffic))
+	report := &wire.TrainReport{ID: a.train.ID, LowerKbit: kbit(b.lower)}
+	if !math.IsInf(b.upper, 1) {
+		report.UpperKbit = kbit(b.upper)
+	}
+	e.uplink.Reply(from, report)
+}
+
+// shutOut judges a train that was sent, and of which next to nothing came. If other data was coming meanwhile, the train
+// has met a full queue, and that data shows what the downlink carries.
+func (e *Estimator) shutOut(from *peer.Peer, id uint16) {
+	i := e.down.find(from, id)
+	// Where a processor is late, it may be the socket that was full.
+	if i < 0 || e.lagging() {
+		return
+	}
+	asked := e.down.awaited[i]
+	bytes, took := e.received-asked.received, e.env.Now()-asked.at
+	if bytes < minTimed*fullDatagram || took <= 0 {
+		return
+	}
+	rate := float64(bytes) / took.Seconds()
+	e.measured(&e.down, from, id, bounds{rate, shutOutSpread * rate})
+}
+
+func boundsOf(m *wire.TrainReport) bounds {
+	b := bounds{float64(m.LowerKbit) * wire.Kbit, unbounded.upper}
+	if m.UpperKbit > 0 {
+		b.upper = max(b.lower, float64(m.UpperKbit)*wire.Kbit)
+	}
+	return b
+}
+
+// below drops the upper bound unless it is clearly below another limit that the train was under.
+func (b bounds) below(limit float64) bounds {
+	if b.upper > saturated*limit {
+		b.upper = unbounded.upper
+	}
+	return b
+}
+
+// trainBounds returns the rate of a path, given when the datagrams of a train arrived, and how many
+// were sent at what pace. A slow link spaces them evenly, whereas jitter and a busy host move them in
+// clumps. So how far they stray from an even spacing is how far the train's duration may be off.
+func trainBounds(times []env.Time, sent int, pace float64) bounds {
+	delivered := pace * float64(len(times)) / float64(max(sent, len(times)))
+	// The head of a train passes on a shaper's burst allowance, and is what jitter stretches most.
+	times = times[len(times)/3:]
+	gaps := time.Duration(len(times) - 1)
+	took := max(0, times[gaps]-times[0])
+	var early, late time.Duration
+	for i, at := range times {
+		off := at - times[0] - took*time.Duration(i)/gaps
+		early, late = min(early, off), max(late, off)
+	}
+	noise, bytes := late-early+took/gaps/2+resolution, float64(gaps*fullDatagram)
+	b := bounds{lower: min(bytes/(took+noise).Seconds(), pace), upper: unbounded.upper}
+	if took > noise {
+		b.upper = bytes / (took - noise).Seconds()
+	}
+	// What a queue dropped, the link could not carry in the time that the train took to send.
+	b.upper = max(b.lower, min(b.upper, delivered))
+	return b
+}

@@ -1,0 +1,161 @@
+// Package bandwidth estimates what each direction of the node's own link carries.
+//
+// Only trains move an estimate. Each puts a lower and an upper bound on the rate, as far apart as the
+// path's jitter makes them, and the estimate stays where it is until bounds exclude it. Signs of an
+// overloaded link, which are probes that go unanswered and data that goes missing, only bring the next train forward.
+// So does an uplink that stays full, since its estimate may be what holds it back, and a downlink that far outruns its own.
+package bandwidth
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Config is what an estimator needs.
+type Config struct {
+	Env *env.Env
+	// UpMbit and DownMbit are the configured rates: believed until trains refute them, and never
+	// exceeded. Zero is unknown.
+	UpMbit, DownMbit float64
+}
+
+// Estimator implements uplink.Estimator.
+type Estimator struct {
+	env    *env.Env
+	table  peer.Table
+	uplink uplink.Sender
+	busy   func() bool
+
+	up, down direction
+	lastID   uint16 // of trains and probes
+	received int    // bytes of all authentic datagrams
+	arriving map[*peer.Peer]*arrival
+	probes   map[uint16]*probe
+	served   env.Bucket
+	gaps     gaps
+	// limitedUntil is when DownlinkLimits may next bring a train forward.
+	limitedUntil env.Time
+}
+
+// direction is the uplink or the downlink.
+type direction struct {
+	estimate
+
+	// timer is always set: to give up on the pending train if there is one, and else to start the next.
+	timer     *env.Timer
+	pending   bool
+	awaited   []sentTrain // the latest with no result, oldest first
+	spent     env.Bucket
+	pause     time.Duration
+	followUps int           // that are left
+	waited    time.Duration // by the next train, for a quiet link
+	fullUntil env.Time      // before which that wait would be in vain
+	full      stretch
+
+	unprobed int // bytes since the last probe
+	missed   int // probes in a row
+	sampler  sampler
+}
+
+// New returns an estimator that believes the configured rates. It measures nothing until Start.
+func New(c Config) *Estimator {
+	e := &Estimator{env: c.Env, arriving: map[*peer.Peer]*arrival{}, probes: map[uint16]*probe{}}
+	e.up.estimate = newEstimate(c.UpMbit*wire.Mbit, initialUp)
+	e.down.estimate = newEstimate(c.DownMbit*wire.Mbit, initialDown)
+	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
+	return e
+}
+
+// Start begins to measure. Trains wait while busy reports that a block is arriving.
+func (e *Estimator) Start(table peer.Table, sender uplink.Sender, busy func() bool) {
+	e.table, e.uplink, e.busy = table, sender, busy
+	for _, d := range []*direction{&e.up, &e.down} {
+		d.pause, d.followUps = firstPause, followUps
+		d.timer = e.env.After(e.spread(firstPause), func() { e.onTimer(d) })
+	}
+}
+
+// Rates implements uplink.Estimator.
+func (e *Estimator) Rates() (up, down float64) { return e.up.rate, e.down.rate }
+
+// Sent implements uplink.Estimator.
+func (e *Estimator) Sent(bytes int) {
+	e.carried(&e.up, bytes)
+	if e.up.full.add(e.env.Now(), bytes, fullShare*e.up.rate, fullFor) {
+		e.onFull(&e.up, trainBurst/2)
+	}
+}
+
+// Received is told of each authentic datagram's bytes on the wire, before its message is handled.
+func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
+	e.received += bytes
+	if carrier.Family() == wire.FamilyLink {
+		return // trains overflow queues on purpose
+	}
+	if e.down.full.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) {
+		e.onFull(&e.down, trainReserve/2)
+	}
+	skipped := int(min(from.Skipped, maxSkipped)) * bytes
+	// On a node that lags, it is the socket that has overflowed.
+	if e.gaps.add(bytes, skipped) && !e.lagging() {
+		e.onCongestion(&e.down)
+	}
+	e.carried(&e.down, bytes+skipped)
+}
+
+// DownlinkLimits is told that data is held back for the estimate of the downlink. Peers keep within that
+// estimate too, so nothing else would show that the link has recovered.
+func (e *Estimator) DownlinkLimits() {
+	now := e.env.Now()
+	if now >= e.limitedUntil {
+		e.limitedUntil = now + max(fullFor, uplink.Duration(fullBytes, e.down.rate))
+		e.measureSoon(&e.down)
+	}
+}
+
+// Handle takes a message of the link family.
+// waited is how long ago the message arrived: a busy node must not take its own delay for the link's.
+func (e *Estimator) Handle(from *peer.Peer, m wire.Message, waited time.Duration) {
+	switch m := m.(type) {
+	case *wire.Train:
+		e.onTrain(from, m, e.env.Now()-waited)
+	case *wire.TrainAsk:
+		e.onAsk(from, m)
+	case *wire.TrainReport:
+		e.measured(&e.up, from, m.ID, boundsOf(m))
+	case *wire.Probe:
+		e.uplink.Reply(from, &wire.ProbeAck{ID: m.ID})
+	case *wire.ProbeAck:
+		e.onProbeAck(from, m)
+	}
+}
+
+// fastPeer returns the best of a few contacts by score and promptness, or nil.
+// Callers cap the score at what is fast enough, so that boasting does not make a liar the one who is asked.
+func (e *Estimator) fastPeer(score func(*peer.Peer) float64) (best *peer.Peer) {
+	contacts, most := e.table.Within(ident.Subtree{}), -1.0
+	for range min(draws, 2*len(contacts)) {
+		p := contacts[e.env.Rand.IntN(len(contacts))]
+		worth := score(p) * p.Promptness()
+		if p.Usable(e.env.Now()) && worth > most {
+			best, most = p, worth
+		}
+	}
+	return best
+}
+
+// spread lengthens a pause by up to a half, so that nodes do not measure in step.
+func (e *Estimator) spread(d time.Duration) time.Duration {
+	return d + time.Duration(e.env.Rand.Int64N(int64(d/2)))
+}
+
+var filler [wire.MaxMessage]byte
+
+// fill returns what makes a full datagram of a message that has none yet.
+// The filler's length then takes one byte more.
+func fill(m wire.Message) []byte { return filler[wire.Size(m)+1:] }

@@ -1,0 +1,80 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// A table holds only a part of a large network. So a partition can take all of a node's contacts, and leave it
+// beside nodes that it has no session with. It then calls the addresses that it has come across.
+const (
+	maxAcquaintances = 128
+	// Each address gets callHellos in a round. Anybody can name any address, so the pause between rounds
+	// doubles, from firstCallPause to lastCallPause.
+	callHellos                    = 2
+	firstCallPause, lastCallPause = 3 * time.Second, 10 * time.Minute
+)
+
+// acquaintances is the addresses of nodes that peers have named, or whose sessions ended in good standing.
+type acquaintances struct {
+	addrs []netip.AddrPort // oldest first
+	// needed says that the network has been too large for a session with every reachable node.
+	needed bool
+	pause  time.Duration
+	next   env.Time
+}
+
+func (a *acquaintances) add(addr netip.AddrPort) {
+	if !slices.Contains(a.addrs, addr) {
+		a.addrs = env.AppendLatest(a.addrs, maxAcquaintances, addr)
+	}
+}
+
+// deserted reports whether few contacts answer, and most do not.
+func (o *Overlay) deserted() bool {
+	answering := 0
+	for _, c := range o.table.items {
+		if !c.Suspect() {
+			answering++
+		}
+	}
+	return o.live.cutOff || answering < fewPeers && 2*answering < len(o.table.items)
+}
+
+// callAcquaintances dials all that have no session, if the node is deserted and a round is due.
+func (o *Overlay) callAcquaintances() {
+	a, now := &o.acquaintances, o.env.Now()
+	a.needed = a.needed || o.wideDepth() > 0
+	if !a.needed || !o.deserted() {
+		a.pause, a.next = 0, min(a.next, now+firstCallPause)
+		return
+	}
+	if now < a.next {
+		return
+	}
+	a.pause = min(max(2*a.pause, firstCallPause), lastCallPause)
+	a.next = now + a.pause
+	for _, addr := range a.addrs {
+		if o.roster.byAddr[addr] != nil || !o.affordDial() {
+			continue
+		}
+		o.sessions.Dial(addr, callHellos, func(s *session.Session, err error) {
+			if err == nil {
+				o.onAcquaintanceFound(contactOf(&s.Peer))
+			}
+		})
+	}
+}
+
+// onAcquaintanceFound takes an answer where the contacts give none. The fault is then not in the node's own link,
+// so it does not wake: that would clear the silent contacts, and let them keep their places.
+func (o *Overlay) onAcquaintanceFound(c *contact) {
+	o.live.cutOff, o.live.answered = false, o.env.Now()
+	if o.lookAround() {
+		o.enterThrough(c)
+	}
+}

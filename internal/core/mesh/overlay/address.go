@@ -1,0 +1,256 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// maxChallenges is how often one advertised address is tried before the session's own is used for good.
+const maxChallenges = 3
+
+// endpoint is what the node knows of its own address as others see it.
+type endpoint struct {
+	listen     netip.AddrPort // with the address of the latest datagram, if the socket has no fixed one
+	configured netip.AddrPort // by the operator or a port mapper
+	observed   netip.AddrPort // what most peers see its packets come from
+	called     netip.AddrPort // what most peers that opened their session dialed
+	// stable says that a majority agrees on observed, so a NAT's mapping does not depend on the destination.
+	stable bool
+	// proxied says that most callers come from a narrower scope than the address that they dialed.
+	proxied bool
+	stale   bool // a peer's report has changed since the last count
+
+	advertised netip.AddrPort   // zero leaves each peer with the address that it sees
+	refuted    []netip.AddrPort // candidates at which dial-backs failed, since the last pause
+}
+
+// advertisement is the address at which a contact says that strangers can dial it.
+type advertisement struct {
+	addr       netip.AddrPort
+	proven     bool
+	token      uint64 // of the Challenges that were sent there
+	challenges uint8
+}
+
+// Advertise tells the node that an outside address leads to its socket, or with the zero value that it no
+// longer does. An unspecified IP address stands for the one that peers see. The node counts as reachable at
+// once, until dial-backs to that address fail.
+func (o *Overlay) Advertise(addr netip.AddrPort) {
+	e := &o.endpoint
+	if addr = wire.Canonical(addr); addr == e.configured || o.behindSentries {
+		return
+	}
+	withdrawn := e.told()
+	if e.configured, e.refuted = addr, nil; addr.IsValid() {
+		o.proveReachable()
+	} else if withdrawn == e.advertised {
+		e.refuted = append(e.refuted, withdrawn)
+		o.setReach(ReachUnknown)
+	}
+	o.reviseEndpoint()
+	o.reach.check = check{}
+	o.reach.timer.Reset(checkWait) // by when peers have tried the address
+}
+
+// told returns the configured address with its IP address filled in, or the zero value.
+func (e *endpoint) told() netip.AddrPort {
+	if !e.configured.Addr().IsUnspecified() {
+		return e.configured
+	}
+	if !e.observed.IsValid() {
+		return netip.AddrPort{}
+	}
+	return netip.AddrPortFrom(e.observed.Addr(), e.configured.Port())
+}
+
+// Observed returns the address that most peers see the node at, or the zero value. IPv4 peers decide if
+// there are any. Behind a NAT that maps each destination apart, only the IP address means anything.
+func (o *Overlay) Observed() netip.AddrPort { return o.endpoint.observed }
+
+// onObserved takes a contact's report of where it sees this node.
+func (o *Overlay) onObserved(by *contact, addr netip.AddrPort) {
+	if by.observed != addr {
+		by.observed, o.endpoint.stale = addr, true
+	}
+	by.seesOwnAddress = addr.Addr() == o.endpoint.listen.Addr()
+	if meaningful(addr, by.Addr) {
+		o.reach.scope = max(o.reach.scope, session.ScopeOf(by.Addr))
+	}
+	unasked := o.Reachable() && o.seeksProof() && o.reach.proof.checks == 0 && len(o.reach.check.asked) == 0
+	if (!o.reach.timer.Active() || unasked) && !o.behindSentries {
+		o.reach.timer.Reset(0)
+	}
+}
+
+// poll returns the address that most of some contacts report, and whether they are a majority. A public
+// subnet has one vote.
+func (o *Overlay) poll(asked func(*contact) bool) (winner netip.AddrPort, majority bool) {
+	votes, voted, total := map[netip.AddrPort]int{}, map[session.Subnet]bool{}, 0
+	for _, is4 := range []bool{true, false} {
+		for _, c := range o.roster.items {
+			subnet := session.SubnetOf(c.Addr)
+			if c.observed.Addr().Is4() != is4 || session.ScopeOf(c.Addr) < o.reach.scope || !meaningful(c.observed, c.Addr) ||
+				voted[subnet] || !asked(c) {
+				continue
+			}
+			voted[subnet] = subnet != 0
+			total++
+			if votes[c.observed]++; votes[c.observed] > votes[winner] {
+				winner = c.observed
+			}
+		}
+		if total > 0 {
+			break
+		}
+	}
+	return winner, 2*votes[winner] > total
+}
+
+// reviseEndpoint counts the peers' reports, and advertises the first candidate that is not refuted.
+func (o *Overlay) reviseEndpoint() {
+	e := &o.endpoint
+	if e.stale {
+		e.stale = false
+		e.observed, e.stable = o.poll(func(*contact) bool { return true })
+		called, agreed := o.poll(func(c *contact) bool { return !c.dialed })
+		if e.called = (netip.AddrPort{}); agreed {
+			e.called = called
+		}
+		e.proxied = o.callersAreProxied()
+	}
+	if best, _ := o.candidate(); best != e.advertised {
+		if e.advertised = best; o.dialable() {
+			o.tellWhereToDial()
+		}
+	}
+}
+
+// Origin returns the address that shows where a peer is. That is its session's, unless a proxy may have replaced
+// it with a private one, and the peer has answered a Challenge at a public one.
+func (o *Overlay) Origin(p *peer.Peer) netip.AddrPort {
+	c := contactOf(p)
+	if a := &c.advertised; a.proven && session.ScopeOf(c.Addr) != session.Public && session.ScopeOf(a.addr) == session.Public {
+		return a.addr
+	}
+	return c.Addr
+}
+
+func (o *Overlay) callersAreProxied() bool {
+	callers, proxied := 0, 0
+	for _, c := range o.roster.items {
+		if !c.dialed && c.observed.IsValid() {
+			if callers++; session.ScopeOf(c.Addr) < session.ScopeOf(c.observed) {
+				proxied++
+			}
+		}
+	}
+	return proxied > 1 && 2*proxied > callers
+}
+
+// candidate returns the likeliest address at which strangers can dial the node, of those that are not refuted.
+func (o *Overlay) candidate() (addr netip.AddrPort, found bool) {
+	e := &o.endpoint
+	var all []netip.AddrPort
+	if told := e.told(); told.IsValid() {
+		all = append(all, told)
+	}
+	if e.called.IsValid() && o.Reachable() {
+		all = append(all, e.called)
+	}
+	switch {
+	case e.stable:
+		all = append(all, e.observed)
+	case e.observed.IsValid(): // a router that changes outgoing ports may still forward the one that is listened on
+		all = append(all, netip.AddrPort{}, netip.AddrPortFrom(e.observed.Addr(), e.listen.Port()))
+	case session.ScopeOf(e.listen) == session.Public: // no peer can tell, as when the only one is behind a proxy
+		all = append(all, e.listen)
+	default:
+		all = append(all, netip.AddrPort{})
+	}
+	for _, addr := range all {
+		if !slices.Contains(e.refuted, addr) {
+			return addr, true
+		}
+	}
+	return netip.AddrPort{}, false
+}
+
+// refuteEndpoint gives up the advertised address. It returns false when none is left to try, and starts over.
+func (o *Overlay) refuteEndpoint() bool {
+	e := &o.endpoint
+	e.refuted = append(e.refuted, e.advertised)
+	_, more := o.candidate()
+	if !more {
+		e.refuted = nil
+	}
+	o.reviseEndpoint()
+	return more
+}
+
+// addressFor returns the address to advertise to a contact, or zero if the one that it sees will do.
+func (o *Overlay) addressFor(c *contact) netip.AddrPort {
+	if addr := o.endpoint.advertised; o.dialable() && addr != c.observed && usable(addr, c.Addr) {
+		return addr
+	}
+	return netip.AddrPort{}
+}
+
+func (o *Overlay) tellWhereToDial() {
+	for _, c := range o.roster.items {
+		if c.toldAddr != o.addressFor(c) {
+			o.pingSoon(c)
+		}
+	}
+}
+
+// usable reports whether an advertised address can stand in for that of a session.
+func usable(addr, session netip.AddrPort) bool {
+	return addr.Addr().Is4() == session.Addr().Is4() && meaningful(addr, session)
+}
+
+// onAdvertised takes the address in a contact's claims. The handshake has proven the session's IP address,
+// so another port on it is believed. Any other must first answer a Challenge, which is smaller than the claim
+// that causes it: otherwise a peer could have this node send others to a third party.
+func (o *Overlay) onAdvertised(c *contact, addr netip.AddrPort) {
+	a := &c.advertised
+	if !usable(addr, c.Addr) {
+		addr = netip.AddrPort{}
+	}
+	if addr != a.addr {
+		*a = advertisement{addr: addr}
+	}
+	if !addr.IsValid() || addr.Addr() == c.Addr.Addr() || a.proven || a.challenges == maxChallenges {
+		return
+	}
+	if a.challenges++; a.token == 0 {
+		a.token = o.env.Rand.Uint64() | 1
+	}
+	if d, ok := o.sessions.Seal(&c.Session, &wire.Challenge{Token: a.token}, nil); ok {
+		d.Addr = addr
+		o.uplink.SendRaw(d)
+	}
+}
+
+func (o *Overlay) onChallenge(c *contact, m *wire.Challenge) {
+	if o.afford(c, 1) {
+		o.send(c, &wire.Response{Token: m.Token})
+	}
+}
+
+func (o *Overlay) onResponse(c *contact, m *wire.Response) {
+	if a := &c.advertised; a.token != 0 && m.Token == a.token {
+		a.proven = true
+	}
+}
+
+// dialAddr is where strangers should dial the contact.
+func (c *contact) dialAddr() netip.AddrPort {
+	if a := &c.advertised; a.proven || a.addr.Addr() == c.Addr.Addr() {
+		return a.addr
+	}
+	return c.Addr
+}

@@ -1,0 +1,126 @@
+package overlay
+
+import (
+	"math"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// A rate is claimed anew when it is off by a factor of materialChange. Each time costs a ping to
+	// hundreds of peers, hence the limit.
+	materialChange                    = 1.4
+	revisionsPerSecond, revisionBurst = 1.0 / 15, 4
+)
+
+// claims is what this node says of itself.
+type claims struct {
+	wire.Claims
+	revisions env.Bucket
+}
+
+func (o *Overlay) claimsFor(c *contact) wire.Claims {
+	told := o.claims.Claims
+	told.Flags |= flagIf(o.Reachable(), wire.Reachable) | flagIf(o.join.settled, wire.Settled) |
+		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded) | flagIf(o.undecided(), wire.Undecided) | c.past
+	told.Flags |= flagIf(o.openToNewPorts(), wire.NewPorts)
+	// A node that is dialed for the table is told so at once, which saves a second ping.
+	c.toldKeep = c.chosen || !c.introduced && o.finder.dialing[c.Addr] || o.behindSentries && o.isSentry(c.Addr)
+	told.Flags |= flagIf(c.toldKeep, wire.Keep) | flagIf(o.private(c), wire.Sentry) | flagIf(c.Twin && o.env.Now()-c.opened < twinFor, wire.Twin)
+	told.Addr = o.addressFor(c)
+	c.toldAddr = told.Addr
+	told.Silent = o.silentContacts()
+	if o.self.Shared(c.ID) >= o.table.depth {
+		told.Links = o.puncher.links
+	}
+	return told
+}
+
+func flagIf(set bool, flag wire.ClaimFlags) wire.ClaimFlags {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// tellKeepers sends the claims soon to the peers that have this node in their tables.
+func (o *Overlay) tellKeepers() {
+	for _, c := range o.roster.items {
+		if c.flags.Has(wire.Keep) || !c.introduced {
+			o.pingSoon(c)
+		}
+	}
+}
+
+func (o *Overlay) tellEverybody() {
+	for _, c := range o.roster.items {
+		o.pingSoon(c)
+	}
+	o.replan()
+}
+
+func (o *Overlay) reviseRates() {
+	kbit := func(bytesPerSecond float64) uint32 { return uint32(min(bytesPerSecond/wire.Kbit, math.MaxUint32)) }
+	differs := func(a, b uint32) bool { return float64(max(a, b)) > materialChange*float64(min(a, b)) }
+	upRate, downRate := o.uplink.Rates()
+	up, down, told := kbit(upRate), kbit(downRate), &o.claims
+	if (differs(up, told.UpKbit) || differs(down, told.DownKbit)) &&
+		told.revisions.Take(o.env.Now(), 1, revisionsPerSecond, revisionBurst) {
+		told.UpKbit, told.DownKbit = up, down
+		o.tellKeepers()
+		o.replan()
+	}
+}
+
+func (o *Overlay) reviseNeighbourhoodClaims() {
+	digest, _ := o.digest(o.self.Subtree(o.table.depth))
+	if depth := uint8(o.table.depth); depth != o.claims.Depth {
+		o.claims.Depth = depth
+		if o.join.settled {
+			o.tellKeepers()
+		}
+	}
+	if digest != o.claims.Digest && o.dialable() && o.join.settled {
+		o.announce()
+	}
+	o.claims.Digest = digest
+}
+
+// believe takes in a peer's claims.
+func (o *Overlay) believe(c *contact, told wire.Claims) {
+	if told.Flags.Has(wire.Private) {
+		told.Flags &^= wire.Reachable | wire.Undecided | wire.Punchable
+	}
+	depth, reachable := min(told.Depth, maxDepth), told.Flags.Has(wire.Reachable)
+	changed := c.UpKbit != told.UpKbit || c.DownKbit != told.DownKbit || c.Depth != depth || c.Reachable != reachable
+	if changed && c.chosen {
+		o.table.version++
+	}
+	eligible := reachable || c.chosen || (told.Flags | c.flags).Has(wire.Private) || o.self.Shared(c.ID) >= o.table.depth-unreachableLevels
+	if eligible && (changed || !c.introduced || c.flags != told.Flags) {
+		o.replanFor(c)
+	}
+	if !c.introduced && !o.behindSentries {
+		o.recall(told.Flags)
+		if c.past == 0 && o.departed.hasEarlierRun(c, told.Run, o.env.Now()) {
+			c.past = wire.WasUnreachable
+		}
+	}
+	if c.UpKbit != told.UpKbit {
+		c.speed = speed(told.UpKbit)
+	}
+	c.Claim(o.env.Now(), told.UpKbit, &o.classes)
+	c.DownKbit, c.Depth, c.Reachable = told.DownKbit, depth, reachable
+	if told.Flags.Has(wire.Twin) {
+		o.onTwinReported(c)
+	}
+	if told.Flags.Has(wire.NewPorts) {
+		o.reach.proof.peersOpen = true
+	}
+	c.Links = told.Links
+	o.onAdvertised(c, told.Addr)
+	c.flags, c.run, c.introduced = told.Flags, told.Run, true
+	o.compareDigest(c, told.Digest)
+	o.heedReports(told.Silent)
+}

@@ -1,0 +1,216 @@
+package overlay
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	maxSessions     = 2048
+	crowdedSessions = maxSessions * 3 / 4
+
+	// A session that neither end keeps is closed once it is idle, and after lingerFor in any case.
+	idleAfter = 4 * time.Second
+	lingerFor = time.Minute
+	// idleHoldups more are allowed where nodes lag. A caller that is shut out before it has asked calls again.
+	idleHoldups = 8
+
+	// By testedWithin of a session, a peer that has just started has ended its first check and told the result.
+	testedWithin = 5 * time.Second
+
+	// A peer whose score is under minScore gives way to any other, and is not sought for avoidFor.
+	minScore   = 0.2
+	avoidFor   = 10 * time.Minute
+	maxAvoided = 512
+)
+
+// contact is a peer with a session. It is in the routing table while it is chosen.
+type contact struct {
+	flags      wire.ClaimFlags
+	past       wire.ClaimFlags // what it is told of its last run
+	introduced bool            // its claims have arrived
+	dialed     bool            // this node opened the session
+	expected   bool            // it is at a bootstrap or lost address, or its last run could be dialed there
+	chosen     bool
+	picked     bool   // what plan is about to set chosen to
+	toldKeep   bool   // the last claims sent to it had wire.Keep
+	wasFit     bool   // what fit said when it was last looked at
+	run        uint16 // from its claims
+	ping       pingState
+	session.Session
+
+	indexedAt netip.AddrPort // its key in roster.byAddr
+	observed  netip.AddrPort // where it sees this node
+	// seesOwnAddress says that observed has the IP address of the node's socket, so nothing between them translates it.
+	seesOwnAddress bool
+	toldAddr       netip.AddrPort // in the last claims sent to it
+	advertised     advertisement
+	subnet         session.Subnet
+	speed, luck    float32 // see score.go
+	opened         env.Time
+	kept           env.Time // when either end was last seen to keep it
+	used           env.Time // when it last carried more than pings
+	sent           env.Time // when a datagram last left for it
+	requests       env.Bucket
+}
+
+func contactOf(p *peer.Peer) *contact { return p.Session.(*contact) }
+
+// dialable reports whether others should try to open a session with the contact.
+func (c *contact) dialable() bool { return c.Reachable || c.flags.Has(wire.Undecided) }
+
+// diedUntested reports whether a node that was worth calling fell silent before it could say that it still is.
+func (c *contact) diedUntested() bool { return c.expected && c.mayBeUntested() }
+
+// mayBeUntested reports whether the contact was last heard so early in its session that it may not have known its reach.
+func (c *contact) mayBeUntested() bool { return c.Heard-c.opened < testedWithin }
+
+// fit reports whether the contact answers and does the work that it accepts.
+func (c *contact) fit(now env.Time) bool {
+	return !c.silent() && c.Score(now) >= minScore
+}
+
+// roster is every session, in the table or not.
+type roster struct {
+	sorted[*contact]
+	byAddr map[netip.AddrPort]*contact
+	// exempt is the node's own public subnet while it is most of the network, and otherwise zero.
+	exempt  session.Subnet
+	avoided map[uint64]env.Time // until when, by leading ID bits
+}
+
+// host is the Overlay as its sessions see it.
+type host struct{ *Overlay }
+
+func (h host) Session(id ident.ID) *session.Session {
+	if c := h.roster.get(id.Top()); c != nil && c.ID == id {
+		return &c.Session
+	}
+	return nil
+}
+
+func (h host) SessionAt(addr netip.AddrPort) *session.Session {
+	if c := h.roster.byAddr[addr]; c != nil {
+		return &c.Session
+	}
+	return nil
+}
+
+func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) *session.Session {
+	subnet := h.subnetOf(addr)
+	if h.roster.get(id.Top()) != nil || id.Top() == h.self.Top() || !h.makeRoomIn(subnet) ||
+		len(h.roster.items) >= maxSessions && !h.makeRoom() {
+		return nil
+	}
+	now := h.env.Now()
+	c := &contact{subnet: subnet, luck: luck(h.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now, sent: now}
+	c.Peer.Session, c.Crowd = c, h.crowd
+	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
+		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)
+	}
+	c.expected = h.isSought(addr)
+	if earlier != nil && earlier.Addr == addr {
+		last := contactOf(&earlier.Peer)
+		c.expected = c.expected || last.dialable() || last.diedUntested()
+	}
+	return &c.Session
+}
+
+func (h host) Opened(s *session.Session, dialed bool) {
+	c, now := contactOf(&s.Peer), h.env.Now()
+	c.dialed = dialed
+	h.roster.insert(c.ID.Top(), c)
+	if now < h.roster.avoided[c.ID.Top()] { // a new session does not clear a record
+		c.Blame(now)
+		c.Blame(now)
+	}
+	h.Renewed(s, dialed)
+}
+
+func (h host) Renewed(s *session.Session, dialed bool) {
+	c := contactOf(&s.Peer)
+	if old := h.roster.byAddr[c.Addr]; old != nil && old != c && old.Addr == c.Addr {
+		h.sessions.Close(&old.Session) // one address holds one node
+	}
+	if h.roster.byAddr[c.indexedAt] == c {
+		delete(h.roster.byAddr, c.indexedAt)
+	}
+	h.roster.byAddr[c.Addr], c.indexedAt = c, c.Addr
+	h.noteFound(c.Addr, c.Key)
+	if dialed {
+		h.ping(c)
+	} else {
+		c.ping.due = h.env.Now() + tickPeriod // unless the dialer's Ping comes first
+	}
+}
+
+func (h host) Closed(s *session.Session) {
+	c, now := contactOf(&s.Peer), h.env.Now()
+	h.roster.remove(c.ID.Top())
+	if h.roster.byAddr[c.indexedAt] == c {
+		delete(h.roster.byAddr, c.indexedAt)
+	}
+	if c.OwnScore(now) < minScore && len(h.roster.avoided) < maxAvoided {
+		h.roster.avoided[c.ID.Top()] = now + avoidFor
+	}
+	h.departed.add(c, now)
+	if c.referable() {
+		h.acquaintances.add(c.dialAddr())
+	}
+	if c.chosen {
+		h.setChosen(c, false)
+		h.replanFor(c)
+	}
+	if h.private(c) {
+		h.pickPrivatePeers()
+	}
+	h.closed(&c.Peer)
+}
+
+func (o *Overlay) displace(c *contact) bool {
+	if c != nil {
+		o.env.Count("sessions_displaced")
+		o.dismiss(c)
+	}
+	return c != nil
+}
+
+// makeRoom closes the session that is least missed: the oldest that neither end keeps, or else the
+// youngest that only the peer keeps. The table's own are never closed.
+func (o *Overlay) makeRoom() bool {
+	var idle, young *contact
+	for _, c := range o.roster.items {
+		switch {
+		case c.chosen || o.private(c):
+		case !c.flags.Has(wire.Keep) && (idle == nil || c.opened < idle.opened):
+			idle = c
+		case c.flags.Has(wire.Keep) && (young == nil || c.opened > young.opened):
+			young = c
+		}
+	}
+	return o.displace(cmp.Or(idle, young))
+}
+
+// unwanted reports whether neither end has a use for a session.
+func (c *contact) unwanted(now env.Time) bool {
+	if c.chosen || c.flags.Has(wire.Keep) {
+		c.kept = now
+		return false
+	}
+	return now-max(c.used, c.kept) > idleAfter+idleHoldups*c.Holdup() || now-c.kept > lingerFor
+}
+
+// dismiss closes a session and says so. The Bye is sealed at once, while there are keys.
+func (o *Overlay) dismiss(c *contact) {
+	if d, ok := o.sessions.Seal(&c.Session, &wire.Bye{}, nil); ok {
+		o.uplink.SendRaw(d)
+	}
+	o.sessions.Close(&c.Session)
+}

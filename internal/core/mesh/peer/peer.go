@@ -1,0 +1,101 @@
+// Package peer holds what the parts of the core know in common about another node.
+package peer
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Peer is a node with which there is a session. One value serves for as long as the peer is known,
+// so its address may key a map.
+type Peer struct {
+	Key  ident.Key
+	ID   ident.ID
+	Addr netip.AddrPort
+	// Session belongs to the session layer.
+	Session any
+	// Abilities is what the peer understands, by its handshake.
+	Abilities wire.Abilities
+
+	// UpKbit and DownKbit are the rates that the peer claims. Zero is unknown.
+	UpKbit, DownKbit uint32
+	// Depth is the depth of the subtree that the peer says it knows completely.
+	Depth uint8
+	// Reachable says that strangers can open a session with the peer: it is not behind NAT.
+	Reachable bool
+	// Links is the sorted Tags of the members behind NAT with which a member behind NAT says that it has a session.
+	Links []uint32
+	// Gone is set when the peer is forgotten. Nothing more can be sent to it.
+	Gone bool
+	// Deaf is set while the peer is heard but answers no ping, as across a partition that works one way.
+	Deaf bool
+
+	// Heard is when its last authentic datagram arrived.
+	Heard env.Time
+	// Skipped is how many datagrams its counter passed over before that one: they are lost, or late.
+	Skipped uint32
+	// RTT is the round trip without queueing: how far away the peer is. Waits use Timeout instead.
+	RTT time.Duration
+	// Crowd is the same for all of a node's peers.
+	Crowd *Crowd
+	// Replies belongs to the uplink's scheduler.
+	Replies env.Bucket
+
+	smoothed, variance time.Duration // of the round trip; see timeout.go
+	lag                time.Duration // that it last told; see lag.go
+	timedOut           env.Time      // when a request last timed out, or zero if an answer has come since
+	conduct
+
+	asked  env.Time // when the oldest request that it left unanswered was found overdue
+	silent bool
+}
+
+// Tag names the peer among the members of its neighbourhood.
+func (p *Peer) Tag() uint32 { return uint32(p.ID.Top()) }
+
+// Reaches reports whether one member of this node's neighbourhood has a session with another.
+func (p *Peer) Reaches(q *Peer) bool {
+	if p.Reachable || q.Reachable {
+		return true
+	}
+	_, linked := slices.BinarySearch(p.Links, q.Tag())
+	return linked
+}
+
+// Missed notes that an answer from the peer is overdue. It is suspect until it is heard again.
+func (p *Peer) Missed(now env.Time) {
+	if !p.Suspect() {
+		p.asked, p.silent = now, true
+	}
+}
+
+// Suspect reports whether the peer is deaf, or has been silent since it last missed an answer.
+func (p *Peer) Suspect() bool { return p.Deaf || p.silent && p.Heard <= p.asked }
+
+// Usable reports whether the peer may be given work now.
+func (p *Peer) Usable(now env.Time) bool { return !p.Gone && !p.Suspect() && !p.Banned(now) }
+
+// Table is the routing table, as the parts that broadcast read it.
+type Table interface {
+	// Within returns the routing contacts in a subtree, in order of ID. The slice is the table's
+	// own: do not change it, or keep it past the current event.
+	Within(ident.Subtree) []*Peer
+	// Depth is the depth of the neighbourhood: the subtree whose every member is in the table.
+	// Of the members behind NAT, a node that is behind NAT itself has only those that it punched a hole to.
+	Depth() int
+	// Reachable reports whether strangers can open a session with this node.
+	Reachable() bool
+	// Private returns the peers for which this node is a sentry. They are in nobody's Within, and get
+	// all that they get from their sentries. The slice is the table's own, like that of Within.
+	Private() []*Peer
+	// BehindSentries reports whether this node is such a peer. Its table is then its sentries alone, its
+	// Depth is 0, and it can cover no subtree.
+	BehindSentries() bool
+	// Version changes whenever Within or Depth would answer differently, or a contact's claims change.
+	Version() uint64
+}

@@ -1,0 +1,60 @@
+package session
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+const (
+	// In each resetPeriod at most resetsPerPeriod Resets are sent, one for each index.
+	resetPeriod     = 100 * time.Millisecond
+	resetsPerPeriod = 128
+	// renewGap is the least time between two handshakes that one session starts.
+	renewGap = time.Second
+)
+
+type resets struct {
+	sent  []uint32
+	until env.Time
+}
+
+// sendReset tells the sender of a data datagram to shake hands again. It is shorter than any data.
+func (l *Layer) sendReset(to netip.AddrPort, index uint32) {
+	r := &l.resets
+	if now := l.env.Now(); now >= r.until {
+		r.sent, r.until = r.sent[:0], now+resetPeriod
+	}
+	if len(r.sent) < resetsPerPeriod && !slices.Contains(r.sent, index) && ScopeOf(to) != Unusable {
+		r.sent = append(r.sent, index)
+		l.sendPacket(to, newPacket(kindReset, index, prefixSize))
+	}
+}
+
+// onReset closes nothing, since a Reset is not authenticated. The handshake finds out the truth.
+func (l *Layer) onReset(from netip.AddrPort, index uint32) {
+	s := l.host.SessionAt(from)
+	if s == nil || s.current.remote != index {
+		l.env.Count("drop_stray_reset")
+		return
+	}
+	s.Missed(l.env.Now())
+	l.renew(s)
+}
+
+// renew replaces a session's keys, or closes it if another node has taken over its address.
+func (l *Layer) renew(s *Session) {
+	now := l.env.Now()
+	if now < s.renewAt {
+		return
+	}
+	s.renewAt = now + renewGap
+	addr := s.Addr
+	l.dial(addr, Attempts, s.Reachable, func(found *Session, err error) {
+		if err == nil && found != s && s.Addr == addr {
+			l.Close(s)
+		}
+	})
+}

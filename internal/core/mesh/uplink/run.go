@@ -1,0 +1,56 @@
+// Package uplink decides what leaves the node next, and when.
+package uplink
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Run is messages for one peer that leave back to back, as far as the link's rate allows.
+type Run struct {
+	To    *peer.Peer
+	Class wire.Class
+	Block block.Ref // the block whose data this is, or zero
+	// Rank orders the runs of one queue, lowest first. Equal ranks leave in the order of queueing.
+	Rank     int64
+	Messages []wire.Message // not changed, so many runs may share one slice
+	// Spare marks Live data that nobody needs unless other data is lost. It waits in a queue of its
+	// own, which waits for all other Live data, yields to Repair and is no part of any Backlog.
+	Spare bool
+	// Joins lets the run take along others that wait for the same peer and are due soon after it. Their ranks
+	// must be times. Each separate send costs both ends a packet and a wake-up.
+	Joins bool
+	// Pace, if not zero, is the rate at which the run leaves, whatever the link is believed to carry.
+	Pace float64
+	// Wanted, if set, is asked when the run's turn comes. If it says no, the run is discarded.
+	Wanted func() bool
+	// Left, if set, is called when the last message has left, or with false if it never will.
+	Left func(sent bool)
+}
+
+// Sender is the uplink, as the rest of the core uses it.
+type Sender interface {
+	// Send queues one message. It counts a drop and returns false if the class's queue is full.
+	Send(to *peer.Peer, class wire.Class, m wire.Message) bool
+	// Queue is Send for a run. When it returns false, neither of the run's functions is called.
+	Queue(Run) bool
+	// Ride sends a small message as Control, with the next datagram that goes to the peer anyway. If none does, the
+	// message goes alone in the second half of the given time. compose is called once, when it is to leave, so
+	// it can say all that has gathered meanwhile. It returns nil if there is nothing left to say, and must not call Ride.
+	Ride(to *peer.Peer, within time.Duration, compose func() wire.Message)
+	// SendRaw queues a datagram that needs no session as Control. It keeps d.Bytes.
+	SendRaw(d wire.Datagram) bool
+	// Reply sends, or drops and counts, a small answer that any peer can draw at will. It goes as Control,
+	// ahead of all data, so without a limit a peer with a fast link could fill a slow uplink.
+	Reply(to *peer.Peer, m wire.Message)
+	// Backlog returns the bytes that wait in a class.
+	Backlog(wire.Class) int
+	// Rates returns what the link is believed to carry, in bytes a second on the wire.
+	Rates() (up, down float64)
+}
+
+// WireSize returns the most that sending m puts on the wire.
+func WireSize(m wire.Message) int { return wire.Size(m) + wire.MaxEnvelope + wire.IPOverhead }

@@ -1,0 +1,54 @@
+package env_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+func TestTimersFireByTimeThenByOrderOfSetting(t *testing.T) {
+	e := env.New([32]byte{}, 0, time.Time{}, nil, nil)
+	var fired []string
+	note := func(name string) func() { return func() { fired = append(fired, name) } }
+	e.After(2, note("second"))
+	e.After(2, note("third"))
+	e.After(1, note("stopped")).Stop()
+	moved := e.After(9, note("first"))
+	moved.Within(1)
+	moved.Within(5)
+	e.After(3, note("not yet"))
+	e.SetClock(2, time.Time{})
+	e.FireTimers()
+	if want := []string{"first", "second", "third"}; !slices.Equal(fired, want) || e.Deadline() != 3 {
+		t.Fatalf("fired %v with %v next, want %v with 3ns", fired, e.Deadline(), want)
+	}
+}
+
+func TestTimersOfOnePeriodFireInOneTurn(t *testing.T) {
+	e := env.New([32]byte{}, 0, time.Time{}, nil, nil)
+	fired := 0
+	e.Every(time.Second, func() { fired++ })
+	e.Every(time.Second, func() { fired++ })
+	for turn := 1; turn <= 3; turn++ {
+		e.SetClock(e.Deadline()+time.Millisecond, time.Time{})
+		e.FireTimers()
+		if fired != 2*turn {
+			t.Fatalf("%d firings in %d turns", fired, turn)
+		}
+	}
+}
+
+func TestBucketAllowsItsBurstAndThenItsRate(t *testing.T) {
+	var b env.Bucket
+	taken := 0
+	for now := env.Time(0); now <= 10*time.Second; now += time.Millisecond {
+		if b.Take(now, 1, 8, 20) {
+			taken++
+		}
+	}
+	if taken < 99 || taken > 100 {
+		t.Fatalf("took %d in 10 s, want a burst of 20 and 8 a second", taken)
+	}
+}

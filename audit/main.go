@@ -1,5 +1,5 @@
 // Command audit checks Larkcast's promises from outside, with a client and a checker that share no code
-// with the product. It needs Linux, iproute2 and util-linux. See docs/audit.md.
+// with the product. It needs Linux, iproute2 and util-linux. See docs/contributing/audit.md.
 package main
 
 import (

@@ -110,7 +110,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 ## Bugs
 
 [bugs/](bugs) has one page for each bug that testers or reviews found after `87fee5a`: who found it, how it showed, its cause, the fix and its cost, what was tried
-in vain, and the test. Many are bugs of an earlier fix, and link to it. Those that are still open are in the [README](../README.md#known-issues).
+in vain, and the test. Many are bugs of an earlier fix, and link to it. Those that are still open are in the [README](../docs/known-issues.md).
 
 ## The designs that lost
 

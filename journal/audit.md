@@ -2,7 +2,7 @@
 
 The lab's client and checker grew up beside the product, so they could share its blind spots. `audit/`
 was written from the promises and the manual, before reading the product's code or tests. Its scenes for
-founders and slow links came afterwards. [docs/audit.md](../docs/audit.md) lists what it checks.
+founders and slow links came afterwards. [docs/audit.md](../docs/contributing/audit.md) lists what it checks.
 
 Each node has a network namespace, because on loopback neither a one-way partition nor a node's bytes can
 be had without the product's help. The nodes' own byte counts matched the kernel's to

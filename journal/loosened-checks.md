@@ -42,7 +42,7 @@ Earlier rounds stated some limits, and loosened some checks after a failing run.
 | "Not here yet" under `capacity`, and a full disk's unlisted block (`6735667`, `d19355a`). | Sound: the second and fifth excuses. |
 | Possible conflicts, and conflicts over a version never saved (`0735f36`, `69e3f00`, `178a093`, `d92954a`). | Sound: a conflict must precede a block that names another predecessor. |
 | 15 s to get ready, and 10 s for a woken voter (`fba7290`, `1e73e16`). | Sound: the wait of 5 s is required. |
-| Timing and naming rules (`341c24e`, `4d133ec`, `04a98f3`, `bcc3be6`, `5c5690f`). | Sound by their reasons in [the checker's page](../docs/checker.md). Their seeds were not replayed. |
+| Timing and naming rules (`341c24e`, `4d133ec`, `04a98f3`, `bcc3be6`, `5c5690f`). | Sound by their reasons in [the checker's page](../docs/contributing/checker.md). Their seeds were not replayed. |
 | The lab's application, and scenes that wait for nodes to meet (`0d41fdb`, `14ef1ed`). | The harness was wrong: numbers are taken in order, and too few peers give `pending`. |
 | Second tries with recovery on, and casts that wait (`b913a62`, `788516c`). | Sound: recovery and backpressure are promised. |
 | The untested ping after 24 s, and the kinder router (`25b1e5a`, `df1f6c8`). | No promise names either. Both stay as they are. |

@@ -1,5 +1,5 @@
 // Package faults draws random schedules of faults from a seed, and runs them in the simulator.
-// Its tests are the evidence for the five promises. docs/fault-suite.md says how to run them.
+// Its tests are the evidence for the five promises. docs/contributing/fault-suite.md says how to run them.
 package faults
 
 import (

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
-// The README lists each such test under "Known issues".
+// docs/known-issues.md lists each such test.
 package knownbug
 
 import (
@@ -27,7 +27,7 @@ func Expect(t *testing.T, symptom string) {
 	var failed *exec.ExitError
 	switch {
 	case err == nil:
-		t.Fatal("this known bug has gone: remove the mark, and its line in the README")
+		t.Fatal("this known bug has gone: remove the mark, and its line in docs/known-issues.md")
 	case !errors.As(err, &failed):
 		t.Fatalf("cannot run the test: %v", err)
 	case !strings.Contains(string(output), symptom):

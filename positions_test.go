@@ -27,6 +27,7 @@ var (
 		Positions []larkcast.BlockID
 		Block     larkcast.Block
 		Conflict  larkcast.Conflict
+		Possible  bool
 	}(larkcast.Event{})
 )
 

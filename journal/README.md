@@ -71,6 +71,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [port-mapping](port-mapping.md) | asking the router for a port |
 | [socket](socket.md) | batched system calls with GSO and GRO |
 | [driver](driver.md) † | which goroutine runs the core |
+| [event-loop-stalls](event-loop-stalls.md) | timers that never let a turn end, and the watchdog |
 | [lean](lean.md) | cutting the processor time and memory of a node |
 | [cpu-roofline](cpu-roofline.md) | what a node and a machine of twenty must spend, and what cold caches add |
 | [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |

@@ -59,6 +59,7 @@ type Env struct {
 	timers     timerHeap
 	periodic   map[time.Duration]*Timer // the latest one of each period
 	armed      uint64
+	fired      int // timers, since the clock last moved
 	lag        lagMeter
 	standstill Standstill
 	ran        reading // when the owner was last known to run
@@ -83,6 +84,9 @@ func (e *Env) Wall() time.Time { return e.wall }
 // SetClock moves the clocks without firing timers.
 func (e *Env) SetClock(now Time, wall time.Time) {
 	now = max(e.now, now)
+	if now > e.now {
+		e.fired = 0
+	}
 	e.NoteRunning(now, wall)
 	e.now, e.wall = now, wall
 }

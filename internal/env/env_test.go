@@ -1,7 +1,9 @@
 package env_test
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,5 +52,46 @@ func TestBucketAllowsItsBurstAndThenItsRate(t *testing.T) {
 	}
 	if taken < 99 || taken > 100 {
 		t.Fatalf("took %d in 10 s, want a burst of 20 and 8 a second", taken)
+	}
+}
+
+func TestTimersThatSetEachOtherForNowLetTheClockMove(t *testing.T) {
+	for name, again := range map[string]func(e *env.Env, own *env.Timer, fire func()){
+		"itself":    func(_ *env.Env, own *env.Timer, _ func()) { own.Reset(0) },
+		"a new one": func(e *env.Env, _ *env.Timer, fire func()) { e.After(-time.Second, fire) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var log strings.Builder
+			e := env.New([32]byte{}, 0, time.Time{}, slog.New(slog.NewTextHandler(&log, nil)), nil)
+			var own *env.Timer
+			var fire func()
+			fired := 0
+			fire = func() {
+				if fired++; fired > 1e6 {
+					t.Fatal("the timers never end")
+				}
+				again(e, own, fire)
+			}
+			own = e.After(0, fire)
+			for range 3 {
+				before := fired
+				if e.FireTimers(); fired == before || e.Deadline() != e.Now()+time.Millisecond {
+					t.Fatalf("at %v, %d timers fired and the next is due at %v", e.Now(), fired-before, e.Deadline())
+				}
+				e.SetClock(e.Deadline(), time.Time{})
+			}
+			if e.Counts()["timer_loops"] != 3 || strings.Count(log.String(), "TestTimersThatSetEachOther") != 1 {
+				t.Errorf("counted %v, and logged %q", e.Counts(), log.String())
+			}
+		})
+	}
+}
+
+func TestATimerThatIsSetToNeverDoesNotFire(t *testing.T) {
+	e := env.New([32]byte{}, time.Hour, time.Time{}, nil, nil)
+	e.After(env.Never, func() { t.Error("it fired") })
+	e.After(time.Second, func() {}).Within(env.Never)
+	if e.FireTimers(); e.Deadline() != time.Hour+time.Second {
+		t.Errorf("the next timer is due at %v", e.Deadline())
 	}
 }

@@ -2,7 +2,16 @@ package env
 
 import (
 	"container/heap"
+	"reflect"
+	"runtime"
 	"time"
+)
+
+// Once maxFirings timers have fired at one instant, no timer can be set for less than loopPause until the clock moves.
+// So timers that keep setting each other for now, which is a bug, cannot keep the node from its socket and its callers.
+const (
+	maxFirings = 4096
+	loopPause  = time.Millisecond
 )
 
 // Timer calls a function on the core's owner. Timers that are due together fire in the order in
@@ -44,8 +53,11 @@ func (e *Env) Every(period time.Duration, fire func()) *Timer {
 // Reset makes the timer fire d from now, whatever it was set to. A time in the past means now: the
 // wait that lies before this call was not for a processor, and must not show in Lag.
 func (t *Timer) Reset(d time.Duration) {
+	if t.env.fired >= maxFirings {
+		d = max(d, loopPause)
+	}
 	t.env.armed++
-	t.at, t.order = t.env.now+max(d, 0), t.env.armed
+	t.at, t.order = t.env.now+min(max(d, 0), Never-t.env.now), t.env.armed
 	if t.Active() {
 		heap.Fix(&t.env.timers, t.index)
 	} else {
@@ -55,7 +67,7 @@ func (t *Timer) Reset(d time.Duration) {
 
 // Within makes the timer fire d from now, unless it is set to fire sooner.
 func (t *Timer) Within(d time.Duration) {
-	if !t.Active() || t.env.now+d < t.at {
+	if !t.Active() || d < t.at-t.env.now {
 		t.Reset(d)
 	}
 }
@@ -74,7 +86,19 @@ func (t *Timer) Active() bool { return t.index >= 0 }
 func (e *Env) FireTimers() {
 	e.lag.note(e.now, e.Deadline())
 	for e.Deadline() <= e.now {
-		heap.Pop(&e.timers).(*Timer).fire()
+		t := heap.Pop(&e.timers).(*Timer)
+		if e.fired++; e.fired == maxFirings {
+			e.reportLoop(t)
+		}
+		t.fire()
+	}
+}
+
+// reportLoop counts an instant at which too many timers fired. The first time, it logs one of them.
+func (e *Env) reportLoop(t *Timer) {
+	const loops Counter = "timer_loops"
+	if e.Count(loops); e.counts[loops] == 1 {
+		e.Log.Error("timers keep firing at one instant", "function", runtime.FuncForPC(reflect.ValueOf(t.fire).Pointer()).Name())
 	}
 }
 

@@ -27,3 +27,7 @@ Six of those rounds lost the confirmed branch in ways that are known. Three had 
 ## Cost
 
 None.
+
+## Since then
+
+[The event loop is now bounded and watched](../event-loop-stalls.md). The cause of this one case is still not known.

@@ -49,10 +49,15 @@ func (r *rig) Flush() env.Time {
 
 // scenario runs in virtual time, and fails if the driver leaves a goroutine behind.
 func scenario(t *testing.T, play func(t *testing.T, r *rig)) {
+	logged(t, slog.New(slog.DiscardHandler), play)
+}
+
+// logged is scenario with a log.
+func logged(t *testing.T, log *slog.Logger, play func(t *testing.T, r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{pipe: pipe{udptest.NewInbox(), make(chan string, 1000)}}
 		started := time.Now()
-		r.Driver = newDriver(r.pipe, slog.New(slog.DiscardHandler), func() env.Time { return time.Since(started) + time.Duration(r.slept.Load()) })
+		r.Driver = newDriver(r.pipe, log, func() env.Time { return time.Since(started) + time.Duration(r.slept.Load()) })
 		r.Start(r)
 		play(t, r)
 		if err := r.Driver.Close(); err != nil {

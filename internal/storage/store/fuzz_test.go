@@ -11,7 +11,7 @@ import (
 // EncodeMeta lets the tests outside the package write small files.
 var EncodeMeta = encodeMeta
 
-var sampleRecord = record{&block.Header{Seq: 7, Size: 100, Beta: 3}, time.Hour, time.Minute, 500, 200, 1<<40 + 9, time.Second}
+var sampleRecord = record{&block.Header{Seq: 7, Size: 100, Beta: 3}, time.Hour, time.Minute, 500, 200, 1<<40 + 9, time.Second, true}
 
 func FuzzRecord(f *testing.F) {
 	f.Add(sampleRecord.append(nil)[:recordSize-sumSize])

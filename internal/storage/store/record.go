@@ -23,6 +23,10 @@ const (
 	maxRecord    = recordSize + block.ExtensionSize + block.MaxLabel + downtimeSize
 
 	maxDowntime = math.MaxUint32 * time.Millisecond
+
+	// rejectedBit is the sign bit of a record's age. A release that knows of no rejected blocks takes
+	// such a record for a damaged one and skips it, so it never delivers the block as an accepted one.
+	rejectedBit = 1 << 63
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -37,6 +41,7 @@ type record struct {
 	synced   int64         // how much of the segment had been synced when this record was written
 	secret   uint64        // the store's, or zero in format 1
 	downtime time.Duration // what age leaves out; a record of a V1 header has no room for it
+	rejected bool          // by the application
 }
 
 func sizeOfRecord(h *block.Header) int {
@@ -73,7 +78,11 @@ func (r *record) ageAt(clock time.Duration) time.Duration { return r.age + max(0
 func (r *record) append(b []byte) []byte {
 	start := len(b)
 	b = appendHeader(b, r.header)
-	for _, n := range [...]uint64{uint64(r.saved), uint64(r.age), r.secret>>32<<32 | uint64(r.offset), r.secret<<32 | uint64(r.synced)} {
+	age := uint64(r.age)
+	if r.rejected {
+		age |= rejectedBit
+	}
+	for _, n := range [...]uint64{uint64(r.saved), age, r.secret>>32<<32 | uint64(r.offset), r.secret<<32 | uint64(r.synced)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
 	if r.header.Version != block.V1 {
@@ -89,7 +98,8 @@ func parseRecord(b []byte) (r record, ok bool) {
 		return r, false
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(numbers[8*i:]) }
-	r.saved, r.age = time.Duration(number(0)), time.Duration(number(1))
+	r.saved, r.age = time.Duration(number(0)), time.Duration(number(1)&^rejectedBit)
+	r.rejected = number(1)&rejectedBit != 0
 	r.offset, r.synced, r.secret = int64(uint32(number(2))), int64(uint32(number(3))), number(2)>>32<<32|number(3)>>32
 	if r.header.Version != block.V1 {
 		r.downtime = time.Duration(binary.BigEndian.Uint32(numbers[4*8:])) * time.Millisecond

@@ -63,6 +63,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [starved](starved.md) † | why nodes that were short of CPU collapsed, and what they do now |
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
+| [mesh](mesh.md) | how a service joins the mesh, and where it keeps its state for a peer |
 | [lag](lag.md) | one signal for a node that is short of CPU |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |
 | [transport](transport.md) | Noise sessions over one UDP port |

@@ -20,25 +20,14 @@ const (
 )
 
 type budgets struct {
-	peers               map[*peer.Peer]*env.Bucket
+	peers               peer.Slot[env.Bucket] // what each has made this node send
 	contacts, strangers env.Bucket
 	announced           env.Bucket
 }
 
-// budget returns what one peer has made this node send.
-func (c *Chain) budget(p *peer.Peer) *env.Bucket {
-	b := c.budgets.peers[p]
-	if b == nil {
-		if b = new(env.Bucket); !p.Gone {
-			c.budgets.peers[p] = b
-		}
-	}
-	return b
-}
-
 // charge takes bytes from a peer's own budget.
 func (c *Chain) charge(p *peer.Peer, bytes int) bool {
-	return c.budget(p).Take(c.Env.Now(), float64(bytes), peerRate, peerBurst)
+	return c.budgets.peers.Of(p).Take(c.Env.Now(), float64(bytes), peerRate, peerBurst)
 }
 
 // spend takes bytes that a peer makes this node send from its own budget, or else from a shared one. A private peer

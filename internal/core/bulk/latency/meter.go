@@ -32,7 +32,7 @@ type Meter struct {
 	env     *env.Env
 	started env.Time
 	zeroMs  uint32 // of the clock in this run's stamps
-	paths   map[*peer.Peer]*path
+	paths   peer.Slot[path]
 
 	published map[block.Ref]Estimate
 	order     []block.Ref // of published, oldest first
@@ -47,8 +47,8 @@ type Meter struct {
 func NewMeter(e *env.Env) *Meter {
 	return &Meter{
 		env: e, started: e.Now(),
-		zeroMs: uint32(e.Wall().UnixNano()), // any number that differs from run to run
-		paths:  map[*peer.Peer]*path{}, published: map[block.Ref]Estimate{},
+		zeroMs:    uint32(e.Wall().UnixNano()), // any number that differs from run to run
+		published: map[block.Ref]Estimate{},
 	}
 }
 
@@ -70,17 +70,14 @@ func (m *Meter) Stamp(published env.Time, known bool) wire.Stamp {
 func (m *Meter) Hear(from *peer.Peer, stamp wire.Stamp, waited time.Duration, t *Trace) {
 	arrived := m.env.Now() - waited
 	offset := m.clockMs(arrived) - stamp.SentMs
-	if m.paths[from] == nil {
-		m.paths[from] = newPath(arrived, offset)
+	if m.paths.Find(from) == nil {
+		*m.paths.Of(from) = newPath(arrived, offset)
 	}
-	sent := arrived - from.RTT/2 - m.paths[from].queued(arrived, offset)
+	sent := arrived - from.RTT/2 - m.paths.Of(from).queued(arrived, offset)
 	if t != nil && stamp.AgeMs != wire.NoAge {
 		t.add(report{from, sent - time.Duration(stamp.AgeMs)*time.Millisecond})
 	}
 }
-
-// Forget drops what is kept about a peer.
-func (m *Meter) Forget(p *peer.Peer) { delete(m.paths, p) }
 
 // Live reports whether a block was published while this node was running.
 func (m *Meter) Live(published env.Time) bool { return published >= m.started }

@@ -25,8 +25,8 @@ type path struct {
 	began             env.Time // this window
 }
 
-func newPath(arrived env.Time, offset uint32) *path {
-	return &path{current: offset, previous: offset, began: arrived}
+func newPath(arrived env.Time, offset uint32) path {
+	return path{current: offset, previous: offset, began: arrived}
 }
 
 // queued takes a message's offset, and returns how long the message stood in queues.
@@ -34,7 +34,7 @@ func (p *path) queued(arrived env.Time, offset uint32) time.Duration {
 	above := func(least uint32) time.Duration { return time.Duration(int32(offset-least)) * time.Millisecond }
 	switch elapsed := arrived - p.began; {
 	case elapsed > forgetAfter || above(p.current).Abs() > maxQueued:
-		*p = *newPath(arrived, offset)
+		*p = newPath(arrived, offset)
 	case elapsed > window:
 		p.previous, p.current, p.began = p.current, offset, arrived
 	case above(p.current) < 0:

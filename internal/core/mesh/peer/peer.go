@@ -53,6 +53,8 @@ type Peer struct {
 
 	asked  env.Time // when the oldest request that it left unanswered was found overdue
 	silent bool
+
+	slots []slotValue
 }
 
 // Tag names the peer among the members of its neighbourhood.

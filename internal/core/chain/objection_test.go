@@ -28,7 +28,9 @@ func TestAProducerLearnsWhichBlockItsPeersDoNotTakeAndCanReplaceItAfterARestart(
 				n.sentry, n.nat, w.nodes[1].Validate = w.nodes[1], true, nil
 			}
 			bad := n.publishBad().Header
-			n.answer(w.body(100), 3)
+			if name == "deferred" { // a rejected block would be passed
+				n.answer(w.body(100), 3)
+			}
 			n.restart(nil)
 			w.until(time.Minute, "its status names the block", func() bool {
 				objected := n.Status().Objected

@@ -117,10 +117,10 @@ func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
 	}
 }
 
-// rejectFirst rejects each producer's first block.
-func rejectFirst(h *block.Header) judge.Verdict {
+// deferFirst defers each producer's first block.
+func deferFirst(h *block.Header) judge.Verdict {
 	if h.Seq == 1 {
-		return judge.Reject
+		return judge.NotYet
 	}
 	return judge.Accept
 }
@@ -142,7 +142,7 @@ var laterStreams = map[string]func(t *testing.T, before func(*node)){
 		if err := archive.Store.CreateConsumer("archive", nil); err != nil {
 			t.Fatal(err)
 		}
-		n.Validate = rejectFirst
+		n.Validate = deferFirst
 		before(n)
 		f := n.followAfter(archive.Store.Versions(w.nodes[0].key, 2)[0])
 		w.until(15*time.Minute, "the later stream has its gap", func() bool { return slices.ContainsFunc(events(f), isGap) })
@@ -183,7 +183,7 @@ func TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
 func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
 	knownbug.Expect(t, "for a stream that reads no more")
 	_, n, old := deepArchive(t, 1, 50)
-	n.Validate = rejectFirst
+	n.Validate = deferFirst
 	n.abandonStream()
 	if held := n.Store.Count(old[0].Producer); held > 25 {
 		t.Errorf("it has fetched %d blocks for a stream that reads no more", held)

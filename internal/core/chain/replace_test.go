@@ -226,7 +226,7 @@ func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
 	n := w.nodes[0]
 	for _, replica := range w.nodes[1:] {
 		replica.alter = withoutReceipts
-		replica.Validate = rejectBad
+		replica.Validate = deferLabel("bad")
 	}
 	w.spread(n.answer(w.body(100), 1).Header)
 	n.submit(chain.Request{Seq: 1, Label: "bad", Body: w.body(100), Replace: true}) // no replica takes it

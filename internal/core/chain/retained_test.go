@@ -133,7 +133,7 @@ func TestABlockThatWasPendingAcrossARestartAndBeyondRetentionCanBeRepeated(t *te
 func TestARejectedBlockThatIsReplacedAfterItsSuccessorHasExpiredGetsAnAnswer(t *testing.T) {
 	knownbug.Expect(t, "neither confirmed nor refused")
 	w := newWorld(t, 4, 1)
-	w.rejectLabel("bad")
+	w.deferBad()
 	n := w.nodes[0]
 	n.submit(chain.Request{Label: "bad", Body: w.body(100)})
 	n.submit(chain.Request{Body: w.body(100)})

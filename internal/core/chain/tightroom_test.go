@@ -43,7 +43,7 @@ func TestAStandbyThatStartsAfterPeersHavePrunedItsLastBlockGoesOnPruning(t *test
 func TestAReplacementAfterALostDiskStaysWhileItIsPending(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
-	w.rejectLabel("bad")
+	w.deferBad()
 	n.submit(chain.Request{Label: "bad", Body: w.body(100)})
 	next := n.submit(chain.Request{Body: w.body(100)})
 	w.run(time.Second)

@@ -5,26 +5,13 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/judge"
 )
 
 // rejectLabel has every node's application reject the blocks with a label.
-func (w *world) rejectLabel(label string) {
-	for _, n := range w.nodes {
-		n.Validate = func(h *block.Header) judge.Verdict {
-			if h.Label == label {
-				return judge.Reject
-			}
-			return judge.Accept
-		}
-	}
-}
-
 func TestALaterConfirmationDoesNotCoverOldBlocksBelowThePeersBases(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
-	w.rejectLabel("bad")
+	w.deferBad()
 	rejected := n.submit(chain.Request{Label: "bad", Body: body})
 	n.submit(chain.Request{Body: w.body(100)})
 	w.run(window + grace + time.Minute)

@@ -19,9 +19,10 @@ const lossPoll = 500 * time.Millisecond
 type Publication struct {
 	BlockID
 
-	node      *Node
-	forwarded bool
-	attempt   answers.Attempt
+	node    *Node
+	attempt answers.Attempt
+	// mayGoUnheard says that a success has further to go, to a client that may retry without an ID.
+	mayGoUnheard bool
 
 	saved   chan struct{} // closed once either header and BlockID are set, or refusal is
 	header  *block.Header
@@ -65,14 +66,21 @@ func (p *Publication) advance(step chain.Progress) {
 // restart too. It returns [ErrLost] if the block cannot be confirmed until an earlier one is replaced.
 // The block then keeps its number, and can be waited for again.
 func (p *Publication) Wait(ctx context.Context) error {
+	err := p.awaitOutcome(ctx)
+	if err == nil {
+		p.node.answers.Confirm(p.header)
+	}
+	p.noteReturn(err == nil)
+	return err
+}
+
+func (p *Publication) awaitOutcome(ctx context.Context) error {
 	n := p.node
-	n.answers.Await(p.header)
 	for {
 		brief, cancel := context.WithTimeout(ctx, lossPoll)
 		err := n.await(brief, p.decided)
 		cancel()
 		if err == nil {
-			p.returning(toldBy(p.rival))
 			return p.rival
 		}
 		if err := p.obstacle(n.interrupted(ctx)); err != nil {
@@ -81,35 +89,16 @@ func (p *Publication) Wait(ctx context.Context) error {
 	}
 }
 
-// Answer is for a [Draft.Forwarded] block. send gives the client its last answer: outcome, which is what
-// [Publication.Wait] returned, or [ErrPending] for a client that asked not to wait. Do not call Answer for
-// a wait that ran out, since that client may retry. Answer returns the error of send.
-func (p *Publication) Answer(outcome error, send func() error) error {
-	return p.node.answers.Tell(p.header, toldBy(outcome), send)
-}
-
-func toldBy(outcome error) answers.Told {
-	switch {
-	case outcome == nil:
-		return answers.Confirmed
-	case errors.Is(outcome, ErrRival):
-		return answers.Rival
-	}
-	return answers.Pending
-}
-
-// returning notes what a call is about to return, unless that has further to go.
-func (p *Publication) returning(told answers.Told) {
-	if !p.forwarded {
-		_ = p.node.answers.Tell(p.header, told, func() error { return nil })
-	}
+// noteReturn notes how a call ends, which decides whether the same bytes may be a retry from now on.
+func (p *Publication) noteReturn(success bool) {
+	p.node.answers.SetReturned(p.header, success && !p.mayGoUnheard)
 }
 
 // obstacle returns why a wait must end, or nil. interrupted is the context's error or ErrClosed, if any.
 func (p *Publication) obstacle(interrupted error) error {
 	var (
 		n      = p.node
-		lost   *LostError
+		lost   *chain.LostError
 		advice string
 	)
 	_ = n.driver.Do(func() { // a closed node has nothing to add
@@ -123,6 +112,8 @@ func (p *Publication) obstacle(interrupted error) error {
 	switch {
 	case lost != nil && lost.Seq <= p.Seq:
 		return fmt.Errorf("block %d is saved, but cannot be confirmed: %w", p.Seq, translate(lost))
+	case errors.Is(interrupted, context.DeadlineExceeded): // the caller chose how long to wait, so that is no fault to report
+		return errorOf(interrupted, "%w%s", ErrPending, advice)
 	case interrupted != nil:
 		return fmt.Errorf("%w (%w)%s", ErrPending, interrupted, advice)
 	}

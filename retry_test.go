@@ -12,7 +12,6 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -69,22 +68,31 @@ func (u unnumbered) restart(change func(path string) error, names ...string) {
 	must(u.T, u.producer.Start().WaitReady(nodetest.Context(u)))
 }
 
-func TestBytesThatWereAnsweredMakeANewBlock(t *testing.T) {
+func TestOnlyASuccessFromThisProcessFreesTheSameBytes(t *testing.T) {
 	u := newUnnumbered(t)
 	u.gets(draftOf("empty"), 1)
 	u.gets(draftOf("empty"), 2)
-	u.restart(nil)
-	u.gets(draftOf("empty"), 3)
-	for seq := uint64(4); seq <= 5; seq++ {
+	for seq := uint64(3); seq <= 4; seq++ {
 		p, err := u.producer.Submit(t.Context(), larkcast.NextSeq, []byte("empty"))
 		if must(t, err); p.Seq != seq {
 			t.Fatalf("a submitted block is %d, want %d", p.Seq, seq)
 		}
 	}
-	u.restart(nil) // its caller may have been about to wait
-	u.isRefused(draftOf("empty"), 5, 6)
-	u.gets(draftOf("later"), 6)
-	u.gets(draftOf("empty"), 7)
+	u.restart(nil)
+	u.isRefused(draftOf("empty"), 4, 5)
+	u.gets(draftOf("later"), 5)
+	u.isRefused(draftOf("empty"), 4, 6)
+	u.gets(larkcast.Draft{Body: []byte("empty"), RequestID: "new"}, 6)
+}
+
+func TestASuccessThatMayGoUnheardFreesNoBytes(t *testing.T) {
+	u := newUnnumbered(t)
+	forwarded := func(body string) larkcast.Draft { return larkcast.Draft{Body: []byte(body), Retry: true} }
+	u.gets(forwarded("a client's"), 1)
+	u.isRefused(forwarded("a client's"), 1, 2)
+	u.isRefused(draftOf("a client's"), 1, 2)
+	u.gets(draftOf("its own"), 2)
+	u.isRefused(forwarded("its own"), 2, 3)
 }
 
 func TestWhatMayBeARetryIsRefusedUntilItHasANumber(t *testing.T) {
@@ -101,7 +109,7 @@ func TestWhatMayBeARetryIsRefusedUntilItHasANumber(t *testing.T) {
 	u.gets(draftOf("pay"), 4)
 	u.isRefused(draftOf("tip"), 2, 5)
 	u.gets(larkcast.Draft{Seq: 5, Body: []byte("tip")}, 5)
-	u.gets(draftOf("tip"), 6)
+	u.isRefused(draftOf("tip"), 2, 6) // the caller of block 2 has still had no success
 }
 
 func TestOfConcurrentCallsWithTheSameBytesOneMakesABlock(t *testing.T) {
@@ -130,9 +138,8 @@ func TestARequestIDStandsForOneBlock(t *testing.T) {
 	mine := larkcast.Draft{Body: []byte("pay"), RequestID: "mine"}
 	other := larkcast.Draft{Body: []byte("pay"), RequestID: "other", Retry: true}
 	u.givesUp(mine)
-	u.isRefused(other, 1, 2)
-	u.gets(mine, 1)
 	u.gets(other, 2)
+	u.gets(mine, 1)
 	u.restart(nil)
 	u.gets(mine, 1)
 	u.gets(other, 2)
@@ -157,11 +164,12 @@ func TestLosingTheAnswersCausesOnlyRefusals(t *testing.T) {
 			u.givesUp(draftOf("two"))
 			u.givesUp(draftOf("three"))
 			u.restart(loss, datadir.AnswersFile)
-			u.gets(draftOf("fresh"), 4)
+			fresh := larkcast.Draft{Body: []byte("fresh"), RequestID: "after the loss", Retry: true}
+			u.gets(fresh, 4)
 			u.isRefused(larkcast.Draft{Body: []byte("one"), RequestID: "mine", Retry: true}, 1, 5)
 			u.isRefused(draftOf("two"), 2, 5)
 			u.restart(nil)
-			u.gets(draftOf("fresh"), 5)
+			u.gets(fresh, 4)
 		})
 	}
 }
@@ -174,26 +182,11 @@ func TestAfterALostDiskOldBytesAreNeitherSwallowedNorRepeated(t *testing.T) {
 	u.isRefused(draftOf("tick"), 1, 3)
 	u.gets(draftOf("fresh"), 3)
 	u.isRefused(larkcast.Draft{Body: []byte("tick"), RequestID: "mine", Retry: true}, 1, 4)
-	u.gets(draftOf("tick"), 4)
+	u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "new"}, 4)
 	u.isRefused(draftOf("tock"), 2, 5) // the loss may have cut off the last request
 }
 
-func TestTheFirstFormatOfTheAnswersIsRead(t *testing.T) {
-	u := newUnnumbered(t)
-	for i, body := range []string{"answered", "given up", "answered too", "cut off"} {
-		u.gets(draftOf(body), uint64(i+1))
-	}
-	old := fmt.Appendf(nil, `{"answered":{"%s":3},"except":[{"producer":"%[1]s","seq":2,"hash":"%s"}]}`, u.producer.Key(), larkcast.Hash{1})
-	u.restart(func(path string) error { return os.WriteFile(path, old, 0o600) }, datadir.AnswersFile)
-	u.gets(draftOf("answered"), 5)
-	u.restart(nil)
-	u.gets(draftOf("answered too"), 6)
-	u.isRefused(draftOf("given up"), 2, 7)
-	u.isRefused(draftOf("cut off"), 4, 7)
-}
-
 func TestAfterALostDiskABareRetryMakesNoSecondBlock(t *testing.T) {
-	knownbug.Expect(t, "a second block")
 	u := newUnnumbered(t)
 	u.gets(larkcast.Draft{Body: []byte("tick"), RequestID: "mine"}, 1)
 	u.gets(draftOf("tock"), 2)

@@ -44,7 +44,7 @@ func newChain() chain {
 }
 
 func (c chain) openBook(dir string) (*answers.Book, error) {
-	return answers.Open(filepath.Join(dir, "answers"), c.Store, []ident.Key{st.Alice}, slog.New(slog.DiscardHandler))
+	return answers.Open(filepath.Join(dir, "answers"), c.Store, slog.New(slog.DiscardHandler))
 }
 
 func (c chain) next(body string) store.Item {
@@ -93,7 +93,7 @@ func (c chain) answer(book *answers.Book, r request) outcome {
 	c.save(item)
 	attempt.Saved()
 	if !r.unheard {
-		_ = book.Tell(item.Header, answers.Confirmed, func() error { return nil })
+		book.Confirm(item.Header)
 	}
 	return done
 }
@@ -118,10 +118,8 @@ func checkAnswers(t *testing.T, dir string, told []outcome) {
 		want := made[r]
 		if want == 0 {
 			want = c.Head(st.Alice) + 1
-		} else if r.unheard {
-			if _, err := ask(request{body: r.body}, false); err == nil {
-				t.Errorf("the bare repeat of %+v is not refused", r)
-			}
+		} else if _, err := ask(request{body: r.body}, false); err == nil {
+			t.Errorf("the bare repeat of %+v is not refused", r)
 		}
 		seq, err := ask(r, true)
 		if _, ambiguous := errors.AsType[*answers.AmbiguousError](err); r.id != "" && !ambiguous && seq != want {

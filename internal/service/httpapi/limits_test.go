@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
@@ -157,7 +156,6 @@ func TestAPublisherThatHalfClosesIsToldItsNumber(t *testing.T) {
 
 // The first try's last byte is held back, as a busy node or a slow path would.
 func TestATryThatItsRetryOvertakesMakesNoSecondBlock(t *testing.T) {
-	knownbug.Expect(t, "the first try has made a second block")
 	_, begin := limited(t)
 	first := begin(post(2) + "a")
 	answerOn(t, begin(post(2)+"ab"), http.StatusOK)

@@ -24,7 +24,7 @@ const (
 
 // parsePublish returns what a publish's query says.
 func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duration, err error) {
-	d = larkcast.Draft{Producer: a.node.Key(), Label: query.Get("label"), RequestID: query.Get("request"), Forwarded: true}
+	d = larkcast.Draft{Producer: a.node.Key(), Label: query.Get("label"), RequestID: query.Get("request")}
 	if len(d.Label) > larkcast.MaxLabelSize {
 		return d, 0, invalid("a label holds at most %d bytes", larkcast.MaxLabelSize)
 	}
@@ -51,6 +51,11 @@ func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duratio
 			return d, 0, invalid("%s is true or false", name)
 		}
 	}
+	if d.Retry && d.RequestID == "" {
+		return d, 0, invalid("a retry needs the ID of the request that it repeats")
+	}
+	// No server knows whether its answer was read, so any request without an ID may be a retry.
+	d.Retry = d.Retry || d.RequestID == ""
 	if !query.Has("wait") {
 		return d, DefaultWait, nil
 	}
@@ -89,21 +94,10 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return interruption(client, err)
 	}
-	outcome := publication.Wait(ctx)
-	unwaited := wait == 0 && errors.Is(outcome, larkcast.ErrPending)
-	if outcome != nil && !unwaited && !errors.Is(outcome, larkcast.ErrRival) {
-		return withBlock(outcome, publication.BlockID) // the client may try again, so it has had no last answer
+	if err := publication.Wait(ctx); err != nil {
+		return withBlock(err, publication.BlockID)
 	}
-	_ = publication.Answer(outcome, func() error { // a client that has gone can be told nothing more
-		gone := r.Context().Err()
-		if outcome == nil {
-			_ = reply(w, http.StatusOK, publication.BlockID)
-		} else {
-			refuse(w, withBlock(outcome, publication.BlockID))
-		}
-		return cmp.Or(gone, http.NewResponseController(w).Flush())
-	})
-	return nil
+	return reply(w, http.StatusOK, publication.BlockID)
 }
 
 // withBlock returns the problem of a block that is saved and not confirmed.

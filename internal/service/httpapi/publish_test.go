@@ -2,7 +2,6 @@ package httpapi_test
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -30,7 +29,16 @@ func TestBlocksThatWereNotWaitedForSwallowNoLaterOnes(t *testing.T) {
 	members[1].Muted.Store(false)
 	c.ambiguous("POST /v1/blocks", "two", 2, 3)
 	equal(t, c.json("POST /v1/blocks?seq=2", "two", 200)["seq"], 2)
-	equal(t, c.json("POST /v1/blocks", "empty", 200)["seq"], 3)
+	c.ambiguous("POST /v1/blocks", "empty", 1, 3)
+	equal(t, c.json("POST /v1/blocks?seq=3", "empty", 200)["seq"], 3)
+}
+
+func TestAnAnswerThatWasNotWaitedForReportsNoFault(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 2)
+	members[1].Muted.Store(true)
+	problem := newCaller(t, members[0]).refused("POST /v1/blocks?wait=0", "one", 504, "pending")
+	equal(t, problem["error"], larkcast.ErrPending.Error())
 }
 
 func TestARetryIsRefusedWhileTheFirstRequestLingersAndAfterItEnds(t *testing.T) {
@@ -62,20 +70,15 @@ func TestARetryIsRefusedWhileTheFirstRequestLingersAndAfterItEnds(t *testing.T) 
 	c.ambiguous("POST /v1/blocks", "tip", 2, 4)
 }
 
-// brokenPipe is a connection whose client has gone.
-type brokenPipe struct{ http.ResponseWriter }
-
-func (brokenPipe) FlushError() error { return errors.New("broken pipe") }
-
-func TestAConfirmationThatCouldNotBeSentWasNotHeard(t *testing.T) {
+func TestASuccessThatWasSentMayNotHaveBeenRead(t *testing.T) {
 	t.Parallel()
 	c := newCaller(t, nodetest.Running(t, 1)[0])
-	first := httptest.NewRequest(http.MethodPost, "/v1/blocks?request=mine", strings.NewReader("pay"))
-	first.Header = c.header
-	c.server.Config.Handler.ServeHTTP(brokenPipe{httptest.NewRecorder()}, first)
+	equal(t, c.json("POST /v1/blocks?request=mine", "pay", 200)["seq"], 1)
 	c.ambiguous("POST /v1/blocks", "pay", 1, 2)
 	equal(t, c.json("POST /v1/blocks?request=mine&retry=true", "pay", 200)["seq"], 1)
-	equal(t, c.json("POST /v1/blocks", "pay", 200)["seq"], 2)
+	equal(t, c.json("POST /v1/blocks?request=another", "pay", 200)["seq"], 2)
+	equal(t, c.json("POST /v1/blocks", "tip", 200)["seq"], 3)
+	c.ambiguous("POST /v1/blocks", "tip", 3, 4)
 	for _, query := range []string{"request=", "retry=true", "request=a&retry=maybe", "request=%ff", "request=" + strings.Repeat("x", 65)} {
 		c.refused("POST /v1/blocks?"+query, "x", 400, "invalid")
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -37,13 +36,13 @@ func newShelf(t *testing.T) *shelf {
 	blocks, err := store.Open(disk, store.Options{Suite: suite.Real()})
 	must(t, err)
 	t.Cleanup(func() { must(t, blocks.Close()) })
-	book, err := Open(filepath.Join(dir, "answers"), blocks, []ident.Key{key}, slog.New(slog.DiscardHandler))
+	book, err := Open(filepath.Join(dir, "answers"), blocks, slog.New(slog.DiscardHandler))
 	must(t, err)
 	return &shelf{t, book}
 }
 
 func (s *shelf) reopen() {
-	book, err := Open(s.file.path, s.store, []ident.Key{key}, s.log)
+	book, err := Open(s.file.path, s.store, s.log)
 	must(s.T, err)
 	s.Book = book
 }
@@ -54,7 +53,7 @@ func (s *shelf) ask(body, id string) (uint64, error) {
 	return s.Number(request, s.store.Head(key)+1, s.store.Latest(key))
 }
 
-// publish makes a block that must get a number, and tells its caller.
+// publish makes a block that must get a number, and has it confirmed.
 func (s *shelf) publish(body, id string, want uint64) *block.Header {
 	s.Helper()
 	seq, err := s.ask(body, id)
@@ -63,7 +62,7 @@ func (s *shelf) publish(body, id string, want uint64) *block.Header {
 	}
 	h := &block.Header{Producer: key, Seq: seq, Hash: sha256.Sum256([]byte(body)), Size: uint32(len(body)), Beta: 1}
 	must(s.T, s.store.Save(h, []byte(body), 0, 0))
-	must(s.T, s.Tell(h, Confirmed, func() error { return nil }))
+	s.Confirm(h)
 	return h
 }
 
@@ -78,29 +77,12 @@ func TestARequestThatFailedClaimsNoOtherBlock(t *testing.T) {
 	}
 }
 
-func TestACrashWhileTheAnswerIsSentLeavesItUntold(t *testing.T) {
-	s := newShelf(t)
-	_, err := s.ask("pay", "")
-	must(t, err)
-	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte("pay")), Size: 3, Beta: 1}
-	must(t, s.store.Save(h, []byte("pay"), 0, 0))
-	must(t, s.Tell(h, Confirmed, func() error {
-		restarted := *s
-		restarted.reopen()
-		_, err := restarted.ask("pay", "")
-		if _, refused := errors.AsType[*AmbiguousError](err); !refused {
-			t.Errorf("after a crash: %v", err)
-		}
-		_, err = s.ask("pay", "") // a caller that has the answer need not wait for the file
-		return err
-	}))
-}
-
 func TestTheFileStaysBoundedAndOutlivesAFailedWrite(t *testing.T) {
 	s := newShelf(t)
-	h := s.publish("one", "first", 1)
+	s.publish("one", "first", 1)
 	for range spareLines + 10 {
-		must(t, s.Tell(h, Confirmed, func() error { return nil }))
+		_, err := s.ask("never saved", "")
+		must(t, err)
 	}
 	info, err := os.Stat(s.file.path)
 	must(t, err)
@@ -128,26 +110,6 @@ func TestARequestThatLosesItsNumberIsNotItsOwnTwin(t *testing.T) {
 	}
 }
 
-func TestAnAnswerThatIsSentWhileTheBookClosesIsKept(t *testing.T) {
-	s := newShelf(t)
-	_, err := s.ask("pay", "")
-	must(t, err)
-	h := &block.Header{Producer: key, Seq: 1, Hash: sha256.Sum256([]byte("pay")), Size: 3, Beta: 1}
-	must(t, s.store.Save(h, []byte("pay"), 0, 0))
-	closed := make(chan struct{})
-	must(t, s.Tell(h, Confirmed, func() error {
-		go func() {
-			s.Close()
-			close(closed)
-		}()
-		time.Sleep(20 * time.Millisecond) // the caller has its answer, and stops the node
-		return nil
-	}))
-	<-closed
-	s.reopen()
-	s.publish("pay", "", 2)
-}
-
 func TestAFileThatIsOutOfReachGivesNoBlockToARefusedRequest(t *testing.T) {
 	s := newShelf(t)
 	_, err := s.ask("pay", "failed")
@@ -159,7 +121,7 @@ func TestAFileThatIsOutOfReachGivesNoBlockToARefusedRequest(t *testing.T) {
 			t.Fatal("the number was given out, and the disk says that it is the failed request's")
 		}
 	}
-	if _, err := Open(path, s.store, []ident.Key{key}, s.log); err == nil {
+	if _, err := Open(path, s.store, s.log); err == nil {
 		t.Error("a file that cannot be read was taken for an empty one")
 	}
 	must(t, errors.Join(os.RemoveAll(path), os.Rename(path+".away", path)))

@@ -37,41 +37,34 @@ func (b *Book) Settle(key ident.Key, a *Attempt) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.settle(key, false)
+	b.settle(b.ledgerOf(key), false)
 }
 
 // settle takes an attempt that has no outcome for refused, if it has been given up.
-func (b *Book) settle(key ident.Key, givenUp bool) {
-	at := b.progressOf(key)
-	u := at.unsettled
+func (b *Book) settle(l *ledger, givenUp bool) {
+	u := l.unsettled
+	if u == nil {
+		return
+	}
+	if saved := u.attempt.saved.Load(); saved || u.attempt.refused.Load() || givenUp {
+		l.unsettled = nil
+		e, _ := l.find(u.Content, u.seq)
+		b.conclude(e, saved)
+	}
+}
+
+// conclude makes an entry count as its request's if that saved the block, and else as an unknown request's.
+func (b *Book) conclude(e entry, saved bool) {
+	disowned := entry{Content: e.Content, seq: e.seq, made: e.made, aboveHole: e.aboveHole}
 	switch {
-	case u == nil:
-	case u.attempt.saved.Load():
-		at.unsettled = nil
-		b.noteSaved(u.Content, u.seq)
-	case u.attempt.refused.Load() || givenUp:
-		at.unsettled = nil
-		b.disown(u.Content, u.seq)
-	}
-}
-
-// noteSaved makes an entry count as its request's.
-func (b *Book) noteSaved(c Content, seq uint64) {
-	e, _ := b.find(c, seq)
-	e.Unsaved = false
-	b.put(c, e)
-	b.save(c, seq)
-}
-
-// disown makes an entry one of which the book does not know the request.
-func (b *Book) disown(c Content, seq uint64) {
-	e, _ := b.find(c, seq)
-	b.put(c, entry{Seq: seq, Made: e.Made})
-	if e.Request != "" {
+	case saved:
+		e.unsaved = false
+		b.record(e)
+	case e.request == "":
+		b.record(disowned)
+	default:
 		b.file.displaced++
-	}
-	b.save(c, seq)
-	if e.Request != "" {
+		b.record(disowned)
 		b.sync()
 	}
 }
@@ -79,22 +72,14 @@ func (b *Book) disown(c Content, seq uint64) {
 // settleAtStart judges the attempts that a crash has cut off, by what is in the store. It writes the verdicts
 // down, since the store may not show the same at the next start.
 func (b *Book) settleAtStart() {
-	var open []unsettled
-	for c, entries := range b.entries {
-		for _, e := range entries {
-			if e.Unsaved {
-				open = append(open, unsettled{Content: c, seq: e.Seq})
-			}
-		}
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, u := range open {
-		made := func(h *block.Header) bool { return ContentOf(h) == u.Content && b.store.MadeHere(h) }
-		if slices.ContainsFunc(b.store.Versions(u.Producer, u.seq), made) {
-			b.noteSaved(u.Content, u.seq)
-		} else {
-			b.disown(u.Content, u.seq)
+	for _, l := range b.keys {
+		for _, e := range slices.Clone(l.entries) {
+			if e.unsaved {
+				made := func(h *block.Header) bool { return ContentOf(h) == e.Content && b.store.MadeHere(h) }
+				b.conclude(*e, slices.ContainsFunc(b.store.Versions(e.Producer, e.seq), made))
+			}
 		}
 	}
 }

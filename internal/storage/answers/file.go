@@ -1,9 +1,11 @@
 package answers
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"slices"
 
@@ -19,7 +21,7 @@ const spareLines = 4096
 type file struct {
 	path   string
 	lines  int
-	kept   int  // lines after the last rewrite
+	kept   int  // entries at the last rewrite, or at the start
 	stale  bool // it must be rewritten before a line is added
 	closed bool
 	// displaced counts the times that a request took the number of one with an ID that had failed.
@@ -32,14 +34,34 @@ type line struct {
 	Producer ident.Key  `json:"producer"`
 	Hash     ident.Hash `json:"hash"`
 	Label    []byte     `json:"label,omitempty"` // which need not be UTF-8
-	entry
+	Seq      uint64     `json:"seq"`
+	// State is stateConfirmed or not. Earlier releases wrote other values too.
+	State     int    `json:"told,omitempty"`
+	Witnessed bool   `json:"witnessed,omitempty"`
+	Request   string `json:"request,omitempty"`
+	Unsaved   bool   `json:"unsaved,omitempty"`
+	AboveHole bool   `json:"above_hole,omitempty"`
+	Made      int64  `json:"made,omitempty"`
 }
 
-func lineOf(c Content, e entry) []byte {
-	if e.Told == Saved {
-		e.Told = Pending
+const stateConfirmed = 4
+
+func (e *entry) sealed() []byte {
+	l := line{
+		Producer: e.Producer, Hash: e.Hash, Label: []byte(e.Label), Seq: e.seq,
+		Witnessed: e.witnessed, Request: e.request, Unsaved: e.unsaved, AboveHole: e.aboveHole, Made: e.made,
 	}
-	return durable.Seal(line{c.Producer, c.Hash, []byte(c.Label), e})
+	if e.confirmed {
+		l.State = stateConfirmed
+	}
+	return durable.Seal(l)
+}
+
+func (l line) entry() entry {
+	return entry{
+		Content: Content{l.Producer, l.Hash, string(l.Label)}, seq: l.Seq, confirmed: l.State == stateConfirmed,
+		witnessed: l.Witnessed, request: l.Request, unsaved: l.Unsaved, aboveHole: l.AboveHole, made: l.Made,
+	}
 }
 
 // load takes all of the file, or nothing. Only its last line may be cut short, as by a power loss.
@@ -52,20 +74,32 @@ func (b *Book) load(text []byte) error {
 		return b.loadSummary(text)
 	}
 	whole := text[:bytes.LastIndexByte(text, '\n')+1]
-	var lines []line
 	for sealed := range bytes.Lines(whole) {
 		var l line
 		if err := durable.Unseal(sealed, &l); err != nil {
+			clear(b.keys)
 			return err
 		}
-		lines = append(lines, l)
+		b.ledgerOf(l.Producer).restore(l.entry())
+		b.file.lines++
 	}
-	for _, l := range lines {
-		b.put(Content{l.Producer, l.Hash, string(l.Label)}, l.entry)
+	for _, l := range b.keys {
+		b.file.kept += len(l.entries)
 	}
-	b.file.lines = len(lines)
 	b.file.stale = len(whole) < len(text)
 	return nil
+}
+
+// restore takes an entry from the file.
+func (l *ledger) restore(e entry) {
+	if e.Hash == (ident.Hash{}) {
+		l.unseen = e
+	} else {
+		l.put(e)
+	}
+	if !e.aboveHole {
+		l.accounted = max(l.accounted, e.seq)
+	}
 }
 
 // loadSummary reads the file's first format: for each key the highest number that was reported as
@@ -79,10 +113,10 @@ func (b *Book) loadSummary(text []byte) error {
 		return err
 	}
 	for key, answered := range summary.Answered {
-		for _, h := range b.store.Between(key, 1, min(answered, b.progressOf(key).atStart)) {
+		for _, h := range b.store.Between(key, 1, answered) {
 			gaveUp := slices.ContainsFunc(summary.Except, func(l line) bool { return l.Producer == key && l.Seq == h.Seq })
 			if !gaveUp {
-				b.put(ContentOf(h), entry{Seq: h.Seq, Told: Confirmed})
+				b.ledgerOf(key).restore(entry{Content: ContentOf(h), seq: h.Seq, confirmed: true})
 			}
 		}
 	}
@@ -90,7 +124,7 @@ func (b *Book) loadSummary(text []byte) error {
 }
 
 // save writes an entry to the file.
-func (b *Book) save(c Content, seq uint64) {
+func (b *Book) save(e entry) {
 	f := &b.file
 	if f.closed {
 		return
@@ -100,8 +134,7 @@ func (b *Book) save(c Content, seq uint64) {
 		b.checkWrite(b.rewrite())
 		return
 	}
-	e, _ := b.find(c, seq)
-	b.checkWrite(f.add(lineOf(c, e)))
+	b.checkWrite(f.add(e.sealed()))
 }
 
 // sync makes the lines so far durable. It unlocks the book meanwhile: an answer that has been sent and waits
@@ -131,7 +164,7 @@ func (b *Book) checkWrite(err error) {
 		if removal == nil {
 			b.file.mended = b.file.displaced
 		}
-		b.log.Warn("cannot write which publishes were answered", "error", errors.Join(err, removal))
+		b.log.Warn("cannot write which request made each block", "error", errors.Join(err, removal))
 	}
 }
 
@@ -145,16 +178,22 @@ func (f *file) add(text []byte) error {
 	return errors.Join(err, out.Close())
 }
 
+// rewrite leaves one line for each entry that has not expired.
 func (b *Book) rewrite() error {
-	b.forgetExpired()
-	var text []byte
-	b.file.kept = 0
-	for c, entries := range b.entries {
-		for _, e := range entries {
-			text = append(text, lineOf(c, e)...)
-			b.file.kept++
+	var all []*entry
+	for _, l := range b.keys {
+		l.removeIf(b.expired)
+		if l.unseen.recent() {
+			all = append(all, &l.unseen)
 		}
+		all = append(all, l.entries...)
 	}
-	b.file.lines = b.file.kept
-	return durable.Replace(b.file.path, text)
+	b.file.kept, b.file.lines = len(all), len(all)
+	return durable.ReplaceFrom(b.file.path, func(w io.Writer) error {
+		out := bufio.NewWriter(w)
+		for _, e := range all {
+			_, _ = out.Write(e.sealed()) // Flush returns the error
+		}
+		return out.Flush()
+	})
 }

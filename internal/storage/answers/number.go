@@ -1,0 +1,153 @@
+package answers
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+)
+
+// AmbiguousError refuses a publish which may be a retry of block Earlier or mean a new
+// block Next with the same bytes and label. Earlier is zero if the first try may be any block before the node's history.
+type AmbiguousError struct {
+	Earlier, Next uint64
+}
+
+func (e *AmbiguousError) Error() string {
+	if e.Earlier == 0 {
+		return fmt.Sprintf("the first try may have made a block that lies before this node's history: "+
+			"look for it on a node that has those blocks, and if it is not there publish with seq %d", e.Next)
+	}
+	return fmt.Sprintf("block %d has the same bytes, and this may be a retry of it: "+
+		"publish with seq %[1]d to wait for that block, or with seq %d to make a new one", e.Earlier, e.Next)
+}
+
+// ErrUnseen refuses a publish without a number while the node lacks earlier blocks of the key that it knows nothing of.
+var ErrUnseen = errors.New("this may be a retry of an earlier block that the node has yet to fetch: try again shortly, or give a seq")
+
+// Request is a publish that is about to be numbered.
+type Request struct {
+	Content
+	// Seq is the number that the caller gave, or zero.
+	Seq uint64
+	// ID is the caller's name for the request, if any. Retry says that it may have been sent before.
+	ID    string
+	Retry bool
+	// Began is when the call began, for a caller that sees every success which this process returns to it.
+	// It is nil for one whose answers can be lost.
+	Began *Moment
+	// Unused is the new number that this very request was given before, and lost to another node, or zero.
+	Unused uint64
+	// Attempt, unless it is nil, will tell what has become of a new number.
+	Attempt *Attempt
+}
+
+// Number returns the number that a request stands for, an *AmbiguousError, or ErrUnseen. next is the key's next
+// number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
+// saved or given up before the following call.
+func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.settle(b.ledgerOf(r.Producer), true)
+	b.forgetUndone(r.Producer, next)
+	l := b.ledgerOf(r.Producer)
+	b.forgetExpired(l)
+	if r.Unused != 0 {
+		l.remove(r.Content, r.Unused)
+		l.serial = 0 // that entry may have hidden the other node's block
+	}
+	b.enterUnseen(r.Producer, latest)
+	switch {
+	case r.Seq == 0:
+		seq, err = b.choose(l, r, next, latest)
+	case b.mayLieBelow(l, r, latest):
+		err = &AmbiguousError{0, next}
+	default:
+		seq = r.Seq
+	}
+	if err == nil && seq == next {
+		err = b.reserve(l, r, seq)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return seq, nil
+}
+
+// choose numbers a request that gave no number.
+func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (uint64, error) {
+	// last returns the highest retained block with the request's content and a trait, or zero.
+	last := func(t trait, id string) uint64 {
+		return l.last(query{r.Content, t, id}, func(e *entry) bool { return e.seq < next && b.mayExist(e, latest) })
+	}
+	if own := last(madeByID, r.ID); own != 0 {
+		isLatest := latest != nil && own == latest.Seq
+		if own < b.store.Base(r.Producer) && b.store.Find(r.Producer, own, r.Hash) == nil && !isLatest {
+			return 0, &AmbiguousError{own, next} // the node cannot see whether that try became a block
+		}
+		return own, nil
+	}
+
+	var firstTry uint64 // a block that an earlier try of this request may have made
+	switch {
+	case r.ID != "" && !r.Retry:
+		return next, nil
+	case r.ID != "":
+		firstTry = last(unwitnessed, "")
+	case r.Began != nil:
+		firstTry = max(last(unreturned, ""), r.Began.returnedSince(r.Content))
+	default:
+		firstTry = max(last(unreturned, ""), last(returned, ""))
+	}
+	switch {
+	case firstTry != 0:
+		return 0, &AmbiguousError{firstTry, next}
+	case latest != nil && l.accounted < latest.Seq:
+		return 0, ErrUnseen
+	case r.ID != "" && l.unseen.seq > 0 && l.unseen.recent():
+		return 0, &AmbiguousError{0, next}
+	}
+	return next, nil
+}
+
+// mayLieBelow reports whether a numbered request may repeat a block that other nodes retain, and that lies before
+// this node's history. To call its number wrong would tell the caller that the block is not its own.
+func (b *Book) mayLieBelow(l *ledger, r Request, latest *block.Header) bool {
+	if r.Seq >= b.store.Base(r.Producer) || len(b.store.Versions(r.Producer, r.Seq)) > 0 {
+		return false
+	}
+	if latest != nil && latest.Seq == r.Seq && ContentOf(latest) != r.Content {
+		return false
+	}
+	own, _ := l.find(r.Content, r.Seq)
+	return own.recent() || r.Seq <= l.unseen.seq && l.unseen.recent()
+}
+
+// reserve notes that a request is about to make a new block.
+func (b *Book) reserve(l *ledger, r Request, seq uint64) error {
+	if l.accounted == seq-1 {
+		l.accounted = seq
+	}
+	if failed, _ := l.find(r.Content, seq); failed.request != "" && failed.request != r.ID {
+		b.file.displaced++
+	}
+	displaced := b.file.displaced
+	if r.Attempt != nil {
+		r.Attempt.numbered.Store(true)
+		l.unsettled = &unsettled{r.Content, seq, r.Attempt}
+	}
+	b.record(entry{
+		Content: r.Content, seq: seq, made: time.Now().Unix(), request: r.ID,
+		witnessed: true, unsaved: r.Attempt != nil, aboveHole: l.accounted < seq,
+	})
+	// After a power loss this request must find its block by its ID. One that failed at this number
+	// must not, so the line that displaces its ID is synced too.
+	if r.ID != "" || b.file.mended < displaced {
+		b.sync()
+	}
+	if b.file.mended < displaced {
+		return fmt.Errorf("%s can be neither written nor removed, and would give this block to another request", b.file.path)
+	}
+	return nil
+}

@@ -49,8 +49,6 @@ var (
 	ErrSequence = errors.New("wrong sequence number")
 	// ErrAmbiguous means that a publish without a number may be a retry or a new block. See [AmbiguousError].
 	ErrAmbiguous = errors.New("a retry cannot be told from a new block")
-	// ErrRival means that the key has signed another block with the same number. See [RivalError].
-	ErrRival = errors.New("the block has a rival")
 	// ErrSigned means that a [Guard] has signed the number for a block that this node lacks. See [SignedError].
 	ErrSigned = errors.New("the key's guard has signed that number already")
 	// ErrLost means that an earlier block of the key is lost everywhere, and has to be replaced. See [LostError].
@@ -86,16 +84,26 @@ func (e *GapError) Error() string {
 	return fmt.Sprintf("gap: blocks %d to %d of producer %s are no longer kept by any peer", e.First, e.Last, e.Producer)
 }
 
-// SequenceError is the cause of [ErrSequence]. Its Next is the number that the key's next block must have.
-type SequenceError = chain.SequenceError
+// SequenceError is the cause of [ErrSequence]. Nothing was published.
+type SequenceError struct {
+	// Given is the number that was refused, and Next the one that the key's next block must have.
+	Given, Next uint64
+}
 
-// AmbiguousError is the cause of [ErrAmbiguous]. Nothing was published. Publishing with the number Earlier
-// waits for the block that has the same bytes, and with the number Next makes a new one.
-type AmbiguousError = answers.AmbiguousError
+func (e *SequenceError) Error() string {
+	return fmt.Sprintf("%d was given, and the next is %d", e.Given, e.Next)
+}
 
-// RivalError is the cause of [ErrRival]. The block with Hash is not confirmed, though nodes keep and
-// spread it as they do the one with the hash Rival. The key goes on above its highest number.
-type RivalError = chain.RivalError
+// AmbiguousError is the cause of [ErrAmbiguous]. Nothing was published.
+type AmbiguousError struct {
+	// Earlier is the block that has the same bytes. A publish with that number waits for it.
+	// It is zero if the first try may be any block before this node's history.
+	Earlier uint64
+	// Next is the number with which a publish makes a new block.
+	Next uint64
+}
+
+func (e *AmbiguousError) Error() string { return (*answers.AmbiguousError)(e).Error() }
 
 // SignedError is a [Guard]'s refusal, and the cause of [ErrSigned]. Either another node has published block Seq,
 // which this one will get, or its signature was never used. Then publishing Seq with [Draft.Replace] lets the key go on.
@@ -122,10 +130,15 @@ func (e *UnknownOutcomeError) Error() string {
 }
 
 // LostError is the cause of [ErrLost]. Publishing block Seq with [Draft.Replace] lets the key go on.
-type LostError = chain.LostError
+type LostError struct {
+	Producer Key
+	Seq      uint64
+}
+
+func (e *LostError) Error() string { return (*chain.LostError)(e).Error() }
 
 // replacing tells how to replace a lost block.
-func replacing(lost *LostError) string {
+func replacing(lost *chain.LostError) string {
 	return fmt.Sprintf("If no node that is away has it, replace it: `larkcast publish --producer %[1]s --seq %[2]d --replace FILE`, "+
 		"POST /v1/blocks?producer=%[1]s&seq=%[2]d&replace=true, or Draft.Replace in Go", lost.Producer, lost.Seq)
 }
@@ -151,18 +164,18 @@ func translate(err error) error {
 	if errors.Is(err, durable.ErrUnknown) && !errors.Is(err, ErrSigner) {
 		return errorOf(ErrUnknownOutcome, "%s: repeat the request once the disk works", err.Error())
 	}
-	if lost, ok := errors.AsType[*LostError](err); ok {
-		return errorOf(ErrLost, "%w. %s", err, replacing(lost))
+	if lost, ok := errors.AsType[*chain.LostError](err); ok {
+		return errorOf(ErrLost, "%w. %s", new(LostError(*lost)), replacing(lost))
 	}
 	if signed, ok := errors.AsType[*SignedError](err); ok {
 		return errorOf(ErrSigned, "%w. If another node has published that block, try again once it has arrived here. "+
 			"If none has, replace it: PublishDraft with Seq: %d and Replace: true", signed, signed.Seq)
 	}
-	if _, ok := errors.AsType[*AmbiguousError](err); ok {
-		return explained{err, ErrAmbiguous}
+	if doubt, ok := errors.AsType[*answers.AmbiguousError](err); ok {
+		return explained{(*AmbiguousError)(doubt), ErrAmbiguous}
 	}
-	if _, ok := errors.AsType[*RivalError](err); ok {
-		return explained{err, ErrRival}
+	if wrong, ok := errors.AsType[*chain.SequenceError](err); ok {
+		return errorOf(ErrSequence, "%w: %w", wrong.Unwrap(), &SequenceError{wrong.Given, wrong.Next})
 	}
 	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && !errors.Is(err, ErrSigner) {
 		return explained{err, ErrDiskFull}
@@ -174,8 +187,6 @@ func translate(err error) error {
 		{chain.ErrWithdrawn, ErrBusy},
 		{chain.ErrNotProducer, ErrNotListed},
 		{chain.ErrNoSigner, ErrNotListed},
-		{chain.ErrSeq, ErrSequence},
-		{chain.ErrOtherBytes, ErrSequence},
 		{votes.ErrBusy, ErrBusy},
 		{votes.ErrUnheard, ErrBusy},
 		{votes.ErrNotVoter, ErrNotListed},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,23 +25,41 @@ type Publication struct {
 	// mayGoUnheard says that a success has further to go, to a client that may retry without an ID.
 	mayGoUnheard bool
 
-	saved   chan struct{} // closed once either header and BlockID are set, or refusal is
-	header  *block.Header
-	refusal error
+	saved    chan struct{} // closed once either header, BlockID and atSaving are set, or refusal is
+	header   *block.Header
+	atSaving []Hash // the siblings that were known then
+	refusal  error
 	*outcome
 }
 
 // outcome is shared by all publications of one pending block.
 type outcome struct {
-	decided chan struct{} // closed once the block is confirmed, or rival is set
-	rival   error
+	decided  chan struct{} // closed once the block is confirmed, or err is set
+	err      error
+	siblings []Hash
+}
+
+// Siblings returns the hashes of the other versions of the block's number that the node knew of when the block was
+// confirmed, or until then when it was saved. A number has several after a replacement, or if its key
+// signs on two nodes without a [Guard]. Streams deliver them all.
+func (p *Publication) Siblings() []Hash {
+	select {
+	case <-p.decided:
+		return slices.Clone(p.siblings)
+	default:
+		return slices.Clone(p.atSaving)
+	}
 }
 
 // advance takes the core's reports.
 func (p *Publication) advance(step chain.Progress) {
 	switch {
 	case p.header != nil:
-		p.rival = translate(step.Err)
+		p.err, p.siblings = translate(step.Err), step.Siblings
+		if step.Confirmed {
+			p.node.answers.Confirm(p.header)
+			go p.node.answers.Flush()
+		}
 		close(p.decided)
 		delete(p.node.outcomes, p.header.Ref())
 	case step.Err != nil:
@@ -50,7 +69,7 @@ func (p *Publication) advance(step chain.Progress) {
 		}
 		close(p.saved)
 	default:
-		p.header, p.BlockID = step.Header, idOf(step.Header)
+		p.header, p.BlockID, p.atSaving = step.Header, idOf(step.Header), step.Siblings
 		p.attempt.Saved()
 		ref := p.header.Ref()
 		if p.node.outcomes[ref] == nil {
@@ -61,15 +80,12 @@ func (p *Publication) advance(step chain.Progress) {
 	}
 }
 
-// Wait returns nil once the block is confirmed, or [ErrRival] if its number turns out to have another block.
+// Wait returns nil once the block is confirmed, or [ErrExpired] if the peers no longer keep blocks of its number.
 // If ctx ends or the node is closed first, it returns [ErrPending]: the block keeps spreading, after a
 // restart too. It returns [ErrLost] if the block cannot be confirmed until an earlier one is replaced.
 // The block then keeps its number, and can be waited for again.
 func (p *Publication) Wait(ctx context.Context) error {
 	err := p.awaitOutcome(ctx)
-	if err == nil {
-		p.node.answers.Confirm(p.header)
-	}
 	p.noteReturn(err == nil)
 	return err
 }
@@ -81,7 +97,7 @@ func (p *Publication) awaitOutcome(ctx context.Context) error {
 		err := n.await(brief, p.decided)
 		cancel()
 		if err == nil {
-			return p.rival
+			return p.err
 		}
 		if err := p.obstacle(n.interrupted(ctx)); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package larkcast_test
 
 import (
-	"crypto/sha256"
 	"errors"
 	"testing"
 
@@ -23,33 +22,6 @@ func split(t *testing.T, members []*nodetest.Member) (a, b *nodetest.Member) {
 func cutOff(m *nodetest.Member, cut bool) {
 	m.Muted.Store(cut)
 	m.Deaf.Store(cut)
-}
-
-func TestOfTwoNodesThatShareASignerOneIsToldOfItsRival(t *testing.T) {
-	t.Parallel()
-	a, _ := split(t, sharing(t, sharedPrivate, sharedPrivate))
-	ctx := nodetest.Context(t)
-	p, err := a.SubmitDraft(ctx, shared(larkcast.NextSeq, "another two"))
-	must(t, err)
-	cutOff(a, false)
-
-	want := larkcast.RivalError{Producer: sharedKey, Seq: 2, Hash: p.Hash, Rival: sha256.Sum256([]byte("two"))}
-	waited, waitedAgain := p.Wait(ctx), p.Wait(ctx)
-	_, repeated := a.PublishDraft(ctx, shared(2, "another two"))
-	for _, err := range []error{waited, waitedAgain, repeated} {
-		rival, ok := errors.AsType[*larkcast.RivalError](err)
-		if !ok || *rival != want || !errors.Is(err, larkcast.ErrRival) {
-			t.Fatalf("got %v, want %v", err, &want)
-		}
-	}
-	stream := follow(t, a, "")
-	for event := (larkcast.Event{}); event.Kind != larkcast.EventBlock || event.Block.Seq < 3; {
-		event, err = stream.Next(ctx)
-		must(t, err)
-	}
-	if id := mustPublish(t, a, shared(larkcast.NextSeq, "another two")); id.Seq != 4 {
-		t.Errorf("the key went on with block %d", id.Seq)
-	}
 }
 
 func TestOfTwoNodesThatShareAGuardOneSigns(t *testing.T) {

@@ -79,7 +79,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
-| [retries](retries.md) | a repeated publish that carries no number |
+| [retries](retries.md) † | a repeated publish that carries no number |
+| [bare-publishes](bare-publishes.md) | refusing repeated bytes without knowing what a caller heard |
 | [settings](settings.md) | settings and small files that were misread |
 | [block-latency](block-latency.md) | timing every block from its publish call |
 | [members](members.md) | producers and voters from the chain's own state |

@@ -1,5 +1,7 @@
 # A publish that carries no number
 
+The rule on what a caller was told was replaced: see [bare-publishes](bare-publishes.md). Request IDs stay.
+
 ## The problem
 
 `curl --retry 2` on a pending publish made three blocks: pending is a 504, curl retries a 504, and each request took the next number.

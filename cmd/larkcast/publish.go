@@ -17,7 +17,7 @@ import (
 type publishCommand struct {
 	Folder
 	File string        `arg:"" help:"The block, of 1 byte to 16 MiB. - is standard input."`
-	Seq  *uint64       `placeholder:"N" help:"The sequence number. With it, even repeating a command that succeeded is safe. By default, the next."`
+	Seq  *uint64       `placeholder:"N" help:"The sequence number. With it, running the command again is safe. Without it, each run makes a new block."`
 	Wait time.Duration `default:"30s" help:"How long to wait for the confirmation."`
 
 	Label    string       `placeholder:"TEXT" help:"Up to 64 bytes that are signed with the block, such as its height."`
@@ -47,7 +47,7 @@ func (c *publishCommand) Run() (err error) {
 	defer node.Close()
 	id, err := node.PublishDraft(context.Background(), d, c.Wait)
 	if err != nil {
-		return withAdvice(err, id)
+		return withAdvice(err, id.BlockID)
 	}
 	return json.NewEncoder(os.Stdout).Encode(id)
 }

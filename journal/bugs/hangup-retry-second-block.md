@@ -27,3 +27,7 @@ A wait with no end would hang an application whose `send` waits for its client, 
 ## Cost
 
 A publish that repeats bytes can wait for the end of the last answer's write.
+
+## How it ended
+
+The node no longer asks what a client has heard. It [refuses every bare request](../bare-publishes.md) whose bytes a retained block has.

@@ -21,3 +21,7 @@ The same rule for `wait=0` was built and taken back too. That caller was sent it
 ## Test
 
 `TestAfterALostDiskABareRetryMakesNoSecondBlock` is expected to fail.
+
+## How it ended
+
+The node no longer asks what a client has heard. It [refuses every bare request](../bare-publishes.md) whose bytes a retained block has.

@@ -1,4 +1,4 @@
-# Open: a retry that overtakes its first try leaves that to make a second block
+# A retry that overtakes its first try leaves that to make a second block
 
 **Found by** the tester of the fix to retries (a model).
 
@@ -16,7 +16,7 @@ None was tried. A number or a request ID prevents it.
 
 ## Test
 
-`TestATryThatItsRetryOvertakesMakesNoSecondBlock` is expected to fail.
+`TestATryThatItsRetryOvertakesMakesNoSecondBlock` was expected to fail, and now passes.
 
 ## Other options, and wrong guesses
 
@@ -25,3 +25,7 @@ Refusing repeated bytes from a client that has closed its side would also refuse
 ## Cost
 
 None.
+
+## How it ended
+
+The node no longer asks what a client has heard. It [refuses every bare request](../bare-publishes.md) whose bytes a retained block has.

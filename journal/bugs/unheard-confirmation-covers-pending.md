@@ -25,3 +25,7 @@ A retry that is numbered during the failing write itself still passes. Closing t
 ## Cost
 
 None.
+
+## How it ended
+
+The node no longer asks what a client has heard. It [refuses every bare request](../bare-publishes.md) whose bytes a retained block has.

@@ -21,3 +21,7 @@ It counts from the start of the send.
 ## Cost
 
 While one answer about a block is stuck, another that has left is not written to the file. After a crash in that time, the same bytes get `ambiguous`, as after any crash during an answer.
+
+## How it ended
+
+The node no longer asks what a client has heard. It [refuses every bare request](../bare-publishes.md) whose bytes a retained block has.

@@ -94,6 +94,7 @@ func (c chain) answer(book *answers.Book, r request) outcome {
 	attempt.Saved()
 	if !r.unheard {
 		book.Confirm(item.Header)
+		book.Flush()
 	}
 	return done
 }

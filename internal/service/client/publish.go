@@ -42,11 +42,12 @@ func (e *UnknownError) Unwrap() error { return e.cause }
 // If the answer is lost or the node restarts, it tries again for the rest of wait, and for 30 s at least.
 // All tries together make one block at most.
 func (c *Client) Publish(ctx context.Context, body []byte, seq uint64, wait time.Duration) (larkcast.BlockID, error) {
-	return c.PublishDraft(ctx, larkcast.Draft{Seq: seq, Body: body}, wait)
+	published, err := c.PublishDraft(ctx, larkcast.Draft{Seq: seq, Body: body}, wait)
+	return published.BlockID, err
 }
 
-// PublishDraft is Publish with a choice of key, a label, or as a replacement.
-func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.Duration) (larkcast.BlockID, error) {
+// PublishDraft is Publish with a choice of key, a label, or as a replacement. It names the block's siblings too.
+func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.Duration) (httpapi.Published, error) {
 	if d.RequestID == "" {
 		d.RequestID = rand.Text()
 	}
@@ -62,7 +63,7 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 	retrying, cancel := context.WithTimeout(ctx, max(patience, time.Until(deadline)))
 	defer cancel()
 	d.Retry = true
-	var saved larkcast.BlockID
+	var saved httpapi.Published
 	for {
 		if id.Seq != 0 {
 			saved, d.Seq = id, id.Seq
@@ -76,7 +77,8 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 		switch {
 		case errors.Is(err, larkcast.ErrNotReady) || errors.Is(err, larkcast.ErrBusy) || interrupted(err, deadline):
 		case coversEarlierTries(err):
-			return cmp.Or(id, saved), err
+			id.BlockID = cmp.Or(id.BlockID, saved.BlockID)
+			return id, err
 		default:
 			return saved, inDoubt(d, saved, err)
 		}
@@ -87,7 +89,7 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 // retries, such as those of a key that has been removed, without looking for their blocks.
 func coversEarlierTries(err error) bool {
 	kinds := []error{
-		larkcast.ErrPending, larkcast.ErrRival, larkcast.ErrLost, larkcast.ErrAmbiguous, larkcast.ErrSequence, larkcast.ErrSigner,
+		larkcast.ErrPending, larkcast.ErrExpired, larkcast.ErrLost, larkcast.ErrAmbiguous, larkcast.ErrSequence, larkcast.ErrSigner,
 		larkcast.ErrDiskFull, larkcast.ErrUnknownOutcome, larkcast.ErrInvalid, larkcast.ErrTooLarge,
 	}
 	return err == nil || slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
@@ -95,7 +97,7 @@ func coversEarlierTries(err error) bool {
 
 // inDoubt returns the error for a request that no try has settled. saved is its block, if a try has named one.
 // The last try's error is only quoted: its kind could say that nothing was published.
-func inDoubt(d larkcast.Draft, saved larkcast.BlockID, last error) error {
+func inDoubt(d larkcast.Draft, saved httpapi.Published, last error) error {
 	if saved.Seq != 0 {
 		return fmt.Errorf("%w (%s)", larkcast.ErrPending, last.Error())
 	}
@@ -113,7 +115,7 @@ func interrupted(err error, deadline time.Time) bool {
 }
 
 // tryPublish sends one request.
-func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Duration) (larkcast.BlockID, error) {
+func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Duration) (httpapi.Published, error) {
 	query := url.Values{"wait": {wait.String()}, "request": {d.RequestID}}
 	if d.Seq != larkcast.NextSeq {
 		query.Set("seq", strconv.FormatUint(d.Seq, 10))
@@ -132,10 +134,10 @@ func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Dur
 	}
 	ctx, cancel := context.WithDeadline(ctx, time.Now().Add(wait).Add(patience))
 	defer cancel()
-	var id larkcast.BlockID
+	var id httpapi.Published
 	err := c.call(ctx, http.MethodPost, "/v1/blocks?"+query.Encode(), d.Body, &id)
 	if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.BlockID != nil {
-		id = *problem.BlockID
+		id.BlockID = *problem.BlockID
 	}
 	return id, err
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"net/http"
@@ -113,22 +112,6 @@ func TestAPublishThatIsGivenUpCanBeTakenUpAgain(t *testing.T) {
 	again := larkcast.Draft{Body: []byte("pay"), RequestID: unknown.RequestID, Retry: true}
 	id, err := clientOf(t, m).PublishDraft(nodetest.Context(t), again, time.Minute)
 	if err != nil || id.Seq != 1 {
-		t.Fatalf("block %d: %v", id.Seq, err)
-	}
-}
-
-func TestTheClientNamesARival(t *testing.T) {
-	t.Parallel()
-	members, ctx := nodetest.Running(t, 2), nodetest.Context(t)
-	members[0].Serve()
-	members[1].Muted.Store(true)
-	for _, d := range []larkcast.Draft{{Seq: 1, Body: []byte("own")}, {Seq: 1, Body: []byte("other"), Replace: true}} {
-		_, err := members[0].SubmitDraft(ctx, d)
-		must(t, err)
-	}
-	id, err := clientOf(t, members[0]).Publish(ctx, []byte("own"), 1, time.Minute)
-	rival, ok := errors.AsType[*larkcast.RivalError](err)
-	if !ok || !errors.Is(err, larkcast.ErrRival) || id.Seq != 1 || rival.Rival != sha256.Sum256([]byte("other")) {
 		t.Fatalf("block %d: %v", id.Seq, err)
 	}
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxPlace bounds a request that names a place: 240 bytes for each of the most producers that can be listed.
-	maxPlace = 48 << 20
+	// maxPlace bounds a request that names a place: 335 bytes for each of the most producers that can be listed.
+	maxPlace = 64 << 20
 	// maxPositions leaves room for as many former producers.
 	maxPositions = 2 * larkcast.MaxMembers
 	// placeCopies is about how many times its text a place takes in memory while it is turned into a cursor.

@@ -13,14 +13,12 @@ type Problem struct {
 	// Code is stable, for programs. Message is for people.
 	Code    string `json:"code"`
 	Message string `json:"error"`
-	// BlockID is the block of a publish that is pending, has a rival or has an unknown outcome.
+	// BlockID is the block of a publish that is saved and not confirmed, or has an unknown outcome.
 	*larkcast.BlockID
 	// Next is the number that the key's next block must have, with wrong_seq and ambiguous.
 	Next uint64 `json:"next,omitempty"`
 	// Earlier is the number of the block that has the same bytes, with ambiguous.
 	Earlier uint64 `json:"earlier,omitempty"`
-	// Rival is the hash of the other block with the same number, with rival.
-	Rival larkcast.Hash `json:"rival,omitzero"`
 	// Lost is the number of the block to replace, with lost_block.
 	Lost uint64 `json:"lost,omitempty"`
 	// Accepted is how many leading votes of a batch were taken before the rest was refused.
@@ -52,7 +50,6 @@ var kinds = []struct {
 	{larkcast.ErrNotListed, "not_listed", http.StatusForbidden},
 	{larkcast.ErrSequence, "wrong_seq", http.StatusConflict},
 	{larkcast.ErrAmbiguous, "ambiguous", http.StatusConflict},
-	{larkcast.ErrRival, "rival", http.StatusConflict},
 	{larkcast.ErrLost, "lost_block", http.StatusConflict},
 	{larkcast.ErrConflict, "conflict", http.StatusConflict},
 	{larkcast.ErrNotFound, "not_found", http.StatusNotFound},
@@ -73,9 +70,6 @@ func (p *Problem) Unwrap() (causes []error) {
 	if p.Code == "ambiguous" {
 		causes = append(causes, &larkcast.AmbiguousError{Earlier: p.Earlier, Next: p.Next})
 	}
-	if p.BlockID != nil && p.Code == "rival" {
-		causes = append(causes, &larkcast.RivalError{Producer: p.Producer, Seq: p.Seq, Hash: p.Hash, Rival: p.Rival})
-	}
 	if p.BlockID != nil && p.Code == "unknown_outcome" {
 		causes = append(causes, &larkcast.UnknownOutcomeError{BlockID: *p.BlockID})
 	}
@@ -93,10 +87,6 @@ func problemOf(err error) (*Problem, int) {
 	}
 	if doubt, ok := errors.AsType[*larkcast.AmbiguousError](err); ok {
 		p.Earlier, p.Next = doubt.Earlier, doubt.Next
-	}
-	if rival, ok := errors.AsType[*larkcast.RivalError](err); ok {
-		p.BlockID = &larkcast.BlockID{Producer: rival.Producer, Seq: rival.Seq, Hash: rival.Hash}
-		p.Rival = rival.Rival
 	}
 	if unknown, ok := errors.AsType[*larkcast.UnknownOutcomeError](err); ok {
 		p.BlockID = &unknown.BlockID

@@ -22,6 +22,13 @@ const (
 	savingTime = 12 * time.Second
 )
 
+// Published is the answer to a publish that is confirmed.
+type Published struct {
+	larkcast.BlockID
+	// Siblings are the hashes of the other versions of its number that the node knows of.
+	Siblings []larkcast.Hash `json:"siblings,omitempty"`
+}
+
 // parsePublish returns what a publish's query says.
 func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duration, err error) {
 	d = larkcast.Draft{Producer: a.node.Key(), Label: query.Get("label"), RequestID: query.Get("request")}
@@ -97,7 +104,7 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	if err := publication.Wait(ctx); err != nil {
 		return withBlock(err, publication.BlockID)
 	}
-	return reply(w, http.StatusOK, publication.BlockID)
+	return reply(w, http.StatusOK, Published{publication.BlockID, publication.Siblings()})
 }
 
 // withBlock returns the problem of a block that is saved and not confirmed.

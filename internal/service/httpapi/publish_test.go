@@ -83,14 +83,3 @@ func TestASuccessThatWasSentMayNotHaveBeenRead(t *testing.T) {
 		c.refused("POST /v1/blocks?"+query, "x", 400, "invalid")
 	}
 }
-
-func TestARivalIsNamed(t *testing.T) {
-	t.Parallel()
-	members := nodetest.Running(t, 2)
-	c := newCaller(t, members[0])
-	members[1].Muted.Store(true)
-	own := c.refused("POST /v1/blocks?seq=1&wait=0", "own", 504, "pending")
-	other := c.refused("POST /v1/blocks?seq=1&wait=0&replace=true", "other", 504, "pending")
-	problem := c.refused("POST /v1/blocks?seq=1", "own", 409, "rival")
-	equal(t, []any{problem["seq"], problem["hash"], problem["rival"]}, []any{1, own["hash"], other["hash"]})
-}

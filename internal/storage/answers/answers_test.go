@@ -63,6 +63,7 @@ func (s *shelf) publish(body, id string, want uint64) *block.Header {
 	h := &block.Header{Producer: key, Seq: seq, Hash: sha256.Sum256([]byte(body)), Size: uint32(len(body)), Beta: 1}
 	must(s.T, s.store.Save(h, []byte(body), 0, 0))
 	s.Confirm(h)
+	s.Flush()
 	return h
 }
 

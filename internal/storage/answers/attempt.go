@@ -35,7 +35,7 @@ func (b *Book) Settle(key ident.Key, a *Attempt) {
 	if !a.numbered.Load() {
 		return // a request that was refused in the queue must not wait for the disk
 	}
-	b.mu.Lock()
+	b.lock()
 	defer b.mu.Unlock()
 	b.settle(b.ledgerOf(key), false)
 }
@@ -72,7 +72,7 @@ func (b *Book) conclude(e entry, saved bool) {
 // settleAtStart judges the attempts that a crash has cut off, by what is in the store. It writes the verdicts
 // down, since the store may not show the same at the next start.
 func (b *Book) settleAtStart() {
-	b.mu.Lock()
+	b.lock()
 	defer b.mu.Unlock()
 	for _, l := range b.keys {
 		for _, e := range slices.Clone(l.entries) {

@@ -47,7 +47,7 @@ type Request struct {
 // number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
 // saved or given up before the following call.
 func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64, err error) {
-	b.mu.Lock()
+	b.lock()
 	defer b.mu.Unlock()
 	b.settle(b.ledgerOf(r.Producer), true)
 	b.forgetUndone(r.Producer, next)

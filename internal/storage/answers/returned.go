@@ -17,7 +17,7 @@ func (b *Book) Now() *Moment { return b.now.Load() }
 // SetReturned notes whether a call in this process that names a block ends in success. After
 // a success the caller means a new block by the same bytes. After an error it may retry.
 func (b *Book) SetReturned(h *block.Header, success bool) {
-	b.mu.Lock()
+	b.lock()
 	defer b.mu.Unlock()
 	l := b.ledgerOf(h.Producer)
 	e, _ := l.find(ContentOf(h), h.Seq)

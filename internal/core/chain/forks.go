@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -9,7 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// latestForks is how many of a producer's highest forks are compared with peers, ends or not.
+// latestForks is how many of a producer's highest forks count in its head, ends or not.
 const latestForks = 16
 
 // fork is a number of which two bodies or more are held.
@@ -28,31 +29,59 @@ func (fs forks) search(seq uint64) (int, bool) {
 	return slices.BinarySearchFunc(fs, seq, func(f fork, seq uint64) int { return cmp.Compare(f.seq, seq) })
 }
 
-// compared reports whether the fork at index i counts in heads and listings.
-func (fs forks) compared(i int) bool { return fs[i].end || i >= len(fs)-latestForks }
-
+// sum is what a head says of the forks.
 func (fs forks) sum() (sum uint32) {
 	for i, f := range fs {
-		if fs.compared(i) {
+		if f.end || i >= len(fs)-latestForks {
 			sum ^= f.print
 		}
 	}
 	return sum
 }
 
-// forkSpans returns as many compared forks as an answer may hold. A random start gives each its turn.
-func (c *Chain) forkSpans(l *log) (spans []wire.Span) {
-	// Where a successor names another version, the one that is held is a rival that the asker may lack.
+// forkTable has a producer's forks by their numbers modulo wire.ForkParts. Two nodes compare the sums of its parts,
+// so that an answer need list only the parts that differ.
+type forkTable [wire.ForkParts]forks
+
+// forkTable returns the forks from a number on. Where a successor names another version, the one
+// that is held is a sibling that a peer may lack, so those numbers count too.
+func (c *Chain) forkTable(l *log, from uint64) *forkTable {
+	var t forkTable
+	add := func(f fork) {
+		if f.seq >= from {
+			t[f.seq%wire.ForkParts] = append(t[f.seq%wire.ForkParts], f)
+		}
+	}
+	for _, f := range l.forks {
+		add(f)
+	}
 	for _, seq := range c.Store.Unlinked(l.key) {
-		spans = append(spans, wire.Span{First: seq, Last: seq})
+		if _, known := l.forks.search(seq); !known {
+			add(fork{seq: seq, print: c.fingerprint(l, seq)})
+		}
 	}
-	if len(l.forks) == 0 {
-		return spans
+	return &t
+}
+
+func (t *forkTable) sums() (sums [wire.ForkParts]uint32) {
+	for i, part := range t {
+		for _, f := range part {
+			sums[i] ^= f.print
+		}
 	}
-	start := c.Env.Rand.IntN(len(l.forks))
-	for n := 0; n < len(l.forks) && len(spans) < maxEntries; n++ {
-		if i := (start + n) % len(l.forks); l.forks.compared(i) {
-			spans = append(spans, wire.Span{First: l.forks[i].seq, Last: l.forks[i].seq})
+	return sums
+}
+
+// differing returns as many numbers as an answer may hold, from the parts whose sums are not a peer's.
+// A random order gives each its turn.
+func (t *forkTable) differing(theirs [wire.ForkParts]uint32, random *rand.Rand) (spans []wire.Span) {
+	ours := t.sums()
+	for _, i := range random.Perm(len(t)) {
+		if ours[i] == theirs[i] || len(spans) >= maxEntries {
+			continue
+		}
+		for _, j := range random.Perm(len(t[i])) {
+			spans = append(spans, wire.Span{First: t[i][j].seq, Last: t[i][j].seq})
 		}
 	}
 	return spans

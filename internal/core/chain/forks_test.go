@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -76,4 +78,90 @@ func TestMoreBranchesThanOneListingHoldsSpreadAndThenCostNothing(t *testing.T) {
 		}
 	}
 	w.run(5 * time.Second)
+}
+
+// forkShapes each give node 1, which is cut off, versions that the others lack.
+var forkShapes = map[string]func(n *node, trunk []*block.Header) []*block.Header{
+	"sixteen versions of each of ten numbers": func(n *node, trunk []*block.Header) (all []*block.Header) {
+		for range 15 {
+			all = append(all, n.slowBranch(trunk[500], 10)...)
+		}
+		return all
+	},
+	"a branch of 900": func(n *node, trunk []*block.Header) []*block.Header { return n.slowBranch(trunk[50], 900) },
+	"a branch of 900 on each side": func(n *node, trunk []*block.Header) []*block.Header {
+		return slices.Concat(n.slowBranch(trunk[999], 900), n.world.nodes[2].slowBranch(trunk[999], 900))
+	},
+	"a branch on each side above 8 lost parents": func(n *node, trunk []*block.Header) []*block.Header {
+		n.world.isolate()
+		last := trunk[999]
+		for range 8 {
+			last = n.slowBranch(&block.Header{Seq: last.Seq, Hash: ident.Hash{1}}, 10)[9]
+		}
+		n.world.run(5 * time.Second)
+		n.world.isolate(n.index)
+		return slices.Concat(n.slowBranch(last, 5), n.world.nodes[2].slowBranch(last, 5))
+	},
+	"900 branches": func(n *node, trunk []*block.Header) (all []*block.Header) {
+		for _, h := range trunk[:900] {
+			all = append(all, n.slowBranch(h, 1)...)
+		}
+		return all
+	},
+	"a sibling among 900 that all have": func(n *node, trunk []*block.Header) []*block.Header {
+		n.world.isolate()
+		for _, h := range trunk[:900] {
+			n.slowBranch(h, 1)
+		}
+		n.world.run(5 * time.Second)
+		n.world.isolate(n.index)
+		return n.branch(trunk[300], 1)
+	},
+	"a sibling beside 40 forks whose named parent is lost": func(n *node, trunk []*block.Header) []*block.Header {
+		n.world.isolate()
+		for _, h := range trunk[100:140] {
+			n.slowBranch(&block.Header{Seq: h.Seq, Hash: ident.Hash{1}}, 1)
+		}
+		n.world.run(5 * time.Second)
+		n.world.isolate(n.index)
+		return n.branch(trunk[300], 1)
+	},
+}
+
+// slowBranch is branch within the producer's rate limit.
+func (n *node) slowBranch(after *block.Header, count int) (headers []*block.Header) {
+	for range count {
+		after = n.branch(after, 1)[0]
+		headers = append(headers, after)
+		n.world.run(50 * time.Millisecond)
+	}
+	return headers
+}
+
+func TestEveryVersionWithinTheCapSpreadsUnasked(t *testing.T) {
+	for name, fork := range forkShapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := relayWorld(t)
+			trunk := w.nodes[1].slowBranch(nil, 1000)
+			w.spread(trunk...)
+			w.isolate(1)
+			versions := fork(w.nodes[1], trunk)
+			w.run(15 * time.Second)
+			spreads := func(to string) {
+				began := w.clock.Now()
+				lacking := func(n *node) bool { return !n.holds(versions...) || !n.holds(trunk...) }
+				for ; slices.ContainsFunc(w.nodes[1:], lacking); w.run(100 * time.Millisecond) {
+					if w.clock.Now()-began > 20*time.Second {
+						t.Fatalf("some versions do not spread %s", to)
+					}
+				}
+				t.Logf("%s: %v", to, w.clock.Now()-began)
+			}
+			w.isolate()
+			spreads("after the partition")
+			w.nodes[5].restart(memfs.New())
+			spreads("to a joiner")
+		})
+	}
 }

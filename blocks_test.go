@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,7 +133,7 @@ func TestACheckpointStartsANewNodeLater(t *testing.T) {
 	a.MustPublish([]byte("new"))
 
 	blocks := follow(t, b.Start(), "")
-	if e, err := blocks.Next(nodetest.Context(t)); err != nil || e.Kind != larkcast.EventStart || e.Cursor != b.Config.Checkpoint {
+	if e, err := blocks.Next(nodetest.Context(t)); err != nil || e.Kind != larkcast.EventStart || !slices.Equal(e.Positions, []larkcast.BlockID{old}) {
 		t.Fatalf("the stream began with %+v, %v", e, err)
 	}
 	expect(t, blocks, 2, []byte("new"))

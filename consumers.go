@@ -3,7 +3,8 @@ package larkcast
 import (
 	"errors"
 
-	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/consumer"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -30,7 +31,7 @@ func (n *Node) CreateConsumer(name string, after Cursor) (_ Consumer, err error)
 	if _, exists := n.store.Consumer(name); !exists && after == "" && !begun {
 		return Consumer{}, errorOf(ErrNotReady, "%v: it has yet to learn where its history begins", ErrNotReady)
 	}
-	if err := n.store.CreateConsumer(name, cursor); err != nil && !errors.Is(err, store.ErrConsumerExists) {
+	if err := n.store.CreateConsumer(name, cursor); err != nil && !errors.Is(err, consumer.ErrExists) {
 		return Consumer{}, translate(err)
 	}
 	return n.Consumer(name)
@@ -40,7 +41,7 @@ func (n *Node) CreateConsumer(name string, after Cursor) (_ Consumer, err error)
 func (n *Node) Consumer(name string) (Consumer, error) {
 	acked, found := n.store.Consumer(name)
 	if !found {
-		return Consumer{}, translate(store.ErrNoConsumer)
+		return Consumer{}, translate(consumer.ErrUnknown)
 	}
 	return Consumer{Name: name, Cursor: Cursor(stream.Cursor(acked).String())}, nil
 }
@@ -49,32 +50,44 @@ func (n *Node) Consumer(name string) (Consumer, error) {
 func (n *Node) Consumers() []Consumer {
 	all := []Consumer{}
 	for _, name := range n.store.Consumers() {
-		if consumer, err := n.Consumer(name); err == nil {
-			all = append(all, consumer)
+		if c, err := n.Consumer(name); err == nil {
+			all = append(all, c)
 		}
 	}
 	return all
 }
 
-// Ack durably releases a consumer's blocks up to a cursor. A position at a block that the node has never
-// seen releases nothing until it does, and only from such a position does Ack move a consumer back.
+// Ack durably releases the blocks that a stream from a cursor would not deliver. A position that may be of another
+// network or branch releases only what the node's headers prove, and only from such a one does Ack move a consumer back.
 func (n *Node) Ack(name string, through Cursor) error {
 	cursor, err := through.parse()
 	if err != nil {
 		return err
 	}
-	return translate(n.store.Ack(name, cursor.WithRefs(n.store)))
+	for i, m := range cursor {
+		if m == (position.Mark{Position: m.Position}) {
+			cursor[i] = n.store.Acknowledged(name, m.Producer).Proven(m.Position, n.store.History(m.Producer), n.store.Network())
+		}
+	}
+	return translate(n.store.Ack(name, cursor))
 }
 
-// AckBlocks is Ack for the given blocks and the earlier ones of their producers. Its cost does not
-// depend on how many other producers there are. It takes the blocks to be of this node's history: for those that
-// may have come from another node, pass [CursorFrom] their positions to Ack, which costs the same.
+// AckBlocks is Ack for blocks or siblings that a stream of this node has delivered, and for the earlier ones of their
+// producers that had been saved by then. Its cost does not depend on how many other producers there are.
+// For blocks that may have come from another node, pass [CursorFrom] their positions to Ack, which is also faster.
 func (n *Node) AckBlocks(name string, through ...BlockID) error {
-	cursor, err := cursorFrom(withoutLineages(through))
-	if err != nil {
+	if _, err := cursorFrom(withoutLineages(through)); err != nil {
 		return err
 	}
-	return translate(n.store.Ack(name, cursor.WithRefs(n.store)))
+	marks := position.Marks{}
+	for _, id := range through {
+		from, begun := marks[id.Producer]
+		if !begun {
+			from = n.store.Acknowledged(name, id.Producer)
+		}
+		marks.Advance(from.Through(position.Position(id), n.store.History(id.Producer), n.store.Network()))
+	}
+	return translate(n.store.Ack(name, marks.Sorted()))
 }
 
 // DeleteConsumer durably removes a consumer, and with it its claim on blocks.

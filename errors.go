@@ -11,9 +11,9 @@ import (
 	"github.com/larkcast/larkcast/internal/host/driver"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/storage/answers"
+	"github.com/larkcast/larkcast/internal/storage/consumer"
 	"github.com/larkcast/larkcast/internal/storage/durable"
 	"github.com/larkcast/larkcast/internal/storage/store"
-	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // Errors that pass: the same call may succeed later.
@@ -78,7 +78,11 @@ type GapError struct {
 }
 
 // Missing is the blocks of one Producer from First to Last.
-type Missing = stream.Missing
+type Missing struct {
+	Producer Key    `json:"producer"`
+	First    uint64 `json:"first"`
+	Last     uint64 `json:"last"`
+}
 
 func (e *GapError) Error() string {
 	return fmt.Sprintf("gap: blocks %d to %d of producer %s are no longer kept by any peer", e.First, e.Last, e.Producer)
@@ -193,10 +197,10 @@ func translate(err error) error {
 		{votes.ErrStale, ErrSigner},
 		{store.ErrFull, ErrDiskFull},
 		{store.ErrClosed, ErrClosed},
-		{store.ErrNoConsumer, ErrNotFound},
-		{store.ErrConsumerName, ErrInvalid},
-		{store.ErrTooManyConsumers, ErrInvalid},
-		{store.ErrTooManyMarks, ErrTooLarge},
+		{consumer.ErrUnknown, ErrNotFound},
+		{consumer.ErrName, ErrInvalid},
+		{consumer.ErrTooMany, ErrInvalid},
+		{consumer.ErrTooManyMarks, ErrTooLarge},
 	} {
 		if errors.Is(err, pair[0]) {
 			return explained{err, pair[1]}

@@ -1,18 +1,14 @@
 package larkcast
 
 import (
-	"cmp"
-	"slices"
-
-	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // ResumeFrom returns the stream of what comes after a set of positions, for any number of producers. Give it the
 // last that [BlockStream.Reached] returned for each. A producer that has none is delivered from its first block.
 //
-// Of several positions for one producer the highest counts. Those just below it let the node say
-// exactly where a fork began. The stream has SkipCursors set.
+// Of several positions for one producer the latest counts, in whatever order they are. The stream has SkipCursors set.
 func (n *Node) ResumeFrom(after []Position) (*BlockStream, error) {
 	cursor, err := cursorFrom(after)
 	if err != nil {
@@ -53,22 +49,19 @@ func (c Cursor) Positions() ([]BlockID, error) {
 }
 
 func cursorFrom(positions []Position) (stream.Cursor, error) {
+	marks := make(position.Marks, len(positions))
 	for i, p := range positions {
-		if !store.Position(p.BlockID).Valid() {
-			return nil, errorOf(ErrInvalid, "position %d of %d needs a producer, and a seq from 1 to %d", i+1, len(positions), uint64(store.MaxSeq))
+		at := position.Position(p.BlockID)
+		if !at.Valid() {
+			return nil, errorOf(ErrInvalid, "position %d of %d needs a producer, and a seq from 1 to %d", i+1, len(positions), uint64(position.MaxSeq))
 		}
-	}
-	positions = slices.Clone(positions)
-	slices.SortStableFunc(positions, func(a, b Position) int { return cmp.Or(a.Producer.Compare(b.Producer), cmp.Compare(a.Seq, b.Seq)) })
-	var cursor stream.Cursor
-	for _, p := range positions {
-		if len(cursor) == 0 || cursor[len(cursor)-1].Producer != p.Producer {
-			cursor = append(cursor, store.Mark{})
+		m, err := position.Parse(at, p.Lineage)
+		if err != nil {
+			return nil, errorOf(ErrInvalid, "position %d of %d: %v", i+1, len(positions), err)
 		}
-		last := &cursor[len(cursor)-1]
-		*last = last.Pass(store.Position(p.BlockID), p.Lineage)
+		marks.Advance(m)
 	}
-	return cursor, nil
+	return marks.Sorted(), nil
 }
 
 func positionsOf(c stream.Cursor) []Position {

@@ -31,19 +31,21 @@ var (
 	}(larkcast.Event{})
 )
 
-// conflictsBefore returns the numbers that a stream names before its next block, and the positions that this reaches.
+// conflictsBefore returns the siblings that a stream names and delivers before its next block, and the positions that this reaches.
 func conflictsBefore(t *testing.T, blocks *larkcast.BlockStream) (named []uint64, reached []larkcast.Position) {
 	t.Helper()
+	var conflict larkcast.Conflict
 	for {
 		e, err := blocks.Next(nodetest.Context(t))
 		must(t, err)
 		if e.Kind == larkcast.EventBlock {
 			return named, blocks.Reached()
 		}
-		if len(blocks.Reached()) > 0 {
+		if e.Kind == larkcast.EventSibling && slices.Contains(conflict.Hashes, e.Block.Hash) {
+			named = append(named, e.Block.Seq)
+		} else if conflict = e.Conflict; len(blocks.Reached()) > 0 {
 			t.Fatalf("%+v reaches %v", e, blocks.Reached())
 		}
-		named = append(named, e.Conflict.Seq)
 	}
 }
 
@@ -55,8 +57,12 @@ func TestALineageKeepsItsCrossingInTextAndInACursor(t *testing.T) {
 	must(t, err)
 	reached, err := cursor.Reached()
 	must(t, err)
-	if got := reached[0].Lineage.String(); got != text {
-		t.Errorf("the lineage comes back as %s", got)
+	again, err := larkcast.CursorFrom(reached...)
+	must(t, err)
+	at.Lineage = at.Lineage[8:]
+	uncrossed, err := larkcast.CursorFrom(at)
+	if must(t, err); again != cursor || again == uncrossed {
+		t.Errorf("the cursor %s comes back as %s", cursor, again)
 	}
 }
 

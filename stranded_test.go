@@ -15,26 +15,25 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
 
-func TestAReplacementIsNamedToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
+func TestABlockComesToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
 	t.Parallel()
 	net, ctx := nodetest.New(t, 2), nodetest.Context(t)
-	m, peer := net.Members[0], net.Members[1]
+	m := net.Members[0]
 	private := net.ListProducers(1)[0]
 	id := larkcast.BlockID{Producer: ident.KeyOf(private), Seq: 5, Hash: larkcast.Hash{1}}
-	replacement := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("the replacement"))
-	replacement.Header.Replaces = true
-	replacement.Header.Sig = suite.Real().Sign(private, replacement.Header.Signed(net.Network.Name))
+	other := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("of another branch"))
+	other.Header.Sig = suite.Real().Sign(private, other.Header.Signed(net.Network.Name))
 	for _, member := range net.Members {
 		disk, err := store.Dir(filepath.Join(member.Config.DataDir, datadir.StoreDir))
 		must(t, err)
 		s := storetest.Open(t, disk)
-		storetest.Save(t, s, 0, replacement)
+		storetest.Save(t, s, 0, other)
 		must(t, s.Close())
 	}
 	net.StartAll()
 	must(t, m.WaitReady(ctx))
 	resume := func() *larkcast.BlockStream {
-		blocks, err := m.ResumeFrom([]larkcast.Position{{BlockID: id, Lineage: 1}})
+		blocks, err := m.ResumeFrom([]larkcast.Position{{BlockID: id, Lineage: "00000001"}})
 		must(t, err)
 		return blocks
 	}
@@ -47,26 +46,14 @@ func TestAReplacementIsNamedToAPositionThatAReadyNodeDoesNotReach(t *testing.T) 
 	}
 	expectSilence(resume()) // the blocks may be on their way
 
-	must(t, m.Close())
-	must(t, peer.Close())
-	wantError(t, m.Start().Ready(), larkcast.ErrNotReady)
 	blocks := resume()
-	blocks.MakeOverdue(0)
-	expectSilence(blocks) // the node may be behind
-
-	peer.Start()
-	must(t, m.WaitReady(ctx))
-	e, err := blocks.Next(ctx)
-	must(t, err)
-	if e.Kind != larkcast.EventConflict || e.Conflict.Seq != 1 || !e.Conflict.Possible {
-		t.Errorf("the stream says %+v", e)
-	}
-	expectSilence(blocks)
-
-	blocks = resume()
-	blocks.MakeOverdue(2 * time.Second)
 	beforePruning, stop := context.WithTimeout(ctx, 15*time.Second) // nothing else wakes the stream
 	defer stop()
-	_, err = blocks.Next(beforePruning)
-	must(t, err)
+	for _, kind := range []larkcast.EventKind{larkcast.EventConflict, larkcast.EventSibling} {
+		e, err := blocks.Next(beforePruning)
+		if must(t, err); e.Kind != kind || !e.Possible && !e.Conflict.Possible {
+			t.Errorf("the stream says %+v", e)
+		}
+	}
+	expectSilence(blocks)
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
-	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
 // The limits of size, in bytes. Neither a block nor a vote may be empty.
@@ -27,13 +27,12 @@ type BlockID struct {
 	Hash     Hash   `json:"hash"`
 }
 
-// Lineage is a uint64 that stands for the bodies of a block and of all before it. Zero is unknown. After a fork it
-// also says which of them the application may not have heard of. Its String and MarshalText methods write
-// 8 or 16 hex digits, which UnmarshalText reads.
-type Lineage = store.Lineage
+// Lineage is opaque text that says which blocks and siblings of a producer an application has taken. Store it
+// unchanged. The empty one is unknown. It has at most 130 characters without forks, and 1,500 with any number of them.
+type Lineage = position.Lineage
 
-// Position is how far an application has got with one producer: the last block that it took, and that
-// block's lineage. Without the lineage, a node may miss a fork whose branches end in the same bytes.
+// Position is how far an application has got with one producer: the last block, sibling or rejected block that
+// it took, and the lineage that came with it. Without the lineage, siblings come again at each resume.
 type Position struct {
 	BlockID
 	Lineage Lineage `json:"lineage,omitzero"`

@@ -126,7 +126,7 @@ func blocksIn(t testing.TB, text io.Reader, prefix string, count int) (ids []lar
 		}
 		if e.Size > 0 {
 			ids = append(ids, e.BlockID)
-			if len(line) > 256+len(`"lineage":"01234567",`) || e.Label == "" {
+			if len(line) > 256+len(`"lineage":"l_dZ6lAIEZqoCqwFIHI4kOw05vg",`) || e.Label == "" {
 				t.Fatalf("a block event is %.300s", line)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
@@ -29,10 +29,8 @@ type positionsObject struct {
 func (o *positionsObject) checksum() string {
 	fields := []byte(o.Event)
 	for _, p := range append([]larkcast.Position{o.Position}, o.Positions...) {
-		fields = store.Position(p.BlockID).Append(fields)
-		if p.Lineage != 0 {
-			fields = append(fields, p.Lineage.String()...)
-		}
+		fields = position.Position(p.BlockID).Append(fields)
+		fields = append(fields, p.Lineage...)
 	}
 	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fields))
 }
@@ -63,7 +61,7 @@ func (o *positionsObject) positions() ([]larkcast.Position, error) {
 		taken = append(taken, o.Position)
 	}
 	for _, p := range taken {
-		if !store.Position(p.BlockID).Valid() {
+		if !position.Position(p.BlockID).Valid() {
 			return nil, errors.New("a position needs a producer, and a seq from 1 up")
 		}
 	}
@@ -90,7 +88,7 @@ func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
 	if start, _ := text.Peek(len(byteOrderMark)); string(start) == byteOrderMark {
 		_, _ = text.Discard(len(byteOrderMark)) // it is in the buffer
 	}
-	marks, decoder := store.Marks{}, jsontext.NewDecoder(text)
+	marks, decoder := position.Marks{}, jsontext.NewDecoder(text)
 	for count := 1; ; count++ {
 		var object positionsObject
 		var taken []larkcast.Position
@@ -107,7 +105,8 @@ func parsePositions(source io.Reader, name string) (larkcast.Cursor, error) {
 			return "", fmt.Errorf("%s, object %d: %w: mend it, or remove it to go by the others, which may repeat its blocks", name, count, err)
 		}
 		for _, p := range taken {
-			marks.Pass(store.Position(p.BlockID), p.Lineage)
+			mark, _ := position.Parse(position.Position(p.BlockID), p.Lineage) // decoding has checked the lineage
+			marks.Advance(mark)
 		}
 	}
 }

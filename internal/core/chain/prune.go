@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -12,7 +13,14 @@ func (c *Chain) pruning() func() error {
 	now, respondents := c.Env.Now(), c.respondents()
 	holds := c.renewHolds()
 	keep, bases := c.unconfirmed(respondents), c.peersBases(respondents)
+	tops := map[ident.Key]uint64{}
+	for _, l := range c.table.claimed {
+		if most := c.median(l, respondents); most != nil {
+			tops[l.key] = most.Through
+		}
+	}
 	return func() error {
+		c.Store.SetPeersTops(tops)
 		c.Store.SetPeersBases(bases)
 		pruned := c.Store.Prune(now, keep...)
 		return errors.Join(pruned, c.Store.SetHolds(holds))

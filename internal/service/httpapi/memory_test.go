@@ -37,7 +37,7 @@ func placeOf(t *testing.T, producers int) string {
 	for i := range place.Positions {
 		p := &place.Positions[i]
 		binary.BigEndian.PutUint64(p.Producer[:], uint64(i+1))
-		p.Seq, p.Hash, p.Lineage = 1_000_000, larkcast.Hash{1}, 1<<63
+		p.Seq, p.Hash, p.Lineage = 1_000_000, larkcast.Hash{1}, "8000000000000000"
 	}
 	text, err := json.Marshal(place)
 	must(t, err)

@@ -45,9 +45,9 @@ func TestAReconnectWithNoCursorGoesOnFromItsConsumerOrIsRefused(t *testing.T) {
 	c.refused("GET /v1/events/blocks?cursors=false", "", http.StatusBadRequest, "invalid")
 }
 
-func TestALineageIsReadLikeOtherHex(t *testing.T) {
+func TestAnOldLineageIsReadLikeOtherHex(t *testing.T) {
 	c, first := afterOneOfTwo(t)
-	place := fmt.Sprintf(`{"positions": [{"producer": %q, "seq": 1, "hash": %q, "lineage": "0x%s"}]}`, first["producer"], first["hash"], first["lineage"])
+	place := fmt.Sprintf(`{"positions": [{"producer": %q, "seq": 1, "hash": %q, "lineage": "0x0123ABCD"}]}`, first["producer"], first["hash"])
 	wantSecond(t, c.streamOf("POST /v1/events/blocks", place))
 }
 

@@ -142,7 +142,7 @@ func (s *Store) compactJournals() {
 		_ = s.record(&s.headLog, nil, func() any { return state })
 	}
 	if s.consumerLog.hasChanges {
-		_ = s.record(&s.consumerLog, nil, func() any { return consumerRecords(s.consumers) })
+		_ = s.record(&s.consumerLog, nil, func() any { return s.consumers.Records() })
 	}
 }
 

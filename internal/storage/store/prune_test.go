@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/consumer"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -159,15 +160,15 @@ func TestUnacknowledgedAndKeptBlocksOutliveRetention(t *testing.T) {
 func TestMistakesAboutConsumersAreRefused(t *testing.T) {
 	s := st.Open(t, memfs.New())
 	for _, name := range []string{"", "..", "a/b", "a b", "a\n", strings.Repeat("a", 65)} {
-		wantErr(t, s.CreateConsumer(name, nil), store.ErrConsumerName)
+		wantErr(t, s.CreateConsumer(name, nil), consumer.ErrName)
 	}
-	wantErr(t, s.Ack("nobody", nil), store.ErrNoConsumer)
-	wantErr(t, s.DeleteConsumer("nobody"), store.ErrNoConsumer)
-	for i := range store.MaxConsumers {
+	wantErr(t, s.Ack("nobody", nil), consumer.ErrUnknown)
+	wantErr(t, s.DeleteConsumer("nobody"), consumer.ErrUnknown)
+	for i := range consumer.Max {
 		st.Must(t, s.CreateConsumer(fmt.Sprint("app-", i), nil))
 	}
-	wantErr(t, s.CreateConsumer("app-0", nil), store.ErrConsumerExists)
-	wantErr(t, s.CreateConsumer("more", nil), store.ErrTooManyConsumers)
+	wantErr(t, s.CreateConsumer("app-0", nil), consumer.ErrExists)
+	wantErr(t, s.CreateConsumer("more", nil), consumer.ErrTooMany)
 }
 
 func TestAtTheLimitTheStoreRefusesAndNamesTheConsumer(t *testing.T) {

@@ -11,7 +11,8 @@ const (
 	// reserveLeaves is the room that a growing reserve leaves to the data folder's small files.
 	reserveLeaves = 256 << 10
 	// What one producer takes in the heads, and in one consumer's positions, with both copies.
-	headBytes, markBytes = 1000, 510
+	// A position of that size has room for all its other ends, unless their branches are long.
+	headBytes, markBytes = 1000, 700
 )
 
 var zeros [reserveUnit]byte

@@ -12,6 +12,8 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/consumer"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -168,16 +170,21 @@ func TestTheWindowStartsAtTheFirstBlockThatIsYoungOrMissing(t *testing.T) {
 func TestTheReserveHoldsTheLongestCursorsOfAllConsumers(t *testing.T) {
 	disk := memfs.New()
 	s, items := crowded(t, disk, 32)
-	for i := len(s.Consumers()); i < store.MaxConsumers; i++ {
+	for i := len(s.Consumers()); i < consumer.Max; i++ {
 		st.Must(t, s.CreateConsumer(strconv.Itoa(i), nil))
 	}
 	disk.SetCapacity(disk.Used())
 	marks := st.Marks(items...)
-	for range 2 {
+	for round := range 2 {
+		chain := st.Chain(st.Alice, 4100+round)
+		for _, parent := range chain[4000:][:position.MaxEnds] {
+			chain = append(chain, st.Extend(st.After(parent), "fork", 1)...)
+		}
+		slices.SortStableFunc(chain, func(a, b store.Item) int { return int(a.Header.Seq) - int(b.Header.Seq) })
+		long := st.Taken("", chain...)[0]
 		for i := range marks {
-			for _, next := range st.Extend(marks[i].Position, "main", store.RefBlocks) {
-				marks[i] = marks[i].Take(next.Header)
-			}
+			long.Producer = marks[i].Producer
+			marks[i] = long
 		}
 		for _, name := range s.Consumers() {
 			st.Must(t, s.Ack(name, marks))
@@ -364,7 +371,7 @@ func TestTheReserveLeavesRoomAsItGrowsAndShrinksWithItsNeed(t *testing.T) {
 	s, _ := crowded(t, disk, 32)
 	before := disk.Used()
 	disk.SetCapacity(before + 1<<20)
-	for i := len(s.Consumers()); i < store.MaxConsumers; i++ {
+	for i := len(s.Consumers()); i < consumer.Max; i++ {
 		st.Must(t, s.CreateConsumer(strconv.Itoa(i), nil))
 	}
 	if free, _ := disk.Free(); free < 128<<10 {

@@ -104,7 +104,7 @@ func (s *Store) undoConsumers() error {
 	if !s.consumerLog.ahead {
 		return nil
 	}
-	if err := s.record(&s.consumerLog, nil, func() any { return consumerRecords(s.consumers) }); err != nil {
+	if err := s.record(&s.consumerLog, nil, func() any { return s.consumers.Records() }); err != nil {
 		return fmt.Errorf("%w; %w", err, durable.ErrUnknown)
 	}
 	return nil

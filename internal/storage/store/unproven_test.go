@@ -2,11 +2,12 @@ package store_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -48,7 +49,7 @@ func TestAnAcknowledgementReleasesNoRivalThatWasSavedAfterItsBlock(t *testing.T)
 	wantHeld(t, s, rivals...)
 	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(taken[1]))
 
-	st.Must(t, s.Ack("app", st.Marks(rivals[3])))
+	st.Must(t, s.Ack("app", st.Taken("", slices.Concat(taken, rivals)...)))
 	st.Must(t, s.Prune(3*st.Retention))
 	wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 }
@@ -99,19 +100,30 @@ func TestAnAcknowledgementAheadReleasesNoLateRivalOfAReleasedBlock(t *testing.T)
 	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(chain[1]))
 }
 
-// The store cannot tell this position from one of another network, so a fix has to bring it proof from the peers.
 func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T) {
-	knownbug.Expect(t, "no room to save")
 	opts := st.Options()
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
-	chain := largeChain(15)
+	chain := largeChain(40)
 	st.Must(t, s.CreateConsumer("app", nil))
 	st.Save(t, s, 0, chain[:8]...)
-	st.Must(t, s.Ack("app", st.Marks(chain[14])))
+	st.Must(t, s.Ack("app", st.Taken("", chain...)))
+	s.SetPeersTops(map[ident.Key]uint64{st.Alice: 40})
 	st.Must(t, s.Prune(3*st.Retention))
-	st.Save(t, s, 3*st.Retention, chain[8:]...)
+	st.Save(t, s, 3*st.Retention, chain[8:15]...)
+}
+
+func TestAPositionFromBeforeANetworkWasResetReleasesNothing(t *testing.T) {
+	s, before := st.Open(t, memfs.New()), st.Extend(store.Position{Producer: st.Alice}, "before the reset", 100)
+	st.Must(t, s.CreateConsumer("app", st.Taken("", before...)))
+	for i, item := range st.Chain(st.Alice, 110) {
+		now := time.Duration(i) * st.Retention
+		st.Save(t, s, now, item)
+		s.SetPeersTops(map[ident.Key]uint64{st.Alice: item.Header.Seq + 30})
+		st.Must(t, s.Prune(now))
+		wantEqual(t, "the count of blocks", s.Count(st.Alice), item.Header.Seq)
+	}
 }
 
 func TestAWrongPositionIsCorrectedByTheProvenOneAfterItsBlockHasExpired(t *testing.T) {
@@ -138,9 +150,6 @@ func TestAPositionInAHoleReleasesBlocksOnlyIfAHeaderNamesIt(t *testing.T) {
 		"a gap's, which has no hash": {store.Position{Producer: st.Alice, Seq: 10}, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.base == 0 {
-				knownbug.Expect(t, "the last block that is pruned is 5, want 0")
-			}
 			s := st.Open(t, memfs.New())
 			st.Save(t, s, 0, chain[:5]...)
 			st.Must(t, s.CreateConsumer("app", nil))
@@ -200,6 +209,11 @@ func withAnOldConflict(t *testing.T, disk store.FS) (*store.Store, []store.Item)
 	return s, chain
 }
 
+// pastTheOldConflict returns the mark of a reader that took the rival too, and the blocks up to 5.
+func pastTheOldConflict(chain []store.Item) []store.Mark {
+	return st.Taken("", slices.Concat(chain[:2], st.Extend(st.After(chain[0]), "other", 1), chain[2:5])...)
+}
+
 func gapThrough(seq uint64) []store.Mark {
 	return []store.Mark{{Position: store.Position{Producer: st.Alice, Seq: seq}}}
 }
@@ -207,7 +221,7 @@ func gapThrough(seq uint64) []store.Mark {
 func TestAcknowledgingAGapTakesNoReleaseBackAndSparesALateRival(t *testing.T) {
 	disk := memfs.New()
 	s, chain := withAnOldConflict(t, disk)
-	st.Must(t, s.Ack("app", st.Marks(chain[4])))
+	st.Must(t, s.Ack("app", pastTheOldConflict(chain)))
 	st.Save(t, s, time.Minute, st.Extend(st.After(chain[2]), "late", 1)...)
 	st.Must(t, s.Ack("app", gapThrough(10)))
 	st.Must(t, s.Ack("app", gapThrough(20)))
@@ -217,18 +231,25 @@ func TestAcknowledgingAGapTakesNoReleaseBackAndSparesALateRival(t *testing.T) {
 	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(chain[2]))
 }
 
-// A gap's position does not say whether the rival was saved before the application read the gap.
 func TestAcknowledgingOnlyAGapReleasesTheBlocksAboveAnOldConflict(t *testing.T) {
-	knownbug.Expect(t, "the last block being held is true")
 	s, chain := withAnOldConflict(t, memfs.New())
-	st.Must(t, s.Ack("app", gapThrough(10)))
+	st.Must(t, s.Ack("app", []store.Mark{pastTheOldConflict(chain)[0].Skip(10)}))
 	st.Must(t, s.Prune(3*st.Retention))
 	wantEqual(t, "the last block being held", s.ByRef(chain[4].Header.Ref()) != nil, false)
 }
 
-// The rival has to stay until a later block is acknowledged, and only the oldest blocks can be dropped.
+func TestAcknowledgingOnlyAGapSparesALateRival(t *testing.T) {
+	for _, gap := range []store.Mark{pastTheOldConflict(st.Chain(st.Alice, 5))[0].Skip(10), gapThrough(10)[0]} {
+		s, chain := withAnOldConflict(t, memfs.New())
+		late := st.Extend(st.After(chain[2]), "late", 1)
+		st.Save(t, s, time.Minute, late...)
+		st.Must(t, s.Ack("app", []store.Mark{gap}))
+		st.Must(t, s.Prune(3*st.Retention))
+		wantHeld(t, s, late...)
+	}
+}
+
 func TestARivalThatIsTheLastBlockToFitLetsAConsumerMakeRoom(t *testing.T) {
-	knownbug.Expect(t, "the next block does not fit")
 	opts := st.Options()
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
@@ -241,6 +262,8 @@ func TestARivalThatIsTheLastBlockToFitLetsAConsumerMakeRoom(t *testing.T) {
 	st.Must(t, s.Ack("app", st.Marks(chain[9])))
 	st.Must(t, s.Prune(3*st.Retention))
 	wantHeld(t, s, rival...)
+	st.Must(t, s.Ack("app", st.Taken("", slices.Concat(chain[:10], rival)...)))
+	st.Must(t, s.Prune(3*st.Retention))
 	if err := s.Save(chain[10].Header, chain[10].Body, 0, 3*st.Retention); err != nil {
 		t.Fatalf("the next block does not fit: %v", err)
 	}

@@ -11,8 +11,8 @@ import (
 // It bounds the work for each block of a producer that forks at every number.
 const lookAhead = 4096
 
-// choose picks the version to deliver after a position: one that extends it, then one that a successor
-// names, then the one on the longest branch, then the first that was saved.
+// choose picks the version to deliver after a position: one that is not rejected, then one that extends it, then one
+// that a successor names, then the one on the longest branch, then the first that was saved.
 func (f *Follower) choose(at store.Position) *block.Header {
 	versions := f.store.Versions(at.Producer, at.Seq+1)
 	switch len(versions) {
@@ -22,11 +22,23 @@ func (f *Follower) choose(at store.Position) *block.Header {
 		return versions[0]
 	}
 	successors := f.store.Versions(at.Producer, at.Seq+2)
+	versions = prefer(versions, f.accepted)
 	versions = prefer(versions, func(h *block.Header) bool { return h.Prev == at.Hash })
 	versions = prefer(versions, func(h *block.Header) bool {
 		return slices.ContainsFunc(successors, func(s *block.Header) bool { return s.Prev == h.Hash })
 	})
 	return f.onLongestBranches(versions)[0]
+}
+
+func (f *Follower) accepted(h *block.Header) bool { return !f.store.Rejected(h) }
+
+// acceptedTwin returns an accepted header with the body of a rejected one, whose label may have been corrected, or else h.
+func (f *Follower) acceptedTwin(h *block.Header) *block.Header {
+	if f.accepted(h) {
+		return h
+	}
+	isTwin := func(other *block.Header) bool { return other.Hash == h.Hash && f.accepted(other) }
+	return append(matching(f.store.Versions(h.Producer, h.Seq), isTwin), h)[0]
 }
 
 // matching returns the headers that match, in their order.

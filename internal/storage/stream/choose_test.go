@@ -10,7 +10,7 @@ import (
 
 func TestAReplayTakesTheBranchOnWhichTheKeyWentOn(t *testing.T) {
 	s := storeWith(t, slices.Concat(alice[:1], fork[:2], alice[1:5])...)
-	expect(t, stream.Follow(s, nil), "a1 conflict(a2) a2 conflict(a3) a3 a4 a5")
+	expect(t, stream.Follow(s, nil), "a1 conflict(a2) a2 +a2' conflict(a3) a3 +a3' a4 a5")
 }
 
 func TestOfTwoBranchesOfOneLengthAReplayTakesTheFirstSaved(t *testing.T) {
@@ -19,5 +19,5 @@ func TestOfTwoBranchesOfOneLengthAReplayTakesTheFirstSaved(t *testing.T) {
 		item.Header.Replaces = true
 	}
 	s := storeWith(t, slices.Concat(alice[:3], replacements)...)
-	expect(t, stream.Follow(s, nil), "a1 conflict(a2) a2 conflict(a3) a3")
+	expect(t, stream.Follow(s, nil), "a1 conflict(a2) a2 +a2' conflict(a3) a3 +a3'")
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
@@ -16,23 +17,35 @@ import (
 var twoProducers = stream.Cursor{}.Advance(
 	store.Position{Producer: st.Alice, Seq: 7, Hash: ident.Hash{0xfb}}, store.Position{Producer: st.Bob, Seq: store.MaxSeq})
 
-var withTrail = twoProducers.Advance(store.Position{Producer: st.Alice, Seq: 8, Hash: ident.Hash{1}})
+// The texts of earlier releases: with a trail, with lineages, and with a crossing.
+const (
+	withTrail    = "c2AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAfsAAAA-twm2"
+	withRefs     = "c3AQEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAm8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwL7AAAAAQAAALmGH7IAAAAAAAAAAAAAAAAAAAAAqq9F2g"
+	withCrossing = "c5AQAGYzMBAQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACbxbnU_RTOFbDC6aeHAWI-7vQEnnqbztXEcR0pDQoqVvAvsAAAABAAAAuYYfsgAAAAAAAAAAAAAAAAAAAACj0BG8"
+)
 
-var withRefs = stream.Cursor{withTrail[0].Take(st.Chain(st.Alice, 9)[8].Header)}
+var withSiblings = stream.Cursor(st.Taken("demo", slices.Concat(alice, fork)...))
 
-var withCrossing = stream.Cursor{withTrail[0].Pass(withRefs[0].Position, store.LineageOf(st.Chain(st.Alice, 9)[8].Header, 3))}
+func parsed(t *testing.T, at store.Position, lineage position.Lineage) stream.Cursor {
+	t.Helper()
+	m, err := position.Parse(at, lineage)
+	st.Must(t, err)
+	return stream.Cursor{m}
+}
 
-// Applications store cursors for good, so their text may never change.
+// Applications store cursors for good, so what a text means may never change.
 func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
 	for text, want := range map[string]stream.Cursor{
 		"c1_____w": nil,
-		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":                                               twoProducers[:1],
-		"c2AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAfsAAAA-twm2":                                         withTrail[:1],
-		"c3AQEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAm8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwL7AAAAAQAAALmGH7IAAAAAAAAAAAAAAAAAAAAAqq9F2g":       withRefs,
-		"c5AQAGYzMBAQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACbxbnU_RTOFbDC6aeHAWI-7vQEnnqbztXEcR0pDQoqVvAvsAAAABAAAAuYYfsgAAAAAAAAAAAAAAAAAAAACj0BG8": withCrossing,
+		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A": twoProducers[:1],
+		withTrail:    parsed(t, store.Position{Producer: st.Alice, Seq: 8, Hash: ident.Hash{1}}, ""),
+		withRefs:     parsed(t, st.After(alice[8]), "b9861fb2"),
+		withCrossing: parsed(t, st.After(alice[8]), "00000006b9861fb2"),
+		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoC4IzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZznBcZRA": withSiblings,
 	} {
 		got, err := stream.Parse(text)
-		if err != nil || !slices.Equal(got, want) || want.String() != text || url.QueryEscape(text) != text {
+		stillWritten := strings.HasPrefix(text, "c1") || strings.HasPrefix(text, "c6")
+		if err != nil || !slices.Equal(got, want) || stillWritten && want.String() != text || url.QueryEscape(text) != text {
 			t.Errorf("%s parses as %v, %v, and should be %s", text, got, err, want)
 		}
 	}
@@ -47,7 +60,7 @@ func TestACutAlteredOrDisorderedCursorIsRefused(t *testing.T) {
 		stream.Cursor{{Position: store.Position{Producer: st.Alice}}}.String(),
 		stream.Cursor{{Position: store.Position{Producer: st.Alice, Seq: store.MaxSeq + 1}}}.String(),
 	}
-	for _, text := range []string{text, withTrail.String(), withRefs.String(), withCrossing.String()} {
+	for _, text := range []string{text, withTrail, withRefs, withCrossing, withSiblings.String()} {
 		for i := range len(text) {
 			bad = append(bad, text[:i], text[:i]+string(text[i]^1)+text[i+1:])
 		}
@@ -61,13 +74,14 @@ func TestACutAlteredOrDisorderedCursorIsRefused(t *testing.T) {
 
 func FuzzCursor(f *testing.F) {
 	f.Add(twoProducers.String(), []byte{1}, uint64(1))
-	f.Add(withTrail.String(), []byte{1}, uint64(9))
-	f.Add(withRefs.String(), []byte{1}, uint64(10))
-	f.Add(withCrossing.String(), []byte{1}, uint64(10))
+	f.Add(withTrail, []byte{1}, uint64(9))
+	f.Add(withRefs, []byte{1}, uint64(10))
+	f.Add(withCrossing, []byte{1}, uint64(10))
+	f.Add(withSiblings.String(), []byte{1}, uint64(10))
 	f.Add("c1_____w", []byte{}, uint64(0))
 	f.Fuzz(func(t *testing.T, text string, key []byte, seq uint64) {
 		c, err := stream.Parse(text)
-		if err == nil && c.String() != text {
+		if again, _ := stream.Parse(c.String()); err == nil && !slices.Equal(again, c) {
 			t.Fatalf("%q parses as %s", text, c)
 		}
 		p := store.Position{Seq: min(seq, store.MaxSeq)}

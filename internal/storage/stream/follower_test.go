@@ -39,7 +39,8 @@ func after(items ...store.Item) (c stream.Cursor) {
 	return c
 }
 
-// expect drains a follower. "a2" is Alice's block 2, and "a2'" the fork's.
+// expect drains a follower. "a2" is Alice's block 2, and "a2'" the fork's. A "+" marks a sibling, a "-" a rejected
+// block, and a "?" what is only possible.
 func expect(t *testing.T, f *stream.Follower, want string) (events []stream.Event) {
 	t.Helper()
 	var got []string
@@ -53,16 +54,18 @@ func expect(t *testing.T, f *stream.Follower, want string) (events []stream.Even
 		switch e.Kind {
 		case stream.Start:
 			name = "start"
-		case stream.Block:
+		case stream.Block, stream.Sibling, stream.Rejected:
+			name = map[stream.Kind]string{stream.Sibling: "+", stream.Rejected: "-"}[e.Kind] + name
 			if bytes.HasSuffix(e.Body, []byte("fork")) {
 				name += "'"
 			}
 		case stream.Conflict:
-			if name = fmt.Sprintf("%s(%s)", e.Kind, name); e.Possible {
-				name += "?"
-			}
+			name = fmt.Sprintf("%s(%s)", e.Kind, name)
 		case stream.Gap:
 			name = fmt.Sprintf("%s(%s-%d)", e.Kind, name, e.Last)
+		}
+		if e.Possible {
+			name += "?"
 		}
 		got, events = append(got, name), append(events, e)
 	}
@@ -109,7 +112,7 @@ func TestAStreamWithoutACursorWaitsForTheStartAndSaysWhereItIs(t *testing.T) {
 	f := stream.FollowFromStart(s)
 	expect(t, f, "")
 	st.Must(t, s.BeginAfter(st.After(alice[4])))
-	if start := expect(t, f, "start b1")[0].Origin; !slices.Equal(start, after(alice[4])) {
+	if start := expect(t, f, "start b1")[0].Origin; !slices.Equal(start.Positions(), after(alice[4]).Positions()) {
 		t.Fatalf("the stream starts at %v", start)
 	}
 	st.Save(t, s, 0, alice[5])
@@ -177,21 +180,22 @@ func TestADamagedBlockIsWaitedFor(t *testing.T) {
 }
 
 func TestOfTwoVersionsOneIsDeliveredAfterTheConflict(t *testing.T) {
-	expect(t, stream.Follow(storeWith(t, alice[0], alice[1], fork[0]), nil), "a1 conflict(a2) a2")
+	expect(t, stream.Follow(storeWith(t, alice[0], alice[1], fork[0]), nil), "a1 conflict(a2) a2 +a2'")
 	// The version that a later block names is the better guess.
-	expect(t, stream.Follow(storeWith(t, alice[0], alice[1], fork[0], fork[1]), nil), "a1 conflict(a2) a2' a3'")
+	expect(t, stream.Follow(storeWith(t, alice[0], alice[1], fork[0], fork[1]), nil), "a1 conflict(a2) a2' +a2 a3'")
 	// But a stream stays on the branch of its cursor for as long as that goes on.
 	s := storeWith(t, slices.Concat(fork[:3], alice[:3])...)
-	expect(t, stream.Follow(s, after(alice[1])), "conflict(a2) conflict(a3) a3 a4'")
+	expect(t, stream.Follow(s, reached(t, alice[:2])), "conflict(a2) +a2' conflict(a3) a3 +a3' a4'")
 }
 
 func TestALateVersionIsToldToOpenAndResumedStreamsUnderOneID(t *testing.T) {
 	s := storeWith(t, alice[:4]...)
 	f := stream.Follow(s, nil)
 	expect(t, f, "a1 a2 a3 a4")
+	before := f.Cursor()
 	st.Save(t, s, 0, fork[0])
-	open := expect(t, f, "conflict(a2)")[0]
-	resumed := expect(t, stream.Follow(storeWith(t, fork[0], alice[1]), f.Cursor()), "conflict(a2)")[0]
+	open := expect(t, f, "conflict(a2) +a2'")[0]
+	resumed := expect(t, stream.Follow(storeWith(t, fork[0], alice[1]), before), "conflict(a2) +a2'")[0]
 	if open.ID != resumed.ID || open.ID == stream.ConflictID(st.Alice, 3) ||
 		len(open.Hashes) != 2 || !slices.Equal(open.Hashes, resumed.Hashes) {
 		t.Fatalf("one conflict is told as %+v and %+v", open, resumed)
@@ -205,17 +209,17 @@ func TestAConflictComesBeforeABlockThatDoesNotExtendTheCursor(t *testing.T) {
 		t.Fatalf("the conflict leaves out the named version: %v", hashes)
 	}
 	st.Save(t, s, 0, fork[0], fork[2])
-	expect(t, f, "a4'")
+	expect(t, f, "+a2' a4'")
 }
 
 func TestABlockThatNamesNoPredecessorIsAConflict(t *testing.T) {
 	orphan := st.Block(st.Alice, 2, ident.Hash{}, []byte("orphan"))
-	expect(t, stream.Follow(storeWith(t, alice[0], orphan), nil), "a1 conflict(a1) a2")
+	expect(t, stream.Follow(storeWith(t, alice[0], orphan), nil), "a1 conflict(a1)? a2")
 }
 
 func TestACursorThatNamesAnotherVersionIsAConflict(t *testing.T) {
-	onFork := after(alice[0], fork[0])
-	expect(t, stream.Follow(storeWith(t, alice[:2]...), onFork), "conflict(a2)")
+	onFork := reached(t, []store.Item{alice[0], fork[0]})
+	expect(t, stream.Follow(storeWith(t, alice[:2]...), onFork), "conflict(a2) +a2")
 	expect(t, stream.Follow(storeWith(t, alice[0], alice[2]), onFork), "conflict(a2) a3")
 }
 
@@ -223,36 +227,35 @@ func TestACursorThatNamesAnotherVersionIsAConflict(t *testing.T) {
 var lostBranch = slices.Concat(alice[:4], st.Extend(st.After(alice[3]), "fork", 2))
 
 func TestEveryBlockOfAReplacedBranchIsNamed(t *testing.T) {
-	cursor, err := stream.Parse(after(lostBranch...).String())
-	st.Must(t, err)
+	cursor := reached(t, lostBranch)
 	s := storeWith(t, alice[:5]...)
 	f := stream.Follow(s, cursor)
-	if e := expect(t, f, "conflict(a5)")[0]; e.ID != stream.ConflictID(st.Alice, 5) || !slices.Contains(e.Hashes, alice[4].Header.Hash) {
+	if e := expect(t, f, "conflict(a5)? +a5?")[0]; e.ID != stream.ConflictID(st.Alice, 5) || !slices.Contains(e.Hashes, alice[4].Header.Hash) {
 		t.Fatalf("the conflict is %+v", e)
 	}
 	st.Save(t, s, 0, alice[5:7]...)
-	expect(t, f, "conflict(a6) a7")
-	expect(t, stream.Follow(s, cursor), "conflict(a5) conflict(a6) a7")
+	expect(t, f, "conflict(a6) +a6 a7")
+	expect(t, stream.Follow(s, cursor), "conflict(a5)? +a5? conflict(a6) +a6 a7")
 }
 
 func TestAPositionWithoutATrailNamesAllThatItCannotRuleOut(t *testing.T) {
 	s := storeWith(t, alice[2:7]...)
 	st.Must(t, s.BeginAfter(st.After(alice[1])))
 	f := stream.Follow(s, after(lostBranch[5]))
-	expect(t, f, "conflict(a3)? conflict(a4)? conflict(a5)? conflict(a6) a7")
-	expect(t, stream.Follow(s, f.Cursor()), "conflict(a6)")
+	expect(t, f, "conflict(a3)? +a3? conflict(a4)? +a4? conflict(a5)? +a5? conflict(a6) +a6? a7")
+	expect(t, stream.Follow(s, f.Cursor()), "")
 }
 
-func TestAStreamOnAnotherBranchWaitsForTheBlocksBehindIt(t *testing.T) {
+func TestAStreamOnAnotherBranchGetsTheBlocksBehindItLater(t *testing.T) {
 	s := storeWith(t, alice[0], alice[1], alice[2], alice[3], alice[6])
-	f := stream.Follow(s, after(lostBranch...))
-	expect(t, f, "conflict(a6)")
+	f := stream.Follow(s, reached(t, lostBranch))
+	expect(t, f, "conflict(a6) a7")
 	st.Save(t, s, 0, alice[5], alice[4])
-	expect(t, f, "conflict(a5) a7")
+	expect(t, stream.Follow(s, f.Cursor()), "conflict(a5)? +a5? conflict(a6)? +a6?")
 }
 
 func TestAVersionBehindTheCursorIsNamedWhicheverOfItAndItsSuccessorCameFirst(t *testing.T) {
-	expect(t, stream.Follow(storeWith(t, alice[0], fork[0], alice[2]), after(alice[3])), "conflict(a2) conflict(a1)?")
+	expect(t, stream.Follow(storeWith(t, alice[0], fork[0], alice[2]), reached(t, alice[:4])), "conflict(a2) +a2'")
 }
 
 func TestProducersAreDeliveredInTheOrderOfPublishing(t *testing.T) {
@@ -334,22 +337,19 @@ func TestWaitingConsumersMissNothingWhileTheStoreSavesAndPrunes(t *testing.T) {
 
 func TestARivalThatTakesThePlaceOfALostBlockBehindTheCursorIsAConflict(t *testing.T) {
 	s := storeWith(t, alice[0], alice[2], fork[0])
-	expect(t, stream.Follow(s, after(alice[3])), "conflict(a2) conflict(a1)?")
+	expect(t, stream.Follow(s, reached(t, alice[:4])), "conflict(a2) +a2'")
 	expect(t, stream.Follow(storeWith(t, alice[0], alice[2], alice[1]), after(alice[3])), "")
 }
 
 func TestReplacedBlocksFarBehindThePositionAreNamed(t *testing.T) {
 	long := st.Chain(st.Alice, 40)
 	replaced := st.Extend(store.Position{Producer: st.Alice}, "fork", 2)
-	for taken, want := range map[int]string{
-		10: "conflict(a2) conflict(a1)", 25: "conflict(a2) conflict(a1)",
-		26: "conflict(a2) conflict(a1)?", 40: "conflict(a2) conflict(a1)?",
-	} {
+	for _, taken := range []int{10, 25, 26, 40} {
 		s := storeWith(t, long[2:taken]...)
 		f := stream.Follow(s, after(long[:taken]...))
 		expect(t, f, "")
 		st.Save(t, s, 0, replaced...)
-		expect(t, f, want)
+		expect(t, f, "conflict(a2) conflict(a1)? +a1'? +a2'?")
 	}
 }
 
@@ -393,7 +393,7 @@ func TestAReplacementIsNamedToAPositionThatCannotRuleOutTheOriginal(t *testing.T
 	if e.Kind != stream.Conflict || e.Seq != 1 || !e.Possible || !slices.Equal(e.Hashes, []ident.Hash{first.Header.Hash}) {
 		t.Errorf("an application that may have taken the original gets %+v", e)
 	}
-	expect(t, stream.Follow(s, after(first, second)), "a3")
+	expect(t, stream.Follow(s, st.Taken("", first, second)), "a3")
 }
 
 func TestAReplacementIsNotNamedToAPositionWhoseLineageHasIt(t *testing.T) {
@@ -403,8 +403,7 @@ func TestAReplacementIsNotNamedToAPositionWhoseLineageHasIt(t *testing.T) {
 	second.Header.Parent = first.Header.Lineage()
 	s := storeWith(t, first, second)
 
-	position := store.Mark{Position: store.Position{Producer: st.Alice}}.Take(second.Header)
-	if e, told := stream.Follow(s, stream.Cursor{position}).Next(); told {
+	if e, told := stream.Follow(s, st.Taken("", first, second)).Next(); told {
 		t.Errorf("an application that took the replacement gets %+v", e)
 	}
 }

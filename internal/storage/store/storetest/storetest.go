@@ -3,11 +3,13 @@ package storetest
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -79,10 +81,27 @@ func Save(t T, s *store.Store, now time.Duration, items ...store.Item) {
 	}
 }
 
-// Marks returns the marks, without trails, just after some blocks.
+// Marks returns the marks, without lineages, just after some blocks.
 func Marks(items ...store.Item) (marks []store.Mark) {
 	for _, item := range items {
 		marks = append(marks, store.Mark{Position: After(item)})
 	}
 	return marks
+}
+
+// Taken returns the mark that a node of a network gives to a reader which took some blocks and siblings in this order.
+func Taken(network string, items ...store.Item) []store.Mark {
+	var held []position.Block
+	for _, item := range items {
+		held = append(held, position.Block{Header: item.Header, Lineage: item.Header.Lineage()})
+	}
+	r := position.NewReader(store.Mark{}, func(first, last uint64) []position.Block {
+		return slices.DeleteFunc(slices.Clone(held), func(b position.Block) bool { return b.Seq < first || b.Seq > last })
+	})
+	for _, item := range items {
+		r.Changed([]uint64{item.Header.Seq}, 0)
+		r.Owed()
+		r.Take(item.Header, position.NetworkOf(network))
+	}
+	return []store.Mark{r.Mark()}
 }

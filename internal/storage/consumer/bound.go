@@ -1,9 +1,9 @@
-package store
+package consumer
 
 import (
 	"fmt"
 
-	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
 const (
@@ -17,31 +17,26 @@ const (
 var ErrTooManyMarks = fmt.Errorf("the consumers together may have %d positions of producers that this node does not know: "+
 	"set the node's members first, or delete a consumer", maxForeignMarks)
 
-// admitMarks reports whether a consumer, which may be new, has room for some positions. The caller holds journaling.
-func (s *Store) admitMarks(name string, marks []Mark) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	foreign := func(key ident.Key) bool {
-		return s.of(key).latest == nil && (s.space.listed == nil || !s.space.listed(key))
-	}
-	var old Marks
-	if c := s.consumers[name]; c != nil {
+// admits reports whether a consumer, which may be new, has room for some positions.
+func (all Set) admits(name string, marks []position.Mark, node Node) bool {
+	var old position.Marks
+	if c := all[name]; c != nil {
 		old = c.marks
 	}
 	added := 0
 	for _, m := range marks {
-		if _, has := old[m.Producer]; !has && foreign(m.Producer) {
+		if _, has := old[m.Producer]; !has && !node.Knows(m.Producer) {
 			added++
 		}
 	}
 	if added == 0 {
-		return nil
+		return true
 	}
 	own, others := added, 0
-	for other, kept := range s.consumers {
+	for other, kept := range all {
 		count := 0
 		for key := range kept.marks {
-			if foreign(key) {
+			if !node.Knows(key) {
 				count++
 			}
 		}
@@ -51,8 +46,5 @@ func (s *Store) admitMarks(name string, marks []Mark) error {
 			others += count
 		}
 	}
-	if own > freeMarks && own+others > maxForeignMarks {
-		return ErrTooManyMarks
-	}
-	return nil
+	return own <= freeMarks || own+others <= maxForeignMarks
 }

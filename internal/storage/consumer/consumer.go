@@ -1,0 +1,189 @@
+// Package consumer keeps what named readers have acknowledged, and says which blocks that releases. It does no I/O and
+// no locking: the store writes its records. docs/delivery.md describes what applications see.
+//
+// Invariants:
+//   - A consumer keeps the lowest block that its stream would still hand over, and all above it.
+//   - An acknowledgement that the node cannot trust takes no earlier release back, and a true one replaces it.
+package consumer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
+)
+
+// Max bounds the consumers of one node.
+const Max = 64
+
+// The errors about consumers.
+var (
+	ErrName    = errors.New("a consumer's name is 1 to 64 letters, digits, '.', '_' or '-', and starts with a letter or digit")
+	ErrExists  = errors.New("a consumer of that name exists")
+	ErrUnknown = errors.New("no consumer of that name")
+	ErrTooMany = fmt.Errorf("a node has at most %d consumers", Max)
+)
+
+// ValidName reports whether a consumer can have a name.
+var ValidName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`).MatchString
+
+// Node is what acknowledgements are judged by.
+type Node interface {
+	Evidence(producer ident.Key) position.Evidence
+	// Knows reports whether the node lists a producer, or has a header of it.
+	Knows(producer ident.Key) bool
+}
+
+// Consumer is what one reader has acknowledged.
+type Consumer struct {
+	marks position.Marks
+	// fallbacks has, for a mark that was astray when it came or names no block, the one that counted before it.
+	// That one still releases its blocks, whose room the store may need to reach the other.
+	fallbacks position.Marks
+}
+
+// Seq returns the number that the consumer has acknowledged of a producer.
+func (c *Consumer) Seq(producer ident.Key) uint64 { return c.marks[producer].Seq }
+
+// Released returns the number up to which the consumer needs none of a producer's blocks.
+func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
+	evidence := node.Evidence(producer)
+	return max(evidence.Released(c.marks[producer]), evidence.Released(c.fallbacks[producer]))
+}
+
+// Astray reports whether the consumer stands above held blocks, at one that may be of another network or branch.
+func (c *Consumer) Astray(producer ident.Key, node Node) bool {
+	m, evidence := c.marks[producer], node.Evidence(producer)
+	return evidence.Astray(m) && len(evidence.History(0, m.Seq)) > 0
+}
+
+// fallbacksFor returns the marks to keep beside those that the consumer moves to.
+func (c *Consumer) fallbacksFor(to []position.Mark, node Node) (fallbacks []position.Mark) {
+	for _, m := range to {
+		last, best := c.marks[m.Producer], c.fallbacks[m.Producer]
+		evidence := node.Evidence(m.Producer)
+		if last.Seq == 0 || m.Hash != (ident.Hash{}) && !evidence.Astray(m) {
+			continue
+		}
+		now, before := evidence.Released(last), evidence.Released(best)
+		if now > before || now == before && !evidence.Astray(last) {
+			best = last
+		}
+		if best.Seq > 0 {
+			fallbacks = append(fallbacks, best)
+		}
+	}
+	return fallbacks
+}
+
+func (c *Consumer) move(to, fallbacks []position.Mark) {
+	for _, m := range to {
+		c.marks[m.Producer] = m
+		delete(c.fallbacks, m.Producer)
+	}
+	c.fallbacks.Advance(fallbacks...)
+}
+
+// Set is a node's consumers, by name.
+type Set map[string]*Consumer
+
+func newConsumer() *Consumer { return &Consumer{marks: position.Marks{}, fallbacks: position.Marks{}} }
+
+// Names returns the names, sorted.
+func (all Set) Names() []string { return slices.Sorted(maps.Keys(all)) }
+
+// Marks returns a copy of what a consumer has acknowledged.
+func (all Set) Marks(name string) (_ position.Marks, found bool) {
+	if c := all[name]; c != nil {
+		return maps.Clone(c.marks), true
+	}
+	return nil, false
+}
+
+// Trusted returns a consumer's last mark of a producer that is not astray, or else the one before the first block.
+func (all Set) Trusted(name string, producer ident.Key, node Node) position.Mark {
+	if c := all[name]; c != nil {
+		for _, m := range []position.Mark{c.marks[producer], c.fallbacks[producer]} {
+			if m.Seq > 0 && !node.Evidence(producer).Astray(m) {
+				return m
+			}
+		}
+	}
+	return position.Mark{Position: position.Position{Producer: producer}}
+}
+
+// With returns a set that also has a new consumer at some marks.
+func (all Set) With(name string, after []position.Mark, node Node) (Set, error) {
+	switch {
+	case all[name] != nil:
+		return nil, ErrExists
+	case len(all) >= Max:
+		return nil, ErrTooMany
+	case !all.admits(name, after, node):
+		return nil, ErrTooManyMarks
+	}
+	all = maps.Clone(all)
+	all[name] = newConsumer()
+	all[name].marks.Advance(after...)
+	return all, nil
+}
+
+// Without returns a set that lacks a consumer.
+func (all Set) Without(name string) (Set, error) {
+	if all[name] == nil {
+		return nil, ErrUnknown
+	}
+	all = maps.Clone(all)
+	delete(all, name)
+	return all, nil
+}
+
+// Ack is an acknowledgement that has been judged, and has yet to be applied.
+type Ack struct {
+	name          string
+	to, fallbacks []position.Mark
+	// Back says that it moves the consumer back, from a mark that is astray.
+	Back bool
+}
+
+// Empty reports whether the acknowledgement changes nothing.
+func (a Ack) Empty() bool { return len(a.to) == 0 }
+
+// Judge returns what an acknowledgement changes. Its cost does not depend on the producers that it leaves out.
+func (all Set) Judge(name string, through []position.Mark, node Node) (Ack, error) {
+	c, ack := all[name], Ack{name: name}
+	switch {
+	case c == nil:
+		return Ack{}, ErrUnknown
+	case !all.admits(name, through, node):
+		return Ack{}, ErrTooManyMarks
+	}
+	latest := position.Marks{}
+	latest.Advance(through...)
+	for _, m := range latest.Sorted() {
+		old, evidence := c.marks[m.Producer], node.Evidence(m.Producer)
+		wasTrue := m.Hash != ident.Hash{} && m == c.fallbacks[m.Producer]
+		if m.After(old) {
+			ack.to = append(ack.to, m)
+		} else if m != old && evidence.Astray(old) && (evidence.Confirms(m) || wasTrue) {
+			ack.to, ack.Back = append(ack.to, m), true
+		}
+	}
+	ack.fallbacks = c.fallbacksFor(ack.to, node)
+	return ack, nil
+}
+
+// Apply moves a consumer.
+func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks) }
+
+// After returns a set in which an acknowledgement has been applied, and leaves this one as it is.
+func (all Set) After(a Ack) Set {
+	all = maps.Clone(all)
+	all[a.name] = &Consumer{marks: maps.Clone(all[a.name].marks), fallbacks: maps.Clone(all[a.name].fallbacks)}
+	all.Apply(a)
+	return all
+}

@@ -1,0 +1,63 @@
+package consumer
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/storage/position"
+)
+
+// Record is a consumer, or one acknowledgement, as it is stored in JSON.
+type Record struct {
+	Name string `json:"name"`
+	list
+	Fallbacks list                `json:"proven,omitzero"`
+	Format1   []position.Position `json:"acked,omitempty"`
+}
+
+// list is some marks. An earlier release finds none in one that this release wrote, and so keeps every block.
+type list struct {
+	Marks []byte `json:"taken,omitempty"`
+	position.OldList
+}
+
+func listOf(marks []position.Mark) list { return list{Marks: position.AppendMarks(nil, marks)} }
+
+func (l list) parse() []position.Mark {
+	marks, _ := position.ParseMarks(l.Marks) // the journal has checksums, and without marks a consumer keeps every block
+	old, _ := l.Parse()
+	return append(old, marks...)
+}
+
+// Record returns what is to be stored of an acknowledgement.
+func (a Ack) Record() Record {
+	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks)}
+}
+
+// Records returns a snapshot.
+func (all Set) Records() (records []Record) {
+	for _, name := range all.Names() {
+		records = append(records, Ack{name: name, to: all[name].marks.Sorted(), fallbacks: all[name].fallbacks.Sorted()}.Record())
+	}
+	return records
+}
+
+// Named returns the consumers of some records, before they have acknowledged anything.
+func Named(records []Record) Set {
+	all := Set{}
+	for _, r := range records {
+		all[r.Name] = newConsumer()
+	}
+	return all
+}
+
+// Replay applies the records from which the set was Named, and judges each anew. In the backup of a running
+// node the last ones may lie ahead of the blocks, and an earlier one is then the fallback.
+func (all Set) Replay(records []Record, node Node) {
+	for _, r := range records {
+		c, to := all[r.Name], r.parse()
+		for _, p := range r.Format1 {
+			to = append(to, position.Mark{Position: p})
+		}
+		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)))
+	}
+}

@@ -1,0 +1,100 @@
+package position
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+)
+
+// Lineage is the text that makes a Mark of a Position. The empty one is unknown.
+type Lineage string
+
+// A lineage begins with one of these, or else is hex digits of an earlier release.
+const (
+	afterBlock   = 'l' // the Position is the mark's
+	afterSibling = 's' // the Position is a sibling's, so the text has the mark's hash too
+)
+
+// ErrLineage is the error of text that is not a lineage.
+var ErrLineage = errors.New("not a lineage: it was cut short or altered, and must be stored unchanged")
+
+var lineageText = base64.RawURLEncoding.Strict()
+
+// Lineage returns the text to store with the mark's own Position.
+func (m Mark) Lineage() Lineage { return m.LineageAt(m.Position) }
+
+// LineageAt returns the text to store with the position of the block that the reader took last.
+func (m Mark) LineageAt(last Position) Lineage {
+	if m.ends == "" {
+		return ""
+	}
+	b := append(make([]byte, 0, 256), afterBlock)
+	if last != m.Position {
+		b = append(append(b[:0], afterSibling), m.Hash[:]...)
+	}
+	b = binary.BigEndian.AppendUint32(b, uint32(m.network)^m.checksum())
+	b = append(append(appendUvarints(b, m.Seq, uint64(len(m.ends))), m.ends...), m.anchors...)
+	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	return Lineage(lineageText.AppendEncode([]byte{b[0]}, b[1:]))
+}
+
+// checksum ties a lineage's network to its position: with any other position it reads as another network.
+func (p Position) checksum() uint32 { return crc32.ChecksumIEEE(p.Append(make([]byte, 0, Size))) }
+
+// unpack returns a mark that lacks its producer, after a block its hash too, and whose network is still tied to those.
+func (l Lineage) unpack() (m Mark, _ error) {
+	b, err := lineageText.AppendDecode([]byte{l[0]}, []byte(l[1:]))
+	end := len(b) - crc32.Size
+	known := l[0] == afterBlock || l[0] == afterSibling
+	if !known || err != nil || end < 1 || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+		return Mark{}, ErrLineage
+	}
+	in := input{rest: b[1:end]}
+	if l[0] == afterSibling {
+		m.Hash = in.hash()
+	}
+	m.network, m.Seq = Network(in.uint32()), in.uvarint()
+	m.ends = string(in.bytes(in.uvarint()))
+	m.anchors = string(in.rest)
+	if in.short || m.ends == "" || !m.wellFormed() {
+		return Mark{}, ErrLineage
+	}
+	return m, nil
+}
+
+// Parse returns the mark that an application has stored as a position and a lineage.
+// It ignores the lineage of another number, which is left over if the application has moved its position by hand.
+func Parse(at Position, l Lineage) (Mark, error) {
+	if old, ok := l.old(); ok {
+		return oldMark{Position: at, ref: ref(old), depth: old >> 32}.mark(), nil
+	}
+	m, err := l.unpack()
+	switch {
+	case err != nil:
+		return Mark{}, err
+	case at.Seq > m.Seq || l[0] == afterBlock && at.Seq < m.Seq:
+		return Mark{Position: at}, nil
+	case l[0] == afterBlock:
+		m.Hash = at.Hash
+	}
+	m.Producer = at.Producer
+	m.network ^= Network(m.checksum())
+	return m, nil
+}
+
+// String returns the text.
+func (l Lineage) String() string { return string(l) }
+
+// MarshalText returns the text.
+func (l Lineage) MarshalText() ([]byte, error) { return []byte(l), nil }
+
+// UnmarshalText refuses text that is not a lineage.
+func (l *Lineage) UnmarshalText(text []byte) error {
+	read := Lineage(text)
+	if _, err := Parse(Position{}, read); err != nil {
+		return err
+	}
+	*l = read
+	return nil
+}

@@ -1,0 +1,137 @@
+package position
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// This file reads what earlier releases gave out and stored. Their streams handed over one version of each number, and
+// a position does not say which: after a crossing it is not the ancestor. So every version of a contested number up to
+// such a position is owed, as a possible repeat. The same holds for a position without a lineage.
+
+// old reads 8 or 16 hex digits, with or without 0x, or no text at all. The low half is a ref. The high half is zero,
+// or how far back the last ancestor lies that the reader may not have heard of.
+func (l Lineage) old() (_ uint64, ok bool) {
+	if len(l) > len("0x")+4*refSize {
+		return 0, false
+	}
+	digits := strings.TrimPrefix(strings.ToLower(string(l)), "0x")
+	n, err := strconv.ParseUint(digits, 16, 64)
+	return n, l == "" || err == nil && (len(digits) == 2*refSize || len(digits) == 4*refSize)
+}
+
+func oldTree(at Position, last ref, depth uint64) tree {
+	main := &branch{low: 1, first: at.Seq, last: at.Seq, ref: last}
+	if depth > 0 && depth < at.Seq {
+		main.low = at.Seq - depth + 1
+	}
+	if at.Hash == (ident.Hash{}) {
+		main.first++
+	}
+	return tree{Position: at, branches: []*branch{main}, vague: at.Seq}
+}
+
+// An old mark had the refs of the last oldAnchors multiples of oldAnchorEvery, in a ring.
+const oldAnchors, oldAnchorEvery = 4, 8
+
+type oldMark struct {
+	Position
+	ref   ref
+	depth uint64
+	ring  [oldAnchors]ref
+}
+
+func (old oldMark) mark() Mark {
+	if old.ref == 0 || old.Hash == (ident.Hash{}) || old.Seq == 0 {
+		return Mark{Position: old.Position}
+	}
+	t := oldTree(old.Position, old.ref, old.depth)
+	for seq := old.Seq - min(old.Seq, oldAnchors*oldAnchorEvery) + 1; seq < old.Seq; seq++ {
+		if seq%oldAnchorEvery == 0 {
+			t.main().anchors = append(t.main().anchors, anchor{seq, old.ring[seq/oldAnchorEvery%oldAnchors]})
+		}
+	}
+	return t.Mark()
+}
+
+// OldList is a list of marks as earlier releases stored it for a consumer.
+type OldList struct {
+	Trails    []byte        `json:"marks,omitempty"` // each position, with the hashes before it
+	Refs      []byte        `json:"refs,omitempty"`
+	Crossings []oldCrossing `json:"crossings,omitempty"`
+}
+
+type oldCrossing struct {
+	Index uint64 `json:"index"` // of the mark
+	Depth uint64 `json:"depth"`
+}
+
+func (in *input) position() Position {
+	return Position{Producer: ident.Key(in.hash()), Seq: in.uint64(), Hash: in.hash()}
+}
+
+// Parse returns the marks.
+func (list OldList) Parse() (_ []Mark, ok bool) {
+	var all []oldMark
+	trails, refs := input{rest: list.Trails}, input{rest: list.Refs}
+	for len(trails.rest) > 0 {
+		old := oldMark{Position: trails.position(), ref: ref(refs.uint32())}
+		trails.bytes(trails.uvarint() * refSize)
+		for i := range old.ring {
+			old.ring[i] = ref(refs.uint32())
+		}
+		all = append(all, old)
+	}
+	return list.convert(all), !trails.short
+}
+
+func (list OldList) convert(all []oldMark) (marks []Mark) {
+	for _, c := range list.Crossings {
+		if c.Index < uint64(len(all)) {
+			all[c.Index].depth = c.Depth
+		}
+	}
+	for _, old := range all {
+		marks = append(marks, old.mark())
+	}
+	return marks
+}
+
+// ParseOldCursor returns the marks in the bytes of a cursor with a prefix from "c1" to "c5".
+func ParseOldCursor(prefix string, b []byte) (_ []Mark, ok bool) {
+	var list OldList
+	var all []oldMark
+	in := input{rest: b}
+	if prefix == "c5" { // the crossings, and then a cursor of another kind
+		for count := in.uvarint(); count > 0 && !in.short; count-- {
+			list.Crossings = append(list.Crossings, oldCrossing{in.uvarint(), in.uvarint()})
+		}
+		prefix = string(in.bytes(uint64(len(prefix))))
+	}
+	switch prefix {
+	case "c1":
+		for len(in.rest) > 0 {
+			all = append(all, oldMark{Position: in.position()})
+		}
+	case "c2":
+		list.Trails = in.rest
+		return list.Parse()
+	case "c3":
+		refs := in.uvarint() * (1 + oldAnchors) * refSize
+		list.Trails = in.bytes(uint64(len(in.rest)) - refs)
+		list.Refs = in.rest
+		marks, ok := list.Parse()
+		return marks, ok && !in.short
+	case "c4":
+		for len(in.rest) > 0 {
+			old := oldMark{Position: Position{Producer: ident.Key(in.hash()), Hash: in.hash()}, ref: ref(in.uint32())}
+			old.Seq = in.uvarint()
+			all = append(all, old)
+		}
+	default:
+		return nil, false
+	}
+	return list.convert(all), !in.short
+}

@@ -1,0 +1,244 @@
+package position
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+const refSize = 4
+
+// input reads a binary form. Past its end it gives zeros, and notes that.
+type input struct {
+	rest  []byte
+	short bool
+}
+
+func (in *input) bytes(n uint64) []byte {
+	if n > uint64(len(in.rest)) {
+		in.rest, in.short = nil, true
+		return nil
+	}
+	b := in.rest[:n]
+	in.rest = in.rest[n:]
+	return b
+}
+
+func (in *input) uint32() uint32 {
+	var b [4]byte
+	copy(b[:], in.bytes(4))
+	return binary.BigEndian.Uint32(b[:])
+}
+
+func (in *input) uint64() uint64 { return uint64(in.uint32())<<32 | uint64(in.uint32()) }
+
+func (in *input) hash() (h ident.Hash) {
+	copy(h[:], in.bytes(uint64(len(h))))
+	return h
+}
+
+func (in *input) uvarint() uint64 {
+	n, size := binary.Uvarint(in.rest)
+	if size <= 0 {
+		in.rest, in.short = nil, true
+		return 0
+	}
+	in.rest = in.rest[size:]
+	return n
+}
+
+func appendUvarints(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// Mark packs a tree.
+func (t *tree) Mark() Mark {
+	return Mark{Position: t.Position, ends: t.packEnds(), anchors: t.packAnchors(), network: t.network}
+}
+
+// packEnds leaves out the zeros at the end, so that a reader that has met no fork or gap has only a ref.
+func (t *tree) packEnds() string {
+	main := t.main()
+	b := binary.BigEndian.AppendUint32(make([]byte, 0, 64), uint32(main.ref))
+	b = appendUvarints(b, main.first-main.low, t.vague, main.low-1, t.siblings, uint64(len(t.branches)-1))
+	for _, end := range t.branches[1:] {
+		b = binary.BigEndian.AppendUint32(b, uint32(end.ref))
+		b = appendUvarints(b, t.Seq-end.last, end.low, end.first-end.low)
+	}
+	if s := t.summary; t.forgot {
+		b = appendUvarints(b, 1, s.first, s.last.seq-s.first, uint64(s.last.hash), s.digest)
+	}
+	return string(b[:max(refSize, len(bytes.TrimRight(b, "\x00")))])
+}
+
+// packAnchors writes those of the main branch first, and the nearest first, since a cursor may cut them short.
+// Any other branch has only those above the ones that it shares with the main branch.
+func (t *tree) packAnchors() string {
+	numbers, b := anchoredNumbers(t.Seq), make([]byte, 0, 128)
+	for i, end := range t.branches {
+		own := end.among(numbers)
+		for len(own) > 0 {
+			seq, implied := own[len(own)-1], ref(0)
+			if i > 0 {
+				implied = t.main().anchorAt(seq)
+			}
+			if end.anchorAt(seq) != implied {
+				break
+			}
+			own = own[:len(own)-1]
+		}
+		if len(own) == 0 && len(t.branches) == 1 {
+			return ""
+		}
+		b = append(b, byte(len(own)))
+		for _, seq := range own {
+			b = binary.BigEndian.AppendUint32(b, uint32(end.anchorAt(seq)))
+		}
+	}
+	return string(b)
+}
+
+// among returns those of some falling numbers at which a branch can have anchors.
+func (b *branch) among(numbers []uint64) []uint64 {
+	for len(numbers) > 0 && numbers[0] >= b.last {
+		numbers = numbers[1:]
+	}
+	for len(numbers) > 0 && numbers[len(numbers)-1] < b.low {
+		numbers = numbers[:len(numbers)-1]
+	}
+	return numbers
+}
+
+// tree unpacks a mark.
+func (m Mark) tree() tree {
+	t := m.unpackEnds()
+	if m.anchors == "" {
+		return t
+	}
+	numbers, in := anchoredNumbers(t.Seq), input{rest: []byte(m.anchors)}
+	for _, end := range t.branches {
+		own := in.uvarint()
+		for i, seq := range end.among(numbers) {
+			a := anchor{seq, t.main().anchorAt(seq)}
+			if uint64(i) < own {
+				a.ref = ref(in.uint32())
+			}
+			if a.ref != 0 && !in.short {
+				end.anchors = append(end.anchors, a)
+			}
+		}
+		slices.Reverse(end.anchors)
+	}
+	return t
+}
+
+func (m Mark) unpackEnds() tree {
+	if m.ends == "" {
+		return oldTree(m.Position, 0, 0)
+	}
+	in, main := input{rest: []byte(m.ends)}, &branch{last: m.Seq}
+	t := tree{Position: m.Position, network: m.network, branches: []*branch{main}}
+	main.ref, main.first, t.vague, main.low, t.siblings = ref(in.uint32()), in.uvarint(), in.uvarint(), in.uvarint()+1, in.uvarint()
+	main.first += main.low
+	for range min(in.uvarint(), MaxEnds) {
+		end := &branch{ref: ref(in.uint32()), last: m.Seq - in.uvarint(), low: in.uvarint()}
+		end.first = end.low + in.uvarint()
+		t.branches = append(t.branches, end)
+	}
+	if t.forgot = in.uvarint() != 0; t.forgot {
+		first := in.uvarint()
+		t.summary = summary{first, place{first + in.uvarint(), uint32(in.uvarint())}, in.uvarint()}
+	}
+	return t
+}
+
+// wellFormed reports whether a mark from outside is one that a tree packs to.
+func (m Mark) wellFormed() bool {
+	const maxAnchors = (1 + MaxEnds) * (1 + (nearAnchors+anchorLevels)*refSize)
+	switch {
+	case m.Seq == 0 || m.Seq > MaxSeq || len(m.anchors) > maxAnchors:
+		return false
+	case m.ends == "":
+		return m == Mark{Position: m.Position}
+	}
+	t := m.unpackEnds()
+	disordered := func(b *branch) bool {
+		return b.low == 0 || b.low > b.first || b.last > t.Seq || b.first > b.last+1
+	}
+	return t.vague <= t.Seq && !slices.ContainsFunc(t.branches, disordered) && t.packEnds() == m.ends
+}
+
+// The flags of a mark in a list, below the length of its ends.
+const (
+	newNetwork = 1 << iota // it is not that of the mark before
+	hasAnchors
+	flagBits = iota
+)
+
+// AppendMarks appends the binary form of marks.
+func AppendMarks(b []byte, marks []Mark) []byte {
+	var network Network
+	b = slices.Grow(b, len(marks)*(Size+refSize))
+	for _, m := range marks {
+		flags := uint64(len(m.ends)) << flagBits
+		if m.network != network {
+			flags |= newNetwork
+		}
+		if m.anchors != "" {
+			flags |= hasAnchors
+		}
+		b = append(append(b, m.Producer[:]...), m.Hash[:]...)
+		b = append(appendUvarints(b, m.Seq, flags), m.ends...)
+		if network = m.network; flags&newNetwork != 0 {
+			b = binary.BigEndian.AppendUint32(b, uint32(network))
+		}
+		if m.anchors != "" {
+			b = append(appendUvarints(b, uint64(len(m.anchors))), m.anchors...)
+		}
+	}
+	return b
+}
+
+// ParseMarks undoes AppendMarks.
+func ParseMarks(b []byte) (marks []Mark, ok bool) {
+	var network Network
+	for in := (input{rest: b}); len(in.rest) > 0; {
+		m := Mark{Position: Position{Producer: ident.Key(in.hash()), Hash: in.hash(), Seq: in.uvarint()}}
+		flags := in.uvarint()
+		m.ends = string(in.bytes(flags >> flagBits))
+		if flags&newNetwork != 0 {
+			network = Network(in.uint32())
+		}
+		if m.network = network; flags&hasAnchors != 0 {
+			m.anchors = string(in.bytes(in.uvarint()))
+		}
+		if in.short || !m.wellFormed() {
+			return nil, false
+		}
+		marks = append(marks, m)
+	}
+	return marks, true
+}
+
+// Thin returns marks whose anchors are cut short as far as it takes to fit their binary form into a size.
+func Thin(marks []Mark, size int) []Mark {
+	const lengthSize = 2
+	thin := slices.Clone(marks)
+	for i := range thin {
+		thin[i].anchors = ""
+	}
+	if len(marks)*Size > size {
+		return thin
+	}
+	room := size - len(AppendMarks(nil, thin)) - len(marks)*lengthSize
+	for i, m := range marks {
+		thin[i].anchors = m.anchors[:min(len(m.anchors), max(0, room)/(len(marks)-i))]
+		room -= len(thin[i].anchors)
+	}
+	return thin
+}

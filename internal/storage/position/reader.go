@@ -1,0 +1,198 @@
+package position
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+)
+
+// Reader is a mark that moves over one node's blocks. Without a fork, a step costs the same however many are held.
+type Reader struct {
+	tree
+	history History
+
+	from   uint64 // no lower block is owed
+	view   *view  // kept while blocks are owed and the history stays as it is
+	hidden uint64 // the lowest number of a hidden block, or zero
+	// stranded says that blocks are hidden only because the mark lies above all that the node holds.
+	stranded  bool
+	impatient bool
+
+	serial uint64 // of the store, at the last call of Changed
+	// The reader has taken every block up to doneSeq that was saved by doneSerial, whatever its mark has forgotten.
+	doneSeq, doneSerial uint64
+}
+
+// NewReader returns a reader at a mark.
+func NewReader(m Mark, history History) *Reader { return &Reader{tree: m.tree(), history: history} }
+
+// Changed says that the history has changed, and which numbers were saved up to a serial.
+func (r *Reader) Changed(saved []uint64, serial uint64) {
+	r.view, r.serial = nil, serial
+	for _, seq := range saved {
+		r.from = min(r.from, seq-1) // a block can contest the number before it
+		if seq <= r.Seq && r.hidden != 0 {
+			r.from = 0
+		}
+	}
+	if first := r.summary.first; first != 0 && len(r.history(first, first)) == 0 {
+		r.from = 0 // pruning has spoilt the summary
+	}
+}
+
+// Owed returns the lowest held block, up to the Position's number, that is still to be handed over, or nil.
+// possible says that the reader may have had it.
+func (r *Reader) Owed() (_ *block.Header, possible bool) {
+	if r.view == nil && !r.lookNear() {
+		r.lookAtAll(r.Seq + 1)
+	}
+	for _, b := range r.view.blocks[r.view.search(r.from):] {
+		if b.Seq <= r.Seq && b.owed() {
+			r.from = b.Seq
+			return b.Header, b.unproven || b.Seq <= r.vague
+		}
+	}
+	r.from, r.view, r.impatient = r.Seq+1, nil, false
+	r.doneSeq, r.doneSerial = cmp.Or(r.hidden, r.Seq+1)-1, r.serial
+	return nil, false
+}
+
+// Stranded reports whether held blocks wait for higher ones to show if the reader has had them.
+// Those never come if the reader's branch is lost.
+func (r *Reader) Stranded() bool { return r.stranded }
+
+// StopWaiting makes the blocks owed for which the reader is Stranded.
+func (r *Reader) StopWaiting() { r.from, r.view, r.impatient = 0, nil, true }
+
+// look judges the held blocks from first to last.
+func (r *Reader) look(first, last uint64) {
+	r.view = r.judge(r.history, first, last)
+	if !r.forgot {
+		return
+	}
+	isNew := func(b verdict) bool { return b.Serial > r.doneSerial }
+	done := r.view.between(first, min(r.doneSeq, r.vague))
+	for i := range done {
+		b := &done[i]
+		newlyContested := b.assumed && slices.ContainsFunc(r.view.between(b.Seq, b.Seq+1), isNew)
+		b.taken = b.taken || !isNew(*b) && !newlyContested
+	}
+}
+
+// lookNear judges only the blocks that may be owed, with their parents, and reports whether that settles them.
+func (r *Reader) lookNear() bool {
+	if r.from <= max(1, r.vague) {
+		return false
+	}
+	r.look(r.from-1, r.Seq+1)
+	unsettled := func(b verdict) bool { return b.unproven && !b.taken }
+	return !r.view.parted && !slices.ContainsFunc(r.view.between(r.from, r.Seq), unsettled)
+}
+
+// lookAtAll judges every held block up to a number.
+func (r *Reader) lookAtAll(last uint64) {
+	r.look(0, last)
+	r.from, r.hidden, r.stranded = 0, 0, false
+	for i := range r.view.blocks {
+		b := &r.view.blocks[i]
+		stranded := b.beyond && !r.open()
+		if stranded && r.impatient {
+			b.hidden = false
+		}
+		if b.hidden && !b.taken {
+			r.hidden, r.stranded = cmp.Or(r.hidden, b.Seq), r.stranded || stranded
+		}
+	}
+	if r.forgot {
+		r.summary = summary{}
+		r.summary.extend(r.view, r.vague)
+	}
+}
+
+// Take moves the reader over the block that is Owed or, if none is, over one of the next number.
+// The node that hands it over is of the given network.
+func (r *Reader) Take(h *block.Header, network Network) {
+	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
+	r.take(Block{Header: h, Lineage: h.Lineage()}, network)
+	if next {
+		r.view = nil
+	}
+	if next && unnamed {
+		r.from = 0 // the mark has gained a lineage, which tells more of the earlier blocks
+	}
+}
+
+func (r *Reader) take(b Block, network Network) {
+	left := r.main()
+	on := left
+	if b.Seq > r.Seq && r.name().precedes(&verdict{Block: b}) {
+		on.extend(b, b.Seq)
+	} else {
+		if r.view == nil {
+			r.look(r.Seq-1, r.Seq+1)
+		}
+		on = r.link(b)
+	}
+	if r.view != nil {
+		r.view.note(b, on)
+	}
+	r.siblings++
+	if b.Seq > r.Seq {
+		r.branches[slices.Index(r.branches, on)], r.branches[0] = left, on
+		r.Position, r.network, r.siblings = Position{b.Producer, b.Seq, b.Hash}, network, 0
+		if left.ref == 0 { // only the Position's hash named its end
+			r.forget(left)
+		}
+	}
+	if r.overflows() || r.forgot && b.Seq <= r.vague {
+		if r.view == nil || r.view.first > r.summary.last.seq {
+			r.look(r.summary.last.seq, r.Seq+1)
+		}
+		r.trim()
+		r.summary.extend(r.view, r.vague)
+	}
+}
+
+// note records that a branch has gained a block.
+func (v *view) note(b Block, on *branch) {
+	take(v.versions(b.Seq), b.Hash)
+	if held := v.find(b.Seq, func(held *verdict) bool { return held.Lineage == b.Lineage }); held != nil {
+		held.by = on
+	}
+}
+
+// link adds a block to the tree, and returns the branch that has it.
+func (r *Reader) link(b Block) *branch {
+	on := r.branchBefore(b)
+	on.extend(b, max(r.Seq, b.Seq))
+	child := r.view.find(b.Seq+1, func(next *verdict) bool {
+		return slices.Contains(r.branches, next.by) && next.by.first == next.Seq && next.Follows(b.Header)
+	})
+	if child == nil {
+		return on
+	}
+	child.by.absorb(on)
+	r.remove(on)
+	return child.by
+}
+
+// branchBefore returns the branch that a block extends, which may be a new one.
+func (r *Reader) branchBefore(b Block) *branch {
+	parent := r.view.find(b.Seq-1, func(held *verdict) bool { return held.taken && b.Follows(held.Header) })
+	if parent != nil && parent.by == nil { // the reader has its body from another header, or a forgotten branch
+		parent.by = r.link(parent.Block)
+	}
+	for _, end := range r.branches {
+		isParent := end.ref != 0 && end.ref == short(b.Parent) || parent != nil && end.ref.names(parent.Block)
+		if end.last == b.Seq-1 && isParent && (end != r.main() || b.Prev == r.Hash) {
+			return end
+		}
+	}
+	fresh := &branch{low: b.Seq, first: b.Seq, last: b.Seq - 1}
+	if parent != nil {
+		fresh = parent.by.upTo(parent.Block)
+	}
+	r.branches = append(r.branches, fresh)
+	return fresh
+}

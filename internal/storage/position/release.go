@@ -1,0 +1,49 @@
+package position
+
+// Evidence is what a node knows of one producer, by which it judges a mark from outside.
+type Evidence struct {
+	History History
+	Network Network
+	Reach   uint64 // the highest number that the producer is known to have used
+}
+
+func (e Evidence) check(m Mark) (confirmed, contradicted bool) {
+	t := m.unpackEnds()
+	return newView(e.History, m.Seq, m.Seq+1).check(t.name())
+}
+
+// Confirms reports whether a held header names a mark's last block.
+func (e Evidence) Confirms(m Mark) bool {
+	confirmed, _ := e.check(m)
+	return confirmed
+}
+
+// Astray reports whether a mark may be of another network or branch. Unless a header settles that, a mark is trusted if
+// this network gave it out, or if it names no block. But none is trusted beyond the producer's reach, since the network
+// may have been reset under its old name.
+func (e Evidence) Astray(m Mark) bool {
+	if confirmed, contradicted := e.check(m); confirmed || contradicted {
+		return contradicted
+	}
+	t := m.unpackEnds()
+	return m.Seq > e.Reach || m.network != e.Network && !t.open()
+}
+
+// Released returns the number up to which a stream from a mark would hand over none of the held blocks.
+// Hidden blocks may yet turn out to be owed, so a mark that is astray keeps them.
+func (e Evidence) Released(m Mark) (through uint64) {
+	if m.Seq == 0 {
+		return 0
+	}
+	t, astray := m.tree(), e.Astray(m)
+	for _, b := range t.judge(e.History, 0, m.Seq+1).between(0, m.Seq) {
+		if b.owed() || b.hidden && astray {
+			return b.Seq - 1
+		}
+		through = b.Seq
+	}
+	if astray {
+		return through
+	}
+	return m.Seq
+}

@@ -1,0 +1,140 @@
+package position
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+const (
+	// MaxEnds is how many branches a mark names beside its own.
+	MaxEnds = 8
+	// A mark has an anchor at each of the nearAnchors numbers before it, and then at doubling distances.
+	nearAnchors = 8
+	// anchorLevels makes the anchors reach past a fork of 4,096 blocks, as many as a key can have pending.
+	anchorLevels = 12
+)
+
+// ref is the first bytes of a header's lineage. Zero is unknown.
+type ref uint32
+
+func short(lineage block.Ref) ref { return ref(lineage >> 32) }
+
+// names reports whether r stands for a block. Older stores have a header's own ref in place of its lineage.
+func (r ref) names(b Block) bool { return r != 0 && (short(b.Lineage) == r || short(b.Ref()) == r) }
+
+// anchor is an earlier block of a branch. A node that lacks the branch's end takes up the walk there.
+type anchor struct {
+	seq uint64
+	ref ref
+}
+
+// anchored reports whether a mark at head keeps anchors at a lower number. It keeps the last two multiples of each
+// power of two, so the next anchor below a fork is less than twice the fork's depth away from it.
+func anchored(seq, head uint64) bool {
+	return head-seq <= max(nearAnchors, uint64(2)<<min(bits.TrailingZeros64(seq), anchorLevels))
+}
+
+// anchoredNumbers returns the numbers that are anchored at head, highest first.
+func anchoredNumbers(head uint64) []uint64 {
+	numbers := make([]uint64, 0, nearAnchors+anchorLevels)
+	for seq := max(head, 1) - 1; seq > 0 && head-seq <= 2<<anchorLevels; {
+		if anchored(seq, head) {
+			numbers = append(numbers, seq)
+			seq--
+		} else {
+			seq &= seq - 1 // only a multiple of a higher power can be
+		}
+	}
+	return numbers
+}
+
+// branch says that a reader took the block with the number last and the lineage ref, and its ancestors down to first.
+// From there down to low it took the ancestor or, at a contested number, perhaps another version.
+type branch struct {
+	low, first, last uint64
+	ref              ref
+	anchors          []anchor // lowest first
+}
+
+func (b *branch) anchorAt(seq uint64) ref {
+	for _, a := range b.anchors {
+		if a.seq == seq {
+			return a.ref
+		}
+	}
+	return 0
+}
+
+// upTo returns the part of a branch that ends in one of its blocks.
+func (b *branch) upTo(end Block) *branch {
+	anchors := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq >= end.Seq })
+	return &branch{low: b.low, first: min(b.first, end.Seq+1), last: end.Seq, ref: short(end.Lineage), anchors: anchors}
+}
+
+// extend moves the end of a branch to its child, in a mark at head.
+func (b *branch) extend(child Block, head uint64) {
+	b.anchors = append(b.anchors, anchor{b.last, b.ref})
+	b.anchors = slices.DeleteFunc(b.anchors, func(a anchor) bool { return a.ref == 0 || !anchored(a.seq, head) })
+	b.last, b.ref = child.Seq, short(child.Lineage)
+}
+
+// absorb makes a branch go on down through the one that ends in the parent of its first block.
+func (b *branch) absorb(below *branch) {
+	above := slices.DeleteFunc(b.anchors, func(a anchor) bool { return a.seq <= below.last })
+	b.anchors = slices.Concat(below.anchors, []anchor{{below.last, below.ref}}, above)
+	b.low, b.first = min(b.low, below.low), below.first
+}
+
+// tree is the blocks that a reader has taken, named by the ends of their branches.
+type tree struct {
+	Position
+	network  Network
+	branches []*branch // the first ends at the Position, and none ends above it
+	siblings uint64    // taken since the Position last moved
+	// vague is the number up to which the reader may have taken blocks that no branch names.
+	vague uint64
+	// forgot says that a branch has been dropped. Only then is there a summary.
+	forgot  bool
+	summary summary
+}
+
+func (t *tree) main() *branch { return t.branches[0] }
+
+// open reports whether the Position names no block, as after a gap, so that any block follows it.
+func (t *tree) open() bool { return t.Hash == ident.Hash{} && t.main().ref == 0 }
+
+// skip moves the Position over blocks that the reader does without.
+func (t *tree) skip(last uint64) {
+	if last <= t.Seq {
+		return
+	}
+	if t.main().ref != 0 {
+		t.branches = slices.Insert(t.branches, 0, &branch{low: t.Seq + 1, first: t.Seq + 1})
+	} else if t.main().first > t.main().low {
+		t.main().first = t.Seq + 1 // the hash that named this number's version goes
+	}
+	t.main().last, t.Seq, t.Hash, t.siblings = last, last, ident.Hash{}, 0
+	t.trim()
+}
+
+// trim forgets the lowest branches beyond MaxEnds.
+func (t *tree) trim() {
+	for t.overflows() {
+		t.forget(slices.MinFunc(t.branches[1:], func(a, b *branch) int { return cmp.Compare(a.last, b.last) }))
+	}
+}
+
+func (t *tree) overflows() bool { return len(t.branches) > 1+MaxEnds }
+
+func (t *tree) forget(b *branch) {
+	t.vague, t.forgot = max(t.vague, b.last), true
+	t.remove(b)
+}
+
+func (t *tree) remove(b *branch) {
+	t.branches = slices.DeleteFunc(t.branches, func(other *branch) bool { return other == b })
+}

@@ -1,0 +1,241 @@
+package position
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// Block is a block that a node holds.
+type Block struct {
+	*block.Header
+	Lineage block.Ref     // the header's, worked out once
+	Saved   time.Duration // on the store's clock
+	Serial  uint64        // rises in the order of saving, within one run
+}
+
+// History returns the blocks of one producer that a node holds from first to last, by number.
+type History func(first, last uint64) []Block
+
+// verdict is what a mark says of a held block.
+type verdict struct {
+	Block
+	by      *branch // a branch that has this very header
+	taken   bool    // the reader has this body under this number
+	assumed bool    // it would count as taken if its number were not contested
+	// unproven says that a branch passes this number, and the node lacks the headers to tell through which version.
+	unproven bool
+	parted   bool // and that branch is known to differ from the node's blocks nearby
+	beyond   bool // and that branch goes on above all the node's blocks
+	// hidden says that the block is unproven and nothing hints at a fork. It waits for the missing headers.
+	hidden bool
+}
+
+func (b *verdict) owed() bool { return !b.taken && !b.hidden }
+
+// view is a node's blocks from some number on, judged against a tree.
+type view struct {
+	first  uint64
+	blocks []verdict // by number, then by hash
+	parted bool      // some branch differs from these blocks
+}
+
+func newView(history History, first, last uint64) *view {
+	held := history(first, last)
+	v := &view{first: first, blocks: make([]verdict, len(held))}
+	for i, b := range held {
+		v.blocks[i].Block = b
+	}
+	slices.SortFunc(v.blocks, func(a, b verdict) int {
+		if a.Seq != b.Seq {
+			return cmp.Compare(a.Seq, b.Seq)
+		}
+		return cmp.Or(bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Serial, b.Serial))
+	})
+	return v
+}
+
+// judge walks back along each branch of a tree, through the held blocks from first to last.
+func (t *tree) judge(history History, first, last uint64) *view {
+	v := newView(history, first, last)
+	v.walk(t.main(), t.Hash)
+	for _, b := range t.branches[1:] {
+		v.walk(b, ident.Hash{})
+	}
+	for i := range v.blocks {
+		b := &v.blocks[i]
+		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq)
+	}
+	t.summary.apply(v)
+	return v
+}
+
+// search returns the index of the first block whose number is seq or more.
+func (v *view) search(seq uint64) int {
+	return sort.Search(len(v.blocks), func(i int) bool { return v.blocks[i].Seq >= seq })
+}
+
+func (v *view) between(first, last uint64) []verdict {
+	rest := v.blocks[v.search(first):]
+	n := 0
+	for n < len(rest) && rest[n].Seq <= last {
+		n++
+	}
+	return rest[:n]
+}
+
+func (v *view) versions(seq uint64) []verdict { return v.between(seq, seq) }
+
+// find returns the first version of a number that matches, or nil.
+func (v *view) find(seq uint64, match func(*verdict) bool) *verdict {
+	versions := v.versions(seq)
+	for i := range versions {
+		if match(&versions[i]) {
+			return &versions[i]
+		}
+	}
+	return nil
+}
+
+// contested reports whether the headers know of several bodies for a held number.
+func (v *view) contested(seq uint64) bool {
+	hash := v.versions(seq)[0].Hash
+	return v.find(seq, func(b *verdict) bool { return b.Replaces || b.Hash != hash }) != nil ||
+		v.find(seq+1, func(next *verdict) bool { return next.Prev != hash }) != nil
+}
+
+// name is what a walk knows of the reader's block of one number. Its ref, its hash or both may be unknown.
+type name struct {
+	anchor
+	hash ident.Hash
+}
+
+func (t *tree) name() name { return name{anchor{t.Seq, t.main().ref}, t.Hash} }
+
+func (n name) hasHash() bool { return n.hash != ident.Hash{} }
+
+func (n name) matches(b *verdict) bool {
+	if !n.hasHash() {
+		return n.ref.names(b.Block)
+	}
+	return n.hash == b.Hash && (n.ref == 0 || n.ref.names(b.Block))
+}
+
+// precedes reports whether a block of the next number may be a child of the named one.
+func (n name) precedes(next *verdict) bool {
+	sameBody := !n.hasHash() || next.Prev == n.hash
+	return sameBody && (n.ref == 0 || next.Parent == 0 || short(next.Parent) == n.ref)
+}
+
+// check says whether a held header bears a name out, and if not, whether one has another block in its place.
+func (v *view) check(n name) (confirmed, contradicted bool) {
+	if n.ref == 0 && !n.hasHash() {
+		return false, false
+	}
+	if len(v.versions(n.seq)) > 0 {
+		confirmed = v.find(n.seq, n.matches) != nil
+		return confirmed, !confirmed
+	}
+	confirmed = v.find(n.seq+1, n.precedes) != nil
+	return confirmed, !confirmed && len(v.versions(n.seq+1)) > 0
+}
+
+// walk goes down a branch, whose last block has a hash unless that is zero.
+func (v *view) walk(b *branch, hash ident.Hash) {
+	for at := (name{anchor{b.last, b.ref}, hash}); at.seq >= max(b.low, v.first); {
+		h := v.prove(b, at)
+		if h == nil {
+			at = name{anchor: v.bridge(b, at)}
+			continue
+		}
+		at = name{anchor{at.seq - 1, short(h.Parent)}, h.Prev}
+		if at.ref == 0 {
+			at.ref = b.anchorAt(at.seq)
+		}
+	}
+}
+
+// prove marks the named block of a branch as taken, and returns its header if the node can tell which that is.
+func (v *view) prove(b *branch, at name) *block.Header {
+	versions := v.versions(at.seq)
+	certain := at.seq >= b.first || len(versions) == 0 || !v.contested(at.seq)
+	var found *verdict
+	ambiguous := false
+	for i := range versions {
+		version := &versions[i]
+		matches := at.matches(version)
+		if named := matches || version.Hash == at.hash; named && certain {
+			take(versions, version.Hash)
+		} else if named {
+			version.assumed = true
+		}
+		if matches {
+			found = cmp.Or(found, version)
+			ambiguous = ambiguous || version.Lineage != found.Lineage
+		}
+	}
+	switch {
+	case ambiguous:
+		return nil
+	case found == nil:
+		return v.infer(at)
+	case certain && (found.by == nil || b.first < found.by.first):
+		found.by = b
+	}
+	return found.Header
+}
+
+// take marks the versions of one number that have a body.
+func take(versions []verdict, hash ident.Hash) {
+	for i := range versions {
+		if versions[i].Hash == hash {
+			versions[i].taken = true
+		}
+	}
+}
+
+// infer works out the links of a header that the node lacks from its parent, or returns nil.
+func (v *view) infer(at name) *block.Header {
+	for _, parent := range v.versions(at.seq - 1) {
+		child := &block.Header{Producer: parent.Producer, Hash: at.hash, Prev: parent.Hash, Parent: parent.Lineage}
+		if short(child.Lineage()) == at.ref {
+			return child
+		}
+	}
+	return nil
+}
+
+// bridge returns the next held anchor of a branch below a block that the node lacks, or else the number below the
+// branch. The blocks in between are unproven.
+func (v *view) bridge(b *branch, lacking name) anchor {
+	_, parted := v.check(lacking)
+	next := anchor{seq: b.low - 1}
+	for _, a := range slices.Backward(b.anchors) {
+		if a.seq >= lacking.seq || a.seq < v.first {
+			continue
+		}
+		if v.find(a.seq, name{anchor: a}.matches) != nil {
+			next = a
+			break
+		}
+		_, contradicted := v.check(name{anchor: a})
+		parted = parted || contradicted
+	}
+	last := lacking.seq
+	if lacking.hasHash() {
+		last--
+	}
+	beyond := v.search(lacking.seq) == len(v.blocks)
+	between := v.between(next.seq+1, last)
+	for i := range between {
+		held := &between[i]
+		held.unproven, held.parted, held.beyond = true, held.parted || parted, held.beyond || beyond
+	}
+	v.parted = v.parted || parted
+	return next
+}

@@ -1,0 +1,41 @@
+package stream
+
+import (
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Origin returns the cursor at which a node's history begins, once the node has settled that.
+func Origin(s *store.Store) (c Cursor, settled bool) {
+	if s.Proposed() != nil || !s.Begun() {
+		return nil, false
+	}
+	for _, p := range s.Beginning() {
+		c = append(c, position.Begin(p, s.Network()))
+	}
+	return c, true
+}
+
+// Head returns the last of a producer's blocks that a stream can reach. Its hash is zero if unknown.
+func Head(s *store.Store, producer ident.Key) position.Position {
+	head := position.Position{Producer: producer, Seq: s.Head(producer)}
+	if h := s.Preferred(producer, head.Seq); h != nil {
+		head.Hash = h.Hash
+	} else if latest := s.Latest(producer); latest != nil && latest.Seq == head.Seq {
+		head.Hash = latest.Hash
+	} else if base := s.BeginsAfter(producer); base.Seq == head.Seq {
+		return base
+	}
+	return head
+}
+
+// End returns the cursor that follows every block that a node can deliver now.
+func End(s *store.Store) Cursor {
+	marks := position.Marks{}
+	for _, producer := range s.Producers() {
+		base := position.Begin(s.BeginsAfter(producer), s.Network())
+		marks.Advance(base.All(Head(s, producer), s.History(producer), s.Network()))
+	}
+	return marks.Sorted()
+}

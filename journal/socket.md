@@ -62,8 +62,8 @@ The option has two prices.
 - A token bucket cuts a run into datagrams, and reports success if any of them fitted. So after a refusal the socket sends
   singly for 10 s. The first run that overflows can still lose up to its length uncounted, and the test allows that.
 
-The queue's own counters, which netlink gives, were the other option. They are for the whole interface and not for this
-socket, so they were not tried.
+The queue's own counters, which netlink gives, are for the whole interface and not for this socket. We first left them out for that.
+They are now the separate cause `host_queue`, since [nothing else sees the silent drops](bugs/cut-runs-not-counted.md).
 
 ## A clock that counts a suspend
 

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -114,9 +113,12 @@ func TestAnAddressIsAnsweredFromForAsLongAsTheHostHasIt(t *testing.T) {
 }
 
 // overflow writes stripes, with a pause after each, to an interface of some rate whose queue cuts runs into datagrams.
-// It fails if more than one run's drops are not counted.
-func overflow(t *testing.T, address, rate string, pause time.Duration) {
-	command(t, "tc qdisc add dev lo root tbf rate "+rate+" burst 4kb limit 32kb")
+// It returns the writer, and how many datagrams were dropped. inner may name a queue to put inside that one.
+func overflow(t *testing.T, address, rate, inner string, pause time.Duration) (Socket, int) {
+	command(t, "tc qdisc add dev lo root handle 1: tbf rate "+rate+" burst 4kb limit 32kb")
+	if inner != "" {
+		command(t, "tc qdisc add dev lo parent 1:1 "+inner)
+	}
 	a, b := listen(t, ":0", DefaultBuffer), listen(t, address, DefaultBuffer)
 	const stripes = 200
 	for range stripes {
@@ -127,10 +129,7 @@ func overflow(t *testing.T, address, rate string, pause time.Duration) {
 	if err := json.Unmarshal(command(t, "tc -j -s qdisc show dev lo"), &queues); err != nil {
 		t.Fatal(err)
 	}
-	lost, counted := stripes*len(stripe())-queues[0].Packets-queues[0].Qlen, int(a.Stats().QueueDrops)
-	if counted == 0 || counted > lost || counted < lost-len(stripe()) {
-		t.Errorf("%d datagrams were dropped, and %d counted", lost, counted)
-	}
+	return a, stripes*len(stripe()) - queues[0].Packets - queues[0].Qlen
 }
 
 // The queue drains so slowly that it stays full however the writer is scheduled.
@@ -138,16 +137,36 @@ func TestWhatTheInterfacesQueueDropsIsCounted(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(address, func(t *testing.T) {
 			isolate(t)
-			overflow(t, address, "1kbit", 0)
+			s, lost := overflow(t, address, "1kbit", "", 0)
+			if counted := int(s.Stats().QueueDrops); counted == 0 || counted > lost || counted < lost-len(stripe()) {
+				t.Errorf("%d datagrams were dropped, and %d counted", lost, counted)
+			}
 		})
 	}
 }
 
 // Between two writes the queue gets room for a part of the next run.
 func TestWhatAQueueCutsOffARunIsCounted(t *testing.T) {
-	isolate(t)
-	knownbug.Expect(t, "datagrams were dropped, and")
-	overflow(t, "127.0.0.1:0", "10mbit", 3*time.Millisecond)
+	for name, inner := range map[string]string{"at the tail": "", "at the head": "pfifo_head_drop limit 25"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			isolate(t)
+			s, lost := overflow(t, "127.0.0.1:0", "10mbit", inner, 3*time.Millisecond)
+			later := listen(t, "127.0.0.1:0", 0)
+			time.Sleep(queuePeriod * 3 / 2)
+			for end := time.Now().Add(10 * queuePeriod); int(s.Stats().HostQueueDrops) < lost && time.Now().Before(end); {
+				time.Sleep(queuePeriod / 10)
+			}
+			// A datagram that is refused in the middle of a call is tried once more, so the queue can drop it twice.
+			if counted := int(s.Stats().HostQueueDrops); counted == 0 || counted < lost || counted > lost+int(s.Stats().QueueDrops) {
+				t.Errorf("%d datagrams were dropped, and %d counted", lost, counted)
+			}
+			if counted := later.Stats().HostQueueDrops; counted > 0 {
+				t.Errorf("a socket counts %d drops from before it was opened", counted)
+			}
+			t.Logf("the sender was told of %d of %d drops", s.Stats().QueueDrops, lost)
+		})
+	}
 }
 
 func TestAClosedPortIsCountedAndCostsNoOtherDatagram(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // validator prevotes for another only if a quorum has prevoted for that one in the same round or later.
 type state struct {
 	Ledger *Ledger
-	// Positions are the last proposals of each producer at committed heights. Later ones are read again after a restart.
+	// Positions lie before each producer's first proposal for an open height, so a restart reads those again.
 	Positions   map[larkcast.Key]larkcast.Position
 	Round       int
 	Cast        []Ballot // at this height and the last
@@ -170,8 +170,12 @@ func (v *Validator) commit(b Block, proof Certificate) error {
 	v.enter(0)
 	v.Cast = slices.DeleteFunc(v.Cast, func(old Ballot) bool { return old.Height < b.Height })
 	maps.DeleteFunc(v.votes, func(old Ballot, _ map[larkcast.Key]larkcast.Vote) bool { return old.Height <= b.Height })
+	// A position covers all earlier events of its producer, and a sibling can follow a proposal that is still open.
+	open := map[larkcast.Key]bool{}
 	for _, p := range v.proposals {
-		if p.height <= b.Height {
+		if p.height > b.Height {
+			open[p.position.Producer] = true
+		} else if !open[p.position.Producer] {
 			v.Positions[p.position.Producer] = p.position
 		}
 	}

@@ -125,7 +125,7 @@ func story(ctx context.Context, dir string, say func(string, ...any)) (ledgers [
 		{"It restarts and catches up.", func() error { return start(members[3]) }, members[:4]},
 		{"The chain replaces validator 0 with validator 4, which is not running yet.", func() error { swap.Store(true); return nil }, members[:4]},
 		{"Validator 4 joins with an empty disk, and follows the chain from genesis.", func() error { return start(members[4]) }, members},
-		{"Validator 1 proposes out of turn. No node relays or saves its block.", func() error { return outOfTurn(ctx, members[1]) }, members},
+		{"Validator 1 proposes out of turn. The others reject that block, and pass it at its next turn.", func() error { return outOfTurn(ctx, members[1], members[2]) }, members},
 		{"Validator 1 stops, so no block is committed without validator 4.", func() error { members[1].stop(); return nil }, members[2:]},
 	} {
 		say(scene.text)
@@ -142,13 +142,19 @@ func story(ctx context.Context, dir string, say func(string, ...any)) (ledgers [
 	return ledgers, nil
 }
 
-// outOfTurn returns nil if a proposal for a round that is not the member's stays unconfirmed.
-func outOfTurn(ctx context.Context, m *member) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*roundTime)
-	defer cancel()
-	_, err := m.node.PublishDraft(ctx, larkcast.Draft{Producer: m.key, Label: label(1, 1), Body: []byte("{}")})
-	if !errors.Is(err, larkcast.ErrPending) {
-		return errors.Join(errors.New("a proposal out of turn did not stay pending"), err)
+// outOfTurn has a member propose in a round that is not its own, and waits until another's stream passes that block as rejected.
+func outOfTurn(ctx context.Context, m, other *member) error {
+	proposed, err := m.node.SubmitDraft(ctx, larkcast.Draft{Producer: m.key, Label: label(1, 1), Body: []byte("{}")})
+	if err != nil {
+		return err
 	}
-	return nil
+	blocks, err := other.node.Follow("")
+	var event larkcast.Event
+	for err == nil && event.Block.BlockID != proposed.BlockID {
+		event, err = blocks.Next(ctx)
+	}
+	if err == nil && event.Kind != larkcast.EventRejected {
+		return fmt.Errorf("a proposal out of turn came as a %s", event.Kind)
+	}
+	return err
 }

@@ -133,15 +133,20 @@ func (v *Validator) decide(ctx context.Context, inbox <-chan func()) error {
 	return err
 }
 
-// onEvent keeps a proposal. One whose body is no JSON counts as an invalid block. A conflict needs
-// no care, since the votes choose between the two versions.
+// onEvent keeps a proposal. One whose body is no JSON counts as an invalid block. A sibling is a proposal like any
+// other, since the votes choose between the versions. So a conflict needs no care, and a repeat does no harm.
 func (v *Validator) onEvent(event larkcast.Event, reached []larkcast.Position) {
-	if event.Kind == larkcast.EventBlock {
-		p := proposal{position: reached[0]}
+	var p proposal
+	switch event.Kind {
+	case larkcast.EventBlock, larkcast.EventSibling:
 		p.height, p.round = parseLabel(event.Block.Label)
 		_ = json.Unmarshal(event.Block.Body, &p.Proposal)
-		v.proposals = append(v.proposals, p)
+	case larkcast.EventRejected: // it counts for no height, and only its position is kept
+	default:
+		return
 	}
+	p.position = reached[0]
+	v.proposals = append(v.proposals, p)
 }
 
 // onVotes counts each voter once for a ballot, so a vote that comes again does no harm.

@@ -4,7 +4,8 @@
 
 Each block is committed in one transaction with its producer's position, so after a crash of this
 program or of the node the database names the exact place from which to resume, however many
-producers there are. Needs only the standard library.
+producers there are. If a producer signs a number twice, the other version goes into `siblings`.
+Needs only the standard library.
 """
 
 from __future__ import annotations
@@ -27,6 +28,12 @@ SCHEMA: Final = """
 CREATE TABLE IF NOT EXISTS blocks (
     producer TEXT NOT NULL, seq INTEGER NOT NULL, hash TEXT NOT NULL, body BLOB NOT NULL,
     PRIMARY KEY (producer, seq));
+CREATE TABLE IF NOT EXISTS siblings (
+    producer TEXT NOT NULL, seq INTEGER NOT NULL, hash TEXT NOT NULL, body BLOB NOT NULL,
+    PRIMARY KEY (producer, seq, hash));
+CREATE TABLE IF NOT EXISTS rejected (
+    producer TEXT NOT NULL, seq INTEGER NOT NULL, hash TEXT NOT NULL, PRIMARY KEY (producer, seq, hash));
+CREATE VIEW IF NOT EXISTS versions AS SELECT * FROM blocks UNION ALL SELECT * FROM siblings;
 CREATE TABLE IF NOT EXISTS conflicts (id TEXT PRIMARY KEY, event TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS positions (
     producer TEXT PRIMARY KEY, seq INTEGER NOT NULL, hash TEXT NOT NULL, lineage TEXT);
@@ -96,7 +103,7 @@ def prepare(db: sqlite3.Connection) -> None:
 
 
 def move(db: sqlite3.Connection, position: dict[str, Any]) -> None:
-    """Stores a producer's position. That of a start event may have no lineage."""
+    """Stores a producer's position, even if its seq is lower. That of a start event may have no lineage."""
     db.execute("REPLACE INTO positions VALUES (?, ?, ?, ?)", [position.get(field) for field in POSITION])
 
 
@@ -119,8 +126,8 @@ def consume(data: Path, db: sqlite3.Connection) -> None:
                     db.execute("INSERT INTO started VALUES (1)")
                     for position in event["positions"]:
                         move(db, position)
-                elif kind == "block":
-                    store_block(data, db, event["producer"], event["seq"], event["hash"])
+                elif kind in ("block", "sibling", "rejected"):
+                    store(data, db, kind, event)
                     move(db, event)
                 elif kind == "conflict":
                     db.execute("REPLACE INTO conflicts VALUES (?, ?)", (event["id"], json.dumps(event)))
@@ -128,12 +135,27 @@ def consume(data: Path, db: sqlite3.Connection) -> None:
                 print(event["producer"], event["seq"], flush=True)
 
 
-def store_block(data: Path, db: sqlite3.Connection, producer: str, seq: int, digest: str) -> None:
+def store(data: Path, db: sqlite3.Connection, kind: str, event: dict[str, Any]) -> None:
+    """Stores the block of an event. Only one that is marked as possible can have come before."""
+    block = (event["producer"], event["seq"], event["hash"])
+    if kind == "rejected":
+        db.execute("REPLACE INTO rejected VALUES (?, ?, ?)", block)
+    elif kind == "block":
+        db.execute("INSERT INTO blocks VALUES (?, ?, ?, ?)", (*block, fetch(data, *block)))
+    elif not (event.get("possible") and is_stored(db, block)):
+        db.execute("INSERT INTO siblings VALUES (?, ?, ?, ?)", (*block, fetch(data, *block)))
+
+
+def is_stored(db: sqlite3.Connection, block: tuple[str, int, str]) -> bool:
+    return bool(db.execute("SELECT 1 FROM versions WHERE producer = ? AND seq = ? AND hash = ?", block).fetchone())
+
+
+def fetch(data: Path, producer: str, seq: int, digest: str) -> bytes:
     with call(data, f"/v1/blocks/{producer}/{seq}?hash={digest}") as answer:
         body = answer.read()
     if hashlib.sha256(body).hexdigest() != digest:
         raise Refused(f"block {seq} of {producer} does not have its hash")
-    db.execute("INSERT INTO blocks VALUES (?, ?, ?, ?)", (producer, seq, digest, body))
+    return body
 
 
 def main() -> None:

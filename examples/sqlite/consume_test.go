@@ -99,18 +99,10 @@ with sqlite3.connect(sys.argv[1]) as db:
     db.execute("INSERT INTO started VALUES (1)")
     db.execute("INSERT INTO positions VALUES (?, 1, ?)", sys.argv[2:])`
 
-const listConflicts = `import json, sqlite3, sys
-print(sorted(json.loads(event)["seq"] for event, in sqlite3.connect(sys.argv[1]).execute("SELECT event FROM conflicts")))`
-
 func TestAnOldDatabaseGoesOnAndIsToldOfAForkThatEndsInTheSameBytes(t *testing.T) {
-	_, err := exec.LookPath("python3")
-	if err != nil {
-		t.Skip(err)
-	}
-	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
-	database := filepath.Join(t.TempDir(), "blocks.db")
+	d, m := newDatabase(t), nodetest.Running(t, 1)[0]
 	first := m.MustPublish([]byte("one"))
-	nodetest.Must(t, exec.CommandContext(ctx, "python3", "-c", withoutLineages, database, first.Producer.String(), first.Hash.String()).Run())
+	nodetest.Must(t, exec.CommandContext(nodetest.Context(t), "python3", "-c", withoutLineages, d.path, first.Producer.String(), first.Hash.String()).Run())
 
 	// consume publishes some bodies, and runs the example until it has stored the blocks of some numbers.
 	consume := func(bodies []string, numbers ...int) {
@@ -118,29 +110,12 @@ func TestAnOldDatabaseGoesOnAndIsToldOfAForkThatEndsInTheSameBytes(t *testing.T)
 			m.MustPublish([]byte(body))
 		}
 		m.Serve()
-		command := exec.CommandContext(ctx, "python3", "consume.py", m.Config.DataDir, database)
-		command.Stderr = t.Output()
-		out, err := command.StdoutPipe()
-		nodetest.Must(t, err)
-		nodetest.Must(t, command.Start())
-		lines := bufio.NewReader(out)
-		for _, want := range numbers {
-			var seq int
-			_, err := fmt.Fscanln(lines, new(string), &seq)
-			if err != nil || seq != want {
-				t.Errorf("it stored block %d, want %d: %v", seq, want, err)
-			}
-		}
-		nodetest.Must(t, command.Process.Signal(os.Kill))
-		_ = command.Wait() // killed
+		d.consume("consume.py", m, numbers...)
 	}
 	consume([]string{"two", "three", "tick"}, 2, 3, 4)
 	m.LoseBlocks()
 	consume([]string{"uno", "dos", "tres", "tick", "five"}, 5)
 
-	got, err := exec.CommandContext(ctx, "python3", "-c", listConflicts, database).Output()
-	nodetest.Must(t, err)
-	if string(got) != "[1, 2, 3]\n" {
-		t.Errorf("the conflicts are %s", got)
-	}
+	d.holds("SELECT DISTINCT json_extract(event, '$.seq') FROM conflicts ORDER BY 1", "1, 2, 3")
+	d.holds(bodiesOf("siblings"), "uno, dos, tres")
 }

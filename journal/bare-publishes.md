@@ -53,3 +53,19 @@ With that many entries, all with IDs, one run each on a shared machine:
 | Memory | 43 MB | 135 MB | 153 MB | 175 MB |
 
 The rewrite could move to the background. That was not tried.
+
+On three real nodes, a confirmed publish took as long as before, within the noise of three alternating runs: 6 to 11 ms for 1 KB and about 40 ms for 1.5 MB over HTTP.
+A refusal takes 2 ms and 10 ms.
+
+## Checked on real processes
+
+| script | `92772d5` | now |
+| --- | --- | --- |
+| The third row above, for a minute | 2 to 6% of the rounds | 0 of 4,563 |
+| Clients that hang up and retry for 45 s, through 17 kills, pauses and cuts | 5 requests doubled, in 32,398 tries | 0 in 30,496 |
+
+Two of the testers' scripts had the old rule in them, and were fitted.
+
+- The second above excused a doubled bare request after a lost disk, or when it was overtaken. Both columns are without those excuses.
+- One demanded that a bare publish of an old block's bytes make a new block. It now demands `ambiguous` with exactly the right two numbers,
+  and then that `seq=next` makes the block and that a peer has it.

@@ -27,3 +27,9 @@ The finder's script accepted only that the block is nowhere, though its note pro
 ## Cost
 
 Clients have one more error code to know.
+
+## Why the script went on failing
+
+It shows no wrong answer. Alone it passed 14 runs of 14, half of them on `92772d5`. But it mounts its disk where all processes see it, and scripts that
+run beside it copy the mount table into namespaces of their own. Such a copy keeps the shut-down file system alive, so the new mount is as dead as the old,
+and the node cannot start. One `unshare -m sleep 35` at the right moment reproduces that.

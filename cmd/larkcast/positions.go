@@ -52,7 +52,7 @@ func (o *positionsObject) positions() ([]larkcast.Position, error) {
 	switch o.Event {
 	case larkcast.EventConflict:
 		return nil, nil
-	case "", larkcast.EventStart, larkcast.EventBlock:
+	case "", larkcast.EventStart, larkcast.EventBlock, larkcast.EventSibling, larkcast.EventRejected:
 	default:
 		return nil, fmt.Errorf("the event %q is no position", o.Event)
 	}

@@ -387,10 +387,12 @@ func TestAGapEndsTheStream(t *testing.T) {
 	c := newCaller(t, m.Start())
 	must(t, m.WaitReady(nodetest.Context(t)))
 	c.json("POST /v1/blocks?seq=2", "its header bears the checkpoint out", 200)
-	next := c.stream("/v1/events/blocks?after=" + string(before))
-	gap := next("gap")
-	equal(t, []any{gap["first"], gap["last"]}, []int{1, 1})
-	next("")
+	for range 2 { // a gap has no ID, so a client that reconnects by itself never passes it
+		next := c.stream("/v1/events/blocks?after=" + string(before))
+		gap := next("gap")
+		equal(t, []any{gap["first"], gap["last"]}, []int{1, 1})
+		next("")
+	}
 	c.refused("GET /v1/blocks/"+m.Key().String()+"/1", "", 410, "expired")
 }
 

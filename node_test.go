@@ -19,7 +19,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	_ = flag.Set("test.parallel", "8") // as a default: these tests mostly wait
+	_ = flag.Set("test.parallel", "24") // as a default: these tests mostly wait
 	goleak.VerifyTestMain(m)
 }
 

@@ -37,6 +37,7 @@ func damage(t *testing.T, m *nodetest.Member, body []byte) {
 }
 
 func TestFollowSavesOtherProducersBlocksWhileOneIsMissing(t *testing.T) {
+	t.Parallel()
 	for name, flags := range map[string][]string{"cursors": nil, "positions": {"--positions", os.DevNull}, "consumer": {"--consumer", "app"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

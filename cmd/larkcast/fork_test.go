@@ -80,6 +80,7 @@ func versionName(seq int, body string) string {
 }
 
 func TestFollowPrintsAndSavesASiblingOnce(t *testing.T) {
+	t.Parallel()
 	for name, resume := range map[string]func(*script) (input, flag string){
 		"a cursor":      func(s *script) (string, string) { return "", "--after=" + string(s.cursor) },
 		"all its lines": func(s *script) (string, string) { return s.lines, "--positions=-" },

@@ -12,6 +12,7 @@ import (
 )
 
 func TestEveryValidatorCommitsOneValidChainThroughTheStory(t *testing.T) {
+	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // so that a hang is a failure
 	defer cancel()
 	ledgers, err := story(ctx, t.TempDir(), t.Logf)

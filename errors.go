@@ -55,7 +55,7 @@ var (
 	ErrLost = errors.New("an earlier block is lost")
 	// ErrNotFound means that a block is not here yet, as far as a ready node knows, or that there is no such consumer.
 	ErrNotFound = errors.New("not found")
-	// ErrExpired means that a block is older than this node's history.
+	// ErrExpired means that a block is older than this node's history, or for a publish than that of its peers.
 	ErrExpired = errors.New("the block is older than this node's history")
 	// ErrConflict means that a producer signed several blocks with one number, so a hash must pick one.
 	ErrConflict = errors.New("several blocks have this sequence number")
@@ -186,6 +186,7 @@ func translate(err error) error {
 	}
 	for _, pair := range [][2]error{
 		{chain.ErrNotReady, ErrNotReady},
+		{chain.ErrExpired, ErrExpired},
 		{chain.ErrBusy, ErrBusy},
 		{chain.ErrRate, ErrBusy},
 		{chain.ErrWithdrawn, ErrBusy},

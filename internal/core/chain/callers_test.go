@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -65,21 +65,40 @@ func TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers(t *testing.T) {
-	knownbug.Expect(t, "ready without")
-	w := idleWorld(t, 2, 1)
-	w.network.Confirmations = 0
-	w.seedListed, w.forgetful = true, true
-	first, peer := w.nodes[0], w.nodes[1]
-	first.timeToReady(nil)
-	backup := first.disk.Clone()
-	peer.timeToReady(nil)
-	h := first.publish(100)
-	w.spread(h)
-	w.isolate(first.index)
-	w.clock.After(2*time.Second, func() { w.isolate() }) // its peer calls again
-	first.timeToReady(backup)
-	if !first.holds(h) {
-		t.Error("it is ready without its block")
+func TestANumberThatARestoredNodeSignsBeforeItsPeerCalls(t *testing.T) {
+	restore := func(t *testing.T, after time.Duration) (w *world, old, again *block.Header) {
+		w = idleWorld(t, 2, 1)
+		w.network.Confirmations = 0
+		w.seedListed, w.forgetful = true, true
+		first, peer := w.nodes[0], w.nodes[1]
+		first.timeToReady(nil)
+		backup := first.disk.Clone()
+		peer.timeToReady(nil)
+		old = first.publish(100)
+		w.spread(old, first.publish(100))
+		w.run(after)
+		w.isolate(first.index)
+		first.timeToReady(backup)
+		again = first.publish(100)
+		w.isolate()
+		w.run(5 * time.Second)
+		return w, old, again
 	}
+	t.Run("is delivered in both versions", func(t *testing.T) {
+		w, old, again := restore(t, 0)
+		w.wantOnEveryStream(old.Hash, again.Hash, w.nodes[0].publish(100).Hash)
+		if stranded := w.nodes[0].Status().Stranded; len(stranded) > 0 {
+			t.Errorf("block %d is called stranded", stranded[0].Seq)
+		}
+	})
+	t.Run("is named in the status if it has left retention", func(t *testing.T) {
+		w, _, again := restore(t, retention+time.Minute)
+		for range 2 {
+			if stranded := w.nodes[0].Status().Stranded; len(stranded) != 1 || !stranded[0].SameBlock(again) {
+				t.Errorf("the status names %v", stranded)
+			}
+			w.spread(w.nodes[0].publish(100))
+			w.run(time.Minute)
+		}
+	})
 }

@@ -21,6 +21,9 @@ var (
 	ErrRate        = errors.New("over the network's rate limit for one producer")
 )
 
+// ErrExpired ends the wait for a block that is on this node's disk.
+var ErrExpired = errors.New("the block is saved here, but cannot be confirmed: its number has left retention at the peers")
+
 // LostError refuses a publish: no peer that answers has an earlier block, so no later one could be confirmed.
 type LostError struct {
 	Producer ident.Key
@@ -29,18 +32,6 @@ type LostError struct {
 
 func (e *LostError) Error() string {
 	return fmt.Sprintf("block %d of %s is lost: neither this node nor any peer that answers has it", e.Seq, e.Producer)
-}
-
-// RivalError ends a publish: its key has signed another block with the same number, so it is not confirmed.
-type RivalError struct {
-	Producer ident.Key
-	Seq      uint64
-	// Hash is that of the block that was published, and Rival that of the other.
-	Hash, Rival ident.Hash
-}
-
-func (e *RivalError) Error() string {
-	return fmt.Sprintf("block %d of %s with hash %s has a rival: the key has also signed that number for hash %s", e.Seq, e.Producer, e.Hash, e.Rival)
 }
 
 // SequenceError refuses a number that is not the next. Its cause is ErrSeq or ErrOtherBytes.

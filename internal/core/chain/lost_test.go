@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
-	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -36,8 +34,8 @@ func TestABlockThatPeersClaimIsNotLostHoweverSlowlyTheyServe(t *testing.T) {
 	if w.clock.RunUntil(2*time.Minute, func() bool { return n.Lost(n.key) != nil }) {
 		t.Fatal(n.Lost(n.key))
 	}
-	if err := n.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true}).Err; !errors.Is(err, chain.ErrNotReady) {
-		t.Fatalf("replacing it gave %v", err)
+	if err := n.submit(chain.Request{Seq: 1, Body: w.body(100)}).Err; !errors.Is(err, chain.ErrNotReady) {
+		t.Fatalf("publishing its number gave %v", err)
 	}
 	for _, holder := range w.nodes[1:] {
 		holder.alter = nil
@@ -73,8 +71,7 @@ func TestAKeyThatIsListedDuringAStartFindsItsBlocks(t *testing.T) {
 }
 
 // No rule without a fixed majority can close this: see journal/bugs/lost-disk-reuses-number.md.
-func TestAProducerThatLostItsDiskNeverReusesANumber(t *testing.T) {
-	knownbug.Expect(t, "is confirmed twice")
+func TestBothBlocksOfANumberThatALostDiskReusesAreDelivered(t *testing.T) {
 	w := newWorld(t, 9, 1)
 	n := w.nodes[0]
 	w.isolate(0, 1, 2, 3)
@@ -82,27 +79,13 @@ func TestAProducerThatLostItsDiskNeverReusesANumber(t *testing.T) {
 	w.isolate(1, 2, 3)
 	n.restart(memfs.New())
 	w.ready(n)
-	if second := n.publish(100); second.Seq == first.Seq {
-		t.Errorf("number %d is confirmed twice", first.Seq)
+	second := n.publish(100)
+	if second.Seq != first.Seq {
+		t.Fatal("the number is not used again")
 	}
-}
-
-func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
-	knownbug.Expect(t, "confirmed by invented receipts")
-	w, validator, sentry := guardedWorld(t, 5)
-	invented := byte(0)
-	sentry.alter = func(m wire.Message) wire.Message {
-		if receipt, ok := m.(*wire.Receipt); ok {
-			invented++
-			return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{invented}, Sample: receipt.Sample, Base: receipt.Base}
-		}
-		return mute(m)
-	}
-	p := validator.answer(w.body(100), 0)
-	w.run(10 * time.Second)
-	if p.Confirmed && !w.nodes[2].holds(p.Header) {
-		t.Error("the block is confirmed by invented receipts")
-	}
+	w.isolate()
+	w.redial()
+	w.wantOnEveryStream(first.Hash, second.Hash, n.publish(100).Hash)
 }
 
 func TestABlockThatPeersHoldIsNotSignedAgainWithAnotherLabel(t *testing.T) {

@@ -164,8 +164,8 @@ func TestALostBlockStopsPublishingUntilItIsReplaced(t *testing.T) {
 			t.Fatalf("block %d got number %d", seq, h.Seq)
 		}
 	}
-	if err := n.submit(chain.Request{Seq: 4, Body: body, Replace: true}).Err; !errors.Is(err, chain.ErrOtherBytes) {
-		t.Errorf("replacing a confirmed block gave %v", err)
+	if err := n.submit(chain.Request{Seq: 4, Body: body}).Err; !errors.Is(err, chain.ErrOtherBytes) {
+		t.Errorf("other bytes for a confirmed block gave %v", err)
 	}
 	w.run(3 * time.Second)
 	var kinds []stream.Kind

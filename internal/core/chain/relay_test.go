@@ -32,7 +32,9 @@ func TestOneRelayCannotConfirmABlockWhileAnotherContactAnswers(t *testing.T) {
 		t.Fatalf("after %d invented receipts the block is confirmed: %v", invented, p.Confirmed)
 	}
 	honest.alter = nil
-	w.until(30*time.Second, "an honest copy confirms it", func() bool { return p.Confirmed })
+	if w.run(30 * time.Second); p.Confirmed || !honest.holds(p.Header) {
+		t.Errorf("with two copies of three the block is confirmed: %v", p.Confirmed)
+	}
 }
 
 func TestAReplicaWhoseReceiptWasRelayedIsAskedItself(t *testing.T) {

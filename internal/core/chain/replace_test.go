@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -67,8 +69,12 @@ func TestALateRetryOfAReplacementDoesNotUndoTheNextOne(t *testing.T) {
 	n.submit(first)
 	w.run(2 * time.Second)
 	second := n.replace(2)
-	retry := n.submit(first)
-	wantRival(t, w, retry, w.confirm(second))
+	if retry := n.submit(first); !slices.Contains(retry.Siblings, w.confirm(second).Hash) {
+		t.Errorf("the retry gave %+v", retry)
+	}
+	if next := n.publish(100); !next.Follows(second.Header) {
+		t.Error("the next block does not follow the last replacement")
+	}
 }
 
 func TestBlocksAreConfirmedAfterAReplacementAndARestart(t *testing.T) {
@@ -123,7 +129,7 @@ func TestAReplacementMayChangeTheLabelAlone(t *testing.T) {
 	if again := w.confirm(n.submit(good)); *again != *replacement {
 		t.Errorf("the repeat gave %+v", again)
 	}
-	if _, ended := errors.AsType[*chain.RivalError](bad.Err); !ended || n.Status().Unconfirmed != 0 {
+	if bad.Confirmed || n.Status().Unconfirmed != 0 {
 		t.Errorf("the replaced publish stands at %+v", bad)
 	}
 	if read := n.Store.Find(n.key, 2, replacement.Hash); read.Label != "good" {
@@ -186,7 +192,7 @@ func TestARestartGivesAKeyNoNewBurst(t *testing.T) {
 	}
 }
 
-func TestAConfirmedBlockIsNotReplacedAfterARestart(t *testing.T) {
+func TestAConfirmedBlockIsDeliveredThoughItIsReplacedAfterARestart(t *testing.T) {
 	for name, loseDisk := range map[string]bool{"with its disk": false, "without": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4, 1)
@@ -203,22 +209,25 @@ func TestAConfirmedBlockIsNotReplacedAfterARestart(t *testing.T) {
 			})
 			n.submit(chain.Request{Body: w.body(100)})
 			for _, seq := range []uint64{2, 5} {
-				if p := n.replace(seq); p.Err == nil {
-					t.Errorf("confirmed block %d was replaced", seq)
-				}
+				w.wantOnEveryStream(n.Store.Preferred(n.key, seq).Hash, n.replace(seq).Header.Hash)
 			}
 		})
 	}
 }
 
-func TestTwoCallersThatReplaceOneNumberMakeOneReplacement(t *testing.T) {
-	w, n := judgedWorld(t, 5)
-	n.publishBad()
-	first, second := n.replace(2), n.replace(2)
-	if second.Err == nil {
-		t.Error("a replacement that nobody rejects was replaced")
+func TestANumberIsReplacedOnlyAsOftenAsEveryNodeTakesItsVersions(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n := w.nodes[0]
+	w.isolate(5)
+	confirmed := []ident.Hash{n.publish(100).Hash}
+	for len(confirmed) < store.MaxVersions {
+		confirmed = append(confirmed, w.confirm(n.replace(1)).Hash)
 	}
-	w.confirm(first)
+	if p := n.replace(1); !errors.Is(p.Err, chain.ErrOtherBytes) {
+		t.Errorf("one more replacement gave %+v", p)
+	}
+	w.isolate()
+	w.wantOnEveryStream(append(confirmed, n.publish(100).Hash)...)
 }
 
 func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
@@ -240,12 +249,12 @@ func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
 	}
 }
 
-func TestAConfirmationCoversAnEarlierReplacement(t *testing.T) {
-	t.Run("in one run", func(t *testing.T) { coverReplacement(t, false) })
-	t.Run("after a restart", func(t *testing.T) { coverReplacement(t, true) })
+func TestAPendingReplacementNeitherHoldsUpALaterBlockNorIsConfirmedByIt(t *testing.T) {
+	t.Run("in one run", func(t *testing.T) { passReplacement(t, false) })
+	t.Run("after a restart", func(t *testing.T) { passReplacement(t, true) })
 }
 
-func coverReplacement(t *testing.T, restarts bool) {
+func passReplacement(t *testing.T, restarts bool) {
 	w := newWorld(t, 5, 1)
 	n, verdict := w.nodes[0], judge.NotYet
 	for _, replica := range w.nodes[1:] {
@@ -268,11 +277,11 @@ func coverReplacement(t *testing.T, restarts bool) {
 		replica.alter = nil
 	}
 	w.run(5 * time.Second)
-	if last.Confirmed {
-		t.Fatal("it is confirmed, and no other node has the replacement before it")
+	if w.confirm(last); replacement.Confirmed {
+		t.Fatal("the replacement is confirmed, and no other node has it")
 	}
 	verdict = judge.Accept
-	w.confirm(last)
+	w.wantOnEveryStream(replacement.Header.Hash, last.Header.Hash)
 	if !restarts {
 		w.confirm(replacement)
 	}

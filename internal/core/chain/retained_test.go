@@ -1,11 +1,11 @@
 package chain_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -131,7 +131,6 @@ func TestABlockThatWasPendingAcrossARestartAndBeyondRetentionCanBeRepeated(t *te
 }
 
 func TestARejectedBlockThatIsReplacedAfterItsSuccessorHasExpiredGetsAnAnswer(t *testing.T) {
-	knownbug.Expect(t, "neither confirmed nor refused")
 	w := newWorld(t, 4, 1)
 	w.deferBad()
 	n := w.nodes[0]
@@ -139,8 +138,9 @@ func TestARejectedBlockThatIsReplacedAfterItsSuccessorHasExpiredGetsAnAnswer(t *
 	n.submit(chain.Request{Body: w.body(100)})
 	w.run(window + grace + time.Minute)
 	replacement := n.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true})
-	w.run(5 * time.Minute)
-	if !replacement.Confirmed && replacement.Err == nil {
-		t.Error("the replacement is neither confirmed nor refused")
+	w.until(15*time.Second, "the publish ends", func() bool { return errors.Is(replacement.Err, chain.ErrExpired) })
+	if stranded := n.Status().Stranded; len(stranded) != 1 || !stranded[0].SameBlock(replacement.Header) {
+		t.Errorf("the status names %v", stranded)
 	}
+	n.publish(100)
 }

@@ -47,7 +47,11 @@ type Status struct {
 	ShortOfReceipts bool
 	Lost            []LostError
 	Withheld        []Withheld
-	// Objected has each key's lowest pending block that a peer's application does not take.
+	// Uncorroborated says that one of them would be confirmed on the word of a single relay, which the operator has not named.
+	Uncorroborated bool
+	// Stranded has each key's lowest block that cannot spread, since its number has left the peers' retention.
+	Stranded []*block.Header
+	// Objected has a block of each key that an application does not take, confirmed or not.
 	Objected []*block.Header
 	// SaveErr is why blocks cannot be saved, or nil.
 	SaveErr error
@@ -80,20 +84,7 @@ func (c *Chain) Status() Status {
 		}
 	}
 	for _, p := range c.publishing.keys {
-		s.Producer, s.Unconfirmed = s.Producer || c.Network.IsProducer(p.Key), s.Unconfirmed+c.countUnconfirmed(p)
-		if objected := c.objections(p); len(objected) > 0 {
-			s.Objected = append(s.Objected, objected[0])
-		} else if p.place.hole.seq == 0 && c.receiptsOverdue(p) {
-			s.ShortOfReceipts = true
-		}
-		if l := c.log(p.Key); l != nil && !c.starting() {
-			if lost := c.lost(p, l); lost != nil {
-				s.Lost = append(s.Lost, *lost)
-			}
-			if withheld := p.withheld(); withheld != nil {
-				s.Withheld = append(s.Withheld, *withheld)
-			}
-		}
+		c.describeKey(p, &s)
 	}
 	return s
 }
@@ -160,20 +151,46 @@ func (c *Chain) backlog(l *log) (blocks, bytes uint64) {
 	return blocks, bytes / max(owed, 1) * blocks
 }
 
-// receiptsOverdue reports whether a block above a key's last confirmed one has been pending for so long that every node should have it.
-func (c *Chain) receiptsOverdue(p *publisher) bool {
-	return slices.ContainsFunc(p.pending, func(b *pending) bool {
-		return b.header.Seq > c.confirmedThrough(p) && c.Env.Now()-b.since >= lateAfter
-	})
+// describeKey adds one of the node's keys to its status.
+func (c *Chain) describeKey(p *publisher, s *Status) {
+	s.Producer = s.Producer || c.Network.IsProducer(p.Key)
+	s.Unconfirmed += c.countUnconfirmed(p)
+	l := c.log(p.Key)
+	if l == nil {
+		return
+	}
+	objected := c.objected(p, l)
+	if objected != nil {
+		s.Objected = append(s.Objected, objected)
+	}
+	if stranded := c.stranded(p); stranded != nil {
+		s.Stranded = append(s.Stranded, stranded)
+	}
+	explained := p.place.hole.seq != 0 || objected != nil && objected.Seq > c.confirmedThrough(p)
+	for _, b := range p.pending {
+		if b.overdue(c.Env.Now()) && b.header.Seq > c.confirmedThrough(p) {
+			s.ShortOfReceipts = s.ShortOfReceipts || !explained
+			s.Uncorroborated = s.Uncorroborated || b.receipts.claimed() >= c.Network.Confirmations
+		}
+	}
+	if c.starting() {
+		return
+	}
+	if lost := c.lost(p, l); lost != nil {
+		s.Lost = append(s.Lost, *lost)
+	}
+	if withheld := p.withheld(); withheld != nil && (objected == nil || objected.Seq != withheld.Seq) {
+		s.Withheld = append(s.Withheld, *withheld)
+	}
 }
 
-// countUnconfirmed returns how many of a key's blocks are pending. Of an earlier run's the node asks only about
-// the last, whose confirmation covers the others.
+// countUnconfirmed returns how many of a key's blocks are pending and not replaced. Of an earlier run's the node
+// asks only about the last, whose confirmation covers the others.
 func (c *Chain) countUnconfirmed(p *publisher) int {
 	if len(p.pending) == 0 {
 		return 0
 	}
 	earlier := min(p.topAtStart, p.pending[0].header.Seq-1)
 	settled := max(c.confirmedThrough(p), c.Store.Base(p.Key)-1)
-	return len(p.pending) + int(earlier-min(earlier, settled))
+	return count(p.pending, func(b *pending) bool { return !c.replaced(b.header) }) + int(earlier-min(earlier, settled))
 }

@@ -39,5 +39,5 @@ func TestTheRepeatOfAnOldBlockThatACallerHeardConfirmedSucceedsAfterARestart(t *
 	w.run(window + grace + 2*time.Minute)
 	n.restart(nil)
 	w.ready(n)
-	w.confirm(n.submit(chain.Request{Seq: 1, Body: body, Heard: func() bool { return true }}))
+	w.confirm(n.submit(chain.Request{Seq: 1, Body: body, Confirmed: func() bool { return true }}))
 }

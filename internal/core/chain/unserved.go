@@ -61,14 +61,6 @@ func (c *Chain) offer(w *want, p *peer.Peer) {
 	w.Offer(p, c.Env)
 }
 
-// offerNamed is offer for a peer that has named this very version.
-func (c *Chain) offerNamed(w *want, p *peer.Peer) {
-	c.offer(w, p)
-	if !slices.Contains(w.namedBy, p) {
-		w.namedBy = env.AppendLatest(w.namedBy, panel, p)
-	}
-}
-
 // reviewUnserved believes in a block again once a fetch has got further than all that failed.
 func (c *Chain) reviewUnserved() {
 	for _, l := range c.table.claimed {

@@ -31,22 +31,18 @@ func failedOver(t *testing.T, label string) (w *world, primary, standby *node, f
 	return w, primary, standby, failed, confirmed
 }
 
-func TestAPublishRightAfterARivalErrorBuildsOnTheConfirmedBlock(t *testing.T) {
+func TestAPrimaryGoesOnRightAfterAHeal(t *testing.T) {
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	w.isolate()
-	w.until(10*time.Second, "the publish fails", func() bool { return failed.Err != nil })
-	if next := primary.publish(100); next.Prev != crypto.Sum(confirmed.Body) {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.confirm(failed)
+	w.wantOnEveryStream(crypto.Sum(confirmed.Body), primary.publish(100).Hash)
 }
 
-func TestASecondStandbyBuildsOnTheConfirmedBlock(t *testing.T) {
+func TestASecondStandbyGoesOnAfterAFork(t *testing.T) {
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	w.isolate()
 	w.spread(failed.Header)
-	if next := w.confirm(w.nodes[2].submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.wantOnEveryStream(crypto.Sum(confirmed.Body), w.confirm(w.nodes[2].submit(chain.Request{Producer: primary.key, Body: w.body(100)})).Hash)
 }
 
 func TestTheRepeatOfAConfirmedPublishSucceedsThoughARivalHasComeSince(t *testing.T) {
@@ -57,15 +53,12 @@ func TestTheRepeatOfAConfirmedPublishSucceedsThoughARivalHasComeSince(t *testing
 	w.confirm(standby.submit(confirmed))
 }
 
-func TestAKeyGoesOnAboveItsRejectedRival(t *testing.T) {
+func TestAKeyGoesOnAboveItsRejectedSibling(t *testing.T) {
 	w, primary, _, _, confirmed := failedOver(t, "bad")
 	third := primary.answer(w.body(100), 0)
 	w.isolate()
 	w.confirm(third)
-	primary.publish(100)
-	if p := primary.replace(confirmed.Seq); p.Err == nil {
-		t.Error("the confirmed number is replaced")
-	}
+	primary.wantGoneOn(confirmed)
 }
 
 func TestAReplacementThatIsNotTakenBesideItsOriginalCanBeReplaced(t *testing.T) {
@@ -92,7 +85,7 @@ func TestAReplacementThatIsNotTakenBesideItsOriginalCanBeReplaced(t *testing.T) 
 	}
 }
 
-func TestABlockIsNotBothConfirmedAndReplaced(t *testing.T) {
+func TestABlockThatIsConfirmedWhileItIsBeingReplacedIsDeliveredToo(t *testing.T) {
 	for name, slow := range map[string]func(*node){
 		"a slow signer": func(n *node) { n.signing = 4 * time.Second },
 		"a slow disk":   func(n *node) { n.sync = 4 * time.Second },
@@ -119,10 +112,7 @@ func TestABlockIsNotBothConfirmedAndReplaced(t *testing.T) {
 				}
 			})
 			replacement := producer.replace(1)
-			w.run(15 * time.Second)
-			if original.Confirmed == replacement.Confirmed {
-				t.Errorf("the original gave %+v, and the replacement %+v", original, replacement)
-			}
+			w.wantOnEveryStream(w.confirm(original).Hash, w.confirmBeside(replacement, original.Header).Hash)
 		})
 	}
 }
@@ -191,7 +181,7 @@ func TestAStandbyBehindASentryReplacesABlockThatIsRejected(t *testing.T) {
 	w.confirm(next)
 }
 
-func TestAPrimaryThatWasCutOffWithItsSentryBuildsOnTheConfirmedBlock(t *testing.T) {
+func TestAPrimaryThatWasCutOffWithItsSentryGoesOn(t *testing.T) {
 	w := idleWorld(t, 7, 1)
 	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[2]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -208,9 +198,7 @@ func TestAPrimaryThatWasCutOffWithItsSentryBuildsOnTheConfirmedBlock(t *testing.
 	w.run(2 * time.Second)
 	w.isolate()
 	w.spread(confirmed, failed)
-	if next := primary.publish(100); next.Prev != confirmed.Hash {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.wantOnEveryStream(confirmed.Hash, primary.publish(100).Hash)
 }
 
 func TestAStandbyGoesOnPastABlockThatStaysDeferred(t *testing.T) {
@@ -237,69 +225,16 @@ func TestADraftThatRunsOutOfPatienceWhilePeersAreAskedIsNotReady(t *testing.T) {
 	}
 }
 
-func TestAPrimaryThatDefersTheConfirmedBlockStillBuildsOnIt(t *testing.T) {
+func TestAPrimaryThatDefersTheConfirmedBlockGoesOn(t *testing.T) {
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	primary.Validate = func(*block.Header) judge.Verdict { return judge.NotYet }
 	w.isolate()
-	w.until(10*time.Second, "the publish fails", func() bool { return failed.Err != nil })
-	if next := primary.submit(chain.Request{Body: w.body(100)}).Header; next == nil || next.Prev != crypto.Sum(confirmed.Body) {
-		t.Error("the next block does not name the confirmed one")
-	}
-}
-
-func TestOneEarlyObjectionDoesNotLetAConfirmedBlockBeReplaced(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		w, primary, standby := sharedKey(t)
-		w.nodes[6].Validate = rejectBad
-		confirmed := w.confirm(primary.publishBad())
-		w.run(2 * time.Second)
-		late := true
-		for _, n := range w.nodes[:6] {
-			n.alter = func(m wire.Message) wire.Message {
-				if late {
-					return withoutReceipts(m)
-				}
-				return m
-			}
-		}
-		if restarts {
-			standby.restart(nil)
-			w.ready(standby)
-		}
-		w.clock.After(300*time.Millisecond, func() { late = false })
-		if p := standby.submit(chain.Request{Producer: primary.key, Seq: confirmed.Seq, Body: w.body(100), Replace: true}); p.Err == nil {
-			t.Errorf("after a restart %v, the confirmed block is replaced", restarts)
-		}
-	}
+	w.confirm(failed)
+	w.wantOnStreams(w.nodes[1:], crypto.Sum(confirmed.Body), primary.publish(100).Hash)
 }
 
 func deferLabel(label string) func(*block.Header) judge.Verdict {
 	return func(h *block.Header) judge.Verdict { return map[string]judge.Verdict{label: judge.NotYet}[h.Label] }
-}
-
-func TestASentryThatDefersAllBlocksDoesNotHaveAConfirmedOneReplaced(t *testing.T) {
-	w := idleWorld(t, 7, 1)
-	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
-	standby.signers = []signer.Signer{signer.Of(primary.private)}
-	standby.sentry, standby.nat = sentry, true
-	w.parted = func(a, b int) bool { return max(a, b) == standby.index && min(a, b) != sentry.index }
-	for _, n := range w.nodes {
-		n.start()
-	}
-	w.ready(w.nodes...)
-	sentry.Validate = deferLabel("")
-	primary.publish(100)
-	w.run(time.Second)
-	standby.restart(nil)
-	w.ready(standby)
-	standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
-	for range 40 {
-		w.run(time.Second)
-		sentry.turn(sentry.ForceReady) // as if another producer were active
-		if objected := standby.Status().Objected; len(objected) > 0 && objected[0].Seq == 1 {
-			t.Fatal("the status advises to replace the confirmed block")
-		}
-	}
 }
 
 func TestAReplacementNamesItsPredecessorThoughTheNodeDefersThat(t *testing.T) {
@@ -317,27 +252,7 @@ func TestAReplacementNamesItsPredecessorThoughTheNodeDefersThat(t *testing.T) {
 	}
 }
 
-func TestAStandbyDoesNotReplaceAConfirmedBlockBelowARejectedOne(t *testing.T) {
-	w, primary, standby := sharedKey(t)
-	for _, n := range w.nodes[2:] {
-		n.Validate = deferLabel("bad")
-	}
-	w.nodes[6].Validate = func(*block.Header) judge.Verdict { return judge.Reject }
-	confirmed := primary.publish(100)
-	bad := primary.publishBad().Header
-	w.until(10*time.Second, "the standby has both", func() bool { return standby.holds(confirmed, bad) })
-	primary.kill()
-	standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
-	w.run(10 * time.Second)
-	if objected := standby.Status().Objected; len(objected) != 1 || objected[0].Seq != bad.Seq {
-		t.Errorf("the status names %+v", objected)
-	}
-	if p := standby.submit(chain.Request{Producer: primary.key, Seq: confirmed.Seq, Body: w.body(100), Replace: true}); p.Err == nil {
-		t.Error("the confirmed block is replaced")
-	}
-}
-
-func TestOneSentrysObjectionDoesNotHaveAConfirmedBlockReplaced(t *testing.T) {
+func TestAConfirmedBlockIsDeliveredThoughItIsReplacedOnASentrysObjection(t *testing.T) {
 	w := idleWorld(t, 7, 1)
 	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -356,18 +271,14 @@ func TestOneSentrysObjectionDoesNotHaveAConfirmedBlockReplaced(t *testing.T) {
 	w.isolate(standby.index, sentry.index)
 	next := standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)})
 	w.run(5 * time.Second)
-	if objected := standby.Status().Objected; len(objected) > 0 {
-		t.Error("during the cut, the status advises to replace the confirmed block")
-	}
 	w.isolate()
 	w.confirm(next)
 	w.run(15 * time.Second)
-	if p := standby.submit(chain.Request{Producer: primary.key, Seq: confirmed.Seq, Body: w.body(100), Replace: true}); p.Err == nil {
-		t.Error("the confirmed block is replaced")
-	}
+	replacement := w.confirm(standby.submit(chain.Request{Producer: primary.key, Seq: confirmed.Seq, Body: w.body(100), Replace: true}))
+	w.wantOnEveryStream(confirmed.Hash, replacement.Hash, next.Header.Hash)
 }
 
-func TestAnObjectionToAFailedBlockDoesNotHaveItsConfirmedRivalReplaced(t *testing.T) {
+func TestAConfirmedBlockIsDeliveredThoughItIsReplacedForItsRejectedSibling(t *testing.T) {
 	w, primary, standby := sharedKey(t)
 	for _, n := range w.nodes[1:] {
 		n.Validate = rejectBad
@@ -379,12 +290,10 @@ func TestAnObjectionToAFailedBlockDoesNotHaveItsConfirmedRivalReplaced(t *testin
 	w.isolate()
 	w.spread(confirmed)
 	primary.publishBad()
-	if p := primary.replace(confirmed.Seq); p.Err == nil {
-		t.Error("the confirmed block is replaced")
-	}
+	w.wantOnEveryStream(confirmed.Hash, w.confirmBeside(primary.replace(confirmed.Seq), confirmed).Hash)
 }
 
-func TestARepeatThatWaitsWhenARivalComesSucceedsIfItsBlockWasConfirmed(t *testing.T) {
+func TestARepeatThatWaitsWhenASiblingComesSucceeds(t *testing.T) {
 	w, _, standby, failed, confirmed := failedOver(t, "")
 	for _, n := range w.nodes {
 		n.alter = withoutReceipts
@@ -392,10 +301,8 @@ func TestARepeatThatWaitsWhenARivalComesSucceedsIfItsBlockWasConfirmed(t *testin
 	repeat := standby.submit(confirmed)
 	w.isolate()
 	w.spread(failed.Header)
-	w.confirm(repeat)
-	if head := standby.Standing(positionOf(repeat.Header)); head.Hash != repeat.Header.Hash {
-		t.Error("its head is the failed block")
-	}
+	w.alterAll(nil)
+	w.confirmBeside(repeat, failed.Header)
 }
 
 func TestAStandbyReplacesABlockThatItsOnlySentryLetsNoFurther(t *testing.T) {
@@ -443,7 +350,7 @@ func TestAKeyGoesOnAfterARejectedReplacementIsReplacedByItsOwnBytes(t *testing.T
 	w.confirm(later)
 }
 
-func TestAKeyBuildsOnABlockThatFailedHereAndWasConfirmedThroughAStandby(t *testing.T) {
+func TestABlockThatWasConfirmedThroughAStandbyIsDeliveredBesideItsSibling(t *testing.T) {
 	w, primary, standby := sharedKey(t)
 	third := w.nodes[2]
 	third.signers = standby.signers
@@ -459,14 +366,13 @@ func TestAKeyBuildsOnABlockThatFailedHereAndWasConfirmedThroughAStandby(t *testi
 	w.confirm(standby.submit(confirmed))
 	primary.push(rival, rivalBody)
 	w.run(time.Second)
-	wantRival(t, w, primary.submit(confirmed), rival)
 	w.isolate()
 	w.spread(own, rival)
 	w.ready(primary)
-	wantBuiltOn(t, primary.publish(100), confirmed)
+	primary.wantGoneOn(confirmed)
 }
 
-func TestAStandbyDefendsItsConfirmedBlockWhileItsReplicasAreDown(t *testing.T) {
+func TestAConfirmedSiblingSpreadsWhileItsReplicasAreDown(t *testing.T) {
 	w, primary, standby := sharedKey(t)
 	w.network.Confirmations = 2
 	replicas, others := w.nodes[2:4], w.nodes[4:]
@@ -483,13 +389,7 @@ func TestAStandbyDefendsItsConfirmedBlockWhileItsReplicasAreDown(t *testing.T) {
 	}
 	primary.push(rival, confirmed.Body)
 	w.run(time.Second)
-	wantRival(t, w, primary.submit(failed), rival)
 	w.isolate()
 	w.run(5 * time.Second)
-	var next *block.Header
-	w.until(time.Minute, "its poll ends", func() bool {
-		next = primary.submit(chain.Request{Body: w.body(100)}).Header
-		return next != nil
-	})
-	wantBuiltOn(t, next, confirmed)
+	primary.wantGoneOn(confirmed)
 }

@@ -1,7 +1,6 @@
 package chain_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
-func TestAStandbyThatRestartsBehindASentryBuildsOnTheConfirmedBlock(t *testing.T) {
+func TestAStandbyThatRestartsBehindASentryGoesOnAfterAFork(t *testing.T) {
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	third := w.nodes[2]
 	w.isolate()
@@ -22,9 +21,7 @@ func TestAStandbyThatRestartsBehindASentryBuildsOnTheConfirmedBlock(t *testing.T
 	third.sentry, third.nat = w.nodes[3], true
 	third.restart(nil)
 	w.ready(third)
-	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.wantOnEveryStream(crypto.Sum(confirmed.Body), w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})).Hash)
 }
 
 func TestAKeyNamesItsSecondReplacementAfterALostDisk(t *testing.T) {
@@ -35,7 +32,6 @@ func TestAKeyNamesItsSecondReplacementAfterALostDisk(t *testing.T) {
 	}
 	w.spread(producer.replace(seq).Header)
 	w.run(time.Second)
-	// Only a lost or rejected replacement can be replaced, so the second is signed by hand.
 	body := w.body(100)
 	second := w.sign(0, seq, producer.Store.Latest(producer.key).Prev, body)
 	second.Replaces = true
@@ -72,13 +68,13 @@ func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testin
 	producer.wantLost(expired.Seq + 1)
 	w.spread(w.confirm(producer.replace(expired.Seq + 1)))
 	for _, e := range events(f) {
-		if e.Kind == stream.Conflict && e.Seq == expired.Seq {
+		if e.Kind == stream.Conflict && e.Seq == expired.Seq && !e.Possible {
 			t.Errorf("a conflict names block %d, which was signed once", e.Seq)
 		}
 	}
 }
 
-func TestAThirdNodeThatWasCutOffWithThePrimaryAndItsSentryBuildsOnTheConfirmedBlock(t *testing.T) {
+func TestAThirdNodeThatWasCutOffWithThePrimaryAndItsSentryGoesOn(t *testing.T) {
 	w := idleWorld(t, 8, 1)
 	primary, sentry, standby, third := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[7]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -95,31 +91,8 @@ func TestAThirdNodeThatWasCutOffWithThePrimaryAndItsSentryBuildsOnTheConfirmedBl
 	w.run(2 * time.Second)
 	w.isolate()
 	w.spread(confirmed, failed)
-	w.nodes[6].kill() // the sentry's poll ends without it
-	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != confirmed.Hash {
-		t.Error("the next block does not name the confirmed one")
-	}
-}
-
-func TestAKeyDoesNotGuessItsLinkWhileNoPeerAnswersThePoll(t *testing.T) {
-	w, primary, _, failed, confirmed := failedOver(t, "")
-	w.isolate()
-	w.spread(failed.Header)
-	third := w.nodes[2]
-	third.alter = func(m wire.Message) wire.Message {
-		if m.Type() == wire.TypeList {
-			return nil
-		}
-		return m
-	}
-	if p := third.submit(chain.Request{Producer: primary.key, Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
-		t.Fatalf("the publish gave %+v", p)
-	}
-	third.alter = nil
-	w.run(time.Second)
-	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.nodes[6].kill()
+	w.wantOnEveryStream(confirmed.Hash, w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})).Hash)
 }
 
 func TestTheHeaderOfARejectedReplacementGivesWayToTheConfirmedOne(t *testing.T) {
@@ -163,26 +136,7 @@ func TestAPrimaryAtACheckpointDoesNotBuildOnItsFailedBlockBelowIt(t *testing.T) 
 	}
 }
 
-func TestAPollCountsPeersThatIgnoreItsFlag(t *testing.T) {
-	w, primary, _, failed, confirmed := failedOver(t, "")
-	w.isolate()
-	w.spread(failed.Header)
-	third := w.nodes[2]
-	for _, p := range third.peers {
-		p.Abilities = wire.Abilities{}
-	}
-	third.alter = func(m wire.Message) wire.Message {
-		if list, ok := m.(*wire.List); ok {
-			return &wire.List{Producer: list.Producer, Nonce: list.Nonce, Spans: list.Spans}
-		}
-		return m
-	}
-	if next := w.confirm(third.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != crypto.Sum(confirmed.Body) {
-		t.Error("the next block does not name the confirmed one")
-	}
-}
-
-func TestASentryThatIsTheOnlyPublicNodeEndsItsPoll(t *testing.T) {
+func TestAValidatorAtACheckpointGoesOnBehindTheOnlyPublicNode(t *testing.T) {
 	w := idleWorld(t, 2, 1)
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.sentry, validator.nat = sentry, true
@@ -217,18 +171,15 @@ func contestedTip(t *testing.T) (w *world, confirmed, failed *block.Header) {
 	return w, confirmed, failed
 }
 
-func TestAJoinerSavesFirstTheVersionThatItsPeersDid(t *testing.T) {
+func TestAJoinerGetsBothVersions(t *testing.T) {
 	w, confirmed, failed := contestedTip(t)
 	w.nodes[0].kill()
 	joiner := w.nodes[7]
 	joiner.start()
-	w.spread(confirmed, failed)
-	if joiner.Store.Preferred(confirmed.Producer, confirmed.Seq).Hash != confirmed.Hash {
-		t.Error("it stands by the failed block")
-	}
+	w.wantOnEveryStream(confirmed.Hash, failed.Hash)
 }
 
-func TestNodesThatCaughtUpFromTheFailedSideDoNotOutvoteTheReplicas(t *testing.T) {
+func TestNodesThatCaughtUpFromTheOtherSideOfAForkDeliverTheConfirmedBlock(t *testing.T) {
 	w, confirmed, failed := contestedTip(t)
 	w.isolate(0, 7, 8, 9, 10, 11, 12, 13, 14, 15)
 	for _, n := range w.nodes[7:] {
@@ -238,12 +189,10 @@ func TestNodesThatCaughtUpFromTheFailedSideDoNotOutvoteTheReplicas(t *testing.T)
 	w.isolate()
 	w.redial()
 	w.ready(w.nodes...)
-	if next := w.nodes[0].publish(100); next.Prev != confirmed.Hash {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.wantOnEveryStream(confirmed.Hash, w.nodes[0].publish(100).Hash)
 }
 
-func TestAMinorityOnTheFailedSideDoesNotEndAPoll(t *testing.T) {
+func TestAKeyGoesOnWhileAForkIsOnlyPartlyHealed(t *testing.T) {
 	w := idleWorld(t, 9, 1)
 	primary, standby := w.nodes[0], w.nodes[8]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -256,18 +205,13 @@ func TestAMinorityOnTheFailedSideDoesNotEndAPoll(t *testing.T) {
 	confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
 	w.run(2 * time.Second)
 	w.parted = func(a, b int) bool { return min(a, b) <= 2 && max(a, b) > 3 }
-	w.until(10*time.Second, "the publish fails", func() bool { return failed.Err != nil })
-	if p := primary.submit(chain.Request{Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
-		t.Fatalf("the publish gave %+v", p)
-	}
+	w.confirmBeside(failed, confirmed)
+	next := primary.publish(100)
 	w.isolate()
-	w.run(time.Second)
-	if next := primary.publish(100); next.Prev != confirmed.Hash {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.wantOnEveryStream(confirmed.Hash, failed.Header.Hash, next.Hash)
 }
 
-func TestAPrimaryDoesNotBuildOnItsFailedBlockThoughMostPeersSavedThatFirst(t *testing.T) {
+func TestAConfirmedBlockIsDeliveredThoughMostPeersSavedItsSiblingFirst(t *testing.T) {
 	w := idleWorld(t, 10, 1)
 	primary, standby := w.nodes[0], w.nodes[9]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -284,9 +228,7 @@ func TestAPrimaryDoesNotBuildOnItsFailedBlockThoughMostPeersSavedThatFirst(t *te
 	w.run(2 * time.Second)
 	w.isolate()
 	w.spread(failed, confirmed)
-	if next := primary.submit(chain.Request{Body: w.body(100)}).Header; next == nil || next.Prev != confirmed.Hash {
-		t.Error("the next block does not name the confirmed one")
-	}
+	w.wantOnEveryStream(confirmed.Hash, primary.publish(100).Hash)
 }
 
 // twoBranches has a primary with two pending blocks, and a standby whose two of those numbers are confirmed. It heals the partition.
@@ -308,18 +250,14 @@ func twoBranches(t *testing.T, sameLast bool, judge func(*block.Header) judge.Ve
 	return primary, last
 }
 
-func TestAPrimaryBuildsOnTheChosenBlockThoughItDefersTheOneBefore(t *testing.T) {
+func TestAPrimaryGoesOnThoughItDefersABlockOfTheOtherBranch(t *testing.T) {
 	primary, last := twoBranches(t, false, deferLabel("first"))
-	if next := primary.submit(chain.Request{Body: []byte("next")}).Header; next == nil || !next.Follows(last) {
-		t.Error("the next block does not follow the confirmed one")
-	}
+	primary.world.wantOnStreams(primary.world.nodes[1:], last.Prev, last.Hash, primary.publish(100).Hash)
 }
 
-func TestAPrimaryBuildsOnTheConfirmedBranchThoughBothEndInTheSameBytes(t *testing.T) {
+func TestAConfirmedBranchIsDeliveredThoughBothEndInTheSameBytes(t *testing.T) {
 	primary, last := twoBranches(t, true, nil)
-	if next := primary.publish(100); !next.Follows(last) {
-		t.Error("the next block does not follow the confirmed one")
-	}
+	primary.world.wantOnEveryStream(last.Prev, last.Hash, primary.publish(100).Hash)
 }
 
 func TestAReceiptDoesNotCoverAnotherBranchThatHasTheSameLastBody(t *testing.T) {
@@ -365,7 +303,7 @@ func (n *node) read(h *block.Header) []byte {
 	return body
 }
 
-func TestAPrimaryThatDefersTheConfirmedBranchBuildsOnItThoughBothEndInTheSameBytes(t *testing.T) {
+func TestAPrimaryGoesOnThoughItDefersABranchThatEndsInTheSameBytes(t *testing.T) {
 	w, primary, standby := sharedKey(t)
 	primary.Validate = deferLabel("good")
 	w.isolate(primary.index)
@@ -377,31 +315,5 @@ func TestAPrimaryThatDefersTheConfirmedBranchBuildsOnItThoughBothEndInTheSameByt
 	w.run(time.Second)
 	w.isolate()
 	w.run(2 * time.Second)
-	if next := primary.submit(chain.Request{Body: w.body(100)}).Header; next == nil || !next.Follows(last) {
-		t.Error("the next block does not follow the confirmed one")
-	}
-}
-
-func TestASentryThatIsCutOffDoesNotAnswerAPoll(t *testing.T) {
-	w := idleWorld(t, 5, 1)
-	validator, sentry := w.nodes[0], w.nodes[1]
-	validator.sentry, validator.nat = sentry, true
-	w.walled = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) != sentry.index }
-	w.isolate()
-	for _, n := range append(w.nodes[1:], validator) {
-		n.start()
-	}
-	w.ready(w.nodes...)
-	h := validator.publish(100)
-	w.isolate(validator.index, sentry.index, 2)
-	sentry.strangers = 2 // it has dropped the silent contacts
-	sentry.alter = func(m wire.Message) wire.Message {
-		if m.Type() == wire.TypeChoice {
-			t.Error("it answers for the network")
-		}
-		return m
-	}
-	poll := &wire.List{Producer: wire.ProducerOf(h.Producer), Nonce: 1, Poll: true, Spans: []wire.Span{{First: h.Seq, Last: h.Seq}}}
-	w.clock.Every(time.Second, func() { sentry.receive(validator, poll) })
-	w.run(8 * time.Second)
+	w.wantOnStreams(w.nodes[1:], last.Prev, last.Hash, primary.publish(100).Hash)
 }

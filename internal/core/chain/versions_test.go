@@ -1,7 +1,7 @@
 package chain_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // sharedKey returns a network in which node 1 signs with the key of node 0 too, and block 1 has spread.
@@ -27,16 +28,40 @@ func sharedKey(t *testing.T) (w *world, a, b *node) {
 	return w, a, b
 }
 
-func wantRival(t *testing.T, w *world, p *chain.Progress, rival *block.Header) {
-	t.Helper()
-	w.until(10*time.Second, "the publish ends", func() bool { return p.Confirmed || p.Err != nil })
-	got, ok := errors.AsType[*chain.RivalError](p.Err)
-	if !ok || got.Seq != rival.Seq || got.Rival != rival.Hash || got.Hash != p.Header.Hash {
-		t.Fatalf("the publish ended with %+v", *p)
+// confirmBeside waits for a publish's confirmation, which must name another version of its number.
+func (w *world) confirmBeside(p *chain.Progress, sibling *block.Header) *block.Header {
+	w.t.Helper()
+	if w.confirm(p); !slices.Contains(p.Siblings, sibling.Hash) || slices.Contains(p.Siblings, p.Header.Hash) {
+		w.t.Errorf("block %d names the siblings %v, want %v", p.Header.Seq, p.Siblings, sibling.Hash)
+	}
+	return p.Header
+}
+
+// wantOnEveryStream waits until a new stream on each running node hands over each of some bodies exactly once.
+func (w *world) wantOnEveryStream(bodies ...ident.Hash) {
+	w.t.Helper()
+	w.wantOnStreams(w.nodes, bodies...)
+}
+
+func (w *world) wantOnStreams(nodes []*node, bodies ...ident.Hash) {
+	w.t.Helper()
+	for _, n := range nodes {
+		w.until(10*time.Second, fmt.Sprintf("a stream on node %d hands over each block once", n.index), func() bool {
+			if n.env == nil {
+				return true
+			}
+			times := map[ident.Hash]int{}
+			for _, e := range events(stream.Follow(n.Store, nil)) {
+				if e.Header != nil {
+					times[e.Header.Hash]++
+				}
+			}
+			return !slices.ContainsFunc(bodies, func(body ident.Hash) bool { return times[body] != 1 })
+		})
 	}
 }
 
-func TestAPublishThatMeetsARivalFailsAndTheKeyGoesOn(t *testing.T) {
+func TestAPublishThatMeetsASiblingNamesItAndTheKeyGoesOn(t *testing.T) {
 	w, a, b := sharedKey(t)
 	w.isolate(a.index)
 	second := w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
@@ -44,19 +69,17 @@ func TestAPublishThatMeetsARivalFailsAndTheKeyGoesOn(t *testing.T) {
 	body := w.body(100)
 	late := a.answer(body, 0)
 	w.isolate()
-	wantRival(t, w, late, second)
-	w.spread(second, third, late.Header)
-	wantRival(t, w, a.answer(body, 2), second)
+	w.wantOnEveryStream(second.Hash, third.Hash, w.confirmBeside(late, second).Hash)
+	w.confirmBeside(a.answer(body, 2), second)
 	if h := a.publish(100); h.Seq != 4 {
 		t.Errorf("the key went on with number %d", h.Seq)
 	}
 }
 
-// The producer is shown no header here, so only the replicas stand between it and a second confirmation.
-func TestReplicasVouchForOneVersionAndNoContestedPredecessor(t *testing.T) {
+func TestReplicasVouchForEveryVersionThatTheyHold(t *testing.T) {
 	w, a, b := sharedKey(t)
 	w.isolate(a.index)
-	w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
+	first := w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
 	w.run(2 * time.Second)
 	for _, n := range w.nodes[1:] {
 		n.alter = withoutHeaders
@@ -64,54 +87,23 @@ func TestReplicasVouchForOneVersionAndNoContestedPredecessor(t *testing.T) {
 	contested, next := a.answer(w.body(100), 0), a.answer(w.body(100), 0)
 	w.isolate()
 	w.confirm(next)
-	w.until(10*time.Second, "all hold the contested block", func() bool {
-		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.holds(contested.Header) })
-	})
-	for _, n := range w.nodes[2:] {
-		n.restart(nil)
+	if !contested.Confirmed {
+		t.Error("the receipts for a block do not cover its predecessor")
 	}
-	if w.run(20 * time.Second); contested.Confirmed {
-		t.Error("number 2 was confirmed twice")
-	}
+	w.wantOnStreams(w.nodes[1:], first.Hash, contested.Header.Hash, next.Header.Hash)
 }
 
-func TestAReplacementIsConfirmedAndFailsThePublishThatItReplaces(t *testing.T) {
+func TestAReplacementAndTheBlockThatItReplacesAreBothConfirmed(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	producer := w.nodes[0]
 	w.isolate(0, 1)
 	original := producer.answer(w.body(100), 0)
 	w.until(5*time.Second, "one node has it", func() bool { return w.nodes[1].holds(original.Header) })
 	replacement := producer.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true})
-	wantRival(t, w, original, replacement.Header)
 	w.isolate(4)
-	w.confirm(replacement) // which needs the node that saved the original first
-}
-
-func TestAReceiptCoversNoRivalThatIsSavedAndNotYetReported(t *testing.T) {
-	w := newWorld(t, 4, 1)
-	producer, replica := w.nodes[0], w.nodes[3]
-	w.isolate(replica.index)
-	var receipts []*wire.Receipt
-	replica.alter = func(m wire.Message) wire.Message {
-		if receipt, ok := m.(*wire.Receipt); ok {
-			receipts = append(receipts, receipt)
-		}
-		return m
-	}
-	bodies := [][]byte{w.body(100), w.body(100), w.body(100)}
-	first, rival := w.sign(0, 1, ident.Hash{}, bodies[0]), w.sign(0, 1, ident.Hash{}, bodies[1])
-	next := w.sign(0, 2, rival.Hash, bodies[2])
-	replica.push(first, bodies[0])
-	replica.push(next, bodies[2])
-	w.run(time.Second)
-	replica.reportDelay = time.Second
-	replica.push(rival, bodies[1])
-	w.until(3*time.Second, "the store has the rival", func() bool { return replica.holds(rival) })
-	replica.receive(producer, &wire.Confirm{Producer: wire.ProducerOf(producer.key), Block: next.Ref()})
-	w.until(3*time.Second, "it gives a receipt", func() bool { return len(receipts) > 0 })
-	if receipts[0].Base != 2 {
-		t.Errorf("the receipt goes back to number %d", receipts[0].Base)
-	}
+	w.confirmBeside(replacement, original.Header) // which needs the node that saved the original first
+	w.isolate()
+	w.wantOnEveryStream(replacement.Header.Hash, w.confirmBeside(original, replacement.Header).Hash)
 }
 
 func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
@@ -179,21 +171,18 @@ func withoutHeaders(m wire.Message) wire.Message {
 	return m
 }
 
-func TestAfterAFailoverTheKeyGoesOnFromTheConfirmedVersion(t *testing.T) {
+func TestAfterAFailoverTheKeyGoesOnThroughEitherNode(t *testing.T) {
 	for _, throughPrimary := range []bool{true, false} {
 		w, primary, standby := sharedKey(t)
 		w.isolate(primary.index)
-		failed := primary.answer(w.body(100), 0)
+		late := primary.answer(w.body(100), 0)
 		confirmed := w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
 		w.isolate()
-		wantRival(t, w, failed, confirmed)
-		w.spread(confirmed, failed.Header)
+		w.wantOnEveryStream(w.confirmBeside(late, confirmed).Hash)
 		n := standby
 		if throughPrimary {
 			n = primary
 		}
-		if next := w.confirm(n.submit(chain.Request{Producer: primary.key, Body: w.body(100)})); next.Prev != confirmed.Hash {
-			t.Errorf("node %d builds on the version that failed", n.index)
-		}
+		w.wantOnEveryStream(confirmed.Hash, w.confirm(n.submit(chain.Request{Producer: primary.key, Body: w.body(100)})).Hash)
 	}
 }

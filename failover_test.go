@@ -1,6 +1,7 @@
 package larkcast_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"testing"
 
@@ -22,6 +23,33 @@ func split(t *testing.T, members []*nodetest.Member) (a, b *nodetest.Member) {
 func cutOff(m *nodetest.Member, cut bool) {
 	m.Muted.Store(cut)
 	m.Deaf.Store(cut)
+}
+
+func TestTwoNodesThatShareASignerBothHaveTheirBlocksConfirmed(t *testing.T) {
+	t.Parallel()
+	members := sharing(t, sharedPrivate, sharedPrivate)
+	a, _ := split(t, members)
+	ctx := nodetest.Context(t)
+	p, err := a.SubmitDraft(ctx, shared(2, "another two"))
+	must(t, err)
+	cutOff(a, false)
+	must(t, p.Wait(ctx))
+	other := larkcast.Hash(sha256.Sum256([]byte("two")))
+	for _, m := range members {
+		stream := follow(t, m, "")
+		for owed := map[larkcast.Hash]bool{p.Hash: true, other: true}; len(owed) > 0; {
+			event, err := stream.Next(ctx)
+			must(t, err)
+			delete(owed, event.Block.Hash)
+		}
+	}
+	repeat, err := a.SubmitDraft(ctx, shared(2, "another two"))
+	must(t, err)
+	must(t, repeat.Wait(ctx))
+	if siblings := repeat.Siblings(); len(siblings) != 1 || siblings[0] != other {
+		t.Errorf("the repeat names the siblings %v", siblings)
+	}
+	mustPublish(t, a, shared(4, "four"))
 }
 
 func TestOfTwoNodesThatShareAGuardOneSigns(t *testing.T) {

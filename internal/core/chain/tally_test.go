@@ -1,0 +1,53 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// behindOneContact returns a producer behind NAT that reaches only node 1, and that has a given bootstrap node.
+func behindOneContact(t *testing.T, bootstrap int) (w *world, producer, contact *node) {
+	w = idleWorld(t, 5, 1)
+	producer, contact, w.seed = w.nodes[0], w.nodes[1], w.nodes[bootstrap]
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	producer.nat, producer.strangers = true, 3
+	w.parted = func(a, b int) bool { return min(a, b) == producer.index && max(a, b) != contact.index }
+	return w, producer, contact
+}
+
+func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
+	w, producer, contact := behindOneContact(t, 2)
+	invented := byte(0)
+	contact.alter = func(m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok {
+			invented++
+			return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{invented}, Sample: receipt.Sample, Base: receipt.Base}
+		}
+		return mute(m)
+	}
+	p := producer.answer(w.body(100), 0)
+	if w.run(15 * time.Second); p.Confirmed {
+		t.Fatal("the block is confirmed by invented receipts")
+	}
+	if !producer.Status().Uncorroborated {
+		t.Error("the status does not say why the block is pending")
+	}
+	producer.strangers = 2
+	w.isolate()
+	if w.confirm(p); !w.nodes[2].holds(p.Header) {
+		t.Error("the block is confirmed without an honest copy")
+	}
+}
+
+func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
+	_, producer, _ := behindOneContact(t, 1)
+	producer.publish(100)
+	_, validator, _ := guardedWorld(t, 5)
+	validator.publish(100)
+}

@@ -1,5 +1,7 @@
 # One version of a number
 
+Exclusive receipts and the `rival` error were replaced: see [every-version](every-version.md).
+
 ## The problem
 
 Two nodes shared a signer. A was cut off for 2 s while B confirmed blocks 2 and 3. Just after the heal A published, and got 200 for another block 2, in 11 real tries of 11.

@@ -30,3 +30,7 @@ in both, and so confirms a block that its first caller was told had failed.
 ## Cost
 
 None.
+
+## How it ended
+
+[A key no longer chooses](../every-version.md). `rival` is gone, so the repeat succeeds on any node, and names the other version.

@@ -27,3 +27,9 @@ What remains cannot be closed by any rule: a node whose only contact is hostile 
 ## Cost
 
 A producer with two contacts waits for the slower one, and for a dead one until it is suspect.
+
+## How it ended
+
+Relayed receipts now count only if they came through two peers, or through one that the operator named as a sentry or bootstrap node. Otherwise the block stays pending, with a note. I had taken "cannot tell" to mean "must confirm", but not confirming is always true.
+
+What is left: the operator's own sentry can lie. Take a run in which it relays three true receipts, and one in which it has made three keys and kept the block to itself. A validator speaks to nobody else, so it gets the same bytes in both, and the first must be confirmed. `TestAnOnlyContactCannotInventReceipts` and `TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt` show the two sides.

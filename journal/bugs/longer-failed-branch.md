@@ -1,4 +1,4 @@
-# Open: a longer branch that failed displaces a confirmed block
+# A longer branch that failed displaces a confirmed block
 
 **Found by** the tester of signers and judges (a model).
 
@@ -17,3 +17,7 @@ None in the node. To stay on the confirmed branch it would have to sign 3 again 
 ## Test
 
 `TestALongerBranchThatFailedDoesNotDisplaceAConfirmedBlock` is expected to fail.
+
+## How it ended
+
+[A key no longer chooses](../every-version.md), and streams hand over both branches. The test asks for that, and passes.

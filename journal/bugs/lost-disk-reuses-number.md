@@ -1,4 +1,4 @@
-# Open: a producer that lost its disk can sign a number again
+# A producer that lost its disk can sign a number again
 
 **Found by** the random schedules of an earlier round.
 
@@ -23,3 +23,7 @@ State outside the node does close it: the [guard](../guard.md) keeps the number 
 ## Other options, and wrong guesses
 
 A majority of five named witnesses was built and measured, and dropped: see [quorums](../quorums.md).
+
+## How it ended
+
+The number still repeats: a node that no header reaches gets the same messages as one whose key never signed it. But [both blocks are now delivered](../every-version.md), as `TestBothBlocksOfANumberThatALostDiskReusesAreDelivered` shows.

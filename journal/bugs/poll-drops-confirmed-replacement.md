@@ -1,4 +1,4 @@
-# Open: a confirmed replacement can yield to a later block that spread first
+# A confirmed replacement can yield to a later block that spread first
 
 **Found by** the second tester of the fixes to failovers (a model).
 
@@ -25,3 +25,7 @@ The finder proposed that no node confirm a replacement while it holds a later or
 ## Cost
 
 None.
+
+## How it ended
+
+[A key no longer chooses](../every-version.md), and streams hand over both blocks. The test asks for that, and passes.

@@ -1,4 +1,4 @@
-# Open: a replacement that comes after its successor has expired stays pending
+# A replacement that comes after its successor has expired stays pending
 
 **Found by** a tester of the fixes to numbers (a model).
 
@@ -25,3 +25,7 @@ I weighed two fixes, and built neither. Refusing a replacement whose successor i
 ## Cost
 
 None.
+
+## How it ended
+
+The producer reads its peers' bases from their heads, and [ends the publish with `expired`](../every-version.md). The test passes.

@@ -1,4 +1,4 @@
-# Open: a node that is restored from before its first peer is ready at once
+# A node that is restored from before its first peer is ready at once
 
 **Found by** the tester of the operator's tools (a model).
 
@@ -17,3 +17,7 @@ None. Until a peer calls, the node cannot tell this from the restart of a networ
 ## Test
 
 `TestANodeThatIsRestoredFromBeforeItsFirstPeerWaitsForCallers` is expected to fail.
+
+## How it ended
+
+The node still cannot tell, and signs. While its peers retain the number, [both blocks are delivered](../every-version.md). After that they would have to take blocks of any old number, with which one key could keep its history alive for ever, so the block stays where it is, and the status has the note `block_stranded`. `TestANumberThatARestoredNodeSignsBeforeItsPeerCalls` shows both. With the default `confirmations` such a node waits for a peer.

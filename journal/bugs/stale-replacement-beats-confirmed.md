@@ -29,3 +29,7 @@ The whole fix is a header that names what it replaces. Nodes of `87fee5a` could 
 ## Cost
 
 None.
+
+## How it ended
+
+[A key no longer chooses](../every-version.md), and streams hand over both blocks. The tests ask for that, and pass.

@@ -71,8 +71,8 @@ type Config struct {
 	// [VoteWindow] old. It must be quick, since other votes wait for it, and must not call the node.
 	JudgeVote func(Vote) Verdict
 	// JudgeBlock, if set, judges another node's block by its signed header, before any of it is relayed,
-	// fetched or saved. The block has no Body. A producer's stream waits at a block that is not accepted. It
-	// runs on the node's event loop: it must be quick, and must not call the node.
+	// fetched or saved. The block has no Body. A producer's stream waits at a deferred block, and at a rejected
+	// one until an accepted one follows. It runs on the node's event loop: it must be quick, and must not call the node.
 	JudgeBlock func(Block) Verdict
 	// ValidateVote is JudgeVote with only two answers. If both are set, a vote must pass both.
 	ValidateVote func(Vote) bool

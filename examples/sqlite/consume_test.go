@@ -116,6 +116,6 @@ func TestAnOldDatabaseGoesOnAndIsToldOfAForkThatEndsInTheSameBytes(t *testing.T)
 	m.LoseBlocks()
 	consume([]string{"uno", "dos", "tres", "tick", "five"}, 5)
 
-	d.holds("SELECT DISTINCT json_extract(event, '$.seq') FROM conflicts ORDER BY 1", "1, 2, 3")
+	d.holds("SELECT json_extract(event, '$.seq') FROM conflicts ORDER BY 1", "1, 2, 3")
 	d.holds(bodiesOf("siblings"), "uno, dos, tres")
 }

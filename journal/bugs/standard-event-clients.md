@@ -26,3 +26,4 @@ None of these was built.
 ## Test
 
 `TestAGapEndsTheStream` holds that a gap has no ID, and that a reconnection gets the same gap.
+Against a real node, `eventsource` 4 got the gap twice in 12 s, and once if it was closed on it. At the limit on connections it reported 429 and closed.

@@ -232,17 +232,38 @@ func TestBlocksAboveAHoleLeaveRoomForAFarLargerOne(t *testing.T) {
 }
 
 func TestBlocksAboveAHoleLeaveRoomForOneOfOverHalfASmallStore(t *testing.T) {
-	knownbug.Expect(t, "no room to save")
-	opts := st.Options()
-	opts.Limit = 1 << 20
-	s, err := store.Open(memfs.New(), opts)
-	st.Must(t, err)
-	st.Must(t, s.CreateConsumer("app", nil))
-	for seq := uint64(2); err == nil; seq++ {
-		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
+	for name, c := range map[string]struct {
+		limit, disk, block int64
+		belowBase          bool
+	}{
+		"a small limit":  {limit: 1 << 20, disk: 1 << 40, block: 600_000},
+		"below the base": {limit: 1 << 20, disk: 1 << 40, block: 600_000, belowBase: true},
+		"a small disk":   {disk: 4 << 20, block: 2_500_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			opts, disk := st.Options(), memfs.New()
+			opts.Limit = c.limit
+			disk.SetCapacity(c.disk)
+			s, err := store.Open(disk, opts)
+			st.Must(t, err)
+			st.Must(t, s.CreateConsumer("app", nil))
+			first := st.Block(st.Alice, 1, ident.Hash{}, make([]byte, c.block))
+			if first.Old = c.belowBase; first.Old {
+				st.Must(t, s.BeginAfter(st.After(first)))
+			}
+			for seq := uint64(3); err == nil; seq++ {
+				err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
+			}
+			st.Must(t, s.Prune(3*st.Retention))
+			st.Save(t, s, 3*st.Retention, first)
+
+			second := st.Block(st.Alice, 2, first.Header.Hash, make([]byte, c.block))
+			wantErr(t, save(s, second), store.ErrFull)
+			st.Must(t, s.Ack("app", st.Marks(first)))
+			st.Must(t, s.Prune(6*st.Retention))
+			st.Save(t, s, 6*st.Retention, second)
+		})
 	}
-	st.Must(t, s.Prune(3*st.Retention))
-	st.Must(t, save(s, st.Block(st.Alice, 1, ident.Hash{}, make([]byte, 600_000))))
 }
 
 func TestBlocksAboveAHoleLeaveTheirShareToAFarLargerOne(t *testing.T) {

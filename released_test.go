@@ -3,6 +3,7 @@ package larkcast_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,8 @@ import (
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/storetest"
 )
 
 // testdata/released is the data folder of the first release's binary, killed while it ran, and what its
@@ -117,13 +120,9 @@ func releasedBody(i int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%c%d", '
 
 // printedCursors returns the cursor before every block, and then those in a file of follow's lines.
 func printedCursors(t *testing.T, path string) []larkcast.Cursor {
-	text, err := os.ReadFile(path)
-	must(t, err)
 	cursors := []larkcast.Cursor{"c1_____w"}
-	for line := range bytes.Lines(text) {
-		var printed struct{ Cursor larkcast.Cursor }
-		must(t, json.Unmarshal(line, &printed))
-		cursors = append(cursors, printed.Cursor)
+	for _, line := range printedLines(t, path) {
+		cursors = append(cursors, line.Cursor)
 	}
 	return cursors
 }
@@ -136,4 +135,140 @@ func expectReleasedBlocks(t *testing.T, m *nodetest.Member, cursors []larkcast.C
 			expect(t, stream, uint64(i/2+1), releasedBody(i))
 		}
 	}
+}
+
+// Each folder in testdata/forked was written by the binary of one release, and is never regenerated. A key signed the
+// bodies a1 to a5 on one node, and b3 to b7 after a2 on another. A relay met the first node and then the second, and was
+// killed. "node" is the relay's folder, without its peers and the reserve of zeros. The JSON lines are what the follow
+// command printed there: with cursors, with positions, and for consumers that stopped before, inside and across the fork.
+var (
+	releases        = []string{"c1295a6", "920cbc4", "87fee5a", "92772d5"}
+	forkedBodies    = strings.Fields("a1 a2 a3 a4 a5 b3 b4 b5 b6 b7")
+	forkedConsumers = []string{"before", "inside", "across"}
+)
+
+// printedLine is a line of the follow command, with the blocks that it had printed by then.
+type printedLine struct {
+	larkcast.Position
+	Event  larkcast.EventKind
+	Cursor larkcast.Cursor
+	taken  []larkcast.Hash
+}
+
+func printedLines(t *testing.T, path string) (lines []printedLine) {
+	text, err := os.ReadFile(path)
+	must(t, err)
+	var taken []larkcast.Hash
+	for printed := range bytes.Lines(text) {
+		var line printedLine
+		if must(t, json.Unmarshal(printed, &line)); line.Event == larkcast.EventBlock {
+			taken = append(taken, line.Hash)
+		}
+		line.taken = slices.Clip(taken)
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// expectTheRestOfTheFork reads until a reader has had every body, and returns its cursor.
+// It resumes after each event. A block that the reader had before may come once more, if it is marked.
+func expectTheRestOfTheFork(t *testing.T, m *nodetest.Member, cursor larkcast.Cursor, taken []larkcast.Hash) larkcast.Cursor {
+	t.Helper()
+	lacks := func(body string) bool { return !slices.Contains(taken, sha256.Sum256([]byte(body))) }
+	var again []larkcast.Hash
+	for blocks := follow(t, m, cursor); slices.ContainsFunc(forkedBodies, lacks) || lacks("new"); {
+		e, err := blocks.Next(nodetest.Context(t))
+		if must(t, err); e.Kind == larkcast.EventConflict {
+			continue
+		}
+		hash := sha256.Sum256(e.Block.Body)
+		if slices.Contains(again, hash) || slices.Contains(taken, hash) && !e.Possible {
+			t.Fatalf("%s comes again, and possible is %v", e.Block.Body, e.Possible)
+		}
+		taken, again, cursor = append(taken, hash), append(again, hash), e.Cursor
+		if !lacks("new") && slices.ContainsFunc(forkedBodies, lacks) {
+			t.Fatalf("the stream passes over %s", forkedBodies[slices.IndexFunc(forkedBodies, lacks)])
+		}
+		blocks = follow(t, m, cursor)
+	}
+	return cursor
+}
+
+// forkedRelay starts a copy of a release's relay, and has the key publish one more block to it.
+func forkedRelay(t *testing.T, dir string) *nodetest.Member {
+	net := nodetest.New(t, 2)
+	relay, producer := net.Members[0], net.Members[1]
+	for m, folder := range map[*nodetest.Member]string{relay: "node", producer: "producer"} {
+		m.Config.DataDir, m.Config.NetworkFile = t.TempDir(), filepath.Join(dir, "net.toml")
+		must(t, os.CopyFS(m.Config.DataDir, os.DirFS(filepath.Join(dir, folder))))
+		must(t, os.Chmod(filepath.Join(m.Config.DataDir, datadir.KeyFile), 0o600))
+	}
+	relay.OnlyTo = producer.Config.Listen // the ports that it remembers may be anybody's by now
+	net.StartAll()
+	producer.MustPublish([]byte("new"))
+	return relay
+}
+
+func TestWhatEachReleaseStoredAcrossAForkResumesWhole(t *testing.T) {
+	t.Parallel()
+	for i, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			dir := filepath.Join("testdata/forked", release)
+			m := forkedRelay(t, dir)
+			lines := printedLines(t, filepath.Join(dir, "followed.jsonl"))
+			if i > 0 { // the first release had only cursors
+				lines = append(lines, printedLines(t, filepath.Join(dir, "positions.jsonl"))...)
+			}
+			for _, line := range lines {
+				if line.Cursor != "" && line.Cursor != larkcast.NoCursor {
+					expectTheRestOfTheFork(t, m, line.Cursor, line.taken)
+				}
+				if line.Event == larkcast.EventBlock {
+					cursor, err := larkcast.CursorFrom(line.Position)
+					must(t, err)
+					expectTheRestOfTheFork(t, m, cursor, line.taken)
+				}
+			}
+			for _, name := range forkedConsumers {
+				lines := printedLines(t, filepath.Join(dir, name+".jsonl"))
+				taken := lines[len(lines)-1].taken
+				kept := keptFor(t, filepath.Join(dir, "node"), name)
+				for _, body := range forkedBodies {
+					if hash := sha256.Sum256([]byte(body)); !slices.Contains(slices.Concat(taken, kept), hash) {
+						t.Errorf("the consumer %s releases %s unread", name, body)
+					}
+				}
+				consumer, err := m.Consumer(name)
+				must(t, err)
+				must(t, m.Ack(name, expectTheRestOfTheFork(t, m, consumer.Cursor, taken)))
+			}
+			must(t, m.Close())
+			for _, name := range forkedConsumers {
+				if kept := keptFor(t, m.Config.DataDir, name); len(kept) > 0 {
+					t.Errorf("the consumer %s has had everything, and keeps %d blocks", name, len(kept))
+				}
+			}
+		})
+	}
+}
+
+// keptFor returns the blocks that a copy of a folder keeps past retention for one consumer alone.
+func keptFor(t *testing.T, folder, consumer string) (kept []larkcast.Hash) {
+	path := t.TempDir()
+	must(t, os.CopyFS(path, os.DirFS(filepath.Join(folder, datadir.StoreDir))))
+	disk, err := store.Dir(path)
+	must(t, err)
+	s := storetest.Open(t, disk)
+	for _, name := range forkedConsumers {
+		if name != consumer {
+			must(t, s.DeleteConsumer(name))
+		}
+	}
+	must(t, s.Prune(3*storetest.Retention))
+	for _, h := range s.Between(s.Producers()[0], 1, store.MaxSeq) {
+		kept = append(kept, h.Hash)
+	}
+	must(t, s.Close())
+	return kept
 }

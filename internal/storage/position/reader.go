@@ -141,8 +141,8 @@ func (r *Reader) take(b Block, network Network) {
 	if b.Seq > r.Seq {
 		r.branches[slices.Index(r.branches, on)], r.branches[0] = left, on
 		r.Position, r.network, r.siblings = Position{b.Producer, b.Seq, b.Hash}, network, 0
-		if left.ref == 0 { // only the Position's hash named its end
-			r.forget(left)
+		if left.ref == 0 {
+			r.nameOrForget(left)
 		}
 	}
 	if r.overflows() || r.forgot && b.Seq <= r.vague {
@@ -151,6 +151,15 @@ func (r *Reader) take(b Block, network Network) {
 		}
 		r.trim()
 		r.summary.extend(r.view, r.vague)
+	}
+}
+
+// nameOrForget follows the leaving of a branch whose end only the Position's hash named.
+func (r *Reader) nameOrForget(left *branch) {
+	if end := r.view.find(left.last, func(held *verdict) bool { return held.by == left }); end != nil {
+		left.ref = short(end.Lineage)
+	} else {
+		r.forget(left)
 	}
 }
 

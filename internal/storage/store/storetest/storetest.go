@@ -89,15 +89,20 @@ func Marks(items ...store.Item) (marks []store.Mark) {
 	return marks
 }
 
+// History returns the history of a node that holds some blocks.
+func History(items ...store.Item) position.History {
+	var held []position.Block
+	for i, item := range items {
+		held = append(held, position.Block{Header: item.Header, Lineage: item.Header.Lineage(), Serial: uint64(i + 1)})
+	}
+	return func(first, last uint64) []position.Block {
+		return slices.DeleteFunc(slices.Clone(held), func(b position.Block) bool { return b.Seq < first || b.Seq > last })
+	}
+}
+
 // Taken returns the mark that a node of a network gives to a reader which took some blocks and siblings in this order.
 func Taken(network string, items ...store.Item) []store.Mark {
-	var held []position.Block
-	for _, item := range items {
-		held = append(held, position.Block{Header: item.Header, Lineage: item.Header.Lineage()})
-	}
-	r := position.NewReader(store.Mark{}, func(first, last uint64) []position.Block {
-		return slices.DeleteFunc(slices.Clone(held), func(b position.Block) bool { return b.Seq < first || b.Seq > last })
-	})
+	r := position.NewReader(store.Mark{}, History(items...))
 	for _, item := range items {
 		r.Changed([]uint64{item.Header.Seq}, 0)
 		r.Owed()

@@ -1,0 +1,165 @@
+package position_test
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+)
+
+const network = "demo"
+
+var (
+	chain = st.Chain(st.Alice, 40)
+	// fork leaves the chain after block 2.
+	fork   = st.Extend(st.After(chain[1]), "fork", 3)
+	forked = slices.Concat(chain[:9], fork)
+)
+
+func taken(items ...store.Item) position.Mark { return st.Taken(network, items...)[0] }
+
+func evidence(reach uint64, held ...store.Item) position.Evidence {
+	return position.Evidence{History: st.History(held...), Network: position.NetworkOf(network), Reach: reach}
+}
+
+func TestALineageGivesItsMarkBackAfterEveryEvent(t *testing.T) {
+	var before position.Mark
+	for i, item := range forked {
+		m, at := taken(forked[:i+1]...), st.After(item)
+		if got, err := position.Parse(at, m.LineageAt(at)); err != nil || got != m {
+			t.Errorf("after %q the mark comes back as %v, %v", item.Body, got, err)
+		}
+		if !m.After(before) || before.After(m) || m.After(m) {
+			t.Errorf("the mark after %q is not later than the one before", item.Body)
+		}
+		before = m
+	}
+}
+
+func TestACutOrAlteredLineageIsRefused(t *testing.T) {
+	at := st.After(fork[2])
+	text := taken(forked...).LineageAt(at)
+	for i := range len(text) {
+		altered := []byte(text)
+		altered[i] ^= 1
+		for _, bad := range []position.Lineage{text[:max(i, 1)], position.Lineage(altered), text + "A"} {
+			if _, err := position.Parse(at, bad); !errors.Is(err, position.ErrLineage) {
+				t.Errorf("%s gets %v", bad, err)
+			}
+		}
+	}
+}
+
+func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeader(t *testing.T) {
+	own := taken(chain...)
+	edited := func(seq uint64, hash ident.Hash) position.Mark {
+		m, err := position.Parse(position.Position{Producer: st.Alice, Seq: seq, Hash: hash}, own.Lineage())
+		st.Must(t, err)
+		return m
+	}
+	otherTop := st.Extend(st.After(chain[38]), "after a reset", 1)
+	for name, c := range map[string]struct {
+		mark            position.Mark
+		reach, released uint64
+		also            []store.Item
+	}{
+		"given out here":           {mark: own, reach: 40, released: 40},
+		"beyond the producer":      {mark: own, reach: 39},
+		"contradicted by a header": {mark: own, reach: 40, also: otherTop},
+		"of another network":       {mark: st.Taken("other", chain...)[0], reach: 40},
+		"without a lineage":        {mark: position.Mark{Position: own.Position}, reach: 40},
+		"with another number":      {mark: edited(39, own.Hash), reach: 40},
+		"with another hash":        {mark: edited(40, ident.Hash{1}), reach: 40},
+	} {
+		if got := evidence(c.reach, slices.Concat(chain[:5], c.also)...).Released(c.mark); got != c.released {
+			t.Errorf("a position %s releases up to %d, want %d", name, got, c.released)
+		}
+	}
+}
+
+func TestAGapsMarkKeepsItsBranchEnds(t *testing.T) {
+	gap, late := taken(forked...).Skip(20), st.Extend(st.After(chain[5]), "late", 1)
+	if got := evidence(40, forked...).Released(gap); got != 20 {
+		t.Errorf("the gap releases up to %d", got)
+	}
+	if got := evidence(40, slices.Concat(forked, late)...).Released(gap); got != 6 {
+		t.Errorf("with a late sibling of block 7 the gap releases up to %d", got)
+	}
+}
+
+// The documentation states both lengths.
+func TestALineageStaysWithinItsStatedLength(t *testing.T) {
+	long := st.Chain(st.Alice, 17_000)
+	r := position.NewReader(position.Mark{}, st.History())
+	for _, item := range long {
+		if r.Take(item.Header, 1); len(r.Mark().Lineage()) > 130 {
+			t.Fatalf("after block %d the lineage is %s", item.Header.Seq, r.Mark().Lineage())
+		}
+	}
+	for branch := range 1 + position.MaxEnds {
+		parent := long[8000].Header
+		for _, item := range st.Extend(st.After(long[8000]), fmt.Sprint(branch), 8999-branch) {
+			item.Header.Parent, parent = parent.Lineage(), item.Header
+			r.Take(item.Header, 1)
+		}
+	}
+	if size := len(r.Mark().LineageAt(position.Position{})); size < 800 || size > 1500 {
+		t.Errorf("with the longest branches the lineage has %d characters", size)
+	}
+}
+
+// use fails unless a reader at a mark from outside comes to rest, with marks that can be stored.
+func use(t *testing.T, m position.Mark) {
+	if released := evidence(40, forked...).Released(m); released > m.Seq {
+		t.Fatalf("a mark at %d releases up to %d", m.Seq, released)
+	}
+	r := position.NewReader(m, st.History(forked...))
+	for range len(forked) + 1 {
+		h, _ := r.Owed()
+		if h == nil {
+			return
+		}
+		r.Take(h, 1)
+		at := st.After(store.Item{Header: h})
+		if _, err := position.Parse(at, r.Mark().LineageAt(at)); err != nil {
+			t.Fatalf("after a sibling of %d: %v", h.Seq, err)
+		}
+	}
+	t.Fatal("the reader is owed more blocks than there are")
+}
+
+func FuzzLineage(f *testing.F) {
+	text := base64.RawURLEncoding
+	for i, item := range forked {
+		lineage := taken(forked[:i+1]...).LineageAt(st.After(item))
+		fields, _ := text.AppendDecode([]byte{lineage[0]}, []byte(lineage[1:]))
+		f.Add(string(lineage), fields[:len(fields)-crc32.Size], uint8(i))
+	}
+	f.Add("00000006b9861fb2", []byte("l"), uint8(8))
+	f.Fuzz(func(t *testing.T, raw string, fields []byte, i uint8) {
+		// With a true checksum, mutations reach the fields.
+		summed := binary.BigEndian.AppendUint32(slices.Clone(fields), crc32.ChecksumIEEE(fields))
+		at := st.After(forked[int(i)%len(forked)])
+		for _, lineage := range []string{raw, string(summed[:1]) + text.EncodeToString(summed[1:])} {
+			m, err := position.Parse(at, position.Lineage(lineage))
+			if err != nil {
+				continue
+			}
+			if again, err := position.Parse(at, m.LineageAt(at)); err != nil || again != m {
+				t.Fatalf("%q gives %v, and then %v, %v", lineage, m, again, err)
+			}
+			if list, ok := position.ParseMarks(position.AppendMarks(nil, []position.Mark{m})); !ok || list[0] != m {
+				t.Fatalf("%q gives %v, which a list gives back as %v", lineage, m, list)
+			}
+			use(t, m)
+		}
+	})
+}

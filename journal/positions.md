@@ -1,0 +1,52 @@
+# Positions that name every branch
+
+## The problem
+
+A stream delivered one version of each number and named the others in a `conflict`. After a failover the other was often the confirmed one:
+in 264 of 1,000 simulated schedules of moving keys a confirmed block was never delivered. Each better guess at the winner had brought a new loss.
+So streams stopped guessing, and hand over every version. The hard part is the position: it has to say which versions a reader has had, to any node, in a few bytes.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Siblings, with the old position | Not built. Each resume repeats every retained sibling, and an acknowledgement cannot name one. |
+| A run number in each header, and positions as spans of runs | Not built. Exact on every node, but it needs a new header and breaks every reader that keys on (producer, seq). |
+| Branch ends, as git has | A trial: 0 of those 1,000 schedules failed, with no change to the chain. But a reader that took two blocks which its new node lacks got all 1,801 retained blocks again. |
+| Branch ends, and anchors at doubling distances | Chosen. No repeat up to a depth of 8, and at most twice the depth for every deeper fork in histories of 40 to 127 blocks. A fork of 4,096 in 20,000 repeats at most 4,096. A lineage grows from 8 characters to at most 130. |
+
+The rule that made it simple: a position never claims a block that its reader was not handed. Whatever it forgets can then only repeat a block, and every such repeat is marked.
+
+## What the trial left open
+
+| fault | cure |
+| --- | --- |
+| Acknowledging a gap released a late sibling unread. | A gap's checkpoint keeps the ends, and adds a branch that covers only the missing numbers. |
+| A position with no hash heard of no earlier fork. | It proves nothing at a contested number, so every version there comes as possible. |
+| No event said that a block's parent is missing. | A `conflict` for the parent's number names its hash. |
+| A consumer never released a forgotten range. | The position carries a digest of the lowest held blocks, which stands in for the forgotten branches. |
+
+## Earlier releases
+
+It is tempting to read an old lineage as "this block and all its ancestors". But an old stream that crossed to another branch delivered the ancestors' *rivals*.
+So every version of a contested number below an old position comes once more, marked. The hashes that old cursors carried could spare some of those repeats. We drop them,
+since using them would keep a second mechanism alive for one resume.
+
+`testdata/forked` has what the four released binaries wrote while a relay met both sides of a fork. Resuming from every line of it lost nothing, and showed one fault that
+random trees had not: a reader without a lineage got its own branch a *second* time after crossing, because an end that only a hash named was forgotten.
+The held header now names it.
+
+## What got worse
+
+- A node that is behind hands a replacement over at once, marked, to a reader that has had it. Before, it waited for the blocks in between. Waiting would hide the block, and a consumer ahead of
+  its node releases hidden blocks, so it would trade one marked repeat for a loss.
+- A cursor was exact to a depth of 18, and is now exact to 8. Beyond that it is bounded, where it used to name the whole history.
+
+## What stays
+
+A block below a hole waits if nothing hints at a fork, and waits for good if nobody can fill the hole. The node sees the same headers whether the reader took that block or a rival.
+Handing such blocks over would repeat blocks on chains that never forked, to every open stream, whenever one stream reads an archive. A hole that no peer fills has expired, and the numbers below it with it, or is lost and gets a replacement.
+
+## Tests
+
+`TestRandomTrees` moves a reader among three nodes that get random trees in 13 shapes, with lost blocks, old disks and pruning. `FuzzLineage` gives mutated fields a true checksum, and runs a reader from each: 680,000 runs found nothing.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -26,6 +27,7 @@ type socket struct {
 	conn         *net.UDPConn
 	arrived      chan wire.Datagram // closed when the reader has returned
 	receiveDrops atomic.Uint64
+	queueDrops   atomic.Uint64
 	wake         chan struct{}
 	got          []wire.Datagram
 }
@@ -36,6 +38,9 @@ func newSocket(conn *net.UDPConn) (Socket, error) {
 	go s.collect()
 	return s, nil
 }
+
+// forceBuffers does nothing, since only Linux lets a process pass the host's caps.
+func forceBuffers(*net.UDPConn, int) {}
 
 func (s *socket) collect() {
 	defer close(s.arrived)
@@ -83,6 +88,8 @@ func (s *socket) Write(batch []wire.Datagram) {
 	for _, d := range batch {
 		if _, err := s.conn.WriteToUDPAddrPort(d.Bytes, d.Addr); errors.Is(err, os.ErrDeadlineExceeded) {
 			s.sendDrops.Add(1)
+		} else if errors.Is(err, syscall.ENOBUFS) {
+			s.queueDrops.Add(1)
 		} else if err != nil {
 			s.sendErrors.Add(1)
 		}
@@ -90,7 +97,10 @@ func (s *socket) Write(batch []wire.Datagram) {
 }
 
 func (s *socket) Stats() Stats {
-	return Stats{ReceiveDrops: s.receiveDrops.Load(), SendDrops: s.sendDrops.Load(), SendErrors: s.sendErrors.Load()}
+	return Stats{
+		ReceiveDrops: s.receiveDrops.Load(), SendDrops: s.sendDrops.Load(),
+		QueueDrops: s.queueDrops.Load(), SendErrors: s.sendErrors.Load(),
+	}
 }
 
 func (s *socket) Close() error {

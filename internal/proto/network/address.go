@@ -21,6 +21,9 @@ func CheckAddress(address string) error {
 	if !ok || host == "" || port == 0 {
 		return fmt.Errorf("%q is not HOST:PORT: write it like seed.example.org:7400, 192.0.2.1:7400 or [2001:db8::1]:7400", address)
 	}
+	if ip, _ := netip.ParseAddr(host); ip.Zone() != "" { // nodes pass addresses on, and a zone means nothing to another host
+		return fmt.Errorf("%q has a zone: give the node an address that needs none, such as one in fd00::/8", address)
+	}
 	return nil
 }
 

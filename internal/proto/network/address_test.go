@@ -7,7 +7,7 @@ func TestAnAddressThatCouldBeMisreadIsRefused(t *testing.T) {
 		"seed.example.org.:7400": {true, true},
 		"node_1:07400":           {true, true},
 		"3com.example:7400":      {true, true},
-		"[fe80::1%eth0]:7400":    {true, true},
+		"[fe80::1%eth0]:7400":    {false, true},
 		":7400":                  {false, true},
 		"192.0.2.1:0":            {false, true},
 		"192.0.2.1:":             {},

@@ -1,6 +1,7 @@
 package uplink_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -21,9 +22,10 @@ func (estimator) Sent(int)                    {}
 
 type link struct {
 	*uplink.Scheduler
-	to  *peer.Peer
-	up  float64
-	out []wire.Tag
+	to   *peer.Peer
+	up   float64
+	out  []wire.Tag
+	addr netip.AddrPort
 }
 
 func newLink() *link {
@@ -31,7 +33,7 @@ func newLink() *link {
 	l.Scheduler = uplink.New(uplink.Config{
 		Env: env.New([32]byte{}, 0, time.Time{}, nil, nil), Estimator: estimator{&l.up},
 		Seal: func(_ *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
-			return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
+			return wire.Datagram{Addr: l.addr, Size: wire.Size(m) + wire.MaxEnvelope}, true
 		},
 		Emit: func(d wire.Datagram) { l.out = append(l.out, d.Tag) },
 	})
@@ -144,6 +146,18 @@ func TestControlPassesStripesThatLeftTogether(t *testing.T) {
 	l.Pump()
 	if len(l.out) != 3*18+20 {
 		t.Errorf("%d datagrams left at once", len(l.out))
+	}
+}
+
+func TestADatagramIsChargedTheHeadersOfItsFamily(t *testing.T) {
+	for address, headers := range map[string]int{"192.0.2.1:1": 28, "[::ffff:192.0.2.1]:1": 28, "[2001:db8::1]:1": 48} {
+		l := newLink()
+		l.addr = netip.MustParseAddrPort(address)
+		l.Send(l.to, wire.Live, full)
+		l.Pump()
+		if sent, want := l.Sent()[wire.Live], wire.Size(full)+wire.MaxEnvelope+headers; int(sent) != want {
+			t.Errorf("to %s: %d bytes, want %d", address, sent, want)
+		}
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
+// maxHeads caps the series of head_seq, since a network may list 200,000 producers. The status has them all.
+const maxHeads = 1000
+
 // Source is a node.
 type Source interface {
 	Status() (larkcast.Status, error)
@@ -53,12 +56,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	w.peers(&s.Peers)
 	w.counter("votes_cast_total", "Votes that this node signed.", s.Votes.Cast)
 	w.counter("votes_delivered_total", "Votes delivered here.", s.Votes.Delivered)
-	for cause, count := range s.Drops {
-		w.counter("drops_total", "What was discarded, by cause.", count, "cause", cause)
-	}
-	for event, count := range s.Events {
-		w.counter("events_total", "The protocol's other counts, such as reroutes and live_pulls.", count, "event", event)
-	}
+	w.counters(&s)
 }
 
 type writer chan<- prometheus.Metric
@@ -92,7 +90,8 @@ func (w writer) blocks(s *larkcast.Status) {
 		w.counter("late_blocks_total", "Blocks that took over 1.5 s, by what took most of the time.", count, "cause", cause)
 	}
 	w.counter("late_blocks_not_logged_total", "Late blocks that came too fast for each to be logged.", s.LateBlocks.NotLogged)
-	for _, head := range s.Heads {
+	w.gauge("heads", "Producers that have a head here, with a series in head_seq or not.", float64(len(s.Heads)))
+	for _, head := range s.Heads[:min(len(s.Heads), maxHeads)] {
 		w.gauge("head_seq", "The last block of each producer that can be delivered.", float64(head.Seq), "producer", head.Producer.String())
 	}
 	w.gauge("catch_up_backlog_blocks", "Blocks that peers offer and this node lacks.", float64(s.CatchUp.BlocksLeft))

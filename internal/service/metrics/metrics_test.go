@@ -80,7 +80,7 @@ var (
 
 func TestTheDashboardAlertsAndManualNameOnlyWhatExists(t *testing.T) {
 	text, code, root := scrape(t), source(t, "*.go", "internal/[^l]*"), os.DirFS("../../..")
-	for _, file := range []string{"deploy/dashboard.json", "deploy/alerts.yml", "docs/operations.md"} {
+	for _, file := range []string{"deploy/dashboard.json", "deploy/alerts.yml", "docs/metrics.md"} {
 		content, err := fs.ReadFile(root, file)
 		names := metricName.FindAllString(string(content), -1)
 		if err != nil || len(names) == 0 {

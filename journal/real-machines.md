@@ -38,7 +38,7 @@ should stop rerouting and recovering votes, and shed them, before it delays a bl
 ## After the cure
 
 Release and [cure](starved.md) ran in turn on 28 machines, and then the cure alone on more. The figures are in
-[performance.md](../docs/performance.md#real-on-many-machines).
+[performance.md](../docs/performance.md#on-two-core-machines).
 
 - **Density alone does not reproduce it.** At 18 nodes a machine the release was clean on 28 machines, at 52% of the CPU, where 566
   had been at 90%. At 30 a machine it collapsed there too. A node costs more in the large network: 142 ms a block against 115, with

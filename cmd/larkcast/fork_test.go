@@ -136,3 +136,17 @@ func TestFollowPassesARejectedBlock(t *testing.T) {
 	s.follows(judge, strings.TrimSuffix(s.lines, s.lastLine), []string{"--positions=-", "--count=1"}, "block 2")
 	s.hasSaved(producer.Key(), map[string]string{versionName(1, "bad"): "bad", "2": "good"})
 }
+
+func TestPublishNamesItsSiblings(t *testing.T) {
+	t.Parallel()
+	f := nodetest.NewFork(t)
+	f.Heal()
+	f.Primary.AwaitBlock("three")
+	must(t, f.Other.Wait(nodetest.Context(t)))
+	must(t, f.Primary.WaitReady(nodetest.Context(t)))
+	var got httpapi.Published
+	must(t, json.Unmarshal(output(t, f.Primary, "another two", "publish", "--seq=2", "--producer", f.Key.String(), "-"), &got))
+	if got.BlockID != f.Other.BlockID || !slices.Equal(got.Siblings, []larkcast.Hash{sha256.Sum256([]byte("two"))}) {
+		t.Errorf("it printed %+v", got)
+	}
+}

@@ -1,12 +1,49 @@
 package main
 
 import (
+	"context"
+	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
+
+// The test plays the only validator, on a plain node. The example follows it.
+func TestASiblingIsCommittedAndSoIsTheSuccessorOfARejectedBlock(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 2)
+	net.Network.Name = networkName
+	net.Write()
+	leader, config := net.Members[0].Start(), net.Members[1].Config
+	config.Bootstrap = []string{leader.Config.Listen}
+	ctx, stop := context.WithCancel(nodetest.Context(t))
+	v, err := Start(ctx, Settings{Node: config, Signer: ed25519.NewKeyFromSeed(nodetest.Random(32)), Genesis: []larkcast.Key{leader.Key()}})
+	nodetest.Must(t, err)
+	ended := make(chan error)
+	go func() { ended <- v.Run(ctx) }()
+	defer func() { stop(); <-ended }()
+	nodetest.Must(t, leader.WaitReady(ctx))
+
+	decide := func(d larkcast.Draft) {
+		l := v.Committed()
+		b := Block{Height: l.height(), Parent: l.tip(), Validators: l.Genesis}
+		d.Label, d.Body = label(b.Height, 0), encode(Proposal{Block: b})
+		_, err := leader.SubmitDraft(ctx, d)
+		nodetest.Must(t, err)
+		nodetest.Must(t, leader.Vote(encode(Ballot{b.Height, 0, Precommit, b.digest()})))
+		for ; v.Committed().tip() != b.digest(); time.Sleep(10 * time.Millisecond) {
+			nodetest.Must(t, ctx.Err())
+		}
+	}
+	_, err = leader.PublishDraft(ctx, larkcast.Draft{Seq: 1, Label: label(1, 0), Body: []byte("the first version")})
+	nodetest.Must(t, err)
+	decide(larkcast.Draft{Seq: 1, Replace: true})
+	_, err = leader.SubmitDraft(ctx, larkcast.Draft{Seq: 2, Label: "no height", Body: []byte("rejected")})
+	nodetest.Must(t, err)
+	decide(larkcast.Draft{Seq: 3})
+}
 
 func TestASiblingsPositionIsNotStoredOverAnOpenProposal(t *testing.T) {
 	key := larkcast.Key{1}

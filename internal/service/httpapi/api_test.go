@@ -116,7 +116,8 @@ func (c *caller) refused(line, body string, status int, code string) object {
 }
 
 var eventSchemas = map[string]string{
-	"start": "StartEvent", "block": "BlockEvent", "conflict": "ConflictEvent", "gap": "GapEvent", "vote": "VoteEvent",
+	"start": "StartEvent", "block": "BlockEvent", "sibling": "BlockEvent",
+	"conflict": "ConflictEvent", "gap": "GapEvent", "vote": "VoteEvent",
 }
 
 // stream opens an event stream. Each call of the result reads one event, which must have the name.

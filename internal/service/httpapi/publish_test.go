@@ -83,3 +83,17 @@ func TestASuccessThatWasSentMayNotHaveBeenRead(t *testing.T) {
 		c.refused("POST /v1/blocks?"+query, "x", 400, "invalid")
 	}
 }
+
+func TestAPublishNamesItsSiblingsAndTheStreamHandsThemOver(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, nodetest.Running(t, 2)[0])
+	next := c.stream("/v1/events/blocks")
+	next("start")
+	own := c.json("POST /v1/blocks?seq=1", "own", 200)
+	equal(t, []any{own["siblings"], next("block")["hash"]}, []any{nil, own["hash"]})
+	other := c.json("POST /v1/blocks?seq=1&replace=true", "other", 200)
+	equal(t, other["siblings"], []any{own["hash"]})
+	equal(t, c.json("POST /v1/blocks?seq=1", "own", 200)["siblings"], []any{other["hash"]})
+	next("conflict")
+	equal(t, next("sibling")["hash"], other["hash"])
+}

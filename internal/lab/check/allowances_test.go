@@ -99,23 +99,6 @@ func TestAWakingIsAStartForNumbering(t *testing.T) {
 	})
 }
 
-func TestOneRivalRestartsASlotOnce(t *testing.T) {
-	// The standby's publish fails at 13 s and at some later times. The slot is never confirmed.
-	failsAgain := func(killed time.Duration, times ...time.Duration) func(*world) {
-		return func(w *world) {
-			s := newSplit(w, 10*sec, 12*sec, fault(scenario.Kill, killed, 0, standby))
-			for _, at := range append([]time.Duration{s.healed}, times...) {
-				w.nodes[standby].MetRival(at, record.BlockOf(s.rival), w.headers[4].Hash)
-			}
-		}
-	}
-	tell(t, []story{
-		{"its node lives 10 s more", failsAgain(23 * sec), nil},
-		{"or longer", failsAgain(35 * sec), breaks(check.PublishRefused)},
-		{"and fails for the same two blocks again and again", failsAgain(35*sec, 20*sec, 27*sec, 34*sec), breaks(check.PublishRefused)},
-	})
-}
-
 func TestItsKeysLiveBlocksAreNoCauseForAStandbyToBeUnready(t *testing.T) {
 	unready := func(w *world) {
 		w.plan.Standbys = map[int]int{standby: producer}

@@ -130,7 +130,7 @@ func (c *checker) sample(s *samples, v *version, n *node) Arrival {
 	s.floor = append(s.floor, seconds(c.topology.Floor(v.signer.Index, n.Index, v.size)))
 	if n.app.covers(at-settling, c.dueBy(at)) {
 		delivery := Never
-		if got, ok := n.delivered[positionOf(v.Block)]; ok {
+		if got, ok := n.delivered[v.Block]; ok {
 			delivery = seconds(max(0, got-at))
 		}
 		s.delivery = append(s.delivery, delivery)

@@ -28,17 +28,14 @@ func (w *world) skipAfterRestart(start time.Duration) {
 	w.readyAt(producer, start)
 }
 
-// fork publishes a second block 4 at 35 s, which every node saves. Each is told, but for the deaf.
-func (w *world) fork(deaf ...int) *block.Header {
+// fork publishes a second block 4 at 35 s, which every node saves and delivers.
+func (w *world) fork() *block.Header {
 	w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 35 * sec, Producer: producer, Size: size, Seed: 99})
 	h := w.offer(4, 4)
-	for i, n := range w.nodes {
-		if n.Saved(35*sec, h); !slices.Contains(deaf, i) {
-			n.Conflict(35*sec, h.Producer, 4, "id", w.headers[4].Hash, h.Hash)
-		}
+	for i := range w.nodes {
+		w.branchOut(i, h, 35*sec)
 	}
-	w.nodes[producer].Accepted(4, record.BlockOf(h))
-	w.nodes[producer].MetRival(36*sec, record.BlockOf(h), w.headers[4].Hash)
+	w.nodes[producer].Confirmed(36*sec, 4, record.BlockOf(h), w.headers[4].Hash)
 	return h
 }
 
@@ -90,12 +87,11 @@ func (w *world) replace(rotten ...int) {
 	h := *w.headers[4]
 	h.Hash[0]++
 	w.nodes[producer].Replaced(35*sec, record.BlockOf(&h), 1)
-	for i, n := range w.nodes {
+	for i := range w.nodes {
 		if slices.Contains(rotten, i) {
 			w.holds(i, 20*sec, 1, 2, 3)
 		}
-		n.Saved(35*sec, &h)
-		n.Conflict(35*sec, h.Producer, 4, "id", h.Hash)
+		w.branchOut(i, &h, 35*sec)
 	}
 }
 
@@ -353,21 +349,24 @@ func TestOnceInOrderNoGaps(t *testing.T) {
 		}, breaks(check.FalseConflict)},
 		{"a conflict that is never told", func(w *world) {
 			w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
-			w.fork(5)
+			w.fork()
+			w.omit(5, record.Conflict)
 		}, breaks(check.ConflictUntold)},
 		{"a conflict that does not name the version which was not delivered", func(w *world) {
 			w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
-			w.nodes[5].Conflict(36*sec, w.fork(5).Producer, 4, "id", w.headers[4].Hash)
+			w.fork()
+			w.nodes[5].Stream[4].Hashes = w.nodes[5].Stream[4].Hashes[:1]
 		}, breaks(check.ConflictUntold)},
 		{"a conflict told after the block that names the other side", func(w *world) {
 			w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
-			w.headers[4] = w.fork(5)
+			w.headers[4] = w.fork()
+			w.nodes[5].Stream = w.nodes[5].Stream[:4]
 			w.plan.Slots = append(w.plan.Slots, plan.Slot{At: 37 * sec, Producer: producer, Size: size, Seed: 100})
 			next := w.offer(5, 5)
 			for i := range w.nodes {
 				w.arrive(i, next, 37*sec)
 			}
-			w.nodes[5].Conflict(38*sec, next.Producer, 4, "id", w.headers[4].Hash)
+			w.branchOut(5, w.headers[4], 38*sec)
 		}, breaks(check.ConflictUntold)},
 	})
 }

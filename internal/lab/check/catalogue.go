@@ -231,9 +231,9 @@ func transfer(amount int, rate float64) time.Duration {
 	return time.Duration(min(float64(amount)/rate*float64(time.Second), float64(plan.Forever/4)))
 }
 
-// needed reports whether every node must get this version. Of more than two for one number it must
-// get only those that a later block names.
+// needed reports whether every node must get this version. Of more than spreadVersions for one number it must
+// get those that were confirmed, or that a later block names.
 func (c *checker) needed(v *version) bool {
-	return len(c.byPlace[positionOf(v.Block)]) <= keptVersions ||
+	return v.confirmed < plan.Forever || len(c.byPlace[positionOf(v.Block)]) <= spreadVersions ||
 		slices.ContainsFunc(c.byPlace[position{v.Producer, v.Seq + 1}], func(next *version) bool { return slices.Contains(next.prevs, v.Hash) })
 }

@@ -11,9 +11,6 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
-// keptVersions is how many versions of one sequence number a node must keep.
-const keptVersions = 2
-
 // traceDisk replays a node's restarts, saves and inventories, to find when it held each block and
 // whether it lost any that it had saved.
 func (c *checker) traceDisk(n *node) {

@@ -82,7 +82,7 @@ func TestARefBindsANumberOnlyIfItsSenderCouldBeAsked(t *testing.T) {
 			w.hasHeader(sender, 13500*ms, 4)
 		}
 	}
-	// Node 4 has saved the block, and pauses 1.9 s after its ref. Its receipt for the rival is a fault of its own.
+	// Node 4 has saved the block, and pauses 1.9 s after its ref.
 	holderPauses := func(lasting time.Duration) func(*world) {
 		return func(w *world) {
 			refFrom(4, fault(scenario.Pause, 15900*ms, lasting, 4))(w)
@@ -92,8 +92,8 @@ func TestARefBindsANumberOnlyIfItsSenderCouldBeAsked(t *testing.T) {
 		}
 	}
 	tell(t, []story{
-		{"a holder pauses for a moment", holderPauses(ms), breaks(check.SeqReused, check.ConfirmedTwice)},
-		{"or until under 2 s are left", holderPauses(2200 * ms), breaks(check.ConfirmedTwice)},
+		{"a holder pauses for a moment", holderPauses(ms), reused},
+		{"or until under 2 s are left", holderPauses(2200 * ms), nil},
 		{"a sender with only the header pauses for a moment", refFrom(4, fault(scenario.Pause, 15900*ms, ms, 4)), reused},
 		{"the sender gets the header 2.1 s after its ref", func(w *world) {
 			w.wakeAndSignAgain().Mentions = []record.Mention{{Arrived: record.Arrived{At: 14 * sec, From: 4}, Ref: w.headers[4].Ref()}}

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -38,14 +39,13 @@ func newSplit(w *world, at, heal time.Duration, more ...plan.Fault) split {
 	w.nodes[standby].Offered(at, 4, s.rival.Hash)
 	w.nodes[standby].Signed(at, record.BlockOf(s.rival))
 	w.nodes[standby].Accepted(4, record.BlockOf(s.rival))
-	for i, n := range w.nodes {
+	for i := range w.nodes {
 		other := s.rival
 		if slices.Contains(side, i) {
 			w.arrive(i, s.rival, at+time.Duration(standby-i)*100*ms+ms)
 			other = w.headers[4]
 		}
-		n.Saved(s.healed, other)
-		n.Conflict(s.healed, other.Producer, 4, "id", w.headers[4].Hash, s.rival.Hash)
+		w.branchOut(i, other, s.healed)
 	}
 	return s
 }
@@ -53,17 +53,13 @@ func newSplit(w *world, at, heal time.Duration, more ...plan.Fault) split {
 // apartFor4s is a split that ends at 12 s, with the rival published at 10 s.
 func apartFor4s(w *world) split { return newSplit(w, 10*sec, 12*sec) }
 
-func (s split) confirm(at time.Duration) split {
-	s.nodes[standby].Confirmed(at, 4, record.BlockOf(s.rival))
+func (s split) confirm(at time.Duration, siblings ...ident.Hash) split {
+	s.nodes[standby].Confirmed(at, 4, record.BlockOf(s.rival), siblings...)
 	return s
 }
 
-// fail ends the rival's publish once its node has both blocks. The application tries no more, since its node dies.
-func (s split) fail() split {
-	s.nodes[standby].MetRival(s.healed, record.BlockOf(s.rival), s.headers[4].Hash)
-	s.nodes[standby].Did(s.healed+sec, plan.Action{Do: plan.Kill})
-	return s
-}
+// finish confirms the rival once every node has both blocks.
+func (s split) finish() split { return s.confirm(s.healed, s.headers[4].Hash) }
 
 // show delivers a header to the standby.
 func (s split) show(at time.Duration, h *block.Header) split {
@@ -96,8 +92,7 @@ func lateRival(w *world, more ...plan.Fault) split {
 	s := newSplit(w, 10*sec, 12*sec, more...)
 	w.lose(4, 4)
 	w.arrive(4, w.headers[4], 12100*ms)
-	w.nodes[4].Saved(12200*ms, s.rival)
-	w.nodes[4].Conflict(12200*ms, s.rival.Producer, 4, "id", w.headers[4].Hash, s.rival.Hash)
+	w.branchOut(4, s.rival, 12200*ms)
 	return s
 }
 
@@ -119,8 +114,7 @@ func (s split) successor() *block.Header {
 	return h
 }
 
-func TestANumberIsConfirmedTwiceOnlyByOtherReplicas(t *testing.T) {
-	twice, receipt := breaks(check.ConfirmedTwice), breaks(check.FalseReceipt)
+func TestEachVersionOfANumberNeedsItsOwnCopies(t *testing.T) {
 	tell(t, []story{
 		{"each side of a partition confirms its own", func(w *world) { apartFor4s(w).confirm(10500 * ms) }, nil},
 		{"with receipts", func(w *world) {
@@ -131,66 +125,43 @@ func TestANumberIsConfirmedTwiceOnlyByOtherReplicas(t *testing.T) {
 			s := apartFor4s(w)
 			s.vouch(10400*ms, s.rival, 4, 5).confirm(10500 * ms)
 		}, breaks(check.EarlyConfirmation)},
-		{"one of the replicas had saved the other block first", func(w *world) { lateRival(w).confirm(12500 * ms) }, twice},
-		{"but is not honest", func(w *world) { lateRival(w, fault(scenario.Corrupt, 12150*ms, sec, 4)).confirm(12500 * ms) }, nil},
-		{"or has lost that to rot", func(w *world) {
-			lateRival(w, fault(plan.BitRot, 12150*ms, 0, 4)).confirm(12500 * ms)
-			w.holds(4, 12150*ms, 1, 2, 3)
-			w.nodes[4].Saved(14*sec, w.headers[4])
-		}, nil},
-		{"a later block is confirmed above a contested one", func(w *world) {
-			s := lateRival(w).fail()
-			s.vouch(12400*ms, s.successor(), 4, 5, 6)
-		}, nil},
-		{"and confirms it too", func(w *world) {
+		{"a replica holds both", func(w *world) { lateRival(w).confirm(12500 * ms) }, nil},
+		{"or only the other", func(w *world) { lateRival(w).confirm(12150 * ms) }, breaks(check.EarlyConfirmation)},
+		{"or gives a receipt only for the other", func(w *world) {
+			s := lateRival(w)
+			s.vouch(12400*ms, s.rival, 5, 6).vouch(12400*ms, w.headers[4], 4).confirm(12500 * ms)
+		}, breaks(check.EarlyConfirmation)},
+		{"a later block's receipts cover it", func(w *world) {
 			s := lateRival(w)
 			s.vouch(12400*ms, s.successor(), 4, 5, 6).confirm(12500 * ms)
-		}, twice},
-		{"a receipt for the first version, once the node has both", func(w *world) { apartFor4s(w).fail().vouch(20*sec, w.headers[4], 1) }, nil},
-		{"for the second", func(w *world) { apartFor4s(w).fail().vouch(20*sec, w.headers[4], 5) }, receipt},
-		{"for the second, which is all that its new disk holds", func(w *world) {
-			s := newSplit(w, 10*sec, 12*sec, wipe(scenario.Empty, 20*sec, sec, 5)).fail()
-			for _, h := range append(w.headers[1:], s.rival) {
-				w.nodes[5].Saved(22*sec+time.Duration(len(w.nodes[5].Saves))*ms, h)
-			}
-			s.vouch(23*sec, w.headers[4], 5)
 		}, nil},
-		{"for both of two that it saved at once", func(w *world) {
-			s := lateRival(w).fail()
-			w.nodes[4].Saves[4].At = 12100 * ms
-			s.vouch(13*sec, w.headers[4], 4).vouch(14*sec, s.rival, 4)
-		}, receipt},
-		{"for a replacement, by a node that had saved the original", func(w *world) {
-			w.replace(0, 1, 2, 3, 4, 5, 6, 7)
-			w.vouchForFour()
-			w.nodes[5].Saved(35500*ms, w.headers[4]) // a copy turns up
-			replacement := &w.nodes[5].Saves[4]
-			replacement.At = 36 * sec
-			w.nodes[5].GaveReceipt(37*sec, replacement.Ref)
+		{"receipts for both versions", func(w *world) {
+			s := apartFor4s(w)
+			s.vouch(10400*ms, s.rival, 4, 5, 6).vouch(s.healed, w.headers[4], 4).finish()
 		}, nil},
+		{"one of them before it is saved", func(w *world) {
+			s := apartFor4s(w)
+			s.vouch(10400*ms, s.rival, 4, 5, 6).vouch(s.healed-1, w.headers[4], 4).finish()
+		}, breaks(check.FalseReceipt)},
 	})
 }
 
-func TestAPublishThatIsShownARivalFails(t *testing.T) {
+func TestAConfirmationNamesTheOtherVersions(t *testing.T) {
+	invented := breaks(check.FalseSibling)
 	tell(t, []story{
-		{"the header comes after the confirmation", func(w *world) { apartFor4s(w).confirm(12500*ms).show(12500*ms, w.headers[4]) }, nil},
-		{"or before", func(w *world) { apartFor4s(w).confirm(12500*ms).show(12499*ms, w.headers[4]) }, breaks(check.RivalIgnored)},
-		{"its own header is none", func(w *world) {
-			s := apartFor4s(w)
-			s.confirm(12500*ms).show(11*sec, s.rival)
-		}, nil},
-		{"the rival is on its disk", func(w *world) { apartFor4s(w).confirm(14 * sec) }, breaks(check.RivalIgnored)},
-		{"it fails, and names the rival", func(w *world) { apartFor4s(w).show(12500*ms, w.headers[4]).fail() }, nil},
-		{"it neither fails nor is confirmed", func(w *world) { apartFor4s(w).show(12500*ms, w.headers[4]) }, breaks(check.PublishRefused)},
-		{"it names a block that was never signed", func(w *world) { apartFor4s(w).fail().nodes[standby].Rivalries[0].Rival[0]++ }, breaks(check.FalseRival)},
+		{"its node has none yet", func(w *world) { apartFor4s(w).confirm(12500 * ms) }, nil},
+		{"one is on its disk", func(w *world) { apartFor4s(w).confirm(14*sec, w.headers[4].Hash) }, nil},
+		{"and is not named", func(w *world) { apartFor4s(w).confirm(14 * sec) }, breaks(check.SiblingUnnamed)},
+		{"a fork is no cause to leave a publish pending", func(w *world) { apartFor4s(w) }, breaks(check.PublishRefused)},
+		{"or to confirm it late", func(w *world) { apartFor4s(w).confirm(23*sec, w.headers[4].Hash) }, breaks(check.ConfirmedLate)},
+		{"it names a block that was never signed", func(w *world) { apartFor4s(w).confirm(11*sec, ident.Hash{1}) }, invented},
 		{"or itself", func(w *world) {
-			s := apartFor4s(w).fail()
-			w.nodes[standby].Rivalries[0].Rival = s.rival.Hash
-		}, breaks(check.FalseRival)},
+			s := apartFor4s(w)
+			s.confirm(11*sec, s.rival.Hash)
+		}, invented},
 		{"or one that is signed later", func(w *world) {
-			s := apartFor4s(w).fail()
-			w.nodes[producer].MetRival(9100*ms, record.BlockOf(w.headers[4]), s.rival.Hash)
-		}, breaks(check.FalseRival)},
+			w.nodes[producer].Publishes[3].Siblings = []ident.Hash{apartFor4s(w).finish().rival.Hash}
+		}, invented},
 	})
 }
 
@@ -211,10 +182,10 @@ func TestANumberIsSignedAgainOnlyByANodeThatCouldNotKnow(t *testing.T) {
 	reused := breaks(check.SeqReused)
 	later := func(w *world) *block.Header { return &block.Header{Producer: w.headers[1].Producer, Seq: 9} }
 	tell(t, []story{
-		{"the key signed elsewhere, and a header comes just after the signature", func(w *world) { apartFor4s(w).fail().show(10*sec+1, w.headers[4]) }, nil},
-		{"or just before", func(w *world) { apartFor4s(w).fail().show(10*sec-1, w.headers[4]) }, reused},
-		{"or one with a higher number", func(w *world) { apartFor4s(w).fail().show(10*sec-1, later(w)) }, reused},
-		{"but not one with a lower", func(w *world) { apartFor4s(w).fail().show(10*sec-1, w.headers[3]) }, nil},
+		{"the key signed elsewhere, and a header comes just after the signature", func(w *world) { apartFor4s(w).finish().show(10*sec+1, w.headers[4]) }, nil},
+		{"or just before", func(w *world) { apartFor4s(w).finish().show(10*sec-1, w.headers[4]) }, reused},
+		{"or one with a higher number", func(w *world) { apartFor4s(w).finish().show(10*sec-1, later(w)) }, reused},
+		{"but not one with a lower", func(w *world) { apartFor4s(w).finish().show(10*sec-1, w.headers[3]) }, nil},
 		{"a holder has been in reach for under 10 s", func(w *world) { lateSigner(w, 21900*ms) }, nil},
 		{"or for 10 s", func(w *world) { lateSigner(w, 22*sec) }, breaks(check.SeqReused, check.Late, check.ReadyBehind)},
 		{"it started after the block was signed, with a quorum and no holder to dial", func(w *world) { restartedStandby(w, 4, 5, 6) }, nil},
@@ -256,7 +227,7 @@ func lateSigner(w *world, at time.Duration) {
 		w.nodes[i].Saves[4].At = at + 2*ms
 		w.nodes[i].Saves[3].At = at + ms
 	}
-	s.fail()
+	s.finish()
 }
 
 func TestAReusedNumberCountsAsExcused(t *testing.T) {
@@ -265,7 +236,7 @@ func TestAReusedNumberCountsAsExcused(t *testing.T) {
 	if tally := w.expect().Excused[check.Numbers]; tally.Cases != 5 || tally.Excused[check.CouldNotKnow] != 1 {
 		t.Errorf("the numbers are %+v", tally)
 	}
-	w.nodes[1].Stream = w.nodes[1].Stream[:4]
+	w.omit(1, record.Conflict)
 	w.expect(check.ConflictUntold)
 }
 
@@ -288,9 +259,8 @@ func (w *world) mendAt(called, confirmed time.Duration, next *block.Header) {
 	w.nodes[producer].Replaced(called, record.BlockOf(&replacement), 1)
 	w.nodes[producer].NamesLoss(called, false)
 	w.nodes[producer].Postponed(confirmed-sec, 4)
-	for i, n := range w.nodes {
-		n.Saved(called, &replacement)
-		n.Conflict(called, next.Producer, 4, "id", replacement.Hash)
+	for i := range w.nodes {
+		w.branchOut(i, &replacement, called)
 		w.arrive(i, next, confirmed-sec)
 	}
 	w.nodes[producer].Confirmed(confirmed, 4, record.BlockOf(next))

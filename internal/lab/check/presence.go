@@ -49,7 +49,7 @@ type node struct {
 	ready spans // by its own word
 	// damaged is when a block that the node counts as held is rotten, and no read has found that yet.
 	damaged   map[*version]*spans
-	delivered map[position]time.Duration
+	delivered map[record.Block]time.Duration
 	// lags is the long times in which it lacked a block that was in its reach.
 	lags []lag
 	// behind is when it had blocks to catch up on, and overloaded when their bytes were too many for 10 s.

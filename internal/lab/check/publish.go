@@ -13,7 +13,6 @@ func (c *checker) checkPublishes() {
 		c.checkSyncedFirst(v)
 		if v.confirmed < plan.Forever {
 			c.checkConfirmation(v, given)
-			c.checkUncontested(v)
 		}
 		if !v.producer.spec.Greedy {
 			c.result.Excused.count(Numbers, c.checkNumber(v))
@@ -21,7 +20,7 @@ func (c *checker) checkPublishes() {
 	}
 	for _, n := range c.nodes {
 		c.checkSignsWhenReady(n)
-		c.checkRivalries(n)
+		c.checkSiblingsNamed(n)
 	}
 }
 

@@ -12,10 +12,9 @@ const (
 	WrongAnswer       Rule = "wrong_answer"       // a publish was answered with another block's name
 	EarlyConfirmation Rule = "early_confirmation" // too few nodes had the block and its predecessors
 	SeqReused         Rule = "seq_reused"         // a producer forgot a number that it could have known
-	FalseReceipt      Rule = "false_receipt"      // a node gave a receipt for a version that it had not saved first
-	ConfirmedTwice    Rule = "confirmed_twice"    // two blocks with one number were confirmed by one replica
-	RivalIgnored      Rule = "rival_ignored"      // a block was confirmed though its node had been shown a rival
-	FalseRival        Rule = "false_rival"        // a publish failed for a rival that was none
+	FalseReceipt      Rule = "false_receipt"      // a node gave a receipt for a block that it had not saved
+	SiblingUnnamed    Rule = "sibling_unnamed"    // a confirmation left out another version that its node held
+	FalseSibling      Rule = "false_sibling"      // it named one that was none
 	LossUnnamed       Rule = "loss_unnamed"       // a block was lost everywhere, and its node never said so
 	PublishRefused    Rule = "publish_refused"    // a slot was never confirmed
 	ConfirmedLate     Rule = "confirmed_late"     // it was confirmed, but not within 10 s
@@ -30,9 +29,10 @@ const (
 	NeverReady        Rule = "never_ready"        // and still was not at the end
 	NodeFailed        Rule = "node_failed"        // a node stopped by itself
 	Corrupt           Rule = "corrupt"            // the application got bytes that were not published
-	Repeated          Rule = "repeated"           // it got a block twice
+	Repeated          Rule = "repeated"           // it got a block twice, unmarked or without cause
 	OutOfOrder        Rule = "out_of_order"       // it got a block that was not the next
-	Undelivered       Rule = "undelivered"        // it never got a block that was next and saved
+	Undelivered       Rule = "undelivered"        // it never got a saved block that was next, or a sibling
+	FalseRejection    Rule = "false_rejection"    // it got a block as rejected, though it rejects none
 	FalseGap          Rule = "false_gap"          // it was told that retained blocks were gone
 	ConflictUntold    Rule = "conflict_untold"    // it was not told of a conflict in time
 	FalseConflict     Rule = "false_conflict"     // it was told of one that is none, or under two IDs
@@ -56,11 +56,11 @@ const (
 func (r Rule) Promise() int {
 	switch r {
 	case SavedFalse, SavedLost, ShownUnsaved, SentUnsaved, WrongAnswer, EarlyConfirmation, SeqReused, PublishRefused,
-		ConfirmedLate, FalseLoss, WrongRead, FalseReceipt, ConfirmedTwice, RivalIgnored, FalseRival, LossUnnamed:
+		ConfirmedLate, FalseLoss, WrongRead, FalseReceipt, SiblingUnnamed, FalseSibling, LossUnnamed:
 		return 1
 	case Late, Lacking, ReadyEarly, ReadyBehind, ReadyLate, NeverReady, NodeFailed, FalseAbsence:
 		return 2
-	case Corrupt, Repeated, OutOfOrder, Undelivered, FalseGap, ConflictUntold, FalseConflict:
+	case Corrupt, Repeated, OutOfOrder, Undelivered, FalseRejection, FalseGap, ConflictUntold, FalseConflict:
 		return 3
 	case RelayMean, RunMean, RelayBound, ProducerBound, UnhandedPush:
 		return 4

@@ -21,7 +21,6 @@ type application struct {
 	*checker
 	n           *node
 	cursor      map[ident.Key]record.Block
-	seen        map[record.Block]bool
 	told        map[position]bool     // conflicts
 	named       map[record.Block]bool // in them
 	conflictIDs map[position]string   // shared by all applications
@@ -33,10 +32,10 @@ func (c *checker) checkStreams() {
 	conflictIDs := map[position]string{}
 	for _, n := range c.nodes {
 		a := application{
-			checker: c, n: n, cursor: map[ident.Key]record.Block{}, seen: map[record.Block]bool{},
+			checker: c, n: n, cursor: map[ident.Key]record.Block{},
 			told: map[position]bool{}, named: map[record.Block]bool{}, conflictIDs: conflictIDs, leftOut: map[ident.Key]uint64{},
 		}
-		n.delivered = map[position]time.Duration{}
+		n.delivered = map[record.Block]time.Duration{}
 		for _, e := range n.Stream {
 			a.read(e)
 		}
@@ -46,10 +45,8 @@ func (c *checker) checkStreams() {
 
 func (a *application) read(e record.Event) {
 	switch e.Kind {
-	case record.Delivery:
-		a.ended = false
-		a.checkBytes(e)
-		a.checkOrder(e)
+	case record.Delivery, record.Sibling, record.Rejected:
+		a.take(e)
 	case record.Conflict:
 		a.checkConflict(e)
 	case record.Gap:
@@ -57,7 +54,7 @@ func (a *application) read(e record.Event) {
 		a.checkGone(e, e.Seq, e.Last)
 	case record.Start:
 		if at := a.cursor[e.Producer].Seq; e.Seq > at+1 {
-			if len(a.seen) > 0 {
+			if len(a.n.delivered) > 0 {
 				a.violate(OutOfOrder, "the stream at %v began again at %s, and jumped to block %d", a.n, stamp(e.At), e.Seq)
 			}
 			a.checkGone(e, at+1, e.Seq-1)
@@ -85,25 +82,72 @@ func (a *application) checkBytes(e record.Event) {
 	}
 }
 
-func (a *application) checkOrder(e record.Event) {
-	at, place, v := a.cursor[e.Producer], positionOf(e.Block), a.byName[e.Block]
-	_, known := a.n.delivered[place]
-	switch {
-	case v == nil: // reported as corrupt
-	case a.seen[e.Block]:
-		a.violate(Repeated, "%v delivered %v again at %s", a.n, v, stamp(e.At))
-	case known && a.told[place]: // the other side of a conflict
-	case e.Seq != at.Seq+1:
-		a.violate(OutOfOrder, "%v delivered %v at %s, after block %d", a.n, v, stamp(e.At), at.Seq)
-	case at.Hash != ident.Hash{} && v.described <= e.At+a.record.Tolerance && !slices.Contains(v.prevs, at.Hash) && !a.told[positionOf(at)]:
-		a.violate(ConflictUntold, "%v delivered %v, whose predecessor is not the cursor's, with no conflict event", a.n, v)
+// take judges an event that carries a block.
+func (a *application) take(e record.Event) {
+	a.ended = false
+	a.checkBytes(e)
+	if v := a.byName[e.Block]; v != nil {
+		a.checkOrder(e, v)
 	}
-	if a.seen[e.Block] = true; !known {
-		a.n.delivered[place] = e.At
+	if e.Kind == record.Rejected {
+		a.violate(FalseRejection, "%v passed block %d as rejected at %s, though its application rejects none", a.n, e.Seq, stamp(e.At))
 	}
-	if e.Seq >= at.Seq {
+	if !a.has(e.Block) {
+		a.n.delivered[e.Block] = e.At
+	}
+	if e.Kind != record.Sibling && e.Seq > a.cursor[e.Producer].Seq {
 		a.cursor[e.Producer] = e.Block
 	}
+}
+
+func (a *application) has(b record.Block) bool {
+	_, found := a.n.delivered[b]
+	return found
+}
+
+// checkOrder holds that blocks rise by one, that siblings are of numbers which the stream has passed, that
+// conflicts come first, and that nothing comes again unless it is marked and has a cause.
+func (a *application) checkOrder(e record.Event, v *version) {
+	at := a.cursor[e.Producer]
+	sibling := e.Kind == record.Sibling
+	described := v.described <= e.At+a.record.Tolerance
+	changesBranch := !sibling && at.Hash != ident.Hash{} && described && !slices.Contains(v.prevs, at.Hash)
+	switch {
+	case a.has(e.Block) && !e.Possible:
+		a.violate(Repeated, "%v delivered %v again at %s", a.n, v, stamp(e.At))
+	case a.has(e.Block) && !a.mayRepeat(v, e.At):
+		a.violate(Repeated, "%v delivered %v again at %s, marked, though it held the application's branch there", a.n, v, stamp(e.At))
+	case sibling && e.Seq > at.Seq, !sibling && e.Seq != at.Seq+1:
+		a.violate(OutOfOrder, "%v delivered %v as a %s at %s, after block %d", a.n, v, e.Kind, stamp(e.At), at.Seq)
+	case sibling && !a.has(e.Block) && !a.named[e.Block]:
+		a.violate(ConflictUntold, "%v delivered the sibling %v with no conflict event", a.n, v)
+	case changesBranch && !a.told[positionOf(at)]:
+		a.violate(ConflictUntold, "%v delivered %v, whose predecessor is not the cursor's, with no conflict event", a.n, v)
+	}
+}
+
+// mayRepeat reports whether the application's position has overflowed, or the node lacks a block that it has taken,
+// and v lies within repeatFactor times that block's depth below it. Neither can be unless the key has forked.
+func (a *application) mayRepeat(v *version, at time.Duration) bool {
+	ends, forked, nearLacked := 0, false, false
+	for _, u := range a.versions {
+		if u.producer != v.producer {
+			continue
+		}
+		if forked = forked || a.timesUsed(positionOf(u.Block)) > 1; !a.has(u.Block) {
+			continue
+		}
+		continues := func(next *version) bool { return a.has(next.Block) && slices.Contains(next.prevs, u.Hash) }
+		if !slices.ContainsFunc(a.byPlace[position{u.Producer, u.Seq + 1}], continues) {
+			ends++
+		}
+		// The same bytes after another predecessor are another header, which the record does not tell apart.
+		if !a.n.kept(u).covers(max(at-notice, a.n.delivered[u.Block]), at) || len(u.prevs) > 1 {
+			depth := a.cursor[u.Producer].Seq - u.Seq + 1
+			nearLacked = nearLacked || v.Seq <= u.Seq && u.Seq-v.Seq <= repeatFactor*depth
+		}
+	}
+	return forked && (nearLacked || ends > 1+branchEnds)
 }
 
 func (a *application) checkConflict(e record.Event) {
@@ -203,14 +247,6 @@ func (c *checker) toBeHad(v *version, n *node, at time.Duration) bool {
 	return n.kept(v).contains(at) || v.inReach(n).covers(at-deadline, at) || len(c.dialledHolders(v, c.wakingUntil(n, at))) > 0
 }
 
-// couldTell reports whether the node can know that a version behind the cursor is not the application's. After
-// disks were lost, it cannot until it has a rival, or a block as far on as the cursor to compare with.
-func (a *application) couldTell(v *version, cursor uint64) bool {
-	return v.publish == nil || slices.ContainsFunc(a.versions, func(u *version) bool {
-		return u != v && u.producer == v.producer && (u.Seq == v.Seq || u.Seq >= cursor) && a.n.kept(u).covers(a.plan.End-deliveryLag, a.plan.End)
-	}) || v.Seq == cursor
-}
-
 // checkEnd holds that the application has all that its node could have given it.
 func (a *application) checkEnd() {
 	n, end := a.n, a.plan.End
@@ -224,12 +260,11 @@ func (a *application) checkEnd() {
 	for _, v := range a.versions {
 		at := a.cursor[v.Producer].Seq
 		switch {
-		case !held(v):
+		case !held(v) || a.has(v.Block):
 		case v.Seq == at+1:
 			a.violate(Undelivered, "%v saved %v, but never delivered it", n, v)
-		case v.Seq <= at && v.Seq > a.leftOut[v.Producer] && len(a.byPlace[positionOf(v.Block)]) > 1 && !a.seen[v.Block] && !a.named[v.Block] &&
-			a.couldTell(v, at):
-			a.violate(ConflictUntold, "%v saved %v, but neither delivered it nor named it in a conflict", n, v)
+		case v.Seq <= at && v.Seq > a.leftOut[v.Producer] && len(a.byPlace[positionOf(v.Block)]) > 1: // else the jump is reported
+			a.violate(Undelivered, "%v saved %v, but delivered only another version of its number", n, v)
 		}
 	}
 }

@@ -67,3 +67,39 @@ func TestAVersionThatWasSignedAndNeverSaved(t *testing.T) {
 		}, breaks(check.FalseConflict)},
 	})
 }
+
+// repeat has node 5 deliver a block again at 20.5 s, as a sibling.
+func (w *world) repeat(seq int, marked bool) {
+	h := w.headers[seq]
+	w.nodes[5].Took(record.Event{At: 20500 * ms, Kind: record.Sibling, Block: record.BlockOf(h), Got: h.Hash, Possible: marked})
+}
+
+// loseBranch empties the disk of node 5 at 20 s. It gets the producer's blocks back at once, and any rival at 21 s.
+func (w *world) loseBranch(forked bool) {
+	loss := wipe(scenario.Empty, 19*sec, sec, 5)
+	last := w.headers[4]
+	if forked {
+		last = newSplit(w, 10*sec, 12*sec, loss).finish().rival
+	} else {
+		w.suffer(loss)
+	}
+	for _, h := range w.headers[1:] {
+		w.nodes[5].Saved(20*sec, h)
+	}
+	w.nodes[5].Saved(21*sec, last)
+}
+
+func TestEveryVersionIsDeliveredOnce(t *testing.T) {
+	repeated := breaks(check.Repeated)
+	tell(t, []story{
+		{"as a block and a sibling", func(w *world) { apartFor4s(w).finish() }, nil},
+		{"a conflict alone is not enough", func(w *world) { apartFor4s(w).finish().omit(5, record.Sibling) }, breaks(check.Undelivered)},
+		{"both as blocks", func(w *world) { apartFor4s(w).finish().nodes[5].Stream[5].Kind = record.Delivery }, breaks(check.OutOfOrder)},
+		{"a sibling of a number that is yet to come", func(w *world) { w.nodes[5].Stream[3].Kind = record.Sibling }, breaks(check.OutOfOrder)},
+		{"as rejected, with no judge", func(w *world) { w.nodes[5].Stream[3].Kind = record.Rejected }, breaks(check.FalseRejection)},
+		{"again and marked, by a node that holds both branches", func(w *world) { apartFor4s(w).finish().repeat(3, true) }, repeated},
+		{"by one that lacks a branch", func(w *world) { w.loseBranch(true); w.repeat(3, true) }, nil},
+		{"but unmarked", func(w *world) { w.loseBranch(true); w.repeat(3, false) }, repeated},
+		{"or with no fork", func(w *world) { w.loseBranch(false); w.repeat(3, true) }, repeated},
+	})
+}

@@ -92,6 +92,18 @@ func (w *world) arrive(node int, h *block.Header, at time.Duration) {
 	w.nodes[node].Delivered(at+10*ms, record.BlockOf(h), h.Hash)
 }
 
+// branchOut has a node save another version of a number that it has delivered, name it and deliver it.
+func (w *world) branchOut(node int, h *block.Header, at time.Duration) {
+	w.nodes[node].Saved(at, h)
+	w.nodes[node].Conflict(at, h.Producer, h.Seq, "id", w.headers[h.Seq].Hash, h.Hash)
+	w.nodes[node].Took(record.Event{At: at, Kind: record.Sibling, Block: record.BlockOf(h), Got: h.Hash})
+}
+
+// omit takes the events of one kind out of an application's log.
+func (w *world) omit(node int, kind record.EventKind) {
+	w.nodes[node].Stream = slices.DeleteFunc(w.nodes[node].Stream, func(e record.Event) bool { return e.Kind == kind })
+}
+
 // send adds upload, in block sizes on the wire, of which nine tenths are payload.
 func (w *world) send(node, seq int, class wire.Class, blocks float64) {
 	var c link.Counts

@@ -105,7 +105,8 @@ type Publish struct {
 	Again       int           `json:",omitzero"`  // how often a producer that had lost the block took it under the same name
 	Confirmed   bool
 	ConfirmedAt time.Duration
-	Error       string `json:",omitempty"` // why the last call failed
+	Siblings    []ident.Hash `json:",omitempty"` // the other versions that the confirmation named; simulated runs only
+	Error       string       `json:",omitempty"` // why the last call failed
 }
 
 // Replacement is the operator's call that gives a lost block's number to other bytes.
@@ -176,6 +177,8 @@ type EventKind string
 // The kinds of event.
 const (
 	Delivery   EventKind = "block"
+	Sibling    EventKind = "sibling"  // another version of a number that the stream has passed
+	Rejected   EventKind = "rejected" // a block that the node says its application has rejected
 	Conflict   EventKind = "conflict"
 	Gap        EventKind = "gap"        // blocks Seq to Last are gone
 	Start      EventKind = "start"      // the node says that the producer's stream begins at Seq
@@ -187,10 +190,11 @@ type Event struct {
 	At   time.Duration
 	Kind EventKind
 	Block
-	Got    ident.Hash   `json:",omitzero"`  // Delivery: the hash of the bytes received
-	ID     string       `json:",omitzero"`  // Conflict
-	Hashes []ident.Hash `json:",omitempty"` // Conflict
-	Last   uint64       `json:",omitzero"`  // Gap
+	Got      ident.Hash   `json:",omitzero"`  // Delivery, Sibling, Rejected: the hash of the bytes received
+	Possible bool         `json:",omitzero"`  // the same three: it is marked as a possible repeat
+	ID       string       `json:",omitzero"`  // Conflict
+	Hashes   []ident.Hash `json:",omitempty"` // Conflict
+	Last     uint64       `json:",omitzero"`  // Gap
 }
 
 // Cost is what a node used. A driver leaves zero what it does not measure.

@@ -79,11 +79,11 @@ func (r *Recorder) Accepted(slot int, answer Block) {
 // Republished notes that a producer which had lost an offered slot's block has taken it again.
 func (r *Recorder) Republished(slot int) { r.publish(slot).Again++ }
 
-// Confirmed notes that the publish of an offered slot succeeded.
-func (r *Recorder) Confirmed(at time.Duration, slot int, answer Block) {
+// Confirmed notes that the publish of an offered slot succeeded, and which other versions of its number it named.
+func (r *Recorder) Confirmed(at time.Duration, slot int, answer Block, siblings ...ident.Hash) {
 	if p := r.publish(slot); !p.Confirmed {
 		r.Accepted(slot, answer)
-		p.Confirmed, p.ConfirmedAt, p.Error = true, at, ""
+		p.Confirmed, p.ConfirmedAt, p.Siblings, p.Error = true, at, siblings, ""
 	}
 }
 
@@ -123,9 +123,12 @@ func (r *Recorder) Holds(at time.Duration, blocks []Block, damaged ...Block) {
 	r.Inventories = append(r.Inventories, Inventory{at, blocks, damaged})
 }
 
-// Delivered notes a block that the application committed, and the hash of the bytes that it got.
+// Took notes a block, a sibling or a rejected block that the application committed.
+func (r *Recorder) Took(e Event) { r.Stream = append(r.Stream, e) }
+
+// Delivered is Took for the next block, with the hash of the bytes that the application got.
 func (r *Recorder) Delivered(at time.Duration, b Block, got ident.Hash) {
-	r.Stream = append(r.Stream, Event{At: at, Kind: Delivery, Block: b, Got: got})
+	r.Took(Event{At: at, Kind: Delivery, Block: b, Got: got})
 }
 
 // Conflict notes a conflict event.

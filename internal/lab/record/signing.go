@@ -5,7 +5,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // Numbering is what a node did and said about the numbers of blocks. Only simulated runs record it.
@@ -13,7 +12,6 @@ import (
 type Numbering struct {
 	Signatures []Signature `json:",omitempty"`
 	Receipts   []Receipt   `json:",omitempty"`
-	Rivalries  []Rivalry   `json:",omitempty"`
 	Losses     []Span      `json:",omitempty"` // when it named a block of its key as lost
 }
 
@@ -29,13 +27,6 @@ type Receipt struct {
 	Ref block.Ref
 }
 
-// Rivalry is a publish that failed because its block has a rival.
-type Rivalry struct {
-	At time.Duration
-	Block
-	Rival ident.Hash
-}
-
 // Signed notes that the node has signed a block's header.
 func (r *Recorder) Signed(at time.Duration, b Block) {
 	r.Signatures = append(r.Signatures, Signature{at, b})
@@ -44,11 +35,6 @@ func (r *Recorder) Signed(at time.Duration, b Block) {
 // GaveReceipt notes that the node has sent a receipt of its own.
 func (r *Recorder) GaveReceipt(at time.Duration, ref block.Ref) {
 	r.Receipts = append(r.Receipts, Receipt{at, ref})
-}
-
-// MetRival notes that the publish of a block failed, and named a rival.
-func (r *Recorder) MetRival(at time.Duration, b Block, rival ident.Hash) {
-	r.Rivalries = append(r.Rivalries, Rivalry{at, b, rival})
 }
 
 // NamesLoss notes whether the node names a lost block. Only changes are kept.

@@ -89,8 +89,6 @@ var fixedActs = []act{
 		{"memory", (*cluster).memory}, {"rush", (*cluster).rush},
 	}},
 	{name: "manual", nodes: 7, plain: []scene{{"examples", (*cluster).examples}, {"programs", (*cluster).programs}}},
-	// A replay on a node that is still catching up may rightly pass a number before its rival has come, so no other
-	// scene follows the deep conflicts.
 	{name: "forks", loaded: []scene{{"forks", (*cluster).deepConflicts}}},
 }
 

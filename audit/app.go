@@ -22,11 +22,12 @@ type app struct {
 	// byPositions makes it move from its cursor to positions, on the first node that has them.
 	byPositions bool
 	positions   map[string]position // nil until then
-	last        map[int]uint64      // guarded by the recorder
+	// got has the blocks that it was handed, and named those of conflicts. The recorder guards both.
+	got, named map[blockID]bool
 }
 
 func (c *cluster) newApp(name string, home int) *app {
-	a := &app{c: c, log: &appLog{Name: name, Home: home}, last: map[int]uint64{}}
+	a := &app{c: c, log: &appLog{Name: name, Home: home}, got: map[blockID]bool{}, named: map[blockID]bool{}}
 	c.edit(func(r *record) { r.Apps = append(r.Apps, a.log) })
 	return a
 }
@@ -46,8 +47,8 @@ func (a *app) commit(n *node, m message, body func(blockID) answer) bool {
 		return true
 	}
 	e := event{blockID: blockID{a.c.byKey[m.Producer], max(m.Seq, m.First), m.Hash}, Kind: m.Event, Node: n.index, At: a.c.now(), ID: m.ID, Hashes: m.Hashes, Possible: m.Possible}
-	e.ByPosition = a.positions != nil
-	if m.Event == "block" {
+	e.ByPosition, e.Released = a.positions != nil, n.released()
+	if carriesBlock(m.Event) {
 		switch got := body(e.blockID); got.status {
 		case http.StatusOK:
 			e.BodyHash, e.Size = digest(got.body), m.Size
@@ -59,15 +60,18 @@ func (a *app) commit(n *node, m message, body func(blockID) answer) bool {
 	}
 	a.c.edit(func(*record) {
 		a.log.Events = append(a.log.Events, e)
-		if e.Kind == "block" {
-			a.last[e.Producer] = e.Seq
+		if carriesBlock(e.Kind) {
+			a.got[e.blockID] = true
+		}
+		for _, hash := range e.Hashes {
+			a.named[blockID{e.Producer, e.Seq, hash}] = true
 		}
 	})
 	if e.Kind == "gap" || e.Kind == "denied" {
 		pause(a.c.ctx, 1000)
 		return false
 	}
-	if a.cursor = m.Cursor; a.positions != nil && e.Kind == "block" {
+	if a.cursor = m.Cursor; a.positions != nil && carriesBlock(e.Kind) {
 		a.positions[m.Producer] = position{m.Producer, m.Seq, m.Hash, m.Lineage}
 	}
 	return true
@@ -128,6 +132,9 @@ func (a *app) visitByCommand(ctx context.Context, n *node) {
 		}
 		a.commit(n, m, func(blockID) answer {
 			path := filepath.Join(out, fmt.Sprintf("%s-%d", m.Producer, m.Seq))
+			if m.Event != "block" {
+				path += "-" + m.Hash
+			}
 			defer os.Remove(path)
 			body, _ := os.ReadFile(path) // A missing file has the wrong hash.
 			return answer{status: http.StatusOK, body: body}
@@ -171,21 +178,35 @@ func (c *cluster) heads() map[int]uint64 {
 	return heads
 }
 
-// await waits until the application has the heads, and records whether it got them in time.
-func (a *app) await(heads map[int]uint64) {
-	a.c.eventually(2, a.log.Name+" catches up", func() any {
-		lacks := maps.Clone(heads)
-		a.c.edit(func(*record) { maps.DeleteFunc(lacks, func(p int, seq uint64) bool { return a.last[p] >= seq }) })
-		return lacks
-	}, map[int]uint64{})
+// confirmed returns every block that has been confirmed.
+func (c *cluster) confirmed() (ids []blockID) {
+	c.edit(func(r *record) {
+		for _, a := range r.Attempts {
+			if a.Status == http.StatusOK {
+				ids = append(ids, a.blockID)
+			}
+		}
+	})
+	return ids
+}
+
+// await waits until the application has some blocks, and records whether it got them in time. Until every node
+// is upgraded, a conflict that names a block ends the wait for it. The block itself is still owed at the end.
+func (a *app) await(ids ...blockID) {
+	lacks, upgrading := slices.Clone(ids), slices.ContainsFunc(a.c.nodes, (*node).released)
+	has := func(id blockID) bool { return a.got[id] || upgrading && a.named[id] }
+	a.c.eventually(2, "the first blocks that "+a.log.Name+" lacks", func() any {
+		a.c.edit(func(*record) { lacks = slices.DeleteFunc(lacks, has) })
+		return lacks[:min(5, len(lacks))]
+	}, []blockID{})
 }
 
 // settle waits until every node has delivered all that is confirmed now.
 func (c *cluster) settle() {
-	heads := c.heads()
+	confirmed := c.confirmed()
 	c.each(func(n *node) {
 		n.awaitReady()
-		c.residents[n.index].await(heads)
+		c.residents[n.index].await(confirmed...)
 	})
 }
 
@@ -197,5 +218,5 @@ func (c *cluster) replay(n *node, why, cursor string) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	go a.stay(ctx, n)
-	a.await(c.heads())
+	a.await(c.confirmed()...)
 }

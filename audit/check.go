@@ -39,23 +39,23 @@ type place struct {
 type checker struct {
 	*record
 	verdict
-	offered   map[blockID]attempt // the first attempt that may have been taken
-	confirmed map[blockID]attempt // the first that was confirmed
-	versions  map[place][]string  // hashes known to have been taken
+	offered     map[blockID]attempt // the first attempt that may have been taken
+	confirmed   map[blockID]attempt // the first that was confirmed
+	versions    map[place][]string  // hashes known to have been taken
+	conflictIDs map[place]string
 }
 
 func check(rec *record) verdict {
 	c := &checker{
 		record: rec, verdict: verdict{Checked: map[string]int{}},
-		offered: map[blockID]attempt{}, confirmed: map[blockID]attempt{}, versions: map[place][]string{},
+		offered: map[blockID]attempt{}, confirmed: map[blockID]attempt{}, versions: map[place][]string{}, conflictIDs: map[place]string{},
 	}
 	if rec.Trial != nil {
 		c.mixed()
 	} else {
 		c.publishes()
-		conflictIDs := map[place]string{}
 		for _, app := range rec.Apps {
-			c.stream(app, conflictIDs)
+			c.stream(app)
 			c.arrivals(app)
 		}
 		c.reads()
@@ -132,56 +132,44 @@ func (c *checker) forkedAbove(at place, stranded map[place]bool) bool {
 }
 
 // stream checks promise 3 on one application's log.
-func (c *checker) stream(app *appLog, conflictIDs map[place]string) {
-	last := map[int]blockID{}
-	told := map[place][]string{}
+func (c *checker) stream(app *appLog) {
+	r := c.newReading(app)
 	stranded := map[place]bool{} // whoever saw such a block on its producer does have a conflict
 	for _, e := range app.Events {
-		where := fmt.Sprintf("%s on node %d at %.1f s", app.Name, e.Node, e.At.Seconds())
-		at, before := place{e.Producer, e.Seq}, last[e.Producer]
-		switch e.Kind {
-		case "block":
-			c.Checked["deliveries"]++
+		at, before := place{e.Producer, e.Seq}, r.last[e.Producer]
+		switch {
+		case carriesBlock(e.Kind):
 			a, ok := c.offered[e.blockID]
 			if !ok {
 				a, ok = c.offered[blockID{e.Producer, 0, e.Hash}]
 			}
+			changesBranch := e.Kind == "block" && a.Prev != "" && a.Prev != before.Hash
 			switch {
 			case !ok || a.Stranded && e.Node != e.Producer:
-				c.fail(3, "invented", "%s: %v was never published, or was refused", where, e.blockID)
-			case e.BodyHash != e.Hash || e.Size != a.Size:
-				c.fail(3, "corrupt", "%s: %v has other bytes", where, e.blockID)
-			case e.Seq != before.Seq+1:
-				c.fail(3, "order", "%s: %v follows number %d", where, e.blockID, before.Seq)
-			case a.Prev != "" && a.Prev != before.Hash && told[place{e.Producer, before.Seq}] == nil:
-				c.fail(3, "silent_fork", "%s: %v does not follow the cursor, and no conflict came first", where, e.blockID)
+				c.fail(3, "invented", "%s: %v was never published, or was refused", r.where(e), e.blockID)
+			case e.Size != a.Size:
+				c.fail(3, "corrupt", "%s: %v has another size", r.where(e), e.blockID)
+			case changesBranch && r.told[place{e.Producer, before.Seq}] == nil:
+				c.fail(3, "silent_fork", "%s: %v does not follow the cursor, and no conflict came first", r.where(e), e.blockID)
 			}
-			last[e.Producer], stranded[at] = e.blockID, a.Stranded
-		case "conflict":
-			c.Checked["conflict events"]++
-			told[at] = append(told[at], e.Hashes...)
+			r.take(e, e.Possible && c.forkedAbove(place{e.Producer, 0}, stranded))
+			stranded[at] = stranded[at] || a.Stranded
+		case e.Kind == "conflict":
+			r.hear(e)
 			suspect := c.forkedAbove(at, stranded)
 			if e.ByPosition && e.Seq < before.Seq { // one position cannot show that the blocks after a fork are the same
 				suspect = c.forkedAbove(place{e.Producer, 0}, stranded)
 			}
 			if len(c.versions[at]) < 2 && !stranded[at] && (!e.Possible || !suspect) {
-				c.fail(3, "false_conflict", "%s: there is only one %v", where, e.blockID)
+				c.fail(3, "false_conflict", "%s: there is only one %v", r.where(e), e.blockID)
 			}
-			if id, ok := conflictIDs[at]; e.ID == "" || ok && id != e.ID {
-				c.fail(3, "conflict_id", "%s: the ID is %q, and elsewhere %q", where, e.ID, id)
-			}
-			conflictIDs[at] = e.ID
 		default:
-			c.fail(3, e.Kind, "%s: %s for %v", where, e.Kind, e.blockID)
+			c.fail(3, e.Kind, "%s: %s for %v", r.where(e), e.Kind, e.blockID)
 		}
 	}
 	for id := range c.confirmed {
-		at := place{id.Producer, id.Seq}
-		switch passed := id.Seq <= last[id.Producer].Seq; {
-		case !passed && !app.Partial:
+		if !r.got[id] && !app.Partial {
 			c.fail(2, "missed", "%s never got %v", app.Name, id)
-		case passed && len(c.versions[at]) > 1 && !slices.Contains(told[at], id.Hash):
-			c.fail(3, "conflict_untold", "%s was never told of the rival %v", app.Name, id)
 		}
 	}
 }
@@ -191,14 +179,19 @@ func (c *checker) arrivals(app *appLog) {
 	if app.Home < 0 {
 		return
 	}
-	got := map[place]moment{}
-	for _, e := range app.Events {
-		if e.Kind == "block" {
-			got[place{e.Producer, e.Seq}] = e.At
+	got := map[blockID]moment{}
+	for _, e := range slices.Backward(app.Events) {
+		if carriesBlock(e.Kind) {
+			got[e.blockID] = e.At
+		}
+		for _, hash := range e.Hashes {
+			if e.Released {
+				got[blockID{e.Producer, e.Seq, hash}] = e.At
+			}
 		}
 	}
 	for id, confirmation := range c.confirmed {
-		at, ok := got[place{id.Producer, id.Seq}]
+		at, ok := got[id]
 		if !ok {
 			continue // stream reports it
 		}

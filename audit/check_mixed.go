@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// spreadVersions is the documented number of versions of one block that spread unasked.
+const spreadVersions = 16
+
 // named returns every block that an answer or an event of a trial has named.
 func named(r *record) map[blockID]bool {
 	ids := map[blockID]bool{}
@@ -14,11 +17,14 @@ func named(r *record) map[blockID]bool {
 			if t.Named.Seq > 0 {
 				ids[t.Named] = true
 			}
+			for _, hash := range t.Siblings {
+				ids[blockID{t.Named.Producer, t.Named.Seq, hash}] = true
+			}
 		}
 	}
 	for _, app := range r.Apps {
 		for _, e := range app.Events {
-			if e.Kind == "block" {
+			if carriesBlock(e.Kind) {
 				ids[e.blockID] = true
 			}
 			for _, hash := range e.Hashes {
@@ -83,11 +89,6 @@ func (c *trialChecker) answers(j *job) {
 			if t.Earlier == 0 || t.Next <= t.Earlier || t.Asked > 0 || i == 0 && !j.Common {
 				c.fail(1, "ambiguous", "%v, with the numbers %d and %d, to try %d", r, t.Earlier, t.Next, i+1)
 			}
-		case "rival":
-			c.Checked["rivals named"]++
-			if t.Rival == "" {
-				c.fail(1, "rival_unnamed", "%v", r)
-			}
 		case "lost_block":
 			c.Checked["lost blocks named"]++
 			for node := range c.Size {
@@ -117,6 +118,12 @@ func (c *trialChecker) answers(j *job) {
 		}
 		if t.Status == http.StatusOK {
 			c.copies(r)
+		}
+		if len(t.Siblings) > 0 {
+			c.Checked["answers that name siblings"]++
+		}
+		if slices.Contains(t.Siblings, j.Hash) {
+			c.fail(1, "false_sibling", "%v, and names that block as its own sibling", r)
 		}
 	}
 }
@@ -175,6 +182,8 @@ func (c *trialChecker) oneBlock(j *job) {
 
 // sameNumber checks two answers that name one number.
 func (c *trialChecker) sameNumber(a, b receipt) {
+	c.siblingNamed(a, b)
+	c.siblingNamed(b, a)
 	if a.job == b.job || a.Replace || b.Replace {
 		return
 	}
@@ -192,26 +201,23 @@ func (c *trialChecker) sameNumber(a, b receipt) {
 	if a.Status != http.StatusOK || b.Status != http.StatusOK {
 		return
 	}
-	// A node can give a receipt to one version, unless it signed one itself. Each lost disk allows it one more.
-	receipts := c.Size - len(slices.Compact([]int{a.Node, b.Node}))
-	for _, l := range c.Losses {
-		if from <= l.At && l.At <= to && (a.Node != b.Node || l.Node != a.Node) {
-			receipts++
-		}
+	c.Checked["numbers confirmed twice"]++
+}
+
+// siblingNamed checks that a confirmation names another version for which its node had answered on the same disk.
+func (c *trialChecker) siblingNamed(earlier, r receipt) {
+	knew := earlier.Node == r.Node && earlier.To < r.From && !c.lost(r.Node, earlier.From, r.To)
+	if knew && r.Status == http.StatusOK && earlier.Hash != r.Hash && !slices.Contains(r.Siblings, earlier.Hash) {
+		c.fail(1, "sibling_unnamed", "%v, with no word of %v", r, earlier.Named)
 	}
-	if oneDisk || 2*c.Confirmations > receipts {
-		c.fail(1, "confirmed_twice", "%v, and %v, which must share a replica that kept its disk", a, b)
-		return
-	}
-	c.Checked["excused: confirmed twice with no common replica"]++
 }
 
 // survival checks that each confirmed block is on all nodes at the end, unless all its known holders lost their disks
-// in the round of its confirmation. So must both versions of a number be, if any node has them.
+// in the round of its confirmation. So must up to spreadVersions of a number be, if any node has them.
 func (c *trialChecker) survival() {
 	for _, h := range c.Held {
 		at := place{h.Producer, h.Seq}
-		confirmed, owed := false, len(h.Nodes) > 0 && len(c.hashes[at]) <= 2
+		confirmed, owed := false, len(h.Nodes) > 0 && len(c.hashes[at]) <= spreadVersions
 		for _, r := range c.receipts[at] {
 			if r.Status != http.StatusOK || r.Named != h.blockID {
 				continue
@@ -223,7 +229,7 @@ func (c *trialChecker) survival() {
 					end = roundEnd
 				}
 			}
-			owed = owed || slices.ContainsFunc(append([]int{r.Node}, r.Holders...), func(node int) bool { return !c.lost(node, r.From, end) })
+			owed = owed || len(h.Nodes) > 0 || slices.ContainsFunc(append([]int{r.Node}, r.Holders...), func(node int) bool { return !c.lost(node, r.From, end) })
 		}
 		switch {
 		case owed && len(h.Nodes) < c.Size:
@@ -254,35 +260,19 @@ func (c *trialChecker) streams() {
 			}
 		}
 	}
-	conflictIDs := map[place]string{}
 	for _, app := range c.Apps {
-		last := map[int]uint64{}
-		known := map[blockID]bool{} // delivered, or named in a conflict
+		r := c.newReading(app)
 		for _, e := range app.Events {
-			where, at := fmt.Sprintf("%s on node %d at %.2f s", app.Name, e.Node, e.At.Seconds()), place{e.Producer, e.Seq}
-			switch e.Kind {
-			case "block":
-				c.Checked["deliveries"]++
-				if e.BodyHash != e.Hash {
-					c.fail(3, "corrupt", "%s: %v has other bytes", where, e.blockID)
-				}
-				if e.Seq != last[e.Producer]+1 {
-					c.fail(3, "order", "%s: %v follows number %d", where, e.blockID, last[e.Producer])
-				}
-				last[e.Producer], known[e.blockID] = e.Seq, true
-			case "conflict":
-				c.Checked["conflict events"]++
-				for _, hash := range e.Hashes {
-					known[blockID{e.Producer, e.Seq, hash}] = true
-				}
+			where, at := r.where(e), place{e.Producer, e.Seq}
+			switch {
+			case carriesBlock(e.Kind):
+				r.take(e, e.Possible && c.forkedAbove(place{e.Producer, 0}))
+			case e.Kind == "conflict":
+				r.hear(e)
 				if len(c.hashes[at]) < 2 && (!e.Possible || !replaced[e.Producer] && !c.forkedAbove(at)) {
 					c.fail(3, "false_conflict", "%s: there is only one %v", where, e.blockID)
 				}
-				if id, ok := conflictIDs[at]; e.ID == "" || ok && id != e.ID {
-					c.fail(3, "conflict_id", "%s: the ID is %q, and elsewhere %q", where, e.ID, id)
-				}
-				conflictIDs[at] = e.ID
-			case "gap":
+			case e.Kind == "gap":
 				c.Checked["gaps"]++
 				for node := range c.Size {
 					if c.calm(e.At-reach, e.At) && c.headBefore(node, e.Producer, e.At-reach, e.At) >= e.Seq {
@@ -296,8 +286,8 @@ func (c *trialChecker) streams() {
 			}
 		}
 		for _, h := range c.Held {
-			if len(h.Nodes) == c.Size && h.Seq <= last[h.Producer] && !known[h.blockID] {
-				c.fail(3, "conflict_untold", "%s was never told of the rival %v", app.Name, h.blockID)
+			if len(h.Nodes) == c.Size && !r.got[h.blockID] {
+				c.fail(3, "missed", "%s never got %v, which every node holds", app.Name, h.blockID)
 			}
 		}
 	}

@@ -61,9 +61,18 @@ func TestTheCheckerFindsWhatIsWrongWithATrial(t *testing.T) {
 		{"two clients told one block", "swallowed", func(r *record, _ *trial) { publishOn(r, 0, sec, 1, "a", 200) }},
 		{"a number signed twice on one disk", "signed_twice", func(r *record, _ *trial) { publishOn(r, 0, sec, 1, "b", 504) }},
 		{"a number that the node had seen", "old_number", func(r *record, _ *trial) { publishOn(r, 1, 5*sec, 1, "b", 504) }},
-		{"a number confirmed on two nodes", "confirmed_twice", func(r *record, _ *trial) { publishOn(r, 1, sec, 1, "b", 200) }},
+		{"a number confirmed on two nodes, and delivered once", "missed", func(r *record, t *trial) {
+			publishOn(r, 1, sec, 1, "b", 200)
+			t.Held = append(t.Held, holding{blockID{0, 1, "b"}, []int{0, 1, 2}})
+			r.Apps[0].Events = append(r.Apps[0].Events, event{blockID: blockID{Seq: 1}, Kind: "conflict", ID: "id", Hashes: []string{"a", "b"}})
+		}},
+		{"a confirmed replacement that does not name the original", "sibling_unnamed", func(r *record, _ *trial) {
+			publishOn(r, 0, 5*sec, 1, "b", 200).Tries[0].Replace = true
+		}},
+		{"a block that is its own sibling", "false_sibling", func(_ *record, t *trial) { t.Jobs[0].Tries[0].Siblings = []string{"a"} }},
 		{"a number confirmed again after all disks were lost", "", func(r *record, _ *trial) { wipe(r, 0, 1, 2); publishOn(r, 0, 5*sec, 1, "b", 200) }},
-		{"a retry that makes a second block", "retry_duplicated", func(_ *record, t *trial) {
+		{"a retry that makes a second block", "retry_duplicated", func(r *record, t *trial) {
+			r.Apps[0].Events = append(r.Apps[0].Events, event{blockID: blockID{0, 2, "a"}, Kind: "block", BodyHash: "a"})
 			t.Held = append(t.Held, holding{blockID{0, 2, "a"}, []int{0, 1, 2}})
 		}},
 		{"new bytes taken for a retry", "ambiguous", func(_ *record, t *trial) {
@@ -92,6 +101,7 @@ func TestTheCheckerFindsWhatIsWrongWithATrial(t *testing.T) {
 		{"a conflict that is none", "false_conflict", func(r *record, _ *trial) { r.Apps[0].Events = append(r.Apps[0].Events, conflict) }},
 		{"a rival that is never told", "conflict_untold", func(r *record, t *trial) {
 			publishOn(r, 1, sec, 1, "b", 504)
+			r.Apps[0].Events = append(r.Apps[0].Events, event{blockID: blockID{0, 1, "b"}, Kind: "sibling", BodyHash: "b"})
 			t.Held = append(t.Held, holding{blockID{0, 1, "b"}, []int{0, 1, 2}})
 		}},
 	} {

@@ -3,6 +3,7 @@ package main
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -30,9 +31,11 @@ func clean() *record {
 }
 
 // fork makes block 3 follow a rival of block 2, and tells the application at these places of its log.
+// The rival comes last, as a sibling.
 func fork(r *record, told ...int) {
-	r.Attempts = append(r.Attempts, attempt{blockID: blockID{0, 2, "rival"}, Prev: "a", From: 51 * sec, Status: 200})
+	r.Attempts = append(r.Attempts, attempt{blockID: blockID{0, 2, "rival"}, Size: 9, Prev: "a", From: 51 * sec, Status: 200})
 	r.Attempts[2].Prev = "rival"
+	r.Apps[0].Events = append(r.Apps[0].Events, event{blockID: blockID{0, 2, "rival"}, Kind: "sibling", Node: 1, At: 53 * sec, BodyHash: "rival", Size: 9})
 	for _, at := range told {
 		r.Apps[0].Events = slices.Insert(r.Apps[0].Events, at, event{blockID: blockID{Seq: 2}, Kind: "conflict", ID: "id", Hashes: []string{"b", "rival"}})
 	}
@@ -52,6 +55,11 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 	possible := func(r *record) {
 		r.Apps[0].Events = append(r.Apps[0].Events, event{blockID: blockID{Seq: 1}, Kind: "conflict", ID: "first", Possible: true})
 	}
+	repeat := func(r *record, node int, marked bool) {
+		e := r.Apps[0].Events[0]
+		e.Kind, e.Node, e.Possible = "sibling", node, marked
+		r.Apps[0].Events = append(r.Apps[0].Events, e)
+	}
 	for _, c := range []struct {
 		name, rule string
 		spoil      func(r *record, e []event)
@@ -60,7 +68,7 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 		{"other bytes", "corrupt", func(_ *record, e []event) { e[1].BodyHash = "x" }},
 		{"a repeat", "order", func(r *record, e []event) { r.Apps[0].Events = append(r.Apps[0].Events, e[2]) }},
 		{"a swap", "order", func(_ *record, e []event) { e[0], e[1] = e[1], e[0] }},
-		{"a skip", "order", func(r *record, e []event) { r.Apps[0].Events = slices.Delete(e, 1, 2) }},
+		{"a skip", "missed order", func(r *record, e []event) { r.Apps[0].Events = slices.Delete(e, 1, 2) }},
 		{"the last block lost", "missed", func(r *record, e []event) { r.Apps[0].Events = e[:2] }},
 		{"a refused block delivered", "invented", func(r *record, _ []event) { r.Attempts[2].Status, r.Attempts[2].Proper = 507, false }},
 		{"a block whose body never got out", "invented", func(r *record, _ []event) { r.Attempts[2].Stranded = true }},
@@ -77,7 +85,17 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 		{"a conflict told after the next block", "silent_fork", func(r *record, _ []event) { fork(r, 3) }},
 		{"a conflict never told", "conflict_untold", func(r *record, _ []event) { fork(r); r.Attempts[2].Prev = "" }},
 		{"a conflict with two IDs", "conflict_id", func(r *record, _ []event) { fork(r, 2, 2); r.Apps[0].Events[2].ID = "other" }},
-		{"a conflict that is none", "false_conflict", func(r *record, _ []event) { fork(r, 2); r.Attempts = r.Attempts[:3] }},
+		{"a conflict that is none", "false_conflict", func(r *record, _ []event) {
+			fork(r, 2)
+			r.Attempts, r.Apps[0].Events = r.Attempts[:3], r.Apps[0].Events[:4]
+		}},
+		{"a confirmed block that is only named", "missed", func(r *record, _ []event) { fork(r, 2); r.Apps[0].Events = r.Apps[0].Events[:4] }},
+		{"a late sibling", "late", func(r *record, _ []event) { fork(r, 2); r.Apps[0].Events[4].At = 63 * sec }},
+		{"a block rejected by no judge", "rejected", func(_ *record, e []event) { e[1].Kind = "rejected" }},
+		{"a marked repeat after a fork and a move", "", func(r *record, _ []event) { fork(r, 2); repeat(r, 2, true) }},
+		{"the same unmarked", "repeated", func(r *record, _ []event) { fork(r, 2); repeat(r, 2, false) }},
+		{"the same with no move", "repeated", func(r *record, _ []event) { fork(r, 2); repeat(r, 1, true) }},
+		{"the same with no fork", "repeated", func(r *record, _ []event) { repeat(r, 2, true) }},
 		{"a vote twice, over a restart", "vote_twice", func(r *record, _ []event) {
 			r.Hearings = append(r.Hearings, &hearing{Node: 1, From: 52 * sec, Votes: []int{0}})
 		}},
@@ -135,7 +153,7 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 		for _, v := range check(r).Violations {
 			found[v.Rule] = true
 		}
-		if c.rule == "" && len(found) > 0 || c.rule != "" && (len(found) != 1 || !found[c.rule]) {
+		if strings.Join(slices.Sorted(maps.Keys(found)), " ") != c.rule {
 			t.Errorf("%s: found %v, want %q", c.name, slices.Sorted(maps.Keys(found)), c.rule)
 		}
 	}

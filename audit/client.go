@@ -21,13 +21,13 @@ const origin = "c1_____w"
 
 // message has the fields of all answers and events that the audit reads.
 type message struct {
-	Event, Code, Producer, Hash, Lineage, Cursor, ID, Checkpoint, Voter, Rival string
-	Seq, First, Last, Next, Lost, Earlier                                      uint64
-	Size, Accepted                                                             int
-	Hashes                                                                     []string
-	Data, Signed, Signature                                                    []byte
-	Positions                                                                  []position
-	Possible                                                                   bool
+	Event, Code, Producer, Hash, Lineage, Cursor, ID, Checkpoint, Voter string
+	Seq, First, Last, Next, Lost, Earlier                               uint64
+	Size, Accepted                                                      int
+	Hashes, Siblings                                                    []string
+	Data, Signed, Signature                                             []byte
+	Positions                                                           []position
+	Possible                                                            bool
 }
 
 // position is the last block that an application took from a producer.

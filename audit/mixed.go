@@ -279,7 +279,6 @@ func (m *mixer) hit(n *node, mayLoseDisk bool, rng *rand.Rand) {
 func (m *mixer) close() {
 	m.restartAll(syscall.SIGTERM)
 	m.each((*node).awaitReady, m.members...)
-	heads := map[int]uint64{}
 	for _, d := range m.desks {
 		var top uint64
 		for _, id := range m.versions() {
@@ -289,7 +288,6 @@ func (m *mixer) close() {
 		}
 		m.eventually(1, fmt.Sprintf("%v confirms a block above %d at the end", d, top), func() any {
 			last := m.work(d, withID, m.rng)
-			heads[d.key.index] = max(heads[d.key.index], last.Named.Seq)
 			return fmt.Sprint(last.Status, last.Code, last.Named.Seq > top)
 		}, "200true")
 	}
@@ -299,9 +297,12 @@ func (m *mixer) close() {
 		m.apps = append(m.apps, a)
 		go a.stay(m.ctx, m.nodes[i])
 	}
+	held := slices.DeleteFunc(m.versions(), func(id blockID) bool {
+		return !slices.ContainsFunc(m.members, func(i int) bool { return m.nodes[i].holds(id) == "yes" })
+	})
 	var wg sync.WaitGroup
 	for _, a := range m.apps {
-		wg.Go(func() { a.await(heads) })
+		wg.Go(func() { a.await(held...) })
 	}
 	wg.Wait()
 	for _, id := range m.versions() {

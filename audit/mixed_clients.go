@@ -104,7 +104,7 @@ func (m *mixer) send(j *job, body []byte, seq uint64, query url.Values, patience
 	}
 	m.edit(func(*record) {
 		t.To, t.Status, t.Code = m.now(), got.status, got.Code
-		t.Earlier, t.Next, t.Lost, t.Rival = got.Earlier, got.Next, got.Lost, got.Rival
+		t.Earlier, t.Next, t.Lost, t.Siblings = got.Earlier, got.Next, got.Lost, got.Siblings
 		t.Named = blockID{m.byKey[got.Producer], got.Seq, got.Hash}
 	})
 	if got.status == http.StatusOK {

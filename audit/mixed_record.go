@@ -59,7 +59,7 @@ type try struct {
 	Named    blockID // its Seq is 0 if the answer named no block
 
 	Earlier, Next, Lost uint64
-	Rival               string
+	Siblings            []string
 
 	// After a confirmation all other nodes are asked for the block. Holders served it, and Lackers said that they had none.
 	Holders, Lackers []int

@@ -57,7 +57,7 @@ type appLog struct {
 	Events  []event
 }
 
-// event is one entry of a stream. Kind is block, conflict or gap, or denied for a body that was refused for good.
+// event is one entry of a stream. Kind is block, sibling, rejected, conflict or gap, or denied for a body that was refused for good.
 type event struct {
 	blockID
 	Kind     string
@@ -70,6 +70,8 @@ type event struct {
 	Possible bool
 	// ByPosition says that the application kept positions then, and no cursor.
 	ByPosition bool `json:",omitempty"`
+	// Released says that the node ran an earlier release. Those name a sibling in a conflict, and do not hand it over.
+	Released bool `json:",omitempty"`
 }
 
 // read is one request for a confirmed block.

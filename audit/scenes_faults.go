@@ -114,7 +114,7 @@ func (c *cluster) witnesses() {
 	c.nodes[few[0]].start()
 	heal()
 	c.each(func(n *node) { n.start() }, few[1:]...)
-	c.residents[seeds[0]].await(c.heads())
+	c.residents[seeds[0]].await(c.confirmed()...)
 	p.start()
 	p.awaitReady()
 	_, got = p.publish(numbered(id.Seq), []byte("other"), "2s")
@@ -124,7 +124,7 @@ func (c *cluster) witnesses() {
 	p.emit(3_000_000)
 	p.kill()
 	p.wipe()
-	c.residents[seeds[0]].await(c.heads())
+	c.residents[seeds[0]].await(c.confirmed()...)
 	p.start()
 	p.awaitReady()
 	seq, body = p.draft(50)
@@ -140,7 +140,7 @@ func (n *node) keptAll(when string) {
 	c.edit(func(*record) { shown = c.residents[n.index].log.Events })
 	lost := 0
 	for _, e := range shown {
-		if e.Kind == "block" && n.holds(e.blockID) != "yes" {
+		if carriesBlock(e.Kind) && n.holds(e.blockID) != "yes" {
 			lost++
 		}
 	}
@@ -208,7 +208,7 @@ func (c *cluster) conflict() {
 
 	heal := c.cut(bothWays, side...)
 	first := p.emit(200_000)
-	c.residents[seeds[0]].await(map[int]uint64{forker: first.Seq})
+	c.residents[seeds[0]].await(first)
 	p.kill()
 	p.restore()
 	healed := heal
@@ -230,6 +230,7 @@ func (c *cluster) conflict() {
 			c.eventually(3, fmt.Sprintf("%v holds the rival %v", n, id), func() any { return n.holds(id) }, "yes")
 		}
 		c.expect(3, "a rival asked for with no hash", n.get(fmt.Sprintf("/v1/blocks/%s/%d", p.key, first.Seq)), "409 conflict")
+		c.residents[n.index].await(first, rival)
 	})
 }
 
@@ -263,7 +264,7 @@ func (c *cluster) consumer() {
 func (c *cluster) finish() {
 	c.settle()
 	for _, a := range c.apps {
-		a.await(c.heads())
+		a.await(c.confirmed()...)
 	}
 	c.each(func(n *node) {
 		n.stop(syscall.SIGTERM)
@@ -304,6 +305,6 @@ func (c *cluster) gap() {
 	c.nodes[scripted].emit(100)
 	c.settle()
 	for _, a := range c.apps {
-		a.await(c.heads())
+		a.await(c.confirmed()...)
 	}
 }

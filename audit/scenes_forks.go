@@ -20,7 +20,7 @@ func (c *cluster) deepConflicts() {
 	p, drawn := c.nodes[forker], c.relays(2*beta)
 	hiders, others := drawn[:beta], drawn[beta:]
 	snapshot := func(at blockID, holders []int) {
-		c.each(func(n *node) { c.residents[n.index].await(map[int]uint64{forker: at.Seq}) }, holders...)
+		c.each(func(n *node) { c.residents[n.index].await(at) }, holders...)
 		p.kill()
 		p.backUp()
 		p.start()
@@ -61,5 +61,6 @@ func (c *cluster) deepConflicts() {
 	joiner.renew()
 	joiner.start()
 	holdAll(all, joiner.index)
+	c.replay(joiner, "that joined after the forks", origin)
 	pause(c.ctx, 3000) // for the rovers to come by
 }

@@ -58,7 +58,7 @@ func (c *cluster) unsent() {
 	p.kill()
 	p.start()
 	heal()
-	c.residents[seeds[0]].await(map[int]uint64{scripted: id.Seq}) // with no request repeated
+	c.residents[seeds[0]].await(id) // with no request repeated
 	p.confirm(numbered(id.Seq), body)
 
 	// The header and a little of the body get out. If a peer kept the header, the number needs the explicit call.

@@ -82,7 +82,7 @@ func (n *node) take(cursor string, positions []position, seq uint64) (events []m
 }
 
 // pendingFork has an application take pending blocks 42 and 43, which are lost with their producer's disk. Others are
-// confirmed under those numbers. Wherever it resumes, and however, it must hear of both before block 44.
+// confirmed under those numbers. Wherever it resumes, and however, it must hear of both, and get them, before block 44.
 func (c *cluster) pendingFork() { c.forkPending(false) }
 
 // sameEnding is pendingFork with the same bytes in both blocks 43, so that only the lineage shows the fork.
@@ -122,6 +122,14 @@ func (c *cluster) forkPending(sameEnding bool) {
 				c.expect(3, fmt.Sprintf("%s hears of the confirmed %d", where, id.Seq), slices.ContainsFunc(events, func(m message) bool {
 					return m.Event == "conflict" && m.Seq == id.Seq && slices.Contains(m.Hashes, id.Hash)
 				}), true)
+				c.expect(3, fmt.Sprintf("%s gets the confirmed %d", where, id.Seq), slices.ContainsFunc(events, func(m message) bool {
+					return m.Event == "sibling" && m.Seq == id.Seq && m.Hash == id.Hash
+				}), true)
+			}
+			for _, m := range events {
+				if carriesBlock(m.Event) && m.Seq < 42 {
+					c.expect(3, fmt.Sprintf("%s gets %d again only marked, and within twice the fork's depth", where, m.Seq), m.Possible && m.Seq >= 42-2*2, true)
+				}
 			}
 		}
 	}, members...)

@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -61,23 +63,23 @@ func (c *cluster) retry() {
 	p.awaitReady()
 	c.expect(1, "curl --retry 2 after a crash", p.curl("once", ""), "[ambiguous 1 or 3]")
 	c.expect(1, "the same with an ID", p.curl("named", "&request=a&retry=true"), "[pending 2 pending 2 pending 2]")
-	_, code := p.command([]byte("once"), "publish", "--wait", "1s", "-")
-	c.expect(1, "the same bytes by the command", fmt.Sprint(code, p.head(p)), "1 2")
+	_, code := p.command([]byte("named"), "publish", "--wait", "1s", "-")
+	c.expect(1, "the same bytes by the command, which has an ID of its own, make a pending block", fmt.Sprint(code, p.head(p)), "3 3")
 
 	// A client gives up, but its connection lingers.
 	conn, err := net.Dial("unix", filepath.Join(p.dir, "api.sock"))
 	must(err)
 	fmt.Fprint(conn, "POST /v1/blocks HTTP/1.1\r\nHost: node\r\nContent-Length: 5\r\n\r\npay 5")
-	c.everywhere(blockID{0, 3, digest([]byte("pay 5"))}, 0)
-	c.expect(1, "a retry while the first request still waits", p.say("pay 5", "wait=200ms"), "ambiguous 3 or 4")
+	c.everywhere(blockID{0, 4, digest([]byte("pay 5"))}, 0)
+	c.expect(1, "a retry while the first request still waits", p.say("pay 5", "wait=200ms"), "ambiguous 4 or 5")
 	conn.Close()
 
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		out, code := p.command([]byte("patient"), "publish", "--wait", "40s", "-")
-		c.expect(1, "the command, across a crash and a stop of its node", fmt.Sprint(code, strings.Contains(out, `"seq":4`)), "0 true")
+		c.expect(1, "the command, across a crash and a stop of its node", fmt.Sprint(code, strings.Contains(out, `"seq":5`)), "0 true")
 	})
-	c.everywhere(blockID{0, 4, digest([]byte("patient"))}, 0)
+	c.everywhere(blockID{0, 5, digest([]byte("patient"))}, 0)
 	p.crash()
 	p.awaitReady()
 	p.stop(syscall.SIGTERM)
@@ -86,30 +88,35 @@ func (c *cluster) retry() {
 
 	p.crash()
 	p.awaitReady()
-	c.expect(1, "a bare retry of a block that was confirmed while nobody waited", p.say("once", ""), "ambiguous 1 or 5")
+	c.expect(1, "a bare retry of a block that was confirmed while nobody waited", p.say("once", ""), "ambiguous 1 or 6")
 	c.expect(1, "a retry with its ID", p.say("named", "request=a&retry=true"), 2)
 	c.expect(1, "a retry with the earlier number", p.say("once", "seq=1"), 1)
-	c.expect(1, "the same bytes once that was answered", p.say("once", ""), 5)
+	c.expect(1, "the same bytes once that was answered", p.say("once", ""), "ambiguous 1 or 6")
+	c.expect(1, "the same bytes with the next number", p.say("once", "seq=6"), 6)
 	c.each((*node).kill, members...)
 }
 
-// repeatedBytes publishes, without a number, bytes that an older block has. That block's number is never the answer.
+// repeatedBytes publishes bytes that an older block has. That block's number is never the answer. They make a new
+// block with a number or an ID, and are refused with neither.
 func (c *cluster) repeatedBytes() {
 	members, p := c.draw(3), c.nodes[0]
 	c.raise(members...)
 	p.say("empty", "wait=0")
 	c.expect(1, "a block after one that did not wait", p.say("two", ""), 2)
-	for seq := 3; seq <= 5; seq++ {
-		c.expect(1, "the bytes of an older block", p.say("empty", ""), seq)
-	}
+	c.expect(1, "the bytes of an older block", p.say("empty", ""), "ambiguous 1 or 3")
+	c.expect(1, "the same with the next number", p.say("empty", "seq=3"), 3)
+	c.expect(1, "the same with an ID", p.say("empty", "request=a"), 4)
+	c.expect(1, "the same with another ID", p.say("empty", "request=b"), 5)
 	c.expect(1, "new bytes", p.say("tick", ""), 6)
 	c.expect(1, "new bytes", p.say("tock", ""), 7)
+	c.expect(1, "bytes whose confirmation was heard", p.say("tock", ""), "ambiguous 7 or 8")
 	p.kill()
 	p.wipe()
 	c.raise(0)
 	c.expect(1, "the last block's bytes after a lost disk", p.say("tock", ""), "ambiguous 7 or 8")
 	c.expect(1, "new bytes after a lost disk", p.say("fresh", ""), 8)
-	c.expect(1, "older bytes after a lost disk", p.say("tick", ""), 9)
+	c.expect(1, "older bytes after a lost disk", p.say("tick", ""), "ambiguous 6 or 9")
+	c.expect(1, "the same with the next number", p.say("tick", "seq=9"), 9)
 	c.each((*node).kill, members...)
 }
 
@@ -118,8 +125,7 @@ func (c *cluster) twoCallers() {
 	members, p := c.draw(2), c.nodes[0]
 	c.raise(members...)
 	p.say("tick", "wait=0")
-	got := p.curl("tick", "")
-	c.expect(1, fmt.Sprintf("a second client's publish is refused or makes block 2 (%v)", got), got != nil && (got[0] == "2" || got[0] == "ambiguous 1 or 2"), true)
+	c.expect(1, "a second client's publish", p.curl("tick", ""), "[ambiguous 1 or 2]")
 	c.each((*node).kill, members...)
 }
 
@@ -158,23 +164,32 @@ func (c *cluster) twins() {
 			go publish()
 		}
 		got := <-answered
-		contested := got.Code == "rival" && got.Seq == 2 && got.Rival == version(2, "two").Hash
+		contested := got.status == http.StatusOK && got.Seq == 2
 		refused := got.Seq == 0 && (got.Code == "not_ready" || t.guarded && bytes.Contains(got.body, []byte("refuses block 2")))
 		spared := refused || got.status == http.StatusOK && got.Seq == 4
-		c.expect(1, fmt.Sprintf("the node that was cut off uses no number again, or with no guard names the rival%s: %s", when, got.body), spared || contested && !t.guarded, true)
+		c.expect(1, fmt.Sprintf("the node that was cut off uses no number again, or with no guard has a sibling confirmed%s: %s", when, got.body), spared || contested && !t.guarded, true)
 
 		c.everywhere(version(3, "three"), 0)
 		next := max(got.Seq, 3) + 1
 		c.expect(1, "the key goes on above its highest number"+when, a.sayOnceReady("later", as), next)
+		confirmed := []blockID{version(1, "one"), version(2, "two"), version(3, "three"), version(next, "later")}
 		if contested {
-			c.expect(1, "a later block confirms no contested one"+when, a.say("other", as+"&seq=2&wait=2s"), "rival 2")
-			c.everywhere(version(2, "other"), members...)
+			confirmed = append(confirmed, version(2, "other"))
+			c.everywhere(version(2, "two"), 0)
+			again := a.post("/v1/blocks?seq=2&"+as, []byte("other"))
+			c.expect(1, "a repeat names the other version"+when, fmt.Sprint(again, again.Siblings), fmt.Sprintf("200 [%s]", version(2, "two").Hash))
 		}
-		c.everywhere(version(2, "two"), members...)
+		for _, id := range confirmed {
+			c.everywhere(id, members...)
+		}
 		c.each(func(n *node) {
-			told := false
+			told, times := false, map[blockID]int{}
 			for _, m := range n.take(origin, nil, next) {
 				told = told || m.Event == "conflict"
+				times[blockID{signer.index, m.Seq, m.Hash}]++
+			}
+			for _, id := range confirmed {
+				c.expect(3, fmt.Sprintf("how often %v hands over %v%s", n, id, when), times[id], 1)
 			}
 			c.expect(3, n.String()+" tells of a conflict"+when, told, contested)
 		}, members...)
@@ -183,21 +198,20 @@ func (c *cluster) twins() {
 }
 
 // copiedKey runs one node.key on two nodes, against the manual's advice, and publishes on both at once.
-// Of three other nodes two must confirm, so no number may be confirmed for both.
+// A number may be confirmed for both, and the other nodes must hand over every block that was.
 func (c *cluster) copiedKey() {
 	members, first, second := c.draw(5), c.nodes[0], c.nodes[1]
 	system("", "cp", "-a", filepath.Join(first.dir, "node.key"), second.dir)
 	c.writeNetwork(c.networkOf("small", 2, []int{0}, nil, []int{2}))
 	c.raise(members...)
 	var mu sync.Mutex
-	confirmed := map[uint64]int{}
+	var confirmed []blockID
 	c.each(func(n *node) {
 		for i := range 30 {
 			got := n.post("/v1/blocks?wait=300ms", fmt.Append(nil, n, i))
 			mu.Lock()
 			if got.status == http.StatusOK {
-				confirmed[got.Seq]++
-				c.expect(1, fmt.Sprint("confirmations of number ", got.Seq, " of a copied key"), confirmed[got.Seq], 1)
+				confirmed = append(confirmed, blockID{0, got.Seq, got.Hash})
 			}
 			mu.Unlock()
 		}
@@ -207,5 +221,15 @@ func (c *cluster) copiedKey() {
 	c.eventually(1, "the key confirms a block once it runs on one node", func() any {
 		return first.post("/v1/blocks?wait=2s", fmt.Append(nil, c.now()))
 	}, "200")
+	c.each(func(n *node) {
+		ctx, cancel := context.WithTimeout(c.ctx, recovery)
+		defer cancel()
+		lacks := slices.Clone(confirmed)
+		n.listen(ctx, "/v1/events/blocks?after="+origin, "", func(m message) bool {
+			lacks = slices.DeleteFunc(lacks, func(id blockID) bool { return id == blockID{0, m.Seq, m.Hash} })
+			return len(lacks) > 0
+		})
+		c.expect(3, fmt.Sprintf("the blocks of a copied key that %v does not hand over, of %d", n, len(confirmed)), lacks, "[]")
+	}, 2, 3, 4)
 	c.each((*node).kill, 0, 2, 3, 4)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -118,14 +119,25 @@ func (c *cluster) upgradeTogether() {
 	c.each(func(n *node) { n.start() })
 }
 
-// upgradeInTurn restarts one node at a time, so that the two releases share the load for a while.
+// upgradeInTurn restarts one node at a time, under load. While half of the network is old a key forks twice:
+// on a node of the release, and once that node is upgraded.
 func (c *cluster) upgradeInTurn() {
-	for _, i := range c.rng.Perm(len(c.nodes)) {
-		n := c.nodes[i]
-		n.stop(endings[i%2])
-		n.install(*binaryFlag)
-		n.keptAll("through the upgrade")
-		n.start()
-		n.awaitReady()
+	upgrade := func(nodes ...int) {
+		for _, i := range nodes {
+			n := c.nodes[i]
+			n.stop(endings[i%2])
+			n.install(*binaryFlag)
+			n.keptAll("through the upgrade")
+			n.start()
+			n.awaitReady()
+		}
 	}
+	order := slices.DeleteFunc(c.rng.Perm(len(c.nodes)), func(i int) bool { return i == forker })
+	for _, nodes := range [][]int{order[:len(order)/2], {forker}} {
+		upgrade(nodes...)
+		c.nodes[scripted].emit(1_500_000)
+		c.conflict()
+		c.settle()
+	}
+	upgrade(order[len(order)/2:]...)
 }

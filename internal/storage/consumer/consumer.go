@@ -44,15 +44,24 @@ type Consumer struct {
 	// fallbacks has, for a mark that was astray when it came or names no block, the one that counted before it.
 	// That one still releases its blocks, whose room the store may need to reach the other.
 	fallbacks position.Marks
+	// taken is what the marks have proven in this run.
+	taken map[ident.Key]position.Taken
 }
 
 // Seq returns the number that the consumer has acknowledged of a producer.
 func (c *Consumer) Seq(producer ident.Key) uint64 { return c.marks[producer].Seq }
 
 // Released returns the number up to which the consumer needs none of a producer's blocks.
+// It notes what it has proven, so the caller must hold a write lock.
 func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
 	evidence := node.Evidence(producer)
-	return max(evidence.Released(c.marks[producer]), evidence.Released(c.fallbacks[producer]))
+	fallback, _ := evidence.Released(c.fallbacks[producer])
+	evidence.Taken = c.taken[producer]
+	through, taken := evidence.Released(c.marks[producer])
+	if c.Seq(producer) > 0 {
+		c.taken[producer] = taken
+	}
+	return max(through, fallback)
 }
 
 // Astray reports whether the consumer stands above held blocks, at one that may be of another network or branch.
@@ -69,7 +78,8 @@ func (c *Consumer) fallbacksFor(to []position.Mark, node Node) (fallbacks []posi
 		if last.Seq == 0 || m.Hash != (ident.Hash{}) && !evidence.Astray(m) {
 			continue
 		}
-		now, before := evidence.Released(last), evidence.Released(best)
+		now, _ := evidence.Released(last)
+		before, _ := evidence.Released(best)
 		if now > before || now == before && !evidence.Astray(last) {
 			best = last
 		}
@@ -82,6 +92,9 @@ func (c *Consumer) fallbacksFor(to []position.Mark, node Node) (fallbacks []posi
 
 func (c *Consumer) move(to, fallbacks []position.Mark) {
 	for _, m := range to {
+		if !m.After(c.marks[m.Producer]) {
+			delete(c.taken, m.Producer)
+		}
 		c.marks[m.Producer] = m
 		delete(c.fallbacks, m.Producer)
 	}
@@ -91,7 +104,9 @@ func (c *Consumer) move(to, fallbacks []position.Mark) {
 // Set is a node's consumers, by name.
 type Set map[string]*Consumer
 
-func newConsumer() *Consumer { return &Consumer{marks: position.Marks{}, fallbacks: position.Marks{}} }
+func newConsumer() *Consumer {
+	return &Consumer{marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}}
+}
 
 // Names returns the names, sorted.
 func (all Set) Names() []string { return slices.Sorted(maps.Keys(all)) }
@@ -183,7 +198,10 @@ func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks) }
 // After returns a set in which an acknowledgement has been applied, and leaves this one as it is.
 func (all Set) After(a Ack) Set {
 	all = maps.Clone(all)
-	all[a.name] = &Consumer{marks: maps.Clone(all[a.name].marks), fallbacks: maps.Clone(all[a.name].fallbacks)}
+	before := all[a.name]
+	all[a.name] = newConsumer()
+	maps.Copy(all[a.name].marks, before.marks)
+	maps.Copy(all[a.name].fallbacks, before.fallbacks)
 	all.Apply(a)
 	return all
 }

@@ -21,6 +21,8 @@ type node struct {
 	*testing.T
 	held []store.Item
 	set  consumer.Set
+	// pruned is a number of held that counts as dropped, so that the others keep their serials.
+	pruned uint64
 }
 
 func newNode(t *testing.T, held ...store.Item) *node {
@@ -28,7 +30,10 @@ func newNode(t *testing.T, held ...store.Item) *node {
 }
 
 func (n *node) Evidence(ident.Key) position.Evidence {
-	return position.Evidence{History: st.History(n.held...), Network: position.NetworkOf(network), Reach: uint64(len(chain))}
+	history := func(first, last uint64) []position.Block {
+		return slices.DeleteFunc(st.History(n.held...)(first, last), func(b position.Block) bool { return b.Seq == n.pruned })
+	}
+	return position.Evidence{History: history, Network: position.NetworkOf(network), Reach: uint64(len(chain))}
 }
 
 func (*node) Knows(producer ident.Key) bool { return producer == st.Alice }
@@ -96,4 +101,19 @@ func TestAFalseAcknowledgementReleasesNothingMoreAndATrueOneReplacesIt(t *testin
 		t.Error("the true position does not replace it")
 	}
 	n.wantReleased(3)
+}
+
+func TestPruningTakesNoReleaseBack(t *testing.T) {
+	sibling, late := st.Extend(st.After(chain[0]), "fork", 1), st.Extend(st.After(chain[1]), "late", 1)
+	n := newNode(t, slices.Concat(chain, sibling)...)
+	n.ack(st.Taken(network, n.held...))
+	n.wantReleased(40)
+	n.pruned = 4 // whose header links the fork to the position
+	if got := n.set["app"].Released(st.Alice, n); got != 40 {
+		t.Errorf("the consumer releases up to %d", got)
+	}
+	n.held = append(n.held, late...)
+	if got := n.set["app"].Released(st.Alice, n); got != 2 {
+		t.Errorf("with an unread sibling of block 3 it releases up to %d", got)
+	}
 }

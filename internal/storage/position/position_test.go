@@ -79,7 +79,7 @@ func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeader(t *testing.T)
 		"with another number":      {mark: edited(39, own.Hash), reach: 40},
 		"with another hash":        {mark: edited(40, ident.Hash{1}), reach: 40},
 	} {
-		if got := evidence(c.reach, slices.Concat(chain[:5], c.also)...).Released(c.mark); got != c.released {
+		if got, _ := evidence(c.reach, slices.Concat(chain[:5], c.also)...).Released(c.mark); got != c.released {
 			t.Errorf("a position %s releases up to %d, want %d", name, got, c.released)
 		}
 	}
@@ -87,10 +87,10 @@ func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeader(t *testing.T)
 
 func TestAGapsMarkKeepsItsBranchEnds(t *testing.T) {
 	gap, late := taken(forked...).Skip(20), st.Extend(st.After(chain[5]), "late", 1)
-	if got := evidence(40, forked...).Released(gap); got != 20 {
+	if got, _ := evidence(40, forked...).Released(gap); got != 20 {
 		t.Errorf("the gap releases up to %d", got)
 	}
-	if got := evidence(40, slices.Concat(forked, late)...).Released(gap); got != 6 {
+	if got, _ := evidence(40, slices.Concat(forked, late)...).Released(gap); got != 6 {
 		t.Errorf("with a late sibling of block 7 the gap releases up to %d", got)
 	}
 }
@@ -118,7 +118,7 @@ func TestALineageStaysWithinItsStatedLength(t *testing.T) {
 
 // use fails unless a reader at a mark from outside comes to rest, with marks that can be stored.
 func use(t *testing.T, m position.Mark) {
-	if released := evidence(40, forked...).Released(m); released > m.Seq {
+	if released, _ := evidence(40, forked...).Released(m); released > m.Seq {
 		t.Fatalf("a mark at %d releases up to %d", m.Seq, released)
 	}
 	r := position.NewReader(m, st.History(forked...))

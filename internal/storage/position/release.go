@@ -5,6 +5,22 @@ type Evidence struct {
 	History History
 	Network Network
 	Reach   uint64 // the highest number that the producer is known to have used
+	Taken   Taken  // what the reader's marks have proven before
+}
+
+// Taken says that a reader has every block up to a number that was saved by a serial. Pruning may remove the headers
+// that proved it. A stream that stays open then hands over nothing again, so its consumer must not wait for that.
+type Taken struct{ seq, serial uint64 }
+
+// judge returns the verdicts on the held blocks up to a mark.
+func (e Evidence) judge(m Mark) []verdict {
+	t := m.tree()
+	blocks := t.judge(e.History, 0, m.Seq+1).between(0, m.Seq)
+	for i := range blocks {
+		b := &blocks[i]
+		b.taken = b.taken || b.Seq <= e.Taken.seq && b.Serial <= e.Taken.serial && !b.assumed
+	}
+	return blocks
 }
 
 func (e Evidence) check(m Mark) (confirmed, contradicted bool) {
@@ -30,20 +46,24 @@ func (e Evidence) Astray(m Mark) bool {
 }
 
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
-// Hidden blocks may yet turn out to be owed, so a mark that is astray keeps them.
-func (e Evidence) Released(m Mark) (through uint64) {
+// Hidden blocks may yet turn out to be owed, so a mark that is astray keeps them. taken ends below the first of those.
+func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 	if m.Seq == 0 {
-		return 0
+		return 0, Taken{}
 	}
-	t, astray := m.tree(), e.Astray(m)
-	for _, b := range t.judge(e.History, 0, m.Seq+1).between(0, m.Seq) {
+	astray := e.Astray(m)
+	taken.seq = m.Seq
+	for _, b := range e.judge(m) {
+		if taken.serial = max(taken.serial, b.Serial); !b.taken {
+			taken.seq = min(taken.seq, b.Seq-1)
+		}
 		if b.owed() || b.hidden && astray {
-			return b.Seq - 1
+			return b.Seq - 1, taken
 		}
 		through = b.Seq
 	}
 	if astray {
-		return through
+		return through, taken
 	}
-	return m.Seq
+	return m.Seq, taken
 }

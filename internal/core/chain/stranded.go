@@ -61,7 +61,7 @@ func (c *Chain) giveUpStranded(p *publisher) {
 	base, below := c.Store.Base(p.Key), c.strandedBelow(p)
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
 		pruned := b.header.Seq < base && !c.Store.Has(b.header)
-		passed := b.header.Seq < below && b.overdue(c.Env.Now())
+		passed := b.header.Seq < max(base, below) && b.overdue(c.Env.Now()) // peers with the same head do not tell their bases
 		if len(b.reports) > 0 && (pruned || passed) {
 			outcome := c.progress(p, b.header, false)
 			outcome.Err = ErrExpired

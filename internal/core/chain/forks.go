@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -85,6 +86,29 @@ func (t *forkTable) differing(theirs [wire.ForkParts]uint32, random *rand.Rand) 
 		}
 	}
 	return spans
+}
+
+// otherForks reports whether a claim's peer has forks that differ from the log's.
+func (l *log) otherForks(cl *claim) bool {
+	return cl.Forks != 0 && cl.Forks != l.forkSum || cl.Unlinked != 0 && cl.Unlinked != l.unlinked
+}
+
+// mayBeSibling reports whether a block below the base is taken though no stream waits for it. A reader that has
+// passed a number cannot know that it lacks another version. So a node that has skipped retained blocks, as at
+// a checkpoint, still takes the forks that peers list among them.
+func (c *Chain) mayBeSibling(l *log, h *block.Header, age time.Duration) bool {
+	listed := c.skipOf(l.key) != nil && slices.ContainsFunc(l.claims, l.otherForks)
+	return age <= c.Store.Window() && (listed || len(c.Store.Versions(l.key, h.Seq)) > 0)
+}
+
+// lowestFork returns the number from which a log's forks count.
+func (c *Chain) lowestFork(l *log) uint64 {
+	if c.skipOf(l.key) != nil {
+		if held, found := c.Store.RangeFrom(l.key, 1); found {
+			return held.First
+		}
+	}
+	return l.base
 }
 
 // loadForks notes the conflicts that the store holds.

@@ -94,6 +94,14 @@ func (c *Chain) noteCheckpointed(l *log, last uint64) {
 	c.skips.add(store.Skip{Producer: l.key, First: last + 1, Last: last, Deadline: c.Env.Now() + c.Store.Window()})
 }
 
+// reclaimFrom has the skipped blocks above a fork sought, though a checkpoint spared them. Only their headers
+// show which side of it a reader has had.
+func (c *Chain) reclaimFrom(l *log, fork uint64) {
+	if s := c.skipOf(l.key); s != nil && fork < s.First {
+		c.skips.add(store.Skip{Producer: l.key, First: fork, Last: l.base - 1, Deadline: s.Deadline})
+	}
+}
+
 // turnSkips runs each tick.
 func (c *Chain) turnSkips() {
 	all := &c.skips

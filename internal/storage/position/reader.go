@@ -58,6 +58,17 @@ func (r *Reader) Owed() (_ *block.Header, possible bool) {
 	return nil, false
 }
 
+// Orphaned returns the number of a parent that the node lacks, of a held block by which the reader crossed to
+// another branch, or zero. The reader may be owed it.
+func (r *Reader) Orphaned() uint64 {
+	for _, b := range r.branches {
+		if b.low > 1 && len(r.history(b.low, b.low)) > 0 && len(r.history(b.low-1, b.low-1)) == 0 {
+			return b.low - 1
+		}
+	}
+	return 0
+}
+
 // Stranded reports whether held blocks wait for higher ones to show if the reader has had them.
 // Those never come if the reader's branch is lost.
 func (r *Reader) Stranded() bool { return r.stranded }

@@ -1,0 +1,61 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// handsOver waits until a stream has handed over some blocks.
+func (w *world) handsOver(f *stream.Follower, headers ...*block.Header) {
+	w.t.Helper()
+	owed := slices.Clone(headers)
+	w.until(30*time.Second, "the stream hands the blocks over", func() bool {
+		for _, e := range events(f) {
+			owed = slices.DeleteFunc(owed, func(h *block.Header) bool { return e.Kind.HasBlock() && h.SameBlock(e.Header) })
+		}
+		return len(owed) == 0
+	})
+}
+
+func TestASiblingBelowACheckpointIsHandedOver(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	n, headers := w.nodes[5], w.history(1, 6, 100)
+	reached := stream.End(n.Store)
+	n.restartAt(memfs.New(), reached.Positions()...)
+	if w.ready(n); n.Store.Count(headers[0].Producer) > 0 {
+		t.Fatal("the checkpoint spared no block")
+	}
+	sibling := w.confirm(w.nodes[0].submit(chain.Request{Producer: headers[0].Producer, Seq: 3, Body: w.body(100), Replace: true}))
+	w.handsOver(stream.Follow(n.Store, reached), sibling)
+	w.until(30*time.Second, "it has the blocks above the fork", func() bool { return n.holds(headers[2:]...) })
+	if n.holds(headers[0]) {
+		t.Error("it fetched the whole history")
+	}
+}
+
+func TestAReaderWhoseLostBranchBeganBelowACheckpointGetsTheConfirmedOne(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	producer, n := w.nodes[0], w.nodes[5]
+	w.history(1, 2, 100)
+	w.isolate(0)
+	for range 3 {
+		producer.offer(w.body(100), 0)
+		w.run(100 * time.Millisecond)
+	}
+	reached := stream.End(producer.Store)
+	producer.restart(memfs.New())
+	w.isolate()
+	w.redial()
+	w.ready(producer)
+	confirmed := []*block.Header{producer.publish(100), producer.publish(100), producer.publish(100)}
+	w.spread(confirmed...)
+	n.restartAt(memfs.New(), stream.End(n.Store).Positions()...)
+	w.ready(n)
+	w.handsOver(stream.Follow(n.Store, reached), append(confirmed, producer.publish(100))...)
+}

@@ -26,6 +26,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [every version](every-version.md) | why a key no longer chooses among the versions of a number |
+| [mixed-schedules](mixed-schedules.md) | what readers get through forks: siblings below a checkpoint, and consumers that kept all |
 | [receipts](receipts.md) | one version of a number, a producer's own header, and naming a lost block |
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |

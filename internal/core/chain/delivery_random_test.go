@@ -1,0 +1,251 @@
+package chain_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+var (
+	firstDeliverySchedule = flag.Uint64("first-delivery-schedule", 1, "the first seed of TestDeliveryThroughRandomFaults")
+	deliverySchedules     = flag.Uint64("delivery-schedules", 30, "how many seeds it runs")
+)
+
+// The parts that the nodes of a deliveryRun play, by index.
+const (
+	primaryNode = iota
+	standbyNode
+	sentryNode // of the standby, in half of the runs
+	firstHome  // this and the next keep a named consumer each
+	secondHome
+	deliveryNodes = 9
+)
+
+// deliveryRun has one key on two nodes, and applications that publish with it and read its blocks.
+// No node is spared any fault, but none destroys the last copy of a confirmed block.
+type deliveryRun struct {
+	*world
+	rand  *rand.Rand
+	key   ident.Key
+	sites [deliveryNodes]site
+	publications
+	subscribers []*subscriber
+	// expired is the highest number that has left retention, and the others are how many of confirmed and of accepted left with it.
+	expired                     uint64
+	expiredBlocks, expiredCalls int
+	// settling says that the faults have ended, and readers do not crash.
+	settling bool
+	// seen counts what the run has come across, to show that the schedules reach the hard cases.
+	seen map[string]int
+}
+
+// site is what the schedule has done to one node.
+type site struct {
+	judges bool // its application rejects the label "bad"
+	side   int  // of a partition
+	full   bool // its disk has little or no room
+	backup *memfs.FS
+	waits  *stream.Waits
+	upset  env.Time // when a fault last hit it or ended
+}
+
+// TestDeliveryThroughRandomFaults mixes failovers, replacements, lost and old disks, partitions, judges and retention
+// with readers that crash and move. It holds what the clients sent and got to docs/guarantees.md, and forks excuse nothing.
+func TestDeliveryThroughRandomFaults(t *testing.T) {
+	for seed := *firstDeliverySchedule; seed < *firstDeliverySchedule+*deliverySchedules; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			r := newDeliveryRun(t, seed)
+			r.suffer(20 + r.rand.IntN(30))
+			r.outlastRetention()
+			r.suffer(10 + r.rand.IntN(20))
+			r.settle(r.subscribers)
+			r.wantAllReleased()
+			t.Logf("seen: %v", r.seen)
+		})
+	}
+}
+
+func newDeliveryRun(t *testing.T, seed uint64) *deliveryRun {
+	w := idleWorld(t, deliveryNodes, 1)
+	r := &deliveryRun{world: w, rand: rand.New(rand.NewPCG(seed, 3)), key: w.nodes[primaryNode].key, seen: map[string]int{}}
+	r.publications = newPublications(w.nodes[primaryNode], w.nodes[standbyNode])
+	r.standby.signers = []signer.Signer{signer.Of(r.active.private)}
+	w.seed, w.network.Confirmations = w.nodes[deliveryNodes-1], 2+r.rand.IntN(2)
+	if r.oneIn(2) {
+		r.standby.sentry, r.standby.nat = w.nodes[sentryNode], true
+	}
+	hidden := func(a, b int) bool { return w.nodes[a].sentry != nil && b != sentryNode }
+	w.parted = func(a, b int) bool { return r.sites[a].side != r.sites[b].side || hidden(a, b) || hidden(b, a) }
+	judges := r.rand.Perm(deliveryNodes)[:[]int{0, 2, 4, 7, deliveryNodes}[r.rand.IntN(5)]]
+	r.note("%d confirmations, judges %v, a sentry: %v", w.network.Confirmations, judges, r.standby.nat)
+	for _, n := range w.nodes {
+		r.sites[n.index].judges = slices.Contains(judges, n.index)
+		r.boot(n)
+	}
+	w.ready(w.nodes...)
+	r.subscribe()
+	r.backUp()
+	return r
+}
+
+func (r *deliveryRun) oneIn(n int) bool { return r.rand.IntN(n) == 0 }
+
+func (r *deliveryRun) upTo(d time.Duration) time.Duration { return env.Time(r.rand.Int64N(int64(d))) }
+
+func (r *deliveryRun) anyNode() *node { return r.nodes[r.rand.IntN(deliveryNodes)] }
+
+// held returns the headers of all blocks on a node's disk.
+func (r *deliveryRun) held(n *node) []*block.Header { return n.Store.Between(r.key, 1, store.MaxSeq) }
+
+func (r *deliveryRun) boot(n *node) {
+	n.paused = false
+	n.start()
+	r.sites[n.index].waits = stream.NewWaits(r.clock.Now, n.Ready)
+	if r.sites[n.index].judges {
+		n.Validate = rejectBad
+	}
+	r.sites[n.index].upset = r.clock.Now()
+}
+
+// pass lets time go by, in which the readers read.
+func (r *deliveryRun) pass(d time.Duration) {
+	const readEvery = 100 * time.Millisecond
+	for ; d > 0; d -= readEvery {
+		r.run(min(d, readEvery))
+		for _, s := range r.subscribers {
+			s.read()
+		}
+	}
+}
+
+// suffer takes some steps, each a client's or a fault's. Faults overlap, since most last until a later step ends them.
+func (r *deliveryRun) suffer(steps int) {
+	for range steps {
+		if r.oneIn(2) {
+			r.publishStep()
+		} else {
+			r.faultStep()
+		}
+		r.subscribers[r.rand.IntN(len(r.subscribers))].step()
+		r.pass(r.upTo([]time.Duration{200 * time.Millisecond, 2 * time.Second, 8 * time.Second}[r.rand.IntN(3)]))
+	}
+}
+
+// settle ends all faults. The key must then go on, every node must hold what was confirmed, and the given readers must get it.
+func (r *deliveryRun) settle(readers []*subscriber) {
+	r.healAll()
+	r.settling = true
+	defer func() { r.settling = false }()
+	for _, s := range readers {
+		s.wake()
+	}
+	r.wantProgress(r.active)
+	r.wantProgress(r.standby)
+	r.pass(inReachFor)
+	r.wantNoneLeftPending()
+	for _, n := range r.nodes {
+		if !n.Ready() {
+			r.fail("unready: node %d says %q", n.index, n.Why())
+		}
+		for _, h := range r.confirmed[r.expiredBlocks:] {
+			if h.Seq >= n.Store.Base(r.key) && n.Store.Find(r.key, h.Seq, h.Hash) == nil {
+				r.fail("not spread: node %d lacks confirmed block %s", n.index, describe(h))
+			}
+		}
+	}
+	for _, s := range readers {
+		s.wantAll()
+	}
+}
+
+// outlastRetention lets every block expire. Readers without a named consumer have to catch up first. The others
+// sleep from before the faults end, and their nodes must keep what they have not had. One node may be away meanwhile.
+func (r *deliveryRun) outlastRetention() {
+	var awake []*subscriber
+	for _, s := range r.subscribers {
+		if s.asleep = s.home != nil; !s.asleep {
+			awake = append(awake, s)
+		}
+	}
+	r.settle(awake)
+	unread := map[*subscriber][]*block.Header{}
+	for _, s := range r.subscribers {
+		if s.home != nil && s.register() {
+			unread[s] = slices.DeleteFunc(r.held(s.home), s.has)
+		}
+	}
+	if away := r.anyNode(); r.oneIn(2) {
+		r.note("node %d is killed", away.index)
+		away.kill()
+	}
+	r.note("retention passes")
+	r.expired, r.expiredBlocks, r.expiredCalls = r.active.Store.Latest(r.key).Seq, len(r.confirmed), len(r.accepted)
+	r.run(retention + time.Minute)
+	for s, blocks := range unread {
+		r.seen["kept for a consumer"] += len(blocks)
+		for _, h := range blocks {
+			if s.home.Store.Find(r.key, h.Seq, h.Hash) == nil {
+				s.fail("released unread: %s", describe(h))
+			}
+		}
+	}
+}
+
+// wantAllReleased checks that no consumer keeps a block once its reader has acknowledged all.
+func (r *deliveryRun) wantAllReleased() {
+	keeps := func(s *subscriber) bool { return s.home != nil && s.home.Store.Count(r.key) > 0 }
+	for waited := time.Duration(0); slices.ContainsFunc(r.subscribers, keeps); waited += time.Minute {
+		if waited > 2*retention {
+			r.subscribers[slices.IndexFunc(r.subscribers, keeps)].fail("consumer stuck: it has read and acknowledged all, and blocks stay")
+		}
+		r.run(time.Minute)
+	}
+}
+
+func (r *deliveryRun) note(format string, args ...any) {
+	r.t.Helper()
+	r.t.Logf("%v %s", r.clock.Now().Round(time.Millisecond), fmt.Sprintf(format, args...))
+}
+
+// fail ends the test with what each node holds.
+func (r *deliveryRun) fail(format string, args ...any) {
+	r.t.Helper()
+	for _, n := range r.nodes {
+		var held []string
+		for _, h := range r.held(n) {
+			held = append(held, describe(h))
+		}
+		r.t.Logf("node %d, from base %d to top %d, holds %v", n.index, n.Store.Base(r.key), cmp.Or(n.Store.Latest(r.key), new(block.Header)).Seq, held)
+	}
+	r.t.Fatalf("%v BROKEN %s", r.clock.Now().Round(time.Millisecond), fmt.Sprintf(format, args...))
+}
+
+// describe gives a block's number, hash and predecessor, then its label and whether it is a replacement.
+func describe(h *block.Header) string {
+	text := fmt.Sprintf("%d:%.2x<%.2x", h.Seq, h.Hash[:], h.Prev[:])
+	if h.Label != "" {
+		text += "," + h.Label
+	}
+	if h.Replaces {
+		text += ",replaces"
+	}
+	return text
+}
+
+// idOf returns a block's name as clients know it. Several headers may share one.
+func idOf(h *block.Header) store.Position {
+	return store.Position{Producer: h.Producer, Seq: h.Seq, Hash: h.Hash}
+}

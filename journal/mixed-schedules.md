@@ -1,0 +1,42 @@
+# Mixed schedules: what readers get through forks
+
+The schedules of keys asked which version the nodes had chosen, and had no readers. With [every version](every-version.md) handed over, the question
+is what each reader got. So one test replaced three: [it draws](../docs/contributing/fault-suite.md#delivery-through-forks) all their faults on any node, with readers that move.
+All figures are simulated.
+
+Of its first 120 seeds, 7 failed. Six lost a confirmed block, all on a node that had begun at a checkpoint.
+
+## Forks below a checkpoint
+
+Nodes compared forks from their base on, and refused any lower header unless a stream waited at that number. A reader that has passed the number waits
+for nothing. So a node restarted at its reader's own position never handed over a sibling that a partition had hidden, and said nothing.
+
+| option | result |
+| --- | --- |
+| Call it a limit of checkpoints | Not tried. It is a silent loss after a documented step. |
+| Fetch only the forked numbers below the base | 12 of 200 seeds failed, no better than before. Between those islands the node had no headers, so it could not tell which version a reader had. Readers got repeats, and five consumers kept blocks for good. |
+| Fetch those, and all blocks from there up to the base | Chosen. All six losses passed, and 4 of those 12 seeds. It uses the search for skipped blocks that was there. |
+
+The price is that a checkpoint spares only the history below the lowest retained fork. At worst the node fetches what it would without one.
+
+One loss remained, in 250 seeds. The reader's own branch was lost everywhere, so no node knew of a fork. Only the position shows it: one of its
+branches begins at a block whose parent the reader never took. The stream now asks for that parent. If nobody has it there is no gap, since the reader has passed the number.
+
+## Consumers that kept all
+
+A consumer's release was worked out afresh at each pruning, from the headers then held. Pruning itself can remove the proof: it leaves a hole above a young
+sibling, or drops the first block of a position's summary. The release then fell back, while the open stream, which remembers what it has handed over, had
+nothing to give that could be acknowledged. Three of 200 seeds ended so. A consumer now remembers for the run what its marks have proven, as the stream does.
+After a restart both forget, and the stream hands the blocks over again, marked.
+
+## A retry that never ended
+
+A publish that repeated an expired block, which its node had fetched again for a stream, waited for good. No peer vouches below its base, and peers with the same head
+never tell their bases. Spoiling the digest so that they do cured two seeds, and left two behind a sentry, whose head shows the base of what it has fetched.
+The node's own base is evidence enough, so after 10 s such a call ends as expired, and the digest is left alone.
+
+## Where the test was wrong
+
+- Its streams had no bound on the wait of a reader that is ahead of its node, which real streams have.
+- It counted branch ends over all headers. A block that comes again across a hole takes an end of its own, so positions overflow earlier.
+- Nodes on old disks can confirm a sibling of a number that has left retention elsewhere. That it cannot spread is a stated bound. The test counts these.

@@ -193,6 +193,7 @@ func translate(err error) error {
 		{chain.ErrNotProducer, ErrNotListed},
 		{chain.ErrNoSigner, ErrNotListed},
 		{votes.ErrBusy, ErrBusy},
+		{votes.ErrOverload, ErrBusy},
 		{votes.ErrUnheard, ErrBusy},
 		{votes.ErrNotVoter, ErrNotListed},
 		{votes.ErrStale, ErrSigner},

@@ -272,12 +272,12 @@ func TestAVoterCountsItsVotesThatAreShed(t *testing.T) {
 	w.vote(w.nodes[:1], 1000, 2*time.Second)
 	w.run(time.Second)
 	w.clock.Every(time.Millisecond, func() {
-		for _, n := range w.nodes {
+		for _, n := range w.nodes[1:] { // the voter has yet to find out
 			n.load.ceiling = 0
 		}
 	})
 	w.run(time.Millisecond)
-	cast := w.vote(w.nodes[:1], 1000, time.Second)
+	cast := w.trickle(w.nodes[:1], 1000, time.Second)
 	w.run(countingTime)
 	lost := len(slices.DeleteFunc(cast, func(data string) bool { return w.nodes[1].got[data] > 0 }))
 	counted := voter.counted("drop_vote_not_spread")

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/rawio"
@@ -57,14 +58,21 @@ func (c *Client) Fetch(ctx context.Context, id larkcast.BlockID, w io.Writer) er
 	return err
 }
 
-// Vote casts votes in order, and returns how many the node took before it refused the rest.
-func (c *Client) Vote(ctx context.Context, votes ...[]byte) (int, error) {
-	var answer httpapi.Accepted
-	err := c.send(ctx, "/v1/votes/batch", httpapi.VoteBatch{Votes: votes}, &answer)
-	if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.Accepted != nil {
-		return *problem.Accepted, err
+// Cast is [larkcast.Node.Cast].
+func (c *Client) Cast(ctx context.Context, b larkcast.Ballot) (larkcast.CastResult, error) {
+	query := url.Values{}
+	if b.Voter != (larkcast.Key{}) {
+		query.Set("voter", b.Voter.String())
 	}
-	return answer.Accepted, err
+	if b.Wait {
+		query.Set("wait", httpapi.DefaultWait.String()) // the votes' window ends it sooner
+	}
+	var result larkcast.CastResult
+	err := c.send(ctx, "/v1/votes/batch?"+query.Encode(), httpapi.VoteBatch{Votes: b.Votes}, &result)
+	if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.Accepted != nil {
+		return larkcast.CastResult{Accepted: *problem.Accepted, Acknowledged: problem.Acknowledged}, err
+	}
+	return result, err
 }
 
 // Status returns the node's status.

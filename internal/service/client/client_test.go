@@ -59,7 +59,7 @@ func TestAReaderThatStallsHoldsUpNeitherVotesNorBlocks(t *testing.T) {
 	reading, stop := context.WithCancel(ctx)
 	got := 0
 	err := c.Votes(reading, func() {
-		_, err := c.Vote(ctx, slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, sent)...)
+		_, err := c.Cast(ctx, larkcast.Ballot{Votes: slices.Repeat([][]byte{make([]byte, larkcast.MaxVoteSize)}, sent)})
 		must(t, err)
 		m.MustPublish([]byte("block"))
 	}, func(v larkcast.Vote) {

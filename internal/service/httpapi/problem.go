@@ -23,6 +23,8 @@ type Problem struct {
 	Lost uint64 `json:"lost,omitempty"`
 	// Accepted is how many leading votes of a batch were taken before the rest was refused.
 	Accepted *int `json:"accepted,omitempty"`
+	// Acknowledged is how many leading votes of those a peer holds, if the request waited for that.
+	Acknowledged int `json:"acknowledged,omitempty"`
 }
 
 // ErrUnauthorized is the answer to a TCP request without the bearer token.
@@ -38,6 +40,7 @@ var kinds = []struct {
 }{
 	// Pending is no 2xx, so that a script which checks only the status never takes it for confirmed.
 	{larkcast.ErrPending, "pending", http.StatusGatewayTimeout},
+	{larkcast.ErrUnacknowledged, "unacknowledged", http.StatusGatewayTimeout},
 	{larkcast.ErrNotReady, "not_ready", http.StatusServiceUnavailable},
 	{larkcast.ErrUnavailable, "unavailable", http.StatusServiceUnavailable},
 	{larkcast.ErrSigner, "signer_failed", http.StatusServiceUnavailable},

@@ -1,0 +1,51 @@
+package larkcast_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func TestVotesThatWereWaitedForOutliveTheirVoter(t *testing.T) {
+	t.Parallel()
+	const votes = 500
+	members, ctx := nodetest.Running(t, 2), nodetest.Context(t)
+	stream := members[1].Votes()
+	defer stream.Close()
+	result, err := members[0].Cast(ctx, larkcast.Ballot{Votes: slices.Repeat([][]byte{{1}}, votes), Wait: true})
+	members[0].Muted.Store(true)
+	if err != nil || result != (larkcast.CastResult{Accepted: votes, Acknowledged: votes}) {
+		t.Fatal(result, err)
+	}
+	for got := 0; got < votes; {
+		some, _, err := stream.Next(ctx)
+		must(t, err)
+		got += len(some)
+	}
+}
+
+func TestAWaitForAVoteThatReachesNobodyEndsUnacknowledged(t *testing.T) {
+	for name, end := range map[string]func(*nodetest.Member, context.CancelFunc){
+		"with the window":  func(*nodetest.Member, context.CancelFunc) {},
+		"with its context": func(_ *nodetest.Member, cancel context.CancelFunc) { cancel() },
+		"with the node":    func(m *nodetest.Member, _ context.CancelFunc) { _ = m.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			voter := nodetest.Running(t, 2)[0]
+			voter.Muted.Store(true)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			time.AfterFunc(time.Second, func() { end(voter, cancel) })
+			result, err := voter.Cast(ctx, larkcast.Ballot{Votes: [][]byte{{1}, {2}}, Wait: true})
+			if !errors.Is(err, larkcast.ErrUnacknowledged) || result != (larkcast.CastResult{Accepted: 2}) {
+				t.Fatal(result, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,137 @@
+package votes
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// caller casts votes, and records what it is told of them.
+type caller struct {
+	accepted       int
+	held, doubtful []string
+}
+
+func (c *caller) cast(n *node, data string) {
+	n.do(func() {
+		n.AwaitCredit(MaxWait, func() {
+			vote, err := n.Draft(n.self, []byte(data))
+			if err != nil {
+				return
+			}
+			vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.roll.domain))
+			if n.Cast(vote) != nil {
+				return
+			}
+			c.accepted++
+			n.AwaitReceipt(vote, func(held bool) {
+				if held {
+					c.held = append(c.held, data)
+				} else {
+					c.doubtful = append(c.doubtful, data)
+				}
+			})
+		})
+	})
+}
+
+func (c *caller) castFor(n *node, rate int, d time.Duration) {
+	for range int(float64(rate) * d.Seconds()) {
+		c.cast(n, n.w.ballot(128))
+		n.w.run(time.Second / time.Duration(rate))
+	}
+}
+
+func TestEveryVoteOnASoundNetworkGetsItsReceipt(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes, depth, rate int
+		hidden             bool
+	}{
+		"two nodes":       {nodes: 2, rate: 10},
+		"a neighbourhood": {nodes: 8, rate: 150},
+		"cells":           {nodes: 40, depth: 2, rate: 20},
+		"gathered":        {nodes: 40, depth: 2, rate: 1000},
+		"loud":            {nodes: 4, rate: 5000},
+		"behind sentries": {nodes: 6, rate: 100, hidden: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, c.nodes, c.depth, func(w *world) { w.loss = 0.01 })
+			if c.hidden {
+				w.nodes[0].hideBehind(w.nodes[1:3])
+			}
+			var calls caller
+			calls.castFor(w.nodes[0], c.rate, 4*time.Second)
+			w.run(2 * time.Second)
+			if len(calls.held) != 4*c.rate || len(w.nodes[0].relay.outbox.receipts.order) > 0 {
+				t.Errorf("%d of %d votes have receipts", len(calls.held), 4*c.rate)
+			}
+		})
+	}
+}
+
+// The voter's link fails, and then it dies for good. No survivor can know of the votes that it took in between.
+func TestAVoteWithAReceiptOutlivesItsVoter(t *testing.T) {
+	w := newWorld(t, 4, 0)
+	voter := w.nodes[0]
+	var calls caller
+	calls.castFor(voter, 20, time.Second)
+	w.part(w.nodes[:1])
+	calls.castFor(voter, 20, time.Second/2)
+	voter.dead = true
+	w.run(Window)
+	w.expect(w.nodes[1:], calls.held, 1)
+	if calls.accepted != 30 || len(calls.held) < 15 {
+		t.Errorf("%d of %d votes have receipts", len(calls.held), calls.accepted)
+	}
+}
+
+func TestAVoteThatAFallenUplinkLosesGetsNoReceipt(t *testing.T) {
+	w := newWorld(t, 6, 0)
+	voter := w.nodes[0]
+	var calls caller
+	calls.castFor(voter, 2000, time.Second)
+	voter.filter = func(m wire.Message) wire.Message {
+		if w.rand.IntN(20) > 0 {
+			return nil
+		}
+		return m
+	}
+	calls.castFor(voter, 2000, time.Second)
+	w.run(2 * Window)
+	for _, data := range calls.held {
+		holders := 0
+		for _, n := range w.nodes[1:] {
+			holders += n.got[data]
+		}
+		if holders == 0 {
+			t.Fatal("a vote has a receipt, and no peer has it")
+		}
+	}
+	if len(calls.doubtful) == 0 || len(calls.held)+len(calls.doubtful) != calls.accepted {
+		t.Errorf("of %d votes, %d have receipts and %d were reported to have none", calls.accepted, len(calls.held), len(calls.doubtful))
+	}
+}
+
+func TestAVoteThatPeersAckAndThenRejectGetsNoReceipt(t *testing.T) {
+	w := newWorld(t, 4, 0, func(w *world) {
+		for _, n := range w.nodes {
+			n.judge = func(v *wire.Vote) judge.Verdict {
+				if string(v.Data) == "junk" {
+					return judge.Reject
+				}
+				return judge.Accept
+			}
+		}
+	})
+	var calls caller
+	calls.cast(w.nodes[0], "junk")
+	calls.cast(w.nodes[0], "aye")
+	w.run(2 * Window)
+	if strings.Join(calls.held, ",") != "aye" || strings.Join(calls.doubtful, ",") != "junk" {
+		t.Errorf("%q have receipts, and %q have none", calls.held, calls.doubtful)
+	}
+}

@@ -42,6 +42,18 @@ func TestASlowVoteReaderIsToldExactlyWhatItMissedAndHarmsNoOther(t *testing.T) {
 	}
 }
 
+func TestEveryVoteOfAReaderThatNeverReadsIsCountedAsMissedOrUnread(t *testing.T) {
+	n := &Node{life: t.Context()}
+	defer n.Votes().Close()
+	feed := &n.ballots.feed
+	for i := range VoteBacklog + 100 {
+		feed.add([]fedVote{{Vote: new(wire.Vote)}}, time.Duration(i)*time.Millisecond)
+	}
+	if feed.missedByReaders() != 100 || feed.unread() != VoteBacklog {
+		t.Errorf("%d votes are counted as missed, and %d as unread", feed.missedByReaders(), feed.unread())
+	}
+}
+
 func TestVotesFromBeforeTheStartTakeNoneOfAPlainReadersBacklog(t *testing.T) {
 	for _, beyond := range []int{0, 100} {
 		n := &Node{life: t.Context()}

@@ -118,12 +118,13 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	stale := dropped("vote_outside_window")
 	note(stale > max(fewVotes, s.Votes.Delivered-earlier.Votes.Delivered) && earlier.UptimeSeconds > 0, "clock",
 		"Most votes carry a time far from this machine's clock, and are dropped. Set the clock, as with NTP.")
-	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so some are shed.")
+	note(s.Votes.Shedding, "votes_shed", "The network is offered more votes than it carries, so the loudest keys' are refused or shed.")
 	missed := dropped("vote_never_came")
 	note(missed > max(fewVotes, (s.Votes.Delivered-earlier.Votes.Delivered)/100), "votes_missed",
 		"%d recent votes that peers had never reached this node. It was paused or cut off, or its downlink is too slow for them.", missed)
-	note(dropped("vote_not_spread") > 0, "votes_unspread",
-		"%d of this node's recent votes may have reached nobody: its link slowed or failed while they were on their way out, relays shed them, or its last run ended with them.", dropped("vote_not_spread"))
+	unspread := dropped("vote_not_spread") + dropped("vote_unacknowledged")
+	note(unspread > 0, "votes_unspread",
+		"%d of this node's recent votes may have reached nobody: its link slowed or failed while they were on their way out, relays shed them, or its last run ended with them.", unspread)
 	return notes
 }
 

@@ -41,6 +41,7 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 		{"", "", func(s *Status) { s.LagSeconds = 0.02 }},
 		{"votes_missed", "", func(s *Status) { s.Drops["vote_never_came"], s.Votes.Delivered = 500, 9000 }},
 		{"", "", func(s *Status) { s.Drops["vote_never_came"], s.Votes.Delivered = 500, 90000 }},
+		{"votes_unspread", "", func(s *Status) { s.Drops["vote_unacknowledged"] = 1 }},
 		{"votes_unspread", "", func(s *Status) { s.Drops["vote_not_spread"] = 1 }},
 		{"clock", "", func(s *Status) { s.Drops["vote_outside_window"] = 500 }},
 		{"", "", func(s *Status) { s.Drops["vote_outside_window"], s.Votes.Delivered = 500, 9000 }},

@@ -14,7 +14,7 @@ func unspread(t *testing.T, m *nodetest.Member) uint64 {
 	t.Helper()
 	status, err := m.Status()
 	must(t, err)
-	return status.Drops["vote_not_spread"]
+	return status.Drops["vote_not_spread"] + status.Drops["vote_unacknowledged"]
 }
 
 func TestTheNextRunCountsTheVotesThatNeverGotOut(t *testing.T) {

@@ -114,8 +114,15 @@ type VoteStatus struct {
 	Cast      uint64  `json:"cast"`
 	Delivered uint64  `json:"delivered"`
 	PerSecond float64 `json:"per_second"`
-	// Shedding says that the network is offered more votes than it carries.
+	// Unread is how many delivered votes wait for the slowest stream.
+	Unread uint64 `json:"unread"`
+	// Shedding says that the network is offered more votes than it carries, so that loud keys' casts are refused.
 	Shedding bool `json:"shedding"`
+	// SecondsWithoutPeers sums the stretches of over [VoteWindow] in which no peer answered.
+	SecondsWithoutPeers float64 `json:"seconds_without_peers"`
+	// SecondsWithoutCensus is how much of the last 19 hours the node has not compared with any peer's count of votes.
+	// Votes that it missed in that time may be in no counter.
+	SecondsWithoutCensus float64 `json:"seconds_without_census"`
 }
 
 // LateBlocks counts the blocks of BlockLatency that took over 1.5 s.

@@ -10,10 +10,23 @@ import (
 // keptDrops bounds each generation of dropped votes to about 1 MB. Fewer count some copies in a flood.
 const keptDrops = 48 << 10
 
-// dropped remembers the votes whose drop has been counted, so that their copies are not counted too. A vote is
-// sent for a Window, and is remembered for at least as long while there is room. The zero value is empty.
+// dropRecord says what was done about a vote's first drop.
+type dropRecord uint8
+
+const (
+	notDropped dropRecord = iota
+	// droppedUntimely: it is counted, and its time is one for which no count of arrivals is kept.
+	droppedUntimely
+	// droppedCounted: it is counted, and is among the votes that came.
+	droppedCounted
+	// droppedUnlisted: it is among the votes that came, and is counted when its slot closes.
+	droppedUnlisted
+)
+
+// dropped remembers the votes that were dropped, so that their copies are not counted too. A vote is
+// remembered for as long as it can be delivered, while there is room. The zero value is empty.
 type dropped struct {
-	young, old idSet
+	young, old map[uint64]dropRecord
 	since      env.Time // when young was begun
 }
 
@@ -22,21 +35,15 @@ func dropID(vote *wire.Vote) uint64 {
 	return binary.BigEndian.Uint64(vote.Sig[:]) ^ vote.Time ^ uint64(tagOf(&vote.Voter))<<32
 }
 
-func (d *dropped) has(vote *wire.Vote) bool {
+func (d *dropped) find(vote *wire.Vote) dropRecord {
 	id := dropID(vote)
-	_, inYoung := d.young[id]
-	_, inOld := d.old[id]
-	return inYoung || inOld
+	return max(d.young[id], d.old[id])
 }
 
-// add notes a vote, and reports whether it is new.
-func (d *dropped) add(now env.Time, vote *wire.Vote) bool {
-	if d.has(vote) {
-		return false
+// add notes a vote that find does not know.
+func (d *dropped) add(now env.Time, vote *wire.Vote, record dropRecord) {
+	if d.young == nil || len(d.young) >= keptDrops || now-d.since > Window+grace {
+		*d = dropped{young: map[uint64]dropRecord{}, old: d.young, since: now}
 	}
-	if d.young == nil || len(d.young) >= keptDrops || now-d.since > Window {
-		*d = dropped{young: idSet{}, old: d.young, since: now}
-	}
-	d.young[dropID(vote)] = struct{}{}
-	return true
+	d.young[dropID(vote)] = record
 }

@@ -50,7 +50,7 @@ func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
 		taken, refused := w.votePatiently(w.nodes[:1], 2000, 8*time.Second)
 		w.run(Window)
 		w.expect(w.nodes[:nodes-1], taken, 1)
-		if unspread := w.counted("drop_vote_not_spread"); refused+unspread > 0 {
+		if unspread := w.givenUp(); refused+unspread > 0 {
 			t.Errorf("of %d nodes: %d casts were refused, and %d counted as not spread", nodes, refused, unspread)
 		}
 	}
@@ -114,7 +114,7 @@ func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
 			}
 			taken, refused := w.votePatiently(w.nodes[:2], c.rate, 20*time.Second)
 			w.run(Window)
-			if unspread := w.counted("drop_vote_not_spread"); refused+unspread > 0 {
+			if unspread := w.givenUp(); refused+unspread > 0 {
 				t.Errorf("%d casts were refused, and %d counted as not spread", refused, unspread)
 			}
 			w.expect(healthy, taken, 1)
@@ -152,7 +152,7 @@ func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
 			after := w.vote(w.nodes[:1], rate, time.Second)
 			w.run(2 * Window)
 			w.expect(w.nodes, append(before, after...), 1)
-			if counted := voter.counted("drop_vote_not_spread"); counted != len(lost) || len(lost) > 2*rate {
+			if counted := voter.givenUp(); counted != len(lost) || len(lost) > 2*rate {
 				t.Errorf("%d votes were accepted and %d refused, and %d are counted", len(lost), refused, counted)
 			}
 			w.expect(w.nodes[1:], lost, 0)
@@ -174,7 +174,7 @@ func TestVotesThatEveryNodeHasAreNotCountedAsUnspread(t *testing.T) {
 	cast := w.vote(w.nodes[:1], 20, time.Second)
 	w.run(2 * Window)
 	w.expect(w.nodes, cast, 1)
-	if counted := w.counted("drop_vote_not_spread"); counted > 0 {
+	if counted := w.givenUp(); counted > 0 {
 		t.Errorf("%d votes are counted as not spread", counted)
 	}
 }
@@ -184,7 +184,7 @@ func TestANodeThatHasAlwaysBeenAloneOwesItsVotesToNobody(t *testing.T) {
 	cast := w.vote(w.nodes, 500, 3*time.Second)
 	w.run(2 * Window)
 	w.expect(w.nodes, cast, 1)
-	if counted := w.counted("drop_vote_not_spread"); counted > 0 {
+	if counted := w.givenUp(); counted > 0 {
 		t.Errorf("%d votes are counted as not spread", counted)
 	}
 }

@@ -273,6 +273,15 @@ func (n *node) cast(data string) (err error) {
 
 func (n *node) counted(c env.Counter) int { return int(n.env.Counts()[c]) }
 
+// givenUp returns how many votes the node has ceased to answer for, whether or not it knows them to be lost.
+func (n *node) givenUp() int {
+	return n.counted("drop_vote_not_spread") + n.counted("drop_vote_unacknowledged")
+}
+
+func (w *world) givenUp() int {
+	return w.counted("drop_vote_not_spread") + w.counted("drop_vote_unacknowledged")
+}
+
 // sign makes a vote of the node that it knows nothing of.
 func (n *node) sign(data string, at time.Time) *wire.Vote {
 	v := &wire.Vote{Time: uint64(at.UnixMicro()), Data: []byte(data)}

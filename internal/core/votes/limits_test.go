@@ -200,17 +200,20 @@ func TestBadMessagesAreCountedDrops(t *testing.T) {
 	for _, c := range []struct {
 		m     wire.Message
 		cause env.Counter
+		after time.Duration
 	}{
-		{&wire.VoteHandoff{Depth: ident.MaxDepth + 1}, "drop_vote_malformed"},
-		{&wire.VoteHandoff{Passes: maxPasses + 1}, "drop_vote_malformed"},
-		{batch(a.sign("", a.wall())), "drop_vote_malformed"},
-		{batch(a.sign(w.ballot(MaxSize+1), a.wall())), "drop_vote_malformed"},
-		{batch(&stranger), "drop_vote_unlisted_voter"},
-		{batch(a.sign("x", a.wall().Add(Window+time.Second))), "drop_vote_outside_window"},
-		{batch(a.sign("x", a.wall().Add(-Window-time.Millisecond))), "drop_vote_outside_window"},
+		{&wire.VoteHandoff{Depth: ident.MaxDepth + 1}, "drop_vote_malformed", 0},
+		{&wire.VoteHandoff{Passes: maxPasses + 1}, "drop_vote_malformed", 0},
+		{batch(a.sign("", a.wall())), "drop_vote_malformed", 0},
+		{batch(a.sign(w.ballot(MaxSize+1), a.wall())), "drop_vote_malformed", 0},
+		{batch(a.sign("x", a.wall().Add(Window+time.Second))), "drop_vote_outside_window", 0},
+		{batch(a.sign("x", a.wall().Add(-Window-time.Millisecond))), "drop_vote_outside_window", 0},
+		{batch(&stranger), "drop_vote_unlisted_voter", 2 * Window},
 	} {
 		was := b.counted(c.cause)
-		if b.hear(a, c.m); b.counted(c.cause) != was+1 {
+		b.hear(a, c.m)
+		w.run(c.after)
+		if b.counted(c.cause) != was+1 {
 			t.Errorf("%+v was not counted as %s", c.m, c.cause)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -280,7 +279,7 @@ func TestAVoterCountsItsVotesThatAreShed(t *testing.T) {
 	cast := w.trickle(w.nodes[:1], 1000, time.Second)
 	w.run(countingTime)
 	lost := len(slices.DeleteFunc(cast, func(data string) bool { return w.nodes[1].got[data] > 0 }))
-	counted := voter.counted("drop_vote_not_spread")
+	counted := voter.givenUp()
 	if lost == 0 || counted < lost {
 		t.Errorf("%d votes were lost, and their voter counts %d", lost, counted)
 	}
@@ -315,33 +314,22 @@ func (w *world) part(side []*node) {
 }
 
 // The voter's link fails just before its process does. Its next run knows only how many votes it owed.
-func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) { dieWithVotes(t, true) }
-
-// That number is not synced, so a power loss can take it, as a lost disk does.
-func TestVotesThatDieWithTheirVotersRecordAreCounted(t *testing.T) {
-	knownbug.Expect(t, "died with their voter")
-	dieWithVotes(t, false)
-}
-
-func dieWithVotes(t *testing.T, keepsRecord bool) {
+func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
 	w.vote(w.nodes[:1], 20, time.Second)
 	w.run(time.Second)
 	w.part(w.nodes[:1])
 	accepted := w.trickle(w.nodes[:1], 20, time.Second/2)
-	counted := voter.counted("drop_vote_not_spread")
+	counted := voter.givenUp()
 	voter.dead = true
 	w.part(nil)
 	w.run(time.Second)
 	voter.dead = false
-	if !keepsRecord {
-		voter.Votes = nil
-	}
 	voter.start()
 	w.run(countingTime)
 	lost := len(slices.DeleteFunc(accepted, func(data string) bool { return w.nodes[1].got[data] > 0 }))
-	for _, counter := range []env.Counter{"drop_vote_not_spread", "drop_vote_never_came", "drop_vote_before_start"} {
+	for _, counter := range []env.Counter{"drop_vote_unacknowledged", "drop_vote_never_came", "drop_vote_before_start"} {
 		counted += w.counted(counter)
 	}
 	if counted < lost {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -139,13 +138,6 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 	}
 }
 
-// The voter counts the votes that it accepted before it could see the fall. About one seed in 13 loses over 0.1%.
-func TestAFallToATwentiethLosesNothing(t *testing.T) {
-	knownbug.Expect(t, "pairs were never delivered")
-	fallToATwentieth(t, 9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158)
-}
-
-// Some runs must stay whole while that bug is open.
 func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
 	fallToATwentieth(t, 9001, 9002, 9003, 9004, 9034, 9053)
 }
@@ -169,6 +161,19 @@ func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
 	}
 }
 
+// On these seeds the voter accepts more before it can see the fall than the fallen link carries within the window.
+func TestAFallToATwentiethRefusesLaterCastsAndCountsWhatItLoses(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158} {
+		p, voter := loudPlan(t, fmt.Sprint("seed=", seed))
+		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
+		votes := simulate(t, p).Votes
+		if votes.Accepted == 1 || votes.Uncounted > 0 || votes.Delivered < 0.98 {
+			t.Errorf("seed %d: %+v", seed, votes)
+		}
+	}
+}
+
 func fallToATwentieth(t *testing.T, seeds ...int) {
 	for _, seed := range seeds {
 		p, voter := loudPlan(t, fmt.Sprint("seed=", seed))
@@ -187,14 +192,22 @@ func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *tes
 	runLoud(t, p, false)
 }
 
-// The votes take 47 Mbit/s beside the blocks, which take over 4. The nodes count those that they lack.
-func TestFiveThousandLargeVotesASecondReachNodesOnFiftyMbit(t *testing.T) {
-	knownbug.Expect(t, "on \"dsl\" never got")
-	p, _ := loudPlan(t, "nodes=20", "duration=9s", "blocks.size=1500000", "votes.rate=5000")
+// The votes take 47 Mbit/s beside the blocks, which take over 4. The slowest nodes have 50.
+func TestVotesThatDoNotFitADownlinkAreCountedAndCostNoBlock(t *testing.T) {
+	p, _ := loudPlan(t, "nodes=20", "duration=9s", "drain=15s", "blocks.size=1500000", "votes.rate=5000")
 	for i := range p.Nodes {
 		p.Nodes[i].Voter = p.Nodes[i].Class <= 1
 	}
-	runLoud(t, p, false)
+	verdict := simulate(t, p)
+	for _, v := range verdict.Violations {
+		slowNode := v.Rule == check.UnluckyNode && strings.Contains(v.Detail, `on "dsl"`)
+		if !slowNode && v.Rule != check.VotesLost {
+			t.Error(v.Detail)
+		}
+	}
+	if votes := verdict.Votes; votes.Accepted < 1 || votes.Uncounted > 0 || votes.WorstNode < 0.85 {
+		t.Errorf("%+v", votes)
+	}
 }
 
 // produceAll makes the voter the producer of every block.

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -33,7 +34,6 @@ func listLate(t *testing.T, after time.Duration) {
 func TestListingAVoterDoesNotCountItsDroppedVotesAgain(t *testing.T) { listLate(t, Window) }
 
 func TestADroppedVoteThatIsFetchedAfterAllIsNotCounted(t *testing.T) {
-	knownbug.Expect(t, "as unlisted and 0 that never came")
 	listLate(t, 0)
 }
 
@@ -107,20 +107,19 @@ func expectNoOwnVotesMissed(t *testing.T, voters int) {
 func TestAVoterThatLacksNothingCountsNoVoteThatNeverCame(t *testing.T) { expectNoOwnVotesMissed(t, 1) }
 
 func TestAVoterThatMissedVotesDoesNotCountItsOwnAmongThem(t *testing.T) {
-	knownbug.Expect(t, "that never came")
 	expectNoOwnVotesMissed(t, 2)
 }
 
 func TestVotesThatArriveUnansweredAreNotCountedAsUnspread(t *testing.T) {
-	knownbug.Expect(t, "all arrived")
 	n, _ := deafen(t, 1, 2*Window)
-	if counted := n.counted("drop_vote_not_spread"); counted > 0 {
-		t.Errorf("%d votes are counted as not spread, and all arrived", counted)
+	lost, doubtful := n.counted("drop_vote_not_spread"), n.counted("drop_vote_unacknowledged")
+	if lost > 0 || doubtful == 0 {
+		t.Errorf("%d votes are counted as not spread and %d as unacknowledged, and all arrived", lost, doubtful)
 	}
 }
 
-// No vote passes either way, and no census comes, so the totals alone have to show the loss.
-func TestUnspreadVotesHideNoLossWithoutACensus(t *testing.T) {
+// No vote passes either way. The node's own votes then hide those that it missed, until a census comes.
+func TestTimeWithoutPeersOrACensusShowsAsSuch(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	n, other := w.nodes[0], w.nodes[1]
 	w.vote(w.nodes, 20, time.Second)
@@ -134,6 +133,50 @@ func TestUnspreadVotesHideNoLossWithoutACensus(t *testing.T) {
 		}
 		return m
 	}
+	w.run(2 * countingTime)
+	if s := n.Status(); s.WithoutCensus == 0 || s.WithoutPeers < 4*Window || s.WithoutPeers > 5*Window {
+		t.Errorf("after a cut of %v and no census: %+v", 4*Window, s)
+	}
+	other.filter = nil
 	w.run(countingTime)
 	n.expectCounted(cast, "drop_vote_never_came")
+	if s := n.Status(); s.WithoutCensus > 0 {
+		t.Errorf("after the census: %+v", s)
+	}
+}
+
+func TestASoundNetworkShowsNoTimeWithoutPeersOrACensus(t *testing.T) {
+	w := newWorld(t, 5, 0, func(w *world) { w.loss = 0.01 })
+	expectNone := func() {
+		for _, n := range w.nodes {
+			if s := n.Status(); s.WithoutPeers+s.WithoutCensus > 0 {
+				t.Fatalf("at %v: %+v", w.clock.Now(), s)
+			}
+		}
+	}
+	w.clock.Every(time.Second, expectNone)
+	w.run(time.Minute)
+	w.vote(w.nodes, 20, time.Minute)
+	w.run(time.Minute)
+	for _, n := range w.nodes {
+		n.do(func() { n.SetNetwork(network.New("test", 3, nil, nil)) })
+	}
+	w.run(time.Minute)
+}
+
+// A copy that waits for the processor must not stand in for another vote, if its first copy was dropped.
+func TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss(t *testing.T) {
+	w := newWorld(t, 2, 0)
+	n, other := w.nodes[0], w.nodes[1]
+	w.run(Window)
+	other.dead = true
+	twice := other.sign("twice", n.wall())
+	n.do(func() { n.intake.losses.drop(twice, "drop_vote_check_queue_full", n.window.now()) })
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: Window + grace + time.Second}
+	n.hear(other, batch(twice))
+	n.hear(other, &wire.VoteTally{First: twice.Time >> slotBits, Slots: []wire.SlotSum{{Count: 2}}})
+	w.run(countingTime)
+	if counted := n.counted("drop_vote_never_came"); counted != 1 || len(n.got) > 0 {
+		t.Errorf("of two votes one was dropped, %d are delivered and %d never came", len(n.got), counted)
+	}
 }

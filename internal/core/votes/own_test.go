@@ -51,7 +51,7 @@ func TestVotesThatNobodyTakesAreCountedAndForgotten(t *testing.T) {
 	}
 	cast := w.vote(w.nodes[:1], 100, time.Second)
 	w.run(2 * Window)
-	if dropped := voter.counted("drop_vote_not_spread"); dropped != len(cast) {
+	if dropped := voter.givenUp(); dropped != len(cast) {
 		t.Errorf("%d of %d votes were counted", dropped, len(cast))
 	}
 	if o := voter.relay.outbox; len(o.votes)+o.queuedBytes+o.unackedBytes+o.unsentBytes != 0 {
@@ -108,7 +108,7 @@ func TestAVoterOnAShortUplinkWaitsWhenItsLastPeerHasLeft(t *testing.T) {
 				}
 			}
 			w.run(countingTime)
-			if counted := voter.counted("drop_vote_not_spread"); counted != len(cast) {
+			if counted := voter.givenUp(); counted != len(cast) {
 				t.Errorf("it counts %d of its %d votes", counted, len(cast))
 			}
 		}

@@ -3,13 +3,15 @@ package votes
 import (
 	"maps"
 	"math"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 )
 
 const (
 	// periodBits makes a period 32 slots long: about 4.2 s.
-	periodBits = 5
+	periodBits   = 5
+	periodLength = time.Microsecond << (periodBits + slotBits)
 	// A tally has up to pagePeriods of the past, about 4.5 minutes. More finds old losses sooner, for up to 3 bytes each.
 	pagePeriods = 64
 	// keptPeriods is about 19 hours, and takes under 1 MB. Votes that a node has missed before that are not counted.
@@ -44,25 +46,15 @@ func (p *past) add(period uint64, votes int) {
 	}
 }
 
-// page returns the counts of some of the periods from first up to, but without, end. Half of the time
-// they are the latest, and else they are drawn at random, so that a peer sees them all in the end.
-func (p *past) page(e *env.Env, first, end uint64) (from uint64, counts []uint32) {
-	if first >= end || len(p.counts) == 0 {
-		return 0, nil
+// drawPage returns some of the periods from first up to, but without, end. Half of the time they are
+// the latest, and else they are drawn at random, so that a peer sees them all in the end.
+func drawPage(e *env.Env, first, end uint64) (from, to uint64) {
+	if first >= end {
+		return 0, 0
 	}
 	older := (end - first - 1) / pagePeriods // pages before the latest
 	if older > 0 && e.Rand.IntN(2) == 0 {
 		end -= (1 + e.Rand.Uint64N(older)) * pagePeriods
 	}
-	from = end - min(end-first, pagePeriods)
-	for from < end && p.counts[from] == 0 {
-		from++
-	}
-	for period := from; period < end; period++ {
-		counts = append(counts, p.counts[period])
-	}
-	if len(counts) == 0 {
-		return 0, nil
-	}
-	return from, counts
+	return end - min(end-first, pagePeriods), end
 }

@@ -38,7 +38,7 @@ func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
 				if len(accepted) > 5*12 || !errors.Is(voter.cast("more"), ErrUnheard) {
 					t.Errorf("the voter accepted %d votes that no peer would take", len(accepted))
 				}
-				if counted := voter.counted("drop_vote_not_spread"); counted != len(accepted) {
+				if counted := voter.givenUp(); counted != len(accepted) {
 					t.Errorf("%d of %d lost votes are counted", counted, len(accepted))
 				}
 				voter.skew = 0

@@ -9,6 +9,8 @@ type silence struct {
 	// waiting says that something that needs an answer has been sent since the last answer, first at since.
 	waiting bool
 	since   env.Time
+	// ended is when the last silence that had lasted came to an end.
+	ended env.Time
 	// everAnswered is false for a node that has always been alone.
 	everAnswered bool
 }
@@ -21,7 +23,15 @@ func (s *silence) sent() {
 }
 
 // answered notes a peer's answer to a handoff or a poll. Polls go on while casts are refused, so they end a silence.
-func (s *silence) answered() { s.waiting, s.everAnswered = false, true }
+func (s *silence) answered() {
+	if s.lasts() {
+		s.ended = s.env.Now()
+	}
+	s.waiting, s.everAnswered = false, true
+}
+
+// lastedSince reports whether a silence has lasted at any moment after a time.
+func (s *silence) lastedSince(t env.Time) bool { return s.lasts() || s.ended > t }
 
 // lasts reports whether the node has waited for any answer for too long to take more votes.
 func (s *silence) lasts() bool {

@@ -83,6 +83,13 @@ func (u *upstream) took(from *peer.Peer, votes []*wire.Vote, fresh int) {
 	}
 }
 
+// tookOwn notes one of the node's own votes that some peers have acked. If all of them are private, it has come no further than theirs.
+func (u *upstream) tookOwn(vote *wire.Vote, holders []*peer.Peer) {
+	if len(holders) > 0 && !slices.ContainsFunc(holders, func(p *peer.Peer) bool { return !u.private(p) }) {
+		u.took(holders[0], []*wire.Vote{vote}, 1)
+	}
+}
+
 // answered notes an answer. A contact's shows that the votes which left a round trip ago had a way out.
 func (u *upstream) answered(from *peer.Peer) {
 	if u.private(from) {
@@ -112,7 +119,7 @@ func (u *upstream) polling() {
 
 func (u *upstream) countExpired() {
 	for len(u.taken) > 0 && u.env.Now()-u.taken[0].at >= Window {
-		u.env.Add("drop_vote_not_spread", u.taken[0].count)
+		u.env.Add("drop_vote_unacknowledged", u.taken[0].count)
 		u.taken = u.taken[1:]
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 )
@@ -36,7 +35,7 @@ func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testin
 		}
 	}
 	// The sentry cannot know what became of the votes since its last poll.
-	counted := w.counted("drop_vote_not_spread")
+	counted := w.givenUp()
 	if counted < lost || counted > lost+rate || lost > 4*rate {
 		t.Errorf("%d votes were lost, %d counted and %d refused", lost, counted, refused)
 	}
@@ -52,7 +51,22 @@ func TestASentryCountsTheVotesThatItTookBeforeItsChainFoundItCutOff(t *testing.T
 	lost := w.vote(w.nodes[:1], 20, 10*time.Second)
 	sentry.unready = true
 	w.run(2 * Window)
-	if counted := w.counted("drop_vote_not_spread"); counted != len(lost) {
+	if counted := w.givenUp(); counted != len(lost) {
+		t.Errorf("%d of %d lost votes are counted", counted, len(lost))
+	}
+}
+
+func TestASentryCountsItsOwnVotesThatOnlyItsValidatorGot(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	w.run(2 * time.Second)
+	sentry.cutUpstream(validator)
+	sentry.unready = false
+	lost, _ := w.votePatiently(w.nodes[1:2], 20, 6*time.Second)
+	sentry.unready = true
+	w.run(countingTime)
+	if counted := sentry.givenUp(); counted != len(lost) {
 		t.Errorf("%d of %d lost votes are counted", counted, len(lost))
 	}
 }
@@ -69,7 +83,7 @@ func TestASentryThatTookItselfForTheWholeNetworkCountsItsVotesAfterARestart(t *t
 		w.run(time.Second)
 		left, heard := sentry.Stop()
 		sentry.start()
-		counted := sentry.counted("drop_vote_not_spread")
+		counted := sentry.givenUp()
 		if left != len(lost) || heard || counted != len(lost) {
 			t.Errorf("of %d lost votes, the stop names %d (heard: %v) and the next run counts %d", len(lost), left, heard, counted)
 		}
@@ -88,11 +102,11 @@ func TestTheLastSentryOfANetworkGoesOnServingItsValidators(t *testing.T) {
 	cast := w.vote(validators, 20, 10*time.Second)
 	sentry.contacts = nil // the overlay has given up on the other
 	w.run(time.Second)
-	counted := sentry.counted("drop_vote_not_spread")
+	counted := sentry.givenUp()
 	cast = append(cast, w.vote(validators, 20, 10*time.Second)...)
 	w.run(2 * Window)
 	w.expect(w.nodes[:3], cast, 1)
-	if more := sentry.counted("drop_vote_not_spread") - counted; more > 0 {
+	if more := sentry.givenUp() - counted; more > 0 {
 		t.Errorf("%d votes are counted as not spread in a network that is whole", more)
 	}
 }
@@ -159,7 +173,7 @@ func TestAValidatorWithAnotherSentryLosesNothing(t *testing.T) {
 	taken, refused := w.votePatiently(w.nodes[:1], 500, 12*time.Second)
 	w.run(2 * Window)
 	w.expect(w.nodes[2:], taken, 1)
-	if counted := validator.counted("drop_vote_not_spread"); refused+counted > 0 {
+	if counted := validator.givenUp(); refused+counted > 0 {
 		t.Errorf("%d casts were refused, and %d counted as not spread", refused, counted)
 	}
 }
@@ -172,7 +186,7 @@ func TestASentryThatDoesNotListAVoterIsNoWitnessAgainstTheOther(t *testing.T) {
 	cast := w.vote(w.nodes[:1], 20, 20*time.Second)
 	w.run(2 * Window)
 	w.expect(w.nodes[2:], cast, 1)
-	if counted := validator.counted("drop_vote_not_spread"); counted > 0 {
+	if counted := validator.givenUp(); counted > 0 {
 		t.Errorf("%d of %d votes are counted as not spread", counted, len(cast))
 	}
 }
@@ -199,7 +213,6 @@ func TestAValidatorThatNoSentryListsRefusesCasts(t *testing.T) {
 }
 
 func TestVotesThatANodeAndItsOnlyPeerBothMissedAreCounted(t *testing.T) {
-	knownbug.Expect(t, "it and the voters count")
 	w := newWorld(t, 4, 0)
 	validator, sentry, voters := w.nodes[0], w.nodes[1], w.nodes[2:]
 	validator.hideBehind(w.nodes[1:2])
@@ -209,9 +222,27 @@ func TestVotesThatANodeAndItsOnlyPeerBothMissedAreCounted(t *testing.T) {
 	sentry.reaches = nil
 	w.run(2 * countingTime)
 	w.expect(voters, cast, 1)
-	counted := validator.counted("drop_vote_never_came") + validator.counted("drop_vote_outside_window") + w.counted("drop_vote_not_spread")
+	counted := validator.counted("drop_vote_never_came") + validator.counted("drop_vote_outside_window") + w.givenUp()
 	if lacking := validator.lacks(cast); counted < lacking {
 		t.Errorf("the validator lacks %d votes, and it and the voters count %d", lacking, counted)
+	}
+}
+
+// The sentry can say nothing of the time before its start.
+func TestAValidatorShowsTheTimeForWhichItsOnlySentryWasStopped(t *testing.T) {
+	const away = 20 * time.Second
+	w := newWorld(t, 4, 0)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	w.vote(w.nodes[2:], 40, time.Minute)
+	sentry.dead = true
+	w.trickle(w.nodes[2:], 40, away)
+	sentry.dead = false
+	sentry.start()
+	validator.hideBehind(w.nodes[1:2])
+	w.vote(w.nodes[2:], 40, time.Minute)
+	if s := validator.Status(); s.WithoutPeers < away || s.WithoutCensus < away-Window {
+		t.Errorf("after %v without its sentry: %+v", away, s)
 	}
 }
 
@@ -236,14 +267,12 @@ func loseOneOfTwoSentries(t *testing.T) (sentry *node, refused int) {
 }
 
 func TestTheLastSentryRefusesNoCast(t *testing.T) {
-	knownbug.Expect(t, "casts were refused")
 	if _, refused := loseOneOfTwoSentries(t); refused > 0 {
 		t.Errorf("%d casts were refused", refused)
 	}
 }
 
 func TestTheLastSentryCountsNoVoteThatEveryLiveNodeGot(t *testing.T) {
-	knownbug.Expect(t, "every live node got them")
 	sentry, _ := loseOneOfTwoSentries(t)
 	if counted := sentry.counted("drop_vote_not_spread"); counted > 0 {
 		t.Errorf("%d votes are counted as not spread, and every live node got them", counted)

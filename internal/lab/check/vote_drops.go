@@ -5,14 +5,15 @@ import "github.com/larkcast/larkcast/internal/env"
 // ownVoteDrops are the counters of votes that a node itself goes without, as against those that it fails to relay.
 var ownVoteDrops = []env.Counter{
 	"drop_vote_check_queue_full", "drop_vote_no_time", "drop_vote_memory_full", "drop_vote_shed", "drop_vote_rate_limit",
-	"drop_vote_outside_window", "drop_vote_unlisted_voter", "drop_vote_never_came", "drop_slow_vote_reader",
-	"drop_vote_unread_by_lab",
+	"drop_vote_outside_window", "drop_vote_unlisted_voter", "drop_vote_never_came", "votes_awaiting_lab",
 }
 
 // uncounted returns how many of the votes that a node lost are beyond its own counts of drops, and the votes that
 // never left their voters. The counts name no votes, and include votes that came later after all.
 func (n *node) uncounted(lost, notSpread int64) int64 {
 	lost -= notSpread
+	// These two are the same votes, as the node and its reader last told of them.
+	lost -= int64(max(n.Counters["drop_slow_vote_reader"], n.Counters["drop_vote_unread_by_lab"]))
 	for _, cause := range ownVoteDrops {
 		lost -= int64(n.Counters[cause])
 	}
@@ -32,7 +33,7 @@ func (b *ballot) checkCounted(n *node, lost voteSet, notSpread int64) {
 // notSpread returns how many votes their voters gave up on.
 func (b *ballot) notSpread() (count int64) {
 	for _, n := range b.nodes {
-		count += int64(n.Counters["drop_vote_not_spread"])
+		count += int64(n.Counters["drop_vote_not_spread"] + n.Counters["drop_vote_unacknowledged"])
 	}
 	return count
 }

@@ -56,6 +56,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	w.peers(&s.Peers)
 	w.counter("votes_cast_total", "Votes that this node signed.", s.Votes.Cast)
 	w.counter("votes_delivered_total", "Votes delivered here.", s.Votes.Delivered)
+	w.gauge("votes_unread", "Delivered votes that wait for the slowest stream.", float64(s.Votes.Unread))
+	w.gauge("votes_without_peers_seconds", "The sum of this run's stretches of over 5 s in which no peer answered.", s.Votes.SecondsWithoutPeers)
+	w.gauge("votes_without_census_seconds", "Time for which lost votes may be uncounted, since no peer's count covers it.", s.Votes.SecondsWithoutCensus)
 	w.counters(&s)
 }
 

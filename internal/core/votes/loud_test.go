@@ -165,7 +165,7 @@ func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
 func TestAFallToATwentiethRefusesLaterCastsAndCountsWhatItLoses(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []int{9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158} {
-		p, voter := loudPlan(t, fmt.Sprint("seed=", seed))
+		p, voter := loudPlan(t, fmt.Sprint("seed=", seed), "drain=15s") // until the last loss is counted
 		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
 		votes := simulate(t, p).Votes
 		if votes.Accepted == 1 || votes.Uncounted > 0 || votes.Delivered < 0.98 {

@@ -5,7 +5,7 @@ import "github.com/larkcast/larkcast/internal/env"
 // ownVoteDrops are the counters of votes that a node itself goes without, as against those that it fails to relay.
 var ownVoteDrops = []env.Counter{
 	"drop_vote_check_queue_full", "drop_vote_no_time", "drop_vote_memory_full", "drop_vote_shed", "drop_vote_rate_limit",
-	"drop_vote_outside_window", "drop_vote_unlisted_voter", "drop_vote_never_came", "votes_awaiting_lab",
+	"drop_vote_outside_window", "drop_vote_unlisted_voter", "drop_vote_never_came",
 }
 
 // uncounted returns how many of the votes that a node lost are beyond its own counts of drops, and the votes that

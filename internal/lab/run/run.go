@@ -168,7 +168,7 @@ func (l *Lab) conclude(ctx context.Context) {
 			m.stop()
 		})
 		defer hung.Stop()
-		if status, err := m.poll(p); err == nil {
+		if status, err := m.lastPoll(p); err == nil {
 			m.takeInventory(p, l.Now(), status.Heads)
 		}
 	})

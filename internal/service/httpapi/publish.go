@@ -63,14 +63,8 @@ func (a api) parsePublish(query url.Values) (d larkcast.Draft, wait time.Duratio
 	}
 	// No server knows whether its answer was read, so any request without an ID may be a retry.
 	d.Retry = d.Retry || d.RequestID == ""
-	if !query.Has("wait") {
-		return d, DefaultWait, nil
-	}
-	wait, err = time.ParseDuration(query.Get("wait"))
-	if err != nil || wait < 0 {
-		return d, 0, invalid("wait is a time such as 0, 500ms or 30s")
-	}
-	return d, wait, nil
+	wait, err = waitOf(query, DefaultWait)
+	return d, wait, err
 }
 
 func (a api) publish(w http.ResponseWriter, r *http.Request) error {

@@ -3,7 +3,9 @@ package votes_test
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,8 +140,31 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 	}
 }
 
+// One more byte in any message changes which seeds lose votes, so this bounds how many of a range do.
 func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
-	fallToATwentieth(t, 9001, 9002, 9003, 9004, 9034, 9053)
+	const first, seeds, mostBroken, mostLost = 9001, 96, 7, 1647
+	var broken, lost atomic.Int64
+	t.Cleanup(func() {
+		if broken.Load() > mostBroken || lost.Load() > mostLost {
+			t.Errorf("%d of %d runs broke a promise, and %d pairs were lost", broken.Load(), seeds, lost.Load())
+		}
+	})
+	for seed := first; seed < first+seeds; seed++ {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			verdict := fallToATwentieth(t, seed)
+			if verdict.Votes.Pairs == 0 || verdict.Votes.Accepted == 1 {
+				t.Errorf("%+v", verdict.Votes)
+			}
+			for _, v := range verdict.Violations {
+				if v.Rule != check.VotesLost && v.Rule != check.UnluckyNode && v.Rule != check.VotesRefused {
+					t.Error(v.Detail)
+				}
+			}
+			broken.Add(int64(min(len(verdict.Violations), 1)))
+			lost.Add(verdict.Votes.Lost)
+		})
+	}
 }
 
 // Second tries of votes that still waited in the modem's queue took the link from the others. These seeds then lost 0.6%.
@@ -147,9 +172,7 @@ func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
 	t.Parallel()
 	var lost, pairs int64
 	for _, seed := range []int{9002, 9010, 9013, 9034, 9035, 9044, 9053, 9072, 9083, 9089, 9129, 9152} {
-		p, voter := loudPlan(t, fmt.Sprint("seed=", seed), "drain=15s")
-		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
-		votes := simulate(t, p).Votes
+		votes := fallToATwentieth(t, seed, "drain=15s").Votes
 		if votes.Uncounted > 0 {
 			t.Errorf("seed %d: %d of %d lost pairs are in no counter", seed, votes.Uncounted, votes.Lost)
 		}
@@ -165,21 +188,18 @@ func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
 func TestAFallToATwentiethRefusesLaterCastsAndCountsWhatItLoses(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []int{9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158} {
-		p, voter := loudPlan(t, fmt.Sprint("seed=", seed), "drain=15s") // until the last loss is counted
-		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
-		votes := simulate(t, p).Votes
+		votes := fallToATwentieth(t, seed, "drain=15s").Votes // until the last loss is counted
 		if votes.Accepted == 1 || votes.Uncounted > 0 || votes.Delivered < 0.98 {
 			t.Errorf("seed %d: %+v", seed, votes)
 		}
 	}
 }
 
-func fallToATwentieth(t *testing.T, seeds ...int) {
-	for _, seed := range seeds {
-		p, voter := loudPlan(t, fmt.Sprint("seed=", seed))
-		p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
-		runLoud(t, p, true)
-	}
+// fallToATwentieth simulates a loud voter whose uplink falls from 10 to 0.5 Mbit/s.
+func fallToATwentieth(t *testing.T, seed int, settings ...string) *check.Result {
+	p, voter := loudPlan(t, append(settings, fmt.Sprint("seed=", seed))...)
+	p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 0.5}})
+	return simulate(t, p)
 }
 
 // The voter has to send each vote to 11 members, which takes 72% of its uplink.

@@ -15,6 +15,7 @@ import (
 )
 
 func TestPushAloneReachesEveryNode(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ nodes, depth int }{{1, 0}, {2, 0}, {30, 0}, {80, 2}, {150, 6}} {
 		t.Run(fmt.Sprint(size.nodes, " nodes"), func(t *testing.T) {
 			w := newWorld(t, size.nodes, size.depth, pushOnly)
@@ -29,6 +30,7 @@ func TestPushAloneReachesEveryNode(t *testing.T) {
 }
 
 func TestSmallestAndLargestVotesWithRealSignatures(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0, func(w *world) { w.suite = suite.Real() })
 	cast := []string{"x", w.ballot(MaxSize), w.ballot(MaxSize), "y"}
 	for _, data := range cast {
@@ -44,6 +46,7 @@ func TestSmallestAndLargestVotesWithRealSignatures(t *testing.T) {
 }
 
 func TestSameDataCastTwiceIsTwoVotes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0)
 	for range 50 {
 		_ = w.nodes[0].cast("yes")
@@ -53,6 +56,7 @@ func TestSameDataCastTwiceIsTwoVotes(t *testing.T) {
 }
 
 func TestFastRelaysFillDatagramsAndSpareSlowUplinks(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 60, 1, func(w *world) {
 		for _, n := range w.nodes[20:] {
 			n.up = 10 * mbit
@@ -73,6 +77,7 @@ func TestFastRelaysFillDatagramsAndSpareSlowUplinks(t *testing.T) {
 }
 
 func TestHandoffsToDeadRelaysAreRerouted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 80, 2, pushOnly)
 	for _, n := range w.nodes[70:] {
 		n.dead = true
@@ -83,6 +88,7 @@ func TestHandoffsToDeadRelaysAreRerouted(t *testing.T) {
 }
 
 func TestRecoveryCoversMuteRelaysAndLoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 100, 3, func(w *world) {
 		w.loss = 0.05
 		for _, n := range w.nodes[80:] {
@@ -96,6 +102,7 @@ func TestRecoveryCoversMuteRelaysAndLoss(t *testing.T) {
 
 // The tables still list everybody, as they do in the first seconds of a partition.
 func TestVotesSpreadOnTheSmallSideOfAPartition(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 160, 3)
 	island := w.nodes[:10]
 	for _, n := range w.nodes[len(island):] {
@@ -107,6 +114,7 @@ func TestVotesSpreadOnTheSmallSideOfAPartition(t *testing.T) {
 }
 
 func TestPeersThatServeNothingOfTheirTallyAreAvoided(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0)
 	asker, honest, swallower := w.nodes[0], w.nodes[1], w.nodes[2]
 	swallower.filter = mute
@@ -122,6 +130,7 @@ func TestPeersThatServeNothingOfTheirTallyAreAvoided(t *testing.T) {
 
 // The mute nodes claim the fastest uplinks, so they are the whole crew at first.
 func TestVoterGetsPastAMuteFirstHop(t *testing.T) {
+	t.Parallel()
 	const mutes = 3
 	w := newWorld(t, 20, 0, pushOnly, func(w *world) {
 		for i, n := range w.nodes {
@@ -142,6 +151,7 @@ func TestVoterGetsPastAMuteFirstHop(t *testing.T) {
 }
 
 func TestRepeatedHandoffIsRelayedOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 0, pushOnly)
 	a, b := w.nodes[0], w.nodes[1]
 	m := &wire.VoteHandoff{Passes: maxPasses, Votes: []*wire.Vote{a.sign("again", a.wall())}}
@@ -156,6 +166,7 @@ func TestRepeatedHandoffIsRelayedOnce(t *testing.T) {
 }
 
 func TestAlteredCopyIsNotRelayedAndDoesNotShadowTheVote(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0, func(w *world) { w.suite = suite.Real() })
 	voter, forger, relay := w.nodes[0], w.nodes[1], w.nodes[2]
 	genuine := voter.sign("genuine", voter.wall())
@@ -185,6 +196,7 @@ func TestAlteredCopyIsNotRelayedAndDoesNotShadowTheVote(t *testing.T) {
 }
 
 func TestRejectedVoteIsNeitherRelayedNorFetchedAgain(t *testing.T) {
+	t.Parallel()
 	judged := 0
 	w := newWorld(t, 2, 0, func(w *world) {
 		w.nodes[1].judge = func(v *wire.Vote) judge.Verdict {
@@ -216,6 +228,7 @@ func TestRejectedVoteIsNeitherRelayedNorFetchedAgain(t *testing.T) {
 }
 
 func TestNodesThatLearnOfAVoterLateStillGetItsVotes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 40, 1)
 	newcomer, late := w.nodes[0], w.nodes[20:]
 	old := network.New("test", 3, nil, slices.DeleteFunc(slices.Clone(w.network.Voters), func(k ident.Key) bool { return k == newcomer.self }))
@@ -236,6 +249,7 @@ func TestNodesThatLearnOfAVoterLateStillGetItsVotes(t *testing.T) {
 }
 
 func TestDeferredVoteIsRelayedOnlyOnceAcceptedAndExpiresOtherwise(t *testing.T) {
+	t.Parallel()
 	accepted := ""
 	w := newWorld(t, 4, 0, pushOnly, func(w *world) {
 		w.nodes[1].judge = func(v *wire.Vote) judge.Verdict {
@@ -271,6 +285,7 @@ func (n *node) hideBehind(sentries []*node) {
 }
 
 func TestValidatorBehindSentriesIsOneHopFurther(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30, 0, pushOnly)
 	validator, sentries := w.nodes[0], w.nodes[1:3]
 	validator.hideBehind(sentries)
@@ -285,6 +300,7 @@ func TestValidatorBehindSentriesIsOneHopFurther(t *testing.T) {
 }
 
 func TestOnAnIdleNetworkAVoteWaitsForNoTimer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, 0)
 	for range 20 {
 		for _, n := range w.nodes {
@@ -302,6 +318,7 @@ func TestOnAnIdleNetworkAVoteWaitsForNoTimer(t *testing.T) {
 }
 
 func TestUnderLoadSignaturesAreVerifiedInLargeBatches(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 40, 1)
 	w.vote(w.nodes, 500, 4*time.Second)
 	for _, n := range w.nodes {
@@ -318,6 +335,7 @@ func TestUnderLoadSignaturesAreVerifiedInLargeBatches(t *testing.T) {
 }
 
 func TestVoteThatOnlyASlowVoterHoldsReachesEveryone(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30, 2, func(w *world) { w.nodes[0].up = 10 * mbit })
 	voter := w.nodes[0]
 	for range 10 {
@@ -330,6 +348,7 @@ func TestVoteThatOnlyASlowVoterHoldsReachesEveryone(t *testing.T) {
 }
 
 func TestAlteredEchoDoesNotPassForTheWork(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 0, pushOnly, func(w *world) {
 		for _, n := range w.nodes[2:] {
 			n.up = 100 * mbit
@@ -349,6 +368,7 @@ func TestAlteredEchoDoesNotPassForTheWork(t *testing.T) {
 }
 
 func TestVotesPassThroughTheOnlyRelayOnceItStopsCorrupting(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0)
 	voter, relay, n := w.nodes[0], w.nodes[1], w.nodes[2]
 	voter.contacts, n.contacts = []*peer.Peer{voter.view[relay]}, []*peer.Peer{n.view[relay]}
@@ -364,6 +384,7 @@ func TestVotesPassThroughTheOnlyRelayOnceItStopsCorrupting(t *testing.T) {
 }
 
 func TestVotesSpreadAmongTheFewWhoseClocksAreRight(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 60, 2)
 	right := w.nodes[:5]
 	for _, n := range w.nodes[len(right):] {
@@ -376,6 +397,7 @@ func TestVotesSpreadAmongTheFewWhoseClocksAreRight(t *testing.T) {
 
 // Its table is full of suspects, as it is until a partition has lasted long enough to empty it.
 func TestANodeWithOneLiveContactKeepsPollingIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 200, 3)
 	voter, n := w.nodes[0], w.nodes[1]
 	for _, o := range w.nodes[2:] {
@@ -393,6 +415,7 @@ func TestANodeWithOneLiveContactKeepsPollingIt(t *testing.T) {
 }
 
 func TestAForgerGetsFewVotesVerified(t *testing.T) {
+	t.Parallel()
 	for named, heard := range map[int]int{1: 1, 2: 0} {
 		w := newWorld(t, 3, 0, pushOnly)
 		n, forger := w.nodes[0], w.nodes[2]

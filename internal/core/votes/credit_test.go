@@ -40,6 +40,7 @@ func police(n *node, rate float64) {
 }
 
 func TestAVoterThatGetsNoAcksSoonRefuses(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 16, 0)
 	voter := w.nodes[0]
 	voter.filter = func(wire.Message) wire.Message { return nil }
@@ -54,6 +55,7 @@ func TestAVoterThatGetsNoAcksSoonRefuses(t *testing.T) {
 }
 
 func TestAStallingVoterWhoseUplinkFellWhileIdleLosesNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 16, 0, func(w *world) { w.nodes[0].up = 10 * mbit })
 	voter := w.nodes[0]
 	voter.late = 400 * time.Millisecond
@@ -89,6 +91,7 @@ func (n *node) castPatiently(data string, patience time.Duration, answer func(er
 }
 
 func TestARoundOfVotesIsAcceptedWholeAfterIdleness(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 16, 0, func(w *world) { w.nodes[0].up = 10 * mbit })
 	var cast []string
 	for range 2 {
@@ -108,6 +111,7 @@ func TestARoundOfVotesIsAcceptedWholeAfterIdleness(t *testing.T) {
 }
 
 func TestAQuietVoterNeverWaits(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 16, 1, slowVoter)
 	voter := w.nodes[0]
 	for _, n := range w.nodes[1:6] {
@@ -124,6 +128,7 @@ func TestAQuietVoterNeverWaits(t *testing.T) {
 }
 
 func TestACastWaitsForCreditNoLongerThanItsPatience(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 16, 0)
 	voter := w.nodes[0]
 	voter.filter = func(wire.Message) wire.Message { return nil }
@@ -146,6 +151,7 @@ func TestACastWaitsForCreditNoLongerThanItsPatience(t *testing.T) {
 }
 
 func TestDraftsThatASlowSignerReturnsTogetherCannotOverdrawTheCredit(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 16, 0)
 	voter := w.nodes[0]
 	var drafts []*wire.Vote
@@ -174,6 +180,7 @@ func TestDraftsThatASlowSignerReturnsTogetherCannotOverdrawTheCredit(t *testing.
 }
 
 func TestTheOnlyRelayLosesNothingWhenItsUplinkFalls(t *testing.T) {
+	t.Parallel()
 	for _, dead := range []int{0, 1} {
 		w := newWorld(t, 4, 0, func(w *world) { w.nodes[0].up = 10 * mbit })
 		voter := w.nodes[0]
@@ -197,6 +204,7 @@ func TestTheOnlyRelayLosesNothingWhenItsUplinkFalls(t *testing.T) {
 
 // A gatherer in a storm has thousands of handoffs that await their acks.
 func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
 	pending := voter.relay.handoffs.pending
@@ -226,6 +234,7 @@ func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
 }
 
 func TestNoVoteIsAcceptedBehindSecondsOfOtherTraffic(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 16, 0)
 	voter := w.nodes[0]
 	filler := &wire.VoteBatch{Votes: []*wire.Vote{voter.sign(w.ballot(MaxSize), voter.wall())}}
@@ -247,6 +256,7 @@ func TestNoVoteIsAcceptedBehindSecondsOfOtherTraffic(t *testing.T) {
 }
 
 func TestAVoterAtSpeedMayOweARoundTripAndItsMarginAndNoMore(t *testing.T) {
+	t.Parallel()
 	const rate, roundTrip = 1 << 20, 150 * time.Millisecond
 	n := newWorld(t, 2, 0).nodes[0]
 	c := n.relay.outbox.credit

@@ -36,6 +36,7 @@ func lastHopRuns(t *testing.T, lag time.Duration) (runs int) {
 }
 
 func TestALaggingNeighbourhoodGetsFewerRunsThanAnIdleOne(t *testing.T) {
+	t.Parallel()
 	idle, lagging := lastHopRuns(t, 0), lastHopRuns(t, 200*time.Millisecond)
 	if lagging >= idle {
 		t.Errorf("it was sent %d runs, and %d while idle", lagging, idle)

@@ -42,6 +42,7 @@ func (w *world) votePatiently(voters []*node, rate int, d time.Duration) (taken 
 }
 
 func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 6} {
 		w := newWorld(t, nodes, 0)
 		carrier := w.nodes[nodes-1]
@@ -58,6 +59,7 @@ func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
 
 // Timeouts grow like this after a mass restart.
 func TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0, func(w *world) { w.nodes[3].up = mbit })
 	voter := w.nodes[0]
 	voter.hidden = true // so that its votes go to carriers
@@ -74,6 +76,7 @@ func TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
 
 // In a network of three, the slow node is the only one that could tell whether the other has spread a vote.
 func TestASlowBystanderIsNoWitnessAgainstAHealthyCarrier(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0)
 	w.clock.After(2*time.Second, func() { w.nodes[2].choked = mbit })
 	taken, refused := w.votePatiently(w.nodes[:2], 1000, 12*time.Second)
@@ -85,6 +88,8 @@ func TestASlowBystanderIsNoWitnessAgainstAHealthyCarrier(t *testing.T) {
 }
 
 func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
+	SkipUnlessLong(t)
+	t.Parallel()
 	for _, c := range []struct {
 		nodes, slow, rate int
 		mbit              float64
@@ -123,6 +128,7 @@ func TestASlowBystanderCostsTheOthersNothing(t *testing.T) {
 }
 
 func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
+	t.Parallel()
 	cuts := map[string]func(voter *node) (heal func()){
 		"its uplink is dead": func(voter *node) func() {
 			voter.filter = func(wire.Message) wire.Message { return nil }
@@ -162,6 +168,7 @@ func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
 
 // The voter hears its peers' tallies, and neither their acks nor its own votes.
 func TestVotesThatEveryNodeHasAreNotCountedAsUnspread(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	for _, n := range w.nodes[1:] {
 		n.filter = func(m wire.Message) wire.Message {
@@ -180,6 +187,7 @@ func TestVotesThatEveryNodeHasAreNotCountedAsUnspread(t *testing.T) {
 }
 
 func TestANodeThatHasAlwaysBeenAloneOwesItsVotesToNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 0)
 	cast := w.vote(w.nodes, 500, 3*time.Second)
 	w.run(2 * Window)

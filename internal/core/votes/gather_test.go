@@ -42,6 +42,7 @@ func without(nodes, left []*node) []*node {
 
 // Without gathering a vote takes three handoffs, three acks and about as many passes.
 func TestAGatheredVoteTakesFewDatagramsAboveTheLastHop(t *testing.T) {
+	t.Parallel()
 	w, voters := busyWorld(t)
 	datagrams := 0
 	for _, n := range w.nodes {
@@ -65,6 +66,7 @@ func TestAGatheredVoteTakesFewDatagramsAboveTheLastHop(t *testing.T) {
 }
 
 func TestAFailingGathererLosesNoVoteAndIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*node){
 		"dead":    func(n *node) { n.dead = true },
 		"mute":    func(n *node) { n.filter = mute },
@@ -92,6 +94,7 @@ func TestAFailingGathererLosesNoVoteAndIsReplaced(t *testing.T) {
 }
 
 func TestVotesGetOutWhenEveryNodeThatCouldGatherTurnsMute(t *testing.T) {
+	t.Parallel()
 	w, voters := busyWorld(t)
 	for _, n := range w.nodes[:fastNodes] {
 		n.filter = mute
@@ -103,6 +106,7 @@ func TestVotesGetOutWhenEveryNodeThatCouldGatherTurnsMute(t *testing.T) {
 
 // The voter still hears the gatherers, as across a partition that works one way, so it does not suspect them.
 func TestInflatedTimeoutsOfGatherersDoNotUseUpTheWindow(t *testing.T) {
+	t.Parallel()
 	w, voters := busyWorld(t)
 	voter, others := voters[0], voters[1:]
 	for _, n := range w.nodes[:fastNodes] {
@@ -126,6 +130,7 @@ func TestInflatedTimeoutsOfGatherersDoNotUseUpTheWindow(t *testing.T) {
 
 // The voter sees its votes come back. Recovery is off, since in a large network it is too slow to start from a few nodes.
 func TestAGathererCannotConfineVotesToTheirVotersNeighbourhood(t *testing.T) {
+	t.Parallel()
 	w, voters := busyWorld(t, pushOnly)
 	victim, others := voters[0], voters[1:]
 	w.vote(others, gatheredRate, 3*time.Second) // into a new term, and the victim has been quiet
@@ -149,6 +154,7 @@ func TestAGathererCannotConfineVotesToTheirVotersNeighbourhood(t *testing.T) {
 }
 
 func TestVotesFromBehindSentriesAreGathered(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, busyNodes, busyDepth, pushOnly)
 	validator, sentries := w.nodes[0], w.nodes[1:3]
 	validator.hideBehind(sentries)
@@ -170,6 +176,7 @@ func TestVotesFromBehindSentriesAreGathered(t *testing.T) {
 }
 
 func TestANodeThatLagsDoesNotGather(t *testing.T) {
+	t.Parallel()
 	w, voters := busyWorld(t)
 	voter := voters[0]
 	laggard := voter.gatherers()[0]
@@ -185,6 +192,7 @@ func TestANodeThatLagsDoesNotGather(t *testing.T) {
 }
 
 func TestGatherersChangeEachTermAndGrowWithTheLoad(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 64, busyDepth)
 	n, winners := w.nodes[0], map[*node]bool{}
 	const terms = 20
@@ -205,6 +213,7 @@ func TestGatherersChangeEachTermAndGrowWithTheLoad(t *testing.T) {
 }
 
 func TestHeldAcksCauseNoRerouteAndLengthenNoTimeout(t *testing.T) {
+	t.Parallel()
 	w, voters := busyWorld(t)
 	w.vote(voters, gatheredRate, 2*time.Second)
 	if n := w.counted("votes_rerouted"); n > 0 {

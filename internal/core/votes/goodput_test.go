@@ -10,6 +10,7 @@ import (
 )
 
 func TestTheLastWordsOfACarrierThatDiedDoNotMakeTheUplinkShort(t *testing.T) {
+	t.Parallel()
 	const left, roundTrip = time.Second, 100 * time.Millisecond
 	for heardAfter, want := range map[time.Duration]bool{roundTrip / 2: false, 2 * roundTrip: true} {
 		e := env.New([32]byte{}, left+4*roundTrip, epoch, nil, nil)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestLateNodesMakeNoMoreWork(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 40, 2, func(w *world) {
 		for _, n := range w.nodes {
 			n.late = 250 * time.Millisecond
@@ -36,6 +37,7 @@ func TestLateNodesMakeNoMoreWork(t *testing.T) {
 }
 
 func TestVotesWaitForABlockOnlyOnALateNode(t *testing.T) {
+	t.Parallel()
 	for late, want := range map[time.Duration]int{0: 1, 130 * time.Millisecond: 0} {
 		w := newWorld(t, 2, 0, func(w *world) { w.nodes[0].late, w.nodes[0].busy = late, true })
 		n, voter := w.nodes[0], w.nodes[1]
@@ -50,6 +52,7 @@ func TestVotesWaitForABlockOnlyOnALateNode(t *testing.T) {
 }
 
 func TestVotesAreLateButNotLostWhileBlocksTakeAllTheTime(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 0, pushOnly)
 	// The crew is the fastest nodes, so this one relays nothing.
 	n := w.nodes[0]
@@ -68,6 +71,7 @@ func TestVotesAreLateButNotLostWhileBlocksTakeAllTheTime(t *testing.T) {
 }
 
 func TestWaitingCopiesShareACheckButAForgeryShadowsNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0, pushOnly, func(w *world) { w.nodes[0].late = 200 * time.Millisecond })
 	n, voter, forger := w.nodes[0], w.nodes[1], w.nodes[2]
 	vote := voter.sign("genuine", voter.wall())
@@ -82,6 +86,7 @@ func TestWaitingCopiesShareACheckButAForgeryShadowsNothing(t *testing.T) {
 }
 
 func TestPeersThatAnswerLateCannotStopRecovery(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 40, 2, func(w *world) {
 		for _, n := range w.nodes[30:] {
 			n.late, n.filter = 1500*time.Millisecond, mute
@@ -93,6 +98,7 @@ func TestPeersThatAnswerLateCannotStopRecovery(t *testing.T) {
 }
 
 func TestAFullQueueStillNoticesVotesThatComeBack(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, voter := w.nodes[0], w.nodes[1]
 	known, fresh := voter.sign("known", voter.wall()), voter.sign("fresh", voter.wall())
@@ -108,6 +114,7 @@ func TestAFullQueueStillNoticesVotesThatComeBack(t *testing.T) {
 }
 
 func TestRecoveryGoesOnWhileVotesWaitForBlocks(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0, func(w *world) { w.nodes[0].late, w.nodes[0].busy = 130*time.Millisecond, true })
 	n, voter := w.nodes[0], w.nodes[1]
 	w.run(3 * time.Second)
@@ -130,6 +137,7 @@ func TestRecoveryGoesOnWhileVotesWaitForBlocks(t *testing.T) {
 }
 
 func TestRecoveryOutrunsATableOfMutePeers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 60, 0, func(w *world) {
 		for _, n := range w.nodes[10:] {
 			n.filter = mute
@@ -149,6 +157,7 @@ func TestRecoveryOutrunsATableOfMutePeers(t *testing.T) {
 }
 
 func TestWantsThatGoUnansweredDoNotUseUpTheRateOfFetching(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	asker, holder := w.nodes[0], w.nodes[1]
 	const held = maxWanted

@@ -18,6 +18,7 @@ import (
 )
 
 func TestCastRefusesWhatCannotBeAVote(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n := w.nodes[0]
 	for _, data := range []string{"", w.ballot(MaxSize + 1)} {
@@ -48,6 +49,7 @@ func flood(t *testing.T, n *node, size int, d time.Duration) (taken []string) {
 }
 
 func TestSenderOverItsRateLimitIsRefusedAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 0, func(w *world) { w.network.Limits.VotesPerSecond = 100 })
 	taken := flood(t, w.nodes[0], 128, 3*time.Second)
 	if want := 100 * (3 + castBurst); float64(len(taken)) > want || float64(len(taken)) < want-5 {
@@ -58,6 +60,7 @@ func TestSenderOverItsRateLimitIsRefusedAndLosesNothing(t *testing.T) {
 }
 
 func TestSenderOverItsUplinkIsRefusedAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 40, 2, func(w *world) { w.nodes[0].up = 10 * mbit })
 	taken := flood(t, w.nodes[0], MaxSize, 2*time.Second)
 	if len(taken) < 1000 {
@@ -68,6 +71,7 @@ func TestSenderOverItsUplinkIsRefusedAndLosesNothing(t *testing.T) {
 }
 
 func TestRetriesDoNotSwampASlowVoter(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 40, 2, func(w *world) { w.nodes[0].up = 10 * mbit })
 	voter := w.nodes[0]
 	for _, n := range w.nodes[1:] {
@@ -81,6 +85,7 @@ func TestRetriesDoNotSwampASlowVoter(t *testing.T) {
 }
 
 func TestVoterThatIgnoresItsLimitIsCutOffByTheFirstRelay(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 0, func(w *world) { w.network.Limits.VotesPerSecond = 10 })
 	voter := w.nodes[0]
 	for range 500 {
@@ -105,6 +110,7 @@ func (unsigned) VerifyVotes(_ []byte, votes []*wire.Vote) []bool {
 }
 
 func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0, func(w *world) { w.suite = unsigned{} })
 	loud, quiet, watcher := w.nodes[:4], w.nodes[4:5], w.nodes[5]
 	storm := func(d time.Duration) (quietVotes []string) {
@@ -149,6 +155,7 @@ func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
 }
 
 func TestFloodOfWantsGetsABoundedShareOfTheUplink(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0, func(w *world) { w.nodes[1].up = 10 * mbit })
 	server, greedy := w.nodes[1], w.nodes[2]
 	slot := uint64(server.wall().UnixMicro())>>slotBits + 1
@@ -166,6 +173,7 @@ func TestFloodOfWantsGetsABoundedShareOfTheUplink(t *testing.T) {
 }
 
 func TestReplayedHandoffsCostLittleAndFrameNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 40, 2, func(w *world) { w.nodes[1].up = 10 * mbit })
 	victim, replayer := w.nodes[1], w.nodes[2]
 	var seen []*wire.Vote
@@ -193,6 +201,7 @@ func TestReplayedHandoffsCostLittleAndFrameNobody(t *testing.T) {
 }
 
 func TestBadMessagesAreCountedDrops(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	a, b := w.nodes[0], w.nodes[1]
 	stranger := *a.sign("x", a.wall())
@@ -223,6 +232,7 @@ func TestBadMessagesAreCountedDrops(t *testing.T) {
 }
 
 func TestRollFindsVotersHoweverTheirKeysLie(t *testing.T) {
+	t.Parallel()
 	source := rand.NewChaCha8([32]byte{})
 	for _, zeros := range []int{0, 5} {
 		keys := make([]ident.Key, 2000)

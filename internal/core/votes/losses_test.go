@@ -45,6 +45,7 @@ func (w *world) trickle(voters []*node, rate int, d time.Duration) (cast []strin
 }
 
 func TestANodeCountsWhatItCannotFetchOfTheWindowBeforeItsStart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].down = mbit })
 	n := w.nodes[2]
 	n.dead = true
@@ -57,6 +58,7 @@ func TestANodeCountsWhatItCannotFetchOfTheWindowBeforeItsStart(t *testing.T) {
 }
 
 func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(n *node, away bool){
 		"paused":  func(n *node, away bool) { n.dead = away },
 		"cut off": func(n *node, away bool) { n.reaches = func(*node) bool { return !away } },
@@ -84,6 +86,7 @@ func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
 
 // The socket of a paused process keeps all that is sent to it, and so every try of a vote.
 func TestAPausedNodeCountsEachVoteThatWaitedInItsSocketOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, voter := w.nodes[0], w.nodes[1]
 	w.run(Window)
@@ -104,6 +107,7 @@ func TestAPausedNodeCountsEachVoteThatWaitedInItsSocketOnce(t *testing.T) {
 }
 
 func TestAQuestionWhoseAnswerWasLostDoesNotTakeAnEarlierPage(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, other := w.nodes[0], w.nodes[1]
 	w.run(time.Minute)
@@ -118,6 +122,7 @@ func TestAQuestionWhoseAnswerWasLostDoesNotTakeAnEarlierPage(t *testing.T) {
 }
 
 func TestAVotersOwnLostVotesDoNotHideThoseThatItMissed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	n, others := w.nodes[0], w.nodes[1:]
 	w.vote(w.nodes, 20, time.Second)
@@ -135,6 +140,7 @@ func TestAVotersOwnLostVotesDoNotHideThoseThatItMissed(t *testing.T) {
 
 // Polls are answered, but no vote passes either way, as on a link that is far too slow.
 func TestTheLostVotesOfAVoterThatIsHeardDoNotHideThoseThatItMissed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, other := w.nodes[0], w.nodes[1]
 	w.run(Window)
@@ -152,6 +158,7 @@ func TestTheLostVotesOfAVoterThatIsHeardDoNotHideThoseThatItMissed(t *testing.T)
 }
 
 func TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	w.part(w.nodes[:2])
 	cast := w.trickle(w.nodes[2:], 20, 30*time.Second)
@@ -162,6 +169,7 @@ func TestTheSideOfAPartitionThatHasNoVoterCountsWhatItMissed(t *testing.T) {
 
 // The two sides had as many votes, but not the same ones.
 func TestBothSidesOfAPartitionCountEachOthersVotes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	w.part(w.nodes[:3])
 	cast := w.trickle(w.nodes, 20, 30*time.Second)
@@ -173,6 +181,7 @@ func TestBothSidesOfAPartitionCountEachOthersVotes(t *testing.T) {
 }
 
 func TestAPartitionOfManyVotersIsCountedOverLossyLinks(t *testing.T) {
+	t.Parallel()
 	const voters = 3 * pageRows
 	var absent []*node
 	w := newWorld(t, 4, 0, func(w *world) {
@@ -215,6 +224,7 @@ func TestAPartitionOfManyVotersIsCountedOverLossyLinks(t *testing.T) {
 }
 
 func TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
+	t.Parallel()
 	const ran = time.Minute
 	w := newWorld(t, 4, 0)
 	n, liar := w.nodes[0], w.nodes[1]
@@ -236,6 +246,7 @@ func TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
 }
 
 func TestACensusThatNobodyAskedForIsNotRead(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, liar := w.nodes[0], w.nodes[1]
 	w.run(time.Minute)
@@ -247,6 +258,7 @@ func TestACensusThatNobodyAskedForIsNotRead(t *testing.T) {
 }
 
 func TestTheCensusIsBounded(t *testing.T) {
+	t.Parallel()
 	for _, voters := range []uint32{1, 100} {
 		var c census
 		for period := range uint64(2 * keptPeriods) {
@@ -266,6 +278,7 @@ func TestTheCensusIsBounded(t *testing.T) {
 
 // They are shed at the first hop, so no other node's tally shows them.
 func TestAVoterCountsItsVotesThatAreShed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
 	w.vote(w.nodes[:1], 1000, 2*time.Second)
@@ -286,6 +299,7 @@ func TestAVoterCountsItsVotesThatAreShed(t *testing.T) {
 }
 
 func TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
+	t.Parallel()
 	const ran = time.Minute
 	w := newWorld(t, 2, 0)
 	n, liar := w.nodes[0], w.nodes[1]
@@ -315,6 +329,7 @@ func (w *world) part(side []*node) {
 
 // The voter's link fails just before its process does. Its next run knows only how many votes it owed.
 func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
 	w.vote(w.nodes[:1], 20, time.Second)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -44,6 +45,7 @@ func loudPlan(t *testing.T, settings ...string) (p *plan.Plan, voter int) {
 }
 
 func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name     string
 		settings []string
@@ -83,6 +85,8 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 
 // How much is in flight at the fall, and whether it is noticed, depends on where the voter's carriers are.
 func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
+	votes.SkipUnlessLong(t)
+	t.Parallel()
 	for seed := 2; seed <= 5; seed++ {
 		for _, votes := range [][]string{{"votes.size=1024"}, {"votes.size=300", "votes.rate=2200"}} {
 			settings := append([]string{fmt.Sprint("seed=", seed)}, votes...)
@@ -98,6 +102,8 @@ func TestAFallToATenthLosesNothingWhereverTheVoterIs(t *testing.T) {
 
 // On these seeds the mute peers are the voter's first choices, one after another.
 func TestMuteCarriersLoseNothingWhereverTheVoterIs(t *testing.T) {
+	votes.SkipUnlessLong(t)
+	t.Parallel()
 	for _, seed := range []int{11, 14, 18, 25, 29} {
 		setting := fmt.Sprint("seed=", seed)
 		t.Run(setting, func(t *testing.T) {
@@ -111,6 +117,8 @@ func TestMuteCarriersLoseNothingWhereverTheVoterIs(t *testing.T) {
 
 // Each case has lost votes on these seeds.
 func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
+	votes.SkipUnlessLong(t)
+	t.Parallel()
 	for _, c := range []struct {
 		name     string
 		settings []string
@@ -142,6 +150,8 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 
 // One more byte in any message changes which seeds lose votes, so this bounds how many of a range do.
 func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
+	votes.SkipUnlessLong(t)
+	t.Parallel()
 	const first, seeds, mostBroken, mostLost = 9001, 96, 7, 1647
 	var broken, lost atomic.Int64
 	t.Cleanup(func() {
@@ -169,6 +179,7 @@ func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
 
 // Second tries of votes that still waited in the modem's queue took the link from the others. These seeds then lost 0.6%.
 func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
+	votes.SkipUnlessLong(t)
 	t.Parallel()
 	var lost, pairs int64
 	for _, seed := range []int{9002, 9010, 9013, 9034, 9035, 9044, 9053, 9072, 9083, 9089, 9129, 9152} {
@@ -186,6 +197,7 @@ func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
 
 // On these seeds the voter accepts more before it can see the fall than the fallen link carries within the window.
 func TestAFallToATwentiethRefusesLaterCastsAndCountsWhatItLoses(t *testing.T) {
+	votes.SkipUnlessLong(t)
 	t.Parallel()
 	for _, seed := range []int{9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158} {
 		votes := fallToATwentieth(t, seed, "drain=15s").Votes // until the last loss is counted
@@ -204,6 +216,7 @@ func fallToATwentieth(t *testing.T, seed int, settings ...string) *check.Result 
 
 // The voter has to send each vote to 11 members, which takes 72% of its uplink.
 func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *testing.T) {
+	t.Parallel()
 	p, voter := loudPlan(t, "nodes=12", "votes.rate=70")
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
@@ -214,6 +227,8 @@ func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *tes
 
 // The votes take 47 Mbit/s beside the blocks, which take over 4. The slowest nodes have 50.
 func TestVotesThatDoNotFitADownlinkAreCountedAndCostNoBlock(t *testing.T) {
+	votes.SkipUnlessLong(t)
+	t.Parallel()
 	p, _ := loudPlan(t, "nodes=20", "duration=9s", "drain=15s", "blocks.size=1500000", "votes.rate=5000")
 	for i := range p.Nodes {
 		p.Nodes[i].Voter = p.Nodes[i].Class <= 1

@@ -11,6 +11,7 @@ import (
 
 // Each case does something to a node that has delivered a vote, which is replayed to it throughout.
 func TestReplayedVoteIsNeverDeliveredAgain(t *testing.T) {
+	t.Parallel()
 	type step func(n *node)
 	wait := func(d time.Duration) step { return func(n *node) { n.w.run(d) } }
 	jump := func(d time.Duration) step { return func(n *node) { n.skew += d } }
@@ -38,6 +39,7 @@ func TestReplayedVoteIsNeverDeliveredAgain(t *testing.T) {
 }
 
 func TestNodeHearsVotesAgainOnceItsClockIsPutRight(t *testing.T) {
+	t.Parallel()
 	for name, skew := range map[string]time.Duration{"ahead": time.Hour, "behind": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].skew = skew })
@@ -53,6 +55,7 @@ func TestNodeHearsVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 }
 
 func TestNodesWhoseClocksRanAheadTogetherHearVotesAgainAndNoneTwice(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	voter, n := w.nodes[0], w.nodes[1]
 	var replays []*wire.Vote
@@ -71,6 +74,7 @@ func TestNodesWhoseClocksRanAheadTogetherHearVotesAgainAndNoneTwice(t *testing.T
 }
 
 func TestClocksThatDifferBySecondsLoseNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 12, 0, func(w *world) {
 		w.loss = 0.02
 		for i, n := range w.nodes {
@@ -84,6 +88,7 @@ func TestClocksThatDifferBySecondsLoseNothing(t *testing.T) {
 }
 
 func TestARestartedNodeFetchesTheWindowAndMarksItEarly(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, 0)
 	n := w.nodes[6]
 	n.dead = true
@@ -100,6 +105,7 @@ func TestARestartedNodeFetchesTheWindowAndMarksItEarly(t *testing.T) {
 }
 
 func TestSlowSignersVoteIsRefusedRatherThanLost(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0)
 	n := w.nodes[0]
 	for took, want := range map[time.Duration]error{MaxSigning - time.Millisecond: nil, MaxSigning + time.Millisecond: ErrStale} {
@@ -119,6 +125,7 @@ func TestSlowSignersVoteIsRefusedRatherThanLost(t *testing.T) {
 }
 
 func TestAVoteCastJustBeforeTheClockIsPutRightDeafensNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0, func(w *world) { w.nodes[0].skew = time.Hour })
 	n := w.nodes[0]
 	n.do(func() {

@@ -34,10 +34,12 @@ func listLate(t *testing.T, after time.Duration) {
 func TestListingAVoterDoesNotCountItsDroppedVotesAgain(t *testing.T) { listLate(t, Window) }
 
 func TestADroppedVoteThatIsFetchedAfterAllIsNotCounted(t *testing.T) {
+	t.Parallel()
 	listLate(t, 0)
 }
 
 func TestAVoteThatIsDroppedAndThenHeldHidesNoLoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0)
 	n, other, voter := w.nodes[0], w.nodes[1], w.nodes[2]
 	voter.dead = true
@@ -53,6 +55,7 @@ func TestAVoteThatIsDroppedAndThenHeldHidesNoLoss(t *testing.T) {
 }
 
 func TestAVoteThatFirstCameTooEarlyHasCome(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, voter := w.nodes[0], w.nodes[1]
 	early := batch(voter.sign("early", n.wall().Add(Window+time.Second)))
@@ -67,6 +70,7 @@ func TestAVoteThatFirstCameTooEarlyHasCome(t *testing.T) {
 }
 
 func TestInventedVotersTakeFewRowsOfTheCensus(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, liar := w.nodes[0], w.nodes[1]
 	w.run(time.Minute)
@@ -107,10 +111,12 @@ func expectNoOwnVotesMissed(t *testing.T, voters int) {
 func TestAVoterThatLacksNothingCountsNoVoteThatNeverCame(t *testing.T) { expectNoOwnVotesMissed(t, 1) }
 
 func TestAVoterThatMissedVotesDoesNotCountItsOwnAmongThem(t *testing.T) {
+	t.Parallel()
 	expectNoOwnVotesMissed(t, 2)
 }
 
 func TestVotesThatArriveUnansweredAreNotCountedAsUnspread(t *testing.T) {
+	t.Parallel()
 	n, _ := deafen(t, 1, 2*Window)
 	lost, doubtful := n.counted("drop_vote_not_spread"), n.counted("drop_vote_unacknowledged")
 	if lost > 0 || doubtful == 0 {
@@ -120,6 +126,7 @@ func TestVotesThatArriveUnansweredAreNotCountedAsUnspread(t *testing.T) {
 
 // No vote passes either way. The node's own votes then hide those that it missed, until a census comes.
 func TestTimeWithoutPeersOrACensusShowsAsSuch(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, other := w.nodes[0], w.nodes[1]
 	w.vote(w.nodes, 20, time.Second)
@@ -146,6 +153,7 @@ func TestTimeWithoutPeersOrACensusShowsAsSuch(t *testing.T) {
 }
 
 func TestASoundNetworkShowsNoTimeWithoutPeersOrACensus(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 0, func(w *world) { w.loss = 0.01 })
 	expectNone := func() {
 		for _, n := range w.nodes {
@@ -166,6 +174,7 @@ func TestASoundNetworkShowsNoTimeWithoutPeersOrACensus(t *testing.T) {
 
 // A copy that waits for the processor must not stand in for another vote, if its first copy was dropped.
 func TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	n, other := w.nodes[0], w.nodes[1]
 	w.run(Window)

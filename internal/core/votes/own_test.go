@@ -14,6 +14,7 @@ import (
 func slowVoter(w *world) { w.nodes[0].up = 2 * mbit }
 
 func TestAShortUplinkSendsEachVoteAboutOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 20, 2, slowVoter)
 	voter := w.nodes[0]
 	cast := w.vote(w.nodes[:1], 700, 3*time.Second)
@@ -26,6 +27,7 @@ func TestAShortUplinkSendsEachVoteAboutOnce(t *testing.T) {
 
 // Nothing but the voter's own second try can get the votes out, since it takes no part in recovery.
 func TestVotesThatTheUplinkLostAreSentAgain(t *testing.T) {
+	t.Parallel()
 	for _, up := range []float64{2 * mbit, 1000 * mbit} {
 		w := newWorld(t, 20, 2, func(w *world) { w.nodes[0].up = up })
 		voter := w.nodes[0]
@@ -44,6 +46,7 @@ func TestVotesThatTheUplinkLostAreSentAgain(t *testing.T) {
 }
 
 func TestVotesThatNobodyTakesAreCountedAndForgotten(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1, slowVoter)
 	voter := w.nodes[0]
 	for _, n := range w.nodes[1:] {
@@ -60,6 +63,7 @@ func TestVotesThatNobodyTakesAreCountedAndForgotten(t *testing.T) {
 }
 
 func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1, slowVoter)
 	voter := w.nodes[0]
 	voter.do(func() {}) // sets its clock
@@ -75,6 +79,7 @@ func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
 }
 
 func TestWitnessesAreAskedForLittleButTheSamples(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	voter, witness := w.nodes[0], w.nodes[1]
 	w.vote(w.nodes[:1], 2500, 200*time.Millisecond) // earns the credit for what follows
@@ -94,6 +99,7 @@ func TestWitnessesAreAskedForLittleButTheSamples(t *testing.T) {
 }
 
 func TestAVoterOnAShortUplinkWaitsWhenItsLastPeerHasLeft(t *testing.T) {
+	t.Parallel()
 	for _, hidden := range []bool{false, true} {
 		for _, peers := range []int{1, 3} {
 			w := newWorld(t, 1+peers, 0, func(w *world) { w.nodes[0].hidden = hidden })

@@ -43,6 +43,7 @@ func TestOverCapacityLoudVotersAreRefusedAndNoAcceptedVoteIsLost(t *testing.T) {
 }
 
 func TestAVoterRefusesTheVotesThatItWouldShed(t *testing.T) {
+	t.Parallel()
 	const fair = 100
 	w := newWorld(t, 4, 0)
 	w.clock.Every(time.Millisecond, func() {
@@ -73,6 +74,7 @@ func (n *node) reportRation(ration uint16) {
 }
 
 func TestFewPeersCannotRationAVoter(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ peers, liars int }{{1, 1}, {2, 1}, {3, 2}, {12, 8}, {30, 10}} {
 		t.Run(fmt.Sprintf("%d of %d", c.liars, c.peers), func(t *testing.T) {
 			t.Parallel()

@@ -46,6 +46,7 @@ func (c *caller) castFor(n *node, rate int, d time.Duration) {
 }
 
 func TestEveryVoteOnASoundNetworkGetsItsReceipt(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		nodes, depth, rate int
 		hidden             bool
@@ -75,6 +76,7 @@ func TestEveryVoteOnASoundNetworkGetsItsReceipt(t *testing.T) {
 
 // The voter's link fails, and then it dies for good. No survivor can know of the votes that it took in between.
 func TestAVoteWithAReceiptOutlivesItsVoter(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	voter := w.nodes[0]
 	var calls caller
@@ -90,6 +92,7 @@ func TestAVoteWithAReceiptOutlivesItsVoter(t *testing.T) {
 }
 
 func TestAVoteThatAFallenUplinkLosesGetsNoReceipt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	voter := w.nodes[0]
 	var calls caller
@@ -117,6 +120,7 @@ func TestAVoteThatAFallenUplinkLosesGetsNoReceipt(t *testing.T) {
 }
 
 func TestAVoteThatPeersAckAndThenRejectGetsNoReceipt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0, func(w *world) {
 		for _, n := range w.nodes {
 			n.judge = func(v *wire.Vote) judge.Verdict {

@@ -23,6 +23,7 @@ func (n *node) unlist(voter *node) {
 }
 
 func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
+	t.Parallel()
 	for name, estrange := range map[string]func(voter, other *node){
 		"unlisted":    func(voter, other *node) { other.unlist(voter) },
 		"wrong clock": func(voter, _ *node) { voter.skew = time.Hour },
@@ -56,6 +57,7 @@ func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
 
 // Polls favour the fast, so many others refuse before that peer has its turn.
 func TestAVoterGoesOnWhileOneSlowPeerSharesItsTime(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 60, 0, func(w *world) { w.nodes[1].up = mbit })
 	for _, other := range w.nodes[2:] {
 		other.skew = time.Hour
@@ -66,6 +68,7 @@ func TestAVoterGoesOnWhileOneSlowPeerSharesItsTime(t *testing.T) {
 
 // The voter's own polls would end the doubt, but are lost, or go to peers of an earlier release.
 func TestPeersThatWereNotAskedCannotStopAVoter(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2*enoughRefusers, 0)
 	voter := w.nodes[0]
 	voter.recovery.timer.Stop()
@@ -81,6 +84,7 @@ func TestPeersThatWereNotAskedCannotStopAVoter(t *testing.T) {
 }
 
 func TestAKeyThatNoPeerListsDoesNotStopTheNodesOtherKey(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 0)
 	n, guest := w.nodes[0], w.nodes[4]
 	guest.dead = true
@@ -105,6 +109,7 @@ func TestAKeyThatNoPeerListsDoesNotStopTheNodesOtherKey(t *testing.T) {
 }
 
 func TestAnUnlistedVotersVotesAreNotFetchedAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	voter, blind := w.nodes[0], w.nodes[1]
 	blind.unlist(voter)

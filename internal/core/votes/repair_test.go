@@ -28,6 +28,7 @@ func (w *world) recoverOnlyWith(one *node, edit func(from, to *node, m wire.Mess
 // The censor is the victim's gatherer. It hands a vote on to the victim's neighbourhood,
 // so the victim sees it come back, and to nobody else.
 func TestVotesThatTheirCarrierConfinesAreSpreadAgain(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		confined func(*wire.Vote) bool
 		hidden   bool // the victim is behind sentries, and the censor is the node to which they hand its votes
@@ -70,6 +71,7 @@ func TestVotesThatTheirCarrierConfinesAreSpreadAgain(t *testing.T) {
 
 // The voter hands its vote to every cell, and takes the first ack for proof that it has got out.
 func TestAVoteThatMostDelegatesSwallowIsSpreadAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2*busyNodes, busyDepth)
 	voter := w.nodes[0]
 	var delegates []*node
@@ -89,6 +91,7 @@ func TestAVoteThatMostDelegatesSwallowIsSpreadAgain(t *testing.T) {
 }
 
 func TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, busyNodes, busyDepth)
 	voter := w.nodes[0]
 	cast := w.vote(w.nodes[:1], 10, time.Second)

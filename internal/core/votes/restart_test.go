@@ -42,6 +42,7 @@ func restartUnder(t *testing.T, votes int, age time.Duration) (n, holder *node, 
 }
 
 func TestANodeThatStartsDoesNotTakeAnEmptyPeerForAnIdleNetwork(t *testing.T) {
+	t.Parallel()
 	n, holder, cast := restartUnder(t, 10, Window-time.Second)
 	n.contacts = []*peer.Peer{n.view[n.w.nodes[2]]}
 	n.w.run(eagerPoll + 3*oneWay)
@@ -51,6 +52,7 @@ func TestANodeThatStartsDoesNotTakeAnEmptyPeerForAnIdleNetwork(t *testing.T) {
 }
 
 func TestANodeThatStartsGoesOnFetchingWhileItsFirstVotesWait(t *testing.T) {
+	t.Parallel()
 	n, holder, cast := restartUnder(t, 4000, Window-1500*time.Millisecond)
 	n.contacts = []*peer.Peer{n.view[holder]}
 	n.takes = map[env.Work]time.Duration{env.VerifyVotes: 700 * time.Millisecond}
@@ -67,6 +69,7 @@ func TestANodeThatStartsGoesOnFetchingWhileItsFirstVotesWait(t *testing.T) {
 }
 
 func TestTheWindowThatANodeFetchesAtItsStartDoesNotWaitForBlocks(t *testing.T) {
+	t.Parallel()
 	n, holder, cast := restartUnder(t, 100, time.Second)
 	n.contacts = nil
 	n.late, n.busy = 40*time.Millisecond, true
@@ -78,6 +81,8 @@ func TestTheWindowThatANodeFetchesAtItsStartDoesNotWaitForBlocks(t *testing.T) {
 }
 
 func TestANodeThatRestartsInAStormOnFifteenMbitGetsItsWindow(t *testing.T) {
+	SkipUnlessLong(t)
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,8 @@ func (n *node) round(votes, size int) (cast []string) {
 }
 
 func TestRoundsOfVotesReachANodeWhoseDownlinkHasRoomForThem(t *testing.T) {
+	SkipUnlessLong(t)
+	t.Parallel()
 	for _, c := range []struct {
 		votes, size int
 		every       time.Duration
@@ -48,6 +50,7 @@ func TestRoundsOfVotesReachANodeWhoseDownlinkHasRoomForThem(t *testing.T) {
 }
 
 func TestANodeThatIsPushedAllThatItsDownlinkIsTakenToCarryHasItMeasured(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].down = mbit })
 	w.vote(w.nodes[:1], 800, 4*time.Second)
 	if w.nodes[2].limited == 0 || w.nodes[1].limited > 0 {
@@ -56,6 +59,7 @@ func TestANodeThatIsPushedAllThatItsDownlinkIsTakenToCarryHasItMeasured(t *testi
 }
 
 func TestAVoteThatPeersGotAtTheEndOfItsWindowIsCountedWhereItNeverCame(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	holder, n := w.nodes[0], w.nodes[1]
 	w.run(Window)
@@ -67,6 +71,7 @@ func TestAVoteThatPeersGotAtTheEndOfItsWindowIsCountedWhereItNeverCame(t *testin
 }
 
 func TestAllOfABurstThatNeverCameIsCounted(t *testing.T) {
+	t.Parallel()
 	const burst = 5000
 	w := newWorld(t, 2, 0)
 	holder, n := w.nodes[0], w.nodes[1]

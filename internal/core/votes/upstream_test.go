@@ -16,6 +16,7 @@ func (n *node) cutUpstream(validator *node) {
 }
 
 func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testing.T) {
+	t.Parallel()
 	const rate = 50
 	w := newWorld(t, 6, 0)
 	validator, sentry, far := w.nodes[0], w.nodes[1], w.nodes[2]
@@ -42,6 +43,7 @@ func TestVotesThatEndAtASentryWhichIsCutOffAreCountedAndMoreAreRefused(t *testin
 }
 
 func TestASentryCountsTheVotesThatItTookBeforeItsChainFoundItCutOff(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.hideBehind(w.nodes[1:2])
@@ -57,6 +59,7 @@ func TestASentryCountsTheVotesThatItTookBeforeItsChainFoundItCutOff(t *testing.T
 }
 
 func TestASentryCountsItsOwnVotesThatOnlyItsValidatorGot(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 0)
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.hideBehind(w.nodes[1:2])
@@ -72,6 +75,7 @@ func TestASentryCountsItsOwnVotesThatOnlyItsValidatorGot(t *testing.T) {
 }
 
 func TestASentryThatTookItselfForTheWholeNetworkCountsItsVotesAfterARestart(t *testing.T) {
+	t.Parallel()
 	for _, span := range []time.Duration{8 * time.Second, 2 * verdictTime} {
 		w := newWorld(t, 6, 0)
 		validator, sentry := w.nodes[0], w.nodes[1]
@@ -91,6 +95,7 @@ func TestASentryThatTookItselfForTheWholeNetworkCountsItsVotesAfterARestart(t *t
 }
 
 func TestTheLastSentryOfANetworkGoesOnServingItsValidators(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	validators, sentry := w.nodes[:2], w.nodes[2]
 	for _, validator := range validators {
@@ -112,6 +117,7 @@ func TestTheLastSentryOfANetworkGoesOnServingItsValidators(t *testing.T) {
 }
 
 func TestASentryWithNoContactVotesAgainOnceItsValidatorIsBack(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 0)
 	validator := w.nodes[0]
 	validator.hideBehind(w.nodes[1:])
@@ -127,6 +133,7 @@ func TestASentryWithNoContactVotesAgainOnceItsValidatorIsBack(t *testing.T) {
 }
 
 func TestAStoppingSentryOwesItsValidatorsVotesUntilTheyHaveSpread(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0, func(w *world) { w.nodes[1].up = 2 * mbit })
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.hideBehind(w.nodes[1:2])
@@ -150,6 +157,7 @@ func TestAStoppingSentryOwesItsValidatorsVotesUntilTheyHaveSpread(t *testing.T) 
 }
 
 func TestSentriesTogetherKeepWithinTheirValidatorsDownlink(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0, func(w *world) { w.nodes[0].down = 4 * mbit })
 	validator := w.nodes[0]
 	validator.hideBehind(w.nodes[1:4])
@@ -166,6 +174,7 @@ func TestSentriesTogetherKeepWithinTheirValidatorsDownlink(t *testing.T) {
 }
 
 func TestAValidatorWithAnotherSentryLosesNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	validator := w.nodes[0]
 	validator.hideBehind(w.nodes[1:3])
@@ -179,6 +188,7 @@ func TestAValidatorWithAnotherSentryLosesNothing(t *testing.T) {
 }
 
 func TestASentryThatDoesNotListAVoterIsNoWitnessAgainstTheOther(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	validator, blind := w.nodes[0], w.nodes[1]
 	validator.hideBehind(w.nodes[1:3])
@@ -193,6 +203,7 @@ func TestASentryThatDoesNotListAVoterIsNoWitnessAgainstTheOther(t *testing.T) {
 
 // The validator may take a while to find out, so only its later casts are judged.
 func TestAValidatorThatNoSentryListsRefusesCasts(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 0)
 	validator, sentries, far := w.nodes[0], w.nodes[1:3], w.nodes[3]
 	validator.hideBehind(sentries)
@@ -213,6 +224,7 @@ func TestAValidatorThatNoSentryListsRefusesCasts(t *testing.T) {
 }
 
 func TestVotesThatANodeAndItsOnlyPeerBothMissedAreCounted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 0)
 	validator, sentry, voters := w.nodes[0], w.nodes[1], w.nodes[2:]
 	validator.hideBehind(w.nodes[1:2])
@@ -230,6 +242,7 @@ func TestVotesThatANodeAndItsOnlyPeerBothMissedAreCounted(t *testing.T) {
 
 // The sentry can say nothing of the time before its start.
 func TestAValidatorShowsTheTimeForWhichItsOnlySentryWasStopped(t *testing.T) {
+	t.Parallel()
 	const away = 20 * time.Second
 	w := newWorld(t, 4, 0)
 	validator, sentry := w.nodes[0], w.nodes[1]
@@ -267,12 +280,14 @@ func loseOneOfTwoSentries(t *testing.T) (sentry *node, refused int) {
 }
 
 func TestTheLastSentryRefusesNoCast(t *testing.T) {
+	t.Parallel()
 	if _, refused := loseOneOfTwoSentries(t); refused > 0 {
 		t.Errorf("%d casts were refused", refused)
 	}
 }
 
 func TestTheLastSentryCountsNoVoteThatEveryLiveNodeGot(t *testing.T) {
+	t.Parallel()
 	sentry, _ := loseOneOfTwoSentries(t)
 	if counted := sentry.counted("drop_vote_not_spread"); counted > 0 {
 		t.Errorf("%d votes are counted as not spread, and every live node got them", counted)

@@ -35,6 +35,7 @@ func (n *node) storm(voter *node, d time.Duration) (cast []string) {
 }
 
 func TestABacklogOfVotesWaitsForABlockToo(t *testing.T) {
+	t.Parallel()
 	w, n, voter := laggard(t)
 	n.takes = map[env.Work]time.Duration{env.VerifyVotes: time.Second, env.VerifyBackground: time.Second}
 	cast := n.storm(voter, 3*time.Second)
@@ -50,6 +51,7 @@ func TestABacklogOfVotesWaitsForABlockToo(t *testing.T) {
 }
 
 func TestVotesHaveLowPriorityOnlyForATermAfterASlowBlockAndItStarvesNone(t *testing.T) {
+	t.Parallel()
 	w, n, voter := laggard(t)
 	var cast []string
 	background := func(d time.Duration) int {
@@ -86,6 +88,7 @@ func TestVotesHaveLowPriorityOnlyForATermAfterASlowBlockAndItStarvesNone(t *test
 }
 
 func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *testing.T) {
+	t.Parallel()
 	w, n, voter := laggard(t, pushOnly, func(w *world) {
 		w.nodes[0].judge = func(v *wire.Vote) judge.Verdict {
 			if string(v.Data) == "invalid" {
@@ -113,6 +116,7 @@ func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *t
 }
 
 func TestEveryVoteThatASlowNodeLosesIsCountedOnceAndNoneIsFetched(t *testing.T) {
+	t.Parallel()
 	w, n, voter := laggard(t)
 	n.takes = map[env.Work]time.Duration{env.VerifyVotes: time.Second, env.VerifyBackground: time.Second}
 	n.storm(voter, time.Second)
@@ -142,6 +146,7 @@ func TestEveryVoteThatASlowNodeLosesIsCountedOnceAndNoneIsFetched(t *testing.T) 
 }
 
 func TestAVoterThatHasNoTimeToSpreadItsVotesRefusesMore(t *testing.T) {
+	t.Parallel()
 	w, n, voter := laggard(t)
 	n.takes = map[env.Work]time.Duration{env.VerifyVotes: 2 * time.Second}
 	n.storm(voter, 100*time.Millisecond)

@@ -124,7 +124,7 @@ func (w *world) broadcast(senders ...*node) {
 			})
 		}
 		listening.Wait()
-		_, err := sender.Vote(ctx, vote)
+		_, err := sender.Cast(ctx, larkcast.Ballot{Votes: [][]byte{vote}})
 		must(w.t, err)
 		id, err := sender.Publish(ctx, body, larkcast.NextSeq, promise)
 		must(w.t, err)

@@ -21,7 +21,7 @@ The room is given whenever the blocks are met. Its bound is worked out before th
 ## Other options, and wrong guesses
 
 Giving room for whatever most peers hold now, and not for 7 s, let a greedy key gain one block more than `TestARateLimitBindsPushedAndFetchedBlocksAlike` allows. Giving the whole two hours without regard to ages would let a greedy key fill every new node. A node that holds a block of the producer needs no ages, since its own store shows what it has missed: `TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives`.
-For a node that holds none, a minority that gives too low an age looks just like a greedy key with one accomplice. `TestANewNodeTakesABacklogThatAMinorityHoldsWhateverAgeItGives` is expected to fail.
+For a node that holds none, see [too low an age](backlog-with-too-low-an-age.md).
 
 ## Cost
 

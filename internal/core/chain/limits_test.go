@@ -8,7 +8,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -261,8 +260,28 @@ func TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives(t *testing.T)
 }
 
 // With no block of its own to go by, it cannot tell this from a greedy key with one accomplice.
+// What a node finds of a history gets room whatever its age. Blocks that come afterwards get none of that room.
+func TestTheRoomForAHistoryThatANewNodeFindsIsNotForLaterBlocks(t *testing.T) {
+	w, greedy, others := greedyWorld(t, 1)
+	burst := func() {
+		for range 100 {
+			greedy.answer(w.body(100), 0)
+		}
+	}
+	n := others[4]
+	n.kill()
+	burst()
+	n.restart(memfs.New())
+	w.until(10*time.Second, "it has what it found", func() bool { return n.Store.Count(greedy.key) == 100 })
+	burst()
+	w.run(10 * time.Second)
+	// The limit allows a burst of 10 s, and a block for each second of this run.
+	if held := n.Store.Count(greedy.key); held > 100+10+20 || !n.limits(greedy, chain.OverRate) {
+		t.Errorf("it holds %d blocks, and limits %v", held, n.Limited())
+	}
+}
+
 func TestANewNodeTakesABacklogThatAMinorityHoldsWhateverAgeItGives(t *testing.T) {
-	knownbug.Expect(t, "it has the backlog")
 	w, late, missed := backlogWorld(t)
 	late.restart(memfs.New())
 	late.turn(late.ForceReady)

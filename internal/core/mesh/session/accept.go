@@ -34,6 +34,9 @@ type halfOpen struct {
 	welcome   []byte
 	began     env.Time
 	sent      env.Time // the latest Welcome
+	// stranger says that the Hello had flagPublic, and came from an address that this node had no dealings with.
+	// Anybody can send that, so it counts only once the Finish has authenticated it.
+	stranger bool
 }
 
 type caller struct {
@@ -71,7 +74,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 		return
 	}
 	h := &halfOpen{caller: who, local: l.newIndex(), handshake: l.identity.Handshake(false), began: now, sent: now}
-	_, err := h.handshake.Read(packet[helloNoise:])
+	payload, err := h.handshake.Read(packet[helloNoise:])
 	if err == nil {
 		prefix := binary.BigEndian.AppendUint32(newPacket(kindWelcome, who.index, welcomeSize), h.local)
 		h.welcome, err = h.handshake.Write(prefix, l.abilities.Append(nil))
@@ -80,9 +83,7 @@ func (l *Layer) onHello(from netip.AddrPort, packet []byte, waited time.Duration
 		l.env.Count("drop_handshake_invalid")
 		return
 	}
-	if packet[helloFlags]&flagPublic != 0 && !l.recent.has(from) {
-		l.visited(from, StrangerHello)
-	}
+	h.stranger = payload[0]&flagPublic != 0 && !l.recent.has(from)
 	a.add(h)
 	if len(a.order) > maxHalfOpen && a.dropOldest() {
 		l.env.Count("drop_half_open")
@@ -135,6 +136,9 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 	if err != nil || h.handshake.Remote().Key == l.self {
 		l.env.Count("drop_handshake_invalid")
 		return
+	}
+	if h.stranger {
+		l.visited(from, StrangerHello)
 	}
 	if l.crossed(h.handshake.Remote(), from, false) != nil {
 		return

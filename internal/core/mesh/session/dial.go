@@ -72,10 +72,12 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 	if d == nil {
 		d = &dial{addr: addr, handshake: l.identity.Handshake(true), began: l.env.Now(), wait: firstWait, attempts: attempts}
 		hello := newPacket(kindHello, l.newIndex(), helloSize)[:helloNoise]
+		payload := make([]byte, helloPadding)
 		if public && l.isStrangerAt(addr) {
-			hello[helloFlags] = flagPublic
+			payload[0] = flagPublic
 		}
-		d.hello = must(d.handshake.Write(hello, make([]byte, helloPadding)))
+		hello[helloFlags] = payload[0] // earlier releases read it here, where nothing authenticates it
+		d.hello = must(d.handshake.Write(hello, payload))
 		d.timer = l.env.NewTimer(func() { l.sendHello(d) })
 		l.dials[addr] = d
 		l.recent.add(addr)

@@ -26,10 +26,11 @@ func TestTheDocumentedVector(t *testing.T) {
 		return packet
 	}
 	hello := newPacket(kindHello, 0xa, helloSize)[:helloNoise]
-	hello[helloFlags] = flagPublic
+	payload := make([]byte, helloPadding)
+	hello[helloFlags], payload[0] = flagPublic, flagPublic
 	abilities := (&wire.Abilities{Types: [16]byte{2: 0xff, 3: 0x0f}, Features: 1}).Append(nil)
 	packets := [][]byte{
-		pass(a, b, hello, make([]byte, helloPadding))[:helloSize-helloPadding],
+		pass(a, b, hello, payload)[:helloSize-helloPadding+1],
 		pass(b, a, binary.BigEndian.AppendUint32(newPacket(kindWelcome, 0xa, 0), 0xb), abilities),
 		pass(a, b, newPacket(kindFinish, 0xb, 0), abilities),
 		a.Cipher().Seal(Header{Index: 0xb, Counter: 1, Lag: 5}, &wire.Bye{}, nil).Bytes,

@@ -22,10 +22,21 @@ A node counts itself only by the entry that it wrote while running. That dial-ba
 
 We knew that such NATs pass the dial-back, and wrongly took that to matter only in networks with no strangers. A start after an outage has none either.
 
-In a network that never has strangers the bug is still open: `TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers` is expected to fail.
-A fix counted that dial-back only at an untranslated address. It was undone, since testers (models) showed that two of three cloud machines then stayed unready after an outage.
-While a node sends to every other host, it gets the same datagrams behind such a NAT as behind a one-to-one NAT that filters nothing, so no rule is right for both.
-The others remember and count such a home, so majorities still meet. `TestANodeBehindOneToOneNATHasProofInANetworkWithoutStrangers` holds the cloud.
+## A network that never has strangers: beyond a fix
+
+Take two runs of a network so small that a node has a session with every other host.
+
+1. The node is a home whose NAT filters by address alone.
+2. It is a cloud's machine behind one-to-one NAT, whose firewall opens its one port to everybody.
+
+The two differ only in what happens to a datagram from a host that the node has not sent to, and there is no such host. A second socket gets no unasked datagram in either.
+Falling silent until the mapping ends does not help: the node does not know how long that takes, and cuts itself off meanwhile. So any rule gives both the same answer.
+
+We tried both answers. With "does not count", two of three cloud machines stayed unready after an outage. So both count.
+That loses nothing: the others cannot tell either, so they remember and count the home, and majorities still meet. The home does start with one answer fewer than it would otherwise need.
+If it then signs a number again, streams hand over both versions.
+
+`TestAHomeWhoseNATFiltersByAddressCountsLikeACloudMachine` holds that the two runs send datagrams of the same sizes at the same times, and that the peer remembers the node in both.
 
 ## Cost
 

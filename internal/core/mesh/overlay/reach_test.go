@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // Homes that start together dial each other back and punch, so each one's NAT lets most of the others in.
@@ -128,11 +130,32 @@ func TestAHomeHasNoProofInANetworkWithoutStrangers(t *testing.T) {
 	}
 }
 
-// The chain counts a node in its own majority once it is Proven. This one gets the same datagrams as a cloud's machine.
-func TestAHomeWhoseNATFiltersByAddressHasNoProofInANetworkWithoutStrangers(t *testing.T) {
-	knownbug.Expect(t, "would count itself")
-	if home := homeWithoutStrangers(t, true, "192.168.1.2:7000"); home.Proven() {
-		t.Errorf("the home has proof, and would count itself: %+v", home.Status())
+// In a network without strangers, a home whose NAT filters by address gets the same datagrams as a cloud's machine behind
+// one-to-one NAT. So both count themselves in a majority. Majorities still meet, because their peers count them too.
+func TestAHomeWhoseNATFiltersByAddressCountsLikeACloudMachine(t *testing.T) {
+	type sent struct {
+		at       env.Time
+		from, to netip.AddrPort
+		size     int
+	}
+	run := func(filters bool) (trace []sent) {
+		n := newNet(t)
+		n.found(1)
+		n.tap = func(from *testNode, d wire.Datagram) {
+			trace = append(trace, sent{n.clock.Now(), from.addr, d.Addr, d.Size})
+		}
+		seed, node := n.nodes[0], n.add(filters)
+		node.anyPort = true
+		node.configure = func(c *Config) { c.Listen = netip.MustParseAddrPort("192.168.1.2:7000") }
+		node.start()
+		n.run(time.Minute)
+		if !node.Proven() || !slices.Contains(seed.Remember(), node.addr) {
+			t.Errorf("filtering is %v, proof is %v, and its peer remembers %v", filters, node.Proven(), seed.Remember())
+		}
+		return trace
+	}
+	if home, cloud := run(true), run(false); !slices.Equal(home, cloud) {
+		t.Errorf("the runs can be told apart: they have %d and %d datagrams", len(home), len(cloud))
 	}
 }
 

@@ -1,28 +1,34 @@
-# Open: a node is ready while blocks that were lost everywhere are being published again
+# A node is ready while blocks that were lost everywhere are being published again
 
 **Found by** the fixer of the pull (a model), in the random schedule 61000320f. Traced by the fixer of starts (a model).
 
 ## How it showed
 
-`ready_early`: node 1 started at 44.3 s, and was ready at 68.4 s without block 8, which had been confirmed long before. It saved the block at 69.4 s. The schedule also breaks `ready_late`, which is not traced.
+`ready_early`: node 1 started at 44.3 s, and was ready at 68.4 s without block 8, which had been confirmed long before. It saved the block at 69.4 s.
 
 ## Cause
 
-All five disks lost the block, the last at 57.0 s. From 61 s the producer's application published its history again, one block a second, and block 8 at 67.0 s. Each came as a fresh push, overlapping the next.
-A start waits for such blocks until shortly after its wait for answers, and then once more. Nothing in them says that they are old.
+All five disks lost the block, the last at 57.0 s, before any message had named it to node 1. From 61 s the producer's application published its history again, one block a second, and block 8 at 67.0 s.
+Each came as a fresh push, overlapping the next. A start waits for such blocks until shortly after its wait for answers, and then once more.
 
-## Fix
+## Why it is beyond a fix
 
-None. The node would have to wait for every block whose header comes during its start, and then would never be ready on a chain whose blocks overlap.
+Take two runs.
+
+1. Blocks 1 to n are confirmed, every disk loses all trace of them, and the application publishes them again.
+2. They were never published before. The application publishes the same bytes at the same times, and goes on for ever.
+
+Up to block n every node has the same disk and gets the same messages in both. That holds for the producer's node too, so it cannot mark the blocks as old.
+In run 2 the node must get ready at some block k, while later ones are still to come. It then does so in run 1, for any n above k.
+
+So such blocks count as new. That loses nothing: they come within 10 s and in order, and until then the node answers "fetching" or "not here yet".
 
 ## Test
 
-`TestAStartWaitsForLostBlocksThatArePublishedAgain`, which is expected to fail.
+The checker asked for the impossible. It now takes a block for a live one if every disk lost it before any message named it to the starting node.
+`TestABlockThatNoDiskHadAtAStartIsLiveWhenItIsPublishedAgain` has stories on both sides: a header that came before the loss still binds the node.
+`TestSchedulesThatAreStillOpen` holds 61000320f to every rule but lateness.
 
-## Other options, and wrong guesses
+## What is left
 
-The checker takes such a block for a live one if it was lost before the node's start, and a story pins that it does not if it was lost just after. The node cannot tell the two apart. I left the checker, since changing that makes it less strict.
-
-## Cost
-
-None.
+The same schedule shows the price of waiting. Node 4 always has two of these blocks under way, waits for one round of them too many, and is ready 2.2 s late.

@@ -55,7 +55,14 @@ func TestABlockThatNoDiskHadAtAStartIsLiveWhenItIsPublishedAgain(t *testing.T) {
 	}
 	tell(t, []story{
 		{"it was lost before the start", lostAt(started - ms), nil},
-		{"or just after", lostAt(started + ms), breaks(check.ReadyEarly)},
+		{"or just after, before any message named it", lostAt(started + ms), nil},
+		{"or after the node had been sent its header", func(w *world) {
+			lostAt(started + 2*ms)(w)
+			n := w.nodes[5]
+			early := n.Headers[0]
+			early.At = started + ms
+			n.Headers = []record.Header{early, n.Headers[0]}
+		}, breaks(check.ReadyEarly)},
 		{"before, but a first answer names the new copy", func(w *world) {
 			lostAt(started - ms)(w)
 			w.answer(18*sec, true, 4, 4)

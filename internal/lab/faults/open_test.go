@@ -30,6 +30,8 @@ var openSchedules = map[string]check.Kind{
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f": check.Slow,
+	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
+	"61000320f": check.Slow,
 	// A node has moved and lost its disk, and reaches no bootstrap node. Its one peer had met it too briefly to keep its new address.
 	"32296a": check.Slow,
 	// A node that has never heard a quorum keeps no address over a restart. It has moved, so nobody calls it, and it reaches no bootstrap node.
@@ -63,11 +65,4 @@ func unexpected(t *testing.T, s schedule, violations []check.Violation) []check.
 		fmt.Printf("OPEN %s fails as %q, which is known\n", s.short(), kind)
 	}
 	return others
-}
-
-// Every disk loses some confirmed blocks during a node's start, and their producer then publishes them again, one each
-// second. The node cannot tell them from new blocks, and is ready while they are still coming.
-func TestAStartWaitsForLostBlocksThatArePublishedAgain(t *testing.T) {
-	knownbug.Expect(t, "ready_early")
-	sweep(t, named("61000320f"))
 }

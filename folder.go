@@ -15,9 +15,10 @@ import (
 
 // folder is what the start found in the data folder's small files. It does not change afterwards.
 type folder struct {
-	remembered []netip.AddrPort
-	peersLost  bool   // the peers file is damaged, and the store has no peers
-	damage     []Note // one for each file that the node goes on without
+	remembered    []netip.AddrPort
+	acquaintances []netip.AddrPort
+	peersLost     bool   // the peers file is damaged, and the store has no peers
+	damage        []Note // one for each file that the node goes on without
 }
 
 // checkFolder reads the small files whose worth depends on the store, which must be open. It fails
@@ -30,6 +31,9 @@ func (n *Node) checkFolder() error {
 	}
 
 	var err error
+	if n.folder.acquaintances, err = datadir.Acquaintances(dir); err != nil {
+		n.noteDamage("%v. The node goes on without those addresses, and writes the file again.", err)
+	}
 	n.folder.remembered, err = datadir.Peers(dir)
 	if errors.Is(err, datadir.ErrMissing) {
 		// Removing this file and the store is how a network is begun again, where no peer is ready.

@@ -37,6 +37,7 @@ func TestALostOrDamagedFileStopsTheStartOrIsNoted(t *testing.T) {
 		{"members", remove, true},
 		{"network", empty, true},
 		{"network", remove, false},
+		{"acquaintances", func(path string) error { return os.WriteFile(path, []byte("noise"), 0o600) }, false},
 		{"peers", empty, false},
 		{"peers", remove, false},
 		{"peers", emptyWithoutStore, false},
@@ -119,4 +120,21 @@ func TestAStoreOfAnotherNetworkIsRefused(t *testing.T) {
 	if !strings.Contains(err.Error(), "another network") {
 		t.Error(err)
 	}
+}
+
+func TestANodeThatRemembersNoPeerCallsThoseThatItHasMet(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 2)
+	members := net.StartAll()
+	net.Network.Bootstrap = nil
+	net.Write()
+	for _, m := range members {
+		must(t, m.Close())
+		must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
+		must(t, datadir.SavePeers(m.Config.DataDir, nil))
+		m.Config.Bootstrap = nil
+	}
+	must(t, os.RemoveAll(filepath.Join(members[1].Config.DataDir, datadir.AcquaintancesFile)))
+	members[1].Start()
+	must(t, members[0].Start().WaitReady(nodetest.Context(t)))
 }

@@ -19,16 +19,17 @@ import (
 
 // The names in a data folder.
 const (
-	KeyFile     = "node.key"
-	TokenFile   = "api.token"
-	SocketFile  = "api.sock"
-	PeersFile   = "peers"
-	AnswersFile = "answers"
-	MembersFile = "members"
-	OwedFile    = "votes.owed"
-	NetworkFile = "network"
-	StoreDir    = "store"
-	lockFile    = "lock"
+	KeyFile           = "node.key"
+	TokenFile         = "api.token"
+	SocketFile        = "api.sock"
+	AcquaintancesFile = "acquaintances"
+	PeersFile         = "peers"
+	AnswersFile       = "answers"
+	MembersFile       = "members"
+	OwedFile          = "votes.owed"
+	NetworkFile       = "network"
+	StoreDir          = "store"
+	lockFile          = "lock"
 )
 
 // ErrLocked means that another node has the folder.

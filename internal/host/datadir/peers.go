@@ -24,20 +24,7 @@ var ErrMissing = errors.New("is missing")
 // majority of them, so it returns all or an error, and never those that it could still read.
 func Peers(dir string) ([]netip.AddrPort, error) {
 	path, marker := filepath.Join(dir, PeersFile), filepath.Join(dir, peersMarker)
-	var peers []netip.AddrPort
-	err := readChecked(path, func(content []byte) error {
-		if !bytes.HasSuffix(content, []byte("\n")) {
-			return errors.New("it does not end with a whole line")
-		}
-		for field := range strings.FieldsSeq(string(content)) {
-			address, err := netip.ParseAddrPort(field)
-			if err != nil {
-				return fmt.Errorf("%q is not IP:PORT", field)
-			}
-			peers = append(peers, address)
-		}
-		return nil
-	})
+	peers, err := readAddresses(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !exists(marker):
 		return nil, nil
@@ -59,13 +46,49 @@ func SavePeers(dir string, peers []netip.AddrPort) error {
 		}
 		return os.RemoveAll(path)
 	}
-	var text []byte
-	for _, address := range peers {
-		text = append(address.AppendTo(text), '\n')
-	}
-	if err := writeChecked(path, text); err != nil {
+	if err := writeAddresses(path, peers); err != nil {
 		return err
 	}
 	_ = mark(marker) // the peers are saved, and the next start tries again
 	return nil
+}
+
+// Acquaintances returns the addresses that SaveAcquaintances wrote, or none if there is no such file.
+func Acquaintances(dir string) ([]netip.AddrPort, error) {
+	addresses, err := readAddresses(filepath.Join(dir, AcquaintancesFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return addresses, err
+}
+
+// SaveAcquaintances replaces the addresses that a node dials when it finds no other peer.
+func SaveAcquaintances(dir string, addresses []netip.AddrPort) error {
+	return writeAddresses(filepath.Join(dir, AcquaintancesFile), addresses)
+}
+
+func readAddresses(path string) ([]netip.AddrPort, error) {
+	var addresses []netip.AddrPort
+	err := readChecked(path, func(content []byte) error {
+		if !bytes.HasSuffix(content, []byte("\n")) {
+			return errors.New("it does not end with a whole line")
+		}
+		for field := range strings.FieldsSeq(string(content)) {
+			address, err := netip.ParseAddrPort(field)
+			if err != nil {
+				return fmt.Errorf("%q is not IP:PORT", field)
+			}
+			addresses = append(addresses, address)
+		}
+		return nil
+	})
+	return addresses, err
+}
+
+func writeAddresses(path string, addresses []netip.AddrPort) error {
+	var text []byte
+	for _, address := range addresses {
+		text = append(address.AppendTo(text), '\n')
+	}
+	return writeChecked(path, text)
 }

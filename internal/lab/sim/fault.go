@@ -27,8 +27,9 @@ const (
 
 // disk is a node's data folder.
 type disk struct {
-	files *memfs.FS
-	peers []netip.AddrPort // remembered for the next start
+	files         *memfs.FS
+	peers         []netip.AddrPort // remembered for the next start
+	acquaintances []netip.AddrPort
 }
 
 func emptyDisk() disk { return disk{files: memfs.New()} }
@@ -84,7 +85,7 @@ func (h *host) carryOut(a plan.Action) {
 		case scenario.Empty:
 			h.disk = emptyDisk()
 		case scenario.PeersOnly:
-			h.disk.files = memfs.New()
+			h.disk = disk{files: memfs.New(), peers: h.disk.peers}
 		case scenario.Old:
 			h.disk = h.oldDisk.clone()
 		}
@@ -249,9 +250,10 @@ func (h *host) takeInventory() (whole []record.Block) {
 	return whole
 }
 
-// remember writes the peers file, as a real node does now and then.
+// remember writes the files of peers and acquaintances, as a real node does now and then.
 func (d *disk) remember(p *process) {
 	if peers := p.core.Remember(); len(peers) > 0 {
 		d.peers = peers
 	}
+	d.acquaintances = p.core.Overlay.Acquaintances()
 }

@@ -7,10 +7,12 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // A table holds only a part of a large network. So a partition can take all of a node's contacts, and leave it
 // beside nodes that it has no session with. It then calls the addresses that it has come across.
+// So does a node that restarts and finds few of its peers.
 const (
 	maxAcquaintances = 128
 	// Each address gets callHellos in a round. Anybody can name any address, so the pause between rounds
@@ -19,10 +21,12 @@ const (
 	firstCallPause, lastCallPause = 3 * time.Second, 10 * time.Minute
 )
 
-// acquaintances is the addresses of nodes that peers have named, or whose sessions ended in good standing.
+// acquaintances is the addresses of nodes that peers have named, or whose sessions ended in good standing or
+// with the last run. They are only dialed, and count in no quorum.
 type acquaintances struct {
 	addrs []netip.AddrPort // oldest first
-	// needed says that the network has been too large for a session with every reachable node.
+	// needed says that some may be in no other list: they are from the last run, or the network has been
+	// too large for a session with every reachable node.
 	needed bool
 	pause  time.Duration
 	next   env.Time
@@ -34,7 +38,34 @@ func (a *acquaintances) add(addr netip.AddrPort) {
 	}
 }
 
-// deserted reports whether few contacts answer, and most do not.
+// recall takes the addresses of the last run. If it has remembered peers too, those get the first pause to answer.
+func (a *acquaintances) recall(c Config) {
+	for _, addr := range c.Acquaintances {
+		a.add(wire.Canonical(addr))
+	}
+	a.needed = len(a.addrs) > 0
+	if len(c.Remembered) > 0 {
+		a.next = c.Env.Now() + firstCallPause
+	}
+}
+
+// Acquaintances returns addresses for Config.Acquaintances. Those of the present sessions are the last to be left out,
+// however briefly their peers were met, and of those the dialable ones.
+func (o *Overlay) Acquaintances() []netip.AddrPort {
+	all := acquaintances{addrs: slices.Clone(o.acquaintances.addrs)}
+	for _, dialable := range []bool{false, true} {
+		for _, c := range o.roster.items {
+			if addr := c.dialAddr(); c.dialable() == dialable && !c.flags.Has(wire.Private) {
+				all.addrs = slices.DeleteFunc(all.addrs, func(old netip.AddrPort) bool { return old == addr })
+				all.add(addr)
+			}
+		}
+	}
+	return all.addrs
+}
+
+// deserted reports whether no contact answers, or few do and most do not. After a restart the table
+// lacks those that do not.
 func (o *Overlay) deserted() bool {
 	answering := 0
 	for _, c := range o.table.items {
@@ -42,14 +73,14 @@ func (o *Overlay) deserted() bool {
 			answering++
 		}
 	}
-	return o.live.cutOff || answering < fewPeers && 2*answering < len(o.table.items)
+	return o.live.cutOff || answering == 0 || answering < fewPeers && (2*answering < len(o.table.items) || o.justRestarted())
 }
 
 // callAcquaintances dials all that have no session, if the node is deserted and a round is due.
 func (o *Overlay) callAcquaintances() {
 	a, now := &o.acquaintances, o.env.Now()
 	a.needed = a.needed || o.wideDepth() > 0
-	if !a.needed || !o.deserted() {
+	if !a.needed || o.behindSentries || !o.deserted() {
 		a.pause, a.next = 0, min(a.next, now+firstCallPause)
 		return
 	}

@@ -48,3 +48,29 @@ func TestADesertedNodeCallsAnAddressEverMoreSeldom(t *testing.T) {
 		t.Errorf("it sent %d Hellos", hellos)
 	}
 }
+
+// restart starts a node again with all that its last run has kept.
+func (node *testNode) restart() {
+	met := node.Acquaintances()
+	node.configure = func(c *Config) { c.Acquaintances = met }
+	node.start(node.Remember()...)
+}
+
+func TestARestartKeepsTheAddressOfAPeerThatWasMetOnlyBriefly(t *testing.T) {
+	n := newNet(t)
+	n.found(1)
+	seed, caller := n.nodes[0], n.add(false).start()
+	for seed.roster.byAddr[caller.addr] == nil {
+		n.run(time.Millisecond)
+	}
+	n.bootstrap = nil // so the caller, which loses its disk, has no way back
+	caller.start()
+	seed.restart()
+	seed.restart()
+	if counted := seed.Remember(); len(counted) > 0 {
+		t.Errorf("%v would count in a quorum", counted)
+	}
+	if n.run(5 * time.Second); seed.roster.byAddr[caller.addr] == nil {
+		t.Error("it is still alone")
+	}
+}

@@ -110,15 +110,17 @@ func TestAWholeNetworkRestarts(t *testing.T) {
 
 func TestANodeThatRestartsInsideAPartitionFindsItsLatestContact(t *testing.T) {
 	n := settledNet(t, 60)
-	latest, node := n.add(false).start(), n.firstNode(true)
+	latest := n.add(false).start()
 	n.converge(healWithin)
-	if node.roster.byAddr[latest.addr] == nil {
-		t.Fatal("the two have not met")
+	met := slices.IndexFunc(n.nodes, func(node *testNode) bool { return node.nat && node.roster.byAddr[latest.addr] != nil })
+	if met < 0 {
+		t.Fatal("no node behind NAT has met it")
 	}
+	node := n.nodes[met]
 	node.up = false
 	n.run(2 * natTimeout) // so that the other cannot call it
 	n.partition([]*testNode{node, latest}, false)
-	node.start(node.Remember()...)
+	node.restart()
 	if n.run(10 * time.Second); node.roster.byAddr[latest.addr] == nil {
 		t.Error("it is still alone")
 	}

@@ -32,10 +32,6 @@ var openSchedules = map[string]check.Kind{
 	"72000301f": check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
-	// A node has moved and lost its disk, and reaches no bootstrap node. Its one peer had met it too briefly to keep its new address.
-	"32296a": check.Slow,
-	// A node that has never heard a quorum keeps no address over a restart. It has moved, so nobody calls it, and it reaches no bootstrap node.
-	"33385a": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
 	// Not traced: the worst of each kind in 8,500 fresh schedules. Two have a late block, one a late start, one a late

@@ -11,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/host/udp"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // DefaultListen is the UDP address of a node whose [Config] names none.
@@ -176,4 +177,13 @@ func (c Config) signers() ([]signer.Signer, error) {
 		}
 	}
 	return signers, nil
+}
+
+// checkpoint returns the positions of [Config.Checkpoint], or nil if there is none.
+func (c *Config) checkpoint() []store.Position {
+	if c.Checkpoint == "" {
+		return nil
+	}
+	cursor, _ := c.Checkpoint.parse() // settled has checked it
+	return cursor.Positions()
 }

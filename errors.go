@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/driver"
+	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/storage/answers"
 	"github.com/larkcast/larkcast/internal/storage/consumer"
@@ -144,12 +145,6 @@ type LostError struct {
 
 func (e *LostError) Error() string { return (*chain.LostError)(e).Error() }
 
-// replacing tells how to replace a lost block.
-func replacing(lost *chain.LostError) string {
-	return fmt.Sprintf("If no node that is away has it, replace it: `larkcast publish --producer %[1]s --seq %[2]d --replace FILE`, "+
-		"POST /v1/blocks?producer=%[1]s&seq=%[2]d&replace=true, or Draft.Replace in Go", lost.Producer, lost.Seq)
-}
-
 // explained is an error with its own words, which errors.Is finds to be of a kind.
 type explained struct {
 	error
@@ -172,7 +167,7 @@ func translate(err error) error {
 		return errorOf(ErrUnknownOutcome, "%s: repeat the request once the disk works", err.Error())
 	}
 	if lost, ok := errors.AsType[*chain.LostError](err); ok {
-		return errorOf(ErrLost, "%w. %s", new(LostError(*lost)), replacing(lost))
+		return errorOf(ErrLost, "%w. %s", new(LostError(*lost)), health.Replacing(lost))
 	}
 	if signed, ok := errors.AsType[*SignedError](err); ok {
 		return errorOf(ErrSigned, "%w. If another node has published that block, try again once it has arrived here. "+

@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -17,8 +17,8 @@ import (
 type folder struct {
 	remembered    []netip.AddrPort
 	acquaintances []netip.AddrPort
-	peersLost     bool   // the peers file is damaged, and the store has no peers
-	damage        []Note // one for each file that the node goes on without
+	peersLost     bool          // the peers file is damaged, and the store has no peers
+	damage        []health.Note // one for each file that the node goes on without
 }
 
 // checkFolder reads the small files whose worth depends on the store, which must be open. It fails
@@ -69,20 +69,8 @@ func (n *Node) checkSignatures() error {
 	return nil
 }
 
-// folderNotes names the files that the node goes on without.
-func (n *Node) folderNotes() []Note {
-	unread := n.store.Stats().Unread
-	if len(unread) == 0 {
-		return n.folder.damage
-	}
-	return append(slices.Clip(n.folder.damage), Note{"damaged_file", fmt.Sprintf(
-		"In %s, %s or the .idx file of that name cannot be read. The node leaves them alone and keeps trying. If they are lost "+
-			"for good, remove both, or run `larkcast force-ready`: the numbers of blocks that only they held may then be signed again.",
-		filepath.Join(n.config.DataDir, datadir.StoreDir), strings.Join(unread, ", "))})
-}
-
 func (n *Node) noteDamage(format string, args ...any) {
-	note := Note{"damaged_file", fmt.Sprintf(format, args...)}
+	note := health.Note{Code: "damaged_file", Text: fmt.Sprintf(format, args...)}
 	n.folder.damage = append(n.folder.damage, note)
 	n.config.Logger.Warn(note.Text, "note", note.Code)
 }

@@ -120,7 +120,7 @@ func (p *Publication) obstacle(interrupted error) error {
 	_ = n.driver.Do(func() { // a closed node has nothing to add
 		lost = n.core.Chain.Lost(p.Producer)
 		if interrupted != nil {
-			for _, note := range n.publishNotes(new(n.core.Chain.Status())) {
+			for _, note := range n.observe().PublishNotes(new(n.core.Chain.Status())) {
 				advice += ". " + strings.TrimSuffix(note.Text, ".")
 			}
 		}

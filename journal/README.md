@@ -66,6 +66,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
 | [mesh](mesh.md) | how a service joins the mesh, and where it keeps its state for a peer |
+| [status](status.md) | making the status outside the public package, while `go doc` still shows its fields |
 | [lag](lag.md) | one signal for a node that is short of CPU |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |
 | [transport](transport.md) | Noise sessions over one UDP port |

@@ -1,4 +1,4 @@
-package larkcast
+package health
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 const (
@@ -33,10 +34,11 @@ var lateBecause = [latency.Causes]string{
 	latency.CPU:      "this node waited for a processor: its machine is busy, or its CPU quota is too small",
 }
 
-// watch measures for operators what the protocol has no need to. It belongs to the driver's owner.
-type watch struct {
-	node *Node
-	env  *env.Env
+// Monitor measures for operators what the protocol has no need to. It belongs to the driver's owner.
+type Monitor struct {
+	key     ident.Key
+	observe func() Node
+	env     *env.Env
 
 	latency Histogram
 	late    [latency.Causes]uint64
@@ -46,93 +48,92 @@ type watch struct {
 
 	savedBlocks, savedBytes uint64
 	fetchedBefore           uint64 // blocks fetched before the node last fell behind
-	samples                 []Status
+	samples                 []*Report
 
 	twinUntil env.Time // until when the status says that the node's key has signed elsewhere
 }
 
-func newWatch(n *Node) *watch {
-	w := &watch{
-		node: n, env: n.driver.Env,
-		latency: Histogram{BoundsSeconds: latencyBounds, Within: make([]uint64, len(latencyBounds))},
-	}
-	w.env.Every(sampleEvery, w.sample)
-	return w
+// NewMonitor begins to sample the node with a key. It calls observe for each report.
+func NewMonitor(e *env.Env, key ident.Key, observe func() Node) *Monitor {
+	m := &Monitor{env: e, key: key, observe: observe, latency: Histogram{Within: make([]uint64, len(latencyBounds))}}
+	e.Every(sampleEvery, m.sample)
+	return m
 }
 
-func (w *watch) saved(h *block.Header) {
-	w.savedBlocks++
-	w.savedBytes += uint64(h.Size)
+// Saved counts a block that is on disk, however it came.
+func (m *Monitor) Saved(h *block.Header) {
+	m.savedBlocks++
+	m.savedBytes += uint64(h.Size)
 }
 
-// timed counts a live block, and logs it if it is late.
-func (w *watch) timed(t latency.Timing) {
+// Timed counts a live block, and logs it if it is late.
+func (m *Monitor) Timed(t latency.Timing) {
 	h, took := t.Header, t.Took.Seconds()
-	w.noteTwin(t)
-	w.latency.Count++
-	w.latency.SumSeconds += took
+	m.noteTwin(t)
+	m.latency.Count++
+	m.latency.SumSeconds += took
 	for i, bound := range latencyBounds {
 		if took <= bound {
-			w.latency.Within[i]++
+			m.latency.Within[i]++
 		}
 	}
 	if took <= lateBlock {
-		w.env.Log.Debug("block saved", "producer", h.Producer, "seq", h.Seq, "size", h.Size, "seconds", took)
+		m.env.Log.Debug("block saved", "producer", h.Producer, "seq", h.Seq, "size", h.Size, "seconds", took)
 		return
 	}
 	cause := t.Cause()
-	w.late[cause]++
-	if !w.lateLog.Take(w.env.Now(), 1, lateLogRate, lateLogBurst) {
-		w.unlogged++
+	m.late[cause]++
+	if !m.lateLog.Take(m.env.Now(), 1, lateLogRate, lateLogBurst) {
+		m.unlogged++
 		return
 	}
 	rounded := func(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
-	w.env.Log.Warn("late block", "producer", h.Producer, "seq", h.Seq, "size", h.Size, "seconds", rounded(t.Took),
+	m.env.Log.Warn("late block", "producer", h.Producer, "seq", h.Seq, "size", h.Size, "seconds", rounded(t.Took),
 		"cause", cause.String(), "cause_seconds", rounded(t.Spent[cause]), "why", lateBecause[cause],
 		"via", string(t.Via), "witnesses", t.Witnesses)
 }
 
-func (w *watch) lateBlocks() LateBlocks {
-	late := LateBlocks{ByCause: map[string]uint64{}, NotLogged: w.unlogged}
+func (m *Monitor) lateBlocks() LateBlocks {
+	late := LateBlocks{ByCause: map[string]uint64{}, NotLogged: m.unlogged}
 	for cause := range latency.Causes {
-		late.ByCause[cause.String()] = w.late[cause]
+		late.ByCause[cause.String()] = m.late[cause]
 	}
 	return late
 }
 
 // sumUpUnlogged logs how many late blocks have had no line since its last call.
-func (w *watch) sumUpUnlogged() {
-	if w.unlogged > w.summed {
-		w.env.Log.Warn("more blocks were late than are logged", "not_logged", w.unlogged-w.summed)
-		w.summed = w.unlogged
+func (m *Monitor) sumUpUnlogged() {
+	if m.unlogged > m.summed {
+		m.env.Log.Warn("more blocks were late than are logged", "not_logged", m.unlogged-m.summed)
+		m.summed = m.unlogged
 	}
 }
 
-func (w *watch) sample() {
-	w.sumUpUnlogged()
-	now := w.node.snapshot()
-	w.logNewNotes(&now)
-	w.samples = env.AppendLatest(w.samples, samplesKept, now)
+func (m *Monitor) sample() {
+	m.sumUpUnlogged()
+	now := m.Report()
+	m.logNewNotes(now)
+	m.samples = env.AppendLatest(m.samples, samplesKept, now)
 }
 
 // logNewNotes warns of each finding that two samples in a row have and the one before them lacks.
 // One that comes and goes, as at every start, is not worth a warning.
-func (w *watch) logNewNotes(now *Status) {
+func (m *Monitor) logNewNotes(now *Report) {
 	had := func(samplesAgo int, note Note) bool {
-		i := len(w.samples) - samplesAgo
-		return i >= 0 && slices.ContainsFunc(w.samples[i].Notes, func(n Note) bool { return n.Code == note.Code })
+		i := len(m.samples) - samplesAgo
+		return i >= 0 && slices.ContainsFunc(m.samples[i].Notes, func(n Note) bool { return n.Code == note.Code })
 	}
 	for _, note := range now.Notes {
 		if had(1, note) && !had(2, note) {
-			w.env.Log.Warn(note.Text, "note", note.Code)
+			m.env.Log.Warn(note.Text, "note", note.Code)
 		}
 	}
 }
 
 // earlier returns the status of about a minute ago, which for a young node is all zeros.
-func (w *watch) earlier() *Status {
-	if len(w.samples) < samplesKept {
-		return new(Status)
+func (m *Monitor) earlier() *Report {
+	if len(m.samples) < samplesKept {
+		return new(Report)
 	}
-	return &w.samples[0]
+	return m.samples[0]
 }

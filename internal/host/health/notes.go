@@ -1,15 +1,19 @@
-package larkcast
+package health
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
 	"github.com/larkcast/larkcast/internal/host/udp"
-	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
+
+// Note is one finding about a node. docs/operations.md lists the codes.
+type Note struct{ Code, Text string }
 
 // The thresholds of the notes, in seconds. They decide nothing else.
 const (
@@ -26,11 +30,11 @@ const fewVotes = 20
 const forcing = "If the others are gone for good, run `larkcast force-ready`, or POST /v1/ready. " +
 	"A network of one node needs the line `confirmations = 0` in its network file."
 
-// including tells how to make nodes take a removed producer's last blocks.
-const including = "To take it, put the key under [[retired]] in the network file, with the seq and hash of its last block."
+// Including tells how to make nodes take a removed producer's last blocks.
+const Including = "To take it, put the key under [[retired]] in the network file, with the seq and hash of its last block."
 
-// unreadyNote says why a node is not ready.
-func unreadyNote(why chain.Reason) Note {
+// UnreadyNote says why a node is not ready.
+func UnreadyNote(why chain.Reason) Note {
 	switch why {
 	case chain.NoPeers, chain.CutOff:
 		return Note{"no_peers", "No peer answers. Check the bootstrap addresses, that the network file's name is " +
@@ -47,7 +51,7 @@ func unreadyNote(why chain.Reason) Note {
 
 // producerNotes names the producers whose blocks the node lacks.
 func producerNotes(s *chain.Status) (notes []Note) {
-	note := func(keys []Key, code, format string) {
+	note := func(keys []ident.Key, code, format string) {
 		var names []string
 		for _, key := range keys {
 			names = append(names, key.String())
@@ -61,11 +65,11 @@ func producerNotes(s *chain.Status) (notes []Note) {
 	note(s.Unlisted, "producer_unlisted", "Peers carry blocks of %s, which this node does not list as a producer, so it gets none of them. Compare its list with theirs.")
 	for _, e := range s.Excluded {
 		notes = append(notes, Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s, and it may have been confirmed. "+
-			"That key is no longer a producer here, and the node takes none of its blocks after %d. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, e.After, including)})
+			"That key is no longer a producer here, and the node takes none of its blocks after %d. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, e.After, Including)})
 	}
 	for _, d := range s.Declined {
 		code, did := "block_rejected", "rejected"
-		if d.Verdict == NotYet {
+		if d.Verdict == judge.NotYet {
 			code, did = "block_deferred", "keeps deferring"
 		}
 		notes = append(notes, Note{code, fmt.Sprintf("The application %s block %d of %s, with hash %s. That producer's stream waits there.",
@@ -74,10 +78,9 @@ func producerNotes(s *chain.Status) (notes []Note) {
 	return notes
 }
 
-// diagnose explains a status by itself, and by what has changed since an earlier one.
+// diagnose explains a report by itself, and by what has changed since an earlier one.
 // why is empty if the node is ready.
-func diagnose(s, earlier *Status, why chain.Reason) []Note {
-	notes := []Note{}
+func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 	note := func(when bool, code, format string, args ...any) {
 		if when {
 			notes = append(notes, Note{code, fmt.Sprintf(format, args...)})
@@ -85,32 +88,31 @@ func diagnose(s, earlier *Status, why chain.Reason) []Note {
 	}
 	dropped := func(cause string) uint64 { return s.Drops[cause] - earlier.Drops[cause] }
 
-	alone := s.Peers.Contacts == s.Peers.Silent
+	alone := s.Overlay.Contacts == s.Overlay.Suspects
 	if why != "" {
-		notes = append(notes, unreadyNote(why))
+		notes = append(notes, UnreadyNote(why))
 	} else {
 		note(alone, "alone", "No other node is in touch, so new blocks stay on this disk until one is.")
 	}
-	note(s.Disk.Error != "", "cannot_save", "Blocks cannot be saved: %s.", s.Disk.Error)
+	note(s.Store.Err != nil, "cannot_save", "Blocks cannot be saved: %s.", s.Store.Err)
 
 	blocks := s.BlockLatency.Count - earlier.BlockLatency.Count
 	late := s.BlockLatency.over(lateBlock) - earlier.BlockLatency.over(lateBlock)
 	note(late > 0, "late", "%d of the last %d blocks took over %v s to arrive.", late, blocks, lateBlock)
 
-	t := &s.Traffic
-	received := (s.Disk.SavedBytes - earlier.Disk.SavedBytes) / max(1, s.Disk.SavedBlocks-earlier.Disk.SavedBlocks)
-	note(late > 0 && secondsAt(received, t.DownMbit) > lateBlock/2, "slow_downlink",
+	received := (s.SavedBytes - earlier.SavedBytes) / max(1, s.SavedBlocks-earlier.SavedBlocks)
+	note(late > 0 && secondsAt(received, s.DownMbit) > lateBlock/2, "slow_downlink",
 		"One block takes %.1f s of the %.1f Mbit/s downlink. If the link is faster, raise down_mbit.",
-		secondsAt(received, t.DownMbit), t.DownMbit)
-	queued := secondsAt(t.QueuedBytes["live"]+t.QueuedBytes["votes"], t.UpMbit)
+		secondsAt(received, s.DownMbit), s.DownMbit)
+	queued := secondsAt(s.QueuedBytes["live"]+s.QueuedBytes["votes"], s.UpMbit)
 	note(queued > longQueue, "slow_uplink",
-		"%.1f s of data waits for the %.1f Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, t.UpMbit)
-	note(s.Disk.WriteSeconds > slowWrite, "slow_disk",
-		"A write and its sync take %.2f s, which adds to every block's delay. Use a faster disk.", s.Disk.WriteSeconds)
-	overrun, small := dropped("kernel_receive") > 0, t.SocketBuffer > 0 && t.SocketBuffer < 2*udp.DefaultBuffer // Linux reports twice what it granted
+		"%.1f s of data waits for the %.1f Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, s.UpMbit)
+	note(s.Driver.WriteTime.Seconds() > slowWrite, "slow_disk",
+		"A write and its sync take %.2f s, which adds to every block's delay. Use a faster disk.", s.Driver.WriteTime.Seconds())
+	overrun, small := dropped("kernel_receive") > 0, s.Driver.ReceiveBuffer > 0 && s.Driver.ReceiveBuffer < 2*udp.DefaultBuffer // Linux reports twice what it granted
 	note(overrun && small, "small_buffer",
 		"The kernel lately dropped %d packets because the socket's %d KiB buffer was full. Raise net.core.rmem_max to 4194304.",
-		dropped("kernel_receive"), t.SocketBuffer>>10)
+		dropped("kernel_receive"), s.Driver.ReceiveBuffer>>10)
 	shortage := cpuShortage(s.LagSeconds, dropped, overrun && !small)
 	note(shortage != "", "busy_cpu",
 		"The node is short of CPU: %s. Raise its CPU quota if it has one, or run less on its machine.", shortage)
@@ -145,44 +147,25 @@ func cpuShortage(lag float64, dropped func(cause string) uint64, overrun bool) s
 	return strings.Join(signs, ", and ")
 }
 
-// limitNotes names the producers whose blocks wait, and the consumers that keep blocks past retention.
-func limitNotes(limited []chain.Limited, laggards []string) (notes []Note) {
-	const maxNamed = 8
-	note := func(limit chain.Limit, code, format string) {
-		var keys []string
-		for _, l := range limited {
-			if l.Limit == limit && len(keys) < maxNamed {
-				keys = append(keys, l.Producer.String())
-			}
-		}
-		if keys != nil {
-			notes = append(notes, Note{code, fmt.Sprintf(format, strings.Join(keys, ", "))})
-		}
-	}
-	note(chain.OverRate, "producer_over_rate", "Blocks of %s come faster than the network file allows, and wait. Other producers are not affected.")
-	remedy := "Make room, or remove the key from the network file."
-	if len(laggards) > 0 {
-		remedy = "Make room, or acknowledge the blocks of these consumers or delete them: " + strings.Join(laggards, ", ") + "."
-	}
-	note(chain.OverShare, "producer_over_share", "Blocks of %s fill their producer's share of the disk, so no more of them are saved. "+remedy)
-	return notes
-}
-
-// roomNotes names the first of the old blocks that streams wait for, and that the disk has no room for.
-func roomNotes(awaited []*block.Header) []Note {
-	if len(awaited) == 0 {
-		return nil
-	}
-	return []Note{{"stream_needs_room", fmt.Sprintf("A stream has asked for block %d of %s, which is older than this node's history, and the disk has no room for it. "+
-		"Such blocks free their room five minutes after they came. Make room, or raise the limit.", awaited[0].Seq, awaited[0].Producer)}}
-}
-
 func secondsAt(bytes uint64, mbit float64) float64 { return float64(bytes) / wire.Mbit / mbit }
 
-// over counts the times above one of the bounds.
-func (h *Histogram) over(bound float64) uint64 {
-	if i := slices.Index(h.BoundsSeconds, bound); i >= 0 {
-		return h.Count - h.Within[i]
+// peerNotes names what keeps the node from joining, or from being dialed.
+func peerNotes(s *overlay.Status) (notes []Note) {
+	note := func(when bool, code, format string, args ...any) {
+		if when {
+			notes = append(notes, Note{code, fmt.Sprintf(format, args...)})
+		}
 	}
-	return 0
+	note(len(s.Foreign) > 0, "wrong_network", "The nodes at %v belong to a network of another name, or run another "+
+		"protocol version. Compare the network file's name and the release with theirs.", s.Foreign)
+	note(s.Twin, "duplicate_key", "Another node is running with this node's key, and peers keep only one of the two. "+
+		"Stop one, or give it a data folder with a key of its own.")
+	note(len(s.Refusing) > 0, "sentry_refuses", "The sentries at %v do not list this node's key in private_peers.", s.Refusing)
+	note(s.Proxied, "proxied", "A proxy replaces the addresses of the nodes that call this one, so it cannot tell them "+
+		"of each other. Forward the UDP port without source NAT, or add a bootstrap node that is not behind the proxy.")
+	note(s.Unreached.IsValid(), "advertise_unreachable", "Other nodes cannot call this one at %v. Check that the port is "+
+		"forwarded and that the firewall lets UDP through.", s.Unreached)
+	note(s.Reach == overlay.ReachNAT, "nat", "The node is behind NAT or a firewall. It works, and has punched a hole to %d "+
+		"neighbours. To relay more, forward its UDP port.", s.Punched)
+	return notes
 }

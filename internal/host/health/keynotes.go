@@ -1,0 +1,90 @@
+package health
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/latency"
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+const (
+	// twinMargin allows for the error in a block's time, since the node may have signed it itself just before its start.
+	twinMargin = 2 * time.Second
+	// twinMemory is how long the note stays after such a block, which is long enough for its alert.
+	twinMemory = 10 * time.Minute
+)
+
+// noteTwin takes a live block that came from a peer. If it has this node's key, another node signs with that.
+func (m *Monitor) noteTwin(t latency.Timing) {
+	if now := m.env.Now(); t.Header.Producer == m.key && now-t.Took > twinMargin {
+		m.twinUntil = now + twinMemory
+	}
+}
+
+func (m *Monitor) twinNotes() []Note {
+	if m.env.Now() >= m.twinUntil {
+		return nil
+	}
+	return []Note{{"duplicate_key", "Another node has lately signed a block with this node's key, so a number can be signed twice. Stop one of the two."}}
+}
+
+// retiredNotes names the keys that are retired at a hash which is not that of the block held here, or above their last block.
+func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
+	caughtUp := s.Ready && s.BacklogBlocks == 0
+	for _, r := range n.Network.Retired {
+		if last := n.Store.Latest(r.Key); caughtUp && last != nil && last.Seq < r.Seq {
+			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d, but the last block that this node "+
+				"has found is %d, with hash %s. If no node that is away has a later one, mend the file.", r.Key, r.Seq, last.Seq, last.Hash)})
+		}
+		if held := n.Store.Preferred(r.Key, r.Seq); held != nil && held.Hash != r.Hash {
+			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d with hash %s, but that block has hash %s here. "+
+				"Nodes that lack it will not take it. Mend the file, unless it names the version that was confirmed.", r.Key, r.Seq, r.Hash, held.Hash)})
+		}
+	}
+	return notes
+}
+
+// PublishNotes says what keeps this node's blocks from being confirmed.
+func (n Node) PublishNotes(s *chain.Status) (notes []Note) {
+	table := n.Core.Overlay.Status()
+	peers, need := table.Contacts-table.Suspects, n.Network.Confirmations
+	switch hidden := n.Core.Overlay.BehindSentries(); {
+	case s.Uncorroborated:
+		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, and this node has only "+
+			"one peer's word for that. Let it reach another, or make that peer a bootstrap node if you trust it.", need)})
+	case hidden && s.ShortOfReceipts:
+		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, "+
+			"and for 10 s the sentries have brought too few receipts.", need)})
+	case !hidden && s.Producer && peers < need:
+		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, and %d are in touch. "+
+			"If the network has no more, add the line `confirmations = %d` to the network file.", need, peers, peers)})
+	}
+	for _, lost := range s.Lost {
+		notes = append(notes, Note{"lost_block", fmt.Sprintf("Publishing has stopped, because %v. %s.", &lost, Replacing(&lost))})
+	}
+	for _, h := range s.Objected {
+		notes = append(notes, Note{"own_block_rejected", fmt.Sprintf("A peer's application rejects or keeps deferring block %d of %s, with hash %s. "+
+			"Replace it, or go on: a later block gets past a rejected one, but waits for a deferred one.", h.Seq, h.Producer, h.Hash)})
+	}
+	for _, h := range s.Stranded {
+		notes = append(notes, Note{"block_stranded", fmt.Sprintf("Block %d of %s, with hash %s, cannot spread: its number has left "+
+			"retention at most peers. If its bytes matter, publish them with the next number.", h.Seq, h.Producer, h.Hash)})
+	}
+	for _, w := range s.Withheld {
+		cause := "too few peers have answered to tell whether it is lost"
+		if w.Holder != (ident.Key{}) {
+			cause = fmt.Sprintf("peer %s says that it has the block, but has not sent it", w.Holder)
+		}
+		notes = append(notes, Note{"block_withheld", fmt.Sprintf("This node lacks its block %d of %s, and %s. It keeps asking. "+
+			"If you are sure that no node can supply the block, `larkcast force-ready` declares it lost.", w.Seq, w.Producer, cause)})
+	}
+	return notes
+}
+
+// Replacing tells how to replace a lost block.
+func Replacing(lost *chain.LostError) string {
+	return fmt.Sprintf("If no node that is away has it, replace it: `larkcast publish --producer %[1]s --seq %[2]d --replace FILE`, "+
+		"POST /v1/blocks?producer=%[1]s&seq=%[2]d&replace=true, or Draft.Replace in Go", lost.Producer, lost.Seq)
+}

@@ -1,0 +1,127 @@
+// Package health tells operators how a node is doing. It gathers the numbers of the node's parts into a report,
+// explains them in notes, and logs late blocks and lasting troubles. The protocol decides nothing by it.
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
+	"github.com/larkcast/larkcast/internal/core/votes"
+	"github.com/larkcast/larkcast/internal/host/driver"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Node is what a report is made from.
+type Node struct {
+	Core    *core.Node
+	Driver  *driver.Driver
+	Store   *store.Store
+	Network *network.Network
+	DataDir string
+	// Damage has a note for each file that the start went on without.
+	Damage []Note
+	// RefusedEdit is why the network file was last refused, or nil.
+	RefusedEdit error
+	// Unreached is a waiting stream's position that the node should have come to by now, or nil.
+	Unreached *store.Position
+	// Drops are those that neither the core nor the driver counts.
+	Drops map[string]uint64
+}
+
+// Report is a node's state at one moment. The fields of the public Status say what its numbers mean.
+type Report struct {
+	Chain   chain.Status
+	Overlay overlay.Status
+	Votes   votes.Status
+	Store   store.Stats
+	Driver  driver.Stats
+
+	UptimeSeconds, LagSeconds float64
+	UpMbit, DownMbit          float64
+	SentBytes, QueuedBytes    map[string]uint64 // by class
+	SavedBlocks, SavedBytes   uint64
+	CaughtUp                  uint64 // blocks fetched since the node fell behind
+	BlockLatency              Histogram
+	LateBlocks                LateBlocks
+	Drops, Events             map[string]uint64
+	Notes                     []Note
+}
+
+// LateBlocks counts the blocks that were late.
+type LateBlocks struct {
+	ByCause   map[string]uint64
+	NotLogged uint64
+}
+
+// Histogram is a distribution of times. Within[i] counts those of at most BoundsSeconds[i].
+type Histogram struct {
+	Count         uint64
+	SumSeconds    float64
+	BoundsSeconds []float64
+	Within        []uint64
+}
+
+// over counts the times above one of the bounds.
+func (h *Histogram) over(bound float64) uint64 {
+	if i := slices.Index(h.BoundsSeconds, bound); i >= 0 {
+		return h.Count - h.Within[i]
+	}
+	return 0
+}
+
+// Report returns the node's state now. The caller may keep it.
+func (m *Monitor) Report() *Report {
+	n := m.observe()
+	up, down := n.Core.Uplink.Rates()
+	r := &Report{
+		Chain: n.Core.Chain.Status(), Overlay: n.Core.Overlay.Status(), Votes: n.Core.Votes.Status(),
+		Store: n.Store.Stats(), Driver: n.Driver.Stats(),
+		UptimeSeconds: m.env.Now().Seconds(), LagSeconds: m.env.Lag().Seconds(),
+		UpMbit: up / wire.Mbit, DownMbit: down / wire.Mbit, SentBytes: map[string]uint64{}, QueuedBytes: map[string]uint64{},
+		SavedBlocks: m.savedBlocks, SavedBytes: m.savedBytes, BlockLatency: m.latency, LateBlocks: m.lateBlocks(),
+	}
+	r.BlockLatency.BoundsSeconds, r.BlockLatency.Within = slices.Clone(latencyBounds), slices.Clone(m.latency.Within)
+	if r.Chain.BacklogBlocks == 0 {
+		m.fetchedBefore = r.Chain.Fetched
+	}
+	r.CaughtUp = r.Chain.Fetched - m.fetchedBefore
+	for i, sent := range n.Core.Uplink.Sent() {
+		class := wire.Class(i)
+		r.SentBytes[class.String()], r.QueuedBytes[class.String()] = sent, uint64(n.Core.Uplink.Backlog(class))
+	}
+	r.Drops, r.Events = n.counts(&r.Driver)
+	r.Notes = slices.Concat(
+		diagnose(r, m.earlier(), r.Chain.Why), limitNotes(n.Core.Chain.Limited(), r.Store.Laggards),
+		producerNotes(&r.Chain), n.PublishNotes(&r.Chain), peerNotes(&r.Overlay), m.twinNotes(), n.retiredNotes(&r.Chain),
+		n.folderNotes(), roomNotes(n.Store.AwaitingRoom()), checkpointNotes(&r.Chain), n.positionNotes(r.Chain.Ready),
+	)
+	if n.RefusedEdit != nil {
+		r.Notes = append(r.Notes, Note{"network_file", fmt.Sprintf("The node keeps the last good network file: %v.", n.RefusedEdit)})
+	}
+	return r
+}
+
+// counts sorts the core's counters, and adds the drops that happen outside it.
+func (n Node) counts(measured *driver.Stats) (drops, events map[string]uint64) {
+	drops = map[string]uint64{
+		"kernel_receive": measured.ReceiveDrops, "kernel_send": measured.SendDrops, "send_error": measured.SendErrors,
+		"kernel_queue": measured.QueueDrops, "host_queue": measured.HostQueueDrops, "unreachable": measured.Unreachable,
+	}
+	maps.Copy(drops, n.Drops)
+	events = map[string]uint64{}
+	for name, count := range n.Driver.Env.Counts() {
+		if cause, dropped := strings.CutPrefix(string(name), "drop_"); dropped {
+			drops[cause] = count
+		} else {
+			events[string(name)] = count
+		}
+	}
+	return drops, events
+}

@@ -13,6 +13,7 @@ import (
 )
 
 func TestABatchThatIsRefusedInPartWaitsForTheVotesThatWereTaken(t *testing.T) {
+	t.Parallel()
 	net := nodetest.New(t, 2)
 	net.Network.Limits.VotesPerSecond = 2
 	net.Write()
@@ -27,6 +28,7 @@ func TestABatchThatIsRefusedInPartWaitsForTheVotesThatWereTaken(t *testing.T) {
 }
 
 func TestARequestCanWaitUntilAPeerHasItsVote(t *testing.T) {
+	t.Parallel()
 	m := nodetest.Running(t, 2)[0]
 	handler := m.Serve()
 	for _, c := range []struct {

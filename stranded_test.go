@@ -3,6 +3,7 @@ package larkcast_test
 import (
 	"context"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 func TestABlockComesToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
 	t.Parallel()
 	net, ctx := nodetest.New(t, 2), nodetest.Context(t)
-	m := net.Members[0]
+	m, peer := net.Members[0], net.Members[1]
 	private := net.ListProducers(1)[0]
 	id := larkcast.BlockID{Producer: ident.KeyOf(private), Seq: 5, Hash: larkcast.Hash{1}}
 	other := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("of another branch"))
@@ -46,7 +47,21 @@ func TestABlockComesToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
 	}
 	expectSilence(resume()) // the blocks may be on their way
 
+	must(t, m.Close())
+	must(t, peer.Close())
+	wantError(t, m.Start().Ready(), larkcast.ErrNotReady)
+	var clock atomic.Int64
+	m.TimeWaitsBy(func() time.Duration { return time.Duration(clock.Load()) })
 	blocks := resume()
+	expectSilence(blocks)
+	clock.Store(int64(15 * time.Minute))
+	expectSilence(blocks) // the node may be behind
+
+	clock.Add(-1)
+	peer.Start()
+	must(t, m.WaitReady(ctx))
+	expectSilence(blocks) // or beyond a partition
+	time.AfterFunc(time.Second, func() { clock.Add(1) })
 	beforePruning, stop := context.WithTimeout(ctx, 15*time.Second) // nothing else wakes the stream
 	defer stop()
 	for _, kind := range []larkcast.EventKind{larkcast.EventConflict, larkcast.EventSibling} {

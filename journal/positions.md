@@ -36,6 +36,20 @@ since using them would keep a second mechanism alive for one resume.
 random trees had not: a reader without a lineage got its own branch a *second* time after crossing, because an end that only a hash named was forgotten.
 The held header now names it.
 
+## A node that stays below the reader
+
+A reader at block 80 comes to a ready node whose last block is 34, between the anchors 32 and 48. Either the node is beyond a partition, or the reader's branch is lost and block 34 is news.
+The node holds the same headers in both runs. A time in the position would not settle it, since a standby can sign 34 before the doomed primary signs 80.
+
+| option | result |
+| --- | --- |
+| Hand the blocks over after 10 s without progress | Our first guess. On real processes a partition of 40 s, with no fork, gave hopping readers 416 marked repeats and 875 false conflicts. |
+| Wait until the key reaches an anchor | Not built. If the key is slow or idle, a confirmed block expires unread. |
+| Wait for half the grace, 15 minutes | Loses nothing, but a confirmed block was that late in 2 of 300 simulated schedules. |
+| The same, or until 10 s after the key publishes below the position | Chosen. A block that is published after a reader stood above it proves a fork, so the long wait is left to idle keys. |
+
+The wait belongs to the lowest block held back. If each new block renewed it, the oldest would expire.
+
 ## What got worse
 
 - A node that is behind hands a replacement over at once, marked, to a reader that has had it. Before, it waited for the blocks in between. Waiting would hide the block, and a consumer ahead of

@@ -15,8 +15,8 @@ type Reader struct {
 	from   uint64 // no lower block is owed
 	view   *view  // kept while blocks are owed and the history stays as it is
 	hidden uint64 // the lowest number of a hidden block, or zero
-	// stranded says that blocks are hidden only because the mark lies above all that the node holds.
-	stranded  bool
+	// stranded is the lowest that is hidden only because the mark lies above all that the node holds.
+	stranded  uint64
 	impatient bool
 
 	serial uint64 // of the store, at the last call of Changed
@@ -69,9 +69,9 @@ func (r *Reader) Orphaned() uint64 {
 	return 0
 }
 
-// Stranded reports whether held blocks wait for higher ones to show if the reader has had them.
+// Stranded returns the lowest held block that waits for higher ones to show if the reader has had it, or zero.
 // Those never come if the reader's branch is lost.
-func (r *Reader) Stranded() bool { return r.stranded }
+func (r *Reader) Stranded() uint64 { return r.stranded }
 
 // StopWaiting makes the blocks owed for which the reader is Stranded.
 func (r *Reader) StopWaiting() { r.from, r.view, r.impatient = 0, nil, true }
@@ -104,7 +104,7 @@ func (r *Reader) lookNear() bool {
 // lookAtAll judges every held block up to a number.
 func (r *Reader) lookAtAll(last uint64) {
 	r.look(0, last)
-	r.from, r.hidden, r.stranded = 0, 0, false
+	r.from, r.hidden, r.stranded = 0, 0, 0
 	for i := range r.view.blocks {
 		b := &r.view.blocks[i]
 		stranded := b.beyond && !r.open()
@@ -112,7 +112,10 @@ func (r *Reader) lookAtAll(last uint64) {
 			b.hidden = false
 		}
 		if b.hidden && !b.taken {
-			r.hidden, r.stranded = cmp.Or(r.hidden, b.Seq), r.stranded || stranded
+			r.hidden = cmp.Or(r.hidden, b.Seq)
+			if stranded {
+				r.stranded = cmp.Or(r.stranded, b.Seq)
+			}
 		}
 	}
 	if r.forgot {

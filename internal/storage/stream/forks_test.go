@@ -15,6 +15,9 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
+// patience is how long a ready node holds back the blocks below a position that it has not reached.
+const patience = store.DefaultGrace / 2
+
 // signed returns Alice's first n blocks, each header naming its parent. A change is made before the next is signed.
 func signed(n int, changes ...func(*store.Item)) (items []store.Item) {
 	var before block.Header
@@ -246,9 +249,9 @@ func TestANodeThatStaysBelowAPositionHandsOverItsLastBlocksOnceItIsReady(t *test
 	}
 	f := follow()
 	expect(t, f, "")
-	now, ready = stream.Patience-1, true
+	now, ready = patience-1, true
 	expect(t, f, "")
-	now, ready = stream.Patience, false
+	now, ready = patience, false
 	if expect(t, f, ""); !f.Waiting() {
 		t.Error("the stream does not ask to be woken")
 	}
@@ -257,6 +260,36 @@ func TestANodeThatStaysBelowAPositionHandsOverItsLastBlocksOnceItIsReady(t *test
 		if expect(t, f, "conflict(a33)? +a33? conflict(a34)? +a34'?"); f.Waiting() {
 			t.Error("the stream still asks to be woken")
 		}
+	}
+}
+
+func TestASlowProducerDoesNotKeepItsBlocksHeldBackUntilTheyExpire(t *testing.T) {
+	var now time.Duration
+	other, r := signed(47, otherBytes(34, 47)), readerOf(t, signed(80))
+	s, waits := storeWith(t, other[:33]...), stream.NewWaits(func() time.Duration { return now }, func() bool { return true })
+	for i := 33; i < len(other); i++ {
+		st.Save(t, s, now, other[i])
+		f := stream.Follow(s, r.place())
+		f.ShareWaits(waits)
+		r.drain(f)
+		r.want(other[:i-2], 1)
+		now += patience / 2
+	}
+}
+
+func TestOnlyABlockThatIsPublishedDuringTheWaitShowsThatTheReadersBranchIsLost(t *testing.T) {
+	for age, want := range map[time.Duration]string{time.Second: "conflict(a33)? +a33? conflict(a34)? +a34'?", 2 * time.Minute: ""} {
+		var now time.Duration
+		other := signed(34, otherBytes(34, 34))
+		s := storeWith(t, other[:33]...)
+		f := stream.Follow(s, reached(t, signed(80)))
+		f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+		expect(t, f, "")
+		now, other[33].Age = time.Minute, age
+		st.Save(t, s, now, other[33])
+		expect(t, f, "")
+		now += stream.Patience
+		expect(t, f, want)
 	}
 }
 

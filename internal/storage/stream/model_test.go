@@ -251,7 +251,7 @@ func (m *model) step() {
 // finish reads all that a node has to give, on one stream or on a new one for each event. The node gets no further.
 func (m *model) finish() {
 	var clock time.Duration
-	waits := stream.NewWaits(func() time.Duration { clock += stream.Patience; return clock }, func() bool { return true })
+	waits := stream.NewWaits(func() time.Duration { clock += patience; return clock }, func() bool { return true })
 	reopens := m.IntN(2) == 0
 	for events := 0; ; events++ {
 		if reopens || events == 0 && m.on.Count(st.Alice) < m.last.Seq {

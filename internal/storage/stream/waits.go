@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
 const (
@@ -17,7 +18,9 @@ const (
 
 // Waits ends the wait of streams whose positions lie above all that their node holds. Such a node is either behind, and
 // the reader has had its last blocks, or the reader's branch is lost and those blocks are news. No header tells which.
-// So once a ready node has got no further for Patience, its streams hand them over as possible repeats.
+// The first is far commoner, since any partition causes it. So the blocks wait as long as retention safely allows, which
+// is half the grace, and a ready node then hands them over as possible repeats. The wait ends sooner if the key
+// publishes below the position meanwhile, which shows a fork.
 //
 // A node's streams share one, so that the wait also ends for an application that never keeps a stream open for long.
 type Waits struct {
@@ -28,25 +31,25 @@ type Waits struct {
 	since map[ident.Key]wait
 }
 
-// wait is since when a stream has waited for a producer's block above top.
+// wait is since when a producer's blocks up to top have been held back from a reader at a position.
 type wait struct {
-	top   uint64
-	since time.Duration
+	top, position uint64
+	since         time.Duration
 }
 
-// NewWaits returns the Waits of a node. They are safe for concurrent use if its two functions are.
+// NewWaits returns the Waits of a node, on the clock that its store is given. They are safe for concurrent use if its two functions are.
 func NewWaits(now func() time.Duration, ready func() bool) *Waits {
 	return &Waits{now: now, ready: ready, since: map[ident.Key]wait{}}
 }
 
-// deadline notes that a stream waits for a block above top, and returns until when.
-func (w *Waits) deadline(producer ident.Key, top uint64) time.Duration {
+// begin notes that a stream holds back the blocks from first to top, and returns since when the first has waited.
+func (w *Waits) begin(at position.Position, first, top uint64) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.since[producer].top != top {
-		w.since[producer] = wait{top, w.now()}
+	if last := w.since[at.Producer]; last.top < first || last.position <= top {
+		w.since[at.Producer] = wait{top, at.Seq, w.now()}
 	}
-	return w.since[producer].since + Patience
+	return w.since[at.Producer].since
 }
 
 // ShareWaits bounds a stream's wait for blocks that its node may never get. Without it that wait has no end.
@@ -57,7 +60,7 @@ func (f *Follower) Waiting() bool { return len(f.waiting) > 0 }
 
 // beginWait follows the review of a lane.
 func (f *Follower) beginWait(l *lane) {
-	if f.waits == nil || !l.Stranded() {
+	if f.waits == nil || l.Stranded() == 0 {
 		l.deadline = 0
 		return
 	}
@@ -69,7 +72,15 @@ func (f *Follower) beginWait(l *lane) {
 	if l.deadline == 0 {
 		f.waiting = append(f.waiting, l)
 	}
-	l.deadline = f.waits.deadline(l.Producer, held[len(held)-1].Last)
+	top := held[len(held)-1].Last
+	since, now := f.waits.begin(l.Position, l.Stranded(), top), f.waits.now()
+	l.deadline = since + f.store.Grace()/2
+	for _, h := range f.store.Versions(l.Producer, top) {
+		// An age leaves out the time in transit, so later blocks get their time to come.
+		if age, _ := f.store.Age(h, now); now-age-f.store.Downtime(h) > since {
+			l.deadline = min(l.deadline, now-age+Patience)
+		}
+	}
 }
 
 // endWaits has the lanes reviewed whose wait is over.

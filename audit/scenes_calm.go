@@ -130,7 +130,6 @@ func (c *cluster) badInput() {
 		{relay, "POST /v1/votes", one, "403 not_listed"},
 		{relay, "GET /v2/status", nil, "404 not_found"},
 		{relay, "GET " + blocks + "/999999", nil, "404 not_found"},
-		{relay, "GET " + blocks + "/1?hash=" + digest(nil), nil, "404 not_found"},
 		{relay, "GET " + blocks + "/1?hash=abc", nil, "400 invalid"},
 		{relay, "GET " + blocks + "/0", nil, "400 invalid"},
 		{relay, "GET /v1/blocks/" + relay.key + "/1", nil, "404 not_found"},
@@ -148,7 +147,7 @@ func (c *cluster) badInput() {
 		{relay, "PUT /v1/members", []byte(`{"producers":["` + smallOrderKey + `"],"voters":[]}`), "400 invalid"},
 		{p, "POST /v1/blocks?label=" + strings.Repeat("l", 65), one, "400 invalid"},
 		{p, "POST /v1/blocks?producer=" + c.nodes[forker].key, one, "403 not_listed"},
-		{p, "POST /v1/blocks?seq=1&replace=true", one, "409 wrong_seq"},
+		{p, fmt.Sprint("POST /v1/blocks?replace=true&seq=", c.next[scripted]+2), one, "409 wrong_seq"},
 		{voter, "POST /v1/votes", nil, "400 invalid"},
 		{voter, "POST /v1/votes", make([]byte, 1025), "413 too_large"},
 		{voter, "POST /v1/votes/batch", []byte(`{"votes":["YQ==",""]}`), "400 invalid"},
@@ -159,6 +158,7 @@ func (c *cluster) badInput() {
 		method, path, _ := strings.Cut(t.request, " ")
 		c.expect(0, fmt.Sprintf("%.100s with %.40q", t.request, t.body), t.n.call(method, path, t.body), t.want)
 	}
+	c.eventually(0, "a version that nobody has, once the peers have been asked", func() any { return relay.get(blocks + "/1?hash=" + digest(nil)) }, "404 not_found")
 
 	// An upload that breaks off must not become a shorter block.
 	conn, err := net.Dial("unix", filepath.Join(p.dir, "api.sock"))

@@ -57,8 +57,11 @@ func (c *cluster) oldFolders() {
 			n := c.nodes[i]
 			n.start()
 			n.holdsAll(when, ids)
-			c.expect(3, "a consumer's place "+when, n.call(http.MethodPut, "/v1/consumers/books", nil).Cursor, place)
-			if t.blocks > 0 {
+			kept := n.call(http.MethodPut, "/v1/consumers/books", nil).Cursor // in today's form
+			if t.blocks == 0 {
+				c.expect(3, "a consumer's place "+when, kept, origin)
+			} else {
+				c.expect(3, "the block after a consumer's place "+when, n.first("?after="+kept).Hash, ids[5].Hash)
 				c.expect(3, "a consumer's next block "+when, n.first("?after="+place).Hash, ids[5].Hash)
 			}
 			n.stop(t.ending)

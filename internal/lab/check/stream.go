@@ -127,14 +127,15 @@ func (a *application) checkOrder(e record.Event, v *version) {
 }
 
 // mayRepeat reports whether the application's position has overflowed, or the node lacks a block that it has taken,
-// and v lies within repeatFactor times that block's depth below it. Neither can be unless the key has forked.
+// and v lies within repeatFactor times that block's depth below it. Neither can be unless the key has signed a number twice.
 func (a *application) mayRepeat(v *version, at time.Duration) bool {
 	ends, forked, nearLacked := 0, false, false
 	for _, u := range a.versions {
 		if u.producer != v.producer {
 			continue
 		}
-		if forked = forked || a.timesUsed(positionOf(u.Block)) > 1; !a.has(u.Block) {
+		forked = forked || a.timesUsed(positionOf(u.Block)) > 1 || a.replaced(positionOf(u.Block))
+		if !a.has(u.Block) {
 			continue
 		}
 		continues := func(next *version) bool { return a.has(next.Block) && slices.Contains(next.prevs, u.Hash) }

@@ -115,13 +115,16 @@ func (c *Chain) turnSkips() {
 	all.inTurn = all.inTurn[asked:]
 }
 
-// withSkips spoils the sums of the parts that have a skip whose turn it is. A peer then tells its heads there,
-// though it holds the same from this node's base on.
+// withSkips spoils the sums of the parts that have a skip whose turn it is, or a key with an overdue block.
+// A peer then tells its heads there, though only its base may differ.
 func (c *Chain) withSkips(names ident.Subtree, sums [wire.Parts]uint32) [wire.Parts]uint32 {
-	due := c.skips.inTurn[:min(len(c.skips.inTurn), maxListed)]
+	due := c.overdueKeys()
+	for _, s := range c.skips.inTurn[:min(len(c.skips.inTurn), maxListed)] {
+		due = append(due, s.name)
+	}
 	for i := range sums {
 		within := part(names, i)
-		if slices.ContainsFunc(due, func(s *skip) bool { return within.Bits <= uint64(s.name) && uint64(s.name) <= within.Last() }) {
+		if slices.ContainsFunc(due, func(name wire.Producer) bool { return within.Bits <= uint64(name) && uint64(name) <= within.Last() }) {
 			sums[i]++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // No node fetches a block from below its base unasked. So a block whose number has left the peers' retention is
@@ -18,6 +19,16 @@ func (b peerBases) note(r *row, base uint64) {
 		maps.DeleteFunc(b, func(r *row, _ uint64) bool { return r.state == dropped })
 	}
 	b[r] = base
+}
+
+// overdueKeys returns the keys with an overdue block below their head. Their peers' bases tell whether it is stranded.
+func (c *Chain) overdueKeys() (names []wire.Producer) {
+	for _, p := range c.publishing.keys {
+		if len(p.pending) > 0 && p.pending[0].overdue(c.Env.Now()) && p.pending[0].header.Seq < c.Store.Head(p.Key) {
+			names = append(names, wire.ProducerOf(p.Key))
+		}
+	}
+	return names
 }
 
 // strandedBelow returns the number below which most peers keep none of a key's blocks, and too few to confirm one do.
@@ -61,7 +72,7 @@ func (c *Chain) giveUpStranded(p *publisher) {
 	base, below := c.Store.Base(p.Key), c.strandedBelow(p)
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
 		pruned := b.header.Seq < base && !c.Store.Has(b.header)
-		passed := b.header.Seq < max(base, below) && b.overdue(c.Env.Now()) // peers with the same head do not tell their bases
+		passed := b.header.Seq < max(base, below) && b.overdue(c.Env.Now()) // a sentry's head shows what it has fetched for this node
 		if len(b.reports) > 0 && (pruned || passed) {
 			outcome := c.progress(p, b.header, false)
 			outcome.Err = ErrExpired

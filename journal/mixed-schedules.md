@@ -29,11 +29,19 @@ sibling, or drops the first block of a position's summary. The release then fell
 nothing to give that could be acknowledged. Three of 200 seeds ended so. A consumer now remembers for the run what its marks have proven, as the stream does.
 After a restart both forget, and the stream hands the blocks over again, marked.
 
+Three of the next 300 had a second cause. An open stream kept the anchors of a side branch that its position had long dropped, and so proved a block
+taken for which the consumer waited. The stream now drops them too, and hands such a block over as possible.
+
 ## A retry that never ended
 
 A publish that repeated an expired block, which its node had fetched again for a stream, waited for good. No peer vouches below its base, and peers with the same head
 never tell their bases. Spoiling the digest so that they do cured two seeds, and left two behind a sentry, whose head shows the base of what it has fetched.
-The node's own base is evidence enough, so after 10 s such a call ends as expired, and the digest is left alone.
+Going by the node's own base cured all four, and left one whose node had kept the lower base. So it does both, and after 10 s such a call ends as expired.
+
+## A lost block that was skipped
+
+A node at a checkpoint says that earlier blocks are gone. A restarted node took that for expiry, against seven peers that had never seen the block. The key's node
+so skipped a lost block in place of naming it, and its peers, which waited there, confirmed nothing more. A base that is marked as skipped is now no sign of expiry.
 
 ## Where the test was wrong
 

@@ -165,7 +165,11 @@ func (r *deliveryRun) swapDisk(n *node, disk *memfs.FS, what string) {
 // damage flips a bit on a disk. A node whose consumers are damaged rightly refuses to start, so their homes are left out.
 func (r *deliveryRun) damage(n *node) {
 	if n.env != nil && n.index != firstHome && n.index != secondHome && r.expendable(n) {
-		r.note("node %d has %s damaged", n.index, n.disk.Rot(r.rand))
+		file := n.disk.Rot(r.rand)
+		r.note("node %d has %s damaged", n.index, file)
+		if file == "format" {
+			_ = n.disk.Remove(file) // as the error advises once both of its copies are hit
+		}
 		r.findDamage(n)
 	}
 }

@@ -65,17 +65,21 @@ type site struct {
 // with readers that crash and move. It holds what the clients sent and got to docs/guarantees.md, and forks excuse nothing.
 func TestDeliveryThroughRandomFaults(t *testing.T) {
 	for seed := *firstDeliverySchedule; seed < *firstDeliverySchedule+*deliverySchedules; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			r := newDeliveryRun(t, seed)
-			r.suffer(20 + r.rand.IntN(30))
-			r.outlastRetention()
-			r.suffer(10 + r.rand.IntN(20))
-			r.settle(r.subscribers)
-			r.wantAllReleased()
-			t.Logf("seen: %v", r.seen)
-		})
+		runDelivery(t, seed)
 	}
+}
+
+func runDelivery(t *testing.T, seed uint64) {
+	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+		t.Parallel()
+		r := newDeliveryRun(t, seed)
+		r.suffer(20 + r.rand.IntN(30))
+		r.outlastRetention()
+		r.suffer(10 + r.rand.IntN(20))
+		r.settle(r.subscribers)
+		r.wantAllReleased()
+		t.Logf("seen: %v", r.seen)
+	})
 }
 
 func newDeliveryRun(t *testing.T, seed uint64) *deliveryRun {
@@ -206,12 +210,14 @@ func (r *deliveryRun) outlastRetention() {
 
 // wantAllReleased checks that no consumer keeps a block once its reader has acknowledged all.
 func (r *deliveryRun) wantAllReleased() {
+	r.settling = true
 	keeps := func(s *subscriber) bool { return s.home != nil && s.home.Store.Count(r.key) > 0 }
 	for waited := time.Duration(0); slices.ContainsFunc(r.subscribers, keeps); waited += time.Minute {
 		if waited > 2*retention {
 			r.subscribers[slices.IndexFunc(r.subscribers, keeps)].fail("consumer stuck: it has read and acknowledged all, and blocks stay")
 		}
 		r.run(time.Minute)
+		r.pass(time.Second)
 	}
 }
 

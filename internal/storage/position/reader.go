@@ -132,8 +132,8 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	if next {
 		r.view = nil
 	}
-	if next && unnamed {
-		r.from = 0 // the mark has gained a lineage, which tells more of the earlier blocks
+	if next && (r.dropAnchors() || unnamed) {
+		r.from = 0 // the mark tells less of the earlier blocks, or has gained a lineage and tells more
 	}
 }
 

@@ -121,6 +121,17 @@ func (t *tree) skip(last uint64) {
 	t.trim()
 }
 
+// dropAnchors drops those of the other branches that a mark no longer keeps, and reports whether there were any.
+// A stream that went by them would hand over less than its consumer, which has only the mark, waits for.
+func (t *tree) dropAnchors() (dropped bool) {
+	for _, b := range t.branches[1:] {
+		before := len(b.anchors)
+		b.anchors = slices.DeleteFunc(b.anchors, func(a anchor) bool { return !anchored(a.seq, t.Seq) })
+		dropped = dropped || len(b.anchors) < before
+	}
+	return dropped
+}
+
 // trim forgets the lowest branches beyond MaxEnds.
 func (t *tree) trim() {
 	for t.overflows() {

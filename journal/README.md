@@ -35,16 +35,18 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [lost-disks](lost-disks.md) † | telling a new network from the remnant of an old one |
 | [readiness](readiness.md) † | when a node has caught up, and when it gives up on a block |
 | [history-holes](history-holes.md) † | reused numbers, old conflicts and old receipts; whether a node is behind or the others were away |
-| [history-links](history-links.md) | why a header and a cursor name their whole history |
+| [history-links](history-links.md) † | why a header and a cursor name their whole history |
 | [pull](pull.md) | one request for repair and catch-up; interrupted pushes, loss and slow links |
 | [pull-budget](pull-budget.md) | one token bucket in place of the rations, and the only holder of a block |
 | [slow-and-lossy-links](slow-and-lossy-links.md) | estimates that stayed low, lost Pulls, and slow links full of the wrong blocks |
 | [catch-up](catch-up.md) † | filling a downlink from many peers |
 | [floods](floods.md) † | what one identity may draw of an old block, and why identities stay free |
 | [upload-bounds](upload-bounds.md) † | blocks that were never pushed, and what random faults do to promise 4 |
-| [delivery](delivery.md) | what cursors, conflicts and gaps mean |
-| [late-versions](late-versions.md) | versions that are saved behind a stream, and lineages that remember a crossing |
-| [many-producers](many-producers.md) | positions instead of cursors, order across producers, and forks behind a position |
+| [delivery](delivery.md) † | what cursors, conflicts and gaps mean |
+| [positions](positions.md) | handing over every version: branch ends, anchors, and a node that stays below its reader |
+| [consumers](consumers.md) | what a consumer keeps, which positions to trust, and room for the block in a hole |
+| [late-versions](late-versions.md) † | versions that are saved behind a stream, and lineages that remember a crossing |
+| [many-producers](many-producers.md) † | positions instead of cursors, order across producers, and forks behind a position |
 | [fair-shares](fair-shares.md) | one greedy key, and a false age |
 | **Votes** | |
 | [votes-push](votes-push.md) † | crews of relays, since packets cost more than bytes |

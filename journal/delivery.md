@@ -1,5 +1,7 @@
 # Delivery
 
+How a position finds forks, and what a stream does about them, was replaced: see [positions](positions.md).
+
 These are decisions about meaning. The alternatives were reasoned through, not built or measured.
 
 ## A follower reads the index

@@ -1,5 +1,7 @@
 # A header names its whole history
 
+How a position finds forks, and what a stream does about them, was replaced: see [positions](positions.md).
+
 ## The problem
 
 The strict checker found `conflict_untold` in about one schedule in 3,000, and two more seeds (81, 115242) in which a ready node lacked a block that

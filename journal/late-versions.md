@@ -1,5 +1,7 @@
 # Judging versions that are saved behind a stream
 
+How a position finds forks, and what a stream does about them, was replaced: see [positions](positions.md).
+
 ## The problem
 
 Two wrong answers about `conflict` events were left.

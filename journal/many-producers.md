@@ -1,5 +1,7 @@
 # Any number of producers
 
+How a position finds forks, and what a stream does about them, was replaced: see [positions](positions.md).
+
 Figures are real, from one virtual machine (AMD EPYC, ext4) that other jobs shared, on 4 cores.
 
 ## The problem

@@ -1,5 +1,7 @@
 # After a restore, the application's true acknowledgement kept the disk full
 
+What this page leaves open has since been fixed: see [consumers](../consumers.md).
+
 **Found by** the tester of the operator's tools (a model).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Open: a wrong position in a gap releases blocks that the consumer never had
 
+What this page leaves open has since been fixed: see [consumers](../consumers.md).
+
 **Found by** the tester of the operator's tools (a model).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Blocks above a hole left no room for a far larger one
 
+What this page leaves open has since been fixed: see [consumers](../consumers.md).
+
 **Found by** the fixer of [a full node that stayed full](acked-all-still-full.md) (a model).
 
 ## How it showed

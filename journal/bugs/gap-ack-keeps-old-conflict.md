@@ -1,5 +1,7 @@
 # Acknowledging a gap kept all blocks from an old conflict on
 
+What this page leaves open has since been fixed: see [consumers](../consumers.md).
+
 **Found by** the tester of the consumers (a model).
 
 ## How it showed

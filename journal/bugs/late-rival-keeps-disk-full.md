@@ -1,5 +1,7 @@
 # A rival that is the last block to fit keeps a consumer's store full
 
+What this page leaves open has since been fixed: see [consumers](../consumers.md).
+
 **Found by** the tester of the consumers (a model).
 
 ## How it showed

@@ -163,3 +163,17 @@ func FuzzLineage(f *testing.F) {
 		}
 	})
 }
+
+func TestABarePositionProvesOnlyUncontestedBlocks(t *testing.T) {
+	node := evidence(40, slices.Concat(chain[:9], fork[:1])...)
+	m := position.Mark{Position: position.Position{Producer: st.Alice}}
+	for _, step := range []struct {
+		acknowledged store.Item
+		released     uint64
+	}{{chain[1], 2}, {chain[8], 2}, {chain[2], 2}, {fork[0], 9}} {
+		m = m.Proven(st.After(step.acknowledged), node.History, node.Network)
+		if got, _ := node.Released(m); got != step.released {
+			t.Errorf("%q releases up to %d, want %d", step.acknowledged.Body, got, step.released)
+		}
+	}
+}

@@ -12,11 +12,13 @@ No header bears the position out, so streams begin without it. The producer's ne
 
 ## Fix
 
-None. It is open. Until the producer publishes, a node cannot tell this checkpoint from a false one, after which the producer begins with block 1. The gap is true, and nothing is skipped in silence. The recipe now says to begin from your own positions or from the checkpoint.
+Until the producer publishes, a node cannot tell this checkpoint from a false one, after which the producer begins with block 1. But it need not decide: it gives a tentative position, which names the checkpoint and claims no block.
+A stream goes on from the checkpoint if its node's history comes to begin exactly there, and otherwise from block 1. The lineage carries that, so no format changes.
 
 ## Test
 
-`TestAStreamThatBeginsAfterEveryDiskIsLostGoesOnFromTheCheckpoint` is expected to fail. `TestACheckpointThatItsProducerGivesUpCostsAStreamNoBlock` is the same up to the publish, and a fix has to keep it passing.
+`TestAStreamThatBeginsAfterEveryDiskIsLostGoesOnFromTheCheckpoint` and `TestACheckpointThatItsProducerGivesUpCostsAStreamNoBlock`.
+`TestPlacesThatANodeGivesAfterEveryDiskIsLostFitWhateverTheProducerDoes` tries both outcomes on real nodes, for each kind of place and over a restart.
 
 ## Other options, and wrong guesses
 
@@ -26,4 +28,4 @@ Another held streams until a header came. It passed both, but was dropped. One i
 
 ## Cost
 
-The application has to accept a gap for blocks below the checkpoint.
+A reader that first resumes after the next block has expired gets a gap that begins at block 1, not at the checkpoint.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -409,7 +408,6 @@ func (w *world) wantDelivered(f *stream.Follower, h *block.Header) {
 }
 
 func TestAStreamThatBeginsAfterEveryDiskIsLostGoesOnFromTheCheckpoint(t *testing.T) {
-	knownbug.Expect(t, "the stream delivers the block")
 	w, f := afterEveryDiskIsLost(t)
 	w.wantDelivered(f, w.confirm(w.nodes[0].offer(w.body(100), 4)))
 }

@@ -49,7 +49,7 @@ type Consumer struct {
 }
 
 // Seq returns the number that the consumer has acknowledged of a producer.
-func (c *Consumer) Seq(producer ident.Key) uint64 { return c.marks[producer].Seq }
+func (c *Consumer) Seq(producer ident.Key) uint64 { return c.marks[producer].Firm().Seq }
 
 // Released returns the number up to which the consumer needs none of a producer's blocks.
 // It notes what it has proven, so the caller must hold a write lock.
@@ -73,7 +73,7 @@ func (c *Consumer) Astray(producer ident.Key, node Node) bool {
 // fallbacksFor returns the marks to keep beside those that the consumer moves to.
 func (c *Consumer) fallbacksFor(to []position.Mark, node Node) (fallbacks []position.Mark) {
 	for _, m := range to {
-		last, best := c.marks[m.Producer], c.fallbacks[m.Producer]
+		last, best := c.marks[m.Producer].Firm(), c.fallbacks[m.Producer]
 		evidence := node.Evidence(m.Producer)
 		if last.Seq == 0 || m.Hash != (ident.Hash{}) && !evidence.Astray(m) {
 			continue
@@ -123,7 +123,7 @@ func (all Set) Marks(name string) (_ position.Marks, found bool) {
 func (all Set) Trusted(name string, producer ident.Key, node Node) position.Mark {
 	if c := all[name]; c != nil {
 		for _, m := range []position.Mark{c.marks[producer], c.fallbacks[producer]} {
-			if m.Seq > 0 && !node.Evidence(producer).Astray(m) {
+			if m.Firm().Seq > 0 && !node.Evidence(producer).Astray(m) {
 				return m
 			}
 		}

@@ -71,6 +71,9 @@ func (m Mark) Skip(last uint64) Mark {
 
 // After reports whether a reader comes to m later than to another mark of its producer.
 func (m Mark) After(other Mark) bool {
+	if m.IsTentative() || other.IsTentative() {
+		return other.Seq == 0 || m.Firm().Seq > 0
+	}
 	if m.Seq != other.Seq || m == other {
 		return m.Seq > other.Seq
 	}

@@ -25,7 +25,9 @@ type Reader struct {
 }
 
 // NewReader returns a reader at a mark.
-func NewReader(m Mark, history History) *Reader { return &Reader{tree: m.tree(), history: history} }
+func NewReader(m Mark, history History) *Reader {
+	return &Reader{tree: m.Firm().tree(), history: history}
+}
 
 // Changed says that the history has changed, and which numbers were saved up to a serial.
 func (r *Reader) Changed(saved []uint64, serial uint64) {

@@ -38,6 +38,7 @@ func (e Evidence) Confirms(m Mark) bool {
 // this network gave it out, or if it names no block. But none is trusted beyond the producer's reach, since the network
 // may have been reset under its old name.
 func (e Evidence) Astray(m Mark) bool {
+	m = m.Firm()
 	if confirmed, contradicted := e.check(m); confirmed || contradicted {
 		return contradicted
 	}
@@ -48,7 +49,7 @@ func (e Evidence) Astray(m Mark) bool {
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
 // Hidden blocks may yet turn out to be owed, so a mark that is astray keeps them. taken ends below the first of those.
 func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
-	if m.Seq == 0 {
+	if m.Firm().Seq == 0 {
 		return 0, Taken{}
 	}
 	astray := e.Astray(m)

@@ -14,7 +14,17 @@ func Origin(s *store.Store) (c Cursor, settled bool) {
 	for _, p := range s.Beginning() {
 		c = append(c, position.Begin(p, s.Network()))
 	}
-	return c, true
+	return c.withExpected(s), true
+}
+
+// withExpected adds a tentative mark for each position of the checkpoint whose producer has left no header.
+func (c Cursor) withExpected(s *store.Store) Cursor {
+	marks := position.Marks{}
+	marks.Advance(c...)
+	for _, p := range s.Expected() {
+		marks.Advance(position.Tentative(p, s.Network()))
+	}
+	return marks.Sorted()
 }
 
 // Head returns the last of a producer's blocks that a stream can reach. Its hash is zero if unknown.
@@ -37,5 +47,5 @@ func End(s *store.Store) Cursor {
 		base := position.Begin(s.BeginsAfter(producer), s.Network())
 		marks.Advance(base.All(Head(s, producer), s.History(producer), s.Network()))
 	}
-	return marks.Sorted()
+	return Cursor(marks.Sorted()).withExpected(s)
 }

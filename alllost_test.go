@@ -1,0 +1,74 @@
+package larkcast_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/host/datadir"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func TestPlacesThatANodeGivesAfterEveryDiskIsLostFitWhateverTheProducerDoes(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]uint64{"it goes on": 3, "it begins again": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := nodetest.Running(t, 2)
+			producer, reader := members[0], members[1]
+			producer.MustPublish([]byte("one"))
+			producer.MustPublish([]byte("two"))
+			checkpoint, err := producer.Checkpoint()
+			must(t, err)
+			for _, m := range members {
+				must(t, m.Close())
+				must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
+			}
+			if reader.Config.Checkpoint = checkpoint; next > 1 {
+				producer.Config.Checkpoint = checkpoint
+			}
+			producer.Start()
+			places := placesOf(t, reader.Start())
+
+			must(t, reader.Close())
+			must(t, reader.Start().WaitReady(nodetest.Context(t)))
+			consumer, err := reader.Consumer("app")
+			must(t, err)
+			places["consumer"] = consumer.Cursor
+
+			must(t, producer.WaitReady(nodetest.Context(t)))
+			_, err = producer.PublishDraft(nodetest.Context(t), larkcast.Draft{Seq: next, Body: []byte("next")})
+			must(t, err)
+			var e larkcast.Event
+			for place, cursor := range places {
+				s, err := reader.Follow(cursor)
+				must(t, err)
+				if e, err = s.Next(nodetest.Context(t)); err != nil || e.Kind != larkcast.EventBlock || e.Block.Seq != next {
+					t.Fatalf("after the %s come %+v and %v", place, e, err)
+				}
+			}
+			must(t, reader.Ack("app", e.Cursor))
+			must(t, reader.Ack("app", consumer.Cursor))
+			if consumer, err = reader.Consumer("app"); err != nil || consumer.Cursor != e.Cursor {
+				t.Errorf("the consumer is not at the block that it has acknowledged: %v", err)
+			}
+		})
+	}
+}
+
+// placesOf returns the places at which a node has a reader begin, and makes the consumer "app".
+func placesOf(t *testing.T, m *nodetest.Member) map[string]larkcast.Cursor {
+	s, err := m.Follow("")
+	must(t, err)
+	start, err := s.Next(nodetest.Context(t))
+	must(t, err)
+	positions, err := larkcast.CursorFrom(s.Reached()...)
+	must(t, err)
+	must(t, m.WaitReady(nodetest.Context(t)))
+	checkpoint, err := m.Checkpoint()
+	must(t, err)
+	_, err = m.CreateConsumer("app", "")
+	must(t, err)
+	return map[string]larkcast.Cursor{"start": start.Cursor, "positions": positions, "checkpoint": checkpoint}
+}

@@ -44,6 +44,7 @@ func (s watchedSuite) Sign(key ed25519.PrivateKey, message []byte) block.Signatu
 func (h *host) noteReceipt(_ *peer.Peer, m wire.Message) wire.Message {
 	receipt, ok := m.(*wire.Receipt)
 	if ok && receipt.Replica == h.world.plan.Nodes[h.index].Key {
+		h.process.reportEarly(receipt.Block)
 		h.recorder.GaveReceipt(h.clock(), receipt.Block)
 	}
 	return m

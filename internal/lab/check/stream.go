@@ -211,9 +211,9 @@ func (c *checker) timesUsed(place position) int {
 	return len(c.byPlace[place]) + len(c.signedUnsaved(place))
 }
 
-// replaced reports whether the operator had a number signed again, be it for the same bytes.
+// replaced reports whether a number was signed again, be it for the same bytes: as a replacement, or after another block.
 func (c *checker) replaced(place position) bool {
-	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever })
+	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever || len(v.prevs) > 1 })
 }
 
 // mayHaveForked reports whether the application has taken a number that was used twice, and which a node that has only

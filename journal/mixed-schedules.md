@@ -43,6 +43,9 @@ Going by the node's own base cured all four, and left one whose node had kept th
 A node at a checkpoint says that earlier blocks are gone. A restarted node took that for expiry, against seven peers that had never seen the block. The key's node
 so skipped a lost block in place of naming it, and its peers, which waited there, confirmed nothing more. A base that is marked as skipped is now no sign of expiry.
 
+The same came of a checkpoint that named the key's own pending block, which was then lost with the disk. Peers had kept its header, and that bore the checkpoint out.
+For its own key a node now wants the block too, or a peer that has reached it.
+
 ## Where the test was wrong
 
 - Its streams had no bound on the wait of a reader that is ahead of its node, which real streams have.

@@ -48,7 +48,9 @@ type subscriber struct {
 	// taken has the headers of got, by lineage, and lacked those of them that the node has lacked under the open stream.
 	taken, lacked map[block.Ref]*block.Header
 	// retaken has those that came again from a node that could not link them to the position. They have ends of their own in it.
-	retaken map[block.Ref]*block.Header
+	retaken    map[block.Ref]*block.Header
+	handed     map[block.Ref]*block.Header // those of taken that came in an event
+	overflowed bool
 	// Numbers up to mayMiss, and the confirmed blocks before owedFrom, expired while no consumer kept them.
 	mayMiss  uint64
 	owedFrom int
@@ -62,7 +64,7 @@ func (r *deliveryRun) subscribe() {
 		{at: r.nodes[secondHome], home: r.nodes[secondHome], byPositions: true},
 	}
 	for i, s := range r.subscribers {
-		s.run, s.index, s.retaken = r, i, map[block.Ref]*block.Header{}
+		s.run, s.index, s.retaken, s.handed = r, i, map[block.Ref]*block.Header{}, map[block.Ref]*block.Header{}
 		s.got, s.named, s.told, s.taken = map[store.Position]bool{}, map[store.Position]bool{}, map[uint64]bool{}, map[block.Ref]*block.Header{}
 		s.stored = s.text(nil, store.Position{})
 	}
@@ -210,6 +212,8 @@ func (s *subscriber) take(e *stream.Event) {
 		if s.cursor = s.cursor.After(e); e.Kind == stream.Block || !s.blocksOnly {
 			s.checkBlock(e)
 			s.got[idOf(e.Header)], s.taken[e.Header.Lineage()], s.stored = true, e.Header, s.text(s.cursor, idOf(e.Header))
+			s.handed[e.Header.Lineage()] = e.Header
+			s.noteOverflow()
 		}
 	case stream.Conflict:
 		s.takeConflict(e)
@@ -298,7 +302,7 @@ func (s *subscriber) checkRepeat(e *stream.Event) {
 	case s.nearLacked(e.Seq):
 		s.run.seen["repeat for a lacking branch"]++
 		s.retaken[e.Header.Lineage()] = e.Header
-	case ends(s.taken)+ends(s.retaken) > 1+branchEnds:
+	case s.noteOverflow():
 		s.run.seen["repeat after overflow"]++
 	default:
 		s.fail("needless repeat: %s, with %d branch ends and %d blocks that the node lacks", describe(e.Header), ends(s.taken), len(s.lacked))
@@ -330,6 +334,12 @@ func (s *subscriber) nearLacked(seq uint64) bool {
 		}
 	}
 	return false
+}
+
+// noteOverflow reports whether the reader has ever had more ends than a position keeps. Later blocks may have joined some.
+func (s *subscriber) noteOverflow() bool {
+	s.overflowed = s.overflowed || max(ends(s.taken), ends(s.handed))+ends(s.retaken) > 1+branchEnds
+	return s.overflowed
 }
 
 // ends counts the blocks of a set that have no child in it.

@@ -7,7 +7,7 @@ Earlier rounds stated some limits, and loosened some checks after a failing run.
 
 | limit | verdict |
 | --- | --- |
-| A removed producer's confirmed block stays excluded. | [Open](bugs/removed-producers-block-excluded.md). |
+| A removed producer's confirmed block stays excluded. | [Fixed](bugs/removed-producers-block-excluded.md). |
 | A restart renews a removed key's allowance. | [Fixed](bugs/restart-renews-removed-key.md), with [a worse bug](bugs/poll-extends-removed-key.md) beside it. What its rate left it once stays, as the price of catching up. |
 | Private addresses count as distinct subnets. | A bug, and [still open](bugs/lan-neighbours-make-quorum.md): its fix was undone. |
 | A bare retry makes a second block. | [Open](bugs/retry-after-anothers-success.md) for a lost disk: a fix was landed and undone, since it refused blocks that the manual promises. Conceded after `wait=0`, whose caller was sent its number. A needless `ambiguous` is the promised answer to doubt. |

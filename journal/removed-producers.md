@@ -30,7 +30,7 @@ Simulated, with `confirmations = 3`, three seeds each: `go test ./internal/lab/f
 
 At ten nodes the old rule did deliver within 30 s. At a hundred it did not. In one seed of a thousand nodes, the ten could not confirm the block, and it did not spread.
 
-`confirmations` witnesses is chosen. It is the highest threshold that a confirmed block is sure to have, and with that many accomplices a key can have any block
+`confirmations` witnesses was chosen first, and [one witness](#one-witness-after-all) later. It is the highest threshold that a confirmed block is sure to have, and with that many accomplices a key can have any block
 confirmed anyway. One witness (`alternatives/one-witness.patch`) also delivers after replicas have died, but then one node that is slow to
 apply the removal lets the key go on everywhere. Taking one peer's word for a block's age is the same rule to a liar, and was not built.
 
@@ -55,3 +55,20 @@ one block too early, and one that was deleted from the network file, where the o
 with two holders among 1,000 nodes, 12 to 29% did after 30 s.
 
 Reading the code for this showed a smaller loss. A block that was on its way at the removal was dropped, although the node had seen its header while the key was listed. It is now kept.
+
+## One witness after all
+
+"A confirmed block is sure to have `confirmations` holders" was a wrong guess. It has them when it is confirmed. The point of three replicas is that two may die, and then the
+threshold [lost a confirmed block](bugs/removed-producers-block-excluded.md). Any threshold above one has that case. An extra block is something that the application
+sees and can reject; a lost one is not. So one chosen peer's word now counts, under the same ceiling and deadline.
+
+The price is the middle column above: one accomplice, or one relay that is slow to remove the key, extends it as far as three did. At one block a second, one accomplice
+offered 30 blocks and no node took over 10. Retiring the key is exact.
+
+| detail | why |
+| --- | --- |
+| The key's own node counts only once it has removed the key too. | Otherwise an honest producer that has not heard of its removal just goes on. Once it has, it may be the last holder. A hostile one can claim so, and is then its own accomplice. |
+| A node that knows nothing of the key still wants `confirmations` holders. | It has no ceiling or deadline, so one liar could feed it without limit. It gets the block once the others have taken it. |
+| After the deadline a sibling still takes most contacts. | No block from before the removal is owed by then. |
+
+The list of witnesses, its sorting and counting, and the poll of all contacts for each new one are gone.

@@ -1,4 +1,4 @@
-# Open: a removed producer's confirmed block can stay excluded
+# A removed producer's confirmed block stayed excluded
 
 **Found by** an earlier round, which stated it as a limit; judged a bug by the reviewer of the record (a model).
 
@@ -12,8 +12,12 @@ Nothing in a block proves when it was signed. Two holders of a confirmed block l
 
 ## Fix
 
-None. Taking one holder's word was tried in [an earlier round](../removed-producers.md), and lets a removed key add blocks through any one peer. Telling the two apart takes signed receipts that travel with the block, which is a new protocol. Retiring the key at that block makes every node take it.
+[One holder's word is enough](../removed-producers.md#one-witness-after-all), within the ceiling and the hour.
 
 ## Test
 
-`TestARemovedProducersConfirmedBlockSpreadsThoughAReplicaIsGone` is expected to fail.
+`TestARemovedProducersConfirmedBlockSpreadsThoughAReplicaIsGone`.
+
+## Cost
+
+One accomplice can extend a removed key as far as three could.

@@ -17,10 +17,10 @@ import (
 //   - The node knew of it when the key was removed.
 //   - Most peers hold it, or have evicted it.
 //   - The node knows nothing of the key, and most of the peers that do hold it, which are as many as confirm a block.
-//   - As many chosen peers hold it as confirm a block. It may have been confirmed behind a partition.
+//   - One witness holds it. It may have been confirmed behind a partition, by replicas of which the others have died.
 //
-// The last is open to a removed key with that many accomplices, so it has a deadline and a ceiling. Until that
-// deadline as many witnesses also bring in another version of a number that is held.
+// The last is open to a removed key with one accomplice, so it has a deadline and a ceiling. Until that
+// deadline a witness also brings in another version of a number that is held.
 type ending struct {
 	end    uint64
 	endTip uint32 // the fingerprint of the version at end, or zero
@@ -28,11 +28,11 @@ type ending struct {
 	endInDoubt bool
 
 	// Witnesses count until deadline, and for numbers up to ceiling.
-	deadline  env.Time
-	ceiling   uint64
-	witnesses []witness // beyond end, the highest first
-	rivals    []*attested
-	searched  bool // all contacts have been asked since the last new witness
+	deadline env.Time
+	ceiling  uint64
+
+	siblings    []*attested
+	holdersSeen int // the most holders for which all contacts have been asked; see medianOfHolders
 }
 
 // removal is when a key left the list of producers.
@@ -142,7 +142,7 @@ func (c *Chain) seekEnd(l *log, respondents respondents) {
 		}
 	}
 	if c.Env.Now() < l.deadline && l.end < l.ceiling {
-		c.hearWitnesses(l)
+		l.hearWitnesses()
 	}
 	c.saveEnding(l)
 }

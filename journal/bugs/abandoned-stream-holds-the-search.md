@@ -1,6 +1,6 @@
 # An expired block that a node cannot take holds up streams from later positions
 
-**Found by** a tester (a model), from reading. Still open. It has been shown in the chain's harness, and not on real processes.
+**Found by** a tester (a model), from reading. It has been shown in the chain's harness, and not on real processes.
 
 ## How it showed
 
@@ -14,11 +14,11 @@ A producer has one wanted number. It moves only when its block is saved or found
 
 ## Fix
 
-None. The wanted number is kept only in memory, so a restart clears it.
+[Leases](../expired-blocks.md), which lapse and take turns.
 
 ## Test
 
-`TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition` and `TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock` are expected to fail. `TestAStreamBeginsAfterAnExpiredBlockThatItsNodeCannotTake` leaves the first stream out, and passes.
+`TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition` and `TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock`. `TestAStreamBeginsAfterAnExpiredBlockThatItsNodeCannotTake` leaves the first stream out.
 
 ## Other options, and wrong guesses
 
@@ -26,7 +26,7 @@ The first guess was that the later stream never gets blocks. It does if they fit
 
 Preferring the higher number made both cases of the first test pass, and still fetched 49 blocks. It was dropped, since by the same logic such a block would then hold up every stream from an earlier position.
 
-Not tried: the search cannot end with its stream, because streams are never closed in the Go API. Turns by time would restart the search at each turn, and with it the ten minutes after which a minority that delivers nothing ceases to prevent a gap. A fix probably needs one search for each hole.
+Two more wrong guesses: the search cannot end with its stream, because streams are never closed in the Go API. Turns by time would restart the search at each turn, and with it the ten minutes after which a minority that delivers nothing ceases to prevent a gap. A fix probably needs one search for each hole.
 
 ## Cost
 

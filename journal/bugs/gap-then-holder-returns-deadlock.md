@@ -21,7 +21,7 @@ Such blocks keep the sixteenth of the store, and give up only the room for a blo
 ## Other options, and wrong guesses
 
 Dropping a fetched block as soon as the consumers have acknowledged it would end the pauses. But the release promises every block five minutes, and the store cannot tell
-whether another stream's client has yet to get the body. So the pauses are open: `TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses` is expected to fail. [A note](stream-waits-for-room-unnoted.md) now names them.
+whether another stream's client has yet to get the body. So the pauses stayed, until [the store counted deliveries](../expired-blocks.md). [A note](stream-waits-for-room-unnoted.md) now names them.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: below a checkpoint a node fetches far ahead of a stream
+# Below a checkpoint a node fetched far ahead of a stream
 
 **Found by** the tester of the last fixes to the store (a model).
 
@@ -8,15 +8,15 @@ A node began at a checkpoint whose earlier blocks were still young at its peers.
 
 ## Cause
 
-Not traced. The limit counts only saved blocks, and many more headers are probably awaited by then.
+The limit counted only saved blocks, and many more headers were awaited by then.
 
 ## Fix
 
-None. It was found after the last change to the core.
+[The limit is applied to each header](../expired-blocks.md), and counts awaited bytes.
 
 ## Test
 
-`TestBlocksBelowACheckpointAreFetchedOnlyALittleAheadOfAStream` is expected to fail.
+`TestBlocksBelowACheckpointAreFetchedOnlyALittleAheadOfAStream`.
 
 ## Cost
 

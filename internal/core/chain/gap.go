@@ -97,21 +97,32 @@ func (c *Chain) seekWanted() {
 			continue
 		}
 		c.table.sought = append(c.table.sought, l)
-		if l.below != hole.First {
-			l.below = hole.First
-			l.gap = nil
-			c.refresh(l)
-		}
+		c.seekFrom(l, hole.First)
 		if l.gap == nil && c.maySearch() {
 			l.gap = &gapSearch{hole: hole}
 		}
 	}
 	for _, l := range before {
 		if !slices.Contains(c.table.sought, l) {
-			l.below = 0
-			l.gap = nil
-			c.refresh(l)
-			c.unwantUnneeded(l)
+			c.seekFrom(l, 0)
+		}
+	}
+	if len(c.Store.AwaitingRoom()) > 0 {
+		c.pruneSoon()
+	}
+}
+
+// seekFrom moves a producer's search to a number, or ends it with zero. What it leaves behind is not fetched any more.
+func (c *Chain) seekFrom(l *log, first uint64) {
+	if l.below == first {
+		return
+	}
+	l.below, l.gap = first, nil
+	c.refresh(l)
+	wants, _ := l.wantsOf(0, c.lowestNeeded(l)-1)
+	for _, w := range slices.Clone(wants) {
+		if w.body == nil {
+			c.unwant(w)
 		}
 	}
 }
@@ -126,16 +137,6 @@ func (c *Chain) maySearch() bool {
 	shareFull := func(l *log) bool { return c.limited(l) == OverShare && !c.greedy(l) }
 	waitsForRoom := c.saver.backlog || slices.ContainsFunc(c.saver.limited, shareFull)
 	return waitsForRoom && s.answeredAt != env.Never && c.Env.Now()-s.answeredAt >= answerWait
-}
-
-// unwantUnneeded stops fetching the blocks below a producer's base, for which no stream waits any more.
-func (c *Chain) unwantUnneeded(l *log) {
-	wants, _ := l.wantsOf(0, l.base-1)
-	for _, w := range slices.Clone(wants) {
-		if w.body == nil {
-			c.unwant(w)
-		}
-	}
 }
 
 // reviewGaps takes each search a step on.
@@ -155,6 +156,9 @@ func (c *Chain) reviewGap(l *log, s *gapSearch) {
 	first := s.hole.First
 	if !l.unlisted {
 		c.alarm() // claims fetch a long history faster than the answers to a search
+	}
+	if s.heldUpHere(l, c.Env.Now()) {
+		c.Store.Yield(s.hole)
 	}
 	lapsed := c.lapsed(&s.veto, l, first, vetoFor)
 	fetching := l.owes(first, first) && c.Env.Now()-s.veto.since < offerPatience
@@ -361,6 +365,15 @@ func (c *Chain) nobodySupplies(l *log, s *gapSearch, vetoLapsed bool) bool {
 	}
 	alone := !slices.ContainsFunc(s.inquiries, func(q *inquiry) bool { return q.chosen })
 	return lacking > 0 || alone && c.Network.Confirmations == 0 && c.noOtherBootstrap()
+}
+
+// heldUpHere reports whether the search has long had an offer that this node does not take up, for a reason of its own.
+// That may last for good, so other streams' searches go first.
+func (s *gapSearch) heldUpHere(l *log, now env.Time) bool {
+	if wants, _ := l.wantsOf(s.hole.First, s.hole.First); len(wants) > 0 {
+		return !slices.ContainsFunc(wants, func(w *want) bool { return !w.deferred || now-w.noted < goneAfter })
+	}
+	return now-s.began >= goneAfter && slices.ContainsFunc(s.inquiries, func(q *inquiry) bool { return q.reply == holds && !l.failedToDeliver(q.peer) })
 }
 
 // failedToDeliver reports whether a fetch from a peer of a block of this producer has failed.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -66,6 +65,9 @@ func (n *node) wantStream(within time.Duration, blocks int, gap ...uint64) {
 	var named []uint64
 	if end := got[len(got)-1]; isGap(end) {
 		got, named = got[:len(got)-1], []uint64{end.Seq, end.Last}
+		if at := f.Cursor().At(end.Producer).Seq; at != end.Seq-1 {
+			n.world.t.Fatalf("the gap %v leaves the stream at block %d", named, at)
+		}
 	}
 	if len(got) != blocks || !slices.Equal(named, gap) {
 		n.world.t.Fatalf("the stream gave %d blocks and the gap %v, want %d and %v", len(got), named, blocks, gap)
@@ -262,21 +264,32 @@ func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
 	archive.wantStream(3*time.Minute, 0, 1, 4)
 }
 
-func TestAHolderThatIsNoContactPreventsAGap(t *testing.T) {
-	knownbug.Expect(t, "the gap [1 4]")
+func TestAGapSkipsNothingOfAHolderThatWasNoContact(t *testing.T) {
 	w := idleWorld(t, 6, 1)
 	reader, archive := w.nodes[1], w.nodes[5]
 	w.parted = func(a, b int) bool { return min(a, b) == reader.index && max(a, b) == archive.index }
 	w.keepOnly(1, 2, 3, 4)
+	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+		t.Fatal(err)
+	}
+	reader.wantStream(time.Minute, 0, 1, 4)
+	w.isolate()
+	w.redial()
 	reader.wantStream(time.Minute, 6)
 }
 
-func TestAHolderThatSendsNothingForTenMinutesPreventsAGap(t *testing.T) {
-	knownbug.Expect(t, "the gap [1 1]")
+func TestAGapSkipsNothingOfAHolderThatSentNothingForTenMinutes(t *testing.T) {
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	archive.alter = mute
-	w.clock.After(11*time.Minute, func() { archive.alter = nil })
-	reader.wantStream(12*time.Minute, 6)
+	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+		t.Fatal(err)
+	}
+	asked := w.clock.Now()
+	if reader.wantStream(11*time.Minute, 0, 1, 1); w.clock.Now()-asked < 10*time.Minute {
+		t.Errorf("the gap came after only %v", w.clock.Now()-asked)
+	}
+	archive.alter = nil
+	reader.wantStream(time.Minute, 6)
 }
 
 func TestAPeerThatSaidNoLongAgoIsAskedAgain(t *testing.T) { changeHolder(t, 3*time.Minute) }

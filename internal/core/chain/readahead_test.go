@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -77,26 +76,30 @@ func TestANearlyFullNodeStillFetchesOldBlocksThatFit(t *testing.T) {
 	})
 }
 
-// readOnATightDisk has a consumer read and acknowledge, for two minutes, an archive that is larger than its node's disk.
-func readOnATightDisk(t *testing.T) (w *world, n *node, f *stream.Follower) {
-	w, n, _ = deepArchive(t, 1, 12)
+// consume reads a stream, acknowledges that as the consumer "app", and lets a second pass.
+func (n *node) consume(f *stream.Follower) {
+	events(f)
+	if err := n.Store.Ack("app", f.Cursor()); err != nil {
+		n.world.t.Fatal(err)
+	}
+	n.world.run(time.Second)
+}
+
+// Nothing says when the client of a stream without bodies has read them, unless it is a consumer.
+func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
+	w, n, old := deepArchive(t, 1, 12)
 	if err := n.Store.CreateConsumer("app", nil); err != nil {
 		t.Fatal(err)
 	}
 	n.disk.SetCapacity(8 << 20)
-	f = stream.Follow(n.Store, nil)
+	app, f := stream.Follow(n.Store, nil), stream.Follow(n.Store, nil)
 	for range 120 {
 		events(f)
-		if err := n.Store.Ack("app", f.Cursor()); err != nil {
-			t.Fatal(err)
-		}
-		w.run(time.Second)
+		n.consume(app)
 	}
-	return w, n, f
-}
-
-func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
-	w, n, f := readOnATightDisk(t)
+	if told := old[:f.Cursor()[0].Seq]; !n.holds(told...) {
+		t.Errorf("some of the %d blocks that the stream has announced are gone", len(told))
+	}
 	if awaited := n.Store.AwaitingRoom(); len(awaited) != 1 || awaited[0].Seq != f.Cursor()[0].Seq+1 {
 		t.Fatalf("the stream stands at block %d, and these wait for room: %v", f.Cursor()[0].Seq, awaited)
 	}
@@ -111,10 +114,28 @@ func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
 }
 
 func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
-	knownbug.Expect(t, "it has read only")
-	if _, _, f := readOnATightDisk(t); f.Cursor()[0].Seq < 12 {
+	_, n, _ := deepArchive(t, 1, 12)
+	if err := n.Store.CreateConsumer("app", nil); err != nil {
+		t.Fatal(err)
+	}
+	n.disk.SetCapacity(8 << 20)
+	f := stream.Follow(n.Store, nil)
+	for range 120 {
+		n.consume(f)
+	}
+	if f.Cursor()[0].Seq < 12 {
 		t.Errorf("it has read only %d of 12 blocks", f.Cursor()[0].Seq)
 	}
+}
+
+func TestAStreamWithBodiesReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
+	w, n, _ := deepArchive(t, 1, 12)
+	n.disk.SetCapacity(8 << 20)
+	f := stream.Follow(n.Store, nil)
+	w.until(2*time.Minute, "the stream has the last block", func() bool {
+		e, _, err := f.NextBody()
+		return err == nil && e.Kind == stream.Block && e.Seq == 12
+	})
 }
 
 // deferFirst defers each producer's first block.
@@ -174,24 +195,60 @@ func TestAStreamBeginsAfterAnExpiredBlockThatItsNodeCannotTake(t *testing.T) {
 func TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
 	for name, read := range laterStreams {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "the later stream has its")
 			read(t, (*node).abandonStream)
 		})
 	}
 }
 
+func TestAWaitingStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
+	for name, read := range laterStreams {
+		t.Run(name, func(t *testing.T) {
+			read(t, func(n *node) {
+				f := stream.Follow(n.Store, nil)
+				var poll func()
+				poll = func() {
+					events(f)
+					n.world.clock.After(time.Second, poll)
+				}
+				poll()
+				n.world.run(time.Minute)
+			})
+		})
+	}
+}
+
+func TestASearchEndsWithItsStream(t *testing.T) {
+	w, n, _ := archiveWorld(t, 5, 1, 2, 3, 4)
+	n.Validate = deferFirst
+	f := stream.Follow(n.Store, nil)
+	changed := n.Store.Changed()
+	events(f)
+	for range 180 {
+		select {
+		case <-changed: // a real stream asks only when it is woken
+			changed = n.Store.Changed()
+			events(f)
+		default:
+		}
+		if w.run(time.Second); len(n.Store.Wanted()) != 1 {
+			t.Fatal("the search has ended while its stream waits")
+		}
+	}
+	if w.run(time.Minute + time.Second); n.Store.Wanted() != nil {
+		t.Errorf("the node still seeks %v", n.Store.Wanted())
+	}
+}
+
 func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
-	knownbug.Expect(t, "for a stream that reads no more")
 	_, n, old := deepArchive(t, 1, 50)
 	n.Validate = deferFirst
 	n.abandonStream()
-	if held := n.Store.Count(old[0].Producer); held > 25 {
+	if held := n.Store.Count(old[0].Producer); held > 8 {
 		t.Errorf("it has fetched %d blocks for a stream that reads no more", held)
 	}
 }
 
 func TestBlocksBelowACheckpointAreFetchedOnlyALittleAheadOfAStream(t *testing.T) {
-	knownbug.Expect(t, "for a stream that reads no more")
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
 	n.kill()
@@ -204,7 +261,7 @@ func TestBlocksBelowACheckpointAreFetchedOnlyALittleAheadOfAStream(t *testing.T)
 	w.ready(n)
 	n.sync = 200 * time.Millisecond
 	n.abandonStream()
-	if held := n.Store.Count(last.Producer); held > 25 {
+	if held := n.Store.Count(last.Producer); held > 8 {
 		t.Errorf("it has fetched %d blocks for a stream that reads no more", held)
 	}
 }

@@ -81,6 +81,41 @@ func TestRejectedBlocksAreSavedOnceAnAcceptedOneFollows(t *testing.T) {
 	}
 }
 
+func TestAnExpiredRejectedBlockIsPassedThoughTheNodeHoldsNoLaterOne(t *testing.T) {
+	_, n, old := deepArchive(t, 1, 6)
+	n.Validate = rejectHeaders(old[:2]...)
+	n.wantStream(time.Minute, 6)
+	n.wantRejected(true, old[:2]...)
+}
+
+func TestRejectedBlocksStayWithinTheirKeysShareOfTheDisk(t *testing.T) {
+	w := idleWorld(t, 6, 2)
+	for _, n := range w.nodes[1:] {
+		n.start()
+	}
+	w.ready(w.nodes[1:]...)
+	n := w.nodes[5]
+	n.disk.SetCapacity(16 << 20)
+	n.Validate = func(h *block.Header) judge.Verdict {
+		if h.Producer == w.nodes[0].key && h.Seq <= 30 {
+			return judge.Reject
+		}
+		return judge.Accept
+	}
+	last := &block.Header{}
+	for range 31 {
+		body := w.body(1 << 20)
+		last = w.sign(0, last.Seq+1, last.Hash, body)
+		w.nodes[2].push(last, body)
+		w.run(time.Second)
+	}
+	w.run(time.Minute)
+	if held := n.Store.Count(last.Producer); held < 2 || held > 10 {
+		t.Errorf("it holds %d blocks of 1 MiB on a disk of 16", held)
+	}
+	w.spread(w.nodes[1].publish(1 << 20))
+}
+
 func TestAJoinerFindsAnAcceptedBlockBetweenRejectedOnes(t *testing.T) {
 	for before, found := range map[int]bool{47: true, 48: false} {
 		w := relayWorld(t)

@@ -7,7 +7,6 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 )
 
-// rejectLabel has every node's application reject the blocks with a label.
 func TestALaterConfirmationDoesNotCoverOldBlocksBelowThePeersBases(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)

@@ -3,20 +3,36 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // maxFindings is how many ranges of one producer are remembered to be gone.
 const maxFindings = 64
 
-// A search ends once so much has arrived beyond the block that was last asked for, since its follower may be gone.
-// More lets a follower fall further behind without a pause, and fetches more for nobody.
 const (
+	// A block is fetched only while those between it and its asker are fewer than these, in bytes and in number.
+	// More lets a fast follower read without pauses, and fetches more for one that has left.
 	readAheadBytes  = 8 << 20
 	readAheadBlocks = 1024
+	// renewWithin is how long an asker has to renew its lease, from the Prune that wakes it.
+	renewWithin = 20 * time.Second
+	// maxLeases bounds those of one producer. An asker that loses its lease takes another when it is next woken.
+	maxLeases = 256
 )
+
+// lease is an asker's place among the blocks that are fetched only on request. Streams are never closed, so each Prune
+// wakes them, and a lease lapses unless Want renews it.
+//
+// A producer's leases are a queue. The first has the search, until it lacks nothing or yields.
+type lease struct {
+	asker   Asker
+	seq     uint64        // its next block
+	expires time.Duration // by the store's clock; zero until a Prune finds it
+}
 
 // Asker numbers those who wait for blocks, in the order in which they came.
 type Asker uint64
@@ -82,59 +98,50 @@ func (h *history) lackingThrough(seq, limit uint64) uint64 {
 	return limit
 }
 
-// advanceWanted moves the wanted number past the blocks that have arrived, or ends the search.
-func (h *history) advanceWanted() {
-	if h.wanted != 0 {
-		h.wanted = h.firstLacking(h.wanted)
-	}
-	if h.wanted > h.unasked() || h.wanted != 0 && h.farAhead() {
-		h.wanted = 0
-	}
-}
-
-// farAhead reports whether the search has gone too far beyond the block that was last asked for.
-func (h *history) farAhead() bool {
-	if h.wanted-h.asked >= readAheadBlocks {
+// inReach reports whether a block is near enough to a lease to be fetched, behind bytes that are awaited below it.
+// Skipped blocks always are, since the node is owed them.
+func (s *Store) inReach(h *history, l lease, seq uint64, awaited int64) bool {
+	if seq <= l.seq || s.skipped(h, seq) {
 		return true
 	}
-	var bytes int64
-	for _, e := range h.entries[h.search(h.asked):h.search(h.wanted)] {
-		bytes += footprint(e.header)
-	}
-	return bytes >= readAheadBytes
+	return seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
 }
 
-// goesFirst reports whether one number is to be sought before another: the one that was sought longest ago, and
-// then the lower. A client that keeps asking for the same gap must not keep other streams from their turn.
-func (h *history) goesFirst(seq, other uint64) bool {
-	return cmp.Or(cmp.Compare(h.findingOf(seq).lastAsker, h.findingOf(other).lastAsker), cmp.Compare(seq, other)) < 0
+// skipped reports whether a number is among those that the node has given up on, and still takes.
+func (s *Store) skipped(h *history, seq uint64) bool {
+	return h.skip.First <= seq && seq <= h.skip.Last && s.clock < h.skip.Deadline
 }
 
-// Want tells the store that a follower waits for a block. If the block is established to be gone,
-// it returns the last number of the missing range. Otherwise a block that would not be fetched
-// unasked shows up in Wanted.
+// InReach reports whether the search for a producer's blocks may read ahead to a number, behind bytes that are awaited below it.
+func (s *Store) InReach(producer ident.Key, seq uint64, awaited int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.of(producer)
+	return len(h.leases) > 0 && s.inReach(h, h.leases[0], seq, awaited)
+}
+
+// Want tells the store which block an asker needs next. If the block is established to be gone, it returns the last
+// number of the missing range. Otherwise it leases the blocks from there on that would not be fetched unasked.
 func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, gone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.of(producer)
-	if h.firstLacking(seq) != seq {
-		return 0, false
+	if f := h.findingOf(seq); asker <= f.lastAsker && h.firstLacking(seq) == seq {
+		last, gone = h.lackingThrough(seq, f.Last), true
 	}
-	if f := h.findingOf(seq); asker <= f.lastAsker {
-		return h.lackingThrough(seq, f.Last), true
+	needed := !gone && seq <= h.unasked()
+	switch i := slices.IndexFunc(h.leases, func(l lease) bool { return l.asker == asker }); {
+	case i >= 0 && needed:
+		h.leases[i] = lease{asker: asker, seq: seq}
+	case i >= 0:
+		h.leases = slices.Delete(h.leases, i, i+1)
+	case needed:
+		h.leases = env.AppendLatest(h.leases, maxLeases, lease{asker: asker, seq: seq})
+		if !h.inWanted {
+			h.inWanted, s.wanted = true, append(s.wanted, h)
+		}
 	}
-	if seq > h.unasked() {
-		return 0, false
-	}
-	h.advanceWanted()
-	if h.wanted == 0 || h.wanted == seq || h.goesFirst(seq, h.wanted) {
-		h.wanted, h.asked = seq, seq
-	}
-	if !h.inWanted {
-		h.inWanted = true
-		s.wanted = append(s.wanted, h)
-	}
-	return 0, false
+	return last, gone
 }
 
 // FetchedOnRequest reports whether a block that the store lacks is fetched only if a follower waits for it.
@@ -158,15 +165,41 @@ func (s *Store) Wanted() (wanted []Hole) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.wanted = slices.DeleteFunc(s.wanted, func(h *history) bool {
-		h.advanceWanted()
-		h.inWanted = h.wanted != 0
-		if h.inWanted {
-			lacking := Range{First: h.wanted, Last: h.lackingThrough(h.wanted, h.unasked())}
-			wanted = append(wanted, Hole{h.beforeBase.Producer, lacking, s.lastAsker})
+		if hole, found := s.nextHole(h); found {
+			wanted = append(wanted, hole)
 		}
+		h.inWanted = len(h.leases) > 0
 		return !h.inWanted
 	})
 	return wanted
+}
+
+// nextHole turns the queue to the first lease that lacks a block in its reach, and returns the hole there.
+func (s *Store) nextHole(h *history) (Hole, bool) {
+	for i, l := range h.leases {
+		first := h.firstLacking(l.seq)
+		if first <= h.unasked() && l.asker > h.findingOf(first).lastAsker && s.inReach(h, l, first, 0) {
+			h.leases = slices.Concat(h.leases[i:], h.leases[:i])
+			return Hole{h.beforeBase.Producer, Range{first, h.lackingThrough(first, h.unasked())}, s.lastAsker}, true
+		}
+	}
+	return Hole{}, false
+}
+
+// Yield sends those who wait at a hole to the back of the queue.
+func (s *Store) Yield(hole Hole) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var others, waiting []lease
+	h := s.edit(hole.Producer)
+	for _, l := range h.leases {
+		if h.firstLacking(l.seq) == hole.First {
+			waiting = append(waiting, l)
+		} else {
+			others = append(others, l)
+		}
+	}
+	h.leases = slices.Concat(others, waiting)
 }
 
 // SetGone records that nobody has the blocks of a hole. It is the only cause of a gap.
@@ -180,15 +213,52 @@ func (s *Store) SetGone(hole Hole) {
 		if !slices.Contains(h.givenUp, hole.Range) {
 			h.givenUp = env.AppendLatest(h.givenUp, maxFindings, hole.Range)
 		}
-		h.wanted = 0 // the followers that this does not answer wake up and ask again
 		s.touch(h)
 	})
 }
 
-// ageGone is called by each Prune.
-func (h *history) ageGone() {
+// ageWanted is called by each Prune. It ends the old findings and leases, and has the other leases renewed.
+func (s *Store) ageWanted(h *history) {
 	if h.goneStale {
 		h.gone = nil
 	}
 	h.goneStale = true
+	if len(h.leases) == 0 {
+		return
+	}
+	for i, l := range h.leases {
+		h.leases[i].expires = cmp.Or(l.expires, s.clock+renewWithin)
+	}
+	h.leases = slices.DeleteFunc(h.leases, func(l lease) bool { return l.expires <= s.clock })
+	s.touch(h)
+}
+
+// deliveries is what streams have done with a block that was fetched for them.
+type deliveries struct {
+	streams   uint16 // that have handed it over, up to the type's limit
+	consumers uint16 // the most that had yet to acknowledge it then
+	bodiless  bool   // some stream left its client to read the body later
+}
+
+// done reports whether every client that was told of the block has had its body, once the consumers have released it.
+func (d deliveries) done() bool { return d.streams > 0 && (!d.bodiless || d.streams <= d.consumers) }
+
+// Delivered notes that a stream has handed over a block, with its body or without.
+func (s *Store) Delivered(header *block.Header, withBody bool) {
+	if !s.FetchedOnRequest(header.Producer, header.Seq) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var consumers uint16
+	for _, c := range s.consumers {
+		if c.Seq(header.Producer) < header.Seq {
+			consumers++
+		}
+	}
+	for _, e := range s.of(header.Producer).versions(header.Seq) {
+		if d := e.delivered; e.header.SameBlock(header) {
+			e.delivered = deliveries{max(d.streams, d.streams+1), max(d.consumers, consumers), d.bodiless || !withBody}
+		}
+	}
 }

@@ -31,6 +31,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
 | [removed-producers](removed-producers.md) | where a removed producer's history ends |
+| [rejected-and-unknown-versions](rejected-and-unknown-versions.md) | passing a rejected block; reading a version beyond the cap |
+| [expired-blocks](expired-blocks.md) | leases for streams below the base: turns, read-ahead and room |
 | [confirmation](confirmation.md) † | telling a small network from a partition; holes and bursts |
 | [lost-disks](lost-disks.md) † | telling a new network from the remnant of an old one |
 | [readiness](readiness.md) † | when a node has caught up, and when it gives up on a block |

@@ -78,6 +78,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [finding-peers](finding-peers.md) | calling lost peers, joining past the dead, and partitions that work one way |
 | [port-mapping](port-mapping.md) | asking the router for a port |
 | [socket](socket.md) | batched system calls with GSO and GRO |
+| [outside-specs](outside-specs.md) | IPv6 zones, socket buffers, macOS, and the units and zeros of metrics |
 | [driver](driver.md) † | which goroutine runs the core |
 | [event-loop-stalls](event-loop-stalls.md) | timers that never let a turn end, and the watchdog |
 | [lean](lean.md) | cutting the processor time and memory of a node |

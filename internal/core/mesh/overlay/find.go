@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	maxParts = 4
+	maxParts, findTries = 4, 2
 	// samplePool bounds the sessions that are weighed for one answer.
 	samplePool = 64
 	maxFound   = maxParts * wire.MaxContacts
@@ -32,91 +33,97 @@ const (
 	failedFor = 2 * time.Second
 )
 
-// finder asks peers for contacts, answers them, and dials what they tell of. Its maps are bounded by
-// the rate of dials, and by one question for each cell, lookup step and compared digest.
+// finder asks peers for contacts, answers them, and dials what they tell of. Its maps are bounded by the rate of dials.
 type finder struct {
-	queries                  map[uint32]*query
+	open                     int                     // Finds that have yet to end
 	dialing                  map[netip.AddrPort]bool // for the table
 	failed                   map[netip.AddrPort]env.Time
 	answers, dials, overflow env.Bucket
 }
 
-type query struct {
-	to    *contact
-	find  *wire.Find
-	found []wire.Contact
-	parts uint8 // since the Find was last sent
-	heard bool
-	timer *env.Timer
-	done  func(found []wire.Contact, answered bool)
-}
-
 // referable reports whether the contact may be named to others.
 func (c *contact) referable() bool { return c.dialable() && !c.Suspect() }
 
-// ask sends a Find, twice if need be. It calls done once, later, with contacts that fit the question.
+// ask sends a Find. It calls done once, later, with contacts that fit the question.
 // Their round trips are then upper bounds from this node.
 func (o *Overlay) ask(to *contact, find wire.Find, done func(found []wire.Contact, answered bool)) {
 	if wait := &o.reach.headStart; wait.lasts() {
 		wait.held = append(wait.held, func() { o.ask(to, find, done) })
 		return
 	}
-	for find.Nonce == 0 || o.finder.queries[find.Nonce] != nil {
-		find.Nonce = o.env.Rand.Uint32()
+	var (
+		found       []wire.Contact
+		parts       uint8 // since the Find was last sent
+		sent, heard bool
+	)
+	finish := func() {
+		o.finder.open--
+		done(found, heard)
 	}
-	q, repeated := &query{to: to, find: &find, done: done}, false
-	q.timer = o.env.After(to.patience(), func() {
-		if repeated || to.Gone {
-			o.finish(q)
-			return
-		}
-		repeated, q.parts = true, 0
-		o.Probe(&to.Peer)
-		o.send(to, q.find)
-		q.timer.Reset(to.patience())
+	find.Nonce, to.used = o.env.Rand.Uint32(), o.env.Now()
+	o.finder.open++
+	ask.Ask(o.asker, &to.Peer, ask.Question[*wire.Nodes]{
+		Tries: findTries, Delay: max(to.patience()-to.Timeout(), 0), Unanswered: finish,
+		Send: func() {
+			if sent {
+				o.Probe(&to.Peer)
+			}
+			sent, parts = true, 0
+			o.send(to, &find)
+		},
+		Answer: func(m *wire.Nodes) ask.Outcome {
+			if m.Nonce != find.Nonce {
+				return ask.Unrelated
+			}
+			o.enrolNamed(to, m.Contacts, find.Order == wire.Punchables)
+			found, heard = o.appendFound(found, to, &find, m.Contacts), true
+			if parts++; parts < min(m.Parts, maxParts) {
+				return ask.Partial
+			}
+			finish()
+			return ask.Complete
+		},
 	})
-	o.finder.queries[find.Nonce] = q
-	to.used = o.env.Now()
-	o.send(to, q.find)
-}
-
-func (o *Overlay) finish(q *query) {
-	q.timer.Stop()
-	delete(o.finder.queries, q.find.Nonce)
-	q.done(q.found, q.heard)
 }
 
 func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
-	q := o.finder.queries[m.Nonce]
-	if o.roll.open { // which takes late answers too
-		for _, h := range m.Contacts[:min(len(m.Contacts), wire.MaxContacts)] {
-			if h.Top != o.self.Top() && meaningful(h.Addr, from.Addr) {
-				o.enrol(absentee{addr: h.Addr, top: h.Top, named: true, punchable: q != nil && q.find.Order == wire.Punchables})
-			}
-		}
-	}
-	if q == nil || q.to != from || len(m.Contacts) > wire.MaxContacts {
+	if len(m.Contacts) > wire.MaxContacts {
+		o.env.Count("drop_malformed")
+	} else if !o.asker.Deliver(&from.Peer, m) {
 		o.env.Count("drop_stray_nodes")
+		o.enrolNamed(from, m.Contacts, false) // a roll call takes late answers too
+	}
+}
+
+// enrolNamed adds the contacts that a peer has named to the roll call.
+func (o *Overlay) enrolNamed(from *contact, named []wire.Contact, punchable bool) {
+	if !o.roll.open {
 		return
 	}
-	tree := ident.SubtreeAt(q.find.Target, int(q.find.Depth))
-	q.found = slices.Grow(q.found, len(m.Contacts))
-	for _, h := range m.Contacts {
-		repeated := slices.ContainsFunc(q.found, func(f wire.Contact) bool { return f.Top == h.Top })
-		if repeated || len(q.found) == int(q.find.Limit) || ident.SubtreeAt(h.Top, int(tree.Depth)) != tree ||
+	for _, h := range named {
+		if h.Top != o.self.Top() && meaningful(h.Addr, from.Addr) {
+			o.enrol(absentee{addr: h.Addr, top: h.Top, named: true, punchable: punchable})
+		}
+	}
+}
+
+// appendFound appends those of the contacts that a peer has named which are new, and fit the question.
+func (o *Overlay) appendFound(found []wire.Contact, from *contact, find *wire.Find, named []wire.Contact) []wire.Contact {
+	tree := ident.SubtreeAt(find.Target, int(find.Depth))
+	found = slices.Grow(found, len(named))
+	for _, h := range named {
+		repeated := slices.ContainsFunc(found, func(f wire.Contact) bool { return f.Top == h.Top })
+		if repeated || len(found) == int(find.Limit) || ident.SubtreeAt(h.Top, int(tree.Depth)) != tree ||
 			h.Top == o.self.Top() || !meaningful(h.Addr, from.Addr) {
 			continue
 		}
 		h.RTTMillis = millis(from.RTT + time.Duration(h.RTTMillis)*time.Millisecond)
-		q.found = append(q.found, h)
-		if q.find.Order != wire.Punchables {
+		found = append(found, h)
+		if find.Order != wire.Punchables {
 			o.acquaintances.add(h.Addr)
 		}
 	}
-	q.heard = true
-	if q.parts++; q.parts >= min(m.Parts, maxParts) {
-		o.finish(q)
-	}
+	return found
 }
 
 // meaningful reports whether an address means the same to this node and to a peer. So a peer on the

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
@@ -133,6 +134,7 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 	if node.configure != nil {
 		node.configure(&config)
 	}
+	config.Asker = ask.New(config.Env)
 	node.Overlay = New(config)
 	node.flush()
 	return node

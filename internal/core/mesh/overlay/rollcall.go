@@ -115,7 +115,7 @@ func (o *Overlay) EndRollCall() {
 
 // AllPresent reports whether the roll call has reached every node, and no more addresses are on their way.
 func (o *Overlay) AllPresent() bool {
-	return o.join.settled && len(o.finder.queries) == 0 && len(o.roll.absent) == 0 && !o.roll.overflow
+	return o.join.settled && o.finder.open == 0 && len(o.roll.absent) == 0 && !o.roll.overflow
 }
 
 // Recall has a peer whose session has ended dialed again, unless it is behind NAT.

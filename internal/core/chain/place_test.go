@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -325,17 +325,24 @@ func listedOverItsShare(t *testing.T) (w *world, producer *node) {
 }
 
 func TestAKeyWithNoRoomForItsEarlierBlocksPublishesOneThatFits(t *testing.T) {
-	knownbug.Expect(t, "no room for them")
 	w, producer := listedOverItsShare(t)
 	w.run(10 * time.Second)
-	if p := producer.answer(w.body(100), 31); p.Err != nil {
-		t.Error(p.Err)
+	if h := w.confirm(producer.answer(w.body(100), 31)); !h.Follows(w.nodes[1].Store.Preferred(producer.key, 30)) {
+		t.Error("the block does not follow the key's last")
 	}
 }
 
-func TestAKeyWithNoRoomForItsEarlierBlocksIsToldSo(t *testing.T) {
+func TestAKeyWithNoRoomForItsEarlierBlocksLeavesRoomForOtherKeys(t *testing.T) {
 	w, producer := listedOverItsShare(t)
-	if p := producer.submit(chain.Request{Body: w.body(100)}); !errors.Is(p.Err, chain.ErrNotReady) {
+	w.run(10 * time.Second)
+	p := new(chain.Progress)
+	for seq := uint64(31); seq < 35 && p.Err == nil; seq++ {
+		p = producer.answer(w.body(1<<20), seq)
+	}
+	for range 4 {
+		w.spread(w.nodes[1].publish(1 << 20))
+	}
+	if !errors.Is(p.Err, store.ErrShare) {
 		t.Errorf("the publish gave %+v", p)
 	}
 }

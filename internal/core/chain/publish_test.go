@@ -265,7 +265,7 @@ func TestAFullDiskIsReportedAndLosesNothing(t *testing.T) {
 	full.disk.SetCapacity(full.disk.Used())
 	h := w.nodes[0].publish(5000)
 	w.until(20*time.Second, "the node stops being ready", func() bool { return !full.Ready() })
-	if s := full.Status(); !errors.Is(s.SaveErr, store.ErrFull) || s.Why != chain.CannotSave || full.holds(h) {
+	if s := full.Status(); !errors.Is(full.Store.Stats().Err, store.ErrFull) || s.Why != chain.CannotSave || full.holds(h) {
 		t.Fatalf("got %+v", s)
 	}
 	full.disk.SetCapacity(-1)

@@ -53,8 +53,6 @@ type Status struct {
 	Stranded []*block.Header
 	// Objected has a block of each key that an application does not take, confirmed or not.
 	Objected []*block.Header
-	// SaveErr is why blocks cannot be saved, or nil.
-	SaveErr error
 }
 
 // Head is how far the node has come with one producer.
@@ -66,7 +64,7 @@ type Head struct {
 // Status describes the chain now. Its cost follows the backlog, not the number of producers.
 func (c *Chain) Status() Status {
 	s := Status{
-		Why: c.Why(), Rate: c.fetcher.Rate(), Fetched: c.fetched, Unlisted: c.unlistedKeys(), Declined: c.declined(), SaveErr: c.saver.err,
+		Why: c.Why(), Rate: c.fetcher.Rate(), Fetched: c.fetched, Unlisted: c.unlistedKeys(), Declined: c.declined(),
 	}
 	s.Ready = s.Why == ""
 	s.Excluded = c.exclusions()

@@ -170,12 +170,11 @@ func TestVersionsAreBoundedButANamedOneIsAccepted(t *testing.T) {
 	wantErr(t, errs[store.MaxVersions], store.ErrVersions)
 
 	late := forks[store.MaxVersions]
+	wantEqual(t, "whether it accepts a version that no block names", s.Accepts(late[0].Header), false)
 	st.Save(t, s, 0, late[1])
-	if got := s.MissingNamed(st.Alice); !slices.Equal(got, []store.Position{st.After(late[0])}) {
-		t.Fatalf("the missing named versions are %v", got)
-	}
+	wantEqual(t, "whether it accepts the named version", s.Accepts(late[0].Header), true)
 	st.Save(t, s, 0, late[0])
-	wantEqual(t, "the count of missing named versions", len(s.MissingNamed(st.Alice)), 0)
+	wantEqual(t, "whether it holds the named version", s.Has(late[0].Header), true)
 
 	retired := forks[store.MaxVersions+1][0]
 	wantEqual(t, "Accepts", s.Accepts(retired.Header), false)

@@ -33,16 +33,16 @@ func (r *rejections) add(l *log, h *block.Header) {
 	(*r)[l.key] = headers[:min(len(headers), maxRejected)]
 }
 
-func (l *log) noteRejectedRival(h *block.Header) {
-	rivals := slices.Insert(slices.DeleteFunc(l.rejectedRivals, h.SameBlock), 0, h)
-	l.rejectedRivals = rivals[:min(len(rivals), maxObjected)]
+func (l *log) noteRejectedSibling(h *block.Header) {
+	siblings := slices.Insert(slices.DeleteFunc(l.rejectedSiblings, h.SameBlock), 0, h)
+	l.rejectedSiblings = siblings[:min(len(siblings), maxObjected)]
 }
 
-// ahead moves a producer's headers whose numbers are held to its rejectedRivals, and returns the rest.
+// ahead moves a producer's headers whose numbers are held to its rejectedSiblings, and returns the rest.
 func (r rejections) ahead(l *log) []*block.Header {
 	headers := slices.DeleteFunc(r[l.key], func(h *block.Header) bool {
 		if l.passed(h.Seq) {
-			l.noteRejectedRival(h)
+			l.noteRejectedSibling(h)
 		}
 		return l.passed(h.Seq)
 	})

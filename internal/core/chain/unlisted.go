@@ -39,7 +39,7 @@ func (u unlisted) find(name wire.Producer) *stranger {
 func (c *Chain) noteUnlisted(r *row, h wire.Head) {
 	c.seekExcluded(r, h)
 	s, own := c.unlisted.find(h.Producer), c.producers.byName[h.Producer]
-	nothingNew := c.keeps(own) && h.Top <= own.top && h.Through <= own.through && h.Counted <= own.held() && !c.showsRival(own, &h)
+	nothingNew := c.keeps(own) && h.Top <= own.top && h.Through <= own.through && h.Counted <= own.held() && !c.showsSibling(own, &h)
 	if !r.chosen && s == nil || h.Closed || nothingNew || h.Start > h.Top || s == nil && len(c.unlisted) == maxUnlisted {
 		return
 	}
@@ -109,7 +109,7 @@ func (c *Chain) keeps(l *log) bool {
 func (c *Chain) settled(s *stranger, h wire.Head) bool {
 	own := c.producers.byName[s.name]
 	return h.Start <= h.Counted && (!c.keeps(own) || own.lacksLongHeld(&h) || h.Counted > own.held() ||
-		(h.Top > own.top || c.showsRival(own, &h)) && c.Env.Now()-s.since >= settleTime)
+		(h.Top > own.top || c.showsSibling(own, &h)) && c.Env.Now()-s.since >= settleTime)
 }
 
 // unlistedKeys returns the active producers that the lists lack, on the word of two peers or the only one that answers.

@@ -51,6 +51,29 @@ The counts are from a trial at 92772d5, in random schedules of one key on two no
 - "The first version saved" made a node at a checkpoint build on its own stale block below that checkpoint. The rule now holds only from the base on.
 - A validator's objection to its sentry went nowhere at first: the sentry had forgotten who asked as soon as it had answered. It now keeps that for the 10 s of any other ask.
 
+- With no `rival`, the lab's standby stopped pausing, and schedule 77200420 showed a node unready for 1.2 s for nothing. A sibling's only holder had withheld it for 8 s.
+  When the peers got it, the node took them to have held it for its whole age. A claim now remembers when its peer last had no more than the node, which bounds that.
+- I expected to delete the second list of an Objection. It is how a producer hears that a replacement is rejected beside its original, so it stays.
+
+## With nodes of 92772d5
+
+An old node's poll is a List with a flag, and it already takes a plain listing for an answer. So new nodes ignore the flag, and need no code for it.
+
+Eight real processes ran in network namespaces, with one key on an old and a new node, and two other producers and a voter as load. Each of the two in turn was cut off
+with a pending block while the other had that number confirmed. After the heal the other was restarted, and both published again. One run each:
+
+| the six other nodes | publishes confirmed | the slowest, s |
+| --- | --- | --- |
+| three old, three new | 8 of 8 | 0.9 |
+| all old | 8 of 8 | 2.8 |
+| all new | 8 of 8 | 2.7 |
+| three and three, with each signing node behind a sentry of the other release | 8 of 8 | under 0.1 |
+
+Every node served each confirmed block by its hash, and every new node's stream handed it over once.
+
+One acceptance script demanded that replacing a confirmed block be refused after a restart. It now demands that the original stays confirmed and is
+every stream's block, with the replacement as its sibling.
+
 ## The cost
 
 A publish whose block was replaced used to end with `rival`. If no peer ever takes that block, it now stays pending until its caller gives up or the block expires.

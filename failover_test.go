@@ -70,3 +70,9 @@ func TestOfTwoNodesThatShareAGuardOneSigns(t *testing.T) {
 	}
 	mustPublish(t, a, shared(4, "four"))
 }
+
+func TestAProducersStatusNamesItsConfirmedBlockThatAPeerRejects(t *testing.T) {
+	t.Parallel()
+	_, producer := nodetest.NewRejection(t)
+	awaitNote(t, producer, "own_block_rejected", true)
+}

@@ -38,7 +38,8 @@ func (n Node) retiredNotes(s *chain.Status) (notes []Note) {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d, but the last block that this node "+
 				"has found is %d, with hash %s. If no node that is away has a later one, mend the file.", r.Key, r.Seq, last.Seq, last.Hash)})
 		}
-		if held := n.Store.Preferred(r.Key, r.Seq); held != nil && held.Hash != r.Hash {
+		lacking := n.Store.Find(r.Key, r.Seq, r.Hash) == nil
+		if held := n.Store.Preferred(r.Key, r.Seq); held != nil && held.Hash != r.Hash && (held.Replaces || lacking) {
 			notes = append(notes, Note{"network_file", fmt.Sprintf("The network file retires %s at block %d with hash %s, but that block has hash %s here. "+
 				"Nodes that lack it will not take it. Mend the file, unless it names the version that was confirmed.", r.Key, r.Seq, r.Hash, held.Hash)})
 		}

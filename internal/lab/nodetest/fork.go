@@ -11,6 +11,7 @@ import (
 // Fork is a network in which a key has failed over during a partition. Block 1 is "one". The standby has had "two"
 // and "three" confirmed, while the primary is cut off and has saved "another two".
 type Fork struct {
+	Net                      *Net
 	Key                      larkcast.Key
 	Reader, Primary, Standby *Member
 	// Other is the primary's block 2.
@@ -25,6 +26,7 @@ func NewFork(t testing.TB) *Fork {
 	private := ed25519.NewKeyFromSeed(Random(ed25519.SeedSize))
 	net := New(t, 4)
 	f := &Fork{Key: larkcast.Key(private.Public().(ed25519.PublicKey)), Reader: net.Members[1], Primary: net.Members[2], Standby: net.Members[3], t: t}
+	f.Net = net
 	f.Primary.Config.Signers, f.Standby.Config.Signers = []crypto.Signer{private}, []crypto.Signer{private}
 	net.Network.Producers, net.Network.Confirmations = []larkcast.Key{f.Key}, 2
 	net.Write()

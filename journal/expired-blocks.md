@@ -29,6 +29,9 @@ Simulated in the chain's test harness, five nodes, blocks of 1 MiB, one run each
 | Reading 50 from one archive | 5.7 s | 5.7 s |
 | Reading 50 below a checkpoint | 1.6 s | 1.8 s |
 
+On real processes, one run each, with 60 blocks of 1 MiB below a checkpoint: after `follow --count 3` the node held 59 blocks before, and 11 after.
+With a limit of 32 MiB a consumer had 29 of 59 blocks when it was stopped at 45 s, and now has all in 7 s.
+
 ## Options and wrong guesses
 
 - **One search for each hole** was not built. A sentry keeps one search for each peer and producer, so two at once would restart each other there.

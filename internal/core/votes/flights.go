@@ -29,7 +29,7 @@ func (f *flights) left(j *ownJob) {
 // overtaken returns the handoffs that left before an acked one, and whose own acks should have come by now.
 // On a sound uplink it leaves the few losses to the timeouts, which know more about each peer.
 func (f *flights) overtaken(acked *ownJob, queueing time.Duration) (lost []*ownJob) {
-	if !f.credit.lagging() && !f.goodput.short() {
+	if !f.credit.lagging() && !f.goodput.congested() {
 		return nil
 	}
 	wait := max(queueing, 0) + overtakenSlack + f.env.Lag() + f.credit.blockDelay()

@@ -9,7 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-func TestTheLastWordsOfACarrierThatDiedDoNotMakeTheUplinkShort(t *testing.T) {
+func TestTheLastWordsOfACarrierThatDiedDoNotMakeTheUplinkCongested(t *testing.T) {
 	t.Parallel()
 	const left, roundTrip = time.Second, 100 * time.Millisecond
 	for heardAfter, want := range map[time.Duration]bool{roundTrip / 2: false, 2 * roundTrip: true} {
@@ -21,8 +21,8 @@ func TestTheLastWordsOfACarrierThatDiedDoNotMakeTheUplinkShort(t *testing.T) {
 			g.missed(miss{carrier, left, &ownJob{votes: []*wire.Vote{{Data: make([]byte, MaxSize)}}}})
 		}
 		e.SetClock(e.Now()+loadPeriod, epoch)
-		if g.short() != want {
-			t.Errorf("with a carrier last heard %v after the handoffs left, short is %v", heardAfter, g.short())
+		if g.congested() != want {
+			t.Errorf("with a carrier last heard %v after the handoffs left, congested is %v", heardAfter, g.congested())
 		}
 	}
 }

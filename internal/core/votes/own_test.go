@@ -13,7 +13,7 @@ import (
 // slowVoter gives node 0 an uplink of 2 Mbit/s, of which 700 votes a second take three quarters.
 func slowVoter(w *world) { w.nodes[0].up = 2 * mbit }
 
-func TestAShortUplinkSendsEachVoteAboutOnce(t *testing.T) {
+func TestACongestedUplinkSendsEachVoteAboutOnce(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 20, 2, slowVoter)
 	voter := w.nodes[0]
@@ -98,7 +98,7 @@ func TestWitnessesAreAskedForLittleButTheSamples(t *testing.T) {
 	}
 }
 
-func TestAVoterOnAShortUplinkWaitsWhenItsLastPeerHasLeft(t *testing.T) {
+func TestAVoterOnACongestedUplinkWaitsWhenItsLastPeerHasLeft(t *testing.T) {
 	t.Parallel()
 	for _, hidden := range []bool{false, true} {
 		for _, peers := range []int{1, 3} {
@@ -107,7 +107,7 @@ func TestAVoterOnAShortUplinkWaitsWhenItsLastPeerHasLeft(t *testing.T) {
 			voter.reaches = func(*node) bool { return false }
 			cast := w.vote(w.nodes[:1], 100, time.Second/10)
 			voter.contacts = nil
-			voter.relay.outbox.goodput.shortUntil = env.Never
+			voter.relay.outbox.goodput.congestedUntil = env.Never
 			voter.onTable = func() {
 				if voter.counted("votes_resent") > 20*len(cast) {
 					t.Fatal("it tries its votes again without end")

@@ -41,7 +41,7 @@ func (a *acks) answer(to *peer.Peer, m *wire.VoteHandoff, taken bool) {
 	case !taken || !m.Patient:
 		a.hurry(to)
 	case !begun:
-		a.out.uplink.Ride(to, ackHold, func() wire.Message { return a.take(to) })
+		a.out.uplink.Piggyback(to, ackHold, func() wire.Message { return a.take(to) })
 	}
 }
 

@@ -40,8 +40,8 @@ func (s *Sent) Add(other Sent) {
 }
 
 func (s *Sent) count(size int, tag wire.Tag) {
-	s.Wire[tag.Class] += int64(size) - int64(tag.Riders)
-	s.Wire[wire.Control] += int64(tag.Riders)
+	s.Wire[tag.Class] += int64(size) - int64(tag.Piggybacks)
+	s.Wire[wire.Control] += int64(tag.Piggybacks)
 	s.Payload[tag.Class] += int64(tag.Payload)
 }
 

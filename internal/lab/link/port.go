@@ -166,7 +166,7 @@ func (p *Port) count(to, size int, tag wire.Tag) {
 	if tag.Block != p.block {
 		p.block, p.blockSent = tag.Block, p.counts.Block(tag.Block)
 	}
-	size, tag.Riders = size-int(tag.Riders), 0 // they are no part of the block
+	size, tag.Piggybacks = size-int(tag.Piggybacks), 0 // they are no part of the block
 	p.blockSent.count(size, tag)
 	if tag.Class == wire.Repair || tag.Class == wire.CatchUp {
 		p.counts.Serve(tag.Block, to, int64(size))

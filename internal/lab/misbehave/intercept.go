@@ -34,5 +34,5 @@ func alterEach(to *peer.Peer, m wire.Message, alter func(*peer.Peer, wire.Messag
 	if len(kept) == 0 {
 		return nil
 	}
-	return &wire.Bundle{Riders: kept[:len(kept)-1], Carrier: kept[len(kept)-1]}
+	return &wire.Bundle{Piggybacks: kept[:len(kept)-1], Carrier: kept[len(kept)-1]}
 }

@@ -19,8 +19,8 @@ func BenchmarkCodec(b *testing.B) {
 		message wire.Message
 	}{
 		{"shred", shred},
-		{"shred+ack", &wire.Bundle{Riders: []wire.Message{&wire.Ack{}}, Carrier: shred}},
-		{"shred+unknown", &wire.Bundle{Riders: []wire.Message{&wire.Note{}}, Carrier: &wire.Marked{Message: shred}}},
+		{"shred+ack", &wire.Bundle{Piggybacks: []wire.Message{&wire.Ack{}}, Carrier: shred}},
+		{"shred+unknown", &wire.Bundle{Piggybacks: []wire.Message{&wire.Note{}}, Carrier: &wire.Marked{Message: shred}}},
 		{"manifest", manifest},
 		{"votes", votes},
 		{"ack", &wire.Ack{}},

@@ -3,34 +3,34 @@ package wire
 // MaxBundled is the most messages in one datagram. It bounds the work that one datagram can cause.
 const MaxBundled = 16
 
-// rides is set in the type byte of every message of a datagram but the last. The length of its fields
+// piggybackFlag is set in the type byte of every message of a datagram but the last. The length of its fields
 // follows. So a message that travels alone pays nothing for framing.
-const rides Type = 1 << 7
+const piggybackFlag Type = 1 << 7
 
 // Bundle is several messages that are sent in one datagram. Its receiver gets them one by one, in order.
 // Like any message it must not exceed MaxMessage.
 type Bundle struct {
-	// Riders is fewer than MaxBundled messages. Each costs one byte more than its Size, or two above 128.
-	Riders []Message
+	// Piggybacks is fewer than MaxBundled messages. Each costs one byte more than its Size, or two above 128.
+	Piggybacks []Message
 	// Carrier comes last. It is the message for which the datagram goes anyway.
 	Carrier Message
 }
 
-// Type implements Message. With riders it is a value that no other message has.
+// Type implements Message. With piggybacks it is a value that no other message has.
 func (b *Bundle) Type() Type {
-	if len(b.Riders) == 0 {
+	if len(b.Piggybacks) == 0 {
 		return b.Carrier.Type()
 	}
-	return b.Riders[0].Type() | rides
+	return b.Piggybacks[0].Type() | piggybackFlag
 }
 
-// code only measures and writes: Parser.Unpack reads. Each rider is followed by the next message's type.
+// code only measures and writes: Parser.Unpack reads. Each piggyback is followed by the next message's type.
 func (b *Bundle) code(c *coder) {
-	for i, rider := range b.Riders {
-		length := uint16(Size(rider) - 1)
+	for i, piggyback := range b.Piggybacks {
+		length := uint16(Size(piggyback) - 1)
 		varint(c, &length)
-		rider.code(c)
-		rest := Bundle{Riders: b.Riders[i+1:], Carrier: b.Carrier}
+		piggyback.code(c)
+		rest := Bundle{Piggybacks: b.Piggybacks[i+1:], Carrier: b.Carrier}
 		next := rest.Type()
 		u8(c, &next)
 	}
@@ -41,7 +41,7 @@ func (b *Bundle) code(c *coder) {
 func AppendMessages(messages []Message, m Message) []Message {
 	b, bundled := m.(*Bundle)
 	if bundled {
-		return append(append(messages, b.Riders...), b.Carrier)
+		return append(append(messages, b.Piggybacks...), b.Carrier)
 	}
 	return append(messages, m)
 }

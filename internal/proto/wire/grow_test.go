@@ -60,11 +60,11 @@ func TestEveryMessageCanGainAField(t *testing.T) {
 	}
 }
 
-func TestEveryMessageCanRideAndCarry(t *testing.T) {
+func TestEveryMessageCanPiggybackAndCarry(t *testing.T) {
 	long := &wire.Shred{Index: 1, Data: bytes.Repeat([]byte{1}, 300)}
 	for _, m := range everyType(t) {
-		riders := []wire.Message{&wire.Marked{Message: m}, &wire.Note{Text: 1}, long}
-		payload := wire.Append(nil, &wire.Bundle{Riders: riders, Carrier: m})
+		piggybacks := []wire.Message{&wire.Marked{Message: m}, &wire.Note{Text: 1}, long}
+		payload := wire.Append(nil, &wire.Bundle{Piggybacks: piggybacks, Carrier: m})
 		got := unpack(t, payload)
 		if !reflect.DeepEqual(got.Messages, []wire.Message{m, long, m}) || got.Carrier != m.Type() {
 			t.Errorf("a bundle with a %T reads as %+v", m, got)
@@ -76,7 +76,7 @@ func TestEveryMessageCanRideAndCarry(t *testing.T) {
 }
 
 func TestABundleHasTheDocumentedBytes(t *testing.T) {
-	bundle := &wire.Bundle{Riders: []wire.Message{&wire.ProbeAck{ID: 7}}, Carrier: &wire.Shred{Block: 0x0102030405060708, Index: 9, Data: []byte("abc")}}
+	bundle := &wire.Bundle{Piggybacks: []wire.Message{&wire.ProbeAck{ID: 7}}, Carrier: &wire.Shred{Block: 0x0102030405060708, Index: 9, Data: []byte("abc")}}
 	if got := hex.EncodeToString(wire.Append(nil, bundle)); got != "a4020007310102030405060708000903616263" {
 		t.Errorf("it is %s", got)
 	}
@@ -87,11 +87,11 @@ func TestBadFramingIsMalformed(t *testing.T) {
 	for payload, wellFormed := range map[string]bool{
 		hints(wire.MaxBundled):     true,
 		hints(wire.MaxBundled + 1): false,
-		"c400":                     false, // nothing to ride on
+		"c400":                     false, // nothing to piggyback on
 		"c4":                       false,
 		"c40544":                   false, // longer than the datagram
 		"c4800044":                 false, // not the shortest form of its length
-		"a4010044":                 false, // a rider that is cut short
+		"a4010044":                 false, // a piggyback that is cut short
 		"7f":                       true,
 		"7f" + strings.Repeat("00", wire.MaxMessage): false,
 	} {
@@ -105,7 +105,7 @@ func TestBadFramingIsMalformed(t *testing.T) {
 
 func TestSkippingAllocatesNothing(t *testing.T) {
 	notes := slices.Repeat([]wire.Message{&wire.Note{}}, wire.MaxBundled-1)
-	payload := wire.Append(nil, &wire.Bundle{Riders: notes, Carrier: &wire.Marked{Message: &wire.Shred{Data: []byte("abc")}}})
+	payload := wire.Append(nil, &wire.Bundle{Piggybacks: notes, Carrier: &wire.Marked{Message: &wire.Shred{Data: []byte("abc")}}})
 	var p wire.Parser
 	if n := testing.AllocsPerRun(10, func() { _, _ = p.Unpack(payload) }); n > 0 {
 		t.Errorf("it takes %v allocations", n)

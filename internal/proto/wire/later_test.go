@@ -93,13 +93,13 @@ type laterCipher struct {
 // markOf gives each datagram a value that its receiver can check. It is never NoMark.
 func markOf(h session.Header) uint32 { return h.Counter + wire.NoMark + 1 }
 
-// extend returns m as a later node sends it. It and the Note take turns as the rider, except that
+// extend returns m as a later node sends it. It and the Note take turns as the piggyback, except that
 // a message which measures the link always carries.
 func extend(h session.Header, m wire.Message) wire.Message {
 	var marked, note wire.Message = &wire.Marked{Message: m, Mark: markOf(h)}, &wire.Note{Text: uint64(markOf(h))}
-	bundle := &wire.Bundle{Riders: []wire.Message{note}, Carrier: marked}
+	bundle := &wire.Bundle{Piggybacks: []wire.Message{note}, Carrier: marked}
 	if h.Counter%2 == 1 && m.Type().Family() != wire.FamilyLink {
-		bundle = &wire.Bundle{Riders: []wire.Message{marked}, Carrier: note}
+		bundle = &wire.Bundle{Piggybacks: []wire.Message{marked}, Carrier: note}
 	}
 	if wire.Size(bundle) > wire.MaxMessage {
 		return m

@@ -142,7 +142,7 @@ func TestANodeHandlesEveryMessageOfABundle(t *testing.T) {
 	t.Parallel()
 	stray := &wire.ProbeAck{}
 	simulate(t, 20, sim.Options{Intercept: func(_ int, _ *peer.Peer, m wire.Message) wire.Message {
-		bundle := &wire.Bundle{Riders: []wire.Message{stray, m}, Carrier: stray}
+		bundle := &wire.Bundle{Piggybacks: []wire.Message{stray, m}, Carrier: stray}
 		if wire.Size(bundle) > wire.MaxMessage {
 			return m
 		}

@@ -155,8 +155,8 @@ func (node *testNode) Send(to *peer.Peer, _ wire.Class, m wire.Message) bool {
 	return true
 }
 
-// Ride finds no ride: the overlay's tests have no other traffic.
-func (node *testNode) Ride(to *peer.Peer, within time.Duration, compose func() wire.Message) {
+// Piggyback always waits its time out: the overlay's tests have no other traffic.
+func (node *testNode) Piggyback(to *peer.Peer, within time.Duration, compose func() wire.Message) {
 	node.env.After(within, func() {
 		if m := compose(); m != nil {
 			node.Send(to, wire.Control, m)

@@ -37,10 +37,10 @@ type Sender interface {
 	Send(to *peer.Peer, class wire.Class, m wire.Message) bool
 	// Queue is Send for a run. When it returns false, neither of the run's functions is called.
 	Queue(Run) bool
-	// Ride sends a small message as Control, with the next datagram that goes to the peer anyway. If none does, the
+	// Piggyback sends a small message as Control, with the next datagram that goes to the peer anyway. If none does, the
 	// message goes alone in the second half of the given time. compose is called once, when it is to leave, so
-	// it can say all that has gathered meanwhile. It returns nil if there is nothing left to say, and must not call Ride.
-	Ride(to *peer.Peer, within time.Duration, compose func() wire.Message)
+	// it can say all that has gathered meanwhile. It returns nil if there is nothing left to say, and must not call Piggyback.
+	Piggyback(to *peer.Peer, within time.Duration, compose func() wire.Message)
 	// SendRaw queues a datagram that needs no session as Control. It keeps d.Bytes.
 	SendRaw(d wire.Datagram) bool
 	// Reply sends, or drops and counts, a small answer that any peer can draw at will. It goes as Control,

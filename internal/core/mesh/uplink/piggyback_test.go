@@ -42,11 +42,11 @@ func (l *link) runTimersUntil(end env.Time) {
 
 func say(m wire.Message) func() wire.Message { return func() wire.Message { return m } }
 
-func TestARiderLeavesOnceInTheNextDatagramToItsPeer(t *testing.T) {
+func TestAPiggybackLeavesOnceInTheNextDatagramToItsPeer(t *testing.T) {
 	l := newLink()
 	left, done := l.watch(t), &wire.Done{Block: 7}
-	l.Ride(l.to, time.Second, say(done))
-	l.Ride(l.to, time.Second, say(nil))
+	l.Piggyback(l.to, time.Second, say(done))
+	l.Piggyback(l.to, time.Second, say(nil))
 	l.Send(new(peer.Peer), wire.Live, full)
 	l.Queue(uplink.Run{To: l.to, Class: wire.Live, Block: 7, Messages: []wire.Message{full, full}})
 	l.runTimersUntil(2 * time.Second)
@@ -54,16 +54,16 @@ func TestARiderLeavesOnceInTheNextDatagramToItsPeer(t *testing.T) {
 		t.Fatalf("left: %v", *left)
 	}
 	if sent := l.Sent(); sent[wire.Live] != uint64(3*uplink.WireSize(full)) || sent[wire.Control] != uint64(wire.Size(done)+1) {
-		t.Errorf("the classes were charged %v, want the rider as control", sent)
+		t.Errorf("the classes were charged %v, want the piggyback as control", sent)
 	}
 }
 
-func TestRidersThatFindNoRideShareTicksAndKeepTheirDeadlines(t *testing.T) {
-	const riders, within = 100, 200 * time.Millisecond
+func TestPiggybacksThatFindNoRideShareTicksAndKeepTheirDeadlines(t *testing.T) {
+	const piggybacks, within = 100, 200 * time.Millisecond
 	l := newLink()
 	left := l.watch(t)
-	for i := range riders {
-		l.Env.After(time.Duration(i)*time.Millisecond, func() { l.Ride(new(peer.Peer), within, say(&wire.Done{Block: block.Ref(i)})) })
+	for i := range piggybacks {
+		l.Env.After(time.Duration(i)*time.Millisecond, func() { l.Piggyback(new(peer.Peer), within, say(&wire.Done{Block: block.Ref(i)})) })
 	}
 	l.runTimersUntil(time.Second)
 	ticks := map[env.Time]bool{}
@@ -71,20 +71,20 @@ func TestRidersThatFindNoRideShareTicksAndKeepTheirDeadlines(t *testing.T) {
 		ticks[d.at] = true
 		waited := d.at - time.Duration(d.messages[0].(*wire.Done).Block)*time.Millisecond
 		if waited < within/2 || waited > within {
-			t.Errorf("a rider waited %v", waited)
+			t.Errorf("a piggyback waited %v", waited)
 		}
 	}
-	if len(*left) != riders || len(ticks) > 3 {
-		t.Errorf("%d riders left at %d times", len(*left), len(ticks))
+	if len(*left) != piggybacks || len(ticks) > 3 {
+		t.Errorf("%d piggybacks left at %d times", len(*left), len(ticks))
 	}
 }
 
-func TestNoRiderIsLostWhenTheyDoNotFit(t *testing.T) {
+func TestNoPiggybackIsLostWhenTheyDoNotFit(t *testing.T) {
 	for _, size := range []int{1, 500} {
 		l := newLink()
 		left := l.watch(t)
 		for range 40 {
-			l.Ride(l.to, time.Hour, say(&wire.Seen{Stripes: make([]byte, size)}))
+			l.Piggyback(l.to, time.Hour, say(&wire.Seen{Stripes: make([]byte, size)}))
 		}
 		l.Send(l.to, wire.Live, full)
 		l.runTimersUntil(time.Second)
@@ -93,7 +93,7 @@ func TestNoRiderIsLostWhenTheyDoNotFit(t *testing.T) {
 			messages += len(d.messages)
 		}
 		if messages != 41 || len(*left) > 21 {
-			t.Errorf("with riders of %d bytes, %d messages left in %d datagrams", size, messages, len(*left))
+			t.Errorf("with piggybacks of %d bytes, %d messages left in %d datagrams", size, messages, len(*left))
 		}
 	}
 }

@@ -1,0 +1,38 @@
+# Counting what is unknown apart from what is lost
+
+## The problem
+
+Counts of lost votes were too high in some faults and too low in others. A node that hears nothing cannot tell a lost vote from a lost answer. It guessed "lost", and corrected its other counts by that guess.
+
+## What changed
+
+| fault | before | now |
+| --- | --- | --- |
+| [Votes arrive, and their answers do not](bugs/unanswered-votes-count-as-unspread.md) | `vote_not_spread` | `vote_unacknowledged` |
+| [That voter also missed votes](bugs/own-votes-never-came.md) | Its own counted as `vote_never_came`. | The guess is deleted, and the census finds the loss. Until one comes, `seconds_without_census` says so. |
+| A voter is listed late | Votes that were fetched after all counted. | They count when they can no longer be fetched. |
+| [A node and its only peer miss votes](bugs/votes-missed-with-only-peer-uncounted.md) | 2 of 331 counted | A node with few peers asks for what they know of and never had. If the peer was stopped, the time shows instead. |
+| [A sentry's last contact dies](bugs/last-sentry-refuses-and-overcounts.md) | 233 casts refused | It handed its votes only to contacts, though none was usable. Its validators now take them. |
+
+The price of deleting the guess: with a peer that sends no census, a voter's own unspread votes can hide as many that it missed.
+
+## Uncounted losses in a real storm
+
+Of 2,000 real nodes in `vote-storm`, three lacked 614 votes that were in no counter. To repeat that, the scenario ran for 15 s with all nodes and the lab on one core:
+
+| build | nodes | lost pairs | uncounted | at |
+| --- | --- | --- | --- | --- |
+| `92772d5` | 40 | 374,513 | 42,542 | the four nodes that were killed |
+| these changes | 40 | 364,652 | 32,871 | the same four |
+| these changes | 24 | 23,182 | 4,060 | the two that were killed |
+
+No survivor had an uncounted loss. In the last run the nodes counted no lost vote but those of slow readers, and the lab read votes 14 s late at p95.
+So the path is a reader's backlog: a stream counts a vote as missed only when it is evicted, and a kill takes the rest, and all counts since the last poll.
+The large run's summary does not name its three nodes, so that they were killed ones is likely and not shown.
+
+A dead process counts nothing, and its reader does see the stream break. What a live node can do, it now does: it counts an eviction at once, where it waited for the next read, and shows the backlog as `unread`.
+An allowance for the last `unread` was written for the checker and removed, since a stale figure would excuse other losses. So a starved lab still reports `vote_uncounted` at killed nodes.
+At the end of a run the lab reads each backlog instead. The checker had also added the node's and the reader's count of the same missed votes, and now takes the greater.
+
+Reading the code showed a second path. A vote whose first copy was dropped, and whose second still waited for the processor when its slot closed, counted twice among those that came, and hid another's loss.
+A slot now stays open while its votes are queued (`TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss`).

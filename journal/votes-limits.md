@@ -1,0 +1,49 @@
+# Three losses of votes that no rule can prevent
+
+Each was a known issue. For each, this page has the argument, what a node does, and its test.
+
+## A voter dies with its votes
+
+**Argument.** In one run a voter accepts a vote, and loses its link, power and disk before a byte leaves. In another it is never asked. Every survivor gets the same datagrams, so none can deliver or count the vote.
+The only cure is to say yes later.
+
+So 202 means queued, and a caller that needs more sets `Ballot.Wait`, or `wait` over HTTP. It then succeeds only when a peer has sent that very vote back.
+An ack would not do: it covers a datagram, and leaves before any vote in it is verified or judged (`TestAVoteThatPeersAckAndThenRejectGetsNoReceipt`).
+A receipt shows one holder, which can itself die or be hostile.
+
+Waiting is not the default. It delivers no vote that a plain cast loses: it only tells the caller. It also costs each call a round trip, which would cut a program that casts in a loop to some tens of votes a second,
+and in a network of one node it never succeeds.
+
+**Tests.** `TestAVoteWithAReceiptOutlivesItsVoter`, and `TestVotesThatDieWithTheirVoterAreCounted` for a voter that returns with its disk.
+
+## The votes do not fit a downlink
+
+**Argument.** 5,000 votes of 1 KB a second are 47 Mbit/s with their signatures and headers, and the blocks 4 more. Both are opaque, and the link has 50.
+Refusing casts for the slowest receiver would let any one node, which needs no key, stop all voters.
+
+So blocks go first, and that node counts what it missed. [The measurements](bugs/large-votes-on-fifty-mbit.md) put the edge at about 4,000 a second.
+
+**Test.** `TestVotesThatDoNotFitADownlinkAreCountedAndCostNoBlock`.
+
+## A loud voter's uplink falls
+
+**Argument.** For one round trip, a link that has fallen brings the same acks as a sound one. A sound one must go on accepting, so the fallen one does.
+At 7 Mbit/s that leaves 190 to 305 KB without an ack, and 0.5 Mbit/s carry 305 KB in a whole window, with no second try and no other traffic. A deeper fall defeats any smaller bound.
+
+At exactly a twentieth the bytes nearly fit, so waste matters there, and the argument does not prove that no node could do better.
+One waste was polls: each unanswered one bred two more. A congested uplink now polls once a second. [An earlier trial](bugs/fall-to-a-twentieth.md) also stopped answering polls, which made the voter seem dead.
+
+Simulated, 30 nodes. Runs that lost over 0.1%, and all lost (vote, node) pairs, of about 50,000 a run:
+
+| | seeds 9001 to 9096 | fresh seeds 20001 to 20096 |
+| --- | --- | --- |
+| before | 7; 1,647 | 6; 3,704 |
+| with rationing, receipts and the new counts | 6; 1,159 | 5; 3,886 |
+| and slower polls | 4; 616 | 2; 2,810 |
+
+The second row changes little here but a few bytes in each tally, yet only one of its six bad seeds in the first range was bad before. A test of six chosen seeds therefore failed, and still would:
+9002 loses votes, and 9003 refuses a few too many. `TestMostFallsToATwentiethLoseNothing` now holds the whole first range to the first row.
+
+The voter refuses later casts and counts what it lost, and a caller that waits is told.
+
+**Tests.** `TestAFallToATwentiethRefusesLaterCastsAndCountsWhatItLoses` and `TestAVoteThatAFallenUplinkLosesGetsNoReceipt`.

@@ -14,8 +14,8 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
-	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 func follow(t *testing.T, m *nodetest.Member, after larkcast.Cursor) *larkcast.BlockStream {
@@ -230,7 +230,7 @@ func TestNoPublishIsConfirmedFromADeletedSegment(t *testing.T) {
 		for _, holder := range members {
 			crashed := t.TempDir()
 			must(t, os.CopyFS(crashed, os.DirFS(filepath.Join(holder.Config.DataDir, datadir.StoreDir))))
-			disk, err := store.Dir(crashed)
+			disk, err := vfs.Dir(crashed)
 			if must(t, err); storetest.Open(t, disk).Find(id.Producer, id.Seq, id.Hash) == nil {
 				t.Fatalf("a crash would lose the confirmed block %d", seq)
 			}

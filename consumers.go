@@ -28,10 +28,10 @@ func (n *Node) CreateConsumer(name string, after Cursor) (_ Consumer, err error)
 			return Consumer{}, err
 		}
 	}
-	if _, exists := n.store.Consumer(name); !exists && after == "" && !begun {
+	if _, exists := n.store.Consumers.Marks(name); !exists && after == "" && !begun {
 		return Consumer{}, errorOf(ErrNotReady, "%v: it has yet to learn where its history begins", ErrNotReady)
 	}
-	if err := n.store.CreateConsumer(name, cursor); err != nil && !errors.Is(err, consumer.ErrExists) {
+	if err := n.store.Consumers.Create(name, cursor); err != nil && !errors.Is(err, consumer.ErrExists) {
 		return Consumer{}, translate(err)
 	}
 	return n.Consumer(name)
@@ -39,7 +39,7 @@ func (n *Node) CreateConsumer(name string, after Cursor) (_ Consumer, err error)
 
 // Consumer returns the consumer of a name, or [ErrNotFound].
 func (n *Node) Consumer(name string) (Consumer, error) {
-	acked, found := n.store.Consumer(name)
+	acked, found := n.store.Consumers.Marks(name)
 	if !found {
 		return Consumer{}, translate(consumer.ErrUnknown)
 	}
@@ -49,7 +49,7 @@ func (n *Node) Consumer(name string) (Consumer, error) {
 // Consumers returns every consumer, sorted by name.
 func (n *Node) Consumers() []Consumer {
 	all := []Consumer{}
-	for _, name := range n.store.Consumers() {
+	for _, name := range n.store.Consumers.Names() {
 		if c, err := n.Consumer(name); err == nil {
 			all = append(all, c)
 		}
@@ -66,10 +66,10 @@ func (n *Node) Ack(name string, through Cursor) error {
 	}
 	for i, m := range cursor {
 		if m == (position.Mark{Position: m.Position}) {
-			cursor[i] = n.store.Acknowledged(name, m.Producer).Proven(m.Position, n.store.History(m.Producer), n.store.Network())
+			cursor[i] = n.store.Consumers.Acknowledged(name, m.Producer).Proven(m.Position, n.store.History(m.Producer), n.store.Network())
 		}
 	}
-	return translate(n.store.Ack(name, cursor))
+	return translate(n.store.Consumers.Ack(name, cursor))
 }
 
 // AckBlocks is Ack for blocks or siblings that a stream of this node has delivered, and for the earlier ones of their
@@ -83,12 +83,12 @@ func (n *Node) AckBlocks(name string, through ...BlockID) error {
 	for _, id := range through {
 		from, begun := marks[id.Producer]
 		if !begun {
-			from = n.store.Acknowledged(name, id.Producer)
+			from = n.store.Consumers.Acknowledged(name, id.Producer)
 		}
 		marks.Advance(from.Through(position.Position(id), n.store.History(id.Producer), n.store.Network()))
 	}
-	return translate(n.store.Ack(name, marks.Sorted()))
+	return translate(n.store.Consumers.Ack(name, marks.Sorted()))
 }
 
 // DeleteConsumer durably removes a consumer, and with it its claim on blocks.
-func (n *Node) DeleteConsumer(name string) error { return translate(n.store.DeleteConsumer(name)) }
+func (n *Node) DeleteConsumer(name string) error { return translate(n.store.Consumers.Delete(name)) }

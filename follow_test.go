@@ -11,8 +11,8 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
-	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 func TestAJoinerReplaysRotatingProducersInTheOrderOfPublishing(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAJoinerGetsTheBlocksOfARemovedProducerOrAGap(t *testing.T) {
 		peer, joiner := net.Members[0], net.Members[1]
 		ids := net.Seed(slices.Repeat(net.ListProducers(1), 3), peer)
 		if expired {
-			disk, err := store.Dir(filepath.Join(peer.Config.DataDir, datadir.StoreDir))
+			disk, err := vfs.Dir(filepath.Join(peer.Config.DataDir, datadir.StoreDir))
 			must(t, err)
 			s := storetest.Open(t, disk)
 			must(t, errors.Join(s.Prune(storetest.Retention), s.Close()))

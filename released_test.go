@@ -19,6 +19,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // testdata/released is the data folder of the first release's binary, killed while it ran, and what its
@@ -257,12 +258,12 @@ func TestWhatEachReleaseStoredAcrossAForkResumesWhole(t *testing.T) {
 func keptFor(t *testing.T, folder, consumer string) (kept []larkcast.Hash) {
 	path := t.TempDir()
 	must(t, os.CopyFS(path, os.DirFS(filepath.Join(folder, datadir.StoreDir))))
-	disk, err := store.Dir(path)
+	disk, err := vfs.Dir(path)
 	must(t, err)
 	s := storetest.Open(t, disk)
 	for _, name := range forkedConsumers {
 		if name != consumer {
-			must(t, s.DeleteConsumer(name))
+			must(t, s.Consumers.Delete(name))
 		}
 	}
 	must(t, s.Prune(3*storetest.Retention))

@@ -12,8 +12,8 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
-	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 func TestABlockComesToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
@@ -25,7 +25,7 @@ func TestABlockComesToAPositionThatAReadyNodeDoesNotReach(t *testing.T) {
 	other := storetest.Block(id.Producer, 1, ident.Hash{}, []byte("of another branch"))
 	other.Header.Sig = suite.Real().Sign(private, other.Header.Signed(net.Network.Name))
 	for _, member := range net.Members {
-		disk, err := store.Dir(filepath.Join(member.Config.DataDir, datadir.StoreDir))
+		disk, err := vfs.Dir(filepath.Join(member.Config.DataDir, datadir.StoreDir))
 		must(t, err)
 		s := storetest.Open(t, disk)
 		storetest.Save(t, s, 0, other)

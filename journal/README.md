@@ -22,6 +22,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [hostile-push](hostile-push.md) † | eight cheap ways to stall a node, and what closed them |
 | **History** | |
 | [store](store.md) | the layout on disk, opening it, and age without a wall clock |
+| [store-packages](store-packages.md) | splitting the store into parts that own their state |
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |

@@ -20,6 +20,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // roomy is the size of every queue and allowance: so large that gossipsub drops nothing.
@@ -61,7 +62,7 @@ func startGossip(ctx context.Context, m *member) (_ node, err error) {
 		}
 		g.producers[id] = m.plan.Nodes[i].Key
 	}
-	disk, err := store.Dir(m.Folder)
+	disk, err := vfs.Dir(m.Folder)
 	if err != nil {
 		return nil, err
 	}

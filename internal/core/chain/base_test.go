@@ -84,11 +84,11 @@ func TestAReturnerFetchesExpiredBlocksFromAnArchiveOnlyForAReader(t *testing.T) 
 		w := newWorld(t, 6, 1)
 		archive, n := w.nodes[0], w.nodes[5]
 		w.history(1, 1, 100)
-		if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+		if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 			t.Fatal(err)
 		}
 		if consumer {
-			if err := n.Store.CreateConsumer("app", nil); err != nil {
+			if err := n.Store.Consumers.Create("app", nil); err != nil {
 				t.Fatal(err)
 			}
 		}

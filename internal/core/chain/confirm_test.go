@@ -53,7 +53,7 @@ func TestBlocksThatWerePendingBeyondTheWindowAreConfirmedByThoseWhoSaveThem(t *t
 func TestTheRepeatOfAConfirmedBlockThatPeersHavePrunedSucceeds(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
-	if err := n.Store.CreateConsumer("archive", nil); err != nil {
+	if err := n.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
 	first := w.confirm(n.answer(body, 1))

@@ -149,15 +149,15 @@ func (s *subscriber) wake() {
 
 // register makes sure of the named consumer, which is lost with a disk. It reports whether there is one.
 func (s *subscriber) register() bool {
-	_, found := s.home.Store.Consumer(consumerName)
-	return found || s.home.env != nil && s.home.Store.CreateConsumer(consumerName, s.place()) == nil
+	_, found := s.home.Store.Consumers.Marks(consumerName)
+	return found || s.home.env != nil && s.home.Store.Consumers.Create(consumerName, s.place()) == nil
 }
 
 func (s *subscriber) acknowledge() {
 	if s.home == nil || s.home.env == nil || !s.register() {
 		return
 	}
-	if err := s.home.Store.Ack(consumerName, s.place()); err != nil && !s.run.sites[s.home.index].full {
+	if err := s.home.Store.Consumers.Ack(consumerName, s.place()); err != nil && !s.run.sites[s.home.index].full {
 		s.fail("acknowledgement refused: %v", err)
 	}
 }

@@ -269,7 +269,7 @@ func TestAGapSkipsNothingOfAHolderThatWasNoContact(t *testing.T) {
 	reader, archive := w.nodes[1], w.nodes[5]
 	w.parted = func(a, b int) bool { return min(a, b) == reader.index && max(a, b) == archive.index }
 	w.keepOnly(1, 2, 3, 4)
-	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
 	reader.wantStream(time.Minute, 0, 1, 4)
@@ -281,7 +281,7 @@ func TestAGapSkipsNothingOfAHolderThatWasNoContact(t *testing.T) {
 func TestAGapSkipsNothingOfAHolderThatSentNothingForTenMinutes(t *testing.T) {
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	archive.alter = mute
-	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
 	asked := w.clock.Now()

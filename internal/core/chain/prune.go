@@ -12,16 +12,9 @@ import (
 func (c *Chain) pruning() func() error {
 	now, respondents := c.Env.Now(), c.respondents()
 	holds := c.renewHolds()
-	keep, bases := c.unconfirmed(respondents), c.peersBases(respondents)
-	tops := map[ident.Key]uint64{}
-	for _, l := range c.table.claimed {
-		if most := c.median(l, respondents); most != nil {
-			tops[l.key] = most.Through
-		}
-	}
+	keep, atPeers := c.unconfirmed(respondents), c.peersRanges(respondents)
 	return func() error {
-		c.Store.SetPeersTops(tops)
-		c.Store.SetPeersBases(bases)
+		c.Store.SetPeersRanges(atPeers)
 		pruned := c.Store.Prune(now, keep...)
 		return errors.Join(pruned, c.Store.SetHolds(holds))
 	}
@@ -53,24 +46,27 @@ func (c *Chain) unconfirmed(respondents respondents) (keep []store.Position) {
 	return keep
 }
 
-// peersBases returns, for each producer of which most peers are ahead, the number through which most have pruned.
-func (c *Chain) peersBases(respondents respondents) (bases []store.Position) {
-	if !c.informed() {
-		return nil
-	}
+// peersRanges returns, for each producer, how far most peers have come, and once the node is informed, where they begin.
+func (c *Chain) peersRanges(respondents respondents) map[ident.Key]store.Range {
+	ranges, informed := map[ident.Key]store.Range{}, c.informed()
 	for _, l := range c.table.claimed {
+		var held store.Range
+		if most := c.median(l, respondents); most != nil {
+			held.Last = most.Through
+		}
 		var pruned []uint64
 		for _, cl := range l.claims {
 			if respondents.has(cl.row) && cl.Base > 0 {
 				pruned = append(pruned, cl.Base-1)
 			}
 		}
-		if most := respondents.count/2 + 1; len(pruned) >= most {
+		if most := respondents.count/2 + 1; informed && len(pruned) >= most {
 			slices.Sort(pruned)
-			bases = append(bases, store.Position{Producer: l.key, Seq: pruned[len(pruned)-most]})
+			held.First = pruned[len(pruned)-most] + 1
 		}
+		ranges[l.key] = held
 	}
-	return bases
+	return ranges
 }
 
 // lowestNeeded returns the number from which the node fetches a producer's blocks. It asks the store too: a pruning

@@ -15,7 +15,7 @@ import (
 // deepArchive returns a world in which node 1 alone keeps node 0's first blocks, of 1 MiB each.
 func deepArchive(t *testing.T, producers, blocks int) (w *world, reader *node, old []*block.Header) {
 	w = newWorld(t, 5, producers)
-	if err := w.nodes[1].Store.CreateConsumer("archive", nil); err != nil {
+	if err := w.nodes[1].Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
 	for range blocks {
@@ -79,7 +79,7 @@ func TestANearlyFullNodeStillFetchesOldBlocksThatFit(t *testing.T) {
 // consume reads a stream, acknowledges that as the consumer "app", and lets a second pass.
 func (n *node) consume(f *stream.Follower) {
 	events(f)
-	if err := n.Store.Ack("app", f.Cursor()); err != nil {
+	if err := n.Store.Consumers.Ack("app", f.Cursor()); err != nil {
 		n.world.t.Fatal(err)
 	}
 	n.world.run(time.Second)
@@ -88,7 +88,7 @@ func (n *node) consume(f *stream.Follower) {
 // Nothing says when the client of a stream without bodies has read them, unless it is a consumer.
 func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
 	w, n, old := deepArchive(t, 1, 12)
-	if err := n.Store.CreateConsumer("app", nil); err != nil {
+	if err := n.Store.Consumers.Create("app", nil); err != nil {
 		t.Fatal(err)
 	}
 	n.disk.SetCapacity(8 << 20)
@@ -115,7 +115,7 @@ func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
 
 func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
 	_, n, _ := deepArchive(t, 1, 12)
-	if err := n.Store.CreateConsumer("app", nil); err != nil {
+	if err := n.Store.Consumers.Create("app", nil); err != nil {
 		t.Fatal(err)
 	}
 	n.disk.SetCapacity(8 << 20)
@@ -160,7 +160,7 @@ func (n *node) followAfter(h *block.Header) *stream.Follower {
 var laterStreams = map[string]func(t *testing.T, before func(*node)){
 	"gap": func(t *testing.T, before func(*node)) {
 		w, n, archive := archiveWorld(t, 5, 1, 2)
-		if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+		if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 			t.Fatal(err)
 		}
 		n.Validate = deferFirst

@@ -170,7 +170,7 @@ func (r *retentionRun) step(n *node) {
 		r.heal(n)
 	case "archive":
 		if r.up(n) && n.Store.Begun() {
-			_ = n.Store.CreateConsumer(archiver, stream.Cursor{}.Advance(n.Store.Beginning()...)) // it may exist
+			_ = n.Store.Consumers.Create(archiver, stream.Cursor{}.Advance(n.Store.Beginning()...)) // it may exist
 		}
 	case "release":
 		r.release(n)
@@ -211,7 +211,7 @@ func (r *retentionRun) up(n *node) bool { return n.env != nil && !n.paused }
 
 func (r *retentionRun) release(n *node) {
 	if r.up(n) {
-		_ = n.Store.DeleteConsumer(archiver) // there may be none
+		_ = n.Store.Consumers.Delete(archiver) // there may be none
 	}
 }
 

@@ -97,7 +97,7 @@ func TestUnconfirmedBlocksOutlastRetentionWhenTheLastIsDamaged(t *testing.T) {
 func TestBlocksThatAreBeingPrunedAreNotFetchedAgain(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	producer, n, keeper := w.nodes[0], w.nodes[1], w.nodes[2]
-	if err := keeper.Store.CreateConsumer("never", nil); err != nil {
+	if err := keeper.Store.Consumers.Create("never", nil); err != nil {
 		t.Fatal(err)
 	}
 	w.spread(producer.publish(1000), producer.publish(1000))
@@ -128,7 +128,7 @@ func TestABlockThatHasJustBeenSavedIsNotDenied(t *testing.T) {
 func (n *node) ackAll(producer ident.Key) uint64 {
 	head := n.Store.Head(producer)
 	for _, h := range n.Store.Versions(producer, head) {
-		if err := n.Store.Ack("app", []store.Mark{{Position: store.Position{Producer: producer, Seq: h.Seq, Hash: h.Hash}}}); err != nil {
+		if err := n.Store.Consumers.Ack("app", []store.Mark{{Position: store.Position{Producer: producer, Seq: h.Seq, Hash: h.Hash}}}); err != nil {
 			n.world.t.Fatal(err)
 		}
 	}
@@ -139,7 +139,7 @@ func TestRoomThatAConsumerFreesGoesToTheBlocksThatItWaitsFor(t *testing.T) {
 	for delay := range 4 {
 		w := newWorld(t, 5, 1)
 		n := w.nodes[4]
-		if err := n.Store.CreateConsumer("app", nil); err != nil {
+		if err := n.Store.Consumers.Create("app", nil); err != nil {
 			t.Fatal(err)
 		}
 		n.disk.SetCapacity(8 << 20)

@@ -68,7 +68,7 @@ func TestAProducersNextBlockEntersASaveQueueThatItsLaterOnesHaveFilled(t *testin
 	const size = 4 << 20
 	w := newWorld(t, 4, 1)
 	n := w.nodes[3]
-	if err := n.Store.CreateConsumer("app", nil); err != nil {
+	if err := n.Store.Consumers.Create("app", nil); err != nil {
 		t.Fatal(err)
 	}
 	n.disk.SetCapacity(2 * size) // room for the next block, and for none above a hole

@@ -87,7 +87,7 @@ func TestASentryPassesOnThatItsValidatorsDiskIsAway(t *testing.T) {
 
 func TestADeletedKeysBlocksBehindASentryAreNoGapHoweverLongTheSearchLasts(t *testing.T) {
 	w, reader, _, validator := passingWorld(t)
-	if err := validator.Store.CreateConsumer("archiver", nil); err != nil {
+	if err := validator.Store.Consumers.Create("archiver", nil); err != nil {
 		t.Fatal(err)
 	}
 	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })

@@ -51,7 +51,7 @@ func TestSkippedBlocksAreFetchedOnceAHolderIsInReach(t *testing.T) {
 func TestSkippedBlocksThatAreOnlyArchivedAreLeftAlone(t *testing.T) {
 	w := newWorld(t, 6, 1)
 	archive, n := w.nodes[1], w.nodes[5]
-	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
 	n.kill()
@@ -68,7 +68,7 @@ func TestSkippedBlocksThatAreOnlyArchivedAreLeftAlone(t *testing.T) {
 func TestAStreamOfExpiredBlocksDoesNotMakeItsNodeUnready(t *testing.T) {
 	w := newWorld(t, 8, 1)
 	archive, n := w.nodes[1], w.nodes[5]
-	if err := archive.Store.CreateConsumer("archive", nil); err != nil {
+	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
 	w.history(1, 40, 100)

@@ -30,7 +30,7 @@ func TestALaterConfirmationDoesNotCoverOldBlocksBelowThePeersBases(t *testing.T)
 func TestTheRepeatOfAnOldBlockThatACallerHeardConfirmedSucceedsAfterARestart(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
-	if err := n.Store.CreateConsumer("archive", nil); err != nil {
+	if err := n.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}
 	w.confirm(n.answer(body, 1))

@@ -71,7 +71,7 @@ func TestAStreamThatWaitsForRoomGivesANote(t *testing.T) {
 func TestANodeThatIsNotReadyNamesAConsumerAstray(t *testing.T) {
 	s, blocks := st.Open(t, memfs.New()), st.Chain(st.Alice, 3)
 	st.Save(t, s, 0, blocks[0])
-	st.Must(t, s.CreateConsumer("app", st.Marks(blocks[2])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(blocks[2])))
 	st.Must(t, s.Prune(st.Retention))
 	n := Node{Store: s}
 	if notes := n.positionNotes(false); len(notes) != 1 || notes[0].Code != "consumer_astray" {

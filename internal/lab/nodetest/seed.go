@@ -15,6 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // ListProducers adds producers that have no node to the network file, and returns their keys.
@@ -52,7 +53,7 @@ func (n *Net) Seed(turns []ed25519.PrivateKey, members ...*Member) (ids []larkca
 		items = append(items, store.Item{Header: h, Body: body, Age: 50 * time.Minute / time.Duration(len(turns)) * time.Duration(len(turns)-i)})
 	}
 	for _, m := range members {
-		disk, err := store.Dir(filepath.Join(m.Config.DataDir, datadir.StoreDir))
+		disk, err := vfs.Dir(filepath.Join(m.Config.DataDir, datadir.StoreDir))
 		Must(n.t, err)
 		s, err := store.Open(disk, store.Options{Suite: arithmetic, Wall: now})
 		Must(n.t, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/blocklog"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -77,7 +78,7 @@ type watchedFile struct {
 }
 
 func (f *watchedFile) Write(p []byte) (int, error) {
-	if h := store.RecordHeader(p); h != nil {
+	if h := blocklog.RecordHeader(p); h != nil {
 		f.unsynced = append(f.unsynced, h)
 	}
 	return f.File.Write(p)

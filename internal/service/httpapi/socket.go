@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"github.com/larkcast/larkcast/internal/host/datadir"
-	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/state"
 )
 
 // maxSocketPath is the longest path that a Unix socket's address holds on every supported system.
@@ -29,7 +29,7 @@ func ListenUnix(dir string) (net.Listener, error) {
 	}
 	l, err := viaShortPath(path, listenPrivately)
 	// An earlier release leaves no spare. The store takes its reserve back once pruning has made room.
-	if errors.Is(err, syscall.ENOSPC) && os.Remove(filepath.Join(dir, datadir.StoreDir, store.ReserveFile)) == nil {
+	if errors.Is(err, syscall.ENOSPC) && os.Remove(filepath.Join(dir, datadir.StoreDir, state.ReserveFile)) == nil {
 		l, err = viaShortPath(path, listenPrivately)
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // shelf is a book and its store, with one key.
@@ -31,7 +32,7 @@ func must(t *testing.T, err error) {
 
 func newShelf(t *testing.T) *shelf {
 	dir := t.TempDir()
-	disk, err := store.Dir(filepath.Join(dir, "store"))
+	disk, err := vfs.Dir(filepath.Join(dir, "store"))
 	must(t, err)
 	blocks, err := store.Open(disk, store.Options{Suite: suite.Real()})
 	must(t, err)

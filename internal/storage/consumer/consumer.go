@@ -1,5 +1,5 @@
-// Package consumer keeps what named readers have acknowledged, and says which blocks that releases. It does no I/O and
-// no locking: the store writes its records. docs/delivery.md describes what applications see.
+// Package consumer keeps what named readers have acknowledged, and says which blocks that releases.
+// docs/delivery.md describes what applications see.
 //
 // Invariants:
 //   - A consumer keeps the lowest block that its stream would still hand over, and all above it.

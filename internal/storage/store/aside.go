@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/blocklog"
 )
 
 // A block that does not read back is set aside: it leaves the index, so that it is fetched again, but it keeps
@@ -14,61 +15,58 @@ import (
 // Invariant: a block stops being aside only when it reads back, is saved again, or is released by retention or eviction.
 
 // retryBytes bounds the bodies that one Prune reads again, for which saves wait.
-const retryBytes = segmentBytes
+const retryBytes = blocklog.SegmentBytes
+
+// fault is why a block is set aside.
+type fault uint8
+
+const (
+	absent  fault = iota // the file was too short for it, or not there
+	unread               // a read has failed, or may have
+	garbled              // a read has worked, and brought other bytes
+)
 
 // aside is a block that is set aside.
 type aside struct {
 	*entry
-	// absent says that no read has failed: the file was too short for the block, or not there.
-	absent bool
-	// garbled says that a read has worked, and brought other bytes.
-	garbled bool
-	tries   int // reads since then
+	why   fault
+	tries int // reads since then
 }
 
 // setAside takes an entry out of the index, and reports whether it was still there.
-func (s *Store) setAside(e *entry, absent bool) (done bool) {
+func (s *Store) setAside(e *entry, why fault) (done bool) {
 	s.update(func() {
-		h := s.of(e.header.Producer)
-		if done = h.find(e.header) == e; !done {
+		h := s.index.of(e.Header.Producer)
+		if done = h.find(e.Header) == e; !done {
 			return
 		}
 		h.delete(e)
-		s.release(h, e)
-		s.touch(h)
-		s.reportAside(h, e, absent)
+		s.index.release(h, e)
+		s.index.touch(h)
+		s.index.reportAside(h, e, why)
 		s.stats.DamagedBlocks++
 	})
 	return done
 }
 
-// keepAside remembers an entry that is not in the index. The caller holds mu.
-func (h *history) keepAside(e *entry, absent bool) {
+// keepAside remembers an entry that is not in the index.
+func (h *history) keepAside(e *entry, why fault) {
 	if h.aside == nil {
 		h.aside = map[uint64][]*aside{}
 	}
-	h.aside[e.header.Seq] = append(h.aside[e.header.Seq], &aside{entry: e, absent: absent})
-	e.segment.aside++
-	e.segment.damaged.Store(true)
+	h.aside[e.Header.Seq] = append(h.aside[e.Header.Seq], &aside{entry: e, why: why})
+	e.Segment.Aside++
+	e.Segment.Damaged.Store(true)
 }
 
-// reportAside is keepAside for a block that is to be fetched again. The caller holds mu.
-func (s *Store) reportAside(h *history, e *entry, absent bool) {
-	h.keepAside(e, absent)
-	if len(s.damaged) < maxDamaged {
-		s.damaged = append(s.damaged, e.header)
+// reportAside is keepAside for a block that is to be fetched again.
+func (x *index) reportAside(h *history, e *entry, why fault) {
+	h.keepAside(e, why)
+	if len(x.damaged) < maxDamaged {
+		x.damaged = append(x.damaged, e.Header)
 	}
-	if !absent && len(s.unhealed) < maxDamaged {
-		s.unhealed[e.header.Ref()] = true
-	}
-}
-
-// noteGarbled notes that an entry which is set aside has been read, with other bytes.
-func (s *Store) noteGarbled(e *entry) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, a := range s.of(e.header.Producer).aside[e.header.Seq] {
-		a.garbled = a.garbled || a.entry == e
+	if why != absent && len(x.unhealed) < maxDamaged {
+		x.unhealed[e.Header.Ref()] = true
 	}
 }
 
@@ -77,21 +75,21 @@ func (s *Store) noteGarbled(e *entry) {
 func (s *Store) MayReturn(producer ident.Key, first, last uint64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	h := s.of(producer)
+	h := s.index.of(producer)
 	if h.firstLacking(first) != first {
 		return false
 	}
 	last = h.lackingThrough(first, last)
 	for seq, versions := range h.aside {
-		if first <= seq && seq <= last && slices.ContainsFunc(versions, func(a *aside) bool { return !a.garbled }) {
+		if first <= seq && seq <= last && slices.ContainsFunc(versions, func(a *aside) bool { return a.why != garbled }) {
 			return true
 		}
 	}
 	return len(s.stats.Unread) > 0
 }
 
-// forgetAside lets go of those blocks with one number that are set aside and match. The caller holds mu.
-func (s *Store) forgetAside(h *history, seq uint64, match func(*aside) bool) {
+// forgetAside lets go of those blocks with one number that are set aside and match.
+func (x *index) forgetAside(h *history, seq uint64, match func(*aside) bool) {
 	if len(h.aside[seq]) == 0 {
 		return
 	}
@@ -99,8 +97,8 @@ func (s *Store) forgetAside(h *history, seq uint64, match func(*aside) bool) {
 		if !match(a) {
 			return false
 		}
-		a.segment.aside--
-		delete(s.unhealed, a.header.Ref())
+		a.Segment.Aside--
+		delete(x.unhealed, a.Header.Ref())
 		return true
 	})
 	if len(h.aside[seq]) == 0 {
@@ -108,11 +106,11 @@ func (s *Store) forgetAside(h *history, seq uint64, match func(*aside) bool) {
 	}
 }
 
-// releaseAside lets go of the blocks up to a number that are set aside and match. The caller holds mu.
-func (s *Store) releaseAside(h *history, through uint64, match func(*aside) bool) {
+// releaseAside lets go of the blocks up to a number that are set aside and match.
+func (x *index) releaseAside(h *history, through uint64, match func(*aside) bool) {
 	for seq := range h.aside {
 		if seq <= through {
-			s.forgetAside(h, seq, match)
+			x.forgetAside(h, seq, match)
 		}
 	}
 }
@@ -128,22 +126,22 @@ func (s *Store) retryAside() {
 		s.mu.RUnlock()
 	}
 	slices.SortFunc(all, func(a, b *aside) int {
-		return cmp.Or(cmp.Compare(a.tries, b.tries), cmp.Compare(a.segment.id, b.segment.id), cmp.Compare(a.offset, b.offset))
+		return cmp.Or(cmp.Compare(a.tries, b.tries), cmp.Compare(a.Segment.ID, b.Segment.ID), cmp.Compare(a.Offset, b.Offset))
 	})
 	var read int64
 	for _, a := range all {
-		if a.end() > a.segment.present() || !a.absent && read >= retryBytes || s.Has(a.header) {
+		if a.Absent() || a.why != absent && read >= retryBytes || s.Has(a.Header) {
 			continue
 		}
-		if !a.absent {
-			read += footprint(a.header)
+		if a.why != absent {
+			read += blocklog.Footprint(a.Header)
 			a.tries++
-			if body, _ := s.readBody(a.entry); body == nil {
+			if body, _ := s.log.ReadBody(&a.Record); body == nil {
 				continue
 			}
 		}
-		back := &entry{record: a.record, segment: a.segment, checksum: a.checksum, old: a.old}
-		s.update(func() { s.add(back) })
+		back := &entry{Record: a.Record, checksum: a.checksum, old: a.old}
+		s.update(func() { s.index.add(back) })
 	}
 }
 
@@ -151,11 +149,21 @@ func (s *Store) retryAside() {
 func (s *Store) TakeDamaged() (damaged []*block.Header) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, h := range s.damaged {
-		if s.of(h.Producer).find(h) == nil {
+	for _, h := range s.index.damaged {
+		if s.index.of(h.Producer).find(h) == nil {
 			damaged = append(damaged, h)
 		}
 	}
-	s.damaged = nil
+	s.index.damaged = nil
 	return damaged
+}
+
+// TakeTorn returns the headers at the ends of segments whose bodies Open did not find whole. Either the save never
+// ended, or the body was damaged before the table was durable. The store cannot tell which, and has kept nothing of them.
+// An Own block whose save has ended is never among them.
+func (s *Store) TakeTorn() (torn []*block.Header) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	torn, s.torn = s.torn, nil
+	return torn
 }

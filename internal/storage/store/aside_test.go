@@ -12,6 +12,7 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // badReads fails the reads of the files whose names end in one of its suffixes.
@@ -42,7 +43,7 @@ func (d *badReads) List() (map[string]int64, error) {
 	files, err := d.FS.List()
 	for name := range files {
 		if d.noSize && d.fails(name) {
-			files[name] = store.UnknownSize
+			files[name] = vfs.UnknownSize
 		}
 	}
 	return files, err
@@ -55,8 +56,8 @@ func TestBlocksReturnWithTheirDirectory(t *testing.T) {
 	st.Must(t, os.Rename(path, path+".away"))
 	_, err := s.Read(chain[1].Header)
 	wantErr(t, err, store.ErrDamaged)
-	wantErr(t, s.Prune(0), store.ErrRemoved)
-	wantErr(t, save(s, chain[3]), store.ErrRemoved)
+	wantErr(t, s.Prune(0), vfs.ErrRemoved)
+	wantErr(t, save(s, chain[3]), vfs.ErrRemoved)
 	wantRanges(t, s, st.Alice, "[]")
 
 	st.Must(t, errors.Join(os.Rename(path+".away", path), s.Prune(time.Minute), save(s, chain[3])))
@@ -70,7 +71,7 @@ func TestABlockThatCannotBeReadKeepsItsSegmentUntilItIsReleased(t *testing.T) {
 		disk := &badReads{FS: files, err: fault}
 		s := st.Open(t, disk)
 		st.Save(t, s, 0, item)
-		st.Must(t, s.CreateConsumer("app", nil))
+		st.Must(t, s.Consumers.Create("app", nil))
 		disk.suffixes = []string{".seg"}
 		_, err := s.Read(item.Header)
 		wantErr(t, err, store.ErrDamaged)
@@ -83,7 +84,7 @@ func TestABlockThatCannotBeReadKeepsItsSegmentUntilItIsReleased(t *testing.T) {
 
 		disk.suffixes = []string{".seg"}
 		_, _ = s.Read(item.Header)
-		st.Must(t, errors.Join(s.DeleteConsumer("app"), s.Prune(2*st.Retention)))
+		st.Must(t, errors.Join(s.Consumers.Delete("app"), s.Prune(2*st.Retention)))
 		wantEqual(t, "the bytes in segments", s.Stats().Bytes, 0)
 	}
 }
@@ -154,7 +155,7 @@ func TestAConsumersBlocksBelowTheBaseOutlastAStartWithoutTheirSegment(t *testing
 	for _, movedAway := range []bool{false, true} {
 		files, chain := memfs.New(), st.Chain(st.Alice, 3)
 		s := st.Open(t, files)
-		st.Must(t, errors.Join(s.BeginAfter(st.After(chain[2])), s.CreateConsumer("app", nil)))
+		st.Must(t, errors.Join(s.BeginAfter(st.After(chain[2])), s.Consumers.Create("app", nil)))
 		st.Save(t, s, 0, chain...)
 		st.Must(t, s.Close())
 

@@ -2,11 +2,7 @@ package store
 
 // SetBalance durably records how many bytes the node may still send on request.
 func (s *Store) SetBalance(bytes int64) error {
-	return s.write(func() error {
-		change := s.heads()
-		change.Balance = bytes
-		return s.writeHeads(change)
-	})
+	return s.changeHeads(func(change *heads) { change.Balance = bytes })
 }
 
 // Balance returns what SetBalance recorded, or zero.

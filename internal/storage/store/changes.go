@@ -29,10 +29,10 @@ func (s *Store) update(change func()) {
 }
 
 // touch notes that a history has changed in a way that a follower can see.
-func (s *Store) touch(h *history) {
-	s.revision++
-	h.revision = s.revision
-	s.byChange.MoveToBack(h.inByChange)
+func (x *index) touch(h *history) {
+	x.revision++
+	h.revision = x.revision
+	x.byChange.MoveToBack(h.inByChange)
 }
 
 // ChangedSince returns the producers whose histories have changed after a revision, and the present
@@ -40,21 +40,21 @@ func (s *Store) touch(h *history) {
 func (s *Store) ChangedSince(revision uint64) (producers []ident.Key, present uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for at := s.byChange.Back(); at != nil; at = at.Prev() {
+	for at := s.index.byChange.Back(); at != nil; at = at.Prev() {
 		h := at.Value.(*history)
 		if h.revision <= revision {
 			break
 		}
 		producers = append(producers, h.beforeBase.Producer)
 	}
-	return producers, s.revision
+	return producers, s.index.revision
 }
 
 // Serial returns the moment in the order of saving that the store has reached.
 func (s *Store) Serial() uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.serial
+	return s.index.serial
 }
 
 // SavedSince returns the numbers of a producer's blocks that were saved after a serial, and the present serial.
@@ -62,10 +62,10 @@ func (s *Store) Serial() uint64 {
 func (s *Store) SavedSince(producer ident.Key, serial uint64) (numbers []uint64, present uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	arrivals := s.of(producer).arrivals
+	arrivals := s.index.of(producer).arrivals
 	first := sort.Search(len(arrivals), func(i int) bool { return arrivals[i].serial > serial })
 	for _, a := range arrivals[first:] {
 		numbers = append(numbers, a.seq)
 	}
-	return numbers, s.serial
+	return numbers, s.index.serial
 }

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"github.com/larkcast/larkcast/internal/storage/blocklog"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 const (
 	// compactBytes bounds what one Prune copies, for which saves wait.
-	compactBytes = segmentBytes
+	compactBytes = blocklog.SegmentBytes
 	// A segment is worth copying once 1/sparseShare of it has been dropped. If the store would
 	// otherwise fill up, 1/thinShare is enough: that copies far more for each byte that it frees.
 	sparseShare, thinShare = 4, 32
@@ -17,35 +20,31 @@ const (
 // compact saves again the blocks of the emptiest segments, which leaves those with none, while dropped
 // blocks take much of the room. The copies may pass the limit until their segment is deleted.
 func (s *Store) compact() error {
-	sparse := s.sparseSegments()
+	s.mu.RLock()
+	sparse := s.space.sparseSegments(s.log)
+	s.mu.RUnlock()
 	if len(sparse) == 0 {
 		return nil
 	}
-	s.seal()
-	kept := map[*segment][]*entry{}
-	for _, h := range s.all() {
-		s.mu.RLock()
-		for _, e := range h.entries {
-			if slices.Contains(sparse, e.segment) {
-				kept[e.segment] = append(kept[e.segment], e)
-			}
-		}
-		s.mu.RUnlock()
+	s.log.Seal()
+	kept := map[*blocklog.Segment][]*entry{}
+	for _, e := range s.entriesWhere(func(e *entry) bool { return slices.Contains(sparse, e.Segment) }) {
+		kept[e.Segment] = append(kept[e.Segment], e)
 	}
 	for _, g := range sparse {
-		if !s.diskTakes(kept[g]) {
+		if !diskTakes(s.fs, kept[g]) {
 			continue // a copy of some would free nothing, and take the room that other segments need
 		}
 		var items []Item
 		for _, e := range kept[g] {
-			body, err := s.readBody(e)
-			if err != nil && !unreadable(err) {
+			body, err := s.log.ReadBody(&e.Record)
+			if err != nil && !vfs.Unreadable(err) {
 				return err
 			} else if body == nil {
-				s.setAside(e, false)
+				s.setAside(e, unread)
 				continue
 			}
-			items = append(items, Item{Header: e.header, Body: body, moved: e})
+			items = append(items, Item{Header: e.Header, Body: body, moved: e})
 		}
 		if err := errors.Join(s.saveAll(items)...); err != nil {
 			return err
@@ -59,41 +58,27 @@ func (s *Store) compact() error {
 
 // diskTakes reports whether the disk has room for copies of some blocks, with their records in a table.
 // If the disk does not say, writes will.
-func (s *Store) diskTakes(entries []*entry) bool {
-	free, err := s.fs.Free()
+func diskTakes(disk FS, entries []*entry) bool {
+	free, err := disk.Free()
 	for _, e := range entries {
-		free -= footprint(e.header) + int64(e.size())
+		free -= blocklog.Footprint(e.Header) + int64(e.Size())
 	}
 	return err != nil || free >= 0
 }
 
-// droppedFrom returns the segments that can be copied and of which 1/share or more has been dropped, and how
-// many bytes that is. The caller holds mu.
-func (s *Store) droppedFrom(share int64) (sparse []*segment, dropped int64) {
-	for _, g := range s.segments {
-		if g.live > 0 && g.live <= g.size*(share-1)/share && g.aside == 0 && g.unread == nil {
-			sparse = append(sparse, g)
-			dropped += g.size - g.live
-		}
-	}
-	return sparse, dropped
-}
-
 // sparseSegments returns the segments to copy next, the emptiest first.
-func (s *Store) sparseSegments() []*segment {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	sparse, dropped := s.droppedFrom(sparseShare)
-	if dropped <= s.free()/4 {
-		sparse, dropped = s.droppedFrom(thinShare)
-		if !s.short() || dropped <= s.free() {
+func (p *space) sparseSegments(log *blocklog.Log) []*blocklog.Segment {
+	sparse, dropped := log.Sparse(sparseShare)
+	if dropped <= p.free()/4 {
+		sparse, dropped = log.Sparse(thinShare)
+		if !p.short() || dropped <= p.free() {
 			return nil
 		}
 	}
 	var copied int64
-	slices.SortStableFunc(sparse, func(a, b *segment) int { return cmp.Compare(a.live, b.live) })
+	slices.SortStableFunc(sparse, func(a, b *blocklog.Segment) int { return cmp.Compare(a.Live, b.Live) })
 	for i, g := range sparse {
-		if copied += g.live; copied >= compactBytes {
+		if copied += g.Live; copied >= compactBytes {
 			return sparse[:i+1]
 		}
 	}

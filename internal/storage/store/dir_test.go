@@ -5,20 +5,23 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/state"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 var writeGolden = flag.String("write-golden", "", "write the sample store of the current format to this new directory")
 
 func openDir(t st.T, path string) *store.Store {
 	t.Helper()
-	disk, err := store.Dir(path)
+	disk, err := vfs.Dir(path)
 	st.Must(t, err)
 	return st.Open(t, disk)
 }
@@ -50,7 +53,7 @@ func (g sample) write(t *testing.T, path string) {
 	s := openDir(t, path)
 	st.Save(t, s, time.Minute, g.chain[1], g.chain[2], g.fork)
 	st.Must(t, errors.Join(s.SaveHeaders(g.idle.Header), s.BeginAfter(st.After(g.chain[0]), st.After(g.idle)), s.SetPeers([]store.Peer{{}}),
-		s.CreateConsumer("app", st.Marks(g.chain[1]))))
+		s.Consumers.Create("app", st.Marks(g.chain[1]))))
 	st.Save(t, s, 20*time.Minute, g.chain[3:]...)
 	st.Must(t, os.Truncate(filepath.Join(path, "0000000000000002.seg"), int64(3*(recordSize+len(g.chain[5].Body))-1)))
 	st.Must(t, os.Truncate(filepath.Join(path, "0000000000000002.idx"), 2*copySize))
@@ -66,7 +69,7 @@ func (g sample) check(t *testing.T, path string) {
 	wantEqual(t, "the latest header", *s.Latest(st.Alice), *g.chain[4].Header)
 	wantEqual(t, "the idle producer's header", *s.Latest(st.Bob), *g.idle.Header)
 	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(g.chain[0]))
-	c, _ := s.Consumer("app")
+	c, _ := s.Consumers.Marks("app")
 	wantEqual(t, "the consumer's position", c[0].Position, st.After(g.chain[1]))
 
 	st.Save(t, s, 0, g.chain[5])
@@ -90,12 +93,12 @@ func TestAStoreOfFormat1Opens(t *testing.T) {
 
 func TestAStoreOfANewerFormatIsRefusedUntouched(t *testing.T) {
 	path := t.TempDir()
-	st.Must(t, os.WriteFile(filepath.Join(path, "format"), store.EncodeMeta([]byte("{\"larkcast_store\":3}\n")), 0o600))
+	st.Must(t, os.WriteFile(filepath.Join(path, "format"), slices.Repeat(vfs.AppendSum([]byte("{\"larkcast_store\":3}\n"), 0), 2), 0o600))
 	st.Must(t, os.WriteFile(filepath.Join(path, firstSegment), []byte("unknown"), 0o600))
-	disk, err := store.Dir(path)
+	disk, err := vfs.Dir(path)
 	st.Must(t, err)
 	_, err = store.Open(disk, st.Options())
-	wantErr(t, err, store.ErrFormat)
+	wantErr(t, err, state.ErrFormat)
 	files, err := disk.List()
 	st.Must(t, err)
 	wantEqual(t, "the count of files", len(files), 2)
@@ -124,7 +127,7 @@ func TestNoSaveSucceedsInASegmentThatWasTakenAway(t *testing.T) {
 			s := openDir(t, path)
 			st.Save(t, s, 0, chain[0])
 			st.Must(t, takeAway(filepath.Join(path, firstSegment)))
-			wantErr(t, save(s, chain[1]), store.ErrRemoved)
+			wantErr(t, save(s, chain[1]), vfs.ErrRemoved)
 			wantRanges(t, s, st.Alice, "[]")
 			wantEqual(t, "the count of damaged blocks", len(s.TakeDamaged()), 1)
 			wantEqual(t, "the latest number after a crash", openDir(t, copyOf(t, path)).Latest(st.Alice).Seq, 1)
@@ -138,10 +141,10 @@ func TestNothingSucceedsInADirectoryThatWasTakenAway(t *testing.T) {
 	path, chain := filepath.Join(t.TempDir(), "store"), st.Chain(st.Alice, 2)
 	s := openDir(t, path)
 	st.Save(t, s, 0, chain[0])
-	st.Must(t, errors.Join(s.CreateConsumer("app", nil), os.RemoveAll(path), os.Mkdir(path, 0o700)))
+	st.Must(t, errors.Join(s.Consumers.Create("app", nil), os.RemoveAll(path), os.Mkdir(path, 0o700)))
 	for range 2 {
-		wantErr(t, save(s, chain[1]), store.ErrRemoved)
-		wantErr(t, s.Ack("app", st.Marks(chain[0])), store.ErrRemoved)
+		wantErr(t, save(s, chain[1]), vfs.ErrRemoved)
+		wantErr(t, s.Consumers.Ack("app", st.Marks(chain[0])), vfs.ErrRemoved)
 	}
 	wantRanges(t, s, st.Alice, "[]")
 }

@@ -177,9 +177,9 @@ func (l *ledger) read() {
 
 func consumersOf(s *store.Store) map[string]uint64 {
 	all := map[string]uint64{}
-	for _, name := range s.Consumers() {
+	for _, name := range s.Consumers.Names() {
 		all[name] = 0
-		if marks, _ := s.Consumer(name); len(marks) > 0 {
+		if marks, _ := s.Consumers.Marks(name); len(marks) > 0 {
 			all[name] = marks[0].Seq
 		}
 	}
@@ -199,17 +199,17 @@ func (l *ledger) edit(run func() error, change func(map[string]uint64)) {
 }
 
 func (l *ledger) create(name string) {
-	l.edit(func() error { return l.store.CreateConsumer(name, nil) }, func(all map[string]uint64) { all[name] = 0 })
+	l.edit(func() error { return l.store.Consumers.Create(name, nil) }, func(all map[string]uint64) { all[name] = 0 })
 }
 
 func (l *ledger) remove(name string) {
-	l.edit(func() error { return l.store.DeleteConsumer(name) }, func(all map[string]uint64) { delete(all, name) })
+	l.edit(func() error { return l.store.Consumers.Delete(name) }, func(all map[string]uint64) { delete(all, name) })
 }
 
 func (l *ledger) ack(name string) {
 	if h := l.store.Latest(st.Alice); h != nil && l.store.Has(h) {
 		marks := st.Marks(store.Item{Header: h})
-		l.edit(func() error { return l.store.Ack(name, marks) }, func(all map[string]uint64) { all[name] = h.Seq })
+		l.edit(func() error { return l.store.Consumers.Ack(name, marks) }, func(all map[string]uint64) { all[name] = h.Seq })
 	}
 }
 

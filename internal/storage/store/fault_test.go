@@ -125,7 +125,7 @@ func TestNoDamagedByteGivesAWrongAnswer(t *testing.T) {
 	st.Save(t, s, 0, chain...)
 	idle := st.Chain(st.Bob, 5)[4]
 	st.Must(t, errors.Join(s.SaveHeaders(idle.Header), s.BeginAfter(st.After(idle)),
-		s.CreateConsumer("app", st.Marks(chain[0])), s.Close(), disk.Remove("reserve")))
+		s.Consumers.Create("app", st.Marks(chain[0])), s.Close(), disk.Remove("reserve")))
 	files, err := disk.List()
 	st.Must(t, err)
 	for name, size := range files {
@@ -141,7 +141,7 @@ func TestNoDamagedByteGivesAWrongAnswer(t *testing.T) {
 				}
 				wantHeld(t, s, item)
 			}
-			c, _ := s.Consumer("app")
+			c, _ := s.Consumers.Marks("app")
 			wantEqual(t, "the consumer's position", c[0].Position, st.After(chain[0]))
 			wantEqual(t, "the idle producer's header", *s.Latest(st.Bob), *idle.Header)
 			wantEqual(t, "its base", s.BeginsAfter(st.Bob), st.After(idle))
@@ -274,7 +274,7 @@ func TestLostHeadsAreSurvivedButLostConsumersAreNotIgnored(t *testing.T) {
 	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, chain...)
-	st.Must(t, errors.Join(s.BeginAfter(), s.CreateConsumer("app", nil)))
+	st.Must(t, errors.Join(s.BeginAfter(), s.Consumers.Create("app", nil)))
 
 	cut(t, disk, "heads.log", 5)
 	s = st.Open(t, disk)
@@ -292,13 +292,13 @@ func TestAnAcknowledgementThatIsCutOffAfterACrashIsNoticed(t *testing.T) {
 	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, chain...)
-	st.Must(t, s.CreateConsumer("app", st.Marks(chain[0])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(chain[0])))
 	before, err := disk.List()
-	st.Must(t, errors.Join(err, s.Ack("app", st.Marks(chain[1]))))
+	st.Must(t, errors.Join(err, s.Consumers.Ack("app", st.Marks(chain[1]))))
 	cut(t, disk, "consumers.log", before["consumers.log"])
 
 	s = st.Open(t, disk)
-	if marks, _ := s.Consumer("app"); marks[0].Seq != 2 && s.Stats().DamagedFiles == 0 {
+	if marks, _ := s.Consumers.Marks("app"); marks[0].Seq != 2 && s.Stats().DamagedFiles == 0 {
 		t.Error("nothing tells that the acknowledgement is gone")
 	}
 }

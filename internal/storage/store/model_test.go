@@ -41,7 +41,7 @@ func newModel(t *rapid.T) *model {
 	}
 	m.blocks = append(m.blocks, st.Extend(st.After(m.blocks[3]), "fork", 3)...)
 	m.store = m.open(t, m.disk)
-	st.Must(t, m.store.CreateConsumer("app", []store.Mark{{Position: store.Position{Producer: st.Bob, Seq: modelChain}}}))
+	st.Must(t, m.store.Consumers.Create("app", []store.Mark{{Position: store.Position{Producer: st.Bob, Seq: modelChain}}}))
 	return m
 }
 
@@ -122,7 +122,7 @@ func (m *model) prune(t *rapid.T) error {
 func (m *model) ack(t *rapid.T) error {
 	seq := rapid.Uint64Range(1, modelChain).Draw(t, "seq")
 	m.released = max(m.released, seq)
-	err := m.store.Ack("app", []store.Mark{{Position: store.Position{Producer: st.Alice, Seq: seq}}})
+	err := m.store.Consumers.Ack("app", []store.Mark{{Position: store.Position{Producer: st.Alice, Seq: seq}}})
 	if err == nil {
 		m.acked = max(m.acked, seq)
 	}
@@ -187,7 +187,7 @@ func (m *model) verify(t *rapid.T, s *store.Store) {
 			t.Fatalf("the ranges are %s, want %s", got, want)
 		}
 	}
-	c, found := s.Consumer("app")
+	c, found := s.Consumers.Marks("app")
 	if seq := stream.Cursor(c).At(st.Alice).Seq; !found || seq < m.acked || seq > m.released {
 		t.Fatalf("the consumer is %+v, want it between %d and %d", c, m.acked, m.released)
 	}

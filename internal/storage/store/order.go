@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/blocklog"
 )
 
 // maxRuns bounds the runs that are remembered, each of which saved a block that is still held. Blocks of
@@ -25,31 +26,31 @@ type run struct {
 
 // beginRun also forgets the runs that saved no held block. That changes no block's downtime: the time
 // between the runs on either side takes in theirs.
-func (s *Store) beginRun(wall time.Time) {
-	saved := make([]bool, len(s.runs))
-	for _, h := range s.inOrder {
+func (x *index) beginRun(wall time.Time) {
+	saved := make([]bool, len(x.runs))
+	for _, h := range x.inOrder {
 		for _, e := range h.entries {
-			after, _ := slices.BinarySearchFunc(s.runs, e.saved, func(r run, clock time.Duration) int { return cmp.Compare(r.Clock, clock) })
+			after, _ := slices.BinarySearchFunc(x.runs, e.Saved, func(r run, clock time.Duration) int { return cmp.Compare(r.Clock, clock) })
 			if len(saved) > 0 {
 				saved[max(0, after-1)] = true
 			}
 		}
 	}
 	var kept []run
-	for i, r := range s.runs {
+	for i, r := range x.runs {
 		if saved[i] {
 			kept = append(kept, r)
 		}
 	}
-	s.runs = env.AppendLatest(kept, maxRuns, run{s.clock, wall.UTC()})
-	s.runUnwritten = true
+	x.runs = env.AppendLatest(kept, maxRuns, run{x.clock, wall.UTC()})
+	x.runUnwritten = true
 }
 
 // downtime returns how long the store was closed before a reading of its clock.
-func (s *Store) downtime(clock time.Duration) (total time.Duration) {
-	for i := 1; i < len(s.runs) && s.runs[i].Clock < clock; i++ {
-		before, r := s.runs[i-1], s.runs[i]
-		total += max(0, min(r.Wall.Sub(before.Wall), maxAge)-(r.Clock-before.Clock))
+func (x *index) downtime(clock time.Duration) (total time.Duration) {
+	for i := 1; i < len(x.runs) && x.runs[i].Clock < clock; i++ {
+		before, r := x.runs[i-1], x.runs[i]
+		total += max(0, min(r.Wall.Sub(before.Wall), blocklog.MaxAge)-(r.Clock-before.Clock))
 	}
 	return total
 }
@@ -59,8 +60,8 @@ func (s *Store) downtime(clock time.Duration) (total time.Duration) {
 func (s *Store) Downtime(h *block.Header) time.Duration {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if e := s.of(h.Producer).find(h); e != nil {
-		return e.downtime + s.downtime(env.Never) - s.downtime(e.saved)
+	if e := s.index.of(h.Producer).find(h); e != nil {
+		return e.Downtime + s.index.downtime(env.Never) - s.index.downtime(e.Saved)
 	}
 	return 0
 }
@@ -70,12 +71,12 @@ func (s *Store) Downtime(h *block.Header) time.Duration {
 func (s *Store) KnowsDowntime(h *block.Header) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	e := s.of(h.Producer).find(h)
-	if e == nil || len(s.runs) == 0 || e.saved <= s.runs[0].Clock {
+	e := s.index.of(h.Producer).find(h)
+	if e == nil || len(s.index.runs) == 0 || e.Saved <= s.index.runs[0].Clock {
 		return false
 	}
-	for i := len(s.runs) - 1; i > 0 && s.runs[i].Clock >= e.saved; i-- {
-		before, r := s.runs[i-1], s.runs[i]
+	for i := len(s.index.runs) - 1; i > 0 && s.index.runs[i].Clock >= e.Saved; i-- {
+		before, r := s.index.runs[i-1], s.index.runs[i]
 		if r.Wall.Sub(before.Wall) < r.Clock-before.Clock-clockSlack {
 			return false
 		}
@@ -99,8 +100,8 @@ func (o Order) Compare(other Order) int {
 func (s *Store) Order(h *block.Header) Order {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if e := s.of(h.Producer).find(h); e != nil {
-		return Order{e.saved + s.downtime(e.saved) - e.age - e.downtime, e.serial}
+	if e := s.index.of(h.Producer).find(h); e != nil {
+		return Order{e.Saved + s.index.downtime(e.Saved) - e.Age - e.Downtime, e.serial}
 	}
 	return Order{}
 }

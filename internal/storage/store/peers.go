@@ -15,11 +15,7 @@ type Peer struct {
 // SetPeers durably replaces the peers whose answers the node needs after a start. The caller must not
 // change them afterwards.
 func (s *Store) SetPeers(peers []Peer) error {
-	return s.write(func() error {
-		change := s.heads()
-		change.Peers = append([]Peer{}, peers...)
-		return s.writeHeads(change)
-	})
+	return s.changeHeads(func(change *heads) { change.Peers = append([]Peer{}, peers...) })
 }
 
 // Peers returns what SetPeers recorded, which the caller must not change.

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/blocklog"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 const (
-	probeFile = "probe" + tempSuffix
+	probeFile = "probe" + vfs.TempSuffix
 	// recheckAfter is how long after a refusal no other save is expected to tell whether the disk works again.
 	recheckAfter = 10 * time.Second
 )
@@ -23,27 +25,27 @@ func (s *Store) Probe(like block.Header) error {
 func (s *Store) probe(like block.Header) error {
 	s.measure()
 	s.mu.Lock()
-	if footprint(&like) > s.capacity() {
+	if blocklog.Footprint(&like) > s.space.capacity() {
 		like.Size = 1
 	}
-	err := s.fits(&like, 0, 0)
+	err := s.space.fits(&like, 0, 0)
 	s.mu.Unlock()
 	if err != nil && !errors.Is(err, ErrShare) {
 		return err
 	}
-	if err := s.undoAppend(); err != nil {
+	if err := s.log.Undo(); err != nil {
 		return err
 	}
-	err = writeFile(s.fs, probeFile, make([]byte, footprint(&like)), true)
-	if err := errors.Join(err, removeFile(s.fs, probeFile), s.fs.Sync()); err != nil {
-		return fmt.Errorf("try the disk: %w", writeError(err))
+	err = vfs.WriteFile(s.fs, probeFile, make([]byte, blocklog.Footprint(&like)), true)
+	if err := errors.Join(err, vfs.RemoveFile(s.fs, probeFile), s.fs.Sync()); err != nil {
+		return fmt.Errorf("try the disk: %w", vfs.WriteError(err))
 	}
 	return nil
 }
 
 // recheckRefusal clears the error of the last save if the disk would take that block now. The caller holds writing.
 func (s *Store) recheckRefusal() {
-	if s.Stats().Err == nil || s.clock-s.refusedAt < recheckAfter || s.probe(s.refused) != nil {
+	if s.Stats().Err == nil || s.index.clock-s.refusedAt < recheckAfter || s.probe(s.refused) != nil {
 		return
 	}
 	s.mu.Lock()

@@ -141,17 +141,17 @@ func TestASecondNumberThatWasUsedAgainGetsItsFullRetentionToo(t *testing.T) {
 func TestUnacknowledgedAndKeptBlocksOutliveRetention(t *testing.T) {
 	disk, chain := memfs.New(), st.Chain(st.Alice, 4)
 	s := st.Open(t, disk)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	st.Save(t, s, 0, append(st.Chain(st.Bob, 1), chain...)...)
-	st.Must(t, s.Ack("app", st.Marks(chain[1])))
-	st.Must(t, s.Ack("app", st.Marks(chain[0])))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[1])))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[0])))
 
 	s = afterPowerLoss(t, disk, 1)
 	st.Must(t, s.Prune(10*st.Retention))
 	wantRanges(t, s, st.Alice, "[{3 4}]")
 	wantRanges(t, s, st.Bob, "[{1 1}]")
 
-	st.Must(t, s.DeleteConsumer("app"))
+	st.Must(t, s.Consumers.Delete("app"))
 	st.Must(t, s.Prune(10*st.Retention, st.After(chain[2])))
 	wantRanges(t, s, st.Alice, "[{4 4}]")
 	wantRanges(t, s, st.Bob, "[]")
@@ -160,15 +160,15 @@ func TestUnacknowledgedAndKeptBlocksOutliveRetention(t *testing.T) {
 func TestMistakesAboutConsumersAreRefused(t *testing.T) {
 	s := st.Open(t, memfs.New())
 	for _, name := range []string{"", "..", "a/b", "a b", "a\n", strings.Repeat("a", 65)} {
-		wantErr(t, s.CreateConsumer(name, nil), consumer.ErrName)
+		wantErr(t, s.Consumers.Create(name, nil), consumer.ErrName)
 	}
-	wantErr(t, s.Ack("nobody", nil), consumer.ErrUnknown)
-	wantErr(t, s.DeleteConsumer("nobody"), consumer.ErrUnknown)
+	wantErr(t, s.Consumers.Ack("nobody", nil), consumer.ErrUnknown)
+	wantErr(t, s.Consumers.Delete("nobody"), consumer.ErrUnknown)
 	for i := range consumer.Max {
-		st.Must(t, s.CreateConsumer(fmt.Sprint("app-", i), nil))
+		st.Must(t, s.Consumers.Create(fmt.Sprint("app-", i), nil))
 	}
-	wantErr(t, s.CreateConsumer("app-0", nil), consumer.ErrExists)
-	wantErr(t, s.CreateConsumer("more", nil), consumer.ErrTooMany)
+	wantErr(t, s.Consumers.Create("app-0", nil), consumer.ErrExists)
+	wantErr(t, s.Consumers.Create("more", nil), consumer.ErrTooMany)
 }
 
 func TestAtTheLimitTheStoreRefusesAndNamesTheConsumer(t *testing.T) {
@@ -176,7 +176,7 @@ func TestAtTheLimitTheStoreRefusesAndNamesTheConsumer(t *testing.T) {
 	opts.Limit = 8 * int64(recordSize+len(chain[0].Body))
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
-	st.Must(t, s.CreateConsumer("sleepy", nil))
+	st.Must(t, s.Consumers.Create("sleepy", nil))
 	st.Save(t, s, 0, chain[:8]...)
 	st.Must(t, s.Prune(st.Retention))
 
@@ -188,7 +188,7 @@ func TestAtTheLimitTheStoreRefusesAndNamesTheConsumer(t *testing.T) {
 	}
 	wantHeld(t, s, chain[:8]...)
 
-	st.Must(t, s.Ack("sleepy", st.Marks(chain[1])))
+	st.Must(t, s.Consumers.Ack("sleepy", st.Marks(chain[1])))
 	st.Must(t, s.Prune(st.Retention))
 	st.Save(t, s, st.Retention, chain[8])
 }
@@ -196,13 +196,13 @@ func TestAtTheLimitTheStoreRefusesAndNamesTheConsumer(t *testing.T) {
 func TestAcknowledgingAndPruningFreeAFullDisk(t *testing.T) {
 	disk, chain := memfs.New(), st.Chain(st.Alice, 21)
 	s := st.Open(t, disk)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	st.Save(t, s, 0, chain[:19]...)
 	st.Save(t, s, time.Hour, chain[19])
 	disk.SetCapacity(disk.Used())
 	wantErr(t, save(s, chain[20]), store.ErrFull)
 
-	st.Must(t, s.Ack("app", st.Marks(chain[19])))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[19])))
 	st.Must(t, s.Prune(10*time.Hour))
 	wantEqual(t, "the latest number", afterPowerLoss(t, disk.Clone(), 1).Latest(st.Alice).Seq, 20)
 	st.Save(t, s, 10*time.Hour, chain[20])
@@ -250,14 +250,14 @@ func TestAFullStoreDropsEarlyOnlyWhatPeersAndTheWallClockBothCallOld(t *testing.
 		st.Must(t, err)
 		st.Save(t, s, time.Second, st.Chain(st.Alice, 4)...)
 		if c.consumer {
-			st.Must(t, s.CreateConsumer("app", nil))
+			st.Must(t, s.Consumers.Create("app", nil))
 		}
 		if opts.Wall = opts.Wall.Add(c.down); c.full {
 			opts.Limit = s.Stats().Bytes
 		}
 		s, err = store.Open(disk, opts)
 		st.Must(t, err)
-		s.SetPeersBases([]store.Position{{Producer: st.Alice, Seq: c.pruned}})
+		s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {First: c.pruned + 1}})
 		st.Must(t, s.Prune(time.Second))
 		wantRanges(t, s, st.Alice, c.want)
 	}

@@ -15,14 +15,12 @@ type Pushed struct {
 
 // SetPushed durably replaces the numbers of some producers.
 func (s *Store) SetPushed(marks ...Pushed) error {
-	return s.write(func() error {
-		change := s.heads()
+	return s.changeHeads(func(change *heads) {
 		change.Pushed = slices.Clone(s.pushed)
 		for _, mark := range marks {
 			change.Pushed = slices.DeleteFunc(change.Pushed, func(old Pushed) bool { return old.Producer == mark.Producer })
 			change.Pushed = append(change.Pushed, mark)
 		}
-		return s.writeHeads(change)
 	})
 }
 

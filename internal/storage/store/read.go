@@ -3,9 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // maxDamaged bounds the lists of damaged blocks. The holes in Ranges tell of the rest.
@@ -19,14 +19,15 @@ func (s *Store) Read(h *block.Header) ([]byte, error) {
 		if e == nil {
 			return nil, ErrNotFound
 		}
-		body, err := s.readBody(e)
-		if body != nil || err != nil && !unreadable(err) {
+		body, err := s.log.ReadBody(&e.Record)
+		if body != nil || err != nil && !vfs.Unreadable(err) {
 			return body, err
 		}
-		if s.setAside(e, false) {
-			if err == nil {
-				s.noteGarbled(e)
-			}
+		why := garbled
+		if err != nil {
+			why = unread
+		}
+		if s.setAside(e, why) {
 			_ = s.write(func() error { return s.writeHeads(s.heads()) }) // else the next change of the heads records it
 			// If its file is gone, so are its neighbours, and they are fetched together. Prune tries again.
 			_ = s.write(s.checkFiles)
@@ -36,79 +37,38 @@ func (s *Store) Read(h *block.Header) ([]byte, error) {
 	}
 }
 
-// readBody returns nil and no error if it has read other bytes than the body.
-func (s *Store) readBody(e *entry) ([]byte, error) {
-	body, err := s.fs.Read(e.segment.file(segmentSuffix), e.bodyOffset(), int(e.header.Size))
-	if err != nil || s.opts.Suite.Sum(body) != e.header.Hash {
-		return nil, err
-	}
-	return body, nil
-}
-
 // checkFiles finds the files that were removed or cut short under the store, or are back. Blocks that are
 // absent are set aside, and what the small files said is written again. The caller holds writing.
 func (s *Store) checkFiles() error {
 	files, err := s.fs.List()
-	if err != nil && !errors.Is(err, ErrRemoved) {
+	if err != nil && !errors.Is(err, vfs.ErrRemoved) {
 		return err
 	}
-	if err == nil {
-		err = s.retryUnread(files)
-	}
-	s.mu.Lock()
-	for _, g := range s.segments {
-		s.resize(g, g.size, files[g.file(segmentSuffix)])
-	}
-	s.mu.Unlock()
-	blocksLost := s.setAbsentAside()
-	if files == nil {
+	blocksLost, failed := s.loadBlocks(files)
+	if err != nil {
 		return err
 	}
-
-	lost := func(j *journal) bool {
-		size := files[j.name+journalSuffix]
-		return size != UnknownSize && size < int64(j.size)
-	}
-	s.journaling.Lock()
-	if size := files[ReserveFile]; size != UnknownSize {
-		s.reserved.Store(size)
-	}
-	if _, exists := files[formatFile]; !exists {
-		s.upgraded.Store(false)
-	}
-	if len(s.consumers) > 0 && (lost(&s.consumerLog) || files[consumersFile] == 0 && files[consumersFile+journalSuffix] == 0) {
-		err = errors.Join(err, s.replaceConsumers(s.consumers))
-	}
-	if _, marked := files[consumersMarker]; !marked && len(s.consumers) > 0 && err == nil {
-		err = s.markConsumers()
-	}
-	err = errors.Join(err, s.undoConsumers())
-	headsLost := lost(&s.headLog)
-	s.journaling.Unlock()
+	s.small.Lock()
+	s.small.Check(files)
+	err = errors.Join(failed, s.Consumers.Mend(files))
+	headsLost := s.headLog.Lost(files)
+	s.small.Unlock()
 	if blocksLost || headsLost {
 		err = errors.Join(err, s.writeHeads(s.heads()))
 	}
 	return err
 }
 
-// setAbsentAside sets aside the blocks that lie beyond what is left of their segments, and reports whether
-// there were any. The caller holds writing.
-func (s *Store) setAbsentAside() bool {
-	if !slices.ContainsFunc(s.segments, func(g *segment) bool { return g.absent > 0 }) {
-		return false
-	}
-	var absent []*entry
+// entriesWhere returns the entries that match. It takes the lock for one producer at a time.
+func (s *Store) entriesWhere(match func(*entry) bool) (found []*entry) {
 	for _, h := range s.all() {
 		s.mu.RLock()
 		for _, e := range h.entries {
-			if e.end() > e.segment.present() {
-				absent = append(absent, e)
+			if match(e) {
+				found = append(found, e)
 			}
 		}
 		s.mu.RUnlock()
 	}
-	for _, e := range absent {
-		s.setAside(e, true)
-	}
-	return len(absent) > 0
+	return found
 }

@@ -112,7 +112,7 @@ func crowded(t *testing.T, disk store.FS, producers int) (*store.Store, []store.
 	}
 	st.Must(t, errors.Join(s.SaveAll(items, 0)...))
 	for i := range 5 {
-		st.Must(t, s.CreateConsumer(fmt.Sprint(i), st.Marks(items...)))
+		st.Must(t, s.Consumers.Create(fmt.Sprint(i), st.Marks(items...)))
 	}
 	return s, items
 }
@@ -123,7 +123,7 @@ func TestAnAcknowledgementCostsTheSameForAnyNumberOfProducers(t *testing.T) {
 		disk := memfs.New()
 		s, items := crowded(t, disk, producers)
 		used, syncs := disk.Used(), disk.Syncs()
-		st.Must(t, s.Ack("0", st.Marks(st.Extend(st.After(items[0]), "main", 1)...)))
+		st.Must(t, s.Consumers.Ack("0", st.Marks(st.Extend(st.After(items[0]), "main", 1)...)))
 		costs = append(costs, fmt.Sprint(disk.Used()-used, " bytes, syncs: ", disk.Syncs()-syncs))
 	}
 	wantEqual(t, "the cost among many", costs[1], costs[0])
@@ -139,11 +139,11 @@ func TestAcknowledgingGoesOnOnAFullDisk(t *testing.T) {
 			marks[i].Seq += 2
 		}
 		name := fmt.Sprint(round % 5)
-		st.Must(t, s.Ack(name, marks))
+		st.Must(t, s.Consumers.Ack(name, marks))
 		if round%7 == 0 {
 			s = afterPowerLoss(t, disk, round)
 		}
-		if got, _ := s.Consumer(name); !slices.Equal(got, marks) {
+		if got, _ := s.Consumers.Marks(name); !slices.Equal(got, marks) {
 			t.Fatalf("round %d was not kept", round)
 		}
 	}
@@ -170,8 +170,8 @@ func TestTheWindowStartsAtTheFirstBlockThatIsYoungOrMissing(t *testing.T) {
 func TestTheReserveHoldsTheLongestCursorsOfAllConsumers(t *testing.T) {
 	disk := memfs.New()
 	s, items := crowded(t, disk, 32)
-	for i := len(s.Consumers()); i < consumer.Max; i++ {
-		st.Must(t, s.CreateConsumer(strconv.Itoa(i), nil))
+	for i := len(s.Consumers.Names()); i < consumer.Max; i++ {
+		st.Must(t, s.Consumers.Create(strconv.Itoa(i), nil))
 	}
 	disk.SetCapacity(disk.Used())
 	marks := st.Marks(items...)
@@ -186,8 +186,8 @@ func TestTheReserveHoldsTheLongestCursorsOfAllConsumers(t *testing.T) {
 			long.Producer = marks[i].Producer
 			marks[i] = long
 		}
-		for _, name := range s.Consumers() {
-			st.Must(t, s.Ack(name, marks))
+		for _, name := range s.Consumers.Names() {
+			st.Must(t, s.Consumers.Ack(name, marks))
 		}
 	}
 }
@@ -201,7 +201,7 @@ func TestAcknowledgingGoesOnWhileAnotherProgramTakesWhateverIsFree(t *testing.T)
 		for i := range marks {
 			marks[i].Seq += 2
 		}
-		st.Must(t, s.Ack("0", marks))
+		st.Must(t, s.Consumers.Ack("0", marks))
 	}
 }
 
@@ -210,7 +210,7 @@ func TestBlocksAboveAHoleLeaveRoomForTheOneThatAConsumerWaitsFor(t *testing.T) {
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	for seq := uint64(2); err == nil; seq++ {
 		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
 	}
@@ -223,7 +223,7 @@ func TestBlocksAboveAHoleLeaveRoomForAFarLargerOne(t *testing.T) {
 	opts.Limit = 1 << 20
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	for seq := uint64(2); err == nil; seq++ {
 		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
 	}
@@ -246,7 +246,7 @@ func TestBlocksAboveAHoleLeaveRoomForOneOfOverHalfASmallStore(t *testing.T) {
 			disk.SetCapacity(c.disk)
 			s, err := store.Open(disk, opts)
 			st.Must(t, err)
-			st.Must(t, s.CreateConsumer("app", nil))
+			st.Must(t, s.Consumers.Create("app", nil))
 			first := st.Block(st.Alice, 1, ident.Hash{}, make([]byte, c.block))
 			if first.Old = c.belowBase; first.Old {
 				st.Must(t, s.BeginAfter(st.After(first)))
@@ -259,7 +259,7 @@ func TestBlocksAboveAHoleLeaveRoomForOneOfOverHalfASmallStore(t *testing.T) {
 
 			second := st.Block(st.Alice, 2, first.Header.Hash, make([]byte, c.block))
 			wantErr(t, save(s, second), store.ErrFull)
-			st.Must(t, s.Ack("app", st.Marks(first)))
+			st.Must(t, s.Consumers.Ack("app", st.Marks(first)))
 			st.Must(t, s.Prune(6*st.Retention))
 			st.Save(t, s, 6*st.Retention, second)
 		})
@@ -272,7 +272,7 @@ func TestBlocksAboveAHoleLeaveTheirShareToAFarLargerOne(t *testing.T) {
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
 	s.SetProducers(2, everyKey)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	for seq := uint64(3); err == nil; seq++ {
 		err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
 	}
@@ -288,7 +288,7 @@ func TestBlocksAboveTheHolesOfAllProducersLeaveRoomForAFarLargerOne(t *testing.T
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
 	s.SetProducers(4, everyKey)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	for seq := uint64(2); seq < 40; seq++ {
 		for i := range 4 {
 			_ = save(s, st.Block(keyOf(i), seq, ident.Hash{}, make([]byte, 10_000)))
@@ -326,7 +326,7 @@ func TestLaterBlocksLeaveRoomForAConsumerThatStandsBelowTheBase(t *testing.T) {
 		st.Must(t, err)
 		s.SetProducers(producers, everyKey)
 		st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 10}))
-		st.Must(t, s.CreateConsumer("app", nil))
+		st.Must(t, s.Consumers.Create("app", nil))
 		for seq := uint64(11); err == nil; seq++ {
 			err = save(s, st.Block(st.Alice, seq, ident.Hash{}, make([]byte, 10_000)))
 		}
@@ -354,7 +354,7 @@ func TestAcknowledgingGoesOnWhileAnotherProgramFillsTheDisk(t *testing.T) {
 	st.Must(t, s.Close())
 	disk.SetCapacity(disk.Used())
 	s = st.Open(t, contested{disk})
-	st.Must(t, s.Ack("0", st.Marks(st.Extend(st.After(items[0]), "main", 1)...)))
+	st.Must(t, s.Consumers.Ack("0", st.Marks(st.Extend(st.After(items[0]), "main", 1)...)))
 }
 
 func TestNoRoomIsKeptForBlocksThatAreGone(t *testing.T) {
@@ -363,7 +363,7 @@ func TestNoRoomIsKeptForBlocksThatAreGone(t *testing.T) {
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
 	st.Must(t, s.BeginAfter(store.Position{Producer: st.Alice, Seq: 10}))
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	seq := uint64(11)
 	fill := func() error {
 		for ; ; seq++ {
@@ -392,14 +392,14 @@ func TestTheReserveLeavesRoomAsItGrowsAndShrinksWithItsNeed(t *testing.T) {
 	s, _ := crowded(t, disk, 32)
 	before := disk.Used()
 	disk.SetCapacity(before + 1<<20)
-	for i := len(s.Consumers()); i < consumer.Max; i++ {
-		st.Must(t, s.CreateConsumer(strconv.Itoa(i), nil))
+	for i := len(s.Consumers.Names()); i < consumer.Max; i++ {
+		st.Must(t, s.Consumers.Create(strconv.Itoa(i), nil))
 	}
 	if free, _ := disk.Free(); free < 128<<10 {
 		t.Errorf("%d bytes are free", free)
 	}
-	for _, name := range s.Consumers() {
-		st.Must(t, s.DeleteConsumer(name))
+	for _, name := range s.Consumers.Names() {
+		st.Must(t, s.Consumers.Delete(name))
 	}
 	if disk.Used() > before {
 		t.Errorf("with no consumers the store takes %d bytes, where it took %d", disk.Used(), before)
@@ -420,7 +420,7 @@ func TestBlocksFetchedForAnotherStreamDoNotShutOutAConsumerBelowThem(t *testing.
 	for seq := uint64(5); s.Stats().Bytes < opts.Limit*91/100; seq++ {
 		st.Must(t, s.SaveAll([]store.Item{numbered(seq)}, 0)[0])
 	}
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	wantEqual(t, "there being room for another old block", s.RoomBelowBase(numbered(4).Header, 0), false)
 	for seq := uint64(1); seq <= 4; seq++ {
 		wantEqual(t, "there being room for the consumer's next block", s.RoomBelowBase(numbered(seq).Header, 0), true)

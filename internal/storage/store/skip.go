@@ -19,13 +19,11 @@ func (s *Store) SetSkips(skips ...Skip) error {
 	if len(skips) == 0 {
 		return nil
 	}
-	return s.write(func() error {
-		change := s.heads()
+	return s.changeHeads(func(change *heads) {
 		for _, skip := range skips {
 			skip.Deadline += s.epoch
 			change.Skips = append(change.Skips, skip)
 		}
-		return s.writeHeads(change)
 	})
 }
 
@@ -33,7 +31,7 @@ func (s *Store) SetSkips(skips ...Skip) error {
 func (s *Store) Skips(now env.Time) (skips []Skip) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, h := range s.inOrder {
+	for _, h := range s.index.inOrder {
 		skip := h.skip
 		skip.Deadline -= s.epoch
 		if skip.Last > 0 && now < skip.Deadline {
@@ -49,6 +47,6 @@ func (h *history) beginsBeforeSkip() Position {
 	if p.Seq == 0 || p.Seq != h.skip.Last || h.skip.First > h.skip.Last || len(h.versions(p.Seq)) == 0 {
 		return p
 	}
-	first := h.versions(h.ranges[h.rangeFrom(p.Seq)].First)[0].header
+	first := h.versions(h.ranges[h.rangeFrom(p.Seq)].First)[0].Header
 	return Position{Producer: p.Producer, Seq: first.Seq - 1, Hash: first.Prev}
 }

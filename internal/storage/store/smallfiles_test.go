@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/storage/state"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -22,8 +23,8 @@ func openAsANode(disk store.FS) (*store.Store, error) {
 
 // smallState describes all that the small files hold.
 func smallState(s *store.Store) string {
-	marks, _ := s.Consumer("app")
-	return fmt.Sprint(s.Consumers(), marks, s.Begun(), s.Beginning(), s.Latest(st.Bob))
+	marks, _ := s.Consumers.Marks("app")
+	return fmt.Sprint(s.Consumers.Names(), marks, s.Begun(), s.Beginning(), s.Latest(st.Bob))
 }
 
 func TestASmallFileThatIsFlippedCutOrRemovedIsReadRightOrNamed(t *testing.T) {
@@ -31,10 +32,10 @@ func TestASmallFileThatIsFlippedCutOrRemovedIsReadRightOrNamed(t *testing.T) {
 	s, err := openAsANode(disk)
 	st.Must(t, err)
 	st.Save(t, s, 0, chain...)
-	st.Must(t, errors.Join(s.SaveHeaders(idle.Header), s.BeginAfter(st.After(idle)), s.CreateConsumer("app", nil),
-		s.Ack("app", st.Marks(chain[0])), s.Ack("app", st.Marks(chain[1]))))
+	st.Must(t, errors.Join(s.SaveHeaders(idle.Header), s.BeginAfter(st.After(idle)), s.Consumers.Create("app", nil),
+		s.Consumers.Ack("app", st.Marks(chain[0])), s.Consumers.Ack("app", st.Marks(chain[1]))))
 	want := smallState(s)
-	st.Must(t, errors.Join(s.Close(), disk.Remove(store.ReserveFile)))
+	st.Must(t, errors.Join(s.Close(), disk.Remove(state.ReserveFile)))
 	files, err := disk.List()
 	st.Must(t, err)
 
@@ -82,7 +83,7 @@ func TestNoCrashMakesConsumersLookLost(t *testing.T) {
 		disk := memfs.New()
 		s := st.Open(t, disk)
 		disk.CutPowerAfter(steps)
-		_, _ = s.CreateConsumer("app", nil), s.DeleteConsumer("app")
+		_, _ = s.Consumers.Create("app", nil), s.Consumers.Delete("app")
 		for seed := range 5 {
 			afterPowerLoss(t, disk, seed) // which must open
 		}

@@ -11,22 +11,22 @@ func TestNoCutLosesAnAcknowledgement(t *testing.T) {
 	disk, chain := memfs.New(), st.Chain(st.Alice, 4)
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, chain...)
-	st.Must(t, s.CreateConsumer("app", st.Marks(chain[0])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(chain[0])))
 	before, err := disk.List()
 	st.Must(t, err)
 	for _, item := range chain[1:] {
 		s = st.Open(t, disk)
-		st.Must(t, s.Ack("app", st.Marks(item)))
+		st.Must(t, s.Consumers.Ack("app", st.Marks(item)))
 	}
 	after, err := disk.List()
 	st.Must(t, err)
 	for size := before["consumers.log"]; size <= after["consumers.log"]; size++ {
 		short := disk.Clone()
 		cut(t, short, "consumers.log", size)
-		marks, _ := st.Open(t, short).Consumer("app")
+		marks, _ := st.Open(t, short).Consumers.Marks("app")
 		wantEqual(t, "the acknowledged number", marks[0].Seq, 4)
 		cut(t, short, "consumers.expected", 0)
-		marks, _ = afterPowerLoss(t, short, int(size)).Consumer("app")
+		marks, _ = afterPowerLoss(t, short, int(size)).Consumers.Marks("app")
 		wantEqual(t, "the number at the next start", marks[0].Seq, 4)
 	}
 }
@@ -37,12 +37,12 @@ func TestNoCrashPassesForALostAcknowledgement(t *testing.T) {
 		disk := memfs.New()
 		s := st.Open(t, disk)
 		st.Save(t, s, 0, chain...)
-		st.Must(t, s.CreateConsumer("app", st.Marks(chain[0])))
+		st.Must(t, s.Consumers.Create("app", st.Marks(chain[0])))
 		disk.CutPowerAfter(steps)
-		_ = s.Ack("app", st.Marks(chain[1]))
-		_ = s.Ack("app", st.Marks(chain[2]))
-		_ = s.CreateConsumer("other", nil)
-		_ = s.Ack("app", st.Marks(chain[3]))
+		_ = s.Consumers.Ack("app", st.Marks(chain[1]))
+		_ = s.Consumers.Ack("app", st.Marks(chain[2]))
+		_ = s.Consumers.Create("other", nil)
+		_ = s.Consumers.Ack("app", st.Marks(chain[3]))
 		_ = s.Close()
 		disk.Revive()
 		for seed := range 10 {
@@ -62,11 +62,11 @@ func TestFilesOfDifferentMomentsGiveNoNoteAndMoveNoConsumerTooFar(t *testing.T) 
 		st.Must(t, err)
 		moments = append(moments, disk.Clone())
 	}
-	step(s.CreateConsumer("app", st.Marks(chain[0])))
-	step(s.Ack("app", st.Marks(chain[2])))
-	step(s.Ack("app", st.Marks(chain[3])))
-	st.Must(t, s.DeleteConsumer("app"))
-	step(s.CreateConsumer("app", st.Marks(chain[1])))
+	step(s.Consumers.Create("app", st.Marks(chain[0])))
+	step(s.Consumers.Ack("app", st.Marks(chain[2])))
+	step(s.Consumers.Ack("app", st.Marks(chain[3])))
+	st.Must(t, s.Consumers.Delete("app"))
+	step(s.Consumers.Create("app", st.Marks(chain[1])))
 	for i, moment := range moments {
 		for j, other := range moments {
 			files, err := other.List()
@@ -86,7 +86,7 @@ func TestFilesOfDifferentMomentsGiveNoNoteAndMoveNoConsumerTooFar(t *testing.T) 
 			if i < j && j < 3 {
 				want = []uint64{1, 3, 4}[j]
 			}
-			marks, _ := s.Consumer("app")
+			marks, _ := s.Consumers.Marks("app")
 			wantEqual(t, "the acknowledged number", marks[0].Seq, want)
 		}
 	}
@@ -96,15 +96,15 @@ func TestAnAcknowledgementThatIsCutOffAfterAPowerLossIsNoticed(t *testing.T) {
 	disk, chain := memfs.New(), st.Chain(st.Alice, 2)
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, chain...)
-	st.Must(t, s.CreateConsumer("app", st.Marks(chain[0])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(chain[0])))
 	before, err := disk.List()
 	st.Must(t, err)
-	st.Must(t, s.Ack("app", st.Marks(chain[1])))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[1])))
 	for seed := range 20 {
 		after := disk.AfterPowerLoss(seeded(seed))
 		cut(t, after, "consumers.log", before["consumers.log"])
 		s := st.Open(t, after)
-		if marks, _ := s.Consumer("app"); marks[0].Seq != 2 && s.Stats().DamagedFiles == 0 {
+		if marks, _ := s.Consumers.Marks("app"); marks[0].Seq != 2 && s.Stats().DamagedFiles == 0 {
 			t.Fatal("nothing tells that the acknowledgement is gone")
 		}
 	}

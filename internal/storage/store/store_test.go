@@ -233,7 +233,7 @@ func TestAClosedStoreWritesNothing(t *testing.T) {
 	s := st.Open(t, memfs.New())
 	st.Must(t, s.Close())
 	wantErr(t, save(s, st.Chain(st.Alice, 1)[0]), store.ErrClosed)
-	wantErr(t, s.CreateConsumer("late", nil), store.ErrClosed)
+	wantErr(t, s.Consumers.Create("late", nil), store.ErrClosed)
 	wantErr(t, s.Prune(0), store.ErrClosed)
 }
 

@@ -21,14 +21,14 @@ func TestAnAcknowledgementOfAnUnknownBlockReleasesNothingAndCanBeCorrected(t *te
 			disk := memfs.New()
 			s := st.Open(t, disk)
 			st.Save(t, s, 0, chain...)
-			st.Must(t, s.CreateConsumer("app", nil))
-			st.Must(t, s.Ack("app", st.Marks(foreign[seq-1])))
+			st.Must(t, s.Consumers.Create("app", nil))
+			st.Must(t, s.Consumers.Ack("app", st.Marks(foreign[seq-1])))
 			st.Must(t, s.Prune(expired))
 			wantEqual(t, "the count of blocks", s.Count(st.Alice), 5)
 			wantEqual(t, "the consumers astray", strings.Join(s.Stats().Astray, " "), "app")
 
-			st.Must(t, s.Ack("app", st.Marks(chain[1])))
-			st.Must(t, s.Ack("app", st.Marks(chain[0])))
+			st.Must(t, s.Consumers.Ack("app", st.Marks(chain[1])))
+			st.Must(t, s.Consumers.Ack("app", st.Marks(chain[0])))
 			s = st.Open(t, disk)
 			st.Must(t, s.Prune(expired))
 			wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(chain[1]))
@@ -42,14 +42,14 @@ func TestAnAcknowledgementReleasesNoRivalThatWasSavedAfterItsBlock(t *testing.T)
 	rivals := st.Extend(st.After(taken[1]), "other", 4)
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, taken...)
-	st.Must(t, s.CreateConsumer("app", st.Marks(taken[4])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(taken[4])))
 	st.Save(t, s, time.Second, rivals...)
 	s = st.Open(t, disk)
 	st.Must(t, s.Prune(3*st.Retention))
 	wantHeld(t, s, rivals...)
 	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(taken[1]))
 
-	st.Must(t, s.Ack("app", st.Taken("", slices.Concat(taken, rivals)...)))
+	st.Must(t, s.Consumers.Ack("app", st.Taken("", slices.Concat(taken, rivals)...)))
 	st.Must(t, s.Prune(3*st.Retention))
 	wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 }
@@ -57,7 +57,7 @@ func TestAnAcknowledgementReleasesNoRivalThatWasSavedAfterItsBlock(t *testing.T)
 func TestAnAcknowledgementReleasesBlocksThatWereSavedOutOfOrder(t *testing.T) {
 	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 2)
 	st.Save(t, s, 0, chain[1], chain[0])
-	st.Must(t, s.CreateConsumer("app", st.Marks(chain[1])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(chain[1])))
 	st.Must(t, s.Prune(st.Retention))
 	wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 }
@@ -67,16 +67,16 @@ func TestAnAcknowledgementAheadTakesNoReleaseBack(t *testing.T) {
 	for name, then := range map[string]func(*store.Store) error{
 		"nothing":                       func(*store.Store) error { return nil },
 		"a stop":                        (*store.Store).Close,
-		"another one ahead":             func(s *store.Store) error { return s.Ack("app", st.Marks(chain[19])) },
-		"another producer's correction": func(s *store.Store) error { return s.Ack("app", st.Marks(chain[19], other[0])) },
+		"another one ahead":             func(s *store.Store) error { return s.Consumers.Ack("app", st.Marks(chain[19])) },
+		"another producer's correction": func(s *store.Store) error { return s.Consumers.Ack("app", st.Marks(chain[19], other[0])) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := memfs.New()
 			s := st.Open(t, disk)
 			st.Save(t, s, 0, chain[:5]...)
 			st.Save(t, s, 0, other[0])
-			st.Must(t, s.CreateConsumer("app", st.Marks(chain[2], other[8])))
-			st.Must(t, s.Ack("app", st.Marks(chain[9])))
+			st.Must(t, s.Consumers.Create("app", st.Marks(chain[2], other[8])))
+			st.Must(t, s.Consumers.Ack("app", st.Marks(chain[9])))
 			st.Must(t, then(s))
 			restarted := st.Open(t, disk.Clone())
 			st.Must(t, restarted.Prune(st.Retention))
@@ -92,8 +92,8 @@ func TestAnAcknowledgementAheadReleasesNoLateRivalOfAReleasedBlock(t *testing.T)
 	s, chain := st.Open(t, memfs.New()), st.Chain(st.Alice, 20)
 	rivals := st.Extend(st.After(chain[1]), "other", 2)
 	st.Save(t, s, 0, chain[:5]...)
-	st.Must(t, s.CreateConsumer("app", st.Marks(chain[4])))
-	st.Must(t, s.Ack("app", st.Marks(chain[19])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(chain[4])))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[19])))
 	st.Save(t, s, time.Second, rivals...)
 	st.Must(t, s.Prune(3*st.Retention))
 	wantHeld(t, s, rivals...)
@@ -106,21 +106,21 @@ func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T
 	s, err := store.Open(memfs.New(), opts)
 	st.Must(t, err)
 	chain := largeChain(40)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	st.Save(t, s, 0, chain[:8]...)
-	st.Must(t, s.Ack("app", st.Taken("", chain...)))
-	s.SetPeersTops(map[ident.Key]uint64{st.Alice: 40})
+	st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
+	s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
 	st.Must(t, s.Prune(3*st.Retention))
 	st.Save(t, s, 3*st.Retention, chain[8:15]...)
 }
 
 func TestAPositionFromBeforeANetworkWasResetReleasesNothing(t *testing.T) {
 	s, before := st.Open(t, memfs.New()), st.Extend(store.Position{Producer: st.Alice}, "before the reset", 100)
-	st.Must(t, s.CreateConsumer("app", st.Taken("", before...)))
+	st.Must(t, s.Consumers.Create("app", st.Taken("", before...)))
 	for i, item := range st.Chain(st.Alice, 110) {
 		now := time.Duration(i) * st.Retention
 		st.Save(t, s, now, item)
-		s.SetPeersTops(map[ident.Key]uint64{st.Alice: item.Header.Seq + 30})
+		s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: item.Header.Seq + 30}})
 		st.Must(t, s.Prune(now))
 		wantEqual(t, "the count of blocks", s.Count(st.Alice), item.Header.Seq)
 	}
@@ -130,11 +130,11 @@ func TestAWrongPositionIsCorrectedByTheProvenOneAfterItsBlockHasExpired(t *testi
 	chain := st.Chain(st.Alice, 20)
 	s := st.Open(t, memfs.New())
 	st.Save(t, s, 0, chain[:5]...)
-	st.Must(t, s.CreateConsumer("app", st.Marks(chain[2])))
-	st.Must(t, s.Ack("app", st.Marks(chain[19])))
+	st.Must(t, s.Consumers.Create("app", st.Marks(chain[2])))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[19])))
 	st.Must(t, s.Prune(st.Retention))
-	st.Must(t, s.Ack("app", st.Marks(chain[2])))
-	marks, _ := s.Consumer("app")
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[2])))
+	marks, _ := s.Consumers.Marks("app")
 	wantEqual(t, "the position", marks[0].Position, st.After(chain[2]))
 }
 
@@ -152,13 +152,13 @@ func TestAPositionInAHoleReleasesBlocksOnlyIfAHeaderNamesIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := st.Open(t, memfs.New())
 			st.Save(t, s, 0, chain[:5]...)
-			st.Must(t, s.CreateConsumer("app", nil))
-			st.Must(t, s.Ack("app", []store.Mark{{Position: c.at}}))
+			st.Must(t, s.Consumers.Create("app", nil))
+			st.Must(t, s.Consumers.Ack("app", []store.Mark{{Position: c.at}}))
 			st.Save(t, s, 0, chain[10:]...)
 			st.Must(t, s.Prune(3*st.Retention))
 			wantEqual(t, "the last block that is pruned", s.BeginsAfter(st.Alice).Seq, c.base)
 
-			st.Must(t, s.Ack("app", st.Marks(chain[11])))
+			st.Must(t, s.Consumers.Ack("app", st.Marks(chain[11])))
 			st.Must(t, s.Prune(3*st.Retention))
 			wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 		})
@@ -168,18 +168,18 @@ func TestAPositionInAHoleReleasesBlocksOnlyIfAHeaderNamesIt(t *testing.T) {
 func TestABackupWhoseConsumerIsNewerThanItsBlocksKeepsItsReleases(t *testing.T) {
 	disk, chain := memfs.New(), st.Chain(st.Alice, 20)
 	s := st.Open(t, disk)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	var backup *memfs.FS
 	for i, item := range chain[:8] {
 		if i == 5 {
 			backup = disk.Clone()
 		}
 		st.Save(t, s, 0, item)
-		st.Must(t, s.Ack("app", st.Marks(item)))
+		st.Must(t, s.Consumers.Ack("app", st.Marks(item)))
 	}
 	copyFile(t, disk, backup, "consumers.log")
 
-	st.Must(t, st.Open(t, backup).Ack("app", st.Marks(chain[19])))
+	st.Must(t, st.Open(t, backup).Consumers.Ack("app", st.Marks(chain[19])))
 	s = st.Open(t, backup)
 	st.Must(t, s.Prune(st.Retention))
 	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(chain[4]))
@@ -205,7 +205,7 @@ func withAnOldConflict(t *testing.T, disk store.FS) (*store.Store, []store.Item)
 	st.Save(t, s, 0, st.Extend(st.After(chain[0]), "other", 1)...)
 	st.Save(t, s, time.Second, chain[2:5]...)
 	st.Save(t, s, time.Second, chain[20])
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	return s, chain
 }
 
@@ -221,10 +221,10 @@ func gapThrough(seq uint64) []store.Mark {
 func TestAcknowledgingAGapTakesNoReleaseBackAndSparesALateRival(t *testing.T) {
 	disk := memfs.New()
 	s, chain := withAnOldConflict(t, disk)
-	st.Must(t, s.Ack("app", pastTheOldConflict(chain)))
+	st.Must(t, s.Consumers.Ack("app", pastTheOldConflict(chain)))
 	st.Save(t, s, time.Minute, st.Extend(st.After(chain[2]), "late", 1)...)
-	st.Must(t, s.Ack("app", gapThrough(10)))
-	st.Must(t, s.Ack("app", gapThrough(20)))
+	st.Must(t, s.Consumers.Ack("app", gapThrough(10)))
+	st.Must(t, s.Consumers.Ack("app", gapThrough(20)))
 	st.Must(t, s.Close())
 	s = st.Open(t, disk)
 	st.Must(t, s.Prune(3*st.Retention))
@@ -233,7 +233,7 @@ func TestAcknowledgingAGapTakesNoReleaseBackAndSparesALateRival(t *testing.T) {
 
 func TestAcknowledgingOnlyAGapReleasesTheBlocksAboveAnOldConflict(t *testing.T) {
 	s, chain := withAnOldConflict(t, memfs.New())
-	st.Must(t, s.Ack("app", []store.Mark{pastTheOldConflict(chain)[0].Skip(10)}))
+	st.Must(t, s.Consumers.Ack("app", []store.Mark{pastTheOldConflict(chain)[0].Skip(10)}))
 	st.Must(t, s.Prune(3*st.Retention))
 	wantEqual(t, "the last block being held", s.ByRef(chain[4].Header.Ref()) != nil, false)
 }
@@ -243,7 +243,7 @@ func TestAcknowledgingOnlyAGapSparesALateRival(t *testing.T) {
 		s, chain := withAnOldConflict(t, memfs.New())
 		late := st.Extend(st.After(chain[2]), "late", 1)
 		st.Save(t, s, time.Minute, late...)
-		st.Must(t, s.Ack("app", []store.Mark{gap}))
+		st.Must(t, s.Consumers.Ack("app", []store.Mark{gap}))
 		st.Must(t, s.Prune(3*st.Retention))
 		wantHeld(t, s, late...)
 	}
@@ -256,13 +256,13 @@ func TestARivalThatIsTheLastBlockToFitLetsAConsumerMakeRoom(t *testing.T) {
 	st.Must(t, err)
 	chain := largeChain(15)
 	rival := st.Extend(store.Position{Producer: st.Alice}, "other", 1)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	st.Save(t, s, 0, chain[:10]...)
 	st.Save(t, s, time.Second, rival...)
-	st.Must(t, s.Ack("app", st.Marks(chain[9])))
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[9])))
 	st.Must(t, s.Prune(3*st.Retention))
 	wantHeld(t, s, rival...)
-	st.Must(t, s.Ack("app", st.Taken("", slices.Concat(chain[:10], rival)...)))
+	st.Must(t, s.Consumers.Ack("app", st.Taken("", slices.Concat(chain[:10], rival)...)))
 	st.Must(t, s.Prune(3*st.Retention))
 	if err := s.Save(chain[10].Header, chain[10].Body, 0, 3*st.Retention); err != nil {
 		t.Fatalf("the next block does not fit: %v", err)

@@ -10,12 +10,12 @@ import "github.com/larkcast/larkcast/internal/proto/block"
 func (s *Store) recordOf(header *block.Header) *entry {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.of(header.Producer).recordOf(header)
+	return s.index.of(header.Producer).recordOf(header)
 }
 
 func (h *history) recordOf(header *block.Header) *entry {
 	for _, a := range h.aside[header.Seq] {
-		if a.header.SameBlock(header) {
+		if a.Header.SameBlock(header) {
 			return a.entry
 		}
 	}
@@ -25,7 +25,7 @@ func (h *history) recordOf(header *block.Header) *entry {
 // Rejected reports whether a block was saved as one that the application rejects.
 func (s *Store) Rejected(h *block.Header) bool {
 	e := s.recordOf(h)
-	return e != nil && e.rejected
+	return e != nil && e.Rejected
 }
 
 // Judged reports whether the store has a verdict on a block: it is held, or was until it was found damaged.

@@ -48,8 +48,8 @@ type finding struct {
 func (s *Store) NewAsker() Asker {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lastAsker++
-	return s.lastAsker
+	s.index.lastAsker++
+	return s.index.lastAsker
 }
 
 // unasked returns the number up to which blocks are sought when a follower waits for them: those below the base,
@@ -65,10 +65,10 @@ func (h *history) unasked() uint64 {
 // SetEvictedElsewhere notes that most peers have closed a history at a number, and lack its last blocks.
 func (s *Store) SetEvictedElsewhere(producer ident.Key, last uint64) {
 	s.update(func() {
-		h := s.edit(producer)
+		h := s.index.edit(producer)
 		if last > h.evictedElsewhere {
 			h.evictedElsewhere = last
-			s.touch(h)
+			s.index.touch(h)
 		}
 	})
 }
@@ -77,7 +77,7 @@ func (s *Store) SetEvictedElsewhere(producer ident.Key, last uint64) {
 func (s *Store) EvictedElsewhere(producer ident.Key) uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.of(producer).evictedElsewhere
+	return s.index.of(producer).evictedElsewhere
 }
 
 // findingOf returns the latest finding that covers a number, or the zero one.
@@ -100,24 +100,24 @@ func (h *history) lackingThrough(seq, limit uint64) uint64 {
 
 // inReach reports whether a block is near enough to a lease to be fetched, behind bytes that are awaited below it.
 // Skipped blocks always are, since the node is owed them.
-func (s *Store) inReach(h *history, l lease, seq uint64, awaited int64) bool {
-	if seq <= l.seq || s.skipped(h, seq) {
+func (x *index) inReach(h *history, l lease, seq uint64, awaited int64) bool {
+	if seq <= l.seq || x.skipped(h, seq) {
 		return true
 	}
 	return seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
 }
 
 // skipped reports whether a number is among those that the node has given up on, and still takes.
-func (s *Store) skipped(h *history, seq uint64) bool {
-	return h.skip.First <= seq && seq <= h.skip.Last && s.clock < h.skip.Deadline
+func (x *index) skipped(h *history, seq uint64) bool {
+	return h.skip.First <= seq && seq <= h.skip.Last && x.clock < h.skip.Deadline
 }
 
 // InReach reports whether the search for a producer's blocks may read ahead to a number, behind bytes that are awaited below it.
 func (s *Store) InReach(producer ident.Key, seq uint64, awaited int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	h := s.of(producer)
-	return len(h.leases) > 0 && s.inReach(h, h.leases[0], seq, awaited)
+	h := s.index.of(producer)
+	return len(h.leases) > 0 && s.index.inReach(h, h.leases[0], seq, awaited)
 }
 
 // Want tells the store which block an asker needs next. If the block is established to be gone, it returns the last
@@ -125,7 +125,7 @@ func (s *Store) InReach(producer ident.Key, seq uint64, awaited int64) bool {
 func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, gone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := s.of(producer)
+	h := s.index.of(producer)
 	if f := h.findingOf(seq); asker <= f.lastAsker && h.firstLacking(seq) == seq {
 		last, gone = h.lackingThrough(seq, f.Last), true
 	}
@@ -138,7 +138,7 @@ func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, 
 	case needed:
 		h.leases = env.AppendLatest(h.leases, maxLeases, lease{asker: asker, seq: seq})
 		if !h.inWanted {
-			h.inWanted, s.wanted = true, append(s.wanted, h)
+			h.inWanted, s.index.wanted = true, append(s.index.wanted, h)
 		}
 	}
 	return last, gone
@@ -148,7 +148,7 @@ func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, 
 func (s *Store) FetchedOnRequest(producer ident.Key, seq uint64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return seq <= s.of(producer).unasked()
+	return seq <= s.index.of(producer).unasked()
 }
 
 // Hole is a range of blocks that the store lacks. A follower waits for the first.
@@ -164,8 +164,8 @@ type Hole struct {
 func (s *Store) Wanted() (wanted []Hole) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.wanted = slices.DeleteFunc(s.wanted, func(h *history) bool {
-		if hole, found := s.nextHole(h); found {
+	s.index.wanted = slices.DeleteFunc(s.index.wanted, func(h *history) bool {
+		if hole, found := s.index.nextHole(h); found {
 			wanted = append(wanted, hole)
 		}
 		h.inWanted = len(h.leases) > 0
@@ -175,12 +175,12 @@ func (s *Store) Wanted() (wanted []Hole) {
 }
 
 // nextHole turns the queue to the first lease that lacks a block in its reach, and returns the hole there.
-func (s *Store) nextHole(h *history) (Hole, bool) {
+func (x *index) nextHole(h *history) (Hole, bool) {
 	for i, l := range h.leases {
 		first := h.firstLacking(l.seq)
-		if first <= h.unasked() && l.asker > h.findingOf(first).lastAsker && s.inReach(h, l, first, 0) {
+		if first <= h.unasked() && l.asker > h.findingOf(first).lastAsker && x.inReach(h, l, first, 0) {
 			h.leases = slices.Concat(h.leases[i:], h.leases[:i])
-			return Hole{h.beforeBase.Producer, Range{first, h.lackingThrough(first, h.unasked())}, s.lastAsker}, true
+			return Hole{h.beforeBase.Producer, Range{first, h.lackingThrough(first, h.unasked())}, x.lastAsker}, true
 		}
 	}
 	return Hole{}, false
@@ -191,7 +191,7 @@ func (s *Store) Yield(hole Hole) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var others, waiting []lease
-	h := s.edit(hole.Producer)
+	h := s.index.edit(hole.Producer)
 	for _, l := range h.leases {
 		if h.firstLacking(l.seq) == hole.First {
 			waiting = append(waiting, l)
@@ -206,19 +206,19 @@ func (s *Store) Yield(hole Hole) {
 // The findings are forgotten at a restart, and by the second Prune after the last.
 func (s *Store) SetGone(hole Hole) {
 	s.update(func() {
-		h := s.edit(hole.Producer)
+		h := s.index.edit(hole.Producer)
 		h.gone = slices.DeleteFunc(h.gone, func(f finding) bool { return f.First == hole.First })
 		h.gone = env.AppendLatest(h.gone, maxFindings, finding{hole.Range, hole.LastAsker})
 		h.goneStale = false
 		if !slices.Contains(h.givenUp, hole.Range) {
 			h.givenUp = env.AppendLatest(h.givenUp, maxFindings, hole.Range)
 		}
-		s.touch(h)
+		s.index.touch(h)
 	})
 }
 
 // ageWanted is called by each Prune. It ends the old findings and leases, and has the other leases renewed.
-func (s *Store) ageWanted(h *history) {
+func (x *index) ageWanted(h *history) {
 	if h.goneStale {
 		h.gone = nil
 	}
@@ -227,10 +227,10 @@ func (s *Store) ageWanted(h *history) {
 		return
 	}
 	for i, l := range h.leases {
-		h.leases[i].expires = cmp.Or(l.expires, s.clock+renewWithin)
+		h.leases[i].expires = cmp.Or(l.expires, x.clock+renewWithin)
 	}
-	h.leases = slices.DeleteFunc(h.leases, func(l lease) bool { return l.expires <= s.clock })
-	s.touch(h)
+	h.leases = slices.DeleteFunc(h.leases, func(l lease) bool { return l.expires <= x.clock })
+	x.touch(h)
 }
 
 // deliveries is what streams have done with a block that was fetched for them.
@@ -251,13 +251,13 @@ func (s *Store) Delivered(header *block.Header, withBody bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var consumers uint16
-	for _, c := range s.consumers {
+	for _, c := range s.Consumers.Set {
 		if c.Seq(header.Producer) < header.Seq {
 			consumers++
 		}
 	}
-	for _, e := range s.of(header.Producer).versions(header.Seq) {
-		if d := e.delivered; e.header.SameBlock(header) {
+	for _, e := range s.index.of(header.Producer).versions(header.Seq) {
+		if d := e.delivered; e.Header.SameBlock(header) {
 			e.delivered = deliveries{max(d.streams, d.streams+1), max(d.consumers, consumers), d.bodiless || !withBody}
 		}
 	}

@@ -308,7 +308,7 @@ func TestWaitingConsumersMissNothingWhileTheStoreSavesAndPrunes(t *testing.T) {
 	s, chain := storeWith(t), st.Chain(st.Alice, 300)
 	var consumers sync.WaitGroup
 	for _, name := range []string{"one", "two", "three"} {
-		st.Must(t, s.CreateConsumer(name, nil))
+		st.Must(t, s.Consumers.Create(name, nil))
 		consumers.Go(func() {
 			f := stream.Follow(s, nil)
 			for seen := 0; seen < len(chain); {
@@ -318,7 +318,7 @@ func TestWaitingConsumersMissNothingWhileTheStoreSavesAndPrunes(t *testing.T) {
 					<-changed
 					continue
 				}
-				if err = errors.Join(err, s.Ack(name, f.Cursor())); err != nil || !bytes.Equal(e.Body, chain[seen].Body) {
+				if err = errors.Join(err, s.Consumers.Ack(name, f.Cursor())); err != nil || !bytes.Equal(e.Body, chain[seen].Body) {
 					t.Errorf("delivery %d is %+v, %v", seen+1, e, err)
 					return
 				}

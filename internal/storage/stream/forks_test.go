@@ -431,11 +431,11 @@ func TestACheckpointIsTheCursorThatAStreamReaches(t *testing.T) {
 func TestAConsumerKeepsItsRefsAcrossARestart(t *testing.T) {
 	disk := memfs.New()
 	s := st.Open(t, disk)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	for _, n := range []int{1, 40} {
 		cursor := reached(t, signed(n))
-		st.Must(t, s.Ack("app", cursor))
-		if marks, _ := st.Open(t, disk.Clone()).Consumer("app"); !slices.Equal(marks, cursor) {
+		st.Must(t, s.Consumers.Ack("app", cursor))
+		if marks, _ := st.Open(t, disk.Clone()).Consumers.Marks("app"); !slices.Equal(marks, cursor) {
 			t.Errorf("the consumer is at %v, want %v", marks, cursor)
 		}
 	}
@@ -444,12 +444,12 @@ func TestAConsumerKeepsItsRefsAcrossARestart(t *testing.T) {
 func TestAnAcknowledgementOfAnotherLineageReleasesNothing(t *testing.T) {
 	own := signed(4, otherBytes(1, 3))
 	s := storeWith(t, own...)
-	st.Must(t, s.CreateConsumer("app", nil))
+	st.Must(t, s.Consumers.Create("app", nil))
 	for _, step := range []struct {
 		taken []store.Item
 		kept  int
 	}{{signed(4), 4}, {own, 0}} {
-		st.Must(t, s.Ack("app", reached(t, step.taken)))
+		st.Must(t, s.Consumers.Ack("app", reached(t, step.taken)))
 		st.Must(t, s.Prune(2*st.Retention))
 		if kept := len(s.Between(st.Alice, 1, 4)); kept != step.kept {
 			t.Errorf("%d blocks are kept, want %d", kept, step.kept)

@@ -104,7 +104,7 @@ func newModel(t *testing.T, shape shape, seed uint64) *model {
 	for i := range m.nodes {
 		disk := memfs.New()
 		m.nodes[i] = &modelNode{Store: st.Open(t, disk), disk: disk}
-		st.Must(t, m.nodes[i].CreateConsumer("app", nil))
+		st.Must(t, m.nodes[i].Consumers.Create("app", nil))
 		m.nodes[i].backup = disk.Clone()
 		if m.everywhere {
 			m.fill(m.nodes[i])
@@ -231,7 +231,7 @@ func (m *model) step() {
 		m.follower.Next() // the reader crashes before it has stored this
 		m.resume(n)
 	case draw < 96:
-		st.Must(m, n.Ack("app", m.stored()))
+		st.Must(m, n.Consumers.Ack("app", m.stored()))
 	case m.prunes:
 		m.prune(m.nodes[0])
 	case !m.faults:
@@ -296,7 +296,7 @@ func (m *model) run() {
 	if m.oldReader {
 		return
 	}
-	st.Must(m, m.on.Ack("app", m.stored()))
+	st.Must(m, m.on.Consumers.Ack("app", m.stored()))
 	m.restart(m.on, m.on.disk.Clone())
 	m.prune(m.on)
 	if kept := m.on.Count(st.Alice); kept > 0 {

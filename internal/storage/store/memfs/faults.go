@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/state"
 )
 
 // CutPowerAfter lets n more changes (creations, writes, syncs and so on) succeed. The next one and
@@ -93,12 +93,12 @@ func (d *FS) Rot(r *rand.Rand) (name string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	used := d.used()
-	if zeros := d.names[store.ReserveFile]; zeros != nil {
+	if zeros := d.names[state.ReserveFile]; zeros != nil {
 		used -= zeros.data.size()
 	}
 	offset := r.Int64N(max(1, used))
 	for _, name := range slices.Sorted(maps.Keys(d.names)) {
-		if name == store.ReserveFile {
+		if name == state.ReserveFile {
 			continue
 		}
 		node := d.names[name]

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // ErrOff is the error of every operation after the power was cut, and of files opened before.
@@ -223,7 +224,7 @@ func (f *file) Sync() error {
 		err := f.disk.sync()
 		f.node.sync(err == nil)
 		if err == nil && f.disk.names[f.name] != f.node {
-			return store.ErrRemoved
+			return vfs.ErrRemoved
 		}
 		return err
 	})

@@ -1,10 +1,19 @@
-package store
+// Package vfs is the store's view of a disk: one flat directory, real or simulated, and safe ways to write a file in it.
+//
+// Invariant: a sync succeeds only if the bytes are durable under the name that they were written to.
+package vfs
 
 import (
 	"errors"
-	"io/fs"
-	"slices"
-	"syscall"
+)
+
+// The errors that callers tell apart.
+var (
+	ErrFull    = errors.New("no room to save")
+	ErrRemoved = errors.New("removed, replaced or cut short while in use")
+	ErrDamaged = errors.New("damaged on disk")
+	// ErrUnread says nothing about a file's content, unlike ErrDamaged.
+	ErrUnread = errors.New("cannot read the file")
 )
 
 // FS is one flat directory. It is safe for concurrent use. A full disk is reported as
@@ -39,46 +48,11 @@ type File interface {
 	Close() error
 }
 
+// TempSuffix marks a file that counts for nothing.
+const TempSuffix = ".tmp"
+
 // UnknownSize stands for the size of a file that exists, but cannot be looked at.
 const UnknownSize = -1
 
-// unlimited is more room than any disk has.
-const unlimited = 1 << 60
-
-// writeFile gives a file new content, and syncs it if asked to.
-func writeFile(disk FS, name string, data []byte, sync bool) error {
-	f, err := disk.Append(name)
-	if err != nil {
-		return err
-	}
-	if err = f.Truncate(0); err == nil {
-		_, err = f.Write(data)
-	}
-	if err == nil && sync {
-		err = f.Sync()
-	}
-	return errors.Join(err, f.Close())
-}
-
-func syncFile(disk FS, name string) error {
-	f, err := disk.Append(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
-// removeFile succeeds if the file is not there afterwards.
-func removeFile(disk FS, name string) error {
-	if err := disk.Remove(name); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
-// unreadable tells a read that the disk failed, so that the block is better fetched again, from one that failed
-// because the process is short of something. Neither shows that the bytes are lost.
-func unreadable(err error) bool {
-	shortages := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
-	return err != nil && !slices.ContainsFunc(shortages, func(shortage error) bool { return errors.Is(err, shortage) })
-}
+// Unlimited is more room than any disk has.
+const Unlimited = 1 << 60

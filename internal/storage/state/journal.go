@@ -1,12 +1,14 @@
-package store
+package state
 
 import (
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
+
+	"github.com/larkcast/larkcast/internal/storage/durable"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 const (
@@ -15,14 +17,15 @@ const (
 	journalSlack = 256 << 10
 )
 
-// journal keeps a state on disk at a cost that follows its changes, not its size. Its file holds a
+// Journal keeps a state on disk at a cost that follows its changes, not its size. Its file holds a
 // snapshot and then changes, each as a line of JSON, twice, so that damage to one copy loses nothing.
 //
 // A change is appended only behind a write that this run has seen succeed. Otherwise the file is
 // replaced. Losing a change must be safe for the journal's user; losing the snapshot is an error.
-type journal struct {
-	name       string // of the file that format 1 had instead; the journal's adds journalSuffix
-	file       File   // nil while the next write has to replace the file
+type Journal struct {
+	files      *Files
+	name       string   // of the file that format 1 had instead; the journal's adds journalSuffix
+	file       vfs.File // nil while the next write has to replace the file
 	size       int
 	snapshot   int  // the size after the last replacement
 	hasChanges bool // the file has lines after its snapshot
@@ -30,14 +33,32 @@ type journal struct {
 	spare      spare
 }
 
-// among reports whether the journal, or the file that format 1 had instead, is one of files.
-func (j *journal) among(files map[string]int64) bool {
-	_, current := files[j.name+journalSuffix]
-	_, old := files[j.name]
+// Journal returns the journal of a name. If spareName is not empty, that file repeats its changes.
+func (s *Files) Journal(name, spareName string) *Journal {
+	return &Journal{files: s, name: name, spare: spare{name: spareName}}
+}
+
+// File returns the name of the journal's file.
+func (j *Journal) File() string { return j.name + journalSuffix }
+
+// Lost reports whether the file is shorter than this run has made it.
+func (j *Journal) Lost(files map[string]int64) bool {
+	return files[j.File()] != vfs.UnknownSize && files[j.File()] < int64(j.size)
+}
+
+// Empty reports whether the journal has no bytes in either format.
+func (j *Journal) Empty(files map[string]int64) bool {
+	return files[j.name] == 0 && files[j.File()] == 0
+}
+
+// Among reports whether the journal of a name, or the file that format 1 had instead, is one of files.
+func Among(files map[string]int64, name string) bool {
+	_, current := files[name+journalSuffix]
+	_, old := files[name]
 	return current || old
 }
 
-func (j *journal) close() {
+func (j *Journal) close() {
 	if j.file != nil {
 		_ = j.file.Close() // all that counts was synced
 		j.file = nil
@@ -60,7 +81,7 @@ func appendLines(b []byte, kind byte, value any) []byte {
 	b = slices.Grow(b, 2*(len(text)+len("\nS 01234567\n"))) // once, since a snapshot can have many megabytes
 	b = append(b, '\n', kind)
 	b = append(b, text...)
-	b = fmt.Appendf(b, " %08x\n", crc32.Checksum(b[start+1:], castagnoli))
+	b = fmt.Appendf(b, " %08x\n", vfs.Sum(b[start+1:]))
 	return append(b, b[start:]...)
 }
 
@@ -76,7 +97,7 @@ func parseLines(data []byte) (values [][]byte, damaged bool) {
 	for line := range bytes.FieldsFuncSeq(data, func(r rune) bool { return r == '\n' }) {
 		text := line[:max(0, len(line)-sumText)]
 		switch {
-		case len(text) == 0 || string(line[len(text):]) != fmt.Sprintf(" %08x", crc32.Checksum(text, castagnoli)):
+		case len(text) == 0 || string(line[len(text):]) != fmt.Sprintf(" %08x", vfs.Sum(text)):
 			bad = true
 		case last == nil && text[0] != snapshotLine:
 			return nil, true
@@ -92,9 +113,9 @@ func parseLines(data []byte) (values [][]byte, damaged bool) {
 	return values, after > 1
 }
 
-// readJournal passes a journal's snapshot and changes to apply, or else the content of format 1's file.
-func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func(T)) error {
-	name := j.name + journalSuffix
+// Replay passes a journal's snapshot and changes to apply, or else the content of format 1's file.
+func Replay[T any](j *Journal, files map[string]int64, apply func(T)) error {
+	s, name := j.files, j.File()
 	if _, exists := files[name]; !exists {
 		var state T
 		err := s.readMeta(files, j.name, &state)
@@ -103,53 +124,59 @@ func readJournal[T any](s *Store, j *journal, files map[string]int64, apply func
 		}
 		return err
 	}
-	data, err := s.readFile(files, name)
+	data, err := vfs.ReadFile(s.fs, files, name)
 	if err != nil {
 		return err
 	}
 	values, damaged := parseLines(data)
 	if values == nil {
-		return fmt.Errorf("%w: both copies in the file %q", ErrDamaged, name)
+		return fmt.Errorf("%w: both copies in the file %q", vfs.ErrDamaged, name)
 	}
 	if damaged {
-		s.noteDamagedFile(name)
+		s.Damaged = append(s.Damaged, name)
 	}
-	s.stats.DroppedBytes += int64(len(data) - (bytes.LastIndexByte(data, '\n') + 1)) // an unfinished last line
+	s.DroppedBytes += int64(len(data) - (bytes.LastIndexByte(data, '\n') + 1)) // an unfinished last line
 	values, mended := s.mendJournal(j, files, values)
 	j.hasChanges = len(values) > 1
 	if j.hasChanges && !mended {
-		if err := errors.Join(s.fs.Overwrite(name, 0, data), syncFile(s.fs, name)); err != nil {
+		if err := errors.Join(s.fs.Overwrite(name, 0, data), vfs.SyncFile(s.fs, name)); err != nil {
 			return err
 		}
 	}
 	for _, text := range values {
 		var value T
 		if err := json.Unmarshal(text, &value); err != nil {
-			return fmt.Errorf("%w: the file %q: %w", ErrDamaged, name, err)
+			return fmt.Errorf("%w: the file %q: %w", vfs.ErrDamaged, name, err)
 		}
 		apply(value)
 	}
 	return nil
 }
 
-// compactJournals leaves each journal as a snapshot alone. Changes that are
-// cut off a file look like an append that a crash tore, but a snapshot is either read whole or reported.
-// A failure leaves the old file, which says the same. The caller holds writing and journaling.
-func (s *Store) compactJournals() {
-	if s.headLog.hasChanges {
-		state := s.headsSnapshot().(heads)
-		state.Damaged = s.heads().Damaged // which otherwise only changes carry
-		_ = s.record(&s.headLog, nil, func() any { return state })
+// Close leaves the journal as a snapshot alone. Changes that are cut off a file look like an append that
+// a crash tore, but a snapshot is either read whole or reported.
+func (j *Journal) Close(snapshot func() any) {
+	if j.hasChanges {
+		_ = j.Record(nil, snapshot) // a failure leaves the old file, which says the same
 	}
-	if s.consumerLog.hasChanges {
-		_ = s.record(&s.consumerLog, nil, func() any { return s.consumers.Records() })
-	}
+	j.close()
 }
 
-// record makes a change durable, on a full disk too. snapshot returns the state before it. With a nil
-// change the file is replaced by the snapshot. After an error the disk has the old state, or else j.ahead is set.
-// The caller holds journaling.
-func (s *Store) record(j *journal, change any, snapshot func() any) error {
+// Undo returns nil once the file holds no change that has failed.
+func (j *Journal) Undo(snapshot func() any) error {
+	if !j.ahead {
+		return nil
+	}
+	if err := j.Record(nil, snapshot); err != nil {
+		return fmt.Errorf("%w; %w", err, durable.ErrUnknown)
+	}
+	return nil
+}
+
+// Record makes a change durable, on a full disk too. snapshot returns the state before it. With a nil
+// change the file is replaced by the snapshot. After an error the disk has the old state, or Undo brings that back.
+func (j *Journal) Record(change any, snapshot func() any) error {
+	s := j.files
 	var lines []byte
 	j.hasChanges = change != nil
 	if change != nil {
@@ -161,30 +188,30 @@ func (s *Store) record(j *journal, change any, snapshot func() any) error {
 			j.spare.add(s.fs, lines)
 			return nil
 		}
-		j.ahead = cutFile(j.file, int64(j.size)) != nil
+		j.ahead = vfs.CutFile(j.file, int64(j.size)) != nil
 	}
 	j.close()
 	content := append(appendLines(nil, snapshotLine, snapshot()), lines...)
-	return s.withReserve(func() error {
+	return s.WithReserve(func() error {
 		if err := s.upgrade(); err != nil {
 			return err
 		}
 		if err := j.spare.reset(s.fs); err != nil {
 			return err
 		}
-		if err := s.place(j.name+journalSuffix, content); err != nil {
+		if err := vfs.Place(s.fs, j.File(), content); err != nil {
 			return err
 		}
 		err := s.fs.Sync()
 		if j.ahead = err != nil; j.ahead {
-			return writeError(err)
+			return vfs.WriteError(err)
 		}
 		j.spare.begin(content[:len(content)-len(lines)])
 		if change != nil {
 			j.spare.add(s.fs, lines)
 		}
-		_ = removeFile(s.fs, j.name) // Open ignores it from now on
-		if file, err := s.fs.Append(j.name + journalSuffix); err == nil {
+		_ = vfs.RemoveFile(s.fs, j.name) // Open ignores it from now on
+		if file, err := s.fs.Append(j.File()); err == nil {
 			j.file, j.size, j.snapshot = file, len(content), len(content)
 		}
 		return nil

@@ -1,6 +1,10 @@
-package store
+package state
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/larkcast/larkcast/internal/storage/vfs"
+)
 
 // The reserve is a file of zeros that is given up when a journal has to be written on a full disk,
 // where acknowledging and pruning are the ways to make room, and damage must still be recorded.
@@ -17,23 +21,18 @@ const (
 
 var zeros [reserveUnit]byte
 
-// reserveNeeded is room for a journal to reach its greatest size and then be replaced.
-func (s *Store) reserveNeeded() int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	each := 2 * headBytes
-	if len(s.consumers) > 0 {
-		each += 2 * (len(s.consumers) + 1) * markBytes
-	}
-	units := len(s.producers)*each/reserveUnit + 1
-	if len(s.consumers) > 0 {
+// ReserveFor returns the room for a journal to reach its greatest size and then be replaced.
+func ReserveFor(producers, consumers int) int64 {
+	each, units := 2*headBytes, 1
+	if consumers > 0 {
+		each += 2 * (consumers + 1) * markBytes
 		units += 2 * journalSlack / reserveUnit
 	}
-	return int64(units) * reserveUnit
+	return int64(producers*each/reserveUnit+units) * reserveUnit
 }
 
-// giveUpReserve removes the reserve, and reports whether it did. The caller holds journaling.
-func (s *Store) giveUpReserve() bool {
+// giveUpReserve removes the reserve, and reports whether it did.
+func (s *Files) giveUpReserve() bool {
 	if s.fs.Remove(ReserveFile) != nil {
 		return false
 	}
@@ -41,19 +40,19 @@ func (s *Store) giveUpReserve() bool {
 	return true
 }
 
-// withReserve runs a write, and again without the reserve if the disk is full. The caller holds journaling.
-func (s *Store) withReserve(write func() error) error {
+// WithReserve runs a write, and again without the reserve if the disk is full.
+func (s *Files) WithReserve(write func() error) error {
 	err := write()
-	if errors.Is(err, ErrFull) && s.giveUpReserve() {
+	if errors.Is(err, vfs.ErrFull) && s.giveUpReserve() {
 		err = write()
 	}
-	s.fillReserve()
+	s.FillReserve()
 	return err
 }
 
-// fillReserve grows the reserve as far as it is needed and fits, and makes one anew that is far too large.
-// It takes the disk's last bytes only to regain a size that it has had. The caller holds journaling.
-func (s *Store) fillReserve() {
+// FillReserve grows the reserve as far as it is needed and fits, and makes one anew that is far too large.
+// It takes the disk's last bytes only to regain a size that it has had.
+func (s *Files) FillReserve() {
 	needed := s.reserveNeeded()
 	if s.reserved.Load() > 2*needed {
 		s.giveUpReserve()
@@ -80,11 +79,14 @@ func (s *Store) fillReserve() {
 	}
 }
 
-// keepReserve lets the reserve follow the number of producers.
-func (s *Store) keepReserve() {
-	if s.reserveNeeded() > s.reserved.Load() {
-		s.journaling.Lock()
-		defer s.journaling.Unlock()
-		s.fillReserve()
+// ReserveLacks returns the bytes by which the reserve has yet to grow. It needs no lock.
+func (s *Files) ReserveLacks() int64 { return max(0, s.reserveNeeded()-s.reserved.Load()) }
+
+// KeepReserve lets the reserve follow the number of producers. It locks if there is work to do.
+func (s *Files) KeepReserve() {
+	if s.ReserveLacks() > 0 {
+		s.Lock()
+		defer s.Unlock()
+		s.FillReserve()
 	}
 }

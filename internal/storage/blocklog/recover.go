@@ -1,9 +1,10 @@
-package store
+package blocklog
 
 import (
 	"errors"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // searchBytes is how much is read at a time in the search for a record.
@@ -11,30 +12,30 @@ const searchBytes = 64 << 10
 
 // recovery is one walk through a segment whose table is unfinished.
 type recovery struct {
-	store   *Store
-	segment *segment
+	log     *Log
+	segment *Segment
 	size    int64 // of its file
 
 	failed  bool            // a read did, so there may be more than was found
-	damaged []record        // saved, but their bodies do not read back
-	torn    []*block.Header // see TakeTorn
+	damaged []*Record       // saved, but their bodies do not read back
+	torn    []*block.Header // see Found
 	dropped int64           // bytes that belong to no record that counts
 }
 
 // recover adds to the records of the table, which has tableSize bytes, those that follow in the segment
 // and whose save has ended.
-func (v *recovery) recover(listed []record, tableSize int) ([]record, error) {
+func (v *recovery) recover(listed []*Record, tableSize int) ([]*Record, error) {
 	from := endOf(listed)
 	tableSize -= tableBytes(listed)
 	found := v.scan(from)
 	v.dropped = max(0, v.size-from)
-	disk, name, unsynced := v.store.fs, v.segment.file(segmentSuffix), false
+	disk, name, unsynced := v.log.fs, v.segment.file(segmentSuffix), false
 	for _, r := range found {
 		// The table grows only after a sync, so its length shows which have returned, whatever has become of its bytes.
 		inTable := tableSize > 0
-		tableSize -= r.size()
+		tableSize -= r.Size()
 		// Only the last records can be torn or unsynced: a later one shows that their sync returned.
-		if r.offset >= found[len(found)-1].synced {
+		if r.Offset >= found[len(found)-1].synced {
 			body, err := v.readBody(r)
 			switch {
 			case body == nil && inTable:
@@ -43,48 +44,39 @@ func (v *recovery) recover(listed []record, tableSize int) ([]record, error) {
 				v.failed = true
 				continue
 			case body == nil:
-				v.torn = append(v.torn, r.header)
+				v.torn = append(v.torn, r.Header)
 				continue
 			default:
 				// After a failed sync the kernel may show bytes that no later sync writes, unless they are written again.
-				if err := errors.Join(disk.Overwrite(name, r.offset, r.copies()), disk.Overwrite(name, r.bodyOffset(), body)); err != nil {
+				if err := errors.Join(disk.Overwrite(name, r.Offset, r.copies()), disk.Overwrite(name, r.bodyOffset(), body)); err != nil {
 					return nil, err
 				}
 				unsynced = true
 			}
 		}
 		listed = append(listed, r)
-		v.dropped -= r.end() - r.offset
+		v.dropped -= r.end() - r.Offset
 	}
 	if unsynced {
-		return listed, syncFile(disk, name)
+		return listed, vfs.SyncFile(disk, name)
 	}
 	return listed, nil
 }
 
 // readBody returns nil and no error if the file ends before the body does, or has other bytes there.
-func (v *recovery) readBody(r record) ([]byte, error) {
+func (v *recovery) readBody(r *Record) ([]byte, error) {
 	if r.end() > v.size {
 		return nil, nil
 	}
-	return v.store.readBody(&entry{record: r, segment: v.segment})
-}
-
-// TakeTorn returns the headers at the ends of segments whose bodies Open did not find whole. Either the save never
-// ended, or the body was damaged before the table was durable. The store cannot tell which, and has kept nothing of them.
-// An Own block whose save has ended is never among them.
-func (s *Store) TakeTorn() (torn []*block.Header) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	torn, s.torn = s.torn, nil
-	return torn
+	r.Segment = v.segment
+	return v.log.ReadBody(r)
 }
 
 // scan walks from record to record, and returns those that are intact.
-func (v *recovery) scan(offset int64) (records []record) {
+func (v *recovery) scan(offset int64) (records []*Record) {
 	for offset < v.size {
-		if r, ok := parseRecord(v.read(offset, maxRecord)); ok && r.standsAt(offset) {
-			records, offset = append(records, r), r.end()
+		if r, ok := parseRecord(v.read(offset, MaxRecord)); ok && r.standsAt(offset) {
+			records, offset = append(records, &r), r.end()
 		} else {
 			offset = v.search(offset + 1)
 		}
@@ -95,9 +87,9 @@ func (v *recovery) scan(offset int64) (records []record) {
 // search returns the offset of the first record from an offset on, or the segment's size. It reads
 // through bodies, which producers choose, so it believes only a record with the store's secret.
 func (v *recovery) search(from int64) int64 {
-	secret := v.store.opts.Secret
+	secret := v.log.secret
 	for ; from < v.size && secret != 0; from += searchBytes {
-		data := v.read(from, searchBytes+maxRecord)
+		data := v.read(from, searchBytes+MaxRecord)
 		for i := range data {
 			if r, ok := parseRecord(data[i:]); ok && r.secret == secret && r.standsAt(from+int64(i)) {
 				return from + int64(i)
@@ -109,7 +101,7 @@ func (v *recovery) search(from int64) int64 {
 
 // read returns up to n bytes of the segment, or none if they cannot be read.
 func (v *recovery) read(offset, n int64) []byte {
-	data, err := v.store.fs.Read(v.segment.file(segmentSuffix), offset, int(min(n, v.size-offset)))
+	data, err := v.log.fs.Read(v.segment.file(segmentSuffix), offset, int(min(n, v.size-offset)))
 	if err != nil {
 		v.failed = true
 		return nil

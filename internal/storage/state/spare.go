@@ -1,12 +1,13 @@
-package store
+package state
 
 import (
 	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
+
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // spare is a file that repeats a journal's changes, each once it is durable. Changes that are cut off
@@ -28,10 +29,10 @@ func (p *spare) begin(snapshot []byte) {
 	}
 }
 
-func sumOf(value []byte) string { return fmt.Sprintf("%08x", crc32.Checksum(value, castagnoli)) }
+func sumOf(value []byte) string { return fmt.Sprintf("%08x", vfs.Sum(value)) }
 
 // add repeats the lines of a change durably.
-func (p *spare) add(disk FS, lines []byte) {
+func (p *spare) add(disk vfs.FS, lines []byte) {
 	if p.name == "" {
 		return
 	}
@@ -48,27 +49,27 @@ func (p *spare) add(disk FS, lines []byte) {
 }
 
 // reset empties the file durably.
-func (p *spare) reset(disk FS) error {
+func (p *spare) reset(disk vfs.FS) error {
 	if !p.used {
 		return nil
 	}
 	f, err := disk.Append(p.name)
 	if err == nil {
-		err = errors.Join(cutFile(f, 0), f.Close())
+		err = errors.Join(vfs.CutFile(f, 0), f.Close())
 	}
 	if err != nil {
-		return writeError(err)
+		return vfs.WriteError(err)
 	}
 	p.used = false
 	return nil
 }
 
 // mendJournal puts back the changes that only a journal's spare has, and returns the journal's values with them.
-func (s *Store) mendJournal(j *journal, files map[string]int64, values [][]byte) (all [][]byte, mended bool) {
+func (s *Files) mendJournal(j *Journal, files map[string]int64, values [][]byte) (all [][]byte, mended bool) {
 	if _, j.spare.used = files[j.spare.name]; !j.spare.used {
 		return values, false
 	}
-	data, _ := s.readFile(files, j.spare.name) // the journal can do without it
+	data, _ := vfs.ReadFile(s.fs, files, j.spare.name) // the journal can do without it
 	repeated, _ := parseLines(data)
 	var sum string
 	if len(repeated) < 2 || json.Unmarshal(repeated[0], &sum) != nil || sum != sumOf(values[0]) {
@@ -84,6 +85,6 @@ func (s *Store) mendJournal(j *journal, files map[string]int64, values [][]byte)
 	for _, change := range all[1:] {
 		content = appendLines(content, changeLine, json.RawMessage(change))
 	}
-	_ = s.replace(j.name+journalSuffix, content) // if this fails, the spare serves again at the next start
+	_ = vfs.Replace(s.fs, j.File(), content) // if this fails, the spare serves again at the next start
 	return all, true
 }

@@ -1,0 +1,106 @@
+package blocklog
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
+)
+
+// unread is what is known of a segment that could not be read to its end. Such a segment is neither
+// written nor deleted, and each Prune reads it again.
+type unread struct {
+	loaded map[int64]bool // the offsets of the records that have been found
+	// blind says that its table was no help either, so it may hold blocks that this node has signed.
+	blind bool
+}
+
+// Found is what a Load has found, and no earlier one had.
+type Found struct {
+	Records []*Record
+	Damaged []*Record // those of them whose bodies do not read back
+	// Torn are the headers at the ends of segments whose bodies are not whole, and whose saves may never have ended.
+	Torn    []*block.Header
+	Dropped int64 // bytes that belong to no record that counts
+	// Unread names the segments that are still unread. Blind says that one's table was no help either.
+	Unread []string
+	Blind  bool
+	// Absent says that some segment's file is shorter than it was.
+	Absent bool
+}
+
+// Load reads the segments that are unread, and notes the sizes that their files have now.
+func (l *Log) Load(files map[string]int64) (found Found, err error) {
+	for _, g := range l.segments {
+		if g.unread != nil && files != nil {
+			err = errors.Join(err, l.loadSegment(g, files, &found))
+		}
+		if g.unread != nil {
+			found.Unread, found.Blind = append(found.Unread, g.file(segmentSuffix)), found.Blind || g.unread.blind
+		}
+		l.resize(g, g.Size, files[g.file(segmentSuffix)])
+		found.Absent = found.Absent || g.absent > 0
+	}
+	return found, err
+}
+
+func (l *Log) loadSegment(g *Segment, files map[string]int64, found *Found) (err error) {
+	size, exists := files[g.file(segmentSuffix)]
+	table, tableErr := vfs.ReadFile(l.fs, files, g.file(tableSuffix))
+	records, sealed := parseTable(table)
+	_, hasTable := files[g.file(tableSuffix)]
+	trusted := hasTable && tableErr == nil && (sealed || len(table) == tableBytes(records))
+
+	r := recovery{log: l, segment: g, size: max(0, size), failed: size == vfs.UnknownSize}
+	refused := func(rec *Record) bool { return g.refused(rec.Offset) }
+	records = slices.DeleteFunc(records, refused)
+	if g.refused(r.size) {
+		r.size = *g.endsAt
+	}
+	switch {
+	case !exists:
+		// Pruning was interrupted, or somebody removed the file. Its numbers have been used either way.
+		records = slices.DeleteFunc(l.salvageTable(table), refused)
+	case !sealed:
+		if records, err = r.recover(records, len(table)); err != nil {
+			return err
+		}
+	}
+	// Without the table, only a segment that is whole shows that nothing is missing.
+	incomplete := r.failed || tableErr != nil && (!exists || r.dropped > 0)
+
+	for _, rec := range records {
+		if rec.Segment = g; !g.unread.loaded[rec.Offset] {
+			g.unread.loaded[rec.Offset] = true
+			found.Records = append(found.Records, rec)
+		}
+	}
+	found.Damaged = append(found.Damaged, r.damaged...)
+	l.resize(g, max(g.Size, size, endOf(records)), size)
+	g.unread.blind, g.Vanished = !trusted, size == 0
+	if incomplete {
+		return nil
+	}
+	g.unread, found.Torn, found.Dropped = nil, append(found.Torn, r.torn...), found.Dropped+r.dropped
+	if exists && !sealed && tableErr == nil {
+		l.mendTable(g, records, table)
+	}
+	return nil
+}
+
+// tableBytes returns how much of a table some records take.
+func tableBytes(records []*Record) (bytes int) {
+	for _, r := range records {
+		bytes += r.Size()
+	}
+	return bytes
+}
+
+// endOf returns where the last of a segment's records ends.
+func endOf(records []*Record) (end int64) {
+	for _, r := range records {
+		end = max(end, r.end())
+	}
+	return end
+}

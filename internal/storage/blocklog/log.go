@@ -1,0 +1,169 @@
+// Package blocklog appends blocks to segment files, reads them back, and finds them again after a crash. It knows
+// nothing of chains or retention. docs/store.md describes the format.
+//
+// Invariants:
+//   - A segment is appended to in one run only, and never after a failed write or sync, so nothing that counts lies behind torn bytes.
+//   - Load finds every block whose Commit succeeded. It finds one whose Commit failed only if the log stayed Tainted.
+//   - No file is deleted or rewritten because a read failed.
+package blocklog
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
+)
+
+// A segment takes no more blocks once it reaches one of these. Space is freed a segment at a time.
+const (
+	SegmentBytes   = 64 << 20
+	segmentRecords = 4096 // bounds the reads with which Load recovers the last segment
+	segmentSpan    = 10 * time.Minute
+)
+
+// MaxAge keeps a false age from overflowing.
+const MaxAge = 365 * 24 * time.Hour
+
+// Log is a store's segments. It has one writer. Others may only read bodies and ask for Bytes.
+type Log struct {
+	fs     vfs.FS
+	suite  suite.Suite
+	secret uint64
+	bytes  atomic.Int64
+
+	segments    []*Segment
+	lastID      uint64
+	tail, table vfs.File  // the last segment and its table, while it takes more blocks; table may be nil
+	run         []*Record // appended since the last Commit
+	tainted     *failedAppend
+}
+
+// New returns the log of the segments among some files. They are unread until Load.
+func New(disk vfs.FS, files map[string]int64, hasher suite.Suite, secret uint64) *Log {
+	l := &Log{fs: disk, suite: hasher, secret: secret, segments: segmentsIn(files)}
+	for _, g := range l.segments {
+		l.lastID, g.unread = g.ID, &unread{loaded: map[int64]bool{}}
+	}
+	return l
+}
+
+// Among reports whether any of some files belongs to a segment.
+func Among(files map[string]int64) bool { return len(segmentsIn(files)) > 0 }
+
+// Bytes returns what the segments take.
+func (l *Log) Bytes() int64 { return l.bytes.Load() }
+
+// ReadBody returns nil and no error if it has read other bytes than the body.
+func (l *Log) ReadBody(r *Record) ([]byte, error) {
+	body, err := l.fs.Read(r.Segment.file(segmentSuffix), r.bodyOffset(), int(r.Header.Size))
+	if err != nil || l.suite.Sum(body) != r.Header.Hash {
+		return nil, err
+	}
+	return body, nil
+}
+
+// ReadPart reads part of a body, unchecked.
+func (l *Log) ReadPart(r *Record, at int64, p []byte) error {
+	return l.fs.ReadInto(r.Segment.file(segmentSuffix), r.bodyOffset()+at, p)
+}
+
+func (l *Log) last() *Segment { return l.segments[len(l.segments)-1] }
+
+// end returns where the next record goes in the last segment.
+func (l *Log) end() int64 {
+	if len(l.run) > 0 {
+		return l.run[len(l.run)-1].end()
+	}
+	return l.last().Size
+}
+
+// Takes reports whether the last segment takes another block, if segments are to have at most a size.
+// An own block needs the table too, which the segment may have lost in an earlier fault.
+func (l *Log) Takes(clock time.Duration, size int64, own bool) bool {
+	if l.tail == nil || own && l.table == nil {
+		return false
+	}
+	g := l.last()
+	return l.end() < min(size, SegmentBytes) && len(g.entries)+len(l.run) < segmentRecords &&
+		clock-g.begun < segmentSpan && !g.Damaged.Load()
+}
+
+// Seal ends the appending to the last segment.
+func (l *Log) Seal() {
+	if l.tail != nil {
+		_ = l.tail.Close() // all that counts was synced
+		l.tail = nil
+		l.sealTable(l.last())
+	}
+}
+
+// Rotate begins a new segment. Pass its error to Commit.
+func (l *Log) Rotate(clock time.Duration) error {
+	l.Seal()
+	if err := l.Undo(); err != nil {
+		return err
+	}
+	l.lastID++
+	g := &Segment{ID: l.lastID, begun: clock}
+	f, err := l.fs.Append(g.file(segmentSuffix))
+	if err != nil {
+		return err
+	}
+	l.tail, l.segments = f, append(l.segments, g)
+	if table, err := l.fs.Append(g.file(tableSuffix)); err == nil {
+		l.table = table
+	}
+	return l.fs.Sync()
+}
+
+// Append writes a block to the last segment, and completes its record. Pass its error to Commit.
+func (l *Log) Append(r *Record, body []byte) error {
+	r.Segment, r.Offset, r.synced, r.secret = l.last(), l.end(), l.last().Size, l.secret
+	r.Age, r.Downtime = min(max(r.Age, 0), MaxAge), min(max(r.Downtime, 0), maxDowntime).Truncate(time.Millisecond)
+	if r.Header.Version == block.V1 {
+		r.Downtime = 0
+	}
+	l.run = append(l.run, r)
+	// The body is a write of its own, so that a disk in memory can keep it by reference.
+	_, err := l.tail.Write(r.copies())
+	if err == nil {
+		_, err = l.tail.Write(body)
+	}
+	return err
+}
+
+// Commit syncs the blocks that were appended with the outcome err, or else takes them back.
+// With own it syncs the table too.
+func (l *Log) Commit(own bool, err error) error {
+	if err == nil {
+		err = l.tail.Sync()
+	}
+	listed, inTable := l.run, err == nil
+	if l.run = nil; own {
+		listed = slices.Repeat(listed, 2) // the table may be all that is left, and be damaged too
+	}
+	if inTable {
+		err = l.extendTable(listed, own)
+	}
+	if err != nil {
+		l.abandonTail(inTable)
+		return err
+	}
+	g, end := l.last(), endOf(listed)
+	g.entries = append(g.entries, listed...)
+	l.resize(g, end, end)
+	return nil
+}
+
+// Close ends all writing.
+func (l *Log) Close() error {
+	l.Seal()
+	err := l.Undo()
+	if err != nil {
+		l.tainted.close()
+	}
+	return err
+}

@@ -1,0 +1,243 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/consumer"
+	"github.com/larkcast/larkcast/internal/storage/position"
+)
+
+// shortHold is how long a nearly full store keeps a block that was already old when it came, so
+// that followers see it. With room, it keeps every block for the window, whatever age a peer gave it.
+const shortHold = 5 * time.Minute
+
+// retention decides which blocks go, and takes them out of the index. It does no I/O.
+//
+// Invariant: no block goes that a consumer, or the caller of Prune, has a claim on.
+type retention struct {
+	index         *index
+	space         *space
+	consumers     *consumer.Registry
+	network       position.Network
+	window, grace time.Duration
+
+	atPeers map[ident.Key]Range
+	astray  []string // the consumers that were, at the last Prune
+}
+
+// outdated returns the number up to which a producer's blocks may make room, though the store's clock, which stands
+// while the node is down, has not let them expire. Peers and the wall clock can each be wrong, so both must agree.
+func (r *retention) outdated(h *history) (through uint64) {
+	pruned := max(r.atPeers[h.beforeBase.Producer].First, 1) - 1
+	if pruned == 0 || !r.space.short() && !h.greedy {
+		return 0
+	}
+	total := r.index.downtime(env.Never)
+	for _, e := range h.entries[:h.search(pruned+1)] {
+		held := r.index.clock - e.Saved + total - r.index.downtime(e.Saved)
+		if held < min(r.window, shortHold) || held+e.Age+e.Downtime < r.window {
+			return min(through, e.Header.Seq-1)
+		}
+		through = e.Header.Seq
+	}
+	return through
+}
+
+// dropExpired takes the lock for one producer at a time, so that no query waits for all.
+func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position) {
+	var (
+		unlisted []*history
+		laggards = map[string]bool{}
+		astray   = map[string]bool{}
+	)
+	for _, h := range all {
+		mu.Lock()
+		outdated, released := r.outdated(h), r.released(h, keep)
+		expired := max(r.expired(h), outdated)
+		r.dropThrough(h, min(outdated, released), &h.beforeBase, none)
+		r.dropThrough(h, min(expired, released), &h.beforeBase, r.young)
+		r.index.ageWanted(h)
+		r.dropFetched(h, released)
+		r.expireEvicted(h)
+		r.index.releaseAside(h, released, func(a *aside) bool { return r.index.clock-a.Saved >= r.window+r.grace })
+		for name, a := range r.consumers.Set {
+			if released < expired && a.Released(h.beforeBase.Producer, r) < expired {
+				laggards[name] = true
+			}
+			if len(h.entries) > 0 && a.Astray(h.beforeBase.Producer, r) {
+				astray[name] = true
+			}
+		}
+		h.windowStart(r.index.clock, r.window)
+		if h.unlisted && h.bytes > 0 {
+			unlisted = append(unlisted, h)
+		}
+		mu.Unlock()
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	r.space.laggards = slices.Sorted(maps.Keys(laggards))
+	r.astray = slices.Sorted(maps.Keys(astray))
+	r.dropUnlisted(unlisted, keep)
+	r.index.conflicts = slices.DeleteFunc(r.index.conflicts, func(c Conflict) bool {
+		return len(r.index.of(c.Producer).versions(c.Seq)) == 0
+	})
+}
+
+// dropFetched makes room, when that is short, by dropping the blocks that were fetched from below the base for a
+// stream. It does not wait until they expire: those below a checkpoint may be young, and the stream needs the next ones.
+func (r *retention) dropFetched(h *history, released uint64) {
+	if r.space.roomFor(h) >= r.space.capacity()/minSegments && !r.space.awaitsRoom(h) {
+		return
+	}
+	r.dropThrough(h, min(h.beforeBase.Seq, released), &h.beforeBase, func(e *entry) bool {
+		passed := e.delivered.done() && !slices.ContainsFunc(h.leases, func(l lease) bool { return l.seq <= e.Header.Seq })
+		return !e.old || r.index.skipped(h, e.Header.Seq) || !passed && r.index.clock-e.Saved < min(r.window, shortHold)
+	})
+}
+
+// dropUnlisted drops before their time the blocks of keys that are no longer listed: of one that had
+// broken its limits, and, largest first, of as many as a nearly full store needs gone.
+func (r *retention) dropUnlisted(unlisted []*history, keep []Position) {
+	slices.SortStableFunc(unlisted, func(a, b *history) int { return cmp.Compare(b.bytes, a.bytes) })
+	needed := r.space.capacity()/minSegments - r.space.free()
+	r.space.unlisted = 0
+	for _, h := range unlisted {
+		released := r.released(h, keep)
+		// A start lists again the evicted blocks whose segments are still there. Those that were fetched since stay.
+		r.dropThrough(h, min(released, h.evicted.Seq), &h.evicted, func(e *entry) bool { return e.Saved > h.evictedAt })
+		before := h.bytes
+		if h.greedy || needed > 0 {
+			r.dropThrough(h, released, &h.evicted, none)
+			needed -= before - h.bytes
+			if h.bytes < before {
+				h.evictedAt = r.index.clock
+			}
+		} else if h.search(released+1) == len(h.entries) {
+			r.space.unlisted += h.bytes
+		}
+	}
+}
+
+// expireEvicted raises a base over the evicted blocks once retention would have dropped them anyway. Until then
+// they are a hole, which a peer that kept them can fill.
+func (r *retention) expireEvicted(h *history) {
+	refetched := h.search(h.evicted.Seq+1) > 0
+	if h.evicted.Seq > h.beforeBase.Seq && !refetched && r.index.clock-h.evictedAt >= r.window+r.grace {
+		h.beforeBase = h.evicted
+		r.index.markUnwritten(h)
+		r.index.touch(h)
+	}
+}
+
+// expired returns the number up to which a producer's blocks are past retention.
+func (r *retention) expired(h *history) uint64 {
+	retention, minHold := r.window+r.grace, r.window
+	if r.space.short() {
+		minHold = min(minHold, shortHold)
+	}
+	var through, overdue uint64
+	for i, e := range h.entries {
+		seq, held := e.Header.Seq, r.index.clock-e.Saved
+		// Time spent here carries the base over a hole. An age that a peer told counts only for
+		// the block itself, so it never does.
+		next := (i == 0 || h.entries[i-1].Header.Seq == through) && seq <= max(through, h.beforeBase.Seq)+1
+		if held >= retention || next && held >= minHold && e.AgeAt(r.index.clock) >= retention {
+			through = seq
+		}
+		if held >= 2*retention {
+			overdue = seq
+		}
+	}
+	// Blocks below the base were fetched for a stream, which needs time to read them. Only the oldest blocks
+	// can be dropped, so the later ones stay with them, within the same bound as below.
+	if r.space.roomFor(h) < r.space.capacity()/minSegments {
+		minHold = min(minHold, shortHold)
+	}
+	for _, e := range h.entries[:h.search(h.beforeBase.Seq+1)] {
+		if e.Header.Seq <= through && r.index.clock-e.Saved < minHold {
+			through = max(e.Header.Seq-1, overdue)
+			break
+		}
+	}
+	// A number that was used again is younger than those above it. They stay with it, so that history
+	// has no hole, but only so long: a producer could otherwise keep all its blocks alive.
+	for _, e := range h.entries[h.search(h.beforeBase.Seq+1):] {
+		if e.Header.Seq > through {
+			break
+		}
+		if e.AgeAt(r.index.clock) < retention {
+			return max(e.Header.Seq-1, overdue)
+		}
+	}
+	return through
+}
+
+// released returns the number up to which nobody has a claim on a producer's blocks.
+func (r *retention) released(h *history, keep []Position) uint64 {
+	through := uint64(MaxSeq)
+	for _, a := range r.consumers.Set {
+		through = min(through, a.Released(h.beforeBase.Producer, r))
+	}
+	for _, p := range keep {
+		if p.Producer == h.beforeBase.Producer {
+			through = min(through, p.Seq)
+		}
+	}
+	return through
+}
+
+// young reports whether a block is within retention. It then stays even if the base passes it.
+func (r *retention) young(e *entry) bool { return e.AgeAt(r.index.clock) < r.window+r.grace }
+
+func none(*entry) bool { return false }
+
+// dropThrough drops a producer's blocks up to a number, apart from those that stay, and moves a position of its history up to them.
+func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays func(*entry) bool) {
+	r.index.releaseAside(h, seq, func(a *aside) bool { return !stays(a.entry) })
+	passed := h.entries[:h.search(seq+1)]
+	dropped := slices.DeleteFunc(slices.Clone(passed), stays)
+	if len(dropped) == 0 {
+		return
+	}
+	if last := passed[len(passed)-1].Header; last.Seq > moved.Seq {
+		*moved = Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}
+		if len(h.versions(last.Seq)) > 1 {
+			moved.Hash = ident.Hash{}
+		}
+		r.index.markUnwritten(h)
+	}
+	for _, e := range dropped {
+		r.index.release(h, e)
+	}
+	if len(dropped) == len(passed) {
+		h.deleteThrough(seq)
+	} else {
+		for _, e := range dropped {
+			h.delete(e)
+		}
+		h.arrivals = slices.DeleteFunc(h.arrivals, func(a arrival) bool { return a.seq <= seq && len(h.versions(a.seq)) == 0 })
+	}
+	r.index.touch(h)
+}
+
+// Evidence and Knows make it the consumer.Node by which acknowledgements are judged.
+func (r *retention) Evidence(producer ident.Key) position.Evidence {
+	h := r.index.of(producer)
+	evidence := position.Evidence{History: h.held, Network: r.network, Reach: r.atPeers[producer].Last}
+	if h.latest != nil {
+		evidence.Reach = max(evidence.Reach, h.latest.Seq)
+	}
+	return evidence
+}
+
+func (r *retention) Knows(producer ident.Key) bool {
+	listed := r.index.listed
+	return r.index.of(producer).latest != nil || listed != nil && listed(producer)
+}

@@ -59,6 +59,9 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-cost](votes-cost.md) | the roofline, signatures, and one tick in place of four timers |
 | [votes-losses](votes-losses.md) | IDs in place of the lease; a hostile third, partitions and starved nodes |
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
+| [votes-ration](votes-ration.md) | refusing loud keys' casts before relays have to shed them |
+| [votes-counts](votes-counts.md) | unacknowledged apart from lost, and the uncounted losses of a real storm |
+| [votes-limits](votes-limits.md) | casts that wait for a peer, and three losses that no rule prevents |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |

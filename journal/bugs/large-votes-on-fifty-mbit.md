@@ -1,5 +1,7 @@
 # 5,000 votes of 1 KB a second do not reach a node on 50 Mbit/s (open: they do not fit)
 
+What remained is now a stated limit, with other tests: see [votes-limits](../votes-limits.md).
+
 **Found by** a review of the journal (a model), as lost-9.
 
 ## How it showed

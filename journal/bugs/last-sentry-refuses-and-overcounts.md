@@ -1,5 +1,7 @@
 # The last sentry refuses some casts, and counts votes that every live node got
 
+What this page leaves open has since been fixed: see [votes-counts](../votes-counts.md).
+
 **Found by** the tester of the clients (a model). Still open.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # The votes of a voter that was listed late were counted twice
 
+What this page leaves open has since been fixed: see [votes-counts](../votes-counts.md).
+
 **Found by** the tester of starts (a model). One part is still open.
 
 ## How it showed

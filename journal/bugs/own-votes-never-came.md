@@ -1,5 +1,7 @@
 # A voter counted its own votes as vote_never_came
 
+What this page leaves open has since been fixed: see [votes-counts](../votes-counts.md).
+
 **Found by** a run on real processes. One part is still open.
 
 ## How it showed

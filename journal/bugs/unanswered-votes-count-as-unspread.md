@@ -1,5 +1,7 @@
 # Votes that arrive unanswered count as not spread
 
+What this page leaves open has since been fixed: see [votes-counts](../votes-counts.md).
+
 **Found by** a run on real processes. It is still open.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Votes that died with their voter were in no counter
 
+What remained is now a stated limit, with other tests: see [votes-limits](../votes-limits.md).
+
 **Found by** a review of the journal (a model).
 
 ## How it showed

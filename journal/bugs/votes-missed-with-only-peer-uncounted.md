@@ -1,5 +1,7 @@
 # Votes that a node and its only peer both missed are not counted at that node
 
+What this page leaves open has since been fixed: see [votes-counts](../votes-counts.md).
+
 **Found by** the tester of the clients (a model). Still open.
 
 ## How it showed

@@ -45,6 +45,7 @@ type version struct {
 	// allowed is at, or if its producer was over its rate limit then, when the limit had caught up with it.
 	allowed   time.Duration
 	confirmed time.Duration // or plan.Forever
+	headers   int           // how many: the same bytes on another branch have another
 	prevs     []ident.Hash  // what its headers name; several if the same bytes were signed again
 	described time.Duration // when the record first has one of them, or plan.Forever
 	held      []spans       // by node: when it was on that disk
@@ -108,6 +109,7 @@ func (c *checker) catalogueBlocks() {
 		for _, s := range n.Saves {
 			if v := found(s.Block, s.At, s.At+c.record.Tolerance); v != nil {
 				v.described = min(v.described, s.At)
+				v.headers += one(c.byRef[s.Ref] == nil)
 				if c.byRef[s.Ref] = v; !slices.Contains(v.prevs, s.Prev) {
 					v.prevs = append(v.prevs, s.Prev)
 				}

@@ -13,9 +13,6 @@ import (
 // deliveryLag is how long before the end a block must be saved for its delivery to be owed.
 const deliveryLag = 2 * time.Second
 
-// cursorTrail is how many hashes before the last a cursor is documented to remember.
-const cursorTrail = 24
-
 // application is one node's consumer, as far as its log has been read.
 type application struct {
 	*checker
@@ -142,8 +139,8 @@ func (a *application) mayRepeat(v *version, at time.Duration) bool {
 		if !slices.ContainsFunc(a.byPlace[position{u.Producer, u.Seq + 1}], continues) {
 			ends++
 		}
-		// The same bytes after another predecessor are another header, which the record does not tell apart.
-		if !a.n.kept(u).covers(max(at-notice, a.n.delivered[u.Block]), at) || len(u.prevs) > 1 {
+		// The same bytes on another branch are another header, which the record does not tell apart.
+		if !a.n.kept(u).covers(max(at-notice, a.n.delivered[u.Block]), at) || u.headers > 1 {
 			depth := a.cursor[u.Producer].Seq - u.Seq + 1
 			nearLacked = nearLacked || v.Seq <= u.Seq && u.Seq-v.Seq <= repeatFactor*depth
 		}
@@ -211,13 +208,16 @@ func (c *checker) timesUsed(place position) int {
 	return len(c.byPlace[place]) + len(c.signedUnsaved(place))
 }
 
-// replaced reports whether a number was signed again, be it for the same bytes: as a replacement, or after another block.
+// replaced reports whether a number was signed again, be it for the same bytes: as a replacement, or on another branch.
 func (c *checker) replaced(place position) bool {
-	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever || len(v.prevs) > 1 })
+	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever || v.headers > 1 })
 }
 
+// cursorTrail is how far behind a cursor a block above a fork must not be doubted.
+const cursorTrail = 24
+
 // mayHaveForked reports whether the application has taken a number that was used twice, and which a node that has only
-// the other branch cannot tell from this one. That is a later number, or any if the application has forgotten this one's hash.
+// the other branch cannot tell from this one. That is a later number, or any if this one is far behind the cursor.
 func (a *application) mayHaveForked(place position) bool {
 	first, cursor := place.seq+1, a.cursor[place.producer].Seq
 	if place.seq+cursorTrail < cursor || a.n.ByPositions && place.seq < cursor {

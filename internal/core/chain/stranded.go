@@ -18,7 +18,7 @@ func (b peerBases) note(r *row, base uint64) {
 	if _, known := b[r]; !known {
 		maps.DeleteFunc(b, func(r *row, _ uint64) bool { return r.state == dropped })
 	}
-	b[r] = base
+	b[r] = max(b[r], base) // a head's falls while its node holds expired blocks for a stream, which it does not vouch for
 }
 
 // overdueKeys returns the keys with an overdue block below their head. Their peers' bases tell whether it is stranded.

@@ -23,9 +23,9 @@ func reference(nodes int, duration time.Duration) *scenario.Scenario {
 	return s
 }
 
-// hours returns a network for runs of hours: the reference's blocks with -long, else few small ones.
+// hours returns a network for runs of hours: the reference's blocks with -huge, else few small ones.
 func hours(duration time.Duration) *scenario.Scenario {
-	if *long {
+	if *huge {
 		return reference(20, duration)
 	}
 	s := reference(6, duration)
@@ -96,8 +96,8 @@ func TestANodeAwayForTwoHoursGetsAGapAndResumesFromACheckpoint(t *testing.T) {
 
 // Retention keeps 90 minutes, so a network is in its steady state from then on.
 func TestDiskMemoryAndCatchUpStayFlatOverThreeHoursOfChurn(t *testing.T) {
-	if !*long {
-		t.Skip("needs -long")
+	if !*huge {
+		t.Skip("needs -huge")
 	}
 	s := reference(40, 3*time.Hour+time.Minute)
 	s.Blocks.Size, s.Churn.PerHour = scenario.Sizes{Min: 20_000, Max: 20_000}, 1

@@ -30,11 +30,11 @@ type siege struct {
 	minKbit uint32
 }
 
-// newSiege has 100 nodes and blocks of 300 KB with -long, else 40 and 70 KB. The given number of
+// newSiege has 100 nodes and blocks of 300 KB with -huge, else 40 and 70 KB. The given number of
 // blocks are published, one every 3 s from the start.
 func newSiege(duration time.Duration, blocks int) *siege {
 	nodes, size := 40, 70_000
-	if *long {
+	if *huge {
 		nodes, size = 100, 300_000
 	}
 	s := reference(nodes, duration)
@@ -152,11 +152,12 @@ func caughtUp(t *testing.T, o *faults.Outcome, since time.Duration, nodes ...int
 	return took
 }
 
-// With -long the flood lasts for as long as blocks are kept.
+// With -huge the flood lasts for as long as blocks are kept.
 func TestAFloodOfRequestsForOldBlocksBreaksNoPromise(t *testing.T) {
+	onlyIfLong(t)
 	const old = 150 * time.Second
 	duration, every := 6*time.Minute, 250*time.Millisecond
-	if *long {
+	if *huge {
 		duration, every = 89*time.Minute, time.Second
 	}
 	for name, attack := range map[string]func(*siege){
@@ -177,11 +178,12 @@ func TestAFloodOfRequestsForOldBlocksBreaksNoPromise(t *testing.T) {
 // A new identity cannot be told from a node that joins, so it is served. The bound on the whole run's
 // upload holds all the same, and a joiner from another subnet is not kept waiting.
 func TestFreshIdentitiesFromEightSubnetsBreakNoPromise(t *testing.T) {
+	onlyIfLong(t)
 	const waves, stay, subnets = 10, 12 * time.Second, 8
 	for _, identities := range []int{80, 800} {
 		t.Run(fmt.Sprint(identities), func(t *testing.T) {
-			if t.Parallel(); identities > 80 && !*long {
-				t.Skip("needs -long")
+			if t.Parallel(); identities > 80 && !*huge {
+				t.Skip("needs -huge")
 			}
 			const begin, at = time.Minute, time.Minute + (waves-2)*stay
 			s := newSiege(begin+(waves+1)*stay, 40)
@@ -208,6 +210,7 @@ func TestFreshIdentitiesFromEightSubnetsBreakNoPromise(t *testing.T) {
 
 // The flood has used up what is free for all before the honest nodes begin to ask.
 func TestNodesCatchUpAmidAFloodOfRequests(t *testing.T) {
+	onlyIfLong(t)
 	const at, duration = 5 * time.Minute, 8 * time.Minute
 	for name, behind := range map[string]func(*siege) []int{
 		"a joiner": func(s *siege) []int { return []int{addJoiner(s.Plan, "cable", at)} },
@@ -247,6 +250,7 @@ func TestNodesCatchUpAmidAFloodOfRequests(t *testing.T) {
 }
 
 func TestANodeAwayFor59MinutesCatchesUpAmidAFloodOfRequests(t *testing.T) {
+	onlyIfLong(t)
 	t.Parallel()
 	const away = 59 * time.Minute
 	s := newSiege(away+5*time.Minute, 20)

@@ -83,8 +83,8 @@ func TestAConfirmedBlockOfARemovedProducerLeavesItsPartition(t *testing.T) {
 
 // TestTheReachOfARemovedProducersBlock checks at larger sizes that a key without accomplices gains nothing, and logs the reach.
 func TestTheReachOfARemovedProducersBlock(t *testing.T) {
-	if !*long {
-		t.Skip("needs -long")
+	if !*huge {
+		t.Skip("needs -huge")
 	}
 	for _, r := range []removal{
 		{10, 3, false}, {100, 3, false}, {100, 10, false}, {1000, 10, false}, {1000, 50, false},

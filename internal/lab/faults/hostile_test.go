@@ -93,10 +93,10 @@ func (a attacked) sign(n *sim.Node, own *plan.Node, seq uint64) block.Header {
 	return h
 }
 
-// openNetwork has 100 nodes and the reference's blocks with -long, else few nodes and smaller blocks.
+// openNetwork has 100 nodes and the reference's blocks with -huge, else few nodes and smaller blocks.
 func openNetwork() *plan.Plan {
 	s := reference(100, 30*time.Second)
-	if !*long {
+	if !*huge {
 		s = reference(12, 12*time.Second)
 		s.Blocks.Size = scenario.Sizes{Min: 100_000, Max: 100_000}
 	}
@@ -218,8 +218,8 @@ func TestTheChainsControlTrafficIsSmall(t *testing.T) {
 }
 
 func TestEveryoneEndsWholeAfterTheOutagesScenario(t *testing.T) {
-	if !*long {
-		t.Skip("needs -long")
+	if !*huge {
+		t.Skip("needs -huge")
 	}
 	s := must(scenario.Load("../../../scenarios/outages.toml"))
 	s.Nodes, s.Seed = 300, *first

@@ -37,6 +37,7 @@ func riders(subnets int, seed uint64) *siege {
 
 // Each of them is pushed a copy.
 func TestMembersThatRelayNothingDoNotRaiseTheRunsMean(t *testing.T) {
+	onlyIfLong(t)
 	for _, subnets := range []int{59, 60} {
 		t.Run(fmt.Sprint(subnets), func(t *testing.T) {
 			t.Parallel()
@@ -49,8 +50,8 @@ func TestMembersThatRelayNothingDoNotRaiseTheRunsMean(t *testing.T) {
 
 // The push leaves the honest nodes behind NAT short, and an even share of the budget for repair does not make that up.
 func TestMembersThatRelayNothingDoNotStarveThoseThatWork(t *testing.T) {
-	if !*long && os.Getenv(knownbug.Show) == "" {
-		t.Skip("needs -long")
+	if !*huge && os.Getenv(knownbug.Show) == "" {
+		t.Skip("needs -huge")
 	}
 	for seed := uint64(1); seed <= 6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -25,7 +25,7 @@ func TestAPushThatBeginsLateLearnsWhoHadAnnouncedTheBlock(t *testing.T) {
 	n, announcer, push := w.nodes[1], w.nodes[2], listening{holders: map[*peer.Peer]block.Ref{}}
 	n.receive(announcer, &wire.Have{Block: h.Ref()})
 	n.turn(func() {
-		n.SetStrategy(push)
+		n.pusher.Strategy = push
 		n.Admit(h)
 	})
 	if w.run(time.Millisecond); push.holders[n.meet(announcer)] != h.Ref() {

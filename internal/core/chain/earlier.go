@@ -13,7 +13,7 @@ import (
 // A restart makes a node forget what it has pushed of the blocks that it had not saved. To keep the
 // upload bound it relays only blocks that were published since. A push does not prove that, for anybody can replay one.
 
-// MayPredateRun implements spread.Ledger.
+// MayPredateRun implements bulk.Owner.
 func (c *Chain) MayPredateRun(h *block.Header) bool {
 	l := c.log(h.Producer)
 	return l != nil && h.Seq <= l.earlier
@@ -22,7 +22,7 @@ func (c *Chain) MayPredateRun(h *block.Header) bool {
 // noteEarlier notes a new header that may be from before this run: by its age, because a peer named it
 // in the start, or because too few peers have answered yet to tell.
 func (c *Chain) noteEarlier(w *want) {
-	earlier := w.published() < c.saver.started
+	earlier := w.Published() < c.saver.started
 	if s := c.readiness.start; s != nil && (s.cause == Starting || s.interrupted) {
 		earlier = earlier || s.answeredAt == env.Never || w.Header.Seq <= s.named[w.log]
 	}
@@ -39,7 +39,7 @@ func (c *Chain) unsavedPushes() func() error {
 	}
 	var marks []store.Pushed
 	for _, w := range c.wants {
-		slow := w.pushed && w.body == nil && c.Env.Now()-w.noted >= headerWait
+		slow := w.Pushed && w.body == nil && c.Env.Now()-w.noted >= headerWait
 		if slow && w.Header.Seq > c.Store.Pushed(w.log.key) {
 			marks = append(marks, store.Pushed{Producer: w.log.key, Seq: w.Header.Seq})
 		}

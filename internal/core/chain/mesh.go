@@ -8,33 +8,45 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// Service returns the chain, with the push and the pull under it, as a service of the mesh.
+// Service returns the chain as a service of the mesh.
 func (c *Chain) Service() mesh.Service {
 	return mesh.Service{
-		Families: []wire.Family{wire.FamilyChain, wire.FamilySpread, wire.FamilyPull},
-		Handle:   c.receive,
-		Heard: func(from *peer.Peer, waited time.Duration) {
-			c.noteCaller(from)
-			c.meter.Waited(waited)
-		},
+		Families:     []wire.Family{wire.FamilyChain},
+		Handle:       c.handle,
+		Heard:        func(from *peer.Peer, _ time.Duration) { c.noteCaller(from) },
 		Resumed:      c.NoticeSleep,
 		PeersChanged: c.PeersChanged,
-		Closed: func(p *peer.Peer) {
-			c.strategy.Settle() // while the peer is still known
-			c.Forget(p)
-		},
-		Flush: c.strategy.Settle,
+		Closed:       c.Forget,
 	}
 }
 
-func (c *Chain) receive(from *peer.Peer, m wire.Message, waited time.Duration) {
+func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 	if !c.Screen(from, m) {
 		return
 	}
-	if m.Type().Family() == wire.FamilySpread {
-		c.strategy.Handle(from, m)
-	} else {
-		c.Handle(from, m)
+	switch m := m.(type) {
+	case *wire.Have:
+		c.onHave(from, m)
+		c.Bulk.Stamped(from, m.Block, m.Stamp, waited)
+	case *wire.Describe:
+		c.onDescribe(from, m)
+	case *wire.Digest:
+		c.onDigest(from, m)
+	case *wire.Heads:
+		c.onHeads(from, m)
+	case *wire.Hint:
+		c.onHint(from)
+	case *wire.List:
+		c.onList(from, m)
+	case *wire.Headers:
+		c.onHeaders(from, m)
+	case *wire.Confirm:
+		c.onConfirm(from, m)
+	case *wire.Receipt:
+		c.onReceipt(from, m)
+	case *wire.Objection:
+		c.onObjection(from, m)
+	case *wire.Record:
+		c.onRecord(from, m)
 	}
-	c.Observe(from, m, waited)
 }

@@ -30,7 +30,7 @@ func TestRepeatingAPublishRestoresTheOnlyCopyOfAPendingBlock(t *testing.T) {
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(5000)
 	pushes := map[uint64]int{}
-	n.SetStrategy(pushCounter{pushes: pushes})
+	n.pusher.Strategy = pushCounter{pushes: pushes}
 	w.isolate(0)
 	lost, next := n.answer(body, 1), n.answer(w.body(100), 2)
 	n.disk.Flip("0000000000000001.seg", 1000)

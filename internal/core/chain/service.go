@@ -48,7 +48,7 @@ func (s *service) join(other *service) {
 // covers reports whether a block's bytes count as service. Those of a new push do not, or the chain's
 // own progress would keep a false claim alive.
 func (c *Chain) covers(s *service, w *want) bool {
-	return w.published() <= s.before || c.starting() && !w.pushed && c.readiness.start.awaits(w)
+	return w.Published() <= s.before || c.starting() && !w.Pushed && c.readiness.start.awaits(w)
 }
 
 func (s *service) add(now env.Time, bytes int) {

@@ -64,7 +64,7 @@ type Head struct {
 // Status describes the chain now. Its cost follows the backlog, not the number of producers.
 func (c *Chain) Status() Status {
 	s := Status{
-		Why: c.Why(), Rate: c.fetcher.Rate(), Fetched: c.fetched, Unlisted: c.unlistedKeys(), Declined: c.declined(),
+		Why: c.Why(), Rate: c.Bulk.PullRate(), Fetched: c.fetched, Unlisted: c.unlistedKeys(), Declined: c.declined(),
 	}
 	s.Ready = s.Why == ""
 	s.Excluded = c.exclusions()

@@ -17,7 +17,7 @@ func TestAPushThatWaitedInTheSocketKeepsItsPlaceInTheOrder(t *testing.T) {
 	w.run(time.Second)
 	n.turn(func() {
 		n.Admit(earlier)
-		n.Observe(n.peers[1], &wire.Manifest{Proof: &wire.Proof{Header: *earlier}, Stamp: wire.Stamp{AgeMs: wire.NoAge}}, 10*time.Second)
+		n.bulk.Stamped(n.peers[1], earlier.Ref(), wire.Stamp{AgeMs: wire.NoAge}, 10*time.Second)
 	})
 	n.push(earlier, body)
 	w.until(time.Second, "both are saved", func() bool { return n.holds(later, earlier) })
@@ -35,7 +35,7 @@ func TestAPushThatAPausedRelayPassesOnKeepsItsPlaceInTheOrder(t *testing.T) {
 	w.run(time.Second)
 	n.turn(func() {
 		n.Admit(earlier)
-		n.Observe(n.peers[1], &wire.Manifest{Proof: &wire.Proof{Header: *earlier}, Stamp: wire.Stamp{AgeMs: 8000}}, 0)
+		n.bulk.Stamped(n.peers[1], earlier.Ref(), wire.Stamp{AgeMs: 8000}, 0)
 	})
 	n.push(earlier, body)
 	w.until(time.Second, "both are saved", func() bool { return n.holds(later, earlier) })
@@ -49,7 +49,7 @@ func TestABlockThatIsRepairedIsNotTimedAgain(t *testing.T) {
 	n := w.nodes[0]
 	w.run(5 * time.Second)
 	h := n.publish(5000)
-	n.Timed = func(latency.Timing) { t.Error("its own block counts as a late one from another node") }
+	n.timed = func(latency.Timing) { t.Error("its own block counts as a late one from another node") }
 	w.run(5 * time.Second)
 	n.disk.Flip("0000000000000001.seg", 1000)
 	if _, err := n.Store.Read(h); err == nil {

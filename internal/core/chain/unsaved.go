@@ -34,7 +34,7 @@ func (c *Chain) showUnsaved() {
 	for _, w := range waiting {
 		if w.log == l && len(m.Entries) < entriesPerDatagram {
 			shown[w.Ref] = now
-			m.Entries = append(m.Entries, wire.Entry{Header: *w.Header, AgeMs: inMs(now - w.Born), DownMs: inMs(w.downtime)})
+			m.Entries = append(m.Entries, wire.Entry{Header: *w.Header, AgeMs: inMs(now - w.Born), DownMs: inMs(w.Downtime)})
 		}
 	}
 	for _, p := range c.sample(c.neighbours(), shownTo, func(p *peer.Peer) bool { return p.Reachable }) {

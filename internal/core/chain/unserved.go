@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
-	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -85,14 +83,10 @@ func (l *log) demote(by *peer.Peer, last uint64) {
 	}
 }
 
-// Collect implements spread.Ledger.
-func (c *Chain) Collect(ref block.Ref) *assembly.Assembly {
-	return c.fetcher.Collect(&c.wants[ref].Target)
-}
-
-func (c *Chain) onFetched(t *fetch.Target, body []byte) bool {
-	w := c.wants[t.Ref]
-	w.trace.Complete(c.Env.Now())
+// Complete implements bulk.Owner.
+func (c *Chain) Complete(ref block.Ref, body []byte) bool {
+	w := c.wants[ref]
+	w.Trace.Complete(c.Env.Now())
 	c.backdate(w)
 	c.credit(c.services(), w, max(len(body), leastBlock))
 	if !c.saver.hasRoom(w, len(body)) {
@@ -103,9 +97,9 @@ func (c *Chain) onFetched(t *fetch.Target, body []byte) bool {
 	return true
 }
 
-// onUnserved drops a header whose body nobody supplied. A later claim brings it back.
-func (c *Chain) onUnserved(t *fetch.Target, refuted bool) {
-	w := c.wants[t.Ref]
+// Failed drops a header whose body nobody supplied. A later claim brings it back.
+func (c *Chain) Failed(ref block.Ref, refuted bool) {
+	w := c.wants[ref]
 	l, reached := w.log, w.Arrived()
 	c.unwant(w)
 	u := l.failureOf(w.Ref)

@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/bulk"
+	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -59,17 +62,22 @@ type world struct {
 
 type node struct {
 	*chain.Chain
-	world   *world
-	index   int
-	private ed25519.PrivateKey
-	key     ident.Key
-	disk    *memfs.FS
-	env     *env.Env // nil while the node is down
-	uplink  *uplink.Scheduler
-	wake    *env.Timer
-	peers   map[int]*peer.Peer
-	nat     bool
-	up      float64 // its uplink, if that is not linkRate
+	world    *world
+	index    int
+	private  ed25519.PrivateKey
+	key      ident.Key
+	disk     *memfs.FS
+	env      *env.Env // nil while the node is down
+	uplink   *uplink.Scheduler
+	bulk     *bulk.Mover
+	services []mesh.Service
+	pusher   struct{ spread.Strategy } // a test may put in another
+	// timed, if set, gets the timing of each live block.
+	timed func(latency.Timing)
+	wake  *env.Timer
+	peers map[int]*peer.Peer
+	nat   bool
+	up    float64 // its uplink, if that is not linkRate
 	// ip is its address, if that is not the loopback one.
 	ip netip.Addr
 	// second is another address at which it answers, if it has one.
@@ -222,12 +230,23 @@ func (n *node) start() {
 	}
 	n.env, n.peers, n.wake = e, map[int]*peer.Peer{}, w.clock.NewTimer(func() { n.turn(func() {}) })
 	n.uplink = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: n.emit})
+	crowd := peer.NewCrowd(e, func() []*peer.Peer { return nil })
+	n.pusher.Strategy = noPush{}
+	n.bulk = bulk.New(bulk.Config{
+		Env: e, Self: n.key, Suite: crypto, Store: s, Table: n, Crowd: crowd, Uplink: n.uplink,
+		Strategy: func(spread.Parts) spread.Strategy { return &n.pusher },
+		Timed: func(t latency.Timing) {
+			if n.timed != nil {
+				n.timed(t)
+			}
+		},
+	})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
-		Crowd:     peer.NewCrowd(e, func() []*peer.Peer { return nil }),
+		Crowd: crowd, Bulk: n.bulk,
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 	})
-	n.SetStrategy(noPush{})
+	n.services = []mesh.Service{n.bulk.Service(n.Chain), n.Service()}
 	for _, other := range w.nodes {
 		if other != n && other.env != nil && !w.parted(n.index, other.index) {
 			n.meet(other)
@@ -397,8 +416,10 @@ func (n *node) receive(from *node, m wire.Message) {
 		p := n.meet(from)
 		p.Heard = n.env.Now()
 		n.NoticeSleep()
-		if n.Screen(p, m) {
-			n.Handle(p, m)
+		for _, s := range n.services {
+			if slices.Contains(s.Families, m.Type().Family()) {
+				s.Handle(p, m, 0)
+			}
 		}
 	})
 }
@@ -518,7 +539,7 @@ func (n *node) pushShreds(h *block.Header, body []byte, count int) bool {
 	if n.Admit(h) != spread.Wanted {
 		return false
 	}
-	if parts, coded := n.Collect(h.Ref()), shred.Encode(body, int(h.Beta)); parts != nil {
+	if parts, coded := n.bulk.Collect(h.Ref()), shred.Encode(body, int(h.Beta)); parts != nil {
 		for i := range count {
 			parts.AddProof(coded.Prove(h, coded.Layout.StripeOf(i)))
 			parts.Add(new(peer.Peer), i, coded.Shreds[i])

@@ -1,0 +1,198 @@
+// Package bulk moves signed bodies between nodes. It pushes a new one, pulls what a push leaves missing, serves
+// what the node holds, and measures how long each took. Its owner decides which bodies are wanted, and saves them.
+//
+// Invariants:
+//   - The owner screens every message before anything else sees it.
+//   - Nothing is collected or relayed of a body whose header the owner has not admitted.
+//   - The owner gets a body only once it matches its header.
+package bulk
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
+	"github.com/larkcast/larkcast/internal/core/bulk/latency"
+	"github.com/larkcast/larkcast/internal/core/bulk/serve"
+	"github.com/larkcast/larkcast/internal/core/bulk/spread"
+	"github.com/larkcast/larkcast/internal/core/mesh"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/shred"
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Owner is the service whose bodies are moved.
+type Owner interface {
+	// Screen sees each message first, and reports whether it is to be handled.
+	Screen(from *peer.Peer, m wire.Message) bool
+	// Admit judges a pushed header. If it is Wanted, the owner has called Want for it.
+	Admit(h *block.Header) spread.Verdict
+	// MayPredateRun reports whether an admitted body may have been published before this node last started.
+	MayPredateRun(h *block.Header) bool
+	// Awaited returns the transfer of a body that is not saved yet, and its trace. One that
+	// has only been announced has a trace and no transfer. Any other has neither.
+	Awaited(ref block.Ref) (*Transfer, *latency.Trace)
+	// Complete offers a valid body. If it is refused, it is offered again later.
+	Complete(ref block.Ref, body []byte) bool
+	// Failed says that nobody delivered a body. If refuted, the fault is not this node's link.
+	Failed(ref block.Ref, refuted bool)
+}
+
+// Transfer is one body on its way to this node.
+type Transfer struct {
+	fetch.Target
+	// Downtime is what Born leaves out, by the word of the peer that gave it.
+	Downtime time.Duration
+	Pushed   bool
+	Trace    latency.Trace
+}
+
+// Published returns when the body was, as far as peers' clocks tell.
+func (t *Transfer) Published() env.Time { return t.Born - t.Downtime }
+
+// Config is what a Mover needs.
+type Config struct {
+	Env    *env.Env
+	Self   ident.Key
+	Suite  suite.Suite
+	Store  *store.Store
+	Table  peer.Table
+	Crowd  *peer.Crowd
+	Uplink uplink.Sender
+	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.
+	DownMbit float64
+	// Strategy is how new bodies are pushed.
+	Strategy spread.Maker
+	// Timed, if set, is called for each saved body that another node published while this one was running.
+	Timed func(latency.Timing)
+}
+
+// Mover is one node's side of the push and the pull.
+type Mover struct {
+	env   *env.Env
+	suite suite.Suite
+	store *store.Store
+	timed func(latency.Timing)
+	owner Owner
+
+	strategy spread.Strategy
+	fetcher  *fetch.Fetcher
+	server   *serve.Server
+	meter    *latency.Meter
+}
+
+// New returns an idle Mover. Its owner is named with Service.
+func New(c Config) *Mover {
+	b := &Mover{env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
+	b.fetcher = fetch.New(fetch.Config{
+		Env: c.Env, Self: c.Self.ID(), Suite: c.Suite, Table: c.Table, Crowd: c.Crowd, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
+		Fetched: func(t *fetch.Target, body []byte) bool { return b.owner.Complete(t.Ref, body) },
+		Failed:  func(t *fetch.Target, refuted bool) { b.owner.Failed(t.Ref, refuted) },
+	})
+	b.server = serve.New(serve.Config{
+		Env: c.Env, Suite: c.Suite, Store: c.Store, Uplink: c.Uplink, Self: c.Self.ID(), Table: c.Table,
+		Unsaved: b.fetcher.Parts, Arrived: b.fetcher.Arrived, Poll: b.fetcher.Poll,
+	})
+	b.strategy = c.Strategy(spread.Parts{
+		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, Crowd: c.Crowd, Uplink: c.Uplink,
+		Ledger: b, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
+	})
+	b.fetcher.Push = b.strategy
+	return b
+}
+
+// Service returns the push and the pull as a service of the mesh, which works for an owner. Call it once, before any event.
+func (b *Mover) Service(owner Owner) mesh.Service {
+	b.owner = owner
+	return mesh.Service{
+		Families: []wire.Family{wire.FamilySpread, wire.FamilyPull},
+		Handle:   b.handle,
+		Heard:    func(_ *peer.Peer, waited time.Duration) { b.meter.Waited(waited) },
+		Closed:   func(*peer.Peer) { b.strategy.Settle() }, // while the peer is still known
+		Flush:    b.strategy.Settle,
+	}
+}
+
+func (b *Mover) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
+	if !b.owner.Screen(from, m) {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Pull:
+		b.server.Pull(from, m)
+	case *wire.Seek:
+		b.server.Seek(from, m)
+	case *wire.Proofs:
+		b.fetcher.Handle(from, m)
+		b.Stamped(from, m.Block, m.Stamp, waited)
+	case *wire.Chunk, *wire.Lack, *wire.Offer:
+		b.fetcher.Handle(from, m)
+	case *wire.Manifest:
+		b.strategy.Handle(from, m)
+		if m.Proof != nil {
+			b.Stamped(from, m.Proof.Header.Ref(), m.Stamp, waited)
+		}
+	default:
+		b.strategy.Handle(from, m)
+	}
+}
+
+// Admit implements spread.Ledger.
+func (b *Mover) Admit(h *block.Header) spread.Verdict { return b.owner.Admit(h) }
+
+// MayPredateRun implements spread.Ledger.
+func (b *Mover) MayPredateRun(h *block.Header) bool { return b.owner.MayPredateRun(h) }
+
+// Collect implements spread.Ledger.
+func (b *Mover) Collect(ref block.Ref) *assembly.Assembly {
+	t, _ := b.owner.Awaited(ref)
+	return b.fetcher.Collect(&t.Target)
+}
+
+// Send pushes a body of this node's own, which is already on disk. Peers count its latency from the given time.
+func (b *Mover) Send(h *block.Header, coded *shred.Coded, published env.Time) {
+	b.meter.Remember(h, latency.Estimate{At: published})
+	b.strategy.Originate(h, coded)
+}
+
+// Want has a body fetched. That ends with the owner's Failed, or with Cancel. After Complete it counts as load until then.
+func (b *Mover) Want(t *Transfer) { b.fetcher.Add(&t.Target) }
+
+// Cancel forgets a body, if it was wanted.
+func (b *Mover) Cancel(t *Transfer) { b.fetcher.Remove(&t.Target) }
+
+// Announced says that a peer claims to have saved a body.
+func (b *Mover) Announced(by *peer.Peer, ref block.Ref) { b.strategy.Announced(by, ref) }
+
+// Saved says that a body of some age is on disk, however it came.
+func (b *Mover) Saved(parts *assembly.Assembly, age time.Duration) {
+	b.strategy.Saved(parts.Ref)
+	b.server.Saved(parts, age)
+}
+
+// Read calls use with a saved body, now or later, unless it cannot be read. The bytes are valid only until use returns.
+func (b *Mover) Read(h *block.Header, ref block.Ref, use func(body []byte)) {
+	b.server.WithBody(h, ref, func(body []byte) {
+		if body != nil {
+			use(body)
+		}
+	})
+}
+
+// Busy reports whether a push is arriving.
+func (b *Mover) Busy() bool { return b.strategy.Busy() }
+
+// PullRate returns the bytes a second that have been pulled lately.
+func (b *Mover) PullRate() float64 { return b.fetcher.Rate() }
+
+// Tick frees what has not been of use lately. The owner calls it about once a second.
+func (b *Mover) Tick() { b.server.Tick() }
+
+// Unsaved returns the change that brings the store's record of the upload budget up to date, or nil.
+func (b *Mover) Unsaved() func() error { return b.server.UnsavedBalance() }

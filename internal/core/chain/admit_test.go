@@ -11,6 +11,7 @@ import (
 )
 
 func TestABacklogThatNobodyServesDoesNotShutOutALiveBlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	producer, n := w.nodes[0], w.nodes[2]
 	w.isolate(0)
@@ -32,6 +33,7 @@ func TestABacklogThatNobodyServesDoesNotShutOutALiveBlock(t *testing.T) {
 }
 
 func TestLiveBlocksThatCannotBeSavedDoNotPileUp(t *testing.T) {
+	t.Parallel()
 	const most = 1024
 	w := newWorld(t, 2, 1)
 	full := w.nodes[1]
@@ -54,6 +56,7 @@ func TestLiveBlocksThatCannotBeSavedDoNotPileUp(t *testing.T) {
 }
 
 func TestBlocksThatGrowOldWhileTheirHolderIsBusyArriveInTheEnd(t *testing.T) {
+	t.Parallel()
 	const blocks = 200
 	w := newWorld(t, 2, 1)
 	producer, n := w.nodes[0], w.nodes[1]

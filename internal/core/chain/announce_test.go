@@ -19,6 +19,7 @@ type listening struct {
 func (l listening) Announced(by *peer.Peer, ref block.Ref) { l.holders[by] = ref }
 
 func TestAPushThatBeginsLateLearnsWhoHadAnnouncedTheBlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	w.isolate(0)
 	h := w.nodes[0].answer(w.body(100), 0).Header
@@ -34,6 +35,7 @@ func TestAPushThatBeginsLateLearnsWhoHadAnnouncedTheBlock(t *testing.T) {
 }
 
 func TestAPushedBlockIsAnnouncedToAFewAndAPulledOneToAll(t *testing.T) {
+	t.Parallel()
 	const nodes = 20
 	w := newWorld(t, nodes, 1)
 	haves := map[int]int{}

@@ -47,6 +47,7 @@ func (w *world) largestBlocks(producer int, first uint64) (entries []wire.Entry)
 }
 
 func TestABacklogIsSparedOnlyByListedSizesAndBesideAnActiveProducer(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		other, listed bool
 		down          time.Duration

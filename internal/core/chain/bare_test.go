@@ -8,6 +8,7 @@ import (
 )
 
 func TestAHeaderWithoutItsBlockReachesItsProducerThroughOtherNodes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, holder := w.nodes[0], w.nodes[4]
 	h := n.publish(5000)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestOldHeadersDoNotKeepAFalseClaimAlive(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	liar, joiner := w.nodes[5], w.nodes[6]
 	for _, n := range w.nodes[:6] {
@@ -47,6 +48,7 @@ func TestOldHeadersDoNotKeepAFalseClaimAlive(t *testing.T) {
 }
 
 func TestOneContactDoesNotMoveTheBaseAgainstFourHolders(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	producer, n, liar := w.nodes[0], w.nodes[4], w.nodes[5]
 	w.spread(producer.publish(100))
@@ -80,6 +82,7 @@ func TestOneContactDoesNotMoveTheBaseAgainstFourHolders(t *testing.T) {
 }
 
 func TestAReturnerFetchesExpiredBlocksFromAnArchiveOnlyForAReader(t *testing.T) {
+	t.Parallel()
 	for _, consumer := range []bool{false, true} {
 		w := newWorld(t, 6, 1)
 		archive, n := w.nodes[0], w.nodes[5]
@@ -111,6 +114,7 @@ func TestAReturnerFetchesExpiredBlocksFromAnArchiveOnlyForAReader(t *testing.T) 
 }
 
 func TestNodesThatMissedALongHistoryTakeItsNextBlock(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 8, 1)
 	last := w.sign(0, 1_000_000, ident.Hash{1}, w.body(100))
 	for _, n := range w.nodes[:4] {
@@ -134,6 +138,7 @@ func TestNodesThatMissedALongHistoryTakeItsNextBlock(t *testing.T) {
 }
 
 func TestNodesThatMissedExpiredBlocksTogetherGiveAGap(t *testing.T) {
+	t.Parallel()
 	for cutOff, within := range map[int]time.Duration{3: 30 * time.Second, 5: window + time.Minute} {
 		w := newWorld(t, 4+cutOff, 1)
 		w.history(1, 3, 100)
@@ -151,6 +156,7 @@ func TestNodesThatMissedExpiredBlocksTogetherGiveAGap(t *testing.T) {
 }
 
 func TestABaseMovesThoughPeersHaveAHoleThere(t *testing.T) {
+	t.Parallel()
 	for _, checkpointed := range []bool{false, true} {
 		w, producer := judgedWorld(t, 5)
 		expired := producer.publish(100)
@@ -169,6 +175,7 @@ func TestABaseMovesThoughPeersHaveAHoleThere(t *testing.T) {
 }
 
 func TestOldBlocksFromANodeThatWasDownDoNotHideThatLaterOnesHaveExpired(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 11, 1)
 	producer, down, reader := w.nodes[0], w.nodes[4], w.nodes[10]
 	w.isolate(0, 1, 2, 3, 4)

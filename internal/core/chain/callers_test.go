@@ -11,6 +11,7 @@ import (
 
 // The only bootstrap node and one other come back empty. The holders call two seconds later.
 func TestANodeThatRemembersNobodyGivesOthersTheTimeToCall(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 5)
 	h := w.nodes[4].publish(100)
 	w.spread(h)
@@ -32,6 +33,7 @@ func TestANodeThatRemembersNobodyGivesOthersTheTimeToCall(t *testing.T) {
 }
 
 func TestLateFirstAnswersDoNotProlongAStart(t *testing.T) {
+	t.Parallel()
 	w := withStrangers(t, 5, 12)
 	n := w.nodes[4]
 	for i, s := range w.nodes[5:] {
@@ -54,6 +56,7 @@ func TestLateFirstAnswersDoNotProlongAStart(t *testing.T) {
 }
 
 func TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 1, 1)
 	w.seedListed = true
 	n := w.nodes[0]
@@ -66,6 +69,7 @@ func TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk(t *testing.T) {
 }
 
 func TestANumberThatARestoredNodeSignsBeforeItsPeerCalls(t *testing.T) {
+	t.Parallel()
 	restore := func(t *testing.T, after time.Duration) (w *world, old, again *block.Header) {
 		w = idleWorld(t, 2, 1)
 		w.network.Confirmations = 0

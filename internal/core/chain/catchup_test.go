@@ -27,6 +27,7 @@ func (w *world) history(producers, each, size int) (headers []*block.Header) {
 }
 
 func TestANodeIsReadyOnlyOnceItHasCaughtUpThroughLoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 2)
 	n := w.nodes[5]
 	n.kill()
@@ -48,6 +49,7 @@ func TestANodeIsReadyOnlyOnceItHasCaughtUpThroughLoss(t *testing.T) {
 }
 
 func TestTheNewestBlocksComeBeforeALongCatchUp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	n := w.nodes[2]
 	n.kill()
@@ -65,6 +67,7 @@ func TestTheNewestBlocksComeBeforeALongCatchUp(t *testing.T) {
 }
 
 func TestANetworkThatWasAllDownStartsAgainAndHeals(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	headers := w.history(1, 3, 100)
 	for _, n := range w.nodes {
@@ -84,6 +87,7 @@ func TestANetworkThatWasAllDownStartsAgainAndHeals(t *testing.T) {
 }
 
 func TestAPausedOrCutOffNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n := w.nodes[5]
 	for _, away := range []func(bool){n.pause, func(on bool) { w.parted = func(a, b int) bool { return on && (a == 5 || b == 5) } }} {
@@ -101,6 +105,7 @@ func TestAPausedOrCutOffNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
 }
 
 func TestANodeStaysReadyWhenItWasTheProducersThatWereCutOff(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 3)
 	w.isolate(0, 1)
 	var headers []*block.Header
@@ -116,6 +121,7 @@ func TestANodeStaysReadyWhenItWasTheProducersThatWereCutOff(t *testing.T) {
 }
 
 func TestAJoinerStartsInsideTheWindowAndAnOldCursorGetsWhatIsLeft(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	for _, n := range w.nodes[:5] {
 		n.start()
@@ -150,6 +156,7 @@ func TestAJoinerStartsInsideTheWindowAndAnOldCursorGetsWhatIsLeft(t *testing.T) 
 }
 
 func TestAJoinerGetsANumberThatWasUsedAgainBelowExpiredBlocks(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 5, 1)
 	running, joiner := w.nodes[1:4], w.nodes[4]
 	for _, n := range running {
@@ -174,6 +181,7 @@ func TestAJoinerGetsANumberThatWasUsedAgainBelowExpiredBlocks(t *testing.T) {
 }
 
 func TestAMajorityThatMissedAWholeWindowStepsOverTheGap(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 12, 1)
 	w.history(1, 1, 100)
 	w.isolate(0, 1, 2, 3)
@@ -187,6 +195,7 @@ func TestAMajorityThatMissedAWholeWindowStepsOverTheGap(t *testing.T) {
 }
 
 func TestBlocksAboveAHoleThatNobodyCanFillStillSpread(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 4)
 	body := w.body(10)
 	middle, top := w.sign(3, 2, ident.Hash{}, body), w.sign(3, 3, ident.Hash{}, body)
@@ -201,6 +210,7 @@ func TestBlocksAboveAHoleThatNobodyCanFillStillSpread(t *testing.T) {
 }
 
 func TestADamagedBlockIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	h := w.history(1, 3, 5000)[0]
 	n := w.nodes[2]
@@ -215,6 +225,7 @@ func TestADamagedBlockIsFetchedAgain(t *testing.T) {
 }
 
 func TestBothBranchesOfAConflictReachEveryone(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	for _, n := range w.nodes[1:] {
 		n.start()
@@ -238,6 +249,7 @@ func TestBothBranchesOfAConflictReachEveryone(t *testing.T) {
 
 // The first peer to list the blocks no longer has them, and the other is met later and is slow.
 func TestAHolderThatFailsDoesNotMakeANodeReadyWithoutAnothersBlocks(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	slow, emptied, n := w.nodes[0], w.nodes[1], w.nodes[2]
 	n.kill()
@@ -262,6 +274,7 @@ func TestAHolderThatFailsDoesNotMakeANodeReadyWithoutAnothersBlocks(t *testing.T
 }
 
 func TestAJoinerGetsBlocksThatItsPeerHoldsBelowItsOwnBase(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 3, 1)
 	w.network.Confirmations = 1
 	producer, holder, joiner := w.nodes[0], w.nodes[1], w.nodes[2]
@@ -283,6 +296,7 @@ func TestAJoinerGetsBlocksThatItsPeerHoldsBelowItsOwnBase(t *testing.T) {
 }
 
 func TestAHolderThatServesAgainIsBelievedAboutTheBlocksThatItFailed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 1)
 	holder, n := w.nodes[0], w.nodes[1]
 	headers := w.history(1, 2, 100)

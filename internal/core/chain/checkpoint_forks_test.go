@@ -24,6 +24,7 @@ func (w *world) handsOver(f *stream.Follower, headers ...*block.Header) {
 }
 
 func TestASiblingBelowACheckpointIsHandedOver(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n, headers := w.nodes[5], w.history(1, 6, 100)
 	reached := stream.End(n.Store)
@@ -40,6 +41,7 @@ func TestASiblingBelowACheckpointIsHandedOver(t *testing.T) {
 }
 
 func TestAReaderWhoseLostBranchBeganBelowACheckpointGetsTheConfirmedOne(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	producer, n := w.nodes[0], w.nodes[5]
 	w.history(1, 2, 100)

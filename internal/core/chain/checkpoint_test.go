@@ -76,6 +76,7 @@ func awayFromHistory(t *testing.T, blocks int, wiped bool) (*world, *node, []*bl
 }
 
 func TestAFalseCheckpointCostsAFollowerNoBlock(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		seq  uint64
 		want chain.Standing
@@ -104,6 +105,7 @@ func TestAFalseCheckpointCostsAFollowerNoBlock(t *testing.T) {
 }
 
 func TestAFalseCheckpointMakesNoProducerSkipANumber(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n := w.nodes[0]
 	w.history(1, 3, 100)
@@ -125,6 +127,7 @@ func TestAFalseCheckpointMakesNoProducerSkipANumber(t *testing.T) {
 }
 
 func TestARightCheckpointSparesTheBlocksBeforeIt(t *testing.T) {
+	t.Parallel()
 	for name, at := range map[string]func([]*block.Header) store.Position{
 		"in the middle":  func(all []*block.Header) store.Position { return positionOf(all[79]) },
 		"at the head":    func(all []*block.Header) store.Position { return positionOf(all[99]) },
@@ -156,6 +159,7 @@ func TestARightCheckpointSparesTheBlocksBeforeIt(t *testing.T) {
 }
 
 func TestAStoreBearsOutItsOwnCheckpointWithoutPeers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	want := positionOf(w.history(1, 5, 100)[2])
 	w.isolate(4)
@@ -165,6 +169,7 @@ func TestAStoreBearsOutItsOwnCheckpointWithoutPeers(t *testing.T) {
 }
 
 func TestACheckpointAMomentAheadOfThePeersHolds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n := w.nodes[5]
 	n.kill()
@@ -183,6 +188,7 @@ func TestACheckpointAMomentAheadOfThePeersHolds(t *testing.T) {
 }
 
 func TestACheckpointOnEitherBranchOfAForkHolds(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 5, 6)
 	for _, n := range w.nodes {
 		n.start()
@@ -205,6 +211,7 @@ func TestACheckpointOnEitherBranchOfAForkHolds(t *testing.T) {
 }
 
 func TestAHeaderOfAnotherNetworkBearsNoCheckpointOut(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	headers, n := w.history(1, 3, 100), w.nodes[5]
 	old := w.sign(0, 20, ident.Hash{}, w.body(100))
@@ -227,6 +234,7 @@ func TestAHeaderOfAnotherNetworkBearsNoCheckpointOut(t *testing.T) {
 }
 
 func TestACheckpointOlderThanRetentionEndsInAGap(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	old := w.history(1, 5, 100)
 	w.run(window + grace + time.Minute)
@@ -246,6 +254,7 @@ func TestACheckpointOlderThanRetentionEndsInAGap(t *testing.T) {
 
 // Every body has expired, and the producer is silent. The header that its peers keep for good is proof enough.
 func TestAPositionBeforeAnIdleProducersCheckpointGetsItsGapWithNoPublish(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	old := w.history(1, 3, 100)
 	w.run(window + grace + time.Minute)
@@ -264,6 +273,7 @@ func TestAPositionBeforeAnIdleProducersCheckpointGetsItsGapWithNoPublish(t *test
 }
 
 func TestANetworkThatLostEveryDiskGoesOnFromACheckpointByNumber(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	last, producer := w.history(1, 3, 100)[2], w.nodes[0]
 	for _, n := range w.nodes {
@@ -287,6 +297,7 @@ func TestANetworkThatLostEveryDiskGoesOnFromACheckpointByNumber(t *testing.T) {
 }
 
 func TestABaseThatWasStoredUncheckedIsChecked(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	headers, follower, producer := w.history(1, 3, 100), w.nodes[5], w.nodes[0]
 	storeBase := func(n *node, disk *memfs.FS, at store.Position) {
@@ -318,6 +329,7 @@ func TestABaseThatWasStoredUncheckedIsChecked(t *testing.T) {
 }
 
 func TestACheckpointWaitsForItsProducerToBeListed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 2)
 	n, listed := w.nodes[5], w.network
 	last := w.history(1, 30, 100)[29]
@@ -335,6 +347,7 @@ func TestACheckpointWaitsForItsProducerToBeListed(t *testing.T) {
 }
 
 func TestACheckpointOfManyProducersSparesTheBlocksOfAll(t *testing.T) {
+	t.Parallel()
 	const size, each = 9, 3
 	w := idleWorld(t, size, *published)
 	var (
@@ -368,6 +381,7 @@ func TestACheckpointOfManyProducersSparesTheBlocksOfAll(t *testing.T) {
 }
 
 func TestAStreamWaitsForTheCheckpointOfAKeyThatIsListedLater(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 2)
 	w.nodes[1].publish(100)
 	headers := w.history(1, 6, 100)
@@ -408,11 +422,13 @@ func (w *world) wantDelivered(f *stream.Follower, h *block.Header) {
 }
 
 func TestAStreamThatBeginsAfterEveryDiskIsLostGoesOnFromTheCheckpoint(t *testing.T) {
+	t.Parallel()
 	w, f := afterEveryDiskIsLost(t)
 	w.wantDelivered(f, w.confirm(w.nodes[0].offer(w.body(100), 4)))
 }
 
 func TestACheckpointThatItsProducerGivesUpCostsAStreamNoBlock(t *testing.T) {
+	t.Parallel()
 	w, f := afterEveryDiskIsLost(t)
 	producer := w.nodes[0]
 	producer.restartAt(nil)

@@ -6,6 +6,7 @@ import (
 )
 
 func TestAReplicaThatSkippedABlockDoesNotConfirmIt(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"running": false, "down meanwhile": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4, 1)
@@ -41,6 +42,7 @@ func TestAReplicaThatSkippedABlockDoesNotConfirmIt(t *testing.T) {
 }
 
 func TestBlocksThatWerePendingBeyondTheWindowAreConfirmedByThoseWhoSaveThem(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	w.isolate(0)
 	first, middle := w.nodes[0].answer(w.body(100), 1), w.nodes[0].answer(w.body(100), 2)
@@ -51,6 +53,7 @@ func TestBlocksThatWerePendingBeyondTheWindowAreConfirmedByThoseWhoSaveThem(t *t
 }
 
 func TestTheRepeatOfAConfirmedBlockThatPeersHavePrunedSucceeds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	if err := n.Store.Consumers.Create("archive", nil); err != nil {
@@ -62,6 +65,7 @@ func TestTheRepeatOfAConfirmedBlockThatPeersHavePrunedSucceeds(t *testing.T) {
 }
 
 func TestPendingBlocksAreCountedAfterARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	producer := w.nodes[0]
 	w.nodes[3].kill()

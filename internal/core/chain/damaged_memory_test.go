@@ -9,6 +9,7 @@ import (
 
 // See journal/bugs/damaged-memories-need-force-ready.md.
 func TestANetworkStartsThoughEveryMemoryOfPeersIsDamaged(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	for _, n := range w.nodes {
 		n.kill()
@@ -21,6 +22,7 @@ func TestANetworkStartsThoughEveryMemoryOfPeersIsDamaged(t *testing.T) {
 }
 
 func TestNodesWithDamagedMemoriesNeedTheirBootstrapNodeAndThreeOfTheirKind(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ damaged, intact []int }{
 		"the bootstrap node is down":         {damaged: []int{1, 2, 3, 4}},
 		"too few are up":                     {damaged: []int{0, 1, 2}},

@@ -13,6 +13,7 @@ import (
 )
 
 func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
+	t.Parallel()
 	for _, verdict := range []judge.Verdict{judge.Reject, judge.NotYet} {
 		w := newWorld(t, 4, 2)
 		n := w.nodes[3]
@@ -34,6 +35,7 @@ func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
 }
 
 func TestAJudgeIsAskedAgainAboutABlockThatOthersHaveBuiltOn(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n, verdict := w.nodes[5], judge.Reject
 	n.Validate = func(*block.Header) judge.Verdict { return verdict }
@@ -47,6 +49,7 @@ func TestAJudgeIsAskedAgainAboutABlockThatOthersHaveBuiltOn(t *testing.T) {
 }
 
 func TestABlockThatIsDeferredUntilItExpiresGivesAGap(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		w := newWorld(t, 5, 1)
 		n := w.nodes[4]
@@ -73,6 +76,7 @@ func TestABlockThatIsDeferredUntilItExpiresGivesAGap(t *testing.T) {
 }
 
 func TestAJudgeIsAskedAgainAboutABlockBelowTheBase(t *testing.T) {
+	t.Parallel()
 	w, reader, _ := archiveWorld(t, 5, 1, 2, 3, 4)
 	verdict := judge.Reject
 	reader.Validate = func(*block.Header) judge.Verdict { return verdict }

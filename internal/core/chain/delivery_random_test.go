@@ -64,6 +64,7 @@ type site struct {
 // TestDeliveryThroughRandomFaults mixes failovers, replacements, lost and old disks, partitions, judges and retention
 // with readers that crash and move. It holds what the clients sent and got to docs/guarantees.md, and forks excuse nothing.
 func TestDeliveryThroughRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstDeliverySchedule; seed < *firstDeliverySchedule+*deliverySchedules; seed++ {
 		runDelivery(t, seed)
 	}

@@ -10,6 +10,7 @@ import (
 
 // Only the peer that replays the block has it, so no answer in the start names it. The node dies before it has recorded the number.
 func TestABlockThatNoPeerNamesIsNotRelayedAgainAfterARestart(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "with a fresh bound")
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[1], w.body(100_000)
@@ -26,6 +27,7 @@ func TestABlockThatNoPeerNamesIsNotRelayedAgainAfterARestart(t *testing.T) {
 
 // No peer names this block either, but the node has had time to record its number.
 func TestAPushedBlockThatStayedUnsavedIsNotRelayedAgainAfterARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[1], w.body(100_000)
 	h := w.sign(0, 1, ident.Hash{}, body)

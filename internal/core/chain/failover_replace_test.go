@@ -40,26 +40,31 @@ func (n *node) wantGoneOn(confirmed chain.Request) {
 }
 
 func TestAStandbyKeepsItsConfirmedBlockAgainstAnEarlierReplacement(t *testing.T) {
+	t.Parallel()
 	w, _, standby, confirmed := staleReplacement(t)
 	w.confirm(standby.submit(confirmed))
 	standby.wantGoneOn(confirmed)
 }
 
 func TestAPrimaryKeepsAConfirmedBlockAgainstItsEarlierReplacement(t *testing.T) {
+	t.Parallel()
 	_, primary, _, confirmed := staleReplacement(t)
 	primary.wantGoneOn(confirmed)
 }
 
 func TestAThirdNodeKeepsAConfirmedBlockAgainstAnEarlierReplacement(t *testing.T) {
+	t.Parallel()
 	w, _, _, confirmed := staleReplacement(t)
 	w.nodes[2].wantGoneOn(confirmed)
 }
 
 func TestAPrimaryKeepsAReplacementThatItsPeersSavedBeforeALaterBlock(t *testing.T) {
+	t.Parallel()
 	wantReplacementKept(t, true)
 }
 
 func TestAPrimaryKeepsAReplacementThatWasConfirmedAfterALaterBlockSpread(t *testing.T) {
+	t.Parallel()
 	wantReplacementKept(t, false)
 }
 
@@ -96,6 +101,7 @@ func wantReplacementKept(t *testing.T, replacementFirst bool) {
 }
 
 func TestARepeatSucceedsThoughItsBlockWasConfirmedUnheardInAnEarlierRun(t *testing.T) {
+	t.Parallel()
 	w, primary, standby, failed, confirmed := failedOver(t, "")
 	w.isolate()
 	w.spread(failed.Header)
@@ -106,6 +112,7 @@ func TestARepeatSucceedsThoughItsBlockWasConfirmedUnheardInAnEarlierRun(t *testi
 }
 
 func TestALongerBranchThatFailedDoesNotDisplaceAConfirmedBlock(t *testing.T) {
+	t.Parallel()
 	w, primary, standby, failed, confirmed := failedOver(t, "")
 	third := primary.answer(w.body(100), 0).Header
 	w.isolate()
@@ -114,6 +121,7 @@ func TestALongerBranchThatFailedDoesNotDisplaceAConfirmedBlock(t *testing.T) {
 }
 
 func TestAReplacementBeneathAConfirmedBlockIsDeliveredBesideItsOriginal(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	w.alterAll(withoutReceipts)
 	original := chain.Request{Producer: primary.key, Seq: 2, Body: w.body(100)}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAStandbyThatRestartsBehindASentryGoesOnAfterAFork(t *testing.T) {
+	t.Parallel()
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	third := w.nodes[2]
 	w.isolate()
@@ -25,6 +26,7 @@ func TestAStandbyThatRestartsBehindASentryGoesOnAfterAFork(t *testing.T) {
 }
 
 func TestAKeyNamesItsSecondReplacementAfterALostDisk(t *testing.T) {
+	t.Parallel()
 	w, producer := judgedWorld(t, 5)
 	seq := producer.publishBad().Header.Seq
 	for _, n := range w.nodes {
@@ -54,6 +56,7 @@ func TestAKeyNamesItsSecondReplacementAfterALostDisk(t *testing.T) {
 }
 
 func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testing.T) {
+	t.Parallel()
 	w, producer := judgedWorld(t, 5)
 	expired := producer.publish(100)
 	f := stream.Follow(w.nodes[1].Store, nil)
@@ -75,6 +78,7 @@ func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testin
 }
 
 func TestAThirdNodeThatWasCutOffWithThePrimaryAndItsSentryGoesOn(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 8, 1)
 	primary, sentry, standby, third := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[7]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -96,6 +100,7 @@ func TestAThirdNodeThatWasCutOffWithThePrimaryAndItsSentryGoesOn(t *testing.T) {
 }
 
 func TestTheHeaderOfARejectedReplacementGivesWayToTheConfirmedOne(t *testing.T) {
+	t.Parallel()
 	w, producer := judgedWorld(t, 5)
 	seq := producer.publishBad().Header.Seq
 	rejected := producer.submit(chain.Request{Seq: seq, Label: "bad", Body: w.body(100), Replace: true}).Header
@@ -114,6 +119,7 @@ func TestTheHeaderOfARejectedReplacementGivesWayToTheConfirmedOne(t *testing.T) 
 }
 
 func TestAPrimaryAtACheckpointDoesNotBuildOnItsFailedBlockBelowIt(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[2]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -137,6 +143,7 @@ func TestAPrimaryAtACheckpointDoesNotBuildOnItsFailedBlockBelowIt(t *testing.T) 
 }
 
 func TestAValidatorAtACheckpointGoesOnBehindTheOnlyPublicNode(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 2, 1)
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.sentry, validator.nat = sentry, true
@@ -172,6 +179,7 @@ func contestedTip(t *testing.T) (w *world, confirmed, failed *block.Header) {
 }
 
 func TestAJoinerGetsBothVersions(t *testing.T) {
+	t.Parallel()
 	w, confirmed, failed := contestedTip(t)
 	w.nodes[0].kill()
 	joiner := w.nodes[7]
@@ -180,6 +188,7 @@ func TestAJoinerGetsBothVersions(t *testing.T) {
 }
 
 func TestNodesThatCaughtUpFromTheOtherSideOfAForkDeliverTheConfirmedBlock(t *testing.T) {
+	t.Parallel()
 	w, confirmed, failed := contestedTip(t)
 	w.isolate(0, 7, 8, 9, 10, 11, 12, 13, 14, 15)
 	for _, n := range w.nodes[7:] {
@@ -193,6 +202,7 @@ func TestNodesThatCaughtUpFromTheOtherSideOfAForkDeliverTheConfirmedBlock(t *tes
 }
 
 func TestAKeyGoesOnWhileAForkIsOnlyPartlyHealed(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 9, 1)
 	primary, standby := w.nodes[0], w.nodes[8]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -212,6 +222,7 @@ func TestAKeyGoesOnWhileAForkIsOnlyPartlyHealed(t *testing.T) {
 }
 
 func TestAConfirmedBlockIsDeliveredThoughMostPeersSavedItsSiblingFirst(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 10, 1)
 	primary, standby := w.nodes[0], w.nodes[9]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -251,16 +262,19 @@ func twoBranches(t *testing.T, sameLast bool, judge func(*block.Header) judge.Ve
 }
 
 func TestAPrimaryGoesOnThoughItDefersABlockOfTheOtherBranch(t *testing.T) {
+	t.Parallel()
 	primary, last := twoBranches(t, false, deferLabel("first"))
 	primary.world.wantOnStreams(primary.world.nodes[1:], last.Prev, last.Hash, primary.publish(100).Hash)
 }
 
 func TestAConfirmedBranchIsDeliveredThoughBothEndInTheSameBytes(t *testing.T) {
+	t.Parallel()
 	primary, last := twoBranches(t, true, nil)
 	primary.world.wantOnEveryStream(last.Prev, last.Hash, primary.publish(100).Hash)
 }
 
 func TestAReceiptDoesNotCoverAnotherBranchThatHasTheSameLastBody(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	w.isolate(primary.index)
 	empty := w.body(1)
@@ -304,6 +318,7 @@ func (n *node) read(h *block.Header) []byte {
 }
 
 func TestAPrimaryGoesOnThoughItDefersABranchThatEndsInTheSameBytes(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	primary.Validate = deferLabel("good")
 	w.isolate(primary.index)

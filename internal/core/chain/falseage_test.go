@@ -8,6 +8,7 @@ import (
 )
 
 func TestOnePeersFalseAgeDoesNotTakeABlockOutOfTheWindow(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	producer, liar, n := w.nodes[0], w.nodes[1], w.nodes[4]
 	n.kill()
@@ -39,6 +40,7 @@ func TestOnePeersFalseAgeDoesNotTakeABlockOutOfTheWindow(t *testing.T) {
 }
 
 func TestATrueAgeIsKeptThoughOnlyOnePeerHasTheBlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	producer, n := w.nodes[0], w.nodes[5]
 	for _, other := range w.nodes[1:] {

@@ -11,6 +11,7 @@ import (
 // Each burst of block data closes the link for a while, as a guard against floods would. It works too often
 // for the node to be cut off, and too briefly for a round of polls to end.
 func TestANodeWhoseLinkFlickersIsUnreadyWhileItIsBehind(t *testing.T) {
+	t.Parallel()
 	for closed := 2 * time.Second; closed <= 9*time.Second; closed += time.Second {
 		t.Run(fmt.Sprint(closed), func(t *testing.T) {
 			const burst = 20

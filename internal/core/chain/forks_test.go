@@ -40,6 +40,7 @@ func forkedWorld(t *testing.T) (w *world, trunk []*block.Header) {
 }
 
 func TestAConflictBelowManyLaterOnesReachesEveryone(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			w, trunk := forkedWorld(t)
@@ -59,6 +60,7 @@ func TestAConflictBelowManyLaterOnesReachesEveryone(t *testing.T) {
 }
 
 func TestMoreBranchesThanOneListingHoldsSpreadAndThenCostNothing(t *testing.T) {
+	t.Parallel()
 	w, trunk := forkedWorld(t)
 	w.isolate(1)
 	var rivals []*block.Header
@@ -139,6 +141,7 @@ func (n *node) slowBranch(after *block.Header, count int) (headers []*block.Head
 }
 
 func TestEveryVersionWithinTheCapSpreadsUnasked(t *testing.T) {
+	t.Parallel()
 	for name, fork := range forkShapes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

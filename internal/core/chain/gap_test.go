@@ -75,6 +75,7 @@ func (n *node) wantStream(within time.Duration, blocks int, gap ...uint64) {
 }
 
 func TestOneHolderAmongManyContactsPreventsAGap(t *testing.T) {
+	t.Parallel()
 	w, _, _ := archiveWorld(t, 48, 1, 2, 3, 4)
 	for _, reader := range w.nodes[1:6] {
 		reader.wantStream(10*time.Second, 6)
@@ -83,6 +84,7 @@ func TestOneHolderAmongManyContactsPreventsAGap(t *testing.T) {
 }
 
 func TestAHolderThatRestartsIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	archive.kill()
 	reader.peers[archive.index].Gone = true
@@ -92,6 +94,7 @@ func TestAHolderThatRestartsIsWaitedFor(t *testing.T) {
 }
 
 func TestANewStreamAsksAgain(t *testing.T) {
+	t.Parallel()
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	archive.kill()
 	reader.wantStream(15*time.Second, 0, 1, 4)
@@ -101,6 +104,7 @@ func TestANewStreamAsksAgain(t *testing.T) {
 }
 
 func TestAGapCoversOnlyWhatNobodyHolds(t *testing.T) {
+	t.Parallel()
 	_, reader, _ := archiveWorld(t, 4, 1, 2)
 	reader.wantStream(10*time.Second, 2, 3, 4)
 	_, reader, _ = archiveWorld(t, 4, 3)
@@ -108,6 +112,7 @@ func TestAGapCoversOnlyWhatNobodyHolds(t *testing.T) {
 }
 
 func TestAHolderWhoseAnswersAreLostIsAskedAgain(t *testing.T) {
+	t.Parallel()
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	archive.alter = dropping(wire.TypeHeaders)
 	w.clock.After(20*time.Second, func() { archive.alter = nil })
@@ -115,6 +120,7 @@ func TestAHolderWhoseAnswersAreLostIsAskedAgain(t *testing.T) {
 }
 
 func TestAMinorityThatDeliversNothingOnlyDelaysAGap(t *testing.T) {
+	t.Parallel()
 	within := map[wire.Type]time.Duration{wire.TypeHeaders: 2 * time.Minute, wire.TypeChunk: 12 * time.Minute}
 	for withheld, last := range map[wire.Type]uint64{wire.TypeHeaders: 4, wire.TypeChunk: 1} {
 		_, reader, archive := archiveWorld(t, 5, 1)
@@ -124,6 +130,7 @@ func TestAMinorityThatDeliversNothingOnlyDelaysAGap(t *testing.T) {
 }
 
 func TestASentryAsksItsPeersBeforeItsValidatorGetsAGap(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.sentry, validator.nat, w.seed = sentry, true, sentry
@@ -143,6 +150,7 @@ func dropping(withheld wire.Type) func(wire.Message) wire.Message {
 }
 
 func TestANodeThatHearsNobodyGivesNoGapThoughItNeedsNoConfirmations(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 2, 1)
 	w.network.Confirmations = 0
 	w.keepOnly(1, 2, 3, 4)
@@ -152,10 +160,12 @@ func TestANodeThatHearsNobodyGivesNoGapThoughItNeedsNoConfirmations(t *testing.T
 }
 
 func TestASoleNodeGivesAGap(t *testing.T) {
+	t.Parallel()
 	idleWorld(t, 1, 1).keepOnly().wantStream(5*time.Second, 0, 1, 4)
 }
 
 func TestANodeThatThrottlesAProducerDoesNotGiveItsBlocksUp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, late := w.nodes[1], w.nodes[4]
 	strict := *w.network
@@ -174,6 +184,7 @@ func TestANodeThatThrottlesAProducerDoesNotGiveItsBlocksUp(t *testing.T) {
 }
 
 func TestAKeyDeletedFromTheFileGetsAGapOnlyIfNoPeerHasItsBlocks(t *testing.T) {
+	t.Parallel()
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
 	f := stream.Follow(reader.Store, nil)
@@ -189,6 +200,7 @@ func TestAKeyDeletedFromTheFileGetsAGapOnlyIfNoPeerHasItsBlocks(t *testing.T) {
 }
 
 func TestAMissingBlockOfADeletedKeyEndsInAGapOnceNobodyHasIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	headers := w.history(1, 2, 100)
 	w.nodes[0].kill()
@@ -219,6 +231,7 @@ func (n *node) hideSegments() (restore func()) {
 }
 
 func TestBlocksThatADiskFailsToReadForAWhileAreNoGap(t *testing.T) {
+	t.Parallel()
 	for _, ownDisk := range []bool{true, false} {
 		w, reader, archive := archiveWorld(t, 4, 1, 2, 3, 4)
 		if ownDisk {
@@ -234,6 +247,7 @@ func TestBlocksThatADiskFailsToReadForAWhileAreNoGap(t *testing.T) {
 }
 
 func TestAPeerWhoseDiskIsAwayForAMinuteIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	w, reader, archive := archiveWorld(t, 4, 1, 2, 3, 4)
 	first := archive.Store.Versions(w.nodes[0].key, 1)[0]
 	w.clock.After(time.Minute, archive.hideSegments())
@@ -244,6 +258,7 @@ func TestAPeerWhoseDiskIsAwayForAMinuteIsWaitedFor(t *testing.T) {
 }
 
 func TestAMinorityThatStaysUnsureHasNoLastingVeto(t *testing.T) {
+	t.Parallel()
 	_, reader, liar := archiveWorld(t, 5)
 	liar.alter = func(m wire.Message) wire.Message {
 		if headers, ok := m.(*wire.Headers); ok {
@@ -255,6 +270,7 @@ func TestAMinorityThatStaysUnsureHasNoLastingVeto(t *testing.T) {
 }
 
 func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
+	t.Parallel()
 	w, _, archive := archiveWorld(t, 4, 1, 2, 3, 4)
 	first := archive.Store.Versions(w.nodes[0].key, 1)[0]
 	archive.hideSegments()
@@ -265,6 +281,7 @@ func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
 }
 
 func TestAGapSkipsNothingOfAHolderThatWasNoContact(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	reader, archive := w.nodes[1], w.nodes[5]
 	w.parted = func(a, b int) bool { return min(a, b) == reader.index && max(a, b) == archive.index }
@@ -279,6 +296,7 @@ func TestAGapSkipsNothingOfAHolderThatWasNoContact(t *testing.T) {
 }
 
 func TestAGapSkipsNothingOfAHolderThatSentNothingForTenMinutes(t *testing.T) {
+	t.Parallel()
 	w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 	archive.alter = mute
 	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
@@ -295,6 +313,7 @@ func TestAGapSkipsNothingOfAHolderThatSentNothingForTenMinutes(t *testing.T) {
 func TestAPeerThatSaidNoLongAgoIsAskedAgain(t *testing.T) { changeHolder(t, 3*time.Minute) }
 
 func TestAPeerThatGetsTheBlocksJustAfterItSaidNoPreventsAGap(t *testing.T) {
+	t.Parallel()
 	changeHolder(t, 130*time.Second)
 }
 
@@ -318,6 +337,7 @@ func changeHolder(t *testing.T, after time.Duration) {
 }
 
 func TestABusyHolderIsWaitedFor(t *testing.T) {
+	t.Parallel()
 	for _, lossy := range []bool{false, true} {
 		w, reader, archive := archiveWorld(t, 5, 1, 2, 3, 4)
 		began := w.clock.Now()
@@ -340,6 +360,7 @@ func TestABusyHolderIsWaitedFor(t *testing.T) {
 }
 
 func TestAStartThatWaitsForAFullShareStillGivesAGap(t *testing.T) {
+	t.Parallel()
 	w, reader, _ := archiveWorld(t, 5)
 	reader.kill()
 	w.network = network.New(w.network.Name, w.network.Beta, []ident.Key{w.nodes[0].key, w.nodes[1].key}, nil)
@@ -358,6 +379,7 @@ func TestAStartThatWaitsForAFullShareStillGivesAGap(t *testing.T) {
 }
 
 func TestAStartThatWaitsForAFullDiskStillGivesAGap(t *testing.T) {
+	t.Parallel()
 	w, reader, _ := archiveWorld(t, 5)
 	reader.kill()
 	reader.disk.SetCapacity(reader.disk.Used() + 20_000)

@@ -10,6 +10,7 @@ import (
 // After a long partition a node's contacts are mostly of its own side, however small that side is.
 // They get the blocks late themselves, so for a long while none of them has long held any.
 func TestANodeIsBehindInTimeWhenItsContactsMissedTheSameBlocks(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 1)
 	others, slowest, side := w.nodes[:2], w.nodes[2], w.nodes[3:]
 	w.isolate(0, 1)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestAdmitJudgesHeaders(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 3)
 	n, body := w.nodes[1], w.body(10)
 	held := w.nodes[0].publish(10)
@@ -44,6 +45,7 @@ func TestAdmitJudgesHeaders(t *testing.T) {
 }
 
 func TestAProducerOverItsRateDoesNotAffectAnother(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 1, 3)
 	w.network.Limits.BlocksPerSecond = 1
 	n := w.nodes[0]
@@ -60,6 +62,7 @@ func TestAProducerOverItsRateDoesNotAffectAnother(t *testing.T) {
 }
 
 func TestVersionsAreBoundedButANamedOneIsFetched(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 4)
 	key := ident.KeyOf(keyOf(3))
 	w.isolate(0)
@@ -82,6 +85,7 @@ func TestVersionsAreBoundedButANamedOneIsFetched(t *testing.T) {
 }
 
 func TestARetiredProducerCanBeCaughtUpButNotExtended(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 2)
 	headers := w.history(1, 3, 100)
 	last := headers[2]
@@ -106,6 +110,7 @@ func TestARetiredProducerCanBeCaughtUpButNotExtended(t *testing.T) {
 }
 
 func TestMuteAndCorruptPeersCostOnlyTime(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 9, 1)
 	n := w.nodes[8]
 	n.kill()
@@ -136,6 +141,7 @@ func TestMuteAndCorruptPeersCostOnlyTime(t *testing.T) {
 }
 
 func TestFalseHeadsNeitherHoldUpReadinessNorMoveTheBase(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 7)
 	headers := w.history(1, 2, 100)
 	unsent := w.sign(6, 1, ident.Hash{}, w.body(10))
@@ -167,6 +173,7 @@ func TestFalseHeadsNeitherHoldUpReadinessNorMoveTheBase(t *testing.T) {
 }
 
 func TestPeersThatTheNodeDidNotChooseHaveNoSay(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 12, 1)
 	n := w.nodes[0]
 	w.spread(n.publish(100))

@@ -11,6 +11,7 @@ import (
 // A peer is met after the wait for answers, while the node is still catching up. It alone has a second block,
 // and for a while only its heads get through.
 func TestAStartSavesWhatALatecomerNames(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	holders, n, late := w.nodes[:3], w.nodes[3], w.nodes[4]
 	w.isolate(late.index)
@@ -62,6 +63,7 @@ func onlyHeads(m wire.Message) wire.Message {
 
 // One peer names a block in the last moment of the wait for answers, and another just after it. Neither serves it.
 func TestALatecomersTimeToServeRunsFromItsAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n, liars := w.nodes[3], w.nodes[4:]
 	w.isolate(4, 5)
@@ -87,6 +89,7 @@ func TestALatecomersTimeToServeRunsFromItsAnswer(t *testing.T) {
 
 // A peer names a block and serves none of it, while another block keeps the start going.
 func TestAStartGivesUpOnAPeerThatIsSilentWhileOthersServe(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ cutOff, heals, waits bool }{
 		"it is heard":       {waits: true},
 		"it is silent":      {cutOff: true},

@@ -9,6 +9,7 @@ import (
 
 // All of a node's sessions end after its wait for answers, while it is still catching up.
 func TestALongStartAsksPeersInTheirNewSessions(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	holders, n := w.nodes[:2], w.nodes[2]
 	w.nodes[3].kill() // so that the start waits for answers

@@ -49,6 +49,7 @@ func (n *node) limits(producer *node, limit chain.Limit) bool {
 }
 
 func TestARateLimitBindsPushedAndFetchedBlocksAlike(t *testing.T) {
+	t.Parallel()
 	const rate = 2
 	w, greedy, others := greedyWorld(t, rate)
 	for range 40 {
@@ -80,6 +81,7 @@ func TestARateLimitBindsPushedAndFetchedBlocksAlike(t *testing.T) {
 }
 
 func TestANodeCatchesUpAtOnceOnAProducerAtItsLimit(t *testing.T) {
+	t.Parallel()
 	w, producer, others := greedyWorld(t, 1)
 	cutOff, down := others[3], others[4]
 	w.isolate(cutOff.index)
@@ -95,6 +97,7 @@ func TestANodeCatchesUpAtOnceOnAProducerAtItsLimit(t *testing.T) {
 }
 
 func TestOneKeyWithinItsRateCannotFillTheDiskAndRemovingItFreesItsShare(t *testing.T) {
+	t.Parallel()
 	const capacity = 12 << 20
 	w, greedy, others := greedyWorld(t, 100)
 	for _, n := range others {
@@ -130,6 +133,7 @@ func TestOneKeyWithinItsRateCannotFillTheDiskAndRemovingItFreesItsShare(t *testi
 }
 
 func TestBlocksOverTheShareAreSavedSoonAfterTheDiskHasRoom(t *testing.T) {
+	t.Parallel()
 	w, producer, others := greedyWorld(t, 100)
 	n := others[1]
 	n.disk.SetCapacity(1 << 20)
@@ -144,6 +148,7 @@ func TestBlocksOverTheShareAreSavedSoonAfterTheDiskHasRoom(t *testing.T) {
 }
 
 func TestANewNodeIsReadyWithoutTheBlocksOfAKeyThatAllHaveDeleted(t *testing.T) {
+	t.Parallel()
 	w, deleted, others := greedyWorld(t, 100)
 	joiner := others[4]
 	joiner.kill()
@@ -160,6 +165,7 @@ func TestANewNodeIsReadyWithoutTheBlocksOfAKeyThatAllHaveDeleted(t *testing.T) {
 }
 
 func TestHeadersWithoutBodiesOfOneKeyLeaveRoomForTheOthers(t *testing.T) {
+	t.Parallel()
 	w, _, others := greedyWorld(t, 1000)
 	n, awaited := others[1], 0
 	for seq := uint64(1); seq <= 3000; seq++ {
@@ -179,6 +185,7 @@ func TestHeadersWithoutBodiesOfOneKeyLeaveRoomForTheOthers(t *testing.T) {
 }
 
 func TestAFalseAgeThatComesFirstDoesNotMakeALiveBlockOld(t *testing.T) {
+	t.Parallel()
 	for _, pushed := range []bool{true, false} {
 		w := newWorld(t, 4, 1)
 		producer, n, body := w.nodes[0], w.nodes[1], w.body(5000)
@@ -233,12 +240,14 @@ func (w *world) catchesUpWithoutBlame(n *node, missed []*block.Header) {
 }
 
 func TestTheTimeThatANodeMissedCountsAfterItsStartToo(t *testing.T) {
+	t.Parallel()
 	w, late, missed := backlogWorld(t)
 	w.isolate()
 	w.catchesUpWithoutBlame(late, missed)
 }
 
 func TestBlocksThatMostPeersHoldAreTakenWhateverAgeTheyGive(t *testing.T) {
+	t.Parallel()
 	w, late, missed := backlogWorld(t)
 	for _, n := range w.nodes {
 		n.alter = func(m wire.Message) wire.Message {
@@ -255,6 +264,7 @@ func TestBlocksThatMostPeersHoldAreTakenWhateverAgeTheyGive(t *testing.T) {
 }
 
 func TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives(t *testing.T) {
+	t.Parallel()
 	w, late, missed := backlogWorld(t)
 	w.meetsALyingMinority(late, missed)
 }
@@ -262,6 +272,7 @@ func TestABacklogThatAMinorityHoldsLeavesNoBlameWhateverAgeItGives(t *testing.T)
 // With no block of its own to go by, it cannot tell this from a greedy key with one accomplice.
 // What a node finds of a history gets room whatever its age. Blocks that come afterwards get none of that room.
 func TestTheRoomForAHistoryThatANewNodeFindsIsNotForLaterBlocks(t *testing.T) {
+	t.Parallel()
 	w, greedy, others := greedyWorld(t, 1)
 	burst := func() {
 		for range 100 {
@@ -282,6 +293,7 @@ func TestTheRoomForAHistoryThatANewNodeFindsIsNotForLaterBlocks(t *testing.T) {
 }
 
 func TestANewNodeTakesABacklogThatAMinorityHoldsWhateverAgeItGives(t *testing.T) {
+	t.Parallel()
 	w, late, missed := backlogWorld(t)
 	late.restart(memfs.New())
 	late.turn(late.ForceReady)
@@ -311,6 +323,7 @@ func (w *world) meetsALyingMinority(late *node, missed []*block.Header) {
 }
 
 func TestReplayedHeadersOfABacklogLeaveNoBlame(t *testing.T) {
+	t.Parallel()
 	w, late, missed := backlogWorld(t)
 	for _, h := range missed[:30] {
 		late.receive(w.nodes[1], &wire.Headers{Producer: wire.ProducerOf(h.Producer), Entries: []wire.Entry{{Header: *h}}})
@@ -321,6 +334,7 @@ func TestReplayedHeadersOfABacklogLeaveNoBlame(t *testing.T) {
 
 // Its next start, and each peer that catches up from it, go by those ages.
 func TestANodeThatMeetsABacklogLateKeepsItsAges(t *testing.T) {
+	t.Parallel()
 	w, late, missed := backlogWorld(t)
 	w.isolate()
 	w.until(5*time.Minute, "it has the backlog", func() bool { return late.holds(missed...) })
@@ -333,6 +347,7 @@ func TestANodeThatMeetsABacklogLateKeepsItsAges(t *testing.T) {
 }
 
 func TestAStoreThatHasLostItsJournalLeavesRoomForAnyDowntime(t *testing.T) {
+	t.Parallel()
 	w, late, missed := backlogWorld(t)
 	late.kill()
 	if err := late.disk.Remove("heads.log"); err != nil {
@@ -353,6 +368,7 @@ func TestAStoreThatHasLostItsJournalLeavesRoomForAnyDowntime(t *testing.T) {
 }
 
 func TestBlocksBelowTheBaseLeaveTheAllowanceToLiveOnes(t *testing.T) {
+	t.Parallel()
 	w, n, missed := backlogWorld(t)
 	w.isolate()
 	n.restartAt(memfs.New(), positionOf(missed[len(missed)-1]))
@@ -373,6 +389,7 @@ func TestBlocksBelowTheBaseLeaveTheAllowanceToLiveOnes(t *testing.T) {
 }
 
 func TestReplayedManifestsDoNotPutAProducerOverItsRate(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 5, 1)
 	w.network.Limits.BlocksPerSecond = 1
 	for _, n := range w.nodes {
@@ -396,6 +413,7 @@ func TestReplayedManifestsDoNotPutAProducerOverItsRate(t *testing.T) {
 }
 
 func TestRaisingALimitStopsNoProducer(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 4, 1)
 	w.network.Limits.BlockBytesPerSecond = 100_000
 	for _, n := range w.nodes {
@@ -408,6 +426,7 @@ func TestRaisingALimitStopsNoProducer(t *testing.T) {
 }
 
 func TestALimitThatWasLoweredDoesNotKeepEarlierBlocksOut(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
 	w.spread(w.nodes[0].publish(100))
@@ -424,6 +443,7 @@ func TestALimitThatWasLoweredDoesNotKeepEarlierBlocksOut(t *testing.T) {
 }
 
 func TestANodeThatThrottlesAProducerGivesNoGapForItsBlocks(t *testing.T) {
+	t.Parallel()
 	w, producer, others := greedyWorld(t, 100)
 	n := others[4]
 	slower := *w.network
@@ -440,6 +460,7 @@ func TestANodeThatThrottlesAProducerGivesNoGapForItsBlocks(t *testing.T) {
 }
 
 func TestABacklogFromBeforeALowerLimitLeavesTheBurstToLiveBlocks(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	producer, n := w.nodes[0], w.nodes[4]
 	w.history(1, 200, 100)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestReplacingABlockWithItsOwnBytesLeavesTheNextHeaderAsItWas(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, bodies := w.nodes[0], [][]byte{w.body(100), w.body(100), w.body(100)}
 	n.alter = mute
@@ -34,6 +35,7 @@ func TestReplacingABlockWithItsOwnBytesLeavesTheNextHeaderAsItWas(t *testing.T) 
 }
 
 func TestAFifthBranchWithTheSameBytesIsConfirmed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	producer, empty := w.nodes[0], w.body(1)
 	w.isolate(producer.index)

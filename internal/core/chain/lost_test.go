@@ -30,6 +30,7 @@ func unservedHole(t *testing.T) (*world, *node) {
 }
 
 func TestABlockThatPeersClaimIsNotLostHoweverSlowlyTheyServe(t *testing.T) {
+	t.Parallel()
 	w, n := unservedHole(t)
 	if w.clock.RunUntil(2*time.Minute, func() bool { return n.Lost(n.key) != nil }) {
 		t.Fatal(n.Lost(n.key))
@@ -44,6 +45,7 @@ func TestABlockThatPeersClaimIsNotLostHoweverSlowlyTheyServe(t *testing.T) {
 }
 
 func TestAKeyThatIsListedDuringAStartFindsItsBlocks(t *testing.T) {
+	t.Parallel()
 	for wait := time.Duration(0); wait < 5*time.Second; wait += 330 * time.Millisecond {
 		w := newWorld(t, 6, 1)
 		n, all := w.nodes[0], *w.network
@@ -72,6 +74,7 @@ func TestAKeyThatIsListedDuringAStartFindsItsBlocks(t *testing.T) {
 
 // No rule without a fixed majority can close this: see journal/bugs/lost-disk-reuses-number.md.
 func TestBothBlocksOfANumberThatALostDiskReusesAreDelivered(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 9, 1)
 	n := w.nodes[0]
 	w.isolate(0, 1, 2, 3)
@@ -89,6 +92,7 @@ func TestBothBlocksOfANumberThatALostDiskReusesAreDelivered(t *testing.T) {
 }
 
 func TestABlockThatPeersHoldIsNotSignedAgainWithAnotherLabel(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, body := w.nodes[0], w.body(5000)
 	first := w.confirm(n.submit(chain.Request{Label: "first", Body: body}))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestARunningNodeWritesEachNewcomerAtOnce(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 5, 1)
 	n, late := w.nodes[3], w.nodes[4]
 	n.untested = true
@@ -42,6 +43,7 @@ func TestARunningNodeWritesEachNewcomerAtOnce(t *testing.T) {
 
 // The core calls PeersChanged for every ping.
 func TestPeersThatAreRememberedAlreadyWakeNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
 	w.run(10 * time.Second)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAJoinerGivesAGapForAnExpiredKeyThatIsRetiredAtAWrongBlock(t *testing.T) {
+	t.Parallel()
 	for name, retire := range map[string]func(last *block.Header) network.Retired{
 		"rightly": func(h *block.Header) network.Retired { return network.Retired{Key: h.Producer, Seq: 4, Hash: h.Hash} },
 		"wrong hash": func(h *block.Header) network.Retired {

@@ -14,6 +14,7 @@ import (
 
 // A pushed block may be older than the start, if its producer could not spread it earlier.
 func TestAStartWaitsForAHeaderThatCameWhileItCaughtUp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1)
 	n := w.nodes[1]
 	w.nodes[7].kill()
@@ -39,6 +40,7 @@ func TestAStartWaitsForAHeaderThatCameWhileItCaughtUp(t *testing.T) {
 }
 
 func TestAStartWaitsForAHeaderThatCameWhileItsDiskWasFull(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1)
 	n, body := w.nodes[1], w.body(100_000)
 	h := w.sign(0, 1, ident.Hash{}, body)
@@ -56,6 +58,7 @@ func TestAStartWaitsForAHeaderThatCameWhileItsDiskWasFull(t *testing.T) {
 }
 
 func TestANodeIsBehindAgainWhenABlockThatWasNotServedBeginsToArrive(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[3], w.body(100_000)
 	h := w.sign(0, 1, ident.Hash{}, body)
@@ -72,6 +75,7 @@ func TestANodeIsBehindAgainWhenABlockThatWasNotServedBeginsToArrive(t *testing.T
 }
 
 func TestANodeIsBehindInTimeWhenABareMajorityHoldsAnUnlistedProducersBlock(t *testing.T) {
+	t.Parallel()
 	const peers = 49
 	w := newWorld(t, peers+1, 1)
 	holders, others := w.nodes[:peers/2+1], w.nodes[peers/2+1:]
@@ -92,6 +96,7 @@ func TestANodeIsBehindInTimeWhenABareMajorityHoldsAnUnlistedProducersBlock(t *te
 }
 
 func TestAFalseAgeDoesNotTakeADamagedBlockOutOfTheWindow(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	h := w.history(1, 3, 5000)[0]
 	n := w.nodes[2]
@@ -116,6 +121,7 @@ func TestAFalseAgeDoesNotTakeADamagedBlockOutOfTheWindow(t *testing.T) {
 }
 
 func TestANodeWithNoTimeToPollIsBehindByTheAgeOfWhatItAwaits(t *testing.T) {
+	t.Parallel()
 	for _, late := range []time.Duration{0, 300 * time.Millisecond} {
 		w := newWorld(t, 6, 1)
 		n, body := w.nodes[5], w.body(100)
@@ -138,6 +144,7 @@ func TestANodeWithNoTimeToPollIsBehindByTheAgeOfWhatItAwaits(t *testing.T) {
 }
 
 func TestAStartGivesTheBlocksOfALaterAnswerTheirOwnFiveSeconds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1)
 	n, first, second := w.nodes[1], w.body(100), w.body(200)
 	h1 := w.sign(0, 1, ident.Hash{}, first)
@@ -161,6 +168,7 @@ func TestAStartGivesTheBlocksOfALaterAnswerTheirOwnFiveSeconds(t *testing.T) {
 }
 
 func TestANodeWithTheLongestLagIsUnreadyForOneProducerOfSeveral(t *testing.T) {
+	t.Parallel()
 	for late, wantReady := range map[time.Duration]bool{300 * time.Millisecond: true, 1200 * time.Millisecond: false} {
 		w := newWorld(t, 6, 2)
 		n, body := w.nodes[5], w.body(100)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAProducerLearnsWhichBlockItsPeersDoNotTakeAndCanReplaceItAfterARestart(t *testing.T) {
+	t.Parallel()
 	deferBad := func(h *block.Header) judge.Verdict {
 		if rejectBad(h) == judge.Reject {
 			return judge.NotYet
@@ -47,6 +48,7 @@ func TestAProducerLearnsWhichBlockItsPeersDoNotTakeAndCanReplaceItAfterARestart(
 }
 
 func TestAProducerLearnsOfARejectionThoughPlainRelaysConfirmTheBlock(t *testing.T) {
+	t.Parallel()
 	const validator = 19
 	for name, hide := range map[string]func(w *world){
 		"by a contact":                   func(*world) {},

@@ -13,6 +13,7 @@ import (
 )
 
 func TestOnlyANewBlockWaitsForTheUplink(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(2<<20)
 	n.up = 100_000
@@ -36,6 +37,7 @@ func TestOnlyANewBlockWaitsForTheUplink(t *testing.T) {
 func nextNumber(_ ident.Hash, next uint64, _ *block.Header) (uint64, error) { return next, nil }
 
 func TestADraftsOwnSlownessDoesNotUseUpItsPatience(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	n.signing = 2 * time.Second // which numbering takes too
@@ -43,6 +45,7 @@ func TestADraftsOwnSlownessDoesNotUseUpItsPatience(t *testing.T) {
 }
 
 func TestADraftWhosePatienceEndsInAPauseIsToldThatTheNodeIsNotReady(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	n.signing = 8 * time.Second

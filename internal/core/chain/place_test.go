@@ -27,6 +27,7 @@ type pushCounter struct {
 func (c pushCounter) Originate(h *block.Header, _ *shred.Coded) { c.pushes[h.Seq]++ }
 
 func TestRepeatingAPublishRestoresTheOnlyCopyOfAPendingBlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(5000)
 	pushes := map[uint64]int{}
@@ -62,6 +63,7 @@ func (n *node) wantLost(seq uint64) {
 }
 
 func TestADamagedBlockDoesNotFreeItsNumber(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]bool{"its holders answer": false, "its holders are away": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 6, 1)
@@ -91,6 +93,7 @@ func TestADamagedBlockDoesNotFreeItsNumber(t *testing.T) {
 }
 
 func TestAProducerThatStartsEmptyAsAPartitionHealsFindsItsFewReplicas(t *testing.T) {
+	t.Parallel()
 	for round := range 8 {
 		w := newWorld(t, 16, 1)
 		w.run(time.Duration(round) * 130 * time.Millisecond)
@@ -118,6 +121,7 @@ func TestAProducerThatStartsEmptyAsAPartitionHealsFindsItsFewReplicas(t *testing
 }
 
 func TestARecordedHeadOutlivesEveryCopyOfItsBlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1)
 	n := w.nodes[0]
 	n.publish(100)
@@ -145,6 +149,7 @@ func TestARecordedHeadOutlivesEveryCopyOfItsBlock(t *testing.T) {
 }
 
 func TestALostBlockStopsPublishingUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, body := w.nodes[0], w.body(100)
 	n.alter = mute
@@ -182,6 +187,7 @@ func TestALostBlockStopsPublishingUntilItIsReplaced(t *testing.T) {
 }
 
 func TestALastBlockThatIsLostKeepsItsNumberAndCanBeRestored(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, body := w.nodes[0], w.body(5000)
 	w.isolate(0)
@@ -199,6 +205,7 @@ func TestALastBlockThatIsLostKeepsItsNumberAndCanBeRestored(t *testing.T) {
 }
 
 func TestAKeyFailsOverToAStandbyThatHasNotSeenItsLastBlock(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 12, 1)
 	active, standby := w.nodes[0], w.nodes[11]
 	standby.signers = []signer.Signer{signer.Of(active.private)}
@@ -218,6 +225,7 @@ func TestAKeyFailsOverToAStandbyThatHasNotSeenItsLastBlock(t *testing.T) {
 }
 
 func TestAPublishThatWaitsForItsPeersIsRefusedWhenItsNodeWakes(t *testing.T) {
+	t.Parallel()
 	w, _, standby := sharedKey(t)
 	w.isolate(standby.index)
 	var progress chain.Progress
@@ -232,6 +240,7 @@ func TestAPublishThatWaitsForItsPeersIsRefusedWhenItsNodeWakes(t *testing.T) {
 }
 
 func TestAProducerKeepsItsNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 1)
 	n, replica := w.nodes[0], w.nodes[1]
 	n.publish(100)
@@ -253,6 +262,7 @@ func TestAProducerKeepsItsNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) 
 }
 
 func TestAStandbyKeepsItsKeysNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 1)
 	active, standby := w.nodes[0], w.nodes[1]
 	h := active.publish(100)
@@ -273,6 +283,7 @@ func TestAStandbyKeepsItsKeysNumbersIfItsOnlyPeerStopsAfterOneAnswer(t *testing.
 }
 
 func TestAProducerKeepsANumberThatItsPeersAreStillFetching(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, body := w.nodes[0], w.body(100_000)
 	n.kill()
@@ -288,6 +299,7 @@ func TestAProducerKeepsANumberThatItsPeersAreStillFetching(t *testing.T) {
 }
 
 func TestAProducerKeepsANumberThatOnlyOneDatagramNamed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 1)
 	n, replica := w.nodes[0], w.nodes[1]
 	n.publish(100)
@@ -325,6 +337,7 @@ func listedOverItsShare(t *testing.T) (w *world, producer *node) {
 }
 
 func TestAKeyWithNoRoomForItsEarlierBlocksPublishesOneThatFits(t *testing.T) {
+	t.Parallel()
 	w, producer := listedOverItsShare(t)
 	w.run(10 * time.Second)
 	if h := w.confirm(producer.answer(w.body(100), 31)); !h.Follows(w.nodes[1].Store.Preferred(producer.key, 30)) {
@@ -333,6 +346,7 @@ func TestAKeyWithNoRoomForItsEarlierBlocksPublishesOneThatFits(t *testing.T) {
 }
 
 func TestAKeyWithNoRoomForItsEarlierBlocksLeavesRoomForOtherKeys(t *testing.T) {
+	t.Parallel()
 	w, producer := listedOverItsShare(t)
 	w.run(10 * time.Second)
 	p := new(chain.Progress)

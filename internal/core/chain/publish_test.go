@@ -25,6 +25,7 @@ func (w *world) holders(headers ...*block.Header) (count int) {
 }
 
 func TestAPublishIsConfirmedByAsManyOthersAsTheNetworkFileSays(t *testing.T) {
+	t.Parallel()
 	for size := 1; size <= 6; size++ {
 		w := newWorld(t, size, 1)
 		h := w.nodes[0].publish(5000)
@@ -36,6 +37,7 @@ func TestAPublishIsConfirmedByAsManyOthersAsTheNetworkFileSays(t *testing.T) {
 }
 
 func TestPublishesMadeAtOnceAreNumberedInOrder(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	var all []*chain.Progress
 	for i := range 40 {
@@ -50,6 +52,7 @@ func TestPublishesMadeAtOnceAreNumberedInOrder(t *testing.T) {
 }
 
 func TestABurstOfLargeBlocksWaitsForTheUplinkButNotForEver(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	w.isolate(0)
 	w.nodes[0].fillUplink(4 * 3 << 20 * 5 / 2) // as the push of the burst would
@@ -64,6 +67,7 @@ func TestABurstOfLargeBlocksWaitsForTheUplinkButNotForEver(t *testing.T) {
 }
 
 func TestABurstDoesNotWaitForAnUplinkThatIsIdle(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	w.isolate(0)
 	var last *chain.Progress
@@ -84,6 +88,7 @@ func (n *node) fillUplink(bytes int) {
 }
 
 func TestBadPublishesAreRefusedAndARepeatIsNot(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	first := n.answer(body, 1)
@@ -116,6 +121,7 @@ func TestBadPublishesAreRefusedAndARepeatIsNot(t *testing.T) {
 }
 
 func TestAProducerIsHeldToItsOwnRateLimit(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 1, 1)
 	w.network.Limits.BlocksPerSecond = 0.5
 	n := w.nodes[0]
@@ -131,6 +137,7 @@ func TestAProducerIsHeldToItsOwnRateLimit(t *testing.T) {
 }
 
 func TestAFailedSyncIsReportedAndTheBlockNeverLeaves(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	n.publish(10)
@@ -145,6 +152,7 @@ func TestAFailedSyncIsReportedAndTheBlockNeverLeaves(t *testing.T) {
 }
 
 func TestAPartitionedProducerDoesNotTakeItselfForASmallNetwork(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	w.isolate(0, 1)
 	p := w.nodes[0].answer(w.body(100), 0)
@@ -156,6 +164,7 @@ func TestAPartitionedProducerDoesNotTakeItselfForASmallNetwork(t *testing.T) {
 }
 
 func TestAVisitorDoesNotChangeWhatAConfirmationTakes(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	w.network.Confirmations = 2
 	for _, n := range w.nodes {
@@ -175,6 +184,7 @@ func TestAVisitorDoesNotChangeWhatAConfirmationTakes(t *testing.T) {
 }
 
 func TestAProducerThatCannotReachAThirdNodeGetsItsReceiptThroughTheSecond(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 3, 1)
 	w.parted = func(a, b int) bool { return a != 1 && b != 1 }
 	w.seed, w.nodes[0].nat = w.nodes[1], true
@@ -189,6 +199,7 @@ func TestAProducerThatCannotReachAThirdNodeGetsItsReceiptThroughTheSecond(t *tes
 }
 
 func TestAReachableProducerTakesNoRelayedReceipts(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n, liar := w.nodes[0], w.nodes[1]
 	w.isolate(0, 1)
@@ -207,6 +218,7 @@ func TestAReachableProducerTakesNoRelayedReceipts(t *testing.T) {
 }
 
 func TestAReplicaMustHoldThePredecessorsAndTheBytes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	n.alter = mute
@@ -224,6 +236,7 @@ func TestAReplicaMustHoldThePredecessorsAndTheBytes(t *testing.T) {
 }
 
 func TestAnUnconfirmedBlockOutlastsARestartAndTheRetentionWindow(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	n := w.nodes[0]
 	w.isolate(0)
@@ -237,6 +250,7 @@ func TestAnUnconfirmedBlockOutlastsARestartAndTheRetentionWindow(t *testing.T) {
 }
 
 func TestAProducerFindsItsPlaceFromAnyDisk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[0]
 	n.publish(100)
@@ -259,6 +273,7 @@ func TestAProducerFindsItsPlaceFromAnyDisk(t *testing.T) {
 }
 
 func TestAFullDiskIsReportedAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	full := w.nodes[4]
 	w.run(2 * time.Second)

@@ -9,6 +9,7 @@ import (
 
 // A push tells no age, so its block may be older than the start.
 func TestAStartGivesAPushedBlockItsOwnFiveSeconds(t *testing.T) {
+	t.Parallel()
 	// The first push is never finished. The second comes early in the wait for it, or just before that ends.
 	for _, gap := range []time.Duration{2 * time.Second, 4800 * time.Millisecond} {
 		w := newWorld(t, 8, 1)
@@ -30,6 +31,7 @@ func TestAStartGivesAPushedBlockItsOwnFiveSeconds(t *testing.T) {
 
 // A peer names a block and serves none of it. Just before the start gives up on that, it gets a second one, whose push begins.
 func TestAStartWaitsForThePushOfAPeerThatServesNothingOnlyIfItBringsBytes(t *testing.T) {
+	t.Parallel()
 	for _, shreds := range []int{0, 1} {
 		w := newWorld(t, 6, 1)
 		n, holder := w.nodes[4], w.nodes[5]

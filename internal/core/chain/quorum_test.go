@@ -12,6 +12,7 @@ import (
 
 // Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
 func TestAQuorumOfReadyPeersIsThreeInDistinctSubnets(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name  string
 		ips   []string // of the peers that are left
@@ -44,6 +45,7 @@ func TestAQuorumOfReadyPeersIsThreeInDistinctSubnets(t *testing.T) {
 
 // Node 2 remembers two others, and one of them is left.
 func TestOnlyAReachableNodeCountsItself(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ nat, knowsIt bool }{
 		"reachable": {}, "behind NAT": {true, true}, "behind NAT, and cannot tell": {true, false},
 	} {
@@ -66,6 +68,7 @@ func TestOnlyAReachableNodeCountsItself(t *testing.T) {
 }
 
 func TestANodeThatRemembersNobodyNeedsItsBootstrapNode(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[3]
 	w.seed.kill()
@@ -78,6 +81,7 @@ func TestANodeThatRemembersNobodyNeedsItsBootstrapNode(t *testing.T) {
 }
 
 func TestANodeIsNotReadyUntilItsDiskRemembersItsPeers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
 	n.sync = 300 * time.Millisecond
@@ -91,6 +95,7 @@ func TestANodeIsNotReadyUntilItsDiskRemembersItsPeers(t *testing.T) {
 // Nodes 0 and 1 start a network, and are killed just after the others have called. Those have yet to get a
 // place in the two nodes' tables.
 func TestNodesThatAreKilledJustAfterMeetingOthersDoNotTakeThemselvesForTheNetwork(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 3)
 	first, others := w.nodes[:2], w.nodes[2:]
 	for _, n := range first {
@@ -118,6 +123,7 @@ func TestNodesThatAreKilledJustAfterMeetingOthersDoNotTakeThemselvesForTheNetwor
 }
 
 func TestANodeThatCannotWriteItsMemorySaysSo(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 4, 1)
 	for _, n := range w.nodes[:3] {
 		n.start()
@@ -134,6 +140,7 @@ func TestANodeThatCannotWriteItsMemorySaysSo(t *testing.T) {
 
 // Five nodes remember each other. Two come back, and one of those has the address that a third had.
 func TestANodeAtAnotherNodesAddressCountsOnce(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ size, moved int }{"the peer has moved": {5, 1}, "the node itself has": {4, 0}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, c.size, 1)
@@ -153,6 +160,7 @@ func TestANodeAtAnotherNodesAddressCountsOnce(t *testing.T) {
 }
 
 func TestANodeIsNotForgottenBecauseAnotherHasItsAddress(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	for _, n := range w.nodes {
 		n.kill()
@@ -169,6 +177,7 @@ func TestANodeIsNotForgottenBecauseAnotherHasItsAddress(t *testing.T) {
 
 // Node 0 remembers nobody. Of the other nodes only node 1 is up.
 func TestHalfOfAListThatMixesFamiliesIsNoQuorum(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 4, 1)
 	n := w.nodes[0]
 	n.bootstrap = chain.BootstrapAt(n.address(), w.nodes[1].address())
@@ -184,6 +193,7 @@ func TestHalfOfAListThatMixesFamiliesIsNoQuorum(t *testing.T) {
 }
 
 func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
+	t.Parallel()
 	at := func(ip string, nodes ...uint16) (addrs []netip.AddrPort) {
 		for _, n := range nodes {
 			addrs = append(addrs, netip.AddrPortFrom(netip.MustParseAddr(ip), n))
@@ -227,6 +237,7 @@ func TestMostBootstrapNodesAreCountedByNodeAndNotByAddress(t *testing.T) {
 }
 
 func TestANodeThatFindsItselfBehindNATStopsCountingItself(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	n := w.nodes[2]
 	n.nat, n.untested = true, true
@@ -239,6 +250,7 @@ func TestANodeThatFindsItselfBehindNATStopsCountingItself(t *testing.T) {
 }
 
 func TestANodeThatIsMadeAnewAgainAndAgainDoesNotOutnumberTheOthers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	anew := w.nodes[3]
 	for i := range 6 {
@@ -263,6 +275,7 @@ func TestANodeThatIsMadeAnewAgainAndAgainDoesNotOutnumberTheOthers(t *testing.T)
 
 // Nobody remembers node 2. With so few peers up, its NAT no longer shows.
 func TestProofThatComesDuringAStartDoesNotCount(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 3, 1)
 	n := w.nodes[2]
 	n.nat, n.untested = true, true
@@ -282,6 +295,7 @@ func TestProofThatComesDuringAStartDoesNotCount(t *testing.T) {
 
 // Nodes 0 and 1 are up, and are known to be at their addresses of both families. The other entries are silent.
 func TestMostBootstrapNodesOfEachFamilyAreAQuorum(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		silent []string
 		ready  bool
@@ -312,6 +326,7 @@ func TestMostBootstrapNodesOfEachFamilyAreAQuorum(t *testing.T) {
 // Nodes 0 to 2 have names with an address of each family, nodes 3 and 4 are listed by IPv4, and nodes 5 and 6 by IPv6.
 // So the first three are most of each family, and the other four are most of all.
 func TestTwoSidesOfAPartitionAreNotBothMostOfTheBootstrapNodes(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	var names []chain.BootstrapName
 	for _, n := range w.nodes {
@@ -334,6 +349,7 @@ func TestTwoSidesOfAPartitionAreNotBothMostOfTheBootstrapNodes(t *testing.T) {
 
 // Node 0 has lost its store. Its peers file has node 1 at an address other than that of their session.
 func TestAPeerCountsAtAnyAddressOfThePeersFileAtWhichItAnswers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	n, other := w.nodes[0], w.nodes[1]
 	w.nodes[2].kill()

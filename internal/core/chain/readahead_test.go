@@ -27,6 +27,7 @@ func deepArchive(t *testing.T, producers, blocks int) (w *world, reader *node, o
 }
 
 func TestAnArchiveIsFetchedOnlyALittleAheadOfAStream(t *testing.T) {
+	t.Parallel()
 	w, n, old := deepArchive(t, 1, 50)
 	f := stream.Follow(n.Store, nil)
 	w.until(10*time.Second, "the stream has a block", func() bool { return len(events(f)) > 0 })
@@ -41,6 +42,7 @@ func TestAnArchiveIsFetchedOnlyALittleAheadOfAStream(t *testing.T) {
 }
 
 func TestAStreamOfAnArchiveLeavesRoomForLiveBlocks(t *testing.T) {
+	t.Parallel()
 	for producers := 1; producers <= 2; producers++ {
 		w, n, old := deepArchive(t, producers, 50)
 		n.disk.SetCapacity(32 << 20)
@@ -64,6 +66,7 @@ func TestAStreamOfAnArchiveLeavesRoomForLiveBlocks(t *testing.T) {
 }
 
 func TestANearlyFullNodeStillFetchesOldBlocksThatFit(t *testing.T) {
+	t.Parallel()
 	w, n, old := deepArchive(t, 1, 2)
 	n.disk.SetCapacity(64 << 20)
 	for range 55 {
@@ -87,6 +90,7 @@ func (n *node) consume(f *stream.Follower) {
 
 // Nothing says when the client of a stream without bodies has read them, unless it is a consumer.
 func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
+	t.Parallel()
 	w, n, old := deepArchive(t, 1, 12)
 	if err := n.Store.Consumers.Create("app", nil); err != nil {
 		t.Fatal(err)
@@ -114,6 +118,7 @@ func TestAStreamThatWaitsForRoomIsNamed(t *testing.T) {
 }
 
 func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
+	t.Parallel()
 	_, n, _ := deepArchive(t, 1, 12)
 	if err := n.Store.Consumers.Create("app", nil); err != nil {
 		t.Fatal(err)
@@ -129,6 +134,7 @@ func TestAConsumerReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
 }
 
 func TestAStreamWithBodiesReadsAnArchiveOnATightDiskWithoutPauses(t *testing.T) {
+	t.Parallel()
 	w, n, _ := deepArchive(t, 1, 12)
 	n.disk.SetCapacity(8 << 20)
 	f := stream.Follow(n.Store, nil)
@@ -187,12 +193,14 @@ var laterStreams = map[string]func(t *testing.T, before func(*node)){
 }
 
 func TestAStreamBeginsAfterAnExpiredBlockThatItsNodeCannotTake(t *testing.T) {
+	t.Parallel()
 	for name, read := range laterStreams {
 		t.Run(name, func(t *testing.T) { read(t, func(*node) {}) })
 	}
 }
 
 func TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
+	t.Parallel()
 	for name, read := range laterStreams {
 		t.Run(name, func(t *testing.T) {
 			read(t, (*node).abandonStream)
@@ -201,6 +209,7 @@ func TestAnAbandonedStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
 }
 
 func TestAWaitingStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
+	t.Parallel()
 	for name, read := range laterStreams {
 		t.Run(name, func(t *testing.T) {
 			read(t, func(n *node) {
@@ -218,6 +227,7 @@ func TestAWaitingStreamDoesNotHoldUpOneFromALaterPosition(t *testing.T) {
 }
 
 func TestASearchEndsWithItsStream(t *testing.T) {
+	t.Parallel()
 	w, n, _ := archiveWorld(t, 5, 1, 2, 3, 4)
 	n.Validate = deferFirst
 	f := stream.Follow(n.Store, nil)
@@ -240,6 +250,7 @@ func TestASearchEndsWithItsStream(t *testing.T) {
 }
 
 func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
+	t.Parallel()
 	_, n, old := deepArchive(t, 1, 50)
 	n.Validate = deferFirst
 	n.abandonStream()
@@ -249,6 +260,7 @@ func TestAnArchiveIsFetchedOnlyALittleAheadOfARejectedBlock(t *testing.T) {
 }
 
 func TestBlocksBelowACheckpointAreFetchedOnlyALittleAheadOfAStream(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
 	n.kill()

@@ -51,6 +51,7 @@ type reader struct {
 // TestReadersThroughRandomFaults mixes crash loops, lost disks, checkpoints, cuts and pauses with a tight rate limit,
 // a sentry and lying strangers. Four nodes are spared, so nothing excuses a gap or an early "ready".
 func TestReadersThroughRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstReaderSchedule; seed < *firstReaderSchedule+*readerSchedules; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -20,6 +20,7 @@ func (n *node) lacking(h *block.Header) chain.Absence {
 }
 
 func TestNodesThatReturnFirstWaitForMostOfThoseTheyRemember(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 13, 1)
 	w.run(2 * time.Second)
 	first := w.nodes[11:]
@@ -45,6 +46,7 @@ func TestNodesThatReturnFirstWaitForMostOfThoseTheyRemember(t *testing.T) {
 }
 
 func TestTheOperatorCanEndTheWait(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	w.run(2 * time.Second)
 	for _, n := range w.nodes {
@@ -63,6 +65,7 @@ func TestTheOperatorCanEndTheWait(t *testing.T) {
 }
 
 func TestOnlyANetworkThatNeedsNoConfirmationsIsReadyAlone(t *testing.T) {
+	t.Parallel()
 	for confirmations, want := range []bool{true, false} {
 		w := idleWorld(t, 1, 1)
 		w.network.Confirmations = confirmations
@@ -74,6 +77,7 @@ func TestOnlyANetworkThatNeedsNoConfirmationsIsReadyAlone(t *testing.T) {
 }
 
 func TestSilenceNeverMakesTheOnlyBootstrapNodeReady(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 4, 1)
 	w.seedListed = true
 	seed := w.nodes[0]
@@ -96,6 +100,7 @@ func TestSilenceNeverMakesTheOnlyBootstrapNodeReady(t *testing.T) {
 }
 
 func TestASuspendedNodeDoesNotAnswerFromBeforeItsSleep(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n := w.nodes[5]
 	n.pause(true)
@@ -114,6 +119,7 @@ func TestASuspendedNodeDoesNotAnswerFromBeforeItsSleep(t *testing.T) {
 }
 
 func TestANodeThatFallsBehindSaysSoAndIsUnreadyUnlessItIsOneProducerOfSeveral(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		active, lagging int
 		ready           bool
@@ -156,6 +162,7 @@ func TestANodeThatFallsBehindSaysSoAndIsUnreadyUnlessItIsOneProducerOfSeveral(t 
 }
 
 func TestANodeWhoseDiskCannotKeepUpIsBehind(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n := w.nodes[5]
 	n.sync = 15 * time.Second
@@ -167,6 +174,7 @@ func TestANodeWhoseDiskCannotKeepUpIsBehind(t *testing.T) {
 }
 
 func TestAnActiveProducerThatTheListLacksIsNamed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 2)
 	n := w.nodes[5]
 	n.turn(func() { n.SetNetwork(network.New("test", 3, []ident.Key{w.nodes[0].key}, nil)) })
@@ -179,6 +187,7 @@ func TestAnActiveProducerThatTheListLacksIsNamed(t *testing.T) {
 }
 
 func TestAPushCorrectsAFalseAge(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 5)
 	n, body := w.nodes[1], w.body(5000)
 	h := w.sign(4, 1, ident.Hash{}, body)
@@ -191,6 +200,7 @@ func TestAPushCorrectsAFalseAge(t *testing.T) {
 }
 
 func TestANodeAsksAPanelOnceABlockThatItAwaitsIsOld(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 12, 1)
 	// No peer will have held the block for long, as when a poll meets those that were late with it.
 	n, holder, body := w.nodes[11], w.nodes[1], w.body(100)
@@ -216,6 +226,7 @@ func TestANodeAsksAPanelOnceABlockThatItAwaitsIsOld(t *testing.T) {
 }
 
 func TestANodeCountsItselfAsSoonAsItCanBeDialed(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 3, 1)
 	n := w.nodes[2]
 	n.untested = true
@@ -233,6 +244,7 @@ func TestANodeCountsItselfAsSoonAsItCanBeDialed(t *testing.T) {
 }
 
 func TestANodeIsBehindInTimeWhenABareMajorityHoldsABlock(t *testing.T) {
+	t.Parallel()
 	const peers = 49
 	w := newWorld(t, peers+1, 1)
 	for _, slow := range w.nodes[peers/2+1:] {
@@ -252,6 +264,7 @@ func TestANodeIsBehindInTimeWhenABareMajorityHoldsABlock(t *testing.T) {
 }
 
 func TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 1)
 	for _, slow := range w.nodes[5:] {
 		slow.sync = time.Minute
@@ -273,6 +286,7 @@ func TestANodeStaysBehindForAWhileWhenTheMajorityNarrowsToAThird(t *testing.T) {
 
 // Once the producer is listed the node awaits nothing until headers come, so only its peers' heads show the lag.
 func TestANarrowlyBehindNodeStaysSoWhenTheProducerIsListedAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 1)
 	for _, slow := range w.nodes[5:] {
 		slow.sync = time.Minute
@@ -299,6 +313,7 @@ func TestANarrowlyBehindNodeStaysSoWhenTheProducerIsListedAgain(t *testing.T) {
 }
 
 func TestSilenceThatBeginsDuringAStartCountsToo(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n := w.nodes[4]
 	w.nodes[5].kill() // its silence makes the start take the whole wait
@@ -314,6 +329,7 @@ func TestSilenceThatBeginsDuringAStartCountsToo(t *testing.T) {
 }
 
 func TestListsThatDoNotChangeKeepNoNodeUnready(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
 	n.sync = 12 * time.Second
@@ -330,6 +346,7 @@ func TestListsThatDoNotChangeKeepNoNodeUnready(t *testing.T) {
 }
 
 func TestAValidatorWhoseSentryAnswersButIsNotReadyDoesNotSayThatNobodyAnswers(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	w.isolate(validator.index, sentry.index)
 	w.run(30 * time.Second)

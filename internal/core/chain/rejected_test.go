@@ -47,6 +47,7 @@ func (n *node) wantRejected(rejected bool, headers ...*block.Header) {
 }
 
 func TestRejectedBlocksAreSavedOnceAnAcceptedOneFollows(t *testing.T) {
+	t.Parallel()
 	for _, run := range []int{1, 17, 300} {
 		for _, joins := range []bool{false, true} {
 			t.Run(fmt.Sprint(run, joins), func(t *testing.T) {
@@ -82,6 +83,7 @@ func TestRejectedBlocksAreSavedOnceAnAcceptedOneFollows(t *testing.T) {
 }
 
 func TestAnExpiredRejectedBlockIsPassedThoughTheNodeHoldsNoLaterOne(t *testing.T) {
+	t.Parallel()
 	_, n, old := deepArchive(t, 1, 6)
 	n.Validate = rejectHeaders(old[:2]...)
 	n.wantStream(time.Minute, 6)
@@ -89,6 +91,7 @@ func TestAnExpiredRejectedBlockIsPassedThoughTheNodeHoldsNoLaterOne(t *testing.T
 }
 
 func TestRejectedBlocksStayWithinTheirKeysShareOfTheDisk(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 2)
 	for _, n := range w.nodes[1:] {
 		n.start()
@@ -117,6 +120,7 @@ func TestRejectedBlocksStayWithinTheirKeysShareOfTheDisk(t *testing.T) {
 }
 
 func TestAJoinerFindsAnAcceptedBlockBetweenRejectedOnes(t *testing.T) {
+	t.Parallel()
 	for before, found := range map[int]bool{47: true, 48: false} {
 		w := relayWorld(t)
 		n, all := w.nodes[5], w.nodes[1].branch(nil, before+1+48)
@@ -138,6 +142,7 @@ func TestAJoinerFindsAnAcceptedBlockBetweenRejectedOnes(t *testing.T) {
 }
 
 func TestABlockAboveOneThatEveryNodeRejectsIsConfirmed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	bad := w.nodes[0].publishBad()
 	for _, n := range w.nodes[1:] {
@@ -151,6 +156,7 @@ func TestABlockAboveOneThatEveryNodeRejectsIsConfirmed(t *testing.T) {
 }
 
 func TestARejectedSiblingIsSavedAfterTheAcceptedVersion(t *testing.T) {
+	t.Parallel()
 	w := relayWorld(t)
 	relay, n := w.nodes[1], w.nodes[5]
 	bad, body := relay.branch(nil, 1)[0], w.body(2<<20)
@@ -167,6 +173,7 @@ func TestARejectedSiblingIsSavedAfterTheAcceptedVersion(t *testing.T) {
 }
 
 func TestADeferredBlockThatIsThenRejectedIsPassed(t *testing.T) {
+	t.Parallel()
 	w := relayWorld(t)
 	n, headers := w.nodes[5], w.nodes[1].branch(nil, 2)
 	verdicts := map[uint64]judge.Verdict{1: judge.NotYet, 2: judge.Accept}
@@ -180,6 +187,7 @@ func TestADeferredBlockThatIsThenRejectedIsPassed(t *testing.T) {
 }
 
 func TestADamagedBlockKeepsItsVerdictThoughTheJudgeChangesItsMind(t *testing.T) {
+	t.Parallel()
 	w := relayWorld(t)
 	n, headers := w.nodes[5], w.nodes[1].branch(nil, 2)
 	n.Validate = rejectHeaders(headers[0])

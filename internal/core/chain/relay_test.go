@@ -9,6 +9,7 @@ import (
 )
 
 func TestOneRelayCannotConfirmABlockWhileAnotherContactAnswers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	n, liar, honest := w.nodes[0], w.nodes[1], w.nodes[2]
 	w.network.Confirmations, n.nat = 3, true
@@ -38,6 +39,7 @@ func TestOneRelayCannotConfirmABlockWhileAnotherContactAnswers(t *testing.T) {
 }
 
 func TestAReplicaWhoseReceiptWasRelayedIsAskedItself(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	n, second := w.nodes[0], w.nodes[2]
 	n.nat = true

@@ -43,6 +43,7 @@ func (n *node) replace(seq uint64) *chain.Progress {
 }
 
 func TestALateRetryDoesNotBringBackAReplacedBlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n, body := w.nodes[0], w.body(5000)
 	w.isolate(0)
@@ -63,6 +64,7 @@ func TestALateRetryDoesNotBringBackAReplacedBlock(t *testing.T) {
 }
 
 func TestALateRetryOfAReplacementDoesNotUndoTheNextOne(t *testing.T) {
+	t.Parallel()
 	w, n := judgedWorld(t, 5)
 	n.publishBad()
 	first := chain.Request{Seq: 2, Label: "bad", Body: w.body(100), Replace: true}
@@ -78,6 +80,7 @@ func TestALateRetryOfAReplacementDoesNotUndoTheNextOne(t *testing.T) {
 }
 
 func TestBlocksAreConfirmedAfterAReplacementAndARestart(t *testing.T) {
+	t.Parallel()
 	w, n := judgedWorld(t, 5)
 	n.publishBad()
 	behind := n.answer(w.body(100), 3)
@@ -89,6 +92,7 @@ func TestBlocksAreConfirmedAfterAReplacementAndARestart(t *testing.T) {
 }
 
 func TestASecondReplacementDoesNotHideTheFirst(t *testing.T) {
+	t.Parallel()
 	w, n := judgedWorld(t, 5)
 	n.publishBad()
 	behind := n.answer(w.body(100), 3)
@@ -100,6 +104,7 @@ func TestASecondReplacementDoesNotHideTheFirst(t *testing.T) {
 }
 
 func TestAKeyBuildsOnAReplacementInWhateverOrderItWasSaved(t *testing.T) {
+	t.Parallel()
 	w, n := judgedWorld(t, 6)
 	standby := w.nodes[5]
 	standby.kill()
@@ -121,6 +126,7 @@ func TestAKeyBuildsOnAReplacementInWhateverOrderItWasSaved(t *testing.T) {
 }
 
 func TestAReplacementMayChangeTheLabelAlone(t *testing.T) {
+	t.Parallel()
 	w, n := judgedWorld(t, 5)
 	body := w.body(100)
 	bad := n.submit(chain.Request{Label: "bad", Body: body})
@@ -138,6 +144,7 @@ func TestAReplacementMayChangeTheLabelAlone(t *testing.T) {
 }
 
 func TestAStandbyJudgesItsKeysBlocks(t *testing.T) {
+	t.Parallel()
 	w, active, standby := sharedKey(t)
 	standby.Validate = rejectBad
 	bad := w.confirm(active.publishBad())
@@ -148,6 +155,7 @@ func TestAStandbyJudgesItsKeysBlocks(t *testing.T) {
 }
 
 func TestARestoredBlockIsServedWithItsOwnLayout(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100_000)
 	w.isolate(0)
@@ -169,6 +177,7 @@ func TestARestoredBlockIsServedWithItsOwnLayout(t *testing.T) {
 }
 
 func TestARestartGivesAKeyNoNewBurst(t *testing.T) {
+	t.Parallel()
 	for name, loseDisk := range map[string]bool{"with its disk": false, "without": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4, 1)
@@ -193,6 +202,7 @@ func TestARestartGivesAKeyNoNewBurst(t *testing.T) {
 }
 
 func TestAConfirmedBlockIsDeliveredThoughItIsReplacedAfterARestart(t *testing.T) {
+	t.Parallel()
 	for name, loseDisk := range map[string]bool{"with its disk": false, "without": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 4, 1)
@@ -216,6 +226,7 @@ func TestAConfirmedBlockIsDeliveredThoughItIsReplacedAfterARestart(t *testing.T)
 }
 
 func TestANumberIsReplacedOnlyAsOftenAsEveryNodeTakesItsVersions(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	n := w.nodes[0]
 	w.isolate(5)
@@ -231,6 +242,7 @@ func TestANumberIsReplacedOnlyAsOftenAsEveryNodeTakesItsVersions(t *testing.T) {
 }
 
 func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[0]
 	for _, replica := range w.nodes[1:] {
@@ -250,6 +262,7 @@ func TestABlockThatNamesAReplacementIsNotConfirmedWithoutIt(t *testing.T) {
 }
 
 func TestAPendingReplacementNeitherHoldsUpALaterBlockNorIsConfirmedByIt(t *testing.T) {
+	t.Parallel()
 	t.Run("in one run", func(t *testing.T) { passReplacement(t, false) })
 	t.Run("after a restart", func(t *testing.T) { passReplacement(t, true) })
 }
@@ -295,6 +308,7 @@ func withoutReceipts(m wire.Message) wire.Message {
 }
 
 func TestAKeyThatIsListedAfterALostDiskBuildsOnItsReplacement(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 2)
 	producer := w.nodes[0]
 	w.nodes[1].publish(100)

@@ -30,12 +30,14 @@ func sharedSentryWorld(t *testing.T, sentry int, validators ...int) *world {
 }
 
 func TestValidatorsCountAsReplicas(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "not within 10s: the block is confirmed")
 	w := sharedSentryWorld(t, 1, 0, 2, 3)
 	w.confirm(w.nodes[0].offer(w.body(100), 0))
 }
 
 func TestAValidatorSaysThatItIsShortOfReceipts(t *testing.T) {
+	t.Parallel()
 	w := sharedSentryWorld(t, 1, 0)
 	validator := w.nodes[0]
 	w.nodes[3].kill()
@@ -80,6 +82,7 @@ func cutOffSite(t *testing.T, validators int) (w *world, primary *node, confirme
 }
 
 func TestTheValidatorsOfASiteThatWasCutOffDoNotOutvoteAConfirmedBlock(t *testing.T) {
+	t.Parallel()
 	w, primary, confirmed, heal := cutOffSite(t, 6)
 	primary.kill()
 	heal()
@@ -90,6 +93,7 @@ func TestTheValidatorsOfASiteThatWasCutOffDoNotOutvoteAConfirmedBlock(t *testing
 }
 
 func TestAValidatorThatStartsAsItsSiteHealsWaitsForARival(t *testing.T) {
+	t.Parallel()
 	w, primary, confirmed, heal := cutOffSite(t, 1)
 	primary.kill()
 	primary.sentry.sync = 8 * time.Second
@@ -102,6 +106,7 @@ func TestAValidatorThatStartsAsItsSiteHealsWaitsForARival(t *testing.T) {
 }
 
 func TestAReplicaThatGetsANewKeyCountsOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	renamed, absent := w.nodes[2], w.nodes[3]
 	absent.kill()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestBlocksThatWerePendingBeyondRetentionSpreadAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 12, 1)
 	n, body := w.nodes[0], w.body(100)
 	w.isolate(0)
@@ -25,6 +26,7 @@ func TestBlocksThatWerePendingBeyondRetentionSpreadAndCanBeRepeated(t *testing.T
 }
 
 func TestADamagedBlockOfARemovedKeyReadsAsOnItsWayOnlyIfItIs(t *testing.T) {
+	t.Parallel()
 	unlisting := func(n *network.Network) { n.Producers = nil }
 	for name, c := range map[string]struct {
 		remove   func(*network.Network)
@@ -62,6 +64,7 @@ func TestADamagedBlockOfARemovedKeyReadsAsOnItsWayOnlyIfItIs(t *testing.T) {
 }
 
 func TestABlockOfAnUnlistedKeyThatFailsToReadOnceIsNotCalledExcluded(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, h := w.nodes[2], w.history(1, 3, 5000)[0]
 	w.setNetwork(w.nodes, func(n *network.Network) { n.Producers = nil })
@@ -83,6 +86,7 @@ func TestABlockOfAnUnlistedKeyThatFailsToReadOnceIsNotCalledExcluded(t *testing.
 }
 
 func TestBlocksThatWaitForRoomCountAsBacklog(t *testing.T) {
+	t.Parallel()
 	w, producer, others := greedyWorld(t, 100)
 	n := others[1]
 	n.disk.SetCapacity(1 << 20)
@@ -100,6 +104,7 @@ func TestBlocksThatWaitForRoomCountAsBacklog(t *testing.T) {
 }
 
 func TestABlockThatWasPendingBeyondRetentionCanBeRepeatedAfterARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	w.isolate(0)
@@ -115,6 +120,7 @@ func TestABlockThatWasPendingBeyondRetentionCanBeRepeatedAfterARestart(t *testin
 }
 
 func TestABlockThatWasPendingAcrossARestartAndBeyondRetentionCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	w.isolate(0)
@@ -131,6 +137,7 @@ func TestABlockThatWasPendingAcrossARestartAndBeyondRetentionCanBeRepeated(t *te
 }
 
 func TestARejectedBlockThatIsReplacedAfterItsSuccessorHasExpiredGetsAnAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	w.deferBad()
 	n := w.nodes[0]

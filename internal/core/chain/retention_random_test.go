@@ -65,6 +65,7 @@ type application struct {
 // TestRetentionThroughRandomFaults has outages, idle spells and removals that outlast retention, with consumers that keep
 // old blocks alive, checkpoints and a sentry. A gap must be true, a ready node must hold the window, and at the end all history must expire.
 func TestRetentionThroughRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstRetentionSchedule; seed < *firstRetentionSchedule+*retentionSchedules; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

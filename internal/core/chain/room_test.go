@@ -12,6 +12,7 @@ import (
 )
 
 func TestAProducerThatCannotSaveItsOwnBlocksIsNotReady(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(n *node, on bool){
 		"full": func(n *node, on bool) {
 			n.disk.SetCapacity(map[bool]int64{true: n.disk.Used() + 20_000, false: -1}[on])
@@ -39,6 +40,7 @@ func TestAProducerThatCannotSaveItsOwnBlocksIsNotReady(t *testing.T) {
 }
 
 func TestOneBlockThatIsTooLargeLeavesAProducerReady(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	n.publish(200_000)
@@ -59,6 +61,7 @@ func (n *node) publishFor(d time.Duration) (last *block.Header) {
 }
 
 func TestANodeWithRoomForOneRetentionPeriodCatchesUpAfterALongStop(t *testing.T) {
+	t.Parallel()
 	for _, index := range []int{0, 3} { // the producer from a backup, and a relay
 		w := newWorld(t, 4, 1)
 		producer, n := w.nodes[0], w.nodes[index]
@@ -73,6 +76,7 @@ func TestANodeWithRoomForOneRetentionPeriodCatchesUpAfterALongStop(t *testing.T)
 }
 
 func TestUnconfirmedBlocksOutlastRetentionWhenTheLastIsDamaged(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	for _, other := range w.nodes[1:] {
@@ -95,6 +99,7 @@ func TestUnconfirmedBlocksOutlastRetentionWhenTheLastIsDamaged(t *testing.T) {
 }
 
 func TestBlocksThatAreBeingPrunedAreNotFetchedAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	producer, n, keeper := w.nodes[0], w.nodes[1], w.nodes[2]
 	if err := keeper.Store.Consumers.Create("never", nil); err != nil {
@@ -115,6 +120,7 @@ func TestBlocksThatAreBeingPrunedAreNotFetchedAgain(t *testing.T) {
 
 // A save ends on another goroutine, so it can come between a reader's look at the store and its question.
 func TestABlockThatHasJustBeenSavedIsNotDenied(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	h := w.nodes[0].publish(100)
 	for _, p := range []store.Position{{Producer: h.Producer, Seq: 1}, {Producer: h.Producer, Seq: 1, Hash: h.Hash}} {
@@ -136,6 +142,7 @@ func (n *node) ackAll(producer ident.Key) uint64 {
 }
 
 func TestRoomThatAConsumerFreesGoesToTheBlocksThatItWaitsFor(t *testing.T) {
+	t.Parallel()
 	for delay := range 4 {
 		w := newWorld(t, 5, 1)
 		n := w.nodes[4]

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAProducersBlocksShareTheirSyncsWithThoseItReceives(t *testing.T) {
+	t.Parallel()
 	const blocks, sync = 10, 400 * time.Millisecond
 	w := newWorld(t, 4, 2)
 	n := w.nodes[0]
@@ -38,6 +39,7 @@ func TestAProducersBlocksShareTheirSyncsWithThoseItReceives(t *testing.T) {
 }
 
 func TestABlockThatOnlyAFullDiskHasIsFetchedByANodeThatGotPartOfIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	full, short := w.nodes[1], w.nodes[2]
 	w.run(2 * time.Second)
@@ -52,6 +54,7 @@ func TestABlockThatOnlyAFullDiskHasIsFetchedByANodeThatGotPartOfIt(t *testing.T)
 }
 
 func TestOnlyItsPublisherHasMadeABlock(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	for _, size := range []int{1, 100_000} {
 		h := w.nodes[0].publish(size)
@@ -65,6 +68,7 @@ func TestOnlyItsPublisherHasMadeABlock(t *testing.T) {
 }
 
 func TestAProducersNextBlockEntersASaveQueueThatItsLaterOnesHaveFilled(t *testing.T) {
+	t.Parallel()
 	const size = 4 << 20
 	w := newWorld(t, 4, 1)
 	n := w.nodes[3]

@@ -16,6 +16,7 @@ import (
 var published = flag.Int("published", 500, "how many producers have a block, of ten times as many that are listed")
 
 func TestManyProducersAreComparedCheaply(t *testing.T) {
+	t.Parallel()
 	for name, idle := range map[string]time.Duration{"retained": 0, "expired": window + grace + time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			const size = 9

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOnlyItsProducerCanMakeHistoryOfABlockThatAnotherCallsYoung(t *testing.T) {
+	t.Parallel()
 	for announcer, wantLive := range map[int]bool{0: false, 3: true} {
 		w := newWorld(t, 4, 1)
 		n := w.nodes[1]

@@ -9,6 +9,7 @@ import (
 
 // A first node dials nobody, so with an empty disk it learns of its network only when a peer calls.
 func TestAFirstNodeThatLostItsDiskWaitsForItsPeersToCall(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		blocks uint64
 		calls  []time.Duration // before each peer

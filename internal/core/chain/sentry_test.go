@@ -16,6 +16,7 @@ import (
 )
 
 func TestASentryAsksTheRecordersForItsValidator(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 9, 1)
 	validator, sentry, replicas, recorders := w.nodes[0], w.nodes[1], w.nodes[1:4], w.nodes[4:]
 	validator.sentry = sentry
@@ -53,6 +54,7 @@ func TestASentryAsksTheRecordersForItsValidator(t *testing.T) {
 }
 
 func TestABlockIsNotLostWhileAPeerOfTheSentryClaimsIt(t *testing.T) {
+	t.Parallel()
 	w, validator, _ := guardedWorld(t, 7)
 	holders := w.nodes[2:]
 	first := validator.publish(5000)
@@ -95,6 +97,7 @@ func guardedWorld(t *testing.T, size int) (w *world, validator, sentry *node) {
 }
 
 func TestAKeyDoesNotSignOnTheWordOfASentryThatDoesNotListIt(t *testing.T) {
+	t.Parallel()
 	for name, listedAtStart := range map[string]bool{"listed at the start": true, "listed later": false} {
 		t.Run(name, func(t *testing.T) {
 			w, validator, sentry := guardedWorld(t, 6)
@@ -128,6 +131,7 @@ func TestAKeyDoesNotSignOnTheWordOfASentryThatDoesNotListIt(t *testing.T) {
 }
 
 func TestOneReadySentryOfTwoBringsInARemovedProducersBlocks(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	producer, validator, cutOff := w.nodes[0], w.nodes[6], w.nodes[2]
 	validator.sentry, validator.secondSentry, validator.nat = w.nodes[1], cutOff, true
@@ -148,6 +152,7 @@ func TestOneReadySentryOfTwoBringsInARemovedProducersBlocks(t *testing.T) {
 }
 
 func TestASentryThatDoesNotListAKeyHoldsUpNoConfirmation(t *testing.T) {
+	t.Parallel()
 	w, validator, _ := guardedWorld(t, 7)
 	second := w.nodes[2]
 	validator.secondSentry = second
@@ -173,6 +178,7 @@ func sentryWorld(t *testing.T) (w *world, validator, sentry *node) {
 }
 
 func TestAValidatorThatHearsNoSentryIsNotReady(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	sentry.kill()
 	w.until(12*time.Second, "it is not ready", func() bool { return !validator.Ready() })
@@ -181,6 +187,7 @@ func TestAValidatorThatHearsNoSentryIsNotReady(t *testing.T) {
 }
 
 func TestItsOwnValidatorIsNoQuorumForASentry(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	w.isolate(validator.index, sentry.index)
 	sentry.restart(nil)
@@ -190,6 +197,7 @@ func TestItsOwnValidatorIsNoQuorumForASentry(t *testing.T) {
 }
 
 func TestAValidatorWhoseSessionHasEndedIsNoQuorumEither(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	w.isolate(validator.index, sentry.index)
 	sentry.restart(nil)
@@ -203,6 +211,7 @@ func TestAValidatorWhoseSessionHasEndedIsNoQuorumEither(t *testing.T) {
 }
 
 func TestAValidatorWhoseSentryIsCutOffIsNotReady(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	guarded := w.parted
 	w.isolate(validator.index, sentry.index)
@@ -213,6 +222,7 @@ func TestAValidatorWhoseSentryIsCutOffIsNotReady(t *testing.T) {
 }
 
 func TestAValidatorStaysReadyWhileOneOfItsSentriesIs(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	second := w.nodes[2]
 	validator.secondSentry = second
@@ -229,6 +239,7 @@ func TestAValidatorStaysReadyWhileOneOfItsSentriesIs(t *testing.T) {
 }
 
 func TestASentryAsksAllItsValidatorsBeforeABlockIsCalledLost(t *testing.T) {
+	t.Parallel()
 	for attempt := range 8 {
 		w := idleWorld(t, 19, 1)
 		w.network.Confirmations = 1
@@ -264,6 +275,7 @@ func TestASentryAsksAllItsValidatorsBeforeABlockIsCalledLost(t *testing.T) {
 }
 
 func TestASentryThatDoesNotListAKeyGivesItsValidatorNoGap(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	validator, sentry := w.nodes[1], w.nodes[2]
 	validator.sentry, validator.nat = sentry, true
@@ -279,6 +291,7 @@ func TestASentryThatDoesNotListAKeyGivesItsValidatorNoGap(t *testing.T) {
 }
 
 func TestABlockSignedJustAfterItsRemovalEndsNoStream(t *testing.T) {
+	t.Parallel()
 	for _, standby := range []bool{false, true} {
 		w, validator, reader := sentryWorld(t)
 		if standby {
@@ -302,6 +315,7 @@ func TestABlockSignedJustAfterItsRemovalEndsNoStream(t *testing.T) {
 }
 
 func TestARestartDoesNotLetInWhatAKeySignedAfterItsRemoval(t *testing.T) {
+	t.Parallel()
 	for _, standby := range []bool{false, true} {
 		w, validator, sentry := sentryWorld(t)
 		if standby {
@@ -322,6 +336,7 @@ func TestARestartDoesNotLetInWhatAKeySignedAfterItsRemoval(t *testing.T) {
 }
 
 func TestOneSentryThatGivesNoReceiptsHoldsUpNoConfirmation(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	w.network.Confirmations = 2
 	validator, full := w.nodes[0], w.nodes[2]
@@ -336,6 +351,7 @@ func TestOneSentryThatGivesNoReceiptsHoldsUpNoConfirmation(t *testing.T) {
 }
 
 func TestANewSentryDoesNotCallItsValidatorsExpiredBlocksLost(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	validator, old, joiners := w.nodes[0], w.nodes[1:4], w.nodes[4:]
 	for _, n := range w.nodes[1:4] {
@@ -366,6 +382,7 @@ func TestANewSentryDoesNotCallItsValidatorsExpiredBlocksLost(t *testing.T) {
 }
 
 func TestBlocksThatOnlyAValidatorBehindASentryKeepsAreNoGap(t *testing.T) {
+	t.Parallel()
 	for _, kept := range [][]uint64{{1, 2, 3, 4}, {3, 4}, nil} {
 		w := idleWorld(t, 6, 1)
 		reader, sentry, validator := w.nodes[1], w.nodes[4], w.nodes[5]
@@ -381,6 +398,7 @@ func TestBlocksThatOnlyAValidatorBehindASentryKeepsAreNoGap(t *testing.T) {
 }
 
 func TestAnErrandDoesNotHideThatASentryIsCutOff(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := sentryWorld(t)
 	listed := *w.network
 	w.setNetwork([]*node{validator}, removing)
@@ -391,6 +409,7 @@ func TestAnErrandDoesNotHideThatASentryIsCutOff(t *testing.T) {
 }
 
 func TestASentryThatNeverListedAKeyFindsOutThatItsBlocksAreGone(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	validator, sentry := w.nodes[1], w.nodes[2]
 	validator.sentry, validator.nat = sentry, true
@@ -405,6 +424,7 @@ func TestASentryThatNeverListedAKeyFindsOutThatItsBlocksAreGone(t *testing.T) {
 }
 
 func TestASentryThatNeverListedAKeyDoesNotDenyWhatItsValidatorKeeps(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	reader, sentry, validator := w.nodes[1], w.nodes[4], w.nodes[5]
 	validator.sentry, validator.nat = sentry, true
@@ -418,6 +438,7 @@ func TestASentryThatNeverListedAKeyDoesNotDenyWhatItsValidatorKeeps(t *testing.T
 }
 
 func TestANewSentrysSearchReachesAnotherSentrysValidator(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	reader, holder := w.nodes[1], w.nodes[6]
 	reader.sentry, reader.nat = w.nodes[2], true
@@ -434,6 +455,7 @@ func TestANewSentrysSearchReachesAnotherSentrysValidator(t *testing.T) {
 }
 
 func TestASentryRelaysReceiptsAtItsValidatorsRate(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.sentry, validator.nat = sentry, true

@@ -37,6 +37,7 @@ func (n *node) watchDenials() map[wire.Producer]bool {
 }
 
 func TestASentryEndsMoreSearchesThanItHasRoomFor(t *testing.T) {
+	t.Parallel()
 	const searches = 400
 	w, reader, sentry, _ := passingWorld(t)
 	denied := sentry.watchDenials()
@@ -51,6 +52,7 @@ func TestASentryEndsMoreSearchesThanItHasRoomFor(t *testing.T) {
 }
 
 func TestASentryDoesNotAnswerForAValidatorThatItHasHardlyAsked(t *testing.T) {
+	t.Parallel()
 	w, reader, sentry, validator := passingWorld(t)
 	denied := sentry.watchDenials()
 	validator.alter = func(m wire.Message) wire.Message {
@@ -67,6 +69,7 @@ func TestASentryDoesNotAnswerForAValidatorThatItHasHardlyAsked(t *testing.T) {
 }
 
 func TestASentryThatHasRestartedGivesItsValidatorTheTimeToCall(t *testing.T) {
+	t.Parallel()
 	w, reader, sentry, validator := passingWorld(t)
 	walled := w.parted
 	w.parted = func(a, b int) bool { return max(a, b) == validator.index }
@@ -76,6 +79,7 @@ func TestASentryThatHasRestartedGivesItsValidatorTheTimeToCall(t *testing.T) {
 }
 
 func TestASentryPassesOnThatItsValidatorsDiskIsAway(t *testing.T) {
+	t.Parallel()
 	w, reader, _, validator := passingWorld(t)
 	first := validator.Store.Versions(w.nodes[0].key, 1)[0]
 	w.clock.After(8*time.Second, validator.hideSegments())
@@ -86,6 +90,7 @@ func TestASentryPassesOnThatItsValidatorsDiskIsAway(t *testing.T) {
 }
 
 func TestADeletedKeysBlocksBehindASentryAreNoGapHoweverLongTheSearchLasts(t *testing.T) {
+	t.Parallel()
 	w, reader, _, validator := passingWorld(t)
 	if err := validator.Store.Consumers.Create("archiver", nil); err != nil {
 		t.Fatal(err)

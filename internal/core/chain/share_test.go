@@ -9,6 +9,7 @@ import (
 )
 
 func TestLaterBlocksThatFillAShareDoNotKeepAnEarlierOneOut(t *testing.T) {
+	t.Parallel()
 	const capacity = 8 << 20
 	w, producer, others := greedyWorld(t, 100)
 	n := others[1]
@@ -35,6 +36,7 @@ func TestLaterBlocksThatFillAShareDoNotKeepAnEarlierOneOut(t *testing.T) {
 }
 
 func TestABacklogOfLargeBlocksSharesTheSyncsOfASlowDisk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[4]
 	n.kill()

@@ -29,6 +29,7 @@ func skippingWorld(t *testing.T, before int) (w *world, n *node, missed []*block
 }
 
 func TestSkippedBlocksAreFetchedOnceAHolderIsInReach(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]int{"with earlier blocks": 4, "with none": 0} {
 		for _, restarts := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
@@ -49,6 +50,7 @@ func TestSkippedBlocksAreFetchedOnceAHolderIsInReach(t *testing.T) {
 }
 
 func TestSkippedBlocksThatAreOnlyArchivedAreLeftAlone(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 6, 1)
 	archive, n := w.nodes[1], w.nodes[5]
 	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
@@ -66,6 +68,7 @@ func TestSkippedBlocksThatAreOnlyArchivedAreLeftAlone(t *testing.T) {
 }
 
 func TestAStreamOfExpiredBlocksDoesNotMakeItsNodeUnready(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 8, 1)
 	archive, n := w.nodes[1], w.nodes[5]
 	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
@@ -82,6 +85,7 @@ func TestAStreamOfExpiredBlocksDoesNotMakeItsNodeUnready(t *testing.T) {
 }
 
 func TestAValidatorDoesNotInheritItsSentrysCheckpoint(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	validator, sentry := w.nodes[5], w.nodes[4]
 	validator.sentry, validator.nat = sentry, true
@@ -101,6 +105,7 @@ func TestAValidatorDoesNotInheritItsSentrysCheckpoint(t *testing.T) {
 }
 
 func TestANewStoreFetchesWhatItSkippedForCheckpointedPeers(t *testing.T) {
+	t.Parallel()
 	w, n, missed := skippingWorld(t, 0)
 	w.seed = w.nodes[2]
 	w.nodes[3].checkpoint = nil
@@ -113,6 +118,7 @@ func TestANewStoreFetchesWhatItSkippedForCheckpointedPeers(t *testing.T) {
 }
 
 func TestAValidatorSeeksSkippedBlocksAgainIfTheirHoldersWereOutOfReach(t *testing.T) {
+	t.Parallel()
 	w, validator, missed := skippingWorld(t, 4)
 	sentry := w.nodes[4]
 	validator.sentry, validator.nat = sentry, true

@@ -32,6 +32,7 @@ func failedOver(t *testing.T, label string) (w *world, primary, standby *node, f
 }
 
 func TestAPrimaryGoesOnRightAfterAHeal(t *testing.T) {
+	t.Parallel()
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	w.isolate()
 	w.confirm(failed)
@@ -39,6 +40,7 @@ func TestAPrimaryGoesOnRightAfterAHeal(t *testing.T) {
 }
 
 func TestASecondStandbyGoesOnAfterAFork(t *testing.T) {
+	t.Parallel()
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	w.isolate()
 	w.spread(failed.Header)
@@ -46,6 +48,7 @@ func TestASecondStandbyGoesOnAfterAFork(t *testing.T) {
 }
 
 func TestTheRepeatOfAConfirmedPublishSucceedsThoughARivalHasComeSince(t *testing.T) {
+	t.Parallel()
 	w, primary, standby, failed, confirmed := failedOver(t, "")
 	w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
 	w.isolate()
@@ -54,6 +57,7 @@ func TestTheRepeatOfAConfirmedPublishSucceedsThoughARivalHasComeSince(t *testing
 }
 
 func TestAKeyGoesOnAboveItsRejectedSibling(t *testing.T) {
+	t.Parallel()
 	w, primary, _, _, confirmed := failedOver(t, "bad")
 	third := primary.answer(w.body(100), 0)
 	w.isolate()
@@ -62,6 +66,7 @@ func TestAKeyGoesOnAboveItsRejectedSibling(t *testing.T) {
 }
 
 func TestAReplacementThatIsNotTakenBesideItsOriginalCanBeReplaced(t *testing.T) {
+	t.Parallel()
 	for _, verdict := range []judge.Verdict{judge.Reject, judge.NotYet} {
 		for _, first := range []string{"", "bad"} {
 			w, producer := judgedWorld(t, 5)
@@ -86,6 +91,7 @@ func TestAReplacementThatIsNotTakenBesideItsOriginalCanBeReplaced(t *testing.T) 
 }
 
 func TestABlockThatIsConfirmedWhileItIsBeingReplacedIsDeliveredToo(t *testing.T) {
+	t.Parallel()
 	for name, slow := range map[string]func(*node){
 		"a slow signer": func(n *node) { n.signing = 4 * time.Second },
 		"a slow disk":   func(n *node) { n.sync = 4 * time.Second },
@@ -118,6 +124,7 @@ func TestABlockThatIsConfirmedWhileItIsBeingReplacedIsDeliveredToo(t *testing.T)
 }
 
 func TestAStandbyReplacesABlockThatIsRejected(t *testing.T) {
+	t.Parallel()
 	for name, withoutJudge := range map[string]int{"but held by itself": 1, "but held by a plain relay": 2} {
 		t.Run(name, func(t *testing.T) {
 			w, primary, standby := sharedKey(t)
@@ -136,6 +143,7 @@ func TestAStandbyReplacesABlockThatIsRejected(t *testing.T) {
 }
 
 func TestAKeyNamesItsReplacementThoughItNoLongerHoldsThatNumber(t *testing.T) {
+	t.Parallel()
 	for _, lostDisk := range []bool{false, true} {
 		w := newWorld(t, 5, 1)
 		producer := w.nodes[0]
@@ -163,6 +171,7 @@ func TestAKeyNamesItsReplacementThoughItNoLongerHoldsThatNumber(t *testing.T) {
 }
 
 func TestAStandbyBehindASentryReplacesABlockThatIsRejected(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -182,6 +191,7 @@ func TestAStandbyBehindASentryReplacesABlockThatIsRejected(t *testing.T) {
 }
 
 func TestAPrimaryThatWasCutOffWithItsSentryGoesOn(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	primary, sentry, standby := w.nodes[0], w.nodes[1], w.nodes[2]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -202,6 +212,7 @@ func TestAPrimaryThatWasCutOffWithItsSentryGoesOn(t *testing.T) {
 }
 
 func TestAStandbyGoesOnPastABlockThatStaysDeferred(t *testing.T) {
+	t.Parallel()
 	for _, replacer := range []int{0, 1} {
 		w, primary, standby := sharedKey(t)
 		for _, n := range w.nodes[1:] {
@@ -216,6 +227,7 @@ func TestAStandbyGoesOnPastABlockThatStaysDeferred(t *testing.T) {
 }
 
 func TestADraftThatRunsOutOfPatienceWhilePeersAreAskedIsNotReady(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	w.nodes[6].kill()
 	w.spread(primary.publish(100))
@@ -226,6 +238,7 @@ func TestADraftThatRunsOutOfPatienceWhilePeersAreAskedIsNotReady(t *testing.T) {
 }
 
 func TestAPrimaryThatDefersTheConfirmedBlockGoesOn(t *testing.T) {
+	t.Parallel()
 	w, primary, _, failed, confirmed := failedOver(t, "")
 	primary.Validate = func(*block.Header) judge.Verdict { return judge.NotYet }
 	w.isolate()
@@ -238,6 +251,7 @@ func deferLabel(label string) func(*block.Header) judge.Verdict {
 }
 
 func TestAReplacementNamesItsPredecessorThoughTheNodeDefersThat(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	for _, n := range w.nodes[2:] {
 		n.Validate = rejectBad
@@ -253,6 +267,7 @@ func TestAReplacementNamesItsPredecessorThoughTheNodeDefersThat(t *testing.T) {
 }
 
 func TestAConfirmedBlockIsDeliveredThoughItIsReplacedOnASentrysObjection(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	primary, standby, sentry := w.nodes[0], w.nodes[6], w.nodes[5]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -279,6 +294,7 @@ func TestAConfirmedBlockIsDeliveredThoughItIsReplacedOnASentrysObjection(t *test
 }
 
 func TestAConfirmedBlockIsDeliveredThoughItIsReplacedForItsRejectedSibling(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	for _, n := range w.nodes[1:] {
 		n.Validate = rejectBad
@@ -294,6 +310,7 @@ func TestAConfirmedBlockIsDeliveredThoughItIsReplacedForItsRejectedSibling(t *te
 }
 
 func TestARepeatThatWaitsWhenASiblingComesSucceeds(t *testing.T) {
+	t.Parallel()
 	w, _, standby, failed, confirmed := failedOver(t, "")
 	for _, n := range w.nodes {
 		n.alter = withoutReceipts
@@ -306,6 +323,7 @@ func TestARepeatThatWaitsWhenASiblingComesSucceeds(t *testing.T) {
 }
 
 func TestAStandbyReplacesABlockThatItsOnlySentryLetsNoFurther(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	primary, sentry, standby := w.nodes[0], w.nodes[5], w.nodes[6]
 	standby.signers = []signer.Signer{signer.Of(primary.private)}
@@ -337,6 +355,7 @@ func TestAStandbyReplacesABlockThatItsOnlySentryLetsNoFurther(t *testing.T) {
 }
 
 func TestAKeyGoesOnAfterARejectedReplacementIsReplacedByItsOwnBytes(t *testing.T) {
+	t.Parallel()
 	w, producer := judgedWorld(t, 5)
 	w.deferBad()
 	first := producer.publishBad().Header.Seq
@@ -351,6 +370,7 @@ func TestAKeyGoesOnAfterARejectedReplacementIsReplacedByItsOwnBytes(t *testing.T
 }
 
 func TestABlockThatWasConfirmedThroughAStandbyIsDeliveredBesideItsSibling(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	third := w.nodes[2]
 	third.signers = standby.signers
@@ -373,6 +393,7 @@ func TestABlockThatWasConfirmedThroughAStandbyIsDeliveredBesideItsSibling(t *tes
 }
 
 func TestAConfirmedSiblingSpreadsWhileItsReplicasAreDown(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	w.network.Confirmations = 2
 	replicas, others := w.nodes[2:4], w.nodes[4:]

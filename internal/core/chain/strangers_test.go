@@ -38,6 +38,7 @@ func withStrangers(t *testing.T, honest, strangers int) *world {
 }
 
 func TestFalseHeadsOfStrangersDoNotKeepAMissedBlockAway(t *testing.T) {
+	t.Parallel()
 	w := withStrangers(t, 5, 24)
 	n := w.nodes[4]
 	w.nodes[0].publish(100)
@@ -73,6 +74,7 @@ func TestFalseHeadsOfStrangersDoNotKeepAMissedBlockAway(t *testing.T) {
 }
 
 func TestAStrangersConfirmsDoNotKeepReceiptsFromAValidator(t *testing.T) {
+	t.Parallel()
 	w := idleWorld(t, 7, 1)
 	validator, sentry, stranger := w.nodes[0], w.nodes[1], w.nodes[6]
 	validator.sentry, validator.nat = sentry, true
@@ -97,6 +99,7 @@ func TestAStrangersConfirmsDoNotKeepReceiptsFromAValidator(t *testing.T) {
 }
 
 func TestASentryThatCannotSaveStillPassesReceiptsBack(t *testing.T) {
+	t.Parallel()
 	w, validator, sentry := guardedWorld(t, 6)
 	sentry.sync = time.Hour
 	body := w.body(100)
@@ -108,6 +111,7 @@ func TestASentryThatCannotSaveStillPassesReceiptsBack(t *testing.T) {
 }
 
 func TestStrangersDoNotUseUpTheBudgetForAContactsAnswers(t *testing.T) {
+	t.Parallel()
 	w := withStrangers(t, 4, 8)
 	holder, contact := w.nodes[0], w.nodes[1]
 	holder.up = 1e6
@@ -136,6 +140,7 @@ func TestStrangersDoNotUseUpTheBudgetForAContactsAnswers(t *testing.T) {
 }
 
 func TestFalseHeadsOfManyProducersDoNotStopAStart(t *testing.T) {
+	t.Parallel()
 	const producers, strangers = 300, 10
 	w := withStrangers(t, 5, strangers)
 	n, keys := w.nodes[4], slices.Clone(w.network.Producers)
@@ -174,6 +179,7 @@ func TestFalseHeadsOfManyProducersDoNotStopAStart(t *testing.T) {
 }
 
 func TestAForgedHeaderBansItsSenderWhateverItIsOfferedFor(t *testing.T) {
+	t.Parallel()
 	w := withStrangers(t, 4, 1)
 	n, stranger := w.nodes[1], w.nodes[4]
 	last := w.nodes[0].publish(100)

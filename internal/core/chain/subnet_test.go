@@ -10,6 +10,7 @@ import (
 
 // Node 0 remembers nine others, of which three are left, so only ready peers can give it a quorum.
 func TestNeighboursOnOnePrivateSubnetAreNoQuorumOfAPublicNetwork(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		left  []string
 		gone  string // the address of one of the others
@@ -49,6 +50,7 @@ func amongNeighbours(t *testing.T, left []string, gone string) *world {
 
 // Node 0 remembers nobody. Three ready peers are at one private address, and most of its bootstrap nodes are silent.
 func TestANewNodeTellsAPublicNetworkByItsBootstrapList(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		silent                          []string
 		listsANeighbour, proxied, ready bool

@@ -22,6 +22,7 @@ func behindOneContact(t *testing.T, bootstrap int) (w *world, producer, contact 
 }
 
 func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
+	t.Parallel()
 	w, producer, contact := behindOneContact(t, 2)
 	invented := byte(0)
 	contact.alter = func(m wire.Message) wire.Message {
@@ -46,6 +47,7 @@ func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
 }
 
 func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
+	t.Parallel()
 	_, producer, _ := behindOneContact(t, 1)
 	producer.publish(100)
 	_, validator, _ := guardedWorld(t, 5)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnAgeThatIsNotBelievedStillCountsAsDowntime(t *testing.T) {
+	t.Parallel()
 	const age = 3 * window
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[1], w.body(100)
@@ -28,6 +29,7 @@ func TestAnAgeThatIsNotBelievedStillCountsAsDowntime(t *testing.T) {
 }
 
 func TestAStandbyThatStartsAfterPeersHavePrunedItsLastBlockGoesOnPruning(t *testing.T) {
+	t.Parallel()
 	w, primary, standby := sharedKey(t)
 	last := primary.publish(100)
 	w.spread(last)
@@ -41,6 +43,7 @@ func TestAStandbyThatStartsAfterPeersHavePrunedItsLastBlockGoesOnPruning(t *test
 }
 
 func TestAReplacementAfterALostDiskStaysWhileItIsPending(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	w.deferBad()

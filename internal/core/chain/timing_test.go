@@ -10,6 +10,7 @@ import (
 )
 
 func TestAPushThatWaitedInTheSocketKeepsItsPlaceInTheOrder(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 2)
 	n, body := w.nodes[2], w.body(100)
 	later, earlier := w.sign(0, 1, ident.Hash{}, body), w.sign(1, 1, ident.Hash{}, body)
@@ -27,6 +28,7 @@ func TestAPushThatWaitedInTheSocketKeepsItsPlaceInTheOrder(t *testing.T) {
 }
 
 func TestAPushThatAPausedRelayPassesOnKeepsItsPlaceInTheOrder(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 2)
 	n, body := w.nodes[2], w.body(100)
 	later, earlier := w.sign(0, 1, ident.Hash{}, body), w.sign(1, 1, ident.Hash{}, body)
@@ -45,6 +47,7 @@ func TestAPushThatAPausedRelayPassesOnKeepsItsPlaceInTheOrder(t *testing.T) {
 }
 
 func TestABlockThatIsRepairedIsNotTimedAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n := w.nodes[0]
 	w.run(5 * time.Second)

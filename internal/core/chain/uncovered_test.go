@@ -8,6 +8,7 @@ import (
 )
 
 func TestALaterConfirmationDoesNotCoverOldBlocksBelowThePeersBases(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	w.deferBad()
@@ -28,6 +29,7 @@ func TestALaterConfirmationDoesNotCoverOldBlocksBelowThePeersBases(t *testing.T)
 }
 
 func TestTheRepeatOfAnOldBlockThatACallerHeardConfirmedSucceedsAfterARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1)
 	n, body := w.nodes[0], w.body(100)
 	if err := n.Store.Consumers.Create("archive", nil); err != nil {

@@ -10,6 +10,7 @@ import (
 
 // Five of a node's nine dialable peers hold a block. Its peers behind NAT do not.
 func TestPeersBehindNATDoNotHideAMajorityOfTheOthers(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		behindNAT int
 		want      chain.Reason

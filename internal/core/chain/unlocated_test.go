@@ -9,6 +9,7 @@ import (
 
 // The roll call has no address that stays silent, yet one node has not answered.
 func TestAStartWaitsForANodeThatItHasNoAddressOf(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change func(w *world, n *node)
 		waits  bool

@@ -62,6 +62,7 @@ func (w *world) wantOnStreams(nodes []*node, bodies ...ident.Hash) {
 }
 
 func TestAPublishThatMeetsASiblingNamesItAndTheKeyGoesOn(t *testing.T) {
+	t.Parallel()
 	w, a, b := sharedKey(t)
 	w.isolate(a.index)
 	second := w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
@@ -77,6 +78,7 @@ func TestAPublishThatMeetsASiblingNamesItAndTheKeyGoesOn(t *testing.T) {
 }
 
 func TestReplicasVouchForEveryVersionThatTheyHold(t *testing.T) {
+	t.Parallel()
 	w, a, b := sharedKey(t)
 	w.isolate(a.index)
 	first := w.confirm(b.submit(chain.Request{Producer: a.key, Body: w.body(100)}))
@@ -94,6 +96,7 @@ func TestReplicasVouchForEveryVersionThatTheyHold(t *testing.T) {
 }
 
 func TestAReplacementAndTheBlockThatItReplacesAreBothConfirmed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	producer := w.nodes[0]
 	w.isolate(0, 1)
@@ -107,6 +110,7 @@ func TestAReplacementAndTheBlockThatItReplacesAreBothConfirmed(t *testing.T) {
 }
 
 func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
+	t.Parallel()
 	for name, hinder := range map[string]func(*world, *node){
 		"its disk is slow": func(_ *world, n *node) { n.sync = time.Minute },
 		"the producer is unlisted": func(w *world, n *node) {
@@ -132,6 +136,7 @@ func TestANodeIsBehindWithoutARivalThatPeersFurtherBackHold(t *testing.T) {
 
 // The producer's head is no different from the node's but for its hole, so only its offer shows the rival.
 func TestANodeIsBehindWithoutARivalThatAPeerHoldsBelowAHole(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1)
 	producer, n := w.nodes[0], w.nodes[2]
 	w.isolate(n.index)
@@ -149,6 +154,7 @@ func TestANodeIsBehindWithoutARivalThatAPeerHoldsBelowAHole(t *testing.T) {
 
 // The producer learns the node's last header but not its body, so its head differs from the node's only below the top.
 func TestANodeIsBehindWithoutAnUnlistedProducersRivalBelowATopThatItShares(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, 1)
 	n := w.nodes[1]
 	w.isolate(n.index)
@@ -172,6 +178,7 @@ func withoutHeaders(m wire.Message) wire.Message {
 }
 
 func TestAfterAFailoverTheKeyGoesOnThroughEitherNode(t *testing.T) {
+	t.Parallel()
 	for _, throughPrimary := range []bool{true, false} {
 		w, primary, standby := sharedKey(t)
 		w.isolate(primary.index)

@@ -51,6 +51,7 @@ func (n *node) lackingNow(p store.Position) (why chain.Absence) {
 }
 
 func TestReadingAVersionBeyondTheCapFetchesIt(t *testing.T) {
+	t.Parallel()
 	for name, arrange := range map[string]func(w *world, reader *node, h *block.Header){
 		"plainly":               func(*world, *node, *block.Header) {},
 		"though it is rejected": func(_ *world, reader *node, h *block.Header) { reader.Validate = rejectHeaders(h) },
@@ -84,6 +85,7 @@ func TestReadingAVersionBeyondTheCapFetchesIt(t *testing.T) {
 }
 
 func TestAReadOfAVersionThatNobodySuppliesEndsAndALaterOneAsksAgain(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(w *world){
 		"its holder is cut off": func(w *world) { w.isolate(1) },
 		"its holder is mute":    func(w *world) { w.nodes[1].alter = mute },
@@ -109,6 +111,7 @@ func TestAReadOfAVersionThatNobodySuppliesEndsAndALaterOneAsksAgain(t *testing.T
 }
 
 func TestAFloodOfUnknownHashesCostsBoundedTraffic(t *testing.T) {
+	t.Parallel()
 	w, h := cappedWorld(t)
 	n, lists := w.nodes[5], 0
 	n.alter = func(m wire.Message) wire.Message {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestTheOperatorCanGiveUpABlockThatIsClaimedAndNeverSent(t *testing.T) {
+	t.Parallel()
 	w, n := unservedHole(t)
 	w.until(15*time.Second, "the status names the block and a holder", func() bool {
 		withheld := n.Status().Withheld

@@ -54,16 +54,16 @@ type Env struct {
 	// Start hands a job to the driver and returns at once. Callers bound their outstanding jobs.
 	Start func(Job)
 
-	now        Time
-	wall       time.Time
-	timers     timerHeap
-	periodic   map[time.Duration]*Timer // the latest one of each period
-	armed      uint64
-	fired      int // timers, since the clock last moved
-	lag        lagMeter
-	standstill Standstill
-	ran        reading // when the owner was last known to run
-	counts     map[Counter]uint64
+	now      Time
+	wall     time.Time
+	timers   timerHeap
+	periodic map[time.Duration]*Timer // the latest one of each period
+	armed    uint64
+	fired    int // timers, since the clock last moved
+	lag      lagMeter
+	suspend  Suspend
+	ran      reading // when the owner was last known to run
+	counts   map[Counter]uint64
 }
 
 // New returns an Env whose clocks read now and wall.

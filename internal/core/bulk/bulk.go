@@ -58,13 +58,13 @@ func (t *Transfer) Published() env.Time { return t.Born - t.Downtime }
 
 // Config is what a Mover needs.
 type Config struct {
-	Env    *env.Env
-	Self   ident.Key
-	Suite  suite.Suite
-	Store  *store.Store
-	Table  peer.Table
-	Crowd  *peer.Crowd
-	Uplink uplink.Sender
+	Env          *env.Env
+	Self         ident.Key
+	Suite        suite.Suite
+	Store        *store.Store
+	Table        peer.Table
+	NeighbourLag *peer.NeighbourLag
+	Uplink       uplink.Sender
 	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.
 	DownMbit float64
 	// Strategy is how new bodies are pushed.
@@ -91,7 +91,7 @@ type Mover struct {
 func New(c Config) *Mover {
 	b := &Mover{env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
 	b.fetcher = fetch.New(fetch.Config{
-		Env: c.Env, Self: c.Self.ID(), Suite: c.Suite, Table: c.Table, Crowd: c.Crowd, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
+		Env: c.Env, Self: c.Self.ID(), Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Fetched: func(t *fetch.Target, body []byte) bool { return b.owner.Complete(t.Ref, body) },
 		Failed:  func(t *fetch.Target, refuted bool) { b.owner.Failed(t.Ref, refuted) },
 	})
@@ -100,7 +100,7 @@ func New(c Config) *Mover {
 		Unsaved: b.fetcher.Parts, Arrived: b.fetcher.Arrived, Poll: b.fetcher.Poll,
 	})
 	b.strategy = c.Strategy(spread.Parts{
-		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, Crowd: c.Crowd, Uplink: c.Uplink,
+		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink,
 		Ledger: b, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	b.fetcher.Push = b.strategy

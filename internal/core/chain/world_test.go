@@ -230,10 +230,10 @@ func (n *node) start() {
 	}
 	n.env, n.peers, n.wake = e, map[int]*peer.Peer{}, w.clock.NewTimer(func() { n.turn(func() {}) })
 	n.uplink = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: n.emit})
-	crowd := peer.NewCrowd(e, func() []*peer.Peer { return nil })
+	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return nil })
 	n.pusher.Strategy = noPush{}
 	n.bulk = bulk.New(bulk.Config{
-		Env: e, Self: n.key, Suite: crypto, Store: s, Table: n, Crowd: crowd, Uplink: n.uplink,
+		Env: e, Self: n.key, Suite: crypto, Store: s, Table: n, NeighbourLag: crowd, Uplink: n.uplink,
 		Strategy: func(spread.Parts) spread.Strategy { return &n.pusher },
 		Timed: func(t latency.Timing) {
 			if n.timed != nil {
@@ -243,7 +243,7 @@ func (n *node) start() {
 	})
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
-		Crowd: crowd, Bulk: n.bulk,
+		NeighbourLag: crowd, Bulk: n.bulk,
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 	})
 	n.services = []mesh.Service{n.bulk.Service(n.Chain), n.Service()}

@@ -117,12 +117,12 @@ func (n *node) start() {
 		e.After(max(time.Millisecond, n.takes[job.Work]), job.Done)
 	})
 	n.contacts, n.view = nil, map[*node]*peer.Peer{}
-	crowd := peer.NewCrowd(e, func() []*peer.Peer { return n.contacts })
+	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return n.contacts })
 	for _, o := range w.nodes {
 		if o != n {
 			n.view[o] = &peer.Peer{
 				Key: ident.KeyOf(o.key), ID: o.id, Session: o, Reachable: true, Depth: uint8(w.depth),
-				UpKbit: uint32(o.up / wire.Kbit), DownKbit: uint32(o.down / wire.Kbit), RTT: 2 * oneWay, Crowd: crowd,
+				UpKbit: uint32(o.up / wire.Kbit), DownKbit: uint32(o.down / wire.Kbit), RTT: 2 * oneWay, NeighbourLag: crowd,
 			}
 			n.contacts = append(n.contacts, n.view[o])
 		}
@@ -141,7 +141,7 @@ func (n *node) start() {
 	}
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: n.judge,
-		Crowd: crowd, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
+		NeighbourLag: crowd, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {
 				n.early[string(v.Data)]++

@@ -221,8 +221,8 @@ func TestCloseWaitsForAWriteThatHasBegun(t *testing.T) {
 	}
 }
 
-func TestALongTurnIsAStandstillOnlyIfTheOwnerStopsInIt(t *testing.T) {
-	for step, want := range map[time.Duration]int{env.MinStandstill / 2: 0, env.MinStandstill: 3} {
+func TestALongTurnIsASuspendOnlyIfTheOwnerStopsInIt(t *testing.T) {
+	for step, want := range map[time.Duration]int{env.MinSuspend / 2: 0, env.MinSuspend: 3} {
 		scenario(t, func(t *testing.T, r *rig) {
 			r.do(t, func() {
 				for range 3 {
@@ -233,8 +233,8 @@ func TestALongTurnIsAStandstillOnlyIfTheOwnerStopsInIt(t *testing.T) {
 				}
 			})
 			r.do(t, func() {
-				if got := r.Env.LastStandstill().Number; got != want {
-					t.Errorf("three steps of %v made %d standstills, want %d", step, got, want)
+				if got := r.Env.LastSuspend().Number; got != want {
+					t.Errorf("three steps of %v made %d suspends, want %d", step, got, want)
 				}
 			})
 		})

@@ -23,7 +23,7 @@ func (f *Fetcher) seek(t *Target) {
 			f.addSought(t, f.Table.Within(f.Self.Subtree(f.Table.Depth())), nearSeeks)
 		}
 		f.addSought(t, f.Table.Within(ident.Subtree{}), farSeeks)
-		t.widenAt = now + max(widenEvery, (now-t.added)/2) + 4*f.Crowd.Holdup()
+		t.widenAt = now + max(widenEvery, (now-t.added)/2) + 4*f.NeighbourLag.SchedDelay()
 	}
 	f.renewSeeks(t)
 }
@@ -85,7 +85,7 @@ func (f *Fetcher) addSought(t *Target, among []*peer.Peer, n int) {
 		}
 	}
 	slices.SortFunc(draws, func(a, b drawn) int { return cmp.Compare(a.wait, b.wait) })
-	n = max(leastSeeks, int(time.Duration(n)*seekKnee/(seekKnee+f.Crowd.Holdup())))
+	n = max(leastSeeks, int(time.Duration(n)*seekKnee/(seekKnee+f.NeighbourLag.SchedDelay())))
 	for _, d := range draws[:min(n, len(draws))] {
 		if c := t.claim(f.source(d.peer)); c != nil {
 			c.sought = true

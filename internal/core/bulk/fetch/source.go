@@ -214,5 +214,5 @@ func (s *source) rest(now env.Time, live bool) bool {
 // spread is what the peer's timeout adds to its round trip. One answer that waited out a partition inflates
 // the timeout for long, so this is bounded. The usual delay of its answers is allowed for apart.
 func (s *source) spread() time.Duration {
-	return min(s.peer.Timeout()-s.peer.RTT, maxSpread+2*s.peer.Holdup())
+	return min(s.peer.Timeout()-s.peer.RTT, maxSpread+2*s.peer.SchedDelay())
 }

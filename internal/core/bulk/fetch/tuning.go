@@ -60,7 +60,7 @@ const (
 	// and farSeeks more after each widenEvery. More finds rare stripes sooner, for more small messages.
 	nearSeeks, farSeeks = 48, 24
 	widenEvery          = 200 * time.Millisecond
-	// seekKnee is the holdup at which half as many are asked, though never fewer than leastSeeks.
+	// seekKnee is the scheduling delay at which half as many are asked, though never fewer than leastSeeks.
 	seekKnee, leastSeeks = 50 * time.Millisecond, 4
 	// seekGap is the least time from a peer's offer to the next Seek.
 	seekGap = 20 * time.Millisecond

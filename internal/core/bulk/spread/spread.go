@@ -62,13 +62,13 @@ type Ledger interface {
 
 // Parts is what a strategy is built from.
 type Parts struct {
-	Env    *env.Env
-	Self   ident.Key
-	Suite  suite.Suite
-	Table  peer.Table
-	Crowd  *peer.Crowd
-	Uplink uplink.Sender
-	Ledger Ledger
+	Env          *env.Env
+	Self         ident.Key
+	Suite        suite.Suite
+	Table        peer.Table
+	NeighbourLag *peer.NeighbourLag
+	Uplink       uplink.Sender
+	Ledger       Ledger
 	// Handed is called when this node takes on a larger subtree of a block than it had before.
 	Handed func(ref block.Ref, depth int)
 }

@@ -54,7 +54,7 @@ func (f *flight) hops(c route.Cell) int {
 // grace is how long a stripe may take through so many relays, the last hop included. Data stripes
 // lead the last hop's queues, and one witness is enough, so it does not wait for all of the planned time.
 func (f *flight) grace(hops int) time.Duration {
-	return f.plan().time*3/4 + time.Duration(hops)*(f.farRoundTrips(0.5)+relayHoldups*f.Crowd.Holdup())
+	return f.plan().time*3/4 + time.Duration(hops)*(f.farRoundTrips(0.5)+relaySchedDelays*f.NeighbourLag.SchedDelay())
 }
 
 // follow puts an acked stripe on its cell's audit.
@@ -73,7 +73,7 @@ func (f *flight) follow(t *transfer) {
 		f.audits[t.cell.Subtree] = a
 	}
 	jitter := min(t.To().Timeout()-t.To().SmoothedRTT(), f.farRoundTrips(0.5)) // a delegate must not buy time by it
-	by := max(t.LeftAt()+f.grace(f.hops(t.cell))+jitter+relayHoldups*t.To().Lag(), f.first+pace+f.farRoundTrips(1))
+	by := max(t.LeftAt()+f.grace(f.hops(t.cell))+jitter+relaySchedDelays*t.To().Lag(), f.first+pace+f.farRoundTrips(1))
 	a.waiting = append(a.waiting, followed{t, by})
 	f.active = max(f.active, by)
 	if len(a.due) == 0 {

@@ -43,18 +43,18 @@ func newRig(peers, depth int) *rig {
 		job.Run()
 		e.After(time.Millisecond, job.Done)
 	})
-	crowd := peer.NewCrowd(e, func() []*peer.Peer { return r.peers })
+	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return r.peers })
 	for i := range peers {
 		key := ident.Key{1, byte(i)}
 		r.peers = append(r.peers, &peer.Peer{
 			Key: key, ID: key.ID(), Reachable: true, Depth: uint8(depth), UpKbit: 100_000, DownKbit: 100_000, RTT: 20 * time.Millisecond,
-			Crowd: crowd,
+			NeighbourLag: crowd,
 		})
 	}
 	slices.SortFunc(r.peers, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
 	r.estimator = bandwidth.New(bandwidth.Config{Env: e, UpMbit: rigUpMbit, DownMbit: 100})
 	r.link = uplink.New(uplink.Config{Env: e, Estimator: r.estimator, Seal: r.seal, Emit: func(wire.Datagram) {}})
-	r.strategy = New(spread.Parts{Env: e, Suite: suite.Real(), Table: r, Crowd: crowd, Uplink: r.link, Ledger: r, Handed: func(block.Ref, int) {}}).(*strategy)
+	r.strategy = New(spread.Parts{Env: e, Suite: suite.Real(), Table: r, NeighbourLag: crowd, Uplink: r.link, Ledger: r, Handed: func(block.Ref, int) {}}).(*strategy)
 	r.estimator.Start(r, r.link, r.Busy)
 	return r
 }

@@ -49,14 +49,14 @@ const (
 	topUpWait = 0.5
 )
 
-// Of waiting where processors are short, in holdups. Less sends again what still waits for one, and so makes
+// Of waiting where processors are short, in scheduling delays. Less sends again what still waits for one, and so makes
 // them shorter still. More is slower when stripes are lost too.
 const (
-	// pauseHoldups is how long a push may pause before it is taken to have ended. The producer, and each
+	// pauseSchedDelays is how long a push may pause before it is taken to have ended. The producer, and each
 	// relay on the way, may be slower than this node's neighbours are.
-	pauseHoldups = 6
-	// relayHoldups is how long a relay needs to pass a stripe on, since each of its turns sends only so much.
-	relayHoldups = 3
+	pauseSchedDelays = 6
+	// relaySchedDelays is how long a relay needs to pass a stripe on, since each of its turns sends only so much.
+	relaySchedDelays = 3
 )
 
 // leastPromptness is that below which a relay redirects its stripes. A redirect costs a hop.

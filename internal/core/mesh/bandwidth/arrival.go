@@ -55,7 +55,7 @@ func (e *Estimator) arrived(from *peer.Peer, a *arrival) {
 	}
 	pace := float64(a.train.Kbit) * wire.Kbit
 	b := trainBounds(a.times, int(a.train.Count), pace)
-	if a.times[len(a.times)-1]-a.times[0] < 4*from.Holdup() {
+	if a.times[len(a.times)-1]-a.times[0] < 4*from.SchedDelay() {
 		b.upper = unbounded.upper // a wait for a processor, at either end, may be all that stretched it
 	}
 	// The train had only its share of this node's downlink.

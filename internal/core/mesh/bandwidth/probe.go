@@ -70,9 +70,9 @@ func (e *Estimator) carried(d *direction, bytes int) {
 func (e *Estimator) missed(d *direction, id uint16) {
 	// A lag may have begun, or been told, since the probe left.
 	p := e.probes[id]
-	if holdup := p.to.Holdup(); holdup > 0 && !p.extended {
+	if schedDelay := p.to.SchedDelay(); schedDelay > 0 && !p.extended {
 		p.extended = true
-		p.overdue.Reset(4 * holdup)
+		p.overdue.Reset(4 * schedDelay)
 		return
 	}
 	delete(e.probes, id)

@@ -70,7 +70,7 @@ func newRig(seed byte, toldMbit float64, link pipe) *rig {
 func (r *rig) add(toldMbit float64, link pipe) *node {
 	n := &node{up: link, down: link, arrival: map[*node]env.Time{}, sent: map[*node]uint32{}, heard: map[*node]uint32{},
 		self: &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: 40*time.Millisecond + link.jitter}}
-	n.self.Crowd = peer.NewCrowd(r.clock.Env, func() []*peer.Peer { return nil })
+	n.self.NeighbourLag = peer.NewNeighbourLag(r.clock.Env, func() []*peer.Peer { return nil })
 	n.Estimator = New(Config{Env: r.clock.Env, UpMbit: toldMbit, DownMbit: toldMbit})
 	n.link = uplink.New(uplink.Config{Env: r.clock.Env, Estimator: n.Estimator, Emit: func(wire.Datagram) {},
 		Seal: func(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {

@@ -19,8 +19,8 @@ const (
 	// A session that neither end keeps is closed once it is idle, and after lingerFor in any case.
 	idleAfter = 4 * time.Second
 	lingerFor = time.Minute
-	// idleHoldups more are allowed where nodes lag. A caller that is shut out before it has asked calls again.
-	idleHoldups = 8
+	// idleSchedDelays more are allowed where nodes lag. A caller that is shut out before it has asked calls again.
+	idleSchedDelays = 8
 
 	// By testedWithin of a session, a peer that has just started has ended its first check and told the result.
 	testedWithin = 5 * time.Second
@@ -111,7 +111,7 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 	}
 	now := h.env.Now()
 	c := &contact{subnet: subnet, luck: luck(h.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now, sent: now}
-	c.Peer.Session, c.Crowd = c, h.crowd
+	c.Peer.Session, c.NeighbourLag = c, h.neighbourLag
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)
 	}
@@ -204,7 +204,7 @@ func (c *contact) unwanted(now env.Time) bool {
 		c.kept = now
 		return false
 	}
-	return now-max(c.used, c.kept) > idleAfter+idleHoldups*c.Holdup() || now-c.kept > lingerFor
+	return now-max(c.used, c.kept) > idleAfter+idleSchedDelays*c.SchedDelay() || now-c.kept > lingerFor
 }
 
 // dismiss closes a session and says so. The Bye is sealed at once, while there are keys.

@@ -30,7 +30,7 @@ func TestAPongThatComesAfterItsRetryCounts(t *testing.T) {
 	}
 }
 
-func TestAStandstillPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
+func TestASuspendPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
 	for turn, wantAll := range map[time.Duration]bool{time.Millisecond: true, 1200 * time.Millisecond: false} {
 		n := settledNet(t, 40)
 		node := n.firstNode(false)

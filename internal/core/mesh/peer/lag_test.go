@@ -10,9 +10,9 @@ import (
 
 // telling returns neighbours that have just told the given lags.
 func telling(clock envtest.Clock, lags ...time.Duration) (peers []*Peer) {
-	crowd := NewCrowd(clock.Env, func() []*Peer { return peers })
+	neighbourLag := NewNeighbourLag(clock.Env, func() []*Peer { return peers })
 	for _, lag := range lags {
-		p := &Peer{Crowd: crowd, RTT: 100 * ms, Heard: clock.Now()}
+		p := &Peer{NeighbourLag: neighbourLag, RTT: 100 * ms, Heard: clock.Now()}
 		p.SetLag(lag)
 		peers = append(peers, p)
 	}
@@ -22,8 +22,8 @@ func telling(clock envtest.Clock, lags ...time.Duration) (peers []*Peer) {
 func TestOverstatingALagShedsWorkAndBuysABoundedWaitForTheLiarAlone(t *testing.T) {
 	peers := telling(envtest.NewClock(time.Hour), 0, 0, 0, 0, time.Hour, time.Hour, time.Hour)
 	honest, liar := peers[0], peers[6]
-	if honest.Holdup() != 0 || honest.Promptness() != 1 {
-		t.Errorf("an honest peer has a holdup of %v and a promptness of %v", honest.Holdup(), honest.Promptness())
+	if honest.SchedDelay() != 0 || honest.Promptness() != 1 {
+		t.Errorf("an honest peer has a scheduling delay of %v and a promptness of %v", honest.SchedDelay(), honest.Promptness())
 	}
 	if bought := liar.Timeout() - honest.Timeout(); bought != 2*env.MaxLag || liar.Promptness() > 0.01 {
 		t.Errorf("the liar bought %v, and has a promptness of %v", bought, liar.Promptness())

@@ -41,8 +41,8 @@ type Peer struct {
 	Skipped uint32
 	// RTT is the round trip without queueing: how far away the peer is. Waits use Timeout instead.
 	RTT time.Duration
-	// Crowd is the same for all of a node's peers.
-	Crowd *Crowd
+	// NeighbourLag is the same for all of a node's peers.
+	NeighbourLag *NeighbourLag
 	// Replies belongs to the uplink's scheduler.
 	Replies env.Bucket
 

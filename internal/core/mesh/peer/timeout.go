@@ -22,8 +22,8 @@ func (p *Peer) ObserveRTT(sample time.Duration) {
 	if p.RTT == 0 {
 		p.RTT = sample
 	}
-	// Timeout adds the holdups of the moment. In the estimate they would count twice, and long outlast the load.
-	unloaded := max(sample-2*p.Holdup(), min(sample, p.RTT))
+	// Timeout adds the scheduling delays of the moment. In the estimate they would count twice, and long outlast the load.
+	unloaded := max(sample-2*p.SchedDelay(), min(sample, p.RTT))
 	smoothed, variance := p.estimate()
 	p.variance = variance + ((smoothed-unloaded).Abs()-variance)/4
 	p.smoothed = smoothed + (unloaded-smoothed)/8
@@ -66,12 +66,12 @@ func (p *Peer) SmoothedRTT() time.Duration {
 }
 
 // Timeout is how long to wait for an answer that the peer sends at once: the probe timeout of
-// RFC 9002, section 6.2.1, and a holdup each way.
+// RFC 9002, section 6.2.1, and a scheduling delay each way.
 // The caller adds what its own protocol lets the answer be delayed by.
 func (p *Peer) Timeout() time.Duration {
 	smoothed, variance := p.estimate()
 	if smoothed == 0 {
-		return initialTimeout + 2*p.Holdup()
+		return initialTimeout + 2*p.SchedDelay()
 	}
-	return min(smoothed+max(4*variance, granularity)+2*p.Holdup(), maxTimeout)
+	return min(smoothed+max(4*variance, granularity)+2*p.SchedDelay(), maxTimeout)
 }

@@ -22,8 +22,8 @@ const (
 	maxHalfOpen   = 2048
 	halfOpenFor   = 5 * time.Second
 	cookieEpoch   = 30 * time.Second
-	// A node that lags waits halfOpenHoldups longer for a Finish, or it would do each handshake again and again.
-	halfOpenHoldups = 5
+	// A node that lags waits halfOpenSchedDelays longer for a Finish, or it would do each handshake again and again.
+	halfOpenSchedDelays = 5
 )
 
 // halfOpen is a handshake that this node has answered and that has had no Finish.
@@ -150,7 +150,7 @@ func (l *Layer) onFinish(from netip.AddrPort, packet []byte) {
 func (l *Layer) expireHalfOpen() {
 	a := &l.acceptor
 	for len(a.order) > 0 {
-		if h := a.byIndex[a.order[0]]; h != nil && l.env.Now() < h.began+halfOpenFor+halfOpenHoldups*l.holdups() {
+		if h := a.byIndex[a.order[0]]; h != nil && l.env.Now() < h.began+halfOpenFor+halfOpenSchedDelays*l.schedDelays() {
 			a.expiry.Reset(time.Second)
 			return
 		}

@@ -109,18 +109,18 @@ func (l *Layer) sendHello(d *dial) {
 	}
 	d.sent = l.env.Now()
 	l.sendPacket(d.addr, d.hello)
-	d.timer.Reset(d.wait + l.holdups())
+	d.timer.Reset(d.wait + l.schedDelays())
 	d.wait *= 2
 }
 
-// holdups is what a handshake's round trip may spend waiting for processors. A stranger has told no lag yet,
+// scheduling delays is what a handshake's round trip may spend waiting for processors. A stranger has told no lag yet,
 // so it is taken to have this node's.
-func (l *Layer) holdups() time.Duration { return 2 * l.env.Lag() }
+func (l *Layer) schedDelays() time.Duration { return 2 * l.env.Lag() }
 
 // roundTrip estimates a round trip from an answer that does not say which copy of a packet it is for. Copies from long
 // before the latest were probably lost. Counting from them would delay the new session's retries by as long as the outage.
 func (l *Layer) roundTrip(first, latest env.Time) time.Duration {
-	return l.env.Now() - max(first, latest-firstWait-l.holdups())
+	return l.env.Now() - max(first, latest-firstWait-l.schedDelays())
 }
 
 func (l *Layer) endDial(d *dial, s *Session, err error) {
@@ -194,7 +194,7 @@ func (l *Layer) onWelcome(from netip.AddrPort, packet []byte) {
 
 // repeatFinish sends a Finish again until data under its keys shows that it arrived.
 func (l *Layer) repeatFinish(k *keys, finish []byte, wait time.Duration, left int) {
-	l.env.After(wait+l.holdups(), func() {
+	l.env.After(wait+l.schedDelays(), func() {
 		if k.window.next > 0 || l.keys[k.local] != k {
 			return
 		}

@@ -58,7 +58,7 @@ func TestAPiggybackLeavesOnceInTheNextDatagramToItsPeer(t *testing.T) {
 	}
 }
 
-func TestPiggybacksThatFindNoRideShareTicksAndKeepTheirDeadlines(t *testing.T) {
+func TestPiggybacksThatFindNoCarrierShareTicksAndKeepTheirDeadlines(t *testing.T) {
 	const piggybacks, within = 100, 200 * time.Millisecond
 	l := newLink()
 	left := l.watch(t)

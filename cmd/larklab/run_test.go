@@ -37,6 +37,7 @@ func TestRunRefusesWhatItCannotDo(t *testing.T) {
 	}
 	for want, args := range map[string][]string{
 		"larklab sim":            {writeScenario(t, smallBlocks+`event = [{at = "1s", do = "power_loss", share = 0.2}]`)},
+		"[shared_link]":          {writeScenario(t, smallBlocks+`shared_link = {nodes = 4, mbit = 100, queue = "1s"}`)},
 		"no-such.toml":           {"no-such.toml"},
 		"--host-mtu":             {plain, "--host-mtu", "576"},
 		"must be used together":  {plain, "--hosts", "127.0.0.1"},

@@ -15,7 +15,14 @@ const hostsShown = 10
 func hostNotes(r *check.Result) (notes []string) {
 	l := r.HostLoad
 	if l != nil && r.Mode == record.Simulated {
-		return []string{fmt.Sprintf("Hosts: CPU %.0f%% busy (%.0f%% at p95).", l.BusyP50*100, l.BusyP95*100)}
+		if l.BusyMean > 0 {
+			notes = append(notes, fmt.Sprintf("Hosts: CPU %.0f%% busy (%.0f%% at p95).", l.BusyP50*100, l.BusyP95*100))
+		}
+		if r.Plan.SharedLink.Nodes > 0 {
+			notes = append(notes, fmt.Sprintf("Shared links: %.0f%% of datagrams delayed, by under %.0f ms at p99; %.3f%% of packets dropped.",
+				l.Overdue*100, l.LateP99*1000, l.Lost*100))
+		}
+		return notes
 	}
 	if l != nil {
 		notes = append(notes, fmt.Sprintf(

@@ -125,6 +125,9 @@ func refuse(p *plan.Plan, o *Options) error {
 			return fmt.Errorf("the event %q cannot be done to a real process: use `larklab sim`", f.Kind)
 		}
 	}
+	if p.SharedLink.Nodes > 0 {
+		return errors.New("real processes cannot have a [shared_link]: use `larklab sim`")
+	}
 	if least := shaper.MinPacket + ipOverhead; o.HostMTU < least || o.HostMTU > maxHostMTU {
 		return fmt.Errorf("--host-mtu must be from %d to %d", least, maxHostMTU)
 	}

@@ -33,3 +33,12 @@ A producer with two contacts waits for the slower one, and for a dead one until 
 Relayed receipts now count only if they came through two peers, or through one that the operator named as a sentry or bootstrap node. Otherwise the block stays pending, with a note. I had taken "cannot tell" to mean "must confirm", but not confirming is always true.
 
 What is left: the operator's own sentry can lie. Take a run in which it relays three true receipts, and one in which it has made three keys and kept the block to itself. A validator speaks to nobody else, so it gets the same bytes in both, and the first must be confirmed. `TestAnOnlyContactCannotInventReceipts` and `TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt` show the two sides.
+
+## Attempts to break that
+
+A reviewer (a model) tried these.
+
+- **An unnamed liar beside an honest bootstrap node: it worked.** The liar gave the bootstrap node its one true receipt, which was passed on. Any receipt through a named relay made all relayed ones count, so the block was confirmed with no honest copy. A named relay now vouches only for what it relayed (`TestANamedRelayDoesNotVouchForAnotherRelaysReceipts`).
+- **Several sentries.** The argument assumes one, but any of them is believed after 400 ms, however many there are. It extends: an honest sentry that is slow looks like one whose disk is full, and that must not stop confirmations. A longer wait would only narrow the case.
+- **A lying bootstrap node.** The argument does not cover it. A producer could stay pending, as it does for any other relay, and 92772d5 did while a second contact answered. Trusting it is a choice, which lets a small network confirm through its one reachable node.
+- **The lying sentry had no test left.** `TestABlockThatALyingSentryConfirmedSpreadsThroughTheNextSentry` shows that the block spreads later, if its producer's disk lasts.

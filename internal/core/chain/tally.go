@@ -49,12 +49,18 @@ func (t *tally) hasFrom(p *peer.Peer) bool {
 }
 
 // claimed returns how many replicas there are if every relay is honest.
-func (t *tally) claimed() int {
+func (t *tally) claimed() int { return t.believing(func(ident.Key) bool { return true }) }
+
+// believing returns how many replicas have sent their own receipt, or are named by certain relays.
+func (t *tally) believing(believed func(relay ident.Key) bool) int {
 	replicas := map[ident.Key]bool{}
 	for _, r := range t.direct {
 		replicas[r.key] = true
 	}
-	for _, named := range t.relayed {
+	for relay, named := range t.relayed {
+		if !believed(relay) {
+			continue
+		}
 		for _, key := range named {
 			replicas[key] = true
 		}
@@ -66,9 +72,6 @@ func (t *tally) claimed() int {
 func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 	witnesses := 0
 	for relay, named := range t.relayed {
-		if trusted(relay) {
-			return t.claimed()
-		}
 		// A relay that lacks the block, and has named only other relays, may just be passing on a liar's word.
 		holds := slices.ContainsFunc(t.direct, func(r replica) bool { return r.key == relay })
 		if holds || slices.ContainsFunc(named, func(key ident.Key) bool { return t.relayed[key] == nil }) {
@@ -78,5 +81,5 @@ func (t *tally) counted(trusted func(relay ident.Key) bool) int {
 	if witnesses >= 2 {
 		return t.claimed()
 	}
-	return len(t.direct)
+	return t.believing(trusted)
 }

@@ -21,17 +21,22 @@ func behindOneContact(t *testing.T, bootstrap int) (w *world, producer, contact 
 	return w, producer, contact
 }
 
-func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
-	t.Parallel()
-	w, producer, contact := behindOneContact(t, 2)
+// inventReceipts has a node give each receipt under a new key, and serve no block.
+func (n *node) inventReceipts() {
 	invented := byte(0)
-	contact.alter = func(m wire.Message) wire.Message {
+	n.alter = func(m wire.Message) wire.Message {
 		if receipt, ok := m.(*wire.Receipt); ok {
 			invented++
 			return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{invented}, Sample: receipt.Sample, Base: receipt.Base}
 		}
 		return mute(m)
 	}
+}
+
+func TestAnOnlyContactCannotInventReceipts(t *testing.T) {
+	t.Parallel()
+	w, producer, contact := behindOneContact(t, 2)
+	contact.inventReceipts()
 	p := producer.answer(w.body(100), 0)
 	if w.run(15 * time.Second); p.Confirmed {
 		t.Fatal("the block is confirmed by invented receipts")
@@ -52,4 +57,50 @@ func TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt(t *testing.T) {
 	producer.publish(100)
 	_, validator, _ := guardedWorld(t, 5)
 	validator.publish(100)
+}
+
+// The bootstrap node is honest and lacks the block. All that it passes on is the liar's own receipt.
+func TestANamedRelayDoesNotVouchForAnotherRelaysReceipts(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 3, 1)
+	producer, liar, bootstrap := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.seed = bootstrap
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.network.Confirmations, producer.nat = 3, true
+	sent := byte(0)
+	liar.alter = func(m wire.Message) wire.Message {
+		if receipt, ok := m.(*wire.Receipt); ok {
+			if sent++; sent%3 > 0 {
+				return &wire.Receipt{Block: receipt.Block, Replica: ident.Key{sent}, Sample: receipt.Sample, Base: receipt.Base}
+			}
+		}
+		return m
+	}
+	bootstrap.alter = func(m wire.Message) wire.Message {
+		if m.Type().Family() == wire.FamilyPull {
+			return nil
+		}
+		return m
+	}
+	p := producer.answer(w.body(100), 0)
+	if w.run(15 * time.Second); p.Confirmed || !producer.Status().Uncorroborated {
+		t.Errorf("confirmed: %v, with an honest copy: %v", p.Confirmed, bootstrap.holds(p.Header))
+	}
+}
+
+func TestABlockThatALyingSentryConfirmedSpreadsThroughTheNextSentry(t *testing.T) {
+	t.Parallel()
+	w, validator, sentry := guardedWorld(t, 5)
+	sentry.inventReceipts()
+	h, second := validator.publish(100), w.nodes[2]
+	if w.run(retention / 2); second.holds(h) {
+		t.Fatal("the sentry has let the block out")
+	}
+	validator.secondSentry = second
+	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) > second.index }
+	validator.meet(second)
+	w.wantOnEveryStream(h.Hash)
 }

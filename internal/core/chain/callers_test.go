@@ -70,13 +70,16 @@ func TestANetworkOfOneWaitsForCallersOnlyOnAnEmptyDisk(t *testing.T) {
 
 func TestANumberThatARestoredNodeSignsBeforeItsPeerCalls(t *testing.T) {
 	t.Parallel()
-	restore := func(t *testing.T, after time.Duration) (w *world, old, again *block.Header) {
+	restore := func(t *testing.T, after time.Duration, emptied bool) (w *world, old, again *block.Header) {
 		w = idleWorld(t, 2, 1)
 		w.network.Confirmations = 0
 		w.seedListed, w.forgetful = true, true
 		first, peer := w.nodes[0], w.nodes[1]
 		first.timeToReady(nil)
 		backup := first.disk.Clone()
+		if emptied {
+			backup = memfs.New()
+		}
 		peer.timeToReady(nil)
 		old = first.publish(100)
 		w.spread(old, first.publish(100))
@@ -89,14 +92,21 @@ func TestANumberThatARestoredNodeSignsBeforeItsPeerCalls(t *testing.T) {
 		return w, old, again
 	}
 	t.Run("is delivered in both versions", func(t *testing.T) {
-		w, old, again := restore(t, 0)
+		w, old, again := restore(t, 0, false)
 		w.wantOnEveryStream(old.Hash, again.Hash, w.nodes[0].publish(100).Hash)
 		if stranded := w.nodes[0].Status().Stranded; len(stranded) > 0 {
 			t.Errorf("block %d is called stranded", stranded[0].Seq)
 		}
 	})
+	t.Run("also after a lost disk", func(t *testing.T) {
+		w, old, again := restore(t, 0, true)
+		if again.Seq != old.Seq {
+			t.Fatalf("it has signed number %d", again.Seq)
+		}
+		w.wantOnEveryStream(old.Hash, again.Hash, w.nodes[0].publish(100).Hash)
+	})
 	t.Run("is named in the status if it has left retention", func(t *testing.T) {
-		w, _, again := restore(t, retention+time.Minute)
+		w, _, again := restore(t, retention+time.Minute, false)
 		for range 2 {
 			if stranded := w.nodes[0].Status().Stranded; len(stranded) != 1 || !stranded[0].SameBlock(again) {
 				t.Errorf("the status names %v", stranded)

@@ -1,11 +1,13 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -70,10 +72,21 @@ func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testin
 	w.ready(producer)
 	producer.wantLost(expired.Seq + 1)
 	w.spread(w.confirm(producer.replace(expired.Seq + 1)))
+	// The empty disk has no hash for the expired block, so the replacement names none.
+	var delivered []uint64
+	doubts := 0
 	for _, e := range events(f) {
-		if e.Kind == stream.Conflict && e.Seq == expired.Seq && !e.Possible {
+		switch {
+		case e.Kind != stream.Conflict:
+			delivered = append(delivered, e.Seq)
+		case e.Seq == expired.Seq && e.Possible && slices.Equal(e.Hashes, []ident.Hash{expired.Hash}):
+			doubts++
+		case e.Seq <= expired.Seq:
 			t.Errorf("a conflict names block %d, which was signed once", e.Seq)
 		}
+	}
+	if doubts > 1 || !slices.Equal(delivered, []uint64{expired.Seq + 1, expired.Seq + 2}) {
+		t.Errorf("the stream has %d possible conflicts, and the blocks %v", doubts, delivered)
 	}
 }
 

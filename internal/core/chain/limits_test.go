@@ -290,6 +290,7 @@ func TestTheRoomForAHistoryThatANewNodeFindsIsNotForLaterBlocks(t *testing.T) {
 	if held := n.Store.Count(greedy.key); held > 100+10+20 || !n.limits(greedy, chain.OverRate) {
 		t.Errorf("it holds %d blocks, and limits %v", held, n.Limited())
 	}
+	w.until(100*time.Second, "the rest has come at the limit", func() bool { return n.Store.Count(greedy.key) == 200 })
 }
 
 func TestANewNodeTakesABacklogThatAMinorityHoldsWhateverAgeItGives(t *testing.T) {

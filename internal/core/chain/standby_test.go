@@ -364,7 +364,7 @@ func TestAKeyGoesOnAfterARejectedReplacementIsReplacedByItsOwnBytes(t *testing.T
 	producer.submit(chain.Request{Seq: first + 1, Label: "bad", Body: body, Replace: true})
 	later := producer.answer(w.body(100), 0)
 	w.confirm(producer.replace(first))
-	w.run(15 * time.Second) // peers object to a deferred block after 10 s
+	w.run(5 * time.Second)
 	w.confirm(producer.submit(chain.Request{Seq: first + 1, Body: body, Replace: true}))
 	w.confirm(later)
 }

@@ -406,6 +406,8 @@ func TestStoredHeadersThatNameTheirParentsByRefRaiseNothing(t *testing.T) {
 		items[i].Header.Parent = items[i-1].Header.Ref()
 	}
 	expect(t, stream.Follow(storeWith(t, items...), reached(t, items[:60])), "a61")
+	beforeAFork := storeWith(t, append(items, signed(63)[61:]...)...) // a broken link makes the stream walk back
+	expect(t, stream.Follow(beforeAFork, reached(t, items[:60])), "a61 a62 a63")
 }
 
 func TestAStoredHeaderThatNamesItsParentByRefIsNoCrossing(t *testing.T) {

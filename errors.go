@@ -55,7 +55,7 @@ var (
 	ErrAmbiguous = errors.New("a retry cannot be told from a new block")
 	// ErrSigned means that a [Guard] has signed the number for a block that this node lacks. See [SignedError].
 	ErrSigned = errors.New("the key's guard has signed that number already")
-	// ErrLost means that an earlier block of the key is lost everywhere, and has to be replaced. See [LostError].
+	// ErrLost means that an earlier block of the key is on no node that answers. It has to come back or be replaced. See [LostError].
 	ErrLost = errors.New("an earlier block is lost")
 	// ErrNotFound means that a block is not here yet, as far as a ready node knows, or that there is no such consumer.
 	ErrNotFound = errors.New("not found")
@@ -69,7 +69,8 @@ var (
 	ErrClosed = driver.ErrStopped
 )
 
-// GapError ends a stream whose cursor points at blocks that no node has any more.
+// GapError ends a stream whose cursor points at blocks that no peer has supplied. A node that was not asked,
+// or that sent nothing, may still have them: resuming from the same cursor asks again.
 type GapError struct {
 	Producer Key    `json:"producer"`
 	First    uint64 `json:"first"`
@@ -89,7 +90,7 @@ type Missing struct {
 }
 
 func (e *GapError) Error() string {
-	return fmt.Sprintf("gap: blocks %d to %d of producer %s are no longer kept by any peer", e.First, e.Last, e.Producer)
+	return fmt.Sprintf("gap: blocks %d to %d of producer %s are not here, and no peer that was asked has supplied them", e.First, e.Last, e.Producer)
 }
 
 // SequenceError is the cause of [ErrSequence]. Nothing was published.

@@ -36,3 +36,8 @@ At the end of a run the lab reads each backlog instead. The checker had also add
 
 Reading the code showed a second path. A vote whose first copy was dropped, and whose second still waited for the processor when its slot closed, counted twice among those that came, and hid another's loss.
 A slot now stays open while its votes are queued (`TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss`).
+
+## An attempt to break what is left
+
+A reviewer (a model) asked whether a validator could count the votes of the time for which its only sentry was stopped. It could: the sentry's peers keep their census for 19 hours, but the sentry ignores periods before its own start.
+So this is not beyond a fix, and it is the case that was first seen on real nodes. It is no wrong answer, since `seconds_without_census` says that the count may be too low. Passing such periods on was not built.

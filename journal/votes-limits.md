@@ -47,3 +47,13 @@ The second row changes little here but a few bytes in each tally, yet only one o
 The voter refuses later casts and counts what it lost, and a caller that waits is told.
 
 **Tests.** `TestAFallToATwentiethRefusesLaterCastsAndCountsWhatItLoses` and `TestAVoteThatAFallenUplinkLosesGetsNoReceipt`.
+
+## Attempts to break these
+
+A reviewer (a model) read each argument against its original trigger. Each holds for the extreme case, and leaves a range uncovered.
+
+- **A voter that loses power and keeps its disk** is not covered. It could sync a mark once before its first cast, and after a restart say that it cannot tell what was lost. Today an old record reads as no loss. That would save no vote, and was not built.
+- **From 4,000 to about 4,900 large votes a second** the bytes fit 50 Mbit/s, if blocks need no redundancy. Yet 4,400 lose 4.4%. And at 5,000 the excess is 2%, where 5 to 14% are lost. The rest is probably the 30% of a downlink that is kept for blocks, which is a choice. The stated limit is now the measured one.
+- **A fall to a twentieth** is not covered, as said above. A lower cap on unacknowledged bytes would survive it, at a price in throughput that nobody has measured. Only a fall of any depth is beyond every rule.
+
+The node's words held: 202 says queued, and a doubtful vote counts as unacknowledged.

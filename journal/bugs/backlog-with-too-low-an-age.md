@@ -27,3 +27,8 @@ Giving every new node the whole two hours lets a key exceed its rate with live b
 
 A new node takes the excess that a greedy key has piled up, even if the ages are true, and its start waits for that. The key's share of the disk still bounds it.
 A sole holder that shows the first block, calls it new and only then shows the rest gives the node the very datagrams of a greedy key. Those blocks come at the rate limit until any peer gives a true age.
+
+## An attempt to break what is left
+
+A reviewer (a model) found no way: a greedy key could backdate a signed time too. The note says only that blocks come too fast, which is true, but the manual blamed their producer, and no longer does.
+Nothing tested that the waiting blocks all arrive. `TestTheRoomForAHistoryThatANewNodeFindsIsNotForLaterBlocks` now does.

@@ -31,3 +31,11 @@ open when its search began, so resuming asks again.
 
 `TestAGapSkipsNothingOfAHolderThatWasNoContact` and `TestAGapSkipsNothingOfAHolderThatSentNothingForTenMinutes`. The expected failure that the second replaces could never have passed:
 its archive had no consumer, and pruned the blocks after nine minutes.
+
+## Attempts to break that
+
+A reviewer (a model) tried these.
+
+- **The mute holder** holds. Waiting for ever would let one liar hide every gap.
+- **The stranger** holds only while it is out of reach. In the test itself the reader's contacts can reach the archive, so passing the question on by one hop, as sentries do, would find it. That needs a new flag in a List and a budget, and was not built.
+- **The words claimed too much.** The error said "no longer kept by any peer", even while a peer said that it had the block, and four pages said that nobody has it. They now say that no peer supplied it, which is true in both runs. `lost_block` was described with the same fault.

@@ -32,3 +32,8 @@ The checker asked for the impossible. It now takes a block for a live one if eve
 ## What is left
 
 The same schedule shows the price of waiting. Node 4 always has two of these blocks under way, waits for one round of them too many, and is ready 2.2 s late.
+
+## Attempts to break the argument
+
+A reviewer (a model) found no way. A signed time would be new in both runs, and so would a guard's record if its disk was lost too.
+The checker's excuse is wider than the argument: it asks that every body was lost, not every trace. But a header without a body is no head, and the promises already excuse a start that no message told of the block and that had no holder all through its wait. A first answer that names the new copy still binds the node.

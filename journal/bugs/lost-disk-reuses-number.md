@@ -27,3 +27,7 @@ A majority of five named witnesses was built and measured, and dropped: see [quo
 ## How it ended
 
 The number still repeats: a node that no header reaches gets the same messages as one whose key never signed it. But [both blocks are now delivered](../every-version.md), as `TestBothBlocksOfANumberThatALostDiskReusesAreDelivered` shows.
+
+## Attempts to break that
+
+A reviewer (a model) found no way. Recorders can be cut off with the replicas. Refusing to sign from an empty disk would stop every new producer, and a restored disk would still pass.

@@ -21,3 +21,8 @@ None. Until a peer calls, the node cannot tell this from the restart of a networ
 ## How it ended
 
 The node still cannot tell, and signs. While its peers retain the number, [both blocks are delivered](../every-version.md). After that they would have to take blocks of any old number, with which one key could keep its history alive for ever, so the block stays where it is, and the status has the note `block_stranded`. `TestANumberThatARestoredNodeSignsBeforeItsPeerCalls` shows both. With the default `confirmations` such a node waits for a peer.
+
+## Attempts to break that
+
+A reviewer (a model) found no way to keep the number from repeating. Stranding is a chosen bound, not a necessity: peers could take a few old numbers for each key.
+The note lasts only while the block is in the window, so an operator without the alert can miss it. The second trigger, a lost disk, had no test, and is now a case of the same one.

@@ -1,6 +1,6 @@
 # Votes that a node and its only peer both missed are not counted at that node
 
-What this page leaves open has since been fixed: see [votes-counts](../votes-counts.md).
+This has since been fixed for a peer that was cut off. For one that was stopped, only the time shows: see [votes-counts](../votes-counts.md).
 
 **Found by** the tester of the clients (a model). Still open.
 

@@ -202,7 +202,7 @@ func (s *Store) Yield(hole Hole) {
 	h.leases = slices.Concat(others, waiting)
 }
 
-// SetGone records that nobody has the blocks of a hole. It is the only cause of a gap.
+// SetGone records that no peer supplies the blocks of a hole. It is the only cause of a gap.
 // The findings are forgotten at a restart, and by the second Prune after the last.
 func (s *Store) SetGone(hole Hole) {
 	s.update(func() {

@@ -197,7 +197,10 @@ func (c *checker) rates(n *node, first, last time.Duration) (up, down float64) {
 		}
 	}
 	const bytesPerMbit = 1e6 / 8
-	return up * bytesPerMbit * (1 - loss), down * bytesPerMbit * (1 - loss)
+	upLimits, downLimits := c.topology.Allowances(n.Index, c.flows(n, first, last))
+	up = min(up*bytesPerMbit, c.allowedRate(n, upLimits, first, last))
+	down = min(down*bytesPerMbit, c.allowedRate(n, downLimits, first, last))
+	return up * (1 - loss), down * (1 - loss)
 }
 
 // connected reports whether no partition parts two nodes at any moment from first to last. A one-way

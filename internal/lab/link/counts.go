@@ -18,11 +18,13 @@ const (
 	DropNAT
 	DropDownQueue
 	DropDownLoss
+	DropUpPolicer // also by a flow cap, or a bucket that drops
+	DropDownPolicer
 	Drops // the number of causes
 )
 
 func (d Drop) String() string {
-	return [Drops]string{"passed", "mtu", "up_queue", "up_loss", "partition", "nat", "down_queue", "down_loss"}[d]
+	return [Drops]string{"passed", "mtu", "up_queue", "up_loss", "partition", "nat", "down_queue", "down_loss", "up_policer", "down_policer"}[d]
 }
 
 // Sent is what a node handed to its link, by class, whether or not it arrived.

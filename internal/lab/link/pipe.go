@@ -10,11 +10,12 @@ import (
 
 const minQueueBytes = 64_000
 
-// pipe is one direction of an access link: a drop-tail queue, then a lossy wire.
+// pipe is one direction of an access link: any policers, a drop-tail queue, then a lossy wire.
 type pipe struct {
 	nanosPerByte float64
 	depth        time.Duration // how long a full queue takes to empty
 	freeAt       time.Duration // when the last queued packet has left
+	limiter      *limiter      // nil if the provider sets no limits
 
 	// Loss is a two-state chain: a packet is lost with one chance after a loss, another otherwise.
 	lossStarts, lossGoesOn float64
@@ -37,8 +38,15 @@ func (p *pipe) configure(class *scenario.Link, mbit, loss float64) {
 // enqueue returns when the packet's last byte has left, or false if the queue has no room for it.
 func (p *pipe) enqueue(now time.Duration, size int) (time.Duration, bool) {
 	done := max(now, p.freeAt) + time.Duration(math.Ceil(float64(size)*p.nanosPerByte))
-	if done-now > p.depth {
+	depth := p.depth
+	if l := p.limiter; l != nil && done < l.shaper.readyAt(size) {
+		done, depth = l.shaper.readyAt(size), max(depth, time.Duration(minQueueBytes*l.shaper.nanosPerToken))
+	}
+	if done-now > depth {
 		return 0, false
+	}
+	if p.limiter != nil {
+		p.limiter.shaper.take(done, size)
 	}
 	p.freeAt = done
 	return done, true

@@ -62,6 +62,7 @@ type Flight struct {
 func NewPort(t *Topology, node int) *Port {
 	p := &Port{topology: t, node: node, place: t.Places[node], class: t.Class(node), pathTo: map[int32]int32{}, sweep: longAgo}
 	p.up.freeAt, p.down.freeAt = longAgo, longAgo
+	p.up.limiter, p.down.limiter = newLimiter(&p.class.Limits), newLimiter(&p.class.Down)
 	const spreadSeeds = 0x9e3779b97f4a7c15
 	p.up.rand.Seed(t.Seed, uint64(2*node+1)*spreadSeeds)
 	p.down.rand.Seed(t.Seed, uint64(2*node+2)*spreadSeeds)
@@ -106,6 +107,9 @@ func (p *Port) Send(now time.Duration, to Destination, size int, tag wire.Tag) F
 	if size > p.class.MTU {
 		return Flight{Drop: p.drop(DropMTU)}
 	}
+	if !p.up.limiter.admits(now, to.Node, size) {
+		return Flight{Drop: p.drop(DropUpPolicer)}
+	}
 	if to.Unmapped {
 		p.up.enqueue(now, size)
 		return Flight{Drop: p.drop(DropNAT)}
@@ -138,7 +142,11 @@ func (p *Port) Send(now time.Duration, to Destination, size int, tag wire.Tag) F
 // Receive passes a datagram through the NAT and the downlink, and returns when the node gets it.
 // Calls come in the order of arrival.
 func (p *Port) Receive(now time.Duration, from, size int) (time.Duration, Drop) {
-	at, queued := p.down.enqueue(now, size+wire.IPOverhead)
+	size += wire.IPOverhead
+	if !p.down.limiter.admits(now, from, size) {
+		return 0, p.drop(DropDownPolicer)
+	}
+	at, queued := p.down.enqueue(now, size)
 	switch {
 	case !queued:
 		return 0, p.drop(DropDownQueue)

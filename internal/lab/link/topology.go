@@ -71,10 +71,17 @@ func (t *Topology) MinDelayTo(node int) time.Duration {
 	return least
 }
 
-// Floor returns how long a direct, lossless transfer of size bytes without headers would take.
+// Floor returns how long a direct, lossless transfer of size bytes without headers would take. Token buckets
+// start full. A flow cap counts once for each other node, since relays get round a single flow.
 func (t *Topology) Floor(from, to, size int) time.Duration {
 	mbit := min(t.Class(from).UpMbit, t.Class(to).DownMbit)
-	return t.Delay(from, to) + time.Duration(float64(size)*nanosPerByte(mbit))
+	nanos := float64(size) * nanosPerByte(mbit)
+	up, _ := t.Allowances(from, len(t.Places)-1)
+	_, down := t.Allowances(to, len(t.Places)-1)
+	for _, a := range append(up, down...) {
+		nanos = max(nanos, (float64(size)-a.Burst)/a.Rate*float64(time.Second))
+	}
+	return t.Delay(from, to) + time.Duration(nanos)
 }
 
 func nanosPerByte(mbit float64) float64 { return 8000 / mbit }

@@ -6,12 +6,18 @@ import (
 )
 
 func TestABadLimitIsNamed(t *testing.T) {
+	const link = `link=[{name = "a", share = 1, up_mbit = 9, down_mbit = 9, `
 	for setting, want := range map[string]string{
-		`shared_link.mbit=100`:                  "shared_link.nodes: must be from 1",
-		`shared_link={nodes = 4, queue = "1s"}`: "shared_link: needs mbit or packets",
-		`shared_link={nodes = 4, mbit = 10}`:    "shared_link.queue: must be from 1ms",
-		`shared_link={nodes = 4, mbit = nan}`:   "shared_link.mbit: must be from",
-		`shared_link={nodes = 4, packets = -1}`: "shared_link.packets: must be from",
+		`shared_link.mbit=100`:                        "shared_link.nodes: must be from 1",
+		`shared_link={nodes = 4, queue = "1s"}`:       "shared_link: needs mbit or packets",
+		`shared_link={nodes = 4, mbit = 10}`:          "shared_link.queue: must be from 1ms",
+		`shared_link={nodes = 4, mbit = nan}`:         "shared_link.mbit: must be from",
+		`shared_link={nodes = 4, packets = -1}`:       "shared_link.packets: must be from",
+		link + `policer_pps = 10}]`:                   "policer_pps and policer_burst: each needs the other",
+		link + `down.flow_burst = 10}]`:               "down.flow_pps and flow_burst: each needs the other",
+		link + `flow_pps = -1}]`:                      "flow_pps: must be from 1",
+		link + `bucket_mbit = 1, bucket_bytes = 10}]`: "bucket_bytes: must be from 1500",
+		link + `bucket_drops = true}]`:                "bucket_drops: needs bucket_mbit",
 	} {
 		s := Builtin()
 		if err := s.Override(setting); err != nil {

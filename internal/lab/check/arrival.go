@@ -142,7 +142,8 @@ func (c *checker) summarize(s *samples) {
 	floor := percentiles(s.floor)
 	l := Latency{
 		Percentiles: percentiles(s.all), FloorP95: floor.P95, FloorCurve: floor.Curve,
-		DeliveryP95: percentiles(s.delivery).P95, ByLink: map[string]Percentiles{},
+		DeliveryP95: percentiles(s.delivery).P95, ByLink: map[string]LinkLatency{},
+		Worst: s.worst(func(int) bool { return true }),
 	}
 	byLink := map[string][]Seconds{}
 	for i, own := range s.byNode {
@@ -154,7 +155,7 @@ func (c *checker) summarize(s *samples) {
 		}
 	}
 	for class, own := range byLink {
-		l.ByLink[class] = percentiles(own)
+		l.ByLink[class] = LinkLatency{percentiles(own), s.worst(func(i int) bool { return c.nodes[i].class == class })}
 	}
 	var sampled []int
 	blocks := c.result.PerBlock
@@ -175,6 +176,21 @@ func (c *checker) summarize(s *samples) {
 		c.result.Spread = Spread{median, s.byBlock[median]}
 	}
 	c.result.Latency, c.result.Samples = l, l.Samples
+}
+
+// worst returns the worst of the nodes that match.
+func (s *samples) worst(match func(node int) bool) Worst {
+	w := Worst{-1, Never}
+	for i, own := range s.byNode {
+		if len(own) == 0 || !match(i) {
+			continue
+		}
+		slices.Sort(own)
+		if p99 := rank(own, 99); w.WorstNode < 0 || p99 > w.WorstNodeP99 {
+			w = Worst{i, p99}
+		}
+	}
+	return w
 }
 
 // percentiles sorts its argument.

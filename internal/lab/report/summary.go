@@ -98,6 +98,7 @@ func figures(r *check.Result) []figure {
 		{"Latency", latency},
 		{"Other p95s", fmt.Sprintf("floor %s, delivery %s, worst block %s, %s over %v s",
 			secs(l.FloorP95), secs(l.DeliveryP95), secs(l.WorstBlockP95), plural(l.SlowNodes, "node"), check.LatencyLimit)},
+		{"Other p99s", tails(r)},
 		{"Upload", fmt.Sprintf("%.2f block sizes a node, of which repair %.2f and control %.2f", u.Mean, u.RepairMean, u.ByClass["control"])},
 		{"Relays", fmt.Sprintf("mean %.2f in the worst block (%d allowed), busiest %.1f, busiest producer %.1f",
 			u.RelayMeanWorstBlock, r.Beta+2, u.MaxRelay, u.MaxProducer)},
@@ -110,6 +111,22 @@ func figures(r *check.Result) []figure {
 		{"Link drops", counts(r.Drops, "")},
 		{"Node drops", counts(r.Counters, "drop_")},
 	}
+}
+
+// tails lists the p99 of each class of link, and of the worst node.
+func tails(r *check.Result) string {
+	if r.Samples == 0 {
+		return "no samples"
+	}
+	var text strings.Builder
+	for _, class := range r.Plan.Classes {
+		if l, ok := r.Latency.ByLink[class.Name]; ok {
+			fmt.Fprintf(&text, "%s %s, ", printable(class.Name), secs(l.P99))
+		}
+	}
+	worst := r.Latency.Worst
+	class := r.Plan.Classes[r.Plan.Nodes[worst.WorstNode].Class]
+	return fmt.Sprintf("%sworst node %s (node %d on %s)", &text, secs(worst.WorstNodeP99), worst.WorstNode, printable(class.Name))
 }
 
 func secs(s check.Seconds) string {

@@ -21,11 +21,11 @@ func Text(w io.Writer, r *check.Result) error {
 		fmt.Fprintf(&text, "%-11s %s\n", f.Name, f.Value)
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
-	fmt.Fprint(table, "\nLink\tsamples\tp50\tp95\tp99\tupload\n")
+	fmt.Fprint(table, "\nLink\tsamples\tp50\tp95\tp99\tworst node's p99\tupload\n")
 	for _, class := range r.Plan.Classes {
 		if l, ok := r.Latency.ByLink[class.Name]; ok {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%.2f\n",
-				printable(class.Name), l.Samples, secs(l.P50), secs(l.P95), secs(l.P99), r.Upload.ByLink[class.Name])
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%.2f\n",
+				printable(class.Name), l.Samples, secs(l.P50), secs(l.P95), secs(l.P99), secs(l.WorstNodeP99), r.Upload.ByLink[class.Name])
 		}
 	}
 	if err := table.Flush(); err != nil {

@@ -28,3 +28,31 @@ Maps that are walked or bounded stay maps, such as the pull's budget, which fade
 
 Moving the folders, and then adding the mesh, left the simulator's JSON the same byte for byte: `hostile-third`, `outages`,
 `interrupted`, `quick-restarts`, and `vote-storm` on slowed processors, at 40 to 60 nodes with one seed each.
+
+## The overlay in parts
+
+`Overlay` had 194 methods. Its state was already grouped in structs, but any method could write any of them: the claims set a
+flag of the proof, the acquaintances cleared the liveness' `cutOff`, and the hole punching wrote the claims.
+
+| option | verdict |
+| --- | --- |
+| A package for each part. | Only for the roll call, which needs no contact: it gets three functions. The other parts all read a contact's flags, ping state and addresses, so nearly every field of it would have had to be exported. |
+| Parts that know each other only by interfaces. | Not built. The `Overlay` would forward every call between two parts, and gain back many of the methods that it lost. |
+| Parts in layers. Each holds the ones below it, and has one small interface for what is above. | Chosen. |
+
+| part, lowest first | methods | calls upward |
+| --- | --- | --- |
+| `roster`, `transport` | 7, 4 | none |
+| `liveness` | 24 | 8 |
+| `reachability` | 38 | 2 |
+| `finder` | 13 | 5 |
+| `puncher` | 12 | 2 |
+| `cells` | 15 | 3 |
+| `dialer` | 18 | 6 |
+| `rollcall.Call` | 15 | 2 |
+| `Overlay` | 92, and 7 on its adapter for the session layer | |
+
+Liveness has the widest interface because every Ping carries the claims, which draw on most parts. A part may still read the fields
+of one below it; only convention keeps it from writing them. The split adds lines, for constructors, interfaces and invariants.
+The parts are built in the order in which the old code drew random numbers, so the simulator's JSON stayed the same byte for byte:
+`hostile-third`, `outages`, `interrupted`, `quick-restarts` and `mostly-nat`, at 50 nodes with one seed.

@@ -52,7 +52,7 @@ func (a *acquaintances) recall(c Config) {
 // Acquaintances returns addresses for Config.Acquaintances. Those of the present sessions are the last to be left out,
 // however briefly their peers were met, and of those the dialable ones.
 func (o *Overlay) Acquaintances() []netip.AddrPort {
-	all := acquaintances{addrs: slices.Clone(o.acquaintances.addrs)}
+	all := acquaintances{addrs: slices.Clone(o.dialer.acquaintances.addrs)}
 	for _, dialable := range []bool{false, true} {
 		for _, c := range o.roster.items {
 			if addr := c.dialAddr(); c.dialable() == dialable && !c.flags.Has(wire.Private) {
@@ -66,21 +66,21 @@ func (o *Overlay) Acquaintances() []netip.AddrPort {
 
 // deserted reports whether no contact answers, or few do and most do not. After a restart the table
 // lacks those that do not.
-func (o *Overlay) deserted() bool {
+func (d *dialer) deserted() bool {
 	answering := 0
-	for _, c := range o.table.items {
+	for _, c := range d.table.items {
 		if !c.Suspect() {
 			answering++
 		}
 	}
-	return o.live.cutOff || answering == 0 || answering < fewPeers && (2*answering < len(o.table.items) || o.justRestarted())
+	return d.live.cutOff || answering == 0 || answering < fewPeers && (2*answering < len(d.table.items) || d.reach.justRestarted())
 }
 
 // callAcquaintances dials all that have no session, if the node is deserted and a round is due.
-func (o *Overlay) callAcquaintances() {
-	a, now := &o.acquaintances, o.env.Now()
-	a.needed = a.needed || o.wideDepth() > 0
-	if !a.needed || o.behindSentries || !o.deserted() {
+func (d *dialer) callAcquaintances() {
+	a, now := &d.acquaintances, d.env.Now()
+	a.needed = a.needed || d.table.wide > 0
+	if !a.needed || d.transport.behindSentries || !d.deserted() {
 		a.pause, a.next = 0, min(a.next, now+firstCallPause)
 		return
 	}
@@ -90,12 +90,12 @@ func (o *Overlay) callAcquaintances() {
 	a.pause = min(max(2*a.pause, firstCallPause), lastCallPause)
 	a.next = now + a.pause
 	for _, addr := range a.addrs {
-		if o.roster.byAddr[addr] != nil || !o.affordDial() {
+		if d.roster.byAddr[addr] != nil || !d.transport.affordDial() {
 			continue
 		}
-		o.sessions.Dial(addr, callHellos, func(s *session.Session, err error) {
+		d.transport.sessions.Dial(addr, callHellos, func(s *session.Session, err error) {
 			if err == nil {
-				o.onAcquaintanceFound(contactOf(&s.Peer))
+				d.onAcquaintanceFound(contactOf(&s.Peer))
 			}
 		})
 	}
@@ -103,9 +103,9 @@ func (o *Overlay) callAcquaintances() {
 
 // onAcquaintanceFound takes an answer where the contacts give none. The fault is then not in the node's own link,
 // so it does not wake: that would clear the silent contacts, and let them keep their places.
-func (o *Overlay) onAcquaintanceFound(c *contact) {
-	o.live.cutOff, o.live.answered = false, o.env.Now()
-	if o.lookAround() {
-		o.enterThrough(c)
+func (d *dialer) onAcquaintanceFound(c *contact) {
+	d.live.noteAnswer()
+	if d.host.lookAround() {
+		d.host.enterThrough(c)
 	}
 }

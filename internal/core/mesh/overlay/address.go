@@ -39,21 +39,28 @@ type advertisement struct {
 // Advertise tells the node that an outside address leads to its socket, or with the zero value that it no
 // longer does. An unspecified IP address stands for the one that peers see. The node counts as reachable at
 // once, until dial-backs to that address fail.
-func (o *Overlay) Advertise(addr netip.AddrPort) {
-	e := &o.endpoint
-	if addr = wire.Canonical(addr); addr == e.configured || o.behindSentries {
+func (o *Overlay) Advertise(addr netip.AddrPort) { o.reach.advertise(addr) }
+
+func (r *reachability) advertise(addr netip.AddrPort) {
+	e := &r.endpoint
+	if addr = wire.Canonical(addr); addr == e.configured || r.transport.behindSentries {
 		return
 	}
 	withdrawn := e.told()
 	if e.configured, e.refuted = addr, nil; addr.IsValid() {
-		o.proveReachable()
+		r.proveReachable()
 	} else if withdrawn == e.advertised {
 		e.refuted = append(e.refuted, withdrawn)
-		o.setReach(ReachUnknown)
+		r.setReach(ReachUnknown)
 	}
-	o.reviseEndpoint()
-	o.reach.check = check{}
-	o.reach.timer.Reset(checkWait) // by when peers have tried the address
+	r.reviseEndpoint()
+	r.check = check{}
+	r.timer.Reset(checkWait) // by when peers have tried the address
+}
+
+// noteLocal takes the socket's own IP address from a datagram that arrived at it.
+func (r *reachability) noteLocal(addr netip.Addr) {
+	r.endpoint.listen = netip.AddrPortFrom(addr.Unmap(), r.endpoint.listen.Port())
 }
 
 // told returns the configured address with its IP address filled in, or the zero value.
@@ -69,31 +76,31 @@ func (e *endpoint) told() netip.AddrPort {
 
 // Observed returns the address that most peers see the node at, or the zero value. IPv4 peers decide if
 // there are any. Behind a NAT that maps each destination apart, only the IP address means anything.
-func (o *Overlay) Observed() netip.AddrPort { return o.endpoint.observed }
+func (o *Overlay) Observed() netip.AddrPort { return o.reach.endpoint.observed }
 
-// onObserved takes a contact's report of where it sees this node.
-func (o *Overlay) onObserved(by *contact, addr netip.AddrPort) {
+// noteObserved takes a contact's report of where it sees this node.
+func (r *reachability) noteObserved(by *contact, addr netip.AddrPort) {
 	if by.observed != addr {
-		by.observed, o.endpoint.stale = addr, true
+		by.observed, r.endpoint.stale = addr, true
 	}
-	by.seesOwnAddress = addr.Addr() == o.endpoint.listen.Addr()
+	by.seesOwnAddress = addr.Addr() == r.endpoint.listen.Addr()
 	if meaningful(addr, by.Addr) {
-		o.reach.scope = max(o.reach.scope, session.ScopeOf(by.Addr))
+		r.scope = max(r.scope, session.ScopeOf(by.Addr))
 	}
-	unasked := o.Reachable() && o.seeksProof() && o.reach.proof.checks == 0 && len(o.reach.check.asked) == 0
-	if (!o.reach.timer.Active() || unasked) && !o.behindSentries {
-		o.reach.timer.Reset(0)
+	unasked := r.reachable() && r.seeksProof() && r.proof.checks == 0 && len(r.check.asked) == 0
+	if (!r.timer.Active() || unasked) && !r.transport.behindSentries {
+		r.timer.Reset(0)
 	}
 }
 
 // poll returns the address that most of some contacts report, and whether they are a majority. A public
 // subnet has one vote.
-func (o *Overlay) poll(asked func(*contact) bool) (winner netip.AddrPort, majority bool) {
+func (r *reachability) poll(asked func(*contact) bool) (winner netip.AddrPort, majority bool) {
 	votes, voted, total := map[netip.AddrPort]int{}, map[session.Subnet]bool{}, 0
 	for _, is4 := range []bool{true, false} {
-		for _, c := range o.roster.items {
+		for _, c := range r.roster.items {
 			subnet := session.SubnetOf(c.Addr)
-			if c.observed.Addr().Is4() != is4 || session.ScopeOf(c.Addr) < o.reach.scope || !meaningful(c.observed, c.Addr) ||
+			if c.observed.Addr().Is4() != is4 || session.ScopeOf(c.Addr) < r.scope || !meaningful(c.observed, c.Addr) ||
 				voted[subnet] || !asked(c) {
 				continue
 			}
@@ -111,20 +118,20 @@ func (o *Overlay) poll(asked func(*contact) bool) (winner netip.AddrPort, majori
 }
 
 // reviseEndpoint counts the peers' reports, and advertises the first candidate that is not refuted.
-func (o *Overlay) reviseEndpoint() {
-	e := &o.endpoint
+func (r *reachability) reviseEndpoint() {
+	e := &r.endpoint
 	if e.stale {
 		e.stale = false
-		e.observed, e.stable = o.poll(func(*contact) bool { return true })
-		called, agreed := o.poll(func(c *contact) bool { return !c.dialed })
+		e.observed, e.stable = r.poll(func(*contact) bool { return true })
+		called, agreed := r.poll(func(c *contact) bool { return !c.dialed })
 		if e.called = (netip.AddrPort{}); agreed {
 			e.called = called
 		}
-		e.proxied = o.callersAreProxied()
+		e.proxied = r.callersAreProxied()
 	}
-	if best, _ := o.candidate(); best != e.advertised {
-		if e.advertised = best; o.dialable() {
-			o.tellWhereToDial()
+	if best, _ := r.candidate(); best != e.advertised {
+		if e.advertised = best; r.dialable() {
+			r.tellWhereToDial()
 		}
 	}
 }
@@ -139,9 +146,9 @@ func (o *Overlay) Origin(p *peer.Peer) netip.AddrPort {
 	return c.Addr
 }
 
-func (o *Overlay) callersAreProxied() bool {
+func (r *reachability) callersAreProxied() bool {
 	callers, proxied := 0, 0
-	for _, c := range o.roster.items {
+	for _, c := range r.roster.items {
 		if !c.dialed && c.observed.IsValid() {
 			if callers++; session.ScopeOf(c.Addr) < session.ScopeOf(c.observed) {
 				proxied++
@@ -152,13 +159,13 @@ func (o *Overlay) callersAreProxied() bool {
 }
 
 // candidate returns the likeliest address at which strangers can dial the node, of those that are not refuted.
-func (o *Overlay) candidate() (addr netip.AddrPort, found bool) {
-	e := &o.endpoint
+func (r *reachability) candidate() (addr netip.AddrPort, found bool) {
+	e := &r.endpoint
 	var all []netip.AddrPort
 	if told := e.told(); told.IsValid() {
 		all = append(all, told)
 	}
-	if e.called.IsValid() && o.Reachable() {
+	if e.called.IsValid() && r.reachable() {
 		all = append(all, e.called)
 	}
 	switch {
@@ -180,29 +187,29 @@ func (o *Overlay) candidate() (addr netip.AddrPort, found bool) {
 }
 
 // refuteEndpoint gives up the advertised address. It returns false when none is left to try, and starts over.
-func (o *Overlay) refuteEndpoint() bool {
-	e := &o.endpoint
+func (r *reachability) refuteEndpoint() bool {
+	e := &r.endpoint
 	e.refuted = append(e.refuted, e.advertised)
-	_, more := o.candidate()
+	_, more := r.candidate()
 	if !more {
 		e.refuted = nil
 	}
-	o.reviseEndpoint()
+	r.reviseEndpoint()
 	return more
 }
 
 // addressFor returns the address to advertise to a contact, or zero if the one that it sees will do.
-func (o *Overlay) addressFor(c *contact) netip.AddrPort {
-	if addr := o.endpoint.advertised; o.dialable() && addr != c.observed && usable(addr, c.Addr) {
+func (r *reachability) addressFor(c *contact) netip.AddrPort {
+	if addr := r.endpoint.advertised; r.dialable() && addr != c.observed && usable(addr, c.Addr) {
 		return addr
 	}
 	return netip.AddrPort{}
 }
 
-func (o *Overlay) tellWhereToDial() {
-	for _, c := range o.roster.items {
-		if c.toldAddr != o.addressFor(c) {
-			o.pingSoon(c)
+func (r *reachability) tellWhereToDial() {
+	for _, c := range r.roster.items {
+		if c.toldAddr != r.addressFor(c) {
+			r.live.pingSoon(c)
 		}
 	}
 }
@@ -215,7 +222,7 @@ func usable(addr, session netip.AddrPort) bool {
 // onAdvertised takes the address in a contact's claims. The handshake has proven the session's IP address,
 // so another port on it is believed. Any other must first answer a Challenge, which is smaller than the claim
 // that causes it: otherwise a peer could have this node send others to a third party.
-func (o *Overlay) onAdvertised(c *contact, addr netip.AddrPort) {
+func (r *reachability) onAdvertised(c *contact, addr netip.AddrPort) {
 	a := &c.advertised
 	if !usable(addr, c.Addr) {
 		addr = netip.AddrPort{}
@@ -227,21 +234,21 @@ func (o *Overlay) onAdvertised(c *contact, addr netip.AddrPort) {
 		return
 	}
 	if a.challenges++; a.token == 0 {
-		a.token = o.env.Rand.Uint64() | 1
+		a.token = r.env.Rand.Uint64() | 1
 	}
-	if d, ok := o.sessions.Seal(&c.Session, &wire.Challenge{Token: a.token}, nil); ok {
+	if d, ok := r.transport.sessions.Seal(&c.Session, &wire.Challenge{Token: a.token}, nil); ok {
 		d.Addr = addr
-		o.uplink.SendRaw(d)
+		r.transport.uplink.SendRaw(d)
 	}
 }
 
-func (o *Overlay) onChallenge(c *contact, m *wire.Challenge) {
-	if o.afford(c, 1) {
-		o.send(c, &wire.Response{Token: m.Token})
+func (r *reachability) onChallenge(c *contact, m *wire.Challenge) {
+	if r.transport.afford(c, 1) {
+		r.transport.send(c, &wire.Response{Token: m.Token})
 	}
 }
 
-func (o *Overlay) onResponse(c *contact, m *wire.Response) {
+func (r *reachability) onResponse(c *contact, m *wire.Response) {
 	if a := &c.advertised; a.token != 0 && m.Token == a.token {
 		a.proven = true
 	}

@@ -23,19 +23,21 @@ type claims struct {
 func (o *Overlay) claimsFor(c *contact) wire.Claims {
 	told := o.claims.Claims
 	told.Flags |= flagIf(o.Reachable(), wire.Reachable) | flagIf(o.join.settled, wire.Settled) |
-		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded) | flagIf(o.undecided(), wire.Undecided) | c.past
-	told.Flags |= flagIf(o.openToNewPorts(), wire.NewPorts)
+		flagIf(len(o.roster.items) > crowdedSessions, wire.Crowded) | flagIf(o.reach.undecided(), wire.Undecided) | c.past
+	told.Flags |= flagIf(o.reach.openToNewPorts(), wire.NewPorts) | flagIf(o.puncher.claimed, wire.Punchable)
 	// A node that is dialed for the table is told so at once, which saves a second ping.
-	c.toldKeep = c.chosen || !c.introduced && o.finder.dialing[c.Addr] || o.behindSentries && o.isSentry(c.Addr)
+	c.toldKeep = c.chosen || !c.introduced && o.finder.dialing[c.Addr] || o.transport.behindSentries && o.isSentry(c.Addr)
 	told.Flags |= flagIf(c.toldKeep, wire.Keep) | flagIf(o.private(c), wire.Sentry) | flagIf(c.Twin && o.env.Now()-c.opened < twinFor, wire.Twin)
-	told.Addr = o.addressFor(c)
+	told.Addr = o.reach.addressFor(c)
 	c.toldAddr = told.Addr
-	told.Silent = o.silentContacts()
+	told.Silent = o.live.silentContacts()
 	if o.self.Shared(c.ID) >= o.table.depth {
 		told.Links = o.puncher.links
 	}
 	return told
 }
+
+func (o *Overlay) claimedUpKbit() uint32 { return o.claims.UpKbit }
 
 func flagIf(set bool, flag wire.ClaimFlags) wire.ClaimFlags {
 	if set {
@@ -48,14 +50,14 @@ func flagIf(set bool, flag wire.ClaimFlags) wire.ClaimFlags {
 func (o *Overlay) tellKeepers() {
 	for _, c := range o.roster.items {
 		if c.flags.Has(wire.Keep) || !c.introduced {
-			o.pingSoon(c)
+			o.live.pingSoon(c)
 		}
 	}
 }
 
 func (o *Overlay) tellEverybody() {
 	for _, c := range o.roster.items {
-		o.pingSoon(c)
+		o.live.pingSoon(c)
 	}
 	o.replan()
 }
@@ -63,7 +65,7 @@ func (o *Overlay) tellEverybody() {
 func (o *Overlay) reviseRates() {
 	kbit := func(bytesPerSecond float64) uint32 { return uint32(min(bytesPerSecond/wire.Kbit, math.MaxUint32)) }
 	differs := func(a, b uint32) bool { return float64(max(a, b)) > materialChange*float64(min(a, b)) }
-	upRate, downRate := o.uplink.Rates()
+	upRate, downRate := o.transport.uplink.Rates()
 	up, down, told := kbit(upRate), kbit(downRate), &o.claims
 	if (differs(up, told.UpKbit) || differs(down, told.DownKbit)) &&
 		told.revisions.Take(o.env.Now(), 1, revisionsPerSecond, revisionBurst) {
@@ -81,7 +83,7 @@ func (o *Overlay) reviseNeighbourhoodClaims() {
 			o.tellKeepers()
 		}
 	}
-	if digest != o.claims.Digest && o.dialable() && o.join.settled {
+	if digest != o.claims.Digest && o.reach.dialable() && o.join.settled {
 		o.announce()
 	}
 	o.claims.Digest = digest
@@ -101,8 +103,8 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	if eligible && (changed || !c.introduced || c.flags != told.Flags) {
 		o.replanFor(c)
 	}
-	if !c.introduced && !o.behindSentries {
-		o.recall(told.Flags)
+	if !c.introduced && !o.transport.behindSentries {
+		o.reach.recall(told.Flags)
 		if c.past == 0 && o.departed.hasEarlierRun(c, told.Run, o.env.Now()) {
 			c.past = wire.WasUnreachable
 		}
@@ -110,17 +112,17 @@ func (o *Overlay) believe(c *contact, told wire.Claims) {
 	if c.UpKbit != told.UpKbit {
 		c.speed = speed(told.UpKbit)
 	}
-	c.Claim(o.env.Now(), told.UpKbit, &o.classes)
+	c.Claim(o.env.Now(), told.UpKbit, &o.cells.classes)
 	c.DownKbit, c.Depth, c.Reachable = told.DownKbit, depth, reachable
 	if told.Flags.Has(wire.Twin) {
 		o.onTwinReported(c)
 	}
 	if told.Flags.Has(wire.NewPorts) {
-		o.reach.proof.peersOpen = true
+		o.reach.notePeerOpen()
 	}
 	c.Links = told.Links
-	o.onAdvertised(c, told.Addr)
+	o.reach.onAdvertised(c, told.Addr)
 	c.flags, c.run, c.introduced = told.Flags, told.Run, true
 	o.compareDigest(c, told.Digest)
-	o.heedReports(told.Silent)
+	o.live.heedReports(told.Silent)
 }

@@ -77,15 +77,6 @@ func (c *contact) fit(now env.Time) bool {
 	return !c.silent() && c.Score(now) >= minScore
 }
 
-// roster is every session, in the table or not.
-type roster struct {
-	sorted[*contact]
-	byAddr map[netip.AddrPort]*contact
-	// exempt is the node's own public subnet while it is most of the network, and otherwise zero.
-	exempt  session.Subnet
-	avoided map[uint64]env.Time // until when, by leading ID bits
-}
-
 // host is the Overlay as its sessions see it.
 type host struct{ *Overlay }
 
@@ -104,18 +95,18 @@ func (h host) SessionAt(addr netip.AddrPort) *session.Session {
 }
 
 func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) *session.Session {
-	subnet := h.subnetOf(addr)
+	subnet := h.roster.subnetOf(addr)
 	if h.roster.get(id.Top()) != nil || id.Top() == h.self.Top() || !h.makeRoomIn(subnet) ||
 		len(h.roster.items) >= maxSessions && !h.makeRoom() {
 		return nil
 	}
 	now := h.env.Now()
-	c := &contact{subnet: subnet, luck: luck(h.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now, sent: now}
+	c := &contact{subnet: subnet, luck: luck(h.cells.salt, id.Top()), speed: speed(0), opened: now, kept: now, used: now, sent: now}
 	c.Peer.Session, c.NeighbourLag = c, h.neighbourLag
 	if earlier != nil && earlier.Addr == addr && contactOf(&earlier.Peer).introduced {
 		c.past = flagIf(earlier.Reachable, wire.WasReachable) | flagIf(!earlier.Reachable, wire.WasUnreachable)
 	}
-	c.expected = h.isSought(addr)
+	c.expected = h.dialer.isSought(addr)
 	if earlier != nil && earlier.Addr == addr {
 		last := contactOf(&earlier.Peer)
 		c.expected = c.expected || last.dialable() || last.diedUntested()
@@ -137,18 +128,14 @@ func (h host) Opened(s *session.Session, dialed bool) {
 func (h host) Renewed(s *session.Session, dialed bool) {
 	c := contactOf(&s.Peer)
 	if old := h.roster.byAddr[c.Addr]; old != nil && old != c && old.Addr == c.Addr {
-		h.sessions.Close(&old.Session) // one address holds one node
+		h.transport.sessions.Close(&old.Session) // one address holds one node
 	}
 	if h.roster.byAddr[c.indexedAt] == c {
 		delete(h.roster.byAddr, c.indexedAt)
 	}
 	h.roster.byAddr[c.Addr], c.indexedAt = c, c.Addr
-	h.noteFound(c.Addr, c.Key)
-	if dialed {
-		h.ping(c)
-	} else {
-		c.ping.due = h.env.Now() + tickPeriod // unless the dialer's Ping comes first
-	}
+	h.dialer.noteFound(c.Addr, c.Key)
+	h.live.greet(c, dialed)
 }
 
 func (h host) Closed(s *session.Session) {
@@ -162,7 +149,7 @@ func (h host) Closed(s *session.Session) {
 	}
 	h.departed.add(c, now)
 	if c.referable() {
-		h.acquaintances.add(c.dialAddr())
+		h.dialer.acquaintances.add(c.dialAddr())
 	}
 	if c.chosen {
 		h.setChosen(c, false)
@@ -177,7 +164,7 @@ func (h host) Closed(s *session.Session) {
 func (o *Overlay) displace(c *contact) bool {
 	if c != nil {
 		o.env.Count("sessions_displaced")
-		o.dismiss(c)
+		o.transport.dismiss(c)
 	}
 	return c != nil
 }
@@ -205,12 +192,4 @@ func (c *contact) unwanted(now env.Time) bool {
 		return false
 	}
 	return now-max(c.used, c.kept) > idleAfter+idleSchedDelays*c.SchedDelay() || now-c.kept > lingerFor
-}
-
-// dismiss closes a session and says so. The Bye is sealed at once, while there are keys.
-func (o *Overlay) dismiss(c *contact) {
-	if d, ok := o.sessions.Seal(&c.Session, &wire.Bye{}, nil); ok {
-		o.uplink.SendRaw(d)
-	}
-	o.sessions.Close(&c.Session)
 }

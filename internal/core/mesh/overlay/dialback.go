@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -20,8 +19,8 @@ const (
 )
 
 // onCheck helps a peer to find out whether it is behind NAT.
-func (o *Overlay) onCheck(from *contact, m *wire.Check) {
-	if !o.afford(from, checkCost) {
+func (r *reachability) onCheck(from *contact, m *wire.Check) {
+	if !r.transport.afford(from, checkCost) {
 		return
 	}
 	addr := from.dialAddr()
@@ -29,13 +28,13 @@ func (o *Overlay) onCheck(from *contact, m *wire.Check) {
 		addr = netip.AddrPortFrom(addr.Addr(), m.Port)
 	}
 	// In a small network there may be no stranger to ask, and one that seems so may have been let in by an old mapping.
-	if o.reach.asides.Take(o.env.Now(), 1, asidesPerSecond, 2*asidesPerSecond) {
-		o.sessions.DialBackAside(addr)
+	if r.asides.Take(r.env.Now(), 1, asidesPerSecond, 2*asidesPerSecond) {
+		r.transport.sessions.DialBackAside(addr)
 	}
 	// If the asker has just restarted, only a peer that has not can tell whether it is a stranger to it.
-	now, old := o.env.Now(), 0
-	young := func(c *contact) bool { return now-c.opened < min(youngFor, (now-o.join.started)/2) }
-	for _, c := range o.roster.items {
+	now, old := r.env.Now(), 0
+	young := func(c *contact) bool { return now-c.opened < min(youngFor, (now-r.started)/2) }
+	for _, c := range r.roster.items {
 		if !young(c) {
 			old++
 		}
@@ -50,28 +49,28 @@ func (o *Overlay) onCheck(from *contact, m *wire.Check) {
 		return c != from && !c.Suspect() && !c.flags.Has(wire.Private) && (!onlyOld || !young(c)) && !slices.Contains(asked[:], c) &&
 			usable(addr, c.Addr) && !slices.Contains(c.Links, from.Tag())
 	}
-	spared := o.sparedFromDialingBack(suitable)
+	spared := r.sparedFromDialingBack(suitable)
 	able := func(c *contact) bool { return c != spared && suitable(c) }
 	for i := range asked {
 		// Reachable nodes give the best proof. Those behind NAT are the least likely to have a session.
-		asked[i] = o.randomContact(func(c *contact) bool { return c.Reachable == (i >= unreachable) && able(c) })
+		asked[i] = r.roster.randomContact(func(c *contact) bool { return c.Reachable == (i >= unreachable) && able(c) })
 		if asked[i] == nil {
-			asked[i] = o.randomContact(able)
+			asked[i] = r.roster.randomContact(able)
 		}
 		if asked[i] != nil {
-			o.send(asked[i], &wire.DialBack{Top: from.ID.Top(), Addr: addr})
+			r.transport.send(asked[i], &wire.DialBack{Top: from.ID.Top(), Addr: addr})
 		}
 	}
 }
 
 // sparedFromDialingBack returns one of some peers that is not to be asked, or nil. Of two nodes, only the one that is
 // called first gets proof from the other. So in a small network the oldest peer that lacks proof is left to be called.
-func (o *Overlay) sparedFromDialingBack(suitable func(*contact) bool) (spared *contact) {
-	if o.table.depth > 0 {
+func (r *reachability) sparedFromDialingBack(suitable func(*contact) bool) (spared *contact) {
+	if r.table.depth > 0 {
 		return nil
 	}
 	count := 0
-	for _, c := range o.roster.items {
+	for _, c := range r.roster.items {
 		if !suitable(c) {
 			continue
 		}
@@ -86,25 +85,37 @@ func (o *Overlay) sparedFromDialingBack(suitable func(*contact) bool) (spared *c
 	return spared
 }
 
-func (o *Overlay) onDialBack(from *contact, m *wire.DialBack) {
-	if !o.afford(from, 1) || !meaningful(m.Addr, from.Addr) || o.roster.get(m.Top) != nil || o.roster.byAddr[m.Addr] != nil ||
-		o.behindSentries {
+func (r *reachability) onDialBack(from *contact, m *wire.DialBack) {
+	if !r.transport.afford(from, 1) || !meaningful(m.Addr, from.Addr) || r.roster.get(m.Top) != nil || r.roster.byAddr[m.Addr] != nil ||
+		r.transport.behindSentries {
 		return
 	}
 	// Behind NAT, this node does not see who has sent to it, so it cannot be sure to be a stranger. It
 	// vouches only where reachable nodes are scarce.
-	_, reachable := o.digest(ident.Subtree{})
-	if o.sessions.DialBack(m.Addr, o.Reachable() || reachable < scarce) {
-		o.send(from, &wire.DialedBack{Top: m.Top})
+	if r.transport.sessions.DialBack(m.Addr, r.reachable() || r.dialableNodes() < scarce) {
+		r.transport.send(from, &wire.DialedBack{Top: m.Top})
 	}
 }
 
-func (o *Overlay) onDialedBack(from *contact, m *wire.DialedBack) {
-	if c := o.roster.get(m.Top); c != nil && c != from {
-		if o.afford(from, 1) {
-			o.send(c, m)
+// dialableNodes counts the dialable nodes that this one knows, itself included.
+func (r *reachability) dialableNodes() (count int) {
+	if r.dialable() {
+		count++
+	}
+	for _, c := range r.roster.items {
+		if c.dialable() {
+			count++
 		}
-	} else if check := &o.reach.check; slices.Contains(check.asked, from) {
+	}
+	return count
+}
+
+func (r *reachability) onDialedBack(from *contact, m *wire.DialedBack) {
+	if c := r.roster.get(m.Top); c != nil && c != from {
+		if r.transport.afford(from, 1) {
+			r.transport.send(c, m)
+		}
+	} else if check := &r.check; slices.Contains(check.asked, from) {
 		check.reported = min(check.reported+1, dialBackPeers*len(check.asked))
 	}
 }

@@ -64,7 +64,7 @@ func TestANodeIsFoundAtARememberedAddressThoughItsSessionIsAtAnother(t *testing.
 		b.start(a.six).CallRoll(nil)
 		n.run(3 * time.Second)
 		if a.FoundAt(b.addr) != ident.KeyOf(b.private) || b.FoundAt(a.six) != ident.KeyOf(a.private) {
-			t.Fatalf("they have found %v and %v", a.join.foundAt, b.join.foundAt)
+			t.Fatalf("they have found %v and %v", a.dialer.foundAt, b.dialer.foundAt)
 		}
 	}
 }

@@ -217,10 +217,10 @@ func TestAnAddressThatWasOnlyHeardOfIsGivenUp(t *testing.T) {
 	n.run(10 * time.Second)
 	dead.up = false
 	joiner := n.add(false).start()
-	if n.run(10 * time.Second); len(joiner.join.referrals) != 1 || slices.Contains(joiner.Remember(), dead.addr) {
-		t.Fatalf("it has %d leads, and remembers %v", len(joiner.join.referrals), joiner.Remember())
+	if n.run(10 * time.Second); len(joiner.dialer.referrals) != 1 || slices.Contains(joiner.Remember(), dead.addr) {
+		t.Fatalf("it has %d leads, and remembers %v", len(joiner.dialer.referrals), joiner.Remember())
 	}
-	if n.run(referralFor + time.Minute); len(joiner.join.referrals) != 0 {
+	if n.run(referralFor + time.Minute); len(joiner.dialer.referrals) != 0 {
 		t.Fatal("it is still being dialed")
 	}
 }
@@ -293,7 +293,7 @@ func TestAPeerThatIsHeardButDoesNotHearIsSuspectUntilItAnswers(t *testing.T) {
 	node.Probe(deaf)
 	node.flush()
 	for i := range 35 {
-		other.send(contactOf(other.peerFor(node)), &wire.Response{})
+		other.transport.send(contactOf(other.peerFor(node)), &wire.Response{})
 		other.flush()
 		if n.run(200 * time.Millisecond); i >= 25 && !deaf.Suspect() {
 			t.Fatalf("it is not suspect after %d messages", i)

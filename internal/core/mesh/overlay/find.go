@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"net/netip"
@@ -27,18 +26,51 @@ const (
 	bytesInContact = 32
 	// The sessions of subnets that have used up their places share this many short answers: enough to join by.
 	overflowPerSecond = 50
-	// A referral can make the node send Hellos to any address, so its dials are limited.
-	dialsPerSecond, dialBurst = 50, 1000
 	// An address that did not answer is not dialed on a referral for failedFor.
 	failedFor = 2 * time.Second
 )
 
-// finder asks peers for contacts, answers them, and dials what they tell of. Its maps are bounded by the rate of dials.
+// finderHost is what a finder needs from the rest of the overlay.
+type finderHost interface {
+	// enrolNamed sees every list of contacts that arrives, also a late one.
+	enrolNamed(from *contact, named []wire.Contact, punchable bool)
+	// onFound gets the address of each dialable node that fits a question.
+	onFound(netip.AddrPort)
+	// onReferralFailed gets each address that a peer named, and at which no session opened.
+	onReferralFailed(netip.AddrPort)
+	// missing answers a Find for the nodes that this one has lost touch with.
+	missing(asker *contact, limit int) []wire.Contact
+	// replan is called when a dial for the table has ended.
+	replan()
+}
+
+// finder asks peers for contacts, answers them, dials what they tell of, and runs lookups (lookup.go).
+//
+// Invariants:
+//   - The callback of a Find, of a dial that began, or of a lookup comes once, and never from within the call.
+//   - Every dial is charged to the transport's allowance, which so bounds the maps.
 type finder struct {
-	open                     int                     // Finds that have yet to end
-	dialing                  map[netip.AddrPort]bool // for the table
-	failed                   map[netip.AddrPort]env.Time
-	answers, dials, overflow env.Bucket
+	env       *env.Env
+	self      ident.ID
+	roster    *roster
+	transport *transport
+	asker     *ask.Asker
+	live      *liveness
+	headStart *headStart
+	host      finderHost
+
+	open              int                     // Finds that have yet to end
+	dialing           map[netip.AddrPort]bool // for the table
+	failed            map[netip.AddrPort]env.Time
+	answers, overflow env.Bucket
+	options           []option // scratch space
+}
+
+func newFinder(s shared, asker *ask.Asker, live *liveness, wait *headStart, host finderHost) *finder {
+	return &finder{
+		env: s.env, self: s.self, roster: s.roster, transport: s.transport, asker: asker, live: live, headStart: wait, host: host,
+		dialing: map[netip.AddrPort]bool{}, failed: map[netip.AddrPort]env.Time{},
+	}
 }
 
 // referable reports whether the contact may be named to others.
@@ -46,9 +78,9 @@ func (c *contact) referable() bool { return c.dialable() && !c.Suspect() }
 
 // ask sends a Find. It calls done once, later, with contacts that fit the question.
 // Their round trips are then upper bounds from this node.
-func (o *Overlay) ask(to *contact, find wire.Find, done func(found []wire.Contact, answered bool)) {
-	if wait := &o.reach.headStart; wait.lasts() {
-		wait.held = append(wait.held, func() { o.ask(to, find, done) })
+func (f *finder) ask(to *contact, find wire.Find, done func(found []wire.Contact, answered bool)) {
+	if f.headStart.lasts() {
+		f.headStart.hold(func() { f.ask(to, find, done) })
 		return
 	}
 	var (
@@ -57,26 +89,26 @@ func (o *Overlay) ask(to *contact, find wire.Find, done func(found []wire.Contac
 		sent, heard bool
 	)
 	finish := func() {
-		o.finder.open--
+		f.open--
 		done(found, heard)
 	}
-	find.Nonce, to.used = o.env.Rand.Uint32(), o.env.Now()
-	o.finder.open++
-	ask.Ask(o.asker, &to.Peer, ask.Question[*wire.Nodes]{
+	find.Nonce, to.used = f.env.Rand.Uint32(), f.env.Now()
+	f.open++
+	ask.Ask(f.asker, &to.Peer, ask.Question[*wire.Nodes]{
 		Tries: findTries, Delay: max(to.patience()-to.Timeout(), 0), Unanswered: finish,
 		Send: func() {
 			if sent {
-				o.Probe(&to.Peer)
+				f.live.probe(to)
 			}
 			sent, parts = true, 0
-			o.send(to, &find)
+			f.transport.send(to, &find)
 		},
 		Answer: func(m *wire.Nodes) ask.Outcome {
 			if m.Nonce != find.Nonce {
 				return ask.Unrelated
 			}
-			o.enrolNamed(to, m.Contacts, find.Order == wire.Punchables)
-			found, heard = o.appendFound(found, to, &find, m.Contacts), true
+			f.host.enrolNamed(to, m.Contacts, find.Order == wire.Punchables)
+			found, heard = f.appendFound(found, to, &find, m.Contacts), true
 			if parts++; parts < min(m.Parts, maxParts) {
 				return ask.Partial
 			}
@@ -86,41 +118,29 @@ func (o *Overlay) ask(to *contact, find wire.Find, done func(found []wire.Contac
 	})
 }
 
-func (o *Overlay) onNodes(from *contact, m *wire.Nodes) {
+func (f *finder) onNodes(from *contact, m *wire.Nodes) {
 	if len(m.Contacts) > wire.MaxContacts {
-		o.env.Count("drop_malformed")
-	} else if !o.asker.Deliver(&from.Peer, m) {
-		o.env.Count("drop_stray_nodes")
-		o.enrolNamed(from, m.Contacts, false) // a roll call takes late answers too
-	}
-}
-
-// enrolNamed adds the contacts that a peer has named to the roll call.
-func (o *Overlay) enrolNamed(from *contact, named []wire.Contact, punchable bool) {
-	if !o.roll.open {
-		return
-	}
-	for _, h := range named {
-		if h.Top != o.self.Top() && meaningful(h.Addr, from.Addr) {
-			o.enrol(absentee{addr: h.Addr, top: h.Top, named: true, punchable: punchable})
-		}
+		f.env.Count("drop_malformed")
+	} else if !f.asker.Deliver(&from.Peer, m) {
+		f.env.Count("drop_stray_nodes")
+		f.host.enrolNamed(from, m.Contacts, false) // a roll call takes late answers too
 	}
 }
 
 // appendFound appends those of the contacts that a peer has named which are new, and fit the question.
-func (o *Overlay) appendFound(found []wire.Contact, from *contact, find *wire.Find, named []wire.Contact) []wire.Contact {
+func (f *finder) appendFound(found []wire.Contact, from *contact, find *wire.Find, named []wire.Contact) []wire.Contact {
 	tree := ident.SubtreeAt(find.Target, int(find.Depth))
 	found = slices.Grow(found, len(named))
 	for _, h := range named {
 		repeated := slices.ContainsFunc(found, func(f wire.Contact) bool { return f.Top == h.Top })
 		if repeated || len(found) == int(find.Limit) || ident.SubtreeAt(h.Top, int(tree.Depth)) != tree ||
-			h.Top == o.self.Top() || !meaningful(h.Addr, from.Addr) {
+			h.Top == f.self.Top() || !meaningful(h.Addr, from.Addr) {
 			continue
 		}
 		h.RTTMillis = millis(from.RTT + time.Duration(h.RTTMillis)*time.Millisecond)
 		found = append(found, h)
 		if find.Order != wire.Punchables {
-			o.acquaintances.add(h.Addr)
+			f.host.onFound(h.Addr)
 		}
 	}
 	return found
@@ -135,49 +155,49 @@ func meaningful(addr, peer netip.AddrPort) bool {
 
 func millis(d time.Duration) uint16 { return uint16(min(d.Milliseconds(), math.MaxUint16)) }
 
-func (o *Overlay) onFind(from *contact, m *wire.Find) {
+func (f *finder) onFind(from *contact, m *wire.Find) {
 	if m.Depth > ident.MaxDepth || m.Limit == 0 || m.Limit > maxFound {
-		o.env.Count("drop_malformed")
+		f.env.Count("drop_malformed")
 		return
 	}
-	if !o.afford(from, 1+int(m.Limit-1)/wire.MaxContacts) {
+	if !f.transport.afford(from, 1+int(m.Limit-1)/wire.MaxContacts) {
 		return
 	}
-	if !from.chosen && o.sessionsIn(from.subnet) > subnetPlaces {
-		if !o.finder.overflow.Take(o.env.Now(), 1, overflowPerSecond, 2*overflowPerSecond) {
-			o.env.Count("drop_overlay_rate")
+	if !from.chosen && f.roster.sessionsIn(from.subnet) > subnetPlaces {
+		if !f.overflow.Take(f.env.Now(), 1, overflowPerSecond, 2*overflowPerSecond) {
+			f.env.Count("drop_overlay_rate")
 			return
 		}
 		m = &wire.Find{Nonce: m.Nonce, Target: m.Target, Depth: m.Depth, Order: m.Order, Limit: min(m.Limit, lookupFound)}
 	}
-	contacts := o.found(from, m)
-	up, _ := o.uplink.Rates()
-	if !o.finder.answers.Take(o.env.Now(), float64(bytesInAnswer+bytesInContact*len(contacts)), up*answerShare, answerBurst) {
-		o.env.Count("drop_overlay_rate")
+	contacts := f.found(from, m)
+	up, _ := f.transport.uplink.Rates()
+	if !f.answers.Take(f.env.Now(), float64(bytesInAnswer+bytesInContact*len(contacts)), up*answerShare, answerBurst) {
+		f.env.Count("drop_overlay_rate")
 		return
 	}
 	parts := max(1, (len(contacts)+wire.MaxContacts-1)/wire.MaxContacts)
 	for i := range parts {
 		part := contacts[i*wire.MaxContacts : min((i+1)*wire.MaxContacts, len(contacts))]
-		o.send(from, &wire.Nodes{Nonce: m.Nonce, Parts: uint8(parts), Contacts: part})
+		f.transport.send(from, &wire.Nodes{Nonce: m.Nonce, Parts: uint8(parts), Contacts: part})
 	}
 }
 
 // found returns the answer to a Find.
-func (o *Overlay) found(from *contact, m *wire.Find) []wire.Contact {
+func (f *finder) found(from *contact, m *wire.Find) []wire.Contact {
 	eligible := func(c *contact) bool { return c != from && c.referable() && meaningful(c.dialAddr(), from.Addr) }
 	var chosen []*contact
 	switch m.Order {
 	case wire.Missing:
-		return o.missing(from, int(m.Limit))
+		return f.host.missing(from, int(m.Limit))
 	case wire.Closest:
-		chosen = o.closest(m.Target, int(m.Depth), int(m.Limit), eligible)
+		chosen = f.roster.closest(m.Target, int(m.Depth), int(m.Limit), eligible)
 	case wire.Punchables: // a member learns only of those around itself
-		chosen = o.closest(from.ID.Top(), int(m.Depth), min(int(m.Limit), wire.GroupSize), func(c *contact) bool {
+		chosen = f.roster.closest(from.ID.Top(), int(m.Depth), min(int(m.Limit), wire.GroupSize), func(c *contact) bool {
 			return from.chosen && c != from && c.chosen && c.punchable() && !c.silent() && usable(c.Addr, from.Addr)
 		})
 	default:
-		chosen = o.sample(m, eligible)
+		chosen = f.sample(m, eligible)
 	}
 	contacts := make([]wire.Contact, len(chosen))
 	for i, c := range chosen {
@@ -186,45 +206,30 @@ func (o *Overlay) found(from *contact, m *wire.Find) []wire.Contact {
 	return contacts
 }
 
-// closest returns up to limit eligible contacts that share depth bits with a target, closest first.
-func (o *Overlay) closest(target uint64, depth, limit int, eligible func(*contact) bool) []*contact {
-	var found []*contact
-	for d := max(depth, maxDepth); ; d-- {
-		if candidates := o.roster.within(ident.SubtreeAt(target, d)); len(candidates) >= limit || d == depth {
-			found = slices.DeleteFunc(append(found[:0], candidates...), func(c *contact) bool { return !eligible(c) })
-		}
-		if len(found) >= limit || d == depth {
-			break
-		}
-	}
-	slices.SortFunc(found, func(a, b *contact) int { return cmp.Compare(a.ID.Top()^target, b.ID.Top()^target) })
-	return found[:min(limit, len(found))]
-}
-
 // sample draws from every session and not only from the table, and afresh for each question, so that
 // this node's own favourites do not become everybody's.
-func (o *Overlay) sample(m *wire.Find, eligible func(*contact) bool) []*contact {
-	options := o.table.options[:0]
-	pool := o.roster.within(ident.SubtreeAt(m.Target, int(m.Depth)))
-	start, size := o.env.Rand.IntN(len(pool)+1), max(samplePool, int(m.Limit))
+func (f *finder) sample(m *wire.Find, eligible func(*contact) bool) []*contact {
+	options := f.options[:0]
+	pool := f.roster.within(ident.SubtreeAt(m.Target, int(m.Depth)))
+	start, size := f.env.Rand.IntN(len(pool)+1), max(samplePool, int(m.Limit))
 	for i := 0; i < len(pool) && len(options) < size; i++ {
 		if c := pool[(start+i)%len(pool)]; eligible(c) {
-			p := c.option(o.env.Now())
-			p.luck, p.favour = float32(1/o.env.Rand.ExpFloat64()), 1
+			p := c.option(f.env.Now())
+			p.luck, p.favour = float32(1/f.env.Rand.ExpFloat64()), 1
 			if c.flags.Has(wire.Crowded) {
 				p.favour = crowdedWeight
 			}
 			options = append(options, p)
 		}
 	}
-	o.table.options = options
+	f.options = options
 	limit := min(int(m.Limit), len(options))
 	if m.Order == wire.Fast {
 		rank(options, fast)
 	} else {
 		rank(options, fastAndNear)
 		for i := limit - limit/4; i < limit; i++ { // and a few whatever they claim
-			j := i + o.env.Rand.IntN(len(options)-i)
+			j := i + f.env.Rand.IntN(len(options)-i)
 			options[i], options[j] = options[j], options[i]
 		}
 	}
@@ -239,27 +244,26 @@ func (o *Overlay) sample(m *wire.Find, eligible func(*contact) bool) []*contact 
 
 // worthDialing reports whether a referral is of a node that has no session and did not just fail. If it
 // has a session, but the claims known here look out of date, they are fetched.
-func (o *Overlay) worthDialing(h *wire.Contact) bool {
-	if c := o.roster.get(h.Top); c != nil {
+func (f *finder) worthDialing(h *wire.Contact) bool {
+	if c := f.roster.get(h.Top); c != nil {
 		if !c.dialable() || c.run != h.Run || !c.flags.Has(wire.Settled) && !c.chosen {
-			o.Probe(&c.Peer)
+			f.live.probe(c)
 		}
 		return false
 	}
-	if c := o.roster.byAddr[h.Addr]; c != nil {
-		o.Probe(&c.Peer) // one of the two is not there any more
+	if c := f.roster.byAddr[h.Addr]; c != nil {
+		f.live.probe(c) // one of the two is not there any more
 		return false
 	}
-	return o.env.Now() >= o.finder.failed[h.Addr]
+	return f.env.Now() >= f.failed[h.Addr]
 }
 
 // connect dials a node for the table, unless that is under way. If it returns true, done is called later.
-func (o *Overlay) connect(addr netip.AddrPort, done func(opened bool)) bool {
-	f := &o.finder
-	started := !f.dialing[addr] && o.dialReferred(addr, func(c *contact) {
+func (f *finder) connect(addr netip.AddrPort, done func(opened bool)) bool {
+	started := !f.dialing[addr] && f.dialReferred(addr, func(c *contact) {
 		delete(f.dialing, addr)
 		done(c != nil)
-		o.replan()
+		f.host.replan()
 	})
 	if started {
 		f.dialing[addr] = true
@@ -267,24 +271,12 @@ func (o *Overlay) connect(addr netip.AddrPort, done func(opened bool)) bool {
 	return started
 }
 
-// affordDial charges the one allowance of dials to addresses that peers have named.
-func (o *Overlay) affordDial() bool {
-	if o.behindSentries {
-		return false
-	}
-	ok := o.finder.dials.Take(o.env.Now(), 1, dialsPerSecond, dialBurst)
-	if !ok {
-		o.env.Count("drop_dial_limit")
-	}
-	return ok
-}
-
 // dialReferred dials an address that a peer named. If it returns true, done gets the contact or nil, later.
-func (o *Overlay) dialReferred(addr netip.AddrPort, done func(*contact)) bool {
-	return o.affordDial() && o.sessions.Dial(addr, session.Attempts, func(s *session.Session, err error) {
+func (f *finder) dialReferred(addr netip.AddrPort, done func(*contact)) bool {
+	return f.transport.affordDial() && f.transport.sessions.Dial(addr, session.Attempts, func(s *session.Session, err error) {
 		if err != nil {
-			o.finder.failed[addr] = o.env.Now() + failedFor
-			o.keepReferral(addr)
+			f.failed[addr] = f.env.Now() + failedFor
+			f.host.onReferralFailed(addr)
 			done(nil)
 			return
 		}
@@ -292,8 +284,10 @@ func (o *Overlay) dialReferred(addr netip.AddrPort, done func(*contact)) bool {
 	})
 }
 
-func (o *Overlay) forgetFailures() {
-	now := o.env.Now()
-	maps.DeleteFunc(o.finder.failed, func(_ netip.AddrPort, until env.Time) bool { return now >= until })
-	maps.DeleteFunc(o.roster.avoided, func(_ uint64, until env.Time) bool { return now >= until })
+func (f *finder) forgetFailures() {
+	now := f.env.Now()
+	maps.DeleteFunc(f.failed, func(_ netip.AddrPort, until env.Time) bool { return now >= until })
 }
+
+// retryFailed lets every address be dialed again at once.
+func (f *finder) retryFailed() { clear(f.failed) }

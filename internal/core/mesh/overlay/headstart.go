@@ -25,6 +25,8 @@ func (h *headStart) begin(e *env.Env) {
 	}
 }
 
+func (h *headStart) hold(ask func()) { h.held = append(h.held, ask) }
+
 func (h *headStart) end() {
 	if h.lasts() {
 		h.timer.Within(0)

@@ -106,7 +106,7 @@ func TestALargeNetwork(t *testing.T) {
 	t.Run("fills its cells with different, mostly fast nodes", func(t *testing.T) {
 		keepers := map[ident.ID]float64{}
 		for _, node := range n.nodes {
-			for _, c := range node.cells {
+			for _, c := range node.cells.all {
 				if c.fit < higherQuota/2 || c.fit > wholeQuota {
 					t.Errorf("a cell has %d contacts", c.fit)
 				}
@@ -195,12 +195,12 @@ func TestALargeNetwork(t *testing.T) {
 
 	t.Run("replaces a contact that swallows work, and does not take it back", func(t *testing.T) {
 		node := n.firstNode(false)
-		cell := node.cells[0]
+		cell := node.cells.all[0]
 		bad, before := node.Within(cell.tree)[0], cell.fit
 		bad.Blame(n.clock.Now())
 		bad.Blame(n.clock.Now())
 		n.run(8 * time.Second)
-		node.dialBest(cell, []wire.Contact{{Top: bad.ID.Top(), Addr: bad.Addr, UpKbit: fastestKbit}})
+		node.cells.dialBest(cell, []wire.Contact{{Top: bad.ID.Top(), Addr: bad.Addr, UpKbit: fastestKbit}})
 		n.run(2 * time.Second)
 		if node.table.get(bad.ID.Top()) != nil || cell.fit != before {
 			t.Errorf("it is still there, or the cell went from %d to %d contacts", before, cell.fit)

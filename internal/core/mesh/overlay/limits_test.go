@@ -28,8 +28,8 @@ func (n *testNet) crowd(count int, over time.Duration, addr func(int) netip.Addr
 	for i := range count {
 		node := n.addAt(addr(i), false)
 		node.upMbit = 1000
-		node.start().proveReachable()
-		node.finder.dials.Take(n.clock.Now(), 1e9, 0, 1e9) // they spend no time on each other
+		node.start().reach.proveReachable()
+		node.transport.dials.Take(n.clock.Now(), 1e9, 0, 1e9) // they spend no time on each other
 		n.run(over / time.Duration(count))
 	}
 }
@@ -136,7 +136,7 @@ func TestNodesBehindNATAreNotNamedInANetworkWithStrangers(t *testing.T) {
 	n := settledNet(t, *nodesFlag)
 	asker, named := n.nodes[1], 0
 	for order := range wire.Near + 1 {
-		asker.ask(contactOf(asker.peerFor(n.nodes[0])), wire.Find{Order: order, Limit: maxFound}, func(found []wire.Contact, _ bool) {
+		asker.finder.ask(contactOf(asker.peerFor(n.nodes[0])), wire.Find{Order: order, Limit: maxFound}, func(found []wire.Contact, _ bool) {
 			for _, h := range found {
 				if named++; n.byAddr[h.Addr].nat {
 					t.Errorf("%v was named", h.Addr)

@@ -41,7 +41,7 @@ type step struct {
 // lookup is Kademlia's iterative search. It ends when the width closest nodes that it has heard of have
 // answered, and leaves sessions with them open.
 type lookup struct {
-	o      *Overlay
+	finder *finder
 	target uint64
 	width  int
 	steps  []*step // closest first
@@ -55,10 +55,14 @@ type lookup struct {
 // later, with those that answered, closest first. This node is never among them. A session that is not in
 // the table is closed after 4 idle seconds, and after a minute in any case.
 func (o *Overlay) Lookup(target uint64, count int, done func([]*peer.Peer)) {
+	o.finder.lookUpPeers(target, count, done)
+}
+
+func (f *finder) lookUpPeers(target uint64, count int, done func([]*peer.Peer)) {
 	count = min(count, lookupFound)
 	var l *lookup
 	width := max(count, lookupWidth)
-	l = o.lookUp(target, width, o.closest(target, 0, width, (*contact).referable), func() {
+	l = f.lookUp(target, width, f.roster.closest(target, 0, width, (*contact).referable), func() {
 		var found []*peer.Peer
 		for _, s := range l.steps {
 			if s.state == answered && !s.contact.Gone && len(found) < count {
@@ -70,9 +74,9 @@ func (o *Overlay) Lookup(target uint64, count int, done func([]*peer.Peer)) {
 }
 
 // lookUp starts a lookup, which calls done once, later.
-func (o *Overlay) lookUp(target uint64, width int, from []*contact, done func()) *lookup {
-	l := &lookup{o: o, target: target, width: width, began: o.env.Now(), done: done}
-	l.check = o.env.After(0, l.advance)
+func (f *finder) lookUp(target uint64, width int, from []*contact, done func()) *lookup {
+	l := &lookup{finder: f, target: target, width: width, began: f.env.Now(), done: done}
+	l.check = f.env.After(0, l.advance)
 	for _, c := range from {
 		l.consult(c)
 	}
@@ -129,7 +133,7 @@ func (l *lookup) advance() {
 
 // try dials a step's node if need be and asks it.
 func (l *lookup) try(s *step) {
-	o := l.o
+	f := l.finder
 	l.tried++
 	s.state = asking
 	end := func(state stepState) {
@@ -140,14 +144,14 @@ func (l *lookup) try(s *step) {
 	if l.best() == nil {
 		patience = 10 * slowStep // on a very slow link every step is slow
 	}
-	slow := o.env.After(patience, func() { end(passed) })
+	slow := f.env.After(patience, func() { end(passed) })
 	ask := func(c *contact) {
 		if c == nil || c.ID.Top() != s.top || l.done == nil {
 			slow.Reset(0)
 			return
 		}
 		s.contact = c
-		o.ask(c, wire.Find{Target: l.target, Order: wire.Closest, Limit: lookupFound}, func(found []wire.Contact, ok bool) {
+		f.ask(c, wire.Find{Target: l.target, Order: wire.Closest, Limit: lookupFound}, func(found []wire.Contact, ok bool) {
 			if !ok {
 				slow.Reset(0)
 				return
@@ -159,9 +163,9 @@ func (l *lookup) try(s *step) {
 			end(answered)
 		})
 	}
-	if c := o.roster.get(s.top); c != nil {
+	if c := f.roster.get(s.top); c != nil {
 		ask(c)
-	} else if o.env.Now() < o.finder.failed[s.addr] || !o.dialReferred(s.addr, ask) {
+	} else if f.env.Now() < f.failed[s.addr] || !f.dialReferred(s.addr, ask) {
 		slow.Reset(0)
 	}
 }

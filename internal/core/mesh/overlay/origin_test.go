@@ -23,7 +23,7 @@ func TestNeighboursThatClaimToHaveDialedAPublicAddressAreNoQuorum(t *testing.T) 
 			c := node.roster.byAddr[caller.addr]
 			c.dialed = false
 			node.onObserved(c, netip.MustParseAddrPort("198.18.9.1:7000"))
-			node.onAdvertised(c, public)
+			node.reach.onAdvertised(c, public)
 			if answersThere {
 				node.Handle(&c.Peer, &wire.Response{Token: c.advertised.token})
 			}

@@ -30,50 +30,55 @@ type proof struct {
 //
 // A dial-back from a new port shows that no mapping for one port let a caller in. Peers of an older release send
 // none, and some firewalls pass none. So its absence counts against a claim of Reachable only if a peer has had one.
-func (o *Overlay) Proven() bool {
-	if !o.Reachable() {
-		return o.undecided() && o.openToNewPorts()
+func (o *Overlay) Proven() bool { return o.reach.proven() }
+
+func (r *reachability) proven() bool {
+	if !r.reachable() {
+		return r.undecided() && r.openToNewPorts()
 	}
-	p, e := &o.reach.proof, &o.endpoint
+	p, e := &r.proof, &r.endpoint
 	configured := e.configured.IsValid() && !slices.Contains(e.refuted, e.told())
 	noneToBeHad := p.checks >= proofChecks && !p.peersOpen
-	return o.openToNewPorts() || p.lateStranger || configured || noneToBeHad
+	return r.openToNewPorts() || p.lateStranger || configured || noneToBeHad
 }
 
 // openToNewPorts reports whether a dial-back from a new port has come, from as far as any peer is.
-func (o *Overlay) openToNewPorts() bool {
-	openTo := o.reach.proof.openTo
-	return openTo != session.Unusable && openTo >= o.reach.scope
+func (r *reachability) openToNewPorts() bool {
+	openTo := r.proof.openTo
+	return openTo != session.Unusable && openTo >= r.scope
 }
 
 // openAndUntranslated reports whether that dial-back's sender sees the node at its socket's own IP address.
-func (o *Overlay) openAndUntranslated() bool {
-	by := o.reach.proof.openedBy
-	return o.openToNewPorts() && by != nil && by.seesOwnAddress
+func (r *reachability) openAndUntranslated() bool {
+	by := r.proof.openedBy
+	return r.openToNewPorts() && by != nil && by.seesOwnAddress
 }
 
 // noteAside takes note of a dial-back from a peer's other port.
-func (o *Overlay) noteAside(from netip.AddrPort) {
-	p, scope := &o.reach.proof, session.ScopeOf(from)
+func (r *reachability) noteAside(from netip.AddrPort) {
+	p, scope := &r.proof, session.ScopeOf(from)
 	if scope < p.openTo {
 		return
 	}
 	if scope > p.openTo {
 		p.openTo, p.openedBy = scope, nil
-		o.tellEverybody()
+		r.host.tellEverybody()
 	}
-	asked := o.reach.check.asked
+	asked := r.check.asked
 	if i := slices.IndexFunc(asked, func(c *contact) bool { return c.Addr.Addr() == from.Addr() }); i >= 0 {
 		p.openedBy = asked[i]
 	}
 }
 
 // noteStranger takes note of a datagram from a stranger.
-func (o *Overlay) noteStranger() {
-	if o.env.Now()-o.join.started >= youngFor {
-		o.reach.proof.lateStranger = true
+func (r *reachability) noteStranger() {
+	if r.env.Now()-r.started >= youngFor {
+		r.proof.lateStranger = true
 	}
 }
 
 // seeksProof reports whether a node that claims Reachable is to make another check soon.
-func (o *Overlay) seeksProof() bool { return !o.Proven() && o.reach.proof.checks < proofChecks }
+func (r *reachability) seeksProof() bool { return !r.proven() && r.proof.checks < proofChecks }
+
+// notePeerOpen takes note that a peer has been reached from a new port.
+func (r *reachability) notePeerOpen() { r.proof.peersOpen = true }

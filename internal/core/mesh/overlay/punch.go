@@ -20,6 +20,13 @@ const (
 	firstInvite, lastInvite = 2 * time.Second, 10 * time.Minute
 )
 
+// punchHost is what a puncher needs from the rest of the overlay.
+type punchHost interface {
+	Joined() bool
+	// replan is called when the group has changed.
+	replan()
+}
+
 // puncher opens sessions between nodes behind NAT, so that they can share the last hop. Nothing else depends
 // on them: every member also has a session with each reachable node of its neighbourhood.
 //
@@ -28,6 +35,16 @@ const (
 // Invariant: a Hello goes only to an address that two neighbours of this node's own choosing have named for
 // a member (or the one, if it has no other), and only once that member has agreed. An Introduction holds no address.
 type puncher struct {
+	env       *env.Env
+	self      ident.ID
+	roster    *roster
+	table     *table
+	transport *transport
+	live      *liveness
+	reach     *reachability
+	finder    *finder
+	host      punchHost
+
 	group   ident.Subtree
 	members []*groupMember
 	listing bool
@@ -35,6 +52,14 @@ type puncher struct {
 	listed  env.Time
 	listAt  env.Time
 	links   []uint32 // as last claimed
+	claimed bool     // the node claims wire.Punchable
+}
+
+func newPuncher(s shared, live *liveness, reach *reachability, finder *finder, host punchHost) *puncher {
+	return &puncher{
+		env: s.env, self: s.self, roster: s.roster, table: s.table, transport: s.transport,
+		live: live, reach: reach, finder: finder, host: host,
+	}
 }
 
 type groupMember struct {
@@ -50,52 +75,48 @@ type groupMember struct {
 	acceptAt env.Time
 }
 
-// punchable reports whether the node has found a NAT in front of it, and one that a punch may pass.
-func (o *Overlay) punchable() bool {
-	r := &o.reach
-	return (r.state == ReachNAT || r.state == ReachUnknown && r.failedOnce || o.undecided()) && o.endpoint.stable && o.join.settled
-}
+// punchable reports whether the node has joined from behind a NAT that a punch may pass.
+func (p *puncher) punchable() bool { return p.reach.behindStableNAT() && p.host.Joined() }
 
 func (c *contact) punchable() bool { return c.flags.Has(wire.Punchable) && !c.Reachable }
 
 // introducer reports whether a contact is a reachable neighbour that answers.
-func (o *Overlay) introducer(c *contact) bool {
-	return c.Reachable && c.chosen && !c.Suspect() && o.self.Shared(c.ID) >= int(c.Depth)
+func (p *puncher) introducer(c *contact) bool {
+	return c.Reachable && c.chosen && !c.Suspect() && p.self.Shared(c.ID) >= int(c.Depth)
 }
 
 // punch keeps the group's sessions open, and the reachable neighbours told of them.
-func (o *Overlay) punch() {
-	p, now := &o.puncher, o.env.Now()
-	o.reviseLinks()
-	if !o.punchable() || o.live.cutOff {
+func (p *puncher) punch() {
+	now := p.env.Now()
+	p.reviseLinks()
+	if !p.punchable() || p.live.cutOff {
 		return
 	}
 	if !p.listing && now >= p.listAt {
-		o.listGroup()
+		p.listGroup()
 	}
-	o.invite()
+	p.invite()
 }
 
-func (o *Overlay) reviseLinks() {
-	p := &o.puncher
+func (p *puncher) reviseLinks() {
 	var links []uint32
-	zone := o.roster.within(o.self.Subtree(o.table.depth))
+	zone := p.roster.within(p.self.Subtree(p.table.depth))
 	for _, c := range zone {
-		if !o.Reachable() && !c.Reachable && c.chosen && !c.silent() && len(links) < wire.MaxLinks {
+		if !p.reach.reachable() && !c.Reachable && c.chosen && !c.silent() && len(links) < wire.MaxLinks {
 			links = append(links, c.Tag())
 		}
 	}
-	punchable := flagIf(o.punchable(), wire.Punchable)
-	if slices.Sort(links); slices.Equal(links, p.links) && punchable == o.claims.Flags&wire.Punchable {
+	punchable := p.punchable()
+	if slices.Sort(links); slices.Equal(links, p.links) && punchable == p.claimed {
 		return
 	}
 	if len(links) >= wire.GroupSize {
 		p.listSoon() // the group has grown, and must split
 	}
-	p.links, o.claims.Flags = links, o.claims.Flags&^wire.Punchable|punchable
+	p.links, p.claimed = links, punchable
 	for _, c := range zone {
 		if c.Reachable {
-			o.pingSoon(c)
+			p.live.pingSoon(c)
 		}
 	}
 }
@@ -103,23 +124,22 @@ func (o *Overlay) reviseLinks() {
 func (p *puncher) listSoon() { p.listAt = min(p.listAt, p.listed+firstListing) }
 
 // listGroup asks two neighbours, in different subnets if it can, for the punchable members closest to this node.
-func (o *Overlay) listGroup() {
-	p := &o.puncher
-	first := o.randomIntroducer(func(*contact) bool { return true })
+func (p *puncher) listGroup() {
+	first := p.randomIntroducer(func(*contact) bool { return true })
 	if first == nil {
 		return
 	}
-	second := o.randomIntroducer(func(c *contact) bool { return c != first && (c.subnet == 0 || c.subnet != first.subnet) })
+	second := p.randomIntroducer(func(c *contact) bool { return c != first && (c.subnet == 0 || c.subnet != first.subnet) })
 	if second == nil {
-		second = o.randomIntroducer(func(c *contact) bool { return c != first })
+		second = p.randomIntroducer(func(c *contact) bool { return c != first })
 	}
 	p.wait = min(max(2*p.wait, firstListing), lastListing)
-	p.listing, p.listed, p.listAt = true, o.env.Now(), o.env.Now()+o.around(p.wait)
-	find := wire.Find{Target: o.self.Top(), Depth: uint8(o.table.depth), Order: wire.Punchables, Limit: wire.GroupSize}
-	o.ask(first, find, func(named []wire.Contact, answered bool) {
+	p.listing, p.listed, p.listAt = true, p.env.Now(), p.env.Now()+around(p.env, p.wait)
+	find := wire.Find{Target: p.self.Top(), Depth: uint8(p.table.depth), Order: wire.Punchables, Limit: wire.GroupSize}
+	p.finder.ask(first, find, func(named []wire.Contact, answered bool) {
 		finish := func(confirmed []wire.Contact, answeredToo bool) {
 			if p.listing = false; answered && answeredToo {
-				o.setGroup(first, named, confirmed)
+				p.setGroup(first, named, confirmed)
 			} else {
 				p.listSoon()
 			}
@@ -127,17 +147,17 @@ func (o *Overlay) listGroup() {
 		if second == nil || !answered {
 			finish(named, answered)
 		} else {
-			o.ask(second, find, finish)
+			p.finder.ask(second, find, finish)
 		}
 	})
 }
 
 // randomIntroducer returns one of the introducers that pass a test, each as likely as any other, or nil.
-func (o *Overlay) randomIntroducer(pass func(*contact) bool) (drawn *contact) {
+func (p *puncher) randomIntroducer(pass func(*contact) bool) (drawn *contact) {
 	seen := 0
-	for _, c := range o.roster.within(o.self.Subtree(o.table.depth)) {
-		if o.introducer(c) && pass(c) {
-			if seen++; o.env.Rand.IntN(seen) == 0 {
+	for _, c := range p.roster.within(p.self.Subtree(p.table.depth)) {
+		if p.introducer(c) && pass(c) {
+			if seen++; p.env.Rand.IntN(seen) == 0 {
 				drawn = c
 			}
 		}
@@ -146,19 +166,19 @@ func (o *Overlay) randomIntroducer(pass func(*contact) bool) (drawn *contact) {
 }
 
 // setGroup takes the members on whose addresses two answers agree.
-func (o *Overlay) setGroup(via *contact, named, confirmed []wire.Contact) {
-	p, depth := &o.puncher, o.table.depth
+func (p *puncher) setGroup(via *contact, named, confirmed []wire.Contact) {
+	depth := p.table.depth
 	shallowest := func(answer []wire.Contact) int { // at which the subtree has too few to fill an answer
 		if len(answer) < wire.GroupSize {
 			return 0
 		}
 		least := ident.MaxDepth
 		for _, h := range answer {
-			least = min(least, bits.LeadingZeros64(h.Top^o.self.Top())+1)
+			least = min(least, bits.LeadingZeros64(h.Top^p.self.Top())+1)
 		}
 		return least
 	}
-	group := o.self.Subtree(max(depth, min(shallowest(named), shallowest(confirmed))))
+	group := p.self.Subtree(max(depth, min(shallowest(named), shallowest(confirmed))))
 	old := p.members
 	p.members = nil
 	for _, h := range named {
@@ -167,7 +187,7 @@ func (o *Overlay) setGroup(via *contact, named, confirmed []wire.Contact) {
 			continue
 		}
 		m := &groupMember{top: h.Top, addr: h.Addr}
-		if i := slices.IndexFunc(old, func(o *groupMember) bool { return o.top == m.top && o.addr == m.addr }); i >= 0 {
+		if i := slices.IndexFunc(old, func(was *groupMember) bool { return was.top == m.top && was.addr == m.addr }); i >= 0 {
 			m = old[i]
 		}
 		m.via, m.path = via, min(time.Duration(h.RTTMillis)*time.Millisecond, longestRTT)
@@ -175,39 +195,39 @@ func (o *Overlay) setGroup(via *contact, named, confirmed []wire.Contact) {
 	}
 	if group != p.group {
 		p.group = group
-		o.replan()
+		p.host.replan()
 	}
-	o.invite()
+	p.invite()
 }
 
 // invite asks the members that have no working session for one.
-func (o *Overlay) invite() {
-	now := o.env.Now()
-	for _, m := range o.puncher.members {
-		if c := o.roster.get(m.top); c != nil && !c.silent() {
+func (p *puncher) invite() {
+	now := p.env.Now()
+	for _, m := range p.members {
+		if c := p.roster.get(m.top); c != nil && !c.silent() {
 			m.wait, m.invited, m.failed = 0, false, false
 			continue
 		}
 		if m.via.Gone || m.via.Suspect() {
-			o.puncher.listSoon()
+			p.listSoon()
 		} else if now >= m.inviteAt {
 			m.wait = min(max(3*m.wait, firstInvite), lastInvite)
-			m.inviteAt, m.invited = now+o.around(m.wait), true
-			o.send(m.via, &wire.Introduce{Top: m.top})
+			m.inviteAt, m.invited = now+around(p.env, m.wait), true
+			p.transport.send(m.via, &wire.Introduce{Top: m.top})
 		}
 	}
 }
 
 // onIntroduce passes an invitation or its answer from one punchable member to another.
-func (o *Overlay) onIntroduce(from *contact, m *wire.Introduce) {
-	if to := o.roster.get(m.Top); o.afford(from, 1) && to != nil && to != from && to.chosen && to.punchable() && from.chosen && from.punchable() {
-		o.send(to, &wire.Introduction{Top: from.ID.Top(), Accepted: m.Accepted})
+func (p *puncher) onIntroduce(from *contact, m *wire.Introduce) {
+	if to := p.roster.get(m.Top); p.transport.afford(from, 1) && to != nil && to != from && to.chosen && to.punchable() && from.chosen && from.punchable() {
+		p.transport.send(to, &wire.Introduction{Top: from.ID.Top(), Accepted: m.Accepted})
 	}
 }
 
-func (o *Overlay) onIntroduction(from *contact, m *wire.Introduction) {
-	p, now := &o.puncher, o.env.Now()
-	if !o.afford(from, 1) || !o.punchable() || !o.introducer(from) {
+func (p *puncher) onIntroduction(from *contact, m *wire.Introduction) {
+	now := p.env.Now()
+	if !p.transport.afford(from, 1) || !p.punchable() || !p.introducer(from) {
 		return
 	}
 	i := slices.IndexFunc(p.members, func(member *groupMember) bool { return member.top == m.Top })
@@ -218,27 +238,27 @@ func (o *Overlay) onIntroduction(from *contact, m *wire.Introduction) {
 	switch member := p.members[i]; {
 	case m.Accepted && member.invited:
 		member.invited = false
-		o.dialMember(member)
+		p.dialMember(member)
 	case !m.Accepted && now >= member.acceptAt:
 		// The Hellos should cross on their way. One that comes early makes some routers give the answer another port.
 		member.acceptAt = now + firstInvite/2
-		o.send(member.via, &wire.Introduce{Top: member.top, Accepted: true})
-		o.env.After(member.path/2, func() { o.dialMember(member) })
+		p.transport.send(member.via, &wire.Introduce{Top: member.top, Accepted: true})
+		p.env.After(member.path/2, func() { p.dialMember(member) })
 	}
 }
 
-func (o *Overlay) dialMember(m *groupMember) {
-	if !o.affordDial() {
+func (p *puncher) dialMember(m *groupMember) {
+	if !p.transport.affordDial() {
 		return
 	}
-	o.sessions.Punch(m.addr, func(_ *session.Session, err error) {
-		if c := o.roster.get(m.top); c != nil && !c.silent() { // by this dial or by the member's
-			o.env.Count("punches")
+	p.transport.sessions.Punch(m.addr, func(_ *session.Session, err error) {
+		if c := p.roster.get(m.top); c != nil && !c.silent() { // by this dial or by the member's
+			p.env.Count("punches")
 			return
 		}
-		if o.env.Count("punches_failed"); !m.failed {
+		if p.env.Count("punches_failed"); !m.failed {
 			m.failed = true
-			o.puncher.listSoon() // it may have moved
+			p.listSoon() // it may have moved
 		}
 	})
 }

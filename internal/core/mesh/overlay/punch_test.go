@@ -29,7 +29,7 @@ func homeNet(t *testing.T, reachable, homes int) *testNet {
 func checkGroups(t *testing.T, n *testNet) {
 	t.Helper()
 	for _, a := range n.running() {
-		if a.hard && (len(a.puncher.links) > 0 || a.punchable() && len(n.bootstrap) > 1) || len(a.puncher.links) > wire.MaxLinks {
+		if a.hard && (len(a.puncher.links) > 0 || a.puncher.punchable() && len(n.bootstrap) > 1) || len(a.puncher.links) > wire.MaxLinks {
 			t.Fatalf("a node has %d links; hard: %v", len(a.puncher.links), a.hard)
 		}
 		if !a.nat || a.hard {
@@ -117,7 +117,7 @@ func TestOneNeighbourCannotAimAPunchAtAThirdParty(t *testing.T) {
 		s.Heard = n.clock.Now()
 		liar.Probe(&s.Peer)
 		liar.Handle(&s.Peer, &wire.Pong{Nonce: contactOf(&s.Peer).ping.nonce, Claims: wire.Claims{Flags: wire.Punchable | wire.Keep}})
-		home.ask(contactOf(home.peerFor(liar)), wire.Find{Order: wire.Punchables, Limit: wire.GroupSize}, func(found []wire.Contact, _ bool) {
+		home.finder.ask(contactOf(home.peerFor(liar)), wire.Find{Order: wire.Punchables, Limit: wire.GroupSize}, func(found []wire.Contact, _ bool) {
 			if slices.ContainsFunc(found, func(h wire.Contact) bool { return h.Addr == victim }) {
 				named++
 			}

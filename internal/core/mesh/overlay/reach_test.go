@@ -72,11 +72,11 @@ func TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded(t *testing.T) {
 	seed, home := n.nodes[0], n.add(true).start()
 	n.run(5 * time.Second)
 	home.up = false
-	seed.sessions.Close(&seed.roster.items[0].Session)
+	seed.transport.sessions.Close(&seed.roster.items[0].Session)
 	n.run(20 * time.Second)
 	home.start()
 	n.run(2 * time.Second)
-	if !home.justRestarted() {
+	if !home.reach.justRestarted() {
 		t.Error("it takes itself for a new node")
 	}
 }
@@ -201,7 +201,7 @@ func TestTwoLostDialBacksOfTwelveDoNotPutAnOpenNodeBehindNAT(t *testing.T) {
 	node := n.add(false).start()
 	n.run(5 * time.Second)
 	node.reach.check = check{asked: node.roster.items, reported: 12, known: 9, arrived: 1}
-	node.checkReach()
+	node.reach.checkReach()
 	if !node.Proven() {
 		t.Errorf("it has lost its proof: %+v", node.reach)
 	}

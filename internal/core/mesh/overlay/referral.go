@@ -19,29 +19,28 @@ const (
 	fewPeers     = 8
 )
 
-func (o *Overlay) keepReferral(addr netip.AddrPort) {
-	j := &o.join
-	if len(o.roster.items) >= fewPeers || slices.ContainsFunc(j.referrals, func(p *lostPeer) bool { return p.addr == addr }) {
+func (d *dialer) keepReferral(addr netip.AddrPort) {
+	if len(d.roster.items) >= fewPeers || slices.ContainsFunc(d.referrals, func(p *lostPeer) bool { return p.addr == addr }) {
 		return
 	}
-	j.referrals = env.AppendLatest(j.referrals, maxReferrals, &lostPeer{addr: addr, since: o.env.Now()})
+	d.referrals = env.AppendLatest(d.referrals, maxReferrals, &lostPeer{addr: addr, since: d.env.Now()})
 }
 
 // dialReferral sends one Hello to the referral whose turn it is.
-func (o *Overlay) dialReferral() {
-	j, now := &o.join, o.env.Now()
-	j.referrals = slices.DeleteFunc(j.referrals, func(p *lostPeer) bool { return now-p.since > referralFor || o.roster.byAddr[p.addr] != nil })
-	if len(j.referrals) == 0 || len(o.roster.items) >= fewPeers {
+func (d *dialer) dialReferral() {
+	now := d.env.Now()
+	d.referrals = slices.DeleteFunc(d.referrals, func(p *lostPeer) bool { return now-p.since > referralFor || d.roster.byAddr[p.addr] != nil })
+	if len(d.referrals) == 0 || len(d.roster.items) >= fewPeers {
 		return
 	}
-	p := j.referrals[0]
-	j.referrals = append(j.referrals[1:], p)
-	o.sessions.Dial(p.addr, 1, func(s *session.Session, err error) {
+	p := d.referrals[0]
+	d.referrals = append(d.referrals[1:], p)
+	d.transport.sessions.Dial(p.addr, 1, func(s *session.Session, err error) {
 		if !errors.Is(err, session.ErrSilent) {
-			j.referrals = slices.DeleteFunc(j.referrals, func(other *lostPeer) bool { return other == p })
+			d.referrals = slices.DeleteFunc(d.referrals, func(other *lostPeer) bool { return other == p })
 		}
 		if err == nil {
-			o.onLostDialed(p, s, nil)
+			d.onLostDialed(p, s, nil)
 		}
 	})
 }

@@ -13,27 +13,27 @@ func TestARollCallSeeksFewContactsAndTheTableFillsAfterIt(t *testing.T) {
 	node.upMbit = 1000
 	node.start().CallRoll(nil)
 	n.run(10 * time.Second)
-	neighbours := len(node.Within(node.id.Subtree(node.wideDepth())))
+	neighbours := len(node.Within(node.id.Subtree(node.table.wide)))
 	beyond := 0
-	for _, a := range node.roll.known {
-		if !node.id.Subtree(node.wideDepth()).Contains(n.byAddr[a.addr].id) {
+	for _, addr := range node.roll.Addresses() {
+		if !node.id.Subtree(node.table.wide).Contains(n.byAddr[addr].id) {
 			beyond++
 		}
 	}
-	t.Logf("%d neighbours, and %d addresses in %d cells", neighbours, beyond, len(node.cells))
-	if beyond > wholeQuota*len(node.cells) {
-		t.Errorf("it called %d nodes in %d cells, which is more than a full table holds", beyond, len(node.cells))
+	t.Logf("%d neighbours, and %d addresses in %d cells", neighbours, beyond, len(node.cells.all))
+	if beyond > wholeQuota*len(node.cells.all) {
+		t.Errorf("it called %d nodes in %d cells, which is more than a full table holds", beyond, len(node.cells.all))
 	}
-	for _, c := range node.cells {
+	for _, c := range node.cells.all {
 		if c.fit < frugalQuota {
 			t.Errorf("a cell has %d contacts during the roll call", c.fit)
 		}
 	}
 	node.EndRollCall()
 	n.run(2 * time.Second)
-	for _, c := range node.cells {
-		if c.fit < node.quota(c) {
-			t.Errorf("a cell has %d of %d contacts after the roll call", c.fit, node.quota(c))
+	for _, c := range node.cells.all {
+		if c.fit < node.cells.quota(c) {
+			t.Errorf("a cell has %d of %d contacts after the roll call", c.fit, node.cells.quota(c))
 		}
 	}
 }
@@ -70,10 +70,10 @@ func TestOnlyTheFirstRollCallHasEveryAddressOfTheLastRun(t *testing.T) {
 	}
 
 	node.EndRollCall()
-	node.join.lost = nil // as when they have been given up
+	node.dialer.lost = nil // as when they have been given up
 	node.CallRoll(nil)
-	if len(node.roll.absent) > 0 {
-		t.Errorf("a later roll call waits for %d of them", len(node.roll.absent))
+	if node.roll.Progress().Absent > 0 {
+		t.Errorf("a later roll call waits for %d of them", node.roll.Progress().Absent)
 	}
 }
 
@@ -84,7 +84,7 @@ func TestARollCallTakesABootstrapAddressThatComesLate(t *testing.T) {
 	node.CallRoll(nil)
 	n.run(5 * time.Second)
 	node.SetBootstrap(append(n.bootstrap, n.add(false).addr))
-	if len(node.roll.absent) != 1 {
+	if node.roll.Progress().Absent != 1 {
 		t.Error("the new address is not waited for")
 	}
 }

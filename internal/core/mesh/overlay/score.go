@@ -79,15 +79,15 @@ func (c *contact) option(now env.Time) option {
 	return p
 }
 
-func (o *Overlay) referredOption(h *wire.Contact) option {
-	worth := o.classes.Of(h.UpKbit).Worth(o.env.Now())
+func (cs *cells) referredOption(h *wire.Contact) option {
+	worth := cs.classes.Of(h.UpKbit).Worth(cs.env.Now())
 	standing := sound
 	if worth < minScore {
 		standing = unfit
 	}
 	return option{
-		referral: h, subnet: o.subnetOf(h.Addr), standing: standing, favour: float32(worth * worth),
-		speed: speed(h.UpKbit), luck: luck(o.salt, h.Top), rtt: time.Duration(h.RTTMillis) * time.Millisecond,
+		referral: h, subnet: cs.roster.subnetOf(h.Addr), standing: standing, favour: float32(worth * worth),
+		speed: speed(h.UpKbit), luck: luck(cs.salt, h.Top), rtt: time.Duration(h.RTTMillis) * time.Millisecond,
 	}
 }
 

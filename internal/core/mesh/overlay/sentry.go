@@ -11,7 +11,7 @@ import (
 // that lists its key makes it a private peer: kept and served, but in no table and named to nobody.
 
 // isSentry reports whether an address is one of this node's sentries.
-func (o *Overlay) isSentry(addr netip.AddrPort) bool { return o.isBootstrap(addr) }
+func (o *Overlay) isSentry(addr netip.AddrPort) bool { return o.dialer.isBootstrap(addr) }
 
 // private reports whether this node is a sentry for the contact.
 func (o *Overlay) private(c *contact) bool {

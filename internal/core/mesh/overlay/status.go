@@ -37,7 +37,7 @@ type Status struct {
 
 // Status returns a snapshot.
 func (o *Overlay) Status() Status {
-	e := &o.endpoint
+	e := &o.reach.endpoint
 	s := Status{
 		CutOff: o.live.cutOff, Reach: o.reach.state,
 		Sessions: len(o.roster.items), Contacts: len(o.table.items), Punched: len(o.puncher.links),
@@ -58,12 +58,12 @@ func (o *Overlay) Status() Status {
 	for i := range s.Buckets {
 		s.Buckets[i] = len(o.Within(o.self.Bucket(i)))
 	}
-	for _, b := range o.join.seeds {
+	for _, b := range o.dialer.seeds {
 		c := o.roster.byAddr[b.addr]
 		if b.foreign && c == nil {
 			s.Foreign = append(s.Foreign, b.addr)
 		}
-		if o.behindSentries && c != nil && c.introduced && !c.flags.Has(wire.Sentry) {
+		if o.transport.behindSentries && c != nil && c.introduced && !c.flags.Has(wire.Sentry) {
 			s.Refusing = append(s.Refusing, b.addr)
 		}
 	}
@@ -105,7 +105,7 @@ func (o *Overlay) roleOf(c *contact) Role {
 		return RolePrivate
 	case !c.chosen:
 		return RoleGuest
-	case o.behindSentries:
+	case o.transport.behindSentries:
 		return RoleSentry
 	case o.self.Shared(c.ID) >= o.Depth():
 		return RoleNeighbor

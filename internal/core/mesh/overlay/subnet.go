@@ -1,8 +1,6 @@
 package overlay
 
 import (
-	"net/netip"
-
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 )
 
@@ -13,19 +11,11 @@ const (
 	fewSubnets, manySubnets = 16, 24
 )
 
-// subnetOf returns the subnet whose limits apply to an address, or zero for none.
-func (o *Overlay) subnetOf(addr netip.AddrPort) session.Subnet {
-	if subnet := session.SubnetOf(addr); subnet != o.roster.exempt {
-		return subnet
-	}
-	return 0
-}
-
 // reviseExemption treats the node's own subnet like a LAN while it knows few others. A network that runs at one
 // hosting provider could otherwise never know whole neighbourhoods. In a wider network the node's next-door
 // neighbours gain nothing, and they cannot bring the exemption about, since that takes the absence of others.
 func (o *Overlay) reviseExemption() {
-	home, enough := session.SubnetOf(o.endpoint.observed), fewSubnets
+	home, enough := session.SubnetOf(o.reach.endpoint.observed), fewSubnets
 	if o.roster.exempt != 0 {
 		enough = manySubnets
 	}
@@ -42,18 +32,16 @@ func (o *Overlay) reviseExemption() {
 	}
 	o.roster.exempt = home
 	for _, c := range o.roster.items {
-		c.subnet = o.subnetOf(c.Addr)
+		c.subnet = o.roster.subnetOf(c.Addr)
 	}
-	for _, c := range o.cells {
-		c.stale = true
-	}
+	o.cells.invalidateAll()
 	o.replan()
 }
 
 // makeRoomIn reports whether a subnet may have one more session. If it is full, its oldest that has no place
 // in the table is closed, so that the nodes that came first cannot keep the others from joining.
 func (o *Overlay) makeRoomIn(subnet session.Subnet) bool {
-	if o.sessionsIn(subnet) < maxSubnetSessions {
+	if o.roster.sessionsIn(subnet) < maxSubnetSessions {
 		return true
 	}
 	var oldest *contact
@@ -63,17 +51,4 @@ func (o *Overlay) makeRoomIn(subnet session.Subnet) bool {
 		}
 	}
 	return o.displace(oldest)
-}
-
-// sessionsIn counts the sessions with a subnet that limits apply to.
-func (o *Overlay) sessionsIn(subnet session.Subnet) (count int) {
-	if subnet == 0 {
-		return 0
-	}
-	for _, c := range o.roster.items {
-		if c.subnet == subnet {
-			count++
-		}
-	}
-	return count
 }

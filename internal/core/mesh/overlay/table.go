@@ -16,7 +16,7 @@ const (
 	mergeDelay = 2 * time.Second
 )
 
-// table is the chosen contacts.
+// table is the chosen contacts. The parts of the overlay read it, and only the Overlay changes it.
 type table struct {
 	sorted[*peer.Peer]
 	private []*peer.Peer
@@ -25,7 +25,6 @@ type table struct {
 	mergedAt            env.Time // when depth last fell
 	version             uint64
 	timer               *env.Timer
-	options             []option // scratch space
 }
 
 // Within implements peer.Table.
@@ -35,13 +34,13 @@ func (o *Overlay) Within(s ident.Subtree) []*peer.Peer { return o.table.within(s
 func (o *Overlay) Depth() int { return o.table.routed }
 
 // Reachable implements peer.Table.
-func (o *Overlay) Reachable() bool { return o.reach.state == ReachOpen }
+func (o *Overlay) Reachable() bool { return o.reach.reachable() }
 
 // Private implements peer.Table.
 func (o *Overlay) Private() []*peer.Peer { return o.table.private }
 
 // BehindSentries implements peer.Table.
-func (o *Overlay) BehindSentries() bool { return o.behindSentries }
+func (o *Overlay) BehindSentries() bool { return o.transport.behindSentries }
 
 // Version implements peer.Table.
 func (o *Overlay) Version() uint64 { return o.table.version }
@@ -51,9 +50,7 @@ func (o *Overlay) replan() { o.table.timer.Within(planDelay) }
 
 // replanFor is replan after a change in one contact.
 func (o *Overlay) replanFor(c *contact) {
-	for _, cell := range o.cells {
-		cell.stale = cell.stale || cell.tree.Contains(c.ID)
-	}
+	o.cells.invalidate(c.ID)
 	o.replan()
 }
 
@@ -61,36 +58,32 @@ func (o *Overlay) replanFor(c *contact) {
 func (o *Overlay) plan() {
 	o.reviseDepth()
 	for _, c := range o.roster.items {
-		c.picked = c.chosen && o.self.Shared(c.ID) < o.wideDepth() && c.Reachable // until its cell is revised
+		c.picked = c.chosen && o.self.Shared(c.ID) < o.table.wide && c.Reachable // until its cell is revised
 	}
-	if o.behindSentries {
+	if o.transport.behindSentries {
 		o.pickSentries()
 	} else {
 		o.pickNeighbours()
 	}
 	o.pickPrivatePeers()
-	o.layCells()
-	for _, cell := range o.cells {
-		if quota := o.quota(cell); cell.stale || quota != cell.places {
-			cell.stale, cell.places = false, quota
-			o.pickContacts(cell)
-		}
-	}
+	o.cells.pick()
 	for _, c := range o.roster.items {
 		if c.picked != c.chosen {
 			o.setChosen(c, c.picked)
 		}
 		if c.chosen && !c.toldKeep {
-			o.pingSoon(c)
+			o.live.pingSoon(c)
 		}
 	}
 	o.reviseNeighbourhoodClaims()
-	o.refreshCells()
+	if o.join.located {
+		o.cells.refresh()
+	}
 	o.settle()
 }
 
 func (o *Overlay) reviseDepth() {
-	t, now := &o.table, o.env.Now()
+	t, now := o.table, o.env.Now()
 	depth, wide := o.measureDepth()
 	if wide < t.wide {
 		o.refreshNeighboursSoon()

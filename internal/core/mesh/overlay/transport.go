@@ -1,0 +1,55 @@
+package overlay
+
+import (
+	"github.com/larkcast/larkcast/internal/core/mesh/session"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// Each peer's requests are answered at this rate. A list of contacts counts once a datagram.
+	requestsPerSecond, requestBurst = 20, 100
+	// A referral can make the node send Hellos to any address, so its dials are limited.
+	dialsPerSecond, dialBurst = 50, 1000
+)
+
+// transport is how the parts of the overlay send and dial, with the rate limits that they share.
+type transport struct {
+	env            *env.Env
+	uplink         uplink.Sender
+	sessions       *session.Layer
+	behindSentries bool
+	dials          env.Bucket // to addresses that peers have named
+}
+
+func (t *transport) send(to *contact, m wire.Message) { t.uplink.Send(&to.Peer, wire.Control, m) }
+
+// afford charges a peer for a request, or counts a drop.
+func (t *transport) afford(c *contact, cost int) bool {
+	ok := c.requests.Take(t.env.Now(), float64(cost), requestsPerSecond, requestBurst)
+	if !ok {
+		t.env.Count("drop_overlay_rate")
+	}
+	return ok
+}
+
+// affordDial charges the one allowance of dials to addresses that peers have named.
+func (t *transport) affordDial() bool {
+	if t.behindSentries {
+		return false
+	}
+	ok := t.dials.Take(t.env.Now(), 1, dialsPerSecond, dialBurst)
+	if !ok {
+		t.env.Count("drop_dial_limit")
+	}
+	return ok
+}
+
+// dismiss closes a session and says so. The Bye is sealed at once, while there are keys.
+func (t *transport) dismiss(c *contact) {
+	if d, ok := t.sessions.Seal(&c.Session, &wire.Bye{}, nil); ok {
+		t.uplink.SendRaw(d)
+	}
+	t.sessions.Close(&c.Session)
+}

@@ -12,17 +12,18 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 const (
 	// patience bounds one round of lookups, and so the delay of a node's start.
 	patience = 2 * time.Second
-	// A round that failed, or led to no peer, is repeated after firstRetry, then ever more slowly up to lastRetry.
-	firstRetry = time.Second
-	lastRetry  = 30 * time.Second
 	// refresh is how often good names are looked up again, in case they have moved.
 	refresh = 10 * time.Minute
 )
+
+// retryBackoff is when a round that failed, or led to no peer, is repeated.
+var retryBackoff = env.Backoff{First: time.Second, Last: 30 * time.Second}
 
 // Resolver remembers each name's last good answer. It is for one goroutine at a time.
 type Resolver struct {
@@ -61,7 +62,7 @@ func (r *Resolver) Resolve(ctx context.Context, names []string) ([]chain.Bootstr
 		r.known[name] = found[i]
 	}
 	err := errors.Join(errs...)
-	r.resolved, r.failed, r.backoff = time.Now(), err != nil, min(max(2*r.backoff, firstRetry), lastRetry)
+	r.resolved, r.failed, r.backoff = time.Now(), err != nil, retryBackoff.Next(r.backoff)
 	all := make([]chain.BootstrapName, len(names))
 	local := r.localAddresses()
 	for i, addresses := range found {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackpal/gateway"
+	"github.com/larkcast/larkcast/internal/env"
 )
 
 const (
@@ -18,10 +19,15 @@ const (
 	lease = 10 * time.Minute
 	// renewEvery is how long a router that has restarted goes without the mapping.
 	renewEvery = time.Minute
-	// A router that maps nothing is asked again after firstRetry, doubling up to lastRetry.
-	firstRetry, lastRetry = 10 * time.Second, 10 * time.Minute
 	// patience is how long the router gets for one request.
 	patience = 2 * time.Second
+)
+
+var (
+	// natBackoff is when the host looks again whether it is behind NAT.
+	natBackoff = env.Backoff{First: time.Second, Last: 10 * time.Second}
+	// retryBackoff is when a router that maps nothing is asked again.
+	retryBackoff = env.Backoff{First: 10 * time.Second, Last: 10 * time.Minute}
 )
 
 // router is one protocol's way to a gateway.
@@ -66,19 +72,19 @@ type Mapper struct {
 // node at a public IPv4 address that is not the host's own.
 func (m *Mapper) Run(ctx context.Context) {
 	defer m.release(ctx)
-	for wait, retry := time.Second, firstRetry; ; {
+	for wait, retry := natBackoff.First, retryBackoff.First; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):
 		}
 		if !m.told.IsValid() && !translated(m.Seen()) {
-			wait = min(2*wait, firstRetry)
+			wait = natBackoff.Next(wait)
 		} else if err := m.renew(ctx); err != nil {
 			m.Log.Debug("the router forwards no port", "error", err)
-			wait, retry = retry, min(2*retry, lastRetry)
+			wait, retry = retry, retryBackoff.Next(retry)
 		} else {
-			wait, retry = m.made.renewAfter(), firstRetry
+			wait, retry = m.made.renewAfter(), retryBackoff.First
 		}
 	}
 }

@@ -15,11 +15,12 @@ import (
 // So does a node that restarts and finds few of its peers.
 const (
 	maxAcquaintances = 128
-	// Each address gets callHellos in a round. Anybody can name any address, so the pause between rounds
-	// doubles, from firstCallPause to lastCallPause.
-	callHellos                    = 2
-	firstCallPause, lastCallPause = 3 * time.Second, 10 * time.Minute
+	// Each address gets callHellos in a round.
+	callHellos = 2
 )
+
+// callBackoff is the pause between rounds. It grows, because anybody can name any address.
+var callBackoff = env.Backoff{First: 3 * time.Second, Last: 10 * time.Minute}
 
 // acquaintances is the addresses of nodes that peers have named, or whose sessions ended in good standing or
 // with the last run. They are only dialed, and count in no quorum.
@@ -45,7 +46,7 @@ func (a *acquaintances) recall(c Config) {
 	}
 	a.needed = len(a.addrs) > 0
 	if len(c.Remembered) > 0 {
-		a.next = c.Env.Now() + firstCallPause
+		a.next = c.Env.Now() + callBackoff.First
 	}
 }
 
@@ -81,13 +82,13 @@ func (d *dialer) callAcquaintances() {
 	a, now := &d.acquaintances, d.env.Now()
 	a.needed = a.needed || d.table.wide > 0
 	if !a.needed || d.transport.behindSentries || !d.deserted() {
-		a.pause, a.next = 0, min(a.next, now+firstCallPause)
+		a.pause, a.next = 0, min(a.next, now+callBackoff.First)
 		return
 	}
 	if now < a.next {
 		return
 	}
-	a.pause = min(max(2*a.pause, firstCallPause), lastCallPause)
+	a.pause = callBackoff.Next(a.pause)
 	a.next = now + a.pause
 	for _, addr := range a.addrs {
 		if d.roster.byAddr[addr] != nil || !d.transport.affordDial() {

@@ -13,11 +13,11 @@ import (
 )
 
 // Tuning of hole punching. Shorter waits mend a link sooner, and cost more where no punch can succeed.
-const (
-	// The group is asked for again after firstListing, then twice as late each time.
-	firstListing, lastListing = time.Second, 2 * time.Minute
-	// A member is invited again after firstInvite, then three times as late each time.
-	firstInvite, lastInvite = 2 * time.Second, 10 * time.Minute
+var (
+	// listBackoff is when the group is asked for again.
+	listBackoff = env.Backoff{First: time.Second, Last: 2 * time.Minute}
+	// inviteBackoff is when a member is invited again.
+	inviteBackoff = env.Backoff{First: 2 * time.Second, Last: 10 * time.Minute, Factor: 3}
 )
 
 // punchHost is what a puncher needs from the rest of the overlay.
@@ -121,7 +121,7 @@ func (p *puncher) reviseLinks() {
 	}
 }
 
-func (p *puncher) listSoon() { p.listAt = min(p.listAt, p.listed+firstListing) }
+func (p *puncher) listSoon() { p.listAt = min(p.listAt, p.listed+listBackoff.First) }
 
 // listGroup asks two neighbours, in different subnets if it can, for the punchable members closest to this node.
 func (p *puncher) listGroup() {
@@ -133,7 +133,7 @@ func (p *puncher) listGroup() {
 	if second == nil {
 		second = p.randomIntroducer(func(c *contact) bool { return c != first })
 	}
-	p.wait = min(max(2*p.wait, firstListing), lastListing)
+	p.wait = listBackoff.Next(p.wait)
 	p.listing, p.listed, p.listAt = true, p.env.Now(), p.env.Now()+around(p.env, p.wait)
 	find := wire.Find{Target: p.self.Top(), Depth: uint8(p.table.depth), Order: wire.Punchables, Limit: wire.GroupSize}
 	p.finder.ask(first, find, func(named []wire.Contact, answered bool) {
@@ -211,7 +211,7 @@ func (p *puncher) invite() {
 		if m.via.Gone || m.via.Suspect() {
 			p.listSoon()
 		} else if now >= m.inviteAt {
-			m.wait = min(max(3*m.wait, firstInvite), lastInvite)
+			m.wait = inviteBackoff.Next(m.wait)
 			m.inviteAt, m.invited = now+around(p.env, m.wait), true
 			p.transport.send(m.via, &wire.Introduce{Top: m.top})
 		}
@@ -241,7 +241,7 @@ func (p *puncher) onIntroduction(from *contact, m *wire.Introduction) {
 		p.dialMember(member)
 	case !m.Accepted && now >= member.acceptAt:
 		// The Hellos should cross on their way. One that comes early makes some routers give the answer another port.
-		member.acceptAt = now + firstInvite/2
+		member.acceptAt = now + inviteBackoff.First/2
 		p.transport.send(member.via, &wire.Introduce{Top: member.top, Accepted: true})
 		p.env.After(member.path/2, func() { p.dialMember(member) })
 	}

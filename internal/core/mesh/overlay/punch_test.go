@@ -52,7 +52,7 @@ func checkGroups(t *testing.T, n *testNet) {
 func TestNodesBehindNATFormGroups(t *testing.T) {
 	for _, size := range [][2]int{{1, 2}, {1, 6}, {4, 100}} {
 		n := homeNet(t, size[0], size[1])
-		n.run(lastListing * 5 / 4) // by when all have heard of the last to join, even if it made their group split
+		n.run(listBackoff.Last * 5 / 4) // by when all have heard of the last to join, even if it made their group split
 		checkGroups(t, n)
 		links, most := n.spread(func(node *testNode) int { return len(node.puncher.links) })
 		t.Logf("%v: %d links, %d at most, %d failed punches", size, links, most, n.total("punches_failed"))

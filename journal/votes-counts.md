@@ -41,3 +41,10 @@ A slot now stays open while its votes are queued (`TestAVoteThatIsDroppedAndThen
 
 A reviewer (a model) asked whether a validator could count the votes of the time for which its only sentry was stopped. It could: the sentry's peers keep their census for 19 hours, but the sentry ignores periods before its own start.
 So this is not beyond a fix, and it is the case that was first seen on real nodes. It is no wrong answer, since `seconds_without_census` says that the count may be too low. Passing such periods on was not built.
+
+## Still open: a vote that few nodes hold
+
+`hostile-third` was simulated with 200 nodes for 21 s. `92772d5` lost no vote on seeds 31 to 57. With these changes two of seeds 31 to 42 did, and the cause is not traced.
+Seed 34 lost 65 of 1.5 million pairs, all counted. Seed 36 lost 141, and 38 nodes did not count theirs; with 15 s more, 36. The likely reason is that they never polled a holder.
+
+Asking every peer for hearsay left none uncounted on that seed. It is not the rule, because one liar could then raise the count of every node, and not only of its own peers.

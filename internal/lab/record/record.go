@@ -79,6 +79,7 @@ type Node struct {
 	// Traffic has totals from the start of measuring, and the counts of each block from its publish.
 	Traffic  link.Counts
 	Votes    Votes
+	Rounds   Rounds                 `json:",omitzero"`
 	Counters map[env.Counter]uint64 `json:",omitempty"`
 	Cost     Cost
 }

@@ -20,7 +20,9 @@ type Recorder struct {
 	Node
 	schedule *plan.Schedule
 	started  time.Duration
-	streamed Bits // the votes that this life has delivered
+	streamed Bits                 // the votes that this life has delivered
+	rounds   map[Block]*round     // of this life
+	cast     func(payload []byte) // nil unless the node is a validator
 }
 
 // NewRecorder returns the recorder of one node of the plan that has this schedule.
@@ -35,7 +37,7 @@ func (r *Recorder) Did(at time.Duration, a plan.Action) {
 	r.History = append(r.History, a)
 	switch a.Do {
 	case plan.Start:
-		r.started, r.streamed = at, Bits{}
+		r.started, r.streamed, r.rounds = at, Bits{}, nil
 	case plan.Kill, plan.CutPower, plan.Pause, plan.Resume: // a node that wakes has to be asked again
 		r.Ready(at, false)
 	}
@@ -115,6 +117,7 @@ func (r *Recorder) Asked(at time.Duration, b Block, answer Answer, got ident.Has
 // Saved notes that the node has saved a block, its own included.
 func (r *Recorder) Saved(at time.Duration, h *block.Header) {
 	r.Saves = append(r.Saves, Save{at, BlockOf(h), h.Prev, h.Ref()})
+	r.beginRound(at, BlockOf(h))
 }
 
 // Holds notes what is on the node's disk. Call it after each restart and at the end, with a time

@@ -92,7 +92,7 @@ func figures(r *check.Result) []figure {
 	if r.Mode == record.Real {
 		cost += fmt.Sprintf(", %.1f ms of CPU a block, %.0f MB resident at p95", c.CPUMsPerNodeBlock, c.RSSMBP95)
 	}
-	return []figure{
+	all := []figure{
 		{"Blocks", fmt.Sprintf("%d offered, %d accepted, %d confirmed, %d skipped", p.Offered, p.Accepted, p.Confirmed, p.Skipped)},
 		{"Arrivals", fmt.Sprintf("%s, %d missed", plural(r.Samples, "sample"), r.Missed)},
 		{"Latency", latency},
@@ -111,6 +111,11 @@ func figures(r *check.Result) []figure {
 		{"Link drops", counts(r.Drops, "")},
 		{"Node drops", counts(r.Counters, "drop_")},
 	}
+	if o := r.Rounds; o != nil {
+		all = append(all, figure{"Rounds", fmt.Sprintf("median %s, p95 %s; %s, %d of %d commits missing, %s refused",
+			secs(o.Median), secs(o.P95), plural(o.Voters, "voter"), o.Unfinished, o.Samples, plural(o.Refused, "vote"))})
+	}
+	return all
 }
 
 // tails lists the p99 of each class of link, and of the worst node.

@@ -48,10 +48,14 @@ type member struct {
 
 func newMember(l *Lab, index int) *member {
 	node := &l.plan.Nodes[index]
-	return &member{
+	m := &member{
 		lab: l, index: index, node: node, disk: disk{l.Folder(index), node.Private},
 		recorder: record.NewRecorder(index, l.schedule), thawed: -plan.Forever,
 	}
+	if node.Validator {
+		m.recorder.PlayRounds(func(payload []byte) { go m.castInRound(payload) })
+	}
+	return m
 }
 
 // note runs f on the record, with the plan's time.

@@ -18,6 +18,7 @@ func TestABadLimitIsNamed(t *testing.T) {
 		link + `flow_pps = -1}]`:                      "flow_pps: must be from 1",
 		link + `bucket_mbit = 1, bucket_bytes = 10}]`: "bucket_bytes: must be from 1500",
 		link + `bucket_drops = true}]`:                "bucket_drops: needs bucket_mbit",
+		`rounds.voters=1.5`:                           "rounds.voters: must be from 0 to 1",
 	} {
 		s := Builtin()
 		if err := s.Override(setting); err != nil {

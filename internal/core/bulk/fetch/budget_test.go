@@ -69,7 +69,7 @@ func TestARestartDoesNotBringBackWhatWasSpent(t *testing.T) {
 func TestASentryServesItsValidatorAtTheRateOfItsLink(t *testing.T) {
 	r := newRig(t, 6)
 	validator, sentry := r.nodes[0], r.nodes[1]
-	sentry.private = append(sentry.private, sentry.peers[validator.index])
+	sentry.Guarded = append(sentry.Guarded, sentry.peers[validator.index])
 	blocks := oldBlocks(60, r.nodes[1:]...)
 	sentry.startServer() // before it has recorded its balance
 	for _, n := range r.nodes[2:] {

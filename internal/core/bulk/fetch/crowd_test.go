@@ -37,7 +37,7 @@ func TestManyAskersOfOneSlowHolderGetTheFirstBlockEarly(t *testing.T) {
 		}
 	}
 	lacksFirst := func(n *node) bool { return !n.store.Has(blocks[0].Header) }
-	if !r.within(30*time.Second, func() bool { return !slices.ContainsFunc(askers, lacksFirst) }) {
+	if !r.Drive(30*time.Second, func() bool { return !slices.ContainsFunc(askers, lacksFirst) }) {
 		t.Errorf("an asker lacks the first block after the holder has sent %d bytes", holder.sent)
 	}
 }
@@ -71,7 +71,7 @@ func TestALateBlockThatIsNearlyWholeIsFinishedBeforeAYoungerOne(t *testing.T) {
 	r.run(9500 * time.Millisecond)
 	holder.hold(young, 0)
 	n.want(young, 0, holder)
-	if !r.within(2*time.Second, func() bool { return n.store.Has(late.Header) }) {
+	if !r.Drive(2*time.Second, func() bool { return n.store.Has(late.Header) }) {
 		t.Error("the late block waits for the younger one")
 	}
 	n.await(8*time.Second, 2)

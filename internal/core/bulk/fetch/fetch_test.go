@@ -20,7 +20,7 @@ func TestBlocksOfAnySizeAndVersionArriveDespiteLoss(t *testing.T) {
 			for _, v1 := range []bool{false, true} {
 				t.Run(fmt.Sprint(size, age, v1), func(t *testing.T) {
 					r, b := newRig(t, 2), newSample(0, 1, size)
-					if r.loss = 0.05; v1 {
+					if r.Loss = 0.05; v1 {
 						b.Version = block.V1
 						b = b.committed(shred.EncodeAs(b.Layout(), b.body))
 					}
@@ -126,7 +126,7 @@ func TestALiveBlockPassesCatchUpWhichKeepsTheOrderOfPublishing(t *testing.T) {
 	live := newSample(3, 1, 1_500_000)
 	holder.hold(live, 0)
 	n.want(live, 0, holder)
-	if !r.within(600*time.Millisecond, func() bool { return n.store.Has(live.Header) }) {
+	if !r.Drive(600*time.Millisecond, func() bool { return n.store.Has(live.Header) }) {
 		t.Error("the live block waited for catch-up")
 	}
 	n.await(10*time.Second, blocks+1)
@@ -157,7 +157,7 @@ func TestABlockThatCanBeOnTimeGoesBeforeOneThatCannot(t *testing.T) {
 	r.run(2 * time.Second)
 	holder.hold(b, 0)
 	n.want(b, 0, holder)
-	if !r.within(10*time.Second, func() bool { return n.store.Has(b.Header) }) {
+	if !r.Drive(10*time.Second, func() bool { return n.store.Has(b.Header) }) {
 		t.Error("both blocks are late")
 	}
 	n.await(10*time.Second, 2)
@@ -176,7 +176,7 @@ func TestOneProducersMissingBlocksDoNotHoldUpAnothers(t *testing.T) {
 		n.want(b, age/2, holder)
 		n.await(time.Second, len(n.fetched)+1)
 	}
-	if !r.within(5*time.Minute, func() bool { return len(n.failed) == 400 }) {
+	if !r.Drive(5*time.Minute, func() bool { return len(n.failed) == 400 }) {
 		t.Errorf("only %d were given up", len(n.failed))
 	}
 }

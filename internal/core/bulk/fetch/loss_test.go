@@ -40,7 +40,7 @@ func BenchmarkLoss(b *testing.B) {
 	for name, age := range map[string]time.Duration{"live": 0, "old": history} {
 		b.Run(name, func(b *testing.B) {
 			r := newRig(b, 2)
-			r.loss = 0.17
+			r.Loss = 0.17
 			holder, n, began := r.nodes[0], r.nodes[1], r.env.Now()
 			for i := range b.N {
 				s := newSample(0, uint64(1+i), 1_500_000)
@@ -84,11 +84,11 @@ func TestALostSeekIsSoonRenewedOnAPathThatLosesMuch(t *testing.T) {
 	r := newRig(t, 3)
 	n, other, mute := r.nodes[0], r.nodes[1], r.nodes[2]
 	mute.alter = func(wire.Message) wire.Message { return nil }
-	r.loss = 0.15
+	r.Loss = 0.15
 	n.want(oldBlocks(1, other)[0], history, other)
 	n.await(5*time.Second, 1)
 
-	r.loss = 0
+	r.Loss = 0
 	n.alter = dropNth(wire.TypeSeek, 1)
 	b := newSample(0, 2, 100_000)
 	n.want(b, history, mute)

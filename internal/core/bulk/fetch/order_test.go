@@ -130,7 +130,7 @@ func TestABlockThatLostARequestDoesNotWaitForTheWholeBacklog(t *testing.T) {
 	for _, loss := range []float64{0.01, 0.09} {
 		r := newRig(t, 2)
 		n, holder := r.nodes[0], r.nodes[1]
-		r.loss = loss
+		r.Loss = loss
 		holder.up = 20 * wire.Mbit
 		blocks := backlog(60, holder)
 		for _, b := range blocks {

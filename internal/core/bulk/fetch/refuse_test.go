@@ -47,7 +47,7 @@ func TestAPeerThatOffersNoMoreOfABlockDoesNotKeepItAwaited(t *testing.T) {
 		return m
 	}
 	n.want(b, history, holder)
-	if !r.within(time.Minute, func() bool { return len(n.failed) > 0 }) {
+	if !r.Drive(time.Minute, func() bool { return len(n.failed) > 0 }) {
 		t.Error("it is awaited for ever")
 	}
 }

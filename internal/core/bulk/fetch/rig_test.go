@@ -3,7 +3,6 @@ package fetch_test
 import (
 	"cmp"
 	"crypto/sha256"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
 	"github.com/larkcast/larkcast/internal/core/bulk/serve"
+	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -31,26 +31,26 @@ const (
 	history  = 10 * time.Minute
 )
 
-// rig is fetchers and servers that are all each other's neighbours, on one virtual clock. Nothing is pushed.
+// rig is fetchers and servers that are all each other's neighbours, in one process. Nothing is pushed.
 type rig struct {
+	*fakenet.Network
+	fakenet.Host
 	t     testing.TB
 	env   *env.Env
 	nodes []*node
-	loss  float64
 }
 
 type node struct {
-	peer.Table // only the methods below are called
-	rig        *rig
-	index      int
-	disk       *memfs.FS
-	store      *store.Store
-	uplink     *uplink.Scheduler
-	fetcher    *fetch.Fetcher
-	server     *serve.Server
-	peers      []*peer.Peer // by index, with nil for itself
-	private    []*peer.Peer
-	up         float64 // its uplink, if that is not linkRate
+	fakenet.Table
+	rig     *rig
+	index   int
+	disk    *memfs.FS
+	store   *store.Store
+	uplink  *uplink.Scheduler
+	fetcher *fetch.Fetcher
+	server  *serve.Server
+	peers   []*peer.Peer // by index, with nil for itself
+	up      float64      // its uplink, if that is not linkRate
 	// pushArrives is what the fetcher is told of the push.
 	pushArrives bool
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
@@ -61,22 +61,19 @@ type node struct {
 }
 
 func newRig(t testing.TB, size int) *rig {
-	r := &rig{t: t}
-	r.env = env.New([32]byte{}, time.Hour, time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) {
-		r.env.After(time.Millisecond, func() {
-			job.Run()
-			job.Done()
-		})
-	})
+	r := &rig{Network: fakenet.New(time.Hour), t: t}
+	r.env = r.Boot(r.Network, fakenet.Process{})
+	r.Rand = r.env.Rand
 	for i := range size {
 		n := &node{rig: r, index: i, disk: memfs.New(), peers: make([]*peer.Peer, size)}
 		for k := range size {
 			if key := (ident.Key{byte(k)}); k != i {
 				address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(k))
 				n.peers[k] = &peer.Peer{Key: key, ID: key.ID(), Addr: address, RTT: 2 * oneWay, Reachable: true, UpKbit: linkRate / wire.Kbit}
+				n.Contacts = append(n.Contacts, n.peers[k])
 			}
 		}
-		n.uplink = uplink.New(uplink.Config{Env: r.env, Estimator: n, Seal: n.seal, Emit: n.emit})
+		n.uplink = r.Connect(fakenet.Link{Estimator: fakenet.Rates(n.rates), Alter: &n.alter, Leave: n.leave})
 		n.fetcher = fetch.New(fetch.Config{
 			Env: r.env, Suite: suite.Real(), Table: n, Uplink: n.uplink, Fetched: n.save,
 			Failed: func(t *fetch.Target, _ bool) { n.failed = append(n.failed, t.Header) },
@@ -105,28 +102,12 @@ func (n *node) tick() {
 	}
 }
 
-// within runs until done or for d, and reports whether done came first.
-func (r *rig) within(d time.Duration, done func() bool) bool {
-	for end := r.env.Now() + d; !done(); {
-		r.env.FireTimers()
-		next := env.Never
-		for _, n := range r.nodes {
-			next = min(next, n.uplink.Pump())
-		}
-		next = min(next, r.env.Deadline())
-		if r.env.SetClock(min(next, end), time.Time{}); next > end {
-			return done()
-		}
-	}
-	return true
-}
-
-func (r *rig) run(d time.Duration) { r.within(d, func() bool { return false }) }
+func (r *rig) run(d time.Duration) { r.Drive(d, func() bool { return false }) }
 
 // await fails the test unless a node has fetched so many blocks within d.
 func (n *node) await(d time.Duration, blocks int) {
 	n.rig.t.Helper()
-	if !n.rig.within(d, func() bool { return len(n.fetched) >= blocks }) {
+	if !n.rig.Drive(d, func() bool { return len(n.fetched) >= blocks }) {
 		n.rig.t.Fatalf("node %d has %d of %d blocks after %v: %v", n.index, len(n.fetched), blocks, d, n.rig.env.Counts())
 	}
 }
@@ -140,22 +121,15 @@ func (n *node) save(t *fetch.Target, body []byte) bool {
 	return true
 }
 
-func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
-	if n.alter != nil {
-		if m = n.alter(m); m == nil {
-			return wire.Datagram{}, false
-		}
-	}
-	bytes := wire.Append(nil, m)
-	return wire.Datagram{Addr: to.Addr, Size: len(bytes) + wire.MaxEnvelope, Bytes: bytes}, true
-}
-
-func (n *node) emit(d wire.Datagram) {
-	m, err := new(wire.Parser).Parse(d.Bytes)
-	storetest.Must(n.rig.t, err)
-	if n.sent += int(d.Tag.Payload); n.rig.env.Rand.Float64() >= n.rig.loss {
-		n.rig.env.After(oneWay, func() { n.rig.nodes[d.Addr.Port()].receive(n, m) })
-	}
+func (n *node) leave(p fakenet.Packet) {
+	n.sent += int(p.Tag.Payload)
+	n.rig.Carry(oneWay, false, func() {
+		n.rig.Turn(func() {
+			for _, m := range p.Messages {
+				n.rig.nodes[p.To.Addr.Port()].receive(n, m)
+			}
+		})
+	})
 }
 
 func (n *node) receive(from *node, m wire.Message) {
@@ -171,16 +145,9 @@ func (n *node) receive(from *node, m wire.Message) {
 	}
 }
 
-func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
-	return append(append(peers, n.peers[:n.index]...), n.peers[n.index+1:]...)
-}
-
-func (*node) Depth() int              { return 0 }
-func (n *node) Private() []*peer.Peer { return n.private }
-func (n *node) Rates() (up, down float64) {
+func (n *node) rates() (up, down float64) {
 	return cmp.Or(n.up, linkRate), cmp.Or(n.fetcher.Cap, linkRate)
 }
-func (*node) Sent(int)                             {}
 func (*node) Expects(block.Ref, time.Duration) int { return 0 }
 func (n *node) Busy() bool                         { return n.pushArrives }
 func (*node) SayDone(block.Ref)                    {}

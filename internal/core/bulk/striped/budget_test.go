@@ -22,14 +22,14 @@ func TestReplaysOfABlockThatNeverArrivesWholeStayWithinTheBound(t *testing.T) {
 		}
 	}
 	for range 20 {
-		for _, p := range r.peers {
+		for _, p := range r.Contacts {
 			r.hear(p)
 		}
 		for stripe := range 8 {
 			handoff := b.manifest(stripe, 0)
 			handoff.Redirects = maxLoadRedirects
-			r.hear(r.peers[0], handoff)
-			r.hear(r.peers[0], b.shreds(stripe)...)
+			r.hear(r.Contacts[0], handoff)
+			r.hear(r.Contacts[0], b.shreds(stripe)...)
 		}
 		if r.run(15 * time.Second); len(r.flights) > 0 {
 			t.Fatal("the block is still in flight")
@@ -45,7 +45,7 @@ func TestAProducerThatNobodyHearsStaysWithinTheMean(t *testing.T) {
 	r, b := newRig(60, 0), newSample(0, 300_000, 3)
 	pushed := 0
 	r.onSend = func(_ *peer.Peer, m wire.Message) {
-		for _, p := range r.peers {
+		for _, p := range r.Contacts {
 			r.hear(p)
 		}
 		if m.Type().Family() == wire.FamilySpread && m.Type() != wire.TypeDone {
@@ -76,7 +76,7 @@ func TestANodeThatStartedAfterAPushBeganRelaysNoneOfItsResumption(t *testing.T) 
 		r.onSend = func(_ *peer.Peer, m wire.Message) { got[m.Type()] = true }
 		m := b.manifest(0, 0)
 		m.Age = 5
-		r.hear(r.peers[0], m)
+		r.hear(r.Contacts[0], m)
 		if r.run(time.Second); !got[want] || got[wire.TypeManifest] != (want == wire.TypeAck) {
 			t.Errorf("after %v it sent %v", uptime, got)
 		}
@@ -85,7 +85,7 @@ func TestANodeThatStartedAfterAPushBeganRelaysNoneOfItsResumption(t *testing.T) 
 
 func TestRelaysThatClaimATinyDownlinkDoNotKeepAFlightForLong(t *testing.T) {
 	r, b := newRig(60, 3), newSample(0, 1_500_000, 3)
-	for _, p := range r.peers {
+	for _, p := range r.Contacts {
 		p.DownKbit = 1
 	}
 	r.onSend = func(to *peer.Peer, m wire.Message) {
@@ -109,12 +109,12 @@ func TestABlockThatHasLeftTheRecordOfBudgetsIsNotRelayedAgain(t *testing.T) {
 		}
 	}
 	relays := func(b sample) bool {
-		for _, p := range r.peers {
+		for _, p := range r.Contacts {
 			r.hear(p)
 		}
 		relayed = 0
-		r.hear(r.peers[0], b.manifest(0, 0))
-		r.hear(r.peers[0], b.shreds(0)...)
+		r.hear(r.Contacts[0], b.manifest(0, 0))
+		r.hear(r.Contacts[0], b.shreds(0)...)
 		r.run(15 * time.Second)
 		return relayed > 0
 	}
@@ -143,8 +143,8 @@ func TestARelayThatHearsOfNoOtherStaysWithinTheMean(t *testing.T) {
 	for stripe := range b.Layout().Stripes() {
 		handoff := b.manifest(stripe, 0)
 		handoff.Redirects, handoff.Shreds = maxBoundRedirects, 1<<len(b.shreds(stripe))-1
-		r.hear(r.peers[0], handoff)
-		r.hear(r.peers[0], b.shreds(stripe)...)
+		r.hear(r.Contacts[0], handoff)
+		r.hear(r.Contacts[0], b.shreds(stripe)...)
 	}
 	if r.run(3 * time.Second); pushed < 3*len(b.body) || pushed > 5*len(b.body) {
 		t.Errorf("it pushed %.2f block sizes", float64(pushed)/float64(len(b.body)))
@@ -198,7 +198,7 @@ func TestAFirstAndAResumedPushTogetherStayWithinTheBound(t *testing.T) {
 		pushed, bound := 0, 0
 		for _, resumed := range []bool{false, true} {
 			r := newRig(peers, 0)
-			for _, p := range r.peers {
+			for _, p := range r.Contacts {
 				p.Reachable = false
 			}
 			r.onSend = func(to *peer.Peer, m wire.Message) {

@@ -12,10 +12,10 @@ import (
 func TestARelayPushesToEveryMemberThatNoDelegateCovers(t *testing.T) {
 	for _, acks := range []bool{true, false} {
 		r, b := newRig(12, 0), newSample(0, 1_500_000, 3)
-		producer, reachable, unlinked, group := r.peers[0], r.peers[1], r.peers[2], r.peers[3:]
+		producer, reachable, unlinked, group := r.Contacts[0], r.Contacts[1], r.Contacts[2], r.Contacts[3:]
 		reachable.UpKbit = 1000
 		var links []uint32
-		for _, p := range r.peers[1:] {
+		for _, p := range r.Contacts[1:] {
 			links = append(links, p.Tag())
 		}
 		slices.Sort(links)
@@ -44,7 +44,7 @@ func TestARelayPushesToEveryMemberThatNoDelegateCovers(t *testing.T) {
 		if len(delegates) != 1 || !slices.Contains(group, delegates[0]) {
 			t.Fatalf("the stripe went to %d delegates", len(delegates))
 		}
-		for i, p := range r.peers[1:] {
+		for i, p := range r.Contacts[1:] {
 			want := 1
 			if acks && slices.Contains(group, p) || p == delegates[0] { // which is suspect if it did not ack
 				want = 0
@@ -58,7 +58,7 @@ func TestARelayPushesToEveryMemberThatNoDelegateCovers(t *testing.T) {
 
 func TestAMemberCoversOnlyThoseBehindNATAndHandsNothingOn(t *testing.T) {
 	r, b := newRig(20, 0), newSample(0, 1_500_000, 3)
-	for _, p := range r.peers[10:] {
+	for _, p := range r.Contacts[10:] {
 		p.Reachable = false
 	}
 	pushed := map[*peer.Peer]int{}
@@ -73,10 +73,10 @@ func TestAMemberCoversOnlyThoseBehindNATAndHandsNothingOn(t *testing.T) {
 	for i := range stripes {
 		handoff := b.manifest(i, 0)
 		handoff.Shreds, handoff.Audience = 0xffff, wire.MembersBehindNAT
-		r.hear(r.peers[0], append([]wire.Message{handoff}, b.shreds(i)...)...)
+		r.hear(r.Contacts[0], append([]wire.Message{handoff}, b.shreds(i)...)...)
 	}
 	r.run(3 * time.Second)
-	for _, p := range r.peers[10:] {
+	for _, p := range r.Contacts[10:] {
 		if pushed[p] != stripes {
 			t.Errorf("a member got %d of %d stripes", pushed[p], stripes)
 		}
@@ -85,8 +85,8 @@ func TestAMemberCoversOnlyThoseBehindNATAndHandsNothingOn(t *testing.T) {
 
 func TestParityReachesReachableMembersThroughAMemberWithNoLinks(t *testing.T) {
 	r, b := newRig(12, 0), newSample(0, 1_500_000, 3)
-	producer, hard := r.peers[0], r.peers[1:3]
-	for _, p := range r.peers {
+	producer, hard := r.Contacts[0], r.Contacts[1:3]
+	for _, p := range r.Contacts {
 		if p.Reachable = !slices.Contains(hard, p); p.Reachable {
 			p.UpKbit = 10_000
 		}
@@ -108,7 +108,7 @@ func TestParityReachesReachableMembersThroughAMemberWithNoLinks(t *testing.T) {
 		r.hear(producer, append([]wire.Message{handoff}, b.shreds(stripe)...)...)
 	}
 	r.run(time.Second)
-	if len(delegates[0]) != 0 || len(leaves[0]) != len(r.peers)-1 {
+	if len(delegates[0]) != 0 || len(leaves[0]) != len(r.Contacts)-1 {
 		t.Errorf("data went to %d delegates and %d leaves", len(delegates[0]), len(leaves[0]))
 	}
 	if both := slices.Concat(delegates[1], leaves[1]); len(delegates[1]) != 1 || len(both) != 2 || !slices.Contains(both, hard[0]) || !slices.Contains(both, hard[1]) {
@@ -119,11 +119,11 @@ func TestParityReachesReachableMembersThroughAMemberWithNoLinks(t *testing.T) {
 func TestRelaysThatDoNoWorkAreNotCountedOnToKeepTheMean(t *testing.T) {
 	r, b := newRig(60, 0), newSample(0, 300_000, 2)
 	var links []uint32
-	for _, p := range r.peers[40:] {
+	for _, p := range r.Contacts[40:] {
 		links = append(links, p.Tag())
 	}
 	slices.Sort(links)
-	for i, p := range r.peers {
+	for i, p := range r.Contacts {
 		switch {
 		case i < 20:
 			p.UpKbit = 1_000_000

@@ -22,7 +22,7 @@ func TestABusyProducerKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, first := newRig(c.peers, c.depth), newSample(0, 2000, 3)
-			for _, p := range r.peers {
+			for _, p := range r.Contacts {
 				p.Reachable = c.relays
 			}
 			r.onSend = func(to *peer.Peer, m wire.Message) {
@@ -33,7 +33,7 @@ func TestABusyProducerKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 			r.Originate(first.Header, first.coded)
 			r.run(20 * time.Millisecond)
 			if c.done {
-				r.hear(r.peers[0], &wire.Done{Block: first.Ref()})
+				r.hear(r.Contacts[0], &wire.Done{Block: first.Ref()})
 			}
 			r.Originate(first.numbered(2).Header, first.coded)
 			if r.flights[first.Ref()] == nil {

@@ -39,7 +39,7 @@ func FuzzHandlers(f *testing.F) {
 			}
 		}
 		for s := script[:min(len(script), 100*stepLen)]; len(s) >= stepLen; s = s[stepLen:] {
-			r.play(s[0]%actions, r.peers[int(s[1])%len(r.peers)], blocks[int(s[2])%len(blocks)], uint16(s[3])<<8|uint16(s[4]), uint16(s[5])<<8|uint16(s[6]))
+			r.play(s[0]%actions, r.Contacts[int(s[1])%len(r.Contacts)], blocks[int(s[2])%len(blocks)], uint16(s[3])<<8|uint16(s[4]), uint16(s[5])<<8|uint16(s[6]))
 			if up, down := r.estimator.Rates(); !(up > 0 && down > 0) || math.IsInf(up+down, 0) {
 				t.Fatalf("the rates are %v and %v", up, down)
 			}

@@ -14,9 +14,9 @@ func TestTheOnlyDelegateIsTriedWhileSuspectButNotOnceLost(t *testing.T) {
 	// dealt returns how many stripes go to a peer that last spoke so long ago, and answers nothing.
 	dealt := func(silence time.Duration, suspect bool) (stripes int) {
 		r := newRig(1, 0)
-		r.hear(r.peers[0])
+		r.hear(r.Contacts[0])
 		if r.run(silence); suspect {
-			r.peers[0].Missed(r.Env.Now())
+			r.Contacts[0].Missed(r.Env.Now())
 		}
 		r.onSend = func(_ *peer.Peer, m wire.Message) {
 			if _, ok := m.(*wire.Manifest); ok {
@@ -44,12 +44,12 @@ func TestDelegatesThatAreHeardButDoNotHearAreSoonPassedOver(t *testing.T) {
 	r, b := newRig(8, 0), newSample(0, 1_500_000, 1)
 	wasted, taken := 0, map[uint16]bool{}
 	r.onSend = func(to *peer.Peer, m wire.Message) {
-		for _, p := range r.peers {
+		for _, p := range r.Contacts {
 			r.hear(p)
 		}
 		switch m, ok := m.(*wire.Manifest); {
 		case !ok:
-		case to != r.peers[0]:
+		case to != r.Contacts[0]:
 			wasted++
 		default:
 			taken[m.Proof.Stripe] = true
@@ -75,7 +75,7 @@ func TestNoMoreIsDealtOnceTheWholeOfASmallNetworkHasEnough(t *testing.T) {
 		}
 		r.Originate(b.Header, b.coded)
 		r.run(time.Second)
-		for _, p := range r.peers[:holders] {
+		for _, p := range r.Contacts[:holders] {
 			r.Announced(p, b.Ref())
 		}
 		if r.run(3 * time.Second); all != (dealt >= b.Layout().Stripes()) {
@@ -86,7 +86,7 @@ func TestNoMoreIsDealtOnceTheWholeOfASmallNetworkHasEnough(t *testing.T) {
 
 func TestADelegateIsHandedNoMoreThanItsDownlinkTakes(t *testing.T) {
 	r, b := newRig(2, 0), newSample(0, 1_500_000, 3)
-	slow := r.peers[0]
+	slow := r.Contacts[0]
 	slow.DownKbit = 2_500
 	taken := map[*peer.Peer]int{}
 	r.onSend = func(to *peer.Peer, m wire.Message) {
@@ -98,15 +98,15 @@ func TestADelegateIsHandedNoMoreThanItsDownlinkTakes(t *testing.T) {
 	r.Originate(b.Header, b.coded)
 	r.run(5 * time.Second)
 	inOneSecond := int(downlink(slow)) / (b.Layout().StripeLen * b.Layout().ShredSize)
-	if taken[slow] > inOneSecond || taken[slow]+taken[r.peers[1]] != b.Layout().Stripes() {
-		t.Errorf("the slow delegate got %d stripes and the other %d, of %d", taken[slow], taken[r.peers[1]], b.Layout().Stripes())
+	if taken[slow] > inOneSecond || taken[slow]+taken[r.Contacts[1]] != b.Layout().Stripes() {
+		t.Errorf("the slow delegate got %d stripes and the other %d, of %d", taken[slow], taken[r.Contacts[1]], b.Layout().Stripes())
 	}
 }
 
 // The only delegate reports half of each stripe lost, and relays nothing. So the producer is the only relay.
 func TestAProducerAmongFewRelaysLeavesRoomInTheMeanForAPull(t *testing.T) {
 	r, b := newRig(3, 0), newSample(0, 1_500_000, 3)
-	r.peers[1].Reachable, r.peers[2].Reachable = false, false
+	r.Contacts[1].Reachable, r.Contacts[2].Reachable = false, false
 	sent := 0
 	r.onSend = func(to *peer.Peer, m wire.Message) {
 		switch m := m.(type) {

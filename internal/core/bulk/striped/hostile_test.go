@@ -13,10 +13,10 @@ import (
 // The chain does not fetch a block that is said to be arriving.
 func TestADripOfShredsDoesNotKeepABlockFromBeingFetched(t *testing.T) {
 	r, b := newRig(8, 0), newSample(0, 1_500_000, 3)
-	r.hear(r.peers[0], b.manifest(0, wire.Leaf))
+	r.hear(r.Contacts[0], b.manifest(0, wire.Leaf))
 	began := r.Env.Now()
 	for i := 16; r.awaits(b.Ref()) || r.Busy(); i++ {
-		r.hear(r.peers[0], b.manifest(b.Layout().StripeOf(i), wire.Leaf), &wire.Shred{Block: b.Ref(), Index: uint16(i), Data: b.coded.Shreds[i]})
+		r.hear(r.Contacts[0], b.manifest(b.Layout().StripeOf(i), wire.Leaf), &wire.Shred{Block: b.Ref(), Index: uint16(i), Data: b.coded.Shreds[i]})
 		r.run(200 * time.Millisecond)
 	}
 	held := r.Env.Now() - began
@@ -28,8 +28,8 @@ func TestADripOfShredsDoesNotKeepABlockFromBeingFetched(t *testing.T) {
 func TestABlockFromASlowProducerCountsAsArrivingToItsEnd(t *testing.T) {
 	r, b := newRig(8, 0), newSample(0, 8_000_000, 1)
 	for stripe := range b.Layout().Stripes() {
-		r.hear(r.peers[0], b.manifest(stripe, wire.Leaf))
-		if r.hear(r.peers[0], b.shreds(stripe)...); !r.awaits(b.Ref()) && r.flights[b.Ref()].collecting() {
+		r.hear(r.Contacts[0], b.manifest(stripe, wire.Leaf))
+		if r.hear(r.Contacts[0], b.shreds(stripe)...); !r.awaits(b.Ref()) && r.flights[b.Ref()].collecting() {
 			t.Fatalf("given up at stripe %d", stripe)
 		}
 		r.run(25 * time.Millisecond) // 6 Mbit/s
@@ -42,9 +42,9 @@ func TestABlockFromASlowProducerCountsAsArrivingToItsEnd(t *testing.T) {
 func TestOneProducersHeadersDoNotPushOutAnothersBlock(t *testing.T) {
 	for name, size := range map[string]int{"many": 1, "large": 1_500_000} {
 		r, honest, hostile := newRig(8, 0), newSample(0, 100_000, 3), newSample(1, size, 3)
-		r.hear(r.peers[0], honest.manifest(0, wire.Leaf))
+		r.hear(r.Contacts[0], honest.manifest(0, wire.Leaf))
 		for seq := range 2 * maxFlights {
-			r.hear(r.peers[1], hostile.numbered(1+seq).manifest(0, wire.Leaf))
+			r.hear(r.Contacts[1], hostile.numbered(1+seq).manifest(0, wire.Leaf))
 		}
 		if !r.awaits(honest.Ref()) || len(r.flights) > maxFlights || r.bytes > maxFlightBytes {
 			t.Errorf("%s: %d flights of %d bytes, and the honest one among them: %v", name, len(r.flights), r.bytes, r.awaits(honest.Ref()))
@@ -54,7 +54,7 @@ func TestOneProducersHeadersDoNotPushOutAnothersBlock(t *testing.T) {
 
 func TestADelegateThatClaimsNoDownlinkIsNotWaitedFor(t *testing.T) {
 	r, b := newRig(8, 0), newSample(0, 300_000, 3)
-	liar := r.peers[0]
+	liar := r.Contacts[0]
 	liar.UpKbit, liar.DownKbit = 1_000_000, 1
 	taken := map[uint16]bool{}
 	r.onSend = func(to *peer.Peer, m wire.Message) {
@@ -73,10 +73,10 @@ func TestRepeatsOfAHandoffThatWasHandedOnLeaveNothingBehind(t *testing.T) {
 	r, b := newRig(200, 0), newSample(0, 1_500_000, 3)
 	handoff := b.manifest(0, 0)
 	handoff.Redirects = 1
-	r.hear(r.peers[0], b.manifest(1, wire.Leaf))
+	r.hear(r.Contacts[0], b.manifest(1, wire.Leaf))
 	r.flights[b.Ref()].load = 1 << 30 // so that it hands on
 	for range 1000 {
-		r.hear(r.peers[0], handoff)
+		r.hear(r.Contacts[0], handoff)
 	}
 	if d := r.flights[b.Ref()].duties[0]; d.redirected == nil || len(d.handoffs) != 1 {
 		t.Errorf("the stripe was redirected %d times", len(d.handoffs))
@@ -92,7 +92,7 @@ func TestEverLargerSubtreesGetNoMemberAStripeTwice(t *testing.T) {
 		}
 	}
 	for depth := uint8(64); depth > 0; depth-- {
-		r.hear(r.peers[0], b.manifest(0, depth))
+		r.hear(r.Contacts[0], b.manifest(0, depth))
 	}
 	r.run(time.Second)
 	for _, copies := range got {
@@ -109,7 +109,7 @@ func TestAForgerCostsAFewSignatureChecks(t *testing.T) {
 	r, b := newRig(8, 0), newSample(0, 1000, 3)
 	r.verdict = spread.Forged
 	for seq := range 1000 {
-		r.hear(r.peers[0], b.numbered(1+seq).manifest(0, wire.Leaf))
+		r.hear(r.Contacts[0], b.numbered(1+seq).manifest(0, wire.Leaf))
 	}
 	if r.admits > 3 {
 		t.Errorf("%d headers were checked", r.admits)
@@ -130,7 +130,7 @@ func TestFloodsOfSmallQuestionsTakeLittleOfTheUplink(t *testing.T) {
 	} {
 		for askers, most := range map[int]float64{1: 0.03, 100: 0.08} {
 			r := newRig(100, 0)
-			r.hear(r.peers[0], b.manifest(0, 64))
+			r.hear(r.Contacts[0], b.manifest(0, 64))
 			r.verdict = spread.Held
 			answers := 0
 			r.onSend = func(_ *peer.Peer, m wire.Message) {
@@ -140,7 +140,7 @@ func TestFloodsOfSmallQuestionsTakeLittleOfTheUplink(t *testing.T) {
 			}
 			for range 400 * seconds {
 				for i := range 100 {
-					r.hear(r.peers[i%askers], questions...)
+					r.hear(r.Contacts[i%askers], questions...)
 				}
 				r.run(time.Second / 400)
 			}
@@ -154,10 +154,10 @@ func TestFloodsOfSmallQuestionsTakeLittleOfTheUplink(t *testing.T) {
 
 func TestAPeerThatOnceAlteredAShredCanStillPushABlock(t *testing.T) {
 	r, b := newRig(2, 0), newSample(0, 100_000, 3)
-	r.peers[0].Forged(r.Env.Now())
+	r.Contacts[0].Forged(r.Env.Now())
 	for stripe := range b.Layout().Stripes() {
-		r.hear(r.peers[0], b.manifest(stripe, wire.Leaf))
-		r.hear(r.peers[0], b.shreds(stripe)...)
+		r.hear(r.Contacts[0], b.manifest(stripe, wire.Leaf))
+		r.hear(r.Contacts[0], b.shreds(stripe)...)
 	}
 	if r.run(time.Second); !bytes.Equal(r.delivered[b.Ref()], b.body) {
 		t.Error("it was not delivered")
@@ -169,8 +169,8 @@ func TestASurplusStripeThatCameAsALeafIsNotRelayedWithAnInflatedHeight(t *testin
 	r, b := newRig(64, 2), newSample(0, 600_000, 3)
 	surplus := b.Layout().DataStripes() + 1
 	for stripe := range surplus + 1 {
-		r.hear(r.peers[0], b.manifest(stripe, wire.Leaf))
-		r.hear(r.peers[0], b.shreds(stripe)...)
+		r.hear(r.Contacts[0], b.manifest(stripe, wire.Leaf))
+		r.hear(r.Contacts[0], b.shreds(stripe)...)
 	}
 	relayed := 0
 	r.onSend = func(_ *peer.Peer, m wire.Message) {
@@ -178,8 +178,8 @@ func TestASurplusStripeThatCameAsALeafIsNotRelayedWithAnInflatedHeight(t *testin
 			relayed++
 		}
 	}
-	r.hear(r.peers[1], b.manifest(surplus, 0))
-	r.hear(r.peers[1], b.shreds(surplus)...)
+	r.hear(r.Contacts[1], b.manifest(surplus, 0))
+	r.hear(r.Contacts[1], b.shreds(surplus)...)
 	r.run(100 * time.Millisecond)
 	if relayed > 0 {
 		t.Errorf("%d shreds were relayed", relayed)

@@ -11,7 +11,7 @@ import (
 func (r *rig) starve(late time.Duration) {
 	for range 3 {
 		r.Env.After(0, func() {})
-		r.Env.SetClock(r.Env.Now()+late, time.Time{})
+		r.host.Stall(late)
 		r.Env.FireTimers()
 	}
 }
@@ -54,7 +54,7 @@ func TestThePullWaitsLongerForSilenceIfMostNeighboursLag(t *testing.T) {
 	b := newSample(0, 1_500_000, 3)
 	for lagging, wantWait := range map[int]bool{3: false, 6: true} {
 		r := newRig(8, 0)
-		r.tell(200*time.Millisecond, r.peers[:lagging])
+		r.tell(200*time.Millisecond, r.Contacts[:lagging])
 		r.push(b, 30, func(int) bool { return true })
 		r.run(900 * time.Millisecond)
 		if r.awaits(b.Ref()) != wantWait {
@@ -72,10 +72,10 @@ func TestARelayRedirectsIfItLagsFarMoreThanItsNeighbours(t *testing.T) {
 	for theirs, want := range map[time.Duration]uint64{0: 1, 200 * time.Millisecond: 0} {
 		r := newRig(8, 0)
 		r.starve(200 * time.Millisecond)
-		r.tell(theirs, r.peers)
+		r.tell(theirs, r.Contacts)
 		r.run(200 * time.Millisecond) // the usual lag is cached
-		r.hear(r.peers[0], b.manifest(0, 0))
-		r.hear(r.peers[0], b.shreds(0)...)
+		r.hear(r.Contacts[0], b.manifest(0, 0))
+		r.hear(r.Contacts[0], b.shreds(0)...)
 		if got := r.Env.Counts()["stripes_redirected"]; got != want {
 			t.Errorf("its neighbours lag by %v: it redirected %d stripes", theirs, got)
 		}

@@ -14,8 +14,8 @@ import (
 func (r *rig) push(b sample, stripes int, comes func(stripe int) bool) {
 	for stripe := range stripes {
 		if comes(stripe) {
-			r.hear(r.peers[0], b.manifest(stripe, wire.Leaf))
-			r.hear(r.peers[0], b.shreds(stripe)...)
+			r.hear(r.Contacts[0], b.manifest(stripe, wire.Leaf))
+			r.hear(r.Contacts[0], b.shreds(stripe)...)
 		}
 	}
 }
@@ -25,8 +25,8 @@ func (r *rig) hand(b sample, stripes ...int) {
 	for _, stripe := range stripes {
 		m := b.manifest(stripe, 0)
 		m.Redirects, m.Shreds = maxLoadRedirects, 0xffff
-		r.hear(r.peers[0], m)
-		r.hear(r.peers[0], b.shreds(stripe)...)
+		r.hear(r.Contacts[0], m)
+		r.hear(r.Contacts[0], b.shreds(stripe)...)
 	}
 }
 
@@ -45,7 +45,7 @@ func TestARelayPushesSpareStripesOnlyAsFarAsItsOwnPushCameShort(t *testing.T) {
 	b := newSample(0, 1_500_000, 3)
 	for lostOneIn, want := range map[int][]int{1000: {5}, 4: {5, 105}, 2: {5, 105, 150}} {
 		r := newRig(4, 0)
-		got := r.pushedTo(r.peers[1])
+		got := r.pushedTo(r.Contacts[1])
 		r.hand(b, 5, 105, 150, 240)
 		r.push(b, r.flights[b.Ref()].pushed, func(stripe int) bool { return stripe%lostOneIn > 0 })
 		if r.run(900 * time.Millisecond); !slices.Equal(*got, want) {
@@ -56,7 +56,7 @@ func TestARelayPushesSpareStripesOnlyAsFarAsItsOwnPushCameShort(t *testing.T) {
 
 func TestARelayThatItsOwnSpareStripesHaveCompletedStillTopsUp(t *testing.T) {
 	r, b := newRig(4, 0), newSample(0, 1_500_000, 3)
-	got := r.pushedTo(r.peers[1])
+	got := r.pushedTo(r.Contacts[1])
 	r.hand(b, 100, 101, 102, 103, 104, 105, 106, 107)
 	r.push(b, 100, func(stripe int) bool { return stripe%5 > 0 })
 	if r.run(900 * time.Millisecond); r.delivered[b.Ref()] == nil || len(*got) != 8 {
@@ -66,7 +66,7 @@ func TestARelayThatItsOwnSpareStripesHaveCompletedStillTopsUp(t *testing.T) {
 
 func TestATopUpIsWithdrawnWhenTheMissingStripesComeAfterAll(t *testing.T) {
 	r, b := newRig(4, 0), newSample(0, 1_500_000, 3)
-	got := r.pushedTo(r.peers[1])
+	got := r.pushedTo(r.Contacts[1])
 	r.hand(b, 5)
 	r.push(b, 100, func(stripe int) bool { return stripe%2 > 0 })
 	r.run(stall)
@@ -105,7 +105,7 @@ func TestTheAdviceFollowsLossesUpAndDownWithinThreeBlocks(t *testing.T) {
 
 func TestWhereUplinksAreTheLimitNobodyGetsASurplusFirst(t *testing.T) {
 	r, b := newRig(12, 0), newSample(0, 1_500_000, 3)
-	for i, p := range r.peers {
+	for i, p := range r.Contacts {
 		p.UpKbit, p.DownKbit = 5_000, []uint32{50_000, 1_000_000}[i%2]
 	}
 	var order []int
@@ -131,8 +131,8 @@ func TestAHandoffIsAckedAtItsLastShredOrAfterAGap(t *testing.T) {
 	for stripe, c := range []struct{ listed, from, to int }{{0xffff, 1, 16}, {0x00ff, 0, 8}, {0xffff, 0, 15}} {
 		m := b.manifest(stripe, 64)
 		m.Shreds = uint16(c.listed)
-		r.hear(r.peers[0], m)
-		r.hear(r.peers[0], b.shreds(stripe)[c.from:c.to]...)
+		r.hear(r.Contacts[0], m)
+		r.hear(r.Contacts[0], b.shreds(stripe)[c.from:c.to]...)
 	}
 	if r.run(gap / 2); !maps.Equal(acks, map[uint16]uint16{0: 0xfffe, 1: 0x00ff}) {
 		t.Errorf("at once, the acks were %x", acks)

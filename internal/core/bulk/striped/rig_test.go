@@ -2,16 +2,15 @@ package striped
 
 import (
 	"crypto/sha256"
-	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
+	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/shred"
@@ -24,10 +23,10 @@ const rigUpMbit = 20
 // rig is one node's strategy, estimator and uplink on a virtual clock, among peers that a test plays.
 type rig struct {
 	*strategy
+	fakenet.Table
+	host      fakenet.Host
 	estimator *bandwidth.Estimator
 	link      *uplink.Scheduler
-	peers     []*peer.Peer // in order of ID
-	depth     int
 
 	verdict   spread.Verdict
 	admitted  *block.Header
@@ -37,36 +36,28 @@ type rig struct {
 }
 
 func newRig(peers, depth int) *rig {
-	r := &rig{depth: depth, delivered: map[block.Ref][]byte{}, onSend: func(*peer.Peer, wire.Message) {}}
-	var e *env.Env
-	e = env.New([32]byte{}, time.Second, time.Time{}, slog.New(slog.DiscardHandler), func(job env.Job) {
-		job.Run()
-		e.After(time.Millisecond, job.Done)
-	})
-	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return r.peers })
+	r := &rig{Table: fakenet.Table{Levels: depth}, delivered: map[block.Ref][]byte{}, onSend: func(*peer.Peer, wire.Message) {}}
+	e := r.host.Boot(fakenet.New(time.Second), fakenet.Process{})
+	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return r.Contacts })
 	for i := range peers {
 		key := ident.Key{1, byte(i)}
-		r.peers = append(r.peers, &peer.Peer{
+		r.Contacts = append(r.Contacts, &peer.Peer{
 			Key: key, ID: key.ID(), Reachable: true, Depth: uint8(depth), UpKbit: 100_000, DownKbit: 100_000, RTT: 20 * time.Millisecond,
 			NeighbourLag: crowd,
 		})
 	}
-	slices.SortFunc(r.peers, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
+	slices.SortFunc(r.Contacts, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
 	r.estimator = bandwidth.New(bandwidth.Config{Env: e, UpMbit: rigUpMbit, DownMbit: 100})
-	r.link = uplink.New(uplink.Config{Env: e, Estimator: r.estimator, Seal: r.seal, Emit: func(wire.Datagram) {}})
+	r.link = r.host.Connect(fakenet.Link{Estimator: r.estimator, Leave: func(p fakenet.Packet) {
+		for _, m := range p.Messages {
+			r.onSend(p.To, m)
+		}
+	}})
 	r.strategy = New(spread.Parts{Env: e, Suite: suite.Real(), Table: r, NeighbourLag: crowd, Uplink: r.link, Ledger: r, Handed: func(block.Ref, int) {}}).(*strategy)
 	r.estimator.Start(r, r.link, r.Busy)
 	return r
 }
 
-func (r *rig) Within(s ident.Subtree) []*peer.Peer {
-	return slices.DeleteFunc(slices.Clone(r.peers), func(p *peer.Peer) bool { return !s.Contains(p.ID) })
-}
-func (r *rig) Depth() int            { return r.depth }
-func (r *rig) Reachable() bool       { return true }
-func (r *rig) Private() []*peer.Peer { return nil }
-func (r *rig) BehindSentries() bool  { return false }
-func (r *rig) Version() uint64       { return 1 }
 func (r *rig) Collect(ref block.Ref) (parts *assembly.Assembly) {
 	parts = assembly.New(r.admitted, assembly.Config{
 		Env: r.Env, Buffer: shred.NewBuffer(r.admitted), Added: func(*peer.Peer, int) {},
@@ -89,11 +80,6 @@ func (r *rig) Admit(h *block.Header) spread.Verdict {
 	return r.verdict
 }
 
-func (r *rig) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
-	r.onSend(to, m)
-	return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
-}
-
 func (r *rig) hear(from *peer.Peer, messages ...wire.Message) {
 	from.Heard = r.Env.Now()
 	for _, m := range messages {
@@ -106,15 +92,7 @@ func (r *rig) hear(from *peer.Peer, messages ...wire.Message) {
 	}
 }
 
-func (r *rig) run(d time.Duration) {
-	for end := r.Env.Now() + d; ; {
-		r.Env.FireTimers()
-		next := min(r.link.Pump(), r.Env.Deadline())
-		if r.Env.SetClock(min(next, end), time.Time{}); next > end {
-			return
-		}
-	}
-}
+func (r *rig) run(d time.Duration) { r.host.Drive(d, func() bool { return false }) }
 
 // sample is a block and its encoding. The rig's ledger checks no signature.
 type sample struct {

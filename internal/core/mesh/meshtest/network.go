@@ -4,11 +4,11 @@ package meshtest
 import (
 	"bytes"
 	"crypto/ed25519"
-	"log/slog"
 	"net/netip"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh"
+	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
@@ -23,6 +23,7 @@ const OneWay = 20 * time.Millisecond
 // Network is some nodes, of which the first is the bootstrap node.
 type Network struct {
 	envtest.Clock
+	paths *fakenet.Network
 	nodes []*Node
 }
 
@@ -36,18 +37,20 @@ type Node struct {
 	addr     netip.AddrPort
 	private  ed25519.PrivateKey
 	register func(*Node)
-	wake     *env.Timer
-	resumeAt env.Time
+	host     fakenet.Host
 }
 
 // New returns a network with no nodes.
-func New() *Network { return &Network{Clock: envtest.NewClock(time.Hour)} }
+func New() *Network {
+	paths := fakenet.New(time.Hour)
+	return &Network{Clock: paths.Clock, paths: paths}
+}
 
 // Add starts a node. register is called at each of its starts, to register its services.
 func (w *Network) Add(register func(*Node)) *Node {
 	seed := w.seed()
 	n := &Node{network: w, addr: address(len(w.nodes)), private: ed25519.NewKeyFromSeed(seed[:]), register: register}
-	n.Key, n.wake = ident.KeyOf(n.private), w.NewTimer(func() { n.Do(func() {}) })
+	n.Key = ident.KeyOf(n.private)
 	w.nodes = append(w.nodes, n)
 	n.Restart()
 	return n
@@ -64,7 +67,7 @@ func address(index int) netip.AddrPort {
 
 // Restart replaces the node's process, as after a crash.
 func (n *Node) Restart() {
-	n.Env = env.New(n.network.seed(), n.network.Now(), time.Time{}, slog.New(slog.DiscardHandler), nil)
+	n.Env = n.host.Boot(n.network.paths, fakenet.Process{Seed: n.network.seed(), Flush: func() env.Time { return n.Flush() }})
 	n.Mesh = mesh.New(mesh.Config{
 		Env: n.Env, Key: n.private, Network: "test", Crypto: session.Noise(),
 		Listen: n.addr, Bootstrap: []netip.AddrPort{address(0)}, Send: n.send,
@@ -75,18 +78,15 @@ func (n *Node) Restart() {
 
 // Suspend stops the node for a time. What is sent to it meanwhile is lost.
 func (n *Node) Suspend(d time.Duration) {
-	n.resumeAt = n.network.Now() + d
-	n.wake.Reset(d)
+	n.host.Paused = true
+	n.network.After(d, func() {
+		n.host.Paused = false
+		n.Do(func() {})
+	})
 }
 
 // Do calls f in one turn of the node's event loop, unless the node is suspended.
-func (n *Node) Do(f func()) {
-	if now := n.network.Now(); now >= n.resumeAt {
-		n.Env.SetClock(now, time.Time{})
-		f()
-		n.wake.Reset(n.Flush() - now)
-	}
-}
+func (n *Node) Do(f func()) { n.host.Turn(f) }
 
 // Peer returns another node as this one's peer, or nil if they have no session.
 func (n *Node) Peer(other *Node) (found *peer.Peer) {
@@ -102,7 +102,7 @@ func (n *Node) send(d wire.Datagram) {
 	for _, to := range n.network.nodes {
 		if to.addr == d.Addr {
 			arrived := wire.Datagram{Addr: n.addr, Size: d.Size, Bytes: bytes.Clone(d.Bytes)}
-			n.network.After(OneWay, func() { to.Do(func() { to.Receive(arrived) }) })
+			n.network.paths.Carry(OneWay, false, func() { to.Do(func() { to.Receive(arrived) }) })
 		}
 	}
 }

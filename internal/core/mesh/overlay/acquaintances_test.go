@@ -24,7 +24,7 @@ func (n *testNet) partWithStranger() (node, stranger *testNode) {
 
 func TestANodeThatLosesAllItsContactsFindsTheOneNodeOnItsSide(t *testing.T) {
 	n := settledNet(t, 110)
-	n.loss = 0
+	n.Loss = 0
 	node, stranger := n.partWithStranger()
 	n.run(5 * time.Second)
 	if node.peerFor(stranger) == nil {
@@ -35,7 +35,7 @@ func TestANodeThatLosesAllItsContactsFindsTheOneNodeOnItsSide(t *testing.T) {
 func TestADesertedNodeCallsAnAddressEverMoreSeldom(t *testing.T) {
 	n := settledNet(t, 110)
 	node, stranger := n.partWithStranger()
-	stranger.up = false
+	stranger.Crash()
 	hellos := 0
 	n.tap = func(from *testNode, d wire.Datagram) {
 		if from == node && d.Addr == stranger.addr {

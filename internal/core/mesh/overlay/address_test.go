@@ -132,7 +132,7 @@ func TestTheStatusNamesAnotherNetworkAndASharedKey(t *testing.T) {
 	if n.run(5 * time.Second); len(stray.Status().Foreign) != len(n.bootstrap) || n.nodes[5].Status().Twin {
 		t.Errorf("the stray node has %+v, the restarted one %+v", stray.Status(), n.nodes[5].Status())
 	}
-	stray.up = false
+	stray.Crash()
 	for _, original := range []*testNode{n.nodes[0], n.firstNode(true)} {
 		twin := n.add(false)
 		twin.private, twin.id = original.private, original.id
@@ -140,7 +140,7 @@ func TestTheStatusNamesAnotherNetworkAndASharedKey(t *testing.T) {
 		if n.run(50 * time.Second); !twin.Status().Twin || !original.Status().Twin {
 			t.Errorf("the twin has %+v, the original %+v", twin.Status(), original.Status())
 		}
-		twin.up = false
+		twin.Crash()
 		if n.run(3 * twinFor); original.Status().Twin {
 			t.Error("the note outlives the twin")
 		}
@@ -162,7 +162,7 @@ func TestANodeBehindSentriesIsKnownToThemAlone(t *testing.T) {
 	validator.start(n.firstNode(false).addr)
 	n.grow(5, time.Second)
 	n.run(2 * time.Minute)
-	sentries[0].up = false
+	sentries[0].Crash()
 	n.run(time.Minute)
 	sentries[0].start().privateKeys = sentries[1].privateKeys
 	n.run(5 * time.Second)

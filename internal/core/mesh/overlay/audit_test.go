@@ -76,14 +76,14 @@ func (n *testNet) converge(limit time.Duration) {
 
 func (n *testNet) convergeAmong(nodes []*testNode, limit time.Duration) {
 	n.t.Helper()
-	start := n.clock.Now()
+	start := n.Clock.Now()
 	for f := audit(nodes); f != (faults{}); f = audit(nodes) {
-		if n.clock.Now()-start >= limit {
+		if n.Clock.Now()-start >= limit {
 			n.t.Fatalf("after %v: %+v", limit, f)
 		}
 		n.run(500 * time.Millisecond)
 	}
-	n.t.Logf("%d tables faultless after %v", len(nodes), n.clock.Now()-start)
+	n.t.Logf("%d tables faultless after %v", len(nodes), n.Clock.Now()-start)
 }
 
 // spread returns the median and the greatest of a measure over the running nodes.
@@ -100,7 +100,7 @@ func (n *testNet) spread(measure func(*testNode) int) (median, most int) {
 func settledNet(t testing.TB, nodes int) *testNet {
 	t.Helper()
 	n := newNet(t)
-	n.loss = 0.01
+	n.Loss = 0.01
 	n.found(3)
 	n.add(true).start()
 	n.grow(nodes-4, time.Duration(nodes)*2*time.Millisecond)

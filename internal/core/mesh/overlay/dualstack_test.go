@@ -34,7 +34,7 @@ func TestNodesMeetThroughASeedThatIsListedByBothFamilies(t *testing.T) {
 			if len(node.table.items) != 3 {
 				t.Fatalf("node %d has %+v", i, node.Status())
 			}
-			node.up = false
+			node.Crash()
 		}
 	}
 }
@@ -80,7 +80,8 @@ func TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses(t *testing.T) 
 	validator.configure = func(c *Config) { c.Bootstrap, c.BehindSentries = listed, true }
 	validator.start()
 	n.run(3 * time.Second)
-	a.up, b.up = false, false
+	a.Crash()
+	b.Crash()
 	a.addr, b.addr = b.addr, a.addr
 	n.byAddr[a.addr], n.byAddr[b.addr] = a, b
 	a.start()

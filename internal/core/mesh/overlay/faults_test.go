@@ -28,7 +28,7 @@ func (n *testNet) partition(side []*testNode, oneWay bool) (rest []*testNode) {
 func TestEachSideOfAPartitionWorksAndTheyMergeWithoutBootstrapNodes(t *testing.T) {
 	n := settledNet(t, *nodesFlag)
 	for _, node := range n.nodes[:3] {
-		node.up = false
+		node.Crash()
 	}
 	side := n.pick(0.3)
 	rest := n.partition(side, false)
@@ -75,7 +75,7 @@ func TestPausedNodesComeBack(t *testing.T) {
 	for _, pause := range []time.Duration{5 * time.Second, time.Minute} {
 		paused := n.pick(0.1)
 		for _, node := range paused {
-			node.paused = true
+			node.Paused = true
 		}
 		n.run(pause)
 		for _, node := range paused {
@@ -90,7 +90,7 @@ func TestRestartedNodesComeBack(t *testing.T) {
 	for _, down := range []time.Duration{0, 10 * time.Second} {
 		killed := n.pick(0.1)
 		for _, node := range killed {
-			node.up = false
+			node.Crash()
 		}
 		n.run(down)
 		for _, node := range killed {
@@ -117,7 +117,7 @@ func TestANodeThatRestartsInsideAPartitionFindsItsLatestContact(t *testing.T) {
 		t.Fatal("no node behind NAT has met it")
 	}
 	node := n.nodes[met]
-	node.up = false
+	node.Crash()
 	n.run(2 * natTimeout) // so that the other cannot call it
 	n.partition([]*testNode{node, latest}, false)
 	node.restart()
@@ -129,19 +129,19 @@ func TestANodeThatRestartsInsideAPartitionFindsItsLatestContact(t *testing.T) {
 func TestDeadContactsAreReplaced(t *testing.T) {
 	n := settledNet(t, *nodesFlag)
 	for _, node := range n.pick(0.4) {
-		node.up = false
+		node.Crash()
 	}
 	n.converge(noticeWithin)
 }
 
 func TestASuspectRecoversOrGoes(t *testing.T) {
 	n := settledNet(t, 10)
-	n.loss = 0
+	n.Loss = 0
 	node := n.nodes[0]
 	alive, dead := node.peerFor(n.nodes[1]), node.peerFor(n.nodes[2])
-	n.nodes[2].up = false
-	alive.Missed(n.clock.Now())
-	dead.Missed(n.clock.Now())
+	n.nodes[2].Crash()
+	alive.Missed(n.Clock.Now())
+	dead.Missed(n.Clock.Now())
 	n.run(1500 * time.Millisecond)
 	if alive.Suspect() || !dead.Suspect() || dead.Gone {
 		t.Fatal("only the dead one should be suspect, and not be gone yet")
@@ -154,7 +154,7 @@ func TestASuspectRecoversOrGoes(t *testing.T) {
 
 func TestHeavyLossEvictsNobody(t *testing.T) {
 	n := settledNet(t, 30)
-	n.loss = 0.07
+	n.Loss = 0.07
 	n.run(5 * time.Minute)
 	if evicted := n.total("peers_evicted"); evicted > 0 {
 		t.Fatalf("%d evictions", evicted)
@@ -182,7 +182,7 @@ func TestANodeWhoseNATGivesItANewPortCarriesOn(t *testing.T) {
 func TestANodeThatEndsUpBehindNATStopsClaimingToBeReachable(t *testing.T) {
 	n := settledNet(t, 20)
 	node := n.firstNode(false)
-	node.nat, node.paused = true, true // or it would open paths to the newcomers by dialing them back
+	node.nat, node.Paused = true, true // or it would open paths to the newcomers by dialing them back
 	for range 12 {
 		n.add(true).start()
 	}
@@ -204,7 +204,8 @@ func TestANodeThatJoinedInsideAPartitionFindsThoseThatItOnlyHeardOf(t *testing.T
 	n.partition([]*testNode{n.nodes[0], joiner}, false)
 	joiner.start()
 	n.run(15 * time.Second)
-	n.nodes[0].up, n.blocked = false, nil
+	n.nodes[0].Crash()
+	n.blocked = nil
 	if n.run(healWithin); joiner.peerFor(other) == nil {
 		t.Fatal("it is stranded")
 	}
@@ -215,7 +216,7 @@ func TestAnAddressThatWasOnlyHeardOfIsGivenUp(t *testing.T) {
 	n.found(1)
 	dead := n.add(false).start()
 	n.run(10 * time.Second)
-	dead.up = false
+	dead.Crash()
 	joiner := n.add(false).start()
 	if n.run(10 * time.Second); len(joiner.dialer.referrals) != 1 || slices.Contains(joiner.Remember(), dead.addr) {
 		t.Fatalf("it has %d leads, and remembers %v", len(joiner.dialer.referrals), joiner.Remember())
@@ -235,7 +236,7 @@ func TestANodeThatLostItsDiskIsCalledWhileMostOfTheNetworkIsDown(t *testing.T) {
 		n.converge(20 * time.Second)
 		survivors := n.nodes[len(n.nodes)-2:]
 		for _, node := range n.nodes[:len(n.nodes)-2] {
-			node.up = false
+			node.Crash()
 		}
 		n.run(outage)
 		for _, node := range n.nodes[1:9] {
@@ -253,7 +254,7 @@ func TestANodeThatLostItsDiskIsCalledWhileMostOfTheNetworkIsDown(t *testing.T) {
 func TestALongDeadAddressGetsFewHellosHoweverManyHaveLostIt(t *testing.T) {
 	n := settledNet(t, 40)
 	dead, hellos := n.nodes[slices.IndexFunc(n.nodes, func(node *testNode) bool { return !node.nat && !slices.Contains(n.bootstrap, node.addr) })], 0
-	dead.up = false
+	dead.Crash()
 	n.run(15 * time.Minute)
 	n.tap = func(_ *testNode, d wire.Datagram) {
 		if d.Addr == dead.addr {
@@ -281,7 +282,7 @@ func TestJoiningDoesNotWaitForEachDeadNodeThatPeersName(t *testing.T) {
 		if n.run(2*tickPeriod + settleWithin + tickPeriod); !joiner.Joined() {
 			t.Error("it has not joined")
 		}
-		joiner.up = false
+		joiner.Crash()
 	}
 }
 

@@ -42,7 +42,7 @@ func TestSmallFreshNetworksJoin(t *testing.T) {
 func TestEveryPairThatCanMeetDoesInASmallNetwork(t *testing.T) {
 	for round := range 100 {
 		n := newNet(t)
-		n.rand = rand.New(rand.NewPCG(*seedFlag, uint64(round)))
+		n.Rand = rand.New(rand.NewPCG(*seedFlag, uint64(round)))
 		n.found(1 + round%2)
 		n.grow(2+round%7, time.Duration(round%3)*2*time.Second)
 		if n.run(3 * time.Second); round%4 == 0 {
@@ -77,7 +77,7 @@ func TestANodeRejoinsThroughRememberedPeersAndStaysReachable(t *testing.T) {
 	node := n.firstNode(false)
 	remembered := node.Remember()
 	for _, gone := range append(n.nodes[:3:3], node) {
-		gone.up = false
+		gone.Crash()
 	}
 	n.run(time.Minute)
 	node.start(remembered...)
@@ -150,7 +150,7 @@ func TestALargeNetwork(t *testing.T) {
 				if want := 2 * oneWay(node, n.byAddr[p.Addr]); p.RTT != want {
 					t.Fatalf("a contact has RTT %v, not %v", p.RTT, want)
 				}
-				if idle := n.clock.Now() - n.lastSent[[2]netip.AddrPort{node.addr, p.Addr}]; node.nat && idle >= 25*time.Second {
+				if idle := n.Clock.Now() - n.lastSent[[2]netip.AddrPort{node.addr, p.Addr}]; node.nat && idle >= 25*time.Second {
 					t.Fatalf("a NAT's mapping has been idle for %v", idle)
 				}
 			}
@@ -197,8 +197,8 @@ func TestALargeNetwork(t *testing.T) {
 		node := n.firstNode(false)
 		cell := node.cells.all[0]
 		bad, before := node.Within(cell.tree)[0], cell.fit
-		bad.Blame(n.clock.Now())
-		bad.Blame(n.clock.Now())
+		bad.Blame(n.Clock.Now())
+		bad.Blame(n.Clock.Now())
 		n.run(8 * time.Second)
 		node.cells.dialBest(cell, []wire.Contact{{Top: bad.ID.Top(), Addr: bad.Addr, UpKbit: fastestKbit}})
 		n.run(2 * time.Second)
@@ -222,7 +222,7 @@ func TestContactsLearnOfANewRate(t *testing.T) {
 func TestTheStandInGivesTheSameRunAsNoise(t *testing.T) {
 	outcome := func(crypto session.Crypto) (all []any) {
 		n := newNet(t)
-		n.crypto, n.loss = crypto, 0.05
+		n.crypto, n.Loss = crypto, 0.05
 		n.found(2)
 		n.grow(15, time.Second)
 		n.nodes[5].start()
@@ -268,13 +268,13 @@ func TestNodesThatJoinThroughASlowHandshakeMeetWithinTwoSeconds(t *testing.T) {
 	a.region, b.region = seed.region, seed.region
 	// The first Hellos wait in the socket of a bootstrap node that stands still.
 	const stall = 1900 * time.Millisecond
-	resumed := n.clock.Now() + stall
-	n.blocked = func(_, _ *testNode) bool { return n.clock.Now() < resumed }
+	resumed := n.Clock.Now() + stall
+	n.blocked = func(_, _ *testNode) bool { return n.Clock.Now() < resumed }
 	waiting := map[*testNode]bool{}
 	n.tap = func(from *testNode, d wire.Datagram) {
-		if n.clock.Now() < resumed && !waiting[from] {
+		if n.Clock.Now() < resumed && !waiting[from] {
 			waiting[from] = true
-			n.clock.After(resumed-n.clock.Now(), func() { n.carry(from, d) })
+			n.Clock.After(resumed-n.Clock.Now(), func() { n.carry(from, d) })
 		}
 	}
 	a.start()

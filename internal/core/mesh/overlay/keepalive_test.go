@@ -14,7 +14,7 @@ import (
 // noticeTimes kills a node, and returns in order how long each table that held it took to find it suspect.
 func (n *testNet) noticeTimes(dead *testNode) (times []time.Duration) {
 	var views []*peer.Peer
-	dead.up = false
+	dead.Crash()
 	for _, node := range n.running() {
 		if p := node.peerFor(dead); p != nil {
 			views = append(views, p)
@@ -63,7 +63,7 @@ func (n *testNet) meanPackets() (mean float64) {
 
 func TestFalseReportsEvictNobodyAndCostFewPings(t *testing.T) {
 	n := settledNet(t, *nodesFlag)
-	n.loss = 0
+	n.Loss = 0
 	node, liar, victim := n.nodes[0], n.nodes[1], n.nodes[2]
 	c, pings := contactOf(node.peerFor(victim)), map[env.Time]bool{}
 	for range 60 {
@@ -83,7 +83,7 @@ func TestFalseReportsEvictNobodyAndCostFewPings(t *testing.T) {
 
 func TestOnlyNodesWhosePathsCrossTheirNATSendKeepalives(t *testing.T) {
 	n := settledNet(t, 120)
-	n.loss = 0
+	n.Loss = 0
 	forwarded := n.add(true).forward(netip.MustParseAddrPort("10.9.9.9:9000"))
 	forwarded.start().Advertise(forwarded.forwarded)
 	n.run(time.Minute)
@@ -93,7 +93,7 @@ func TestOnlyNodesWhosePathsCrossTheirNATSendKeepalives(t *testing.T) {
 		}
 	}
 	for _, c := range forwarded.roster.items {
-		idle := n.clock.Now() - n.lastSent[[2]netip.AddrPort{c.observed, c.Addr}]
+		idle := n.Clock.Now() - n.lastSent[[2]netip.AddrPort{c.observed, c.Addr}]
 		if c.observed == forwarded.addr && idle >= 25*time.Second {
 			t.Errorf("a path beside the forwarded port has been idle for %v", idle)
 		}
@@ -102,11 +102,11 @@ func TestOnlyNodesWhosePathsCrossTheirNATSendKeepalives(t *testing.T) {
 
 func TestManyDeadContactsGetFewPingsEach(t *testing.T) {
 	n := settledNet(t, 80)
-	n.loss = 0
+	n.Loss = 0
 	node := n.nodes[0]
 	pings := map[*contact]map[env.Time]bool{}
 	for _, dead := range n.nodes[40:] {
-		dead.up = false
+		dead.Crash()
 		p := node.peerFor(dead)
 		if p != nil {
 			pings[contactOf(p)] = map[env.Time]bool{}

@@ -29,7 +29,7 @@ func (n *testNet) crowd(count int, over time.Duration, addr func(int) netip.Addr
 		node := n.addAt(addr(i), false)
 		node.upMbit = 1000
 		node.start().reach.proveReachable()
-		node.transport.dials.Take(n.clock.Now(), 1e9, 0, 1e9) // they spend no time on each other
+		node.transport.dials.Take(n.Clock.Now(), 1e9, 0, 1e9) // they spend no time on each other
 		n.run(over / time.Duration(count))
 	}
 }

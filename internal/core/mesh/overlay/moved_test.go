@@ -18,7 +18,7 @@ func TestANodeBehindNATDialsAPeerThatHasMoved(t *testing.T) {
 		n.run(time.Minute)
 		inside := func(node *testNode) bool { return node == mover || node == home || node == n.nodes[0] }
 		n.blocked = func(from, to *testNode) bool { return inside(from) != inside(to) }
-		mover.up = false
+		mover.Crash()
 		for _, node := range []*testNode{home, n.nodes[0]} {
 			node.EachPeer(node.Probe) // as a block's push would
 			node.flush()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -12,11 +11,11 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
+	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/env/envtest"
 	"github.com/larkcast/larkcast/internal/lab/standin"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -26,14 +25,12 @@ const natTimeout = 30 * time.Second
 
 // testNet is a network in memory and in virtual time, with delay, loss, NAT and partitions.
 type testNet struct {
+	*fakenet.Network
 	t         testing.TB
-	rand      *rand.Rand
 	crypto    session.Crypto
-	clock     envtest.Clock
 	nodes     []*testNode
 	byAddr    map[netip.AddrPort]*testNode
 	bootstrap []netip.AddrPort
-	loss      float64
 	asides    bool // nodes can send from new ports, which few NATs let in
 	tap       func(from *testNode, d wire.Datagram)
 	blocked   func(from, to *testNode) bool
@@ -42,6 +39,7 @@ type testNet struct {
 
 type testNode struct {
 	*Overlay
+	fakenet.Host
 	net        *testNet
 	private    ed25519.PrivateKey
 	id         ident.ID
@@ -56,8 +54,6 @@ type testNode struct {
 	configure  func(*Config)
 	region     int
 	upMbit     float64
-	up, paused bool
-	wakeAt     env.Time
 	queue      []func() (wire.Datagram, bool)
 	packets    int
 	keepalives int
@@ -65,14 +61,16 @@ type testNode struct {
 }
 
 func newNet(t testing.TB) *testNet {
+	paths := fakenet.New(time.Hour)
+	paths.Rand = rand.New(rand.NewPCG(*seedFlag, 0))
 	return &testNet{
-		t: t, rand: rand.New(rand.NewPCG(*seedFlag, 0)), crypto: standin.Sessions(), clock: envtest.NewClock(time.Hour),
+		Network: paths, t: t, crypto: standin.Sessions(),
 		byAddr: map[netip.AddrPort]*testNode{}, lastSent: map[[2]netip.AddrPort]env.Time{}, asides: true,
 	}
 }
 
 func (n *testNet) seed() (seed [32]byte) {
-	binary.BigEndian.PutUint64(seed[:], n.rand.Uint64())
+	binary.BigEndian.PutUint64(seed[:], n.Rand.Uint64())
 	return seed
 }
 
@@ -84,10 +82,10 @@ func (n *testNet) add(nat bool) *testNode {
 
 func (n *testNet) addAt(addr netip.AddrPort, nat bool) *testNode {
 	seed := n.seed()
-	node := &testNode{net: n, private: ed25519.NewKeyFromSeed(seed[:]), addr: addr, nat: nat, region: n.rand.IntN(5)}
+	node := &testNode{net: n, private: ed25519.NewKeyFromSeed(seed[:]), addr: addr, nat: nat, region: n.Rand.IntN(5)}
 	node.outside = map[netip.AddrPort]netip.AddrPort{}
 	node.id = ident.KeyOf(node.private).ID()
-	node.upMbit = []float64{1000, 250, 100, 20, 20, 10}[n.rand.IntN(6)]
+	node.upMbit = []float64{1000, 250, 100, 20, 20, 10}[n.Rand.IntN(6)]
 	n.nodes, n.byAddr[addr] = append(n.nodes, node), node
 	return node
 }
@@ -107,17 +105,16 @@ func (n *testNet) found(count int) {
 // grow starts nodes evenly over a time, 28% of them behind NAT.
 func (n *testNet) grow(count int, over time.Duration) {
 	for range count {
-		n.add(n.rand.Float64() < 0.28).start()
+		n.add(n.Rand.Float64() < 0.28).start()
 		n.run(over / time.Duration(count))
 	}
 }
 
 func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 	n := node.net
-	node.up, node.wakeAt = true, env.Never
 	closed := map[*peer.Peer]bool{}
 	config := Config{
-		Env: env.New(n.seed(), n.clock.Now(), time.Time{}, slog.New(slog.DiscardHandler), nil),
+		Env: node.Boot(n.Network, fakenet.Process{Seed: n.seed(), Flush: node.sendQueued}),
 		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered, Listen: node.addr,
 		SendAside: func(d wire.Datagram) {
 			if to := n.byAddr[d.Addr]; n.asides && to != nil && !to.portToPort && (!to.nat || to.anyPort) {
@@ -140,10 +137,8 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 	return node
 }
 
-func (node *testNode) running() bool { return node.up && !node.paused }
-
 func (node *testNode) resume() {
-	node.paused, node.wakeAt = false, env.Never
+	node.Paused = false
 	node.flush()
 }
 
@@ -174,9 +169,12 @@ func (*testNode) Backlog(wire.Class) int         { return 0 }
 func (node *testNode) Rates() (up, down float64) { return node.upMbit * wire.Mbit, 1000 * wire.Mbit }
 
 func (*testNode) Reply(*peer.Peer, wire.Message) { panic("the overlay has budgets of its own") }
-func (node *testNode) flush() {
+
+func (node *testNode) flush() { node.Turn(func() {}) }
+
+// sendQueued ends a turn. The overlay's tests leave the uplink unpaced.
+func (node *testNode) sendQueued() env.Time {
 	n := node.net
-	node.env.SetClock(n.clock.Now(), time.Time{})
 	node.env.FireTimers()
 	for i := 0; i < len(node.queue); i++ {
 		if d, ok := node.queue[i](); ok {
@@ -185,15 +183,7 @@ func (node *testNode) flush() {
 	}
 	clear(node.queue)
 	node.queue = node.queue[:0]
-	if at := node.env.Deadline(); at < node.wakeAt {
-		node.wakeAt = at
-		n.clock.After(at-n.clock.Now(), func() {
-			if node.running() && at == node.wakeAt {
-				node.wakeAt = env.Never
-				node.flush()
-			}
-		})
-	}
+	return node.env.Deadline()
 }
 
 func oneWay(a, b *testNode) time.Duration {
@@ -208,14 +198,12 @@ func (n *testNet) carry(from *testNode, d wire.Datagram) {
 	}
 	source, called := from.sourceFor(d.Addr), d.Addr
 	if from.nat {
-		n.lastSent[[2]netip.AddrPort{source, called}] = n.clock.Now()
+		n.lastSent[[2]netip.AddrPort{source, called}] = n.Clock.Now()
 	}
-	to := n.byAddr[called]
-	if to == nil || n.rand.Float64() < n.loss || n.blocked != nil && n.blocked(from, to) {
-		return
+	if to := n.byAddr[called]; to != nil {
+		d.Addr = source
+		n.Carry(oneWay(from, to), n.blocked != nil && n.blocked(from, to), func() { to.receive(d, called) })
 	}
-	d.Addr = source
-	n.clock.After(oneWay(from, to), func() { to.receive(d, called) })
 }
 
 func (node *testNode) sourceFor(to netip.AddrPort) netip.AddrPort {
@@ -235,35 +223,35 @@ func (node *testNode) forward(addr netip.AddrPort) *testNode {
 	return node
 }
 
-func (n *testNet) run(d time.Duration) { n.clock.Run(d) }
+func (n *testNet) run(d time.Duration) { n.Clock.Run(d) }
 
 func (node *testNode) receive(d wire.Datagram, called netip.AddrPort) {
 	n := node.net
 	mapped := func(own netip.AddrPort) bool {
-		return n.clock.Now()-n.lastSent[[2]netip.AddrPort{own, d.Addr}] <= natTimeout
+		return n.Clock.Now()-n.lastSent[[2]netip.AddrPort{own, d.Addr}] <= natTimeout
 	}
-	if !node.running() || node.nat && !mapped(called) && called != node.forwarded {
+	if !node.Running() || node.nat && !mapped(called) && called != node.forwarded {
 		return
 	}
 	// A router answers a new caller from the address that it called, even if a dial-back has just gone to it.
 	if called == node.forwarded && (node.roster.byAddr[d.Addr] == nil || !mapped(cmp.Or(node.outside[d.Addr], node.addr))) {
 		node.outside[d.Addr] = called
 	}
-	node.env.SetClock(n.clock.Now(), time.Time{})
-	if from, contents := node.Open(d); contents != nil {
-		node.Handle(from, contents.Messages[0])
-	}
-	node.flush()
+	node.Turn(func() {
+		if from, contents := node.Open(d); contents != nil {
+			node.Handle(from, contents.Messages[0])
+		}
+	})
 }
 
 func (n *testNet) running() []*testNode {
-	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return !node.running() })
+	return slices.DeleteFunc(slices.Clone(n.nodes), func(node *testNode) bool { return !node.Running() })
 }
 
 // pick returns a random share of the running nodes.
 func (n *testNet) pick(share float64) []*testNode {
 	nodes := n.running()
-	n.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	n.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes[:int(share*float64(len(nodes)))]
 }
 

@@ -15,7 +15,7 @@ func TestANodeThatLostItsDiskIsCalledThoughManyOthersCameBackFirst(t *testing.T)
 	n.converge(20 * time.Second)
 	down := n.nodes[:len(n.nodes)-2]
 	for _, node := range down {
-		node.up = false
+		node.Crash()
 	}
 	n.run(time.Hour)
 	for _, node := range down[1:50] {
@@ -42,7 +42,7 @@ func TestANodeThatDiedJustAfterARestartIsStillCalled(t *testing.T) {
 			}
 			n.converge(20 * time.Second)
 			node := n.nodes[victim]
-			node.up = false
+			node.Crash()
 			n.run(time.Minute)
 			n.bootstrap = nil
 			node.start()
@@ -54,7 +54,8 @@ func TestANodeThatDiedJustAfterARestartIsStillCalled(t *testing.T) {
 					met[other] = met[other] || other.roster.byAddr[node.addr] != nil
 				}
 			}
-			node.up, n.blocked = false, nil
+			node.Crash()
+			n.blocked = nil
 			n.run(time.Minute)
 			node.start()
 			n.run(healWithin)

@@ -12,7 +12,7 @@ import (
 // homeNet returns a network with a few reachable nodes and many behind NAT, every third of those a hard one.
 func homeNet(t *testing.T, reachable, homes int) *testNet {
 	n := newNet(t)
-	n.loss = 0.01
+	n.Loss = 0.01
 	n.found(reachable)
 	for i := range homes {
 		node := n.add(true)
@@ -114,7 +114,7 @@ func TestOneNeighbourCannotAimAPunchAtAThirdParty(t *testing.T) {
 		}
 	}
 	for range 100 {
-		s.Heard = n.clock.Now()
+		s.Heard = n.Clock.Now()
 		liar.Probe(&s.Peer)
 		liar.Handle(&s.Peer, &wire.Pong{Nonce: contactOf(&s.Peer).ping.nonce, Claims: wire.Claims{Flags: wire.Punchable | wire.Keep}})
 		home.finder.ask(contactOf(home.peerFor(liar)), wire.Find{Order: wire.Punchables, Limit: wire.GroupSize}, func(found []wire.Contact, _ bool) {

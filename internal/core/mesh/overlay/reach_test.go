@@ -28,7 +28,7 @@ func TestHomesThatDialEachOtherBackFindTheirNAT(t *testing.T) {
 			if s := node.Status(); node.nat && s.Reach != ReachNAT {
 				t.Errorf("a home has %+v", s)
 			}
-			node.up = false
+			node.Crash()
 		}
 		n.run(2 * natTimeout)
 	}
@@ -71,7 +71,7 @@ func TestAHomeIsToldOfItsLastRunAfterItsSessionHasEnded(t *testing.T) {
 	n.found(1)
 	seed, home := n.nodes[0], n.add(true).start()
 	n.run(5 * time.Second)
-	home.up = false
+	home.Crash()
 	seed.transport.sessions.Close(&seed.roster.items[0].Session)
 	n.run(20 * time.Second)
 	home.start()
@@ -142,7 +142,7 @@ func TestAHomeWhoseNATFiltersByAddressCountsLikeACloudMachine(t *testing.T) {
 		n := newNet(t)
 		n.found(1)
 		n.tap = func(from *testNode, d wire.Datagram) {
-			trace = append(trace, sent{n.clock.Now(), from.addr, d.Addr, d.Size})
+			trace = append(trace, sent{n.Clock.Now(), from.addr, d.Addr, d.Size})
 		}
 		seed, node := n.nodes[0], n.add(filters)
 		node.anyPort = true

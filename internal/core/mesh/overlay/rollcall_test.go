@@ -42,12 +42,12 @@ func TestAnIdleSessionWithALaggingCallerIsKeptLonger(t *testing.T) {
 	n := settledNet(t, 2)
 	c := n.nodes[0].roster.items[0]
 	c.chosen, c.flags = false, 0
-	c.used, c.kept = n.clock.Now(), n.clock.Now()
-	later := n.clock.Now() + 2*idleAfter
+	c.used, c.kept = n.Clock.Now(), n.Clock.Now()
+	later := n.Clock.Now() + 2*idleAfter
 	if !c.unwanted(later) {
 		t.Error("the session of a prompt caller is kept")
 	}
-	c.Heard = n.clock.Now()
+	c.Heard = n.Clock.Now()
 	c.SetLag(time.Second)
 	if c.unwanted(later) {
 		t.Error("the session of a lagging caller is closed before it can have asked")

@@ -13,7 +13,7 @@ func TestAPongThatComesAfterItsRetryCounts(t *testing.T) {
 	n := settledNet(t, 8)
 	node, other := n.nodes[0], n.nodes[1]
 	c := contactOf(node.peerFor(other))
-	other.paused = true
+	other.Paused = true
 	node.Probe(&c.Peer)
 	node.flush()
 	first := c.ping.nonce - c.ping.retries // a lost ping may be outstanding already
@@ -36,7 +36,7 @@ func TestASuspendPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
 		n := settledNet(t, 40)
 		node := n.firstNode(false)
 		standStill := func(d time.Duration) {
-			node.paused = true
+			node.Paused = true
 			n.run(d)
 			node.resume()
 		}
@@ -45,7 +45,7 @@ func TestASuspendPingsEveryPeerUnlessTheNodeIsMerelySlow(t *testing.T) {
 			n.run(500 * time.Millisecond)
 		}
 		standStill(3500 * time.Millisecond)
-		woke := n.clock.Now()
+		woke := n.Clock.Now()
 		n.run(500 * time.Millisecond)
 		pinged := 0
 		for _, c := range node.roster.items {
@@ -64,7 +64,7 @@ func TestANodeThatLagsCallsTheRollSlowlyAndSaysSo(t *testing.T) {
 		n := settledNet(t, 8)
 		node := n.nodes[1]
 		for range 4 {
-			node.paused = true
+			node.Paused = true
 			n.run(turn)
 			node.resume()
 			n.run(500 * time.Millisecond)

@@ -18,7 +18,7 @@ func BenchmarkLeaf(b *testing.B) {
 	datagrams, began, empty := s.datagrams(10*time.Second), s.clock, heapBytes()
 	for b.Loop() {
 		s.w.clock = envtest.NewClock(began) // the old one's timers hold the last life
-		s.wake = nil
+		s.w.Clock = s.w.clock
 		s.start()
 		s.clock, s.intake.deliver = began, func(*wire.Vote, bool) {}
 		for _, datagram := range datagrams {

@@ -80,7 +80,7 @@ func TestHandoffsToDeadRelaysAreRerouted(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 80, 2, pushOnly)
 	for _, n := range w.nodes[70:] {
-		n.dead = true
+		n.Paused = true
 	}
 	cast := w.vote(w.nodes[:70], 200, time.Second)
 	w.run(3 * time.Second)
@@ -90,7 +90,7 @@ func TestHandoffsToDeadRelaysAreRerouted(t *testing.T) {
 func TestRecoveryCoversMuteRelaysAndLoss(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 100, 3, func(w *world) {
-		w.loss = 0.05
+		w.Loss = 0.05
 		for _, n := range w.nodes[80:] {
 			n.filter = mute
 		}
@@ -106,7 +106,7 @@ func TestVotesSpreadOnTheSmallSideOfAPartition(t *testing.T) {
 	w := newWorld(t, 160, 3)
 	island := w.nodes[:10]
 	for _, n := range w.nodes[len(island):] {
-		n.dead = true
+		n.Paused = true
 	}
 	cast := w.vote(island[:3], 30, 3*time.Second)
 	w.run(Window)
@@ -274,13 +274,13 @@ func TestDeferredVoteIsRelayedOnlyOnceAcceptedAndExpiresOtherwise(t *testing.T) 
 
 // hideBehind leaves the node in touch with its sentries alone.
 func (n *node) hideBehind(sentries []*node) {
-	n.hidden = true
-	n.contacts = slices.DeleteFunc(n.contacts, func(p *peer.Peer) bool { return !slices.Contains(sentries, p.Session.(*node)) })
+	n.Hidden = true
+	n.Contacts = slices.DeleteFunc(n.Contacts, func(p *peer.Peer) bool { return !slices.Contains(sentries, p.Session.(*node)) })
 	for _, other := range n.w.nodes {
-		other.contacts = slices.DeleteFunc(other.contacts, func(p *peer.Peer) bool { return p == other.view[n] })
+		other.Contacts = slices.DeleteFunc(other.Contacts, func(p *peer.Peer) bool { return p == other.view[n] })
 	}
 	for _, sentry := range sentries {
-		sentry.private = []*peer.Peer{sentry.view[n]}
+		sentry.Guarded = []*peer.Peer{sentry.view[n]}
 	}
 }
 
@@ -293,7 +293,7 @@ func TestValidatorBehindSentriesIsOneHopFurther(t *testing.T) {
 	w.run(2*oneWay + 10*time.Millisecond)
 	w.expect(w.nodes, []string{"out", "in"}, 1)
 
-	sentries[0].dead = true
+	sentries[0].Paused = true
 	cast := w.vote([]*node{validator, w.nodes[9]}, 20, time.Second)
 	w.run(time.Second)
 	w.expect(append(w.nodes[2:], validator), cast, 1)
@@ -371,7 +371,7 @@ func TestVotesPassThroughTheOnlyRelayOnceItStopsCorrupting(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0)
 	voter, relay, n := w.nodes[0], w.nodes[1], w.nodes[2]
-	voter.contacts, n.contacts = []*peer.Peer{voter.view[relay]}, []*peer.Peer{n.view[relay]}
+	voter.Contacts, n.Contacts = []*peer.Peer{voter.view[relay]}, []*peer.Peer{n.view[relay]}
 	relay.corrupt()
 	w.vote(w.nodes[:1], 20, 20*time.Second)
 	if n.counted("drop_vote_forged") == 0 || len(n.got) > 0 {
@@ -388,7 +388,7 @@ func TestVotesSpreadAmongTheFewWhoseClocksAreRight(t *testing.T) {
 	w := newWorld(t, 60, 2)
 	right := w.nodes[:5]
 	for _, n := range w.nodes[len(right):] {
-		n.skew = time.Hour
+		n.Skew = time.Hour
 	}
 	cast := w.vote(right, 10, 5*time.Second)
 	w.run(Window)
@@ -401,9 +401,9 @@ func TestANodeWithOneLiveContactKeepsPollingIt(t *testing.T) {
 	w := newWorld(t, 200, 3)
 	voter, n := w.nodes[0], w.nodes[1]
 	for _, o := range w.nodes[2:] {
-		o.dead = true
+		o.Paused = true
 	}
-	voter.contacts = slices.DeleteFunc(voter.contacts, func(p *peer.Peer) bool { return p == voter.view[n] })
+	voter.Contacts = slices.DeleteFunc(voter.Contacts, func(p *peer.Peer) bool { return p == voter.view[n] })
 	var cast []string
 	for range 150 { // it is given them, since a node that no contact answers refuses to cast
 		cast = append(cast, w.ballot(128))

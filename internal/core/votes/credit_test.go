@@ -190,7 +190,7 @@ func TestTheOnlyRelayLosesNothingWhenItsUplinkFalls(t *testing.T) {
 			}
 		}
 		voter.relay.router = route.New(voter.id, voter) // it has seen them as relays
-		w.nodes[3].dead = dead > 0
+		w.nodes[3].Paused = dead > 0
 		taken := offer(t, voter, time.Second)
 		police(voter, 2*mbit)
 		after := offer(t, voter, 4*time.Second)

@@ -15,7 +15,7 @@ func lastHopRuns(t *testing.T, lag time.Duration) (runs int) {
 		}
 	})
 	for _, n := range w.nodes {
-		for _, p := range n.contacts {
+		for _, p := range n.Contacts {
 			p.SetLag(lag)
 		}
 	}

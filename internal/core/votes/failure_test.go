@@ -47,7 +47,7 @@ func TestVotesGoToTheLiveMembersWhenTheOnlyCarrierDies(t *testing.T) {
 		w := newWorld(t, nodes, 0)
 		carrier := w.nodes[nodes-1]
 		w.onlyRelay(carrier)
-		w.clock.After(2*time.Second, func() { carrier.dead = true })
+		w.clock.After(2*time.Second, func() { carrier.Paused = true })
 		taken, refused := w.votePatiently(w.nodes[:1], 2000, 8*time.Second)
 		w.run(Window)
 		w.expect(w.nodes[:nodes-1], taken, 1)
@@ -62,7 +62,7 @@ func TestCarriersWithInflatedTimeoutsDoNotUseUpTheWindow(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 0, func(w *world) { w.nodes[3].up = mbit })
 	voter := w.nodes[0]
-	voter.hidden = true // so that its votes go to carriers
+	voter.Hidden = true // so that its votes go to carriers
 	for _, deaf := range w.nodes[1:3] {
 		voter.view[deaf].ObserveRTT(4 * time.Second)
 	}
@@ -135,11 +135,11 @@ func TestAQuietVoterThatIsCutOffCountsItsVotesAndRefusesMore(t *testing.T) {
 			return func() { voter.filter = nil }
 		},
 		"its table is empty too": func(voter *node) func() {
-			contacts := voter.contacts
-			voter.filter, voter.contacts = func(wire.Message) wire.Message { return nil }, nil
+			contacts := voter.Contacts
+			voter.filter, voter.Contacts = func(wire.Message) wire.Message { return nil }, nil
 			voter.relay.router = route.New(voter.id, voter)
 			return func() {
-				voter.filter, voter.contacts = nil, contacts
+				voter.filter, voter.Contacts = nil, contacts
 				voter.relay.router = route.New(voter.id, voter)
 			}
 		},

@@ -68,7 +68,7 @@ func TestAGatheredVoteTakesFewDatagramsAboveTheLastHop(t *testing.T) {
 func TestAFailingGathererLosesNoVoteAndIsReplaced(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(*node){
-		"dead":    func(n *node) { n.dead = true },
+		"dead":    func(n *node) { n.Paused = true },
 		"mute":    func(n *node) { n.filter = mute },
 		"corrupt": (*node).corrupt,
 		"cut off": func(n *node) { n.filter = func(wire.Message) wire.Message { return nil } },
@@ -220,7 +220,7 @@ func TestHeldAcksCauseNoRerouteAndLengthenNoTimeout(t *testing.T) {
 		t.Errorf("%d votes were rerouted on a faultless network", n)
 	}
 	for _, n := range w.nodes {
-		for _, p := range n.contacts {
+		for _, p := range n.Contacts {
 			if p.SmoothedRTT() > 2*oneWay+5*time.Millisecond {
 				t.Fatalf("a round trip is taken to be %v", p.SmoothedRTT())
 			}

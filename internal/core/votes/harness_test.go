@@ -3,12 +3,12 @@ package votes
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -31,32 +31,30 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // world is nodes that all know each other, on a virtual clock. Every message is encoded and parsed.
 type world struct {
+	*fakenet.Network
 	t       testing.TB
 	clock   envtest.Clock
 	rand    *rand.Rand
 	suite   suite.Suite
 	network *network.Network
 	depth   int // of every neighbourhood
-	loss    float64
 	nodes   []*node
 }
 
 type node struct {
 	*Votes
+	fakenet.Host
+	fakenet.Table
 	w        *world
 	key      ed25519.PrivateKey
 	self     ident.Key
 	id       ident.ID
 	up, down float64
-	skew     time.Duration              // of its wall clock
-	late     time.Duration              // it gets a processor only this often
-	busy     bool                       // with a block
-	takes    map[env.Work]time.Duration // its jobs, where that is over a millisecond
-	dead     bool
+	late     time.Duration                   // it gets a processor only this often
+	busy     bool                            // with a block
+	takes    map[env.Work]time.Duration      // its jobs, where that is over a millisecond
 	filter   func(wire.Message) wire.Message // of what it sends; nil drops
 	judge    func(*wire.Vote) judge.Verdict
-	private  []*peer.Peer // for which it is a sentry
-	hidden   bool         // behind sentries
 	// reaches, if set, says with which nodes it can still exchange datagrams.
 	reaches func(*node) bool
 	unready bool
@@ -68,8 +66,6 @@ type node struct {
 	drained env.Time
 
 	link           *uplink.Scheduler
-	wake           *env.Timer
-	contacts       []*peer.Peer
 	view           map[*node]*peer.Peer
 	got            map[string]int // by data
 	early          map[string]int // those signed before the start, which are not in got
@@ -82,8 +78,8 @@ type node struct {
 
 // newWorld starts n nodes, all of them voters, after setup has adjusted them.
 func newWorld(t testing.TB, n, depth int, setup ...func(*world)) *world {
-	w := &world{t: t, depth: depth, rand: rand.New(rand.NewPCG(1, 2)), suite: standin.NewSuite()}
-	w.clock = envtest.NewClock(0)
+	w := &world{Network: fakenet.New(0), t: t, depth: depth, rand: rand.New(rand.NewPCG(1, 2)), suite: standin.NewSuite()}
+	w.clock, w.Rand, w.Epoch = w.Clock, w.rand, epoch
 	var keys []ident.Key
 	for i := range n {
 		key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, 24), uint64(i)))
@@ -108,27 +104,27 @@ func newWorld(t testing.TB, n, depth int, setup ...func(*world)) *world {
 func (n *node) start() {
 	w := n.w
 	var e *env.Env
-	e = env.New(n.id, w.clock.Now(), n.wall(), slog.New(slog.DiscardHandler), func(job env.Job) {
+	e = n.Boot(w.Network, fakenet.Process{Seed: n.id, Flush: n.endTurn, Late: n.turnAfter, Start: func(job env.Job) {
 		n.checked, n.jobs = n.checked+job.Units, n.jobs+1
 		if job.Work == env.VerifyBackground {
 			n.background += job.Units
 		}
 		job.Run()
 		e.After(max(time.Millisecond, n.takes[job.Work]), job.Done)
-	})
-	n.contacts, n.view = nil, map[*node]*peer.Peer{}
-	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return n.contacts })
+	}})
+	n.Contacts, n.Levels, n.view = nil, w.depth, map[*node]*peer.Peer{}
+	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return n.Contacts })
 	for _, o := range w.nodes {
 		if o != n {
 			n.view[o] = &peer.Peer{
 				Key: ident.KeyOf(o.key), ID: o.id, Session: o, Reachable: true, Depth: uint8(w.depth),
 				UpKbit: uint32(o.up / wire.Kbit), DownKbit: uint32(o.down / wire.Kbit), RTT: 2 * oneWay, NeighbourLag: crowd,
 			}
-			n.contacts = append(n.contacts, n.view[o])
+			n.Contacts = append(n.Contacts, n.view[o])
 		}
 	}
-	slices.SortFunc(n.contacts, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
-	n.link = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: func(wire.Datagram) {}})
+	slices.SortFunc(n.Contacts, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
+	n.link = n.Connect(fakenet.Link{Estimator: fakenet.Rates(n.rates), Leave: n.leave})
 	misbehave.Intercept(n.link, func(_ *peer.Peer, m wire.Message) wire.Message {
 		if n.filter == nil {
 			return m
@@ -152,60 +148,30 @@ func (n *node) start() {
 		},
 	})
 	n.Inherit(owed)
-	if n.wake == nil {
-		n.wake = w.clock.NewTimer(func() { n.do(func() {}) })
-	}
 	n.do(func() {})
 }
 
-func (n *node) wall() time.Time           { return epoch.Add(n.w.clock.Now() + n.skew) }
-func (n *node) Rates() (up, down float64) { return n.up, n.down }
-func (n *node) Sent(int)                  {}
-func (n *node) Reachable() bool           { return !n.hidden }
-func (n *node) Private() []*peer.Peer     { return n.private }
-func (n *node) BehindSentries() bool      { return n.hidden }
-func (n *node) Version() uint64           { return 1 }
-
-func (n *node) Depth() int {
-	if n.hidden {
-		return 0
-	}
-	return n.w.depth
-}
+func (n *node) wall() time.Time           { return n.WallClock(n.w.Network) }
+func (n *node) rates() (up, down float64) { return n.up, n.down }
 
 func (n *node) Within(s ident.Subtree) []*peer.Peer {
 	if n.onTable != nil {
 		n.onTable()
 	}
-	first := slices.IndexFunc(n.contacts, func(p *peer.Peer) bool { return s.Contains(p.ID) })
-	if first < 0 {
-		return nil
-	}
-	end := first
-	for end < len(n.contacts) && s.Contains(n.contacts[end].ID) {
-		end++
-	}
-	return n.contacts[first:end]
+	return n.Table.Within(s)
 }
 
-func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
-	parsed, err := new(wire.Parser).Unpack(wire.Append(nil, m))
-	if err != nil {
-		n.w.t.Fatalf("a node sent a %T that does not parse: %v", m, err)
-	}
-	n.sent += uplink.WireSize(m)
-	receiver := to.Session.(*node)
-	receiver.received += uplink.WireSize(m)
-	queueing, fits := receiver.queueDown(uplink.WireSize(m))
+func (n *node) leave(p fakenet.Packet) {
+	receiver := p.To.Session.(*node)
+	n.sent += p.WireSize()
+	receiver.received += p.WireSize()
+	queueing, fits := receiver.queueDown(p.WireSize())
 	cut := n.reaches != nil && !n.reaches(receiver) || receiver.reaches != nil && !receiver.reaches(n)
-	if n.w.rand.Float64() >= n.w.loss && fits && !cut {
-		n.w.clock.After(receiver.turnAfter(oneWay+queueing), func() {
-			for _, m := range parsed.Messages {
-				receiver.hear(n, m)
-			}
-		})
-	}
-	return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
+	n.w.Carry(receiver.turnAfter(oneWay+queueing), cut || !fits, func() {
+		for _, m := range p.Messages {
+			receiver.hear(n, m)
+		}
+	})
 }
 
 // queueDown returns how long a datagram waits for a choked downlink, and whether its queue of 64 KB has room.
@@ -223,17 +189,15 @@ func (n *node) queueDown(bytes int) (wait time.Duration, fits bool) {
 }
 
 // do runs one event on the node, as a driver would.
-func (n *node) do(event func()) {
-	if n.dead {
-		return
-	}
-	n.env.SetClock(n.w.clock.Now(), n.wall())
-	if event(); n.busy {
+func (n *node) do(event func()) { n.Turn(event) }
+
+// endTurn tells the votes of a block that is under way, as the core does.
+func (n *node) endTurn() env.Time {
+	if n.busy {
 		n.Yield()
 	}
 	n.env.FireTimers()
-	next := n.link.Pump()
-	n.wake.Reset(n.turnAfter(min(next, n.env.Deadline()) - n.env.Now()))
+	return min(n.link.Pump(), n.env.Deadline())
 }
 
 // turnAfter returns the time until the node's first turn that is at least d away.
@@ -254,7 +218,7 @@ func (n *node) hear(from *node, m wire.Message) {
 
 func (n *node) ping(p *peer.Peer) {
 	n.w.clock.After(2*oneWay, func() {
-		if !p.Session.(*node).dead {
+		if !p.Session.(*node).Paused {
 			p.Heard = n.w.clock.Now()
 		}
 	})

@@ -28,7 +28,7 @@ func TestLateNodesMakeNoMoreWork(t *testing.T) {
 		t.Error("nothing was lost, so next to nothing should have been done twice")
 	}
 	for i, n := range w.nodes {
-		for _, p := range n.contacts {
+		for _, p := range n.Contacts {
 			if p.Score(w.clock.Now()) < 1 {
 				t.Fatalf("node %d blamed a relay that was only late", i)
 			}
@@ -162,7 +162,7 @@ func TestWantsThatGoUnansweredDoNotUseUpTheRateOfFetching(t *testing.T) {
 	asker, holder := w.nodes[0], w.nodes[1]
 	const held = maxWanted
 	affords := func(votes int) bool {
-		ok := asker.recovery.afford(&fetch{room: asker.down}, votes, asker.contacts[0])
+		ok := asker.recovery.afford(&fetch{room: asker.down}, votes, asker.Contacts[0])
 		return ok
 	}
 	holder.filter = func(wire.Message) wire.Message { return nil }

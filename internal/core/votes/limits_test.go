@@ -195,7 +195,7 @@ func TestReplayedHandoffsCostLittleAndFrameNobody(t *testing.T) {
 	if t.Logf("replays took %.2f of the uplink", share); share > 0.2 {
 		t.Error("want at most 0.2")
 	}
-	if slices.ContainsFunc(victim.contacts, func(p *peer.Peer) bool { return p.Score(w.clock.Now()) < 1 }) {
+	if slices.ContainsFunc(victim.Contacts, func(p *peer.Peer) bool { return p.Score(w.clock.Now()) < 1 }) {
 		t.Error("an honest relay was blamed")
 	}
 }

@@ -48,10 +48,10 @@ func TestANodeCountsWhatItCannotFetchOfTheWindowBeforeItsStart(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].down = mbit })
 	n := w.nodes[2]
-	n.dead = true
+	n.Paused = true
 	w.run(Window)
 	cast := w.vote(w.nodes[:1], 1000, 3*time.Second)
-	n.dead = false
+	n.Paused = false
 	n.start()
 	w.run(countingTime)
 	n.expectCounted(cast, "drop_vote_before_start")
@@ -60,7 +60,7 @@ func TestANodeCountsWhatItCannotFetchOfTheWindowBeforeItsStart(t *testing.T) {
 func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
 	t.Parallel()
 	for name, leave := range map[string]func(n *node, away bool){
-		"paused":  func(n *node, away bool) { n.dead = away },
+		"paused":  func(n *node, away bool) { n.Paused = away },
 		"cut off": func(n *node, away bool) { n.reaches = func(*node) bool { return !away } },
 	} {
 		for _, span := range []time.Duration{7 * time.Second, 30 * time.Second, 10 * time.Minute} {
@@ -95,9 +95,9 @@ func TestAPausedNodeCountsEachVoteThatWaitedInItsSocketOnce(t *testing.T) {
 		socket = append(socket, m)
 		return m
 	}
-	n.dead = true
+	n.Paused = true
 	cast := w.trickle(w.nodes[1:], 100, 10*time.Second)
-	n.dead = false
+	n.Paused = false
 	voter.filter = nil
 	for _, m := range socket {
 		n.hear(voter, m)
@@ -205,7 +205,7 @@ func TestAPartitionOfManyVotersIsCountedOverLossyLinks(t *testing.T) {
 	}
 	w.run(2 * Window)
 	w.part(nil)
-	w.loss = 0.05
+	w.Loss = 0.05
 	w.run(2 * countingTime)
 	for _, n := range w.nodes {
 		n.expectCounted(cast, "drop_vote_never_came")
@@ -337,10 +337,10 @@ func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
 	w.part(w.nodes[:1])
 	accepted := w.trickle(w.nodes[:1], 20, time.Second/2)
 	counted := voter.givenUp()
-	voter.dead = true
+	voter.Paused = true
 	w.part(nil)
 	w.run(time.Second)
-	voter.dead = false
+	voter.Paused = false
 	voter.start()
 	w.run(countingTime)
 	lost := len(slices.DeleteFunc(accepted, func(data string) bool { return w.nodes[1].got[data] > 0 }))

@@ -75,7 +75,7 @@ func (s *storm) receive(datagram []byte) {
 	if err != nil {
 		s.w.t.Fatal(err)
 	}
-	s.Handle(s.contacts[0], m)
+	s.Handle(s.Contacts[0], m)
 }
 
 func TestAVoteCostsNoAllocationOfItsOwn(t *testing.T) {

@@ -14,7 +14,7 @@ func TestReplayedVoteIsNeverDeliveredAgain(t *testing.T) {
 	t.Parallel()
 	type step func(n *node)
 	wait := func(d time.Duration) step { return func(n *node) { n.w.run(d) } }
-	jump := func(d time.Duration) step { return func(n *node) { n.skew += d } }
+	jump := func(d time.Duration) step { return func(n *node) { n.Skew += d } }
 	restart := (*node).start
 	for name, steps := range map[string][]step{
 		"while remembered":           {wait(time.Second)},
@@ -42,10 +42,10 @@ func TestNodeHearsVotesAgainOnceItsClockIsPutRight(t *testing.T) {
 	t.Parallel()
 	for name, skew := range map[string]time.Duration{"ahead": time.Hour, "behind": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].skew = skew })
+			w := newWorld(t, 3, 0, func(w *world) { w.nodes[2].Skew = skew })
 			_ = w.nodes[2].cast("untimely")
 			w.run(time.Minute)
-			w.nodes[2].skew = 0
+			w.nodes[2].Skew = 0
 			cast := w.vote(w.nodes, 20, time.Second)
 			w.run(time.Second)
 			w.expect(w.nodes, cast, 1)
@@ -60,13 +60,13 @@ func TestNodesWhoseClocksRanAheadTogetherHearVotesAgainAndNoneTwice(t *testing.T
 	voter, n := w.nodes[0], w.nodes[1]
 	var replays []*wire.Vote
 	for _, skew := range []time.Duration{0, time.Hour, 0} {
-		voter.skew, n.skew = skew, skew
+		voter.Skew, n.Skew = skew, skew
 		replays = append(replays, voter.sign(w.ballot(8), voter.wall()))
 		n.hear(voter, batch(replays...))
 		w.run(3 * Window)
 	}
 	for _, v := range replays {
-		n.skew += time.UnixMicro(int64(v.Time)).Sub(n.wall())
+		n.Skew += time.UnixMicro(int64(v.Time)).Sub(n.wall())
 		n.hear(voter, batch(replays...))
 		w.run(time.Second)
 		w.expect(w.nodes[1:], []string{string(v.Data)}, 1)
@@ -76,9 +76,9 @@ func TestNodesWhoseClocksRanAheadTogetherHearVotesAgainAndNoneTwice(t *testing.T
 func TestClocksThatDifferBySecondsLoseNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 12, 0, func(w *world) {
-		w.loss = 0.02
+		w.Loss = 0.02
 		for i, n := range w.nodes {
-			n.skew = time.Duration(i%3-1) * time.Second
+			n.Skew = time.Duration(i%3-1) * time.Second
 		}
 	})
 	w.run(2 * time.Second)
@@ -91,9 +91,9 @@ func TestARestartedNodeFetchesTheWindowAndMarksItEarly(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 7, 0)
 	n := w.nodes[6]
-	n.dead = true
+	n.Paused = true
 	missed := w.vote(w.nodes[:6], 50, 3*time.Second)
-	n.dead = false
+	n.Paused = false
 	n.start()
 	after := w.vote(w.nodes[:6], 50, time.Second)
 	w.run(time.Second)
@@ -126,12 +126,12 @@ func TestSlowSignersVoteIsRefusedRatherThanLost(t *testing.T) {
 
 func TestAVoteCastJustBeforeTheClockIsPutRightDeafensNobody(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 3, 0, func(w *world) { w.nodes[0].skew = time.Hour })
+	w := newWorld(t, 3, 0, func(w *world) { w.nodes[0].Skew = time.Hour })
 	n := w.nodes[0]
 	n.do(func() {
 		v, _ := n.Draft(n.self, []byte("untimely"))
 		_ = n.Cast(v)
-		n.skew = 0
+		n.Skew = 0
 		n.env.SetClock(n.env.Now(), n.wall())
 	})
 	cast := w.vote(w.nodes, 10, 5*Window)
@@ -150,10 +150,10 @@ func TestANodeThatRestartsInAStormOutrunsTheWindow(t *testing.T) {
 	})
 	n, others := w.nodes[0], w.nodes[1:]
 	w.vote(others, rate, 2*time.Second)
-	n.dead = true
+	n.Paused = true
 	missed := w.vote(others, rate, 3*time.Second)
-	w.loss = 0.02
-	n.dead = false
+	w.Loss = 0.02
+	n.Paused = false
 	n.start()
 	w.vote(others, rate, time.Second)
 	w.run(2 * time.Second)

@@ -42,7 +42,7 @@ func TestAVoteThatIsDroppedAndThenHeldHidesNoLoss(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 0)
 	n, other, voter := w.nodes[0], w.nodes[1], w.nodes[2]
-	voter.dead = true
+	voter.Paused = true
 	other.filter = mute
 	twice, lost := voter.sign("twice", n.wall()), voter.sign("lost", n.wall())
 	other.hear(voter, batch(twice, lost))
@@ -154,7 +154,7 @@ func TestTimeWithoutPeersOrACensusShowsAsSuch(t *testing.T) {
 
 func TestASoundNetworkShowsNoTimeWithoutPeersOrACensus(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 5, 0, func(w *world) { w.loss = 0.01 })
+	w := newWorld(t, 5, 0, func(w *world) { w.Loss = 0.01 })
 	expectNone := func() {
 		for _, n := range w.nodes {
 			if s := n.Status(); s.WithoutPeers+s.WithoutCensus > 0 {
@@ -178,7 +178,7 @@ func TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	n, other := w.nodes[0], w.nodes[1]
 	w.run(Window)
-	other.dead = true
+	other.Paused = true
 	twice := other.sign("twice", n.wall())
 	n.do(func() { n.intake.losses.drop(twice, "drop_vote_check_queue_full", n.window.now()) })
 	n.takes = map[env.Work]time.Duration{env.VerifyVotes: Window + grace + time.Second}

@@ -50,7 +50,7 @@ func TestVotesThatNobodyTakesAreCountedAndForgotten(t *testing.T) {
 	w := newWorld(t, 8, 1, slowVoter)
 	voter := w.nodes[0]
 	for _, n := range w.nodes[1:] {
-		n.dead = true
+		n.Paused = true
 	}
 	cast := w.vote(w.nodes[:1], 100, time.Second)
 	w.run(2 * Window)
@@ -102,11 +102,11 @@ func TestAVoterOnACongestedUplinkWaitsWhenItsLastPeerHasLeft(t *testing.T) {
 	t.Parallel()
 	for _, hidden := range []bool{false, true} {
 		for _, peers := range []int{1, 3} {
-			w := newWorld(t, 1+peers, 0, func(w *world) { w.nodes[0].hidden = hidden })
+			w := newWorld(t, 1+peers, 0, func(w *world) { w.nodes[0].Hidden = hidden })
 			voter := w.nodes[0]
 			voter.reaches = func(*node) bool { return false }
 			cast := w.vote(w.nodes[:1], 100, time.Second/10)
-			voter.contacts = nil
+			voter.Contacts = nil
 			voter.relay.outbox.goodput.congestedUntil = env.Never
 			voter.onTable = func() {
 				if voter.counted("votes_resent") > 20*len(cast) {

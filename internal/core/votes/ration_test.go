@@ -131,7 +131,7 @@ func TestRelaysShedTheVotesOfKeysThatKeepToNoRation(t *testing.T) {
 	w := newWorld(t, 7, 0, func(w *world) { w.suite = unsigned{} })
 	loud, honest := w.nodes[:4], w.nodes[4:]
 	for _, n := range loud {
-		n.dead = true
+		n.Paused = true
 	}
 	w.run(Window)
 	storm := w.clock.Every(time.Millisecond, func() {

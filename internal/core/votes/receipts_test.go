@@ -60,7 +60,7 @@ func TestEveryVoteOnASoundNetworkGetsItsReceipt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, c.nodes, c.depth, func(w *world) { w.loss = 0.01 })
+			w := newWorld(t, c.nodes, c.depth, func(w *world) { w.Loss = 0.01 })
 			if c.hidden {
 				w.nodes[0].hideBehind(w.nodes[1:3])
 			}
@@ -83,7 +83,7 @@ func TestAVoteWithAReceiptOutlivesItsVoter(t *testing.T) {
 	calls.castFor(voter, 20, time.Second)
 	w.part(w.nodes[:1])
 	calls.castFor(voter, 20, time.Second/2)
-	voter.dead = true
+	voter.Paused = true
 	w.run(Window)
 	w.expect(w.nodes[1:], calls.held, 1)
 	if calls.accepted != 30 || len(calls.held) < 15 {

@@ -26,7 +26,7 @@ func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
 	t.Parallel()
 	for name, estrange := range map[string]func(voter, other *node){
 		"unlisted":    func(voter, other *node) { other.unlist(voter) },
-		"wrong clock": func(voter, _ *node) { voter.skew = time.Hour },
+		"wrong clock": func(voter, _ *node) { voter.Skew = time.Hour },
 	} {
 		for _, size := range []int{2, 6, 40} {
 			t.Run(fmt.Sprint(name, ",", size), func(t *testing.T) {
@@ -42,7 +42,7 @@ func TestAQuietVoterThatNoPeerHearsRefusesCastsUntilOneDoes(t *testing.T) {
 				if counted := voter.givenUp(); counted != len(accepted) {
 					t.Errorf("%d of %d lost votes are counted", counted, len(accepted))
 				}
-				voter.skew = 0
+				voter.Skew = 0
 				for _, other := range w.nodes[1:] {
 					other.do(func() { other.SetNetwork(w.network) })
 				}
@@ -60,7 +60,7 @@ func TestAVoterGoesOnWhileOneSlowPeerSharesItsTime(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 60, 0, func(w *world) { w.nodes[1].up = mbit })
 	for _, other := range w.nodes[2:] {
-		other.skew = time.Hour
+		other.Skew = time.Hour
 	}
 	w.run(Window)
 	w.vote(w.nodes[:1], 5, 2*Window)
@@ -87,7 +87,7 @@ func TestAKeyThatNoPeerListsDoesNotStopTheNodesOtherKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 0)
 	n, guest := w.nodes[0], w.nodes[4]
-	guest.dead = true
+	guest.Paused = true
 	for _, other := range w.nodes[1:4] {
 		other.unlist(guest)
 	}

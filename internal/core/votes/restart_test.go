@@ -29,14 +29,14 @@ func restartUnder(t *testing.T, votes int, age time.Duration) (n, holder *node, 
 	w := newWorld(t, 3, 0)
 	holder, n = w.nodes[0], w.nodes[1]
 	holder.recovery.timer.Stop() // in a large network nobody polls a node that has just started
-	w.nodes[2].contacts = nil
-	n.dead = true
+	w.nodes[2].Contacts = nil
+	n.Paused = true
 	w.run(Window)
 	for range votes {
 		cast = append(cast, w.ballot(128))
 		holder.hear(w.nodes[2], batch(holder.sign(cast[len(cast)-1], holder.wall().Add(-age))))
 	}
-	n.dead = false
+	n.Paused = false
 	n.start()
 	return n, holder, cast
 }
@@ -44,9 +44,9 @@ func restartUnder(t *testing.T, votes int, age time.Duration) (n, holder *node, 
 func TestANodeThatStartsDoesNotTakeAnEmptyPeerForAnIdleNetwork(t *testing.T) {
 	t.Parallel()
 	n, holder, cast := restartUnder(t, 10, Window-time.Second)
-	n.contacts = []*peer.Peer{n.view[n.w.nodes[2]]}
+	n.Contacts = []*peer.Peer{n.view[n.w.nodes[2]]}
 	n.w.run(eagerPoll + 3*oneWay)
-	n.contacts = []*peer.Peer{n.view[holder]}
+	n.Contacts = []*peer.Peer{n.view[holder]}
 	n.w.run(Window)
 	n.expectEarly(cast)
 }
@@ -54,7 +54,7 @@ func TestANodeThatStartsDoesNotTakeAnEmptyPeerForAnIdleNetwork(t *testing.T) {
 func TestANodeThatStartsGoesOnFetchingWhileItsFirstVotesWait(t *testing.T) {
 	t.Parallel()
 	n, holder, cast := restartUnder(t, 4000, Window-1500*time.Millisecond)
-	n.contacts = []*peer.Peer{n.view[holder]}
+	n.Contacts = []*peer.Peer{n.view[holder]}
 	n.takes = map[env.Work]time.Duration{env.VerifyVotes: 700 * time.Millisecond}
 	lost := 0
 	holder.filter = func(m wire.Message) wire.Message {
@@ -71,11 +71,11 @@ func TestANodeThatStartsGoesOnFetchingWhileItsFirstVotesWait(t *testing.T) {
 func TestTheWindowThatANodeFetchesAtItsStartDoesNotWaitForBlocks(t *testing.T) {
 	t.Parallel()
 	n, holder, cast := restartUnder(t, 100, time.Second)
-	n.contacts = nil
+	n.Contacts = nil
 	n.late, n.busy = 40*time.Millisecond, true
 	n.env.Every(5*time.Millisecond, func() {}) // so that its timers show the lag
 	n.w.run(800 * time.Millisecond)
-	n.contacts = []*peer.Peer{n.view[holder]}
+	n.Contacts = []*peer.Peer{n.view[holder]}
 	n.w.run(800 * time.Millisecond)
 	n.expectEarly(cast)
 }
@@ -103,10 +103,10 @@ func restartInAStorm(t *testing.T, nodes int) {
 		}
 		return cast
 	}
-	n.dead = true
+	n.Paused = true
 	storm(30)
 	due := storm(20)
-	n.dead = false
+	n.Paused = false
 	n.start()
 	storm(50)
 	w.run(Window)

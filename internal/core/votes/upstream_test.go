@@ -49,7 +49,7 @@ func TestASentryCountsTheVotesThatItTookBeforeItsChainFoundItCutOff(t *testing.T
 	validator.hideBehind(w.nodes[1:2])
 	w.run(2 * time.Second)
 	sentry.cutUpstream(validator)
-	sentry.contacts, sentry.unready = nil, false
+	sentry.Contacts, sentry.unready = nil, false
 	lost := w.vote(w.nodes[:1], 20, 10*time.Second)
 	sentry.unready = true
 	w.run(2 * Window)
@@ -82,7 +82,7 @@ func TestASentryThatTookItselfForTheWholeNetworkCountsItsVotesAfterARestart(t *t
 		validator.hideBehind(w.nodes[1:2])
 		w.run(2 * time.Second)
 		sentry.cutUpstream(validator)
-		sentry.contacts, sentry.unready = nil, false
+		sentry.Contacts, sentry.unready = nil, false
 		lost := w.vote(w.nodes[:1], 20, span)
 		w.run(time.Second)
 		left, heard := sentry.Stop()
@@ -101,11 +101,11 @@ func TestTheLastSentryOfANetworkGoesOnServingItsValidators(t *testing.T) {
 	for _, validator := range validators {
 		validator.hideBehind(w.nodes[2:])
 	}
-	sentry.private = []*peer.Peer{sentry.view[validators[0]], sentry.view[validators[1]]}
+	sentry.Guarded = []*peer.Peer{sentry.view[validators[0]], sentry.view[validators[1]]}
 	w.run(2 * time.Second)
-	w.nodes[3].dead = true
+	w.nodes[3].Paused = true
 	cast := w.vote(validators, 20, 10*time.Second)
-	sentry.contacts = nil // the overlay has given up on the other
+	sentry.Contacts = nil // the overlay has given up on the other
 	w.run(time.Second)
 	counted := sentry.givenUp()
 	cast = append(cast, w.vote(validators, 20, 10*time.Second)...)
@@ -122,10 +122,10 @@ func TestASentryWithNoContactVotesAgainOnceItsValidatorIsBack(t *testing.T) {
 	validator := w.nodes[0]
 	validator.hideBehind(w.nodes[1:])
 	w.vote(w.nodes[1:], 5, time.Second)
-	validator.dead = true
+	validator.Paused = true
 	w.votePatiently(w.nodes[1:], 50, 3*time.Second)
 	w.run(2 * Window)
-	validator.dead = false
+	validator.Paused = false
 	w.run(2 * time.Second)
 	cast := w.vote(w.nodes[1:], 5, time.Second)
 	w.run(time.Second)
@@ -147,7 +147,7 @@ func TestAStoppingSentryOwesItsValidatorsVotesUntilTheyHaveSpread(t *testing.T) 
 			owed, _ := n.Stop()
 			return owed == 0
 		})
-		n.dead = true
+		n.Paused = true
 	}
 	w.run(Window)
 	w.expect(w.nodes[2:], cast, 1)
@@ -167,7 +167,7 @@ func TestSentriesTogetherKeepWithinTheirValidatorsDownlink(t *testing.T) {
 	if share := float64(validator.received-before) / 5 / validator.down; share > pushedShare {
 		t.Errorf("votes took %.2f times the downlink", share)
 	}
-	w.nodes[1].dead = true
+	w.nodes[1].Paused = true
 	cast = append(cast, w.vote(w.nodes[4:], 1000, 3*time.Second)...)
 	w.run(Window)
 	w.expect(w.nodes[:1], cast, 1)
@@ -248,9 +248,9 @@ func TestAValidatorShowsTheTimeForWhichItsOnlySentryWasStopped(t *testing.T) {
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.hideBehind(w.nodes[1:2])
 	w.vote(w.nodes[2:], 40, time.Minute)
-	sentry.dead = true
+	sentry.Paused = true
 	w.trickle(w.nodes[2:], 40, away)
-	sentry.dead = false
+	sentry.Paused = false
 	sentry.start()
 	validator.hideBehind(w.nodes[1:2])
 	w.vote(w.nodes[2:], 40, time.Minute)
@@ -268,11 +268,11 @@ func loseOneOfTwoSentries(t *testing.T) (sentry *node, refused int) {
 		validator.hideBehind(sentries)
 	}
 	for _, s := range sentries {
-		s.private = []*peer.Peer{s.view[validators[0]], s.view[validators[1]], s.view[validators[2]]}
+		s.Guarded = []*peer.Peer{s.view[validators[0]], s.view[validators[1]], s.view[validators[2]]}
 	}
 	w.vote(w.nodes, 100, 3*time.Second)
-	sentries[1].dead = true
-	w.clock.After(8*time.Second, func() { sentries[0].contacts = nil }) // the overlay gives up on the other
+	sentries[1].Paused = true
+	w.clock.After(8*time.Second, func() { sentries[0].Contacts = nil }) // the overlay gives up on the other
 	taken, refused := w.votePatiently(live, 50, 13*time.Second)
 	w.run(2 * Window)
 	w.expect(live, taken, 1)

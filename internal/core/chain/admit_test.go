@@ -24,7 +24,7 @@ func TestABacklogThatNobodyServesDoesNotShutOutALiveBlock(t *testing.T) {
 	w.until(5*time.Minute, "it takes no more old headers", func() bool { return n.count("drop_block_too_many_awaited") > 0 })
 	for seq := uint64(61); seq < 71; seq++ {
 		var verdict spread.Verdict
-		n.turn(func() { verdict = n.Admit(w.sign(0, seq, ident.Hash{}, w.body(100))) })
+		n.turn(func() { verdict = n.bulk.Admit(w.sign(0, seq, ident.Hash{}, w.body(100))) })
 		if verdict != spread.Wanted {
 			t.Fatalf("the push of block %d was refused", seq)
 		}

@@ -27,7 +27,7 @@ func TestAPushThatBeginsLateLearnsWhoHadAnnouncedTheBlock(t *testing.T) {
 	n.receive(announcer, &wire.Have{Block: h.Ref()})
 	n.turn(func() {
 		n.pusher.Strategy = push
-		n.Admit(h)
+		n.bulk.Admit(h)
 	})
 	if w.run(time.Millisecond); push.holders[n.meet(announcer)] != h.Ref() {
 		t.Error("the push has nobody to pull from")

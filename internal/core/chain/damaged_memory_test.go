@@ -15,8 +15,8 @@ func TestANetworkStartsThoughEveryMemoryOfPeersIsDamaged(t *testing.T) {
 		n.kill()
 	}
 	for _, n := range w.nodes {
+		n.peersLost = true
 		n.restart(memfs.New())
-		n.PeersLost = true
 	}
 	w.ready(w.nodes...)
 }
@@ -37,8 +37,8 @@ func TestNodesWithDamagedMemoriesNeedTheirBootstrapNodeAndThreeOfTheirKind(t *te
 				w.nodes[i].restart(nil)
 			}
 			for _, i := range c.damaged {
+				w.nodes[i].peersLost = true
 				w.nodes[i].restart(memfs.New())
-				w.nodes[i].PeersLost = true
 			}
 			if w.clock.RunUntil(time.Minute, w.nodes[1].Ready) {
 				t.Error("it is ready")

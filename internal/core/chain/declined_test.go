@@ -20,7 +20,7 @@ func TestTheStatusNamesEachProducersFirstDeclinedBlock(t *testing.T) {
 		n.Validate = func(*block.Header) judge.Verdict { return verdict }
 		offer := func(producer int, count uint64) {
 			for seq := range count {
-				n.turn(func() { n.Admit(w.sign(producer, seq+1, ident.Hash{byte(seq)}, w.body(100))) })
+				n.turn(func() { n.bulk.Admit(w.sign(producer, seq+1, ident.Hash{byte(seq)}, w.body(100))) })
 			}
 		}
 		offer(0, 1)

@@ -20,7 +20,7 @@ func TestABlockThatNoPeerNamesIsNotRelayedAgainAfterARestart(t *testing.T) {
 	n.restart(nil)
 	w.ready(n)
 	n.turn(func() { n.pushShreds(h, body, 10) })
-	if !n.MayPredateRun(h) {
+	if !n.bulk.MayPredateRun(h) {
 		t.Error("the replayed block would be relayed with a fresh bound")
 	}
 }
@@ -37,10 +37,10 @@ func TestAPushedBlockThatStayedUnsavedIsNotRelayedAgainAfterARestart(t *testing.
 	n.restart(nil)
 	w.ready(n)
 	n.turn(func() { n.pushShreds(h, body, 10) })
-	if !n.MayPredateRun(h) {
+	if !n.bulk.MayPredateRun(h) {
 		t.Error("the replayed block would be relayed with a fresh bound")
 	}
-	if next := w.sign(0, 2, h.Hash, body); n.MayPredateRun(next) {
+	if next := w.sign(0, 2, h.Hash, body); n.bulk.MayPredateRun(next) {
 		t.Error("the next block would not be relayed")
 	}
 }

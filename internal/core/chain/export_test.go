@@ -1,4 +1,4 @@
 package chain
 
 // SetCrowded lowers the size from which the table of claims is crowded, so that a test can reach it quickly.
-func (c *Chain) SetCrowded(claims int) { c.table.crowdedAt = claims }
+func (c *Chain) SetCrowded(claims int) { c.heads.SetCrowded(claims) }

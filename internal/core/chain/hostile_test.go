@@ -38,7 +38,7 @@ func TestAdmitJudgesHeaders(t *testing.T) {
 		{"far in the future", w.sign(2, 1<<40, ident.Hash{}, body), spread.Refused},
 		{"coded with more than beta", greedy, spread.Refused},
 	} {
-		if got := n.Admit(c.header); got != c.want {
+		if got := n.bulk.Admit(c.header); got != c.want {
 			t.Errorf("%s: got verdict %d, want %d", c.name, got, c.want)
 		}
 	}
@@ -52,11 +52,11 @@ func TestAProducerOverItsRateDoesNotAffectAnother(t *testing.T) {
 	n.start()
 	admitted := 0
 	for seq := range uint64(100) {
-		if n.Admit(w.sign(1, seq+1, ident.Hash{}, w.body(1))) == spread.Wanted {
+		if n.bulk.Admit(w.sign(1, seq+1, ident.Hash{}, w.body(1))) == spread.Wanted {
 			admitted++
 		}
 	}
-	if other := n.Admit(w.sign(2, 1, ident.Hash{}, w.body(1))); admitted != 10 || other != spread.Wanted {
+	if other := n.bulk.Admit(w.sign(2, 1, ident.Hash{}, w.body(1))); admitted != 10 || other != spread.Wanted {
 		t.Errorf("%d were admitted, and the other producer's got verdict %d", admitted, other)
 	}
 }
@@ -100,7 +100,7 @@ func TestARetiredProducerCanBeCaughtUpButNotExtended(t *testing.T) {
 		t.Error("its history was not caught up")
 	}
 	for seq := uint64(2); seq <= 4; seq++ {
-		if n.Admit(w.sign(0, seq, headers[seq-2].Hash, w.body(5))) != spread.Refused {
+		if n.bulk.Admit(w.sign(0, seq, headers[seq-2].Hash, w.body(5))) != spread.Refused {
 			t.Errorf("a new block %d was admitted", seq)
 		}
 	}

@@ -170,7 +170,7 @@ func TestHeadersWithoutBodiesOfOneKeyLeaveRoomForTheOthers(t *testing.T) {
 	n, awaited := others[1], 0
 	for seq := uint64(1); seq <= 3000; seq++ {
 		n.turn(func() {
-			if n.Admit(w.sign(0, seq, ident.Hash{}, w.body(10))) == spread.Wanted {
+			if n.bulk.Admit(w.sign(0, seq, ident.Hash{}, w.body(10))) == spread.Wanted {
 				awaited++
 			}
 		})
@@ -406,7 +406,7 @@ func TestReplayedManifestsDoNotPutAProducerOverItsRate(t *testing.T) {
 	}
 	w.isolate()
 	for _, h := range missed {
-		n.turn(func() { n.Admit(h) }) // as for a manifest, which any peer that has the block can send
+		n.turn(func() { n.bulk.Admit(h) }) // as for a manifest, which any peer that has the block can send
 	}
 	if n.limits(w.nodes[0], chain.OverRate) {
 		t.Errorf("a producer at a third of its limit counts as over its rate")

@@ -33,11 +33,11 @@ func TestARunningNodeWritesEachNewcomerAtOnce(t *testing.T) {
 	moved := netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), late.address().Port())
 	written("a peer's new address", store.Peer{Key: late.key, Addr: moved}, func() {
 		n.peers[late.index].Addr = moved
-		n.PeersChanged()
+		n.Service().PeersChanged()
 	})
 	written("the node itself, once dialable,", store.Peer{Key: n.key}, func() {
 		n.untested = false
-		n.PeersChanged()
+		n.Service().PeersChanged()
 	})
 }
 
@@ -50,7 +50,7 @@ func TestPeersThatAreRememberedAlreadyWakeNobody(t *testing.T) {
 	w.until(10*time.Second, "no timer is near", func() bool { return n.env.Deadline()-n.env.Now() > 100*time.Millisecond })
 
 	before := n.env.Deadline()
-	n.PeersChanged()
+	n.Service().PeersChanged()
 	if n.env.Deadline() != before {
 		t.Errorf("the next timer is due in %v", n.env.Deadline()-n.env.Now())
 	}

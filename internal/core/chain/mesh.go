@@ -3,6 +3,7 @@ package chain
 import (
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/bulk"
 	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -13,40 +14,48 @@ func (c *Chain) Service() mesh.Service {
 	return mesh.Service{
 		Families:     []wire.Family{wire.FamilyChain},
 		Handle:       c.handle,
-		Heard:        func(from *peer.Peer, _ time.Duration) { c.noteCaller(from) },
-		Resumed:      c.NoticeSleep,
-		PeersChanged: c.PeersChanged,
-		Closed:       c.Forget,
+		Heard:        func(from *peer.Peer, _ time.Duration) { c.readiness.NoteCaller(from) },
+		Resumed:      c.readiness.NoticeSleep,
+		PeersChanged: c.memory.PeersChanged,
+		Closed:       c.closed,
 	}
 }
 
 func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
-	if !c.Screen(from, m) {
+	if !c.wants.Screen(from, m) {
 		return
 	}
 	switch m := m.(type) {
 	case *wire.Have:
-		c.onHave(from, m)
-		c.Bulk.Stamped(from, m.Block, m.Stamp, waited)
+		c.wants.OnHave(from, m)
+		c.node.Bulk.Stamped(from, m.Block, m.Stamp, waited)
 	case *wire.Describe:
-		c.onDescribe(from, m)
+		c.heads.OnDescribe(from, m)
 	case *wire.Digest:
-		c.onDigest(from, m)
+		c.heads.OnDigest(from, m)
 	case *wire.Heads:
-		c.onHeads(from, m)
+		c.heads.OnHeads(from, m)
 	case *wire.Hint:
-		c.onHint(from)
+		c.heads.OnHint(from)
 	case *wire.List:
 		c.onList(from, m)
 	case *wire.Headers:
 		c.onHeaders(from, m)
 	case *wire.Confirm:
-		c.onConfirm(from, m)
+		c.receipts.OnConfirm(from, m)
 	case *wire.Receipt:
-		c.onReceipt(from, m)
+		c.keys.OnReceipt(from, m)
 	case *wire.Objection:
-		c.onObjection(from, m)
+		c.keys.OnObjection(from, m)
 	case *wire.Record:
-		c.onRecord(from, m)
+		c.records.OnRecord(from, m)
 	}
 }
+
+func (c *Chain) closed(p *peer.Peer) {
+	c.node.NoteClosed(p)
+	c.gaps.Forget(p)
+}
+
+// Owner returns the part for which Config.Bulk works.
+func (c *Chain) Owner() bulk.Owner { return c.wants }

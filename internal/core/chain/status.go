@@ -4,14 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/core/chain/history"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/publish"
+	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 const (
-	// maxNamed is how many lagging producers the status names.
-	maxNamed = 8
 	// In a list of up to maxSilent, producers that have never published have a head too.
 	maxSilent = 256
 )
@@ -19,7 +22,7 @@ const (
 // Status is what an operator or an API wants to know of the chain.
 type Status struct {
 	Ready bool
-	Why   Reason // empty when ready
+	Why   readiness.Reason // empty when ready
 
 	// BacklogBlocks counts the blocks known to be missing, and BacklogBytes estimates their size.
 	BacklogBlocks, BacklogBytes uint64
@@ -33,26 +36,13 @@ type Status struct {
 	Spared []ident.Key
 	// Unlisted has some of the producers whose blocks peers carry, and that this node's lists lack.
 	Unlisted []ident.Key
-	Declined []Declined
-	Excluded []Exclusion
+	Declined []intake.Declined
+	Excluded []history.Exclusion
 	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
-	Proposals []Proposal
+	Proposals []history.Proposal
 	Proposed  int
 
-	// Producer says that one of the node's keys is listed.
-	Producer bool
-	// Unconfirmed counts this node's blocks that wait for other nodes to save them.
-	Unconfirmed int
-	// ShortOfReceipts says that one of them is overdue, and that no objection or missing block explains it.
-	ShortOfReceipts bool
-	Lost            []LostError
-	Withheld        []Withheld
-	// Uncorroborated says that one of them would be confirmed on the word of a single relay, which the operator has not named.
-	Uncorroborated bool
-	// Stranded has each key's lowest block that cannot spread, since its number has left the peers' retention.
-	Stranded []*block.Header
-	// Objected has a block of each key that an application does not take, confirmed or not.
-	Objected []*block.Header
+	publish.Status
 }
 
 // Head is how far the node has come with one producer.
@@ -64,49 +54,47 @@ type Head struct {
 // Status describes the chain now. Its cost follows the backlog, not the number of producers.
 func (c *Chain) Status() Status {
 	s := Status{
-		Why: c.Why(), Rate: c.Bulk.PullRate(), Fetched: c.fetched, Unlisted: c.unlistedKeys(), Declined: c.declined(),
+		Why: c.readiness.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.saver.Fetched(), Unlisted: c.heads.UnlistedKeys(), Declined: c.wants.Declined(),
 	}
 	s.Ready = s.Why == ""
-	s.Excluded = c.exclusions()
-	s.Proposals, s.Proposed = c.proposals()
-	for _, l := range c.table.claimed {
+	s.Excluded = c.endings.Exclusions()
+	s.Proposals, s.Proposed = c.bases.Proposals()
+	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)
 		s.BacklogBlocks, s.BacklogBytes = s.BacklogBlocks+blocks, s.BacklogBytes+bytes
 	}
-	if l := c.readiness.spared; l != nil && slices.ContainsFunc(l.wants, func(w *want) bool { return w.Missed && w.owed() }) {
-		s.Spared = []ident.Key{l.key}
+	if l := c.readiness.Spared(); l != nil && slices.ContainsFunc(c.wants.Of(l), func(w *intake.Want) bool { return w.Missed && w.Owed() }) {
+		s.Spared = []ident.Key{l.Key}
 	}
-	for _, found := range c.currentLags() {
-		if found.producer != (ident.Key{}) && len(s.Lagging) < maxNamed {
-			s.Lagging = append(s.Lagging, found.producer)
+	for _, found := range c.heads.CurrentLags() {
+		if found.Producer != (ident.Key{}) && len(s.Lagging) < local.MaxNamed {
+			s.Lagging = append(s.Lagging, found.Producer)
 		}
 	}
-	for _, p := range c.publishing.keys {
-		c.describeKey(p, &s)
-	}
+	s.Status = c.keys.Status()
 	return s
 }
 
 // Heads returns the heads in order of producer.
-func (c *Chain) Heads() (heads []Head) {
-	keys := slices.Clone(c.Network.Producers[:min(len(c.Network.Producers), maxSilent+1)])
+func (c *Chain) Heads() (all []Head) {
+	keys := slices.Clone(c.node.Network.Producers[:min(len(c.node.Network.Producers), maxSilent+1)])
 	if len(keys) > maxSilent {
 		keys = nil
 	}
-	for _, l := range slices.Concat(c.producers.published, c.table.claimed) {
-		if !l.unlisted {
-			keys = append(keys, l.key)
+	for _, l := range slices.Concat(c.logs.Within(ident.Subtree{}), c.heads.Claimed()) {
+		if !l.Unlisted {
+			keys = append(keys, l.Key)
 		}
 	}
 	slices.SortFunc(keys, ident.Key.Compare)
 	for _, key := range slices.Compact(keys) {
 		head := Head{Producer: key}
-		if l := c.producers.byName[wire.ProducerOf(key)]; l != nil {
-			head.Known = l.known()
+		if l := c.logs.Find(wire.ProducerOf(key)); l != nil {
+			head.Known = c.wants.Known(l)
 		}
-		heads = append(heads, head)
+		all = append(all, head)
 	}
-	return heads
+	return all
 }
 
 // TimeLeft estimates how long catching up will take. It is zero if there is no telling.
@@ -117,78 +105,24 @@ func (s Status) TimeLeft() time.Duration {
 	return time.Duration(min(float64(s.BacklogBytes)/s.Rate, 1e9) * float64(time.Second))
 }
 
-// known returns the highest number that the node holds or is fetching.
-func (l *log) known() uint64 {
-	for _, w := range slices.Backward(l.wants) {
-		if w.owed() {
-			return max(l.top, w.Header.Seq)
-		}
-	}
-	return l.top
-}
-
 // backlog counts what is missing of one producer while something of it is being served, or waits for a limit. Blocks that
 // have not been listed yet are taken to be like those that have.
-func (c *Chain) backlog(l *log) (blocks, bytes uint64) {
+func (c *Chain) backlog(l *logs.Log) (blocks, bytes uint64) {
 	var owed uint64
-	for _, w := range l.wants {
-		if w.owed() {
+	for _, w := range c.wants.Of(l) {
+		if w.Owed() {
 			owed, bytes = owed+1, bytes+uint64(w.Header.Size)
 		}
 	}
-	if owed == 0 && c.limited(l) == "" {
+	if owed == 0 && c.limiter.LimitOf(l) == "" {
 		return 0, 0
 	}
-	last := l.known()
-	for _, cl := range l.claims {
-		if cl.row.hasSay() && !cl.expired() {
-			last = max(last, min(cl.Through, c.horizon(l)))
+	last := c.wants.Known(l)
+	for _, cl := range c.heads.Claims(l) {
+		if cl.Row.HasSay() && !cl.Expired() {
+			last = max(last, min(cl.Through, c.wants.Horizon(l)))
 		}
 	}
-	blocks = max(owed, last-l.held())
+	blocks = max(owed, last-l.Held())
 	return blocks, bytes / max(owed, 1) * blocks
-}
-
-// describeKey adds one of the node's keys to its status.
-func (c *Chain) describeKey(p *publisher, s *Status) {
-	s.Producer = s.Producer || c.Network.IsProducer(p.Key)
-	s.Unconfirmed += c.countUnconfirmed(p)
-	l := c.log(p.Key)
-	if l == nil {
-		return
-	}
-	objected := c.objected(p, l)
-	if objected != nil {
-		s.Objected = append(s.Objected, objected)
-	}
-	if stranded := c.stranded(p); stranded != nil {
-		s.Stranded = append(s.Stranded, stranded)
-	}
-	explained := p.place.hole.seq != 0 || objected != nil && objected.Seq > c.confirmedThrough(p)
-	for _, b := range p.pending {
-		if b.overdue(c.Env.Now()) && b.header.Seq > c.confirmedThrough(p) {
-			s.ShortOfReceipts = s.ShortOfReceipts || !explained
-			s.Uncorroborated = s.Uncorroborated || b.receipts.claimed() >= c.Network.Confirmations
-		}
-	}
-	if c.starting() {
-		return
-	}
-	if lost := c.lost(p, l); lost != nil {
-		s.Lost = append(s.Lost, *lost)
-	}
-	if withheld := p.withheld(); withheld != nil && (objected == nil || objected.Seq != withheld.Seq) {
-		s.Withheld = append(s.Withheld, *withheld)
-	}
-}
-
-// countUnconfirmed returns how many of a key's blocks are pending and not replaced. Of an earlier run's the node
-// asks only about the last, whose confirmation covers the others.
-func (c *Chain) countUnconfirmed(p *publisher) int {
-	if len(p.pending) == 0 {
-		return 0
-	}
-	earlier := min(p.topAtStart, p.pending[0].header.Seq-1)
-	settled := max(c.confirmedThrough(p), c.Store.Base(p.Key)-1)
-	return count(p.pending, func(b *pending) bool { return !c.replaced(b.header) }) + int(earlier-min(earlier, settled))
 }

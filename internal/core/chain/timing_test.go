@@ -17,7 +17,7 @@ func TestAPushThatWaitedInTheSocketKeepsItsPlaceInTheOrder(t *testing.T) {
 	n.push(later, body)
 	w.run(time.Second)
 	n.turn(func() {
-		n.Admit(earlier)
+		n.bulk.Admit(earlier)
 		n.bulk.Stamped(n.peers[1], earlier.Ref(), wire.Stamp{AgeMs: wire.NoAge}, 10*time.Second)
 	})
 	n.push(earlier, body)
@@ -36,7 +36,7 @@ func TestAPushThatAPausedRelayPassesOnKeepsItsPlaceInTheOrder(t *testing.T) {
 	n.push(later, body)
 	w.run(time.Second)
 	n.turn(func() {
-		n.Admit(earlier)
+		n.bulk.Admit(earlier)
 		n.bulk.Stamped(n.peers[1], earlier.Ref(), wire.Stamp{AgeMs: 8000}, 0)
 	})
 	n.push(earlier, body)

@@ -21,6 +21,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env/envtest"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
@@ -62,6 +63,11 @@ type world struct {
 
 type node struct {
 	*chain.Chain
+	Store *store.Store
+	// Validate and Saved are those of chain.Config. A test may set them for the rest of a run.
+	Validate func(*block.Header) judge.Verdict
+	Saved    func(*block.Header)
+
 	world    *world
 	index    int
 	private  ed25519.PrivateKey
@@ -90,6 +96,7 @@ type node struct {
 	sentry, secondSentry *node
 	// remembered is its peers file.
 	remembered []netip.AddrPort
+	peersLost  bool
 	paused     bool
 	// strangers is how many of the last nodes are kept out of its table.
 	strangers int
@@ -241,12 +248,14 @@ func (n *node) start() {
 			}
 		},
 	})
+	n.Store, n.Validate, n.Saved = s, nil, func(*block.Header) {}
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
 		NeighbourLag: crowd, Bulk: n.bulk,
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
+		PeersLost: n.peersLost, Validate: n.validate, Saved: func(h *block.Header) { n.Saved(h) },
 	})
-	n.services = []mesh.Service{n.bulk.Service(n.Chain), n.Service()}
+	n.services = []mesh.Service{n.bulk.Service(n.Owner()), n.Service()}
 	for _, other := range w.nodes {
 		if other != n && other.env != nil && !w.parted(n.index, other.index) {
 			n.meet(other)
@@ -254,6 +263,13 @@ func (n *node) start() {
 		}
 	}
 	n.wake.Reset(0)
+}
+
+func (n *node) validate(h *block.Header) judge.Verdict {
+	if n.Validate == nil {
+		return judge.Accept
+	}
+	return n.Validate(h)
 }
 
 // report tells a run of the node that a job is done, after its pause if it is in one.
@@ -268,7 +284,7 @@ func (n *node) report(run *env.Env, done func()) {
 func (n *node) meet(other *node) *peer.Peer {
 	if n.peers[other.index] == nil {
 		n.peers[other.index] = &peer.Peer{Key: other.key, ID: other.key.ID(), Addr: other.address(), RTT: 2 * oneWay, Reachable: true}
-		n.PeersChanged()
+		n.Service().PeersChanged()
 	}
 	return n.peers[other.index]
 }
@@ -415,7 +431,8 @@ func (n *node) receive(from *node, m wire.Message) {
 	n.turn(func() {
 		p := n.meet(from)
 		p.Heard = n.env.Now()
-		n.NoticeSleep()
+		n.Service().Resumed()
+		n.Service().Heard(p, 0)
 		for _, s := range n.services {
 			if slices.Contains(s.Families, m.Type().Family()) {
 				s.Handle(p, m, 0)
@@ -536,7 +553,7 @@ func (n *node) push(h *block.Header, body []byte) {
 
 // pushShreds pushes the first so many shreds, and reports whether the block was admitted.
 func (n *node) pushShreds(h *block.Header, body []byte, count int) bool {
-	if n.Admit(h) != spread.Wanted {
+	if n.bulk.Admit(h) != spread.Wanted {
 		return false
 	}
 	if parts, coded := n.bulk.Collect(h.Ref()), shred.Encode(body, int(h.Beta)); parts != nil {

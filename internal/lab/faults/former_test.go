@@ -43,11 +43,11 @@ func (r removal) play(t *testing.T, seed uint64) (confirmed bool, after [2]reach
 	call := func(at time.Duration, node int, do func(*sim.Node)) {
 		k.Options.Calls = append(k.Options.Calls, sim.Call{At: at, Node: node, Do: do})
 	}
-	call(time.Second, k.producer, func(n *sim.Node) { key = n.Core().Chain.Network.Producers[0] })
+	call(time.Second, k.producer, func(n *sim.Node) { key = n.Core().Chain.Network().Producers[0] })
 	for node := range r.nodes {
 		if !r.hostile || !slices.Contains(few, node) {
 			call(heal-2*time.Second, node, func(n *sim.Node) {
-				network := n.Core().Chain.Network
+				network := n.Core().Chain.Network()
 				members := network.Members()
 				members.Producers = nil
 				n.Core().SetNetwork(network.With(members))

@@ -1,0 +1,103 @@
+package chain
+
+import (
+	"net/netip"
+
+	"github.com/larkcast/larkcast/internal/core/chain/history"
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/publish"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/readiness"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+// The types of the parts that the chain's users meet.
+type (
+	Request       = publish.Request
+	Progress      = publish.Progress
+	LostError     = publish.LostError
+	SequenceError = publish.SequenceError
+	Reason        = readiness.Reason
+	Standing      = history.Standing
+	Limit         = limits.Limit
+	Limited       = limits.Limited
+	BootstrapName = quorum.BootstrapName
+)
+
+// The values of Reason, Standing and Limit.
+const (
+	NoPeers    = readiness.NoPeers
+	NoQuorum   = readiness.NoQuorum
+	CutOff     = readiness.CutOff
+	Behind     = readiness.Behind
+	CannotSave = readiness.CannotSave
+
+	Checking     = history.Checking
+	Unreached    = history.Unreached
+	Contradicted = history.Contradicted
+	Outrun       = history.Outrun
+	Unlisted     = history.Unlisted
+
+	OverRate  = limits.OverRate
+	OverShare = limits.OverShare
+)
+
+// The errors of a publish.
+var (
+	ErrNoSigner    = publish.ErrNoSigner
+	ErrNotProducer = publish.ErrNotProducer
+	ErrSize        = publish.ErrSize
+	ErrNotReady    = publish.ErrNotReady
+	ErrSeq         = publish.ErrSeq
+	ErrOtherBytes  = publish.ErrOtherBytes
+	ErrBusy        = publish.ErrBusy
+	ErrWithdrawn   = publish.ErrWithdrawn
+	ErrRate        = publish.ErrRate
+	ErrExpired     = publish.ErrExpired
+)
+
+// SelfAddr stands in a peers file for the node itself.
+var SelfAddr = quorum.SelfAddr
+
+// BootstrapAt returns a name for each of some other nodes' addresses.
+func BootstrapAt(addrs ...netip.AddrPort) []BootstrapName { return quorum.BootstrapAt(addrs...) }
+
+// Publish signs a body as a key's next block, saves it and spreads it. See publish.Keys.Publish.
+func (c *Chain) Publish(r Request, report func(Progress)) { c.keys.Publish(r, report) }
+
+// MayPublish returns why a key cannot publish through this node now, or nil.
+func (c *Chain) MayPublish(producer ident.Key) error { return c.keys.MayPublish(producer) }
+
+// Withdraw refuses the drafts whose callers have gone, unless they are being signed or saved.
+func (c *Chain) Withdraw() { c.keys.Withdraw() }
+
+// Lost returns the block of one of the node's keys that has to be replaced, or nil.
+func (c *Chain) Lost(producer ident.Key) *LostError { return c.keys.Lost(producer) }
+
+// Limited returns the producers whose blocks wait for a limit.
+func (c *Chain) Limited() []Limited { return c.limiter.Limited() }
+
+// Ready reports whether the node has checked its heads with its peers and caught up.
+func (c *Chain) Ready() bool { return c.readiness.Ready() }
+
+// Why returns why the node is not ready, or nothing.
+func (c *Chain) Why() Reason { return c.readiness.Why() }
+
+// ForceReady is the operator's word that no further peer is to be waited for.
+func (c *Chain) ForceReady() { c.readiness.ForceReady() }
+
+// WithdrawForce takes back a ForceReady that the store has kept from taking effect.
+func (c *Chain) WithdrawForce() { c.readiness.WithdrawForce() }
+
+// SetBootstrap replaces the bootstrap list. Call it whenever the Table gets new addresses.
+func (c *Chain) SetBootstrap(names []BootstrapName) { c.memory.SetBootstrap(names) }
+
+// PeersLost reports whether Config.PeersLost still holds.
+func (c *Chain) PeersLost() bool { return c.memory.PeersLost() }
+
+// RemembersItself reports whether the node counts itself among the nodes that it remembers.
+func (c *Chain) RemembersItself() bool { return c.memory.RemembersItself() }
+
+// Network returns the lists and limits that are in force.
+func (c *Chain) Network() *network.Network { return c.node.Network }

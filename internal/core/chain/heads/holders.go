@@ -1,0 +1,162 @@
+package heads
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// Respondents is the rows whose word stands for the network: the ready ones if there are several, or else all.
+type Respondents struct {
+	onlyReady bool
+	Count     int
+}
+
+// KnowsHolders reports whether enough peers have answered for the claims to show who holds a block.
+func (tb *Table) KnowsHolders() bool {
+	if tb.readiness.Starting() {
+		return tb.readiness.Informed() || tb.node.Table.Joined() && tb.Count((*Row).Untried) == 0
+	}
+	return tb.Count((*Row).HasSay) >= min(local.Panel, len(tb.node.Contacts()))
+}
+
+func (v Respondents) Has(r *Row) bool { return r.HasSay() && (r.Ready || !v.onlyReady) }
+
+func (tb *Table) Respondents() Respondents {
+	if ready := tb.Count((*Row).Vouches); ready >= local.Several {
+		return Respondents{true, ready}
+	}
+	return Respondents{false, tb.Count((*Row).HasSay)}
+}
+
+// Median returns the highest claim that most of the respondents reach, or nil if most have none.
+func (tb *Table) Median(l *logs.Log, respondents Respondents) *Claim {
+	if len(tb.Claims(l)) <= respondents.Count/2 || !tb.readiness.Informed() {
+		return nil
+	}
+	var held []*Claim
+	for _, cl := range tb.Claims(l) {
+		if respondents.Has(cl.Row) {
+			held = append(held, cl)
+		}
+	}
+	if len(held) <= respondents.Count/2 {
+		return nil
+	}
+	slices.SortStableFunc(held, func(a, b *Claim) int { return cmp.Compare(b.Through, a.Through) })
+	return held[respondents.Count/2]
+}
+
+// HeldByMost returns the number through which most of the node's peers hold a producer's blocks, or zero. A running
+// node asks what they have long held, since they may be just a moment ahead of it.
+func (tb *Table) HeldByMost(l *logs.Log) uint64 {
+	respondents := tb.Respondents()
+	var held []uint64
+	for _, cl := range tb.Claims(l) {
+		switch {
+		case !respondents.Has(cl.Row):
+		case tb.readiness.Starting():
+			held = append(held, cl.Through)
+		default:
+			held = append(held, cl.Settled)
+		}
+	}
+	if !local.OverHalf(len(held), respondents.Count) {
+		return 0
+	}
+	slices.Sort(held)
+	return held[len(held)-1-respondents.Count/2]
+}
+
+// PlausibleAge holds an age past the window against the head of the peer that gave it. A false one would make every
+// later joiner skip the block, so it is not believed without a head, or far beyond what the head says.
+func (tb *Table) PlausibleAge(l *logs.Log, from *peer.Peer, seq uint64, age time.Duration) bool {
+	if age <= tb.node.Store.Window() {
+		return true
+	}
+	i := slices.IndexFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Row.Peer == from })
+	return i >= 0 && (age <= 2*tb.node.Store.Window() || tb.Claims(l)[i].Start != seq)
+}
+
+// firstClaimed returns the lowest number that the node lacks and a chosen peer may hold, or zero. A claim
+// stands while its peer answers, however its requests fare.
+func (tb *Table) firstClaimed(l *logs.Log, cl *Claim) uint64 {
+	r, next := cl.Row, max(l.Through+1, tb.First(cl))
+	switch {
+	case !r.HasSay() && (!r.Chosen || tb.node.Now()-r.Peer.Heard > local.FreshFor):
+		return 0
+	case next <= cl.Through:
+		return next
+	case cl.Gapped && !cl.Exhausted():
+		return max(next, cl.Through+2)
+	}
+	return 0
+}
+
+// HolderOfHole returns a chosen peer that may hold the next block of a history, or nil.
+func (tb *Table) HolderOfHole(l *logs.Log) *peer.Peer {
+	for _, cl := range tb.Claims(l) {
+		if next := l.Through + 1; tb.firstClaimed(l, cl) == next && next <= cl.Top {
+			return cl.Row.Peer
+		}
+	}
+	return nil
+}
+
+// UnclaimedThrough returns the number up to which no chosen peer claims a block that the node lacks.
+func (tb *Table) UnclaimedThrough(l *logs.Log) uint64 {
+	last := l.Top
+	for _, cl := range tb.Claims(l) {
+		if first := tb.firstClaimed(l, cl); first != 0 {
+			last = min(last, first-1)
+		}
+	}
+	return last
+}
+
+// Unproven reports whether a peer claims a higher header than the node has, or another version of the highest, and may still show it.
+func (tb *Table) Unproven(l *logs.Log) bool {
+	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool {
+		return cl.Row.HasSay() && cl.Open && (cl.target > l.Top || cl.Top == l.Top && cl.Tip != l.Tip)
+	})
+}
+
+// HasOpenClaim reports whether a peer that has a say may have a block or a version that the node lacks.
+func (tb *Table) HasOpenClaim(l *logs.Log) bool {
+	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Row.HasSay() && cl.Open })
+}
+
+// HighestClaimed returns the highest number of a producer that any peer claims, or zero.
+func (tb *Table) HighestClaimed(l *logs.Log) (top uint64) {
+	for _, cl := range tb.Claims(l) {
+		top = max(top, cl.Top)
+	}
+	return top
+}
+
+// ClaimsOtherForks reports whether some peer has forks that differ from a log's.
+func (tb *Table) ClaimsOtherForks(l *logs.Log) bool {
+	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool { return l.OtherForks(&cl.Head) })
+}
+
+// MayBeHeld reports whether some peer's head covers a number.
+func (tb *Table) MayBeHeld(l *logs.Log, seq uint64) bool {
+	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Base <= seq && seq <= cl.Top })
+}
+
+// OtherHolder draws a chosen peer that claims a block and has not the given key, or returns nil.
+func (tb *Table) OtherHolder(l *logs.Log, seq uint64, not ident.Key) *peer.Peer {
+	var holders []*peer.Peer
+	for _, cl := range tb.Claims(l) {
+		r, covers := cl.Row, cl.Base <= seq && seq <= cl.Last()
+		if covers && r.State < Silent && r.Chosen && r.Peer.Key != not {
+			holders = append(holders, r.Peer)
+		}
+	}
+	return tb.node.Pick(holders)
+}

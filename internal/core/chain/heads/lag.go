@@ -1,0 +1,106 @@
+package heads
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// Lag is a producer of which the node lacks blocks that most of the peers that answer have held for long.
+type Lag struct {
+	Producer ident.Key
+	// Greedy says that the producer is over its limits. Peers refuse such blocks at different moments, and
+	// some are always ahead, so one key could otherwise make every node unready.
+	Greedy bool
+}
+
+// Share reports whether so many holders are enough, of so many peers that answer.
+type Share func(holders, respondents int) bool
+
+const (
+	// missedFor is less than SettleTime by the time that it takes to hear of a block once a partition has ended.
+	missedFor = local.SettleTime - local.PollTime
+)
+
+// Overdue reports whether the node awaits a block that a claim's peer has held for SettleTime, or has no room for it.
+// Far above a hole in the peer's history, it is enough that the peer has long held more blocks.
+func (tb *Table) Overdue(l *logs.Log, cl *Claim) bool {
+	set := tb.claimsBy.Of(l)
+	if tb.limiter.LimitOf(l) != "" {
+		return l.LacksLongHeld(&cl.Head) || set.siblingDue != 0 && tb.node.Now() >= set.siblingDue && tb.logs.ShowsSibling(l, &cl.Head)
+	}
+	wants, _ := tb.wants.Between(l, l.Base, cl.Top) // lower ones are fetched only for a stream
+	return slices.ContainsFunc(wants, func(w *intake.Want) bool {
+		if w.Header.Seq <= l.Through || tb.isSibling(w) {
+			return w.Owed() && tb.holdsOldSibling(w, cl)
+		}
+		held := cl.LongHeld(w.Header.Seq) || cl.Counted > l.Held()
+		return w.Owed() && (held || w.Header.Seq <= cl.Through && longMissed(w, tb.node.Now()))
+	})
+}
+
+// longMissed reports whether a block was overdue when the node heard of it, and has been awaited for missedFor since.
+// Any peer that holds it counts then, however briefly it has. After a partition most contacts are of the node's
+// own side. They have only just fetched the block, while most of the network has held it all along.
+func longMissed(w *intake.Want, now env.Time) bool { return w.Late() && now-w.Noted >= missedFor }
+
+// isSibling reports whether the number of an awaited block is held in another version. That a peer holds the number
+// says nothing of such a block.
+func (tb *Table) isSibling(w *intake.Want) bool {
+	return len(tb.node.Store.Versions(w.Log.Key, w.Header.Seq)) > 0
+}
+
+// holdsOldSibling reports whether a claim's peer may have held an awaited sibling for SettleTime. A head does not say since when a version
+// is held, so the node takes the earliest time that is possible. Nor does it name every version, so an offer will do too.
+func (tb *Table) holdsOldSibling(w *intake.Want, cl *Claim) bool {
+	shown := slices.Contains(w.Holders(), cl.Row.Peer) || tb.logs.ShowsSibling(w.Log, &cl.Head)
+	return tb.node.Now()-max(w.Born, cl.agreed) >= local.SettleTime && shown && !w.LackedBy(cl.Row.Peer)
+}
+
+// Lags returns the lags among some of the rows, by a test of what is overdue. suspected says that at least
+// one of them has long held a block that the node lacks, of a producer that keeps its limits.
+//
+// Which nodes behind NAT are peers is chance, and they must not hide a majority of the dialable ones.
+// So enough of those will do too, if over a third of all agree.
+func (tb *Table) Lags(enough Share, among func(*Row) bool, overdue func(*logs.Log, *Claim) bool) (all []Lag, suspected bool) {
+	respondents := tb.Count(among)
+	dialable := func(r *Row) bool { return among(r) && tb.node.Table.Dialable(r.Peer) }
+	tally := func(found Lag, holdersAmong func(func(*Row) bool) int) {
+		holders := holdersAmong(among)
+		suspected = suspected || holders > 0 && !found.Greedy
+		if enough(holders, respondents) || local.OverAThird(holders, respondents) && enough(holdersAmong(dialable), tb.Count(dialable)) {
+			all = append(all, found)
+		}
+	}
+	for _, s := range tb.unlisted {
+		tally(Lag{Producer: s.key}, func(some func(*Row) bool) int {
+			return local.Count(s.reports, func(r report) bool { return some(r.row) && tb.settled(s, r.head) })
+		})
+	}
+	for _, l := range tb.claimed {
+		if local.Count(all, func(found Lag) bool { return !found.Greedy }) >= local.MaxNamed {
+			break
+		}
+		tally(Lag{l.Key, tb.limiter.Greedy(l)}, func(some func(*Row) bool) int {
+			return local.Count(tb.Claims(l), func(cl *Claim) bool { return some(cl.Row) && overdue(l, cl) })
+		})
+	}
+	return all, suspected
+}
+
+// CurrentLags returns the lags among the peers whose answers stand for what they hold now.
+func (tb *Table) CurrentLags() []Lag {
+	now := tb.node.Now()
+	all, _ := tb.Lags(local.OverHalf, func(r *Row) bool { return r.Answers(now) }, tb.Overdue)
+	return all
+}
+
+// MayBeOverdue is overdue, but counts blocks whose headers are yet to be listed too.
+func (tb *Table) MayBeOverdue(l *logs.Log, cl *Claim) bool {
+	unmet := l.LacksLongHeld(&cl.Head) && cl.Settled <= cl.target || tb.logs.ShowsSibling(l, &cl.Head)
+	return tb.Overdue(l, cl) || cl.Open && !cl.Expired() && unmet
+}

@@ -1,0 +1,143 @@
+package heads
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const maxUnlisted = 16
+
+// unlisted is producers that this node's lists lack, and of which peers hold blocks inside the window.
+type unlisted []*stranger
+
+type stranger struct {
+	name         wire.Producer
+	key          ident.Key // zero until a genuine header has shown it
+	since, heard env.Time  // its first report and its latest
+	reports      []report
+}
+
+// report is a peer's head of a stranger.
+type report struct {
+	row   *Row
+	head  wire.Head
+	heard env.Time
+}
+
+func (u unlisted) find(name wire.Producer) *stranger {
+	if i := slices.IndexFunc(u, func(s *stranger) bool { return s.name == name }); i >= 0 {
+		return u[i]
+	}
+	return nil
+}
+
+// noteUnlisted takes the head of a producer that is not listed here.
+func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
+	tb.endings.SeekExcluded(r, h)
+	s, own := tb.unlisted.find(h.Producer), tb.logs.Find(h.Producer)
+	nothingNew := tb.logs.Keeps(own) && h.Top <= own.Top && h.Through <= own.Through && h.Counted <= own.Held() && !tb.logs.ShowsSibling(own, &h)
+	if !r.Chosen && s == nil || h.Closed || nothingNew || h.Start > h.Top || s == nil && len(tb.unlisted) == maxUnlisted {
+		return
+	}
+	if s == nil {
+		if s = (&stranger{name: h.Producer, since: r.Heard}); own != nil {
+			s.key = own.Key
+		}
+		tb.unlisted = append(tb.unlisted, s)
+	}
+	s.heard = r.Heard
+	s.reports = append(slices.DeleteFunc(s.reports, func(old report) bool { return old.row == r }), report{r, h, r.Heard})
+	if s.key == (ident.Key{}) {
+		tb.node.Uplink.Send(r.Peer, wire.Control, &wire.List{Producer: s.name, Spans: []wire.Span{{First: h.Top, Last: h.Top}}})
+	}
+	tb.node.ReviewWithin(local.ReviewEvery)
+}
+
+// Identify takes a peer's headers of an unlisted producer. They show its key, or if that is known, which blocks the node goes without.
+func (tb *Table) Identify(from *peer.Peer, m *wire.Headers) {
+	s, own := tb.unlisted.find(m.Producer), tb.logs.Find(m.Producer)
+	switch {
+	case own != nil && tb.node.Charge(from, local.RequestCost):
+		tb.endings.NoteExcluded(own, from, m.Entries)
+		if s != nil {
+			s.key = own.Key
+		}
+	case s != nil && s.key != ident.Key{}:
+	case s == nil || len(m.Entries) == 0 || !tb.node.Charge(from, local.RequestCost):
+		tb.node.Env.Count("drop_headers_unwelcome")
+	case wire.ProducerOf(m.Entries[0].Header.Producer) == s.name && tb.node.GenuineFrom(from, &m.Entries[0].Header):
+		s.key = m.Entries[0].Header.Producer
+	}
+}
+
+// ReviewUnlisted drops the reports that no longer stand.
+func (tb *Table) ReviewUnlisted() {
+	tb.unlisted = slices.DeleteFunc(tb.unlisted, func(s *stranger) bool {
+		s.reports = slices.DeleteFunc(s.reports, func(r report) bool { return r.row.State == Dropped || r.heard < r.row.AsOf })
+		return len(s.reports) == 0 && tb.node.Now()-s.heard > local.FreshFor // since must outlast the emptying of the table
+	})
+}
+
+// AdoptListed turns the reports of producers that have joined the lists into claims.
+func (tb *Table) AdoptListed() {
+	tb.ReviewUnlisted()
+	tb.unlisted = slices.DeleteFunc(tb.unlisted, func(s *stranger) bool {
+		_, listed := tb.logs.Listed(s.name)
+		for _, r := range s.reports {
+			if listed {
+				tb.noteHead(r.row, r.head, true)
+			}
+		}
+		return listed
+	})
+}
+
+// settled reports whether a peer has long held a stranger's block that this node lacks.
+func (tb *Table) settled(s *stranger, h wire.Head) bool {
+	own := tb.logs.Find(s.name)
+	return h.Start <= h.Counted && (!tb.logs.Keeps(own) || own.LacksLongHeld(&h) || h.Counted > own.Held() ||
+		(h.Top > own.Top || tb.logs.ShowsSibling(own, &h)) && tb.node.Now()-s.since >= local.SettleTime)
+}
+
+// UnlistedKeys returns the active producers that the lists lack, on the word of two peers or the only one that answers.
+func (tb *Table) UnlistedKeys() (keys []ident.Key) {
+	tb.ReviewUnlisted()
+	for _, s := range tb.unlisted {
+		if s.key != (ident.Key{}) && local.Count(s.reports, func(r report) bool { return r.row.Chosen }) >= max(1, min(2, tb.Count((*Row).HasSay))) {
+			keys = append(keys, s.key)
+		}
+	}
+	return keys
+}
+
+// AnyUnlisted reports whether peers hold blocks of a producer that the lists lack.
+func (tb *Table) AnyUnlisted() bool { return len(tb.unlisted) > 0 }
+
+// Reported is AnyUnlisted for one name.
+func (tb *Table) Reported(name wire.Producer) bool { return tb.unlisted.find(name) != nil }
+
+// LikelyUnlisted returns the unlisted producers of which over a third of the peers hold blocks.
+func (tb *Table) LikelyUnlisted() (likely []Lag) {
+	for _, s := range tb.unlisted { // whether or not they have held its block for long
+		if local.OverAThird(local.Count(s.reports, func(r report) bool { return r.row.HasSay() }), tb.Count((*Row).HasSay)) {
+			likely = append(likely, Lag{Producer: s.key})
+		}
+	}
+	return likely
+}
+
+// ReportUnlisted turns the claims on producers that have left the lists into reports.
+func (tb *Table) ReportUnlisted() {
+	for _, l := range tb.claimed {
+		for _, cl := range tb.Claims(l) {
+			if l.Unlisted {
+				tb.noteUnlisted(cl.Row, cl.Head)
+			}
+		}
+	}
+}

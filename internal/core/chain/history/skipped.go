@@ -1,0 +1,193 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// A base moves on the word of the peers that answer. Their own may lie that high because they began at a checkpoint,
+// while the holders are out of reach. So for one window a node fetches what it has skipped, if a peer has it in its window.
+
+// skip is the blocks of one producer that the node has given up on.
+type skip struct {
+	store.Skip
+	name wire.Producer
+	// sought is when the node last began to seek some of them, and soughtFrom the first of those.
+	sought     env.Time
+	soughtFrom uint64
+	probe      probe
+}
+
+// probe is how a node behind sentries seeks a skip's blocks, from the number first up.
+type probe struct {
+	first uint64 // zero until it has begun
+	asker store.Asker
+	// After a search that has not found the first, the next is due a pause later, which doubles up to longestProbePause.
+	pause time.Duration
+	due   env.Time
+	done  bool
+}
+
+// longestProbePause is how late a holder may be noticed. Shorter makes a sentry ask all its contacts more often.
+const longestProbePause = time.Minute
+
+// skips has the last of each producer.
+type skips struct {
+	byKey map[ident.Key]*skip
+	// inTurn has those with blocks to seek. The node asks about the first MaxListed, and moves those to the end each tick.
+	inTurn []*skip
+}
+
+func (bs *Bases) loadSkips() {
+	bs.skips.byKey = map[ident.Key]*skip{}
+	for _, stored := range bs.node.Store.Skips(bs.node.Now()) {
+		bs.skips.add(stored)
+	}
+}
+
+func (all *skips) add(blocks store.Skip) {
+	s := &skip{Skip: blocks, name: wire.ProducerOf(blocks.Producer)}
+	all.byKey[s.Producer] = s
+	if s.First <= s.Last {
+		all.inTurn = append(all.inTurn, s)
+	}
+}
+
+// skipOf returns a producer's skip if its deadline has not passed, or nil.
+func (bs *Bases) skipOf(key ident.Key) *skip {
+	if s := bs.skips.byKey[key]; s != nil && bs.node.Now() < s.Deadline {
+		return s
+	}
+	return nil
+}
+
+// SkippedTo reports whether a history has lately been made to begin at a number, by something else than expiry.
+func (bs *Bases) SkippedTo(l *logs.Log, first uint64) bool {
+	s := bs.skipOf(l.Key)
+	return s != nil && s.Last+1 == first
+}
+
+// noteSkip runs before a log's base moves, on peers' word, over the blocks up to a number. The skip is written with
+// that base. A new store passes over history as a rule, so it notes one only if all who agree have skipped too.
+func (bs *Bases) noteSkip(l *logs.Log, last uint64) {
+	o := bs.origins.Of(l)
+	expired := func(cl *heads.Claim) bool { return cl.Row.HasSay() && bs.heads.First(cl) > last && !cl.Skipped }
+	if !bs.node.Store.Begun() && slices.ContainsFunc(bs.heads.Claims(l), expired) {
+		return
+	}
+	first := l.Through + 1
+	if earlier := bs.skipOf(l.Key); earlier != nil && earlier.First <= earlier.Last {
+		first = earlier.First
+	} else if o.proposal != nil && !o.proposal.Stored {
+		first = max(first, o.proposal.Seq+1) // the operator wants no earlier block
+	}
+	bs.skips.add(store.Skip{Producer: l.Key, First: first, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window()})
+}
+
+// noteCheckpointed is noteSkip for the node's own checkpoint. That skip has no blocks to seek.
+func (bs *Bases) noteCheckpointed(l *logs.Log, last uint64) {
+	bs.skips.add(store.Skip{Producer: l.Key, First: last + 1, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window()})
+}
+
+// ReclaimFrom has the skipped blocks above a fork sought, though a checkpoint spared them. Only their headers
+// show which side of it a reader has had.
+func (bs *Bases) ReclaimFrom(l *logs.Log, fork uint64) {
+	if s := bs.skipOf(l.Key); s != nil && fork < s.First {
+		bs.skips.add(store.Skip{Producer: l.Key, First: fork, Last: l.Base - 1, Deadline: s.Deadline})
+	}
+}
+
+// TurnSkips runs each tick.
+func (bs *Bases) TurnSkips() {
+	all := &bs.skips
+	asked := min(len(all.inTurn), heads.MaxListed)
+	for _, s := range all.inTurn[:asked] {
+		if bs.skipOf(s.Producer) == s && s.First <= s.Last {
+			all.inTurn = append(all.inTurn, s)
+			bs.seekThroughSentries(s)
+		}
+	}
+	all.inTurn = all.inTurn[asked:]
+}
+
+// Reclaim seeks the skipped blocks that a chosen peer has inside its window, as it would for a stream.
+func (bs *Bases) Reclaim(l *logs.Log, r *heads.Row, h wire.Head) {
+	s, now := bs.skipOf(l.Key), bs.node.Now()
+	if s == nil || !r.Chosen {
+		return
+	}
+	first := max(s.First, h.Start)
+	lacking := first
+	if held, found := bs.node.Store.RangeFrom(l.Key, first); found && held.First <= first {
+		lacking = held.Last + 1
+	}
+	switch {
+	case first > s.Last:
+	case lacking > s.Last:
+		s.Last = first - 1 // once they are pruned, they must not be fetched again
+	case lacking == s.soughtFrom && now-s.sought < local.GoneAfter:
+	case lacking <= h.Through && bs.node.Store.FetchedOnRequest(l.Key, lacking):
+		s.sought, s.soughtFrom = now, lacking
+		bs.node.Store.Want(bs.node.Store.NewAsker(), l.Key, lacking)
+	}
+}
+
+// seekThroughSentries has sentries fetch skipped blocks, since their heads cannot show what lies below their own base.
+// It goes down from the last in steps that double, and ends at a block that is past the window.
+func (bs *Bases) seekThroughSentries(s *skip) {
+	l, p, now := bs.logs.Of(s.Producer), &s.probe, bs.node.Now()
+	if !bs.node.Table.BehindSentries() || p.done || now < p.due || l == nil || !bs.node.Store.FetchedOnRequest(s.Producer, s.Last) {
+		return
+	}
+	p.first = cmp.Or(p.first, s.Last)
+	if p.asker == 0 {
+		p.asker = bs.node.Store.NewAsker()
+	}
+	for seq := p.first; seq <= s.Last; {
+		if held, found := bs.node.Store.RangeFrom(s.Producer, seq); found && held.First <= seq {
+			seq = held.Last + 1
+			continue
+		}
+		last, gone := bs.node.Store.Want(p.asker, s.Producer, seq)
+		if !gone {
+			return
+		}
+		seq = last + 1
+	}
+	held, found := bs.node.Store.RangeFrom(s.Producer, p.first)
+	switch {
+	case found && held.First <= s.Last && !bs.logs.InWindow(l, max(held.First, p.first)):
+		p.done = true
+	case !found || held.First > p.first: // its holders may be out of reach
+		p.pause = min(max(2*p.pause, local.AnswerWait), longestProbePause)
+		p.due, p.asker = now+p.pause, 0
+	case p.first <= s.First:
+		p.done = true
+	default:
+		p.first -= min(p.first-s.First, max(intake.NextInLine, s.Last+1-p.first))
+	}
+}
+
+// HasSkip reports whether the node has given up on some of a producer's blocks within the last window.
+func (bs *Bases) HasSkip(l *logs.Log) bool { return bs.skipOf(l.Key) != nil }
+
+// Skipped returns those blocks, if HasSkip.
+func (bs *Bases) Skipped(l *logs.Log) store.Skip { return bs.skipOf(l.Key).Skip }
+
+// SkipsInTurn returns the producers whose skipped blocks are to be asked about now.
+func (bs *Bases) SkipsInTurn() (names []wire.Producer) {
+	for _, s := range bs.skips.inTurn[:min(len(bs.skips.inTurn), heads.MaxListed)] {
+		names = append(names, s.name)
+	}
+	return names
+}

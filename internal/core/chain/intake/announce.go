@@ -1,0 +1,186 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/latency"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// Beyond this share of the uplink, as with many small blocks a second, only a few neighbours are told.
+	announceShare, minAnnounce = 0.02, 16 << 10
+
+	// crowdedSchedDelay is the scheduling delay from which processors are short.
+	crowdedSchedDelay = 20 * time.Millisecond
+
+	maxAnnouncements = 512
+	maxAnnouncers    = 4
+	// headerGrace is how long a push has to bring the header of an announced block.
+	headerGrace   = 150 * time.Millisecond
+	describeRetry = 400 * time.Millisecond
+	// askedInVain is how many unanswered questions make a peer's further refs count for nothing after a start's wait.
+	askedInVain = 5
+)
+
+// audience is how many peers are told of a block: in the neighbourhood, and outside it.
+type audience struct{ near, far int }
+
+var (
+	// few are told of a block that the push has brought, since it has brought it to the others too. A node that it has missed
+	// still hears from about four, and else from its next poll. More costs each node a packet a block for each.
+	few = audience{near: 4, far: 1}
+	// many are told of any other block. The far ones carry it to where its push has failed altogether.
+	many = audience{near: 128, far: 4}
+)
+
+// announcement is a block that was announced, and whose header has not been seen.
+type announcement struct {
+	ref        block.Ref
+	announcers []*peer.Peer
+	due        env.Time // when the next announcer is asked for the header
+	asked      int
+	// HeldUntil is how long a start waits for its header: a ref does not show whether the block is an old one.
+	heldUntil env.Time
+	trace     latency.Trace
+}
+
+type announcements struct {
+	byRef map[block.Ref]*announcement
+	order []*announcement
+	sent  env.Bucket // the bytes of this node's own
+	timer *env.Timer
+}
+
+// audienceOf returns whom to tell that an awaited block is saved. Where this node had to pull, its neighbours probably
+// must too, and need holders. Where processors are short every push looks late, and more packets would make it later.
+func (ws *Wants) audienceOf(w *Want) audience {
+	if w.Repaired() && ws.node.NeighbourLag.SchedDelay() < crowdedSchedDelay {
+		return many
+	}
+	return few
+}
+
+// announce says that this node has saved a block. late says that its push is over.
+func (ws *Wants) announce(ref block.Ref, late bool, to audience) {
+	have, near := &wire.Have{Block: ref, Late: late}, ws.node.Neighbours()
+	up, _ := ws.node.Uplink.Rates()
+	rate, cost := max(up*announceShare, minAnnounce), min(len(near), to.near)*uplink.WireSize(have)
+	if !ws.announcements.sent.Take(ws.node.Now(), float64(cost), rate, rate) {
+		to.near = few.near
+	}
+	if len(near) > to.near {
+		near = ws.node.Sample(near, to.near, nil)
+	}
+	for _, p := range slices.Concat(near, ws.node.Table.Private()) {
+		ws.node.Uplink.Send(p, wire.Control, have)
+	}
+	for range to.far {
+		if p := ws.node.FarContact(); p != nil {
+			ws.node.Uplink.Send(p, wire.Control, have)
+		}
+	}
+}
+
+func (ws *Wants) OnHave(from *peer.Peer, m *wire.Have) {
+	ws.node.Bulk.Announced(from, m.Block)
+	ws.NoteHolder(from, m.Block, m.Late)
+}
+
+// NoteHolder takes a peer's claim to have saved a block.
+func (ws *Wants) NoteHolder(p *peer.Peer, ref block.Ref, late bool) {
+	now := ws.node.Now()
+	if w := ws.byRef[ref]; w != nil {
+		ws.Offer(w, p)
+		return
+	}
+	if ws.node.Store.ByRef(ref) != nil {
+		return
+	}
+	r := ws.announcements.byRef[ref]
+	if r == nil {
+		if len(ws.announcements.order) >= maxAnnouncements || !ws.node.Charge(p, local.RequestCost) {
+			ws.node.Env.Count("drop_have_too_many")
+			return
+		}
+		// The header comes with the push, unless that misses this node altogether.
+		r = &announcement{ref: ref, due: now + headerGrace + p.SchedDelay(), trace: latency.Trace{Heard: now, Announced: true}}
+		ws.announcements.byRef[ref], ws.announcements.order = r, append(ws.announcements.order, r)
+	}
+	if r.heldUntil == 0 && ws.readiness.Starting() && ws.readiness.AwaitsRef(late && !ws.withholdsHeader(p)) {
+		r.heldUntil = now + local.ServiceWindow
+	}
+	if len(r.announcers) < maxAnnouncers && !slices.Contains(r.announcers, p) {
+		r.announcers = append(r.announcers, p)
+	}
+	if late && r.asked == 0 {
+		r.due = now
+	}
+	ws.announcements.timer.Within(r.due - now)
+}
+
+// withholdsHeader reports whether a peer has long been asked in vain for the header of a block that only it has announced.
+func (ws *Wants) withholdsHeader(p *peer.Peer) bool {
+	return slices.ContainsFunc(ws.announcements.order, func(r *announcement) bool {
+		return r.asked >= askedInVain && len(r.announcers) == 1 && r.announcers[0] == p
+	})
+}
+
+// AwaitsHeaders reports whether a start still waits for the header of an announced block.
+func (ws *Wants) AwaitsHeaders() bool {
+	return slices.ContainsFunc(ws.announcements.order, func(r *announcement) bool { return ws.node.Now() < r.heldUntil })
+}
+
+// adoptAnnouncement makes holders of those who announced a block before its header was seen.
+func (ws *Wants) adoptAnnouncement(w *Want) {
+	if r := ws.announcements.byRef[w.Ref]; r != nil {
+		for _, p := range r.announcers {
+			ws.Offer(w, p)
+		}
+		w.Trace, r.trace = r.trace, latency.Trace{Heard: r.trace.Heard, Announced: true}
+		r.due = ws.node.Now()
+		ws.announcements.timer.Within(0)
+	}
+}
+
+// followAnnouncements asks for the headers that are overdue, of one announcer after another.
+func (ws *Wants) followAnnouncements() {
+	now, rs := ws.node.Now(), &ws.announcements
+	rs.order = slices.DeleteFunc(rs.order, func(r *announcement) bool {
+		if now >= r.due {
+			if r.asked >= max(2, len(r.announcers)) && now >= r.heldUntil || ws.byRef[r.ref] != nil || ws.node.Store.ByRef(r.ref) != nil {
+				for _, p := range r.announcers {
+					ws.node.Bulk.Announced(p, r.ref) // a push that began since has not heard of them
+				}
+				delete(rs.byRef, r.ref)
+				return true
+			}
+			to := r.announcers[r.asked%len(r.announcers)]
+			ws.node.Uplink.Send(to, wire.Control, &wire.Describe{Block: r.ref})
+			r.asked, r.due = r.asked+1, now+describeRetry+2*to.SchedDelay()
+		}
+		rs.timer.Within(r.due - now)
+		return false
+	})
+}
+
+// ResumePush pushes a key's last block again, if the node's last run ended before it had spread. That
+// signs nothing, so it does not wait until the node is ready.
+func (ws *Wants) ResumePush(key ident.Key) {
+	h := ws.node.Store.Latest(key)
+	if h == nil {
+		return
+	}
+	age, held := ws.node.Store.Age(h, ws.node.Now())
+	if age += ws.node.Store.Downtime(h); !held || age >= local.LateAfter {
+		return
+	}
+	ws.node.Bulk.Resume(h, ws.node.Now()-age, func() { ws.announce(h.Ref(), true, many) })
+}

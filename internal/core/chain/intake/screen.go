@@ -1,0 +1,37 @@
+package intake
+
+import (
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Screen looks at the headers in a message before anything can turn it away. Whatever becomes of a block, and
+// whoever sent it, a key that signs here must know what it has signed elsewhere. It returns false if one is forged.
+func (ws *Wants) Screen(from *peer.Peer, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Shred:
+		if ws.readiness.Starting() && ws.byRef[m.Block] == nil {
+			ws.NoteHolder(from, m.Block, false) // its manifest may never come
+		}
+	case *wire.Manifest:
+		return m.Proof == nil || ws.keys.ScreenHeader(from, &m.Proof.Header)
+	case *wire.Record:
+		if l := ws.logs.Of(m.Header.Producer); ws.readiness.Starting() && l != nil && m.Header.Seq > l.Top && !m.Bare {
+			ws.NoteHolder(from, m.Header.Ref(), true) // it may have the body too
+		}
+		return ws.keys.ScreenHeader(from, &m.Header)
+	case *wire.Heads:
+		for i := range m.Tops {
+			if !ws.keys.ScreenHeader(from, &m.Tops[i]) {
+				return false
+			}
+		}
+	case *wire.Headers:
+		for i := range m.Entries {
+			if !ws.keys.ScreenHeader(from, &m.Entries[i].Header) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,115 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
+)
+
+const (
+	// The application is asked about deferred headers again after reconsiderEvery, and reconsiderEach more
+	// for each of them, which bounds its share of the event loop.
+	reconsiderEvery, reconsiderEach = 20 * time.Millisecond, 50 * time.Microsecond
+	// deferFor is how long a deferred header is kept that no peer claims.
+	deferFor = 20 * time.Second
+	// MaxRejected is how many rejected headers of one producer are remembered.
+	MaxRejected = 64
+	// The application is asked again after rejudgeEvery about a rejected block at which a stream waits, and that a
+	// peer still offers. Its state may have been behind, and the others may have built on the block.
+	rejudgeEvery = 10 * time.Second
+)
+
+type validation struct {
+	// deferred wants collect holders like any other, but are neither relayed nor fetched.
+	deferred []*Want
+	rejected rejections
+	timer    *env.Timer
+}
+
+// validate asks the application about a genuine header that a peer has sent, whoever holds its key. A block that is
+// fetched again after damage keeps the verdict that it was saved with, since streams may have delivered it.
+func (ws *Wants) validate(l *logs.Log, h *block.Header) judge.Verdict {
+	awaited := ws.backlogs.Of(l)
+	if ws.application == nil || ws.node.Store.Judged(h) {
+		return judge.Accept
+	}
+	verdict := ws.application(h)
+	ref := h.Ref()
+	before := slices.Contains(awaited.rejected, ref)
+	if verdict == judge.Accept || verdict == judge.NotYet {
+		if before {
+			awaited.rejected = slices.DeleteFunc(awaited.rejected, func(r block.Ref) bool { return r == ref })
+			awaited.judged = [2]env.Time{}
+		}
+		return verdict
+	}
+	if !before {
+		ws.node.Env.Log.Warn("the application has rejected a block", "producer", h.Producer, "seq", h.Seq, "hash", h.Hash)
+		awaited.rejected = env.AppendLatest(awaited.rejected, MaxRejected, ref)
+	}
+	if l.WaitsAt(h.Seq) {
+		awaited.judged[local.One(h.Seq < l.Base)] = ws.node.Now()
+	}
+	ws.noteRejected(l, h)
+	if !before {
+		ws.receipts.ObjectToRequests(l)
+	}
+	return judge.Reject
+}
+
+// staysRejected reports whether the application has rejected a header, and is not to be asked again yet.
+func (ws *Wants) staysRejected(l *logs.Log, h *block.Header, ref block.Ref, now env.Time) bool {
+	awaited := ws.backlogs.Of(l)
+	judged := awaited.judged[local.One(h.Seq < l.Base)]
+	due := l.WaitsAt(h.Seq) && (judged == 0 || now-judged >= rejudgeEvery)
+	return !due && slices.Contains(awaited.rejected, ref)
+}
+
+// postpone has the application asked about a want again.
+func (ws *Wants) postpone(w *Want) {
+	ws.node.Env.Count("blocks_deferred")
+	ws.validation.deferred = append(ws.validation.deferred, w)
+	ws.validation.timer.Within(reconsiderEvery)
+}
+
+func (ws *Wants) reconsider() {
+	v := &ws.validation
+	v.deferred = slices.DeleteFunc(v.deferred, func(w *Want) bool {
+		if ws.byRef[w.Ref] != w {
+			return true
+		}
+		switch verdict := ws.validate(w.Log, w.Header); {
+		case verdict == judge.Accept, verdict == judge.Reject && ws.needsRejected(w.Header):
+			w.Deferred, w.rejected = false, verdict == judge.Reject
+			w.Trace.Accept(ws.node.Now())
+			ws.node.Bulk.Want(&w.Transfer)
+		case verdict == judge.Reject:
+			ws.node.Env.Count("drop_block_rejected")
+			ws.unwant(w)
+		case ws.node.Now()-w.Noted > deferFor && !ws.heads.MayBeHeld(w.Log, w.Header.Seq):
+			ws.node.Env.Count("drop_block_unclaimed")
+			ws.unwant(w)
+		default:
+			return false
+		}
+		return true
+	})
+	if len(v.deferred) > 0 {
+		v.timer.Within(reconsiderEvery + time.Duration(len(v.deferred))*reconsiderEach)
+	}
+}
+
+// needsRejected reports whether a block is fetched even if the application rejects it. It is once a later number is
+// held: streams cannot pass it otherwise, and nodes without a judge may have confirmed it.
+func (ws *Wants) needsRejected(h *block.Header) bool {
+	_, laterHeld := ws.node.Store.RangeFrom(h.Producer, h.Seq+1)
+	return laterHeld
+}
+
+// DefersOwed reports whether the application puts off a block that peers serve.
+func (ws *Wants) DefersOwed() bool { return slices.ContainsFunc(ws.validation.deferred, (*Want).Owed) }

@@ -1,0 +1,148 @@
+package intake
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// VersionSearches asks the node's peers for the versions that the application reads by hash, and that the node does not
+// know of. It only asks: the headers in the answers are admitted like any other, except that they pass the cap on versions.
+//
+// Invariants: all searches together send at most ListRate Lists a second. A search ends only when each peer has answered,
+// or has left DigestTries Lists unanswered.
+type VersionSearches struct {
+	node *local.Node
+
+	timer *env.Timer
+
+	all   []*versionSearch // oldest first
+	lists env.Bucket
+}
+
+// NewVersionSearches returns one with no search.
+func NewVersionSearches(node *local.Node) *VersionSearches {
+	vs := &VersionSearches{node: node}
+	vs.timer = vs.node.Env.NewTimer(vs.review)
+	return vs
+}
+
+// maxVersionSearches bounds the searches that run or are remembered.
+const maxVersionSearches = 256
+
+type versionSearch struct {
+	store.Position
+	nonce    uint32
+	open     []*versionQuestion // the search has ended once there are none
+	lastRead env.Time
+	// told is when a read first heard that the search had ended, or Never. The result is kept until then,
+	// so that a client gets it however seldom it asks.
+	told env.Time
+}
+
+// versionQuestion is a peer that has yet to answer.
+type versionQuestion struct {
+	peer  *peer.Peer
+	tries int
+	due   env.Time
+}
+
+func (s *versionSearch) ended() bool { return len(s.open) == 0 }
+
+func (s *versionSearch) isFor(h *block.Header) bool {
+	return s.Seq == h.Seq && s.Hash == h.Hash && s.Producer == h.Producer
+}
+
+// Seek notes a read of an unknown version, and reports whether peers have yet to answer for it.
+// A result stands for GoneAfter. A later read asks again, since a holder may have returned.
+func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
+	now := vs.node.Now()
+	vs.all = slices.DeleteFunc(vs.all, func(s *versionSearch) bool { return s.told <= now-local.GoneAfter })
+	i := slices.IndexFunc(vs.all, func(s *versionSearch) bool { return s.Position == p })
+	if i < 0 {
+		if !vs.makeRoom() {
+			return true
+		}
+		s := &versionSearch{Position: p, nonce: vs.node.Env.Rand.Uint32() | 1, told: env.Never}
+		for _, to := range slices.Concat(vs.node.Table.Private(), vs.node.Table.Within(ident.Subtree{})) {
+			s.open = append(s.open, &versionQuestion{peer: to})
+		}
+		i, vs.all = len(vs.all), append(vs.all, s)
+		vs.timer.Within(0)
+	}
+	s := vs.all[i]
+	s.lastRead = now
+	if s.ended() {
+		s.told = min(s.told, now)
+	}
+	return !s.ended()
+}
+
+// makeRoom reports whether another search may begin. If need be it forgets the oldest that has ended.
+func (vs *VersionSearches) makeRoom() bool {
+	if i := slices.IndexFunc(vs.all, (*versionSearch).ended); i >= 0 && len(vs.all) == maxVersionSearches {
+		vs.all = slices.Delete(vs.all, i, i+1)
+	}
+	return len(vs.all) < maxVersionSearches
+}
+
+// review drops the running searches whose clients have stopped asking, and sends the Lists that are due.
+func (vs *VersionSearches) review() {
+	vs.all = slices.DeleteFunc(vs.all, func(s *versionSearch) bool { return !s.ended() && vs.node.Now()-s.lastRead > local.StaleAfter })
+	for _, s := range vs.all {
+		vs.ask(s)
+		if !s.ended() {
+			vs.timer.Within(local.ReviewEvery)
+		}
+	}
+}
+
+func (vs *VersionSearches) ask(s *versionSearch) {
+	now := vs.node.Now()
+	s.open = slices.DeleteFunc(s.open, func(q *versionQuestion) bool { return q.peer.Gone || q.tries == local.DigestTries && now >= q.due })
+	for _, q := range s.open {
+		if now < q.due {
+			continue
+		}
+		if !vs.lists.Take(now, 1, local.ListRate, local.ListBurst) {
+			return
+		}
+		q.tries, q.due = q.tries+1, now+local.ListRetry+q.peer.Timeout()
+		vs.node.Uplink.Send(q.peer, wire.Control, &wire.List{
+			Producer: wire.ProducerOf(s.Producer), Nonce: s.nonce, Spans: []wire.Span{{First: s.Seq, Last: s.Seq}}, Hash: s.Hash,
+		})
+	}
+}
+
+// NoteAnswer takes one datagram of a peer's answer to a List.
+func (vs *VersionSearches) NoteAnswer(from *peer.Peer, m *wire.Headers) {
+	for _, s := range vs.all {
+		if s.nonce != m.Nonce {
+			continue
+		}
+		switch i := slices.IndexFunc(s.open, func(q *versionQuestion) bool { return q.peer == from }); {
+		case i < 0:
+		case m.End:
+			s.open = slices.Delete(s.open, i, i+1)
+		case m.Unsure && vs.node.Table.BehindSentries():
+			s.open[i].tries = 0 // the sentry is searching on this node's behalf
+		}
+	}
+}
+
+// asked reports whether the application has lately asked for a version.
+func (vs *VersionSearches) asked(h *block.Header) bool {
+	return slices.ContainsFunc(vs.all, func(s *versionSearch) bool { return s.isFor(h) })
+}
+
+// cancel forgets the search for a version that a peer has and that the node has no room for yet, so that
+// it cannot end in a no. The next read begins another.
+func (vs *VersionSearches) cancel(h *block.Header) {
+	vs.all = slices.DeleteFunc(vs.all, func(s *versionSearch) bool { return s.isFor(h) })
+}

@@ -1,0 +1,58 @@
+// Package logs is what the node itself holds of each producer: a summary of the store, from which its heads and digests are made.
+//
+// Invariants:
+//   - Base-1 <= Through <= Top, and every number from Base to Through is held.
+//   - Only Refresh changes those, and it keeps the digest's sums in step.
+//   - A producer's latest header never falls.
+package logs
+
+import (
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Set is the logs. A listed key has one only once something is known of its blocks, so that
+// the size of the list costs nothing.
+type Set struct {
+	node    *local.Node
+	bases   Bases
+	endings Endings
+
+	byName    map[wire.Producer]*Log
+	published []*Log // those with a header, in order of name
+	retired   []network.Retired
+	// sums has the XOR of the logs' sums for each range of names down to cachedDepth.
+	sums     map[ident.Subtree]sums
+	unsaved  []*Log // those with a base, a latest header or a removal that the store may lack
+	revision uint64 // of the store, up to which the logs have been refreshed
+	opened   func(*Log)
+	made     int // how many logs there have been
+}
+
+// New returns a Set with no logs. It calls opened with each that it makes, before it reads that log's blocks.
+func New(node *local.Node, opened func(*Log)) *Set {
+	ls := &Set{node: node}
+	ls.opened, ls.byName, ls.sums = opened, map[wire.Producer]*Log{}, map[ident.Subtree]sums{}
+	return ls
+}
+
+// Connect names the other parts. Call it once, before anything else.
+func (ls *Set) Connect(bases Bases, endings Endings) {
+	ls.bases, ls.endings = bases, endings
+}
+
+// Bases is what this package needs of history.Bases, which decides where histories begin.
+type Bases interface {
+	HasSkip(l *Log) bool
+	ReclaimFrom(l *Log, fork uint64)
+	SkippedTo(l *Log, first uint64) bool
+	WeighHeld(l *Log)
+}
+
+// Endings is what this package needs of history.Endings, which decides where closed histories end.
+type Endings interface {
+	Begin(l *Log)
+	Save(l *Log)
+}

@@ -1,0 +1,124 @@
+// Package publish numbers, signs and saves the blocks of the node's own keys, and has them confirmed.
+//
+// Invariants:
+//   - A key's next number follows the highest header that the node has signed, saved or been shown.
+//   - A header leaves the node only once its block is on disk, so a failed draft uses no number.
+//   - A block is reported as confirmed only on the receipts of enough other nodes.
+//   - Only answers, or the operator's word, make a block lost.
+package publish
+
+import (
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/history"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/readiness"
+	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/signer"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Keys is the keys that sign on this node, and what they share.
+type Keys struct {
+	node      *local.Node
+	logs      *logs.Set
+	limiter   *limits.Limiter
+	wants     *intake.Wants
+	saver     *intake.Saver
+	heads     *heads.Table
+	memory    *quorum.Memory
+	bases     *history.Bases
+	endings   *history.Endings
+	receipts  *replica.Receipts
+	records   *replica.Records
+	readiness *readiness.Tracker
+	upkeep    Upkeep
+
+	keys     []*publisher
+	drafts   int
+	bytes    int // of the drafts
+	encoded  int // of those beyond queued
+	writing  bool
+	unsent   float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
+	unsentAt env.Time // see drainUnsent
+	question uint32   // names the latest question to sentries about a key; never zero once one is asked
+	resume   *env.Timer
+	retry    *env.Timer
+	// confirmedEarlier has, for some keys, the highest block that an earlier run reported as confirmed.
+	confirmedEarlier map[ident.Key]store.Position
+}
+
+// New returns the Keys of some signers. Of two for one key the later counts.
+func New(node *local.Node, signers []signer.Signer, confirmed map[ident.Key]store.Position) *Keys {
+	ks := &Keys{node: node}
+	ks.confirmedEarlier = confirmed
+	ks.retry, ks.resume = ks.node.Env.NewTimer(ks.retryConfirms), ks.node.Env.NewTimer(ks.publishNext)
+	for _, s := range signers {
+		if p := ks.publisher(s.Key); p != nil {
+			p.Signer = s // such as a guard around the node's own key
+			continue
+		}
+		p := &publisher{Signer: s, peerBases: peerBases{}}
+		ks.keys = append(ks.keys, p)
+		ks.loadHolds(p)
+		if latest := ks.node.Store.Latest(s.Key); latest != nil {
+			p.topAtStart = latest.Seq
+		}
+	}
+	return ks
+}
+
+// Connect names the other parts. Call it once, before anything else.
+func (ks *Keys) Connect(
+	logs *logs.Set, limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table,
+	memory *quorum.Memory, bases *history.Bases, endings *history.Endings, receipts *replica.Receipts, records *replica.Records,
+	readiness *readiness.Tracker, upkeep Upkeep,
+) {
+	ks.logs, ks.limiter, ks.wants, ks.saver, ks.heads = logs, limiter, wants, saver, heads
+	ks.memory, ks.bases, ks.endings, ks.receipts, ks.records = memory, bases, endings, receipts, records
+	ks.readiness, ks.upkeep = readiness, upkeep
+}
+
+// publisher is one signing key.
+type publisher struct {
+	signer.Signer
+	drafts    []*draft // in order of their calls, which is the order of their numbers
+	abandoned int      // calls of the signer that timed out and have not returned
+	rate      limits.Allowance
+	last      *block.Header   // the last block that this run published
+	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore
+	shown     []*block.Header // its genuine headers that peers have lately sent, and that were not held
+	place     place
+	listed    bool // at the last change of the lists
+
+	holds        []store.Hold // of old blocks that were confirmed within the last window, in order
+	firstPending uint64       // the lowest number that has awaited its first confirmation since the last pruning, or zero
+
+	pending      []*pending     // by sequence number
+	confirmed    store.Position // the highest block that this run has had confirmed
+	topAtStart   uint64         // the highest number in the store when this run began
+	topAtPublish uint64         // the highest number when this run last saved a block of its own, which a replacement lies below
+	objections   objections
+	peerBases    peerBases
+}
+
+// publisher returns the publisher of a key that signs here, or nil.
+func (ks *Keys) publisher(key ident.Key) *publisher {
+	for _, p := range ks.keys {
+		if p.Key == key {
+			return p
+		}
+	}
+	return nil
+}
+
+// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
+type Upkeep interface {
+	NoteDamage()
+}

@@ -1,0 +1,87 @@
+package publish
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// No node fetches a block from below its base unasked. So a block whose number has left the peers' retention is
+// stranded, however new it is: a late replacement, or one that a restored node signed before its peers had called.
+
+// peerBases has where a key's history begins at the peers in the table whose heads have differed from this node's.
+type peerBases map[*heads.Row]uint64
+
+func (b peerBases) note(r *heads.Row, base uint64) {
+	if _, known := b[r]; !known {
+		maps.DeleteFunc(b, func(r *heads.Row, _ uint64) bool { return r.State == heads.Dropped })
+	}
+	b[r] = max(b[r], base) // a head's falls while its node holds expired blocks for a stream, which it does not vouch for
+}
+
+// OverdueKeys returns the keys with an overdue block below their head. Their peers' bases tell whether it is stranded.
+func (ks *Keys) OverdueKeys() (names []wire.Producer) {
+	for _, p := range ks.keys {
+		if len(p.pending) > 0 && p.pending[0].overdue(ks.node.Now()) && p.pending[0].header.Seq < ks.node.Store.Head(p.Key) {
+			names = append(names, wire.ProducerOf(p.Key))
+		}
+	}
+	return names
+}
+
+// strandedBelow returns the number below which most peers keep none of a key's blocks, and too few to confirm one do.
+func (ks *Keys) strandedBelow(p *publisher) uint64 {
+	var bases []uint64
+	respondents := ks.heads.Respondents()
+	for r, base := range p.peerBases {
+		if respondents.Has(r) {
+			bases = append(bases, base)
+		}
+	}
+	enough := max(respondents.Count/2, respondents.Count-max(1, ks.node.Network.Confirmations)) + 1
+	if len(bases) < enough || !ks.readiness.Informed() {
+		return 1
+	}
+	slices.Sort(bases)
+	return bases[len(bases)-enough]
+}
+
+// stranded returns the lowest block that a key has lately signed here, or still awaits, and that cannot spread. It may be nil.
+func (ks *Keys) stranded(p *publisher) *block.Header {
+	below, now := ks.strandedBelow(p), ks.node.Now()
+	beforeBase := ks.node.Store.Between(p.Key, 1, min(below, ks.node.Store.Base(p.Key))-1)
+	inWindow := ks.node.Store.Between(p.Key, min(below, ks.node.Store.WindowStart(p.Key, now)), below-1)
+	for _, h := range slices.Concat(beforeBase, inWindow) {
+		age, _ := ks.node.Store.Age(h, now)
+		replicated := ks.node.Network.Confirmations > 0 && h.Seq <= ks.confirmedThrough(p) && len(ks.node.Store.Versions(p.Key, h.Seq)) == 1
+		if ks.node.Store.MadeHere(h) && age+ks.node.Store.Downtime(h) <= ks.node.Store.Window() && !replicated {
+			return h
+		}
+	}
+	if len(p.pending) > 0 && p.pending[0].header.Seq < below && p.pending[0].header.Seq > ks.confirmedThrough(p) {
+		return p.pending[0].header
+	}
+	return nil
+}
+
+// giveUpStranded ends the waits for the blocks that can no longer be confirmed. Those that the node still holds stay
+// pending, in case peers with a longer history turn up.
+func (ks *Keys) giveUpStranded(p *publisher) {
+	base, below := ks.node.Store.Base(p.Key), ks.strandedBelow(p)
+	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
+		pruned := b.header.Seq < base && !ks.node.Store.Has(b.header)
+		passed := b.header.Seq < max(base, below) && b.overdue(ks.node.Now()) // a sentry's head shows what it has fetched for this node
+		if len(b.reports) > 0 && (pruned || passed) {
+			outcome := ks.progress(p, b.header, false)
+			outcome.Err = ErrExpired
+			b.tell(outcome)
+		}
+		if pruned {
+			ks.node.Env.Count("drop_publish_expired")
+		}
+		return pruned
+	})
+}

@@ -1,0 +1,217 @@
+package quorum
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+const (
+	// maxRemembered is how many nodes the store remembers.
+	maxRemembered = 64
+	// A peer is forgotten when the node has been running for forgetAfter without it. Shorter lets the
+	// small side of a partition take itself for the network sooner, and longer counts more that have left.
+	forgetAfter = time.Hour
+	// keysPerAddress is how many nodes are remembered at one address: the one there, and one that may have moved away.
+	// With more, the dead keys of a machine that is made anew again and again could outnumber the living.
+	keysPerAddress = 2
+	// rememberEvery is how often a list is revised that is full, or has no newcomer.
+	rememberEvery = 5 * time.Minute
+)
+
+// HasKey reports whether an entry of the memory names its node by key. Those of the peers file have only an address.
+func HasKey(known store.Peer) bool { return known.Key != ident.Key{} }
+
+// isPeer reports whether a peer is the node of an entry. Addresses change hands, so a key decides if there is one.
+// Otherwise it is any node that has answered there, since a machine may call from another of its addresses.
+func (mem *Memory) isPeer(known store.Peer, p *peer.Peer) bool {
+	if HasKey(known) {
+		return known.Key == p.Key
+	}
+	return known.Addr == p.Addr || mem.node.Table.FoundAt(known.Addr) == p.Key
+}
+
+// isSelf reports whether an entry is this node's own. The peers file may hold its address.
+func (mem *Memory) isSelf(known store.Peer) bool {
+	return !HasKey(known) && mem.node.Table.IsOwn(known.Addr)
+}
+
+// Remembers reports whether a peer is in the node's memory, or at an address that is.
+func (mem *Memory) Remembers(p *peer.Peer) bool {
+	return slices.ContainsFunc(mem.others, func(known store.Peer) bool { return known.Key == p.Key || known.Addr == p.Addr })
+}
+
+func (mem *Memory) Addresses() (all []netip.AddrPort) {
+	for _, known := range mem.others {
+		all = append(all, known.Addr)
+	}
+	return all
+}
+
+// RemembersOthers reports whether the memory has a node besides this one.
+func (mem *Memory) RemembersOthers() bool {
+	return slices.ContainsFunc(mem.others, func(known store.Peer) bool { return !mem.isSelf(known) })
+}
+
+// SelfAddr stands in a peers file for the node itself, if that was among the nodes that others remember.
+var SelfAddr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+
+// RemembersItself reports whether the node counts itself among the nodes that it remembers.
+func (mem *Memory) RemembersItself() bool { return mem.countsItself() || mem.provenReachable() }
+
+// provenReachable reports whether the node has proof that it can be dialed, or the operator has listed it for others to dial
+// and no check has shown otherwise.
+func (mem *Memory) provenReachable() bool {
+	return mem.node.Table.Proven() || mem.node.Table.Dialable(nil) && mem.IsBootstrapNode()
+}
+
+// countsItself reports whether the node is in its own memory, and nothing has contradicted the proof that put it there.
+// Proof that comes during a start is not enough: the others may not remember the node, and few are up to test it.
+func (mem *Memory) countsItself() bool {
+	stands := (mem.node.Table.Dialable(nil) || mem.node.Table.Untested()) && !mem.node.Table.Disproved()
+	return mem.self && (stands || mem.provenReachable())
+}
+
+// Recall reads what the node remembers, at the beginning of a start. Only what is on disk counts, so a sleep is like a restart.
+func (mem *Memory) Recall() {
+	mem.revised = -rememberEvery // the start ends with a revision
+	mem.takeMemory(mem.node.Store.Peers())
+	if len(mem.others) > 0 {
+		return
+	}
+	mem.self = slices.Contains(mem.file, SelfAddr)
+	for _, addr := range mem.file {
+		if addr != SelfAddr {
+			mem.others = append(mem.others, store.Peer{Addr: addr})
+		}
+	}
+}
+
+// takeMemory takes a list as the store keeps it, in which the node itself has no address.
+func (mem *Memory) takeMemory(peers []store.Peer) {
+	mem.others = slices.DeleteFunc(slices.Clone(peers), func(p store.Peer) bool { return !p.Addr.IsValid() })
+	mem.self = len(mem.others) < len(peers)
+}
+
+func (mem *Memory) Full() bool { return len(mem.others)+local.One(mem.self) == maxRemembered }
+
+// PeersChanged says that a peer may have arrived, or have turned out to be reachable.
+func (mem *Memory) PeersChanged() {
+	if !mem.readiness.Starting() && mem.hasNewcomer() {
+		mem.reviser.Within(local.ReviewSoon)
+	}
+}
+
+// hasNewcomer reports whether the memory has room, and lacks this node or a peer that belongs in it.
+func (mem *Memory) hasNewcomer() bool {
+	if mem.Full() {
+		return false
+	}
+	lacks := func(p *peer.Peer) bool { return !slices.Contains(mem.others, store.Peer{Key: p.Key, Addr: p.Addr}) }
+	return !mem.self && mem.provenReachable() || slices.ContainsFunc(mem.memorable(), lacks)
+}
+
+// followPeers brings a running node's memory up to date, on disk too.
+func (mem *Memory) followPeers() {
+	if !mem.readiness.Starting() {
+		mem.Remember()
+		mem.upkeep.Run()
+	}
+}
+
+// memorable returns the peers that are worth remembering: the reachable contacts. In a network of one neighbourhood
+// the table is about to take every reachable peer, so the memory does not wait for it.
+func (mem *Memory) memorable() []*peer.Peer {
+	if mem.node.Table.BehindSentries() {
+		return mem.node.Contacts()
+	}
+	var peers []*peer.Peer
+	if mem.node.Table.Depth() == 0 {
+		mem.node.Table.EachPeer(func(p *peer.Peer) { peers = append(peers, p) })
+	} else {
+		peers = slices.Clone(mem.node.Contacts())
+	}
+	return slices.DeleteFunc(peers, func(p *peer.Peer) bool { return !mem.node.Table.Dialable(p) })
+}
+
+// Remember adds the node's peers to its memory.
+func (mem *Memory) Remember() {
+	now := mem.node.Now()
+	// The proof that the node is reachable may not come again, so it is written at once.
+	leftOut := !mem.self && mem.provenReachable()
+	if !leftOut && mem.self == mem.countsItself() && now-mem.revised < rememberEvery && !mem.hasNewcomer() {
+		return
+	}
+	mem.revised = now
+	var all []store.Peer
+	if mem.provenReachable() {
+		mem.seen[mem.node.Self] = now
+	}
+	if mem.provenReachable() || mem.countsItself() && mem.lately(mem.node.Self) {
+		all = append(all, store.Peer{Key: mem.node.Self})
+	}
+	for _, p := range mem.memorable() {
+		all = append(all, store.Peer{Key: p.Key, Addr: p.Addr})
+		mem.seen[p.Key] = now
+	}
+	latestFirst := func(a, b store.Peer) int { return cmp.Compare(mem.seen[b.Key], mem.seen[a.Key]) }
+	for _, old := range slices.SortedStableFunc(slices.Values(mem.others), latestFirst) {
+		present := slices.ContainsFunc(all, func(p store.Peer) bool { return p.Key == old.Key })
+		crowded := local.Count(all, func(p store.Peer) bool { return p.Addr == old.Addr }) >= keysPerAddress
+		if HasKey(old) && mem.lately(old.Key) && !present && !crowded {
+			all = append(all, old)
+		}
+	}
+	distances := map[ident.Key]uint64{}
+	for _, p := range all {
+		distances[p.Key] = p.Key.ID().Top() ^ mem.node.ID.Top()
+	}
+	slices.SortFunc(all, func(a, b store.Peer) int { return cmp.Compare(distances[a.Key], distances[b.Key]) })
+	peers, seen := []store.Peer{}, map[ident.Key]env.Time{}
+	for _, p := range all[:min(len(all), maxRemembered)] {
+		peers = append(peers, p)
+		seen[p.Key] = mem.seen[p.Key]
+	}
+	mem.seen, mem.unsaved = seen, peers
+	mem.takeMemory(peers)
+}
+
+// lately reports whether a node has been seen to be reachable within forgetAfter. One that has just
+// restarted cannot tell yet whether it is, so that is no cause to forget it.
+func (mem *Memory) lately(key ident.Key) bool {
+	return mem.node.Now()-max(mem.seen[key], mem.node.Started) < forgetAfter
+}
+
+// MemorySaved reports whether the disk has every node of the memory.
+func (mem *Memory) MemorySaved() bool {
+	saved := mem.node.Store.Peers()
+	return !slices.ContainsFunc(mem.unsaved, func(p store.Peer) bool { return !slices.Contains(saved, p) })
+}
+
+// UnsavedPeers returns the change that brings the disk up to date, or nil.
+func (mem *Memory) UnsavedPeers() func() error {
+	if mem.unsaved != nil && slices.Equal(mem.unsaved, mem.node.Store.Peers()) {
+		mem.unsaved = nil
+		if len(mem.node.Store.Peers()) > 0 {
+			mem.file, mem.lost = nil, false // the store has taken over from the peers file
+		}
+	}
+	peers := mem.unsaved
+	if peers == nil {
+		return nil
+	}
+	return func() error { return mem.node.Store.SetPeers(peers) }
+}
+
+// Others returns the remembered nodes besides this one.
+func (mem *Memory) Others() []store.Peer { return mem.others }
+
+// PeersLost reports whether an earlier run had peers, and the node has the address of none.
+func (mem *Memory) PeersLost() bool { return mem.lost }

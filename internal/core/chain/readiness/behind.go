@@ -1,0 +1,202 @@
+package readiness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+const (
+	// census is how many contacts a ready node asks each second while it may be about to fall behind. Fewer leave
+	// a narrow majority to the luck of the draw, and to answers that are seconds old.
+	census = 64
+	// From a scheduling delay of slowPolls on, a census may end after LateAfter. Each header then counts as starvedTurns lags older,
+	// for the time that it waited to be read and that the next review will.
+	slowPolls    = 100 * time.Millisecond
+	starvedTurns = 3
+	// activeFor is how long a producer counts as active after its last block.
+	activeFor = 10 * time.Minute
+)
+
+// activity is a producer and when its latest block was published.
+type activity struct {
+	log       *logs.Log
+	published env.Time
+}
+
+// noteActive keeps the two producers that published last.
+func (tr *Tracker) noteActive(l *logs.Log, published env.Time) {
+	switch a := &tr.active; {
+	case a[0].log == l:
+		a[0].published = max(a[0].published, published)
+	case a[0].log == nil || published > a[0].published:
+		a[0], a[1] = activity{l, published}, a[0]
+	case a[1].log == nil || published > a[1].published:
+		a[1] = activity{l, published}
+	}
+}
+
+// oneOfSeveral reports whether another producer is active too.
+func (tr *Tracker) oneOfSeveral(producer ident.Key) bool {
+	return slices.ContainsFunc(tr.active[:], func(a activity) bool {
+		return a.log != nil && a.log.Key != producer && tr.node.Now()-a.published < activeFor
+	})
+}
+
+// keepsUp reports whether the node is clear of being behind. That takes more than not being found so: peers
+// whose answers are late still count, and so do blocks whose headers are yet to be listed. Otherwise one lost
+// datagram could make the node ready for a moment.
+func (tr *Tracker) keepsUp() bool {
+	now := tr.node.Now()
+	all, _ := tr.heads.Lags(local.OverHalf, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
+	current, _ := tr.heads.Lags(local.OverHalf, func(r *heads.Row) bool { return r.Answers(now) }, tr.heads.MayBeOverdue)
+	return !tr.disabling(all) && !tr.disabling(current)
+}
+
+// narrowlyClear reports whether a node was behind within LateAfter, and over a third of its peers still say so.
+// A narrow majority comes and goes with the peers that are asked. The time limit keeps a minority from holding the node.
+func (tr *Tracker) narrowlyClear() bool {
+	trailed := tr.trailed
+	if trailed == 0 || tr.node.Now()-trailed >= local.LateAfter {
+		return false
+	}
+	likely, _ := tr.heads.Lags(local.OverAThird, (*heads.Row).HasSay, tr.heads.MayBeOverdue)
+	return tr.disabling(likely)
+}
+
+// disabling reports whether some lags keep the node from being ready.
+func (tr *Tracker) disabling(lags []heads.Lag) bool {
+	lags = slices.DeleteFunc(slices.Clone(lags), func(found heads.Lag) bool { return found.Greedy })
+	return len(lags) > 1 || len(lags) == 1 && !tr.oneOfSeveral(lags[0].Producer)
+}
+
+// Alarm has a running node ask more peers, once a tick at most. A new suspicion must be settled within LateAfter,
+// so it begins with a census, and twice as often. An unlucky sample would take the time that the census needs.
+func (tr *Tracker) Alarm() {
+	now := tr.node.Now()
+	urgent := tr.lapse == "" && tr.suspected != env.Never && now-tr.suspected < local.PollTime
+	pause := local.TickEvery
+	if urgent {
+		pause /= 2
+	}
+	if tr.alarmed != 0 && now-tr.alarmed < pause {
+		return
+	}
+	tr.alarmed = now
+	if urgent || tr.closeCall() {
+		tr.heads.PollMore(census, local.TickEvery/4)
+	} else {
+		tr.heads.PollMore(local.Panel, local.TickEvery/2)
+	}
+	tr.node.ReviewWithin(local.ReviewEvery)
+}
+
+// closeCall reports whether a ready node may be behind by the answers that it lacks, or that it will have in a moment:
+// some peer has long held a block that it lacks, and over a third are ahead of it. For an unlisted producer that third
+// is enough: the age of its block is unknown, and a sample may miss the first peers that have held it for long.
+func (tr *Tracker) closeCall() bool {
+	if tr.lapse != "" {
+		return false
+	}
+	var likely []heads.Lag
+	if tr.suspected != env.Never {
+		ahead := func(l *logs.Log, cl *heads.Claim) bool { return cl.Through > l.Through || tr.heads.Overdue(l, cl) }
+		likely, _ = tr.heads.Lags(local.OverAThird, (*heads.Row).HasSay, ahead)
+	}
+	return tr.disabling(append(likely, tr.heads.LikelyUnlisted()...))
+}
+
+// lacksOldBlock reports whether a block on offer is old enough for peers to have held it for SettleTime. That of
+// an unlisted producer may be, since its age is unknown. The few that a routine poll asks may be late with it themselves.
+func (tr *Tracker) lacksOldBlock() bool {
+	now := tr.node.Now()
+	return tr.heads.AnyUnlisted() || slices.ContainsFunc(tr.heads.Claimed(), func(l *logs.Log) bool {
+		return !tr.limiter.Greedy(l) && slices.ContainsFunc(tr.wants.Of(l), func(w *intake.Want) bool { return w.Owed() && now-w.Born >= local.SettleTime })
+	})
+}
+
+// lagsByAge returns the producers of which the node awaits a block of at least some age.
+func (tr *Tracker) lagsByAge(age time.Duration) (found []heads.Lag) {
+	for w := range tr.wants.All() {
+		old := !w.Unserved && tr.node.Now()-w.Born >= age
+		if old && !slices.ContainsFunc(found, func(f heads.Lag) bool { return f.Producer == w.Log.Key }) {
+			found = append(found, heads.Lag{Producer: w.Log.Key, Greedy: tr.limiter.Greedy(w.Log)})
+		}
+	}
+	return found
+}
+
+// starves reports whether the node or most of its peers are too short of CPU for polls to end in time, and it awaits blocks so old
+// that most may have held those for long. It goes by the age alone then, which errs towards being unready.
+func (tr *Tracker) starves() bool {
+	late := tr.node.NeighbourLag.SchedDelay()
+	if late < slowPolls {
+		return false
+	}
+	found := tr.lagsByAge(local.SettleTime - starvedTurns*late)
+	// With the longest lag it may not even have read of other producers' blocks, so one is enough.
+	unread := late >= env.MaxLag && slices.ContainsFunc(found, func(f heads.Lag) bool { return !f.Greedy })
+	return unread || tr.disabling(found)
+}
+
+// reviewSuspicion reports whether the node suspects that it is behind. answered says that it has a current answer.
+//
+// Invariant: only an answer clears a suspicion. It outlasts any silence, so the first answers after one settle it at once.
+func (tr *Tracker) reviewSuspicion(answered bool) bool {
+	if _, accused := tr.heads.Lags(local.OverHalf, (*heads.Row).HasSay, tr.heads.Overdue); accused {
+		tr.suspected = min(tr.suspected, tr.node.Now())
+	} else if tr.suspected != env.Never && answered && tr.keepsUp() {
+		tr.suspected = env.Never
+	}
+	return tr.suspected != env.Never
+}
+
+// reviewLapse makes a running node unready while it is behind or cannot save, and ready again afterwards.
+func (tr *Tracker) reviewLapse() {
+	now := tr.node.Now()
+	answered := tr.heads.Count(func(r *heads.Row) bool { return r.Answers(now) }) > 0
+	suspected := tr.reviewSuspicion(answered)
+	if suspected || tr.lapse != "" || tr.lacksOldBlock() {
+		tr.Alarm()
+	}
+	// With no current answer nothing shows as lagging, so silence ends a lapse only if the peers may be down and nothing is amiss.
+	current := answered || !tr.hasSeveralPeers() && tr.wants.Len() == 0 && !suspected
+	// Answers from before a producer was listed have no claims on it.
+	if tr.listed != 0 && now-tr.listed < local.FreshFor {
+		current = tr.heads.Count(func(row *heads.Row) bool { return row.Answers(now) && row.AsOf >= tr.listed }) > 0
+	}
+	var lapse Reason
+	switch {
+	case tr.saver.Backlogged() && tr.lapse != "", tr.saver.CannotSave():
+		lapse = CannotSave
+	case tr.lapse != "" && (!current || !tr.keepsUp()):
+		lapse, tr.trailed = Behind, now
+	case tr.lapse != "" && tr.narrowlyClear(), tr.starves():
+		lapse = Behind
+	case suspected && now-tr.suspected >= local.PollTime && tr.disabling(tr.heads.CurrentLags()):
+		lapse = Behind
+	case !answered && tr.disabling(tr.lagsByAge(local.SettleTime+local.PollTime)): // no poll has ended in time, so the age decides
+		lapse = Behind
+	}
+	if lapse != "" {
+		tr.noteUnready(lapse)
+	} else if tr.lapse != "" {
+		tr.node.Env.Log.Info("the node is ready again")
+	}
+	tr.lapse = lapse
+}
+
+// RecallActivity notes when the latest block of a new log was published.
+func (tr *Tracker) RecallActivity(l *logs.Log) {
+	if latest := tr.node.Store.Latest(l.Key); latest != nil {
+		if published, known := tr.node.PublishedHeld(latest); known {
+			tr.noteActive(l, published)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package readiness
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// NoteFirstAnswer has a start wait for what a peer names. What it said in an earlier session no longer stands.
+func (tr *Tracker) NoteFirstAnswer(first *heads.Row) {
+	s := tr.start
+	if s == nil {
+		return
+	}
+	enrolledLate := s.latecomers[first] != 0
+	s.expectNamed(first, tr.node.Now())
+	if enrolledLate {
+		return
+	}
+	tr.heads.Drop(func(r *heads.Row) bool {
+		return r != first && (r.Peer.Key == first.Peer.Key || r.Peer.Gone && r.Peer.Addr == first.Peer.Addr)
+	})
+}
+
+// KeepGone keeps the row of a peer whose session has ended during a start, since its answer still stands.
+// The peer is dialed again if the start needs more of it.
+func (tr *Tracker) KeepGone(r *heads.Row) {
+	s := tr.start
+	if s.recalled[r] {
+		return
+	}
+	r.GiveUp(tr.node.Now())
+	if !tr.counts(r) {
+		s.recalled[r] = true
+		tr.node.Table.Recall(r.Peer)
+	}
+}
+
+// pollAgain repeats the exchanges of a start: two panels of those that count, to stay current, and two of
+// those that do not. One that took long is repeated that much less often, to leave room for catching up.
+func (tr *Tracker) pollAgain() {
+	now := tr.node.Now()
+	due := slices.DeleteFunc(slices.Clone(tr.heads.Rows()), func(r *heads.Row) bool {
+		resting := r.State == heads.Answered && now-r.Heard < 2*(r.Heard-r.Asked)
+		return r.Peer.Gone || r.State == heads.Unasked || r.State == heads.Asking || resting || !r.Chosen && tr.counts(r)
+	})
+	slices.SortStableFunc(due, func(a, b *heads.Row) int { return cmp.Compare(a.Asked, b.Asked) })
+	var asked [2]int
+	for _, r := range due {
+		if kind := local.One(tr.counts(r)); asked[kind] < 2*local.Panel {
+			asked[kind]++
+			tr.heads.Ask(r.Peer, false)
+		}
+	}
+}
+
+// enrol gives a row to every peer that the node has a session with. It reports whether no more are to come.
+func (tr *Tracker) enrol() (allKnown bool) {
+	s := tr.start
+	chosen := slices.Concat(tr.node.Contacts(), tr.node.Table.Private())
+	if s.waitOver(tr.node.Now()) {
+		tr.enrolLatecomers(chosen)
+		return false
+	}
+	tr.node.Table.Bootstrap(func(_ netip.AddrPort, p *peer.Peer) {
+		if p != nil {
+			chosen = append(chosen, p)
+		}
+	})
+	// Before a quorum has answered, a lookup would find only the few that are up.
+	allKnown = s.answeredAt != env.Never
+	for _, key := range tr.node.ListedKeys() {
+		if s.answeredAt != env.Never {
+			allKnown = tr.records.FindRecorders(key, s.answeredAt) && allKnown
+			chosen = append(chosen, tr.records.RecordersOf(key)...)
+		}
+	}
+	for _, p := range chosen {
+		if !p.Gone {
+			tr.heads.Choose(p)
+		}
+	}
+	if !tr.node.Table.BehindSentries() {
+		tr.node.Table.EachPeer(func(p *peer.Peer) { tr.heads.Enter(p) })
+	}
+	return allKnown && tr.node.Table.AllPresent()
+}
+
+// enrolLatecomers gives a row to those of some peers that have none. Catching up can outlast every earlier session,
+// and the node must still know at the end whether it is behind. Once it has caught up, each new row could prolong
+// the start, so it makes one only if no peer has a say.
+func (tr *Tracker) enrolLatecomers(peers []*peer.Peer) {
+	catchingUp := tr.start.caughtUp == env.Never
+	if !catchingUp && tr.heads.Count((*heads.Row).HasSay) > 0 {
+		return
+	}
+	for _, p := range peers {
+		if !p.Gone && tr.heads.Find(p) == nil {
+			if r := tr.heads.Choose(p); catchingUp {
+				tr.start.latecomers[r] = enrolled
+			}
+		}
+	}
+}
+
+// admitLatecomers has the start wait for what its latecomers have named, as for any first answer. They have been
+// asked for it since they answered, so the time in which they have served nothing counts.
+func (tr *Tracker) admitLatecomers() {
+	s := tr.start
+	for _, r := range tr.heads.Rows() {
+		switch {
+		case s.latecomers[r] == 0 || r.ClaimCount == 0:
+		case s.latecomers[r] == namedAtFirst:
+			s.watchdog.join(&s.lateWatchdog)
+		default:
+			s.watchdog.Expect(tr.node.Now())
+		}
+	}
+	clear(s.latecomers)
+}
+
+// NoteCaller enrols a peer with its first message, since its session may end before the next review.
+func (tr *Tracker) NoteCaller(p *peer.Peer) {
+	if s := tr.start; s != nil && !s.waitOver(tr.node.Now()) && !tr.node.Table.BehindSentries() {
+		tr.heads.Enter(p)
+	}
+}
+
+// askEnrolled asks the peers that have not been asked, the chosen ones first. During the wait after the
+// quorum it asks the silent ones again too.
+func (tr *Tracker) askEnrolled() {
+	s := tr.start
+	insist := s.quorumAt != env.Never && !s.waitOver(tr.node.Now())
+	var due []*heads.Row
+	for _, r := range tr.heads.Rows() {
+		if !r.Peer.Gone && (r.State == heads.Unasked || insist && r.State == heads.Silent && !r.Complete) {
+			due = append(due, r)
+		}
+	}
+	rank := func(r *heads.Row) int { return cmp.Or(local.One(!r.Chosen)*2, local.One(r.Peer.Suspect())) }
+	slices.SortStableFunc(due, func(a, b *heads.Row) int { return cmp.Compare(rank(a), rank(b)) })
+	for _, r := range due[:max(0, min(len(due), tr.roomToAsk()))] {
+		tr.heads.Ask(r.Peer, false)
+	}
+}
+
+// roomToAsk returns how many more peers a start may ask now. With many producers, each peer that is ahead
+// sends many heads, so the node first catches up with a few. The others then have little to say.
+func (tr *Tracker) roomToAsk() int {
+	s := tr.start
+	anyComplete := tr.heads.Count(func(r *heads.Row) bool { return r.Complete }) > 0
+	anyHeard := tr.heads.Count(func(r *heads.Row) bool { return r.Heard >= 0 }) > 0
+	switch {
+	case tr.heads.Crowded() && s.watchdog.Stalled(tr.node.Now()):
+		// Claims that nobody serves never make room. True ones end the stall, so the table takes only a panel of those.
+		return local.Panel - tr.heads.Count(func(r *heads.Row) bool { return r.State == heads.Asking && !r.Complete && r.Chosen })
+	case tr.heads.Crowded():
+		return 0
+	case s.quorumAt != env.Never || s.watchdog.Stalled(tr.node.Now()):
+		return len(tr.heads.Rows())
+	case s.open > manyClaims || anyHeard && !anyComplete:
+		return local.Panel - tr.heads.Count(func(r *heads.Row) bool { return r.State == heads.Asking || r.State == heads.Answered })
+	case !anyComplete:
+		return local.Panel
+	}
+	return len(tr.heads.Rows())
+}
+
+// AwaitsAnswers reports whether the node is starting, and at some time still waited for peers to answer.
+func (tr *Tracker) AwaitsAnswers(at env.Time) bool {
+	return tr.Starting() && !tr.start.waitOver(at)
+}
+
+// counts reports whether a row counts towards the quorum of the start.
+func (tr *Tracker) counts(r *heads.Row) bool { return r.Complete && !tr.start.unmet[r] }

@@ -1,0 +1,76 @@
+// Package readiness says whether the node has caught up. A node that starts or wakes is not ready until its start
+// has ended (start.go). From then on it is running, and ready unless it has a lapse (behind.go).
+//
+// Invariants:
+//   - A start ends only with a quorum, or on the operator's word.
+//   - Only the start has a say in numbering: a key may sign after it, and a lapse does not undo that.
+//   - Silence never clears a suspicion of being behind.
+package readiness
+
+import (
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/history"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// Tracker says whether the node is ready, and if not, why.
+type Tracker struct {
+	node    *local.Node
+	limiter *limits.Limiter
+	wants   *intake.Wants
+	saver   *intake.Saver
+	heads   *heads.Table
+	memory  *quorum.Memory
+	bases   *history.Bases
+	endings *history.Endings
+	records *replica.Records
+	keys    Keys
+	upkeep  Upkeep
+
+	start *start // nil while the node is running
+	lapse Reason // Behind or CannotSave, or empty; always empty during a start
+	// located says that peers have told where each producer's history begins.
+	located bool
+	// spared is the producer whose backlog the last start did not wait for, or nil.
+	spared *logs.Log
+
+	suspend   int      // the number of the last that was seen
+	inTouch   env.Time // when a peer was last heard, or Never if none has been since a start began or was forced
+	suspected env.Time // when a peer was found to hold an overdue block; Never once answers have cleared that
+	listed    env.Time // when the lists last changed, or zero
+	active    [2]activity
+	trailed   env.Time // when an unready node last found that it does not keep up with most peers, or zero
+	alarmed   env.Time // when a panel was last asked out of turn
+}
+
+// New returns a Tracker. Call BeginStart before any event.
+func New(node *local.Node) *Tracker { return &Tracker{node: node} }
+
+// Connect names the other parts. Call it once, before anything else.
+func (tr *Tracker) Connect(
+	limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *quorum.Memory,
+	bases *history.Bases, endings *history.Endings, records *replica.Records, keys Keys, upkeep Upkeep,
+) {
+	tr.limiter, tr.wants, tr.saver, tr.heads, tr.memory = limiter, wants, saver, heads, memory
+	tr.bases, tr.endings, tr.records, tr.keys, tr.upkeep = bases, endings, records, keys, upkeep
+}
+
+// Keys is what this package needs of publish.Keys, the keys that sign here.
+type Keys interface {
+	ForgetPlaces()
+	HoleWatchdogs() (all []*Watchdog)
+	TakePlaces(forced bool)
+	WaiveHoles()
+}
+
+// Upkeep is what this package needs of upkeep.Keeper, which prunes the store and writes its small state.
+type Upkeep interface {
+	Failing() bool
+	Run()
+}

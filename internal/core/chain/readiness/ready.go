@@ -1,0 +1,192 @@
+package readiness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// Reason says why a node is not ready.
+type Reason string
+
+// The reasons.
+const (
+	Starting   Reason = "it is checking its blocks with its peers"
+	NoPeers    Reason = "it has no peers"
+	NoQuorum   Reason = "too few of its peers have answered"
+	Paused     Reason = "it was paused, and is checking its blocks with its peers"
+	CutOff     Reason = "it has not heard from its peers"
+	Behind     Reason = "it is fetching blocks that it missed"
+	CannotSave Reason = "it cannot save blocks"
+	CannotRead Reason = "it cannot read a part of its store"
+)
+
+// cutOffAfter without a datagram from any peer counts as a sleep too.
+const cutOffAfter = 10 * time.Second
+
+// Ready reports whether the node has checked its heads with its peers and caught up.
+func (tr *Tracker) Ready() bool { return !tr.Starting() && tr.lapse == "" && !tr.asleep() }
+
+func (tr *Tracker) Starting() bool { return tr.start != nil }
+
+// Informed reports whether the table can stand for the network.
+func (tr *Tracker) Informed() bool { return !tr.Starting() || tr.start.informed }
+
+// asleep reports whether the node has stood still, and has not begun a start for that yet.
+func (tr *Tracker) asleep() bool { return tr.node.Env.LastSuspend().Number != tr.suspend }
+
+// Why returns why the node is not ready, or nothing.
+func (tr *Tracker) Why() Reason {
+	s := tr.start
+	switch {
+	case tr.asleep():
+		return Paused
+	case tr.Ready():
+		return ""
+	case tr.saver.Failing() || s != nil && tr.upkeep.Failing() && !tr.memory.MemorySaved():
+		return CannotSave
+	case tr.unreadHoldsStart():
+		return CannotRead
+	case s == nil:
+		return tr.lapse
+	case len(tr.node.Contacts()) == 0 && s.quorumAt == env.Never:
+		return NoPeers
+	case s.answeredAt == env.Never && tr.startCause() != CutOff && tr.node.Now()-s.since > local.FreshFor:
+		return NoQuorum
+	case slices.ContainsFunc(tr.heads.Claimed(), func(l *logs.Log) bool { return tr.wants.Owes(l, 0, logs.MaxSeq) }) && !s.watchdog.Stalled(tr.node.Now()):
+		return Behind
+	case tr.wants.DefersOwed():
+		return Behind
+	case s.quorumAt == env.Never && tr.startCause() != CutOff && s.watchdog.Stalled(tr.node.Now()):
+		return NoQuorum // those that have answered do not serve what they name
+	default:
+		return tr.startCause()
+	}
+}
+
+// startCause returns why the start began. Being cut off is over once a peer other than a private one answers.
+func (tr *Tracker) startCause() Reason {
+	answers := func(r *heads.Row) bool {
+		return r.Fresh(tr.node.Now()) && !slices.Contains(tr.node.PrivatePeers, r.Peer.Key)
+	}
+	cause := tr.start.cause
+	if cause == CutOff && tr.heads.Count(answers) > 0 {
+		return Starting
+	}
+	return cause
+}
+
+// noteUnready logs that a node which was ready has a cause not to be.
+func (tr *Tracker) noteUnready(why Reason) {
+	if !tr.Starting() && tr.lapse == "" && why != Starting {
+		tr.node.Env.Count("became_unready")
+		tr.node.Env.Log.Warn("the node is not ready", "why", string(why))
+	}
+}
+
+// NoticeSleep begins a start at once if the node has slept, so that it misses nothing that arrives before the next tick.
+func (tr *Tracker) NoticeSleep() {
+	if tr.asleep() {
+		tr.WatchReadiness()
+	}
+}
+
+// WatchReadiness looks, each tick, for signs that the node has been out of touch.
+func (tr *Tracker) WatchReadiness() {
+	asleep := tr.asleep()
+	if asleep {
+		still := tr.node.Env.LastSuspend()
+		tr.node.Woke(min(still.Unclocked, limits.HistoryBurst))
+		tr.suspend = still.Number
+		for i := range tr.active {
+			tr.active[i].published -= still.Unclocked
+		}
+	}
+	tr.noteTouch()
+	switch {
+	case asleep:
+		tr.BeginStart(Paused)
+	case tr.Starting():
+		tr.logStart()
+	case tr.cutOff():
+		tr.BeginStart(CutOff)
+	default:
+		tr.memory.Remember()
+	}
+}
+
+// noteTouch notes that a contact has been heard lately. In a start any peer that it asks will do, since
+// those that make its quorum may not be contacts yet.
+func (tr *Tracker) noteTouch() {
+	now := tr.node.Now()
+	lately := func(p *peer.Peer) bool { return now-p.Heard < 2*local.TickEvery && tr.heads.StandsForNetwork(p) }
+	contacts := tr.node.Contacts()
+	if i := slices.IndexFunc(contacts, lately); i >= 0 {
+		tr.inTouch = contacts[i].Heard
+		return
+	}
+	if i := slices.IndexFunc(tr.heads.Rows(), func(r *heads.Row) bool { return lately(r.Peer) }); i >= 0 && tr.Starting() {
+		tr.inTouch = tr.heads.Rows()[i].Peer.Heard
+	}
+}
+
+// cutOff reports whether the node has heard nobody for too long.
+func (tr *Tracker) cutOff() bool {
+	return tr.node.Now()-tr.inTouch > cutOffAfter && tr.hasSeveralPeers()
+}
+
+// hasSeveralPeers reports whether silence points to the node's own link. With few peers it more likely means that they are down.
+// But behind sentries the network goes on without them.
+func (tr *Tracker) hasSeveralPeers() bool {
+	return len(tr.memory.Others()) >= local.Several || tr.node.Table.BehindSentries()
+}
+
+func (tr *Tracker) Review() {
+	if tr.Starting() {
+		tr.reviewStart()
+	} else {
+		tr.reviewLapse()
+	}
+}
+
+// ForceReady is the operator's word that no further peer is to be waited for. The node gets ready as soon
+// as its store allows, and stays so until it has a new cause not to be. A block that its keys lack and do not get is lost then.
+func (tr *Tracker) ForceReady() {
+	tr.NoticeSleep()
+	tr.keys.WaiveHoles()
+	if tr.start != nil {
+		tr.start.forced = true
+		tr.reviewStart()
+	} else if tr.lapse == Behind {
+		tr.lapse, tr.suspected = "", env.Never
+	}
+}
+
+// WithdrawForce takes back a ForceReady that the store has kept from taking effect. The operator is told that it
+// failed, so it must not take effect when the disk recovers.
+func (tr *Tracker) WithdrawForce() {
+	if s := tr.start; s != nil {
+		s.forced = false
+	}
+}
+
+// Located reports whether peers have told where each producer's history begins.
+func (tr *Tracker) Located() bool { return tr.located }
+
+// ListsChanged notes that the lists of producers have.
+func (tr *Tracker) ListsChanged() { tr.listed = tr.node.Now() }
+
+// Poll keeps the table of heads current. It runs each tick.
+func (tr *Tracker) Poll() {
+	if tr.Starting() {
+		tr.pollAgain()
+	} else {
+		tr.heads.Poll()
+	}
+}

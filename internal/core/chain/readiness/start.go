@@ -1,0 +1,449 @@
+package readiness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+)
+
+const (
+	// A block whose header comes within lateHeaders after that wait is waited for, whatever age it is given.
+	// Longer makes each start take longer on a chain whose blocks overlap.
+	lateHeaders = 2 * time.Second
+	// Of one of several active producers, a backlog whose headers add up to more than spareBacklog bytes is not waited for.
+	spareBacklog = 256 << 20
+	// manyClaims is the number of open claims from which a start asks only a panel, until it has caught up with that.
+	manyClaims = 4096
+)
+
+// start is the time from a node's starting or waking until it may be ready. It asks every peer that it
+// knows or learns of, and ends when all of these hold:
+//
+//  1. The answers that count make a quorum. One counts once the node has saved all that it names.
+//  2. All the others have answered too, or AnswerWait has passed since then.
+//  3. Nothing that a peer has named is still being served.
+//
+// Invariant: every row of the table was made after since, and none leaves it but for a newer one of its peer.
+type start struct {
+	cause  Reason
+	since  env.Time
+	id     uint32 // never zero; by it a sentry tells one start from the next
+	forced bool   // the operator has said not to wait
+	// interrupted says that it follows one that had not ended, which may have known of more peers.
+	interrupted bool
+	// keptStore says that the store is from an earlier start, so the disk was not lost.
+	keptStore bool
+
+	reviewed   env.Time
+	answeredAt env.Time // when the answers first made a quorum, whether or not they count; or Never
+	informed   bool     // enough of them are in to say where histories begin
+	quorumAt   env.Time // when those that count first did, or Never
+	watchdog   Watchdog // of the blocks that first answers have named
+	// lateWatchdog is that of the blocks that latecomers have named. It runs from their answers, and counts once they are admitted.
+	lateWatchdog Watchdog
+	// caughtUp is when the node first had all that it waited for, its own store included, or Never. It then waits for what it has learnt of meanwhile.
+	caughtUp env.Time
+	// named is the highest number of each producer that any answer has named before the wait was over.
+	named map[*logs.Log]uint64
+	open  int // claims, at the last review
+	// fetched is the bytes of each producer's blocks from before the start that the node has saved in it.
+	fetched map[*logs.Log]int64
+	large   *logs.Log // the one producer that is spared for its backlog, or nil
+
+	unmet      map[*heads.Row]bool // the rows that have named something which the node has yet to save
+	recalled   map[*heads.Row]bool // those whose sessions have ended, and whose peers are being dialed again
+	latecomers map[*heads.Row]lateness
+}
+
+// lateness marks a peer that a start met after its wait for answers. It waits for what the peer names only
+// once it has caught up with the others, or a stream of newcomers could keep it from ending.
+type lateness uint8
+
+const (
+	enrolled     lateness = iota + 1
+	namedAtFirst          // its first answer has named something
+)
+
+// forgetDropped forgets the rows that have left the table.
+func (s *start) forgetDropped() {
+	maps.DeleteFunc(s.recalled, func(r *heads.Row, _ bool) bool { return r.State == heads.Dropped })
+	maps.DeleteFunc(s.latecomers, func(r *heads.Row, _ lateness) bool { return r.State == heads.Dropped })
+}
+
+func (tr *Tracker) BeginStart(cause Reason) {
+	now := tr.node.Now()
+	tr.noteUnready(cause)
+	tr.lapse = ""
+	tr.inTouch = env.Never
+	tr.start = &start{
+		cause: cause, since: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
+		answeredAt: env.Never, quorumAt: env.Never, caughtUp: env.Never, named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
+		unmet: map[*heads.Row]bool{}, recalled: map[*heads.Row]bool{}, latecomers: map[*heads.Row]lateness{},
+	}
+	tr.start.watchdog.Expect(now)
+	tr.heads.Drop(func(*heads.Row) bool { return true })
+	tr.keys.ForgetPlaces()
+	tr.memory.Recall()
+	tr.node.Table.ResetRollCall() // who was present before a sleep has to be found again
+	tr.node.Table.CallRoll(tr.memory.Addresses())
+	tr.node.Table.EachPeer(tr.NoteCaller) // before the overlay closes the sessions that a sleep has left idle
+	tr.node.ReviewWithin(0)
+}
+
+// waitOver reports whether peers that have not answered are waited for no longer.
+func (s *start) waitOver(now env.Time) bool {
+	return s.quorumAt != env.Never && now-s.quorumAt >= local.AnswerWait
+}
+
+// givesUpOn reports whether a peer has been called in vain for ServiceWindow: since its session ended, or since the quorum
+// formed. What it has named cannot come from it, however long other blocks keep coming. It is waited for again if it returns.
+func (s *start) givesUpOn(r *heads.Row, now env.Time) bool {
+	recalledInVain := s.recalled[r] && now-r.GaveUp >= local.ServiceWindow
+	unheardSince := max(r.Began, r.Peer.Heard, s.quorumAt)
+	return recalledInVain || r.FoundSilent() && now-unheardSince >= local.ServiceWindow
+}
+
+// awaits reports whether a block may have been published before the start. Peers' ages can be too low, and a
+// producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait,
+// or while the node caught up with those.
+func (s *start) awaits(w *intake.Want) bool {
+	return w.Published() < s.since || !s.waitOver(w.Noted-lateHeaders) || s.cameWhileCatchingUp(w) || !w.Pushed && w.Header.Seq <= s.named[w.Log]
+}
+
+func (s *start) cameWhileCatchingUp(w *intake.Want) bool {
+	return s.caughtUp != env.Never && w.Noted <= s.caughtUp
+}
+
+// AwaitsRef reports whether a block that is announced now may have been published before the start. Refs can
+// prolong a start by one ServiceWindow after the wait. One that comes in that time counts if it is marked late.
+func (tr *Tracker) AwaitsRef(late bool) bool {
+	s, now := tr.start, tr.node.Now()
+	return !s.waitOver(now) || late && !s.waitOver(now-local.ServiceWindow)
+}
+
+func (tr *Tracker) reviewStart() {
+	s, now := tr.start, tr.node.Now()
+	if s.forced {
+		if tr.storeAllowsEnd() {
+			tr.endStart()
+		}
+		return
+	}
+	allKnown := tr.enrol()
+	tr.noteTouch()
+	tr.askEnrolled()
+	tr.reviewInformed()
+	waitsForPeers, waitsForRoom := tr.reviewNamed()
+	if s.quorumAt == env.Never && s.informed && tr.memory.Quorum(tr.counts) {
+		tr.formQuorum()
+		return
+	}
+	if s.quorumAt != env.Never && !s.waitOver(now) && tr.node.Table.RollHeldBack() {
+		s.quorumAt = now // the wait begins once all have been called
+	}
+	if waitsForRoom || !waitsForPeers {
+		s.watchdog.Reset(now)
+	}
+	if waitsForRoom {
+		s.lateWatchdog.Reset(now)
+	}
+	allAnswered := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.heads.Count(func(r *heads.Row) bool { return !r.Complete }) == 0
+	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
+	heardEnough := s.quorumAt != env.Never && allAnswered && tr.keepsUp() || s.waitOver(now)
+	if !heardEnough || tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() || waitsForPeers && (!s.watchdog.Stalled(now) || tr.awaitsLists()) {
+		return
+	}
+	if !tr.storeAllowsEnd() {
+		return
+	}
+	if s.caughtUp == env.Never && s.waitOver(now) {
+		s.caughtUp = now
+		tr.admitLatecomers()
+		tr.reviewStart()
+		return
+	}
+	if tr.awaitsPushes() {
+		return
+	}
+	if tr.cutOff() {
+		tr.BeginStart(CutOff) // the answers are too old to be ready on
+		return
+	}
+	tr.endStart()
+}
+
+// awaitsCallers reports whether holders may know this node's address, while nothing would tell it of theirs. It
+// remembers nobody, and cannot tell a new network from a lost disk. Ready peers name the rest of a running
+// network, but everybody calls a bootstrap node.
+func (tr *Tracker) awaitsCallers() bool {
+	switch {
+	case tr.memory.RemembersOthers() || tr.node.Table.BehindSentries():
+		return false
+	case len(tr.memory.Bootstrap()) == 0 || tr.start.keptStore && tr.memory.NoOtherBootstrap():
+		return len(tr.heads.Rows()) > 0 // with no caller at all it may be a network of one
+	}
+	return tr.memory.IsBootstrapNode() || tr.memory.ReadySubnets(tr.counts) < tr.memory.ReadyNeeded()
+}
+
+// expectNamed has a start wait for what a peer's first answer names. Those that come after the wait for answers share
+// one further wait, and after that only a chosen peer gets its own. Strangers could otherwise take turns without end.
+func (s *start) expectNamed(first *heads.Row, now env.Time) {
+	switch {
+	case first.ClaimCount == 0:
+	case s.latecomers[first] == 0 && (!s.waitOver(now) || first.Chosen):
+		s.watchdog.Expect(now)
+	case s.caughtUp == env.Never:
+		s.latecomers[first] = namedAtFirst
+		s.lateWatchdog.Expect(now)
+	}
+}
+
+// formQuorum begins the wait for the other peers. What kept the quorum away may have kept them away too,
+// so they are all called afresh, and so are holders that had stopped serving.
+func (tr *Tracker) formQuorum() {
+	s, now := tr.start, tr.node.Now()
+	s.quorumAt = now
+	s.watchdog.Reset(now)
+	tr.node.Table.CallRoll(tr.memory.Addresses())
+	// A key's last blocks may be known only to nodes that these peers have lost touch with.
+	if len(tr.node.ListedKeys()) > 0 {
+		var counted []*peer.Peer
+		for _, r := range tr.heads.Rows() {
+			if tr.counts(r) {
+				counted = append(counted, r.Peer)
+			}
+		}
+		for _, p := range tr.node.Sample(counted, local.Several, nil) {
+			tr.node.Table.CallMissing(p)
+		}
+	}
+	tr.node.ReviewWithin(0)
+}
+
+// reviewInformed notes when the answers stand for the network. That comes before any of them counts,
+// since a new store must learn where the histories begin in order to save them.
+func (tr *Tracker) reviewInformed() {
+	s, now := tr.start, tr.node.Now()
+	if s.answeredAt == env.Never && tr.memory.Quorum(func(r *heads.Row) bool { return r.Complete }) {
+		s.answeredAt = now
+	}
+	if !s.informed && s.answeredAt != env.Never {
+		allTried := tr.node.Table.Joined() && tr.heads.Count((*heads.Row).Untried) == 0
+		s.informed = allTried || tr.heads.Count((*heads.Row).Vouches) >= local.Panel || now-s.answeredAt >= local.AnswerWait
+		if s.informed {
+			tr.heads.ReviewClaims() // some questions have waited for this
+		}
+	}
+	if s.informed && !tr.located && !tr.bases.Locating() && !tr.endings.AwaitsEnds() {
+		tr.located = true
+		tr.upkeep.Run()
+	}
+}
+
+// reviewNamed marks the rows that have named something which the node has yet to save. It reports whether
+// the node waits for any block that was published before the start, and whether the cause is its own disk or limits.
+func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
+	s := tr.start
+	clear(s.unmet)
+	s.forgetDropped()
+	s.open = 0
+	var large *logs.Log
+	for _, l := range tr.heads.Claimed() {
+		own := tr.node.Signs(l.Key)
+		greedy := tr.limiter.Greedy(l)
+		spared := !own && large == nil && tr.oneOfSeveral(l.Key) && tr.missedBytes(l) > spareBacklog
+		for _, cl := range tr.heads.Claims(l) {
+			if !s.waitOver(tr.node.Now()) {
+				s.named[l] = max(s.named[l], cl.Top)
+			}
+			switch {
+			case cl.Row.State == heads.Dropped || s.latecomers[cl.Row] != 0 || greedy && (tr.limiter.LimitOf(l) == limits.OverShare || cl.OverLimit):
+			case spared:
+				large = l
+			case cl.Open:
+				s.unmet[cl.Row] = true
+				s.open += local.One(!s.givesUpOn(cl.Row, tr.node.Now()))
+				waitsForRoom = waitsForRoom || tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate) || tr.bases.Withholds(l, cl)
+			default:
+				waits = waits || !greedy && !s.givesUpOn(cl.Row, tr.node.Now()) && tr.heads.UnlistedNews(l, cl)
+			}
+		}
+	}
+	s.large = large
+	// Later answers and announcements can name such blocks too.
+	for w := range tr.wants.All() {
+		if w.Log != large && !tr.limiter.Greedy(w.Log) {
+			if !w.Unserved && s.awaits(w) {
+				waits = true
+				if tr.getsOwnTime(w) {
+					s.watchdog.Reset(w.Noted)
+				}
+			}
+			waitsForRoom = waitsForRoom || w.Whole() && tr.covers(&s.watchdog, w)
+		}
+	}
+	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
+}
+
+// getsOwnTime reports whether the wait for service begins afresh with a block's header. A stream of new headers
+// must not keep the start open, so that ends soon after the wait for answers, and for a holder that serves nothing.
+// A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
+func (tr *Tracker) getsOwnTime(w *intake.Want) bool {
+	s, now := tr.start, tr.node.Now()
+	if w.Pushed && now-w.Noted <= longArrival || w.Noted <= s.watchdog.since || s.waitOver(w.Noted-2*local.ServiceWindow) {
+		return false
+	}
+	return tr.mayBeServed(w, w.Noted)
+}
+
+// mayBeServed reports whether a block may have a holder that had not kept the node waiting for ServiceWindow at some time.
+func (tr *Tracker) mayBeServed(w *intake.Want, at env.Time) bool {
+	return !w.Offered() || slices.ContainsFunc(w.Holders(), func(p *peer.Peer) bool { return !tr.wants.KeptWaiting(w.Log, p, at-local.ServiceWindow) })
+}
+
+// awaitsPushes reports whether a block that was being pushed when the node caught up has not had ServiceWindow to come.
+// A push that brings nothing in longArrival has failed, and its block can come only from a holder that serves.
+func (tr *Tracker) awaitsPushes() bool {
+	s, now := tr.start, tr.node.Now()
+	for w := range tr.wants.All() {
+		spared := w.Log == s.large || tr.limiter.Greedy(w.Log) || w.Unserved
+		if !w.Pushed || spared || !s.cameWhileCatchingUp(w) || now-w.Noted >= local.ServiceWindow {
+			continue
+		}
+		if now-w.Noted <= longArrival || w.Arrived() > 0 || tr.mayBeServed(w, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsLists reports whether an answer has named blocks whose headers have not had ServiceWindow to come.
+func (tr *Tracker) awaitsLists() bool {
+	return slices.ContainsFunc(tr.heads.Claimed(), func(l *logs.Log) bool {
+		return !tr.limiter.Greedy(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *heads.Claim) bool { return tr.node.Now() < cl.HeldUntil && tr.heads.UnlistedNews(l, cl) })
+	})
+}
+
+// missedBytes returns the bytes that a producer's signed headers prove the node to have missed: those that it has
+// saved in this start, and those that it awaits. Of blocks that it has yet to list it knows no size.
+func (tr *Tracker) missedBytes(l *logs.Log) int64 {
+	s := tr.start
+	bytes := s.fetched[l]
+	for _, w := range tr.wants.Of(l) {
+		if w.Owed() && w.Published() < s.since {
+			bytes += int64(w.Header.Size)
+		}
+	}
+	return bytes
+}
+
+// NoteSaved takes note of a block that has reached the disk.
+func (tr *Tracker) NoteSaved(l *logs.Log, h *block.Header, published env.Time) {
+	tr.noteActive(l, published)
+	if s := tr.start; s != nil && published < s.since {
+		s.fetched[l] += int64(h.Size)
+	}
+}
+
+// storeAllowsEnd has the store write what a running node needs, and reports whether it has.
+func (tr *Tracker) storeAllowsEnd() bool {
+	// Streams wait for the bases to be on disk.
+	tr.located = true
+	tr.upkeep.Run()
+	if !tr.node.Store.Begun() || tr.saver.Backlogged() || tr.unreadHoldsStart() {
+		return false
+	}
+	// A first memory must say whether the node counts itself, or its next start could need one answer too many.
+	// The check that tells is waited for like a peer's answer.
+	s := tr.start
+	firstMemory := len(tr.node.Store.Peers()) == 0 && len(tr.node.Contacts()) > 0
+	if firstMemory && tr.node.Table.Untested() && !s.forced && !s.waitOver(tr.node.Now()) {
+		return false
+	}
+	tr.memory.Remember()
+	tr.upkeep.Run()
+	return s.forced || tr.memory.MemorySaved()
+}
+
+// endStart makes the node a running one.
+func (tr *Tracker) endStart() {
+	s := tr.start
+	tr.start, tr.suspected = nil, env.Never
+	if s.forced {
+		tr.inTouch = env.Never // the operator knows of the silence
+	}
+	tr.node.Table.EndRollCall()
+	tr.spared = s.large
+	if s.large != nil {
+		tr.node.Env.Log.Warn("the node does not wait for the large backlog of one producer", "producer", s.large.Key)
+	}
+	if !s.forced && !tr.keepsUp() {
+		tr.lapse = Behind
+	} else {
+		tr.node.Env.Log.Info("the node is ready", "after", (tr.node.Now() - s.since).Round(time.Millisecond), "forced", s.forced)
+	}
+	tr.keys.TakePlaces(s.forced)
+	tr.upkeep.Run()
+}
+
+func (tr *Tracker) logStart() {
+	s := tr.start
+	tr.node.Env.Log.Debug("the node is not ready yet", "why", string(tr.Why()), "peers", len(tr.heads.Rows()), "all_present", tr.node.Table.AllPresent(),
+		"answered", tr.heads.Count(func(r *heads.Row) bool { return r.Complete }), "counted", tr.heads.Count(tr.counts),
+		"quorum", s.quorumAt != env.Never, "open_claims", s.open, "awaited", tr.wants.Len(), "stalled", s.watchdog.Stalled(tr.node.Now()))
+}
+
+// unreadHoldsStart reports whether the start has to wait for a part of the store that cannot be read. The node may
+// have signed blocks there that no peer has. With no confirmations it cannot count on its peers for any block.
+func (tr *Tracker) unreadHoldsStart() bool {
+	signs := len(tr.node.ListedKeys()) > 0
+	return tr.Starting() && !tr.start.forced && (signs || tr.node.Network.Confirmations == 0) && tr.node.Store.Stats().Blind
+}
+
+// StartSuspectsOld reports whether a block may be from before this run, as far as the run's first start can tell.
+func (tr *Tracker) StartSuspectsOld(l *logs.Log, seq uint64) bool {
+	s := tr.start
+	first := s != nil && (s.cause == Starting || s.interrupted)
+	return first && (s.answeredAt == env.Never || seq <= s.named[l])
+}
+
+// MayReview reports whether a review may begin now, and if not, asks for a later one. A start's table has
+// every peer in it, so a node that lags reviews it no more often than its turns come.
+func (tr *Tracker) MayReview() bool {
+	s, now := tr.start, tr.node.Now()
+	if s == nil {
+		return true
+	}
+	if rest := s.reviewed + tr.node.Env.Lag() - now; rest > 0 {
+		tr.node.ReviewWithin(rest)
+		return false
+	}
+	s.reviewed = now
+	return true
+}
+
+// StartID returns the number by which a sentry tells the present start from the next.
+func (tr *Tracker) StartID() uint32 { return tr.start.id }
+
+// StartHeardAll reports whether the present start has tried every peer that it waits for.
+func (tr *Tracker) StartHeardAll() bool {
+	return tr.start.waitOver(tr.node.Now()) || tr.node.Table.Joined() && tr.heads.Count((*heads.Row).Untried) == 0
+}
+
+// StartLongAnswered reports whether the answers in the present start have made a quorum for AnswerWait.
+func (tr *Tracker) StartLongAnswered() bool {
+	at := tr.start.answeredAt
+	return at != env.Never && tr.node.Now()-at >= local.AnswerWait
+}
+
+// Spared returns the producer whose backlog the last start did not wait for, or nil.
+func (tr *Tracker) Spared() *logs.Log { return tr.spared }

@@ -1,0 +1,122 @@
+package readiness
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+const (
+	// leastBlock is what a smaller block counts as, since round trips limit those and not bytes.
+	leastBlock = 8 << 10
+	// longArrival is more than a new block takes on a link that has room for others.
+	longArrival = time.Second
+)
+
+// Watchdog watches whether the blocks that something waits for are arriving. It counts all that were published
+// before the wait began, of any producer, since they share the link: none is given up for losing a race.
+type Watchdog struct {
+	before env.Time // blocks published until then count
+	since  env.Time // when enough had last come
+	bytes  int      // that have come since
+	// Until busyUntil newer blocks fill the downlink, and go first. The window stands still then.
+	busyUntil, reviewed env.Time
+}
+
+// Expect begins the wait afresh, for all that has been published until now.
+func (s *Watchdog) Expect(now env.Time) {
+	s.before = now
+	s.Reset(now)
+}
+
+// Reset begins the window afresh.
+func (s *Watchdog) Reset(now env.Time) { s.since, s.bytes = now, 0 }
+
+// join extends the wait to what another has been waiting for.
+func (s *Watchdog) join(other *Watchdog) {
+	s.before = max(s.before, other.before)
+	if other.since > s.since {
+		s.since, s.bytes = other.since, other.bytes
+	}
+}
+
+// covers reports whether a block's bytes count as service. Those of a new push do not, or the chain's
+// own progress would keep a false claim alive.
+func (tr *Tracker) covers(s *Watchdog, w *intake.Want) bool {
+	return w.Published() <= s.before || tr.Starting() && !w.Pushed && tr.start.awaits(w)
+}
+
+func (s *Watchdog) add(now env.Time, bytes int) {
+	s.bytes += bytes
+	if s.bytes >= local.LeastRate*int(local.ServiceWindow/time.Second) {
+		s.Reset(now)
+	}
+}
+
+// yield notes bytes of a newer block that has been arriving for long. They show that the link is the limit.
+func (s *Watchdog) yield(now env.Time, bytes int) {
+	s.busyUntil = min(max(s.busyUntil, now)+time.Duration(bytes)*time.Second/local.LeastRate, now+longArrival)
+}
+
+// skipBusy takes the time in which the link was busy out of the window.
+func (s *Watchdog) skipBusy(now env.Time) {
+	s.since += max(0, min(now, s.busyUntil)-max(s.reviewed, s.since))
+	s.reviewed = now
+}
+
+func (s *Watchdog) Stalled(now env.Time) bool { return now-s.since >= local.ServiceWindow }
+
+// watchdogs returns those that are being watched.
+func (tr *Tracker) watchdogs() []*Watchdog {
+	if s := tr.start; s != nil {
+		return []*Watchdog{&s.watchdog, &s.lateWatchdog}
+	}
+	return tr.keys.HoleWatchdogs()
+}
+
+// ReviewWatchdogs credits what has arrived since the last review.
+func (tr *Tracker) ReviewWatchdogs() {
+	services := tr.watchdogs()
+	if len(services) == 0 {
+		return
+	}
+	for _, s := range services {
+		s.skipBusy(tr.node.Now())
+	}
+	for _, w := range tr.wants.InOrder() {
+		tr.credit(services, w, w.Arrived())
+	}
+}
+
+// credit notes that so many bytes of a block are here. Each counts once, or a block that is fetched again
+// and again and never finished would seem to be served. Those of a greedy producer never end, and do not count.
+func (tr *Tracker) credit(services []*Watchdog, w *intake.Want, bytes int) {
+	now, fresh := tr.node.Now(), w.Credit(bytes)
+	for _, s := range services {
+		switch {
+		case fresh == 0 || tr.limiter.Greedy(w.Log):
+		case tr.covers(s, w):
+			s.add(now, fresh)
+		case now-w.Noted > longArrival:
+			s.yield(now, fresh)
+		}
+	}
+}
+
+// CreditHeader counts a header that shows where a history begins. Of an idle producer there is no more to fetch.
+func (tr *Tracker) CreditHeader() {
+	if s := tr.start; s != nil {
+		s.watchdog.add(tr.node.Now(), leastBlock)
+		s.lateWatchdog.add(tr.node.Now(), leastBlock)
+	}
+}
+
+// Deadline returns when the wait is stalled unless enough comes.
+func (s *Watchdog) Deadline() env.Time { return s.since + local.ServiceWindow }
+
+// CreditBody counts a body that has come whole.
+func (tr *Tracker) CreditBody(w *intake.Want, size int) {
+	tr.credit(tr.watchdogs(), w, max(size, leastBlock))
+}

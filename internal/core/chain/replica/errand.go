@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// errand is a sentry's asking of others for a private peer that starts or lacks a block, and can reach nobody else.
+// Until it is done, the sentry tells that peer that it is not ready.
+type errand struct {
+	start         uint32 // the peer's
+	blocks, blind bool
+	since         env.Time
+	done          bool
+}
+
+// trackForPrivatePeer reports whether a key that a private peer signs for is tracked.
+func (rec *Records) trackForPrivatePeer(key ident.Key) bool {
+	if !rec.Tracks(key) && rec.node.Network.IsProducer(key) && len(rec.recorders) < local.MaxTracked {
+		rec.recorders[key] = new(recorders)
+	}
+	return rec.Tracks(key)
+}
+
+// RunErrand takes a ready sentry's errand one step on, and reports whether it is done. The peer repeats
+// its Digest until then.
+func (rec *Records) RunErrand(from *peer.Peer, m *wire.Errand) bool {
+	if !rec.node.IsPrivate(from) {
+		return false
+	}
+	e, now := rec.errands.Of(from), rec.node.Now()
+	if blind := rec.heads.BlindTo(m); e.start != m.Start || e.blocks != m.Blocks || e.blind != blind {
+		*e = errand{start: m.Start, blocks: m.Blocks, blind: blind, since: now}
+	}
+	if e.done {
+		return true
+	}
+	if m.Blocks {
+		e.done = rec.nobodyClaims(m.Producers, e.since)
+		return e.done
+	}
+	allAnswered, allShown := true, true
+	for _, name := range m.Producers {
+		key, listed := rec.logs.Listed(name)
+		if !listed || !rec.trackForPrivatePeer(key) {
+			continue
+		}
+		allAnswered = rec.FindRecorders(key, e.since) && allAnswered
+		rec.heads.Sweep(rec.recorders[key].peers, e.since)
+		for _, p := range rec.recorders[key].peers {
+			r := rec.heads.Find(p)
+			allAnswered = allAnswered && r != nil && r.AsOf >= e.since
+		}
+		allShown = allShown && !rec.heads.Unproven(rec.logs.Of(key))
+	}
+	e.done = allAnswered && allShown || now-e.since >= local.AnswerWait
+	return e.done
+}
+
+// nobodyClaims asks all contacts for a private peer that lacks a block of its own. It reports whether each has answered
+// since a time or is silent, and none claims a block of those producers that this node lacks.
+func (rec *Records) nobodyClaims(producers []wire.Producer, since env.Time) bool {
+	done := true
+	for _, name := range producers {
+		key, listed := rec.logs.Listed(name)
+		if listed && rec.trackForPrivatePeer(key) {
+			l := rec.logs.Of(key)
+			done = rec.AskAround(key, since) && rec.heads.UnclaimedThrough(l) == l.Top && !rec.bases.MayMove(l) && done
+		}
+	}
+	rec.node.ReviewWithin(local.ReviewEvery)
+	return done && !rec.node.AwaitsPrivatePeer() && rec.memory.Quorum(func(r *heads.Row) bool { return r.AsOf >= since })
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// MaxRequests bounds the asks about one producer: the trusted ones, and apart from them the others.
+	MaxRequests = 64
+	requestFor  = 10 * time.Second
+)
+
+// ask is a producer's request for a receipt. It is answered once the block is whole here.
+type request struct {
+	from     *peer.Peer
+	confirm  *wire.Confirm
+	at       env.Time
+	trusted  bool // it is from the producer's own node or a private peer
+	answered bool // it is kept on only to pass back the receipts and objections of others
+	// awaited has the contacts to which it was relayed, and whose receipts have yet to be passed back.
+	awaited []*peer.Peer
+}
+
+func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
+	rc.wants.NoteHolder(from, m.Block, false)
+	l := rc.logs.Named(m.Producer)
+	if l == nil {
+		rc.node.Env.Count("drop_confirm_unlisted")
+		return
+	}
+	a := request{from: from, confirm: m, at: rc.node.Now(), trusted: from.Key == l.Key || rc.node.IsPrivate(from)}
+	if m.Relay {
+		a.awaited = rc.relay(from, m)
+	}
+	rc.keepRequest(l, a)
+	rc.AnswerRequests(l)
+	rc.Object(from, l)
+}
+
+// relay asks some contacts for receipts on a producer's behalf, and returns them.
+func (rc *Receipts) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
+	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
+	contacts := rc.node.Sample(rc.node.Contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
+	if !rc.node.Spend(from, len(contacts)*uplink.WireSize(onward)) {
+		return nil
+	}
+	for _, p := range contacts {
+		rc.node.Uplink.Send(p, wire.Control, onward)
+	}
+	return contacts
+}
+
+// keepRequest adds an ask, in place of the one that it repeats. If there is no room, the peer that has the most loses its oldest.
+func (rc *Receipts) keepRequest(l *logs.Log, a request) {
+	open := rc.requests.Of(l)
+	if i := slices.IndexFunc(open.all, func(old request) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block }); i >= 0 {
+		a.awaited = append(a.awaited, open.all[i].awaited...)
+		a.awaited = a.awaited[:min(len(a.awaited), MaxRequests)]
+		open.all = slices.Delete(open.all, i, i+1)
+	}
+	open.all = append(open.all, a)
+	if a.confirm.Relay {
+		rc.relayed = slices.DeleteFunc(rc.relayed, func(other *logs.Log) bool { return other == l })
+		rc.relayed = env.AppendLatest(rc.relayed, local.MaxTracked, l)
+	}
+	if local.Count(open.all, func(other request) bool { return other.trusted == a.trusted }) <= MaxRequests {
+		return
+	}
+	var greediest *peer.Peer
+	held := map[*peer.Peer]int{}
+	for _, other := range open.all {
+		if other.trusted != a.trusted {
+			continue
+		}
+		held[other.from]++
+		if held[other.from] > held[greediest] {
+			greediest = other.from
+		}
+	}
+	oldest := slices.IndexFunc(open.all, func(other request) bool { return other.from == greediest })
+	open.all = slices.Delete(open.all, oldest, oldest+1)
+}
+
+// AnswerRequests sends the receipts that have become due.
+func (rc *Receipts) AnswerRequests(l *logs.Log) {
+	open := rc.requests.Of(l)
+	for i := range open.all {
+		a := &open.all[i]
+		a.answered = a.answered || rc.vouch(*a)
+	}
+	open.all = slices.DeleteFunc(open.all, func(a request) bool { return rc.node.Now()-a.at > requestFor })
+}
+
+// vouch answers an ask if the block and its predecessors are on disk, and reports whether they are.
+func (rc *Receipts) vouch(a request) bool {
+	h := rc.node.Store.ByRef(a.confirm.Block)
+	if h == nil {
+		return false
+	}
+	l := rc.logs.Of(h.Producer)
+	if l == nil || h.Seq < l.Base || h.Seq > l.Through {
+		return false
+	}
+	linked := rc.logs.Linked(l, h)
+	if linked > a.confirm.Linked {
+		return false
+	}
+	// Reading an old block costs the disk, so the asker pays for it.
+	if age, _ := rc.node.Store.Age(h, rc.node.Now()); age > local.LateAfter && !rc.node.Charge(a.from, local.RequestCost*4) {
+		rc.node.Env.Count("drop_chain_answer_budget")
+		return true
+	}
+	base := max(l.Base, linked)
+	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
+		rc.node.Answer(a.from, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base})
+	})
+	return true
+}
+
+// PassReceipt hands a peer's receipt to the producer that asked this node to relay it, whether or not this node has the block.
+// It does so once for each question, which bounds the work.
+func (rc *Receipts) PassReceipt(from *peer.Peer, m *wire.Receipt) {
+	if m.Replica != from.Key {
+		return
+	}
+	rc.relayed = slices.DeleteFunc(rc.relayed, func(l *logs.Log) bool {
+		return !slices.ContainsFunc(rc.requests.Of(l).all, func(a request) bool { return a.confirm.Relay && rc.node.Now()-a.at <= requestFor })
+	})
+	for _, l := range rc.relayed {
+		for i := range rc.requests.Of(l).all {
+			if a := &rc.requests.Of(l).all[i]; a.confirm.Block == m.Block && slices.Contains(a.awaited, from) {
+				a.awaited = slices.DeleteFunc(a.awaited, func(p *peer.Peer) bool { return p == from })
+				rc.node.Answer(a.from, m)
+			}
+		}
+	}
+}
+
+// SampleOf returns the bytes of body that salt picks.
+func SampleOf(body []byte, salt uint64) (s wire.Sample) {
+	for i := range s {
+		s[i] = body[logs.Mix(salt+uint64(i))%uint64(len(body))]
+	}
+	return s
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/history"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// Records has the highest headers of some keys kept by other nodes, and finds them again.
+type Records struct {
+	node   *local.Node
+	logs   *logs.Set
+	wants  *intake.Wants
+	saver  *intake.Saver
+	heads  *heads.Table
+	memory *quorum.Memory
+	bases  *history.Bases
+
+	recorders map[ident.Key]*recorders // of the tracked keys
+	errands   peer.Slot[errand]
+}
+
+// NewRecords returns a Records that tracks the keys which sign here.
+func NewRecords(node *local.Node) *Records {
+	rec := &Records{node: node}
+	rec.recorders = map[ident.Key]*recorders{}
+	for _, key := range rec.node.Signing {
+		rec.recorders[key] = new(recorders)
+	}
+	return rec
+}
+
+// Connect names the other parts. Call it once, before anything else.
+func (rec *Records) Connect(
+	logs *logs.Set, wants *intake.Wants, saver *intake.Saver, heads *heads.Table, memory *quorum.Memory,
+	bases *history.Bases,
+) {
+	rec.logs, rec.wants, rec.saver, rec.heads, rec.memory = logs, wants, saver, heads, memory
+	rec.bases = bases
+}
+
+const (
+	// recordReplicas is how many nodes near the hash of a key keep its head for it.
+	recordReplicas = 8
+	// lookupFor is how long the result of a lookup is used for sending records.
+	lookupFor = 30 * time.Second
+)
+
+// recorders is the reachable nodes nearest the hash of a signing key. Any machine can find them again,
+// which it cannot do with the random contacts that gave the receipts.
+type recorders struct {
+	peers   []*peer.Peer
+	found   env.Time
+	looking bool
+	unsent  *block.Header // confirmed while they were being looked up
+}
+
+// Tracks reports whether a key signs here, or on a node for which this one is a sentry. The node then
+// seeks and keeps that key's highest header, with or without its block.
+func (rec *Records) Tracks(key ident.Key) bool { return rec.recorders[key] != nil }
+
+// FindRecorders reports whether a tracked key's recorders are known as of a time. If not, it has them looked up.
+func (rec *Records) FindRecorders(key ident.Key, since env.Time) bool {
+	r, id := rec.recorders[key], key.ID()
+	switch {
+	case rec.node.Table.BehindSentries():
+		r.peers = slices.Clone(rec.node.Contacts()) // they pass records on
+		return true
+	case rec.node.ID.Shared(id) >= rec.node.Table.Depth():
+		r.peers = slices.DeleteFunc(slices.Clone(rec.node.Neighbours()), func(p *peer.Peer) bool { return !p.Reachable })
+		slices.SortFunc(r.peers, func(a, b *peer.Peer) int { return cmp.Compare(a.ID.Top()^id.Top(), b.ID.Top()^id.Top()) })
+		r.peers = r.peers[:min(len(r.peers), recordReplicas)]
+		return true
+	case !r.looking && r.found <= since:
+		r.looking = true
+		rec.node.Table.Lookup(id.Top(), recordReplicas, func(found []*peer.Peer) {
+			r.peers, r.found, r.looking = found, rec.node.Now()+1, false
+			rec.sendRecord(r)
+			rec.node.ReviewWithin(0)
+		})
+	}
+	return !r.looking
+}
+
+// PrepareRecord has a key's recorders at hand for the block that it is publishing.
+func (rec *Records) PrepareRecord(key ident.Key) bool {
+	since := max(0, rec.node.Now()-lookupFor)
+	if slices.ContainsFunc(rec.recorders[key].peers, func(p *peer.Peer) bool { return p.Gone }) {
+		since = rec.node.Now()
+	}
+	return rec.FindRecorders(key, since)
+}
+
+// Record tells a key's recorders of a confirmed block. Anybody can arrange to be near a hash, so
+// nothing waits for them.
+func (rec *Records) Record(h *block.Header) {
+	r := rec.recorders[h.Producer]
+	r.unsent = h
+	if rec.PrepareRecord(h.Producer) {
+		rec.sendRecord(r)
+	}
+}
+
+func (rec *Records) sendRecord(r *recorders) {
+	if r.unsent == nil {
+		return
+	}
+	record := &wire.Record{Header: *r.unsent}
+	for _, to := range r.peers {
+		rec.node.Uplink.Send(to, wire.Control, record)
+	}
+	r.unsent = nil
+}
+
+func (rec *Records) OnRecord(from *peer.Peer, m *wire.Record) {
+	h, l := &m.Header, rec.logs.Of(m.Header.Producer)
+	if rec.node.IsPrivate(from) && rec.trackForPrivatePeer(h.Producer) {
+		rec.Record(new(*h))
+	}
+	w := rec.wants.Find(h.Ref())
+	aboutToBeSaved := w != nil && w.Whole() && !rec.saver.Failing()
+	switch {
+	case l != nil && (h.Seq <= l.Top || aboutToBeSaved):
+	case l == nil || l.Closed() || h.Seq > rec.wants.Horizon(l) || !rec.node.Charge(from, local.RequestCost):
+		rec.node.Env.Count("drop_record_unwelcome")
+	case rec.node.Genuine(h):
+		rec.logs.KeepLatest(l, h)
+	default:
+		from.Forged(rec.node.Now())
+	}
+}
+
+// AskAround asks all contacts, private peers and a key's recorders, and reports whether each has answered since a time or is silent.
+func (rec *Records) AskAround(key ident.Key, since env.Time) bool {
+	contacts := rec.heads.Sweep(slices.Concat(rec.node.Contacts(), rec.node.Table.Private()), since)
+	return rec.FindRecorders(key, since) && rec.heads.Sweep(rec.recorders[key].peers, since) && contacts
+}
+
+// RecordersOf returns a tracked key's recorders, as far as they have been found.
+func (rec *Records) RecordersOf(key ident.Key) []*peer.Peer { return rec.recorders[key].peers }

@@ -1,0 +1,34 @@
+// Package replica keeps a producer's blocks and numbers safe on other nodes. Receipts vouches for saved blocks and objects
+// to refused ones. Records keeps a key's highest header where any node can find it, and runs a sentry's errands.
+//
+// Invariants:
+//   - A receipt leaves only when the block, and its predecessors from the base that it names, are on disk.
+//   - A relay passes each contact's receipt back once for each request.
+package replica
+
+import (
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+)
+
+// Receipts answers producers' requests for receipts, and relays them.
+type Receipts struct {
+	node  *local.Node
+	logs  *logs.Set
+	wants *intake.Wants
+
+	requests logs.Slot[requests]
+	relayed  []*logs.Log // the producers whose Confirms the node has lately passed on
+}
+
+// NewReceipts returns a Receipts that has been asked for none.
+func NewReceipts(node *local.Node) *Receipts { return &Receipts{node: node} }
+
+// Connect names the other parts. Call it once, before anything else.
+func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants) {
+	rc.logs, rc.wants = logs, wants
+}
+
+// requests is those about one producer, oldest first.
+type requests struct{ all []request }

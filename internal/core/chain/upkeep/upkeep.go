@@ -1,0 +1,182 @@
+// Package upkeep prunes the store, writes the small state that the other parts want kept, and has damaged blocks fetched again.
+//
+// Invariants:
+//   - One job runs at a time, and whatever fails is still to be done at the next tick.
+//   - A pruning that is due goes first, so a full disk cannot keep the node from curing it.
+package upkeep
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/history"
+	"github.com/larkcast/larkcast/internal/core/chain/intake"
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/chain/publish"
+	"github.com/larkcast/larkcast/internal/core/chain/quorum"
+	"github.com/larkcast/larkcast/internal/core/chain/readiness"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Keeper makes the store's changes other than saves.
+type Keeper struct {
+	node      *local.Node
+	logs      *logs.Set
+	limiter   *limits.Limiter
+	wants     *intake.Wants
+	saver     *intake.Saver
+	heads     *heads.Table
+	memory    *quorum.Memory
+	bases     *history.Bases
+	endings   *history.Endings
+	readiness *readiness.Tracker
+	keys      *publish.Keys
+
+	running bool
+	failed  bool      // the last change did
+	faultAt *env.Time // when a read of the disk last failed, or nil
+	pruned  env.Time
+}
+
+// New returns an idle Keeper.
+func New(node *local.Node) *Keeper {
+	kp := &Keeper{node: node}
+	kp.pruned = kp.node.Now()
+	return kp
+}
+
+// Connect names the other parts. Call it once, before anything else.
+func (kp *Keeper) Connect(
+	logs *logs.Set, limiter *limits.Limiter, wants *intake.Wants, saver *intake.Saver, heads *heads.Table,
+	memory *quorum.Memory, bases *history.Bases, endings *history.Endings, readiness *readiness.Tracker, keys *publish.Keys,
+) {
+	kp.logs, kp.limiter, kp.wants, kp.saver, kp.heads = logs, limiter, wants, saver, heads
+	kp.memory, kp.bases, kp.endings, kp.readiness, kp.keys = memory, bases, endings, readiness, keys
+}
+
+const (
+	pruneEvery = 30 * time.Second
+	// firstReread is the shortest wait before a read that failed is tried again.
+	firstReread = time.Second
+)
+
+func (kp *Keeper) Run() {
+	kp.saver.ProbeDisk()
+	if kp.running {
+		return
+	}
+	now, change := kp.node.Now(), kp.unsavedHeads()
+	if change == nil {
+		change = kp.memory.UnsavedPeers()
+	}
+	if change == nil {
+		change = kp.node.Bulk.Unsaved()
+	}
+	if change == nil {
+		change = kp.wants.UnsavedPushes()
+	}
+	// A full disk must not keep the node from the pruning that would cure it.
+	if kp.pruneDue() {
+		kp.pruned, change = now, kp.pruning()
+	}
+	if change == nil {
+		return
+	}
+	var err error
+	kp.running = true
+	kp.node.Env.Start(env.Job{
+		Work: env.Write,
+		Run:  func() { err = change() },
+		Done: func() {
+			kp.running, kp.failed = false, err != nil
+			kp.logs.RefreshChanged()
+			if err != nil {
+				kp.node.Env.Count("store_upkeep_failed")
+				kp.node.Env.Log.Debug("cannot update the block store", "error", err)
+				return
+			}
+			kp.node.ReviewWithin(0)
+			kp.Run()
+		},
+	})
+}
+
+// unsavedHeads returns a change that writes the bases, latest headers and removals found so far, or nil if none
+// is due. A new store gets all its bases at once, because its streams start with the first.
+func (kp *Keeper) unsavedHeads() func() error {
+	begun := kp.node.Store.Begun()
+	if !begun && !kp.readiness.Located() {
+		return nil
+	}
+	var (
+		bases    []store.Position
+		headers  []*block.Header
+		removals []store.Removal
+		skips    []store.Skip
+	)
+	kp.logs.EachUnsaved(func(l *logs.Log) bool {
+		removal, unsaved := kp.endings.UnsavedRemoval(l)
+		if unsaved {
+			removals = append(removals, removal)
+		}
+		if l.NewBase != nil {
+			bases = append(bases, *l.NewBase)
+			if kp.bases.HasSkip(l) {
+				skips = append(skips, kp.bases.Skipped(l))
+			}
+		}
+		if l.NewLatest != nil && (l.NewBase != nil || kp.node.Now()-l.NewLatestAt >= local.HeaderWait) {
+			headers = append(headers, l.NewLatest)
+		}
+		return unsaved
+	})
+	if begun && len(bases)+len(headers)+len(removals) == 0 {
+		return nil
+	}
+	return func() error {
+		if err := kp.node.Store.SaveHeaders(headers...); err != nil {
+			return err
+		}
+		if err := kp.node.Store.SetRemovals(removals...); err != nil {
+			return err
+		}
+		if err := kp.node.Store.SetSkips(skips...); err != nil {
+			return err
+		}
+		return kp.node.Store.BeginAfter(bases...)
+	}
+}
+
+// NoteDamage has the blocks that the store has found damaged fetched again.
+func (kp *Keeper) NoteDamage() {
+	damaged := kp.node.Store.TakeDamaged()
+	for _, h := range damaged {
+		kp.node.Env.Count("damaged_blocks")
+		kp.node.Env.Log.Warn("a block is damaged on disk and will be fetched again", "producer", h.Producer, "seq", h.Seq)
+		kp.keys.NoteDamaged(h)
+		if l := kp.logs.Of(h.Producer); l != nil {
+			kp.limiter.Refund(l, limits.Price(h.Size, kp.node.Network.Limits)) // fetching it again is no new use of the limit
+			kp.logs.NoteVersions(l, h.Seq)
+			kp.logs.Refresh(l)
+			for _, p := range kp.node.Sample(kp.node.Contacts(), 2, nil) {
+				kp.heads.RequestHeaders(l, p, 0, kp.wants.Gaps(l, p, h.Seq, h.Seq), true)
+			}
+		}
+	}
+	if len(damaged) > 0 || kp.faultAt == nil && len(kp.node.Store.Stats().Unread) > 0 {
+		kp.faultAt = new(kp.node.Now())
+		kp.logs.RefreshChanged() // for the producers that are not listed
+	}
+}
+
+// Failing reports whether the last change failed.
+func (kp *Keeper) Failing() bool { return kp.failed }
+
+// FaultWithin reports whether a read of the disk has failed within the last d.
+func (kp *Keeper) FaultWithin(d time.Duration) bool {
+	return kp.faultAt != nil && kp.node.Now()-*kp.faultAt < d
+}

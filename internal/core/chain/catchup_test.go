@@ -33,7 +33,7 @@ func TestANodeIsReadyOnlyOnceItHasCaughtUpThroughLoss(t *testing.T) {
 	n.kill()
 	headers := w.history(2, 150, 3000)
 	w.run(time.Minute)
-	w.loss = 0.15
+	w.paths.Loss = 0.15
 	n.restart(nil)
 	w.until(20*time.Second, "it reports a backlog", func() bool {
 		s := n.Status()

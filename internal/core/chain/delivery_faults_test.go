@@ -63,7 +63,7 @@ func (r *deliveryRun) healAll() {
 	r.note("all faults end")
 	for _, n := range r.nodes {
 		at := &r.sites[n.index]
-		if at.side != 0 || at.full || n.paused {
+		if at.side != 0 || at.full || n.Paused {
 			at.side, at.full, at.upset = 0, false, r.clock.Now()
 		}
 		n.disk.SetCapacity(-1)
@@ -219,7 +219,7 @@ func (r *deliveryRun) inReach(a, b *node) bool {
 			continue
 		}
 		at := r.sites[n.index]
-		if n.env == nil || n.paused || at.full || at.side != r.sites[a.index].side || r.clock.Now()-at.upset < inReachFor {
+		if n.env == nil || n.Paused || at.full || at.side != r.sites[a.index].side || r.clock.Now()-at.upset < inReachFor {
 			return false
 		}
 	}

@@ -75,7 +75,7 @@ func (r *deliveryRun) publishSome(n *node) {
 
 // mend replaces the block that a node's status names, if any.
 func (r *deliveryRun) mend(n *node, label string) {
-	if n.env == nil || n.paused {
+	if n.env == nil || n.Paused {
 		return
 	}
 	switch s := n.Status(); {

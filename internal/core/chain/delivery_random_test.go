@@ -116,7 +116,7 @@ func (r *deliveryRun) anyNode() *node { return r.nodes[r.rand.IntN(deliveryNodes
 func (r *deliveryRun) held(n *node) []*block.Header { return n.Store.Between(r.key, 1, store.MaxSeq) }
 
 func (r *deliveryRun) boot(n *node) {
-	n.paused = false
+	n.Paused = false
 	n.start()
 	r.sites[n.index].waits = stream.NewWaits(r.clock.Now, n.Ready)
 	if r.sites[n.index].judges {

@@ -176,7 +176,7 @@ func (s *subscriber) read() {
 	if s.home != nil {
 		s.register()
 	}
-	if s.asleep || s.at.env == nil || s.at.paused {
+	if s.asleep || s.at.env == nil || s.at.Paused {
 		return
 	}
 	if s.open == nil || s.store != s.at.Store {

@@ -91,7 +91,7 @@ func newReaderRun(t *testing.T, seed uint64) *readerRun {
 func (r *readerRun) upTo(d time.Duration) time.Duration { return env.Time(r.rand.Int64N(int64(d))) }
 
 func (r *readerRun) boot(n *node) {
-	n.paused = false
+	n.Paused = false
 	n.start()
 	r.readers[n] = &reader{follower: stream.Follow(n.Store, nil), owed: slices.Clone(r.confirmed)}
 }
@@ -169,7 +169,7 @@ func (r *readerRun) heal(n *node) {
 // watch reads each running node's stream, and checks what it says of itself.
 func (r *readerRun) watch() {
 	for _, n := range r.nodes[:firstStranger] {
-		if n.env == nil || n.paused || r.t.Failed() {
+		if n.env == nil || n.Paused || r.t.Failed() {
 			continue
 		}
 		watched := r.readers[n]

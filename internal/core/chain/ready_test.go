@@ -106,7 +106,7 @@ func TestASuspendedNodeDoesNotAnswerFromBeforeItsSleep(t *testing.T) {
 	n.pause(true)
 	h := w.nodes[0].publish(100)
 	w.run(time.Minute)
-	n.slept += time.Minute
+	n.Slept += time.Minute
 	n.pause(false)
 	n.turn(func() {
 		if got := n.lacking(h); got != chain.NotReady {

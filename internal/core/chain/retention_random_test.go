@@ -108,7 +108,7 @@ func newRetentionRun(t *testing.T, seed uint64) *retentionRun {
 
 func (r *retentionRun) boot(n *node) {
 	a := r.apps[n.index]
-	n.paused = false
+	n.Paused = false
 	n.start()
 	n.Saved = func(h *block.Header) { a.savedAt[h.Ref()] = r.clock.Now() }
 	a.follower, a.upset = stream.Follow(n.Store, a.cursor), r.clock.Now()
@@ -208,7 +208,7 @@ func (r *retentionRun) loseDisk(n *node, checkpoint stream.Cursor) {
 	r.apps[n.index].upset = r.clock.Now()
 }
 
-func (r *retentionRun) up(n *node) bool { return n.env != nil && !n.paused }
+func (r *retentionRun) up(n *node) bool { return n.env != nil && !n.Paused }
 
 func (r *retentionRun) release(n *node) {
 	if r.up(n) {
@@ -239,7 +239,7 @@ func (r *retentionRun) damage(n *node) {
 // toggleListing takes the second producer off all nodes' lists in one of three ways, or lists it again.
 func (r *retentionRun) toggleListing(how string) {
 	for _, n := range r.nodes { // a paused node would miss the change
-		if n.paused {
+		if n.Paused {
 			r.heal(n)
 		}
 	}

@@ -3,7 +3,6 @@ package chain_test
 import (
 	"cmp"
 	"crypto/ed25519"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh"
+	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -45,6 +45,7 @@ var crypto = suite.Real()
 // the real codec and scheduler, and nothing is pushed: blocks travel by fetch alone.
 type world struct {
 	t       *testing.T
+	paths   *fakenet.Network
 	clock   envtest.Clock
 	network *network.Network
 	nodes   []*node
@@ -52,7 +53,6 @@ type world struct {
 	parted func(a, b int) bool
 	// walled, if set, parts nodes for good, whatever isolate does.
 	walled func(a, b int) bool
-	loss   float64
 	// seed is the only bootstrap node: the first to start.
 	seed *node
 	// seedListed says that the seed finds its own address among the bootstrap addresses.
@@ -63,6 +63,7 @@ type world struct {
 
 type node struct {
 	*chain.Chain
+	fakenet.Host
 	Store *store.Store
 	// Validate and Saved are those of chain.Config. A test may set them for the rest of a run.
 	Validate func(*block.Header) judge.Verdict
@@ -80,7 +81,6 @@ type node struct {
 	pusher   struct{ spread.Strategy } // a test may put in another
 	// timed, if set, gets the timing of each live block.
 	timed func(latency.Timing)
-	wake  *env.Timer
 	peers map[int]*peer.Peer
 	nat   bool
 	up    float64 // its uplink, if that is not linkRate
@@ -97,15 +97,12 @@ type node struct {
 	// remembered is its peers file.
 	remembered []netip.AddrPort
 	peersLost  bool
-	paused     bool
 	// strangers is how many of the last nodes are kept out of its table.
 	strangers int
 	signers   []signer.Signer
 	signing   time.Duration // how long a remote signer takes
 	// checkpoint is given to each start.
 	checkpoint []store.Position
-	// slept is how far its monotonic clock has fallen behind.
-	slept time.Duration
 	// alter sees each message as it leaves, and returns what to send instead, or nil.
 	alter func(wire.Message) wire.Message
 	sent  [wire.Classes]int
@@ -135,7 +132,8 @@ func newWorld(t *testing.T, size, producers int) *world {
 }
 
 func idleWorld(t *testing.T, size, producers int) *world {
-	w := &world{t: t, clock: envtest.NewClock(time.Second), parted: func(int, int) bool { return false }}
+	w := &world{t: t, paths: fakenet.New(time.Second), parted: func(int, int) bool { return false }}
+	w.clock, w.paths.Epoch = w.paths.Clock, time.Unix(1e9, 0)
 	var keys []ident.Key
 	for i := range size {
 		private := keyOf(i)
@@ -154,7 +152,7 @@ func keyOf(i int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func (w *world) wall() time.Time { return time.Unix(1e9, 0).Add(w.clock.Now()) }
+func (w *world) wall() time.Time { return w.paths.Epoch.Add(w.clock.Now()) }
 
 func (w *world) run(d time.Duration) { w.clock.Run(d) }
 
@@ -182,7 +180,7 @@ func (w *world) ready(nodes ...*node) {
 func (w *world) spread(headers ...*block.Header) {
 	w.t.Helper()
 	w.until(10*time.Second, "every node has the blocks", func() bool {
-		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.env != nil && !n.paused && !n.holds(headers...) })
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.env != nil && !n.Paused && !n.holds(headers...) })
 	})
 }
 
@@ -209,8 +207,9 @@ func (n *node) start() {
 	w.seed = cmp.Or(w.seed, n)
 	var seed [32]byte
 	_, _ = w.clock.Entropy.Read(seed[:])
+	late := func(d time.Duration) time.Duration { return d + n.late }
 	var e *env.Env
-	e = env.New(seed, w.clock.Now()-n.slept, w.wall(), slog.New(slog.DiscardHandler), func(job env.Job) {
+	e = n.Boot(w.paths, fakenet.Process{Seed: seed, Late: late, Start: func(job env.Job) {
 		done := w.clock.Now() + 2*time.Millisecond
 		if job.Work == env.Sign {
 			done += n.signing
@@ -230,13 +229,13 @@ func (n *node) start() {
 				n.report(e, job.Done)
 			}
 		})
-	})
+	}})
 	s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: e.Now(), Wall: w.wall(), Window: window, Grace: grace})
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	n.env, n.peers, n.wake = e, map[int]*peer.Peer{}, w.clock.NewTimer(func() { n.turn(func() {}) })
-	n.uplink = uplink.New(uplink.Config{Env: e, Estimator: n, Seal: n.seal, Emit: n.emit})
+	n.env, n.peers = e, map[int]*peer.Peer{}
+	n.uplink = n.Connect(fakenet.Link{Estimator: n, Alter: &n.alter, Leave: n.leave})
 	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return nil })
 	n.pusher.Strategy = noPush{}
 	n.bulk = bulk.New(bulk.Config{
@@ -262,7 +261,7 @@ func (n *node) start() {
 			other.meet(n)
 		}
 	}
-	n.wake.Reset(0)
+	n.Wake()
 }
 
 func (n *node) validate(h *block.Header) judge.Verdict {
@@ -274,7 +273,7 @@ func (n *node) validate(h *block.Header) judge.Verdict {
 
 // report tells a run of the node that a job is done, after its pause if it is in one.
 func (n *node) report(run *env.Env, done func()) {
-	if n.env == run && n.paused {
+	if n.env == run && n.Paused {
 		n.world.clock.After(oneWay, func() { n.report(run, done) })
 	} else if n.env == run {
 		n.turn(done)
@@ -378,7 +377,10 @@ func (n *node) Untested() bool { return false }
 
 func (n *node) Lookup(uint64, int, func([]*peer.Peer)) { n.world.t.Error("a lookup among neighbours") }
 
-func (n *node) kill() { n.env = nil }
+func (n *node) kill() {
+	n.Crash()
+	n.env = nil
+}
 
 // restart brings the node back, on another disk if one is given.
 func (n *node) restart(disk *memfs.FS) {
@@ -389,42 +391,24 @@ func (n *node) restart(disk *memfs.FS) {
 }
 
 func (n *node) pause(paused bool) {
-	n.paused = paused
-	n.wake.Reset(0)
+	n.Paused = paused
+	n.Wake()
 }
 
 // turn is one pass of a driver's loop.
-func (n *node) turn(event func()) {
-	if n.env == nil || n.paused {
+func (n *node) turn(event func()) { n.Turn(event) }
+
+func (n *node) leave(p fakenet.Packet) {
+	w, to := n.world, n.world.at(p.To.Addr)
+	n.sent[p.Tag.Class] += p.Size + wire.IPOverhead
+	if w.parted(n.index, to.index) {
 		return
 	}
-	now := n.world.clock.Now() - n.slept
-	n.env.SetClock(now, n.world.wall())
-	event()
-	n.env.FireTimers()
-	n.wake.Reset(max(0, min(n.uplink.Pump(), n.env.Deadline())-now) + n.late)
-}
-
-func (n *node) seal(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
-	if n.alter != nil {
-		if m = n.alter(m); m == nil {
-			return wire.Datagram{}, false
+	w.paths.Carry(oneWay, false, func() {
+		for _, m := range p.Messages {
+			to.receive(n, m)
 		}
-	}
-	bytes := wire.Append(nil, m)
-	return wire.Datagram{Addr: to.Addr, Size: len(bytes) + wire.MaxEnvelope, Bytes: bytes}, true
-}
-
-func (n *node) emit(d wire.Datagram) {
-	w, to := n.world, n.world.at(d.Addr)
-	n.sent[d.Tag.Class] += d.Size + wire.IPOverhead
-	m, err := new(wire.Parser).Parse(d.Bytes)
-	if err != nil {
-		w.t.Fatalf("node %d sent %d bytes that do not parse: %v", n.index, len(d.Bytes), err)
-	}
-	if !w.parted(n.index, to.index) && w.clock.Rand.Float64() >= w.loss {
-		w.clock.After(oneWay, func() { to.receive(n, m) })
-	}
+	})
 }
 
 func (n *node) receive(from *node, m wire.Message) {
@@ -470,7 +454,7 @@ func (n *node) Private() (peers []*peer.Peer) {
 func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 	for i, other := range n.world.nodes[:len(n.world.nodes)-n.strangers] {
 		if p := n.peers[i]; p != nil && other.sentry == nil && (n.sentry == nil || n.sentry == other || n.secondSentry == other) {
-			if other.env != nil && !other.paused && !n.world.parted(n.index, i) {
+			if other.env != nil && !other.Paused && !n.world.parted(n.index, i) {
 				p.Heard = n.env.Now()
 			} else if n.env.Now()-p.Heard > 5*time.Second {
 				p.Missed(n.env.Now())

@@ -53,6 +53,27 @@ flag of the proof, the acquaintances cleared the liveness' `cutOff`, and the hol
 | `Overlay` | 92, and 7 on its adapter for the session layer | |
 
 Liveness has the widest interface because every Ping carries the claims, which draw on most parts. A part may still read the fields
-of one below it; only convention keeps it from writing them. The split adds lines, for constructors, interfaces and invariants.
+of one below it; only convention keeps it from writing them. The split adds about 470 lines, for constructors, interfaces and invariants.
 The parts are built in the order in which the old code drew random numbers, so the simulator's JSON stayed the same byte for byte:
 `hostile-third`, `outages`, `interrupted`, `quick-restarts` and `mostly-nat`, at 50 nodes with one seed.
+
+## One backoff
+
+`env.Backoff` is a schedule, and its user keeps the latest pause. A type that kept the pause itself would have needed a constructor
+call in every cell and group member. It replaced eight hand-written pauses. Three of the mesh remain. The reach check's (0, 1, 3, 7 s)
+and the handshake's (no cap, and a fixed last wait) would have changed. The bandwidth trains' is to go with the trains.
+
+No further exchange moved onto `Ask`. A Pong counts after its retry has left, and the pause depends on how many peers are silent.
+A Check is answered by third parties, a Challenge has no timer, an invitation's pause grows to ten minutes, and a handshake has no peer yet.
+
+## One fake network
+
+Six harnesses each had their own event loop, and most their own link and table. `nettest` has those once. The bandwidth estimator's rig is not on it.
+We expected to save 800 lines. The harnesses lost 115, and `nettest` has 278. Most of each was particular after all: NAT for the overlay,
+disks and a stand-in overlay for the chain, a choked downlink and tallies for the votes. Each still decides which paths are cut.
+The overlay's keeps its unpaced uplink, and the fetcher's nodes still share one process, so that their timing stays as it was.
+
+The first version set a host's wake timer anew after every turn. That changed the order of simultaneous events, and
+`TestGroupsMendAfterNewcomersRestartsAndRebinding` failed. It passes with the old order, which the host now keeps. But on the old harness
+it also fails for 3 of 60 seeds. With `-seed 43` a punch is late. With 29 and 35, two nodes behind NAT still have no session after
+30 minutes, though one counts the other in its group. The cause is not known.

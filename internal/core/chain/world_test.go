@@ -14,7 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh"
-	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
+	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -45,7 +45,7 @@ var crypto = suite.Real()
 // the real codec and scheduler, and nothing is pushed: blocks travel by fetch alone.
 type world struct {
 	t       *testing.T
-	paths   *fakenet.Network
+	paths   *nettest.Network
 	clock   envtest.Clock
 	network *network.Network
 	nodes   []*node
@@ -63,7 +63,7 @@ type world struct {
 
 type node struct {
 	*chain.Chain
-	fakenet.Host
+	nettest.Host
 	Store *store.Store
 	// Validate and Saved are those of chain.Config. A test may set them for the rest of a run.
 	Validate func(*block.Header) judge.Verdict
@@ -132,7 +132,7 @@ func newWorld(t *testing.T, size, producers int) *world {
 }
 
 func idleWorld(t *testing.T, size, producers int) *world {
-	w := &world{t: t, paths: fakenet.New(time.Second), parted: func(int, int) bool { return false }}
+	w := &world{t: t, paths: nettest.New(time.Second), parted: func(int, int) bool { return false }}
 	w.clock, w.paths.Epoch = w.paths.Clock, time.Unix(1e9, 0)
 	var keys []ident.Key
 	for i := range size {
@@ -209,7 +209,7 @@ func (n *node) start() {
 	_, _ = w.clock.Entropy.Read(seed[:])
 	late := func(d time.Duration) time.Duration { return d + n.late }
 	var e *env.Env
-	e = n.Boot(w.paths, fakenet.Process{Seed: seed, Late: late, Start: func(job env.Job) {
+	e = n.Boot(w.paths, nettest.Process{Seed: seed, Late: late, Start: func(job env.Job) {
 		done := w.clock.Now() + 2*time.Millisecond
 		if job.Work == env.Sign {
 			done += n.signing
@@ -235,7 +235,7 @@ func (n *node) start() {
 		w.t.Fatal(err)
 	}
 	n.env, n.peers = e, map[int]*peer.Peer{}
-	n.uplink = n.Connect(fakenet.Link{Estimator: n, Alter: &n.alter, Leave: n.leave})
+	n.uplink = n.Connect(nettest.Link{Estimator: n, Alter: &n.alter, Leave: n.leave})
 	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return nil })
 	n.pusher.Strategy = noPush{}
 	n.bulk = bulk.New(bulk.Config{
@@ -398,7 +398,7 @@ func (n *node) pause(paused bool) {
 // turn is one pass of a driver's loop.
 func (n *node) turn(event func()) { n.Turn(event) }
 
-func (n *node) leave(p fakenet.Packet) {
+func (n *node) leave(p nettest.Packet) {
 	w, to := n.world, n.world.at(p.To.Addr)
 	n.sent[p.Tag.Class] += p.Size + wire.IPOverhead
 	if w.parted(n.index, to.index) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
+	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -31,7 +31,7 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // world is nodes that all know each other, on a virtual clock. Every message is encoded and parsed.
 type world struct {
-	*fakenet.Network
+	*nettest.Network
 	t       testing.TB
 	clock   envtest.Clock
 	rand    *rand.Rand
@@ -43,8 +43,8 @@ type world struct {
 
 type node struct {
 	*Votes
-	fakenet.Host
-	fakenet.Table
+	nettest.Host
+	nettest.Table
 	w        *world
 	key      ed25519.PrivateKey
 	self     ident.Key
@@ -78,7 +78,7 @@ type node struct {
 
 // newWorld starts n nodes, all of them voters, after setup has adjusted them.
 func newWorld(t testing.TB, n, depth int, setup ...func(*world)) *world {
-	w := &world{Network: fakenet.New(0), t: t, depth: depth, rand: rand.New(rand.NewPCG(1, 2)), suite: standin.NewSuite()}
+	w := &world{Network: nettest.New(0), t: t, depth: depth, rand: rand.New(rand.NewPCG(1, 2)), suite: standin.NewSuite()}
 	w.clock, w.Rand, w.Epoch = w.Clock, w.rand, epoch
 	var keys []ident.Key
 	for i := range n {
@@ -104,7 +104,7 @@ func newWorld(t testing.TB, n, depth int, setup ...func(*world)) *world {
 func (n *node) start() {
 	w := n.w
 	var e *env.Env
-	e = n.Boot(w.Network, fakenet.Process{Seed: n.id, Flush: n.endTurn, Late: n.turnAfter, Start: func(job env.Job) {
+	e = n.Boot(w.Network, nettest.Process{Seed: n.id, Flush: n.endTurn, Late: n.turnAfter, Start: func(job env.Job) {
 		n.checked, n.jobs = n.checked+job.Units, n.jobs+1
 		if job.Work == env.VerifyBackground {
 			n.background += job.Units
@@ -124,7 +124,7 @@ func (n *node) start() {
 		}
 	}
 	slices.SortFunc(n.Contacts, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
-	n.link = n.Connect(fakenet.Link{Estimator: fakenet.Rates(n.rates), Leave: n.leave})
+	n.link = n.Connect(nettest.Link{Estimator: nettest.Rates(n.rates), Leave: n.leave})
 	misbehave.Intercept(n.link, func(_ *peer.Peer, m wire.Message) wire.Message {
 		if n.filter == nil {
 			return m
@@ -161,7 +161,7 @@ func (n *node) Within(s ident.Subtree) []*peer.Peer {
 	return n.Table.Within(s)
 }
 
-func (n *node) leave(p fakenet.Packet) {
+func (n *node) leave(p nettest.Packet) {
 	receiver := p.To.Session.(*node)
 	n.sent += p.WireSize()
 	receiver.received += p.WireSize()

@@ -11,7 +11,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
 	"github.com/larkcast/larkcast/internal/core/bulk/serve"
-	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
+	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -33,15 +33,15 @@ const (
 
 // rig is fetchers and servers that are all each other's neighbours, in one process. Nothing is pushed.
 type rig struct {
-	*fakenet.Network
-	fakenet.Host
+	*nettest.Network
+	nettest.Host
 	t     testing.TB
 	env   *env.Env
 	nodes []*node
 }
 
 type node struct {
-	fakenet.Table
+	nettest.Table
 	rig     *rig
 	index   int
 	disk    *memfs.FS
@@ -61,8 +61,8 @@ type node struct {
 }
 
 func newRig(t testing.TB, size int) *rig {
-	r := &rig{Network: fakenet.New(time.Hour), t: t}
-	r.env = r.Boot(r.Network, fakenet.Process{})
+	r := &rig{Network: nettest.New(time.Hour), t: t}
+	r.env = r.Boot(r.Network, nettest.Process{})
 	r.Rand = r.env.Rand
 	for i := range size {
 		n := &node{rig: r, index: i, disk: memfs.New(), peers: make([]*peer.Peer, size)}
@@ -73,7 +73,7 @@ func newRig(t testing.TB, size int) *rig {
 				n.Contacts = append(n.Contacts, n.peers[k])
 			}
 		}
-		n.uplink = r.Connect(fakenet.Link{Estimator: fakenet.Rates(n.rates), Alter: &n.alter, Leave: n.leave})
+		n.uplink = r.Connect(nettest.Link{Estimator: nettest.Rates(n.rates), Alter: &n.alter, Leave: n.leave})
 		n.fetcher = fetch.New(fetch.Config{
 			Env: r.env, Suite: suite.Real(), Table: n, Uplink: n.uplink, Fetched: n.save,
 			Failed: func(t *fetch.Target, _ bool) { n.failed = append(n.failed, t.Header) },
@@ -121,7 +121,7 @@ func (n *node) save(t *fetch.Target, body []byte) bool {
 	return true
 }
 
-func (n *node) leave(p fakenet.Packet) {
+func (n *node) leave(p nettest.Packet) {
 	n.sent += int(p.Tag.Payload)
 	n.rig.Carry(oneWay, false, func() {
 		n.rig.Turn(func() {

@@ -8,7 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
-	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
+	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -23,8 +23,8 @@ const rigUpMbit = 20
 // rig is one node's strategy, estimator and uplink on a virtual clock, among peers that a test plays.
 type rig struct {
 	*strategy
-	fakenet.Table
-	host      fakenet.Host
+	nettest.Table
+	host      nettest.Host
 	estimator *bandwidth.Estimator
 	link      *uplink.Scheduler
 
@@ -36,8 +36,8 @@ type rig struct {
 }
 
 func newRig(peers, depth int) *rig {
-	r := &rig{Table: fakenet.Table{Levels: depth}, delivered: map[block.Ref][]byte{}, onSend: func(*peer.Peer, wire.Message) {}}
-	e := r.host.Boot(fakenet.New(time.Second), fakenet.Process{})
+	r := &rig{Table: nettest.Table{Levels: depth}, delivered: map[block.Ref][]byte{}, onSend: func(*peer.Peer, wire.Message) {}}
+	e := r.host.Boot(nettest.New(time.Second), nettest.Process{})
 	crowd := peer.NewNeighbourLag(e, func() []*peer.Peer { return r.Contacts })
 	for i := range peers {
 		key := ident.Key{1, byte(i)}
@@ -48,7 +48,7 @@ func newRig(peers, depth int) *rig {
 	}
 	slices.SortFunc(r.Contacts, func(a, b *peer.Peer) int { return a.ID.Compare(b.ID) })
 	r.estimator = bandwidth.New(bandwidth.Config{Env: e, UpMbit: rigUpMbit, DownMbit: 100})
-	r.link = r.host.Connect(fakenet.Link{Estimator: r.estimator, Leave: func(p fakenet.Packet) {
+	r.link = r.host.Connect(nettest.Link{Estimator: r.estimator, Leave: func(p nettest.Packet) {
 		for _, m := range p.Messages {
 			r.onSend(p.To, m)
 		}

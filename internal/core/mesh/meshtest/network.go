@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh"
-	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
+	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/env"
@@ -23,7 +23,7 @@ const OneWay = 20 * time.Millisecond
 // Network is some nodes, of which the first is the bootstrap node.
 type Network struct {
 	envtest.Clock
-	paths *fakenet.Network
+	paths *nettest.Network
 	nodes []*Node
 }
 
@@ -37,12 +37,12 @@ type Node struct {
 	addr     netip.AddrPort
 	private  ed25519.PrivateKey
 	register func(*Node)
-	host     fakenet.Host
+	host     nettest.Host
 }
 
 // New returns a network with no nodes.
 func New() *Network {
-	paths := fakenet.New(time.Hour)
+	paths := nettest.New(time.Hour)
 	return &Network{Clock: paths.Clock, paths: paths}
 }
 
@@ -67,7 +67,7 @@ func address(index int) netip.AddrPort {
 
 // Restart replaces the node's process, as after a crash.
 func (n *Node) Restart() {
-	n.Env = n.host.Boot(n.network.paths, fakenet.Process{Seed: n.network.seed(), Flush: func() env.Time { return n.Flush() }})
+	n.Env = n.host.Boot(n.network.paths, nettest.Process{Seed: n.network.seed(), Flush: func() env.Time { return n.Flush() }})
 	n.Mesh = mesh.New(mesh.Config{
 		Env: n.Env, Key: n.private, Network: "test", Crypto: session.Noise(),
 		Listen: n.addr, Bootstrap: []netip.AddrPort{address(0)}, Send: n.send,

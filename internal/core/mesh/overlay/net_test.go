@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/ask"
-	"github.com/larkcast/larkcast/internal/core/mesh/fakenet"
+	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/session"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
@@ -25,7 +25,7 @@ const natTimeout = 30 * time.Second
 
 // testNet is a network in memory and in virtual time, with delay, loss, NAT and partitions.
 type testNet struct {
-	*fakenet.Network
+	*nettest.Network
 	t         testing.TB
 	crypto    session.Crypto
 	nodes     []*testNode
@@ -39,7 +39,7 @@ type testNet struct {
 
 type testNode struct {
 	*Overlay
-	fakenet.Host
+	nettest.Host
 	net        *testNet
 	private    ed25519.PrivateKey
 	id         ident.ID
@@ -61,7 +61,7 @@ type testNode struct {
 }
 
 func newNet(t testing.TB) *testNet {
-	paths := fakenet.New(time.Hour)
+	paths := nettest.New(time.Hour)
 	paths.Rand = rand.New(rand.NewPCG(*seedFlag, 0))
 	return &testNet{
 		Network: paths, t: t, crypto: standin.Sessions(),
@@ -114,7 +114,7 @@ func (node *testNode) start(remembered ...netip.AddrPort) *testNode {
 	n := node.net
 	closed := map[*peer.Peer]bool{}
 	config := Config{
-		Env: node.Boot(n.Network, fakenet.Process{Seed: n.seed(), Flush: node.sendQueued}),
+		Env: node.Boot(n.Network, nettest.Process{Seed: n.seed(), Flush: node.sendQueued}),
 		Key: node.private, Network: "test", Crypto: n.crypto, Uplink: node, Bootstrap: n.bootstrap, Remembered: remembered, Listen: node.addr,
 		SendAside: func(d wire.Datagram) {
 			if to := n.byAddr[d.Addr]; n.asides && to != nil && !to.portToPort && (!to.nat || to.anyPort) {

@@ -1,4 +1,4 @@
-package fakenet
+package nettest
 
 import (
 	"fmt"

@@ -1,7 +1,7 @@
-// Package fakenet is the network of the core's tests, in memory and in virtual time. It has hosts that take turns as
+// Package nettest is the network of the core's tests, in memory and in virtual time. It has hosts that take turns as
 // a driver's event loop does, links through the real uplink scheduler and codec, and a fixed routing table.
 // It has no sessions and no overlay: meshtest puts the real ones on top.
-package fakenet
+package nettest
 
 import (
 	"math/rand/v2"

@@ -225,6 +225,17 @@ func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *tes
 	runLoud(t, p, false)
 }
 
+// The votes take 41 Mbit/s of the slowest nodes' 50, which is more than the push may use.
+func TestVotesThatFitADownlinkBesideTheBlocksAreDelivered(t *testing.T) {
+	votes.SkipUnlessLong(t)
+	t.Parallel()
+	p, _ := loudPlan(t, "nodes=20", "duration=18s", "drain=10s", "blocks.size=1500000", "votes.rate=4400")
+	for i := range p.Nodes {
+		p.Nodes[i].Voter = p.Nodes[i].Class <= 1
+	}
+	runLoud(t, p, false)
+}
+
 // The votes take 47 Mbit/s beside the blocks, which take over 4. The slowest nodes have 50.
 func TestVotesThatDoNotFitADownlinkAreCountedAndCostNoBlock(t *testing.T) {
 	votes.SkipUnlessLong(t)

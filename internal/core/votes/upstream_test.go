@@ -240,8 +240,8 @@ func TestVotesThatANodeAndItsOnlyPeerBothMissedAreCounted(t *testing.T) {
 	}
 }
 
-// The sentry can say nothing of the time before its start.
-func TestAValidatorShowsTheTimeForWhichItsOnlySentryWasStopped(t *testing.T) {
+// The sentry knows of the time before its start only from its contacts.
+func TestAValidatorCountsTheVotesThatPassedWhileItsOnlySentryWasStopped(t *testing.T) {
 	t.Parallel()
 	const away = 20 * time.Second
 	w := newWorld(t, 4, 0)
@@ -249,12 +249,15 @@ func TestAValidatorShowsTheTimeForWhichItsOnlySentryWasStopped(t *testing.T) {
 	validator.hideBehind(w.nodes[1:2])
 	w.vote(w.nodes[2:], 40, time.Minute)
 	sentry.Paused = true
-	w.trickle(w.nodes[2:], 40, away)
+	cast := w.trickle(w.nodes[2:], 40, away)
 	sentry.Paused = false
 	sentry.start()
 	validator.hideBehind(w.nodes[1:2])
 	w.vote(w.nodes[2:], 40, time.Minute)
-	if s := validator.Status(); s.WithoutPeers < away || s.WithoutCensus < away-Window {
+	if counted, lacking := validator.counted("drop_vote_never_came"), validator.lacks(cast); lacking == 0 || counted != lacking {
+		t.Errorf("the validator lacks %d votes, and counts %d", lacking, counted)
+	}
+	if s := validator.Status(); s.WithoutPeers < away {
 		t.Errorf("after %v without its sentry: %+v", away, s)
 	}
 }

@@ -1,6 +1,7 @@
 package larkcast
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -36,8 +37,12 @@ func (n *Node) countOwed() {
 	o.changed = make(chan struct{}, 1)
 	o.rose = make(chan struct{}, 1)
 	left, err := datadir.Owed(n.config.DataDir)
+	if err == nil && datadir.WasRunning(n.config.DataDir) {
+		err = errors.New("it crashed, lost power or stopped with votes owed")
+	}
 	if err != nil {
 		log.Warn("cannot tell whether the last run left votes that reached nobody", "error", err)
+		n.core.Votes.InheritUnknown()
 	}
 	if left > 0 {
 		log.Warn("the last run ended with votes that may have reached nobody", "votes", left)
@@ -111,6 +116,9 @@ func (n *Node) flushOwed() error {
 
 // writeOwed writes each change until the node's life ends.
 func (n *Node) writeOwed() {
+	if err := datadir.MarkRunning(n.config.DataDir); err != nil {
+		n.config.Logger.Warn("votes that a power loss takes may go unnoticed", "error", err)
+	}
 	warned := false
 	for {
 		select {
@@ -156,8 +164,11 @@ func (n *Node) noteOwed() (votes int) {
 
 // closeOwed records what a node that stops still owes. The writer must have ended.
 func (n *Node) closeOwed() {
-	n.noteOwed()
+	left := n.noteOwed()
 	_ = n.flushOwed() // the votes that are left have been logged
+	if left == 0 {    // any other number is not synced
+		_ = datadir.MarkStopped(n.config.DataDir) // at worst the next run has a needless doubt
+	}
 }
 
 // signal leaves a token in a channel that has room for one.

@@ -50,6 +50,26 @@ func TestVotesThatGotOutAreNotCountedByTheNextRun(t *testing.T) {
 	}
 }
 
+// A power loss leaves the synced mark, and can take the record.
+func TestOnlyAfterAnUncleanStopTheNumberOfOwedVotesIsUnknown(t *testing.T) {
+	t.Parallel()
+	voter := nodetest.Running(t, 1)[0]
+	dir := voter.Config.DataDir
+	for ctx := nodetest.Context(t); !datadir.WasRunning(dir); time.Sleep(time.Millisecond) {
+		must(t, ctx.Err())
+	}
+	must(t, voter.Close())
+	must(t, datadir.MarkRunning(dir))
+	for _, want := range []uint64{1, 0} {
+		status, err := voter.Start().Status()
+		must(t, err)
+		if got := status.Events["votes_owed_unknown"]; got != want {
+			t.Errorf("votes_owed_unknown is %d, want %d", got, want)
+		}
+		must(t, voter.Close())
+	}
+}
+
 func TestADamagedRecordOfOwedVotesStopsNothing(t *testing.T) {
 	t.Parallel()
 	m := nodetest.New(t, 1).Members[0]

@@ -27,6 +27,7 @@ const (
 	AnswersFile       = "answers"
 	MembersFile       = "members"
 	OwedFile          = "votes.owed"
+	RunningFile       = "running"
 	NetworkFile       = "network"
 	StoreDir          = "store"
 	lockFile          = "lock"

@@ -49,6 +49,15 @@ func RemoveOwed(dir string) error {
 	return err
 }
 
+// WasRunning reports whether the folder's last node ended without MarkStopped. Its record of owed votes may then be stale.
+func WasRunning(dir string) bool { return exists(filepath.Join(dir, RunningFile)) }
+
+// MarkRunning leaves a mark that survives a power loss.
+func MarkRunning(dir string) error { return mark(filepath.Join(dir, RunningFile)) }
+
+// MarkStopped removes that mark.
+func MarkStopped(dir string) error { return os.Remove(filepath.Join(dir, RunningFile)) }
+
 func owedLine(votes int) string {
 	digits := fmt.Sprintf("%019d", votes)
 	return digits + " " + checksum([]byte(digits)) + "\n"

@@ -40,7 +40,10 @@ A slot now stays open while its votes are queued (`TestAVoteThatIsDroppedAndThen
 ## An attempt to break what is left
 
 A reviewer (a model) asked whether a validator could count the votes of the time for which its only sentry was stopped. It could: the sentry's peers keep their census for 19 hours, but the sentry ignores periods before its own start.
-So this is not beyond a fix, and it is the case that was first seen on real nodes. It is no wrong answer, since `seconds_without_census` says that the count may be too low. Passing such periods on was not built.
+So this is not beyond a fix, and it is the case that was first seen on real nodes. It is no wrong answer, since `seconds_without_census` says that the count may be too low.
+
+That is now built. A node keeps its peers' counts from before its start, as far back as they have no hole, and gives them as hearsay.
+After 20 s without its sentry, a simulated validator lacks 610 votes and counts 610 as `vote_never_came`, where it counted none. It also counts one late copy as `vote_outside_window`.
 
 ## Still open: a vote that few nodes hold
 

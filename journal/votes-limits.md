@@ -1,6 +1,6 @@
 # Three losses of votes that no rule can prevent
 
-Each was a known issue. For each, this page has the argument, what a node does, and its test.
+Each was a known issue. For each, this page has the argument, what a node does, and its test. The arguments cover only the extreme cases: the end of the page has the rest.
 
 ## A voter dies with its votes
 
@@ -57,3 +57,30 @@ A reviewer (a model) read each argument against its original trigger. Each holds
 - **A fall to a twentieth** is not covered, as said above. A lower cap on unacknowledged bytes would survive it, at a price in throughput that nobody has measured. Only a fall of any depth is beyond every rule.
 
 The node's words held: 202 says queued, and a doubtful vote counts as unacknowledged.
+
+## What followed the review
+
+**Power loss.** A node now syncs the mark `running` as it starts, and removes it when it stops with nothing owed. A start that finds it logs that, and counts `votes_owed_unknown`.
+Casts do not wait for the mark, so a disk that hangs from the start can still leave none.
+
+**Votes that fit.** The reviewer was right: a node stopped fetching once votes took 70% of its downlink. It now fetches while they fit beside the shreds that it gets.
+Simulated, 20 nodes for 18 s, one seed; the worst node's share of the votes, and the blocks' p95 on 50 Mbit/s:
+
+| votes of 1 KB a second | before | now |
+| --- | --- | --- |
+| 4,400 | 97.4%; 0.67 s | 100%; 0.87 s |
+| 4,700 | 93.0%; 1.26 s | 100%; 1.54 s |
+
+The test is `TestVotesThatFitADownlinkBesideTheBlocksAreDelivered`.
+
+**A fall to a twentieth** is neither fixed nor shown to be beyond a fix, so it is a known issue again. Changes outside the votes had meanwhile reshuffled seeds 9001 to 9096:
+
+| | runs that lost over 0.1% | lost pairs | runs that refused casts without cause |
+| --- | --- | --- | --- |
+| as it is | 5 | 1,916 | 0 |
+| no searches or write-offs while acks are overdue | 3 | 1,757 | not recorded |
+| unacknowledged bytes capped at 200 ms of the uplink | 4 | 829 | 2 |
+| at 150 ms | 2 | 378 | 13 |
+
+A cap trades one promise for another, and ends no loss. None was kept. The first row is over the bound of `TestMostFallsToATwentiethLoseNothing`, and `TestFallsToATwentiethLoseLittleAndCountIt` fails too.
+In the bad runs the voter also sent 7 to 9 trains, and in two of them 200 KB of others' blocks. How much of that came after the fall is not traced.

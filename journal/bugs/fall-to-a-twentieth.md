@@ -1,6 +1,6 @@
 # A loud voter loses votes when its uplink falls to a twentieth (lessened, still open)
 
-What remained is now a stated limit, with other tests: see [votes-limits](../votes-limits.md).
+Later attempts are in [votes-limits](../votes-limits.md).
 
 **Found by** a review of the journal (a model), as lost-12.
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -144,6 +145,17 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 				p.Faults = append(p.Faults, plan.Fault{At: c.fall, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: c.mbit}})
 				runLoud(t, p, true)
 			})
+		}
+	}
+}
+
+// The voter counts the votes that it accepted before it could see the fall. About one seed in 20 loses over 0.1%.
+func TestAFallToATwentiethLosesNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "pairs were never delivered")
+	for _, seed := range []int{9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158} {
+		for _, v := range fallToATwentieth(t, seed).Violations {
+			t.Error(v.Detail)
 		}
 	}
 }

@@ -114,6 +114,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [simulator](simulator.md) | 10,000 cores in virtual time, with one result for each seed |
 | [shared-machines](shared-machines.md) | simulating nodes that share processors, and the model's error |
 | [shaper](shaper.md) | modelled links for real processes |
+| [lab-readers](lab-readers.md) | why the lab lost votes on a busy machine |
 | [clocks](clocks.md) | one time and one record for many machines |
 | [real-machines](real-machines.md) | from 500 to 10,000 real processes, and where they collapsed |
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |

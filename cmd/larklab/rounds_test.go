@@ -17,7 +17,7 @@ func TestRealProcessesPlayRounds(t *testing.T) {
 			Samples     int
 		} `json:"round_s"`
 	}
-	if err := json.Unmarshal([]byte(lab.stdout.String()), &got); err != nil {
+	if err := json.Unmarshal(lab.stdout.Bytes(), &got); err != nil {
 		t.Fatal(err)
 	}
 	if got.Round.Median <= 0 || got.Round.P95 < got.Round.Median || got.Round.Samples != 6*got.Blocks {

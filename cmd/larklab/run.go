@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/run"
@@ -67,8 +66,6 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The clients wake often for little work, and each idle processor would spin at the nodes' expense.
-	runtime.GOMAXPROCS(max(1, runtime.NumCPU()/4))
 	part, err := lab.Run(ctx)
 	if err == nil && o.Span != nil {
 		if err = part.Write(c.Out); err == nil { // while the checkpoint still stands for it

@@ -33,6 +33,8 @@ func (l *Lab) Run(ctx context.Context) (*record.Record, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(errStopped)
 	l.tasks.Go(func() { l.showProgress(ctx) })
+	threads := newThreads(runtime.NumCPU(), len(l.members))
+	runtime.GOMAXPROCS(threads.count)
 	from := -plan.Forever
 	if l.options.Span == nil {
 		if err := l.form(ctx); err != nil {
@@ -46,6 +48,7 @@ func (l *Lab) Run(ctx context.Context) (*record.Record, error) {
 		}
 	}
 
+	l.tasks.Go(func() { threads.keepUp(ctx) })
 	traffic, endTraffic := context.WithCancel(ctx)
 	defer endTraffic()
 	var busy sync.WaitGroup

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/position"
@@ -36,6 +37,8 @@ type Node interface {
 	Evidence(producer ident.Key) position.Evidence
 	// Knows reports whether the node lists a producer, or has a header of it.
 	Knows(producer ident.Key) bool
+	// Now returns the time on the store's clock.
+	Now() time.Duration
 }
 
 // Consumer is what one reader has acknowledged.
@@ -46,6 +49,8 @@ type Consumer struct {
 	fallbacks position.Marks
 	// taken is what the marks have proven in this run.
 	taken map[ident.Key]position.Taken
+	// moved is when the last of the marks came.
+	moved time.Duration
 }
 
 // Seq returns the number that the consumer has acknowledged of a producer.
@@ -55,6 +60,7 @@ func (c *Consumer) Seq(producer ident.Key) uint64 { return c.marks[producer].Fir
 // It notes what it has proven, so the caller must hold a write lock.
 func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
 	evidence := node.Evidence(producer)
+	evidence.Acknowledged = c.moved
 	fallback, _ := evidence.Released(c.fallbacks[producer])
 	evidence.Taken = c.taken[producer]
 	through, taken := evidence.Released(c.marks[producer])
@@ -90,7 +96,8 @@ func (c *Consumer) fallbacksFor(to []position.Mark, node Node) (fallbacks []posi
 	return fallbacks
 }
 
-func (c *Consumer) move(to, fallbacks []position.Mark) {
+func (c *Consumer) move(to, fallbacks []position.Mark, at time.Duration) {
+	c.moved = at
 	for _, m := range to {
 		if !m.After(c.marks[m.Producer]) {
 			delete(c.taken, m.Producer)
@@ -144,6 +151,7 @@ func (all Set) With(name string, after []position.Mark, node Node) (Set, error) 
 	all = maps.Clone(all)
 	all[name] = newConsumer()
 	all[name].marks.Advance(after...)
+	all[name].moved = node.Now()
 	return all, nil
 }
 
@@ -161,6 +169,7 @@ func (all Set) Without(name string) (Set, error) {
 type Ack struct {
 	name          string
 	to, fallbacks []position.Mark
+	at            time.Duration
 	// Back says that it moves the consumer back, from a mark that is astray.
 	Back bool
 }
@@ -170,7 +179,7 @@ func (a Ack) Empty() bool { return len(a.to) == 0 }
 
 // Judge returns what an acknowledgement changes. Its cost does not depend on the producers that it leaves out.
 func (all Set) Judge(name string, through []position.Mark, node Node) (Ack, error) {
-	c, ack := all[name], Ack{name: name}
+	c, ack := all[name], Ack{name: name, at: node.Now()}
 	switch {
 	case c == nil:
 		return Ack{}, ErrUnknown
@@ -193,7 +202,7 @@ func (all Set) Judge(name string, through []position.Mark, node Node) (Ack, erro
 }
 
 // Apply moves a consumer.
-func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks) }
+func (all Set) Apply(a Ack) { all[a.name].move(a.to, a.fallbacks, a.at) }
 
 // After returns a set in which an acknowledgement has been applied, and leaves this one as it is.
 func (all Set) After(a Ack) Set {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/consumer"
@@ -35,6 +36,8 @@ func (n *node) Evidence(ident.Key) position.Evidence {
 	}
 	return position.Evidence{History: history, Network: position.NetworkOf(network), Reach: uint64(len(chain))}
 }
+
+func (*node) Now() time.Duration { return 0 }
 
 func (*node) Knows(producer ident.Key) bool { return producer == st.Alice }
 

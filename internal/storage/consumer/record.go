@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/storage/position"
 )
@@ -11,6 +12,7 @@ type Record struct {
 	Name string `json:"name"`
 	list
 	Fallbacks list                `json:"proven,omitzero"`
+	At        time.Duration       `json:"at_ns,omitempty"` // on the store's clock
 	Format1   []position.Position `json:"acked,omitempty"`
 }
 
@@ -30,13 +32,14 @@ func (l list) parse() []position.Mark {
 
 // Record returns what is to be stored of an acknowledgement.
 func (a Ack) Record() Record {
-	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks)}
+	return Record{Name: a.name, list: listOf(a.to), Fallbacks: listOf(a.fallbacks), At: a.at}
 }
 
 // Records returns a snapshot.
 func (all Set) Records() (records []Record) {
 	for _, name := range all.Names() {
-		records = append(records, Ack{name: name, to: all[name].marks.Sorted(), fallbacks: all[name].fallbacks.Sorted()}.Record())
+		c := all[name]
+		records = append(records, Ack{name: name, to: c.marks.Sorted(), fallbacks: c.fallbacks.Sorted(), at: c.moved}.Record())
 	}
 	return records
 }
@@ -58,6 +61,6 @@ func (all Set) Replay(records []Record, node Node) {
 		for _, p := range r.Format1 {
 			to = append(to, position.Mark{Position: p})
 		}
-		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)))
+		c.move(to, slices.Concat(r.Fallbacks.parse(), c.fallbacksFor(to, node)), r.At)
 	}
 }

@@ -27,10 +27,11 @@ func oldTree(at Position, last ref, depth uint64) tree {
 	if depth > 0 && depth < at.Seq {
 		main.low = at.Seq - depth + 1
 	}
+	t := tree{Position: at, branches: []*branch{main}, vague: at.Seq}
 	if at.Hash == (ident.Hash{}) {
-		main.first++
+		main.first, t.began = at.Seq+1, at.Seq
 	}
-	return tree{Position: at, branches: []*branch{main}, vague: at.Seq}
+	return t
 }
 
 // An old mark had the refs of the last oldAnchors multiples of oldAnchorEvery, in a ring.

@@ -78,6 +78,7 @@ func (t *tree) packEnds() string {
 
 // packAnchors writes those of the main branch first, and the nearest first, since a cursor may cut them short.
 // Any other branch has only those above the ones that it shares with the main branch.
+// Where the reader began comes last, since to forget that also causes only repeats.
 func (t *tree) packAnchors() string {
 	numbers, b := anchoredNumbers(t.Seq), make([]byte, 0, 128)
 	for i, end := range t.branches {
@@ -92,13 +93,16 @@ func (t *tree) packAnchors() string {
 			}
 			own = own[:len(own)-1]
 		}
-		if len(own) == 0 && len(t.branches) == 1 {
+		if len(own) == 0 && len(t.branches) == 1 && t.began == 0 {
 			return ""
 		}
 		b = append(b, byte(len(own)))
 		for _, seq := range own {
 			b = binary.BigEndian.AppendUint32(b, uint32(end.anchorAt(seq)))
 		}
+	}
+	if t.began > 0 {
+		b = appendUvarints(b, t.began)
 	}
 	return string(b)
 }
@@ -134,6 +138,7 @@ func (m Mark) tree() tree {
 		}
 		slices.Reverse(end.anchors)
 	}
+	t.began = in.uvarint()
 	return t
 }
 
@@ -159,7 +164,7 @@ func (m Mark) unpackEnds() tree {
 
 // wellFormed reports whether a mark from outside is one that a tree packs to.
 func (m Mark) wellFormed() bool {
-	const maxAnchors = (1 + MaxEnds) * (1 + (nearAnchors+anchorLevels)*refSize)
+	const maxAnchors = (1+MaxEnds)*(1+(nearAnchors+anchorLevels)*refSize) + binary.MaxVarintLen64
 	switch {
 	case m.Seq == 0 || m.Seq > MaxSeq || len(m.anchors) > maxAnchors:
 		return false

@@ -58,7 +58,7 @@ type Mark struct {
 
 // Begin returns the mark of a new reader that wants nothing up to a position.
 func Begin(after Position, network Network) Mark {
-	t := tree{Position: after, network: network, branches: []*branch{{low: 1, first: 1, last: after.Seq}}}
+	t := tree{Position: after, network: network, began: after.Seq, branches: []*branch{{low: 1, first: 1, last: after.Seq}}}
 	return t.Mark()
 }
 

@@ -27,7 +27,7 @@ var (
 func taken(items ...store.Item) position.Mark { return st.Taken(network, items...)[0] }
 
 func evidence(reach uint64, held ...store.Item) position.Evidence {
-	return position.Evidence{History: st.History(held...), Network: position.NetworkOf(network), Reach: reach}
+	return position.Evidence{History: st.History(held...), Network: position.NetworkOf(network), Reach: reach, Full: true}
 }
 
 func TestALineageGivesItsMarkBackAfterEveryEvent(t *testing.T) {

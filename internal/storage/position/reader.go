@@ -15,9 +15,9 @@ type Reader struct {
 	from   uint64 // no lower block is owed
 	view   *view  // kept while blocks are owed and the history stays as it is
 	hidden uint64 // the lowest number of a hidden block, or zero
-	// stranded is the lowest that is hidden only because the mark lies above all that the node holds.
-	stranded  uint64
-	impatient bool
+	// The numbers of the lowest and the highest doubtful block, or zero.
+	firstDoubtful, lastDoubtful uint64
+	impatient                   bool
 
 	serial uint64 // of the store, at the last call of Changed
 	// The reader has taken every block up to doneSeq that was saved by doneSerial, whatever its mark has forgotten.
@@ -38,8 +38,10 @@ func (r *Reader) Changed(saved []uint64, serial uint64) {
 			r.from = 0
 		}
 	}
-	if first := r.summary.first; first != 0 && len(r.history(first, first)) == 0 {
-		r.from = 0 // pruning has spoilt the summary
+	for _, first := range [...]uint64{r.summary.first, r.firstDoubtful} {
+		if first != 0 && len(r.history(first, first)) == 0 {
+			r.from = 0 // pruning has outdated it
+		}
 	}
 }
 
@@ -71,11 +73,11 @@ func (r *Reader) Orphaned() uint64 {
 	return 0
 }
 
-// Stranded returns the lowest held block that waits for higher ones to show if the reader has had it, or zero.
-// Those never come if the reader's branch is lost.
-func (r *Reader) Stranded() uint64 { return r.stranded }
+// Doubtful returns the lowest and the highest held block that wait for missing headers to show if the reader has had
+// them, or zeros. Those never come if they have expired, or the reader's branch is lost.
+func (r *Reader) Doubtful() (first, last uint64) { return r.firstDoubtful, r.lastDoubtful }
 
-// StopWaiting makes the blocks owed for which the reader is Stranded.
+// StopWaiting makes the Doubtful blocks owed.
 func (r *Reader) StopWaiting() { r.from, r.view, r.impatient = 0, nil, true }
 
 // look judges the held blocks from first to last.
@@ -106,17 +108,16 @@ func (r *Reader) lookNear() bool {
 // lookAtAll judges every held block up to a number.
 func (r *Reader) lookAtAll(last uint64) {
 	r.look(0, last)
-	r.from, r.hidden, r.stranded = 0, 0, 0
+	r.from, r.hidden, r.firstDoubtful, r.lastDoubtful = 0, 0, 0, 0
 	for i := range r.view.blocks {
 		b := &r.view.blocks[i]
-		stranded := b.beyond && !r.open()
-		if stranded && r.impatient {
+		if b.doubtful && r.impatient {
 			b.hidden = false
 		}
 		if b.hidden && !b.taken {
 			r.hidden = cmp.Or(r.hidden, b.Seq)
-			if stranded {
-				r.stranded = cmp.Or(r.stranded, b.Seq)
+			if b.doubtful {
+				r.firstDoubtful, r.lastDoubtful = cmp.Or(r.firstDoubtful, b.Seq), b.Seq
 			}
 		}
 	}

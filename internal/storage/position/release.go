@@ -1,11 +1,19 @@
 package position
 
+import "time"
+
+// ageSlack covers the time in transit that a block's age leaves out, and the lag of a store's clock.
+const ageSlack = time.Minute
+
 // Evidence is what a node knows of one producer, by which it judges a mark from outside.
 type Evidence struct {
 	History History
 	Network Network
 	Reach   uint64 // the highest number that the producer is known to have used
 	Taken   Taken  // what the reader's marks have proven before
+	Full    bool   // the node needs room for the producer's next blocks
+	// Acknowledged is a time, on the store's clock, by which the reader had come to its mark.
+	Acknowledged time.Duration
 }
 
 // Taken says that a reader has every block up to a number that was saved by a serial. Pruning may remove the headers
@@ -46,8 +54,14 @@ func (e Evidence) Astray(m Mark) bool {
 	return m.Seq > e.Reach || m.network != e.Network && !t.open()
 }
 
+// presumesTaken reports whether a doubtful block goes on a mark's word. A full node cannot save the headers that would
+// settle it, and would stop for good. But no reader has had a block that was published after its acknowledgement.
+func (e Evidence) presumesTaken(b Block) bool {
+	return e.Full && b.Published <= e.Acknowledged+ageSlack
+}
+
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
-// Hidden blocks may yet turn out to be owed, so a mark that is astray keeps them. taken ends below the first of those.
+// Hidden blocks may yet turn out to be owed, so a mark that is astray keeps them all. taken ends below the first of those.
 func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 	if m.Firm().Seq == 0 {
 		return 0, Taken{}
@@ -58,7 +72,7 @@ func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 		if taken.serial = max(taken.serial, b.Serial); !b.taken {
 			taken.seq = min(taken.seq, b.Seq-1)
 		}
-		if b.owed() || b.hidden && astray {
+		if b.owed() || b.hidden && astray || b.doubtful && !b.taken && !e.presumesTaken(b.Block) {
 			return b.Seq - 1, taken
 		}
 		through = b.Seq

@@ -27,11 +27,11 @@ func (p place) compare(other place) int {
 	return cmp.Or(cmp.Compare(p.seq, other.seq), cmp.Compare(p.hash, other.hash))
 }
 
-// add takes in the block at an index of a view, unless a hole hides it or the one before has the same body.
+// add takes in the block at an index of a view, unless the one before has the same body.
 func (s *summary) add(v *view, i int) {
 	b := &v.blocks[i]
 	twin := i > 0 && v.blocks[i-1].Seq == b.Seq && v.blocks[i-1].Hash == b.Hash
-	if b.hidden || twin {
+	if twin {
 		return
 	}
 	text := binary.BigEndian.AppendUint64(make([]byte, 0, 8+Size), s.digest)
@@ -39,16 +39,25 @@ func (s *summary) add(v *view, i int) {
 	*s = summary{first: cmp.Or(s.first, b.Seq), last: placeOf(b.Block), digest: binary.BigEndian.Uint64(sum[:])}
 }
 
-// apply marks the blocks that a summary covers as taken, if the view has exactly those.
+// apply marks the blocks that a summary covers as taken, if the view has exactly those. A summary leaves out the hidden
+// blocks, but has the doubtful ones if it was made after their wait.
 func (s *summary) apply(v *view) {
-	var held summary
-	first := v.search(s.first)
-	end := first
-	for ; end < len(v.blocks) && placeOf(v.blocks[end].Block).compare(s.last) <= 0; end++ {
-		held.add(v, end)
-	}
-	for i := first; i < end && held == *s; i++ {
-		v.blocks[i].taken = !v.blocks[i].hidden
+	for _, waited := range [...]bool{false, true} {
+		var held summary
+		var covered []*verdict
+		for i := v.search(s.first); i < len(v.blocks) && placeOf(v.blocks[i].Block).compare(s.last) <= 0; i++ {
+			if b := &v.blocks[i]; !b.hidden || b.doubtful && waited {
+				held.add(v, i)
+				covered = append(covered, b)
+			}
+		}
+		if held == *s {
+			for _, b := range covered {
+				b.taken, b.hidden = true, false
+			}
+			v.waited = waited
+			return
+		}
 	}
 }
 
@@ -58,9 +67,9 @@ func (s *summary) extend(v *view, last uint64) {
 	for i := v.search(covered.seq); i < len(v.blocks) && v.blocks[i].Seq <= last; i++ {
 		switch b := &v.blocks[i]; {
 		case placeOf(b.Block).compare(covered) <= 0:
-		case b.owed():
+		case b.owed() || b.hidden && b.doubtful && v.waited:
 			return
-		default:
+		case !b.hidden:
 			s.add(v, i)
 		}
 	}

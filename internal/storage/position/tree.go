@@ -97,6 +97,8 @@ type tree struct {
 	siblings uint64    // taken since the Position last moved
 	// vague is the number up to which the reader may have taken blocks that no branch names.
 	vague uint64
+	// began is the number after which the reader chose to begin.
+	began uint64
 	// forgot says that a branch has been dropped. Only then is there a summary.
 	forgot  bool
 	summary summary
@@ -116,6 +118,7 @@ func (t *tree) skip(last uint64) {
 		t.branches = slices.Insert(t.branches, 0, &branch{low: t.Seq + 1, first: t.Seq + 1})
 	} else if t.main().first > t.main().low {
 		t.main().first = t.Seq + 1 // the hash that named this number's version goes
+		t.began = last
 	}
 	t.main().last, t.Seq, t.Hash, t.siblings = last, last, ident.Hash{}, 0
 	t.trim()

@@ -17,6 +17,10 @@ type Block struct {
 	Lineage block.Ref     // the header's, worked out once
 	Saved   time.Duration // on the store's clock
 	Serial  uint64        // rises in the order of saving, within one run
+	// Published is when the block was published at the latest, on the store's clock.
+	Published time.Duration
+	// Archived says that it was fetched from before the node's history, or that its number has expired here.
+	Archived bool
 }
 
 // History returns the blocks of one producer that a node holds from first to last, by number.
@@ -34,6 +38,9 @@ type verdict struct {
 	beyond   bool // and that branch goes on above all the node's blocks
 	// hidden says that the block is unproven and nothing hints at a fork. It waits for the missing headers.
 	hidden bool
+	// doubtful says that a hidden block is owed if those never come. That leaves out the ones which a reader
+	// began after, and archived ones: one stream that reads an archive would repeat it to all the others.
+	doubtful bool
 }
 
 func (b *verdict) owed() bool { return !b.taken && !b.hidden }
@@ -43,6 +50,7 @@ type view struct {
 	first  uint64
 	blocks []verdict // by number, then by hash
 	parted bool      // some branch differs from these blocks
+	waited bool      // the summary covers doubtful blocks
 }
 
 func newView(history History, first, last uint64) *view {
@@ -70,6 +78,7 @@ func (t *tree) judge(history History, first, last uint64) *view {
 	for i := range v.blocks {
 		b := &v.blocks[i]
 		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq)
+		b.doubtful = b.hidden && (b.Seq > t.began && !b.Archived || b.beyond && !t.open())
 	}
 	t.summary.apply(v)
 	return v

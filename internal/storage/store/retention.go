@@ -211,6 +211,7 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 		if len(h.versions(last.Seq)) > 1 {
 			moved.Hash = ident.Hash{}
 		}
+		h.pruned = h.pruned || moved == &h.beforeBase
 		r.index.markUnwritten(h)
 	}
 	for _, e := range dropped {
@@ -227,15 +228,19 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 	r.index.touch(h)
 }
 
-// Evidence and Knows make it the consumer.Node by which acknowledgements are judged.
+// Evidence, Knows and Now make it the consumer.Node by which acknowledgements are judged.
 func (r *retention) Evidence(producer ident.Key) position.Evidence {
 	h := r.index.of(producer)
-	evidence := position.Evidence{History: h.held, Network: r.network, Reach: r.atPeers[producer].Last}
+	evidence := position.Evidence{
+		History: h.held, Network: r.network, Reach: r.atPeers[producer].Last, Full: r.space.needsRoom(h), Acknowledged: r.Now(),
+	}
 	if h.latest != nil {
 		evidence.Reach = max(evidence.Reach, h.latest.Seq)
 	}
 	return evidence
 }
+
+func (r *retention) Now() time.Duration { return r.index.clock }
 
 func (r *retention) Knows(producer ident.Key) bool {
 	listed := r.index.listed

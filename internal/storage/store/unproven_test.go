@@ -100,18 +100,79 @@ func TestAnAcknowledgementAheadReleasesNoLateRivalOfAReleasedBlock(t *testing.T)
 	wantEqual(t, "the base", s.BeginsAfter(st.Alice), st.After(chain[1]))
 }
 
-func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T) {
+// small returns a store that ten blocks of a largeChain fill.
+func small(t *testing.T, disk store.FS) *store.Store {
 	opts := st.Options()
 	opts.Limit = 1 << 20
-	s, err := store.Open(memfs.New(), opts)
+	s, err := store.Open(disk, opts)
 	st.Must(t, err)
-	chain := largeChain(40)
+	return s
+}
+
+func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T) {
+	for _, length := range []int{15, 40} { // with an anchor among the held blocks, and without
+		s, chain := small(t, memfs.New()), largeChain(length)
+		st.Must(t, s.Consumers.Create("app", nil))
+		st.Save(t, s, 0, chain[:8]...)
+		st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
+		if length == 40 {
+			s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
+		}
+		st.Must(t, s.Prune(3*st.Retention))
+		st.Save(t, s, 3*st.Retention, chain[8:15]...)
+	}
+}
+
+func TestABarePositionAheadOfAFullStoreIsNamedAndAHeldOneMakesRoom(t *testing.T) {
+	s, chain := small(t, memfs.New()), largeChain(15)
 	st.Must(t, s.Consumers.Create("app", nil))
 	st.Save(t, s, 0, chain[:8]...)
-	st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
-	s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[14])))
+	s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 15}})
 	st.Must(t, s.Prune(3*st.Retention))
-	st.Save(t, s, 3*st.Retention, chain[8:15]...)
+	wantHeld(t, s, chain[:8]...)
+	wantEqual(t, "the consumers astray", strings.Join(s.Stats().Astray, " "), "app")
+	st.Must(t, s.Consumers.Ack("app", st.Marks(chain[7])))
+	st.Must(t, s.Prune(3*st.Retention))
+	st.Save(t, s, 3*st.Retention, chain[8:]...)
+}
+
+func TestANodeFarBehindAResetNetworkKeepsItsBlocksFromAnOldPosition(t *testing.T) {
+	old, chain := st.Taken("", st.Extend(store.Position{Producer: st.Alice}, "before the reset", 100)...), largeChain(10)
+	for name, c := range map[string]struct {
+		open      func(*testing.T, store.FS) *store.Store
+		published time.Duration
+	}{
+		"while it has room":                          {open: func(t *testing.T, disk store.FS) *store.Store { return st.Open(t, disk) }},
+		"if they are newer than the acknowledgement": {small, 2 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := memfs.New()
+			s := c.open(t, disk)
+			st.Must(t, s.Consumers.Create("app", old))
+			st.Save(t, s, c.published, chain...)
+			for _, s := range []*store.Store{c.open(t, disk.Clone()), s} {
+				s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 200}})
+				st.Must(t, s.Prune(3*st.Retention))
+				wantHeld(t, s, chain...)
+			}
+		})
+	}
+}
+
+func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
+	disk, chain := memfs.New(), largeChain(40)
+	s := small(t, disk)
+	st.Must(t, s.Consumers.Create("app", nil))
+	st.Save(t, s, time.Hour, chain[:10]...)
+	st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
+	crashed := disk.Clone()
+	st.Must(t, s.Close())
+	for _, s := range []*store.Store{small(t, crashed), small(t, disk)} {
+		s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
+		st.Must(t, s.Prune(3*st.Retention))
+		wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
+	}
 }
 
 func TestAPositionFromBeforeANetworkWasResetReleasesNothing(t *testing.T) {
@@ -150,7 +211,7 @@ func TestAPositionInAHoleReleasesBlocksOnlyIfAHeaderNamesIt(t *testing.T) {
 		"a gap's, which has no hash": {store.Position{Producer: st.Alice, Seq: 10}, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := st.Open(t, memfs.New())
+			s := small(t, memfs.New()) // one with room waits for proof
 			st.Save(t, s, 0, chain[:5]...)
 			st.Must(t, s.Consumers.Create("app", nil))
 			st.Must(t, s.Consumers.Ack("app", []store.Mark{{Position: c.at}}))
@@ -250,11 +311,7 @@ func TestAcknowledgingOnlyAGapSparesALateRival(t *testing.T) {
 }
 
 func TestARivalThatIsTheLastBlockToFitLetsAConsumerMakeRoom(t *testing.T) {
-	opts := st.Options()
-	opts.Limit = 1 << 20
-	s, err := store.Open(memfs.New(), opts)
-	st.Must(t, err)
-	chain := largeChain(15)
+	s, chain := small(t, memfs.New()), largeChain(15)
 	rival := st.Extend(store.Position{Producer: st.Alice}, "other", 1)
 	st.Must(t, s.Consumers.Create("app", nil))
 	st.Save(t, s, 0, chain[:10]...)
@@ -266,6 +323,27 @@ func TestARivalThatIsTheLastBlockToFitLetsAConsumerMakeRoom(t *testing.T) {
 	st.Must(t, s.Prune(3*st.Retention))
 	if err := s.Save(chain[10].Header, chain[10].Body, 0, 3*st.Retention); err != nil {
 		t.Fatalf("the next block does not fit: %v", err)
+	}
+}
+
+func TestBarePositionsReleaseAConflictOnceEachVersionIsAcknowledged(t *testing.T) {
+	chain, rival := largeChain(11), st.Extend(store.Position{Producer: st.Alice}, "other", 1)[0]
+	for name, last := range map[string]store.Position{"a block": st.After(chain[9]), "a gap": gapThrough(20)[0].Position} {
+		t.Run(name, func(t *testing.T) {
+			s := small(t, memfs.New())
+			st.Must(t, s.Consumers.Create("app", nil))
+			st.Save(t, s, 0, chain[:10]...)
+			st.Save(t, s, time.Second, rival)
+			s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 21}})
+			for _, at := range []store.Position{last, st.After(chain[0]), st.After(rival)} {
+				wantHeld(t, s, rival)
+				m := s.Consumers.Acknowledged("app", st.Alice).Proven(at, s.History(st.Alice), s.Network())
+				st.Must(t, s.Consumers.Ack("app", []store.Mark{m}))
+				st.Must(t, s.Prune(3*st.Retention))
+			}
+			wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
+			st.Save(t, s, 3*st.Retention, chain[10])
+		})
 	}
 }
 

@@ -70,6 +70,7 @@ type model struct {
 	got       map[store.Position]bool
 	named     map[store.Position]bool // by a conflict
 	conflicts map[uint64]bool
+	ends      map[block.Ref]bool // of the runs in which each block came after its parent
 }
 
 type modelNode struct {
@@ -91,7 +92,7 @@ func TestRandomTrees(t *testing.T) {
 func newModel(t *testing.T, shape shape, seed uint64) *model {
 	m := &model{
 		T: t, Rand: rand.New(rand.NewPCG(seed, 1)), shape: shape, cursor: stream.Cursor{}.String(),
-		got: map[store.Position]bool{}, named: map[store.Position]bool{}, conflicts: map[uint64]bool{},
+		got: map[store.Position]bool{}, named: map[store.Position]bool{}, conflicts: map[uint64]bool{}, ends: map[block.Ref]bool{},
 	}
 	m.oldReader = m.IntN(5) == 0
 	for range m.branches {
@@ -196,7 +197,7 @@ func (m *model) take(e *stream.Event) {
 		m.Fatalf("after block %d comes %+v", m.last.Seq, e)
 	case (e.Kind == stream.Rejected) != m.on.Rejected(e.Header):
 		m.Fatalf("the verdict on block %d is wrong", e.Seq)
-	case m.got[id] && (!e.Possible || m.exact):
+	case m.got[id] && (!e.Possible || m.exact || !m.mayRepeat()):
 		m.Fatalf("block %d comes twice, and possible is %v", e.Seq, e.Possible)
 	case next && e.Header.Prev != m.last.Hash && !m.conflicts[m.last.Seq]:
 		m.Fatalf("block %d does not extend the last, and no conflict was told", e.Seq)
@@ -206,6 +207,14 @@ func (m *model) take(e *stream.Event) {
 		m.last = id
 	}
 	m.got[id], m.at, m.lineage, m.cursor = true, id, e.Lineage(), stream.Cursor{e.Mark}.Short()
+	delete(m.ends, e.Header.Parent)
+	m.ends[e.Header.Lineage()] = true
+}
+
+// mayRepeat reports whether the position may have overflowed, or the node lacks a block that the reader has had.
+func (m *model) mayRepeat() bool {
+	lacked := func(item store.Item) bool { return m.got[st.After(item)] && !m.on.Has(item.Header) }
+	return len(m.ends) > 1+position.MaxEnds || slices.ContainsFunc(m.tree, lacked)
 }
 
 // prune lets all of a node's blocks expire. Only those that the reader has had may go.
@@ -267,7 +276,7 @@ func (m *model) finish() {
 		}
 	}
 	for _, h := range m.on.Between(st.Alice, 1, m.last.Seq+1) {
-		if !m.heard(h) && !m.underAHole(h.Seq) {
+		if !m.heard(h) {
 			m.Fatalf("a held version of block %d never came", h.Seq)
 		}
 	}
@@ -276,10 +285,6 @@ func (m *model) finish() {
 func (m *model) heard(h *block.Header) bool {
 	id := st.After(store.Item{Header: h})
 	return m.got[id] || m.oldReader && m.named[id]
-}
-
-func (m *model) underAHole(seq uint64) bool {
-	return slices.ContainsFunc(m.on.Ranges(st.Alice), func(r store.Range) bool { return r.First > seq })
 }
 
 func (m *model) run() {

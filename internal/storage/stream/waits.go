@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/storage/position"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 const (
@@ -16,40 +16,47 @@ const (
 	Recheck = 250 * time.Millisecond
 )
 
-// Waits ends the wait of streams whose positions lie above all that their node holds. Such a node is either behind, and
-// the reader has had its last blocks, or the reader's branch is lost and those blocks are news. No header tells which.
-// The first is far commoner, since any partition causes it. So the blocks wait as long as retention safely allows, which
-// is half the grace, and a ready node then hands them over as possible repeats. The wait ends sooner if the key
-// publishes below the position meanwhile, which shows a fork.
+// Waits ends the wait of streams whose node lacks the headers between its blocks and their positions. Either it is
+// behind or has a hole, and the reader has had those blocks, or the reader took another branch and they are news. No
+// held header tells which. The first is far commoner, since any partition causes it. So the blocks wait as long as
+// retention safely allows, which is half the grace, and a ready node then hands them over as possible repeats. The wait
+// ends sooner if they are about to expire, or if the key publishes below the position meanwhile, which shows a fork.
 //
 // A node's streams share one, so that the wait also ends for an application that never keeps a stream open for long.
 type Waits struct {
 	now   func() time.Duration
 	ready func() bool
 
-	mu    sync.Mutex
-	since map[ident.Key]wait
+	mu  sync.Mutex
+	all map[ident.Key][]wait // oldest first
 }
 
-// wait is since when a producer's blocks up to top have been held back from a reader at a position.
+// wait is since when some of a producer's blocks have been held back from a reader at a position.
 type wait struct {
-	top, position uint64
-	since         time.Duration
+	store.Range
+	position uint64
+	since    time.Duration
 }
 
 // NewWaits returns the Waits of a node, on the clock that its store is given. They are safe for concurrent use if its two functions are.
 func NewWaits(now func() time.Duration, ready func() bool) *Waits {
-	return &Waits{now: now, ready: ready, since: map[ident.Key]wait{}}
+	return &Waits{now: now, ready: ready, all: map[ident.Key][]wait{}}
 }
 
-// begin notes that a stream holds back the blocks from first to top, and returns since when the first has waited.
-func (w *Waits) begin(at position.Position, first, top uint64) time.Duration {
+// begin notes that a stream holds back some blocks, and returns since when the first has waited.
+func (w *Waits) begin(s *store.Store, at store.Position, blocks store.Range) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if last := w.since[at.Producer]; last.top < first || last.position <= top {
-		w.since[at.Producer] = wait{top, at.Seq, w.now()}
+	waits := slices.DeleteFunc(w.all[at.Producer], func(old wait) bool {
+		held, found := s.RangeFrom(at.Producer, old.Last)
+		return !found || held.First > old.Last || held.Last >= old.position
+	})
+	i := slices.IndexFunc(waits, func(old wait) bool { return old.First <= blocks.First && blocks.First <= old.Last })
+	if i < 0 {
+		i, waits = len(waits), append(waits, wait{blocks, at.Seq, w.now()})
 	}
-	return w.since[at.Producer].since
+	w.all[at.Producer] = waits
+	return waits[i].since
 }
 
 // ShareWaits bounds a stream's wait for blocks that its node may never get. Without it that wait has no end.
@@ -60,22 +67,21 @@ func (f *Follower) Waiting() bool { return len(f.waiting) > 0 }
 
 // beginWait follows the review of a lane.
 func (f *Follower) beginWait(l *lane) {
-	if f.waits == nil || l.Stranded() == 0 {
-		l.deadline = 0
-		return
-	}
-	held := f.store.Ranges(l.Producer)
-	if len(held) == 0 || held[len(held)-1].Last >= l.Seq { // a hole is filled or replaced
+	first, last := l.Doubtful()
+	if f.waits == nil || first == 0 {
 		l.deadline = 0
 		return
 	}
 	if l.deadline == 0 {
 		f.waiting = append(f.waiting, l)
 	}
-	top := held[len(held)-1].Last
-	since, now := f.waits.begin(l.Position, l.Stranded(), top), f.waits.now()
+	since, now := f.waits.begin(f.store, l.Position, store.Range{First: first, Last: last}), f.waits.now()
 	l.deadline = since + f.store.Grace()/2
-	for _, h := range f.store.Versions(l.Producer, top) {
+	for _, h := range f.store.Versions(l.Producer, first) {
+		age, _ := f.store.Age(h, now)
+		l.deadline = min(l.deadline, max(since+Patience, now-age+f.store.Window()+f.store.Grace()/2))
+	}
+	for _, h := range f.store.Versions(l.Producer, last) {
 		// An age leaves out the time in transit, so later blocks get their time to come.
 		if age, _ := f.store.Age(h, now); now-age-f.store.Downtime(h) > since {
 			l.deadline = min(l.deadline, now-age+Patience)
@@ -83,10 +89,11 @@ func (f *Follower) beginWait(l *lane) {
 	}
 }
 
-// endWaits has the lanes reviewed whose wait is over.
+// endWaits has the lanes reviewed whose wait is over. A full node does not wait to be ready: it may never be, and is
+// about to drop the blocks.
 func (f *Follower) endWaits() {
 	f.waiting = slices.DeleteFunc(f.waiting, func(l *lane) bool {
-		if l.deadline != 0 && f.waits.now() >= l.deadline && f.waits.ready() {
+		if l.deadline != 0 && f.waits.now() >= l.deadline && (f.waits.ready() || f.store.NeedsRoom(l.Producer)) {
 			l.StopWaiting()
 			l.deadline, f.stale = 0, append(f.stale, l)
 		}

@@ -46,8 +46,8 @@ The counts are from a trial at 92772d5, in random schedules of one key on two no
 ## What failed, and wrong guesses
 
 - The trial let a late retry bring back a lost block that had been replaced, as a sibling. That loses nothing, but the release refuses it, and nothing here needs a change. It is refused again.
-- The polls did one useful thing that I had not expected: they fetched the hash of an expired predecessor for a node with an empty disk. Such a node now names a zero hash,
-  and streams report a conflict that is marked as possible. It takes a lost disk, and a lost block just after an expired one.
+- The polls did one useful thing that I had not expected: they fetched the hash of an expired predecessor for a node with an empty disk. Without them it named a zero hash,
+  and streams reported a needless conflict. Peers now [add that hash to their answers](bugs/hashless-base-false-conflict.md).
 - "The first version saved" made a node at a checkpoint build on its own stale block below that checkpoint. The rule now holds only from the base on.
 - A validator's objection to its sentry went nowhere at first: the sentry had forgotten who asked as soon as it had answered. It now keeps that for the 10 s of any other ask.
 

@@ -12,7 +12,8 @@ No signed header that was left showed that block's hash, so the replacement name
 
 ## Fix
 
-A node that knows no hash for the number before its block polls its peers, and takes what most of those who know one say. Without a signed header that takes two of them, unless only one answers.
+A peer that is asked for its base, and has a hole there, adds the hash before it to its answer. No signature backs that, so it takes two peers, unless only one answers.
+The first fix was a poll, and the bug came back when polls were deleted.
 
 ## Test
 
@@ -24,4 +25,4 @@ Streams could take zeros for "unknown". An application that checks the links wou
 
 ## Cost
 
-One round trip. If every node has pruned several versions of that number, nobody knows a hash, and streams have had a conflict for it anyway.
+Some 35 bytes in answers that are sent anyway. Peers of earlier releases add nothing, so among them the replacement names zeros. If every node has pruned several versions of that number, nobody knows a hash, and streams have had a conflict for it anyway.

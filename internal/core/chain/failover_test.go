@@ -72,21 +72,41 @@ func TestReplacingTheFirstBlockAfterAHoleAtTheBaseGivesNoFalseConflict(t *testin
 	w.ready(producer)
 	producer.wantLost(expired.Seq + 1)
 	w.spread(w.confirm(producer.replace(expired.Seq + 1)))
-	// The empty disk has no hash for the expired block, so the replacement names none.
 	var delivered []uint64
-	doubts := 0
 	for _, e := range events(f) {
-		switch {
-		case e.Kind != stream.Conflict:
+		if e.Kind != stream.Conflict {
 			delivered = append(delivered, e.Seq)
-		case e.Seq == expired.Seq && e.Possible && slices.Equal(e.Hashes, []ident.Hash{expired.Hash}):
-			doubts++
-		case e.Seq <= expired.Seq:
+		} else if e.Seq <= expired.Seq {
 			t.Errorf("a conflict names block %d, which was signed once", e.Seq)
 		}
 	}
-	if doubts > 1 || !slices.Equal(delivered, []uint64{expired.Seq + 1, expired.Seq + 2}) {
-		t.Errorf("the stream has %d possible conflicts, and the blocks %v", doubts, delivered)
+	if !slices.Equal(delivered, []uint64{expired.Seq + 1, expired.Seq + 2}) {
+		t.Errorf("the stream has the blocks %v", delivered)
+	}
+}
+
+func TestOnePeerCannotInventThePredecessorOfAReplacement(t *testing.T) {
+	t.Parallel()
+	for liar := 1; liar < 5; liar++ {
+		w, producer := judgedWorld(t, 5)
+		expired, invented := producer.publish(100), ident.Hash{1}
+		w.spread(expired)
+		w.run(retention + time.Minute)
+		producer.publishBad()
+		w.spread(producer.answer(w.body(100), 0).Header)
+		w.seed = w.nodes[1]
+		w.nodes[liar].alter = func(m wire.Message) wire.Message {
+			if listed, ok := m.(*wire.Headers); ok && listed.Expired.Seq > 0 {
+				listed.Expired.Hash = invented
+			}
+			return m
+		}
+		producer.restart(memfs.New())
+		w.ready(producer)
+		producer.wantLost(expired.Seq + 1)
+		if w.confirm(producer.replace(expired.Seq+1)).Prev == invented {
+			t.Errorf("node %d is believed", liar)
+		}
 	}
 }
 

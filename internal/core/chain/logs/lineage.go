@@ -54,9 +54,9 @@ func PositionOf(h *block.Header) store.Position {
 func (ls *Set) KeptAt(l *Log) []store.Position {
 	latest, base := ls.Latest(l), *cmp.Or(l.NewBase, new(ls.node.Store.BeginsAfter(l.Key)))
 	if latest != nil && latest.Replaces {
-		return []store.Position{PositionOf(latest), base}
+		return []store.Position{PositionOf(latest), base, l.Reported}
 	}
-	return []store.Position{base, PositionOf(latest)}
+	return []store.Position{base, PositionOf(latest), l.Reported}
 }
 
 // NamedNext reports whether a header that the node keeps names a hash as that of block seq.

@@ -20,8 +20,19 @@ The first two pull against each other. Both are positions that no held header pr
 
 A network that is reset under its old name and keys passes the checksum. Two more checks catch it: no position is trusted above the highest number that the node or most of its peers know, and a held header at any anchor contradicts it.
 
-One case is left. The new network has passed the old position, the node is so far behind that it holds no anchored number, and its blocks expire meanwhile. They are then released unread.
-A true consumer ahead of a full store shows the node the same blocks, the same heads and a position with as little to check. Keeping the blocks would stop that node for good, so the manual says to rename a network that is reset.
+That left a node so far behind that it holds no anchored number. We first called this beyond any fix, since a true consumer ahead of a full store looks the same. But the argument
+needs a *full* store, and the rule released on any. It also overlooked that a reader cannot have had a block which was published after it acknowledged.
+
+| option | result |
+| --- | --- |
+| The signed time of the position's block | Headers sign no time. |
+| A wall time in the position | Not built. Positions would differ from node to node, and 84 would no longer fit a proxy's header. It would narrow the case below to wrong clocks. |
+| The lineage of block 1 in the position | Not built. Neither a reader nor a node that began later has it. |
+| Release without proof only when the store needs room | Chosen. A node with room catches up to an anchor, which settles it. The price: below a hole that never fills, a consumer that reads elsewhere keeps its blocks until the store is nearly full. |
+| Never release a block that is newer than the consumer's last acknowledgement | Chosen. It covers the likeliest way to a full store: the old position comes early, is astray, and itself keeps every block until the disk fills. |
+
+One case is left: the node is full, holds no anchored number, and gets an acknowledgement from before the reset after its blocks were published.
+Keeping the blocks would stop a true consumer's node for good, so the manual says to rename a network that is reset.
 
 ## Room for the block in a hole
 

@@ -52,15 +52,30 @@ The wait belongs to the lowest block held back. If each new block renewed it, th
 
 ## What got worse
 
-- A node that is behind hands a replacement over at once, marked, to a reader that has had it. Before, it waited for the blocks in between. Waiting would hide the block, and a consumer ahead of
-  its node releases hidden blocks, so it would trade one marked repeat for a loss.
+- A node that is behind hands a replacement over at once, marked, to a reader that has had it. Before, it waited for the blocks in between. A replacement is likely to be news, so waiting would trade
+  one marked repeat for a confirmed block that is 15 minutes late.
 - A cursor was exact to a depth of 18, and is now exact to 8. Beyond that it is bounded, where it used to name the whole history.
+
+## Below a hole
+
+At first a block below a hole waited for good if nothing hinted at a fork. The argument was that a hole which no peer fills has expired, and the numbers below it with it.
+That is false: a consumer keeps blocks however old, and a store's clock stands while it is down. A node held confirmed blocks 19 and 20 of one branch, and 31 to 41 of the reader's.
+The reader never got the two, and its consumer released them.
+
+| option | result |
+| --- | --- |
+| The wait of a node that is behind, for every block below a hole | Not built. It repeats an archive that one stream reads to all the others, and gives new readers blocks from before their start. |
+| Tell the start from the anchors that a position lacks | Not built. A cursor of many producers gives up anchors, and would then lose blocks. |
+| The position says where its reader began, and the store which blocks are archived | Chosen. The start is the first thing that a long cursor gives up, which can only repeat blocks. |
+
+Random trees then showed two faults. A restart lists pruned blocks again while their segment lasts, and they came back as doubtful (2 of 150 trees of one shape), so the store now records whether pruning set the base.
+And a full position forgot each such block at once, so a reader that resumed after every event got it without end (1 of 150). The summary now covers them.
 
 ## What stays
 
-A block below a hole waits if nothing hints at a fork, and waits for good if nobody can fill the hole. The node sees the same headers whether the reader took that block or a rival.
-Handing such blocks over would repeat blocks on chains that never forked, to every open stream, whenever one stream reads an archive. A hole that no peer fills has expired, and the numbers below it with it, or is lost and gets a replacement.
+If over 8 of a reader's blocks are lost and the key is idle, the blocks in their place come up to 15 minutes late. The node sees the same after a partition without a fork: a dead primary and one that is cut off
+are equally silent, and a header does not say which node signed it. A position that settled every case would need bytes for each of 4,096 pending numbers. Handing the blocks over sooner gave the 416 repeats above.
 
 ## Tests
 
-`TestRandomTrees` moves a reader among three nodes that get random trees in 13 shapes, with lost blocks, old disks and pruning. `FuzzLineage` gives mutated fields a true checksum, and runs a reader from each: 680,000 runs found nothing.
+`TestRandomTrees` moves a reader among three nodes that get random trees in 13 shapes, with lost blocks, old disks and pruning. Every held block must come, and twice only if the node lacks a block that the reader had, or the reader took over nine runs of blocks. `FuzzLineage` gives mutated fields a true checksum, and runs a reader from each: 680,000 runs found nothing.

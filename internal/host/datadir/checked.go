@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 
 	"github.com/larkcast/larkcast/internal/storage/durable"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
 )
 
 // A checked file begins with a line of checksumLead and the checksum of all that follows. The line
@@ -20,10 +20,9 @@ const (
 var (
 	errChecksum   = errors.New("its checksum does not match")
 	byteOrderMark = []byte("\ufeff")
-	castagnoli    = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func checksum(content []byte) string { return fmt.Sprintf("%08x", crc32.Checksum(content, castagnoli)) }
+func checksum(content []byte) string { return fmt.Sprintf("%08x", vfs.Sum(content)) }
 
 func writeChecked(path string, content []byte) error {
 	return durable.Change(path, fmt.Appendf(nil, "%s%s\n%s", checksumLead, checksum(content), content))

@@ -152,7 +152,7 @@ func (c *checker) stream(app *appLog) {
 			case changesBranch && r.told[place{e.Producer, before.Seq}] == nil:
 				c.fail(3, "silent_fork", "%s: %v does not follow the cursor, and no conflict came first", r.where(e), e.blockID)
 			}
-			r.take(e, e.Possible && c.forkedAbove(place{e.Producer, 0}, stranded))
+			r.take(e, func(p place) bool { return len(c.versions[p]) > 1 || stranded[p] })
 			stranded[at] = stranded[at] || a.Stranded
 		case e.Kind == "conflict":
 			r.hear(e)

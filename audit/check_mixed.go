@@ -266,7 +266,7 @@ func (c *trialChecker) streams() {
 			where, at := r.where(e), place{e.Producer, e.Seq}
 			switch {
 			case carriesBlock(e.Kind):
-				r.take(e, e.Possible && c.forkedAbove(place{e.Producer, 0}))
+				r.take(e, func(p place) bool { return len(c.hashes[p]) > 1 })
 			case e.Kind == "conflict":
 				r.hear(e)
 				if len(c.hashes[at]) < 2 && (!e.Possible || !replaced[e.Producer] && !c.forkedAbove(at)) {

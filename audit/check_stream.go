@@ -33,15 +33,26 @@ func (r *reading) where(e event) string {
 	return fmt.Sprintf("%s on node %d at %.2f s", r.app.Name, e.Node, e.At.Seconds())
 }
 
-// take checks an event that carries a block. forked says whether its key has signed any number twice.
-func (r *reading) take(e event, forked bool) {
+// nearFork reports whether an event's number is above a fork, or below it by at most twice that fork's depth.
+func (r *reading) nearFork(e event, forked func(place) bool) bool {
+	last := r.last[e.Producer].Seq
+	for seq := uint64(1); seq <= last && seq <= e.Seq+2*(last-seq+1); seq++ {
+		if forked(place{e.Producer, seq}) {
+			return true
+		}
+	}
+	return false
+}
+
+// take checks an event that carries a block. forked says whether a number was signed twice.
+func (r *reading) take(e event, forked func(place) bool) {
 	r.Checked["deliveries"]++
 	first, last, sibling := r.app.Events[0], r.last[e.Producer].Seq, e.Kind == "sibling"
 	if r.moved = r.moved || e.Node != first.Node; r.got[e.blockID] {
 		r.Checked["repeats"]++
 		r.moved = r.moved || slices.ContainsFunc(r.Starts, func(s start) bool { return s.Node == e.Node && first.At < s.At && s.At < e.At })
 	}
-	mayRepeat := e.Possible && forked && (r.moved || r.siblings[e.Producer] > branchEnds)
+	mayRepeat := e.Possible && (r.moved && r.nearFork(e, forked) || r.siblings[e.Producer] > branchEnds)
 	switch {
 	case e.BodyHash != e.Hash:
 		r.fail(3, "corrupt", "%s: %v has other bytes", r.where(e), e.blockID)

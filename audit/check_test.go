@@ -158,3 +158,12 @@ func TestTheCheckerFindsWhatIsWrongWithARecord(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatLiesWithinTwiceItsForksDepth(t *testing.T) {
+	r := reading{last: map[int]blockID{0: {Seq: 43}}}
+	for seq, want := range map[uint64]bool{37: false, 38: true, 43: true} {
+		if got := r.nearFork(event{blockID: blockID{Seq: seq}}, func(p place) bool { return p.seq == 42 }); got != want {
+			t.Errorf("block %d is near a fork at 42: %v", seq, got)
+		}
+	}
+}

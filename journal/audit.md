@@ -448,3 +448,9 @@ Neither failure of seed 7 came again. Whether `unsent` went by way of a replacem
 
 All with seed 1 and the three earlier releases. At `236a374`, 62 of 63 acts passed: in `links`, voters refused 78 of 10,951 votes, for [a downlink that was measured too late](bugs/recovered-downlink-unmeasured.md).
 At `f2b11ae`, 62 passed: `n5c0b3` got [`busy` after a pause](bugs/busy-after-a-pause.md). At `65a50bc` all passed.
+
+## With siblings
+
+Seed 1, with the upgrade from `92772d5`: 51 of 59 acts passed. The audit read a sibling's body from the wrong file, and four probes asserted old answers.
+The example chain failed once, before it took rejected blocks. One fault was the stream's: with no fork, a reader that moved to a node behind a partition got
+the history again after 10 s, in 416 marked repeats and 875 false conflicts. At `181c448` those eight acts passed.

@@ -51,3 +51,20 @@ For its own key a node now wants the block too, or a peer that has reached it.
 - Its streams had no bound on the wait of a reader that is ahead of its node, which real streams have.
 - It counted branch ends over all headers. A block that comes again across a hole takes an end of its own, so positions overflow earlier.
 - Nodes on old disks can confirm a sibling of a number that has left retention elsewhere. That it cannot spread is a stated bound. The test counts these.
+- It took a retry that puts back a lost header unchanged for a reused number.
+
+## 5,000 fresh seeds
+
+At `cc0ba0d`, `-first-delivery-schedule 100001 -delivery-schedules 5000` took 451 s on six cores, and 21 seeds failed. The others confirmed 215,688 blocks,
+27,503 of them for a number that had one already. No block came twice unmarked. Four confirmed siblings of expired numbers were not owed.
+
+| seeds | what happened | state |
+| --- | --- | --- |
+| 100294, 100550, 101011, 103210, 104121, 104531 | The retry above. | The test is corrected. |
+| 100452 | A restarted node held blocks below its checkpoint, and compared no forks there. A reader lost a block. | Fixed. |
+| 104424 | A reader accepted a gap for a lost block. It never got the replacement, which expired while its consumer was away. | Open. |
+| 101903 | A stream waited 40 s at an expired block, with no gap and nothing later. | Open, not traced. |
+| 103393 | The key's node had its base above blocks that were lost everywhere, and confirmed nothing more. | Open. A base would have to fall again. |
+| 101139, 103615 | The key's node began at a checkpoint above every header, and refused to publish. | As documented. The test's operator does not restart it, as the error advises. |
+| 100027, 100750, 102225, 104316, 104966 | A consumer kept blocks after all were acknowledged. | Open, not traced. |
+| 100697, 101628, 103337, 103492 | A caller still waited at the end. | Open, not traced. In seed 1696 that was a retry of an expired block, behind a sentry that still held it. |

@@ -153,7 +153,8 @@ func (r *deliveryRun) wantUnusedNumber(call *publishCall) {
 	versions := slices.DeleteFunc(slices.Clone(call.held), func(old *block.Header) bool { return old.Seq != h.Seq })
 	addsVersion := len(versions) > 0 && !slices.ContainsFunc(versions, func(old *block.Header) bool { return old.Hash == h.Hash })
 	goesBack := call.request.Seq == 0 && h.Seq <= call.held[len(call.held)-1].Seq
-	if goesBack || addsVersion && r.holders(h, call.node) == 0 {
+	signedBefore := slices.ContainsFunc(r.accepted, func(old *publishCall) bool { return old != call && old.Header.SameBlock(h) })
+	if goesBack || addsVersion && !signedBefore && r.holders(h, call.node) == 0 {
 		r.fail("number reused: node %d signed %s", call.node.index, describe(h))
 	}
 }

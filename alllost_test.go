@@ -3,6 +3,7 @@ package larkcast_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/larkcast/larkcast"
@@ -71,4 +72,33 @@ func placesOf(t *testing.T, m *nodetest.Member) map[string]larkcast.Cursor {
 	_, err = m.CreateConsumer("app", "")
 	must(t, err)
 	return map[string]larkcast.Cursor{"start": start.Cursor, "positions": positions, "checkpoint": checkpoint}
+}
+
+// The block that bears a checkpoint out is saved a moment before the history's new beginning is.
+func TestAStreamThatOpensJustAfterTheFirstBlockSinceEveryDiskWasLostGetsNoGap(t *testing.T) {
+	t.Parallel()
+	members := nodetest.Running(t, 2)
+	producer, reader := members[0], members[1]
+	last := producer.MustPublish([]byte("one"))
+	checkpoint, err := producer.Checkpoint()
+	must(t, err)
+	for _, m := range members {
+		must(t, m.Close())
+		must(t, os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir)))
+		m.Config.Checkpoint = checkpoint
+	}
+	producer.Start()
+	placesOf(t, reader.Start()) // waits until the search for a header has ended
+	must(t, producer.WaitReady(nodetest.Context(t)))
+	_, err = producer.Publish(nodetest.Context(t), 2, []byte("two"))
+	must(t, err)
+
+	s, err := reader.Follow("")
+	must(t, err)
+	if start, err := s.Next(nodetest.Context(t)); err != nil || !slices.Contains(start.Positions, last) {
+		t.Errorf("the stream starts at %v: %v", start.Positions, err)
+	}
+	if e, err := s.Next(nodetest.Context(t)); err != nil || e.Block.Seq != 2 {
+		t.Errorf("then comes block %d: %v", e.Block.Seq, err)
+	}
 }

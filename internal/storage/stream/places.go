@@ -11,20 +11,21 @@ func Origin(s *store.Store) (c Cursor, settled bool) {
 	if s.Proposed() != nil || !s.Begun() {
 		return nil, false
 	}
+	marks := expected(s)
 	for _, p := range s.Beginning() {
-		c = append(c, position.Begin(p, s.Network()))
+		marks.Advance(position.Begin(p, s.Network()))
 	}
-	return c.withExpected(s), true
+	return marks.Sorted(), true
 }
 
-// withExpected adds a tentative mark for each position of the checkpoint whose producer has left no header.
-func (c Cursor) withExpected(s *store.Store) Cursor {
+// expected returns a tentative mark for each position of the checkpoint at which a history may yet begin.
+// Read it before the bases, or one that moves in between is in neither.
+func expected(s *store.Store) position.Marks {
 	marks := position.Marks{}
-	marks.Advance(c...)
 	for _, p := range s.Expected() {
 		marks.Advance(position.Tentative(p, s.Network()))
 	}
-	return marks.Sorted()
+	return marks
 }
 
 // Head returns the last of a producer's blocks that a stream can reach. Its hash is zero if unknown.
@@ -42,10 +43,10 @@ func Head(s *store.Store, producer ident.Key) position.Position {
 
 // End returns the cursor that follows every block that a node can deliver now.
 func End(s *store.Store) Cursor {
-	marks := position.Marks{}
+	marks := expected(s)
 	for _, producer := range s.Producers() {
 		base := position.Begin(s.BeginsAfter(producer), s.Network())
 		marks.Advance(base.All(Head(s, producer), s.History(producer), s.Network()))
 	}
-	return Cursor(marks.Sorted()).withExpected(s)
+	return marks.Sorted()
 }

@@ -122,10 +122,12 @@ func (tr *Tracker) WatchReadiness() {
 }
 
 // noteTouch notes that a contact has been heard lately. In a start any peer that it asks will do, since
-// those that make its quorum may not be contacts yet.
+// those that make its quorum may not be contacts yet. One that cannot hear this node does not count: it answers no poll.
 func (tr *Tracker) noteTouch() {
 	now := tr.node.Now()
-	lately := func(p *peer.Peer) bool { return now-p.Heard < 2*local.TickEvery && tr.heads.StandsForNetwork(p) }
+	lately := func(p *peer.Peer) bool {
+		return now-p.Heard < 2*local.TickEvery && !p.Deaf && tr.heads.StandsForNetwork(p)
+	}
 	contacts := tr.node.Contacts()
 	if i := slices.IndexFunc(contacts, lately); i >= 0 {
 		tr.inTouch = contacts[i].Heard

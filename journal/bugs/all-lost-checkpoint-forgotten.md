@@ -26,6 +26,12 @@ One attempt began streams at the position if the store had no header of that key
 
 Another held streams until a header came. It passed both, but was dropped. One idle producer would hold up every new stream and consumer for good, and an application that makes its consumer before it publishes would wait for itself. It also left `GET /v1/checkpoint` as it is.
 
+## The moment after the first block
+
+The first fix withdrew the tentative position at the producer's first header, but the new base is written later than the block. On real processes, a stream that opened right after the publish had neither, and got the gap.
+The position now stays while the store holds the block that follows it and no base has moved. `TestAStreamThatOpensJustAfterTheFirstBlockSinceEveryDiskWasLostGetsNoGap` fails without that.
+Keeping it for any higher header was not chosen: `start` would then name a checkpoint of another fork. So by the code a short window remains if a later block overtakes the first. That was not reproduced.
+
 ## Cost
 
 A reader that first resumes after the next block has expired gets a gap that begins at block 1, not at the checkpoint.

@@ -35,6 +35,12 @@ We took rule 1 to be enough, and on real processes it was: ready in 0 of 60 poll
 Letting the last answers stand during a silence, in place of rule 2, left two runs wrong: those answers came before the block was overdue.
 Without rule 3 the node got ready whenever a fetch timed out in the silence, since it then awaited nothing.
 
+## A peer that is heard but does not hear
+
+A node whose uplink is dead turns unready within 20 s, because its peers give it up and fall silent. But a peer whose own downlink is dead gives nobody up, and its pings kept such a node in touch.
+Among seven real processes it was still ready after 50 s, and lacked 69 blocks that were over 15 s old. The overlay already marks such a peer as deaf, so readiness now leaves it out, and the node is unready within 15 s.
+`TestANodeThatHearsOnlyAPeerWhichCannotHearItIsCutOff` fails without that.
+
 ## Cost
 
 A node that loses its link while it fetches an old block is unready before the 10 s after which it counts as cut off.

@@ -48,6 +48,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [delivery](delivery.md) † | what cursors, conflicts and gaps mean |
 | [positions](positions.md) | handing over every version: branch ends, anchors, and a node that stays below its reader |
 | [consumers](consumers.md) | what a consumer keeps, which positions to trust, and room for the block in a hole |
+| [confirmed-siblings](confirmed-siblings.md) | confirmed versions that some streams never got |
 | [late-versions](late-versions.md) † | versions that are saved behind a stream, and lineages that remember a crossing |
 | [many-producers](many-producers.md) † | positions instead of cursors, order across producers, and forks behind a position |
 | [fair-shares](fair-shares.md) | one greedy key, and a false age |

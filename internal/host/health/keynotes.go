@@ -70,7 +70,7 @@ func (n Node) PublishNotes(s *chain.Status) (notes []Note) {
 			"Replace it, or go on: a later block gets past a rejected one, but waits for a deferred one.", h.Seq, h.Producer, h.Hash)})
 	}
 	for _, h := range s.Stranded {
-		notes = append(notes, Note{"block_stranded", fmt.Sprintf("Block %d of %s, with hash %s, cannot spread: its number has left "+
+		notes = append(notes, Note{"block_stranded", fmt.Sprintf("Block %d of %s, with hash %s, may not spread: its number has left "+
 			"retention at most peers. If its bytes matter, publish them with the next number.", h.Seq, h.Producer, h.Hash)})
 	}
 	for _, w := range s.Withheld {

@@ -139,9 +139,9 @@ func (tb *Table) HighestClaimed(l *logs.Log) (top uint64) {
 	return top
 }
 
-// ClaimsOtherForks reports whether some peer has forks that differ from a log's.
+// ClaimsOtherForks reports whether a chosen peer has forks that differ from a log's.
 func (tb *Table) ClaimsOtherForks(l *logs.Log) bool {
-	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool { return l.OtherForks(&cl.Head) })
+	return slices.ContainsFunc(tb.Claims(l), func(cl *Claim) bool { return cl.Row.Chosen && l.OtherForks(&cl.Head) })
 }
 
 // MayBeHeld reports whether some peer's head covers a number.

@@ -14,7 +14,7 @@ import (
 // latestForks is how many of a producer's highest forks count in its head, ends or not.
 const latestForks = 16
 
-// fork is a number of which two bodies or more are held.
+// fork is a number of which two bodies or more are held, or a late sibling.
 type fork struct {
 	seq   uint64
 	print uint32
@@ -44,12 +44,12 @@ func (fs forks) sum() (sum uint32) {
 // so that an answer need list only the parts that differ.
 type forkTable [wire.ForkParts]forks
 
-// forkTable returns the forks from a number on. Where a successor names another version, the one
-// that is held is a sibling that a peer may lack, so those numbers count too.
+// forkTable returns the forks from a number on, and the lower ones that have a version inside the window.
+// Where a successor names another version, the one that is held is a sibling that a peer may lack, so those numbers count too.
 func (ls *Set) forkTable(l *Log, from uint64) *forkTable {
 	var t forkTable
 	add := func(f fork) {
-		if f.seq >= from {
+		if f.seq >= from || ls.InWindow(l, f.seq) {
 			t[f.seq%wire.ForkParts] = append(t[f.seq%wire.ForkParts], f)
 		}
 	}
@@ -95,10 +95,8 @@ func (l *Log) OtherForks(h *wire.Head) bool {
 
 // lowestFork returns the number from which a log's forks count.
 func (ls *Set) lowestFork(l *Log) uint64 {
-	if ls.bases.HasSkip(l) {
-		if held, found := ls.node.Store.RangeFrom(l.Key, 1); found {
-			return held.First
-		}
+	if held, found := ls.node.Store.RangeFrom(l.Key, 1); found {
+		return held.First
 	}
 	return l.Base
 }
@@ -118,7 +116,7 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 	for _, at := range [...]uint64{seq - 1, seq} {
 		i, known := l.forks.search(at)
 		versions := ls.node.Store.Versions(l.Key, at)
-		if !differ(versions) {
+		if !differ(versions) && !ls.lateSibling(l, at) {
 			if known {
 				l.forks = slices.Delete(l.forks, i, i+1)
 			}
@@ -135,6 +133,14 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 		end := full(versions) || full(next) || !differ(next) || slices.ContainsFunc(versions, unnamed)
 		l.forks[i] = fork{at, ls.Fingerprint(l, at), end}
 	}
+}
+
+// lateSibling reports whether a number has expired here, and yet has a replacement inside the window. The version that
+// it was added to is gone, but readers may have taken that one, so peers must hear of it as of any fork.
+// Other blocks do not count, or one false age could bring expired history back to every node.
+func (ls *Set) lateSibling(l *Log, seq uint64) bool {
+	replaces := func(h *block.Header) bool { return h.Replaces }
+	return seq < l.Base && slices.ContainsFunc(ls.node.Store.Versions(l.Key, seq), replaces) && ls.InWindow(l, seq)
 }
 
 // differ reports whether versions of one number have several bodies.

@@ -17,7 +17,7 @@ type Status struct {
 	Withheld        []Withheld
 	// Uncorroborated says that one of them would be confirmed on the word of a single relay, which the operator has not named.
 	Uncorroborated bool
-	// Stranded has each key's lowest block that cannot spread, since its number has left the peers' retention.
+	// Stranded has each key's lowest block that may not spread, since its number has left the peers' retention.
 	Stranded []*block.Header
 	// Objected has a block of each key that an application does not take, confirmed or not.
 	Objected []*block.Header

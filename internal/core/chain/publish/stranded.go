@@ -9,7 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// No node fetches a block from below its base unasked. So a block whose number has left the peers' retention is
+// No node gives a receipt for a block below its base. So a block whose number has left the peers' retention is
 // stranded, however new it is: a late replacement, or one that a restored node signed before its peers had called.
 
 // peerBases has where a key's history begins at the peers in the table whose heads have differed from this node's.
@@ -49,7 +49,7 @@ func (ks *Keys) strandedBelow(p *publisher) uint64 {
 	return bases[len(bases)-enough]
 }
 
-// stranded returns the lowest block that a key has lately signed here, or still awaits, and that cannot spread. It may be nil.
+// stranded returns the lowest block that a key has lately signed here, or still awaits, and that may not spread. It may be nil.
 func (ks *Keys) stranded(p *publisher) *block.Header {
 	below, now := ks.strandedBelow(p), ks.node.Now()
 	beforeBase := ks.node.Store.Between(p.Key, 1, min(below, ks.node.Store.Base(p.Key))-1)

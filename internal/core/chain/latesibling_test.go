@@ -1,0 +1,55 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+func TestASiblingOfANumberFromBeforeANodeJoinedIsHandedOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	n, headers := w.nodes[5], w.history(1, 6, 100)
+	reached := stream.End(n.Store)
+	w.run(window + grace/2)
+	n.restart(memfs.New())
+	w.ready(n)
+	if w.run(5 * time.Second); n.Store.Base(headers[0].Producer) != 7 {
+		t.Fatal("the new node does not begin after the old blocks")
+	}
+	producer := w.nodes[0]
+	w.handsOver(stream.Follow(n.Store, reached), w.confirm(producer.replace(3)), w.confirm(producer.replace(6)))
+	if got := n.Store.Count(producer.key); got != 2 {
+		t.Errorf("it has fetched %d blocks", got)
+	}
+	w.run(2*(window+grace) + 5*time.Minute)
+	for _, n := range w.nodes {
+		if got := n.Store.Count(producer.key); got != 0 {
+			t.Errorf("node %d keeps %d blocks alive", n.index, got)
+		}
+	}
+}
+
+func TestASiblingSpreadsAmongNodesThatPrunedItsNumberWhileTheyWereCutOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	producer, near, far := w.nodes[0], w.nodes[4], w.nodes[5]
+	w.history(1, 6, 100)
+	reached := stream.End(far.Store)
+	w.run(window - time.Minute)
+	w.isolate(near.index, far.index)
+	sibling := w.confirm(producer.replace(3))
+	if w.run(grace + 2*time.Minute); near.Store.Count(producer.key)+far.Store.Count(producer.key) > 0 {
+		t.Fatal("the number has not been pruned")
+	}
+	w.isolate(far.index)
+	w.redial()
+	w.handsOver(stream.Follow(near.Store, reached), sibling)
+
+	w.parted = func(a, b int) bool { return max(a, b) == far.index && min(a, b) != near.index }
+	near.restart(nil)
+	w.redial()
+	w.handsOver(stream.Follow(far.Store, reached), sibling)
+}

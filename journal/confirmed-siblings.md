@@ -1,0 +1,36 @@
+# Confirmed versions that some streams never got
+
+A tester (a model) checked real processes against the promise that every stream hands over a confirmed block.
+
+## A sibling below a node's base
+
+Blocks 1 to 30 were 75 minutes old. One node had pruned them, and a new one began at 31. Replacements of 10 and 30 were confirmed by the
+nodes that still held those numbers. A reader at 30 on either of the two never got them, and saw no gap or note.
+
+The cause: a node judged a block by its number, and nodes disagree on which numbers are retained. A joiner begins at 60 minutes, and others prune at 90.
+
+| option | outcome |
+| --- | --- |
+| Give no receipt for a sibling of a number that is past the window | My first plan; not built. No margin is enough: a sibling confirmed at minute 59 misses a node that is cut off until minute 91, and has pruned the number by then. |
+| Take any pushed replacement | Not built. A push has no age, so anybody could replay old ones at any time, and a node that was away would still miss it. |
+| **Judge a sibling by its own age** | Chosen. A node under a checkpoint already did, so the change removes that condition. No message changes. |
+
+Two more parts make it spread. Forks with a version inside the window are compared whatever the two bases are. And a lone replacement below the base
+counts as a fork, so it crosses nodes that have all pruned its number.
+
+| reader at 30, on real processes | confirmed blocks missed before | after |
+| --- | --- | --- |
+| on the pruned node | 2 | 0 |
+| on the new node | 2 | 0 |
+| a consumer on the pruned node | 2 | 0 |
+
+**What failed.** The first build kept siblings alive: in seed 30 of `TestDeliveryThroughRandomFaults` nodes pruned one and fetched it again. An age past the window
+that no claim backs was cut to 10 s, which protects joiners from a false age. Below the base that made an expired block fresh, so there the age now stands.
+
+**What remains.**
+
+- Nodes of earlier releases take nothing below their base.
+- A number that is used again without `replace` reaches a pruned node only from a peer that holds both versions. Were every lone block below the base a fork,
+  one false age would bring expired history back to the whole network.
+- A header has no time. So a liar can bring back an old replacement, and, while a node's forks differ from a chosen peer's, any old block on that node.
+  That is charged to the key's rate and to the room below the base, and readers get a marked repeat.

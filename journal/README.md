@@ -28,6 +28,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [every version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [mixed-schedules](mixed-schedules.md) | what readers get through forks: siblings below a checkpoint, and consumers that kept all |
+| [record-of-failovers](record-of-failovers.md) | what clients sent and got on real nodes while keys failed over, checked against each promise |
 | [receipts](receipts.md) | one version of a number, a producer's own header, and naming a lost block |
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |

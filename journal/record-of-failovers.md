@@ -1,0 +1,108 @@
+# The clients' record of failovers
+
+Streams now hand over [every version](every-version.md). This is a check of that on real processes, by a model that did not write the
+code. It uses only what clients sent and got back. The findings are as they stood at `6ce6596c`.
+
+## What is promised
+
+| to | promise | how the record is checked |
+| --- | --- | --- |
+| Publishers | An answer names the request's number and bytes, and only siblings that somebody sent. | Every answer |
+| | A retry makes no second block. | Bytes whose tries all went to one disk have one number. |
+| | Without a number, success names a block that this request made, and retained bytes with no ID are refused. | No two requests share a block. None succeeds with bytes that its node had streamed. |
+| | Only `replace` signs a number that the node knows to be used. | Against what that node had streamed |
+| | A key goes on, after `lost_block` too. | After the faults each running signer confirms a block within 45 s. |
+| Readers | Every confirmed block comes, on whichever branch. | For each reader: 25 s after all nodes are ready again, and after one more block. With judges, only the latter. |
+| | Every saved version comes. | Each reader has all that every new node streamed. |
+| | A repeat is never a `block`, and has `possible`. An open stream does not repeat. | Every event |
+| | Numbers rise by one. A conflict with a stable ID precedes each sibling. There is no false gap. | Every event |
+| | Bytes, size and label are right. | Bodies over HTTP and the files of `follow --out` are hashed. |
+| | A position or cursor resumes on any node, after any loss of a disk, and after an upgrade. | None is refused, and the rows above hold across resumes. |
+| Consumers | They get and keep what they have not acknowledged, and release the rest. | As readers. Retention is tried only in the directed cases. |
+
+## Method
+
+Twelve nodes run in a network namespace that has only loopback: six relays, and three keys with a primary and a standby each, with no guard and two confirmations.
+The keys aim at 20, 2.5 and 0.5 blocks a second, of 1 byte to 1.5 MB, and up to 60% of bodies repeat. Publishers use `seq`, IDs, bare retries and `wait=0`,
+hang up early, and restore or replace lost blocks.
+
+For 60 s (40 s in the first two runs) nodes are killed, paused, cut off, and restarted on old and empty disks. At a failover the primary is killed or paused, or goes on publishing: alone,
+with two replicas on its side, or uncut. Or only its small packets get out before its disk is lost. A disk is lost only if other relays have streamed every confirmed block, so no loss has an excuse.
+
+Five HTTP readers and two runs of `larkcast follow` store positions or cursors, crash, often between siblings, and move. Two consumers acknowledge at random, and each node has
+one unbroken stream. At the end, 20 places that readers had stored are resumed on random nodes.
+
+The command takes no signers or judges. So a standby either has a copy of `node.key`, or the command is built with a wrapper that sets `Config.Signers` and `Config.JudgeBlock`.
+
+The check can fail. On `92772d5`, one run with 331 confirmed blocks and 15 forked numbers left 41 streams without a confirmed block, and two bare repeats were accepted.
+Five breaches that were planted in a clean record were each caught.
+
+## Counts
+
+| network | runs with a copied key | with signers |
+| --- | --- | --- |
+| Plain | 9 | 7 |
+| Sentries | 7 | 9 |
+| Two relays reject a sixteenth of the blocks | | 7 |
+| Half on `92772d5`; readers move from old nodes to new ones | 8 | 10 |
+| The same, with sentries | 10 | |
+
+Of these 67 runs, 45 were on `92225ed1` and 16 on `6ce6596c`. In six, nodes changed from one to the other as they restarted. Every run had forks.
+
+| | |
+| --- | --- |
+| Failovers | 793 |
+| Kills; restarts on an old disk; on an empty one | 270; 456; 526 |
+| Other pauses; other cuts | 160; 189 |
+| Confirmed blocks | 41,069 |
+| Forked numbers; those confirmed more than once | 6,715; 3,038 |
+| Answers of `lost_block`; confirmed replacements | 306; 609 |
+| Resumes | 36,104 |
+| `block`, `sibling` and `rejected` events | 2,031,826; 319,301; 1,913 |
+| Repeats, all marked | 81,607 |
+| Bodies hashed | 529,609 |
+
+In the 39 runs without old nodes, no confirmed block was lost. In none of the 67 was a repeat unmarked, a number out of order, a byte wrong, or a key, node or consumer stuck.
+Old nodes still accepted bare repeats, and in nine runs made a second block of a retry. On 18 occasions bytes got two numbers after their tries had gone to different disks, or after a restore. The check does not judge those.
+
+## Findings
+
+The fourth and seventh came from the random runs, and the others from directed cases. Blocks were aged by moving the clock of a stopped node's store.
+
+1. **A sibling below a node's base is lost without a word.** Blocks 1 to 30 are 75 minutes old, so a new node begins at 31. Replacements of 10 and 30 are then confirmed.
+   A reader at 30 on the new node gets no sibling, gap or note. Nor does one on a node that has pruned that far, or its consumer. `mayBeSibling` takes such a block only on a node that
+   skipped blocks, as at a checkpoint, or that holds its number. The stated limit covers only a version that cannot be confirmed.
+2. **A sibling that expires while its reader is away is lost without a word.** A reader stops at 10. Replacements of 5 and 9 are confirmed, and 100 minutes pass. The reader then gets 11, and no gap,
+   though a peer still holds both for a consumer. Only the next number and a missing parent are ever sought. A replacement of 10 does come, since 11 names it.
+3. **Over 16 versions of a number can be confirmed.** Each side of a cut confirms ten replacements. After it heals, each stream lacks four or five. The bound is stated, but each signer enforces it only on the versions that it knows.
+4. **An upgrade does not always make up for what the old release passed over.** On an old node a reader crosses from a branch that is then lost, and gets conflicts for the confirmed blocks beside it. A new node sees no fork,
+   and never hands them over, though the changelog promises every retained version. It happened in 9 of 28 mixed runs. Old cursors can carry a trail of up to 24 hashes, which would prove a recent crossing, and `OldList.Parse` drops it.
+5. **A key that keeps publishing keeps its blocks held back.** A reader took 256 blocks that were lost. The key confirms one every 3 s in their place. The stream got none of 30 in 90 s, where the manual says 10 s.
+   `beginWait` counts from the newest block, so each publish puts the deadline off.
+6. **A sibling at the base refills a tight disk.** A consumer sleeps through 16 forks on a node with 8 MiB, and a peer keeps old blocks for another consumer. When it reads on, its node fetches again the 50 blocks that it has just pruned,
+   and cannot save. The one run that waited recovered after five minutes. Without the forks, or without that peer, it ends in seconds. The likely cause is that `review` leases a sibling's pruned parent, and a lease covers all up to the base.
+7. **An open stream repeats siblings,** marked, in 17 of 67 runs. One fork of 400 blocks gave up to 26 repeats. Its blocks arrive in scattered order, so they count as more than eight branches.
+   `Reader.Owed` notes what the stream has handed over only once nothing is owed, which is the likely cause. Readers that crash and move got up to 587 repeats for 691 blocks, with no old node.
+
+Once, a new validator behind an old sentry had the note `block_stranded`, in a network that was two minutes old. No confirmed block was missing. That record was not kept, and the cause is unknown.
+
+## What held
+
+| case | result |
+| --- | --- |
+| 16 versions of two numbers; a reader that moves after each event; a late joiner | All came, none twice. The 17th was refused. |
+| Branches of 1,500 and 1,200 blocks | Merged in 8 s. A reader that crossed before that got 100 marked repeats. |
+| 190 siblings while a node is down | It had all when it became ready. |
+| Every cut, and a change of every character, of a lineage and a cursor | All 580 were refused. |
+| A whole lineage beside another number or hash | Accepted, since its checksum does not cover them. Nothing after the position that it implied was skipped. |
+| Positions of another network with the same key | Every block came. |
+| Old acknowledgements after a reset under the same name and keys | Nothing unread was released. True ones then released all. |
+| Cursors, positions and consumers of `92772d5` on both sides of a fork, and across it | All 55 blocks came, with up to 20 marked repeats. The old release gave 35. |
+| `follow --consumer` through 60 forks and three prunings | All came, 3 twice, and all were released. |
+| Siblings of early numbers while a consumer's disk is full | All came. |
+| Nodes that began at a checkpoint above a fork | All came. |
+| 38 rejected blocks in a row, and rejected siblings | All came once, on a late joiner too. |
+
+## Not tried
+
+Power loss, disk faults, link delay, NAT, removed keys, guards, Go's streams, and retention in real time. The random runs are too short to prune, and three of the seven findings need pruning. That is where to look next.

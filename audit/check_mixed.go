@@ -7,7 +7,7 @@ import (
 )
 
 // spreadVersions is the documented number of versions of one block that spread unasked.
-const spreadVersions = 16
+const spreadVersions = 48
 
 // named returns every block that an answer or an event of a trial has named.
 func named(r *record) map[blockID]bool {

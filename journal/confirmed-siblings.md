@@ -34,3 +34,18 @@ that no claim backs was cut to 10 s, which protects joiners from a false age. Be
   one false age would bring expired history back to the whole network.
 - A header has no time. So a liar can bring back an old replacement, and, while a node's forks differ from a chosen peer's, any old block on that node.
   That is charged to the key's rate and to the room below the base, and readers get a marked repeat.
+
+## More versions than spread
+
+A key on two nodes confirmed ten replacements of one number on each side of a cut. After the heal, two streams lacked 5 confirmed blocks each, with no note.
+One bound, 16, served both for signing and for spreading, so it left no room for a signer that could not be seen.
+
+| option | outcome |
+| --- | --- |
+| No bound but the key's rate and share | Not built. Disk stays bounded, but each save compares a number's versions with all of the next one's, and an answer lists 48 headers with no way to ask for the rest. |
+| Exempt confirmed versions | Not built. Receipts are unsigned and keys are free, so a key could call all its versions confirmed. |
+| Sign fewer, say 5 | Not built. It refuses what works today. |
+| **Sign up to 16, and spread 48** | Chosen. Three sides can each use all their replacements, and a full set still fits one answer. |
+
+Any bound can be passed by enough sides, since none can tell that the others exist. So a node that holds a full set says so, in the note `too_many_versions`.
+It cannot say whether a further version exists: all full sets have one fingerprint, or nodes would compare them for ever.

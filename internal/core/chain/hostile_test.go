@@ -69,7 +69,7 @@ func TestVersionsAreBoundedButANamedOneIsFetched(t *testing.T) {
 	body := w.body(20)
 	named := w.sign(3, 1, ident.Hash{}, body)
 	w.nodes[0].push(named, body)
-	for range 30 {
+	for range store.MaxVersions + 14 {
 		other := w.body(20)
 		w.nodes[1].push(w.sign(3, 1, ident.Hash{}, other), other)
 		w.run(200 * time.Millisecond)

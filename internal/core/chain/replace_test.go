@@ -13,7 +13,6 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/signer"
 	"github.com/larkcast/larkcast/internal/proto/wire"
-	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -231,7 +230,7 @@ func TestANumberIsReplacedOnlyAsOftenAsEveryNodeTakesItsVersions(t *testing.T) {
 	n := w.nodes[0]
 	w.isolate(5)
 	confirmed := []ident.Hash{n.publish(100).Hash}
-	for len(confirmed) < store.MaxVersions {
+	for len(confirmed) < 16 {
 		confirmed = append(confirmed, w.confirm(n.replace(1)).Hash)
 	}
 	if p := n.replace(1); !errors.Is(p.Err, chain.ErrOtherBytes) {

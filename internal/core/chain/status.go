@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/chain/publish"
 	"github.com/larkcast/larkcast/internal/core/chain/readiness"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -38,6 +39,8 @@ type Status struct {
 	Unlisted []ident.Key
 	Declined []intake.Declined
 	Excluded []history.Exclusion
+	// Capped has a version of some of the numbers whose further versions are left out, confirmed or not.
+	Capped []*block.Header
 	// Proposals has some of the checkpoint's positions at which history does not begin, and Proposed counts them all.
 	Proposals []history.Proposal
 	Proposed  int
@@ -57,7 +60,7 @@ func (c *Chain) Status() Status {
 		Why: c.readiness.Why(), Rate: c.node.Bulk.PullRate(), Fetched: c.saver.Fetched(), Unlisted: c.heads.UnlistedKeys(), Declined: c.wants.Declined(),
 	}
 	s.Ready = s.Why == ""
-	s.Excluded = c.endings.Exclusions()
+	s.Excluded, s.Capped = c.endings.Exclusions(), c.logs.Capped()
 	s.Proposals, s.Proposed = c.bases.Proposals()
 	for _, l := range c.heads.Claimed() {
 		blocks, bytes := c.backlog(l)

@@ -67,6 +67,10 @@ func producerNotes(s *chain.Status) (notes []Note) {
 		notes = append(notes, Note{"block_excluded", fmt.Sprintf("A peer holds block %d of %s, with hash %s, and it may have been confirmed. "+
 			"That key is no longer a producer here, and the node takes none of its blocks after %d. %s", e.Header.Seq, e.Header.Producer, e.Header.Hash, e.After, Including)})
 	}
+	for _, h := range s.Capped {
+		notes = append(notes, Note{"too_many_versions", fmt.Sprintf("Block %d of %s has as many versions as a node takes. Streams leave out any further one, "+
+			"even if it was confirmed, until you read it by its hash. Check where that key is signing.", h.Seq, h.Producer)})
+	}
 	for _, d := range s.Declined {
 		code, did := "block_rejected", "rejected"
 		if d.Verdict == judge.NotYet {

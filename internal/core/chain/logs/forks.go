@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -133,6 +134,15 @@ func (ls *Set) NoteVersions(l *Log, seq uint64) {
 		end := full(versions) || full(next) || !differ(next) || slices.ContainsFunc(versions, unnamed)
 		l.forks[i] = fork{at, ls.Fingerprint(l, at), end}
 	}
+	noted := func(h *block.Header) bool { return h.Producer == l.Key && h.Seq == seq }
+	if versions := ls.node.Store.Versions(l.Key, seq); full(versions) && !slices.ContainsFunc(ls.capped, noted) {
+		ls.capped = env.AppendLatest(ls.capped, local.MaxNamed, versions[0])
+	}
+}
+
+// Capped returns one version of some of the numbers of which the node takes no more unasked.
+func (ls *Set) Capped() []*block.Header {
+	return slices.DeleteFunc(slices.Clone(ls.capped), func(h *block.Header) bool { return !full(ls.node.Store.Versions(h.Producer, h.Seq)) })
 }
 
 // lateSibling reports whether a number has expired here, and yet has a replacement inside the window. The version that

@@ -8,6 +8,7 @@ package logs
 
 import (
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -25,8 +26,9 @@ type Set struct {
 	retired   []network.Retired
 	// sums has the XOR of the logs' sums for each range of names down to cachedDepth.
 	sums     map[ident.Subtree]sums
-	unsaved  []*Log // those with a base, a latest header or a removal that the store may lack
-	revision uint64 // of the store, up to which the logs have been refreshed
+	unsaved  []*Log          // those with a base, a latest header or a removal that the store may lack
+	capped   []*block.Header // one version of each of the latest numbers to become full
+	revision uint64          // of the store, up to which the logs have been refreshed
 	opened   func(*Log)
 	made     int // how many logs there have been
 }

@@ -38,8 +38,10 @@ Without rule 3 the node got ready whenever a fetch timed out in the silence, sin
 ## A peer that is heard but does not hear
 
 A node whose uplink is dead turns unready within 20 s, because its peers give it up and fall silent. But a peer whose own downlink is dead gives nobody up, and its pings kept such a node in touch.
-Among seven real processes it was still ready after 50 s, and lacked 69 blocks that were over 15 s old. The overlay already marks such a peer as deaf, so readiness now leaves it out, and the node is unready within 15 s.
-`TestANodeThatHearsOnlyAPeerWhichCannotHearItIsCutOff` fails without that.
+Among seven real processes it was still ready after 50 s, and lacked 69 blocks that were over 15 s old.
+Leaving out the peers that the overlay marks as deaf mended that, but not a link that opens too briefly to bring any news: open for 0.1 s in every 8, its node was ready without a block that was 35 s old.
+So only a peer that has lately answered a poll now keeps a running node in touch. On four such links, the oldest block that a ready node lacked fell from 35 s to 11 s (real processes, one run each).
+`TestANodeThatHearsOnlyAPeerWhichCannotHearItIsCutOff` and `TestKeepalivesAloneKeepNoNodeReady` fail without that. A node whose polls all go unanswered for 13 s now needs a new quorum, whatever else it hears.
 
 ## Cost
 

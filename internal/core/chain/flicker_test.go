@@ -46,3 +46,22 @@ func TestANodeWhoseLinkFlickersIsUnreadyWhileItIsBehind(t *testing.T) {
 		})
 	}
 }
+
+// The link opens every 8 s, just long enough for a keepalive. So the node never learns of the block.
+func TestKeepalivesAloneKeepNoNodeReady(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 10, 1)
+	n := w.nodes[9]
+	w.run(5 * time.Second)
+	w.isolate(n.index)
+	h := w.nodes[0].publish(1000)
+	for range 2 {
+		w.run(8 * time.Second)
+		n.peers[0].Heard = n.env.Now()
+	}
+	if n.Ready() {
+		t.Fatal("it is ready, though no peer has answered it for 16 s")
+	}
+	w.isolate()
+	w.until(20*time.Second, "it is ready again with the block", func() bool { return n.Ready() && n.holds(h) })
+}

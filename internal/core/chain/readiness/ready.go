@@ -27,7 +27,7 @@ const (
 	CannotRead Reason = "it cannot read a part of its store"
 )
 
-// cutOffAfter without a datagram from any peer counts as a sleep too.
+// cutOffAfter without an answer from any peer counts as a sleep too.
 const cutOffAfter = 10 * time.Second
 
 // Ready reports whether the node has checked its heads with its peers and caught up.
@@ -122,11 +122,11 @@ func (tr *Tracker) WatchReadiness() {
 }
 
 // noteTouch notes that a contact has been heard lately. In a start any peer that it asks will do, since
-// those that make its quorum may not be contacts yet. One that cannot hear this node does not count: it answers no poll.
+// those that make its quorum may not be contacts yet.
 func (tr *Tracker) noteTouch() {
 	now := tr.node.Now()
 	lately := func(p *peer.Peer) bool {
-		return now-p.Heard < 2*local.TickEvery && !p.Deaf && tr.heads.StandsForNetwork(p)
+		return now-p.Heard < 2*local.TickEvery && tr.heads.StandsForNetwork(p)
 	}
 	contacts := tr.node.Contacts()
 	if i := slices.IndexFunc(contacts, lately); i >= 0 {

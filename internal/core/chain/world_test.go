@@ -14,6 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/core/mesh"
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/nettest"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
@@ -249,7 +250,7 @@ func (n *node) start() {
 	})
 	n.Store, n.Validate, n.Saved = s, nil, func(*block.Header) {}
 	n.Chain = chain.New(chain.Config{
-		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink,
+		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink, Asker: ask.New(e),
 		NeighbourLag: crowd, Bulk: n.bulk,
 		Bootstrap: n.bootstrapNames(), PrivatePeers: n.privateKeys(), Signers: n.signers, Checkpoint: n.checkpoint, Remembered: n.remembered,
 		PeersLost: n.peersLost, Validate: n.validate, Saved: func(h *block.Header) { n.Saved(h) },

@@ -179,7 +179,7 @@ func (gs *Gaps) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
 	}
 	s := &passedSearch{
 		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Spans: slices.Clone(m.Spans)},
-		nonce: gs.node.Env.Rand.Uint32()>>11 | 1, began: now, repeated: now, asker: gs.node.Store.NewAsker(), sent: map[*peer.Peer]int{},
+		nonce: gs.node.ListNonce(), began: now, repeated: now, asker: gs.node.Store.NewAsker(), sent: map[*peer.Peer]int{},
 	}
 	if all.byPeer.Get(from) == nil {
 		*all.byPeer.Of(from) = map[wire.Producer]*passedSearch{}

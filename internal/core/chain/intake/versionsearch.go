@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
-	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -16,7 +16,7 @@ import (
 // know of. It only asks: the headers in the answers are admitted like any other, except that they pass the cap on versions.
 //
 // Invariants: all searches together send at most ListRate Lists a second. A search ends only when each peer has answered,
-// or has left DigestTries Lists unanswered.
+// or has left versionTries Lists unanswered.
 type VersionSearches struct {
 	node *local.Node
 
@@ -33,27 +33,24 @@ func NewVersionSearches(node *local.Node) *VersionSearches {
 	return vs
 }
 
-// maxVersionSearches bounds the searches that run or are remembered.
-const maxVersionSearches = 256
+const (
+	// maxVersionSearches bounds the searches that run or are remembered.
+	maxVersionSearches = 256
+	versionTries       = 4
+)
 
 type versionSearch struct {
 	store.Position
 	nonce    uint32
-	open     []*versionQuestion // the search has ended once there are none
+	unasked  []*peer.Peer
+	open     int // how many questions are unanswered
 	lastRead env.Time
 	// told is when a read first heard that the search had ended, or Never. The result is kept until then,
 	// so that a client gets it however seldom it asks.
 	told env.Time
 }
 
-// versionQuestion is a peer that has yet to answer.
-type versionQuestion struct {
-	peer  *peer.Peer
-	tries int
-	due   env.Time
-}
-
-func (s *versionSearch) ended() bool { return len(s.open) == 0 }
+func (s *versionSearch) ended() bool { return len(s.unasked) == 0 && s.open == 0 }
 
 func (s *versionSearch) isFor(h *block.Header) bool {
 	return s.Seq == h.Seq && s.Hash == h.Hash && s.Producer == h.Producer
@@ -70,9 +67,7 @@ func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
 			return true
 		}
 		s := &versionSearch{Position: p, nonce: vs.node.Env.Rand.Uint32() | 1, told: env.Never}
-		for _, to := range slices.Concat(vs.node.Table.Private(), vs.node.Table.Within(ident.Subtree{})) {
-			s.open = append(s.open, &versionQuestion{peer: to})
-		}
+		s.unasked = slices.Concat(vs.node.Table.Private(), vs.node.Contacts())
 		i, vs.all = len(vs.all), append(vs.all, s)
 		vs.timer.Within(0)
 	}
@@ -96,44 +91,40 @@ func (vs *VersionSearches) makeRoom() bool {
 func (vs *VersionSearches) review() {
 	vs.all = slices.DeleteFunc(vs.all, func(s *versionSearch) bool { return !s.ended() && vs.node.Now()-s.lastRead > local.StaleAfter })
 	for _, s := range vs.all {
-		vs.ask(s)
+		s.unasked = slices.DeleteFunc(s.unasked, func(to *peer.Peer) bool { return vs.ask(s, to) })
 		if !s.ended() {
 			vs.timer.Within(local.ReviewEvery)
 		}
 	}
 }
 
-func (vs *VersionSearches) ask(s *versionSearch) {
-	now := vs.node.Now()
-	s.open = slices.DeleteFunc(s.open, func(q *versionQuestion) bool { return q.peer.Gone || q.tries == local.DigestTries && now >= q.due })
-	for _, q := range s.open {
-		if now < q.due {
-			continue
-		}
-		if !vs.lists.Take(now, 1, local.ListRate, local.ListBurst) {
-			return
-		}
-		q.tries, q.due = q.tries+1, now+local.ListRetry+q.peer.Timeout()
-		vs.node.Uplink.Send(q.peer, wire.Control, &wire.List{
-			Producer: wire.ProducerOf(s.Producer), Nonce: s.nonce, Spans: []wire.Span{{First: s.Seq, Last: s.Seq}}, Hash: s.Hash,
-		})
-	}
+func (vs *VersionSearches) maySend() bool {
+	return vs.lists.Take(vs.node.Now(), 1, local.ListRate, local.ListBurst)
 }
 
-// NoteAnswer takes one datagram of a peer's answer to a List.
-func (vs *VersionSearches) NoteAnswer(from *peer.Peer, m *wire.Headers) {
-	for _, s := range vs.all {
-		if s.nonce != m.Nonce {
-			continue
-		}
-		switch i := slices.IndexFunc(s.open, func(q *versionQuestion) bool { return q.peer == from }); {
-		case i < 0:
-		case m.End:
-			s.open = slices.Delete(s.open, i, i+1)
-		case m.Unsure && vs.node.Table.BehindSentries():
-			s.open[i].tries = 0 // the sentry is searching on this node's behalf
-		}
+// ask sends a peer a search's question, and reports whether there was room to.
+func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
+	if !vs.node.Asker.HasRoom(to) || !vs.maySend() {
+		return false
 	}
+	list := &wire.List{Producer: wire.ProducerOf(s.Producer), Nonce: s.nonce, Spans: []wire.Span{{First: s.Seq, Last: s.Seq}}, Hash: s.Hash}
+	s.open++
+	ask.Ask(vs.node.Asker, to, ask.Question[*wire.Headers]{
+		Tries: versionTries, Delay: local.ListRetry, MayRepeat: vs.maySend,
+		Send: func() { vs.node.Uplink.Send(to, wire.Control, list) },
+		Answer: func(m *wire.Headers) ask.Outcome {
+			sentrySeeks := m.Unsure && !m.End && vs.node.Table.BehindSentries()
+			if m.Nonce != s.nonce || !m.End && !sentrySeeks {
+				return ask.Unrelated
+			}
+			if s.open--; sentrySeeks {
+				s.unasked = append(s.unasked, to)
+			}
+			return ask.Complete
+		},
+		Unanswered: func() { s.open-- },
+	})
+	return true
 }
 
 // asked reports whether the application has lately asked for a version.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk"
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -29,6 +30,7 @@ type Node struct {
 	Table        Overlay
 	NeighbourLag *peer.NeighbourLag
 	Uplink       uplink.Sender
+	Asker        *ask.Asker
 	Bulk         *bulk.Mover
 	// Network is replaced, never changed.
 	Network *network.Network
@@ -113,3 +115,6 @@ func (nd *Node) Signs(key ident.Key) bool { return slices.Contains(nd.Signing, k
 
 // Now returns the time of the event that is being handled.
 func (nd *Node) Now() env.Time { return nd.Env.Now() }
+
+// ListNonce draws the nonce of a List. It is never zero, and takes three bytes on the wire.
+func (nd *Node) ListNonce() uint32 { return nd.Env.Rand.Uint32()>>11 | 1 }

@@ -56,9 +56,3 @@ const (
 	// MaxNamed is how many lagging producers the status names.
 	MaxNamed = 8
 )
-
-const (
-	// A peer is silent once it has left a Digest unanswered DigestTries times, minRetry to maxRetry apart.
-	// More tries miss fewer holders on a lossy link, and make a dead contact delay each start for longer.
-	DigestTries = 4
-)

@@ -8,6 +8,7 @@
 package ask
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,9 +34,19 @@ const (
 	Unrelated Outcome = iota
 	// Partial says that more is to come. The wait begins again, but the tries do not, so Answer must bound the parts.
 	Partial
+	// Interim says that the peer has no final answer yet. The wait goes on as it was.
+	Interim
 	// Complete ends the question.
 	Complete
 )
+
+// CompleteIf returns the outcome for a question that one matching message answers.
+func CompleteIf(matches bool) Outcome {
+	if matches {
+		return Complete
+	}
+	return Unrelated
+}
 
 // Question is one request, whose answers have the type A.
 type Question[A wire.Message] struct {
@@ -43,8 +54,12 @@ type Question[A wire.Message] struct {
 	Send func()
 	// Tries is how often the question is sent at most. Zero repeats it until it is answered or cancelled, or the session ends.
 	Tries int
+	// MayRepeat, if set, is asked before each try but the first. One that it refuses is put off, and does not count.
+	MayRepeat func() bool
 	// Delay is how long the peer may take to answer, beyond its round trip.
 	Delay time.Duration
+	// Patience, unless it is zero, is the longest that one try is waited for. A pause can inflate the round trip to seconds.
+	Patience time.Duration
 	// Answer sees each message of type A from the peer that no older question has taken.
 	Answer func(A) Outcome
 	// Unanswered, if set, is called when the last try has timed out, or the session has ended.
@@ -75,7 +90,9 @@ type Pending struct {
 	send       func()
 	answer     func(wire.Message) Outcome
 	unanswered func()
+	mayRepeat  func() bool
 	delay      time.Duration
+	patience   time.Duration
 	maxTries   int
 
 	tries int
@@ -88,6 +105,7 @@ func New(e *env.Env) *Asker { return &Asker{env: e} }
 // Ask sends a question to a peer, at once if the peer's window has room.
 func Ask[A wire.Message](a *Asker, to *peer.Peer, q Question[A]) *Pending {
 	p := &Pending{asker: a, to: to, exchange: a.peers.Of(to), send: q.Send, unanswered: q.Unanswered, delay: q.Delay, maxTries: q.Tries}
+	p.mayRepeat, p.patience = q.MayRepeat, cmp.Or(q.Patience, env.Never)
 	p.answer = func(m wire.Message) Outcome {
 		if answer, ok := m.(A); ok {
 			return q.Answer(answer)
@@ -99,6 +117,10 @@ func Ask[A wire.Message](a *Asker, to *peer.Peer, q Question[A]) *Pending {
 	p.exchange.fill()
 	return p
 }
+
+// HasRoom reports whether over half of a peer's window is free. A caller with many questions waits for that, so that
+// the few of other callers never queue behind them.
+func (a *Asker) HasRoom(p *peer.Peer) bool { return len(a.peers.Get(p).inFlight) < Window/2 }
 
 // Deliver offers a message to the sender's questions, oldest first. It reports whether one of them took it.
 func (a *Asker) Deliver(from *peer.Peer, m wire.Message) bool {
@@ -114,7 +136,7 @@ func (a *Asker) Deliver(from *peer.Peer, m wire.Message) bool {
 		x.silence, x.countedTo = 0, a.env.Now()
 		if outcome == Complete {
 			p.Cancel()
-		} else if p.Open() {
+		} else if outcome == Partial && p.Open() {
 			p.timer.Reset(p.timeout())
 		}
 		return true
@@ -171,19 +193,22 @@ func (p *Pending) try() {
 // been silent, so it grows at the same rate however many questions are open.
 func (p *Pending) timeout() time.Duration {
 	backoff := min(p.exchange.silence/2, MaxBackoff)
-	return max(p.to.Timeout()+p.delay, MinTimeout, backoff)
+	return min(max(p.to.Timeout()+p.delay, MinTimeout, backoff), p.patience)
 }
 
 func (p *Pending) timedOut() {
 	x, now := p.exchange, p.asker.env.Now()
 	x.silence += now - max(x.countedTo, p.sent)
 	x.countedTo = now
-	if !p.to.Gone && (p.maxTries == 0 || p.tries < p.maxTries) {
+	switch {
+	case p.to.Gone || p.tries == p.maxTries:
+		p.Cancel()
+		if p.unanswered != nil {
+			p.unanswered()
+		}
+	case p.mayRepeat == nil || p.mayRepeat():
 		p.try()
-		return
-	}
-	p.Cancel()
-	if p.unanswered != nil {
-		p.unanswered()
+	default:
+		p.timer.Reset(MinTimeout)
 	}
 }

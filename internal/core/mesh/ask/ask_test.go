@@ -33,11 +33,8 @@ type trace struct {
 
 // ask asks a question that Nodes messages with a nonce answer. One that has Parts is partial.
 func (r rig) ask(nonce uint32, tries int) *trace {
-	tr := new(trace)
-	tr.Pending = ask.Ask(r.Asker, r.peer, ask.Question[*wire.Nodes]{
-		Tries:      tries,
-		Send:       func() { tr.sent = append(tr.sent, r.Now()) },
-		Unanswered: func() { tr.gaveUp = append(tr.gaveUp, r.Now()) },
+	return r.trace(ask.Question[*wire.Nodes]{
+		Tries: tries,
 		Answer: func(m *wire.Nodes) ask.Outcome {
 			switch {
 			case m.Nonce != nonce:
@@ -48,7 +45,6 @@ func (r rig) ask(nonce uint32, tries int) *trace {
 			return ask.Complete
 		},
 	})
-	return tr
 }
 
 func (tr *trace) want(t *testing.T, sent, gaveUp []env.Time) {
@@ -149,4 +145,47 @@ func TestEveryQuestionEndsWithTheSession(t *testing.T) {
 	all[0].want(t, []env.Time{0}, []env.Time{200 * ms})
 	all[ask.Window].want(t, nil, []env.Time{200 * ms})
 	late.want(t, nil, []env.Time{0})
+}
+
+// trace asks a question, and records its tries and its end.
+func (r rig) trace(q ask.Question[*wire.Nodes]) *trace {
+	tr := new(trace)
+	q.Send = func() { tr.sent = append(tr.sent, r.Now()) }
+	q.Unanswered = func() { tr.gaveUp = append(tr.gaveUp, r.Now()) }
+	tr.Pending = ask.Ask(r.Asker, r.peer, q)
+	return tr
+}
+
+func TestPatienceBoundsAnInflatedRoundTrip(t *testing.T) {
+	r := newRig()
+	r.peer.RTT = 2 * time.Second
+	tr := r.trace(ask.Question[*wire.Nodes]{Tries: 2, Patience: 600 * ms})
+	r.Run(time.Minute)
+	tr.want(t, []env.Time{0, 600 * ms}, []env.Time{1200 * ms})
+}
+
+func TestARepeatThatIsPutOffIsNoTry(t *testing.T) {
+	r := newRig()
+	tr := r.trace(ask.Question[*wire.Nodes]{Tries: 2, Patience: 200 * ms, MayRepeat: func() bool { return r.Now() >= time.Second }})
+	r.Run(time.Minute)
+	tr.want(t, []env.Time{0, time.Second}, []env.Time{1200 * ms})
+}
+
+func TestAnInterimAnswerDoesNotProlongTheWait(t *testing.T) {
+	r := newRig()
+	tr := r.trace(ask.Question[*wire.Nodes]{Tries: 1, Answer: func(*wire.Nodes) ask.Outcome { return ask.Interim }})
+	r.Run(100 * ms)
+	r.Deliver(r.peer, &wire.Nodes{})
+	r.Run(time.Minute)
+	tr.want(t, []env.Time{0}, []env.Time{ask.MinTimeout})
+}
+
+func TestACallerThatWaitsForRoomLeavesHalfOfTheWindow(t *testing.T) {
+	r, asked := newRig(), 0
+	for ; asked < ask.Window && r.HasRoom(r.peer); asked++ {
+		r.ask(1, 0)
+	}
+	if asked != ask.Window/2 {
+		t.Errorf("it asked %d questions", asked)
+	}
 }

@@ -25,8 +25,10 @@ func (tb *Table) KnowsHolders() bool {
 	return tb.Count((*Row).HasSay) >= min(local.Panel, len(tb.node.Contacts()))
 }
 
+// Has reports whether a row is one of them.
 func (v Respondents) Has(r *Row) bool { return r.HasSay() && (r.Ready || !v.onlyReady) }
 
+// Respondents returns those of this moment.
 func (tb *Table) Respondents() Respondents {
 	if ready := tb.Count((*Row).Vouches); ready >= local.Several {
 		return Respondents{true, ready}

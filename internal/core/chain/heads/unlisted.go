@@ -41,7 +41,9 @@ func (tb *Table) noteUnlisted(r *Row, h wire.Head) {
 	tb.endings.SeekExcluded(r, h)
 	s, own := tb.unlisted.find(h.Producer), tb.logs.Find(h.Producer)
 	nothingNew := tb.logs.Keeps(own) && h.Top <= own.Top && h.Through <= own.Through && h.Counted <= own.Held() && !tb.logs.ShowsSibling(own, &h)
-	if !r.Chosen && s == nil || h.Closed || nothingNew || h.Start > h.Top || s == nil && len(tb.unlisted) == maxUnlisted {
+	noRoom := s == nil && len(tb.unlisted) == maxUnlisted
+	hearsay := !r.Chosen && s == nil
+	if hearsay || h.Closed || nothingNew || h.Start > h.Top || noRoom {
 		return
 	}
 	if s == nil {

@@ -15,7 +15,9 @@ import (
 // NoteEviction keeps a head that shows more of a closed history than this node knows of.
 func (es *Endings) NoteEviction(l *logs.Log, r *heads.Row, h wire.Head) {
 	closed := es.closures.Of(l)
-	if !r.Chosen || !h.Closed || h.Through >= h.Base || h.Top <= max(h.Through, l.Through) || es.node.Store.FetchedOnRequest(l.Key, h.Top) {
+	holdsSome := h.Through >= h.Base
+	nothingNew := h.Top <= max(h.Through, l.Through)
+	if !r.Chosen || !h.Closed || holdsSome || nothingNew || es.node.Store.FetchedOnRequest(l.Key, h.Top) {
 		return
 	}
 	if closed.evictionReports == nil {

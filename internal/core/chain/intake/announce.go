@@ -89,6 +89,7 @@ func (ws *Wants) announce(ref block.Ref, late bool, to audience) {
 	}
 }
 
+// OnHave takes a peer's announcement of a block.
 func (ws *Wants) OnHave(from *peer.Peer, m *wire.Have) {
 	ws.node.Bulk.Announced(from, m.Block)
 	ws.NoteHolder(from, m.Block, m.Late)

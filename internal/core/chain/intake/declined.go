@@ -59,7 +59,8 @@ func (ws *Wants) Declined() []Declined {
 	deferred, rejected := map[ident.Key]*block.Header{}, map[ident.Key]*block.Header{}
 	for _, w := range ws.validation.deferred {
 		lowest := deferred[w.Log.Key]
-		if w.Deferred && !w.Log.Passed(w.Header.Seq) && ws.node.Now()-w.Noted > time.Second && (lowest == nil || w.Header.Seq < lowest.Seq) {
+		holdsUp := w.Deferred && !w.Log.Passed(w.Header.Seq) && ws.node.Now()-w.Noted > time.Second
+		if holdsUp && (lowest == nil || w.Header.Seq < lowest.Seq) {
 			deferred[w.Log.Key] = w.Header
 		}
 	}

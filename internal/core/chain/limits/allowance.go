@@ -20,6 +20,7 @@ func Price(size uint32, limits network.Limits) Allowance {
 // since returns the allowance without what was left unused before a time.
 func (a Allowance) since(t env.Time) Allowance { return a.AtLeast(Allowance{t, t}) }
 
+// AtLeast returns the later time for each rate.
 func (a Allowance) AtLeast(b Allowance) Allowance {
 	return Allowance{max(a.blocks, b.blocks), max(a.bytes, b.bytes)}
 }

@@ -50,6 +50,7 @@ type Node struct {
 	privateLeft env.Time // when a private peer whose session has ended was last heard
 }
 
+// Genuine reports whether a header's producer has signed it for this network.
 func (nd *Node) Genuine(h *block.Header) bool {
 	ok := nd.Suite.Verify([]suite.Signed{{Key: h.Producer, Message: h.Signed(nd.Network.Name), Sig: h.Sig}})[0]
 	if !ok {

@@ -46,6 +46,7 @@ type Overlay interface {
 	Lookup(target uint64, count int, done func([]*peer.Peer))
 }
 
+// Neighbours returns the contacts in the node's neighbourhood.
 func (nd *Node) Neighbours() []*peer.Peer {
 	return nd.Table.Within(nd.ID.Subtree(nd.Table.Depth()))
 }
@@ -70,6 +71,7 @@ func (nd *Node) Pick(from []*peer.Peer) (p *peer.Peer) {
 	return p
 }
 
+// Contacts returns the peers in the routing table.
 func (nd *Node) Contacts() []*peer.Peer { return nd.Table.Within(ident.Subtree{}) }
 
 // Sample returns up to n of the given peers that skip does not rule out, drawn at random. Those that

@@ -48,6 +48,7 @@ func (mem *Memory) Remembers(p *peer.Peer) bool {
 	return slices.ContainsFunc(mem.others, func(known store.Peer) bool { return known.Key == p.Key || known.Addr == p.Addr })
 }
 
+// Addresses returns where the remembered nodes were.
 func (mem *Memory) Addresses() (all []netip.AddrPort) {
 	for _, known := range mem.others {
 		all = append(all, known.Addr)
@@ -100,6 +101,7 @@ func (mem *Memory) takeMemory(peers []store.Peer) {
 	mem.self = len(mem.others) < len(peers)
 }
 
+// Full reports whether the memory has no room for another node.
 func (mem *Memory) Full() bool { return len(mem.others)+local.One(mem.self) == maxRemembered }
 
 // PeersChanged says that a peer may have arrived, or have turned out to be reachable.

@@ -47,7 +47,8 @@ func (tr *Tracker) pollAgain() {
 	now := tr.node.Now()
 	due := slices.DeleteFunc(slices.Clone(tr.heads.Rows()), func(r *heads.Row) bool {
 		resting := r.State == heads.Answered && now-r.Heard < 2*(r.Heard-r.Asked)
-		return r.Peer.Gone || r.State == heads.Unasked || r.State == heads.Asking || resting || !r.Chosen && tr.counts(r)
+		needless := !r.Chosen && tr.counts(r)
+		return r.Peer.Gone || r.State == heads.Unasked || r.State == heads.Asking || resting || needless
 	})
 	slices.SortStableFunc(due, func(a, b *heads.Row) int { return cmp.Compare(a.Asked, b.Asked) })
 	var asked [2]int
@@ -138,7 +139,8 @@ func (tr *Tracker) askEnrolled() {
 	insist := s.quorumAt != env.Never && !s.waitOver(tr.node.Now())
 	var due []*heads.Row
 	for _, r := range tr.heads.Rows() {
-		if !r.Peer.Gone && (r.State == heads.Unasked || insist && r.State == heads.Silent && !r.Complete) {
+		again := insist && r.State == heads.Silent && !r.Complete
+		if !r.Peer.Gone && (r.State == heads.Unasked || again) {
 			due = append(due, r)
 		}
 	}

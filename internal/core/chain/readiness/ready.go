@@ -33,6 +33,7 @@ const cutOffAfter = 10 * time.Second
 // Ready reports whether the node has checked its heads with its peers and caught up.
 func (tr *Tracker) Ready() bool { return !tr.Starting() && tr.lapse == "" && !tr.asleep() }
 
+// Starting reports whether a start is under way.
 func (tr *Tracker) Starting() bool { return tr.start != nil }
 
 // Informed reports whether the table can stand for the network.
@@ -149,6 +150,7 @@ func (tr *Tracker) hasSeveralPeers() bool {
 	return len(tr.memory.Others()) >= local.Several || tr.node.Table.BehindSentries()
 }
 
+// Review ends the start if it can, or else looks for a lapse.
 func (tr *Tracker) Review() {
 	if tr.Starting() {
 		tr.reviewStart()

@@ -79,6 +79,7 @@ func (s *start) forgetDropped() {
 	maps.DeleteFunc(s.latecomers, func(r *heads.Row, _ lateness) bool { return r.State == heads.Dropped })
 }
 
+// BeginStart makes the node unready, forgets what peers have said, and has them all asked.
 func (tr *Tracker) BeginStart(cause Reason) {
 	now := tr.node.Now()
 	tr.noteUnready(cause)
@@ -116,7 +117,9 @@ func (s *start) givesUpOn(r *heads.Row, now env.Time) bool {
 // producer that lost its disk may push an old block again. So that is any that was named until shortly after the wait,
 // or while the node caught up with those.
 func (s *start) awaits(w *intake.Want) bool {
-	return w.Published() < s.since || !s.waitOver(w.Noted-lateHeaders) || s.cameWhileCatchingUp(w) || !w.Pushed && w.Header.Seq <= s.named[w.Log]
+	heardEarly := !s.waitOver(w.Noted-lateHeaders) || s.cameWhileCatchingUp(w)
+	named := !w.Pushed && w.Header.Seq <= s.named[w.Log]
+	return w.Published() < s.since || heardEarly || named
 }
 
 func (s *start) cameWhileCatchingUp(w *intake.Want) bool {
@@ -156,10 +159,14 @@ func (tr *Tracker) reviewStart() {
 	if waitsForRoom {
 		s.lateWatchdog.Reset(now)
 	}
-	allAnswered := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated() && tr.heads.Count(func(r *heads.Row) bool { return !r.Complete }) == 0
+	nobodyMissing := allKnown && !s.interrupted && !tr.awaitsCallers() && !tr.memory.AwaitsUnlocated()
+	allAnswered := nobodyMissing && tr.heads.Count(func(r *heads.Row) bool { return !r.Complete }) == 0
 	// A node that is behind may be ready a moment later, so it goes on asking newcomers.
 	heardEnough := s.quorumAt != env.Never && allAnswered && tr.keepsUp() || s.waitOver(now)
-	if !heardEnough || tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() || waitsForPeers && (!s.watchdog.Stalled(now) || tr.awaitsLists()) {
+	if !heardEnough || tr.wants.AwaitsHeaders() || tr.endings.AwaitsEnds() {
+		return
+	}
+	if waitsForPeers && (!s.watchdog.Stalled(now) || tr.awaitsLists()) {
 		return
 	}
 	if !tr.storeAllowsEnd() {
@@ -272,7 +279,8 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 			case cl.Open:
 				s.unmet[cl.Row] = true
 				s.open += local.One(!s.givesUpOn(cl.Row, tr.node.Now()))
-				waitsForRoom = waitsForRoom || tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate) || tr.bases.Withholds(l, cl)
+				limited := tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate)
+				waitsForRoom = waitsForRoom || limited || tr.bases.Withholds(l, cl)
 			default:
 				waits = waits || !greedy && !s.givesUpOn(cl.Row, tr.node.Now()) && tr.heads.UnlistedNews(l, cl)
 			}
@@ -329,7 +337,8 @@ func (tr *Tracker) awaitsPushes() bool {
 // awaitsLists reports whether an answer has named blocks whose headers have not had ServiceWindow to come.
 func (tr *Tracker) awaitsLists() bool {
 	return slices.ContainsFunc(tr.heads.Claimed(), func(l *logs.Log) bool {
-		return !tr.limiter.Greedy(l) && slices.ContainsFunc(tr.heads.Claims(l), func(cl *heads.Claim) bool { return tr.node.Now() < cl.HeldUntil && tr.heads.UnlistedNews(l, cl) })
+		awaited := func(cl *heads.Claim) bool { return tr.node.Now() < cl.HeldUntil && tr.heads.UnlistedNews(l, cl) }
+		return !tr.limiter.Greedy(l) && slices.ContainsFunc(tr.heads.Claims(l), awaited)
 	})
 }
 

@@ -66,6 +66,7 @@ func (s *Watchdog) skipBusy(now env.Time) {
 	s.reviewed = now
 }
 
+// Stalled reports whether too little has come for ServiceWindow.
 func (s *Watchdog) Stalled(now env.Time) bool { return now-s.since >= local.ServiceWindow }
 
 // watchdogs returns those that are being watched.
@@ -78,23 +79,23 @@ func (tr *Tracker) watchdogs() []*Watchdog {
 
 // ReviewWatchdogs credits what has arrived since the last review.
 func (tr *Tracker) ReviewWatchdogs() {
-	services := tr.watchdogs()
-	if len(services) == 0 {
+	watchdogs := tr.watchdogs()
+	if len(watchdogs) == 0 {
 		return
 	}
-	for _, s := range services {
+	for _, s := range watchdogs {
 		s.skipBusy(tr.node.Now())
 	}
 	for _, w := range tr.wants.InOrder() {
-		tr.credit(services, w, w.Arrived())
+		tr.credit(watchdogs, w, w.Arrived())
 	}
 }
 
 // credit notes that so many bytes of a block are here. Each counts once, or a block that is fetched again
 // and again and never finished would seem to be served. Those of a greedy producer never end, and do not count.
-func (tr *Tracker) credit(services []*Watchdog, w *intake.Want, bytes int) {
+func (tr *Tracker) credit(watchdogs []*Watchdog, w *intake.Want, bytes int) {
 	now, fresh := tr.node.Now(), w.Credit(bytes)
-	for _, s := range services {
+	for _, s := range watchdogs {
 		switch {
 		case fresh == 0 || tr.limiter.Greedy(w.Log):
 		case tr.covers(s, w):

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxRequests bounds the asks about one producer: the trusted ones, and apart from them the others.
+	// MaxRequests bounds the requests about one producer: the trusted ones, and apart from them the others.
 	MaxRequests = 64
 	requestFor  = 10 * time.Second
 )
@@ -30,6 +30,7 @@ type request struct {
 	awaited []*peer.Peer
 }
 
+// OnConfirm takes a request for a receipt.
 func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 	rc.wants.NoteHolder(from, m.Block, false)
 	l := rc.logs.Named(m.Producer)
@@ -59,7 +60,7 @@ func (rc *Receipts) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
 	return contacts
 }
 
-// keepRequest adds an ask, in place of the one that it repeats. If there is no room, the peer that has the most loses its oldest.
+// keepRequest adds a request, in place of the one that it repeats. If there is no room, the peer that has the most loses its oldest.
 func (rc *Receipts) keepRequest(l *logs.Log, a request) {
 	open := rc.requests.Of(l)
 	if i := slices.IndexFunc(open.all, func(old request) bool { return old.from == a.from && old.confirm.Block == a.confirm.Block }); i >= 0 {
@@ -100,7 +101,7 @@ func (rc *Receipts) AnswerRequests(l *logs.Log) {
 	open.all = slices.DeleteFunc(open.all, func(a request) bool { return rc.node.Now()-a.at > requestFor })
 }
 
-// vouch answers an ask if the block and its predecessors are on disk, and reports whether they are.
+// vouch answers a request if the block and its predecessors are on disk, and reports whether they are.
 func (rc *Receipts) vouch(a request) bool {
 	h := rc.node.Store.ByRef(a.confirm.Block)
 	if h == nil {

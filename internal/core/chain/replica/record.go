@@ -124,6 +124,7 @@ func (rec *Records) sendRecord(r *recorders) {
 	r.unsent = nil
 }
 
+// OnRecord keeps a header that is its producer's highest. A sentry passes on that of a private peer.
 func (rec *Records) OnRecord(from *peer.Peer, m *wire.Record) {
 	h, l := &m.Header, rec.logs.Of(m.Header.Producer)
 	if rec.node.IsPrivate(from) && rec.trackForPrivatePeer(h.Producer) {

@@ -64,6 +64,7 @@ const (
 	firstReread = time.Second
 )
 
+// Run starts the next change that is due, unless one is running.
 func (kp *Keeper) Run() {
 	kp.saver.ProbeDisk()
 	if kp.running {

@@ -62,10 +62,13 @@ func Begin(after Position, network Network) Mark {
 	return t.Mark()
 }
 
-// Skip returns the mark of a reader that also accepts the loss of the next blocks, up to a number.
+// Skip returns the mark of a reader that also accepts the loss of the next blocks, up to a number. It claims no
+// version of a contested number among them: a lost block may be replaced later, and the replacement confirmed.
 func (m Mark) Skip(last uint64) Mark {
 	t := m.tree()
-	t.skip(last)
+	if t.skip(last); last > m.Seq {
+		t.main().first, t.vague = last+1, max(t.vague, t.began)
+	}
 	return t.Mark()
 }
 

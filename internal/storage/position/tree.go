@@ -116,7 +116,7 @@ func (t *tree) skip(last uint64) {
 	}
 	if t.main().ref != 0 {
 		t.branches = slices.Insert(t.branches, 0, &branch{low: t.Seq + 1, first: t.Seq + 1})
-	} else if t.main().first > t.main().low {
+	} else if t.main().first > t.main().low && t.main().low <= t.vague {
 		t.main().first = t.Seq + 1 // the hash that named this number's version goes
 		t.began = last
 	}

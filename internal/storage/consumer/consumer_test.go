@@ -24,6 +24,8 @@ type node struct {
 	set  consumer.Set
 	// pruned is a number of held that counts as dropped, so that the others keep their serials.
 	pruned uint64
+	// archived is the number up to which held blocks were fetched from before the node's history.
+	archived uint64
 }
 
 func newNode(t *testing.T, held ...store.Item) *node {
@@ -32,7 +34,11 @@ func newNode(t *testing.T, held ...store.Item) *node {
 
 func (n *node) Evidence(ident.Key) position.Evidence {
 	history := func(first, last uint64) []position.Block {
-		return slices.DeleteFunc(st.History(n.held...)(first, last), func(b position.Block) bool { return b.Seq == n.pruned })
+		held := st.History(n.held...)(first, last)
+		for i := range held {
+			held[i].Archived = held[i].Seq <= n.archived
+		}
+		return slices.DeleteFunc(held, func(b position.Block) bool { return b.Seq == n.pruned })
 	}
 	return position.Evidence{History: history, Network: position.NetworkOf(network), Reach: uint64(len(chain))}
 }
@@ -119,4 +125,15 @@ func TestPruningTakesNoReleaseBack(t *testing.T) {
 	if got := n.set["app"].Released(st.Alice, n); got != 2 {
 		t.Errorf("with an unread sibling of block 3 it releases up to %d", got)
 	}
+}
+
+// No stream hands over an archived block below a hole, so the consumer would keep it, and all above it, for good.
+func TestAConsumerWhoseLastBlockIsLostReleasesArchivedBlocks(t *testing.T) {
+	n := newNode(t, slices.Concat(chain[2:3], chain[20:])...)
+	n.archived = 3
+	n.ack(st.Taken(network, slices.Concat(chain[:39], st.Extend(st.After(chain[38]), "lost", 1), chain[39:])...))
+	if !n.set["app"].Astray(st.Alice, n) {
+		t.Fatal("the position is trusted")
+	}
+	n.wantReleased(40)
 }

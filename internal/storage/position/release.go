@@ -61,18 +61,25 @@ func (e Evidence) presumesTaken(b Block) bool {
 }
 
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
-// Hidden blocks may yet turn out to be owed, so a mark that is astray keeps them all. taken ends below the first of those.
+// Hidden blocks may yet turn out to be owed, so a mark that is astray keeps those above the last block that bears it out.
+// taken ends below the first hidden one.
 func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 	if m.Firm().Seq == 0 {
 		return 0, Taken{}
 	}
-	astray := e.Astray(m)
+	blocks, astray := e.judge(m), e.Astray(m)
+	var borneOut uint64
+	for _, b := range blocks {
+		if b.taken {
+			borneOut = b.Seq
+		}
+	}
 	taken.seq = m.Seq
-	for _, b := range e.judge(m) {
+	for _, b := range blocks {
 		if taken.serial = max(taken.serial, b.Serial); !b.taken {
 			taken.seq = min(taken.seq, b.Seq-1)
 		}
-		if b.owed() || b.hidden && astray || b.doubtful && !b.taken && !e.presumesTaken(b.Block) {
+		if b.owed() || b.hidden && astray && b.Seq > borneOut || b.doubtful && !b.taken && !e.presumesTaken(b.Block) {
 			return b.Seq - 1, taken
 		}
 		through = b.Seq

@@ -26,6 +26,14 @@ const (
 	garbled              // a read has worked, and brought other bytes
 )
 
+// faultOf returns why a read has brought no body.
+func faultOf(err error) fault {
+	if err != nil {
+		return unread
+	}
+	return garbled
+}
+
 // aside is a block that is set aside.
 type aside struct {
 	*entry

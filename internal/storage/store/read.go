@@ -23,11 +23,7 @@ func (s *Store) Read(h *block.Header) ([]byte, error) {
 		if body != nil || err != nil && !vfs.Unreadable(err) {
 			return body, err
 		}
-		why := garbled
-		if err != nil {
-			why = unread
-		}
-		if s.setAside(e, why) {
+		if s.setAside(e, faultOf(err)) {
 			_ = s.write(func() error { return s.writeHeads(s.heads()) }) // else the next change of the heads records it
 			// If its file is gone, so are its neighbours, and they are fetched together. Prune tries again.
 			_ = s.write(s.checkFiles)

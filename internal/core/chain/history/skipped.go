@@ -72,9 +72,10 @@ func (bs *Bases) skipOf(key ident.Key) *skip {
 }
 
 // SkippedTo reports whether a history has lately been made to begin at a number, by something else than expiry.
+// That holds for a lower number too, if the node has since fetched the last of the skipped blocks.
 func (bs *Bases) SkippedTo(l *logs.Log, first uint64) bool {
 	s := bs.skipOf(l.Key)
-	return s != nil && s.Last+1 == first
+	return s != nil && first <= s.Last+1
 }
 
 // noteSkip runs before a log's base moves, on peers' word, over the blocks up to a number. The skip is written with

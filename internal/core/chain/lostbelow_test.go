@@ -1,0 +1,48 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// loseBelowACheckpoint gives all nodes the blocks 1, 3 and 4 of node 0's key. The last node then begins at a checkpoint
+// after block 4, and fetches 3 and 4 for a stream. Node 0 is down meanwhile.
+func loseBelowACheckpoint(w *world) {
+	producer, last := w.nodes[0], w.nodes[len(w.nodes)-1]
+	first := producer.publish(100)
+	w.spread(first)
+	producer.kill()
+	headers := []*block.Header{w.sign(0, 2, first.Hash, w.body(100))}
+	for i := range 2 {
+		body := w.body(100)
+		headers = append(headers, w.sign(0, headers[i].Seq+1, headers[i].Hash, body))
+		w.nodes[1].push(headers[i+1], body)
+	}
+	w.spread(headers[1:]...)
+	last.restartAt(memfs.New(), positionOf(headers[2]))
+	w.ready(last)
+	w.handsOver(stream.Follow(last.Store, stream.Cursor{}.Advance(positionOf(headers[0]))), headers[1:]...)
+	producer.restart(nil)
+}
+
+func TestABlockIsLostThoughAPeersCheckpointLiesAboveIt(t *testing.T) {
+	t.Parallel()
+	for name, begin := range map[string]func(*testing.T) *world{
+		"in the open":     func(t *testing.T) *world { return newWorld(t, 5, 1) },
+		"behind a sentry": func(t *testing.T) *world { return sharedSentryWorld(t, 1, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := begin(t)
+			n := w.nodes[0]
+			loseBelowACheckpoint(w)
+			w.until(time.Minute, "block 2 is called lost", func() bool { return n.Lost(n.key) != nil })
+			w.confirm(n.submit(chain.Request{Seq: 2, Body: w.body(100), Replace: true}))
+			n.publish(100)
+		})
+	}
+}

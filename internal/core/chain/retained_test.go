@@ -151,3 +151,19 @@ func TestARejectedBlockThatIsReplacedAfterItsSuccessorHasExpiredGetsAnAnswer(t *
 	}
 	n.publish(100)
 }
+
+func TestARetryOfAnExpiredBlockThatOnlyItsSentryKeepsGetsAnAnswer(t *testing.T) {
+	t.Parallel()
+	w := sharedSentryWorld(t, 1, 0)
+	n, body := w.nodes[0], w.body(100)
+	for _, keeper := range w.nodes[:2] {
+		if err := keeper.Store.Consumers.Create("idle", nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.confirm(n.answer(body, 1))
+	w.run(retention + time.Minute)
+	n.publish(100)
+	retry := n.answer(body, 1)
+	w.until(15*time.Second, "the retry ends", func() bool { return errors.Is(retry.Err, chain.ErrExpired) })
+}

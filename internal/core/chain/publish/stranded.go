@@ -55,9 +55,8 @@ func (ks *Keys) stranded(p *publisher) *block.Header {
 	beforeBase := ks.node.Store.Between(p.Key, 1, min(below, ks.node.Store.Base(p.Key))-1)
 	inWindow := ks.node.Store.Between(p.Key, min(below, ks.node.Store.WindowStart(p.Key, now)), below-1)
 	for _, h := range slices.Concat(beforeBase, inWindow) {
-		age, _ := ks.node.Store.Age(h, now)
 		replicated := ks.node.Network.Confirmations > 0 && h.Seq <= ks.confirmedThrough(p) && len(ks.node.Store.Versions(p.Key, h.Seq)) == 1
-		if ks.node.Store.MadeHere(h) && age+ks.node.Store.Downtime(h) <= ks.node.Store.Window() && !replicated {
+		if ks.node.Store.MadeHere(h) && !ks.pastWindow(h) && !replicated {
 			return h
 		}
 	}
@@ -73,8 +72,9 @@ func (ks *Keys) giveUpStranded(p *publisher) {
 	base, below := ks.node.Store.Base(p.Key), ks.strandedBelow(p)
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
 		pruned := b.header.Seq < base && !ks.node.Store.Has(b.header)
-		passed := b.header.Seq < max(base, below) && b.overdue(ks.node.Now()) // a sentry's head shows what it has fetched for this node
-		if len(b.reports) > 0 && (pruned || passed) {
+		// Behind sentries the replicas' bases are unknown. But those that confirmed a later block will not fetch an old one.
+		passed := b.header.Seq < max(base, below) || b.header.Seq < ks.confirmedThrough(p) && ks.pastWindow(b.header)
+		if len(b.reports) > 0 && (pruned || passed && b.overdue(ks.node.Now())) {
 			outcome := ks.progress(p, b.header, false)
 			outcome.Err = ErrExpired
 			b.tell(outcome)

@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
@@ -215,11 +216,24 @@ func (r *deliveryRun) wantProgress(n *node) {
 			return
 		}
 		r.mend(n, "")
+		if next.Err != nil && strings.Contains(next.Err.Error(), "restart without the checkpoint") && r.checkpointIsLost(n) {
+			r.note("node %d restarts without its checkpoint", n.index)
+			r.boot(n)
+		}
 		if next.Err != nil {
 			next = r.send(n, chain.Request{Body: r.body(100)})
 		}
 	}
 	r.fail("key stuck: node %d says %+v", n.index, n.Status())
+}
+
+// checkpointIsLost reports whether a node was started at a block above every header that any node still has.
+func (r *deliveryRun) checkpointIsLost(n *node) bool {
+	open := n.Status().Proposals
+	return len(open) > 0 && !slices.ContainsFunc(r.nodes, func(other *node) bool {
+		latest := other.Store.Latest(r.key)
+		return latest != nil && latest.Seq >= open[0].Seq
+	})
 }
 
 // wantNoneLeftPending checks that no caller still waits for a block which every application accepts, and which its node holds.

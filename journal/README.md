@@ -22,6 +22,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [hostile-push](hostile-push.md) † | eight cheap ways to stall a node, and what closed them |
 | **History** | |
 | [store](store.md) | the layout on disk, opening it, and age without a wall clock |
+| [chain-packages](chain-packages.md) | splitting the chain, and one front for the push and the pull |
 | [store-packages](store-packages.md) | splitting the store into parts that own their state |
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
@@ -76,6 +77,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | **The node** | |
 | [core-structure](core-structure.md) | one core without I/O for the real node and the simulator |
 | [mesh](mesh.md) | how a service joins the mesh, and where it keeps its state for a peer |
+| [ask](ask.md) | one timeout, backoff and limit for questions to a peer, and the loops that stayed apart |
 | [status](status.md) | making the status outside the public package, while `go doc` still shows its fields |
 | [lag](lag.md) | one signal for a node that is short of CPU |
 | [growing-wire](growing-wire.md) | how the wire grows without a new version |

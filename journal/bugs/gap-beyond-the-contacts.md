@@ -1,4 +1,4 @@
-# A limit: a gap comes though the only holder is no contact, or sends nothing for ten minutes
+# A limit: a gap comes though the only holder is over two hops away, or sends nothing for ten minutes
 
 **Found by** the fixer of gaps (a model).
 
@@ -8,7 +8,7 @@ A node that is neither connected nor remembered keeps blocks past retention, and
 
 ## Cause
 
-A search asks all contacts, and no further. And a minority's veto ends, so that one liar cannot stop a stream for good.
+A search asked all contacts, and no further. And a minority's veto ends, so that one liar cannot stop a stream for good.
 
 ## Why no rule closes it
 
@@ -19,8 +19,24 @@ A stream must get an error in finite time for blocks that nobody has. So take a 
 - **The stranger.** In run B one more node has the blocks, and until T no node that the search reaches has a session with it, or passes the question on. It may be down, cut off or behind a peer that hides it.
   Nothing lists all nodes, so no search can know that it has asked them all.
 
-That argument does not cover a stranger that is up and reachable. A crawl or a flood would find it, and so narrow the case. Neither was built: each gap would cost a message to
-all 10,000 nodes, any reader could start one, and the wait for the slowest answer would still need a limit. Archives that announce themselves would narrow it for one lookup.
+That argument does not cover a stranger that is up and reachable, so the search now goes further.
+
+## Asking further
+
+| option | outcome |
+| --- | --- |
+| **Contacts pass the search on, by one hop** | Chosen. Sentries already did so for their private peers, so it took one flag, which earlier releases ignore. The contact fetches the block, so the reader need not be able to dial its holder. |
+| A flood or a crawl | Not built. It would find every holder, but each gap would cost a message to all 10,000 nodes, and any reader can cause a gap. |
+| Archives register with the key's recorders | Not built. One lookup would find a holder at any distance, but it needs new messages, and a list that strangers cannot fill. |
+
+The hop is taken only once all peers have said no. It costs up to the square of the number of contacts in Lists, out of the budgets for answers, and delays a true gap by a second or two.
+On six real processes, one of them of 92772d5, a reader that was cut off from the archive got a gap for 28 blocks before, and all of them after.
+
+The first build took a contact's `unsure` for an offer, and let nodes behind sentries pass the search on. Either can begin a whole new search on another node. With it a reader in seed 5 of
+`TestDeliveryThroughRandomFaults` stalled; both were removed together. It also waited 5 s for dead contacts, which made the gap in `TestANewStreamAsksAgain` late.
+
+**This narrows the case and does not close it.** A reachable holder three hops away is still missed. That is a choice of cost, and no impossibility: the third option would find it.
+How much of a large network two hops cover was not measured.
 
 ## The default
 
@@ -29,6 +45,7 @@ open when its search began, so resuming asks again.
 
 ## Test
 
+`TestExpiredBlocksAreFetchedFromAContactsContact` and `TestAContactsContactThatSendsNothingDoesNotPreventAGap` test the hop. The default has
 `TestAGapSkipsNothingOfAHolderThatWasNoContact` and `TestAGapSkipsNothingOfAHolderThatSentNothingForTenMinutes`. The expected failure that the second replaces could never have passed:
 its archive had no consumer, and pruned the blocks after nine minutes.
 
@@ -37,5 +54,5 @@ its archive had no consumer, and pruned the blocks after nine minutes.
 A reviewer (a model) tried these.
 
 - **The mute holder** holds. Waiting for ever would let one liar hide every gap.
-- **The stranger** holds only while it is out of reach. In the test itself the reader's contacts can reach the archive, so passing the question on by one hop, as sentries do, would find it. That needs a new flag in a List and a budget, and was not built.
+- **The stranger** holds only while it is out of reach. In the test as it was, the reader's contacts could reach the archive, so passing the question on by one hop, as sentries do, would find it. That has since been built.
 - **The words claimed too much.** The error said "no longer kept by any peer", even while a peer said that it had the block, and four pages said that nobody has it. They now say that no peer supplied it, which is true in both runs. `lost_block` was described with the same fault.

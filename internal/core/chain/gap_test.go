@@ -280,12 +280,32 @@ func TestBlocksThatStayUnreadableEndInAGap(t *testing.T) {
 	archive.wantStream(3*time.Minute, 0, 1, 4)
 }
 
+func TestExpiredBlocksAreFetchedFromAContactsContact(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 6, 1)
+	reader, archive := w.nodes[1], w.nodes[5]
+	w.parted = func(a, b int) bool { return min(a, b) == reader.index && max(a, b) == archive.index }
+	w.keepOnly(1, 2, 3, 4)
+	reader.wantStream(time.Minute, 6)
+}
+
+func TestAContactsContactThatSendsNothingDoesNotPreventAGap(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 6, 1)
+	reader, archive := w.nodes[1], w.nodes[5]
+	w.parted = func(a, b int) bool { return min(a, b) == reader.index && max(a, b) == archive.index }
+	w.keepOnly(1, 2, 3, 4)
+	archive.alter = mute
+	reader.wantStream(time.Minute, 0, 1, 4)
+}
+
 func TestAGapSkipsNothingOfAHolderThatWasNoContact(t *testing.T) {
 	t.Parallel()
 	w := idleWorld(t, 6, 1)
 	reader, archive := w.nodes[1], w.nodes[5]
 	w.parted = func(a, b int) bool { return min(a, b) == reader.index && max(a, b) == archive.index }
 	w.keepOnly(1, 2, 3, 4)
+	w.isolate(archive.index)
 	if err := archive.Store.Consumers.Create("archive", nil); err != nil {
 		t.Fatal(err)
 	}

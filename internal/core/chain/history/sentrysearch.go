@@ -15,6 +15,7 @@ import (
 )
 
 // A search for blocks (gap.go) asks contacts, and a private peer is nobody's contact. So a sentry carries searches both ways.
+// Any node carries a wide search to its contacts, and no further.
 
 // maxPassedSearches bounds the searches that a sentry has passed on for one peer. Further ones wait for those to end.
 const maxPassedSearches = 256
@@ -81,16 +82,18 @@ func (s *passedSearch) offered(now env.Time) bool {
 	return s.held != 0 && now-s.holder.Heard < local.GoneAfter && !slices.Contains(s.lacking, s.holder)
 }
 
-// askedPrivatePeers has a sentry fetch from its private peers what another node seeks. It reports whether the List can be
-// answered: each of them has said no or is gone, or the lowest block that they have is here.
-func (gs *Gaps) askedPrivatePeers(from *peer.Peer, l *logs.Log, m *wire.List) bool {
+// askedOwnPeers has a node fetch what another seeks from its private peers, and in a wide search from its contacts.
+// It reports whether the List can be answered: each of them has said no or is gone, or the lowest block that they have is here.
+func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *logs.Log, m *wire.List) bool {
 	if len(m.Spans) != 1 || l != nil && len(gs.node.Store.Versions(l.Key, m.Spans[0].First)) > 0 {
 		return true
 	}
 	if gs.node.AwaitsPrivatePeer() {
 		return false
 	}
-	if len(gs.node.Table.Private()) == 0 {
+	// A List to one's own sentry would begin a whole search there.
+	wide := m.Wide && l != nil && !l.Unlisted && !gs.node.Table.BehindSentries()
+	if len(gs.node.Table.Private()) == 0 && !wide {
 		return true
 	}
 	s := gs.passedSearchOf(from, m)
@@ -103,10 +106,27 @@ func (gs *Gaps) askedPrivatePeers(from *peer.Peer, l *logs.Log, m *wire.List) bo
 	if s.held != 0 && len(gs.node.Store.Versions(l.Key, s.held)) > 0 {
 		return true
 	}
+	peers := gs.node.Table.Private()
+	if wide {
+		peers = slices.Concat(peers, gs.contactsToAsk(s))
+	}
 	if s.offered(gs.node.Now()) {
 		gs.node.Store.Want(s.asker, l.Key, s.held)
 	}
-	return gs.passOn(s, gs.node.Table.Private())
+	return gs.passOn(s, peers)
+}
+
+// contactsToAsk returns the contacts that a wide search waits for. They have PollTime to offer a block, and offerPatience
+// to deliver it. After that the offer is dropped: one liar may be a contact of every node that the searcher asks.
+func (gs *Gaps) contactsToAsk(s *passedSearch) []*peer.Peer {
+	now := gs.node.Now()
+	if age := now - s.began; age < local.PollTime || s.offered(now) && age < offerPatience {
+		return slices.DeleteFunc(slices.Clone(gs.node.Contacts()), func(p *peer.Peer) bool { return p == s.from })
+	}
+	if !gs.node.IsPrivate(s.holder) {
+		s.held, s.holder, s.shown = 0, nil, nil
+	}
+	return nil
 }
 
 // InterimAnswer returns what a node says of a search that it cannot answer yet. A sentry that does not list the key will
@@ -195,7 +215,9 @@ func (gs *Gaps) NotePassedReply(from *peer.Peer, m *wire.Headers) {
 	if s == nil || s.sent[from] == 0 {
 		return
 	}
-	if m.Unsure && !s.offered(gs.node.Now()) {
+	// In a wide search only a header is an offer. Otherwise each node would begin a search on a sentry's first answer, and so on.
+	carried := gs.node.IsPrivate(from) || gs.node.IsPrivate(s.from)
+	if m.Unsure && carried && !s.offered(gs.node.Now()) {
 		s.held, s.holder, s.shown = s.theirs.Spans[0].Last, from, nil // until it knows better
 	}
 	if len(m.Entries) == 0 || m.Entries[0].Bare {

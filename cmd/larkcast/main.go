@@ -31,6 +31,7 @@ type commands struct {
 	Follow  followCommand  `cmd:"" help:"Print one JSON line for each delivered block."`
 	Status  statusCommand  `cmd:"" help:"Show readiness, heads, peers and traffic."`
 	Peers   peersCommand   `cmd:"" help:"List the nodes that this one has a session with."`
+	Ban     banCommand     `cmd:"" help:"End the session with a peer, and refuse new ones for a time."`
 
 	ForceReady forceReadyCommand `cmd:"" help:"Make the node ready without the peers that it waits for, if they are gone for good."`
 }

@@ -77,3 +77,15 @@ func TestStatusGivesUpOnAPausedNode(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 }
+
+func TestTheBanCommandReachesTheNode(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	for want, span := range []string{"0", "10m"} {
+		output(t, m, "", "ban", strings.Repeat("ab", 32), "--for", span)
+		if bans, err := m.Bans(); len(bans) != want {
+			t.Fatalf("after a ban for %s: %v, %v", span, bans, err)
+		}
+	}
+}

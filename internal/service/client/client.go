@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/rawio"
@@ -87,6 +88,11 @@ func (c *Client) Peers(ctx context.Context) ([]larkcast.Peer, error) {
 	var answer struct{ Peers []larkcast.Peer }
 	err := c.call(ctx, http.MethodGet, "/v1/peers", nil, &answer)
 	return answer.Peers, err
+}
+
+// Ban is [larkcast.Node.Ban].
+func (c *Client) Ban(ctx context.Context, peer larkcast.Key, d time.Duration) error {
+	return c.call(ctx, http.MethodPut, fmt.Sprintf("/v1/bans/%s?for=%s", peer, url.QueryEscape(d.String())), nil, nil)
 }
 
 // ForceReady makes the node ready without its peers' answers.

@@ -13,17 +13,12 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/logqueue"
 	"github.com/larkcast/larkcast/internal/host/machine"
-	"github.com/larkcast/larkcast/internal/service/httpapi"
-	"github.com/larkcast/larkcast/internal/service/metrics"
+	"github.com/larkcast/larkcast/serve"
 )
 
-const (
-	// stopPatience is how long requests get to finish once the node is told to stop.
-	stopPatience = time.Second
-	// watchEvery is how often the network file is looked at. Polling also sees a change to a link's
-	// target or on a network file system, which notifications miss.
-	watchEvery = 2 * time.Second
-)
+// watchEvery is how often the network file is looked at. Polling also sees a change to a link's
+// target or on a network file system, which notifications miss.
+const watchEvery = 2 * time.Second
 
 // Config is what a service needs.
 type Config struct {
@@ -61,23 +56,18 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer func() { err = errors.Join(err, node.Close()) }()
 	file.load = node.Reload
 
-	// Ending ctx ends every stream and every wait for a confirmation.
-	ctx, end := context.WithCancelCause(ctx)
-	s := servers{ctx: ctx, fail: end, log: log}
-	defer s.stop()
-	if err := s.open(c, httpapi.New(node, httpapi.Options{Metrics: metrics.Handler(node), Pprof: c.Pprof})); err != nil {
+	server, err := serve.Start(node, serve.Config{API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, Logger: log})
+	if err != nil {
 		return err
 	}
-
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			if failure, ok := errors.AsType[serveError](context.Cause(ctx)); ok {
-				return failure
-			}
-			return nil
+			return server.Close()
+		case <-server.Done():
+			return server.Close()
 		case <-c.Reload:
 			file.reload()
 		case now := <-watch.C:

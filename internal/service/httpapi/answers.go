@@ -24,6 +24,7 @@ type answerKind int
 const (
 	statusAnswer answerKind = iota
 	membersAnswer
+	bansAnswer
 	consumersAnswer
 	consumerAnswer
 	checkpointAnswer

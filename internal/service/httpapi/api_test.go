@@ -214,6 +214,14 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 
 	equal(t, c.json("GET /v1/status", "", 200)["ready"], true)
 	c.json("GET /v1/peers", "", 200)
+	banned := strings.Repeat("ab", 32)
+	for _, bad := range []string{banned, banned + "?for=10", banned + "?for=-1s", "ab?for=1s", key + "?for=1s"} {
+		c.refused("PUT /v1/bans/"+bad, "", 400, "invalid")
+	}
+	c.call("PUT /v1/bans/"+banned+"?for=1h", "", 204)
+	equal(t, c.json("GET /v1/bans", "", 200)["bans"].([]any)[0].(object)["key"], banned)
+	c.call("PUT /v1/bans/"+banned+"?for=0", "", 204)
+	equal(t, len(c.json("GET /v1/bans", "", 200)["bans"].([]any)), 0)
 	if text := c.call("GET /metrics", "", 200); !bytes.Contains(text, []byte("\nlarkcast_saved_blocks_total 2\n")) {
 		t.Fatalf("the metrics are %s", text)
 	}

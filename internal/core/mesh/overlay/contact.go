@@ -95,9 +95,14 @@ func (h host) SessionAt(addr netip.AddrPort) *session.Session {
 }
 
 func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) *session.Session {
+	if h.env.Now() < h.bans[id].Until {
+		h.env.Count("drop_session_banned")
+		return nil
+	}
 	subnet := h.roster.subnetOf(addr)
 	if h.roster.get(id.Top()) != nil || id.Top() == h.self.Top() || !h.makeRoomIn(subnet) ||
 		len(h.roster.items) >= maxSessions && !h.makeRoom() {
+		h.env.Count("drop_session_limit")
 		return nil
 	}
 	now := h.env.Now()

@@ -31,7 +31,7 @@ var (
 	ErrSelf    = errors.New("the address is this node's own")
 	ErrTwin    = errors.New("another node runs there with this node's key")
 	ErrForeign = errors.New("the node there is of another network or protocol version")
-	ErrRefused = errors.New("too many sessions")
+	ErrRefused = errors.New("too many sessions, or the node there is banned")
 )
 
 // dial is a handshake that this node started and that has had no Welcome.

@@ -1,0 +1,68 @@
+package serve_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+	"github.com/larkcast/larkcast/internal/service/client"
+	"github.com/larkcast/larkcast/serve"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var must = nodetest.Must
+
+func freeAddress(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, errors.Join(err, l.Close()))
+	return l.Addr().String()
+}
+
+func TestAnEmbeddedNodeServesTheAPIAndMetrics(t *testing.T) {
+	m, ctx := nodetest.Running(t, 1)[0], nodetest.Context(t)
+	config := serve.Config{API: freeAddress(t), Metrics: freeAddress(t)}
+	server, err := serve.Start(m.Node, config)
+	must(t, err)
+	if _, err := serve.Start(m.Node, serve.Config{}); !errors.Is(err, larkcast.ErrInvalid) {
+		t.Fatalf("a second server: %v", err)
+	}
+	api := client.Unix(m.Config.DataDir)
+	defer api.Close()
+	_, err = api.Publish(ctx, []byte("over HTTP"), 1, time.Minute)
+	must(t, err)
+	m.AwaitBlock("over HTTP")
+
+	defer http.DefaultClient.CloseIdleConnections()
+	for url, want := range map[string]string{
+		config.Metrics + "/metrics":   "\nlarkcast_saved_blocks_total 1\n",
+		config.Metrics + "/v1/status": "not_found",
+		config.API + "/v1/status":     "unauthorized",
+	} {
+		answer, err := http.Get("http://" + url)
+		must(t, err)
+		text, err := io.ReadAll(answer.Body)
+		must(t, errors.Join(err, answer.Body.Close()))
+		if !strings.Contains(string(text), want) {
+			t.Errorf("%s: %s", url, text)
+		}
+	}
+
+	must(t, server.Close())
+	if api.Ready(ctx) == nil {
+		t.Error("a closed server answers")
+	}
+	m.MustPublish([]byte("the node goes on"))
+	must(t, m.Close())
+	if _, err := serve.Start(m.Node, config); !errors.Is(err, larkcast.ErrClosed) {
+		t.Errorf("serving a closed node: %v", err)
+	}
+}

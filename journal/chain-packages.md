@@ -41,7 +41,7 @@ Only the chosen layout was built.
 ## What it cost
 
 The split added 1,690 lines of imports, constructors, interfaces and package comments. The parts still call each other in
-circles, because the protocol does: a start waits for claims, and claims are treated otherwise in a start. There are 28 upward
+circles, because the protocol does: a start waits for claims, and claims are treated otherwise in a start. There are 26 upward
 interfaces, of one to eight methods, so parts are made first and connected afterwards. The split names that coupling and does not remove it.
 
 ## How it was checked

@@ -293,6 +293,23 @@ func TestOnlyABlockThatIsPublishedDuringTheWaitShowsThatTheReadersBranchIsLost(t
 	}
 }
 
+func TestEachBlockThatAKeyPublishesBelowALostBranchComesInTime(t *testing.T) {
+	var now time.Duration
+	other, r, s := signed(30, otherBytes(3, 30)), readerOf(t, signed(258)), storeWith(t, signed(2)...)
+	f := stream.Follow(s, r.place())
+	f.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+	r.drain(f)
+	for i := 2; i < len(other)+2; i++ {
+		now += stream.Patience / 2
+		r.drain(f)
+		if i >= 4 {
+			r.want(other[:i-1], 2)
+		}
+		st.Save(t, s, now, other[min(i, len(other)-1)])
+		r.drain(f)
+	}
+}
+
 func TestANodeThatKeepsCatchingUpRepeatsNothing(t *testing.T) {
 	var now time.Duration
 	s, items := storeWith(t), signed(81)

@@ -43,20 +43,22 @@ func NewWaits(now func() time.Duration, ready func() bool) *Waits {
 	return &Waits{now: now, ready: ready, all: map[ident.Key][]wait{}}
 }
 
-// begin notes that a stream holds back some blocks, and returns since when the first has waited.
-func (w *Waits) begin(s *store.Store, at store.Position, blocks store.Range) time.Duration {
+// begin notes that a stream holds back some blocks. It returns since when the first has waited,
+// and since when a reader is known to have stood above them all.
+func (w *Waits) begin(s *store.Store, at store.Position, blocks store.Range) (since, passed time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	waits := slices.DeleteFunc(w.all[at.Producer], func(old wait) bool {
 		held, found := s.RangeFrom(at.Producer, old.Last)
 		return !found || held.First > old.Last || held.Last >= old.position
 	})
-	i := slices.IndexFunc(waits, func(old wait) bool { return old.First <= blocks.First && blocks.First <= old.Last })
-	if i < 0 {
-		i, waits = len(waits), append(waits, wait{blocks, at.Seq, w.now()})
+	hasFirst := func(old wait) bool { return old.First <= blocks.First && blocks.First <= old.Last }
+	isAbove := func(old wait) bool { return old.position >= blocks.Last }
+	if !slices.ContainsFunc(waits, hasFirst) || !slices.ContainsFunc(waits, isAbove) {
+		waits = append(waits, wait{blocks, at.Seq, w.now()})
 	}
 	w.all[at.Producer] = waits
-	return waits[i].since
+	return waits[slices.IndexFunc(waits, hasFirst)].since, waits[slices.IndexFunc(waits, isAbove)].since
 }
 
 // ShareWaits bounds a stream's wait for blocks that its node may never get. Without it that wait has no end.
@@ -75,15 +77,16 @@ func (f *Follower) beginWait(l *lane) {
 	if l.deadline == 0 {
 		f.waiting = append(f.waiting, l)
 	}
-	since, now := f.waits.begin(f.store, l.Position, store.Range{First: first, Last: last}), f.waits.now()
+	since, passed := f.waits.begin(f.store, l.Position, store.Range{First: first, Last: last})
+	now := f.waits.now()
 	l.deadline = since + f.store.Grace()/2
 	for _, h := range f.store.Versions(l.Producer, first) {
 		age, _ := f.store.Age(h, now)
 		l.deadline = min(l.deadline, max(since+Patience, now-age+f.store.Window()+f.store.Grace()/2))
 	}
-	for _, h := range f.store.Versions(l.Producer, last) {
+	for _, h := range f.store.Between(l.Producer, first, last) {
 		// An age leaves out the time in transit, so later blocks get their time to come.
-		if age, _ := f.store.Age(h, now); now-age-f.store.Downtime(h) > since {
+		if age, _ := f.store.Age(h, now); now-age-f.store.Downtime(h) > passed {
 			l.deadline = min(l.deadline, now-age+Patience)
 		}
 	}

@@ -31,6 +31,7 @@ const (
 type lease struct {
 	asker   Asker
 	seq     uint64        // its next block
+	only    bool          // it needs no later one
 	expires time.Duration // by the store's clock; zero until a Prune finds it
 }
 
@@ -104,7 +105,7 @@ func (x *index) inReach(h *history, l lease, seq uint64, awaited int64) bool {
 	if seq <= l.seq || x.skipped(h, seq) {
 		return true
 	}
-	return seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
+	return !l.only && seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
 }
 
 // skipped reports whether a number is among those that the node has given up on, and still takes.
@@ -123,6 +124,17 @@ func (s *Store) InReach(producer ident.Key, seq uint64, awaited int64) bool {
 // Want tells the store which block an asker needs next. If the block is established to be gone, it returns the last
 // number of the missing range. Otherwise it leases the blocks from there on that would not be fetched unasked.
 func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, gone bool) {
+	return s.want(producer, lease{asker: asker, seq: seq})
+}
+
+// WantParent leases one number alone. To read ahead from it would bring back blocks that the asker has had,
+// and on a small disk they would take the room of those that it waits for.
+func (s *Store) WantParent(asker Asker, producer ident.Key, seq uint64) {
+	s.want(producer, lease{asker: asker, seq: seq, only: true})
+}
+
+func (s *Store) want(producer ident.Key, asked lease) (last uint64, gone bool) {
+	asker, seq := asked.asker, asked.seq
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := s.index.of(producer)
@@ -132,11 +144,11 @@ func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, 
 	needed := !gone && seq <= h.unasked()
 	switch i := slices.IndexFunc(h.leases, func(l lease) bool { return l.asker == asker }); {
 	case i >= 0 && needed:
-		h.leases[i] = lease{asker: asker, seq: seq}
+		h.leases[i] = asked
 	case i >= 0:
 		h.leases = slices.Delete(h.leases, i, i+1)
 	case needed:
-		h.leases = env.AppendLatest(h.leases, maxLeases, lease{asker: asker, seq: seq})
+		h.leases = env.AppendLatest(h.leases, maxLeases, asked)
 		if !h.inWanted {
 			h.inWanted, s.index.wanted = true, append(s.index.wanted, h)
 		}

@@ -30,7 +30,8 @@ The rule that made it simple: a position never claims a block that its reader wa
 
 It is tempting to read an old lineage as "this block and all its ancestors". But an old stream that crossed to another branch delivered the ancestors' *rivals*.
 So every version of a contested number below an old position comes once more, marked. The hashes that old cursors carried could spare some of those repeats. We drop them,
-since using them would keep a second mechanism alive for one resume.
+since using them would keep a second mechanism alive for one resume. If the reader crossed from a branch that is lost, nothing is contested, and the versions that it only heard of do not come.
+Beyond its last 24 blocks its cursor does not show the crossing, so only a repeat of the whole history would bring those.
 
 `testdata/forked` has what the four released binaries wrote while a relay met both sides of a fork. Resuming from every line of it lost nothing, and showed one fault that
 random trees had not: a reader without a lineage got its own branch a *second* time after crossing, because an end that only a hash named was forgotten.
@@ -48,7 +49,8 @@ The node holds the same headers in both runs. A time in the position would not s
 | Wait for half the grace, 15 minutes | Loses nothing, but a confirmed block was that late in 2 of 300 simulated schedules. |
 | The same, or until 10 s after the key publishes below the position | Chosen. A block that is published after a reader stood above it proves a fork, so the long wait is left to idle keys. |
 
-The wait belongs to the lowest block held back. If each new block renewed it, the oldest would expire.
+The wait belongs to the lowest block held back. If each new block renewed it, the oldest would expire. We made that very mistake with the 10 s: on real processes a key that published
+every 3 s kept all 30 of its blocks from a reader for 90 s. Counted from the first such block, the longest wait was 10 s.
 
 ## What got worse
 
@@ -70,6 +72,13 @@ The reader never got the two, and its consumer released them.
 
 Random trees then showed two faults. A restart lists pruned blocks again while their segment lasts, and they came back as doubtful (2 of 150 trees of one shape), so the store now records whether pruning set the base.
 And a full position forgot each such block at once, so a reader that resumed after every event got it without end (1 of 150). The summary now covers them.
+
+## Siblings on a small disk, and out of order
+
+A stream asks for the missing parent of a sibling, and that search read 8 MB ahead like any other. Under a limit of 8 MiB it fetched a pruned history again, and a consumer lacked 10 of 109 blocks after 174 s, on real processes.
+Our first guess, that repeated siblings started the search, changed nothing. Fetching the parent alone gave the consumer all its blocks by 45 s.
+
+An open stream remembered its forgotten branches only once it had nothing more to say, so a fork that arrived faster than it was read had repeats. It now remembers each sibling until then.
 
 ## What stays
 

@@ -2,6 +2,7 @@ package position
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -22,11 +23,13 @@ type Reader struct {
 	serial uint64 // of the store, at the last call of Changed
 	// The reader has taken every block up to doneSeq that was saved by doneSerial, whatever its mark has forgotten.
 	doneSeq, doneSerial uint64
+	// lately has the siblings that it has taken, until those two cover them.
+	lately map[Position]bool
 }
 
 // NewReader returns a reader at a mark.
 func NewReader(m Mark, history History) *Reader {
-	return &Reader{tree: m.Firm().tree(), history: history}
+	return &Reader{tree: m.Firm().tree(), history: history, lately: map[Position]bool{}}
 }
 
 // Changed says that the history has changed, and which numbers were saved up to a serial.
@@ -38,7 +41,7 @@ func (r *Reader) Changed(saved []uint64, serial uint64) {
 			r.from = 0
 		}
 	}
-	for _, first := range [...]uint64{r.summary.first, r.firstDoubtful} {
+	for _, first := range [...]uint64{r.summary.first, r.hidden, r.firstDoubtful} {
 		if first != 0 && len(r.history(first, first)) == 0 {
 			r.from = 0 // pruning has outdated it
 		}
@@ -59,6 +62,7 @@ func (r *Reader) Owed() (_ *block.Header, possible bool) {
 	}
 	r.from, r.view, r.impatient = r.Seq+1, nil, false
 	r.doneSeq, r.doneSerial = cmp.Or(r.hidden, r.Seq+1)-1, r.serial
+	maps.DeleteFunc(r.lately, func(p Position, _ bool) bool { return p.Seq <= r.doneSeq })
 	return nil, false
 }
 
@@ -92,6 +96,9 @@ func (r *Reader) look(first, last uint64) {
 		b := &done[i]
 		newlyContested := b.assumed && slices.ContainsFunc(r.view.between(b.Seq, b.Seq+1), isNew)
 		b.taken = b.taken || !isNew(*b) && !newlyContested
+	}
+	for i, b := range r.view.between(first, r.vague) {
+		r.view.blocks[i].taken = b.taken || r.lately[Position{b.Producer, b.Seq, b.Hash}]
 	}
 }
 
@@ -134,6 +141,8 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	r.take(Block{Header: h, Lineage: h.Lineage()}, network)
 	if next {
 		r.view = nil
+	} else {
+		r.lately[Position{h.Producer, h.Seq, h.Hash}] = true
 	}
 	if next && (r.dropAnchors() || unnamed) {
 		r.from = 0 // the mark tells less of the earlier blocks, or has gained a lineage and tells more

@@ -93,16 +93,20 @@ func readerOf(t *testing.T, items []store.Item) *reader {
 func (r *reader) drain(f *stream.Follower) {
 	r.t.Helper()
 	for e, ok := f.Next(); ok; e, ok = f.Next() {
-		if !e.Kind.HasBlock() {
-			continue
+		if e.Kind.HasBlock() {
+			r.take(e)
 		}
-		if r.got[e.Position()] {
-			if r.repeats++; !e.Possible {
-				r.t.Fatalf("block %d comes again, unmarked", e.Seq)
-			}
-		}
-		r.got[e.Position()], r.last = true, e
 	}
+}
+
+func (r *reader) take(e stream.Event) {
+	r.t.Helper()
+	if r.got[e.Position()] {
+		if r.repeats++; !e.Possible {
+			r.t.Fatalf("block %d comes again, unmarked", e.Seq)
+		}
+	}
+	r.got[e.Position()], r.last = true, e
 }
 
 // place returns the reader's position, by way of its text.

@@ -78,7 +78,7 @@ func (t *tree) judge(history History, first, last uint64) *view {
 	for i := range v.blocks {
 		b := &v.blocks[i]
 		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq)
-		b.doubtful = b.hidden && (b.Seq > t.began && !b.Archived || b.beyond && !t.open())
+		b.doubtful = b.hidden && !b.Archived && (b.Seq > t.began || b.beyond && !t.open())
 	}
 	t.summary.apply(v)
 	return v

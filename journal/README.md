@@ -30,7 +30,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [every version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [mixed-schedules](mixed-schedules.md) | what readers get through forks: siblings below a checkpoint, and consumers that kept all |
 | [record-of-failovers](record-of-failovers.md) | what clients sent and got on real nodes while keys failed over, checked against each promise |
-| [receipts](receipts.md) | one version of a number, a producer's own header, and naming a lost block |
+| [receipts](receipts.md) † | one version of a number, a producer's own header, and naming a lost block |
 | [guard](guard.md) | a record beside the key, so that it never signs a number twice |
 | [checkpoints](checkpoints.md) | believing a checkpoint only once a header bears it out |
 | [removed-producers](removed-producers.md) | where a removed producer's history ends |
@@ -130,7 +130,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 ## Bugs
 
 [bugs/](bugs) has one page for each bug that testers or reviews found after `87fee5a`: who found it, how it showed, its cause, the fix and its cost, what was tried
-in vain, and the test. Many are bugs of an earlier fix, and link to it. Those that are still open are in the [README](../docs/known-issues.md).
+in vain, and the test. Many are bugs of an earlier fix, and link to it. Those that are still open are among the [known issues](../docs/known-issues.md).
 
 ## The designs that lost
 

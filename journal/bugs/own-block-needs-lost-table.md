@@ -1,6 +1,6 @@
 # A publish failed on a healthy disk after an earlier fault
 
-**Found by** the lead (a model), in seed 249 of `TestRetentionThroughRandomFaults`.
+**Found by** a developer (a model), in seed 249 of `TestRetentionThroughRandomFaults`.
 
 ## How it showed
 

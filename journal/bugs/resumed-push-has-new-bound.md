@@ -1,6 +1,6 @@
 # Each resumed push had the producer's whole bound
 
-**Found by** a helper (a model) in the code, and shown by the fixer of the push (a model) in the simulator.
+**Found by** a reviewer (a model) in the code, and shown by the fixer of the push (a model) in the simulator.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stream waited for room, and the status said nothing
 
-**Found by** the lead (a model), as what was left of [the fix for old streams](closed-stream-fills-disk.md).
+**Found by** a developer (a model), as what was left of [the fix for old streams](closed-stream-fills-disk.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Both sides of a partition had most of one bootstrap list
 
-**Found by** the lead (a model) as a lead, and shown by the fixer of starts (a model) in the chain's test world, not on real processes. It came with the fix for [dual-stack-fresh-no-quorum](dual-stack-fresh-no-quorum.md).
+**Found by** a developer (a model) as a suspicion, and shown by the fixer of starts (a model) in the chain's test world, not on real processes. It came with the fix for [dual-stack-fresh-no-quorum](dual-stack-fresh-no-quorum.md).
 
 ## How it showed
 

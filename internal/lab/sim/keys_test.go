@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -47,7 +48,8 @@ func traces(t *testing.T, text string) []*record.Node {
 // packages plan and link.
 func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 	type pair struct{ one, other string }
-	edit := func(from, to string) pair { return pair{everyKey, strings.Replace(everyKey, from, to, 1)} }
+	varies := func(text, from, to string) pair { return pair{text, strings.Replace(text, from, to, 1)} }
+	edit := func(from, to string) pair { return varies(everyKey, from, to) }
 	with := func(event string) string {
 		return strings.Replace(everyKey, "event = []", "event = [{"+event+"}]", 1)
 	}
@@ -55,6 +57,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 	adds := func(event, key string) pair {
 		return pair{with(`at = "1s", ` + event), with(`at = "1s", ` + event + ", " + key)}
 	}
+	const shared = everyKey + `shared_link = {nodes = 5, mbit = 30, packets = 9000, queue = "1s"}`
 	const kill, degrade = `do = "kill", share = 1`, `do = "degrade", share = 0.5, up_mbit = 150`
 	const mute = `do = "mute", share = 0.7`
 	cases := map[string]pair{
@@ -72,6 +75,11 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"votes.skew":           edit("skew = 0.5", "skew = 9"),
 		"votes.spread":         edit(`"0s"`, `"100ms"`),
 		"churn.per_hour":       edit("per_hour = 0", "per_hour = 500"),
+		"rounds.voters":        {everyKey, everyKey + "rounds = {voters = 0.5}"},
+		"shared_link.nodes":    varies(shared, "nodes = 5", "nodes = 2"),
+		"shared_link.mbit":     varies(shared, "mbit = 30", "mbit = 10"),
+		"shared_link.packets":  varies(shared, "packets = 9000", "packets = 900"),
+		"shared_link.queue":    varies(shared, `queue = "1s"`, `queue = "1ms"`),
 
 		"link.share":      {everyKey, strings.NewReplacer("share = 0.50", "share = 0.3", "share = 0.5,", "share = 0.7,").Replace(everyKey)},
 		"link.up_mbit":    edit("up_mbit = 20,", "up_mbit = 10,"),
@@ -113,13 +121,27 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 	for _, kind := range []string{"kill", "power_loss", "pause", "partition", "join", "mute", "corrupt"} {
 		cases["event.do="+kind] = does(`do = "` + kind + `", share = 0.5`)
 	}
-	for table, shape := range map[string]any{
+	for table, form := range map[string]string{"link.": "%s", "link.down.": "down = {%s}"} {
+		limited := func(keys string) string { return edit("mtu = 1500", "mtu = 1500, "+fmt.Sprintf(form, keys)).other }
+		for _, kind := range []string{"policer", "flow"} {
+			text := limited(kind + "_pps = 30, " + kind + "_burst = 7")
+			cases[table+kind+"_pps"] = varies(text, "_pps = 30", "_pps = 300")
+			cases[table+kind+"_burst"] = varies(text, "_burst = 7", "_burst = 70")
+		}
+		bucket := limited("bucket_mbit = 1, bucket_bytes = 2000, bucket_drops = false")
+		cases[table+"bucket_mbit"] = varies(bucket, "bucket_mbit = 1", "bucket_mbit = 2")
+		cases[table+"bucket_bytes"] = varies(bucket, "bucket_bytes = 2000", "bucket_bytes = 20000")
+		cases[table+"bucket_drops"] = varies(bucket, "bucket_drops = false", "bucket_drops = true")
+	}
+	tables := map[string]any{
 		"": scenario.Scenario{}, "blocks.": scenario.Blocks{}, "votes.": scenario.Votes{}, "churn.": scenario.Churn{},
 		"link.": scenario.Link{}, "region.": scenario.Region{}, "event.": scenario.Event{},
-	} {
+		"rounds.": scenario.Rounds{}, "shared_link.": scenario.SharedLink{}, "link.down.": scenario.Limits{},
+	}
+	for table, shape := range tables {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(shape)) {
 			key := field.Tag.Get("toml")
-			if _, tried := cases[table+key]; !tried && !field.Anonymous && !slices.Contains([]string{"-", "name", "do", "blocks", "votes", "churn"}, key) {
+			if _, tried := cases[table+key]; !tried && !field.Anonymous && tables[table+key+"."] == nil && !slices.Contains([]string{"-", "name", "do"}, key) {
 				t.Errorf("%s%s has no case", table, key)
 			}
 		}
@@ -129,12 +151,15 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		t.Fatal("two runs of one scenario differ")
 	}
 	for key, c := range cases {
-		one := plain
-		if c.one != everyKey {
-			one = traces(t, c.one)
-		}
-		if reflect.DeepEqual(one, traces(t, c.other)) {
-			t.Errorf("%s changes nothing", key)
-		}
+		t.Run(key, func(t *testing.T) {
+			t.Parallel()
+			one := plain
+			if c.one != everyKey {
+				one = traces(t, c.one)
+			}
+			if reflect.DeepEqual(one, traces(t, c.other)) {
+				t.Errorf("%s changes nothing", key)
+			}
+		})
 	}
 }

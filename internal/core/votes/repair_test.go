@@ -112,3 +112,27 @@ func TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd(t *testing
 		}
 	}
 }
+
+// Peers send a voter no wants while they are busy fetching other votes.
+func TestAVoterFindsOutThatItsVotesWereSwallowedThoughNoPeerAsksForThem(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2*busyNodes, busyDepth)
+	voter := w.nodes[0]
+	w.recoverOnlyWith(voter, func(from, to *node, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.VoteWant:
+			if to == voter {
+				return nil
+			}
+		case *wire.VoteHandoff:
+			if from == voter && m.Depth > 0 && to.id.Shared(voter.id) < busyDepth {
+				voter.env.After(2*oneWay, func() { voter.Handle(voter.view[to], &wire.VoteAck{Seqs: []uint16{m.Seq}}) })
+				return nil
+			}
+		}
+		return m
+	})
+	cast := w.vote(w.nodes[:1], 5, time.Second)
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+}

@@ -139,3 +139,20 @@ func TestAVoteThatPeersAckAndThenRejectGetsNoReceipt(t *testing.T) {
 		t.Errorf("%q have receipts, and %q have none", calls.held, calls.doubtful)
 	}
 }
+
+func TestASentryGivesAReceiptOnlyOnceAContactHoldsTheVote(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	var sound, cut caller
+	sound.castFor(validator, 20, time.Second)
+	w.run(time.Second)
+	sentry.cutUpstream(validator)
+	sentry.unready = false // its chain has yet to notice
+	cut.castFor(validator, 20, time.Second)
+	w.run(Window + time.Second)
+	if len(sound.held) != 20 || len(cut.doubtful) != 20 {
+		t.Errorf("of 20 votes each, %d got receipts before the cut, and %d were denied one after it", len(sound.held), len(cut.doubtful))
+	}
+}

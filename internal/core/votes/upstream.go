@@ -123,3 +123,30 @@ func (u *upstream) countExpired() {
 		u.taken = u.taken[1:]
 	}
 }
+
+// handed notes that an accepted vote first came from a private peer.
+func (u *upstream) handed(vote *wire.Vote, by *peer.Peer) {
+	s := u.window.slotOf(vote)
+	if s == nil || u.whole() {
+		return
+	}
+	if s.handedBy == nil {
+		s.handedBy = map[*wire.Vote]*peer.Peer{}
+	}
+	s.handedBy[vote] = by
+}
+
+// split parts the votes that first came from a private peer from the others. Sending it one of the first gives it a receipt.
+func (u *upstream) split(votes []*wire.Vote, p *peer.Peer) (its, others []*wire.Vote) {
+	if !u.private(p) {
+		return nil, votes
+	}
+	for _, vote := range votes {
+		if s := u.window.slotOf(vote); s != nil && s.handedBy[vote] == p {
+			its = append(its, vote)
+		} else {
+			others = append(others, vote)
+		}
+	}
+	return its, others
+}

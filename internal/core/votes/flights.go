@@ -16,7 +16,24 @@ type flights struct {
 	credit  *credit
 	goodput *goodput
 	jobs    []*ownJob // in the order in which they left, with some that have ended
+	// passed is when the latest handoff left that has been acked.
+	passed env.Time
+	// queueing is how long that one waited in the modem.
+	queueing time.Duration
 }
+
+// mayWait reports whether a handoff that left at some time may still be in the modem's queue.
+func (f *flights) mayWait(left env.Time) bool { return left > 0 && left >= f.passed && f.strained() }
+
+// delay returns how long a message that leaves now is likely to wait in the modem.
+func (f *flights) delay() time.Duration {
+	if !f.strained() {
+		return 0
+	}
+	return f.queueing
+}
+
+func (f *flights) strained() bool { return f.credit.lagging() || f.goodput.congested() }
 
 // left notes a handoff that has left the node.
 func (f *flights) left(j *ownJob) {
@@ -29,7 +46,10 @@ func (f *flights) left(j *ownJob) {
 // overtaken returns the handoffs that left before an acked one, and whose own acks should have come by now.
 // On a sound uplink it leaves the few losses to the timeouts, which know more about each peer.
 func (f *flights) overtaken(acked *ownJob, queueing time.Duration) (lost []*ownJob) {
-	if !f.credit.lagging() && !f.goodput.congested() {
+	if acked.left >= f.passed {
+		f.passed, f.queueing = acked.left, max(queueing, 0)
+	}
+	if !f.strained() {
 		return nil
 	}
 	wait := max(queueing, 0) + overtakenSlack + f.env.Lag() + f.credit.blockDelay()

@@ -93,7 +93,11 @@ func (j *ownJob) abandoned() {
 	if p != nil && p.lastHop { // such votes are in several parcels at once
 		p = nil
 	}
-	j.outbox.retry(j.outbox.left(j.votes, handedOff, p))
+	votes := j.outbox.left(j.votes, handedOff, p)
+	for _, vote := range votes {
+		j.outbox.votes[vote].left = j.left
+	}
+	j.outbox.retry(votes)
 }
 
 func (j *ownJob) settle() {

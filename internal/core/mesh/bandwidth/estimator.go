@@ -26,6 +26,9 @@ type Config struct {
 
 // Estimator implements uplink.Estimator.
 type Estimator struct {
+	// Reserved, if set, reports that the uplink is needed for data that would be lost behind a train. None is sent meanwhile.
+	Reserved func() bool
+
 	env    *env.Env
 	table  peer.Table
 	uplink uplink.Sender

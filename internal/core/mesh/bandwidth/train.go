@@ -22,11 +22,17 @@ type sentTrain struct {
 
 func (e *Estimator) linkBusy() bool { return e.busy() || e.uplink.Backlog(wire.Live) > 0 }
 
+func (e *Estimator) reserved() bool { return e.Reserved != nil && e.Reserved() }
+
 func (e *Estimator) lagging() bool { return e.env.Lag() > noisyLag }
 
 func (e *Estimator) onTimer(d *direction) {
 	if d.pending {
 		e.schedule(d, open) // the train was lost or declined, or waits in a deep queue
+		return
+	}
+	if d == &e.up && e.reserved() {
+		d.timer.Reset(quietPoll)
 		return
 	}
 	if d.waited < quietWait && e.env.Now() >= d.fullUntil && e.linkBusy() {
@@ -161,7 +167,7 @@ func (e *Estimator) measureSoon(d *direction) {
 func (e *Estimator) onAsk(from *peer.Peer, m *wire.TrainAsk) {
 	count := min(max(int(m.Count), shortTrain), trainLength(e.up.rate, maxSpan/2))
 	share := e.up.rate * servedShare
-	if e.uplink.Backlog(wire.Live) > 0 ||
+	if e.uplink.Backlog(wire.Live) > 0 || e.reserved() ||
 		!e.served.Take(e.env.Now(), float64(count*fullDatagram), share, max(4*share, 2*shortTrain*fullDatagram)) {
 		e.env.Count("link_trains_declined")
 		return

@@ -208,6 +208,16 @@ func TestVotes(t *testing.T) {
 			w.loseVotes(5, 0, 3)
 			w.nodes[5].Counters["drop_vote_never_came"]--
 		}, breaks(check.VoteUncounted)},
+		{"though it was cast 2 s late", func(w *world) {
+			w.loseVotes(5, 0, 1)
+			clear(w.nodes[5].Counters)
+			w.nodes[voter].Cast(2*sec, w.schedule.Vote(0), true)
+		}, breaks(check.VoteUncounted)},
+		{"because the lab cast it too late to be counted", func(w *world) {
+			w.loseVotes(5, 0, 1)
+			clear(w.nodes[5].Counters)
+			w.nodes[voter].Cast(w.plan.End-7*sec, w.schedule.Vote(0), true)
+		}, nil},
 		{"or only in its voter's", func(w *world) {
 			w.loseVotes(5, 0, 1)
 			clear(w.nodes[5].Counters)

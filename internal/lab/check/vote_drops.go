@@ -24,6 +24,13 @@ func (n *node) uncounted(lost, notSpread int64) int64 {
 func (b *ballot) checkCounted(n *node, lost voteSet, notSpread int64) {
 	countable := b.between(0, b.plan.End-deadline)
 	countable.keep(lost)
+	for id := range lost.all { // a starved lab casts long after its schedule
+		v := b.schedule.Vote(id)
+		signed := b.nodes[v.Voter].Votes.SignedBy(v)
+		if signed > b.plan.End-countTime || !n.hears.covers(v.At, signed+countTime) {
+			countable.drop(id)
+		}
+	}
 	uncounted := n.uncounted(countable.size(), notSpread)
 	if uncounted > 0 {
 		b.violate(VoteUncounted, "%v never got %d votes that it was due, and %d of them are in no counter", n, countable.size(), uncounted)

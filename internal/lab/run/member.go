@@ -99,7 +99,7 @@ func (m *member) perform(ctx context.Context) error {
 			return err
 		}
 	}
-	for m.done < len(m.actions) && m.lab.until(ctx, m.actions[m.done].At) {
+	for m.done < len(m.actions) && m.pollBefore(ctx, m.actions[m.done]) && m.lab.until(ctx, m.actions[m.done].At) {
 		if err := m.do(ctx, m.actions[m.done]); err != nil {
 			return err
 		}

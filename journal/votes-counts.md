@@ -31,7 +31,7 @@ So the path is a reader's backlog: a stream counts a vote as missed only when it
 The large run's summary does not name its three nodes, so that they were killed ones is likely and not shown.
 
 A dead process counts nothing, and its reader does see the stream break. What a live node can do, it now does: it counts an eviction at once, where it waited for the next read, and shows the backlog as `unread`.
-An allowance for the last `unread` was written for the checker and removed, since a stale figure would excuse other losses. So a starved lab still reports `vote_uncounted` at killed nodes.
+An allowance for the last `unread` was written for the checker and removed, since a stale figure would excuse other losses.
 At the end of a run the lab reads each backlog instead. The checker had also added the node's and the reader's count of the same missed votes, and now takes the greater.
 
 Reading the code showed a second path. A vote whose first copy was dropped, and whose second still waited for the processor when its slot closed, counted twice among those that came, and hid another's loss.
@@ -45,9 +45,34 @@ So this is not beyond a fix, and it is the case that was first seen on real node
 That is now built. A node keeps its peers' counts from before its start, as far back as they have no hole, and gives them as hearsay.
 After 20 s without its sentry, a simulated validator lacks 610 votes and counts 610 as `vote_never_came`, where it counted none. It also counts one late copy as `vote_outside_window`.
 
-## Still open: a vote that few nodes hold
+## A vote that few nodes hold
 
-`hostile-third` was simulated with 200 nodes for 21 s. `92772d5` lost no vote on seeds 31 to 57. With these changes two of seeds 31 to 42 did, and the cause is not traced.
+`hostile-third` was simulated with 200 nodes for 21 s. `92772d5` lost no vote on seeds 31 to 57. With these changes two of seeds 31 to 42 did.
 Seed 34 lost 65 of 1.5 million pairs, all counted. Seed 36 lost 141, and 38 nodes did not count theirs; with 15 s more, 36. The likely reason is that they never polled a holder.
 
 Asking every peer for hearsay left none uncounted on that seed. It is not the rule, because one liar could then raise the count of every node, and not only of its own peers.
+
+**The cause**, from a trace of each lost vote, was in no new code. The voter handed the vote to every cell, mute delegates acked it, and the first ack released it.
+A repair needed peers to ask the voter for it. On seed 36 the first did so after 4.86 s, and on seed 34 the first repair came after 3.7 s.
+By the code, a polled peer sends no want while it is fetching, or if it has more votes in that slot. Both are usual when a third of the relays are mute.
+
+The voter now asks: a vote that only an ack has vouched for is sought at each polled peer whose tally differs, and one that answers without it counts as lacking it.
+Later commits had reshuffled the seeds, so the change was applied to the commit that lost the votes. Seeds 34 and 36 then lost none, for 2% and 1% more upload.
+Any change reshuffles them, so the evidence is `TestAVoterFindsOutThatItsVotesWereSwallowedThoughNoPeerAsksForThem`, which lost 235 of 320 pairs before.
+
+## What a starved lab misread
+
+With `vote-storm` on 24 real nodes and one core, the lab logged each poll. A killed node had 248 uncounted losses, yet its stream had been read to the end, and promptly, while p95 was 16 s.
+So the guess above, a reader's backlog, did not hold there. What fits is that the lab *cast* late: the checker went by the schedule, and held nodes to votes that were signed too late for them to count.
+A first fix of the reader alone left 4,896 uncounted. There are now three:
+
+- The rule goes by the latest time at which a vote can have been signed, and gives a node its stated 8 s. Nothing changes for a cast that is up to 2 s late.
+- The lab reads a dead node's stream to its end. It counts as unread only votes that a status had shown in the stream and that never came, so a stale figure adds nothing.
+- Counters are read 1.5 s before a kill or a pause. A poll every 3 s could miss a count that takes 8 s of the 10.
+
+Four runs since had no `vote_uncounted`. They were more starved, and had none by the old measure either, so they prove little.
+
+## Receipts behind a sentry
+
+A sentry sent a private peer's vote straight back, which is a receipt, even when it was cut off. It now keeps that vote until the peer asks, gets a receipt from a contact, and then sends it.
+No message changed, so the sentry's upgrade is enough. Two sentries that are cut off together still vouch for each other.

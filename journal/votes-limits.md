@@ -84,3 +84,24 @@ The test is `TestVotesThatFitADownlinkBesideTheBlocksAreDelivered`.
 
 A cap trades one promise for another, and ends no loss. None was kept. The first row is over the bound of `TestMostFallsToATwentiethLoseNothing`, and `TestFallsToATwentiethLoseLittleAndCountIt` fails too.
 In the bad runs the voter also sent 7 to 9 trains, and in two of them 200 KB of others' blocks. How much of that came after the fall is not traced.
+
+## What the fallen link was spent on
+
+Every datagram of the voter was traced at its modem, whose queue holds about 1 s at 0.5 Mbit/s. In the 5 s after the fall the link carries 312 KB.
+On seed 9072 the voter had 270 KB to get across, so they fit. But 47 KB went to copies of votes that still waited in the modem: timeouts come oldest first, and a full queue has dropped the newest.
+On seed 9043 only 108 KB had to cross. Trains took 62 KB and copies 121 KB, seemingly of parcels that were taken for swallowed while the questions to witnesses waited in that queue.
+
+Simulated, seeds 9001 to 9096. Each row adds to the last:
+
+| | runs that lost over 0.1% | lost pairs | copies in traced runs |
+| --- | --- | --- | --- |
+| before | 5 | 1,916 | 38 to 47 KB |
+| votes that may be in the modem go last, newest first | 6 | 1,011 | 29 to 121 KB |
+| no trains while second tries are owed, and witnesses get the queue's delay (not measured apart) | 1 | 266 | 26 to 36 KB |
+| the same, on a later base | 1 | 167 | |
+| and those votes wait until no first try is open | 1 | 376 | 8 to 15 KB |
+
+The third row left 3 of seeds 20001 to 20096 bad, with 1,884 pairs. The last row is kept for its fewer copies: this range shows no gain in losses, and two of those three seeds pass with it.
+
+Two kinds of loss are left. On seed 20012 the voter sends 372 KB for the first time after the fall, and no order of sending makes that fit in 312 KB.
+On seed 9002 the 265 KB would fit, but others' blocks take 35 KB of the link. That is not beyond a fix, so the issue stays known: the uplink's scheduler would have to hold back relayed blocks.

@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -24,6 +25,11 @@ type flights struct {
 
 // mayWait reports whether a handoff that left at some time may still be in the modem's queue.
 func (f *flights) mayWait(left env.Time) bool { return left > 0 && left >= f.passed && f.strained() }
+
+// awaitsFirstTries reports whether some votes' first handoff has neither been acked nor timed out.
+func (f *flights) awaitsFirstTries() bool {
+	return slices.ContainsFunc(f.jobs, func(j *ownJob) bool { return j.unacked > 0 && !j.parcel.again })
+}
 
 // delay returns how long a message that leaves now is likely to wait in the modem.
 func (f *flights) delay() time.Duration {

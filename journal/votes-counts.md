@@ -59,6 +59,7 @@ By the code, a polled peer sends no want while it is fetching, or if it has more
 The voter now asks: a vote that only an ack has vouched for is sought at each polled peer whose tally differs, and one that answers without it counts as lacking it.
 Later commits had reshuffled the seeds, so the change was applied to the commit that lost the votes. Seeds 34 and 36 then lost none, for 2% and 1% more upload.
 Any change reshuffles them, so the evidence is `TestAVoterFindsOutThatItsVotesWereSwallowedThoughNoPeerAsksForThem`, which lost 235 of 320 pairs before.
+It is not the whole cure: on a later base, seeds 31, 34 and 36 lost nothing, and seed 33 lost 37 pairs, all counted.
 
 ## What a starved lab misread
 

@@ -60,6 +60,7 @@ The voter now asks: a vote that only an ack has vouched for is sought at each po
 Later commits had reshuffled the seeds, so the change was applied to the commit that lost the votes. Seeds 34 and 36 then lost none, for 2% and 1% more upload.
 Any change reshuffles them, so the evidence is `TestAVoterFindsOutThatItsVotesWereSwallowedThoughNoPeerAsksForThem`, which lost 235 of 320 pairs before.
 It is not the whole cure: on a later base, seeds 31, 34 and 36 lost nothing, and seed 33 lost 37 pairs, all counted.
+There the voter did find out, repaired the vote at 2.7 and 3.8 s, and had used both its repairs while peers still lacked it. A repair that goes straight to the lacking cell is untried.
 
 ## What a starved lab misread
 

@@ -49,3 +49,19 @@ One bound, 16, served both for signing and for spreading, so it left no room for
 
 Any bound can be passed by enough sides, since none can tell that the others exist. So a node that holds a full set says so, in the note `too_many_versions`.
 It cannot say whether a further version exists: all full sets have one fingerprint, or nodes would compare them for ever.
+
+## A sibling that expires while its reader is away
+
+A reader left at 10. Replacements of 5 and 9 were confirmed and expired. The reader came back and got 11 and nothing else, though a peer still kept both.
+An expired block leaves a hole in the numbers, and an expired sibling leaves nothing.
+
+| option | outcome |
+| --- | --- |
+| Warn every reader whose last block has expired | Not built. A position has no time, so each reader of an idle key would be warned at each reconnect. |
+| A `gap` | Not built. A gap ends the stream, and a position has no way to say that it has passed one behind it. |
+| **The store remembers pruned branch ends; a stream tells a `conflict` and seeks the block** | Chosen. Conflicts may repeat, so positions do not change. On real processes the reader missed both before, and got both after. |
+
+The stream does not wait for the search, since a wait could keep a full disk full. Eight ends are kept because a position names no more.
+
+**What remains.** Once no node remembers a sibling, a run with it and a run without it leave the same headers and the same position, so no stream can tell them apart,
+and with bounded disk every node must forget at some point. But a node that joined later could ask the peers that still remember. That was not built, and is a known issue.

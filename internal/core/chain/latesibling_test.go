@@ -1,9 +1,11 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -52,4 +54,41 @@ func TestASiblingSpreadsAmongNodesThatPrunedItsNumberWhileTheyWereCutOff(t *test
 	near.restart(nil)
 	w.redial()
 	w.handsOver(stream.Follow(far.Store, reached), sibling)
+}
+
+func TestAReaderThatWasAwayWhileASiblingExpiredIsToldOfIt(t *testing.T) {
+	t.Parallel()
+	for _, archived := range []bool{false, true} {
+		w := newWorld(t, 5, 1)
+		producer, n := w.nodes[0], w.nodes[1]
+		if archived {
+			if err := w.nodes[4].Store.Consumers.Create("archive", nil); err != nil {
+				t.Fatal(err)
+			}
+		}
+		w.history(1, 10, 100)
+		reader := stream.Follow(n.Store, nil)
+		events(reader)
+		before := reader.Cursor()
+		siblings := []*block.Header{w.confirm(producer.replace(9)), w.confirm(producer.replace(5))}
+		w.handsOver(reader, siblings...)
+		w.until(2*(window+grace), "all is pruned", func() bool { return n.Store.Count(producer.key) == 0 })
+		w.run(time.Minute)
+		n.restart(nil)
+		w.ready(n)
+		w.spread(producer.publish(100))
+
+		if got := events(stream.Follow(n.Store, reader.Cursor())); len(got) != 1 {
+			t.Errorf("a reader that has had the siblings gets %+v", got)
+		}
+		away := stream.Follow(n.Store, before)
+		for _, h := range siblings {
+			if e, _ := away.Next(); e.Kind != stream.Conflict || !slices.Contains(e.Hashes, h.Hash) {
+				t.Fatalf("in place of the conflict at %d it gets %+v", h.Seq, e)
+			}
+		}
+		if archived {
+			w.handsOver(away, siblings...)
+		}
+	}
 }

@@ -79,6 +79,13 @@ func (r *Reader) Orphaned() uint64 {
 	return 0
 }
 
+// Missed reports whether the reader has passed the number of a branch's end, since its start, without taking that block.
+func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) {
+	took := func(b *branch) bool { return b.ref == short(lineage) || b.anchorAt(end.Seq) == short(lineage) }
+	perhaps = r.began < end.Seq && end.Seq <= r.Seq && end != r.Position && !slices.ContainsFunc(r.branches, took)
+	return perhaps, perhaps && end.Seq > r.vague
+}
+
 // Doubtful returns the lowest and the highest held block that wait for missing headers to show if the reader has had
 // them, or zeros. Those never come if they have expired, or the reader's branch is lost.
 func (r *Reader) Doubtful() (first, last uint64) { return r.firstDoubtful, r.lastDoubtful }

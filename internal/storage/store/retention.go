@@ -206,6 +206,7 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 	if len(dropped) == 0 {
 		return
 	}
+	r.recordEnds(h, dropped)
 	if last := passed[len(passed)-1].Header; last.Seq > moved.Seq {
 		*moved = Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}
 		if len(h.versions(last.Seq)) > 1 {

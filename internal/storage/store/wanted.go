@@ -127,10 +127,11 @@ func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, 
 	return s.want(producer, lease{asker: asker, seq: seq})
 }
 
-// WantParent leases one number alone. To read ahead from it would bring back blocks that the asker has had,
+// WantOnly leases one number alone. To read ahead from it would bring back blocks that the asker has had,
 // and on a small disk they would take the room of those that it waits for.
-func (s *Store) WantParent(asker Asker, producer ident.Key, seq uint64) {
-	s.want(producer, lease{asker: asker, seq: seq, only: true})
+func (s *Store) WantOnly(asker Asker, producer ident.Key, seq uint64) (gone bool) {
+	_, gone = s.want(producer, lease{asker: asker, seq: seq, only: true})
+	return gone
 }
 
 func (s *Store) want(producer ident.Key, asked lease) (last uint64, gone bool) {

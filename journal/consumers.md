@@ -34,6 +34,12 @@ needs a *full* store, and the rule released on any. It also overlooked that a re
 One case is left: the node is full, holds no anchored number, and gets an acknowledgement from before the reset after its blocks were published.
 Keeping the blocks would stop a true consumer's node for good, so the manual says to rename a network that is reset.
 
+## An open stream knows more than its position
+
+A stream remembers what it has proven, and a consumer has only the position. Once that had overflowed or dropped an anchor, the consumer could keep a block that the open stream never handed over:
+5 of 300 simulated schedules ended stuck. Looking again whenever a position dropped a useful anchor left 3. We replaced it with one rule: while a consumer at a stream's
+number keeps expired blocks, the stream begins anew from the last position that it gave out. That costs marked repeats, and only then.
+
 ## Room for the block in a hole
 
 Blocks above a hole cannot go until it is filled. They left room for 16 MiB or half the store, so in a store of under 32 MiB a larger block never fitted.

@@ -18,9 +18,7 @@ type Reader struct {
 	hidden uint64 // the lowest number of a hidden block, or zero
 	// The numbers of the lowest and the highest doubtful block, or zero.
 	firstDoubtful, lastDoubtful uint64
-	// bridges has the numbers of the anchors that have proven blocks taken.
-	bridges   map[uint64]bool
-	impatient bool
+	impatient                   bool
 
 	serial uint64 // of the store, at the last call of Changed
 	// The reader has taken every block up to doneSeq that was saved by doneSerial, whatever its mark has forgotten.
@@ -31,7 +29,7 @@ type Reader struct {
 
 // NewReader returns a reader at a mark.
 func NewReader(m Mark, history History) *Reader {
-	return &Reader{tree: m.Firm().tree(), history: history, lately: map[Position]bool{}, bridges: map[uint64]bool{}}
+	return &Reader{tree: m.Firm().tree(), history: history, lately: map[Position]bool{}}
 }
 
 // Changed says that the history has changed, and which numbers were saved up to a serial.
@@ -96,9 +94,6 @@ func (r *Reader) StopWaiting() { r.from, r.view, r.impatient = 0, nil, true }
 // look judges the held blocks from first to last.
 func (r *Reader) look(first, last uint64) {
 	r.view = r.judge(r.history, first, last)
-	for _, seq := range r.view.bridges {
-		r.bridges[seq] = true
-	}
 	if !r.forgot {
 		return
 	}
@@ -126,7 +121,6 @@ func (r *Reader) lookNear() bool {
 
 // lookAtAll judges every held block up to a number.
 func (r *Reader) lookAtAll(last uint64) {
-	clear(r.bridges)
 	r.look(0, last)
 	r.from, r.hidden, r.firstDoubtful, r.lastDoubtful = 0, 0, 0, 0
 	for i := range r.view.blocks {
@@ -157,9 +151,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	} else {
 		r.lately[Position{h.Producer, h.Seq, h.Hash}] = true
 	}
-	bridges := len(r.bridges)
-	maps.DeleteFunc(r.bridges, func(seq uint64, _ bool) bool { return !anchored(seq, r.Seq) })
-	if next && (r.dropAnchors() || unnamed || len(r.bridges) < bridges) {
+	if next && (r.dropAnchors() || unnamed) {
 		r.from = 0 // the mark tells less of the earlier blocks, or has gained a lineage and tells more
 	}
 }

@@ -47,11 +47,10 @@ func (b *verdict) owed() bool { return !b.taken && !b.hidden }
 
 // view is a node's blocks from some number on, judged against a tree.
 type view struct {
-	first   uint64
-	blocks  []verdict // by number, then by hash
-	parted  bool      // some branch differs from these blocks
-	waited  bool      // the summary covers doubtful blocks
-	bridges []uint64  // the numbers of the anchors at which a walk went on
+	first  uint64
+	blocks []verdict // by number, then by hash
+	parted bool      // some branch differs from these blocks
+	waited bool      // the summary covers doubtful blocks
 }
 
 func newView(history History, first, last uint64) *view {
@@ -230,7 +229,7 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 			continue
 		}
 		if v.find(a.seq, name{anchor: a}.matches) != nil {
-			next, v.bridges = a, append(v.bridges, a.seq)
+			next = a
 			break
 		}
 		_, contradicted := v.check(name{anchor: a})

@@ -66,9 +66,11 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.dropFetched(h, released)
 		r.expireEvicted(h)
 		r.index.releaseAside(h, released, func(a *aside) bool { return r.index.clock-a.Saved >= r.window+r.grace })
+		h.laggards = nil
 		for name, a := range r.consumers.Set {
 			if released < expired && a.Released(h.beforeBase.Producer, r) < expired {
-				laggards[name] = true
+				laggards[name], h.laggards = true, append(h.laggards, a.Seq(h.beforeBase.Producer))
+				r.index.touch(h)
 			}
 			if len(h.entries) > 0 && a.Astray(h.beforeBase.Producer, r) {
 				astray[name] = true

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -30,6 +31,17 @@ func loseBelowACheckpoint(w *world) {
 	producer.restart(nil)
 }
 
+// mendsBlock2 checks that a key's node names that block as lost, and goes on once it is replaced.
+func (w *world) mendsBlock2(n *node) {
+	w.t.Helper()
+	w.until(time.Minute, "block 2 is called lost", func() bool { return n.Lost(n.key) != nil })
+	if seq := n.Lost(n.key).Seq; seq != 2 {
+		w.t.Fatalf("block %d is called lost", seq)
+	}
+	w.confirm(n.submit(chain.Request{Seq: 2, Body: w.body(100), Replace: true}))
+	n.publish(100)
+}
+
 func TestABlockIsLostThoughAPeersCheckpointLiesAboveIt(t *testing.T) {
 	t.Parallel()
 	for name, begin := range map[string]func(*testing.T) *world{
@@ -38,11 +50,33 @@ func TestABlockIsLostThoughAPeersCheckpointLiesAboveIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := begin(t)
-			n := w.nodes[0]
 			loseBelowACheckpoint(w)
-			w.until(time.Minute, "block 2 is called lost", func() bool { return n.Lost(n.key) != nil })
-			w.confirm(n.submit(chain.Request{Seq: 2, Body: w.body(100), Replace: true}))
-			n.publish(100)
+			w.mendsBlock2(w.nodes[0])
+		})
+	}
+}
+
+func TestAKeysCheckpointSkipsNoBlockThatPeersWaitFor(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*world) store.Position{
+		"a peer has skipped it": func(w *world) store.Position {
+			loseBelowACheckpoint(w)
+			return positionOf(w.nodes[1].Store.Latest(w.nodes[0].key))
+		},
+		"its successor is held": func(w *world) store.Position {
+			first, body := w.nodes[0].publish(100), w.body(100)
+			lost := w.sign(0, 2, first.Hash, w.body(100))
+			next := w.sign(0, 3, lost.Hash, body)
+			w.nodes[1].push(next, body)
+			w.spread(first, next)
+			return positionOf(lost)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 5, 1)
+			n := w.nodes[0]
+			n.restartAt(memfs.New(), lose(w))
+			w.mendsBlock2(n)
 		})
 	}
 }

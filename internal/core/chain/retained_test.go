@@ -166,4 +166,6 @@ func TestARetryOfAnExpiredBlockThatOnlyItsSentryKeepsGetsAnAnswer(t *testing.T) 
 	n.publish(100)
 	retry := n.answer(body, 1)
 	w.until(15*time.Second, "the retry ends", func() bool { return errors.Is(retry.Err, chain.ErrExpired) })
+	replacement := n.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true})
+	w.until(15*time.Second, "the replacement ends", func() bool { return errors.Is(replacement.Err, chain.ErrExpired) })
 }

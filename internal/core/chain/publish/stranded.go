@@ -72,8 +72,10 @@ func (ks *Keys) giveUpStranded(p *publisher) {
 	base, below := ks.node.Store.Base(p.Key), ks.strandedBelow(p)
 	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
 		pruned := b.header.Seq < base && !ks.node.Store.Has(b.header)
-		// Behind sentries the replicas' bases are unknown. But those that confirmed a later block will not fetch an old one.
-		passed := b.header.Seq < max(base, below) || b.header.Seq < ks.confirmedThrough(p) && ks.pastWindow(b.header)
+		// Behind sentries the replicas' bases are unknown. But those that confirmed a later block need not keep an old number.
+		seq := b.header.Seq
+		passed := seq < max(base, below) ||
+			seq < ks.confirmedThrough(p) && slices.ContainsFunc(ks.node.Store.Between(p.Key, seq, seq+1), ks.pastWindow)
 		if len(b.reports) > 0 && (pruned || passed && b.overdue(ks.node.Now())) {
 			outcome := ks.progress(p, b.header, false)
 			outcome.Err = ErrExpired

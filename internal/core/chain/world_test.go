@@ -248,6 +248,7 @@ func (n *node) start() {
 			}
 		},
 	})
+	n.uplink.Stamp = n.bulk.Stamp
 	n.Store, n.Validate, n.Saved = s, nil, func(*block.Header) {}
 	n.Chain = chain.New(chain.Config{
 		Env: e, Key: n.private, Network: w.network, Suite: crypto, Store: s, Table: n, Uplink: n.uplink, Asker: ask.New(e),

@@ -106,3 +106,27 @@ func TestABlockThatPeersHoldIsNotSignedAgainWithAnotherLabel(t *testing.T) {
 		t.Errorf("it signed a second header for a confirmed number: %+v", p.Header)
 	}
 }
+
+func TestABlockBetweenTwoLostOnesIsConfirmed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n := w.nodes[0]
+	w.isolate(0)
+	first, between, last := n.answer(w.body(5000), 1), n.answer(w.body(100), 2), n.answer(w.body(5000), 3)
+	for at, lost := range map[int64]*chain.Progress{1000: first, 9000: last} {
+		n.disk.Flip("0000000000000001.seg", at)
+		if _, err := n.Store.Read(lost.Header); err == nil {
+			t.Fatal("the damage was not found")
+		}
+	}
+	var prev ident.Hash
+	for seq := range uint64(3) { // as a standby would
+		body := w.body(100)
+		h := w.sign(0, seq+1, prev, body)
+		w.nodes[1].push(h, body)
+		prev = h.Hash
+	}
+	w.run(time.Second)
+	w.isolate()
+	w.confirm(between)
+}

@@ -80,3 +80,24 @@ func TestAKeysCheckpointSkipsNoBlockThatPeersWaitFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamBelowTheBaseHoldsUpNoStart(t *testing.T) {
+	t.Parallel()
+	w := sharedSentryWorld(t, 1, 4)
+	sentry, validator := w.nodes[1], w.nodes[4]
+	headers := w.history(1, 4, 100)
+	validator.restartAt(memfs.New(), positionOf(headers[3]))
+	w.ready(validator)
+	sentry.restartAt(memfs.New(), positionOf(headers[1]))
+	w.ready(sentry)
+	w.walled = w.parted
+	w.isolate(validator.index)
+	validator.restart(nil)
+	f := stream.Follow(validator.Store, nil)
+	events(f)
+	w.run(2 * time.Second)
+	w.isolate()
+	w.redial()
+	w.ready(validator)
+	w.handsOver(f, headers...)
+}

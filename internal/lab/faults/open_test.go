@@ -11,8 +11,8 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/knownbug"
 )
 
-// openSchedules are expected to fail, each with one kind of violation and no other. The README lists their
-// causes under "Known issues". A change to the core can move a seed in or out: find the cause before adding one.
+// openSchedules are expected to fail, each with one kind of violation and no other. docs/known-issues.md lists their
+// causes. A change to the core can move a seed in or out: find the cause before adding one.
 var openSchedules = map[string]check.Kind{
 	// A downlink is slower than the chain, and its node sees three blocks at once that were published 3 s apart.
 	"72000645f": check.Slow,

@@ -25,6 +25,7 @@ func hit(f plan.Fault, settings ...string) (p *plan.Plan, node int) {
 }
 
 func TestASlowDiskDelaysEverySaveByItsSync(t *testing.T) {
+	t.Parallel()
 	const sync = 300 * time.Millisecond
 	p, node := hit(plan.Fault{Kind: scenario.SlowDisk, Fsync: sync}, "blocks.size=1000")
 	r, _ := simulateClean(t, p, Options{})
@@ -36,6 +37,7 @@ func TestASlowDiskDelaysEverySaveByItsSync(t *testing.T) {
 }
 
 func TestAPausedNodeOverflowsItsSocketAndCatchesUp(t *testing.T) {
+	t.Parallel()
 	p, node := hit(plan.Fault{Kind: scenario.Pause, For: 4 * second}, "blocks.size=400000", "votes.rate=0")
 	r, _ := simulateClean(t, p, Options{})
 	n := r.Nodes[node]
@@ -46,6 +48,7 @@ func TestAPausedNodeOverflowsItsSocketAndCatchesUp(t *testing.T) {
 }
 
 func TestAnApplicationMissesNothingAcrossAnOutage(t *testing.T) {
+	t.Parallel()
 	for _, f := range []plan.Fault{
 		{Kind: plan.AppCrash},
 		{Kind: plan.FullDisk},
@@ -81,6 +84,7 @@ func wantSilence(t *testing.T, n *record.Node, f plan.Fault) {
 }
 
 func TestARestartFindsTheDiskThatThePlanNames(t *testing.T) {
+	t.Parallel()
 	for disk, want := range map[scenario.Disk]int{scenario.Keep: 4, scenario.Old: 1, scenario.Empty: 0} {
 		p, node := hit(plan.Fault{Kind: scenario.Kill, For: second, Disk: disk}, "votes.rate=0")
 		r, _ := simulateClean(t, p, Options{})
@@ -91,6 +95,7 @@ func TestARestartFindsTheDiskThatThePlanNames(t *testing.T) {
 }
 
 func TestAnAmbushTearsSavesAndLosesNoBlock(t *testing.T) {
+	t.Parallel()
 	p := small("nodes=20", "drain=20s", "votes.rate=0")
 	p.Faults = []plan.Fault{{At: 2500 * time.Millisecond, For: 2 * second, Kind: scenario.PowerLoss, Nodes: relays(p)}}
 	tornRecords := func(ambush time.Duration) (count int) {
@@ -118,6 +123,7 @@ func (d forgetfulFS) Append(name string) (store.File, error) {
 func (forgetfulFile) Sync() error { return nil }
 
 func TestPowerLossExposesASkippedSync(t *testing.T) {
+	t.Parallel()
 	p := small("drain=20s", "votes.rate=0")
 	p.Faults = []plan.Fault{{At: 5500 * time.Millisecond, For: second, Kind: scenario.PowerLoss, Nodes: relays(p)}}
 	simulateClean(t, p, Options{})
@@ -134,6 +140,7 @@ func (c hastyClient) Follow(after stream.Cursor) Follower {
 }
 
 func TestAnApplicationCrashExposesACursorThatIsOffByOne(t *testing.T) {
+	t.Parallel()
 	p, _ := hit(plan.Fault{Kind: plan.AppCrash, For: second}, "votes.rate=0")
 	_, verdict := simulate(t, p, Options{WrapClient: func(_ int, c Client) Client { return hastyClient{c} }})
 	if verdict.Broken[check.OutOfOrder] == 0 {
@@ -142,6 +149,7 @@ func TestAnApplicationCrashExposesACursorThatIsOffByOne(t *testing.T) {
 }
 
 func TestAProducerRepeatsThePublishThatItsCrashCutShort(t *testing.T) {
+	t.Parallel()
 	p := small("drain=20s", "votes.rate=0", "blocks.producers=1")
 	producer := p.Slots[0].Producer
 	p.Faults = []plan.Fault{{At: 2*second + time.Microsecond, For: 2 * second, Kind: scenario.Kill, Disk: scenario.Empty, Nodes: []int{producer}}}
@@ -166,6 +174,7 @@ func (d fussyFS) Append(name string) (store.File, error) {
 func (f fussyFile) Sync() error { return errors.Join(f.File.Sync(), f.File.Sync()) }
 
 func TestAProducersSlowDiskExcusesOneSyncForEachBlockAndNoMore(t *testing.T) {
+	t.Parallel()
 	p := small("nodes=5", "duration=25s", "drain=40s", "votes.rate=0", "blocks.producers=1", "blocks.interval=200ms", "blocks.size=100")
 	p.Faults = []plan.Fault{{Kind: scenario.SlowDisk, For: 25 * second, Fsync: 500 * time.Millisecond, Nodes: []int{p.Slots[0].Producer}}}
 	simulateClean(t, p, Options{})
@@ -176,6 +185,7 @@ func TestAProducersSlowDiskExcusesOneSyncForEachBlockAndNoMore(t *testing.T) {
 }
 
 func TestANodeIsBarredWhileItsEmptyDiskIsFull(t *testing.T) {
+	t.Parallel()
 	p, node := hit(plan.Fault{Kind: plan.FullDisk, For: 4 * second}, "votes.rate=0")
 	p.Faults = append(p.Faults, plan.Fault{Kind: scenario.Kill, At: 3 * second, For: second, Disk: scenario.Empty, Nodes: []int{node}})
 	r, _ := simulateClean(t, p, Options{})
@@ -185,6 +195,7 @@ func TestANodeIsBarredWhileItsEmptyDiskIsFull(t *testing.T) {
 }
 
 func TestABlockThatWasFoundRottenMustBeFetchedAgain(t *testing.T) {
+	t.Parallel()
 	p, node := hit(plan.Fault{Kind: plan.BitRot}, "votes.rate=0", "blocks.size=40000", "duration=2s", "drain=30s")
 	options := Options{Calls: []Call{{At: 5 * second, Node: node, Do: (*Node).ReadAll}}}
 	r, _ := simulateClean(t, p, options)
@@ -206,6 +217,7 @@ func TestABlockThatWasFoundRottenMustBeFetchedAgain(t *testing.T) {
 }
 
 func TestABlockThatRotsBeforeItsSaveIsReportedIsNotTakenForWhole(t *testing.T) {
+	t.Parallel()
 	p := small("warmup=0s", "duration=1s", "votes.rate=0", "blocks.size=400000", "blocks.producers=1")
 	producer := []int{p.Slots[0].Producer}
 	// The first block's segment takes two syncs, and the rot comes during the second.

@@ -47,6 +47,7 @@ func traces(t *testing.T, text string) []*record.Node {
 // A key that is read and then ignored would pass every other test. What each means is tested in the
 // packages plan and link.
 func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
+	t.Parallel()
 	type pair struct{ one, other string }
 	varies := func(text, from, to string) pair { return pair{text, strings.Replace(text, from, to, 1)} }
 	edit := func(from, to string) pair { return varies(everyKey, from, to) }

@@ -15,6 +15,7 @@ import (
 
 // At this speed blocks and votes take most of the processor, so work done twice tips it over.
 func TestStarvedNodesDoNotCollapse(t *testing.T) {
+	t.Parallel()
 	p := small("nodes=60", "warmup=3s", "duration=15s", "blocks.interval=3s", "blocks.size=1500000", "votes.rate=500")
 	if _, verdict := simulateClean(t, p, Options{Machines: Machines{Slowdown: 50, LibraryVerifier: true}}); verdict.Votes.Upload > 1.6 {
 		t.Errorf("the votes' upload was %.2f", verdict.Votes.Upload)
@@ -22,6 +23,7 @@ func TestStarvedNodesDoNotCollapse(t *testing.T) {
 }
 
 func TestSharedMachinesGiveOneRecordOnAnyNumberOfWorkersThroughEveryFault(t *testing.T) {
+	t.Parallel()
 	options := Options{Workers: 1, Ambush: second, Machines: Machines{
 		PerMachine: 4, Slowdown: 8, LibraryVerifier: true, Spike: Spike{At: second, For: 2 * second, Slowdown: 10},
 	}}
@@ -59,6 +61,7 @@ func runHogs(t *testing.T, p *plan.Plan, machines Machines, hogs ...hog) []time.
 }
 
 func TestTheLibraryVerifierSlowsOnlyVotes(t *testing.T) {
+	t.Parallel()
 	library := oneMachine
 	library.LibraryVerifier = true
 	p := small("votes.rate=0", "duration=12s")
@@ -78,6 +81,7 @@ func wantSeconds(t *testing.T, got []time.Duration, want ...float64) {
 func quiet() *plan.Plan { return small("votes.rate=0", "duration=1s") }
 
 func TestAMachineSharesItsCoresByWeight(t *testing.T) {
+	t.Parallel()
 	slower, spiking := oneMachine, oneMachine
 	slower.SlowEvery, slower.Slowdown = 1, 1.5
 	spiking.Spike = Spike{At: second, For: second, Slowdown: 2}
@@ -99,6 +103,7 @@ func TestAMachineSharesItsCoresByWeight(t *testing.T) {
 }
 
 func TestKilledAndPausedNodesLeaveTheCoresToTheOthers(t *testing.T) {
+	t.Parallel()
 	p := quiet()
 	nodes := relays(p)
 	at := second + 20*time.Millisecond
@@ -111,6 +116,7 @@ func TestKilledAndPausedNodesLeaveTheCoresToTheOthers(t *testing.T) {
 }
 
 func TestBusyNeighboursMakeTimersLate(t *testing.T) {
+	t.Parallel()
 	lateness := func(neighbours int) (worst time.Duration) {
 		options := Options{Machines: oneMachine}
 		for node := 1; node <= neighbours; node++ {
@@ -135,6 +141,7 @@ func TestBusyNeighboursMakeTimersLate(t *testing.T) {
 }
 
 func TestOnlyPacketsBetweenMachinesAreCharged(t *testing.T) {
+	t.Parallel()
 	// outside returns the time that the machines worked and no node did, and what all sends would cost.
 	outside := func(perMachine int) (got, tolls float64) {
 		r, _ := simulateClean(t, small("votes.rate=100"), Options{Machines: Machines{PerMachine: perMachine, SlowEvery: 100}})
@@ -163,6 +170,7 @@ func TestOnlyPacketsBetweenMachinesAreCharged(t *testing.T) {
 }
 
 func TestSharedMachinesDifferInSpeedByAFactorOfTwo(t *testing.T) {
+	t.Parallel()
 	var slowdowns []float64
 	for i := range 20 {
 		slowdowns = append(slowdowns, (&Machines{PerMachine: 20}).slowdownOf(i))
@@ -174,6 +182,7 @@ func TestSharedMachinesDifferInSpeedByAFactorOfTwo(t *testing.T) {
 }
 
 func TestSendsByMessageTypeAddUp(t *testing.T) {
+	t.Parallel()
 	r, verdict := simulateClean(t, small(), Options{CountSends: true})
 	var sends, datagrams, byType int64
 	for _, n := range r.Nodes {

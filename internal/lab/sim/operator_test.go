@@ -8,6 +8,7 @@ import (
 )
 
 func TestTheOperatorForcesReadinessOnlyIfNoQuorumCanForm(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name                string
 		gone, away, restart int // how many of the ten nodes die for good, for 25 s and for a second

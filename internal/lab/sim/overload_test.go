@@ -15,6 +15,7 @@ func largeBlocks(settings ...string) *plan.Plan {
 }
 
 func TestOverloadAddsNoTraffic(t *testing.T) {
+	t.Parallel()
 	_, idle := simulateClean(t, largeBlocks(), Options{})
 	_, loaded := simulateClean(t, largeBlocks(), Options{Machines: overloaded})
 	if loaded.Upload.Mean > 1.1*idle.Upload.Mean {
@@ -26,6 +27,7 @@ func TestOverloadAddsNoTraffic(t *testing.T) {
 }
 
 func TestMuteNodesThatLieAboutTheirLagKeepNoBlockFromAnOverloadedNetwork(t *testing.T) {
+	t.Parallel()
 	for _, lie := range []string{"none", "most"} {
 		t.Run(lie, func(t *testing.T) {
 			event := fmt.Sprintf(`event=[{at = "0s", do = "mute", share = 0.3, claim_lag = %q}]`, lie)

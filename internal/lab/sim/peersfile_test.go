@@ -11,6 +11,7 @@ import (
 // Node 1 is wiped, and so is node 2, which could have told it that it is reachable. Node 1 is then killed at each
 // moment of its first 7 s, which outlast its start, and only node 0 comes back with it. The two are most of three only if node 1 counts itself.
 func TestANodeThatIsKilledDuringItsFirstStartGetsReadyWithHalfOfItsPeers(t *testing.T) {
+	t.Parallel()
 	const back, step = 10 * second, 100 * time.Millisecond
 	for lived := step; lived < 7*second; lived += step {
 		p := small("nodes=3", "votes.rate=0", "duration=5s", "drain=50s")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAQueueAndALineAgreeWithASortedList(t *testing.T) {
+	t.Parallel()
 	r := rand.New(rand.NewPCG(1, 2))
 	var (
 		q              queue[int]

@@ -7,6 +7,7 @@ import (
 )
 
 func TestRoundsCommitWhileTwoThirdsOfTheValidatorsLive(t *testing.T) {
+	t.Parallel()
 	play := func(killed string) *check.Result {
 		_, r := simulateClean(t, small("nodes=12", "votes.rate=0", "votes.voters=0", "rounds.voters=1", "churn.per_hour=0",
 			`event=[{at = "0s", do = "kill", share = `+killed+`}]`), Options{})

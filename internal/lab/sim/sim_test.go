@@ -80,6 +80,7 @@ func stormy() *plan.Plan {
 }
 
 func TestTheRecordIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
+	t.Parallel()
 	alone, _ := simulate(t, stormy(), Options{Workers: 1, Ambush: second})
 	for _, workers := range []int{2, 7} {
 		if r, _ := simulate(t, stormy(), Options{Workers: workers, Ambush: second}); !reflect.DeepEqual(r, alone) {
@@ -89,6 +90,7 @@ func TestTheRecordIsTheSameOnAnyNumberOfWorkers(t *testing.T) {
 }
 
 func TestAnotherSeedGivesAnotherRun(t *testing.T) {
+	t.Parallel()
 	_, one := simulateClean(t, small("seed=1"), Options{})
 	_, two := simulateClean(t, small("seed=2"), Options{})
 	if one.Latency.P50 == two.Latency.P50 {
@@ -97,6 +99,7 @@ func TestAnotherSeedGivesAnotherRun(t *testing.T) {
 }
 
 func TestStandInsGiveTheRecordThatRealCryptographyDoes(t *testing.T) {
+	t.Parallel()
 	p := stormy()
 	p.Faults = append(p.Faults, plan.Fault{At: 8 * second, For: second, Kind: scenario.Corrupt, Nodes: p.Initial()})
 	forge := []Call{{Node: p.Bootstrap()[0], Do: func(n *Node) {
@@ -118,6 +121,7 @@ func TestStandInsGiveTheRecordThatRealCryptographyDoes(t *testing.T) {
 }
 
 func TestANetworkWithoutDelayRuns(t *testing.T) {
+	t.Parallel()
 	p := small(`link=[{name="cloud", share=1, up_mbit=1000, down_mbit=1000}]`, `region=[{name="here", share=1, rtt_ms=[0]}]`)
 	alone, verdict := simulateClean(t, p, Options{Workers: 1})
 	if verdict.Latency.P50 <= 0 || verdict.Latency.P50 > 0.05 {
@@ -129,6 +133,7 @@ func TestANetworkWithoutDelayRuns(t *testing.T) {
 }
 
 func TestACallCanSendAnythingAndInspectSeesTheEffect(t *testing.T) {
+	t.Parallel()
 	p := small()
 	var stray, quiet uint64
 	simulateClean(t, p, Options{
@@ -148,6 +153,7 @@ func TestACallCanSendAnythingAndInspectSeesTheEffect(t *testing.T) {
 }
 
 func TestAPanicIsOneNodesFailure(t *testing.T) {
+	t.Parallel()
 	p := small()
 	node := relays(p)[0]
 	r, verdict := simulate(t, p, Options{Calls: []Call{{At: second, Node: node, Do: func(*Node) { panic("planted") }}}})
@@ -160,6 +166,7 @@ func TestAPanicIsOneNodesFailure(t *testing.T) {
 }
 
 func TestOneNodeLogsInThePlansTime(t *testing.T) {
+	t.Parallel()
 	var log bytes.Buffer
 	hello := func(n *Node) { n.Env().Log.Info("hello", "from", n.Index()) }
 	simulateClean(t, small(), Options{
@@ -172,6 +179,7 @@ func TestOneNodeLogsInThePlansTime(t *testing.T) {
 }
 
 func TestBadOptionsAndCancellingAreErrors(t *testing.T) {
+	t.Parallel()
 	if _, err := Run(t.Context(), small(), Options{Calls: []Call{{Node: 10}}}); err == nil {
 		t.Error("a call on a node that does not exist was taken")
 	}

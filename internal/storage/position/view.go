@@ -77,7 +77,7 @@ func (t *tree) judge(history History, first, last uint64) *view {
 	}
 	for i := range v.blocks {
 		b := &v.blocks[i]
-		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq)
+		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !v.sought(b)
 		b.doubtful = b.hidden && !b.Archived && (b.Seq > t.began || b.beyond && !t.open())
 	}
 	t.summary.apply(v)
@@ -116,6 +116,13 @@ func (v *view) contested(seq uint64) bool {
 	hash := v.versions(seq)[0].Hash
 	return v.find(seq, func(b *verdict) bool { return b.Replaces || b.Hash != hash }) != nil ||
 		v.find(seq+1, func(next *verdict) bool { return next.Prev != hash }) != nil
+}
+
+// sought reports whether a reader above all these blocks has begun a branch with an archived block's child.
+// Its stream has then asked for that block.
+func (v *view) sought(b *verdict) bool {
+	begins := func(next *verdict) bool { return next.by != nil && next.by.low == next.Seq && next.Follows(b.Header) }
+	return b.Archived && b.beyond && v.find(b.Seq+1, begins) != nil
 }
 
 // name is what a walk knows of the reader's block of one number. Its ref, its hash or both may be unknown.

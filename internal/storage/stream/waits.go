@@ -84,6 +84,9 @@ func (f *Follower) beginWait(l *lane) {
 		age, _ := f.store.Age(h, now)
 		l.deadline = min(l.deadline, max(since+Patience, now-age+f.store.Window()+f.store.Grace()/2))
 	}
+	if held, _ := f.store.RangeFrom(l.Producer, last); !f.store.Ahead(store.Position{Producer: l.Producer, Seq: held.Last + 1}) {
+		return // below its latest header, a key may be signing lost blocks again with their own bytes
+	}
 	for _, h := range f.store.Between(l.Producer, first, last) {
 		// An age leaves out the time in transit, so later blocks get their time to come.
 		if age, _ := f.store.Age(h, now); now-age-f.store.Downtime(h) > passed {

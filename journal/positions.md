@@ -78,6 +78,7 @@ And a full position forgot each such block at once, so a reader that resumed aft
 
 A stream asks for the missing parent of a sibling, and that search read 8 MB ahead like any other. Under a limit of 8 MiB it fetched a pruned history again, and a consumer lacked 10 of 109 blocks after 174 s, on real processes.
 Our first guess, that repeated siblings started the search, changed nothing. Fetching the parent alone gave the consumer all its blocks by 45 s.
+The delay came back later, for a node that has pruned forks which are still young at its peers. The likely cause, not confirmed, is that nodes now take fresh siblings below their base.
 
 An open stream remembered its forgotten branches only once it had nothing more to say, so a fork that arrived faster than it was read had repeats. It now remembers each sibling until then.
 

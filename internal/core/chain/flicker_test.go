@@ -39,7 +39,7 @@ func TestANodeWhoseLinkFlickersIsUnreadyWhileItIsBehind(t *testing.T) {
 			for _, other := range w.nodes {
 				other.alter = nil
 			}
-			w.until(5*time.Minute, "it is ready again", n.Ready)
+			w.until(10*time.Second, "it is ready again", n.Ready)
 			if !n.holds(h) {
 				t.Error("it is ready again without the block")
 			}

@@ -130,3 +130,35 @@ func TestABlockBetweenTwoLostOnesIsConfirmed(t *testing.T) {
 	w.isolate()
 	w.confirm(between)
 }
+
+// The sibling leaves no hole, so nothing else would tell the caller.
+func TestAPendingBlockThatIsLostBesideASiblingEndsItsWait(t *testing.T) {
+	t.Parallel()
+	for _, peersHaveIt := range []bool{false, true} {
+		w, primary, standby := sharedKey(t)
+		w.isolate(primary.index)
+		body := w.body(5000)
+		p := primary.answer(body, 0)
+		lost, sibling := p.Header, w.confirm(standby.submit(chain.Request{Producer: primary.key, Body: w.body(100)}))
+		if peersHaveIt {
+			w.alterAll(withoutReceipts)
+			w.isolate()
+			w.spread(lost, sibling)
+		}
+		primary.disk.Flip("0000000000000001.seg", 3000)
+		if _, err := primary.Store.Read(lost); err == nil {
+			t.Fatal("the damage was not found")
+		}
+		w.isolate()
+		w.run(10 * time.Second)
+		if _, named := errors.AsType[*chain.LostError](p.Err); named == peersHaveIt {
+			t.Fatalf("peers have it: %v, and its wait ended with %v", peersHaveIt, p.Err)
+		}
+		if w.alterAll(nil); !peersHaveIt {
+			p = primary.offer(body, lost.Seq)
+		}
+		if w.spread(lost, sibling); w.confirm(p).Ref() != lost.Ref() {
+			t.Error("the block was signed again")
+		}
+	}
+}

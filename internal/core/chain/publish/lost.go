@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
@@ -104,10 +105,10 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 	if h.askedSince != since && ks.node.Table.BehindSentries() {
 		h.askedSince, ks.question = since, ks.node.Env.Rand.Uint32()|1
 	}
-	allAsked, holder := ks.records.AskAround(p.Key, since), ks.heads.HolderOfHole(l)
+	allAsked, answered := ks.askForLost(p, since)
+	holder := ks.heads.HolderOfHole(l)
 	// A peer that the node did not choose cannot keep a block from being lost for long.
 	offered := ks.holeOffered(l) && now-since < local.AnswerWait
-	answered := allAsked && !p.place.unfollowed && ks.memory.Quorum(func(r *heads.Row) bool { return r.AsOf >= since && !r.Blind })
 	before := h.state
 	h.holder = ident.Key{}
 	switch {
@@ -126,6 +127,40 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 	if before == unoffered && h.state != unoffered {
 		ks.resume.Within(0)
 	}
+	return true
+}
+
+// askForLost asks the contacts that have not been asked since a time. It reports whether each has
+// answered or is silent, and whether the answers are enough to call a block lost.
+func (ks *Keys) askForLost(p *publisher, since env.Time) (allAsked, answered bool) {
+	allAsked = ks.records.AskAround(p.Key, since)
+	return allAsked, allAsked && !p.place.unfollowed && ks.memory.Quorum(func(r *heads.Row) bool { return r.AsOf >= since && !r.Blind })
+}
+
+// reviewLostVersions ends the waits for pending blocks that the disk has lost and no peer has, where another version
+// fills their number. Such a block leaves no hole, and only its caller can bring it back. It reports whether it has to go on asking.
+func (ks *Keys) reviewLostVersions(p *publisher, l *logs.Log) (asking bool) {
+	missing := func(b *pending) bool {
+		h := b.header
+		return l.Base <= h.Seq && h.Seq <= l.Through && !ks.node.Store.Has(h) && !ks.wants.Owes(l, h.Seq, h.Seq)
+	}
+	if len(p.damaged) == 0 || !slices.ContainsFunc(p.pending, missing) {
+		p.place.versionMissed = 0
+		return false
+	}
+	p.place.versionMissed = cmp.Or(p.place.versionMissed, ks.node.Now())
+	if _, answered := ks.askForLost(p, p.place.versionMissed); !answered || ks.heads.HasOpenClaim(l) {
+		return true
+	}
+	p.pending = slices.DeleteFunc(p.pending, func(b *pending) bool {
+		if !missing(b) {
+			return false
+		}
+		outcome := ks.progress(p, b.header, false)
+		outcome.Err = &LostError{p.Key, b.header.Seq}
+		b.tell(outcome)
+		return true
+	})
 	return true
 }
 

@@ -29,6 +29,8 @@ type place struct {
 	rated bool
 
 	hole hole
+	// versionMissed is since when a pending block has been missing from a number that is held, or zero.
+	versionMissed env.Time
 }
 
 // ForgetPlaces runs at the beginning of a start. A draft that waits for a question about its key is refused, like any other.
@@ -100,6 +102,7 @@ func (ks *Keys) ReviewPlaces() (busy bool) {
 		}
 		if l != nil && !l.Closed() {
 			busy = ks.reviewHole(p, l) || busy
+			busy = ks.reviewLostVersions(p, l) || busy
 		}
 		busy = busy || at.askedAt != 0
 	}

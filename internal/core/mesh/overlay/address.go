@@ -22,7 +22,7 @@ type endpoint struct {
 	stable bool
 	// proxied says that most callers come from a narrower scope than the address that they dialed.
 	proxied bool
-	stale   bool // a peer's report has changed since the last count
+	stale   bool // a peer's report has changed or left since the last count
 
 	advertised netip.AddrPort   // zero leaves each peer with the address that it sees
 	refuted    []netip.AddrPort // candidates at which dial-backs failed, since the last pause
@@ -91,6 +91,11 @@ func (r *reachability) noteObserved(by *contact, addr netip.AddrPort) {
 	if (!r.timer.Active() || unasked) && !r.transport.behindSentries {
 		r.timer.Reset(0)
 	}
+}
+
+// forgetObserved has the reports counted again without that of a contact which has left.
+func (r *reachability) forgetObserved(by *contact) {
+	r.endpoint.stale = r.endpoint.stale || by.observed.IsValid()
 }
 
 // poll returns the address that most of some contacts report, and whether they are a majority. A public

@@ -153,6 +153,7 @@ func (h host) Closed(s *session.Session) {
 		h.roster.avoided[c.ID.Top()] = now + avoidFor
 	}
 	h.departed.add(c, now)
+	h.reach.forgetObserved(c)
 	if c.referable() {
 		h.dialer.acquaintances.add(c.dialAddr())
 	}

@@ -144,3 +144,22 @@ func TestANodeBehindNATKeepsFewerSessionsThanItsWideZone(t *testing.T) {
 		}
 	}
 }
+
+// After a router has given the node another port, its old sessions report the old one until they end.
+func TestReportsOfAnAddressLeaveWithTheirContacts(t *testing.T) {
+	n := homeNet(t, 3, 5)
+	home := n.nodes[3]
+	members := slices.DeleteFunc(slices.Clone(home.roster.items), func(c *contact) bool { return c.Reachable })
+	for _, c := range members {
+		home.reach.noteObserved(c, netip.AddrPortFrom(home.addr.Addr(), 9999))
+	}
+	if home.reach.reviseEndpoint(); home.puncher.punchable() {
+		t.Fatalf("%d reports against 3 are no tie", len(members))
+	}
+	for _, c := range members {
+		home.transport.dismiss(c)
+	}
+	if home.reach.reviseEndpoint(); !home.puncher.punchable() {
+		t.Error("all contacts report one port, and the node takes its NAT for a hard one")
+	}
+}

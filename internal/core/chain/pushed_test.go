@@ -56,3 +56,24 @@ func TestAStartWaitsForThePushOfAPeerThatServesNothingOnlyIfItBringsBytes(t *tes
 		}
 	}
 }
+
+// The first push is never finished. The second is overdue, and then arrives.
+func TestABlockThatHasComeDoesNotProlongTheWaitForAnother(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 1)
+	n, first, second := w.nodes[1], w.body(100_000), w.body(5000)
+	h1 := w.sign(0, 1, ident.Hash{}, first)
+	h2 := w.sign(0, 2, h1.Hash, second)
+	w.nodes[7].kill()
+	n.restart(nil)
+	w.run(time.Second)
+	n.turn(func() { n.pushShreds(h1, first, 1) })
+	w.run(3 * time.Second)
+	n.turn(func() { n.pushShreds(h2, second, 1) })
+	w.run(1500 * time.Millisecond)
+	n.push(h2, second)
+	if w.clock.RunUntil(400*time.Millisecond, n.Ready) {
+		t.Error("it was ready within 5 s of the first push")
+	}
+	w.until(time.Second, "it is ready", n.Ready)
+}

@@ -293,7 +293,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 			if !w.Unserved && s.awaits(w) {
 				waits = true
 				if tr.getsOwnTime(w) {
-					s.watchdog.Reset(w.Noted)
+					s.watchdog.allow(w.Ref, w.Noted)
 				}
 			}
 			waitsForRoom = waitsForRoom || w.Whole() && tr.covers(&s.watchdog, w)
@@ -302,7 +302,7 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 	return waits || s.open > 0 || tr.wants.AwaitsHeaders(), waitsForRoom
 }
 
-// getsOwnTime reports whether the wait for service begins afresh with a block's header. A stream of new headers
+// getsOwnTime reports whether a block gets a wait for service from its header on. A stream of new headers
 // must not keep the start open, so that ends soon after the wait for answers, and for a holder that serves nothing.
 // A pushed block gets it only once it is overdue, or the chain's own progress would keep a false claim alive.
 func (tr *Tracker) getsOwnTime(w *intake.Want) bool {
@@ -358,7 +358,12 @@ func (tr *Tracker) missedBytes(l *logs.Log) int64 {
 // NoteSaved takes note of a block that has reached the disk.
 func (tr *Tracker) NoteSaved(l *logs.Log, h *block.Header, published env.Time) {
 	tr.noteActive(l, published)
-	if s := tr.start; s != nil && published < s.since {
+	s := tr.start
+	if s == nil {
+		return
+	}
+	delete(s.watchdog.own, h.Ref())
+	if published < s.since {
 		s.fetched[l] += int64(h.Size)
 	}
 }

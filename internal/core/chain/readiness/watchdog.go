@@ -6,6 +6,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/intake"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
 const (
@@ -23,6 +24,9 @@ type Watchdog struct {
 	bytes  int      // that have come since
 	// Until busyUntil newer blocks fill the downlink, and go first. The window stands still then.
 	busyUntil, reviewed env.Time
+	// own has when the windows began of the blocks that were named after since. Each ends when its block is
+	// saved, so a block that has come does not prolong the wait for those that do not.
+	own map[block.Ref]env.Time
 }
 
 // Expect begins the wait afresh, for all that has been published until now.
@@ -32,7 +36,18 @@ func (s *Watchdog) Expect(now env.Time) {
 }
 
 // Reset begins the window afresh.
-func (s *Watchdog) Reset(now env.Time) { s.since, s.bytes = now, 0 }
+func (s *Watchdog) Reset(now env.Time) {
+	s.since, s.bytes = now, 0
+	clear(s.own)
+}
+
+// allow gives a block a window of its own from some time on.
+func (s *Watchdog) allow(ref block.Ref, from env.Time) {
+	if s.own == nil {
+		s.own = map[block.Ref]env.Time{}
+	}
+	s.own[ref] = max(s.own[ref], from)
+}
 
 // join extends the wait to what another has been waiting for.
 func (s *Watchdog) join(other *Watchdog) {
@@ -62,12 +77,15 @@ func (s *Watchdog) yield(now env.Time, bytes int) {
 
 // skipBusy takes the time in which the link was busy out of the window.
 func (s *Watchdog) skipBusy(now env.Time) {
-	s.since += max(0, min(now, s.busyUntil)-max(s.reviewed, s.since))
-	s.reviewed = now
+	skip := func(since env.Time) env.Time { return since + max(0, min(now, s.busyUntil)-max(s.reviewed, since)) }
+	for ref, since := range s.own {
+		s.own[ref] = skip(since)
+	}
+	s.since, s.reviewed = skip(s.since), now
 }
 
 // Stalled reports whether too little has come for ServiceWindow.
-func (s *Watchdog) Stalled(now env.Time) bool { return now-s.since >= local.ServiceWindow }
+func (s *Watchdog) Stalled(now env.Time) bool { return now >= s.Deadline() }
 
 // watchdogs returns those that are being watched.
 func (tr *Tracker) watchdogs() []*Watchdog {
@@ -115,7 +133,13 @@ func (tr *Tracker) CreditHeader() {
 }
 
 // Deadline returns when the wait is stalled unless enough comes.
-func (s *Watchdog) Deadline() env.Time { return s.since + local.ServiceWindow }
+func (s *Watchdog) Deadline() env.Time {
+	latest := s.since
+	for _, since := range s.own {
+		latest = max(latest, since)
+	}
+	return latest + local.ServiceWindow
+}
 
 // CreditBody counts a body that has come whole.
 func (tr *Tracker) CreditBody(w *intake.Want, size int) {

@@ -16,10 +16,6 @@ import (
 var openSchedules = map[string]check.Kind{
 	// A downlink is slower than the chain, and its node sees three blocks at once that were published 3 s apart.
 	"72000645f": check.Slow,
-	// A producer's uplink is full of its later blocks, and has next to nothing left for the repair of an earlier one.
-	"72000930f": check.Slow,
-	// Seventeen of 23 nodes die 3 ms before a block, and the few relays that are left push to them all.
-	"81000579f": check.Flood,
 	// Several wiped nodes catch up at once under 9% loss. The one fast holder runs out of budget, and only
 	// a holder of the whole block is asked for the gaps in a stripe.
 	"50379f":  check.Slow,
@@ -29,17 +25,18 @@ var openSchedules = map[string]check.Kind{
 	// A downlink is slower than the chain, and in a burst much of it goes to blocks that are left unfinished. One is 13 s late.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
-	"72000301f": check.Slow,
+	"72000301f":  check.Slow,
+	"142000628f": check.Slow,
+	"35044a":     check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
-	// Not traced: the worst of each kind in 8,500 fresh schedules. Two have a late block, one a late start, one a late
-	// confirmation, and one too high a mean upload.
-	"141001757":  check.Slow,
-	"142000972f": check.Slow,
-	"142000628f": check.Slow,
-	"141003064":  check.Slow,
+	// A joiner's only whole holder has a slowed link, so its blocks come through another joiner. One takes 10.05 s.
+	"82003208f": check.Slow,
+	// A wiped node starts behind a partition, with no bootstrap node on its side. The two nodes there do not call it.
+	"141001757": check.Slow,
+	// Not traced: too high a mean upload.
 	"142001459f": check.Flood,
 }
 

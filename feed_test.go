@@ -84,9 +84,11 @@ func TestVotesReachTheApplicationWithNoAllocationForEach(t *testing.T) {
 	reading := func(read func(context.Context) ([]Vote, uint64, error)) func() {
 		return func() {
 			feed()
-			votes, missed, err := read(t.Context())
-			if len(votes) != batch || missed != 0 || err != nil {
-				t.Fatal(len(votes), missed, err)
+			for left := batch; left > 0; {
+				votes, missed, err := read(t.Context())
+				if left -= len(votes); left < 0 || missed != 0 || err != nil {
+					t.Fatal(len(votes), missed, err)
+				}
 			}
 		}
 	}

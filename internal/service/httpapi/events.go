@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -15,15 +18,30 @@ const heartbeat = 15 * time.Second
 // maxGathered is the longest text that is worth a second copy, to save system calls.
 const maxGathered = 64 << 10
 
-// events gathers server-sent events for one write.
-type events struct{ text []byte }
+// eventTexts lends streams the memory in which they gather a write. A stream that waits, for its reader or
+// for an event, holds none of it.
+var eventTexts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// reset empties the text. It lets go of a large event's memory, which the stream would otherwise keep until it ends.
-func (e *events) reset() {
-	e.text = e.text[:0]
-	if cap(e.text) > 2*maxGathered {
-		e.text = nil
+// events gathers server-sent events for one write.
+type events struct{ lent *bytes.Buffer }
+
+// text returns what has been gathered, to be added to.
+func (e *events) text() *bytes.Buffer {
+	if e.lent == nil {
+		e.lent = eventTexts.Get().(*bytes.Buffer)
 	}
+	return e.lent
+}
+
+// moveTo writes the text, and gives its memory back.
+func (e *events) moveTo(w io.Writer) error {
+	text := e.text()
+	_, err := w.Write(text.Bytes())
+	if e.lent = nil; text.Cap() <= 2*maxGathered {
+		text.Reset()
+		eventTexts.Put(text)
+	}
+	return err
 }
 
 // add appends an event. The name and the ID hold no line break.
@@ -32,11 +50,11 @@ func (e *events) add(name, id string, data any) {
 	if err != nil {
 		panic(err) // the API's own types always encode
 	}
-	e.text = fmt.Appendf(e.text, "event: %s\n", name)
+	fmt.Fprintf(e.text(), "event: %s\n", name)
 	if id != "" {
-		e.text = fmt.Appendf(e.text, "id: %s\n", id)
+		fmt.Fprintf(e.text(), "id: %s\n", id)
 	}
-	e.text = fmt.Appendf(e.text, "data: %s\n\n", line)
+	fmt.Fprintf(e.text(), "data: %s\n\n", line)
 }
 
 // serveEvents streams what next gathers, until next fails or the client goes. A slow client holds
@@ -47,13 +65,9 @@ func serveEvents(w http.ResponseWriter, r *http.Request, next func(context.Conte
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
 	var out events
 	control := http.NewResponseController(w)
-	write := func() error {
-		_, err := w.Write(out.text)
-		return errors.Join(err, control.Flush())
-	}
+	write := func() error { return errors.Join(out.moveTo(w), control.Flush()) }
 	send := func() error {
-		defer out.reset()
-		if len(out.text) > maxGathered {
+		if out.text().Len() > maxGathered {
 			return write()
 		}
 		return inOneWrite(r, write)
@@ -63,7 +77,7 @@ func serveEvents(w http.ResponseWriter, r *http.Request, next func(context.Conte
 		var err error
 		for err == nil {
 			err = next(ctx, &out)
-			if len(out.text) > 0 && send() != nil {
+			if out.lent != nil && send() != nil {
 				err = context.Canceled
 			}
 		}
@@ -71,7 +85,7 @@ func serveEvents(w http.ResponseWriter, r *http.Request, next func(context.Conte
 		if !errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
-		out.text = append(out.text, ":\n\n"...)
+		out.text().WriteString(":\n\n")
 	}
 	return nil
 }

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
@@ -221,7 +220,6 @@ func unreadStreamKiB(t *testing.T) int {
 }
 
 func TestUnreadStreamsOnBothListenersFitTheStatedMemory(t *testing.T) {
-	knownbug.Expect(t, "two listeners full of streams")
 	const leftMiB = 100 // by publishers, uploads, answers and consumers at their limits
 	if took := 2 * httpapi.MaxConnections * unreadStreamKiB(t) >> 10; took > leftMiB {
 		t.Errorf("two listeners full of streams would take %d MiB", took)

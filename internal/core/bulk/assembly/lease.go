@@ -1,9 +1,15 @@
 package assembly
 
+import (
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/shred"
+)
+
 // The memory of a block goes to a later one when nobody holds its assembly any more.
 //
 // Invariant: whoever keeps the bytes of a shred or of the body beyond the call at hand holds the assembly. That
-// includes a message in the uplink's queue. A Release that is left out only leaves the memory to the collector.
+// includes whoever has a message in the uplink's queue. A Release that is left out only leaves the memory to the collector.
 
 // lease counts those who use some memory.
 type lease struct {
@@ -60,4 +66,12 @@ func (a *Assembly) Trim() *Assembly {
 	a.bodyLease.holders++
 	a.Release()
 	return trimmed
+}
+
+// Emptied returns a Passing assembly of the same block, with an unused buffer and none of this one's memory.
+func (a *Assembly) Emptied(e *env.Env, buffer shred.Buffer) *Assembly {
+	buffer.Rebuild() // after which it takes no memory for a body
+	empty := New(a.Header, Config{Env: e, Buffer: buffer, Added: func(*peer.Peer, int) {}})
+	empty.state, empty.Ambiguous = Passing, a.Ambiguous
+	return empty
 }

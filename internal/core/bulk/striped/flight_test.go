@@ -1,11 +1,13 @@
 package striped
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -50,7 +52,6 @@ func TestABusyProducerKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 
 // The stated memory has room for lingerBytes of shreds that nobody waits for, beside the API at its limits.
 func TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
-	knownbug.Expect(t, "bytes of shreds linger")
 	r, b := newRig(1, 0), newSample(0, 1_500_000, 3)
 	const perSecond = 20 // within a producer's default rate limit
 	for seq := range perSecond {
@@ -59,5 +60,48 @@ func TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 	}
 	if r.bytes > 2*lingerBytes {
 		t.Errorf("%d bytes of shreds linger", r.bytes)
+	}
+}
+
+func TestAFlightThatHasEndedKeepsNoShredsInTheUplinkOrItself(t *testing.T) {
+	r, b := newRig(4, 1), newSample(0, 1_500_000, 3)
+	parity := weak.Make(&b.coded.Shred(b.Layout().Data)[0])
+	r.Originate(b.Header, b.coded)
+	f := r.flights[b.Ref()]
+	r.end(f)
+	b.coded.Shreds = nil
+	runtime.GC()
+	if parity.Value() != nil || r.link.Backlog(wire.Live) > 0 {
+		t.Error("the shreds are still in memory, and count in no bound")
+	}
+	runtime.KeepAlive(f) // as a timer may
+}
+
+func TestARelayThatHasShedABlockStillRelaysItAndBearsWitness(t *testing.T) {
+	r, b := newRig(2, 0), newSample(0, 1_500_000, 3)
+	got := r.pushedTo(r.Contacts[1])
+	note, shreds := r.onSend, 0
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		note(to, m)
+		if m, is := m.(*wire.Shred); is && slices.Equal(m.Data, b.coded.Shred(int(m.Index))) {
+			shreds++
+		}
+	}
+	r.hand(b, 5)
+	r.push(b, b.Layout().Stripes(), func(stripe int) bool { return stripe != 6 })
+	r.run(settle * 3 / 4)
+	f := r.flights[b.Ref()]
+	spent, seen := f.spent, f.report()
+	r.push(newSample(1, lingerBytes/3, 3), 1, func(int) bool { return true })
+	if f.room != 0 || f.parts.Verified() != 0 {
+		t.Fatal("the shreds were kept")
+	}
+	if now := f.report(); f.spent != spent || !now.Done || !slices.Equal(now.Stripes, seen.Stripes) {
+		t.Error("it has forgotten what it spent or saw")
+	}
+	r.hand(b, 5, 6)
+	r.run(time.Second)
+	if !slices.Equal(*got, []int{5, 6}) || shreds != 2*b.Layout().StripeLen {
+		t.Errorf("it pushed stripes %v with %d true shreds, and not each of the two once", *got, shreds)
 	}
 }

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-func TestQueuedShredsKeepTheirBytesAfterTheFlightEnds(t *testing.T) {
+func TestNoShredLeavesOnceItsMemoryIsGivenBack(t *testing.T) {
 	r, b := newRig(2, 0), newSample(1, 100_000, 3)
 	for stripe := range b.coded.Layout.DataStripes() {
 		r.hear(r.Contacts[0], b.manifest(stripe, wire.Leaf))
@@ -23,12 +24,15 @@ func TestQueuedShredsKeepTheirBytesAfterTheFlightEnds(t *testing.T) {
 	if !f.push(run) {
 		t.Fatal("the shred was not queued")
 	}
+	r.onSend = func(_ *peer.Peer, m wire.Message) {
+		if _, is := m.(*wire.Shred); is {
+			t.Error("a shred left after its memory was given back")
+		}
+	}
+	parts := f.parts
 	r.end(f)
-	if f.parts.State() != assembly.Complete {
-		t.Fatal("the memory was given back while a shred waited to leave")
+	if parts.State() != assembly.Released || f.push(run) {
+		t.Error("the memory is still in use after the flight has ended")
 	}
 	r.run(time.Second)
-	if f.parts.State() != assembly.Released || f.push(run) {
-		t.Error("the memory is still in use after the shred has left")
-	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/lab/standin"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -165,6 +166,7 @@ func (node *testNode) SendRaw(d wire.Datagram) bool {
 }
 
 func (*testNode) Queue(uplink.Run) bool          { panic("the overlay sends no runs") }
+func (*testNode) Withdraw(block.Ref)             {}
 func (*testNode) Backlog(wire.Class) int         { return 0 }
 func (node *testNode) Rates() (up, down float64) { return node.upMbit * wire.Mbit, 1000 * wire.Mbit }
 

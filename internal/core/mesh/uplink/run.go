@@ -37,6 +37,9 @@ type Sender interface {
 	Send(to *peer.Peer, class wire.Class, m wire.Message) bool
 	// Queue is Send for a run. When it returns false, neither of the run's functions is called.
 	Queue(Run) bool
+	// Withdraw discards the Live runs of a block, spare or not. A run that is merely unwanted keeps its memory until
+	// its turn, and on a busy link a spare one never has a turn.
+	Withdraw(block.Ref)
 	// Piggyback sends a small message as Control, with the next datagram that goes to the peer anyway. If none does, the
 	// message goes alone in the second half of the given time. compose is called once, when it is to leave, so
 	// it can say all that has gathered meanwhile. It returns nil if there is nothing left to say, and must not call Piggyback.

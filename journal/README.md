@@ -94,6 +94,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
+| [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [retries](retries.md) † | a repeated publish that carries no number |
 | [bare-publishes](bare-publishes.md) | refusing repeated bytes without knowing what a caller heard |

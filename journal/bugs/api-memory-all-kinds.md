@@ -50,7 +50,7 @@ Each failed without its fix: `TestABusyProducerKeepsOnlyTheShredsThatAreStillNee
 A repeated creation of a consumer whose cursor is over 64 KB can get 429. A reader of votes that is behind costs up to five times as many writes; its rate was not measured.
 About 1,150 blocks were published in 50 s, before and after.
 
-## Still open
+## What that left open
 
 Connections share no bound on memory, and the other bounds are separate. With 1,000 more unread streams on the TCP listener, the second case took 609,924 kB.
-`TestUnreadStreamsOnBothListenersFitTheStatedMemory` is expected to fail. Streams would have to share their encoded votes, which was not tried.
+`TestUnreadStreamsOnBothListenersFitTheStatedMemory` showed it, until streams [kept less](../flight-memory.md#unread-streams).

@@ -1,4 +1,4 @@
-# Open: a relay of a producer at its rate limit goes over the stated memory
+# A relay of a producer at its rate limit went over the stated memory
 
 **Found by** the tester of the fix to the API's memory (a model).
 
@@ -12,12 +12,8 @@ Shreds stay for 2.5 s after a block is whole, up to 200 MiB. The fix lets only t
 
 ## Fix
 
-None. A relay may yet be handed another stripe of the block. Dropping the flight also drops what it has spent of its bound, so a fix would have to keep that and encode the block again. There was no time left to build and test it.
+A relay [frees the shreds and keeps the rest](../flight-memory.md). The bug stayed open for a while on the wrong guess that it would then have to encode the block again.
 
 ## Test
 
-`TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded` is expected to fail. It shows the cause, and does not measure a process.
-
-## Cost
-
-None.
+`TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded` shows the cause, and does not measure a process.

@@ -67,9 +67,12 @@ type Config struct {
 	// One that is not an ed25519.PrivateKey may be slow or fail, and must be safe for concurrent use.
 	Signers []crypto.Signer
 
+	// Judges judge blocks and votes in batches and in parallel. Use them in place of the three functions below
+	// if a verdict takes over about 50 µs, or can fail.
+	Judges Judges
 	// JudgeVote, if set, is asked about each vote from another node once its signature holds. Only one that
 	// it accepts is delivered or relayed. After [NotYet] it is asked again every 50 ms, until the vote is
-	// [VoteWindow] old. It must be quick, since other votes wait for it, and must not call the node.
+	// [VoteWindow] old. It gets one call at a time, so it must be quick, and must not call the node.
 	JudgeVote func(Vote) Verdict
 	// JudgeBlock, if set, judges another node's block by its signed header, before any of it is relayed,
 	// fetched or saved. The block has no Body. A producer's stream waits at a deferred block, and at a rejected
@@ -107,7 +110,7 @@ func (c Config) settled() (Config, error) {
 			return c, errorOf(ErrInvalid, "bootstrap: %w", err)
 		}
 	}
-	if err := c.checkPeers(); err != nil {
+	if err := cmp.Or(c.checkPeers(), c.checkJudges()); err != nil {
 		return c, err
 	}
 	if c.Checkpoint != "" {

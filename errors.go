@@ -172,7 +172,7 @@ func translate(err error) error {
 	}
 	if signed, ok := errors.AsType[*SignedError](err); ok {
 		return errorOf(ErrSigned, "%w. If another node has published that block, try again once it has arrived here. "+
-			"If none has, replace it: PublishDraft with Seq: %d and Replace: true", signed, signed.Seq)
+			"If none has, replace it: PublishDraft with Seq: %d and Replace: true, or seq and replace over HTTP", signed, signed.Seq)
 	}
 	if doubt, ok := errors.AsType[*answers.AmbiguousError](err); ok {
 		return explained{(*AmbiguousError)(doubt), ErrAmbiguous}

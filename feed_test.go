@@ -101,11 +101,11 @@ func TestVotesReachTheApplicationWithNoAllocationForEach(t *testing.T) {
 	expect("Borrow", 0, reading(borrower.Borrow))
 	borrower.Close()
 	expect("Next", 4, reading(n.Votes().Next))
-	expect("the judge", batch/10, func() {
-		for _, vote := range fed {
-			judge(vote.Vote)
-		}
-	})
+	var judged []*wire.Vote
+	for _, vote := range fed {
+		judged = append(judged, vote.Vote)
+	}
+	expect("the judge", batch/10, func() { judge(judged) })
 }
 
 func TestTheVotesOfNextAndOfTheJudgeStayTheApplicationsOwn(t *testing.T) {
@@ -117,7 +117,7 @@ func TestTheVotesOfNextAndOfTheJudgeStayTheApplicationsOwn(t *testing.T) {
 	stream, judge := n.Votes(), n.judgeVotes()
 	for i := range 200 {
 		vote := &wire.Vote{Data: []byte{byte(i)}}
-		judge(vote)
+		judge([]*wire.Vote{vote})
 		n.ballots.feed.add([]fedVote{{Vote: vote}, {Vote: vote}}, 0)
 		votes, _, _ := stream.Next(t.Context())
 		kept = append(kept, votes...)

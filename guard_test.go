@@ -363,3 +363,21 @@ func TestGuardsTakeTurnsWhileTheirLockFileIsRemoved(t *testing.T) {
 		}
 	}
 }
+
+// forger gives signatures that do not hold.
+type forger struct{ crypto.Signer }
+
+func (forger) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return make([]byte, ed25519.SignatureSize), nil
+}
+
+func TestAFalseSignatureUsesNoNumber(t *testing.T) {
+	t.Parallel()
+	guard, path := newGuard(t, forger{sharedPrivate})
+	if signHeader(guard, "test", block.Header{Seq: 1, Size: 1}) == nil {
+		t.Error("the guard returned a false signature")
+	}
+	guard, err := larkcast.OpenGuard(path, sharedPrivate)
+	must(t, err)
+	must(t, signHeader(guard, "test", block.Header{Seq: 1, Size: 2}))
+}

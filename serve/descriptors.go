@@ -26,8 +26,9 @@ func connectionLimit(c Config) (int, error) {
 			listeners++
 		}
 	}
-	if least := ownDescriptors + listeners*descriptorsEach; limit.Cur < least {
+	kept := ownDescriptors + uint64(c.OtherFiles)
+	if least := kept + listeners*descriptorsEach; limit.Cur < least {
 		return 0, fmt.Errorf("the process may open %d files, and needs %d: raise `ulimit -n`", limit.Cur, least)
 	}
-	return int(min(httpapi.MaxConnections, (limit.Cur-ownDescriptors)/(listeners*descriptorsEach))), nil
+	return int(min(httpapi.MaxConnections, (limit.Cur-kept)/(listeners*descriptorsEach))), nil
 }

@@ -30,6 +30,9 @@ type Config struct {
 	Metrics string
 	// Pprof adds Go's profiler to the API.
 	Pprof bool
+	// OtherFiles is how many files and connections the rest of the program may have open. The listeners leave that many
+	// of the process's limit, besides what the node needs.
+	OtherFiles uint
 	// Logger receives the server's logs. With nil they are discarded.
 	Logger *slog.Logger
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larkcast/larkcast/internal/proto/tomlfile"
+	"github.com/larkcast/larkcast/internal/service/callback"
 )
 
 // Folder is the flags that every command takes.
@@ -84,9 +85,15 @@ func parseConfig(text []byte, dir string) (map[string]any, error) {
 		if value == "" || name == "sentries" && isList && len(list) == 0 {
 			return nil, fmt.Errorf("%s is empty: give it a value, or remove the line", key)
 		}
-		path, _ := value.(string)
-		if (name == "data" || name == "network") && !filepath.IsAbs(path) && !strings.HasPrefix(path, "~/") {
-			value = filepath.Join(dir, path)
+		switch path, _ := value.(string); name {
+		case "data", "network", "guards":
+			if !filepath.IsAbs(path) && !strings.HasPrefix(path, "~/") {
+				value = filepath.Join(dir, path)
+			}
+		case "judge-blocks", "judge-votes", "signer":
+			if socket, ok := strings.CutPrefix(path, callback.UnixPrefix); ok && socket != "" && !filepath.IsAbs(socket) {
+				value = callback.UnixPrefix + filepath.Join(dir, socket)
+			}
 		}
 		settings[name] = value
 	}

@@ -33,7 +33,8 @@ type commands struct {
 	Peers   peersCommand   `cmd:"" help:"List the nodes that this one has a session with."`
 	Ban     banCommand     `cmd:"" help:"End the session with a peer, and refuse new ones for a time."`
 
-	ForceReady forceReadyCommand `cmd:"" help:"Make the node ready without the peers that it waits for, if they are gone for good."`
+	ForceReady  forceReadyCommand  `cmd:"" help:"Make the node ready without the peers that it waits for, if they are gone for good."`
+	CreateGuard createGuardCommand `cmd:"" help:"Make the record that keeps an outside signer's key from signing a number twice. Run it once for each key."`
 }
 
 func main() { os.Exit(run()) }

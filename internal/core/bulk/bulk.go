@@ -85,11 +85,13 @@ type Mover struct {
 	fetcher  *fetch.Fetcher
 	server   *serve.Server
 	meter    *latency.Meter
+	held     heldPushes
 }
 
 // New returns an idle Mover. Its owner is named with Service.
 func New(c Config) *Mover {
 	b := &Mover{env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
+	b.held = heldPushes{env: c.Env, handle: b.push, byRef: map[block.Ref]*heldPush{}}
 	b.fetcher = fetch.New(fetch.Config{
 		Env: c.Env, Self: c.Self.ID(), Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Fetched: func(t *fetch.Target, body []byte) bool { return b.owner.Complete(t.Ref, body) },
@@ -133,18 +135,42 @@ func (b *Mover) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 		b.Stamped(from, m.Block, m.Stamp, waited)
 	case *wire.Chunk, *wire.Lack, *wire.Offer:
 		b.fetcher.Handle(from, m)
-	case *wire.Manifest:
-		b.strategy.Handle(from, m)
-		if m.Proof != nil {
-			b.Stamped(from, m.Proof.Header.Ref(), m.Stamp, waited)
-		}
 	default:
+		b.push(from, m, waited)
+	}
+}
+
+// push gives a message to the strategy, unless its push is held.
+func (b *Mover) push(from *peer.Peer, m wire.Message, waited time.Duration) {
+	if s, ok := m.(*wire.Shred); ok && b.held.keep(s.Block, from, m, waited) {
+		return
+	}
+	manifest, ok := m.(*wire.Manifest)
+	if !ok || manifest.Proof == nil {
 		b.strategy.Handle(from, m)
+		return
+	}
+	ref := manifest.Proof.Header.Ref()
+	if b.held.keep(ref, from, m, waited) {
+		return
+	}
+	b.strategy.Handle(from, m) // which may begin the hold
+	if !b.held.keep(ref, from, m, waited) {
+		b.Stamped(from, ref, manifest.Stamp, waited)
 	}
 }
 
 // Admit implements spread.Ledger.
-func (b *Mover) Admit(h *block.Header) spread.Verdict { return b.owner.Admit(h) }
+func (b *Mover) Admit(h *block.Header) spread.Verdict {
+	verdict := b.owner.Admit(h)
+	if verdict == spread.Pending && !b.held.begin(h.Ref()) {
+		return spread.Refused
+	}
+	return verdict
+}
+
+// Judged says that a body is no longer Pending.
+func (b *Mover) Judged(ref block.Ref) { b.held.release(ref) }
 
 // MayPredateRun implements spread.Ledger.
 func (b *Mover) MayPredateRun(h *block.Header) bool { return b.owner.MayPredateRun(h) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
@@ -269,6 +270,27 @@ func TestDeferredVoteIsRelayedOnlyOnceAcceptedAndExpiresOtherwise(t *testing.T) 
 	w.expect(w.nodes, []string{"never"}, 0)
 	if dropped, waiting := relay.counted("drop_vote_deferred"), len(relay.intake.queues[rejudge].entries); dropped != 1 || waiting > 0 {
 		t.Errorf("%d were dropped, and %d still wait", dropped, waiting)
+	}
+}
+
+func TestMoreDeferredVotesThanABatchStillPause(t *testing.T) {
+	t.Parallel()
+	const deferredVotes = maxBatch + 100
+	asked := 0
+	w := newWorld(t, 2, 0, pushOnly, func(w *world) {
+		w.nodes[1].judge = func(*wire.Vote) judge.Verdict {
+			asked++
+			return judge.NotYet
+		}
+	})
+	voter, relay := w.nodes[0], w.nodes[1]
+	relay.takes = map[env.Work]time.Duration{env.VerifyVotes: time.Millisecond}
+	for i := range deferredVotes {
+		relay.hear(voter, &wire.VoteBatch{Votes: []*wire.Vote{voter.sign(fmt.Sprint(i), voter.wall())}})
+	}
+	w.run(time.Second)
+	if each, rounds := asked/deferredVotes, int(time.Second/judgeAgain); each < rounds/2 || each > 2*rounds {
+		t.Errorf("each vote was judged %d times in a second", each)
 	}
 }
 

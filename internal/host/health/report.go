@@ -29,6 +29,7 @@ type Node struct {
 	Damage []Note
 	// RefusedEdit is why the network file was last refused, or nil.
 	RefusedEdit error
+	Judges      []Judge
 	// Unreached is a waiting stream's position that the node should have come to by now, or nil.
 	Unreached *store.Position
 	// Drops are those that neither the core nor the driver counts.
@@ -102,6 +103,7 @@ func (m *Monitor) Report() *Report {
 		producerNotes(&r.Chain), n.PublishNotes(&r.Chain), peerNotes(&r.Overlay), m.twinNotes(), n.retiredNotes(&r.Chain),
 		n.folderNotes(), roomNotes(n.Store.AwaitingRoom()), checkpointNotes(&r.Chain), n.positionNotes(r.Chain.Ready),
 	)
+	r.Notes = append(r.Notes, judgeNotes(n.Judges)...)
 	if n.RefusedEdit != nil {
 		r.Notes = append(r.Notes, Note{"network_file", fmt.Sprintf("The node keeps the last good network file: %v.", n.RefusedEdit)})
 	}

@@ -31,6 +31,8 @@ type Config struct {
 	Metrics string
 	// Pprof adds Go's profiler to the API.
 	Pprof bool
+	// OtherFiles is the most connections that the node's judges and signers open.
+	OtherFiles uint
 	// Processors, if set, is the most that the process runs on. Run then sets GOMAXPROCS by the load.
 	Processors int
 	// Memory, if set, is the bytes within which Run has the collector keep the process, unless more are in use.
@@ -56,7 +58,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer func() { err = errors.Join(err, node.Close()) }()
 	file.load = node.Reload
 
-	server, err := serve.Start(node, serve.Config{API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, Logger: log})
+	server, err := serve.Start(node, serve.Config{API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, OtherFiles: c.OtherFiles, Logger: log})
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,9 @@ type Problem struct {
 	Earlier uint64 `json:"earlier,omitempty"`
 	// Lost is the number of the block to replace, with lost_block.
 	Lost uint64 `json:"lost,omitempty"`
+	// Refused is the number that a guard will not sign, and Highest the highest that it has signed, with signed.
+	Refused uint64 `json:"refused,omitempty"`
+	Highest uint64 `json:"highest,omitempty"`
 	// Accepted is how many leading votes of a batch were taken before the rest was refused.
 	Accepted *int `json:"accepted,omitempty"`
 	// Acknowledged is how many leading votes of those a peer holds, if the request waited for that.
@@ -54,6 +57,7 @@ var kinds = []struct {
 	{larkcast.ErrSequence, "wrong_seq", http.StatusConflict},
 	{larkcast.ErrAmbiguous, "ambiguous", http.StatusConflict},
 	{larkcast.ErrLost, "lost_block", http.StatusConflict},
+	{larkcast.ErrSigned, "signed", http.StatusConflict},
 	{larkcast.ErrConflict, "conflict", http.StatusConflict},
 	{larkcast.ErrNotFound, "not_found", http.StatusNotFound},
 	{larkcast.ErrExpired, "expired", http.StatusGone},
@@ -93,6 +97,9 @@ func problemOf(err error) (*Problem, int) {
 	}
 	if unknown, ok := errors.AsType[*larkcast.UnknownOutcomeError](err); ok {
 		p.BlockID = &unknown.BlockID
+	}
+	if signed, ok := errors.AsType[*larkcast.SignedError](err); ok {
+		p.Refused, p.Highest = signed.Seq, signed.Highest
 	}
 	if lost, ok := errors.AsType[*larkcast.LostError](err); ok {
 		p.Lost = lost.Seq

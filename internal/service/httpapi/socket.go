@@ -79,7 +79,12 @@ func (l unixListener) Close() error {
 
 // DialUnix connects to the API of the node that runs in a data folder.
 func DialUnix(ctx context.Context, dir string) (net.Conn, error) {
-	return viaShortPath(filepath.Join(dir, datadir.SocketFile), func(path string) (net.Conn, error) {
+	return DialSocket(ctx, filepath.Join(dir, datadir.SocketFile))
+}
+
+// DialSocket connects to a Unix socket, however long its path.
+func DialSocket(ctx context.Context, path string) (net.Conn, error) {
+	return viaShortPath(path, func(path string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", path)
 	})
 }

@@ -47,6 +47,7 @@ const (
 	Held                   // saved already
 	Refused                // unlisted producer, over a limit, or too old; counted by the ledger
 	Forged                 // its signature is false
+	Pending                // the application has yet to answer, and the message will be handled again
 )
 
 // Ledger is what a strategy needs of the chain.

@@ -39,6 +39,9 @@ func (ws *Wants) validate(l *logs.Log, h *block.Header) judge.Verdict {
 		return judge.Accept
 	}
 	verdict := ws.application(h)
+	if verdict == judge.Pending {
+		return verdict
+	}
 	ref := h.Ref()
 	before := slices.Contains(awaited.rejected, ref)
 	if verdict == judge.Accept || verdict == judge.NotYet {
@@ -70,9 +73,23 @@ func (ws *Wants) staysRejected(l *logs.Log, h *block.Header, ref block.Ref, now 
 	return !due && slices.Contains(awaited.rejected, ref)
 }
 
+// noteVerdict records what the application has last said of a want.
+func (ws *Wants) noteVerdict(w *Want, verdict judge.Verdict) {
+	if verdict == judge.NotYet && (w.Pending || !w.Deferred) {
+		ws.node.Env.Count("blocks_deferred")
+	}
+	if w.Pending && verdict != judge.Pending {
+		ws.node.Bulk.Judged(w.Ref)
+	}
+	w.Pending, w.rejected = verdict == judge.Pending, verdict == judge.Reject
+	w.Deferred = w.Pending || verdict == judge.NotYet
+}
+
+// VerdictsCame has the application asked about the deferred wants without the usual pause.
+func (ws *Wants) VerdictsCame() { ws.validation.timer.Within(0) }
+
 // postpone has the application asked about a want again.
 func (ws *Wants) postpone(w *Want) {
-	ws.node.Env.Count("blocks_deferred")
 	ws.validation.deferred = append(ws.validation.deferred, w)
 	ws.validation.timer.Within(reconsiderEvery)
 }
@@ -83,9 +100,10 @@ func (ws *Wants) reconsider() {
 		if ws.byRef[w.Ref] != w {
 			return true
 		}
-		switch verdict := ws.validate(w.Log, w.Header); {
-		case verdict == judge.Accept, verdict == judge.Reject && ws.needsRejected(w.Header):
-			w.Deferred, w.rejected = false, verdict == judge.Reject
+		verdict := ws.validate(w.Log, w.Header)
+		ws.noteVerdict(w, verdict)
+		switch {
+		case verdict == judge.Accept, verdict == judge.Reject && (w.asked || ws.needsRejected(w.Header)):
 			w.Trace.Accept(ws.node.Now())
 			ws.node.Bulk.Want(&w.Transfer)
 		case verdict == judge.Reject:

@@ -31,6 +31,8 @@ type Want struct {
 	Unserved bool
 	// Deferred is set while the application says not yet. The fetcher does not know of the block then.
 	Deferred bool
+	// Pending says that it is Deferred only because the application has yet to answer.
+	Pending bool
 	// rejected says that the application has rejected it, and that it is fetched only so that streams can pass it.
 	rejected bool
 	asked    bool // the application has read it by its hash

@@ -141,7 +141,7 @@ func (ks *Keys) catchesUp(p *publisher, l *logs.Log) bool {
 		return h.state == coming && ks.limiter.LimitOf(l) != limits.OverShare
 	}
 	wants, _ := ks.wants.Between(l, l.Base, l.Top)
-	return slices.ContainsFunc(wants, func(w *intake.Want) bool { return w.Owed() && !w.Deferred })
+	return slices.ContainsFunc(wants, func(w *intake.Want) bool { return w.Owed() && (w.Pending || !w.Deferred) })
 }
 
 // signed returns a header that the key is known to have signed for a draft's number, body and label, or nil.

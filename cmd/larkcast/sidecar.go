@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/service/callback"
+)
+
+// Sidecar is the flags by which a node calls its application.
+type Sidecar struct {
+	JudgeBlocks   string `env:"LARKCAST_JUDGE_BLOCKS" toml:"judge_blocks" placeholder:"ADDRESS" help:"Ask the application at unix:PATH, or a loopback IP:PORT, about each block before it is relayed."`
+	JudgeVotes    string `env:"LARKCAST_JUDGE_VOTES" toml:"judge_votes" placeholder:"ADDRESS" help:"Likewise about each vote."`
+	JudgeParallel int    `env:"LARKCAST_JUDGE_PARALLEL" toml:"judge_parallel" placeholder:"N" help:"The most requests at once to each judge: 16 by default, and up to 64."`
+
+	Signer     string         `env:"LARKCAST_SIGNER" toml:"signer" placeholder:"ADDRESS" help:"Have blocks and votes signed by the program at unix:PATH, or a loopback IP:PORT."`
+	SignerKeys []larkcast.Key `env:"LARKCAST_SIGNER_KEYS" toml:"signer_keys" placeholder:"KEY" help:"The public keys that the signer holds. Repeatable."`
+	Guards     string         `env:"LARKCAST_GUARDS" toml:"guards" type:"path" placeholder:"DIR" help:"The folder in which create-guard has made a record for each of those keys."`
+}
+
+// configure gives a node its judges and signers, and returns the most connections that they open.
+func (s *Sidecar) configure(c *larkcast.Config) (connections int, err error) {
+	c.Judges.Parallel = cmp.Or(s.JudgeParallel, larkcast.DefaultJudgeParallel)
+	at := func(setting, address string, most int) *callback.Application {
+		if address == "" || err != nil {
+			return nil
+		}
+		application, wrong := callback.At(address, most)
+		if wrong != nil {
+			err = fmt.Errorf("%s: %w", setting, wrong)
+		}
+		connections += most
+		return application
+	}
+	if judge := at("judge_blocks", s.JudgeBlocks, c.Judges.Parallel); judge != nil {
+		c.Judges.Blocks = judge.JudgeBlocks
+	}
+	if judge := at("judge_votes", s.JudgeVotes, c.Judges.Parallel); judge != nil {
+		c.Judges.Votes = judge.JudgeVotes
+	}
+	if signs := s.Signer != ""; signs != (len(s.SignerKeys) > 0) || signs != (s.Guards != "") {
+		return 0, errors.New("signer, signer_keys and guards go together: give all three, or none")
+	}
+	if signer := at("signer", s.Signer, callback.SignerCalls*len(s.SignerKeys)); signer != nil {
+		err = s.addSigners(c, signer)
+	}
+	return connections, err
+}
+
+func (s *Sidecar) addSigners(c *larkcast.Config, signer *callback.Application) error {
+	for _, key := range s.SignerKeys {
+		guard, err := larkcast.OpenGuard(guardPath(s.Guards, key), signer.Signer(key))
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: if the key has never had one, run larkcast create-guard %s %s", err, s.Guards, key)
+		} else if err != nil {
+			return err
+		}
+		c.Signers = append(c.Signers, guard)
+	}
+	return nil
+}
+
+func guardPath(dir string, key larkcast.Key) string {
+	return filepath.Join(dir, key.String()+".signed")
+}
+
+// createGuardCommand is no part of init, which scripts run at each start: it would replace a lost record with an empty one.
+type createGuardCommand struct {
+	Dir string       `arg:"" type:"path" help:"The folder of the records, outside any data folder."`
+	Key larkcast.Key `arg:"" help:"The signer's public key."`
+}
+
+func (c *createGuardCommand) Run() error {
+	if err := network.CheckKey(c.Key); err != nil {
+		return fmt.Errorf("the key: %w", err)
+	}
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	_, err := larkcast.CreateGuard(guardPath(c.Dir, c.Key), new(callback.Application).Signer(c.Key)) // which signs nothing
+	return err
+}

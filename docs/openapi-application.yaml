@@ -1,0 +1,91 @@
+openapi: 3.0.3
+info:
+  title: What a Larkcast node asks of its application
+  version: "1"
+  description: >-
+    The application serves these paths, at the addresses in the node's settings judge_blocks, judge_votes and signer. An answer
+    has at most 64 KiB. Any other answer than those here is a failure: not_yet from a judge, and signer_failed from a signer.
+    sidecar.md is the manual.
+
+paths:
+  /v1/judge/blocks:
+    post:
+      operationId: judgeBlocks
+      summary: Judge signed headers, before their blocks are relayed or saved.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [blocks]
+              properties:
+                blocks:
+                  type: array
+                  minItems: 1
+                  maxItems: 64
+                  items:
+                    type: object
+                    required: [producer, seq, hash, size]
+                    properties:
+                      producer: &hex { type: string, pattern: "^[0-9a-f]{64}$" }
+                      seq: { type: integer, format: int64, minimum: 1 }
+                      hash: *hex
+                      size: { type: integer, minimum: 1 }
+                      label: { type: string, description: Left out if it is empty or not UTF-8. }
+                      label_base64: { type: string, format: byte, description: A label that is not UTF-8. }
+      responses: &verdicts
+        "200":
+          description: One verdict for each item, in order, within 2 s.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [verdicts]
+                additionalProperties: false
+                properties: { verdicts: { type: array, items: { type: string, enum: [accept, reject, not_yet] } } }
+
+  /v1/judge/votes:
+    post:
+      operationId: judgeVotes
+      summary: Judge votes whose signatures hold, before they are relayed or delivered.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [votes]
+              properties:
+                votes:
+                  type: array
+                  minItems: 1
+                  maxItems: 64
+                  items:
+                    type: object
+                    required: [voter, id, data]
+                    properties: { voter: *hex, id: *hex, data: &bytes { type: string, format: byte } }
+      responses: *verdicts
+
+  /v1/sign:
+    post:
+      operationId: sign
+      summary: Sign headers and votes with plain Ed25519.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key, messages]
+              properties: { key: *hex, messages: { type: array, minItems: 1, maxItems: 64, items: *bytes } }
+      responses:
+        "200":
+          description: One signature of 64 bytes for each message, in order, within 10 s for a header and 2.5 s for a vote.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [signatures]
+                additionalProperties: false
+                properties: { signatures: { type: array, items: *bytes } }

@@ -1,0 +1,25 @@
+package health
+
+import "fmt"
+
+// Judge is one of the application's judges that can fail.
+type Judge struct {
+	// Of is "blocks" or "votes".
+	Of string
+	// Fault returns why it has lately given no verdict, or nil.
+	Fault func() error
+}
+
+// judgeNotes returns one note for all judges that fail, or none.
+func judgeNotes(judges []Judge) []Note {
+	var text string
+	for _, j := range judges {
+		if err := j.Fault(); err != nil {
+			text += fmt.Sprintf("The application's judge of %s fails: %v. ", j.Of, err)
+		}
+	}
+	if text == "" {
+		return nil
+	}
+	return []Note{{"judge_failing", text + "Without a verdict, blocks wait and votes expire."}}
+}

@@ -1,0 +1,273 @@
+// Package verdicts stands between the core, which cannot wait, and a judge that may be slow, fail or never return.
+// The core asks about an item until it has a final verdict. The judge is called with batches, on other goroutines.
+//
+// Invariants:
+//   - Only a whole and valid answer of the judge yields Accept or Reject.
+//   - Goroutines and memory are bounded, whatever the judge does.
+package verdicts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/judge"
+)
+
+const (
+	// Timeout is how long one call to the judge may take.
+	Timeout = 2 * time.Second
+	// What waits is shared among the free calls, in batches between these sizes. Smaller ones spread the work
+	// better and cost more calls. The largest lets a judge take 30 ms an item.
+	minBatch, MaxBatch = 8, 64
+	// maxQueued bounds the items that wait for a call, and maxKnown those whose state is remembered.
+	maxQueued, maxKnown = 1 << 13, 1 << 16
+	// maxWait is how long an item waits for a call. An overloaded judge would otherwise see only votes that have expired.
+	maxWait = time.Second
+	// forgetAfter is how long a verdict is kept for which nobody asks.
+	forgetAfter = 2 * time.Second
+	// An item rests for firstPause after its first NotYet, and for failedPause after a call that failed.
+	firstPause, failedPause = 20 * time.Millisecond, 500 * time.Millisecond
+	// faultMemory is how long a failure is reported.
+	faultMemory = 5 * time.Second
+)
+
+var (
+	errSilent = fmt.Errorf("it gave no answer within %v", Timeout)
+	errBehind = errors.New("it does not keep up")
+)
+
+// Config is what a Queue needs. K names an item, and T is what the judge sees of it.
+type Config[T any] struct {
+	Judge func(context.Context, []T) ([]judge.Verdict, error)
+	// Parallel is the most calls to Judge at once.
+	Parallel int
+	// LongestPause caps the rest after a NotYet, which doubles with each.
+	LongestPause time.Duration
+	// Answered, if set, is called after each call to Judge.
+	Answered func()
+}
+
+// Queue is safe for concurrent use.
+type Queue[K comparable, T any] struct {
+	Config[T]
+	life context.Context
+
+	mu       sync.Mutex
+	known    map[K]*state
+	waiting  []request[T]
+	calls    int // goroutines that call the judge
+	starting int // those of them that have yet to take a batch
+	// changed is closed, and replaced, whenever items are settled.
+	changed chan struct{}
+	swept   time.Time
+	fault   error
+	faultAt time.Time
+}
+
+// state is what is known of one item.
+type state struct {
+	verdict judge.Verdict // Pending until it is first settled
+	open    bool          // it waits for a call, or is in one
+	asked   time.Time     // by the core, last
+	since   time.Time     // when it was last opened or settled
+	pause   time.Duration // after a NotYet
+}
+
+type request[T any] struct {
+	item T
+	*state
+}
+
+// New returns an empty Queue. The end of life ends its calls.
+func New[K comparable, T any](life context.Context, c Config[T]) *Queue[K, T] {
+	return &Queue[K, T]{Config: c, life: life, known: map[K]*state{}, changed: make(chan struct{})}
+}
+
+// Ask returns the verdict on each key, which is Pending while the judge's first answer is awaited. It waits for up
+// to patience for those that are new, unless the judge is busy. A final verdict is given once, and then forgotten.
+// item makes what the judge sees of the i-th key.
+func (q *Queue[K, T]) Ask(keys []K, item func(i int) T, patience time.Duration) []judge.Verdict {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	q.sweep(now)
+	var fresh []*state
+	for i, key := range keys {
+		s := q.known[key]
+		due := s == nil || !s.open && s.verdict == judge.NotYet && now.Sub(s.since) >= s.pause
+		if !due {
+			continue
+		}
+		if len(q.waiting) == maxQueued || s == nil && len(q.known) == maxKnown {
+			q.fail(errBehind)
+			continue
+		}
+		if s == nil {
+			s = &state{verdict: judge.Pending, asked: now}
+			q.known[key], fresh = s, append(fresh, s)
+		}
+		s.open, s.since = true, now
+		q.waiting = append(q.waiting, request[T]{item(i), s})
+	}
+	if q.calls < q.Parallel {
+		q.startCalls()
+		q.await(fresh, patience)
+	}
+	verdicts := make([]judge.Verdict, len(keys))
+	for i, key := range keys {
+		verdicts[i] = q.collect(key, now)
+	}
+	return verdicts
+}
+
+// Fault returns why the judge has lately left an item without a verdict, or nil.
+func (q *Queue[K, T]) Fault() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Since(q.faultAt) > faultMemory {
+		return nil
+	}
+	return q.fault
+}
+
+// fail keeps the judge's own failure over the backlog that follows from it.
+func (q *Queue[K, T]) fail(err error) {
+	if !errors.Is(err, errBehind) || time.Since(q.faultAt) > faultMemory/2 {
+		q.fault, q.faultAt = err, time.Now()
+	}
+}
+
+func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
+	s := q.known[key]
+	if s == nil {
+		return judge.NotYet
+	}
+	s.asked = now
+	if s.verdict == judge.Accept || s.verdict == judge.Reject {
+		delete(q.known, key)
+	} else if s.open && now.Sub(s.since) > maxWait+Timeout { // the judge ignores its context
+		s.verdict = judge.NotYet
+		q.fail(errSilent)
+	}
+	return s.verdict
+}
+
+// sweep gives up on the items that have waited too long for a call, and forgets those that the core has.
+func (q *Queue[K, T]) sweep(now time.Time) {
+	stale := 0
+	for stale < len(q.waiting) && now.Sub(q.waiting[stale].since) > maxWait {
+		stale++
+	}
+	if stale > 0 {
+		q.settle(q.take(stale), nil, errBehind)
+	}
+	if now.Sub(q.swept) > forgetAfter/2 {
+		q.swept = now
+		maps.DeleteFunc(q.known, func(_ K, s *state) bool {
+			return !s.open && min(now.Sub(s.asked), now.Sub(s.since)) > forgetAfter
+		})
+	}
+}
+
+// take removes the items that have waited longest.
+func (q *Queue[K, T]) take(count int) []request[T] {
+	batch := slices.Clone(q.waiting[:count])
+	clear(q.waiting[:count])
+	q.waiting = q.waiting[count:]
+	return batch
+}
+
+// await releases the lock until some items are settled, or patience ends.
+func (q *Queue[K, T]) await(states []*state, patience time.Duration) {
+	if patience == 0 {
+		return
+	}
+	timeout := time.After(patience)
+	for over := false; !over && slices.ContainsFunc(states, func(s *state) bool { return s.open }); {
+		changed := q.changed
+		q.mu.Unlock()
+		select {
+		case <-changed:
+		case <-timeout:
+			over = true
+		}
+		q.mu.Lock()
+	}
+}
+
+func (q *Queue[K, T]) startCalls() {
+	for q.calls < q.Parallel && q.starting*minBatch < len(q.waiting) {
+		q.calls++
+		q.starting++
+		go q.work()
+	}
+}
+
+// work calls the judge for as long as items wait.
+func (q *Queue[K, T]) work() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.starting--
+	for len(q.waiting) > 0 && q.life.Err() == nil {
+		batch := q.take(min(len(q.waiting), MaxBatch, max(minBatch, len(q.waiting)/q.Parallel)))
+		q.mu.Unlock()
+		q.judge(batch)
+		q.mu.Lock()
+	}
+	q.calls--
+}
+
+func (q *Queue[K, T]) judge(batch []request[T]) {
+	verdicts, err := q.call(batch)
+	q.mu.Lock()
+	q.settle(batch, verdicts, err)
+	q.mu.Unlock()
+	if q.Answered != nil {
+		q.Answered()
+	}
+}
+
+// call returns a valid verdict for each item, or an error.
+func (q *Queue[K, T]) call(batch []request[T]) ([]judge.Verdict, error) {
+	items := make([]T, len(batch))
+	for i, r := range batch {
+		items[i] = r.item
+	}
+	ctx, cancel := context.WithTimeout(q.life, Timeout)
+	defer cancel()
+	verdicts, err := q.Judge(ctx, items)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return nil, errSilent
+	case err != nil:
+		return nil, err
+	case len(verdicts) != len(batch):
+		return nil, fmt.Errorf("it gave %d verdicts for a batch of %d", len(verdicts), len(batch))
+	case slices.Max(verdicts) > judge.NotYet:
+		return nil, fmt.Errorf("%d is no verdict", slices.Max(verdicts))
+	}
+	return verdicts, nil
+}
+
+// settle records the judge's verdicts, or NotYet for all if there is an error.
+func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err error) {
+	now := time.Now()
+	for i, r := range batch {
+		r.open, r.since = false, now
+		if err != nil {
+			r.verdict, r.pause = judge.NotYet, failedPause
+		} else {
+			r.verdict, r.pause = verdicts[i], min(max(firstPause, 2*r.pause), q.LongestPause)
+		}
+	}
+	if err != nil {
+		q.fail(err)
+	}
+	close(q.changed)
+	q.changed = make(chan struct{})
+}

@@ -1,0 +1,104 @@
+// Package callback calls an application's judges and signer over local HTTP, as docs/sidecar.md describes.
+package callback
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/service/httpapi"
+)
+
+// UnixPrefix begins the address of a Unix socket.
+const UnixPrefix = "unix:"
+
+const (
+	// maxAnswer bounds the body of an answer, and its headers.
+	maxAnswer = 64 << 10
+	// idleFor is how long an unused connection is kept.
+	idleFor = time.Minute
+)
+
+// Application is a server on this machine.
+type Application struct {
+	address string
+	// transport follows no redirect and uses no proxy.
+	transport *http.Transport
+}
+
+// At returns the application at unix:PATH or a loopback IP:PORT, to which it opens at most so many connections.
+func At(address string, connections int) (*Application, error) {
+	dial, err := dialerOf(address)
+	if err != nil {
+		return nil, err
+	}
+	return &Application{address, &http.Transport{
+		DialContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) },
+		MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections, IdleConnTimeout: idleFor,
+		MaxResponseHeaderBytes: maxAnswer, DisableCompression: true,
+	}}, nil
+}
+
+func dialerOf(address string) (func(context.Context) (net.Conn, error), error) {
+	if path, ok := strings.CutPrefix(address, UnixPrefix); ok && path != "" {
+		return func(ctx context.Context) (net.Conn, error) { return httpapi.DialSocket(ctx, path) }, nil
+	}
+	addr, err := netip.ParseAddrPort(address)
+	if err != nil || !addr.Addr().IsLoopback() || addr.Port() == 0 {
+		return nil, fmt.Errorf("%q is no local address: give unix:PATH, or a loopback IP:PORT such as 127.0.0.1:7403", address)
+	}
+	return func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr.String())
+	}, nil
+}
+
+// call posts a JSON request, and gives the body of a 200 to parse.
+func call[T any](ctx context.Context, a *Application, path string, request any, parse func([]byte) (T, error)) (answer T, err error) {
+	text, err := a.post(ctx, path, request)
+	if err == nil {
+		answer, err = parse(text)
+	}
+	if err != nil {
+		return answer, fmt.Errorf("POST %s at %s: %.300s", path, a.address, err.Error()) // it may quote the answer
+	}
+	return answer, nil
+}
+
+func (a *Application) post(ctx context.Context, path string, content any) ([]byte, error) {
+	body, err := json.Marshal(content)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header["Idempotency-Key"] = nil // is not sent, but has a request repeated if an idle connection turns out to be closed
+	answer, err := a.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Body.Close()
+	if answer.StatusCode == http.StatusSwitchingProtocols { // whose body no context ends
+		return nil, errors.New("it answered 101")
+	}
+	text, err := io.ReadAll(io.LimitReader(answer.Body, maxAnswer+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.StatusCode != http.StatusOK:
+		return nil, fmt.Errorf("it answered %d: %.200q", answer.StatusCode, text)
+	case len(text) > maxAnswer:
+		return nil, fmt.Errorf("its answer has over %d bytes", maxAnswer)
+	}
+	return text, nil
+}

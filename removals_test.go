@@ -13,10 +13,11 @@ func TestAFullListOfFormerProducersForgetsOnlyThoseRemovedLongAgo(t *testing.T) 
 	for i := range keys {
 		binary.BigEndian.PutUint32(keys[i][:], uint32(i))
 	}
+	const formerGrace = 2 * time.Hour
 	var r removals
 	began := time.Now()
 	trim := func(count int, after time.Duration) []Key {
-		return r.trim(slices.Clone(keys[:count]), began.Add(after), func(key Key) bool { return key == keys[0] })
+		return r.trim(slices.Clone(keys[:count]), began.Add(after), formerGrace, func(key Key) bool { return key == keys[0] })
 	}
 	trim(10, 0)
 	if kept := trim(MaxMembers+5, time.Hour); len(kept) != MaxMembers+5 {

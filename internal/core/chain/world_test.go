@@ -75,7 +75,8 @@ type node struct {
 	private  ed25519.PrivateKey
 	key      ident.Key
 	disk     *memfs.FS
-	env      *env.Env // nil while the node is down
+	window   time.Duration // of its store, if not the usual one
+	env      *env.Env      // nil while the node is down
 	uplink   *uplink.Scheduler
 	bulk     *bulk.Mover
 	services []mesh.Service
@@ -231,7 +232,7 @@ func (n *node) start() {
 			}
 		})
 	}})
-	s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: e.Now(), Wall: w.wall(), Window: window, Grace: grace})
+	s, err := store.Open(n.disk, store.Options{Suite: crypto, Now: e.Now(), Wall: w.wall(), Window: cmp.Or(n.window, window), Grace: grace})
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -32,7 +32,7 @@ func (n *Net) ListProducers(count int) []ed25519.PrivateKey {
 }
 
 // Seed saves on some stopped members one block for each turn, as if they had been published evenly from
-// 50 minutes ago. Each block's label is its index. It returns the blocks in order.
+// ten minutes inside the retention. Each block's label is its index. It returns the blocks in order.
 func (n *Net) Seed(turns []ed25519.PrivateKey, members ...*Member) (ids []larkcast.BlockID) {
 	n.t.Helper()
 	var (
@@ -40,6 +40,7 @@ func (n *Net) Seed(turns []ed25519.PrivateKey, members ...*Member) (ids []larkca
 		last       = map[ident.Key]larkcast.BlockID{}
 		arithmetic = suite.Real()
 		now        = time.Now()
+		oldest     = n.Network.Retention - 10*time.Minute
 	)
 	for i, private := range turns {
 		key, body := ident.KeyOf(private), Random(100)
@@ -50,7 +51,7 @@ func (n *Net) Seed(turns []ed25519.PrivateKey, members ...*Member) (ids []larkca
 		h.Sig = arithmetic.Sign(private, h.Signed(n.Network.Name))
 		last[key] = larkcast.BlockID{Producer: key, Seq: h.Seq, Hash: h.Hash}
 		ids = append(ids, last[key])
-		items = append(items, store.Item{Header: h, Body: body, Age: 50 * time.Minute / time.Duration(len(turns)) * time.Duration(len(turns)-i)})
+		items = append(items, store.Item{Header: h, Body: body, Age: oldest / time.Duration(len(turns)) * time.Duration(len(turns)-i)})
 	}
 	for _, m := range members {
 		disk, err := vfs.Dir(filepath.Join(m.Config.DataDir, datadir.StoreDir))

@@ -69,6 +69,10 @@ func TestAMistakeNamesTheKeyAndTheFix(t *testing.T) {
 		{"voters", "voter", `unknown key "voter": remove it, or use one of name, beta, confirmations, producers, voters`},
 		{"votes_per_second", "votes", `"limits.votes": remove it, or use one of blocks_per_second`},
 		{"beta = 2", "beta = 0", "beta is 0: use 1 to 8"},
+		{"beta = 2", `retention = "59m"`, "promised to catch up after an hour"},
+		{"beta = 2", `retention = "25h"`, `retention is "25h": use "1h" to "24h"`},
+		{"beta = 2", `retention = "1d"`, `retention is "1d": use`},
+		{"beta = 2", `retention = 3600`, `(last key "retention"): incompatible types`},
 		{"beta = 2", `beta = "2"`, `line 2 (last key "beta"): incompatible types`},
 		{keyA + `", "`, keyA[1:] + `", "`, "producers, entry 1: a key is 64 hex digits, not 63"},
 		{keyA + `", "`, keyB + `", "`, "producers, entry 2: it repeats entry 1"},
@@ -91,6 +95,7 @@ func TestAMistakeNamesTheKeyAndTheFix(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(full))
+	f.Add([]byte("retention = '2h30m'\n" + full))
 	f.Add([]byte(`name = "x"` + "\nvoters = ['0x" + keyA + "']"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		first, err := Parse(text)

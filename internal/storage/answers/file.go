@@ -183,7 +183,7 @@ func (b *Book) rewrite() error {
 	var all []*entry
 	for _, l := range b.keys {
 		l.removeIf(b.expired)
-		if l.unseen.recent() {
+		if b.recent(l.unseen.made) {
 			all = append(all, &l.unseen)
 		}
 		all = append(all, l.entries...)

@@ -41,10 +41,10 @@ type entry struct {
 	returned bool
 }
 
-// retention is how long other nodes keep a block, even if this node's history begins above it.
-const retention = store.DefaultWindow + store.DefaultGrace
-
-func (e *entry) recent() bool { return time.Since(time.Unix(e.made, 0)) < retention }
+// recent reports whether other nodes still keep a block that was made then, even if this node's history begins above it.
+func (b *Book) recent(made int64) bool {
+	return time.Since(time.Unix(made, 0)) < b.store.Window()+b.store.Grace()
+}
 
 func compareEntries(a, b *entry) int {
 	return cmp.Or(cmp.Compare(a.seq, b.seq), bytes.Compare(a.Hash[:], b.Hash[:]), cmp.Compare(a.Label, b.Label))

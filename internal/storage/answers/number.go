@@ -105,7 +105,7 @@ func (b *Book) choose(l *ledger, r Request, next uint64, latest *block.Header) (
 		return 0, &AmbiguousError{firstTry, next}
 	case latest != nil && l.accounted < latest.Seq:
 		return 0, ErrUnseen
-	case r.ID != "" && l.unseen.seq > 0 && l.unseen.recent():
+	case r.ID != "" && l.unseen.seq > 0 && b.recent(l.unseen.made):
 		return 0, &AmbiguousError{0, next}
 	}
 	return next, nil
@@ -121,7 +121,7 @@ func (b *Book) mayLieBelow(l *ledger, r Request, latest *block.Header) bool {
 		return false
 	}
 	own, _ := l.find(r.Content, r.Seq)
-	return own.recent() || r.Seq <= l.unseen.seq && l.unseen.recent()
+	return b.recent(own.made) || r.Seq <= l.unseen.seq && b.recent(l.unseen.made)
 }
 
 // reserve notes that a request is about to make a new block.

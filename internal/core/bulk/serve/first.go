@@ -17,7 +17,7 @@ const (
 	pollRate = 8
 	// A block is polled from an age of pollGap, and again after each pollGap while it is asked for, since a first
 	// copy may be lost, and so may the disks of those who had the block. What was found is remembered for as long as blocks are kept.
-	pollGap, pollMemory = 2 * time.Second, 90 * time.Minute
+	pollGap = 2 * time.Second
 	// maxFree bounds the copies of one block that leave outside the budget, whatever the polls say.
 	maxFree = 3
 )
@@ -92,5 +92,5 @@ func (s *Server) grantFirst(g *grant, l block.Layout, room int) {
 }
 
 func (s *Server) forgetFirstCopies() {
-	maps.DeleteFunc(s.first.blocks, func(_ block.Ref, b *polled) bool { return s.Env.Now()-b.at >= pollMemory })
+	maps.DeleteFunc(s.first.blocks, func(_ block.Ref, b *polled) bool { return s.Env.Now()-b.at >= s.Store.Window()+s.Store.Grace() })
 }

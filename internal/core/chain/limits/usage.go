@@ -17,8 +17,6 @@ const (
 	// bunches blocks up.
 	OwnBurst  = 4 * time.Second
 	LiveBurst = 10 * time.Second
-	// HistoryBurst is the most that there can be to catch up.
-	HistoryBurst = 2 * time.Hour
 	// replayedBlocks bounds the held blocks from which a start works out what a producer had used.
 	replayedBlocks = 4096
 	// limitedFor is how long a producer counts as limited after a refusal. It outlasts the pauses
@@ -96,12 +94,18 @@ func (lm *Limiter) allowFound(l *logs.Log, u *Usage, seq uint64, price Allowance
 // the usage is then ahead of the rate.
 func (lm *Limiter) chargeSaved(u *Usage, price Allowance) (fits, usesBurst bool) {
 	now := lm.node.Now()
-	// What was left unused is kept for HistoryBurst, be it of this run, of the time before or of a sleep.
+	// What was left unused is kept for the longest history, be it of this run, of the time before or of a sleep.
 	missed := u.missed.plus(Allowance{lm.node.Slept(), lm.node.Slept()})
-	oldest := missed.plus(Allowance{now - HistoryBurst, now - HistoryBurst})
+	oldest := missed.plus(lm.oldestAllowance())
 	u.saved = u.saved.since(lm.node.Started).AtLeast(oldest).plus(price)
 	used := u.saved.minus(missed)
 	return used.within(now, lm.node.Network.Limits, LiveBurst), !used.within(now, lm.node.Network.Limits, 0)
+}
+
+// oldestAllowance is where the most that there can be to catch up begins.
+func (lm *Limiter) oldestAllowance() Allowance {
+	oldest := lm.node.Now() - lm.node.Network.LongestHistory()
+	return Allowance{oldest, oldest}
 }
 
 // ChargePush adds a pushed block to a usage, and reports whether the node may relay it. Anybody can push
@@ -169,8 +173,7 @@ func (lm *Limiter) measureAbsence(l *logs.Log) {
 // Those above a hole count by their size alone, since the time of the hole is still to be caught up on.
 // One of unknown age may be older than any allowance, and does not count.
 func (lm *Limiter) usedByHeld(l *logs.Log) Allowance {
-	now := lm.node.Now()
-	used := Allowance{now - HistoryBurst, now - HistoryBurst}
+	used := lm.oldestAllowance()
 	for _, h := range lm.node.Store.Between(l.Key, l.Through-min(l.Through, replayedBlocks), min(l.Top, l.Through+replayedBlocks)) {
 		published, known := lm.node.PublishedHeld(h)
 		if !known {

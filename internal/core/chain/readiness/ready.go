@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
-	"github.com/larkcast/larkcast/internal/core/chain/limits"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -103,7 +102,7 @@ func (tr *Tracker) WatchReadiness() {
 	asleep := tr.asleep()
 	if asleep {
 		still := tr.node.Env.LastSuspend()
-		tr.node.Woke(min(still.Unclocked, limits.HistoryBurst))
+		tr.node.Woke(min(still.Unclocked, tr.node.Network.LongestHistory()))
 		tr.suspend = still.Number
 		for i := range tr.active {
 			tr.active[i].published -= still.Unclocked

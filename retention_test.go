@@ -1,0 +1,33 @@
+package larkcast_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+func TestANewNodeCatchesUpOnTheNetworksWholeRetention(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 3)
+	net.Network.Retention = 24 * time.Hour
+	net.Network.Limits.BlocksPerSecond = 0.005 // so that two hours allow a tenth of the blocks
+	ids := net.Seed(slices.Repeat(net.ListProducers(1), 360), net.Members[:2]...)
+	joiner := net.StartAll()[2]
+	blocks, ctx := follow(t, joiner, ""), nodetest.Context(t)
+	for _, id := range ids {
+		e, err := blocks.Next(ctx)
+		if err == nil && e.Kind == larkcast.EventStart {
+			e, err = blocks.Next(ctx)
+		}
+		if err != nil || e.Block.BlockID != id {
+			t.Fatalf("for block %d came %v %d: %v", id.Seq, e.Kind, e.Block.Seq, err)
+		}
+	}
+
+	net.Network.Retention = time.Hour
+	net.Write()
+	wantError(t, joiner.Reload(), larkcast.ErrInvalid)
+}

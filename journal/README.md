@@ -96,6 +96,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
 | [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
+| [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
+| [retention-setting](retention-setting.md) | why retention is in the network file, and its limits |
 | [retries](retries.md) † | a repeated publish that carries no number |
 | [bare-publishes](bare-publishes.md) | refusing repeated bytes without knowing what a caller heard |
 | [settings](settings.md) | settings and small files that were misread |

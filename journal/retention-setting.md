@@ -27,4 +27,5 @@ A day is a choice and no measured limit: the index is in memory, and a removed k
 The grace stays at 30 minutes. Streams wait for up to half of it at a doubtful fork, and that should not grow to hours.
 
 Four constants had the hour built in, and now follow the setting: the rate allowance for catch-up with the horizon for numbers, the memory of removed producers,
-the memory of publish requests, and the memory of polls. Setting only the store's window would have left them behind.
+the memory of publish requests, and the memory of polls. With the allowance left at two hours, new nodes did not catch up on a day of blocks that one peer held.
+The first version of that test missed it: it gave the blocks to most peers, which exempts them from the rate.

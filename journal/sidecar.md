@@ -27,7 +27,7 @@ One queue serves blocks and votes, in Go and over HTTP. So the rule that a failu
 | a Go server over HTTP, 1 ms a vote | all | 124 ms | all | 127 ms |
 | the Python example, at its own speed | all | 119 ms | all | 106 ms |
 
-The judge sleeps for its millisecond. One that computes for so long needs five cores.
+The first row was the same before this change. The judge sleeps for its millisecond. One that computes for so long needs five cores.
 
 Reading the queue of deferred votes showed a fault. Its pause counted from when it was last empty, so with more than a batch in it the judge was
 asked without rest. A dead application would have filled it at once. The pause now counts from the oldest entry.

@@ -70,6 +70,14 @@ The record is made by a command of its own. Scripts run `init` at every start, a
 
 Requests carry no token. Sending the API's would hand it to whoever takes the port while the application is down. A Unix socket has permissions, and TCP is limited to loopback.
 
+## On real processes
+
+Two `larkcast node` processes, one with the Python example as judge and signer. `larkcast publish` took 14 ms for 1 KB and 41 ms for 1.5 MB when the example judged the block,
+and 17 ms and 42 ms when it signed it. Of 30,000 votes of 1 KB in 6 s all arrived, and the node peaked at 176 MB.
+
+The example was then stopped for 15 s of the same load. Nothing was rejected, and the node peaked at 234 MB. It took about 0.6 of a core, against at most a third before,
+probably for asking about 12,288 deferred votes again and again. That was not profiled. Once the example was back, the waiting block and 12,176 of those votes were delivered.
+
 ## Bans and the embedded server
 
 The ban for forgeries lives in a session, and a new handshake clears it. The application's is checked where sessions are admitted, so every service

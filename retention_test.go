@@ -13,7 +13,7 @@ func TestANewNodeCatchesUpOnTheNetworksWholeRetention(t *testing.T) {
 	t.Parallel()
 	net := nodetest.New(t, 4)
 	net.Network.Retention = 24 * time.Hour
-	net.Network.Limits.BlocksPerSecond = 0.005 // so that two hours allow a tenth of the blocks
+	net.Network.Limits.BlocksPerSecond = 0.005                                // so that two hours allow a tenth of the blocks
 	ids := net.Seed(slices.Repeat(net.ListProducers(1), 360), net.Members[0]) // what most peers hold is exempt from the rate
 	joiner := net.StartAll()[2]
 	blocks, ctx := follow(t, joiner, ""), nodetest.Context(t)

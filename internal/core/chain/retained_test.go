@@ -8,6 +8,8 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestBlocksThatWerePendingBeyondRetentionSpreadAndCanBeRepeated(t *testing.T) {
@@ -168,4 +170,26 @@ func TestARetryOfAnExpiredBlockThatOnlyItsSentryKeepsGetsAnAnswer(t *testing.T) 
 	w.until(15*time.Second, "the retry ends", func() bool { return errors.Is(retry.Err, chain.ErrExpired) })
 	replacement := n.submit(chain.Request{Seq: 1, Body: w.body(100), Replace: true})
 	w.until(15*time.Second, "the replacement ends", func() bool { return errors.Is(replacement.Err, chain.ErrExpired) })
+}
+
+// Were it young again, peers would take it for a new sibling, and hand it back once it had expired here.
+func TestAnExpiredBlockThatASearchFindsKeepsItsAge(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	archive, n := w.nodes[3], w.nodes[4]
+	if err := archive.Store.Consumers.Create("idle", nil); err != nil {
+		t.Fatal(err)
+	}
+	headers := w.history(1, 2, 100)
+	w.run(retention + time.Minute)
+	archive.alter = func(m wire.Message) wire.Message {
+		if m.Type() == wire.TypeHeads {
+			return nil
+		}
+		return m
+	}
+	w.handsOver(stream.Follow(n.Store, nil), headers...)
+	if age, _ := n.Store.Age(headers[0], w.clock.Now()); age < retention {
+		t.Errorf("its age is %v", age)
+	}
 }

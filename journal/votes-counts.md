@@ -74,6 +74,9 @@ A first fix of the reader alone left 4,896 uncounted. There are now three:
 
 Four runs since had no `vote_uncounted`. They were more starved, and had none by the old measure either, so they prove little.
 
+A review found the first of the three loose. It went by the time of the cast's *answer*, so a voter that signed at once and answered late excused a loss that could have been counted.
+The lab now records when it makes each call, and takes a vote as signed at most the stated 2 s later. With a punctual lab, and so in every simulation, the rule is again that of `92772d5`.
+
 ## Receipts behind a sentry
 
 A sentry sent a private peer's vote straight back, which is a receipt, even when it was cut off. It now keeps that vote until the peer asks, gets a receipt from a contact, and then sends it.

@@ -213,9 +213,21 @@ func TestVotes(t *testing.T) {
 			clear(w.nodes[5].Counters)
 			w.nodes[voter].Cast(2*sec, w.schedule.Vote(0), true)
 		}, breaks(check.VoteUncounted)},
+		{"though its voter answered much later", func(w *world) {
+			w.loseVotes(5, 0, 1)
+			clear(w.nodes[5].Counters)
+			w.nodes[voter].Cast(w.plan.End-7*sec, w.schedule.Vote(0), true)
+		}, breaks(check.VoteUncounted)},
+		{"though the lab cast it just in time to be counted", func(w *world) {
+			w.loseVotes(5, 0, 1)
+			clear(w.nodes[5].Counters)
+			w.nodes[voter].Called(w.plan.End-8*sec-2*ms, w.schedule.Vote(0))
+			w.nodes[voter].Cast(w.plan.End-8*sec-ms, w.schedule.Vote(0), true)
+		}, breaks(check.VoteUncounted)},
 		{"because the lab cast it too late to be counted", func(w *world) {
 			w.loseVotes(5, 0, 1)
 			clear(w.nodes[5].Counters)
+			w.nodes[voter].Called(w.plan.End-7*sec, w.schedule.Vote(0))
 			w.nodes[voter].Cast(w.plan.End-7*sec, w.schedule.Vote(0), true)
 		}, nil},
 		{"or only in its voter's", func(w *world) {

@@ -26,7 +26,8 @@ func (b *ballot) checkCounted(n *node, lost voteSet, notSpread int64) {
 	countable.keep(lost)
 	for id := range lost.all { // a starved lab casts long after its schedule
 		v := b.schedule.Vote(id)
-		signed := b.nodes[v.Voter].Votes.SignedBy(v)
+		casts := &b.nodes[v.Voter].Votes
+		signed := min(casts.SignedBy(v), casts.CalledAt(v)+castWait) // a voter that answers late excuses nothing
 		if signed > b.plan.End-countTime || !n.hears.covers(v.At, signed+countTime) {
 			countable.drop(id)
 		}

@@ -149,24 +149,22 @@ func TestAVoterOwesNoMoreThanItsFallenUplinkCanMakeGood(t *testing.T) {
 	}
 }
 
-// These seeds lost votes while the link went to needless second tries and to trains.
+// These seeds lost votes while the link went to needless second tries, to trains and to blocks.
 func TestAFallenUplinkIsKeptForTheVotesThatHaveYetToCrossIt(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []int{9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158} {
+	for _, seed := range []int{9002, 9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158, 20004, 20053} {
 		for _, v := range fallToATwentieth(t, seed).Violations {
 			t.Errorf("seed %d: %s", seed, v.Detail)
 		}
 	}
 }
 
-// The voter counts the votes that it accepted before it could see the fall. About one seed in 50 loses over 0.1%.
+// The voter counts the votes that it accepted before it could see the fall.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "pairs were never delivered")
-	for _, seed := range []int{9002, 20004, 20012, 20053} {
-		for _, v := range fallToATwentieth(t, seed).Violations {
-			t.Error(v.Detail)
-		}
+	for _, v := range fallToATwentieth(t, 20012).Violations {
+		t.Error(v.Detail)
 	}
 }
 

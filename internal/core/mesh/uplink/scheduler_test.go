@@ -70,6 +70,22 @@ func TestAFullLinkIsPacedAndSharedWithNoClassStarved(t *testing.T) {
 	}
 }
 
+func TestBlocksWaitWhileTheLinkIsReservedForVotes(t *testing.T) {
+	l, reserved := newLink(), true
+	l.Reserved = func() bool { return reserved }
+	for class := range wire.Class(wire.Classes) {
+		l.Send(l.to, class, full)
+	}
+	l.runUntil(time.Second)
+	if len(l.out) != 2 || l.out[0].Class != wire.Control || l.out[1].Class != wire.Votes {
+		t.Errorf("%v left a reserved link", l.out)
+	}
+	reserved = false
+	if l.runUntil(2 * time.Second); len(l.out) != int(wire.Classes) {
+		t.Errorf("only %v left in the end", l.out)
+	}
+}
+
 func TestRunsLeaveByRankUnlessNoLongerWanted(t *testing.T) {
 	l := newLink()
 	var left, dropped []int64

@@ -105,3 +105,29 @@ The third row left 3 of seeds 20001 to 20096 bad, with 1,884 pairs. The last row
 
 Two kinds of loss are left. On seed 20012 the voter sends 372 KB for the first time after the fall, and no order of sending makes that fit in 312 KB.
 On seed 9002 the 265 KB would fit, but others' blocks take 35 KB of the link. That is not beyond a fix, so the issue stays known: the uplink's scheduler would have to hold back relayed blocks.
+
+## Blocks wait, and carriers are near
+
+**Blocks.** The scheduler now sends only control and votes until every vote from before the congestion has an ack or has expired. Seed 9002 then loses 2 pairs, where it lost 374.
+A threshold on the overdue bytes was considered. It would let the held blocks into the modem just ahead of the last votes.
+
+**Seed 20012 could be helped.** Its carriers were 160 to 320 ms away, and 270 ms on average. The first acks were missing after about 190 ms, but the credit goes by the mean, so casts were accepted for 315 ms.
+And full rate needs that many bytes in flight only because the carriers were far. A voter now weighs each by what it would owe through it. That seed then has 250 KB to get across, where it had 372 KB.
+
+Simulated, a fall to 0.5 Mbit/s. Runs that lost over 0.1%, and all lost pairs. Each row adds to the last:
+
+| | fresh seeds 30001 to 30096 | fresh seeds 40001 to 40144 | of those 240, runs that accepted over 180 votes after the fall |
+| --- | --- | --- | --- |
+| before | not run | 3; 1,096 | |
+| blocks wait | 0; 7 | 1; 73 | 15 |
+| near carriers | 0; 0 | 1; 410 | 6 |
+
+So near carriers lower what is owed, by a tenth on average, and these ranges show no gain in losses. The one bad seed, 40018, is worse with them: 397 pairs against 65, though it no longer refuses casts without cause.
+Its carriers are still 240 ms away, and it has 296 KB to get across, beside 20 KB of copies and about as much control.
+With 100 nodes and three seeds each, `larkspur`, `vote-storm` and `loud-voter` lose and refuse nothing, and their votes' upload and p95 move by about 1% at most.
+
+**Not kept.** A margin of 50 ms for acks, in place of 100, made seed 20012 refuse casts without cause, and it still lost 145 pairs.
+
+**Why the issue stays known.** "Whatever fits is delivered" is false. After a fall to 0.3 Mbit/s, on seeds 41001 to 41024, the votes accepted in the next second fit the window in 21 runs, and 11 of those lost over 0.1%.
+Two were traced. In one, 107 KB of the link's 187 went to copies, probably since the modem's queue of 1.7 s outlasts the timeouts. In the other, the measured rate took 2 s to come down, so second tries overflowed the modem.
+Stretching the timeout to the measured queue left 12 of the 24 bad, against 14. Also refusing casts while votes from before the fall are open left 15. Both lost as many pairs, and neither was kept.

@@ -27,15 +27,12 @@ var openSchedules = map[string]check.Kind{
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f":  check.Slow,
 	"142000628f": check.Slow,
-	"35044a":     check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
 	// A joiner's only whole holder has a slowed link, so its blocks come through another joiner. One takes 10.05 s.
 	"82003208f": check.Slow,
-	// A wiped node starts behind a partition, with no bootstrap node on its side. The two nodes there do not call it.
-	"141001757": check.Slow,
 	// Not traced: too high a mean upload.
 	"142001459f": check.Flood,
 }

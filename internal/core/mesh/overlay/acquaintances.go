@@ -10,7 +10,8 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// A table holds only a part of a large network. So a partition can take all of a node's contacts, and leave it
+// A table holds only a part of a large network, and no node that was down when it was named.
+// So a partition can take all of a node's contacts, and leave it
 // beside nodes that it has no session with. It then calls the addresses that it has come across.
 // So does a node that restarts and finds few of its peers.
 const (
@@ -26,8 +27,8 @@ var callBackoff = env.Backoff{First: 3 * time.Second, Last: 10 * time.Minute}
 // with the last run. They are only dialed, and count in no quorum.
 type acquaintances struct {
 	addrs []netip.AddrPort // oldest first
-	// needed says that some may be in no other list: they are from the last run, or the network has been
-	// too large for a session with every reachable node.
+	// needed says that some may be in no other list: they are from the last run, or the node has had a contact.
+	// Until then its join is dialing all that it is told of.
 	needed bool
 	pause  time.Duration
 	next   env.Time
@@ -80,7 +81,7 @@ func (d *dialer) deserted() bool {
 // callAcquaintances dials all that have no session, if the node is deserted and a round is due.
 func (d *dialer) callAcquaintances() {
 	a, now := &d.acquaintances, d.env.Now()
-	a.needed = a.needed || d.table.wide > 0
+	a.needed = a.needed || len(d.table.items) > 0
 	if !a.needed || d.transport.behindSentries || !d.deserted() {
 		a.pause, a.next = 0, min(a.next, now+callBackoff.First)
 		return

@@ -92,3 +92,26 @@ func TestAReaderThatWasAwayWhileASiblingExpiredIsToldOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeDoesNotTakeBackTheForksThatItPrunedWhileItsPeersWereDown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	producer, n := w.nodes[0], w.nodes[5]
+	w.history(1, 6, 100)
+	w.spread(w.confirm(producer.replace(3)))
+	for _, peer := range w.nodes[:5] {
+		peer.kill()
+	}
+	if w.run(window + grace + 2*time.Minute); n.Store.Count(producer.key) > 0 {
+		t.Fatal("the fork has not been pruned")
+	}
+	for _, peer := range w.nodes[:5] {
+		peer.start()
+	}
+	w.redial()
+	w.ready(w.nodes...)
+	if w.run(time.Minute); n.Store.Count(producer.key) > 0 {
+		t.Errorf("it has fetched %d blocks again", n.Store.Count(producer.key))
+	}
+	w.spread(w.confirm(producer.replace(3)))
+}

@@ -65,6 +65,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.index.ageWanted(h)
 		r.dropFetched(h, released)
 		r.expireEvicted(h)
+		h.forgetPruned(r.index.clock - r.window)
 		r.index.releaseAside(h, released, func(a *aside) bool { return r.index.clock-a.Saved >= r.window+r.grace })
 		h.laggards = nil
 		for name, a := range r.consumers.Set {
@@ -209,6 +210,9 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 		return
 	}
 	r.recordEnds(h, dropped)
+	if moved == &h.beforeBase { // an evicted block is wanted back if its key returns
+		h.notePruned(dropped, r.index.clock)
+	}
 	if last := passed[len(passed)-1].Header; last.Seq > moved.Seq {
 		*moved = Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}
 		if len(h.versions(last.Seq)) > 1 {

@@ -29,9 +29,19 @@ The rule that made it simple: a position never claims a block that its reader wa
 ## Earlier releases
 
 It is tempting to read an old lineage as "this block and all its ancestors". But an old stream that crossed to another branch delivered the ancestors' *rivals*.
-So every version of a contested number below an old position comes once more, marked. The hashes that old cursors carried could spare some of those repeats. We drop them,
-since using them would keep a second mechanism alive for one resume. If the reader crossed from a branch that is lost, nothing is contested, and the versions that it only heard of do not come.
-Beyond its last 24 blocks its cursor does not show the crossing, so only a repeat of the whole history would bring those.
+So every version of a contested number below an old position comes once more, marked.
+
+At first we dropped the 24 hashes that old cursors carry, thinking that they could only spare repeats. That was wrong. If the reader crossed from a branch that is lost, nothing is contested:
+on real processes four confirmed blocks, which the old node had named in conflicts, never came.
+
+| option | result |
+| --- | --- |
+| Hand over the versions of forked numbers that the trail does not show | No gain: the node holds one version, and sees no fork. |
+| Hand over every block that the trail does not show | Not built. It loses none, but every upgraded reader gets its whole retained history again, and every consumer keeps it. The released promise is that a stored cursor repeats nothing. |
+| Cut the branch where a held block differs from the trail | Chosen. No repeat without a crossing. The cut is two ordinary branches, so the trail goes with the first block taken. |
+
+A crossing that is over 24 blocks old stays hidden. A reader that crossed and one that never left the branch then have the same number, hash, trail and lineage, and the node has the same blocks.
+Only the oldest anchor can differ, for up to 7 blocks more, and we do not use that. Whatever one reader gets the other gets too. The old release had told the first of each block by hash, as it promised.
 
 `testdata/forked` has what the four released binaries wrote while a relay met both sides of a fork. Resuming from every line of it lost nothing, and showed one fault that
 random trees had not: a reader without a lineage got its own branch a *second* time after crossing, because an end that only a hash named was forgotten.

@@ -42,13 +42,15 @@ type oldMark struct {
 	ref   ref
 	depth uint64
 	ring  [oldAnchors]ref
+	trail []uint32
 }
 
 func (old oldMark) mark() Mark {
-	if old.ref == 0 || old.Hash == (ident.Hash{}) || old.Seq == 0 {
+	if old.ref == 0 && len(old.trail) == 0 || old.Hash == (ident.Hash{}) || old.Seq == 0 {
 		return Mark{Position: old.Position}
 	}
 	t := oldTree(old.Position, old.ref, old.depth)
+	t.trail = old.trail
 	for seq := old.Seq - min(old.Seq, oldAnchors*oldAnchorEvery) + 1; seq < old.Seq; seq++ {
 		if seq%oldAnchorEvery == 0 {
 			t.main().anchors = append(t.main().anchors, anchor{seq, old.ring[seq/oldAnchorEvery%oldAnchors]})
@@ -79,7 +81,13 @@ func (list OldList) Parse() (_ []Mark, ok bool) {
 	trails, refs := input{rest: list.Trails}, input{rest: list.Refs}
 	for len(trails.rest) > 0 {
 		old := oldMark{Position: trails.position(), ref: ref(refs.uint32())}
-		trails.bytes(trails.uvarint() * refSize)
+		length := trails.uvarint()
+		if length > min(maxTrail, old.Seq-1) {
+			return nil, false
+		}
+		for range length {
+			old.trail = append(old.trail, trails.uint32())
+		}
 		for i := range old.ring {
 			old.ring[i] = ref(refs.uint32())
 		}

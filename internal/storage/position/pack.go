@@ -61,6 +61,12 @@ func (t *tree) Mark() Mark {
 	return Mark{Position: t.Position, ends: t.packEnds(), anchors: t.packAnchors(), network: t.network}
 }
 
+// What follows the branches of a mark, if anything.
+const (
+	thenSummary = 1 + iota
+	thenTrail
+)
+
 // packEnds leaves out the zeros at the end, so that a reader that has met no fork or gap has only a ref.
 func (t *tree) packEnds() string {
 	main := t.main()
@@ -71,7 +77,12 @@ func (t *tree) packEnds() string {
 		b = appendUvarints(b, t.Seq-end.last, end.low, end.first-end.low)
 	}
 	if s := t.summary; t.forgot {
-		b = appendUvarints(b, 1, s.first, s.last.seq-s.first, uint64(s.last.hash), s.digest)
+		b = appendUvarints(b, thenSummary, s.first, s.last.seq-s.first, uint64(s.last.hash), s.digest)
+	} else if len(t.trail) > 0 {
+		b = appendUvarints(b, thenTrail, uint64(len(t.trail)))
+		for _, hash := range t.trail {
+			b = appendUvarints(b, uint64(hash))
+		}
 	}
 	return string(b[:max(refSize, len(bytes.TrimRight(b, "\x00")))])
 }
@@ -155,9 +166,14 @@ func (m Mark) unpackEnds() tree {
 		end.first = end.low + in.uvarint()
 		t.branches = append(t.branches, end)
 	}
-	if t.forgot = in.uvarint() != 0; t.forgot {
+	switch in.uvarint() {
+	case thenSummary:
 		first := in.uvarint()
-		t.summary = summary{first, place{first + in.uvarint(), uint32(in.uvarint())}, in.uvarint()}
+		t.forgot, t.summary = true, summary{first, place{first + in.uvarint(), uint32(in.uvarint())}, in.uvarint()}
+	case thenTrail:
+		for range min(in.uvarint(), maxTrail, m.Seq-1) {
+			t.trail = append(t.trail, uint32(in.uvarint()))
+		}
 	}
 	return t
 }

@@ -177,3 +177,52 @@ func TestABarePositionProvesOnlyUncontestedBlocks(t *testing.T) {
 		}
 	}
 }
+
+// oldCursor returns the mark in the "c2" or "c3" cursor of a reader that took one block of each number.
+func oldCursor(t *testing.T, prefix string, took []store.Item) position.Mark {
+	last, trail := took[len(took)-1], took[max(0, len(took)-25):len(took)-1]
+	b := append(st.After(last).Append(nil), byte(len(trail)))
+	for _, item := range trail {
+		b = append(b, item.Header.Hash[:4]...)
+	}
+	if prefix == "c3" {
+		b = slices.Concat([]byte{1}, binary.BigEndian.AppendUint32(b, uint32(last.Header.Lineage()>>32)), make([]byte, 16))
+	}
+	marks, _ := position.ParseOldCursor(prefix, b)
+	marks, ok := position.ParseMarks(position.AppendMarks(nil, marks)) // as a consumer stores it
+	if !ok || len(marks) != 1 {
+		t.Fatalf("the cursor parses as %v", marks)
+	}
+	return marks[0]
+}
+
+func TestAnOldCursorThatCrossedFromALostBranchIsOwedTheBlocksInItsPlace(t *testing.T) {
+	crossed := slices.Concat(chain[:2], fork, chain[5:])
+	for name, c := range map[string]struct {
+		took []store.Item
+		owed []uint64
+	}{
+		"without a crossing":             {chain[:20], nil},
+		"just across":                    {crossed[:6], []uint64{3, 4, 5}},
+		"with the fork inside the trail": {crossed[:26], []uint64{3, 4, 5}},
+		"with only its last block there": {crossed[:29], []uint64{1, 2, 3, 4, 5}},
+	} {
+		for _, prefix := range []string{"c2", "c3"} {
+			t.Run(name+" "+prefix, func(t *testing.T) {
+				m := oldCursor(t, prefix, c.took)
+				for _, seq := range c.owed {
+					r := position.NewReader(m, st.History(chain...))
+					h, possible := r.Owed()
+					if released, _ := evidence(40, chain...).Released(m); h == nil || h.Seq != seq || !possible || released != seq-1 {
+						t.Fatalf("in place of block %d it is owed %v, possible is %v, and it releases up to %d", seq, h, possible, released)
+					}
+					r.Take(h, position.NetworkOf(network))
+					m = r.Mark()
+				}
+				if released, _ := evidence(40, chain...).Released(m); released != m.Seq {
+					t.Errorf("at last it releases up to %d", released)
+				}
+			})
+		}
+	}
+}

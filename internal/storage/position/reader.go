@@ -157,6 +157,8 @@ func (r *Reader) Take(h *block.Header, network Network) {
 }
 
 func (r *Reader) take(b Block, network Network) {
+	r.followTrail(r.history)
+	r.trail = nil
 	left := r.main()
 	on := left
 	if b.Seq > r.Seq && r.name().precedes(&verdict{Block: b}) {

@@ -102,6 +102,8 @@ type tree struct {
 	// forgot says that a branch has been dropped. Only then is there a summary.
 	forgot  bool
 	summary summary
+	// trail is that of a cursor of an earlier release, until the reader moves.
+	trail []uint32
 }
 
 func (t *tree) main() *branch { return t.branches[0] }
@@ -120,7 +122,7 @@ func (t *tree) skip(last uint64) {
 		t.main().first = t.Seq + 1 // the hash that named this number's version goes
 		t.began = last
 	}
-	t.main().last, t.Seq, t.Hash, t.siblings = last, last, ident.Hash{}, 0
+	t.main().last, t.Seq, t.Hash, t.siblings, t.trail = last, last, ident.Hash{}, 0, nil
 	t.trim()
 }
 

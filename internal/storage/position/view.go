@@ -70,6 +70,7 @@ func newView(history History, first, last uint64) *view {
 
 // judge walks back along each branch of a tree, through the held blocks from first to last.
 func (t *tree) judge(history History, first, last uint64) *view {
+	t.followTrail(history)
 	v := newView(history, first, last)
 	v.walk(t.main(), t.Hash)
 	for _, b := range t.branches[1:] {

@@ -35,12 +35,19 @@ func parsed(t *testing.T, at store.Position, lineage position.Lineage) stream.Cu
 
 // Applications store cursors for good, so what a text means may never change.
 func TestTheTextOfACursorIsFixedAndURLSafe(t *testing.T) {
+	rewritten := func(text string) stream.Cursor {
+		c, err := stream.Parse(text)
+		st.Must(t, err)
+		return c
+	}
 	for text, want := range map[string]stream.Cursor{
 		"c1_____w": nil,
-		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A": twoProducers[:1],
-		withTrail:    parsed(t, store.Position{Producer: st.Alice, Seq: 8, Hash: ident.Hash{1}}, ""),
-		withRefs:     parsed(t, st.After(alice[8]), "b9861fb2"),
-		withCrossing: parsed(t, st.After(alice[8]), "00000006b9861fb2"),
+		"c1AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAB_sAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAATKWm3A":  twoProducers[:1],
+		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwkYuYYfsggJNUCHbw":  parsed(t, st.After(alice[8]), "b9861fb2"),
+		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwkcuYYfsgUJA8ij8F0": parsed(t, st.After(alice[8]), "00000006b9861fb2"),
+		withTrail:    rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAhAAAAAAAcIAAAAAgGAgIDYD1RlGbo"),
+		withRefs:     rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlQuYYfsggJAAAAAgKAgIDYD4CAgAgb9b5z"),
+		withCrossing: rewritten("c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwlQuYYfsgUJAwAAAgKAgIDYD4CAgAhu3tnx"),
 		"c6AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAC8W51P0UzhWwwumnhwFiPu70BJ56m87VxHEdKQ0KKlbwk_uYYfsgAAAAQBW4qx3gQB1kLfoC4IzJQvSq-oP19Ot1RjhGFoGvrn_9qH37zCEh6JyPKEIAgDdR2iB0lA30jmwuZznBcZRA": withSiblings,
 	} {
 		got, err := stream.Parse(text)

@@ -88,7 +88,11 @@ And a full position forgot each such block at once, so a reader that resumed aft
 
 A stream asks for the missing parent of a sibling, and that search read 8 MB ahead like any other. Under a limit of 8 MiB it fetched a pruned history again, and a consumer lacked 10 of 109 blocks after 174 s, on real processes.
 Our first guess, that repeated siblings started the search, changed nothing. Fetching the parent alone gave the consumer all its blocks by 45 s.
-The delay came back later, for a node that has pruned forks which are still young at its peers. The likely cause, not confirmed, is that nodes now take fresh siblings below their base.
+
+The delay came back, and we blamed the new rule that takes fresh siblings below the base. That did have a fault: a node took back what it had pruned from peers that had been down, whose clocks had stood.
+A store now remembers for an hour what it has pruned. But that alone left the case failing in 6 runs of 6.
+A trace showed a race. While the search for the parent was open, a pruning dropped 64 blocks, and headers for them came before the event loop had heard of the new base. They passed as ordinary catch-up,
+free of the limits on reading ahead, and filled the disk. Admission now asks the store for the base.
 
 An open stream remembered its forgotten branches only once it had nothing more to say, so a fork that arrived faster than it was read had repeats. It now remembers each sibling until then.
 

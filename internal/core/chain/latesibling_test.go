@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -114,4 +115,39 @@ func TestANodeDoesNotTakeBackTheForksThatItPrunedWhileItsPeersWereDown(t *testin
 		t.Errorf("it has fetched %d blocks again", n.Store.Count(producer.key))
 	}
 	w.spread(w.confirm(producer.replace(3)))
+}
+
+func TestTheSearchForASiblingsParentDoesNotBringBackWhatIsBeingPruned(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	key, archive, n := w.nodes[0].key, w.nodes[1], w.nodes[4]
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(archive.Store.Consumers.Create("archive", nil))
+	w.spread(w.nodes[0].publish(100), w.nodes[0].publish(100))
+	must(n.Store.Consumers.Create("app", stream.End(n.Store)))
+	listed := &wire.Headers{Producer: wire.ProducerOf(key)}
+	for range 4 {
+		h := w.nodes[0].publish(100)
+		listed.Entries = append(listed.Entries, wire.Entry{Header: *h})
+	}
+	w.run(window + grace + time.Minute)
+
+	n.alter = func(m wire.Message) wire.Message { // which keeps the search open
+		if _, asks := m.(*wire.List); asks {
+			return nil
+		}
+		return m
+	}
+	n.Store.WantOnly(n.Store.NewAsker(), key, 2)
+	w.run(2 * time.Second)
+	must(n.Store.Consumers.Ack("app", stream.End(n.Store)))
+	must(n.Store.Prune(n.env.Now()))
+	n.receive(archive, listed) // before the chain hears of the pruning
+	if w.run(5 * time.Second); n.Store.Count(key) > 0 {
+		t.Errorf("it has fetched %d blocks again", n.Store.Count(key))
+	}
 }

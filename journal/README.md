@@ -127,6 +127,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |
 | [long-schedules](long-schedules.md) | random schedules of the chain alone, which outlast retention |
 | [late-blocks](late-blocks.md) † | what made blocks take over 6 s, and what is left of that tail |
+| [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
 | [audit](audit.md) | what a check from outside found |
 | [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |
 

@@ -95,6 +95,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
 | [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
+| [publish-window](publish-window.md) | making overload reach the caller, which is not solved |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [retention-setting](retention-setting.md) | why retention is in the network file, and its limits |
@@ -151,6 +152,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
+| `publish-window` | `85f1bec` | [publish-window](publish-window.md) |
 | `large-start` | `3934bf3` | [pull-budget](pull-budget.md) |
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |

@@ -42,8 +42,9 @@ Peak resident MB, real, one run each:
 The last row includes the change to streams. Around 400 MB the figure is the collector's limit: 253 MB were in use at the end of the overload.
 The full uplink carried 21.8 MB a second before, and 21.6 after.
 
-Simulated at 100 nodes with one seed, `larkspur`, `hostile-third` and `dead-delegates` have the same p95 and upload as before. `fast-chain` went from
-350 to 343 ms, and from an upload of 1.446 to 1.452. Of 200 random schedules, the same one failed before and after.
+Simulated at 100 nodes with one seed, `larkspur`, `hostile-third` and `dead-delegates` have the same p95 and upload as before. Over six seeds, `fast-chain` went from
+365 to 364 ms, and its upload rose from 1.468 to 1.472. That rise showed on five seeds, and its cause is not known. Remembering which stripes had come before
+they were shed changed nothing. Of 200 random schedules and 40 at full size, the same two failed before and after.
 
 ## Unread streams
 

@@ -1,7 +1,7 @@
 # The clients' record of failovers
 
 Streams now hand over [every version](every-version.md). This is a check of that on real processes, by a model that did not write the
-code. It uses only what clients sent and got back. The findings are as they stood at `6ce6596c`.
+code. It uses only what clients sent and got back. The findings are as they stood at `6ce6596c`. A [second check](#the-second-check) followed their fixes.
 
 ## What is promised
 
@@ -103,6 +103,75 @@ Once, a new validator behind an old sentry had the note `block_stranded`, in a n
 | Nodes that began at a checkpoint above a fork | All came. |
 | 38 rejected blocks in a row, and rejected siblings | All came once, on a late joiner too. |
 
+## The second check
+
+Another model, which had not written the code either, repeated the check on `00e82d40` and `8c0c4266`, with half of the random runs on each.
+Three of the seven findings needed pruning, which the random runs were too short for. So it added runs with expiry.
+
+In those the network heals after 20 s of faults. Every node is then killed, and its store's clock moves by 95 minutes, or by 75 on some. Nodes prune during 50 s of further faults.
+Two relays keep everything for a consumer and never lose their disks. Any other relay that loses its disk starts at a checkpoint half of the time. Two more have 8 MiB and a consumer that sleeps
+until its blocks have expired, as do two readers. The young blocks always fit. The check would excuse a sibling that expired before a reader had it, and never had to.
+
+| | as before | with expiry |
+| --- | --- | --- |
+| Runs | 12, of which 4 with old nodes | 12 |
+| Failovers | 146 | 153 |
+| Confirmed blocks | 7,565 | 8,420 |
+| Forked numbers | 1,185 | 388 |
+| Resumes | 6,219 | 8,668 |
+| Starts at a checkpoint | | 23 |
+| Runs in which a reader ended without a confirmed block | 1, by finding 4 | 2, by finding 10 |
+| Runs in which an open stream repeated | 0 | 11, by finding 11 |
+
+No repeat was unmarked, no number out of order and no byte wrong. The first two runs with expiry also showed seven second blocks. That was the script's fault: it used its request names again after moving the clocks.
+The first eight did not age the backups that old disks came from.
+
+Of the earlier directed cases, 18 of 21 pass, among them those of findings 1, 2, 3, 5 and 7. Finding 4 remains, and is now [stated](../docs/protocol/positions.md#text).
+Finding 6 remains, and no longer needs the peer's consumer.
+
+### Further findings
+
+8. **A sentry that is cut off still gives receipts for votes.** Of 28 casts that waited, the 15 made 3 to 10 s after the cut succeeded.
+   The likely cause is that the sentry drops its last contact after 6 to 8 s and stays ready until 10 s, so `upstream.whole` takes it for the whole network.
+9. **So does one that restarts.** All 20 casts that were waiting succeeded. The likely cause is that the new process does not record that the votes came from the validator.
+10. **A sibling's parent keeps a tight disk full.** A consumer has acknowledged 1 to 60, but not a sibling of 5. All expire, and its node prunes 1 to 4. The consumer takes the sibling and acknowledges everything.
+    Its stream has fetched block 4 again, and a block from below the base keeps all later ones. After 35 s the node was unready and lacked 14 new blocks. By the retention rules that lasts five minutes or more; we did not wait.
+    In both random runs the stuck key had just one block below its base.
+11. **An open stream repeats blocks when expired ones are fetched again.** It had taken 20 forks. Another stream then read from block 1, and the first got 14 marked repeats, 10 of them of young siblings.
+    Random runs had up to 368, some of numbers that never forked. The cause is not confirmed.
+
+The wider search has a cost. These are the times until a true gap, with eight nodes that all seek at once, from one run of each build on a busy machine.
+
+| reader's node | `92225ed1` | `00e82d40` |
+| --- | --- | --- |
+| A relay | 2 to 3 s | 7 to 11 s |
+| A relay, with one node down | 11 to 12 s | 14 to 16 s |
+| Behind two sentries | 5 s | 21 s |
+| Behind two sentries, with one node down | 24 s | 42 s |
+
+### What held the second time
+
+| case | result |
+| --- | --- |
+| Young siblings of expired numbers, on nodes that were down or are new | All came. |
+| Expired siblings that one peer keeps: 6 behind the reader, 11 ahead of it, a branch of 20, and 2 on a node that joined later | All came to a stream that stayed open. A reader that reconnected after one block got all six conflicts and only one sibling. |
+| 46 and 48 versions of two numbers, from three partitions | All came, on an empty disk too. |
+| 603 expired blocks two hops away, with and without a sentry | All came, in 19 and 15 s. |
+| A lost branch, a hole in the other, and an idle key | The reader got the blocks below the hole. A consumer got them after they had expired. |
+| Replacing a held or a lost block whose predecessor has expired, from an empty disk, with and without a sentry | Confirmed, and streamed on every node. |
+| Casts that wait behind two sentries | With one cut off, all 60 succeeded and arrived. With each cut off alone, none succeeded. Cut off together they vouch for each other, as the protocol says. |
+
+We expected that counting only answers to polls would make strained nodes unready. One run of 40 s for each case showed little of that. Every block came in all of them.
+
+| strain | readiness |
+| --- | --- |
+| Nearly four blocks of 2 MB a second, and two loud voters | Always ready |
+| A relay and a sentry lose 40% of the datagrams sent to them. | Always ready |
+| They are stopped for 190 ms in every 200. | Always ready |
+| They are stopped for 1.5 s at a time, and run for 30 ms. | Behind and unready, as on `92225ed1`. Ready 3 s after it ended. |
+| Votes overload their downlinks of 3 Mbit/s, with a queue of 1 s. | One was unready for 2 s. On `92225ed1` none was. |
+| The same, with a queue of 4 s | Often unready, as on `92225ed1`. Ready 12 s after it ended. |
+
 ## Not tried
 
-Power loss, disk faults, link delay, NAT, removed keys, guards, Go's streams, and retention in real time. The random runs are too short to prune, and three of the seven findings need pruning. That is where to look next.
+Power loss, disk faults, link delay, NAT, removed keys, guards, Go's streams, retention in real time or of another length, and expiry beside old nodes.

@@ -60,7 +60,17 @@ The voter now asks: a vote that only an ack has vouched for is sought at each po
 Later commits had reshuffled the seeds, so the change was applied to the commit that lost the votes. Seeds 34 and 36 then lost none, for 2% and 1% more upload.
 Any change reshuffles them, so the evidence is `TestAVoterFindsOutThatItsVotesWereSwallowedThoughNoPeerAsksForThem`, which lost 235 of 320 pairs before.
 It is not the whole cure: on a later base, seeds 31, 34 and 36 lost nothing, and seed 33 lost 37 pairs, all counted.
-There the voter did find out, repaired the vote at 2.7 and 3.8 s, and had used both its repairs while peers still lacked it. A repair that goes straight to the lacking cell is untried.
+There the voter did find out, repaired the vote at 2.7 and 3.8 s, and had used both its repairs while peers still lacked it.
+
+Once both repairs are used, a peer that lacks the vote is now handed it for its own cell. Seed 33 then loses nothing. Simulated as above, on the fresh seeds 101 to 110, with every loss counted:
+
+| | lost pairs | runs with a loss | mean upload |
+| --- | --- | --- | --- |
+| before | 316 | 2 | 1.71 |
+| into the cell from the first repair on | 3 | 2 | 1.74 |
+| after the second (kept) | 6 | 2 | 1.72 |
+
+The second row failed `TestVotesThatTheirCarrierConfinesAreSpreadAgain`, on 2 of 24 seeds. In the traced one, the cells that had been served stopped asking, so no second repair came for a cell that was never polled.
 
 ## What a starved lab misread
 

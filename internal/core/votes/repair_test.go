@@ -90,16 +90,47 @@ func TestAVoteThatMostDelegatesSwallowIsSpreadAgain(t *testing.T) {
 	w.expect(w.nodes, cast, 1)
 }
 
+// wantOfAll returns a want for every vote in a voter's past slots.
+func wantOfAll(voter *node) *wire.VoteWant {
+	want := new(wire.VoteWant)
+	for index := voter.window.oldest(); index < voter.window.now()>>slotBits; index++ {
+		want.MaxRank, want.Filters = noCeiling, append(want.Filters, filtersOf(index, nil, 0, wantRoom)...)
+	}
+	return want
+}
+
+// The first delegates swallow the vote, and so does every carrier of a repair.
+func TestAPeerThatLacksARepairedVoteBringsItToItsCell(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2*busyNodes, busyDepth)
+	voter, firstPush := w.nodes[0], true
+	w.recoverOnlyWith(voter, func(from, to *node, m wire.Message) wire.Message {
+		h, isHandoff := m.(*wire.VoteHandoff)
+		if !isHandoff || from != voter || h.Depth > 0 && (!firstPush || to.id.Shared(voter.id) >= busyDepth) {
+			return m
+		}
+		voter.env.After(2*oneWay, func() { voter.Handle(voter.view[to], &wire.VoteAck{Seqs: []uint16{h.Seq}}) })
+		return nil
+	})
+	cast := w.vote(w.nodes[:1], 1, time.Second)
+	firstPush = false
+	for range 3 {
+		for _, cell := range voter.relay.router.Step(0).Cells {
+			voter.hear(cell.Relays[0].Session.(*node), wantOfAll(voter))
+		}
+		w.run(500 * time.Millisecond)
+	}
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+}
+
 func TestPeersThatAskForEveryVoteCannotMakeAVoterSpreadThemWithoutEnd(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, busyNodes, busyDepth)
 	voter := w.nodes[0]
 	cast := w.vote(w.nodes[:1], 10, time.Second)
 	w.run(time.Second)
-	want := new(wire.VoteWant)
-	for index := voter.window.oldest(); index < voter.window.now()>>slotBits; index++ {
-		want.MaxRank, want.Filters = noCeiling, append(want.Filters, filtersOf(index, nil, 0, wantRoom)...)
-	}
+	want := wantOfAll(voter)
 	for _, askers := range [][]*node{w.nodes[1:2], w.nodes[1:5]} {
 		for range 100 {
 			for _, asker := range askers {

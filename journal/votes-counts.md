@@ -91,3 +91,10 @@ The lab now records when it makes each call, and takes a vote as signed at most 
 
 A sentry sent a private peer's vote straight back, which is a receipt, even when it was cut off. It now keeps that vote until the peer asks, gets a receipt from a contact, and then sends it.
 No message changed, so the sentry's upgrade is enough. Two sentries that are cut off together still vouch for each other.
+
+A check on real nodes found two more false receipts. About 7 s after a cut the sentry had dropped its contacts and was still ready, so it took itself for the whole network.
+And after a restart it fetched the votes from a private peer and served them straight back, since only handoffs were marked.
+One rule now covers both: whatever came from a private peer goes back to its possible voter only after a contact has sent it, unless the sentry never had a contact.
+The price is that a sentry whose contacts have really all died gives no receipt either. It cannot tell that from a cut.
+
+The case of two sentries is not beyond a fix. Neither knows that the other is a sentry of the same validator, and telling them needs a new message.

@@ -1,10 +1,12 @@
 package votes
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -154,5 +156,54 @@ func TestASentryGivesAReceiptOnlyOnceAContactHoldsTheVote(t *testing.T) {
 	w.run(Window + time.Second)
 	if len(sound.held) != 20 || len(cut.doubtful) != 20 {
 		t.Errorf("of 20 votes each, %d got receipts before the cut, and %d were denied one after it", len(sound.held), len(cut.doubtful))
+	}
+}
+
+func TestASentryThatHasLostItsContactsGivesNoReceipt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	validator, sentry := w.nodes[0], w.nodes[1]
+	validator.hideBehind(w.nodes[1:2])
+	w.vote(w.nodes[:1], 20, time.Second)
+	sentry.cutUpstream(validator)
+	sentry.Contacts, sentry.unready = nil, false
+	var calls caller
+	calls.castFor(validator, 20, time.Second)
+	calls.castFor(sentry, 20, time.Second)
+	w.run(Window + time.Second)
+	if len(calls.doubtful) != 40 {
+		t.Errorf("of 40 votes, %d got receipts and %d were denied one", len(calls.held), len(calls.doubtful))
+	}
+}
+
+// After its restart the sentry fetches the votes from their voter, or from its other private peer.
+func TestASentryGivesNoReceiptForVotesThatItFetchedFromAPrivatePeer(t *testing.T) {
+	t.Parallel()
+	for source := range 2 {
+		w := newWorld(t, 6, 0)
+		hidden, sentry := w.nodes[:2], w.nodes[2]
+		guard := func() {
+			for _, n := range hidden {
+				n.hideBehind(w.nodes[2:3])
+			}
+			sentry.Guarded = []*peer.Peer{sentry.view[hidden[0]], sentry.view[hidden[1]]}
+			sentry.reaches = func(other *node) bool { return slices.Contains(hidden, other) }
+		}
+		guard()
+		hidden[1-source].filter = func(m wire.Message) wire.Message {
+			if source == 0 || m.Type() == wire.TypeVoteBatch { // the voter must still ask
+				return nil
+			}
+			return m
+		}
+		var calls caller
+		calls.castFor(hidden[0], 100, 200*time.Millisecond)
+		w.run(200 * time.Millisecond)
+		sentry.start()
+		guard()
+		w.run(Window + time.Second)
+		if fetched := sentry.Status().Delivered; fetched != 20 || len(calls.doubtful) != 20 {
+			t.Errorf("of 20 votes, %d were fetched from node %d, and %d were denied a receipt", fetched, source, len(calls.doubtful))
+		}
 	}
 }

@@ -22,6 +22,8 @@ type upstream struct {
 	// bySlot counts the private peers' votes in each slot of the window.
 	bySlot map[uint64]int
 	ready  func() bool
+	// hadPeers says that an earlier run had contacts.
+	hadPeers bool
 	// silence is that of the contacts, towards the node's polls.
 	silence silence
 	// taken is the private peers' votes that no contact has answered after, oldest first.
@@ -46,6 +48,9 @@ func (u *upstream) refuses(p *peer.Peer) bool {
 
 // whole reports whether the node and its private peers are the whole network.
 func (u *upstream) whole() bool { return len(u.table.Within(ident.Subtree{})) == 0 && u.ready() }
+
+// alone reports whether the node and its private peers have always been the whole network. Contacts that have gone may be alive behind a cut.
+func (u *upstream) alone() bool { return !u.hadPeers && !u.silence.everAnswered && u.whole() }
 
 // owed returns how many of the private peers' votes may have reached no contact.
 func (u *upstream) owed() int {
@@ -124,25 +129,41 @@ func (u *upstream) countExpired() {
 	}
 }
 
-// handed notes that an accepted vote first came from a private peer.
-func (u *upstream) handed(vote *wire.Vote, by *peer.Peer) {
-	s := u.window.slotOf(vote)
-	if s == nil || u.whole() {
+// came notes from whom an accepted vote first came. A private peer hands off only its own votes, but serves any,
+// so one that was fetched from it may be that of any private peer.
+//
+// Invariant: unless the sentry is alone, it sends a private peer no vote that may be that peer's until a contact has sent it.
+func (u *upstream) came(vote *wire.Vote, by *peer.Peer, handedOff bool) {
+	if !u.private(by) || u.alone() {
 		return
 	}
+	s := u.window.slotOf(vote)
 	if s.handedBy == nil {
 		s.handedBy = map[*wire.Vote]*peer.Peer{}
+	}
+	if !handedOff {
+		by = nil
 	}
 	s.handedBy[vote] = by
 }
 
-// split parts the votes that first came from a private peer from the others. Sending it one of the first gives it a receipt.
+// mayBeOf reports whether a vote may be a private peer's, and has yet to come from a contact.
+func (u *upstream) mayBeOf(vote *wire.Vote, p *peer.Peer) bool {
+	s := u.window.slotOf(vote)
+	if s == nil {
+		return false
+	}
+	by, inside := s.handedBy[vote]
+	return inside && (by == nil || by.Key == p.Key)
+}
+
+// split parts the votes that may be a private peer's from the others. Sending it one of the first gives it a receipt.
 func (u *upstream) split(votes []*wire.Vote, p *peer.Peer) (its, others []*wire.Vote) {
 	if !u.private(p) {
 		return nil, votes
 	}
 	for _, vote := range votes {
-		if s := u.window.slotOf(vote); s != nil && s.handedBy[vote] == p {
+		if u.mayBeOf(vote, p) {
 			its = append(its, vote)
 		} else {
 			others = append(others, vote)

@@ -151,6 +151,9 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	} else {
 		r.lately[Position{h.Producer, h.Seq, h.Hash}] = true
 	}
+	if r.view != nil && r.view.find(h.Seq-1, func(parent *verdict) bool { return parent.hidden && r.view.sought(parent) }) != nil {
+		r.from, r.view = 0, nil // that parent is owed now
+	}
 	if next && (r.dropAnchors() || unnamed) {
 		r.from = 0 // the mark tells less of the earlier blocks, or has gained a lineage and tells more
 	}

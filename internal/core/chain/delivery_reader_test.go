@@ -353,6 +353,17 @@ func ends(blocks map[block.Ref]*block.Header) int {
 	return len(blocks) - len(parents)
 }
 
+// holdBack returns how long a stream may hold a block back whose number has expired elsewhere, and which its node has
+// below a hole. The headers that would show whether the reader has had it are gone.
+func (s *subscriber) holdBack(h *block.Header) time.Duration {
+	r := s.run
+	held, _ := s.at.Store.RangeFrom(r.key, h.Seq)
+	if held.Last < r.expired && s.at.holds(h) && !slices.Contains(r.confirmed[s.owedFrom:], h) {
+		return grace / 2
+	}
+	return 0
+}
+
 // wantAll checks that the reader has every confirmed block, and all else that its node holds.
 func (s *subscriber) wantAll() {
 	r := s.run
@@ -366,7 +377,7 @@ func (s *subscriber) wantAll() {
 		return nil
 	}
 	for waited := time.Duration(0); missing() != nil; waited += time.Second {
-		if waited == inReachFor {
+		if waited >= inReachFor+s.holdBack(missing()) {
 			s.fail("never delivered: %s, confirmed %v", describe(missing()), slices.Contains(r.confirmed, missing()))
 		}
 		r.pass(time.Second)

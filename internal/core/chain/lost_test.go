@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/network"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
@@ -159,6 +162,26 @@ func TestAPendingBlockThatIsLostBesideASiblingEndsItsWait(t *testing.T) {
 		}
 		if w.spread(lost, sibling); w.confirm(p).Ref() != lost.Ref() {
 			t.Error("the block was signed again")
+		}
+	}
+}
+
+func TestAPollThatAsksASentryNothingMakesNoBlockLost(t *testing.T) {
+	t.Parallel()
+	for wait := time.Duration(0); wait < time.Second; wait += 50 * time.Millisecond {
+		w, validator, sentry := sentryWorld(t)
+		sentry.Validate = func(*block.Header) judge.Verdict { return judge.Reject }
+		w.run(wait)
+		held, next := w.body(100), w.body(100)
+		first := w.sign(0, 1, ident.Hash{}, held)
+		w.nodes[2].push(first, held)
+		validator.push(w.sign(0, 2, first.Hash, next), next)
+		for range 1000 {
+			validator.receive(sentry, &wire.Hint{}) // so that it polls between its reviews too
+			w.run(10 * time.Millisecond)
+		}
+		if validator.Lost(validator.key) != nil {
+			t.Fatalf("after a wait of %v it calls a block lost that peers hold", wait)
 		}
 	}
 }

@@ -35,6 +35,8 @@ type hole struct {
 	watchdog   readiness.Watchdog
 	holder     ident.Key // a peer that claims a stalled block, or zero
 	askedSince env.Time  // the time for which sentries have a question
+	// answersFrom is from when their answers count. An earlier Digest did not carry the question.
+	answersFrom env.Time
 	// unclaimed is the number up to which the answers that made a block lost claimed no other.
 	unclaimed uint64
 	// damagedThrough is the key's latest number when a block was last found lost, or zero. A hole up to there is
@@ -103,9 +105,9 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 	}
 	since := h.watchdog.Deadline()
 	if h.askedSince != since && ks.node.Table.BehindSentries() {
-		h.askedSince, ks.question = since, ks.node.Env.Rand.Uint32()|1
+		h.askedSince, h.answersFrom, ks.question = since, now+1, ks.node.Env.Rand.Uint32()|1
 	}
-	allAsked, answered := ks.askForLost(p, since)
+	allAsked, answered := ks.askForLost(p, max(since, h.answersFrom))
 	holder := ks.heads.HolderOfHole(l)
 	// A peer that the node did not choose cannot keep a block from being lost for long.
 	offered := ks.holeOffered(l) && now-since < local.AnswerWait

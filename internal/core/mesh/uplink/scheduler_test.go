@@ -73,7 +73,7 @@ func TestAFullLinkIsPacedAndSharedWithNoClassStarved(t *testing.T) {
 func TestBlocksWaitWhileTheLinkIsReservedForVotes(t *testing.T) {
 	l, reserved := newLink(), true
 	l.Reserved = func() bool { return reserved }
-	for class := range wire.Class(wire.Classes) {
+	for class := range wire.Classes {
 		l.Send(l.to, class, full)
 	}
 	l.runUntil(time.Second)

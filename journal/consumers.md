@@ -15,7 +15,7 @@ The first two pull against each other. Both are positions that no held header pr
 | --- | --- |
 | Trust them in holes, and not ahead | The old rule, with both faults. |
 | Trust none | Tried before and undone: it stranded true consumers. |
-| Ask peers for the header | Not built. It needs a new request, and peers may have pruned that header. |
+| Ask peers for the header | Rejected at first: we thought that it needs a new request, and peers may have pruned that header. Added later, as told below. |
 | A checksum of the network's name in each position that a node gives out | Chosen. Another network's position, or an edited one, releases only what headers prove. |
 
 A network that is reset under its old name and keys passes the checksum. Two more checks catch it: no position is trusted above the highest number that the node or most of its peers know, and a held header at any anchor contradicts it.
@@ -31,8 +31,14 @@ needs a *full* store, and the rule released on any. It also overlooked that a re
 | Release without proof only when the store needs room | Chosen. A node with room catches up to an anchor, which settles it. The price: below a hole that never fills, a consumer that reads elsewhere keeps its blocks until the store is nearly full. |
 | Never release a block that is newer than the consumer's last acknowledgement | Chosen. It covers the likeliest way to a full store: the old position comes early, is astray, and itself keeps every block until the disk fills. |
 
-One case is left: the node is full, holds no anchored number, and gets an acknowledgement from before the reset after its blocks were published.
-Keeping the blocks would stop a true consumer's node for good, so the manual says to rename a network that is reset.
+One case was left: the node is full, holds no anchored number, and gets an acknowledgement from before the reset after its blocks were published.
+We had argued only from what the node holds. Its peers can tell the two runs apart, an ordinary List asks them, and a header needs no room on disk.
+So a block now goes unproven only once a signed header above it matches the position or one of its anchors. No clock is involved, where a wall time in the position would lose blocks to a fast one.
+
+Pruning at the peers matters less than we feared. A live consumer soon acknowledges a retained block, and an idle key's latest header is kept for good.
+If no peer has any header that the position names, a true position and an old one do look the same, and the blocks stay. Such a consumer is over 90 minutes behind, and keeps all later blocks anyway.
+The price is one more pruning before a true consumer frees the disk, up to 30 s, and again after a restart.
+A position without a hash names no block, so nothing can place it before or after a reset. It is the application's order to skip those numbers.
 
 ## An open stream knows more than its position
 

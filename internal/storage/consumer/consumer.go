@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/position"
 )
@@ -49,6 +50,8 @@ type Consumer struct {
 	fallbacks position.Marks
 	// taken is what the marks have proven in this run.
 	taken map[ident.Key]position.Taken
+	// verified has, for this run, the highest number at which a header from a peer has matched a mark.
+	verified map[ident.Key]uint64
 	// moved is when the last of the marks came.
 	moved time.Duration
 }
@@ -59,8 +62,7 @@ func (c *Consumer) Seq(producer ident.Key) uint64 { return c.marks[producer].Fir
 // Released returns the number up to which the consumer needs none of a producer's blocks.
 // It notes what it has proven, so the caller must hold a write lock.
 func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
-	evidence := node.Evidence(producer)
-	evidence.Acknowledged = c.moved
+	evidence := c.evidence(producer, node)
 	fallback, _ := evidence.Released(c.fallbacks[producer])
 	evidence.Taken = c.taken[producer]
 	through, taken := evidence.Released(c.marks[producer])
@@ -68,6 +70,26 @@ func (c *Consumer) Released(producer ident.Key, node Node) uint64 {
 		c.taken[producer] = taken
 	}
 	return max(through, fallback)
+}
+
+func (c *Consumer) evidence(producer ident.Key, node Node) position.Evidence {
+	evidence := node.Evidence(producer)
+	evidence.Acknowledged, evidence.Verified = c.moved, c.verified[producer]
+	return evidence
+}
+
+// Unverified returns the numbers whose headers would let the consumer release more than it has.
+func (c *Consumer) Unverified(producer ident.Key, node Node, released uint64) []uint64 {
+	evidence := c.evidence(producer, node)
+	evidence.Taken = c.taken[producer]
+	return evidence.Unverified(c.marks[producer], released)
+}
+
+// Verify notes a genuine header, if the consumer's mark names it. The caller must hold a write lock.
+func (c *Consumer) Verify(h *block.Header) {
+	if h.Seq > c.verified[h.Producer] && c.marks[h.Producer].Names(h) {
+		c.verified[h.Producer] = h.Seq
+	}
 }
 
 // Astray reports whether the consumer stands above held blocks, at one that may be of another network or branch.
@@ -101,6 +123,7 @@ func (c *Consumer) move(to, fallbacks []position.Mark, at time.Duration) {
 	for _, m := range to {
 		if !m.After(c.marks[m.Producer]) {
 			delete(c.taken, m.Producer)
+			delete(c.verified, m.Producer)
 		}
 		c.marks[m.Producer] = m
 		delete(c.fallbacks, m.Producer)
@@ -112,7 +135,9 @@ func (c *Consumer) move(to, fallbacks []position.Mark, at time.Duration) {
 type Set map[string]*Consumer
 
 func newConsumer() *Consumer {
-	return &Consumer{marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}}
+	return &Consumer{
+		marks: position.Marks{}, fallbacks: position.Marks{}, taken: map[ident.Key]position.Taken{}, verified: map[ident.Key]uint64{},
+	}
 }
 
 // Names returns the names, sorted.

@@ -58,7 +58,7 @@ func TestACutOrAlteredLineageIsRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeader(t *testing.T) {
+func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeldHeader(t *testing.T) {
 	own := taken(chain...)
 	edited := func(seq uint64, hash ident.Hash) position.Mark {
 		m, err := position.Parse(position.Position{Producer: st.Alice, Seq: seq, Hash: hash}, own.Lineage())
@@ -79,7 +79,12 @@ func TestOnlyAnUneditedPositionOfThisNetworkReleasesWithoutAHeader(t *testing.T)
 		"with another number":      {mark: edited(39, own.Hash), reach: 40},
 		"with another hash":        {mark: edited(40, ident.Hash{1}), reach: 40},
 	} {
-		if got, _ := evidence(c.reach, slices.Concat(chain[:5], c.also)...).Released(c.mark); got != c.released {
+		node := evidence(c.reach, slices.Concat(chain[:5], c.also)...)
+		if got, _ := node.Released(c.mark); got != 0 {
+			t.Errorf("a position %s releases up to %d before any header has matched", name, got)
+		}
+		node.Verified = 32
+		if got, _ := node.Released(c.mark); got != c.released {
 			t.Errorf("a position %s releases up to %d, want %d", name, got, c.released)
 		}
 	}

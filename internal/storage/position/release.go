@@ -14,6 +14,8 @@ type Evidence struct {
 	Full    bool   // the node needs room for the producer's next blocks
 	// Acknowledged is a time, on the store's clock, by which the reader had come to its mark.
 	Acknowledged time.Duration
+	// Verified is the highest number at which a header from a peer has matched one of the reader's marks.
+	Verified uint64
 }
 
 // Taken says that a reader has every block up to a number that was saved by a serial. Pruning may remove the headers
@@ -56,8 +58,9 @@ func (e Evidence) Astray(m Mark) bool {
 
 // presumesTaken reports whether a doubtful block goes on a mark's word. A full node cannot save the headers that would
 // settle it, and would stop for good. But no reader has had a block that was published after its acknowledgement.
+// And a mark may be from before the network was reset, unless a later header matches it.
 func (e Evidence) presumesTaken(b Block) bool {
-	return e.Full && b.Published <= e.Acknowledged+ageSlack
+	return e.Full && b.Seq < e.Verified && b.Published <= e.Acknowledged+ageSlack
 }
 
 // Released returns the number up to which a stream from a mark would hand over none of the held blocks.
@@ -73,6 +76,9 @@ func (e Evidence) Released(m Mark) (through uint64, taken Taken) {
 		if b.taken {
 			borneOut = b.Seq
 		}
+	}
+	if e.Verified = max(e.Verified, borneOut); e.Confirms(m) {
+		e.Verified = m.Seq
 	}
 	taken.seq = m.Seq
 	for _, b := range blocks {

@@ -27,8 +27,9 @@ type retention struct {
 	network       position.Network
 	window, grace time.Duration
 
-	atPeers map[ident.Key]Range
-	astray  []string // the consumers that were, at the last Prune
+	atPeers    map[ident.Key]Range
+	astray     []string     // the consumers that were, at the last Prune
+	unverified []Unverified // likewise
 }
 
 // outdated returns the number up to which a producer's blocks may make room, though the store's clock, which stands
@@ -52,9 +53,10 @@ func (r *retention) outdated(h *history) (through uint64) {
 // dropExpired takes the lock for one producer at a time, so that no query waits for all.
 func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position) {
 	var (
-		unlisted []*history
-		laggards = map[string]bool{}
-		astray   = map[string]bool{}
+		unlisted   []*history
+		unverified []Unverified
+		laggards   = map[string]bool{}
+		astray     = map[string]bool{}
 	)
 	for _, h := range all {
 		mu.Lock()
@@ -67,7 +69,10 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.expireEvicted(h)
 		h.forgetPruned(r.index.clock - r.window)
 		r.index.releaseAside(h, released, func(a *aside) bool { return r.index.clock-a.Saved >= r.window+r.grace })
-		h.laggards = nil
+		h.laggards, h.unverified = nil, r.unverifiedOf(h, released)
+		if len(h.unverified) > 0 {
+			unverified = append(unverified, Unverified{h.beforeBase.Producer, h.unverified})
+		}
 		for name, a := range r.consumers.Set {
 			if released < expired && a.Released(h.beforeBase.Producer, r) < expired {
 				laggards[name], h.laggards = true, append(h.laggards, a.Seq(h.beforeBase.Producer))
@@ -86,7 +91,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 	mu.Lock()
 	defer mu.Unlock()
 	r.space.laggards = slices.Sorted(maps.Keys(laggards))
-	r.astray = slices.Sorted(maps.Keys(astray))
+	r.astray, r.unverified = slices.Sorted(maps.Keys(astray)), unverified
 	r.dropUnlisted(unlisted, keep)
 	r.index.conflicts = slices.DeleteFunc(r.index.conflicts, func(c Conflict) bool {
 		return len(r.index.of(c.Producer).versions(c.Seq)) == 0

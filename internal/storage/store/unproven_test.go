@@ -117,6 +117,7 @@ func TestAConsumerAheadOfAStoreThatItsUnreleasedBlocksFillMakesRoom(t *testing.T
 		st.Must(t, s.Consumers.Ack("app", st.Taken("", chain...)))
 		if length == 40 {
 			s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
+			s.Verify(chain[31].Header) // an anchor will do
 		}
 		st.Must(t, s.Prune(3*st.Retention))
 		st.Save(t, s, 3*st.Retention, chain[8:15]...)
@@ -145,6 +146,7 @@ func TestANodeFarBehindAResetNetworkKeepsItsBlocksFromAnOldPosition(t *testing.T
 	}{
 		"while it has room":                          {open: func(t *testing.T, disk store.FS) *store.Store { return st.Open(t, disk) }},
 		"if they are newer than the acknowledgement": {small, 2 * time.Minute},
+		"though it is full, and they are older":      {open: small},
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := memfs.New()
@@ -170,6 +172,7 @@ func TestAFullStoreRemembersWhenItsConsumerAcknowledged(t *testing.T) {
 	st.Must(t, s.Close())
 	for _, s := range []*store.Store{small(t, crashed), small(t, disk)} {
 		s.SetPeersRanges(map[ident.Key]store.Range{st.Alice: {Last: 40}})
+		s.Verify(chain[39].Header)
 		st.Must(t, s.Prune(3*st.Retention))
 		wantEqual(t, "the count of blocks", s.Count(st.Alice), 0)
 	}

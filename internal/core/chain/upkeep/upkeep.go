@@ -81,7 +81,8 @@ func (kp *Keeper) Run() {
 		change = kp.wants.UnsavedPushes()
 	}
 	// A full disk must not keep the node from the pruning that would cure it.
-	if kp.pruneDue() {
+	prunes := kp.pruneDue()
+	if prunes {
 		kp.pruned, change = now, kp.pruning()
 	}
 	if change == nil {
@@ -95,6 +96,9 @@ func (kp *Keeper) Run() {
 		Done: func() {
 			kp.running, kp.failed = false, err != nil
 			kp.logs.RefreshChanged()
+			if prunes {
+				kp.askForUnverified()
+			}
 			if err != nil {
 				kp.node.Env.Count("store_upkeep_failed")
 				kp.node.Env.Log.Debug("cannot update the block store", "error", err)

@@ -1,0 +1,50 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/storage/store"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// fullAndFarBehind returns a node whose consumer "app" keeps the first of 120 blocks, which fill its disk.
+func fullAndFarBehind(t *testing.T) (w *world, n *node) {
+	w = newWorld(t, 5, 1)
+	n = w.nodes[4]
+	st.Must(t, n.Store.Consumers.Create("app", nil))
+	for range 10 {
+		w.spread(w.nodes[0].publish(100_000))
+	}
+	n.disk.SetCapacity(n.disk.Used() + 50_000)
+	for range 110 {
+		w.nodes[0].publish(100_000)
+	}
+	w.run(10 * time.Second)
+	return w, n
+}
+
+func TestAFullNodeReleasesNothingForAPositionFromBeforeAReset(t *testing.T) {
+	t.Parallel()
+	w, n := fullAndFarBehind(t)
+	key := w.nodes[0].key
+	st.Must(t, n.Store.Consumers.Ack("app", st.Taken("", st.Extend(store.Position{Producer: key}, "before the reset", 100)...)))
+	if w.run(window + grace + 5*time.Minute); n.Store.Base(key) != 1 {
+		t.Errorf("it has dropped the unread blocks below %d", n.Store.Base(key))
+	}
+}
+
+func TestAFullNodeAsksItsPeersAboutAPositionAheadAndMakesRoom(t *testing.T) {
+	t.Parallel()
+	for _, idle := range []time.Duration{0, 2 * (window + grace)} { // after which peers have only the latest header
+		w, n := fullAndFarBehind(t)
+		key, f := w.nodes[0].key, stream.Follow(w.nodes[1].Store, nil)
+		events(f)
+		w.run(idle)
+		st.Must(t, n.Store.Consumers.Ack("app", f.Cursor()))
+		if w.run(window + grace + 5*time.Minute); n.Store.Base(key) <= 10 {
+			t.Errorf("after %v of silence it keeps the blocks from %d on", idle, n.Store.Base(key))
+		}
+	}
+}

@@ -231,3 +231,16 @@ func TestAnOldCursorThatCrossedFromALostBranchIsOwedTheBlocksInItsPlace(t *testi
 		}
 	}
 }
+
+func TestASiblingsPrunedParentIsNotSoughtIfTheReaderHasHadIt(t *testing.T) {
+	for _, c := range []struct {
+		held     []store.Item
+		orphaned uint64
+	}{{slices.Concat(chain[2:], fork[:1]), 0}, {slices.Concat(chain[3:], fork[1:2]), 3}} {
+		r := position.NewReader(taken(chain...), st.History(c.held...))
+		sibling, _ := r.Owed()
+		if r.Take(sibling, position.NetworkOf(network)); r.Orphaned() != c.orphaned {
+			t.Errorf("after a sibling of %d it seeks block %d, want %d", sibling.Seq, r.Orphaned(), c.orphaned)
+		}
+	}
+}

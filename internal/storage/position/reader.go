@@ -237,8 +237,13 @@ func (r *Reader) branchBefore(b Block) *branch {
 		}
 	}
 	fresh := &branch{low: b.Seq, first: b.Seq, last: b.Seq - 1}
+	sharesTakenParent := func(held *verdict) bool {
+		return held.by != nil && held.by.first < b.Seq && held.Prev == b.Prev && held.Parent == b.Parent
+	}
 	if parent != nil {
-		fresh = parent.by.upTo(parent.Block)
+		fresh = parent.by.upTo(parent.Seq, parent.Lineage)
+	} else if other := r.view.find(b.Seq, sharesTakenParent); other != nil { // which the node may have pruned
+		fresh = other.by.upTo(b.Seq-1, b.Parent)
 	}
 	r.branches = append(r.branches, fresh)
 	return fresh

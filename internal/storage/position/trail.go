@@ -29,7 +29,7 @@ func (t *tree) followTrail(history History) {
 	}
 	main := t.main()
 	if shared.Header != nil && shared.Seq >= main.low {
-		t.branches = append(t.branches, main.upTo(shared))
+		t.branches = append(t.branches, main.upTo(shared.Seq, shared.Lineage))
 	}
 	main.low, main.first, t.trail = max(main.low, rejoined), max(main.first, rejoined), nil
 	main.anchors = slices.DeleteFunc(main.anchors, func(a anchor) bool { return a.seq < main.low })

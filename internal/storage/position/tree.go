@@ -70,9 +70,9 @@ func (b *branch) anchorAt(seq uint64) ref {
 }
 
 // upTo returns the part of a branch that ends in one of its blocks.
-func (b *branch) upTo(end Block) *branch {
-	anchors := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq >= end.Seq })
-	return &branch{low: b.low, first: min(b.first, end.Seq+1), last: end.Seq, ref: short(end.Lineage), anchors: anchors}
+func (b *branch) upTo(seq uint64, lineage block.Ref) *branch {
+	anchors := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq >= seq })
+	return &branch{low: b.low, first: min(b.first, seq+1), last: seq, ref: short(lineage), anchors: anchors}
 }
 
 // extend moves the end of a branch to its child, in a mark at head.

@@ -34,6 +34,7 @@ needs a *full* store, and the rule released on any. It also overlooked that a re
 One case was left: the node is full, holds no anchored number, and gets an acknowledgement from before the reset after its blocks were published.
 We had argued only from what the node holds. Its peers can tell the two runs apart, an ordinary List asks them, and a header needs no room on disk.
 So a block now goes unproven only once a signed header above it matches the position or one of its anchors. No clock is involved, where a wall time in the position would lose blocks to a fast one.
+On real processes an old acknowledgement had released 10 unread blocks. It now releases none, and a true one then freed them in 7 s.
 
 Pruning at the peers matters less than we feared. A live consumer soon acknowledges a retained block, and an idle key's latest header is kept for good.
 If no peer has any header that the position names, a true position and an old one do look the same, and the blocks stay. Such a consumer is over 90 minutes behind, and keeps all later blocks anyway.

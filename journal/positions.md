@@ -92,7 +92,10 @@ Our first guess, that repeated siblings started the search, changed nothing. Fet
 The delay came back, and we blamed the new rule that takes fresh siblings below the base. That did have a fault: a node took back what it had pruned from peers that had been down, whose clocks had stood.
 A store now remembers for an hour what it has pruned. But that alone left the case failing in 6 runs of 6.
 A trace showed a race. While the search for the parent was open, a pruning dropped 64 blocks, and headers for them came before the event loop had heard of the new base. They passed as ordinary catch-up,
-free of the limits on reading ahead, and filled the disk. Admission now asks the store for the base.
+free of the limits on reading ahead, and filled the disk. Admission now asks the store for the base, and with both changes 8 runs of 8 ended by 47 s with no repeat.
+
+Even the parent alone can hold up a small disk, since a fetched block keeps the expired ones above it for five minutes. Mostly the reader has had it: the version that it took names the same parent.
+The sibling now joins that branch, and nothing is fetched. A parent that the reader really lacks still costs those minutes.
 
 An open stream remembered its forgotten branches only once it had nothing more to say, so a fork that arrived faster than it was read had repeats. It now remembers each sibling until then.
 

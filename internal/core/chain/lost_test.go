@@ -171,6 +171,7 @@ func TestAPollThatAsksASentryNothingMakesNoBlockLost(t *testing.T) {
 	for wait := time.Duration(0); wait < time.Second; wait += 50 * time.Millisecond {
 		w, validator, sentry := sentryWorld(t)
 		sentry.Validate = func(*block.Header) judge.Verdict { return judge.Reject }
+		validator.late = 20 * time.Millisecond // so that no review falls on the end of the wait
 		w.run(wait)
 		held, next := w.body(100), w.body(100)
 		first := w.sign(0, 1, ident.Hash{}, held)

@@ -63,6 +63,17 @@ func TestAKeysCheckpointSkipsNoBlockThatPeersWaitFor(t *testing.T) {
 			loseBelowACheckpoint(w)
 			return positionOf(w.nodes[1].Store.Latest(w.nodes[0].key))
 		},
+		"only one peer has it": func(w *world) store.Position {
+			n, holder, body := w.nodes[0], w.nodes[4], w.body(100)
+			first := n.publish(100)
+			w.spread(first)
+			holder.alter = mute
+			lost := w.sign(0, 2, first.Hash, body)
+			holder.push(lost, body)
+			w.run(time.Second)
+			w.clock.After(3*time.Second, holder.kill)
+			return positionOf(lost)
+		},
 		"its successor is held": func(w *world) store.Position {
 			first, body := w.nodes[0].publish(100), w.body(100)
 			lost := w.sign(0, 2, first.Hash, w.body(100))

@@ -112,7 +112,7 @@ On seed 9002 the 265 KB would fit, but others' blocks take 35 KB of the link. Th
 A threshold on the overdue bytes was considered. It would let the held blocks into the modem just ahead of the last votes.
 
 **Seed 20012 could be helped.** Its carriers were 160 to 320 ms away, and 270 ms on average. The first acks were missing after about 190 ms, but the credit goes by the mean, so casts were accepted for 315 ms.
-And full rate needs that many bytes in flight only because the carriers were far. A voter now weighs each by what it would owe through it. That seed then has 250 KB to get across, where it had 372 KB.
+And full rate needs that many bytes in flight only because the carriers were far. So we had a voter weigh each by what it would owe through it. That seed then has 250 KB to get across, where it had 372 KB.
 
 Simulated, a fall to 0.5 Mbit/s. Runs that lost over 0.1%, and all lost pairs. Each row adds to the last:
 
@@ -126,7 +126,10 @@ So near carriers lower what is owed, by a tenth on average, and these ranges sho
 Its carriers are still 240 ms away, and it has 296 KB to get across, beside 20 KB of copies and about as much control.
 With 100 nodes and three seeds each, `larkspur`, `vote-storm` and `loud-voter` lose and refuse nothing, and their votes' upload and p95 move by about 1% at most.
 
-**Not kept.** A margin of 50 ms for acks, in place of 100, made seed 20012 refuse casts without cause, and it still lost 145 pairs.
+**Near carriers were taken out again** ([the patch](alternatives/near-carriers.patch)). They cured the seed that suggested them and gained nothing on fresh ones,
+and so steep a preference hands a loud voter's votes to whichever peer is nearest. So 20012 still loses votes, and is the marked test.
+
+**Not kept either.** A margin of 50 ms for acks, in place of 100, made seed 20012 refuse casts without cause, and it still lost 145 pairs.
 
 **Why the issue stays known.** "Whatever fits is delivered" is false. After a fall to 0.3 Mbit/s, on seeds 41001 to 41024, the votes accepted in the next second fit the window in 21 runs, and 11 of those lost over 0.1%.
 Two were traced. In one, 107 KB of the link's 187 went to copies, probably since the modem's queue of 1.7 s outlasts the timeouts. In the other, the measured rate took 2 s to come down, so second tries overflowed the modem.

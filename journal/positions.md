@@ -99,6 +99,21 @@ The sibling now joins that branch, and nothing is fetched. A parent that the rea
 
 An open stream remembered its forgotten branches only once it had nothing more to say, so a fork that arrived faster than it was read had repeats. It now remembers each sibling until then.
 
+## What an open stream remembers
+
+On real processes a stream that had taken 20 forks repeated 14 of 220 blocks when another stream had the expired ones fetched again. Its memory was a number and a moment in the order of saving.
+A block that is fetched again looks new by that, and one hidden block lowers the number for all above it. No model test kept a stream open through pruning and forbade marked repeats.
+`TestRandomTreesOnOneOpenStream` does, and failed for 494 of 600 trees.
+
+| option | result |
+| --- | --- |
+| Never lower the number | Not built. Both versions of an expired fork would still look new. |
+| Count a fetched block below the position as taken | Not built. It skips a sibling that the reader never had. |
+| A set of the blocks that the stream has handed over | Chosen: no repeat in the 600 trees, or on the processes. It holds only what was handed over, so it skips nothing, short of a chance collision of 64 seeded bits. |
+
+The set is bounded for each stream, not for each producer. Contested numbers have a set of their own, since they are what a position fails to prove.
+A block that has left both sets can still come again, marked. To rule that out would take memory for every block of the stream's life.
+
 ## What stays
 
 If over 8 of a reader's blocks are lost and the key is idle, the blocks in their place come up to 15 minutes late. The node sees the same after a partition without a fork: a dead primary and one that is cut off

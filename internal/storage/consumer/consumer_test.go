@@ -78,7 +78,7 @@ func TestAConsumerKeepsEachSiblingUntilItHasHadItHoweverManyEndsItForgets(t *tes
 	for i := range uint64(siblings) {
 		n.ack([]position.Mark{mark})
 		n.wantReleased(i + 1)
-		r := position.NewReader(mark, st.History(n.held...))
+		r := position.NewReader(mark, st.History(n.held...), new(position.Memory))
 		sibling, _ := r.Owed()
 		r.Take(sibling, position.NetworkOf(network))
 		mark = r.Mark()

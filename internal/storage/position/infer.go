@@ -37,7 +37,7 @@ func bySaving(a, b Block) int {
 
 // through moves a mark over a block, and over the lower ones that pass the test which before returns for it.
 func (m Mark) through(at Position, history History, network Network, before func(*view, Block) func(Block) bool) Mark {
-	r := NewReader(m, history)
+	r := NewReader(m, history, new(Memory))
 	r.lookAtAll(max(m.Seq+1, at.Seq))
 	last := r.view.find(at.Seq, name{hash: at.Hash}.matches)
 	if last == nil {
@@ -60,7 +60,7 @@ func (m Mark) through(at Position, history History, network Network, before func
 
 // All returns the mark of a reader that went on from m to a position, and took every held block up to its number.
 func (m Mark) All(at Position, history History, network Network) Mark {
-	r := NewReader(m, history)
+	r := NewReader(m, history, new(Memory))
 	r.lookAtAll(at.Seq)
 	r.takeAll(network, func(b Block) bool { return b.Seq < at.Seq || b.Hash == at.Hash })
 	r.takeAll(network, func(Block) bool { return true })

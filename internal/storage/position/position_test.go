@@ -103,7 +103,7 @@ func TestAGapsMarkKeepsItsBranchEnds(t *testing.T) {
 // The documentation states both lengths.
 func TestALineageStaysWithinItsStatedLength(t *testing.T) {
 	long := st.Chain(st.Alice, 17_000)
-	r := position.NewReader(position.Mark{}, st.History())
+	r := position.NewReader(position.Mark{}, st.History(), new(position.Memory))
 	for _, item := range long {
 		if r.Take(item.Header, 1); len(r.Mark().Lineage()) > 130 {
 			t.Fatalf("after block %d the lineage is %s", item.Header.Seq, r.Mark().Lineage())
@@ -126,7 +126,7 @@ func use(t *testing.T, m position.Mark) {
 	if released, _ := evidence(40, forked...).Released(m); released > m.Seq {
 		t.Fatalf("a mark at %d releases up to %d", m.Seq, released)
 	}
-	r := position.NewReader(m, st.History(forked...))
+	r := position.NewReader(m, st.History(forked...), new(position.Memory))
 	for range len(forked) + 1 {
 		h, _ := r.Owed()
 		if h == nil {
@@ -216,7 +216,7 @@ func TestAnOldCursorThatCrossedFromALostBranchIsOwedTheBlocksInItsPlace(t *testi
 			t.Run(name+" "+prefix, func(t *testing.T) {
 				m := oldCursor(t, prefix, c.took)
 				for _, seq := range c.owed {
-					r := position.NewReader(m, st.History(chain...))
+					r := position.NewReader(m, st.History(chain...), new(position.Memory))
 					h, possible := r.Owed()
 					if released, _ := evidence(40, chain...).Released(m); h == nil || h.Seq != seq || !possible || released != seq-1 {
 						t.Fatalf("in place of block %d it is owed %v, possible is %v, and it releases up to %d", seq, h, possible, released)
@@ -237,7 +237,7 @@ func TestASiblingsPrunedParentIsNotSoughtIfTheReaderHasHadIt(t *testing.T) {
 		held     []store.Item
 		orphaned uint64
 	}{{slices.Concat(chain[2:], fork[:1]), 0}, {slices.Concat(chain[3:], fork[1:2]), 3}} {
-		r := position.NewReader(taken(chain...), st.History(c.held...))
+		r := position.NewReader(taken(chain...), st.History(c.held...), new(position.Memory))
 		sibling, _ := r.Owed()
 		if r.Take(sibling, position.NetworkOf(network)); r.Orphaned() != c.orphaned {
 			t.Errorf("after a sibling of %d it seeks block %d, want %d", sibling.Seq, r.Orphaned(), c.orphaned)

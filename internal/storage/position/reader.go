@@ -2,7 +2,7 @@ package position
 
 import (
 	"cmp"
-	"maps"
+	"hash/maphash"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
@@ -23,13 +23,14 @@ type Reader struct {
 	serial uint64 // of the store, at the last call of Changed
 	// The reader has taken every block up to doneSeq that was saved by doneSerial, whatever its mark has forgotten.
 	doneSeq, doneSerial uint64
-	// lately has the siblings that it has taken, until those two cover them.
-	lately map[Position]bool
+
+	memory *Memory
+	seed   maphash.Seed
 }
 
-// NewReader returns a reader at a mark.
-func NewReader(m Mark, history History) *Reader {
-	return &Reader{tree: m.Firm().tree(), history: history, lately: map[Position]bool{}}
+// NewReader returns a reader at a mark. The readers of one stream share a memory.
+func NewReader(m Mark, history History, memory *Memory) *Reader {
+	return &Reader{tree: m.Firm().tree(), history: history, memory: memory, seed: maphash.MakeSeed()}
 }
 
 // Changed says that the history has changed, and which numbers were saved up to a serial.
@@ -62,7 +63,6 @@ func (r *Reader) Owed() (_ *block.Header, possible bool) {
 	}
 	r.from, r.view, r.impatient = r.Seq+1, nil, false
 	r.doneSeq, r.doneSerial = cmp.Or(r.hidden, r.Seq+1)-1, r.serial
-	maps.DeleteFunc(r.lately, func(p Position, _ bool) bool { return p.Seq <= r.doneSeq })
 	return nil, false
 }
 
@@ -94,6 +94,10 @@ func (r *Reader) StopWaiting() { r.from, r.view, r.impatient = 0, nil, true }
 // look judges the held blocks from first to last.
 func (r *Reader) look(first, last uint64) {
 	r.view = r.judge(r.history, first, last)
+	for i := range r.view.blocks {
+		b := &r.view.blocks[i]
+		b.taken = b.taken || r.remembers(Position{b.Producer, b.Seq, b.Hash})
+	}
 	if !r.forgot {
 		return
 	}
@@ -103,9 +107,6 @@ func (r *Reader) look(first, last uint64) {
 		b := &done[i]
 		newlyContested := b.assumed && slices.ContainsFunc(r.view.between(b.Seq, b.Seq+1), isNew)
 		b.taken = b.taken || !isNew(*b) && !newlyContested
-	}
-	for i, b := range r.view.between(first, r.vague) {
-		r.view.blocks[i].taken = b.taken || r.lately[Position{b.Producer, b.Seq, b.Hash}]
 	}
 }
 
@@ -145,11 +146,10 @@ func (r *Reader) lookAtAll(last uint64) {
 // The node that hands it over is of the given network.
 func (r *Reader) Take(h *block.Header, network Network) {
 	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
+	r.remember(Position{h.Producer, h.Seq, h.Hash})
 	r.take(Block{Header: h, Lineage: h.Lineage()}, network)
 	if next {
 		r.view = nil
-	} else {
-		r.lately[Position{h.Producer, h.Seq, h.Hash}] = true
 	}
 	if r.view != nil && r.view.find(h.Seq-1, func(parent *verdict) bool { return parent.hidden && r.view.sought(parent) }) != nil {
 		r.from, r.view = 0, nil // that parent is owed now

@@ -102,7 +102,7 @@ func History(items ...store.Item) position.History {
 
 // Taken returns the mark that a node of a network gives to a reader which took some blocks and siblings in this order.
 func Taken(network string, items ...store.Item) []store.Mark {
-	r := position.NewReader(store.Mark{}, History(items...))
+	r := position.NewReader(store.Mark{}, History(items...), new(position.Memory))
 	for _, item := range items {
 		r.Changed([]uint64{item.Header.Seq}, 0)
 		r.Owed()

@@ -1,0 +1,49 @@
+package position
+
+import "hash/maphash"
+
+// Remembered is how many blocks a Memory keeps at least, and as many versions of contested numbers besides.
+// It keeps at most twice that, in about a megabyte for each generation.
+const Remembered = 1 << 15
+
+// Memory is the blocks that one stream has lately handed over. A mark proves a block taken only through the headers that
+// a node holds. This holds whatever the node prunes, loses or fetches again. The zero value is empty.
+type Memory struct {
+	numbered  recent // the blocks that took a number
+	contested recent // siblings and the versions beside them, which a long run without forks must not push out
+}
+
+// recent is a set that forgets its older half when it is full.
+type recent struct{ newer, older map[uint64]bool }
+
+func (s *recent) has(id uint64) bool { return s.newer[id] || s.older[id] }
+
+func (s *recent) add(id uint64) {
+	if s.newer == nil || len(s.newer) == Remembered {
+		s.newer, s.older = map[uint64]bool{}, s.newer
+	}
+	s.newer[id] = true
+}
+
+// id names a block in the reader's Memory. The seed is the reader's own, so no producer can make two blocks collide,
+// and a new reader of the same Memory knows only its mark.
+func (r *Reader) id(p Position) uint64 { return maphash.Comparable(r.seed, p) }
+
+func (r *Reader) remembers(p Position) bool {
+	id := r.id(p)
+	return r.memory.numbered.has(id) || r.memory.contested.has(id)
+}
+
+// remember notes a block that is about to be taken.
+func (r *Reader) remember(p Position) {
+	if p.Seq > r.Seq {
+		r.memory.numbered.add(r.id(p))
+		return
+	}
+	r.memory.contested.add(r.id(p))
+	for _, b := range r.history(p.Seq, p.Seq) {
+		if other := (Position{b.Producer, b.Seq, b.Hash}); r.remembers(other) {
+			r.memory.contested.add(r.id(other))
+		}
+	}
+}

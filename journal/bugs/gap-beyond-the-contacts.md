@@ -29,11 +29,25 @@ That argument does not cover a stranger that is up and reachable, so the search 
 | A flood or a crawl | Not built. It would find every holder, but each gap would cost a message to all 10,000 nodes, and any reader can cause a gap. |
 | Archives register with the key's recorders | Not built. One lookup would find a holder at any distance, but it needs new messages, and a list that strangers cannot fill. |
 
-The hop is taken only once all peers have said no. It costs up to the square of the number of contacts in Lists, out of the budgets for answers, and delays a true gap by a second or two.
+The hop is taken only once all peers have said no. It costs up to the square of the number of contacts in Lists, out of the budgets for answers.
 On six real processes, one of them of 92772d5, a reader that was cut off from the archive got a gap for 28 blocks before, and all of them after.
 
 The first build took a contact's `unsure` for an offer, and let nodes behind sentries pass the search on. Either can begin a whole new search on another node. With it a reader in seed 5 of
 `TestDeliveryThroughRandomFaults` stalled; both were removed together. It also waited 5 s for dead contacts, which made the gap in `TestANewStreamAsksAgain` late.
+
+We guessed that the hop would delay a true gap by a second or two. It was far more when all nodes sought at once. A node kept one passed search for each peer and producer,
+so at a sentry a peer's own search and those that it passed on kept pushing each other out. They are now told apart by their nonces. The last "no" is also passed back at once,
+and a node behind sentries no longer has them search a second time for `wide`. Seconds to the gap on eight real processes, one run each, with the three changes together:
+
+| reader | before the hop | with it | now |
+| --- | --- | --- | --- |
+| Any public node | 1.7 to 2.2 | 7.0 to 11.2 | 1.8 to 2.7 |
+| Behind two sentries | 4.9 | 21.3 | 7.2 |
+| Public, with one node down | 11.3 to 11.7 | 14.1 to 15.8 | 12.3 to 13.2 |
+| Behind two sentries, with one node down | 24.0 | 42.2 | 39.1 |
+
+The times behind sentries are those of two or three searches. We did not trace them. By the code, a sentry first ends the search of its own stream, which answers no later asker,
+and a sentry that said no over a second before the other is asked again.
 
 **This narrows the case and does not close it.** A reachable holder three hops away is still missed. That is a choice of cost, and no impossibility: the third option would find it.
 How much of a large network two hops cover was not measured.

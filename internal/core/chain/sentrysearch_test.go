@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -105,4 +106,24 @@ func TestADeletedKeysBlocksBehindASentryAreNoGapHoweverLongTheSearchLasts(t *tes
 	}
 	validator.kill()
 	reader.wantStream(time.Minute, 0, 1, 6)
+}
+
+func TestAGapComesSoonThoughAllNodesSeekAtOnce(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 8, 1)
+	sentry, validator := w.nodes[6], w.nodes[7]
+	validator.sentry, validator.nat = sentry, true
+	w.parted = func(a, b int) bool { return max(a, b) == validator.index && min(a, b) != sentry.index }
+	w.keepOnly()
+	var open []*stream.Follower
+	for _, n := range w.nodes[:7] {
+		open = append(open, stream.Follow(n.Store, nil))
+	}
+	// A search begins at the next tick, and lasts for a poll and a few round trips.
+	const search = 3 * time.Second
+	w.until(search, "every stream has its gap", func() bool {
+		open = slices.DeleteFunc(open, func(f *stream.Follower) bool { return slices.ContainsFunc(events(f), isGap) })
+		return len(open) == 0
+	})
+	validator.wantStream(search+2*time.Second, 0, 1, 4) // its own tick, and the repeat of its List
 }

@@ -132,8 +132,8 @@ func (gs *Gaps) contactsToAsk(s *passedSearch) []*peer.Peer {
 // InterimAnswer returns what a node says of a search that it cannot answer yet. A sentry that does not list the key will
 // never fetch the block, and to be unsure counts only for a time. So it shows the header, as the holder would.
 func (gs *Gaps) InterimAnswer(from *peer.Peer, m *wire.List) *wire.Headers {
-	s := gs.passed.byPeer.Get(from)[m.Producer]
-	if s != nil && s.theirs.Nonce == m.Nonce && s.shown != nil && s.offered(gs.node.Now()) && gs.logs.Named(m.Producer) == nil {
+	s := gs.passed.byPeer.Get(from)[passedName{m.Producer, m.Nonce}]
+	if s != nil && s.shown != nil && s.offered(gs.node.Now()) && gs.logs.Named(m.Producer) == nil {
 		return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Entries: []wire.Entry{*s.shown}}
 	}
 	return &wire.Headers{Producer: m.Producer, Nonce: m.Nonce, Unsure: true}
@@ -162,9 +162,10 @@ func (gs *Gaps) passOn(s *passedSearch, peers []*peer.Peer) (none bool) {
 	return none
 }
 
-// passed is the searches that a sentry has passed on. A peer has one for each producer.
+// passed is the searches that a sentry has passed on. A peer may have several for one producer: its own, and those that it
+// passes on for others.
 type passedSearches struct {
-	byPeer  peer.Slot[map[wire.Producer]*passedSearch]
+	byPeer  peer.Slot[map[passedName]*passedSearch] // by the peer's nonce
 	byNonce map[passedName]*passedSearch
 }
 
@@ -176,10 +177,10 @@ type passedName struct {
 
 // drop forgets some of a peer's searches.
 func (all *passedSearches) drop(from *peer.Peer, match func(*passedSearch) bool) {
-	for producer, s := range all.byPeer.Get(from) {
+	for theirs, s := range all.byPeer.Get(from) {
 		if match(s) {
-			delete(all.byPeer.Get(from), producer)
-			delete(all.byNonce, passedName{producer, s.nonce})
+			delete(all.byPeer.Get(from), theirs)
+			delete(all.byNonce, passedName{theirs.producer, s.nonce})
 		}
 	}
 }
@@ -187,8 +188,8 @@ func (all *passedSearches) drop(from *peer.Peer, match func(*passedSearch) bool)
 // passedSearchOf returns the search that a List is part of, which it begins if need be. It returns nil if there is no room.
 func (gs *Gaps) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
 	all, now := &gs.passed, gs.node.Now()
-	old := all.byPeer.Get(from)[m.Producer]
-	if old != nil && old.theirs.Nonce == m.Nonce && old.theirs.Spans[0] == m.Spans[0] {
+	old := all.byPeer.Get(from)[passedName{m.Producer, m.Nonce}]
+	if old != nil && old.theirs.Spans[0] == m.Spans[0] {
 		old.repeated = now
 		return old
 	}
@@ -198,19 +199,20 @@ func (gs *Gaps) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
 		return nil
 	}
 	s := &passedSearch{
-		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Spans: slices.Clone(m.Spans)},
+		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Search: true, Wide: m.Wide, Spans: slices.Clone(m.Spans)},
 		nonce: gs.node.ListNonce(), began: now, repeated: now, asker: gs.node.Store.NewAsker(), sent: map[*peer.Peer]int{},
 	}
 	if all.byPeer.Get(from) == nil {
-		*all.byPeer.Of(from) = map[wire.Producer]*passedSearch{}
+		*all.byPeer.Of(from) = map[passedName]*passedSearch{}
 	}
-	all.byPeer.Get(from)[m.Producer] = s
+	all.byPeer.Get(from)[passedName{m.Producer, m.Nonce}] = s
 	all.byNonce[passedName{m.Producer, s.nonce}] = s
 	return s
 }
 
-// NotePassedReply takes one datagram of an answer to a passed search.
-func (gs *Gaps) NotePassedReply(from *peer.Peer, m *wire.Headers) {
+// NotePassedReply takes one datagram of an answer to a passed search. Once all have said no, it calls answer with
+// the searcher's List, which then need not be repeated.
+func (gs *Gaps) NotePassedReply(from *peer.Peer, m *wire.Headers, answer func(*peer.Peer, *wire.List)) {
 	s := gs.passed.byNonce[passedName{m.Producer, m.Nonce}]
 	if s == nil || s.sent[from] == 0 {
 		return
@@ -223,6 +225,9 @@ func (gs *Gaps) NotePassedReply(from *peer.Peer, m *wire.Headers) {
 	if len(m.Entries) == 0 || m.Entries[0].Bare {
 		if m.End && !slices.Contains(s.lacking, from) {
 			s.lacking = append(s.lacking, from)
+			if len(s.lacking) == len(s.sent) && !s.ended {
+				answer(s.from, s.theirs)
+			}
 		}
 		return
 	}

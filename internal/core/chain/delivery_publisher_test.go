@@ -120,8 +120,7 @@ func (r *deliveryRun) answered(call *publishCall, p chain.Progress) {
 	}
 }
 
-// noteConfirmed makes a block owed to every reader, unless it was published before retention last passed, or its number was.
-// Nodes on old disks can confirm such a sibling, and it is a stated bound that it cannot spread.
+// noteConfirmed makes a block owed to every reader, unless it was published before retention last passed.
 func (r *deliveryRun) noteConfirmed(call *publishCall) {
 	h := call.Header
 	if slices.ContainsFunc(r.confirmed, func(old *block.Header) bool { return idOf(old) == idOf(h) }) {
@@ -132,7 +131,6 @@ func (r *deliveryRun) noteConfirmed(call *publishCall) {
 	}
 	if h.Seq <= r.expired {
 		r.seen["sibling of an expired number"]++
-		return
 	}
 	if slices.ContainsFunc(r.confirmed, func(old *block.Header) bool { return old.Seq == h.Seq }) {
 		r.seen["number confirmed twice"]++

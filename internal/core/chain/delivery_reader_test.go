@@ -364,13 +364,19 @@ func (s *subscriber) holdBack(h *block.Header) time.Duration {
 	return 0
 }
 
+// archivedAway reports whether such a block was fetched from before its node's history. Streams hold it back for good.
+func (s *subscriber) archivedAway(h *block.Header) bool {
+	archived := func(b position.Block) bool { return b.Archived && b.SameBlock(h) }
+	return s.holdBack(h) > 0 && slices.ContainsFunc(s.at.Store.History(h.Producer)(h.Seq, h.Seq), archived)
+}
+
 // wantAll checks that the reader has every confirmed block, and all else that its node holds.
 func (s *subscriber) wantAll() {
 	r := s.run
 	missing := func() *block.Header {
 		for _, h := range slices.Concat(r.confirmed[s.owedFrom:], s.at.Store.Between(r.key, s.mayMiss+1, store.MaxSeq)) {
 			heardOf := s.named[idOf(h)] || h.Label == "bad"
-			if !s.has(h) && (!s.blocksOnly || !heardOf) {
+			if !s.has(h) && (!s.blocksOnly || !heardOf) && !s.archivedAway(h) {
 				return h
 			}
 		}

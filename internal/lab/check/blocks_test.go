@@ -337,12 +337,16 @@ func TestOnceInOrderNoGaps(t *testing.T) {
 		{"a possible one with no fork after it", func(w *world) {
 			w.nodes[5].Conflict(36*sec, w.headers[1].Producer, 1, "1", w.headers[1].Hash)
 		}, breaks(check.FalseConflict)},
-		{"or with one", func(w *world) {
+		{"or with one, on a node that holds both branches", func(w *world) {
 			w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
 			w.nodes[5].Conflict(36*sec, w.fork().Producer, 1, "1", w.headers[1].Hash)
+		}, breaks(check.FalseConflict)},
+		{"or on one that lacks a branch", func(w *world) {
+			w.loseBranch(true)
+			w.nodes[5].Conflict(20500*ms, w.headers[3].Producer, 3, "3", w.headers[3].Hash)
 		}, nil},
 		{"or after one, where the cursor has the hash", func(w *world) { w.suspectAfterFork(29) }, breaks(check.FalseConflict)},
-		{"or has forgotten it", func(w *world) { w.suspectAfterFork(30) }, nil},
+		{"or has forgotten it, and the node holds all", func(w *world) { w.suspectAfterFork(30) }, breaks(check.FalseConflict)},
 		{"a conflict under two IDs", func(w *world) {
 			w.amnesia(w.holdersAway(30*sec, 4*sec, 4, 5, 6, 7))
 			w.nodes[5].Conflict(36*sec, w.fork().Producer, 4, "another")

@@ -136,7 +136,7 @@ func TestFullLinksExcuseOnlyNotYetForAnUnknownBlock(t *testing.T) {
 	})
 }
 
-func TestOnePositionMayBeToldOfBlocksAfterAFork(t *testing.T) {
+func TestANodeThatHoldsAllDoubtsNoBlockAfterAFork(t *testing.T) {
 	falseAlarm := breaks(check.FalseConflict)
 	suspect := func(last uint64, byPositions bool) func(*world) {
 		return func(w *world) {
@@ -145,8 +145,8 @@ func TestOnePositionMayBeToldOfBlocksAfterAFork(t *testing.T) {
 		}
 	}
 	tell(t, []story{
-		{"one behind the position", suspect(6, true), nil},
-		{"but not behind a cursor", suspect(6, false), falseAlarm},
+		{"not behind a position", suspect(6, true), falseAlarm},
+		{"nor behind a cursor", suspect(6, false), falseAlarm},
 		{"nor the position's own", suspect(5, true), falseAlarm},
 		{"nor with no fork", func(w *world) {
 			w.nodes[5].ByPositions = true

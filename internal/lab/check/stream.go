@@ -158,7 +158,7 @@ func (a *application) checkConflict(e record.Event) {
 			a.violate(FalseConflict, "%v named a version of number %d at %s that was never published", a.n, e.Seq, stamp(e.At))
 		}
 	}
-	if a.timesUsed(place) < 2 && (len(e.Hashes) != 1 || !a.mayHaveForked(place) && !a.replaced(place)) {
+	if a.timesUsed(place) < 2 && (len(e.Hashes) != 1 || !a.mayDoubt(place, e.At) && !a.replaced(place)) {
 		a.violate(FalseConflict, "%v told of a conflict over number %d at %s, but no two such blocks were saved", a.n, e.Seq, stamp(e.At))
 	} else if e.ID == "" || e.ID != a.conflictIDs[place] {
 		a.violate(FalseConflict, "%v called the conflict over number %d %q, and it was %q before", a.n, e.Seq, e.ID, a.conflictIDs[place])
@@ -211,6 +211,13 @@ func (c *checker) timesUsed(place position) int {
 // replaced reports whether a number was signed again, be it for the same bytes: as a replacement, or on another branch.
 func (c *checker) replaced(place position) bool {
 	return slices.ContainsFunc(c.byPlace[place], func(v *version) bool { return v.replaced < plan.Forever || v.headers > 1 })
+}
+
+// mayDoubt reports whether a fork elsewhere explains a possible conflict over a number that was used once. If the
+// application has had that block, the node must have cause to repeat it.
+func (a *application) mayDoubt(place position, at time.Duration) bool {
+	proven := func(v *version) bool { return a.has(v.Block) && !a.mayRepeat(v, at) }
+	return a.mayHaveForked(place) && !slices.ContainsFunc(a.byPlace[place], proven)
 }
 
 // cursorTrail is how far behind a cursor a block above a fork must not be doubted.

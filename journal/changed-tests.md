@@ -156,3 +156,34 @@ The second excuse counts only each producer's top block, so 99300038f passes by 
 | `TestAFifthBranchWithTheSameBytesIsConfirmed`, `TestAValidatorFindsBothSentriesAfterTheyHaveSwappedAddresses`, and 300 nodes with no parity | They run unmarked with the same assertions. The last still needs `-long`, which CI sets. |
 | `expectCounted` in the tests of the votes | Stricter: the counts must be exact. |
 | Other changes to the tests of the chain, the record and the manual | Fixtures that follow a changed signature or recipe. The limits are the same. |
+
+# From `bc17a88` to `5ca8b44`
+
+Another reviewer (a model), which wrote none of these changes, read every change to the checker, the record, the simulator, the real lab and the audit, and the whole model of `TestDeliveryThroughRandomFaults`.
+Of other tests it read the removed and changed lines, leaving out changes of names alone.
+
+## Too loose, and tightened
+
+| check | verdict |
+| --- | --- |
+| The model counted the copies of a confirmed block, and not of its predecessors. | Now of both. *Run:* seed 133 showed a bug. A replica that began at a checkpoint counts, so a pending predecessor can have no copy. `TestReplicasAtACheckpointDoNotVouchForPredecessors` is marked, and the model tallies that case. Predecessors from a replaced number down are not counted: a lost block must not stop its key. |
+| It did not owe a block that was accepted before retention passed, and confirmed after. | Now owed, unless its number has expired. |
+| A reader that ignores siblings was owed nothing with the label that judges reject, even with no judge. | It must now get the block, a conflict or a `rejected` event. |
+| After any fork, `false_conflict` allowed a possible conflict over nearly any number, by the deleted rule of 24 hashes. | If the application has had that block, the node must now have cause to repeat it. Three stories that passed are now caught. |
+
+## Easier, with a reason
+
+| change | verdict |
+| --- | --- |
+| A possible conflict is allowed for the same bytes on another branch. | The key did sign two headers of that number. The record does not say which the node held, so the rule cannot be exact. |
+| `vote_uncounted` leaves out votes that were signed in the last 8 s. | Only the lab's own late call moves that time by over 2 s, and a simulated lab is never late. |
+| A receipt that leaves records the saves of its predecessors. | Only of blocks that a finished write has put in the store. |
+| `TestNoShredLeavesOnceItsMemoryIsGivenBack` | It has the safety of the test that it replaces. The two tests of the memory bound run unmarked, with the same limits. |
+
+## Limits that are open bugs
+
+- **A ninth expired sibling** is passed silently. A node must forget hashes, but one number would record that it has forgotten some, and tell the two runs apart. It has a marked test, as has a node that never saved the sibling.
+- **A bootstrap node's invented receipts** count even while an honest contact answers. [The argument](bugs/invented-receipts.md) covers only sentries.
+- **An old cursor drops its trail** with the first block that it takes, so a version that the node gets later is not handed over. [The argument](positions.md#earlier-releases) covers only crossings that are over 24 blocks old.
+
+The last two come from reading, and have no test.

@@ -120,16 +120,16 @@ func (r *deliveryRun) answered(call *publishCall, p chain.Progress) {
 	}
 }
 
-// noteConfirmed makes a block owed to every reader, unless it was published before retention last passed.
+// noteConfirmed makes a block owed to every reader, unless it has left retention with its number.
 func (r *deliveryRun) noteConfirmed(call *publishCall) {
 	h := call.Header
 	if slices.ContainsFunc(r.confirmed, func(old *block.Header) bool { return idOf(old) == idOf(h) }) {
 		return
 	}
-	if slices.ContainsFunc(r.accepted[:r.expiredCalls], func(old *publishCall) bool { return idOf(old.Header) == idOf(h) }) {
-		return
-	}
 	if h.Seq <= r.expired {
+		if slices.ContainsFunc(r.accepted[:r.expiredCalls], func(old *publishCall) bool { return idOf(old.Header) == idOf(h) }) {
+			return
+		}
 		r.seen["sibling of an expired number"]++
 	}
 	if slices.ContainsFunc(r.confirmed, func(old *block.Header) bool { return old.Seq == h.Seq }) {
@@ -176,10 +176,37 @@ func (r *deliveryRun) holders(h *block.Header, but *node) (count int) {
 	return count
 }
 
-func (r *deliveryRun) wantCopies(of *node, h *block.Header) {
-	if copies := r.holders(h, of); copies < r.network.Confirmations {
-		r.fail("too few copies: %s is confirmed with %d", describe(h), copies)
+// wantCopies checks the replicas of a confirmed block and of its retained predecessors. They may do without those from
+// a replaced number down.
+func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
+	held := map[block.Ref]*block.Header{}
+	for _, h := range r.held(of) {
+		held[h.Lineage()] = h
 	}
+	for h := confirmed; h != nil && h.Seq > r.expired; h = held[h.Parent] {
+		if h != confirmed && of.Store.Replacement(r.key, h.Seq) != nil {
+			return
+		}
+		copies := r.holders(h, of)
+		if copies+r.beginningBetween(h, confirmed) < r.network.Confirmations {
+			r.fail("too few copies: %s is confirmed with %d of %s", describe(confirmed), copies, describe(h))
+		} else if copies < r.network.Confirmations {
+			r.seen["predecessor below a replica's base"]++
+		}
+	}
+}
+
+// beginningBetween counts the holders of a block that lack a predecessor because their history begins above it.
+// That they count as replicas is the open bug of TestReplicasAtACheckpointDoNotVouchForPredecessors.
+func (r *deliveryRun) beginningBetween(predecessor, h *block.Header) (count int) {
+	for _, n := range r.nodes {
+		// A new base counts before it is stored.
+		above := n.Store.Base(r.key) > predecessor.Seq || len(n.Store.Between(r.key, 1, predecessor.Seq)) == 0
+		if above && !n.holds(predecessor) && n.holds(h) {
+			count++
+		}
+	}
+	return count
 }
 
 // wantSiblings checks that a confirmation names the other versions that its node has held since before the call, and only real ones.

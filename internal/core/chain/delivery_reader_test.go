@@ -43,7 +43,7 @@ type subscriber struct {
 	last   store.Position // the last of the open stream's consecutive blocks
 
 	got   map[store.Position]bool
-	named map[store.Position]bool // in conflicts
+	named map[store.Position]bool // in conflicts, or as rejected
 	told  map[uint64]bool         // the numbers of conflicts
 	// taken has the headers of got, by lineage, and lacked those of them that the node has lacked under the open stream.
 	taken, lacked map[block.Ref]*block.Header
@@ -214,6 +214,8 @@ func (s *subscriber) take(e *stream.Event) {
 			s.got[idOf(e.Header)], s.taken[e.Header.Lineage()], s.stored = true, e.Header, s.text(s.cursor, idOf(e.Header))
 			s.handed[e.Header.Lineage()] = e.Header
 			s.noteOverflow()
+		} else if e.Kind == stream.Rejected {
+			s.named[idOf(e.Header)] = true
 		}
 	case stream.Conflict:
 		s.takeConflict(e)
@@ -375,8 +377,7 @@ func (s *subscriber) wantAll() {
 	r := s.run
 	missing := func() *block.Header {
 		for _, h := range slices.Concat(r.confirmed[s.owedFrom:], s.at.Store.Between(r.key, s.mayMiss+1, store.MaxSeq)) {
-			heardOf := s.named[idOf(h)] || h.Label == "bad"
-			if !s.has(h) && (!s.blocksOnly || !heardOf) && !s.archivedAway(h) {
+			if !s.has(h) && (!s.blocksOnly || !s.named[idOf(h)]) && !s.archivedAway(h) {
 				return h
 			}
 		}

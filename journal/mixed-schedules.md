@@ -50,7 +50,7 @@ For its own key a node now wants the block too, or a peer that has reached it.
 
 - Its streams had no bound on the wait of a reader that is ahead of its node, which real streams have.
 - It counted branch ends over all headers. A block that comes again across a hole takes an end of its own, so positions overflow earlier.
-- Nodes on old disks can confirm a sibling of a number that has left retention elsewhere. That it cannot spread is a stated bound. The test counts these.
+- Nodes on old disks can confirm a sibling of a number that has left retention elsewhere. That it could not spread was a stated bound then.
 - It took a retry that puts back a lost header unchanged for a reused number.
 
 ## 5,000 fresh seeds
@@ -62,9 +62,49 @@ At `cc0ba0d`, `-first-delivery-schedule 100001 -delivery-schedules 5000` took 45
 | --- | --- | --- |
 | 100294, 100550, 101011, 103210, 104121, 104531 | The retry above. | The test is corrected. |
 | 100452 | A restarted node held blocks below its checkpoint, and compared no forks there. A reader lost a block. | Fixed. |
-| 104424 | A reader accepted a gap for a lost block. It never got the replacement, which expired while its consumer was away. | Open. |
-| 101903 | A stream waited 40 s at an expired block, with no gap and nothing later. | Open, not traced. |
-| 103393 | The key's node had its base above blocks that were lost everywhere, and confirmed nothing more. | Open. A base would have to fall again. |
-| 101139, 103615 | The key's node began at a checkpoint above every header, and refused to publish. | As documented. The test's operator does not restart it, as the error advises. |
-| 100027, 100750, 102225, 104316, 104966 | A consumer kept blocks after all were acknowledged. | Open, not traced. |
-| 100697, 101628, 103337, 103492 | A caller still waited at the end. | Open, not traced. In seed 1696 that was a retry of an expired block, behind a sentry that still held it. |
+| 104424 | A reader accepted a gap for a lost block, and never got its confirmed replacement. The next block made the position claim that as an ancestor. | Fixed. A gap claims no contested number. |
+| 101903 | A stream waited with no gap. A restart had turned a peer's garbled block into an unread one, of which it was unsure for two minutes. | Fixed. |
+| 103393 | The key's node skipped lost blocks. A peer at a checkpoint had fetched some below it, and its head no longer said `skipped`. | Fixed. That uncovered a sentry which took the same peer's claim on blocks that it held for a claim on one that it lacked. |
+| 101139, 103615 | The key's node began at a checkpoint above every header, and refused to publish. | As documented: the holders might only be cut off. The test's operator now restarts it as the error advises, if no node has so high a header. |
+| 100027, 102225, 104316, 104966 | A consumer whose last block was lost kept an archived block that no stream hands over. | Fixed. It keeps only what lies above the last block that bears it out. |
+| 100750 | An open stream had renewed its summary, and its consumer had the old one. | A stream now goes by its position while a consumer there keeps blocks. The seed had moved by then, so it does not show that. |
+| 100697, 101628, 103337, 103492, and 1696 | A retry of an expired block waited for good, mostly behind a sentry that still held it. | Fixed. It ends once its number is past the window and a later one is confirmed. |
+
+Two options were weighed and not built. A gap could claim nothing at all, but then a holder's return would bring a reader the whole history that it chose to do without.
+So a lost block that comes back unchanged stays inside the accepted loss. And replicas could vouch for a late replacement below their base, but a full disk may drop such blocks early.
+
+## Further batches
+
+Each change of timing moves the schedules, so a seed that passes proves little. Every fix has a directed test that fails without it.
+
+| commit | first seed | run | failed |
+| --- | --- | --- | --- |
+| `6ce6596` | 110001 | 2,500 | 5 |
+| `f32e23c` | 120001 | 3,000 | 36 |
+| `897dc29` | 130001 | 2,000 | 2 |
+| `00e82d4` | 140001 | 3,000 | 6 |
+| `c9975ea` | 150001 | 2,527 of 5,000, stopped for a fix | 1 |
+| `305cd07` | 160001 | 1,492 of 5,000, stopped to correct the test | 1 |
+| `53006e4` | 170001 | 5,000 | 0 |
+
+The last confirmed 213,294 blocks, 26,621 of them for a number that had one already. Siblings of expired numbers are owed in it, and it had eight.
+The two batches before it each found a new case, so more seeds probably would too.
+The jump to 36 followed the changes that spread siblings below the base and fetch parents there.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 120102, 131227, 140078 | A confirmed block below a checkpoint counted as archived. A reader whose own branch was lost never got it. | The parent of a block by which a reader crossed is owed, whichever was saved first. |
+| 111924, 153898 | A key's checkpoint lay above a lost block. Its own next block had borne it out, or one standby. | That takes as many holders as confirm a block, unless no peer waits below. |
+| 120984 and nine more | Behind a sentry, a start waited for a block that a stream sought. That waited for a search, and the search for the start. | Such a block keeps no claim open. |
+| 141177 | A block that peers held was called lost. A plain poll had gone to the sentry between the end of the wait and the question. | Only answers to later Digests count. |
+| 130548, 140395, 141642 | An expired block that a search found was saved as 10 s old, since no head backed its age. Peers took it for a new sibling. It looked like a stuck consumer. | Below the base an age is not doubted. |
+| 122670 | Nobody was asked about a pending block between two lost ones. | A lost block ends a branch. |
+| 112448 | A replacement of an expired number stayed pending behind a sentry. | The age of the number counts, and not that of the block. |
+
+The test was wrong three more times.
+
+- Its nodes sent empty stamps, which peers read as delays of up to 27 s. Streams so missed that a key had just published below their position. We first suspected their waits.
+- It wanted every held block within 20 s, even an expired one below a hole, which streams hold back for half the grace.
+- It wanted such a block even if archived, which streams hold back for good. Neither allowance covers a confirmed block that is owed.
+
+A base still never falls. A key whose only sentry has a checkpoint above a lost block cannot see the peers that wait for it. No seed has shown that.

@@ -77,3 +77,20 @@ The first version set a host's wake timer anew after every turn. That changed th
 `TestGroupsMendAfterNewcomersRestartsAndRebinding` failed. It passes with the old order, which the host now keeps. But on the old harness
 it also fails for 3 of 60 seeds. With `-seed 43` a punch is late. With 29 and 35, two nodes behind NAT still have no session after
 30 minutes, though one counts the other in its group. The cause is not known.
+
+## What the whole change costs the simulator
+
+`92772d5` against `14905f3`, which has the mesh, the split packages, `Ask` and the siblings. Three runs of each in turn, on 32 idle cores.
+A run simulates six scenarios side by side, each with 400 nodes for 24 s on seed 5107. It took 30.0 to 33.9 s before and 32.5 to 34.8 s after.
+Processor time was 618 to 692 s before and 679 to 732 s after: 3% more at the median, and more in each pair. We did not find out which change costs that.
+
+| scenario | block p95 before, s | after | upload before | after | vote p95 before, s | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| `larkspur` | 0.425 | 0.423 | 1.41 | 1.40 | 0.44 | 0.43 |
+| `vote-storm` | 0.450 | 0.449 | 1.42 | 1.43 | 0.43 | 0.43 |
+| `dead-delegates` | 0.454 | 0.453 | 1.54 | 1.57 | 0.45 | 0.44 |
+| `hostile-third` | 0.829 | 0.889 | 1.74 | 1.72 | 1.50 | 1.57 |
+| `bad-links` | 0.478 | 0.478 | 1.47 | 1.48 | 0.50 | 0.52 |
+| `loud-voter` | 0.466 | 0.468 | 1.42 | 1.41 | 0.46 | 0.44 |
+
+No run broke a promise. One seed cannot say whether `hostile-third` has really slowed.

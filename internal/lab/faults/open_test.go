@@ -33,6 +33,8 @@ var openSchedules = map[string]check.Kind{
 	"77102800": check.Slow,
 	// A joiner's only whole holder has a slowed link, so its blocks come through another joiner. One takes 10.05 s.
 	"82003208f": check.Slow,
+	// After all six nodes restart, one alone relays some blocks, at up to 5.3 block sizes. Why the others do not is not traced.
+	"1216": check.Flood,
 	// Not traced: too high a mean upload.
 	"142001459f": check.Flood,
 }

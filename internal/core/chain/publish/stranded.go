@@ -22,6 +22,13 @@ func (b peerBases) note(r *heads.Row, base uint64) {
 	b[r] = max(b[r], base) // a head's falls while its node holds expired blocks for a stream, which it does not vouch for
 }
 
+// mayHaveExpired is false for a number that the node holds only in versions inside the window. A receipt's base just
+// above such a number says nothing about retention: nodes of 92772d5 also put it above the last fork.
+func (ks *Keys) mayHaveExpired(p *publisher, seq uint64) bool {
+	versions := ks.node.Store.Versions(p.Key, seq)
+	return len(versions) == 0 || slices.ContainsFunc(versions, ks.pastWindow)
+}
+
 // OverdueKeys returns the keys with an overdue block below their head. Their peers' bases tell whether it is stranded.
 func (ks *Keys) OverdueKeys() (names []wire.Producer) {
 	for _, p := range ks.keys {

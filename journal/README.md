@@ -28,6 +28,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [every version](every-version.md) | why a key no longer chooses among the versions of a number |
+| [pending-predecessors](pending-predecessors.md) | why a replica at a checkpoint fetches unconfirmed blocks below it |
 | [mixed-schedules](mixed-schedules.md) | what readers get through forks: siblings below a checkpoint, and consumers that kept all |
 | [record-of-failovers](record-of-failovers.md) | what clients sent and got on real nodes while keys failed over, checked against each promise |
 | [receipts](receipts.md) † | one version of a number, a producer's own header, and naming a lost block |

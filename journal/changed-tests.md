@@ -166,7 +166,7 @@ Of other tests it read the removed and changed lines, leaving out changes of nam
 
 | check | verdict |
 | --- | --- |
-| The model counted the copies of a confirmed block, and not of its predecessors. | Now of both. *Run:* seed 133 showed a bug. A replica that began at a checkpoint counts, so a pending predecessor can have no copy. `TestReplicasAtACheckpointDoNotVouchForPredecessors` is marked, and the model tallies that case. Predecessors from a replaced number down are not counted: a lost block must not stop its key. |
+| The model counted the copies of a confirmed block, and not of its predecessors. | Now of both. *Run:* seed 133 showed a bug. A replica that began at a checkpoint counts, so a pending predecessor can have no copy. That is [fixed](pending-predecessors.md), and the model has no exception for it. `TestReplicasAtACheckpointFetchPendingPredecessors` replaces the marked test, and also demands the confirmation. Predecessors from a replaced number down are not counted: a lost block must not stop its key. |
 | It did not owe a block that was accepted before retention passed, and confirmed after. | Now owed, unless its number has expired. |
 | A reader that ignores siblings was owed nothing with the label that judges reject, even with no judge. | It must now get the block, a conflict or a `rejected` event. |
 | After any fork, `false_conflict` allowed a possible conflict over nearly any number, by the deleted rule of 24 hashes. | If the application has had that block, the node must now have cause to repeat it. Three stories that passed are now caught. |

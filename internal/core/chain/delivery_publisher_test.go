@@ -187,26 +187,10 @@ func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
 		if h != confirmed && of.Store.Replacement(r.key, h.Seq) != nil {
 			return
 		}
-		copies := r.holders(h, of)
-		if copies+r.beginningBetween(h, confirmed) < r.network.Confirmations {
+		if copies := r.holders(h, of); copies < r.network.Confirmations {
 			r.fail("too few copies: %s is confirmed with %d of %s", describe(confirmed), copies, describe(h))
-		} else if copies < r.network.Confirmations {
-			r.seen["predecessor below a replica's base"]++
 		}
 	}
-}
-
-// beginningBetween counts the holders of a block that lack a predecessor because their history begins above it.
-// That they count as replicas is the open bug of TestReplicasAtACheckpointDoNotVouchForPredecessors.
-func (r *deliveryRun) beginningBetween(predecessor, h *block.Header) (count int) {
-	for _, n := range r.nodes {
-		// A new base counts before it is stored.
-		above := n.Store.Base(r.key) > predecessor.Seq || len(n.Store.Between(r.key, 1, predecessor.Seq)) == 0
-		if above && !n.holds(predecessor) && n.holds(h) {
-			count++
-		}
-	}
-	return count
 }
 
 // wantSiblings checks that a confirmation names the other versions that its node has held since before the call, and only real ones.

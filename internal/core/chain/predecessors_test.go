@@ -4,32 +4,47 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
-func TestReplicasAtACheckpointDoNotVouchForPredecessors(t *testing.T) {
-	knownbug.Expect(t, "copies of its predecessor")
-	w := newWorld(t, 5, 1)
-	producer := w.nodes[0]
-	w.isolate(producer.index)
-	pending := producer.answer(w.body(100), 0).Header
-	w.isolate(4) // the only node that would keep the whole history
-	for _, n := range w.nodes[1:4] {
-		n.checkpoint = []store.Position{idOf(pending)}
+func TestReplicasAtACheckpointFetchPendingPredecessors(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) { wantPredecessorsSaved(t, newWorld(t, 5, 1), restart) })
+		t.Run(name+" behind a sentry", func(t *testing.T) {
+			w := sharedSentryWorld(t, 1, 0)
+			wantPredecessorsSaved(t, w, restart)
+		})
+	}
+}
+
+// wantPredecessorsSaved has every replica begin at a checkpoint that names a pending block, and publishes the next.
+func wantPredecessorsSaved(t *testing.T, w *world, restart bool) {
+	producer, replicas := w.nodes[0], w.nodes[1:4]
+	for _, n := range w.nodes[1:] {
+		n.kill()
+	}
+	var pending []*block.Header
+	for range 3 {
+		pending = append(pending, producer.answer(w.body(100), 0).Header)
+	}
+	for _, n := range replicas {
+		n.checkpoint = []store.Position{idOf(pending[2])}
 		n.restart(memfs.New())
 	}
-	w.ready(w.nodes[:4]...)
-	next := producer.answer(w.body(100), 0)
-	w.run(10 * time.Second)
-	copies := 0
-	for _, n := range w.nodes[1:] {
-		if n.holds(pending) {
-			copies++
-		}
+	if w.ready(w.nodes[:4]...); restart {
+		producer.restart(nil)
+		w.ready(producer)
 	}
-	if next.Confirmed && copies < w.network.Confirmations {
-		t.Errorf("block %d is confirmed with %d copies of its predecessor", next.Header.Seq, copies)
+	next := producer.answer(w.body(100), 0)
+	w.until(10*time.Second, "the next block is confirmed", func() bool { return next.Confirmed })
+	for _, n := range replicas {
+		for _, h := range pending {
+			if !n.holds(h) {
+				t.Errorf("node %d has confirmed block %d without block %d", n.index, next.Header.Seq, h.Seq)
+			}
+		}
 	}
 }

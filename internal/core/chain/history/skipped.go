@@ -100,11 +100,15 @@ func (bs *Bases) noteCheckpointed(l *logs.Log, last uint64) {
 	bs.skips.add(store.Skip{Producer: l.Key, First: last + 1, Last: last, Deadline: bs.node.Now() + bs.node.Store.Window()})
 }
 
-// ReclaimFrom has the skipped blocks above a fork sought, though a checkpoint spared them. Only their headers
-// show which side of it a reader has had.
-func (bs *Bases) ReclaimFrom(l *logs.Log, fork uint64) {
-	if s := bs.skipOf(l.Key); s != nil && fork < s.First {
-		bs.skips.add(store.Skip{Producer: l.Key, First: fork, Last: l.Base - 1, Deadline: s.Deadline})
+// ReclaimFrom has the skipped blocks from a number on sought, though a checkpoint spared them. Above a fork only their
+// headers show which side of it a reader has had, and unconfirmed ones need replicas.
+func (bs *Bases) ReclaimFrom(l *logs.Log, first uint64) {
+	switch s := bs.skipOf(l.Key); {
+	case s == nil || first >= s.First:
+	case s.First <= s.Last: // it has its turn already
+		s.First, s.Last, s.probe = first, l.Base-1, probe{}
+	default:
+		bs.skips.add(store.Skip{Producer: l.Key, First: first, Last: l.Base - 1, Deadline: s.Deadline})
 	}
 }
 

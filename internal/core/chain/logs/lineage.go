@@ -42,6 +42,14 @@ func (ls *Set) Linked(l *Log, h *block.Header) uint64 {
 	return 0
 }
 
+// HoldsDownTo reports whether the node holds the very blocks that a header descends from, down to a number.
+func (ls *Set) HoldsDownTo(h *block.Header, first uint64) bool {
+	for h != nil && h.Seq > first {
+		h = ls.predecessor(h)
+	}
+	return h != nil
+}
+
 // PositionOf returns where a block stands, or for nil nowhere.
 func PositionOf(h *block.Header) store.Position {
 	if h == nil {

@@ -49,7 +49,7 @@ func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 
 // relay asks some contacts for receipts on a producer's behalf, and returns them.
 func (rc *Receipts) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
-	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked}
+	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked, Pending: m.Pending}
 	contacts := rc.node.Sample(rc.node.Contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
 	if !rc.node.Spend(from, len(contacts)*uplink.WireSize(onward)) {
 		return nil
@@ -112,7 +112,7 @@ func (rc *Receipts) vouch(a request) bool {
 		return false
 	}
 	linked := rc.logs.Linked(l, h)
-	if linked > a.confirm.Linked {
+	if linked > a.confirm.Linked || rc.reclaimPending(l, h, a.confirm) {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.
@@ -124,6 +124,20 @@ func (rc *Receipts) vouch(a request) bool {
 	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
 		rc.node.Answer(a.from, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base})
 	})
+	return true
+}
+
+// reclaimPending reports whether the node has skipped unconfirmed predecessors of a block, and has those fetched.
+// A checkpoint does not show that anybody else has saved them.
+func (rc *Receipts) reclaimPending(l *logs.Log, h *block.Header, m *wire.Confirm) bool {
+	first := max(m.Pending, m.Linked)
+	if m.Pending == 0 || first >= l.Base {
+		return false
+	}
+	if held, _ := rc.node.Store.RangeFrom(l.Key, h.Seq); !rc.bases.SkippedTo(l, held.First) || rc.logs.HoldsDownTo(h, first) {
+		return false
+	}
+	rc.bases.ReclaimFrom(l, first)
 	return true
 }
 

@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - A receipt leaves only when the block, and its predecessors from the base that it names, are on disk.
+//     So are the unconfirmed ones below that base, unless they have expired.
 //   - A relay passes each contact's receipt back once for each request.
 package replica
 
@@ -17,6 +18,7 @@ type Receipts struct {
 	node  *local.Node
 	logs  *logs.Set
 	wants *intake.Wants
+	bases logs.Bases
 
 	requests logs.Slot[requests]
 	relayed  []*logs.Log // the producers whose Confirms the node has lately passed on
@@ -26,8 +28,8 @@ type Receipts struct {
 func NewReceipts(node *local.Node) *Receipts { return &Receipts{node: node} }
 
 // Connect names the other parts. Call it once, before anything else.
-func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants) {
-	rc.logs, rc.wants = logs, wants
+func (rc *Receipts) Connect(logs *logs.Set, wants *intake.Wants, bases logs.Bases) {
+	rc.logs, rc.wants, rc.bases = logs, wants, bases
 }
 
 // requests is those about one producer, oldest first.

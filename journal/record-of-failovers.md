@@ -1,7 +1,7 @@
 # The clients' record of failovers
 
 Streams now hand over [every version](every-version.md). This is a check of that on real processes, by a model that did not write the
-code. It uses only what clients sent and got back. The findings are as they stood at `6ce6596c`. A [second check](#the-second-check) followed their fixes.
+code. It uses only what clients sent and got back. The findings are as they stood at `6ce6596c`. A [second check](#the-second-check) followed their fixes, and a [third](#the-third-check) followed that.
 
 ## What is promised
 
@@ -84,7 +84,7 @@ The fourth and seventh came from the random runs, and the others from directed c
 7. **An open stream repeats siblings,** marked, in 17 of 67 runs. One fork of 400 blocks gave up to 26 repeats. Its blocks arrive in scattered order, so they count as more than eight branches.
    `Reader.Owed` notes what the stream has handed over only once nothing is owed, which is the likely cause. Readers that crash and move got up to 587 repeats for 691 blocks, with no old node.
 
-Once, a new validator behind an old sentry had the note `block_stranded`, in a network that was two minutes old. No confirmed block was missing. That record was not kept, and the cause is unknown.
+Once, a new validator behind an old sentry had the note `block_stranded`, in a network that was two minutes old. No confirmed block was missing. That record was not kept. Finding 12 is the likely cause.
 
 ## What held
 
@@ -171,6 +171,23 @@ We expected that counting only answers to polls would make strained nodes unread
 | They are stopped for 1.5 s at a time, and run for 30 ms. | Behind and unready, as on `92225ed1`. Ready 3 s after it ended. |
 | Votes overload their downlinks of 3 Mbit/s, with a queue of 1 s. | One was unready for 2 s. On `92225ed1` none was. |
 | The same, with a queue of 4 s | Often unready, as on `92225ed1`. Ready 12 s after it ended. |
+
+## The third check
+
+The same scripts ran on `53006e44` with new seeds. All nine directed cases passed. The twelve random runs, four of them with expiry, had 147 failovers,
+7,878 confirmed blocks, 1,241 forked numbers and 7,696 resumes. Three runs were flagged, and the product was at fault in each.
+
+12. **An old sentry's receipt caused a false `block_stranded`** (seed 3002; fixed). The block was confirmed and had spread. Its number had two versions, and a receipt of `92772d5`
+    has its base above the last fork. The validator took that for the start of its only peer's history. By the code, an overdue publish below it would also have ended as expired.
+    Now a receipt's base counts for this only if the number before it is not held, or has a version past the window. We chose that over looking for a fork, which the sentry may know of first.
+    With a real old sentry, one replacement and two more blocks gave the note before the change, and none after. A fork that is past the window but not yet pruned can still be mistaken.
+13. **A node does not fetch an expired version of a number that it holds** (seeds 3003 and 3006; [open](../docs/known-issues.md#missed-blocks)). Four streams, on three nodes with an empty or old disk,
+    got a replacement of block 1, a `conflict` with both hashes, and then block 2. The confirmed original had expired, but two peers kept it. The script said "late", but it had not come when
+    the runs ended, 70 s or more later. Below its base a node asks only for numbers that it lacks, and `MissingNamed` leaves out named versions there.
+    In a directed case on real processes, a read by hash there gave 503 and then 404, while a peer served the block. Our first attempts to reproduce it failed, since a node that lacks the number
+    usually gets both versions at once. It must have the replacement first. We did not hurry a fix: fetching parents below the base is what filled disks in findings 6 and 10.
+
+A fifth stream, in seed 3003, began on an empty disk and passed a confirmed, expired sibling of block 27 with no `conflict`. That one never came either. It matches the known issue of a node that never saved such a sibling.
 
 ## Not tried
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -229,6 +230,38 @@ func TestAnOldCursorThatCrossedFromALostBranchIsOwedTheBlocksInItsPlace(t *testi
 				}
 			})
 		}
+	}
+}
+
+const neverHandedOver = "is never handed over"
+
+func TestAnOldCursorGetsAVersionThatComesAfterItsFirstBlock(t *testing.T) {
+	knownbug.Expect(t, neverHandedOver)
+	wantLateVersionsOwed(t, chain[10:11])
+}
+
+func TestAnOldCursorGetsAVersionThatComesBeforeItsFirstBlock(t *testing.T) {
+	wantLateVersionsOwed(t, nil)
+}
+
+// wantLateVersionsOwed resumes an old cursor at block 10, whose blocks 3 to 5 were of a lost branch.
+// Its node gets the other versions only after the reader has taken the given blocks.
+func wantLateVersionsOwed(t *testing.T, meanwhile []store.Item) {
+	m := oldCursor(t, "c3", slices.Concat(chain[:2], fork, chain[5:10]))
+	r := position.NewReader(m, st.History(slices.Concat(chain[:2], chain[5:])...), new(position.Memory))
+	if h, _ := r.Owed(); h != nil {
+		t.Fatalf("block %d is repeated", h.Seq)
+	}
+	for _, item := range meanwhile {
+		r.Take(item.Header, position.NetworkOf(network))
+	}
+	r = position.NewReader(r.Mark(), st.History(chain...), new(position.Memory))
+	r.StopWaiting()
+	for _, late := range chain[2:5] {
+		if h, _ := r.Owed(); h == nil || h.Hash != late.Header.Hash {
+			t.Fatalf("the other version of block %d %s", late.Header.Seq, neverHandedOver)
+		}
+		r.Take(late.Header, position.NetworkOf(network))
 	}
 }
 

@@ -72,11 +72,14 @@ func TestAValidatorBehindSentriesPublishesVotesAndIsListedByThemAlone(t *testing
 
 	for _, pair := range [][2]*nodetest.Member{{validator, others[0]}, {others[1], validator}} {
 		from, to, body := pair[0], pair[1], nodetest.Random(200_000)
-		stream := to.Votes()
-		defer stream.Close()
+		// A vote can reach its voter's own streams last, so the validator's is read before the next vote is cast.
+		streams := []*larkcast.VoteStream{to.Votes(), validator.Votes()}
 		must(t, from.Vote(body[:50]))
-		if got := nextVote(t, stream); got != string(body[:50]) {
-			t.Errorf("got the vote %q", got)
+		for _, stream := range streams {
+			if got := nextVote(t, stream); got != string(body[:50]) {
+				t.Errorf("got the vote %q", got)
+			}
+			stream.Close()
 		}
 		id := from.MustPublish(body)
 		for ctx := nodetest.Context(t); ; time.Sleep(10 * time.Millisecond) {

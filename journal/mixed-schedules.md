@@ -108,3 +108,15 @@ The test was wrong three more times.
 - It wanted such a block even if archived, which streams hold back for good. Neither allowance covers a confirmed block that is owed.
 
 A base still never falls. A key whose only sentry has a checkpoint above a lost block cannot see the peers that wait for it. No seed has shown that.
+
+## With the copies of predecessors counted
+
+The clean batch above ran before the model counted the copies of a confirmed block's predecessors. With that check, and with
+[the fix that it led to](pending-predecessors.md), seeds 900001 to 905000 ran at `e7a9ceb`. No reader missed a confirmed block or had an unmarked repeat, but nine failed. None is traced.
+
+| failure | seeds |
+| --- | --- |
+| A block is confirmed while a predecessor has too few copies. | 900363, 901171, 901512, 901558, 901992, 902486, 903602 |
+| The key is stuck. | 900060, 904688 |
+
+The stuck keys may come from that fix, since a replica now withholds its receipt until it has fetched the pending blocks. That is a guess.

@@ -192,3 +192,9 @@ A fifth stream, in seed 3003, began on an empty disk and passed a confirmed, exp
 ## Not tried
 
 Power loss, disk faults, link delay, NAT, removed keys, guards, Go's streams, retention in real time or of another length, and expiry beside old nodes.
+
+## After the last fix
+
+Twelve fresh runs and nine directed cases at `e7a9ceb`: 151 failovers, 160 old or empty disks, 6,641 confirmed blocks, 185 numbers confirmed twice, and 383,627 deliveries.
+Eleven runs and all the cases were clean. In the twelfth, which had sentries and nodes of `92772d5`, five readers never got four confirmed blocks that an old node had only named in conflicts.
+That looks like the stated limit on upgraded readers, and was not traced.

@@ -142,7 +142,7 @@ func TestTheSearchForASiblingsParentDoesNotBringBackWhatIsBeingPruned(t *testing
 		}
 		return m
 	}
-	n.Store.WantOnly(n.Store.NewAsker(), key, 2)
+	n.Store.Leases.WantOnly(n.Store.Leases.NewAsker(), key, 2)
 	w.run(2 * time.Second)
 	must(n.Store.Consumers.Ack("app", stream.End(n.Store)))
 	must(n.Store.Prune(n.env.Now()))

@@ -240,12 +240,12 @@ func TestASearchEndsWithItsStream(t *testing.T) {
 			events(f)
 		default:
 		}
-		if w.run(time.Second); len(n.Store.Wanted()) != 1 {
+		if w.run(time.Second); len(n.Store.Leases.Wanted()) != 1 {
 			t.Fatal("the search has ended while its stream waits")
 		}
 	}
-	if w.run(time.Minute + time.Second); n.Store.Wanted() != nil {
-		t.Errorf("the node still seeks %v", n.Store.Wanted())
+	if w.run(time.Minute + time.Second); n.Store.Leases.Wanted() != nil {
+		t.Errorf("the node still seeks %v", n.Store.Leases.Wanted())
 	}
 }
 

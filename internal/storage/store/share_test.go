@@ -376,7 +376,7 @@ func TestNoRoomIsKeptForBlocksThatAreGone(t *testing.T) {
 		t.Errorf("the error does not tell why room is left: %v", err)
 	}
 	for _, gone := range []store.Range{{First: 6, Last: 10}, {First: 1, Last: 5}} {
-		s.SetGone(store.Hole{Producer: st.Alice, Range: gone})
+		s.Leases.SetGone(store.Hole{Producer: st.Alice, Range: gone})
 		st.Must(t, errors.Join(s.Prune(0), s.Prune(0)))
 	}
 	if err := fill(); s.Stats().Bytes < opts.Limit*9/10 {

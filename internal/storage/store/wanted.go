@@ -3,11 +3,13 @@ package store
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/consumer"
 )
 
 // maxFindings is how many ranges of one producer are remembered to be gone.
@@ -23,6 +25,15 @@ const (
 	// maxLeases bounds those of one producer. An asker that loses its lease takes another when it is next woken.
 	maxLeases = 256
 )
+
+// Leases is where streams ask for the blocks that are fetched only on request, and where the chain learns what to
+// search for and reports what nobody has. None of it is written to disk.
+type Leases struct {
+	mu        *sync.RWMutex // the store's, which guards the index
+	index     *index
+	consumers *consumer.Registry
+	update    func(change func()) // changes the index, and wakes the streams
+}
 
 // lease is an asker's place among the blocks that are fetched only on request. Streams are never closed, so each Prune
 // wakes them, and a lease lapses unless Want renews it.
@@ -46,11 +57,11 @@ type finding struct {
 }
 
 // NewAsker returns the number of a new follower. No earlier search answers it.
-func (s *Store) NewAsker() Asker {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.index.lastAsker++
-	return s.index.lastAsker
+func (q *Leases) NewAsker() Asker {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.index.lastAsker++
+	return q.index.lastAsker
 }
 
 // unasked returns the number up to which blocks are sought when a follower waits for them: those below the base,
@@ -64,21 +75,21 @@ func (h *history) unasked() uint64 {
 }
 
 // SetEvictedElsewhere notes that most peers have closed a history at a number, and lack its last blocks.
-func (s *Store) SetEvictedElsewhere(producer ident.Key, last uint64) {
-	s.update(func() {
-		h := s.index.edit(producer)
+func (q *Leases) SetEvictedElsewhere(producer ident.Key, last uint64) {
+	q.update(func() {
+		h := q.index.edit(producer)
 		if last > h.evictedElsewhere {
 			h.evictedElsewhere = last
-			s.index.touch(h)
+			q.index.touch(h)
 		}
 	})
 }
 
 // EvictedElsewhere returns the highest number that SetEvictedElsewhere has noted in this run, or zero.
-func (s *Store) EvictedElsewhere(producer ident.Key) uint64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.index.of(producer).evictedElsewhere
+func (q *Leases) EvictedElsewhere(producer ident.Key) uint64 {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	return q.index.of(producer).evictedElsewhere
 }
 
 // findingOf returns the latest finding that covers a number, or the zero one.
@@ -114,31 +125,31 @@ func (x *index) skipped(h *history, seq uint64) bool {
 }
 
 // InReach reports whether the search for a producer's blocks may read ahead to a number, behind bytes that are awaited below it.
-func (s *Store) InReach(producer ident.Key, seq uint64, awaited int64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	h := s.index.of(producer)
-	return len(h.leases) > 0 && s.index.inReach(h, h.leases[0], seq, awaited)
+func (q *Leases) InReach(producer ident.Key, seq uint64, awaited int64) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	h := q.index.of(producer)
+	return len(h.leases) > 0 && q.index.inReach(h, h.leases[0], seq, awaited)
 }
 
 // Want tells the store which block an asker needs next. If the block is established to be gone, it returns the last
 // number of the missing range. Otherwise it leases the blocks from there on that would not be fetched unasked.
-func (s *Store) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, gone bool) {
-	return s.want(producer, lease{asker: asker, seq: seq})
+func (q *Leases) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, gone bool) {
+	return q.want(producer, lease{asker: asker, seq: seq})
 }
 
 // WantOnly leases one number alone. To read ahead from it would bring back blocks that the asker has had,
 // and on a small disk they would take the room of those that it waits for.
-func (s *Store) WantOnly(asker Asker, producer ident.Key, seq uint64) (gone bool) {
-	_, gone = s.want(producer, lease{asker: asker, seq: seq, only: true})
+func (q *Leases) WantOnly(asker Asker, producer ident.Key, seq uint64) (gone bool) {
+	_, gone = q.want(producer, lease{asker: asker, seq: seq, only: true})
 	return gone
 }
 
-func (s *Store) want(producer ident.Key, asked lease) (last uint64, gone bool) {
+func (q *Leases) want(producer ident.Key, asked lease) (last uint64, gone bool) {
 	asker, seq := asked.asker, asked.seq
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	h := s.index.of(producer)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	h := q.index.of(producer)
 	if f := h.findingOf(seq); asker <= f.lastAsker && h.firstLacking(seq) == seq {
 		last, gone = h.lackingThrough(seq, f.Last), true
 	}
@@ -151,17 +162,17 @@ func (s *Store) want(producer ident.Key, asked lease) (last uint64, gone bool) {
 	case needed:
 		h.leases = env.AppendLatest(h.leases, maxLeases, asked)
 		if !h.inWanted {
-			h.inWanted, s.index.wanted = true, append(s.index.wanted, h)
+			h.inWanted, q.index.wanted = true, append(q.index.wanted, h)
 		}
 	}
 	return last, gone
 }
 
 // FetchedOnRequest reports whether a block that the store lacks is fetched only if a follower waits for it.
-func (s *Store) FetchedOnRequest(producer ident.Key, seq uint64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return seq <= s.index.of(producer).unasked()
+func (q *Leases) FetchedOnRequest(producer ident.Key, seq uint64) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	return seq <= q.index.of(producer).unasked()
 }
 
 // Hole is a range of blocks that the store lacks. A follower waits for the first.
@@ -174,11 +185,11 @@ type Hole struct {
 
 // Wanted returns, for each producer that has one, a hole that followers wait at and that would
 // not be filled unasked. The caller fetches from there, or answers with SetGone.
-func (s *Store) Wanted() (wanted []Hole) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.index.wanted = slices.DeleteFunc(s.index.wanted, func(h *history) bool {
-		if hole, found := s.index.nextHole(h); found {
+func (q *Leases) Wanted() (wanted []Hole) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.index.wanted = slices.DeleteFunc(q.index.wanted, func(h *history) bool {
+		if hole, found := q.index.nextHole(h); found {
 			wanted = append(wanted, hole)
 		}
 		h.inWanted = len(h.leases) > 0
@@ -200,11 +211,11 @@ func (x *index) nextHole(h *history) (Hole, bool) {
 }
 
 // Yield sends those who wait at a hole to the back of the queue.
-func (s *Store) Yield(hole Hole) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (q *Leases) Yield(hole Hole) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	var others, waiting []lease
-	h := s.index.edit(hole.Producer)
+	h := q.index.edit(hole.Producer)
 	for _, l := range h.leases {
 		if h.firstLacking(l.seq) == hole.First {
 			waiting = append(waiting, l)
@@ -217,16 +228,16 @@ func (s *Store) Yield(hole Hole) {
 
 // SetGone records that no peer supplies the blocks of a hole. It is the only cause of a gap.
 // The findings are forgotten at a restart, and by the second Prune after the last.
-func (s *Store) SetGone(hole Hole) {
-	s.update(func() {
-		h := s.index.edit(hole.Producer)
+func (q *Leases) SetGone(hole Hole) {
+	q.update(func() {
+		h := q.index.edit(hole.Producer)
 		h.gone = slices.DeleteFunc(h.gone, func(f finding) bool { return f.First == hole.First })
 		h.gone = env.AppendLatest(h.gone, maxFindings, finding{hole.Range, hole.LastAsker})
 		h.goneStale = false
 		if !slices.Contains(h.givenUp, hole.Range) {
 			h.givenUp = env.AppendLatest(h.givenUp, maxFindings, hole.Range)
 		}
-		s.index.touch(h)
+		q.index.touch(h)
 	})
 }
 
@@ -257,19 +268,19 @@ type deliveries struct {
 func (d deliveries) done() bool { return d.streams > 0 && (!d.bodiless || d.streams <= d.consumers) }
 
 // Delivered notes that a stream has handed over a block, with its body or without.
-func (s *Store) Delivered(header *block.Header, withBody bool) {
-	if !s.FetchedOnRequest(header.Producer, header.Seq) {
+func (q *Leases) Delivered(header *block.Header, withBody bool) {
+	if !q.FetchedOnRequest(header.Producer, header.Seq) {
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	var consumers uint16
-	for _, c := range s.Consumers.Set {
+	for _, c := range q.consumers.Set {
 		if c.Seq(header.Producer) < header.Seq {
 			consumers++
 		}
 	}
-	for _, e := range s.index.of(header.Producer).versions(header.Seq) {
+	for _, e := range q.index.of(header.Producer).versions(header.Seq) {
 		if d := e.delivered; e.Header.SameBlock(header) {
 			e.delivered = deliveries{max(d.streams, d.streams+1), max(d.consumers, consumers), d.bodiless || !withBody}
 		}

@@ -36,7 +36,7 @@ func (f *Follower) expiredConflict() (Event, bool) {
 func (f *Follower) seekExpired(l *lane) {
 	for ; len(l.expired) > 0; l.expired = l.expired[1:] {
 		seq := l.expired[0]
-		if gone := f.store.WantOnly(f.ends, l.Producer, seq); !gone && len(f.store.Versions(l.Producer, seq)) == 0 {
+		if gone := f.store.Leases.WantOnly(f.ends, l.Producer, seq); !gone && len(f.store.Versions(l.Producer, seq)) == 0 {
 			return
 		}
 	}

@@ -77,12 +77,12 @@ func expect(t *testing.T, f *stream.Follower, want string) (events []stream.Even
 
 // setGone tells every stream, also those yet to be opened, that nobody has the blocks below a number.
 func setGone(s *store.Store, producer ident.Key, below uint64) {
-	s.SetGone(store.Hole{Producer: producer, Range: store.Range{First: 1, Last: below - 1}, LastAsker: math.MaxUint64})
+	s.Leases.SetGone(store.Hole{Producer: producer, Range: store.Range{First: 1, Last: below - 1}, LastAsker: math.MaxUint64})
 }
 
 func expectWanted(t *testing.T, s *store.Store, seqs ...uint64) {
 	t.Helper()
-	if got := s.Wanted(); !slices.EqualFunc(got, seqs, func(h store.Hole, seq uint64) bool { return h.First == seq }) {
+	if got := s.Leases.Wanted(); !slices.EqualFunc(got, seqs, func(h store.Hole, seq uint64) bool { return h.First == seq }) {
 		t.Fatalf("the store wants %v, want %v", got, seqs)
 	}
 }
@@ -414,7 +414,7 @@ func TestStreamsThatKeepAskingForOneGapLeaveOthersTheirTurn(t *testing.T) {
 	first, further := stream.Follow(s, nil), stream.Follow(s, after(alice[2]))
 	expect(t, first, "")
 	expect(t, further, "")
-	s.SetGone(s.Wanted()[0])
+	s.Leases.SetGone(s.Leases.Wanted()[0])
 	expect(t, first, "gap(a1-2)")
 	expect(t, stream.Follow(s, nil), "")
 	expect(t, further, "")

@@ -17,7 +17,7 @@ func (es *Endings) NoteEviction(l *logs.Log, r *heads.Row, h wire.Head) {
 	closed := es.closures.Of(l)
 	holdsSome := h.Through >= h.Base
 	nothingNew := h.Top <= max(h.Through, l.Through)
-	if !r.Chosen || !h.Closed || holdsSome || nothingNew || es.node.Store.FetchedOnRequest(l.Key, h.Top) {
+	if !r.Chosen || !h.Closed || holdsSome || nothingNew || es.node.Store.Leases.FetchedOnRequest(l.Key, h.Top) {
 		return
 	}
 	if closed.evictionReports == nil {
@@ -47,7 +47,7 @@ func (es *Endings) weighReports(l *logs.Log) (done bool) {
 	if len(tops) >= most && es.readiness.Informed() {
 		slices.Sort(tops)
 		top := tops[len(tops)-most]
-		es.node.Store.SetEvictedElsewhere(l.Key, top)
+		es.node.Store.Leases.SetEvictedElsewhere(l.Key, top)
 		if l.Former && top > closed.end { // a peer that has kept those blocks may serve them
 			closed.end, closed.endTip = top, 0
 			es.Save(l)

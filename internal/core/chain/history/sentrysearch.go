@@ -42,16 +42,16 @@ func (gs *Gaps) searchedFor(from *peer.Peer, m *wire.List) bool {
 	}
 	s := (*searches)[l.Key]
 	if s.asker == 0 || s.nonce != m.Nonce {
-		s = privateSearch{m.Nonce, gs.node.Store.NewAsker()}
+		s = privateSearch{m.Nonce, gs.node.Store.Leases.NewAsker()}
 		(*searches)[l.Key] = s
 	}
 	seq := max(m.Spans[0].First, 1)
 	for seq <= m.Spans[0].Last && len(gs.node.Store.Versions(l.Key, seq)) == 0 {
-		if !gs.node.Store.FetchedOnRequest(l.Key, seq) {
+		if !gs.node.Store.Leases.FetchedOnRequest(l.Key, seq) {
 			// The sentry catches up on this block by itself, if anybody has it. Of an unlisted key it only hears.
 			return !gs.readiness.Starting() && gs.heads.UnclaimedThrough(l) == l.Top && !gs.heads.Reported(l.Name)
 		}
-		last, gone := gs.node.Store.Want(s.asker, l.Key, seq)
+		last, gone := gs.node.Store.Leases.Want(s.asker, l.Key, seq)
 		if !gone {
 			return false
 		}
@@ -111,7 +111,7 @@ func (gs *Gaps) askedOwnPeers(from *peer.Peer, l *logs.Log, m *wire.List) bool {
 		peers = slices.Concat(peers, gs.contactsToAsk(s))
 	}
 	if s.offered(gs.node.Now()) {
-		gs.node.Store.Want(s.asker, l.Key, s.held)
+		gs.node.Store.Leases.Want(s.asker, l.Key, s.held)
 	}
 	return gs.passOn(s, peers)
 }
@@ -200,7 +200,7 @@ func (gs *Gaps) passedSearchOf(from *peer.Peer, m *wire.List) *passedSearch {
 	}
 	s := &passedSearch{
 		from: from, theirs: &wire.List{Producer: m.Producer, Nonce: m.Nonce, Search: true, Wide: m.Wide, Spans: slices.Clone(m.Spans)},
-		nonce: gs.node.ListNonce(), began: now, repeated: now, asker: gs.node.Store.NewAsker(), sent: map[*peer.Peer]int{},
+		nonce: gs.node.ListNonce(), began: now, repeated: now, asker: gs.node.Store.Leases.NewAsker(), sent: map[*peer.Peer]int{},
 	}
 	if all.byPeer.Get(from) == nil {
 		*all.byPeer.Of(from) = map[passedName]*passedSearch{}

@@ -141,9 +141,9 @@ func (bs *Bases) Reclaim(l *logs.Log, r *heads.Row, h wire.Head) {
 	case lacking > s.Last:
 		s.Last = first - 1 // once they are pruned, they must not be fetched again
 	case lacking == s.soughtFrom && now-s.sought < local.GoneAfter:
-	case lacking <= h.Through && bs.node.Store.FetchedOnRequest(l.Key, lacking):
+	case lacking <= h.Through && bs.node.Store.Leases.FetchedOnRequest(l.Key, lacking):
 		s.sought, s.soughtFrom = now, lacking
-		bs.node.Store.Want(bs.node.Store.NewAsker(), l.Key, lacking)
+		bs.node.Store.Leases.Want(bs.node.Store.Leases.NewAsker(), l.Key, lacking)
 	}
 }
 
@@ -151,19 +151,19 @@ func (bs *Bases) Reclaim(l *logs.Log, r *heads.Row, h wire.Head) {
 // It goes down from the last in steps that double, and ends at a block that is past the window.
 func (bs *Bases) seekThroughSentries(s *skip) {
 	l, p, now := bs.logs.Of(s.Producer), &s.probe, bs.node.Now()
-	if !bs.node.Table.BehindSentries() || p.done || now < p.due || l == nil || !bs.node.Store.FetchedOnRequest(s.Producer, s.Last) {
+	if !bs.node.Table.BehindSentries() || p.done || now < p.due || l == nil || !bs.node.Store.Leases.FetchedOnRequest(s.Producer, s.Last) {
 		return
 	}
 	p.first = cmp.Or(p.first, s.Last)
 	if p.asker == 0 {
-		p.asker = bs.node.Store.NewAsker()
+		p.asker = bs.node.Store.Leases.NewAsker()
 	}
 	for seq := p.first; seq <= s.Last; {
 		if held, found := bs.node.Store.RangeFrom(s.Producer, seq); found && held.First <= seq {
 			seq = held.Last + 1
 			continue
 		}
-		last, gone := bs.node.Store.Want(p.asker, s.Producer, seq)
+		last, gone := bs.node.Store.Leases.Want(p.asker, s.Producer, seq)
 		if !gone {
 			return
 		}

@@ -183,7 +183,7 @@ Of other tests it read the removed and changed lines, leaving out changes of nam
 ## Limits that are open bugs
 
 - **A ninth expired sibling** is passed silently. A node must forget hashes, but one number would record that it has forgotten some, and tell the two runs apart. It has a marked test, as has a node that never saved the sibling.
-- **A bootstrap node's invented receipts** count even while an honest contact answers. [The argument](bugs/invented-receipts.md) covers only sentries.
+- **A bootstrap node's invented receipts** count even while an honest contact answers. [The argument](bugs/invented-receipts.md) covers only sentries. That is [fixed](receipts.md#one-relays-word).
 - **An old cursor drops its trail** with the first block that it takes, so a version that the node gets later is not handed over. [The argument](positions.md#earlier-releases) covers only crossings that are over 24 blocks old.
 
 The last two come from reading, and have no test.

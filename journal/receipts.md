@@ -38,9 +38,35 @@ The table then holds the record twice, so one flipped bit there loses nothing, a
 At `920cbc4` a hole was called lost only if nobody claimed it. In seed 41000729 peers held a few of its shreds for ever, so it was never named and the producer never confirmed again.
 A loss now uses the rule of a start: the holders have stopped serving, everybody has been asked, and a quorum has answered. Two timers went.
 
-## Left as it is
+## One relay's word
 
-A producer behind sentries takes their word for who gave a relayed receipt.
+After [invented-receipts](bugs/invented-receipts.md) a bootstrap node was believed like a sentry. It could so confirm a block that had no other copy, while an honest contact
+answered and lacked it. `TestABootstrapNodesWordIsNotEnoughWhileAnotherContactAnswers` showed that in simulation.
+
+| option | why not, or its cost |
+| --- | --- |
+| Never believe a bootstrap node | A small network with one reachable node would confirm nothing. |
+| Dial the replicas that it names | An honest one behind hard NAT cannot be dialed. A liar can answer under each key that it has made, at addresses of its choice. |
+| Count only what is left without any one relay | One liar would add one false replica at most. But a replica that only the bootstrap node reaches would never count, once the producer has a second contact. |
+| **Believe it once another peer has the block, or while no other contact answers** | A second contact that answers, and neither saves the block nor relays a third node's receipt, keeps it pending with `few_peers`. |
+
+So while an honest contact answers, one lying peer that is no sentry cannot confirm a block that has no honest copy, unless one receipt is enough. It can still overstate the number of copies.
+
+### What no rule can close
+
+The producer's only contact that answers is its bootstrap node B. In one run B is honest, two more nodes reach only B, and B relays their receipts.
+In the other B has made two keys and kept the block. The producer gets the same bytes at the same times in both: B can run those nodes itself, and the silence of other
+contacts is the same whether they are dead or cut off. The first run must confirm, or no network with one reachable node ever would. So the second does too.
+
+The same holds for [any sentry](bugs/invented-receipts.md), since one whose fellow is slow looks like one whose fellow's disk is full.
+
+The producer keeps the block for the retention, so it spreads through the next contact. `TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt` is the first run, and
+`TestABlockThatALyingOnlyBootstrapNodeConfirmedSpreadsThroughTheNextContact` the second.
+
+### Two sentries
+
+Each gives its own receipt and relays the other's. That counts twice in all, since the tally goes by keys. But when one came back with a new key and an empty disk, its address
+removed only the old key's own receipt. The relayed one stayed, and two machines made three replicas. Now both go (`TestTwoSentriesThatAreCutOffAreTwoReplicas`).
 
 ## Found by later schedules
 

@@ -21,12 +21,7 @@ func TestOneRelayCannotConfirmABlockWhileAnotherContactAnswers(t *testing.T) {
 		}
 		return m
 	}
-	honest.alter = func(m wire.Message) wire.Message {
-		if m.Type().Family() == wire.FamilyPull {
-			return nil
-		}
-		return m
-	}
+	honest.alter = fetchNothing
 	p := n.answer(w.body(100), 0)
 	w.run(8 * time.Second)
 	if p.Confirmed || invented < 3 {

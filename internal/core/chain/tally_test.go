@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
 
 // behindOneContact returns a producer behind NAT that reaches only node 1, and that has a given bootstrap node.
@@ -79,12 +80,7 @@ func TestANamedRelayDoesNotVouchForAnotherRelaysReceipts(t *testing.T) {
 		}
 		return m
 	}
-	bootstrap.alter = func(m wire.Message) wire.Message {
-		if m.Type().Family() == wire.FamilyPull {
-			return nil
-		}
-		return m
-	}
+	bootstrap.alter = fetchNothing
 	p := producer.answer(w.body(100), 0)
 	if w.run(15 * time.Second); p.Confirmed || !producer.Status().Uncorroborated {
 		t.Errorf("confirmed: %v, with an honest copy: %v", p.Confirmed, bootstrap.holds(p.Header))
@@ -103,4 +99,104 @@ func TestABlockThatALyingSentryConfirmedSpreadsThroughTheNextSentry(t *testing.T
 	w.parted = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) > second.index }
 	validator.meet(second)
 	w.wantOnEveryStream(h.Hash)
+}
+
+// The other contact is honest, and lacks the block that the liar keeps from it.
+func TestABootstrapNodesWordIsNotEnoughWhileAnotherContactAnswers(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 3, 1)
+	producer, liar, honest := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.seed = liar
+	for _, n := range w.nodes {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.network.Confirmations, producer.nat = 3, true
+	liar.inventReceipts()
+	honest.alter = fetchNothing
+	p := producer.answer(w.body(100), 0)
+	if w.run(15 * time.Second); p.Confirmed || !producer.Status().Uncorroborated {
+		t.Errorf("confirmed: %v, with an honest copy: %v", p.Confirmed, honest.holds(p.Header))
+	}
+}
+
+// The second contact reaches nobody else, so it has no receipt to relay.
+func TestABootstrapNodesWordCountsOnceAnotherContactHasTheBlockOrIsSilent(t *testing.T) {
+	t.Parallel()
+	for _, dies := range []bool{false, true} {
+		w, producer, contact := behindOneContact(t, 1)
+		second, apart := w.nodes[2], w.parted
+		producer.strangers, second.alter = 2, fetchNothing
+		w.parted = func(a, b int) bool {
+			if a == second.index || b == second.index {
+				return min(a, b) != producer.index
+			}
+			return apart(a, b)
+		}
+		p := producer.answer(w.body(100), 0)
+		if w.run(5 * time.Second); p.Confirmed || !contact.holds(p.Header) {
+			t.Fatalf("confirmed on one relay's word: %v", p.Confirmed)
+		}
+		if second.alter = nil; dies {
+			second.kill()
+		}
+		w.until(20*time.Second, "the block is confirmed", func() bool { return p.Confirmed })
+	}
+}
+
+// The producer gets the same messages from an honest bootstrap node, whose word must count.
+func TestABlockThatALyingOnlyBootstrapNodeConfirmedSpreadsThroughTheNextContact(t *testing.T) {
+	t.Parallel()
+	w, producer, contact := behindOneContact(t, 1)
+	contact.inventReceipts()
+	h := producer.publish(100)
+	if w.run(retention / 2); w.nodes[2].holds(h) {
+		t.Fatal("the bootstrap node has let the block out")
+	}
+	producer.strangers = 2
+	w.isolate()
+	w.wantOnEveryStream(h.Hash)
+}
+
+// Each sentry gives its own receipt and relays the other's. The second then gets a new key, with which it gives a third.
+func TestTwoSentriesThatAreCutOffAreTwoReplicas(t *testing.T) {
+	t.Parallel()
+	w := idleWorld(t, 5, 1)
+	validator, second := w.nodes[0], w.nodes[2]
+	validator.sentry, validator.secondSentry, validator.nat = w.nodes[1], second, true
+	w.walled = func(a, b int) bool { return min(a, b) == validator.index && max(a, b) > second.index }
+	w.isolate()
+	for _, n := range append(w.nodes[1:], validator) {
+		n.start()
+	}
+	w.ready(w.nodes...)
+	w.isolate(0, 1, 2)
+	p := validator.answer(w.body(100), 0)
+	if w.run(3 * time.Second); p.Confirmed || !second.holds(p.Header) {
+		t.Fatalf("with two copies of three the block is confirmed: %v", p.Confirmed)
+	}
+	second.kill()
+	second.private = keyOf(9)
+	second.key = ident.KeyOf(second.private)
+	for _, n := range w.nodes {
+		if old := n.peers[second.index]; old != nil {
+			old.Gone = true
+			delete(n.peers, second.index)
+		}
+	}
+	second.restart(memfs.New())
+	if w.run(20 * time.Second); p.Confirmed || !second.holds(p.Header) {
+		t.Fatalf("after a new key the block is confirmed: %v", p.Confirmed)
+	}
+	w.isolate()
+	w.redial()
+	w.confirm(p)
+}
+
+// fetchNothing is an alter with which a node gets no block.
+func fetchNothing(m wire.Message) wire.Message {
+	if m.Type().Family() == wire.FamilyPull {
+		return nil
+	}
+	return m
 }

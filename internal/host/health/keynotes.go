@@ -54,7 +54,7 @@ func (n Node) PublishNotes(s *chain.Status) (notes []Note) {
 	switch hidden := n.Core.Overlay.BehindSentries(); {
 	case s.Uncorroborated:
 		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, and this node has only "+
-			"one peer's word for that. Let it reach another, or make that peer a bootstrap node if you trust it.", need)})
+			"one peer's word for that. Let it reach another that saves the block. If it has no other peer, make that one a bootstrap node if you trust it.", need)})
 	case hidden && s.ShortOfReceipts:
 		notes = append(notes, Note{"few_peers", fmt.Sprintf("A block is confirmed once %d other nodes have saved it, "+
 			"and for 10 s the sentries have brought too few receipts.", need)})

@@ -15,7 +15,7 @@ type Status struct {
 	ShortOfReceipts bool
 	Lost            []LostError
 	Withheld        []Withheld
-	// Uncorroborated says that one of them would be confirmed on the word of a single relay, which the operator has not named.
+	// Uncorroborated says that one of them would be confirmed on the word of a single relay, which does not count.
 	Uncorroborated bool
 	// Stranded has each key's lowest block that may not spread, since its number has left the peers' retention.
 	Stranded []*block.Header

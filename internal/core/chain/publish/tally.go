@@ -12,7 +12,8 @@ import (
 
 // tally is the receipts that one block has got.
 //
-// Invariant: no peer makes a tally reach more than one replica by itself, unless the operator has named it.
+// Invariant: no peer makes a tally reach more than one replica by itself, unless the operator has named it
+// as a sentry, or as a bootstrap node and no other contact answers.
 // A relay can invent the receipts that it passes on, and signatures would not help, since keys are free.
 type tally struct {
 	direct  []holder
@@ -31,7 +32,10 @@ func (t *tally) add(from *peer.Peer, m *wire.Receipt) {
 	t.base = max(t.base, m.Base)
 	if m.Replica == from.Key {
 		// Another key at this address may have been the same machine. If it has only moved, it is asked again.
-		t.direct = slices.DeleteFunc(t.direct, func(r holder) bool { return r.addr == from.Addr || r.key == from.Key })
+		if i := slices.IndexFunc(t.direct, func(r holder) bool { return r.addr == from.Addr && r.key != from.Key }); i >= 0 {
+			t.forget(t.direct[i].key)
+		}
+		t.direct = slices.DeleteFunc(t.direct, func(r holder) bool { return r.key == from.Key })
 		t.direct = append(t.direct, holder{from.Key, from.Addr})
 		return
 	}
@@ -41,6 +45,19 @@ func (t *tally) add(from *peer.Peer, m *wire.Receipt) {
 	if named := t.relayed[from.Key]; len(named) < network.MaxConfirmations && !slices.Contains(named, m.Replica) {
 		t.relayed[from.Key] = append(named, m.Replica)
 	}
+}
+
+// forget drops a replica's receipt, by whichever ways it has come.
+func (t *tally) forget(replica ident.Key) {
+	t.direct = slices.DeleteFunc(t.direct, func(r holder) bool { return r.key == replica })
+	for relay, named := range t.relayed {
+		t.relayed[relay] = slices.DeleteFunc(named, func(key ident.Key) bool { return key == replica })
+	}
+}
+
+// heldBesides reports whether any peer but one has sent its own receipt.
+func (t *tally) heldBesides(relay ident.Key) bool {
+	return slices.ContainsFunc(t.direct, func(r holder) bool { return r.key != relay })
 }
 
 // hasFrom reports whether a peer has sent its own receipt.

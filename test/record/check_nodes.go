@@ -1,0 +1,100 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// longPause is clearly over the 3 s after which a node has to get ready again.
+const longPause = 4 * time.Second
+
+// lives checks that no node crashed, or forgot a block on a disk that it kept.
+func (v *verdict) lives(r *record) {
+	for _, l := range r.Lives {
+		if l.Crash != "" {
+			v.breach("crash", "node %d at %v: %s", l.Node, l.To, l.Crash)
+		}
+	}
+	last := map[int]sight{}
+	for _, s := range r.Sights {
+		before := last[s.Node]
+		for key, head := range s.Heads {
+			if head < before.Heads[key] && !r.suffered(s.Node, diskLost, before.From, s.To) {
+				v.breach("forgot", "the head of key %d on node %d fell from %d to %d at %v", key, s.Node, before.Heads[key], head, s.To)
+			}
+		}
+		last[s.Node] = s
+	}
+}
+
+// readiness checks a node's first claim to be ready after each start and each long pause. It must have been
+// in reach of some node, and hold the confirmed blocks of each peer that it was given and could reach throughout.
+func (v *verdict) readiness(r *record) {
+	confirmed := r.confirmations()
+	for _, f := range r.Faults {
+		if f.Kind != down && (f.Kind != paused || f.Lifted-f.Sure < longPause) {
+			continue
+		}
+		node, began := f.Nodes[0], f.Lifted
+		i := slices.IndexFunc(r.Sights, func(s sight) bool { return s.Node == node && s.From > began && s.Ready })
+		if i < 0 || r.old(node, began, r.Sights[i].To) {
+			continue
+		}
+		s := r.Sights[i]
+		v.counts["readiness"]++
+		reached := false
+		for other := range nodeCount {
+			reached = reached || other != node && !r.parted(node, other, f.Sure, s.To)
+		}
+		if !reached {
+			v.breach("ready_alone", "node %d was ready at %v, and can have heard nobody since %v", node, s.To, began)
+		}
+		var top [keyCount]uint64
+		for _, c := range confirmed {
+			if c.To < began {
+				top[c.job.Key] = max(top[c.job.Key], c.Named.Seq)
+			}
+		}
+		given := bootstraps
+		if node == validator {
+			given = sentries
+		}
+		for _, peer := range given {
+			parted := r.any(began, s.To, func(f *fault) bool {
+				return f.Kind == cut && slices.Contains(f.Nodes, node) != slices.Contains(f.Nodes, peer)
+			})
+			if parted || !r.together(began, s.To, peer) {
+				continue
+			}
+			for key, head := range r.headsBefore(peer, began, s.To) {
+				if owed := min(head, top[key]); s.Heads[key] < owed {
+					v.breach("ready_early", "node %d, back at %v, was ready at %v with key %d at %d, where node %d had %d", node, began, s.To, key, s.Heads[key], peer, owed)
+				}
+			}
+		}
+	}
+}
+
+// recovery checks that after the faults every node got ready and stayed so, and confirmed a block of each of its keys.
+func (v *verdict) recovery(r *record) {
+	last := map[int]sight{}
+	for _, s := range r.Sights {
+		if !s.Ready && s.From > r.Calm+recovery && last[s.Node].From <= r.Calm+recovery {
+			v.breach("stuck_unready", "node %d at %v, with the notes %v", s.Node, s.To, s.Notes)
+		}
+		last[s.Node] = s
+	}
+	for node := range nodeCount {
+		if s := last[node]; !s.Ready || s.From < r.Calm {
+			v.breach("stuck_unready", "node %d at the end, last seen at %v with the notes %v", node, s.To, s.Notes)
+		}
+	}
+	confirmed := r.confirmations()
+	for key, nodes := range publishers {
+		for _, node := range nodes {
+			if !slices.ContainsFunc(confirmed, func(c confirmation) bool { return c.job.Key == key && c.Node == node && c.began() > r.Calm }) {
+				v.breach("stuck_key", "node %d confirmed no block of key %d after %v, and has the notes %v", node, key, r.Calm, last[node].Notes)
+			}
+		}
+	}
+}

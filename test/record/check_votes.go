@@ -1,0 +1,117 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	voteWindow = 5 * time.Second        // how long a vote spreads
+	voteSlot   = 132 * time.Millisecond // losses are counted by slot, and those of a node's first as from before its start
+)
+
+// votes checks the streams of votes against the casts.
+func (v *verdict) votes(r *record) {
+	heard := v.voteStreams(r)
+	var allOwed, allLost int
+	for _, l := range r.Lives {
+		var owed, lost, known int
+		for _, c := range r.Casts {
+			if c.From < l.Listening || c.To+voteWindow > l.To {
+				continue
+			}
+			isOwed := r.together(c.From-voteWindow, c.To+voteWindow, path(c.Node, l.Node)...)
+			for serial := c.First; serial < c.First+c.Accepted; serial++ {
+				missing := !slices.Contains(heard[serial], l)
+				owed += count(isOwed)
+				lost += count(isOwed && missing)
+				known += count(missing && c.From > l.Listening+voteSlot && survivors(heard[serial]) >= 3)
+			}
+		}
+		allOwed, allLost = allOwed+owed, allLost+lost
+		if lost*100 > owed {
+			v.breach("votes_lost", "node %d, started at %v, missed %d of %d votes", l.Node, l.From, lost, owed)
+		}
+		if l.To != forever || l.Old {
+			continue
+		}
+		v.counts["votes lost to faults"] += known
+		if known > l.Counted && l.Uncounted > 0 {
+			v.counts["excused: no census"]++
+		} else if known > l.Counted {
+			v.breach("votes_uncounted", "node %d, started at %v, missed %d votes that its peers had, and counted %d", l.Node, l.From, known, l.Counted)
+		}
+	}
+	v.counts["votes owed"], v.counts["votes owed and lost"] = allOwed, allLost
+	if allLost*1000 > allOwed {
+		v.breach("votes_lost", "all nodes together missed %d of %d votes", allLost, allOwed)
+	}
+	v.waitedVotes(r, heard)
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// survivors counts the processes that ran to the end with today's release, and so can tell others what they missed.
+func survivors(lives []*life) (n int) {
+	for _, l := range lives {
+		n += count(l.To == forever && !l.Old)
+	}
+	return n
+}
+
+// voteStreams checks each vote that a stream had, and returns who heard which.
+func (v *verdict) voteStreams(r *record) map[int][]*life {
+	casts := map[int]cast{}
+	for _, c := range r.Casts {
+		unknown := c.Status == 0 || c.Status == http.StatusServiceUnavailable && c.Accepted == 0 && r.suffered(c.Node, down, c.From, c.To)
+		for i := range max(c.Accepted, c.Count*count(unknown)) {
+			casts[c.First+i] = c
+		}
+	}
+	heard, ids, serials := map[int][]*life{}, map[int]string{}, map[string]int{}
+	for _, l := range r.Lives {
+		for _, vote := range l.Votes {
+			v.counts["vote events"]++
+			c, sent := casts[vote.Serial]
+			id, seen := ids[vote.Serial]
+			_, taken := serials[vote.ID]
+			switch {
+			case !sent:
+				v.breach("vote_invented", "node %d streamed vote %d, which was refused or never cast", l.Node, vote.Serial)
+			case slices.Contains(heard[vote.Serial], l):
+				v.breach("vote_repeated", "node %d streamed vote %d twice", l.Node, vote.Serial)
+			case seen && id != vote.ID || !seen && taken:
+				v.breach("vote_id", "node %d gave vote %d the ID %s", l.Node, vote.Serial, vote.ID)
+			case c.Status != 0 && c.To < l.From:
+				v.breach("vote_stale", "node %d, started at %v, streamed vote %d of %v", l.Node, l.From, vote.Serial, c.To)
+			}
+			heard[vote.Serial], ids[vote.Serial], serials[vote.ID] = append(heard[vote.Serial], l), vote.ID, vote.Serial
+		}
+	}
+	return heard
+}
+
+// waitedVotes checks that another node streamed each vote whose cast waited for a peer, unless that peer's stream may have missed it.
+func (v *verdict) waitedVotes(r *record, heard map[int][]*life) {
+	for _, c := range r.Casts {
+		if !c.Wait || c.Status != http.StatusAccepted {
+			continue
+		}
+		v.counts["casts that waited"]++
+		unseen := slices.ContainsFunc(r.Lives, func(l *life) bool {
+			return l.Node != c.Node && l.From < c.To && l.To > c.From && (l.Listening > c.From || l.To < c.To+time.Second) &&
+				!r.parted(c.Node, l.Node, c.From, c.To)
+		})
+		for serial := c.First; serial < c.First+c.Count && !unseen; serial++ {
+			if !slices.ContainsFunc(heard[serial], func(l *life) bool { return l.Node != c.Node }) {
+				v.breach("vote_unheld", "node %d said at %v that a peer holds vote %d, which none streamed", c.Node, c.To, serial)
+			}
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+const (
+	nodeCount     = 12
+	keyCount      = 4
+	confirmations = 2
+	validator     = 11
+)
+
+// The parts that nodes play.
+var (
+	bootstraps = []int{0, 1, 2}
+	keepers    = []int{0, 1} // never lose their disks
+	signers    = []int{5, 6} // call one outside signer, each behind a guard of its own
+	twins      = []int{7, 8} // have one node.key
+	sentries   = []int{9, 10}
+	voters     = []int{3, validator, 5, 4}                         // the loudest first
+	publishers = [keyCount][]int{signers, twins, {validator}, {3}} // of each key, the busiest first
+)
+
+func address(node int) string { return fmt.Sprintf("10.43.%d.2", node) }
+
+func endpoint(node int) string { return fmt.Sprint(address(node), ":", *portFlag+node) }
+
+// system runs a command that has to succeed, and returns its output.
+func system(input string, words ...string) string {
+	cmd := exec.Command(words[0], words[1:]...)
+	cmd.Stdin, cmd.Stderr = strings.NewReader(input), os.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		must(fmt.Errorf("%v: %w", words, err))
+	}
+	return strings.TrimSpace(string(out))
+}
+
+// build gives each node an address on the namespace's loopback, a key and its flags, and writes the network file.
+func (w *world) build() {
+	system("", "ip", "link", "set", "lo", "up")
+	networkFile := filepath.Join(w.dir, "network.toml")
+	for i := range nodeCount {
+		system("", "ip", "addr", "add", address(i)+"/32", "dev", "lo")
+		n := newNode(w, i)
+		n.old.Store(*oldFlag != "" && !slices.Contains(signers, i)) // Releases cannot call a signer.
+		if i == twins[1] {
+			must(os.Mkdir(n.dir, 0o700))
+			system("", "cp", "-a", filepath.Join(w.nodes[twins[0]].dir, "node.key"), n.dir)
+		}
+		n.key = system("", n.binary(), "init", "--data", n.dir)
+		n.flags = []string{"--data", n.dir, "--network", networkFile, "--listen", endpoint(i), "--no-port-mapping"}
+		w.nodes[i] = n
+	}
+	for key, nodes := range publishers {
+		w.keys[key] = w.nodes[nodes[0]].key
+	}
+	socket := filepath.Join(w.dir, "signer.sock")
+	w.keys[0] = serveSigner(socket)
+	for _, i := range signers {
+		n := w.nodes[i]
+		system("", n.binary(), "create-guard", n.dir+".guards", w.keys[0])
+		n.flags = append(n.flags, "--signer", "unix:"+socket, "--signer-keys", w.keys[0], "--guards", n.dir+".guards")
+	}
+	for _, i := range sentries {
+		w.nodes[i].flags = append(w.nodes[i].flags, "--private-peers", w.nodes[validator].key)
+		w.nodes[validator].flags = append(w.nodes[validator].flags, "--sentries", endpoint(i))
+	}
+	text := fmt.Sprintf("name = \"record\"\nconfirmations = %d\nproducers = %s\nvoters = %s\nbootstrap = %s\n", confirmations,
+		encode(w.keys), encode(each(voters, func(i int) string { return w.nodes[i].key })), encode(each(bootstraps, endpoint)))
+	must(os.WriteFile(networkFile, []byte(text), 0o600))
+}
+
+func each(nodes []int, text func(int) string) (texts []string) {
+	for _, n := range nodes {
+		texts = append(texts, text(n))
+	}
+	return texts
+}
+
+// serveSigner signs whatever it is asked to, so that its key can fork. It returns the public key.
+func serveSigner(socket string) string {
+	public, private, err := ed25519.GenerateKey(nil)
+	must(err)
+	listener, err := net.Listen("unix", socket)
+	must(err)
+	go func() {
+		must(http.Serve(listener, http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
+			var request struct{ Messages [][]byte }
+			if err := json.NewDecoder(in.Body).Decode(&request); err != nil {
+				http.Error(out, err.Error(), http.StatusBadRequest)
+				return
+			}
+			var signatures [][]byte
+			for _, m := range request.Messages {
+				signatures = append(signatures, ed25519.Sign(private, m))
+			}
+			_, _ = out.Write(encode(map[string]any{"signatures": signatures})) // The node may have been killed.
+		})))
+	}()
+	return hex.EncodeToString(public)
+}
+
+// partition drops, in silence, what passes between the side and the other nodes.
+func partition(side []int) {
+	system(fmt.Sprintf(`table ip partition { chain input { type filter hook input priority 0
+		ip saddr { %[1]s } ip daddr != { %[1]s } drop
+		ip daddr { %[1]s } ip saddr != { %[1]s } drop
+	}
+}
+`, strings.Join(each(side, address), ",")), "nft", "-f", "-")
+}
+
+func heal() { system("", "nft", "delete", "table", "ip", "partition") }

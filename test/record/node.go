@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// node is a data folder and the `larkcast node` process that runs in it.
+type node struct {
+	w        *world
+	index    int
+	dir, key string
+	flags    []string
+	http     *http.Client
+	old      atomic.Bool // it runs the earlier release
+
+	busy     sync.Mutex // held by the fault that acts on the node, which alone uses the fields below
+	process  *os.Process
+	exited   context.Context
+	stopping atomic.Bool
+}
+
+func newNode(w *world, index int) *node {
+	dir := filepath.Join(w.dir, fmt.Sprint("n", index))
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(dir, "api.sock"))
+	}
+	return &node{w: w, index: index, dir: dir, http: &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 8}}}
+}
+
+func (n *node) binary() string {
+	if n.old.Load() {
+		return *oldFlag
+	}
+	return *binaryFlag
+}
+
+// start runs the node, with the clients that last as long as its process. It returns once the API answers.
+func (n *node) start() {
+	w := n.w
+	logFile, err := os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	must(err)
+	defer logFile.Close()
+	l := &life{Node: n.index, Old: n.old.Load(), From: w.now(), To: forever, Listening: forever}
+	w.edit(func(r *record) { r.Lives = append(r.Lives, l) })
+	fmt.Fprintln(logFile, "== starting at", l.From)
+	cmd := exec.Command(n.binary(), append([]string{"node"}, n.flags...)...)
+	cmd.Stderr = logFile
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Or the kernel wakes a paused node when the shell ends.
+	must(cmd.Start())
+	alive, exit := context.WithCancel(context.Background())
+	n.process, n.exited = cmd.Process, alive
+	n.stopping.Store(false)
+	go func() {
+		defer exit()
+		err := cmd.Wait()
+		w.edit(func(*record) {
+			l.To = w.now()
+			if !n.stopping.Load() || cmd.ProcessState.ExitCode() > 0 {
+				l.Crash = fmt.Sprint("it ended: ", err)
+			}
+		})
+	}()
+	for n.status().status == 0 && w.now() < l.From+recovery && pause(alive, 10*time.Millisecond) {
+	}
+	go n.watch(alive, l)
+	go n.hearVotes(alive, l)
+	go n.witness(alive, l)
+}
+
+func (n *node) status() answer { return n.call(recovery, http.MethodGet, "/v1/status", nil) }
+
+// watch records the status ten times a second.
+func (n *node) watch(alive context.Context, l *life) {
+	for more := true; more; more = pause(alive, 100*time.Millisecond) {
+		s := sight{Node: n.index, From: n.w.now()}
+		got := n.status()
+		if got.status != http.StatusOK {
+			continue
+		}
+		s.To, s.Ready = n.w.now(), got.Ready
+		for _, head := range got.Heads {
+			s.Heads[slices.Index(n.w.keys[:], head.Producer)] = head.Seq
+		}
+		for _, note := range got.Notes {
+			s.Notes = append(s.Notes, note.Code)
+		}
+		lost := got.Drops["slow_vote_reader"]
+		for cause, count := range got.Drops {
+			if strings.HasPrefix(cause, "vote_") && cause != "vote_request_limit" && cause != "vote_before_start" {
+				lost += count
+			}
+		}
+		n.w.edit(func(r *record) { r.Sights, l.Counted, l.Uncounted = append(r.Sights, s), lost, got.Votes.Uncounted })
+	}
+}
+
+// signal needs no check, since a process that has ended by itself is in the record as a crash.
+func (n *node) signal(s syscall.Signal) { _ = n.process.Signal(s) }
+
+// stop returns when the process has ended. One that does not is made to print its stacks, and so counts as crashed.
+func (n *node) stop(s syscall.Signal) {
+	n.stopping.Store(true)
+	n.signal(s)
+	if pause(n.exited, recovery) {
+		n.signal(syscall.SIGQUIT)
+		<-n.exited.Done()
+	}
+}
+
+// backUp copies the folder of a stopped node.
+func (n *node) backUp() {
+	must(os.RemoveAll(n.dir + ".old"))
+	system("", "cp", "-a", n.dir, n.dir+".old")
+}
+
+// rollBack gives a stopped node its last backup.
+func (n *node) rollBack() {
+	must(os.RemoveAll(n.dir))
+	system("", "cp", "-a", n.dir+".old", n.dir)
+}
+
+// wipe leaves a stopped node nothing but its key.
+func (n *node) wipe() {
+	system("", "find", n.dir, "-mindepth", "1", "-not", "-name", "node.key", "-delete")
+}

@@ -107,7 +107,15 @@ The test was wrong three more times.
 - It wanted every held block within 20 s, even an expired one below a hole, which streams hold back for half the grace.
 - It wanted such a block even if archived, which streams hold back for good. Neither allowance covers a confirmed block that is owed.
 
-A base still never falls. A key whose only sentry has a checkpoint above a lost block cannot see the peers that wait for it. No seed has shown that.
+Directed tests then bore out two leads that came from reading the code.
+
+- **A pending version beside a sibling** was called lost behind a sentry, while a peer of the sentry held it. It was worse than seed 141177: no Digest carried a question at all.
+  It now uses the errand of a hole, for which a sentry also waits for claims of other versions (`TestAPendingVersionIsNotLostWhileAPeerOfTheSentryHoldsIt`).
+- **A key whose only sentry had a checkpoint above a lost block** skipped that block on the sentry's word, with its own disk or a new one, and named no loss. The peers that wait for the block
+  are seen only by the sentry, so it now weighs a checkpoint as a key's own node does (`TestABlockIsLostThoughItsOnlySentrysCheckpointLiesAboveIt`). It does so for every producer, since it can start before its validator.
+
+A base still never falls. So a block that is lost only after the sentry has begun above it still stops the key, and `replace` is refused as too old. That is a known issue, with a tested remedy.
+The validator could decline to skip its own blocks, and seek them through the sentry as for a stream. That was not built: on a new disk it cannot tell lost blocks from expired ones.
 
 ## With the copies of predecessors counted
 

@@ -72,7 +72,7 @@ func TestDeliveryThroughRandomFaults(t *testing.T) {
 }
 
 // openDeliverySchedules are expected to fail, each with its symptom. None is traced, and a change of timing can move them.
-var openDeliverySchedules = map[uint64]string{900363: "too few copies", 901558: "too few copies", 900060: "key stuck", 904688: "key stuck"}
+var openDeliverySchedules = map[uint64]string{900363: "too few copies", 901558: "too few copies", 900060: "key stuck"}
 
 func TestDeliverySchedulesThatAreStillOpen(t *testing.T) {
 	t.Parallel()

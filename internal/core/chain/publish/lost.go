@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
@@ -35,7 +34,7 @@ type hole struct {
 	watchdog   readiness.Watchdog
 	holder     ident.Key // a peer that claims a stalled block, or zero
 	askedSince env.Time  // the time for which sentries have a question
-	// answersFrom is from when their answers count. An earlier Digest did not carry the question.
+	// answersFrom is from when their answers count.
 	answersFrom env.Time
 	// unclaimed is the number up to which the answers that made a block lost claimed no other.
 	unclaimed uint64
@@ -105,7 +104,7 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 	}
 	since := h.watchdog.Deadline()
 	if h.askedSince != since && ks.node.Table.BehindSentries() {
-		h.askedSince, h.answersFrom, ks.question = since, now+1, ks.node.Env.Rand.Uint32()|1
+		h.askedSince, h.answersFrom = since, ks.newQuestion()
 	}
 	allAsked, answered := ks.askForLost(p, max(since, h.answersFrom))
 	holder := ks.heads.HolderOfHole(l)
@@ -132,6 +131,16 @@ func (ks *Keys) reviewHole(p *publisher, l *logs.Log) (asking bool) {
 	return true
 }
 
+// newQuestion begins a question about lost blocks, and returns from when answers count. Sentries have to ask their own
+// peers first, and a Digest that has left before did not tell them to.
+func (ks *Keys) newQuestion() env.Time {
+	if !ks.node.Table.BehindSentries() {
+		return ks.node.Now()
+	}
+	ks.question = ks.node.Env.Rand.Uint32() | 1
+	return ks.node.Now() + 1
+}
+
 // askForLost asks the contacts that have not been asked since a time. It reports whether each has
 // answered or is silent, and whether the answers are enough to call a block lost.
 func (ks *Keys) askForLost(p *publisher, since env.Time) (allAsked, answered bool) {
@@ -150,7 +159,9 @@ func (ks *Keys) reviewLostVersions(p *publisher, l *logs.Log) (asking bool) {
 		p.place.versionMissed = 0
 		return false
 	}
-	p.place.versionMissed = cmp.Or(p.place.versionMissed, ks.node.Now())
+	if p.place.versionMissed == 0 {
+		p.place.versionMissed = ks.newQuestion()
+	}
 	if _, answered := ks.askForLost(p, p.place.versionMissed); !answered || ks.heads.HasOpenClaim(l) {
 		return true
 	}

@@ -159,7 +159,7 @@ func (ks *Keys) signed(p *publisher, l *logs.Log, d *draft) *block.Header {
 func (ks *Keys) ErrandOf() *wire.Errand {
 	var seeksBlock, seeksNumber, unfollowed bool
 	for _, p := range ks.keys {
-		seeksBlock = seeksBlock || p.place.hole.inQuestion()
+		seeksBlock = seeksBlock || p.place.hole.inQuestion() || p.place.versionMissed != 0
 		seeksNumber = seeksNumber || p.place.askedAt != 0
 		unfollowed = unfollowed || p.place.unfollowed
 	}

@@ -62,14 +62,15 @@ func (rec *Records) RunErrand(from *peer.Peer, m *wire.Errand) bool {
 }
 
 // nobodyClaims asks all contacts for a private peer that lacks a block of its own. It reports whether each has answered
-// since a time or is silent, and none claims a block of those producers that this node lacks.
+// since a time or is silent, and none claims a block or version of those producers that this node lacks.
 func (rec *Records) nobodyClaims(producers []wire.Producer, since env.Time) bool {
 	done := true
 	for _, name := range producers {
 		key, listed := rec.logs.Listed(name)
 		if listed && rec.trackForPrivatePeer(key) {
 			l := rec.logs.Of(key)
-			done = rec.AskAround(key, since) && rec.heads.UnclaimedThrough(l) == l.Top && !rec.bases.MayMove(l) && done
+			done = rec.AskAround(key, since) && rec.heads.UnclaimedThrough(l) == l.Top && !rec.heads.HasOpenClaim(l) &&
+				!rec.bases.MayMove(l) && done
 		}
 	}
 	rec.node.ReviewWithin(local.ReviewEvery)

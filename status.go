@@ -83,7 +83,7 @@ type TrafficStatus struct {
 	// UpMbit and DownMbit are what the node believes that its link carries.
 	UpMbit   float64 `json:"up_mbit"`
 	DownMbit float64 `json:"down_mbit"`
-	// SentBytes and QueuedBytes are by class: control, live, votes, repair and catch_up.
+	// SentBytes and QueuedBytes are by class: control, live, votes, repair, catch_up and streams.
 	SentBytes     map[string]uint64 `json:"sent_bytes"`
 	QueuedBytes   map[string]uint64 `json:"queued_bytes"`
 	ReceivedBytes uint64            `json:"received_bytes"`

@@ -212,7 +212,7 @@ func (c *checker) averageUpload() {
 		if !n.cheats {
 			_, bytes := c.load(n)
 			sent := n.Traffic.Sent
-			sent.Wire[wire.Votes] = 0
+			sent.Wire[wire.Votes], sent.Wire[wire.Streams] = 0, 0
 			all.Add(sent)
 			sentBy[n.class] += float64(total(sent.Wire))
 			load, loadOf[n.class] = load+bytes, loadOf[n.class]+bytes
@@ -225,7 +225,7 @@ func (c *checker) averageUpload() {
 		u.ByLink[class] = ratio(sent, loadOf[class])
 	}
 	for class := range wire.Classes {
-		if class != wire.Votes {
+		if class != wire.Votes && class != wire.Streams {
 			u.ByClass[class.String()] = ratio(float64(all.Wire[class]), load)
 		}
 	}

@@ -56,6 +56,7 @@ type contact struct {
 	speed, luck    float32 // see score.go
 	opened         env.Time
 	kept           env.Time // when either end was last seen to keep it
+	held           env.Time // until when a service needs it
 	used           env.Time // when it last carried more than pings
 	sent           env.Time // when a datagram last left for it
 	requests       env.Bucket
@@ -176,15 +177,15 @@ func (o *Overlay) displace(c *contact) bool {
 }
 
 // makeRoom closes the session that is least missed: the oldest that neither end keeps, or else the
-// youngest that only the peer keeps. The table's own are never closed.
+// youngest that only the peer or a service keeps. The table's own are never closed.
 func (o *Overlay) makeRoom() bool {
 	var idle, young *contact
 	for _, c := range o.roster.items {
-		switch {
+		switch kept := c.flags.Has(wire.Keep) || o.env.Now() < c.held; {
 		case c.chosen || o.private(c):
-		case !c.flags.Has(wire.Keep) && (idle == nil || c.opened < idle.opened):
+		case !kept && (idle == nil || c.opened < idle.opened):
 			idle = c
-		case c.flags.Has(wire.Keep) && (young == nil || c.opened > young.opened):
+		case kept && (young == nil || c.opened > young.opened):
 			young = c
 		}
 	}
@@ -193,7 +194,7 @@ func (o *Overlay) makeRoom() bool {
 
 // unwanted reports whether neither end has a use for a session.
 func (c *contact) unwanted(now env.Time) bool {
-	if c.chosen || c.flags.Has(wire.Keep) {
+	if c.chosen || c.flags.Has(wire.Keep) || now < c.held {
 		c.kept = now
 		return false
 	}

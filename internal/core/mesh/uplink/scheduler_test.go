@@ -61,7 +61,8 @@ func TestAFullLinkIsPacedAndSharedWithNoClassStarved(t *testing.T) {
 		t.Errorf("%d datagrams left in a second, want 1,000", len(l.out))
 	}
 	if live, votes := sent[wire.Live], sent[wire.Votes]; max(live, votes)-min(live, votes) > 2000 ||
-		live < 3*sent[wire.Repair] || sent[wire.Repair] < 8*sent[wire.CatchUp] || sent[wire.CatchUp] < 5000 {
+		live < 3*sent[wire.Repair] || sent[wire.Repair] < 8*sent[wire.CatchUp] || sent[wire.CatchUp] < 5000 ||
+		sent[wire.Streams] >= sent[wire.CatchUp] || sent[wire.Streams] < 2000 {
 		t.Errorf("the classes got %v", sent)
 	}
 	l.Send(l.to, wire.Control, &wire.Probe{})

@@ -114,17 +114,32 @@ Directed tests then bore out two leads that came from reading the code.
 - **A key whose only sentry had a checkpoint above a lost block** skipped that block on the sentry's word, with its own disk or a new one, and named no loss. The peers that wait for the block
   are seen only by the sentry, so it now weighs a checkpoint as a key's own node does (`TestABlockIsLostThoughItsOnlySentrysCheckpointLiesAboveIt`). It does so for every producer, since it can start before its validator.
 
-A base still never falls. So a block that is lost only after the sentry has begun above it still stops the key, and `replace` is refused as too old. That is a known issue, with a tested remedy.
+A block that was lost only after the sentry had begun above it still stopped the key, until [bases could fall](#a-base-that-falls).
 The validator could decline to skip its own blocks, and seek them through the sentry as for a stream. That was not built: on a new disk it cannot tell lost blocks from expired ones.
 
 ## With the copies of predecessors counted
 
 The clean batch above ran before the model counted the copies of a confirmed block's predecessors. With that check, and with
-[the fix that it led to](pending-predecessors.md), seeds 900001 to 905000 ran at `e7a9ceb`. No reader missed a confirmed block or had an unmarked repeat, but nine failed. None is traced.
+[the fix that it led to](pending-predecessors.md), seeds 900001 to 905000 ran at `e7a9ceb`. No reader missed a confirmed block or had an unmarked repeat, but nine failed.
 
-| failure | seeds |
+| seeds | cause | change |
+| --- | --- | --- |
+| 900363, 901171, 901512, 901558, 901992, 903602 | Receipts for a block above a replaced number excused all below that number. They also covered earlier pending blocks, whose own requests had excused nothing. | [Only the replaced block is excused](pending-predecessors.md#below-a-replaced-block). |
+| 902486 | A replica gave an honest receipt. It then unlisted the key and evicted the block from its full disk, and the model had not noted the copy. | The test notes a node's copies before it unlists the key, as before other faults that destroy them. |
+| 900060, 904688 | The key's node began at a checkpoint above a lost block, while it saw only a peer or sentry that had skipped it too. All others waited there for good. | The base falls. |
+
+We had guessed that the stuck keys came from replicas that withhold receipts while they fetch pending blocks. That was wrong.
+
+## A base that falls
+
+Three earlier fixes made a key's node more careful before it skips. No such care can be enough, since the node decides by the peers in reach, and one behind a sentry never sees the others.
+
+| option | result |
 | --- | --- |
-| A block is confirmed while a predecessor has too few copies. | 900363, 901171, 901512, 901558, 901992, 902486, 903602 |
-| The key is stuck. | 900060, 904688 |
+| Replicas vouch above their hole, if the producer's base lies above it | Not built. The key goes on, but nobody ever names the lost block, and most streams stop there. |
+| Peers skip on the word of the key's node | Not built. Readers get a gap in place of a replacement, and a sentry hides whose word it is. |
+| Replicas name their hole in an Objection, and the key replaces a block below its base | Not built. It needs a second way to call a block lost. |
+| The key's node and its sentries take the skip back | Chosen. No message changes, and the usual search then calls the block lost. |
 
-The stuck keys may come from that fix, since a replica now withholds its receipt until it has fetched the pending blocks. That is a guess.
+It takes most peers, each held up for 7 s, within one window of the skip. If fewer wait, those that have skipped outvote them, and they skip too.
+The first try had a sentry do this only for the keys that it tracks. The directed test failed, since a sentry that has restarted tracks none until its validator asks it something.

@@ -25,3 +25,24 @@ With that try, a reader in seed 373 missed an unconfirmed sibling of an expired 
 - Older replicas ignore the field, and older relays drop it.
 - A pending block that is past the window, or below the producer's own base, does not count as retained.
 - A receipt's base is unchanged. So the publish of a block below it can still end as expired, though the block now has its copies.
+
+## Below a replaced block
+
+Peers may never take a block that has been replaced, so Confirm's `linked` excused it, and with it the whole branch below. Six of 5,000 mixed schedules then confirmed
+a block whose predecessor had too few copies, once none. Each time it was an earlier pending block that the receipts covered, though its own request had excused nothing.
+
+| option | result |
+| --- | --- |
+| Cover an earlier block only if the receipts meet its own request | Not built. It mends the six, and leaves the later block confirmed over the same missing copies. |
+| Excuse nothing | Not built. A block that peers defer for good, or that older ones reject, would stop the key even after its replacement. |
+| The producer has the block below the replaced one confirmed first | Not built. It would work with older replicas, but none vouches below its base, so checkpoints could stop the key for an hour. |
+| Confirm lists the stretches of the branch between replaced blocks, and a replica needs them all | Chosen. It adds one byte, and about 12 for each stretch. |
+
+What a block asks for now includes all that any of its predecessors asks for. So covering is right by construction, and the same loop serves replicas at a checkpoint.
+The model used to stop at the first replaced number. It now passes over that number alone. `TestAReplacementExcusesNoPredecessorBelowIt` failed before, with and without a sentry.
+
+Two cases stay outside the promise, since a producer cannot tell two runs apart.
+
+- The replaced block itself. In one run the peers' application takes it in a minute, and in the other never. Until then every message is the same. To wait is to stop the key in
+  the second run, though its operator has done the one thing that is meant to free it.
+- A version that the producer lacks, and the branch below it. In one run a holder is cut off, and in the other the block is lost everywhere. Without its header the producer does not even know which blocks it descends from.

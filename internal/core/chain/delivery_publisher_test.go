@@ -176,8 +176,8 @@ func (r *deliveryRun) holders(h *block.Header, but *node) (count int) {
 	return count
 }
 
-// wantCopies checks the replicas of a confirmed block and of its retained predecessors. They may do without those from
-// a replaced number down.
+// wantCopies checks the replicas of a confirmed block and of its retained predecessors. They may do without one whose
+// number has a replacement, but not without those below it.
 func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
 	held := map[block.Ref]*block.Header{}
 	for _, h := range r.held(of) {
@@ -185,7 +185,7 @@ func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
 	}
 	for h := confirmed; h != nil && h.Seq > r.expired; h = held[h.Parent] {
 		if h != confirmed && of.Store.Replacement(r.key, h.Seq) != nil {
-			return
+			continue
 		}
 		if copies := r.holders(h, of); copies < r.network.Confirmations {
 			r.fail("too few copies: %s is confirmed with %d of %s", describe(confirmed), copies, describe(h))

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/signer"
@@ -71,22 +70,9 @@ func TestDeliveryThroughRandomFaults(t *testing.T) {
 	}
 }
 
-// openDeliverySchedules are expected to fail, each with its symptom. None is traced, and a change of timing can move them.
-var openDeliverySchedules = map[uint64]string{900363: "too few copies", 901558: "too few copies", 900060: "key stuck"}
-
-func TestDeliverySchedulesThatAreStillOpen(t *testing.T) {
-	t.Parallel()
-	for seed := range openDeliverySchedules {
-		runDelivery(t, seed)
-	}
-}
-
 func runDelivery(t *testing.T, seed uint64) {
 	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 		t.Parallel()
-		if symptom, open := openDeliverySchedules[seed]; open {
-			knownbug.Expect(t, symptom)
-		}
 		r := newDeliveryRun(t, seed)
 		r.suffer(20 + r.rand.IntN(30))
 		r.outlastRetention()

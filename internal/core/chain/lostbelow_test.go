@@ -42,12 +42,46 @@ func (w *world) mendsBlock2(n *node) {
 	n.publish(100)
 }
 
+// openOrBehindASentry has two worlds in which node 0 is the producer. Node 1 is its sentry in one.
+var openOrBehindASentry = map[string]func(*testing.T) *world{
+	"in the open":     func(t *testing.T) *world { return newWorld(t, 5, 1) },
+	"behind a sentry": func(t *testing.T) *world { return sharedSentryWorld(t, 1, 0) },
+}
+
+func TestAKeyTakesBackItsCheckpointIfPeersWaitBelowIt(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		t.Run(name, func(t *testing.T) {
+			w := begin(t)
+			n, skipping := w.nodes[0], w.nodes[1]
+			w.spread(n.publish(100))
+			n.kill()
+			lost, body := w.sign(0, 2, n.Store.Latest(n.key).Hash, w.body(100)), w.body(100)
+			last := w.sign(0, 3, lost.Hash, body)
+			skipping.push(last, body)
+			w.spread(last)
+			skipping.restartAt(memfs.New(), positionOf(lost))
+			w.spread(last)
+			w.walled = w.parted
+			w.isolate(0, 1)
+			n.restartAt(memfs.New(), positionOf(last))
+			w.until(30*time.Second, "the key's node skips block 2", func() bool {
+				n.turn(n.ForceReady)
+				return n.Store.Base(n.key) > 2
+			})
+			w.isolate()
+			w.redial()
+			w.mendsBlock2(n)
+			if h := n.Store.Replacement(n.key, 2); h.Prev != lost.Prev {
+				t.Error("the replacement does not name block 1")
+			}
+		})
+	}
+}
+
 func TestABlockIsLostThoughAPeersCheckpointLiesAboveIt(t *testing.T) {
 	t.Parallel()
-	for name, begin := range map[string]func(*testing.T) *world{
-		"in the open":     func(t *testing.T) *world { return newWorld(t, 5, 1) },
-		"behind a sentry": func(t *testing.T) *world { return sharedSentryWorld(t, 1, 0) },
-	} {
+	for name, begin := range openOrBehindASentry {
 		t.Run(name, func(t *testing.T) {
 			w := begin(t)
 			loseBelowACheckpoint(w)

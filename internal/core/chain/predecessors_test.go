@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -46,5 +48,38 @@ func wantPredecessorsSaved(t *testing.T, w *world, restart bool) {
 				t.Errorf("node %d has confirmed block %d without block %d", n.index, next.Header.Seq, h.Seq)
 			}
 		}
+	}
+}
+
+// The replicas hold another version of the predecessor, so they have no hole to keep them from vouching.
+func TestAReplacementExcusesNoPredecessorBelowIt(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		t.Run(name, func(t *testing.T) {
+			w := begin(t)
+			n, body := w.nodes[0], w.body(100)
+			w.deferBad()
+			n.alter = mute
+			first, replaced, last := n.publishBad(), n.publishBad(), n.answer(w.body(100), 3)
+			n.replace(2)
+			sibling := w.sign(0, 1, ident.Hash{}, body)
+			w.nodes[1].push(sibling, body)
+			n.alter = nil
+			w.spread(sibling, last.Header)
+			if w.run(5 * time.Second); last.Confirmed {
+				t.Fatal("block 3 is confirmed with no copy of block 1")
+			}
+			for _, replica := range w.nodes[1:] {
+				replica.Validate = func(h *block.Header) judge.Verdict {
+					if h.SameBlock(first.Header) {
+						return judge.Accept
+					}
+					return deferLabel("bad")(h)
+				}
+			}
+			if w.confirm(last); replaced.Confirmed {
+				t.Error("the replaced block is confirmed with no copy")
+			}
+		})
 	}
 }

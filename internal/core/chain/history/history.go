@@ -4,6 +4,7 @@
 // Invariants:
 //   - Apart from pruning, a base rises only on a header that is signed for this network.
 //   - A checkpoint moves no base until a header bears it out.
+//   - A key's node and its sentries do not stay above a skipped block for which most peers wait.
 //   - One witness raises a former key's end only until its deadline, and up to its ceiling.
 //   - A gap needs every chosen peer to have said no or to be gone, but for a minority that has had its time.
 package history
@@ -56,6 +57,7 @@ func (bs *Bases) Connect(
 type origin struct {
 	search   baseSearch
 	proposal *Proposal // its position in the checkpoint, while a header may yet bear that out
+	waiting  map[*heads.Row]waiting
 }
 
 // Records is what this package needs of replica.Records, which follows the keys that sign here or behind this sentry.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
@@ -83,15 +84,41 @@ func (ls *Set) Replaced(h *block.Header) bool {
 	return last != nil && !last.SameBlock(h)
 }
 
-// LinkedFrom returns the number down to which a replica needs the very versions that a block descends from, or zero for
-// all. That ends where this node lacks one itself, or has replaced it: peers may never take that one.
-func (ls *Set) LinkedFrom(l *Log, h *block.Header) (from uint64) {
+// Stretches returns what a replica must hold of a block's branch, beginning with the block itself. That is all that
+// this node holds of it, but for the blocks that have been replaced: peers may never take those.
+func (ls *Set) Stretches(l *Log, h *block.Header) (all []wire.Stretch) {
+	for h != nil {
+		held := ls.heldFrom(l, h)
+		s := wire.Stretch{Block: h.Ref(), First: held, Last: h.Seq}
+		if len(all) < wire.MaxStretches {
+			s.First = ls.unreplacedFrom(l, h, held)
+		}
+		if all = append(all, s); s.First == held {
+			break
+		}
+		for h != nil && (h.Seq >= s.First || ls.Replaced(h)) {
+			if h.Seq <= held {
+				return all
+			}
+			h = ls.predecessor(h)
+		}
+	}
+	return all
+}
+
+// heldFrom returns the number down to which the history has the very versions that a block descends from, or zero for all.
+func (ls *Set) heldFrom(l *Log, h *block.Header) (from uint64) {
 	if h.Seq <= l.Through {
 		from = ls.Linked(l, h)
 	}
 	if base := ls.node.Store.BeginsAfter(l.Key).Seq + 1; base > 1 && base <= h.Seq {
 		from = max(from, base) // the node cannot tell what was replaced below it
 	}
+	return from
+}
+
+// unreplacedFrom returns the number after a block's last predecessor that has been replaced, if that is above from.
+func (ls *Set) unreplacedFrom(l *Log, h *block.Header, from uint64) uint64 {
 	lowest := slices.IndexFunc(l.forks, func(f fork) bool { return ls.node.Store.Replacement(l.Key, f.seq) != nil })
 	if lowest < 0 || l.forks[lowest].seq >= h.Seq {
 		return from

@@ -38,6 +38,12 @@ func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 		rc.node.Env.Count("drop_confirm_unlisted")
 		return
 	}
+	m.Earlier = m.Earlier[:min(len(m.Earlier), wire.MaxStretches)]
+	for _, s := range m.Earlier {
+		if s.Last >= l.Base && rc.node.Store.ByRef(s.Block) == nil {
+			rc.wants.NoteHolder(from, s.Block, false)
+		}
+	}
 	a := request{from: from, confirm: m, at: rc.node.Now(), trusted: from.Key == l.Key || rc.node.IsPrivate(from)}
 	if m.Relay {
 		a.awaited = rc.relay(from, m)
@@ -49,7 +55,7 @@ func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 
 // relay asks some contacts for receipts on a producer's behalf, and returns them.
 func (rc *Receipts) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
-	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked, Pending: m.Pending}
+	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked, Pending: m.Pending, Earlier: m.Earlier}
 	contacts := rc.node.Sample(rc.node.Contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
 	if !rc.node.Spend(from, len(contacts)*uplink.WireSize(onward)) {
 		return nil
@@ -111,8 +117,7 @@ func (rc *Receipts) vouch(a request) bool {
 	if l == nil || h.Seq < l.Base || h.Seq > l.Through {
 		return false
 	}
-	linked := rc.logs.Linked(l, h)
-	if linked > a.confirm.Linked || rc.reclaimPending(l, h, a.confirm) {
+	if !rc.holdsBranch(l, h, a.confirm) {
 		return false
 	}
 	// Reading an old block costs the disk, so the asker pays for it.
@@ -120,24 +125,31 @@ func (rc *Receipts) vouch(a request) bool {
 		rc.node.Env.Count("drop_chain_answer_budget")
 		return true
 	}
-	base := max(l.Base, linked)
+	base := max(l.Base, rc.logs.Linked(l, h))
 	rc.node.Bulk.Read(h, a.confirm.Block, func(body []byte) {
 		rc.node.Answer(a.from, &wire.Receipt{Block: a.confirm.Block, Replica: rc.node.Self, Sample: SampleOf(body, a.confirm.Salt), Base: base})
 	})
 	return true
 }
 
-// reclaimPending reports whether the node has skipped unconfirmed predecessors of a block, and has those fetched.
-// A checkpoint does not show that anybody else has saved them.
-func (rc *Receipts) reclaimPending(l *logs.Log, h *block.Header, m *wire.Confirm) bool {
-	first := max(m.Pending, m.Linked)
-	if m.Pending == 0 || first >= l.Base {
-		return false
+// holdsBranch reports whether the node has the predecessors that a request asks for, from its base on. Unconfirmed ones
+// that it has skipped count too, and it has those fetched: a checkpoint does not show that anybody else has saved them.
+func (rc *Receipts) holdsBranch(l *logs.Log, h *block.Header, m *wire.Confirm) bool {
+	from := l.Base
+	if held, _ := rc.node.Store.RangeFrom(l.Key, h.Seq); m.Pending != 0 && rc.bases.SkippedTo(l, held.First) {
+		from = min(from, m.Pending)
 	}
-	if held, _ := rc.node.Store.RangeFrom(l.Key, h.Seq); !rc.bases.SkippedTo(l, held.First) || rc.logs.HoldsDownTo(h, first) {
-		return false
+	for _, s := range slices.Concat([]wire.Stretch{{Block: m.Block, First: m.Linked, Last: h.Seq}}, m.Earlier) {
+		last, first := rc.node.Store.ByRef(s.Block), max(from, s.First)
+		switch {
+		case s.Last < from:
+		case first < l.Base && !rc.logs.HoldsDownTo(last, first):
+			rc.bases.ReclaimFrom(l, first)
+			return false
+		case last == nil || rc.logs.Linked(l, last) > first:
+			return false
+		}
 	}
-	rc.bases.ReclaimFrom(l, first)
 	return true
 }
 

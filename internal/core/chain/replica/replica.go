@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A receipt leaves only when the block, and its predecessors from the base that it names, are on disk.
-//     So are the unconfirmed ones below that base, unless they have expired.
+//     So are those that the producer names below a replaced one, and the unconfirmed ones below the base, unless they have expired.
 //   - A relay passes each contact's receipt back once for each request.
 package replica
 

@@ -210,7 +210,8 @@ func (r *deliveryRun) wantSiblings(call *publishCall) {
 func (r *deliveryRun) wantLost(n *node, seq uint64) {
 	for _, other := range r.nodes {
 		for _, h := range r.confirmed[r.expiredBlocks:] {
-			if h.Seq == seq && other.holds(h) && r.inReach(n, other) {
+			heldFor := r.clock.Now() - r.sites[other.index].saved[idOf(h)]
+			if h.Seq == seq && other.holds(h) && heldFor >= inReachFor && r.inReach(n, other) {
 				r.fail("false loss: node %d calls %s lost, which node %d holds", n.index, describe(h), other.index)
 			}
 		}

@@ -58,7 +58,8 @@ type site struct {
 	full   bool // its disk has little or no room
 	backup *memfs.FS
 	waits  *stream.Waits
-	upset  env.Time // when a fault last hit it or ended
+	upset  env.Time                    // when a fault last hit it or ended
+	saved  map[store.Position]env.Time // when this run first saved each block
 }
 
 // TestDeliveryThroughRandomFaults mixes failovers, replacements, lost and old disks, partitions, judges and retention
@@ -119,6 +120,9 @@ func (r *deliveryRun) boot(n *node) {
 	n.Paused = false
 	n.start()
 	r.sites[n.index].waits = stream.NewWaits(r.clock.Now, n.Ready)
+	saved := map[store.Position]env.Time{}
+	r.sites[n.index].saved = saved
+	n.Saved = func(h *block.Header) { saved[idOf(h)] = cmp.Or(saved[idOf(h)], r.clock.Now()) }
 	if r.sites[n.index].judges {
 		n.Validate = rejectBad
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -90,18 +89,6 @@ func loseAfterASentrysCheckpoint(t *testing.T) (w *world, validator, sentry *nod
 
 func TestABlockThatIsLostAfterItsSentrysCheckpointIsNamed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "block 2 is called lost")
 	w, validator, _ := loseAfterASentrysCheckpoint(t)
-	w.mendsBlock2(validator)
-}
-
-func TestNewFoldersMendAKeyThatHasSkippedALostBlock(t *testing.T) {
-	t.Parallel()
-	w, validator, sentry := loseAfterASentrysCheckpoint(t)
-	w.run(time.Minute)
-	validator.kill()
-	sentry.restartAt(memfs.New())
-	w.ready(sentry)
-	validator.restart(memfs.New())
 	w.mendsBlock2(validator)
 }

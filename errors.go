@@ -75,10 +75,12 @@ type GapError struct {
 	Producer Key    `json:"producer"`
 	First    uint64 `json:"first"`
 	Last     uint64 `json:"last"`
+	// Lineage is for an application that keeps positions. It accepts the loss by setting the producer's to Last, with
+	// a zero hash and this lineage. Blocks that turn up after all then come as siblings.
+	Lineage Lineage `json:"lineage"`
 	// Checkpoint is the cursor from which an application that accepts the loss goes on.
 	Checkpoint Cursor `json:"checkpoint"`
-	// Others are the gaps of other producers that the node knows of too. An application that keeps
-	// positions accepts a loss by setting that producer's to Last, with a zero hash.
+	// Others are the gaps of other producers that the node knows of too.
 	Others []Missing `json:"others,omitempty"`
 }
 
@@ -87,6 +89,8 @@ type Missing struct {
 	Producer Key    `json:"producer"`
 	First    uint64 `json:"first"`
 	Last     uint64 `json:"last"`
+	// Lineage is as in [GapError].
+	Lineage Lineage `json:"lineage"`
 }
 
 func (e *GapError) Error() string {

@@ -243,7 +243,7 @@ func (s *subscriber) takeConflict(e *stream.Event) {
 }
 
 // takeGap goes home for blocks that have expired elsewhere, and accepts the loss of those that no consumer kept, or that
-// were lost everywhere. The confirmed ones among the latter are still owed.
+// were lost everywhere. The latter are still owed if they come back.
 func (s *subscriber) takeGap(e *stream.Event) {
 	s.note("gap %d to %d", e.Seq, e.Last)
 	s.open = nil
@@ -252,7 +252,7 @@ func (s *subscriber) takeGap(e *stream.Event) {
 	case e.Last <= s.run.expired && s.home != nil && s.at != s.home:
 		s.at = s.home
 	case e.Last <= s.mayMiss || !slices.ContainsFunc(s.run.nodes, holds):
-		s.mayMiss = max(s.mayMiss, e.Last)
+		s.mayMiss = max(s.mayMiss, min(e.Last, s.run.expired))
 		s.run.seen["gap"]++
 		s.stored = s.text(s.cursor.After(e), e.Position())
 	default: // a node that begins at a checkpoint has found no holder of the older blocks

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -403,6 +404,43 @@ func TestAGapEndsTheStream(t *testing.T) {
 		next("")
 	}
 	c.refused("GET /v1/blocks/"+m.Key().String()+"/1", "", 410, "expired")
+}
+
+func TestALostBlockThatIsPublishedAgainComesAfterItsGapWasAccepted(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 1)[0]
+	loseDisk := func(checkpoint larkcast.Cursor) *caller {
+		must(t, errors.Join(m.Close(), os.RemoveAll(filepath.Join(m.Config.DataDir, datadir.StoreDir))))
+		m.Config.Checkpoint = checkpoint
+		must(t, m.Start().WaitReady(nodetest.Context(t)))
+		return newCaller(t, m)
+	}
+	m.MustPublish([]byte("lost"))
+	checkpoint, err := m.Checkpoint()
+	must(t, err)
+	c := loseDisk(checkpoint)
+	c.json("POST /v1/blocks?seq=2", "next", 200)
+
+	resume := func(seq, hash, lineage any) func(string) object {
+		body, err := json.Marshal(object{"positions": []object{{"producer": m.Key(), "seq": seq, "hash": hash, "lineage": lineage}}})
+		must(t, err)
+		return c.streamOf("POST /v1/events/blocks", string(body))
+	}
+	after := func(cursor any) func(string) object { return c.stream(fmt.Sprint("/v1/events/blocks?after=", cursor)) }
+	gap := after("c1_____w")("gap")
+	cursor := after(gap["checkpoint"])("block")["cursor"]
+	last := resume(gap["last"], nil, gap["lineage"])("block")
+
+	c = loseDisk("")
+	c.json("POST /v1/blocks?seq=1", "lost", 200)
+	c.json("POST /v1/blocks?seq=2", "next", 200)
+	c.json("POST /v1/blocks?seq=3", "last", 200)
+	for _, next := range []func(string) object{
+		after(gap["checkpoint"]), after(cursor), resume(gap["last"], nil, gap["lineage"]), resume(last["seq"], last["hash"], last["lineage"]),
+	} {
+		next("conflict")
+		equal(t, next("sibling")["hash"], fmt.Sprintf("%x", sha256.Sum256([]byte("lost"))))
+	}
 }
 
 func TestTheSocketIsItsOwnersAloneEvenInADeepFolder(t *testing.T) {

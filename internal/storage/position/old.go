@@ -8,8 +8,7 @@ import (
 )
 
 // This file reads what earlier releases gave out and stored. Their streams handed over one version of each number, and
-// a position does not say which: after a crossing it is not the ancestor. So every version of a contested number up to
-// such a position is owed, as a possible repeat. The same holds for a position without a lineage.
+// a position does not say which: after a crossing it is not the ancestor. So such a position has only a [claim].
 
 // old reads 8 or 16 hex digits, with or without 0x, or no text at all. The low half is a ref. The high half is zero,
 // or how far back the last ancestor lies that the reader may not have heard of.
@@ -23,7 +22,7 @@ func (l Lineage) old() (_ uint64, ok bool) {
 }
 
 func oldTree(at Position, last ref, depth uint64) tree {
-	main := &branch{low: 1, first: at.Seq, last: at.Seq, ref: last}
+	main := &branch{low: 1, first: at.Seq, last: at.Seq, below: uncontested, ref: last}
 	if depth > 0 && depth < at.Seq {
 		main.low = at.Seq - depth + 1
 	}
@@ -50,7 +49,7 @@ func (old oldMark) mark() Mark {
 		return Mark{Position: old.Position}
 	}
 	t := oldTree(old.Position, old.ref, old.depth)
-	t.trail = old.trail
+	t.trail, t.main().below = old.trail, unforked
 	for seq := old.Seq - min(old.Seq, oldAnchors*oldAnchorEvery) + 1; seq < old.Seq; seq++ {
 		if seq%oldAnchorEvery == 0 {
 			t.main().anchors = append(t.main().anchors, anchor{seq, old.ring[seq/oldAnchorEvery%oldAnchors]})

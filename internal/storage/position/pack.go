@@ -61,9 +61,10 @@ func (t *tree) Mark() Mark {
 	return Mark{Position: t.Position, ends: t.packEnds(), anchors: t.packAnchors(), network: t.network}
 }
 
-// What follows the branches of a mark, if anything.
+// What comes between the branches of a mark and their claims.
 const (
-	thenSummary = 1 + iota
+	thenNothing = iota
+	thenSummary
 	thenTrail
 )
 
@@ -83,7 +84,16 @@ func (t *tree) packEnds() string {
 		for _, hash := range t.trail {
 			b = appendUvarints(b, uint64(hash))
 		}
+	} else {
+		b = append(b, thenNothing)
 	}
+	var claims uint64
+	for i, end := range t.branches {
+		if end.low < end.first {
+			claims |= uint64(end.below) << (i * claimBits)
+		}
+	}
+	b = appendUvarints(b, claims)
 	return string(b[:max(refSize, len(bytes.TrimRight(b, "\x00")))])
 }
 
@@ -174,6 +184,10 @@ func (m Mark) unpackEnds() tree {
 		for range min(in.uvarint(), maxTrail, m.Seq-1) {
 			t.trail = append(t.trail, uint32(in.uvarint()))
 		}
+	}
+	claims := in.uvarint()
+	for i, end := range t.branches {
+		end.below = min(claim(claims>>(i*claimBits)%(1<<claimBits)), noVersion)
 	}
 	return t
 }

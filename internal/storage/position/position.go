@@ -2,7 +2,8 @@
 // still owed. Streams and consumers both go by it. It does no I/O. docs/protocol/positions.md has the rules and formats.
 //
 // Invariants:
-//   - A mark never claims a block that its reader was not handed, apart from those that it chose to begin after.
+//   - A mark never claims a block that its reader was not handed, apart from those that it chose to begin after,
+//     and those of a [claim].
 //   - So whatever a mark forgets, or a node cannot prove, can repeat a block and never skip one.
 //   - A block that is owed and that the reader may have had is marked as possible.
 package position
@@ -62,13 +63,20 @@ func Begin(after Position, network Network) Mark {
 	return t.Mark()
 }
 
-// Skip returns the mark of a reader that also accepts the loss of the next blocks, up to a number. It claims no
-// version of a contested number among them: a lost block may be replaced later, and the replacement confirmed.
+// Skip returns the mark of a reader that also accepts the loss of the next blocks, up to a number. It claims none
+// of them: a lost block may be published again or replaced, and then confirmed.
 func (m Mark) Skip(last uint64) Mark {
-	t := m.tree()
-	if t.skip(last); last > m.Seq {
-		t.main().first, t.vague = last+1, max(t.vague, t.began)
+	if last <= m.Seq {
+		return m
 	}
+	t := m.tree()
+	began := t.began
+	if t.main().ref == 0 && t.main().below != noVersion {
+		began = t.Seq // no ref will name the blocks before the gap
+	}
+	t.skip(last)
+	t.main().first, t.main().below = last+1, noVersion
+	t.began, t.vague = began, max(t.vague, began)
 	return t.Mark()
 }
 

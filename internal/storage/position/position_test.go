@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/position"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -210,7 +209,7 @@ func TestAnOldCursorThatCrossedFromALostBranchIsOwedTheBlocksInItsPlace(t *testi
 	}{
 		"without a crossing":             {chain[:20], nil},
 		"just across":                    {crossed[:6], []uint64{3, 4, 5}},
-		"with the fork inside the trail": {crossed[:26], []uint64{3, 4, 5}},
+		"with the fork inside the trail": {crossed[:26], []uint64{1, 3, 4, 5}},
 		"with only its last block there": {crossed[:29], []uint64{1, 2, 3, 4, 5}},
 	} {
 		for _, prefix := range []string{"c2", "c3"} {
@@ -233,10 +232,7 @@ func TestAnOldCursorThatCrossedFromALostBranchIsOwedTheBlocksInItsPlace(t *testi
 	}
 }
 
-const neverHandedOver = "is never handed over"
-
 func TestAnOldCursorGetsAVersionThatComesAfterItsFirstBlock(t *testing.T) {
-	knownbug.Expect(t, neverHandedOver)
 	wantLateVersionsOwed(t, chain[10:11])
 }
 
@@ -259,9 +255,25 @@ func wantLateVersionsOwed(t *testing.T, meanwhile []store.Item) {
 	r.StopWaiting()
 	for _, late := range chain[2:5] {
 		if h, _ := r.Owed(); h == nil || h.Hash != late.Header.Hash {
-			t.Fatalf("the other version of block %d %s", late.Header.Seq, neverHandedOver)
+			t.Fatalf("the other version of block %d is never handed over", late.Header.Seq)
 		}
 		r.Take(late.Header, position.NetworkOf(network))
+	}
+}
+
+func TestAnOldCursorIsOwedWhatItsNodeCouldNotCheckBeforeItsFirstBlock(t *testing.T) {
+	m := oldCursor(t, "c3", slices.Concat(chain[:2], fork, chain[5:10]))
+	r := position.NewReader(m, st.History(chain[7:]...), new(position.Memory)) // nothing that it holds shows the crossing
+	r.Take(chain[10].Header, position.NetworkOf(network))
+	r = position.NewReader(r.Mark(), st.History(chain...), new(position.Memory))
+	for _, want := range chain[:6] { // block 8 has shown that the reader took 7
+		if h, possible := r.Owed(); h != want.Header || !possible {
+			t.Fatalf("in place of block %d it is owed %v, and possible is %v", want.Header.Seq, h, possible)
+		}
+		r.Take(want.Header, position.NetworkOf(network))
+	}
+	if h, _ := r.Owed(); h != nil {
+		t.Errorf("block %d is repeated", h.Seq)
 	}
 }
 

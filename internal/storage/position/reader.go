@@ -67,11 +67,11 @@ func (r *Reader) Owed() (_ *block.Header, possible bool) {
 }
 
 // Orphaned returns the number of a parent that the node lacks, of a held block by which the reader crossed to
-// another branch, or zero. The reader may be owed it.
+// another branch or went on after a gap, or zero. The reader may be owed it.
 func (r *Reader) Orphaned() uint64 {
 	for _, b := range r.branches {
-		if b.low > 1 && len(r.history(b.low, b.low)) > 0 && len(r.history(b.low-1, b.low-1)) == 0 {
-			return b.low - 1
+		if seq := b.bottom(); seq > 1 && len(r.history(seq, seq)) > 0 && len(r.history(seq-1, seq-1)) == 0 {
+			return seq - 1
 		}
 	}
 	return 0
@@ -145,6 +145,11 @@ func (r *Reader) lookAtAll(last uint64) {
 // Take moves the reader over the block that is Owed or, if none is, over one of the next number.
 // The node that hands it over is of the given network.
 func (r *Reader) Take(h *block.Header, network Network) {
+	if len(r.trail) > 0 {
+		r.followTrail(r.history)
+		r.dropTrail()
+		r.lookAtAll(r.Seq + 1)
+	}
 	next, unnamed := h.Seq > r.Seq, r.main().ref == 0
 	r.remember(Position{h.Producer, h.Seq, h.Hash})
 	r.take(Block{Header: h, Lineage: h.Lineage()}, network)
@@ -160,8 +165,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 }
 
 func (r *Reader) take(b Block, network Network) {
-	r.followTrail(r.history)
-	r.trail = nil
+	r.dropTrail()
 	left := r.main()
 	on := left
 	if b.Seq > r.Seq && r.name().precedes(&verdict{Block: b}) {

@@ -1,37 +1,56 @@
 package position
 
-import "slices"
+import "encoding/binary"
 
 // A trail has the first bytes of the hashes that a reader of an earlier release took just before its Position, oldest first.
 const maxTrail = 24
 
-// followTrail cuts the reader's branch in two if the node holds a number only in versions that the trail does not show.
-// The reader then crossed from a branch that the node lacks, so no held header contests the blocks that it missed.
+func (t *tree) oldestOfTrail() uint64 { return t.Seq - uint64(len(t.trail)) }
+
+// followTrail extends what the reader's branch names for certain, as far as the held headers agree with the trail.
+// Where one names another predecessor, the reader has crossed from another branch.
 func (t *tree) followTrail(history History) {
 	if len(t.trail) == 0 {
 		return
 	}
-	oldest, crossed := t.Seq-uint64(len(t.trail)), false
-	var shared Block   // the last that the reader took before it left the node's blocks
-	rejoined := oldest // from here on the trail shows every number
-	for i, hash := range t.trail {
-		seq := oldest + uint64(i)
-		versions := history(seq, seq)
-		shown := slices.IndexFunc(versions, func(b Block) bool { return placeOf(b).hash == hash })
-		if shown < 0 {
-			rejoined, crossed = seq+1, crossed || len(versions) > 0
-		} else if !crossed {
-			shared = versions[shown]
+	main, oldest := t.main(), t.oldestOfTrail()
+	v := newView(history, oldest, t.Seq)
+	for at := t.name(); at.seq > oldest; {
+		h := v.find(at.seq, at.matches)
+		if h == nil {
+			return
 		}
+		if binary.BigEndian.Uint32(h.Prev[:]) != t.trail[at.seq-1-oldest] {
+			t.keepStartOfTrail(v)
+			t.dropTrail()
+			return
+		}
+		at = name{anchor{at.seq - 1, short(h.Parent)}, h.Prev}
+		main.first = max(main.low, min(main.first, at.seq))
 	}
-	if !crossed {
-		return
+}
+
+// keepStartOfTrail makes a branch of the held blocks that the reader took before it crossed.
+func (t *tree) keepStartOfTrail(v *view) {
+	var end *verdict
+	for i, hash := range t.trail {
+		shown := func(b *verdict) bool { return placeOf(b.Block).hash == hash && (end == nil || b.Follows(end.Header)) }
+		next := v.find(v.first+uint64(i), shown)
+		if next == nil {
+			break
+		}
+		end = next
 	}
-	main := t.main()
-	if shared.Header != nil && shared.Seq >= main.low {
-		t.branches = append(t.branches, main.upTo(shared.Seq, shared.Lineage))
+	if end != nil {
+		t.branches = append(t.branches, &branch{low: 1, first: v.first, last: end.Seq, below: noVersion, ref: short(end.Lineage)})
+		t.trim()
 	}
-	main.low, main.first, t.trail = max(main.low, rejoined), max(main.first, rejoined), nil
-	main.anchors = slices.DeleteFunc(main.anchors, func(a anchor) bool { return a.seq < main.low })
-	t.trim()
+}
+
+// dropTrail comes before the reader moves. What the node could not check may hide a crossing, so the branch stops claiming it.
+func (t *tree) dropTrail() {
+	if len(t.trail) > 0 && t.main().first > t.oldestOfTrail() {
+		t.main().below = noVersion
+	}
+	t.trail = nil
 }

@@ -53,11 +53,33 @@ func anchoredNumbers(head uint64) []uint64 {
 }
 
 // branch says that a reader took the block with the number last and the lineage ref, and its ancestors down to first.
-// From there down to low it took the ancestor or, at a contested number, perhaps another version.
 type branch struct {
 	low, first, last uint64
+	below            claim // on the numbers from low up to first, but without it
 	ref              ref
 	anchors          []anchor // lowest first
+}
+
+// claim says which blocks count as taken, of numbers that a reader has passed without a record of their versions.
+type claim uint8
+
+const (
+	// uncontested blocks count for a position without a lineage, on its application's word.
+	uncontested claim = iota
+	// unforked blocks count for a position of an earlier release: all of them, until a node knows of any fork among them.
+	// Its reader may then have crossed from other branches too, which are lost and so contest nothing.
+	unforked
+	// noVersion counts for the numbers of a gap, and takes the place of a claim that is in doubt.
+	noVersion
+	claimBits = 2
+)
+
+// bottom returns the lowest number of which the branch claims a block.
+func (b *branch) bottom() uint64 {
+	if b.below == noVersion {
+		return b.first
+	}
+	return b.low
 }
 
 func (b *branch) anchorAt(seq uint64) ref {
@@ -72,7 +94,7 @@ func (b *branch) anchorAt(seq uint64) ref {
 // upTo returns the part of a branch that ends in one of its blocks.
 func (b *branch) upTo(seq uint64, lineage block.Ref) *branch {
 	anchors := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq >= seq })
-	return &branch{low: b.low, first: min(b.first, seq+1), last: seq, ref: short(lineage), anchors: anchors}
+	return &branch{low: b.low, first: min(b.first, seq+1), last: seq, below: b.below, ref: short(lineage), anchors: anchors}
 }
 
 // extend moves the end of a branch to its child, in a mark at head.
@@ -86,6 +108,9 @@ func (b *branch) extend(child Block, head uint64) {
 func (b *branch) absorb(below *branch) {
 	above := slices.DeleteFunc(b.anchors, func(a anchor) bool { return a.seq <= below.last })
 	b.anchors = slices.Concat(below.anchors, []anchor{{below.last, below.ref}}, above)
+	if below.low <= b.low {
+		b.below = below.below
+	}
 	b.low, b.first = min(b.low, below.low), below.first
 }
 
@@ -116,13 +141,13 @@ func (t *tree) skip(last uint64) {
 	if last <= t.Seq {
 		return
 	}
-	if t.main().ref != 0 {
+	if t.dropTrail(); t.main().ref != 0 {
 		t.branches = slices.Insert(t.branches, 0, &branch{low: t.Seq + 1, first: t.Seq + 1})
 	} else if t.main().first > t.main().low && t.main().low <= t.vague {
 		t.main().first = t.Seq + 1 // the hash that named this number's version goes
 		t.began = last
 	}
-	t.main().last, t.Seq, t.Hash, t.siblings, t.trail = last, last, ident.Hash{}, 0, nil
+	t.main().last, t.Seq, t.Hash, t.siblings = last, last, ident.Hash{}, 0
 	t.trim()
 }
 

@@ -21,6 +21,8 @@ type Block struct {
 	Published time.Duration
 	// Archived says that it was fetched from before the node's history, or that its number has expired here.
 	Archived bool
+	// Expired says that it was past the retention already when it was saved.
+	Expired bool
 }
 
 // History returns the blocks of one producer that a node holds from first to last, by number.
@@ -72,6 +74,12 @@ func newView(history History, first, last uint64) *view {
 func (t *tree) judge(history History, first, last uint64) *view {
 	t.followTrail(history)
 	v := newView(history, first, last)
+	for _, b := range t.branches {
+		if b.below == unforked && first == 0 && v.forked(min(b.last, t.vague)) {
+			b.below = noVersion
+		}
+		v.excuse(b, t.began)
+	}
 	v.walk(t.main(), t.Hash)
 	for _, b := range t.branches[1:] {
 		v.walk(b, ident.Hash{})
@@ -119,6 +127,21 @@ func (v *view) contested(seq uint64) bool {
 		v.find(seq+1, func(next *verdict) bool { return next.Prev != hash }) != nil
 }
 
+// forked reports whether any held number up to a given one is contested.
+func (v *view) forked(last uint64) bool {
+	return slices.ContainsFunc(v.between(0, last), func(b verdict) bool { return v.contested(b.Seq) })
+}
+
+// excuse has those blocks hidden that a branch passes without a claim, and that its reader would not expect:
+// the ones that it began after, and an archive that is fetched for another stream.
+func (v *view) excuse(b *branch, began uint64) {
+	passed := v.between(b.low, b.bottom()-1)
+	for i := range passed {
+		held := &passed[i]
+		held.unproven = held.unproven || held.Seq <= began || held.Archived && held.Expired
+	}
+}
+
 // sought reports whether a reader above all these blocks has begun a branch with an archived block's child.
 // Its stream has then asked for that block.
 func (v *view) sought(b *verdict) bool {
@@ -164,7 +187,7 @@ func (v *view) check(n name) (confirmed, contradicted bool) {
 
 // walk goes down a branch, whose last block has a hash unless that is zero.
 func (v *view) walk(b *branch, hash ident.Hash) {
-	for at := (name{anchor{b.last, b.ref}, hash}); at.seq >= max(b.low, v.first); {
+	for at := (name{anchor{b.last, b.ref}, hash}); at.seq >= max(b.bottom(), v.first); {
 		h := v.prove(b, at)
 		if h == nil {
 			at = name{anchor: v.bridge(b, at)}
@@ -231,9 +254,9 @@ func (v *view) infer(at name) *block.Header {
 // branch. The blocks in between are unproven.
 func (v *view) bridge(b *branch, lacking name) anchor {
 	_, parted := v.check(lacking)
-	next := anchor{seq: b.low - 1}
+	next := anchor{seq: b.bottom() - 1}
 	for _, a := range slices.Backward(b.anchors) {
-		if a.seq >= lacking.seq || a.seq < v.first {
+		if a.seq >= lacking.seq || a.seq < max(b.bottom(), v.first) {
 			continue
 		}
 		if v.find(a.seq, name{anchor: a}.matches) != nil {

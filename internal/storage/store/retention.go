@@ -244,7 +244,8 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 func (r *retention) Evidence(producer ident.Key) position.Evidence {
 	h := r.index.of(producer)
 	evidence := position.Evidence{
-		History: h.held, Network: r.network, Reach: r.atPeers[producer].Last, Full: r.space.needsRoom(h), Acknowledged: r.Now(),
+		History: h.held(r.window + r.grace), Network: r.network, Reach: r.atPeers[producer].Last,
+		Full: r.space.needsRoom(h), Acknowledged: r.Now(),
 	}
 	if h.latest != nil {
 		evidence.Reach = max(evidence.Reach, h.latest.Seq)

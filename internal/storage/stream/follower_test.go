@@ -280,7 +280,8 @@ func TestAGapListsThoseOfOtherProducers(t *testing.T) {
 	s := storeWith(t)
 	setGone(s, st.Bob, 3)
 	setGone(s, st.Alice, 5)
-	if others := expect(t, stream.Follow(s, nil), "gap(a1-4)")[0].Others; !slices.Equal(others, []stream.Missing{{Producer: st.Bob, First: 1, Last: 2}}) {
+	want := []stream.Missing{{Producer: st.Bob, First: 1, Last: 2, Lineage: stream.Cursor{}.Mark(st.Bob).Skip(2).Lineage()}}
+	if others := expect(t, stream.Follow(s, nil), "gap(a1-4)")[0].Others; !slices.Equal(others, want) {
 		t.Fatalf("the other gaps are %v", others)
 	}
 }

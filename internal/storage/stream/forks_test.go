@@ -339,15 +339,30 @@ func TestAnOldPositionGetsEveryVersionOfAContestedNumberOnce(t *testing.T) {
 	items := signed(9)
 	s := storeWith(t, append(items, signed(3, otherBytes(3, 3))[2])...)
 	ref := fmt.Sprintf("%08x", uint64(items[7].Header.Lineage())>>32)
+	const all = "conflict(a3) conflict(a1)? +a1? conflict(a2)? +a2? +a3'? +a3? " +
+		"conflict(a4)? +a4? conflict(a5)? +a5? conflict(a6)? +a6? conflict(a7)? +a7? a9"
 	for lineage, want := range map[string]string{
 		"":               "conflict(a3) +a3'? +a3? a9",
-		ref:              "conflict(a3) +a3'? +a3? a9",
-		"00000006" + ref: "conflict(a3) conflict(a1)? +a1? conflict(a2)? +a2? +a3'? +a3? a9", // it may not have heard of 1 and 2
+		ref:              all, // its key has forked, so it may have crossed from a lost branch anywhere
+		"00000006" + ref: all,
 	} {
 		f := stream.Follow(s, parsed(t, st.After(items[7]), position.Lineage(lineage)))
 		expect(t, f, want)
 		expect(t, stream.Follow(s, f.Cursor()), "conflict(a3)")
 	}
+}
+
+// The reader took other versions of 10 to 12, which are lost. The node hears of the fork at 3 only after the upgrade.
+func TestAnOldPositionGetsTheBlocksBesideALostBranchOnceItsNodeKnowsOfAnyFork(t *testing.T) {
+	items, r := signed(41), readerOf(t, nil)
+	s := storeWith(t, items...)
+	f := stream.Follow(s, parsed(t, st.After(items[39]), position.Lineage(fmt.Sprintf("%08x", uint64(items[39].Header.Lineage())>>32))))
+	r.take(expect(t, f, "a41")[0]) // so far it is like a reader of a key that never forked
+	st.Save(t, s, 0, signed(3, otherBytes(3, 3))[2])
+	r.resume(s).resume(s).want(items[9:12], 0)
+	r = readerOf(t, nil)
+	r.drain(f)
+	r.want(items[9:12], 0)
 }
 
 func TestACheckpointFollowsEverySibling(t *testing.T) {

@@ -46,3 +46,9 @@ Two cases stay outside the promise, since a producer cannot tell two runs apart.
 - The replaced block itself. In one run the peers' application takes it in a minute, and in the other never. Until then every message is the same. To wait is to stop the key in
   the second run, though its operator has done the one thing that is meant to free it.
 - A version that the producer lacks, and the branch below it. In one run a holder is cut off, and in the other the block is lost everywhere. Without its header the producer does not even know which blocks it descends from.
+
+## A confirmed sibling
+
+No seed showed the next case, which came from asking where else a number stood for a block. The first unconfirmed number followed the highest confirmed one, whatever its branch.
+So replicas at a checkpoint confirmed a block whose parent was an unconfirmed sibling with no copy (`TestAConfirmedSiblingDoesNotStandForAPredecessor`).
+It now goes back over the numbers that have several versions. A confirmed lineage would be more exact, but an earlier run leaves only a number and a hash, and such replicas fetch from the lowest fork anyway.

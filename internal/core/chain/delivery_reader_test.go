@@ -3,6 +3,7 @@ package chain_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ type subscriber struct {
 	told  map[uint64]bool         // the numbers of conflicts
 	// taken has the headers of got, by lineage, and lacked those of them that the node has lacked under the open stream.
 	taken, lacked map[block.Ref]*block.Header
-	// retaken has those that came again from a node that could not link them to the position. They have ends of their own in it.
+	// retaken has those that came again, or after their child, from a node that could not link them to the position. They have ends of their own in it.
 	retaken    map[block.Ref]*block.Header
 	handed     map[block.Ref]*block.Header // those of taken that came in an event
 	overflowed bool
@@ -211,6 +212,7 @@ func (s *subscriber) take(e *stream.Event) {
 		s.checkOrder(e)
 		if s.cursor = s.cursor.After(e); e.Kind == stream.Block || !s.blocksOnly {
 			s.checkBlock(e)
+			s.noteLateParent(e.Header)
 			s.got[idOf(e.Header)], s.taken[e.Header.Lineage()], s.stored = true, e.Header, s.text(s.cursor, idOf(e.Header))
 			s.handed[e.Header.Lineage()] = e.Header
 			s.noteOverflow()
@@ -308,6 +310,18 @@ func (s *subscriber) checkRepeat(e *stream.Event) {
 		s.run.seen["repeat after overflow"]++
 	default:
 		s.fail("needless repeat: %s, with %d branch ends and %d blocks that the node lacks", describe(e.Header), ends(s.taken), len(s.lacked))
+	}
+}
+
+// noteLateParent notes a block that comes after its child, from a node that has lacked later blocks of the reader's.
+func (s *subscriber) noteLateParent(h *block.Header) {
+	lineage := h.Lineage()
+	if !slices.ContainsFunc(slices.Collect(maps.Values(s.taken)), func(child *block.Header) bool { return child.Parent == lineage }) {
+		return
+	}
+	s.noteLacked()
+	if slices.ContainsFunc(slices.Collect(maps.Values(s.lacked)), func(later *block.Header) bool { return later.Seq > h.Seq }) {
+		s.retaken[lineage] = h
 	}
 }
 

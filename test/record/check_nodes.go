@@ -61,7 +61,7 @@ func (v *verdict) readiness(r *record) {
 		}
 		for _, peer := range given {
 			parted := r.any(began, s.To, func(f *fault) bool {
-				return f.Kind == cut && slices.Contains(f.Nodes, node) != slices.Contains(f.Nodes, peer)
+				return f.Kind == impaired && f.Nodes[0] == node || f.Kind == cut && slices.Contains(f.Nodes, node) != slices.Contains(f.Nodes, peer)
 			})
 			if parted || !r.together(began, s.To, peer) {
 				continue

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -39,7 +40,7 @@ func (w *world) shake(span time.Duration) {
 	wg.Go(func() {
 		for pause(ctx, upTo(rng, 10*time.Second)) {
 			side := drawSide(rng)
-			w.inflict(cut, side, func() { partition(side) }, func() { pause(ctx, upTo(rng, 14*time.Second)) }, heal)
+			w.drop(cut, side, across(side), func() { pause(ctx, upTo(rng, 14*time.Second)) })
 		}
 	})
 	if blackout := upTo(w.rng, 4*span); blackout < span {
@@ -47,6 +48,8 @@ func (w *world) shake(span time.Duration) {
 			outage := upTo(w.rng, 3*time.Second)
 			wg.Go(func() {
 				time.Sleep(blackout)
+				n.busy.Lock()
+				defer n.busy.Unlock()
 				n.restart(syscall.SIGKILL, func() { time.Sleep(outage) })
 			})
 		}
@@ -73,26 +76,39 @@ func (w *world) upgrade(ctx context.Context, gap time.Duration) {
 	for _, i := range w.rng.Perm(nodeCount) {
 		if n := w.nodes[i]; n.old.Load() && (w.rec.Seed%2 == 0 || i != 2 && i != 4) {
 			pause(ctx, gap)
+			n.busy.Lock()
 			n.restart(syscall.SIGTERM, func() { n.old.Store(false) })
+			n.busy.Unlock()
 		}
 	}
 }
 
+// restart is for the fault that holds the node.
 func (n *node) restart(s syscall.Signal, meanwhile func()) {
-	n.busy.Lock()
-	defer n.busy.Unlock()
 	n.w.inflict(down, []int{n.index}, func() { n.stop(s) }, meanwhile, n.start)
 }
 
-// hit pauses the node, or restarts it on its own disk, an old one or an empty one.
+// hit pauses the node, impairs its link, or crashes it, perhaps with blocks that its link has not let out.
 func (n *node) hit(ctx context.Context, rng *rand.Rand) {
-	if rng.IntN(4) == 0 {
-		n.busy.Lock()
-		defer n.busy.Unlock()
-		n.w.inflict(paused, []int{n.index}, func() { n.signal(syscall.SIGSTOP) },
-			func() { pause(ctx, upTo(rng, 9*time.Second)) }, func() { n.signal(syscall.SIGCONT) })
-		return
+	n.busy.Lock()
+	defer n.busy.Unlock()
+	linger := func() { pause(ctx, upTo(rng, 9*time.Second)) }
+	switch rng.IntN(5) {
+	case 0:
+		n.w.inflict(paused, []int{n.index}, func() { n.signal(syscall.SIGSTOP) }, linger, func() { n.signal(syscall.SIGCONT) })
+	case 1:
+		n.w.drop(impaired, []int{n.index}, []string{fmt.Sprintf(pick(rng, impairments...), address(n.index))}, func() {
+			if linger(); rng.IntN(4) > 0 {
+				n.crash(ctx, rng)
+			}
+		})
+	default:
+		n.crash(ctx, rng)
 	}
+}
+
+// crash restarts the node on its own disk, an old one or an empty one.
+func (n *node) crash(ctx context.Context, rng *rand.Rand) {
 	n.restart(pick(rng, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGTERM), func() {
 		_, noBackup := os.Stat(n.dir + ".old")
 		switch choice := rng.IntN(4); {

@@ -112,14 +112,24 @@ func serveSigner(socket string) string {
 	return hex.EncodeToString(public)
 }
 
-// partition drops, in silence, what passes between the side and the other nodes.
-func partition(side []int) {
-	system(fmt.Sprintf(`table ip partition { chain input { type filter hook input priority 0
-		ip saddr { %[1]s } ip daddr != { %[1]s } drop
-		ip daddr { %[1]s } ip saddr != { %[1]s } drop
-	}
-}
-`, strings.Join(each(side, address), ",")), "nft", "-f", "-")
+// impairments match packets of one node: its large ones, so that a header spreads without its body, one direction, or a share.
+var impairments = []string{
+	"ip saddr %s meta length > 600",
+	"ip saddr %s meta length > 600",
+	"ip saddr %s",
+	"ip daddr %s",
+	"ip daddr %s numgen random mod 100 < 30",
 }
 
-func heal() { system("", "nft", "delete", "table", "ip", "partition") }
+// across matches what passes between the side and the other nodes.
+func across(side []int) []string {
+	set := strings.Join(each(side, address), ",")
+	return []string{fmt.Sprintf("ip saddr { %s } ip daddr != { %[1]s }", set), fmt.Sprintf("ip daddr { %s } ip saddr != { %[1]s }", set)}
+}
+
+// drop loses the packets that match, in silence, for as long as during takes.
+func (w *world) drop(kind faultKind, nodes []int, matches []string, during func()) {
+	table := fmt.Sprint("table ip ", kind, nodes[0])
+	rules := table + " { chain input { type filter hook input priority 0; " + strings.Join(matches, " drop; ") + " drop; }; }"
+	w.inflict(kind, nodes, func() { system(rules, "nft", "-f", "-") }, during, func() { system("delete "+table, "nft", "-f", "-") })
+}

@@ -29,7 +29,8 @@ type faultKind string
 const (
 	down     faultKind = "down"
 	paused   faultKind = "paused"
-	cut      faultKind = "cut" // its nodes reach each other and nobody else
+	cut      faultKind = "cut"      // its nodes reach each other and nobody else
+	impaired faultKind = "impaired" // some of its packets are lost
 	diskLost faultKind = "disk lost"
 )
 

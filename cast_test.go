@@ -49,3 +49,39 @@ func TestAWaitForAVoteThatReachesNobodyEndsUnacknowledged(t *testing.T) {
 		})
 	}
 }
+
+// With three nodes the sentries are the whole network, also by what they remember after a restart.
+func TestACastBehindTwoSentriesIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 4} {
+		net := nodetest.New(t, size)
+		sentries, validator := net.Members[:2], net.Members[2]
+		key, err := larkcast.Init(validator.Config.DataDir)
+		must(t, err)
+		validator.Config.Bootstrap = []string{}
+		for _, sentry := range sentries {
+			sentry.Config.PrivatePeers = []larkcast.Key{key}
+			validator.Config.Sentries = append(validator.Config.Sentries, sentry.Start().Config.Listen)
+		}
+		for _, m := range net.Members[2:] {
+			m.Start()
+		}
+		for run := range byte(2) {
+			for _, m := range net.Members {
+				must(t, m.WaitReady(nodetest.Context(t)))
+			}
+			result, err := validator.Cast(nodetest.Context(t), larkcast.Ballot{Votes: [][]byte{{run, 1}, {run, 2}}, Wait: true})
+			if err != nil || result != (larkcast.CastResult{Accepted: 2, Acknowledged: 2}) {
+				t.Fatalf("among %d nodes, in run %d: %+v, %v", size, run, result, err)
+			}
+			if run == 0 {
+				for _, m := range net.Members[:3] {
+					must(t, m.Close())
+				}
+				for _, m := range net.Members[:3] {
+					m.Start()
+				}
+			}
+		}
+	}
+}

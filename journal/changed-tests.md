@@ -187,3 +187,12 @@ Of other tests it read the removed and changed lines, leaving out changes of nam
 - **An old cursor drops its trail** with the first block that it takes, so a version that the node gets later is not handed over. [The argument](positions.md#earlier-releases) covers only crossings that are over 24 blocks old.
 
 The last two come from reading, and have no test.
+
+## Two later replacements
+
+A reviewer (a model) who wrote neither read both, and found each at least as strict as before.
+
+| test | verdict |
+| --- | --- |
+| `TestReplicasAtACheckpointFetchPendingPredecessors` | It demands the confirmation, and the copies at that moment in place of after 10 s. *Run:* all four cases fail if replicas do not fetch. It now also checks that they lacked the first block. |
+| `TestAValidatorBehindSentriesPublishesVotesAndIsListedByThemAlone`, in `5c81acac` | Each receiver's first vote must still be the one cast, and now the validator's too. The race was the test's: a stream carries votes that are on their way when it opens. |

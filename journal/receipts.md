@@ -72,3 +72,21 @@ removed only the old key's own receipt. The relayed one stayed, and two machines
 
 - **A rival below a peer's hole** (seed 90025404). A head names only the version at its top, so a peer with the other block 8 and the same header 12 looked level, and the node stayed ready. A peer's offer of an old rival now counts too.
 - **The lab's application waited for itself** (seeds 90022695 and 92001625). It gave a block that met a rival a new number, and kept sending it ahead of a later block with a lower one. The node was right to refuse. It now sends the lowest number first.
+
+## Vote receipts behind two sentries
+
+A cast that waited took any copy that came back as its receipt. A sentry held its validator's vote back until a contact had sent it, but the other sentry is a contact, and it pushed the vote
+to the validator like anybody's. With both cut off, 20 of 20 votes got receipts in simulation (`TestSentriesThatAreCutOffTogetherGiveNoReceipts`). Now none does.
+
+| option | why not, or its cost |
+| --- | --- |
+| A sentry also holds back what first came from a fellow sentry | Not built. That includes other voters' votes, which the validator needs at once. |
+| The validator names its keys and sentries in its polls | Not built. A vote can come before the poll, and an older sentry's copy would still count. |
+| **A question and an answer of their own** | A wait takes a round trip to a sentry and one from there, each after up to 50 ms. Behind sentries of earlier releases it always ends unacknowledged. |
+
+The record of which vote first came from which private peer went, with its rules for restarts. A sentry again pushes a validator its own votes, as `92772d5` does.
+
+The first try drew any contact, and then left out the votes for which it did not count. The draw goes by score, so it can fall on one peer again and again. Fellow sentries, and the peer
+that was asked last, are now left out before it.
+
+Left: a sentry that the validator has not met since its start counts as outside, since only its address is known.

@@ -36,7 +36,13 @@ func wantPredecessorsSaved(t *testing.T, w *world, restart bool) {
 		n.checkpoint = []store.Position{idOf(pending[2])}
 		n.restart(memfs.New())
 	}
-	if w.ready(w.nodes[:4]...); restart {
+	w.ready(w.nodes[:4]...)
+	for _, n := range replicas {
+		if n.holds(pending[0]) {
+			t.Fatalf("node %d has not begun at its checkpoint", n.index)
+		}
+	}
+	if restart {
 		producer.restart(nil)
 		w.ready(producer)
 	}

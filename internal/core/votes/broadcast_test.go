@@ -296,7 +296,7 @@ func TestMoreDeferredVotesThanABatchStillPause(t *testing.T) {
 
 // hideBehind leaves the node in touch with its sentries alone.
 func (n *node) hideBehind(sentries []*node) {
-	n.Hidden = true
+	n.Hidden, n.upstream.met = true, nil
 	n.Contacts = slices.DeleteFunc(n.Contacts, func(p *peer.Peer) bool { return !slices.Contains(sentries, p.Session.(*node)) })
 	for _, other := range n.w.nodes {
 		other.Contacts = slices.DeleteFunc(other.Contacts, func(p *peer.Peer) bool { return p == other.view[n] })

@@ -58,6 +58,8 @@ type node struct {
 	// reaches, if set, says with which nodes it can still exchange datagrams.
 	reaches func(*node) bool
 	unready bool
+	// remembered is given to each start.
+	remembered []ident.ID
 	// onTable, if set, is called whenever it reads its table.
 	onTable func()
 	// choked is the bytes a second to which its downlink has fallen without its knowledge, or zero.
@@ -117,7 +119,7 @@ func (n *node) start() {
 	for _, o := range w.nodes {
 		if o != n {
 			n.view[o] = &peer.Peer{
-				Key: ident.KeyOf(o.key), ID: o.id, Session: o, Reachable: true, Depth: uint8(w.depth),
+				Key: ident.KeyOf(o.key), ID: o.id, Session: o, Abilities: wire.Own(), Reachable: true, Depth: uint8(w.depth),
 				UpKbit: uint32(o.up / wire.Kbit), DownKbit: uint32(o.down / wire.Kbit), RTT: 2 * oneWay, NeighbourLag: crowd,
 			}
 			n.Contacts = append(n.Contacts, n.view[o])
@@ -137,7 +139,7 @@ func (n *node) start() {
 	}
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: judge.Each(n.judge),
-		NeighbourLag: crowd, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
+		NeighbourLag: crowd, Remembered: n.remembered, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {
 				n.early[string(v.Data)]++
@@ -210,6 +212,9 @@ func (n *node) turnAfter(d time.Duration) time.Duration {
 }
 
 func (n *node) hear(from *node, m wire.Message) {
+	if n.Hidden && !slices.Contains(n.Contacts, n.view[from]) {
+		return
+	}
 	n.do(func() {
 		n.view[from].Heard = n.env.Now()
 		n.Handle(n.view[from], m)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -50,21 +51,22 @@ func (c *caller) castFor(n *node, rate int, d time.Duration) {
 func TestEveryVoteOnASoundNetworkGetsItsReceipt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		nodes, depth, rate int
-		hidden             bool
+		nodes, depth, rate, sentries int
 	}{
-		"two nodes":       {nodes: 2, rate: 10},
-		"a neighbourhood": {nodes: 8, rate: 150},
-		"cells":           {nodes: 40, depth: 2, rate: 20},
-		"gathered":        {nodes: 40, depth: 2, rate: 1000},
-		"loud":            {nodes: 4, rate: 5000},
-		"behind sentries": {nodes: 6, rate: 100, hidden: true},
+		"two nodes":                {nodes: 2, rate: 10},
+		"a neighbourhood":          {nodes: 8, rate: 150},
+		"cells":                    {nodes: 40, depth: 2, rate: 20},
+		"gathered":                 {nodes: 40, depth: 2, rate: 1000},
+		"loud":                     {nodes: 4, rate: 5000},
+		"behind sentries":          {nodes: 6, rate: 100, sentries: 2},
+		"loud behind sentries":     {nodes: 6, rate: 2000, sentries: 2},
+		"behind sentries in cells": {nodes: 40, depth: 2, rate: 1000, sentries: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, c.nodes, c.depth, func(w *world) { w.Loss = 0.01 })
-			if c.hidden {
-				w.nodes[0].hideBehind(w.nodes[1:3])
+			if c.sentries > 0 {
+				w.nodes[0].hideBehind(w.nodes[1 : 1+c.sentries])
 			}
 			var calls caller
 			calls.castFor(w.nodes[0], c.rate, 4*time.Second)
@@ -156,6 +158,70 @@ func TestASentryGivesAReceiptOnlyOnceAContactHoldsTheVote(t *testing.T) {
 	w.run(Window + time.Second)
 	if len(sound.held) != 20 || len(cut.doubtful) != 20 {
 		t.Errorf("of 20 votes each, %d got receipts before the cut, and %d were denied one after it", len(sound.held), len(cut.doubtful))
+	}
+}
+
+func TestSentriesThatAreCutOffTogetherGiveNoReceipts(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(validator *node, sentries []*node){
+		"with their contacts": func(*node, []*node) {},
+		"with no contact but each other": func(_ *node, sentries []*node) {
+			for i, n := range sentries {
+				n.Contacts = []*peer.Peer{n.view[sentries[1-i]]}
+			}
+		},
+		"one of which the validator has lost": func(validator *node, sentries []*node) {
+			validator.Contacts, sentries[1].Guarded = []*peer.Peer{validator.view[sentries[0]]}, nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 6, 0)
+			validator, inside := w.nodes[0], w.nodes[:3]
+			validator.hideBehind(inside[1:])
+			var sound, cut, healed caller
+			sound.castFor(validator, 20, 2*time.Second)
+			w.run(time.Second)
+			for _, n := range inside {
+				n.reaches = func(other *node) bool { return slices.Contains(inside, other) }
+			}
+			then(validator, inside[1:])
+			cut.castFor(validator, 20, time.Second)
+			w.run(Window + time.Second)
+			inside[1].reaches, inside[1].Contacts = nil, []*peer.Peer{inside[1].view[w.nodes[3]]}
+			w.run(2 * time.Second)
+			healed.castFor(validator, 20, time.Second)
+			w.run(3 * time.Second)
+			if len(sound.held) != 40 || len(cut.doubtful) != 20 || len(healed.held) != 20 {
+				t.Errorf("%d of 40 got receipts before the cut, %d of 20 were denied one in it, and %d of 20 got one after it", len(sound.held), len(cut.doubtful), len(healed.held))
+			}
+		})
+	}
+}
+
+func TestSentriesThatHaveAlwaysBeenTheWholeNetworkGiveReceipts(t *testing.T) {
+	t.Parallel()
+	for sentries := 1; sentries <= 2; sentries++ {
+		for _, remembersMore := range []bool{false, true} {
+			w := newWorld(t, 1+sentries, 0)
+			for _, n := range w.nodes[1:] {
+				for _, other := range w.nodes[1:] {
+					if other != n {
+						n.remembered = append(n.remembered, other.id)
+					}
+				}
+				if remembersMore {
+					n.remembered = append(n.remembered, ident.ID{1})
+				}
+				n.start()
+			}
+			w.nodes[0].hideBehind(w.nodes[1:])
+			var calls caller
+			calls.castFor(w.nodes[0], 20, time.Second)
+			w.run(Window + time.Second)
+			if got := map[bool][]string{false: calls.held, true: calls.doubtful}[remembersMore]; len(got) != 20 {
+				t.Errorf("%d sentries that remember another node: %v, gave %d receipts and denied %d", sentries, remembersMore, len(calls.held), len(calls.doubtful))
+			}
+		}
 	}
 }
 

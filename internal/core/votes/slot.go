@@ -23,9 +23,6 @@ type slot struct {
 	holders []*peer.Peer
 	// watched has the votes that entered the network from this node, and may need a repair.
 	watched map[*wire.Vote]suspicion
-	// handedBy has the private peers from which votes first came, until a contact has sent the vote back.
-	// It has nil for a vote that was fetched from one.
-	handedBy map[*wire.Vote]*peer.Peer
 
 	wants  int  // how often it was asked for
 	agreed bool // some peer had just these votes

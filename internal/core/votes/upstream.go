@@ -22,8 +22,9 @@ type upstream struct {
 	// bySlot counts the private peers' votes in each slot of the window.
 	bySlot map[uint64]int
 	ready  func() bool
-	// hadPeers says that an earlier run had contacts.
-	hadPeers bool
+	// met has the tags of the latest contacts that have answered, and remembered those of an earlier run's.
+	// A full met is longer than any list of sentries.
+	met, remembered []uint32
 	// silence is that of the contacts, towards the node's polls.
 	silence silence
 	// taken is the private peers' votes that no contact has answered after, oldest first.
@@ -49,8 +50,27 @@ func (u *upstream) refuses(p *peer.Peer) bool {
 // whole reports whether the node and its private peers are the whole network.
 func (u *upstream) whole() bool { return len(u.table.Within(ident.Subtree{})) == 0 && u.ready() }
 
-// alone reports whether the node and its private peers have always been the whole network. Contacts that have gone may be alive behind a cut.
-func (u *upstream) alone() bool { return !u.hadPeers && !u.silence.everAnswered && u.whole() }
+// alone reports whether the node, its private peers and some of their sentries have always been the whole network.
+// Contacts that have gone may be alive behind a cut.
+func (u *upstream) alone(sentries []uint32) bool {
+	outside := func(tag uint32) bool { return !slices.Contains(sentries, tag) }
+	return !slices.ContainsFunc(u.met, outside) && !slices.ContainsFunc(u.remembered, outside) &&
+		!slices.ContainsFunc(u.table.Within(ident.Subtree{}), func(p *peer.Peer) bool { return outside(p.Tag()) }) && u.ready()
+}
+
+// sentries returns the tags of the node's own sentries, with those that it has lost touch with.
+func (u *upstream) sentries() []uint32 {
+	for _, p := range u.table.Within(ident.Subtree{}) {
+		u.meet(p)
+	}
+	return slices.Clone(u.met[max(0, len(u.met)-wire.MaxReceiptSentries):])
+}
+
+func (u *upstream) meet(p *peer.Peer) {
+	if !slices.Contains(u.met, p.Tag()) {
+		u.met = env.AppendLatest(u.met, wire.MaxReceiptSentries+1, p.Tag())
+	}
+}
 
 // owed returns how many of the private peers' votes may have reached no contact.
 func (u *upstream) owed() int {
@@ -100,6 +120,7 @@ func (u *upstream) answered(from *peer.Peer) {
 	if u.private(from) {
 		return
 	}
+	u.meet(from)
 	u.silence.answered()
 	u.older = 0
 	u.countExpired()
@@ -127,47 +148,4 @@ func (u *upstream) countExpired() {
 		u.env.Add("drop_vote_unacknowledged", u.taken[0].count)
 		u.taken = u.taken[1:]
 	}
-}
-
-// came notes from whom an accepted vote first came. A private peer hands off only its own votes, but serves any,
-// so one that was fetched from it may be that of any private peer.
-//
-// Invariant: unless the sentry is alone, it sends a private peer no vote that may be that peer's until a contact has sent it.
-func (u *upstream) came(vote *wire.Vote, by *peer.Peer, handedOff bool) {
-	if !u.private(by) || u.alone() {
-		return
-	}
-	s := u.window.slotOf(vote)
-	if s.handedBy == nil {
-		s.handedBy = map[*wire.Vote]*peer.Peer{}
-	}
-	if !handedOff {
-		by = nil
-	}
-	s.handedBy[vote] = by
-}
-
-// mayBeOf reports whether a vote may be a private peer's, and has yet to come from a contact.
-func (u *upstream) mayBeOf(vote *wire.Vote, p *peer.Peer) bool {
-	s := u.window.slotOf(vote)
-	if s == nil {
-		return false
-	}
-	by, inside := s.handedBy[vote]
-	return inside && (by == nil || by.Key == p.Key)
-}
-
-// split parts the votes that may be a private peer's from the others. Sending it one of the first gives it a receipt.
-func (u *upstream) split(votes []*wire.Vote, p *peer.Peer) (its, others []*wire.Vote) {
-	if !u.private(p) {
-		return nil, votes
-	}
-	for _, vote := range votes {
-		if u.mayBeOf(vote, p) {
-			its = append(its, vote)
-		} else {
-			others = append(others, vote)
-		}
-	}
-	return its, others
 }

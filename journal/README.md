@@ -50,6 +50,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [upload-bounds](upload-bounds.md) † | blocks that were never pushed, and what random faults do to promise 4 |
 | [delivery](delivery.md) † | what cursors, conflicts and gaps mean |
 | [positions](positions.md) | handing over every version: branch ends, anchors, and a node that stays below its reader |
+| [claims](claims.md) | what a position counts as taken after a gap, and if an earlier release gave it |
 | [consumers](consumers.md) | what a consumer keeps, which positions to trust, and room for the block in a hole |
 | [confirmed-siblings](confirmed-siblings.md) | confirmed versions that some streams never got |
 | [late-versions](late-versions.md) † | versions that are saved behind a stream, and lineages that remember a crossing |
@@ -150,6 +151,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 
 | patch | commit | page |
 | --- | --- | --- |
+| `old-positions-claim-nothing` | `880adf0` | [claims](claims.md) |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |

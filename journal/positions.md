@@ -28,6 +28,8 @@ The rule that made it simple: a position never claims a block that its reader wa
 
 ## Earlier releases
 
+[Claims](claims.md) has since replaced the cut that is chosen here.
+
 It is tempting to read an old lineage as "this block and all its ancestors". But an old stream that crossed to another branch delivered the ancestors' *rivals*.
 So every version of a contested number below an old position comes once more, marked.
 

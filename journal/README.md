@@ -66,7 +66,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-overload](votes-overload.md) | which votes to shed, and who decides |
 | [votes-ration](votes-ration.md) | refusing loud keys' casts before relays have to shed them |
 | [votes-counts](votes-counts.md) | unacknowledged apart from lost, and the uncounted losses of a real storm |
-| [votes-limits](votes-limits.md) | casts that wait for a peer, and three losses that no rule prevents |
+| [votes-limits](votes-limits.md) | casts that wait for a peer, losses that no rule prevents, and the bound that outlasts a fall of the uplink |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |

@@ -1,6 +1,6 @@
 # Three losses of votes that no rule can prevent
 
-Each was a known issue. For each, this page has the argument, what a node does, and its test. The arguments cover only the extreme cases: the end of the page has the rest.
+Each was a known issue. For each, this page has the argument, what a node does, and its test. The arguments cover only the extreme cases: later sections have the rest, and the last has [the bound](#a-bound-with-a-stated-depth) that ended the loss at a twentieth.
 
 ## A voter dies with its votes
 
@@ -134,3 +134,68 @@ and so steep a preference hands a loud voter's votes to whichever peer is neares
 **Why the issue stays known.** "Whatever fits is delivered" is false. After a fall to 0.3 Mbit/s, on seeds 41001 to 41024, the votes accepted in the next second fit the window in 21 runs, and 11 of those lost over 0.1%.
 Two were traced. In one, 107 KB of the link's 187 went to copies, probably since the modem's queue of 1.7 s outlasts the timeouts. In the other, the measured rate took 2 s to come down, so second tries overflowed the modem.
 Stretching the timeout to the measured queue left 12 of the 24 bad, against 14. Also refusing casts while votes from before the fall are open left 15. Both lost as many pairs, and neither was kept.
+
+## A bound with a stated depth
+
+All the rules above order the sending, but the loss is decided before that, by how much the voter has accepted. The credit grew with the round trip, so far carriers could always beat it.
+
+**Argument.** After a fall the acks of the earlier votes still come for a round trip, and each admits a new vote. So the fallen link is left with as many bytes as the voter may have without an ack.
+If that is *T* of the uplink, a fall by *d* needs *d* × *T* to make it good, and a sound link carries at most *T* / round trip of its rate. No rule can raise both: for that round trip the two links look the same.
+We chose *d* = 20 and *T* = 180 ms. That takes 3.6 s of the window. It leaves no room for a second copy of everything, and needs none: what the modem drops has not used the link.
+The bound is never under 64 KB, which 0.15 Mbit/s carry in that time. It counts one copy of each vote, and trusts the node's figure for its uplink. The older bound by the acked rate stays beside it.
+A slow signer's overdraft used to add 128 KB, and no longer passes this bound.
+
+All figures are simulated, of the lone voter among 30 nodes in `loud_test.go`. A run is bad if it loses over 0.1%.
+
+| fall to a twentieth, seeds 50001 to 50400 | bad runs | lost pairs | runs that refused casts without cause |
+| --- | --- | --- | --- |
+| before | 2 | 1,544 | 2 |
+| *T* = 200 ms, with the first rule for near carriers | 2 | 232 | 0 |
+| **180 ms** | 0 | 42 | 3 |
+| 160 ms | 0 | 28 | 8 |
+
+**Why caps had refused casts.** We suspected delayed acks and the tick. The traces showed only distance: a voter with a gigabit relay 176 ms away sent up to half of its votes to others at 310 ms.
+They had won the first draws, and a proven carrier is drawn 32 times as often. On 96 seeds the cap alone refused in 2 runs, and in none with near carriers.
+The first rule for those went by the voter's recent rate, which lags by a second, so far carriers were proven before it took hold: 5 of seeds 60001 to 60600 refused.
+Going by the rate that the uplink allows left 1. Carriers within 130 ms are drawn as before, so the nearest peer does not get everything, as it did with the earlier patch.
+A gatherer is passed over only if it is too far for the voter's recent rate. We did not measure that part alone.
+
+**After the fall.** A second fault showed at a hundredth. Each time that votes expired, the allowance of 64 KB admitted 56 more, and all were lost.
+On a congested uplink the bound now follows the acks, down to one vote. At 0.3 Mbit/s, 200 runs lost 37 later votes with a bound of 1 s of the acked rate, and 9 with 0.6 s.
+It is 0.5 s and the least round trip, so that a far voter is not held to one vote at a time.
+
+| fresh seeds from 70001 | before: bad runs; lost pairs; lost votes that were accepted over 0.6 s after the fall | now |
+| --- | --- | --- |
+| a twentieth, 1,000 runs | not run | 0; 31; 1 |
+| a thirtieth, 100 runs | 30; 14,375; 34 | 7; 1,687; 0 |
+| a hundredth, 48 runs | 48; 179,397; 2,685 | 48; 83,844; 48 |
+
+One of the 1,000 refused 13 casts without cause. The one vote a run at a hundredth is the probe.
+
+**The price.** The share of 1,200 votes of 1 KB a second that a sound 10 Mbit/s link accepts in 20 s, with all peers about equally far; three seeds each:
+
+| round trip, ms | 20 | 100 | 200 | 250 | 300 |
+| --- | --- | --- | --- | --- | --- |
+| before | 91% | 90% | 88% | 87% | 86% |
+| now | 91% | 90% | 72% | 59% | 49% |
+
+From 250 ms that is less than the checker's three quarters of the uplink, and it reports refusals. We left the checker alone. A refused cast can be repeated, and a lost vote cannot.
+With the usual regions, 48 voters at 750 votes a second refused nothing, and their mean p95 went from 0.38 to 0.35 s.
+`loud-voter` and `vote-storm` at 200 nodes, seeds 4, 5 and 7101, refuse and lose nothing. Their votes' p95 and upload move by 1% at most.
+
+**What could go.** We hoped that the bound would replace the rules on the order of sending, and took each out. It replaces one.
+
+| without, at 0.36 Mbit/s | bad runs of 120 |
+| --- | --- |
+| nothing | 14 |
+| **each peer's least round trip during congestion (deleted)** | 15 |
+| holding back trains | 15, and 1 of 144 at a twentieth |
+| holding back blocks | 18 |
+| the queue's delay for witnesses | 19 |
+| the lower gain on a standing queue | 43 |
+| sending last what may be in the modem | 57 |
+
+**What is left.** The bound makes the bytes fit. It cannot make a try succeed. With an earlier version, 2 of 600 runs lost two later votes each, whose two or three tries all went without an ack, up to 2 s apart.
+We suspect blocks or trains that filled the modem before the estimate had fallen. Holding blocks back for every second try changed nothing, and a timeout that follows the queue traded later losses for earlier ones. Neither was kept.
+
+**Tests.** `TestAVoterNeverOwesMoreThanATwentiethOfItsUplinkCarries`, `TestNoFallToATwentiethLosesVotes`, which replaces the three that allowed some loss, and `TestADeeperFallLosesOnlyWhatDoesNotFitAndCountsIt`.

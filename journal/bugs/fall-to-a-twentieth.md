@@ -1,6 +1,6 @@
-# A loud voter loses votes when its uplink falls to a twentieth (lessened, still open)
+# A loud voter loses votes when its uplink falls to a twentieth
 
-Later attempts are in [votes-limits](../votes-limits.md).
+Later attempts, and [the fix](../votes-limits.md#a-bound-with-a-stated-depth), are in votes-limits.
 
 **Found by** a review of the journal (a model), as lost-12.
 

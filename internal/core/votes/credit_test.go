@@ -269,3 +269,38 @@ func TestAVoterAtSpeedMayOweARoundTripAndItsMarginAndNoMore(t *testing.T) {
 		t.Errorf("the voter may owe %.0f bytes, which is over %.0f", room, most)
 	}
 }
+
+// The acks so far would allow more than a twentieth of the uplink carries, and so would a slow signer's overdraft.
+func TestAVoterNeverOwesMoreThanATwentiethOfItsUplinkCarries(t *testing.T) {
+	t.Parallel()
+	const up = 10 * mbit
+	w := newWorld(t, 16, 0, func(w *world) { w.nodes[0].up = up })
+	voter := w.nodes[0]
+	c := voter.relay.outbox.credit
+	var slow []*wire.Vote
+	voter.do(func() {
+		for voter.HasCredit() {
+			draft, _ := voter.Draft(voter.self, make([]byte, MaxSize))
+			slow = append(slow, draft)
+		}
+	})
+	w.run(2 * signingTime)
+	voter.filter = func(wire.Message) wire.Message { return nil }
+	for range 30 {
+		for float64(c.acks.bytes) < up {
+			c.acks.add(voter.env.Now(), &wire.Vote{Data: make([]byte, MaxSize)})
+		}
+		for voter.cast(w.ballot(MaxSize)) == nil {
+		}
+		w.run(10 * time.Millisecond)
+	}
+	voter.do(func() {
+		for _, draft := range slow {
+			_ = voter.Cast(draft) // what is accepted shows below
+		}
+	})
+	most := up / 20 * 3.6
+	if owed := float64(c.unacked.bytes); owed < most || owed > most+wire.MaxDatagram {
+		t.Errorf("the voter owes %.0f bytes, want %.0f", owed, most)
+	}
+}

@@ -62,7 +62,7 @@ func (f *flights) overtaken(acked *ownJob, queueing time.Duration) (lost []*ownJ
 	for len(f.jobs) > 0 {
 		j := f.jobs[0]
 		if j.unacked > 0 {
-			if j.left > acked.left || f.env.Now() < j.left+f.goodput.distance(j.to)+wait {
+			if j.left > acked.left || f.env.Now() < j.left+j.to.RTT+wait {
 				break
 			}
 			lost = append(lost, j)

@@ -11,11 +11,11 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/check"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // loudPlan returns a small loud-voter network with one voter, which is on the slowest link. Unless the
@@ -69,7 +69,6 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 			p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 1}})
 		}},
 		{name: "whose acks wait behind large blocks", settings: []string{"blocks.size=1500000", "duration=9s"}},
-		{name: "that produces large blocks", settings: []string{"blocks.size=1500000"}, refuses: true, change: produceAll},
 		{name: "that produces large blocks near its uplink's rate", settings: []string{"blocks.size=1500000", "votes.rate=850"}, refuses: true, change: produceAll},
 		{name: "whose fastest peers turn mute", settings: []string{"votes.rate=500"}, change: muteFastest},
 	} {
@@ -81,6 +80,20 @@ func TestALoudVoterOnAHomeLinkLosesNothingAndRefusesOnlyWhatItMust(t *testing.T)
 			}
 			runLoud(t, p, c.refuses)
 		})
+	}
+}
+
+// The blocks hold its casts up for about as long as they may wait, so it may or may not refuse some.
+func TestALoudVoterThatProducesLargeBlocksLosesNothing(t *testing.T) {
+	t.Parallel()
+	p, voter := loudPlan(t, "blocks.size=1500000")
+	produceAll(p, voter)
+	verdict := simulate(t, p)
+	for _, v := range verdict.Violations {
+		t.Error(v.Detail)
+	}
+	if verdict.Votes.Pairs == 0 || float64(verdict.Votes.P95) < votes.MaxWait.Seconds()/2 {
+		t.Errorf("the casts did not have to wait: %+v", verdict.Votes)
 	}
 }
 
@@ -159,70 +172,81 @@ func TestAFallenUplinkIsKeptForTheVotesThatHaveYetToCrossIt(t *testing.T) {
 	}
 }
 
-// The voter counts the votes that it accepted before it could see the fall.
+// This voter's carriers are 160 to 320 ms away.
 func TestAFallToATwentiethLosesNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "pairs were never delivered")
 	for _, v := range fallToATwentieth(t, 20012).Violations {
 		t.Error(v.Detail)
 	}
 }
 
-// One more byte in any message changes which seeds lose votes, so this bounds how many of a range do.
-func TestMostFallsToATwentiethLoseNothing(t *testing.T) {
+// A voter that is far from every relay may refuse casts that its uplink would carry, but it loses none that it accepts.
+func TestNoFallToATwentiethLosesVotes(t *testing.T) {
 	votes.SkipUnlessLong(t)
 	t.Parallel()
-	const first, seeds, mostBroken, mostLost = 9001, 96, 7, 1647
-	var broken, lost atomic.Int64
+	seeds := []int{9116, 9129, 9152, 9158, 40018, 50099, 50322}
+	for seed := 9001; seed <= 9096; seed++ {
+		seeds = append(seeds, seed)
+	}
+	var refusing atomic.Int64
 	t.Cleanup(func() {
-		if broken.Load() > mostBroken || lost.Load() > mostLost {
-			t.Errorf("%d of %d runs broke a promise, and %d pairs were lost", broken.Load(), seeds, lost.Load())
+		if refusing.Load() > 3 {
+			t.Errorf("%d of %d voters refused casts without cause", refusing.Load(), len(seeds))
 		}
 	})
-	for seed := first; seed < first+seeds; seed++ {
+	for _, seed := range seeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
-			verdict := fallToATwentieth(t, seed)
-			if verdict.Votes.Pairs == 0 || verdict.Votes.Accepted == 1 {
-				t.Errorf("%+v", verdict.Votes)
+			verdict := fallToATwentieth(t, seed, "drain=15s") // until the last loss is counted
+			if votes := verdict.Votes; votes.Pairs == 0 || votes.Accepted == 1 || votes.Uncounted > 0 {
+				t.Errorf("%+v", votes)
 			}
 			for _, v := range verdict.Violations {
-				if v.Rule != check.VotesLost && v.Rule != check.UnluckyNode && v.Rule != check.VotesRefused {
+				if v.Rule == check.VotesRefused {
+					refusing.Add(1)
+				} else {
 					t.Error(v.Detail)
 				}
 			}
-			broken.Add(int64(min(len(verdict.Violations), 1)))
-			lost.Add(verdict.Votes.Lost)
 		})
 	}
 }
 
-// Second tries of votes that still waited in the modem's queue took the link from the others. These seeds then lost 0.6%.
-func TestFallsToATwentiethLoseLittleAndCountIt(t *testing.T) {
-	votes.SkipUnlessLong(t)
+// The votes that are accepted before a fall shows get across as far as the link carries them twice within the window.
+// Of later ones, only the one that probes the link is lost.
+func TestADeeperFallLosesOnlyWhatDoesNotFitAndCountsIt(t *testing.T) {
 	t.Parallel()
-	var lost, pairs int64
-	for _, seed := range []int{9002, 9010, 9013, 9034, 9035, 9044, 9053, 9072, 9083, 9089, 9129, 9152} {
-		votes := fallToATwentieth(t, seed, "drain=15s").Votes
-		if votes.Uncounted > 0 {
-			t.Errorf("seed %d: %d of %d lost pairs are in no counter", seed, votes.Uncounted, votes.Lost)
-		}
-		lost += votes.Lost
-		pairs += votes.Pairs
-	}
-	if lost*500 > pairs {
-		t.Errorf("%d of %d pairs were lost", lost, pairs)
-	}
-}
-
-// On these seeds the voter accepts more before it can see the fall than the fallen link carries within the window.
-func TestAFallToATwentiethRefusesLaterCastsAndCountsWhatItLoses(t *testing.T) {
-	votes.SkipUnlessLong(t)
-	t.Parallel()
-	for _, seed := range []int{9010, 9013, 9026, 9035, 9072, 9089, 9116, 9158} {
-		votes := fallToATwentieth(t, seed, "drain=15s").Votes // until the last loss is counted
-		if votes.Accepted == 1 || votes.Uncounted > 0 || votes.Delivered < 0.98 {
-			t.Errorf("seed %d: %+v", seed, votes)
+	const fall, shows = 2 * time.Second, time.Second
+	for _, depth := range []float64{30, 100} {
+		for seed := 1; seed <= 3; seed++ {
+			t.Run(fmt.Sprintf("depth=%v,seed=%d", depth, seed), func(t *testing.T) {
+				t.Parallel()
+				p, voter := loudPlan(t, "drain=15s", fmt.Sprint("seed=", seed))
+				mbit := p.Nodes[voter].UpMbit / depth
+				p.Faults = append(p.Faults, plan.Fault{At: fall, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: mbit}})
+				result, verdict := simulateAndJudge(t, p)
+				own, other := &result.Record.Nodes[voter].Votes, &result.Record.Nodes[(voter+1)%len(p.Nodes)].Votes
+				owed, crossed, lostLater := 0, 0, 0
+				for vote := range p.Schedule().Of(voter) {
+					signed, got := own.SignedBy(vote), other.Got.Has(vote.ID)
+					switch {
+					case !own.Accepted.Has(vote.Nth) || signed < fall:
+					case signed < fall+shows && got:
+						owed, crossed = owed+1, crossed+1
+					case signed < fall+shows:
+						owed++
+					case !got:
+						lostLater++
+					}
+				}
+				fit := int(mbit * wire.Mbit * votes.Window.Seconds() / wire.MaxDatagram / 2)
+				if owed == 0 || crossed < min(owed, fit) || lostLater > 1 {
+					t.Errorf("%d of %d votes crossed, where %d fit, and %d later ones were lost", crossed, owed, fit, lostLater)
+				}
+				if verdict.Votes.Uncounted > 0 {
+					t.Errorf("%d of %d lost pairs are in no counter", verdict.Votes.Uncounted, verdict.Votes.Lost)
+				}
+			})
 		}
 	}
 }
@@ -293,6 +317,11 @@ func muteFastest(p *plan.Plan, _ int) {
 
 // simulate runs a plan and judges it.
 func simulate(t *testing.T, p *plan.Plan) *check.Result {
+	_, verdict := simulateAndJudge(t, p)
+	return verdict
+}
+
+func simulateAndJudge(t *testing.T, p *plan.Plan) (*sim.Result, *check.Result) {
 	result, err := sim.Run(t.Context(), p, sim.Options{Workers: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -301,7 +330,7 @@ func simulate(t *testing.T, p *plan.Plan) *check.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return verdict
+	return result, verdict
 }
 
 // runLoud simulates a plan, in which every promise must be kept. refuses says whether some casts are to be refused.

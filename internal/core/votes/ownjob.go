@@ -59,7 +59,7 @@ func (j *ownJob) missed(to *peer.Peer, left env.Time) {
 func (j *ownJob) acked(from *peer.Peer) {
 	o, p := j.outbox, j.parcel
 	j.settle()
-	queueing := o.env.Now() - j.left - o.goodput.distance(from)
+	queueing := o.env.Now() - j.left - from.RTT
 	o.goodput.acked(j, queueing)
 	o.paths.acked(from)
 	o.refusals.acked(j.votes)

@@ -1,0 +1,39 @@
+package votes
+
+import (
+	"math"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+)
+
+// mostUnacked returns how many bytes of accepted votes may be without an ack. A fall of the uplink shows only after
+// a round trip, so that much may be left to cross the fallen link.
+//
+// Invariant: they exceed by one vote at most what an uplink that falls by fallDepth carries in fallenTime, or ackAllowance
+// if that is more. Once it has fallen, no vote is added beyond what it still carries in a round trip and congestedBacklog.
+func (o *outbox) mostUnacked() float64 {
+	most := max(o.out.up()/fallDepth*fallenTime.Seconds(), ackAllowance)
+	if !o.goodput.congested() {
+		return most
+	}
+	nearest := Window // the round trips of the carriers take in the modem's queue
+	for _, p := range o.members() {
+		nearest = min(nearest, p.RTT)
+	}
+	carried := o.goodput.mean * (nearest + congestedBacklog + o.env.Lag()).Seconds()
+	return min(most, max(carried, 1)) // one vote always fits, whose ack shows whether the link is back
+}
+
+// unackedRoom returns how many more bytes of votes mostUnacked admits, beside the drafts. It can be negative.
+func (o *outbox) unackedRoom() float64 {
+	o.credit.age()
+	return o.mostUnacked() - float64(o.credit.unacked.bytes+o.credit.drafts.bytes)
+}
+
+// nearness is 1 for a carrier whose acks come soon enough for the voter to keep up some bytes a second within mostUnacked.
+// Beyond that it falls steeply, because far peers outnumber near ones.
+func (o *outbox) nearness(p *peer.Peer, rate float64) float64 {
+	const steepness = 8
+	unacked, planned := rate*p.RTT.Seconds(), plannedUnacked*o.mostUnacked()
+	return math.Pow(planned/max(unacked, planned), steepness)
+}

@@ -30,6 +30,14 @@ func (t *tree) followTrail(history History) {
 	}
 }
 
+// Unchecked returns the number of the block that the node needs to check more of the reader's trail, or zero.
+func (t *tree) Unchecked() uint64 {
+	if len(t.trail) == 0 || t.main().first <= t.oldestOfTrail() {
+		return 0
+	}
+	return t.main().first
+}
+
 // keepStartOfTrail makes a branch of the held blocks that the reader took before it crossed.
 func (t *tree) keepStartOfTrail(v *view) {
 	var end *verdict
@@ -49,7 +57,7 @@ func (t *tree) keepStartOfTrail(v *view) {
 
 // dropTrail comes before the reader moves. What the node could not check may hide a crossing, so the branch stops claiming it.
 func (t *tree) dropTrail() {
-	if len(t.trail) > 0 && t.main().first > t.oldestOfTrail() {
+	if t.Unchecked() != 0 {
 		t.main().below = noVersion
 	}
 	t.trail = nil

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -74,9 +75,7 @@ func (f *Follower) beginWait(l *lane) {
 		l.deadline = 0
 		return
 	}
-	if l.deadline == 0 {
-		f.waiting = append(f.waiting, l)
-	}
+	f.enlist(l)
 	since, passed := f.waits.begin(f.store, l.Position, store.Range{First: first, Last: last})
 	now := f.waits.now()
 	l.deadline = since + f.store.Grace()/2
@@ -95,11 +94,41 @@ func (f *Follower) beginWait(l *lane) {
 	}
 }
 
-// endWaits has the lanes reviewed whose wait is over. A full node does not wait to be ready: it may never be, and is
-// about to drop the blocks.
+// awaitTrail reports whether the block of a lane's next number has to wait, since the node is still to get earlier ones
+// that an old cursor's trail shows. Taking it ends the trail, and every block that is unchecked then comes again.
+func (f *Follower) awaitTrail(l *lane, next *block.Header) bool {
+	seq := l.Unchecked()
+	if f.waits == nil || next == nil || next.Seq <= l.Seq || seq < f.store.Base(l.Producer) || len(f.store.Versions(l.Producer, seq)) > 0 {
+		return false
+	}
+	now := f.waits.now()
+	age, _ := f.store.Age(next, now)
+	deadline := max(1, now-age+Patience)
+	if f.over(l, deadline) {
+		return false
+	}
+	f.enlist(l)
+	l.deadline = deadline
+	return true
+}
+
+// enlist comes before a lane is given a deadline.
+func (f *Follower) enlist(l *lane) {
+	if l.deadline == 0 {
+		f.waiting = append(f.waiting, l)
+	}
+}
+
+// over reports whether a lane's wait for a deadline has ended. A full node does not wait to be ready: it may never be,
+// and is about to drop the blocks.
+func (f *Follower) over(l *lane, deadline time.Duration) bool {
+	return f.waits.now() >= deadline && (f.waits.ready() || f.store.NeedsRoom(l.Producer))
+}
+
+// endWaits has the lanes reviewed whose wait is over.
 func (f *Follower) endWaits() {
 	f.waiting = slices.DeleteFunc(f.waiting, func(l *lane) bool {
-		if l.deadline != 0 && f.waits.now() >= l.deadline && (f.waits.ready() || f.store.NeedsRoom(l.Producer)) {
+		if l.deadline != 0 && f.over(l, l.deadline) {
 			l.StopWaiting()
 			l.deadline, f.stale = 0, append(f.stale, l)
 		}

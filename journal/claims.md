@@ -67,3 +67,11 @@ We had expected the tests of released folders to fail with the patch. They pass,
 
 After a fork, an old position repeats all retained blocks once, including any from before its reader's start. So does an old cursor on a node that lacks the blocks of its trail, as at a checkpoint.
 A stream asks peers for the last block of an accepted gap for as long as its node holds the next one.
+
+## A node that is catching up
+
+A tester (a model) who wrote none of this moved old cursors of a key that had never forked to a new, empty node, on real processes. That node got the newest block first and handed it over, which ended the trail unchecked.
+In two runs of three the reader then got all 299 earlier blocks again, each with a `conflict`. Now that block waits while the node expects the trail's blocks, as `92772d5` waited. Three more runs had no repeat
+(`TestAnOldCursorWaitsForTheBlocksOfItsTrail`). The wait goes by the block's age, so it needs no state and ends for short streams too.
+
+A cursor that first resumes on a node at a checkpoint, and then moves to one with the older blocks, still gets those 299 repeats. Keeping the claim there would lose a block after a crossing.

@@ -143,3 +143,19 @@ Three earlier fixes made a key's node more careful before it skips. No such care
 
 It takes most peers, each held up for 7 s, within one window of the skip. If fewer wait, those that have skipped outvote them, and they skip too.
 The first try had a sentry do this only for the keys that it tracks. The directed test failed, since a sentry that has restarted tracks none until its validator asks it something.
+
+## Batches after those fixes
+
+| commit | first seed | run | failed |
+| --- | --- | --- | --- |
+| `ba80127`, before them | 1000001 | 3,000 | 5 |
+| `72b2192` | 1020001 | 5,000 | 1 |
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 1000047, 1002085, 1002496 | Too few copies twice, and a stuck key. | Not traced. They pass with the fixes above. |
+| 1001048 | A key's node called a block lost 0.5 s after a partition had ended, and its sentry had just fetched the block. | The test was wrong. A holder counts once it has had the block for as long as it must have been in reach. |
+| 1002197 | A marked repeat that the test called needless. The position had overflowed with ten ends, where the test counted eight. | The test was wrong. A parent that comes after its child, across a hole, takes an end of its own. |
+| 1024137 | A reader whose branch was lost waited half the grace for a confirmed block. The node had pruned the block with which the wait began, and so forgot that the key had since published below the reader. | A wait outlives its blocks. |
+
+A node that holds no block at all notes no wait. There the key's first new block does not show the fork, and its second does. That comes from reading the code.

@@ -51,7 +51,7 @@ func (w *Waits) begin(s *store.Store, at store.Position, blocks store.Range) (si
 	defer w.mu.Unlock()
 	waits := slices.DeleteFunc(w.all[at.Producer], func(old wait) bool {
 		held, found := s.RangeFrom(at.Producer, old.Last)
-		return !found || held.First > old.Last || held.Last >= old.position
+		return !found || held.Last >= old.position // one whose blocks are pruned still shows since when a reader stood above
 	})
 	hasFirst := func(old wait) bool { return old.First <= blocks.First && blocks.First <= old.Last }
 	isAbove := func(old wait) bool { return old.position >= blocks.Last }

@@ -172,6 +172,10 @@ It is 0.5 s and the least round trip, so that a far voter is not held to one vot
 
 One of the 1,000 refused 13 casts without cause. The one vote a run at a hundredth is the probe.
 
+A further 300 seeds had one bad run, 80150, though its bytes fit. The modem stayed full for 4 s, and dropped all five tries of two votes.
+The acked rate is not lowered while the voter waits for credit, since the link is then taken to idle. A link with a standing queue does not idle, and now the rate follows it.
+That seed then loses nothing. Fresh seeds 90001 to 90600 have no bad run, 46 lost pairs and no refusal without cause, and the thirtieth has 6 bad runs. The other figures here are from before this change.
+
 **The price.** The share of 1,200 votes of 1 KB a second that a sound 10 Mbit/s link accepts in 20 s, with all peers about equally far; three seeds each:
 
 | round trip, ms | 20 | 100 | 200 | 250 | 300 |

@@ -184,7 +184,7 @@ func TestAFallToATwentiethLosesNothing(t *testing.T) {
 func TestNoFallToATwentiethLosesVotes(t *testing.T) {
 	votes.SkipUnlessLong(t)
 	t.Parallel()
-	seeds := []int{9116, 9129, 9152, 9158, 40018, 50099, 50322}
+	seeds := []int{9116, 9129, 9152, 9158, 40018, 50099, 50322, 80150}
 	for seed := 9001; seed <= 9096; seed++ {
 		seeds = append(seeds, seed)
 	}

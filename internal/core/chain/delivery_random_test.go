@@ -41,6 +41,7 @@ type deliveryRun struct {
 	key   ident.Key
 	sites [deliveryNodes]site
 	publications
+	absence
 	subscribers []*subscriber
 	// expired is the highest number that has left retention, and the others are how many of confirmed and of accepted left with it.
 	expired                     uint64
@@ -76,10 +77,14 @@ func runDelivery(t *testing.T, seed uint64) {
 		t.Parallel()
 		r := newDeliveryRun(t, seed)
 		r.suffer(20 + r.rand.IntN(30))
+		r.leaveAbsentees()
 		r.outlastRetention()
 		r.suffer(10 + r.rand.IntN(20))
+		r.leaveAbsentees()
 		r.settle(r.subscribers)
+		r.notePublished()
 		r.wantAllReleased()
+		r.wantAbsenteesTold()
 		t.Logf("seen: %v", r.seen)
 	})
 }
@@ -190,6 +195,7 @@ func (r *deliveryRun) outlastRetention() {
 		}
 	}
 	r.settle(awake)
+	r.notePublished()
 	unread := map[*subscriber][]*block.Header{}
 	for _, s := range r.subscribers {
 		if s.home != nil && s.register() {

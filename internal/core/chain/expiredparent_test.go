@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 func TestANewNodeFetchesTheExpiredVersionOfANumberThatItHolds(t *testing.T) {
-	knownbug.Expect(t, "never comes, though a peer keeps it")
+	t.Parallel()
 	w := newWorld(t, 5, 1)
 	producer, keeper, n := w.nodes[0], w.nodes[1], w.nodes[4]
 	if err := keeper.Store.Consumers.Create("archive", nil); err != nil {

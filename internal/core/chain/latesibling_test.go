@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -142,7 +143,7 @@ func TestTheSearchForASiblingsParentDoesNotBringBackWhatIsBeingPruned(t *testing
 		}
 		return m
 	}
-	n.Store.Leases.WantOnly(n.Store.Leases.NewAsker(), key, 2)
+	n.Store.Leases.WantVersions(n.Store.Leases.NewAsker(), store.Position{Producer: key, Seq: 2, Hash: listed.Entries[0].Header.Prev})
 	w.run(2 * time.Second)
 	must(n.Store.Consumers.Ack("app", stream.End(n.Store)))
 	must(n.Store.Prune(n.env.Now()))

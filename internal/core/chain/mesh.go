@@ -49,6 +49,10 @@ func (c *Chain) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 		c.keys.OnObjection(from, m)
 	case *wire.Record:
 		c.records.OnRecord(from, m)
+	case *wire.AskEnds:
+		c.forks.OnAsk(from, m)
+	case *wire.End:
+		c.forks.OnEnd(from, m)
 	}
 }
 

@@ -279,13 +279,16 @@ func TestAnOldCursorIsOwedWhatItsNodeCouldNotCheckBeforeItsFirstBlock(t *testing
 
 func TestASiblingsPrunedParentIsNotSoughtIfTheReaderHasHadIt(t *testing.T) {
 	for _, c := range []struct {
-		held     []store.Item
-		orphaned uint64
-	}{{slices.Concat(chain[2:], fork[:1]), 0}, {slices.Concat(chain[3:], fork[1:2]), 3}} {
+		held    []store.Item
+		orphans []position.Position
+	}{
+		{slices.Concat(chain[2:], fork[:1]), nil},
+		{slices.Concat(chain[3:], fork[1:2]), []position.Position{{Producer: fork[0].Header.Producer, Seq: 3, Hash: fork[0].Header.Hash}}},
+	} {
 		r := position.NewReader(taken(chain...), st.History(c.held...), new(position.Memory))
 		sibling, _ := r.Owed()
-		if r.Take(sibling, position.NetworkOf(network)); r.Orphaned() != c.orphaned {
-			t.Errorf("after a sibling of %d it seeks block %d, want %d", sibling.Seq, r.Orphaned(), c.orphaned)
+		if r.Take(sibling, position.NetworkOf(network)); !slices.Equal(r.Orphans(), c.orphans) {
+			t.Errorf("after a sibling of %d it seeks %v, want %v", sibling.Seq, r.Orphans(), c.orphans)
 		}
 	}
 }

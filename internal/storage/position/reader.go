@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 // Reader is a mark that moves over one node's blocks. Without a fork, a step costs the same however many are held.
@@ -66,16 +67,31 @@ func (r *Reader) Owed() (_ *block.Header, possible bool) {
 	return nil, false
 }
 
-// Orphaned returns the number of a parent that the node lacks, of a held block by which the reader crossed to
-// another branch or went on after a gap, or zero. The reader may be owed it.
-func (r *Reader) Orphaned() uint64 {
+// Orphans returns the parents that the node lacks, of the held blocks by which the reader crossed to
+// another branch or went on after a gap. The reader may be owed them.
+func (r *Reader) Orphans() (parents []Position) {
 	for _, b := range r.branches {
-		if seq := b.bottom(); seq > 1 && len(r.history(seq, seq)) > 0 && len(r.history(seq-1, seq-1)) == 0 {
-			return seq - 1
+		seq := b.bottom()
+		if seq <= 1 {
+			continue
+		}
+		children := r.history(seq, seq)
+		isOwn := func(held Block) bool { return b.ref.names(held) || b.anchorAt(seq).names(held) }
+		if own := slices.IndexFunc(children, isOwn); own >= 0 {
+			children = children[own : own+1]
+		}
+		for _, child := range children {
+			named := func(held Block) bool { return held.Hash == child.Prev }
+			if child.Prev != (ident.Hash{}) && !slices.ContainsFunc(r.history(seq-1, seq-1), named) {
+				parents = append(parents, Position{child.Producer, seq - 1, child.Prev})
+			}
 		}
 	}
-	return 0
+	return parents
 }
+
+// Began returns the number after which the reader chose to begin.
+func (r *Reader) Began() uint64 { return r.began }
 
 // Missed reports whether the reader has passed the number of a branch's end, since its start, without taking that block.
 func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) {

@@ -1,54 +1,201 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
-	"github.com/larkcast/larkcast/internal/storage/position"
+	"github.com/larkcast/larkcast/internal/storage/blocklog"
 )
 
-// ExpiredEnd is the last block of a branch of a fork, once it is pruned. No later header names it, so only this record
-// can tell a reader that was away of it.
+// MaxExpiredEnds is how many of a producer's are kept one by one. Each takes about 700 bytes of the heads file.
+const MaxExpiredEnds = 16
+
+// ExpiredEnd is the last block of a branch of a fork, once it has expired. No later header names it, so only this record
+// can tell a reader that was away of it. Nodes keep these for good, and exchange them.
 type ExpiredEnd struct {
-	Position
-	Lineage block.Ref `json:"lineage"`
-	// Top is the highest number that was saved before it. A stream hands a sibling over before any later number.
+	// Rival proves the fork: see Contests.
+	Header, Rival *block.Header `json:"-"`
+	// Last, unless it is zero, makes the record stand for any ends from the number of Header up to this one.
+	Last uint64 `json:"last,omitempty"`
+	// Top is the highest number that any node saved before it. A stream hands a sibling over before any later number.
 	Top uint64 `json:"top"`
+	// Until is the highest number that was known when it expired. A reader may have passed Top on a node that never had it.
+	Until uint64 `json:"until"`
+
+	// The rest is this node's own. Learned says that it has the record from a peer, and had not saved the block.
+	Learned bool `json:"learned,omitempty"`
+	// Passed is the highest number that it had saved by then.
+	Passed uint64 `json:"passed,omitempty"`
+	// Rejected says that its application had rejected the block, so that its readers have missed nothing.
+	Rejected bool `json:"rejected,omitempty"`
 }
 
-// ExpiredEnds returns a producer's latest, as many as a position can name.
-func (s *Store) ExpiredEnds(producer ident.Key) []ExpiredEnd {
+// Contests reports whether a header shows that the number of another has several versions. They may be one header.
+func Contests(rival, h *block.Header) bool {
+	beside := rival.Seq == h.Seq && (rival.Replaces || rival.Hash != h.Hash)
+	above := rival.Seq == h.Seq+1 && rival.Prev != h.Hash && rival.Prev != ident.Hash{}
+	return rival.Producer == h.Producer && (beside || above)
+}
+
+// Position names the record's block.
+func (e ExpiredEnd) Position() Position {
+	return Position{Producer: e.Header.Producer, Seq: e.Header.Seq, Hash: e.Header.Hash}
+}
+
+// Fingerprint covers what nodes come to agree on.
+func (e ExpiredEnd) Fingerprint() uint32 {
+	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(e.Position().Append(nil), e.Last), e.Top))
+}
+
+// ExpiredEnds is a producer's: perhaps one range, and then the latest ends, by Top. It is never changed in place.
+//
+// Invariants: a record leaves only by widening the range. Nodes that have exchanged their records have the same, in whatever order.
+type ExpiredEnds []ExpiredEnd
+
+// Sum is the XOR of the fingerprints.
+func (all ExpiredEnds) Sum() (sum uint32) {
+	for _, e := range all {
+		sum ^= e.Fingerprint()
+	}
+	return sum
+}
+
+func byAge(a, b ExpiredEnd) int {
+	return cmp.Or(cmp.Compare(min(b.Last, 1), min(a.Last, 1)), cmp.Compare(a.Top, b.Top), byBlock(b, a))
+}
+
+func byBlock(a, b ExpiredEnd) int {
+	return cmp.Or(cmp.Compare(a.Header.Seq, b.Header.Seq), bytes.Compare(a.Header.Hash[:], b.Header.Hash[:]))
+}
+
+// With returns the records after one more is taken in.
+func (all ExpiredEnds) With(e ExpiredEnd) ExpiredEnds {
+	ends := slices.Clone(all)
+	if i := slices.IndexFunc(ends, func(known ExpiredEnd) bool { return known.Last == 0 && byBlock(known, e) == 0 }); i >= 0 && e.Last == 0 {
+		ends[i].Top, ends[i].Until = max(ends[i].Top, e.Top), max(ends[i].Until, e.Until)
+	} else {
+		ends = append(ends, e)
+	}
+	slices.SortFunc(ends, byAge)
+	ranges := slices.IndexFunc(append(ends, ExpiredEnd{}), func(e ExpiredEnd) bool { return e.Last == 0 })
+	merged, latest := ends[:max(ranges, len(ends)-MaxExpiredEnds)], ends[max(ranges, len(ends)-MaxExpiredEnds):]
+	if len(merged) == 0 {
+		return latest
+	}
+	lowest := slices.MinFunc(merged, byBlock)
+	rest := ExpiredEnd{Header: lowest.Header, Rival: lowest.Rival}
+	for _, e := range merged {
+		rest.Last, rest.Top = max(rest.Last, e.Last, e.Header.Seq), max(rest.Top, e.Top)
+	}
+	// No record tells if this node saved all of a range. If it missed one of those, it has missed one of the latest too.
+	rest.Learned = slices.ContainsFunc(latest, func(e ExpiredEnd) bool { return e.Learned })
+	for _, e := range slices.Concat(all, latest) {
+		rest.Passed = max(rest.Passed, e.Passed)
+	}
+	return slices.Concat(ExpiredEnds{rest}, latest)
+}
+
+// ExpiredEnds returns a producer's, and their Sum.
+func (s *Store) ExpiredEnds(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.Clone(s.index.of(producer).expiredEnds)
+	ends := &s.index.of(producer).ends
+	return ends.all, ends.sum
 }
 
-func (h *history) addExpiredEnd(end ExpiredEnd) {
-	if !slices.ContainsFunc(h.expiredEnds, func(known ExpiredEnd) bool { return known.Position == end.Position }) {
-		h.expiredEnds = env.AppendLatest(h.expiredEnds, position.MaxEnds, end)
+// LearnExpiredEnd takes in a peer's record, which the caller has verified. The next Prune writes it.
+func (s *Store) LearnExpiredEnd(e ExpiredEnd) {
+	s.update(func() {
+		h := s.index.edit(e.Header.Producer)
+		_, pruned := h.prunedAt[e.Header.Ref()]
+		if e.Learned = !pruned && !e.Rejected && h.withHash(e.Header.Seq, e.Header.Hash) == nil; e.Learned && len(h.entries) > 0 {
+			e.Passed = h.entries[len(h.entries)-1].Header.Seq
+		}
+		h.ends.add(e)
+		s.index.touch(h)
+	})
+}
+
+// expiredEnds is what a history has of them.
+type expiredEnds struct {
+	all     ExpiredEnds
+	sum     uint32
+	changed bool // since the last Prune
+	// stored is all as of the last Prune. It changes only under both of the store's locks.
+	stored    ExpiredEnds
+	unwritten bool
+}
+
+func (x *expiredEnds) add(e ExpiredEnd) {
+	x.all, x.changed = x.all.With(e), true
+	x.sum = x.all.Sum()
+}
+
+// recordEnds notes the ends among blocks whose numbers are about to expire. One that came old is left out: it was
+// fetched for a stream, and its successors may not have been.
+func (r *retention) recordEnds(h *history, passed []*entry) {
+	for _, e := range passed {
+		seq := e.Header.Seq
+		names := func(next *entry) bool { return next.Header.Prev == e.Header.Hash }
+		if e.Age > r.window || !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names) {
+			continue
+		}
+		near := headersOf(h.entries[h.search(seq):h.search(seq+2)])
+		rival := slices.IndexFunc(near, func(rival *block.Header) bool { return Contests(rival, e.Header) })
+		if rival < 0 {
+			continue
+		}
+		top := min(h.beforeBase.Seq, h.latest.Seq)
+		for _, earlier := range slices.Backward(h.entries) {
+			if earlier.Saved <= e.Saved {
+				top = max(top, earlier.Header.Seq)
+				break
+			}
+		}
+		h.ends.add(ExpiredEnd{Header: e.Header, Rival: near[rival], Top: top, Until: h.latest.Seq})
 	}
 }
 
-// recordEnds notes the ends among blocks that are about to be dropped. One that came old is left out: it was
-// fetched for a stream, and its successors may not have been.
-func (r *retention) recordEnds(h *history, dropped []*entry) {
-	ends := slices.DeleteFunc(slices.Clone(dropped), func(e *entry) bool {
-		seq := e.Header.Seq
-		names := func(next *entry) bool { return next.Header.Prev == e.Header.Hash }
-		return e.Age > r.window || !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names)
-	})
-	slices.SortStableFunc(ends, func(a, b *entry) int { return cmp.Compare(a.Saved, b.Saved) })
-	for _, e := range ends[max(0, len(ends)-position.MaxEnds):] {
-		top := h.beforeBase.Seq
-		for _, earlier := range h.entries {
-			if earlier.Saved <= e.Saved {
-				top = max(top, earlier.Header.Seq)
-			}
+// storeEnds has the journal's next change include the records, if they have changed.
+func (x *index) storeEnds(h *history) {
+	if h.ends.changed {
+		h.ends.stored, h.ends.changed, h.ends.unwritten = h.ends.all, false, true
+		x.markUnwritten(h)
+	}
+}
+
+// storedEnd is an ExpiredEnd in the journal.
+type storedEnd struct {
+	ExpiredEnd
+	Headers [2][]byte `json:"headers"`
+}
+
+func (all ExpiredEnds) encode() (stored []storedEnd) {
+	for _, e := range all {
+		stored = append(stored, storedEnd{e, [2][]byte{blocklog.AppendHeader(nil, e.Header), blocklog.AppendHeader(nil, e.Rival)}})
+	}
+	return stored
+}
+
+// loadEnds takes a producer's records from the journal, in place of earlier ones.
+func (x *index) loadEnds(stored []storedEnd) {
+	var all ExpiredEnds
+	for _, e := range stored {
+		header, whole := blocklog.ParseHeader(e.Headers[0])
+		if rival, ok := blocklog.ParseHeader(e.Headers[1]); ok && whole {
+			e.Header, e.Rival = header, rival
+			all = append(all, e.ExpiredEnd)
 		}
-		h.addExpiredEnd(ExpiredEnd{Position{Producer: e.Header.Producer, Seq: e.Header.Seq, Hash: e.Header.Hash}, e.lineage, top})
-		r.index.markUnwritten(h)
+	}
+	if len(all) == 0 {
+		return
+	}
+	if h := x.edit(all[0].Header.Producer); !h.ends.changed { // a peer's record may have come during the write
+		h.ends = expiredEnds{all: all, sum: all.Sum(), stored: all}
 	}
 }

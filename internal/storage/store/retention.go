@@ -67,6 +67,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.index.ageWanted(h)
 		r.dropFetched(h, released)
 		r.expireEvicted(h)
+		r.index.storeEnds(h)
 		h.forgetPruned(r.index.clock - r.window)
 		r.index.releaseAside(h, released, func(a *aside) bool { return r.index.clock-a.Saved >= r.window+r.grace })
 		h.laggards, h.unverified = nil, r.unverifiedOf(h, released)
@@ -130,6 +131,7 @@ func (r *retention) dropUnlisted(unlisted []*history, keep []Position) {
 		} else if h.search(released+1) == len(h.entries) {
 			r.space.unlisted += h.bytes
 		}
+		r.index.storeEnds(h)
 	}
 }
 
@@ -214,7 +216,7 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 	if len(dropped) == 0 {
 		return
 	}
-	r.recordEnds(h, dropped)
+	r.recordEnds(h, passed)
 	if moved == &h.beforeBase { // an evicted block is wanted back if its key returns
 		h.notePruned(dropped, r.index.clock)
 	}

@@ -42,7 +42,7 @@ type Leases struct {
 type lease struct {
 	asker   Asker
 	seq     uint64        // its next block
-	only    bool          // it needs no later one
+	only    ident.Hash    // unless it is zero, it needs just that version, and no later block
 	expires time.Duration // by the store's clock; zero until a Prune finds it
 }
 
@@ -116,7 +116,7 @@ func (x *index) inReach(h *history, l lease, seq uint64, awaited int64) bool {
 	if seq <= l.seq || x.skipped(h, seq) {
 		return true
 	}
-	return !l.only && seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
+	return l.only == ident.Hash{} && seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
 }
 
 // skipped reports whether a number is among those that the node has given up on, and still takes.
@@ -135,26 +135,72 @@ func (q *Leases) InReach(producer ident.Key, seq uint64, awaited int64) bool {
 // Want tells the store which block an asker needs next. If the block is established to be gone, it returns the last
 // number of the missing range. Otherwise it leases the blocks from there on that would not be fetched unasked.
 func (q *Leases) Want(asker Asker, producer ident.Key, seq uint64) (last uint64, gone bool) {
-	return q.want(producer, lease{asker: asker, seq: seq})
-}
-
-// WantOnly leases one number alone. To read ahead from it would bring back blocks that the asker has had,
-// and on a small disk they would take the room of those that it waits for.
-func (q *Leases) WantOnly(asker Asker, producer ident.Key, seq uint64) (gone bool) {
-	_, gone = q.want(producer, lease{asker: asker, seq: seq, only: true})
-	return gone
-}
-
-func (q *Leases) want(producer ident.Key, asked lease) (last uint64, gone bool) {
-	asker, seq := asked.asker, asked.seq
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	h := q.index.of(producer)
-	if f := h.findingOf(seq); asker <= f.lastAsker && h.firstLacking(seq) == seq {
-		last, gone = h.lackingThrough(seq, f.Last), true
+	last, gone = h.goneFor(asker, seq)
+	q.index.setLease(h, lease{asker: asker, seq: seq}, !gone && seq <= h.unasked())
+	return last, gone
+}
+
+// WantVersions returns those of one producer's blocks that are neither held nor established to be gone, and leases the first
+// that would not be fetched unasked. To read ahead from it would bring back blocks that the asker has had,
+// and on a small disk they would take the room of those that it waits for.
+func (q *Leases) WantVersions(asker Asker, versions ...Position) (open []Position) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	h, asked := q.index.of(versions[0].Producer), lease{asker: asker}
+	for _, p := range versions {
+		if _, gone := h.goneFor(asker, p.Seq); gone || asker <= h.goneVersions[p] || h.withHash(p.Seq, p.Hash) != nil {
+			continue
+		}
+		if open = append(open, p); asked.seq == 0 && (p.Seq <= h.unasked() || len(h.versions(p.Seq)) > 0) {
+			asked.seq, asked.only = p.Seq, p.Hash
+		}
 	}
-	needed := !gone && seq <= h.unasked()
-	switch i := slices.IndexFunc(h.leases, func(l lease) bool { return l.asker == asker }); {
+	q.index.setLease(h, asked, asked.seq != 0)
+	return open
+}
+
+// WantedVersions returns the leased blocks whose numbers are held only in other versions, so that no Hole has them.
+// The caller fetches each, or answers with SetVersionGone.
+func (q *Leases) WantedVersions() (wanted []Position) {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	for _, h := range q.index.wanted {
+		for _, l := range h.leases {
+			p := Position{Producer: h.beforeBase.Producer, Seq: l.seq, Hash: l.only}
+			if l.only != (ident.Hash{}) && len(h.versions(p.Seq)) > 0 && h.withHash(p.Seq, p.Hash) == nil && l.asker > h.goneVersions[p] {
+				wanted = append(wanted, p)
+			}
+		}
+	}
+	return wanted
+}
+
+// SetVersionGone records that no peer supplies a block. It is forgotten as the findings of SetGone are.
+func (q *Leases) SetVersionGone(p Position) {
+	q.update(func() {
+		h := q.index.edit(p.Producer)
+		if h.goneVersions == nil || len(h.goneVersions) >= maxFindings {
+			h.goneVersions = map[Position]Asker{}
+		}
+		h.goneVersions[p], h.goneStale = q.index.lastAsker, false
+		q.index.touch(h)
+	})
+}
+
+// goneFor returns the last number of the range from seq on that is established to be gone for an asker.
+func (h *history) goneFor(asker Asker, seq uint64) (last uint64, gone bool) {
+	if f := h.findingOf(seq); asker <= f.lastAsker && h.firstLacking(seq) == seq {
+		return h.lackingThrough(seq, f.Last), true
+	}
+	return 0, false
+}
+
+// setLease takes, renews or ends an asker's lease.
+func (x *index) setLease(h *history, asked lease, needed bool) {
+	switch i := slices.IndexFunc(h.leases, func(l lease) bool { return l.asker == asked.asker }); {
 	case i >= 0 && needed:
 		h.leases[i] = asked
 	case i >= 0:
@@ -162,10 +208,9 @@ func (q *Leases) want(producer ident.Key, asked lease) (last uint64, gone bool) 
 	case needed:
 		h.leases = env.AppendLatest(h.leases, maxLeases, asked)
 		if !h.inWanted {
-			h.inWanted, q.index.wanted = true, append(q.index.wanted, h)
+			h.inWanted, x.wanted = true, append(x.wanted, h)
 		}
 	}
-	return last, gone
 }
 
 // FetchedOnRequest reports whether a block that the store lacks is fetched only if a follower waits for it.
@@ -244,7 +289,7 @@ func (q *Leases) SetGone(hole Hole) {
 // ageWanted is called by each Prune. It ends the old findings and leases, and has the other leases renewed.
 func (x *index) ageWanted(h *history) {
 	if h.goneStale {
-		h.gone = nil
+		h.gone, h.goneVersions = nil, nil
 	}
 	h.goneStale = true
 	if len(h.leases) == 0 {

@@ -1,7 +1,10 @@
 package intake
 
 import (
+	"slices"
+
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -20,6 +23,8 @@ func (ws *Wants) Screen(from *peer.Peer, m wire.Message) bool {
 			ws.NoteHolder(from, m.Header.Ref(), true) // it may have the body too
 		}
 		return ws.keys.ScreenHeader(from, &m.Header)
+	case *wire.End:
+		return !slices.ContainsFunc(m.Headers, func(h block.Header) bool { return !ws.keys.ScreenHeader(from, &h) })
 	case *wire.Heads:
 		for i := range m.Tops {
 			if !ws.keys.ScreenHeader(from, &m.Tops[i]) {

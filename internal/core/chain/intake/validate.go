@@ -131,3 +131,8 @@ func (ws *Wants) needsRejected(h *block.Header) bool {
 
 // DefersOwed reports whether the application puts off a block that peers serve.
 func (ws *Wants) DefersOwed() bool { return slices.ContainsFunc(ws.validation.deferred, (*Want).Owed) }
+
+// HasRejected reports whether the node remembers that its application rejected a block.
+func (ws *Wants) HasRejected(l *logs.Log, h *block.Header) bool {
+	return slices.Contains(ws.backlogs.Of(l).rejected, h.Ref())
+}

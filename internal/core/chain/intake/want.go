@@ -138,11 +138,13 @@ func (ws *Wants) Len() int { return len(ws.byRef) }
 // Of returns a producer's wants, by sequence number.
 func (ws *Wants) Of(l *logs.Log) []*Want { return ws.backlogs.Of(l).wants }
 
-// UnwantBelow stops fetching a producer's blocks below a number.
+// UnwantBelow stops fetching a producer's blocks below a number, apart from those that were asked for by hash.
 func (ws *Wants) UnwantBelow(l *logs.Log, seq uint64) {
 	wants, _ := ws.Between(l, 0, seq-1)
 	for _, w := range slices.Clone(wants) {
-		ws.StopFetching(w.Ref)
+		if !w.asked {
+			ws.StopFetching(w.Ref)
+		}
 	}
 }
 

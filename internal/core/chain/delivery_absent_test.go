@@ -1,0 +1,107 @@
+package chain_test
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	"github.com/larkcast/larkcast/internal/storage/stream"
+)
+
+// absentee is a copy of a subscriber that stopped reading amid the faults. It has no consumer, and returns when all has expired.
+type absentee struct {
+	cursor stream.Cursor
+	open   *stream.Follower
+	// heard has the blocks that it has got, and those that a conflict has named since it left.
+	heard map[store.Position]bool
+	// warned has the gaps, and the conflicts that stand for ranges.
+	warned []store.Range
+}
+
+// absence is what a deliveryRun keeps for its absentees.
+type absence struct {
+	absentees []*absentee
+	published map[store.Position]*block.Header
+}
+
+// leaveAbsentees copies the readers that take every kind of block, and have had no gap.
+func (r *deliveryRun) leaveAbsentees() {
+	for _, s := range r.subscribers {
+		if !s.blocksOnly && s.mayMiss == 0 {
+			r.absentees = append(r.absentees, &absentee{cursor: s.place(), heard: maps.Clone(s.got)})
+		}
+	}
+}
+
+// notePublished keeps the headers that are about to expire.
+func (r *deliveryRun) notePublished() {
+	if r.published == nil {
+		r.published = map[store.Position]*block.Header{}
+	}
+	for _, n := range r.nodes {
+		for _, h := range r.held(n) {
+			r.published[idOf(h)] = h
+		}
+	}
+}
+
+// wantAbsenteesTold has them resume, each on another node, of which the first has just lost its disk.
+// Each must get every confirmed block, or be told of it or of a block that descends from it.
+func (r *deliveryRun) wantAbsenteesTold() {
+	nodeOf := func(i int) *node { return r.nodes[(firstHome+2+i)%deliveryNodes] }
+	r.run(retention + time.Minute)
+	nodeOf(0).restart(memfs.New())
+	r.redial()
+	for waited := time.Duration(0); ; waited += time.Second {
+		var silent *block.Header
+		at := slices.IndexFunc(r.absentees, func(a *absentee) bool {
+			a.read(nodeOf(slices.Index(r.absentees, a)))
+			i := slices.IndexFunc(r.confirmed, func(h *block.Header) bool { return !a.knows(h, r.published) })
+			if i >= 0 {
+				silent = r.confirmed[i]
+			}
+			return i >= 0
+		})
+		if at < 0 {
+			return
+		} else if waited > 5*time.Minute {
+			r.fail("passed silently: %s, on node %d, by a reader at %d", describe(silent), nodeOf(at).index, r.absentees[at].cursor.At(r.key).Seq)
+		}
+		r.run(time.Second)
+	}
+}
+
+func (a *absentee) read(n *node) {
+	if a.open == nil {
+		a.open = stream.Follow(n.Store, a.cursor)
+	}
+	for _, e := range events(a.open) {
+		if a.cursor = a.cursor.After(&e); e.Kind.HasBlock() {
+			a.heard[idOf(e.Header)] = true
+		}
+		for _, hash := range e.Hashes {
+			a.heard[store.Position{Producer: e.Producer, Seq: e.Seq, Hash: hash}] = true
+		}
+		if e.Last != 0 {
+			a.warned = append(a.warned, store.Range{First: e.Seq, Last: e.Last})
+		}
+		if e.Kind == stream.Gap {
+			a.open = nil
+		}
+	}
+}
+
+func (a *absentee) knows(h *block.Header, published map[store.Position]*block.Header) bool {
+	if a.heard[idOf(h)] || slices.ContainsFunc(a.warned, func(r store.Range) bool { return r.First <= h.Seq && h.Seq <= r.Last }) {
+		return true
+	}
+	for _, child := range published {
+		if child.Seq == h.Seq+1 && child.Prev == h.Hash && a.knows(child, published) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,52 @@
+package wire
+
+import "github.com/larkcast/larkcast/internal/proto/block"
+
+// The messages by which nodes share what they remember of forks that have expired.
+const (
+	TypeAskEnds Type = typeRetired + 1 + iota
+	TypeEnd
+)
+
+func init() {
+	register[AskEnds]()
+	register[End]()
+}
+
+// AskEnds asks for the receiver's records of a producer's expired branch ends, apart from those that the sender has.
+type AskEnds struct {
+	Producer Producer
+	Held     []uint32 // their fingerprints
+	Back     bool     // it answers an AskEnds, and is not answered with another
+}
+
+// End says that a block which ended a branch of a fork has expired.
+type End struct {
+	// Headers has that block's first. One of them shows that its number has several versions, and one that
+	// the producer has reached the numbers below. There are at most three.
+	Headers []block.Header
+	// Last, unless it is zero, makes the record stand for any ends from the number of that block up to this one.
+	Last  uint64
+	Top   uint64 // the highest number that a node saved before it
+	Until uint64 // the highest number that was known when it expired
+}
+
+// Type implements Message.
+func (*AskEnds) Type() Type { return TypeAskEnds }
+
+// Type implements Message.
+func (*End) Type() Type { return TypeEnd }
+
+func (m *AskEnds) code(c *coder) {
+	u64(c, &m.Producer)
+	list(c, &m.Held, u32)
+	c.flags(&m.Back)
+}
+
+func (m *End) code(c *coder) {
+	list(c, &m.Headers, (*coder).header)
+	c.require(len(m.Headers) <= 3)
+	varint(c, &m.Last)
+	varint(c, &m.Top)
+	varint(c, &m.Until)
+}

@@ -1,0 +1,68 @@
+# Forks that have expired
+
+## The problem
+
+An expired block of the main line leaves a hole in the numbers, and a stream ends in a `gap`. An expired sibling leaves nothing.
+The [first fix](confirmed-siblings.md#a-sibling-that-expires-while-its-reader-is-away) had each store remember the last eight branch ends that it had pruned.
+Three tests showed a confirmed block that was still passed:
+
+- The reader resumed on a node that had never saved the sibling.
+- Nine had expired.
+- The node held another version of the number below its base. It asked only for numbers that it lacked, and refused the header even when a read named its hash.
+
+The invariant now: a stream hands a confirmed block over if its node or a contact keeps it and the position proves that it is owed. Otherwise it names the block, a descendant, or a range.
+
+## The options
+
+Only the chosen ones were built.
+
+| how a node hears of it | verdict |
+| --- | --- |
+| A stream asks the peers when it opens | A question for each producer at each reconnect, and no answer once the old nodes have all been replaced. |
+| Heads carry a lowest number and a time | The least code. But heads are unsigned, so one liar could give a key that never forked a warning that every node keeps for good. Two witnesses would lose what only one node remembers. And a position has no time. |
+| **Records with signed proof, which count in the digest** | Chosen. Equal nodes exchange nothing more, and a lost message is repaired by the next poll. |
+
+| how it stays bounded | verdict |
+| --- | --- |
+| A longer list | Moves the bug. |
+| Only a range | It has no hashes, so no position can prove that it has had the blocks, and nothing can be fetched. |
+| **The latest 16, and one range for all older ones** | Chosen. Taking in a record is a join, so the order of exchanges does not matter. |
+
+I first meant to keep the 16 highest numbers, as a position does. Then a new replacement of a low number falls straight into the range, and an open stream cannot tell whether its node had saved it.
+In the order of `top` a node that missed part of the range has also missed one of the 16.
+
+The event is a `conflict`, with `last` for a range. A `gap` ends the stream, a position cannot say that it has passed one behind it, and a liar could stop readers with it. Old readers store the conflict and go on.
+
+## Who is told
+
+A position does not record that its reader was told, so something else must end the warnings. That is its number.
+
+| the stream was opened at or below | and the position | why |
+| --- | --- | --- |
+| `top`, the highest number that any node saved before the sibling | does not name the sibling | A stream hands a sibling over before any later number. |
+| `until`, the highest number at its expiry | proves that it lacks it | It may have passed `top` on a node that never got the sibling. |
+| what this node had saved when it heard of the record | does not name it | It may have passed `top` here, just before. |
+
+The last is not shared. If it were, each node that joins would raise it for all, and warn readers that were never away.
+An open stream looks only at records of blocks that its node never saved, and not at those that its judge rejected.
+
+## Fetching
+
+A lease may now name a hash. If its number is not held it is a hole, as before. If it is held in other versions, the search that reads by hash use takes over, and its answers are admitted below the base.
+One list serves missed ends and the parents of a reader's branches, so a stream has one asker fewer. I did not widen `MissingNamed`: it would fetch parents that no reader needs, which [has filled disks](record-of-failovers.md).
+
+## What the schedules show
+
+`TestDeliveryThroughRandomFaults` now copies its readers twice amid the faults. The copies return when all has expired, the first on a node that has just lost its disk.
+
+RESULTS
+
+## What remains
+
+- **Nobody remembers.** If every node that knew of a sibling loses its disk or runs an earlier release, the runs with and without it leave the same bytes everywhere.
+  The same holds for a node that has yet to hear from a peer that remembers. To wait for one would stop every stream in a partition. So the stream goes on, and tells once the record comes, also if it was opened again on that node.
+- **A position that has forgotten branches.** After over eight side branches it cannot name the older ones. A reader that took them all and one that missed an old one then give a node the same evidence.
+  At or below `top` both are told, which loses nothing. Above it neither is, or a reader that was never away would be told for good. So that reader is passed silently if it went beyond `top` on a node that never saved the sibling, and then moved.
+- **A reader beyond `until`** has taken a block that was published after the expiry, from a node that had no record. Only that node tells it.
+- **A liar** can raise `top` up to the key's latest number, or call the main line's version of a contested number an end. Readers then get a true conflict again.
+- **Old nodes** leave the records out of their digests, so they and new ones exchange the head of such a producer at each poll.

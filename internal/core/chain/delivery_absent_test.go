@@ -11,11 +11,15 @@ import (
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
+// nearAnchors is how many numbers before its own a position names.
+const nearAnchors = 8
+
 // absentee is a copy of a subscriber that stopped reading amid the faults. It has no consumer, and returns when all has expired.
 type absentee struct {
 	cursor stream.Cursor
+	left   uint64
 	open   *stream.Follower
-	// heard has the blocks that it has got, and those that a conflict has named since it left.
+	// heard has the blocks that it has got, and those that a conflict has named since they expired.
 	heard map[store.Position]bool
 	// warned has the gaps, and the conflicts that stand for ranges.
 	warned []store.Range
@@ -24,14 +28,17 @@ type absentee struct {
 // absence is what a deliveryRun keeps for its absentees.
 type absence struct {
 	absentees []*absentee
-	published map[store.Position]*block.Header
+	published map[block.Ref]*block.Header
 }
 
 // leaveAbsentees copies the readers that take every kind of block, and have had no gap.
 func (r *deliveryRun) leaveAbsentees() {
 	for _, s := range r.subscribers {
 		if !s.blocksOnly && s.mayMiss == 0 {
-			r.absentees = append(r.absentees, &absentee{cursor: s.place(), heard: maps.Clone(s.got)})
+			heard := maps.Clone(s.named)
+			maps.DeleteFunc(heard, func(p store.Position, _ bool) bool { return p.Seq > r.expired })
+			maps.Copy(heard, s.got)
+			r.absentees = append(r.absentees, &absentee{cursor: s.place(), left: s.place().At(r.key).Seq, heard: heard})
 		}
 	}
 }
@@ -39,11 +46,11 @@ func (r *deliveryRun) leaveAbsentees() {
 // notePublished keeps the headers that are about to expire.
 func (r *deliveryRun) notePublished() {
 	if r.published == nil {
-		r.published = map[store.Position]*block.Header{}
+		r.published = map[block.Ref]*block.Header{}
 	}
 	for _, n := range r.nodes {
 		for _, h := range r.held(n) {
-			r.published[idOf(h)] = h
+			r.published[h.Ref()] = h
 		}
 	}
 }
@@ -68,7 +75,16 @@ func (r *deliveryRun) wantAbsenteesTold() {
 		if at < 0 {
 			return
 		} else if waited > 5*time.Minute {
+			ends, _ := nodeOf(at).Store.ExpiredEnds(r.key)
+			for _, e := range ends {
+				r.note("the node has the end %s: last %d, top %d, until %d", describe(e.Header), e.Last, e.Top, e.Until)
+			}
+			r.note("the reader left at %d, and was warned of %v", r.absentees[at].left, r.absentees[at].warned)
 			r.fail("passed silently: %s, on node %d, by a reader at %d", describe(silent), nodeOf(at).index, r.absentees[at].cursor.At(r.key).Seq)
+		}
+		if r.absentees[at].left >= r.active.Store.Latest(r.key).Seq+nearAnchors { // its stream waits for the key to come near
+			r.wantProgress(r.active)
+			r.notePublished()
 		}
 		r.run(time.Second)
 	}
@@ -94,14 +110,13 @@ func (a *absentee) read(n *node) {
 	}
 }
 
-func (a *absentee) knows(h *block.Header, published map[store.Position]*block.Header) bool {
+func (a *absentee) knows(h *block.Header, published map[block.Ref]*block.Header) bool {
 	if a.heard[idOf(h)] || slices.ContainsFunc(a.warned, func(r store.Range) bool { return r.First <= h.Seq && h.Seq <= r.Last }) {
 		return true
 	}
-	for _, child := range published {
-		if child.Seq == h.Seq+1 && child.Prev == h.Hash && a.knows(child, published) {
-			return true
-		}
-	}
-	return false
+	next := slices.DeleteFunc(slices.Collect(maps.Values(published)), func(next *block.Header) bool { return next.Seq != h.Seq+1 })
+	return slices.ContainsFunc(next, func(child *block.Header) bool {
+		ofOtherParent := func(twin *block.Header) bool { return twin.Hash == child.Hash && twin.Prev != h.Hash }
+		return child.Prev == h.Hash && !slices.ContainsFunc(next, ofOtherParent) && a.knows(child, published)
+	})
 }

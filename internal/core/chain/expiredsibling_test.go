@@ -194,3 +194,21 @@ func TestAValidatorsReadersAreNotToldOfTheExpiryOfABlockThatItRejected(t *testin
 		t.Errorf("it gets %+v", got)
 	}
 }
+
+func TestAReaderWhoseBranchIsLostIsToldThatTheOtherHasExpired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	producer := w.nodes[0]
+	w.history(1, 3, 100)
+	w.isolate(0)
+	producer.answer(w.body(100), 4)
+	left := stream.End(producer.Store)
+	producer.restart(memfs.New())
+	w.isolate()
+	w.ready(w.nodes...)
+	other := producer.publish(100)
+	w.run(untilPruned)
+	if got := events(stream.Follow(w.nodes[4].Store, left)); other.Seq != 4 || !slices.ContainsFunc(got, isConflictOver(other)) {
+		t.Errorf("after %s it gets %+v", describe(other), got)
+	}
+}

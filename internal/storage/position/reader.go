@@ -100,6 +100,22 @@ func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) 
 	return perhaps, perhaps && end.Seq > r.vague
 }
 
+// Avoided reports whether the reader has passed a block's number, since its start, and names only other versions there.
+func (r *Reader) Avoided(h *block.Header) bool {
+	other := false
+	for _, b := range r.branches {
+		named := b.anchorAt(h.Seq)
+		if b.last == h.Seq {
+			named = b.ref
+		}
+		if named.names(Block{Header: h, Lineage: h.Lineage()}) {
+			return false
+		}
+		other = other || named != 0
+	}
+	return r.began < h.Seq && (other || h.Seq == r.Seq && r.Hash != ident.Hash{} && r.Hash != h.Hash)
+}
+
 // Doubtful returns the lowest and the highest held block that wait for missing headers to show if the reader has had
 // them, or zeros. Those never come if they have expired, or the reader's branch is lost.
 func (r *Reader) Doubtful() (first, last uint64) { return r.firstDoubtful, r.lastDoubtful }

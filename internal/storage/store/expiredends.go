@@ -27,12 +27,10 @@ type ExpiredEnd struct {
 	// Until is the highest number that was known when it expired. A reader may have passed Top on a node that never had it.
 	Until uint64 `json:"until"`
 
-	// The rest is this node's own. Learned says that it has the record from a peer, and had not saved the block.
+	// The rest is this node's own. Learned says that it has the record from a peer, and had neither saved nor rejected the block.
 	Learned bool `json:"learned,omitempty"`
 	// Passed is the highest number that it had saved by then.
 	Passed uint64 `json:"passed,omitempty"`
-	// Rejected says that its application had rejected the block, so that its readers have missed nothing.
-	Rejected bool `json:"rejected,omitempty"`
 }
 
 // Contests reports whether a header shows that the number of another has several versions. They may be one header.
@@ -109,11 +107,11 @@ func (s *Store) ExpiredEnds(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 }
 
 // LearnExpiredEnd takes in a peer's record, which the caller has verified. The next Prune writes it.
-func (s *Store) LearnExpiredEnd(e ExpiredEnd) {
+func (s *Store) LearnExpiredEnd(e ExpiredEnd, rejected bool) {
 	s.update(func() {
 		h := s.index.edit(e.Header.Producer)
 		_, pruned := h.prunedAt[e.Header.Ref()]
-		if e.Learned = !pruned && !e.Rejected && h.withHash(e.Header.Seq, e.Header.Hash) == nil; e.Learned && len(h.entries) > 0 {
+		if e.Learned = !pruned && !rejected && h.withHash(e.Header.Seq, e.Header.Hash) == nil; e.Learned && len(h.entries) > 0 {
 			e.Passed = h.entries[len(h.entries)-1].Header.Seq
 		}
 		h.ends.add(e)
@@ -141,7 +139,13 @@ func (x *expiredEnds) add(e ExpiredEnd) {
 func (r *retention) recordEnds(h *history, passed []*entry) {
 	for _, e := range passed {
 		seq := e.Header.Seq
-		names := func(next *entry) bool { return next.Header.Prev == e.Header.Hash }
+		// Branches with equal bodies meet again, and a reader that takes that body for one has not heard of the other.
+		names := func(next *entry) bool {
+			meets := func(twin *entry) bool {
+				return twin.Header.Hash == next.Header.Hash && twin.Header.Prev != next.Header.Prev
+			}
+			return next.Header.Prev == e.Header.Hash && !slices.ContainsFunc(h.versions(seq+1), meets)
+		}
 		if e.Age > r.window || !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names) {
 			continue
 		}

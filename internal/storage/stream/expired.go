@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -16,7 +17,8 @@ type expired struct {
 	sum     uint32             // of the store's records, when they were last looked at
 	ahead   []store.ExpiredEnd // to be judged once the lane has come to their numbers
 	sought  []store.Position
-	toldTop uint64 // of the last range that was told
+	latest  *block.Header // the last expired latest header that was judged
+	toldTop uint64        // of the last range that was told
 }
 
 // noteExpired looks at the store's records. An open stream has had every block that its node saved, so
@@ -27,17 +29,36 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 		return
 	}
 	l.expired.sum = sum
+	unknown := l.Seq == l.expired.opened && !f.names(l.Position)
 	wasAhead := func(e store.ExpiredEnd) bool {
 		return slices.ContainsFunc(l.expired.ahead, func(old store.ExpiredEnd) bool { return e.Last != 0 || old.Position() == e.Position() })
 	}
 	l.expired.ahead = slices.DeleteFunc(slices.Clone(ends), func(e store.ExpiredEnd) bool {
-		return e.Rejected || l.expired.opened > max(e.Top, e.Passed, e.Until) || !first && !e.Learned && !wasAhead(e)
+		// A position on a branch that is lost can be above every number that the nodes knew. The end of an idle key may
+		// have become an ancestor of any position.
+		astray := unknown && e.Last == 0 && (e.Header.Seq < e.Until || l.Avoided(e.Header))
+		later := l.expired.opened > max(e.Top, e.Passed, e.Until) && !astray
+		return later || !first && !e.Learned && !wasAhead(e)
 	})
+}
+
+// names reports whether the store's headers bear a position out, or it names no block.
+func (f *Follower) names(p store.Position) bool {
+	latest := f.store.Latest(p.Producer)
+	isChild := func(h *block.Header) bool { return h.Prev == p.Hash }
+	return p.Hash == ident.Hash{} || latest != nil && latest.Seq == p.Seq && latest.Hash == p.Hash ||
+		f.store.Find(p.Producer, p.Seq, p.Hash) != nil || slices.ContainsFunc(f.store.Versions(p.Producer, p.Seq+1), isChild)
 }
 
 // judgeExpired finds out which of the ends up to a lane's number its reader may have missed.
 func (f *Follower) judgeExpired(l *lane) {
 	x := &l.expired
+	// If the reader's own branch is lost, no node has seen a fork. The latest header then stands for the end of the other.
+	if h := f.store.Latest(l.Producer); h != nil && h != x.latest && h.Seq <= l.Seq && h.Seq < f.store.Base(l.Producer) {
+		if x.latest = h; l.Avoided(h) {
+			f.miss(l, store.ExpiredEnd{Header: h, Rival: h})
+		}
+	}
 	x.ahead = slices.DeleteFunc(x.ahead, func(e store.ExpiredEnd) bool {
 		if e.Header.Seq > l.Seq {
 			return false
@@ -48,15 +69,19 @@ func (f *Follower) judgeExpired(l *lane) {
 			}
 			return true
 		}
-		perhaps, surely := l.Missed(e.Position(), e.Header.Lineage())
-		if surely || perhaps && x.opened <= max(e.Top, e.Passed) {
-			f.untold = append(f.untold, e)
-		}
-		if surely && !slices.Contains(x.sought, e.Position()) { // to fetch the others would repeat them each time that they expire
-			x.sought = append(x.sought, e.Position())
+		if perhaps, surely := l.Missed(e.Position(), e.Header.Lineage()); surely || perhaps && x.opened <= max(e.Top, e.Passed) {
+			f.miss(l, e)
 		}
 		return true
 	})
+}
+
+// miss has an end told. It is sought if the reader surely lacks it: any other would be repeated each time that it expires.
+func (f *Follower) miss(l *lane, e store.ExpiredEnd) {
+	f.untold = append(f.untold, e)
+	if _, surely := l.Missed(e.Position(), e.Header.Lineage()); surely && !slices.Contains(l.expired.sought, e.Position()) {
+		l.expired.sought = append(l.expired.sought, e.Position())
+	}
 }
 
 // expiredConflict tells of the next such end.

@@ -106,7 +106,6 @@ func (fs *ExpiredForks) OnEnd(from *peer.Peer, m *wire.End) {
 		fs.node.Env.Count("drop_end_unproven")
 		return
 	}
-	e.Rejected = fs.wants.HasRejected(l, e.Header)
-	fs.node.Store.LearnExpiredEnd(e)
+	fs.node.Store.LearnExpiredEnd(e, fs.wants.HasRejected(l, e.Header))
 	fs.logs.Refresh(l)
 }

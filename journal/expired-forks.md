@@ -44,7 +44,7 @@ A position does not record that its reader was told, so something else must end 
 | what this node had saved when it heard of the record | does not name it | It may have passed `top` here, just before. |
 
 The last is not shared. If it were, each node that joins would raise it for all, and warn readers that were never away.
-An open stream looks only at records of blocks that its node never saved, and not at those that its judge rejected.
+An open stream looks only at records of blocks that its node neither saved nor rejected.
 
 ## Fetching
 
@@ -55,7 +55,17 @@ One list serves missed ends and the parents of a reader's branches, so a stream 
 
 `TestDeliveryThroughRandomFaults` now copies its readers twice amid the faults. The copies return when all has expired, the first on a node that has just lost its disk.
 
-RESULTS
+Each must get every confirmed block, or be told of it or of a descendant. The first build passed the directed tests, and failed 7 of the first 30 schedules. Those and 170 more showed:
+
+| what was passed | the change |
+| --- | --- |
+| A confirmed block that the node's judge had rejected. I had hidden such records from all streams. | Only open streams skip them. |
+| A branch whose last body equals the main line's, such as an empty block. The next block names it by hash, so it had no end. | The blocks before such twins are ends. |
+| The whole main line, by a reader on a branch that was lost everywhere. No node had seen a fork. | An expired latest header counts as an end for a position that names another block there. |
+| A sibling, by a reader whose lost branch was longer than any that the nodes knew. | `until` does not limit a position that no header bears out. |
+
+I thought of dropping `until` altogether. Then every reader that has once accepted a gap would start up to 16 searches at each reconnect, for good.
+
 
 ## What remains
 
@@ -63,6 +73,8 @@ RESULTS
   The same holds for a node that has yet to hear from a peer that remembers. To wait for one would stop every stream in a partition. So the stream goes on, and tells once the record comes, also if it was opened again on that node.
 - **A position that has forgotten branches.** After over eight side branches it cannot name the older ones. A reader that took them all and one that missed an old one then give a node the same evidence.
   At or below `top` both are told, which loses nothing. Above it neither is, or a reader that was never away would be told for good. So that reader is passed silently if it went beyond `top` on a node that never saved the sibling, and then moved.
-- **A reader beyond `until`** has taken a block that was published after the expiry, from a node that had no record. Only that node tells it.
+- **A reader beyond `until`** has a position that readers who were told also have. It may have got there on a node that had no record yet, and then only that node tells it.
+  Or it took a block that was lost, and published again after the expiry.
+- **A reader far ahead on a lost branch** is told when the key comes within its anchors. Until then its stream waits, as on a node that is behind.
 - **A liar** can raise `top` up to the key's latest number, or call the main line's version of a contested number an end. Readers then get a true conflict again.
 - **Old nodes** leave the records out of their digests, so they and new ones exchange the head of such a producer at each poll.

@@ -64,6 +64,9 @@ Each must get every confirmed block, or be told of it or of a descendant. The fi
 | The whole main line, by a reader on a branch that was lost everywhere. No node had seen a fork. | An expired latest header counts as an end for a position that names another block there. |
 | A sibling, by a reader whose lost branch was longer than any that the nodes knew. | `until` does not limit a position that no header bears out. |
 
+Of 600 fresh schedules none then passed a block silently, but in one a consumer never released a block. Its stream read once a minute, and the store forgot sooner than that
+that a version was gone. So three nodes fetched the other version from each other for good. Such a finding now stands for the streams that were open.
+
 I thought of dropping `until` altogether. Then every reader that has once accepted a gap would start up to 16 searches at each reconnect, for good.
 
 

@@ -178,14 +178,15 @@ func (q *Leases) WantedVersions() (wanted []Position) {
 	return wanted
 }
 
-// SetVersionGone records that no peer supplies a block. It is forgotten as the findings of SetGone are.
+// SetVersionGone records that no peer supplies a block. That stands for the askers so far, however seldom they ask,
+// or they would have its number fetched again and again.
 func (q *Leases) SetVersionGone(p Position) {
 	q.update(func() {
 		h := q.index.edit(p.Producer)
 		if h.goneVersions == nil || len(h.goneVersions) >= maxFindings {
 			h.goneVersions = map[Position]Asker{}
 		}
-		h.goneVersions[p], h.goneStale = q.index.lastAsker, false
+		h.goneVersions[p] = q.index.lastAsker
 		q.index.touch(h)
 	})
 }
@@ -289,7 +290,7 @@ func (q *Leases) SetGone(hole Hole) {
 // ageWanted is called by each Prune. It ends the old findings and leases, and has the other leases renewed.
 func (x *index) ageWanted(h *history) {
 	if h.goneStale {
-		h.gone, h.goneVersions = nil, nil
+		h.gone = nil
 	}
 	h.goneStale = true
 	if len(h.leases) == 0 {

@@ -64,4 +64,4 @@ An expired block leaves a hole in the numbers, and an expired sibling leaves not
 The stream does not wait for the search, since a wait could keep a full disk full. Eight ends are kept because a position names no more.
 
 **What remains.** Once no node remembers a sibling, a run with it and a run without it leave the same headers and the same position, so no stream can tell them apart,
-and with bounded disk every node must forget at some point. But a node that joined later could ask the peers that still remember. That was not built, and is a known issue.
+and with bounded disk every node must forget at some point. But a node that joined later could ask the peers that still remember. That was [built later](expired-forks.md).

@@ -181,7 +181,7 @@ The same scripts ran on `53006e44` with new seeds. All nine directed cases passe
     has its base above the last fork. The validator took that for the start of its only peer's history. By the code, an overdue publish below it would also have ended as expired.
     Now a receipt's base counts for this only if the number before it is not held, or has a version past the window. We chose that over looking for a fork, which the sentry may know of first.
     With a real old sentry, one replacement and two more blocks gave the note before the change, and none after. A fork that is past the window but not yet pruned can still be mistaken.
-13. **A node does not fetch an expired version of a number that it holds** (seeds 3003 and 3006; [open](../docs/known-issues.md#missed-blocks)). Four streams, on three nodes with an empty or old disk,
+13. **A node does not fetch an expired version of a number that it holds** (seeds 3003 and 3006; [fixed](expired-forks.md)). Four streams, on three nodes with an empty or old disk,
     got a replacement of block 1, a `conflict` with both hashes, and then block 2. The confirmed original had expired, but two peers kept it. The script said "late", but it had not come when
     the runs ended, 70 s or more later. Below its base a node asks only for numbers that it lacks, and `MissingNamed` leaves out named versions there.
     In a directed case on real processes, a read by hash there gave 503 and then 404, while a peer served the block. Our first attempts to reproduce it failed, since a node that lacks the number

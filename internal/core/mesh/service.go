@@ -29,6 +29,21 @@ type Service struct {
 	Flush func()
 }
 
+// calls has, for each of a Service's calls, those of the services that want it. A datagram touches no other service's memory.
+type calls struct {
+	heard                        []func(*peer.Peer, time.Duration)
+	flush, resumed, peersChanged []func()
+	closed                       []func(*peer.Peer)
+}
+
+// with adds a call to a list, unless it is nil.
+func with[F func() | func(*peer.Peer) | func(*peer.Peer, time.Duration)](list []F, call F) []F {
+	if call == nil {
+		return list
+	}
+	return append(list, call)
+}
+
 // Register adds a service. Call it before the first datagram. It panics if a family already has a service.
 func (m *Mesh) Register(s Service) {
 	for _, f := range s.Families {
@@ -37,5 +52,7 @@ func (m *Mesh) Register(s Service) {
 		}
 		m.handlers[f] = s.Handle
 	}
-	m.services = append(m.services, &s)
+	c := &m.calls
+	c.heard, c.flush, c.closed = with(c.heard, s.Heard), with(c.flush, s.Flush), with(c.closed, s.Closed)
+	c.resumed, c.peersChanged = with(c.resumed, s.Resumed), with(c.peersChanged, s.PeersChanged)
 }

@@ -3,20 +3,20 @@ package peer
 // Slot holds a service's state for each peer. The state lives on the peer and ends with its session, so the
 // service has nothing to clean up. The zero Slot is ready to use, and must not be copied afterwards.
 type Slot[T any] struct {
-	_ noCopy
-	_ byte // gives each Slot an address of its own
+	_  noCopy
+	id byte // gives each Slot an address of its own
 }
 
 // slotValue is what one Slot holds for one peer.
 type slotValue struct {
-	slot  any // the *Slot[T]
-	value any // a *T
+	slot  *byte // the Slot's id
+	value any   // a *T
 }
 
 // Find returns the state for a peer, or nil if it has none.
 func (s *Slot[T]) Find(p *Peer) *T {
 	for i := range p.slots {
-		if held, _ := p.slots[i].slot.(*Slot[T]); held == s {
+		if p.slots[i].slot == &s.id {
 			return p.slots[i].value.(*T)
 		}
 	}
@@ -36,7 +36,7 @@ func (s *Slot[T]) Of(p *Peer) *T {
 	value := s.Find(p)
 	if value == nil {
 		value = new(T)
-		p.slots = append(p.slots, slotValue{s, value})
+		p.slots = append(p.slots, slotValue{&s.id, value})
 	}
 	return value
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -18,82 +18,81 @@ const (
 	// minorAge is the greatest age that is taken on one peer's word. A liar can shorten the window by this much.
 	// Lower makes a node list headers twice after shorter outages.
 	minorAge = time.Minute
-	// ageTries is how many rounds of questions, ListRetry apart, the other peers get. More are safer on a
+	// ageTries is how often other peers are asked. More are safer on a
 	// lossy link, and delay catch-up from a sole holder for longer.
 	ageTries = 10
 	// ageBatching lets the datagrams of one answer arrive, so that one List covers them all.
 	ageBatching = 5 * time.Millisecond
 )
 
-// ageDoubt is an age that only one peer has given. The block is fetched meanwhile, and is not saved.
-type ageDoubt struct {
+// ageCheck is some blocks of a producer whose ages only one peer has given, and which one List covers.
+// They are fetched meanwhile, and are not saved.
+type ageCheck struct {
 	source *peer.Peer
+	wants  []*Want // by sequence number; none until the check begins
 	tries  int
-	due    env.Time
-}
-
-// ageChecks is the producers that have awaited blocks with an ageDoubt.
-type ageChecks struct {
-	logs  []*logs.Log
-	timer *env.Timer
 }
 
 // noteAge follows a peer's giving the age of an awaited block. first says that the header came with it.
 func (ws *Wants) noteAge(w *Want, from *peer.Peer, first bool) {
 	switch {
 	case first && w.Noted-w.Born > minorAge:
-		w.doubt = &ageDoubt{source: from}
-		if !ws.backlogs.Of(w.Log).agesInDoubt {
-			ws.backlogs.Of(w.Log).agesInDoubt = true
-			ws.ageChecks.logs = append(ws.ageChecks.logs, w.Log)
+		w.doubt = &ageCheck{source: from}
+		if awaited := ws.backlogs.Of(w.Log); !awaited.agesUnchecked {
+			awaited.agesUnchecked = true
+			ws.node.Env.After(ageBatching, func() { ws.checkAges(w.Log) })
 		}
-		ws.ageChecks.timer.Within(ageBatching)
 	case w.doubt != nil && ws.heads.Chosen(from) && from.Key != w.doubt.source.Key:
 		w.doubt = nil
 	}
 }
 
-// checkAges asks about the ages in doubt, and has the blocks saved for which there is nobody to ask.
-func (ws *Wants) checkAges() {
-	ws.ageChecks.logs = slices.DeleteFunc(ws.ageChecks.logs, func(l *logs.Log) bool {
-		ws.backlogs.Of(l).agesInDoubt = ws.checkAgesOf(l)
-		return !ws.backlogs.Of(l).agesInDoubt
-	})
-	if len(ws.ageChecks.logs) > 0 {
-		ws.ageChecks.timer.Within(local.ReviewEvery)
-	}
-	ws.saver.SaveNext()
-}
-
-// checkAgesOf reports whether some of a producer's ages are still in doubt.
-func (ws *Wants) checkAgesOf(l *logs.Log) (inDoubt bool) {
-	now := ws.node.Now()
-	var due []*Want
+// checkAges groups a producer's new doubts into checks, and begins those.
+func (ws *Wants) checkAges(l *logs.Log) {
+	ws.backlogs.Of(l).agesUnchecked = false
+	var c *ageCheck
 	for _, w := range ws.Of(l) {
-		if w.doubt != nil && now >= w.doubt.due {
-			due = append(due, w)
-		}
-	}
-	for len(due) > 0 {
-		first := due[0]
-		holder := ws.heads.OtherHolder(l, first.Header.Seq, first.doubt.source.Key)
-		if first.doubt.tries >= ageTries || holder == nil && ws.heads.KnowsHolders() {
-			first.doubt = nil
-			due = due[1:]
+		if w.doubt == nil || len(w.doubt.wants) > 0 {
 			continue
 		}
-		span := wire.Span{First: first.Header.Seq, Last: first.Header.Seq}
-		for len(due) > 0 && due[0].doubt.source == first.doubt.source && due[0].Header.Seq < span.First+local.MaxEntries {
-			span.Last = due[0].Header.Seq
-			due[0].doubt.tries++
-			due[0].doubt.due = now + local.ListRetry
-			due = due[1:]
+		if c == nil || c.source != w.doubt.source || w.Header.Seq >= c.wants[0].Header.Seq+local.MaxEntries {
+			c = w.doubt
+			ws.askAges(l, c)
 		}
-		if holder != nil {
-			ws.heads.RequestHeaders(l, holder, 0, []wire.Span{span}, false)
-		} else if !ws.readiness.Starting() {
+		w.doubt, c.wants = c, append(c.wants, w)
+	}
+}
+
+// askAges asks holders other than a check's source in turn.
+func (ws *Wants) askAges(l *logs.Log, c *ageCheck) {
+	nonce := ws.node.ListNonce()
+	ask.InTurn(ws.node.Asker, 0, ask.Turns[*wire.Headers]{
+		Delay: local.ListRetry,
+		Next:  func() (*peer.Peer, bool) { return ws.nextHolder(l, c) },
+		Send: func(to *peer.Peer) {
+			c.tries++
+			ws.heads.RequestHeaders(l, to, nonce, []wire.Span{{First: c.wants[0].Header.Seq, Last: c.wants[len(c.wants)-1].Header.Seq}}, false)
+		},
+		Answers: func(m *wire.Headers) bool { return m.Producer == l.Name && m.Nonce == nonce },
+	})
+}
+
+// nextHolder returns whom to ask about a check's lowest block, and has the blocks saved for which there is nobody to ask.
+func (ws *Wants) nextHolder(l *logs.Log, c *ageCheck) (holder *peer.Peer, more bool) {
+	c.wants = slices.DeleteFunc(c.wants, func(w *Want) bool { return w.doubt == nil || ws.byRef[w.Ref] != w })
+	for ; len(c.wants) > 0; c.wants = c.wants[1:] {
+		holder = ws.heads.OtherHolder(l, c.wants[0].Header.Seq, c.source.Key)
+		if c.tries < ageTries && (holder != nil || !ws.heads.KnowsHolders()) {
+			break
+		}
+		c.wants[0].doubt = nil
+	}
+	if len(c.wants) > 0 && holder == nil {
+		c.tries++
+		if !ws.readiness.Starting() {
 			ws.readiness.Alarm()
 		}
 	}
-	return slices.ContainsFunc(ws.Of(l), func(w *Want) bool { return w.doubt != nil })
+	ws.saver.SaveNext()
+	return holder, len(c.wants) > 0
 }

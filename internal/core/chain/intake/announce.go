@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -24,8 +25,7 @@ const (
 	maxAnnouncements = 512
 	maxAnnouncers    = 4
 	// headerGrace is how long a push has to bring the header of an announced block.
-	headerGrace   = 150 * time.Millisecond
-	describeRetry = 400 * time.Millisecond
+	headerGrace = 150 * time.Millisecond
 	// askedInVain is how many unanswered questions make a peer's further refs count for nothing after a start's wait.
 	askedInVain = 5
 )
@@ -45,7 +45,7 @@ var (
 type announcement struct {
 	ref        block.Ref
 	announcers []*peer.Peer
-	due        env.Time // when the next announcer is asked for the header
+	describes  *ask.Series
 	asked      int
 	// HeldUntil is how long a start waits for its header: a ref does not show whether the block is an old one.
 	heldUntil env.Time
@@ -56,7 +56,6 @@ type announcements struct {
 	byRef map[block.Ref]*announcement
 	order []*announcement
 	sent  env.Bucket // the bytes of this node's own
-	timer *env.Timer
 }
 
 // audienceOf returns whom to tell that an awaited block is saved. Where this node had to pull, its neighbours probably
@@ -112,7 +111,8 @@ func (ws *Wants) NoteHolder(p *peer.Peer, ref block.Ref, late bool) {
 			return
 		}
 		// The header comes with the push, unless that misses this node altogether.
-		r = &announcement{ref: ref, due: now + headerGrace + p.SchedDelay(), trace: latency.Trace{Heard: now, Announced: true}}
+		r = &announcement{ref: ref, trace: latency.Trace{Heard: now, Announced: true}}
+		r.describes = ws.describe(r, headerGrace+p.SchedDelay())
 		ws.announcements.byRef[ref], ws.announcements.order = r, append(ws.announcements.order, r)
 	}
 	if r.heldUntil == 0 && ws.readiness.Starting() && ws.readiness.AwaitsRef(late && !ws.withholdsHeader(p)) {
@@ -122,9 +122,8 @@ func (ws *Wants) NoteHolder(p *peer.Peer, ref block.Ref, late bool) {
 		r.announcers = append(r.announcers, p)
 	}
 	if late && r.asked == 0 {
-		r.due = now
+		r.describes.Advance()
 	}
-	ws.announcements.timer.Within(r.due - now)
 }
 
 // withholdsHeader reports whether a peer has long been asked in vain for the header of a block that only it has announced.
@@ -146,30 +145,35 @@ func (ws *Wants) adoptAnnouncement(w *Want) {
 			ws.Offer(w, p)
 		}
 		w.Trace, r.trace = r.trace, latency.Trace{Heard: r.trace.Heard, Announced: true}
-		r.due = ws.node.Now()
-		ws.announcements.timer.Within(0)
+		r.describes.Advance()
 	}
 }
 
-// followAnnouncements asks for the headers that are overdue, of one announcer after another.
-func (ws *Wants) followAnnouncements() {
-	now, rs := ws.node.Now(), &ws.announcements
-	rs.order = slices.DeleteFunc(rs.order, func(r *announcement) bool {
-		if now >= r.due {
-			if r.asked >= max(2, len(r.announcers)) && now >= r.heldUntil || ws.byRef[r.ref] != nil || ws.node.Store.ByRef(r.ref) != nil {
-				for _, p := range r.announcers {
-					ws.node.Bulk.Announced(p, r.ref) // a push that began since has not heard of them
-				}
-				delete(rs.byRef, r.ref)
-				return true
-			}
-			to := r.announcers[r.asked%len(r.announcers)]
-			ws.node.Uplink.Send(to, wire.Control, &wire.Describe{Block: r.ref})
-			r.asked, r.due = r.asked+1, now+describeRetry+2*to.SchedDelay()
-		}
-		rs.timer.Within(r.due - now)
-		return false
+// describe asks one announcer after another for a header, once the push has had its time.
+func (ws *Wants) describe(r *announcement, wait time.Duration) *ask.Series {
+	return ask.InTurn(ws.node.Asker, wait, ask.Turns[*wire.Headers]{
+		Delay: local.ListRetry,
+		Next:  func() (*peer.Peer, bool) { return ws.nextAnnouncer(r) },
+		Send:  func(to *peer.Peer) { ws.node.Uplink.Send(to, wire.Control, &wire.Describe{Block: r.ref}) },
+		Answers: func(m *wire.Headers) bool {
+			return m.Nonce == 0 && len(m.Entries) == 1 && m.Entries[0].Header.Ref() == r.ref
+		},
 	})
+}
+
+// nextAnnouncer returns whom to ask for a header, or forgets the announcement if that has come or is given up.
+func (ws *Wants) nextAnnouncer(r *announcement) (to *peer.Peer, more bool) {
+	inVain := r.asked >= max(2, len(r.announcers)) && ws.node.Now() >= r.heldUntil
+	if !inVain && ws.byRef[r.ref] == nil && ws.node.Store.ByRef(r.ref) == nil {
+		r.asked++
+		return r.announcers[(r.asked-1)%len(r.announcers)], true
+	}
+	for _, p := range r.announcers {
+		ws.node.Bulk.Announced(p, r.ref) // a push that began since has not heard of them
+	}
+	delete(ws.announcements.byRef, r.ref)
+	ws.announcements.order = slices.DeleteFunc(ws.announcements.order, func(other *announcement) bool { return other == r })
+	return nil, false
 }
 
 // ResumePush pushes a key's last block again, if the node's last run ended before it had spread. That

@@ -39,7 +39,6 @@ type Wants struct {
 	byRef         map[block.Ref]*Want
 	backlogs      logs.Slot[backlog]
 	announcements announcements
-	ageChecks     ageChecks
 	validation    validation
 }
 
@@ -48,8 +47,8 @@ func New(node *local.Node, application func(*block.Header) judge.Verdict) *Wants
 	ws := &Wants{node: node}
 	ws.application, ws.byRef = application, map[block.Ref]*Want{}
 	ws.validation.rejected = rejections{}
-	ws.announcements = announcements{byRef: map[block.Ref]*announcement{}, timer: ws.node.Env.NewTimer(ws.followAnnouncements)}
-	ws.ageChecks.timer, ws.validation.timer = ws.node.Env.NewTimer(ws.checkAges), ws.node.Env.NewTimer(ws.reconsider)
+	ws.announcements = announcements{byRef: map[block.Ref]*announcement{}}
+	ws.validation.timer = ws.node.Env.NewTimer(ws.reconsider)
 	return ws
 }
 
@@ -65,7 +64,7 @@ func (ws *Wants) Connect(
 // backlog is what is awaited of one producer, and what has become of its earlier headers.
 type backlog struct {
 	wants            []*Want         // by sequence number
-	agesInDoubt      bool            // it is in ageChecks.logs
+	agesUnchecked    bool            // checkAges is about to run
 	unserved         []*unserved     // oldest first
 	rejected         []block.Ref     // by the application; oldest first
 	rejectedSiblings []*block.Header // those of them whose numbers are held; latest first

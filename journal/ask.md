@@ -14,6 +14,8 @@ A node has one `ask.Asker`.
 - The backoff is half the time for which tries to that peer have been awaited in vain, and at most 1 s. So it does not depend
   on how many questions are open. A first draft counted from the first timeout, and one lost datagram slowed a question a minute later.
 - A peer has 64 questions in flight. Callers with many wait while half of those are taken, so a Digest does not queue behind Lists.
+- `InTurn` asks one peer after another, each with its own timeout. A peer that is gone, or has half its window taken, loses its turn.
+  Otherwise one that announces hundreds of invented blocks could hold up the question about a real one.
 - Services call `Deliver` themselves, because some answers are useful unasked. Headers are admitted whoever asked, and
   Heads count after their peer was found silent.
 
@@ -26,12 +28,36 @@ A node has one `ask.Asker`.
 | List for a claim | 1, then another peer | `Patience` in a start |
 | List for a gap | 1 a second | `Interim`, an answer that does not prolong the wait |
 | List for a version | 4 | `MayRepeat`, so that repeats keep to 100 Lists a second |
+| the votes' poll | 1, then two other peers | |
+| the votes' fetch | 1 | `Partial` for a part with new votes, `Interim` for one without |
+| a page of a census | 1, and the next tally asks again | `HasRoom` |
+| Describe | each announcer, and 2 at least | `InTurn` |
+| the check of an age | 10 holders | `InTurn` |
 
 The first guess was that the shared timeout made the chain's caps needless. But a pause inflates the round trip up to the 3 s
 limit, and the test of that case saw only two Lists.
 
 The second wrong guess was that the code would shrink. It grew by 64 lines: a `Question` is as long as the due time that it replaces.
-The gain is one limit for each peer, and repeats that come on time.
+The gain is one limit for each peer, and repeats that come on time. The last five rows did no better. They deleted three timers, the lists of
+open polls and pages, and the map of fetches. The votes lost 20 lines, the chain's intake gained 2, and `InTurn` has 65.
+
+A poll's timeout can now fall between rounds, and its least value, 200 ms, is also the pause between eager rounds. So a round sets its
+timer after its polls. The other order would replace a silent peer a whole round later.
+
+### The check of an age took three tries
+
+`TestEveryVersionWithinTheCapSpreadsUnasked` heals a partition with a branch of 900 blocks on each side, many over a minute old.
+The times are simulated, over twelve random sequences.
+
+| design | time to spread, s |
+| --- | --- |
+| its own loop | 10.4 to 13.5, median 11.2 |
+| a check takes blocks as they arrive, while their numbers rise | over 20 in the one run, with five times the Lists |
+| checks are formed from the sorted wants, and a try that settles nothing stays open | 13.2 to 20.3, median 17.8 |
+| an answer ends the try, and the series waits out the turn by itself | 8.3 to 12.3, median 10.3 |
+
+Headers of a branch arrive in no order, which the first design did not expect. In the second, answered tries held the holder's window for
+350 ms each. Only `Next` now ends a series, which is also the simpler rule.
 
 ## What stayed
 
@@ -39,7 +65,10 @@ The gain is one limit for each peer, and repeats that come on time.
   In the test of a sole holder, a node then had 12 of 16 blocks after 5 s.
 - **A sentry's passed searches** have no timer: the asker's repeats drive them, and its budget pays. On `ask`, strangers could fill
   the window between a sentry and its private peer.
-- **Describe, the check of an age, and Confirm** draw other peers for each try. Their clock belongs to the block, and not to a peer.
+- **Confirm** goes to four or more peers at once, and a replica answers when it has saved the block, however long that takes. Its pauses grow to 30 s,
+  and three of a key's 4,096 pending blocks are chased at a time. That clock belongs to the key, and `InTurn` would replace none of it.
+  [Sending each Confirm as a question](alternatives/confirm-as-question.patch) adds lines and deletes none. With 100 nodes it changed neither the blocks' p95 nor the
+  publishes confirmed in `larkspur`, `fast-chain`, `outages` and `home-producer`. In the last, 80 tries timed out with no node down, and each counted towards its peer's backoff.
 - **Seek** is a subscription that is renewed, and **Pull** belongs to congestion control.
 
 ## Measured
@@ -57,3 +86,15 @@ too small to rule one out.
 
 The false alarm was an early confirmation in 7295. The replica had synced the block 3 ms before its receipt for a later one left,
 and the core reported that save 0.2 ms afterwards. The simulator allowed for this only for the receipt's own block. It now does for its predecessors too.
+
+### The votes' questions
+
+Simulated with 150 nodes for 30 s, on seeds 41001 to 41003. Every vote was delivered, before and after. A fetch from a near peer that
+is mute is now given up after 200 ms, where it was a probe timeout and 120 ms. We expected that to show among hostile peers, and it does not.
+
+| scenario | vote p95 before, s | after |
+| --- | --- | --- |
+| `hostile-third` | 1.50, 1.39, 1.63 | 1.46, 1.36, 1.41 |
+| `free-riders` | 0.49, 1.12, 1.20 | 0.43, 1.25, 1.20 |
+| `bad-links` | 0.47, 0.48, 0.54 | 0.45, 0.52, 0.54 |
+| `quick-restarts` | 0.47, 0.45, 0.50 | 0.44, 0.46, 0.48 |

@@ -82,7 +82,7 @@ it also fails for 3 of 60 seeds. With `-seed 43` a punch is late. With 29 and 35
 
 `92772d5` against `14905f3`, which has the mesh, the split packages, `Ask` and the siblings. Three runs of each in turn, on 32 idle cores.
 A run simulates six scenarios side by side, each with 400 nodes for 24 s on seed 5107. It took 30.0 to 33.9 s before and 32.5 to 34.8 s after.
-Processor time was 618 to 692 s before and 679 to 732 s after: 3% more at the median, and more in each pair. We did not find out which change costs that.
+Processor time was 618 to 692 s before and 679 to 732 s after: 3% more at the median, and more in each pair.
 
 | scenario | block p95 before, s | after | upload before | after | vote p95 before, s | after |
 | --- | --- | --- | --- | --- | --- | --- |

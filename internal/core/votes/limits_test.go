@@ -269,7 +269,7 @@ func FuzzHandle(f *testing.F) {
 		w := newWorld(t, 3, 0)
 		cast := w.vote(w.nodes, 10, time.Second)
 		n, from := w.nodes[1], w.nodes[0]
-		n.do(func() { n.recovery.poll(n.view[from], &wire.VoteTally{Poll: true}) })
+		n.do(func() { n.recovery.polls = append(n.recovery.polls, poll{n.view[from], n.env.Now()}) })
 		n.hear(from, m)
 		w.run(2 * time.Second)
 		w.expect(w.nodes, cast, 1)

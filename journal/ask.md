@@ -55,13 +55,15 @@ The times are simulated, over twelve random sequences.
 Headers of a branch arrive in no order, which the first design did not expect. In the second, answered tries held the holder's window for
 350 ms each. Only `Next` now ends a series, which is also the simpler rule.
 
+With Describe and the ages moved, 300 random schedules pass (61000 on, 100 of them with votes). But 141003064, which was open and never traced, fails again: a confirmation is 36 s late.
+
 ## What stayed
 
 - **The fetcher's poll** was moved and moved back. Silence is its usual "no", so every poll of an unspread block waited the 200 ms.
   In the test of a sole holder, a node then had 12 of 16 blocks after 5 s.
 - **The votes' poll** was [moved](alternatives/polls-as-questions.patch) and moved back. With it, 300 random schedules passed and votes were as fast, but three
   of the fault suite's fixed seeds failed. In 35044a and 72001224f a node was not ready for about 2 s too long, and in 81000579f relays sent 5.07 block sizes of the 5 allowed.
-  All three pass with the polls moved back. The cause is not traced, and may be chance. One guess is that polls go on through an outage, and raise the backoff that
+  All three pass with the polls moved back. The cause is not traced, and may be chance: 35044a and 81000579f were open before, and may pass by timing alone. One guess is that polls go on through an outage, and raise the backoff that
   the chain's questions then inherit. Another is that a timeout between rounds makes a peer suspect sooner.
 - **A sentry's passed searches** have no timer: the asker's repeats drive them, and its budget pays. On `ask`, strangers could fill
   the window between a sentry and its private peer.

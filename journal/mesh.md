@@ -94,3 +94,27 @@ Processor time was 618 to 692 s before and 679 to 732 s after: 3% more at the me
 | `loud-voter` | 0.466 | 0.468 | 1.42 | 1.41 | 0.46 | 0.44 |
 
 No run broke a promise. One seed cannot say whether `hostile-third` has really slowed.
+
+### Looking for the 3%
+
+Profiles of `larkspur` and `vote-storm` with 300 nodes and one worker have no function above 4%. Nearly all of the time is cache misses, and a miss moves to
+whichever function first touches the memory. So `record.parseRoundVote` seemed to have added 2.7% to `vote-storm`, while `Schedule.Identify` had lost 2.5%.
+
+| found | share of `larkspur` | change |
+| --- | --- | --- |
+| The mesh read every service's struct for each datagram and flush. | 0.6% | One list for each kind of call. |
+| `peer.Slot` scans a peer's slots, mostly for the table of heads in a start. | 1.4% | An entry has 24 bytes, from 32. The scan stays. |
+| Each vote looked its census sheet up in a map. | 1.1% | The latest sheet is kept at hand. |
+| Each vote's key was compared with a stretch's voters. | 1.1% | Tags are compared first. |
+| The lab's lying cipher wrapped every session. | 0.5% | Only in a plan with such lies. |
+
+Only the first two came with the package moves. After the first four changes, four scenarios with 80 nodes gave the same JSON, byte for byte.
+No gain is proved, for any change alone or for all. Three runs of each, in turn on three cores of a machine with a load of 80 to 110, took this user time in seconds:
+
+| scenario | `92772d5` | before these changes | with the first four, and the [last moves to `Ask`](ask.md) |
+| --- | --- | --- | --- |
+| `larkspur` | 56.4, 60.1, 64.7 | 61.4, 63.5, 64.1 | 61.1, 62.9, 65.9 |
+| `vote-storm` | 111.7, 114.6, 120.0 | 119.2, 128.5, 138.9 | 116.3, 116.9, 120.1 |
+
+A second series had all five, and shared its cores with tests. `larkspur` took 56.6, 58.4 and 64.6 s with the release, against 62.6, 65.3 and 67.4 s.
+`vote-storm` took 113.1, 116.3 and 136.6 s, against 126.4, 132.4 and 136.4 s. So the simulator is still slower than the release, and one binary's spread is as large as the gap.

@@ -28,7 +28,6 @@ A node has one `ask.Asker`.
 | List for a claim | 1, then another peer | `Patience` in a start |
 | List for a gap | 1 a second | `Interim`, an answer that does not prolong the wait |
 | List for a version | 4 | `MayRepeat`, so that repeats keep to 100 Lists a second |
-| the votes' fetch | 1 | `Partial` for a part with new votes, `Interim` for one without |
 | a page of a census | 1, and the next tally asks again | `HasRoom` |
 | Describe | each announcer, and 2 at least | `InTurn` |
 | the check of an age | 10 holders | `InTurn` |
@@ -37,8 +36,8 @@ The first guess was that the shared timeout made the chain's caps needless. But 
 limit, and the test of that case saw only two Lists.
 
 The second wrong guess was that the code would shrink. It grew by 64 lines: a `Question` is as long as the due time that it replaces.
-The gain is one limit for each peer, and repeats that come on time. The last four rows did no better. They deleted three timers, the list of
-awaited pages and the map of fetches. But the votes are only about 15 lines shorter, the chain's intake is as long as it was, and `InTurn` has 65.
+The gain is one limit for each peer, and repeats that come on time. The last three rows did no better. They deleted two loops with their due times, and the list of
+awaited pages. But the votes are only about 10 lines shorter, the chain's intake is as long as it was, and `InTurn` has 65.
 
 ### The check of an age took three tries
 
@@ -61,10 +60,12 @@ With Describe and the ages moved, 300 random schedules pass (61000 on, 100 of th
 
 - **The fetcher's poll** was moved and moved back. Silence is its usual "no", so every poll of an unspread block waited the 200 ms.
   In the test of a sole holder, a node then had 12 of 16 blocks after 5 s.
-- **The votes' poll** was [moved](alternatives/polls-as-questions.patch) and moved back. With it, 300 random schedules passed and votes were as fast, but three
+- **The votes' poll** was [moved](alternatives/recovery-as-questions.patch) and moved back. With it, 300 random schedules passed and votes were as fast, but three
   of the fault suite's fixed seeds failed. In 35044a and 72001224f a node was not ready for about 2 s too long, and in 81000579f relays sent 5.07 block sizes of the 5 allowed.
   All three pass with the polls moved back. The cause is not traced, and may be chance: 35044a and 81000579f were open before, and may pass by timing alone. One guess is that polls go on through an outage, and raise the backoff that
   the chain's questions then inherit. Another is that a timeout between rounds makes a peer suspect sooner.
+- **The votes' fetch** is in the same patch. With it moved and the polls not, `hostile-third` lost 2 and 41 deliveries of about 1.5 million on two of the seeds 41001 to 41009.
+  Without it, none was lost. The likely cause is the backoff: a mute peer answers polls, but `ask` saw only its silence, and so waited up to 1 s of a vote's 5 s.
 - **A sentry's passed searches** have no timer: the asker's repeats drive them, and its budget pays. On `ask`, strangers could fill
   the window between a sentry and its private peer.
 - **Confirm** goes to four or more peers at once, and a replica answers when it has saved the block, however long that takes. Its pauses grow to 30 s,
@@ -89,10 +90,10 @@ too small to rule one out.
 The false alarm was an early confirmation in 7295. The replica had synced the block 3 ms before its receipt for a later one left,
 and the core reported that save 0.2 ms afterwards. The simulator allowed for this only for the receipt's own block. It now does for its predecessors too.
 
-### The votes' questions
+### The votes' polls and fetches, while they were moved
 
-Simulated with the polls moved too, with 150 nodes for 30 s, on seeds 41001 to 41003. Every vote was delivered, before and after. A fetch from a near peer that
-is mute is now given up after 200 ms, where it was a probe timeout and 120 ms. We expected that to show among hostile peers, and it does not.
+Simulated with 150 nodes for 30 s, on seeds 41001 to 41003. Every vote was delivered, before and after. A fetch from a near peer that
+is mute was given up after 200 ms, in place of a probe timeout and 120 ms. We expected that to show among hostile peers, and with both moved these seeds did not show it.
 
 | scenario | vote p95 before, s | after |
 | --- | --- | --- |

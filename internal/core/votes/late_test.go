@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/core/mesh/ask"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
@@ -172,7 +171,7 @@ func TestWantsThatGoUnansweredDoNotUseUpTheRateOfFetching(t *testing.T) {
 	if affords(fetchBurst - held/2) {
 		t.Fatal("the want was not charged")
 	}
-	w.run(max(asker.view[holder].Timeout()+answerSlack, ask.MinTimeout) + time.Millisecond)
+	w.run(asker.recovery.wait(asker.view[holder]) + time.Millisecond)
 	if !affords(fetchBurst - held/6) {
 		t.Error("votes that never came are still charged")
 	}

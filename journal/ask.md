@@ -37,7 +37,7 @@ limit, and the test of that case saw only two Lists.
 
 The second wrong guess was that the code would shrink. It grew by 64 lines: a `Question` is as long as the due time that it replaces.
 The gain is one limit for each peer, and repeats that come on time. The last three rows did no better. They deleted two loops with their due times, and the list of
-awaited pages. But the votes are only about 10 lines shorter, the chain's intake is as long as it was, and `InTurn` has 65.
+awaited pages. But the votes are only 14 lines shorter, the chain's intake is as long as it was, and `InTurn` has 65.
 
 ### The check of an age took three tries
 

@@ -7,6 +7,7 @@
 //   - [Node.Follow] every producer's blocks, in order and with no gaps. Store each event's [Cursor]
 //     with your own state and resume from it, and you see each block exactly once.
 //   - [Node.Vote], if the node's key is a voter, and read everybody's [Node.Votes].
+//   - [Node.Listen] for a service, find its [Node.Providers], and [Node.Dial] one.
 //
 // A Node is safe for concurrent use. Test errors with [errors.Is] and [errors.As].
 package larkcast

@@ -3,9 +3,9 @@ info:
   title: What a Larkcast node asks of its application
   version: "1"
   description: >-
-    The application serves these paths, at the addresses in the node's settings judge_blocks, judge_votes and signer. An answer
-    has at most 64 KiB. Any other answer than those here is a failure: not_yet from a judge, and signer_failed from a signer.
-    sidecar.md is the manual.
+    The application serves these paths, at the addresses in the node's settings judge_blocks, judge_votes, signer and serve. An answer
+    in JSON has at most 64 KiB. Any other answer than those here is a failure: not_yet from a judge, and signer_failed from a signer.
+    sidecar.md and streams.md are the manual.
 
 paths:
   /v1/judge/blocks:
@@ -89,3 +89,20 @@ paths:
                 required: [signatures]
                 additionalProperties: false
                 properties: { signatures: { type: array, items: *bytes } }
+
+  /v1/services/{service}:
+    post:
+      operationId: serve
+      summary: Answer another node's request to one of the services in the node's settings.
+      parameters:
+        - { name: service, in: path, required: true, schema: { type: string } }
+        - { name: Larkcast-Peer, in: header, required: true, description: "The caller's key, which its session has proved.", schema: *hex }
+      requestBody:
+        content: { application/octet-stream: { schema: { type: string, format: binary, maxLength: 262144 } } }
+      responses:
+        "200":
+          description: The answer, which must have left the node within a minute. A caller over HTTP takes up to 16 MiB.
+          content: { application/octet-stream: { schema: { type: string, format: binary } } }
+        "429": &busy { description: The caller gets peer_busy. }
+        "503": *busy
+        default: { description: The caller gets aborted. }

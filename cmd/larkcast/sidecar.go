@@ -11,6 +11,8 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/service/callback"
+	"github.com/larkcast/larkcast/internal/service/daemon"
+	"github.com/larkcast/larkcast/internal/service/requests"
 )
 
 // Sidecar is the flags by which a node calls its application.
@@ -22,10 +24,14 @@ type Sidecar struct {
 	Signer     string         `env:"LARKCAST_SIGNER" toml:"signer" placeholder:"ADDRESS" help:"Have blocks and votes signed by the program at unix:PATH, or a loopback IP:PORT."`
 	SignerKeys []larkcast.Key `env:"LARKCAST_SIGNER_KEYS" toml:"signer_keys" placeholder:"KEY" help:"The public keys that the signer holds. Repeatable."`
 	Guards     string         `env:"LARKCAST_GUARDS" toml:"guards" type:"path" placeholder:"DIR" help:"The folder in which create-guard has made a record for each of those keys."`
+
+	Services []string `env:"LARKCAST_SERVICES" toml:"services" placeholder:"NAME" help:"Offer these services to other nodes. Repeatable."`
+	Serve    string   `env:"LARKCAST_SERVE" toml:"serve" placeholder:"ADDRESS" help:"Have their requests answered by the program at unix:PATH, or a loopback IP:PORT."`
 }
 
-// configure gives a node its judges and signers, and returns the most connections that they open.
-func (s *Sidecar) configure(c *larkcast.Config) (connections int, err error) {
+// configure gives a node its judges, signers and services, and returns the most connections that they open.
+func (s *Sidecar) configure(d *daemon.Config) (connections int, err error) {
+	c := &d.Node
 	c.Judges.Parallel = cmp.Or(s.JudgeParallel, larkcast.DefaultJudgeParallel)
 	at := func(setting, address string, most int) *callback.Application {
 		if address == "" || err != nil {
@@ -44,6 +50,10 @@ func (s *Sidecar) configure(c *larkcast.Config) (connections int, err error) {
 	if judge := at("judge_votes", s.JudgeVotes, c.Judges.Parallel); judge != nil {
 		c.Judges.Votes = judge.JudgeVotes
 	}
+	if (s.Serve != "") != (len(s.Services) > 0) {
+		return 0, errors.New("services and serve go together: give both, or neither")
+	}
+	d.Services, d.Server = s.Services, at("serve", s.Serve, requests.AtOnce)
 	if signs := s.Signer != ""; signs != (len(s.SignerKeys) > 0) || signs != (s.Guards != "") {
 		return 0, errors.New("signer, signer_keys and guards go together: give all three, or none")
 	}

@@ -31,9 +31,9 @@ func serving(t *testing.T, handler http.HandlerFunc) *Application {
 	router, err := legacy.NewRouter(spec)
 	must(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		route, _, err := router.FindRoute(r)
+		route, inPath, err := router.FindRoute(r)
 		if err == nil {
-			err = openapi3filter.ValidateRequest(r.Context(), &openapi3filter.RequestValidationInput{Request: r, Route: route})
+			err = openapi3filter.ValidateRequest(r.Context(), &openapi3filter.RequestValidationInput{Request: r, Route: route, PathParams: inPath})
 		}
 		if err != nil {
 			t.Error(err)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/host/logqueue"
 	"github.com/larkcast/larkcast/internal/host/machine"
+	"github.com/larkcast/larkcast/internal/service/callback"
+	"github.com/larkcast/larkcast/internal/service/requests"
 	"github.com/larkcast/larkcast/serve"
 )
 
@@ -31,7 +34,13 @@ type Config struct {
 	Metrics string
 	// Pprof adds Go's profiler to the API.
 	Pprof bool
-	// OtherFiles is the most connections that the node's judges and signers open.
+	// Server answers the requests of peers for Services.
+	Server   *callback.Application
+	Services []string
+	// Archive offers the node's blocks to anybody, so that a node with a gap can find those that a consumer keeps here.
+	// It is off because strangers then spend upload and disk reads: turn it on where old blocks are kept for others (journal/streams.md).
+	Archive bool
+	// OtherFiles is the most connections that the node opens to its application.
 	OtherFiles uint
 	// Processors, if set, is the most that the process runs on. Run then sets GOMAXPROCS by the load.
 	Processors int
@@ -57,6 +66,11 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 	file.load = node.Reload
+	services := requests.NewServer(node)
+	defer services.Close()
+	if err := c.offer(services, node); err != nil {
+		return fmt.Errorf("services: %w", err)
+	}
 
 	server, err := serve.Start(node, serve.Config{API: c.API, Metrics: c.Metrics, Pprof: c.Pprof, OtherFiles: c.OtherFiles, Logger: log})
 	if err != nil {
@@ -78,4 +92,16 @@ func Run(ctx context.Context, c Config) (err error) {
 			file.poll()
 		}
 	}
+}
+
+func (c *Config) offer(s *requests.Server, node *larkcast.Node) error {
+	for _, name := range c.Services {
+		if err := s.Offer(name, c.Server.Service(name, c.Node.Logger)); err != nil {
+			return err
+		}
+	}
+	if c.Archive {
+		return s.Offer(requests.ArchiveService, requests.Archive(node))
+	}
+	return nil
 }

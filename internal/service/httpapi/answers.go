@@ -67,7 +67,7 @@ func (a *answers) inTurn(kind answerKind, build func() error) error {
 	return build()
 }
 
-// answer is JSON text that takes its share of the answers' memory as it grows.
+// answer is text that takes its share of the answers' memory as it grows.
 type answer struct {
 	room    *semaphore.Weighted
 	parts   []io.Reader
@@ -103,6 +103,11 @@ func (t *answer) encode(value any) error {
 	if err := t.encodeAnyway(value); err != nil {
 		return err
 	}
+	return t.charge()
+}
+
+// charge takes memory for what has been added.
+func (t *answer) charge() error {
 	if t.size <= smallAnswer {
 		return nil
 	}

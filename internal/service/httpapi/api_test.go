@@ -216,6 +216,8 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 	equal(t, c.json("GET /v1/status", "", 200)["ready"], true)
 	c.json("GET /v1/peers", "", 200)
 	banned := strings.Repeat("ab", 32)
+	c.json("GET /v1/services/echo/providers", "", 200)
+	c.refused("POST /v1/peers/"+banned+"/services/echo", "hello", 502, "unreachable")
 	for _, bad := range []string{banned, banned + "?for=10", banned + "?for=-1s", "ab?for=1s", key + "?for=1s"} {
 		c.refused("PUT /v1/bans/"+bad, "", 400, "invalid")
 	}

@@ -61,6 +61,11 @@ var kinds = []struct {
 	{larkcast.ErrConflict, "conflict", http.StatusConflict},
 	{larkcast.ErrNotFound, "not_found", http.StatusNotFound},
 	{larkcast.ErrExpired, "expired", http.StatusGone},
+	{larkcast.ErrUnreachable, "unreachable", http.StatusBadGateway},
+	{larkcast.ErrNoService, "no_service", http.StatusNotFound},
+	{larkcast.ErrPeerBusy, "peer_busy", http.StatusTooManyRequests},
+	{larkcast.ErrAborted, "aborted", http.StatusBadGateway},
+	{errPeerTimeout, "peer_timeout", http.StatusGatewayTimeout},
 	{ErrUnauthorized, "unauthorized", http.StatusUnauthorized},
 	{errMethod, "method_not_allowed", http.StatusMethodNotAllowed},
 }

@@ -1,0 +1,101 @@
+package providers
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/ask"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// MaxFound is the most providers that a search returns.
+	MaxFound = 64
+	// askedContacts is how many contacts a search asks besides the holders. They find a popular service
+	// even if the holders lie or are too old, and providers behind NAT.
+	askedContacts = 24
+	maxSearches   = 32
+	tries         = 2
+)
+
+// ErrBusy is the answer to a search while too many others are under way.
+var ErrBusy = errors.New("too many searches for providers are under way")
+
+// search is one call of Find.
+type search struct {
+	*Directory
+	service           uint64
+	asked             []*peer.Peer
+	open              int         // questions, and the lookup
+	confirmed, denied []ident.Key // by their own word
+	named             []ident.Key
+	done              func([]ident.Key)
+}
+
+// Find calls done once, later, unless it returns an error. Providers that said so themselves come first, and each part is in random order.
+func (d *Directory) Find(service string, done func([]ident.Key)) error {
+	if d.searches == maxSearches {
+		return ErrBusy
+	}
+	d.searches++
+	s := &search{Directory: d, service: hash(service), open: 1, done: done}
+	s.named = d.records.of(s.service, d.Env.Now())
+	contacts := slices.DeleteFunc(slices.Clone(d.Overlay.Within(ident.Subtree{})), func(p *peer.Peer) bool { return !s.mayAsk(p) })
+	s.ask(d.Overlay.Private())
+	s.ask(sample(d.Env, contacts, askedContacts))
+	d.Overlay.Lookup(s.service, holders, func(closest []*peer.Peer) {
+		s.ask(closest)
+		s.end()
+	})
+	return nil
+}
+
+func (s *search) mayAsk(p *peer.Peer) bool {
+	return p.Usable(s.Env.Now()) && p.Abilities.Reads(wire.TypeFindProviders) && !slices.Contains(s.asked, p)
+}
+
+func (s *search) ask(peers []*peer.Peer) {
+	for _, p := range peers {
+		if !s.mayAsk(p) {
+			continue
+		}
+		s.asked = append(s.asked, p)
+		s.open++
+		question := &wire.FindProviders{Nonce: s.Env.Rand.Uint32(), Service: s.service}
+		ask.Ask(s.Asker, p, ask.Question[*wire.Providers]{
+			Send: func() { s.Uplink.Send(p, wire.Control, question) }, Tries: tries, Unanswered: s.end,
+			Answer: func(m *wire.Providers) ask.Outcome {
+				if m.Nonce != question.Nonce {
+					return ask.Unrelated
+				}
+				if m.Self {
+					s.confirmed = append(s.confirmed, p.Key)
+				} else {
+					s.denied = append(s.denied, p.Key)
+				}
+				if !s.Overlay.BehindSentries() { // which could dial none of them
+					s.named = append(s.named, m.Keys...)
+				}
+				s.end()
+				return ask.Complete
+			},
+		})
+	}
+}
+
+// end is called once for each thing that is open.
+func (s *search) end() {
+	if s.open--; s.open > 0 {
+		return
+	}
+	s.searches--
+	found := sample(s.Env, s.confirmed, MaxFound)
+	for _, key := range sample(s.Env, s.named, len(s.named)) {
+		if len(found) < MaxFound && key != s.Self && !slices.Contains(found, key) && !slices.Contains(s.denied, key) {
+			found = append(found, key)
+		}
+	}
+	s.done(found)
+}

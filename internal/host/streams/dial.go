@@ -1,0 +1,217 @@
+package streams
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/larkcast/larkcast/internal/core/tunnel"
+	"github.com/larkcast/larkcast/internal/host/driver"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+// DialLimit bounds a dial: the lookup, the handshake, and the wait for one of a connection's streams.
+const DialLimit = 10 * time.Second
+
+var (
+	errSilent = fmt.Errorf("%w: it has not answered within %v", ErrUnreachable, DialLimit)
+	errFull   = fmt.Errorf("%w: %d streams to that service have stayed open for %v", ErrPeerBusy, MaxStreams, DialLimit)
+)
+
+type target struct {
+	peer    ident.Key
+	service string
+}
+
+// attempt is the making of a connection, which all dials to a target share. The other fields are valid once done is closed.
+type attempt struct {
+	done       chan struct{}
+	connection *connection
+	err        error
+}
+
+// Dial opens a stream to a peer's service.
+func (h *Host) Dial(ctx context.Context, peer ident.Key, service string) (*Stream, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, DialLimit, errSilent)
+	defer cancel()
+	for retried := false; ; retried = true {
+		a, reused, err := h.attemptFor(target{peer, service})
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-a.done:
+		}
+		if a.err != nil {
+			return nil, a.err
+		}
+		s, err := a.connection.open(ctx)
+		// A connection may have ended unnoticed, as when the peer has restarted.
+		if err == nil || retried || !reused || a.connection.Context().Err() == nil {
+			return s, err
+		}
+	}
+}
+
+// attemptFor returns the attempt that is under way or has made a usable connection, or else begins one.
+func (h *Host) attemptFor(to target) (a *attempt, reused bool, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if err := h.start(); err != nil {
+		return nil, false, err
+	}
+	a = h.dialed[to]
+	if a != nil && (a.connection == nil || a.connection.usable()) {
+		return a, a.connection != nil, nil
+	}
+	if a == nil && len(h.dialed) >= maxDialed && !h.makeRoom() {
+		return nil, false, ErrTooMany
+	}
+	a = &attempt{done: make(chan struct{})}
+	h.dialed[to] = a
+	h.running.Go(func() { h.connect(a, to) })
+	return a, false, nil
+}
+
+// makeRoom closes the dialed connection that has had no stream for longest, if there is one. The caller holds mu.
+func (h *Host) makeRoom() bool {
+	var oldest *connection
+	var its target
+	for to, a := range h.dialed {
+		if c := a.connection; c != nil && c.streams == 0 && (oldest == nil || c.heard.Before(oldest.heard)) {
+			oldest, its = c, to
+		}
+	}
+	if oldest != nil {
+		delete(h.dialed, its)
+		h.evict(oldest)
+	}
+	return oldest != nil
+}
+
+func (c *connection) usable() bool {
+	return c.Context().Err() == nil && c.remote.life.Err() == nil && time.Since(c.heard) < reuseFor
+}
+
+// connect ends an attempt.
+func (h *Host) connect(a *attempt, to target) {
+	defer close(a.done)
+	ctx, cancel := context.WithTimeoutCause(h.life, DialLimit, errSilent)
+	defer cancel()
+	r, conn, err := h.reachAndShake(ctx, a, to)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	forget := func() {
+		if h.dialed[to] == a {
+			delete(h.dialed, to)
+		}
+	}
+	if a.err = err; err != nil {
+		if h.life.Err() != nil {
+			a.err = driver.ErrStopped
+		}
+		forget()
+		return
+	}
+	a.connection = h.adopt(conn, r)
+	context.AfterFunc(conn.Context(), func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		r.connections--
+		forget()
+	})
+}
+
+// reachAndShake opens a connection, on a second session if the first turns out to be with an earlier run of the peer.
+func (h *Host) reachAndShake(ctx context.Context, a *attempt, to target) (r *remote, conn *quic.Conn, err error) {
+	for range 2 {
+		if r, err = h.reach(ctx, to.peer); err != nil {
+			break
+		}
+		if conn, err = h.shake(ctx, a, r, to.service); err == nil || r.life.Err() == nil {
+			break
+		}
+	}
+	return r, conn, err
+}
+
+func (h *Host) reach(ctx context.Context, peer ident.Key) (*remote, error) {
+	var r *remote
+	reached := make(chan error, 1)
+	err := h.config.Do(func() {
+		h.config.Tunnel().Reach(peer, func(p *tunnel.Path, err error) {
+			switch {
+			case errors.Is(err, tunnel.ErrTooOld):
+				err = fmt.Errorf("%w: %w", ErrNoService, err)
+			case err != nil:
+				err = fmt.Errorf("%w: %w", ErrUnreachable, err)
+			default:
+				h.mu.Lock()
+				r = h.remoteOf(p)
+				h.mu.Unlock()
+			}
+			reached <- err
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-reached:
+		return r, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// shake does QUIC's handshake. If that succeeds, the connection counts among the remote's.
+func (h *Host) shake(ctx context.Context, a *attempt, r *remote, service string) (*quic.Conn, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(r.life, func() { cancel(fmt.Errorf("%w: the session has ended", ErrUnreachable)) })()
+	h.mu.Lock()
+	r.dialing[a] = cancel
+	r.connections++
+	h.mu.Unlock()
+	conn, err := h.transport.Dial(h.metered(ctx), r, h.tlsFor(service), h.quicFor(-1))
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(r.dialing, a)
+	if err != nil {
+		r.connections--
+		return nil, h.explain(err)
+	}
+	return conn, nil
+}
+
+// open returns a stream once the peer has accepted it.
+func (c *connection) open(ctx context.Context) (*Stream, error) {
+	stream, err := c.OpenStreamSync(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		return nil, errFull
+	} else if err != nil {
+		return nil, c.host.explain(err)
+	}
+	s := c.wrap(stream)
+	stop := context.AfterFunc(ctx, func() { s.Abort(nil) })
+	if err = s.greet(); err == nil {
+		err = s.awaitGreeting()
+	}
+	if !stop() {
+		return nil, context.Cause(ctx)
+	}
+	if errors.Is(err, io.EOF) {
+		err = ErrAborted
+	}
+	if err != nil {
+		s.Abort(nil)
+		return nil, err
+	}
+	return s, nil
+}

@@ -1,0 +1,183 @@
+package streams
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quic-go/quic-go"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+const (
+	// Handshakes that peers begin: how many are under way, and how many a second after a burst.
+	maxHandshakes, originHandshakes = 128, 8
+	handshakeRate, handshakeBurst   = 100, 256
+	originRate, originBurst         = 4, 32
+
+	// Connections that peers have opened.
+	maxAccepted, originAccepted, peerAccepted = 128, 16, 8
+	// maxDialed is the connections that this node has opened, or is opening.
+	maxDialed = 128
+	// MaxStreams is how many streams one connection has at once.
+	MaxStreams = 16
+
+	// A stream buffers streamWindow bytes that have not been read. QUIC reopens a connection's window only once a
+	// quarter of it has been read, so with firstWindow one stream goes on while all others wait for their reader.
+	streamWindow, firstWindow = 16 << 10, MaxStreams * streamWindow * 5 / 4
+	// While a connection is read fast its window grows up to maxWindow, out of a budget for all and one for each origin.
+	maxWindow                  = 4 << 20
+	windowBudget, originWindow = 24 << 20, 6 << 20
+)
+
+// account is what one origin uses.
+type account struct {
+	handshakes int
+	begun      env.Bucket
+	window     uint64
+	active     time.Duration // when it last began a handshake
+}
+
+// limits is what all origins use. The host's mutex guards it.
+type limits struct {
+	all      account
+	accounts map[overlay.Origin]*account
+	accepted []*connection // oldest first
+	open     map[*quic.Conn]*connection
+	swept    time.Duration
+}
+
+func (l *limits) accountOf(origin overlay.Origin, now time.Duration) *account {
+	const refill = originBurst / originRate * time.Second
+	if l.accounts == nil {
+		l.accounts = map[overlay.Origin]*account{}
+	}
+	if now-l.swept > refill {
+		l.swept = now
+		maps.DeleteFunc(l.accounts, func(_ overlay.Origin, a *account) bool {
+			return a.handshakes == 0 && a.window == 0 && now-a.active > refill
+		})
+	}
+	if l.accounts[origin] == nil {
+		l.accounts[origin] = &account{}
+	}
+	return l.accounts[origin]
+}
+
+// beginHandshake charges an origin for a handshake, if it may begin one. Then end must be called, at least once.
+func (l *limits) beginHandshake(origin overlay.Origin, now time.Duration) (end func(), ok bool) {
+	a := l.accountOf(origin, now)
+	a.active = now
+	if a.handshakes == originHandshakes || l.all.handshakes == maxHandshakes ||
+		!a.begun.Take(now, 1, originRate, originBurst) || !l.all.begun.Take(now, 1, handshakeRate, handshakeBurst) {
+		return nil, false
+	}
+	a.handshakes++
+	l.all.handshakes++
+	ended := false
+	return func() {
+		if !ended {
+			ended = true
+			a.handshakes--
+			l.all.handshakes--
+		}
+	}, true
+}
+
+// place lists a connection that a peer has opened. It returns the one that must be closed for that, which may be the same, or nil.
+func (l *limits) place(c *connection) (surplus *connection) {
+	l.accepted = append(l.accepted, c)
+	ofPeer, ofOrigin := 0, map[overlay.Origin]int{}
+	for _, other := range l.accepted {
+		ofOrigin[other.remote.Origin]++
+		if other.remote == c.remote {
+			ofPeer++
+		}
+	}
+	var rival func(*connection) bool
+	switch {
+	case ofPeer > peerAccepted:
+		rival = func(other *connection) bool { return other.remote == c.remote }
+	case ofOrigin[c.remote.Origin] > originAccepted:
+		rival = func(other *connection) bool { return other.remote.Origin == c.remote.Origin }
+	case len(l.accepted) > maxAccepted:
+		rival = func(*connection) bool { return true }
+	default:
+		return nil
+	}
+	// The oldest with no stream goes, or else the newest of the origin that has the most.
+	surplus = c
+	for _, other := range slices.Backward(l.accepted) {
+		if ofOrigin[other.remote.Origin] > ofOrigin[surplus.remote.Origin] && rival(other) {
+			surplus = other
+		}
+	}
+	if i := slices.IndexFunc(l.accepted, func(other *connection) bool { return other != c && other.streams == 0 && rival(other) }); i >= 0 {
+		surplus = l.accepted[i]
+	}
+	l.unlist(surplus)
+	return surplus
+}
+
+func (l *limits) unlist(c *connection) {
+	l.accepted = slices.DeleteFunc(l.accepted, func(other *connection) bool { return other == c })
+}
+
+// widen charges for more of a connection's window, if there is room.
+func (l *limits) widen(c *connection, more uint64, now time.Duration) bool {
+	a := l.accountOf(c.remote.Origin, now)
+	if a.window+more > originWindow || l.all.window+more > windowBudget {
+		return false
+	}
+	c.window, a.window, l.all.window = c.window+more, a.window+more, l.all.window+more
+	return true
+}
+
+// release gives back all that a connection has used.
+func (l *limits) release(c *connection, now time.Duration) {
+	l.accountOf(c.remote.Origin, now).window -= c.window
+	l.all.window -= c.window
+	l.unlist(c)
+	delete(l.open, c.Conn)
+}
+
+// now is the clock of the limits.
+func (h *Host) now() time.Duration { return time.Since(h.started) }
+
+// admissionKey is the key of an *admission in the context of a connection that a peer opens.
+type admissionKey struct{}
+
+type admission struct {
+	remote       *remote // QUIC's own idea of it can change
+	endHandshake func()
+}
+
+// admit is asked before QUIC spends anything on a handshake.
+func (h *Host) admit(ctx context.Context, info *quic.ClientInfo) (context.Context, error) {
+	r := info.RemoteAddr.(*remote)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	end, ok := h.limits.beginHandshake(r.Origin, h.now())
+	if !ok {
+		h.carrier.count("drop_stream_handshake")
+		return nil, ErrPeerBusy
+	}
+	r.connections++
+	context.AfterFunc(ctx, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		end()
+		r.connections--
+	})
+	return context.WithValue(h.metered(ctx), admissionKey{}, &admission{r, end}), nil
+}
+
+func (h *Host) widen(conn *quic.Conn, more uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c := h.limits.open[conn]
+	return c != nil && h.limits.widen(c, more, h.now())
+}

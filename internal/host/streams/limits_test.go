@@ -1,0 +1,89 @@
+package streams
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
+	"github.com/larkcast/larkcast/internal/core/tunnel"
+)
+
+func peerIn(origin overlay.Origin) *remote { return &remote{Path: &tunnel.Path{Origin: origin}} }
+
+func TestAnOriginsFloodOfHandshakesLeavesRoomForOthers(t *testing.T) {
+	var l limits
+	begun := 0
+	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+		l.beginHandshake(1, now) // which never end
+		if end, ok := l.beginHandshake(2, now); ok {
+			begun++
+			end()
+			end()
+		}
+	}
+	if l.all.handshakes != originHandshakes || begun > originBurst+10*originRate {
+		t.Errorf("%d handshakes are under way, and %d more were made", l.all.handshakes, begun)
+	}
+	if _, ok := l.beginHandshake(3, 10*time.Second); !ok {
+		t.Error("another origin was refused")
+	}
+	for origin := range overlay.Origin(1000) {
+		l.beginHandshake(origin+4, 11*time.Second)
+	}
+	l.accountOf(1, time.Minute)
+	if l.all.handshakes != maxHandshakes || len(l.accounts) > maxHandshakes {
+		t.Errorf("%d handshakes are under way, and %d origins are remembered", l.all.handshakes, len(l.accounts))
+	}
+}
+
+func TestConnectionsGiveWayToOriginsThatHaveFewer(t *testing.T) {
+	var l limits
+	open := func(r *remote) *connection { return l.place(&connection{remote: r, streams: 1}) }
+	one := peerIn(1)
+	for range 100 {
+		open(one)
+	}
+	if len(l.accepted) != peerAccepted {
+		t.Fatalf("one peer has %d connections", len(l.accepted))
+	}
+	for range 100 {
+		open(peerIn(1))
+	}
+	if len(l.accepted) != originAccepted {
+		t.Fatalf("one origin has %d connections", len(l.accepted))
+	}
+	honest := &connection{remote: peerIn(100), streams: 1}
+	l.place(honest)
+	for i := range overlay.Origin(2000) {
+		if open(peerIn(i%20)) == honest {
+			t.Fatal("a flood displaced an origin's only connection")
+		}
+	}
+	if surplus := open(peerIn(101)); len(l.accepted) != maxAccepted || surplus.remote.Origin == 101 {
+		t.Errorf("of %d connections, a newcomer's was closed", len(l.accepted))
+	}
+	if honest.streams = 0; open(peerIn(102)) != honest {
+		t.Error("a connection with streams was closed before one without")
+	}
+}
+
+func TestWindowsGrowWithinBudgetsThatAreGivenBack(t *testing.T) {
+	var l limits
+	grow := func(origin overlay.Origin) *connection {
+		c := &connection{remote: peerIn(origin)}
+		for i := 0; i < 100 && l.widen(c, 1<<20, 0); {
+			i++
+		}
+		return c
+	}
+	first := grow(0)
+	for origin := range overlay.Origin(50) {
+		grow(origin)
+	}
+	if first.window != originWindow || l.all.window != windowBudget {
+		t.Errorf("one origin has %d bytes, and all %d", first.window, l.all.window)
+	}
+	if l.release(first, 0); grow(0).window != originWindow {
+		t.Error("a closed connection's window was not given back")
+	}
+}

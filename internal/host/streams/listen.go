@@ -1,0 +1,154 @@
+package streams
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+
+	"github.com/quic-go/quic-go"
+)
+
+// MaxServices is how many services a node offers at once.
+const MaxServices = 64
+
+// noService is a name that no service has. With no name at all, TLS would accept any.
+const noService = "-"
+
+// Listen offers a service until the listener is closed. Its connections are of the type *Stream.
+func (h *Host) Listen(service string) (net.Listener, error) {
+	l, err := h.listen(service)
+	if err != nil {
+		return nil, err
+	}
+	h.offer()
+	return l, nil
+}
+
+func (h *Host) listen(service string) (*listener, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch err := h.start(); {
+	case err != nil:
+		return nil, err
+	case h.listeners[service] != nil:
+		return nil, fmt.Errorf("the service %q has a listener already", service)
+	case len(h.listeners) == MaxServices:
+		return nil, fmt.Errorf("a node offers at most %d services", MaxServices)
+	}
+	if !h.accepting {
+		settings := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return h.tlsFor(append(h.services(), noService)...), nil
+		}}
+		callers, err := h.transport.Listen(settings, h.quicFor(MaxStreams))
+		if err != nil {
+			return nil, err
+		}
+		h.accepting = true
+		h.running.Go(func() {
+			for conn, err := callers.Accept(h.life); err == nil; conn, err = callers.Accept(h.life) {
+				h.accept(conn)
+			}
+		})
+	}
+	l := &listener{host: h, service: service, streams: make(chan *Stream)}
+	l.life, l.end = context.WithCancel(h.life)
+	h.listeners[service] = l
+	return l, nil
+}
+
+func (h *Host) services() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Sorted(maps.Keys(h.listeners))
+}
+
+func (h *Host) offer() {
+	_ = h.config.Do(func() { h.config.Offer(h.services()) }) // a core that has stopped offers nothing
+}
+
+// accept takes a connection whose handshake has ended.
+func (h *Host) accept(conn *quic.Conn) {
+	admitted := conn.Context().Value(admissionKey{}).(*admission)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	admitted.endHandshake()
+	c := h.adopt(conn, admitted.remote)
+	surplus := h.limits.place(c)
+	if surplus != nil {
+		h.carrier.count("drop_stream_connection")
+		h.evict(surplus)
+	}
+	if surplus != c {
+		h.running.Go(c.serve)
+	}
+}
+
+// waiting is a stream that has been accepted for a listener.
+type waiting struct {
+	*Stream
+	listener *listener
+}
+
+// serve accepts a connection's streams. Each connection has its own backlog, and they take turns at the listener.
+func (c *connection) serve() {
+	h, service := c.host, c.ConnectionState().TLS.NegotiatedProtocol
+	backlog := make(chan waiting, MaxStreams)
+	defer close(backlog)
+	h.running.Go(func() {
+		for w := range backlog {
+			select {
+			case w.listener.streams <- w.Stream:
+			case <-w.listener.life.Done():
+				w.Abort(ErrNoService)
+			case <-c.Context().Done():
+				w.Abort(nil)
+			}
+		}
+	})
+	for stream, err := c.AcceptStream(h.life); err == nil; stream, err = c.AcceptStream(h.life) {
+		s := c.wrap(stream)
+		h.mu.Lock()
+		l := h.listeners[service]
+		h.mu.Unlock()
+		if l == nil || s.greet() != nil {
+			s.Abort(ErrNoService)
+		} else {
+			backlog <- waiting{s, l}
+		}
+	}
+}
+
+type listener struct {
+	host    *Host
+	service string
+	streams chan *Stream
+	life    context.Context
+	end     context.CancelFunc
+}
+
+func (l *listener) Addr() net.Addr { return Addr(l.host.config.Self) }
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case s := <-l.streams:
+		return s, nil
+	case <-l.life.Done():
+		return nil, fmt.Errorf("the listener of %q: %w", l.service, net.ErrClosed)
+	}
+}
+
+// Close leaves open the streams that Accept has returned.
+func (l *listener) Close() error {
+	h := l.host
+	h.mu.Lock()
+	if h.listeners[l.service] == l {
+		delete(h.listeners, l.service)
+	}
+	h.mu.Unlock()
+	l.end()
+	h.offer()
+	return nil
+}

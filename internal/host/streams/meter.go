@@ -1,0 +1,173 @@
+package streams
+
+import (
+	"context"
+	"sync"
+
+	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/qlog"
+	"github.com/quic-go/quic-go/qlogwriter"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
+)
+
+// Windows count bytes, but quic-go keeps each frame by itself, and whatever a peer has not acknowledged. So a peer that
+// sends tiny frames, or holds back its acknowledgements, could take a hundred times its window. A meter counts that from QUIC's events.
+const (
+	// The most memory for all connections, and for one origin's.
+	allMemory, originMemory = 96 << 20, 24 << 20
+	// What quic-go keeps for a frame: its bookkeeping, and from pooledFrame bytes on a whole buffer.
+	frameOverhead, pooledFrame, frameBuffer = 176, 128, 1536
+	// The memory of a stream's frames is given back in spans of this many bytes.
+	span = 4 << 10
+	// reviewStep is how much a connection's memory grows between two looks at the limits.
+	reviewStep = 128 << 10
+)
+
+// meterKey is the key of a connection's *meter in its context.
+type meterKey struct{}
+
+// meter is the memory of one connection. It is the connection's trace.
+type meter struct {
+	review func() // is called without mu
+
+	mu       sync.Mutex
+	streams  map[quic.StreamID]*unread
+	unseen   quic.StreamID // the lowest that has not been opened or accepted
+	held     int
+	inFlight int
+	reviewed int // the least use since the last review
+}
+
+// unread is the frames of one stream that the application has yet to read.
+type unread struct {
+	read   int64
+	spans  map[int64]int // memory, by the span in which the frames end
+	closed bool          // so that no more are kept
+}
+
+func (h *Host) metered(ctx context.Context) context.Context {
+	return context.WithValue(ctx, meterKey{}, &meter{review: h.reviewMemory, streams: map[quic.StreamID]*unread{}})
+}
+
+func meterOf(ctx context.Context) *meter { return ctx.Value(meterKey{}).(*meter) }
+
+func (m *meter) AddProducer() qlogwriter.Recorder { return m }
+func (*meter) Close() error                       { return nil }
+
+// RecordEvent implements qlogwriter.Recorder.
+func (m *meter) RecordEvent(event qlogwriter.Event) {
+	m.mu.Lock()
+	switch e := event.(type) {
+	case qlog.PacketReceived:
+		for _, f := range e.Frames {
+			if frame, ok := f.Frame.(*qlog.StreamFrame); ok {
+				m.keep(frame)
+			}
+		}
+	case qlog.MetricsUpdated:
+		if e.PacketsInFlight > 0 { // zero also stands for no change
+			m.inFlight = e.PacketsInFlight * (frameBuffer + frameOverhead)
+		}
+	}
+	use := m.held + m.inFlight
+	due := use > m.reviewed+reviewStep
+	if due || use < m.reviewed {
+		m.reviewed = use
+	}
+	m.mu.Unlock()
+	if due {
+		m.review()
+	}
+}
+
+func (m *meter) keep(f *qlog.StreamFrame) {
+	u, end := m.streams[f.StreamID], f.Offset+f.Length
+	if u == nil && f.StreamID >= m.unseen {
+		u = m.stream(f.StreamID)
+	}
+	if u == nil || u.closed || f.Length == 0 || end <= u.read {
+		return
+	}
+	size := frameOverhead + frameBuffer
+	if f.Length < pooledFrame {
+		size = frameOverhead + int(f.Length)
+	}
+	u.spans[end/span] += size
+	m.held += size
+}
+
+func (m *meter) stream(id quic.StreamID) *unread {
+	if m.streams[id] == nil {
+		m.streams[id] = &unread{spans: map[int64]int{}}
+	}
+	return m.streams[id]
+}
+
+func (m *meter) opened(id quic.StreamID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stream(id)
+	m.unseen = max(m.unseen, id+1)
+}
+
+func (m *meter) read(id quic.StreamID, bytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	u := m.streams[id]
+	if u == nil {
+		return
+	}
+	first := u.read / span
+	u.read += int64(bytes)
+	for i := first; i < u.read/span; i++ {
+		m.held -= u.spans[i]
+		delete(u.spans, i)
+	}
+}
+
+// closed notes that the application reads no more. quic-go keeps the frames until the peer has ended the stream too.
+func (m *meter) closed(s *quic.Stream) {
+	id := s.StreamID()
+	m.mu.Lock()
+	m.stream(id).closed = true
+	m.mu.Unlock()
+	s.SetReceiveFinalSizeCallback(func(int64) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		for _, size := range m.stream(id).spans {
+			m.held -= size
+		}
+		delete(m.streams, id)
+	})
+}
+
+func (m *meter) use() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.held + m.inFlight
+}
+
+// reviewMemory closes the largest connection of the largest origin, if that origin or all together are over their limit.
+func (h *Host) reviewMemory() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	all, ofOrigin, of := 0, map[overlay.Origin]int{}, map[*connection]int{}
+	for _, c := range h.limits.open {
+		if !c.evicted {
+			of[c] = c.meter.use()
+			all += of[c]
+			ofOrigin[c.remote.Origin] += of[c]
+		}
+	}
+	var worst *connection
+	for c := range of {
+		if worst == nil || ofOrigin[c.remote.Origin] > ofOrigin[worst.remote.Origin] || c.remote.Origin == worst.remote.Origin && of[c] > of[worst] {
+			worst = c
+		}
+	}
+	if worst != nil && (all > allMemory || ofOrigin[worst.remote.Origin] > originMemory) {
+		h.carrier.count("drop_stream_memory")
+		h.evict(worst)
+	}
+}

@@ -1,0 +1,69 @@
+# A check of the clients' record that stays
+
+[Earlier](record-of-failovers.md) [checks](last-record.md) of this kind were scripts that nobody committed, so each tester began again. This one is `test/record`, by a model that
+did not write the product. [Its page](../docs/contributing/record.md) lists the promises, and the rule that checks each.
+
+## Choices
+
+| question | choice | why |
+| --- | --- | --- |
+| An act of the audit, or a program of its own? | Its own | The audit is one `main` package with fixed roles, so its plumbing cannot be imported, and its random act has 2 to 5 nodes. `nodetest` runs nodes inside the test's process, where none can be killed. The price is a second small HTTP client. |
+| How to cut links? | nftables on the loopback of one namespace for each run | Nodes learn each other's addresses, so they would go around relays. It also gives one-way cuts and loss by size. |
+| What excuses a missing block? | Nothing. The run declines to lose a disk that might hold a last promised copy. | Excuses that are worked out afterwards can hide a loss. |
+| How to count copies? | From the faults for every confirmation, and by asking all nodes for one in five | A read by hash makes a node fetch the block, which would hide a failure to spread it. |
+
+## Runs
+
+Up to seven ran at once on five cores, on a busy machine. Each had 45 s of faults, but 25 s for seeds 1 to 3 and 70 s for 500 to 511.
+
+| product | seeds | seeds upgraded from `92772d5` | flagged |
+| --- | --- | --- | --- |
+| `ba80127c` | 1 to 3 | | 3 |
+| `66b839b4` | 10 to 17 | 20 to 23 | 11 |
+| `e9379643` | 100 to 111 | 200 to 205 | |
+| `3ce61fef`; impaired links from here on | 300 to 317 | | 313 |
+| `fe0a383f` | 500 to 511 | 400 to 411 | |
+| `2c3a9882` | 700 to 711 | 600 to 608 | |
+| `3d960f2b` | 900 to 911 | 800 to 808 | |
+
+These are the sums of the 114 runs after the first three.
+
+| | |
+| --- | --- |
+| Starts, the first 12 of each run included; those on an old or empty disk | 4,364; 985 |
+| Pauses; partitions; impaired links | 638; 453; 444 |
+| Confirmed blocks; those surveyed; replacements | 78,292; 15,574; 77 |
+| Forked numbers | 2,344 |
+| Streams | 52,239 |
+| `block` and `sibling` events; marked repeats | 2,933,641 and 80,734; 10,439 |
+| Deliveries held to 10 s | 356,420 |
+| First claims of readiness | 3,910 |
+| Deliveries of votes that were owed; those lost | 4,831,787; 46 |
+| Votes that a last process missed through faults, and had to count | 215,299 |
+
+No confirmed block was missed, late or wrong, no repeat unmarked, no node ready early, stuck or crashed. The checker counts two excuses, for an old node's conflicts and for time without a census. Neither was used.
+
+## Findings
+
+1. **A node whose key also runs on another can miss votes** (seed 313; open). Peers keep one session for a key, so from 53.8 s on the node had the note `alone` about once a second, beside `duplicate_key`.
+   It missed 64 votes that were cast within 0.1 s, 46 of them owed by the rule, and counted exactly 64. That was 2.5% of what its process was owed. Its block stream stalled for up to 2.2 s, and its twin's did not.
+   The manual says never to run `node.key` twice. We left the rule as strict as it was, so about one run in a hundred may fail this way. For that reason CI does not run this check, only its unit test.
+2. **The checker was wrong about a start** (seeds 3 and 11). Nodes counted 8 of 9 and 325 of 359 missed votes. The whole slot of 131 ms in which a node starts is counted as `vote_before_start`,
+   which the rule leaves out since it also covers 5 s of older votes. The rule now leaves out that slot's votes too, and both records pass.
+
+## The check can fail
+
+The unit test doctors a sound record in 38 ways, and each is caught by its rule. Two runs had real nodes that were set up to break a promise.
+
+| nodes | breaches |
+| --- | --- |
+| Took one confirmation where the checker asks for two | 84 of `few_copies` |
+| Were forced ready at each start | 153 of `ready_early` |
+
+## Weak spots
+
+- Lost blocks are rare: under one confirmed replacement a run, even with links that drop large packets. No stream ever had a gap.
+- A client cannot see a block's predecessor, so the copies of pending predecessors are not counted. A missing one shows only as a reader that never reaches the confirmed block.
+- Readiness is held only to the heads of bootstrap nodes and sentries, and not to siblings.
+- Consumers are checked for delivery and for acknowledgements that last. Nothing expires in a run, so what they keep is not tested.
+- The signer's two nodes always run the new command, since no release can call a signer.

@@ -117,6 +117,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [checker-review-3](checker-review-3.md) | a third reading, and starting with both memories of peers damaged |
 | [loosened-checks](loosened-checks.md) | stated limits and loosened checks, held against the requirements |
 | [last-record](last-record.md) | the last check of what clients sent and got, and what it left unexplained |
+| [record-check](record-check.md) | a check of what clients sent and got that is part of the project, and its first 117 runs |
 | [changed-tests](changed-tests.md) | whether the fixes after `87fee5a` weakened a test |
 | [vector-verifier-review](vector-verifier-review.md) | an independent reading of the verifier: what is proved, argued and only tested |
 | [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |

@@ -65,10 +65,13 @@ Each must get every confirmed block, or be told of it or of a descendant. The fi
 | A sibling, by a reader whose lost branch was longer than any that the nodes knew. | `until` does not limit a position that no header bears out. |
 
 Of 600 fresh schedules none then passed a block silently, but in one a consumer never released a block. Its stream read once a minute, and the store forgot sooner than that
-that a version was gone. So three nodes fetched the other version from each other for good. Such a finding now stands for the streams that were open.
+that a version was gone. So three nodes fetched the other version from each other for good. Such a finding now stands for the streams that were open. The same 600 then passed.
 
 I thought of dropping `until` altogether. Then every reader that has once accepted a gap would start up to 16 searches at each reconnect, for good.
 
+
+On five real processes, one of `92772d5`, 20 confirmed replacements expired while a reader was away. On a node with a new disk it got 16 conflicts and one for the range of the other four.
+That release's `consume.py` stored all 17 and went on. The stores' clocks were moved while they were stopped, in one run.
 
 ## What remains
 

@@ -2,6 +2,7 @@ package streams
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -54,12 +55,16 @@ func (h *Host) evict(c *connection) {
 
 // keepAlive returns when the connection or its session has ended, or this end has long had no use for it.
 func (c *connection) keepAlive() {
-	for c.Context().Err() == nil && c.remote.life.Err() == nil {
+	for {
 		pause, cancel := context.WithTimeout(c.remote.life, keepEvery)
-		for err := error(nil); err == nil; {
+		var err error
+		for err == nil {
 			_, err = c.ReceiveDatagram(pause) // the peer's keepalives
 		}
-		cancel()
+		// The connection's context says nothing yet: it ends only when the last packets have had their turn.
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return
+		}
 		c.host.mu.Lock()
 		used := c.streams > 0
 		if used {

@@ -149,7 +149,10 @@ The first try had a sentry do this only for the keys that it tracks. The directe
 | commit | first seed | run | failed |
 | --- | --- | --- | --- |
 | `ba80127`, before them | 1000001 | 3,000 | 5 |
+| `ba80127` with them | 1003001 | 5,000 | 0 |
+| `3ce61fe` | 1010001 | 1,000, stopped for a fix | 0 |
 | `72b2192` | 1020001 | 5,000 | 1 |
+| `7386bc2` with the fix for 1024137 | 1030001 | 5,000 | 0 |
 
 | seeds | cause | change |
 | --- | --- | --- |

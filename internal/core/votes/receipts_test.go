@@ -198,6 +198,23 @@ func TestSentriesThatAreCutOffTogetherGiveNoReceipts(t *testing.T) {
 	}
 }
 
+func TestASentryThatARestartedValidatorHasYetToReachGivesNoReceipt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	validator, inside := w.nodes[0], w.nodes[:3]
+	validator.remembered = []ident.ID{inside[1].id, inside[2].id}
+	validator.start()
+	validator.hideBehind(inside[1:2])
+	for _, n := range inside {
+		n.reaches = func(other *node) bool { return slices.Contains(inside, other) }
+	}
+	var cut caller
+	cut.castFor(validator, 20, time.Second)
+	if w.run(Window + time.Second); len(cut.doubtful) != 20 {
+		t.Errorf("%d votes got receipts and %d were denied one, though only the sentries hold them", len(cut.held), len(cut.doubtful))
+	}
+}
+
 func TestSentriesThatHaveAlwaysBeenTheWholeNetworkGiveReceipts(t *testing.T) {
 	t.Parallel()
 	for sentries := 1; sentries <= 2; sentries++ {

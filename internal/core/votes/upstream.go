@@ -58,17 +58,20 @@ func (u *upstream) alone(sentries []uint32) bool {
 		!slices.ContainsFunc(u.table.Within(ident.Subtree{}), func(p *peer.Peer) bool { return outside(p.Tag()) }) && u.ready()
 }
 
-// sentries returns the tags of the node's own sentries, with those that it has lost touch with.
+// sentries returns the tags of the node's own sentries, with those that it has lost touch with, in an earlier run too.
 func (u *upstream) sentries() []uint32 {
+	for _, tag := range u.remembered {
+		u.meet(tag)
+	}
 	for _, p := range u.table.Within(ident.Subtree{}) {
-		u.meet(p)
+		u.meet(p.Tag())
 	}
 	return slices.Clone(u.met[max(0, len(u.met)-wire.MaxReceiptSentries):])
 }
 
-func (u *upstream) meet(p *peer.Peer) {
-	if !slices.Contains(u.met, p.Tag()) {
-		u.met = env.AppendLatest(u.met, wire.MaxReceiptSentries+1, p.Tag())
+func (u *upstream) meet(tag uint32) {
+	if !slices.Contains(u.met, tag) {
+		u.met = env.AppendLatest(u.met, wire.MaxReceiptSentries+1, tag)
 	}
 }
 
@@ -120,7 +123,7 @@ func (u *upstream) answered(from *peer.Peer) {
 	if u.private(from) {
 		return
 	}
-	u.meet(from)
+	u.meet(from.Tag())
 	u.silence.answered()
 	u.older = 0
 	u.countExpired()

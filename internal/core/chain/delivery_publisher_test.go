@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/stream"
 )
 
 // publications is the record of the application that publishes in a deliveryRun.
@@ -211,7 +212,7 @@ func (r *deliveryRun) wantLost(n *node, seq uint64) {
 	for _, other := range r.nodes {
 		for _, h := range r.confirmed[r.expiredBlocks:] {
 			heldFor := r.clock.Now() - r.sites[other.index].saved[idOf(h)]
-			if h.Seq == seq && other.holds(h) && heldFor >= inReachFor && r.inReach(n, other) {
+			if h.Seq == seq && other.holds(h) && heldFor >= stream.Patience && r.inReach(n, other) {
 				r.fail("false loss: node %d calls %s lost, which node %d holds", n.index, describe(h), other.index)
 			}
 		}

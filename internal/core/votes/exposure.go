@@ -27,7 +27,19 @@ func (o *outbox) mostUnacked() float64 {
 // unackedRoom returns how many more bytes of votes mostUnacked admits, beside the drafts. It can be negative.
 func (o *outbox) unackedRoom() float64 {
 	o.credit.age()
-	return o.mostUnacked() - float64(o.credit.unacked.bytes+o.credit.drafts.bytes)
+	return (o.mostUnacked()-float64(o.unackedCopies()))/float64(o.credit.copies) - float64(o.credit.drafts.bytes)
+}
+
+// unackedCopies returns the bytes that have yet to be acked. Where no peer can carry a vote, each member's copy counts.
+func (o *outbox) unackedCopies() (bytes int) {
+	if o.credit.copies == 1 {
+		return o.credit.unacked.bytes
+	}
+	bytes = o.credit.untried.bytes * o.credit.copies
+	for vote, c := range o.votes {
+		bytes += packedSize(vote) * len(c.awaited)
+	}
+	return bytes
 }
 
 // nearness is 1 for a carrier whose acks come soon enough for the voter to keep up some bytes a second within mostUnacked.

@@ -14,7 +14,7 @@ func TestTheLastWordsOfACarrierThatDiedDoNotMakeTheUplinkCongested(t *testing.T)
 	const left, roundTrip = time.Second, 100 * time.Millisecond
 	for heardAfter, want := range map[time.Duration]bool{roundTrip / 2: false, 2 * roundTrip: true} {
 		e := env.New([32]byte{}, left+4*roundTrip, epoch, nil, nil)
-		g := newGoodput(e, &credit{env: e, load: &load{env: e, neighbourLag: peer.NewNeighbourLag(e, func() []*peer.Peer { return nil })}, unacked: ledger{bytes: 2 * mostOverdue}},
+		g := newGoodput(e, &credit{copies: 1, env: e, load: &load{env: e, neighbourLag: peer.NewNeighbourLag(e, func() []*peer.Peer { return nil })}, unacked: ledger{bytes: 2 * mostOverdue}},
 			func(*peer.Peer) bool { return false })
 		carrier := &peer.Peer{RTT: roundTrip, Heard: left + heardAfter}
 		for range 2 * leastLoss / MaxSize {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -188,10 +189,11 @@ func TestNoFallToATwentiethLosesVotes(t *testing.T) {
 	for seed := 9001; seed <= 9096; seed++ {
 		seeds = append(seeds, seed)
 	}
-	var refusing atomic.Int64
+	const mostRefusing, mostLost = 3, 1647 // the checker alone would let each run lose a thousandth
+	var refusing, lost atomic.Int64
 	t.Cleanup(func() {
-		if refusing.Load() > 3 {
-			t.Errorf("%d of %d voters refused casts without cause", refusing.Load(), len(seeds))
+		if refusing.Load() > mostRefusing || lost.Load() > mostLost {
+			t.Errorf("%d of %d voters refused casts without cause, and %d pairs were lost", refusing.Load(), len(seeds), lost.Load())
 		}
 	})
 	for _, seed := range seeds {
@@ -201,6 +203,7 @@ func TestNoFallToATwentiethLosesVotes(t *testing.T) {
 			if votes := verdict.Votes; votes.Pairs == 0 || votes.Accepted == 1 || votes.Uncounted > 0 {
 				t.Errorf("%+v", votes)
 			}
+			lost.Add(verdict.Votes.Lost)
 			for _, v := range verdict.Violations {
 				if v.Rule == check.VotesRefused {
 					refusing.Add(1)
@@ -261,12 +264,65 @@ func fallToATwentieth(t *testing.T, seed int, settings ...string) *check.Result 
 // The voter has to send each vote to 11 members, which takes 72% of its uplink.
 func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *testing.T) {
 	t.Parallel()
-	p, voter := loudPlan(t, "nodes=12", "votes.rate=70")
+	p, _ := onlyRelayPlan(t)
+	runLoud(t, p, false)
+}
+
+func TestAFallToATwentiethLosesNothingOfTheOnlyRelay(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "pairs were never delivered")
+	p, voter := onlyRelayPlan(t)
+	wantNoLossAtATwentieth(t, p, voter)
+}
+
+// It may owe as many bytes as any voter, whatever the number of copies. More than that would be accepted in vain.
+func TestTheOnlyRelayStopsAcceptingVotesWhenItsUplinkFalls(t *testing.T) {
+	t.Parallel()
+	p, voter := onlyRelayPlan(t)
+	most := int64(p.Nodes[voter].UpMbit * wire.Mbit * 0.18 / 1024)
+	fallAtTwoSeconds(p, voter)
+	if v := simulate(t, p).Votes; v.Pairs == 0 || v.Lost > most {
+		t.Errorf("%d of %d pairs were lost, and it may owe %d", v.Lost, v.Pairs, most)
+	}
+}
+
+func TestAFallToATwentiethLosesNothingOfAProducer(t *testing.T) {
+	t.Parallel()
+	p, voter := loudPlan(t, "blocks.size=1500000", "drain=15s", "seed=880008")
+	produceAll(p, voter)
+	wantNoLossAtATwentieth(t, p, voter)
+}
+
+// wantNoLossAtATwentieth leaves out the blocks, which such a link cannot carry in time.
+func wantNoLossAtATwentieth(t *testing.T, p *plan.Plan, voter int) {
+	fallAtTwoSeconds(p, voter)
+	for _, v := range simulate(t, p).Violations {
+		if v.Rule == check.VotesLost {
+			t.Error(v.Detail)
+		}
+	}
+}
+
+func fallAtTwoSeconds(p *plan.Plan, voter int) {
+	fallen := link.Conditions{UpMbit: p.Nodes[voter].UpMbit / 20}
+	p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: fallen})
+}
+
+func TestBlocksStillLeaveALoudVoterWhoseUplinkHasFallen(t *testing.T) {
+	t.Parallel()
+	p, voter := loudPlan(t, "duration=24s", "blocks.size=50000", "drain=20s", "seed=4")
+	produceAll(p, voter)
+	p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: link.Conditions{UpMbit: 1}})
+	runLoud(t, p, true)
+}
+
+func onlyRelayPlan(t *testing.T) (p *plan.Plan, voter int) {
+	p, voter = loudPlan(t, "nodes=12", "votes.rate=70")
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
 		n.NAT, n.HardNAT, n.Bootstrap = i != voter, i != voter, i == voter
 	}
-	runLoud(t, p, false)
+	return p, voter
 }
 
 // The votes take 41 Mbit/s of the slowest nodes' 50, which is more than the push may use.

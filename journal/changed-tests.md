@@ -196,3 +196,21 @@ A reviewer (a model) who wrote neither read both, and found each at least as str
 | --- | --- |
 | `TestReplicasAtACheckpointFetchPendingPredecessors` | It demands the confirmation, and the copies at that moment in place of after 10 s. *Run:* all four cases fail if replicas do not fetch. It now also checks that they lacked the first block. |
 | `TestAValidatorBehindSentriesPublishesVotesAndIsListedByThemAlone`, in `5c81acac` | Each receiver's first vote must still be the one cast, and now the validator's too. The race was the test's: a stream carries votes that are on their way when it opens. |
+
+## The last fixes of losses
+
+A reviewer (a model) who wrote none of these read each. *Run* marks what it also ran.
+
+| change | verdict |
+| --- | --- |
+| `wantLost` counts a holder only once it has had the block for 20 s. | The wait is right, but the promise is 10 s. **Tightened** to that. *Run:* 400 fresh schedules pass. |
+| `TestNoFallToATwentiethLosesVotes` replaces three tests. | Stricter for each run, with all their seeds. But the bound of 1,647 lost pairs in all had gone, and a thousandth of each run is more. **Restored.** *Run.* |
+| A loud voter that produces large blocks need no longer refuse a cast. | As strict on loss. A refusal was no promise, the delay shows the load, and the case near the uplink's rate still demands refusals. |
+| `listLate` notes a node's copies before it unlists the key. | Right: that fault can destroy copies, like the others. Only held blocks are noted. |
+| `wantCopies` passes over a replaced number. An accepted gap excuses only expired numbers. | Both stricter. |
+| `noteLateParent` counts a late parent as a branch end. | Easier, but only on when a marked repeat is allowed, and only on a node that lacked later blocks. No miss is excused. |
+| `TestDeliverySchedulesThatAreStillOpen`, and the marks and remedy of fixed bugs, are gone. | They expected failures. Directed tests now demand success. |
+| An old position above a fork gets every held block, and an old cursor that crossed gets block 1 too. | Still exact sequences, and they lose nothing. They do pin a weaker promise on repeats, which the manual states. |
+| Five cursor texts gained a byte, and a gap's `others` have a lineage. | As strict. No released text changed. |
+| `votes_uncounted` leaves out the first 132 ms of a stream. | Right: the node books its first slot under another counter. Adding that one would excuse far more. |
+| The test of eight expired siblings is gone, and two tests follow renamed calls. | Stricter. The helper now demands the hash, and silence for a reader that was never away. |

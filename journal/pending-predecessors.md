@@ -47,6 +47,8 @@ Two cases stay outside the promise, since a producer cannot tell two runs apart.
   the second run, though its operator has done the one thing that is meant to free it.
 - A version that the producer lacks, and the branch below it. In one run a holder is cut off, and in the other the block is lost everywhere. Without its header the producer does not even know which blocks it descends from.
 
+A tester (a model) who had not written these two arguments tried to break them, by reading, and failed. Any wait for the replaced or the missing block is endless in the second run of each, and no timer tells the runs apart.
+
 ## A confirmed sibling
 
 No seed showed the next case, which came from asking where else a number stood for a block. The first unconfirmed number followed the highest confirmed one, whatever its branch.

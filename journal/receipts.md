@@ -63,6 +63,10 @@ The same holds for [any sentry](bugs/invented-receipts.md), since one whose fell
 The producer keeps the block for the retention, so it spreads through the next contact. `TestReceiptsThroughOnePeerCountIfTheOperatorNamedIt` is the first run, and
 `TestABlockThatALyingOnlyBootstrapNodeConfirmedSpreadsThroughTheNextContact` the second.
 
+A tester (a model) who had not written this argument tried to break it, by reading, and failed. Asking B's replicas for proof, timing their answers, and asking an honest contact to vouch for them
+each leave B able to run the nodes itself, or refuse an honest replica that only B reaches. An honest contact that lacks the block and relays only B's receipt is no second witness.
+The argument rests on one choice: that such a network must confirm. Never confirming there would lose nothing.
+
 ### Two sentries
 
 Each gives its own receipt and relays the other's. That counts twice in all, since the tally goes by keys. But when one came back with a new key and an empty disk, its address
@@ -89,4 +93,10 @@ The record of which vote first came from which private peer went, with its rules
 The first try drew any contact, and then left out the votes for which it did not count. The draw goes by score, so it can fall on one peer again and again. Fellow sentries, and the peer
 that was asked last, are now left out before it.
 
-Left: a sentry that the validator has not met since its start counts as outside, since only its address is known.
+A tester (a model) then ran this on six real processes. Casts that waited all succeeded at 1,000, 4,000 and 8,000 votes a second, and at 3,000 with one sentry cut off, and an outside node had each vote.
+With both cut off none did, also after restarts. Behind two sentries of `92772d5` every wait ends unacknowledged, and behind one of each release it succeeds. That release had no such wait.
+
+One case broke. The validator restarted while a sentry was down. That came back behind the cut, and vouched for 19 of 40 votes before the validator had dialed it again.
+The validator now also names the sentries that its store remembers at their addresses (`TestASentryThatARestartedValidatorHasYetToReachGivesNoReceipt`). Two more runs had no false receipt.
+
+Left: a sentry that the validator has never met, or has forgotten, counts as outside, since only its address is known.

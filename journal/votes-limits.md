@@ -203,3 +203,31 @@ With the usual regions, 48 voters at 750 votes a second refused nothing, and the
 We suspect blocks or trains that filled the modem before the estimate had fallen. Holding blocks back for every second try changed nothing, and a timeout that follows the queue traded later losses for earlier ones. Neither was kept.
 
 **Tests.** `TestAVoterNeverOwesMoreThanATwentiethOfItsUplinkCarries`, `TestNoFallToATwentiethLosesVotes`, which replaces the three that allowed some loss, and `TestADeeperFallLosesOnlyWhatDoesNotFitAndCountsIt`.
+
+## Two shapes that broke the bound
+
+A tester (a model) who had not written the bound tried its claim on seven other shapes, with eight fresh seeds each and the fall at eight different moments. Twice the rate, small votes, bursts,
+large blocks of others and a voter behind NAT held. The argument that no rule can raise both depth and rate stands. The claim for a twentieth did not, in two shapes. All figures are simulated, and every loss was counted.
+
+**The only relay of 11 members behind NAT**, at 70 votes a second. The bound counted one copy of each vote, and so did the test for overdue acks, which saw the fall over 3 s late.
+
+| each with those above it | pairs lost in a run, 8 seeds |
+| --- | --- |
+| before | 503 to 1,206 |
+| the bound counts each copy, also of votes that have yet to reach the outbox | 484 to 576: after the fall its rate looked low, so it sent without acks and counted one copy again |
+| no sending without acks while it is the only relay | 273 to 449 |
+| **overdue bytes count each copy** | 65 to 98 |
+
+Forty more seeds lose 85 pairs a run. Four more tries left that about as it was: taking only the last member's ack, giving up no member while acks lag, that with no serving of the votes, and
+charging all copies until the last ack, which lost 0 to 92 and refused a sixth of the casts on a sound link. In one traced run the modem's queue stood at 0.9 s while acked handoffs made 60% of the link.
+We suspect the answers to the members' polls, and second copies. That is not traced, and the issue stays known.
+
+**A voter that also produces 1.5 MB blocks** lost votes that it had accepted 3 s and more after the fall, when its blocks went on again.
+
+| blocks also wait while a vote has had no ack for | runs that lose over 0.1% | lost pairs | runs of 4 that break a promise, with 50 KB blocks on 1 or 2 Mbit/s |
+| --- | --- | --- | --- |
+| never, as before | 8 of 38 | 812 | 0 |
+| 0.5 s | 0 of 39 | 60 | 3 |
+| **1 s** | 1 of 40 | 89 | 0 |
+
+Half a second is the backlog that a congested voter aims at, so we take it that blocks then hardly had a turn.

@@ -162,3 +162,6 @@ The first try had a sentry do this only for the keys that it tracks. The directe
 | 1024137 | A reader whose branch was lost waited half the grace for a confirmed block. The node had pruned the block with which the wait began, and so forgot that the key had since published below the reader. | A wait outlives its blocks. |
 
 A node that holds no block at all notes no wait. There the key's first new block does not show the fork, and its second does. That comes from reading the code.
+
+At `34ed883`, which also fetches expired forks, seed 1040156 fails and is not traced. A consumer has acknowledged all, and its node still keeps both versions of two numbers below its base.
+Its stream had repeated one version of each, marked, 13 minutes after the last new block.

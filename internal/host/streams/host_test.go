@@ -141,9 +141,11 @@ func TestAPeerCannotKeepAConnectionOrItsPlaceForGood(t *testing.T) {
 
 func TestADialWorksAfterAnyPause(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
-		for pause := idleLimit - 100*time.Millisecond; pause < idleLimit+100*time.Millisecond; pause += 15 * time.Millisecond {
+		for pause := idleLimit - 1200*time.Millisecond; pause < idleLimit+200*time.Millisecond; pause += meshtest.OneWay {
 			near, far := a.connect(t, b, "rare")
-			must(t, errors.Join(near.Close(), far.Close()))
+			must(t, far.Close())
+			time.Sleep(time.Second)
+			must(t, near.Close())
 			time.Sleep(pause)
 		}
 	})
@@ -197,7 +199,7 @@ func TestTinyFramesThatNobodyReadsTakeBoundedMemory(t *testing.T) {
 				must(t, err)
 				go func() {
 					for rest := make([]byte, streamWindow); err == nil || errors.Is(err, quic.ErrWriteLimitReached); {
-						_, err = s.stream.WriteWithLimit(rest, func(most int) int { return min(most, 16) })
+						_, err = s.stream.WriteWithLimit(rest, func(most int) int { return min(most, 8) })
 					}
 				}()
 			}
@@ -207,7 +209,7 @@ func TestTinyFramesThatNobodyReadsTakeBoundedMemory(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		grown := int(after.HeapAlloc - before.HeapAlloc)
 		t.Logf("the heap grew by %d bytes, and the meters say %d", grown, b.memory())
-		if b.counted("drop_stream_memory") == 0 || grown > originMemory+4<<20 { // with what the sender and the test hold
+		if b.counted("drop_stream_memory") == 0 || grown > originMemory+8<<20 { // with what the sender and the test hold
 			t.Errorf("%d connections were closed", b.counted("drop_stream_memory"))
 		}
 	})

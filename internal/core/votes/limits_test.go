@@ -135,8 +135,8 @@ func TestOverloadIsShedFromTheLoudestVotersAndEndsByItself(t *testing.T) {
 			t.Errorf("a loud voter got %.2f of an even share", share)
 		}
 	}
-	if total < Capacity*3/2 || total > Capacity*5/2 {
-		t.Errorf("%d votes were delivered in two seconds, want about %d", total, 2*Capacity)
+	if total < capacity*3/2 || total > capacity*5/2 {
+		t.Errorf("%d votes were delivered in two seconds, want about %d", total, 2*capacity)
 	}
 	if !watcher.Status().Shedding && w.counted("drop_vote_shed") == 0 {
 		t.Error("the shedding shows nowhere")

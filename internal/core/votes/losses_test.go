@@ -240,7 +240,7 @@ func TestAFalseCensusAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
 		n.hear(liar, lie)
 	}
 	counted := n.counted("drop_vote_never_came") + n.counted("drop_vote_before_start")
-	if counted == 0 || counted > Capacity*int(ran.Seconds()) || n.window.census.rows > len(w.nodes)*15 {
+	if counted == 0 || counted > capacity*int(ran.Seconds()) || n.window.census.rows > len(w.nodes)*15 {
 		t.Errorf("%d votes are counted, in %d rows", counted, n.window.census.rows)
 	}
 }
@@ -312,7 +312,7 @@ func TestAFalsePastAddsNoMoreThanTheNetworkCouldHaveCarried(t *testing.T) {
 		n.hear(liar, lie)
 	}
 	counted := n.counted("drop_vote_never_came") + n.counted("drop_vote_before_start")
-	if counted == 0 || counted > Capacity*int(ran.Seconds()) {
+	if counted == 0 || counted > capacity*int(ran.Seconds()) {
 		t.Errorf("%d votes are counted", counted)
 	}
 }

@@ -16,8 +16,6 @@ const (
 	pagePeriods = 64
 	// keptPeriods is about 19 hours, and takes under 1 MB. Votes that a node has missed before that are not counted.
 	keptPeriods = 1 << 14
-	// periodVotes is the most that a peer can make a node count for one period. It is about Capacity.
-	periodVotes = Capacity << (periodBits + slotBits) / 1_000_000
 )
 
 // past counts votes by period, for long after they are forgotten. A node that was paused or cut off compares

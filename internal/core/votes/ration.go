@@ -9,17 +9,18 @@ import (
 )
 
 const (
-	// rationed is the votes a second that voters divide among themselves. It is below Capacity, so that an excess drains.
-	rationed = 0.95 * Capacity
+	// rationedShare of the capacity is divided among the voters. The rest lets an excess drain.
+	rationedShare = 0.95
 	// Each key is given room to grow by a factor of keyGrowth. Otherwise every loud key would claim all that the others leave.
 	keyGrowth = 1.25
 )
 
-// rationing finds the votes a second that one key may cast while the network is over Capacity: its max-min fair
+// rationing finds the votes a second that one key may cast while the network is over its capacity: its max-min fair
 // share. Voters that keep to it refuse the casts that relays would otherwise have to shed.
 //
 // Invariant: whatever peers say, the ration is at least an equal share among the keys whose genuine votes the node has seen.
 type rationing struct {
+	capacity float64 // votes a second
 	// rates has the votes a second of each voter, by tag. It is empty while the network has no excess.
 	rates map[uint32]fading
 	// own is the ration by the votes that this node has seen, or zero if there is none.
@@ -65,19 +66,18 @@ func (r *rationing) measure(now env.Time, excess float64) {
 	switch {
 	case excess == 0:
 		r.rates, r.own = nil, 0
-	case r.own > 0 || excess >= capacityBurst:
+	case r.own > 0 || excess >= rationSeconds*r.capacity:
 		rates := make([]float64, 0, len(r.rates))
 		for _, rate := range r.rates {
 			rates = append(rates, rate.value(now))
 		}
-		r.own = fairShare(rates)
+		r.own = fairShare(rates, rationedShare*r.capacity)
 	}
 }
 
 // fairShare returns what is left for each loud key once the quieter ones have all that they need. It sorts rates.
-func fairShare(rates []float64) float64 {
+func fairShare(rates []float64, left float64) float64 {
 	slices.Sort(rates)
-	left := float64(rationed)
 	for len(rates) > 1 && rates[0]*keyGrowth < left/float64(len(rates)) {
 		left -= rates[0] * keyGrowth
 		rates = rates[1:]
@@ -104,7 +104,7 @@ func (r *rationing) told(now env.Time, report rationReport, peers int, voters fu
 	quorum := max(2, min(peers, pollSample)*2/3+1)
 	if len(rations) >= quorum {
 		slices.Sort(rations)
-		equalShare := rationed / float64(max(1, voters()))
+		equalShare := rationedShare * r.capacity / float64(max(1, voters()))
 		r.agreed, r.agreedUntil = max(float64(rations[quorum-1]), equalShare), now+Window
 	}
 }

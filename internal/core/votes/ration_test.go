@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
+
+const capacity = network.DefaultVoteCapacity
 
 // flood offers the loud voters 32,000 votes a second in all, and the quiet ones 200, of which none may be refused.
 // It returns all that were accepted.
@@ -30,7 +33,7 @@ func TestOverCapacityLoudVotersAreRefusedAndNoAcceptedVoteIsLost(t *testing.T) {
 	w := newWorld(t, 6, 0, func(w *world) { w.suite = unsigned{} })
 	loud := w.nodes[:4]
 	accepted := w.flood(loud, w.nodes[4:5], seconds*time.Second)
-	if len(accepted) < seconds*Capacity || !w.nodes[5].Status().Shedding {
+	if len(accepted) < seconds*capacity || !w.nodes[5].Status().Shedding {
 		t.Errorf("%d votes were accepted in %d s, and a watcher's status is %+v", len(accepted), seconds, w.nodes[5].Status())
 	}
 	w.run(Window)
@@ -40,6 +43,48 @@ func TestOverCapacityLoudVotersAreRefusedAndNoAcceptedVoteIsLost(t *testing.T) {
 	}
 	w.run(Window)
 	w.expect(w.nodes, append(accepted, later...), 1)
+}
+
+// setCapacity reloads the network file on some nodes.
+func (w *world) setCapacity(nodes []*node, votesPerSecond int) {
+	changed := *w.network
+	changed.VoteCapacity = votesPerSecond
+	for _, n := range nodes {
+		n.do(func() { n.SetNetwork(&changed) })
+	}
+}
+
+func TestTheNetworkFileSetsTheCapacity(t *testing.T) {
+	t.Parallel()
+	capacities := []int{network.MinVoteCapacity}
+	if *long {
+		capacities = append(capacities, network.MaxVoteCapacity)
+	}
+	for _, set := range capacities {
+		w := newWorld(t, 5, 0, func(w *world) { w.suite = unsigned{} })
+		w.setCapacity(w.nodes, set)
+		accepted := w.trickle(w.nodes, 3*set/2, 6*time.Second)
+		last := w.trickle(w.nodes, 3*set/2, 2*time.Second)
+		if len(last) < 3*set/2 || len(last) > 5*set/2 {
+			t.Errorf("%d votes were accepted in two seconds, at a capacity of %d", len(last), set)
+		}
+		w.run(Window)
+		w.expect(w.nodes, append(accepted, last...), 1)
+	}
+}
+
+func TestANodeWithALowerCapacityCountsWhatItShedsAndCostsTheOthersNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 1, func(w *world) { w.suite = unsigned{} })
+	low, others := w.nodes[0], w.nodes[1:]
+	w.setCapacity(w.nodes[:1], network.MinVoteCapacity)
+	cast := w.vote(others, 3*network.MinVoteCapacity, 5*time.Second)
+	w.run(3 * Window)
+	w.expect(others, cast, 1)
+	lost, counted := len(cast)-len(low.got), low.counted("drop_vote_shed")+low.counted("drop_vote_never_came")
+	if lost == 0 || counted < lost {
+		t.Errorf("it lost %d votes, and counted %d", lost, counted)
+	}
 }
 
 func TestAVoterRefusesTheVotesThatItWouldShed(t *testing.T) {
@@ -108,7 +153,7 @@ func TestMostPeersCanRationAVoterButNotBelowAnEqualShare(t *testing.T) {
 	})
 	w.run(3 * Window)
 	w.trickle(w.nodes[:1], 5000, 2*time.Second)
-	equalShare := rationed / len(w.nodes)
+	equalShare := int(rationedShare*capacity) / len(w.nodes)
 	if accepted := len(w.trickle(w.nodes[:1], 5000, time.Second)); accepted < equalShare*9/10 || accepted > equalShare*11/10 {
 		t.Errorf("%d votes were accepted in a second, want about %d", accepted, equalShare)
 	}
@@ -150,8 +195,8 @@ func TestRelaysShedTheVotesOfKeysThatKeepToNoRation(t *testing.T) {
 	quiet := w.vote(honest[:1], 100, 4*time.Second)
 	before := honest[1].Status().Delivered
 	quiet = append(quiet, w.vote(honest[:1], 100, 2*time.Second)...)
-	if got := honest[1].Status().Delivered - before; got < Capacity*3/2 || got > Capacity*5/2 {
-		t.Errorf("%d votes were delivered in two seconds, want about %d", got, 2*Capacity)
+	if got := honest[1].Status().Delivered - before; got < capacity*3/2 || got > capacity*5/2 {
+		t.Errorf("%d votes were delivered in two seconds, want about %d", got, 2*capacity)
 	}
 	storm.Stop()
 	w.run(Window)

@@ -40,6 +40,20 @@ func TestConfirmationsAreBetaUnlessGiven(t *testing.T) {
 	}
 }
 
+// Earlier releases refuse the key, so the default is never written.
+func TestTheVoteCapacityIsWrittenOnlyIfItIsNotTheDefault(t *testing.T) {
+	for line, want := range map[string]int{"": DefaultVoteCapacity, "vote_capacity = 3000\n": 3000} {
+		n, err := Parse([]byte(line + full))
+		if err != nil || n.VoteCapacity != want {
+			t.Fatalf("with %q: got %+v, %v", line, n, err)
+		}
+		text, err := n.Text()
+		if err != nil || strings.Contains(string(text), "vote_capacity") != (line != "") || !strings.Contains(string(text), line) {
+			t.Errorf("with %q: wrote %s, %v", line, text, err)
+		}
+	}
+}
+
 func TestAFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 	want := New("larkspur", 2, []ident.Key{seeded(0x0c), seeded(0xab)}, []ident.Key{seeded(0x0c)})
 	want.Bootstrap = []string{"seed.example.org:7400", "[2001:db8::1]:7400"}
@@ -73,6 +87,9 @@ func TestAMistakeNamesTheKeyAndTheFix(t *testing.T) {
 		{"beta = 2", `retention = "25h"`, `retention is "25h": use "1h" to "24h"`},
 		{"beta = 2", `retention = "1d"`, `retention is "1d": use`},
 		{"beta = 2", `retention = 3600`, `(last key "retention"): incompatible types`},
+		{"beta = 2", "vote_capacity = 0", "vote_capacity is 0: use 1000 to 24000 votes a second"},
+		{"beta = 2", "vote_capacity = 24001", "vote_capacity is 24001: use"},
+		{"beta = 2", "vote_capacity = 5000.5", `(last key "vote_capacity"): incompatible types`},
 		{"beta = 2", `beta = "2"`, `line 2 (last key "beta"): incompatible types`},
 		{keyA + `", "`, keyA[1:] + `", "`, "producers, entry 1: a key is 64 hex digits, not 63"},
 		{keyA + `", "`, keyB + `", "`, "producers, entry 2: it repeats entry 1"},

@@ -214,3 +214,6 @@ A reviewer (a model) who wrote none of these read each. *Run* marks what it also
 | Five cursor texts gained a byte, and a gap's `others` have a lineage. | As strict. No released text changed. |
 | `votes_uncounted` leaves out the first 132 ms of a stream. | Right: the node books its first slot under another counter. Adding that one would excuse far more. |
 | The test of eight expired siblings is gone, and two tests follow renamed calls. | Stricter. The helper now demands the hash, and silence for a reader that was never away. |
+| An absentee counts the conflicts that its reader had for numbers that had expired by then. | Right: it has been told. |
+| The key publishes until it comes near an absentee that is 8 or more ahead. | **Easier.** It hides a reader that is never told while its key is idle. That is now among the limits, and [is not shown to be beyond a fix](expired-forks.md#an-attempt-to-break-those-arguments). |
+| The chain's test peers have today's abilities. | Right for new nodes. These tests then have no peer of an earlier release unless they make one. |

@@ -63,6 +63,9 @@ A program that followed the released manual stored only its position, so it cann
 on an unforked history sees each block once. The other reader has been told each hash, which is what its release promised. So we kept the limit for a key with no known fork.
 We had expected the tests of released folders to fail with the patch. They pass, since their histories are shorter than a trail.
 
+A tester (a model) who had not written this argument tried to break it, by reading, and failed. The surviving headers, the records of expired forks and the position are the same in both runs, and a trail reaches back only 24 blocks.
+The default is not the one that loses nothing, but the reader that it passes has been told each hash.
+
 ## The cost
 
 After a fork, an old position repeats all retained blocks once, including any from before its reader's start. So does an old cursor on a node that lacks the blocks of its trail, as at a checkpoint.
@@ -75,3 +78,6 @@ In two runs of three the reader then got all 299 earlier blocks again, each with
 (`TestAnOldCursorWaitsForTheBlocksOfItsTrail`). The wait goes by the block's age, so it needs no state and ends for short streams too.
 
 A cursor that first resumes on a node at a checkpoint, and then moves to one with the older blocks, still gets those 299 repeats. Keeping the claim there would lose a block after a crossing.
+
+On upgraded nodes, cursors and positions of all four releases had no repeat, from six places each. After an accepted gap of 3 and of 150 blocks, a holder came back. An open stream had each block once within 8 s,
+and so did a cursor and a position on each of three nodes.

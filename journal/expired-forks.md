@@ -84,3 +84,14 @@ That release's `consume.py` stored all 17 and went on. The stores' clocks were m
 - **A reader far ahead on a lost branch** is told when the key comes within its anchors. Until then its stream waits, as on a node that is behind.
 - **A liar** can raise `top` up to the key's latest number, or call the main line's version of a contested number an end. Readers then get a true conflict again.
 - **Old nodes** leave the records out of their digests, so they and new ones exchange the head of such a producer at each poll.
+
+## An attempt to break those arguments
+
+A tester (a model) who wrote none of this tried each.
+
+- **A reader beyond `until`: broken.** A reader that went on where no record had come, and then moved, was passed silently, though its position proved that it lacked the block. That readers who were told have the same position
+  leaves a choice, and telling both loses nothing. Both are now told, on each resume, and nothing is sought for them (`TestAReaderThatWentOnBeforeItsNodeHeardOfAnExpiredSiblingIsTold`). The price is up to 16 true conflicts
+  for each producer, again and again. A reader that missed nothing pays it too if an end is an ancestor of its position, as before twins. A position that recorded the last `top` it was told of would end the repeats,
+  and cover ranges, forgotten branches and the end of an idle key, which are still passed there. That was not built, so those cases are limits of the format and not of what nodes can know.
+- **A reader far ahead on a lost branch: not shown.** It looks like one on a node that is behind, but held blocks in that doubt come after a wait, and a possible conflict could too. If the key stays idle it is never told.
+- **Nobody remembers** and **a liar** stand. We found nothing that tells the runs apart.

@@ -123,6 +123,9 @@ func TestAReaderThatWentOnBeforeItsNodeHeardOfAnExpiredSiblingIsTold(t *testing.
 	if got := events(reader); len(got) != 1 {
 		t.Fatalf("it gets %+v", got)
 	}
+	if got := events(stream.Follow(w.nodes[1].Store, reader.Cursor())); !slices.ContainsFunc(got, isConflictOver(sibling)) {
+		t.Errorf("on another node it gets %+v", got)
+	}
 	w.nodes[2].alter = nil
 	w.run(time.Minute)
 	if got := events(stream.Follow(n.Store, reader.Cursor())); !slices.ContainsFunc(got, isConflictOver(sibling)) {

@@ -38,8 +38,23 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 		// have become an ancestor of any position.
 		astray := unknown && e.Last == 0 && (e.Header.Seq < e.Until || l.Avoided(e.Header))
 		later := l.expired.opened > max(e.Top, e.Passed, e.Until) && !astray
-		return later || !first && !e.Learned && !wasAhead(e)
+		if !first && !e.Learned && !wasAhead(e) {
+			return true
+		}
+		if later {
+			f.remind(l, e)
+		}
+		return later
 	})
+}
+
+// remind has the end of a side branch told to a reader that has gone beyond its expiry, if the position proves that it
+// lacks the block. It may have gone on where no record had come yet, and a position does not say whether it was told.
+// So this repeats on each resume, which is why the block is not sought.
+func (f *Follower) remind(l *lane, e store.ExpiredEnd) {
+	if _, surely := l.Missed(e.Position(), e.Header.Lineage()); surely && e.Last == 0 && e.Header.Seq < e.Until {
+		f.untold = append(f.untold, e)
+	}
 }
 
 // names reports whether the store's headers bear a position out, or it names no block.

@@ -217,3 +217,5 @@ A reviewer (a model) who wrote none of these read each. *Run* marks what it also
 | An absentee counts the conflicts that its reader had for numbers that had expired by then. | Right: it has been told. |
 | The key publishes until it comes near an absentee that is 8 or more ahead. | **Easier.** It hides a reader that is never told while its key is idle. That is now among the limits, and [is not shown to be beyond a fix](expired-forks.md#an-attempt-to-break-those-arguments). |
 | The chain's test peers have today's abilities. | Right for new nodes. These tests then have no peer of an earlier release unless they make one. |
+| `TestTinyFramesThatNobodyReadsTakeBoundedMemory` doubles its load, and its allowance went from 4 to 8 MiB. | The load is stricter, and the allowance was too wide. *Run:* 36 runs used 3 MiB of it at most. **Tightened** to 5 MiB. |
+| `TestADialWorksAfterAnyPause` closes the ends apart, over more pauses. | Stricter. |

@@ -95,3 +95,15 @@ A tester (a model) who wrote none of this tried each.
   and cover ranges, forgotten branches and the end of an idle key, which are still passed there. That was not built, so those cases are limits of the format and not of what nodes can know.
 - **A reader far ahead on a lost branch: not shown.** It looks like one on a node that is behind, but held blocks in that doubt come after a wait, and a possible conflict could too. If the key stays idle it is never told.
 - **Nobody remembers** and **a liar** stand. We found nothing that tells the runs apart.
+
+## The cost beside old nodes
+
+Real processes on loopback, idle: four nodes of `92772d5`, four new ones, and one or four more that sign. Each producer had one record, which was put into the signing node's store in place of an hour's wait.
+The figures are each node's upload in bytes a second, as the median of twenty 2 s samples, from one run. The median leaves out bursts that the runs without records had too.
+
+| producers with a record | before | new nodes | old nodes | new nodes, once the old are gone |
+| --- | --- | --- | --- | --- |
+| 64 | 610 to 730 | 3,200 to 3,900 | 2,900 to 4,200 | 910 to 1,030 |
+| 256 | 600 to 790 | 6,800 to 9,000 | 14,800 to 16,100 | 1,030 to 1,150 |
+
+That is up to 60 bytes a second for each such producer. Publishes were still confirmed, and an old and a new node were each ready 0.2 s after a restart.

@@ -209,7 +209,7 @@ func TestTinyFramesThatNobodyReadsTakeBoundedMemory(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		grown := int(after.HeapAlloc - before.HeapAlloc)
 		t.Logf("the heap grew by %d bytes, and the meters say %d", grown, b.memory())
-		if b.counted("drop_stream_memory") == 0 || grown > originMemory+8<<20 { // with what the sender and the test hold
+		if b.counted("drop_stream_memory") == 0 || grown > originMemory+5<<20 { // with what the sender and the test hold
 			t.Errorf("%d connections were closed", b.counted("drop_stream_memory"))
 		}
 	})

@@ -135,7 +135,8 @@ func (x *expiredEnds) add(e ExpiredEnd) {
 }
 
 // recordEnds notes the ends among blocks whose numbers are about to expire. One that came old is left out: it was
-// fetched for a stream, and its successors may not have been.
+// fetched for a stream, and its successors may not have been. Below the base a peer's downtime counts too, since forked
+// numbers are fetched alone there. Above it this node may have confirmed the block.
 func (r *retention) recordEnds(h *history, passed []*entry) {
 	for _, e := range passed {
 		seq := e.Header.Seq
@@ -146,7 +147,8 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 			}
 			return next.Header.Prev == e.Header.Hash && !slices.ContainsFunc(h.versions(seq+1), meets)
 		}
-		if e.Age > r.window || !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names) {
+		cameOld := e.Age > r.window || seq <= h.beforeBase.Seq && e.Age+e.Downtime > r.window
+		if cameOld || !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names) {
 			continue
 		}
 		near := headersOf(h.entries[h.search(seq):h.search(seq+2)])

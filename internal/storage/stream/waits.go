@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -44,15 +45,35 @@ func NewWaits(now func() time.Duration, ready func() bool) *Waits {
 	return &Waits{now: now, ready: ready, all: map[ident.Key][]wait{}}
 }
 
+// open returns a producer's waits whose readers the node has not reached. One whose blocks are pruned still shows since
+// when a reader stood above.
+func (w *Waits) open(s *store.Store, producer ident.Key) []wait {
+	return slices.DeleteFunc(w.all[producer], func(old wait) bool {
+		if held, found := s.RangeFrom(producer, old.Last); found {
+			return held.Last >= old.position
+		}
+		return !s.Ahead(store.Position{Producer: producer, Seq: old.position})
+	})
+}
+
+// standAbove notes a reader that is ahead of the node, though no block is held back from it yet.
+func (w *Waits) standAbove(s *store.Store, at store.Position) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	latest := cmp.Or(s.Latest(at.Producer), new(block.Header)).Seq
+	waits := w.open(s, at.Producer)
+	if !slices.ContainsFunc(waits, func(old wait) bool { return old.position > latest }) {
+		waits = append(waits, wait{store.Range{First: latest + 1, Last: latest}, at.Seq, w.now()})
+	}
+	w.all[at.Producer] = waits
+}
+
 // begin notes that a stream holds back some blocks. It returns since when the first has waited,
 // and since when a reader is known to have stood above them all.
 func (w *Waits) begin(s *store.Store, at store.Position, blocks store.Range) (since, passed time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	waits := slices.DeleteFunc(w.all[at.Producer], func(old wait) bool {
-		held, found := s.RangeFrom(at.Producer, old.Last)
-		return !found || held.Last >= old.position // one whose blocks are pruned still shows since when a reader stood above
-	})
+	waits := w.open(s, at.Producer)
 	hasFirst := func(old wait) bool { return old.First <= blocks.First && blocks.First <= old.Last }
 	isAbove := func(old wait) bool { return old.position >= blocks.Last }
 	if !slices.ContainsFunc(waits, hasFirst) || !slices.ContainsFunc(waits, isAbove) {
@@ -72,7 +93,9 @@ func (f *Follower) Waiting() bool { return len(f.waiting) > 0 }
 func (f *Follower) beginWait(l *lane) {
 	first, last := l.Doubtful()
 	if f.waits == nil || first == 0 {
-		l.deadline = 0
+		if l.deadline = 0; f.waits != nil && f.store.Ahead(l.Position) {
+			f.waits.standAbove(f.store, l.Position)
+		}
 		return
 	}
 	f.enlist(l)

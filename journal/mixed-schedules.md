@@ -161,7 +161,25 @@ The first try had a sentry do this only for the keys that it tracks. The directe
 | 1002197 | A marked repeat that the test called needless. The position had overflowed with ten ends, where the test counted eight. | The test was wrong. A parent that comes after its child, across a hole, takes an end of its own. |
 | 1024137 | A reader whose branch was lost waited half the grace for a confirmed block. The node had pruned the block with which the wait began, and so forgot that the key had since published below the reader. | A wait outlives its blocks. |
 
-A node that holds no block at all notes no wait. There the key's first new block does not show the fork, and its second does. That comes from reading the code.
+A node that held no block noted no wait, so the key's first new block did not show the fork, and came 15 minutes late. That lead came from reading, and
+`TestTheFirstBlockBelowAReaderShowsAForkToANodeThatHeldNone` bore it out. A reader that is ahead of its node is now noted at once, with an empty range.
+To note the next number in its place would start the 15 minutes early, and a node that catches up after a partition would repeat all.
+A node that has never heard of the key reviews no such position, so there the delay should remain. That was not tested.
 
-At `34ed883`, which also fetches expired forks, seed 1040156 fails and is not traced. A consumer has acknowledged all, and its node still keeps both versions of two numbers below its base.
-Its stream had repeated one version of each, marked, 13 minutes after the last new block.
+## False ends
+
+At `34ed883`, which also [fetches expired forks](expired-forks.md), three of seeds 1040001 to 1045000 ended with a stuck consumer: 1040156, 1041390 and 1044807.
+We suspected that it kept what its stream would not hand over. That was wrong: in the first it had released all, and the blocks stayed since they had just been fetched again.
+
+A node that had been down listed expired blocks with a small age, and the rest as downtime. Its peers fetched the forked numbers among them, below their bases and without the successors.
+When they pruned those again, each version looked like the end of a branch, the main line's too. Only the age was checked, to leave out blocks that came old.
+The record spread, for good. A position names no block at most numbers, so streams took it for proof that their readers lacked the block. They fetched it, and then its ancestors one by one.
+
+| option | result |
+| --- | --- |
+| Count the downtime for every block | Not built. Replicas may confirm a block whose producer was down for long, and must remember it. |
+| Leave out every block below a hole | Not built. A new sibling of an expired number lies below one too. |
+| Have streams seek only what an anchor disproves | Not built. Most true ends would not be fetched, and false ones would still push them into the range. |
+| Count the downtime below the base | Chosen. No node vouches there. The three seeds pass. |
+
+`TestAnExpiredForkThatComesBackWithoutItsSuccessorsEndsNoBranch` failed before. A peer that does not tell its downtime can still cause a false end, which costs conflicts and marked repeats.

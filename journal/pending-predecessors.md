@@ -49,6 +49,17 @@ Two cases stay outside the promise, since a producer cannot tell two runs apart.
 
 A tester (a model) who had not written these two arguments tried to break them, by reading, and failed. Any wait for the replaced or the missing block is endless in the second run of each, and no timer tells the runs apart.
 
+A second one (also a model) found that both hold for their own two runs, and that the code excuses more than they cover. Nothing was changed, and the stated limit is still true.
+
+- **A replaced block that peers would accept.** The runs are alike only while the application defers the block. A replica that has yet to fetch it could wait for its verdict.
+  In a trial, a muted key published 500 kB as block 1, then block 2, and replaced block 1. Block 2 was confirmed while block 1 had no copy, or one behind a sentry. It had three 30 ms and 48 ms later.
+  So a disk that dies just then loses a parent that could have been saved. The wait would need its own end, for a block that no holder serves.
+- **The branch below one missing block.** The producer can know it without the header. A lineage is a hash of the block's hash, its parent's hash and its parent's lineage, and the child names the first and the result.
+  So each held version two numbers down can be tried, as `view.infer` does for positions. The argument holds from two missing blocks in a row. This comes from reading.
+- **A missing version that a contact holds.** Its answer tells the runs apart, and the producer does not wait for it. This also comes from reading.
+
+What did not break: a block that is deferred for good must be excused, since the key's next blocks still descend from it. And beyond 16 stretches the list excuses less, never more.
+
 ## A confirmed sibling
 
 No seed showed the next case, which came from asking where else a number stood for a block. The first unconfirmed number followed the highest confirmed one, whatever its branch.

@@ -9,10 +9,12 @@ import (
 // mostUnacked returns how many bytes of accepted votes may be without an ack. A fall of the uplink shows only after
 // a round trip, so that much may be left to cross the fallen link.
 //
-// Invariant: they exceed by one vote at most what an uplink that falls by fallDepth carries in fallenTime, or ackAllowance
-// if that is more. Once it has fallen, no vote is added beyond what it still carries in a round trip and congestedBacklog.
+// Invariant: they exceed by one vote at most what an uplink that falls by fallDepth carries in fallenTime beside its members'
+// upkeep, or ackAllowance if that is more.
+// Once it has fallen, no vote is added beyond what it still carries in a round trip and congestedBacklog.
 func (o *outbox) mostUnacked() float64 {
-	most := max(o.out.up()/fallDepth*fallenTime.Seconds(), ackAllowance)
+	fallen := o.out.up()/fallDepth - float64(o.credit.copies-1)*memberUpkeep
+	most := max(fallen*fallenTime.Seconds(), ackAllowance)
 	if !o.goodput.congested() {
 		return most
 	}
@@ -40,6 +42,12 @@ func (o *outbox) unackedCopies() (bytes int) {
 		bytes += packedSize(vote) * len(c.awaited)
 	}
 	return bytes
+}
+
+// inArrears reports whether the uplink is recovering, and votes that were accepted before that showed have yet to cross it.
+// No credit has allowed for that, so they may need all of the link. So may a later one that has had no ack for stuckAfter.
+func (o *outbox) inArrears() bool {
+	return o.goodput.recovering() && o.credit.awaitsAckSince(max(o.goodput.congestedAt, o.env.Now()-stuckAfter))
 }
 
 // nearness is 1 for a carrier whose acks come soon enough for the voter to keep up some bytes a second within mostUnacked.

@@ -38,6 +38,9 @@ func (l *ledger) remove(vote *wire.Vote) bool {
 	return true
 }
 
+// holdsFromBefore reports whether a vote was added before a time. It is exact after forget.
+func (l *ledger) holdsFromBefore(t env.Time) bool { return len(l.postings) > 0 && l.postings[0].at < t }
+
 // forget removes the votes that were added before a time.
 func (l *ledger) forget(before env.Time) {
 	for len(l.postings) > 0 && (l.postings[0].at < before || !l.holds[l.postings[0].vote]) {

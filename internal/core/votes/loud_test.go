@@ -11,7 +11,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/votes"
 	"github.com/larkcast/larkcast/internal/lab/check"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -261,18 +260,29 @@ func fallToATwentieth(t *testing.T, seed int, settings ...string) *check.Result 
 	return simulate(t, p)
 }
 
-// The voter has to send each vote to 11 members, which takes 72% of its uplink.
-func TestTheOnlyRelayOfMembersBehindNATRefusesNothingThatItsUplinkCarries(t *testing.T) {
+// The voter has to send each vote to 11 members, and a vote a second takes 1% of its uplink. At 70 the copies on their way
+// to these far members would be more than a fallen uplink makes good.
+func TestTheOnlyRelayOfMembersBehindNATRefusesOnlyWhatItCouldLose(t *testing.T) {
 	t.Parallel()
-	p, _ := onlyRelayPlan(t)
+	p, _ := onlyRelayPlan(t, "votes.rate=40", "duration=20s")
 	runLoud(t, p, false)
+
+	p, _ = onlyRelayPlan(t)
+	verdict := simulate(t, p)
+	for _, v := range verdict.Violations {
+		if v.Rule != check.VotesRefused {
+			t.Error(v.Detail)
+		}
+	}
+	if v := verdict.Votes; v.Accepted < 0.8 || v.Lost > 0 {
+		t.Errorf("%+v", v)
+	}
 }
 
 func TestAFallToATwentiethLosesNothingOfTheOnlyRelay(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "pairs were never delivered")
 	p, voter := onlyRelayPlan(t)
-	wantNoLossAtATwentieth(t, p, voter)
+	wantNoLossAtATwentieth(t, p, voter, 2*time.Second)
 }
 
 // It may owe as many bytes as any voter, whatever the number of copies. More than that would be accepted in vain.
@@ -280,7 +290,7 @@ func TestTheOnlyRelayStopsAcceptingVotesWhenItsUplinkFalls(t *testing.T) {
 	t.Parallel()
 	p, voter := onlyRelayPlan(t)
 	most := int64(p.Nodes[voter].UpMbit * wire.Mbit * 0.18 / 1024)
-	fallAtTwoSeconds(p, voter)
+	fallAt(p, voter, 2*time.Second)
 	if v := simulate(t, p).Votes; v.Pairs == 0 || v.Lost > most {
 		t.Errorf("%d of %d pairs were lost, and it may owe %d", v.Lost, v.Pairs, most)
 	}
@@ -290,12 +300,31 @@ func TestAFallToATwentiethLosesNothingOfAProducer(t *testing.T) {
 	t.Parallel()
 	p, voter := loudPlan(t, "blocks.size=1500000", "drain=15s", "seed=880008")
 	produceAll(p, voter)
-	wantNoLossAtATwentieth(t, p, voter)
+	wantNoLossAtATwentieth(t, p, voter, 2*time.Second)
+}
+
+func TestNoMomentOfAFallLosesVotesOfTheOnlyRelayOrOfAProducer(t *testing.T) {
+	votes.SkipUnlessLong(t)
+	t.Parallel()
+	for seed := 890001; seed <= 890016; seed++ {
+		setting, at := fmt.Sprint("seed=", seed), 2*time.Second+time.Duration(seed%8)*370*time.Millisecond
+		t.Run("only relay,"+setting, func(t *testing.T) {
+			t.Parallel()
+			p, voter := onlyRelayPlan(t, setting)
+			wantNoLossAtATwentieth(t, p, voter, at)
+		})
+		t.Run("producer,"+setting, func(t *testing.T) {
+			t.Parallel()
+			p, voter := loudPlan(t, "blocks.size=1500000", setting)
+			produceAll(p, voter)
+			wantNoLossAtATwentieth(t, p, voter, at)
+		})
+	}
 }
 
 // wantNoLossAtATwentieth leaves out the blocks, which such a link cannot carry in time.
-func wantNoLossAtATwentieth(t *testing.T, p *plan.Plan, voter int) {
-	fallAtTwoSeconds(p, voter)
+func wantNoLossAtATwentieth(t *testing.T, p *plan.Plan, voter int, at time.Duration) {
+	fallAt(p, voter, at)
 	for _, v := range simulate(t, p).Violations {
 		if v.Rule == check.VotesLost {
 			t.Error(v.Detail)
@@ -303,9 +332,9 @@ func wantNoLossAtATwentieth(t *testing.T, p *plan.Plan, voter int) {
 	}
 }
 
-func fallAtTwoSeconds(p *plan.Plan, voter int) {
+func fallAt(p *plan.Plan, voter int, at time.Duration) {
 	fallen := link.Conditions{UpMbit: p.Nodes[voter].UpMbit / 20}
-	p.Faults = append(p.Faults, plan.Fault{At: 2 * time.Second, Kind: scenario.Degrade, Nodes: []int{voter}, Link: fallen})
+	p.Faults = append(p.Faults, plan.Fault{At: at, Kind: scenario.Degrade, Nodes: []int{voter}, Link: fallen})
 }
 
 func TestBlocksStillLeaveALoudVoterWhoseUplinkHasFallen(t *testing.T) {
@@ -316,8 +345,8 @@ func TestBlocksStillLeaveALoudVoterWhoseUplinkHasFallen(t *testing.T) {
 	runLoud(t, p, true)
 }
 
-func onlyRelayPlan(t *testing.T) (p *plan.Plan, voter int) {
-	p, voter = loudPlan(t, "nodes=12", "votes.rate=70")
+func onlyRelayPlan(t *testing.T, settings ...string) (p *plan.Plan, voter int) {
+	p, voter = loudPlan(t, append([]string{"nodes=12", "votes.rate=70"}, settings...)...)
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
 		n.NAT, n.HardNAT, n.Bootstrap = i != voter, i != voter, i == voter

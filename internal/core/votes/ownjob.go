@@ -80,20 +80,25 @@ func (j *ownJob) acked(from *peer.Peer) {
 		j.abandoned()
 	}
 	for _, lost := range o.flights.overtaken(j, queueing) {
-		lost.missed(lost.to, lost.left)
-		lost.overtaken = true
-		lost.abandoned()
+		lost.lost()
 	}
+}
+
+// lost gives the handoff up before its timeout.
+func (j *ownJob) lost() {
+	j.missed(j.to, j.left)
+	j.overtaken = true
+	j.abandoned()
 }
 
 // abandoned has the votes sent again, unless another handoff of them has been acked.
 func (j *ownJob) abandoned() {
 	j.settle()
-	p := j.parcel
+	p, votes := j.parcel, j.votes
 	if p != nil && p.lastHop { // such votes are in several parcels at once
-		p = nil
+		p, votes = nil, j.outbox.missedMember(p, votes)
 	}
-	votes := j.outbox.left(j.votes, handedOff, p)
+	votes = j.outbox.left(votes, handedOff, p)
 	for _, vote := range votes {
 		j.outbox.votes[vote].left = j.left
 	}

@@ -1,6 +1,7 @@
 package uplink_test
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"testing"
@@ -72,8 +73,8 @@ func TestAFullLinkIsPacedAndSharedWithNoClassStarved(t *testing.T) {
 }
 
 func TestBlocksWaitWhileTheLinkIsReservedForVotes(t *testing.T) {
-	l, reserved := newLink(), true
-	l.Reserved = func() bool { return reserved }
+	l, left := newLink(), 0.0
+	l.BesideVotes = func() float64 { return left }
 	for class := range wire.Classes {
 		l.Send(l.to, class, full)
 	}
@@ -81,9 +82,24 @@ func TestBlocksWaitWhileTheLinkIsReservedForVotes(t *testing.T) {
 	if len(l.out) != 2 || l.out[0].Class != wire.Control || l.out[1].Class != wire.Votes {
 		t.Errorf("%v left a reserved link", l.out)
 	}
-	reserved = false
+	left = math.Inf(1)
 	if l.runUntil(2 * time.Second); len(l.out) != int(wire.Classes) {
 		t.Errorf("only %v left in the end", l.out)
+	}
+}
+
+func TestOtherDataKeepsToTheRateThatVotesLeaveIt(t *testing.T) {
+	l := newLink()
+	l.BesideVotes = func() float64 { return rate / 20 }
+	for range 500 {
+		l.Send(l.to, wire.Live, full)
+		l.Send(l.to, wire.Repair, full)
+		l.Send(l.to, wire.Votes, full)
+	}
+	l.runUntil(time.Second)
+	sent := l.Sent()
+	if others := sent[wire.Live] + sent[wire.Repair]; others < 45_000 || others > 51_000 || sent[wire.Votes] < 500_000 {
+		t.Errorf("the classes got %v", sent)
 	}
 }
 

@@ -231,3 +231,39 @@ We suspect the answers to the members' polls, and second copies. That is not tra
 | **1 s** | 1 of 40 | 89 | 0 |
 
 Half a second is the backlog that a congested voter aims at, so we take it that blocks then hardly had a turn.
+
+## What filled the modem in those two shapes
+
+We guessed one cause for both: the scheduler goes on at the stale estimate, so the queue is in the modem. We traced the voter's bytes by kind of message, every 250 ms. All figures are simulated.
+The guess was right for the producer, and wrong for the only relay.
+
+**The producer.** Whenever the hold on blocks ended, they left at 1,250 KB/s into a link of 62, for as long as we traced: the estimate never fell. Votes that were accepted then met a full modem.
+Other data is now paced by the votes' acks, until the votes of the congestion have got out. We did not pace everything at the acked rate, since control traffic is not acked, and we expected that rate to chase itself down.
+
+| other data's rate, as a multiple of the votes' limit | 50 KB blocks on 1 Mbit/s | bad runs with 1.5 MB blocks |
+| --- | --- | --- |
+| unlimited, as before | in time | 1 of 40, and 2 more lost whole votes |
+| 0.5 | 14 s | 1 of 60; 0 of 60 with the tail probe |
+| 1 | 11.5 s | 0 of 60 |
+| 1.5 | in time | 0 of 100 |
+| **2** | in time | 0 of 100 |
+
+The bad run at 0.5 had another cause. Its last three handoffs got no ack, no later one could overtake them, and their timeout took 1.8 s on an idle link. So the tail is now sent again once the modem must be empty.
+
+**The only relay** sent no blocks while it owed votes. Of the 62 KB/s, tallies took 13, other control traffic 5 to 20, and acked copies only 38. Its 235 KB could not fit. The code also sent a vote to every awaited member when one copy timed out.
+
+| each with those above it | bad runs | lost pairs a run |
+| --- | --- | --- |
+| before | | about 85 |
+| only the missed copy is sent again, and no polls are answered in arrears | 58 of 60 | 24 |
+| the bound allows 2,000 bytes a second for each member | 10 of 80 | 0.46 |
+| the tail probe | 7 of 80 | 0.29 |
+| no member is left to recovery for misses that are the uplink's | 6 of 200 | 0.11 |
+| trains wait in arrears, the rules outlast the congestion, and 2,500 bytes a second | 0 of 200 | 0 |
+
+Keeping every member made the voter spend a fallen link on a dead one, until its acked rate collapsed. So a member must also have been heard lately, which does not depend on the uplink.
+
+**The price.** With members 200 ms or more away, 70 votes a second need over 200 KB on their way, which a twentieth of the link cannot make good beside the members' upkeep. That voter now refuses some of those casts, and the checker reports it.
+At 40 a second it refuses none. A refused cast can be repeated.
+
+**What stayed.** We had hoped to delete the holds on blocks and trains. Pacing at twice the votes' rate still overfills a link that the arrears need whole, so they stay, behind one test. We did not measure without them.

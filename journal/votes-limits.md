@@ -263,7 +263,7 @@ The bad run at 0.5 had another cause. Its last three handoffs got no ack, no lat
 
 Keeping every member made the voter spend a fallen link on a dead one, until its acked rate collapsed. So a member must also have been heard lately, which does not depend on the uplink.
 
-**The price.** With members 200 ms or more away, 70 votes a second need over 200 KB on their way, which a twentieth of the link cannot make good beside the members' upkeep. That voter now refuses some of those casts, and the checker reports it.
+**The price.** On the sound link, 70 votes a second kept over 200 KB on their way, which a twentieth of the link cannot make good beside the members' upkeep. That voter now refuses some of those casts, and the checker reports it.
 At 40 a second it refuses none. A refused cast can be repeated.
 
 **What stayed.** We had hoped to delete the holds on blocks and trains. Pacing at twice the votes' rate still overfills a link that the arrears need whole, so they stay, behind one test. We did not measure without them.

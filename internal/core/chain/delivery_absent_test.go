@@ -65,7 +65,8 @@ func (r *deliveryRun) wantAbsenteesTold() {
 	for waited := time.Duration(0); ; waited += time.Second {
 		var silent *block.Header
 		at := slices.IndexFunc(r.absentees, func(a *absentee) bool {
-			a.read(nodeOf(slices.Index(r.absentees, a)))
+			n := nodeOf(slices.Index(r.absentees, a))
+			a.read(n, r.sites[n.index].waits)
 			i := slices.IndexFunc(r.confirmed, func(h *block.Header) bool { return !a.knows(h, r.published) })
 			if i >= 0 {
 				silent = r.confirmed[i]
@@ -74,7 +75,12 @@ func (r *deliveryRun) wantAbsenteesTold() {
 		})
 		if at < 0 {
 			return
-		} else if waited > 5*time.Minute {
+		}
+		limit := 5 * time.Minute
+		if r.absentees[at].left >= r.active.Store.Latest(r.key).Seq+nearAnchors { // its stream first waits for a node that is behind
+			limit += grace / 2
+		}
+		if waited > limit {
 			ends, _ := nodeOf(at).Store.ExpiredEnds(r.key)
 			for _, e := range ends {
 				r.note("the node has the end %s: last %d, top %d, until %d", describe(e.Header), e.Last, e.Top, e.Until)
@@ -82,17 +88,14 @@ func (r *deliveryRun) wantAbsenteesTold() {
 			r.note("the reader left at %d, and was warned of %v", r.absentees[at].left, r.absentees[at].warned)
 			r.fail("passed silently: %s, on node %d, by a reader at %d", describe(silent), nodeOf(at).index, r.absentees[at].cursor.At(r.key).Seq)
 		}
-		if r.absentees[at].left >= r.active.Store.Latest(r.key).Seq+nearAnchors { // its stream waits for the key to come near
-			r.wantProgress(r.active)
-			r.notePublished()
-		}
 		r.run(time.Second)
 	}
 }
 
-func (a *absentee) read(n *node) {
+func (a *absentee) read(n *node, waits *stream.Waits) {
 	if a.open == nil {
 		a.open = stream.Follow(n.Store, a.cursor)
+		a.open.ShareWaits(waits)
 	}
 	for _, e := range events(a.open) {
 		if a.cursor = a.cursor.After(&e); e.Kind.HasBlock() {

@@ -108,14 +108,7 @@ func TestAReaderThatWentOnBeforeItsNodeHeardOfAnExpiredSiblingIsTold(t *testing.
 	w, left, sibling := expiredFork(t)
 	n := w.nodes[4]
 	w.run(untilPruned)
-	for _, peer := range w.nodes[:4] {
-		peer.alter = func(m wire.Message) wire.Message {
-			if m.Type() == wire.TypeEnd {
-				return nil
-			}
-			return m
-		}
-	}
+	w.withholdEnds()
 	n.restart(memfs.New())
 	w.ready(n)
 	w.spread(w.nodes[0].publish(100))

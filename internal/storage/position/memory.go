@@ -29,7 +29,8 @@ func (s *recent) add(id uint64) {
 // and a new reader of the same Memory knows only its mark.
 func (r *Reader) id(p Position) uint64 { return maphash.Comparable(r.seed, p) }
 
-func (r *Reader) remembers(p Position) bool {
+// Handed reports whether the stream remembers that it has handed over a block.
+func (r *Reader) Handed(p Position) bool {
 	id := r.id(p)
 	return r.memory.numbered.has(id) || r.memory.contested.has(id)
 }
@@ -42,7 +43,7 @@ func (r *Reader) remember(p Position) {
 	}
 	r.memory.contested.add(r.id(p))
 	for _, b := range r.history(p.Seq, p.Seq) {
-		if other := (Position{b.Producer, b.Seq, b.Hash}); r.remembers(other) {
+		if other := (Position{b.Producer, b.Seq, b.Hash}); r.Handed(other) {
 			r.memory.contested.add(r.id(other))
 		}
 	}

@@ -99,9 +99,10 @@ func (t *tree) packEnds() string {
 
 // packAnchors writes those of the main branch first, and the nearest first, since a cursor may cut them short.
 // Any other branch has only those above the ones that it shares with the main branch.
-// Where the reader began comes last, since to forget that also causes only repeats.
+// Where the reader began and what it has settled come last, since to forget those also causes only repeats.
 func (t *tree) packAnchors() string {
 	numbers, b := anchoredNumbers(t.Seq), make([]byte, 0, 128)
+	hasTail := t.began > 0 || len(t.settled) > 0
 	for i, end := range t.branches {
 		own := end.among(numbers)
 		for len(own) > 0 {
@@ -114,7 +115,7 @@ func (t *tree) packAnchors() string {
 			}
 			own = own[:len(own)-1]
 		}
-		if len(own) == 0 && len(t.branches) == 1 && t.began == 0 {
+		if len(own) == 0 && len(t.branches) == 1 && !hasTail {
 			return ""
 		}
 		b = append(b, byte(len(own)))
@@ -122,8 +123,11 @@ func (t *tree) packAnchors() string {
 			b = binary.BigEndian.AppendUint32(b, uint32(end.anchorAt(seq)))
 		}
 	}
-	if t.began > 0 {
+	if hasTail {
 		b = appendUvarints(b, t.began)
+	}
+	for _, id := range t.settled {
+		b = binary.BigEndian.AppendUint32(b, id)
 	}
 	return string(b)
 }
@@ -160,6 +164,9 @@ func (m Mark) tree() tree {
 		slices.Reverse(end.anchors)
 	}
 	t.began = in.uvarint()
+	for range min(len(in.rest)/refSize, MaxSettled) {
+		t.settled = append(t.settled, in.uint32())
+	}
 	return t
 }
 
@@ -194,7 +201,7 @@ func (m Mark) unpackEnds() tree {
 
 // wellFormed reports whether a mark from outside is one that a tree packs to.
 func (m Mark) wellFormed() bool {
-	const maxAnchors = (1+MaxEnds)*(1+(nearAnchors+anchorLevels)*refSize) + binary.MaxVarintLen64
+	const maxAnchors = (1+MaxEnds)*(1+(nearAnchors+anchorLevels)*refSize) + binary.MaxVarintLen64 + MaxSettled*refSize
 	switch {
 	case m.Seq == 0 || m.Seq > MaxSeq || len(m.anchors) > maxAnchors:
 		return false

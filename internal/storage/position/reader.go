@@ -102,19 +102,40 @@ func (r *Reader) Missed(end Position, lineage block.Ref) (perhaps, surely bool) 
 
 // Avoided reports whether the reader has passed a block's number, since its start, and names only other versions there.
 func (r *Reader) Avoided(h *block.Header) bool {
-	other := false
+	own, other := r.namesAt(h)
+	return r.began < h.Seq && !own && (other || h.Seq == r.Seq && r.Hash != ident.Hash{} && r.Hash != h.Hash)
+}
+
+// Unsure reports whether the reader has gone beyond a block's number, since its start, and nothing says which version it took.
+func (r *Reader) Unsure(h *block.Header) bool {
+	own, other := r.namesAt(h)
+	return r.began < h.Seq && h.Seq < r.Seq && !own && !other && !r.Handed(Position{h.Producer, h.Seq, h.Hash})
+}
+
+// namesAt reports whether an end or an anchor names a block, and whether one names another version of its number.
+func (r *Reader) namesAt(h *block.Header) (own, other bool) {
 	for _, b := range r.branches {
 		named := b.anchorAt(h.Seq)
 		if b.last == h.Seq {
 			named = b.ref
 		}
-		if named.names(Block{Header: h, Lineage: h.Lineage()}) {
-			return false
-		}
-		other = other || named != 0
+		same := named.names(Block{Header: h, Lineage: h.Lineage()})
+		own, other = own || same, other || !same && named != 0
 	}
-	return r.began < h.Seq && (other || h.Seq == r.Seq && r.Hash != ident.Hash{} && r.Hash != h.Hash)
+	return own, other
 }
+
+// Settled reports whether the reader has been told of the record of an expired fork, or has had its blocks.
+func (r *Reader) Settled(id uint32) bool { return slices.Contains(r.settled, id) }
+
+// Settle makes Settled true of a record. Beyond MaxSettled, the one that was settled longest ago is forgotten.
+func (r *Reader) Settle(id uint32) {
+	others := slices.DeleteFunc(r.settled, func(old uint32) bool { return old == id })
+	r.settled = slices.Insert(others[:min(len(others), MaxSettled-1)], 0, id)
+}
+
+// Inherit takes over what an earlier reader of the same stream has settled.
+func (r *Reader) Inherit(earlier *Reader) { r.settled = earlier.settled }
 
 // Doubtful returns the lowest and the highest held block that wait for missing headers to show if the reader has had
 // them, or zeros. Those never come if they have expired, or the reader's branch is lost.
@@ -128,7 +149,7 @@ func (r *Reader) look(first, last uint64) {
 	r.view = r.judge(r.history, first, last)
 	for i := range r.view.blocks {
 		b := &r.view.blocks[i]
-		b.taken = b.taken || r.remembers(Position{b.Producer, b.Seq, b.Hash})
+		b.taken = b.taken || r.Handed(Position{b.Producer, b.Seq, b.Hash})
 	}
 	if !r.forgot {
 		return

@@ -16,6 +16,8 @@ const (
 	nearAnchors = 8
 	// anchorLevels makes the anchors reach past a fork of 4,096 blocks, as many as a key can have pending.
 	anchorLevels = 12
+	// MaxSettled is how many records of expired forks a mark names: as many as a node keeps of a producer.
+	MaxSettled = 17
 )
 
 // ref is the first bytes of a header's lineage. Zero is unknown.
@@ -129,6 +131,8 @@ type tree struct {
 	summary summary
 	// trail is that of a cursor of an earlier release, until the reader moves.
 	trail []uint32
+	// settled names the records of expired forks that the reader has been told of, or has had the blocks of. The latest is first.
+	settled []uint32
 }
 
 func (t *tree) main() *branch { return t.branches[0] }

@@ -10,10 +10,11 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/blocklog"
+	"github.com/larkcast/larkcast/internal/storage/position"
 )
 
 // MaxExpiredEnds is how many of a producer's are kept one by one. Each takes about 700 bytes of the heads file.
-const MaxExpiredEnds = 16
+const MaxExpiredEnds = position.MaxSettled - 1 // and one range
 
 // ExpiredEnd is the last block of a branch of a fork, once it has expired. No later header names it, so only this record
 // can tell a reader that was away of it. Nodes keep these for good, and exchange them.
@@ -27,10 +28,10 @@ type ExpiredEnd struct {
 	// Until is the highest number that was known when it expired. A reader may have passed Top on a node that never had it.
 	Until uint64 `json:"until"`
 
-	// The rest is this node's own. Learned says that it has the record from a peer, and had neither saved nor rejected the block.
+	// The rest is this node's own. Learned says that it has the record from a peer, and had not saved the block.
 	Learned bool `json:"learned,omitempty"`
-	// Passed is the highest number that it had saved by then.
-	Passed uint64 `json:"passed,omitempty"`
+	// Rejected says so instead if its application had refused the block.
+	Rejected bool `json:"rejected,omitempty"`
 }
 
 // Contests reports whether a header shows that the number of another has several versions. They may be one header.
@@ -48,6 +49,14 @@ func (e ExpiredEnd) Position() Position {
 // Fingerprint covers what nodes come to agree on.
 func (e ExpiredEnd) Fingerprint() uint32 {
 	return crc32.ChecksumIEEE(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(e.Position().Append(nil), e.Last), e.Top))
+}
+
+// ID names the record in a reader's position. It changes only if the record comes to stand for further blocks.
+func (e ExpiredEnd) ID() uint32 {
+	if e.Last == 0 {
+		e.Top = 0
+	}
+	return e.Fingerprint()
 }
 
 // ExpiredEnds is a producer's: perhaps one range, and then the latest ends, by Top. It is never changed in place.
@@ -89,12 +98,10 @@ func (all ExpiredEnds) With(e ExpiredEnd) ExpiredEnds {
 	rest := ExpiredEnd{Header: lowest.Header, Rival: lowest.Rival}
 	for _, e := range merged {
 		rest.Last, rest.Top = max(rest.Last, e.Last, e.Header.Seq), max(rest.Top, e.Top)
+		rest.Rejected = rest.Rejected || e.Rejected
 	}
 	// No record tells if this node saved all of a range. If it missed one of those, it has missed one of the latest too.
 	rest.Learned = slices.ContainsFunc(latest, func(e ExpiredEnd) bool { return e.Learned })
-	for _, e := range slices.Concat(all, latest) {
-		rest.Passed = max(rest.Passed, e.Passed)
-	}
 	return slices.Concat(ExpiredEnds{rest}, latest)
 }
 
@@ -111,9 +118,8 @@ func (s *Store) LearnExpiredEnd(e ExpiredEnd, rejected bool) {
 	s.update(func() {
 		h := s.index.edit(e.Header.Producer)
 		_, pruned := h.prunedAt[e.Header.Ref()]
-		if e.Learned = !pruned && !rejected && h.withHash(e.Header.Seq, e.Header.Hash) == nil; e.Learned && len(h.entries) > 0 {
-			e.Passed = h.entries[len(h.entries)-1].Header.Seq
-		}
+		unsaved := !pruned && h.withHash(e.Header.Seq, e.Header.Hash) == nil
+		e.Learned, e.Rejected = unsaved && !rejected, unsaved && rejected
 		h.ends.add(e)
 		s.index.touch(h)
 	})

@@ -3,98 +3,93 @@ package stream
 import (
 	"slices"
 
-	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
-// A sibling that comes and expires while its reader is away leaves no hole in the numbers. So a stream tells a
-// conflict for each that the store has a record of, and has it fetched if a peer still keeps it.
+// A sibling that comes and expires while its reader is away leaves no hole in the numbers. So a stream tells a conflict
+// for each record of the store's that the position has not settled, and has the block fetched if a peer still keeps it.
+// A record is settled once the reader has been told of it, or is known to have had its block.
 
 // expired is what a lane has to do about those.
 type expired struct {
-	opened  uint64             // the lane's number when it was opened
-	sum     uint32             // of the store's records, when they were last looked at
-	ahead   []store.ExpiredEnd // to be judged once the lane has come to their numbers
-	sought  []store.Position
-	latest  *block.Header // the last expired latest header that was judged
-	toldTop uint64        // of the last range that was told
+	sum    uint32             // of the store's records, when they were last looked at
+	ahead  []store.ExpiredEnd // to be judged once the lane has come to their numbers
+	sought []store.Position
 }
 
-// noteExpired looks at the store's records. An open stream has had every block that its node saved, so
-// after the first time only those count that the node has from its peers.
+// noteExpired looks at the store's records, for the first time or while the stream is open.
 func (f *Follower) noteExpired(l *lane, first bool) {
 	ends, sum := f.store.ExpiredEnds(l.Producer)
-	if sum == l.expired.sum {
+	x := &l.expired
+	if sum == x.sum {
 		return
 	}
-	l.expired.sum = sum
-	unknown := l.Seq == l.expired.opened && !f.names(l.Position)
-	wasAhead := func(e store.ExpiredEnd) bool {
-		return slices.ContainsFunc(l.expired.ahead, func(old store.ExpiredEnd) bool { return e.Last != 0 || old.Position() == e.Position() })
+	var ahead []store.ExpiredEnd
+	for _, e := range slices.Backward(ends) { // the range last
+		wasAhead := slices.ContainsFunc(x.ahead, func(old store.ExpiredEnd) bool { return old.ID() == e.ID() || min(old.Last, e.Last) != 0 })
+		switch {
+		case l.Settled(e.ID()):
+			l.Settle(e.ID()) // so that those of records that have merged are forgotten first
+			if first && l.Seq <= e.Until {
+				l.seek(e) // an earlier stream may have closed before the block came
+			}
+		case e.Rejected && !e.Learned && !first && !wasAhead: // it stays unsettled, so the next stream tells of it
+		case first || wasAhead || !l.witnessed(e) || e.Last != 0 && len(ahead) > 0:
+			ahead = append(ahead, e)
+		case e.Last == 0 || len(ends) > store.MaxExpiredEnds && e.Top <= ends[1].Top:
+			l.Settle(e.ID()) // but not a range that has come before the ends above it, which show if the node missed any
+		}
 	}
-	l.expired.ahead = slices.DeleteFunc(slices.Clone(ends), func(e store.ExpiredEnd) bool {
-		// A position on a branch that is lost can be above every number that the nodes knew. The end of an idle key may
-		// have become an ancestor of any position.
-		astray := unknown && e.Last == 0 && (e.Header.Seq < e.Until || l.Avoided(e.Header))
-		later := l.expired.opened > max(e.Top, e.Passed, e.Until) && !astray
-		if !first && !e.Learned && !wasAhead(e) {
-			return true
-		}
-		if later {
-			f.remind(l, e)
-		}
-		return later
-	})
+	slices.Reverse(ahead)
+	x.sum, x.ahead = sum, ahead
 }
 
-// remind has the end of a side branch told to a reader that has gone beyond its expiry, if the position proves that it
-// lacks the block. It may have gone on where no record had come yet, and a position does not say whether it was told.
-// So this repeats on each resume, which is why the block is not sought.
-func (f *Follower) remind(l *lane, e store.ExpiredEnd) {
-	if _, surely := l.Missed(e.Position(), e.Header.Lineage()); surely && e.Last == 0 && e.Header.Seq < e.Until {
-		f.untold = append(f.untold, e)
-	}
-}
-
-// names reports whether the store's headers bear a position out, or it names no block.
-func (f *Follower) names(p store.Position) bool {
-	latest := f.store.Latest(p.Producer)
-	isChild := func(h *block.Header) bool { return h.Prev == p.Hash }
-	return p.Hash == ident.Hash{} || latest != nil && latest.Seq == p.Seq && latest.Hash == p.Hash ||
-		f.store.Find(p.Producer, p.Seq, p.Hash) != nil || slices.ContainsFunc(f.store.Versions(p.Producer, p.Seq+1), isChild)
+// witnessed reports whether an open stream has had the block of a new record. It hands over each sibling that its node
+// saves before any later number, provided that it is read.
+func (l *lane) witnessed(e store.ExpiredEnd) bool {
+	_, surely := l.Missed(e.Position(), e.Header.Lineage())
+	return !e.Learned && e.Header.Seq <= l.Seq && (e.Last != 0 || l.Seq > e.Top || !surely || l.Handed(e.Position()))
 }
 
 // judgeExpired finds out which of the ends up to a lane's number its reader may have missed.
 func (f *Follower) judgeExpired(l *lane) {
-	x := &l.expired
-	// If the reader's own branch is lost, no node has seen a fork. The latest header then stands for the end of the other.
-	if h := f.store.Latest(l.Producer); h != nil && h != x.latest && h.Seq <= l.Seq && h.Seq < f.store.Base(l.Producer) {
-		if x.latest = h; l.Avoided(h) {
-			f.miss(l, store.ExpiredEnd{Header: h, Rival: h})
-		}
+	if end, ok := f.expiredLatest(l); ok && l.Avoided(end.Header) {
+		f.miss(l, end)
 	}
-	x.ahead = slices.DeleteFunc(x.ahead, func(e store.ExpiredEnd) bool {
+	l.expired.ahead = slices.DeleteFunc(l.expired.ahead, func(e store.ExpiredEnd) bool {
 		if e.Header.Seq > l.Seq {
 			return false
 		}
-		if e.Last != 0 {
-			if l.Began() < e.Last && e.Top > x.toldTop {
-				f.untold, x.toldTop = append(f.untold, e), e.Top
-			}
-			return true
-		}
-		if perhaps, surely := l.Missed(e.Position(), e.Header.Lineage()); surely || perhaps && x.opened <= max(e.Top, e.Passed) {
+		perhaps, _ := l.Missed(e.Position(), e.Header.Lineage())
+		switch {
+		case max(e.Header.Seq, e.Last) <= l.Began():
+		case e.Last != 0 || perhaps && !l.Handed(e.Position()):
 			f.miss(l, e)
+		default:
+			l.Settle(e.ID())
 		}
 		return true
 	})
 }
 
-// miss has an end told. It is sought if the reader surely lacks it: any other would be repeated each time that it expires.
+// expiredLatest returns the key's latest header as an end, if it has expired and the lane has yet to settle it.
+// If the reader's own branch is lost, no node has seen a fork. That header then stands for the end of the other.
+func (f *Follower) expiredLatest(l *lane) (_ store.ExpiredEnd, ok bool) {
+	h := f.store.Latest(l.Producer)
+	end := store.ExpiredEnd{Header: h, Rival: h}
+	return end, h != nil && h.Seq <= l.Seq && h.Seq < f.store.Base(l.Producer) && !l.Settled(end.ID())
+}
+
+// miss has an end told.
 func (f *Follower) miss(l *lane, e store.ExpiredEnd) {
 	f.untold = append(f.untold, e)
-	if _, surely := l.Missed(e.Position(), e.Header.Lineage()); surely && !slices.Contains(l.expired.sought, e.Position()) {
+	l.seek(e)
+}
+
+// seek has an end's block fetched if the reader surely lacks it: any other would be repeated each time that it expires.
+func (l *lane) seek(e store.ExpiredEnd) {
+	if _, surely := l.Missed(e.Position(), e.Header.Lineage()); surely && e.Last == 0 && !slices.Contains(l.expired.sought, e.Position()) {
 		l.expired.sought = append(l.expired.sought, e.Position())
 	}
 }
@@ -105,7 +100,10 @@ func (f *Follower) expiredConflict() (Event, bool) {
 		end := f.untold[0]
 		f.untold = f.untold[1:]
 		l, seq := f.lanes[end.Header.Producer], end.Header.Seq
-		if end.Last != 0 {
+		if l.Settled(end.ID()) {
+			continue
+		}
+		if l.Settle(end.ID()); end.Last != 0 {
 			delete(l.told, seq) // a range says more than a conflict of its first number
 		}
 		named := [...]ident.Hash{end.Rival.Hash, end.Rival.Prev}[end.Rival.Seq-seq]

@@ -31,6 +31,8 @@ type Waits struct {
 
 	mu  sync.Mutex
 	all map[ident.Key][]wait // oldest first
+	// beyond says since when a reader has stood far above each key's latest header, which has expired.
+	beyond map[ident.Key]latestWait
 }
 
 // wait is since when some of a producer's blocks have been held back from a reader at a position.
@@ -40,9 +42,14 @@ type wait struct {
 	since    time.Duration
 }
 
+type latestWait struct {
+	latest store.Position
+	since  time.Duration
+}
+
 // NewWaits returns the Waits of a node, on the clock that its store is given. They are safe for concurrent use if its two functions are.
 func NewWaits(now func() time.Duration, ready func() bool) *Waits {
-	return &Waits{now: now, ready: ready, all: map[ident.Key][]wait{}}
+	return &Waits{now: now, ready: ready, all: map[ident.Key][]wait{}, beyond: map[ident.Key]latestWait{}}
 }
 
 // open returns a producer's waits whose readers the node has not reached. One whose blocks are pruned still shows since
@@ -83,6 +90,16 @@ func (w *Waits) begin(s *store.Store, at store.Position, blocks store.Range) (si
 	return waits[slices.IndexFunc(waits, hasFirst)].since, waits[slices.IndexFunc(waits, isAbove)].since
 }
 
+// beginBeyond notes that a reader stands above an expired latest header, and returns since when one has.
+func (w *Waits) beginBeyond(latest store.Position) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.beyond[latest.Producer].latest != latest {
+		w.beyond[latest.Producer] = latestWait{latest, w.now()}
+	}
+	return w.beyond[latest.Producer].since
+}
+
 // ShareWaits bounds a stream's wait for blocks that its node may never get. Without it that wait has no end.
 func (f *Follower) ShareWaits(waits *Waits) { f.waits = waits }
 
@@ -92,10 +109,14 @@ func (f *Follower) Waiting() bool { return len(f.waiting) > 0 }
 // beginWait follows the review of a lane.
 func (f *Follower) beginWait(l *lane) {
 	first, last := l.Doubtful()
-	if f.waits == nil || first == 0 {
-		if l.deadline = 0; f.waits != nil && f.store.Ahead(l.Position) {
+	if f.waits == nil {
+		return
+	}
+	if first == 0 {
+		if f.store.Ahead(l.Position) {
 			f.waits.standAbove(f.store, l.Position)
 		}
+		f.awaitLatest(l)
 		return
 	}
 	f.enlist(l)
@@ -115,6 +136,21 @@ func (f *Follower) beginWait(l *lane) {
 			l.deadline = min(l.deadline, now-age+Patience)
 		}
 	}
+}
+
+// awaitLatest is the same wait for blocks that have all expired, so that a possible conflict is all that can come.
+func (f *Follower) awaitLatest(l *lane) {
+	// A base further up is a checkpoint's, so the header is not the key's last.
+	if end, ok := f.expiredLatest(l); ok && end.Header.Seq+1 == f.store.Base(l.Producer) && l.Unsure(end.Header) {
+		deadline := f.waits.beginBeyond(end.Position()) + f.store.Grace()/2
+		if !f.over(l, deadline) {
+			f.enlist(l)
+			l.deadline = deadline
+			return
+		}
+		f.untold = append(f.untold, end)
+	}
+	l.deadline = 0
 }
 
 // awaitTrail reports whether the block of a lane's next number has to wait, since the node is still to get earlier ones

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -104,21 +105,29 @@ func TestAnOpenStreamThatWasNotReadIsToldOfASiblingThatExpired(t *testing.T) {
 	}
 }
 
-func TestAReaderFarAheadOnALostBranchOfAnIdleKeyIsTold(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 5, 1)
-	producer, n := w.nodes[0], w.nodes[4]
+// lostBranch returns a cursor far along a branch that only a lost disk holds, and the block that took its place and has expired.
+func lostBranch(t *testing.T) (w *world, left stream.Cursor, other *block.Header, disk *memfs.FS) {
+	w = newWorld(t, 5, 1)
+	producer := w.nodes[0]
 	w.history(1, 4, 100)
 	w.isolate(0)
 	for seq := uint64(5); seq < 5+2*nearAnchors; seq++ {
 		producer.answer(w.body(100), seq)
 	}
-	_, left := resume(t, producer, nil)
+	_, left = resume(t, producer, nil)
+	disk = producer.disk
 	producer.restart(memfs.New())
 	w.isolate()
 	w.ready(w.nodes...)
-	other := producer.publish(100)
+	other = producer.publish(100)
 	w.run(untilPruned)
+	return w, left, other, disk
+}
+
+func TestAReaderFarAheadOnALostBranchOfAnIdleKeyIsTold(t *testing.T) {
+	t.Parallel()
+	w, left, other, _ := lostBranch(t)
+	n := w.nodes[4]
 
 	var now time.Duration
 	ready := true
@@ -141,5 +150,24 @@ func TestAReaderFarAheadOnALostBranchOfAnIdleKeyIsTold(t *testing.T) {
 		if got := events(f); len(got) != 1 || !isConflictOver(other)(got[0]) || !got[0].Possible || f.Waiting() {
 			t.Errorf("after %s it gets %+v", describe(other), got)
 		}
+	}
+}
+
+func TestAReaderIsToldOfABranchThatExpiredBeforeItsOwnCameBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is passed with no conflict")
+	w, left, other, disk := lostBranch(t)
+	producer, n := w.nodes[0], w.nodes[4]
+	producer.restart(disk)
+	w.redial()
+	w.run(5 * time.Minute)
+	var now time.Duration
+	reader := stream.Follow(n.Store, left)
+	reader.ShareWaits(stream.NewWaits(func() time.Duration { return now }, func() bool { return true }))
+	got := events(reader)
+	w.run(time.Minute)
+	now = grace
+	if got = append(got, events(reader)...); !slices.ContainsFunc(got, isConflictOver(other)) {
+		t.Errorf("the block %s is passed with no conflict", describe(other))
 	}
 }

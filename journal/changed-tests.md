@@ -215,7 +215,7 @@ A reviewer (a model) who wrote none of these read each. *Run* marks what it also
 | `votes_uncounted` leaves out the first 132 ms of a stream. | Right: the node books its first slot under another counter. Adding that one would excuse far more. |
 | The test of eight expired siblings is gone, and two tests follow renamed calls. | Stricter. The helper now demands the hash, and silence for a reader that was never away. |
 | An absentee counts the conflicts that its reader had for numbers that had expired by then. | Right: it has been told. |
-| The key publishes until it comes near an absentee that is 8 or more ahead. | **Easier.** It hides a reader that is never told while its key is idle. That is now among the limits, and [is not shown to be beyond a fix](expired-forks.md#an-attempt-to-break-those-arguments). |
+| The key publishes until it comes near an absentee that is 8 or more ahead. | **Easier.** It hides a reader that is never told while its key is idle. That [has since been fixed](expired-forks.md#the-position-records-what-it-has-settled), and the key stays idle. |
 | The chain's test peers have today's abilities. | Right for new nodes. These tests then have no peer of an earlier release unless they make one. |
 | `TestTinyFramesThatNobodyReadsTakeBoundedMemory` doubles its load, and its allowance went from 4 to 8 MiB. | The load is stricter, and the allowance was too wide. *Run:* 36 runs used 3 MiB of it at most. **Tightened** to 5 MiB. |
 | `TestADialWorksAfterAnyPause` closes the ends apart, over more pauses. | Stricter. |

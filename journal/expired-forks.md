@@ -33,9 +33,9 @@ In the order of `top` a node that missed part of the range has also missed one o
 
 The event is a `conflict`, with `last` for a range. A `gap` ends the stream, a position cannot say that it has passed one behind it, and a liar could stop readers with it. Old readers store the conflict and go on.
 
-## Who is told
+## Who was told at first
 
-A position does not record that its reader was told, so something else must end the warnings. That is its number.
+These three rules have [since become one](#the-position-records-what-it-has-settled). A position did not record that its reader was told, so something else had to end the warnings. That was its number.
 
 | the stream was opened at or below | and the position | why |
 | --- | --- | --- |
@@ -73,7 +73,7 @@ I thought of dropping `until` altogether. Then every reader that has once accept
 On five real processes, one of `92772d5`, 20 confirmed replacements expired while a reader was away. On a node with a new disk it got 16 conflicts and one for the range of the other four.
 That release's `consume.py` stored all 17 and went on. The stores' clocks were moved while they were stopped, in one run.
 
-## What remains
+## What remained then
 
 - **Nobody remembers.** If every node that knew of a sibling loses its disk or runs an earlier release, the runs with and without it leave the same bytes everywhere.
   The same holds for a node that has yet to hear from a peer that remembers. To wait for one would stop every stream in a partition. So the stream goes on, and tells once the record comes, also if it was opened again on that node.
@@ -95,6 +95,38 @@ A tester (a model) who wrote none of this tried each.
   and cover ranges, forgotten branches and the end of an idle key, which are still passed there. That was not built, so those cases are limits of the format and not of what nodes can know.
 - **A reader far ahead on a lost branch: not shown.** It looks like one on a node that is behind, but held blocks in that doubt come after a wait, and a possible conflict could too. If the key stays idle it is never told.
 - **Nobody remembers** and **a liar** stand. We found nothing that tells the runs apart.
+
+## The position records what it has settled
+
+One rule now replaces the three: **a stream tells of each record that its position has not settled.** A record is settled once it was told, or the reader is known to have had the block.
+The node's `passed` is gone. `until` only bounds the searches, and `top` orders the records.
+
+| how a position says it | verdict |
+| --- | --- |
+| The last `top` that it was told of | Unsound. A node can have a later record and lack an earlier one, and the reader would settle both. Not built. |
+| One digest of all records | Each new record changes it, and so does a node that lacks one. All 17 would be told again. Not built. |
+| **4 bytes for each record, up to 17** | Chosen. At most 69 bytes, and none for a key that never forked. They follow the anchors, so released cursors read as before and a cut only causes repeats. |
+
+The new tests failed first on a range, a forgotten branch and an idle key's end, which were passed, and on a reader that had been told and got up to 16 conflicts again.
+My first case for the idle key passed without the change, since the next block named the missed one. It takes two replacements.
+
+I also doubted "an open stream has had every block that its node saved". It was false for a stream that nobody read for the retention. Such a stream is now told.
+That made streams tell of blocks that their node had rejected, which had shared a flag with saved ones. They now have their own, and stay unsettled.
+
+A reader far ahead of an expired latest header waits half the grace, as held blocks do, and then gets a `possible` conflict. The absentees of the schedules no longer have the key publish for them.
+The first build took an archived block below a checkpoint for the key's last, and told a reader of an unforked key. The header must now lie just below the base.
+
+The prices:
+
+- A reader that took over eight siblings, and was away when they expired, is told once of those that it has forgotten. So is one whose end became a distant ancestor.
+- A conflict has no position, so it repeats until the next block's is stored. With no lineage, or in a cursor that was cut to fit a URL, it repeats on every resume.
+- A reader that took over eight blocks which were then lost everywhere, of a key that stays idle, gets the `possible` conflict though nothing forked. The node sees the same in both runs.
+
+**Still open.** If the lost branch comes back after the other has expired, its header replaces the latest one, which was the only trace of the other
+(`TestAReaderIsToldOfABranchThatExpiredBeforeItsOwnCameBack`). No two surviving headers contest a number, so there is no record that peers would take.
+To keep every replaced latest header would warn the readers of unforked keys on each node that was down for an hour. It is not shown to be beyond a fix: the returning disk has the headers that would prove the fork.
+
+300 fresh schedules from 4000001 pass. One of them, 4000038, had a stuck consumer in an earlier run, before this change was merged with the fix for false ends.
 
 ## The cost beside old nodes
 

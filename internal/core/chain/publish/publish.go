@@ -17,6 +17,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/quorum"
 	"github.com/larkcast/larkcast/internal/core/chain/readiness"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -104,6 +105,7 @@ type publisher struct {
 	confirmed    store.Position // the highest block that this run has had confirmed
 	topAtStart   uint64         // the highest number in the store when this run began
 	topAtPublish uint64         // the highest number when this run last saved a block of its own, which a replacement lies below
+	savers       []*peer.Peer   // the latest few that have sent their own receipts
 	objections   objections
 	peerBases    peerBases
 }

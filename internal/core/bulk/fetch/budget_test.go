@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/serve"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/store/storetest"
@@ -129,7 +128,6 @@ func TestADryHolderFillsTheGapsThatAllOthersHaveInTheirStripes(t *testing.T) {
 
 // The history earned each of five holders two copies. Fourteen joiners come later, and cannot reach each other.
 func TestJoinersThatCannotServeEachOtherCatchUpFromIdleHolders(t *testing.T) {
-	knownbug.Expect(t, "drop_pull_budget")
 	r := newRig(t, 19)
 	holders, joiners := r.nodes[:5], r.nodes[5:]
 	blocks := oldBlocks(20, holders...)

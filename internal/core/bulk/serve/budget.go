@@ -65,13 +65,15 @@ const (
 // and a newcomer always finds as much left as each of them has had lately.
 type budget struct {
 	tokens [pools]float64
-	// advance is how far the general pool may be overdrawn: what the blocks that are arriving will earn.
+	// advance is how far the general pool may be overdrawn: what the blocks that are arriving will earn, and the arrears.
 	// Nodes that catch up together must serve each other before any of them has saved anything.
 	advance float64
 	at      env.Time
 	demand  float64
-	peers   map[*peer.Peer]*account
-	subnets map[session.Subnet]*usage
+	// stored is the bytes of the node's blocks, and copies what they have earned in the mean.
+	stored, copies float64
+	peers          map[*peer.Peer]*account
+	subnets        map[session.Subnet]*usage
 }
 
 // usage is the bytes granted lately.
@@ -97,7 +99,7 @@ type account struct {
 
 func newBudget(now env.Time, balance float64) budget {
 	return budget{
-		tokens: [pools]float64{general: balance, reserve: Reserve}, at: now,
+		tokens: [pools]float64{general: balance, reserve: Reserve}, at: now, copies: Copies,
 		peers: map[*peer.Peer]*account{}, subnets: map[session.Subnet]*usage{},
 	}
 }
@@ -187,10 +189,29 @@ func (b *budget) earn(h *block.Header) {
 	if !math.IsInf(b.demand, 1) {
 		copies = max(copies, copiesPerAsker*b.demand)
 	}
-	b.add(copies * float64(max(h.Size, block.LeastCounted)))
+	size := float64(max(h.Size, block.LeastCounted))
+	b.copies += (max(copies, Copies) - b.copies) * size / (b.stored + size)
+	b.add(copies * size)
+}
+
+// arrears returns how much more the stored blocks would have earned at today's demand. Askers that come later need them too.
+func (b *budget) arrears() float64 {
+	if math.IsInf(b.demand, 1) {
+		return 0
+	}
+	return max(0, copiesPerAsker*b.demand-b.copies) * b.stored
+}
+
+// payArrears covers an overdraft. They are not paid ahead, since demand may be high for only a moment.
+func (b *budget) payArrears() {
+	if paid := min(-b.tokens[general], b.arrears()); paid > 0 {
+		b.tokens[general] += paid
+		b.copies += paid / b.stored
+	}
 }
 
 func (b *budget) tick(now env.Time, demand float64) {
+	b.payArrears()
 	b.add((now - b.at).Seconds() * Trickle)
 	left := func(half time.Duration) float64 { return math.Exp2(-float64(now-b.at) / float64(half)) }
 	decay := [pools]float64{general: left(halfLife), reserve: left(halfLife), favour: left(favourHalfLife)}

@@ -106,6 +106,7 @@ func (s *Server) Tick() {
 	maps.DeleteFunc(s.served, func(_ block.Ref, b served) bool { return s.Env.Now()-b.last > keepRecent })
 	maps.DeleteFunc(s.granted, func(_ pullID, at env.Time) bool { return s.Env.Now()-at > stale })
 	s.forgetFirstCopies()
+	s.budget.stored = float64(s.Store.Stats().Bytes)
 	s.budget.tick(s.Env.Now(), s.demand())
 }
 
@@ -205,7 +206,7 @@ func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration)
 	for _, p := range g.pull.Parts {
 		asked += partCost(l, p)
 	}
-	s.budget.advance = minCopies * float64(s.Arrived())
+	s.budget.advance = minCopies*float64(s.Arrived()) + s.budget.arrears()
 	first, room, allowed := partCost(l, g.pull.Parts[0]), s.room(g.class, g.tier), s.budget.allowance(a, g.class)-g.read
 	switch {
 	case room < first:

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -170,28 +171,41 @@ func (r *deliveryRun) noteCopies(n *node) {
 // holders counts the nodes but one that hold a block, or did until a fault.
 func (r *deliveryRun) holders(h *block.Header, but *node) (count int) {
 	for _, n := range r.nodes {
-		if n != but && (r.copies[idOf(h)][n.index] || n.Store.Find(r.key, h.Seq, h.Hash) != nil) {
+		if n != but && r.hasHeld(n, h) {
 			count++
 		}
 	}
 	return count
 }
 
-// wantCopies checks the replicas of a confirmed block and of its retained predecessors. They may do without one whose
-// number has a replacement, but not without those below it.
+// wantCopies checks the replicas of a confirmed block and of its retained predecessors, also below one that its node lacks.
+// Only a replica that rejects a replaced one may do without it.
 func (r *deliveryRun) wantCopies(of *node, confirmed *block.Header) {
-	held := map[block.Ref]*block.Header{}
+	held, parents := map[block.Ref]*block.Header{}, map[block.Ref]block.Ref{}
 	for _, h := range r.held(of) {
 		held[h.Lineage()] = h
 	}
-	for h := confirmed; h != nil && h.Seq > r.expired; h = held[h.Parent] {
-		if h != confirmed && of.Store.Replacement(r.key, h.Seq) != nil {
-			continue
+	for _, call := range r.accepted {
+		parents[call.Header.Lineage()] = call.Header.Parent
+	}
+	for h := confirmed; h != nil && h.Seq > r.expired; h = cmp.Or(held[h.Parent], held[parents[h.Parent]]) {
+		copies, excused := r.holders(h, of), 0
+		if last := of.Store.Replacement(r.key, h.Seq); h != confirmed && h.Label == "bad" && last != nil && !last.SameBlock(h) {
+			for _, n := range r.nodes {
+				// A sentry that rejects it keeps it from the others.
+				if n != of && !r.hasHeld(n, h) && (r.sites[n.index].judges || of.sentry != nil && r.sites[of.sentry.index].judges) {
+					excused++
+				}
+			}
 		}
-		if copies := r.holders(h, of); copies < r.network.Confirmations {
+		if copies+excused < r.network.Confirmations {
 			r.fail("too few copies: %s is confirmed with %d of %s", describe(confirmed), copies, describe(h))
 		}
 	}
+}
+
+func (r *deliveryRun) hasHeld(n *node, h *block.Header) bool {
+	return r.copies[idOf(h)][n.index] || n.Store.Find(r.key, h.Seq, h.Hash) != nil
 }
 
 // wantSiblings checks that a confirmation names the other versions that its node has held since before the call, and only real ones.

@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 )
@@ -88,4 +91,140 @@ func TestAReplacementExcusesNoPredecessorBelowIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// wantCopiesWhenConfirmed waits for a block's confirmation, and checks that a predecessor has its copies by then.
+func (w *world) wantCopiesWhenConfirmed(p *chain.Progress, predecessor *block.Header) {
+	w.t.Helper()
+	w.until(10*time.Second, "the block is confirmed", func() bool { return p.Confirmed })
+	copies := 0
+	for _, n := range w.nodes[1:] {
+		if n.holds(predecessor) {
+			copies++
+		}
+	}
+	if copies < w.network.Confirmations {
+		w.t.Errorf("block %d is confirmed with %d copies of block %d", p.Header.Seq, copies, predecessor.Seq)
+	}
+}
+
+func TestAReplacedPredecessorThatPeersAcceptNeedsItsCopies(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		t.Run(name, func(t *testing.T) {
+			w := begin(t)
+			n := w.nodes[0]
+			n.alter = mute
+			first, next := n.answer(w.body(500_000), 1), n.answer(w.body(100), 2)
+			n.replace(1)
+			n.alter = nil
+			w.wantCopiesWhenConfirmed(next, first.Header)
+		})
+	}
+}
+
+func TestAReplacedPredecessorThatPeersCannotTakeStopsNoKey(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		for why, refuse := range map[string]func(*world, *block.Header){
+			"all defer it":     func(w *world, _ *block.Header) { w.deferBad() },
+			"node 1 defers it": func(w *world, _ *block.Header) { w.nodes[1].Validate = deferLabel("bad") },
+			"nobody serves it": func(w *world, h *block.Header) { w.nodes[0].alter = withoutChunksOf(h) },
+		} {
+			t.Run(name+" "+why, func(t *testing.T) {
+				w := begin(t)
+				n := w.nodes[0]
+				w.isolate(0)
+				first, next := n.publishBad(), n.answer(w.body(100), 2)
+				n.replace(1)
+				refuse(w, first.Header)
+				w.isolate()
+				w.until(time.Minute, "block 2 is confirmed", func() bool { return next.Confirmed })
+			})
+		}
+	}
+}
+
+func withoutChunksOf(h *block.Header) func(wire.Message) wire.Message {
+	return func(m wire.Message) wire.Message {
+		if chunk, ok := m.(*wire.Chunk); ok && chunk.Block == h.Ref() {
+			return nil
+		}
+		return m
+	}
+}
+
+// loseBesideSiblings gives node 0 the pending blocks 1 to 3, and all nodes other versions of 1 and 2. Node 0 loses its own block 2.
+// Before that, keep is given the block. The nodes are still apart.
+func loseBesideSiblings(w *world, keep func(*block.Header, []byte)) (first, lost *block.Header, last *chain.Progress) {
+	n, body := w.nodes[0], w.body(5000)
+	w.isolate(0)
+	first, lost, last = n.publishBad().Header, n.answer(body, 2).Header, n.answer(w.body(100), 3)
+	keep(lost, body)
+	var prev ident.Hash
+	for seq := range uint64(2) { // as a standby would
+		body := w.body(100)
+		h := w.sign(0, seq+1, prev, body)
+		n.push(h, body)
+		w.nodes[1].push(h, body)
+		prev = h.Hash
+	}
+	w.run(time.Second)
+	n.disk.Flip("0000000000000001.seg", 3000)
+	if _, err := n.Store.Read(lost); err == nil {
+		w.t.Fatal("the damage was not found")
+	}
+	w.run(time.Second)
+	return first, lost, last
+}
+
+func TestAMissingVersionExcusesNoPredecessorBelowIt(t *testing.T) {
+	t.Parallel()
+	for name, begin := range openOrBehindASentry {
+		t.Run(name, func(t *testing.T) {
+			w := begin(t)
+			w.deferBad()
+			first, _, last := loseBesideSiblings(w, func(*block.Header, []byte) {})
+			w.isolate()
+			if w.run(10 * time.Second); last.Confirmed {
+				t.Fatal("block 3 is confirmed with no copy of block 1")
+			}
+			for _, n := range w.nodes {
+				n.Validate = nil
+			}
+			w.wantCopiesWhenConfirmed(last, first)
+		})
+	}
+}
+
+func TestAMissingVersionThatAContactHoldsNeedsItsCopies(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 1)
+	holder := w.nodes[5]
+	_, lost, last := loseBesideSiblings(w, func(h *block.Header, body []byte) {
+		holder.alter = mute
+		holder.push(h, body)
+	})
+	w.isolate()
+	w.clock.After(2500*time.Millisecond, func() { holder.alter = nil })
+	w.wantCopiesWhenConfirmed(last, lost)
+}
+
+// A Confirm has no room to name them all.
+func TestEachOfALongRunOfReplacedPredecessorsNeedsItsCopies(t *testing.T) {
+	knownbug.Expect(t, "copies of block 1")
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	n := w.nodes[0]
+	w.deferBad()
+	first := n.answer(w.body(100), 1).Header
+	n.alter = withoutChunksOf(first)
+	for range 32 {
+		n.publishBad()
+	}
+	next := n.answer(w.body(100), 0)
+	for seq := range next.Header.Seq - 1 {
+		n.replace(seq + 1)
+	}
+	w.wantCopiesWhenConfirmed(next, first)
 }

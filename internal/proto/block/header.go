@@ -96,6 +96,12 @@ func (h *Header) Lineage() Ref {
 	return Ref(binary.BigEndian.Uint64(sum[:]))
 }
 
+// Child returns the links that a block with some hash has if it follows a parent, which is given by its hash and lineage.
+// That is enough for Lineage, so a parent can be tried for a block whose header is missing.
+func Child(producer ident.Key, prev ident.Hash, parent Ref, hash ident.Hash) *Header {
+	return &Header{Producer: producer, Hash: hash, Prev: prev, Parent: parent}
+}
+
 const domainLineage = "larkcast lineage"
 
 // SameBlock reports whether two headers sign the same thing. A producer can sign it in many ways.

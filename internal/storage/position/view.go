@@ -242,7 +242,7 @@ func take(versions []verdict, hash ident.Hash) {
 // infer works out the links of a header that the node lacks from its parent, or returns nil.
 func (v *view) infer(at name) *block.Header {
 	for _, parent := range v.versions(at.seq - 1) {
-		child := &block.Header{Producer: parent.Producer, Hash: at.hash, Prev: parent.Hash, Parent: parent.Lineage}
+		child := block.Child(parent.Producer, parent.Hash, parent.Lineage, at.hash)
 		if short(child.Lineage()) == at.ref {
 			return child
 		}

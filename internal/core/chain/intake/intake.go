@@ -66,6 +66,7 @@ type backlog struct {
 	wants            []*Want         // by sequence number
 	agesUnchecked    bool            // checkAges is about to run
 	unserved         []*unserved     // oldest first
+	unadmitted       []unadmitted    // oldest first
 	rejected         []block.Ref     // by the application; oldest first
 	rejectedSiblings []*block.Header // those of them whose numbers are held; latest first
 	judged           [2]env.Time     // when it last rejected the next block, and the one that a stream needs below the base

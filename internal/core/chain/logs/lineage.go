@@ -76,7 +76,7 @@ func (ls *Set) NamedNext(l *Log, seq uint64, hash ident.Hash) bool {
 }
 
 // A replacement is one more version of its number, and takes nothing back. It differs from the others in two ways:
-// the key builds on it, and replicas may do without the version that it replaces.
+// the key builds on it, and a replica that cannot take the version that it replaces may do without it.
 
 // Replaced reports whether the node holds a replacement for a block's number, and the last one is another block.
 func (ls *Set) Replaced(h *block.Header) bool {
@@ -84,37 +84,55 @@ func (ls *Set) Replaced(h *block.Header) bool {
 	return last != nil && !last.SameBlock(h)
 }
 
-// Stretches returns what a replica must hold of a block's branch, beginning with the block itself. That is all that
-// this node holds of it, but for the blocks that have been replaced: peers may never take those.
-func (ls *Set) Stretches(l *Log, h *block.Header) (all []wire.Stretch) {
-	for h != nil {
-		held := ls.heldFrom(l, h)
-		s := wire.Stretch{Block: h.Ref(), First: held, Last: h.Seq}
-		if len(all) < wire.MaxStretches {
-			s.First = ls.unreplacedFrom(l, h, held)
-		}
-		if all = append(all, s); s.First == held {
-			break
-		}
-		for h != nil && (h.Seq >= s.First || ls.Replaced(h)) {
-			if h.Seq <= held {
-				return all
-			}
-			h = ls.predecessor(h)
-		}
-	}
-	return all
+// Branch is what a replica must hold of a block and its predecessors: all that this node can trace.
+type Branch struct {
+	// Stretches begins with the block's own. They lie between the versions that are replaced or missing.
+	Stretches []wire.Stretch
+	// Replaced has the highest of the replaced ones. Peers may never take those.
+	Replaced []wire.Version
+	// Orphans has the blocks whose predecessors this node lacks.
+	Orphans []*block.Header
 }
 
-// heldFrom returns the number down to which the history has the very versions that a block descends from, or zero for all.
-func (ls *Set) heldFrom(l *Log, h *block.Header) (from uint64) {
-	if h.Seq <= l.Through {
-		from = ls.Linked(l, h)
-	}
+// BranchOf returns the branch that ends with a block.
+func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
+	var floor uint64
 	if base := ls.node.Store.BeginsAfter(l.Key).Seq + 1; base > 1 && base <= h.Seq {
-		from = max(from, base) // the node cannot tell what was replaced below it
+		floor = base // the node cannot tell what was replaced below it
 	}
-	return from
+	for h != nil && h.Seq >= floor && len(b.Stretches) <= wire.MaxStretches {
+		s := wire.Stretch{Block: h.Ref(), First: floor, Last: h.Seq}
+		if h.Seq <= l.Through {
+			s.First = max(floor, ls.Linked(l, h))
+		}
+		if len(b.Stretches) < wire.MaxStretches {
+			s.First = ls.unreplacedFrom(l, h, s.First)
+		}
+		if b.Stretches = append(b.Stretches, s); s.First == floor {
+			break
+		}
+		for h != nil && h.Seq >= floor && (h.Seq >= s.First || ls.Replaced(h)) {
+			if h.Seq < s.First && len(b.Replaced) < wire.MaxReplaced {
+				b.Replaced = append(b.Replaced, wire.Version{Block: h.Ref(), Seq: h.Seq})
+			}
+			before := ls.predecessor(h)
+			if before == nil && h.Seq > l.Base {
+				b.Orphans, before = append(b.Orphans, h), ls.grandparent(h)
+			}
+			h = before
+		}
+	}
+	return b
+}
+
+// grandparent returns the held block that a header's missing predecessor follows, or nil.
+func (ls *Set) grandparent(h *block.Header) *block.Header {
+	for _, v := range ls.node.Store.Versions(h.Producer, h.Seq-2) {
+		if block.Child(v.Producer, v.Hash, v.Lineage(), h.Prev).Lineage() == h.Parent {
+			return v
+		}
+	}
+	return nil
 }
 
 // unreplacedFrom returns the number after a block's last predecessor that has been replaced, if that is above from.

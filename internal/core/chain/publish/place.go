@@ -103,6 +103,7 @@ func (ks *Keys) ReviewPlaces() (busy bool) {
 		if l != nil && !l.Closed() {
 			busy = ks.reviewHole(p, l) || busy
 			busy = ks.reviewLostVersions(p, l) || busy
+			ks.reviewMissing(p)
 		}
 		busy = busy || at.askedAt != 0
 	}

@@ -44,18 +44,28 @@ func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 			rc.wants.NoteHolder(from, s.Block, false)
 		}
 	}
+	m.Replaced = m.Replaced[:min(len(m.Replaced), wire.MaxReplaced)]
+	for _, v := range m.Replaced {
+		if v.Seq >= l.Base {
+			rc.wants.NoteHolder(from, v.Block, false)
+		}
+	}
 	a := request{from: from, confirm: m, at: rc.node.Now(), trusted: from.Key == l.Key || rc.node.IsPrivate(from)}
 	if m.Relay {
-		a.awaited = rc.relay(from, m)
+		a.awaited = rc.relay(from, l, m)
 	}
 	rc.keepRequest(l, a)
 	rc.AnswerRequests(l)
 	rc.Object(from, l)
 }
 
-// relay asks some contacts for receipts on a producer's behalf, and returns them.
-func (rc *Receipts) relay(from *peer.Peer, m *wire.Confirm) []*peer.Peer {
+// relay asks some contacts for receipts on a producer's behalf, and returns them. They can get a replaced block only
+// through this node, so they are not asked for one that it does without.
+func (rc *Receipts) relay(from *peer.Peer, l *logs.Log, m *wire.Confirm) []*peer.Peer {
 	onward := &wire.Confirm{Producer: m.Producer, Block: m.Block, Salt: m.Salt, Linked: m.Linked, Pending: m.Pending, Earlier: m.Earlier}
+	onward.Replaced = slices.DeleteFunc(slices.Clone(m.Replaced), func(v wire.Version) bool {
+		return v.Seq < rc.neededFrom(l, l.Base, m) || rc.excused(l, v)
+	})
 	contacts := rc.node.Sample(rc.node.Contacts(), block.MaxBeta, func(p *peer.Peer) bool { return p == from })
 	if !rc.node.Spend(from, len(contacts)*uplink.WireSize(onward)) {
 		return nil
@@ -135,11 +145,14 @@ func (rc *Receipts) vouch(a request) bool {
 // holdsBranch reports whether the node has the predecessors that a request asks for, from its base on. Unconfirmed ones
 // that it has skipped count too, and it has those fetched: a checkpoint does not show that anybody else has saved them.
 func (rc *Receipts) holdsBranch(l *logs.Log, h *block.Header, m *wire.Confirm) bool {
-	from := l.Base
-	if held, _ := rc.node.Store.RangeFrom(l.Key, h.Seq); m.Pending != 0 && rc.bases.SkippedTo(l, held.First) {
-		from = min(from, m.Pending)
+	from := rc.neededFrom(l, h.Seq, m)
+	stretches := slices.Concat([]wire.Stretch{{Block: m.Block, First: m.Linked, Last: h.Seq}}, m.Earlier)
+	for _, v := range m.Replaced {
+		if !rc.excused(l, v) {
+			stretches = append(stretches, wire.Stretch{Block: v.Block, First: v.Seq, Last: v.Seq})
+		}
 	}
-	for _, s := range slices.Concat([]wire.Stretch{{Block: m.Block, First: m.Linked, Last: h.Seq}}, m.Earlier) {
+	for _, s := range stretches {
 		last, first := rc.node.Store.ByRef(s.Block), max(from, s.First)
 		switch {
 		case s.Last < from:
@@ -151,6 +164,23 @@ func (rc *Receipts) holdsBranch(l *logs.Log, h *block.Header, m *wire.Confirm) b
 		}
 	}
 	return true
+}
+
+// neededFrom returns the lowest number that a request needs here, going by the run of held blocks around seq.
+func (rc *Receipts) neededFrom(l *logs.Log, seq uint64, m *wire.Confirm) uint64 {
+	held, found := rc.node.Store.RangeFrom(l.Key, seq)
+	if !found {
+		held.First = l.Base
+	}
+	if m.Pending != 0 && rc.bases.SkippedTo(l, held.First) {
+		return min(l.Base, m.Pending)
+	}
+	return l.Base
+}
+
+// excused reports whether the node does without a replaced block of its history. One that it has skipped is taken back first.
+func (rc *Receipts) excused(l *logs.Log, v wire.Version) bool {
+	return v.Seq >= l.Base && rc.node.Store.ByRef(v.Block) == nil && rc.wants.CannotTake(l, v.Block)
 }
 
 // PassReceipt hands a peer's receipt to the producer that asked this node to relay it, whether or not this node has the block.

@@ -4,6 +4,7 @@
 // Invariants:
 //   - A receipt leaves only when the block, and its predecessors from the base that it names, are on disk.
 //     So are those that the producer names below a replaced one, and the unconfirmed ones below the base, unless they have expired.
+//   - A replaced predecessor is left out only if this node, or the relay that asks, has found that it cannot take it.
 //   - A relay passes each contact's receipt back once for each request.
 package replica
 

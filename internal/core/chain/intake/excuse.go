@@ -1,0 +1,50 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// unadmitted is the header of an announced block for which there was a refusal, and the age that it came with.
+type unadmitted struct {
+	ref    block.Ref
+	header block.Header
+	age    time.Duration
+}
+
+func (ws *Wants) noteUnadmitted(l *logs.Log, h *block.Header, ref block.Ref, age time.Duration) {
+	if b := ws.backlogs.Of(l); ws.announcements.byRef[ref] != nil {
+		others := slices.DeleteFunc(b.unadmitted, func(u unadmitted) bool { return u.ref == ref })
+		b.unadmitted = env.AppendLatest(others, wire.MaxReplaced, unadmitted{ref, *h, age})
+	}
+}
+
+// CannotTake reports whether the node has seen for itself that a block which it lacks is not coming: the application
+// defers or rejects it, its holders have failed to deliver it, or a limit keeps it out.
+func (ws *Wants) CannotTake(l *logs.Log, ref block.Ref) bool {
+	b := ws.backlogs.Of(l)
+	if w := ws.byRef[ref]; w != nil {
+		return ws.putOff(w) || w.rejected || w.Unserved && !w.Whole()
+	}
+	return slices.Contains(b.rejected, ref) || ws.failureOf(l, ref) != nil || ws.limiter.LimitOf(l) != "" ||
+		slices.ContainsFunc(b.unadmitted, func(u unadmitted) bool { return u.ref == ref && ws.refusal(l, &u.header, u.age) != "" })
+}
+
+// putOff reports whether the application has said not yet to a block, or has said nothing until it was overdue.
+func (ws *Wants) putOff(w *Want) bool {
+	return w.Deferred && (!w.Pending || ws.node.Now()-w.Noted >= local.LateAfter)
+}
+
+// SeekPredecessor has the peers asked for the version that a block names. It reports whether some have yet to answer, or one serves it.
+func (ws *Wants) SeekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
+	versions, _ := ws.Between(l, h.Seq-1, h.Seq-1)
+	return slices.ContainsFunc(versions, func(w *Want) bool { return h.Follows(w.Header) && w.Owed() && !ws.putOff(w) }) ||
+		ws.versions.Seek(store.Position{Producer: l.Key, Seq: h.Seq - 1, Hash: h.Prev})
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
 )
@@ -42,9 +43,17 @@ func (ws *Wants) putOff(w *Want) bool {
 	return w.Deferred && (!w.Pending || ws.node.Now()-w.Noted >= local.LateAfter)
 }
 
-// SeekPredecessor has the peers asked for the version that a block names. It reports whether some have yet to answer, or one serves it.
+// PutsOff reports whether the application puts off a version.
+func (ws *Wants) PutsOff(l *logs.Log, seq uint64, hash ident.Hash) bool {
+	versions, _ := ws.Between(l, seq, seq)
+	return slices.ContainsFunc(versions, func(w *Want) bool { return w.Header.Hash == hash && ws.putOff(w) })
+}
+
+// SeekPredecessor has the peers asked for the version that a block names. It reports whether some have yet to answer,
+// or one serves it. It waits for no application, neither here nor on a sentry: that may defer the version for good.
 func (ws *Wants) SeekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
-	versions, _ := ws.Between(l, h.Seq-1, h.Seq-1)
+	p := store.Position{Producer: l.Key, Seq: h.Seq - 1, Hash: h.Prev}
+	versions, _ := ws.Between(l, p.Seq, p.Seq)
 	return slices.ContainsFunc(versions, func(w *Want) bool { return h.Follows(w.Header) && w.Owed() && !ws.putOff(w) }) ||
-		ws.versions.Seek(store.Position{Producer: l.Key, Seq: h.Seq - 1, Hash: h.Prev})
+		ws.versions.Seek(p) && !ws.versions.onlyDeferred(p)
 }

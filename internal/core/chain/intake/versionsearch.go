@@ -41,10 +41,12 @@ const (
 
 type versionSearch struct {
 	store.Position
-	nonce    uint32
-	unasked  []*peer.Peer
-	open     int // how many questions are unanswered
-	lastRead env.Time
+	nonce   uint32
+	unasked []*peer.Peer
+	open    int // how many questions are unanswered
+	// deferring has the sentries, among those still asked, whose applications put the version off.
+	deferring []*peer.Peer
+	lastRead  env.Time
 	// told is when a read first heard that the search had ended, or Never. The result is kept until then,
 	// so that a client gets it however seldom it asks.
 	told env.Time
@@ -79,6 +81,11 @@ func (vs *VersionSearches) Seek(p store.Position) (pending bool) {
 	return !s.ended()
 }
 
+// onlyDeferred reports whether a search waits for nothing but the applications of sentries.
+func (vs *VersionSearches) onlyDeferred(p store.Position) bool {
+	return slices.ContainsFunc(vs.all, func(s *versionSearch) bool { return s.Position == p && s.open+len(s.unasked) == len(s.deferring) })
+}
+
 // makeRoom reports whether another search may begin. If need be it forgets the oldest that has ended.
 func (vs *VersionSearches) makeRoom() bool {
 	if i := slices.IndexFunc(vs.all, (*versionSearch).ended); i >= 0 && len(vs.all) == maxVersionSearches {
@@ -109,6 +116,7 @@ func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
 	}
 	list := &wire.List{Producer: wire.ProducerOf(s.Producer), Nonce: s.nonce, Spans: []wire.Span{{First: s.Seq, Last: s.Seq}}, Hash: s.Hash}
 	s.open++
+	isAsked := func(p *peer.Peer) bool { return p == to }
 	ask.Ask(vs.node.Asker, to, ask.Question[*wire.Headers]{
 		Tries: versionTries, Delay: local.ListRetry, MayRepeat: vs.maySend,
 		Send: func() { vs.node.Uplink.Send(to, wire.Control, list) },
@@ -117,12 +125,15 @@ func (vs *VersionSearches) ask(s *versionSearch, to *peer.Peer) bool {
 			if m.Nonce != s.nonce || !m.End && !sentrySeeks {
 				return ask.Unrelated
 			}
+			if s.deferring = slices.DeleteFunc(s.deferring, isAsked); sentrySeeks && m.Deferred {
+				s.deferring = append(s.deferring, to)
+			}
 			if s.open--; sentrySeeks {
 				s.unasked = append(s.unasked, to)
 			}
 			return ask.Complete
 		},
-		Unanswered: func() { s.open-- },
+		Unanswered: func() { s.open, s.deferring = s.open-1, slices.DeleteFunc(s.deferring, isAsked) },
 	})
 	return true
 }

@@ -41,7 +41,7 @@ a block whose predecessor had too few copies, once none. Each time it was an ear
 What a block asks for now includes all that any of its predecessors asks for. So covering is right by construction, and the same loop serves replicas at a checkpoint.
 The model used to stop at the first replaced number. It now passes over that number alone. `TestAReplacementExcusesNoPredecessorBelowIt` failed before, with and without a sentry.
 
-Two cases stay outside the promise, since a producer cannot tell two runs apart.
+Two cases were then left outside the promise, on the argument that a producer cannot tell two runs apart.
 
 - The replaced block itself. In one run the peers' application takes it in a minute, and in the other never. Until then every message is the same. To wait is to stop the key in
   the second run, though its operator has done the one thing that is meant to free it.
@@ -49,7 +49,7 @@ Two cases stay outside the promise, since a producer cannot tell two runs apart.
 
 A tester (a model) who had not written these two arguments tried to break them, by reading, and failed. Any wait for the replaced or the missing block is endless in the second run of each, and no timer tells the runs apart.
 
-A second one (also a model) found that both hold for their own two runs, and that the code excuses more than they cover. Nothing was changed, and the stated limit is still true.
+A second one (also a model) found that both hold for their own two runs, and that the code excuses more than they cover. [All three are mended](#excusing-only-what-was-seen).
 
 - **A replaced block that peers would accept.** The runs are alike only while the application defers the block. A replica that has yet to fetch it could wait for its verdict.
   In a trial, a muted key published 500 kB as block 1, then block 2, and replaced block 1. Block 2 was confirmed while block 1 had no copy, or one behind a sentry. It had three 30 ms and 48 ms later.
@@ -59,6 +59,29 @@ A second one (also a model) found that both hold for their own two runs, and tha
 - **A missing version that a contact holds.** Its answer tells the runs apart, and the producer does not wait for it. This also comes from reading.
 
 What did not break: a block that is deferred for good must be excused, since the key's next blocks still descend from it. And beyond 16 stretches the list excuses less, never more.
+
+## Excusing only what was seen
+
+Each of the three cases got a directed test, and each test failed first: with 0 or 1 copies of the replaced block, none below the missing one, and one of the version that a contact held.
+
+| case | option | result |
+| --- | --- | --- |
+| Replaced | The producer waits for objections before it excuses the block | Not built. One objection would excuse every replica, and silence needs a timer. |
+| | Confirm names the replaced blocks, and a replica needs each unless it has found that it cannot take it | Chosen. One byte, and about 10 for each block. The ends are those that exist: a verdict, a limit, or the fetcher giving up. |
+| Below a missing one | Try each held version two numbers down against the child's `parent` | Chosen. The result is one more stretch, so replicas need no change. |
+| A contact holds it | Ask all contacts and need a quorum, as for a hole | Not built. A side that has enough replicas but no quorum would stop. |
+| | Search before the first Confirm | Not built. A producer that is cut off would end its search unanswered. |
+| | Search by hash once the receipts are in. If the version comes, drop them and ask again with a new salt | Chosen. A search in vain is remembered for the run, so later blocks do not pay for it. |
+
+A relay strikes out the replaced blocks that it does without, since those behind it could not even get the header. An excuse is noticed at the next repeat of the Confirm, up to 1.6 s later while a caller waits.
+
+The wrong guess was that the search by hash always ends. A sentry stays unsure while its application defers the version, which is right for a reader, and it stopped the key in
+`TestAStandbyBehindASentryReplacesABlockThatIsRejected`. The sentry now says why it is unsure, in a spare flag bit, and a publish does not wait for that.
+
+The model now steps over one missing block, and excuses a replaced one only for the replicas that reject it, or all behind a sentry that does. All of 500 fresh schedules (from 5000001) pass, and no key gets stuck.
+
+A Confirm names 32 replaced blocks, to stay within a datagram. Lower ones are still excused unseen (`TestEachOfALongRunOfReplacedPredecessorsNeedsItsCopies`, an expected failure).
+Requiring them outright would stop a key whose operator has replaced a long deferred run. A fix would confirm the branch in parts.
 
 ## A confirmed sibling
 

@@ -226,5 +226,6 @@ func TestEachOfALongRunOfReplacedPredecessorsNeedsItsCopies(t *testing.T) {
 	for seq := range next.Header.Seq - 1 {
 		n.replace(seq + 1)
 	}
+	w.clock.After(2*time.Second, func() { n.alter = nil })
 	w.wantCopiesWhenConfirmed(next, first)
 }

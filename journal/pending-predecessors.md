@@ -80,8 +80,20 @@ The wrong guess was that the search by hash always ends. A sentry stays unsure w
 
 The model now steps over one missing block, and excuses a replaced one only for the replicas that reject it, or all behind a sentry that does. All of 500 fresh schedules (from 5000001) pass, and no key gets stuck.
 
-A Confirm names 32 replaced blocks, to stay within a datagram. Lower ones are still excused unseen (`TestEachOfALongRunOfReplacedPredecessorsNeedsItsCopies`, an expected failure).
-Requiring them outright would stop a key whose operator has replaced a long deferred run. A fix would confirm the branch in parts.
+## More replaced blocks than a Confirm can name
+
+A Confirm names 32 replaced blocks, to stay within a datagram. At first the lower ones were excused unseen, and `TestEachOfALongRunOfReplacedPredecessorsNeedsItsCopies` failed.
+
+| option | result |
+| --- | --- |
+| Require the rest outright | Not built. It would stop a key whose operator has replaced a long deferred run. |
+| Name a run by its ends | Not built. A replica would have to trace the run through headers that it may never get, and a relay could not strike out single blocks. |
+| Ask in parts, the lowest 32 first, each with a new salt | Chosen. Replicas and the wire do not change, and it shares the fresh request that follows a missing version. |
+
+One number records the progress. A block below it that is replaced later was in a stretch when its part was asked for. A missing version that comes starts the parts again.
+The highest base is kept from part to part, so that the receipts cover no more pending blocks than they prove.
+The cost is one more round of receipts for every 32 replaced predecessors, paid by each block while they are retained. It was not timed.
+`TestALongRunOfDeferredAndReplacedPredecessorsStopsNoKey` replaces 70 blocks, of which peers defer 69 for good, with and without a sentry.
 
 ## A confirmed sibling
 

@@ -1,11 +1,11 @@
 package chain_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/chain"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
@@ -212,7 +212,6 @@ func TestAMissingVersionThatAContactHoldsNeedsItsCopies(t *testing.T) {
 
 // A Confirm has no room to name them all.
 func TestEachOfALongRunOfReplacedPredecessorsNeedsItsCopies(t *testing.T) {
-	knownbug.Expect(t, "copies of block 1")
 	t.Parallel()
 	w := newWorld(t, 5, 1)
 	n := w.nodes[0]
@@ -228,4 +227,37 @@ func TestEachOfALongRunOfReplacedPredecessorsNeedsItsCopies(t *testing.T) {
 	}
 	w.clock.After(2*time.Second, func() { n.alter = nil })
 	w.wantCopiesWhenConfirmed(next, first)
+}
+
+// Peers defer the whole run for good, apart from one block in its first, a middle or its last part.
+func TestALongRunOfDeferredAndReplacedPredecessorsStopsNoKey(t *testing.T) {
+	t.Parallel()
+	const run = 70
+	for name, begin := range openOrBehindASentry {
+		for _, good := range []uint64{1, 33, run} {
+			t.Run(fmt.Sprint(name, " ", good), func(t *testing.T) {
+				w := begin(t)
+				n := w.nodes[0]
+				w.deferBad()
+				var taken *block.Header
+				for seq := uint64(1); seq <= run; seq++ {
+					if seq != good {
+						n.publishBad()
+						continue
+					}
+					n.alter = mute
+					taken = n.answer(w.body(100), seq).Header
+					n.alter = withoutChunksOf(taken)
+				}
+				next := n.answer(w.body(100), run+1)
+				for seq := range uint64(run) {
+					n.replace(seq + 1)
+				}
+				w.clock.After(2*time.Second, func() { n.alter = nil })
+				w.wantCopiesWhenConfirmed(next, taken)
+				later := n.answer(w.body(100), run+2)
+				w.until(10*time.Second, "the key goes on", func() bool { return later.Confirmed })
+			})
+		}
+	}
 }

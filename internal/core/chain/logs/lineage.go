@@ -88,7 +88,7 @@ func (ls *Set) Replaced(h *block.Header) bool {
 type Branch struct {
 	// Stretches begins with the block's own. They lie between the versions that are replaced or missing.
 	Stretches []wire.Stretch
-	// Replaced has the highest of the replaced ones. Peers may never take those.
+	// Replaced has the replaced ones, the highest first. Peers may never take those.
 	Replaced []wire.Version
 	// Orphans has the blocks whose predecessors this node lacks.
 	Orphans []*block.Header
@@ -112,7 +112,7 @@ func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
 			break
 		}
 		for h != nil && h.Seq >= floor && (h.Seq >= s.First || ls.Replaced(h)) {
-			if h.Seq < s.First && len(b.Replaced) < wire.MaxReplaced {
+			if h.Seq < s.First {
 				b.Replaced = append(b.Replaced, wire.Version{Block: h.Ref(), Seq: h.Seq})
 			}
 			before := ls.predecessor(h)

@@ -27,7 +27,7 @@ func (ks *Keys) awaitsMissing(p *publisher, b *pending) bool {
 	if l == nil {
 		return false
 	}
-	if ks.foundMissing(b) {
+	if b.parts.more() || ks.foundMissing(b) {
 		ks.askAfresh(p, b)
 		return true
 	}
@@ -49,14 +49,24 @@ func (ks *Keys) foundMissing(b *pending) bool {
 	return slices.ContainsFunc(b.orphans, func(h *block.Header) bool { return ks.logs.HoldsDownTo(h, h.Seq-1) })
 }
 
-// askAfresh drops a block's receipts and asks for others. A new salt keeps out late answers to the earlier requests.
+// askAfresh drops a block's receipts and asks for others: for the whole branch if a missing version has come, or else
+// for the next part. A new salt keeps out late answers to the earlier requests.
 func (ks *Keys) askAfresh(p *publisher, b *pending) {
+	salt := b.confirm.Salt
 	ks.node.Bulk.Read(b.header, b.confirm.Block, func(body []byte) {
-		if !slices.Contains(p.pending, b) || !ks.foundMissing(b) {
+		if !slices.Contains(p.pending, b) || b.confirm.Salt != salt || ks.replicas(b) < ks.node.Network.Confirmations {
+			return
+		}
+		switch {
+		case ks.foundMissing(b):
+			b.parts, b.receipts, b.orphans = parts{}, tally{}, nil
+		case b.parts.more():
+			b.parts, b.receipts = parts{done: b.parts.end}, tally{base: b.receipts.base}
+		default:
 			return
 		}
 		b.confirm.Salt = ks.node.Env.Rand.Uint64()
-		b.sample, b.receipts, b.orphans, b.wait = replica.SampleOf(body, b.confirm.Salt), tally{}, nil, 0
+		b.sample, b.wait = replica.SampleOf(body, b.confirm.Salt), 0
 		ks.requestReceipts(p, b)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -155,7 +154,6 @@ func TestAReaderFarAheadOnALostBranchOfAnIdleKeyIsTold(t *testing.T) {
 
 func TestAReaderIsToldOfABranchThatExpiredBeforeItsOwnCameBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "is passed with no conflict")
 	w, left, other, disk := lostBranch(t)
 	producer, n := w.nodes[0], w.nodes[4]
 	producer.restart(disk)

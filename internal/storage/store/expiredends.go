@@ -28,7 +28,7 @@ type ExpiredEnd struct {
 	// Until is the highest number that was known when it expired. A reader may have passed Top on a node that never had it.
 	Until uint64 `json:"until"`
 
-	// The rest is this node's own. Learned says that it has the record from a peer, and had not saved the block.
+	// The rest is this node's own. Learned says that it has the record from a peer, and had not saved the block, or that it was a loose end.
 	Learned bool `json:"learned,omitempty"`
 	// Rejected says so instead if its application had refused the block.
 	Rejected bool `json:"rejected,omitempty"`

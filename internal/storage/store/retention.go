@@ -60,6 +60,7 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 	)
 	for _, h := range all {
 		mu.Lock()
+		r.index.resolveLoose(h)
 		outdated, released := r.outdated(h), r.released(h, keep)
 		expired := max(r.expired(h), outdated)
 		r.dropThrough(h, min(outdated, released), &h.beforeBase, none)
@@ -219,6 +220,10 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 	r.recordEnds(h, passed)
 	if moved == &h.beforeBase { // an evicted block is wanted back if its key returns
 		h.notePruned(dropped, r.index.clock)
+		if last := dropped[len(dropped)-1]; !last.old && last.Header.Seq < h.latest.Seq && len(h.versions(last.Header.Seq+1)) == 0 {
+			h.noteLoose(last.Header)
+			r.index.markUnwritten(h)
+		}
 	}
 	if last := passed[len(passed)-1].Header; last.Seq > moved.Seq {
 		*moved = Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}

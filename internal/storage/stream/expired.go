@@ -57,6 +57,11 @@ func (f *Follower) judgeExpired(l *lane) {
 	if end, ok := f.expiredLatest(l); ok && l.Avoided(end.Header) {
 		f.miss(l, end)
 	}
+	for _, h := range f.store.LooseEnds(l.Producer) {
+		if end := (store.ExpiredEnd{Header: h, Rival: h}); h.Seq <= l.Seq && !l.Settled(end.ID()) && l.Avoided(h) {
+			f.miss(l, end)
+		}
+	}
 	l.expired.ahead = slices.DeleteFunc(l.expired.ahead, func(e store.ExpiredEnd) bool {
 		if e.Header.Seq > l.Seq {
 			return false

@@ -104,13 +104,13 @@ func TestAnOpenStreamThatWasNotReadIsToldOfASiblingThatExpired(t *testing.T) {
 	}
 }
 
-// lostBranch returns a cursor far along a branch that only a lost disk holds, and the block that took its place and has expired.
-func lostBranch(t *testing.T) (w *world, left stream.Cursor, other *block.Header, disk *memfs.FS) {
+// lostBranch returns a cursor at the end of a branch that only a lost disk holds, and the block that took its place and has expired.
+func lostBranch(t *testing.T, length uint64) (w *world, left stream.Cursor, other *block.Header, disk *memfs.FS) {
 	w = newWorld(t, 5, 1)
 	producer := w.nodes[0]
 	w.history(1, 4, 100)
 	w.isolate(0)
-	for seq := uint64(5); seq < 5+2*nearAnchors; seq++ {
+	for seq := uint64(5); seq < 5+length; seq++ {
 		producer.answer(w.body(100), seq)
 	}
 	_, left = resume(t, producer, nil)
@@ -125,7 +125,7 @@ func lostBranch(t *testing.T) (w *world, left stream.Cursor, other *block.Header
 
 func TestAReaderFarAheadOnALostBranchOfAnIdleKeyIsTold(t *testing.T) {
 	t.Parallel()
-	w, left, other, _ := lostBranch(t)
+	w, left, other, _ := lostBranch(t, 2*nearAnchors)
 	n := w.nodes[4]
 
 	var now time.Duration
@@ -154,7 +154,7 @@ func TestAReaderFarAheadOnALostBranchOfAnIdleKeyIsTold(t *testing.T) {
 
 func TestAReaderIsToldOfABranchThatExpiredBeforeItsOwnCameBack(t *testing.T) {
 	t.Parallel()
-	w, left, other, disk := lostBranch(t)
+	w, left, other, disk := lostBranch(t, 2*nearAnchors)
 	producer, n := w.nodes[0], w.nodes[4]
 	producer.restart(disk)
 	w.redial()
@@ -167,5 +167,21 @@ func TestAReaderIsToldOfABranchThatExpiredBeforeItsOwnCameBack(t *testing.T) {
 	now = grace
 	if got = append(got, events(reader)...); !slices.ContainsFunc(got, isConflictOver(other)) {
 		t.Errorf("the block %s is passed with no conflict", describe(other))
+	}
+}
+
+func TestEveryNodeTellsOfABranchThatExpiredBeforeAnotherCameBack(t *testing.T) {
+	t.Parallel()
+	for _, length := range []uint64{1, 2, 2 * nearAnchors} {
+		w, left, other, disk := lostBranch(t, length)
+		w.nodes[0].restart(disk)
+		w.redial()
+		w.run(5 * time.Minute)
+		for _, n := range w.nodes {
+			got, _ := resume(t, n, left)
+			if !slices.ContainsFunc(got, isConflictOver(other)) {
+				t.Errorf("after %d lost blocks, node %d passes %s with no conflict", length, n.index, describe(other))
+			}
+		}
 	}
 }

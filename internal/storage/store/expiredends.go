@@ -113,6 +113,15 @@ func (s *Store) ExpiredEnds(producer ident.Key) (_ ExpiredEnds, sum uint32) {
 	return ends.all, ends.sum
 }
 
+// KnowsBlock reports whether a header's body is held, or has a record of its own.
+func (s *Store) KnowsBlock(header *block.Header) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	h := s.index.of(header.Producer)
+	names := func(e ExpiredEnd) bool { return byBlock(e, ExpiredEnd{Header: header}) == 0 }
+	return h.withHash(header.Seq, header.Hash) != nil || slices.ContainsFunc(h.ends.all, names)
+}
+
 // LearnExpiredEnd takes in a peer's record, which the caller has verified. The next Prune writes it.
 func (s *Store) LearnExpiredEnd(e ExpiredEnd, rejected bool) {
 	s.update(func() {

@@ -16,6 +16,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // Records has the highest headers of some keys kept by other nodes, and finds them again.
@@ -124,7 +125,8 @@ func (rec *Records) sendRecord(r *recorders) {
 	r.unsent = nil
 }
 
-// OnRecord keeps a header that is its producer's highest. A sentry passes on that of a private peer.
+// OnRecord keeps a header that is its producer's highest, or as an expired end if it is bare and rivals that.
+// A sentry passes on that of a private peer.
 func (rec *Records) OnRecord(from *peer.Peer, m *wire.Record) {
 	h, l := &m.Header, rec.logs.Of(m.Header.Producer)
 	if rec.node.IsPrivate(from) && rec.trackForPrivatePeer(h.Producer) {
@@ -132,15 +134,27 @@ func (rec *Records) OnRecord(from *peer.Peer, m *wire.Record) {
 	}
 	w := rec.wants.Find(h.Ref())
 	aboutToBeSaved := w != nil && w.Whole() && !rec.saver.Failing()
+	rivalsTop := l != nil && m.Bare && rec.rivalsTop(l, h)
 	switch {
-	case l != nil && (h.Seq <= l.Top || aboutToBeSaved):
+	case l != nil && (h.Seq <= l.Top && !rivalsTop || aboutToBeSaved):
 	case l == nil || l.Closed() || h.Seq > rec.wants.Horizon(l) || !rec.node.Charge(from, local.RequestCost):
 		rec.node.Env.Count("drop_record_unwelcome")
-	case rec.node.Genuine(h):
-		rec.logs.KeepLatest(l, h)
-	default:
+	case !rec.node.Genuine(h):
 		from.Forged(rec.node.Now())
+	case rivalsTop:
+		end := store.ExpiredEnd{Header: new(*h), Rival: rec.logs.Latest(l), Top: h.Seq, Until: h.Seq}
+		rec.node.Store.LearnExpiredEnd(end, rec.wants.HasRejected(l, h))
+		rec.logs.Refresh(l)
+	default:
+		rec.logs.KeepLatest(l, h)
 	}
+}
+
+// rivalsTop reports whether a header is of another body at the highest number, which is news to this node.
+func (rec *Records) rivalsTop(l *logs.Log, h *block.Header) bool {
+	latest := rec.logs.Latest(l)
+	return latest != nil && latest.Seq == h.Seq && latest.Hash != h.Hash && h.WellFormed() &&
+		rec.wants.Find(h.Ref()) == nil && !rec.node.Store.KnowsBlock(h)
 }
 
 // AskAround asks all contacts, private peers and a key's recorders, and reports whether each has answered since a time or is silent.

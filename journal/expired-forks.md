@@ -122,11 +122,32 @@ The prices:
 - A conflict has no position, so it repeats until the next block's is stored. With no lineage, or in a cursor that was cut to fit a URL, it repeats on every resume.
 - A reader that took over eight blocks which were then lost everywhere, of a key that stays idle, gets the `possible` conflict though nothing forked. The node sees the same in both runs.
 
-**Still open.** If the lost branch comes back after the other has expired, its header replaces the latest one, which was the only trace of the other
+**Open then, and [since fixed](#a-lost-branch-that-comes-back).** If the lost branch comes back after the other has expired, its header replaces the latest one, which was the only trace of the other
 (`TestAReaderIsToldOfABranchThatExpiredBeforeItsOwnCameBack`). No two surviving headers contest a number, so there is no record that peers would take.
 To keep every replaced latest header would warn the readers of unforked keys on each node that was down for an hour. It is not shown to be beyond a fix: the returning disk has the headers that would prove the fork.
 
 300 fresh schedules from 4000001 pass. One of them, 4000038, had a stuck consumer in an earlier run, before this change was merged with the fix for false ends.
+
+## A lost branch that comes back
+
+An expired latest header that is replaced by one that does not follow it is now kept as a *loose end*. So is the last block that a node prunes before a hole.
+
+| what to do with such a header | verdict |
+| --- | --- |
+| Make a record of it at once | The next header is often far above it, and shows nothing. A node that was down for an hour would warn the readers of an unforked key. Not built. |
+| Compare it with the header that replaces it, and then drop it | The highest header can come first, and the one that contests it later or never. Not built. |
+| **Keep it until a header follows or contests it** | Chosen. A contest makes an ordinary record. Until then only a position that names another block there is told, so an unforked key causes no event. |
+
+That passed the marked test. I then tried lost branches of 1, 2, 3 and 20 blocks, with the reader on the returning node and on another. One of the eight was still silent:
+with one lost block neither header outranks the other, so the returning node never saw the other branch. Peers now send it their expired header when the tips differ, and it makes the record.
+
+What remains, by argument and not by test:
+
+- **Only a far header comes back, and the position has no anchor at the loose end.** Take a key that confirms block 5, is cut off, and signs 6 to 30, which a reader takes and which then expire everywhere.
+  In a second run the block 5 that the others hold is of another branch. In both, those nodes have a header 5 and a header 30, and the reader names only numbers near 30.
+  The runs differ only in hashes whose preimages are gone. To tell that reader is to warn one of a key that never forked.
+- **Branches whose bodies are equal at the loose end** differ only in `Parent`, which a record's proof does not use. Only a position with an anchor there is told. That is a limit of the proof, not of what nodes can know.
+- **A fifth unresolved loose end** of a producer displaces the oldest on that node.
 
 ## The cost beside old nodes
 

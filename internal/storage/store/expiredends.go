@@ -36,8 +36,8 @@ type ExpiredEnd struct {
 
 // Contests reports whether a header shows that the number of another has several versions. They may be one header.
 func Contests(rival, h *block.Header) bool {
-	beside := rival.Seq == h.Seq && (rival.Replaces || rival.Hash != h.Hash)
-	above := rival.Seq == h.Seq+1 && rival.Prev != h.Hash && rival.Prev != ident.Hash{}
+	beside := rival.Seq == h.Seq && (rival.Replaces || rival.Hash != h.Hash || rival.Parent != h.Parent && rival.Parent != 0 && h.Parent != 0)
+	above := rival.Seq == h.Seq+1 && !rival.Follows(h) && rival.Prev != ident.Hash{}
 	return rival.Producer == h.Producer && (beside || above)
 }
 

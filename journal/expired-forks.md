@@ -141,12 +141,13 @@ An expired latest header that is replaced by one that does not follow it is now 
 That passed the marked test. I then tried lost branches of 1, 2, 3 and 20 blocks, with the reader on the returning node and on another. One of the eight was still silent:
 with one lost block neither header outranks the other, so the returning node never saw the other branch. Peers now send it their expired header when the tips differ, and it makes the record.
 
+Branches whose bodies are equal at the loose end differ only in `Parent`. A record's proof now uses that too (`TestALooseEndWithTheBodyOfItsRivalBecomesARecord`).
+
 What remains, by argument and not by test:
 
 - **Only a far header comes back, and the position has no anchor at the loose end.** Take a key that confirms block 5, is cut off, and signs 6 to 30, which a reader takes and which then expire everywhere.
   In a second run the block 5 that the others hold is of another branch. In both, those nodes have a header 5 and a header 30, and the reader names only numbers near 30.
   The runs differ only in hashes whose preimages are gone. To tell that reader is to warn one of a key that never forked.
-- **Branches whose bodies are equal at the loose end** differ only in `Parent`, which a record's proof does not use. Only a position with an anchor there is told. That is a limit of the proof, not of what nodes can know.
 - **A fifth unresolved loose end** of a producer displaces the oldest on that node.
 
 ## The cost beside old nodes

@@ -45,6 +45,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [pull](pull.md) | one request for repair and catch-up; interrupted pushes, loss and slow links |
 | [pull-budget](pull-budget.md) | one token bucket in place of the rations, and the only holder of a block |
 | [slow-and-lossy-links](slow-and-lossy-links.md) | estimates that stayed low, lost Pulls, and slow links full of the wrong blocks |
+| [small-backlog](small-backlog.md) | listing and pulling thousands of small blocks a second |
 | [catch-up](catch-up.md) † | filling a downlink from many peers |
 | [floods](floods.md) † | what one identity may draw of an old block, and why identities stay free |
 | [upload-bounds](upload-bounds.md) † | blocks that were never pushed, and what random faults do to promise 4 |

@@ -8,6 +8,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
+	"github.com/larkcast/larkcast/internal/storage/store"
 )
 
 // claimMore has a holder claim a producer's blocks up to top, and list further headers, whose bodies it lacks, with its own.
@@ -79,4 +80,49 @@ func TestABacklogIsSparedOnlyByListedSizesAndBesideAnActiveProducer(t *testing.T
 			}
 		})
 	}
+}
+
+// backlogOfSmallBlocks restarts a node that lacks 1,500 blocks, which two peers have.
+func backlogOfSmallBlocks(t *testing.T) (w *world, n *node, headers []*block.Header) {
+	w = newWorld(t, 3, 1)
+	n = w.nodes[2]
+	n.kill()
+	var (
+		items []store.Item
+		prev  ident.Hash
+	)
+	for seq := range uint64(1500) {
+		body := w.body(100)
+		h := w.sign(0, seq+1, prev, body)
+		prev, headers, items = h.Hash, append(headers, h), append(items, store.Item{Header: h, Body: body, Age: 30 * time.Second})
+	}
+	for _, holder := range w.nodes[:2] {
+		holder.Store.SaveAll(items, holder.env.Now())
+		holder.restart(nil)
+	}
+	w.ready(w.nodes[:2]...)
+	n.restart(nil)
+	w.until(5*time.Second, "the first block comes", func() bool { return n.holds(headers[0]) })
+	return w, n, headers
+}
+
+func TestSmallBlocksAreListedAndPulledByTheHundredInARoundTrip(t *testing.T) {
+	t.Parallel()
+	w, n, headers := backlogOfSmallBlocks(t)
+	w.until(12*2*oneWay, "it has them all", func() bool { return n.holds(headers...) })
+}
+
+func TestAPeerThatIgnoresTheListsSentAheadHoldsUpNoBlock(t *testing.T) {
+	t.Parallel()
+	w, n, headers := backlogOfSmallBlocks(t)
+	for _, holder := range w.nodes[:2] {
+		holder.alter = func(m wire.Message) wire.Message {
+			if listed, ok := m.(*wire.Headers); ok && listed.Nonce == 0 {
+				return nil
+			}
+			return m
+		}
+	}
+	oneListARoundTrip := time.Duration(len(headers)/48+4) * 2 * oneWay
+	w.until(oneListARoundTrip+time.Second/2, "it has them all", func() bool { return n.holds(headers...) })
 }

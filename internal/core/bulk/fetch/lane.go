@@ -42,6 +42,7 @@ func newProducer() *producer { return &producer{queues: [kinds]queue{{index: -1}
 type queue struct {
 	waiting []*Target // by sequence number
 	load    int       // of those that are open
+	earned  int       // how many may be open beyond openBlocks
 	last    env.Time  // the latest deadline given
 	rank    env.Time  // the deadline of the first that waits
 	index   int       // in the lane's turns, or -1
@@ -61,7 +62,7 @@ func (f *Fetcher) enqueue(t *Target) {
 	}
 	l, q := &f.lanes[t.kind], &t.producer.queues[t.kind]
 	if q.empty() {
-		l.producers, q.last = l.producers+1, 0
+		l.producers, q.last, q.earned = l.producers+1, 0, 0
 	}
 	if t.kind == live {
 		q.last = min(max(q.last, now), now+2*liveFor) + uplink.Duration(int(t.Header.Size)*l.producers, f.rate())
@@ -80,6 +81,9 @@ func (f *Fetcher) dequeue(t *Target) {
 	if t.state == open {
 		l.open, l.load, q.load = slices.DeleteFunc(l.open, same), l.load-t.load, q.load-t.load
 		t.claims, t.requests, t.asked, t.widenAt = nil, nil, nil, 0
+		if t.kind == old && t.pulled > 0 && !t.collecting() {
+			q.earned = min(q.earned+openGrowth, mostOpen-openBlocks)
+		}
 	} else {
 		q.waiting = slices.DeleteFunc(q.waiting, same)
 	}
@@ -174,7 +178,7 @@ func (f *Fetcher) admit(k kind) {
 			f.demote(t)
 			continue
 		}
-		t.state, t.load = open, min(max(int(float64(t.Header.Size)/room*fullLoad), fullLoad/openBlocks), fullLoad/2)
+		t.state, t.load = open, min(max(int(float64(t.Header.Size)/room*fullLoad), fullLoad/(openBlocks+q.earned)), fullLoad/2)
 		q.waiting, q.load, l.load = slices.Delete(q.waiting, 0, 1), q.load+t.load, l.load+t.load
 		at := len(l.open)
 		for k == live && at > 0 && l.open[at-1].deadline > t.deadline {

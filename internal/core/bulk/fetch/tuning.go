@@ -18,8 +18,9 @@ const (
 	// More keeps more peers busy with a block each, and takes more memory and finishes blocks less in order.
 	openTime         = 2 * time.Second
 	minOpen, maxOpen = 3 << 20, 64 << 20
-	// openBlocks bounds their number. More is faster for small blocks, and makes each review longer.
-	openBlocks = 64
+	// openBlocks bounds their number. It takes more small blocks to fill a path, so each that is pulled adds openGrowth,
+	// up to mostOpen, until the producer has none in the lane. More makes each review longer.
+	openBlocks, openGrowth, mostOpen = 64, 16, 1024
 	// maxHeld bounds the bytes of all assemblies, and maxHeldEach those of one producer, beyond which a
 	// push is not collected. What a push brought of a block that goes to the old lane is kept within keptOld.
 	maxHeld, maxHeldEach, keptOld = 512 << 20, 96 << 20, 32 << 20

@@ -64,6 +64,7 @@ func (ws *Wants) Connect(
 // backlog is what is awaited of one producer, and what has become of its earlier headers.
 type backlog struct {
 	wants            []*Want         // by sequence number
+	earned           int             // how many of them the limits leave out
 	agesUnchecked    bool            // checkAges is about to run
 	unserved         []*unserved     // oldest first
 	unadmitted       []unadmitted    // oldest first

@@ -44,6 +44,7 @@ func (ws *Wants) KeptWaiting(l *logs.Log, p *peer.Peer, since env.Time) bool {
 func (ws *Wants) noteServed(l *logs.Log, w *Want) {
 	awaited := ws.backlogs.Of(l)
 	if awaited.undelivered = 0; w.Pulled() {
+		awaited.earn(w.Header)
 		for _, u := range awaited.unserved {
 			u.failed = slices.DeleteFunc(u.failed, func(p *peer.Peer) bool { return slices.Contains(w.Holders(), p) })
 		}

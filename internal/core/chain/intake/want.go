@@ -94,7 +94,15 @@ func (ws *Wants) unwant(w *Want) {
 	delete(ws.byRef, w.Ref)
 	ws.limiter.Refund(w.Log, w.charged)
 	w.charged = limits.Allowance{}
-	ws.backlogs.Of(w.Log).wants = slices.DeleteFunc(ws.Of(w.Log), func(other *Want) bool { return other == w })
+	awaited := ws.backlogs.Of(w.Log)
+	versions, end := ws.Between(w.Log, w.Header.Seq, w.Header.Seq)
+	if i := slices.Index(versions, w); i >= 0 {
+		at := end - len(versions) + i
+		awaited.wants = slices.Delete(awaited.wants, at, at+1)
+	}
+	if len(awaited.wants) == 0 {
+		awaited.earned = 0
+	}
 }
 
 // InOrder returns all wants, in an order that does not depend on the map's.

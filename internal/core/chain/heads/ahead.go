@@ -1,0 +1,53 @@
+package heads
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/chain/local"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+const (
+	// answerBytes is about what the full answer to one List takes on the wire.
+	answerBytes = local.MaxEntries / local.EntriesPerDatagram * block.MaxShred
+	// Answers to Lists that are sent ahead take up to aheadShare of the path. They come in a burst, so more
+	// makes a live block wait longer behind them, and less slows the catch-up of the smallest blocks.
+	aheadShare = 0.25
+)
+
+// listAhead fills the path to a peer whose last answer was of use: it asks for the numbers beyond those that one answer
+// to the claim's own List can bring. That List follows these, so its answer ends the round, and what is missing then is
+// asked for again. It always names the lowest gaps, so a peer that sits on its share holds up nobody else.
+func (tb *Table) listAhead(l *logs.Log, cl *Claim, lowest uint64) {
+	p, room := cl.Row.Peer, tb.wants.Room(l)-local.MaxEntries
+	var taken []wire.Span
+	for _, other := range tb.Claims(l) {
+		if other.list.Open() {
+			taken, room = append(taken, other.ahead...), room-len(other.ahead)*local.MaxEntries
+		}
+	}
+	_, rate := tb.node.Uplink.Rates()
+	if p.UpKbit > 0 {
+		rate = min(rate, float64(p.UpKbit)*wire.Kbit)
+	}
+	lists := min(int(aheadShare*rate*p.RTT.Seconds())/answerBytes/len(tb.claimed), room/local.MaxEntries)
+	if lists <= 0 {
+		return
+	}
+	for _, gap := range tb.wants.Gaps(l, p, lowest+local.MaxEntries, cl.Last()) {
+		for seq := gap.First; seq <= gap.Last; {
+			if i := slices.IndexFunc(taken, func(s wire.Span) bool { return s.First <= seq && seq <= s.Last }); i >= 0 {
+				seq = taken[i].Last + 1
+				continue
+			}
+			if len(cl.ahead) == lists || !cl.Row.lists.Take(tb.node.Now(), 1, local.ListRate, local.ListBurst) {
+				return
+			}
+			span := wire.Span{First: seq, Last: min(seq+local.MaxEntries-1, gap.Last)}
+			tb.RequestHeaders(l, p, 0, []wire.Span{span}, false)
+			cl.ahead, seq = append(cl.ahead, span), span.Last+1
+		}
+	}
+}

@@ -40,3 +40,25 @@ Weight and last cannot be told apart on these scenarios, nor on 150 fresh full-s
 both passed. **Last was kept**, on reasoning and not on a measured gain: with only spare stripes in its way
 repair gets four fifths of the link and not half, and pulls still cannot take over a fifth from stripes
 that a subtree is waiting for. It costs about 20 lines more.
+
+## A reserve at the producer
+
+**The problem.** A producer dropped its spare stripes once all members of a one-neighbourhood network were done. But a fast link has sent
+them before anybody can say so. Among four real nodes on loopback it sent 3.3 copies of blocks of 2 MB, and 3.7 of blocks of 16 MiB, and
+the delegates checked them all while they should have been relaying.
+
+**Now** it keeps them until a member is still not done 50 ms after its last send, or after the last hop's planned time if that is more,
+plus the pause that is allowed where processors are short. It then sends 1.33 to 1.38 copies, which is the push with its headers.
+
+| who keeps a reserve | result: simulated p95 in seconds among 12 nodes, seeds 1 to 3, before and after |
+| --- | --- |
+| Every producer whose neighbourhood is the whole network | `hostile-third` 1.09, 0.63, 0.54 and 0.82, 0.82, 0.92. In `larkspur` it saved 0.03 to 0.08 of the nodes' upload, since Done comes too late. |
+| **Only if all members are within 25 ms, and none has asked for a larger push** | Those scenarios keep no reserve. On gigabit links 2 ms apart: calm 0.052 both times, with an upload of 1.39, 1.39, 1.37 and 1.28, 1.32, 1.27. |
+
+It has a price on such links. With 30% of the nodes turning mute, the p95 over twelve blocks, which is about the worst block, went from 0.114, 0.065 and 0.113 to
+0.189, 0.117 and 0.125, and the median rose by 2 ms at most. With 30% killed it went from 0.075, 0.065 and 0.072 to 0.081, 0.077 and 0.079.
+
+**Wrong guess.** That a wait which is shorter than the top-up's own could cost nothing at any distance. Each reroute and each repeated shred starts it anew.
+
+**Not built.** A reserve in a larger network. Its producer hears only from its own neighbourhood, so it cannot know that no other needs a top-up.
+Spare stripes there wait behind all pushed data, so they take only a link that would be idle.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/mesh/handoff"
-	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
@@ -62,8 +61,7 @@ func (f *flight) idle() bool {
 	if state := f.parts.State(); state != assembly.Complete && state != assembly.Passing {
 		return false
 	}
-	lacking := func(p *peer.Peer) bool { return !f.member(p).done && !f.member(p).producer }
-	if f.mirror != nil && slices.ContainsFunc(f.Table.Private(), lacking) {
+	if f.mirror != nil && slices.ContainsFunc(f.Table.Private(), f.lacking) || len(f.reserve) > 0 && slices.ContainsFunc(f.neighbours(), f.lacking) {
 		return false
 	}
 	for _, a := range f.audits {
@@ -76,7 +74,7 @@ func (f *flight) idle() bool {
 	}
 	mayPush := f.own || f.queued > 0 || f.promised > 0 || !f.review.done
 	return !slices.ContainsFunc(f.inOrder, func(d *duty) bool {
-		return d.quiet.Active() || slices.ContainsFunc(d.handoffs, unacked) || mayPush && slices.ContainsFunc(d.leaves, lacking)
+		return d.quiet.Active() || slices.ContainsFunc(d.handoffs, unacked) || mayPush && slices.ContainsFunc(d.leaves, f.lacking)
 	})
 }
 

@@ -1,0 +1,53 @@
+package striped
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+func TestSpareStripesWaitUntilAMemberIsOverdue(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	b := newSample(0, 300_000, 3)
+	usual, more := advice{push: minPush, burst: maxBurst}, advice{push: 1.6, burst: maxBurst}
+	all, pushed := b.Layout().Stripes(), usual.stripes(b.Layout())
+	for name, c := range map[string]struct {
+		depth, done  int
+		distance     time.Duration
+		advice       advice
+		atOnce, want int
+	}{
+		"all are done":        {0, 2, roundTrip, usual, pushed, pushed},
+		"one is not":          {0, 1, roundTrip, usual, pushed, all},
+		"one asks for more":   {0, 2, roundTrip, more, all, all},
+		"one is far":          {0, 2, topUpHorizon, usual, all, all},
+		"not all are members": {1, 2, roundTrip, usual, all, all},
+	} {
+		r, dealt := newRig(2, c.depth), 0
+		r.Contacts[0].RTT = c.distance
+		r.onSend = func(to *peer.Peer, m wire.Message) {
+			manifest, ok := m.(*wire.Manifest)
+			if !ok {
+				return
+			}
+			r.Env.After(roundTrip, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: manifest.Proof.Stripe, Shreds: 0xffff}) })
+			if dealt++; dealt == c.atOnce {
+				r.Env.After(2*roundTrip, func() {
+					for _, p := range r.Contacts[:c.done] {
+						r.Announced(p, b.Ref())
+					}
+				})
+			}
+		}
+		r.hear(r.Contacts[0], &wire.Done{Advice: c.advice.wire()})
+		r.Originate(b.Header, b.coded)
+		if reserved := len(r.flights[b.Ref()].reserve); reserved != all-c.atOnce {
+			t.Errorf("%s: %d of %d stripes are in reserve, want %d", name, reserved, all, all-c.atOnce)
+		}
+		if r.run(time.Second); dealt != c.want {
+			t.Errorf("%s: %d of %d stripes were dealt, want %d", name, dealt, all, c.want)
+		}
+	}
+}

@@ -95,6 +95,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [event-loop-stalls](event-loop-stalls.md) | timers that never let a turn end, and the watchdog |
 | [lean](lean.md) | cutting the processor time and memory of a node |
 | [cpu-roofline](cpu-roofline.md) | what a node and a machine of twenty must spend, and what cold caches add |
+| [large-publish](large-publish.md) | the stages of a large publish, their roofline, and which of them run side by side |
 | [block-path](block-path.md) | what a block costs a node: our own erasure coder, reused memory and fewer wake-ups |
 | [fewer-packets](fewer-packets.md) | joined stripes, rare pings, and fewer announcements and probes |
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/parallel"
 	"github.com/larkcast/larkcast/internal/proto/shred/sha16"
 )
 
@@ -26,9 +27,19 @@ func digestsOf(shreds [][]byte) (digests [Batch]block.Digest) {
 	return digests
 }
 
+// digestPart is how many shreds a worker takes at a time.
+const digestPart = 16 * Batch
+
 // fillDigests hashes the shreds whose digests are still zero.
 func fillDigests(digests []block.Digest, shred func(index int) []byte) {
-	for next := 0; next < len(digests); {
+	parts := (len(digests) + digestPart - 1) / digestPart
+	parallel.Each(parallel.Workers(len(digests)*len(shred(0))), parts, func(_, part int) {
+		fillDigestsFrom(part*digestPart, digests[:min(len(digests), (part+1)*digestPart)], shred)
+	})
+}
+
+func fillDigestsFrom(next int, digests []block.Digest, shred func(index int) []byte) {
+	for next < len(digests) {
 		var (
 			indexes [Batch]int
 			shreds  [Batch][]byte

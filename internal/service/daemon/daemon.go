@@ -57,7 +57,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	c.Node.Logger = slog.New(queue)
 	relaxTimers()
 	limitMemory(c.Memory)
-	processors := newGovernor(c.Processors)
+	governor := newGovernor(c.Processors)
 	log := c.Node.Logger
 	file := watchNetworkFile(c.Node.NetworkFile, log)
 	node, err := larkcast.StartOn(ctx, cmp.Or[machine.Machine](c.Machine, machine.Real{}), c.Node)
@@ -87,7 +87,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		case <-c.Reload:
 			file.reload()
 		case now := <-watch.C:
-			processors.adjust(now, CPUTime())
+			governor.adjust(now, CPUTime())
 			limitMemory(c.Memory)
 			file.poll()
 		}

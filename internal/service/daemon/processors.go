@@ -1,9 +1,10 @@
 package daemon
 
 import (
-	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/host/processors"
 )
 
 const (
@@ -18,14 +19,15 @@ const (
 // governor sets GOMAXPROCS by the load. While Go has a processor to spare, it wakes a second thread
 // to look for work each time that it wakes one, and a node wakes all the time.
 type governor struct {
-	most int // or 0, to leave it alone
 	at   time.Time
 	used time.Duration
 }
 
+// newGovernor leaves GOMAXPROCS alone if most is 0.
 func newGovernor(most int) *governor {
-	runtime.GOMAXPROCS(most) // a node that starts may have much to catch up on
-	return &governor{most: most, at: time.Now(), used: CPUTime()}
+	processors.Limit(most)
+	processors.TakeAll() // a node that starts may have much to catch up on
+	return &governor{at: time.Now(), used: CPUTime()}
 }
 
 // adjust goes by the load since the last call.
@@ -33,9 +35,9 @@ func (g *governor) adjust(now time.Time, used time.Duration) {
 	share := float64(used-g.used) / float64(now.Sub(g.at))
 	switch g.at, g.used = now, used; {
 	case share > busyShare:
-		runtime.GOMAXPROCS(g.most)
+		processors.TakeAll()
 	case share < idleShare:
-		runtime.GOMAXPROCS(min(1, g.most))
+		processors.KeepOne()
 	}
 }
 

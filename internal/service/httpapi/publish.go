@@ -79,6 +79,7 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	d.NoCopy = r.ContentLength > 0 // the buffer for a body of unknown length may be twice its size
 	client, release := lingering(r)
 	defer release()
 	ctx, cancel := context.WithTimeout(client, wait)

@@ -12,3 +12,8 @@ func uncache(f *os.File, from, to int64) {
 	from &^= largestPage - 1
 	_ = unix.Fadvise(int(f.Fd()), from, to-from, unix.FADV_DONTNEED)
 }
+
+// beginWriteback has the disk start on a part of a file. It waits for nothing, and leaves any error for the sync to report.
+func beginWriteback(f *os.File, from, to int64) {
+	_ = unix.SyncFileRange(int(f.Fd()), from, to-from, unix.SYNC_FILE_RANGE_WRITE)
+}

@@ -5,3 +5,5 @@ package vfs
 import "os"
 
 func uncache(*os.File, int64, int64) {}
+
+func beginWriteback(*os.File, int64, int64) {}

@@ -20,6 +20,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"github.com/larkcast/larkcast/internal/proto/parallel"
 )
 
 //go:generate go run -C ../gen ./gfni -out ../gfni/rows_amd64.s -stubs ../gfni/rows_amd64.go -pkg gfni
@@ -94,9 +96,14 @@ func solve(t task) {
 		d = &decoder{field: theField()}
 	}
 	d.plan(t)
-	for offset := 0; offset < t.shredSize; offset += rowBytes {
-		d.decodeRow(offset)
+	workers := parallel.Workers(t.data * t.shredSize)
+	for len(d.rooms) < workers {
+		d.rooms = append(d.rooms, nil)
 	}
+	parallel.Each(workers, t.shredSize/rowBytes, func(worker, i int) {
+		d.rooms[worker] = resized(d.rooms[worker], (d.knownSpans+1)<<d.stages)
+		d.decodeRow(d.rooms[worker], i*rowBytes)
+	})
 	clear(d.shreds) // so that they can be freed
 	spare.Store(d)
 }
@@ -126,9 +133,10 @@ type decoder struct {
 	logs    []int64
 	shreds  []*byte
 	factors []factor
-	rows    []row
 
-	sum []row // for the span that is being recovered
+	knownSpans int
+	// rooms has each worker's rows: those of the span that it is recovering, and then each known span's coefficients.
+	rooms [][]row
 }
 
 // span is 2^s positions, of which some are known or missing.
@@ -141,8 +149,9 @@ type span struct {
 	// twiddles has those of a stage with n groups from index n on.
 	twiddles []factor
 	// mixing has, for each of the other spans, what its polynomial is multiplied by here.
-	mixing       []factor
-	coefficients []row
+	mixing []factor
+	// coefficients is where those of a span with anything known begin in a room.
+	coefficients int
 }
 
 // plan works out all that is the same for every row.
@@ -185,6 +194,13 @@ func (d *decoder) plan(t task) {
 			s.missing[at], s.weights[at], s.anyMissing = start, d.power(-logWeight), true
 		}
 	}
+	d.knownSpans = 0
+	for i := range d.spans {
+		if s := &d.spans[i]; s.anyKnown {
+			d.knownSpans++
+			s.coefficients = d.knownSpans * size
+		}
+	}
 }
 
 // layOutSpans gives each span its memory, and the factors that follow from its place alone.
@@ -192,12 +208,10 @@ func (d *decoder) layOutSpans() {
 	size, count := 1<<d.stages, len(d.spans)
 	d.shreds = zeroed(d.shreds, count*2*size)
 	d.factors = resized(d.factors, count*(2*size+count))
-	d.rows = resized(d.rows, (count+1)*size)
-	shreds, factors, rows := d.shreds, d.factors, d.rows
-	d.sum = cut(&rows, size)
+	shreds, factors := d.shreds, d.factors
 	for i := range d.spans {
 		s := &d.spans[i]
-		s.known, s.missing, s.coefficients = cut(&shreds, size), cut(&shreds, size), cut(&rows, size)
+		s.known, s.missing = cut(&shreds, size), cut(&shreds, size)
 		s.weights, s.twiddles, s.mixing = cut(&factors, size), cut(&factors, size), cut(&factors, count)
 		for stage := range d.stages {
 			groups := size >> (stage + 1)
@@ -212,16 +226,17 @@ func (d *decoder) layOutSpans() {
 }
 
 // decodeRow recovers 128 bytes of each missing shred.
-func (d *decoder) decodeRow(offset int) {
+func (d *decoder) decodeRow(room []row, offset int) {
 	size := 1 << d.stages
+	sum := room[:size]
 	for i := range d.spans {
 		s := &d.spans[i]
 		if !s.anyKnown {
 			continue
 		}
-		gather(&s.coefficients[0], &s.known[0], &s.weights[0], size, offset)
+		gather(&room[s.coefficients], &s.known[0], &s.weights[0], size, offset)
 		for groups := size / 2; groups >= 1; groups /= 2 {
-			inverseStage(&s.coefficients[0], groups, size/groups/2, &s.twiddles[groups])
+			inverseStage(&room[s.coefficients], groups, size/groups/2, &s.twiddles[groups])
 		}
 	}
 	for i := range d.spans {
@@ -230,19 +245,19 @@ func (d *decoder) decodeRow(offset int) {
 			continue
 		}
 		// In this basis, the derivative moves each coefficient to every index that lacks one of its index's bits.
-		clear(d.sum)
+		clear(sum)
 		for groups := 1; s.anyKnown && groups < size; groups *= 2 {
-			addUpperHalves(&d.sum[0], &s.coefficients[0], groups, size/groups/2)
+			addUpperHalves(&sum[0], &room[s.coefficients], groups, size/groups/2)
 		}
 		for j := range d.spans {
 			if j != i && d.spans[j].anyKnown {
-				addScaled(&d.sum[0], &d.spans[j].coefficients[0], size, &s.mixing[j])
+				addScaled(&sum[0], &room[d.spans[j].coefficients], size, &s.mixing[j])
 			}
 		}
 		for groups := 1; groups < size; groups *= 2 {
-			forwardStage(&d.sum[0], groups, size/groups/2, &s.twiddles[groups])
+			forwardStage(&sum[0], groups, size/groups/2, &s.twiddles[groups])
 		}
-		scatter(&d.sum[0], &s.missing[0], &s.weights[0], size, offset)
+		scatter(&sum[0], &s.missing[0], &s.weights[0], size, offset)
 	}
 }
 

@@ -80,7 +80,7 @@ func TestAStallingVoterWhoseUplinkFellWhileIdleLosesNothing(t *testing.T) {
 func (n *node) castPatiently(data string, patience time.Duration, answer func(error)) {
 	n.do(func() {
 		n.AwaitCredit(patience, func() {
-			vote, err := n.Draft(n.self, []byte(data))
+			vote, err := n.Draft(n.self, []byte(data), false)
 			if err == nil {
 				vote.Sig = n.w.suite.Sign(n.key, vote.AppendSigned(nil, n.roll.domain))
 				err = n.Cast(vote)
@@ -158,7 +158,7 @@ func TestDraftsThatASlowSignerReturnsTogetherCannotOverdrawTheCredit(t *testing.
 	for range 10 {
 		voter.do(func() {
 			for voter.HasCredit() {
-				draft, _ := voter.Draft(voter.self, make([]byte, MaxSize))
+				draft, _ := voter.Draft(voter.self, make([]byte, MaxSize), false)
 				drafts = append(drafts, draft)
 			}
 		})
@@ -211,7 +211,7 @@ func TestARelayWithManyHandoffsInFlightStillCasts(t *testing.T) {
 	var refused []error
 	cast := func() {
 		voter.AwaitCredit(MaxWait, func() {
-			_, err := voter.Draft(voter.self, []byte("vote"))
+			_, err := voter.Draft(voter.self, []byte("vote"), false)
 			refused = append(refused, err)
 		})
 	}
@@ -280,7 +280,7 @@ func TestAVoterNeverOwesMoreThanATwentiethOfItsUplinkCarries(t *testing.T) {
 	var slow []*wire.Vote
 	voter.do(func() {
 		for voter.HasCredit() {
-			draft, _ := voter.Draft(voter.self, make([]byte, MaxSize))
+			draft, _ := voter.Draft(voter.self, make([]byte, MaxSize), false)
 			slow = append(slow, draft)
 		}
 	})

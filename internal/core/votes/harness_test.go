@@ -59,6 +59,7 @@ type node struct {
 	// reaches, if set, says with which nodes it can still exchange datagrams.
 	reaches func(*node) bool
 	unready bool
+	urges   bool // it flags its votes as urgent
 	// remembered is given to each start.
 	remembered []ident.ID
 	// onTable, if set, is called whenever it reads its table.
@@ -139,7 +140,7 @@ func (n *node) start() {
 		owed = n.Owed()
 	}
 	n.Votes = New(Config{
-		Env: e, Self: n.id, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: judge.Each(n.judge),
+		Env: e, Self: n.id, Key: n.self, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: judge.Each(n.judge),
 		Asker:        ask.New(e),
 		NeighbourLag: crowd, Remembered: n.remembered, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
 		Deliver: func(v *wire.Vote, early bool) {
@@ -234,7 +235,7 @@ func (n *node) ping(p *peer.Peer) {
 func (n *node) cast(data string) (err error) {
 	n.do(func() {
 		var v *wire.Vote
-		if v, err = n.Draft(n.self, []byte(data)); err == nil {
+		if v, err = n.Draft(n.self, []byte(data), n.urges); err == nil {
 			v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
 			err = n.Cast(v)
 		}
@@ -255,7 +256,7 @@ func (w *world) givenUp() int {
 
 // sign makes a vote of the node that it knows nothing of.
 func (n *node) sign(data string, at time.Time) *wire.Vote {
-	v := &wire.Vote{Time: uint64(at.UnixMicro()), Data: []byte(data)}
+	v := &wire.Vote{Time: uint64(at.UnixMicro()), Rank: 1, Data: []byte(data)}
 	domain := wire.VoteDomain(n.w.network.Name)
 	v.Sig = n.w.suite.Sign(n.key, v.AppendSigned(nil, domain))
 	v.Name(n.self, domain)

@@ -110,7 +110,7 @@ func TestSlowSignersVoteIsRefusedRatherThanLost(t *testing.T) {
 	n := w.nodes[0]
 	for took, want := range map[time.Duration]error{MaxSigning - time.Millisecond: nil, MaxSigning + time.Millisecond: ErrStale} {
 		var v *wire.Vote
-		n.do(func() { v, _ = n.Draft(n.self, []byte(took.String())) })
+		n.do(func() { v, _ = n.Draft(n.self, []byte(took.String()), false) })
 		v.Sig = w.suite.Sign(n.key, v.AppendSigned(nil, n.roll.domain))
 		w.run(took)
 		n.do(func() {
@@ -129,7 +129,7 @@ func TestAVoteCastJustBeforeTheClockIsPutRightDeafensNobody(t *testing.T) {
 	w := newWorld(t, 3, 0, func(w *world) { w.nodes[0].Skew = time.Hour })
 	n := w.nodes[0]
 	n.do(func() {
-		v, _ := n.Draft(n.self, []byte("untimely"))
+		v, _ := n.Draft(n.self, []byte("untimely"), false)
 		_ = n.Cast(v)
 		n.Skew = 0
 		n.env.SetClock(n.env.Now(), n.wall())

@@ -67,7 +67,7 @@ func TestSigningAndTheQueueShareTheirTime(t *testing.T) {
 	w := newWorld(t, 8, 1, slowVoter)
 	voter := w.nodes[0]
 	voter.do(func() {}) // sets its clock
-	draft, err := voter.Draft(voter.self, []byte("slowly signed"))
+	draft, err := voter.Draft(voter.self, []byte("slowly signed"), false)
 	if err != nil {
 		t.Fatal(err)
 	}

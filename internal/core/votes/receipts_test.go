@@ -21,7 +21,7 @@ type caller struct {
 func (c *caller) cast(n *node, data string) {
 	n.do(func() {
 		n.AwaitCredit(MaxWait, func() {
-			vote, err := n.Draft(n.self, []byte(data))
+			vote, err := n.Draft(n.self, []byte(data), false)
 			if err != nil {
 				return
 			}

@@ -17,6 +17,8 @@ type roll struct {
 	limit  float64     // votes a second for each
 	keys   []ident.Key // sorted
 	spent  []env.Bucket
+	// hurried is the same for the limit on urgent votes.
+	hurried []env.Bucket
 }
 
 func newRoll(n *network.Network) *roll {
@@ -28,6 +30,7 @@ func newRoll(n *network.Network) *roll {
 func (r *roll) set(n *network.Network) {
 	if r.limit = n.Limits.VotesPerSecond; !slices.Equal(n.Voters, r.keys) {
 		r.keys, r.spent = n.Voters, make([]env.Bucket, len(n.Voters))
+		r.hurried = make([]env.Bucket, len(n.Voters))
 	}
 }
 

@@ -14,7 +14,7 @@ type slot struct {
 	index   uint64
 	opened  env.Time
 	stretch *stretch            // which covers it once it is forgotten
-	marks   map[*wire.Vote]mark // only for the votes that were relayed or are withheld
+	marks   map[*wire.Vote]mark // only for the votes that were relayed, came by express or are withheld
 
 	bytes int
 	sum   wire.SlotSum // of the votes that are not withheld
@@ -34,6 +34,8 @@ type mark struct {
 	withheld bool
 	// steps has a bit for each depth from which the node has sent it on.
 	steps uint64
+	// ahead: it came by express, and the push has yet to hand it to the node.
+	ahead bool
 }
 
 // add takes a vote that the slot does not hold.
@@ -72,6 +74,15 @@ func (s *slot) step(v *wire.Vote, depth uint8) bool {
 	steps, bit := s.marks[v].steps, uint64(1)<<min(depth, 63)
 	s.setMark(v, mark{steps: steps | bit})
 	return steps&bit == 0
+}
+
+// handed notes that the push has handed the node one of the slot's votes, and reports whether only the express was earlier.
+func (s *slot) handed(v *wire.Vote) (first bool) {
+	first = s.marks[v].ahead
+	if first {
+		delete(s.marks, v)
+	}
+	return first
 }
 
 func (s *slot) setMark(v *wire.Vote, m mark) {

@@ -83,7 +83,7 @@ func (f *Filter) withhold(m wire.Message) wire.Message {
 		if !f.owns(m.Block) {
 			return nil
 		}
-	case *wire.VoteBatch, *wire.VoteHandoff:
+	case *wire.VoteBatch, *wire.VoteHandoff, *wire.VoteExpress:
 		return f.editVotes(m, func(*wire.Vote) *wire.Vote { return nil })
 	}
 	return m
@@ -103,7 +103,7 @@ func (f *Filter) alter(m wire.Message) wire.Message {
 			altered.Data = flipped(m.Data)
 			return &altered
 		}
-	case *wire.VoteBatch, *wire.VoteHandoff:
+	case *wire.VoteBatch, *wire.VoteHandoff, *wire.VoteExpress:
 		return f.editVotes(m, func(v *wire.Vote) *wire.Vote {
 			return &wire.Vote{Voter: v.Voter, Time: v.Time, Rank: v.Rank, Data: flipped(v.Data), Sig: v.Sig}
 		})
@@ -111,12 +111,15 @@ func (f *Filter) alter(m wire.Message) wire.Message {
 	return m
 }
 
-// editVotes returns a copy of a batch or handoff in which edit has replaced, or with nil removed, the
+// editVotes returns a copy of a message of votes in which edit has replaced, or with nil removed, the
 // votes of others. It returns nil if no vote is left.
 func (f *Filter) editVotes(m wire.Message, edit func(*wire.Vote) *wire.Vote) wire.Message {
 	var votes *[]*wire.Vote
 	switch original := m.(type) {
 	case *wire.VoteBatch:
+		edited := *original
+		m, votes = &edited, &edited.Votes
+	case *wire.VoteExpress:
 		edited := *original
 		m, votes = &edited, &edited.Votes
 	case *wire.VoteHandoff:

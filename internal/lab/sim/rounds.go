@@ -8,7 +8,7 @@ func (h *host) castInRound(payload []byte) {
 	p.do(func() {
 		p.core.Votes.AwaitCredit(votes.MaxWait, func() {
 			p.spend(signCost)
-			h.recorder.CastInRound(h.clock(), p.cast(payload) == nil)
+			h.recorder.CastInRound(h.clock(), p.cast(payload, true) == nil)
 		})
 	})
 }

@@ -27,6 +27,27 @@ func TestABatchThatIsRefusedInPartWaitsForTheVotesThatWereTaken(t *testing.T) {
 	}
 }
 
+func TestAnUrgentCastIsSignedWithRankZero(t *testing.T) {
+	t.Parallel()
+	m := nodetest.Running(t, 2)[0]
+	m.Serve()
+	c, stream := Unix(m.Config.DataDir), m.Votes()
+	defer c.Close()
+	defer stream.Close()
+	for _, urgent := range []bool{true, false} {
+		if _, err := c.Cast(nodetest.Context(t), larkcast.Ballot{Votes: [][]byte{{1}}, Urgent: urgent}); err != nil {
+			t.Fatal(err)
+		}
+		votes, _, err := stream.Next(nodetest.Context(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if rank := votes[0].Signed[55:57]; (string(rank) == "\x00\x00") != urgent {
+			t.Errorf("with urgent %v the rank is %v", urgent, rank)
+		}
+	}
+}
+
 func TestARequestCanWaitUntilAPeerHasItsVote(t *testing.T) {
 	t.Parallel()
 	m := nodetest.Running(t, 2)[0]
@@ -39,6 +60,7 @@ func TestARequestCanWaitUntilAPeerHasItsVote(t *testing.T) {
 	}{
 		{"wait=5s", false, http.StatusAccepted, `{"accepted":1,"acknowledged":1}`},
 		{"wait=soon", false, http.StatusBadRequest, `"code":"invalid"`},
+		{"urgent=very", false, http.StatusBadRequest, `"code":"invalid"`},
 		{"wait=0", true, http.StatusAccepted, `{"accepted":1}`},
 		{"wait=200ms", true, http.StatusGatewayTimeout, `"code":"unacknowledged"`},
 	} {

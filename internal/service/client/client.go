@@ -68,6 +68,9 @@ func (c *Client) Cast(ctx context.Context, b larkcast.Ballot) (larkcast.CastResu
 	if b.Wait {
 		query.Set("wait", httpapi.DefaultWait.String()) // the votes' window ends it sooner
 	}
+	if b.Urgent {
+		query.Set("urgent", "true")
+	}
 	var result larkcast.CastResult
 	err := c.send(ctx, "/v1/votes/batch?"+query.Encode(), httpapi.VoteBatch{Votes: b.Votes}, &result)
 	if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.Accepted != nil {

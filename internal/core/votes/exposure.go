@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // mostUnacked returns how many bytes of accepted votes may be without an ack. A fall of the uplink shows only after
@@ -14,7 +15,11 @@ import (
 // Once it has fallen, no vote is added beyond what it still carries in a round trip and congestedBacklog.
 func (o *outbox) mostUnacked() float64 {
 	fallen := o.out.up()/fallDepth - float64(o.credit.copies-1)*memberUpkeep
-	most := max(fallen*fallenTime.Seconds(), ackAllowance)
+	available := fallenTime - o.credit.roundTrip // the last try needs its ack
+	if o.out.uplink.Backlog(wire.Live) > 0 {
+		available -= blockInModem
+	}
+	most := max(fallen*available.Seconds(), ackAllowance)
 	if !o.goodput.congested() {
 		return most
 	}

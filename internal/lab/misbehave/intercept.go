@@ -28,7 +28,7 @@ func alterEach(to *peer.Peer, m wire.Message, alter func(*peer.Peer, wire.Messag
 	for _, part := range wire.AppendMessages(nil, m) {
 		altered := alter(to, part)
 		if altered != nil {
-			kept = append(kept, altered)
+			kept = wire.AppendMessages(kept, altered)
 		}
 	}
 	if len(kept) == 0 {

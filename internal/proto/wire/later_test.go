@@ -11,7 +11,7 @@ import (
 )
 
 // later is the session.Crypto that turns a node into one of a later release. Each message of its handshakes is longer.
-// To every peer, old or new, it sends a Mark on each message and a Note in each datagram, as far as they fit.
+// To every peer, old or new, it sends a Mark and a Note in each datagram, as far as they fit.
 type later struct {
 	session.Crypto
 	// heard is nil in a node whose data only has the weight of a later node's: see weighted.
@@ -93,13 +93,15 @@ type laterCipher struct {
 // markOf gives each datagram a value that its receiver can check. It is never NoMark.
 func markOf(h session.Header) uint32 { return h.Counter + wire.NoMark + 1 }
 
-// extend returns m as a later node sends it. It and the Note take turns as the piggyback, except that
+// extend returns m as a later node sends it. Its carrier and the Note take turns as the piggyback, except that
 // a message which measures the link always carries.
 func extend(h session.Header, m wire.Message) wire.Message {
-	var marked, note wire.Message = &wire.Marked{Message: m, Mark: markOf(h)}, &wire.Note{Text: uint64(markOf(h))}
-	bundle := &wire.Bundle{Piggybacks: []wire.Message{note}, Carrier: marked}
-	if h.Counter%2 == 1 && m.Type().Family() != wire.FamilyLink {
-		bundle = &wire.Bundle{Piggybacks: []wire.Message{marked}, Carrier: note}
+	all := wire.AppendMessages(nil, m)
+	others, carrier := all[:len(all)-1], all[len(all)-1]
+	var marked, note wire.Message = &wire.Marked{Message: carrier, Mark: markOf(h)}, &wire.Note{Text: uint64(markOf(h))}
+	bundle := &wire.Bundle{Piggybacks: append(others, note), Carrier: marked}
+	if h.Counter%2 == 1 && carrier.Type().Family() != wire.FamilyLink {
+		bundle = &wire.Bundle{Piggybacks: append(others, marked), Carrier: note}
 	}
 	if wire.Size(bundle) > wire.MaxMessage {
 		return m
@@ -126,11 +128,11 @@ func (c laterCipher) Open(h session.Header, d wire.Datagram) (*wire.Contents, er
 	if err != nil {
 		return nil, err
 	}
-	if len(contents.Messages) != 1 {
+	if len(contents.Messages) == 0 {
 		c.heard.wrong++
 		return contents, nil
 	}
-	m := contents.Messages[0]
+	m := contents.Messages[len(contents.Messages)-1]
 	fields := wire.Append(nil, m)[1:]
 	for _, skip := range contents.Skipped {
 		if skip.Whole {

@@ -7,6 +7,8 @@ const (
 	TypeTrainReport
 	TypeProbe
 	TypeProbeAck
+	TypeArrivals
+	TypeArrivalsAsk
 )
 
 func init() {
@@ -15,6 +17,8 @@ func init() {
 	register[TrainReport]()
 	register[Probe]()
 	register[ProbeAck]()
+	register[Arrivals]()
+	register[ArrivalsAsk]()
 }
 
 // Train is one of Count full datagrams that are sent at a pace of Kbit. How fast they arrive is the
@@ -48,6 +52,28 @@ type Probe struct {
 
 // ProbeAck answers a Probe.
 type ProbeAck struct{ ID uint16 }
+
+// MaxArrivalRuns is the most Runs in an Arrivals.
+const MaxArrivalRuns = 63
+
+// Arrivals tells a peer which of its latest datagrams came, by their session's counters.
+type Arrivals struct {
+	// Last is the highest counter that came, and AtMicros when it did, by a clock that wraps around.
+	Last, AtMicros uint32
+	// Crowded says that the receiver's own downlink or processor may have delayed or lost them.
+	Crowded bool
+	// Runs counts back from Last: so many came, so many before those are missing, and so on.
+	Runs []uint16
+}
+
+// ArrivalsAsk asks for an Arrivals soon, even if no other message goes back.
+type ArrivalsAsk struct{}
+
+// Type implements Message.
+func (*ArrivalsAsk) Type() Type { return TypeArrivalsAsk }
+
+// Type implements Message.
+func (*Arrivals) Type() Type { return TypeArrivals }
 
 // Type implements Message.
 func (*Train) Type() Type { return TypeTrain }
@@ -90,3 +116,13 @@ func (m *Probe) code(c *coder) {
 }
 
 func (m *ProbeAck) code(c *coder) { u16(c, &m.ID) }
+
+func (m *Arrivals) code(c *coder) {
+	varint(c, &m.Last)
+	u32(c, &m.AtMicros)
+	c.flag(&m.Crowded)
+	list(c, &m.Runs, varint)
+	c.require(len(m.Runs) <= MaxArrivalRuns)
+}
+
+func (*ArrivalsAsk) code(*coder) {}

@@ -107,3 +107,55 @@ const (
 	// wellConnected is a peer's link whose own queues rarely hold up a probe.
 	wellConnected = 200 * wire.Mbit
 )
+
+// Tuning of reports.
+const (
+	// smallDatagram is the most bytes that are not worth a report. So reports draw none.
+	smallDatagram = 300
+	// A report goes alone, within urgentWait, once urgentMissing datagrams are missing. Fewer cost a send for each random burst of loss.
+	urgentMissing, urgentWait = 6, 20 * time.Millisecond
+	// All peers together get complaintRate of those a second, after complaintBurst. Where many lose data at once, it is
+	// likely to be on a link that they share, and more sends would add to its load.
+	complaintRate, complaintBurst = 1, 8
+	// maxMissing bounds the counters that are kept for a peer.
+	maxMissing = 512
+	// A downlink is crowded once it has run at over crowdedShare of its estimate for crowdedAfter.
+	crowdedShare, crowdedAfter = 0.6, 10 * time.Millisecond
+)
+
+// Tuning of verdicts.
+const (
+	// roundTime is the least length of a round. Shorter reacts sooner, and takes more of a policer's burst for its rate.
+	roundTime = 100 * time.Millisecond
+	// memory is how long a round waits for reports.
+	memory = 2 * time.Second
+	// A verdict takes leastReported datagrams. One against the link takes leastWitnesses peers, where there are so many.
+	leastReported, leastWitnesses = 8, 3
+	// It takes firstLoss above the usual to set a ceiling, and furtherLoss to lower one that is reached.
+	firstLoss, furtherLoss = 0.15, 0.04
+	// mostUsualLoss is the most that is put down to chance.
+	mostUsualLoss = 0.35
+	// What is usual is a mean over about usualReported datagrams, in which one round counts for usualGain at most.
+	usualReported, usualGain = 128, 0.25
+	// A queue counts from longQueue, and is deep from deepQueue. With no news of it, it is taken to drain with queueHalfLife.
+	longQueue, deepQueue, queueHalfLife = 50 * time.Millisecond, 150 * time.Millisecond, time.Second
+	// overfull is the share of a rate below which another is clearly less.
+	overfull = 0.75
+	// A rate is measured over pooledRounds congested rounds, as if doubt more datagrams had come.
+	pooledRounds, doubt = 6, 8
+)
+
+// Tuning of the ceiling.
+const (
+	// leastCeiling is where a round has too few datagrams to measure. A lower one left a fallen link idle, and lost votes.
+	leastCeiling = 1 * wire.Mbit
+	// A ceiling first rises by boldStep. Each further step is stepGrowth times the last, up to doubling. Each time that
+	// the same rate is found again, the first step is halved, down to leastStep.
+	boldStep, leastStep, stepGrowth = 0.25, 0.01, 1.6
+	// It lasts leastHold beyond the round that set it, and heldHold beyond a report that comes while it holds data back.
+	leastHold, heldHold = 600 * time.Millisecond, 1500 * time.Millisecond
+	// Loss adds wasteRatio times as long as the link would need for what was lost, up to longestHold.
+	wasteRatio, longestHold = 50, time.Minute
+	// Peers are told of a ceiling that has lastingHold left.
+	lastingHold = 3 * time.Second
+)

@@ -41,6 +41,17 @@ type Estimator struct {
 	probes   map[uint16]*probe
 	served   env.Bucket
 	gaps     gaps
+
+	flows      peer.Slot[flow]
+	rounds     []*round // oldest first
+	ceiling    ceiling
+	queueing   queueing
+	complaints env.Bucket
+	usual      usual
+	// fill is the bytes that have come faster than crowdedShare of the downlink, as of filledAt.
+	fill     float64
+	filledAt env.Time
+
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
 }
@@ -84,7 +95,12 @@ func (e *Estimator) Start(table peer.Table, sender uplink.Sender, busy func() bo
 }
 
 // Rates implements uplink.Estimator.
-func (e *Estimator) Rates() (up, down float64) { return e.up.rate, e.down.rate }
+func (e *Estimator) Rates() (up, down float64) { return e.pace(), e.down.rate }
+
+// Lasting is Rates without a ceiling that is about to end. It is what peers are told.
+func (e *Estimator) Lasting() (up, down float64) {
+	return min(e.up.rate, e.ceiling.at(e.env.Now()+lastingHold)), e.down.rate
+}
 
 // Sent implements uplink.Estimator.
 func (e *Estimator) Sent(bytes int) {
@@ -95,8 +111,9 @@ func (e *Estimator) Sent(bytes int) {
 }
 
 // Received is told of each authentic datagram's bytes on the wire, before its message is handled.
-func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int) {
+func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, waited time.Duration) {
 	e.received += bytes
+	e.noteArrival(from, carrier, bytes, waited)
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
@@ -133,6 +150,10 @@ func (e *Estimator) Handle(from *peer.Peer, m wire.Message, waited time.Duration
 		e.measured(&e.up, from, m.ID, boundsOf(m))
 	case *wire.Probe:
 		e.uplink.Reply(from, &wire.ProbeAck{ID: m.ID})
+	case *wire.Arrivals:
+		e.onArrivals(from, m, waited)
+	case *wire.ArrivalsAsk:
+		e.reportSoon(from)
 	case *wire.ProbeAck:
 		e.onProbeAck(from, m)
 	}

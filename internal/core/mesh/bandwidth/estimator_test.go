@@ -114,7 +114,7 @@ func TestSendersWhoseUplinksCollapseAreNotTakenForACongestedDownlink(t *testing.
 	for i := range 1300 {
 		from := r.peers[i/16%2].self
 		from.Skipped = uint32(i / 16 % 2 * 8) // every other stripe comes from a peer that loses most
-		r.Received(from, wire.TypeShred, fullDatagram)
+		r.Received(from, wire.TypeShred, fullDatagram, 0)
 	}
 	if signs := r.clock.Counts()["link_congested"]; signs > 0 {
 		t.Errorf("%d signs of congestion", signs)
@@ -232,7 +232,7 @@ func TestAFallIsFollowedThoughTheDownlinksQueueStaysFull(t *testing.T) {
 			r := newRig(seed, 1000, pipe{mbit: 1000, queue: 2 << 20})
 			r.run(time.Minute)
 			r.down = pipe{mbit: fallen, queue: 64_000, burst: 4000}
-			r.clock.Every(time.Duration(2/fallen*float64(ms)), func() { r.peers[0].link.Send(r.self, wire.Votes, shred) })
+			r.clock.Every(time.Duration(2/fallen*float64(ms)), func() { r.peers[0].link.Send(r.peers[0].tested, wire.Votes, shred) })
 			r.run(20 * time.Second)
 			if _, down := r.Rates(); down > 4*fallen*wire.Mbit || down < fallen/2*wire.Mbit {
 				t.Errorf("seed %d: the downlink is taken for %.1f Mbit/s", seed, down/wire.Mbit)
@@ -277,7 +277,7 @@ func TestADownlinkThatOutrunsItsEstimateIsMeasuredThoughItsFallTookTheLongTrains
 		for r.Estimator.down.afford(r.clock.Now(), longTrain) {
 		}
 		r.up.mbit, r.down.mbit = 20, 50
-		r.clock.Every(ms, func() { r.peers[0].link.Send(r.self, wire.CatchUp, shred) })
+		r.clock.Every(ms, func() { r.peers[0].link.Send(r.peers[0].tested, wire.CatchUp, shred) })
 		r.run(2 * time.Second)
 		if down := r.mbits()[1]; down < 10 {
 			t.Errorf("seed %d: the downlink is taken for %d Mbit/s", seed, down)

@@ -1,6 +1,7 @@
 package bandwidth
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -37,14 +38,16 @@ func (p *pipe) pass(now env.Time, bytes int, chance *rand.Rand) (env.Time, bool)
 type node struct {
 	*Estimator
 	peer.Table
-	self        *peer.Peer
-	contacts    []*peer.Peer
-	link        *uplink.Scheduler
-	pump        *env.Timer
-	up, down    pipe
-	arrival     map[*node]env.Time // of the last datagram to each, which jitter must not let the next overtake
-	sent, heard map[*node]uint32   // the sessions' counters
-	alter       func(wire.Message) wire.Message
+	self         *peer.Peer
+	tested       *peer.Peer // a peer's view of the node under test
+	contacts     []*peer.Peer
+	link         *uplink.Scheduler
+	pump         *env.Timer
+	up, down     pipe
+	arrival      map[*node]env.Time // of the last datagram to each, which jitter must not let the next overtake
+	heard        map[*node]uint32   // the sessions' next counters
+	offered, got int                // bytes of block data that it has sent, and received
+	alter        func(wire.Message) wire.Message
 }
 
 func (n *node) Within(ident.Subtree) []*peer.Peer { return n.contacts }
@@ -52,9 +55,10 @@ func (n *node) Within(ident.Subtree) []*peer.Peer { return n.contacts }
 // rig is the node under test among peers on gigabit links, 20 ms away.
 type rig struct {
 	*node
-	clock envtest.Clock
-	peers []*node
-	nodes map[*peer.Peer]*node
+	clock   envtest.Clock
+	peers   []*node
+	nodes   map[*peer.Peer]*node
+	stripes int // that have been handed out
 }
 
 func newRig(seed byte, toldMbit float64, link pipe) *rig {
@@ -62,22 +66,22 @@ func newRig(seed byte, toldMbit float64, link pipe) *rig {
 	r.node = r.add(toldMbit, link)
 	for range 12 {
 		n := r.add(1000, pipe{mbit: 1000, queue: 2 << 20})
+		n.tested = &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: r.self.RTT, Abilities: wire.Own(), NeighbourLag: r.self.NeighbourLag}
+		r.nodes[n.tested] = r.node
 		r.peers, r.contacts = append(r.peers, n), append(r.contacts, n.self)
 	}
 	return r
 }
 
 func (r *rig) add(toldMbit float64, link pipe) *node {
-	n := &node{up: link, down: link, arrival: map[*node]env.Time{}, sent: map[*node]uint32{}, heard: map[*node]uint32{},
-		self: &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: 40*time.Millisecond + link.jitter}}
+	n := &node{up: link, down: link, arrival: map[*node]env.Time{}, heard: map[*node]uint32{},
+		self: &peer.Peer{UpKbit: 1e6, DownKbit: 1e6, RTT: 40*time.Millisecond + link.jitter, Abilities: wire.Own()}}
 	n.self.NeighbourLag = peer.NewNeighbourLag(r.clock.Env, func() []*peer.Peer { return nil })
 	n.Estimator = New(Config{Env: r.clock.Env, UpMbit: toldMbit, DownMbit: toldMbit})
-	n.link = uplink.New(uplink.Config{Env: r.clock.Env, Estimator: n.Estimator, Emit: func(wire.Datagram) {},
+	n.link = uplink.New(uplink.Config{Env: r.clock.Env, Estimator: n.Estimator, Feedback: n.Estimator, Emit: func(wire.Datagram) {},
 		Seal: func(to *peer.Peer, m wire.Message, _ []byte) (wire.Datagram, bool) {
-			if n.alter != nil {
-				m = n.alter(m)
-			}
-			r.carry(n, r.nodes[to], m)
+			r.carry(n, r.nodes[to], to.Sealed, m)
+			to.Sealed++
 			return wire.Datagram{Size: wire.Size(m) + wire.MaxEnvelope}, true
 		}})
 	n.pump = r.clock.NewTimer(func() {})
@@ -86,10 +90,18 @@ func (r *rig) add(toldMbit float64, link pipe) *node {
 	return n
 }
 
-func (r *rig) carry(from, to *node, m wire.Message) {
-	size, chance := uplink.WireSize(m), r.clock.Rand
-	from.sent[to]++
-	counter := from.sent[to]
+func (r *rig) carry(from, to *node, counter uint32, m wire.Message) {
+	size, chance, messages := uplink.WireSize(m), r.clock.Rand, wire.AppendMessages(nil, m)
+	for i := range messages {
+		if from.alter != nil {
+			messages[i] = from.alter(messages[i])
+		}
+	}
+	carrier, data := messages[len(messages)-1].Type(), 0
+	if carrier == wire.TypeShred {
+		data = size
+	}
+	from.offered += data
 	left, passed := from.up.pass(r.clock.Now(), size, chance)
 	if !passed {
 		return
@@ -99,9 +111,16 @@ func (r *rig) carry(from, to *node, m wire.Message) {
 	r.clock.After(from.arrival[to]-r.clock.Now(), func() {
 		if at, passed := to.down.pass(r.clock.Now(), size, chance); passed {
 			r.clock.After(at-r.clock.Now(), func() {
-				from.self.Skipped, to.heard[from] = counter-to.heard[from]-1, counter
-				if to.Received(from.self, m.Type(), size); m.Type().Family() == wire.FamilyLink {
-					to.Handle(from.self, m, 0)
+				sender := cmp.Or(to.tested, from.self)
+				sender.Counter, sender.Skipped, to.heard[from] = counter, counter-to.heard[from], counter+1
+				to.got += data
+				to.Received(sender, carrier, size, 0)
+				for _, m := range messages {
+					if m.Type().Family() == wire.FamilyLink {
+						to.Handle(sender, m, 0)
+					} else if m == wire.Message(manifest) {
+						to.link.Piggyback(sender, 20*ms, func() wire.Message { return &wire.Ack{} })
+					}
 				}
 			})
 		}
@@ -119,14 +138,15 @@ func (r *rig) run(d time.Duration) {
 	})
 }
 
-var shred = &wire.Shred{Data: make([]byte, 1150)}
+// A manifest stands for the start of a handoff, and is acked.
+var shred, manifest = &wire.Shred{Data: make([]byte, 1150)}, &wire.Shred{Data: make([]byte, 1100)}
 
 // block sends 1.5 MB each way, and lets the rest of a 3 s slot pass.
 func (r *rig) block() {
 	for i := range 1300 {
 		far := r.peers[i/16%len(r.peers)]
 		r.link.Send(far.self, wire.Live, shred)
-		r.clock.After(time.Duration(i)*100*time.Microsecond, func() { far.link.Send(r.self, wire.Live, shred) })
+		r.clock.After(time.Duration(i)*100*time.Microsecond, func() { far.link.Send(far.tested, wire.Live, shred) })
 	}
 	r.run(3 * time.Second)
 }

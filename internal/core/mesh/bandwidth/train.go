@@ -100,7 +100,11 @@ func (d *direction) afford(now env.Time, count int) bool {
 func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) {
 	if i := d.find(via, id); i >= 0 {
 		d.awaited = d.awaited[i+1:] // what is older than a result is out of date
+		before := d.rate
 		e.schedule(d, d.add(b, via))
+		if d == &e.up && before < tolerance*tolerance*e.ceiling.rate && d.rate > tolerance*before {
+			e.ceiling = ceiling{} // trains saw the same bottleneck, and have now seen it go
+		}
 	}
 }
 

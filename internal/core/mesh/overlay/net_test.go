@@ -165,9 +165,11 @@ func (node *testNode) SendRaw(d wire.Datagram) bool {
 	return true
 }
 
-func (*testNode) Queue(uplink.Run) bool          { panic("the overlay sends no runs") }
-func (*testNode) Withdraw(block.Ref)             {}
-func (*testNode) Backlog(wire.Class) int         { return 0 }
+func (*testNode) Queue(uplink.Run) bool         { panic("the overlay sends no runs") }
+func (*testNode) Withdraw(block.Ref)            {}
+func (*testNode) Backlog(wire.Class) int        { return 0 }
+func (*testNode) Congestion() uplink.Congestion { return uplink.Congestion{} }
+
 func (node *testNode) Rates() (up, down float64) { return node.upMbit * wire.Mbit, 1000 * wire.Mbit }
 
 func (*testNode) Reply(*peer.Peer, wire.Message) { panic("the overlay has budgets of its own") }

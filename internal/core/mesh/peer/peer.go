@@ -39,6 +39,11 @@ type Peer struct {
 	Heard env.Time
 	// Skipped is how many datagrams its counter passed over before that one: they are lost, or late.
 	Skipped uint32
+	// Counter is that datagram's own. Overtaken says that a higher one had come before it.
+	Counter   uint32
+	Overtaken bool
+	// Sealed is the counter of the next datagram to the peer. New keys begin it again.
+	Sealed uint32
 	// RTT is the round trip without queueing: how far away the peer is. Waits use Timeout instead.
 	RTT time.Duration
 	// NeighbourLag is the same for all of a node's peers.

@@ -13,8 +13,8 @@ import (
 const (
 	// maxPiggybacks is the most messages that wait for a datagram to one peer. With one more, they all leave.
 	maxPiggybacks = wire.MaxBundled - 1
-	// piggybackFraming is the most that a bundle adds to a piggyback's size.
-	piggybackFraming = 2
+	// PiggybackFraming is the most that a bundle adds to a piggyback's size.
+	PiggybackFraming = 2
 )
 
 // waitingGroup is the messages that wait for a datagram to one peer.
@@ -102,7 +102,7 @@ func load(carrier wire.Message, piggybacks []wire.Message) (loaded wire.Message,
 	}
 	room, n := wire.MaxMessage-wire.Size(carrier), 0
 	for _, m := range piggybacks[:min(len(piggybacks), maxPiggybacks)] {
-		room -= wire.Size(m) + piggybackFraming
+		room -= wire.Size(m) + PiggybackFraming
 		if room < 0 {
 			break
 		}

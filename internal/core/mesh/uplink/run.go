@@ -53,6 +53,19 @@ type Sender interface {
 	Backlog(wire.Class) int
 	// Rates returns what the link is believed to carry, in bytes a second on the wire.
 	Rates() (up, down float64)
+	// Congestion returns what peers report of the way out.
+	Congestion() Congestion
+}
+
+// Congestion is what most peers agree on, so it is the state of the node's own uplink or of one that it shares.
+// A third of them cannot make it look worse. It is zero where they send no reports.
+type Congestion struct {
+	// Limited says that the uplink has lately been given more than it carries. Its rate is now what it delivered then.
+	Limited bool
+	// Queue is how long the node's datagrams have lately waited there, beyond any wait in the scheduler.
+	Queue time.Duration
+	// Loss is the share that the uplink loses at any rate.
+	Loss float64
 }
 
 // WireSize returns the most that sending m puts on the wire.

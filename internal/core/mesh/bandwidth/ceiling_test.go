@@ -1,0 +1,219 @@
+package bandwidth
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+var (
+	gigabit = pipe{mbit: 1000, queue: 2 << 20}
+	// policer passes a train's timed part at the speed of the wire.
+	policer = pipe{mbit: 20, burst: 500_000}
+)
+
+// settled returns a rig whose trains have measured a link, and then changes its uplink.
+func settled(seed byte, link, up pipe) *rig {
+	r := newRig(seed, link.mbit, link)
+	r.run(20 * time.Second)
+	r.up = up
+	return r
+}
+
+// handOut queues some stripes, for the peers in turn.
+func (r *rig) handOut(stripes int) {
+	stripe := append(slices.Repeat([]wire.Message{shred}, 15), manifest)
+	for range stripes {
+		r.stripes++
+		r.link.Queue(uplink.Run{To: r.contacts[r.stripes%len(r.contacts)], Class: wire.Live, Messages: stripe})
+	}
+}
+
+// saturate keeps the uplink busy for a time. It returns the Mbit/s that were delivered, and the share that was lost.
+func (r *rig) saturate(d time.Duration) (mbit, loss float64) {
+	got := func() (bytes int) {
+		for _, p := range r.peers {
+			bytes += p.got
+		}
+		return bytes
+	}
+	offered, before := r.offered, got()
+	for range d / (10 * ms) {
+		up, _ := r.Rates()
+		r.handOut((int(up/50)-r.link.Backlog(wire.Live))/20_000 + 1)
+		r.run(10 * ms)
+	}
+	return float64(got()-before) / d.Seconds() / wire.Mbit, 1 - float64(got()-before)/float64(r.offered-offered)
+}
+
+func TestABusyLinkIsKeptFullWithLittleLoss(t *testing.T) {
+	for name, link := range map[string]pipe{
+		"policer":       policer,
+		"lossy policer": {mbit: 20, burst: 500_000, loss: 0.05},
+		"token bucket":  {mbit: 8, burst: 4 << 20, queue: 64_000},
+	} {
+		seeds(t, name, func(t *testing.T, seed byte) {
+			r := settled(seed, pipe{mbit: 200, queue: 1 << 20}, link)
+			r.saturate(4 * time.Second)
+			if mbit, loss := r.saturate(10 * time.Second); mbit < 0.85*link.mbit*(1-link.loss) || loss > 0.15+link.loss {
+				t.Errorf("seed %d: %.1f Mbit/s came, and %.2f was lost", seed, mbit, loss)
+			}
+		})
+	}
+}
+
+func TestTheRateFollowsAFallWithoutATrainAndTheRecoveryToo(t *testing.T) {
+	seeds(t, "to a tenth", func(t *testing.T, seed byte) {
+		healthy := pipe{mbit: 100, queue: 1 << 20}
+		r := settled(seed, healthy, pipe{mbit: 10, queue: 64_000})
+		r.Reserved = func() bool { return true }
+		if r.saturate(500 * ms); r.mbits()[0] > 20 || !r.Congestion().Limited {
+			t.Errorf("seed %d: %v Mbit/s after the fall", seed, r.mbits())
+		}
+		r.saturate(3 * time.Second)
+		r.up = healthy
+		if r.saturate(4 * time.Second); r.mbits()[0] < 100 || r.Congestion().Limited {
+			t.Errorf("seed %d: %v Mbit/s after the recovery", seed, r.mbits())
+		}
+	})
+}
+
+func TestAPolicerIsRememberedBetweenBlocksAndToldToPeers(t *testing.T) {
+	seeds(t, "blocks", func(t *testing.T, seed byte) {
+		r := settled(seed, gigabit, pipe{mbit: 20, burst: 125_000})
+		for range 3 {
+			r.handOut(120)
+			r.run(200 * ms)
+			r.handOut(len(r.peers)) // what is rerouted
+			r.run(2800 * ms)
+		}
+		if told, _ := r.Lasting(); told < 15*wire.Mbit || told > 40*wire.Mbit {
+			t.Errorf("seed %d: peers are told %.0f Mbit/s", seed, told/wire.Mbit)
+		}
+		if r.run(2 * longestHold); r.Congestion().Limited {
+			t.Errorf("seed %d: the ceiling outlasts its evidence", seed)
+		}
+	})
+}
+
+func TestRandomLossDoesNotSlowABusyLink(t *testing.T) {
+	for _, loss := range []float64{0.1, 0.25} {
+		seeds(t, fmt.Sprint(loss), func(t *testing.T, seed byte) {
+			r := settled(seed, pipe{mbit: 30, queue: 1 << 20}, pipe{mbit: 30, queue: 1 << 20, loss: loss})
+			r.Reserved = func() bool { return true }
+			r.saturate(8 * time.Second)
+			if mbit, _ := r.saturate(5 * time.Second); mbit < 0.9*30*(1-loss) {
+				t.Errorf("seed %d: %.1f Mbit/s came", seed, mbit)
+			}
+		})
+	}
+}
+
+func TestAnOutageLeavesNoCeiling(t *testing.T) {
+	seeds(t, "a second", func(t *testing.T, seed byte) {
+		healthy := pipe{mbit: 30, queue: 1 << 20}
+		r := settled(seed, healthy, healthy)
+		r.Reserved = func() bool { return true }
+		r.saturate(time.Second)
+		r.up.loss = 1
+		r.saturate(time.Second)
+		r.up.loss = 0
+		if mbit, _ := r.saturate(2 * time.Second); mbit < 24 {
+			t.Errorf("seed %d: %.1f Mbit/s came", seed, mbit)
+		}
+	})
+}
+
+// lie has a third of the peers change their reports.
+func (r *rig) lie(change func(*wire.Arrivals)) {
+	for _, p := range r.peers[:len(r.peers)/3] {
+		p.alter = func(m wire.Message) wire.Message {
+			if report, ok := m.(*wire.Arrivals); ok {
+				change(report)
+			}
+			return m
+		}
+	}
+}
+
+func TestAThirdOfThePeersCannotSlowTheUplink(t *testing.T) {
+	for name, lie := range map[string]func(*wire.Arrivals){
+		"loss":     func(m *wire.Arrivals) { m.Runs = []uint16{1, 60000} },
+		"delay":    func(m *wire.Arrivals) { m.AtMicros *= 2 },
+		"nonsense": func(m *wire.Arrivals) { m.Last, m.Runs = m.Last*m.AtMicros%2000, []uint16{0, 65535, 0, 65535, 7} },
+	} {
+		seeds(t, name, func(t *testing.T, seed byte) {
+			link := pipe{mbit: 50, queue: 1 << 20}
+			r := settled(seed, link, link)
+			r.lie(lie)
+			for range 10 {
+				if r.saturate(300 * ms); r.Congestion() != (uplink.Congestion{}) {
+					t.Fatalf("seed %d: %+v", seed, r.Congestion())
+				}
+			}
+		})
+	}
+}
+
+func TestAThirdOfThePeersCannotHideAPolicer(t *testing.T) {
+	seeds(t, "all came", func(t *testing.T, seed byte) {
+		r := settled(seed, pipe{mbit: 200, queue: 1 << 20}, policer)
+		r.lie(func(m *wire.Arrivals) { m.Runs = []uint16{60000} })
+		r.saturate(4 * time.Second)
+		if mbit, loss := r.saturate(5 * time.Second); mbit < 17 || loss > 0.35 {
+			t.Errorf("seed %d: %.1f Mbit/s came, and %.2f was lost", seed, mbit, loss)
+		}
+	})
+}
+
+func TestAQueueThatAllPeersSeeIsReported(t *testing.T) {
+	r := settled(0, pipe{mbit: 100, queue: 1 << 20}, pipe{mbit: 100, queue: 8 << 20})
+	r.handOut(24)
+	r.run(time.Second)
+	r.up.freeAt = r.clock.Now() + 300*ms // others have filled it
+	r.handOut(24)
+	if r.run(450 * ms); r.Congestion().Queue < 200*ms || r.Congestion().Queue > 300*ms || r.Congestion().Limited {
+		t.Errorf("%+v", r.Congestion())
+	}
+}
+
+func TestAnOlderPeerGetsNoReportsAndNoAsks(t *testing.T) {
+	r := settled(0, gigabit, pipe{mbit: 20, burst: 125_000})
+	old := r.peers[0]
+	old.self.Abilities, old.tested.Abilities = wire.Abilities{}, wire.Abilities{}
+	seal := r.link.Seal
+	r.link.Seal = func(to *peer.Peer, m wire.Message, buf []byte) (wire.Datagram, bool) {
+		for _, part := range wire.AppendMessages(nil, m) {
+			if to == old.self && (part.Type() == wire.TypeArrivals || part.Type() == wire.TypeArrivalsAsk) {
+				t.Fatalf("it was sent %T", part)
+			}
+		}
+		return seal(to, m, buf)
+	}
+	old.link.Send(old.tested, wire.Live, manifest)
+	if r.saturate(2 * time.Second); !r.Congestion().Limited {
+		t.Error("the others' reports set no ceiling")
+	}
+}
+
+func TestAReportNamesWhatIsMissingAndNotWhatWasOvertaken(t *testing.T) {
+	r := newRig(0, 0, gigabit)
+	from, next := r.contacts[0], uint32(0)
+	for _, counter := range []uint32{0, 1, 5, 6, 9, 3} {
+		from.Counter, from.Skipped, from.Overtaken = counter, max(counter, next)-next, counter < next
+		next = max(next, counter+1)
+		r.Received(from, wire.TypeShred, 500, 0)
+	}
+	report := r.Append(nil, from, wire.Control, 100)[0].(*wire.Arrivals)
+	if want := []uint16{1, 2, 2, 1, 1, 1, 2}; report.Last != 9 || !slices.Equal(report.Runs, want) {
+		t.Errorf("%+v", report)
+	}
+	if again := r.Append(nil, from, wire.Control, 100); again != nil {
+		t.Errorf("it was told twice: %v", again)
+	}
+}

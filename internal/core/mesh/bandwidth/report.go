@@ -1,0 +1,117 @@
+package bandwidth
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// unreported is a peer's datagrams that it has not been told of: those with counters from first to before next.
+type unreported struct {
+	first, next uint32
+	missing     []uint32 // ascending
+	since, at   env.Time // when the first and the last came
+	data        bool     // some are more than a small message
+	crowded     bool
+	urgent      bool // a report waits in the scheduler
+}
+
+// noteArrival adds the peer's latest datagram to what it will be told.
+func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int, waited time.Duration) {
+	crowded := e.crowded(bytes)
+	if !from.Abilities.Reads(wire.TypeArrivals) {
+		return
+	}
+	u, now := &e.flows.Of(from).unreported, e.env.Now()
+	if from.Overtaken {
+		if i, found := slices.BinarySearch(u.missing, from.Counter); found {
+			u.missing = slices.Delete(u.missing, i, i+1)
+		}
+		return
+	}
+	gap := from.Counter - min(from.Skipped, maxMissing)
+	if u.first == u.next || gap != u.next || now-u.since > memory || len(u.missing) > maxMissing || carrier == wire.TypeTrain {
+		*u = unreported{first: gap, since: now, urgent: u.urgent}
+	}
+	for ; gap < from.Counter; gap++ {
+		u.missing = append(u.missing, gap)
+	}
+	u.next, u.at, u.crowded = from.Counter+1, now-waited, u.crowded || crowded
+	u.data = carrier != wire.TypeTrain && (u.data || bytes > smallDatagram || from.Skipped > 0)
+	if len(u.missing) >= urgentMissing && !u.crowded && !u.urgent && e.complaints.Take(now, 1, complaintRate, complaintBurst) {
+		e.reportSoon(from)
+	}
+}
+
+// reportSoon has a report go to the peer, alone if need be.
+func (e *Estimator) reportSoon(to *peer.Peer) {
+	if u := &e.flows.Of(to).unreported; u.data && !u.urgent {
+		u.urgent = true
+		e.uplink.Piggyback(to, urgentWait, func() wire.Message {
+			u.urgent = false
+			return u.report(wire.MaxMessage)
+		})
+	}
+}
+
+// crowded takes a datagram's bytes, and reports whether this node may have held it up, or lost others around it.
+func (e *Estimator) crowded(bytes int) bool {
+	now, enough := e.env.Now(), max((1-crowdedShare)*e.down.rate*crowdedAfter.Seconds(), 4*fullDatagram)
+	drained := crowdedShare * e.down.rate * (now - e.filledAt).Seconds()
+	e.fill, e.filledAt = min(max(0, e.fill-drained)+float64(bytes), 2*enough), now
+	return e.fill > enough || e.lagging()
+}
+
+// Append implements uplink.Feedback. Data that a ceiling holds back asks for a report, since only reports can raise it.
+// Behind a deep queue it would not rise, and the link may be one that the answers have to share.
+func (e *Estimator) Append(piggybacks []wire.Message, to *peer.Peer, class wire.Class, room int) []wire.Message {
+	f := e.flows.Find(to)
+	if f == nil {
+		return piggybacks
+	}
+	if ask := (&wire.ArrivalsAsk{}); class != wire.Control && e.heldBack() && e.Congestion().Queue < deepQueue && room >= wire.Size(ask)+uplink.PiggybackFraming {
+		piggybacks, room = append(piggybacks, ask), room-wire.Size(ask)-uplink.PiggybackFraming
+	}
+	if m := f.unreported.report(room - uplink.PiggybackFraming); m != nil {
+		piggybacks = append(piggybacks, m)
+	}
+	return piggybacks
+}
+
+// report returns nil if there is nothing to tell in so many bytes.
+func (u *unreported) report(room int) wire.Message {
+	if !u.data {
+		return nil
+	}
+	m := &wire.Arrivals{Last: u.next - 1, AtMicros: uint32(u.at.Microseconds()), Crowded: u.crowded, Runs: u.runs()}
+	if wire.Size(m) > room {
+		return nil
+	}
+	*u = unreported{first: u.next, next: u.next, urgent: u.urgent}
+	return m
+}
+
+// runs returns the Runs of a report. They leave out the oldest datagrams if there are too many.
+func (u *unreported) runs() (runs []uint16) {
+	end, missing := u.next, u.missing
+	for len(runs) < wire.MaxArrivalRuns-1 && len(missing) > 0 {
+		lost, last := 1, missing[len(missing)-1]
+		for lost < len(missing) && missing[len(missing)-1-lost] == last-uint32(lost) {
+			lost++
+		}
+		if end-last-1 > math.MaxUint16 {
+			break
+		}
+		runs = append(runs, uint16(end-last-1), uint16(lost))
+		end, missing = last+1-uint32(lost), missing[:len(missing)-lost]
+	}
+	if len(missing) == 0 && end > u.first {
+		runs = append(runs, uint16(min(end-u.first, math.MaxUint16)))
+	}
+	return runs
+}

@@ -24,7 +24,7 @@ func TestANodeThatIsShortOfCPUAsksForNoLargerPushAndTopsUpNobody(t *testing.T) {
 		r.push(b, b.Layout().DataStripes(), func(stripe int) bool { return stripe%3 > 0 })
 		r.starve(late)
 		r.run(time.Second)
-		if more, topped := r.advisor.advice.push > minPush, r.Env.Counts()["top_ups"] > 0; more != wantMore || topped != wantMore {
+		if more, topped := r.advisor.advice.push > widePush, r.Env.Counts()["top_ups"] > 0; more != wantMore || topped != wantMore {
 			t.Errorf("%v late: it asks for %.2f block sizes; topped up: %v", late, r.advisor.advice.push, topped)
 		}
 	}

@@ -2,6 +2,7 @@ package striped
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -91,7 +92,7 @@ func TestTheAdviceFollowsLossesUpAndDownWithinThreeBlocks(t *testing.T) {
 	for _, c := range []struct {
 		lostOneIn   int
 		least, most uint16
-	}{{3, 155, 175}, {1000, 120, 120}} {
+	}{{3, 155, 175}, {1000, 105, 105}} {
 		for range 3 {
 			seq++
 			r.push(b.numbered(seq), 150, func(stripe int) bool { return stripe%c.lostOneIn > 0 })
@@ -139,5 +140,60 @@ func TestAHandoffIsAckedAtItsLastShredOrAfterAGap(t *testing.T) {
 	}
 	if r.run(gap); acks[2] != 0x7fff {
 		t.Errorf("after the gap, the acks were %x", acks)
+	}
+}
+
+func TestThePushIsLeanOnlyWithoutAnySignOfAFault(t *testing.T) {
+	l := newSample(0, 1_500_000, 3).Layout()
+	for name, c := range map[string]struct {
+		outcome
+		want float64
+	}{
+		"calm":           {outcome{sent: l.Data * 96 / 100, arrived: l.Data * 95 / 100}, leanPush},
+		"a lossy link":   {outcome{sent: l.Data, arrived: l.Data * 97 / 100}, widePush},
+		"silent relays":  {outcome{sent: l.Data, arrived: l.Data, distrust: 0.2}, widePush},
+		"missing relays": {outcome{sent: l.Data * 7 / 10, arrived: l.Data * 7 / 10}, 1.55},
+	} {
+		a := newAdvisor()
+		for range 3 {
+			a.learn(l, c.outcome)
+		}
+		if math.Abs(a.advice.push-c.want) > 0.02 {
+			t.Errorf("%s: it asks for %.2f block sizes", name, a.advice.push)
+		}
+	}
+}
+
+func TestARelayTopsUpLeanMembersThoughItsOwnWidePushWasWhole(t *testing.T) {
+	r, b := newRig(4, 0), newSample(0, 1_500_000, 3)
+	r.hear(r.Contacts[1], &wire.Done{Advice: advice{push: leanPush, burst: maxBurst}.wire()})
+	got := r.pushedTo(r.Contacts[1])
+	r.hand(b, 5, 91, 120)
+	r.push(b, 100, func(stripe int) bool { return stripe%10 > 0 })
+	if r.run(900 * time.Millisecond); !slices.Equal(*got, []int{5, 91}) {
+		t.Errorf("it pushed %v", *got)
+	}
+}
+
+func TestADoneThatStopsNothingWaitsButNotUntilTheNodeIsSuspected(t *testing.T) {
+	r, b := newRig(16, 1), newSample(0, 200_000, 3)
+	dones := 0
+	r.onSend = func(_ *peer.Peer, m wire.Message) {
+		if _, ok := m.(*wire.Done); ok {
+			dones++
+		}
+	}
+	for seq, c := range []struct {
+		push   float64
+		atOnce int
+	}{{widePush, 1}, {leanPush, 0}} {
+		r.advisor.advice.push, dones = c.push, 0
+		r.push(b.numbered(seq+1), b.Layout().DataStripes(), func(int) bool { return true })
+		if r.run(10 * time.Millisecond); dones != c.atOnce {
+			t.Errorf("a push of %v drew %d Dones at once", c.push, dones)
+		}
+		if r.run(settle - 20*time.Millisecond); dones == 0 {
+			t.Errorf("a push of %v drew no Done", c.push)
+		}
 	}
 }

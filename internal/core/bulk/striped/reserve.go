@@ -10,7 +10,7 @@ import (
 // them all before anybody could say Done. That delays a top-up, so every node must be a member that can answer
 // in time, and none may have asked for more than the least push. See journal/spare-stripes.md.
 func (f *flight) mayReserve() bool {
-	least := advice{push: minPush}.stripes(f.layout)
+	least := advice{push: widePush}.stripes(f.layout)
 	return f.Table.Depth() == 0 && !slices.ContainsFunc(f.neighbours(), func(p *peer.Peer) bool {
 		return 2*p.RTT > topUpHorizon || f.advisor.of(p).stripes(f.layout) > least
 	})

@@ -11,7 +11,7 @@ import (
 func TestSpareStripesWaitUntilAMemberIsOverdue(t *testing.T) {
 	const roundTrip = 20 * time.Millisecond
 	b := newSample(0, 300_000, 3)
-	usual, more := advice{push: minPush, burst: maxBurst}, advice{push: 1.6, burst: maxBurst}
+	usual, more := advice{push: widePush, burst: maxBurst}, advice{push: 1.6, burst: maxBurst}
 	all, pushed := b.Layout().Stripes(), usual.stripes(b.Layout())
 	for name, c := range map[string]struct {
 		depth, done  int

@@ -28,17 +28,28 @@ const (
 
 // Of how much the last hop pushes, in block sizes. More saves a top-up when stripes are lost, and costs upload.
 const (
-	// minPush is asked for when nothing is lost. The surplus makes up for the stripes on the longest paths.
-	minPush = 1.2
+	// leanPush is asked for while the network is calm. Its surplus covers what a sound link loses.
+	leanPush = 1.05
+	// widePush is the least that is asked for after a sign of a fault. It also makes up for the stripes on the longest paths.
+	widePush = 1.2
 	// wantArrived is what should arrive when stripes are lost.
 	wantArrived = 1.12
 	// yieldGain is the weight of one large block in the yield. More follows a change sooner, and chance too.
 	yieldGain = 0.6
-	// A push that has brought less than topUpBelow is topped up, by topUpFactor times what it lacks.
-	topUpBelow  = 1.04
+	// A push that has brought too little is topped up, by topUpFactor times what it lacks.
 	topUpFactor = 1.3
 	// spareStripes are added to each, for with few stripes one loss is a large part.
 	spareStripes = 2
+)
+
+// Of what counts as calm. Stricter keeps more nodes on the wide push. Laxer is slower on bad links and among dead relays.
+const (
+	// calmYield is the least share of the data shreds that come in time. Some are always on a long path.
+	calmYield = 0.87
+	// soundLoss is the most that is lost of the stripes that come.
+	soundLoss = 0.015
+	// calmDistrust is the largest share of the neighbourhood's relays that are silent or have lost their score.
+	calmDistrust = 0.07
 )
 
 // Of waiting, in round trips to a far neighbour. Less is faster under loss, and sends what is still on its way.

@@ -34,7 +34,7 @@ func TestOnlyANewBlockWaitsForTheUplink(t *testing.T) {
 	}
 }
 
-func nextNumber(_ ident.Hash, next uint64, _ *block.Header) (uint64, error) { return next, nil }
+func nextNumber(_ ident.Hash, next uint64, _ *block.Header, _ bool) (uint64, error) { return next, nil }
 
 func TestADraftsOwnSlownessDoesNotUseUpItsPatience(t *testing.T) {
 	t.Parallel()

@@ -51,7 +51,12 @@ func (s *shelf) reopen() {
 // ask numbers a request, and saves nothing.
 func (s *shelf) ask(body, id string) (uint64, error) {
 	request := Request{Content: Content{Producer: key, Hash: sha256.Sum256([]byte(body))}, ID: id}
-	return s.Number(request, s.store.Head(key)+1, s.store.Latest(key))
+	next := s.store.Head(key) + 1
+	seq, err := s.Number(request, next, s.store.Latest(key))
+	if seq == next {
+		err = s.Sync()
+	}
+	return seq, err
 }
 
 // publish makes a block that must get a number, and has it confirmed.

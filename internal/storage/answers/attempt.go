@@ -12,7 +12,7 @@ import (
 // number to the same bytes, for another request. So an entry counts as its request's only once its block was saved here.
 
 // Attempt tells the book whether a request's block was saved. Its methods never wait, so the event loop may call
-// them. It must do so before the key's next request is numbered, unless the outcome is unknown.
+// them. It must do so before the key's next group is numbered, unless the outcome is unknown.
 type Attempt struct {
 	numbered, saved, refused atomic.Bool
 }
@@ -23,7 +23,7 @@ func (a *Attempt) Saved() { a.saved.Store(true) }
 // Refused says that the request has made no block.
 func (a *Attempt) Refused() { a.refused.Store(true) }
 
-// unsettled is a key's newest entry, while the book has not heard the outcome of its attempt.
+// unsettled is an entry of a key's newest group, while the book has not heard the outcome of its attempt.
 type unsettled struct {
 	Content
 	seq     uint64
@@ -36,21 +36,25 @@ func (b *Book) Settle(key ident.Key, a *Attempt) {
 		return // a request that was refused in the queue must not wait for the disk
 	}
 	b.lock()
-	defer b.mu.Unlock()
+	defer b.unlock()
 	b.settle(b.ledgerOf(key), false)
 }
 
 // settle takes an attempt that has no outcome for refused, if it has been given up.
 func (b *Book) settle(l *ledger, givenUp bool) {
-	u := l.unsettled
-	if u == nil {
-		return
-	}
-	if saved := u.attempt.saved.Load(); saved || u.attempt.refused.Load() || givenUp {
-		l.unsettled = nil
+	l.unsettled = slices.DeleteFunc(l.unsettled, func(u unsettled) bool {
+		saved := u.attempt.saved.Load()
+		if !saved && !u.attempt.refused.Load() && !givenUp {
+			return false
+		}
 		e, _ := l.find(u.Content, u.seq)
+		if saved && l.accounted >= u.seq-1 {
+			l.accounted, e.aboveHole = max(l.accounted, u.seq), false
+		}
 		b.conclude(e, saved)
-	}
+		return true
+	})
+	b.mend()
 }
 
 // conclude makes an entry count as its request's if that saved the block, and else as an unknown request's.
@@ -65,7 +69,6 @@ func (b *Book) conclude(e entry, saved bool) {
 	default:
 		b.file.displaced++
 		b.record(disowned)
-		b.sync()
 	}
 }
 
@@ -73,7 +76,7 @@ func (b *Book) conclude(e entry, saved bool) {
 // down, since the store may not show the same at the next start.
 func (b *Book) settleAtStart() {
 	b.lock()
-	defer b.mu.Unlock()
+	defer b.unlock()
 	for _, l := range b.keys {
 		for _, e := range slices.Clone(l.entries) {
 			if e.unsaved {
@@ -82,4 +85,5 @@ func (b *Book) settleAtStart() {
 			}
 		}
 	}
+	b.mend()
 }

@@ -19,14 +19,17 @@ const spareLines = 4096
 // file is a log with one sealed line for each change of an entry. The last line of an entry counts.
 // Only the lines that decide whose ID a block has are synced. Losing any other causes at most a refusal.
 type file struct {
-	path   string
-	lines  int
-	kept   int  // entries at the last rewrite, or at the start
-	stale  bool // it must be rewritten before a line is added
-	closed bool
+	path      string
+	lines     int
+	unwritten []byte // the last of them, until the book is unlocked
+	kept      int    // entries at the last rewrite, or at the start
+	stale     bool   // it must be rewritten before a line is added
+	closed    bool
 	// displaced counts the times that a request took the number of one with an ID that had failed.
 	// The disk is known to tell of the first mended of them.
 	displaced, mended int
+	// named counts the entries that were made with an ID. The first synced of them are on disk.
+	named, synced int
 }
 
 // line is an entry in the file.
@@ -130,20 +133,33 @@ func (b *Book) save(e entry) {
 		return
 	}
 	if f.stale || f.lines > 2*f.kept+spareLines {
-		f.stale = false
-		b.checkWrite(b.rewrite())
+		b.replace()
 		return
 	}
-	b.checkWrite(f.add(e.sealed()))
+	f.lines, f.unwritten = f.lines+1, append(f.unwritten, e.sealed()...)
+}
+
+// write adds the unwritten lines to the file. One that is stale gets them when it is rewritten.
+func (b *Book) write() {
+	text := b.file.unwritten
+	if b.file.unwritten = nil; len(text) > 0 && !b.file.stale {
+		b.checkWrite(b.file.add(text))
+	}
+}
+
+// replace writes the file anew.
+func (b *Book) replace() {
+	b.file.stale, b.file.unwritten = false, nil
+	b.checkWrite(b.rewrite())
 }
 
 // sync makes the lines so far durable. It unlocks the book meanwhile: an answer that has been sent and waits
 // to be saved would be in doubt after a crash.
 func (b *Book) sync() {
-	if b.file.closed || b.file.stale {
+	if b.write(); b.file.closed || b.file.stale {
 		return
 	}
-	displaced := b.file.displaced
+	displaced, named := b.file.displaced, b.file.named
 	b.mu.Unlock()
 	out, err := os.OpenFile(b.file.path, os.O_WRONLY, 0)
 	if err == nil {
@@ -151,9 +167,16 @@ func (b *Book) sync() {
 	}
 	b.mu.Lock()
 	if err == nil {
-		b.file.mended = max(b.file.mended, displaced)
+		b.file.mended, b.file.synced = max(b.file.mended, displaced), max(b.file.synced, named)
 	}
 	b.checkWrite(err)
+}
+
+// mend syncs the lines that have taken an ID off a number, if there are any.
+func (b *Book) mend() {
+	if b.file.mended < b.file.displaced {
+		b.sync()
+	}
 }
 
 // checkWrite removes the file after a failed write, since its older lines may be wrong now.
@@ -173,7 +196,6 @@ func (f *file) add(text []byte) error {
 	if err != nil {
 		return err
 	}
-	f.lines++
 	_, err = out.Write(text)
 	return errors.Join(err, out.Close())
 }

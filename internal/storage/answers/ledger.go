@@ -99,7 +99,7 @@ type ledger struct {
 	serial    uint64         // of the store: every block that it had saved by then has an entry
 	accounted uint64         // every block up to here, held or not, has had an entry
 	confirmed store.Position // the highest block that is known to be confirmed
-	unsettled *unsettled
+	unsettled []unsettled    // in order
 }
 
 // find returns a copy of an entry, or a blank one with that content and number.

@@ -37,25 +37,33 @@ type Request struct {
 	// Began is when the call began, for a caller that sees every success which this process returns to it.
 	// It is nil for one whose answers can be lost.
 	Began *Moment
-	// Unused is the new number that this very request was given before, and lost to another node, or zero.
+	// Unused is the new number that this very request was given before, and did not use, or zero.
 	Unused uint64
+	// Behind says that the requests before it have just got the numbers below, and are to be saved with it.
+	// None of them has its content. Unless it gets the next number, the answer means nothing.
+	Behind bool
 	// Attempt, unless it is nil, will tell what has become of a new number.
 	Attempt *Attempt
 }
 
 // Number returns the number that a request stands for, an *AmbiguousError, or ErrUnseen. next is the key's next
 // number, and latest its highest header or nil. Calls for one key must take turns, and each block must be
-// saved or given up before the following call.
+// saved or given up before the following call that is not Behind. A new number may be signed after Sync.
 func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64, err error) {
 	b.lock()
-	defer b.mu.Unlock()
-	b.settle(b.ledgerOf(r.Producer), true)
-	b.forgetUndone(r.Producer, next)
+	defer b.unlock()
+	if !r.Behind {
+		b.settle(b.ledgerOf(r.Producer), true)
+		b.write()
+		b.forgetUndone(r.Producer, next)
+	}
 	l := b.ledgerOf(r.Producer)
 	b.forgetExpired(l)
 	if r.Unused != 0 {
 		l.remove(r.Content, r.Unused)
-		l.serial = 0 // that entry may have hidden the other node's block
+		if b.store.Find(r.Producer, r.Unused, r.Hash) != nil {
+			l.serial = 0 // that entry has hidden the other node's block
+		}
 	}
 	b.enterUnseen(r.Producer, latest)
 	switch {
@@ -66,11 +74,11 @@ func (b *Book) Number(r Request, next uint64, latest *block.Header) (seq uint64,
 	default:
 		seq = r.Seq
 	}
-	if err == nil && seq == next {
-		err = b.reserve(l, r, seq)
-	}
 	if err != nil {
 		return 0, err
+	}
+	if seq == next {
+		b.reserve(l, r, seq)
 	}
 	return seq, nil
 }
@@ -125,25 +133,36 @@ func (b *Book) mayLieBelow(l *ledger, r Request, latest *block.Header) bool {
 }
 
 // reserve notes that a request is about to make a new block.
-func (b *Book) reserve(l *ledger, r Request, seq uint64) error {
-	if l.accounted == seq-1 {
+func (b *Book) reserve(l *ledger, r Request, seq uint64) {
+	if l.accounted == seq-1 && !r.Behind { // the rest of a group counts once it is saved
 		l.accounted = seq
 	}
 	if failed, _ := l.find(r.Content, seq); failed.request != "" && failed.request != r.ID {
 		b.file.displaced++
 	}
-	displaced := b.file.displaced
+	if r.ID != "" {
+		b.file.named++
+	}
 	if r.Attempt != nil {
 		r.Attempt.numbered.Store(true)
-		l.unsettled = &unsettled{r.Content, seq, r.Attempt}
+		l.unsettled = append(l.unsettled, unsettled{r.Content, seq, r.Attempt})
 	}
 	b.record(entry{
 		Content: r.Content, seq: seq, made: time.Now().Unix(), request: r.ID,
 		witnessed: true, unsaved: r.Attempt != nil, aboveHole: l.accounted < seq,
 	})
-	// After a power loss this request must find its block by its ID. One that failed at this number
-	// must not, so the line that displaces its ID is synced too.
-	if r.ID != "" || b.file.mended < displaced {
+}
+
+// Sync must follow the calls of Number that gave new numbers, before those are signed. After a power loss a request
+// must find its block by its ID. One that failed at that number must not, so the line that displaces its ID is synced too.
+func (b *Book) Sync() error {
+	b.lock()
+	defer b.unlock()
+	displaced := b.file.displaced
+	if b.file.synced < b.file.named || b.file.mended < displaced {
+		if b.file.stale && !b.file.closed {
+			b.replace()
+		}
 		b.sync()
 	}
 	if b.file.mended < displaced {

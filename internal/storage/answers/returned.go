@@ -18,7 +18,7 @@ func (b *Book) Now() *Moment { return b.now.Load() }
 // a success the caller means a new block by the same bytes. After an error it may retry.
 func (b *Book) SetReturned(h *block.Header, success bool) {
 	b.lock()
-	defer b.mu.Unlock()
+	defer b.unlock()
 	l := b.ledgerOf(h.Producer)
 	e, _ := l.find(ContentOf(h), h.Seq)
 	if success && !e.returned {

@@ -37,13 +37,15 @@ func (v *recovery) recover(listed []*Record, tableSize int) ([]*Record, error) {
 		// Only the last records can be torn or unsynced: a later one shows that their sync returned.
 		if r.Offset >= found[len(found)-1].synced {
 			body, err := v.readBody(r)
+			// A block that was made here has not left yet. Behind a hole in its run it would use a number above a lost one.
+			behindHole := r.Age == 0 && !inTable && r.Offset > max(r.synced, endOf(listed))
 			switch {
 			case body == nil && inTable:
 				v.damaged = append(v.damaged, r)
-			case err != nil:
+			case err != nil || behindHole && v.failed:
 				v.failed = true
 				continue
-			case body == nil:
+			case body == nil || behindHole:
 				v.torn = append(v.torn, r.Header)
 				continue
 			default:

@@ -105,3 +105,16 @@ func TestARelayThatHasShedABlockStillRelaysItAndBearsWitness(t *testing.T) {
 		t.Errorf("it pushed stripes %v with %d true shreds, and not each of the two once", *got, shreds)
 	}
 }
+
+func TestSavedBlocksMakeRoomForNewOnesWithoutADrop(t *testing.T) {
+	r, b := newRig(1, 0), newSample(0, 100, 3)
+	for seq := range maxFlights + 100 {
+		next := b.numbered(seq + 1)
+		r.push(next, b.Layout().Stripes(), func(int) bool { return true })
+		r.Saved(next.Ref())
+		r.run(time.Millisecond)
+	}
+	if dropped := r.Env.Counts()["drop_too_many_blocks"]; dropped > 0 || len(r.flights) != maxFlights {
+		t.Errorf("it follows %d blocks, and has dropped %d", len(r.flights), dropped)
+	}
+}

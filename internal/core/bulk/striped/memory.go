@@ -34,6 +34,9 @@ func (s *strategy) charge(f *flight) {
 			s.shed(idle) // a relay may yet be handed a stripe, or be asked as a witness
 		}
 	}
+	if oldest := s.order[0]; len(s.order) > maxFlights && oldest.saved && oldest.idle() {
+		s.end(oldest) // with hundreds of blocks a second they linger for less long, and nothing is lost
+	}
 	for len(s.order) > maxFlights || s.bytes > maxFlightBytes {
 		s.Env.Count("drop_too_many_blocks")
 		s.end(s.victim(f))

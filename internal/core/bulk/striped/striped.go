@@ -34,7 +34,9 @@ type strategy struct {
 	*node
 	flights map[block.Ref]*flight
 	order   []*flight // oldest first
-	bytes   int       // the most that the flights can come to hold
+	// incoming has the flights whose blocks were not whole when Busy last looked.
+	incoming []*flight
+	bytes    int // the most that the flights can come to hold
 	// unfinished has the budgets of the flights that ended before their block was saved, oldest first.
 	unfinished []keptBudget
 	// staging is the one flight that may have shreds waiting for their check, or nil.
@@ -119,12 +121,8 @@ func (s *strategy) SayDone(ref block.Ref) {
 }
 
 func (s *strategy) Busy() bool {
-	for _, f := range s.order {
-		if f.arriving() {
-			return true
-		}
-	}
-	return false
+	s.incoming = slices.DeleteFunc(s.incoming, func(f *flight) bool { return !f.collecting() && !f.arriving() })
+	return slices.ContainsFunc(s.incoming, (*flight).arriving)
 }
 
 func (s *strategy) Saved(ref block.Ref) {

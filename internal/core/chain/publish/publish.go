@@ -43,9 +43,8 @@ type Keys struct {
 
 	keys     []*publisher
 	drafts   int
-	bytes    int // of the drafts
-	encoded  int // of those beyond queued
-	writing  bool
+	bytes    int      // of the drafts
+	encoded  int      // of those beyond queued
 	unsent   float64  // bytes that the unconfirmed blocks were taken to need at unsentAt
 	unsentAt env.Time // see drainUnsent
 	question uint32   // names the latest question to sentries about a key; never zero once one is asked

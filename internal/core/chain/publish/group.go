@@ -1,0 +1,106 @@
+package publish
+
+import (
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/chain/limits"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/shred"
+	"github.com/larkcast/larkcast/internal/storage/store"
+)
+
+// Group commit: the drafts that wait behind a key's next block are numbered with it, signed in order and saved with
+// the same syncs. No draft waits for others to come, so a group is what has gathered during the last one's syncs.
+
+// groupBytes bounds a group of several drafts. More saves few syncs, and makes the first wait for the writing of the rest.
+const groupBytes = 1 << 20
+
+// group returns a key's first draft, and those behind it that nothing would refuse or hold as its next blocks.
+//
+// A signer that is called takes one block at a time. It may keep a record, and then each number that it has signed for
+// a save that failed would need a replacement.
+func (ks *Keys) group(p *publisher) []*draft {
+	n, bytes, rate := 0, 0, p.rate
+	for ; n < len(p.drafts); n++ {
+		d, within := p.drafts[n], true
+		if d.state != signed { // which has been charged
+			rate, within = rate.After(ks.node.Now(), uint32(len(d.Body)), ks.node.Network.Limits, limits.OwnBurst)
+		}
+		// One with the same content may be a retry, which only the outcome of the earlier one can tell.
+		same := func(earlier *draft) bool { return earlier.hash == d.hash && earlier.Label == d.Label }
+		fits := within && bytes+len(d.Body) <= groupBytes && len(p.pending)+n < maxPending && !ks.uplinkBusy(bytes)
+		if n > 0 && (p.InMemory() == nil || d.state != coded || d.Replace || !fits || slices.ContainsFunc(p.drafts[:n], same)) {
+			break
+		}
+		bytes += len(d.Body)
+	}
+	return slices.Clone(p.drafts[:n])
+}
+
+// signGroup signs the drafts that follow a key's first, which is signed, and returns all that are to be saved together.
+func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
+	group := ks.group(p)
+	for i, d := range group[1:] {
+		before := group[i].header
+		seq := before.Seq + 1
+		numbered := (d.Number == nil || d.asked == seq) && (d.Seq == 0 || d.Seq == seq)
+		if !numbered || seq != l.Top+uint64(i)+2 || ks.signed(p, l, d) != nil || ks.spendRate(p, l, d) != nil {
+			return group[:i+1]
+		}
+		d.header = p.headerOf(d, seq, before.Hash, before.Lineage())
+		d.header.Sig = ks.node.Suite.Sign(p.InMemory(), d.header.Signed(ks.node.Network.Name))
+	}
+	return group
+}
+
+// originate saves a key's first drafts, and only then lets them out. One that was signed before comes with its restored
+// body, and is left to be fetched: its first push may have spent the bound on upload.
+func (ks *Keys) originate(p *publisher, l *logs.Log, group []*draft, restored *shred.Body) {
+	items := make([]store.Item, len(group))
+	for i, d := range group {
+		d.state, items[i] = writing, store.Item{Header: d.header, Body: d.Body, Named: true, Own: true, Follows: i > 0}
+	}
+	ks.saver.SaveOwn(items, func(errs []error) {
+		if err := errs[len(errs)-1]; err != nil {
+			ks.node.Env.Count("save_failed")
+			ks.node.Env.Log.Error("cannot save this node's own block, so it is not published", "error", err)
+		}
+		for i, d := range group {
+			if errs[i] != nil {
+				ks.finish(p, Progress{Err: errs[i]})
+			} else {
+				ks.letOut(p, l, d, restored)
+			}
+		}
+		ks.publishNext()
+	})
+}
+
+// letOut spreads and reports a key's first draft, which is on disk.
+func (ks *Keys) letOut(p *publisher, l *logs.Log, d *draft, body *shred.Body) {
+	h := d.header
+	if p.last == nil || h.Seq >= p.last.Seq {
+		p.last = h
+	}
+	p.topAtPublish = max(l.Top, h.Seq)
+	ks.unsent += pushCopies * float64(len(d.Body))
+	ks.wants.StopFetching(h.Ref())
+	if body == nil {
+		body = &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}
+		ks.node.Bulk.Send(h, d.shreds, d.called)
+	}
+	ks.saver.SavedOwn(l, assembly.Of(h, body))
+	ks.node.Env.Count("published_blocks")
+	ks.accept(p, d, h)
+}
+
+// headerOf returns a coded draft's header, unsigned.
+func (p *publisher) headerOf(d *draft, seq uint64, prev ident.Hash, parent block.Ref) *block.Header {
+	return &block.Header{
+		Producer: p.Key, Seq: seq, Prev: prev, Parent: parent, Hash: d.hash,
+		Root: d.shreds.Root(), Size: uint32(len(d.Body)), Beta: uint8(d.beta), Label: d.Label,
+	}
+}

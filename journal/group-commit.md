@@ -1,0 +1,50 @@
+# Group commit
+
+A producer numbered, signed and saved one block at a time, with a sync for the body and one for the header's copy, and a third
+for a request with an ID. With syncs of 5 ms it made 85 blocks a second, however many drafts waited.
+
+## Roofline
+
+The syncs take 10 ms for a group of any size, and a receiver's 5 ms more. With 64 requests in flight that allows about 3,000 blocks
+a second, and 256 drafts may wait. The other limit is the processor: four nodes and their client took 1.8 to 2.5 ms a block together.
+
+## Each change alone
+
+Real processes: four nodes and the client on three cores of a machine with a load of 70 to 80, blocks of 2 KB, 64 in flight.
+A build for measuring sleeps 5 ms before each sync of the store. One run each.
+
+| | blocks a second |
+| --- | --- |
+| `92772d5`, on a disk whose own syncs add to the delay | 60 |
+| Groups, on that disk | 601 |
+| The same, in memory (as all below) | 686 |
+| The push ends its oldest finished flight at once, and looks only at unfinished ones to see whether it is busy | 889 |
+| The book writes the lines of one turn together | 857, which is noise; opening the file for each line was 6% of the producer's profile |
+| The same with 200 in flight | 1,292 |
+
+With over 1,024 blocks in 2.5 s, each new block had the push search all its flights for a victim, and count a drop. That was a third of a receiver's loop.
+
+## The design
+
+A group is whatever has gathered behind a key's next block: no timer, so a lone publish takes the same steps as before.
+Only a plain next block follows in a group. Anything else ends it, and is judged when it comes first, by the rules that were there.
+
+- **The same content twice** ends a group. The second may be a retry, and what it means depends on the outcome of the first.
+  So a chain of identical blocks without labels is not grouped.
+- **A signer that is called** gets no groups. A guard records each number before the block is saved. A failed group of 50 would leave 50 numbers
+  that each need a replacement, where today one does. The guard syncs for each signature anyway.
+- **Keys share a write.** Before, one key's save shut out the others'.
+
+## What a group breaks, unless mended
+
+| | what would happen | cure |
+| --- | --- | --- |
+| A power cut keeps block 12 and tears 11. | Recovery took every whole record, so the key had a number above a hole that no node can fill. | A block made here is dropped if its unsynced run has a hole before it. |
+| The store refuses 11 for room, and has room for 12. | The same hole. | `Item.Follows`. |
+| The book counts 10 to 14 as accounted for, and they fail. | Another node's blocks 11 to 14 would pass for known, so a retry could make a second block. Finding that out also rewrote the whole file. | The later members count once they are saved. |
+| A draft is numbered twice, as after a refusal before it. | The book read the whole store again each time. | It does so only if the store has that block. |
+
+## Not built
+
+The book's sync could run beside the block's, and save a request with an ID 5 ms of 15. But the block may then outlive a power cut that its ID does not, and
+the retry gets `ambiguous` where today it finds its block. So it comes first, once for the group.

@@ -101,7 +101,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [api](api.md) | timing the interfaces; why a pending publish is 504 |
 | [flight-memory](flight-memory.md) | how long the push keeps a block's shreds |
 | [group-commit](group-commit.md) | saving the waiting drafts of a key with the same syncs |
-| [publish-window](publish-window.md) | making overload reach the caller, which is not solved |
+| [publish-window](publish-window.md) | blocks that wait their turn, and making overload reach the caller |
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |

@@ -1,67 +1,104 @@
 # Making overload reach the caller
 
-Not solved. A window on publishes was built and measured, and is not in the product. Its code and tests are in
-[`publish-window.patch`](alternatives/publish-window.patch).
+A node measures how long blocks queue on their way to it. That one figure stops the push from repairing what is merely waiting,
+and tells producers when to hold their drafts. The code is `bulk/striped/queue.go` and `bulk/window`.
 
 ## The problem
 
-A draft waits only for its own node's uplink. When several producers together publish more than the network carries, almost every publish is accepted,
-and delivery falls behind for all of them. Two loads show it, on eight nodes at 100 Mbit/s with four uneven producers and blocks of 1.5 MB:
+A draft waited only for its own node's uplink. When several producers together published more than the network carries, almost every publish was accepted,
+and delivery collapsed for all of them. Two loads show it, on eight nodes at 100 Mbit/s with four uneven producers and blocks of 1.5 MB:
 
-- **Surge:** 55% of a link, doubled for 6 s. The aim is that no block takes over 4.5 s from its call.
+- **Surge:** 55% of a link, doubled for 6 s. The aim is that no block takes over 4.5 s from its call. It took 10 to 24 s.
 - **Overload:** a lasting 120%. The aim is that callers get `busy`, while blocks fill 70% of the links.
 
 No partition, slow node or hostile minority may throttle a producer.
 
+## The roofline
+
+A node that produces nothing must receive every block. Packet headers and proofs add 9%, so 98 Mbit/s carry blocks at 90% of the link at most.
+A push with a surplus of a fifth leaves 75%, unless Done withdraws the surplus in time.
+
+At a capacity of C per cent, the surge leaves a backlog of 6 × (108 − C) / C seconds: 1.2 s at 90, 2.1 s at 80 and 3.3 s at 70. That is for one queue in order of the calls.
+If the producers share the network equally, the busiest has all of the backlog, and waits about 1.6 times as long.
+
+## Where the bytes went
+
+Simulated, in block sizes for each receiver. Each stripe was classed as it left.
+
+| | at 55% | the surge | the surge, now |
+| --- | --- | --- | --- |
+| stripes, the first time that the receiver was sent them | 1.29 | 1.07 | 1.22 |
+| the same stripe to the same node again | 0 | 0.24 | 0 |
+| pulled | 0 | 0.22 | 0.01 |
+| all, on the wire | 1.41 | 1.65 | 1.35 |
+| packets lost in downlinks | 0 | 9% | 5% |
+| stripes that audits found undelivered | 0 | 6,766 | 0 |
+| delegates blamed | 1 | 1,902 | 0 |
+
+No delegate had failed. Each block's clocks ran as if it had the links alone, so a block that waited behind others was audited, rerouted, topped up and pulled.
+False blame also took honest relays out of use: on real nodes one sent a third of what the others did.
+
+Each suspect was switched off, with no window. One seed of the surge:
+
+| | slowest block | on the wire |
+| --- | --- | --- |
+| as it was | 14.3 s | 1.65 |
+| handoffs behind the leaves of older blocks | 11.6 s | 1.56 |
+| no audits | 10.9 s | 1.47 |
+| no top-up or pull while older blocks arrive | 14.2 s | 1.67 |
+| **both of those** | **3.6 s** | 1.49 |
+| both, and handoffs behind older leaves | 4.2 s | 1.51 |
+| the last, with no ack timeouts or redirects | 3.8 s | 1.51 |
+| and one pace for each member across all blocks | 4.2 s | 1.52 |
+| that pace, with time for the whole surplus | 5.1 s | 1.38 |
+
 ## The design
 
-1. A pushed block is in flight until it is confirmed, or for 10 s.
-2. It is allowed as long as one of its size took alone, plus 700 ms. A fixed time would throttle a network that is merely far apart.
-3. If a draft finds an older block in flight, the node polls eight contacts with the existing Seek. The network is congested if most of them,
-   and at least two, offer part of the block and lack the rest. Silence counts for nothing.
-4. While it is congested, the bytes in flight stay within those that were confirmed in the allowed time. Drafts wait, and their patience or the full queue gives `busy`.
-5. Congestion ends after 3 s without such a poll or a confirmation that found drafts waiting.
+1. **A block waits its turn.** Every 60 ms a node looks whether earlier blocks have arrived at a quarter of the pace that the links allow. If so,
+   the later ones' clocks for top-up and pull stand still, for 3 s at most. The longest such wait is the node's *queueing delay*.
+2. **Witnesses report that delay.** If most of them have one, an audit blames nobody, and is repeated later.
+3. **A producer polls** its 64 nearest reachable contacts with the same message, while it has 500 KB that may be queued. It takes the delay that most of
+   the network reports at least. Silent and remembered nodes count as none.
+4. **What it has pushed within that delay is taken to be in the queue.** That may be 500 KB more than it pushes in half a second, on average. Otherwise drafts wait,
+   and their patience or the full queue gives `busy`. This is FAST TCP's rule. It needs no estimate of an unloaded round trip, and no receipts.
+5. A producer under half of an equal share is never held. Otherwise one that ignores its window could push the others down to a block in 3 s.
+6. A producer whose own queue is 250 ms long sends no spare stripes.
 
-Two simpler signals were rejected without a run. Missing receipts alone look the same in a partition. The node's own backlog of blocks would let another producer throttle it.
-
-## Results
-
-Real nodes on shaped links, one run each:
-
-| | without | with the window |
-| --- | --- | --- |
-| surge: the slowest block | 19.6 s | 5.9 s |
-| overload: answers of `pending` after 30 s | 238 | 0 |
-| overload: answers of `busy` | 4 | 63 |
-| overload: median from call to delivery | 34 s | 8.1 s |
-| overload: blocks delivered while the load lasted | not measured | 69.7% of a link |
-
-Simulated, one seed, with queues of 40 ms and 20 s of overload. The changes to the push applied while the blocks of the last 2 s filled over 30% of a node's downlink.
+What each step gained, simulated, on two or three seeds:
 
 | | surge: slowest | overload: share of a link | overload: slowest once accepted |
 | --- | --- | --- | --- |
-| no window | 12.9 s | not measured | still missing after 27 s |
-| the window | 7.8 s | 64.4% | 23.7 s |
-| with 300 ms in place of 700 | 7.8 s | 63.8% | 6.1 s |
-| with no top-ups or raised advice | 8.5 s | 61.2% | 17.0 s |
-| with advice of 1.02 in place of 1.2 | 7.7 s | 63.1% | 24.3 s |
-| with no spare stripes | 7.4 s | 65.5% | 6.5 s |
-| with no spare stripes, top-ups or raised advice | 11.3 s | 61.0% | 9.9 s |
-| with no spare stripes, and 300 ms more before a pull | 8.0 s | 63.8% | 6.3 s |
-| with no spare stripes, advice of 1.02, and 400 ms | 7.6 s | 62.8% | 4.8 s |
+| before | 14.3 to 15.9 s | 69 to 71% | never came |
+| 1, and 2 for witnesses that still lack the block | 5.6 to 6.3 s | 77 to 81% | 23 to 26 s |
+| and the window, with 1 MB in place of 500 KB | 4.8 to 5.5 s | 76 to 79% | 3.5 to 3.7 s |
+| and 5, 6 and 500 KB | 4.1 to 4.9 s | 75 to 77% | 3.1 to 3.8 s |
+| and 2 for witnesses that are done, too | 3.4 to 4.2 s | 80 to 82% | 2.2 to 2.6 s |
 
-The last column is mostly chance: the window alone gave 7.3 s on a second seed.
+The last step mattered since Done withdraws the stripes that the busiest relays still hold, which looked like their failure.
 
-## Why it is not in the product
+Real nodes on shaped links, one run each on a busy machine: the surge's slowest block took 3.1 s. Under overload 60 calls of 401 got `busy`, none got `pending`, and blocks took 77% of a link.
 
-- **It misses both aims.** It ends the collapse, but the push wastes too much. In the simulated overload a node sent about 1.5 times the blocks' bytes.
-  The wrong guess was that a leaner push would win that back: asking for 1.02 block sizes left the live bytes as they were. Where they go was not traced.
-  Pushes from several producers are each paced as if they had the downlink alone, so loss and reroutes are the first suspect.
-- **Single nodes still starve.** The window follows the replicas that confirm first. Other nodes lacked a block for up to 24 s.
-- **A partition can throttle.** Cut off with two nodes of 5 Mbit/s, a producer took the network for congested after 1.5 s, since polls skip suspects.
-  Counting the whole table put that off to 12.5 s, probably until the table had dropped the others. The majority should be of the nodes that are remembered.
-  Three slow nodes of eight, or three that lied and gave no receipts, throttled nothing.
+## What lost
 
-The same partition also holds drafts after 5 s with the window turned off, through the older rule that they wait for the uplink. Why that uplink counts as busy was not traced.
+- **Oldest block first for handoffs too.** It was the first guess, and helps alone. Beside the window it was worse: 5.0 to 9.0 s for the surge, and one node
+  22 s late under overload. A handoff that goes ahead shows a block to all nodes at once. So they agree on the order, and see the whole queue.
+  Leaves, which are five sixths of the bytes, already went oldest first.
+- **One pace for each member across all blocks.** It was the second guess. Loss stayed at 7 to 11%, and the surge at 5.1 to 5.9 s, with three ways to count a block's time
+  and with bursts of 200 KB. A pace slow enough to halve the loss left a third of each block to the pull.
+- **A target of 1 s** in place of 500 ms: 5.9 to 6.1 s for the surge. Queues then pass the second at which a node turns pushes away. With 250 ms little changed.
+- **Rates averaged over 2 s,** with 300 KB and 750 ms: a good surge, but one overload carried only 64%.
+- **A window clocked by confirmations,** in [`publish-window.patch`](alternatives/publish-window.patch). It held a draft while more bytes were unconfirmed than had been confirmed
+  in a block's unloaded time and 700 ms, once most of eight polled contacts lacked a block. Real nodes reached 5.9 s and 69.7%, and single nodes lacked a block for 24 s.
+  It follows the replicas that confirm first, does nothing where no confirmations are asked for, and left the false repairs alone. A leaner push did not help it.
+- **The node's own queue as the signal** was not run: a producer on a slow downlink would hold back blocks that the network can carry.
 
-The window is worth trying again once the push is paced by what links carry.
+## The uplink in a partition
+
+Cut off with slow nodes, a producer held its drafts after 3 to 12 s, by the older rule that they wait for a busy uplink. Its estimate of the uplink had fallen from 98 to 5 Mbit/s,
+the rate of the only peers that answered. That rule now applies only while the node and those that answer it are most of the network. The bound of 48 MiB on unsent bytes stays.
+
+## Limits
+
+- Nodes of `92772d5` report no delay, so there is no backpressure until most nodes are upgraded.
+- Each producer may always have one block in the queue. With very many producers that is no limit.
+- Blocks that arrive one after another show no queue, however slow the network is.

@@ -15,6 +15,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/bulk/serve"
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
+	"github.com/larkcast/larkcast/internal/core/bulk/window"
 	"github.com/larkcast/larkcast/internal/core/mesh"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
@@ -75,6 +76,9 @@ type Config struct {
 
 // Mover is one node's side of the push and the pull.
 type Mover struct {
+	// Window tells the owner when to hold its own bodies back.
+	Window *window.Window
+
 	env   *env.Env
 	suite suite.Suite
 	store *store.Store
@@ -90,7 +94,7 @@ type Mover struct {
 
 // New returns an idle Mover. Its owner is named with Service.
 func New(c Config) *Mover {
-	b := &Mover{env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
+	b := &Mover{Window: window.New(c.Env, c.Uplink), env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
 	b.held = heldPushes{env: c.Env, handle: b.push, byRef: map[block.Ref]*heldPush{}}
 	b.fetcher = fetch.New(fetch.Config{
 		Env: c.Env, Self: c.Self.ID(), Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
@@ -135,6 +139,9 @@ func (b *Mover) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
 		b.Stamped(from, m.Block, m.Stamp, waited)
 	case *wire.Chunk, *wire.Lack, *wire.Offer:
 		b.fetcher.Handle(from, m)
+	case *wire.Seen:
+		b.Window.Heard(from, m)
+		b.push(from, m, waited)
 	default:
 		b.push(from, m, waited)
 	}
@@ -184,6 +191,7 @@ func (b *Mover) Collect(ref block.Ref) *assembly.Assembly {
 // Send pushes a body of this node's own, which is already on disk. Peers count its latency from the given time.
 func (b *Mover) Send(h *block.Header, coded *shred.Coded, published env.Time) {
 	b.meter.Remember(h, latency.Estimate{At: published})
+	b.Window.Pushed(h.Producer, int(h.Size))
 	b.strategy.Originate(h, coded)
 }
 
@@ -200,6 +208,7 @@ func (b *Mover) Announced(by *peer.Peer, ref block.Ref) { b.strategy.Announced(b
 func (b *Mover) Saved(parts *assembly.Assembly, age time.Duration) {
 	b.strategy.Saved(parts.Ref)
 	b.server.Saved(parts, age)
+	b.Window.Saved(parts.Header.Producer, parts.Layout.Size, age)
 }
 
 // Read calls use with a saved body, now or later, unless it cannot be read. The bytes are valid only until use returns.

@@ -70,6 +70,8 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"blocks.producers":     edit("producers = 2", "producers = 1"),
 		"blocks.producer_link": edit(`link = "near"`, `link = "far"`),
 		"blocks.skew":          edit("skew = 0}", "skew = 9}"),
+		"blocks.surge_for":     edit("skew = 0}", `skew = 0, surge_for = "1s"}`),
+		"blocks.surge_at":      varies(edit("skew = 0}", `skew = 0, surge_at = "0s", surge_for = "1s"}`).other, `surge_at = "0s"`, `surge_at = "1s"`),
 		"votes.rate":           edit("rate = 10", "rate = 20"),
 		"votes.size":           edit("size = 64", "size = 65"),
 		"votes.voters":         edit("voters = 0.5", "voters = 0.2"),

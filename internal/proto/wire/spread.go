@@ -98,6 +98,8 @@ type Seen struct {
 	Done bool
 	// Stripes has bit i%8 of byte i/8 set if most of data stripe i was pushed to the sender.
 	Stripes []byte
+	// QueueMs is how long blocks wait for earlier ones on their way to the sender. Older releases leave it out.
+	QueueMs uint16
 }
 
 // Type implements Message.
@@ -164,4 +166,5 @@ func (m *Seen) code(c *coder) {
 	u64(c, &m.Block)
 	c.flag(&m.Done)
 	c.bytes(&m.Stripes)
+	added(c, &m.QueueMs, 0, u16)
 }

@@ -151,7 +151,10 @@ func (f *flight) onSeen(from *peer.Peer, m *wire.Seen) {
 func (a *audit) conclude() {
 	f, now := a.flight, a.flight.Env.Now()
 	slices.SortStableFunc(a.answers, func(x, y *wire.Seen) int { return cmp.Compare(reported(x), reported(y)) })
-	if heard := a.answers[:len(a.answers)-len(a.answers)/3]; len(heard) > 0 {
+	if a.queued() {
+		f.Env.Count("audits_put_off")
+		a.putOff()
+	} else if heard := a.answers[:len(a.answers)-len(a.answers)/3]; len(heard) > 0 {
 		arrived := func(t followed) bool {
 			return slices.ContainsFunc(heard, func(s *wire.Seen) bool { return has(s.Stripes, t.duty.index) })
 		}
@@ -171,6 +174,27 @@ func (a *audit) conclude() {
 	for _, t := range a.waiting {
 		a.timer.Within(t.by + auditGather - now)
 	}
+}
+
+// putOff has the stripes that were due asked about again, while a witness still needs any.
+func (a *audit) putOff() {
+	if slices.ContainsFunc(a.answers, func(s *wire.Seen) bool { return !s.Done }) {
+		for _, t := range a.due {
+			a.waiting = append(a.waiting, followed{t.transfer, a.flight.Env.Now() + a.flight.grace(1)})
+		}
+	}
+}
+
+// queued reports whether blocks queue on their way to most of the witnesses. A stripe that they lack may then
+// wait behind others, or have been withdrawn as needless.
+func (a *audit) queued() bool {
+	n := 0
+	for _, s := range a.answers {
+		if s.QueueMs > 0 {
+			n++
+		}
+	}
+	return 2*n > len(a.answers)
 }
 
 // judge scores each delegate once. It has done its work if three in four of its stripes arrived.

@@ -24,11 +24,13 @@ const (
 // progress measures how the push of one block arrives.
 type progress struct {
 	layout        block.Layout
-	first, latest env.Time // when the block was first seen, and when a new shred last came
+	first, latest env.Time // when the block's turn began, and when a new shred last came
 	shreds        int
 	recent        [rateWindow/tick + 1]int // shreds in the tick of the latest, and in those before it
 	// tail is when a stripe near the end of the data first arrived, or env.Never. The producer had sent them all by then.
 	tail env.Time
+	// earliest is the time from which a wait for the push counts, if the block has queued.
+	earliest env.Time
 }
 
 func (p *progress) add(now env.Time, stripe int) {
@@ -43,6 +45,9 @@ func (p *progress) add(now env.Time, stripe int) {
 		p.tail = min(p.tail, now)
 	}
 }
+
+// postpone says that the block's turn has not come yet.
+func (p *progress) postpone(now env.Time) { p.first, p.earliest = now, now+rateWindow }
 
 // pace returns the bytes a second that were pushed in about the last rateWindow.
 func (p *progress) pace(now env.Time) float64 {
@@ -65,9 +70,9 @@ func (p *progress) steady(now env.Time) bool {
 // due returns when the push is overdue, if the stripes' paths differ by spread.
 func (p *progress) due(spread time.Duration) env.Time {
 	if p.tail == env.Never {
-		return p.latest + stall
+		return max(p.latest, p.earliest) + stall
 	}
-	return min(p.latest+stall, p.tail+spread)
+	return max(min(p.latest+stall, p.tail+spread), p.earliest+spread)
 }
 
 // promises reports whether asking for the missing shreds would not help: the downlink is busy, or they will be

@@ -24,6 +24,7 @@ type node struct {
 	id      ident.ID
 	router  *route.Router
 	advisor advisor
+	queue   queue
 	started env.Time
 	// forgotten has each producer's highest number whose budget has left the record of unfinished flights.
 	forgotten map[ident.Key]uint64
@@ -47,7 +48,9 @@ type strategy struct {
 func New(p spread.Parts) spread.Strategy {
 	id := p.Self.ID()
 	n := &node{Parts: p, id: id, router: route.New(id, p.Table), advisor: newAdvisor(), started: p.Env.Now(), forgotten: map[ident.Key]uint64{}}
-	return &strategy{node: n, flights: map[block.Ref]*flight{}}
+	s := &strategy{node: n, flights: map[block.Ref]*flight{}}
+	s.queue.timer = p.Env.NewTimer(s.reviewQueue)
+	return s
 }
 
 func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
@@ -69,11 +72,12 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 			f.member(from).done = true
 		}
 	case *wire.Audit:
+		seen := &wire.Seen{Block: m.Block}
 		if f := s.flights[m.Block]; f != nil {
-			s.Uplink.Reply(from, f.report())
-		} else {
-			s.Uplink.Reply(from, &wire.Seen{Block: m.Block})
+			seen = f.report()
 		}
+		seen.QueueMs = uint16(s.queue.delay.Milliseconds())
+		s.Uplink.Reply(from, seen)
 	case *wire.Decline:
 		if f := s.flights[m.Block]; f != nil {
 			f.onDecline(from)

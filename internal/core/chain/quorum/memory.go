@@ -143,6 +143,21 @@ func (mem *Memory) memorable() []*peer.Peer {
 	return slices.DeleteFunc(peers, func(p *peer.Peer) bool { return !mem.node.Table.Dialable(p) })
 }
 
+// Majority returns the nearest peers that are worth remembering, and how many of them would be most of the network.
+// The nodes that are remembered and gone count in that, and so does this one.
+func (mem *Memory) Majority() (peers []*peer.Peer, most int) {
+	distance := func(p *peer.Peer) uint64 { return p.ID.Top() ^ mem.node.ID.Top() }
+	peers = slices.SortedFunc(slices.Values(mem.memorable()), func(a, b *peer.Peer) int { return cmp.Compare(distance(a), distance(b)) })
+	peers = peers[:min(len(peers), maxRemembered)]
+	return peers, (max(len(peers), len(mem.others))+1)/2 + 1
+}
+
+// CutOff reports whether this node and the peers that answer it are not most of the network.
+func (mem *Memory) CutOff() bool {
+	peers, most := mem.Majority()
+	return 1+len(peers)-local.Count(peers, (*peer.Peer).Suspect) < most
+}
+
 // Remember adds the node's peers to its memory.
 func (mem *Memory) Remember() {
 	now := mem.node.Now()

@@ -1,0 +1,159 @@
+// Package window holds a producer's blocks back while the network carries less than is published.
+//
+// Each node knows how long blocks queue on their way to it. The producer polls for that delay, and takes what it has pushed
+// within the delay to be in the queue still. That may be what it pushes in the target time, on average, and a little more.
+// So its rate falls while the queue is over the target and rises while it is under, as in FAST TCP.
+//
+// Invariants:
+//   - The delay is one that most of the network has reported. Silence counts as no delay.
+//   - A producer that takes under half of an equal share is never held back.
+package window
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// journal/publish-window.md has the measurements behind these.
+const (
+	// target is how long blocks should queue. Less leaves links idle, and more loses more packets. Under half of it there is no limit.
+	target = 500 * time.Millisecond
+	// least bytes may always be in the queue. More draws the producers' rates together sooner, and lengthens the queue.
+	least = 500_000
+	// memory is the time over which rates are averaged.
+	memory = 4 * time.Second
+	// The network is polled every pollEvery, until least bytes can no longer have been in its queue for pollFor.
+	// An answer stands for as long.
+	pollEvery, pollFor = 200 * time.Millisecond, time.Second
+	// fall is the most by which the delay drops from one poll to the next. More lets the waiting blocks out in one burst.
+	fall = pollEvery / 4
+)
+
+// Window follows one node's pushes, of all its keys together.
+type Window struct {
+	// Majority returns whom to poll, and how many of them would be most of the network. Set it before the first push.
+	Majority func() (peers []*peer.Peer, most int)
+
+	env    *env.Env
+	uplink uplink.Sender
+	poll   *env.Timer
+	told   peer.Slot[report]
+	delay  time.Duration
+	modest int // bytes in memory's time: half of an equal share
+
+	pushed, carried tally
+}
+
+// report is what a peer has last said of its queue.
+type report struct {
+	delay time.Duration
+	at    env.Time
+}
+
+// New returns an open window.
+func New(e *env.Env, sender uplink.Sender) *Window {
+	w := &Window{env: e, uplink: sender}
+	w.poll = e.NewTimer(w.review)
+	return w
+}
+
+// Full reports whether a new block has to wait, behind so many bytes that are about to be pushed.
+func (w *Window) Full(following int) bool {
+	if w.delay < target/2 {
+		return false
+	}
+	now := w.env.Now()
+	recent := w.pushed.since(now-memory) + following
+	return recent >= w.modest && w.pushed.since(now-w.delay)+following >= least+recent/int(memory/target)
+}
+
+// Pushed counts a block of this node's own that begins to leave.
+func (w *Window) Pushed(producer ident.Key, bytes int) {
+	w.pushed.add(w.env.Now(), producer, bytes)
+	w.poll.Within(pollEvery)
+}
+
+// Saved counts a block of any producer that has been saved at some age.
+func (w *Window) Saved(producer ident.Key, bytes int, age time.Duration) {
+	if age < memory {
+		w.carried.add(w.env.Now(), producer, bytes)
+	}
+}
+
+// Heard takes a peer's answer to a poll, or to any other audit.
+func (w *Window) Heard(from *peer.Peer, m *wire.Seen) {
+	if m.QueueMs > 0 || w.told.Find(from) != nil {
+		*w.told.Of(from) = report{time.Duration(m.QueueMs) * time.Millisecond, w.env.Now()}
+	}
+}
+
+// review takes the answers to the last poll, and begins the next.
+func (w *Window) review() {
+	now := w.env.Now()
+	if w.pushed.since(now-w.delay-pollFor) < least {
+		w.delay = 0
+		return
+	}
+	peers, most := w.Majority()
+	delays := make([]time.Duration, max(len(peers), most))
+	for i, p := range peers {
+		if told := w.told.Get(p); now-told.at < pollFor {
+			delays[i] = min(told.delay, memory)
+		}
+		w.uplink.Send(p, wire.Control, &wire.Audit{})
+	}
+	slices.Sort(delays)
+	if w.delay = max(delays[len(delays)-most], w.delay-fall); w.delay > 0 {
+		w.modest = w.carried.equalShare(now-memory) / 2
+	}
+	w.poll.Reset(pollEvery)
+}
+
+// maxTallied bounds a tally. It is more than the blocks that a node can save in memory's time.
+const maxTallied = 1 << 16
+
+// tally is the blocks of the last memory, oldest first.
+type tally struct {
+	blocks []tallied
+	total  int // bytes, ever
+}
+
+type tallied struct {
+	at       env.Time
+	producer ident.Key
+	before   int // the total until then
+}
+
+func (t *tally) add(now env.Time, producer ident.Key, bytes int) {
+	t.blocks = env.AppendLatest(t.after(now-memory), maxTallied, tallied{now, producer, t.total})
+	t.total += bytes
+}
+
+func (t *tally) after(from env.Time) []tallied {
+	i, _ := slices.BinarySearchFunc(t.blocks, from, func(b tallied, from env.Time) int { return cmp.Compare(b.at, from) })
+	return t.blocks[i:]
+}
+
+// since returns the bytes from a time on.
+func (t *tally) since(from env.Time) int {
+	if blocks := t.after(from); len(blocks) > 0 {
+		return t.total - blocks[0].before
+	}
+	return 0
+}
+
+// equalShare divides those among their producers.
+func (t *tally) equalShare(from env.Time) int {
+	producers := map[ident.Key]bool{}
+	for _, b := range t.after(from) {
+		producers[b.producer] = true
+	}
+	return t.since(from) / max(1, len(producers))
+}

@@ -1,0 +1,189 @@
+package push
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// load plays a scenario's slots as callers that do not wait for each other, and lose patience.
+type load struct {
+	faults.Trial
+	calls []*call
+}
+
+// call is one publish. Its times are the plan's.
+type call struct {
+	plan.Slot
+	answered time.Duration
+	header   *block.Header
+	err      error
+	saved    []time.Duration // by node
+}
+
+func newLoad(t *testing.T, name string, settings ...string) *load {
+	t.Helper()
+	s, err := scenario.Load("../../../scenarios/" + name + ".toml")
+	for _, setting := range settings {
+		if err == nil {
+			err = s.Override(setting)
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &load{}
+	if l.Plan, err = plan.New(s); err != nil {
+		t.Fatal(err)
+	}
+	for _, slot := range l.Plan.Slots {
+		l.calls = append(l.calls, &call{Slot: slot, saved: make([]time.Duration, len(l.Plan.Nodes))})
+	}
+	l.Plan.Slots = nil
+	return l
+}
+
+func (c *call) publish(n *sim.Node) {
+	origin := n.Env().Now() - c.At
+	n.Core().Publish(chain.Request{Body: c.Body(), Patience: 6 * time.Second}, func(p chain.Progress) {
+		if c.header == nil {
+			c.answered, c.header, c.err = n.Env().Now()-origin, p.Header, p.Err
+		}
+	})
+}
+
+// watch notes when a node saves each block.
+func (l *load) watch(n *sim.Node, now time.Duration) {
+	const step = 50 * time.Millisecond
+	for _, c := range l.calls {
+		if c.header != nil && c.saved[n.Index()] == 0 && n.Store().Has(c.header) {
+			c.saved[n.Index()] = now
+		}
+	}
+	n.After(step, func(n *sim.Node) { l.watch(n, now+step) })
+}
+
+func (l *load) run(t *testing.T) {
+	t.Helper()
+	l.Options.Workers = 1 // all nodes read the calls
+	for _, c := range l.calls {
+		l.Options.Calls = append(l.Options.Calls, sim.Call{At: c.At, Node: c.Producer, Do: c.publish})
+	}
+	for node := range l.Plan.Nodes {
+		l.Options.Calls = append(l.Options.Calls, sim.Call{Node: node, Do: func(n *sim.Node) { l.watch(n, 0) }})
+	}
+	result, err := sim.Run(t.Context(), l.Plan, l.Options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range result.Record.Nodes {
+		if len(n.Failures) > 0 {
+			t.Fatal(n.Failures)
+		}
+	}
+}
+
+// everywhere returns when the last node saved a block.
+func (c *call) everywhere(t *testing.T) (last time.Duration) {
+	t.Helper()
+	for node, at := range c.saved {
+		if at == 0 {
+			t.Fatalf("the block offered at %v has not reached node %d: %v", c.At, node, c.err)
+		}
+		last = max(last, at)
+	}
+	return last
+}
+
+func TestASurgeDelaysNoBlockByMuchMoreThanItsBacklog(t *testing.T) {
+	t.Parallel()
+	l := newLoad(t, "surge", "drain=2s")
+	l.run(t)
+	var worst time.Duration
+	for _, c := range l.calls {
+		worst = max(worst, c.everywhere(t)-c.At)
+	}
+	if t.Log("the slowest block took", worst); worst > 4500*time.Millisecond {
+		t.Fail()
+	}
+}
+
+func TestOverloadReachesTheCallerAndTheLinksStayFull(t *testing.T) {
+	t.Parallel()
+	l := newLoad(t, "overload", "drain=11s")
+	l.run(t)
+	const from = 5 * time.Second
+	refused, carried, worst := 0, 0.0, time.Duration(0)
+	for _, c := range l.calls {
+		if errors.Is(c.err, chain.ErrWithdrawn) || errors.Is(c.err, chain.ErrBusy) {
+			refused++
+			continue
+		}
+		last := c.everywhere(t)
+		if worst = max(worst, last-c.answered); from < last && last <= l.Plan.Duration {
+			carried += float64(c.Size)
+		}
+	}
+	share := carried / (l.Plan.Duration - from).Seconds() / (l.Plan.Classes[0].DownMbit * wire.Mbit)
+	t.Logf("%d were refused; once accepted, the others took up to %v, and %.1f%% of the links", refused, worst, 100*share)
+	if refused == 0 || worst > 4500*time.Millisecond || share < 0.7 {
+		t.Fail()
+	}
+}
+
+func TestNoMinorityOrPartitionThrottlesAProducer(t *testing.T) {
+	slow := func(nodes []int) plan.Fault {
+		return plan.Fault{Kind: scenario.Degrade, At: 3 * time.Second, Nodes: nodes, Link: link.Conditions{DownMbit: 5}}
+	}
+	cutOff := func(producer int, with []int) plan.Fault {
+		return plan.Fault{Kind: scenario.Partition, At: 3 * time.Second, For: time.Minute, Nodes: append([]int{producer}, with...)}
+	}
+	lie := func(l *load, liars []int) {
+		l.Alter(func(node int, _ *peer.Peer, m wire.Message) wire.Message {
+			if seen, is := m.(*wire.Seen); is && slices.Contains(liars, node) {
+				return &wire.Seen{Block: seen.Block, QueueMs: 60_000}
+			}
+			return m
+		})
+	}
+	for name, suffer := range map[string]func(l *load, producer int, others []int){
+		"three slow nodes": func(l *load, _ int, others []int) { l.Plan.Faults = []plan.Fault{slow(others[:3])} },
+		"three liars":      func(l *load, _ int, others []int) { lie(l, others[:3]) },
+		"cut off with three slow nodes": func(l *load, producer int, others []int) {
+			l.Plan.Faults = []plan.Fault{cutOff(producer, others[:3]), slow(others[:3])}
+		},
+		"cut off with three liars": func(l *load, producer int, others []int) {
+			l.Plan.Faults = []plan.Fault{cutOff(producer, others[:3])}
+			lie(l, others[:3])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLoad(t, "surge", "blocks.producers=1", "blocks.interval=500ms", "blocks.surge_for=0s", "drain=1s")
+			producer, others := l.calls[0].Producer, []int{}
+			for node := range l.Plan.Nodes {
+				if node != producer {
+					others = append(others, node)
+				}
+			}
+			suffer(l, producer, others)
+			l.run(t)
+			for _, c := range l.calls {
+				if c.header == nil || c.answered-c.At > 100*time.Millisecond {
+					t.Fatalf("the block offered at %v was answered at %v: %v", c.At, c.answered, c.err)
+				}
+			}
+		})
+	}
+}

@@ -68,6 +68,8 @@ type Config struct {
 	Uplink       uplink.Sender
 	// DownMbit is the downlink's configured rate, within which catch-up keeps, or zero.
 	DownMbit float64
+	// Received returns the bytes on the wire of all that has reached the node.
+	Received func() int
 	// Strategy is how new bodies are pushed.
 	Strategy spread.Maker
 	// Timed, if set, is called for each saved body that another node published while this one was running.
@@ -98,8 +100,9 @@ func New(c Config) *Mover {
 	b.held = heldPushes{env: c.Env, handle: b.push, byRef: map[block.Ref]*heldPush{}}
 	b.fetcher = fetch.New(fetch.Config{
 		Env: c.Env, Self: c.Self.ID(), Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
-		Fetched: func(t *fetch.Target, body []byte) bool { return b.owner.Complete(t.Ref, body) },
-		Failed:  func(t *fetch.Target, refuted bool) { b.owner.Failed(t.Ref, refuted) },
+		Received: c.Received,
+		Fetched:  func(t *fetch.Target, body []byte) bool { return b.owner.Complete(t.Ref, body) },
+		Failed:   func(t *fetch.Target, refuted bool) { b.owner.Failed(t.Ref, refuted) },
 	})
 	b.server = serve.New(serve.Config{
 		Env: c.Env, Suite: c.Suite, Store: c.Store, Uplink: c.Uplink, Self: c.Self.ID(), Table: c.Table,

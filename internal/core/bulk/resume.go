@@ -11,8 +11,10 @@ import (
 )
 
 // Resume goes on with the push of a saved body that a restart has cut short, unless it has spread. If the bound
-// on upload has no room for that, it calls leave: the body is then to be pulled.
-func (b *Mover) Resume(h *block.Header, published env.Time, leave func()) {
+// on upload has no room for that, it calls leave: the body is then to be pulled. No later run resumes a block of its
+// producer up to the number latest.
+func (b *Mover) Resume(h *block.Header, latest uint64, published env.Time, leave func()) {
+	resumed := h.Seq <= b.store.Pushed(h.Producer)
 	// With fewer contacts a second push could break the bound on upload, and they can all pull from this node.
 	b.fetcher.Poll(h, fetch.PollSize, func(spread serve.Spread) {
 		if spread.Whole {
@@ -20,14 +22,14 @@ func (b *Mover) Resume(h *block.Header, published env.Time, leave func()) {
 		}
 		// If no stripe is out there, relays may have forgotten what they spent on the block. At beta 1 one push fills
 		// their bound, and the producer's own has room for one resumed push. Otherwise the block is left to be pulled.
-		if !spread.Begun || h.Beta == 1 || h.Seq <= b.store.Pushed(h.Producer) {
+		if !spread.Begun || h.Beta == 1 || resumed {
 			leave()
 			return
 		}
 		var err error
 		b.env.Start(env.Job{
 			Work: env.Write,
-			Run:  func() { err = b.store.SetPushed(store.Pushed{Producer: h.Producer, Seq: h.Seq}) },
+			Run:  func() { err = b.store.SetPushed(store.Pushed{Producer: h.Producer, Seq: latest}) },
 			Done: func() {
 				if err != nil {
 					leave()

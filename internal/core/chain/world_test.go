@@ -63,6 +63,8 @@ type world struct {
 }
 
 type node struct {
+	received int // bytes on the wire
+
 	*chain.Chain
 	nettest.Host
 	Store *store.Store
@@ -242,6 +244,7 @@ func (n *node) start() {
 	n.pusher.Strategy = noPush{}
 	n.bulk = bulk.New(bulk.Config{
 		Env: e, Self: n.key, Suite: crypto, Store: s, Table: n, NeighbourLag: crowd, Uplink: n.uplink,
+		Received: func() int { return n.received },
 		Strategy: func(spread.Parts) spread.Strategy { return &n.pusher },
 		Timed: func(t latency.Timing) {
 			if n.timed != nil {
@@ -417,7 +420,7 @@ func (n *node) leave(p nettest.Packet) {
 func (n *node) receive(from *node, m wire.Message) {
 	n.turn(func() {
 		p := n.meet(from)
-		p.Heard = n.env.Now()
+		p.Heard, n.received = n.env.Now(), n.received+uplink.WireSize(m)
 		n.Service().Resumed()
 		n.Service().Heard(p, 0)
 		for _, s := range n.services {

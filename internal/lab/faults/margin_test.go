@@ -22,5 +22,7 @@ func TestFarJoinersWithABacklogOfUnderTenSecondsGetItInTime(t *testing.T) {
 	for at := 60 * time.Second; at < 100*time.Second; at += 10 * time.Second {
 		addJoiner(p, "far", at)
 	}
-	keeps(t, run(t, &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}), 2)
+	trial := &faults.Trial{Plan: p, Options: sim.Options{Workers: 1}}
+	narrate(t, trial)
+	keeps(t, run(t, trial), 2)
 }

@@ -14,29 +14,27 @@ import (
 // openSchedules are expected to fail, each with one kind of violation and no other. docs/known-issues.md lists their
 // causes. A change to the core can move a seed in or out: find the cause before adding one.
 var openSchedules = map[string]check.Kind{
-	// A downlink is slower than the chain, and its node sees three blocks at once that were published 3 s apart.
+	// A downlink is slower than the chain, and gets three young blocks at once. Two were lost and published again,
+	// which the node cannot tell, and it passes over the one that is owed within 10 s.
 	"72000645f": check.Slow,
-	// Several wiped nodes catch up at once under 9% loss. The one fast holder runs out of budget, and only
-	// a holder of the whole block is asked for the gaps in a stripe.
+	// Several wiped nodes catch up at once under 9% loss, from one holder that is out of budget. Each stripe
+	// then takes several hops, and each hop a Seek, an Offer and two Pulls.
 	"50379f":  check.Slow,
 	"210200f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
-	// A downlink is slower than the chain, and in a burst much of it goes to blocks that are left unfinished. One is 13 s late.
+	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f":  check.Slow,
 	"142000628f": check.Slow,
+	"35044a":     check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
-	// A joiner's only whole holder has a slowed link, so its blocks come through another joiner. One takes 10.05 s.
-	"82003208f": check.Slow,
 	// After all six nodes restart, one alone relays some blocks, at up to 5.3 block sizes. Why the others do not is not traced.
 	"1216": check.Flood,
-	// Not traced: too high a mean upload.
-	"142001459f": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -76,3 +76,23 @@ func TestALateBlockThatIsNearlyWholeIsFinishedBeforeAYoungerOne(t *testing.T) {
 	}
 	n.await(8*time.Second, 2)
 }
+
+// The holder needs 10 s to send the blocks once.
+func TestASlowHolderSendsLittleTwiceToAskersThatServeEachOther(t *testing.T) {
+	r := newRig(t, 13)
+	holder, askers := r.nodes[0], r.nodes[1:]
+	holder.up = 10 * wire.Mbit
+	blocks := backlog(8, holder)
+	for _, n := range askers {
+		n.peers[holder.index].UpKbit = 10_000
+		for _, b := range blocks {
+			n.want(b, history, holder)
+		}
+	}
+	for _, n := range askers {
+		n.await(time.Minute, len(blocks))
+	}
+	if copies := float64(holder.sent) / float64(len(blocks)*int(blocks[0].Size)); copies > 1.4 {
+		t.Errorf("it sent %.2f copies", copies)
+	}
+}

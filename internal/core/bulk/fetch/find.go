@@ -60,15 +60,21 @@ func (s *source) seekLasts(t *Target) time.Duration {
 	return serve.SeekFor
 }
 
-// lacks returns the stripes of which half or more is neither here nor asked for.
+// lacks returns the stripes of which half or more is neither here nor asked for. If there are none, it returns those with any gap.
 func (t *Target) lacks() wire.Stripes {
-	set := wire.NewStripes(len(t.asked))
+	most, gaps := wire.NewStripes(len(t.asked)), wire.NewStripes(len(t.asked))
 	for i, asked := range t.asked {
-		if lacks, waiting, _ := t.parts.Lacks(i); 2*((lacks|waiting)&^asked).Count() >= t.parts.Whole(i).Count() {
-			set.Add(i)
+		lacks, waiting, _ := t.parts.Lacks(i)
+		if n := ((lacks | waiting) &^ asked).Count(); 2*n >= t.parts.Whole(i).Count() && (t.kind == live || i < t.parts.Layout.DataStripes()) {
+			most.Add(i)
+		} else if n > 0 {
+			gaps.Add(i)
 		}
 	}
-	return set
+	if most.Empty() {
+		return gaps
+	}
+	return most
 }
 
 // addSought has up to n more of the given peers sought: the best by what they have done and what they claim, and by luck.

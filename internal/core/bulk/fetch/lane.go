@@ -13,10 +13,9 @@ import (
 type kind uint8
 
 const (
-	// live blocks are asked for first, by deadline. One that has begun to arrive stays live until it ends,
-	// or a link that is too slow for the chain would finish none. It makes way only for blocks that can be on time.
+	// live blocks are young. One that grows old stays live for as long as it is arriving.
 	live kind = iota
-	// old blocks are opened in order of publishing, and asked for in that order with what is left.
+	// old blocks are opened in order of publishing.
 	old
 	kinds
 )
@@ -24,16 +23,16 @@ const (
 // lane opens the blocks of one kind. A producer may fill half of it, so that one whose blocks are many, or
 // never come, leaves the other half moving. No step's work grows with the number of producers.
 type lane struct {
-	turns     turns     // the queues that have a block waiting and room to open it
-	open      []*Target // in order of deadline
-	load      int
-	producers int // that have a block in the lane
+	turns turns     // the queues that have a block waiting and room to open it
+	open  []*Target // in order of deadline
+	load  int
 }
 
 type producer struct {
 	queues  [kinds]queue
 	targets int
 	held    int
+	ahead   int // for inTurns
 }
 
 func newProducer() *producer { return &producer{queues: [kinds]queue{{index: -1}, {index: -1}}} }
@@ -43,35 +42,43 @@ type queue struct {
 	waiting []*Target // by sequence number
 	load    int       // of those that are open
 	earned  int       // how many may be open beyond openBlocks
-	last    env.Time  // the latest deadline given
 	rank    env.Time  // the deadline of the first that waits
 	index   int       // in the lane's turns, or -1
 }
 
-func (q *queue) empty() bool { return len(q.waiting) == 0 && q.load == 0 }
-
 // A block's load is its share of fullLoad, which is what one producer may have open.
 const fullLoad = 1 << 16
 
-// enqueue gives a live block the deadline by which it would be here if the producers that have blocks
-// outstanding shared the downlink equally. A greedy producer's deadlines run ahead, so only it waits.
+// enqueue has a block wait to be opened.
 func (f *Fetcher) enqueue(t *Target) {
-	now := f.Env.Now()
-	if t.state, t.kind, t.deadline = queued, old, t.Born; t.Live(now) {
+	if t.kind, t.deadline = old, t.Born+liveFor; t.Live(f.Env.Now()) {
 		t.kind = live
 	}
 	l, q := &f.lanes[t.kind], &t.producer.queues[t.kind]
-	if q.empty() {
-		l.producers, q.last, q.earned = l.producers+1, 0, 0
+	if len(q.waiting) == 0 && q.load == 0 {
+		q.earned = 0
 	}
-	if t.kind == live {
-		q.last = min(max(q.last, now), now+2*liveFor) + uplink.Duration(int(t.Header.Size)*l.producers, f.rate())
-		t.deadline = q.last
-	}
-	at, _ := slices.BinarySearchFunc(q.waiting, t, func(a, b *Target) int { return cmp.Or(cmp.Compare(a.Header.Seq, b.Header.Seq), -1) })
-	q.waiting = slices.Insert(q.waiting, at, t)
-	l.reorder(q)
+	l.closeAfter(t.deadline)
+	l.wait(q, t)
 	f.timer.Within(reviewSoon)
+}
+
+func (l *lane) wait(q *queue, t *Target) {
+	at, _ := slices.BinarySearchFunc(q.waiting, t, func(a, b *Target) int { return cmp.Or(cmp.Compare(a.Header.Seq, b.Header.Seq), -1) })
+	t.state, q.waiting = queued, slices.Insert(q.waiting, at, t)
+	l.reorder(q)
+}
+
+// closeAfter has the open blocks wait again that are due after a time and have not been asked for. Headers come
+// newest first, so those would else take the room of the oldest.
+func (l *lane) closeAfter(deadline env.Time) {
+	for i := len(l.open) - 1; i >= 0 && l.open[i].deadline > deadline; i-- {
+		if t := l.open[i]; t.asked == nil {
+			q := &t.producer.queues[t.kind]
+			l.open, l.load, q.load = slices.Delete(l.open, i, i+1), l.load-t.load, q.load-t.load
+			l.wait(q, t)
+		}
+	}
 }
 
 // dequeue takes a block out of its lane, and forgets whom it was asked of.
@@ -87,9 +94,7 @@ func (f *Fetcher) dequeue(t *Target) {
 	} else {
 		q.waiting = slices.DeleteFunc(q.waiting, same)
 	}
-	if t.state = absent; q.empty() {
-		l.producers--
-	}
+	t.state = absent
 	if l.reorder(q); len(l.turns) > 0 {
 		f.timer.Within(reviewSoon)
 	}
@@ -110,67 +115,13 @@ func (f *Fetcher) demote(t *Target) {
 	f.enqueue(t)
 }
 
-// onTime reports whether a live block is missing, and the downlink could carry the rest of it before it grows old.
-// One that has not begun needs a margin: if it fell behind, the link would have worked for nothing.
-func (f *Fetcher) onTime(t *Target, now env.Time) bool {
-	if t.kind != live || !t.Live(now) || !t.collecting() {
-		return false
-	}
-	rate := f.capacity()
-	if !t.begun() {
-		rate *= planned
-	}
-	return uplink.Duration(t.lacking(), rate) < t.Born+liveFor-now
-}
-
-// finishing reports whether a block is so far on that it gives way to no other: it would wait for seconds to spare them
-// a moment. On a link that the chain outpaces there is always another, so it would never be finished.
-func (f *Fetcher) finishing(t *Target, now env.Time) bool {
-	outpaced := f.link.published.rate(now, chainMemory) > outpacedBy*f.capacity()
-	return t.nearlyWhole() || outpaced && t.arrived > t.lacking()
-}
-
-// makesWay reports whether a late block leaves the downlink to younger ones, which can still be on time.
-func (f *Fetcher) makesWay(t *Target, now env.Time) bool {
-	if f.finishing(t, now) {
-		return false
-	}
-	for _, other := range f.targets {
-		if f.onTime(other, now) {
-			return true
-		}
-	}
-	return false
-}
-
-// liveOrder returns the open live blocks by deadline, those that are finishing or can still be on time first.
-func (f *Fetcher) liveOrder(now env.Time) []*Target {
-	var first, rest []*Target
-	for _, t := range f.lanes[live].open {
-		if f.finishing(t, now) || f.onTime(t, now) {
-			first = append(first, t)
-		} else {
-			rest = append(rest, t)
-		}
-	}
-	return append(finishBegun(first), finishBegun(rest)...)
-}
-
-// finishBegun moves each block that has begun ahead of those before it that lack more. A link that turned to every
-// block with an earlier deadline would leave many half done.
-func finishBegun(order []*Target) []*Target {
-	for i, t := range order {
-		for at := i; at > 0 && t.begun() && t.lacking() < order[at-1].lacking(); at-- {
-			order[at], order[at-1] = order[at-1], t
-		}
-	}
-	return order
-}
-
 // admit opens the blocks that there is room for.
 func (f *Fetcher) admit(k kind) {
 	l, now := &f.lanes[k], f.Env.Now()
-	room := min(max(f.rate()*openTime.Seconds(), minOpen), maxOpen)
+	room := float64(maxOpen)
+	if k == old {
+		room = min(max(f.rate()*openTime.Seconds(), minOpen), maxOpen)
+	}
 	for len(l.turns) > 0 && l.load < 2*fullLoad {
 		q := l.turns[0]
 		t := q.waiting[0]
@@ -181,7 +132,7 @@ func (f *Fetcher) admit(k kind) {
 		t.state, t.load = open, min(max(int(float64(t.Header.Size)/room*fullLoad), fullLoad/(openBlocks+q.earned)), fullLoad/2)
 		q.waiting, q.load, l.load = slices.Delete(q.waiting, 0, 1), q.load+t.load, l.load+t.load
 		at := len(l.open)
-		for k == live && at > 0 && l.open[at-1].deadline > t.deadline {
+		for at > 0 && l.open[at-1].deadline > t.deadline {
 			at--
 		}
 		l.open = slices.Insert(l.open, at, t)

@@ -142,3 +142,38 @@ func TestABlockThatLostARequestDoesNotWaitForTheWholeBacklog(t *testing.T) {
 		}
 	}
 }
+
+// The downlink is fast, and the holder takes 1.3 s for each block. A fifth of each greedy one was pushed.
+func TestAGreedyProducersBlocksWaitAlsoWhereTheHolderIsSlow(t *testing.T) {
+	r := newRig(t, 2)
+	n, holder := r.nodes[0], r.nodes[1]
+	holder.up, n.peers[holder.index].UpKbit = 10*wire.Mbit, 10_000
+	for seq := range uint64(6) {
+		b := newSample(0, 1+seq, 1_500_000)
+		holder.hold(b, 0)
+		n.pushed(b, func(stripe int) bool { return stripe < b.Layout().DataStripes()/5 }).Offer(n.peers[holder.index], r.env)
+	}
+	r.run(500 * time.Millisecond)
+	modest := newSample(1, 1, 1_500_000)
+	holder.hold(modest, 0)
+	n.want(modest, 0, holder)
+	if n.await(10*time.Second, 3); !slices.Contains(n.fetched, modest.Header) {
+		t.Error("three greedy blocks came first")
+	}
+}
+
+// Lists bring the newest headers first.
+func TestTheOldestBlocksComeFirstThoughTheirHeadersComeLast(t *testing.T) {
+	r := newRig(t, 2)
+	n, holder := r.nodes[0], r.nodes[1]
+	n.fetcher.Cap = 30 * wire.Mbit
+	blocks := backlog(20, holder)
+	for _, b := range slices.Backward(blocks) {
+		n.want(b, history-time.Duration(b.Seq)*time.Second, holder)
+		r.run(2 * time.Millisecond)
+	}
+	// The block in hand may be finished first.
+	if n.await(3*time.Second, 3); !n.store.Has(blocks[0].Header) || !n.store.Has(blocks[1].Header) {
+		t.Errorf("blocks %d, %d and %d came first", n.fetched[0].Seq, n.fetched[1].Seq, n.fetched[2].Seq)
+	}
+}

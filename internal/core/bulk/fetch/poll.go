@@ -22,10 +22,13 @@ type poll struct {
 	asked      []*peer.Peer
 	offers     map[*peer.Peer]*wire.Offer
 	answeredBy env.Time
+	timer      *env.Timer
 }
 
 // Poll asks random contacts for a block, and tells whether it has spread whole, or else which stripes have.
-// It waits for up to liveFor to have asked least of them. A block whose push may be going on is not polled.
+// It waits for up to liveFor to have asked least of them. If that is PollSize, it ends as soon as more than
+// pollHolders offer any of it: the caller is about to push, and a stripe too many costs less than a wait.
+// A block whose push may be going on is not polled.
 func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 	ref, stripes := h.Ref(), h.Layout().Stripes()
 	if t := f.targets[ref]; f.polls[ref] != nil || t != nil && f.Env.Now()-t.Born < commonAfter {
@@ -34,6 +37,7 @@ func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 	seek := &wire.Seek{Block: ref, Stripes: bytes.Repeat([]byte{0xff}, len(wire.NewStripes(stripes)))}
 	p, end := &poll{size: PollSize, offers: map[*peer.Peer]*wire.Offer{}}, f.Env.Now()+liveFor
 	f.polls[ref] = p
+	hurried := least >= PollSize
 	var step func()
 	step = func() {
 		now := f.Env.Now()
@@ -53,7 +57,7 @@ func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 		case len(p.asked) == PollSize && p.size == PollSize && now >= p.answeredBy && p.inconclusive():
 			p.size = 2 * PollSize
 			step()
-		case len(p.asked) >= least && now >= p.answeredBy:
+		case len(p.asked) >= least && (now >= p.answeredBy || hurried && len(p.offers) > pollHolders):
 			delete(f.polls, ref)
 			spread := wire.NewStripes(stripes)
 			for i := range stripes {
@@ -63,15 +67,16 @@ func (f *Fetcher) Poll(h *block.Header, least int, result func(serve.Spread)) {
 			}
 			result(serve.Spread{Begun: len(p.offers) > 0, Stripes: spread})
 		default:
-			f.Env.After(tendEvery, step)
+			p.timer.Reset(tendEvery)
 		}
 	}
-	f.Env.After(0, step)
+	p.timer = f.Env.After(0, step)
 }
 
 func (p *poll) offered(by *peer.Peer, m *wire.Offer) {
 	if slices.Contains(p.asked, by) {
 		p.offers[by] = &wire.Offer{Whole: m.Whole, Stripes: slices.Clone(m.Stripes)}
+		p.timer.Within(0)
 	}
 }
 

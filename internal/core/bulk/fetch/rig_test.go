@@ -58,6 +58,7 @@ type node struct {
 
 	fetched, failed []*block.Header
 	sent            int // bytes of shreds
+	received        int // bytes on the wire
 }
 
 func newRig(t testing.TB, size int) *rig {
@@ -75,7 +76,7 @@ func newRig(t testing.TB, size int) *rig {
 		}
 		n.uplink = r.Connect(nettest.Link{Estimator: nettest.Rates(n.rates), Alter: &n.alter, Leave: n.leave})
 		n.fetcher = fetch.New(fetch.Config{
-			Env: r.env, Suite: suite.Real(), Table: n, Uplink: n.uplink, Fetched: n.save,
+			Env: r.env, Suite: suite.Real(), Table: n, Uplink: n.uplink, Fetched: n.save, Received: func() int { return n.received },
 			Failed: func(t *fetch.Target, _ bool) { n.failed = append(n.failed, t.Header) },
 		})
 		n.fetcher.Push = n
@@ -134,7 +135,7 @@ func (n *node) leave(p nettest.Packet) {
 
 func (n *node) receive(from *node, m wire.Message) {
 	p := n.peers[from.index]
-	p.Heard = n.rig.env.Now()
+	p.Heard, n.received = n.rig.env.Now(), n.received+uplink.WireSize(m)
 	switch m := m.(type) {
 	case *wire.Pull:
 		n.server.Pull(p, m)
@@ -188,14 +189,16 @@ func (n *node) want(b sample, age time.Duration, holders ...*node) *fetch.Target
 }
 
 // pushed gives a node the stripes that keep picks, as a push would.
-func (n *node) pushed(b sample, keep func(stripe int) bool) {
-	parts, l := n.fetcher.Collect(n.want(b, 0)), b.Layout()
+func (n *node) pushed(b sample, keep func(stripe int) bool) *fetch.Target {
+	t := n.want(b, 0)
+	parts, l := n.fetcher.Collect(t), b.Layout()
 	for i, data := range b.coded.Shreds {
 		if keep(l.StripeOf(i)) {
 			parts.AddProof(b.coded.Prove(b.Header, l.StripeOf(i)))
 			parts.Add(new(peer.Peer), i, data)
 		}
 	}
+	return t
 }
 
 // faulted reports whether a node holds anything against another.

@@ -28,8 +28,9 @@ const (
 	lossTolerated = 0.25
 	// Loss alone does not take all windows together below lossyWindows, or a noisy link would stall.
 	lossyWindows = 192
-	// A peer that is busy is left alone for so long. Less finds its room sooner, for more refusals.
-	liveRest, oldRest = 60 * time.Millisecond, 250 * time.Millisecond
+	// A peer that is busy is left alone for peerRest, and not asked for the same old block for blockRest after each
+	// refusal in a row, up to maxRests. Less finds its room sooner, for more refusals.
+	peerRest, blockRest, maxRests = 60 * time.Millisecond, 250 * time.Millisecond, 3
 	// maxDelay bounds the usual time. A chunk that waited out a pause of this node says nothing of its peer.
 	maxDelay = 2 * time.Second
 	// maxSpread bounds what variance adds to the wait for an answer.
@@ -47,7 +48,6 @@ type source struct {
 	extra    bool       // asked also for old blocks that it has not claimed
 	requests []*request // oldest first
 	timedOut *request   // the latest that was closed before its end
-	current  *Target    // the last old block asked for: staying with it spares the peer's disk
 	nextID   uint16
 
 	window     float64
@@ -133,16 +133,6 @@ func (s *source) ignored() (n int) {
 	return n
 }
 
-// load is how full the window is. Each failure counts as half a window, and so does silence: after a
-// partition, the peers that are still there may be a few among many.
-func (s *source) load(now env.Time) float64 {
-	failures := s.failures + s.ignored()
-	if now-s.peer.Heard >= inTouch {
-		failures++
-	}
-	return float64(s.flying)/s.window + float64(failures)/2
-}
-
 // widenFirstWindow gives a peer that has yet to answer half of what the path holds beside the requests to others.
 // On a long path, doubling the window up to that would take seconds.
 func (f *Fetcher) widenFirstWindow(s *source) {
@@ -150,7 +140,7 @@ func (f *Fetcher) widenFirstWindow(s *source) {
 		return
 	}
 	shreds := func(rate float64) float64 { return rate * s.peer.RTT.Seconds() / block.MaxShred }
-	free := shreds(min(f.capacity(), firstRate))
+	free := shreds(min(f.rate(), firstRate))
 	for _, other := range f.active {
 		if other != s {
 			free -= float64(other.flying)
@@ -167,7 +157,7 @@ func (f *Fetcher) harmless(s *source) float64 {
 			asked++
 		}
 	}
-	rate := min(uplinkOf(s.peer), f.capacity()/float64(max(asked, 1)))
+	rate := min(uplinkOf(s.peer), f.rate()/float64(max(asked, 1)))
 	return min(rate*queueTarget.Seconds()/block.MaxShred, maxHarmless)
 }
 
@@ -205,8 +195,8 @@ func (s *source) rest(now env.Time, live bool) bool {
 	if now < s.restUntil {
 		return false
 	}
-	if s.restUntil = now + liveRest; !live {
-		s.window, s.growing, s.restUntil = max(s.window/2, minWindow), false, now+oldRest
+	if s.restUntil = now + peerRest; !live {
+		s.window, s.growing = max(s.window/2, minWindow), false
 	}
 	return true
 }

@@ -14,7 +14,7 @@ const (
 
 // Of the lanes.
 const (
-	// A producer's open blocks in one lane are what the downlink carries in openTime, within two bounds.
+	// A producer's open old blocks are what the downlink carries in openTime, within two bounds, and its live ones maxOpen.
 	// More keeps more peers busy with a block each, and takes more memory and finishes blocks less in order.
 	openTime         = 2 * time.Second
 	minOpen, maxOpen = 3 << 20, 64 << 20
@@ -43,6 +43,11 @@ const (
 	// liveTime is how much of its uplink a peer is asked for at once for live blocks, and unprovenWindow the most
 	// shreds until it has delivered some. More saves round trips, and stakes more on a peer that may be mute.
 	liveTime, unprovenWindow = 80 * time.Millisecond, 16
+	// An old block is asked of one more peer if those that it has would take over shareAfter. Less finishes
+	// blocks more in order, and has more disks read each.
+	shareAfter = time.Second
+	// readCost is how much sooner a peer must deliver to be worth its read of an old block.
+	readCost = 50 * time.Millisecond
 	// extras is how many extra sources are asked for old blocks on the chance that they have them. More fill a
 	// faster link, and share each block among more disks.
 	extras = 24

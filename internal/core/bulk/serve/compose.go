@@ -36,14 +36,19 @@ func fitting(l block.Layout, parts []wire.Part, most int) (bytes int) {
 }
 
 func wellFormed(l block.Layout, parts []wire.Part) bool {
-	shreds := 0
 	for _, p := range parts {
 		if int(p.Stripe) >= l.Stripes() || p.Shreds == 0 && !p.Proof {
 			return false
 		}
+	}
+	return len(parts) > 0 && len(parts) <= wire.MaxParts && shredsOf(parts) <= wire.MaxPulled
+}
+
+func shredsOf(parts []wire.Part) (shreds int) {
+	for _, p := range parts {
 		shreds += assembly.Mask(p.Shreds).Count()
 	}
-	return len(parts) > 0 && len(parts) <= wire.MaxParts && shreds <= wire.MaxPulled
+	return shreds
 }
 
 // heldOf returns what an assembly can answer of a request, so that nobody is charged for the rest.

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
@@ -29,8 +28,8 @@ type Spread struct {
 	Stripes wire.Stripes // those that several have
 }
 
-// firstCopies lets each data stripe of a block leave once outside the budget, if it has not spread. The few
-// holders of such a block could otherwise spend all that they have on stripes that others have already.
+// firstCopies gets a block out that has not spread. Askers cannot know what others have asked for, so its few holders would
+// spend their uplinks and budgets on stripes that are out already. Each other data stripe goes first, and outside the budget.
 type firstCopies struct {
 	blocks map[block.Ref]*polled
 	polls  env.Bucket
@@ -45,13 +44,9 @@ type polled struct {
 	out   wire.Stripes // those that had spread by then, or have been sent since
 }
 
-// firstCopy returns the part of a request that is for such stripes, or nil. It starts a poll if one is due.
-func (s *Server) firstCopy(h *block.Header, m *wire.Pull, age time.Duration) *wire.Pull {
-	now, ref := s.Env.Now(), m.Block
-	b := s.first.blocks[ref]
-	if b != nil && b.free >= maxFree*max(int(h.Size), block.LeastCounted) {
-		return nil
-	}
+// pollIfDue has the contacts asked about a block of which this node cannot send all that it is asked for.
+func (s *Server) pollIfDue(h *block.Header, ref block.Ref, age time.Duration) {
+	now, b := s.Env.Now(), s.first.blocks[ref]
 	due := b == nil || now-b.at >= pollGap
 	if due && age >= pollGap && s.first.polls.Take(now, 1, pollRate, 2*pollRate) {
 		s.Poll(h, 1, func(spread Spread) {
@@ -65,30 +60,50 @@ func (s *Server) firstCopy(h *block.Header, m *wire.Pull, age time.Duration) *wi
 			s.first.blocks[ref] = found
 		})
 	}
-	if b == nil || b.whole {
-		return nil
-	}
-	fresh := *m
-	fresh.Parts = slices.DeleteFunc(slices.Clone(m.Parts), func(p wire.Part) bool {
-		// An Offer does not show the gaps in a stripe, so askers take those only from a holder of the whole block.
-		gap := !p.Proof && 2*assembly.Mask(p.Shreds).Count() < h.Layout().StripeLen
-		return !gap && b.out.Has(int(p.Stripe)) || int(p.Stripe) >= h.Layout().DataStripes()
-	})
-	if len(fresh.Parts) == 0 {
-		return nil
-	}
-	return &fresh
 }
 
-// grantFirst grants as many of a first copy's stripes as there is room for.
-func (s *Server) grantFirst(g *grant, l block.Layout, room int) {
-	b, parts := s.first.blocks[g.pull.Block], g.pull.Parts
-	for ; len(parts) > 0 && (g.bytes == 0 || g.bytes+partCost(l, parts[0]) <= room); parts = parts[1:] {
-		g.bytes += partCost(l, parts[0])
-		b.out.Add(int(parts[0].Stripe))
+// unspread returns what is known of a block that a poll has lately found not to have spread, or nil.
+func (s *Server) unspread(h *block.Header, ref block.Ref) *polled {
+	b := s.first.blocks[ref]
+	if b == nil || b.whole || s.Env.Now()-b.at > 2*pollGap || b.free >= maxFree*max(int(h.Size), block.LeastCounted) {
+		return nil
 	}
-	b.free, b.moved = b.free+g.bytes, true
-	s.Env.Add("first_copy_bytes", g.bytes)
+	return b
+}
+
+// firstCopy returns the parts of a request that are not out yet. In place of each that is, it has another data stripe
+// if the node has the whole block: the asker lacks that too.
+func (b *polled) firstCopy(l block.Layout, asked []wire.Part, whole bool) (parts []wire.Part) {
+	named := wire.NewStripes(l.Stripes())
+	for _, p := range asked {
+		named.Add(int(p.Stripe))
+	}
+	next, spare := 0, wire.MaxPulled-shredsOf(asked)
+	for _, p := range asked {
+		// An Offer does not show the gaps in a stripe, so askers take those from a holder of the whole block.
+		gap := !p.Proof && 2*assembly.Mask(p.Shreds).Count() < l.StripeLen
+		if int(p.Stripe) < l.DataStripes() && (gap || !b.out.Has(int(p.Stripe))) {
+			parts = append(parts, p)
+			continue
+		}
+		for whole && next < l.DataStripes() && (b.out.Has(next) || named.Has(next)) {
+			next++
+		}
+		if spare += assembly.Mask(p.Shreds).Count(); whole && next < l.DataStripes() && spare >= l.StripeLen {
+			parts = append(parts, wire.Part{Stripe: uint16(next), Shreds: 1<<l.StripeLen - 1, Proof: true})
+			next, spare = next+1, spare-l.StripeLen
+		}
+	}
+	return parts
+}
+
+// sent notes the stripes of an answer of so many bytes.
+func (b *polled) sent(l block.Layout, parts []wire.Part, bytes int) {
+	for _, p := range parts {
+		if bytes -= partCost(l, p); bytes >= 0 {
+			b.out.Add(int(p.Stripe))
+		}
+	}
 }
 
 func (s *Server) forgetFirstCopies() {

@@ -4,6 +4,7 @@ package serve
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -202,46 +203,59 @@ func (s *Server) Pull(from *peer.Peer, m *wire.Pull) {
 
 // allot sets the bytes of a grant, or returns why there are none.
 func (s *Server) allot(g *grant, a *account, h *block.Header, age time.Duration) env.Counter {
-	l, asked := h.Layout(), 0
-	for _, p := range g.pull.Parts {
-		asked += partCost(l, p)
-	}
+	l, ref := h.Layout(), g.pull.Block
 	s.budget.advance = minCopies*float64(s.Arrived()) + s.budget.arrears()
-	first, room, allowed := partCost(l, g.pull.Parts[0]), s.room(g.class, g.tier), s.budget.allowance(a, g.class)-g.read
+	room, limit := s.room(g.class, g.tier)
+	allowed, b := s.budget.allowance(a, g.class)-g.read, s.unspread(h, ref)
+	private, asked := slices.Contains(s.Table.Private(), g.to), fitting(l, g.pull.Parts, math.MaxInt)
+	dry := !private && allowed < max(partCost(l, g.pull.Parts[0]), min(asked, minQueue)) // refuse tiny grants: each costs a disk read
+	contended := room < limit/2 && !private
+	if dry || room < asked {
+		s.pollIfDue(h, ref, age)
+	}
+	if b != nil && (dry || contended) {
+		fresh := *g.pull
+		fresh.Parts = b.firstCopy(l, g.pull.Parts, age != env.Never)
+		g.pull = &fresh
+	}
 	switch {
-	case room < first:
+	case dry && (b == nil || len(g.pull.Parts) == 0):
+		return "drop_pull_budget"
+	case len(g.pull.Parts) == 0 || room < partCost(l, g.pull.Parts[0]):
 		return "drop_pull_uplink_busy"
-	case slices.Contains(s.Table.Private(), g.to):
+	case private:
 		// A private peer has nobody else to ask, and the operator has named it. Its use only sets its turn in the uplink.
 		g.bytes = fitting(l, g.pull.Parts, room)
 		a.own[general] += float64(g.bytes)
-		return ""
-	case allowed >= max(first, min(asked, minQueue)): // refuse tiny grants: each costs a disk read
-		g.bytes, g.charged = fitting(l, g.pull.Parts, min(room, allowed)), true
+	case dry:
+		g.bytes = fitting(l, g.pull.Parts, room)
+		b.free += g.bytes
+		s.Env.Add("first_copy_bytes", g.bytes)
+	default:
+		g.bytes, g.charged = fitting(l, g.pull.Parts, min(room, max(allowed, partCost(l, g.pull.Parts[0])))), true
 		s.budget.spend(a, g.class, g.bytes+g.read)
-		return ""
 	}
-	if g.pull = s.firstCopy(h, g.pull, age); g.pull == nil {
-		return "drop_pull_budget"
+	if b != nil {
+		b.moved = true
+		b.sent(l, g.pull.Parts, g.bytes)
 	}
-	s.grantFirst(g, l, room)
 	return ""
 }
 
-// room returns how many more bytes could leave in time, behind those of askers that have had no more.
-func (s *Server) room(class wire.Class, tier int) int {
+// room returns how many more bytes could leave in time, behind those of askers that have had no more, and how many could on an idle link.
+func (s *Server) room(class wire.Class, tier int) (room, limit int) {
 	wait, ahead := catchUpWait, 0
 	if class == wire.Repair {
 		wait, ahead = repairWait, s.Uplink.Backlog(wire.Live)
 	}
 	up, _ := s.Uplink.Rates()
-	limit := min(max(int(up*wait.Seconds()), minQueue), maxQueue)
+	limit = min(max(int(up*wait.Seconds()), minQueue), maxQueue)
 	// A push that fills the uplink must not shut repair out: this node may be the asker's only source.
 	ahead = min(ahead, limit-minQueue)
 	for _, bytes := range s.queued[class][:tier+1] {
 		ahead += bytes
 	}
-	return limit - ahead
+	return limit - ahead, limit
 }
 
 // release ends a grant, and gives back the budget for an answer that never left.

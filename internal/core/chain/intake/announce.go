@@ -176,16 +176,24 @@ func (ws *Wants) nextAnnouncer(r *announcement) (to *peer.Peer, more bool) {
 	return nil, false
 }
 
-// ResumePush pushes a key's last block again, if the node's last run ended before it had spread. That
+// maxResumed bounds the blocks of one key whose pushes are resumed. Each costs a poll.
+const maxResumed = 8
+
+// ResumePush pushes a key's young blocks again, if the node's last run ended before they had spread. That
 // signs nothing, so it does not wait until the node is ready.
 func (ws *Wants) ResumePush(key ident.Key) {
-	h := ws.node.Store.Latest(key)
-	if h == nil {
+	latest := ws.node.Store.Latest(key)
+	if latest == nil {
 		return
 	}
-	age, held := ws.node.Store.Age(h, ws.node.Now())
-	if age += ws.node.Store.Downtime(h); !held || age >= local.LateAfter {
-		return
+	for seq := latest.Seq - min(latest.Seq, maxResumed) + 1; seq <= latest.Seq; seq++ {
+		h := ws.node.Store.Preferred(key, seq)
+		if h == nil {
+			continue
+		}
+		if age, _ := ws.node.Store.Age(h, ws.node.Now()); age+ws.node.Store.Downtime(h) < local.LateAfter {
+			published := ws.node.Now() - age - ws.node.Store.Downtime(h)
+			ws.node.Bulk.Resume(h, latest.Seq, published, func() { ws.announce(h.Ref(), true, many) })
+		}
 	}
-	ws.node.Bulk.Resume(h, ws.node.Now()-age, func() { ws.announce(h.Ref(), true, many) })
 }

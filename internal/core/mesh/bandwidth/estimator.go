@@ -102,6 +102,9 @@ func (e *Estimator) Lasting() (up, down float64) {
 	return min(e.up.rate, e.ceiling.at(e.env.Now()+lastingHold)), e.down.rate
 }
 
+// BytesReceived returns the bytes on the wire of all authentic datagrams so far.
+func (e *Estimator) BytesReceived() int { return e.received }
+
 // Sent implements uplink.Estimator.
 func (e *Estimator) Sent(bytes int) {
 	e.carried(&e.up, bytes)

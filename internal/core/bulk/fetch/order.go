@@ -1,0 +1,70 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// Tuning of the order.
+const (
+	// planned is the share of the downlink that a block which has not begun counts on. More begins blocks that end up late.
+	planned = 0.7
+	// A chain that is outpacedBy times as fast as the link is too fast for it. Less gives up on blocks that could
+	// be on time, and more wastes the link on blocks that are never finished.
+	outpacedBy = 1.2
+	// chainMemory is the time over which its rate is averaged. Less takes two blocks in a row for a chain that is too fast.
+	chainMemory = 20 * time.Second
+)
+
+// order returns the open blocks that lack shreds, in the order in which they get the downlink. First come the live ones
+// by deadline, as far as each could be here in time behind those before it. Then come the other live ones, the nearest
+// to its end first, so that a link which is too slow finishes one after another. Old ones follow, oldest first.
+func (f *Fetcher) order(now env.Time) []*Target {
+	var finishing, inTime, late []*Target
+	rate, at := f.rate(), now
+	outpaced := f.link.published.rate(now, chainMemory) > outpacedBy*rate
+	for _, t := range inTurns(collecting(f.lanes[live].open)) {
+		took := uplink.Duration(t.lacking(), rate)
+		if !t.begun() {
+			took = uplink.Duration(t.lacking(), planned*rate) // if it fell behind, the link would have worked for nothing
+		}
+		switch {
+		// On a link that the chain outpaces there is always a younger block, so one that made way would never be finished.
+		case t.nearlyWhole() || outpaced && t.arrived > t.lacking():
+			finishing = append(finishing, t)
+		case at+took < t.Born+liveFor:
+			inTime = append(inTime, t)
+		default:
+			late = append(late, t)
+			continue
+		}
+		if t.Offered() {
+			at += took
+		}
+	}
+	slices.SortStableFunc(late, func(a, b *Target) int { return cmp.Compare(a.lacking(), b.lacking()) })
+	return slices.Concat(finishing, inTime, late, collecting(f.lanes[old].open))
+}
+
+func collecting(blocks []*Target) []*Target {
+	return slices.DeleteFunc(slices.Clone(blocks), func(t *Target) bool { return !t.collecting() })
+}
+
+// inTurns puts each block behind those of other producers that wait behind fewer bytes of their own. So only a greedy
+// producer's blocks wait, whether this link or the holders' are too slow.
+func inTurns(blocks []*Target) []*Target {
+	for _, t := range blocks {
+		t.producer.ahead = 0
+	}
+	for _, t := range blocks {
+		if t.behind = t.producer.ahead; t.Offered() {
+			t.producer.ahead += t.lacking()
+		}
+	}
+	slices.SortStableFunc(blocks, func(a, b *Target) int { return cmp.Compare(a.behind, b.behind) })
+	return blocks
+}

@@ -118,6 +118,8 @@ type VoteStatus struct {
 	Unread uint64 `json:"unread"`
 	// Shedding says that the network is offered more votes than it carries, so that loud keys' casts are refused.
 	Shedding bool `json:"shedding"`
+	// Starved says that blocks have been slow for want of processors, so that votes give way and come seconds late.
+	Starved bool `json:"starved"`
 	// SecondsWithoutPeers sums the stretches of over [VoteWindow] in which no peer answered.
 	SecondsWithoutPeers float64 `json:"seconds_without_peers"`
 	// SecondsWithoutCensus is how much of the last 19 hours the node has not compared with any peer's count of votes.

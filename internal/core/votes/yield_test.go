@@ -65,11 +65,11 @@ func TestVotesHaveLowPriorityOnlyForATermAfterASlowBlockAndItStarvesNone(t *test
 		t.Errorf("%d votes had low priority though blocks were in time", count)
 	}
 	arrived(2 * slowBlock)
+	background(blockLead) // the next block is due
 	if count := background(time.Second); count < 2000 {
 		t.Errorf("only %d votes had low priority after a slow block", count)
 	}
-	arrived(2 * slowBlock)
-	w.run(backgroundTerm - 4*time.Second)
+	w.run(starvedTerm - 4*time.Second - blockLead)
 	background(3100 * time.Millisecond)
 	if count := background(500 * time.Millisecond); count != 0 {
 		t.Errorf("%d votes had low priority after the term", count)
@@ -102,7 +102,7 @@ func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *t
 	n.takes = map[env.Work]time.Duration{env.VerifyBackground: 2 * time.Second}
 	both := voter.sign("both ways", voter.wall())
 	n.hear(voter, batch(both, voter.sign("invalid", voter.wall()), voter.sign("valid", voter.wall()), altered(both, "forged")))
-	w.run(250 * time.Millisecond)
+	n.storm(voter, 300*time.Millisecond)
 	if !n.intake.background.running || n.got["valid"] > 0 {
 		t.Fatal("the votes did not go to the background")
 	}
@@ -159,4 +159,87 @@ func TestAVoterThatHasNoTimeToSpreadItsVotesRefusesMore(t *testing.T) {
 	n.takes = nil
 	w.run(Window)
 	w.expect(w.nodes, []string{"first"}, 1)
+}
+
+// starve has every node lag, see a storm, and find its blocks slow. The last of those has just arrived.
+func (w *world) starve(interval time.Duration) {
+	for _, n := range w.nodes {
+		n.late = 40 * time.Millisecond
+		n.env.Every(5*time.Millisecond, func() {}) // so that its timers show it
+	}
+	w.trickle(w.nodes, 3*stormRate/2, 2*time.Second)
+	for range 2 {
+		w.run(interval)
+		for _, n := range w.nodes {
+			n.do(func() {
+				n.load.busy = 10 * stormRate // which outlasts the test
+				n.BlockArrived(slowBlock + 200*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestAStarvedRelayPausesFromWhenABlockIsDueUntilAfterIt(t *testing.T) {
+	t.Parallel()
+	const interval = 3 * time.Second
+	w := newWorld(t, 2, 0, pushOnly)
+	relay, member := w.nodes[0], w.nodes[1]
+	w.starve(interval)
+	w.run(interval - slowBlock - 150*time.Millisecond)
+	relay.hear(member, &wire.VoteHandoff{Passes: maxPasses, Votes: []*wire.Vote{member.sign("x", member.wall())}})
+	sent := relay.sent
+	w.run(blockLead - 200*time.Millisecond)
+	relay.busy = true
+	w.run(500 * time.Millisecond)
+	relay.busy = false
+	w.run(blockTail)
+	if relay.sent > sent {
+		t.Error("it sent the vote while the block was on its way")
+	}
+	w.run(Window)
+	w.expect(w.nodes, []string{"x"}, 1)
+}
+
+func TestAStarvedNeighbourhoodSharesItsLastHop(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6, 0)
+	crewSize := func() int {
+		n := w.nodes[0]
+		n.load.peakBytes = 1e6
+		return len(n.relay.crews.draw(task{lastHop: true}).others)
+	}
+	calm := crewSize()
+	w.starve(time.Second)
+	if starved := crewSize(); calm > 1 || starved < 5 {
+		t.Errorf("the crew had %d other members, and then %d", calm, starved)
+	}
+}
+
+func TestAVoteThatHasLeftTheWindowIsDeliveredButNotRelayed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 0, pushOnly)
+	relay, member := w.nodes[0], w.nodes[1]
+	w.run(Window)
+	relay.takes = map[env.Work]time.Duration{env.VerifyVotes: 2 * time.Second}
+	relay.hear(member, &wire.VoteHandoff{Passes: maxPasses, Votes: []*wire.Vote{member.sign("x", member.wall().Add(time.Second-Window))}})
+	w.run(Window)
+	if relay.got["x"] != 1 || relay.counted("drop_vote_too_old_to_relay") != 1 || member.counted("drop_vote_outside_window") > 0 {
+		t.Errorf("the relay counted %v, and the member %v", relay.env.Counts(), member.env.Counts())
+	}
+}
+
+func TestAStarvedVoterRepairsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 1)
+	w.starve(time.Second)
+	voter, before := w.nodes[0], w.nodes[0].counted("votes_repaired")
+	vote := voter.sign("x", voter.wall().Add(-starvedPushTime-time.Second/2))
+	voter.do(func() {
+		voter.window.add(vote)
+		voter.relay.repairs.watch(vote, false)
+	})
+	voter.hear(w.nodes[1], &wire.VoteWant{MaxRank: noCeiling, Filters: []wire.SlotFilter{{Slot: vote.Time >> slotBits, Parts: 1}}})
+	if voter.counted("votes_repaired") > before {
+		t.Error("the vote was pushed to the whole network again")
+	}
 }

@@ -87,7 +87,8 @@ func Run(ctx context.Context, c Config) (err error) {
 		case <-c.Reload:
 			file.reload()
 		case now := <-watch.C:
-			governor.adjust(now, CPUTime())
+			status, _ := node.Status() // it fails only once the node has stopped
+			governor.adjust(now, CPUTime(), status.Votes.Starved)
 			limitMemory(c.Memory)
 			file.poll()
 		}

@@ -30,11 +30,12 @@ func newGovernor(most int) *governor {
 	return &governor{at: time.Now(), used: CPUTime()}
 }
 
-// adjust goes by the load since the last call.
-func (g *governor) adjust(now time.Time, used time.Duration) {
+// adjust goes by the load since the last call. A starved node uses little because it gets little, and needs a second
+// processor to verify votes at low priority.
+func (g *governor) adjust(now time.Time, used time.Duration, starved bool) {
 	share := float64(used-g.used) / float64(now.Sub(g.at))
 	switch g.at, g.used = now, used; {
-	case share > busyShare:
+	case share > busyShare || starved:
 		processors.TakeAll()
 	case share < idleShare:
 		processors.KeepOne()

@@ -1,0 +1,87 @@
+# A storm on full machines
+
+**Problem.** With 2,000 real nodes at ten to a core, 5,000 votes a second took blocks to 4.66 s at p95, and 86% of the votes arrived. Blocks alone leave half of those processors idle.
+
+Figures are the blocks' p95 in seconds and the share of votes delivered. Each is one run, and two runs of one design differ by about 0.2 s and two points.
+
+## Reproducing it
+
+Simulated: `larklab sim scenarios/vote-storm.toml --nodes 200 --per-machine 20 --slowdown X --set warmup=6s`, with `92772d5`.
+
+| X | 1 | 1.3 | 1.5 | **1.55** | 1.6 | 1.9 |
+| --- | --- | --- | --- | --- | --- | --- |
+| | 0.97; 100% | 2.04; 93% | 3.92; 68% | **5.10; 63%** | 5.15; 57% | 10.3; 24% |
+
+The code before this work had 4.85 s and 54% at 1.55, and 0.94 s with no votes. The model loses far more votes than the real run did at that latency.
+
+Real: `larklab run` on four cores of a busy host. Those cores are too fast for ten nodes each: 0.44 s and every vote. It takes 20 to 25.
+
+| nodes | `92772d5` | of its losses, unread by the lab | before this work | unread by the lab |
+| --- | --- | --- | --- | --- |
+| 80 | 2.50; 98.7% | all | 2.00; 99.97% | none |
+| 100 | 2.35; 95.6% | all | 4.70; 94.6%, and later 6.90; 72% | none |
+
+So [the readers' cure](lab-readers.md) holds. No run had an uncounted loss.
+
+## The roofline
+
+In the model's milliseconds for a node and second, before the slowdown. At 1.55 a node's share is 91 on the fastest machine, 65 on the median one and 46 on the slowest.
+
+| work | least |
+| --- | --- |
+| blocks and the overlay | 16 |
+| receiving votes: 1,000 datagrams, 1.15 MB, and their packets | 13 |
+| sending them, in the mean | 10.5; it was 17, and is now 11 |
+| verifying | 13 |
+| delivering | 10 |
+| all | 62.5 |
+
+So half of the machines cannot carry the storm. If relays were spread evenly and no time were idle, about 85% of the votes could arrive, or 95% if only fast machines relayed. 99% cannot.
+And the slowest machine needs a whole second of both cores for a block, so at 1.5 s it has time for hardly any votes meanwhile.
+
+## Where the time went
+
+- **Relays.** A last hop of 25 members takes 0.3 to 0.45 of a core, and a full machine gives each process 0.1. Its turns took up to 1.7 s, and the same fast links relay the blocks.
+  Most lost votes were sent in full and then dropped as `drop_vote_outside_window`.
+- **Repairs.** A node that dropped votes fetched them later, and their voters took that for a failed push: 32,000 of 105,000 votes were pushed to everybody again.
+- **Witnesses** lacked what they had dropped. So voters blamed their gatherers and sent to every cell themselves.
+- **The pause came late and ended early.** A node hears of a block when it is half-way, and resumed while its machine's other nodes were still at it.
+- **On real nodes the low priority was off.** A process that used under 7.5% of a core gave back its second Go processor, and a starved one always does.
+
+## What was built
+
+A node is *starved* for a minute after a block that took over 1 s, if it or its neighbours lag and there are 2,000 votes a second. [The protocol](../docs/protocol/votes.md#short-of-cpu) has the rules.
+The runs below measure 15 s at 1.55. They were made at different stages, so compare only within a row.
+
+| change | without | with |
+| --- | --- | --- |
+| A larger crew, and nothing else | 4.69; 48% | 5.14; 49% |
+| A larger crew for every step, with all the rest | 1.74; 89.5% | 1.57; 88.4% |
+| The last hop pauses too | 1.90; 80% | 1.71; 82% |
+| It pauses from when a block is due | 1.85; 87.5% | 1.64; 88.2% |
+| It pauses for 0.3 s after the block | 1.85; 87.5% | 1.66; 87.5% |
+| The node's own share has that longer pause too | 1.92; 88.8% | 1.42; 84.7% |
+| of which the lead | 1.77; 86.9% | |
+| of which the tail | 1.73; 86.9% | |
+| Its own share pauses at all, beside the low priority | 2.58; 90.4% | 1.57; 88.4% |
+| No search among witnesses | 2.46; 81% | 1.57; 88.4% |
+| No repairs, and no search by any starved voter | 2.06; 77% | 1.71; 82% |
+| Acks are waited for eight more scheduling delays | 1.67; 85.9% | 1.57; 88.4% |
+| A tick of 720 ms, which full runs do not end, in place of 480 | 1.70; 85.9% | 1.64; 88.2% |
+
+Not relaying past the window was not measured alone. We had expected the crew to be the cure. It is the least of them: the repairs took whatever it freed.
+
+**The price** of the lead and tail is about four points of votes, and a block that is due and does not come costs 0.6 s of idle time. Where blocks keep no rhythm, the lead gains nothing.
+While starved, votes come 2 to 5 s late. A relay that swallows only some of them is left to recovery.
+
+## What was dropped
+
+[`votes-storm-switches.patch`](alternatives/votes-storm-switches.patch) has all of these behind environment variables.
+
+| idea | result |
+| --- | --- |
+| A member with a backlog tells its relays to pause, as in Ethernet's flow control | 1.91 to 1.71 s, for two points of votes. But a node then cannot count what it was not sent: tallies show only the most that one peer had. It needs a second new message. |
+| Block data strictly before votes on the uplink | 1.68 to 1.71 s. Acks then wait, and second tries triple. |
+| Whoever is handed a last hop does it | 1.70 to 1.71 s. |
+| Gatherers pause too | 1.64 to 1.96 s: their bursts come on top of the last hop's. |
+| More gatherers | 1.65 to 1.95 s, with a longer wait for their runs to fill. |

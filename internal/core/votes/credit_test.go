@@ -299,7 +299,7 @@ func TestAVoterNeverOwesMoreThanATwentiethOfItsUplinkCarries(t *testing.T) {
 			_ = voter.Cast(draft) // what is accepted shows below
 		}
 	})
-	most := up / 20 * 3.6
+	most := up / 20 * (3.6 - (2 * oneWay).Seconds())
 	if owed := float64(c.unacked.bytes); owed < most || owed > most+wire.MaxDatagram {
 		t.Errorf("the voter owes %.0f bytes, want %.0f", owed, most)
 	}

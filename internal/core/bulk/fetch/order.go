@@ -20,10 +20,11 @@ const (
 	chainMemory = 20 * time.Second
 )
 
-// order returns the open blocks that lack shreds, in the order in which they get the downlink. First come the live ones
-// by deadline, as far as each could be here in time behind those before it. Then come the other live ones, the nearest
-// to its end first, so that a link which is too slow finishes one after another. Old ones follow, oldest first.
-func (f *Fetcher) order(now env.Time) []*Target {
+// order returns the open blocks that lack shreds, in the order in which they get the downlink. The urgent ones are
+// those near their end, then live ones as far as each could be here in time behind those before it, and then the other live
+// ones. Of those the nearest to its end is first, so that a link which is too slow finishes one after another.
+// The rest are old, and oldest first.
+func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 	var finishing, inTime, late []*Target
 	rate, at := f.rate(), now
 	outpaced := f.link.published.rate(now, chainMemory) > outpacedBy*rate
@@ -47,7 +48,16 @@ func (f *Fetcher) order(now env.Time) []*Target {
 		}
 	}
 	slices.SortStableFunc(late, func(a, b *Target) int { return cmp.Compare(a.lacking(), b.lacking()) })
-	return slices.Concat(finishing, inTime, late, collecting(f.lanes[old].open))
+	// Live blocks that are pulled may fill the link for good, and leave an old one a few shreds short.
+	pulling := slices.ContainsFunc(f.lanes[live].open, func(t *Target) bool { return t.asked != nil && t.collecting() })
+	for _, t := range collecting(f.lanes[old].open) {
+		if pulling && t.nearlyWhole() {
+			finishing = append(finishing, t)
+		} else {
+			rest = append(rest, t)
+		}
+	}
+	return slices.Concat(finishing, inTime, late), rest
 }
 
 func collecting(blocks []*Target) []*Target {

@@ -177,3 +177,22 @@ func TestTheOldestBlocksComeFirstThoughTheirHeadersComeLast(t *testing.T) {
 		t.Errorf("blocks %d, %d and %d came first", n.fetched[0].Seq, n.fetched[1].Seq, n.fetched[2].Seq)
 	}
 }
+
+// The live blocks fill the link for 20 s.
+func TestAnOldBlockThatIsNearlyWholeIsFinishedAmidLiveOnes(t *testing.T) {
+	r := newRig(t, 2)
+	n, holder := r.nodes[0], r.nodes[1]
+	n.fetcher.Cap = 3 * wire.Mbit
+	old := backlog(1, holder)[0]
+	for target := n.want(old, history, holder); target.Arrived() < 1_400_000; {
+		r.run(10 * time.Millisecond)
+	}
+	for seq := range uint64(5) {
+		b := newSample(1, 1+seq, 1_500_000)
+		holder.hold(b, 0)
+		n.want(b, 0, holder)
+	}
+	if n.await(10*time.Second, 1); n.fetched[0] != old.Header {
+		t.Error("a live block came first")
+	}
+}

@@ -14,9 +14,6 @@ import (
 // openSchedules are expected to fail, each with one kind of violation and no other. docs/known-issues.md lists their
 // causes. A change to the core can move a seed in or out: find the cause before adding one.
 var openSchedules = map[string]check.Kind{
-	// A downlink is slower than the chain, and gets three young blocks at once. Two were lost and published again,
-	// which the node cannot tell, and it passes over the one that is owed within 10 s.
-	"72000645f": check.Slow,
 	// Several wiped nodes catch up at once under 9% loss, from one holder that is out of budget. Each stripe
 	// then takes several hops, and each hop a Seek, an Offer and two Pulls.
 	"50379f":  check.Slow,
@@ -33,8 +30,6 @@ var openSchedules = map[string]check.Kind{
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
-	// After all six nodes restart, one alone relays some blocks, at up to 5.3 block sizes. Why the others do not is not traced.
-	"1216": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

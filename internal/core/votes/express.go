@@ -1,7 +1,6 @@
 package votes
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -125,13 +124,11 @@ func (x *express) relays(hops []hop, cell route.Cell, count int) []hop {
 	return hops
 }
 
-// expressWeight favours the near far more than the push does: every detour is on a round's critical path.
 func expressWeight(p *peer.Peer) float64 {
-	const steepness = 6
 	if !p.Abilities.Reads(wire.TypeVoteExpress) {
 		return 0
 	}
-	return route.Uplink(p) / math.Pow((p.RTT+nearEnough).Seconds(), steepness)
+	return nearest(p)
 }
 
 // serves reports whether a member is sent urgent votes.

@@ -91,12 +91,12 @@ func TestANodeThatVotesWithAnotherKeyIsSentUrgentVotes(t *testing.T) {
 	t.Parallel()
 	w, voters := busyWorld(t, listOnly(slowNodes))
 	n := w.nodes[0]
-	n.up, n.key, n.self = mbit, voters[1].key, voters[1].self
+	n.key, n.self = voters[1].key, voters[1].self
 	for _, other := range w.nodes[1:] {
-		other.view[n].Reachable = false // so that it is no relay
+		other.view[n].UpKbit = 1000 // so that it is no relay
 	}
 	n.urge()
-	w.vote(voters[2:], gatheredRate, 200*time.Millisecond)
+	w.vote(voters[2:], gatheredRate, 2*crewMemory)
 	cast := []string{voters[0].urge()}
 	w.run(2*oneWay + 10*time.Millisecond)
 	w.expect([]*node{n}, cast, 1)

@@ -62,3 +62,16 @@ It has a price on such links. With 30% of the nodes turning mute, the p95 over t
 
 **Not built.** A reserve in a larger network. Its producer hears only from its own neighbourhood, so it cannot know that no other needs a top-up.
 Spare stripes there wait behind all pushed data, so they take only a link that would be idle.
+
+### Dealing by acks
+
+**The problem.** With 16 MiB the producer outran its relays, which also send. Their sockets dropped thousands of packets, the acks stayed out, and reroutes and spare stripes
+followed: up to 3.3 copies again.
+
+**Now** all stripes begin in the reserve, and are dealt while less than 3 MB and a round trip's worth is unacked. A member that is overdue still releases them all, so a dead
+delegate holds a block up for 50 ms, and only one of over about 2.5 MB. Members that report losses get the spare stripes dealt in the same way.
+
+The first try changed nothing, with 3 MB or with 1.5. It asked each peer's `RTT` whether the network is one site, and the load itself had lifted that to 50 ms. With the session's
+shortest round trip, three runs on a quiet machine had no drops and 1.33 copies.
+
+**Not built.** The same window in a wide network, where relays' links and not their processors are the limit, and the uplink's pacing already keeps to them.

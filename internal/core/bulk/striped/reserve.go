@@ -2,21 +2,48 @@ package striped
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 )
 
-// mayReserve reports whether the producer keeps its spare stripes until a member is overdue. A fast link would else send
-// them all before anybody could say Done. That delays a top-up, so every node must be a member that can answer
-// in time, and none may have asked for more than the least push. See journal/spare-stripes.md.
-func (f *flight) mayReserve() bool {
-	least := advice{push: widePush}.stripes(f.layout)
-	return f.Table.Depth() == 0 && !slices.ContainsFunc(f.neighbours(), func(p *peer.Peer) bool {
-		return 2*p.RTT > topUpHorizon || f.advisor.of(p).stripes(f.layout) > least
-	})
+// On one site the links are faster than the delegates' processors. Stripes that were all handed off at once would overflow
+// their sockets, and the spare ones would leave before anybody could say Done. So there the producer keeps a reserve,
+// and deals from it as acks come. See journal/spare-stripes.md.
+
+// oneSite reports whether every node is a member that can answer before a top-up is due.
+func (f *flight) oneSite() bool {
+	return f.Table.Depth() == 0 && 2*f.longestRoundTrip() <= topUpHorizon
 }
 
-// reviewReserve hands off the reserve if a member is not done when the last hop should have ended.
+// longestRoundTrip is that to the furthest member, without queueing.
+func (f *flight) longestRoundTrip() (longest time.Duration) {
+	for _, p := range f.neighbours() {
+		longest = max(longest, p.LeastRTT())
+	}
+	return longest
+}
+
+// dealReserve hands off stripes while the delegates keep up. It stops at the spare ones, unless a member has reported losses.
+func (f *flight) dealReserve() {
+	if len(f.reserve) == 0 {
+		return
+	}
+	up, _ := f.Uplink.Rates()
+	window, usual := int(2*maxBurst+up*f.longestRoundTrip().Seconds()), advice{push: widePush}.stripes(f.layout)
+	lossy := slices.ContainsFunc(f.neighbours(), func(p *peer.Peer) bool { return f.advisor.of(p).stripes(f.layout) > usual })
+	for len(f.reserve) > 0 && f.unacked < window && (lossy || !f.spare(f.reserve[0].duty)) {
+		f.dealNext()
+	}
+}
+
+func (f *flight) dealNext() {
+	t := f.reserve[0]
+	f.reserve = f.reserve[1:]
+	f.handOff(t)
+}
+
+// reviewReserve hands off all of the reserve if a member is not done when the last hop should have ended.
 func (f *flight) reviewReserve() {
 	if len(f.reserve) == 0 || !slices.ContainsFunc(f.neighbours(), f.lacking) {
 		f.reserve = nil
@@ -30,9 +57,8 @@ func (f *flight) reviewReserve() {
 		f.Env.After(wait, f.reviewReserve)
 		return
 	}
-	reserve := f.reserve
-	f.reserve = nil
-	for _, t := range reserve {
-		f.handOff(t)
+	for len(f.reserve) > 0 {
+		f.dealNext()
 	}
+	f.reserve = nil
 }

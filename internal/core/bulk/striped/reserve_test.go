@@ -51,3 +51,22 @@ func TestSpareStripesWaitUntilAMemberIsOverdue(t *testing.T) {
 		}
 	}
 }
+
+func TestOnOneSiteALargeBlockIsDealtAsFastAsItIsAcked(t *testing.T) {
+	r, b := newRig(2, 0), newSample(0, 6_000_000, 3)
+	dealt, most := 0, 0
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		if m, ok := m.(*wire.Manifest); ok {
+			dealt, most = dealt+1, max(most, r.flights[b.Ref()].unacked)
+			r.Env.After(20*time.Millisecond, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
+		}
+	}
+	for _, p := range r.Contacts {
+		p.ObserveRTT(p.RTT)
+		p.RTT = time.Second // as a long load makes it
+	}
+	r.Originate(b.Header, b.coded)
+	if r.run(2 * time.Second); dealt < b.Layout().Stripes()/5 || most > 2.1*maxBurst {
+		t.Errorf("%d stripes were dealt, with up to %d bytes unacked", dealt, most)
+	}
+}

@@ -52,6 +52,7 @@ type Peer struct {
 	Replies env.Bucket
 
 	smoothed, variance time.Duration // of the round trip; see timeout.go
+	leastRTT           time.Duration
 	lag                time.Duration // that it last told; see lag.go
 	timedOut           env.Time      // when a request last timed out, or zero if an answer has come since
 	conduct

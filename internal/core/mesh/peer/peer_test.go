@@ -61,3 +61,13 @@ func TestAForgerCostsOneVerificationForEachRefill(t *testing.T) {
 		t.Error("the ban outlasts a refill")
 	}
 }
+
+func TestALoadThatLastsLeavesTheLeastRoundTrip(t *testing.T) {
+	p := &Peer{RTT: time.Millisecond}
+	for range 1000 {
+		p.ObserveRTT(50 * time.Millisecond)
+	}
+	if p.LeastRTT() != time.Millisecond {
+		t.Errorf("the least round trip is %v", p.LeastRTT())
+	}
+}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/env"
@@ -22,6 +23,7 @@ func (p *Peer) ObserveRTT(sample time.Duration) {
 	if p.RTT == 0 {
 		p.RTT = sample
 	}
+	p.leastRTT = min(p.LeastRTT(), sample)
 	// Timeout adds the scheduling delays of the moment. In the estimate they would count twice, and long outlast the load.
 	unloaded := max(sample-2*p.SchedDelay(), min(sample, p.RTT))
 	smoothed, variance := p.estimate()
@@ -58,6 +60,9 @@ func (p *Peer) estimate() (smoothed, variance time.Duration) {
 	}
 	return p.smoothed, p.variance
 }
+
+// LeastRTT is the shortest round trip of the session. Unlike RTT it stays put under a load that lasts.
+func (p *Peer) LeastRTT() time.Duration { return cmp.Or(p.leastRTT, p.RTT) }
 
 // SmoothedRTT is how long an answer usually takes, queues included and lag not.
 func (p *Peer) SmoothedRTT() time.Duration {

@@ -1,15 +1,68 @@
 # The stages of a large publish
 
-Figures are real, among four `larkcast node` processes on loopback, with three confirmations.
+Figures are real, among four `larkcast node` processes on loopback, with fresh random bodies, three confirmations and every answer checked. The processors
+are Zen 5. "Shared" is four cores of a machine whose load average other work kept between 50 and 140, so its figures show causes and not gains.
+"Quiet" is a fresh virtual machine of 32 cores, with the builds in turn. `go test ./bench/publish -bench .` runs the same loads in one process, through Go and HTTP.
 
 ## The problem
 
-16 MiB took about 300 ms from the call to its confirmation. The stages ran in a row, each on one thread.
+16 MiB took about 300 ms from the call to its confirmation, and blocks of 2 MB with eight in flight reached 103 to 140 MB/s.
+The targets were half of that time and twice that rate.
+
+**Both are missed.** On the quiet machine, in three rounds each:
+
+| | `92772d5` | with the first four changes below | another machine: `92772d5` | with dealing by acks too |
+| --- | --- | --- | --- | --- |
+| 16 MiB, median in ms | 609, 308, 282 | 260, 225, 219 | 652, 373, 351 | 286, 299, 256 |
+| 1.5 MB, median in ms | 37.8, 37.0, 35.7 | 28.6, 30.5, 33.6 | | |
+| 2 MB with eight in flight, MB/s | 89, 99, 116 | 138, 148, 150 | 60, 73, 80 | 101, 120, 125 |
+
+## The critical path, and its roofline
+
+Milliseconds for 16 MiB, from a trace of the jobs on the shared cores. The roofline is each stage's work in a loop, spread over four threads where it can be.
+
+| stage | before | roofline | after the first four changes below |
+| --- | --- | --- | --- |
+| receipts, the answer, and the next request with its body | about 20 | 6 | about 13 |
+| hash (10.7, one chain), erasure code and digests (54.6) | 60 to 81 | 16 | 16 to 22 |
+| number and sign | 1 to 10 | 1 | 1 |
+| the producer's write and syncs | 50 to 64 | 8 | 11 to 13 |
+| the push, until a node has enough | 96 to 138 | 55 | 73 to 98 |
+| decode (15) and hash (10.7) | 21 to 77 | 11 | 17 to 21 |
+| the receiver's write and sync | 50 to 100 | 8 | 12 to 20 |
+| **all** | **379** | **105** | **161** |
+
+The push's roofline is a relay's event loop. It opens, checks and copies the whole block in 29 ms, and seals and sends 1.2 copies in about as long,
+since only two of the three receivers were known to be reachable.
 
 ## What was kept
 
-- The erasure code runs by columns on up to four threads, the shreds' digests by ranges, and the body's hash beside both.
-- A receiver hashes the body up to its first missing shred while it decodes the rest.
-- A large write goes to the disk in pieces of 1 MiB, each of which starts while the next is copied.
-- The HTTP API gives its buffer to the node, which used to copy it.
-- An idle node runs on one processor, and takes the others back for a job of over 2 MiB.
+| change | gain by itself, on the shared cores |
+| --- | --- |
+| **The code runs by columns on up to four threads**, the digests by ranges, and the body's hash beside both. Work under 512 KB, or on one processor, starts no goroutine. | 60 to 81 became 16 or 17. At 1.5 MB, 5.8 in a loop became 2.3 to 3.0 in a node. |
+| A receiver hashes up to its first missing shred while it decodes the rest. | At best 21 became 12. |
+| **A large write goes out in pieces of 1 MiB**, and the disk starts on each while the next is copied. | The median in a loop fell from 52 to 7.9, and the third fastest of 15 from 11.8 to 7.1. |
+| **Spare stripes stay [in reserve](spare-stripes.md#a-reserve-at-the-producer).** | 3.3 to 3.7 copies became 1.35. The rate did not move: 122 and 120 MB/s. |
+| **The reserve is [dealt as acks come](spare-stripes.md#dealing-by-acks).** | A relay's socket dropped 5,500 to 8,100 packets in 3 s on the quiet machine, and now none. |
+| A body over 8 MiB is used again, if the collector has not run since it was given back. | A relay's peak fell from 254 to 275 MB to 183 to 229. Page faults had been an eighth of its event loop. |
+| The HTTP API gives its buffer to the node. Parity's fresh pages are touched on all threads before the coding. | Not measured alone. |
+| An idle node runs on one processor. It takes the others back for a job of over 2 MiB, or a lone large block would gain nothing. | Not measured alone. A lone block of 1.5 MB stays on one processor, which keeps an idle node cheap. |
+
+Most of the write's gain is peculiar to virtual machines. Pieces of 4 MiB took 47 ms, and of 256 KB 10.0. The likely cause is that a write of 2 MiB or more takes the
+page cache's largest pages, which the guest has given back to its host. Direct writes took 8.4 ms, and would send each reader of a new block to the disk.
+
+## What did not help, or was not built
+
+| option | result |
+| --- | --- |
+| [Sending a full batch on a second thread](alternatives/write-behind-the-owner.patch) | Quiet: 105, 126 and 128 MB/s against 101, 120 and 125, and 16 MiB in 272, 272 and 257 ms against 286, 299 and 256. The link is then taken for 8 Gbit/s in place of 4.5, and relays drop more. |
+| Hashing while the request arrives | Not built. The hash already runs beside the coding, so this would spare a quarter of 10.7 ms. |
+| Writing the body while it is coded | Not built. A record stands before its body and holds the signature, which needs the root. It would take another format, or a segment that is not append-only, for about 8 ms. |
+| Writing on a receiver while it hashes | Not built. A record of a false body would have to be taken back, for about 8 ms. |
+| Huge pages for the buffers | Not tried again: see the write above, and [block-path](block-path.md). |
+
+## Wrong guesses
+
+- That the three copies limited the rate. Without them it stayed where it was on four cores.
+- That a peer's `RTT` is free of queueing. A load of one second lifted it from 0.4 to 50 ms, and so turned the reserve off just when it was needed.
+- That more cores would show more gain. A fresh virtual machine pays for each page that it touches first, and a short run touches few others.

@@ -42,6 +42,12 @@ func Each(workers, parts int, do func(worker, part int)) {
 	others.Wait()
 }
 
+// Ranges cuts count items of a size into ranges, and calls do for each.
+func Ranges(count, size int, do func(first, end int)) {
+	const length = 256
+	Each(Workers(count*size), (count+length-1)/length, func(_, part int) { do(part*length, min(count, (part+1)*length)) })
+}
+
 // Do runs steps side by side, if work on so many bytes is worth that, and else in order.
 func Do(bytes int, steps ...func()) {
 	Each(Workers(bytes), len(steps), func(_, i int) { steps[i]() })

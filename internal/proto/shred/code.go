@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/parallel"
 	"github.com/larkcast/larkcast/internal/proto/shred/gfni"
 )
 
@@ -34,10 +35,14 @@ func EncodeAs(l block.Layout, body []byte) *Coded {
 
 // addParity takes the data shreds with their padding.
 func addParity(l block.Layout, shreds [][]byte) {
-	parity, room := shreds[l.Data:], make([]byte, (l.Total-l.Data)*l.ShredSize)
-	for i := range parity {
-		parity[i] = room[i*l.ShredSize:][:l.ShredSize:l.ShredSize]
-	}
+	// Fresh pages can cost more than the coding. Each worker of that touches all of them, so they are shared out first.
+	parallel.Ranges(l.Total-l.Data, l.ShredSize, func(first, end int) {
+		room := make([]byte, (end-first)*l.ShredSize)
+		for i := l.Data + first; i < l.Data+end; i++ {
+			shreds[i], room = room[:l.ShredSize:l.ShredSize], room[l.ShredSize:]
+			shreds[i][0] = 0
+		}
+	})
 	if gfni.Suits(l.Data, l.Total, l.ShredSize) {
 		gfni.Encode(shreds, l.Data)
 		return

@@ -27,15 +27,9 @@ func digestsOf(shreds [][]byte) (digests [Batch]block.Digest) {
 	return digests
 }
 
-// digestPart is how many shreds a worker takes at a time.
-const digestPart = 16 * Batch
-
 // fillDigests hashes the shreds whose digests are still zero.
 func fillDigests(digests []block.Digest, shred func(index int) []byte) {
-	parts := (len(digests) + digestPart - 1) / digestPart
-	parallel.Each(parallel.Workers(len(digests)*len(shred(0))), parts, func(_, part int) {
-		fillDigestsFrom(part*digestPart, digests[:min(len(digests), (part+1)*digestPart)], shred)
-	})
+	parallel.Ranges(len(digests), len(shred(0)), func(first, end int) { fillDigestsFrom(first, digests[:end], shred) })
 }
 
 func fillDigestsFrom(next int, digests []block.Digest, shred func(index int) []byte) {

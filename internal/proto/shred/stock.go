@@ -2,6 +2,7 @@ package shred
 
 import (
 	"slices"
+	"weak"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
@@ -12,7 +13,7 @@ const (
 	// A new body has 1/headroom to spare, so that a somewhat larger block fits in it later.
 	// A block may leave up to twice that unused.
 	headroom = 8
-	// Bodies outside these sizes are left to the collector. Small ones cost it little, and large ones would be kept for good.
+	// Smaller bodies cost the collector little, and are left to it. Larger ones are kept only until it next runs.
 	leastStocked, mostStocked = 64 << 10, 8 << 20
 
 	sideBytes = sideShreds * block.MaxShred
@@ -22,6 +23,7 @@ const (
 // cleared, and brings on the collector, just when a block arrives. The zero value is ready. It is for one goroutine.
 type Stock struct {
 	bodies, sides [][]byte
+	large         weak.Pointer[[]byte]
 }
 
 // NewBuffer returns an empty Buffer. It takes the memory for the body at the first shred.
@@ -29,15 +31,19 @@ func (s *Stock) NewBuffer(h *block.Header) Buffer {
 	return &buffer{header: h, layout: h.Layout(), stock: s}
 }
 
-func stocked(size int) bool { return leastStocked <= size && size <= mostStocked }
+func fits(size int, body []byte) bool { return size <= cap(body) && cap(body) <= size+2*size/headroom }
 
 // takeBody returns size bytes, which may hold anything.
 func (s *Stock) takeBody(size int) []byte {
-	if !stocked(size) {
+	if large := s.large.Value(); large != nil && fits(size, *large) {
+		s.large = weak.Pointer[[]byte]{}
+		return (*large)[:size]
+	}
+	if size < leastStocked || size > mostStocked {
 		return make([]byte, size)
 	}
 	for i, body := range slices.Backward(s.bodies) {
-		if size <= cap(body) && cap(body) <= size+2*size/headroom {
+		if fits(size, body) {
 			s.bodies = slices.Delete(s.bodies, i, i+1)
 			return body[:size]
 		}
@@ -46,7 +52,11 @@ func (s *Stock) takeBody(size int) []byte {
 }
 
 func (s *Stock) putBody(body []byte) {
-	if !stocked(len(body)) {
+	if len(body) < leastStocked {
+		return
+	}
+	if len(body) > mostStocked {
+		s.large = weak.Make(new(body))
 		return
 	}
 	if len(s.bodies) == stockBodies {

@@ -46,6 +46,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [pull-queue](pull-queue.md) | one queue and one clock for repair and catch-up, and a holder that sends other stripes than were asked for |
 | [pull-budget](pull-budget.md) | one token bucket in place of the rations, and the only holder of a block |
 | [slow-and-lossy-links](slow-and-lossy-links.md) | estimates that stayed low, lost Pulls, and slow links full of the wrong blocks |
+| [small-block-push](small-block-push.md) | why a small block costs as many sends as a large one, which is not solved |
 | [small-backlog](small-backlog.md) | listing and pulling thousands of small blocks a second |
 | [catch-up](catch-up.md) † | filling a downlink from many peers |
 | [floods](floods.md) † | what one identity may draw of an old block, and why identities stay free |
@@ -162,6 +163,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
+| `small-blocks-in-runs` | `fcc83d8` | [small-block-push](small-block-push.md) |
+| `small-blocks-without-redirects` | `eeb6b44` | [small-block-push](small-block-push.md) |
 | `publish-window` | `85f1bec` | [publish-window](publish-window.md) |
 | `large-start` | `3934bf3` | [pull-budget](pull-budget.md) |
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |

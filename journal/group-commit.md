@@ -6,7 +6,7 @@ for a request with an ID. With syncs of 5 ms it made 85 blocks a second, however
 ## Roofline
 
 The syncs take 10 ms for a group of any size, and a receiver's 5 ms more. With 64 requests in flight that allows about 3,000 blocks
-a second, and 256 drafts may wait. The other limit is the processor: four nodes and their client took 1.8 to 2.5 ms a block together.
+a second, and 256 drafts may wait. Four nodes and their client take 1.8 to 2.5 ms of processor time for a block together.
 
 ## Each change alone
 
@@ -23,6 +23,17 @@ A build for measuring sleeps 5 ms before each sync of the store. One run each.
 | The same with 200 in flight | 1,292 |
 
 With over 1,024 blocks in 2.5 s, each new block had the push search all its flights for a victim, and count a drop. That was a third of a receiver's loop.
+
+On an idle machine of 32 cores, in turn with `92772d5`, three runs each:
+
+| | `92772d5` | with groups |
+| --- | --- | --- |
+| 64 in flight, blocks a second | 72, 73, 74 | 810, 847, 867 |
+| One in flight, median ms until confirmed | 23.3, 23.4, 23.3 | 23.3, 23.7, 23.8 |
+
+The target of 1,500 is missed with 64 in flight. We blamed the busy machine, wrongly. A trace shows a convoy: 63 answers leave together, the first
+new draft takes a write of 11 ms alone, and the rest wait for it. The receivers do the same, and each event loop takes 5 to 10 ms for the group. So a round is 75 ms.
+Beginning a group's first sync during the last one's second would shorten it, and was not built.
 
 ## The design
 

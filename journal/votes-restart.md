@@ -37,3 +37,22 @@ The changes within a step were not measured apart. The second step also has the 
 ## Limits
 
 Recovery still takes at most 30% of the downlink. That is about 8,700 votes a second at 50 Mbit/s, and under the rate of expiry below about 30 Mbit/s.
+
+## A downlink that is only a guess
+
+In `fast-chain-faults`, restarted DSL nodes still lost votes from just before their start. A trace showed that such a node took its 50 Mbit/s for 100, and knew nothing yet of the blocks.
+So it judged that there was time for the whole window, and spent the first second, while its link was still free, on the oldest votes. After that a quarter of each answer came.
+
+Simulated, 200 nodes, 20 s, seeds 2 to 4 or the first two. Each run has 40 restarts after 5 s away.
+
+| order | restarts that lost a vote of the last 2 s | older votes missed, in thousands |
+| --- | --- | --- |
+| the oldest first, if the estimate leaves time | 1, 2 | 157, 101 |
+| and the room is halved after each short answer | 2, 3 | 170, 121 |
+| the last 2 s first until answers come whole | 1, 1, 3 | 267, 212, 256 |
+| always the last 2 s first, then the newest | 0, 0, 0 | 281, 250, 270 |
+| **always the last 2 s first, then the oldest** | **0, 0, 0** | **227, 189, 209** |
+| the same, but older votes before slots that are being fetched | 0, 0, 0 | 189, 145, 177 |
+
+The rule with no estimate won. Its price is about 2,000 more votes from over 2 s before each start, on fast links too. The last row had late blocks on two seeds, and the chosen one on none.
+Other rows had them too, so that may be chance.

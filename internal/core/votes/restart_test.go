@@ -112,3 +112,23 @@ func restartInAStorm(t *testing.T, nodes int) {
 	w.run(Window)
 	n.expectEarly(due)
 }
+
+func TestANodeThatStartsAsksFirstForTheVotesThatItsLastRunCannotHaveHad(t *testing.T) {
+	t.Parallel()
+	n, holder, old := restartUnder(t, maxWanted, quickRestart+time.Second)
+	recent := holder.sign("recent", holder.wall().Add(-time.Second))
+	holder.hear(n.w.nodes[2], batch(recent))
+	n.Contacts = []*peer.Peer{n.view[holder]}
+	var first *wire.VoteWant
+	n.filter = func(m wire.Message) wire.Message {
+		if want, ok := m.(*wire.VoteWant); ok && first == nil {
+			first = want
+		}
+		return m
+	}
+	n.w.run(Window)
+	if first == nil || first.Filters[0].Slot != recent.Time>>slotBits {
+		t.Errorf("its first want was %+v", first)
+	}
+	n.expectEarly(append(old, "recent"))
+}

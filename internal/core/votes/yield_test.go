@@ -243,3 +243,20 @@ func TestAStarvedVoterRepairsNothing(t *testing.T) {
 		t.Error("the vote was pushed to the whole network again")
 	}
 }
+
+func TestBlocksThatAreAlwaysDueLeaveVotesAThirdOfTheTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 0, pushOnly)
+	n, voter := w.nodes[0], w.nodes[1]
+	w.starve(time.Second)
+	w.clock.Every(100*time.Millisecond, func() {
+		n.do(func() {
+			n.load.busy = 10 * stormRate
+			n.BlockArrived(fastBlock)
+		})
+	})
+	w.run(time.Second)
+	n.hear(voter, batch(voter.sign("x", voter.wall())))
+	w.run(maxPause + minResume)
+	w.expect(w.nodes[:1], []string{"x"}, 1)
+}

@@ -72,6 +72,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-counts](votes-counts.md) | unacknowledged apart from lost, and the uncounted losses of a real storm |
 | [votes-limits](votes-limits.md) | casts that wait for a peer, losses that no rule prevents, and the bound that outlasts a fall of the uplink |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
+| [votes-storm](votes-storm.md) | on full machines, relays pause for blocks too, and nothing is sent again |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |
 | [votes-crew-under-lag](votes-crew-under-lag.md) | a longer tick in place of a larger crew |
@@ -171,6 +172,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
+| `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |
 | `votes-every-voter-spreads` | `712be7d` | [votes-gather](votes-gather.md) |

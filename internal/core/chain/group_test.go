@@ -88,6 +88,17 @@ func TestAFailedSyncFailsEveryBlockOfItsGroupAndUsesNoNumber(t *testing.T) {
 	}
 }
 
+func TestNoDraftIsSignedUnlessItsNumberIsDurable(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 1)
+	n, refusal := w.nodes[0], errors.New("the journal has failed")
+	reports := n.burst(10, func() error { return refusal })
+	w.answered(reports)
+	if slices.ContainsFunc(reports, func(p *chain.Progress) bool { return !errors.Is(p.Err, refusal) }) || n.Store.Latest(n.key) != nil {
+		t.Error("a draft got past the journal's failure")
+	}
+}
+
 func TestADraftThatIsNoNewBlockEndsItsGroup(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 1)

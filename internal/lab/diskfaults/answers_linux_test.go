@@ -51,9 +51,14 @@ func (c chain) next(body string) store.Item {
 	return st.Block(st.Alice, c.Head(st.Alice)+1, ident.Hash{}, []byte(body))
 }
 
+// number makes the calls that a node makes before it signs.
 func (c chain) number(book *answers.Book, r request, retry bool, attempt *answers.Attempt) (uint64, error) {
 	h := c.next(r.body).Header
-	return book.Number(answers.Request{Content: answers.ContentOf(h), ID: r.id, Retry: retry, Attempt: attempt}, h.Seq, c.Latest(st.Alice))
+	seq, err := book.Number(answers.Request{Content: answers.ContentOf(h), ID: r.id, Retry: retry, Attempt: attempt}, h.Seq, c.Latest(st.Alice))
+	if seq == h.Seq {
+		err = book.Sync()
+	}
+	return seq, err
 }
 
 func (c chain) save(item store.Item) {

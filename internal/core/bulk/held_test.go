@@ -81,3 +81,5 @@ func TestAPushIsHeldOnlySoLongAndSoLarge(t *testing.T) {
 		}
 	}
 }
+
+func (*judgedPush) Queued(*peer.Peer, block.Ref, time.Duration) {}

@@ -22,7 +22,7 @@ const longWait = 250 * time.Millisecond
 func (b *Mover) Stamped(from *peer.Peer, ref block.Ref, stamp wire.Stamp, waited time.Duration) {
 	t, trace := b.owner.Awaited(ref)
 	if !from.Gone && !from.Banned(b.env.Now()) {
-		b.meter.Hear(from, stamp, waited, trace)
+		b.strategy.Queued(from, ref, b.meter.Hear(from, stamp, waited, trace))
 	}
 	if t != nil && waited >= longWait {
 		t.Downtime = max(t.Downtime, t.Born-(b.env.Now()-waited)) // it was published before a message named it

@@ -16,7 +16,8 @@ type listening struct {
 	holders map[*peer.Peer]block.Ref
 }
 
-func (l listening) Announced(by *peer.Peer, ref block.Ref) { l.holders[by] = ref }
+func (listening) Queued(*peer.Peer, block.Ref, time.Duration) {}
+func (l listening) Announced(by *peer.Peer, ref block.Ref)    { l.holders[by] = ref }
 
 func TestAPushThatBeginsLateLearnsWhoHadAnnouncedTheBlock(t *testing.T) {
 	t.Parallel()

@@ -477,6 +477,7 @@ func (noPush) Originate(*block.Header, *shred.Coded)                            
 func (noPush) Resume(*block.Header, *shred.Coded, wire.Stripes, time.Duration) bool { return true }
 func (noPush) Handle(*peer.Peer, wire.Message)                                      {}
 func (noPush) Settle()                                                              {}
+func (noPush) Queued(*peer.Peer, block.Ref, time.Duration)                          {}
 func (noPush) Announced(*peer.Peer, block.Ref)                                      {}
 func (noPush) Expects(block.Ref, time.Duration) int                                 { return 0 }
 func (noPush) SayDone(block.Ref)                                                    {}

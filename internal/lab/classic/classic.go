@@ -170,3 +170,6 @@ func (*strategy) Settle() {}
 func (*strategy) Announced(*peer.Peer, block.Ref) {}
 
 func (*strategy) SayDone(block.Ref) {}
+
+// Queued implements spread.Strategy. Textbook Kadcast takes no notice of queues.
+func (*strategy) Queued(*peer.Peer, block.Ref, time.Duration) {}

@@ -91,7 +91,7 @@ func (f *Fetcher) addSought(t *Target, among []*peer.Peer, n int) {
 		}
 	}
 	slices.SortFunc(draws, func(a, b drawn) int { return cmp.Compare(a.wait, b.wait) })
-	n = max(leastSeeks, int(time.Duration(n)*seekKnee/(seekKnee+f.NeighbourLag.SchedDelay())))
+	n = max(leastSeeks, int(time.Duration(n)*seekKnee/(seekKnee+f.NeighbourLag.SchedDelay()+f.NeighbourLag.QueueDelay())))
 	for _, d := range draws[:min(n, len(draws))] {
 		if c := t.claim(f.source(d.peer)); c != nil {
 			c.sought = true

@@ -66,17 +66,19 @@ func (m *Meter) Stamp(published env.Time, known bool) wire.Stamp {
 }
 
 // Hear takes the stamp of a message that has waited in the socket, for the trace of its block. The
-// trace is nil if the block is not awaited: the stamp still tells of the path.
-func (m *Meter) Hear(from *peer.Peer, stamp wire.Stamp, waited time.Duration, t *Trace) {
+// trace is nil if the block is not awaited: the stamp still tells of the path. It returns how long the message stood in queues.
+func (m *Meter) Hear(from *peer.Peer, stamp wire.Stamp, waited time.Duration, t *Trace) (queued time.Duration) {
 	arrived := m.env.Now() - waited
 	offset := m.clockMs(arrived) - stamp.SentMs
 	if m.paths.Find(from) == nil {
 		*m.paths.Of(from) = newPath(arrived, offset)
 	}
-	sent := arrived - from.RTT/2 - m.paths.Of(from).queued(arrived, offset)
+	queued = m.paths.Of(from).queued(arrived, offset)
+	sent := arrived - from.RTT/2 - queued
 	if t != nil && stamp.AgeMs != wire.NoAge {
 		t.add(report{from, sent - time.Duration(stamp.AgeMs)*time.Millisecond})
 	}
+	return queued
 }
 
 // Live reports whether a block was published while this node was running.

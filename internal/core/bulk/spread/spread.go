@@ -28,6 +28,8 @@ type Strategy interface {
 	Settle()
 	// Announced tells that a peer says it has saved a block.
 	Announced(by *peer.Peer, ref block.Ref)
+	// Queued tells how long a peer's message about a block stood in queues on its way here, by its stamp.
+	Queued(from *peer.Peer, ref block.Ref, wait time.Duration)
 	// Expects returns how many more shreds of a block of the given age are worth waiting for. The rest are pulled.
 	Expects(ref block.Ref, age time.Duration) int
 	// Busy reports whether any block is arriving, to which catch-up should yield the downlink.

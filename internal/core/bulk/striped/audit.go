@@ -54,7 +54,7 @@ func (f *flight) hops(c route.Cell) int {
 // grace is how long a stripe may take through so many relays, the last hop included. Data stripes
 // lead the last hop's queues, and one witness is enough, so it does not wait for all of the planned time.
 func (f *flight) grace(hops int) time.Duration {
-	return f.plan().time*3/4 + time.Duration(hops)*(f.farRoundTrips(0.5)+relaySchedDelays*f.NeighbourLag.SchedDelay())
+	return f.plan().time*3/4 + time.Duration(hops)*(f.farRoundTrips(0.5)+relaySchedDelays*f.NeighbourLag.SchedDelay()+f.queues(hopQueues))
 }
 
 // follow puts an acked stripe on its cell's audit.
@@ -272,7 +272,7 @@ func (f *flight) reviewNeighbours() {
 		class.Observe(now, c.due, c.done)
 	}
 	for _, p := range relays {
-		if m := f.members[p]; m != nil && m.verified {
+		if m := f.members[p]; m != nil && m.brought > 0 {
 			p.Credit(now)
 		}
 	}

@@ -81,3 +81,51 @@ func TestARelayRedirectsIfItLagsFarMoreThanItsNeighbours(t *testing.T) {
 		}
 	}
 }
+
+// answer has the first peers answer a request each, the late ones of them after a queue.
+func (r *rig) answer(peers, lateOneIn int) {
+	for i, p := range r.Contacts[:peers] {
+		if i%lateOneIn == 0 {
+			p.ObserveRTT(p.RTT + 200*time.Millisecond)
+		} else {
+			p.ObserveRTT(p.RTT)
+		}
+	}
+}
+
+func TestAFullLinkDrawsNoCopiesUnlessOnlyAMinorityShowsIt(t *testing.T) {
+	b := newSample(0, 1_500_000, 3)
+	for name, c := range map[string]struct {
+		wait      time.Duration
+		lateOneIn int
+		wantMore  bool
+	}{
+		"links are full":        {600 * time.Millisecond, 1, false},
+		"delegates are missing": {0, 1, true},
+		"a third fakes a queue": {600 * time.Millisecond, 3, true},
+	} {
+		r := newRig(12, 0)
+		r.push(b, b.Layout().DataStripes(), func(stripe int) bool { return stripe%3 > 0 })
+		r.Queued(r.Contacts[0], b.Ref(), c.wait)
+		r.answer(12, c.lateOneIn)
+		if waits := r.Contacts[1].Timeout() > 600*time.Millisecond; waits == c.wantMore {
+			t.Errorf("%s: a timeout is %v", name, r.Contacts[1].Timeout())
+		}
+		r.run(2 * time.Second)
+		if more, topped := r.advisor.advice.push > widePush, r.Env.Counts()["top_ups"] > 0; more != c.wantMore || topped != c.wantMore {
+			t.Errorf("%s: it asks for %.2f block sizes; topped up: %v", name, r.advisor.advice.push, topped)
+		}
+		if r.run(time.Minute); r.congested() {
+			t.Errorf("%s: the queue is never forgotten", name)
+		}
+	}
+}
+
+func TestAWaitInTheNodesOwnDownlinkIsNoFullLink(t *testing.T) {
+	r, b := newRig(12, 0), newSample(0, 1_500_000, 3)
+	r.push(b, b.Layout().DataStripes()-1, func(int) bool { return true })
+	r.Queued(r.Contacts[0], b.Ref(), 120*time.Millisecond) // the block's time at 100 Mbit/s
+	if r.answer(12, 1); r.NeighbourLag.QueueDelay() > 0 {
+		t.Errorf("it allows for a queue of %v", r.NeighbourLag.QueueDelay())
+	}
+}

@@ -24,6 +24,7 @@ type node struct {
 	id      ident.ID
 	router  *route.Router
 	advisor advisor
+	intake  downlinkLoad
 	queue   queue
 	started env.Time
 	// forgotten has each producer's highest number whose budget has left the record of unfinished flights.
@@ -90,6 +91,8 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 }
 
 func (s *strategy) onShred(from *peer.Peer, m *wire.Shred) {
+	_, down := s.Uplink.Rates()
+	s.intake.add(s.Env.Now(), len(m.Data), down)
 	if s.staging == nil || s.staging.ref != m.Block {
 		s.Settle()
 		s.staging = s.flights[m.Block]

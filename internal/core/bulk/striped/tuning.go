@@ -70,6 +70,14 @@ const (
 	relaySchedDelays = 3
 )
 
+// Of waiting where links are full, in queueing delays. Less sends again what still stands in a queue.
+const (
+	// spreadQueues is how much later the stripes behind the fullest link may come.
+	spreadQueues = 1.5
+	// hopQueues is how long a stripe may wait at one hop before its delegate is blamed.
+	hopQueues = 2
+)
+
 // leastPromptness is that below which a relay redirects its stripes. A redirect costs a hop.
 const leastPromptness = 0.25
 

@@ -61,7 +61,7 @@ type announcements struct {
 // audienceOf returns whom to tell that an awaited block is saved. Where this node had to pull, its neighbours probably
 // must too, and need holders. Where processors are short every push looks late, and more packets would make it later.
 func (ws *Wants) audienceOf(w *Want) audience {
-	if w.Repaired() && ws.node.NeighbourLag.SchedDelay() < crowdedSchedDelay {
+	if w.Repaired() && ws.node.NeighbourLag.SchedDelay()+ws.node.NeighbourLag.QueueDelay() < crowdedSchedDelay {
 		return many
 	}
 	return few

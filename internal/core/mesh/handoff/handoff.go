@@ -134,7 +134,7 @@ func (h *Handoff) overdue() {
 	}
 	// Where processors are short, the wait follows the lags and round trips that have been seen meanwhile.
 	// Elsewhere a round trip that grows may be this node's own failing link, which waiting does not mend.
-	if due := h.LeftAt() + h.wait(); due > now && h.to.SchedDelay() > 0 {
+	if due := h.LeftAt() + h.wait(); due > now && h.to.SchedDelay()+h.to.NeighbourLag.QueueDelay() > 0 {
 		h.due = due
 		h.timer.Reset(due - now)
 		return

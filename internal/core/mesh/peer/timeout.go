@@ -24,8 +24,11 @@ func (p *Peer) ObserveRTT(sample time.Duration) {
 		p.RTT = sample
 	}
 	p.leastRTT = min(p.LeastRTT(), sample)
+	if c := p.NeighbourLag; c != nil {
+		c.noteRequest(p, c.env.Now()-sample, sample-p.RTT > lateBy)
+	}
 	// Timeout adds the scheduling delays of the moment. In the estimate they would count twice, and long outlast the load.
-	unloaded := max(sample-2*p.SchedDelay(), min(sample, p.RTT))
+	unloaded := max(sample-p.heldUp(), min(sample, p.RTT))
 	smoothed, variance := p.estimate()
 	p.variance = variance + ((smoothed-unloaded).Abs()-variance)/4
 	p.smoothed = smoothed + (unloaded-smoothed)/8
@@ -36,6 +39,7 @@ func (p *Peer) ObserveRTT(sample time.Duration) {
 // silent since is suspect. One that is heard, but leaves one request after another unanswered, ignores
 // this node or cannot hear it, and is blamed. A single timeout may be a lost packet.
 func (p *Peer) TimedOut(now, sent env.Time) {
+	p.NeighbourLag.noteRequest(p, sent, true)
 	switch {
 	case p.Heard <= sent:
 		p.Missed(now)
@@ -71,12 +75,17 @@ func (p *Peer) SmoothedRTT() time.Duration {
 }
 
 // Timeout is how long to wait for an answer that the peer sends at once: the probe timeout of
-// RFC 9002, section 6.2.1, and a scheduling delay each way.
+// RFC 9002, section 6.2.1, and a scheduling and a queueing delay each way.
 // The caller adds what its own protocol lets the answer be delayed by.
 func (p *Peer) Timeout() time.Duration {
 	smoothed, variance := p.estimate()
 	if smoothed == 0 {
-		return initialTimeout + 2*p.SchedDelay()
+		return initialTimeout + p.heldUp()
 	}
-	return min(smoothed+max(4*variance, granularity)+2*p.SchedDelay(), maxTimeout)
+	return min(smoothed+max(4*variance, granularity)+p.heldUp(), maxTimeout)
+}
+
+// heldUp is what busy processors and full links may add to a round trip now.
+func (p *Peer) heldUp() time.Duration {
+	return 2*p.SchedDelay() + timeoutQueues*p.NeighbourLag.QueueDelay()
 }

@@ -1,0 +1,97 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// A full link that many nodes share makes live peers look dead, and whatever replaces them joins the same queue.
+// So waits allow for the queueing delay that the latest blocks have met. See journal/full-links.md.
+//
+// Only the stamps of a block's few relays tell how long that is, and they may lie. So it counts only while the
+// node's own requests, to most of the peers that it asks at such times, are late or lost too.
+
+const (
+	// maxQueueDelay is the most that counts. More spares a deeper queue, and delays a repair for longer.
+	maxQueueDelay = 500 * time.Millisecond
+	// queueMemory is how long a queueing delay counts if no block follows. Less forgets it between long slots.
+	queueMemory = 20 * time.Second
+	// queueKeep is what is left of it after a block that met none. Less lets the copies return sooner.
+	queueKeep = 0.85
+	// timeoutQueues is how many such delays a timeout allows for: one each way, and the fullest queue is longer.
+	timeoutQueues = 3
+	// An answer is late if it took lateBy more than the path's round trip.
+	lateBy = 20 * time.Millisecond
+	// The latest answers of maxProbes peers are heard, and at least leastProbes.
+	leastProbes, maxProbes = 3, 12
+)
+
+// queueing is the delay in the network's queues, and the evidence for it.
+type queueing struct {
+	claimed time.Duration
+	seen    env.Time // when that was last set
+	// shown is when a stamp last showed a queue.
+	shown     env.Time
+	probes    []probe // oldest first, one for each peer
+	confirmed bool
+}
+
+// probe is how a request fared while stamps showed a queue.
+type probe struct {
+	to   *Peer
+	late bool
+}
+
+// QueueDelay is how long a message may wait at each hop in queues other than this node's downlink.
+func (c *NeighbourLag) QueueDelay() time.Duration {
+	if c == nil || !c.queueing.confirmed {
+		return 0
+	}
+	return c.claimedQueue()
+}
+
+func (c *NeighbourLag) claimedQueue() time.Duration {
+	if c.env.Now()-c.queueing.seen > queueMemory {
+		return 0
+	}
+	return c.queueing.claimed
+}
+
+// ObserveQueue is told that a stripe has stood in a queue, and takes the delay that much of its block has met so far.
+func (c *NeighbourLag) ObserveQueue(block time.Duration) {
+	if c == nil {
+		return
+	}
+	q, now := &c.queueing, c.env.Now()
+	q.shown = now
+	if block > c.claimedQueue() {
+		q.claimed, q.seen = min(block, maxQueueDelay), now
+	}
+}
+
+// SettleQueue takes the delay that much of a block has met in the end.
+func (c *NeighbourLag) SettleQueue(block time.Duration) {
+	if c != nil {
+		kept := time.Duration(queueKeep * float64(c.claimedQueue()))
+		c.queueing.claimed, c.queueing.seen = max(min(block, maxQueueDelay), kept.Truncate(time.Millisecond)), c.env.Now()
+	}
+}
+
+// noteRequest takes how a request that left at sent has fared.
+func (c *NeighbourLag) noteRequest(to *Peer, sent env.Time, late bool) {
+	if c == nil || c.queueing.shown == 0 || sent > c.queueing.shown {
+		return
+	}
+	q := &c.queueing
+	q.probes = slices.DeleteFunc(q.probes, func(p probe) bool { return p.to == to })
+	q.probes = env.AppendLatest(q.probes, maxProbes, probe{to, late})
+	lates := 0
+	for _, p := range q.probes {
+		if p.late {
+			lates++
+		}
+	}
+	q.confirmed = lates >= leastProbes && 2*lates > len(q.probes)
+}

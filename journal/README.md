@@ -77,6 +77,8 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-storm](votes-storm.md) | on full machines, relays pause for blocks too, and nothing is sent again |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |
+| [votes-urgent](votes-urgent.md) | an express for the votes that consensus waits for, and who decides which those are |
+| [votes-spot-checks](votes-spot-checks.md) | finding a mute relay, longer terms, and the nearest of a crew |
 | [votes-crew-under-lag](votes-crew-under-lag.md) | a longer tick in place of a larger crew |
 | [votes-restart](votes-restart.md) | restarting in a vote storm |
 | [deserted-nodes](deserted-nodes.md) | a node whose contacts are all beyond a partition |
@@ -179,6 +181,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |
 | `votes-every-voter-spreads` | `712be7d` | [votes-gather](votes-gather.md) |
+| `votes-quiet-keys-are-urgent` | `5a632fa` | [votes-urgent](votes-urgent.md) |
 | `votes-copied-twice` | `1b106bd` | [vote-path](vote-path.md) |
 | `cast-in-one-turn` | `0c8450f` | [vote-path](vote-path.md) |
 | `stripes-of-32` | `ba68ea9` | [fewer-packets](fewer-packets.md) |

@@ -74,6 +74,24 @@ Not relaying past the window was not measured alone. We had expected the crew to
 **The price** of the lead and tail is about four points of votes, and a block that is due and does not come costs 0.6 s of idle time. Where blocks keep no rhythm, the lead gains nothing.
 While starved, votes come 2 to 5 s late. A relay that swallows only some of them is left to recovery.
 
+**A mistake.** The first form paused whenever a block was due, and with short slots one always is. One budget now covers every pause: 2 s in 3.
+
+## The result
+
+| | before | after |
+| --- | --- | --- |
+| simulated at 1.55, 200 nodes | 4.85; 54% (seed 1) | 1.45; 84% and 1.53; 85% (seeds 2, 3). With the one budget 1.65; 86%, 1.48; 87% and 1.64; 85% (seeds 5 to 7) |
+| the same, 400 nodes, 15 s | | 1.85; 78% |
+| simulated at 1, 15 s | 0.98; all, with a p95 of 1.3 s | 0.84; 99.998%, with a p95 of 1.9 s |
+| real, 40 nodes on four cores | 0.53; all | 0.47; all |
+| real, 80, alternating | 1.02; all, and 5.82; 91.8% | 1.33; 99.0% and 1.68; 97.3% |
+| real, 100, alternating | 6.24; 81% | 2.45; 78% |
+
+The host's load was 65 to 150, which moved the real runs more than any design did. The target of 1.5 s is met on some seeds only, and at the edge of overload the node may now lose votes that it would have had.
+
+The checker takes the voters' `drop_vote_unacknowledged` off every node's losses, and that is about 20,000 here. Without that allowance, 0.04 to 0.6% of the simulated losses and up to 3% of the real ones
+are in no counter of the node that lacked them. They are probably votes that reached few nodes, which was not traced.
+
 ## What was dropped
 
 [`votes-storm-switches.patch`](alternatives/votes-storm-switches.patch) has all of these behind environment variables.

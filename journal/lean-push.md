@@ -53,5 +53,9 @@ Each moved `dead-delegates` by under 2%, and none but the last helped `bad-links
 | The same on every link | The p99 on DSL went from 0.49 to 0.63 s (250 nodes). There a Done does stop stripes. |
 | Three stripes take one path, with no wait for each other | 2 fewer on `fast-chain` and 4 on `larkspur`, with a p99 3 to 4% worse and more top-ups. Not kept. |
 
+**A mistake.** A Done first waited 0.9 s, since a relay suspects a silent member after 1 s. But the relay counts from its own last stripe, and the
+Done has to travel. Live members were suspected and left out of the next block, which the test of coverage without repair showed. The wait now
+counts from the block's first stripe, less a round trip. The table above is from before that.
+
 The price on `fast-chain` is a p95 of 0.385 s against 0.345, and a p99 in the slowest class of 0.47 against 0.45. Its upload went from 1.43 to 1.34.
 Its stripes are shorter, so manifests weigh more, and a quarter of the relays top up a push that is only late.

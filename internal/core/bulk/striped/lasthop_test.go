@@ -197,3 +197,23 @@ func TestADoneThatStopsNothingWaitsButNotUntilTheNodeIsSuspected(t *testing.T) {
 		}
 	}
 }
+
+func TestADoneThatWaitsReachesAFarRelayOfTheFirstStripeInTime(t *testing.T) {
+	for offset := range 8 { // the wait ends on a round time
+		r, b := newRig(16, 1), newSample(0, 200_000, 3)
+		r.run(time.Duration(offset) * 35 * time.Millisecond)
+		r.advisor.advice.push, r.Contacts[0].RTT = leanPush, 300*time.Millisecond
+		dones := 0
+		r.onSend = func(_ *peer.Peer, m wire.Message) {
+			if _, ok := m.(*wire.Done); ok {
+				dones++
+			}
+		}
+		r.push(b, 1, func(int) bool { return true })
+		r.run(200 * time.Millisecond)
+		r.push(b, b.Layout().DataStripes(), func(stripe int) bool { return stripe > 0 })
+		if r.run(settle - 500*time.Millisecond); dones == 0 {
+			t.Errorf("offset %d: the relay has heard nothing when it suspects the silent", offset)
+		}
+	}
+}

@@ -9,13 +9,22 @@ are Zen 5. "Shared" is four cores of a machine whose load average other work kep
 16 MiB took about 300 ms from the call to its confirmation, and blocks of 2 MB with eight in flight reached 103 to 140 MB/s.
 The targets were half of that time and twice that rate.
 
-**Both are missed.** On the quiet machine, in three rounds each:
+**Both are missed:** by the medians of three rounds the time is 0.66 of what it was, and the rate 1.54 times. The worst rounds give 0.81 and 1.28.
 
-| | `92772d5` | with the first four changes below | another machine: `92772d5` | with dealing by acks too |
-| --- | --- | --- | --- | --- |
-| 16 MiB, median in ms | 609, 308, 282 | 260, 225, 219 | 652, 373, 351 | 286, 299, 256 |
-| 1.5 MB, median in ms | 37.8, 37.0, 35.7 | 28.6, 30.5, 33.6 | | |
-| 2 MB with eight in flight, MB/s | 89, 99, 116 | 138, 148, 150 | 60, 73, 80 | 101, 120, 125 |
+| quiet, through HTTP | `92772d5` | `eeb6b446` |
+| --- | --- | --- |
+| 16 MiB, median in ms | 471, 258, 314 | 211, 208, 197 |
+| the same, p95 | 684, 328, 365 | 241, 256, 232 |
+| 1.5 MB, median in ms | 38.8, 38.7, 43.3 | 37.3, 29.7, 29.4 |
+| 2 MB with eight in flight, MB/s | 89, 108, 89 | 128, 138, 147 |
+| copies that the producer sends | 3.0 to 3.6 | 1.3 to 1.5 |
+| peak MB with 16 MiB, producer; relay | 358 to 396; 271 to 350 | 318 to 379; 183 to 186 |
+
+That build has other work in it too. With only the first four changes below, another machine gave 260, 225 and 219 ms against 609, 308 and 282, and
+138, 148 and 150 MB/s against 89, 99 and 116. In one shared run with `GOMAXPROCS=1`, 16 MiB took 260 ms against 356, and 2 KB 10.2 against 10.7.
+
+**What limits the rate now is not known.** No node uses over 1.6 cores, and neither larger groups for a sync nor a second sending thread moved it. The suspects are the
+one virtual disk, to which four nodes sync 550 MB/s in all, and a relay's event loop, which by an estimate from profiles is over four fifths busy. Separate disks would tell.
 
 ## The critical path, and its roofline
 
@@ -55,7 +64,8 @@ page cache's largest pages, which the guest has given back to its host. Direct w
 
 | option | result |
 | --- | --- |
-| [Sending a full batch on a second thread](alternatives/write-behind-the-owner.patch) | Quiet: 105, 126 and 128 MB/s against 101, 120 and 125, and 16 MiB in 272, 272 and 257 ms against 286, 299 and 256. The link is then taken for 8 Gbit/s in place of 4.5, and relays drop more. |
+| [Sending a full batch on a second thread](alternatives/write-behind-the-owner.patch) | Quiet: 105, 126 and 128 MB/s against 101, 120 and 125, and 16 MiB in 272, 272 and 257 ms against 286, 299 and 256. With larger groups, 134, 135 and 129 against 131, 140 and 141. |
+| Groups of 8 MiB for one sync, in place of 1 MiB | Quiet: 131, 140 and 141 MB/s against 128, 138 and 147, and the producer's peak is 30 to 100 MB higher. |
 | Hashing while the request arrives | Not built. The hash already runs beside the coding, so this would spare a quarter of 10.7 ms. |
 | Writing the body while it is coded | Not built. A record stands before its body and holds the signature, which needs the root. It would take another format, or a segment that is not append-only, for about 8 ms. |
 | Writing on a receiver while it hashes | Not built. A record of a false body would have to be taken back, for about 8 ms. |
@@ -64,5 +74,6 @@ page cache's largest pages, which the guest has given back to its host. Direct w
 ## Wrong guesses
 
 - That the three copies limited the rate. Without them it stayed where it was on four cores.
+- That the producer's syncs, one block at a time, limited it next.
 - That a peer's `RTT` is free of queueing. A load of one second lifted it from 0.4 to 50 ms, and so turned the reserve off just when it was needed.
 - That more cores would show more gain. A fresh virtual machine pays for each page that it touches first, and a short run touches few others.

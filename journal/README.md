@@ -172,6 +172,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `small-blocks-in-runs` | `fcc83d8` | [small-block-push](small-block-push.md) |
 | `small-blocks-without-redirects` | `eeb6b44` | [small-block-push](small-block-push.md) |
 | `publish-window` | `85f1bec` | [publish-window](publish-window.md) |
+| `repair-keeps-half` | `e29f93c` | [publish-window](publish-window.md) |
 | `large-start` | `3934bf3` | [pull-budget](pull-budget.md) |
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |

@@ -76,7 +76,22 @@ What each step gained, simulated, on two or three seeds:
 
 The last step mattered since Done withdraws the stripes that the busiest relays still hold, which looked like their failure.
 
-Real nodes on shaped links, one run each on a busy machine: the surge's slowest block took 3.1 s. Under overload 60 calls of 401 got `busy`, none got `pending`, and blocks took 77% of a link.
+### One node left behind
+
+Single nodes still fell 7 to 15 s behind in some runs. A node whose repair of one block took over a second turned away the pushes of all later ones. Pulls yield to pushes
+on its peers' full uplinks, so each of those took over a second too, and it never caught up. It now turns pushes away only if the block needs its downlink for 250 ms more.
+
+| simulated: slowest block once accepted | before | after |
+| --- | --- | --- |
+| overload, three seeds | 2.1, 4.1, 7.1 s | 2.1, 4.1, 3.3 s |
+| overload with blocks of 100 KB | 15.4 s | 1.7 s |
+
+Of 150 full-size fault schedules, one that had passed then failed: a node on a cable link was ready 0.9 s late.
+
+### Real nodes
+
+On shaped links, on a busy machine, the surge's slowest block took 3.3, 3.6 and 4.2 s. Under overload 58 calls of 398 got `busy`, and none got `pending`. Blocks took 79% of a link,
+and the busiest node 332 MB. The busiest producer's calls waited for up to 23 s, behind its 64 MiB of drafts.
 
 ## What lost
 
@@ -90,6 +105,10 @@ Real nodes on shaped links, one run each on a busy machine: the surge's slowest 
 - **A window clocked by confirmations,** in [`publish-window.patch`](alternatives/publish-window.patch). It held a draft while more bytes were unconfirmed than had been confirmed
   in a block's unloaded time and 700 ms, once most of eight polled contacts lacked a block. Real nodes reached 5.9 s and 69.7%, and single nodes lacked a block for 24 s.
   It follows the replicas that confirm first, does nothing where no confirmations are asked for, and left the false repairs alone. A leaner push did not help it.
+- **Half of the downlink for a live block's repair,** in place of a tenth, in [`repair-keeps-half.patch`](alternatives/repair-keeps-half.patch). In its first form it cut the slowest block of six overloads
+  from 3.3 to 15.9 s down to 2.2 to 2.7 s. But each of two narrower forms made a slow link late in a fault schedule that had passed, and the rule above gives most of the gain.
+- **Advice of 1.2 at most, or no top-ups, while blocks queue.** The first raised small blocks from 62 to 72% of a link. Both left more to the pull, and some nodes 8 to 21 s behind.
+  They were measured before the rule above, and are worth trying again.
 - **The node's own queue as the signal** was not run: a producer on a slow downlink would hold back blocks that the network can carry.
 
 ## The uplink in a partition
@@ -99,6 +118,8 @@ the rate of the only peers that answered. That rule now applies only while the n
 
 ## Limits
 
+- Small blocks miss the aim of 70%: simulated, those of 100 KB fill 61% of a link, and those of 300 KB 69%.
+- The majority sets the pace. On 60 nodes of the reference network, offered 200 Mbit/s, a quarter of the arrivals took over 8 s: the slow links cannot carry what the others do.
 - Nodes of `92772d5` report no delay, so there is no backpressure until most nodes are upgraded.
 - Each producer may always have one block in the queue. With very many producers that is no limit.
 - Blocks that arrive one after another show no queue, however slow the network is.

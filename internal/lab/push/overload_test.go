@@ -120,8 +120,14 @@ func TestASurgeDelaysNoBlockByMuchMoreThanItsBacklog(t *testing.T) {
 }
 
 func TestOverloadReachesTheCallerAndTheLinksStayFull(t *testing.T) {
+	for _, seed := range []string{"seed=1", "seed=2"} {
+		t.Run(seed, func(t *testing.T) { overload(t, seed) })
+	}
+}
+
+func overload(t *testing.T, seed string) {
 	t.Parallel()
-	l := newLoad(t, "overload", "drain=11s")
+	l := newLoad(t, "overload", "drain=11s", seed)
 	l.run(t)
 	const from = 5 * time.Second
 	refused, carried, worst := 0, 0.0, time.Duration(0)

@@ -32,6 +32,8 @@ p95 in seconds, and upload.
 The kept design's `larkspur` and `bad-links` are from before its last change, which tops up a wide push as generously as before.
 That change took `dead-delegates` from 0.460, `free-riders` from 0.568 and `hostile-third` from 0.932.
 
+At 2,000 nodes (seed 7, four blocks) `larkspur` went from 1.43 to 1.32, its p95 from 0.411 to 0.423 s and its p99 from 0.460 to 0.464 s.
+
 **The share of a push that came in time is a poor sign.** We expected 99% on a calm network. It is 96%, and under 90% for one
 block in ten: some stripes are on a long path, and Done cancels others. So a rule that goes by it alone is either wide when all is calm, or
 late. Lost shreds within stripes, and the neighbours' scores and silence, are sharper signs. Those two, with routing the stripes of a wide
@@ -55,7 +57,7 @@ Each moved `dead-delegates` by under 2%, and none but the last helped `bad-links
 
 **A mistake.** A Done first waited 0.9 s, since a relay suspects a silent member after 1 s. But the relay counts from its own last stripe, and the
 Done has to travel. Live members were suspected and left out of the next block, which the test of coverage without repair showed. The wait now
-counts from the block's first stripe, less a round trip. The table above is from before that.
+counts from the block's first stripe, less a round trip. The table above is from before that. Now there are 22 Dones, and 164 sends in all, with other changes merged.
 
 The price on `fast-chain` is a p95 of 0.385 s against 0.345, and a p99 in the slowest class of 0.47 against 0.45. Its upload went from 1.43 to 1.34.
 Its stripes are shorter, so manifests weigh more, and a quarter of the relays top up a push that is only late.

@@ -46,7 +46,8 @@ func (f *flight) noteWait(from *peer.Peer, wait time.Duration) {
 	if wait -= usualQueue + f.intake.busy(f.Env.Now()); wait > 0 {
 		m := f.member(from)
 		m.waited = max(m.waited, wait)
-		f.NeighbourLag.ObserveQueue(f.queueDelay())
+		own := f.Uplink.Congestion()
+		f.NeighbourLag.ObserveQueue(f.queueDelay(), own.Limited || own.Queue >= tick)
 	}
 }
 

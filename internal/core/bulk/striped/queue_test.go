@@ -42,12 +42,12 @@ func TestABlockIsNotLateWhileAnEarlierOneFillsTheLink(t *testing.T) {
 
 func TestATopUpSparesTheProducerOnceTheShredsAreShed(t *testing.T) {
 	r, b := newRig(2, 0), newSample(0, 1_500_000, 3)
-	spare := b.Layout().Stripes() - 1
+	spare := b.Layout().DataStripes() * 3 / 2
 	r.hand(b, spare)
 	f, got := r.flights[b.Ref()], r.pushedTo(r.Contacts[1])
 	f.member(r.Contacts[1]).producer = true
 	r.shed(f)
-	f.topUp(spare)
+	f.topUp(spare + 1)
 	if r.run(time.Second); len(*got) > 0 {
 		t.Errorf("it pushed stripes %v", *got)
 	}

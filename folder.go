@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/bandwidth"
 	"github.com/larkcast/larkcast/internal/host/datadir"
 	"github.com/larkcast/larkcast/internal/host/health"
 	"github.com/larkcast/larkcast/internal/proto/suite"
@@ -17,6 +18,7 @@ import (
 type folder struct {
 	remembered    []netip.AddrPort
 	acquaintances []netip.AddrPort
+	rates         bandwidth.Memory
 	peersLost     bool          // the peers file is damaged, and the store has no peers
 	damage        []health.Note // one for each file that the node goes on without
 }
@@ -31,6 +33,9 @@ func (n *Node) checkFolder() error {
 	}
 
 	var err error
+	if n.folder.rates, err = datadir.Rates(dir); err != nil {
+		n.noteDamage("%v. The node measures its link anew, and writes the file again.", err)
+	}
 	if n.folder.acquaintances, err = datadir.Acquaintances(dir); err != nil {
 		n.noteDamage("%v. The node goes on without those addresses, and writes the file again.", err)
 	}

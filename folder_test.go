@@ -38,6 +38,7 @@ func TestALostOrDamagedFileStopsTheStartOrIsNoted(t *testing.T) {
 		{"network", empty, true},
 		{"network", remove, false},
 		{"acquaintances", func(path string) error { return os.WriteFile(path, []byte("noise"), 0o600) }, false},
+		{"rates", func(path string) error { return os.WriteFile(path, []byte("noise"), 0o600) }, false},
 		{"peers", empty, false},
 		{"peers", remove, false},
 		{"peers", emptyWithoutStore, false},

@@ -26,6 +26,7 @@ const (
 	PeersFile         = "peers"
 	AnswersFile       = "answers"
 	MembersFile       = "members"
+	RatesFile         = "rates"
 	OwedFile          = "votes.owed"
 	RunningFile       = "running"
 	NetworkFile       = "network"

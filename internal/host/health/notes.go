@@ -111,6 +111,8 @@ func diagnose(s, earlier *Report, why chain.Reason) (notes []Note) {
 	queued := secondsAt(s.QueuedBytes["live"]+s.QueuedBytes["votes"], s.UpMbit)
 	note(queued > longQueue, "slow_uplink",
 		"%.1f s of data waits for the %.1f Mbit/s uplink. Free the link, or raise up_mbit if it is faster.", queued, s.UpMbit)
+	note(s.UpCeilingMbit > 0, "uplink_limited",
+		"Peers lose what this node sends beyond about %.0f Mbit/s, so it keeps to that. Ask its provider whether UDP is limited, in all or for each flow.", s.UpCeilingMbit)
 	note(s.Driver.WriteTime.Seconds() > slowWrite, "slow_disk",
 		"A write and its sync take %.2f s, which adds to every block's delay. Use a faster disk.", s.Driver.WriteTime.Seconds())
 	overrun, small := dropped("kernel_receive") > 0, s.Driver.ReceiveBuffer > 0 && s.Driver.ReceiveBuffer < 2*udp.DefaultBuffer // Linux reports twice what it granted

@@ -31,6 +31,7 @@ func TestEachTroubleGetsItsNoteAndAHealthyNodeNone(t *testing.T) {
 		{"catching_up", chain.Behind, func(*Report) {}},
 		{"not_ready cannot_save", chain.CannotSave, func(s *Report) { s.Store.Err = store.ErrFull }},
 		{"alone", "", func(s *Report) { s.Overlay.Contacts = 0 }},
+		{"uplink_limited", "", func(s *Report) { s.UpCeilingMbit = 20 }},
 		{"slow_uplink", "", func(s *Report) { s.QueuedBytes["live"] = 2e6 }},
 		{"late slow_disk", "", func(s *Report) { s.BlockLatency.Count, s.Driver.WriteTime = 6, 2*time.Second }},
 		{"late slow_downlink", "", func(s *Report) {

@@ -46,13 +46,15 @@ type Report struct {
 
 	UptimeSeconds, LagSeconds float64
 	UpMbit, DownMbit          float64
-	SentBytes, QueuedBytes    map[string]uint64 // by class
-	SavedBlocks, SavedBytes   uint64
-	CaughtUp                  uint64 // blocks fetched since the node fell behind
-	BlockLatency              Histogram
-	LateBlocks                LateBlocks
-	Drops, Events             map[string]uint64
-	Notes                     []Note
+	// UpCeilingMbit is the rate beyond which the uplink has been losing data, or zero.
+	UpCeilingMbit           float64
+	SentBytes, QueuedBytes  map[string]uint64 // by class
+	SavedBlocks, SavedBytes uint64
+	CaughtUp                uint64 // blocks fetched since the node fell behind
+	BlockLatency            Histogram
+	LateBlocks              LateBlocks
+	Drops, Events           map[string]uint64
+	Notes                   []Note
 }
 
 // LateBlocks counts the blocks that were late.
@@ -88,6 +90,7 @@ func (m *Monitor) Report() *Report {
 		UpMbit: up / wire.Mbit, DownMbit: down / wire.Mbit, SentBytes: map[string]uint64{}, QueuedBytes: map[string]uint64{},
 		SavedBlocks: m.savedBlocks, SavedBytes: m.savedBytes, BlockLatency: m.latency, LateBlocks: m.lateBlocks(),
 	}
+	r.UpCeilingMbit = n.Core.Link.Remember().Ceiling / wire.Mbit
 	r.BlockLatency.BoundsSeconds, r.BlockLatency.Within = slices.Clone(latencyBounds), slices.Clone(m.latency.Within)
 	if r.Chain.BacklogBlocks == 0 {
 		m.fetchedBefore = r.Chain.Fetched

@@ -34,6 +34,10 @@ func (f *Filter) inManner(manner *scenario.Manner, m wire.Message) wire.Message 
 			boast.Claims.UpKbit = claim
 			return &boast
 		}
+	case *wire.Arrivals:
+		if manner.Complains {
+			return &wire.Arrivals{Last: m.Last, AtMicros: 2 * m.AtMicros, Runs: []uint16{1, 127}}
+		}
 	case *wire.Seen:
 		if manner.Covers {
 			return &wire.Seen{Block: m.Block, Done: true, Stripes: bytes.Repeat([]byte{0xff}, max(len(m.Stripes), 16))}

@@ -117,6 +117,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 
 		"event.stripes":    adds(mute, "stripes = 0.5"),
 		"event.blocks":     adds(mute, "blocks = 0.5"),
+		"event.complains":  adds(mute, "complains = true"),
 		"event.claim_mbit": adds(mute, "claim_mbit = 1000"),
 		"event.claim_lag":  adds(mute, `claim_lag = "most"`),
 		"event.covers":     adds(mute, "covers = true"),

@@ -15,6 +15,7 @@ type ceiling struct {
 	until env.Time
 	// found is the rate of the last cut, which the round cutBy made, and earlier that of the one before.
 	found, earlier float64
+	loss, flows    float64 // of that round
 	cutBy          env.Time
 	// step is the share by which it rises next, and first is that after a cut.
 	step, first float64
@@ -36,6 +37,22 @@ func (c *ceiling) cut(round, until env.Time, rate float64) {
 	}
 	c.rate = max(rate, leastCeiling)
 	c.round, c.found, c.step, c.until = round, c.rate, c.firstStep(), max(c.until, until)
+}
+
+// futile reports whether a round lost about as much as the one that made the cut, though it left no faster than that one was
+// delivered. Such loss does not follow the rate. It becomes the usual, and the ceiling rises boldly.
+func (c *ceiling) futile(round env.Time, pace float64, t tally, u *usual) bool {
+	if round <= c.cutBy || pace > c.found || t.loss() > mostUsualLoss || t.loss() < overfull*c.loss || c.loss == 0 {
+		return false
+	}
+	u.loss, c.step = max(u.loss, min(t.loss(), c.loss)), boldStep
+	return true
+}
+
+// cappedByFlows reports whether a round delivered clearly less than was found only because it went to fewer peers.
+func (c *ceiling) cappedByFlows(r *round) bool {
+	delivered, flows := float64(r.bytes)*(1-r.loss())/r.span().Seconds(), r.flows()
+	return r.begins != c.cutBy && delivered < 0.9*c.found && flows < c.flows && delivered/flows > overfull*c.found/c.flows
 }
 
 // firstStep returns the step that follows the last cut. A rate that has been found twice is left slowly.

@@ -2,6 +2,7 @@ package bandwidth
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -30,7 +31,7 @@ func (r *rig) handOut(stripes int) {
 	stripe := append(slices.Repeat([]wire.Message{shred}, 15), manifest)
 	for range stripes {
 		r.stripes++
-		r.link.Queue(uplink.Run{To: r.contacts[r.stripes%len(r.contacts)], Class: wire.Live, Messages: stripe})
+		r.link.Queue(uplink.Run{To: r.receivers[r.stripes%len(r.receivers)], Class: wire.Live, Messages: stripe})
 	}
 }
 
@@ -111,6 +112,47 @@ func TestRandomLossDoesNotSlowABusyLink(t *testing.T) {
 				t.Errorf("seed %d: %.1f Mbit/s came", seed, mbit)
 			}
 		})
+	}
+}
+
+// Only one peer is sent to, so the loss can be taken for its flow's.
+func TestRandomLossDoesNotSlowASingleFlow(t *testing.T) {
+	seeds(t, "a quarter", func(t *testing.T, seed byte) {
+		r := settled(seed, pipe{mbit: 30, queue: 1 << 20}, pipe{mbit: 30, queue: 1 << 20, loss: 0.25})
+		r.Reserved, r.receivers = func() bool { return true }, r.contacts[:1]
+		r.saturate(3 * time.Second)
+		if mbit, _ := r.saturate(3 * time.Second); mbit < 0.85*30*0.75 {
+			t.Errorf("seed %d: %.1f Mbit/s came", seed, mbit)
+		}
+	})
+}
+
+func TestACappedFlowIsSlowedAlone(t *testing.T) {
+	seeds(t, "to 2 Mbit", func(t *testing.T, seed byte) {
+		link := pipe{mbit: 60, queue: 1 << 20}
+		r := settled(seed, link, link)
+		capped := r.peers[0]
+		capped.down = pipe{mbit: 2, burst: 60_000}
+		r.saturate(5 * time.Second)
+		if rate := r.FlowRate(capped.self) / wire.Mbit; rate < 1.5 || rate > 4 {
+			t.Errorf("seed %d: the flow is limited to %.1f Mbit/s", seed, rate)
+		}
+		if mbit, loss := r.saturate(3 * time.Second); mbit < 54 || loss > 0.02 || !math.IsInf(r.FlowRate(r.peers[1].self), 1) {
+			t.Errorf("seed %d: %.1f Mbit/s came, and %.2f was lost", seed, mbit, loss)
+		}
+	})
+}
+
+func TestRatesAndTheCeilingAreRemembered(t *testing.T) {
+	r := settled(0, pipe{mbit: 200, queue: 1 << 20}, policer)
+	r.saturate(3 * time.Second)
+	memory := r.Remember()
+	up, down := New(Config{Env: r.clock.Env, Remembered: memory}).Rates()
+	if up < 15*wire.Mbit || up > 30*wire.Mbit || down != 200*wire.Mbit {
+		t.Errorf("%+v gives %v and %v", memory, up, down)
+	}
+	if up, down = New(Config{Env: r.clock.Env, Remembered: memory, UpMbit: 5, DownMbit: 900}).Rates(); up != 5*wire.Mbit || down != 900*wire.Mbit {
+		t.Errorf("configured rates give way to %v and %v", up, down)
 	}
 }
 

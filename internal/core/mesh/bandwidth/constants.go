@@ -139,6 +139,9 @@ const (
 	usualReported, usualGain = 128, 0.25
 	// A queue counts from longQueue, and is deep from deepQueue. With no news of it, it is taken to drain with queueHalfLife.
 	longQueue, deepQueue, queueHalfLife = 50 * time.Millisecond, 150 * time.Millisecond, time.Second
+	// One peer gets a ceiling of its own after loss in flowRounds rounds. A single one may be a burst of random loss.
+	// While the uplink shows no limit, it takes loneFlowRounds: a block from many senders overflows a downlink for less.
+	flowRounds, loneFlowRounds = 2, 6
 	// overfull is the share of a rate below which another is clearly less.
 	overfull = 0.75
 	// A rate is measured over pooledRounds congested rounds, as if doubt more datagrams had come.

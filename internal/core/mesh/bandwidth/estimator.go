@@ -4,6 +4,9 @@
 // path's jitter makes them, and the estimate stays where it is until bounds exclude it. Signs of an
 // overloaded link, which are probes that go unanswered and data that goes missing, only bring the next train forward.
 // So does an uplink that stays full, since its estimate may be what holds it back, and a downlink that far outruns its own.
+//
+// Trains are too short to see a policer, and too rare to follow a fall at once. So peers also report what becomes of the
+// data itself. What most of them lose sets a ceiling on the uplink's rate, and what one loses a ceiling on its own flow.
 package bandwidth
 
 import (
@@ -22,6 +25,8 @@ type Config struct {
 	// UpMbit and DownMbit are the configured rates: believed until trains refute them, and never
 	// exceeded. Zero is unknown.
 	UpMbit, DownMbit float64
+	// Remembered is where the rates start that are not configured.
+	Remembered Memory
 }
 
 // Estimator implements uplink.Estimator.
@@ -82,6 +87,7 @@ func New(c Config) *Estimator {
 	e.up.estimate = newEstimate(c.UpMbit*wire.Mbit, initialUp)
 	e.down.estimate = newEstimate(c.DownMbit*wire.Mbit, initialDown)
 	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
+	e.recall(c.Remembered)
 	return e
 }
 

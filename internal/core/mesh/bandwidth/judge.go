@@ -56,7 +56,8 @@ func (e *Estimator) judge(s *share) {
 	queues, lossy := e.usual.queues(t.delay), e.usual.lossy(t.tally, margin)
 	enough := t.peers >= min(leastWitnesses, len(e.table.Within(ident.Subtree{})))
 	outage := r.lost == r.reported // which says nothing of the rate
-	r.delay, r.timed, r.congested = t.delay, t.timed, enough && (lossy || queues) && !outage
+	r.capped = limited && lossy && c.cappedByFlows(r)
+	r.delay, r.timed, r.congested = t.delay, t.timed, enough && (lossy || queues) && !outage && !r.capped
 	if r.timed && enough && r.begins >= e.queueing.round {
 		e.queueing = queueing{r.delay, r.begins, now}
 	}
@@ -67,8 +68,11 @@ func (e *Estimator) judge(s *share) {
 	until, deep := r.ends+queue+leastHold, queue >= deepQueue
 	switch sent, delivered := r.delivery(); {
 	case r.begins < c.round:
+	case limited && lossy && c.futile(r.begins, r.pace, t.tally, &e.usual):
+		r.congested = false
 	case r.congested && lossy && (!deep || r.full() || t.loss() > overfull):
 		e.cut(r, until, delivered)
+		c.loss, c.flows = t.loss(), r.flows()
 	case r.congested && r.full() && delivered < overfull*sent:
 		// Others may have filled the queue, and one round cannot tell.
 		e.cut(r, until, max(delivered, min(r.pace/2, c.at(now))))

@@ -67,20 +67,25 @@ func (e *Estimator) crowded(bytes int) bool {
 	return e.fill > enough || e.lagging()
 }
 
-// Append implements uplink.Feedback. Data that a ceiling holds back asks for a report, since only reports can raise it.
-// Behind a deep queue it would not rise, and the link may be one that the answers have to share.
+// Append implements uplink.Feedback.
 func (e *Estimator) Append(piggybacks []wire.Message, to *peer.Peer, class wire.Class, room int) []wire.Message {
 	f := e.flows.Find(to)
 	if f == nil {
 		return piggybacks
 	}
-	if ask := (&wire.ArrivalsAsk{}); class != wire.Control && e.heldBack() && e.Congestion().Queue < deepQueue && room >= wire.Size(ask)+uplink.PiggybackFraming {
+	if ask := (&wire.ArrivalsAsk{}); class != wire.Control && e.wantsReport(f) && room >= wire.Size(ask)+uplink.PiggybackFraming {
 		piggybacks, room = append(piggybacks, ask), room-wire.Size(ask)-uplink.PiggybackFraming
 	}
 	if m := f.unreported.report(room - uplink.PiggybackFraming); m != nil {
 		piggybacks = append(piggybacks, m)
 	}
 	return piggybacks
+}
+
+// wantsReport reports whether a ceiling may be holding data back, since only reports can raise it. Behind a deep queue
+// it would not rise, and the link may be one that the answers have to share.
+func (e *Estimator) wantsReport(f *flow) bool {
+	return (e.heldBack() || e.env.Now() < f.ceiling.until) && e.Congestion().Queue < deepQueue
 }
 
 // report returns nil if there is nothing to tell in so many bytes.

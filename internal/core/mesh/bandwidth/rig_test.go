@@ -55,10 +55,11 @@ func (n *node) Within(ident.Subtree) []*peer.Peer { return n.contacts }
 // rig is the node under test among peers on gigabit links, 20 ms away.
 type rig struct {
 	*node
-	clock   envtest.Clock
-	peers   []*node
-	nodes   map[*peer.Peer]*node
-	stripes int // that have been handed out
+	clock     envtest.Clock
+	peers     []*node
+	nodes     map[*peer.Peer]*node
+	receivers []*peer.Peer // of the stripes
+	stripes   int          // that have been handed out
 }
 
 func newRig(seed byte, toldMbit float64, link pipe) *rig {
@@ -70,6 +71,7 @@ func newRig(seed byte, toldMbit float64, link pipe) *rig {
 		r.nodes[n.tested] = r.node
 		r.peers, r.contacts = append(r.peers, n), append(r.contacts, n.self)
 	}
+	r.receivers = r.contacts
 	return r
 }
 

@@ -20,6 +20,8 @@ type flow struct {
 	// transit is the least by which its clock at a datagram's arrival has been ahead of this node's at the leaving.
 	transit uint32
 	timed   bool
+	ceiling ceiling
+	usual   usual
 }
 
 // round is all that left the node in a short time. Peers report on it one by one.
@@ -39,7 +41,8 @@ type round struct {
 	// delay and congested are the latest verdict on it.
 	delay            time.Duration
 	timed, congested bool
-	paid             int // of the lost datagrams, those for which the ceiling has been kept longer
+	capped           bool // by its flows
+	paid             int  // of the lost datagrams, those for which the ceiling has been kept longer
 }
 
 // share is one peer's part in a round.
@@ -47,6 +50,9 @@ type share struct {
 	flow  *flow
 	round *round
 	turns []turn
+	bytes int
+	pace  float64 // the flow's ceiling as it began
+	paid  int     // like that of a round
 	// witness says that this node chose to send to the peer. One that only asks for data could make itself a majority.
 	witness bool
 	tally
@@ -76,12 +82,13 @@ func (e *Estimator) Left(t uplink.Turn) {
 		f.shares = nil // the session has new keys
 	}
 	if n := len(f.shares); n == 0 || f.shares[n-1].round != r {
-		s := &share{flow: f, round: r}
+		s := &share{flow: f, round: r, pace: f.ceiling.at(t.Begins)}
 		f.shares, r.shares = append(f.shares, s), append(r.shares, s)
 	}
 	s := f.shares[len(f.shares)-1]
 	s.turns = append(s.turns, turn{t.First, t.To.Sealed, t.Begins, t.Ends})
 	r.datagrams += int(t.To.Sealed - t.First)
+	s.bytes += t.Bytes
 	s.witness = s.witness || t.Class == wire.Live || t.Class == wire.Votes
 }
 
@@ -111,6 +118,7 @@ func (e *Estimator) forget(r *round) {
 		e.usual.learn(r.testimony(false), r.modest || !r.full() && !r.congested)
 	}
 	for _, s := range r.shares {
+		s.flow.usual.learn(testimony{tally: s.tally}, false)
 		if f := s.flow; len(f.shares) > 0 && f.shares[0] == s {
 			f.shares = slices.Delete(f.shares, 0, 1)
 		}
@@ -129,6 +137,7 @@ func (e *Estimator) onArrivals(from *peer.Peer, m *wire.Arrivals, waited time.Du
 			s.round.add(news)
 			s.time(from, m, e.env.Now()-waited)
 			e.judge(s)
+			e.judgeFlow(s)
 		}
 	}
 }
@@ -208,8 +217,15 @@ func (r *round) testimony(witnessesOnly bool) (t testimony) {
 	unheard := (t.peers + 1) / 3
 	if 2*len(tallies) > t.peers {
 		slices.SortStableFunc(tallies, func(a, b tally) int { return cmp.Compare(a.loss(), b.loss()) })
+		// A peer that was sent much counts for no more than the median one.
+		sizes := make([]int, 0, 64)
+		for _, one := range tallies {
+			sizes = append(sizes, one.reported)
+		}
+		slices.Sort(sizes)
 		for _, heard := range tallies[:len(tallies)-unheard] {
-			t.add(heard)
+			most := min(heard.reported, sizes[len(sizes)/2])
+			t.add(tally{most, heard.lost * most / heard.reported})
 		}
 	}
 	if t.timed = 2*len(delays) > t.peers; t.timed {
@@ -256,4 +272,13 @@ func (r *round) growth() time.Duration {
 // full reports whether the round's pace was what limited it.
 func (r *round) full() bool {
 	return float64(r.bytes) > overfull*r.pace*(r.closes-r.begins).Seconds()
+}
+
+// flows returns among how many peers the round was shared, if they all got as much as those that got most of it.
+func (r *round) flows() float64 {
+	var sum, squares float64
+	for _, s := range r.shares {
+		sum, squares = sum+float64(s.bytes), squares+float64(s.bytes)*float64(s.bytes)
+	}
+	return sum * sum / squares
 }

@@ -170,6 +170,8 @@ func (*testNode) Withdraw(block.Ref)            {}
 func (*testNode) Backlog(wire.Class) int        { return 0 }
 func (*testNode) Congestion() uplink.Congestion { return uplink.Congestion{} }
 
+func (*testNode) FlowRate(*peer.Peer) float64 { panic("the overlay sends no blocks") }
+
 func (node *testNode) Rates() (up, down float64) { return node.upMbit * wire.Mbit, 1000 * wire.Mbit }
 
 func (*testNode) Reply(*peer.Peer, wire.Message) { panic("the overlay has budgets of its own") }

@@ -55,6 +55,8 @@ type Sender interface {
 	Rates() (up, down float64)
 	// Congestion returns what peers report of the way out.
 	Congestion() Congestion
+	// FlowRate returns the bytes a second to which block data for one peer is limited. It is usually infinite.
+	FlowRate(to *peer.Peer) float64
 }
 
 // Congestion is what most peers agree on, so it is the state of the node's own uplink or of one that it shares.

@@ -72,6 +72,43 @@ func TestAFullLinkIsPacedAndSharedWithNoClassStarved(t *testing.T) {
 	}
 }
 
+// limitedFlow is feedback that limits one peer.
+type limitedFlow struct {
+	to   *peer.Peer
+	rate float64
+}
+
+func (limitedFlow) Append(piggybacks []wire.Message, _ *peer.Peer, _ wire.Class, _ int) []wire.Message {
+	return piggybacks
+}
+func (limitedFlow) Left(uplink.Turn)              {}
+func (limitedFlow) Congestion() uplink.Congestion { return uplink.Congestion{} }
+func (l limitedFlow) FlowRate(to *peer.Peer) float64 {
+	if to == l.to {
+		return l.rate
+	}
+	return math.Inf(1)
+}
+
+func TestWhatWaitsForALimitedFlowIsBoundedIsInNoBacklogAndCanBeWithdrawn(t *testing.T) {
+	slow, up, e := &peer.Peer{}, 1e12, env.New([32]byte{}, 0, time.Time{}, nil, nil)
+	s := uplink.New(uplink.Config{
+		Env: e, Estimator: estimator{&up}, Feedback: limitedFlow{slow, 10_000}, Emit: func(wire.Datagram) {},
+		Seal: func(*peer.Peer, wire.Message, []byte) (wire.Datagram, bool) { return wire.Datagram{Size: 1000}, true },
+	})
+	ended := map[bool]int{}
+	for range 100 {
+		s.Queue(uplink.Run{To: slow, Class: wire.Live, Block: 1, Messages: []wire.Message{&wire.Shred{Data: make([]byte, 940)}}, Left: func(sent bool) { ended[sent]++ }})
+	}
+	s.Pump()
+	if held := 100 - ended[true] - ended[false]; ended[true] != 1 || held < 19 || held > 21 || s.Backlog(wire.Live) != 0 {
+		t.Errorf("%v have ended, and the backlog is %d", ended, s.Backlog(wire.Live))
+	}
+	if s.Withdraw(1); ended[false] != 99 {
+		t.Errorf("%v have ended after the withdrawal", ended)
+	}
+}
+
 func TestBlocksWaitWhileTheLinkIsReservedForVotes(t *testing.T) {
 	l, left := newLink(), 0.0
 	l.BesideVotes = func() float64 { return left }

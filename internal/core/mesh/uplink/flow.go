@@ -1,0 +1,85 @@
+package uplink
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// longestFlowWait is the most of a limited flow's time that may wait for it. The rest is given back to its sender, who may
+// have another peer for it.
+const longestFlowWait = 2 * time.Second
+
+// flows holds the runs whose peers have a rate of their own. They are out of the queues and of every backlog, so that a slow
+// or lying peer holds up no other.
+type flows struct {
+	of    peer.Slot[flow]
+	held  []*waiting
+	timer *env.Timer
+}
+
+type flow struct {
+	clearAt env.Time // when what was sent has been paid for
+	held    int      // bytes
+}
+
+// FlowRate implements Sender.
+func (s *Scheduler) FlowRate(to *peer.Peer) float64 {
+	if s.Feedback == nil {
+		return math.Inf(1)
+	}
+	return s.Feedback.FlowRate(to)
+}
+
+// chargeFlow notes bytes that have left for a peer.
+func (s *Scheduler) chargeFlow(to *peer.Peer, bytes int) {
+	if rate := s.FlowRate(to); !math.IsInf(rate, 1) {
+		f := s.flows.of.Of(to)
+		f.clearAt = min(max(f.clearAt, s.Env.Now())+Duration(bytes, rate), s.Env.Now()+longestFlowWait)
+	}
+}
+
+// holdForFlow takes a run of block data whose peer's flow has no room yet, and reports whether it did.
+// Votes and streams have their own control for each peer.
+func (s *Scheduler) holdForFlow(w *waiting) bool {
+	f := s.flows.of.Find(w.To)
+	if f == nil || f.clearAt <= s.Env.Now() || w.Class == wire.Control || w.Class == wire.Votes || w.Class == wire.Streams {
+		return false
+	}
+	if Duration(f.held, s.FlowRate(w.To)) > longestFlowWait {
+		s.Env.Count("drop_uplink_flow_full")
+		w.left(false)
+		return true
+	}
+	f.held += w.bytes
+	s.flows.held = append(s.flows.held, w)
+	s.flows.timer.Within(f.clearAt - s.Env.Now())
+	return true
+}
+
+// releaseFlows puts back the runs whose flows have room.
+func (s *Scheduler) releaseFlows() {
+	s.releaseHeld(func(w *waiting, f *flow) bool {
+		if wait := f.clearAt - s.Env.Now(); wait > 0 {
+			s.flows.timer.Within(wait)
+			return false
+		}
+		return true
+	})
+}
+
+func (s *Scheduler) releaseHeld(released func(*waiting, *flow) bool) {
+	s.flows.held = slices.DeleteFunc(s.flows.held, func(w *waiting) bool {
+		f := s.flows.of.Of(w.To)
+		if !released(w, f) {
+			return false
+		}
+		f.held -= w.bytes
+		s.queues[w.lane()].push(w)
+		return true
+	})
+}

@@ -175,6 +175,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `publish-window` | `85f1bec` | [publish-window](publish-window.md) |
 | `repair-keeps-half` | `e29f93c` | [publish-window](publish-window.md) |
 | `large-start` | `3934bf3` | [pull-budget](pull-budget.md) |
+| `commit-at-a-fifth`, `shallow-cuts` | `bd6ba9b9` | [pull-queue](pull-queue.md) |
 | `sponsors-anywhere` | `3cda936` | [floods](floods.md) |
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |

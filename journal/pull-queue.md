@@ -66,6 +66,10 @@ After 59 minutes away the newest missed block expires in 90, so the node needs 1
 - **The least wait of a round as the sign of a queue.** A new peer's first answer always has none, so a queue of 500 ms went unseen.
 - **Cutting to one round's arrivals.** A peer that died in mid-answer set a gigabit to 262 kbit/s for 12 s (7647f). Peers that sent proofs and no shreds did
   the same, and so did a flickering link. Now the best of six rounds counts, an answer without a shred is no evidence, and a lossy round is measured while busy.
+- **A quarter of the link for the pull, whatever else arrives.** In `fast-chain-faults` blocks were late all the same, and the p99 on DSL rose from 0.53 to 0.68 s.
+- **Winning back the slowest links.** Of 1 to 3 Mbit/s, 76.9% ends in saved blocks in the mean of six runs, against 80.0% before, and the worst run has 70.6%.
+  [Committing to a block at a fifth](alternatives/commit-at-a-fifth.patch) gave 79.4%, and with [shallower cuts](alternatives/shallow-cuts.patch) 81.2%.
+  The first made one fixed seed late again and the second four. We did not trace those, and kept neither.
 - **Believing one peer's queue.** Each cut lowered the arrivals, which justified the next: 100 Mbit/s to 4 in 6 s.
 - **Keeping an old block with its first peer.** A far peer got a block while the near one's window was full, and each change left a gap as long as their round trips differ.
   A quicker peer may now join. Such gaps still cost about 8% on DSL. A clock in arrival time might close them, and was not built.
@@ -79,3 +83,28 @@ We guessed that slow links idled. They were full, as [before](slow-and-lossy-lin
 - Joiners that cannot reach each other were held to the trickle, since blocks earned only for the members of their time. The difference is now lent, and
   earned as it is spent. Crediting it at once would have paid for every moment in which a table is half filled.
 - The window after which a cut-off majority accepts a gap began at a poll that came by chance, 22 s to 3 min late. Its test failed on half of all random streams.
+
+## What is left
+
+**We could not show that fewer schedules fail.** Of the 1,500 at full size from 63000, 15 failed before, and 7 of those passed in a late build, which had both of those patches. Several of them guided the work.
+The sweep was repeated only in part, and not on the last code: the first 750 had six failures before and four after, two of them new (63068f, 63253f).
+
+| seeds | cause |
+| --- | --- |
+| 63350f, 64277f, 64278f, 64286f, 64427f, 64469f | A start is late. Each has a greedy producer, so we take them for [its burst](marginal-schedules.md#not-fixed-commonest-first). |
+| 63410f, 92000053f, at times 72000645f | A link of about 3 Mbit/s is full, of the first stripes of pushes or of blocks that only look young. |
+| 72000930f | A greedy producer's pushes fill all uplinks. It takes 10.3 to 10.7 s, or passes, with any change of timing. |
+| 50379f, 210200f | A swarm under loss passes each stripe on in several round trips. |
+| 63168f, 142001459f | A block's mean upload. Not traced. |
+
+| scenario | before | after |
+| --- | --- | --- |
+| `long-partition`, 200 nodes, seeds 631 to 633 | late on all three, by 2 s or more on one | late on one, by under 1 s |
+| `outages`, 150 nodes, the same seeds | a late start on one | every promise kept |
+| `fast-chain-faults`, 300 nodes: p99 on DSL, and of the worst node | 0.79 s, 2.6 s | 0.54 s, 1.0 s |
+| `interrupted`, 300 nodes, p95 | 2.45, 2.44 s | 2.24, 2.22 s, and 2.42 s on a third seed |
+
+The second column of `fast-chain-faults` includes changes to the push. Restarted DSL nodes still get their last missed blocks after 10.3 to 10.6 s. Their links are 98% full from the start, and for 7 s
+about 45 of the 50 Mbit/s come unasked by the pull. We think that the rest beside the push is the recovery of the vote window, which would have to wait for the blocks.
+
+Among members that relay nothing, one or two seeds of six still starve honest nodes, and which ones moves with each change.

@@ -30,6 +30,8 @@ var openSchedules = map[string]check.Kind{
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
+	// Not traced: too high a mean upload.
+	"142001459f": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

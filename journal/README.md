@@ -14,7 +14,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [nat-relays](nat-relays.md) | punched groups that share the last hop; flows, sentries and subnets |
 | [trust](trust.md) | weighing relays evenly, by claim or by conduct |
 | [lean-push](lean-push.md) † | a small surplus while all is calm, and Dones that wait |
-| [full-links](full-links.md) | telling a full link from a missing delegate, so that it draws no copies |
+| [full-links](full-links.md) † | telling a full link from a missing delegate, so that it draws no copies |
 | [top-up](top-up.md) | a push that comes short, and the order of the last hop |
 | [last-tenth](last-tenth.md) | where the time above the floor goes, and why it stayed |
 | [spare-stripes](spare-stripes.md) † | where stripes that nobody asked for wait, so that repair gets past them |
@@ -167,6 +167,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | --- | --- | --- |
 | `old-positions-claim-nothing` | `880adf0` | [claims](claims.md) |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
+| `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |

@@ -25,8 +25,8 @@ So the cure is one queueing delay that all waits allow for. It is kept apart fro
 | Stamps, for 20 s after four of five round trips were late | 0.84, 1.39 | 1.08, 1.97 | Yes, by chance, about every twenty samples. |
 | **Stamps, while most of twelve peers answer late at such times** (seeds 1, 2) | 0.85, 1.42 | 1.01, 2.13 | Only where it is most of those twelve. |
 
-The node's own congested uplink confirms the stamps too. That took the upload at 100 ms from 2.18 to 1.99, and the p95 from 1.00 to 1.04.
-The deep queue was not run again after it.
+We also let the node's own congested uplink confirm the stamps ([patch](alternatives/own-uplink-confirms.patch)). That took the upload at 100 ms from 2.18 to 1.99, and the p95 from 1.00 to 1.04.
+But with the deep queue, seeds 1 to 3 took 0.83, 0.94 and 0.96 s against 0.83, 0.89 and 0.90, for an upload of 1.41 against 1.43. It was not kept.
 
 By arithmetic, a hostile third is most of twelve random peers at one node in fifteen. No run has peers that lie in their stamps; one unit test does.
 
@@ -47,8 +47,8 @@ Redirecting stripes away from a relay whose own queue is long gained 2%, within 
 
 ## Not solved
 
-A shallow queue drops and hardly delays, so it is confirmed at only seven nodes in ten, and the others still top up. What is dropped must be sent again:
-the upload falls from 3.3 to 2.0, and the p95 rises from 0.85 to 1.0 s. A slower first push would avoid both.
+A shallow queue drops and hardly delays, so it is confirmed at only six nodes in ten, and the others still top up. What is dropped must be sent again:
+the upload falls from 3.3 to 2.2, and the p95 rises from 0.85 to 1.0 s. A slower first push would avoid both.
 
 Fault schedule 142001459f, which had been open for its upload and was never traced, fails again with the queueing delay: three relays upload 5.7 block sizes.
 Taking out any one use of the delay (timeouts, pings, seeks, Haves, audits, the push's end, top-ups, advice) leaves it failing. The cause is not known.

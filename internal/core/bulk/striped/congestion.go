@@ -46,8 +46,7 @@ func (f *flight) noteWait(from *peer.Peer, wait time.Duration) {
 	if wait -= usualQueue + f.intake.busy(f.Env.Now()); wait > 0 {
 		m := f.member(from)
 		m.waited = max(m.waited, wait)
-		own := f.Uplink.Congestion()
-		f.NeighbourLag.ObserveQueue(f.queueDelay(), own.Limited || own.Queue >= tick)
+		f.NeighbourLag.ObserveQueue(f.queueDelay())
 	}
 }
 

@@ -129,12 +129,3 @@ func TestAWaitInTheNodesOwnDownlinkIsNoFullLink(t *testing.T) {
 		t.Errorf("it allows for a queue of %v", r.NeighbourLag.QueueDelay())
 	}
 }
-
-func TestTheNodesOwnCongestedUplinkConfirmsAQueue(t *testing.T) {
-	for _, own := range []bool{false, true} {
-		r := newRig(4, 0)
-		if r.NeighbourLag.ObserveQueue(200*time.Millisecond, own); r.congested() != own {
-			t.Errorf("its own uplink is congested: %v; it allows for %v", own, r.NeighbourLag.QueueDelay())
-		}
-	}
-}

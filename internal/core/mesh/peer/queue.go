@@ -11,8 +11,7 @@ import (
 // So waits allow for the queueing delay that the latest blocks have met. See journal/full-links.md.
 //
 // Only the stamps of a block's few relays tell how long that is, and they may lie. So it counts only while the
-// node's own requests, to most of the peers that it asks at such times, are late or lost too,
-// or its own uplink is congested.
+// node's own requests, to most of the peers that it asks at such times, are late or lost too.
 
 const (
 	// maxQueueDelay is the most that counts. More spares a deeper queue, and delays a repair for longer.
@@ -37,8 +36,6 @@ type queueing struct {
 	shown     env.Time
 	probes    []probe // oldest first, one for each peer
 	confirmed bool
-	// ownUntil is for how long a congested uplink of the node's own confirms the delay too.
-	ownUntil env.Time
 }
 
 // probe is how a request fared while stamps showed a queue.
@@ -49,7 +46,7 @@ type probe struct {
 
 // QueueDelay is how long a message may wait at each hop in queues other than this node's downlink.
 func (c *NeighbourLag) QueueDelay() time.Duration {
-	if c == nil || !c.queueing.confirmed && c.env.Now() >= c.queueing.ownUntil {
+	if c == nil || !c.queueing.confirmed {
 		return 0
 	}
 	return c.claimedQueue()
@@ -63,15 +60,12 @@ func (c *NeighbourLag) claimedQueue() time.Duration {
 }
 
 // ObserveQueue is told that a stripe has stood in a queue, and takes the delay that much of its block has met so far.
-// own says that the node's own uplink is congested.
-func (c *NeighbourLag) ObserveQueue(block time.Duration, own bool) {
+func (c *NeighbourLag) ObserveQueue(block time.Duration) {
 	if c == nil {
 		return
 	}
 	q, now := &c.queueing, c.env.Now()
-	if q.shown = now; own {
-		q.ownUntil = now + queueMemory
-	}
+	q.shown = now
 	if block > c.claimedQueue() {
 		q.claimed, q.seen = min(block, maxQueueDelay), now
 	}

@@ -26,6 +26,15 @@ If it moves to a node that has kept the blocks all along, it gets them. We think
 A position with no hash and no lineage also means "begin after this number". A node cannot tell the two uses apart, so the `gap` event now has a `lineage`.
 Taking every such position for a gap would give a reader that chose its start the whole retained history.
 
+Such a block comes as a sibling, after a `conflict` that is only `possible`. The checker called that a `false_conflict` in schedule 2776: block 33 was lost, a reader accepted the gap and took 34,
+and the same block was published again. Its rule predated these siblings, and `conflict_untold` demanded the very event that it refused.
+
+| option | verdict |
+| --- | --- |
+| Send no conflict if the number has one version | Not built. A conflict is promised before any block whose predecessor is not the last one delivered, and it is all that a reader which ignores siblings hears of the block. |
+| Allow it in the checker for any number that a reader skipped | Not built. It would pass a conflict over a block that is still lost, or below a reader's start. |
+| Allow it for a held block of an accepted gap that the reader lacks, and demand the block | Chosen (`TestABlockOfAnAcceptedGapThatTurnsUp`). |
+
 ## Earlier releases
 
 Record checks had seen readers miss blocks in networks with nodes of `92772d5`. We reproduced it on six real processes. Readers take a3 to a5. That branch is cut off, and the key's node, on an old disk,

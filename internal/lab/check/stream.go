@@ -23,6 +23,7 @@ type application struct {
 	conflictIDs map[position]string   // shared by all applications
 	ended       bool                  // by a gap, and not resumed
 	leftOut     map[ident.Key]uint64
+	gaps        []record.Event
 }
 
 func (c *checker) checkStreams() {
@@ -47,7 +48,7 @@ func (a *application) read(e record.Event) {
 	case record.Conflict:
 		a.checkConflict(e)
 	case record.Gap:
-		a.ended = true
+		a.ended, a.gaps = true, append(a.gaps, e)
 		a.checkGone(e, e.Seq, e.Last)
 	case record.Start:
 		if at := a.cursor[e.Producer].Seq; e.Seq > at+1 {
@@ -158,11 +159,27 @@ func (a *application) checkConflict(e record.Event) {
 			a.violate(FalseConflict, "%v named a version of number %d at %s that was never published", a.n, e.Seq, stamp(e.At))
 		}
 	}
-	if a.timesUsed(place) < 2 && (len(e.Hashes) != 1 || !a.mayDoubt(place, e.At) && !a.replaced(place)) {
+	if a.timesUsed(place) < 2 && (len(e.Hashes) != 1 || !a.mayDoubt(place, e.At) && !a.replaced(place) && !a.fillsGap(e)) {
 		a.violate(FalseConflict, "%v told of a conflict over number %d at %s, but no two such blocks were saved", a.n, e.Seq, stamp(e.At))
 	} else if e.ID == "" || e.ID != a.conflictIDs[place] {
 		a.violate(FalseConflict, "%v called the conflict over number %d %q, and it was %q before", a.n, e.Seq, e.ID, a.conflictIDs[place])
 	}
+}
+
+// fillsGap reports whether the one block that a conflict names is due as a sibling: the application went on without it,
+// and the node holds it now. Its predecessor is not the last block delivered, so the conflict is owed.
+func (a *application) fillsGap(e record.Event) bool {
+	v := a.byName[record.Block{Producer: e.Producer, Seq: e.Seq, Hash: e.Hashes[0]}]
+	return v != nil && a.passedInGap(v) && !a.has(v.Block) &&
+		(a.n.kept(v).meets(e.At-notice, e.At+a.record.Tolerance) || a.n.unseen.contains(e.At))
+}
+
+// passedInGap reports whether the application has accepted a gap over a block's number.
+func (a *application) passedInGap(v *version) bool {
+	covers := func(gap record.Event) bool {
+		return gap.Producer == v.Producer && gap.Seq <= v.Seq && v.Seq <= gap.Last
+	}
+	return v.Seq <= a.leftOut[v.Producer] && slices.ContainsFunc(a.gaps, covers)
 }
 
 // signedUnsaved returns the bodies that a number was signed for in a save which a crash cut short, and which
@@ -273,6 +290,8 @@ func (a *application) checkEnd() {
 			a.violate(Undelivered, "%v saved %v, but never delivered it", n, v)
 		case v.Seq <= at && v.Seq > a.leftOut[v.Producer] && len(a.byPlace[positionOf(v.Block)]) > 1: // else the jump is reported
 			a.violate(Undelivered, "%v saved %v, but delivered only another version of its number", n, v)
+		case a.named[v.Block] && a.passedInGap(v):
+			a.violate(Undelivered, "%v saved %v of an accepted gap and named it, but never delivered it", n, v)
 		}
 	}
 }

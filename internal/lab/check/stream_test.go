@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -101,5 +102,45 @@ func TestEveryVersionIsDeliveredOnce(t *testing.T) {
 		{"by one that lacks a branch", func(w *world) { w.loseBranch(true); w.repeat(3, true) }, nil},
 		{"but unmarked", func(w *world) { w.loseBranch(true); w.repeat(3, false) }, repeated},
 		{"or with no fork", func(w *world) { w.loseBranch(false); w.repeat(3, true) }, repeated},
+	})
+}
+
+// acceptGap has block 4 rot everywhere before node 5 reads it. Its application accepts the gap at 25 s.
+func (w *world) acceptGap() {
+	n, key := w.nodes[5], w.headers[4].Producer
+	n.Stream = n.Stream[:3]
+	w.suffer(fault(plan.BitRot, 10*sec, 0, 0, 1, 2, 3, 4, 5, 6, 7))
+	for i := range w.nodes {
+		w.holds(i, 10*sec, 1, 2, 3)
+	}
+	n.Gap(25*sec, key, 4, 4)
+	n.Checkpoint(25*sec, record.Block{Producer: key, Seq: 4})
+}
+
+// fillGap has that block published again at 30 s. Node 5 tells of it at some times, and hands it over at 31 s.
+func (w *world) fillGap(told ...time.Duration) {
+	w.acceptGap()
+	h := w.headers[4]
+	for _, n := range w.nodes {
+		n.Saved(30*sec, h)
+	}
+	for _, at := range told {
+		w.nodes[5].Conflict(at, h.Producer, 4, "id", h.Hash)
+	}
+	w.nodes[5].Took(record.Event{At: 31 * sec, Kind: record.Sibling, Block: record.BlockOf(h), Got: h.Hash})
+}
+
+func TestABlockOfAnAcceptedGapThatTurnsUp(t *testing.T) {
+	falseConflict := breaks(check.FalseConflict)
+	tellOf := func(w *world, seq uint64) {
+		w.nodes[5].Conflict(32*sec, w.headers[seq].Producer, seq, "id", w.headers[seq].Hash)
+	}
+	tell(t, []story{
+		{"comes after a conflict", func(w *world) { w.fillGap(31 * sec) }, nil},
+		{"and not without", func(w *world) { w.fillGap() }, breaks(check.ConflictUntold)},
+		{"the conflict alone is not enough", func(w *world) { w.fillGap(31 * sec); w.omit(5, record.Sibling) }, breaks(check.Undelivered)},
+		{"none comes while the block is lost", func(w *world) { w.fillGap(26*sec, 31*sec) }, falseConflict},
+		{"nor once it was taken", func(w *world) { w.fillGap(31 * sec); tellOf(w, 4) }, falseConflict},
+		{"nor for a number outside the gap", func(w *world) { w.fillGap(31 * sec); tellOf(w, 3) }, falseConflict},
 	})
 }

@@ -35,6 +35,10 @@ and the same block was published again. Its rule predated these siblings, and `c
 | Allow it in the checker for any number that a reader skipped | Not built. It would pass a conflict over a block that is still lost, or below a reader's start. |
 | Allow it for a held block of an accepted gap that the reader lacks, and demand the block | Chosen (`TestABlockOfAnAcceptedGapThatTurnsUp`). |
 
+Retention schedules 32 and 97 looked like repeats: a reader far along got siblings from block 1 of a key that had never forked. A trace showed that it had been rewound, and had accepted a gap over blocks that its node had pruned.
+After a crash the node listed them again from segments that were still there. They had been young when it saved them, so they came, once each. The test had refused every sibling. It now takes one only for a block
+of an accepted gap that the reader lacks, with the first hash that was saved, straight after a `possible` conflict that names that hash alone.
+
 ## Earlier releases
 
 Record checks had seen readers miss blocks in networks with nodes of `92772d5`. We reproduced it on six real processes. Readers take a3 to a5. That branch is cut off, and the key's node, on an old disk,

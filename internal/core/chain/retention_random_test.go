@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -43,15 +44,22 @@ type retentionRun struct {
 	listed    network.Network
 	apps      []*application
 	confirmed map[*block.Header]env.Time
+	hashes    map[number]ident.Hash // of the first block that any node saved
 	idle      [2]bool
 	// evicted says that some nodes drop the second producer's blocks whenever it is removed.
 	evicted bool
+}
+
+type number struct {
+	producer ident.Key
+	seq      uint64
 }
 
 // application is one node's reader, and what the test knows of that node.
 type application struct {
 	cursor   stream.Cursor
 	follower *stream.Follower
+	lost     map[number]bool // the blocks of its accepted gaps that it has not had since
 	cut      bool
 	parted   bool // it is on the far side of a partition, with others
 	rejoined env.Time
@@ -83,7 +91,10 @@ func TestRetentionThroughRandomFaults(t *testing.T) {
 
 func newRetentionRun(t *testing.T, seed uint64) *retentionRun {
 	w := idleWorld(t, retentionNodes, 2)
-	r := &retentionRun{world: w, rand: rand.New(rand.NewPCG(seed, 2)), listed: *w.network, confirmed: map[*block.Header]env.Time{}}
+	r := &retentionRun{
+		world: w, rand: rand.New(rand.NewPCG(seed, 2)), listed: *w.network,
+		confirmed: map[*block.Header]env.Time{}, hashes: map[number]ident.Hash{},
+	}
 	w.seed = w.nodes[retentionNodes-1]
 	if seed%2 == 0 {
 		w.nodes[1].sentry, w.nodes[1].nat = w.nodes[retentionSentry], true
@@ -93,7 +104,7 @@ func newRetentionRun(t *testing.T, seed uint64) *retentionRun {
 		return r.apps[a].cut || r.apps[b].cut || r.apps[a].parted != r.apps[b].parted || hidden(a, b) || hidden(b, a)
 	}
 	for range w.nodes {
-		r.apps = append(r.apps, &application{savedAt: map[block.Ref]env.Time{}})
+		r.apps = append(r.apps, &application{lost: map[number]bool{}, savedAt: map[block.Ref]env.Time{}})
 	}
 	for _, n := range w.nodes {
 		r.boot(n)
@@ -110,7 +121,10 @@ func (r *retentionRun) boot(n *node) {
 	a := r.apps[n.index]
 	n.Paused = false
 	n.start()
-	n.Saved = func(h *block.Header) { a.savedAt[h.Ref()] = r.clock.Now() }
+	n.Saved = func(h *block.Header) {
+		a.savedAt[h.Ref()] = r.clock.Now()
+		r.hashes[number{h.Producer, h.Seq}] = cmp.Or(r.hashes[number{h.Producer, h.Seq}], h.Hash)
+	}
 	a.follower, a.upset = stream.Follow(n.Store, a.cursor), r.clock.Now()
 }
 
@@ -182,6 +196,7 @@ func (r *retentionRun) step(n *node) {
 	case "remove", "delete", "evict":
 		r.toggleListing(fault)
 	case "rewind":
+		clear(a.lost)
 		if a.cursor = nil; n.env != nil {
 			a.follower = stream.Follow(n.Store, nil)
 		}
@@ -326,8 +341,12 @@ func (r *retentionRun) watch() {
 // read drains a node's stream. The application accepts a gap's loss, and goes on after it.
 func (r *retentionRun) read(n *node) {
 	a := r.apps[n.index]
-	for _, e := range events(a.follower) {
-		if e.Kind == stream.Conflict || e.Seq != a.cursor.At(e.Producer).Seq+1 {
+	for rest := events(a.follower); len(rest) > 0; rest = rest[1:] {
+		e := rest[0]
+		if len(rest) > 1 && r.fillsGap(a, e, rest[1]) {
+			rest, e = rest[1:], rest[1]
+			delete(a.lost, number{e.Producer, e.Seq})
+		} else if e.Kind == stream.Conflict || e.Seq != a.cursor.At(e.Producer).Seq+1 {
 			r.t.Errorf("%v: node %d has a %v at block %d after %d", r.clock.Now(), n.index, e.Kind, e.Seq, a.cursor.At(e.Producer).Seq)
 		}
 		a.cursor = a.cursor.After(&e)
@@ -337,8 +356,20 @@ func (r *retentionRun) read(n *node) {
 		if holder := r.holderOf(e.Producer, e.Seq, e.Last); holder != nil && r.withMost(n) {
 			r.t.Errorf("%v: node %d has a gap from %d to %d, and node %d holds %v", r.clock.Now(), n.index, e.Seq, e.Last, holder.index, holder.Store.Ranges(e.Producer))
 		}
+		for seq := e.Seq; seq <= e.Last; seq++ {
+			a.lost[number{e.Producer, seq}] = true
+		}
 		a.follower = stream.Follow(n.Store, a.cursor)
 	}
+}
+
+// fillsGap reports whether two events hand over a block that an application went on without. No key forks here,
+// so the conflict must be only possible and name that block alone, and the sibling must not be marked as a repeat.
+func (r *retentionRun) fillsGap(a *application, conflict, sibling stream.Event) bool {
+	at := number{sibling.Producer, sibling.Seq}
+	return a.lost[at] && sibling.Kind == stream.Sibling && !sibling.Possible && sibling.Header.Hash == r.hashes[at] &&
+		conflict.Kind == stream.Conflict && at == number{conflict.Producer, conflict.Seq} && conflict.Last == 0 &&
+		conflict.Possible && slices.Equal(conflict.Hashes, []ident.Hash{r.hashes[at]})
 }
 
 // wantWindow checks that a settled node is ready, and holds each confirmed block of the window that is in reach.

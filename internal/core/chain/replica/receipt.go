@@ -38,6 +38,7 @@ func (rc *Receipts) OnConfirm(from *peer.Peer, m *wire.Confirm) {
 		rc.node.Env.Count("drop_confirm_unlisted")
 		return
 	}
+	m = new(*m) // a message never changes once sent
 	m.Earlier = m.Earlier[:min(len(m.Earlier), wire.MaxStretches)]
 	for _, s := range m.Earlier {
 		if s.Last >= l.Base && rc.node.Store.ByRef(s.Block) == nil {

@@ -76,11 +76,7 @@ func (r *deliveryRun) wantAbsenteesTold() {
 		if at < 0 {
 			return
 		}
-		limit := 5 * time.Minute
-		if r.absentees[at].left >= r.active.Store.Latest(r.key).Seq+nearAnchors { // its stream first waits for a node that is behind
-			limit += grace / 2
-		}
-		if waited > limit {
+		if waited > 5*time.Minute {
 			ends, _ := nodeOf(at).Store.ExpiredEnds(r.key)
 			for _, e := range ends {
 				r.note("the node has the end %s: last %d, top %d, until %d", describe(e.Header), e.Last, e.Top, e.Until)

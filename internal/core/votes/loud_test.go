@@ -264,7 +264,7 @@ func fallToATwentieth(t *testing.T, seed int, settings ...string) *check.Result 
 // to these far members would be more than a fallen uplink makes good.
 func TestTheOnlyRelayOfMembersBehindNATRefusesOnlyWhatItCouldLose(t *testing.T) {
 	t.Parallel()
-	p, _ := onlyRelayPlan(t, "votes.rate=40", "duration=20s")
+	p, _ := onlyRelayPlan(t, "votes.rate=45", "duration=20s")
 	runLoud(t, p, false)
 
 	p, _ = onlyRelayPlan(t)
@@ -274,7 +274,7 @@ func TestTheOnlyRelayOfMembersBehindNATRefusesOnlyWhatItCouldLose(t *testing.T) 
 			t.Error(v.Detail)
 		}
 	}
-	if v := verdict.Votes; v.Accepted < 0.8 || v.Lost > 0 {
+	if v := verdict.Votes; v.Accepted < 0.85 || v.Pairs == 0 || v.Lost > 0 {
 		t.Errorf("%+v", v)
 	}
 }

@@ -38,8 +38,11 @@ func (r *rounds) pass(mbit float64, lostPercent int, waiting ...*source) float64
 func TestALinkThatHasFallenIsNotJudgedByEarlierPushes(t *testing.T) {
 	r := newRounds(1000)
 	r.pass(800, 0)
+	f := &Fetcher{Config: Config{Received: func() int { return r.received }}, limit: r.limit}
+	f.link.asked = r.now
 	r.now += 3 * time.Second
-	r.restart(r.now, r.received)
+	f.spend(r.now, time.Millisecond)
+	r.limit = f.limit
 	if mbit := r.pass(2.5, 80); r.now >= r.until || mbit > 3 {
 		t.Errorf("the pace is held to %.1f Mbit/s", mbit)
 	}

@@ -219,3 +219,59 @@ A reviewer (a model) who wrote none of these read each. *Run* marks what it also
 | The chain's test peers have today's abilities. | Right for new nodes. These tests then have no peer of an earlier release unless they make one. |
 | `TestTinyFramesThatNobodyReadsTakeBoundedMemory` doubles its load, and its allowance went from 4 to 8 MiB. | The load is stricter, and the allowance was too wide. *Run:* 36 runs used 3 MiB of it at most. **Tightened** to 5 MiB. |
 | `TestADialWorksAfterAnyPause` closes the ends apart, over more pauses. | Stricter. |
+
+# From `8e29ae24` to `259e66dd`
+
+A reviewer (a model) that wrote none of these changes read the removed and changed lines of all tests, and every change to the checker, the scenarios and the guarantees. The audit did not change.
+
+## Too loose, and tightened
+
+| change | verdict |
+| --- | --- |
+| `TestALinkThatHasFallenIsNotJudgedByEarlierPushes` restarted the limit itself, so nothing tested that a pause does. | It goes through `Fetcher.spend` again. *Run:* without the check for a pause the pace is 760 Mbit/s, where 3 are allowed. |
+| `FuzzUnpack` lost its bound on length where parts were skipped. | The old bound was wrong, since added fields are written back. Now each message may gain only their zeros. *Run:* 357,000 inputs. Comparing the bytes as well was wrong: unknown flags and values are not written back. |
+| An absentee that is 8 or more ahead had 90 s more to be told. | Its key now stays idle, which is harder, but the time was not needed. It has 5 minutes again. *Run:* seeds 1 to 750. |
+
+## Weaker, and left so
+
+All but the last two, which are no bugs, have a row in the [known issues](../docs/known-issues.md).
+
+| change | verdict |
+| --- | --- |
+| The only relay of members behind NAT had to accept all of 70 votes a second. It then had to accept all of 40, and 80% of 70. | A limit was loosened, as the price of losing nothing in a fall. **Tightened** to 45 and 85%, which is still weaker. *Run:* over 20 s it accepts 95% of 50, 87% of 55 and 80% of 60. Of 70 it accepts 91%, over 6 s. |
+| 35044a is an open seed again. | *Run:* a start is 1.5 s late. It had passed by timing. |
+| 142001459f left the open seeds and came back. | As before, and not traced. *Run:* a mean of 5.72, where 5 is allowed. |
+| The test of the votes' low priority no longer has a second slow block within the term. | It held that a term is never extended. Now each slow block renews it, so votes stay late for as long as blocks are slow. It also leaves out the 0.6 s in which a block is due. |
+| The guarantees say that a voter that also produces can lose a few votes at a twentieth. | A narrower limit, by this review: [2 runs of 200](congestion-control.md#the-votes-keep-their-own-control) lost 6 pairs. Its row had left the known issues too early. |
+| The advice after a calm block is 105%, not 120%. | As exact, but it pins [a smaller margin](lean-push.md). The case with loss is unchanged. |
+| The lab flags the votes of a round as urgent. | An easier workload: the figures of `rounds` now need the flag. [Without it](votes-urgent.md#who-decides) a round takes 0.88 s and not 0.51. |
+
+One test did not change, and no longer passes. *Run:* in `TestMembersThatRelayNothingDoNotStarveThoseThatWork`, which needs `-huge`, the marked seed 2 passes, and the unmarked 4 and 5 fail with blocks up to 23 s late. The mark was left where it is.
+
+## Easier, with a reason
+
+| change | verdict |
+| --- | --- |
+| `false_conflict` allows a possible conflict before a block of an accepted gap. | The old rules contradicted each other: `conflict_untold` demands that event. The block must be published, held, not yet taken, and in a gap that this reader accepted. It must then be delivered, which is new. |
+| A voter may owe a round trip less. | The bound is tighter, and as exact. Far voters refuse sooner for it. |
+| The imagined later release marks only a datagram's carrier, and takes several messages in one. | Real datagrams now have piggybacks. The checks of marks and notes are the same. |
+| `TestTheNodesOwnCongestedUplinkConfirmsAQueue` is gone. | So is its code. Both were new. |
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `wantCopies` steps over a missing block, and excuses only replicas that judge. | Stricter. |
+| `TestATopUpSparesTheProducerOnceTheShredsAreShed` has another stripe. | Stricter. *Run:* it crashes without its fix. |
+| The tests of the book and of disk faults call `Sync` after a new number. | As a node does. Their faults and checks are the same. |
+| 72000645f, 1216 and 82003208f left the open seeds. | Other tests name them. They pass by timing. |
+| The simulator reads the disk when it records a doubtful save early (2948). | The record was wrong: it took a rotten copy for whole. This adds a reading of the disk, and no excuse. Read, and not run. |
+| Two marks of known bugs are gone, and the test of overload has a second seed. | Stricter. |
+| The test of a stuck background keeps its storm going, and waits 300 ms for 250. | Its assertions are the same. |
+| The guarantees on expired siblings and predecessors | They promise more, except that a conflict may name a block that the reader had. |
+| Other changes | Fixtures that follow a changed type or name. `widePush` has the value of `minPush`. |
+
+## A gap's window
+
+`d2faf8a8` starts the window at the first header that shows a missing block to be signed, and not at the first refusal. Read, and not run: the block was signed before that moment, so after a window it is
+past retention, and the other conditions of a gap are unchanged. One margin is gone. If a header's body never got out and the key then idles for a window, two liars no longer have to keep up their claim for that window.

@@ -220,7 +220,7 @@ A reviewer (a model) who wrote none of these read each. *Run* marks what it also
 | `TestTinyFramesThatNobodyReadsTakeBoundedMemory` doubles its load, and its allowance went from 4 to 8 MiB. | The load is stricter, and the allowance was too wide. *Run:* 36 runs used 3 MiB of it at most. **Tightened** to 5 MiB. |
 | `TestADialWorksAfterAnyPause` closes the ends apart, over more pauses. | Stricter. |
 
-# From `8e29ae24` to `259e66dd`
+# From `8e29ae24` to `cd6878a5`
 
 A reviewer (a model) that wrote none of these changes read the removed and changed lines of all tests, and every change to the checker, the scenarios and the guarantees. The audit did not change.
 
@@ -253,6 +253,7 @@ One test did not change, and no longer passes. *Run:* in `TestMembersThatRelayNo
 | change | verdict |
 | --- | --- |
 | `false_conflict` allows a possible conflict before a block of an accepted gap. | The old rules contradicted each other: `conflict_untold` demands that event. The block must be published, held, not yet taken, and in a gap that this reader accepted. It must then be delivered, which is new. |
+| `TestRetentionThroughRandomFaults` takes such a block too. | It refused every sibling, though the manual promises these. It takes one once, in a gap that its reader accepted, with the first hash, straight after a possible conflict that names only that. It does not demand one. Read, and not run. |
 | A voter may owe a round trip less. | The bound is tighter, and as exact. Far voters refuse sooner for it. |
 | The imagined later release marks only a datagram's carrier, and takes several messages in one. | Real datagrams now have piggybacks. The checks of marks and notes are the same. |
 | `TestTheNodesOwnCongestedUplinkConfirmsAQueue` is gone. | So is its code. Both were new. |

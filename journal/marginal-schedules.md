@@ -64,4 +64,29 @@ confirmation. It was both failures of the 600 small schedules.
 **Headers that keep coming** (61000320f, and the near miss 152000498). A start waits 5 s for answers, takes headers for 2 s more, and then makes one more round. Where blocks
 overlap, that alone takes 9 to 10 s after the quorum. A header cannot show that it is newer than the start, so a shorter wait risks being ready without a confirmed block.
 
-Not traced: 142001459f and 153000003f (upload), and 153000091f (unready for 0.1 s under loss). 1687 passed again before we had found what held it.
+Not traced: 153000003f (upload), and 153000091f (unready for 0.1 s under loss). 1687 passed again before we had found what held it.
+
+## After the lean push, the pull's queue and the paced uplink
+
+Two schedules went over the mean upload, 1768 and 142001459f, so we suspected the lean push, the reserve and the top-ups. The numbers do not bear that out.
+142001459f had 6.76 for 5 before those changes (7542aaab), and has 5.72 after them (e21aa608). 1768 had 2.69, 5.33 on the way (295edfda), and then 2.16.
+We also ran the same 531 small schedules, from 160000000, on both commits. The table has each run's worst block, as a share of its limit.
+
+| | median | p90 | p99 | worst | schedules that failed |
+| --- | --- | --- | --- | --- | --- |
+| before | 0.07 | 0.42 | 0.77 | 0.90 | 160000322, a late start |
+| after | 0.08 | 0.41 | 0.74 | 0.97 | the same |
+
+That is too few to see a change in a rate of one in 900, and has no full-size blocks. We read these from their messages, and changed nothing in the core. No cause was proved by a fix.
+
+| seed | what we saw | cause |
+| --- | --- | --- |
+| 142001459f | A partition cuts off four of 42 nodes 0.7 s before a block. One relay pushes about 10,000 shreds in 0.2 s, nearly all to members beyond it. The producer tries 18 delegates there. | `cutOff` needs a far round trip before it can tell, and a fast uplink is past the mean by then. |
+| 1768, at 295edfda | A partition cuts off six of 13 nodes 1.7 s before a block. Three relays push and redirect to them for 2 s. | Four of nine relays are left. `cutOff` holds back only below a third. |
+| 2598 | A corrupt producer restarts with a block that nobody else has. A start is stalled at 46 s, is fetching again at 48 s, and ends only when the corruption does. | As in 2028: that producer's later blocks renew the wait. |
+| 3094f | Ten nodes start while a producer behind NAT is in its burst. Blocks 6 and 7 drip in for over 12 s, while later ones pass them. | A greedy producer's burst, as above. |
+| 67287 | A key moves from a node whose syncs take 0.5 s, and leaves drafts there. That node stays three or four blocks behind the new one, and signs again only 20 s later. It fails alike at 7542aaab. | `catchesUp`: a node does not sign before it has its key's blocks, since a draft may be a retry of any. It never gets there while the other node publishes faster than its disk syncs. |
+| 62314 | Behind a one-way partition a node is told of blocks that it cannot pull. It is unready after 10.6 s, and ready again 0.1 s later. | Not traced further. |
+
+2948 looked like a lost block, and was the simulator's record. A receipt that leaves during a write records every version of the numbers just written. One was rotten, and only its
+sibling had been written. The checker disbelieves such a report if the disk is read at the same instant, but that reading came at the write's end. It now comes at once.

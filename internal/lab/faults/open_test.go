@@ -20,17 +20,24 @@ var openSchedules = map[string]check.Kind{
 	"210200f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
+	// The same with a corrupt producer, which alone has one of its blocks and goes on publishing.
+	"2598": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f":  check.Slow,
 	"142000628f": check.Slow,
 	"35044a":     check.Slow,
+	"3094f":      check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
 	"77102800": check.Slow,
-	// Not traced: too high a mean upload.
+	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
+	"67287": check.Slow,
+	// A node that hears its peers, but is not heard, is unready for 0.1 s. Why it gives up so soon is not traced.
+	"62314": check.Slow,
+	// A partition has just cut off the producer and two relays. They push to the members beyond it before they can tell.
 	"142001459f": check.Flood,
 }
 

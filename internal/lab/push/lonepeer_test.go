@@ -1,0 +1,30 @@
+package push
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+)
+
+// Two nodes of three are most of the network, so the producer takes its one peer's downlink for its own uplink.
+func TestAProducerWhoseOnlyPeerIsSlowIsNotThrottled(t *testing.T) {
+	knownbug.Expect(t, "was answered at")
+	t.Parallel()
+	l := newLoad(t, "surge", "nodes=3", "blocks.producers=1", "blocks.interval=500ms", "blocks.surge_for=0s", "drain=1s")
+	producer := l.calls[0].Producer
+	slow, away := (producer+1)%3, (producer+2)%3
+	l.Plan.Faults = []plan.Fault{
+		{Kind: scenario.Partition, At: 3 * time.Second, For: time.Minute, Nodes: []int{away}},
+		{Kind: scenario.Degrade, At: 3 * time.Second, Nodes: []int{slow}, Link: link.Conditions{DownMbit: 5}},
+	}
+	l.run(t)
+	for _, c := range l.calls {
+		if c.header == nil || c.answered-c.At > 100*time.Millisecond {
+			t.Fatalf("the block offered at %v was answered at %v: %v", c.At, c.answered, c.err)
+		}
+	}
+}

@@ -81,7 +81,7 @@ That is too few to see a change in a rate of one in 900, and has no full-size bl
 
 | seed | what we saw | cause |
 | --- | --- | --- |
-| 142001459f | A partition cuts off four of 42 nodes 0.7 s before a block. One relay pushes about 10,000 shreds in 0.2 s, nearly all to members beyond it. The producer tries 18 delegates there. | `cutOff` needs a far round trip before it can tell, and a fast uplink is past the mean by then. |
+| 142001459f | A partition cuts off four of 42 nodes 0.7 s before a block. One relay pushes about 9,000 shreds in 0.3 s, nearly all to members beyond it. The producer tries 18 delegates there. | `cutOff` needs a far round trip before it can tell, and a fast uplink is past the mean by then. |
 | 1768, at 295edfda | A partition cuts off six of 13 nodes 1.7 s before a block. Three relays push and redirect to them for 2 s. | Four of nine relays are left. `cutOff` holds back only below a third. |
 | 2598 | A corrupt producer restarts with a block that nobody else has. A start is stalled at 46 s, is fetching again at 48 s, and ends only when the corruption does. | As in 2028: that producer's later blocks renew the wait. |
 | 3094f | Ten nodes start while a producer behind NAT is in its burst. Blocks 6 and 7 drip in for over 12 s, while later ones pass them. | A greedy producer's burst, as above. |

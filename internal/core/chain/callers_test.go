@@ -116,3 +116,37 @@ func TestANumberThatARestoredNodeSignsBeforeItsPeerCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestTheOnlyBootstrapNodeNeedsThePeerThatItRemembersWithNoConfirmationsToo(t *testing.T) {
+	t.Parallel()
+	for name, comeBack := range map[string]func(n *node){
+		"after a restart": func(n *node) { n.pause(false); n.restart(nil) },
+		"after a sleep":   func(n *node) { n.pause(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := idleWorld(t, 2, 2)
+			w.network.Confirmations = 0
+			w.seedListed = true
+			first, peer := w.nodes[0], w.nodes[1]
+			first.timeToReady(nil)
+			peer.timeToReady(nil)
+			w.spread(peer.publish(100))
+			w.run(time.Minute)
+			w.isolate(first.index)
+			first.pause(true)
+			missed := peer.publish(100)
+			w.run(5 * time.Second)
+			comeBack(first)
+			w.run(time.Minute)
+			if first.Ready() {
+				t.Fatal("it is ready behind a cut")
+			}
+			w.isolate()
+			w.redial()
+			w.until(15*time.Second, "it is ready", first.Ready)
+			if !first.holds(missed) {
+				t.Error("it was ready without the block")
+			}
+		})
+	}
+}

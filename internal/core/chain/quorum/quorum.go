@@ -62,12 +62,12 @@ func (mem *Memory) Quorum(has func(*heads.Row) bool) bool {
 	switch {
 	case mem.node.Table.BehindSentries():
 		return mem.ReadySubnets(has) > 0
-	case mem.node.Network.Confirmations == 0 && mem.NoOtherBootstrap():
-		return true
 	case mem.ReadySubnets(has) >= mem.ReadyNeeded():
 		return true
 	case mem.RemembersOthers():
 		return mem.mostRemembered(has)
+	case mem.node.Network.Confirmations == 0 && mem.NoOtherBootstrap():
+		return true
 	case mem.lost:
 		// It is no new node, and cannot tell what most of its peers would be. But nodes that are all in that state
 		// would wait for each other for good, so they stand in for ready peers once a new node would be ready.

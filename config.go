@@ -35,7 +35,7 @@ type Config struct {
 	Listen string
 	// Bootstrap lists HOST:PORT addresses to join through, besides those in the network file. They are
 	// tried until one answers. A node with none waits to be called, unless the network file has
-	// confirmations = 0: then it needs nobody.
+	// confirmations = 0: then it needs nobody, as long as it remembers no peer.
 	Bootstrap []string
 	// Advertise is the IP:PORT at which other nodes can call this one, if a router or a container forwards
 	// another port or address to it. With no IP, as in ":17400", it is the one that peers see.

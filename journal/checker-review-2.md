@@ -17,7 +17,7 @@ It catches them all. It did excuse more, in five ways that are now closed and in
   and nothing there is aimed at this.
 - **A position whose blocks nobody has gets its gap late,** if every disk is gone: only after a publish with a number bears the checkpoint out. See the changed tests below.
 - No share is reported for refused votes, though section 6 asks for one for each excuse. That was so before.
-- With `confirmations = 0` and no other bootstrap address the product needs nobody, and the checker allows that only if it remembers nobody. The wording bears both readings.
+- With `confirmations = 0` and no other bootstrap address the product needs nobody, and the checker allows that only if it remembers nobody. The wording bears both readings. The product [now follows the checker](bugs/only-bootstrap-node-ready-alone.md).
 - The checker has no sentries, and does not check that a spared producer is named. The product's own tests have both.
 - The README's example is started only by the audit, which neither `go test` nor CI runs.
 

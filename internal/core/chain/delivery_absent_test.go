@@ -63,10 +63,11 @@ func (r *deliveryRun) wantAbsenteesTold() {
 	nodeOf(0).restart(memfs.New())
 	r.redial()
 	for waited := time.Duration(0); ; waited += time.Second {
+		for i, a := range r.absentees { // all of them, so that their waits run side by side
+			a.read(nodeOf(i), r.sites[nodeOf(i).index].waits)
+		}
 		var silent *block.Header
 		at := slices.IndexFunc(r.absentees, func(a *absentee) bool {
-			n := nodeOf(slices.Index(r.absentees, a))
-			a.read(n, r.sites[n.index].waits)
 			i := slices.IndexFunc(r.confirmed, func(h *block.Header) bool { return !a.knows(h, r.published) })
 			if i >= 0 {
 				silent = r.confirmed[i]
@@ -76,7 +77,7 @@ func (r *deliveryRun) wantAbsenteesTold() {
 		if at < 0 {
 			return
 		}
-		if waited > 5*time.Minute {
+		if waited > grace/2+30*time.Second { // one that is far ahead first waits for a node that may be behind
 			ends, _ := nodeOf(at).Store.ExpiredEnds(r.key)
 			for _, e := range ends {
 				r.note("the node has the end %s: last %d, top %d, until %d", describe(e.Header), e.Last, e.Top, e.Until)

@@ -279,10 +279,12 @@ past retention, and the other conditions of a gap are unchanged. One margin is g
 
 ## Absentees that waited in turn
 
-**Not yet checked by another.** Seeds 8000877, 8001542, 8002045, 8002051 and 8003150 of `TestDeliveryThroughRandomFaults` said "passed silently". The test was wrong.
+Seeds 8000877, 8001542, 8002045, 8002051 and 8003150 of `TestDeliveryThroughRandomFaults` said "passed silently". The test was wrong.
 It opened an absentee's stream only once the one before had been told, and gave them 5 minutes together. A reader far ahead on a lost branch [waits half the grace](expired-forks.md#the-position-records-what-it-has-settled), 90 s there, on each node anew.
 With three or four such readers the last was told after 306 to 394 s. In 8003150 the reader that was blamed had been open for no time at all. The 90 s that `30b2bf7d` removed would have hidden four of the five.
 
 All now resume together, and have 2 minutes. What they must hear is unchanged. They no longer open one after another, so those on the new disk all meet it before it has heard from a peer.
 
 *Run:* the five seeds pass, and so do 200 from 8200001. In 150 from 8100001 the last reader was told within 11 s, or once after 91 s. With the conflict of `awaitLatest` removed, the first four seeds fail. The fifth was not tried so.
+
+A second model read the change, and found it stricter: the same demand, in 2 minutes for 5.

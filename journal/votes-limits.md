@@ -267,3 +267,17 @@ Keeping every member made the voter spend a fallen link on a dead one, until its
 At 40 a second it refuses none. A refused cast can be repeated.
 
 **What stayed.** We had hoped to delete the holds on blocks and trains. Pacing at twice the votes' rate still overfills a link that the arrears need whole, so they stay, behind one test. We did not measure without them.
+
+## A fall that showed only in late acks
+
+Later the only relay lost votes again, in 6 of 1,800 fresh seeds: 5 to 54 pairs each. All figures are simulated. We suspected that something new spent the fallen link.
+In the one run that we traced, the voter never took its uplink for congested. Its copies fitted in the modem, whose queue stood at 0.9 s, and no period counted more than one miss.
+So none of the rules above applied, and it went on accepting votes. We did not find which change had brought that about.
+
+| change | two seeds that failed | bad runs of those 1,800 |
+| --- | --- | --- |
+| none | both fail | 6 |
+| misses are remembered for two queueing delays more | both fail as before | not run in full |
+| **overdue acks that are all held up by over 500 ms are congestion too** | both pass | 0, and no lost pair |
+
+The rule holds only where no peer can relay. We did not try it for other voters.

@@ -161,3 +161,23 @@ The figures are each node's upload in bytes a second, as the median of twenty 2 
 | 256 | 600 to 790 | 6,800 to 9,000 | 14,800 to 16,100 | 1,030 to 1,150 |
 
 That is up to 60 bytes a second for each such producer. Publishes were still confirmed, and an old and a new node were each ready 0.2 s after a restart.
+
+## A number is no evidence
+
+Two of 5,000 mixed schedules, 9001921 and 9003272, passed a confirmed replacement silently. My first guess was a missing record, since 9001921 had none for the replacement. But its child had one, which is enough.
+In both runs the reader's position had *settled* the record before the reader left, though it had neither got the block nor been told.
+
+An open stream settled a new record if its number was above `top`, since it hands a sibling over before any later number. That holds only if it passed `top` after its node saved the sibling.
+
+- In 9003272 the reader stood at 19, on a lost branch, and `top` was 9.
+- In 9001921 a stream at 35 met the record with a `top` of 28. The nodes later agreed on 35.
+
+| the change | verdict |
+| --- | --- |
+| Trust the number only if the stream was opened at or below `top` | It would not cover a `top` that is yet to rise. Not built. |
+| **Drop the number as evidence** | Chosen. A position that proves that it lacks the block settles the record only if the stream remembers handing it over. |
+
+Both seeds then pass. `TestAnOpenStreamBeyondItsNodesTopIsToldOfASiblingThatExpired` fails without the change.
+The price, by argument: an open stream whose end became a distant ancestor, and which no longer remembers it, is told once, as a resumed one already was.
+
+A third schedule, 9003515, had a needless repeat of a sibling, marked `possible`. It passes with this change, but I did not trace it, so its run may only have moved.

@@ -104,6 +104,26 @@ func TestAnOpenStreamThatWasNotReadIsToldOfASiblingThatExpired(t *testing.T) {
 	}
 }
 
+func TestAnOpenStreamBeyondItsNodesTopIsToldOfASiblingThatExpired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 1)
+	producer := w.nodes[0]
+	w.history(1, 10, 100)
+	w.isolate(0)
+	producer.answer(w.body(100), 11)
+	_, left := resume(t, producer, nil)
+	producer.restart(memfs.New())
+	w.isolate()
+	w.ready(w.nodes...)
+	reader := stream.Follow(w.nodes[4].Store, left)
+	events(reader)
+	sibling := w.confirm(producer.replace(5))
+	w.run(untilPruned)
+	if got := events(reader); !slices.ContainsFunc(got, isConflictOver(sibling)) {
+		t.Errorf("it gets %+v", got)
+	}
+}
+
 // lostBranch returns a cursor at the end of a branch that only a lost disk holds, and the block that took its place and has expired.
 func lostBranch(t *testing.T, length uint64) (w *world, left stream.Cursor, other *block.Header, disk *memfs.FS) {
 	w = newWorld(t, 5, 1)

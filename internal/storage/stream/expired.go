@@ -45,11 +45,11 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 	x.sum, x.ahead = sum, ahead
 }
 
-// witnessed reports whether an open stream has had the block of a new record. It hands over each sibling that its node
-// saves before any later number, provided that it is read.
+// witnessed reports whether an open stream has had the block of a new record. The lane's number is no evidence: it may
+// have been beyond Top before the block came, and a peer's Top can be lower than this node's.
 func (l *lane) witnessed(e store.ExpiredEnd) bool {
 	_, surely := l.Missed(e.Position(), e.Header.Lineage())
-	return !e.Learned && e.Header.Seq <= l.Seq && (e.Last != 0 || l.Seq > e.Top || !surely || l.Handed(e.Position()))
+	return !e.Learned && e.Header.Seq <= l.Seq && (e.Last != 0 || !surely || l.Handed(e.Position()))
 }
 
 // judgeExpired finds out which of the ends up to a lane's number its reader may have missed.

@@ -180,4 +180,5 @@ An open stream settled a new record if its number was above `top`, since it hand
 Both seeds then pass. `TestAnOpenStreamBeyondItsNodesTopIsToldOfASiblingThatExpired` fails without the change.
 The price, by argument: an open stream whose end became a distant ancestor, and which no longer remembers it, is told once, as a resumed one already was.
 
-A third schedule, 9003515, had a needless repeat of a sibling, marked `possible`. It passes with this change, but I did not trace it, so its run may only have moved.
+A third schedule, 9003515, had a needless repeat of a sibling, marked `possible`. The reader had got it 12 minutes before, and got it again just after a move to another node.
+That seed passes with this change, but its run differs from before the repeat. So the cause is unknown and counts as open. It replays at `095388f5`.

@@ -183,3 +183,12 @@ The record spread, for good. A position names no block at most numbers, so strea
 | Count the downtime below the base | Chosen. No node vouches there. The three seeds pass. |
 
 `TestAnExpiredForkThatComesBackWithoutItsSuccessorsEndsNoBranch` failed before. A peer that does not tell its downtime can still cause a false end, which costs conflicts and marked repeats.
+
+## With absent readers, and the new push and pull
+
+| commit | first seed | run | failed |
+| --- | --- | --- | --- |
+| `4cf30852` | 8000001 | about 3,300, stopped to correct the test | 5, all from [absent readers that waited in turn](changed-tests.md#absentees-that-waited-in-turn) |
+| `9256f02f` | 9000001 | 5,000 | 3 |
+
+In 9001921 and 9003272 an absent reader was never told of an expired replacement, which [is fixed](expired-forks.md). In 9003515 a sibling came twice, marked, with no need. That is not traced.

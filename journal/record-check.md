@@ -67,3 +67,8 @@ The unit test doctors a sound record in 38 ways, and each is caught by its rule.
 - Readiness is held only to the heads of bootstrap nodes and sentries, and not to siblings.
 - Consumers are checked for delivery and for acknowledgements that last. Nothing expires in a run, so what they keep is not tested.
 - The signer's two nodes always run the new command, since no release can call a signer.
+
+## After the changes to the push, the pull and the votes
+
+At `4cf30852`, seeds 2000 to 2011 ran with new nodes alone, and 2100 to 2111 upgraded node by node from `92772d5`. All 24 passed, with 23,754 confirmed blocks, 652 forked numbers and 211 lost disks.
+None of the 1,398,752 votes that were owed was lost. The audit found [an early start](bugs/only-bootstrap-node-ready-alone.md) on nearly the same code, which these runs cannot show: they always ask for confirmations.

@@ -192,3 +192,6 @@ The record spread, for good. A position names no block at most numbers, so strea
 | `9256f02f` | 9000001 | 5,000 | 3 |
 
 In 9001921 and 9003272 an absent reader was never told of an expired replacement, which [is fixed](expired-forks.md). In 9003515 a sibling came twice, marked, with no need. That is not traced.
+
+A batch from 9500001 ran at `93ca2e7c`, and was stopped early. Seed 9500433 confirms block 33 while block 21 has two copies. The producer's base is 24, so this may be
+the stated limit on what precedes its history, which the model does not excuse. That is a guess.

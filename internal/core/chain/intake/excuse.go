@@ -49,9 +49,28 @@ func (ws *Wants) PutsOff(l *logs.Log, seq uint64, hash ident.Hash) bool {
 	return slices.ContainsFunc(versions, func(w *Want) bool { return w.Header.Hash == hash && ws.putOff(w) })
 }
 
-// SeekPredecessor has the peers asked for the version that a block names. It reports whether some have yet to answer,
+// SoughtInVain has the latest blocks whose missing predecessors no peer has supplied in this run.
+type SoughtInVain []block.Ref
+
+const maxSoughtInVain = 4096
+
+// SeekPredecessors reports whether any of the versions that some blocks name, from the base on, may yet come. Each is sought once.
+func (ws *Wants) SeekPredecessors(l *logs.Log, orphans []*block.Header, inVain *SoughtInVain) (pending bool) {
+	for _, h := range orphans {
+		switch {
+		case h.Seq <= l.Base || slices.Contains(*inVain, h.Ref()):
+		case ws.seekPredecessor(l, h):
+			pending = true
+		default:
+			*inVain = env.AppendLatest(*inVain, maxSoughtInVain, h.Ref())
+		}
+	}
+	return pending
+}
+
+// seekPredecessor has the peers asked for the version that a block names. It reports whether some have yet to answer,
 // or one serves it. It waits for no application, neither here nor on a sentry: that may defer the version for good.
-func (ws *Wants) SeekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
+func (ws *Wants) seekPredecessor(l *logs.Log, h *block.Header) (pending bool) {
 	p := store.Position{Producer: l.Key, Seq: h.Seq - 1, Hash: h.Prev}
 	versions, _ := ws.Between(l, p.Seq, p.Seq)
 	return slices.ContainsFunc(versions, func(w *Want) bool { return h.Follows(w.Header) && w.Owed() && !ws.putOff(w) }) ||

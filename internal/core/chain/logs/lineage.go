@@ -30,10 +30,12 @@ func (ls *Set) predecessor(h *block.Header) *block.Header {
 }
 
 // Linked returns the number down to which a held block's predecessors are held in the versions that
-// their successors name. It is zero if no named version is missing.
-func (ls *Set) Linked(l *Log, h *block.Header) uint64 {
-	broken := ls.node.Store.Unlinked(l.Key)
-	for len(broken) > 0 && h.Seq > max(broken[0], l.Base) {
+// their successors name. It is zero if no named version is missing from the base on.
+func (ls *Set) Linked(l *Log, h *block.Header) uint64 { return ls.linkedFrom(h, l.Base) }
+
+func (ls *Set) linkedFrom(h *block.Header, first uint64) uint64 {
+	broken := ls.node.Store.Unlinked(h.Producer)
+	for len(broken) > 0 && h.Seq > max(broken[0], first) {
 		before := ls.predecessor(h)
 		if before == nil {
 			return h.Seq
@@ -94,16 +96,17 @@ type Branch struct {
 	Orphans []*block.Header
 }
 
-// BranchOf returns the branch that ends with a block.
+// BranchOf returns the branch that ends with a block. It goes on below the base as far as the node holds every number.
 func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
 	var floor uint64
-	if base := ls.node.Store.BeginsAfter(l.Key).Seq + 1; base > 1 && base <= h.Seq {
-		floor = base // the node cannot tell what was replaced below it
+	first := ls.heldFrom(l.Key)
+	if first > 1 && first <= h.Seq {
+		floor = first // the node cannot tell what was replaced below it
 	}
 	for h != nil && h.Seq >= floor && len(b.Stretches) <= wire.MaxStretches {
 		s := wire.Stretch{Block: h.Ref(), First: floor, Last: h.Seq}
 		if h.Seq <= l.Through {
-			s.First = max(floor, ls.Linked(l, h))
+			s.First = max(floor, ls.linkedFrom(h, first))
 		}
 		if len(b.Stretches) < wire.MaxStretches {
 			s.First = ls.unreplacedFrom(l, h, s.First)
@@ -116,13 +119,22 @@ func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
 				b.Replaced = append(b.Replaced, wire.Version{Block: h.Ref(), Seq: h.Seq})
 			}
 			before := ls.predecessor(h)
-			if before == nil && h.Seq > l.Base {
+			if before == nil && h.Seq > first {
 				b.Orphans, before = append(b.Orphans, h), ls.grandparent(h)
 			}
 			h = before
 		}
 	}
 	return b
+}
+
+// heldFrom returns a key's base, or the first of the held numbers that lead up to it.
+func (ls *Set) heldFrom(key ident.Key) uint64 {
+	base := ls.node.Store.Base(key)
+	if held, found := ls.node.Store.RangeFrom(key, base-1); found {
+		return min(base, held.First)
+	}
+	return base
 }
 
 // grandparent returns the held block that a header's missing predecessor follows, or nil.

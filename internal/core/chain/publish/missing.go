@@ -5,7 +5,6 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain/local"
 	"github.com/larkcast/larkcast/internal/core/chain/replica"
-	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 )
 
@@ -31,15 +30,8 @@ func (ks *Keys) awaitsMissing(p *publisher, b *pending) bool {
 		ks.askAfresh(p, b)
 		return true
 	}
-	for _, h := range b.orphans {
-		switch {
-		case h.Seq <= l.Base || slices.Contains(p.soughtInVain, h.Ref()):
-		case ks.wants.SeekPredecessor(l, h):
-			b.seeking = true
-			ks.node.ReviewWithin(local.ReviewEvery)
-		default:
-			p.soughtInVain = env.AppendLatest(p.soughtInVain, maxPending, h.Ref())
-		}
+	if b.seeking = ks.wants.SeekPredecessors(l, b.orphans, &p.sought); b.seeking {
+		ks.node.ReviewWithin(local.ReviewEvery)
 	}
 	return b.seeking
 }

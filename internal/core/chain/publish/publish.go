@@ -105,8 +105,8 @@ type publisher struct {
 	topAtStart   uint64         // the highest number in the store when this run began
 	topAtPublish uint64         // the highest number when this run last saved a block of its own, which a replacement lies below
 	savers       []*peer.Peer   // the latest few that have sent their own receipts
-	soughtInVain []block.Ref    // blocks whose missing predecessors no peer has supplied in this run
-	searched     []*peer.Peer   // those that have had their turn at a repeated request
+	sought       intake.SoughtInVain
+	searched     []*peer.Peer // those that have had their turn at a repeated request
 	objections   objections
 	peerBases    peerBases
 }

@@ -193,5 +193,5 @@ The record spread, for good. A position names no block at most numbers, so strea
 
 In 9001921 and 9003272 an absent reader was never told of an expired replacement, which [is fixed](expired-forks.md). In 9003515 a sibling came twice, marked, with no need. That is not traced.
 
-A batch from 9500001 ran at `93ca2e7c`, and was stopped after 2,800 for want of time. In 9502458 and 9502749 an absent reader is not told of an expired sibling; neither is traced. Seed 9500433 confirms block 33 while block 21 has two copies. The producer's base is 24, so this may be
-the stated limit on what precedes its history, which the model does not excuse. That is a guess.
+A batch from 9500001 ran at `93ca2e7c`, and was stopped after 2,800 for want of time. In 9502458 and 9502749 an absent reader is not told of an expired sibling; neither is traced.
+Seed 9500433 confirmed block 33 while block 21 had two copies, which [is fixed](pending-predecessors.md#below-the-producers-base).

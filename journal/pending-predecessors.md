@@ -23,7 +23,7 @@ With that try, a reader in seed 373 missed an unconfirmed sibling of an expired 
 ## What it leaves out
 
 - Older replicas ignore the field, and older relays drop it.
-- A pending block that is past the window, or below the producer's own base, does not count as retained.
+- A pending block that is past the window does not count as retained. Nor did one [below the producer's own base](#below-the-producers-base).
 - A receipt's base is unchanged. So the publish of a block below it can still end as expired, though the block now has its copies.
 
 ## Below a replaced block
@@ -100,3 +100,20 @@ The cost is one more round of receipts for every 32 replaced predecessors, paid 
 No seed showed the next case, which came from asking where else a number stood for a block. The first unconfirmed number followed the highest confirmed one, whatever its branch.
 So replicas at a checkpoint confirmed a block whose parent was an unconfirmed sibling with no copy (`TestAConfirmedSiblingDoesNotStandForAPredecessor`).
 It now goes back over the numbers that have several versions. A confirmed lineage would be more exact, but an earlier run leaves only a number and a hash, and such replicas fetch from the lowest fork anyway.
+
+## Below the producer's base
+
+Seed 9500433 confirmed block 33 while block 21 had two copies of three. The key had forked at 18. Its node then began anew at a checkpoint, with base 24, and fetched all below it because of the fork.
+But its Confirm stopped at the base. The replicas held the other branch's 18 to 21, so they had no hole, and vouched while they were still fetching this one from the top down.
+
+The guarantees called that a limit, though the producer held the very blocks. Reading found two more cases. Each of the three failed in `belowbase_test.go`, and fails again without its own change.
+
+| case | copies before | option | result |
+| --- | --- | --- | --- |
+| The producer holds the predecessor | 0 | Send `linked` as 0 | Not built. A version below the base that is lost or deferred would stop the key. |
+| | | Trace the branch as far as the node holds every number | Chosen. Replicas and the wire do not change. |
+| The same, and the replicas are at checkpoints | 0 | `pending` goes down over the held blocks inside the window | Chosen. |
+| Only a contact holds it | 1 | The producer first fetches all that it skipped | Not built. Its first publish would wait for an hour of blocks, though nothing forked. |
+| | | A replica seeks by hash what it lacks below all that the request names | Chosen. Only the replica knows that the version is missing. It shares the producer's search, and remembers one in vain. |
+
+The 300 fresh schedules from 10100001 pass. A replica searches only if it lacks a named version, so an unforked key sends no more questions.

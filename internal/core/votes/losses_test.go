@@ -351,3 +351,42 @@ func TestVotesThatDieWithTheirVoterAreCounted(t *testing.T) {
 		t.Errorf("%d accepted votes died with their voter, and all nodes together count %d", lost, counted)
 	}
 }
+
+// Each node hears only the two beside it, and no vote gets past a second one. So most never meet a node that had the votes.
+func TestVotesThatReachedFewNodesAreCountedByAll(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, pollSample+4, 0)
+	w.run(Window)
+	for i, n := range w.nodes {
+		n.reaches = func(other *node) bool { return slices.Contains(w.nodes[max(i-1, 0):min(i+2, len(w.nodes))], other) }
+		n.filter = mute
+	}
+	var cast []string
+	for _, voter := range []*node{w.nodes[0], w.nodes[5], w.nodes[0]} {
+		cast = append(cast, w.ballot(128))
+		voter.hear(w.nodes[1], batch(voter.sign(cast[len(cast)-1], voter.wall())))
+	}
+	w.run(4 * countingTime)
+	for _, n := range w.nodes {
+		n.expectCounted(cast, "drop_vote_never_came")
+	}
+}
+
+// A slow node behind NAT is seldom polled, and its totals show nothing to peers that have more votes.
+func TestTheLostVotesOfAVoterThatNobodyPollsAreCounted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 0)
+	n, voter := w.nodes[0], w.nodes[1]
+	w.run(Window)
+	n.filter = func(m wire.Message) wire.Message {
+		if tally, ok := m.(*wire.VoteTally); ok && tally.Poll {
+			return nil
+		}
+		return mute(m)
+	}
+	voter.filter = mute
+	n.hear(voter, batch(n.sign("one", n.wall()), n.sign("two", n.wall())))
+	cast := w.vote(w.nodes[1:], 1, time.Second)
+	w.run(countingTime)
+	n.expectCounted(cast, "drop_vote_never_came")
+}

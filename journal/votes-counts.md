@@ -87,6 +87,31 @@ Four runs since had no `vote_uncounted`. They were more starved, and had none by
 A review found the first of the three loose. It went by the time of the cast's *answer*, so a voter that signed at once and answered late excused a loss that could have been counted.
 The lab now records when it makes each call, and takes a vote as signed at most the stated 2 s later. With a punctual lab, and so in every simulation, the rule is again that of `92772d5`.
 
+## The voter's own count
+
+On starved machines up to 3% of the lost votes were in no counter of the node that lacked them. A trace of each lost vote's holders showed why. On seed 1, 509 votes had reached under ten of 200 nodes,
+and the worst node had 555 uncounted. A node knew only the most that one polled peer *had*. Where every node lacks some votes, that is a lower bound, and it stayed one: 13 s more took 19,772 uncounted pairs to 13,785.
+
+Only the voter knows the truth. So a census is now a grow-only counter for each voter: sheets merge by their maximum, the digest covers the merged counts, and a poll has the latest digests too, since nobody may ever poll a slow voter.
+Dropped votes are not passed on, as they may be forged.
+
+| option | why, or why not |
+| --- | --- |
+| read more sheets | Not built. A vote of one holder needs every node to poll that one. |
+| a signed number in each vote | Not built. It cannot be faked, but changes the signed bytes, and shows nothing of a voter's last votes. |
+| **merge the sheets** | No new message. Digests now come to agree, so fewer pages are read: 0.7 a node and second, against 1.5. |
+
+We had refused hearsay above because one liar could raise every node's count. But it already could at any node that it opens a session with, and the counts decide nothing.
+
+`vote-storm`, 200 nodes, `--per-machine 20 --slowdown 1.55 --set warmup=0s --set drain=25s`, without the checker's allowance for the voters' counts. A warm-up's losses would hide uncounted ones.
+
+| uncounted pairs | seed 2 | seed 3 |
+| --- | --- | --- |
+| before | 17,073, at 83 nodes | 59,251, at 104 |
+| **after** | **0** | **4**, at a node that was killed |
+
+What is left: the counts are numbers, not names. If a voter dies before anybody has read its sheet, and no survivor had all of its votes that got out, the maximum is below their union.
+
 ## Receipts behind a sentry
 
 A sentry sent a private peer's vote straight back, which is a receipt, even when it was cut off. It now keeps that vote until the peer asks, gets a receipt from a contact, and then sends it.

@@ -90,7 +90,7 @@ While starved, votes come 2 to 5 s late. A relay that swallows only some of them
 The host's load was 65 to 150, which moved the real runs more than any design did. The target of 1.5 s is met on some seeds only, and at the edge of overload the node may now lose votes that it would have had.
 
 The checker takes the voters' `drop_vote_unacknowledged` off every node's losses, and that is about 20,000 here. Without that allowance, 0.04 to 0.6% of the simulated losses and up to 3% of the real ones
-are in no counter of the node that lacked them. They are probably votes that reached few nodes, which was not traced.
+are in no counter of the node that lacked them. They were votes that reached few nodes, and [are counted now](votes-counts.md#the-voters-own-count).
 
 ## What was dropped
 

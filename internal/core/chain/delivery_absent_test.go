@@ -43,14 +43,20 @@ func (r *deliveryRun) leaveAbsentees() {
 	}
 }
 
-// notePublished keeps the headers that are about to expire.
+// notePublished keeps the headers that are about to expire, and their ancestors. Those may have been lost everywhere.
 func (r *deliveryRun) notePublished() {
 	if r.published == nil {
 		r.published = map[block.Ref]*block.Header{}
 	}
+	signed := map[block.Ref]*block.Header{}
+	for _, call := range r.accepted {
+		signed[call.Header.Lineage()] = call.Header
+	}
 	for _, n := range r.nodes {
 		for _, h := range r.held(n) {
-			r.published[h.Ref()] = h
+			for ; h != nil && r.published[h.Ref()] == nil; h = signed[h.Parent] {
+				r.published[h.Ref()] = h
+			}
 		}
 	}
 }

@@ -125,7 +125,7 @@ func (rec *Records) sendRecord(r *recorders) {
 	r.unsent = nil
 }
 
-// OnRecord keeps a header that is its producer's highest, or as an expired end if it is bare and rivals that.
+// OnRecord keeps a header that is its producer's highest, or as an end if it has expired and rivals that.
 // A sentry passes on that of a private peer.
 func (rec *Records) OnRecord(from *peer.Peer, m *wire.Record) {
 	h, l := &m.Header, rec.logs.Of(m.Header.Producer)
@@ -134,7 +134,7 @@ func (rec *Records) OnRecord(from *peer.Peer, m *wire.Record) {
 	}
 	w := rec.wants.Find(h.Ref())
 	aboutToBeSaved := w != nil && w.Whole() && !rec.saver.Failing()
-	rivalsTop := l != nil && m.Bare && rec.rivalsTop(l, h)
+	rivalsTop := l != nil && m.Expired && rec.rivalsTop(l, h)
 	switch {
 	case l != nil && (h.Seq <= l.Top && !rivalsTop || aboutToBeSaved):
 	case l == nil || l.Closed() || h.Seq > rec.wants.Horizon(l) || !rec.node.Charge(from, local.RequestCost):

@@ -181,4 +181,39 @@ Both seeds then pass. `TestAnOpenStreamBeyondItsNodesTopIsToldOfASiblingThatExpi
 The price, by argument: an open stream whose end became a distant ancestor, and which no longer remembers it, is told once, as a resumed one already was.
 
 A third schedule, 9003515, had a needless repeat of a sibling, marked `possible`. The reader had got it 12 minutes before, and got it again just after a move to another node.
-That seed passes with this change, but its run differs from before the repeat. So the cause is unknown and counts as open. It replays at `095388f5`.
+That seed passes with this change, but its run differs from before the repeat. It replays at `095388f5`, and was [traced later](#a-position-full-of-repeats).
+
+## A record that is spent too early
+
+Schedules 9502458 and 9502749 failed as "passed silently". Both readers stood far ahead on a lost branch, so I first looked at the wait for an expired latest header. It was sound. Printing each reader's position and events showed two causes.
+
+**In 9502458 a block had a record of its expiry at the age of 0.3 s.** A sentry that refuses a block sends its header to its producer in a bare Record. An expired header came in the same message, and the receiver took both for expired.
+The reader got its one conflict 6 s before the block was confirmed, settled the record, and heard nothing when the block really went.
+
+| the change | verdict |
+| --- | --- |
+| Ignore such a Record from one's sentry | A node behind sentries would never hear of a branch that had really expired. Not built. |
+| Delete a record when its block comes | Records are joined, so peers would bring it back, and positions have settled it already. Not built. |
+| **The Record says whether its block has expired** | Chosen. One spare bit, which `92772d5` leaves clear. That seed passes with this alone. |
+
+To find the class, I had the schedules look for records of young blocks after each step. With that fix 7 of about 450 still had one:
+four from a full node that evicted an unlisted key, and three from a header below a checkpoint. I kept those, since that node's header may be the only trace of the branch.
+But they show that a record can reach a node that holds the block, as it also does where a consumer keeps it. A stream there told of all records first, and the position of the first sibling settled them.
+A reader that then moved was not told that the second had gone. **A stream now judges records only when it owes no held sibling.** No schedule had shown this, but a directed test does. `expiredearly_test.go` has one for each change.
+
+What remains: if its node lacks the block, a reader may get its one conflict while other nodes still hold it. The conflict names the hash, and the stream seeks the block.
+
+**In 9502749 the check was wrong.** The reader was told of block 25, which descends from the 19 that it missed. Block 21 was lost everywhere, and the check traced ancestry only through headers that some node held.
+It now also follows `Parent` through those that the publisher was given. It still fails 9502458 without the fix.
+
+My first version gave the check every signed header. With a copy of each reader after every step, in place of two in a run, 27 of 456 schedules then failed. Each had a twin among the missed block's descendants,
+and the check counts no descendant beyond twins. That rule is for twins that a node holds: of a lost one no node knows. With ancestors alone none failed, in a run over the same range of seeds that was stopped after about 320.
+
+300 fresh schedules from 10000001 pass, as do 100 of readers and 100 of retention.
+
+## A position full of repeats
+
+In 9003515 a node that had started at a checkpoint repeated five contested blocks, as it may. It lacked the headers that link them to the reader's branches, so each became a side branch of the position, and stayed one.
+With five real ends that made ten. The position forgot the lowest, a sibling of number 8, which then came again. The check counted nine ends, since one repeat was the parent of an earlier one.
+
+Nothing is lost, and the repeat is marked. A fix would drop a branch once held headers show that another covers it. It is not built.

@@ -193,5 +193,5 @@ The record spread, for good. A position names no block at most numbers, so strea
 
 In 9001921 and 9003272 an absent reader was never told of an expired replacement, which [is fixed](expired-forks.md). In 9003515 a sibling came twice, marked, with no need. That is not traced.
 
-A batch from 9500001 ran at `93ca2e7c`, and was stopped after 2,800 for want of time. In 9502458 and 9502749 an absent reader is not told of an expired sibling; neither is traced.
+A batch from 9500001 ran at `93ca2e7c`, and was stopped after 2,800 for want of time. In 9502458 and 9502749 an absent reader is not told of an expired sibling; both are [traced and closed](expired-forks.md#a-record-that-is-spent-too-early).
 Seed 9500433 confirmed block 33 while block 21 had two copies, which [is fixed](pending-predecessors.md#below-the-producers-base).

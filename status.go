@@ -25,6 +25,7 @@ type Status struct {
 	Traffic TrafficStatus `json:"traffic"`
 	Disk    DiskStatus    `json:"disk"`
 	Votes   VoteStatus    `json:"votes"`
+	Topics  []TopicStatus `json:"topics"`
 	// BlockLatency is the time from a block's publish call until it is on this node's disk. It counts
 	// every block that another node published while this one was running, however it came.
 	BlockLatency Histogram  `json:"block_latency"`
@@ -125,6 +126,16 @@ type VoteStatus struct {
 	// SecondsWithoutCensus is how much of the last 19 hours the node has not compared with any peer's count of votes.
 	// Votes that it missed in that time may be in no counter.
 	SecondsWithoutCensus float64 `json:"seconds_without_census"`
+}
+
+// TopicStatus describes a topic that the node subscribes to, or has posted on within a minute.
+type TopicStatus struct {
+	Name       string `json:"name"`
+	Subscribed bool   `json:"subscribed"`
+	// Peers counts the subscribers that the node has a link with.
+	Peers int `json:"peers"`
+	// Unsent counts the node's own posts that none of them has taken yet.
+	Unsent int `json:"unsent"`
 }
 
 // LateBlocks counts the blocks of BlockLatency that took over 1.5 s.

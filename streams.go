@@ -1,6 +1,7 @@
 package larkcast
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -80,6 +81,15 @@ func (n *Node) Providers(ctx context.Context, service string) (keys []Key, err e
 	if err := streams.CheckName(service); err != nil {
 		return nil, explained{err, ErrInvalid}
 	}
+	search, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.life, cancel)()
+	keys, err = n.findProviders(search, service)
+	return keys, cmp.Or(n.interrupted(ctx), err)
+}
+
+// findProviders also works while the node closes, when its last posts may still need a subscriber.
+func (n *Node) findProviders(ctx context.Context, service string) (keys []Key, err error) {
 	found := make(chan []Key, 1)
 	if closed := n.driver.Do(func() { err = n.core.Providers.Find(service, func(keys []Key) { found <- keys }) }); closed != nil {
 		return nil, closed
@@ -89,9 +99,8 @@ func (n *Node) Providers(ctx context.Context, service string) (keys []Key, err e
 	select {
 	case keys = <-found:
 	case <-ctx.Done():
-	case <-n.life.Done():
 	}
-	return keys, n.interrupted(ctx)
+	return keys, ctx.Err()
 }
 
 func (n *Node) newStreams() *streams.Host {

@@ -3,9 +3,9 @@ info:
   title: What a Larkcast node asks of its application
   version: "1"
   description: >-
-    The application serves these paths, at the addresses in the node's settings judge_blocks, judge_votes, signer and serve. An answer
+    The application serves these paths, at the addresses in the node's settings judge_blocks, judge_votes, judge_topics, signer and serve. An answer
     in JSON has at most 64 KiB. Any other answer than those here is a failure: not_yet from a judge, and signer_failed from a signer.
-    sidecar.md and streams.md are the manual.
+    sidecar.md, streams.md and topics.md are the manual.
 
 paths:
   /v1/judge/blocks:
@@ -65,6 +65,26 @@ paths:
                     type: object
                     required: [voter, id, data]
                     properties: { voter: *hex, id: *hex, data: &bytes { type: string, format: byte } }
+      responses: *verdicts
+
+  /v1/judge/topics/{topic}:
+    post:
+      operationId: judgeMessages
+      summary: Judge a topic's messages, before they are passed on or delivered. Anybody may have posted them.
+      parameters: [{ name: topic, in: path, required: true, schema: { type: string } }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [messages]
+              properties:
+                messages:
+                  type: array
+                  minItems: 1
+                  maxItems: 64
+                  items: { type: object, required: [id, from, data], properties: { id: *hex, from: *hex, data: *bytes } }
       responses: *verdicts
 
   /v1/sign:

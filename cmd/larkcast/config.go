@@ -90,7 +90,7 @@ func parseConfig(text []byte, dir string) (map[string]any, error) {
 			if !filepath.IsAbs(path) && !strings.HasPrefix(path, "~/") {
 				value = filepath.Join(dir, path)
 			}
-		case "judge-blocks", "judge-votes", "signer", "serve":
+		case "judge-blocks", "judge-votes", "judge-topics", "signer", "serve":
 			if socket, ok := strings.CutPrefix(path, callback.UnixPrefix); ok && socket != "" && !filepath.IsAbs(socket) {
 				value = callback.UnixPrefix + filepath.Join(dir, socket)
 			}

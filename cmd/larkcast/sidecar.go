@@ -27,9 +27,12 @@ type Sidecar struct {
 
 	Services []string `env:"LARKCAST_SERVICES" toml:"services" placeholder:"NAME" help:"Offer these services to other nodes. Repeatable."`
 	Serve    string   `env:"LARKCAST_SERVE" toml:"serve" placeholder:"ADDRESS" help:"Have their requests answered by the program at unix:PATH, or a loopback IP:PORT."`
+
+	Topics      []string `env:"LARKCAST_TOPICS" toml:"topics" placeholder:"NAME" help:"Subscribe to these topics. Repeatable."`
+	JudgeTopics string   `env:"LARKCAST_JUDGE_TOPICS" toml:"judge_topics" placeholder:"ADDRESS" help:"Ask the application at unix:PATH, or a loopback IP:PORT, about each of their messages before it is passed on."`
 }
 
-// configure gives a node its judges, signers and services, and returns the most connections that they open.
+// configure gives a node its judges, signers, services and topics, and returns the most connections that they open.
 func (s *Sidecar) configure(d *daemon.Config) (connections int, err error) {
 	c := &d.Node
 	c.Judges.Parallel = cmp.Or(s.JudgeParallel, larkcast.DefaultJudgeParallel)
@@ -49,6 +52,17 @@ func (s *Sidecar) configure(d *daemon.Config) (connections int, err error) {
 	}
 	if judge := at("judge_votes", s.JudgeVotes, c.Judges.Parallel); judge != nil {
 		c.Judges.Votes = judge.JudgeVotes
+	}
+	if s.JudgeTopics != "" && len(s.Topics) == 0 {
+		return 0, errors.New("judge_topics has nothing to judge: give topics too")
+	}
+	d.Topics = map[string]larkcast.TopicConfig{}
+	for _, name := range s.Topics {
+		var topic larkcast.TopicConfig
+		if judge := at("judge_topics", s.JudgeTopics, c.Judges.Parallel); judge != nil {
+			topic.Judge = judge.TopicJudge(name)
+		}
+		d.Topics[name] = topic
 	}
 	if (s.Serve != "") != (len(s.Services) > 0) {
 		return 0, errors.New("services and serve go together: give both, or neither")

@@ -15,34 +15,53 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
-func TestThePythonOfTheManualServesAndCallsARequest(t *testing.T) {
-	t.Parallel()
+// page is a page of the manual, and a folder that has its Python programs.
+type page struct {
+	t    *testing.T
+	text []byte
+	dir  string
+}
+
+func newPage(t *testing.T, name string) page {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip(err)
 	}
-	manual, err := os.ReadFile("../../docs/streams.md")
+	text, err := os.ReadFile("../../docs/" + name)
 	must(t, err)
 	dir := t.TempDir()
-	for _, program := range regexp.MustCompile("(?s)```python\n(# (\\w+\\.py).*?)```").FindAllSubmatch(manual, -1) {
+	for _, program := range regexp.MustCompile("(?s)```python\n(# (\\w+\\.py).*?)```").FindAllSubmatch(text, -1) {
 		must(t, os.WriteFile(filepath.Join(dir, string(program[2])), program[1], 0o600))
 	}
-	command := func(name string, arguments ...string) *exec.Cmd {
-		c := exec.Command(name, arguments...)
-		c.Dir = dir
-		return c
-	}
-	m := nodetest.New(t, 2).Members
-	server, caller := m[0].Config, m[1].Config
-	node := func(c larkcast.Config, flags ...string) {
-		background(t, command("larkcast", append([]string{"node", "--no-port-mapping", "--data", c.DataDir, "--network", c.NetworkFile, "--listen", c.Listen}, flags...)...))
-	}
-	node(server, strings.Fields(string(regexp.MustCompile(`--services .*`).Find(manual)))...)
-	node(caller, "--bootstrap", server.Listen)
-	background(t, command("python3", "server.py", "app.sock"))
+	return page{t, text, dir}
+}
 
+func (p page) command(name string, arguments ...string) *exec.Cmd {
+	c := exec.CommandContext(nodetest.Context(p.t), name, arguments...)
+	c.Dir = p.dir
+	return c
+}
+
+// flagsFrom returns the first line that has a flag, from there on.
+func (p page) flagsFrom(flag string) []string {
+	return strings.Fields(string(regexp.MustCompile(flag + " .*").Find(p.text)))
+}
+
+func (p page) node(c larkcast.Config, flags ...string) {
+	background(p.t, p.command("larkcast", append([]string{"node", "--no-port-mapping", "--data", c.DataDir, "--network", c.NetworkFile, "--listen", c.Listen}, flags...)...))
+}
+
+func TestThePythonOfTheManualServesAndCallsARequest(t *testing.T) {
+	t.Parallel()
+	page, m := newPage(t, "streams.md"), nodetest.New(t, 2).Members
+	server, caller := m[0].Config, m[1].Config
+	page.node(server, page.flagsFrom("--services")...)
+	page.node(caller, "--bootstrap", server.Listen)
+	background(t, page.command("python3", "server.py", "app.sock"))
+
+	var err error
 	var printed []byte
 	nodetest.Until(t, "an answer", func() bool {
-		printed, err = command("python3", "client.py", caller.DataDir).Output()
+		printed, err = page.command("python3", "client.py", caller.DataDir).Output()
 		return err == nil
 	})
 	key, err := larkcast.Init(caller.DataDir)

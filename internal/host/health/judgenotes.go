@@ -21,5 +21,5 @@ func judgeNotes(judges []Judge) []Note {
 	if text == "" {
 		return nil
 	}
-	return []Note{{"judge_failing", text + "Without a verdict, blocks wait and votes expire."}}
+	return []Note{{"judge_failing", text + "Without a verdict, blocks wait and votes and messages expire."}}
 }

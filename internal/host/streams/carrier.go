@@ -17,6 +17,8 @@ const (
 	peerQueue = 48
 	// inQueue is how many packets wait for QUIC.
 	inQueue = 1024
+	// countWithin is how long a count may wait for a flush.
+	countWithin = 100 * time.Millisecond
 )
 
 // remote is one session with a peer, and the address by which QUIC knows it. The host's mutex guards what changes.
@@ -27,6 +29,9 @@ type remote struct {
 	end  context.CancelFunc
 
 	pending     []wire.Message // not yet with the core
+	released    bool           // the carrier's next flush takes them
+	holds       int            // calls of Gather whose time has not passed
+	gatherers   int            // connections that have made one
 	unsent      int
 	room        sync.Cond
 	connections int // in either direction, handshakes included
@@ -113,6 +118,7 @@ type carrier struct {
 	life    context.Context
 	end     context.CancelFunc
 	stopped chan struct{}
+	counted *time.Timer
 
 	// The host's mutex guards these.
 	pending []*remote
@@ -124,6 +130,7 @@ func (c *carrier) open(h *Host) {
 		host: h, in: make(chan packet, inQueue), work: make(chan struct{}, 1), stopped: make(chan struct{}), counts: map[env.Counter]int{},
 	}
 	c.life, c.end = context.WithCancel(context.Background())
+	c.counted = time.AfterFunc(countWithin, c.wake)
 	go func() {
 		defer close(c.stopped)
 		for {
@@ -150,13 +157,33 @@ func (c *carrier) count(name env.Counter) {
 	c.wake()
 }
 
+// Count adds to one of the node's counters, without waiting for the core.
+func (h *Host) Count(name env.Counter, n int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n > 0 && h.start() == nil {
+		if len(h.carrier.counts) == 0 {
+			h.carrier.counted.Reset(countWithin)
+		}
+		h.carrier.counts[name] += n
+	}
+}
+
+// release has a remote's pending packets go to the core. The caller holds the host's mutex.
+func (c *carrier) release(r *remote) {
+	if len(r.pending) > 0 && !r.released {
+		c.pending, r.released = append(c.pending, r), true
+		c.wake()
+	}
+}
+
 // flush runs on the core's goroutine.
 func (c *carrier) flush() {
 	h := c.host
 	h.mu.Lock()
 	remotes, runs := c.pending, make([][]wire.Message, len(c.pending))
 	for i, r := range remotes {
-		runs[i], r.pending = r.pending, nil
+		runs[i], r.pending, r.released = r.pending, nil, false
 	}
 	for name, n := range c.counts {
 		h.config.Count(name, n)
@@ -214,12 +241,10 @@ func (c *carrier) WriteTo(b []byte, addr net.Addr) (int, error) {
 		to.room.Wait()
 	}
 	if c.carries(to) {
-		if len(to.pending) == 0 {
-			c.pending = append(c.pending, to)
-			c.wake()
-		}
 		to.pending = append(to.pending, m)
-		to.unsent++
+		if to.unsent++; !to.gathering() {
+			c.release(to)
+		}
 	}
 	return len(b), nil
 }

@@ -25,6 +25,7 @@ type connection struct {
 	remote  *remote
 	meter   *meter
 	evicted bool
+	gathers bool      // one of its streams has called Gather
 	streams int       // that this end has not closed
 	heard   time.Time // when a stream was last opened or a keepalive sent, which the peer then also saw
 	window  uint64    // beyond the first

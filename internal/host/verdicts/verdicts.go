@@ -8,8 +8,6 @@ package verdicts
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -23,7 +21,7 @@ const (
 	Timeout = 2 * time.Second
 	// What waits is shared among the free calls, in batches between these sizes. Smaller ones spread the work
 	// better and cost more calls. The largest lets a judge take 30 ms an item.
-	minBatch, MaxBatch = 8, 64
+	MinBatch, MaxBatch = 8, 64
 	// maxQueued bounds the items that wait for a call, and maxKnown those whose state is remembered.
 	maxQueued, maxKnown = 1 << 13, 1 << 16
 	// maxWait is how long an item waits for a call. An overloaded judge would otherwise see only votes that have expired.
@@ -32,13 +30,6 @@ const (
 	forgetAfter = 2 * time.Second
 	// An item rests for firstPause after its first NotYet, and for failedPause after a call that failed.
 	firstPause, failedPause = 20 * time.Millisecond, 500 * time.Millisecond
-	// faultMemory is how long a failure is reported.
-	faultMemory = 5 * time.Second
-)
-
-var (
-	errSilent = fmt.Errorf("it gave no answer within %v", Timeout)
-	errBehind = errors.New("it does not keep up")
 )
 
 // Config is what a Queue needs. K names an item, and T is what the judge sees of it.
@@ -65,8 +56,7 @@ type Queue[K comparable, T any] struct {
 	// changed is closed, and replaced, whenever items are settled.
 	changed chan struct{}
 	swept   time.Time
-	fault   error
-	faultAt time.Time
+	faults  Faults
 }
 
 // state is what is known of one item.
@@ -104,7 +94,7 @@ func (q *Queue[K, T]) Ask(keys []K, item func(i int) T, patience time.Duration) 
 			continue
 		}
 		if len(q.waiting) == maxQueued || s == nil && len(q.known) == maxKnown {
-			q.fail(errBehind)
+			q.faults.Add(ErrBehind)
 			continue
 		}
 		if s == nil {
@@ -126,21 +116,7 @@ func (q *Queue[K, T]) Ask(keys []K, item func(i int) T, patience time.Duration) 
 }
 
 // Fault returns why the judge has lately left an item without a verdict, or nil.
-func (q *Queue[K, T]) Fault() error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if time.Since(q.faultAt) > faultMemory {
-		return nil
-	}
-	return q.fault
-}
-
-// fail keeps the judge's own failure over the backlog that follows from it.
-func (q *Queue[K, T]) fail(err error) {
-	if !errors.Is(err, errBehind) || time.Since(q.faultAt) > faultMemory/2 {
-		q.fault, q.faultAt = err, time.Now()
-	}
-}
+func (q *Queue[K, T]) Fault() error { return q.faults.Latest() }
 
 func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
 	s := q.known[key]
@@ -152,7 +128,7 @@ func (q *Queue[K, T]) collect(key K, now time.Time) judge.Verdict {
 		delete(q.known, key)
 	} else if s.open && now.Sub(s.since) > maxWait+Timeout { // the judge ignores its context
 		s.verdict = judge.NotYet
-		q.fail(errSilent)
+		q.faults.Add(errSilent)
 	}
 	return s.verdict
 }
@@ -164,7 +140,7 @@ func (q *Queue[K, T]) sweep(now time.Time) {
 		stale++
 	}
 	if stale > 0 {
-		q.settle(q.take(stale), nil, errBehind)
+		q.settle(q.take(stale), nil, ErrBehind)
 	}
 	if now.Sub(q.swept) > forgetAfter/2 {
 		q.swept = now
@@ -201,7 +177,7 @@ func (q *Queue[K, T]) await(states []*state, patience time.Duration) {
 }
 
 func (q *Queue[K, T]) startCalls() {
-	for q.calls < q.Parallel && q.starting*minBatch < len(q.waiting) {
+	for q.calls < q.Parallel && q.starting*MinBatch < len(q.waiting) {
 		q.calls++
 		q.starting++
 		go q.work()
@@ -214,7 +190,7 @@ func (q *Queue[K, T]) work() {
 	defer q.mu.Unlock()
 	q.starting--
 	for len(q.waiting) > 0 && q.life.Err() == nil {
-		batch := q.take(min(len(q.waiting), MaxBatch, max(minBatch, len(q.waiting)/q.Parallel)))
+		batch := q.take(BatchSize(len(q.waiting), q.Parallel))
 		q.mu.Unlock()
 		q.judge(batch)
 		q.mu.Lock()
@@ -238,20 +214,7 @@ func (q *Queue[K, T]) call(batch []request[T]) ([]judge.Verdict, error) {
 	for i, r := range batch {
 		items[i] = r.item
 	}
-	ctx, cancel := context.WithTimeout(q.life, Timeout)
-	defer cancel()
-	verdicts, err := q.Judge(ctx, items)
-	switch {
-	case err != nil && ctx.Err() != nil:
-		return nil, errSilent
-	case err != nil:
-		return nil, err
-	case len(verdicts) != len(batch):
-		return nil, fmt.Errorf("it gave %d verdicts for a batch of %d", len(verdicts), len(batch))
-	case slices.Max(verdicts) > judge.NotYet:
-		return nil, fmt.Errorf("%d is no verdict", slices.Max(verdicts))
-	}
-	return verdicts, nil
+	return Call(q.life, q.Judge, items)
 }
 
 // settle records the judge's verdicts, or NotYet for all if there is an error.
@@ -266,7 +229,7 @@ func (q *Queue[K, T]) settle(batch []request[T], verdicts []judge.Verdict, err e
 		}
 	}
 	if err != nil {
-		q.fail(err)
+		q.faults.Add(err)
 	}
 	close(q.changed)
 	q.changed = make(chan struct{})

@@ -38,6 +38,13 @@ func (a *Application) JudgeVotes(ctx context.Context, votes []larkcast.Vote) ([]
 	return call(ctx, a, "/v1/judge/votes", map[string][]larkcast.Vote{"votes": bare}, parseVerdicts)
 }
 
+// TopicJudge returns a [larkcast.TopicConfig.Judge].
+func (a *Application) TopicJudge(topic string) func(context.Context, []larkcast.Message) ([]larkcast.Verdict, error) {
+	return func(ctx context.Context, messages []larkcast.Message) ([]larkcast.Verdict, error) {
+		return call(ctx, a, "/v1/judge/topics/"+topic, map[string][]larkcast.Message{"messages": messages}, parseVerdicts)
+	}
+}
+
 // parseVerdicts reads names as strings, so that a null is an error and not the zero Verdict, which accepts.
 func parseVerdicts(text []byte) ([]larkcast.Verdict, error) {
 	var answer struct {

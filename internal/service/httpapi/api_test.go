@@ -118,7 +118,7 @@ func (c *caller) refused(line, body string, status int, code string) object {
 
 var eventSchemas = map[string]string{
 	"start": "StartEvent", "block": "BlockEvent", "sibling": "BlockEvent",
-	"conflict": "ConflictEvent", "gap": "GapEvent", "vote": "VoteEvent",
+	"conflict": "ConflictEvent", "gap": "GapEvent", "vote": "VoteEvent", "message": "MessageEvent",
 }
 
 // stream opens an event stream. Each call of the result reads one event, which must have the name.
@@ -228,6 +228,8 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 	if text := c.call("GET /metrics", "", 200); !bytes.Contains(text, []byte("\nlarkcast_saved_blocks_total 2\n")) {
 		t.Fatalf("the metrics are %s", text)
 	}
+
+	tryTopics(c, m)
 
 	c.header.Set("Last-Event-ID", checkpoint) // as a browser sends it, beside the URL that it began with
 	equal(t, c.stream("/v1/events/blocks?after=" + origin)("block")["seq"], 2)

@@ -82,8 +82,23 @@ func tooLarge(what string, limit int64) error {
 	return &Problem{Code: "too_large", Message: fmt.Sprintf("a %s holds at most %d bytes", what, limit)}
 }
 
-// maxJSON bounds a request that has no limit of its own, and so a batch of votes.
+// maxJSON bounds a request that has no limit of its own, and so a batch of votes or messages.
 const maxJSON = 4 << 20
+
+// itemOverhead is the bytes that each vote or message of a batch takes in memory, beyond its data.
+const itemOverhead = 64
+
+// readBatch parses a body that holds a list of base64 texts.
+func readBatch(r *http.Request, what string, into any) error {
+	body, err := readBody(r, what, maxJSON)
+	if err != nil {
+		return err
+	}
+	if !charge(r, int64(2*len(body)+itemOverhead*bytes.Count(body, []byte{','}))) {
+		return errNoRoom
+	}
+	return parseJSON(body, into)
+}
 
 // parseJSON refuses a field that is unknown or given twice, since the sender meant something by it.
 func parseJSON(body []byte, into any, rules ...strictjson.Rule) error {

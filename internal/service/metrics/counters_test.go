@@ -16,7 +16,7 @@ var counterName = regexp.MustCompile(`"(drop_\w*[a-z])"|(?:\.Count\(|\.Add\(|Cou
 
 func TestEveryCounterIsDeclared(t *testing.T) {
 	names := []string{"drop_block_rate", "drop_block_share"} // the core puts these together
-	for _, match := range counterName.FindAllStringSubmatch(source(t, "internal/core", "internal/env", "internal/host/streams"), -1) {
+	for _, match := range counterName.FindAllStringSubmatch(source(t, "internal/core", "internal/env", "internal/host/streams", "internal/host/topics"), -1) {
 		names = append(names, match[1]+match[2])
 	}
 	slices.Sort(names)

@@ -1,0 +1,201 @@
+package topics
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"os"
+	"time"
+)
+
+const (
+	// A topic's links take turns to write, one in writeEvery after a burst, so that a busy topic costs few sends.
+	// None waits for longer than longestTurn.
+	writeEvery, writeBurst, longestTurn = 12 * time.Millisecond, 16, 250 * time.Millisecond
+	// packTime is how long QUIC is given to make packets of a write.
+	packTime = 5 * time.Millisecond
+	// fullWrite ends a write, which then gains nothing by waiting for its turn. A lower rank waits behind at most this and one message.
+	fullWrite = 32 << 10
+	// stallLimit is how long a peer may leave a write unread, or send none of what it was asked for.
+	stallLimit = 20 * time.Second
+	// maxOffers is the most offers without an answer that fit in a window, and maxOwed more than a peer's windows let it ask for.
+	maxOffers, maxOwed = window / (smallestBound + overhead), 2 * window / (smallestBound + overhead)
+)
+
+// link is the stream to one neighbour.
+type link struct {
+	*account
+	conn        Conn
+	dialed      bool
+	bit, serial uint64
+	life        context.Context
+	end         context.CancelFunc
+
+	subscriber bool      // the peer has said that it is
+	told       bool      // this node has said so
+	progress   time.Time // when the peer last sent a body, or owed none
+	lanes      [ranks]lane
+}
+
+// lane is one rank of a link. Answers come in the order of the offers, and bodies in the order in which they were asked for.
+type lane struct {
+	// To the peer:
+	next    uint64      // the number on the rank's shelf of the next message to offer
+	offered ledger[tag] // and not answered
+	owed    queue[tag]
+	// From the peer:
+	offers   queue[tag] // not answered
+	asks     []tag      // not written
+	awaited  queue[tag] // asks included
+	loudness loudness
+}
+
+// read handles a link's frames until it ends.
+func (t *Topic) read(l *link) {
+	for r := bufio.NewReader(l.conn); ; {
+		f, err := readFrame(r)
+		var m Message
+		if len(f.body) > 0 {
+			m = newMessage(l.conn.Peer(), f.body)
+		}
+		t.mu.Lock()
+		if err = errors.Join(err, l.life.Err()); err == nil {
+			err = t.handle(l, f, m)
+		}
+		if err != nil {
+			t.unlink(l)
+		}
+		t.mu.Unlock()
+		if errors.Is(err, errProtocol) {
+			t.Count("drop_topic_malformed", 1)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// handle takes a frame, and the message in it if it has one.
+func (t *Topic) handle(l *link, f frame, m Message) error {
+	lane := &l.lanes[f.rank]
+	switch f.kind {
+	case kindSubscribe:
+		l.subscriber = true
+	case kindOffer:
+		if !l.told || len(lane.offers)+len(f.tags) > maxOffers {
+			return errProtocol
+		}
+		lane.offers.push(f.tags...)
+	case kindAnswer:
+		if len(f.wanted) > len(lane.offered.items) {
+			return errProtocol
+		}
+		for _, wanted := range f.wanted {
+			if name := lane.offered.pop(); wanted {
+				lane.owed.push(name)
+			} else {
+				t.posts.sent(name)
+			}
+		}
+	case kindAsk:
+		lane.owed.push(f.tags...)
+	case kindBody:
+		return t.onBody(l, f.rank, m)
+	default:
+		return nil // of a later release
+	}
+	owed := 0
+	for r := range l.lanes {
+		owed += len(l.lanes[r].owed)
+	}
+	if signal(l.wake); owed > maxOwed {
+		return errProtocol
+	}
+	return nil
+}
+
+// write sends what a link has to say, until it ends.
+func (t *Topic) write(l *link) {
+	for full := false; ; {
+		if !full && !t.awaitTurn(l) {
+			return
+		}
+		t.mu.Lock()
+		b, leaving := t.compose(l), t.leaving
+		t.mu.Unlock()
+		if len(b) > 0 {
+			_ = l.conn.SetWriteDeadline(time.Now().Add(stallLimit)) // if it fails, so does the write
+			if _, err := l.conn.Write(b); errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Count("drop_topic_stalled_link", 1)
+				l.end()
+				return
+			} else if err != nil {
+				l.end()
+				return
+			}
+		}
+		if full = len(b) >= fullWrite; leaving && !full {
+			_ = l.conn.CloseWrite() // the read shows how that went
+			return
+		}
+	}
+}
+
+// awaitTurn waits until a link has something to write, and may. QUIC's acknowledgements wait with it, to share its send.
+func (t *Topic) awaitTurn(l *link) bool {
+	select {
+	case <-l.wake:
+	case <-l.life.Done():
+		return false
+	}
+	t.mu.Lock()
+	now := time.Now()
+	wait := min(max(t.nextWrite.Sub(now), -writeBurst*writeEvery), longestTurn)
+	t.nextWrite = now.Add(wait + writeEvery)
+	t.mu.Unlock()
+	l.conn.Gather(max(wait, 0) + packTime)
+	return sleep(l.life, wait)
+}
+
+// compose returns a link's next write.
+func (t *Topic) compose(l *link) (b []byte) {
+	select {
+	case <-l.wake:
+	default:
+	}
+	if t.subscribed && !l.told {
+		b, l.told = frame{kind: kindSubscribe}.appendTo(b), true
+	}
+	for r := range rank(ranks) {
+		b = t.appendRequests(b, l, r)
+	}
+	// A link that is behind with its bodies offers nothing more of that rank, so the peer turns to those with room.
+	for r := range rank(ranks) {
+		for lane := &l.lanes[r]; len(lane.owed) > 0 && len(b) < fullWrite; {
+			f := frame{kind: kindBody, rank: r}
+			if e := t.store.held[lane.owed.pop()]; e != nil && e.accepted {
+				f.body = e.Data
+				t.posts.sent(e.tag)
+			}
+			b = f.appendTo(b)
+		}
+		if len(b) < fullWrite && l.subscriber {
+			b = t.appendOffers(b, l, r)
+		}
+	}
+	return b
+}
+
+func (t *Topic) appendOffers(b []byte, l *link, r rank) []byte {
+	var tags []tag
+	for lane, shelf := &l.lanes[r], &t.store.fresh[r]; lane.next < shelf.end() && lane.offered.bytes < window; lane.next++ {
+		if e := shelf.at(lane.next); !e.holders.has(l) {
+			lane.offered.push(e.tag)
+			tags = append(tags, e.tag)
+		}
+	}
+	if len(tags) == 0 {
+		return b
+	}
+	return frame{kind: kindOffer, rank: r, tags: tags}.appendTo(b)
+}

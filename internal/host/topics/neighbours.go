@@ -1,0 +1,188 @@
+package topics
+
+import (
+	"bytes"
+	"context"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/host/streams"
+)
+
+const (
+	// A node dials wantDialed subscribers, so it has twice as many neighbours on average.
+	wantDialed = 4
+	// Links that peers have opened: in all, and from one origin. With those dialed they fit a linkSet.
+	maxAccepted, originAccepted = 56, 8
+	// A node that lacks links searches at pauses that double between these, or up to lonelyPause while it has none.
+	firstSearchPause, lonelyPause, lastSearchPause = 250 * time.Millisecond, 2 * time.Second, 8 * time.Second
+	// About every rotateEvery a node replaces its oldest dialed link. That joins the halves of a healed partition.
+	rotateEvery = time.Minute
+	// dialStagger is how long a dial runs before the next one begins beside it.
+	dialStagger = 250 * time.Millisecond
+)
+
+// neighbours is a topic's links.
+type neighbours struct {
+	links  []*link // oldest first
+	bits   uint64  // that they have
+	serial uint64  // of the newest link there has been
+	lost   chan struct{}
+}
+
+func (n *neighbours) where(match func(*link) bool) []*link {
+	return slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return !match(l) })
+}
+
+// linkSet is a set of links. Their bits are used again, so it notes which links there were when it last changed.
+type linkSet struct{ bits, serial uint64 }
+
+func (s linkSet) has(l *link) bool { return s.bits&l.bit != 0 && l.serial <= s.serial }
+
+func (n *neighbours) add(s *linkSet, l *link) {
+	for i := len(n.links) - 1; i >= 0 && n.links[i].serial > s.serial; i-- {
+		s.bits &^= n.links[i].bit
+	}
+	s.bits, s.serial = s.bits|l.bit, n.serial
+}
+
+// link makes a stream a link, if there is a place for it.
+func (t *Topic) link(c Conn, dialed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := &t.neighbours
+	l := &link{conn: c, dialed: dialed, account: &account{origin: c.Origin(), wake: make(chan struct{}, 1), useful: time.Now()}}
+	surplus := t.displacedBy(l)
+	if surplus == l || t.leaving || t.life.Err() != nil {
+		c.Abort(streams.ErrPeerBusy)
+		return
+	} else if surplus != nil {
+		t.unlink(surplus)
+	}
+	n.serial++
+	l.bit, l.serial = 1<<bits.TrailingZeros64(^n.bits), n.serial
+	n.links, n.bits = append(n.links, l), n.bits|l.bit
+	for r := range l.lanes {
+		l.lanes[r].next = t.store.fresh[r].first
+	}
+	l.life, l.end = context.WithCancel(t.life)
+	context.AfterFunc(l.life, func() { c.Abort(nil) })
+	signal(l.wake)
+	t.running.Go(func() { t.read(l) })
+	t.running.Go(func() { t.write(l) })
+}
+
+// displacedBy returns the link that must go if a new one is to stay, which may be the new one, or nil.
+func (t *Topic) displacedBy(l *link) *link {
+	n, peer := &t.neighbours, l.conn.Peer()
+	if same := n.where(func(o *link) bool { return o.conn.Peer() == peer }); len(same) > 0 {
+		// When two nodes dial each other, both keep the lower key's link.
+		if same[0].dialed != l.dialed && l.dialed != (bytes.Compare(t.Self[:], peer[:]) < 0) {
+			return l
+		}
+		t.unlink(same[0])
+	}
+	alike := n.where(func(o *link) bool { return o.dialed == l.dialed })
+	if l.dialed && len(alike) == wantDialed {
+		return alike[0]
+	} else if l.dialed {
+		return nil
+	}
+	if near := n.where(func(o *link) bool { return !o.dialed && o.origin == l.origin }); len(near) == originAccepted {
+		t.Count("drop_topic_link", 1)
+		return l
+	} else if len(alike) == maxAccepted {
+		t.Count("drop_topic_link", 1)
+		return slices.MinFunc(alike, func(a, b *link) int { return a.useful.Compare(b.useful) })
+	}
+	return nil
+}
+
+// unlink ends a link, unless that is done, and asks others for what it owed.
+func (t *Topic) unlink(l *link) {
+	n := &t.neighbours
+	i := slices.Index(n.links, l)
+	if i < 0 {
+		return
+	}
+	l.end()
+	n.links, n.bits = slices.Delete(n.links, i, i+1), n.bits&^l.bit
+	for r := range l.lanes {
+		for _, name := range l.lanes[r].awaited {
+			t.pullFailed(name, l, time.Now())
+		}
+	}
+	signal(n.lost)
+}
+
+// census returns how many links match.
+func (t *Topic) census(match func(*link) bool) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.neighbours.where(match))
+}
+
+func (t *Topic) lacking() int { return wantDialed - t.census(func(l *link) bool { return l.dialed }) }
+
+// keepLinked dials subscribers for as long as the topic lasts.
+func (t *Topic) keepLinked() {
+	for pause := firstSearchPause; ; {
+		t.dialSome(max(1, t.lacking()))
+		if !sleep(t.life, firstSearchPause) { // in which a peer with no room ends its link
+			return
+		}
+		wait := rotateEvery/2 + rand.N(rotateEvery)
+		if t.census(func(*link) bool { return true }) == 0 {
+			pause = min(pause, lonelyPause)
+		}
+		if t.lacking() > 0 {
+			wait, pause = pause-firstSearchPause, min(2*pause, lastSearchPause)
+		} else {
+			pause = firstSearchPause
+		}
+		for timeout, due := time.After(wait), false; !due; {
+			select {
+			case <-t.neighbours.lost:
+				due = t.lacking() > 0
+			case <-timeout:
+				due = true
+			case <-t.life.Done():
+				return
+			}
+		}
+	}
+}
+
+// dialSome searches for subscribers, and dials them in turn until so many have answered.
+func (t *Topic) dialSome(count int) {
+	service := ServicePrefix + t.name
+	keys, _ := t.Providers(t.life, service) // a search that fails is made again, like one that finds nobody
+	ctx, cancel := context.WithCancel(t.life)
+	defer cancel()
+	answered := make(chan bool, len(keys))
+	for open := 0; count > 0 && (open > 0 || len(keys) > 0) && ctx.Err() == nil; {
+		if len(keys) > 0 {
+			key := keys[0]
+			if keys = keys[1:]; t.census(func(l *link) bool { return l.conn.Peer() == key }) > 0 {
+				continue
+			}
+			open++
+			t.running.Go(func() {
+				c, err := t.Dial(ctx, key, service)
+				if err == nil {
+					t.link(c, true)
+				}
+				answered <- err == nil
+			})
+		}
+		select {
+		case ok := <-answered:
+			if open--; ok {
+				count--
+			}
+		case <-time.After(dialStagger):
+		}
+	}
+}

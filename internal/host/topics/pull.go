@@ -1,0 +1,199 @@
+package topics
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
+)
+
+const (
+	// window bounds what a neighbour has been asked for and the judge has not settled. A rank has reserve beyond that,
+	// less what lower ranks use. window also bounds a rank's offers that have no answer.
+	window, reserve = 512 << 10, 64 << 10
+	// Another neighbour is asked after patienceFactor times what a pull of that rank usually takes, within these bounds.
+	patienceFactor, leastPatience, mostPatience = 3, 500 * time.Millisecond, 4 * time.Second
+	// Beyond maxPulls, a pull that has failed does not wait for room at another neighbour.
+	maxPulls = 1 << 15
+)
+
+// account is the part of a link that its messages need until they are judged, which may be after it has ended.
+type account struct {
+	origin overlay.Origin
+	wake   chan struct{} // holds a token when the link may have something to write
+	used   [ranks]int    // of the window
+	full   bool          // an offer waits for room in it
+	useful time.Time     // when it began, or last brought a message that was accepted
+}
+
+func (a *account) hasRoom(r rank) bool {
+	all, ahead := 0, 0
+	for i, used := range a.used {
+		if all += used; rank(i) <= r {
+			ahead += used
+		}
+	}
+	return all < window || ahead < reserve
+}
+
+func (a *account) refund(r rank, name tag) {
+	if a.used[r] -= name.cost(); a.full {
+		a.full = false
+		signal(a.wake)
+	}
+}
+
+// pull is a message that has been asked for.
+type pull struct {
+	holders, asked linkSet
+	at             time.Time // when it was last asked for
+	rank           rank
+	waitsFor       uint8 // so many links
+}
+
+type pulls struct {
+	open  map[tag]*pull
+	usual [ranks]time.Duration // a moving mean of what accepted messages took to come
+}
+
+// appendRequests adds what a node asks of a neighbour in one rank. It answers offers for as long as the window has room.
+func (t *Topic) appendRequests(b []byte, l *link, r rank) []byte {
+	lane, now := &l.lanes[r], time.Now()
+	if len(lane.asks) > 0 {
+		b, lane.asks = frame{kind: kindAsk, rank: r, tags: lane.asks}.appendTo(b), nil
+	}
+	var wanted []bool
+	for len(lane.offers) > 0 {
+		name := lane.offers[0]
+		lacks := !t.noteHolder(name, l)
+		if lacks && !l.hasRoom(r) {
+			l.full = true
+			break
+		} else if lacks {
+			p := &pull{rank: r}
+			t.pulls.open[name] = p
+			t.neighbours.add(&p.holders, l)
+			t.await(name, p, l, now)
+		}
+		lane.offers.pop()
+		wanted = append(wanted, lacks)
+	}
+	if len(wanted) == 0 {
+		return b
+	}
+	return frame{kind: kindAnswer, rank: r, wanted: wanted}.appendTo(b)
+}
+
+// noteHolder notes that a neighbour has a message, and reports whether the node knows of that message.
+func (t *Topic) noteHolder(name tag, l *link) bool {
+	if e := t.store.held[name]; e != nil {
+		t.neighbours.add(&e.holders, l)
+		t.posts.sent(name)
+		return true
+	}
+	if p := t.pulls.open[name]; p != nil {
+		t.neighbours.add(&p.holders, l)
+		return true
+	}
+	_, seen := t.store.seen[name]
+	return seen
+}
+
+func (t *Topic) await(name tag, p *pull, l *link, now time.Time) {
+	if !l.owes() {
+		l.progress = now
+	}
+	l.lanes[p.rank].awaited.push(name)
+	l.used[p.rank] += name.cost()
+	t.neighbours.add(&p.asked, l)
+	p.waitsFor++
+	p.at = now
+}
+
+func (l *link) owes() bool {
+	for r := range l.lanes {
+		if len(l.lanes[r].awaited) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// askAnother turns to a neighbour that has offered a message and has not been asked. It gives the pull up if nobody is left.
+// It prefers those that this node chose, so that strangers cannot take turns at withholding.
+func (t *Topic) askAnother(name tag, p *pull, now time.Time) {
+	var best *link
+	untried := false
+	for _, l := range t.neighbours.links {
+		if p.holders.has(l) && !p.asked.has(l) {
+			if untried = true; l.hasRoom(p.rank) && (best == nil || l.betterThan(best, p.rank)) {
+				best = l
+			}
+		}
+	}
+	if best != nil {
+		t.await(name, p, best, now)
+		best.lanes[p.rank].asks = append(best.lanes[p.rank].asks, name)
+		signal(best.wake)
+		t.Count("topic_asked_again", 1)
+	} else if p.waitsFor == 0 && (!untried || len(t.pulls.open) > maxPulls || now.Sub(p.at) > stageTime) {
+		delete(t.pulls.open, name)
+		t.Count("drop_topic_pull", 1)
+	}
+}
+
+func (l *link) betterThan(other *link, r rank) bool {
+	if l.dialed != other.dialed {
+		return l.dialed
+	}
+	return l.used[r] < other.used[r]
+}
+
+// pullFailed notes that a neighbour will not send what it was asked for.
+func (t *Topic) pullFailed(name tag, l *link, now time.Time) {
+	if p := t.pulls.open[name]; p != nil && p.asked.has(l) && p.waitsFor > 0 {
+		if p.waitsFor--; p.waitsFor == 0 {
+			t.askAnother(name, p, now)
+		}
+	}
+}
+
+func (t *Topic) chasePulls(now time.Time) {
+	for _, l := range slices.Clone(t.neighbours.links) {
+		if l.owes() && now.Sub(l.progress) > stallLimit {
+			t.Count("drop_topic_stalled_link", 1)
+			t.unlink(l)
+		}
+	}
+	for name, p := range t.pulls.open {
+		patience := min(max(patienceFactor*t.pulls.usual[p.rank], leastPatience), mostPatience)
+		if p.waitsFor == 0 || p.holders != p.asked && now.Sub(p.at) > patience {
+			t.askAnother(name, p, now)
+		}
+	}
+}
+
+// onBody takes the next message that a neighbour owes in a rank, or an empty one if it no longer has that.
+func (t *Topic) onBody(l *link, r rank, m Message) error {
+	lane, now, gone := &l.lanes[r], time.Now(), len(m.Data) == 0
+	if len(lane.awaited) == len(lane.asks) || !gone && tagOf(m) != lane.awaited[0] {
+		return errProtocol
+	}
+	name := lane.awaited.pop()
+	l.progress = now
+	if gone {
+		l.refund(r, name)
+		t.pullFailed(name, l, now)
+		return nil
+	}
+	p := t.pulls.open[name]
+	if p == nil {
+		l.refund(r, name)
+		t.Count("drop_topic_duplicate", 1)
+		return nil
+	}
+	delete(t.pulls.open, name)
+	e := &entry{Message: m, tag: name, rank: max(r, lane.loudness.add(now, m.cost()/relayedPosters)), holders: p.holders, since: now}
+	t.submit(&candidate{entry: e, from: l.account, lane: r, took: now.Sub(p.at)}, now)
+	return nil
+}

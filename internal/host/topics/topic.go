@@ -1,0 +1,194 @@
+package topics
+
+import (
+	"context"
+	"crypto/sha256"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+)
+
+const (
+	// tickEvery is how often a topic looks for what is overdue.
+	tickEvery = 100 * time.Millisecond
+	// idleFor is how long a node that does not subscribe keeps its links after its last post.
+	idleFor = time.Minute
+	// CloseWait is how long closing a topic waits for the node's own posts to get out.
+	CloseWait = 2 * time.Second
+	// A node posts postRate bytes a second, and has up to maxUnsent that no neighbour has taken, each for up to unsentFor.
+	postRate, maxUnsent, unsentFor = 4 << 20, 1 << 20, 30 * time.Second
+)
+
+// Message is what was posted on a topic.
+type Message struct {
+	// ID is the SHA-256 of Data.
+	ID ident.Hash `json:"id"`
+	// From is the neighbour that passed it on, or this node for its own post. It says nothing of the author.
+	From ident.Key `json:"from"`
+	// Data is shared with the node: it may be kept, but never changed.
+	Data []byte `json:"data"`
+}
+
+func newMessage(from ident.Key, data []byte) Message {
+	return Message{ID: sha256.Sum256(data), From: from, Data: data}
+}
+
+func (m Message) cost() int { return len(m.Data) + overhead }
+
+// Topic is a node's part in one topic, as a subscriber or only as a poster.
+type Topic struct {
+	*Config
+	host    *Host
+	name    string
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+	opened  time.Time // last, under the host's mutex
+
+	// mu guards all below, the links and the readers. Nothing waits while it is held.
+	mu         sync.Mutex
+	subscribed bool // changes under the host's mutex too
+	leaving    bool
+	neighbours neighbours
+	nextWrite  time.Time
+	pulls      pulls
+	judging    judging
+	store      store
+	feed       feed
+	posts      posts
+}
+
+// posts is what the node itself has posted.
+type posts struct {
+	began    time.Time
+	budget   env.Bucket
+	loudness loudness
+	unsent   map[tag]time.Time // since when
+	bytes    int               // of those
+}
+
+func startTopic(h *Host, name string) *Topic {
+	t := &Topic{
+		Config: &h.config, host: h, name: name,
+		neighbours: neighbours{lost: make(chan struct{}, 1)},
+		pulls:      pulls{open: map[tag]*pull{}},
+		store:      store{held: map[tag]*entry{}, seen: map[tag]bool{}},
+		feed:       feed{readers: map[*Reader]struct{}{}},
+		posts:      posts{began: time.Now(), unsent: map[tag]time.Time{}},
+	}
+	t.life, t.end = context.WithCancel(context.Background())
+	t.running.Go(t.keepLinked)
+	t.running.Go(func() {
+		for sleep(t.life, tickEvery) && !h.retire(t, true) {
+			t.tick()
+		}
+		t.end()
+	})
+	return t
+}
+
+func (t *Topic) tick() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	t.expire(now)
+	t.chasePulls(now)
+	t.rejudge(now)
+}
+
+func (t *Topic) subscribe(listener net.Listener, judge Judge) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.subscribed, t.judging.judge = true, judge
+	for _, l := range t.neighbours.links {
+		signal(l.wake)
+	}
+	t.running.Go(func() {
+		<-t.life.Done()
+		listener.Close()
+	})
+	t.running.Go(func() {
+		for c, err := listener.Accept(); err == nil; c, err = listener.Accept() {
+			t.link(c.(Conn), false)
+		}
+	})
+}
+
+// post reports whether there was room for a message.
+func (t *Topic) post(m Message) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, now, name := &t.posts, time.Now(), tagOf(m)
+	if e := t.store.held[name]; e != nil && e.fresh {
+		return true
+	}
+	if p.bytes >= maxUnsent || !p.budget.Take(now.Sub(p.began), float64(m.cost()), postRate, maxUnsent) {
+		return false
+	}
+	delete(t.pulls.open, name)
+	p.unsent[name] = now
+	p.bytes += name.cost()
+	t.Count("topic_posted", 1)
+	t.accept(&entry{Message: m, tag: name, rank: p.loudness.add(now, m.cost())}, now)
+	return true
+}
+
+// sent notes that a message, if it is a post of this node's, need wait no longer.
+func (p *posts) sent(name tag) {
+	if _, waits := p.unsent[name]; waits {
+		delete(p.unsent, name)
+		p.bytes -= name.cost()
+	}
+}
+
+// accept is the one way in for a message that the application has posted or accepted.
+func (t *Topic) accept(e *entry, now time.Time) {
+	if !t.store.seen[e.tag] {
+		t.Count("topic_accepted", 1)
+		t.Count("topic_accepted_bytes", len(e.Data))
+		t.deliver(e.Message)
+	}
+	t.store.remember(e, true, now)
+	t.shelve(e, now)
+	t.makeRoom(now)
+}
+
+func (t *Topic) status() Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Status{
+		Name: t.name, Subscribed: t.subscribed, Unsent: len(t.posts.unsent),
+		Peers: len(t.neighbours.where(func(l *link) bool { return l.subscriber })),
+	}
+}
+
+// Close ends the topic, after up to CloseWait for the node's posts to reach a neighbour. It does not wait for the judge.
+func (t *Topic) Close() {
+	t.host.retire(t, false)
+	patience, cancel := context.WithTimeout(t.life, CloseWait)
+	defer cancel()
+	for !t.leave() && sleep(patience, writeEvery) {
+	}
+	t.end()
+	t.running.Wait()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.Count("drop_topic_unsent", len(t.posts.unsent))
+	clear(t.posts.unsent)
+}
+
+// leave has the links end once all posts are written, and reports whether they have. A peer ends its own only when it has read all.
+func (t *Topic) leave() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.leaving = len(t.posts.unsent) == 0; t.leaving {
+		for _, l := range t.neighbours.links {
+			signal(l.wake)
+		}
+	}
+	postedLately := time.Since(t.posts.loudness.at) < unsentFor
+	return t.leaving && (len(t.neighbours.links) == 0 || !postedLately)
+}

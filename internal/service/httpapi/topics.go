@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/larkcast/larkcast"
+)
+
+func (a api) post(w http.ResponseWriter, r *http.Request) error {
+	data, err := readBody(r, "message", larkcast.MaxMessageSize)
+	if err != nil {
+		return err
+	}
+	return a.postAll(w, r, data)
+}
+
+func (a api) postBatch(w http.ResponseWriter, r *http.Request) error {
+	var batch struct {
+		Messages [][]byte `json:"messages"`
+	}
+	if err := readBatch(r, "batch of messages", &batch); err != nil {
+		return err
+	} else if len(batch.Messages) == 0 {
+		return invalid(`the batch holds no messages: send {"messages": ["BASE64", ...]}`)
+	}
+	return a.postAll(w, r, batch.Messages...)
+}
+
+func (a api) postAll(w http.ResponseWriter, r *http.Request, messages ...[]byte) error {
+	wait, err := waitOf(r.Form, DefaultWait)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	if err := a.node.Post(ctx, r.PathValue("topic"), messages...); err != nil {
+		return stopping(r, err)
+	}
+	return reply(w, http.StatusAccepted, map[string]int{"accepted": len(messages)})
+}
+
+func (a api) messages(w http.ResponseWriter, r *http.Request) error {
+	stream, err := a.node.Messages(r.PathValue("topic"))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	return serveEvents(w, r, func(ctx context.Context, out *events) error {
+		messages, missed, err := stream.Next(ctx)
+		if missed > 0 {
+			out.add("missed", "", Missed{missed})
+		}
+		for _, m := range messages {
+			out.add("message", "", m)
+		}
+		return err
+	})
+}

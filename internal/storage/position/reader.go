@@ -112,6 +112,14 @@ func (r *Reader) Unsure(h *block.Header) bool {
 	return r.began < h.Seq && h.Seq < r.Seq && !own && !other && !r.Handed(Position{h.Producer, h.Seq, h.Hash})
 }
 
+// NamesBetween reports whether the position names a block from first to last, since its start: whether it can have Avoided any there.
+func (r *Reader) NamesBetween(first, last uint64) bool {
+	within := func(seq uint64) bool { return r.began < seq && first <= seq && seq <= last }
+	return within(r.Seq) || slices.ContainsFunc(r.branches, func(b *branch) bool {
+		return within(b.last) || slices.ContainsFunc(b.anchors, func(a anchor) bool { return within(a.seq) })
+	})
+}
+
 // namesAt reports whether an end or an anchor names a block, and whether one names another version of its number.
 func (r *Reader) namesAt(h *block.Header) (own, other bool) {
 	for _, b := range r.branches {

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/storage/store"
@@ -32,6 +34,20 @@ func TestALooseEndWithTheBodyOfItsRivalBecomesARecord(t *testing.T) {
 		st.Must(t, s.Prune(2*st.Retention))
 		if got, _ := s.ExpiredEnds(expired[0].Header.Producer); len(got) != want {
 			t.Errorf("block 4 of the %s branch left %d records, want %d", first, len(got), want)
+		}
+	}
+}
+
+func TestARestartMakesNoLooseEndsOfAKeyThatPauses(t *testing.T) {
+	disk, chain := memfs.New(), st.Chain(st.Alice, 15)
+	s, now := st.Open(t, disk), time.Duration(0)
+	st.Must(t, s.BeginAfter())
+	for burst := range slices.Chunk(chain, 3) {
+		st.Save(t, s, now, burst...)
+		now += st.Retention
+		st.Must(t, s.Prune(now))
+		if got := st.Open(t, disk.Clone()).LooseEnds(st.Alice); len(got) != 0 {
+			t.Errorf("a node that saw every block up to %d has %d loose ends", burst[2].Header.Seq, len(got))
 		}
 	}
 }

@@ -62,6 +62,9 @@ func (f *Follower) judgeExpired(l *lane) {
 			f.miss(l, end)
 		}
 	}
+	if older, ok := f.store.OlderLooseEnds(l.Producer); ok && !l.Settled(older.ID()) && l.NamesBetween(older.Header.Seq, older.Last) {
+		f.miss(l, older)
+	}
 	l.expired.ahead = slices.DeleteFunc(l.expired.ahead, func(e store.ExpiredEnd) bool {
 		if e.Header.Seq > l.Seq {
 			return false

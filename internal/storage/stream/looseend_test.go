@@ -43,3 +43,49 @@ func TestOnlyAReaderOfAnotherBranchIsToldOfALooseEnd(t *testing.T) {
 		}
 	}
 }
+
+// conflictsOnResume returns those that a reader of some blocks gets when it moves to a node.
+func conflictsOnResume(t *testing.T, s *store.Store, taken []store.Item) (conflicts []stream.Event) {
+	first := st.Open(t, memfs.New())
+	st.Must(t, first.BeginAfter())
+	st.Save(t, first, 0, taken...)
+	var c stream.Cursor
+	for _, at := range []*store.Store{first, s} {
+		f := stream.Follow(at, c)
+		for e, ok := f.Next(); ok; e, ok = f.Next() {
+			if c = c.After(&e); e.Kind == stream.Conflict {
+				conflicts = append(conflicts, e)
+			}
+		}
+	}
+	return conflicts
+}
+
+// The node has a block 64 of another branch, and then sees only every second block of the reader's.
+func TestNoNumberOfLaterLooseEndsHidesOne(t *testing.T) {
+	const fork = 64 // positions keep an anchor there up to 192
+	chain := st.Chain(st.Alice, 600)
+	for _, later := range []int{4, 16, 40} {
+		disk := memfs.New()
+		s, now := st.Open(t, disk), st.Retention
+		st.Must(t, s.BeginAfter())
+		st.Save(t, s, 0, st.Block(st.Alice, fork, chain[fork-2].Header.Hash, []byte("other")))
+		st.Must(t, s.Prune(now))
+		last := fork + 2*(later+1)
+		for seq := fork + 2; seq <= last; seq += 2 {
+			st.Save(t, s, now, chain[seq-1])
+			now += st.Retention
+			st.Must(t, s.Prune(now))
+		}
+		for restarts := range 3 {
+			if got := conflictsOnResume(t, s, chain[:last]); len(got) != 1 || got[0].Seq != fork {
+				t.Errorf("%d later ends, %d restarts: the conflicts are %v, want one of block %d", later, restarts, got, fork)
+			}
+			if got := conflictsOnResume(t, s, chain); len(got) != 0 {
+				t.Errorf("%d later ends, %d restarts: a reader that names no block among them got %v", later, restarts, got)
+			}
+			st.Must(t, s.Close())
+			s = st.Open(t, disk)
+		}
+	}
+}

@@ -251,9 +251,12 @@ func (v *view) infer(at name) *block.Header {
 }
 
 // bridge returns the next held anchor of a branch below a block that the node lacks, or else the number below the
-// branch. The blocks in between are unproven.
+// branch. The blocks in between are unproven. A header that contradicts the branch casts doubt on those below it, and on its descendants.
 func (v *view) bridge(b *branch, lacking name) anchor {
-	_, parted := v.check(lacking)
+	var partedTo uint64 // the highest number that such a header can have
+	if _, contradicted := v.check(lacking); contradicted {
+		partedTo = lacking.seq + 1
+	}
 	next := anchor{seq: b.bottom() - 1}
 	for _, a := range slices.Backward(b.anchors) {
 		if a.seq >= lacking.seq || a.seq < max(b.bottom(), v.first) {
@@ -263,8 +266,9 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 			next = a
 			break
 		}
-		_, contradicted := v.check(name{anchor: a})
-		parted = parted || contradicted
+		if _, contradicted := v.check(name{anchor: a}); contradicted {
+			partedTo = max(partedTo, a.seq+1)
+		}
 	}
 	last := lacking.seq
 	if lacking.hasHash() {
@@ -274,8 +278,10 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 	between := v.between(next.seq+1, last)
 	for i := range between {
 		held := &between[i]
+		parted := held.Seq <= partedTo ||
+			partedTo > 0 && v.find(held.Seq-1, func(parent *verdict) bool { return parent.parted && held.Follows(parent.Header) }) != nil
 		held.unproven, held.parted, held.beyond = true, held.parted || parted, held.beyond || beyond
 	}
-	v.parted = v.parted || parted
+	v.parted = v.parted || partedTo > 0
 	return next
 }

@@ -148,7 +148,7 @@ What remains, by argument and not by test:
 - **Only a far header comes back, and the position has no anchor at the loose end.** Take a key that confirms block 5, is cut off, and signs 6 to 30, which a reader takes and which then expire everywhere.
   In a second run the block 5 that the others hold is of another branch. In both, those nodes have a header 5 and a header 30, and the reader names only numbers near 30.
   The runs differ only in hashes whose preimages are gone. To tell that reader is to warn one of a key that never forked.
-- **A fifth unresolved loose end** of a producer displaces the oldest on that node.
+- **A fifth unresolved loose end** of a producer displaced the oldest on that node, which [is fixed](#more-loose-ends-than-fit).
 
 ## The cost beside old nodes
 
@@ -217,3 +217,21 @@ In 9003515 a node that had started at a checkpoint repeated five contested block
 With five real ends that made ten. The position forgot the lowest, a sibling of number 8, which then came again. The check counted nine ends, since one repeat was the parent of an earlier one.
 
 Nothing is lost, and the repeat is marked. A fix would drop a branch once held headers show that another covers it. It is not built.
+
+## More loose ends than fit
+
+A displaced loose end lost no body, since that had expired. But it lost the warning: with four later ones, a reader of another branch got no conflict (`TestNoNumberOfLaterLooseEndsHidesOne`).
+Each absence beyond the retention leaves one that is never resolved.
+
+A crash made more. The journal has only some of the latest headers, and its replay took each jump between two for a hole. A key that paused five times left four false loose ends
+on a node that had seen every block (`TestARestartMakesNoLooseEndsOfAKeyThatPauses`). My first test closed the store, which writes a snapshot, and so passed. A change's list now replaces the earlier one.
+
+| beyond the bound | verdict |
+| --- | --- |
+| Keep all | A producer that leaves holes could grow every node's heads file for good. Not built. |
+| Make a record of the oldest | It has no proof that peers would take. Not built. |
+| A range, told to every reader that has passed it | It would warn all old readers of an unforked key after each absence. Not built. |
+| **A range, told to a position that names a block in it** | Chosen. Only such a position could have been told of the single end. |
+
+The bound is now 16, as for records, so that the range is rare. That is up to 14 more headers for a producer in the heads file.
+The prices: after 17 long absences of a node, a reader of an unforked key can get a `possible` conflict there. And a merged end no longer becomes a record if a header that contests it comes that late.

@@ -124,3 +124,16 @@ are equally silent, and a header does not say which node signed it. A position t
 ## Tests
 
 `TestRandomTrees` moves a reader among three nodes that get random trees in 13 shapes, with lost blocks, old disks and pruning. Every held block must come, and twice only if the node lacks a block that the reader had, or the reader took over nine runs of blocks. `FuzzLineage` gives mutated fields a true checksum, and runs a reader from each: 680,000 runs found nothing.
+
+## How far a contradiction reaches
+
+A change of timing made seed 77200082 of the fault suite fail with `false_conflict`. A node on an empty disk had fetched replacements of 17 to 19, and block 20 of its reader's own branch.
+The reader stood at 30, with anchors at 16 and from 22 on. Block 17 contradicted the first, and that made every block below 30 a `possible` sibling at once. The headers that proved block 20 came 4 ms later.
+
+| option | result |
+| --- | --- |
+| Let the checker allow doubt from 9 blocks behind a cursor, and not from 25 | Not built. I first took the checker for wrong, but the node had no hint that block 20 was of another branch. |
+| Doubt only the blocks up to the highest contradiction, and their held descendants | Chosen. The others are held back, as if nothing had forked. |
+
+The price, by argument: a true sibling above every contradiction, whose parent is lost, comes after that wait and not at once.
+`TestAnotherBranchCastsNoDoubtOnALaterBlockThatDoesNotDescendFromIt` failed before.

@@ -83,3 +83,30 @@ func TestReplicasAtACheckpointFetchWhatTheProducerHoldsBelowItsBase(t *testing.T
 	w.ready(w.nodes...)
 	w.wantCopiesWhenConfirmed(w.nodes[0].answer(w.body(100), 3), own[0].Header)
 }
+
+// The producer and its replicas all begin at a block that was never confirmed, and one other node has its predecessors.
+func TestACheckpointOnEveryReplicaAndTheProducerExcusesNoPredecessor(t *testing.T) {
+	t.Parallel()
+	for name, holderDies := range map[string]bool{"its holder answers": false, "its holder dies": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 5, 1)
+			own := w.unpublishedChain(40)
+			for _, n := range w.nodes[:4] {
+				n.kill()
+			}
+			w.restartHolding(t, w.nodes[4], nil, own...)
+			for _, n := range w.nodes[:4] {
+				n.checkpoint = []store.Position{idOf(own[39].Header)}
+				n.restart(memfs.New())
+			}
+			if w.ready(w.nodes...); holderDies {
+				w.nodes[4].kill()
+			}
+			began, next := w.clock.Now(), w.nodes[0].answer(w.body(100), 41)
+			w.until(10*time.Second, "block 41 is confirmed", func() bool { return next.Confirmed })
+			if t.Log("confirmed after", w.clock.Now()-began); !holderDies {
+				w.wantCopiesWhenConfirmed(next, own[0].Header)
+			}
+		})
+	}
+}

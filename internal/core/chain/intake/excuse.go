@@ -54,11 +54,11 @@ type SoughtInVain []block.Ref
 
 const maxSoughtInVain = 4096
 
-// SeekPredecessors reports whether any of the versions that some blocks name, from the base on, may yet come. Each is sought once.
-func (ws *Wants) SeekPredecessors(l *logs.Log, orphans []*block.Header, inVain *SoughtInVain) (pending bool) {
+// SeekPredecessors reports whether any of the versions that some blocks name, from a number on, may yet come. Each is sought once.
+func (ws *Wants) SeekPredecessors(l *logs.Log, orphans []*block.Header, from uint64, inVain *SoughtInVain) (pending bool) {
 	for _, h := range orphans {
 		switch {
-		case h.Seq <= l.Base || slices.Contains(*inVain, h.Ref()):
+		case h.Seq <= from || slices.Contains(*inVain, h.Ref()):
 		case ws.seekPredecessor(l, h):
 			pending = true
 		default:

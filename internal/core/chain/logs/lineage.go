@@ -53,6 +53,14 @@ func (ls *Set) HoldsDownTo(h *block.Header, first uint64) bool {
 	return h != nil
 }
 
+// Root returns the lowest block to which the held predecessors of a header lead.
+func (ls *Set) Root(h *block.Header) *block.Header {
+	for before := h; before != nil; before = ls.predecessor(h) {
+		h = before
+	}
+	return h
+}
+
 // PositionOf returns where a block stands, or for nil nowhere.
 func PositionOf(h *block.Header) store.Position {
 	if h == nil {

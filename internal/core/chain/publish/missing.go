@@ -30,7 +30,7 @@ func (ks *Keys) awaitsMissing(p *publisher, b *pending) bool {
 		ks.askAfresh(p, b)
 		return true
 	}
-	if b.seeking = ks.wants.SeekPredecessors(l, b.orphans, &p.sought); b.seeking {
+	if b.seeking = ks.wants.SeekPredecessors(l, b.orphans, l.Base, &p.sought); b.seeking {
 		ks.node.ReviewWithin(local.ReviewEvery)
 	}
 	return b.seeking

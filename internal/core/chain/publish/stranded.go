@@ -26,7 +26,7 @@ func (b peerBases) note(r *heads.Row, base uint64) {
 // above such a number says nothing about retention: nodes of 92772d5 also put it above the last fork.
 func (ks *Keys) mayHaveExpired(p *publisher, seq uint64) bool {
 	versions := ks.node.Store.Versions(p.Key, seq)
-	return len(versions) == 0 || slices.ContainsFunc(versions, ks.pastWindow)
+	return len(versions) == 0 || slices.ContainsFunc(versions, ks.logs.PastWindow)
 }
 
 // OverdueKeys returns the keys with an overdue block below their head. Their peers' bases tell whether it is stranded.
@@ -63,7 +63,7 @@ func (ks *Keys) stranded(p *publisher) *block.Header {
 	inWindow := ks.node.Store.Between(p.Key, min(below, ks.node.Store.WindowStart(p.Key, now)), below-1)
 	for _, h := range slices.Concat(beforeBase, inWindow) {
 		replicated := ks.node.Network.Confirmations > 0 && h.Seq <= ks.confirmedThrough(p) && len(ks.node.Store.Versions(p.Key, h.Seq)) == 1
-		if ks.node.Store.MadeHere(h) && !ks.pastWindow(h) && !replicated {
+		if ks.node.Store.MadeHere(h) && !ks.logs.PastWindow(h) && !replicated {
 			return h
 		}
 	}
@@ -82,7 +82,7 @@ func (ks *Keys) giveUpStranded(p *publisher) {
 		// Behind sentries the replicas' bases are unknown. But those that confirmed a later block need not keep an old number.
 		seq := b.header.Seq
 		passed := seq < max(base, below) ||
-			seq < ks.confirmedThrough(p) && slices.ContainsFunc(ks.node.Store.Between(p.Key, seq, seq+1), ks.pastWindow)
+			seq < ks.confirmedThrough(p) && slices.ContainsFunc(ks.node.Store.Between(p.Key, seq, seq+1), ks.logs.PastWindow)
 		if len(b.reports) > 0 && (pruned || passed && b.overdue(ks.node.Now())) {
 			outcome := ks.progress(p, b.header, false)
 			outcome.Err = ErrExpired

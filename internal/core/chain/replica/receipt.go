@@ -170,7 +170,7 @@ func (rc *Receipts) holdsBranch(l *logs.Log, h *block.Header, m *wire.Confirm) b
 // seeksUnnamed reports whether a missing predecessor may yet come that lies below all that a request names. A producer
 // whose history begins above it can neither ask for it nor seek it.
 func (rc *Receipts) seeksUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) bool {
-	named := m.Linked
+	from, named := rc.neededFrom(l, h.Seq, m), m.Linked
 	for _, s := range m.Earlier {
 		if s.First < named {
 			h, named = rc.node.Store.ByRef(s.Block), s.First
@@ -179,11 +179,17 @@ func (rc *Receipts) seeksUnnamed(l *logs.Log, h *block.Header, m *wire.Confirm) 
 	for _, v := range m.Replaced {
 		named = min(named, v.Seq)
 	}
-	if h == nil || named <= l.Base {
+	if h == nil || named <= from {
 		return false
 	}
-	orphans := slices.DeleteFunc(rc.logs.BranchOf(l, h).Orphans, func(h *block.Header) bool { return h.Seq > named })
-	return rc.wants.SeekPredecessors(l, orphans, &rc.requests.Of(l).sought)
+	orphans := rc.logs.BranchOf(l, h).Orphans
+	if from < l.Base {
+		if root := rc.logs.Root(h); !rc.logs.PastWindow(root) {
+			orphans = append(orphans, root)
+		}
+	}
+	orphans = slices.DeleteFunc(orphans, func(h *block.Header) bool { return h.Seq > named })
+	return rc.wants.SeekPredecessors(l, orphans, from, &rc.requests.Of(l).sought)
 }
 
 // neededFrom returns the lowest number that a request needs here, going by the run of held blocks around seq.

@@ -117,3 +117,15 @@ The guarantees called that a limit, though the producer held the very blocks. Re
 | | | A replica seeks by hash what it lacks below all that the request names | Chosen. Only the replica knows that the version is missing. It shares the producer's search, and remembers one in vain. |
 
 The 300 fresh schedules from 10100001 pass. A replica searches only if it lacks a named version, so an unforked key sends no more questions.
+
+A fourth case was left: the producer and its replicas all begin at an unconfirmed block, and one other node has the earlier ones. Block 41 was confirmed after 0.3 s with one copy of block 1.
+Such a producer now sends a `pending` below its base, and a replica that has skipped those numbers goes on with the same search below its own. So an unforked key does search there, until its first confirmation.
+
+| predecessors to fetch | the first confirmation |
+| --- | --- |
+| 40 | 3.7 s |
+| 1,200 | 105 s |
+| None, since their holder has died | 2.8 s |
+
+Those blocks had 100 bytes. To fetch them in bulk would be quicker, and was not built: a replica would then fetch the whole window, though others with a full history had confirmed the block at once.
+The same 300 schedules pass.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/lab/faults"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -34,7 +35,7 @@ func logMessages(trial *faults.Trial) {
 	}
 	trial.Alter(func(node int, to *peer.Peer, m wire.Message) wire.Message {
 		if shown(node) || shown(nodes[to.Key]) {
-			loggers[node].Debug(strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire."), "to", nodes[to.Key], "fields", summary(m))
+			loggers[node].Debug(strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire."), "to", nodes[to.Key], "bytes", uplink.WireSize(m), "fields", summary(m))
 		}
 		return m
 	})
@@ -47,6 +48,10 @@ func summary(m wire.Message) string {
 		return fmt.Sprintf("Block:%v %+v Index:%d", m.Block, m.Fragment, m.Index)
 	case *wire.Proofs:
 		return fmt.Sprintf("Block:%v %+v", m.Block, m.Fragment)
+	case *wire.Shred:
+		return fmt.Sprintf("Block:%v Index:%d", m.Block, m.Index)
+	case *wire.VoteBatch:
+		return fmt.Sprintf("More:%v Answer:%v Votes:%d", m.More, m.Answer, len(m.Votes))
 	case *wire.Digest:
 		return fmt.Sprint("Nonce:", m.Nonce)
 	case *wire.Heads:

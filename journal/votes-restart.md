@@ -56,3 +56,24 @@ Simulated, 200 nodes, 20 s, seeds 2 to 4 or the first two. Each run has 40 resta
 
 The rule with no estimate won. Its price is about 2,000 more votes from over 2 s before each start, on fast links too. The last row had late blocks on two seeds, and the chosen one on none.
 Other rows had them too, so that may be chance.
+
+## Two askers on one downlink
+
+A real run of `fast-chain-faults` on `92772d5` had two nodes that missed over 1% of their votes. The simulator shows that release losing votes of the window in every run.
+It also loses due ones once the absence is longer: with all DSL nodes away for 12 s, the worst of 150 nodes missed 2.4%, 0.1% and none on three seeds. Of 24 real nodes the worst missed 0.8% in one run of three.
+
+The changes above, and the pull's one clock, had ended that. The worst node had 100% in those six runs, and in six of the scenario itself at 300 and 500 nodes.
+But with eight DSL nodes returning among 20, two seeds of eleven still lost a few votes of the 2 s before the start.
+
+Their traces showed 60 to 98 Mbit/s being sent to a 50 Mbit/s line for three seconds. Recovery and the pull of blocks each asked for all that the push left. The pull counted
+recovery's answers only as they arrived, and half of them did not. So each try halved what a slot lacked, and nine tries were too few for 1,300 votes.
+One node also waited 0.9 s after its first want: with no vote to go by, it had charged each as 1 KB.
+
+| change | why |
+| --- | --- |
+| A want books its bytes on the pull's clock. | Votes expire and blocks do not, so the pull waits. |
+| The refund goes by bytes, not by votes. | It corrects the guess of their size. |
+
+With both, 24 seeds of 24 lose nothing, those two among them. We did not measure the two apart. `NodesOnDSLThatRestartUnderTheFastChainGetTheirVotes` is that run, and fails on four seeds of four on `92772d5`.
+
+We did not build a pause of catch-up while votes are lacking. A false tally could hold it, and it would idle a fast link.

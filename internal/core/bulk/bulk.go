@@ -226,6 +226,9 @@ func (b *Mover) Read(h *block.Header, ref block.Ref, use func(body []byte)) {
 // Busy reports whether a push is arriving.
 func (b *Mover) Busy() bool { return b.strategy.Busy() }
 
+// Pace returns what spaces the requests for bodies, and has to know of other services' requests.
+func (b *Mover) Pace() *fetch.Fetcher { return b.fetcher }
+
 // PullRate returns the bytes a second that have been pulled lately.
 func (b *Mover) PullRate() float64 { return b.fetcher.Rate() }
 

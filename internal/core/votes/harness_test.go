@@ -51,6 +51,7 @@ type node struct {
 	self     ident.Key
 	id       ident.ID
 	up, down float64
+	pace     bookings
 	late     time.Duration                   // it gets a processor only this often
 	busy     bool                            // with a block
 	takes    map[env.Work]time.Duration      // its jobs, where that is over a millisecond
@@ -142,6 +143,7 @@ func (n *node) start() {
 	n.Votes = New(Config{
 		Env: e, Self: n.id, Key: n.self, Network: w.network, Suite: w.suite, Table: n, Uplink: n.link, Judge: judge.Each(n.judge),
 		Asker:        ask.New(e),
+		Pace:         &n.pace,
 		NeighbourLag: crowd, Remembered: n.remembered, Probe: n.ping, Ready: func() bool { return !n.unready }, DownlinkLimits: func() { n.limited++ },
 		Deliver: func(v *wire.Vote, early bool) {
 			if early {

@@ -132,3 +132,21 @@ func TestANodeThatStartsAsksFirstForTheVotesThatItsLastRunCannotHaveHad(t *testi
 	}
 	n.expectEarly(append(old, "recent"))
 }
+
+// bookings is a Pace that adds up what it is told.
+type bookings struct{ booked, answered int }
+
+func (b *bookings) Book(bytes int)     { b.booked += bytes }
+func (b *bookings) Answered(bytes int) { b.answered += bytes }
+
+// With no vote to go by, it first takes each for one of the greatest size.
+func TestANodeThatStartsBooksItsDownlinkForAsMuchAsItsVotesTake(t *testing.T) {
+	t.Parallel()
+	n, holder, cast := restartUnder(t, 500, time.Second)
+	n.Contacts = []*peer.Peer{n.view[holder]}
+	n.w.run(2 * time.Second)
+	n.expectEarly(cast)
+	if took := n.window.bytes; n.pace.booked != n.pace.answered || n.pace.booked < took*9/10 || n.pace.booked > took*11/10 {
+		t.Errorf("%+v for %d bytes of votes", n.pace, took)
+	}
+}

@@ -29,6 +29,8 @@ type absentee struct {
 type absence struct {
 	absentees []*absentee
 	published map[block.Ref]*block.Header
+	// survived has those of them that some node held.
+	survived map[block.Ref]bool
 }
 
 // leaveAbsentees copies the readers that take every kind of block, and have had no gap.
@@ -46,7 +48,7 @@ func (r *deliveryRun) leaveAbsentees() {
 // notePublished keeps the headers that are about to expire, and their ancestors. Those may have been lost everywhere.
 func (r *deliveryRun) notePublished() {
 	if r.published == nil {
-		r.published = map[block.Ref]*block.Header{}
+		r.published, r.survived = map[block.Ref]*block.Header{}, map[block.Ref]bool{}
 	}
 	signed := map[block.Ref]*block.Header{}
 	for _, call := range r.accepted {
@@ -54,6 +56,7 @@ func (r *deliveryRun) notePublished() {
 	}
 	for _, n := range r.nodes {
 		for _, h := range r.held(n) {
+			r.survived[h.Ref()] = true
 			for ; h != nil && r.published[h.Ref()] == nil; h = signed[h.Parent] {
 				r.published[h.Ref()] = h
 			}
@@ -74,7 +77,7 @@ func (r *deliveryRun) wantAbsenteesTold() {
 		}
 		var silent *block.Header
 		at := slices.IndexFunc(r.absentees, func(a *absentee) bool {
-			i := slices.IndexFunc(r.confirmed, func(h *block.Header) bool { return !a.knows(h, r.published) })
+			i := slices.IndexFunc(r.confirmed, func(h *block.Header) bool { return !a.knows(h, &r.absence) })
 			if i >= 0 {
 				silent = r.confirmed[i]
 			}
@@ -116,13 +119,15 @@ func (a *absentee) read(n *node, waits *stream.Waits) {
 	}
 }
 
-func (a *absentee) knows(h *block.Header, published map[block.Ref]*block.Header) bool {
+func (a *absentee) knows(h *block.Header, all *absence) bool {
 	if a.heard[idOf(h)] || slices.ContainsFunc(a.warned, func(r store.Range) bool { return r.First <= h.Seq && h.Seq <= r.Last }) {
 		return true
 	}
-	next := slices.DeleteFunc(slices.Collect(maps.Values(published)), func(next *block.Header) bool { return next.Seq != h.Seq+1 })
+	next := slices.DeleteFunc(slices.Collect(maps.Values(all.published)), func(next *block.Header) bool { return next.Seq != h.Seq+1 })
 	return slices.ContainsFunc(next, func(child *block.Header) bool {
-		ofOtherParent := func(twin *block.Header) bool { return twin.Hash == child.Hash && twin.Prev != h.Hash }
-		return child.Prev == h.Hash && !slices.ContainsFunc(next, ofOtherParent) && a.knows(child, published)
+		ofOtherParent := func(twin *block.Header) bool {
+			return twin.Hash == child.Hash && twin.Prev != h.Hash && all.survived[twin.Ref()]
+		}
+		return child.Prev == h.Hash && !slices.ContainsFunc(next, ofOtherParent) && a.knows(child, all)
 	})
 }

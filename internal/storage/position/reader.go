@@ -106,6 +106,11 @@ func (r *Reader) Avoided(h *block.Header) bool {
 	return r.began < h.Seq && !own && (other || h.Seq == r.Seq && r.Hash != ident.Hash{} && r.Hash != h.Hash)
 }
 
+// CameBy reports whether the reader's own branch names a block.
+func (r *Reader) CameBy(h *block.Header) bool {
+	return r.main().refAt(h.Seq).names(Block{Header: h, Lineage: h.Lineage()})
+}
+
 // Unsure reports whether the reader has gone beyond a block's number, since its start, and nothing says which version it took.
 func (r *Reader) Unsure(h *block.Header) bool {
 	own, other := r.namesAt(h)
@@ -123,10 +128,7 @@ func (r *Reader) NamesBetween(first, last uint64) bool {
 // namesAt reports whether an end or an anchor names a block, and whether one names another version of its number.
 func (r *Reader) namesAt(h *block.Header) (own, other bool) {
 	for _, b := range r.branches {
-		named := b.anchorAt(h.Seq)
-		if b.last == h.Seq {
-			named = b.ref
-		}
+		named := b.refAt(h.Seq)
 		same := named.names(Block{Header: h, Lineage: h.Lineage()})
 		own, other = own || same, other || !same && named != 0
 	}

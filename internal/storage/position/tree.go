@@ -93,6 +93,14 @@ func (b *branch) anchorAt(seq uint64) ref {
 	return 0
 }
 
+// refAt returns the branch's end or anchor at a number.
+func (b *branch) refAt(seq uint64) ref {
+	if seq == b.last {
+		return b.ref
+	}
+	return b.anchorAt(seq)
+}
+
 // upTo returns the part of a branch that ends in one of its blocks.
 func (b *branch) upTo(seq uint64, lineage block.Ref) *branch {
 	anchors := slices.DeleteFunc(slices.Clone(b.anchors), func(a anchor) bool { return a.seq >= seq })

@@ -166,7 +166,11 @@ func (r *retention) recordEnds(h *history, passed []*entry) {
 		if cameOld || !h.contested(seq) || slices.ContainsFunc(h.versions(seq+1), names) {
 			continue
 		}
-		near := headersOf(h.entries[h.search(seq):h.search(seq+2)])
+		// The best rival is one from which the key went on: a reader of this branch is told of it.
+		deadEnd := func(v *entry) bool {
+			return !slices.ContainsFunc(h.versions(seq+1), func(next *entry) bool { return next.Header.Follows(v.Header) })
+		}
+		near := headersOf(append(slices.DeleteFunc(slices.Clone(h.versions(seq)), deadEnd), h.entries[h.search(seq):h.search(seq+2)]...))
 		rival := slices.IndexFunc(near, func(rival *block.Header) bool { return Contests(rival, e.Header) })
 		if rival < 0 {
 			continue

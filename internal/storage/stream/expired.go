@@ -49,7 +49,14 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 // have been beyond Top before the block came, and a peer's Top can be lower than this node's.
 func (l *lane) witnessed(e store.ExpiredEnd) bool {
 	_, surely := l.Missed(e.Position(), e.Header.Lineage())
-	return !e.Learned && e.Header.Seq <= l.Seq && (e.Last != 0 || !surely || l.Handed(e.Position()))
+	return !e.Learned && e.Header.Seq <= l.Seq && (e.Last != 0 || !surely || l.Handed(e.Position())) && !l.lacksRival(e)
+}
+
+// lacksRival reports whether the reader's own branch runs through an end, and it has not had the version beside it.
+// The key went on from that one, so it may have no record of its own.
+func (l *lane) lacksRival(e store.ExpiredEnd) bool {
+	rival := store.ExpiredEnd{Header: e.Rival}.Position()
+	return rival.Seq == e.Header.Seq && rival != e.Position() && l.CameBy(e.Header) && l.Avoided(e.Rival) && !l.Handed(rival)
 }
 
 // judgeExpired finds out which of the ends up to a lane's number its reader may have missed.
@@ -72,7 +79,7 @@ func (f *Follower) judgeExpired(l *lane) {
 		perhaps, _ := l.Missed(e.Position(), e.Header.Lineage())
 		switch {
 		case max(e.Header.Seq, e.Last) <= l.Began():
-		case e.Last != 0 || perhaps && !l.Handed(e.Position()):
+		case e.Last != 0 || perhaps && !l.Handed(e.Position()) || l.lacksRival(e):
 			f.miss(l, e)
 		default:
 			l.Settle(e.ID())

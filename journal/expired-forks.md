@@ -207,9 +207,31 @@ What remains: if its node lacks the block, a reader may get its one conflict whi
 It now also follows `Parent` through those that the publisher was given. It still fails 9502458 without the fix.
 
 My first version gave the check every signed header. With a copy of each reader after every step, in place of two in a run, 27 of 456 schedules then failed. Each had a twin among the missed block's descendants,
-and the check counts no descendant beyond twins. That rule is for twins that a node holds: of a lost one no node knows. With ancestors alone none failed, in a run over the same range of seeds that was stopped after about 320.
+and the check counts no descendant beyond twins. That rule is for twins that a node holds: of a lost one no node knows. With ancestors alone, one of 1,500 still failed in that way (10200546). Now only held twins count, as before.
 
-300 fresh schedules from 10000001 pass, as do 100 of readers and 100 of retention.
+## A reader that went on from the end
+
+Those 1,500 schedules from 10200001, with a copy of each reader after every step, showed one real silent pass: 10201316.
+Two branches from 10 to 13 went on with the same body at 14. The reader took one, up to 14. The other was confirmed. It seems that only the reader's node held both headers of 14, and it lost its disk.
+So only the reader's own 13 had a record, which its position settled.
+
+| the change | verdict |
+| --- | --- |
+| Record every version of a contested number | A fork of 16 blocks would fill the list, and warn each reader of the main line. Not built. |
+| Tell any position that names the end and not its rival | That is every reader that took a sibling, once its anchors have moved on. Not built. |
+| **Tell it if its own branch runs through the end** | Chosen. The record has the rival's header already, so no format changes. |
+
+The rival was the first header that contested the number, which may be a third version that the reader has had. It is now one that a next block follows, if the node holds one.
+`TestAReaderThatWentOnFromAnExpiredEndIsToldOfItsRival` fails without either half.
+
+With the first half, 1,000 more such schedules from 10300001 passed no block silently. With both, 300 ordinary ones from 10000001 pass, as do 100 of readers and 100 of retention.
+To repeat the wider search, call `leaveAbsentees` after each step of `suffer`. It draws no random numbers.
+
+## Expired branches that come again
+
+Two of those 2,500 schedules, 10201136 and 10300855, fail as "consumer stuck". Expired forked blocks were fetched again, parent by parent, for some minutes, and repeated with `possible` set.
+In both the consumer's node released them one minute after the check's limit. Both still fail with the changes to streams above turned off: the second throughout, and the first from its last block on, since its schedule otherwise differs.
+What starts the fetching is not traced. It is open, and the limit is unchanged.
 
 ## A position full of repeats
 

@@ -74,3 +74,10 @@ The network was also still joining when the warm-up began, so it may never have 
 
 **What to try.** Hold the pull back by the node's own lateness and its peers' round trips, as vote recovery already is, and reproduce the loop first with
 `larklab sim --slowdown`, or with 2,000 nodes on 100 machines and 1,500-byte packets, where it gave 11.6 s.
+
+## The congestion control at 10,000 nodes
+
+**The question, written before the run.** On 125 machines of eight cores, 10,000 nodes of `92772d5` uploaded 2.82 block sizes, where 2,000 on 25 uploaded 1.61 and the simulator 1.42.
+The cure was designed against `shared-links`, which is a guess at that bottleneck. Does it work on the real one? No smaller network has shown the fault, so this takes one run of `larkspur` on 125 machines.
+
+Two more faults have only been seen on 25 machines: the storm that delays blocks at ten nodes a core, and the fast chain's late DSL nodes. Their cures are simulated only. One run each, on 25 machines, says whether they hold.

@@ -19,6 +19,8 @@ func TestABadLimitIsNamed(t *testing.T) {
 		link + `bucket_mbit = 1, bucket_bytes = 10}]`: "bucket_bytes: must be from 1500",
 		link + `bucket_drops = true}]`:                "bucket_drops: needs bucket_mbit",
 		`rounds.voters=1.5`:                           "rounds.voters: must be from 0 to 1",
+		`mempool.cold=1`:                              "mempool.tx_size: must be from 1",
+		`mempool={tx_size = 200, miss = [0.5, 0]}`:    "mempool.miss: must be from 0.5 to 1",
 	} {
 		s := Builtin()
 		if err := s.Override(setting); err != nil {

@@ -66,6 +66,8 @@ type Config struct {
 	// One for the node's own key, such as a [Guard] around it, signs that key's blocks and votes in its place.
 	// One that is not an ed25519.PrivateKey may be slow or fail, and must be safe for concurrent use.
 	Signers []crypto.Signer
+	// Pool, if set, is the application's mempool, from which the node rebuilds most of a block that has [Draft.Known].
+	Pool Pool
 
 	// Judges judge blocks and votes in batches and in parallel. Use them in place of the three functions below
 	// if a verdict takes over about 50 µs, or can fail.

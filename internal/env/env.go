@@ -28,6 +28,7 @@ const (
 	VerifyBackground             // verify votes at low priority, which may take long; Units is votes
 	Read                         // read from the store; Units is bytes
 	Sign                         // call an application's signer, which may never return
+	Lookup                       // match a list with an application's pool, which may never return; Units is the list's bytes
 	Write                        // change the store and sync; Units is bytes
 )
 

@@ -22,6 +22,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/listing"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -72,6 +73,8 @@ type Config struct {
 	Received func() int
 	// Strategy is how new bodies are pushed.
 	Strategy spread.Maker
+	// Pool, if set, holds transactions that bodies may list.
+	Pool listing.Pool
 	// Timed, if set, is called for each saved body that another node published while this one was running.
 	Timed func(latency.Timing)
 }
@@ -110,7 +113,7 @@ func New(c Config) *Mover {
 	})
 	b.strategy = c.Strategy(spread.Parts{
 		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink,
-		Ledger: b, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
+		Ledger: b, Pool: c.Pool, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	b.fetcher.Push = b.strategy
 	return b
@@ -155,6 +158,9 @@ func (b *Mover) push(from *peer.Peer, m wire.Message, waited time.Duration) {
 	if s, ok := m.(*wire.Shred); ok && b.held.keep(s.Block, from, m, waited) {
 		return
 	}
+	if p, ok := m.(*wire.ListPiece); ok && b.held.keep(p.Block, from, m, waited) {
+		return
+	}
 	manifest, ok := m.(*wire.Manifest)
 	if !ok || manifest.Proof == nil {
 		b.strategy.Handle(from, m)
@@ -191,11 +197,11 @@ func (b *Mover) Collect(ref block.Ref) *assembly.Assembly {
 	return b.fetcher.Collect(&t.Target)
 }
 
-// Send pushes a body of this node's own, which is already on disk. Peers count its latency from the given time.
-func (b *Mover) Send(h *block.Header, coded *shred.Coded, published env.Time) {
+// Send pushes a body of this node's own, which is already on disk. Peers count its latency from the given time. list may be nil.
+func (b *Mover) Send(h *block.Header, coded *shred.Coded, list *listing.Coded, published env.Time) {
 	b.meter.Remember(h, latency.Estimate{At: published})
 	b.Window.Pushed(h.Producer, int(h.Size))
-	b.strategy.Originate(h, coded)
+	b.strategy.Originate(h, coded, list)
 }
 
 // Want has a body fetched. That ends with the owner's Failed, or with Cancel. After Complete it counts as load until then.

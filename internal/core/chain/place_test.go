@@ -9,6 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/listing"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
@@ -24,7 +25,7 @@ type pushCounter struct {
 	pushes map[uint64]int
 }
 
-func (c pushCounter) Originate(h *block.Header, _ *shred.Coded) { c.pushes[h.Seq]++ }
+func (c pushCounter) Originate(h *block.Header, _ *shred.Coded, _ *listing.Coded) { c.pushes[h.Seq]++ }
 
 func TestRepeatingAPublishRestoresTheOnlyCopyOfAPendingBlock(t *testing.T) {
 	t.Parallel()

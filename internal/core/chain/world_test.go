@@ -23,6 +23,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/judge"
+	"github.com/larkcast/larkcast/internal/proto/listing"
 	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/signer"
@@ -473,7 +474,7 @@ func (n *node) Within(ident.Subtree) (peers []*peer.Peer) {
 
 type noPush struct{}
 
-func (noPush) Originate(*block.Header, *shred.Coded)                                {}
+func (noPush) Originate(*block.Header, *shred.Coded, *listing.Coded)                {}
 func (noPush) Resume(*block.Header, *shred.Coded, wire.Stripes, time.Duration) bool { return true }
 func (noPush) Handle(*peer.Peer, wire.Message)                                      {}
 func (noPush) Settle()                                                              {}

@@ -14,6 +14,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/listing"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -52,13 +53,13 @@ func (s *strategy) remember(ref block.Ref) *transfer {
 	return t
 }
 
-func (s *strategy) Originate(h *block.Header, coded *shred.Coded) {
+func (s *strategy) Originate(h *block.Header, coded *shred.Coded, _ *listing.Coded) {
 	s.remember(h.Ref())
 	s.forward(h, coded, 0)
 }
 
 func (s *strategy) Resume(h *block.Header, coded *shred.Coded, _ wire.Stripes, _ time.Duration) bool {
-	s.Originate(h, coded)
+	s.Originate(h, coded, nil)
 	return true
 }
 

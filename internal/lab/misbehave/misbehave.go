@@ -79,6 +79,10 @@ func (f *Filter) withhold(m wire.Message) wire.Message {
 		if !f.owns(m.Block) {
 			return nil
 		}
+	case *wire.ListPiece:
+		if !f.owns(m.Block) {
+			return nil
+		}
 	case *wire.Proofs:
 		if !f.owns(m.Block) {
 			return nil
@@ -92,6 +96,12 @@ func (f *Filter) withhold(m wire.Message) wire.Message {
 func (f *Filter) alter(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Shred:
+		if !f.owns(m.Block) {
+			altered := *m
+			altered.Data = flipped(m.Data)
+			return &altered
+		}
+	case *wire.ListPiece:
 		if !f.owns(m.Block) {
 			altered := *m
 			altered.Data = flipped(m.Data)

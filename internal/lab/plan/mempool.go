@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/listing"
 )
 
 const (
@@ -59,6 +60,14 @@ func (p *Plan) Public(s Slot, body []byte) (public []Transaction) {
 		offset += size
 	}
 	return public
+}
+
+// Known is Public as a producer gives it to its node.
+func (p *Plan) Known(s Slot, body []byte) (spans []listing.Span) {
+	for _, tx := range p.Public(s, body) {
+		spans = append(spans, listing.Span{Offset: tx.Offset, Length: len(tx.Bytes), ID: tx.ID})
+	}
+	return spans[:min(len(spans), listing.MaxSpans)]
 }
 
 // Holds reports whether a public transaction reaches a node's pool.

@@ -60,7 +60,7 @@ func BenchmarkCostRebuild(b *testing.B) {
 				buffer.Check()
 			}
 			b.StartTimer()
-			if buffer.Rebuild()() == nil {
+			if buffer.Rebuild(nil)() == nil {
 				b.Fatal("the block was not rebuilt")
 			}
 		}

@@ -59,6 +59,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		return pair{with(`at = "1s", ` + event), with(`at = "1s", ` + event + ", " + key)}
 	}
 	const shared = everyKey + `shared_link = {nodes = 5, mbit = 30, packets = 9000, queue = "1s"}`
+	const mempool = everyKey + `mempool = {tx_size = 400, private = 0, miss = 0, cold = 0, surprise = 0}`
 	const kill, degrade = `do = "kill", share = 1`, `do = "degrade", share = 0.5, up_mbit = 150`
 	const mute = `do = "mute", share = 0.7`
 	cases := map[string]pair{
@@ -79,6 +80,11 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"votes.spread":         edit(`"0s"`, `"100ms"`),
 		"churn.per_hour":       edit("per_hour = 0", "per_hour = 500"),
 		"rounds.voters":        {everyKey, everyKey + "rounds = {voters = 0.5}"},
+		"mempool.tx_size":      varies(mempool, "tx_size = 400", "tx_size = [100, 300]"),
+		"mempool.private":      varies(mempool, "private = 0", "private = 0.5"),
+		"mempool.miss":         varies(mempool, "miss = 0", "miss = [0, 0.9]"),
+		"mempool.cold":         varies(mempool, "cold = 0", "cold = 0.5"),
+		"mempool.surprise":     varies(mempool, "surprise = 0", "surprise = 1"),
 		"shared_link.nodes":    varies(shared, "nodes = 5", "nodes = 2"),
 		"shared_link.mbit":     varies(shared, "mbit = 30", "mbit = 10"),
 		"shared_link.packets":  varies(shared, "packets = 9000", "packets = 900"),
@@ -140,7 +146,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 	tables := map[string]any{
 		"": scenario.Scenario{}, "blocks.": scenario.Blocks{}, "votes.": scenario.Votes{}, "churn.": scenario.Churn{},
 		"link.": scenario.Link{}, "region.": scenario.Region{}, "event.": scenario.Event{},
-		"rounds.": scenario.Rounds{}, "shared_link.": scenario.SharedLink{}, "link.down.": scenario.Limits{},
+		"mempool.": scenario.Mempool{}, "rounds.": scenario.Rounds{}, "shared_link.": scenario.SharedLink{}, "link.down.": scenario.Limits{},
 	}
 	for table, shape := range tables {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(shape)) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/shred"
+	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
 // find returns the block of a header that commits to an encoding which this suite made, or nil.
@@ -28,16 +29,19 @@ func (s *Suite) Open(h *block.Header, body []byte) *shred.Body {
 // Buffer implements suite.Suite.
 func (s *Suite) Buffer(h *block.Header) shred.Buffer {
 	if k := s.find(h); k != nil {
-		return &buffer{block: k, beta: int(h.Beta)}
+		return &buffer{block: k, beta: int(h.Beta), held: wire.NewStripes(k.body.Layout.Data)}
 	}
 	return s.actual.Buffer(h)
 }
 
-// buffer only counts shreds: those that fit their proofs are the known block's own.
+// buffer only notes which shreds it has: those that fit their proofs are the known block's own.
 type buffer struct {
 	block *known
 	beta  int
 	count int
+	// held is the set of the data shreds among those, and parity the count of the others.
+	held   wire.Stripes
+	parity int
 	// good is the verdicts on the shreds that wait for Check.
 	good    [shred.Batch]bool
 	waiting int
@@ -60,7 +64,11 @@ func (b *buffer) Put(index int, data []byte, digest block.Digest) {
 	// Equal looks at the addresses first.
 	if digest == b.block.body.Digest(index) && bytes.Equal(data, b.Shred(index)) {
 		b.good[b.waiting] = true
-		b.count++
+		if b.count++; index < b.block.body.Layout.Data {
+			b.held.Add(index)
+		} else {
+			b.parity++
+		}
 	}
 	b.waiting++
 }
@@ -71,12 +79,30 @@ func (b *buffer) Check() [shred.Batch]bool {
 	return good
 }
 
-func (b *buffer) Rebuild() func() *shred.Body {
+func (b *buffer) Rebuild(known *shred.Known) func() *shred.Body {
 	body := &b.block.body
-	if b.count < body.Layout.Data {
+	if known == nil && b.count < body.Layout.Data || known != nil && !b.decodes(known) {
 		body = nil
 	}
 	return func() *shred.Body { return body }
+}
+
+// decodes reports whether the real decoder would find the body: there is parity for the worst column, and every known byte is true.
+// It is stricter only where a wrong byte lies in a column of its shred that is decoded anyway.
+func (b *buffer) decodes(known *shred.Known) bool {
+	body := &b.block.body
+	for _, s := range known.Spans {
+		if bytes.HasPrefix(body.Bytes[s.Offset:], s.Data) {
+			continue
+		}
+		for i, value := range s.Data {
+			if at := s.Offset + i; value != body.Bytes[at] && !b.held.Has(at/body.Layout.ShredSize) {
+				return false
+			}
+		}
+	}
+	holes := known.Holes.Tally(b.held.Has)
+	return b.parity >= holes.Parity()
 }
 
 // Recycle makes a later use fail, as the real buffer does.

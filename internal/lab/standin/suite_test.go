@@ -58,7 +58,7 @@ func TestRebuildNeedsEnoughRightShreds(t *testing.T) {
 						buffer.Check()
 					}
 				}
-				got := buffer.Rebuild()()
+				got := buffer.Rebuild(nil)()
 				if ok := got != nil; ok != c.ok || ok && !bytes.Equal(got.Bytes, body) {
 					t.Errorf("%d bytes from %s: rebuilt is %v, want %v", size, c.name, ok, c.ok)
 				}

@@ -2,6 +2,7 @@
 package shred
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -55,20 +56,36 @@ func addParity(l block.Layout, shreds [][]byte) {
 // decode fills in the data shreds that are nil in shreds, and reports whether there were enough to.
 // body has the others in their places already. It overwrites shreds.
 func decode(l block.Layout, body []byte, shreds [][]byte) bool {
-	whole := true
 	for i := range l.Data {
 		// An empty slice with room makes the coder write a missing shred straight into the body.
 		place := body[i*l.ShredSize:][:l.ShredSize:l.ShredSize]
 		if shreds[i] == nil {
-			place, whole = place[:0], false
+			place = place[:0]
 		}
 		shreds[i] = place
 	}
+	return solve(l, shreds, l.ShredSize)
+}
+
+// Decode returns the bytes that some shreds stand for, unchecked, or nil if there are too few. It overwrites shreds.
+func Decode(l block.Layout, shreds [][]byte) []byte {
+	body := make([]byte, l.Data*l.ShredSize)
+	for i, shred := range shreds[:l.Data] {
+		copy(body[i*l.ShredSize:], shred)
+	}
+	if !decode(l, body, shreds) {
+		return nil
+	}
+	return body[:l.Size]
+}
+
+// solve fills in the data shreds that are empty, and have room. The others, or a column of them, have the given width.
+func solve(l block.Layout, shreds [][]byte, width int) bool {
 	switch {
-	case whole:
+	case !slices.ContainsFunc(shreds[:l.Data], func(s []byte) bool { return len(s) == 0 }):
 		return true
-	case gfni.Suits(l.Data, l.Total, l.ShredSize):
-		return gfni.Decode(shreds, l.Data, l.ShredSize)
+	case gfni.Suits(l.Data, l.Total, width):
+		return gfni.Decode(shreds, l.Data, width)
 	}
 	return l.Total > l.Data && coderFor(l).ReconstructData(shreds) == nil
 }

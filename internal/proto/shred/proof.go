@@ -86,10 +86,15 @@ func (t *Tree) Branch(stripe int) wire.Branch {
 
 // Check reports whether a proof leads to its header's root. It does not check the signature.
 func Check(p *wire.Proof) bool {
-	l, stripe := p.Header.Layout(), int(p.Stripe)
-	root, leaf, leaves := p.Header.Root.Data, stripe, l.SplitStripe()
+	return CheckBranch(p.Header.Layout(), p.Header.Root, wire.Branch{Stripe: p.Stripe, Digests: p.Digests, Path: p.Path})
+}
+
+// CheckBranch is Check for any layout and roots.
+func CheckBranch(l block.Layout, roots block.Root, p wire.Branch) bool {
+	stripe := int(p.Stripe)
+	root, leaf, leaves := roots.Data, stripe, l.SplitStripe()
 	if stripe >= leaves {
-		root, leaf, leaves = p.Header.Root.Parity, stripe-leaves, l.Stripes()-leaves
+		root, leaf, leaves = roots.Parity, stripe-leaves, l.Stripes()-leaves
 	}
 	first, end := l.Span(stripe)
 	if leaf >= leaves || len(p.Digests) != end-first || len(p.Path) != height(leaves) {

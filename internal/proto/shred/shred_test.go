@@ -44,7 +44,7 @@ func rebuild(h *block.Header, coded *shred.Coded, shreds [][]byte) *shred.Body {
 			b.Check()
 		}
 	}
-	return b.Rebuild()()
+	return b.Rebuild(nil)()
 }
 
 func TestAnyDataShredsWorthRebuildsTheBodyAndOneFewerDoesNot(t *testing.T) {

@@ -30,6 +30,7 @@ func (b *Bundle) code(c *coder) {
 		length := uint16(Size(piggyback) - 1)
 		varint(c, &length)
 		piggyback.code(c)
+		c.owed = 0
 		rest := Bundle{Piggybacks: b.Piggybacks[i+1:], Carrier: b.Carrier}
 		next := rest.Type()
 		u8(c, &next)

@@ -26,6 +26,8 @@ type coder struct {
 	failed    bool
 	borrowed  bool // buf must be copied before a field may point into it
 	scratch   *voteScratch
+	// owed is the zero bytes of omitted fields, which are written only if another field follows.
+	owed int
 	// ignored says that a flag or value of a later release was read as its default.
 	ignored bool
 	// unreadable says that the message holds something of a later release for which there is no default.
@@ -70,8 +72,11 @@ func (c *coder) keep(n int) []byte {
 func (c *coder) fixed(b []byte) {
 	switch c.direction {
 	case measuring:
-		c.size += len(b)
+		c.size, c.owed = c.size+c.owed+len(b), 0
 	case writing:
+		for ; c.owed > 0; c.owed-- {
+			c.buf = append(c.buf, 0)
+		}
 		c.buf = append(c.buf, b...)
 	case reading:
 		copy(b, c.take(len(b)))
@@ -135,6 +140,19 @@ func added[T any](c *coder, field *T, absent T, code func(*coder, *T)) {
 		return
 	}
 	code(c, field)
+}
+
+// omissible is added for a field whose zero value is one zero byte. A message that would end with that leaves it out, so
+// that those who do not use the field pay nothing.
+func omissible[T comparable](c *coder, field *T, code func(*coder, *T)) {
+	var zero T
+	switch {
+	case c.direction != reading && *field == zero:
+		c.owed++
+	case c.direction == reading && len(c.buf) == 1 && c.buf[0] == 0: // no release writes that, so it counts as skipped
+	default:
+		added(c, field, zero, code)
+	}
 }
 
 // header codes a signed header. Its hash covers every field, so nothing in it may be ignored.

@@ -138,7 +138,8 @@ func (c laterCipher) Open(h session.Header, d wire.Datagram) (*wire.Contents, er
 		if skip.Whole {
 			c.judge(h, wire.ReadLater(skip.Type, skip.Bytes))
 		} else {
-			fields = append(fields, skip.Bytes...)
+			inFull := wire.Append(nil, &wire.Marked{Message: m}) // with any field that is omitted at the end
+			fields = slices.Concat(inFull[1:len(inFull)-4], skip.Bytes)
 		}
 	}
 	hadRoom := len(contents.Skipped) > 0

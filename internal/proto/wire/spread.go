@@ -57,6 +57,8 @@ type Manifest struct {
 	Audience Audience
 	Stamp    Stamp
 	Proof    *Proof
+	// Outline is set if the block has a list of known spans. Older releases leave it out.
+	Outline *Outline
 }
 
 // Shred is one piece of a coded block.
@@ -75,8 +77,9 @@ type Ack struct {
 
 // Advice is how a node wants the last hop of the next blocks.
 type Advice struct {
-	PushPercent uint16 // how many shreds to push, as a share of those that rebuild a block
-	BurstKB     uint16 // how far the push may run ahead of the node's downlink
+	PushPercent uint16  // how many shreds to push, as a share of those that rebuild a block
+	BurstKB     uint16  // how far the push may run ahead of the node's downlink
+	Holds       Holding // older releases leave it out
 }
 
 // Done says that the sender needs no more of a block. It does not say that the block is saved.
@@ -138,6 +141,7 @@ func (m *Manifest) code(c *coder) {
 	u16(c, &m.Proof.Stripe)
 	list(c, &m.Proof.Digests, digest)
 	list(c, &m.Proof.Path, digest)
+	omissible(c, &m.Outline, optionalOutline)
 }
 
 func (m *Shred) code(c *coder) {
@@ -156,6 +160,7 @@ func (m *Done) code(c *coder) {
 	u64(c, &m.Block)
 	u16(c, &m.Advice.PushPercent)
 	u16(c, &m.Advice.BurstKB)
+	omissible(c, &m.Advice.Holds, u8)
 }
 
 func (m *Decline) code(c *coder) { u64(c, &m.Block) }

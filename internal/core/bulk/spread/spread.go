@@ -10,6 +10,7 @@ import (
 	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/listing"
 	"github.com/larkcast/larkcast/internal/proto/shred"
 	"github.com/larkcast/larkcast/internal/proto/suite"
 	"github.com/larkcast/larkcast/internal/proto/wire"
@@ -17,8 +18,8 @@ import (
 
 // Strategy pushes new blocks. It may fail to: the chain fetches whatever it leaves missing.
 type Strategy interface {
-	// Originate starts the push of this node's own block, which is already on disk.
-	Originate(h *block.Header, coded *shred.Coded)
+	// Originate starts the push of this node's own block, which is already on disk. list is nil, or has its outline signed.
+	Originate(h *block.Header, coded *shred.Coded, list *listing.Coded)
 	// Resume goes on with a push that a restart cut short age after it began. The given stripes have spread.
 	// It reports false if the upload bound has no room for that. Call it once at most for a block, in all runs together.
 	Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool
@@ -72,6 +73,7 @@ type Parts struct {
 	NeighbourLag *peer.NeighbourLag
 	Uplink       uplink.Sender
 	Ledger       Ledger
+	Pool         listing.Pool // or nil
 	// Handed is called when this node takes on a larger subtree of a block than it had before.
 	Handed func(ref block.Ref, depth int)
 }

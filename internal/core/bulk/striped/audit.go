@@ -59,7 +59,7 @@ func (f *flight) grace(hops int) time.Duration {
 
 // follow puts an acked stripe on its cell's audit.
 func (f *flight) follow(t *transfer) {
-	if t.unaudited || t.duty.index >= f.layout.DataStripes() || len(t.cell.Relays) < 2 {
+	if t.unaudited || t.duty.index >= f.common() || !f.inStep(t.To()) || len(t.cell.Relays) < 2 {
 		return
 	}
 	pace := uplink.Duration(t.duty.index*f.stripeBytes(), medianDownlink(t.cell.Relays))
@@ -125,7 +125,7 @@ func (a *audit) witness() *peer.Peer {
 	f := a.flight
 	return a.cell.Pick(f.Env.Rand.Float64(), 1, func(p *peer.Peer) float64 {
 		m := f.members[p]
-		if !p.Usable(f.Env.Now()) || slices.Contains(a.asked, p) || m != nil && (m.declined || m.producer) ||
+		if !p.Usable(f.Env.Now()) || !f.inStep(p) || slices.Contains(a.asked, p) || m != nil && (m.declined || m.producer) ||
 			len(a.due) == 1 && a.due[0].To() == p {
 			return 0
 		}
@@ -156,7 +156,7 @@ func (a *audit) conclude() {
 		a.putOff()
 	} else if heard := a.answers[:len(a.answers)-len(a.answers)/3]; len(heard) > 0 {
 		arrived := func(t followed) bool {
-			return slices.ContainsFunc(heard, func(s *wire.Seen) bool { return has(s.Stripes, t.duty.index) })
+			return slices.ContainsFunc(heard, func(s *wire.Seen) bool { return has(s.Stripes, t.duty.number) })
 		}
 		f.judge(a.due, arrived)
 		if slices.ContainsFunc(heard, func(s *wire.Seen) bool { return !s.Done }) {
@@ -230,11 +230,11 @@ func reported(s *wire.Seen) (stripes int) {
 	return stripes
 }
 
-// report is this node's answer as a witness.
+// report returns which of the audited stripes have been pushed to this node, by their places in the push.
 func (f *flight) report() *wire.Seen {
 	seen := &wire.Seen{Block: f.ref, Done: !f.collecting(), Stripes: make([]byte, (len(f.received)+7)/8)}
-	for i, shreds := range f.received {
-		if 2*shreds.Count() > f.parts.Whole(i).Count() {
+	for i, shreds := range f.received[:f.common()] {
+		if 2*shreds.Count() > f.parts.Whole(f.numberOf(i)).Count() {
 			seen.Stripes[i/8] |= 1 << (i % 8)
 		}
 	}
@@ -252,7 +252,7 @@ func (f *flight) reviewNeighbours() {
 		return f.lastHopWeight(route.Uplink(p)) * math.Pow(p.Score(now), 2) * p.Promptness()
 	}
 	for _, p := range f.neighbours() {
-		if m := f.members[p]; p.Reachable && p.Usable(now) && (m == nil || !m.producer) {
+		if m := f.members[p]; p.Reachable && p.Usable(now) && f.inStep(p) && (m == nil || !m.producer) {
 			relays, total = append(relays, p), total+share(p)
 		}
 	}

@@ -52,7 +52,7 @@ func TestAProducerThatNobodyHearsStaysWithinTheMean(t *testing.T) {
 			pushed += uplink.WireSize(m)
 		}
 	}
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	if r.run(10 * time.Second); pushed < 7*len(b.body)/2 || pushed > 5*len(b.body) {
 		t.Errorf("it pushed %.2f block sizes", float64(pushed)/float64(len(b.body)))
 	}
@@ -93,7 +93,7 @@ func TestRelaysThatClaimATinyDownlinkDoNotKeepAFlightForLong(t *testing.T) {
 			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
 		}
 	}
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	if r.run(time.Minute); len(r.flights) > 0 {
 		t.Errorf("the block is in flight until %v", r.order[0].active)
 	}
@@ -170,7 +170,7 @@ func TestARelayThatIsNotCutOffPushesLateStripesToEveryMember(t *testing.T) {
 				}
 			}
 			if c.acking {
-				r.Originate(b.Header, b.coded)
+				r.Originate(b.Header, b.coded, nil)
 			}
 			const stripes = 5
 			outside := r.Within(r.id.Bucket(0))
@@ -210,7 +210,7 @@ func TestAFirstAndAResumedPushTogetherStayWithinTheBound(t *testing.T) {
 			if resumed {
 				r.Resume(b.Header, b.coded, nil, time.Second)
 			} else {
-				r.Originate(b.Header, b.coded)
+				r.Originate(b.Header, b.coded, nil)
 			}
 			r.run(5 * time.Second)
 			bound = 2 * r.router.Buckets(0) * len(b.body)

@@ -71,7 +71,7 @@ func (f *flight) queueDelay() time.Duration {
 	slices.SortFunc(late, func(a, b *member) int { return cmp.Compare(b.waited, a.waited) })
 	stripes := 0
 	for i, m := range late {
-		if stripes += m.brought; queuedOneIn*stripes > f.layout.DataStripes() && queuedOneIn*(i+1) > senders {
+		if stripes += m.brought; queuedOneIn*stripes > f.wanted.DataStripes() && queuedOneIn*(i+1) > senders {
 			return m.waited
 		}
 	}

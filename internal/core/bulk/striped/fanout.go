@@ -85,6 +85,7 @@ func (f *flight) plan() *fanOut {
 	var linked, unlinked []*peer.Peer
 	for _, p := range neighbours {
 		switch {
+		case !f.inStep(p):
 		case !p.Reachable && len(p.Links) > 0:
 			linked = append(linked, p)
 		case !p.Reachable:
@@ -99,10 +100,10 @@ func (f *flight) plan() *fanOut {
 	// them through others.
 	f.fan = &fanOut{groups: append(groupsIn(tree, linked), &group{
 		Cell: route.Cell{Subtree: tree, Relays: unlinked}, audience: wire.ReachableMembers, reachable: len(uplinks),
-		shares: make([]float64, len(unlinked)), first: f.layout.DataStripes(),
+		shares: make([]float64, len(unlinked)), first: f.common(),
 	})}
 
-	pushed, beta := f.pushed, float64(f.header.Beta)
+	pushed, beta := f.meanPushed(), float64(f.header.Beta)
 	size := float64(max(f.layout.Size, block.LeastCounted))
 	all := float64(len(neighbours) * pushed * f.stripeBytes())
 	bound, detour := usableBound*beta*size*float64(f.router.Buckets(f.Table.Depth())), f.farRoundTrips(0.5)

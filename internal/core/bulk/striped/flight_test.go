@@ -32,17 +32,17 @@ func TestABusyProducerKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 					r.Env.After(time.Millisecond, func() { r.hear(to, &wire.Ack{Block: first.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
 				}
 			}
-			r.Originate(first.Header, first.coded)
+			r.Originate(first.Header, first.coded, nil)
 			r.run(20 * time.Millisecond)
 			if c.done {
 				r.hear(r.Contacts[0], &wire.Done{Block: first.Ref()})
 			}
-			r.Originate(first.numbered(2).Header, first.coded)
+			r.Originate(first.numbered(2).Header, first.coded, nil)
 			if r.flights[first.Ref()] == nil {
 				t.Fatal("a block was forgotten though there was room")
 			}
 			large := newSample(0, lingerBytes/3, 3).numbered(3)
-			r.Originate(large.Header, large.coded)
+			r.Originate(large.Header, large.coded, nil)
 			if stays := r.flights[first.Ref()] != nil; stays != c.stays {
 				t.Errorf("the first block stays: %v", stays)
 			}
@@ -66,7 +66,7 @@ func TestABusyRelayKeepsOnlyTheShredsThatAreStillNeeded(t *testing.T) {
 func TestAFlightThatHasEndedKeepsNoShredsInTheUplinkOrItself(t *testing.T) {
 	r, b := newRig(4, 1), newSample(0, 1_500_000, 3)
 	parity := weak.Make(&b.coded.Shred(b.Layout().Data)[0])
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	f := r.flights[b.Ref()]
 	r.end(f)
 	b.coded.Shreds = nil

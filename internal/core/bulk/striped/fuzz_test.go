@@ -105,7 +105,7 @@ func (r *rig) play(action byte, from *peer.Peer, b sample, x, y uint16) {
 	case 14:
 		r.Saved(ref)
 	case 15:
-		r.Originate(b.Header, b.coded)
+		r.Originate(b.Header, b.coded, nil)
 	case 16:
 		from.UpKbit, from.DownKbit = uint32(x)<<(x%17), uint32(y)<<(y%17)
 	case 17:

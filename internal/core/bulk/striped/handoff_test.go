@@ -23,7 +23,7 @@ func TestTheOnlyDelegateIsTriedWhileSuspectButNotOnceLost(t *testing.T) {
 				stripes++
 			}
 		}
-		r.Originate(b.Header, b.coded)
+		r.Originate(b.Header, b.coded, nil)
 		r.run(5 * time.Second)
 		return stripes
 	}
@@ -56,7 +56,7 @@ func TestDelegatesThatAreHeardButDoNotHearAreSoonPassedOver(t *testing.T) {
 			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
 		}
 	}
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	r.run(5 * time.Second)
 	if stripes := b.Layout().Stripes(); len(taken) != stripes || wasted > stripes {
 		t.Errorf("%d of %d stripes were taken, and %d handoffs wasted", len(taken), stripes, wasted)
@@ -73,7 +73,7 @@ func TestNoMoreIsDealtOnceTheWholeOfASmallNetworkHasEnough(t *testing.T) {
 				r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
 			}
 		}
-		r.Originate(b.Header, b.coded)
+		r.Originate(b.Header, b.coded, nil)
 		r.run(time.Second)
 		for _, p := range r.Contacts[:holders] {
 			r.Announced(p, b.Ref())
@@ -95,7 +95,7 @@ func TestADelegateIsHandedNoMoreThanItsDownlinkTakes(t *testing.T) {
 			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
 		}
 	}
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	r.run(5 * time.Second)
 	inOneSecond := int(downlink(slow)) / (b.Layout().StripeLen * b.Layout().ShredSize)
 	if taken[slow] > inOneSecond || taken[slow]+taken[r.Contacts[1]] != b.Layout().Stripes() {
@@ -117,7 +117,7 @@ func TestAProducerAmongFewRelaysLeavesRoomInTheMeanForAPull(t *testing.T) {
 			sent += uplink.WireSize(m)
 		}
 	}
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	r.run(10 * time.Second)
 	const onePull = 1.1
 	if copies := float64(sent) / float64(b.Size); copies+onePull > float64(b.Beta+2) {

@@ -63,7 +63,7 @@ func TestADelegateThatClaimsNoDownlinkIsNotWaitedFor(t *testing.T) {
 			r.Env.After(to.RTT, func() { r.hear(to, &wire.Ack{Block: b.Ref(), Stripe: m.Proof.Stripe, Shreds: 0xffff}) })
 		}
 	}
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	if r.run(3 * time.Second); len(taken) != b.Layout().Stripes() {
 		t.Errorf("%d of %d stripes reached an honest delegate", len(taken), b.Layout().Stripes())
 	}

@@ -35,7 +35,7 @@ func TestANodeThatIsShortOfCPUWaitsLongerForADelegate(t *testing.T) {
 	for late, wantReroute := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
 		r := newRig(8, 0)
 		r.starve(late)
-		r.Originate(b.Header, b.coded)
+		r.Originate(b.Header, b.coded, nil)
 		if r.run(300 * time.Millisecond); r.Env.Counts()["reroutes"] > 0 != wantReroute {
 			t.Errorf("%v late: %d reroutes", late, r.Env.Counts()["reroutes"])
 		}

@@ -166,7 +166,7 @@ func TestThePushIsLeanOnlyWithoutAnySignOfAFault(t *testing.T) {
 
 func TestARelayTopsUpLeanMembersThoughItsOwnWidePushWasWhole(t *testing.T) {
 	r, b := newRig(4, 0), newSample(0, 1_500_000, 3)
-	r.hear(r.Contacts[1], &wire.Done{Advice: advice{push: leanPush, burst: maxBurst}.wire()})
+	r.hear(r.Contacts[1], &wire.Done{Advice: advice{push: leanPush, burst: maxBurst}.wire(wire.NoPool)})
 	got := r.pushedTo(r.Contacts[1])
 	r.hand(b, 5, 91, 120)
 	r.push(b, 100, func(stripe int) bool { return stripe%10 > 0 })

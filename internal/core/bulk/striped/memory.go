@@ -49,11 +49,14 @@ func (s *strategy) shed(f *flight) {
 	if f.queued > 0 {
 		s.Uplink.Withdraw(f.ref)
 	}
+	if f.list != nil {
+		f.list.Shed()
+	}
 	held := f.parts
 	f.parts = held.Emptied(s.Env, s.Suite.Buffer(f.header))
 	for _, d := range f.inOrder {
-		d.served = d.served || d.covered != uncovered && 2*d.sent.Count() > held.Whole(d.index).Count()
-		d.stripe, d.leaf, d.handoffs = f.parts.Open(d.index), nil, nil
+		d.served = d.served || d.covered != uncovered && 2*d.sent.Count() > held.Whole(d.number).Count()
+		d.stripe, d.leaf, d.handoffs = f.parts.Open(d.number), nil, nil
 	}
 	s.bytes, f.room = s.bytes-f.room, 0
 	held.Release()

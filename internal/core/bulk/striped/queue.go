@@ -49,7 +49,7 @@ func (s *strategy) reviewQueue() {
 			}
 		}
 		if came > 0 && !f.own {
-			filled += max(uplink.Duration(came*f.layout.ShredSize, down), f.plan().time*time.Duration(came)/time.Duration(f.layout.Data))
+			filled += max(uplink.Duration(came*f.layout.ShredSize, down), f.plan().time*time.Duration(came)/time.Duration(f.wanted.Data))
 		}
 	}
 }

@@ -41,8 +41,8 @@ func TestSpareStripesWaitUntilAMemberIsOverdue(t *testing.T) {
 				})
 			}
 		}
-		r.hear(r.Contacts[0], &wire.Done{Advice: c.advice.wire()})
-		r.Originate(b.Header, b.coded)
+		r.hear(r.Contacts[0], &wire.Done{Advice: c.advice.wire(wire.NoPool)})
+		r.Originate(b.Header, b.coded, nil)
 		if reserved := len(r.flights[b.Ref()].reserve); reserved != all-c.atOnce {
 			t.Errorf("%s: %d of %d stripes are in reserve, want %d", name, reserved, all, all-c.atOnce)
 		}
@@ -65,7 +65,7 @@ func TestOnOneSiteALargeBlockIsDealtAsFastAsItIsAcked(t *testing.T) {
 		p.ObserveRTT(p.RTT)
 		p.RTT = time.Second // as a long load makes it
 	}
-	r.Originate(b.Header, b.coded)
+	r.Originate(b.Header, b.coded, nil)
 	if r.run(2 * time.Second); dealt < b.Layout().Stripes()/5 || most > 2.1*maxBurst {
 		t.Errorf("%d stripes were dealt, with up to %d bytes unacked", dealt, most)
 	}

@@ -9,6 +9,7 @@ package striped
 import (
 	"slices"
 
+	"github.com/larkcast/larkcast/internal/core/bulk/known"
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/route"
@@ -24,6 +25,7 @@ type node struct {
 	id      ident.ID
 	router  *route.Router
 	advisor advisor
+	finder  *known.Finder
 	intake  downlinkLoad
 	queue   queue
 	started env.Time
@@ -49,6 +51,7 @@ type strategy struct {
 func New(p spread.Parts) spread.Strategy {
 	id := p.Self.ID()
 	n := &node{Parts: p, id: id, router: route.New(id, p.Table), advisor: newAdvisor(), started: p.Env.Now(), forgotten: map[ident.Key]uint64{}}
+	n.finder = known.NewFinder(p.Env, p.Pool)
 	s := &strategy{node: n, flights: map[block.Ref]*flight{}}
 	s.queue.timer = p.Env.NewTimer(s.reviewQueue)
 	return s
@@ -63,6 +66,10 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Manifest:
 		s.onManifest(from, m)
+	case *wire.ListPiece:
+		s.onListPiece(m)
+	case *wire.Need:
+		s.onNeed(from, m)
 	case *wire.Ack:
 		if f := s.flights[m.Block]; f != nil {
 			f.onAck(from, m)
@@ -75,7 +82,7 @@ func (s *strategy) Handle(from *peer.Peer, m wire.Message) {
 	case *wire.Audit:
 		seen := &wire.Seen{Block: m.Block}
 		if f := s.flights[m.Block]; f != nil {
-			seen = f.report()
+			seen = f.testimony()
 		}
 		seen.QueueMs = uint16(s.queue.delay.Milliseconds())
 		s.Uplink.Reply(from, seen)

@@ -51,7 +51,7 @@ func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
 			return group[:i+1]
 		}
 		d.header = p.headerOf(d, seq, before.Hash, before.Lineage())
-		d.header.Sig = ks.node.Suite.Sign(p.InMemory(), d.header.Signed(ks.node.Network.Name))
+		ks.signWithOutline(p, d, func(sig block.Signature, _ error) { d.header.Sig = sig }) // at once, with a key in memory
 	}
 	return group
 }
@@ -90,7 +90,7 @@ func (ks *Keys) letOut(p *publisher, l *logs.Log, d *draft, body *shred.Body) {
 	ks.wants.StopFetching(h.Ref())
 	if body == nil {
 		body = &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}
-		ks.node.Bulk.Send(h, d.shreds, d.called)
+		ks.node.Bulk.Send(h, d.shreds, d.list, d.called)
 	}
 	ks.saver.SavedOwn(l, assembly.Of(h, body))
 	ks.node.Env.Count("published_blocks")

@@ -1,0 +1,111 @@
+package striped
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/listing"
+	"github.com/larkcast/larkcast/internal/proto/suite"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
+
+// listedSample is a block of which all but the first tenth is listed.
+type listedSample struct {
+	sample
+	list *listing.Coded
+}
+
+func newListedSample() listedSample {
+	s, key := newSample(0, 300_000, 3), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	s.Producer = ident.KeyOf(key)
+	list := listing.Encode(s.Layout(), s.Hash, []listing.Span{{Offset: 30_000, Length: 270_000}})
+	list.Outline.Sig = suite.Real().Sign(key, listing.Signed(&list.Outline, s.Header))
+	return listedSample{s, list}
+}
+
+// handoff returns the stripe at some place in the push, as it is handed over with an outline.
+func (s listedSample) handoff(index int, o *wire.Outline) []wire.Message {
+	number := s.Layout().DataStripes() + index
+	m := s.manifest(number, 0)
+	m.Outline, m.Redirects, m.Shreds = o, maxBoundRedirects, 1<<s.Layout().StripeLen-1
+	return append([]wire.Message{m}, s.shreds(number)...)
+}
+
+// newListRig returns a rig whose first peers are of an older release, and the stripes that each peer is sent.
+func newListRig(peers, older int) (*rig, map[*peer.Peer][]*wire.Manifest) {
+	r, sent := newRig(peers, 0), map[*peer.Peer][]*wire.Manifest{}
+	for _, p := range r.Contacts[older:] {
+		p.Abilities = wire.Own()
+	}
+	r.onSend = func(to *peer.Peer, m wire.Message) {
+		if m, ok := m.(*wire.Manifest); ok {
+			sent[to] = append(sent[to], m)
+		}
+	}
+	return r, sent
+}
+
+func TestEachMemberIsPushedWhatItNeedsOnce(t *testing.T) {
+	r, sent := newListRig(4, 1)
+	s, older, silent, warm, sender := newListedSample(), r.Contacts[0], r.Contacts[1], r.Contacts[2], r.Contacts[3]
+	r.hear(warm, &wire.Need{Holds: wire.HoldsAll})
+	r.hear(sender, s.handoff(0, &s.list.Outline)...)
+	r.hear(sender, s.handoff(40, &s.list.Outline)...)
+	if r.run(100 * time.Millisecond); len(sent[older]) != 2 || len(sent[silent]) != 2 || len(sent[warm]) != 1 {
+		t.Fatalf("they get %d, %d and %d stripes", len(sent[older]), len(sent[silent]), len(sent[warm]))
+	}
+	for _, shreds := range []uint16{200, 1, 65535} {
+		r.hear(warm, &wire.Need{Block: s.Ref(), Shreds: shreds, Holds: wire.HoldsAll})
+	}
+	if r.run(100 * time.Millisecond); len(sent[warm]) != 2 {
+		t.Errorf("a member that needs more has got %d stripes", len(sent[warm]))
+	}
+}
+
+func TestASenderThatStripsTheOutlineCannotStopARelay(t *testing.T) {
+	r, sent := newListRig(3, 0)
+	s := newListedSample()
+	r.hear(r.Contacts[0], s.handoff(40, nil)...)
+	r.hear(r.Contacts[1], s.handoff(41, &s.list.Outline)...)
+	if r.run(100 * time.Millisecond); len(sent[r.Contacts[2]]) != 2 {
+		t.Errorf("the member has got %d stripes", len(sent[r.Contacts[2]]))
+	}
+}
+
+func TestAnAlteredOutlineCostsItsSenderAndGoesNoFurther(t *testing.T) {
+	r, sent := newListRig(2, 0)
+	s, liar := newListedSample(), r.Contacts[0]
+	s.list.Outline.Least--
+	r.hear(liar, s.handoff(0, &s.list.Outline)...)
+	score := liar.OwnScore(r.Env.Now())
+	if r.run(100 * time.Millisecond); score != 0 || sent[r.Contacts[1]][0].Outline != nil {
+		t.Errorf("its score is %v, or the outline was passed on", score)
+	}
+}
+
+func TestOlderPeersRelayNoListedBlockAndManyOfThemMakeItPlain(t *testing.T) {
+	for older, listed := range map[int]bool{2: true, 3: false} {
+		r, sent := newListRig(8, older)
+		s := newListedSample()
+		r.Originate(s.Header, s.coded, s.list)
+		r.run(50 * time.Millisecond)
+		first := sent[r.Contacts[7]][0]
+		handed := len(sent[r.Contacts[0]])+len(sent[r.Contacts[1]]) > 0
+		if parity := int(first.Proof.Stripe) >= s.Layout().DataStripes(); parity != listed || (first.Outline != nil) != listed || handed == listed {
+			t.Errorf("with %d of 8: parity first %v, outline %v, older delegates %v", older, parity, first.Outline, handed)
+		}
+	}
+}
+
+func TestAWitnessOfAListedBlockAccusesNobodyOverDataStripes(t *testing.T) {
+	r, _ := newListRig(2, 0)
+	s := newListedSample()
+	r.hear(r.Contacts[0], s.handoff(1, &s.list.Outline)...)
+	data, seen := s.Layout().DataStripes(), r.flights[s.Ref()].testimony().Stripes
+	if !has(seen, 0) || !has(seen, data-1) || has(seen, data) || !has(seen, data+1) {
+		t.Errorf("it reports %08b", seen)
+	}
+}

@@ -1,6 +1,7 @@
 package providers
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -60,6 +61,35 @@ func TestAProviderIsFoundThroughOthersAsTheNetworkGrows(t *testing.T) {
 	}
 	others[0].wantFound(t, w, "other")
 	provider.wantFound(t, w, "snapshots")
+}
+
+func TestTheHoldersOfAPopularServiceGetNoMoreCallersThanOthers(t *testing.T) {
+	w := meshtest.New()
+	nodes := grow(w, 60)
+	for _, n := range nodes {
+		n.offer("popular")
+	}
+	w.Run(5 * time.Second)
+	first := map[ident.Key]int{}
+	for _, n := range nodes {
+		n.Do(func() {
+			_ = n.directory.Find("popular", func(keys []ident.Key) {
+				for _, key := range keys[:10] {
+					first[key]++
+				}
+			})
+		})
+	}
+	w.Run(time.Second)
+	distance := func(n *node) uint64 { return n.Key.ID().Top() ^ hash("popular") }
+	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(distance(a), distance(b)) })
+	callers := 0
+	for _, n := range nodes[:holders] {
+		callers += first[n.Key]
+	}
+	if callers < 7*holders || callers > 14*holders {
+		t.Errorf("the holders came first %d times, and their share is %d", callers, 10*holders)
+	}
 }
 
 func TestAContactsOwnWordOutranksRecords(t *testing.T) {

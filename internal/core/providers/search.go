@@ -28,6 +28,7 @@ type search struct {
 	*Directory
 	service           uint64
 	asked             []*peer.Peer
+	near              int         // how many of those were asked ahead of the holders
 	open              int         // questions, and the lookup
 	confirmed, denied []ident.Key // by their own word
 	named             []ident.Key
@@ -45,6 +46,7 @@ func (d *Directory) Find(service string, done func([]ident.Key)) error {
 	contacts := slices.DeleteFunc(slices.Clone(d.Overlay.Within(ident.Subtree{})), func(p *peer.Peer) bool { return !s.mayAsk(p) })
 	s.ask(d.Overlay.Private())
 	s.ask(sample(d.Env, contacts, askedContacts))
+	s.near = len(s.asked)
 	d.Overlay.Lookup(s.service, holders, func(closest []*peer.Peer) {
 		s.ask(closest)
 		s.end()
@@ -92,6 +94,12 @@ func (s *search) end() {
 	}
 	s.searches--
 	found := sample(s.Env, s.confirmed, MaxFound)
+	// Every search asks the same holders. Among the others, they would get a quarter of a popular service's callers.
+	for _, holder := range s.asked[s.near:] {
+		if i := slices.Index(found, holder.Key); i >= 0 {
+			found = append(slices.Delete(found, i, i+1), holder.Key)
+		}
+	}
 	for _, key := range sample(s.Env, s.named, len(s.named)) {
 		if len(found) < MaxFound && key != s.Self && !slices.Contains(found, key) && !slices.Contains(s.denied, key) {
 			found = append(found, key)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/bench/internal/rig"
 )
 
 // loads has the home node's services that each load uses, and with how many streams.
@@ -20,9 +21,12 @@ var loads = [...]struct {
 	{"download", []string{"sink"}, 1},
 	{"upload", []string{"source"}, 1},
 	{"flood", []string{"sink", "source", "stall0", "stall1", "stall2", "stall3", "stall4", "stall5", "surplus", "absent"}, 16},
+	{"topic", nil, 0},
+	{"topic-flood", nil, 0},
 }
 
-const flood = len(loads) - 1
+// The places in loads of the last three.
+const flood, fullTopic, topicFlood = 3, 4, 5
 
 // move writes or reads until that fails.
 func move(transfer func([]byte) (int, error), total *atomic.Int64) {
@@ -36,12 +40,15 @@ func move(transfer func([]byte) (int, error), total *atomic.Int64) {
 
 // applyLoads is the part of every node that neither publishes nor votes.
 func applyLoads(n *larkcast.Node) {
-	sleepUntil(warmup)
-	target := must(larkcast.Init(folder(home)))
+	rig.SleepUntil(warmup)
+	target := rig.Key(home)
 	for i, load := range loads {
-		ctx, cancel := context.WithTimeout(context.Background(), start(i+1)-now())
-		for j := 0; j < len(load.services)*load.streams && (i == flood || *index == far); j++ {
+		ctx, cancel := context.WithTimeout(context.Background(), start(i+1)-rig.Now())
+		for j := 0; j < len(load.services)*load.streams && (i == flood || rig.Index() == far); j++ {
 			go use(ctx, n, target, load.services[j/load.streams])
+		}
+		if i >= fullTopic {
+			go useTopic(ctx, n, i)
 		}
 		<-ctx.Done()
 		cancel()
@@ -82,23 +89,28 @@ func serveLoads(n *larkcast.Node) {
 	for _, service := range loads[flood].services {
 		switch service {
 		case "sink", "source":
-			go accept(must(n.Listen(service)), service)
+			go accept(rig.Must(n.Listen(service)), service)
 		case "absent":
 		default:
-			must(n.Listen(service))
+			rig.Must(n.Listen(service))
 		}
 	}
 	for i, load := range loads {
-		sleepUntil(start(i) + slot)
+		ctx, cancel := context.WithCancel(context.Background())
+		if i >= fullTopic {
+			go joinTopic(ctx, n, i, &in, &out)
+		}
+		rig.SleepUntil(start(i) + slot)
 		in.Store(0)
 		out.Store(0)
-		sleepUntil(start(i + 1))
+		rig.SleepUntil(start(i + 1))
+		cancel()
 		mbit := func(bytes *atomic.Int64) float64 {
 			return float64(bytes.Load()) * 8e-6 / (time.Duration(*slots) * slot).Seconds()
 		}
-		status := must(n.Status())
+		status := rig.Must(n.Status())
 		fmt.Printf("%s: %.1f Mbit/s in, %.1f out, %d MB resident, link taken for %.0f/%.0f, %d handshakes and %d connections refused\n",
-			load.name, mbit(&in), mbit(&out), residentMB(), status.Traffic.UpMbit, status.Traffic.DownMbit,
+			load.name, mbit(&in), mbit(&out), rig.ResidentMB(), status.Traffic.UpMbit, status.Traffic.DownMbit,
 			status.Drops["stream_handshake"], status.Drops["stream_connection"])
 	}
 }

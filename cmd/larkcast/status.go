@@ -104,6 +104,9 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	line("sent", "%s", tally(t.SentBytes, humanize.Bytes))
 	line("received", "%s", humanize.Bytes(t.ReceivedBytes))
 	line("votes", "%d delivered, %d cast, %.0f a second", s.Votes.Delivered, s.Votes.Cast, s.Votes.PerSecond)
+	for _, topic := range s.Topics {
+		line("topic", "%s, %d peers, %d posts unsent", topic.Name, topic.Peers, topic.Unsent)
+	}
 	line("disk", "%d blocks, %s", s.Disk.Blocks, humanize.Bytes(uint64(s.Disk.Bytes)))
 	line("cpu", "waits up to %.0f ms for a processor", 1000*s.LagSeconds)
 	line("drops", "%s", tally(s.Drops, decimal))

@@ -30,8 +30,7 @@ type remote struct {
 
 	pending     []wire.Message // not yet with the core
 	released    bool           // the carrier's next flush takes them
-	holds       int            // calls of Gather whose time has not passed
-	gatherers   int            // connections that have made one
+	corkers     []*connection  // that have ever been corked
 	unsent      int
 	room        sync.Cond
 	connections int // in either direction, handshakes included
@@ -242,7 +241,7 @@ func (c *carrier) WriteTo(b []byte, addr net.Addr) (int, error) {
 	}
 	if c.carries(to) {
 		to.pending = append(to.pending, m)
-		if to.unsent++; !to.gathering() {
+		if to.unsent++; !to.corked() {
 			c.release(to)
 		}
 	}

@@ -3,6 +3,7 @@ package streams
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -25,10 +26,11 @@ type connection struct {
 	remote  *remote
 	meter   *meter
 	evicted bool
-	gathers bool      // one of its streams has called Gather
-	streams int       // that this end has not closed
-	heard   time.Time // when a stream was last opened or a keepalive sent, which the peer then also saw
-	window  uint64    // beyond the first
+	corked  bool
+	cork    *time.Timer // nil until it first is
+	streams int         // that this end has not closed
+	heard   time.Time   // when a stream was last opened or a keepalive sent, which the peer then also saw
+	window  uint64      // beyond the first
 }
 
 // adopt looks after a connection until it ends. The caller holds mu, and is one of running.
@@ -44,6 +46,8 @@ func (h *Host) adopt(conn *quic.Conn, r *remote) *connection {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		h.limits.release(c, h.now())
+		c.uncork()
+		r.corkers = slices.DeleteFunc(r.corkers, func(other *connection) bool { return other == c })
 	})
 	return c
 }

@@ -58,7 +58,8 @@ type Conn interface {
 	Origin() overlay.Origin
 	CloseWrite() error
 	Abort(cause error)
-	Gather(time.Duration)
+	Cork(writeIn time.Duration)
+	Uncork()
 }
 
 // Config is what a host is made of.
@@ -213,9 +214,11 @@ func (h *Host) Close() {
 
 // sleep reports whether ctx has outlasted d.
 func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err() == nil
 }
@@ -224,6 +227,14 @@ func sleep(ctx context.Context, d time.Duration) bool {
 func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
+	default:
+	}
+}
+
+// drain takes such a token, if it is there.
+func drain(c chan struct{}) {
+	select {
+	case <-c:
 	default:
 	}
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// A topic's links take turns to write, one in writeEvery after a burst, so that a busy topic costs few sends.
 	// None waits for longer than longestTurn.
-	writeEvery, writeBurst, longestTurn = 12 * time.Millisecond, 16, 250 * time.Millisecond
+	writeEvery, writeBurst, longestTurn = 15 * time.Millisecond, 16, 250 * time.Millisecond
 	// packTime is how long QUIC is given to make packets of a write.
 	packTime = 5 * time.Millisecond
 	// fullWrite ends a write, which then gains nothing by waiting for its turn. A lower rank waits behind at most this and one message.
@@ -19,7 +19,7 @@ const (
 	// stallLimit is how long a peer may leave a write unread, or send none of what it was asked for.
 	stallLimit = 20 * time.Second
 	// maxOffers is the most offers without an answer that fit in a window, and maxOwed more than a peer's windows let it ask for.
-	maxOffers, maxOwed = window / (smallestBound + overhead), 2 * window / (smallestBound + overhead)
+	maxOffers, maxOwed = maxWindow / (smallestBound + overhead), 2 * maxWindow / (smallestBound + overhead)
 )
 
 // link is the stream to one neighbour.
@@ -30,10 +30,14 @@ type link struct {
 	bit, serial uint64
 	life        context.Context
 	end         context.CancelFunc
+	// The ends of a link write in turn, as in Nagle's algorithm: what is new waits to go with the reaction to the peer's reply.
+	replied chan struct{} // holds a token when one has come since the last write
+	expects bool          // the last write calls for one
 
-	subscriber bool      // the peer has said that it is
-	told       bool      // this node has said so
-	progress   time.Time // when the peer last sent a body, or owed none
+	subscriber bool          // the peer has said that it is
+	told       bool          // this node has said so
+	progress   time.Time     // when the peer last sent a body, or owed none
+	best       time.Duration // the least that a body has taken
 	lanes      [ranks]lane
 }
 
@@ -44,9 +48,9 @@ type lane struct {
 	offered ledger[tag] // and not answered
 	owed    queue[tag]
 	// From the peer:
-	offers   queue[tag] // not answered
-	asks     []tag      // not written
-	awaited  queue[tag] // asks included
+	offers   queue[tag]     // not answered
+	asks     []tag          // not written
+	awaited  queue[request] // asks included
 	loudness loudness
 }
 
@@ -108,6 +112,7 @@ func (t *Topic) handle(l *link, f frame, m Message) error {
 	for r := range l.lanes {
 		owed += len(l.lanes[r].owed)
 	}
+	signal(l.replied)
 	if signal(l.wake); owed > maxOwed {
 		return errProtocol
 	}
@@ -116,28 +121,54 @@ func (t *Topic) handle(l *link, f frame, m Message) error {
 
 // write sends what a link has to say, until it ends.
 func (t *Topic) write(l *link) {
-	for full := false; ; {
-		if !full && !t.awaitTurn(l) {
+	defer l.conn.Uncork()
+	for t.awaitTurn(l) {
+		leaving, err := t.writeAll(l)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Count("drop_topic_stalled_link", 1)
+		}
+		if err != nil {
+			l.end()
 			return
-		}
-		t.mu.Lock()
-		b, leaving := t.compose(l), t.leaving
-		t.mu.Unlock()
-		if len(b) > 0 {
-			_ = l.conn.SetWriteDeadline(time.Now().Add(stallLimit)) // if it fails, so does the write
-			if _, err := l.conn.Write(b); errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Count("drop_topic_stalled_link", 1)
-				l.end()
-				return
-			} else if err != nil {
-				l.end()
-				return
-			}
-		}
-		if full = len(b) >= fullWrite; leaving && !full {
+		} else if leaving {
 			_ = l.conn.CloseWrite() // the read shows how that went
 			return
 		}
+		time.Sleep(packTime)
+		l.conn.Uncork()
+		l.awaitReply()
+	}
+}
+
+// writeAll writes until a write is not full. It reports whether the link is then to end.
+func (t *Topic) writeAll(l *link) (leaving bool, err error) {
+	for full := true; full && err == nil; {
+		t.mu.Lock()
+		b := t.compose(l)
+		full, leaving = len(b) >= fullWrite, t.leaving
+		t.mu.Unlock()
+		if len(b) > 0 {
+			_ = l.conn.SetWriteDeadline(time.Now().Add(stallLimit)) // if it fails, so does the write
+			_, err = l.conn.Write(b)
+		}
+	}
+	return leaving, err
+}
+
+// awaitReply waits for the peer's reply, if the last write calls for one.
+func (l *link) awaitReply() {
+	if !l.expects {
+		return
+	}
+	l.expects = false
+	l.conn.Cork(0)
+	select {
+	case <-l.replied:
+	case <-time.After(longestTurn):
+	case <-l.life.Done():
+	}
+	if len(l.wake) == 0 {
+		l.conn.Uncork()
 	}
 }
 
@@ -153,16 +184,13 @@ func (t *Topic) awaitTurn(l *link) bool {
 	wait := min(max(t.nextWrite.Sub(now), -writeBurst*writeEvery), longestTurn)
 	t.nextWrite = now.Add(wait + writeEvery)
 	t.mu.Unlock()
-	l.conn.Gather(max(wait, 0) + packTime)
+	l.conn.Cork(max(wait, 0))
 	return sleep(l.life, wait)
 }
 
 // compose returns a link's next write.
 func (t *Topic) compose(l *link) (b []byte) {
-	select {
-	case <-l.wake:
-	default:
-	}
+	drain(l.wake)
 	if t.subscribed && !l.told {
 		b, l.told = frame{kind: kindSubscribe}.appendTo(b), true
 	}
@@ -170,25 +198,32 @@ func (t *Topic) compose(l *link) (b []byte) {
 		b = t.appendRequests(b, l, r)
 	}
 	// A link that is behind with its bodies offers nothing more of that rank, so the peer turns to those with room.
+	var bodies []byte
 	for r := range rank(ranks) {
-		for lane := &l.lanes[r]; len(lane.owed) > 0 && len(b) < fullWrite; {
+		for lane := &l.lanes[r]; len(lane.owed) > 0 && len(bodies) < fullWrite; {
 			f := frame{kind: kindBody, rank: r}
 			if e := t.store.held[lane.owed.pop()]; e != nil && e.accepted {
 				f.body = e.Data
 				t.posts.sent(e.tag)
 			}
-			b = f.appendTo(b)
+			bodies = f.appendTo(bodies)
 		}
-		if len(b) < fullWrite && l.subscriber {
+		if len(bodies) < fullWrite && l.subscriber {
 			b = t.appendOffers(b, l, r)
 		}
 	}
-	return b
+	return append(b, bodies...)
+}
+
+// expectReply is called by a link's writer.
+func (l *link) expectReply() {
+	drain(l.replied)
+	l.expects = true
 }
 
 func (t *Topic) appendOffers(b []byte, l *link, r rank) []byte {
 	var tags []tag
-	for lane, shelf := &l.lanes[r], &t.store.fresh[r]; lane.next < shelf.end() && lane.offered.bytes < window; lane.next++ {
+	for lane, shelf := &l.lanes[r], &t.store.fresh[r]; lane.next < shelf.end() && lane.offered.bytes < maxWindow; lane.next++ {
 		if e := shelf.at(lane.next); !e.holders.has(l) {
 			lane.offered.push(e.tag)
 			tags = append(tags, e.tag)
@@ -197,5 +232,6 @@ func (t *Topic) appendOffers(b []byte, l *link, r rank) []byte {
 	if len(tags) == 0 {
 		return b
 	}
+	l.expectReply()
 	return frame{kind: kindOffer, rank: r, tags: tags}.appendTo(b)
 }

@@ -19,6 +19,7 @@ const (
 	// A node that lacks links searches at pauses that double between these, or up to lonelyPause while it has none.
 	firstSearchPause, lonelyPause, lastSearchPause = 250 * time.Millisecond, 2 * time.Second, 8 * time.Second
 	// About every rotateEvery a node replaces its oldest dialed link. That joins the halves of a healed partition.
+	// A young topic does so sooner, or the first subscribers would keep the links of all that came next.
 	rotateEvery = time.Minute
 	// dialStagger is how long a dial runs before the next one begins beside it.
 	dialStagger = 250 * time.Millisecond
@@ -53,7 +54,8 @@ func (t *Topic) link(c Conn, dialed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := &t.neighbours
-	l := &link{conn: c, dialed: dialed, account: &account{origin: c.Origin(), wake: make(chan struct{}, 1), useful: time.Now()}}
+	l := &link{conn: c, dialed: dialed, best: stallLimit, replied: make(chan struct{}, 1)}
+	l.account = &account{window: firstWindow, origin: c.Origin(), wake: make(chan struct{}, 1), useful: time.Now()}
 	surplus := t.displacedBy(l)
 	if surplus == l || t.leaving || t.life.Err() != nil {
 		c.Abort(streams.ErrPeerBusy)
@@ -110,8 +112,8 @@ func (t *Topic) unlink(l *link) {
 	l.end()
 	n.links, n.bits = slices.Delete(n.links, i, i+1), n.bits&^l.bit
 	for r := range l.lanes {
-		for _, name := range l.lanes[r].awaited {
-			t.pullFailed(name, l, time.Now())
+		for _, asked := range l.lanes[r].awaited {
+			t.pullFailed(asked.tag, l, time.Now())
 		}
 	}
 	signal(n.lost)
@@ -128,12 +130,13 @@ func (t *Topic) lacking() int { return wantDialed - t.census(func(l *link) bool 
 
 // keepLinked dials subscribers for as long as the topic lasts.
 func (t *Topic) keepLinked() {
-	for pause := firstSearchPause; ; {
+	for pause := firstSearchPause; t.life.Err() == nil; {
 		t.dialSome(max(1, t.lacking()))
 		if !sleep(t.life, firstSearchPause) { // in which a peer with no room ends its link
 			return
 		}
-		wait := rotateEvery/2 + rand.N(rotateEvery)
+		wait := min(max(time.Since(t.began)/2, time.Second), rotateEvery)
+		wait = wait/2 + rand.N(wait)
 		if t.census(func(*link) bool { return true }) == 0 {
 			pause = min(pause, lonelyPause)
 		}
@@ -142,15 +145,22 @@ func (t *Topic) keepLinked() {
 		} else {
 			pause = firstSearchPause
 		}
-		for timeout, due := time.After(wait), false; !due; {
-			select {
-			case <-t.neighbours.lost:
-				due = t.lacking() > 0
-			case <-timeout:
-				due = true
-			case <-t.life.Done():
+		t.awaitLoss(wait)
+	}
+}
+
+// awaitLoss waits for some time, unless a link ends and leaves the node short of them.
+func (t *Topic) awaitLoss(limit time.Duration) {
+	ctx, cancel := context.WithTimeout(t.life, limit)
+	defer cancel()
+	for {
+		select {
+		case <-t.neighbours.lost:
+			if t.lacking() > 0 {
 				return
 			}
+		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -8,9 +8,12 @@ import (
 )
 
 const (
-	// window bounds what a neighbour has been asked for and the judge has not settled. A rank has reserve beyond that,
-	// less what lower ranks use. window also bounds a rank's offers that have no answer.
-	window, reserve = 512 << 10, 64 << 10
+	// A link's window bounds what the neighbour has been asked for and the judge has not settled. A rank has reserve beyond that,
+	// less what lower ranks use. maxWindow also bounds a rank's offers that have no answer.
+	firstWindow, maxWindow, reserve = 128 << 10, 512 << 10, 32 << 10
+	// The window grows while bodies come within queueTarget of the link's best time, and else shrinks. So a slow link is
+	// asked for what it carries, even if it is always the first to offer.
+	queueTarget = 300 * time.Millisecond
 	// Another neighbour is asked after patienceFactor times what a pull of that rank usually takes, within these bounds.
 	patienceFactor, leastPatience, mostPatience = 3, 500 * time.Millisecond, 4 * time.Second
 	// Beyond maxPulls, a pull that has failed does not wait for room at another neighbour.
@@ -21,26 +24,33 @@ const (
 type account struct {
 	origin overlay.Origin
 	wake   chan struct{} // holds a token when the link may have something to write
-	used   [ranks]int    // of the window
-	full   bool          // an offer waits for room in it
-	useful time.Time     // when it began, or last brought a message that was accepted
+	window int
+	used   [ranks]int // of the window
+	full   bool       // an offer waits for room in it
+	useful time.Time  // when it began, or last brought a message that was accepted
 }
 
-func (a *account) hasRoom(r rank) bool {
-	all, ahead := 0, 0
-	for i, used := range a.used {
-		if all += used; rank(i) <= r {
-			ahead += used
-		}
+// inUse returns how much of the window the ranks up to one take.
+func (a *account) inUse(upTo rank) (sum int) {
+	for _, used := range a.used[:upTo+1] {
+		sum += used
 	}
-	return all < window || ahead < reserve
+	return sum
 }
+
+func (a *account) hasRoom(r rank) bool { return a.inUse(ranks-1) < a.window || a.inUse(r) < reserve }
 
 func (a *account) refund(r rank, name tag) {
 	if a.used[r] -= name.cost(); a.full {
 		a.full = false
 		signal(a.wake)
 	}
+}
+
+// request is a body that a link owes.
+type request struct {
+	tag tag
+	at  time.Time
 }
 
 // pull is a message that has been asked for.
@@ -65,7 +75,7 @@ func (t *Topic) appendRequests(b []byte, l *link, r rank) []byte {
 	var wanted []bool
 	for len(lane.offers) > 0 {
 		name := lane.offers[0]
-		lacks := !t.noteHolder(name, l)
+		lacks := !t.noteHolder(name, l, r)
 		if lacks && !l.hasRoom(r) {
 			l.full = true
 			break
@@ -74,6 +84,7 @@ func (t *Topic) appendRequests(b []byte, l *link, r rank) []byte {
 			t.pulls.open[name] = p
 			t.neighbours.add(&p.holders, l)
 			t.await(name, p, l, now)
+			l.expectReply()
 		}
 		lane.offers.pop()
 		wanted = append(wanted, lacks)
@@ -85,7 +96,7 @@ func (t *Topic) appendRequests(b []byte, l *link, r rank) []byte {
 }
 
 // noteHolder notes that a neighbour has a message, and reports whether the node knows of that message.
-func (t *Topic) noteHolder(name tag, l *link) bool {
+func (t *Topic) noteHolder(name tag, l *link, r rank) bool {
 	if e := t.store.held[name]; e != nil {
 		t.neighbours.add(&e.holders, l)
 		t.posts.sent(name)
@@ -93,6 +104,7 @@ func (t *Topic) noteHolder(name tag, l *link) bool {
 	}
 	if p := t.pulls.open[name]; p != nil {
 		t.neighbours.add(&p.holders, l)
+		p.rank = min(p.rank, r) // or a peer could buy time by calling a message loud
 		return true
 	}
 	_, seen := t.store.seen[name]
@@ -103,7 +115,7 @@ func (t *Topic) await(name tag, p *pull, l *link, now time.Time) {
 	if !l.owes() {
 		l.progress = now
 	}
-	l.lanes[p.rank].awaited.push(name)
+	l.lanes[p.rank].awaited.push(request{name, now})
 	l.used[p.rank] += name.cost()
 	t.neighbours.add(&p.asked, l)
 	p.waitsFor++
@@ -173,19 +185,32 @@ func (t *Topic) chasePulls(now time.Time) {
 	}
 }
 
+// adapt fits the window to the time that a body took.
+func (l *link) adapt(name tag, took time.Duration) {
+	if l.best = min(l.best, took); took < l.best+queueTarget {
+		l.window = min(l.window+name.cost(), maxWindow)
+	} else {
+		l.window = max(min(l.window, l.inUse(ranks-1))-name.cost()/2, reserve)
+	}
+}
+
 // onBody takes the next message that a neighbour owes in a rank, or an empty one if it no longer has that.
 func (t *Topic) onBody(l *link, r rank, m Message) error {
 	lane, now, gone := &l.lanes[r], time.Now(), len(m.Data) == 0
-	if len(lane.awaited) == len(lane.asks) || !gone && tagOf(m) != lane.awaited[0] {
+	if len(lane.awaited) == len(lane.asks) || !gone && tagOf(m) != lane.awaited[0].tag {
 		return errProtocol
 	}
-	name := lane.awaited.pop()
-	l.progress = now
+	asked := lane.awaited.pop()
+	name := asked.tag
+	if l.progress = now; !l.owes() {
+		signal(l.replied)
+	}
 	if gone {
 		l.refund(r, name)
 		t.pullFailed(name, l, now)
 		return nil
 	}
+	l.adapt(name, now.Sub(asked.at))
 	p := t.pulls.open[name]
 	if p == nil {
 		l.refund(r, name)

@@ -43,6 +43,7 @@ type Topic struct {
 	*Config
 	host    *Host
 	name    string
+	began   time.Time
 	life    context.Context
 	end     context.CancelFunc
 	running sync.WaitGroup
@@ -63,7 +64,6 @@ type Topic struct {
 
 // posts is what the node itself has posted.
 type posts struct {
-	began    time.Time
 	budget   env.Bucket
 	loudness loudness
 	unsent   map[tag]time.Time // since when
@@ -72,12 +72,12 @@ type posts struct {
 
 func startTopic(h *Host, name string) *Topic {
 	t := &Topic{
-		Config: &h.config, host: h, name: name,
+		Config: &h.config, host: h, name: name, began: time.Now(),
 		neighbours: neighbours{lost: make(chan struct{}, 1)},
 		pulls:      pulls{open: map[tag]*pull{}},
 		store:      store{held: map[tag]*entry{}, seen: map[tag]bool{}},
 		feed:       feed{readers: map[*Reader]struct{}{}},
-		posts:      posts{began: time.Now(), unsent: map[tag]time.Time{}},
+		posts:      posts{unsent: map[tag]time.Time{}},
 	}
 	t.life, t.end = context.WithCancel(context.Background())
 	t.running.Go(t.keepLinked)
@@ -125,7 +125,7 @@ func (t *Topic) post(m Message) bool {
 	if e := t.store.held[name]; e != nil && e.fresh {
 		return true
 	}
-	if p.bytes >= maxUnsent || !p.budget.Take(now.Sub(p.began), float64(m.cost()), postRate, maxUnsent) {
+	if p.bytes >= maxUnsent || !p.budget.Take(now.Sub(t.began), float64(m.cost()), postRate, maxUnsent) {
 		return false
 	}
 	delete(t.pulls.open, name)

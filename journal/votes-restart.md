@@ -76,4 +76,12 @@ One node also waited 0.9 s after its first want: with no vote to go by, it had c
 
 With both, 24 seeds of 24 lose nothing, those two among them. We did not measure the two apart. `NodesOnDSLThatRestartUnderTheFastChainGetTheirVotes` is that run, and fails on four seeds of four on `92772d5`.
 
+That first form was wrong in three ways, which a count of what arrived at such nodes showed (70 nodes, 7 of them on DSL and away for 5 s):
+
+| fault | effect | cure |
+| --- | --- | --- |
+| A lost answer kept its booking, and a booking went by the pull's limit, which can dip. | The pull stood still for up to 7 s, for live blocks too. | All that has not come is refunded, bookings go by the link's estimate, and live blocks pass them. |
+| Slots that were being fetched were asked of a second peer. | 11,000 votes came twice at each node, and recovery took 6 MB where 2.8 were owed. | Not while the downlink has a backlog, unless the slot is near the window's end: 1,900 to 5,200, and 4 MB. Without that exception mute peers cost votes. |
+| The first poll waited up to 200 ms after the first contact. | The link was idle then. | 50 ms. We saw no gain from it alone. |
+
 We did not build a pause of catch-up while votes are lacking. A false tally could hold it, and it would idle a fast link.

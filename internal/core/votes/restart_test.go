@@ -136,8 +136,9 @@ func TestANodeThatStartsAsksFirstForTheVotesThatItsLastRunCannotHaveHad(t *testi
 // bookings is a Pace that adds up what it is told.
 type bookings struct{ booked, answered int }
 
-func (b *bookings) Book(bytes int)     { b.booked += bytes }
-func (b *bookings) Answered(bytes int) { b.answered += bytes }
+func (b *bookings) Book(bytes int)       { b.booked += bytes }
+func (b *bookings) Answered(bytes int)   { b.answered += bytes }
+func (*bookings) Backlog() time.Duration { return 0 }
 
 // With no vote to go by, it first takes each for one of the greatest size.
 func TestANodeThatStartsBooksItsDownlinkForAsMuchAsItsVotesTake(t *testing.T) {
@@ -148,5 +149,20 @@ func TestANodeThatStartsBooksItsDownlinkForAsMuchAsItsVotesTake(t *testing.T) {
 	n.expectEarly(cast)
 	if took := n.window.bytes; n.pace.booked != n.pace.answered || n.pace.booked < took*9/10 || n.pace.booked > took*11/10 {
 		t.Errorf("%+v for %d bytes of votes", n.pace, took)
+	}
+}
+
+func TestAnAnswerThatIsLostDoesNotKeepTheDownlinkBooked(t *testing.T) {
+	t.Parallel()
+	n, holder, _ := restartUnder(t, 500, time.Second)
+	n.Contacts = []*peer.Peer{n.view[holder]}
+	holder.filter = func(m wire.Message) wire.Message {
+		if _, ok := m.(*wire.VoteBatch); ok {
+			return nil
+		}
+		return m
+	}
+	if n.w.run(2 * Window); n.pace.booked != 0 {
+		t.Errorf("%d bytes are still booked", n.pace.booked)
 	}
 }

@@ -5,15 +5,18 @@ import (
 	"time"
 )
 
-func TestThePullLeavesRoomForWhatAnotherServiceHasBooked(t *testing.T) {
+func TestOnlyCatchUpLeavesRoomForWhatAnotherServiceHasBooked(t *testing.T) {
 	r := newRig(t, 2)
 	holder, asker, b := r.nodes[0], r.nodes[1], newSample(1, 1, 100_000)
 	holder.hold(b, history)
 	asker.fetcher.Book(3 * linkRate)
 	asker.fetcher.Book(-2 * linkRate)
 	asker.want(b, history, holder)
-	if r.run(900 * time.Millisecond); holder.sent > 0 {
+	young := newSample(2, 1, 50_000)
+	holder.hold(young, time.Second)
+	asker.want(young, time.Second, holder)
+	if r.run(900 * time.Millisecond); holder.sent != int(young.Size) {
 		t.Errorf("%d bytes were pulled in the booked second", holder.sent)
 	}
-	asker.await(400*time.Millisecond, 1)
+	asker.await(400*time.Millisecond, 2)
 }

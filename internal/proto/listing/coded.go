@@ -14,8 +14,8 @@ const (
 	maxPiece, maxPieces = 960, 1 << 12
 	pieceUnit           = 64 // of the erasure code
 
-	// If some number of stripes bring a list, copies times as many carry pieces of it, and extraCarriers more.
-	copies, extraCarriers = 3, 8
+	// If some number of stripes bring a list, copies times as many carry pieces of it, and extraCarriers more. That covers a top-up.
+	copies, extraCarriers = 6, 8
 	// fewestCarriers is the least stripes that a list of several pieces is spread over.
 	fewestCarriers = 4
 
@@ -40,10 +40,8 @@ func Encode(l block.Layout, body ident.Hash, spans []Span) *Coded {
 	data := ceilDiv(len(list), maxPiece)
 	perStripe := min(block.MaxStripe, ceilDiv(data, max(fewestCarriers, least/l.StripeLen*2/3)))
 	carriers := min(l.Stripes(), copies*ceilDiv(data, perStripe)+extraCarriers)
-	c := &Coded{Outline: wire.Outline{
-		ListSize: uint32(len(list)), Pieces: uint16(min(carriers*perStripe, maxPieces)), PerStripe: uint8(perStripe),
-		Least: uint16(least), Unpooled: uint16(unpooled),
-	}}
+	c := &Coded{Outline: wire.Outline{ListSize: uint32(len(list)), PerStripe: uint8(perStripe), Least: uint16(least), Unpooled: uint16(unpooled)}}
+	c.Outline.Pieces = uint16(min(carriers*perStripe, mostPieces(LayoutOf(&c.Outline), l)))
 	if !Fits(&c.Outline, l) || (l.Data-least)*l.ShredSize <= copies*len(list) {
 		return nil
 	}
@@ -75,15 +73,18 @@ func LayoutOf(o *wire.Outline) block.Layout {
 	return block.Layout{Size: size, ShredSize: piece, Data: ceilDiv(size, piece), Total: total, StripeLen: 1, Split: total}
 }
 
-// Fits reports whether an outline's numbers are within the limits for a block. All its pieces then take half of the block's size at most.
+// Fits reports whether an outline's numbers are within the limits for a block.
 func Fits(o *wire.Outline, l block.Layout) bool {
 	if o.ListSize < 1 || o.ListSize > maxPiece*maxPieces {
 		return false
 	}
 	list := LayoutOf(o)
 	return l.Split < l.Total && o.Least <= o.Unpooled && int(o.Unpooled) <= l.Data && o.PerStripe >= 1 && o.PerStripe <= block.MaxStripe &&
-		list.Data <= list.Total && list.Total <= maxPieces && list.Total*list.ShredSize <= l.Size/2
+		list.Data <= list.Total && list.Total <= mostPieces(list, l)
 }
+
+// mostPieces keeps the pieces of a list within half of its block's size.
+func mostPieces(list, body block.Layout) int { return min(maxPieces, body.Size/2/list.ShredSize) }
 
 // Signed returns the bytes that an outline's signature covers.
 func Signed(o *wire.Outline, h *block.Header) []byte {

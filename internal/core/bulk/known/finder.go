@@ -18,7 +18,7 @@ const (
 	// maxLookups bounds the jobs that have not returned, and so what a pool that hangs can hold on to.
 	maxLookups = 4
 	// A node expects to lack lackFactor times the most that it has of late, and lackMargin more. Less costs round trips, and more upload.
-	lackFactor, lackMargin = 1.25, 0.02
+	lackFactor, lackMargin = 1.25, 0.05
 	// lackDecay is how far that most falls towards each lower lack.
 	lackDecay = 0.25
 	// All neighbours must hear of a change, so a node expects to hold more only once that spares worthTelling of its lack.

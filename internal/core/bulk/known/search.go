@@ -11,6 +11,8 @@ import (
 // Search holds the proven pieces of one block's list, for the push to pass on. Once there are enough, it looks up the spans.
 type Search struct {
 	Outline *wire.Outline
+	// Began is when the lookup did, or env.Never.
+	Began env.Time
 
 	finder  *Finder
 	header  *block.Header
@@ -24,7 +26,7 @@ type Search struct {
 // with what the node holds of the body.
 func (f *Finder) Search(h *block.Header, o *wire.Outline, found func(*shred.Known)) *Search {
 	l := listing.LayoutOf(o)
-	return &Search{Outline: o, finder: f, header: h, layout: l, pieces: make([]*wire.ListPiece, l.Total), missing: l.Data, found: found}
+	return &Search{Outline: o, Began: env.Never, finder: f, header: h, layout: l, pieces: make([]*wire.ListPiece, l.Total), missing: l.Data, found: found}
 }
 
 // Own returns all the pieces of the node's own list.
@@ -90,7 +92,7 @@ func (s *Search) lookUp() {
 		held *shred.Known
 		err  error
 	)
-	f.lookups++
+	f.lookups, s.Began = f.lookups+1, f.env.Now()
 	f.env.Start(env.Job{
 		Work: env.Lookup, Units: l.Size,
 		Run: func() {

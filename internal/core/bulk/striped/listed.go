@@ -18,9 +18,9 @@ import (
 // is then a smaller block, of as many shreds as that member needs. The list's pieces travel with the first stripes.
 // See journal/known-transactions.md.
 
-// listLead is how many times the stripes that bring a list carry pieces to a member, before the usual surplus. More
-// has it there sooner, and costs upload.
-const listLead = 1.25
+// listLead is how many times the stripes that bring a list carry pieces to a member, before the usual surplus. Less
+// saves upload, and leaves the whole block to the pull when many stripes are lost.
+const listLead = 3.5
 
 // listed is a flight's part in its block's head start.
 type listed struct {
@@ -241,13 +241,16 @@ func (f *flight) need(shreds int) (short bool) {
 	return short
 }
 
-// doWithout asks for the whole block if a push has ended before its list came or the pool answered. It reports whether more will come.
+// doWithout asks for the whole block if a push has ended and the pool is slow to answer. It reports whether the push is worth waiting for.
 func (f *flight) doWithout() bool {
-	if f.list == nil || f.sure || !f.collecting() {
+	if f.list == nil || f.sure || f.list.Began == env.Never {
 		return false
 	}
+	if f.Env.Now()-f.list.Began < pullHorizon+f.pause() {
+		return true
+	}
 	f.sure = true
-	f.Env.Count("lists_late")
+	f.Env.Count("lookups_late")
 	return f.need(f.layout.Data)
 }
 

@@ -107,3 +107,15 @@ func BenchmarkRebuildFromParity(b *testing.B) {
 		}
 	}
 }
+
+func TestABodyThatIsWhollyKnownNeedsNoShred(t *testing.T) {
+	p := newPartly(5000, 3, 0)
+	l := p.coded.Layout
+	if shred.NewBuffer(p.header).Rebuild(shred.Know(l, []shred.Span{{Data: p.body}}))() == nil {
+		t.Error("it was not rebuilt")
+	}
+	b := shred.NewBuffer(p.header)
+	if b.Rebuild(shred.Know(l, []shred.Span{{Data: make([]byte, l.Size)}}))() != nil || p.put(b, l.Data, l.Data).Rebuild(nil)() == nil {
+		t.Error("wrong bytes passed, or shreds no longer rebuild it")
+	}
+}

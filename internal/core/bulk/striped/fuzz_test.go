@@ -17,7 +17,7 @@ const stepLen = 7
 // FuzzHandlers plays a script of messages, unparsed as a simulation passes them, to the strategy and
 // the estimator. Random bytes would never get past a proof, so the script bends genuine messages.
 func FuzzHandlers(f *testing.F) {
-	blocks := []sample{newSample(0, 1, 1), newSample(0, 3000, 8), newSample(1, 110_000, 3), newSample(2, 9000, 2)}
+	blocks := []sample{newSample(0, 1, 1), newSample(0, 3000, 8), newSample(1, 110_000, 3), newSample(2, 9000, 2), withList.sample}
 	blocks[3].Hash[0]++ // its shreds are not the encoding of its hash
 	for action := range byte(actions) {
 		for b := range byte(len(blocks)) {
@@ -26,6 +26,9 @@ func FuzzHandlers(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
 		r := newRig(12, len(script)%3)
+		for _, p := range r.Contacts[2:] {
+			p.Abilities = wire.Own()
+		}
 		r.onSend = func(_ *peer.Peer, m wire.Message) {
 			if wire.Size(m) > wire.MaxMessage {
 				t.Fatalf("a %T of %d bytes was sent", m, wire.Size(m))
@@ -55,7 +58,9 @@ func FuzzHandlers(f *testing.F) {
 	})
 }
 
-const actions = 21
+const actions = 24
+
+var withList = newListedSample()
 
 func (r *rig) play(action byte, from *peer.Peer, b sample, x, y uint16) {
 	l, ref := b.Layout(), b.Ref()
@@ -118,5 +123,15 @@ func (r *rig) play(action byte, from *peer.Peer, b sample, x, y uint16) {
 		r.hear(from, &wire.TrainAsk{Count: x, Kbit: uint32(y)}, &wire.TrainReport{ID: x % 8, LowerKbit: uint32(x) << (y % 17), UpperKbit: uint32(y)})
 	case 20:
 		r.hear(from, &wire.Probe{ID: x}, &wire.ProbeAck{ID: x})
+	case 21:
+		manifest.Outline = &withList.list.Outline
+		r.hear(from, manifest, withList.list.Piece(ref, int(x%manifest.Outline.Pieces)), &wire.ListPiece{Block: ref, Index: y})
+		r.hear(from, b.shreds(stripe)...)
+	case 22:
+		r.hear(from, &wire.Need{Block: ref, Shreds: x, Holds: wire.Holding(y)})
+	case 23:
+		if f := r.flights[ref]; f != nil && !f.own && f.room > 0 && f.idle() {
+			r.shed(f)
+		}
 	}
 }

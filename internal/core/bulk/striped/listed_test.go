@@ -109,3 +109,15 @@ func TestAWitnessOfAListedBlockAccusesNobodyOverDataStripes(t *testing.T) {
 		t.Errorf("it reports %08b", seen)
 	}
 }
+
+func TestALateNeedDrawsNothingFromAFlightThatHasShedItsShreds(t *testing.T) {
+	r, sent := newListRig(2, 0)
+	s, member := newListedSample(), r.Contacts[0]
+	r.hear(member, &wire.Need{Holds: wire.HoldsAll})
+	r.hear(r.Contacts[1], s.handoff(40, &s.list.Outline)...)
+	r.shed(r.flights[s.Ref()])
+	r.hear(member, &wire.Need{Block: s.Ref(), Shreds: 260})
+	if r.run(100 * time.Millisecond); len(sent[member]) > 0 {
+		t.Errorf("it is sent %v", sent[member])
+	}
+}

@@ -81,3 +81,23 @@ The network was also still joining when the warm-up began, so it may never have 
 The cure was designed against `shared-links`, which is a guess at that bottleneck. Does it work on the real one? No smaller network has shown the fault, so this takes one run of `larkspur` on 125 machines.
 
 Two more faults have only been seen on 25 machines: the storm that delays blocks at ten nodes a core, and the fast chain's late DSL nodes. Their cures are simulated only. One run each, on 25 machines, says whether they hold.
+
+**The answer,** at `3d95c15d`, one run each, for 119 core-hours. The release's runs were on other machines of the same kind, with other seeds.
+
+| | p95, s | p99, s | upload | sends a second | vote p95, s | votes that arrived |
+| --- | --- | --- | --- | --- | --- | --- |
+| `larkspur`, 10,000: `92772d5` | 1.12 | 1.26 | 2.82 | 140 | 1.44 | all but 6 pairs |
+| with the cure | 1.12 | **1.91** | 1.43 | 73 | 0.99 | all but 961 |
+| `vote-storm`, 2,000: `92772d5` | 4.66 | | 1.44 | | | 86% |
+| with the cure | **3.35** | 6.22 | 1.36 | 130 | 7.5 | 95% |
+| `fast-chain-faults`, 500: `92772d5` | 0.49 | DSL 1.55 | 1.63 | | 1.38 | two nodes lost over 1% |
+| with the cure | 0.49 | DSL 0.64 | 1.60 | 265 | 0.90 | all |
+
+- **The surplus is gone.** Reroutes fell from 709,000 to 73,000, the machines' loss of packets from 2.9% to 0.1%, and the median from 0.82 s to 0.67.
+- **The tail is the slowest machines'.** The ten late arrivals that the report lists, of 14, both unlucky nodes and the one refused vote were on one machine, whose shaper was 2.8 s late at p99
+  and whose disk took 1.1 s to sync. So promises 2 and 5 were broken. One run cannot say whether the release would have done better there.
+- **The simulator flattered the storm:** it had 1.45 to 1.85 s. The processors were only 68% busy in the mean. On one machine the tunnel's two processes and the lab's own
+  took half a core each, and the kernel a quarter of all. Recovery still served 20 million votes, and 19 million came twice.
+- **The join nearly failed.** Under 1% of the nodes were ready 50 s after the first start. Three bootstrap nodes dropped 760,000 datagrams in the kernel and 190,000 handshakes by rate,
+  and were ready last, after 66 s. The release dropped none and 3,800.
+- Five arrivals at restarted DSL nodes took 10 to 12 s in `fast-chain-faults`, as simulated.

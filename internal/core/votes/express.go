@@ -15,7 +15,7 @@ import (
 const (
 	// expressPaths is how many relays in each cell get an urgent vote from its voter. With one, a mute relay leaves it to the push.
 	expressPaths = 2
-	// expressRate is the urgent votes a second, times their paths, that the whole network sends by express.
+	// expressRate is the urgent votes a second, times their paths, that the whole network sends by express. The quietest keys have them first.
 	expressRate = 800
 	// A relay pauses for expressPause after each send. Less makes votes quicker, for more sends.
 	expressPause = 2 * time.Millisecond
@@ -39,8 +39,11 @@ type express struct {
 	subscribers peer.Slot[env.Time]
 	renewAt     env.Time // of the node's own subscription
 
-	duties []pile[duty]
+	errands []pile[errand]
 }
+
+// errand is the task of bringing urgent votes to the node's own subtree of some depth, by so many paths.
+type errand struct{ depth, paths int }
 
 // take has the next flush send on a vote that the node has just accepted. One that it had before is not sent again, so a replay costs nothing.
 func (x *express) take(e *entry) {
@@ -56,23 +59,28 @@ func (x *express) take(e *entry) {
 		x.env.Count("drop_vote_express")
 		return
 	}
-	own := d.own || slices.Contains(x.relay.table.Private(), e.from) // a sentry stands in for its voter
-	x.duties = addTo(x.duties, duty{depth: d.depth, own: own}, vote)
+	paths := 1
+	if d.own || slices.Contains(x.relay.table.Private(), e.from) { // a sentry stands in for its voter
+		paths = x.paths(&vote.Voter)
+		x.subscribe()
+	}
+	x.errands = addTo(x.errands, errand{int(d.depth), paths}, vote)
+}
+
+// paths returns how many ways a key's urgent votes take. That is none where too many keys are as loud, and the tick serves them best.
+func (x *express) paths(voter *ident.Key) int {
+	rate := x.relay.load.meanUrgent * x.relay.window.fairPart(voter, func(r row) uint16 { return r.urgent })
+	return int(min(expressRate/rate, expressPaths))
 }
 
 func (x *express) flush() {
 	var runs []pile[hop]
-	for _, p := range x.duties {
-		paths := 1
-		if p.key.own {
-			paths = x.relay.load.expressPaths()
-			x.subscribe()
-		}
-		for _, h := range x.hops(int(p.key.depth), paths) {
+	for _, p := range x.errands {
+		for _, h := range x.hops(p.key.depth, p.key.paths) {
 			runs = addTo(runs, h, p.votes...)
 		}
 	}
-	x.duties = nil
+	x.errands = nil
 	for _, run := range runs {
 		x.send(run.key, run.votes)
 	}

@@ -1,6 +1,7 @@
 package votes
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -179,5 +180,48 @@ func TestTheTickOutlastsThePauseBetweenRounds(t *testing.T) {
 	w.run(3 * time.Second)
 	if !voters[0].relay.gathering() {
 		t.Errorf("the tick is %v", voters[0].load.tick())
+	}
+}
+
+func TestKeysThatFlagAllTheirVotesLeaveTheExpressToAQuietOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2*busyNodes, busyDepth)
+	quiet, loud := w.nodes[0], w.nodes[1:]
+	for _, n := range loud {
+		n.urges = true
+	}
+	w.trickle(loud, len(loud)*urgentRate, 4*time.Second)
+	expressed := w.counted("votes_expressed")
+	w.trickle(loud, len(loud)*urgentRate, 100*time.Millisecond)
+	if more := w.counted("votes_expressed") - expressed; more > 0 {
+		t.Errorf("the loud keys' votes were sent by express %d times", more)
+	}
+	quiet.do(quiet.BlockSaved) // so that its vote needs no flag
+	cast := w.vote([]*node{quiet}, 1000, time.Millisecond)
+	w.run(2*oneWay + 10*time.Millisecond)
+	w.expect(w.nodes, cast, 1)
+}
+
+func TestAKeyThatCastsOtherVotesTooIsAValidatorsIfItAnswersBlocks(t *testing.T) {
+	t.Parallel()
+	const blocks, interval, gap = 1000, 3 * time.Second, 200 * time.Millisecond
+	for _, answers := range []bool{false, true} {
+		var u urgency
+		random, ballots, others := rand.New(rand.NewPCG(1, 2)), 0, 0
+		for block := range time.Duration(blocks) {
+			saved := (1 + block) * interval
+			now := saved + 10*time.Millisecond
+			if answers && u.inStep(now, saved) {
+				ballots++
+			}
+			for now += time.Duration(random.ExpFloat64() * float64(gap)); now < saved+interval; now += time.Duration(random.ExpFloat64() * float64(gap)) {
+				if u.inStep(now, saved) {
+					others++
+				}
+			}
+		}
+		if answers && ballots < blocks-enoughAnswers || !answers && others > blocks/10 {
+			t.Errorf("a key that answers: %v. After %d blocks, %d ballots and %d other votes were urgent", answers, blocks, ballots, others)
+		}
 	}
 }

@@ -227,3 +227,21 @@ func TestHeldAcksCauseNoRerouteAndLengthenNoTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestOneVerdictOnAMuteGathererFreesAllTheVotesThatItTook(t *testing.T) {
+	t.Parallel()
+	w, voters := busyWorld(t)
+	voter := voters[0]
+	for _, n := range voter.gatherers() {
+		n.filter = mute
+	}
+	var cast []string
+	for range 7 {
+		cast = append(cast, w.vote(voters[:1], gatheredRate, time.Second/gatheredRate)...)
+		w.vote(voters[1:], gatheredRate, 100*time.Millisecond)
+	}
+	w.vote(voters[1:], gatheredRate, 200*time.Millisecond)
+	if resent := voter.counted("votes_resent"); resent < len(cast) {
+		t.Errorf("%d of %d votes have been sent again", resent, len(cast))
+	}
+}

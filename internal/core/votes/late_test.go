@@ -104,7 +104,7 @@ func TestAFullQueueStillNoticesVotesThatComeBack(t *testing.T) {
 	known, fresh := voter.sign("known", voter.wall()), voter.sign("fresh", voter.wall())
 	n.hear(voter, batch(known))
 	w.run(100 * time.Millisecond)
-	for len(n.intake.queues[leaf].entries) < maxQueued {
+	for len(n.intake.queues[leaf].entries) < maxBacklogged {
 		n.Handle(n.view[voter], batch(fresh))
 	}
 	n.Handle(n.view[voter], batch(fresh, known))

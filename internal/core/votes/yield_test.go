@@ -233,7 +233,7 @@ func TestAStarvedVoterRepairsNothing(t *testing.T) {
 	w := newWorld(t, 8, 1)
 	w.starve(time.Second)
 	voter, before := w.nodes[0], w.nodes[0].counted("votes_repaired")
-	vote := voter.sign("x", voter.wall().Add(-starvedPushTime-time.Second/2))
+	vote := voter.sign("x", voter.wall().Add(-starvedPushTime-time.Second/10))
 	voter.do(func() {
 		voter.window.add(vote)
 		voter.relay.repairs.watch(vote, false)
@@ -259,4 +259,61 @@ func TestBlocksThatAreAlwaysDueLeaveVotesAThirdOfTheTime(t *testing.T) {
 	n.hear(voter, batch(voter.sign("x", voter.wall())))
 	w.run(maxPause + minResume)
 	w.expect(w.nodes[:1], []string{"x"}, 1)
+}
+
+func TestVotesThatPileUpForSecondsAreAllDelivered(t *testing.T) {
+	t.Parallel()
+	w, n, voter := laggard(t)
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: 6 * time.Second}
+	cast := n.storm(voter, 5500*time.Millisecond)
+	n.takes = nil
+	w.run(Window)
+	w.expect(w.nodes[:1], cast, 1)
+}
+
+func TestAStarvedNetworkRelaysAVoteForAsLongAsItCanBeDelivered(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 0, pushOnly)
+	relay, member := w.nodes[0], w.nodes[1]
+	w.starve(3 * time.Second)
+	late, stale := member.sign("late", member.wall().Add(-Window-time.Second)), member.sign("stale", member.wall().Add(-Window-grace-time.Second))
+	for range 2 {
+		relay.hear(member, &wire.VoteHandoff{Passes: maxPasses, Votes: []*wire.Vote{late, stale}})
+		w.run(1500 * time.Millisecond)
+	}
+	w.run(Window)
+	w.expect(w.nodes, []string{"late"}, 1)
+	w.expect(w.nodes, []string{"stale"}, 0)
+}
+
+func TestAStarvedRelaySendsAllThatAPauseHasPiledUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 0, pushOnly)
+	relay, member := w.nodes[0], w.nodes[1]
+	w.starve(3 * time.Second)
+	relay.up = 10 * mbit
+	var cast []string
+	for range 3 * maxBatch {
+		cast = append(cast, w.ballot(128))
+		relay.hear(member, &wire.VoteHandoff{Passes: maxPasses, Votes: []*wire.Vote{member.sign(cast[len(cast)-1], member.wall())}})
+	}
+	w.run(Window)
+	w.expect(w.nodes, cast, 1)
+}
+
+// It would otherwise fetch the votes that their relays hold back, and in the middle of a block.
+func TestAPromptNodeAmongLaggingOnesIsStarvedToo(t *testing.T) {
+	t.Parallel()
+	n := newWorld(t, 4, 0).nodes[0]
+	for _, p := range n.Contacts {
+		p.SetLag(100 * time.Millisecond)
+	}
+	n.w.run(time.Second)
+	n.do(func() {
+		n.load.busy = stormRate
+		n.BlockArrived(2 * slowBlock)
+	})
+	if !n.Status().Starved {
+		t.Error("it is not")
+	}
 }

@@ -81,6 +81,12 @@ func main() {
 		}
 	}
 	fmt.Println(counts)
+	fmt.Print("The longest delay of each second's messages:")
+	for second := range all[0].Slowest {
+		worst := slices.MaxFunc(all, func(a, b result) int { return cmp.Compare(a.Slowest[second], b.Slowest[second]) })
+		fmt.Printf(" %.1f", worst.Slowest[second].Seconds())
+	}
+	fmt.Println()
 }
 
 func report(class string, results []result, posted int) {
@@ -105,9 +111,9 @@ func report(class string, results []result, posted int) {
 		}
 		return fmt.Sprintf("%.*f (%.*f)", digits, sum/float64(len(results)), digits, most)
 	}
-	fmt.Printf("%-5s %.3f%% came, %.3f%% within 2 s; p50/p95/p99.9 %s/%s/%s s; upload %s, more sends %s, peers %s, cores %s, MB %s\n",
+	fmt.Printf("%-5s %.3f%% came, %.3f%% within 2 s; p50/p95/p99.9 %s/%s/%s s; upload %s, more sends %s, peers %s, cores %s, MB %s, lag in ms %s\n",
 		class, 100*within[steps-1], 100*within[2*time.Second/step-1], quantile(0.5), quantile(0.95), quantile(0.999),
 		cost(2, func(r result) float64 { return r.Upload }), cost(0, func(r result) float64 { return r.MoreSends }),
 		cost(1, func(r result) float64 { return float64(r.Peers) }), cost(3, func(r result) float64 { return r.Cores }),
-		cost(0, func(r result) float64 { return float64(r.ResidentMB) }))
+		cost(0, func(r result) float64 { return float64(r.ResidentMB) }), cost(0, func(r result) float64 { return 1000 * r.Lag }))
 }

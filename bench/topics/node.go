@@ -33,6 +33,10 @@ const (
 type result struct {
 	Posted, Peers int
 	Delays        [steps]int
+	// Slowest is the longest delay of the messages of each second.
+	Slowest []time.Duration
+	// Lag is the node's longest wait for a processor, in seconds.
+	Lag float64
 	// Upload is all that the node sent for streams, on the wire, over the bytes of the messages that it accepted.
 	Upload, MoreSends, Cores float64
 	ResidentMB               uint64
@@ -46,8 +50,14 @@ func runNode(t *link.Topology, hub int) {
 	end := start + *duration
 	var r result
 	var parts sync.WaitGroup
-	parts.Go(func() { r.Delays = read(rig.Must(n.Messages("txs")), end+drain) })
+	parts.Go(func() { r.Delays, r.Slowest = read(rig.Must(n.Messages("txs")), end+drain) })
 	parts.Go(func() { r.Posted = post(n, end) })
+	parts.Go(func() {
+		for at := start; at < end; at += time.Second {
+			rig.SleepUntil(at)
+			r.Lag = max(r.Lag, rig.Must(n.Status()).LagSeconds)
+		}
+	})
 	if rig.Index() == hub && *blocks > 0 {
 		go publish(n)
 	}
@@ -113,7 +123,8 @@ func post(n *larkcast.Node, end time.Duration) (posted int) {
 }
 
 // read ends the run if a message is damaged or comes twice.
-func read(stream *larkcast.MessageStream, until time.Duration) (delays [steps]int) {
+func read(stream *larkcast.MessageStream, until time.Duration) (delays [steps]int, slowest []time.Duration) {
+	slowest = make([]time.Duration, (*duration-1)/time.Second+1)
 	ctx, cancel := context.WithTimeout(context.Background(), until-rig.Now())
 	defer cancel()
 	seen := map[uint64]bool{}
@@ -125,9 +136,12 @@ func read(stream *larkcast.MessageStream, until time.Duration) (delays [steps]in
 				log.Panicf("message %s is damaged, or has come twice", m.ID)
 			}
 			if seen[id] = true; m.Data[measuredAt] == 1 {
-				delays[min((rig.Now()-rig.StampOf(m.Data))/step, steps-1)]++
+				sent := rig.StampOf(m.Data)
+				took, second := rig.Now()-sent, min(int((sent-start)/time.Second), len(slowest)-1)
+				delays[min(took/step, steps-1)]++
+				slowest[second] = max(slowest[second], took)
 			}
 		}
 	}
-	return delays
+	return delays, slowest
 }

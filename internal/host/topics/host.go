@@ -71,6 +71,8 @@ type Config struct {
 	Providers func(ctx context.Context, service string) ([]ident.Key, error)
 	// Count must not block.
 	Count func(name env.Counter, n int)
+	// Accepted, if set, sees each message that is delivered. It must not block, or call the host.
+	Accepted func(topic string, m Message)
 	// Parallel is the most calls at once to each topic's judge.
 	Parallel int
 }

@@ -144,12 +144,15 @@ func (p *posts) sent(name tag) {
 	}
 }
 
-// accept is the one way in for a message that the application has posted or accepted.
+// accept is the one way in for a message that the application has posted or accepted. A repeat is only offered again.
 func (t *Topic) accept(e *entry, now time.Time) {
 	if !t.store.seen[e.tag] {
 		t.Count("topic_accepted", 1)
 		t.Count("topic_accepted_bytes", len(e.Data))
 		t.deliver(e.Message)
+		if t.Accepted != nil {
+			t.Accepted(t.name, e.Message)
+		}
 	}
 	t.store.remember(e, true, now)
 	t.shelve(e, now)

@@ -35,6 +35,8 @@ func TestJunkTravelsOneHopAndIsJudgedOnce(t *testing.T) {
 			time.Sleep(time.Second / 2)
 			return judge.Verdict(m.Data[0])
 		}))
+		var seen atomic.Int32
+		near.config.Accepted = func(string, Message) { seen.Add(1) }
 		far := w.subscribers(1)[0]
 		good, junk, unsure := []byte{byte(judge.Accept)}, []byte{byte(judge.Reject)}, []byte{byte(judge.NotYet)}
 		s := near.stranger(100)
@@ -47,8 +49,8 @@ func TestJunkTravelsOneHopAndIsJudgedOnce(t *testing.T) {
 		time.Sleep(judgeWithin)
 		near.wantCount("drop_topic_rejected", 1)
 		near.wantCount("drop_topic_unjudged", 1)
-		if far.wantCount("topic_accepted", 1); far.when(good).IsZero() {
-			w.Error("the good message has not spread")
+		if far.wantCount("topic_accepted", 1); far.when(good).IsZero() || seen.Load() != 1 {
+			w.Errorf("the good message has not spread, or %d were shown as accepted", seen.Load())
 		}
 	})
 }

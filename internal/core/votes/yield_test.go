@@ -304,8 +304,8 @@ func TestAStarvedRelaySendsAllThatAPauseHasPiledUp(t *testing.T) {
 // It would otherwise fetch the votes that their relays hold back, and in the middle of a block.
 func TestAPromptNodeAmongLaggingOnesIsStarvedToo(t *testing.T) {
 	t.Parallel()
-	n := newWorld(t, 4, 0).nodes[0]
-	for _, p := range n.Contacts {
+	n := newWorld(t, 12, 0).nodes[0]
+	for _, p := range n.Contacts[:4] {
 		p.SetLag(100 * time.Millisecond)
 	}
 	n.w.run(time.Second)
@@ -315,5 +315,20 @@ func TestAPromptNodeAmongLaggingOnesIsStarvedToo(t *testing.T) {
 	})
 	if !n.Status().Starved {
 		t.Error("it is not")
+	}
+}
+
+func TestABlockThatIsMistimedOrOvertakenDoesNotMoveTheNextPause(t *testing.T) {
+	t.Parallel()
+	const interval = 3 * time.Second
+	w := newWorld(t, 2, 0)
+	n := w.nodes[0]
+	for _, took := range []time.Duration{slowBlock, slowBlock, slowBlock, slowBlock, 0, slowBlock} {
+		w.run(interval)
+		n.do(func() { n.BlockArrived(took) })
+	}
+	n.do(func() { n.BlockArrived(2 * interval) })
+	if due := n.load.yielder.expected - n.env.Now(); due != interval-slowBlock {
+		t.Errorf("the next block is due in %v", due)
 	}
 }

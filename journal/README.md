@@ -21,6 +21,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
 | [link-rates](link-rates.md) † | how a node learns what its link carries |
 | [congestion-control](congestion-control.md) | peers report what arrives, and most of them set a ceiling on the rate |
+| [link-gauge](link-gauge.md) | what is delivered between losses limits the uplink, the downlink and each flow |
 | [bandwidth-estimator](bandwidth-estimator.md) | error bounds, so that jitter is not congestion and a fall is followed |
 | [hostile-push](hostile-push.md) † | eight cheap ways to stall a node, and what closed them |
 | **History** | |

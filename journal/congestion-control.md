@@ -1,5 +1,7 @@
 # A ceiling from what peers report
 
+The rounds and the ceiling of this page were later replaced: see [link-gauge.md](link-gauge.md).
+
 ## The problem
 
 Only [trains](bandwidth-estimator.md) moved the estimate of a link. A policer lets the timed part of a train pass on its burst allowance, so a producer
@@ -10,7 +12,7 @@ policed to 20 Mbit/s took its link for 1,080, and real blocks needed over 10 s. 
 ## The choice
 
 Each peer tells which counters came and when, on a datagram that goes back anyway. The sender groups what left into rounds of 100 ms. It drops the worst
-third of a round's peers for the *verdict*, and uses all of them for the *rate*. [The protocol](../docs/protocol/link.md#the-ceiling) has the rules.
+third of a round's peers for the *verdict*, and uses all of them for the *rate*.
 
 Figures are simulated, seed 1, unless they say otherwise.
 

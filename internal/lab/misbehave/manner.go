@@ -36,7 +36,7 @@ func (f *Filter) inManner(manner *scenario.Manner, m wire.Message) wire.Message 
 		}
 	case *wire.Arrivals:
 		if manner.Complains {
-			return &wire.Arrivals{Last: m.Last, AtMicros: 2 * m.AtMicros, Runs: []uint16{1, 127}}
+			return &wire.Arrivals{Last: m.Last, Runs: []uint16{1, 127}}
 		}
 	case *wire.Seen:
 		if manner.Covers {

@@ -4,15 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
 )
 
-// Two nodes of three are most of the network, so the producer takes its one peer's downlink for its own uplink.
+// Two nodes of three are most of the network, so the producer is not cut off. Its one peer's downlink is still not its own uplink.
 func TestAProducerWhoseOnlyPeerIsSlowIsNotThrottled(t *testing.T) {
-	knownbug.Expect(t, "was answered at")
 	t.Parallel()
 	l := newLoad(t, "surge", "nodes=3", "blocks.producers=1", "blocks.interval=500ms", "blocks.surge_for=0s", "drain=1s")
 	producer := l.calls[0].Producer

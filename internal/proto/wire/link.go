@@ -58,9 +58,9 @@ const MaxArrivalRuns = 63
 
 // Arrivals tells a peer which of its latest datagrams came, by their session's counters.
 type Arrivals struct {
-	// Last is the highest counter that came, and AtMicros when it did, by a clock that wraps around.
-	Last, AtMicros uint32
-	// Crowded says that the receiver's own downlink or processor may have delayed or lost them.
+	// Last is the highest counter that came.
+	Last uint32
+	// Crowded says that the receiver's own downlink or processor may have lost them.
 	Crowded bool
 	// Runs counts back from Last: so many came, so many before those are missing, and so on.
 	Runs []uint16
@@ -119,7 +119,6 @@ func (m *ProbeAck) code(c *coder) { u16(c, &m.ID) }
 
 func (m *Arrivals) code(c *coder) {
 	varint(c, &m.Last)
-	u32(c, &m.AtMicros)
 	c.flag(&m.Crowded)
 	list(c, &m.Runs, varint)
 	c.require(len(m.Runs) <= MaxArrivalRuns)

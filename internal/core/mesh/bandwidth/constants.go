@@ -86,8 +86,8 @@ const (
 	// There is a chance for a probe after each probeEvery bytes in its direction, or reprobeEvery after one was missed.
 	// Less notices a fall on less traffic.
 	probeEvery, reprobeEvery = 256 << 10, 32 << 10
-	// While none is missed, a direction takes about one chance in this time. Each probe costs two packets. Gaps also
-	// show a downlink's fall, but the uplink has no other sign.
+	// While none is missed, a direction takes about one chance in this time. Each probe costs two packets. A downlink's
+	// loss shows at once, but nobody reports a burst of which nothing came.
 	upProbePeriod, downProbePeriod = 500 * time.Millisecond, 6 * time.Second
 	// congestedAfter missed probes in a row set off a train. One would do so for every random loss.
 	congestedAfter = 2
@@ -99,11 +99,6 @@ const (
 	probeSlack, probeQueue = 60 * time.Millisecond, 1 << 20
 	// noisyLag is the lag from which the processor explains missing data, or an open question, better than the link does.
 	noisyLag = 30 * time.Millisecond
-	// overflow is how much of probeEvery may go missing on its way in before that sets off a train.
-	// One peer's gap counts for maxSkipped datagrams, since its own uplink may be the cause.
-	overflow, maxSkipped = probeEvery / 3, 16
-	// wholeRun datagrams in a row without a gap show that the downlink is not overflowing. Fewer miss smaller falls.
-	wholeRun = 12
 	// wellConnected is a peer's link whose own queues rarely hold up a probe.
 	wellConnected = 200 * wire.Mbit
 )
@@ -119,46 +114,53 @@ const (
 	complaintRate, complaintBurst = 1, 8
 	// maxMissing bounds the counters that are kept for a peer.
 	maxMissing = 512
-	// A downlink is crowded once it has run at over crowdedShare of its estimate for crowdedAfter.
-	crowdedShare, crowdedAfter = 0.6, 10 * time.Millisecond
 )
 
 // Tuning of verdicts.
 const (
-	// roundTime is the least length of a round. Shorter reacts sooner, and takes more of a policer's burst for its rate.
-	roundTime = 100 * time.Millisecond
-	// memory is how long a round waits for reports.
+	// memory is how long a turn waits for its report, and the longest overrun.
 	memory = 2 * time.Second
-	// A verdict takes leastReported datagrams. One against the link takes leastWitnesses peers, where there are so many.
-	leastReported, leastWitnesses = 8, 3
-	// It takes firstLoss above the usual to set a ceiling, and furtherLoss to lower one that is reached.
-	firstLoss, furtherLoss = 0.15, 0.04
-	// mostUsualLoss is the most that is put down to chance.
-	mostUsualLoss = 0.35
-	// What is usual is a mean over about usualReported datagrams, in which one round counts for usualGain at most.
-	usualReported, usualGain = 128, 0.25
-	// A queue counts from longQueue, and is deep from deepQueue. With no news of it, it is taken to drain with queueHalfLife.
-	longQueue, deepQueue, queueHalfLife = 50 * time.Millisecond, 150 * time.Millisecond, time.Second
-	// One peer gets a ceiling of its own after loss in flowRounds rounds. A single one may be a burst of random loss.
-	// While the uplink shows no limit, it takes loneFlowRounds: a block from many senders overflows a downlink for less.
-	flowRounds, loneFlowRounds = 2, 6
-	// overfull is the share of a rate below which another is clearly less.
-	overfull = 0.75
-	// A rate is measured over pooledRounds congested rounds, as if doubt more datagrams had come.
-	pooledRounds, doubt = 6, 8
+	// It takes firstLoss beyond chance to set a limit, and furtherLoss to correct one. Less takes more random loss for a bottleneck.
+	firstLoss, furtherLoss = 0.12, 0.05
+	// mostChance is the most loss that is put down to chance. That share is a mean over chanceSamples datagrams.
+	mostChance, chanceSamples = 0.4, 512
+	// An overrun is measured once it has lost leastLost datagrams beyond that, and delivered leastCame. More is later and more exact.
+	leastLost, leastCame = 12, 8
+	// Each peer's say is the datagrams that it has lately exchanged, up to fullSay. They fade with witnessHalfLife.
+	fullSay, witnessHalfLife = 16, 300 * time.Millisecond
+	// A verdict against the link takes leastWitnesses peers, or two where there are no more, and these shares of the say.
+	// The downlink's is larger, since what its senders' uplinks lose looks the same.
+	leastWitnesses, upMajority, downMajority = 3, 0.5, 0.75
+	// There is none unless those that lose or have yet to report have undisputed of the say.
+	undisputed = 0.65
+	// For the downlink it also takes a third of the contacts, up to downWitnesses. One that has sent much keeps regularSay for regularFor.
+	downWitnesses, regularSay, regularFor = 8, 4, 10 * time.Second
+	// One flow is limited once it has been losing for flowTime. A block from many senders overflows a downlink for less.
+	flowTime = 200 * time.Millisecond
+	// A pause counts for at most idleFactor times what the loads before it took at the pace. Several add up to longestBusy.
+	// More finds the limit of a half-idle link in fewer cuts, and underrates one that is used in bursts.
+	idleFactor, longestBusy = 8, 50 * time.Millisecond
+	// An overrun of under briefTime corrects no limit, and so long a silence is no outage.
+	briefTime = 20 * time.Millisecond
 )
 
-// Tuning of the ceiling.
+// Tuning of limits.
 const (
-	// leastCeiling is where a round has too few datagrams to measure. A lower one left a fallen link idle, and lost votes.
-	leastCeiling = 1 * wire.Mbit
-	// A ceiling first rises by boldStep. Each further step is stepGrowth times the last, up to doubling. Each time that
-	// the same rate is found again, the first step is halved, down to leastStep.
-	boldStep, leastStep, stepGrowth = 0.25, 0.01, 1.6
-	// It lasts leastHold beyond the round that set it, and heldHold beyond a report that comes while it holds data back.
-	leastHold, heldHold = 600 * time.Millisecond, 1500 * time.Millisecond
-	// Loss adds wasteRatio times as long as the link would need for what was lost, up to longestHold.
-	wasteRatio, longestHold = 50, time.Minute
-	// Peers are told of a ceiling that has lastingHold left.
+	// leastLimit is where too few datagrams come to measure. A lower one left a fallen link idle, and lost votes.
+	leastLimit = 1 * wire.Mbit
+	// alikeShare is the share of a figure below which another is clearly less.
+	alikeShare = 0.75
+	// A limit has doubled after leastPatience of use. Once the same rate has been found again, that takes mostPatience.
+	// More loses less to a lasting bottleneck, and finds its end later.
+	leastPatience, mostPatience = time.Second, 4 * time.Second
+	// From boldAfter of use it grows much faster. At outgrown times what was found, it is gone.
+	boldAfter, outgrown = 3200 * time.Millisecond, 64
+	// A limit lasts leastHold, and each cut adds wasteRatio times as long as the link would need for what was lost, up to longestHold.
+	leastHold, wasteRatio, longestHold = 600 * time.Millisecond, 50, time.Minute
+	// Peers are told of a limit that has lastingHold left.
 	lastingHold = 3 * time.Second
+	// A burst is spent over about burstTime. What the rate brings in reserveTime is left of it, since an error of the rate looks like a burst.
+	burstTime, reserveTime = 100 * time.Millisecond, 300 * time.Millisecond
+	// deepestCut is the least that one cut leaves of the pace.
+	deepestCut = 1.0 / 64
 )

@@ -57,8 +57,8 @@ func trainLength(rate float64, span time.Duration) int {
 	return int(min(max(rate*span.Seconds()/fullDatagram, shortTrain), longTrain))
 }
 
-// add takes one train's bounds.
-func (e *estimate) add(b bounds, via *peer.Peer) verdict {
+// bound takes one train's bounds.
+func (e *estimate) bound(b bounds, via *peer.Peer) verdict {
 	b.lower = min(b.lower, e.limit, e.rate*maxStep)
 	copy(e.latest[:], e.latest[1:])
 	copy(e.via[:], e.via[1:])

@@ -1,12 +1,11 @@
 // Package bandwidth estimates what each direction of the node's own link carries.
 //
-// Only trains move an estimate. Each puts a lower and an upper bound on the rate, as far apart as the
-// path's jitter makes them, and the estimate stays where it is until bounds exclude it. Signs of an
-// overloaded link, which are probes that go unanswered and data that goes missing, only bring the next train forward.
-// So does an uplink that stays full, since its estimate may be what holds it back, and a downlink that far outruns its own.
+// A link is a peak rate and a token bucket. Trains measure the peak, also of a link that is idle: each puts a lower and an
+// upper bound on it, and the estimate stays where it is until bounds exclude it. Probes that go unanswered bring the
+// next train forward. So does an uplink that stays full, and a downlink that far outruns its estimate.
 //
-// Trains are too short to see a policer, and too rare to follow a fall at once. So peers also report what becomes of the
-// data itself. What most of them lose sets a ceiling on the uplink's rate, and what one loses a ceiling on its own flow.
+// Trains are too short to empty a bucket, so a gauge finds that from the loss of the data itself. There is one for the uplink and
+// one for each flow, which peers' reports feed, and one for the downlink, which the gaps in their counters feed.
 package bandwidth
 
 import (
@@ -45,17 +44,10 @@ type Estimator struct {
 	arriving map[*peer.Peer]*arrival
 	probes   map[uint16]*probe
 	served   env.Bucket
-	gaps     gaps
 
 	flows      peer.Slot[flow]
-	rounds     []*round // oldest first
-	ceiling    ceiling
-	queueing   queueing
+	unsampled  int // bytes that have left since the uplink's latest load
 	complaints env.Bucket
-	usual      usual
-	// fill is the bytes that have come faster than crowdedShare of the downlink, as of filledAt.
-	fill     float64
-	filledAt env.Time
 
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
@@ -64,6 +56,9 @@ type Estimator struct {
 // direction is the uplink or the downlink.
 type direction struct {
 	estimate
+	gauge
+	majority float64
+	cuts     env.Counter
 
 	// timer is always set: to give up on the pending train if there is one, and else to start the next.
 	timer     *env.Timer
@@ -87,6 +82,8 @@ func New(c Config) *Estimator {
 	e.up.estimate = newEstimate(c.UpMbit*wire.Mbit, initialUp)
 	e.down.estimate = newEstimate(c.DownMbit*wire.Mbit, initialDown)
 	e.up.sampler.period, e.down.sampler.period = upProbePeriod, downProbePeriod
+	e.up.majority, e.down.majority = upMajority, downMajority
+	e.up.cuts, e.down.cuts = "link_cuts", "link_down_cuts"
 	e.recall(c.Remembered)
 	return e
 }
@@ -101,11 +98,16 @@ func (e *Estimator) Start(table peer.Table, sender uplink.Sender, busy func() bo
 }
 
 // Rates implements uplink.Estimator.
-func (e *Estimator) Rates() (up, down float64) { return e.pace(), e.down.rate }
+func (e *Estimator) Rates() (up, down float64) {
+	return e.up.pace(e.env.Now()), e.down.pace(e.env.Now())
+}
 
-// Lasting is Rates without a ceiling that is about to end. It is what peers are told.
+func (d *direction) pace(now env.Time) float64 { return min(d.rate, d.allowed(now)) }
+
+// Lasting is Rates without a burst, or a limit that is about to end. It is what peers are told.
 func (e *Estimator) Lasting() (up, down float64) {
-	return min(e.up.rate, e.ceiling.at(e.env.Now()+lastingHold)), e.down.rate
+	then := e.env.Now() + lastingHold
+	return min(e.up.rate, e.up.sustained(then)), min(e.down.rate, e.down.sustained(then))
 }
 
 // BytesReceived returns the bytes on the wire of all authentic datagrams so far.
@@ -122,19 +124,15 @@ func (e *Estimator) Sent(bytes int) {
 // Received is told of each authentic datagram's bytes on the wire, before its message is handled.
 func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, waited time.Duration) {
 	e.received += bytes
-	e.noteArrival(from, carrier, bytes, waited)
+	e.noteArrival(from, carrier, bytes)
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
 	if e.down.full.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) {
 		e.onFull(&e.down, trainReserve/2)
 	}
-	skipped := int(min(from.Skipped, maxSkipped)) * bytes
-	// On a node that lags, it is the socket that has overflowed.
-	if e.gaps.add(bytes, skipped) && !e.lagging() {
-		e.onCongestion(&e.down)
-	}
-	e.carried(&e.down, bytes+skipped)
+	e.sampleArrival(from, bytes, e.env.Now()-waited)
+	e.carried(&e.down, bytes*int(1+min(from.Skipped, fullSay)))
 }
 
 // DownlinkLimits is told that data is held back for the estimate of the downlink. Peers keep within that
@@ -160,7 +158,7 @@ func (e *Estimator) Handle(from *peer.Peer, m wire.Message, waited time.Duration
 	case *wire.Probe:
 		e.uplink.Reply(from, &wire.ProbeAck{ID: m.ID})
 	case *wire.Arrivals:
-		e.onArrivals(from, m, waited)
+		e.onArrivals(from, m)
 	case *wire.ArrivalsAsk:
 		e.reportSoon(from)
 	case *wire.ProbeAck:

@@ -116,7 +116,7 @@ func TestSendersWhoseUplinksCollapseAreNotTakenForACongestedDownlink(t *testing.
 		from.Skipped = uint32(i / 16 % 2 * 8) // every other stripe comes from a peer that loses most
 		r.Received(from, wire.TypeShred, fullDatagram, 0)
 	}
-	if signs := r.clock.Counts()["link_congested"]; signs > 0 {
+	if signs := r.clock.Counts()["link_congested"] + r.clock.Counts()["link_down_cuts"]; signs > 0 {
 		t.Errorf("%d signs of congestion", signs)
 	}
 }
@@ -152,11 +152,11 @@ func TestABusyLinkFindsItsRecoverySoonHoweverLongItWasSlow(t *testing.T) {
 
 func TestASlowFarEndDoesNotCloseTheQuestionOfAFasterLink(t *testing.T) {
 	e := newEstimate(0, 300*wire.Mbit)
-	e.add(bounds{900 * wire.Mbit, unbounded.upper}, nil)
-	if v := e.add(bounds{250 * wire.Mbit, unbounded.upper}, nil); v != open || e.tested != 900*wire.Mbit {
+	e.bound(bounds{900 * wire.Mbit, unbounded.upper}, nil)
+	if v := e.bound(bounds{250 * wire.Mbit, unbounded.upper}, nil); v != open || e.tested != 900*wire.Mbit {
 		t.Errorf("verdict %d, and the next train tests %v", v, e.tested)
 	}
-	if v := e.add(bounds{290 * wire.Mbit, 310 * wire.Mbit}, nil); v != consistent {
+	if v := e.bound(bounds{290 * wire.Mbit, 310 * wire.Mbit}, nil); v != consistent {
 		t.Errorf("verdict %d after a train that refutes it", v)
 	}
 }

@@ -7,9 +7,10 @@ type Memory struct{ Up, Down, Ceiling float64 }
 
 // Remember returns the next run's Config.Remembered.
 func (e *Estimator) Remember() Memory {
-	m := Memory{Up: e.up.rate, Down: e.down.rate}
-	if lasting, _ := e.Lasting(); lasting < m.Up {
-		m.Ceiling = e.ceiling.found
+	up, down := e.Lasting()
+	m := Memory{Up: e.up.rate, Down: down}
+	if up < m.Up {
+		m.Ceiling = e.up.found
 	}
 	return m
 }
@@ -19,7 +20,7 @@ func (e *Estimator) recall(m Memory) {
 	e.up.recall(m.Up)
 	e.down.recall(m.Down)
 	if m.Ceiling > 0 && !math.IsInf(m.Ceiling, 1) {
-		e.ceiling.cut(e.env.Now(), e.env.Now()+longestHold, m.Ceiling)
+		e.up.set(e.env.Now(), m.Ceiling, longestHold)
 	}
 }
 

@@ -3,7 +3,6 @@ package bandwidth
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
@@ -15,15 +14,14 @@ import (
 type unreported struct {
 	first, next uint32
 	missing     []uint32 // ascending
-	since, at   env.Time // when the first and the last came
+	since       env.Time // when the first came
 	data        bool     // some are more than a small message
 	crowded     bool
 	urgent      bool // a report waits in the scheduler
 }
 
 // noteArrival adds the peer's latest datagram to what it will be told.
-func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int, waited time.Duration) {
-	crowded := e.crowded(bytes)
+func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int) {
 	if !from.Abilities.Reads(wire.TypeArrivals) {
 		return
 	}
@@ -41,7 +39,7 @@ func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int, w
 	for ; gap < from.Counter; gap++ {
 		u.missing = append(u.missing, gap)
 	}
-	u.next, u.at, u.crowded = from.Counter+1, now-waited, u.crowded || crowded
+	u.next, u.crowded = from.Counter+1, u.crowded || e.crowded()
 	u.data = carrier != wire.TypeTrain && (u.data || bytes > smallDatagram || from.Skipped > 0)
 	if len(u.missing) >= urgentMissing && !u.crowded && !u.urgent && e.complaints.Take(now, 1, complaintRate, complaintBurst) {
 		e.reportSoon(from)
@@ -59,21 +57,18 @@ func (e *Estimator) reportSoon(to *peer.Peer) {
 	}
 }
 
-// crowded takes a datagram's bytes, and reports whether this node may have held it up, or lost others around it.
-func (e *Estimator) crowded(bytes int) bool {
-	now, enough := e.env.Now(), max((1-crowdedShare)*e.down.rate*crowdedAfter.Seconds(), 4*fullDatagram)
-	drained := crowdedShare * e.down.rate * (now - e.filledAt).Seconds()
-	e.fill, e.filledAt = min(max(0, e.fill-drained)+float64(bytes), 2*enough), now
-	return e.fill > enough || e.lagging()
+// crowded reports whether this node's own downlink or socket has lately been losing data.
+func (e *Estimator) crowded() bool {
+	return e.down.since > 0 && e.env.Now()-e.down.since < regularFor || e.lagging()
 }
 
 // Append implements uplink.Feedback.
 func (e *Estimator) Append(piggybacks []wire.Message, to *peer.Peer, class wire.Class, room int) []wire.Message {
 	f := e.flows.Find(to)
-	if f == nil {
+	if f == nil || !to.Abilities.Reads(wire.TypeArrivals) {
 		return piggybacks
 	}
-	if ask := (&wire.ArrivalsAsk{}); class != wire.Control && e.wantsReport(f) && room >= wire.Size(ask)+uplink.PiggybackFraming {
+	if ask := (&wire.ArrivalsAsk{}); e.wantsReport(f, class) && room >= wire.Size(ask)+uplink.PiggybackFraming {
 		piggybacks, room = append(piggybacks, ask), room-wire.Size(ask)-uplink.PiggybackFraming
 	}
 	if m := f.unreported.report(room - uplink.PiggybackFraming); m != nil {
@@ -82,10 +77,9 @@ func (e *Estimator) Append(piggybacks []wire.Message, to *peer.Peer, class wire.
 	return piggybacks
 }
 
-// wantsReport reports whether a ceiling may be holding data back, since only reports can raise it. Behind a deep queue
-// it would not rise, and the link may be one that the answers have to share.
-func (e *Estimator) wantsReport(f *flow) bool {
-	return (e.heldBack() || e.env.Now() < f.ceiling.until) && e.Congestion().Queue < deepQueue
+// wantsReport reports whether a limit may be holding data back. It then grows, until a report shows loss.
+func (e *Estimator) wantsReport(f *flow, class wire.Class) bool {
+	return class != wire.Control && (f.limits(e.env.Now()) || e.Congestion().Limited && e.uplink.Backlog(class) > 0)
 }
 
 // report returns nil if there is nothing to tell in so many bytes.
@@ -93,7 +87,7 @@ func (u *unreported) report(room int) wire.Message {
 	if !u.data {
 		return nil
 	}
-	m := &wire.Arrivals{Last: u.next - 1, AtMicros: uint32(u.at.Microseconds()), Crowded: u.crowded, Runs: u.runs()}
+	m := &wire.Arrivals{Last: u.next - 1, Crowded: u.crowded, Runs: u.runs()}
 	if wire.Size(m) > room {
 		return nil
 	}

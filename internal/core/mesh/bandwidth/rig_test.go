@@ -52,6 +52,8 @@ type node struct {
 
 func (n *node) Within(ident.Subtree) []*peer.Peer { return n.contacts }
 
+func (*node) BehindSentries() bool { return false }
+
 // rig is the node under test among peers on gigabit links, 20 ms away.
 type rig struct {
 	*node

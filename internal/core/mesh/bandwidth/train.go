@@ -41,7 +41,7 @@ func (e *Estimator) onTimer(d *direction) {
 		return
 	}
 	d.waited = 0
-	via, count, pace := e.reflector(d), d.count(), gain*d.tested
+	via, count, pace := e.reflector(d), min(d.count(), trainLength(d.sustained(e.env.Now()), d.span)), gain*d.tested
 	if via == nil {
 		d.timer.Reset(e.spread(firstPause))
 		return
@@ -100,10 +100,13 @@ func (d *direction) afford(now env.Time, count int) bool {
 func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) {
 	if i := d.find(via, id); i >= 0 {
 		d.awaited = d.awaited[i+1:] // what is older than a result is out of date
+		if d == &e.up && e.alone(via) {
+			b.upper = unbounded.upper
+		}
 		before := d.rate
-		e.schedule(d, d.add(b, via))
-		if d == &e.up && before < tolerance*tolerance*e.ceiling.rate && d.rate > tolerance*before {
-			e.ceiling = ceiling{} // trains saw the same bottleneck, and have now seen it go
+		e.schedule(d, d.bound(b, via))
+		if before < tolerance*tolerance*d.found && d.rate > tolerance*before {
+			d.until = 0 // trains saw the same bottleneck, and have now seen it go
 		}
 	}
 }
@@ -169,8 +172,9 @@ func (e *Estimator) measureSoon(d *direction) {
 }
 
 func (e *Estimator) onAsk(from *peer.Peer, m *wire.TrainAsk) {
-	count := min(max(int(m.Count), shortTrain), trainLength(e.up.rate, maxSpan/2))
-	share := e.up.rate * servedShare
+	up, _ := e.Lasting()
+	count := min(max(int(m.Count), shortTrain), trainLength(up, maxSpan/2))
+	share := up * servedShare
 	if e.uplink.Backlog(wire.Live) > 0 || e.reserved() ||
 		!e.served.Take(e.env.Now(), float64(count*fullDatagram), share, max(4*share, 2*shortTrain*fullDatagram)) {
 		e.env.Count("link_trains_declined")

@@ -23,8 +23,8 @@ type flows struct {
 }
 
 type flow struct {
-	clearAt env.Time // when what was sent has been paid for
-	held    int      // bytes
+	clearAt env.Time   // when what was sent has been paid for
+	held    [lanes]int // bytes
 }
 
 // FlowRate implements Sender.
@@ -50,12 +50,12 @@ func (s *Scheduler) holdForFlow(w *waiting) bool {
 	if f == nil || f.clearAt <= s.Env.Now() || w.Class == wire.Control || w.Class == wire.Votes || w.Class == wire.Streams {
 		return false
 	}
-	if Duration(f.held, s.FlowRate(w.To)) > longestFlowWait {
+	if Duration(f.held[w.lane()], s.FlowRate(w.To)) > longestFlowWait {
 		s.Env.Count("drop_uplink_flow_full")
 		w.left(false)
 		return true
 	}
-	f.held += w.bytes
+	f.held[w.lane()] += w.bytes
 	s.flows.held = append(s.flows.held, w)
 	s.flows.timer.Within(f.clearAt - s.Env.Now())
 	return true
@@ -78,7 +78,7 @@ func (s *Scheduler) releaseHeld(released func(*waiting, *flow) bool) {
 		if !released(w, f) {
 			return false
 		}
-		f.held -= w.bytes
+		f.held[w.lane()] -= w.bytes
 		s.queues[w.lane()].push(w)
 		return true
 	})

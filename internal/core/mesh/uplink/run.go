@@ -64,10 +64,6 @@ type Sender interface {
 type Congestion struct {
 	// Limited says that the uplink has lately been given more than it carries. Its rate is now what it delivered then.
 	Limited bool
-	// Queue is how long the node's datagrams have lately waited there, beyond any wait in the scheduler.
-	Queue time.Duration
-	// Loss is the share that the uplink loses at any rate.
-	Loss float64
 }
 
 // WireSize returns the most that sending m puts on the wire.

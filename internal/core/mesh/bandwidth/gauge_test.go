@@ -35,21 +35,23 @@ func (r *rig) handOut(stripes int) {
 	}
 }
 
+// delivered returns the bytes of block data that the peers have got.
+func (r *rig) delivered() (bytes int) {
+	for _, p := range r.peers {
+		bytes += p.got
+	}
+	return bytes
+}
+
 // saturate keeps the uplink busy for a time. It returns the Mbit/s that were delivered, and the share that was lost.
 func (r *rig) saturate(d time.Duration) (mbit, loss float64) {
-	got := func() (bytes int) {
-		for _, p := range r.peers {
-			bytes += p.got
-		}
-		return bytes
-	}
-	offered, before := r.offered, got()
+	offered, before := r.offered, r.delivered()
 	for range d / (10 * ms) {
 		up, _ := r.Rates()
 		r.handOut((int(up/50)-r.link.Backlog(wire.Live))/20_000 + 1)
 		r.run(10 * ms)
 	}
-	return float64(got()-before) / d.Seconds() / wire.Mbit, 1 - float64(got()-before)/float64(r.offered-offered)
+	return float64(r.delivered()-before) / d.Seconds() / wire.Mbit, 1 - float64(r.delivered()-before)/float64(r.offered-offered)
 }
 
 func TestABusyLinkIsKeptFullWithLittleLoss(t *testing.T) {
@@ -98,6 +100,56 @@ func TestAPolicerIsRememberedBetweenBlocksAndToldToPeers(t *testing.T) {
 		}
 		if r.run(2 * longestHold); r.Congestion().Limited {
 			t.Errorf("seed %d: the ceiling outlasts its evidence", seed)
+		}
+	})
+}
+
+// The block takes 1.9 s at the bucket's rate.
+func TestABlockLeavesOnWhatATokenBucketHasSaved(t *testing.T) {
+	seeds(t, "8 Mbit", func(t *testing.T, seed byte) {
+		r := settled(seed, gigabit, pipe{mbit: 8, burst: 4 << 20, queue: 64_000})
+		r.Reserved = func() bool { return true }
+		r.saturate(time.Second)
+		r.run(5 * time.Second)
+		before := r.delivered()
+		r.handOut(100)
+		if r.run(600 * ms); r.delivered()-before < 1_900_000 || !r.Congestion().Limited {
+			t.Errorf("seed %d: %d bytes came, and %+v", seed, r.delivered()-before, r.Congestion())
+		}
+	})
+}
+
+// receive has each peer send 1 MB, in half a second.
+func (r *rig) receive() {
+	for i := range 870 * len(r.peers) {
+		far := r.peers[i/16%len(r.peers)]
+		r.clock.After(time.Duration(i)*48*time.Microsecond, func() { far.link.Send(far.tested, wire.Votes, shred) })
+	}
+	r.run(600 * ms)
+}
+
+func TestAPolicedDownlinkIsMeasuredByWhatGoesMissing(t *testing.T) {
+	seeds(t, "20 Mbit", func(t *testing.T, seed byte) {
+		r := settled(seed, gigabit, gigabit)
+		r.down = policer
+		for _, p := range r.peers {
+			p.Reserved = func() bool { return true } // they send no trains
+		}
+		r.receive()
+		if _, told := r.Lasting(); told < 15*wire.Mbit || told > 30*wire.Mbit {
+			t.Errorf("seed %d: peers are told %.0f Mbit/s", seed, told/wire.Mbit)
+		}
+	})
+}
+
+func TestAThirdOfTheSendersCannotSlowTheDownlink(t *testing.T) {
+	seeds(t, "they lose most", func(t *testing.T, seed byte) {
+		r := settled(seed, gigabit, gigabit)
+		for _, p := range r.peers[:len(r.peers)/3] {
+			p.up.loss = 0.8
+		}
+		if r.receive(); r.clock.Counts()["link_down_cuts"] > 0 {
+			t.Errorf("seed %d: %v Mbit/s", seed, r.mbits())
 		}
 	})
 }
@@ -186,8 +238,7 @@ func (r *rig) lie(change func(*wire.Arrivals)) {
 func TestAThirdOfThePeersCannotSlowTheUplink(t *testing.T) {
 	for name, lie := range map[string]func(*wire.Arrivals){
 		"loss":     func(m *wire.Arrivals) { m.Runs = []uint16{1, 60000} },
-		"delay":    func(m *wire.Arrivals) { m.AtMicros *= 2 },
-		"nonsense": func(m *wire.Arrivals) { m.Last, m.Runs = m.Last*m.AtMicros%2000, []uint16{0, 65535, 0, 65535, 7} },
+		"nonsense": func(m *wire.Arrivals) { m.Last, m.Runs = m.Last*7919%2000, []uint16{0, 65535, 0, 65535, 7} },
 	} {
 		seeds(t, name, func(t *testing.T, seed byte) {
 			link := pipe{mbit: 50, queue: 1 << 20}
@@ -211,17 +262,6 @@ func TestAThirdOfThePeersCannotHideAPolicer(t *testing.T) {
 			t.Errorf("seed %d: %.1f Mbit/s came, and %.2f was lost", seed, mbit, loss)
 		}
 	})
-}
-
-func TestAQueueThatAllPeersSeeIsReported(t *testing.T) {
-	r := settled(0, pipe{mbit: 100, queue: 1 << 20}, pipe{mbit: 100, queue: 8 << 20})
-	r.handOut(24)
-	r.run(time.Second)
-	r.up.freeAt = r.clock.Now() + 300*ms // others have filled it
-	r.handOut(24)
-	if r.run(450 * ms); r.Congestion().Queue < 200*ms || r.Congestion().Queue > 300*ms || r.Congestion().Limited {
-		t.Errorf("%+v", r.Congestion())
-	}
 }
 
 func TestAnOlderPeerGetsNoReportsAndNoAsks(t *testing.T) {

@@ -1,4 +1,9 @@
 package fetch
 
+import "time"
+
 // Open returns how many blocks are being asked for.
 func (f *Fetcher) Open() int { return len(f.lanes[live].open) + len(f.lanes[old].open) }
+
+// Timed tells the pace how long an answer has waited.
+func (f *Fetcher) Timed(wait time.Duration) { f.link.timed(wait, f.rate()) }

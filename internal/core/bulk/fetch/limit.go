@@ -20,6 +20,7 @@ const (
 	// The link is congested if over overrun of a round's messages were lost or late. Less takes random loss for congestion.
 	overrun = 0.35
 	// The rate then falls to backoff of what arrived, and again each round trip, down to drained of it.
+	// A mere queue takes it only to what arrived, since the pace drains that.
 	backoff, drained = 0.95, 0.7
 	// Each later round trip that uses filled of the rate raises it: by firstStep, then by twice as much, up to lastStep.
 	filled, firstStep, lastStep = 0.85, 0.05, 2
@@ -99,7 +100,9 @@ func (l *limit) settled(now, sent env.Time, messages, missed, received int, rate
 	steady := slices.Min(l.arrivals[max(0, len(l.arrivals)-recentRounds/2):]) > filled*slices.Max(l.arrivals)
 	switch congested := loss > overrun || queued && (l.shared || steady && best < filled*rate); {
 	case congested && sent >= l.cut:
-		l.rate, l.step, l.cut = max(backoff*min(rate, best), min(rate, drained*best), minRate), firstStep, now
+		if l.rate, l.step, l.cut = max(min(rate, best), minRate), firstStep, now; loss > overrun {
+			l.rate = max(backoff*l.rate, min(rate, drained*best), minRate)
+		}
 		if best < rate/nearShare {
 			l.step = lastStep / 2 // so deep a fall may have been an outage
 		}

@@ -56,10 +56,10 @@ func TestAPeerThatDiesInMidAnswerDoesNotSlowTheLink(t *testing.T) {
 	}
 }
 
-func TestOnlyAQueueThatSeveralPeersShareHoldsThePaceBelowTheArrivals(t *testing.T) {
+func TestOnlyAQueueThatSeveralPeersShareHoldsThePaceToTheArrivals(t *testing.T) {
 	a, b := new(source), new(source)
-	for want, waiting := range map[float64][]*source{50: {a}, 35: {a, b}} {
-		r := newRounds(50)
+	for want, waiting := range map[float64][]*source{55: {a}, 50: {a, b}} {
+		r := newRounds(55)
 		for range 20 {
 			r.pass(50, 0, waiting...)
 		}

@@ -20,3 +20,19 @@ func TestOnlyCatchUpLeavesRoomForWhatAnotherServiceHasBooked(t *testing.T) {
 	}
 	asker.await(400*time.Millisecond, 2)
 }
+
+func TestThePaceLeavesMoreOfTheLinkFreeTheLongerAnswersWait(t *testing.T) {
+	const ms = time.Millisecond
+	for wait, want := range map[time.Duration]time.Duration{30 * ms: 0, 120 * ms: 100 * ms, time.Second: 260 * ms} {
+		r := newRig(t, 1)
+		f := r.nodes[0].fetcher
+		for range 100 {
+			f.Timed(wait)
+		}
+		f.Book(linkRate)
+		r.run(time.Second)
+		if left := f.Backlog(); (left - want).Abs() > 10*ms {
+			t.Errorf("after waits of %v, %v of a second were left free", wait, left)
+		}
+	}
+}

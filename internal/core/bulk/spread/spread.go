@@ -74,6 +74,8 @@ type Parts struct {
 	Uplink       uplink.Sender
 	Ledger       Ledger
 	Pool         listing.Pool // or nil
+	// Behind, if set, reports whether missed blocks are waiting for the downlink, so that any surplus delays them.
+	Behind func() bool
 	// Handed is called when this node takes on a larger subtree of a block than it had before.
 	Handed func(ref block.Ref, depth int)
 }

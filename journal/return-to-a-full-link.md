@@ -1,0 +1,64 @@
+# Returning to a full link
+
+All figures are simulated.
+
+## The problem
+
+In `fast-chain-faults` a DSL node is away for 5 s. Its last missed blocks came 10 to 14 s after its start.
+
+The traces so far showed what was sent to such a node, half of which can be lost. So we counted what arrived, by message type, with a throwaway patch.
+The *small run* below is that scenario at 70 nodes, in which all seven DSL nodes restart. Its figure is the mean time of their last missed block, on two seeds.
+
+## The roofline
+
+The line carries 62.5 MB in the 10 s. The first 0.3 s pass before any answer, and 1% is lost, which leaves 60.
+
+| in the first 10 s, seed 1 | needed, MB | arrived before | after |
+| --- | --- | --- | --- |
+| the push of 25.7 MB of live blocks | 28.4 | 31.0 | 27.7 |
+| the push of votes | 9.9 | 9.7 | 9.9 |
+| fetched votes | 2.8 | 4.9 | 4.1 |
+| trains and control | 0.3 | 1.0 | 0.9 |
+| the pull, of 13 missed blocks and of repairs | 14.2 | 12.9 | 16.9 |
+
+So the mean case has about 4 MB to spare, and the 38 block sizes alone vary by 1.8 MB. Each wasted megabyte is half a second.
+The checker excuses a node that saves blocks at 70% of its link, whatever else that carries. Beside these votes 72% is the most that any protocol could reach.
+
+## What was changed
+
+| step | small run |
+| --- | --- |
+| before | 12.5, 11.0 s |
+| after | 10.3, 9.5 s |
+
+**A bare push.** A node whose old blocks wait for its downlink advises 100%, and relays then top it up by only as many stripes as they lack themselves.
+These rows are from an earlier build, with 12.4 and 11.4 s before.
+
+| form | small run | median live block |
+| --- | --- | --- |
+| the advice alone | 11.9, 10.7 s | 0.50, 0.46 s |
+| **and top-ups without a surplus** | **10.7, 10.1 s** | 0.52, 0.47 s |
+| and no top-ups | 10.3, 9.8 s | 0.80, 0.67 s |
+
+One spare stripe in place of two gained nothing. With the reference chain the bare push gained under 3% of the link, and the slowest live block took up to twice as long.
+So it is advised only where a quarter of the link comes unasked.
+
+**A pace that drains.** The limit took any standing queue for a link that was slower than thought, and fell to 70%. Where the pull has a third of the link, that stops it, and
+each push makes such a queue. Now the limit falls only to what has arrived. The pace leaves free a share of the link that is in proportion to the queue.
+
+| with the bare push | small run | median live block | votes that came twice |
+| --- | --- | --- | --- |
+| the old limit | 11.5, 10.8 s | 0.48, 0.45 s | 3,800, 3,300 |
+| no limit and no draining | 10.5, 9.3 s | 1.00, 0.54 s | 9,800, 5,900 |
+| no limit, a queue drained in 1.4 s | 10.3, 9.2 s | 0.59, 0.51 s | 8,300, 3,800 |
+| in 0.67 s | 10.3, 9.7 s | 0.52, 0.50 s | 2,900, 3,600 |
+| in 0.33 s | 10.9, 10.2 s | 0.50, 0.47 s | 3,800, 3,400 |
+
+We took 0.8 s. A clock that counts arrivals cannot drain a queue by itself: what the queue drops never counts.
+
+[The votes' part](votes-restart.md#two-askers-on-one-downlink) was done first, and is in "before".
+
+## What failed
+
+- **Letting simulated nodes remember their rates,** as real ones do. We took the guess of 100 Mbit/s for a main cause. The small run had 10.5 and 10.1 s with it, so the simulator stays as it was.
+- **Giving up the votes from over 2 s before the start** gained 0.25 s. They cannot be replaced, so they are still fetched.

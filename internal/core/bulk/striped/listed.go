@@ -30,6 +30,8 @@ type listed struct {
 	wanted block.Layout
 	// sure says that no lookup is awaited any more.
 	sure bool
+	// unaided says that the node was done before any top-up or pull was due.
+	unaided bool
 }
 
 func readsLists(p *peer.Peer) bool { return p.Abilities.Reads(wire.TypeListPiece) }
@@ -272,6 +274,7 @@ func (s *strategy) onNeed(from *peer.Peer, need *wire.Need) {
 }
 
 // testimony is report by the stripes' numbers. It accuses nobody over the data stripes of a block with a list, which are not pushed.
+// On one site a node is done long before such a push ends, and that withdraws the rest. So there it accuses only if it had to wait.
 func (f *flight) testimony() *wire.Seen {
 	seen := f.report()
 	if f.list == nil {
@@ -279,8 +282,9 @@ func (f *flight) testimony() *wire.Seen {
 	}
 	data, byIndex := f.layout.DataStripes(), seen.Stripes
 	seen.Stripes = wire.NewStripes(data + f.common())
+	withdrawn := f.unaided && f.oneSite()
 	for number := range data + f.common() {
-		if number < data || has(byIndex, f.indexOf(number)) {
+		if number < data || withdrawn || has(byIndex, f.indexOf(number)) {
 			wire.Stripes(seen.Stripes).Add(number)
 		}
 	}

@@ -110,6 +110,19 @@ func TestAWitnessOfAListedBlockAccusesNobodyOverDataStripes(t *testing.T) {
 	}
 }
 
+func TestAWitnessOnOneSiteAccusesNobodyOverStripesThatItsDoneWithdrew(t *testing.T) {
+	for wait, accuses := range map[time.Duration]bool{0: false, 2 * time.Second: true} {
+		r, _ := newListRig(2, 0)
+		s := newListedSample()
+		r.hear(r.Contacts[0], s.handoff(1, &s.list.Outline)...)
+		r.run(wait)
+		r.SayDone(s.Ref())
+		if has(r.flights[s.Ref()].testimony().Stripes, s.Layout().DataStripes()) == accuses {
+			t.Errorf("done after %v, it should accuse: %v", wait, accuses)
+		}
+	}
+}
+
 func TestALateNeedDrawsNothingFromAFlightThatHasShedItsShreds(t *testing.T) {
 	r, sent := newListRig(2, 0)
 	s, member := newListedSample(), r.Contacts[0]

@@ -17,6 +17,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larkcast/larkcast/internal/lab/check"
+	"github.com/larkcast/larkcast/internal/lab/fabric"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/report"
@@ -106,8 +107,8 @@ func (c *compareCommand) plan() (*scenario.Scenario, *plan.Plan, error) {
 			return nil, nil, fmt.Errorf("--set: %w", err)
 		}
 	}
-	if s.Nodes > maxNodes {
-		return nil, nil, fmt.Errorf("--nodes must be at most %d", maxNodes)
+	if s.Nodes > fabric.MaxNodes {
+		return nil, nil, fmt.Errorf("--nodes must be at most %d", fabric.MaxNodes)
 	}
 	if c.Slow < 1 {
 		return nil, nil, errors.New("--slow must be at least 1")

@@ -3,12 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"strings"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 
+	"github.com/larkcast/larkcast/internal/lab/fabric"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/tomlfile"
@@ -85,33 +85,22 @@ func (s *settings) router(upMbit float64) pubsub.GossipSubParams {
 	return p
 }
 
-const deviceName = "lark0"
-
-// kernel is the set-up of one node's namespace.
-type kernel struct {
-	address       netip.Addr
-	mtu           int
-	sysctls       map[string]string // under net.ipv4
-	initialWindow int               // TCP's, in segments
-	paceMbit      float64           // if not zero, the node's own queue lets packets out at this rate
-}
-
 // kernelOf returns a node's set-up. With nil settings it is the system's own, which Larkcast gets.
-func kernelOf(p *plan.Plan, node int, s *settings) kernel {
-	k := kernel{address: addressOf(node), mtu: p.Classes[p.Nodes[node].Class].MTU}
+func kernelOf(p *plan.Plan, node int, s *settings) fabric.Kernel {
+	k := fabric.Kernel{Address: fabric.AddressOf(node), MTU: p.Classes[p.Nodes[node].Class].MTU}
 	if s == nil {
 		return k
 	}
-	k.initialWindow, k.paceMbit = s.Window, s.Pace*p.Nodes[node].UpMbit
-	k.sysctls = map[string]string{
+	k.InitialWindow, k.PaceMbit = s.Window, s.Pace*p.Nodes[node].UpMbit
+	k.Sysctls = map[string]string{
 		"tcp_slow_start_after_idle": "0", "tcp_mtu_probing": "1",
 		"tcp_rmem": "4096 4194304 33554432", "tcp_wmem": "4096 4194304 33554432",
 	}
 	if s.BBR {
-		k.sysctls["tcp_congestion_control"] = "bbr"
+		k.Sysctls["tcp_congestion_control"] = "bbr"
 	}
 	if s.UnsentKB > 0 {
-		k.sysctls["tcp_notsent_lowat"] = fmt.Sprint(s.UnsentKB << 10)
+		k.Sysctls["tcp_notsent_lowat"] = fmt.Sprint(s.UnsentKB << 10)
 	}
 	return k
 }

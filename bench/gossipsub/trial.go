@@ -17,6 +17,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/larkcast/larkcast/internal/lab/clock"
+	"github.com/larkcast/larkcast/internal/lab/fabric"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/record"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -42,7 +43,7 @@ type trial struct {
 	scenario *scenario.Scenario
 	plan     *plan.Plan
 	children []*child
-	fabric   *fabric
+	fabric   *fabric.Fabric
 }
 
 type child struct {
@@ -68,12 +69,12 @@ func (t *trial) run(ctx context.Context, scratch string) (*record.Record, error)
 	if err := t.start(ctx); err != nil {
 		return nil, err
 	}
-	defer t.fabric.close()
+	defer t.fabric.Close()
 	watchdog := time.AfterFunc(patience, func() { stop(fmt.Errorf("no answer for %v", patience)) })
 	defer watchdog.Stop()
 	addresses := make([]netip.AddrPort, len(t.children))
 	for i := range addresses {
-		addresses[i] = netip.AddrPortFrom(addressOf(i), nodePort)
+		addresses[i] = netip.AddrPortFrom(fabric.AddressOf(i), nodePort)
 	}
 	if err := t.each(ctx, func(i int, c *child) error {
 		return c.orders.Encode(setup{t.contender, t.scenario, i, addresses, filepath.Join(folder, fmt.Sprint(i))})
@@ -101,7 +102,7 @@ func (t *trial) start(ctx context.Context) error {
 		reports, errOut := program.StdoutPipe()
 		var device io.ReadWriteCloser
 		if err = errors.Join(errIn, errOut); err == nil {
-			device, err = startIsolated(program, kernelOf(t.plan, i, t.Settings))
+			device, err = fabric.StartIsolated(program, kernelOf(t.plan, i, t.Settings))
 		}
 		if err != nil {
 			for _, opened := range devices {
@@ -112,8 +113,8 @@ func (t *trial) start(ctx context.Context) error {
 		devices = append(devices, device)
 		t.children = append(t.children, &child{program, json.NewEncoder(control), json.NewDecoder(reports)})
 	}
-	t.fabric = newFabric(t.plan.Topology(), devices)
-	t.fabric.start()
+	t.fabric = fabric.New(t.plan.Topology(), devices)
+	t.fabric.Start()
 	return nil
 }
 
@@ -144,7 +145,7 @@ func (t *trial) measure(ctx context.Context, origin time.Time) (*record.Record, 
 		return nil, err
 	}
 	clock.Sleep(ctx, time.Until(origin))
-	t.fabric.take()
+	t.fabric.Take()
 	var busy []float32
 	for time.Since(origin) < t.plan.End-busyEvery/2 && ctx.Err() == nil {
 		percent, err := cpu.Percent(busyEvery, false)
@@ -156,7 +157,7 @@ func (t *trial) measure(ctx context.Context, origin time.Time) (*record.Record, 
 			busy = append(busy, float32(percent[0]/100))
 		}
 	}
-	traffic, load := t.fabric.take()
+	traffic, load := t.fabric.Take()
 	load.Busy = busy
 	err := t.each(ctx, into(after), func(i int, c *child) error {
 		n := new(record.Node)

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package main
+package fabric
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"os/exec"
 )
 
-func startIsolated(*exec.Cmd, kernel) (io.ReadWriteCloser, error) {
+// StartIsolated works only on Linux.
+func StartIsolated(*exec.Cmd, Kernel) (io.ReadWriteCloser, error) {
 	return nil, errors.New("the comparison needs Linux's network namespaces")
 }

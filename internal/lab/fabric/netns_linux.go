@@ -1,4 +1,4 @@
-package main
+package fabric
 
 import (
 	"cmp"
@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startIsolated starts a program in a new network namespace, whose only way out is the device that it
+// StartIsolated starts a program in a new network namespace, whose only way out is the device that it
 // returns. The namespace has no name, so the kernel removes it once the program and the device are gone.
-func startIsolated(program *exec.Cmd, k kernel) (device io.ReadWriteCloser, err error) {
+func StartIsolated(program *exec.Cmd, k Kernel) (device io.ReadWriteCloser, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -67,21 +67,22 @@ func openTUN() (io.ReadWriteCloser, error) {
 }
 
 // configure acts on the calling thread's namespace alone.
-func configure(k kernel) error {
-	for name, value := range k.sysctls {
+func configure(k Kernel) error {
+	for name, value := range k.Sysctls {
 		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
 			return fmt.Errorf("setting %s to %q: %w (BBR must be in net.ipv4.tcp_allowed_congestion_control; bbr=false does without)",
 				name, value, err)
 		}
 	}
 	commands := []string{
-		fmt.Sprintf("ip link set %s mtu %d txqueuelen 20000 up", deviceName, min(k.mtu, maxPacket)),
-		fmt.Sprintf("ip address add %s/32 dev %s", k.address, deviceName),
-		fmt.Sprintf("ip route add 10.0.0.0/8 dev %s initcwnd %d initrwnd 100", deviceName, cmp.Or(k.initialWindow, 10)),
+		"ip link set lo up",
+		fmt.Sprintf("ip link set %s mtu %d txqueuelen 20000 up", deviceName, min(k.MTU, maxPacket)),
+		fmt.Sprintf("ip address add %s/32 dev %s", k.Address, deviceName),
+		fmt.Sprintf("ip route add 10.0.0.0/8 dev %s initcwnd %d initrwnd 100", deviceName, cmp.Or(k.InitialWindow, 10)),
 	}
-	if k.paceMbit > 0 { // the burst is 4 ms at that rate
+	if k.PaceMbit > 0 { // the burst is 4 ms at that rate
 		commands = append(commands, fmt.Sprintf("tc qdisc replace dev %s root tbf rate %.0fkbit burst %.0f limit 16mb",
-			deviceName, k.paceMbit*1000, max(4*maxPacket, k.paceMbit*500)))
+			deviceName, k.PaceMbit*1000, max(4*maxPacket, k.PaceMbit*500)))
 	}
 	for _, command := range commands {
 		words := strings.Fields(command)

@@ -1,4 +1,5 @@
-package main
+// Package fabric joins programs in network namespaces by modelled links, so that TCP and UDP meet the same network.
+package fabric
 
 import (
 	"container/heap"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// maxNodes is how many nodes addressOf can tell apart.
-	maxNodes  = 1 << 16
+	// MaxNodes is how many nodes AddressOf can tell apart.
+	MaxNodes  = 1 << 16
 	maxPacket = 1500
 	// tick is how often each link is served. Waking for every packet costs more than carrying it.
 	tick = time.Millisecond
@@ -23,8 +24,8 @@ const (
 
 var buffers = sync.Pool{New: func() any { return new([maxPacket]byte) }}
 
-// addressOf gives each node a /24 of its own, as strangers on the Internet have.
-func addressOf(node int) netip.Addr {
+// AddressOf gives each node a /24 of its own, as strangers on the Internet have.
+func AddressOf(node int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(node >> 8), byte(node), 1})
 }
 
@@ -34,12 +35,12 @@ func destination(packet []byte, nodes int) (node int, ok bool) {
 		return 0, false
 	}
 	node = int(packet[17])<<8 | int(packet[18])
-	return node, node < nodes && netip.AddrFrom4([4]byte(packet[16:20])) == addressOf(node)
+	return node, node < nodes && netip.AddrFrom4([4]byte(packet[16:20])) == AddressOf(node)
 }
 
-// fabric carries IP packets between the nodes' devices as the link model says. It cannot see what a
+// Fabric carries IP packets between the nodes' devices as the link model says. It cannot see what a
 // packet is for, so it counts every byte as live data.
-type fabric struct {
+type Fabric struct {
 	places  []link.Place
 	now     func() time.Duration
 	ends    []*end
@@ -79,17 +80,18 @@ func (f *flights) Pop() any {
 	return last
 }
 
-// newFabric takes over the devices. It carries nothing until start.
-func newFabric(t *link.Topology, devices []io.ReadWriteCloser) *fabric {
+// New takes over the devices. It carries nothing until Start.
+func New(t *link.Topology, devices []io.ReadWriteCloser) *Fabric {
 	zero := time.Now()
-	f := &fabric{places: t.Places, now: func() time.Duration { return time.Since(zero) }}
+	f := &Fabric{places: t.Places, now: func() time.Duration { return time.Since(zero) }}
 	for node, device := range devices {
 		f.ends = append(f.ends, &end{device: device, port: link.NewPort(t, node)})
 	}
 	return f
 }
 
-func (f *fabric) start() {
+// Start begins to carry packets.
+func (f *Fabric) Start() {
 	for node := range f.ends {
 		f.running.Go(func() {
 			for !f.closed.Load() {
@@ -102,14 +104,14 @@ func (f *fabric) start() {
 
 // serve moves what is due on one link. The model runs on its own times, so a late turn delays the
 // packets of that turn and takes nothing from the link's rate.
-func (f *fabric) serve(node int) {
+func (f *Fabric) serve(node int) {
 	f.deliver(f.ends[node])
 	for f.collect(node) {
 	}
 }
 
 // collect puts a packet on a node's uplink, and reports whether there was one.
-func (f *fabric) collect(from int) bool {
+func (f *Fabric) collect(from int) bool {
 	e, bytes := f.ends[from], buffers.Get().(*[maxPacket]byte)
 	size, err := e.device.Read(bytes[:])
 	if err != nil {
@@ -129,7 +131,7 @@ func (f *fabric) collect(from int) bool {
 }
 
 // unpunchable stands for a hard NAT, since the fabric rewrites no address: nothing passes between one and another NAT.
-func (f *fabric) unpunchable(from, to int) bool {
+func (f *Fabric) unpunchable(from, to int) bool {
 	a, b := f.places[from], f.places[to]
 	return a.NAT && b.NAT && (a.HardNAT || b.HardNAT)
 }
@@ -145,7 +147,7 @@ func (e *end) expect(p parcel) {
 }
 
 // deliver hands a node the packets that have left its downlink.
-func (f *fabric) deliver(e *end) {
+func (f *Fabric) deliver(e *end) {
 	now := f.now()
 	e.admit(now)
 	for ; len(e.queued) > 0 && e.queued[0].at <= now; e.queued = e.queued[1:] {
@@ -176,8 +178,8 @@ func (e *end) admit(now time.Duration) {
 	}
 }
 
-// take returns what each link has counted since the last call, and how well the fabric kept up.
-func (f *fabric) take() (counts []link.Counts, load record.Load) {
+// Take returns what each link has counted since the last call, and how well the fabric kept up.
+func (f *Fabric) Take() (counts []link.Counts, load record.Load) {
 	for _, e := range f.ends {
 		e.mu.Lock()
 		counts = append(counts, e.port.Take())
@@ -188,7 +190,8 @@ func (f *fabric) take() (counts []link.Counts, load record.Load) {
 	return counts, load
 }
 
-func (f *fabric) close() {
+// Close stops the links and closes the devices.
+func (f *Fabric) Close() {
 	f.closed.Store(true)
 	f.running.Wait()
 	for _, e := range f.ends {

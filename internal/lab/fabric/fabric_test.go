@@ -1,4 +1,4 @@
-package main
+package fabric
 
 import (
 	"bytes"
@@ -33,14 +33,14 @@ func (*tray) Close() error { return nil }
 func packetFor(node int, mark byte) []byte {
 	p := bytes.Repeat([]byte{mark}, maxPacket)
 	p[0] = 0x45
-	copy(p[16:], addressOf(node).AsSlice())
+	copy(p[16:], AddressOf(node).AsSlice())
 	return p
 }
 
 func TestABurstMeetsTheDelayTheRatesAndTheQueue(t *testing.T) {
 	// A packet takes 1 ms up, 20 ms across and 1 ms down, and the uplink's queue holds 50.
 	from, to := new(tray), new(tray)
-	f := newFabric(&link.Topology{
+	f := New(&link.Topology{
 		Classes: []scenario.Link{{UpMbit: 12, DownMbit: 12, AccessMs: 5, QueueMs: 50.5, MTU: maxPacket}},
 		Regions: []scenario.Region{{RTTMs: []float64{20}}}, Places: make([]link.Place, 2),
 	}, []io.ReadWriteCloser{from, to})
@@ -62,7 +62,7 @@ func TestABurstMeetsTheDelayTheRatesAndTheQueue(t *testing.T) {
 			t.Errorf("packet %d was changed or overtaken", i)
 		}
 	}
-	counts, load := f.take()
+	counts, load := f.Take()
 	if c := counts[0]; c.Sent.Wire[wire.Live] != 60*maxPacket || c.Drops[link.DropUpQueue] != 10 {
 		t.Errorf("the link counted %+v, want 60 whole packets of which 10 were dropped", c)
 	}

@@ -1,0 +1,145 @@
+package cometbft
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/larkcast/larkcast"
+)
+
+// maxRound bounds the work of finding a round's proposer. With CometBFT's default timeouts, a height takes days to reach it.
+const maxRound = 1000
+
+// chain is what the judges know of consensus, whose own lock is held while the application executes a block.
+type chain struct {
+	mu      sync.Mutex
+	height  int64                  // the one being decided, or 0 before the state is loaded
+	sets    [3]*types.ValidatorSet // of the height before, this one and the next
+	members map[larkcast.Key]int64 // their keys, and the highest height at which each has voted
+}
+
+func keyOf(public crypto.PubKey) (larkcast.Key, bool) {
+	if key, ok := public.(ed25519.PubKey); ok && len(key) == ed25519.PubKeySize {
+		return larkcast.Key(key), true
+	}
+	return larkcast.Key{}, false
+}
+
+func proposerOf(set *types.ValidatorSet) larkcast.Key {
+	key, _ := keyOf(set.GetProposer().PubKey)
+	return key
+}
+
+// advance tells the judges and Larkcast of the state that consensus has reached.
+func (n *Node) advance() error {
+	if keys := n.chain.enter(n.consensus.GetState()); len(keys) > 0 {
+		return n.lark.SetMembers(larkcast.Members{Producers: keys, Voters: keys})
+	}
+	return nil
+}
+
+// enter takes over a state, and returns the members if they have changed.
+func (c *chain) enter(s state.State) []larkcast.Key {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.height = max(s.LastBlockHeight+1, s.InitialHeight)
+	c.sets = [...]*types.ValidatorSet{s.LastValidators, s.Validators, s.NextValidators}
+	before := c.members
+	c.members = map[larkcast.Key]int64{}
+	for _, set := range c.sets {
+		for _, v := range set.Validators {
+			if key, ok := keyOf(v.PubKey); ok {
+				c.members[key] = before[key]
+			}
+		}
+	}
+	if maps.Equal(before, c.members) {
+		return nil
+	}
+	return slices.Collect(maps.Keys(c.members))
+}
+
+func (c *chain) current() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.height
+}
+
+func (c *chain) sawVote(voter larkcast.Key, height int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if highest, ok := c.members[voter]; ok {
+		c.members[voter] = max(highest, height)
+	}
+}
+
+// frontier returns the highest height that this node or over a third of the voting power has reached. So an honest node has.
+func (c *chain) frontier() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.height == 0 {
+		return 0
+	}
+	type claim struct{ height, power int64 }
+	var ahead []claim
+	for _, v := range c.sets[1].Validators {
+		if key, _ := keyOf(v.PubKey); c.members[key] > c.height {
+			ahead = append(ahead, claim{c.members[key], v.VotingPower})
+		}
+	}
+	slices.SortFunc(ahead, func(a, b claim) int { return cmp.Compare(b.height, a.height) })
+	var power int64
+	for _, a := range ahead {
+		if power += a.power; power > c.sets[1].TotalVotingPower()/3 {
+			return a.height
+		}
+	}
+	return c.height
+}
+
+// judgeProposal rejects a block that is out of turn, and defers one for a height that the chain has not reached.
+// A node that lags cannot tell whose turn it is. It accepts, so that it still relays and has the blocks when it gets there.
+func (c *chain) judgeProposal(b larkcast.Block) larkcast.Verdict {
+	at, ok := parseLabel(b.Label)
+	if !ok {
+		return larkcast.Reject
+	}
+	if frontier := c.frontier(); frontier == 0 || at.height-1 > frontier {
+		return larkcast.NotYet
+	}
+	set := c.validators(at.height)
+	if set == nil {
+		return larkcast.Accept
+	}
+	for range at.round {
+		set.IncrementProposerPriority(1)
+	}
+	if proposerOf(set) != b.Producer {
+		return larkcast.Reject
+	}
+	return larkcast.Accept
+}
+
+// validators returns a copy of a height's set, or nil if that is not at hand.
+func (c *chain) validators(height int64) *types.ValidatorSet {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := height - c.height + 1; i >= 0 && i < int64(len(c.sets)) && !c.sets[i].IsNilOrEmpty() {
+		return c.sets[i].Copy()
+	}
+	return nil
+}
+
+func (c *chain) lists(key larkcast.Key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.members[key]
+	return ok
+}

@@ -1,0 +1,112 @@
+package cometbft
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	"golang.org/x/net/netutil"
+
+	"github.com/larkcast/larkcast"
+)
+
+// State sync checks a snapshot with a light client, which calls the RPC of nodes that the operator names.
+// Here those calls go over streams.
+const (
+	lightService    = "cometbft.light.1"
+	maxLightCalls   = 32
+	maxLightRequest = 1 << 20
+	lightTimeout    = 10 * time.Second
+)
+
+// lightRoutes are all of the RPC that peers can call.
+var lightRoutes = []string{"commit", "validators", "consensus_params", "broadcast_evidence"}
+
+func (n *Node) serveLight(env *rpccore.Environment) error {
+	l, err := n.lark.Listen(lightService)
+	if err != nil {
+		return err
+	}
+	routes, mux := env.GetRoutes(), http.NewServeMux()
+	maps.DeleteFunc(routes, func(name string, _ *rpcserver.RPCFunc) bool { return !slices.Contains(lightRoutes, name) })
+	rpcserver.RegisterRPCFuncs(mux, routes, n.log)
+	server := &http.Server{
+		Handler: rpcserver.PreChecksHandler(rpcserver.RecoverAndLogHandler(mux, n.log),
+			&rpcserver.Config{MaxBodyBytes: maxLightRequest, MaxRequestBatchSize: 1}),
+		ReadTimeout: lightTimeout, WriteTimeout: lightTimeout,
+	}
+	context.AfterFunc(n.ctx, func() { server.Close() })
+	n.spawn(func() error { return server.Serve(netutil.LimitListener(l, maxLightCalls)) })
+	return nil
+}
+
+func lightServers(c *config.StateSyncConfig) ([]larkcast.Key, error) {
+	if !c.Enable {
+		return nil, nil
+	}
+	keys := make([]larkcast.Key, len(c.RPCServers))
+	for i, text := range c.RPCServers {
+		if keys[i].UnmarshalText([]byte(text)) != nil {
+			return nil, fmt.Errorf("%w: rpc_servers has %q, but takes the keys of Larkcast nodes, in hex", larkcast.ErrInvalid, text)
+		}
+	}
+	return keys, nil
+}
+
+// forwardLight returns a URL for each server, since the light client takes nothing else. Each is a Unix socket that leads to a stream.
+// It waits until the first server can be reached, because CometBFT gives up on it after 10 s.
+func (n *Node) forwardLight(ctx context.Context, servers []larkcast.Key) (urls []string, err error) {
+	for {
+		stream, err := n.lark.Dial(ctx, servers[0], lightService)
+		if err == nil {
+			stream.Close()
+			break
+		}
+		n.log.Info("Waiting for the first of the rpc_servers", "err", err)
+		if !pause(ctx, stallTime) {
+			return nil, fmt.Errorf("the first of the rpc_servers, %v: %w", servers[0], err)
+		}
+	}
+	dir, err := os.MkdirTemp("", "larkcast-light") // a data folder's path may be too long for a socket
+	if err != nil {
+		return nil, err
+	}
+	n.spawn(func() error {
+		<-n.ctx.Done()
+		return os.RemoveAll(dir)
+	})
+	for i, server := range servers {
+		l, err := net.Listen("unix", filepath.Join(dir, strconv.Itoa(i)))
+		if err != nil {
+			return nil, err
+		}
+		urls = append(urls, "unix://"+l.Addr().String())
+		n.serve(l, func(local net.Conn) {
+			stream, err := n.lark.Dial(n.ctx, server, lightService)
+			if err != nil {
+				n.log.Error("Cannot reach one of the rpc_servers", "key", server, "err", err)
+				return
+			}
+			n.running.Go(func() { pipe(stream, local) })
+			pipe(local, stream)
+		})
+	}
+	return urls, nil
+}
+
+// pipe leaves errors to the HTTP client and server at the two ends.
+func pipe(to, from net.Conn) {
+	_, _ = io.Copy(to, from)
+	to.Close()
+}

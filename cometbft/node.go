@@ -1,0 +1,290 @@
+// Package cometbft runs an unmodified CometBFT node with Larkcast as its only network.
+//
+// Proposals travel as blocks, votes as urgent votes, and transactions on a topic. Block sync, state sync,
+// evidence and the catch-up of a node that has missed something use streams. docs/cometbft.md is the manual.
+package cometbft
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/proxy"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/larkcast/larkcast"
+)
+
+// Config is the settings of one node.
+type Config struct {
+	// Comet is CometBFT's configuration. The addresses of its P2P section are ignored, and the
+	// rpc_servers of state sync are the keys of Larkcast nodes, in hex.
+	Comet *config.Config
+	// App connects to the ABCI application.
+	App proxy.ClientCreator
+	// Larkcast is the network node's configuration. Its Judges are replaced.
+	Larkcast larkcast.Config
+	// Validator signs for consensus, and Larkcast.Signers must have the same Ed25519 key.
+	// With nil, the key file that Comet names serves for both.
+	Validator types.PrivValidator
+	// Logger receives CometBFT's logs and this package's. With nil they are discarded.
+	Logger log.Logger
+}
+
+// Stats counts what a node has done since its start.
+type Stats struct {
+	// Proposals and Votes count those of other validators that came by broadcast and went to consensus.
+	Proposals, Votes uint64
+	// CatchUps counts the requests to peers, and CatchUpParts the block parts in their answers.
+	CatchUps, CatchUpParts uint64
+	// Stale counts the proposals that were read after their height, and Gaps the runs that had expired unread.
+	Stale, Gaps uint64
+	// Dropped counts the proposals and votes that were malformed, found a queue full or could not be broadcast.
+	// Catch-up supplies any that consensus needs.
+	Dropped uint64
+}
+
+// Node is a CometBFT node and the Larkcast node under it.
+type Node struct {
+	comet     *node.Node
+	lark      *larkcast.Node
+	consensus *consensus.State
+	key       larkcast.Key // the validator's
+	log       log.Logger
+	chain     chain
+
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	running sync.WaitGroup
+	halted  chan struct{} // closed once consensus has run and ended
+	closing sync.Once
+
+	mu    sync.Mutex
+	stats Stats
+}
+
+// startLarkcast is a variable so that a test can shorten the retention.
+var startLarkcast = larkcast.Start
+
+// Start starts both nodes. With state sync it waits for the first of the rpc_servers. ctx bounds only the start.
+func Start(ctx context.Context, c Config) (_ *Node, err error) {
+	if c.Comet == nil || c.App == nil {
+		return nil, fmt.Errorf("%w: Config needs Comet and App", larkcast.ErrInvalid)
+	}
+	if err := c.Comet.ValidateBasic(); err != nil {
+		return nil, fmt.Errorf("%w: %w", larkcast.ErrInvalid, err)
+	}
+	servers, err := lightServers(c.Comet.StateSync)
+	if err != nil {
+		return nil, err
+	}
+	if c.Logger == nil {
+		c.Logger = log.NewNopLogger()
+	}
+	if c.Validator == nil {
+		file := privval.LoadOrGenFilePV(c.Comet.PrivValidatorKeyFile(), c.Comet.PrivValidatorStateFile())
+		c.Validator = file
+		if _, ok := keyOf(file.Key.PubKey); ok {
+			c.Larkcast.Signers = append(slices.Clone(c.Larkcast.Signers), ed25519.PrivateKey(file.Key.PrivKey.Bytes()))
+		}
+	}
+	nodeKey, err := p2p.LoadOrGenNodeKey(c.Comet.NodeKeyFile())
+	if err != nil {
+		return nil, err
+	}
+
+	n := &Node{log: c.Logger.With("module", "larkcast"), halted: make(chan struct{})}
+	n.ctx, n.fail = context.WithCancelCause(context.Background())
+	defer func() {
+		if err != nil {
+			_ = n.Close()
+		}
+	}()
+	c.Larkcast.Judges = larkcast.Judges{Blocks: each(n.chain.judgeProposal), Votes: each(judgeVote)}
+	if n.lark, err = startLarkcast(ctx, c.Larkcast); err != nil {
+		return nil, err
+	}
+	own := withoutTCP(c.Comet)
+	n.comet, err = node.NewNodeWithContext(ctx, own, c.Validator, nodeKey, c.App, node.DefaultGenesisDocProviderFunc(own),
+		config.DefaultDBProvider, node.DefaultMetricsProvider(own.Instrumentation), c.Logger)
+	if err != nil {
+		return nil, err
+	}
+	env, err := n.comet.ConfigureRPC() // the one exported way to the consensus state
+	if err != nil {
+		return nil, err
+	}
+	n.consensus = env.ConsensusState.(*consensus.State)
+	n.key, _ = keyOf(env.PubKey)
+	if !slices.ContainsFunc(c.Larkcast.Signers, func(s crypto.Signer) bool { return ed25519.PublicKey(n.key[:]).Equal(s.Public()) }) {
+		return nil, fmt.Errorf("%w: the validator's key must be Ed25519, and among Larkcast.Signers", larkcast.ErrInvalid)
+	}
+	if n.consensus.GetState().LastBlockHeight == 0 && len(servers) > 0 {
+		if own.StateSync.RPCServers, err = n.forwardLight(ctx, servers); err != nil {
+			return nil, err
+		}
+	}
+	if err := n.run(env, c.Comet.P2P); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// withoutTCP returns a copy with which CometBFT dials nobody. It always listens, so it gets a loopback port that admits no peer.
+func withoutTCP(c *config.Config) *config.Config {
+	own := *c
+	own.StateSync = new(*c.StateSync)
+	own.P2P = config.DefaultP2PConfig()
+	own.P2P.RootDir, own.P2P.ListenAddress = c.P2P.RootDir, "tcp://127.0.0.1:0"
+	own.P2P.PexReactor, own.P2P.MaxNumInboundPeers, own.P2P.MaxNumOutboundPeers = false, 0, 0
+	return &own
+}
+
+func (n *Node) run(env *rpccore.Environment, limits *config.P2PConfig) error {
+	if err := n.advance(); err != nil {
+		return err
+	}
+	in, err := newInbox(n)
+	if err != nil {
+		return err
+	}
+	if err := n.watchConsensus(in.stepped); err != nil {
+		return err
+	}
+	if err := n.comet.Start(); err != nil {
+		return err
+	}
+	in.start()
+	n.spawn(n.keepUp)
+	if err := n.shareTransactions(); err != nil { // before any other peer: see topicSender
+		return err
+	}
+	return errors.Join(n.serveCatchUp(), n.serveLight(env), n.connectPeers(limits))
+}
+
+// Comet returns the CometBFT node. Stop it only through [Node.Close].
+func (n *Node) Comet() *node.Node { return n.comet }
+
+// Larkcast returns the network node, for its status or for services and topics of your own.
+func (n *Node) Larkcast() *larkcast.Node { return n.lark }
+
+// Done is closed when the node has failed or is being closed.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Stats returns the counts so far.
+func (n *Node) Stats() Stats {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.stats
+}
+
+func (n *Node) count(counter *uint64, more int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	*counter += uint64(more)
+}
+
+// Close stops both nodes. Its error includes the failure that closed [Node.Done], if one did.
+func (n *Node) Close() (err error) {
+	n.closing.Do(func() {
+		err = context.Cause(n.ctx)
+		n.fail(nil)
+		idle := make(chan struct{})
+		go func() { n.running.Wait(); close(idle) }()
+		select {
+		case <-idle:
+		case <-n.halted: // its queue is no longer read, and a send to it cannot be cancelled
+		}
+		if n.comet != nil {
+			if n.comet.IsRunning() {
+				err = errors.Join(err, n.comet.Stop())
+			} else {
+				n.comet.OnStop() // frees the databases of a node that never ran
+			}
+		}
+		if n.lark != nil {
+			err = errors.Join(err, n.lark.Close())
+		}
+	})
+	return err
+}
+
+// spawn runs a task whose error ends the node.
+func (n *Node) spawn(task func() error) {
+	n.running.Go(func() {
+		if err := task(); err != nil {
+			n.fail(err)
+		}
+	})
+}
+
+// serve handles each connection on a goroutine of its own, and closes them all with the node.
+func (n *Node) serve(l net.Listener, handle func(net.Conn)) {
+	context.AfterFunc(n.ctx, func() { l.Close() })
+	n.spawn(func() error {
+		for {
+			conn, err := l.Accept()
+			if err != nil {
+				return err
+			}
+			n.running.Go(func() {
+				defer closeWith(n.ctx, conn)()
+				handle(conn)
+			})
+		}
+	})
+}
+
+// closeWith closes a connection when ctx ends, or when the result is called.
+func closeWith(ctx context.Context, conn net.Conn) func() {
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	return func() { stop(); conn.Close() }
+}
+
+// pause sleeps, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// offer sends unless the channel is full.
+func offer[T any](to chan<- T, v T) bool {
+	select {
+	case to <- v:
+		return true
+	default:
+		return false
+	}
+}
+
+// push appends to a bounded queue, in which the oldest gives way.
+func push[T any](queue []T, v T, limit int) (_ []T, dropped int) {
+	dropped = max(0, len(queue)+1-limit)
+	return append(slices.Delete(queue, 0, dropped), v), dropped
+}
+
+func each[T any](judge func(T) larkcast.Verdict) func(context.Context, []T) ([]larkcast.Verdict, error) {
+	return func(_ context.Context, batch []T) ([]larkcast.Verdict, error) {
+		verdicts := make([]larkcast.Verdict, len(batch))
+		for i, item := range batch {
+			verdicts[i] = judge(item)
+		}
+		return verdicts, nil
+	}
+}

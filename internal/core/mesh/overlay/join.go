@@ -38,6 +38,9 @@ func (o *Overlay) SetBootstrap(addrs []netip.AddrPort) {
 	}
 }
 
+// SetListed says whether the node is a bootstrap node itself. One counts as reachable if no stranger is left to prove it.
+func (o *Overlay) SetListed(listed bool) { o.reach.listed = listed }
+
 // Bootstrap calls each for every bootstrap address but the node's own, with the peer there or nil.
 func (o *Overlay) Bootstrap(each func(netip.AddrPort, *peer.Peer)) {
 	for _, s := range o.dialer.seeds {

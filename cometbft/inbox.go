@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
@@ -23,6 +24,7 @@ const (
 // One goroutine owns it.
 type inbox struct {
 	*Node
+	to      consumer
 	stepped chan struct{}
 	arrived chan func()
 
@@ -31,6 +33,13 @@ type inbox struct {
 	offered   turn                         // the last for which consensus was given a proposal
 	positions positions                    // just before each producer's first waiting proposal
 	moved     bool                         // since the positions were last saved
+}
+
+// consumer is the queue of CometBFT's consensus state.
+type consumer interface {
+	SetProposal(*types.Proposal, p2p.ID) error
+	AddProposalBlockPart(height int64, round int32, _ *types.Part, _ p2p.ID) error
+	AddVote(*types.Vote, p2p.ID) (bool, error)
 }
 
 // proposal is an event of the block stream. One that is no proposal has height 0.
@@ -56,7 +65,7 @@ type partialVote struct {
 func newInbox(n *Node) (*inbox, error) {
 	stored, err := loadPositions(n.lark.DataDir())
 	return &inbox{
-		Node: n, stepped: make(chan struct{}, 1), arrived: make(chan func(), 64),
+		Node: n, to: n.consensus, stepped: make(chan struct{}, 1), arrived: make(chan func(), 64),
 		voters: map[larkcast.Key]*voter{}, proposals: map[larkcast.Key][]*proposal{}, positions: stored,
 	}, err
 }
@@ -224,7 +233,7 @@ func (in *inbox) loop(unsaved chan<- positions) error {
 			maps.DeleteFunc(in.voters, func(key larkcast.Key, _ *voter) bool { return !in.chain.lists(key) })
 		}
 		in.release(rs.Height)
-		if err := errors.Join(in.giveProposals(rs), in.giveVotes(rs.Height)); err != nil {
+		if err := errors.Join(in.giveProposals(rs), in.giveVotes(rs)); err != nil {
 			return err
 		}
 	}
@@ -267,14 +276,14 @@ func (in *inbox) giveProposals(rs *cstypes.RoundState) error {
 				continue
 			}
 			if p.header = new(parts.Header()); opens(p) {
-				in.offered, err = now, in.consensus.SetProposal(signed, sourceID(proposer))
+				in.offered, err = now, in.to.SetProposal(signed, sourceID(proposer))
 			} else if !mayFit(p) {
 				continue
 			}
 			p.given = now
 			in.count(&in.stats.Proposals, 1)
 			for i := 0; i < int(parts.Total()) && err == nil; i++ {
-				err = in.consensus.AddProposalBlockPart(now.height, now.round, parts.GetPart(i), sourceID(p.id.Producer))
+				err = in.to.AddProposalBlockPart(now.height, now.round, parts.GetPart(i), sourceID(p.id.Producer))
 			}
 			if err != nil {
 				return err
@@ -298,14 +307,14 @@ func (in *inbox) load(p *proposal) (*types.Proposal, *types.PartSet, error) {
 }
 
 // giveVotes includes those of the height before, whose late precommits go into the next block.
-func (in *inbox) giveVotes(height int64) (err error) {
+func (in *inbox) giveVotes(rs *cstypes.RoundState) (err error) {
 	for key, from := range in.voters {
 		from.waiting = slices.DeleteFunc(from.waiting, func(v *types.Vote) bool {
-			if err == nil && (v.Height == height || v.Height == height-1) {
+			if err == nil && (v.Height == rs.Height || v.Height == rs.Height-1 && v.Round == rs.LastCommit.GetRound()) {
 				in.count(&in.stats.Votes, 1)
-				_, err = in.consensus.AddVote(v, sourceID(key))
+				_, err = in.to.AddVote(v, sourceID(key))
 			}
-			return v.Height <= height
+			return v.Height <= rs.Height
 		})
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/libs/log"
@@ -65,6 +66,7 @@ type Node struct {
 	key       larkcast.Key // the validator's
 	log       log.Logger
 	chain     chain
+	databases []dbm.DB
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -119,7 +121,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 	}
 	own := withoutTCP(c.Comet)
 	n.comet, err = node.NewNodeWithContext(ctx, own, c.Validator, nodeKey, c.App, node.DefaultGenesisDocProviderFunc(own),
-		config.DefaultDBProvider, node.DefaultMetricsProvider(own.Instrumentation), c.Logger)
+		n.openDatabase, node.DefaultMetricsProvider(own.Instrumentation), c.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -151,6 +153,24 @@ func withoutTCP(c *config.Config) *config.Config {
 	own.P2P.RootDir, own.P2P.ListenAddress = c.P2P.RootDir, "tcp://127.0.0.1:0"
 	own.P2P.PexReactor, own.P2P.MaxNumInboundPeers, own.P2P.MaxNumOutboundPeers = false, 0, 0
 	return &own
+}
+
+// database can be closed twice. CometBFT closes some of its databases when it stops, and none if it cannot be built.
+type database struct {
+	dbm.DB
+	closeOnce func() error
+}
+
+func (d database) Close() error { return d.closeOnce() }
+
+func (n *Node) openDatabase(c *config.DBContext) (dbm.DB, error) {
+	db, err := config.DefaultDBProvider(c)
+	if err != nil {
+		return nil, err
+	}
+	db = database{db, sync.OnceValue(db.Close)}
+	n.databases = append(n.databases, db)
+	return db, nil
 }
 
 func (n *Node) run(env *rpccore.Environment, limits *config.P2PConfig) error {
@@ -212,8 +232,11 @@ func (n *Node) Close() (err error) {
 			if n.comet.IsRunning() {
 				err = errors.Join(err, n.comet.Stop())
 			} else {
-				n.comet.OnStop() // frees the databases of a node that never ran
+				n.comet.OnStop() // ends the services that start before the node does
 			}
+		}
+		for _, db := range n.databases {
+			err = errors.Join(err, db.Close())
 		}
 		if n.lark != nil {
 			err = errors.Join(err, n.lark.Close())

@@ -57,6 +57,8 @@ type Commit struct {
 	LastRound   int32
 	LastSigners []types.Address
 	Stats       cometbft.Stats
+	// Pruned is how many more proposals Larkcast has saved in this run than it holds.
+	Pruned int64
 }
 
 // RunIfChild runs a node and exits, if [Node.Start] has started this process. Call it first in main.
@@ -65,7 +67,7 @@ func RunIfChild() {
 	if !ok {
 		return
 	}
-	
+
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
@@ -105,7 +107,12 @@ func (s Settings) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.report(ctx, n.Comet(), n.Stats, n.Done()), n.Close())
+	describe := func(c *Commit) error {
+		status, err := n.Larkcast().Status()
+		c.Stats, c.Pruned = n.Stats(), int64(status.Disk.SavedBlocks)-int64(status.Disk.Blocks)
+		return err
+	}
+	return errors.Join(s.report(ctx, n.Comet(), describe, n.Done()), n.Close())
 }
 
 func (s Settings) runNative(ctx context.Context, application proxy.ClientCreator, logger log.Logger) error {
@@ -121,11 +128,11 @@ func (s Settings) runNative(ctx context.Context, application proxy.ClientCreator
 	if err != nil {
 		return err
 	}
-	return s.report(ctx, n, func() cometbft.Stats { return cometbft.Stats{} }, nil)
+	return s.report(ctx, n, func(*Commit) error { return nil }, nil)
 }
 
 // report prints a Commit for each block, and submits the load.
-func (s Settings) report(ctx context.Context, n *node.Node, stats func() cometbft.Stats, failed <-chan struct{}) error {
+func (s Settings) report(ctx context.Context, n *node.Node, describe func(*Commit) error, failed <-chan struct{}) error {
 	blocks, err := n.EventBus().Subscribe(ctx, "testnet", types.EventQueryNewBlock, 1<<14)
 	if s.LoadBytes > 0 {
 		go s.load(n.Mempool())
@@ -136,14 +143,14 @@ func (s Settings) report(ctx context.Context, n *node.Node, stats func() cometbf
 			e := m.Data().(types.EventDataNewBlock)
 			c := Commit{
 				Height: e.Block.Height, Hash: e.BlockID.Hash.String(), Time: time.Now(), Proposer: e.Block.ProposerAddress, Bytes: e.Block.Size(),
-				Transactions: len(e.Block.Txs), Faults: len(e.Block.Evidence.Evidence), LastRound: e.Block.LastCommit.Round, Stats: stats(),
+				Transactions: len(e.Block.Txs), Faults: len(e.Block.Evidence.Evidence), LastRound: e.Block.LastCommit.Round,
 			}
 			for _, signature := range e.Block.LastCommit.Signatures {
 				if signature.BlockIDFlag == types.BlockIDFlagCommit {
 					c.LastSigners = append(c.LastSigners, signature.ValidatorAddress)
 				}
 			}
-			err = out.Encode(c)
+			err = errors.Join(describe(&c), out.Encode(&c))
 		case <-blocks.Canceled():
 			return blocks.Err()
 		case <-failed:

@@ -1,0 +1,46 @@
+package cometbft
+
+import (
+	"math"
+	"testing"
+
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/larkcast/larkcast"
+)
+
+func TestProposalsAreJudgedByTurnAndByHowFarTheVotesHaveCome(t *testing.T) {
+	first, _ := types.RandValidatorSet(4, 10)
+	sets := map[int64]*types.ValidatorSet{9: first}
+	for height := int64(10); height < 14; height++ {
+		sets[height] = sets[height-1].CopyIncrementProposerPriority(1)
+	}
+	var c chain
+	want := func(verdict larkcast.Verdict, label string, proposerAt int64) {
+		t.Helper()
+		if got := c.judgeProposal(larkcast.Block{BlockID: larkcast.BlockID{Producer: proposerOf(sets[proposerAt])}, Label: label}); got != verdict {
+			t.Errorf("%q from the proposer of height %d got %v, want %v", label, proposerAt, got, verdict)
+		}
+	}
+	want(larkcast.NotYet, "1/0", 10)
+	s := state.State{LastBlockHeight: 9, LastValidators: sets[9], Validators: sets[10], NextValidators: sets[11]}
+	if len(c.enter(s)) != 4 || c.enter(s) != nil {
+		t.Error("the members should change once")
+	}
+	want(larkcast.Accept, "9/0", 9)
+	want(larkcast.Accept, "10/0", 10)
+	want(larkcast.Accept, "10/2", 12)
+	want(larkcast.Accept, "11/0", 11)
+	want(larkcast.Accept, "3/0", 11)
+	want(larkcast.Reject, "10/0", 11)
+	want(larkcast.Reject, "11/1", 11)
+	want(larkcast.Reject, "ten", 10)
+
+	c.sawVote(proposerOf(sets[9]), math.MaxInt64)
+	c.sawVote(larkcast.Key{1}, math.MaxInt64)
+	want(larkcast.NotYet, "12/0", 12) // a quarter of the power may lie
+	c.sawVote(proposerOf(sets[10]), 50)
+	want(larkcast.Accept, "51/0", 12)
+	want(larkcast.NotYet, "52/0", 12)
+}

@@ -1,0 +1,75 @@
+package cometbft
+
+import (
+	"slices"
+	"testing"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+// recorder notes the root of the block to which each message belongs.
+type recorder struct {
+	consumer
+	given []string
+}
+
+func (r *recorder) SetProposal(p *types.Proposal, _ p2p.ID) error {
+	r.given = append(r.given, "proposal "+string(p.BlockID.PartSetHeader.Hash))
+	return nil
+}
+
+func (r *recorder) AddProposalBlockPart(_ int64, _ int32, part *types.Part, _ p2p.ID) error {
+	r.given = append(r.given, "part "+string(part.Proof.ComputeRootHash()))
+	return nil
+}
+
+func TestTheVotesCanChooseASibling(t *testing.T) {
+	t.Parallel()
+	members, ctx := nodetest.Running(t, 4), nodetest.Context(t)
+	producer, key := members[0], members[0].Key()
+	in, err := newInbox(&Node{lark: members[1].Node, ctx: ctx, log: log.NewNopLogger()})
+	nodetest.Must(t, err)
+	var got recorder
+	in.to = &got
+	go func() { _ = in.readBlocks(positions{}) }() // until the test ends
+
+	var versions []*types.PartSet
+	for _, replace := range []bool{false, true} {
+		p, parts := someProposal(turn{7, 0}, 100)
+		body, err := encodeProposal(p, parts)
+		nodetest.Must(t, err)
+		_, err = producer.PublishDraft(ctx, larkcast.Draft{Seq: 1, Label: "7/0", Body: body, Replace: replace})
+		nodetest.Must(t, err)
+		for versions = append(versions, parts); len(in.proposals[key]) < len(versions); in.release(7) {
+			select {
+			case apply := <-in.arrived:
+				apply()
+			case <-ctx.Done():
+				t.Fatalf("version %d has not come", len(versions))
+			}
+		}
+	}
+
+	rs := &cstypes.RoundState{Height: 7, Validators: types.NewValidatorSet([]*types.Validator{types.NewValidator(ed25519.PubKey(key[:]), 1)})}
+	for _, wanted := range []*types.PartSet{nil, nil, versions[0], versions[1], versions[1]} {
+		rs.ProposalBlockParts = wanted
+		nodetest.Must(t, in.giveProposals(rs))
+	}
+	first, second := string(versions[0].Hash()), string(versions[1].Hash())
+	if want := []string{"proposal " + first, "part " + first, "part " + second}; !slices.Equal(got.given, want) {
+		t.Errorf("consensus got %q, want %q", got.given, want)
+	}
+	if in.positions[key].Seq != 0 {
+		t.Error("a restart would not read the open height's proposals")
+	}
+	if in.release(8); in.positions[key].Seq != 1 || len(in.proposals) > 0 {
+		t.Errorf("after the height, the position is %v and %v wait", in.positions[key], in.proposals)
+	}
+}

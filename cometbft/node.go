@@ -36,7 +36,7 @@ type Config struct {
 	Comet *config.Config
 	// App connects to the ABCI application.
 	App proxy.ClientCreator
-	// Larkcast is the network node's configuration. Its Judges are replaced.
+	// Larkcast is the network node's configuration. Its Judges and Pool are replaced.
 	Larkcast larkcast.Config
 	// Validator signs for consensus, and Larkcast.Signers must have the same Ed25519 key.
 	// With nil, the key file that Comet names serves for both.
@@ -66,6 +66,7 @@ type Node struct {
 	key       larkcast.Key // the validator's
 	log       log.Logger
 	chain     chain
+	pool      *pool
 	databases []dbm.DB
 
 	ctx     context.Context
@@ -108,7 +109,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 		return nil, err
 	}
 
-	n := &Node{log: c.Logger.With("module", "larkcast"), halted: make(chan struct{})}
+	n := &Node{log: c.Logger.With("module", "larkcast"), pool: newPool(), halted: make(chan struct{})}
 	n.ctx, n.fail = context.WithCancelCause(context.Background())
 	defer func() {
 		if err != nil {
@@ -116,6 +117,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 		}
 	}()
 	c.Larkcast.Judges = larkcast.Judges{Blocks: each(n.chain.judgeProposal), Votes: each(judgeVote)}
+	c.Larkcast.Pool = n.pool
 	if n.lark, err = startLarkcast(ctx, c.Larkcast); err != nil {
 		return nil, err
 	}
@@ -130,6 +132,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.consensus = env.ConsensusState.(*consensus.State)
+	n.pool.mempool.Store(&env.Mempool)
 	n.key, _ = keyOf(env.PubKey)
 	if !slices.ContainsFunc(c.Larkcast.Signers, func(s crypto.Signer) bool { return ed25519.PublicKey(n.key[:]).Equal(s.Public()) }) {
 		return nil, fmt.Errorf("%w: the validator's key must be Ed25519, and among Larkcast.Signers", larkcast.ErrInvalid)

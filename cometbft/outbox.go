@@ -104,6 +104,7 @@ func (n *Node) publish(rs *cstypes.RoundState) error {
 		return err
 	}
 	draft := larkcast.Draft{Producer: n.key, Label: turn{rs.Height, rs.Round}.String(), Body: body, NoCopy: true, Patience: stallTime}
+	draft.Known = n.pool.spans(body, len(body)-int(rs.ProposalBlockParts.ByteSize()), rs.ProposalBlock.Txs)
 	_, err = n.lark.SubmitDraft(n.ctx, draft)
 	// Larkcast's numbers mean nothing to consensus, and readers take siblings. So a number in the way is simply signed again.
 	if lost, ok := errors.AsType[*larkcast.LostError](err); ok {

@@ -80,15 +80,19 @@ func TestANewNodeJoinsByBlockSyncAfterTheRetention(t *testing.T) {
 	c := newChain(t, 6, 100)
 	must(t, os.WriteFile(filepath.Join(c.dir, forgetfulFile), nil, 0o600))
 	for _, n := range c.nodes {
-		n.Fill = 50_000
+		n.Fill = 100_000
 	}
 	c.start(0, 1, 2, 3, 5)
 	c.awaitWork(1)
-	left := c.await(5, 8, nil)
+	c.await(5, 8, nil)
 	must(t, c.nodes[5].Stop()) // its positions will expire
-	for validator := range 4 {
-		c.await(validator, 1, func(commit testnet.Commit) bool { return commit.Pruned > left.Height+12 })
+	segments, err := filepath.Glob(filepath.Join(c.dir, "node[0-3]", "larkcast", "*", "*.seg"))
+	if must(t, err); len(segments) < 4 {
+		t.Fatalf("the validators' proposals are in %q", segments)
 	}
+	nodetest.Until(t, "the validators have deleted their first proposals", func() bool {
+		return !slices.ContainsFunc(segments, func(path string) bool { _, err := os.Stat(path); return err == nil })
+	})
 
 	c.start(4, 5)
 	c.await(4, 1, func(commit testnet.Commit) bool { return commit.Stats.Proposals > 5 })

@@ -57,8 +57,6 @@ type Commit struct {
 	LastRound   int32
 	LastSigners []types.Address
 	Stats       cometbft.Stats
-	// Pruned is how many more proposals Larkcast has saved in this run than it holds.
-	Pruned int64
 }
 
 // RunIfChild runs a node and exits, if [Node.Start] has started this process. Call it first in main.
@@ -107,12 +105,7 @@ func (s Settings) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	describe := func(c *Commit) error {
-		status, err := n.Larkcast().Status()
-		c.Stats, c.Pruned = n.Stats(), int64(status.Disk.SavedBlocks)-int64(status.Disk.Blocks)
-		return err
-	}
-	return errors.Join(s.report(ctx, n.Comet(), describe, n.Done()), n.Close())
+	return errors.Join(s.report(ctx, n.Comet(), n.Stats, n.Done()), n.Close())
 }
 
 func (s Settings) runNative(ctx context.Context, application proxy.ClientCreator, logger log.Logger) error {
@@ -128,11 +121,11 @@ func (s Settings) runNative(ctx context.Context, application proxy.ClientCreator
 	if err != nil {
 		return err
 	}
-	return s.report(ctx, n, func(*Commit) error { return nil }, nil)
+	return s.report(ctx, n, func() cometbft.Stats { return cometbft.Stats{} }, nil)
 }
 
 // report prints a Commit for each block, and submits the load.
-func (s Settings) report(ctx context.Context, n *node.Node, describe func(*Commit) error, failed <-chan struct{}) error {
+func (s Settings) report(ctx context.Context, n *node.Node, stats func() cometbft.Stats, failed <-chan struct{}) error {
 	blocks, err := n.EventBus().Subscribe(ctx, "testnet", types.EventQueryNewBlock, 1<<14)
 	if s.LoadBytes > 0 {
 		go s.load(n.Mempool())
@@ -143,14 +136,14 @@ func (s Settings) report(ctx context.Context, n *node.Node, describe func(*Commi
 			e := m.Data().(types.EventDataNewBlock)
 			c := Commit{
 				Height: e.Block.Height, Hash: e.BlockID.Hash.String(), Time: time.Now(), Proposer: e.Block.ProposerAddress, Bytes: e.Block.Size(),
-				Transactions: len(e.Block.Txs), Faults: len(e.Block.Evidence.Evidence), LastRound: e.Block.LastCommit.Round,
+				Transactions: len(e.Block.Txs), Faults: len(e.Block.Evidence.Evidence), LastRound: e.Block.LastCommit.Round, Stats: stats(),
 			}
 			for _, signature := range e.Block.LastCommit.Signatures {
 				if signature.BlockIDFlag == types.BlockIDFlagCommit {
 					c.LastSigners = append(c.LastSigners, signature.ValidatorAddress)
 				}
 			}
-			err = errors.Join(describe(&c), out.Encode(&c))
+			err = out.Encode(c)
 		case <-blocks.Canceled():
 			return blocks.Err()
 		case <-failed:

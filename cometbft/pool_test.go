@@ -1,0 +1,45 @@
+package cometbft
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/larkcast/larkcast/internal/lab/nodetest"
+)
+
+type fixedMempool struct {
+	mempool.Mempool
+	txs types.Txs
+}
+
+func (m fixedMempool) ReapMaxTxs(int) types.Txs { return m.txs }
+
+func TestThePoolGivesTheBytesOfEachSpan(t *testing.T) {
+	var txs types.Txs
+	for _, size := range []int{1, 127, 0, 50, 128, 70_000} {
+		txs = append(txs, nodetest.Random(size))
+	}
+	parts, err := types.MakeBlock(7, txs, &types.Commit{}, nil).MakePartSet(types.BlockPartSizeBytes)
+	nodetest.Must(t, err)
+	signed, _ := someProposal(turn{7, 0}, 1)
+	body, err := encodeProposal(signed, parts)
+	nodetest.Must(t, err)
+
+	proposer, other := newPool(), newPool()
+	for _, p := range []*pool{proposer, other} {
+		p.mempool.Store(new(mempool.Mempool(fixedMempool{txs: slices.Concat(txs[:3], txs[4:])})))
+	}
+	spans, ids := proposer.spans(body, len(body)-int(parts.ByteSize()), txs), slices.Collect(other.IDs())
+	if len(spans) != 4 {
+		t.Errorf("%d spans, want all but the empty and the private transaction", len(spans))
+	}
+	for _, s := range spans {
+		if !slices.Contains(ids, s.ID) || !bytes.Equal(other.Get(s.ID), body[s.Offset:][:s.Length]) {
+			t.Errorf("the pool does not fill %+v", s)
+		}
+	}
+}

@@ -80,7 +80,7 @@ func TestANewNodeJoinsByBlockSyncAfterTheRetention(t *testing.T) {
 	c := newChain(t, 6, 100)
 	must(t, os.WriteFile(filepath.Join(c.dir, forgetfulFile), nil, 0o600))
 	for _, n := range c.nodes {
-		n.Fill = 100_000
+		n.Fill = 200_000
 	}
 	c.start(0, 1, 2, 3, 5)
 	c.awaitWork(1)

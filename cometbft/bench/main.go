@@ -25,7 +25,7 @@ import (
 const port, mtu = 26656, 1500
 
 type options struct {
-	Layers     []string      `default:"larkcast,native" enum:"larkcast,native" help:"The layers, which take turns."`
+	Layers     []string      `default:"larkcast,sparse,mesh" enum:"larkcast,sparse,mesh" help:"The layers, which take turns. Sparse and mesh are CometBFT's own."`
 	Runs       int           `default:"3" help:"Runs of each layer for each size."`
 	Sizes      []int         `default:"1500000,1000" help:"Bytes of transactions in a block."`
 	TxSize     int           `help:"Fill blocks through the mempools, with transactions of this size. With 0 the proposer makes up the bytes."`
@@ -35,15 +35,18 @@ type options struct {
 	Warmup     int64         `default:"16" help:"Heights that are not timed."`
 	Heights    int64         `default:"32" help:"Heights that are."`
 	Keep       bool          `help:"Keep the nodes' folders and logs."`
-	Native     tuning        `embed:"" prefix:"native-"`
+
+	// The best settings found for large blocks, and for small ones: see journal/cometbft.md.
+	Sparse tuning `embed:"" prefix:"sparse-" set:"links=1,4" set:"gossip=5ms" set:"rate=4000000"`
+	Mesh   tuning `embed:"" prefix:"mesh-" set:"links=1,2,3,4" set:"gossip=2ms" set:"rate=100000000"`
 }
 
-// tuning defaults to the best settings found for CometBFT's own layer: see journal/cometbft.md.
+// tuning is the settings of CometBFT's own layer, and of TCP under it.
 type tuning struct {
-	Links  []int         `default:"1,2,3,4" help:"Each node connects to those at these distances on a ring."`
-	Gossip time.Duration `default:"5ms" help:"peer_gossip_sleep_duration."`
+	Links  []int         `default:"${links}" help:"Each node connects to those at these distances on a ring."`
+	Gossip time.Duration `default:"${gossip}" help:"peer_gossip_sleep_duration."`
 	Flush  time.Duration `default:"1ms" help:"flush_throttle_timeout."`
-	Rate   int64         `default:"100000000" help:"send_rate and recv_rate."`
+	Rate   int64         `default:"${rate}" help:"send_rate and recv_rate."`
 	Packet int           `default:"1024" help:"max_packet_msg_payload_size."`
 	TCP    string        `default:"bbr" help:"TCP's congestion control."`
 	Unsent int           `help:"tcp_notsent_lowat, unless 0."`
@@ -97,8 +100,8 @@ func (o options) trial(ctx context.Context, layer string, size int) (err error) 
 		} else {
 			n.Fill = size
 		}
-		if n.Mbit, n.Native = o.Mbit, layer == "native"; n.Native {
-			o.Native.apply(net, i, &kernel)
+		if n.Mbit, n.Native = o.Mbit, layer != "larkcast"; n.Native {
+			map[string]tuning{"sparse": o.Sparse, "mesh": o.Mesh}[layer].apply(net, i, &kernel)
 		}
 		if err := n.Start(func(cmd *exec.Cmd) (err error) {
 			devices[i], err = fabric.StartIsolated(cmd, kernel)
@@ -124,6 +127,7 @@ func (o options) measure(ctx context.Context, layer string, net testnet.Net, lin
 		return err
 	}
 	links.Take()
+	before := catchUps(net)
 	var times []time.Duration
 	var size, rounds, sent int64
 	last := first
@@ -135,15 +139,21 @@ func (o options) measure(ctx context.Context, layer string, net testnet.Net, lin
 		times, size, rounds, last = append(times, c.Time.Sub(last.Time)), size+int64(c.Bytes), rounds+int64(c.LastRound), c
 	}
 	counts, _ := links.Take()
-	var catchUps uint64
-	for i, c := range counts {
-		sent, catchUps = sent+c.Sent.Wire[wire.Live], catchUps+net[i].Last().Stats.CatchUps
+	for _, c := range counts {
+		sent += c.Sent.Wire[wire.Live]
 	}
 	slices.Sort(times)
 	fmt.Printf("%-9s %11d %8.0f %7.0f %8.0f %8.2f %13d %10d\n", layer, size/o.Heights,
 		milliseconds(last.Time.Sub(first.Time))/float64(o.Heights), milliseconds(times[len(times)/2]), milliseconds(times[len(times)-1]),
-		float64(sent)/1e6/float64(o.Heights)/float64(len(net)), rounds, catchUps)
+		float64(sent)/1e6/float64(o.Heights)/float64(len(net)), rounds, catchUps(net)-before)
 	return nil
+}
+
+func catchUps(net testnet.Net) (sum uint64) {
+	for _, n := range net {
+		sum += n.Last().Stats.CatchUps
+	}
+	return sum
 }
 
 func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }

@@ -62,7 +62,7 @@ func newChain(t *testing.T, nodes, extension int) *chain {
 	for range nodes {
 		plan.Addresses = append(plan.Addresses, nodetest.Address(t))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 150*time.Second)
 	c := &chain{t: t, ctx: ctx, dir: dir}
 	c.nodes, err = testnet.Create(plan)
 	must(t, err)

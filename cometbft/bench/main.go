@@ -37,8 +37,8 @@ type options struct {
 	Keep       bool          `help:"Keep the nodes' folders and logs."`
 
 	// The best settings found for large blocks, and for small ones: see journal/cometbft.md.
-	Sparse tuning `embed:"" prefix:"sparse-" set:"links=1,4" set:"gossip=5ms" set:"rate=4000000"`
-	Mesh   tuning `embed:"" prefix:"mesh-" set:"links=1,2,3,4" set:"gossip=2ms" set:"rate=100000000"`
+	Sparse tuning `embed:"" prefix:"sparse-" set:"links=1,4" set:"gossip=5ms" set:"rate=4000000"`     //nolint:staticcheck // kong takes repeated tags
+	Mesh   tuning `embed:"" prefix:"mesh-" set:"links=1,2,3,4" set:"gossip=2ms" set:"rate=100000000"` //nolint:staticcheck // likewise
 }
 
 // tuning is the settings of CometBFT's own layer, and of TCP under it.

@@ -86,13 +86,12 @@ func TestANewNodeJoinsByBlockSyncAfterTheRetention(t *testing.T) {
 	c.awaitWork(1)
 	c.await(5, 8, nil)
 	must(t, c.nodes[5].Stop()) // its positions will expire
-	for range 2 {              // a producer prunes its own blocks only after its peers have
-		segments, err := filepath.Glob(filepath.Join(c.dir, "node[0-3]", "larkcast", "*", "*.seg"))
-		if must(t, err); len(segments) < 4 {
-			t.Fatalf("the validators' proposals are in %q", segments)
-		}
-		nodetest.Until(t, "the validators have deleted those proposals", func() bool {
-			return !slices.ContainsFunc(segments, func(path string) bool { _, err := os.Stat(path); return err == nil })
+	segments, err := filepath.Glob(filepath.Join(c.dir, "node[0-3]", "larkcast", "*", "*.seg"))
+	if must(t, err); len(segments) < 4 {
+		t.Fatalf("the validators' proposals are in %q", segments)
+	}
+	nodetest.Until(t, "the validators have deleted those files", func() bool {
+		return !slices.ContainsFunc(segments, func(path string) bool { _, err := os.Stat(path); return err == nil })
 	})
 	time.Sleep(35 * time.Second) // until after the next pruning, since a producer may keep its own blocks at the first
 

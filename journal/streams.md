@@ -57,6 +57,6 @@ That search already reaches the contacts of contacts. To count archives too, its
 
 ## Not done
 
-- Small packets are not gathered, so each is a send. The trial cut a gossip's 375 sends a second to 137 by delaying its flush for 20 ms.
+- Only [topics](topics.md) gather their packets. For other services each small one is a send. The trial cut a gossip's 375 sends a second to 137 by delaying its flush for 20 ms.
 - Nothing is relayed between two nodes that have no session.
 - The throughput on a fast or lossy link was not measured again, and the meter's cost not by itself.

@@ -101,3 +101,8 @@ Two more faults have only been seen on 25 machines: the storm that delays blocks
 - **The join nearly failed.** Under 1% of the nodes were ready 50 s after the first start. Three bootstrap nodes dropped 760,000 datagrams in the kernel and 190,000 handshakes by rate,
   and were ready last, after 66 s. The release dropped none and 3,800.
 - Five arrivals at restarted DSL nodes took 10 to 12 s in `fast-chain-faults`, as simulated.
+
+## The storm again
+
+**The question, written before the run.** A node now takes itself for starved when a quarter of its neighbours lag ([votes-storm](votes-storm.md)). Neither the simulator nor one machine
+has the tunnels and the uneven speeds that made the storm slow. Does that rule bring it to 1.5 s? One run of 2,000 nodes on 25 machines.

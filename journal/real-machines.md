@@ -106,3 +106,15 @@ Two more faults have only been seen on 25 machines: the storm that delays blocks
 
 **The question, written before the run.** A node now takes itself for starved when a quarter of its neighbours lag ([votes-storm](votes-storm.md)). Neither the simulator nor one machine
 has the tunnels and the uneven speeds that made the storm slow. Does that rule bring it to 1.5 s? One run of 2,000 nodes on 25 machines.
+
+**The answer,** at `311d0180`, for 12 core-hours: no. The median fell from 1.58 s to 0.75, but the p95 was 3.95 s, with 96.8% of the votes and 180 late arrivals. Every lost vote was counted.
+The machines were other ones, and the tail follows what their hosts took from them. Times here count from a block's first save.
+
+| stolen share of the processors | machines | their p95, s |
+| --- | --- | --- |
+| up to 8% | 15 | 0.96 to 1.83 |
+| 9 to 12% | 4 | 1.5 to 5.2 |
+| 18 to 37% | 6 | 2.7 to 14.6 |
+
+So a full machine still does not put blocks first. A good one spent 41% in user code, 6% at low priority, 30% in the kernel, and was 15% idle. Only that 6% can give way.
+A node got 126 packets a second, and its machine switched threads about 1,000 times a second for it.

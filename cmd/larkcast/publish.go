@@ -20,6 +20,7 @@ type publishCommand struct {
 	Seq  *uint64       `placeholder:"N" help:"The sequence number. With it, running the command again is safe. Without it, each run makes a new block."`
 	Wait time.Duration `default:"30s" help:"How long to wait for the confirmation."`
 
+	Spans    string       `placeholder:"FILE" help:"Where the block's public transactions lie, so that nodes which hold them are sent less. Each line is OFFSET LENGTH [ID]."`
 	Label    string       `placeholder:"TEXT" help:"Up to 64 bytes that are signed with the block, such as its height."`
 	Producer larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
 	Replace  bool         `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
@@ -36,6 +37,9 @@ func (c *publishCommand) Validate() error {
 
 func (c *publishCommand) Run() (err error) {
 	d := larkcast.Draft{Producer: c.Producer, Label: c.Label, Replace: c.Replace, RequestID: c.Retry, Retry: c.Retry != ""}
+	if d.Known, err = readSpans(c.Spans); err != nil {
+		return err
+	}
 	if c.Seq != nil {
 		d.Seq = *c.Seq
 	}

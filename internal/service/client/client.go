@@ -128,10 +128,15 @@ func (c *Client) call(ctx context.Context, method, path string, body []byte, int
 
 // open returns the answer to a request if it is a success, and else its *httpapi.Problem.
 func (c *Client) open(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://larkcast"+path, bytes.NewReader(body))
+	return c.openFrom(ctx, method, path, bytes.NewReader(body))
+}
+
+func (c *Client) openFrom(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://larkcast"+path, body)
 	if err != nil {
 		return nil, err
 	}
+	describe(request, body)
 	answer, err := c.http.Do(request)
 	if err != nil {
 		return nil, errors.Unwrap(err) // without the made-up URL

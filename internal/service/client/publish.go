@@ -126,6 +126,9 @@ func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Dur
 	if d.Label != "" {
 		query.Set("label", d.Label)
 	}
+	if len(d.Known) > 0 {
+		query.Set("spans", "true")
+	}
 	if d.Replace {
 		query.Set("replace", "true")
 	}
@@ -135,7 +138,10 @@ func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Dur
 	ctx, cancel := context.WithDeadline(ctx, time.Now().Add(wait).Add(patience))
 	defer cancel()
 	var id httpapi.Published
-	err := c.call(ctx, http.MethodPost, "/v1/blocks?"+query.Encode(), d.Body, &id)
+	answer, err := c.openFrom(ctx, http.MethodPost, "/v1/blocks?"+query.Encode(), bodyOf(d))
+	if err == nil {
+		err = decode(answer, &id)
+	}
 	if problem, ok := errors.AsType[*httpapi.Problem](err); ok && problem.BlockID != nil {
 		id.BlockID = *problem.BlockID
 	}

@@ -72,14 +72,12 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkLength(r, "block", larkcast.MaxBlockSize), a.node.MayPublish(d.Producer)); err != nil {
+	if err := cmp.Or(checkPublishLength(r), a.node.MayPublish(d.Producer)); err != nil {
 		return err
 	}
-	d.Body, err = readBody(r, "block", larkcast.MaxBlockSize)
-	if err != nil {
+	if err := readBlock(r, &d); err != nil {
 		return err
 	}
-	d.NoCopy = r.ContentLength > 0 // the buffer for a body of unknown length may be twice its size
 	client, release := lingering(r)
 	defer release()
 	ctx, cancel := context.WithTimeout(client, wait)

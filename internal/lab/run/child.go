@@ -98,6 +98,9 @@ func (s *setup) daemon() (daemon.Config, error) {
 		DataDir: s.Folder, NetworkFile: s.NetworkFile, Listen: s.Layout.bind(s.Layout.Address(s.Node)).String(),
 		UpMbit: s.UpMbit, DownMbit: s.DownMbit, SocketBuffer: s.SocketBuffer, NoPortMapping: true,
 	}}
+	if s.Pool != nil {
+		config.Node.Pool = &filePool{poolSetup: *s.Pool}
+	}
 	if s.LogFile == "" {
 		return config, nil
 	}

@@ -37,6 +37,7 @@ type setup struct {
 	Classic          bool
 	SocketBuffer     int
 	MaxPacket        int
+	Pool             *poolSetup // nil without a [mempool]
 	Settings         settings
 }
 

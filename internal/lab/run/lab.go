@@ -167,7 +167,7 @@ func (l *Lab) prepare() (err error) {
 	if l.janitor, err = startJanitor(l.program, l.scratch, keepUntil); err != nil {
 		return err
 	}
-	for _, dir := range []string{l.scratch, l.options.Logs} {
+	for _, dir := range []string{l.scratch, l.poolFolder(), l.options.Logs} {
 		if dir == "" {
 			continue
 		}

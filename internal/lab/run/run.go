@@ -52,6 +52,11 @@ func (l *Lab) Run(ctx context.Context) (*record.Record, error) {
 	traffic, endTraffic := context.WithCancel(ctx)
 	defer endTraffic()
 	var busy sync.WaitGroup
+	busy.Go(func() {
+		if err := l.fillPools(traffic); err != nil {
+			abort(err)
+		}
+	})
 	for _, m := range l.members {
 		busy.Go(func() {
 			if err := m.live(ctx); err != nil {

@@ -21,25 +21,6 @@ type flights struct {
 	passed env.Time
 	// queueing is how long that one waited in the modem.
 	queueing time.Duration
-	// tail ends the wait for the last handoffs, which no later one can overtake.
-	tail *env.Timer
-}
-
-func newFlights(e *env.Env, c *credit, g *goodput) *flights {
-	f := &flights{env: e, credit: c, goodput: g}
-	f.tail = e.NewTimer(f.probeTail)
-	return f
-}
-
-// probeTail gives up all handoffs. Nothing has left for longer than the modem's queue, so a second try takes no other's place.
-func (f *flights) probeTail() {
-	jobs := f.jobs
-	f.jobs = nil
-	for _, j := range jobs {
-		if j.unacked > 0 {
-			j.lost()
-		}
-	}
 }
 
 // mayWait reports whether a handoff that left at some time may still be in the modem's queue.
@@ -66,10 +47,6 @@ func (f *flights) left(j *ownJob) {
 		f.jobs = f.jobs[1:]
 	}
 	f.jobs = append(f.jobs, j)
-	f.tail.Stop()
-	if f.goodput.recovering() {
-		f.tail.Reset(max(j.to.RTT, f.credit.roundTrip) + f.queueing + carrierSlack + f.env.Lag())
-	}
 }
 
 // overtaken returns the handoffs that left before an acked one, and whose own acks should have come by now.
@@ -81,7 +58,7 @@ func (f *flights) overtaken(acked *ownJob, queueing time.Duration) (lost []*ownJ
 	if !f.strained() {
 		return nil
 	}
-	wait := max(queueing, 0) + overtakenSlack + f.env.Lag() + f.credit.blockDelay()
+	wait := max(queueing, 0) + overtakenSlack + f.env.Lag()
 	for len(f.jobs) > 0 {
 		j := f.jobs[0]
 		if j.unacked > 0 {

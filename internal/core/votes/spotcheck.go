@@ -52,10 +52,7 @@ func (cs *spotChecks) handed(cell route.Cell, delegate *peer.Peer, votes []*wire
 	if cs.env.Now() < cs.next.Get(delegate) || load.stretch() > 0 || load.shedding() {
 		return
 	}
-	c := &spotCheck{cell: cell, delegate: delegate, handed: slices.Clone(votes), asked: []*peer.Peer{delegate}}
-	for part := range slices.Chunk(votes, (len(votes)+samples-1)/samples) {
-		c.samples = append(c.samples, part[cs.env.Rand.IntN(len(part))])
-	}
+	c := &spotCheck{cell: cell, delegate: delegate, samples: sample(cs.env, votes), handed: slices.Clone(votes), asked: []*peer.Peer{delegate}}
 	// The delegate's way to a witness is no longer than that through this node.
 	wait := delegate.RTT + load.tick() + ackSlack
 	if !cell.Last() {
@@ -63,6 +60,14 @@ func (cs *spotChecks) handed(cell route.Cell, delegate *peer.Peer, votes []*wire
 	}
 	c.timer = cs.env.After(wait, func() { cs.ask(c) })
 	cs.open = append(cs.open, c)
+}
+
+// sample draws the votes that witnesses are asked for, from all parts of some.
+func sample(e *env.Env, votes []*wire.Vote) (drawn []*wire.Vote) {
+	for part := range slices.Chunk(votes, (len(votes)+samples-1)/samples) {
+		drawn = append(drawn, part[e.Rand.IntN(len(part))])
+	}
+	return drawn
 }
 
 // ask turns to one witness, and if that has not sent the samples, to some more.

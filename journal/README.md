@@ -185,6 +185,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
+| `votes-pause-switches` | `16c1f43a` | [votes-storm](votes-storm.md), [votes-spot-checks](votes-spot-checks.md) |
+| `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |

@@ -363,3 +363,16 @@ Now a cast also waits while 500 ms of the votes' other traffic is queued. Relayi
 | **with the rule** | **0** | **4,435** | **0** | **0.39** |
 
 `larkspur`, `vote-storm`, `loud-voter` and `home-only` give the same report with and without it, at 150 nodes for 6 s on seed 4.
+
+## Which rules can go
+
+The aim was a package of under 5,000 lines, with the mesh's congestion control in place of its own. **That is missed:** it has about 7,450.
+[`votes-own-rules.patch`](alternatives/votes-own-rules.patch) turns each rule off. The measure is the tests of falls, with `-long`.
+
+| without | result |
+| --- | --- |
+| its own detector, with the mesh's `Limited` in its place | 7,751 pairs lost in 104 falls to a twentieth, against 3 |
+| sending last what may wait in the modem | 49 pairs, and two deeper falls fail |
+| writing off parcels on a congested uplink, with the gatherers' rule in its place | two seeds with mute carriers fail |
+| the way round gatherers to every cell | No test fails. But `hostile-third` at 1,000 nodes delivered 99.993%, not 100%, with a p95 of 2.27 s, not 1.50. |
+| **the tail probe, the slack for arriving blocks, and no trains after a second try** | No test fails, so they are deleted. With two more rules off, 120 fresh runs lost 51 pairs against 33, and 3 with yet another off. |

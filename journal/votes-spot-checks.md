@@ -52,3 +52,18 @@ What is left is, we think, the mute gatherer.
 - Earlier releases draw every 4 s, so a node keeps that term while most of its contacts are such. While a network is about half upgraded, nodes disagree, and more votes take a pass. That was not measured.
 - In `home-only` at 2,000 votes a second and 120 nodes, the vote p95 on three seeds went from 0.58, 0.56 and 0.52 s to 0.65, 0.66 and 0.49 s. Blocks were the same. At 200 nodes votes were quicker and blocks 5% slower, on one seed.
 - A lost handoff fails a check. So a benched relay keeps its score, and blocks still use it.
+
+## The mute gatherer
+
+A trace of late deliveries by second confirmed that guess. Each parcel waited 1.1 s for its own verdict. Then voters did without gatherers for 5 s, and a quarter of those deliveries were late too.
+Now the search begins a tick sooner, takes one round, and decides on all that the gatherer has acked. The term without gatherers is deleted.
+
+| `fast-chain-faults`, 200 nodes, 18 s, seeds 1 and 2 | vote p95 | sends |
+| --- | --- | --- |
+| before | 1.20, 1.09 | 87, 80 |
+| the quicker verdict | 0.79, 0.78 | 88, 76 |
+| and two delegates in each cell during that term | 0.74, 0.78 | 96, 86 |
+| **the quicker verdict, and no such term** | **0.74, 0.54** | **79, 69** |
+
+Over the whole 26 s, seeds 11 to 13 went from 0.57, 0.45 and 0.41 s to 0.54, 0.43 and 0.42 s. `hostile-third` at 200 nodes went from 1.31–1.68 s to 0.98–1.33 s on nine seeds, with the same blocks.
+Smaller crews, quick acks from strangers and a preference for proven relays gained nothing. We had built them against a delay that was not there: the trace took restarted nodes' old votes for late ones.

@@ -103,3 +103,35 @@ are in no counter of the node that lacked them. They were votes that reached few
 | Whoever is handed a last hop does it | 1.70 to 1.71 s. |
 | Gatherers pause too | 1.64 to 1.96 s: their bursts come on top of the last hop's. |
 | More gatherers | 1.65 to 1.95 s, with a longer wait for their runs to fill. |
+
+## Allowing for the pause
+
+Counters for each machine showed that the pause itself lost votes, on machines with time to spare too. Three limits had been sized for a steady flow: the queue of 12,288 votes, the uplink's 250 ms, and the window.
+Simulated at 1.55, for 15 s. Compare only within a row. [`votes-pause-switches.patch`](alternatives/votes-pause-switches.patch) has the letters.
+
+| change | without | with |
+| --- | --- | --- |
+| A: the queue holds all that can still be delivered | 1.69; 83.7% | 1.69; 90.0% |
+| C: a relay may queue 1 s; with D: the neighbours' lag begins a term too | 1.82; 90.0% | 1.90; 92.2% |
+| J: the pause begins 0.25 s earlier (0.2 s is kept) | 1.40, 1.41; 90.6, 91.4% | 1.19, 1.27; 88.6, 89.9% |
+| F: votes are taken, relayed and fetched for 8 s | 1.34, 1.31; 86.7, 88.0% | 1.33, 1.26; 87.6, 90.0% |
+| polls a second apart, with one machine in three slow | 0.96; 96.1%; 52 sends of votes | 0.91; 97.5%; 47 |
+| not kept: dropping votes 1 s early, lest they be verified in vain | 90.1, 91.4% | 87.6, 90.0% |
+| not kept: a node with a long backlog passes its last hop on | 87.6, 90.0% | 87.2, 89.5% |
+| not kept: a third of the crew | 1.32; 90.0% | 1.40; 90.6% |
+
+Holding the last hop back until the uplink had drained looked cleaner than a longer queue. It pushed votes into the next pause, and doubled the duplicates.
+
+A real run of 2,000 nodes on 25 machines, before these changes, had 3.35 s and 95.1%. Four machines had three quarters of the full queues. About a third hardly lagged, and had the most duplicates.
+We infer that those were not starved, so a quarter of the neighbours' lag now suffices, and a block is expected by the median of five intervals. The simulator, where all machines lag, shows no gain from that: 96.9% before and 96.1% after.
+
+| | before | after |
+| --- | --- | --- |
+| simulated, the whole scenario at 1.55, seeds 31 to 33 | 1.61, 1.61, 1.58; 82.2, 82.7, 85.4% | 1.28, 1.15, 1.35; 87.1, 85.7, 86.5% |
+| simulated, 180 nodes, `--slowdown 0.95 --slow-every 3`, 15 s | 1.02; 92.1%; 75 sends of votes | 0.91; 97.5%; 47 |
+| real, 90 nodes on four cores of a busy host, 15 s, one run each | 1.66; 81.6% | 1.50; 93.6% |
+
+Before and after, on two of those three seeds one cloud node was unready for about a second, 5 s into the storm. That is not traced.
+
+**A longer queue gains a fixed number of votes,** so short runs flatter it. In a lasting storm the roofline above holds, and 99% stays out of reach.
+A profile of 60 real nodes on four cores offers no large saving. A node took 49 ms a second, of which reading and parsing datagrams was 27%, HTTP 16%, verifying 14%, and Go's scheduler 11%.

@@ -79,3 +79,19 @@ With the default urgency it is 14 at 1,000 nodes, on seed 7.
 - A peer that subscribes for nothing adds 2 ms to its neighbourhood's relays.
 - With no tick there is no express, so a small chain has one path, as before.
 - We hoped to shorten the package. This and the [spot checks](votes-spot-checks.md) added about 500 lines.
+
+## A fair express, and a better default
+
+The first of those limits is gone. A voter now goes by the *fair rate*: the network's, with no key counted for much more than its own. The census had the counts already.
+With a third of 400 nodes flagging 2,000 votes a second between them, the validators' round took 0.561 s, against 0.535 s without them. A loud key still costs its 5 sends while the budget lasts.
+
+A key that casts other votes too is now known by how soon it votes after each block: sooner than its own rate explains, five times in a row.
+
+| option | why, or why not |
+| --- | --- |
+| every key's votes just after a block | Not built. A chain without rounds would pay, and during its blocks. |
+| telling ballots by their size | Not built. Other votes can be as large, and are in `rounds`. |
+| **those votes, of keys that answer blocks** | Without the flag `rounds` at 400 nodes took 0.548 s, for 51 sends where the flag needs 24. |
+
+That run counted 1 s after each block. It is now 0.5 s, which gave 0.571 s and 36 sends on another seed. A key that flags is not guessed about.
+`vote-bursts` at 300 nodes went from 13.5 sends to 22.4. A validator that needs 0.2 s for a block and casts over one other vote a second still needs the flag.

@@ -36,3 +36,21 @@ func TestThePaceLeavesMoreOfTheLinkFreeTheLongerAnswersWait(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsBehindOnlyWhileOldBlocksShareItsLinkWithMuchElse(t *testing.T) {
+	for share, want := range map[float64]bool{0.1: false, 0.7: true} {
+		r := newRig(t, 2)
+		holder, asker := r.nodes[0], r.nodes[1]
+		asker.fetcher.Cap = linkRate / 20
+		r.env.Every(10*time.Millisecond, func() { asker.received += int(share * asker.fetcher.Cap / 100) })
+		b := newSample(1, 1, 1_500_000)
+		holder.hold(b, history)
+		asker.want(b, history, holder)
+		if r.run(2 * time.Second); asker.fetcher.Behind() != want {
+			t.Errorf("with %v of its link taken, behind is not %v", share, want)
+		}
+		if asker.await(20*time.Second, 1); asker.fetcher.Behind() {
+			t.Error("it is behind with nothing to fetch")
+		}
+	}
+}

@@ -33,6 +33,8 @@ type producer struct {
 	targets int
 	held    int
 	ahead   int // for inTurns
+	// served is when its latest live block that was pulled became whole.
+	served env.Time
 }
 
 func newProducer() *producer { return &producer{queues: [kinds]queue{{index: -1}, {index: -1}}} }
@@ -88,6 +90,9 @@ func (f *Fetcher) dequeue(t *Target) {
 	if t.state == open {
 		l.open, l.load, q.load = slices.DeleteFunc(l.open, same), l.load-t.load, q.load-t.load
 		t.claims, t.requests, t.asked, t.widenAt = nil, nil, nil, 0
+		if t.kind == live && t.pulled > 0 && !t.collecting() {
+			t.producer.served = f.Env.Now()
+		}
 		if t.kind == old && t.pulled > 0 && !t.collecting() {
 			q.earned = min(q.earned+openGrowth, mostOpen-openBlocks)
 		}

@@ -157,8 +157,8 @@ func TestAGreedyProducersBlocksWaitAlsoWhereTheHolderIsSlow(t *testing.T) {
 	modest := newSample(1, 1, 1_500_000)
 	holder.hold(modest, 0)
 	n.want(modest, 0, holder)
-	if n.await(10*time.Second, 3); !slices.Contains(n.fetched, modest.Header) {
-		t.Error("three greedy blocks came first")
+	if n.await(10*time.Second, 2); !slices.Contains(n.fetched, modest.Header) {
+		t.Error("two greedy blocks came first")
 	}
 }
 

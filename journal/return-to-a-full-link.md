@@ -62,3 +62,41 @@ We took 0.8 s. A clock that counts arrivals cannot drain a queue by itself: what
 
 - **Letting simulated nodes remember their rates,** as real ones do. We took the guess of 100 Mbit/s for a main cause. The small run had 10.5 and 10.1 s with it, so the simulator stays as it was.
 - **Giving up the votes from over 2 s before the start** gained 0.25 s. They cannot be replaced, so they are still fetched.
+- **Three more rules against votes that come twice:** a later first comparison, never a second peer for a large lack, and none for a slot whose answer has begun. Together they gained 0.15 s, and each takes tries from a vote.
+
+## Two faults of the queue
+
+| fault | how we knew | cure |
+| --- | --- | --- |
+| A request paid for a proof of each stripe, asked for or not. | In 77300033f a 2 Mbit/s link was pulled at under 0.8, in requests for gaps. | It pays for those that it asks for. Using the holder's upper bound instead cost up to 2% of the link. |
+| Producers took no turns. Each one's first block tied with the others', and age broke the tie, so a backlog won every time. | The test of that order failed after the first cure. It had passed on leftovers. | A block waits from the end of its producer's last turn. In that test the modest block is now second, and was third or later. |
+
+## The result
+
+| | before | after |
+| --- | --- | --- |
+| `fast-chain-faults`, 200 nodes, seeds 11 to 13: late arrivals | 22, 25, 37 | 0, 0, 13 |
+| `BenchmarkReturnToTheFastChain`, seeds 1 and 2: missed blocks in the first 30 s | 7.0, 8.4 Mbit/s | 11.9, 11.8 |
+| the same: median live block | 0.50, 0.46 s | 0.55, 0.58 s |
+
+The first row's "before" also lacks the cures of the votes' bookings. **The scenario still breaks promise 2 on some seeds.** About 4 MB of the 60 are still wasted, in four parts of which none is half.
+Putting missed blocks before live ones would pass, and was not built: live blocks are promised to come first.
+
+**An hour away.** After 59 minutes a node needs 13.1 Mbit/s, or the last blocks expire. Two DSL nodes among 20 saved 15.4 over 50 s, on links that were 98% full.
+Their votes took only 7 Mbit/s, where the full load takes 9, so we reckon with 13.5. That leaves no slack, and the whole run was too long to simulate.
+At a twentieth of the rate and without votes, a node on 2 Mbit/s did get all its blocks in 81 minutes. So holders keep and serve them for that long, and no pinning was built.
+
+**After a partition** the first shred comes in 1.3 to 2 s, and the link is then about 95% full. `long-partition` was late on three of four fresh seeds at 200 nodes. **On the far link** four round trips and the bytes
+take 10 s by themselves. We changed neither. With 40 times the nodes leaving or joining in an hour, 150 nodes kept every promise on two seeds.
+
+## The open schedules
+
+Seeds move in and out with any change of timing. Four left the list and four joined it, and we claim none of the former as fixed. These causes were read from their logs, and not proved by a fix:
+
+| seed | cause |
+| --- | --- |
+| 2034, 99100468 | A start awaits a block of a corrupt node, or while one is a holder, and newer blocks renew its 5 s. |
+| 569h | A start waits 5 s for an unserved claim, and 5 s more for those of nodes that answered late. It is 0.1 s over. |
+| 72000930f | A greedy producer's pushes fill all five uplinks, and most Pulls are refused. |
+
+Shortening those waits trades a late start for an early one, so they stay. The record's seed 2202 passed when it was run again, and is not traced.

@@ -77,6 +77,8 @@ func inTurns(blocks []*Target) []*Target {
 	}
 	// Of equals, one waits from the end of its producer's last turn. By age alone a backlog would take every turn.
 	since := func(t *Target) env.Time { return max(t.Born, t.producer.served) }
-	slices.SortStableFunc(blocks, func(a, b *Target) int { return cmp.Or(cmp.Compare(a.behind, b.behind), cmp.Compare(since(a), since(b))) })
+	slices.SortStableFunc(blocks, func(a, b *Target) int {
+		return cmp.Or(cmp.Compare(a.behind, b.behind), cmp.Compare(since(a), since(b)))
+	})
 	return blocks
 }

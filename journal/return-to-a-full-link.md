@@ -97,6 +97,6 @@ Seeds move in and out with any change of timing. Four left the list and four joi
 | --- | --- |
 | 2034, 99100468 | A start awaits a block of a corrupt node, or while one is a holder, and newer blocks renew its 5 s. |
 | 569h | A start waits 5 s for an unserved claim, and 5 s more for those of nodes that answered late. It is 0.1 s over. |
-| 72000930f | A greedy producer's pushes fill all five uplinks, and most Pulls are refused. |
+| 72000930f | A greedy producer's pushes fill all five uplinks, and many Pulls are refused. |
 
 Shortening those waits trades a late start for an early one, so they stay. The record's seed 2202 passed when it was run again, and is not traced.

@@ -16,18 +16,19 @@ import (
 var openSchedules = map[string]check.Kind{
 	// Several wiped nodes catch up at once under 9% loss, from one holder that is out of budget. Each stripe
 	// then takes several hops, and each hop a Seek, an Offer and two Pulls.
-	"50379f":  check.Slow,
-	"210200f": check.Slow,
+	"50379f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
-	// The same with a corrupt producer, which alone has one of its blocks and goes on publishing.
-	"2598": check.Slow,
+	// The same with a corrupt holder.
+	"2034":     check.Slow,
+	"99100468": check.Slow,
+	// A start waits 5 s for a claim that nobody serves, and 5 s more for those of nodes that answer late.
+	"569h": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
 	"72000301f":  check.Slow,
 	"142000628f": check.Slow,
-	"35044a":     check.Slow,
 	"3094f":      check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
@@ -35,8 +36,8 @@ var openSchedules = map[string]check.Kind{
 	"77102800": check.Slow,
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
-	// A node that hears its peers, but is not heard, is unready for 0.1 s. Why it gives up so soon is not traced.
-	"62314": check.Slow,
+	// A greedy producer's pushes fill the uplinks of all five nodes, which then refuse many Pulls.
+	"72000930f": check.Slow,
 	// A partition has just cut off the producer and two relays. They push to the members beyond it before they can tell.
 	"142001459f": check.Flood,
 }

@@ -18,6 +18,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [top-up](top-up.md) | a push that comes short, and the order of the last hop |
 | [last-tenth](last-tenth.md) | where the time above the floor goes, and why it stayed |
 | [spare-stripes](spare-stripes.md) † | where stripes that nobody asked for wait, so that repair gets past them |
+| [known-transactions](known-transactions.md) | pushing a node only the parity that its mempool leaves it short of |
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
 | [link-rates](link-rates.md) † | how a node learns what its link carries |
 | [congestion-control](congestion-control.md) | peers report what arrives, and most of them set a ceiling on the rate |
@@ -170,6 +171,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | patch | commit | page |
 | --- | --- | --- |
 | `old-positions-claim-nothing` | `880adf0` | [claims](claims.md) |
+| `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |

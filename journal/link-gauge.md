@@ -67,6 +67,15 @@ Reports were to replace them. But a node of `92772d5` learns its link only from 
 And delegates are weighed by their uplinks: a node that is handed nothing has no data to learn from, so it would have to send filler, which is a train.
 Probes stay since nobody reports a burst of which nothing came, and older peers report nothing.
 
+## The pull gives up its own estimate, and the votes do not
+
+`fetch` had a [rate of its own](pull-queue.md), which replaced the link's while requests filled it. With that simply deleted, 4 of 100 full-size fault schedules had blocks 25 to 47 s late.
+We blamed the downlink's many witnesses, but one witness changed nothing. The links had *recovered*, and only the pull's overshoot had ever shown that.
+Now a downlink that stays full draws a train, as an uplink does, and none of the 100 fails.
+
+Letting the uplink's limit declare the votes' congestion, in place of their missing acks, lost votes in 2 of 32 falls to a twentieth, against none.
+So `votes/goodput.go` stays, as a brake below the link's rate.
+
 ## Not solved
 
 - A limit grows while a deep bucket absorbs it, so such a bucket is found again about twice a minute, at the cost of a block.

@@ -70,8 +70,8 @@ const (
 	// An uplink that runs at over fullShare of its estimate for fullFor, and for fullBytes, is measured
 	// again, if that leaves half of trainBurst. Less notices a recovery sooner, and takes more of a slow link.
 	fullShare, fullFor, fullBytes = 0.5, 2 * time.Second, 8 * shortTrain * fullDatagram
-	// So is a downlink that runs at gain times its estimate for underratedFor. Less takes jitter for speed.
-	// That proves the estimate wrong, so it may use half of trainReserve: the fall before it has often used the rest.
+	// So is a downlink that is saturated for as long, or runs at gain times its estimate for underratedFor. Less takes jitter for speed.
+	// The pull keeps to that estimate, so this may use half of trainReserve: the fall before it has often used the rest.
 	underratedFor = 200 * time.Millisecond
 	// servedShare is the part of the uplink that trains for others may take.
 	servedShare = 1.0 / 30

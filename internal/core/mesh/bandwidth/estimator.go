@@ -2,7 +2,7 @@
 //
 // A link is a peak rate and a token bucket. Trains measure the peak, also of a link that is idle: each puts a lower and an
 // upper bound on it, and the estimate stays where it is until bounds exclude it. Probes that go unanswered bring the
-// next train forward. So does an uplink that stays full, and a downlink that far outruns its estimate.
+// next train forward. So does a link that stays full, and a downlink that far outruns its estimate.
 //
 // Trains are too short to empty a bucket, so a gauge finds that from the loss of the data itself. There is one for the uplink and
 // one for each flow, which peers' reports feed, and one for the downlink, which the gaps in their counters feed.
@@ -49,6 +49,7 @@ type Estimator struct {
 	unsampled  int // bytes that have left since the uplink's latest load
 	complaints env.Bucket
 
+	underrated stretch // of the downlink
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
 }
@@ -128,7 +129,8 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
-	if e.down.full.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) {
+	full := e.down.full.add(e.env.Now(), bytes, saturated*e.down.rate, fullFor)
+	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)
 	}
 	e.sampleArrival(from, bytes, e.env.Now()-waited)

@@ -76,8 +76,22 @@ Now a downlink that stays full draws a train, as an uplink does, and none of the
 Letting the uplink's limit declare the votes' congestion, in place of their missing acks, lost votes in 2 of 32 falls to a twentieth, against none.
 So `votes/goodput.go` stays, as a brake below the link's rate.
 
+## A shaper on each flow
+
+Ten real nodes, with an `htb` class of 2 Mbit/s and a queue of 30 packets for each of the producer's peers. Every train measured 2 Mbit/s, the producer kept to that, nothing was lost, and the chain stalled.
+No loss can show this. Two trains at once would show only twice the rate. A fan of probes to all contacts shows their sum, and needs nothing new of peers.
+
+| | runs with a median under 1.5 s |
+| --- | --- |
+| the gauge alone (16 nodes) | 0 of 1 |
+| a fan after a train | 2 of 10. The rate was right, but the votes' brake had latched, and held blocks to 2 Mbit/s for as long as the node cast. |
+| the brake yields to a limit that is far above it | 3 of 4. The fourth stayed at 5 Mbit/s, probably with no train left to follow. |
+| **and a full uplink draws a fan too** | 5 of 5: 0.98 to 1.31 s, with 1.6 to 1.8 copies |
+
 ## Not solved
 
 - A limit grows while a deep bucket absorbs it, so such a bucket is found again about twice a minute, at the cost of a block.
 - Real nodes behind `tbf` at 250 Mbit/s, with a queue of 20 ms, lose under a tenth in all. Their limits are right when cut (240 to 280) but last only seconds, and the peak often stays at 1,310.
-- Delay sets no limit. A cap on each flow that queues and does not drop was not tried.
+- Delay sets no limit. A deep queue is left to the trains.
+- Capped flows are recognised only once a third of them have been cut. On one seed of eight, `flow-caps` needed three blocks of 3 to 4 s for that.
+- Estimating and pacing take 2,691 lines, against 2,833 with the ceiling and 1,766 at `92772d5`.

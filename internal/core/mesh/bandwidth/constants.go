@@ -73,6 +73,9 @@ const (
 	// So is a downlink that is saturated for as long, or runs at gain times its estimate for underratedFor. Less takes jitter for speed.
 	// The pull keeps to that estimate, so this may use half of trainReserve: the fall before it has often used the rest.
 	underratedFor = 200 * time.Millisecond
+	// A fan is leastFan times as long as a train, and must be as many times faster to show that flows are shaped.
+	// The same rate is tested again after fanPause.
+	leastFan, fanPause = 3, 10 * time.Second
 	// servedShare is the part of the uplink that trains for others may take.
 	servedShare = 1.0 / 30
 	// maxArriving bounds the trains that are timed at once.

@@ -58,6 +58,7 @@ type Estimator struct {
 type direction struct {
 	estimate
 	gauge
+	fan      fan // only the uplink has any
 	majority float64
 	cuts     env.Counter
 
@@ -103,12 +104,12 @@ func (e *Estimator) Rates() (up, down float64) {
 	return e.up.pace(e.env.Now()), e.down.pace(e.env.Now())
 }
 
-func (d *direction) pace(now env.Time) float64 { return min(d.rate, d.allowed(now)) }
+func (d *direction) pace(now env.Time) float64 { return min(d.peak(), d.allowed(now)) }
 
 // Lasting is Rates without a burst, or a limit that is about to end. It is what peers are told.
 func (e *Estimator) Lasting() (up, down float64) {
 	then := e.env.Now() + lastingHold
-	return min(e.up.rate, e.up.sustained(then)), min(e.down.rate, e.down.sustained(then))
+	return min(e.up.peak(), e.up.sustained(then)), min(e.down.rate, e.down.sustained(then))
 }
 
 // BytesReceived returns the bytes on the wire of all authentic datagrams so far.
@@ -117,7 +118,8 @@ func (e *Estimator) BytesReceived() int { return e.received }
 // Sent implements uplink.Estimator.
 func (e *Estimator) Sent(bytes int) {
 	e.carried(&e.up, bytes)
-	if e.up.full.add(e.env.Now(), bytes, fullShare*e.up.rate, fullFor) {
+	if e.up.full.add(e.env.Now(), bytes, fullShare*e.up.peak(), fullFor) {
+		e.sendFan()
 		e.onFull(&e.up, trainBurst/2)
 	}
 }

@@ -216,13 +216,17 @@ func (e *Estimator) alone(with *peer.Peer) bool {
 
 // Congestion implements uplink.Feedback.
 func (e *Estimator) Congestion() uplink.Congestion {
-	return uplink.Congestion{Limited: e.up.sustained(e.env.Now()) < e.up.rate}
+	return uplink.Congestion{Limited: e.up.sustained(e.env.Now()) < e.up.rate || e.up.peak() > e.up.rate}
 }
 
 // FlowRate implements uplink.Feedback.
 func (e *Estimator) FlowRate(to *peer.Peer) float64 {
-	if f := e.flows.Find(to); f != nil {
-		return f.allowed(e.env.Now())
+	rate := math.Inf(1)
+	if e.up.peak() > e.up.rate {
+		rate = e.up.rate
 	}
-	return math.Inf(1)
+	if f := e.flows.Find(to); f != nil {
+		rate = min(rate, f.allowed(e.env.Now()))
+	}
+	return rate
 }

@@ -195,6 +195,29 @@ func TestACappedFlowIsSlowedAlone(t *testing.T) {
 	})
 }
 
+func TestAShaperOnEachFlowIsNotTakenForTheUplink(t *testing.T) {
+	for name, c := range map[string]struct {
+		up, each    pipe
+		least, most int
+	}{
+		"each flow": {gigabit, pipe{mbit: 2, queue: 256_000}, 12, 24},
+		"the link":  {pipe{mbit: 2, queue: 256_000, burst: 15_000}, gigabit, 1, 2},
+	} {
+		seeds(t, name, func(t *testing.T, seed byte) {
+			r := newRig(seed, 0, gigabit)
+			r.up = c.up
+			for _, p := range r.peers {
+				p.down = c.each
+			}
+			r.run(10 * time.Second)
+			r.handOut(100)
+			if r.run(4 * time.Second); r.mbits()[0] < c.least || r.mbits()[0] > c.most {
+				t.Errorf("seed %d: %v Mbit/s", seed, r.mbits())
+			}
+		})
+	}
+}
+
 func TestRatesAndTheCeilingAreRemembered(t *testing.T) {
 	r := settled(0, pipe{mbit: 200, queue: 1 << 20}, policer)
 	r.saturate(3 * time.Second)

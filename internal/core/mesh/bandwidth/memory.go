@@ -11,6 +11,8 @@ func (e *Estimator) Remember() Memory {
 	m := Memory{Up: e.up.rate, Down: down}
 	if up < m.Up {
 		m.Ceiling = e.up.found
+	} else if up > m.Up { // each flow is shaped
+		m.Ceiling = up
 	}
 	return m
 }

@@ -108,6 +108,9 @@ func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) 
 		if before < tolerance*tolerance*d.found && d.rate > tolerance*before {
 			d.until = 0 // trains saw the same bottleneck, and have now seen it go
 		}
+		if d == &e.up && alike(b.upper, d.rate) {
+			e.sendFan()
+		}
 	}
 }
 

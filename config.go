@@ -68,6 +68,10 @@ type Config struct {
 	Signers []crypto.Signer
 	// Pool, if set, is the application's mempool, from which the node rebuilds most of a block that has [Draft.Known].
 	Pool Pool
+	// PoolSize, if set, is the bytes for a pool of the node's own, beside Pool. [Node.AddToPool] fills it, and so does each message that a
+	// topic accepts. It spares over half the upload for blocks that have [Draft.Known]. It is off because it only costs memory
+	// without those: turn it on once producers name their transactions (journal/own-pool.md).
+	PoolSize int64
 
 	// Judges judge blocks and votes in batches and in parallel. Use them in place of the three functions below
 	// if a verdict takes over about 50 µs, or can fail.
@@ -104,6 +108,8 @@ func (c Config) settled() (Config, error) {
 		return c, errorOf(ErrInvalid, "down_mbit is %v: %s", c.DownMbit, rateFix)
 	case c.SocketBuffer < -1 || c.SocketBuffer > math.MaxInt32/2:
 		return c, errorOf(ErrInvalid, "socket_buffer is %d: give bytes up to 1 GiB, 0 for 4 MiB, or -1 for the host's default", c.SocketBuffer)
+	case c.PoolSize != 0 && c.PoolSize < MinPoolSize:
+		return c, errorOf(ErrInvalid, "the pool's size is %d bytes: give 1 MiB or more, or 0 for no pool", c.PoolSize)
 	case c.DiskLimit < 0:
 		return c, errorOf(ErrInvalid, "the disk limit is negative: give 0 for the whole disk")
 	}

@@ -26,6 +26,7 @@ type Status struct {
 	Disk    DiskStatus    `json:"disk"`
 	Votes   VoteStatus    `json:"votes"`
 	Topics  []TopicStatus `json:"topics"`
+	Pool    PoolStatus    `json:"pool"`
 	// BlockLatency is the time from a block's publish call until it is on this node's disk. It counts
 	// every block that another node published while this one was running, however it came.
 	BlockLatency Histogram  `json:"block_latency"`

@@ -104,7 +104,7 @@ func (s *MessageStream) Close() { s.reader.Close() }
 
 func (n *Node) newTopics() *topics.Host {
 	host := topics.New(topics.Config{
-		Self: n.key, Listen: n.streams.Listen, Providers: n.findProviders, Count: n.streams.Count,
+		Self: n.key, Listen: n.streams.Listen, Providers: n.findProviders, Count: n.streams.Count, Accepted: n.poolMessage,
 		Parallel: cmp.Or(n.config.Judges.Parallel, DefaultJudgeParallel),
 		Dial: func(ctx context.Context, peer Key, service string) (topics.Conn, error) {
 			return n.streams.Dial(ctx, peer, service)

@@ -32,6 +32,7 @@ type bench struct {
 	http    *client.Client
 	program string
 	body    []byte
+	others  []*nodetest.Member
 }
 
 func build(b *testing.B) string {
@@ -42,23 +43,29 @@ func build(b *testing.B) string {
 	return program
 }
 
-func unlimited(b *testing.B, nodes int) *nodetest.Member {
+func unlimited(b *testing.B, nodes int, changes ...func(*larkcast.Config)) []*nodetest.Member {
 	net := nodetest.New(b, nodes)
 	net.Network.Limits = network.Limits{BlocksPerSecond: 1e6, BlockBytesPerSecond: 1e12, VotesPerSecond: 1}
 	net.Write()
-	return net.StartAll()[0]
+	for _, change := range changes {
+		for _, m := range net.Members {
+			change(&m.Config)
+		}
+	}
+	return net.StartAll()
 }
 
 // eachSize runs a benchmark for each size of block, on a new network.
-func eachSize(b *testing.B, nodes int, run func(*testing.B, *bench)) {
+func eachSize(b *testing.B, nodes int, run func(*testing.B, *bench), changes ...func(*larkcast.Config)) {
 	program := build(b)
 	for _, size := range []int{1000, 1_500_000, larkcast.MaxBlockSize} {
 		b.Run(fmt.Sprintf("%dKB", size/1000), func(b *testing.B) {
-			m := unlimited(b, nodes)
+			all := unlimited(b, nodes, changes...)
+			m := all[0]
 			m.Serve()
 			http := client.Unix(m.Config.DataDir)
 			defer http.Close()
-			run(b, &bench{m, http, program, nodetest.Random(size)})
+			run(b, &bench{m, http, program, nodetest.Random(size), all[1:]})
 		})
 	}
 }
@@ -153,7 +160,7 @@ func BenchmarkStart(b *testing.B) {
 	program := build(b)
 	for _, blocks := range []int{0, 1200} {
 		b.Run(fmt.Sprintf("%dblocks", blocks), func(b *testing.B) {
-			m, body := unlimited(b, 1), nodetest.Random(1_500_000)
+			m, body := unlimited(b, 1)[0], nodetest.Random(1_500_000)
 			for range blocks {
 				m.MustPublish(body)
 			}

@@ -167,7 +167,7 @@ func BenchmarkSigner(b *testing.B) {
 }
 
 func BenchmarkBan(b *testing.B) {
-	m, key := unlimited(b, 1), larkcast.Key{31: 1}
+	m, key := unlimited(b, 1)[0], larkcast.Key{31: 1}
 	m.Serve()
 	n := bench{Member: m, http: client.Unix(m.Config.DataDir), program: build(b)}
 	defer n.http.Close()

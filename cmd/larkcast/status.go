@@ -107,6 +107,9 @@ func printStatus(to io.Writer, s *larkcast.Status) error {
 	for _, topic := range s.Topics {
 		line("topic", "%s, %d peers, %d posts unsent", topic.Name, topic.Peers, topic.Unsent)
 	}
+	if pool := s.Pool; pool.Limit > 0 {
+		line("pool", "%d transactions, %s of %s, %d dropped", pool.Transactions, humanize.IBytes(uint64(pool.Bytes)), humanize.IBytes(uint64(pool.Limit)), pool.Dropped)
+	}
 	line("disk", "%d blocks, %s", s.Disk.Blocks, humanize.Bytes(uint64(s.Disk.Bytes)))
 	line("cpu", "waits up to %.0f ms for a processor", 1000*s.LagSeconds)
 	line("drops", "%s", tally(s.Drops, decimal))

@@ -59,6 +59,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	w.gauge("votes_unread", "Delivered votes that wait for the slowest stream.", float64(s.Votes.Unread))
 	w.gauge("votes_without_peers_seconds", "The sum of this run's stretches of over 5 s in which no peer answered.", s.Votes.SecondsWithoutPeers)
 	w.gauge("votes_without_census_seconds", "Time for which lost votes may be uncounted, since no peer's count covers it.", s.Votes.SecondsWithoutCensus)
+	if s.Pool.Limit > 0 {
+		w.gauge("pool_bytes", "What the node's own pool of transactions takes.", float64(s.Pool.Bytes))
+		w.counter("pool_added_total", "Transactions put in that pool.", s.Pool.Added)
+		w.counter("pool_dropped_total", "Those that had to make room before a block had used them.", s.Pool.Dropped)
+	}
 	for _, t := range s.Topics {
 		w.gauge("topic_peers", "Subscribers of each topic that this node has a link with.", float64(t.Peers), "topic", t.Name)
 		w.gauge("topic_unsent", "This node's posts that no peer has taken yet.", float64(t.Unsent), "topic", t.Name)

@@ -97,13 +97,17 @@ func Run(nodes int, listed []int, command func(ctx context.Context, node int, li
 }
 
 // Start starts this process's node behind its link.
-func Start(topology *link.Topology, bootstrap int) (*larkcast.Node, *shaper.Socket) {
+func Start(topology *link.Topology, bootstrap int, changes ...func(*larkcast.Config)) (*larkcast.Node, *shaper.Socket) {
 	all := directory(len(topology.Places))
 	m := shaped{link: shaper.New(shaper.Config{Topology: topology, Node: *index, Directory: all, Now: Now, MaxPacket: 60000})}
-	return Must(larkcast.StartOn(context.Background(), m, larkcast.Config{
+	config := larkcast.Config{
 		DataDir: folder(*index), NetworkFile: networkFile(), NoPortMapping: true,
 		Listen: all.Address(*index).String(), Bootstrap: []string{all.Address(bootstrap).String()},
-	})), m.link
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	return Must(larkcast.StartOn(context.Background(), m, config)), m.link
 }
 
 // directory is the number of nodes.

@@ -20,7 +20,7 @@ type Transaction struct {
 // PoolStatus describes the node's own pool. All is zero if it has none.
 type PoolStatus struct {
 	Transactions int `json:"transactions"`
-	// Bytes counts 200 for each transaction beyond its length. Limit is [Config.PoolSize].
+	// Bytes counts 300 for each transaction beyond its length. Limit is [Config.PoolSize].
 	Bytes int64 `json:"bytes"`
 	Limit int64 `json:"limit"`
 	// Added counts the transactions that were put in, and Dropped those that had to make room before a block had used them.

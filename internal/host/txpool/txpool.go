@@ -14,7 +14,7 @@ import (
 
 const (
 	// Overhead is what each transaction counts for beyond its bytes.
-	Overhead = 200
+	Overhead = 300
 	// maxUsed is how much is kept of what blocks have used, for one that is proposed again. More would slow down each reading of the IDs.
 	maxUsed = 16 << 20
 )

@@ -71,7 +71,7 @@ func TestTheLimitHoldsForRealMemory(t *testing.T) {
 			p.Put(id(n), data)
 		}
 		taken := heap() - before
-		if t.Log(size, taken, p.Status()); taken > limit*3/2 {
+		if t.Log(size, taken, p.Status()); taken > limit*6/5 {
 			t.Errorf("transactions of %d bytes take %d in a pool of %d", size, taken, limit)
 		}
 	}

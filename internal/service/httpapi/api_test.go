@@ -165,7 +165,7 @@ func equal(t *testing.T, got, want any) {
 
 func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 	t.Parallel()
-	m := nodetest.Running(t, 1)[0]
+	m := pooling(t)
 	c, key := newCaller(t, m), m.Key().String()
 	hash := fmt.Sprintf("%x", sha256.Sum256([]byte("one")))
 
@@ -230,6 +230,7 @@ func TestEveryOperationOfTheFileWorksAsDescribed(t *testing.T) {
 	}
 
 	tryTopics(c, m)
+	c.call("POST /v1/pool", twoTransactions, 204)
 
 	c.header.Set("Last-Event-ID", checkpoint) // as a browser sends it, beside the URL that it began with
 	equal(t, c.stream("/v1/events/blocks?after=" + origin)("block")["seq"], 2)

@@ -28,7 +28,7 @@ func TestASidecarFillsThePool(t *testing.T) {
 	}
 	c.call("POST /v1/pool", twoTransactions, http.StatusNoContent)
 	equal(t, c.json("GET /v1/status", "", http.StatusOK)["pool"],
-		object{"transactions": 2, "bytes": 402, "limit": float64(larkcast.MinPoolSize), "added": 2, "dropped": 0})
+		object{"transactions": 2, "bytes": 602, "limit": float64(larkcast.MinPoolSize), "added": 2, "dropped": 0})
 }
 
 func FuzzPoolBatchesAndForms(f *testing.F) {

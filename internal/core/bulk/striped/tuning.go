@@ -21,6 +21,11 @@ const (
 	// ample is the time in which an uplink sends one block, at which a last-hop relay's weight is half of what is
 	// proportional. More spreads the work over more nodes, and slower ones.
 	ample = 15 * time.Millisecond
+	// firstDelegates is the fewest among which a producer shares the pushed stripes. Fewer stakes more on each.
+	firstDelegates = 9
+	// leastSpare is the fewest spare stripes with which the pushed ones go to few relays: two for each relay that a neighbourhood
+	// can have. With fewer, the mean breaks when relays begin to withhold.
+	leastSpare = 96
 	// allowance is how much sending time a relay takes on for one block before it redirects stripes, unless its
 	// fair share is more. A redirect costs a hop.
 	allowance = 150 * time.Millisecond

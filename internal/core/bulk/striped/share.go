@@ -15,7 +15,7 @@ import (
 // that leaves nothing over. A far or slow relay gets none. See journal/one-deadline.md.
 
 // leastShare keeps a relay with no share in the draw, for when the others have declined. It is in seconds of its uplink.
-const leastShare = 1e-5
+const leastShare = 1e-8
 
 // trusting reports whether the pushed stripes may be staked on the few best relays.
 func (f *flight) trusting() bool { return f.trusted && f.reach == 0 }

@@ -14,6 +14,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [nat-relays](nat-relays.md) | punched groups that share the last hop; flows, sentries and subnets |
 | [trust](trust.md) | weighing relays evenly, by claim or by conduct |
 | [lean-push](lean-push.md) † | a small surplus while all is calm, and Dones that wait |
+| [one-deadline](one-deadline.md) † | which relays get the pushed stripes, and where the lean push lost its time |
 | [full-links](full-links.md) † | telling a full link from a missing delegate, so that it draws no copies |
 | [top-up](top-up.md) | a push that comes short, and the order of the last hop |
 | [last-tenth](last-tenth.md) | where the time above the floor goes, and why it stayed |
@@ -175,6 +176,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |
+| `one-deadline-always` | `3d95c15d` | [one-deadline](one-deadline.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
 | `small-blocks-in-runs` | `fcc83d8` | [small-block-push](small-block-push.md) |

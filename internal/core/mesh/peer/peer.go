@@ -86,7 +86,9 @@ func (p *Peer) Missed(now env.Time) {
 func (p *Peer) Suspect() bool { return p.Deaf || p.silent && p.Heard <= p.asked }
 
 // Unanswering reports whether the peer has been suspect for so long that it could have answered the ping which that draws.
-func (p *Peer) Unanswering(now env.Time) bool { return p.Deaf || p.Suspect() && now-p.asked > 2*p.Timeout() }
+func (p *Peer) Unanswering(now env.Time) bool {
+	return p.Deaf || p.Suspect() && now-p.asked > 2*p.Timeout()
+}
 
 // Usable reports whether the peer may be given work now.
 func (p *Peer) Usable(now env.Time) bool { return !p.Gone && !p.Suspect() && !p.Banned(now) }

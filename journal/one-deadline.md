@@ -56,3 +56,10 @@ That case has no margin as it is: 4.98 before this change, at 200 nodes. Small b
 The price is the tail when relays turn. Over six seeds `hostile-third`'s p95 went from 0.823 to 0.841 s, and its p99 from 1.02 to 1.11.
 
 `fast-chain` with votes at 2,000 nodes (seed 7, 6 s) has a p95 of 0.366 s, a p99 on DSL of 0.482, an upload of 1.30 and 186 sends. Of those, 76 are stripes and 44 votes.
+
+Letting a trusting relay top up however few relays it has seen took `hostile-third`'s p99 to 1.08. It was not kept: the limit guards the mean in a partition.
+
+## No lean push on slow uplinks
+
+The table showed that the lean push had cost `home-only` 12%, which its own page never measured. So a push that uplinks draw out now stays wide, and is shared as before.
+With other work merged meanwhile, that took `home-only` to 0.749 s and 1.41, and `home-producer` to 0.988 s and 1.35. `interrupted` stayed at 2.29 s, and its upload rose from 1.31 to 1.40.

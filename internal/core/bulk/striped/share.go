@@ -25,7 +25,7 @@ func (f *flight) trusting() bool { return f.trusted && f.reach == 0 }
 func (n *node) trusts(l block.Layout) bool {
 	spare := l.Stripes() - advice{push: widePush}.stripes(l)
 	return spare >= leastSpare && n.Table.Depth() > 0 && n.advisor.yield >= calmYield && n.distrust() <= calmDistrust &&
-		!n.crowded() && !n.congested() && !n.Uplink.Congestion().Limited
+		!n.advisor.slow && !n.crowded() && !n.congested() && !n.Uplink.Congestion().Limited
 }
 
 // shares returns the bytes that each relay of a cell can pass on by the deadline.

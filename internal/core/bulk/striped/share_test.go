@@ -87,3 +87,17 @@ func TestARelayThatSeemedAloneGoesOnAsSoonAsAnotherShows(t *testing.T) {
 		t.Errorf("%d of %d leaves were pushed", pushed(), all)
 	}
 }
+
+func TestAPushThatSlowUplinksDrawOutStaysWide(t *testing.T) {
+	b := newSample(0, 200_000, 3)
+	for upKbit, want := range map[uint32]float64{100_000: leanPush, 2_000: widePush} {
+		r := newRig(32, 1)
+		for _, p := range r.Contacts {
+			p.UpKbit = upKbit
+		}
+		r.push(b, b.Layout().DataStripes(), func(int) bool { return true })
+		if r.run(3 * time.Second); r.advisor.advice.push != want {
+			t.Errorf("among relays of %d kbit/s it advises %v", upKbit, r.advisor.advice.push)
+		}
+	}
+}

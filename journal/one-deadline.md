@@ -63,3 +63,4 @@ Letting a trusting relay top up however few relays it has seen took `hostile-thi
 
 The table showed that the lean push had cost `home-only` 12%, which its own page never measured. So a push that uplinks draw out now stays wide, and is shared as before.
 With other work merged meanwhile, that took `home-only` to 0.749 s and 1.41, and `home-producer` to 0.988 s and 1.35. `interrupted` stayed at 2.29 s, and its upload rose from 1.31 to 1.40.
+A network of one neighbourhood keeps the lean push, as its test of the advice expects. We did not measure that case.

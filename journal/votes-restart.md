@@ -85,3 +85,15 @@ That first form was wrong in three ways, which a count of what arrived at such n
 | The first poll waited up to 200 ms after the first contact. | The link was idle then. | 50 ms. We saw no gain from it alone. |
 
 We did not build a pause of catch-up while votes are lacking. A false tally could hold it, and it would idle a fast link.
+
+### Still open
+
+The test passed on 16 seeds of 16 while the pull had a limit of its own. Since that went, it loses a few votes of the window again. We suspect that a node which takes its 50 Mbit/s for 100 now overruns it for longer, and did not bisect.
+
+| build | seeds that lose a vote |
+| --- | --- |
+| as it is | 1 of 12 (14) |
+| the first poll after 200 ms again | 6 of 22 |
+| a second peer from an age of 2.5 s | 4 of 24 (19, 20, 24, 25) |
+
+[A pause of catch-up while many votes are awaited](alternatives/catch-up-waits-for-votes.patch) delays the last missed block by about half a second. Its run on those seeds did not finish, and it fails the test of bookings.

@@ -118,6 +118,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [cometbft](cometbft.md) | CometBFT with no other network, and against its own layer at its best |
 | [topics](topics.md) | Offering and pulling messages, sends against time, and ranks for loud posters |
+| [own-pool](own-pool.md) | Pools on real nodes, spans over HTTP, and a head start with real blocks and with a topic |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |
 | [retention-setting](retention-setting.md) | why retention is in the network file, and its limits |
 | [retries](retries.md) † | a repeated publish that carries no number |

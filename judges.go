@@ -52,6 +52,11 @@ type Judges struct {
 	Blocks func(context.Context, []Block) ([]Verdict, error)
 	// Votes, if set, is the batch form of [Config.JudgeVote].
 	Votes func(context.Context, []Vote) ([]Verdict, error)
+	// Unsealed has the judge of blocks, in either form, asked about a block that is still being built ([Node.Begin]), which
+	// has a Size of 0 and no Hash. If it accepts that, the node takes and relays the bytes before the seal, so a large block
+	// arrives several times sooner. It is off because a judge may not expect such a block. Turn it on wherever producers
+	// stream, once the judge does. A node with no judge needs no setting. See journal/streamed-publish.md.
+	Unsealed bool
 	// Parallel is the most calls to each at once: [DefaultJudgeParallel] if 0, and up to [MaxJudgeParallel].
 	Parallel int
 }
@@ -78,6 +83,19 @@ func newVerdicts[K comparable, T any](n *Node, what string, c verdicts.Config[T]
 
 // judgeBlocks returns the core's form of the application's judge of blocks, or nil if it has none.
 func (n *Node) judgeBlocks() func(*block.Header) Verdict {
+	ask := n.askAboutBlocks()
+	if ask == nil || n.config.Judges.Unsealed {
+		return ask
+	}
+	return func(h *block.Header) Verdict {
+		if h.Version == block.Hint {
+			return Reject
+		}
+		return ask(h)
+	}
+}
+
+func (n *Node) askAboutBlocks() func(*block.Header) Verdict {
 	if one := n.config.JudgeBlock; one != nil {
 		return func(h *block.Header) Verdict {
 			if verdict := one(blockOf(h, nil)); verdict <= NotYet {

@@ -31,7 +31,7 @@ paths:
                       producer: &hex { type: string, pattern: "^[0-9a-f]{64}$" }
                       seq: { type: integer, format: int64, minimum: 1 }
                       hash: *hex
-                      size: { type: integer, minimum: 1 }
+                      size: { type: integer, minimum: 0, description: "With judge_unsealed, 0 for a block that is still being built. Its hash is then zeros." }
                       label: { type: string, description: Left out if it is empty or not UTF-8. }
                       label_base64: { type: string, format: byte, description: A label that is not UTF-8. }
       responses: &verdicts

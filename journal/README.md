@@ -20,6 +20,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [last-tenth](last-tenth.md) | where the time above the floor goes, and why it stayed |
 | [spare-stripes](spare-stripes.md) † | where stripes that nobody asked for wait, so that repair gets past them |
 | [known-transactions](known-transactions.md) | pushing a node only the parity that its mempool leaves it short of |
+| [streamed-publish](streamed-publish.md) | sending a block while it is being built |
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
 | [link-rates](link-rates.md) † | how a node learns what its link carries |
 | [congestion-control](congestion-control.md) | peers report what arrives, and most of them set a ceiling on the rate |

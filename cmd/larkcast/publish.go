@@ -12,6 +12,7 @@ import (
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/service/client"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 type publishCommand struct {
@@ -24,11 +25,15 @@ type publishCommand struct {
 	Label    string       `placeholder:"TEXT" help:"Up to 64 bytes that are signed with the block, such as its height."`
 	Producer larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
 	Replace  bool         `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
+	Stream   bool         `help:"Send the bytes to the peers as they come from a pipe, and publish them at its end. Peers see them even if the command is killed first."`
 	Retry    string       `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
 }
 
 // Validate makes these errors of usage.
 func (c *publishCommand) Validate() error {
+	if c.Stream && c.Spans != "" {
+		return errors.New("a streamed block has no spans: give --stream or --spans")
+	}
 	if c.Seq != nil && *c.Seq == 0 {
 		return errors.New("--seq starts at 1")
 	}
@@ -43,13 +48,14 @@ func (c *publishCommand) Run() (err error) {
 	if c.Seq != nil {
 		d.Seq = *c.Seq
 	}
-	d.Body, err = c.read()
-	if err != nil {
-		return err
+	source := os.Stdin
+	if c.File != "-" {
+		if source, err = os.Open(c.File); err != nil {
+			return err
+		}
+		defer source.Close()
 	}
-	node := client.Unix(c.Data)
-	defer node.Close()
-	id, err := node.PublishDraft(context.Background(), d, c.Wait)
+	id, err := c.publish(d, source)
 	if err != nil {
 		return withAdvice(err, id.BlockID)
 	}
@@ -75,14 +81,19 @@ func withAdvice(err error, id larkcast.BlockID) error {
 	return err
 }
 
-func (c *publishCommand) read() (_ []byte, err error) {
-	source := os.Stdin
-	if c.File != "-" {
-		if source, err = os.Open(c.File); err != nil {
-			return nil, err
-		}
-		defer source.Close()
+func (c *publishCommand) publish(d larkcast.Draft, source *os.File) (id httpapi.Published, err error) {
+	node := client.Unix(c.Data)
+	defer node.Close()
+	if c.Stream {
+		return node.PublishStream(context.Background(), d, source, c.Wait)
 	}
+	if d.Body, err = readBlock(source); err != nil {
+		return id, err
+	}
+	return node.PublishDraft(context.Background(), d, c.Wait)
+}
+
+func readBlock(source *os.File) ([]byte, error) {
 	var body bytes.Buffer
 	if info, err := source.Stat(); err == nil {
 		body.Grow(int(min(info.Size(), larkcast.MaxBlockSize)) + bytes.MinRead)

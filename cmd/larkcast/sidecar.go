@@ -19,6 +19,7 @@ import (
 type Sidecar struct {
 	JudgeBlocks   string `env:"LARKCAST_JUDGE_BLOCKS" toml:"judge_blocks" placeholder:"ADDRESS" help:"Ask the application at unix:PATH, or a loopback IP:PORT, about each block before it is relayed."`
 	JudgeVotes    string `env:"LARKCAST_JUDGE_VOTES" toml:"judge_votes" placeholder:"ADDRESS" help:"Likewise about each vote."`
+	JudgeUnsealed bool   `env:"LARKCAST_JUDGE_UNSEALED" toml:"judge_unsealed" help:"Ask the judge of blocks about those that are still being built too, with size 0. Without it, a node with that judge gains nothing from a streamed publish."`
 	JudgeParallel int    `env:"LARKCAST_JUDGE_PARALLEL" toml:"judge_parallel" placeholder:"N" help:"The most requests at once to each judge: 16 by default, and up to 64."`
 
 	Signer     string         `env:"LARKCAST_SIGNER" toml:"signer" placeholder:"ADDRESS" help:"Have blocks and votes signed by the program at unix:PATH, or a loopback IP:PORT."`
@@ -36,6 +37,7 @@ type Sidecar struct {
 func (s *Sidecar) configure(d *daemon.Config) (connections int, err error) {
 	c := &d.Node
 	c.Judges.Parallel = cmp.Or(s.JudgeParallel, larkcast.DefaultJudgeParallel)
+	c.Judges.Unsealed = s.JudgeUnsealed
 	at := func(setting, address string, most int) *callback.Application {
 		if address == "" || err != nil {
 			return nil

@@ -2,16 +2,18 @@
 // what the node holds, and measures how long each took. Its owner decides which bodies are wanted, and saves them.
 //
 // Invariants:
-//   - The owner screens every message before anything else sees it.
+//   - The owner screens every message, but for those of hints, before anything else sees it.
 //   - Nothing is collected or relayed of a body whose header the owner has not admitted.
 //   - The owner gets a body only once it matches its header.
 package bulk
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
+	"github.com/larkcast/larkcast/internal/core/bulk/hints"
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/bulk/serve"
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
@@ -35,6 +37,10 @@ type Owner interface {
 	Screen(from *peer.Peer, m wire.Message) bool
 	// Admit judges a pushed header. If it is Wanted, the owner has called Want for it.
 	Admit(h *block.Header) spread.Verdict
+	// AdmitHint judges the header of a new hint, and charges it to its key if it is Wanted.
+	AdmitHint(h *block.Header) spread.Verdict
+	// Sealed says that so many bytes of a key's admitted hints are in one of its saved bodies.
+	Sealed(producer ident.Key, bytes int)
 	// MayPredateRun reports whether an admitted body may have been published before this node last started.
 	MayPredateRun(h *block.Header) bool
 	// Awaited returns the transfer of a body that is not saved yet, and its trace. One that
@@ -95,25 +101,29 @@ type Mover struct {
 	server   *serve.Server
 	meter    *latency.Meter
 	held     heldPushes
+	hints    *hints.Store
+	refused  []block.Ref // hints
 }
 
 // New returns an idle Mover. Its owner is named with Service.
 func New(c Config) *Mover {
 	b := &Mover{Window: window.New(c.Env, c.Uplink), env: c.Env, suite: c.Suite, store: c.Store, timed: c.Timed, meter: latency.NewMeter(c.Env)}
 	b.held = heldPushes{env: c.Env, handle: b.push, byRef: map[block.Ref]*heldPush{}}
+	b.hints = hints.New(c.Env, c.Suite, b.stopHint)
 	b.fetcher = fetch.New(fetch.Config{
 		Env: c.Env, Self: c.Self.ID(), Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink, Cap: c.DownMbit * wire.Mbit,
 		Received: c.Received,
-		Fetched:  func(t *fetch.Target, body []byte) bool { return b.owner.Complete(t.Ref, body) },
-		Failed:   func(t *fetch.Target, refuted bool) { b.owner.Failed(t.Ref, refuted) },
+		Fetched:  b.fetched,
+		Failed:   b.failed,
 	})
 	b.server = serve.New(serve.Config{
 		Env: c.Env, Suite: c.Suite, Store: c.Store, Uplink: c.Uplink, Self: c.Self.ID(), Table: c.Table,
-		Unsaved: b.fetcher.Parts, Arrived: b.fetcher.Arrived, Poll: b.fetcher.Poll,
+		Unsaved: func(ref block.Ref) *assembly.Assembly { return cmp.Or(b.fetcher.Parts(ref), b.hints.Parts(ref)) },
+		Arrived: b.fetcher.Arrived, Poll: b.fetcher.Poll,
 	})
 	b.strategy = c.Strategy(spread.Parts{
 		Env: c.Env, Self: c.Self, Suite: c.Suite, Table: c.Table, NeighbourLag: c.NeighbourLag, Uplink: c.Uplink,
-		Ledger: b, Behind: b.fetcher.Behind, Pool: c.Pool, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
+		Ledger: b, Behind: b.fetcher.Behind, Pool: c.Pool, Hints: b.hints, Handed: func(block.Ref, int) { c.Env.Count("subtrees_taken") },
 	})
 	b.fetcher.Push = b.strategy
 	return b
@@ -132,7 +142,7 @@ func (b *Mover) Service(owner Owner) mesh.Service {
 }
 
 func (b *Mover) handle(from *peer.Peer, m wire.Message, waited time.Duration) {
-	if !b.owner.Screen(from, m) {
+	if !b.ofHint(m) && !b.owner.Screen(from, m) {
 		return
 	}
 	switch m := m.(type) {
@@ -178,7 +188,11 @@ func (b *Mover) push(from *peer.Peer, m wire.Message, waited time.Duration) {
 
 // Admit implements spread.Ledger.
 func (b *Mover) Admit(h *block.Header) spread.Verdict {
-	verdict := b.owner.Admit(h)
+	admit := b.owner.Admit
+	if h.IsHint() {
+		admit = b.admitHint
+	}
+	verdict := admit(h)
 	if verdict == spread.Pending && !b.held.begin(h.Ref()) {
 		return spread.Refused
 	}
@@ -193,6 +207,9 @@ func (b *Mover) MayPredateRun(h *block.Header) bool { return b.owner.MayPredateR
 
 // Collect implements spread.Ledger.
 func (b *Mover) Collect(ref block.Ref) *assembly.Assembly {
+	if hint := b.hints.Get(ref); hint != nil {
+		return b.fetcher.Collect(&hint.Target)
+	}
 	t, _ := b.owner.Awaited(ref)
 	return b.fetcher.Collect(&t.Target)
 }
@@ -200,12 +217,17 @@ func (b *Mover) Collect(ref block.Ref) *assembly.Assembly {
 // Send pushes a body of this node's own, which is already on disk. Peers count its latency from the given time. list may be nil.
 func (b *Mover) Send(h *block.Header, coded *shred.Coded, list *listing.Coded, published env.Time) {
 	b.meter.Remember(h, latency.Estimate{At: published})
-	b.Window.Pushed(h.Producer, int(h.Size))
+	b.Window.Pushed(h.Producer, int(h.Size)-b.hints.Bytes(h))
 	b.strategy.Originate(h, coded, list)
 }
 
 // Want has a body fetched. That ends with the owner's Failed, or with Cancel. After Complete it counts as load until then.
-func (b *Mover) Want(t *Transfer) { b.fetcher.Add(&t.Target) }
+func (b *Mover) Want(t *Transfer) {
+	b.fetcher.Add(&t.Target)
+	if !t.Pushed {
+		b.guess(t)
+	}
+}
 
 // Cancel forgets a body, if it was wanted.
 func (b *Mover) Cancel(t *Transfer) { b.fetcher.Remove(&t.Target) }
@@ -216,6 +238,7 @@ func (b *Mover) Announced(by *peer.Peer, ref block.Ref) { b.strategy.Announced(b
 // Saved says that a body of some age is on disk, however it came.
 func (b *Mover) Saved(parts *assembly.Assembly, age time.Duration) {
 	b.strategy.Saved(parts.Ref)
+	b.hints.Saved(parts, func(bytes int) { b.owner.Sealed(parts.Header.Producer, bytes) })
 	b.server.Saved(parts, age)
 	b.Window.Saved(parts.Header.Producer, parts.Layout.Size, age)
 }
@@ -239,7 +262,10 @@ func (b *Mover) Pace() *fetch.Fetcher { return b.fetcher }
 func (b *Mover) PullRate() float64 { return b.fetcher.Rate() }
 
 // Tick frees what has not been of use lately. The owner calls it about once a second.
-func (b *Mover) Tick() { b.server.Tick() }
+func (b *Mover) Tick() {
+	b.server.Tick()
+	b.hints.Tick()
+}
 
 // Unsaved returns the change that brings the store's record of the upload budget up to date, or nil.
 func (b *Mover) Unsaved() func() error { return b.server.UnsavedBalance() }

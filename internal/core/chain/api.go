@@ -15,6 +15,9 @@ import (
 // The types of the parts that the chain's users meet.
 type (
 	Request       = publish.Request
+	Opening       = publish.Opening
+	Building      = publish.Building
+	Built         = publish.Built
 	Progress      = publish.Progress
 	LostError     = publish.LostError
 	SequenceError = publish.SequenceError
@@ -65,6 +68,9 @@ func BootstrapAt(addrs ...netip.AddrPort) []BootstrapName { return quorum.Bootst
 
 // Publish signs a body as a key's next block, saves it and spreads it. See publish.Keys.Publish.
 func (c *Chain) Publish(r Request, report func(Progress)) { c.keys.Publish(r, report) }
+
+// Begin opens a block that is still being built. See publish.Keys.Begin.
+func (c *Chain) Begin(o Opening) (*Building, error) { return c.keys.Begin(o) }
 
 // MayPublish returns why a key cannot publish through this node now, or nil.
 func (c *Chain) MayPublish(producer ident.Key) error { return c.keys.MayPublish(producer) }

@@ -51,10 +51,14 @@ type version struct {
 	held      []spans       // by node: when it was on that disk
 	exists    spans         // a whole copy is on some disk
 	inGroup   map[int]spans // by group: an honest node in it has a whole copy
+	unsealed  bool          // it is no block, but hints that never became one
 	figures   *BlockFigures // if it is measured
 }
 
 func (v *version) String() string {
+	if v.unsealed {
+		return fmt.Sprintf("the unsealed hints for block %d of node %d (begun at %s)", v.Seq, v.producer.Index, stamp(v.at))
+	}
 	if v.signer != v.producer {
 		return fmt.Sprintf("block %d of node %d (published on node %d at %s)", v.Seq, v.producer.Index, v.signer.Index, stamp(v.at))
 	}

@@ -1,12 +1,14 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -33,6 +35,8 @@ type duty struct {
 
 func (c *checker) checkUpload() {
 	duties := map[*version][]*duty{}
+	hinted, unsealed := c.attributeHints()
+	blockOf := func(ref block.Ref) *version { return cmp.Or(c.byRef[ref], hinted[ref]) }
 	for _, n := range c.nodes {
 		if n.cheats {
 			continue
@@ -44,25 +48,25 @@ func (c *checker) checkUpload() {
 			return duties[v][len(duties[v])-1]
 		}
 		for ref, sent := range n.Traffic.Blocks {
-			if v := c.byRef[ref]; v != nil && sent != nil {
+			if v := blockOf(ref); v != nil && sent != nil {
 				of(v).sent.Add(*sent)
 			}
 		}
 		for ref, receivers := range n.Traffic.Served {
 			for to, bytes := range receivers {
-				if v := c.byRef[ref]; v != nil && to >= 0 && to < len(c.nodes) && !c.repairs(v, c.nodes[to]) {
+				if v := blockOf(ref); v != nil && !v.unsealed && to >= 0 && to < len(c.nodes) && !c.repairs(v, c.nodes[to]) {
 					of(v).late += bytes
 				}
 			}
 		}
 		for ref, depth := range n.Handed {
-			if v := c.byRef[ref]; v != nil {
+			if v := blockOf(ref); v != nil {
 				d := of(v)
 				d.handed, d.depth = true, min(d.depth, max(0, depth))
 			}
 		}
 		for ref, at := range n.HandedAt {
-			if v := c.byRef[ref]; v != nil {
+			if v := blockOf(ref); v != nil {
 				d := of(v)
 				d.bucketsAt = max(d.bucketsAt, at)
 			}
@@ -72,8 +76,13 @@ func (c *checker) checkUpload() {
 	for _, v := range c.measured {
 		c.checkBlockUpload(v, duties[v], space)
 	}
-	c.checkRunUpload(duties)
-	c.averageUpload()
+	for _, v := range unsealed {
+		if v.at >= 0 {
+			c.checkBounds(v, duties[v], space)
+		}
+	}
+	c.checkRunUpload(slices.Concat(c.versions, unsealed), duties)
+	c.averageUpload(hinted)
 }
 
 // repairs reports whether what n asked for of a block counts in that block's mean: it was owed the block
@@ -95,10 +104,10 @@ func (c *checker) fewRelays(v *version) bool {
 }
 
 // checkRunUpload holds all block data that honest nodes sent to beta + 2 over those that sent any, plus the trickle.
-func (c *checker) checkRunUpload(duties map[*version][]*duty) {
+func (c *checker) checkRunUpload(versions []*version, duties map[*version][]*duty) {
 	var sent, blocks, allowed float64
 	senders, sentOf := map[*node]bool{}, map[*version]float64{}
-	for _, v := range c.versions {
+	for _, v := range versions {
 		blocks += v.counted()
 		for _, d := range duties[v] {
 			if sentOf[v] += float64(total(d.sent.Wire)); total(d.sent.Payload) > 0 {
@@ -120,7 +129,7 @@ func (c *checker) checkRunUpload(duties map[*version][]*duty) {
 	var excuse Excuse
 	if sent > allowed {
 		// A block with too few relays counts as if it had kept its bound.
-		for _, v := range c.versions {
+		for _, v := range versions {
 			if c.fewRelays(v) {
 				sent -= max(0, sentOf[v]-float64((c.plan.Beta+2)*len(senders))*v.counted())
 			}
@@ -135,9 +144,9 @@ func (c *checker) checkRunUpload(duties map[*version][]*duty) {
 	c.result.Excused.count(Runs, excuse)
 }
 
-func (c *checker) checkBlockUpload(v *version, duties []*duty, space idSpace) {
+// checkBounds holds each node to its own bound, and returns how many relayed the block and the block sizes that they sent.
+func (c *checker) checkBounds(v *version, duties []*duty, space idSpace) (relays int, sum float64) {
 	unit, u := v.counted(), &c.result.Upload
-	relays, sum := 0, 0.0
 	for _, d := range duties {
 		rule, most := RelayBound, &u.MaxRelay
 		if d.n == v.signer {
@@ -164,7 +173,12 @@ func (c *checker) checkBlockUpload(v *version, duties []*duty, space idSpace) {
 				d.n, float64(pushed)/unit, v, buckets, d.depth, bound)
 		}
 	}
-	mean := ratio(sum, float64(relays))
+	return relays, sum
+}
+
+func (c *checker) checkBlockUpload(v *version, duties []*duty, space idSpace) {
+	relays, sum := c.checkBounds(v, duties, space)
+	mean, u := ratio(sum, float64(relays)), &c.result.Upload
 	v.figures.Relays, v.figures.RelayMean, u.RelayMeanWorstBlock = relays, mean, max(u.RelayMeanWorstBlock, mean)
 	var excuse Excuse
 	if limit := c.plan.Beta + 2; mean > float64(limit) && c.fewRelays(v) {
@@ -204,7 +218,7 @@ func (c *checker) load(n *node) (blocks int, bytes float64) {
 	return blocks, bytes
 }
 
-func (c *checker) averageUpload() {
+func (c *checker) averageUpload(hinted map[block.Ref]*version) {
 	var all link.Sent
 	var load float64
 	sentBy, loadOf := map[string]float64{}, map[string]float64{}
@@ -212,6 +226,11 @@ func (c *checker) averageUpload() {
 		if !n.cheats {
 			_, bytes := c.load(n)
 			sent := n.Traffic.Sent
+			for ref, early := range n.Early.Blocks {
+				if v := hinted[ref]; v != nil && v.figures != nil && early != nil {
+					sent.Add(*early)
+				}
+			}
 			sent.Wire[wire.Votes], sent.Wire[wire.Streams] = 0, 0
 			all.Add(sent)
 			sentBy[n.class] += float64(total(sent.Wire))

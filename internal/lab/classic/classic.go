@@ -174,3 +174,6 @@ func (*strategy) SayDone(block.Ref) {}
 
 // Queued implements spread.Strategy. Textbook Kadcast takes no notice of queues.
 func (*strategy) Queued(*peer.Peer, block.Ref, time.Duration) {}
+
+// MayList is false: textbook Kadcast has no head start.
+func (*strategy) MayList() bool { return false }

@@ -268,7 +268,9 @@ func (l *Listener) endSilence(now time.Duration) {
 func (l *Listener) noteHeaders(arrived Arrived, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Manifest:
-		l.noteHeader(arrived, &m.Proof.Header)
+		if !m.Proof.Header.IsHint() {
+			l.noteHeader(arrived, &m.Proof.Header)
+		}
 	case *wire.Record:
 		l.noteHeader(arrived, &m.Header)
 	case *wire.Headers:

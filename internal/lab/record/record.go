@@ -74,10 +74,13 @@ type Node struct {
 	Stream       []Event                     `json:",omitempty"`
 	Handed       map[block.Ref]int           `json:",omitempty"` // the least depth, which is the largest subtree
 	HandedAt     map[block.Ref]time.Duration `json:",omitempty"` // when it last took on that subtree
+	Hints        []Hint                      `json:",omitempty"` // those that it signed and pushed, in order
 	Heard
 	Numbering
 	// Traffic has totals from the start of measuring, and the counts of each block from its publish.
-	Traffic  link.Counts
+	Traffic link.Counts
+	// Early has the part of those counts of blocks that is from before measuring, such as the hints of the first measured one.
+	Early    link.Counts `json:",omitzero"`
 	Votes    Votes
 	Rounds   Rounds                 `json:",omitzero"`
 	Counters map[env.Counter]uint64 `json:",omitempty"`

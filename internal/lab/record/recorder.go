@@ -171,6 +171,7 @@ func (r *Recorder) Hand(at time.Duration, ref block.Ref, depth int) {
 func (r *Recorder) AddTraffic(c link.Counts, measured bool) {
 	if !measured {
 		c = link.Counts{Blocks: c.Blocks}
+		r.Early.Add(c)
 	}
 	r.Traffic.Add(c)
 }

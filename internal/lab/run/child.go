@@ -145,6 +145,10 @@ func (c *child) NewCore(config core.Config) *core.Node {
 		config.Strategy = classic.New
 	}
 	config.Strategy = record.WatchHandoffs(config.Strategy, c.noteHanded)
+	config.Strategy = record.WatchHints(config.Strategy, func(hint record.Hint) {
+		hint.At = c.clock.Now()
+		c.send(report{Hint: &hint})
+	})
 	config.Crypto = c.filter.Crypto(config.Crypto)
 	// The links are emulated on the node's own port. No NAT would let a datagram from another one in.
 	config.SendAside = func(d wire.Datagram) {

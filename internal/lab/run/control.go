@@ -54,6 +54,7 @@ type report struct {
 	Opened *record.Inventory // its time is on the common clock
 	Saved  *saved
 	Heard  *record.Heard // its times are on the common clock
+	Hint   *record.Hint  // likewise
 	Usage  *usage
 }
 

@@ -10,8 +10,8 @@ import (
 
 // find returns the block of a header that commits to an encoding which this suite made, or nil.
 func (s *Suite) find(h *block.Header) *known {
-	if found, ok := s.blocks.Load(name{h.Hash, int(h.Beta)}); ok {
-		if k := found.(*known); k.body.Layout == h.Layout() && k.body.Root() == h.Root {
+	if found, ok := s.blocks.Load(name{h.Hash, h.Layout()}); ok {
+		if k := found.(*known); k.body.Root() == h.Root {
 			return k
 		}
 	}
@@ -29,7 +29,7 @@ func (s *Suite) Open(h *block.Header, body []byte) *shred.Body {
 // Buffer implements suite.Suite.
 func (s *Suite) Buffer(h *block.Header) shred.Buffer {
 	if k := s.find(h); k != nil {
-		return &buffer{block: k, beta: int(h.Beta), held: wire.NewStripes(k.body.Layout.Data)}
+		return &buffer{block: k, held: wire.NewStripes(k.body.Layout.Data)}
 	}
 	return s.actual.Buffer(h)
 }
@@ -37,7 +37,6 @@ func (s *Suite) Buffer(h *block.Header) shred.Buffer {
 // buffer only notes which shreds it has: those that fit their proofs are the known block's own.
 type buffer struct {
 	block *known
-	beta  int
 	count int
 	// held is the set of the data shreds among those, and parity the count of the others.
 	held   wire.Stripes
@@ -54,7 +53,7 @@ func (b *buffer) Shred(index int) []byte {
 	}
 	coded := b.block.coded.Load()
 	if coded == nil {
-		coded = shred.Encode(body.Bytes, b.beta)
+		coded = shred.EncodeAs(body.Layout, body.Bytes)
 		b.block.coded.Store(coded)
 	}
 	return coded.Shreds[index]

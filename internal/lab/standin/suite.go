@@ -52,8 +52,8 @@ func placeOf(b []byte) place {
 }
 
 type name struct {
-	hash ident.Hash
-	beta int
+	hash   ident.Hash
+	layout block.Layout
 }
 
 type known struct {
@@ -80,13 +80,18 @@ func (s *Suite) Sum(body []byte) ident.Hash {
 
 // Encode implements suite.Suite.
 func (s *Suite) Encode(body []byte, beta int) *shred.Coded {
-	n, k := name{s.Sum(body), beta}, new(known)
+	return s.EncodeAs(block.LayoutOf(len(body), beta), body)
+}
+
+// EncodeAs implements suite.Suite.
+func (s *Suite) EncodeAs(l block.Layout, body []byte) *shred.Coded {
+	n, k := name{s.Sum(body), l}, new(known)
 	if found, ok := s.blocks.Load(n); ok && placeOf(found.(*known).body.Bytes) == placeOf(body) {
 		if coded := found.(*known).coded.Load(); coded != nil {
 			return coded // a publish is being repeated
 		}
 	}
-	coded := s.actual.Encode(body, beta)
+	coded := s.actual.EncodeAs(l, body)
 	k.body = shred.Body{Tree: coded.Tree, Bytes: body}
 	k.coded.Store(coded)
 	s.hashes.Store(placeOf(body), n.hash)

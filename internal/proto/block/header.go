@@ -29,6 +29,8 @@ const (
 	Current Version = iota
 	// V1 headers are in the stores of format 1. They have no label, and one tree over all shreds.
 	V1
+	// Hint is no block's version, but that of a part of one which is still being built.
+	Hint
 )
 
 // Signature is an Ed25519 signature.
@@ -67,9 +69,14 @@ type Ref uint64
 // Signed returns the bytes that Sig covers on the named network.
 func (h *Header) Signed(network string) []byte {
 	name := sha256.Sum256([]byte(network))
-	domain := domainCurrent
-	if h.Version == V1 {
+	var domain string
+	switch h.Version {
+	case V1:
 		domain = domainV1
+	case Hint:
+		domain = domainHint
+	default:
+		domain = domainCurrent
 	}
 	return h.appendFields(append([]byte(domain), name[:]...))
 }
@@ -132,6 +139,9 @@ func (h *Header) WellFormed() bool {
 }
 
 func (h *Header) appendFields(b []byte) []byte {
+	if h.Version == Hint { // so that no block has a hint's Ref
+		b = append(b, domainHint...)
+	}
 	b = append(b, h.Producer[:]...)
 	b = binary.BigEndian.AppendUint64(b, h.Seq)
 	b = append(b, h.Prev[:]...)

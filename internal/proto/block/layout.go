@@ -42,6 +42,9 @@ func (h *Header) Layout() Layout {
 	if h.Version == V1 {
 		l.Split = l.Total
 	}
+	if h.Version == Hint {
+		l.StripeLen = min(MaxStripe, max(l.StripeLen, l.Data/hintStripes))
+	}
 	return l
 }
 

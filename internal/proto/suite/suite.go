@@ -35,6 +35,8 @@ type Suite interface {
 	VerifyVotes(domain []byte, votes []*wire.Vote) []bool
 	// Encode cuts a body into shreds and extends them with parity.
 	Encode(body []byte, beta int) *shred.Coded
+	// EncodeAs is Encode with a given layout.
+	EncodeAs(l block.Layout, body []byte) *shred.Coded
 	// Buffer returns where the shreds of one block are collected.
 	Buffer(h *block.Header) shred.Buffer
 	// Open is shred.Open.
@@ -85,6 +87,8 @@ func (a actual) Verify(batch []Signed) []bool {
 }
 
 func (actual) Encode(body []byte, beta int) *shred.Coded { return shred.Encode(body, beta) }
+
+func (actual) EncodeAs(l block.Layout, body []byte) *shred.Coded { return shred.EncodeAs(l, body) }
 
 func (actual) Buffer(h *block.Header) shred.Buffer { return shred.NewBuffer(h) }
 

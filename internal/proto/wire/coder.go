@@ -156,7 +156,10 @@ func omissible[T comparable](c *coder, field *T, code func(*coder, *T)) {
 }
 
 // header codes a signed header. Its hash covers every field, so nothing in it may be ignored.
-func (c *coder) header(h *block.Header) {
+func (c *coder) header(h *block.Header) { c.headerUpTo(h, block.V1) }
+
+// headerUpTo is header for a message that may carry all versions up to one.
+func (c *coder) headerUpTo(h *block.Header, latest block.Version) {
 	c.fixed(h.Producer[:])
 	varint(c, &h.Seq)
 	c.fixed(h.Prev[:])
@@ -174,11 +177,11 @@ func (c *coder) header(h *block.Header) {
 	u8(c, &h.Version)
 	if c.direction == reading {
 		h.Replaces = replaces == 1
-		c.unreadable = c.unreadable || !c.failed && h.Version > block.V1
+		c.unreadable = c.unreadable || !c.failed && h.Version > latest
 	}
 	c.text(&h.Label)
 	c.fixed(h.Sig[:])
-	c.require(replaces <= 1 && h.WellFormed())
+	c.require(replaces <= 1 && (h.WellFormed() || h.IsHint() && latest == block.Hint))
 }
 
 type unsigned interface {

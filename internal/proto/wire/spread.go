@@ -137,7 +137,7 @@ func (m *Manifest) code(c *coder) {
 		m.Proof = new(Proof)
 	}
 	digest := func(c *coder, d *block.Digest) { c.fixed(d[:]) }
-	c.header(&m.Proof.Header)
+	c.headerUpTo(&m.Proof.Header, block.Hint)
 	u16(c, &m.Proof.Stripe)
 	list(c, &m.Proof.Digests, digest)
 	list(c, &m.Proof.Path, digest)

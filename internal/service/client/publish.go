@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -53,6 +54,11 @@ func (c *Client) PublishDraft(ctx context.Context, d larkcast.Draft, wait time.D
 	}
 	deadline := time.Now().Add(wait)
 	id, err := c.tryPublish(ctx, d, wait)
+	return c.retry(ctx, d, deadline, id, err)
+}
+
+// retry takes the outcome of a publish's first try, and makes as many more as it takes to settle it.
+func (c *Client) retry(ctx context.Context, d larkcast.Draft, deadline time.Time, id httpapi.Published, err error) (httpapi.Published, error) {
 	if errors.Is(err, ErrNoNode) || !interrupted(err, deadline) {
 		if d.Retry && !errors.Is(err, ErrNoNode) && !coversEarlierTries(err) {
 			return id, inDoubt(d, id, err)
@@ -116,6 +122,12 @@ func interrupted(err error, deadline time.Time) bool {
 
 // tryPublish sends one request.
 func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Duration) (httpapi.Published, error) {
+	ctx, cancel := context.WithDeadline(ctx, time.Now().Add(wait).Add(patience))
+	defer cancel()
+	return c.postBlock(ctx, queryOf(d, wait), bodyOf(d))
+}
+
+func queryOf(d larkcast.Draft, wait time.Duration) url.Values {
 	query := url.Values{"wait": {wait.String()}, "request": {d.RequestID}}
 	if d.Seq != larkcast.NextSeq {
 		query.Set("seq", strconv.FormatUint(d.Seq, 10))
@@ -135,10 +147,11 @@ func (c *Client) tryPublish(ctx context.Context, d larkcast.Draft, wait time.Dur
 	if d.Retry {
 		query.Set("retry", "true")
 	}
-	ctx, cancel := context.WithDeadline(ctx, time.Now().Add(wait).Add(patience))
-	defer cancel()
-	var id httpapi.Published
-	answer, err := c.openFrom(ctx, http.MethodPost, "/v1/blocks?"+query.Encode(), bodyOf(d))
+	return query
+}
+
+func (c *Client) postBlock(ctx context.Context, query url.Values, body io.Reader) (id httpapi.Published, err error) {
+	answer, err := c.openFrom(ctx, http.MethodPost, "/v1/blocks?"+query.Encode(), body)
 	if err == nil {
 		err = decode(answer, &id)
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/proto/strictjson"
 )
 
@@ -56,18 +57,27 @@ func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
 	if err := checkLength(r, what, limit); err != nil {
 		return nil, err
 	}
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return nil, invalid("a %s is taken as it is sent: send it without the Content-Encoding %q", what, encoding)
-	}
 	body := bytes.NewBuffer(make([]byte, 0, max(0, r.ContentLength)+bytes.MinRead))
-	if n, err := body.ReadFrom(io.LimitReader(r.Body, limit+1)); errors.Is(err, errNoRoom) {
-		return nil, errNoRoom
-	} else if err != nil {
-		return nil, invalid("the %s was cut short: %v", what, err)
-	} else if n > limit {
-		return nil, tooLarge(what, limit)
+	if err := copyBody(body, r, what, limit); err != nil {
+		return nil, err
 	}
 	return body.Bytes(), nil
+}
+
+// copyBody passes on a request's body as it comes. It fails unless that is whole, and holds at most limit bytes.
+func copyBody(to io.Writer, r *http.Request, what string, limit int64) error {
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return invalid("a %s is taken as it is sent: send it without the Content-Encoding %q", what, encoding)
+	}
+	switch n, err := io.Copy(to, io.LimitReader(r.Body, limit+1)); {
+	case errors.Is(err, errNoRoom) || errors.Is(err, larkcast.ErrClosed):
+		return err
+	case n > limit || errors.Is(err, larkcast.ErrTooLarge):
+		return tooLarge(what, limit)
+	case err != nil:
+		return invalid("the %s was cut short: %v", what, err)
+	}
+	return nil
 }
 
 // checkLength judges the size that a request declares.

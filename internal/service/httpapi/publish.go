@@ -75,18 +75,18 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(checkPublishLength(r), a.node.MayPublish(d.Producer)); err != nil {
 		return err
 	}
-	if err := readBlock(r, &d); err != nil {
+	d.Patience = max(cmp.Or(wait, DefaultWait), leastPatience)
+	submit, err := a.readDraft(r, d)
+	if err != nil {
 		return err
 	}
 	client, release := lingering(r)
 	defer release()
 	ctx, cancel := context.WithTimeout(client, wait)
 	defer cancel()
-	d.Patience = max(cmp.Or(wait, DefaultWait), leastPatience)
 	saving, giveUp := context.WithTimeout(client, d.Patience+savingTime)
 	defer giveUp()
-	publication, err := a.node.SubmitDraft(saving, d)
-	d.Body = nil
+	publication, err := submit(saving)
 	r.Body.Close() // waiting for the confirmation takes no memory
 	switch {
 	case errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, larkcast.ErrBusy):
@@ -98,6 +98,32 @@ func (a api) publish(w http.ResponseWriter, r *http.Request) error {
 		return withBlock(err, publication.BlockID)
 	}
 	return reply(w, http.StatusOK, Published{publication.BlockID, publication.Siblings()})
+}
+
+// readDraft reads a request's block, and returns the call that publishes it, which the caller must make.
+func (a api) readDraft(r *http.Request, d larkcast.Draft) (func(context.Context) (*larkcast.Publication, error), error) {
+	streamed, err := strconv.ParseBool(r.Form.Get("stream"))
+	if err != nil && r.Form.Has("stream") {
+		return nil, invalid("stream is true or false")
+	}
+	if !streamed {
+		err = readBlock(r, &d)
+		return func(ctx context.Context) (*larkcast.Publication, error) { return a.node.SubmitDraft(ctx, d) }, err
+	}
+	if r.Form.Has("spans") {
+		return nil, invalid("a streamed block has no spans: give stream or spans")
+	}
+	d.Body, d.NoCopy = make([]byte, 0, max(0, r.ContentLength)), true
+	// Only a broken body abandons the draft, and not a client that closes its side after a whole one.
+	writer, err := a.node.Begin(context.WithoutCancel(r.Context()), d)
+	if err != nil {
+		return nil, err
+	}
+	if err := copyBody(writer, r, "block", larkcast.MaxBlockSize); err != nil {
+		writer.Abandon()
+		return nil, err
+	}
+	return writer.Seal, nil
 }
 
 // withBlock returns the problem of a block that is saved and not confirmed.

@@ -29,15 +29,16 @@ const (
 type Finder struct {
 	env     *env.Env
 	pool    listing.Pool // or nil
+	hints   Hints        // or nil
 	lookups int
 	// peak is the most of a block's listed transactions that the node has lacked of late, or negative before the first.
 	peak  float64
 	holds wire.Holding
 }
 
-// NewFinder returns the Finder of a pool, which may be nil.
-func NewFinder(e *env.Env, pool listing.Pool) *Finder {
-	f := &Finder{env: e, pool: pool, peak: -1}
+// NewFinder returns the Finder of a pool and of hints. Either may be nil.
+func NewFinder(e *env.Env, pool listing.Pool, hints Hints) *Finder {
+	f := &Finder{env: e, pool: pool, hints: hints, peak: -1}
 	if pool != nil {
 		f.holds = wire.HoldsNone
 	}

@@ -11,7 +11,7 @@ import (
 var outline = &wire.Outline{Least: 100, Unpooled: 1100}
 
 func TestANodeExpectsAtLeastWhatItLastNeededAndSeldomSaysSo(t *testing.T) {
-	f := known.NewFinder(nil, struct{ listing.Pool }{})
+	f := known.NewFinder(nil, struct{ listing.Pool }{}, nil)
 	for i, step := range []struct {
 		needs int
 		news  bool
@@ -29,7 +29,7 @@ func TestANodeExpectsAtLeastWhatItLastNeededAndSeldomSaysSo(t *testing.T) {
 }
 
 func TestANodeWithNoPoolExpectsEverything(t *testing.T) {
-	f := known.NewFinder(nil, nil)
+	f := known.NewFinder(nil, nil, nil)
 	if f.Learn(outline, 150) || known.Expected(outline, f.Holds()) != 1100 || known.Reads(outline, f.Holds(), 1100) {
 		t.Errorf("its holding is %d", f.Holds())
 	}

@@ -19,12 +19,13 @@ type Search struct {
 	layout  block.Layout // of the list
 	pieces  []*wire.ListPiece
 	missing int
-	found   func(*shred.Known) // nil if no lookup is to begin
+	found   func(held *shred.Known, needs int) // nil if no lookup is to begin
+	hinted  *hinted
 }
 
-// Search begins on an outline that fits its header and is signed. Unless it is nil, found is called once at most,
-// with what the node holds of the body.
-func (f *Finder) Search(h *block.Header, o *wire.Outline, found func(*shred.Known)) *Search {
+// Search begins on an outline that fits its header and is signed. Unless it is nil, found is called with what the node
+// holds of the body and the parity shreds that it needs, and again while hints arrive.
+func (f *Finder) Search(h *block.Header, o *wire.Outline, found func(held *shred.Known, needs int)) *Search {
 	l := listing.LayoutOf(o)
 	return &Search{Outline: o, Began: env.Never, finder: f, header: h, layout: l, pieces: make([]*wire.ListPiece, l.Total), missing: l.Data, found: found}
 }
@@ -72,15 +73,18 @@ func (s *Search) Add(p *wire.ListPiece) {
 // Shed lets go of the pieces, and of the lookup if it has not begun.
 func (s *Search) Shed() {
 	clear(s.pieces)
-	s.found = nil
+	s.found, s.hinted = nil, nil
 }
 
 func (s *Search) lookUp() {
 	f, h, l, found := s.finder, s.header, s.layout, s.found
-	if f.lookups == maxLookups {
+	pool, hasHints := f.pool, f.hints != nil && int(s.Outline.Unpooled) < h.Layout().Data
+	if s.Outline.Least == s.Outline.Unpooled {
+		pool = nil // it has nothing to add
+	}
+	if pool != nil && f.lookups >= maxLookups {
 		f.env.Count("drop_list_pool_busy")
-		found(shred.Know(h.Layout(), nil))
-		return
+		pool = nil
 	}
 	pieces := make([][]byte, l.Total)
 	for i, p := range s.pieces {
@@ -89,6 +93,7 @@ func (s *Search) lookUp() {
 		}
 	}
 	var (
+		list *listing.List
 		held *shred.Known
 		err  error
 	)
@@ -96,12 +101,9 @@ func (s *Search) lookUp() {
 	f.env.Start(env.Job{
 		Work: env.Lookup, Units: l.Size,
 		Run: func() {
-			var (
-				list  *listing.List
-				spans []shred.Span
-			)
-			if list, err = listing.Parse(shred.Decode(l, pieces), h.Hash, int(h.Size)); err == nil && f.pool != nil {
-				spans = list.Match(f.pool)
+			var spans []shred.Span
+			if list, err = listing.Parse(shred.Decode(l, pieces), h.Hash, int(h.Size)); err == nil && pool != nil {
+				spans = list.Match(pool)
 			}
 			held = shred.Know(h.Layout(), spans)
 		},
@@ -109,7 +111,12 @@ func (s *Search) lookUp() {
 			if f.lookups--; err != nil {
 				f.env.Count("drop_bad_list")
 			}
-			found(held)
+			if err == nil && hasHints && s.found != nil {
+				s.hinted = &hinted{list, held.Spans}
+				s.findHints()
+			} else {
+				found(held, held.Holes.Parity())
+			}
 		},
 	})
 }

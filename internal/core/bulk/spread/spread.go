@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
+	"github.com/larkcast/larkcast/internal/core/bulk/known"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
 	"github.com/larkcast/larkcast/internal/env"
@@ -20,6 +21,8 @@ import (
 type Strategy interface {
 	// Originate starts the push of this node's own block, which is already on disk. list is nil, or has its outline signed.
 	Originate(h *block.Header, coded *shred.Coded, list *listing.Coded)
+	// MayList reports whether Originate would push a list, without which hints are of little use.
+	MayList() bool
 	// Resume goes on with a push that a restart cut short age after it began. The given stripes have spread.
 	// It reports false if the upload bound has no room for that. Call it once at most for a block, in all runs together.
 	Resume(h *block.Header, coded *shred.Coded, spread wire.Stripes, age time.Duration) bool
@@ -74,6 +77,7 @@ type Parts struct {
 	Uplink       uplink.Sender
 	Ledger       Ledger
 	Pool         listing.Pool // or nil
+	Hints        known.Hints  // or nil
 	// Behind, if set, reports whether missed blocks are waiting for the downlink, so that any surplus delays them.
 	Behind func() bool
 	// Handed is called when this node takes on a larger subtree of a block than it had before.

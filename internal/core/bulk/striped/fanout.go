@@ -106,7 +106,7 @@ func (f *flight) plan() *fanOut {
 	pushed, beta := f.meanPushed(), float64(f.header.Beta)
 	size := float64(max(f.layout.Size, block.LeastCounted))
 	all := float64(len(neighbours) * pushed * f.stripeBytes())
-	bound, detour := usableBound*beta*size*float64(f.router.Buckets(f.Table.Depth())), f.farRoundTrips(0.5)
+	bound, detour := usableBound*f.boundShare()*beta*size*float64(f.router.Buckets(f.Table.Depth())), f.farRoundTrips(0.5)
 	try := func(step int) (inTime, spread bool) {
 		f.fan.time = time.Duration(step) * planStep
 		left, relays := all, min(working, float64(pushed))

@@ -32,12 +32,14 @@ type listed struct {
 	sure bool
 	// unaided says that the node was done before any top-up or pull was due.
 	unaided bool
+	// hinted is how many of the block's bytes this node had seen as hints when the flight began.
+	hinted int
 }
 
 func readsLists(p *peer.Peer) bool { return p.Abilities.Reads(wire.TypeListPiece) }
 
-// mayList reports whether enough of the network reads lists to relay a block for all of it.
-func (n *node) mayList() bool {
+// MayList reports whether enough of the network reads lists to relay a block for all of it.
+func (n *node) MayList() bool {
 	contacts, older := n.Table.Within(ident.Subtree{}), 0
 	for _, p := range contacts {
 		if !readsLists(p) {
@@ -47,8 +49,11 @@ func (n *node) mayList() bool {
 	return 4*older <= len(contacts)
 }
 
-// inStep reports whether a peer knows the order of this push. One that does not is only a leaf, where there is a choice.
-func (f *flight) inStep(p *peer.Peer) bool { return f.list == nil || readsLists(p) }
+// inStep reports whether a peer knows the order of this push. One that does not is only a leaf, where there is a choice,
+// and has no part in the push of a hint.
+func (f *flight) inStep(p *peer.Peer) bool {
+	return f.list == nil && f.header.Version != block.Hint || readsLists(p)
+}
 
 // indexOf returns a stripe's place in the order of the push.
 func (f *flight) indexOf(number int) int {
@@ -210,14 +215,14 @@ func (s *strategy) onListPiece(m *wire.ListPiece) {
 	f.list.Add(m)
 }
 
-// onFound takes what the node holds of the body.
-func (f *flight) onFound(held *shred.Known) {
+// onFound takes what the node holds of the body, and how many shreds it needs.
+func (f *flight) onFound(held *shred.Known, needs int) {
 	if f.over {
 		return
 	}
-	if f.parts.Know(held); !f.sure {
+	if f.parts.Know(held); !f.sure || needs > f.asked {
 		f.sure = true
-		f.need(held.Holes.Parity())
+		f.need(needs)
 	}
 }
 
@@ -245,6 +250,9 @@ func (f *flight) need(shreds int) (short bool) {
 
 // doWithout asks for the whole block if a push has ended and the pool is slow to answer. It reports whether the push is worth waiting for.
 func (f *flight) doWithout() bool {
+	if f.list != nil && f.list.AwaitsHints() {
+		return true
+	}
 	if f.list == nil || f.sure || f.list.Began == env.Never {
 		return false
 	}

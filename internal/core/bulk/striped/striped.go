@@ -51,7 +51,7 @@ type strategy struct {
 func New(p spread.Parts) spread.Strategy {
 	id := p.Self.ID()
 	n := &node{Parts: p, id: id, router: route.New(id, p.Table), advisor: newAdvisor(), started: p.Env.Now(), forgotten: map[ident.Key]uint64{}}
-	n.finder = known.NewFinder(p.Env, p.Pool)
+	n.finder = known.NewFinder(p.Env, p.Pool, p.Hints)
 	s := &strategy{node: n, flights: map[block.Ref]*flight{}}
 	s.queue.timer = p.Env.NewTimer(s.reviewQueue)
 	return s

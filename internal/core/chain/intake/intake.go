@@ -40,6 +40,7 @@ type Wants struct {
 	backlogs      logs.Slot[backlog]
 	announcements announcements
 	validation    validation
+	hints         hintJudge
 }
 
 // New returns a Wants that awaits nothing. application, if set, judges the genuine headers that peers send.

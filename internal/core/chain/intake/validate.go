@@ -95,6 +95,7 @@ func (ws *Wants) postpone(w *Want) {
 }
 
 func (ws *Wants) reconsider() {
+	ws.reconsiderHints()
 	v := &ws.validation
 	v.deferred = slices.DeleteFunc(v.deferred, func(w *Want) bool {
 		if ws.byRef[w.Ref] != w {

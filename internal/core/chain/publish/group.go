@@ -47,7 +47,7 @@ func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
 		before := group[i].header
 		seq := before.Seq + 1
 		numbered := (d.Number == nil || d.asked == seq) && (d.Seq == 0 || d.Seq == seq)
-		if !numbered || seq != l.Top+uint64(i)+2 || ks.signed(p, l, d) != nil || ks.spendRate(p, l, d) != nil {
+		if !numbered || seq != l.Top+uint64(i)+2 || ks.signed(p, l, d) != nil || ks.spendRate(p, l, d, seq) != nil {
 			return group[:i+1]
 		}
 		d.header = p.headerOf(d, seq, before.Hash, before.Lineage())
@@ -86,7 +86,7 @@ func (ks *Keys) letOut(p *publisher, l *logs.Log, d *draft, body *shred.Body) {
 		p.last = h
 	}
 	p.topAtPublish = max(l.Top, h.Seq)
-	ks.unsent += pushCopies * float64(len(d.Body))
+	ks.unsent += pushCopies * float64(d.unhinted(h.Seq))
 	ks.wants.StopFetching(h.Ref())
 	if body == nil {
 		body = &shred.Body{Tree: d.shreds.Tree, Bytes: d.Body}

@@ -18,6 +18,9 @@ func (ks *Keys) signWithOutline(p *publisher, d *draft, done func(block.Signatur
 			done(sig, err)
 		}
 	}
+	if len(d.hints) > 0 && d.header.Seq != d.ahead.seq {
+		d.list = nil // nobody would look for its hints under this number
+	}
 	if list := d.list; list != nil {
 		open++
 		p.Sign(ks.node.Env, ks.node.Suite, listing.Signed(&list.Outline, d.header), func(outlineSig block.Signature, refusal error) {

@@ -88,8 +88,11 @@ func (ks *Keys) Connect(
 // publisher is one signing key.
 type publisher struct {
 	signer.Signer
-	drafts    []*draft // in order of their calls, which is the order of their numbers
-	abandoned int      // calls of the signer that timed out and have not returned
+	drafts    []*draft         // in order of their calls, which is the order of their numbers
+	building  []*Building      // in order of their calls
+	hinting   int              // hints that are being coded or signed
+	sent      limits.Allowance // by all hints, and the rest of each block
+	abandoned int              // calls of the signer that timed out and have not returned
 	rate      limits.Allowance
 	last      *block.Header   // the last block that this run published
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore

@@ -1,0 +1,35 @@
+package limits
+
+import (
+	"time"
+
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
+	"github.com/larkcast/larkcast/internal/env"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/network"
+)
+
+// A hint uses its key's rate of bytes, and not that of blocks. Its block then pays only for the rest.
+
+func priceOfHints(bytes int, limits network.Limits) Allowance {
+	return Allowance{bytes: Price(uint32(bytes), limits).bytes}
+}
+
+// AfterBytes is After for bytes that are no block.
+func (a Allowance) AfterBytes(now env.Time, bytes int, limits network.Limits, burst time.Duration) (Allowance, bool) {
+	a = a.since(now).plus(priceOfHints(bytes, limits))
+	return a, a.within(now, limits, burst)
+}
+
+// QuoteHint returns a producer's usage after a hint, for Commit, and whether the node may relay it.
+func (lm *Limiter) QuoteHint(l *logs.Log, h *block.Header) (u Usage, ok bool) {
+	u = *lm.usages.Of(l)
+	u.pushed, ok = u.pushed.AfterBytes(lm.node.Now(), int(h.Size), lm.node.Network.Limits, LiveBurst)
+	return u, ok
+}
+
+// RefundHints gives back what was charged for hints that have turned out to be in a block.
+func (lm *Limiter) RefundHints(l *logs.Log, bytes int) {
+	u := lm.usages.Of(l)
+	u.pushed = u.pushed.minus(priceOfHints(bytes, lm.node.Network.Limits))
+}

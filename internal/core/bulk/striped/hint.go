@@ -1,22 +1,25 @@
 package striped
 
-import "github.com/larkcast/larkcast/internal/core/mesh/uplink"
+import (
+	"slices"
 
-// giveWay leaves out of a new hint the members whose downlinks a block's push will fill for a while yet, or whose Done is
-// overdue. The hint would delay that block, and its own can bring the same bytes later.
+	"github.com/larkcast/larkcast/internal/core/mesh/uplink"
+)
+
+// giveWay leaves out of a new hint the members whose downlinks are needed for blocks: a push will fill them for a while
+// yet, or they have said that they are behind. The hint's own block can bring the same bytes later.
 func (s *strategy) giveWay(hint *flight) {
-	for _, f := range s.order {
-		if f.header.IsHint() {
-			continue
-		}
-		for _, p := range s.neighbours() {
-			m := f.member(p)
-			age := s.Env.Now() - f.first
-			filling, overdue := uplink.Duration(m.limit*f.stripeBytes(), downlink(p)) > age+stall, m.pushed && age > settle
-			if m.lacks() && (filling || overdue) {
-				s.Env.Count("hints_withheld")
-				hint.member(p).done, hint.member(p).declined = true, true
+	for _, p := range s.neighbours() {
+		fills := func(f *flight) bool {
+			if f.header.IsHint() {
+				return false
 			}
+			m := f.member(p)
+			return m.lacks() && f.first+uplink.Duration(m.limit*f.stripeBytes(), downlink(p)) > s.Env.Now()+stall
+		}
+		if m := hint.member(p); m.bare || slices.ContainsFunc(s.order, fills) {
+			s.Env.Count("hints_withheld")
+			m.done, m.declined = true, true
 		}
 	}
 }

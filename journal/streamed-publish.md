@@ -1,0 +1,49 @@
+# A streamed publish
+
+## The problem and the roofline
+
+A DSL line needs 1 s for 6 MB and 2 s for 12 MB, so a plain publish has a p95 of 1.27 s and 2.44 s. A builder that appends has most of
+those bytes long before its slot. What must follow the seal, at the simulator's prices for 6 and 12 MB: coding 27 and 54 ms, the producer's
+sync 15 and 26, a push of a few stripes about 170, the rebuild 25 and 50, and the receiver's sync 15 and 26. That is about 0.25 s and 0.33 s.
+
+## The design
+
+Bytes leave as [hints](../docs/protocol/hints.md), and the seal is an ordinary block whose list names them.
+
+| decision | why, and what was not chosen |
+| --- | --- |
+| A hint is a header of another version | The push, the pull and the server move it unchanged. It is never `WellFormed`, so no store or log takes one. |
+| It names the number that its block should get | That bounds replays, and says when to free it. If the block gets another number, it goes out plain. |
+| Hints are cut by time | The final size is unknown. A file that is written at once sends none, and is a plain publish. |
+| The bound is split three to one, statically | A record of what hints have spent would be lost in a restart. A plain block after an abandoned draft has a smaller bound. |
+| Refunds compare bytes | By number alone, a key could send junk hints and then a block, at twice its rate. |
+| A judge must ask to see unsealed blocks | One that remembers the first hash of a height would reject the true block. Not asking it would relay what it forbids. |
+
+## Each choice alone
+
+Simulated, `streamed` with 300 nodes, no votes, seed 1 and three blocks of 6 MB. Each row changes the first.
+
+| | p95, s | upload | sends a second |
+| --- | --- | --- | --- |
+| Every 250 ms, 16 data stripes, two thirds of the bound | 0.330 | 1.57 | 142 |
+| 32 data stripes | 0.315 | 1.53 | 148 |
+| 64, as a block has | 0.335 | 1.69 | 254 |
+| 85% of the bound | 0.319 | 1.55 | 135 |
+| The last bytes go with the block, not as a hint | 0.342 | 1.58 | 136 |
+| Every 400 ms | 0.328 | 1.52 | 121 |
+| Every 700 ms | 0.355 | 1.42 | 107 |
+
+We chose 300 ms, 32 stripes and three quarters.
+
+## What failed
+
+- The first upload was 1.23, which was too good. The first measured block's hints leave before measuring starts. The checker now adds them.
+- A late Need for a flight that had shed its shreds crashed relays, and a block that was wholly known could not be rebuilt with no shred. Hints made both common.
+- 12 MB every 3 s take about 85% of a DSL line. When a plain block is followed by a streamed one, the line must carry both in one interval.
+  With a plain first block at a cold start, the checker found 30 late arrivals. Keeping the shreds of unfinished hints, together with a leaner push to nodes that are behind, left 5.
+  Withholding hints from members whose downlink a block fills left 3.
+- Withholding them also from members whose Done is overdue left the same 3, and took the p95 from 0.57 s to 2.06 s: DSL nodes then never got back to hints.
+
+## Not built
+
+The parity depends on the final size, so it cannot be coded early. The body could be written to disk early, on both sides, and its shreds hashed. Only its SHA-256 is.

@@ -41,7 +41,7 @@ We chose 300 ms, 32 stripes and three quarters.
 - A late Need for a flight that had shed its shreds crashed relays, and a block that was wholly known could not be rebuilt with no shred. Hints made both common.
 - 12 MB every 3 s take about 85% of a DSL line. When a plain block is followed by a streamed one, the line must carry both in one interval.
   With a plain first block at a cold start, the checker found 30 late arrivals. Keeping the shreds of unfinished hints, together with a leaner push to nodes that are behind, left 5.
-  Withholding hints from members whose downlink a block fills left 3.
+  Withholding hints from members whose downlink a block fills left 3, and from those that are behind too 1, of 10.5 s. That is open.
 - Withholding them also from members whose Done is overdue left the same 3, and took the p95 from 0.57 s to 2.06 s: DSL nodes then never got back to hints.
 
 ## Not built

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/bulk/hints"
 	"github.com/larkcast/larkcast/internal/core/bulk/latency"
 	"github.com/larkcast/larkcast/internal/core/bulk/spread"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
@@ -44,7 +45,7 @@ func pendingPush(shreds int) *judgedPush {
 	manifest := &wire.Manifest{Proof: new(wire.Proof)}
 	p := &judgedPush{verdict: spread.Pending, ref: manifest.Proof.Header.Ref()}
 	e := env.New([32]byte{}, 0, time.Unix(0, 0), slog.New(slog.DiscardHandler), nil)
-	p.mover = &Mover{env: e, owner: p, strategy: p, meter: latency.NewMeter(e)}
+	p.mover = &Mover{hints: new(hints.Store), env: e, owner: p, strategy: p, meter: latency.NewMeter(e)}
 	p.mover.held = heldPushes{env: e, handle: p.mover.push, byRef: map[block.Ref]*heldPush{}}
 	p.mover.handle(&p.from, manifest, 0)
 	shred := &wire.Shred{Block: p.ref, Data: []byte{0}}

@@ -47,3 +47,8 @@ We chose 300 ms, 32 stripes and three quarters.
 ## Not built
 
 The parity depends on the final size, so it cannot be coded early. The body could be written to disk early, on both sides, and its shreds hashed. Only its SHA-256 is.
+
+## The result
+
+Simulated, `streamed` with 2,000 nodes, no votes, three blocks and seed 25001, which was not used for tuning: 6 MB have a p95 of 0.341 s and an
+upload of 1.48, and 12 MB 0.419 s and 1.34.

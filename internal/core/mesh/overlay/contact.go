@@ -15,6 +15,9 @@ import (
 const (
 	maxSessions     = 2048
 	crowdedSessions = maxSessions * 3 / 4
+	// The last newSessions that were admitted are the last to be closed for room. More give each of a crowd longer
+	// to be served, and let a flood displace more of the sessions that peers keep.
+	newSessions = maxSessions - crowdedSessions
 
 	// A session that neither end keeps is closed once it is idle, and after lingerFor in any case.
 	idleAfter = 4 * time.Second
@@ -54,6 +57,7 @@ type contact struct {
 	advertised     advertisement
 	subnet         session.Subnet
 	speed, luck    float32 // see score.go
+	serial         uint64  // how many sessions were opened before it
 	opened         env.Time
 	kept           env.Time // when either end was last seen to keep it
 	held           env.Time // until when a service needs it
@@ -122,7 +126,8 @@ func (h host) Admit(id ident.ID, addr netip.AddrPort, earlier *session.Session) 
 
 func (h host) Opened(s *session.Session, dialed bool) {
 	c, now := contactOf(&s.Peer), h.env.Now()
-	c.dialed = dialed
+	c.dialed, c.serial = dialed, h.roster.opened
+	h.roster.opened++
 	h.roster.insert(c.ID.Top(), c)
 	if now < h.roster.avoided[c.ID.Top()] { // a new session does not clear a record
 		c.Blame(now)
@@ -178,18 +183,24 @@ func (o *Overlay) displace(c *contact) bool {
 
 // makeRoom closes the session that is least missed: the oldest that neither end keeps, or else the
 // youngest that only the peer or a service keeps. The table's own are never closed.
+//
+// New sessions go last, and in order. Otherwise each of a crowd would displace the one before it unserved, which would call again.
 func (o *Overlay) makeRoom() bool {
-	var idle, young *contact
+	var idle, young, fresh *contact
 	for _, c := range o.roster.items {
 		switch kept := c.flags.Has(wire.Keep) || o.env.Now() < c.held; {
 		case c.chosen || o.private(c):
-		case !kept && (idle == nil || c.opened < idle.opened):
+		case o.roster.opened-c.serial <= newSessions:
+			if fresh == nil || c.serial < fresh.serial {
+				fresh = c
+			}
+		case !kept && (idle == nil || c.serial < idle.serial):
 			idle = c
-		case kept && (young == nil || c.opened > young.opened):
+		case kept && (young == nil || c.serial > young.serial):
 			young = c
 		}
 	}
-	return o.displace(cmp.Or(idle, young))
+	return o.displace(cmp.Or(idle, young, fresh))
 }
 
 // unwanted reports whether neither end has a use for a session.

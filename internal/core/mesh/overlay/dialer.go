@@ -25,6 +25,10 @@ const (
 	eagerFor, eagerHellos = 30 * time.Second, 6
 )
 
+// busyBackoff is the pause between dials to a bootstrap node that has more callers than it can answer. Longer
+// ones spare it more Hellos, and leave it idle for longer once the crowd has gone.
+var busyBackoff = env.Backoff{First: time.Second, Last: 4 * time.Second}
+
 // dialerHost is what a dialer needs from the rest of the overlay.
 type dialerHost interface {
 	// alone reports whether the node has nobody who could lead it to the rest of the network.
@@ -97,6 +101,24 @@ type seed struct {
 	foreign       bool // the node that last answered is of another network
 	// keySince is when the dial began that first found key here, and answered is when the last one did find it.
 	keySince, answered env.Time
+	// pause is zero unless the node here is taken to be overloaded. busyAt is when it last showed that.
+	pause               time.Duration
+	busyAt, pausedUntil env.Time
+}
+
+// backOff sets the pause after a dial. An overloaded node drops most Hellos unread, so its silence counts as overload for a while.
+func (s *seed) backOff(e *env.Env, err error) {
+	now := e.Now()
+	switch {
+	case errors.Is(err, session.ErrBusy):
+		s.pause, s.busyAt = busyBackoff.Next(s.pause), now
+	case errors.Is(err, session.ErrSilent) && s.pause > 0 && now-s.busyAt < eagerFor:
+		s.pause = busyBackoff.Next(s.pause)
+	default:
+		s.pause = 0
+		return
+	}
+	s.pausedUntil = now + around(e, s.pause)
 }
 
 // noteAnswer notes which node has answered a dial.
@@ -142,7 +164,7 @@ func (d *dialer) seekPeers() {
 	for _, s := range d.seeds {
 		// A first node that lost its disk learns of its peers only from their calls, and waits only seconds
 		// after the first. So the calls must be too many for a short burst of loss to take them all.
-		if alone && s.dialing {
+		if alone && s.dialing && s.pause == 0 {
 			d.transport.sessions.Insist(s.addr)
 			for i := 1; i < eagerHellos && now-d.started < eagerFor; i++ {
 				d.env.After(tickPeriod*time.Duration(i)/eagerHellos, func() { d.transport.sessions.Insist(s.addr) })
@@ -150,7 +172,8 @@ func (d *dialer) seekPeers() {
 		}
 		// A router that forwards a port may not let the node dial itself through it.
 		s.self = s.self || s.addr == d.reach.endpoint.configured
-		if c := d.contactAt(s); free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && (alone || now >= s.next) {
+		due := now >= s.pausedUntil && (alone || now >= s.next)
+		if c := d.contactAt(s); free > 0 && !s.self && !s.dialing && (c == nil || c.silent()) && due {
 			free--
 			d.dialSeed(s)
 		}
@@ -185,6 +208,7 @@ func (d *dialer) dialSeed(s *seed) {
 	s.tried = d.env.Now() + 1
 	s.dialing = d.transport.sessions.Dial(s.addr, session.Attempts-1, func(found *session.Session, err error) {
 		s.dialing = false
+		s.backOff(d.env, err)
 		s.next = d.env.Now() + around(d.env, seedRetry*time.Duration(d.table.depth))
 		switch {
 		case err == nil:

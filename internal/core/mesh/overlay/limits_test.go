@@ -35,6 +35,7 @@ func (n *testNet) crowd(count int, over time.Duration, addr func(int) netip.Addr
 }
 
 func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
+	const bytesEach = 4000 // sent to each identity, in the mean
 	n := newNet(t)
 	n.bootstrap = []netip.AddrPort{publicAddr(1, 1)}
 	for i := range 30 {
@@ -55,7 +56,7 @@ func TestThousandsOfIdentitiesFromOneSubnetGetABoundedShare(t *testing.T) {
 	if t.Logf("memory grew from %d KB to %d KB", before>>10, after>>10); after > 1<<20 {
 		t.Error("that is over a megabyte")
 	}
-	if s.Contacts > len(honest)+subnetPlaces || s.Sessions > len(honest)+maxSubnetSessions || target.Depth() != 0 || target.bytes > sent {
+	if s.Contacts > len(honest)+subnetPlaces || s.Sessions > len(honest)+maxSubnetSessions || target.Depth() != 0 || target.bytes > 2000*bytesEach {
 		t.Errorf("the crowd took too much: %+v", s)
 	}
 	for _, node := range honest[1:] {

@@ -21,6 +21,7 @@ type roster struct {
 	sorted[*contact]
 	env    *env.Env
 	byAddr map[netip.AddrPort]*contact
+	opened uint64 // sessions so far
 	// exempt is the node's own public subnet while it is most of the network, and otherwise zero.
 	exempt  session.Subnet
 	avoided map[uint64]env.Time // until when, by leading ID bits

@@ -3,6 +3,7 @@ package session
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -32,6 +33,8 @@ var (
 	ErrTwin    = errors.New("another node runs there with this node's key")
 	ErrForeign = errors.New("the node there is of another network or protocol version")
 	ErrRefused = errors.New("too many sessions, or the node there is banned")
+	// ErrBusy is the ErrSilent of a node that has sent a Cookie, and so has more callers than it can answer.
+	ErrBusy = fmt.Errorf("%w but a cookie", ErrSilent)
 )
 
 // dial is a handshake that this node started and that has had no Welcome.
@@ -92,8 +95,9 @@ func (l *Layer) dial(addr netip.AddrPort, attempts int, public bool, done func(*
 }
 
 // Insist repeats the Hello of a dial that has sent its last and is still waiting. The dial ends no later for it.
+// After a Cookie it does nothing: the silence is then overload, and no loss.
 func (l *Layer) Insist(addr netip.AddrPort) {
-	if d := l.dials[wire.Canonical(addr)]; d != nil && d.attempts == 0 {
+	if d := l.dials[wire.Canonical(addr)]; d != nil && d.attempts == 0 && d.cookies == 0 {
 		d.sent = l.env.Now()
 		l.sendPacket(d.addr, d.hello)
 	}
@@ -101,7 +105,11 @@ func (l *Layer) Insist(addr netip.AddrPort) {
 
 func (l *Layer) sendHello(d *dial) {
 	if d.attempts == 0 {
-		l.endDial(d, nil, ErrSilent)
+		err := ErrSilent
+		if d.cookies > 0 {
+			err = ErrBusy
+		}
+		l.endDial(d, nil, err)
 		return
 	}
 	if d.attempts--; d.attempts == 0 {

@@ -36,3 +36,18 @@ The low limit fills ordinary nodes too, so the last two columns overstate what a
 The costs: a node that is alone calls a bootstrap node that was overloaded in the last 30 s only every 7 s or so. And a flood can displace 512 sessions that only the peer keeps, where it displaced one.
 
 What is left: the first 39,000 drops come within 4 s, before most callers have had a Cookie. The bootstrap node is still ready last, since it asks every caller for its blocks, on a share of a full machine.
+
+## A crowd of failures
+
+Simulated: `larkspur --nodes 1000 --per-machine 20` for 27 s, on one seed. At 4 s, 8% of the nodes lose power for 5 s, and 8% are cut off for 15 s.
+
+The other nodes' blocks were late, and pings were a third of all sends. When five contacts fall silent a node probes its whole table, and in a mass failure every node does so in the same second.
+Now a table's probe is spread over 25 ms for each session beyond 50, and 10 s at most. A peer that misses an answer is still pinged at once.
+
+| | block p95 | p99 | nodes over 1.5 s | pings and pongs a second | votes that a restarted node never got, as violations | arrivals over 10 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| all at once | 1.35 s | 1.93 s | 246 | 53 | 73 | 2 |
+| **spread** | 1.10 s | 1.42 s | 58 | 48 | 17 | 2 |
+
+So promises 2 and 5 are still broken there. The two late arrivals took 10.05 and 10.07 s. In a run before the change, the late restarted nodes saved their first block 7 s after their start, and their machines were full.
+Our reading is that the handshakes with all their old peers take that time. With 600 nodes that have a core each, and kills in place of the power loss, every promise was kept.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/proto/ident"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -72,5 +73,29 @@ func TestAFullNodeGivesEachOfACrowdTimeToBeServed(t *testing.T) {
 		if slices.ContainsFunc(callers[:oldest], gone) {
 			t.Errorf("%s: the crowd has displaced more than its share of the sessions that peers keep", name)
 		}
+	}
+}
+
+func TestALargeTableIsProbedWithoutABurst(t *testing.T) {
+	n := settledNet(t, 250)
+	node := n.nodes[len(n.nodes)-1]
+	for _, other := range n.nodes {
+		if len(other.table.items) > len(node.table.items) {
+			node = other
+		}
+	}
+	began, contacts, most := node.env.Now(), slices.Clone(node.table.items), 0
+	node.live.probeTable(func(*contact) bool { return true })
+	for range alarmFor/time.Second + 2 {
+		node.packets = 0
+		node.flush()
+		n.run(time.Second)
+		most = max(most, node.packets)
+	}
+	if t.Logf("%d packets in a second, for %d contacts", most, len(contacts)); most > len(contacts)/2 {
+		t.Error("that is a burst")
+	}
+	if slices.ContainsFunc(contacts, func(p *peer.Peer) bool { return p.Heard < began && !p.Gone }) {
+		t.Error("a contact was not probed")
 	}
 }

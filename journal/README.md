@@ -33,6 +33,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [store-packages](store-packages.md) | splitting the store into parts that own their state |
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
+| [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [every version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [pending-predecessors](pending-predecessors.md) | why a replica at a checkpoint fetches unconfirmed blocks below it |

@@ -98,8 +98,9 @@ Two more faults have only been seen on 25 machines: the storm that delays blocks
   and whose disk took 1.1 s to sync. So promises 2 and 5 were broken. One run cannot say whether the release would have done better there.
 - **The simulator flattered the storm:** it had 1.45 to 1.85 s. The processors were only 68% busy in the mean. On one machine the tunnel's two processes and the lab's own
   took half a core each, and the kernel a quarter of all. Recovery still served 20 million votes, and 19 million came twice.
-- **The join nearly failed.** Under 1% of the nodes were ready 50 s after the first start. Three bootstrap nodes dropped 760,000 datagrams in the kernel and 190,000 handshakes by rate,
-  and were ready last, after 66 s. The release dropped none and 3,800.
+- **The large run began late, by our mistake.** Its commands reached the machines about 38 s after the start time, so all 10,000 nodes started within two seconds, not over 40.
+  Three bootstrap nodes dropped 760,000 datagrams in the kernel and were ready last, 27 s later, when the warm-up had begun. We first took that for a regression.
+  It shows [what a crowd does](crowds.md), and says nothing about the release, whose joins were spread. It may also have lengthened this run's tail.
 - Five arrivals at restarted DSL nodes took 10 to 12 s in `fast-chain-faults`, as simulated.
 
 ## The storm again

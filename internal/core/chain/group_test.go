@@ -68,6 +68,22 @@ func TestWaitingDraftsShareTheirSyncsAndKeepTheirOrder(t *testing.T) {
 	n.wantOneChain(blocks)
 }
 
+func TestPeersSaveHalfOfABurstWhileTheProducerSavesTheRest(t *testing.T) {
+	t.Parallel()
+	const blocks = 64
+	w := newWorld(t, 4, 1)
+	n := w.nodes[0]
+	w.run(2 * time.Second)
+	n.sync = time.Second
+	reports := n.burst(blocks, nil)
+	w.confirm(reports[blocks/2])
+	if !unanswered(reports[blocks-1]) {
+		t.Error("no block of the burst left before the last was saved")
+	}
+	w.confirm(reports[blocks-1])
+	n.wantOneChain(blocks)
+}
+
 func TestAFailedSyncFailsEveryBlockOfItsGroupAndUsesNoNumber(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 1)

@@ -18,13 +18,20 @@ import (
 // groupBytes bounds a group of several drafts. More saves few syncs, and makes the first wait for the writing of the rest.
 const groupBytes = 1 << 20
 
+// smallGroup blocks take less time to send and check than a slow disk takes to sync, so splitting them gains nothing.
+const smallGroup = 16
+
 // group returns a key's first draft, and those behind it that nothing would refuse or hold as its next blocks.
+//
+// A large group is at most half of the key's unconfirmed blocks. Callers that await their answers would otherwise all move as
+// one group, and this node's disk, the links and the peers' disks would take turns where they can work at once.
 //
 // A signer that is called takes one block at a time. It may keep a record, and then each number that it has signed for
 // a save that failed would need a replacement.
 func (ks *Keys) group(p *publisher) []*draft {
 	n, bytes, rate := 0, 0, p.rate
-	for ; n < len(p.drafts); n++ {
+	half := (len(p.drafts) + len(p.pending) + 1) / 2
+	for ; n < min(len(p.drafts), max(half, smallGroup)); n++ {
 		d, within := p.drafts[n], true
 		if d.state != signed { // which has been charged
 			rate, within = rate.After(ks.node.Now(), uint32(len(d.Body)), ks.node.Network.Limits, limits.OwnBurst)

@@ -211,6 +211,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `starved-ask-later` | `fd06ee7` | [starved](starved.md) |
 | `one-shard-a-worker`, `one-lookahead-for-all` | `f55caad` | [simulator](simulator.md) |
 | `send-on-a-second-goroutine` | `daa767f` | [cpu-roofline](cpu-roofline.md) |
+| `deal-what-is-asked` | `558eb3d8` | [group-commit](group-commit.md) |
 | `write-behind-the-owner` | `eeb6b446` | [large-publish](large-publish.md) |
 | `reserve-the-heap` | `7d124c1` | [cpu-roofline](cpu-roofline.md) |
 | `reader-takes-the-turn` | `de963db`; the driver has since been rewritten | [driver](driver.md) |

@@ -35,6 +35,33 @@ The target of 1,500 is missed with 64 in flight. We blamed the busy machine, wro
 new draft takes a write of 11 ms alone, and the rest wait for it. The receivers do the same, and each event loop takes 5 to 10 ms for the group. So a round is 75 ms.
 Beginning a group's first sync during the last one's second would shorten it, and was not built.
 
+## Breaking the convoy
+
+A group of over 16 blocks now takes at most half of its key's unconfirmed blocks. The peers then check and save one half while the producer saves the other.
+It costs a single burst of drafts one more write. **The target is still missed.**
+
+Idle machines of 32 cores, 64 in flight. The builds of one row ran in turn on one machine.
+
+| | without, blocks a second | with |
+| --- | --- | --- |
+| **Half**, runs of 6 s | 807, 800, 824 | 1,000, 1,022, 1,009 |
+| A third in place of half, one run of 3 s, both without the floor of 16 | 985 | 895 |
+| The event loop never lets datagrams gather, one run, before the halving | 793 | 774 |
+| Half, and [three stripes dealt in place of five](alternatives/deal-what-is-asked.patch), runs of 4 s | 777, 796, 774 | 1,022, 1,016, 935 |
+| [A second sending thread](alternatives/write-behind-the-owner.patch) on top of both | 1,022, 1,016, 935 | 964, 955, 995 |
+
+Halving took the median time to a confirmation from 79 to 61 ms, and the slowest of a run from 106 to 124 ms up to 121 to 164.
+
+**Wrong guess:** that packets were the limit, since `sendmmsg` is 40% of the producer's event loop and 24% of a relay's. Fewer stripes took the
+producer from 3.8 copies to 2.2, and added nothing to the halving. Among 12 simulated nodes on one site with 1% loss, they took the p99 of
+2 KB blocks from 19 ms to 36 to 43. So they were not kept.
+
+**What is left.** 1,500 a second needs a round of 43 ms. The three syncs take about 18. On shared cores a block takes 0.26 ms of the producer's event loop and 0.22 of a relay's, so
+32 take about 20 ms through three loops, before any wait for a write that is under way. The producer's disk also rests while the last group is sent, because the next is numbered
+and signed only then. Doing that during the write was not built: a failed save would have to void the group behind it.
+
+The delay in these runs is added to the store's syncs only, and not to the book's.
+
 ## The design
 
 A group is whatever has gathered behind a key's next block: no timer, so a lone publish takes the same steps as before.

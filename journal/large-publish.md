@@ -26,6 +26,29 @@ That build has other work in it too. With only the first four changes below, ano
 **What limits the rate now is not known.** No node uses over 1.6 cores, and neither larger groups for a sync nor a second sending thread moved it. The suspects are the
 one virtual disk, to which four nodes sync 550 MB/s in all, and a relay's event loop, which by an estimate from profiles is over four fifths busy. Separate disks would tell.
 
+### Measured again, with the new link estimate and pull
+
+Another quiet machine, runs of 4 s, in turn. By the medians the time is 0.73 of `92772d5`'s and the rate 1.45 times. The worst rounds give 0.78 and 1.35.
+
+| | `92772d5` | now | with halved groups, and [dealing only what members ask for](alternatives/deal-what-is-asked.patch) | and a second sending thread |
+| --- | --- | --- | --- | --- |
+| 16 MiB, median in ms | 309, 312, 294 | 226, 221, 230 | 234, 215, 241 | |
+| 2 MB with eight in flight, MB/s | 78, 93, 95 | 135, 134, 129 | 120, 136, 129 | 129, 129, 127 |
+
+Dealing by the members' advice left the producer at 1.32 to 1.38 copies, so some member must ask for the wide push under this load. Why was not traced.
+
+Single runs of 3 s on a third machine, where the plain build gave 244 ms and, as the first run, a low 103 MB/s:
+
+| | 16 MiB, ms | MB/s |
+| --- | --- | --- |
+| Stores in memory | 209 | 148 |
+| The event loop never lets datagrams gather | 231 | 134 |
+| `GOGC=400` | 223 | 133 |
+| The last two, and eight processors | 228 | 133 |
+
+So the shared disk explains little of the gap. A relay's event loop remains the suspect: on shared cores it takes 10 ms for 2 MB, of which
+`sendmmsg` is 1.7, sealing 2.0, opening 1.7 and checking 1.4. Only two of the three receivers relay.
+
 ## The critical path, and its roofline
 
 Milliseconds for 16 MiB, from a trace of the jobs on the shared cores. The roofline is each stage's work in a loop, spread over four threads where it can be.

@@ -6,7 +6,7 @@ In a [real run](real-machines.md) of 10,000 nodes each bootstrap node dropped ab
 
 We took it for a join spread over 40 s, and for a regression that the quorum had caused. The records do not bear out the first. On the seven machines that we read, the first nodes all
 gave their first inventory within the same 2 s, and were ready 10 to 28 s later. Three nodes that each allow 700 key exchanges a second need 14 s to meet that crowd.
-And the quorum needed no change. The eager Hellos below are in `92772d5` too. We have not found why its run was spared.
+And the quorum needed no change. The eager Hellos below are in `92772d5` too. Its run was spared because its joins were spread, while [ours began late](real-machines.md#the-congestion-control-at-10000-nodes).
 
 The simulator was patched as for [busy-starts](busy-starts.md), with all starts within one second. To make 2,500 nodes a crowd, the limits were cut to 768 sessions and 150 key exchanges a second.
 The run is `larkspur --nodes 2500 --per-machine 20`, on one seed. It collapsed: from 12 s to 28 s a bootstrap node finished 21 handshakes.

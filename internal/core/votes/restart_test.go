@@ -134,11 +134,15 @@ func TestANodeThatStartsAsksFirstForTheVotesThatItsLastRunCannotHaveHad(t *testi
 }
 
 // bookings is a Pace that adds up what it is told.
-type bookings struct{ booked, answered int }
+type bookings struct {
+	booked, answered int
+	yield            time.Duration // the latest
+}
 
-func (b *bookings) Book(bytes int)       { b.booked += bytes }
-func (b *bookings) Answered(bytes int)   { b.answered += bytes }
-func (*bookings) Backlog() time.Duration { return 0 }
+func (b *bookings) Book(bytes int)        { b.booked += bytes }
+func (b *bookings) Answered(bytes int)    { b.answered += bytes }
+func (b *bookings) Yield(d time.Duration) { b.yield = d }
+func (*bookings) Backlog() time.Duration  { return 0 }
 
 // With no vote to go by, it first takes each for one of the greatest size.
 func TestANodeThatStartsBooksItsDownlinkForAsMuchAsItsVotesTake(t *testing.T) {
@@ -164,5 +168,25 @@ func TestAnAnswerThatIsLostDoesNotKeepTheDownlinkBooked(t *testing.T) {
 	}
 	if n.w.run(2 * Window); n.pace.booked != 0 {
 		t.Errorf("%d bytes are still booked", n.pace.booked)
+	}
+}
+
+func TestCatchUpYieldsOnlyWhileANodeLacksManyOfTheVotesThatItIsOwed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		votes  int
+		age    time.Duration
+		yields bool
+	}{{2 * yieldAbove, time.Second, true}, {yieldAbove / 2, time.Second, false}, {2 * yieldAbove, quickRestart + time.Second, false}} {
+		n, holder, cast := restartUnder(t, c.votes, c.age)
+		n.Contacts = []*peer.Peer{n.view[holder]}
+		yielded := false
+		for range 150 {
+			n.w.run(10 * time.Millisecond)
+			yielded = yielded || n.pace.yield > 0
+		}
+		if n.expectEarly(cast); yielded != c.yields || n.pace.yield != 0 {
+			t.Errorf("%+v: yielded %v, and still for %v", c, yielded, n.pace.yield)
+		}
 	}
 }

@@ -54,3 +54,19 @@ func TestANodeIsBehindOnlyWhileOldBlocksShareItsLinkWithMuchElse(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyCatchUpYieldsAndGoesOnWhenItIsToldTo(t *testing.T) {
+	r := newRig(t, 2)
+	holder, asker := r.nodes[0], r.nodes[1]
+	missed, young := newSample(1, 1, 100_000), newSample(2, 1, 50_000)
+	asker.fetcher.Yield(time.Minute)
+	holder.hold(missed, history)
+	asker.want(missed, history, holder)
+	holder.hold(young, time.Second)
+	asker.want(young, time.Second, holder)
+	if r.run(5 * time.Second); holder.sent != int(young.Size) {
+		t.Errorf("%d bytes were pulled meanwhile", holder.sent)
+	}
+	asker.fetcher.Yield(0)
+	asker.await(400*time.Millisecond, 2)
+}

@@ -86,14 +86,35 @@ That first form was wrong in three ways, which a count of what arrived at such n
 
 We did not build a pause of catch-up while votes are lacking. A false tally could hold it, and it would idle a fast link.
 
-### Still open
+## Without an estimate
 
-The test passed on 16 seeds of 16 while the pull had a limit of its own. Since that went, it loses a few votes of the window again. We suspect that a node which takes its 50 Mbit/s for 100 now overruns it for longer, and did not bisect.
+The test passed on 16 seeds of 16 while the pull had a limit of its own. Once that went, it lost a few votes of the window again. These did not help:
 
 | build | seeds that lose a vote |
 | --- | --- |
-| as it is | 1 of 12 (14) |
+| unchanged | 1 of 12 (14) |
 | the first poll after 200 ms again | 6 of 22 |
 | a second peer from an age of 2.5 s | 4 of 24 (19, 20, 24, 25) |
 
 [A pause of catch-up while many votes are awaited](alternatives/catch-up-waits-for-votes.patch) delays the last missed block by about half a second. Its run on those seeds did not finish, and it fails the test of bookings.
+
+A trace of every tally, want and answer showed why. The oldest owed vote expires 3 s after the start, and the first tally comes after 0.5.
+
+- The link overflowed throughout, also where its rate was declared. Old blocks took up to 46 of its 50 Mbit/s while votes were awaited, since a booking at a guess of 100 lasts half as long as it should, and nothing is booked between two wants. An answer brought 20 to 80% of its votes.
+- A try took about 0.5 s: a wait for the next poll, and two round trips behind a full queue. A filter also hides 2% each time, so a slot of 1,300 votes needs three tries on a perfect link.
+- A slot that lacked 4 votes waited for the downlink's room like one that lacked 1,300.
+
+Three rules answer these, and none reads a rate. They go by what the latest tally shows to be lacking.
+A loss is too rare to tune by, so we measured the *margin*: the greatest age at which a node still lacked a vote of an owed slot. At 5 s it is lost. These runs have eight DSL nodes, 6 s away.
+
+| rules | nodes | mean age | worst |
+| --- | --- | --- | --- |
+| none | 16 | 3.84 s | 4.9 s |
+| polls every 100 ms, and the last 16 votes asked of every peer | 16 | 3.45 | 4.6 |
+| no old blocks while over 1,000 votes are lacking | 32 | 3.34 | 4.4 |
+| that and the polls | 32 | 3.24 | 4.1 |
+| **all three** | 32 | **3.11** | **3.8** |
+| all three, with polls every 50 ms, 500 and 8 votes | 16 | 3.24 | 3.7 |
+
+Stopping at 500 or at 2,000 votes made no difference. The test now passes on seeds 14 to 37, where 2 of the 4 that we ran just before had failed.
+The last missed block comes 0.1 to 0.2 s later. We had feared that a false tally could hold catch-up. It does so only until the next answer, and never once the votes from before the start have expired.

@@ -1,6 +1,7 @@
 package callback
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -24,7 +25,8 @@ type signer struct {
 	application *Application
 	key         larkcast.Key
 	calls       chan struct{} // holds a token for each request under way
-	waiting     chan *signing // has no buffer
+	// A refusal fails its whole request, so what a block can do without waits apart. Neither has a buffer.
+	needed, optional chan *signing
 }
 
 // signing is one message. The other fields are valid once done is closed.
@@ -42,17 +44,20 @@ type signRequest struct {
 
 // Signer returns a key that the application holds.
 func (a *Application) Signer(key larkcast.Key) crypto.Signer {
-	return &signer{a, key, make(chan struct{}, SignerCalls), make(chan *signing)}
+	return &signer{a, key, make(chan struct{}, SignerCalls), make(chan *signing), make(chan *signing)}
 }
 
 func (s *signer) Public() crypto.PublicKey { return ed25519.PublicKey(s.key[:]) }
 
 func (s *signer) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
-	own := &signing{message: message, done: make(chan struct{})}
+	own, waiting := &signing{message: message, done: make(chan struct{})}, s.optional
+	if bytes.HasPrefix(message, []byte("larkcast block")) || bytes.HasPrefix(message, []byte("larkcast vote")) {
+		waiting = s.needed
+	}
 	select {
-	case s.waiting <- own:
+	case waiting <- own:
 	case s.calls <- struct{}{}:
-		s.sign(s.gather(own))
+		s.sign(gather(own, waiting))
 		<-s.calls
 	case <-time.After(signTimeout):
 		return nil, fmt.Errorf("the signer at %s has been busy for %v", s.application.address, signTimeout)
@@ -62,11 +67,11 @@ func (s *signer) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte,
 }
 
 // gather returns a message with those that wait.
-func (s *signer) gather(own *signing) []*signing {
+func gather(own *signing, waiting <-chan *signing) []*signing {
 	batch := []*signing{own}
 	for len(batch) < maxMessages {
 		select {
-		case other := <-s.waiting:
+		case other := <-waiting:
 			batch = append(batch, other)
 		default:
 			return batch

@@ -26,6 +26,7 @@ type publishCommand struct {
 	Producer larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
 	Replace  bool         `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
 	Stream   bool         `help:"Send the bytes to the peers as they come from a pipe, and publish them at its end. Peers see them even if the command is killed first."`
+	Exec     bool         `help:"Take the argument for a shell command, whose output is the block. Nothing is published unless it exits 0, whereas a pipe ends alike if its writer crashes."`
 	Retry    string       `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
 }
 
@@ -48,13 +49,11 @@ func (c *publishCommand) Run() (err error) {
 	if c.Seq != nil {
 		d.Seq = *c.Seq
 	}
-	source := os.Stdin
-	if c.File != "-" {
-		if source, err = os.Open(c.File); err != nil {
-			return err
-		}
-		defer source.Close()
+	source, err := c.open()
+	if err != nil {
+		return err
 	}
+	defer source.Close()
 	id, err := c.publish(d, source)
 	if err != nil {
 		return withAdvice(err, id.BlockID)
@@ -81,7 +80,7 @@ func withAdvice(err error, id larkcast.BlockID) error {
 	return err
 }
 
-func (c *publishCommand) publish(d larkcast.Draft, source *os.File) (id httpapi.Published, err error) {
+func (c *publishCommand) publish(d larkcast.Draft, source blockSource) (id httpapi.Published, err error) {
 	node := client.Unix(c.Data)
 	defer node.Close()
 	if c.Stream {
@@ -93,7 +92,7 @@ func (c *publishCommand) publish(d larkcast.Draft, source *os.File) (id httpapi.
 	return node.PublishDraft(context.Background(), d, c.Wait)
 }
 
-func readBlock(source *os.File) ([]byte, error) {
+func readBlock(source blockSource) ([]byte, error) {
 	var body bytes.Buffer
 	if info, err := source.Stat(); err == nil {
 		body.Grow(int(min(info.Size(), larkcast.MaxBlockSize)) + bytes.MinRead)

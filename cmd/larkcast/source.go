@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"sync"
+)
+
+// blockSource is where a publish reads its block. Only io.EOF says that the block is whole.
+type blockSource interface {
+	fs.File
+	Name() string
+}
+
+func (c *publishCommand) open() (blockSource, error) {
+	switch {
+	case c.Exec:
+		return startBuilder(c.File)
+	case c.File == "-":
+		return os.Stdin, nil
+	}
+	return os.Open(c.File)
+}
+
+// builder is the output of a shell command. It ends in an error unless the command succeeds.
+type builder struct {
+	fs.File
+	wait func() error
+}
+
+func startBuilder(line string) (blockSource, error) {
+	output, input, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	command := exec.Command("/bin/sh", "-c", line)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, input, os.Stderr
+	if err := command.Start(); err != nil {
+		return nil, errors.Join(err, output.Close())
+	}
+	return builder{output, sync.OnceValue(command.Wait)}, nil
+}
+
+func (builder) Name() string { return "the builder's output" }
+
+func (b builder) Read(p []byte) (int, error) {
+	n, err := b.File.Read(p)
+	if errors.Is(err, io.EOF) && b.wait() != nil {
+		return n, fmt.Errorf("the builder failed, so its block is abandoned: %w", b.wait())
+	}
+	return n, err
+}

@@ -39,6 +39,8 @@ We chose 300 ms, 32 stripes and three quarters.
 
 - The first upload was 1.23, which was too good. The first measured block's hints leave before measuring starts. The checker now adds them.
 - A late Need for a flight that had shed its shreds crashed relays, and a block that was wholly known could not be rebuilt with no shred. Hints made both common.
+- A simulated liar put a hint's header in a list of headers, and nodes named it as a sibling. The parser skips such a message, but the simulator passes it by reference. Now the chain's check of signatures refuses it too.
+- In networks of three and four, the producer broke the relays' mean with the spare stripes of both hints and block. They now share that allowance as they do the bound.
 - 12 MB every 3 s take about 85% of a DSL line. When a plain block is followed by a streamed one, the line must carry both in one interval.
   With a plain first block at a cold start, the checker found 30 late arrivals. Keeping the shreds of unfinished hints, together with a leaner push to nodes that are behind, left 5.
   Withholding hints from members whose downlink a block fills left 3, and from those that are behind too 1, of 10.5 s. That is open.
@@ -52,3 +54,8 @@ The parity depends on the final size, so it cannot be coded early. The body coul
 
 Simulated, `streamed` with 2,000 nodes, no votes, three blocks and seed 25001, which was not used for tuning: 6 MB have a p95 of 0.341 s and an
 upload of 1.48, and 12 MB 0.419 s and 1.34.
+
+With 50 real processes on four shared cores that were 97% busy, 6 MB took 0.92 s, against 1.30 s for a plain publish. That measures the machine more than the design.
+
+Of 140 small and 24 full-size random schedules with `-streamed`, five still fail. `25000191s` breaks the relays' mean among four nodes, `25000160s` has a node unready for 0.1 s,
+and `25000314fs` has a block 0.2 s late. `25000012s` and `25000170s` are late with no hints too. None of the five was traced.

@@ -99,8 +99,8 @@ func (f *flight) onOutline(from *peer.Peer, o *wire.Outline) {
 		from.Forged(f.Env.Now())
 		return
 	}
-	// A sentry takes the whole push, for its private peers.
-	if f.sure = len(f.Table.Private()) > 0 || !known.Reads(o, f.finder.Holds(), f.layout.Data); f.sure {
+	// A sentry takes the whole push, for its private peers, unless the list has only hints, which it has copied to them.
+	if f.sure = len(f.Table.Private()) > 0 && o.Least < o.Unpooled || !known.Reads(o, f.finder.Holds(), f.layout.Data); f.sure {
 		f.adopt(f.finder.Search(f.header, o, nil))
 		f.need(f.layout.Data)
 	} else {

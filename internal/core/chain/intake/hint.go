@@ -35,7 +35,7 @@ func (ws *Wants) AdmitHint(h *block.Header) spread.Verdict {
 	if !within {
 		return ws.refuse("drop_hint_rate")
 	}
-	if !ws.node.Genuine(h) {
+	if !ws.node.SignatureHolds(h) {
 		return spread.Forged
 	}
 	if verdict := ws.judgeHint(h); verdict == judge.Pending {

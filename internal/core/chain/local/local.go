@@ -50,8 +50,11 @@ type Node struct {
 	privateLeft env.Time // when a private peer whose session has ended was last heard
 }
 
-// Genuine reports whether a header's producer has signed it for this network.
-func (nd *Node) Genuine(h *block.Header) bool {
+// Genuine reports whether a header is a block's, and its producer has signed it for this network.
+func (nd *Node) Genuine(h *block.Header) bool { return h.Version != block.Hint && nd.SignatureHolds(h) }
+
+// SignatureHolds is Genuine for hints too.
+func (nd *Node) SignatureHolds(h *block.Header) bool {
 	ok := nd.Suite.Verify([]suite.Signed{{Key: h.Producer, Message: h.Signed(nd.Network.Name), Sig: h.Sig}})[0]
 	if !ok {
 		nd.Env.Count("drop_block_signature")

@@ -127,3 +127,22 @@ func TestOnlyUnsealedHintsCostTheirKeyRate(t *testing.T) {
 	wantError(t, err, larkcast.ErrBusy)
 	nodes[0].MustPublish(body[2*part:])
 }
+
+func TestASentryUsesItsPrivatePeersHints(t *testing.T) {
+	t.Parallel()
+	net := nodetest.New(t, 3)
+	sentry, producer := net.Members[0], net.Members[2]
+	net.Network.Confirmations = 1
+	net.Write()
+	key, err := larkcast.Init(producer.Config.DataDir)
+	must(t, err)
+	sentry.Config.PrivatePeers = []larkcast.Key{key}
+	producer.Config.Sentries, producer.Config.Bootstrap = []string{sentry.Config.Listen}, []string{}
+	net.StartAll()
+	w := begun(t, producer, larkcast.Draft{}, nodetest.Random(500_000))
+	awaitCount(t, sentry, "hints_received", 1)
+	sealed(t, w)
+	if awaitCount(t, sentry, "saved_blocks", 1); countOf(sentry, "blocks_with_head_start") != 1 || countOf(sentry, "needs_raised") != 0 {
+		t.Error("the sentry asked for bytes that it held")
+	}
+}

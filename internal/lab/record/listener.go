@@ -268,9 +268,7 @@ func (l *Listener) endSilence(now time.Duration) {
 func (l *Listener) noteHeaders(arrived Arrived, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Manifest:
-		if !m.Proof.Header.IsHint() {
-			l.noteHeader(arrived, &m.Proof.Header)
-		}
+		l.noteHeader(arrived, &m.Proof.Header)
 	case *wire.Record:
 		l.noteHeader(arrived, &m.Header)
 	case *wire.Headers:
@@ -281,7 +279,7 @@ func (l *Listener) noteHeaders(arrived Arrived, m wire.Message) {
 }
 
 func (l *Listener) noteHeader(arrived Arrived, h *block.Header) {
-	if l.latest != nil && *l.latest == *h || l.headers[*h] {
+	if h.IsHint() || l.latest != nil && *l.latest == *h || l.headers[*h] {
 		return
 	}
 	if l.suite.Verify([]suite.Signed{{Key: h.Producer, Message: h.Signed(l.network), Sig: h.Sig}})[0] {

@@ -2,6 +2,12 @@ package votes
 
 import "github.com/larkcast/larkcast/internal/env"
 
+// backgroundStalled reports whether votes are owed the usual priority: a machine that is never idle must not starve them.
+// A low rate alone does not show that, since every pause ends with one. And they are owed nothing while blocks are slow.
+func (in *intake) backgroundStalled() bool {
+	return in.backgroundTook > minResume && in.load.rate < stormRate && !in.load.yielder.blocksSlow()
+}
+
 // startBackground has the signatures of the background batch verified at low priority. All else is left to an
 // ordinary batch: the application's judge may take locks, and is never called from two threads at once.
 func (in *intake) startBackground() {
@@ -11,7 +17,12 @@ func (in *intake) startBackground() {
 	}
 	b.running = true
 	suite, domain := in.suite, in.roll.domain
-	in.env.Start(env.Job{Work: env.VerifyBackground, Units: len(b.votes), Done: in.finishBackground, Run: func() {
+	began := in.env.Now()
+	done := func() {
+		in.backgroundTook = in.env.Now() - began
+		in.finishBackground()
+	}
+	in.env.Start(env.Job{Work: env.VerifyBackground, Units: len(b.votes), Done: done, Run: func() {
 		b.verify(suite, domain)
 	}})
 }

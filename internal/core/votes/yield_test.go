@@ -332,3 +332,42 @@ func TestABlockThatIsMistimedOrOvertakenDoesNotMoveTheNextPause(t *testing.T) {
 		t.Errorf("the next block is due in %v", due)
 	}
 }
+
+func TestANodeThatVerifiesLittleOfAStormIsStarvedWhileTheRestWaits(t *testing.T) {
+	t.Parallel()
+	w, n, voter := laggard(t)
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: time.Second, env.VerifyBackground: time.Second}
+	n.storm(voter, 3*time.Second)
+	if n.Status().Starved {
+		t.Error("it is starved though no block was slow")
+	}
+	n.do(func() { n.BlockArrived(2 * slowBlock) })
+	n.storm(voter, time.Second)
+	if !n.Status().Starved {
+		t.Errorf("it is not starved, having verified %.0f votes a second", n.load.busy)
+	}
+	w.run(2*Window + grace)
+	if n.Status().Starved {
+		t.Error("it is still starved after the storm")
+	}
+}
+
+func TestVotesKeepTheirLowPriorityAfterAPause(t *testing.T) {
+	t.Parallel()
+	w, n, voter := laggard(t)
+	n.storm(voter, 3*time.Second)
+	n.do(func() {
+		n.load.busy = 10 * stormRate // which outlasts the test
+		n.BlockArrived(2 * slowBlock)
+	})
+	n.storm(voter, 4*time.Second)
+	usual := n.checked - n.background
+	n.busy = true
+	cast := n.storm(voter, 1500*time.Millisecond)
+	n.busy = false
+	w.run(2 * time.Second)
+	w.expect(w.nodes[:1], cast, 1)
+	if more := n.checked - n.background - usual; more != 0 {
+		t.Errorf("%d votes had the usual priority", more)
+	}
+}

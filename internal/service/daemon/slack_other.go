@@ -2,4 +2,6 @@
 
 package daemon
 
-func relaxTimers() {}
+import "time"
+
+func setTimerSlack(time.Duration) {}

@@ -3,9 +3,11 @@ package votes
 import "github.com/larkcast/larkcast/internal/env"
 
 // backgroundStalled reports whether votes are owed the usual priority: a machine that is never idle must not starve them.
-// A low rate alone does not show that, since every pause ends with one. And they are owed nothing while blocks are slow.
+// Every pause ends with a low rate. Where blocks outlast their pause, that would set the votes against them. So there
+// a batch must really have stalled, and blocks must be in time again.
 func (in *intake) backgroundStalled() bool {
-	return in.backgroundTook > minResume && in.load.rate < stormRate && !in.load.yielder.blocksSlow()
+	y := &in.load.yielder
+	return in.load.rate < stormRate && (in.env.Now() >= y.overrunEnds || in.backgroundTook > minResume && !y.blocksSlow())
 }
 
 // startBackground has the signatures of the background batch verified at low priority. All else is left to an

@@ -352,13 +352,13 @@ func TestANodeThatVerifiesLittleOfAStormIsStarvedWhileTheRestWaits(t *testing.T)
 	}
 }
 
-func TestVotesKeepTheirLowPriorityAfterAPause(t *testing.T) {
+func TestVotesKeepTheirLowPriorityAfterAPauseWhereABlockOutlastedOne(t *testing.T) {
 	t.Parallel()
 	w, n, voter := laggard(t)
 	n.storm(voter, 3*time.Second)
 	n.do(func() {
 		n.load.busy = 10 * stormRate // which outlasts the test
-		n.BlockArrived(2 * slowBlock)
+		n.BlockArrived(maxPause + time.Millisecond)
 	})
 	n.storm(voter, 4*time.Second)
 	usual := n.checked - n.background

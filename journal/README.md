@@ -81,6 +81,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-counts](votes-counts.md) | unacknowledged apart from lost, and the uncounted losses of a real storm |
 | [votes-limits](votes-limits.md) | casts that wait for a peer, losses that no rule prevents, and the bound that outlasts a fall of the uplink |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
+| [wake-ups](wake-ups.md) | where blocks outlast the pause, votes keep their low priority |
 | [votes-storm](votes-storm.md) | on full machines, relays pause for blocks too, and nothing is sent again |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |
@@ -195,6 +196,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
 | `votes-pause-switches` | `16c1f43a` | [votes-storm](votes-storm.md), [votes-spot-checks](votes-spot-checks.md) |
 | `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
+| `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |

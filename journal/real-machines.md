@@ -119,3 +119,8 @@ The machines were other ones, and the tail follows what their hosts took from th
 
 So a full machine still does not put blocks first. A good one spent 41% in user code, 6% at low priority, 30% in the kernel, and was 15% idle. Only that 6% can give way.
 A node got 126 packets a second, and its machine switched threads about 1,000 times a second for it.
+
+## Three builds on the same machines
+
+**The question, written before the runs.** Machines differ so much that the runs above cannot be compared with each other. [Two more changes](wake-ups.md) act only on a starved node,
+and one machine could not confirm either. What does each gain? The storm runs three times on the same 25 machines: with both, without the longer timer slack, and with `92772d5`.

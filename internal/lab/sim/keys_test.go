@@ -71,6 +71,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"blocks.producers":     edit("producers = 2", "producers = 1"),
 		"blocks.producer_link": edit(`link = "near"`, `link = "far"`),
 		"blocks.skew":          edit("skew = 0}", "skew = 9}"),
+		"blocks.build":         edit("skew = 0}", `skew = 0, build = "1s"}`),
 		"blocks.surge_for":     edit("skew = 0}", `skew = 0, surge_for = "1s"}`),
 		"blocks.surge_at":      varies(edit("skew = 0}", `skew = 0, surge_at = "0s", surge_for = "1s"}`).other, `surge_at = "0s"`, `surge_at = "1s"`),
 		"votes.rate":           edit("rate = 10", "rate = 20"),

@@ -26,11 +26,7 @@ func (a api) consumers(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (a api) createConsumer(w http.ResponseWriter, r *http.Request) error {
-	place, err := readPlace(r)
-	if err != nil {
-		return err
-	}
-	after, err := place.cursor()
+	after, err := readCursor(r)
 	if err != nil {
 		return err
 	} else if after != "" && r.Form.Get("after") != "" {
@@ -55,13 +51,18 @@ func (a api) deleteConsumer(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a api) ack(w http.ResponseWriter, r *http.Request) error {
-	place, err := readPlace(r)
-	if err != nil {
-		return err
-	}
-	through, err := place.cursor()
+	through, err := readCursor(r)
 	if err != nil {
 		return err
 	}
 	return noContent(w, a.node.Ack(r.PathValue("name"), through))
+}
+
+// readCursor reads a request's body as a place, and returns that as one cursor.
+func readCursor(r *http.Request) (larkcast.Cursor, error) {
+	place, err := readPlace(r)
+	if err != nil {
+		return "", err
+	}
+	return place.cursor()
 }

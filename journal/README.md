@@ -14,12 +14,13 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [nat-relays](nat-relays.md) | punched groups that share the last hop; flows, sentries and subnets |
 | [trust](trust.md) | weighing relays evenly, by claim or by conduct |
 | [lean-push](lean-push.md) † | a small surplus while all is calm, and Dones that wait |
-| [one-deadline](one-deadline.md) † | which relays get the pushed stripes, and where the lean push lost its time |
-| [full-links](full-links.md) † | telling a full link from a missing delegate, so that it draws no copies |
+| [one-deadline](one-deadline.md) | which relays get the pushed stripes, and where the lean push lost its time |
+| [full-links](full-links.md) | telling a full link from a missing delegate, so that it draws no copies |
 | [top-up](top-up.md) | a push that comes short, and the order of the last hop |
 | [last-tenth](last-tenth.md) | where the time above the floor goes, and why it stayed |
 | [spare-stripes](spare-stripes.md) † | where stripes that nobody asked for wait, so that repair gets past them |
 | [known-transactions](known-transactions.md) | pushing a node only the parity that its mempool leaves it short of |
+| [own-pool](own-pool.md) | pools on real nodes, spans over HTTP, and a head start with real blocks and with a topic |
 | [streamed-publish](streamed-publish.md) | sending a block while it is being built |
 | [erasure-code](erasure-code.md) | four codes, and the 74 MB of tables that one of them cost |
 | [link-rates](link-rates.md) † | how a node learns what its link carries |
@@ -35,7 +36,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
-| [every version](every-version.md) | why a key no longer chooses among the versions of a number |
+| [every-version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [pending-predecessors](pending-predecessors.md) | why a replica at a checkpoint fetches unconfirmed blocks below it |
 | [mixed-schedules](mixed-schedules.md) | what readers get through forks: siblings below a checkpoint, and consumers that kept all |
 | [record-of-failovers](record-of-failovers.md) | what clients sent and got on real nodes while keys failed over, checked against each promise |
@@ -120,8 +121,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [cometbft](cometbft.md) | CometBFT with no other network, and against its own layer at its best |
-| [topics](topics.md) | Offering and pulling messages, sends against time, and ranks for loud posters |
-| [own-pool](own-pool.md) | Pools on real nodes, spans over HTTP, and a head start with real blocks and with a topic |
+| [topics](topics.md) | offering and pulling messages, sends against time, and ranks for loud posters |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |
 | [retention-setting](retention-setting.md) | why retention is in the network file, and its limits |
 | [retries](retries.md) † | a repeated publish that carries no number |
@@ -194,6 +194,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `majority-of-witnesses` | `920cbc4` | [quorums](quorums.md) |
 | `one-witness` | `efe9de0` | [removed-producers](removed-producers.md) |
 | `votes-probe-the-uplink` | `b29a8db` | [votes-loud-voter](votes-loud-voter.md) |
+| `near-carriers` | `a992b3a6` | [votes-limits](votes-limits.md) |
 | `votes-pause-switches` | `16c1f43a` | [votes-storm](votes-storm.md), [votes-spot-checks](votes-spot-checks.md) |
 | `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
 | `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |

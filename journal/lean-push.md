@@ -1,5 +1,7 @@
 # A lean push while all is calm
 
+Which relays get the stripes is now decided by [one deadline](one-deadline.md).
+
 All figures are simulated, with no votes, at 200 nodes, as means of seeds 1 to 3, unless they say otherwise. Runs were 6 to 45 s long.
 
 ## The problem

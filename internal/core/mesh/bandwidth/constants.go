@@ -73,6 +73,9 @@ const (
 	// So is a downlink that is saturated for as long, or runs at gain times its estimate for underratedFor. Less takes jitter for speed.
 	// The pull keeps to that estimate, so this may use half of trainReserve: the fall before it has often used the rest.
 	underratedFor = 200 * time.Millisecond
+	// Unless burstBytes have arrived in a row at twice its estimate, it must also have carried calmBytes. Less takes more of a slow link,
+	// and more finds a small recovery later.
+	burstBytes, calmBytes = 10 * fullDatagram, 8 * fullBytes
 	// A fan is leastFan times as long as a train, and must be as many times faster to show that flows are shaped.
 	// The same rate is tested again after fanPause.
 	leastFan, fanPause = 3, 10 * time.Second
@@ -127,6 +130,8 @@ const (
 	firstLoss, furtherLoss = 0.12, 0.05
 	// mostChance is the most loss that is put down to chance. That share is a mean over chanceSamples datagrams.
 	mostChance, chanceSamples = 0.4, 512
+	// After mostUnprovoked overruns below its limit, a link's loss is chance. Fewer take a link that keeps falling for a noisy one.
+	mostUnprovoked = 3
 	// An overrun is measured once it has lost leastLost datagrams beyond that, and delivered leastCame. More is later and more exact.
 	leastLost, leastCame = 12, 8
 	// Each peer's say is the datagrams that it has lately exchanged, up to fullSay. They fade with witnessHalfLife.

@@ -50,6 +50,7 @@ type Estimator struct {
 	complaints env.Bucket
 
 	underrated stretch // of the downlink
+	bursts     bursts
 	// limitedUntil is when DownlinkLimits may next bring a train forward.
 	limitedUntil env.Time
 }
@@ -131,7 +132,8 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
-	full := e.down.full.add(e.env.Now(), bytes, saturated*e.down.rate, fullFor)
+	e.bursts.add(e.env.Now()-waited, bytes, e.down.rate)
+	full := e.down.full.add(e.env.Now(), bytes, saturated*e.down.rate, fullFor) && e.bursts.worthATrain()
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)
 	}

@@ -166,6 +166,9 @@ func (e *Estimator) judge(d *direction) {
 	e.env.Count(d.cuts)
 	now := e.env.Now()
 	limited := d.limits(now)
+	if d.putDownToChance(now) {
+		return
+	}
 	// The peak may have changed too. The downlink has few probes to show that.
 	if d.cut(now); d == &e.down && !limited && !alike(d.found, d.rate) {
 		e.onCongestion(d)

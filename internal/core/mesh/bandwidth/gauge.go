@@ -58,6 +58,7 @@ type gauge struct {
 	chance, usual float64
 	cutLoss       float64 // what made the last cut
 	uncut         float64 // what had been found before the cuts that did not lower it
+	unprovoked    int     // overruns below the found rate, since the usual loss was last small
 }
 
 func (g *gauge) limits(now env.Time) bool { return now < g.until }
@@ -135,7 +136,8 @@ func (g *gauge) add(s sample) bool {
 	if excess <= 0 {
 		*o = overrun{}
 	}
-	return s.lost > 0 && excess >= leastLost && o.delivered >= leastCame*fullDatagram && (o.span >= briefTime || !g.limits(s.at))
+	needed := leastLost * max(1, g.chance/furtherLoss) // more chance also strays further from its mean
+	return s.lost > 0 && excess >= needed && o.delivered >= leastCame*fullDatagram && (o.span >= briefTime || !g.limits(s.at))
 }
 
 // tolerated returns the share that may be lost without a bottleneck.
@@ -191,6 +193,23 @@ func (g *gauge) cut(now env.Time) {
 	g.hold = min(g.hold+wasteRatio*uplink.Duration(o.bytes-int(o.delivered), rate), longestHold)
 	g.cutLoss = o.loss()
 	g.found, g.until, g.used, g.burst, g.debt = rate, now+g.hold, 0, o.ahead, o.ahead
+}
+
+// putDownToChance lifts the limit once several overruns have begun below it, while the usual loss stayed high. It reports whether it did.
+// cut tells chance only on a link that is offered just its limit, which answers to requests seldom are.
+func (g *gauge) putDownToChance(now env.Time) bool {
+	switch o := &g.overrun; {
+	case !g.limits(now) || g.usual < firstLoss || g.usual >= mostChance:
+		g.unprovoked = 0
+	case o.offered() < g.found && o.loss() < mostChance:
+		g.unprovoked++
+	}
+	if g.unprovoked < mostUnprovoked {
+		return false
+	}
+	g.acquit(now)
+	g.chance, g.until, g.unprovoked = g.usual, 0, 0
+	return true
 }
 
 // set limits the gauge to a rate that is known from elsewhere.

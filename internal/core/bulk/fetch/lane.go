@@ -89,7 +89,7 @@ func (f *Fetcher) dequeue(t *Target) {
 	same := func(other *Target) bool { return other == t }
 	if t.state == open {
 		l.open, l.load, q.load = slices.DeleteFunc(l.open, same), l.load-t.load, q.load-t.load
-		t.claims, t.requests, t.asked, t.widenAt = nil, nil, nil, 0
+		t.claims, t.requests, t.asked, t.widenAt, t.copies = nil, nil, nil, 0, 0
 		if t.kind == live && t.pulled > 0 && !t.collecting() {
 			t.producer.served = f.Env.Now()
 		}
@@ -145,12 +145,12 @@ func (f *Fetcher) admit(k kind) {
 	}
 }
 
-// crowded reports whether live blocks that have begun to arrive would keep a new one waiting. Those of
+// crowded reports whether live or pushed blocks that have begun to arrive would keep a new one waiting. Those of
 // another producer count only as far as its share would let them.
 func (f *Fetcher) crowded(t *Target) bool {
 	ahead, moving := map[*producer]int{}, false
-	for _, other := range f.lanes[live].open {
-		if other != t && other.parts != nil && other.progress != 0 {
+	for _, other := range slices.Concat(f.lanes[live].open, f.lanes[old].open) {
+		if other != t && other.parts != nil && other.progress != 0 && (other.kind == live || other.beingPushed(f.Env.Now())) {
 			ahead[other.producer] += other.parts.Missing() * other.parts.Layout.ShredSize
 			moving = moving || other.collecting() && f.Env.Now()-other.progress < time.Second
 		}
@@ -163,6 +163,14 @@ func (f *Fetcher) crowded(t *Target) bool {
 		sum += bytes
 	}
 	return moving && uplink.Duration(sum, f.rate()) > crowdedAfter
+}
+
+// shutsOutAnEnd reports whether a block's push would fill the link for long, while an old block is near its end. That
+// one goes first among pulls, but pushes keep no order.
+func (f *Fetcher) shutsOutAnEnd(t *Target) bool {
+	return uplink.Duration(t.lacking(), f.rate()) > crowdedAfter && slices.ContainsFunc(f.lanes[old].open, func(other *Target) bool {
+		return other != t && other.collecting() && other.nearlyWhole() && f.Env.Now()-other.answered < lackFor
+	})
 }
 
 func (l *lane) reorder(q *queue) {

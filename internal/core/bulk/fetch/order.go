@@ -28,14 +28,16 @@ func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 	var finishing, inTime, late []*Target
 	rate, at := f.rate(), now
 	outpaced := f.link.published.rate(now, chainMemory) > outpacedBy*rate
-	for _, t := range inTurns(collecting(f.lanes[live].open)) {
+	blocks := inTurns(collecting(f.lanes[live].open))
+	current := furthest(blocks, now)
+	for _, t := range blocks {
 		took := uplink.Duration(t.lacking(), rate)
 		if !t.begun() {
 			took = uplink.Duration(t.lacking(), planned*rate) // if it fell behind, the link would have worked for nothing
 		}
 		switch {
 		// On a link that the chain outpaces there is always a younger block, so one that made way would never be finished.
-		case t.nearlyWhole() || outpaced && t.arrived > t.lacking():
+		case t.nearlyWhole() || outpaced && (t.arrived > t.lacking() || t == current):
 			finishing = append(finishing, t)
 		case at+took < t.Born+liveFor:
 			inTime = append(inTime, t)
@@ -58,6 +60,16 @@ func (f *Fetcher) order(now env.Time) (urgent, rest []*Target) {
 		}
 	}
 	return slices.Concat(finishing, inTime, late), rest
+}
+
+// furthest returns the block of which most has come, among those that are still arriving, or nil.
+func furthest(blocks []*Target, now env.Time) (most *Target) {
+	for _, t := range blocks {
+		if t.arrived > 0 && now-t.progress < lackFor && (most == nil || t.arrived > most.arrived) {
+			most = t
+		}
+	}
+	return most
 }
 
 func collecting(blocks []*Target) []*Target {

@@ -1,0 +1,29 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/env"
+)
+
+// hedge has more holders asked for the last shreds of a block: twice as many after each round that did not bring them, within
+// endgame shreds in all. So few cannot be shared out, and each dead holder or lost datagram would cost a timeout of its own.
+func (f *Fetcher) hedge(t *Target, now env.Time) {
+	first := slices.IndexFunc(t.claims, func(c *claim) bool { return c.drafted >= t.missing() })
+	if first < 0 || len(t.requests) > 0 {
+		return
+	}
+	asked := t.claims[first]
+	t.copies = max(1, min(2*t.copies, endgame/asked.drafted))
+	if t.copies == 1 {
+		return
+	}
+	others := slices.DeleteFunc(f.bids(t, now), func(b bid) bool { return !b.whole || b.drafted > 0 })
+	slices.SortStableFunc(others, func(a, b bid) int {
+		return cmp.Or(cmp.Compare(b.odds, a.odds), cmp.Compare(b.peer.Heard, a.peer.Heard))
+	})
+	for _, b := range others[:min(t.copies-1, len(others))] {
+		b.draft, b.drafted = asked.draft, asked.drafted
+	}
+}

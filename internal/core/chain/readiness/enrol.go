@@ -114,13 +114,13 @@ func (tr *Tracker) enrolLatecomers(peers []*peer.Peer) {
 func (tr *Tracker) admitLatecomers() {
 	s := tr.start
 	for _, r := range tr.heads.Rows() {
-		switch {
-		case s.latecomers[r] == 0 || r.ClaimCount == 0:
-		case s.latecomers[r] == namedAtFirst:
-			s.watchdog.join(&s.lateWatchdog)
-		default:
-			s.watchdog.Expect(tr.node.Now())
+		if s.latecomers[r] == 0 || r.ClaimCount == 0 {
+			continue
 		}
+		if s.latecomers[r] != namedAtFirst {
+			s.lateWatchdog.Expect(tr.node.Now())
+		}
+		s.watchdog.takeOver(&s.lateWatchdog)
 	}
 	clear(s.latecomers)
 }

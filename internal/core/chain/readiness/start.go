@@ -62,6 +62,9 @@ type start struct {
 	unmet      map[*heads.Row]bool // the rows that have named something which the node has yet to save
 	recalled   map[*heads.Row]bool // those whose sessions have ended, and whose peers are being dialed again
 	latecomers map[*heads.Row]lateness
+	// settled is the rows that have counted since the wait for answers ended. What they name later holds the start only until
+	// its headers show its age, and after caughtUp not at all. Nodes that start together would else chase each other's heads for as long as blocks overlap.
+	settled map[*heads.Row]bool
 }
 
 // lateness marks a peer that a start met after its wait for answers. It waits for what the peer names only
@@ -76,6 +79,7 @@ const (
 // forgetDropped forgets the rows that have left the table.
 func (s *start) forgetDropped() {
 	maps.DeleteFunc(s.recalled, func(r *heads.Row, _ bool) bool { return r.State == heads.Dropped })
+	maps.DeleteFunc(s.settled, func(r *heads.Row, _ bool) bool { return r.State == heads.Dropped })
 	maps.DeleteFunc(s.latecomers, func(r *heads.Row, _ lateness) bool { return r.State == heads.Dropped })
 }
 
@@ -89,6 +93,7 @@ func (tr *Tracker) BeginStart(cause Reason) {
 		cause: cause, since: now, id: tr.node.Env.Rand.Uint32() | 1, interrupted: tr.start != nil, keptStore: tr.node.Store.Begun(),
 		answeredAt: env.Never, quorumAt: env.Never, caughtUp: env.Never, named: map[*logs.Log]uint64{}, fetched: map[*logs.Log]int64{},
 		unmet: map[*heads.Row]bool{}, recalled: map[*heads.Row]bool{}, latecomers: map[*heads.Row]lateness{},
+		settled: map[*heads.Row]bool{},
 	}
 	tr.start.watchdog.Expect(now)
 	tr.heads.Drop(func(*heads.Row) bool { return true })
@@ -274,9 +279,10 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 			}
 			switch {
 			case cl.Row.State == heads.Dropped || s.latecomers[cl.Row] != 0 || greedy && (tr.limiter.LimitOf(l) == limits.OverShare || cl.OverLimit):
+			case s.settled[cl.Row] && s.caughtUp != env.Never:
 			case spared:
 				large = l
-			case cl.Open:
+			case cl.Open && !s.settled[cl.Row]:
 				s.unmet[cl.Row] = true
 				s.open += local.One(!s.givesUpOn(cl.Row, tr.node.Now()))
 				limited := tr.limiter.Refusing(l, limits.OverShare) || own && tr.limiter.Refusing(l, limits.OverRate)
@@ -287,6 +293,11 @@ func (tr *Tracker) reviewNamed() (waits, waitsForRoom bool) {
 		}
 	}
 	s.large = large
+	for _, r := range tr.heads.Rows() {
+		if s.waitOver(tr.node.Now()) && tr.counts(r) && s.latecomers[r] == 0 {
+			s.settled[r] = true
+		}
+	}
 	// Later answers and announcements can name such blocks too.
 	for w := range tr.wants.All() {
 		if w.Log != large && !tr.limiter.Greedy(w.Log) {

@@ -49,12 +49,9 @@ func (s *Watchdog) allow(ref block.Ref, from env.Time) {
 	s.own[ref] = max(s.own[ref], from)
 }
 
-// join extends the wait to what another has been waiting for.
-func (s *Watchdog) join(other *Watchdog) {
-	s.before = max(s.before, other.before)
-	if other.since > s.since {
-		s.since, s.bytes = other.since, other.bytes
-	}
+// takeOver has a wait that has ended go on with what another has been waiting for, in that one's window.
+func (s *Watchdog) takeOver(other *Watchdog) {
+	s.before, s.since, s.bytes = max(s.before, other.before), other.since, other.bytes
 }
 
 // covers reports whether a block's bytes count as service. Those of a new push do not, or the chain's

@@ -154,6 +154,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |
 | [long-schedules](long-schedules.md) | random schedules of the chain alone, which outlast retention |
 | [late-blocks](late-blocks.md) † | what made blocks take over 6 s, and what is left of that tail |
+| [slack-in-the-schedules](slack-in-the-schedules.md) | why slow links, random loss and starts had no slack, and the three causes that are left |
 | [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
 | [audit](audit.md) | what a check from outside found |
 | [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |
@@ -179,6 +180,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
+| `refusal-of-one-block` | `b4cd4232` | [slack-in-the-schedules](slack-in-the-schedules.md) |
 | `catch-up-waits-for-votes` | `b4cd4232` | [votes-restart](votes-restart.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |
 | `one-deadline-always` | `3d95c15d` | [one-deadline](one-deadline.md) |

@@ -19,11 +19,12 @@ var openSchedules = map[string]check.Kind{
 	"50379f": check.Slow,
 	// A start waits for blocks whose only holder is mute. A greedy producer's blocks keep coming, and renew the 5 s after which it would give up.
 	"2028": check.Slow,
-	// The same with a corrupt holder.
-	"2034":     check.Slow,
+	// Only a corrupt node has some blocks below the honest peers' tops. Their answers count only once those fetches have failed, after 10 s.
+	"2034": check.Slow,
+	// A corrupt producer's push brings three true shreds just after the wait for answers, and so gets 5 s of its own.
 	"99100468": check.Slow,
-	// A start waits 5 s for a claim that nobody serves, and 5 s more for those of nodes that answer late.
-	"569h": check.Slow,
+	// A wiped producer publishes six lost blocks again, and a new one. A node on 3.6 Mbit/s cannot tell which is new, and pulls the earlier ones.
+	"72000645f": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
 	"92000053f": check.Slow,
 	// A start fetches blocks of a greedy producer that are within the burst, so it has no proof to spare them by.
@@ -36,8 +37,6 @@ var openSchedules = map[string]check.Kind{
 	"77102800": check.Slow,
 	// A key moves away from a node with a slow disk. The drafts left there wait until that node has saved all that the other signs.
 	"67287": check.Slow,
-	// A greedy producer's pushes fill the uplinks of all five nodes, which then refuse many Pulls.
-	"72000930f": check.Slow,
 	// A partition has just cut off the producer and two relays. They push to the members beyond it before they can tell.
 	"142001459f": check.Flood,
 }

@@ -20,7 +20,7 @@ func check(r *record) *verdict {
 	for _, f := range r.Faults {
 		v.counts[string(f.Kind)]++
 	}
-	for _, rules := range []func(*record){v.answers, v.copies, v.retries, v.streams, v.completeness, v.timeliness, v.lives, v.readiness, v.recovery, v.votes} {
+	for _, rules := range []func(*record){v.answers, v.copies, v.retries, v.headStarts, v.streams, v.completeness, v.timeliness, v.lives, v.readiness, v.recovery, v.votes} {
 		rules(r)
 	}
 	return v

@@ -33,7 +33,7 @@ type message struct {
 	Possible, Ready                           bool
 	Heads                                     []position
 	Notes                                     []struct{ Code string }
-	Drops                                     map[string]int
+	Drops, Events                             map[string]int
 	Votes                                     struct {
 		Uncounted float64 `json:"seconds_without_census"`
 	}
@@ -59,9 +59,12 @@ func digest(body []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func (n *node) send(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://node"+path, bytes.NewReader(body))
+func (n *node) send(ctx context.Context, method, path, contentType string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://node"+path, body)
 	must(err)
+	if contentType != "" {
+		request.Header.Set("Content-Type", contentType)
+	}
 	return n.http.Do(request)
 }
 
@@ -77,9 +80,13 @@ func readAnswer(response *http.Response) answer {
 
 // call makes one request, and hangs up when its patience ends.
 func (n *node) call(patience time.Duration, method, path string, body []byte) answer {
+	return n.exchange(patience, method, path, "", bytes.NewReader(body))
+}
+
+func (n *node) exchange(patience time.Duration, method, path, contentType string, body io.Reader) answer {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	response, err := n.send(ctx, method, path, body)
+	response, err := n.send(ctx, method, path, contentType, body)
 	if err != nil {
 		return answer{}
 	}
@@ -95,7 +102,7 @@ func (n *node) fetch(patience time.Duration, b block) answer {
 // stream yields "open" and then the server-sent events until the stream breaks, or "refused" with the node's answer.
 func (n *node) stream(ctx context.Context, method, path string, body []byte) iter.Seq2[string, answer] {
 	return func(yield func(string, answer) bool) {
-		response, err := n.send(ctx, method, path, body)
+		response, err := n.send(ctx, method, path, "", bytes.NewReader(body))
 		if err != nil {
 			return
 		}

@@ -56,6 +56,9 @@ func (n *node) start() {
 	w.edit(func(r *record) { r.Lives = append(r.Lives, l) })
 	fmt.Fprintln(logFile, "== starting at", l.From)
 	cmd := exec.Command(n.binary(), append([]string{"node"}, n.flags...)...)
+	if !l.Old {
+		cmd.Args = append(cmd.Args, "--pool-mb", fmt.Sprint(poolSizes[n.index]))
+	}
 	cmd.Stderr = logFile
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Or the kernel wakes a paused node when the shell ends.
 	must(cmd.Start())
@@ -102,7 +105,9 @@ func (n *node) watch(alive context.Context, l *life) {
 				lost += count
 			}
 		}
-		n.w.edit(func(r *record) { r.Sights, l.Counted, l.Uncounted = append(r.Sights, s), lost, got.Votes.Uncounted })
+		n.w.edit(func(r *record) {
+			r.Sights, l.Counted, l.Uncounted, l.Events = append(r.Sights, s), lost, got.Votes.Uncounted, got.Events
+		})
 	}
 }
 

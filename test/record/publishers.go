@@ -31,6 +31,8 @@ type publisher struct {
 	rng    *rand.Rand
 	active *atomic.Int64 // counts the key's failovers, and so picks its primary
 	last   []byte        // the last body that was confirmed
+
+	headStart bool // its blocks are large, and have spans or are streamed
 }
 
 func (p *publisher) run(ctx context.Context, gap time.Duration) {
@@ -53,6 +55,8 @@ func (p *publisher) newBody() []byte {
 	size := 16 + int(math.Pow(100_000, p.rng.Float64()))
 	if p.rng.IntN(40) == 0 {
 		size = 300_000 + p.rng.IntN(1_200_000)
+	} else if p.headStart {
+		size += p.rng.IntN(700_000)
 	}
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(p.rng.Uint64()))
@@ -64,24 +68,27 @@ func (p *publisher) newBody() []byte {
 // work publishes one block, and makes the replacement that the answer may call for.
 func (p *publisher) work(s style, at int) answer {
 	j, body, seq := &job{Style: s}, p.newBody(), uint64(0)
-	if s == numbered || s == hasty {
-		p.w.edit(func(r *record) { seq = r.headsBefore(at, forever, 0)[p.key] + 1 })
-	} else if p.last != nil && p.rng.IntN(6) == 0 {
+	hasNumber := s == numbered || s == hasty
+	if !hasNumber && p.last != nil && p.rng.IntN(6) == 0 {
 		body, j.Reused = p.last, true
 	}
-	got := p.persist(j, at, body, seq)
+	d := p.prepare(at, body)
+	if hasNumber {
+		p.w.edit(func(r *record) { seq = r.headsBefore(at, forever, 0)[p.key] + 1 })
+	}
+	got := p.persist(j, at, d, seq)
 	if got.status == http.StatusOK {
 		p.last = body
 	}
 	if number := max(got.Lost, got.Refused); number > 0 {
-		p.persist(&job{Style: replacement}, at, p.newBody(), number)
+		p.persist(&job{Style: replacement}, at, p.prepare(at, p.newBody()), number)
 	}
 	return got
 }
 
 // persist sends a job's requests as the manual says, until one has a final answer or five have none.
-func (p *publisher) persist(j *job, at int, body []byte, seq uint64) (got answer) {
-	j.Key, j.Hash, j.Size = p.key, digest(body), len(body)
+func (p *publisher) persist(j *job, at int, d draft, seq uint64) (got answer) {
+	j.Key, j.Hash, j.Size, j.Form = p.key, digest(d.body), len(d.body), d.form
 	p.w.edit(func(r *record) { r.Jobs = append(r.Jobs, j) })
 	query := url.Values{"producer": {p.w.keys[p.key]}, "label": {j.Hash[:8]}, "wait": {pick(p.rng, "30ms", "300ms", "1s")}}
 	switch j.Style {
@@ -98,7 +105,7 @@ func (p *publisher) persist(j *job, at int, body []byte, seq uint64) (got answer
 		patience = upTo(p.rng, 10*time.Millisecond)
 	}
 	for i := range 5 {
-		got = p.send(j, at, body, seq, query, patience)
+		got = p.send(j, at, d, seq, query, patience)
 		switch {
 		case got.Code == "wrong_seq" && i == 0 && j.Style != replacement, got.Code == "ambiguous" && i == 0 && seq == 0:
 			seq = got.Next
@@ -119,14 +126,14 @@ func (p *publisher) persist(j *job, at int, body []byte, seq uint64) (got answer
 }
 
 // send makes one try, and records it.
-func (p *publisher) send(j *job, at int, body []byte, seq uint64, query url.Values, patience time.Duration) answer {
+func (p *publisher) send(j *job, at int, d draft, seq uint64, query url.Values, patience time.Duration) answer {
 	if seq > 0 {
 		query.Set("seq", fmt.Sprint(seq))
 		query.Del("request")
 		query.Del("retry")
 	}
 	t := try{Node: at, Asked: seq, From: p.w.now()}
-	got := p.w.nodes[at].call(patience, http.MethodPost, "/v1/blocks?"+query.Encode(), body)
+	got := p.post(p.w.nodes[at], "/v1/blocks?"+query.Encode(), d, patience)
 	t.To, t.Status, t.Code, t.Siblings = p.w.now(), got.status, got.Code, got.Siblings
 	if got.Hash != "" {
 		t.Named = block{slices.Index(p.w.keys[:], got.Producer), got.Seq, got.Hash}

@@ -22,6 +22,8 @@ type record struct {
 	Jobs   []*job
 	Reads  []*reader
 	Casts  []cast
+
+	Abandoned []try // streams that broke off on purpose
 }
 
 type faultKind string
@@ -46,7 +48,8 @@ type life struct {
 	Node     int
 	Old      bool // it runs the earlier release
 	From, To moment
-	Crash    string // how it ended, unless it was told to and did so cleanly
+	Crash    string         // how it ended, unless it was told to and did so cleanly
+	Events   map[string]int // the counts in its last status
 
 	Listening moment // when its stream of votes was open
 	Votes     []heardVote
@@ -75,6 +78,7 @@ func (b block) String() string { return fmt.Sprintf("block %d/%d/%.8s", b.Key, b
 // job is one block that a client wants published, with every request that it sent for it.
 type job struct {
 	Style  style
+	Form   form `json:",omitempty"`
 	Key    int
 	Hash   string
 	Size   int

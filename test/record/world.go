@@ -92,6 +92,9 @@ func play(dir string, seed uint64) []byte {
 			p := &publisher{w: w, key: key, rng: w.fork(), active: active}
 			clients.Go(func() { p.run(loaded, gap) })
 		}
+		// It has random numbers of its own, so that a seed draws the same faults with it as without.
+		builder := &publisher{w: w, key: key, rng: rand.New(rand.NewPCG(seed, uint64(1+key))), active: active, headStart: true}
+		clients.Go(func() { builder.run(loaded, 1500*time.Millisecond) })
 	}
 	for rank, i := range voters {
 		rng := w.fork()

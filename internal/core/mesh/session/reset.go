@@ -14,6 +14,9 @@ const (
 	resetsPerPeriod = 128
 	// renewGap is the least time between two handshakes that one session starts.
 	renewGap = time.Second
+	// A session that is reset again within contestedFor after that gap waits for renewBackoff. Another node with this key may
+	// have taken it, and would get nothing if it were taken back at once.
+	contestedFor, renewBackoff = 2 * renewGap, renewGap / 2
 )
 
 type resets struct {
@@ -40,7 +43,12 @@ func (l *Layer) onReset(from netip.AddrPort, index uint32) {
 		l.env.Count("drop_stray_reset")
 		return
 	}
-	s.Missed(l.env.Now())
+	now := l.env.Now()
+	if !s.current.reset && s.renewAt != 0 && now < s.renewAt+contestedFor {
+		s.renewAt = max(s.renewAt, now+renewBackoff)
+	}
+	s.current.reset = true
+	s.Missed(now)
 	l.renew(s)
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -24,5 +25,19 @@ func TestAProducerWhoseOnlyPeerIsSlowIsNotThrottled(t *testing.T) {
 		if c.header == nil || c.answered-c.At > 100*time.Millisecond {
 			t.Fatalf("the block offered at %v was answered at %v: %v", c.At, c.answered, c.err)
 		}
+	}
+}
+
+// The likely cause: the peer takes the producer's uplink for its own downlink, and measures that again only once it has been full for 480 KB.
+func TestABlockIsPromptOnceTheUplinkToTheOnlyPeerHasRecovered(t *testing.T) {
+	knownbug.Expect(t, "after the recovery took")
+	t.Parallel()
+	l := newLoad(t, "surge", "nodes=2", "blocks.producers=1", "blocks.size=200000", "blocks.interval=5s", "blocks.surge_for=0s", "duration=41s", "drain=20s")
+	last := l.calls[len(l.calls)-1]
+	last.Size = 1_500_000
+	l.Plan.Faults = []plan.Fault{{Kind: scenario.Degrade, For: last.At, Nodes: []int{last.Producer}, Link: link.Conditions{UpMbit: 0.5}}}
+	l.run(t)
+	if took := last.everywhere(t) - last.At; took > 3*time.Second {
+		t.Fatal("the first block after the recovery took", took)
 	}
 }

@@ -288,3 +288,29 @@ All now resume together, and have 2 minutes. What they must hear is unchanged. T
 *Run:* the five seeds pass, and so do 200 from 8200001. In 150 from 8100001 the last reader was told within 11 s, or once after 91 s. With the conflict of `awaitLatest` removed, the first four seeds fail. The fifth was not tried so.
 
 A second model read the change, and found it stricter: the same demand, in 2 minutes for 5.
+
+## Since `9ae489b2`
+
+A model that wrote none of these changes read every line that left a test, the lab's checker, the audit or the guarantees.
+
+### Weaker
+
+| change | verdict |
+| --- | --- |
+| 569h, 2034, 99100468 and 72000930f moved to the open schedules. | The old tests were right, and these runs are late. Three of them pass without the votes' earlier first poll. Four others went the other way by chance. |
+| `fetch/limit_test.go` went with the pull's own rate (`769205f0`). | The gauge has tests of a fall, of random loss and of senders that fail. None asks that a recovered downlink is filled within 2 s, and [with one peer it is not](record-check.md#the-gauge). That has an expected failure now. |
+| A crowd from one subnet may cost 4,000 bytes an identity, and no longer as much as it sent. | The figure is lower, and the claim is weaker: a node can send such a crowd more than it gets. The old claim held only because the crowd wasted Hellos. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The absentees' check follows ancestry through lost blocks (`ce328d8e`, `815a6968`). | The old one broke its own rule. *Run,* on 60 seeds from 26000001: with no conflict for single expired ends, the old check and the new fail the same 44. With none for loose ends and the latest header, the same 2. |
+| `TestAStarvedVoterRepairsNothing` has a vote 0.1 s past the push's time, for 0.5 s. | The old age would now assert nothing. *Run:* it fails when a starved voter repairs. |
+| `TestACutMessageIsMalformed` lets two lengths parse. | The second is the whole manifest of before, and each shorter one is still cut. |
+| The gauge's tests of delay are gone. | Reports have no time now, so nobody can lie about it. |
+| A modest block comes among the first two, the test of collapsing senders counts cuts, and a known bug's mark is gone. | Stricter. |
+| The lab's checker adds hints to their block's upload, and takes no hint for a signed number. | The same without hints. Unsealed ones are held to each node's bound, the run's mean and the key's rate, but to no mean of their own. |
+| The guarantees on predecessors and loose ends | They promise more. |
+| A starved node accepts votes for 8 s. | The promise is a *stated* window and no repeat. It is stated, and such a node already delivered votes that late. A forgotten slot shuts its votes out at any age. *Run:* [no repeat on starved nodes](record-check.md#votes-through-pauses). |
+| Other changes | Fixtures that follow a changed type, name or bound. |

@@ -72,3 +72,56 @@ The unit test doctors a sound record in 38 ways, and each is caught by its rule.
 
 At `4cf30852`, seeds 2000 to 2011 ran with new nodes alone, and 2100 to 2111 upgraded node by node from `92772d5`. All 24 passed, with 23,754 confirmed blocks, 652 forked numbers and 211 lost disks.
 None of the 1,398,752 votes that were owed was lost. The audit found [an early start](bugs/only-bootstrap-node-ready-alone.md) on nearly the same code, which these runs cannot show: they always ask for confirmations.
+
+## With a head start
+
+Each key got a third publisher, which names spans or streams. It has random numbers of its own, so the other clients and the faults of a seed stay as they were.
+A run has about 40 confirmed blocks with spans, 25 streamed ones and 60 abandoned drafts. Of seeds 3000 to 3005, five passed.
+
+### Twins shut each other out
+
+Seed 3003 was finding 1 again, and worse: a twin missed 596 of 4,832 votes, all counted, and got blocks 7 s late.
+A twin learns from a Reset that it has lost a session. If its last handshake is a second old, it takes the session back at once. Otherwise it waits for a later ping, by when the other's second has passed too.
+So one twin held each session for a few milliseconds at a time.
+
+Nine real nodes ran for 72 s at about 300 votes a second, on a busy machine, and the twin started six times.
+
+| option | votes that the first twin missed, of 23,000 | its statuses with `alone`, after each start |
+| --- | --- | --- |
+| before | 180, 1,215, 435, 210 | 4 to 61% |
+| [jitter on the second](alternatives/renewal-jitter.patch), since we took it for two timers in step | 0, 180, 0 | 2 to 36% |
+| **a session that is reset again waits 0.5 s** | 0 in five runs | 0 to 17% |
+
+The price is that a peer which restarts twice within 3 s is called up to a ping later. Twins still get some blocks late, and the manual still says not to run them.
+
+### Confirmation below a checkpoint
+
+With three confirmations, 30 pending blocks lay on one node. Four emptied replicas and a standby began at a checkpoint above them. At the standby's first confirmation all nodes were cut off and asked for each block.
+
+| nodes | predecessors with under three copies |
+| --- | --- |
+| `9ae489b2`, the standby behind sentries | all 30 |
+| `f7aa4936`, with and without sentries, also with the holder at 8 Mbit/s | none; it took 1.2 to 16 s |
+| The same, beside two replicas of `92772d5` with no checkpoint | none |
+| The holder and two or four replicas are of `92772d5`, those replicas at the checkpoint | all 30 |
+| The holder dies first | all 30, and the block is confirmed after 2.8 s |
+
+The last two are among the guarantees' stated limits.
+
+### The gauge
+
+Two nodes had `htb` on the producer's uplink. These are the seconds to a confirmation.
+
+| | the link's own time | `92772d5` | `9ae489b2` | `f7aa4936` |
+| --- | --- | --- | --- | --- |
+| 500 KB at 2 Mbit/s | 2.0 | 2.5 to 2.6 | 2.3 to 2.5 | 2.5 to 3.2 |
+| 200 KB at 0.5 Mbit/s | 3.2 | 4.7 to 5.4 | 4.2 to 8.7 | 4.1 to 6.0 |
+| the first 1.5 MB after that rose to 50 Mbit/s | 0.24 | 3.1 | 6.2, 6.6 | 9.9, 11.5 |
+
+With a receiver of `92772d5` the last took 3.0 s. So the likely cause is the receiver's estimate: it is measured again after 480 KB, which take 7.7 s at that rate. This is open.
+A producer at 30 Mbit/s that also cast 2,000 votes every 2.3 s refused and lost none among eight nodes, and its blocks of 1.5 MB took 0.5 to 0.8 s.
+
+### Votes through pauses
+
+Four of eight nodes were paused for 2 to 15 s at a time. One run had 600 votes a second. The other was offered 4,000 on one busy core, and its nodes said that they were starved.
+No stream had a vote twice. Fifteen of the 16 nodes counted exactly what they missed, from 2 to 45,818 votes, once `votes_regained` is taken off. One starved voter counted 428 for 408.

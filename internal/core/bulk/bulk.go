@@ -96,13 +96,13 @@ type Mover struct {
 	timed func(latency.Timing)
 	owner Owner
 
-	strategy spread.Strategy
-	fetcher  *fetch.Fetcher
-	server   *serve.Server
-	meter    *latency.Meter
-	held     heldPushes
-	hints    *hints.Store
-	refused  []block.Ref // hints
+	strategy    spread.Strategy
+	fetcher     *fetch.Fetcher
+	server      *serve.Server
+	meter       *latency.Meter
+	held        heldPushes
+	hints       *hints.Store
+	recentHints []block.Ref
 }
 
 // New returns an idle Mover. Its owner is named with Service.

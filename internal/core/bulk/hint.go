@@ -14,8 +14,8 @@ import (
 
 // Hints are pushed, pulled and served like any body. The Mover keeps them itself, and its owner only says which to take.
 
-// maxRefused is how many of the latest refused hints are remembered, whose shreds may still come.
-const maxRefused = 64
+// maxRecentHints is how many hints' refs are remembered. Shreds still come after a hint is refused, or its block is saved.
+const maxRecentHints = 64
 
 // MayHint reports whether hints would be of use to the network.
 func (b *Mover) MayHint() bool { return b.strategy.MayList() }
@@ -31,15 +31,10 @@ func (b *Mover) SendHint(h *block.Header, coded *shred.Coded, body []byte) {
 	b.strategy.Originate(h, coded, nil)
 }
 
-// ofHint reports whether a message is known to push a hint. It then tells the owner nothing about blocks.
+// ofHint reports whether a message is known to be a hint's shred. It then tells the owner nothing about blocks.
 func (b *Mover) ofHint(m wire.Message) bool {
-	switch m := m.(type) {
-	case *wire.Manifest:
-		return m.Proof != nil && m.Proof.Header.Version == block.Hint
-	case *wire.Shred:
-		return b.hints.Get(m.Block) != nil || slices.Contains(b.refused, m.Block)
-	}
-	return false
+	s, ok := m.(*wire.Shred)
+	return ok && (b.hints.Get(s.Block) != nil || slices.Contains(b.recentHints, s.Block))
 }
 
 func (b *Mover) admitHint(h *block.Header) spread.Verdict {
@@ -52,8 +47,9 @@ func (b *Mover) admitHint(h *block.Header) spread.Verdict {
 	}
 	if verdict == spread.Wanted {
 		b.fetcher.Add(&b.hints.Add(h, nil).Target)
-	} else if !slices.Contains(b.refused, ref) {
-		b.refused = env.AppendLatest(b.refused, maxRefused, ref)
+	}
+	if !slices.Contains(b.recentHints, ref) {
+		b.recentHints = env.AppendLatest(b.recentHints, maxRecentHints, ref)
 	}
 	return verdict
 }

@@ -19,11 +19,15 @@ type hintJudge struct {
 	pending  []*block.Header // hints whose pushes are held
 }
 
+// screenHint ends the wait of a start that has taken a hint's shreds for a block's.
+func (ws *Wants) screenHint(h *block.Header) {
+	if r := ws.announcements.byRef[h.Ref()]; r != nil {
+		r.heldUntil = 0
+	}
+}
+
 // AdmitHint implements bulk.Owner.
 func (ws *Wants) AdmitHint(h *block.Header) spread.Verdict {
-	if r := ws.announcements.byRef[h.Ref()]; r != nil {
-		r.heldUntil = 0 // a start has taken its shreds for a block's
-	}
 	l := ws.logs.Of(h.Producer)
 	switch {
 	case l == nil || l.Closed() || int(h.Beta) > ws.node.Network.Beta:

@@ -17,6 +17,10 @@ func (ws *Wants) Screen(from *peer.Peer, m wire.Message) bool {
 			ws.NoteHolder(from, m.Block, false) // its manifest may never come
 		}
 	case *wire.Manifest:
+		if m.Proof != nil && m.Proof.Header.Version == block.Hint {
+			ws.screenHint(&m.Proof.Header)
+			return true
+		}
 		return m.Proof == nil || ws.keys.ScreenHeader(from, &m.Proof.Header)
 	case *wire.Record:
 		if l := ws.logs.Of(m.Header.Producer); ws.readiness.Starting() && l != nil && m.Header.Seq > l.Top && !m.Bare {

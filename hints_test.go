@@ -102,9 +102,11 @@ func TestAJudgeSeesUnsealedBlocksOnlyIfItAsks(t *testing.T) {
 	body := nodetest.Random(300_000)
 	w := begun(t, producer, larkcast.Draft{Label: "7"}, body)
 	awaitCount(t, accepting, "hints_received", 1)
+	awaitCount(t, unaware, "drop_hint_not_accepted", 1)
+	awaitCount(t, rejecting, "drop_hint_not_accepted", 1)
 	id := sealed(t, w)
 	for _, m := range []*nodetest.Member{unaware, rejecting} {
-		if wantBody(t, m, id, body); countOf(m, "hints_received") > 0 || countOf(m, "drop_hint_not_accepted") == 0 {
+		if wantBody(t, m, id, body); countOf(m, "hints_received") > 0 {
 			t.Error("a node did not refuse a hint that its judge had not accepted")
 		}
 	}

@@ -15,8 +15,13 @@ const maxJudgedHints = 64
 
 // hintJudge asks the application about blocks that are being built. It shows only what all the hints of one have in common.
 type hintJudge struct {
-	accepted []block.Header
-	pending  []*block.Header // hints whose pushes are held
+	judged  []judgedHint    // the application gives a final verdict only once
+	pending []*block.Header // hints whose pushes are held
+}
+
+type judgedHint struct {
+	shown   block.Header
+	verdict judge.Verdict
 }
 
 // screenHint ends the wait of a start that has taken a hint's shreds for a block's.
@@ -61,12 +66,15 @@ func (ws *Wants) Sealed(producer ident.Key, bytes int) {
 
 func (ws *Wants) judgeHint(h *block.Header) judge.Verdict {
 	shown := block.Header{Version: block.Hint, Producer: h.Producer, Seq: h.Seq, Label: h.Label}
-	if ws.application == nil || slices.Contains(ws.hints.accepted, shown) {
+	if ws.application == nil {
 		return judge.Accept
 	}
+	if i := slices.IndexFunc(ws.hints.judged, func(j judgedHint) bool { return j.shown == shown }); i >= 0 {
+		return ws.hints.judged[i].verdict
+	}
 	verdict := ws.application(&shown)
-	if verdict == judge.Accept {
-		ws.hints.accepted = env.AppendLatest(ws.hints.accepted, maxJudgedHints, shown)
+	if verdict == judge.Accept || verdict == judge.Reject {
+		ws.hints.judged = env.AppendLatest(ws.hints.judged, maxJudgedHints, judgedHint{shown, verdict})
 	}
 	return verdict
 }

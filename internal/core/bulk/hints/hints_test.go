@@ -49,3 +49,33 @@ func TestOnlyHintsThatAreInTheBlockCountAsSealed(t *testing.T) {
 		t.Errorf("%d bytes count as sealed, and %d are still held", sealed, s.bytes)
 	}
 }
+
+// addWhole adds a hint as if all of it had come from peers.
+func (s *Store) addWhole(offset int, data []byte) *Hint {
+	t := s.Add(block.NewHint(ident.Key{1}, 1, "", offset, len(data), 3), &shred.Body{Bytes: data})
+	t.own = false
+	return t
+}
+
+func TestAWholeHintWithOtherBytesDoesNotCountAsSealed(t *testing.T) {
+	s, body, sealed := newStore(), make([]byte, 2*block.MinHint), 0
+	body[0] = 1
+	s.addWhole(0, body[block.MinHint:])
+	s.addWhole(block.MinHint, body[block.MinHint:])
+	h := &block.Header{Producer: ident.Key{1}, Seq: 1, Size: uint32(len(body)), Beta: 3}
+	if s.Saved(assembly.Of(h, &shred.Body{Bytes: body}), func(bytes int) { sealed = bytes }); sealed != block.MinHint {
+		t.Errorf("%d bytes count as sealed", sealed)
+	}
+}
+
+func TestAnUnsealedHintExpiresAndIsRemembered(t *testing.T) {
+	s := newStore()
+	hint := s.addWhole(0, make([]byte, block.MinHint))
+	s.env.SetClock(Life+time.Second, time.Time{})
+	if s.Tick(); s.Parts(hint.Ref) != nil || s.bytes != headerBytes {
+		t.Errorf("%d bytes are still held", s.bytes)
+	}
+	if s.Tick(); s.Get(hint.Ref) == nil {
+		t.Error("an expired hint could be replayed")
+	}
+}

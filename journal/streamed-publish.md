@@ -45,6 +45,7 @@ We chose 300 ms, 32 stripes and three quarters.
   With a plain first block at a cold start, the checker found 30 late arrivals. Keeping the shreds of unfinished hints, together with a leaner push to nodes that are behind, left 5.
   Withholding hints from members whose downlink a block fills left 3, and from those that are behind too 1, of 10.5 s. That is open.
 - Withholding them also from members whose Done is overdue left the same 3, and took the p95 from 0.57 s to 2.06 s: DSL nodes then never got back to hints.
+- [Having the receiver refuse hints](alternatives/refuse-hints-while-behind.patch) while a block has been arriving for over 3 s made it worse: 5 late arrivals of up to 22.5 s, and a p95 of 2.12 s against 0.81 s.
 
 ## Not built
 
@@ -57,5 +58,20 @@ upload of 1.48, and 12 MB 0.419 s and 1.34.
 
 With 50 real processes on four shared cores that were 97% busy, 6 MB took 0.92 s, against 1.30 s for a plain publish. That measures the machine more than the design.
 
-Of 140 small and 24 full-size random schedules with `-streamed`, five still fail. `25000191s` breaks the relays' mean among four nodes, `25000160s` has a node unready for 0.1 s,
-and `25000314fs` has a block 0.2 s late. `25000012s` and `25000170s` are late with no hints too. None of the five was traced.
+Of 140 small and 24 full-size random schedules with `-streamed`, five failed. None lost data or gave a wrong answer, and one was due to hints.
+
+| schedule | cause |
+| --- | --- |
+| `25000160s` | A saved block's hints were forgotten at once. A starting node took their late shreds for an unknown block's, and waited 5 s for its header. It now remembers the last 64 hints' refs, and any manifest of a hint ends such a wait. If all of a hint's manifests are lost, the wait remains. |
+| `25000191s` | We guessed that hints and block had each used a whole allowance, but the block had no hints. A corrupt delegate took it, and the producer pushed 3.9 sizes and served 2.9. |
+| `25000314fs` | 19 of 25 nodes catch up at once with empty stores. No hint is sent meanwhile. |
+| `25000012s` | A producer behind NAT reaches one node, and needs two receipts. |
+| `25000170s` | Nodes with slow disks fetch a fork's other branch after a partition. It fails without hints too. |
+
+## Planted bugs
+
+Of 21 bugs planted in hints, spans and the pool, the tests of those features caught 14. These seven passed, and now each fails a test: a relay takes a forged hint, one
+for a past number, or one over the rate; a producer ignores its rate; a hint never expires; a whole hint with other bytes is refunded; and an offset wraps around.
+
+One test failed now and then with nothing planted. That looked like a race in the test, but waiting for the refusal made it hang. A batch judge's verdict is given once, and only
+an Accept was remembered. So a Reject was used up in releasing the held push, and the judge was asked again.

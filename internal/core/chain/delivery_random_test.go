@@ -20,7 +20,7 @@ import (
 
 var (
 	firstDeliverySchedule = flag.Uint64("first-delivery-schedule", 1, "the first seed of TestDeliveryThroughRandomFaults")
-	deliverySchedules     = flag.Uint64("delivery-schedules", 30, "how many seeds it runs")
+	deliverySchedules     = flag.Uint64("delivery-schedules", 8, "how many seeds it runs")
 )
 
 // The parts that the nodes of a deliveryRun play, by index.

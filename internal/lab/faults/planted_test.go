@@ -55,6 +55,7 @@ var plantedBugs = []struct {
 }
 
 func TestTheScheduleSuiteCatchesPlantedBugs(t *testing.T) {
+	onlyIfLong(t)
 	const tries = 60
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 func TestBlocksAreConfirmedInTimeWhileOnlyThreePeersCanSave(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if seed > 0 {
+				onlyIfLong(t)
+			}
 			t.Parallel()
 			s := reference(60, 30*time.Second)
 			s.Seed, s.Blocks.Producers = seed, 1

@@ -69,6 +69,16 @@ func (sum *totals) print() {
 	}
 }
 
+// sweepList runs a fixed list of schedules: the first two, or with -long all of them.
+func sweepList(t *testing.T, list []schedule) {
+	const quick = 2
+	if len(list) > quick && !isLong() {
+		t.Run(fmt.Sprint(len(list)-quick, " more"), onlyIfLong)
+		list = list[:quick]
+	}
+	sweep(t, list)
+}
+
 // sweep runs schedules side by side, each as a subtest. It prints one line for each that fails, as soon as it does.
 func sweep(t *testing.T, all []schedule) {
 	for kind := range strings.SplitSeq(*kinds, ",") {

@@ -66,6 +66,7 @@ func TestANodeWithASlowPoolIsPushedWholeBlocks(t *testing.T) {
 }
 
 func TestNodesThatReadNoListsGetEveryBlockAndLeaveTheGainToOthers(t *testing.T) {
+	costly(t)
 	t.Parallel()
 	o := runMempool(t, 150, func(c *core.Config) {
 		strategy := c.Strategy

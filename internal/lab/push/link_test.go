@@ -12,6 +12,7 @@ import (
 )
 
 func TestNodesLearnTheirUplinksWhateverTheyAreTold(t *testing.T) {
+	costly(t)
 	t.Parallel()
 	trial := trial(t, 120, false, "duration=24s")
 	p := trial.Plan

@@ -120,8 +120,13 @@ func TestASurgeDelaysNoBlockByMuchMoreThanItsBacklog(t *testing.T) {
 }
 
 func TestOverloadReachesTheCallerAndTheLinksStayFull(t *testing.T) {
-	for _, seed := range []string{"seed=1", "seed=2"} {
-		t.Run(seed, func(t *testing.T) { overload(t, seed) })
+	for i, seed := range []string{"seed=1", "seed=2"} {
+		t.Run(seed, func(t *testing.T) {
+			if i > 0 {
+				costly(t)
+			}
+			overload(t, seed)
+		})
 	}
 }
 

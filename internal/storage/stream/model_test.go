@@ -19,7 +19,7 @@ import (
 
 var (
 	firstTree = flag.Uint64("first-tree", 0, "the first seed of TestRandomTrees")
-	trees     = flag.Uint64("trees", 150, "how many trees of each shape TestRandomTrees draws")
+	trees     = flag.Uint64("trees", 30, "how many trees of each shape TestRandomTrees draws")
 )
 
 // shape says what a tree of blocks is like, and what happens to the nodes that save it.

@@ -162,7 +162,8 @@ func TestAPeerOverItsLimitsIsToldThatTheNodeIsBusy(t *testing.T) {
 			t.Errorf("one more connection gave %v", err)
 		}
 		var flood sync.WaitGroup
-		for i := range 2 * originHandshakes {
+		// These end at once, so few may be under way together. Their rate is over the limit in any order.
+		for i := range originBurst + 1 {
 			flood.Go(func() {
 				if _, err := a.Dial(t.Context(), b.mesh.Key, fmt.Sprint("absent", i)); !errors.Is(err, ErrPeerBusy) && !errors.Is(err, ErrNoService) {
 					t.Errorf("a dial gave %v", err)

@@ -178,6 +178,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | --- | --- | --- |
 | `old-positions-claim-nothing` | `880adf0` | [claims](claims.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
+| `renewal-jitter` | `d7bc36f2` | [record-check](record-check.md) |
+| `refuse-hints-while-behind` | `beb95bf4` | [streamed-publish](streamed-publish.md) |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
 | `refusal-of-one-block` | `b4cd4232` | [slack-in-the-schedules](slack-in-the-schedules.md) |

@@ -202,6 +202,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-pause-switches` | `16c1f43a` | [votes-storm](votes-storm.md), [votes-spot-checks](votes-spot-checks.md) |
 | `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
 | `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |
+| `starved-timer-slack` | `03415b23` | [real-machines](real-machines.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |

@@ -124,3 +124,18 @@ A node got 126 packets a second, and its machine switched threads about 1,000 ti
 
 **The question, written before the runs.** Machines differ so much that the runs above cannot be compared with each other. [Two more changes](wake-ups.md) act only on a starved node,
 and one machine could not confirm either. What does each gain? The storm runs three times on the same 25 machines: with both, without the longer timer slack, and with `92772d5`.
+
+**The answer,** at `49e515d2`, seed 7304, for 26 core-hours. The runs were made in this order, one each.
+
+| | p50, s | p95, s | p99, s | upload | votes that arrived | at the worst node | vote p95, s | CPU for a node and block, ms | switches a node and second | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| both changes | 0.66 | 1.24 | 2.02 | 1.35 | 99.8% | 82% | 3.0 | 184 | 930 | 8.5% |
+| without the timer slack | 0.67 | 1.19 | 2.41 | 1.37 | 99.3% | 45% | 2.9 | 179 | 1,060 | 5.9% |
+| `92772d5` | **0.54** | **0.94** | 2.21 | 1.53 | 99.0% | 62% | 2.1 | **157** | 970 | 6.8% |
+
+All three kept promises 1 to 4 and broke promise 5. Only the release left lost votes uncounted.
+
+- **These machines do not show the fault at all.** The release took 0.94 s here, and 4.66 s on others. So we were wrong to read 4.66, 3.35 and 3.95 s as a comparison of builds.
+  No real run shows that the storm's cures shorten the p95. Any run on rented machines needs the release beside it, on the same ones.
+- **Where the processors nearly suffice, today's code is slower:** by a quarter at p95, with 14 to 17% more CPU. It loses fewer votes and uploads less.
+- **The timer slack** spares an eighth of the switches, and no CPU that one run can show. It needed a signal handler in builds with cgo, so it went again: `alternatives/starved-timer-slack.patch`.

@@ -40,3 +40,5 @@ Its gain shows in the simulator, and the real runs are too noisy to confirm it. 
 The long slack is for a starved node only. With one Go processor, a call that blocks would hold up the node for two of the monitor's naps.
 
 **Not done.** Receiving and delivering votes still have the usual priority. The thread of low priority can still hold up the collector. The shaper, the lab's readers and the overlay's packets are as they were.
+
+The long slack was taken out again after [runs on 25 machines](real-machines.md#three-builds-on-the-same-machines).

@@ -57,7 +57,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	queue := logqueue.New(cmp.Or(c.Node.Logger, slog.New(slog.DiscardHandler)).Handler())
 	defer queue.Flush()
 	c.Node.Logger = slog.New(queue)
-	setTimerSlack(usualSlack)
+	relaxTimers()
 	limitMemory(c.Memory)
 	governor := newGovernor(c.Processors)
 	log := c.Node.Logger

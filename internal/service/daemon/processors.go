@@ -14,19 +14,13 @@ const (
 	// the event loop more waits for a job, and costs a lightly loaded node a third more processor time.
 	// So idleShare is three quarters of busyShare: a node that would need less than that on one gives the rest back.
 	busyShare, idleShare = 0.10, 0.075
-	// The timer slack is how late the kernel may end a thread's sleep. The core's own timer is not subject to it.
-	// It is for the Go runtime's monitor thread, which naps for 20 µs at a time while any other is at work. On a full
-	// machine that includes their waits for a processor, and each nap ends by preempting another node.
-	// starvedSlack is too long for one Go processor, which a blocking call keeps until the monitor has looked twice.
-	usualSlack, starvedSlack = time.Millisecond, 10 * time.Millisecond
 )
 
-// governor sets GOMAXPROCS and the timer slack by the load. While Go has a processor to spare, it wakes a second thread
+// governor sets GOMAXPROCS by the load. While Go has a processor to spare, it wakes a second thread
 // to look for work each time that it wakes one, and a node wakes all the time.
 type governor struct {
-	at      time.Time
-	used    time.Duration
-	starved bool
+	at   time.Time
+	used time.Duration
 }
 
 // newGovernor leaves GOMAXPROCS alone if most is 0.
@@ -46,13 +40,6 @@ func (g *governor) adjust(now time.Time, used time.Duration, starved bool) {
 	case share < idleShare:
 		processors.KeepOne()
 	}
-	switch {
-	case starved && !g.starved:
-		setTimerSlack(starvedSlack)
-	case g.starved && !starved:
-		setTimerSlack(usualSlack)
-	}
-	g.starved = starved
 }
 
 // CPUTime returns the processor time of this process, in the kernel and out of it.

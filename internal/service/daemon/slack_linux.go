@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-// setTimerSlack sets that of every thread.
-func setTimerSlack(slack time.Duration) {
-	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(slack), 0)
+// timerSlack is how late the kernel may end a thread's sleep. The core's own timer is not subject to it.
+const timerSlack = time.Millisecond
+
+// relaxTimers is for the Go runtime's monitor thread, which after every system call that may block
+// takes up to fifty naps of 20 µs.
+func relaxTimers() {
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }

@@ -2,6 +2,4 @@
 
 package daemon
 
-import "time"
-
-func setTimerSlack(time.Duration) {}
+func relaxTimers() {}

@@ -183,6 +183,8 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
 | `refusal-of-one-block` | `b4cd4232` | [slack-in-the-schedules](slack-in-the-schedules.md) |
+| `pulls-own-limit` | `8391f452` | [return-to-a-full-link](return-to-a-full-link.md) |
+| `pace-by-arrivals` | `a705124f` | [return-to-a-full-link](return-to-a-full-link.md) |
 | `catch-up-waits-for-votes` | `b4cd4232` | [votes-restart](votes-restart.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |
 | `one-deadline-always` | `3d95c15d` | [one-deadline](one-deadline.md) |

@@ -72,6 +72,7 @@ Probes stay since nobody reports a burst of which nothing came, and older peers 
 `fetch` had a [rate of its own](pull-queue.md), which replaced the link's while requests filled it. With that simply deleted, 4 of 100 full-size fault schedules had blocks 25 to 47 s late.
 We blamed the downlink's many witnesses, but one witness changed nothing. The links had *recovered*, and only the pull's overshoot had ever shown that.
 Now a downlink that stays full draws a train, as an uplink does, and none of the 100 fails.
+The deletion has [other costs](return-to-a-full-link.md#what-the-pulls-limit-was-worth).
 
 Letting the uplink's limit declare the votes' congestion, in place of their missing acks, lost votes in 2 of 32 falls to a twentieth, against none.
 So `votes/goodput.go` stays, as a brake below the link's rate.

@@ -89,6 +89,45 @@ At a twentieth of the rate and without votes, a node on 2 Mbit/s did get all its
 **After a partition** the first shred comes in 1.3 to 2 s, and the link is then about 95% full. `long-partition` was late on three of four fresh seeds at 200 nodes. **On the far link** four round trips and the bytes
 take 10 s by themselves. We changed neither. With 40 times the nodes leaving or joining in an hour, 150 nodes kept every promise on two seeds.
 
+## What the pull's limit was worth
+
+We had [deleted the pull's own limit](link-gauge.md), and that cost two things where the rate is not declared. On 50 Mbit/s the estimate stayed at its guess of 100, or grew to 74 between cuts, so a queue stood.
+And a gigabit link fell below the promised 70%, presumably since only the limit had raised the pace between trains.
+
+| `BenchmarkCatchUp`, undeclared | no limit | a bound by arrivals | the limit again |
+| --- | --- | --- | --- |
+| 50 Mbit/s among 40 nodes: median and slowest live block | 1.13, 1.31 s | 0.62, 0.64 | 0.73, 1.01 |
+| 50 Mbit/s with a queue of 20 ms: share of the link | 79% | 77 | 79 |
+| 1 Gbit/s: share of the link | 58% | 56 | 76 |
+
+[The bound](alternatives/pace-by-arrivals.patch) keeps the pace to the highest recent rate of arrivals while answers queue. It is half the code, but never raises a rate.
+Neither alone cured `NodeOnTooSlowALink`, which failed four cases of six without a limit and one with it. It passed once a full downlink drew fewer trains and the order of its blocks had changed.
+
+**Neither is in.** With [the limit back](alternatives/pulls-own-limit.patch), 210200f, 2598 and 72000930f are 0.2, 1.8 and 6.6 s late. Ignoring a limit within 30% below the estimate cured the first,
+and made 77300016f late instead. Untried: the bound, with a limit that only raises the pace.
+
+### What the full link still wastes
+
+These runs have 50 nodes, five of them on DSL. Seed 1 is the heaviest of four, and the only late one. The table is with the bound. Needs for blocks are reckoned from what was saved, a tenth for headers, and about one block under way.
+
+| in the first 10 s, MB | arrived | needed | the rest |
+| --- | --- | --- | --- |
+| blocks, pushed and pulled | 43.8 | about 42.3 | about 1.5 of surplus, of which only 0.1 was pulled too late |
+| votes since the start, and from the 2 s before it | 13.4 | 12.6 | 0.8 came twice |
+| older votes | 0.6 | | not owed, but they cannot be replaced |
+| trains and control | 0.7 | | |
+| idle | 3.4 | about 1.9 before any answer | 1.5 |
+
+To be on time this seed needs 56 of the 60 MB. So the bytes do fit, but only if the five kinds of waste stay under 7% together, and they are about 8%. Each megabyte is 0.4 s.
+
+| mean time of the last missed block | seeds 1 to 4 | verdict |
+| --- | --- | --- |
+| no limit | 10.4, 9.0, 8.1, 8.6 s | |
+| the limit, on a slightly earlier build | 10.6, 8.9, 8.1, 8.8 | the slowest live block takes 1.0 to 1.8 s, not 1.9 to 2.2 |
+| the bound | 10.7, 8.9, 8.1, 8.8 | |
+| and no second peer for a slot of votes after a start | 10.8, 8.6, 8.0, 8.3 | loses votes among mute peers |
+| and a bare push from 15% of what arrives | 10.6, 8.6, 7.8, 8.3 | not measured with the reference chain, where a bare push was costly |
+
 ## The open schedules
 
 Seeds move in and out with any change of timing. Four left the list and four joined it, and we claim none of the former as fixed. These causes were read from their logs, and not proved by a fix:

@@ -6,8 +6,9 @@ import "hash/maphash"
 // It keeps at most twice that, in about a megabyte for each generation.
 const Remembered = 1 << 15
 
-// Memory is the blocks that one stream has lately handed over. A mark proves a block taken only through the headers that
-// a node holds. This holds whatever the node prunes, loses or fetches again. The zero value is empty.
+// Memory is the blocks that one stream has lately handed over, and the contested ones that it has found taken.
+// A mark proves a block taken only through the headers that a node holds.
+// This holds whatever the node prunes, loses or fetches again. The zero value is empty.
 type Memory struct {
 	numbered  recent // the blocks that took a number
 	contested recent // siblings and the versions beside them, which a long run without forks must not push out
@@ -29,7 +30,7 @@ func (s *recent) add(id uint64) {
 // and a new reader of the same Memory knows only its mark.
 func (r *Reader) id(p Position) uint64 { return maphash.Comparable(r.seed, p) }
 
-// Handed reports whether the stream remembers that it has handed over a block.
+// Handed reports whether the stream remembers that a block was handed over, by itself or by an earlier stream.
 func (r *Reader) Handed(p Position) bool {
 	id := r.id(p)
 	return r.memory.numbered.has(id) || r.memory.contested.has(id)
@@ -45,6 +46,17 @@ func (r *Reader) remember(p Position) {
 	for _, b := range r.history(p.Seq, p.Seq) {
 		if other := (Position{b.Producer, b.Seq, b.Hash}); r.Handed(other) {
 			r.memory.contested.add(r.id(other))
+		}
+	}
+}
+
+// rememberProven notes the contested blocks of the view that lie on the reader's branches. Once their headers have
+// expired, the mark cannot tell them from versions that the reader missed, and the stream would have them fetched again.
+func (r *Reader) rememberProven() {
+	for i := range r.view.blocks {
+		b := &r.view.blocks[i]
+		if p := (Position{b.Producer, b.Seq, b.Hash}); b.by != nil && r.view.contested(b.Seq) && !r.Handed(p) {
+			r.memory.contested.add(r.id(p))
 		}
 	}
 }

@@ -161,6 +161,7 @@ func (r *Reader) look(first, last uint64) {
 		b := &r.view.blocks[i]
 		b.taken = b.taken || r.Handed(Position{b.Producer, b.Seq, b.Hash})
 	}
+	r.rememberProven()
 	if !r.forgot {
 		return
 	}

@@ -231,7 +231,34 @@ To repeat the wider search, call `leaveAbsentees` after each step of `suffer`. I
 
 Two of those 2,500 schedules, 10201136 and 10300855, fail as "consumer stuck". Expired forked blocks were fetched again, parent by parent, for some minutes, and repeated with `possible` set.
 In both the consumer's node released them one minute after the check's limit. Both still fail with the changes to streams above turned off: the second throughout, and the first from its last block on, since its schedule otherwise differs.
-What starts the fetching is not traced. It is open, and the limit is unchanged.
+
+A third, 11000187, was traced by printing what each stream sought, with its branches and its node's blocks:
+
+1. The readers had taken both branches, and had resumed since the first. Held headers proved that to the new streams, but a stream remembered only what it had handed over itself.
+2. The blocks expired. Both versions of 19 and of 23 got records, since twins followed them. A position at 33 has no anchor there, so `Missed` called the reader's own ancestors surely missed, and the streams sought them.
+3. Some peer still had them. Each repeat began a side branch, whose parent was sought in turn.
+4. The fetches brought the other versions too, which the stream remembered and its consumer's mark could not prove. The consumer kept them for a second retention, until the stream went back to its mark and repeated them.
+
+My first guess was that the search for parents began it, as pruning bared a branch's first block. That only carries it on.
+
+| the change | verdict |
+| --- | --- |
+| Seek an end only where an anchor names another version | A reader that is over eight blocks past a sibling which it really missed would mostly get a conflict, and not the block. Not built. |
+| **A stream remembers the contested blocks that held headers put on its branches** | Chosen. It uses the memory and the bound that it had, and then settles their records like those of blocks that it sent. |
+
+All three seeds pass with this alone, the first two at the commits where they failed, and hand over nothing after the expiry. The check is unchanged.
+`TestAResumedStreamSeeksAnExpiredForkOnlyIfItsReaderMissedIt` fails without it. 100 schedules from 11100001 pass.
+
+It removes only some of the late repeats. In 400 schedules from 11100101, I counted the blocks that came over five minutes after the last publish: 398 in 71 schedules before, and 337 in 57 after.
+No consumer was stuck in either, so those runs are too few to show a change in that rate. I did not trace the 57, and they may include blocks that were held back.
+
+One way remains for certain: the directed test still seeks the block if the stream is opened after the expiry. That stream never sees the headers, and its position cannot say which version it took. Steps 3 and 4 are unchanged.
+
+## A parent below a checkpoint
+
+One of those 400, 11100260, fails as "never delivered", with the change above and without. A reader stood at 3 on a lost branch, and got 2 and 3 of the new one as siblings.
+Before it got block 1, its node started on an empty disk at a checkpoint of 3. The reader got neither that block nor a conflict for its number, though other nodes held it.
+By the code, `Orphans` learns a parent's hash from the held child, and the node no longer had block 2. That is read from the log and not confirmed by a test. It is open.
 
 ## A position full of repeats
 

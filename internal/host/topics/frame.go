@@ -39,6 +39,8 @@ const (
 	kindAnswer
 	kindAsk
 	kindBody
+	kindPassing
+	kindFailing
 )
 
 // frame is one item on a link. Which of the last three fields it uses depends on its kind.
@@ -91,7 +93,7 @@ func readFrame(r *bufio.Reader) (frame, error) {
 		f.wanted, err = parseAnswers(payload)
 	case kindBody:
 		f.body = payload
-	case kindSubscribe:
+	case kindSubscribe, kindPassing, kindFailing:
 	}
 	return f, err
 }

@@ -50,6 +50,7 @@ type judging struct {
 	// calls is the goroutines that call the judge, and starting those that have yet to take a batch.
 	calls, starting int
 	faults          verdicts.Faults
+	failing         bool // the judge has failed, and accepted nothing since
 }
 
 func (j *judging) backlog() (count int) {
@@ -122,6 +123,7 @@ func (t *Topic) callJudge() {
 		t.mu.Lock()
 		if err != nil {
 			j.faults.Add(err)
+			t.report(true, time.Now())
 			answers = slices.Repeat([]judge.Verdict{judge.NotYet}, len(batch))
 		}
 		now := time.Now()
@@ -156,6 +158,7 @@ func (t *Topic) settle(c *candidate, verdict judge.Verdict, now time.Time) {
 		usual := &t.pulls.usual[c.lane]
 		*usual += (c.took - *usual) / 64
 		c.from.useful = now
+		t.report(false, now)
 		t.accept(c.entry, now)
 	case verdict == judge.Reject:
 		t.store.remember(c.entry, false, now)

@@ -39,6 +39,7 @@ type link struct {
 	progress   time.Time     // when the peer last sent a body, or owed none
 	best       time.Duration // the least that a body has taken
 	lanes      [ranks]lane
+	reports    reports
 }
 
 // lane is one rank of a link. Answers come in the order of the offers, and bodies in the order in which they were asked for.
@@ -105,6 +106,9 @@ func (t *Topic) handle(l *link, f frame, m Message) error {
 		lane.owed.push(f.tags...)
 	case kindBody:
 		return t.onBody(l, f.rank, m)
+	case kindPassing, kindFailing:
+		t.onReport(l, f.kind)
+		return nil
 	default:
 		return nil // of a later release
 	}
@@ -212,7 +216,7 @@ func (t *Topic) compose(l *link) (b []byte) {
 			b = t.appendOffers(b, l, r)
 		}
 	}
-	return append(b, bodies...)
+	return t.appendReport(append(b, bodies...), l)
 }
 
 // expectReply is called by a link's writer.
@@ -233,5 +237,6 @@ func (t *Topic) appendOffers(b []byte, l *link, r rank) []byte {
 		return b
 	}
 	l.expectReply()
+	begin(&l.reports.awaited, time.Now())
 	return frame{kind: kindOffer, rank: r, tags: tags}.appendTo(b)
 }

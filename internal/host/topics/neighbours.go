@@ -8,7 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/env"
 	"github.com/larkcast/larkcast/internal/host/streams"
+	"github.com/larkcast/larkcast/internal/proto/ident"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	maxAccepted, originAccepted = 56, 8
 	// A node that lacks links searches at pauses that double between these, or up to lonelyPause while it has none.
 	firstSearchPause, lonelyPause, lastSearchPause = 250 * time.Millisecond, 2 * time.Second, 8 * time.Second
+	// After quickSearches in a row, as when all peers are mute, searches are lonelyPause apart. One comes back in each lastSearchPause.
+	quickSearches = 64
 	// About every rotateEvery a node replaces its oldest dialed link. That joins the halves of a healed partition.
 	// A young topic does so sooner, or the first subscribers would keep the links of all that came next.
 	rotateEvery = time.Minute
@@ -27,10 +31,11 @@ const (
 
 // neighbours is a topic's links.
 type neighbours struct {
-	links  []*link // oldest first
-	bits   uint64  // that they have
-	serial uint64  // of the newest link there has been
-	lost   chan struct{}
+	links   []*link // oldest first
+	bits    uint64  // that they have
+	serial  uint64  // of the newest link there has been
+	lost    chan struct{}
+	shunned map[ident.Key]time.Time // when dialed peers fell mute. The rate of dials bounds it.
 }
 
 func (n *neighbours) where(match func(*link) bool) []*link {
@@ -71,6 +76,9 @@ func (t *Topic) link(c Conn, dialed bool) {
 	}
 	l.life, l.end = context.WithCancel(t.life)
 	context.AfterFunc(l.life, func() { c.Abort(nil) })
+	if t.judging.failing {
+		l.reports.untold = time.Now()
+	}
 	signal(l.wake)
 	t.running.Go(func() { t.read(l) })
 	t.running.Go(func() { t.write(l) })
@@ -88,7 +96,7 @@ func (t *Topic) displacedBy(l *link) *link {
 	}
 	alike := n.where(func(o *link) bool { return o.dialed == l.dialed })
 	if l.dialed && len(alike) == wantDialed {
-		return alike[0]
+		return alike[max(0, slices.IndexFunc(alike, func(o *link) bool { return o.reports.mute }))]
 	} else if l.dialed {
 		return nil
 	}
@@ -126,13 +134,20 @@ func (t *Topic) census(match func(*link) bool) int {
 	return len(t.neighbours.where(match))
 }
 
-func (t *Topic) lacking() int { return wantDialed - t.census(func(l *link) bool { return l.dialed }) }
+func (t *Topic) lacking() int {
+	return wantDialed - t.census(func(l *link) bool { return l.dialed && !l.reports.mute })
+}
 
 // keepLinked dials subscribers for as long as the topic lasts.
 func (t *Topic) keepLinked() {
+	var searches env.Bucket
 	for pause := firstSearchPause; t.life.Err() == nil; {
 		t.dialSome(max(1, t.lacking()))
-		if !sleep(t.life, firstSearchPause) { // in which a peer with no room ends its link
+		rest := firstSearchPause // in which a peer with no room ends its link
+		if !searches.Take(time.Since(t.began), 1, 1/lastSearchPause.Seconds(), quickSearches) {
+			rest = lonelyPause
+		}
+		if !sleep(t.life, rest) {
 			return
 		}
 		wait := min(max(time.Since(t.began)/2, time.Second), rotateEvery)
@@ -141,7 +156,7 @@ func (t *Topic) keepLinked() {
 			pause = min(pause, lonelyPause)
 		}
 		if t.lacking() > 0 {
-			wait, pause = pause-firstSearchPause, min(2*pause, lastSearchPause)
+			wait, pause = pause-rest, min(2*pause, lastSearchPause)
 		} else {
 			pause = firstSearchPause
 		}
@@ -175,7 +190,7 @@ func (t *Topic) dialSome(count int) {
 	for open := 0; count > 0 && (open > 0 || len(keys) > 0) && ctx.Err() == nil; {
 		if len(keys) > 0 {
 			key := keys[0]
-			if keys = keys[1:]; t.census(func(l *link) bool { return l.conn.Peer() == key }) > 0 {
+			if keys = keys[1:]; !t.worthDialing(key) {
 				continue
 			}
 			open++

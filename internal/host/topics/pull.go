@@ -86,7 +86,9 @@ func (t *Topic) appendRequests(b []byte, l *link, r rank) []byte {
 			t.await(name, p, l, now)
 			l.expectReply()
 		}
-		lane.offers.pop()
+		if t.store.seen[lane.offers.pop()] {
+			begin(&l.reports.untold, now)
+		}
 		wanted = append(wanted, lacks)
 	}
 	if len(wanted) == 0 {

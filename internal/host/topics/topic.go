@@ -73,7 +73,7 @@ type posts struct {
 func startTopic(h *Host, name string) *Topic {
 	t := &Topic{
 		Config: &h.config, host: h, name: name, began: time.Now(),
-		neighbours: neighbours{lost: make(chan struct{}, 1)},
+		neighbours: neighbours{lost: make(chan struct{}, 1), shunned: map[ident.Key]time.Time{}},
 		pulls:      pulls{open: map[tag]*pull{}},
 		store:      store{held: map[tag]*entry{}, seen: map[tag]bool{}},
 		feed:       feed{readers: map[*Reader]struct{}{}},
@@ -97,6 +97,7 @@ func (t *Topic) tick() {
 	t.expire(now)
 	t.chasePulls(now)
 	t.rejudge(now)
+	t.chaseReports()
 }
 
 func (t *Topic) subscribe(listener net.Listener, judge Judge) {

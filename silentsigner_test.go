@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
@@ -27,12 +26,15 @@ func (s silentSigner) Sign(random io.Reader, message []byte, opts crypto.SignerO
 
 func TestASignerThatIgnoresAListStillPublishes(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "has not answered")
 	net := nodetest.New(t, 2)
 	m, key, d := net.Members[0], net.ListProducers(1)[0], mempool{}.draft()
 	m.Config.Signers = []crypto.Signer{silentSigner{key, t.Context().Done()}}
 	net.StartAll()
 	d.Producer = larkcast.Key(key.Public().(ed25519.PublicKey))
-	_, err := m.PublishDraft(nodetest.Context(t), d)
-	must(t, err)
+	const blocks = 10 // more than the calls that a signer may leave unanswered
+	for d.Seq = 1; d.Seq <= blocks; d.Seq++ {
+		_, err := m.PublishDraft(nodetest.Context(t), d)
+		must(t, err)
+	}
+	awaitCount(t, m, "drop_list_unsigned", blocks)
 }

@@ -50,7 +50,10 @@ type hint struct {
 	header *block.Header
 	at     env.Time
 	sum    func() ident.Hash // for jobs
+	sig    *block.Signature  // zero until the signer has given it
 }
+
+func (h hint) unsigned() bool { return *h.sig == block.Signature{} }
 
 // Built is a Building with all of its body.
 type Built struct {
@@ -114,7 +117,7 @@ func (ks *Keys) sendHint(b *Building, body []byte, behind int) {
 	}
 	data, h := body[b.cut:][:size:size], block.NewHint(p.Key, seq, b.Label, b.cut, size, n.Network.Beta)
 	sum := sync.OnceValue(func() ident.Hash { return n.Suite.Sum(data) })
-	b.cut, b.hints = b.cut+size, append(b.hints, hint{new(*h), n.Now(), sum})
+	b.cut, b.hints = b.cut+size, append(b.hints, hint{new(*h), n.Now(), sum, &h.Sig})
 	p.sent, p.hinting = sent, p.hinting+1
 	var shreds *shred.Coded
 	n.Env.Start(env.Job{

@@ -58,7 +58,7 @@ func (ks *Keys) signGroup(p *publisher, l *logs.Log) []*draft {
 			return group[:i+1]
 		}
 		d.header = p.headerOf(d, seq, before.Hash, before.Lineage())
-		ks.signWithOutline(p, d, func(sig block.Signature, _ error) { d.header.Sig = sig }) // at once, with a key in memory
+		ks.signWithOutline(p, d, func() bool { return true }, func(sig block.Signature, _ error) { d.header.Sig = sig }) // at once, with a key in memory
 	}
 	return group
 }

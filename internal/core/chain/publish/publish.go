@@ -93,6 +93,7 @@ type publisher struct {
 	hinting   int              // hints that are being coded or signed
 	sent      limits.Allowance // by all hints, and the rest of each block
 	abandoned int              // calls of the signer that timed out and have not returned
+	outlining bool             // a call of the signer for an outline has not returned
 	rate      limits.Allowance
 	last      *block.Header   // the last block that this run published
 	damaged   []*block.Header // its blocks that the disk has lately lost, which their bytes can restore

@@ -75,3 +75,12 @@ for a past number, or one over the rate; a producer ignores its rate; a hint nev
 
 One test failed now and then with nothing planted. That looked like a race in the test, but waiting for the refusal made it hang. A batch judge's verdict is given once, and only
 an Accept was remembered. So a Reject was used up in releasing the held push, and the judge was asked again.
+
+## A signer that never answers
+
+The header's signature waited for the outline's under one limit of 10 s, so a signer that ignored outlines failed the publish. Now the outline has 100 ms after the header,
+and a list that names an unsigned hint is left out. Asking for both at once stays, since it costs a working signer nothing. A key in memory starts no timer.
+
+Two open outlines were the first guess. With two hints they would fill a sidecar's four requests and shut out the header, so only one may be open.
+On four real nodes with such a signer, the first publish with spans took 0.14 s, and the next seven, with spans or streamed, 0.02 to 0.04 s. Plain ones took 0.03 to 0.05 s.
+A signer that handles one message at a time, and hangs on one, still holds up the header.

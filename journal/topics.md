@@ -87,8 +87,32 @@ Blocks of 1 KB took 35 ms at the median with no load and 56 under every load, bu
 
 A home node that posts as fast as it may gets out 1.1 Mbit/s, since it sends eight copies, and meanwhile takes in only 1.2, since its answers wait behind them.
 
+## Neighbours that pass nothing on
+
+With the judges of 14 of 21 real subscribers dead, the other seven missed up to 197 of 453 messages. A link held its place whatever its peer did, so the sound nodes fell into islands.
+Now a dialed link counts only while its peer reports that it accepts messages. In one run of the same case the seven missed none, in either phase.
+
+These were weighed, and not built:
+
+- Judging a link by its offers needs no new frame, but nothing is offered back to a message's source, so every neighbour of a lone poster would look dead.
+- A node that unsubscribes when its judge fails covers one cause, and not a judge that rejects all or a process that hangs.
+- Changing links whenever nothing comes would cost every quiet topic.
+
+The missing report covers any cause, but only a node with something to offer notices it. Failing also tells a node that hears nothing.
+Eight sound nodes among 200 dead ones found each other in 18 of 18 runs in virtual time.
+
+The price: on a topic where nothing else is accepted, a poster of junk tries four more judges about every 2 s, for the 10 s that it offers it.
+
+| calm, `-nodes 24`, two alternating runs | p95, s | upload | more sends |
+| --- | --- | --- | --- |
+| without reports | 0.68, 0.75 | 1.27, 1.27 | 97, 102 |
+| with them | 0.71, 0.71 | 1.27, 1.27 | 100, 97 |
+
+On a sparse topic a report can need a write of its own. That was not measured.
+
 ## Not done
 
+- A node with nothing to offer, whose neighbours all reject everything, waits until it is dialed or replaces a link. False reports are believed.
 - A new link is offered the last 10 s, which costs up to 160 KB each way at this load.
 - A node that falls behind does not dial more peers.
 - Each topic has its own turns, so sends add up over busy topics.

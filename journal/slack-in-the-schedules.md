@@ -59,3 +59,9 @@ So it is kept only while the pull takes under half of the link.
 | 99100468 | A corrupt producer's push brings three true shreds 1.5 s after the wait for answers, and gets 5 s. | Ending that wait after 1 s without progress passes the seed. It fails the test that keeps a start from being ready while such a push may still come. |
 | 2034 | Only a corrupt node has some blocks below the honest peers' tops. Their claims stay open until those fetches fail, so the quorum takes 10 s. | To count them sooner, the node would have to know which versions each peer holds. |
 | 72000645f | A wiped producer publishes six lost blocks again, and a new one. All have age zero. A node on 3.6 Mbit/s has time for two, and takes earlier ones. | The checker wants the new one first. Only other nodes' word could tell it apart. It now takes 22 s, until the link recovers. |
+| 1882 | All 15 nodes have just restarted. Seven of the producer's nine delegates pass nothing on, so three nodes send all 14 copies: 6.17 each, for 5. | It passed before these changes. We did not find out why those seven held back. |
+
+## Fresh schedules
+
+Of 600 small ones, from 20001000 and 20002000, two had a late confirmation. 20002192 had it before. 20002103 did not, and is not traced: its producer's syncs take 0.3 s.
+All 120 at full size passed, from 20000000 and 20003000. That is too few to show a change in the rate.

@@ -94,6 +94,10 @@ Nine real nodes ran for 72 s at about 300 votes a second, on a busy machine, and
 
 The price is that a peer which restarts twice within 3 s is called up to a ping later. Twins still get some blocks late, and the manual still says not to run them.
 
+That was not all of it. Of seeds 3010 to 3015 (upgraded) and 3020 to 3034, with the wait, 3032 failed: a twin that was never alone missed 174 votes, all counted.
+It had fetched each gap in the push within about a second, but not the last one before the load ended. Our guess is that in a lull each poll draws a Reset and a handshake, and the next goes to another peer.
+[Polling that peer again](alternatives/poll-again-after-a-reset.patch) is built and left out. In 63 lulls on real nodes nothing was lost with it or without it, so it is unproven.
+
 ### Confirmation below a checkpoint
 
 With three confirmations, 30 pending blocks lay on one node. Four emptied replicas and a standby began at a checkpoint above them. At the standby's first confirmation all nodes were cut off and asked for each block.

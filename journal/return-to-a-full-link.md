@@ -139,3 +139,13 @@ Seeds move in and out with any change of timing. Four left the list and four joi
 | 72000930f | A greedy producer's pushes fill all five uplinks, and many Pulls are refused. |
 
 Shortening those waits trades a late start for an early one, so they stay. The record's seed 2202 passed when it was run again, and is not traced.
+
+## At 500 nodes
+
+`fast-chain-faults`, simulated, on the fresh seeds 7401 and 7402. The changes above halved the late arrivals, and made DSL's live blocks worse. The limit wins back only part of that, so it stayed out.
+
+| | late arrivals | p99 of the slowest class, s | nodes that lost votes of their window |
+| --- | --- | --- | --- |
+| `9ae489b2` | 69, 50 | 0.92, 0.72 | 0, 0 |
+| `74925253` | 35, 24 | 1.31, 1.75 | 0, 1 |
+| with `pulls-own-limit.patch` | 31, 20 | 1.14, 1.00 | 0, 0 |

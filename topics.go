@@ -42,8 +42,8 @@ func (n *Node) Subscribe(topic string, c TopicConfig) (*Topic, error) {
 	return &Topic{t}, nil
 }
 
-// Close ends the subscription and its streams. It waits for up to 2 s for the node's own posts to get out,
-// but not for calls to the judge that are under way.
+// Close ends the subscription and its streams. It gives the node's own posts up to 10 s to get out.
+// It does not wait for calls to the judge that are under way.
 func (t *Topic) Close() error {
 	t.topic.Close()
 	return nil

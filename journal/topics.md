@@ -110,8 +110,20 @@ The price: on a topic where nothing else is accepted, a poster of junk tries fou
 
 On a sparse topic a report can need a write of its own. That was not measured.
 
+## Posting and closing at once
+
+`TestANodeThatPostsAndClosesAtOnceIsHeard` failed once on a busy machine. With 60 copies at a time on four cores, under `-race`, 104 of 186 lost a post. With 8 or 18 at a time none did.
+The guess was a search that finds nobody and is repeated too late, but only one trace began so. The search, the dial and the transfer shared Close's 2 s, which cut off whichever was running.
+
+Close now waits for up to 10 s while a post is unsent or may still be unread. Then none of 120 lost one, at 60 at a time. Other links still get 2 s, or one dead neighbour would hold up every stop.
+A first version gave up after 2 s unless a search, a dial or a link was there, and also lost none of 120. But a search does not ask a peer that has just been silent, so an empty one proves nothing.
+The price is that a node whose posts have no subscriber takes 10 s to close.
+
+The first failure left no trace, and its nodes started faster than these, so it may have had another cause. 2,556 runs of the first version without `-race` showed none, and no Close over 0.9 s.
+
 ## Not done
 
+- A post counts as sent once it is written. If its only link ends before the peer has read it, a closing node loses it and does not count that.
 - A node with nothing to offer, whose neighbours all reject everything, waits until it is dialed or replaces a link. False reports are believed.
 - A new link is offered the last 10 s, which costs up to 160 KB each way at this load.
 - A node that falls behind does not dial more peers.

@@ -38,6 +38,7 @@ type link struct {
 	told       bool          // this node has said so
 	progress   time.Time     // when the peer last sent a body, or owed none
 	best       time.Duration // the least that a body has taken
+	tookPost   time.Time     // when the peer was last the first to be sent a post of this node's
 	lanes      [ranks]lane
 	reports    reports
 }
@@ -208,7 +209,9 @@ func (t *Topic) compose(l *link) (b []byte) {
 			f := frame{kind: kindBody, rank: r}
 			if e := t.store.held[lane.owed.pop()]; e != nil && e.accepted {
 				f.body = e.Data
-				t.posts.sent(e.tag)
+				if t.posts.sent(e.tag) {
+					l.tookPost = time.Now()
+				}
 			}
 			bodies = f.appendTo(bodies)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +17,8 @@ const (
 	tickEvery = 100 * time.Millisecond
 	// idleFor is how long a node that does not subscribe keeps its links after its last post.
 	idleFor = time.Minute
-	// CloseWait is how long closing a topic waits for the node's own posts to get out.
-	CloseWait = 2 * time.Second
+	// CloseWait is how long closing a topic waits for its links to end, and closeLimit how long for the node's own posts to get out.
+	CloseWait, closeLimit = 2 * time.Second, 10 * time.Second
 	// A node posts postRate bytes a second, and has up to maxUnsent that no neighbour has taken, each for up to unsentFor.
 	postRate, maxUnsent, unsentFor = 4 << 20, 1 << 20, 30 * time.Second
 )
@@ -137,12 +138,14 @@ func (t *Topic) post(m Message) bool {
 	return true
 }
 
-// sent notes that a message, if it is a post of this node's, need wait no longer.
-func (p *posts) sent(name tag) {
-	if _, waits := p.unsent[name]; waits {
+// sent notes that a message, if it is a post of this node's, need wait no longer. It reports whether it was waiting.
+func (p *posts) sent(name tag) bool {
+	_, waits := p.unsent[name]
+	if waits {
 		delete(p.unsent, name)
 		p.bytes -= name.cost()
 	}
+	return waits
 }
 
 // accept is the one way in for a message that the application has posted or accepted. A repeat is only offered again.
@@ -169,12 +172,13 @@ func (t *Topic) status() Status {
 	}
 }
 
-// Close ends the topic, after up to CloseWait for the node's posts to reach a neighbour. It does not wait for the judge.
+// Close ends the topic, after a wait for the node's posts to reach a neighbour. It does not wait for the judge.
 func (t *Topic) Close() {
 	t.host.retire(t, false)
-	patience, cancel := context.WithTimeout(t.life, CloseWait)
+	began := time.Now()
+	patience, cancel := context.WithTimeout(t.life, closeLimit)
 	defer cancel()
-	for !t.leave() && sleep(patience, writeEvery) {
+	for !t.leave() && (time.Since(began) < CloseWait || t.underWay(began)) && sleep(patience, writeEvery) {
 	}
 	t.end()
 	t.running.Wait()
@@ -182,6 +186,13 @@ func (t *Topic) Close() {
 	defer t.mu.Unlock()
 	t.Count("drop_topic_unsent", len(t.posts.unsent))
 	clear(t.posts.unsent)
+}
+
+// underWay reports whether a post is unsent, or a neighbour may still be reading one that was written since the given time.
+func (t *Topic) underWay(since time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.posts.unsent) > 0 || slices.ContainsFunc(t.neighbours.links, func(l *link) bool { return !l.tookPost.Before(since) })
 }
 
 // leave has the links end once all posts are written, and reports whether they have. A peer ends its own only when it has read all.

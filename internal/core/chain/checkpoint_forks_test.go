@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkcast/larkcast/internal/core/chain"
 	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -60,4 +61,47 @@ func TestAReaderWhoseLostBranchBeganBelowACheckpointGetsTheConfirmedOne(t *testi
 	n.restartAt(memfs.New(), stream.End(n.Store).Positions()...)
 	w.ready(n)
 	w.handsOver(stream.Follow(n.Store, reached), append(confirmed, producer.publish(100))...)
+}
+
+func TestAReaderGetsTheParentsOfASiblingThatLiesBelowItsNewNodesCheckpoint(t *testing.T) {
+	t.Parallel()
+	for _, later := range []int{0, 20} { // after 20 more blocks, its position has no anchor at the fork or below
+		w := newWorld(t, 6, 1)
+		producer, n := w.nodes[0], w.nodes[5]
+		shared := w.history(1, 2, 100)
+		w.isolate(0)
+		for range 4 {
+			producer.offer(w.body(100), 0)
+			w.run(100 * time.Millisecond)
+		}
+		reader := stream.Follow(producer.Store, nil)
+		events(reader)
+		reached := reader.Cursor()
+		producer.restart(memfs.New())
+		w.isolate()
+		w.redial()
+		w.ready(producer)
+		var confirmed []*block.Header
+		for range 4 + later {
+			confirmed = append(confirmed, producer.publish(100))
+		}
+		w.spread(confirmed...)
+		end, parents, taken := stream.End(n.Store), confirmed[:2], confirmed[2:]
+
+		n.restartAt(memfs.New(), store.Position{Producer: producer.key, Seq: parents[1].Seq, Hash: parents[1].Hash})
+		w.ready(n)
+		reader = stream.Follow(n.Store, reached)
+		got := slices.DeleteFunc(events(reader), func(e stream.Event) bool { return !e.Kind.HasBlock() })
+		if len(got) != len(taken) || !got[0].Header.SameBlock(taken[0]) {
+			t.Fatalf("in place of the blocks above the parents it gets %+v", got)
+		}
+		reached = reader.Cursor()
+
+		n.restartAt(memfs.New(), end.Positions()...)
+		w.ready(n)
+		w.handsOver(stream.Follow(n.Store, reached), parents...)
+		if later == 0 && n.holds(shared[0]) {
+			t.Error("it fetched the whole history")
+		}
+	}
 }

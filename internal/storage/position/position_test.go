@@ -287,8 +287,9 @@ func TestASiblingsPrunedParentIsNotSoughtIfTheReaderHasHadIt(t *testing.T) {
 	} {
 		r := position.NewReader(taken(chain...), st.History(c.held...), new(position.Memory))
 		sibling, _ := r.Owed()
-		if r.Take(sibling, position.NetworkOf(network)); !slices.Equal(r.Orphans(), c.orphans) {
-			t.Errorf("after a sibling of %d it seeks %v, want %v", sibling.Seq, r.Orphans(), c.orphans)
+		r.Take(sibling, position.NetworkOf(network))
+		if orphans, _ := r.Orphans(); !slices.Equal(orphans, c.orphans) {
+			t.Errorf("after a sibling of %d it seeks %v, want %v", sibling.Seq, orphans, c.orphans)
 		}
 	}
 }

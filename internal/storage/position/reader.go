@@ -69,13 +69,21 @@ func (r *Reader) Owed() (_ *block.Header, possible bool) {
 
 // Orphans returns the parents that the node lacks, of the held blocks by which the reader crossed to
 // another branch or went on after a gap. The reader may be owed them.
-func (r *Reader) Orphans() (parents []Position) {
+// Only such a block names its parent, so unheld has the numbers of those that the node lacks too.
+func (r *Reader) Orphans() (parents []Position, unheld []uint64) {
 	for _, b := range r.branches {
 		seq := b.bottom()
 		if seq <= 1 {
 			continue
 		}
 		children := r.history(seq, seq)
+		if len(children) == 0 {
+			if r.began < seq-1 && seq <= b.last && b.rooted != seq {
+				unheld = append(unheld, seq)
+			}
+			continue
+		}
+		b.rooted = seq
 		isOwn := func(held Block) bool { return b.ref.names(held) || b.anchorAt(seq).names(held) }
 		if own := slices.IndexFunc(children, isOwn); own >= 0 {
 			children = children[own : own+1]
@@ -84,10 +92,11 @@ func (r *Reader) Orphans() (parents []Position) {
 			named := func(held Block) bool { return held.Hash == child.Prev }
 			if child.Prev != (ident.Hash{}) && !slices.ContainsFunc(r.history(seq-1, seq-1), named) {
 				parents = append(parents, Position{child.Producer, seq - 1, child.Prev})
+				b.rooted = 0
 			}
 		}
 	}
-	return parents
+	return parents, unheld
 }
 
 // Began returns the number after which the reader chose to begin.
@@ -220,7 +229,7 @@ func (r *Reader) Take(h *block.Header, network Network) {
 	if next {
 		r.view = nil
 	}
-	if r.view != nil && r.view.find(h.Seq-1, func(parent *verdict) bool { return parent.hidden && r.view.sought(parent) }) != nil {
+	if r.view != nil && r.view.find(h.Seq-1, func(parent *verdict) bool { return parent.hidden && r.sought(r.view, parent) }) != nil {
 		r.from, r.view = 0, nil // that parent is owed now
 	}
 	if next && (r.dropAnchors() || unnamed) {

@@ -60,6 +60,8 @@ type branch struct {
 	below            claim // on the numbers from low up to first, but without it
 	ref              ref
 	anchors          []anchor // lowest first
+	// rooted is the bottom at which Orphans has seen the branch's block held with its parent. No mark stores it.
+	rooted uint64
 }
 
 // claim says which blocks count as taken, of numbers that a reader has passed without a record of their versions.

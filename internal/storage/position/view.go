@@ -86,7 +86,7 @@ func (t *tree) judge(history History, first, last uint64) *view {
 	}
 	for i := range v.blocks {
 		b := &v.blocks[i]
-		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !v.sought(b)
+		b.hidden = b.unproven && !b.taken && !b.parted && !v.contested(b.Seq) && !t.sought(v, b)
 		b.doubtful = b.hidden && !b.Archived && (b.Seq > t.began || b.beyond && !t.open())
 	}
 	t.summary.apply(v)
@@ -142,11 +142,22 @@ func (v *view) excuse(b *branch, began uint64) {
 	}
 }
 
-// sought reports whether a reader above all these blocks has begun a branch with an archived block's child.
-// Its stream has then asked for that block.
-func (v *view) sought(b *verdict) bool {
-	begins := func(next *verdict) bool { return next.by != nil && next.by.low == next.Seq && next.Follows(b.Header) }
-	return b.Archived && b.beyond && v.find(b.Seq+1, begins) != nil
+// sought reports whether a reader has begun a branch with an archived block's child, so that its stream has asked for
+// that block. It is either above all these blocks, or has another branch beside the child while the block is still young.
+func (t *tree) sought(v *view, b *verdict) bool {
+	if !b.Archived {
+		return false
+	}
+	follows := func(next *verdict) bool { return next.Follows(b.Header) }
+	begins := func(next *verdict) bool { return next.by != nil && next.by.low == next.Seq && follows(next) }
+	return b.beyond && v.find(b.Seq+1, begins) != nil || !b.Expired && t.crossedAt(b.Seq+1) && v.find(b.Seq+1, follows) != nil
+}
+
+// crossedAt reports whether a branch begins at a number that another passes, with a parent from after the reader's start.
+func (t *tree) crossedAt(seq uint64) bool {
+	begins := func(b *branch) bool { return b.low == seq }
+	passes := func(b *branch) bool { return b.low < seq && seq <= b.last }
+	return t.began < seq-1 && slices.ContainsFunc(t.branches, begins) && slices.ContainsFunc(t.branches, passes)
 }
 
 // name is what a walk knows of the reader's block of one number. Its ref, its hash or both may be unknown.

@@ -42,7 +42,8 @@ type Leases struct {
 type lease struct {
 	asker   Asker
 	seq     uint64        // its next block
-	only    ident.Hash    // unless it is zero, it needs just that version, and no later block
+	single  bool          // it needs no later block
+	only    ident.Hash    // unless it is zero, it needs just that version
 	expires time.Duration // by the store's clock; zero until a Prune finds it
 }
 
@@ -116,7 +117,7 @@ func (x *index) inReach(h *history, l lease, seq uint64, awaited int64) bool {
 	if seq <= l.seq || x.skipped(h, seq) {
 		return true
 	}
-	return l.only == ident.Hash{} && seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
+	return !l.single && seq-l.seq < readAheadBlocks && awaited+bytesOf(h.entries[h.search(l.seq):h.search(seq)]) < readAheadBytes
 }
 
 // skipped reports whether a number is among those that the node has given up on, and still takes.
@@ -145,11 +146,11 @@ func (q *Leases) Want(asker Asker, producer ident.Key, seq uint64) (last uint64,
 
 // WantVersions returns those of one producer's blocks that are neither held nor established to be gone, and leases the first
 // that would not be fetched unasked. To read ahead from it would bring back blocks that the asker has had,
-// and on a small disk they would take the room of those that it waits for.
+// and on a small disk they would take the room of those that it waits for. A zero hash stands for any version of a number that is not held.
 func (q *Leases) WantVersions(asker Asker, versions ...Position) (open []Position) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	h, asked := q.index.of(versions[0].Producer), lease{asker: asker}
+	h, asked := q.index.of(versions[0].Producer), lease{asker: asker, single: true}
 	for _, p := range versions {
 		if _, gone := h.goneFor(asker, p.Seq); gone || asker <= h.goneVersions[p] || h.withHash(p.Seq, p.Hash) != nil {
 			continue
@@ -219,6 +220,14 @@ func (q *Leases) FetchedOnRequest(producer ident.Key, seq uint64) bool {
 	q.mu.RLock()
 	defer q.mu.RUnlock()
 	return seq <= q.index.of(producer).unasked()
+}
+
+// Spared reports whether a number lies below a base that the node began at, as a checkpoint's, and did not prune its way to.
+func (q *Leases) Spared(producer ident.Key, seq uint64) bool {
+	q.mu.RLock()
+	defer q.mu.RUnlock()
+	h := q.index.of(producer)
+	return seq <= h.beforeBase.Seq && !h.pruned
 }
 
 // Hole is a range of blocks that the store lacks. A follower waits for the first.

@@ -131,10 +131,17 @@ func (f *Follower) expiredConflict() (Event, bool) {
 }
 
 // seekVersions has the blocks fetched that a lane has passed and lacks: its missed ends, and the parents of its branches.
-// Their lack is no gap.
+// Their lack is no gap. Where the node began above a branch's lowest block, that is fetched first, to name the parent.
 func (f *Follower) seekVersions(l *lane) {
-	parents := slices.DeleteFunc(l.Orphans(), func(p store.Position) bool { return !f.store.Leases.FetchedOnRequest(p.Producer, p.Seq) })
-	if all := slices.Concat(l.expired.sought, parents); len(all) > 0 {
+	parents, unheld := l.Orphans()
+	parents = slices.DeleteFunc(parents, func(p store.Position) bool { return !f.store.Leases.FetchedOnRequest(p.Producer, p.Seq) })
+	var children []store.Position
+	for _, seq := range unheld {
+		if f.store.Leases.Spared(l.Producer, seq) {
+			children = append(children, store.Position{Producer: l.Producer, Seq: seq})
+		}
+	}
+	if all := slices.Concat(l.expired.sought, parents, children); len(all) > 0 {
 		open := f.store.Leases.WantVersions(f.versions, all...)
 		l.expired.sought = slices.DeleteFunc(l.expired.sought, func(p store.Position) bool { return !slices.Contains(open, p) })
 	}

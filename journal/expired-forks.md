@@ -258,7 +258,19 @@ One way remains for certain: the directed test still seeks the block if the stre
 
 One of those 400, 11100260, fails as "never delivered", with the change above and without. A reader stood at 3 on a lost branch, and got 2 and 3 of the new one as siblings.
 Before it got block 1, its node started on an empty disk at a checkpoint of 3. The reader got neither that block nor a conflict for its number, though other nodes held it.
-By the code, `Orphans` learns a parent's hash from the held child, and the node no longer had block 2. That is read from the log and not confirmed by a test. It is open.
+`Orphans` learns a parent's hash from the held child, and the node no longer had block 2. `TestAReaderGetsTheParentsOfASiblingThatLiesBelowItsNewNodesCheckpoint` confirmed it: the node fetched nothing.
+
+| option | result |
+| --- | --- |
+| Put the parent's hash in the position | It changes the format, and does nothing for stored positions. Not built. |
+| Fetch every branch's lowest block that is not held | A node would fetch again what it has pruned, for as long as a position keeps the branch. Not built. |
+| **Fetch it by number, if the node began above it and has not pruned since** | Chosen. The lease reads nothing ahead, and a stream stops asking once it has seen the block with its parent. |
+
+That alone fixed the seed, and the test with the reader next to the fork. With the reader 20 blocks further on, the node fetched the child and the parent, and handed over nothing in 200 s.
+The lost branch had no anchors left, so the parent was unproven, and was hidden as an archive's block. An unexpired parent now counts as sought where one branch begins beside another. Both cases pass.
+
+The cost, by the code: without anchors, the walk down can pass the fork, and repeat shared blocks as `possible` until it meets an anchor or an expired block.
+A reader that went on after a gap also has such a node search for the gap's first block. A node whose pruning has moved its base does not seek the child. It relies on the records of expired forks, as before.
 
 ## A position full of repeats
 

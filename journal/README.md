@@ -83,6 +83,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-limits](votes-limits.md) | casts that wait for a peer, losses that no rule prevents, and the bound that outlasts a fall of the uplink |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
 | [wake-ups](wake-ups.md) | where blocks outlast the pause, votes keep their low priority |
+| [storm-cpu](storm-cpu.md) | the storm takes a tenth more CPU than in the release, in many small parts |
 | [votes-storm](votes-storm.md) | on full machines, relays pause for blocks too, and nothing is sent again |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |
@@ -205,6 +206,7 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
 | `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |
 | `starved-timer-slack` | `03415b23` | [real-machines](real-machines.md) |
+| `starved-one-processor`, `whole-vote-writes` | `34439722` | [storm-cpu](storm-cpu.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |

@@ -298,6 +298,8 @@ A model that wrote none of these changes read every line that left a test, the l
 | change | verdict |
 | --- | --- |
 | 569h, 2034, 99100468 and 72000930f moved to the open schedules. | The old tests were right, and these runs are late. Three of them pass without the votes' earlier first poll. Four others went the other way by chance. |
+| Later 569h and 72000930f passed again, and 72000645f and 1882 became open. | Those two tests were right as well. |
+| `go test ./...` runs two schedules of each list, one seed of overload, and fewer random schedules and trees. | Weaker by default. CI runs all that it did, with `-long` and the counts. |
 | `fetch/limit_test.go` went with the pull's own rate (`769205f0`). | The gauge has tests of a fall, of random loss and of senders that fail. None asks that a recovered downlink is filled within 2 s, and [with one peer it is not](record-check.md#the-gauge). That has an expected failure now. |
 | A crowd from one subnet may cost 4,000 bytes an identity, and no longer as much as it sent. | The figure is lower, and the claim is weaker: a node can send such a crowd more than it gets. The old claim held only because the crowd wasted Hellos. |
 
@@ -311,6 +313,8 @@ A model that wrote none of these changes read every line that left a test, the l
 | The gauge's tests of delay are gone. | Reports have no time now, so nobody can lie about it. |
 | A modest block comes among the first two, the test of collapsing senders counts cuts, and a known bug's mark is gone. | Stricter. |
 | The lab's checker adds hints to their block's upload, and takes no hint for a signed number. | The same without hints. Unsealed ones are held to each node's bound, the run's mean and the key's rate, but to no mean of their own. |
+| `TestAJudgeSeesUnsealedBlocksOnlyIfItAsks` wants the refusals before the seal. | Stricter. |
+| `TestAPeerOverItsLimitsIsToldThatTheNodeIsBusy` makes more dials. | The old one needed luck. Its assertions are the same, and another test holds the limit on handshakes under way. |
 | The guarantees on predecessors and loose ends | They promise more. |
 | A starved node accepts votes for 8 s. | The promise is a *stated* window and no repeat. It is stated, and such a node already delivered votes that late. A forgotten slot shuts its votes out at any age. *Run:* [no repeat on starved nodes](record-check.md#votes-through-pauses). |
 | Other changes | Fixtures that follow a changed type, name or bound. |

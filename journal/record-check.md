@@ -129,3 +129,15 @@ A producer at 30 Mbit/s that also cast 2,000 votes every 2.3 s refused and lost 
 
 Four of eight nodes were paused for 2 to 15 s at a time. One run had 600 votes a second. The other was offered 4,000 on one busy core, and its nodes said that they were starved.
 No stream had a vote twice. Fifteen of the 16 nodes counted exactly what they missed, from 2 to 45,818 votes, once `votes_regained` is taken off. One starved voter counted 428 for 408.
+
+## After the last fixes
+
+At `6a5df6e3`, seeds 3100 to 3107 ran with new nodes alone, and 3108 to 3115 upgraded node by node from `92772d5`. All 16 passed, each run once.
+
+| | |
+| --- | --- |
+| Confirmed blocks; those with spans; those streamed | 17,380; 527; 389 |
+| Abandoned drafts; blocks that a node rebuilt with a head start | 864; 3,881 |
+| Forked numbers; lost disks | 556; 183 |
+| Deliveries held to 10 s | 92,890 |
+| Deliveries of votes that were owed; those lost | 890,298; 0 |

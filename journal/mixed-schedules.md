@@ -195,3 +195,8 @@ In 9001921 and 9003272 an absent reader was never told of an expired replacement
 
 A batch from 9500001 ran at `93ca2e7c`, and was stopped after 2,800 for want of time. In 9502458 and 9502749 an absent reader is not told of an expired sibling; both are [traced and closed](expired-forks.md#a-record-that-is-spent-too-early).
 Seed 9500433 confirmed block 33 while block 21 had two copies, which [is fixed](pending-predecessors.md#below-the-producers-base).
+
+## At `6a5df6e3`
+
+All 5,000 schedules from the seed 12000001 passed, each run once. Just before, 1,500 from 11000001 had left one consumer stuck, and the search for its cause found
+[a parent that never came](expired-forks.md#a-parent-below-a-checkpoint). Both seeds pass now. Every earlier batch of this size found something, so rarer causes are likely.

@@ -43,10 +43,15 @@ func (n *Node) Subscribe(topic string, c TopicConfig) (*Topic, error) {
 }
 
 // Close ends the subscription and its streams. It gives the node's own posts up to 10 s to get out.
+// If no subscriber has shown by then that it has one of them, the error is [ErrUnacknowledged].
 // It does not wait for calls to the judge that are under way.
-func (t *Topic) Close() error {
-	t.topic.Close()
-	return nil
+func (t *Topic) Close() error { return unsentPosts(t.topic.Close()) }
+
+func unsentPosts(count int) error {
+	if count == 0 {
+		return nil
+	}
+	return errorOf(ErrUnacknowledged, "%d of the node's posts may have reached no subscriber", count)
 }
 
 // Post queues copies of messages for a topic's subscribers. The node need not be listed, ready or subscribed, and does not

@@ -65,6 +65,21 @@ func TestANodeThatPostsAndClosesAtOnceIsHeard(t *testing.T) {
 	}
 }
 
+func TestClosingReportsPostsThatNobodyTook(t *testing.T) {
+	t.Parallel()
+	node, err := larkcast.Start(t.Context(), nodetest.New(t, 1).Members[0].Config)
+	nodetest.Must(t, err)
+	topic, err := node.Subscribe("txs", larkcast.TopicConfig{})
+	nodetest.Must(t, errors.Join(err, node.Post(t.Context(), "txs", []byte("a")), node.Post(t.Context(), "other", []byte("b"))))
+	closed := make(chan error)
+	go func() { closed <- topic.Close() }()
+	for _, err := range []error{node.Close(), <-closed} {
+		if !errors.Is(err, larkcast.ErrUnacknowledged) {
+			t.Errorf("closing gave %v", err)
+		}
+	}
+}
+
 func TestAFailingJudgeOfATopicIsNotedAndAskedAgain(t *testing.T) {
 	t.Parallel()
 	m := twoPeers(t)

@@ -28,7 +28,7 @@ type BlockID struct {
 }
 
 // Lineage is opaque text that says which blocks and siblings of a producer an application has taken. Store it
-// unchanged. The empty one is unknown. It has at most 130 characters without forks, and 1,500 with any number of them.
+// unchanged. The empty one is unknown. It has at most 130 characters without forks, and 1,600 with any number of them.
 type Lineage = position.Lineage
 
 // Position is how far an application has got with one producer: the last block, sibling or rejected block that

@@ -58,7 +58,7 @@ type status struct {
 	Ready   bool
 	Notes   []struct{ Code string }
 	Peers   struct{ Connected int }
-	Disk    struct{ Bytes, Limit int }
+	Disk    struct{ Limit int }
 	Heads   []position
 	Traffic struct {
 		Sent map[string]int64 `json:"sent_bytes"`

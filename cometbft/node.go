@@ -242,7 +242,9 @@ func (n *Node) Close() (err error) {
 			err = errors.Join(err, db.Close())
 		}
 		if n.lark != nil {
-			err = errors.Join(err, n.lark.Close())
+			if closing := n.lark.Close(); !errors.Is(closing, larkcast.ErrUnacknowledged) { // a mempool ends with its node
+				err = errors.Join(err, closing)
+			}
 		}
 	})
 	return err

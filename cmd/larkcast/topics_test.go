@@ -2,12 +2,20 @@ package main
 
 import (
 	"bufio"
+	"context"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/client"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 )
 
 func TestThePythonOfTheManualPostsJudgesAndReadsATopic(t *testing.T) {
@@ -49,4 +57,28 @@ func TestThePythonOfTheManualPostsJudgesAndReadsATopic(t *testing.T) {
 		t.Errorf("the reader printed %q", got)
 	}
 	until(subscriber, "the rejection", func(s larkcast.Status) bool { return s.Drops["topic_rejected"] == 1 })
+}
+
+func TestANodeThatStopsWithAnUnsentPostWarnsAndExitsWithZero(t *testing.T) {
+	t.Parallel()
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer log.Close()
+	process, _, dir := startProcess(t, ":", log, "--no-port-mapping")
+	api := http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return httpapi.DialUnix(ctx, dir) },
+	}}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://node/v1/topics/unheard", strings.NewReader("a post"))
+	must(t, err)
+	answer, err := api.Do(request)
+	must(t, err)
+	must(t, answer.Body.Close())
+
+	must(t, process.Process.Signal(syscall.SIGTERM))
+	exit := process.Wait()
+	logged, err := os.ReadFile(log.Name())
+	must(t, err)
+	if exit != nil || !strings.Contains(string(logged), `WARN msg="stopping with posts that may have reached nobody" posts=1`) {
+		t.Errorf("the post got %s, and the node ended with %v:\n%s", answer.Status, exit, logged)
+	}
 }

@@ -43,6 +43,14 @@ func (e *Env) Lag() (lag time.Duration) {
 	return lag
 }
 
+// The work that Throttle allows is halved at a lag of halvingLag, and is never under one part in deepestThrottle.
+const halvingLag, deepestThrottle = 5 * time.Millisecond, 16
+
+// Throttle returns how much to take on at once of work that can wait: all of most, unless the node lags.
+func (e *Env) Throttle(most int) int {
+	return max(most/deepestThrottle, int(time.Duration(most)*halvingLag/(halvingLag+e.Lag())))
+}
+
 // note takes the time at which the first of the timers that fire now was due.
 func (m *lagMeter) note(now, due Time) {
 	if now-due <= punctual {

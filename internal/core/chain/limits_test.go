@@ -76,8 +76,9 @@ func TestARateLimitBindsPushedAndFetchedBlocksAlike(t *testing.T) {
 	}
 
 	n := others[0]
+	n.disk.SetCapacity(n.disk.Used())
 	n.turn(func() { n.SetNetwork(network.New(w.network.Name, w.network.Beta, []ident.Key{n.key}, nil)) })
-	w.until(5*time.Second, "removing the key frees its blocks", func() bool { return n.Store.Count(greedy.key) == 0 })
+	w.until(5*time.Second, "removing the key frees a full disk of its blocks", func() bool { return n.Store.Count(greedy.key) == 0 })
 }
 
 func TestANodeCatchesUpAtOnceOnAProducerAtItsLimit(t *testing.T) {
@@ -119,15 +120,21 @@ func TestOneKeyWithinItsRateCannotFillTheDiskAndRemovingItFreesItsShare(t *testi
 	others[2].restart(nil)
 	w.ready(others[2])
 
+	saved := others[0].Store.Between(greedy.key, 1, 20)
 	without := network.New(w.network.Name, w.network.Beta, []ident.Key{others[0].key}, nil)
 	for i, n := range others {
 		// Some have it deleted from the file, and the others removed by the application.
 		n.turn(func() { n.SetNetwork([]*network.Network{without, w.network.With(without.Members())}[i%2]) })
 	}
-	used := func(n *node) bool { return n.disk.Used() > capacity/6 }
-	w.until(10*time.Second, "the room is free", func() bool { return !slices.ContainsFunc(others, used) })
-	if w.run(time.Minute); slices.ContainsFunc(others, used) {
-		t.Error("the blocks were fetched again")
+	if w.run(time.Minute); slices.ContainsFunc(others, func(n *node) bool { return !n.holds(saved...) }) {
+		t.Error("its blocks went though nobody needed their room")
+	}
+	for range capacity * 3 / 4 / 100_000 {
+		w.spread(others[0].publish(100_000))
+		w.run(3 * time.Second)
+	}
+	if w.run(time.Minute); slices.ContainsFunc(others, func(n *node) bool { return n.Store.Count(greedy.key) > 0 }) {
+		t.Error("its blocks stayed, or were fetched again")
 	}
 	w.undisturbed(others)
 }
@@ -474,4 +481,24 @@ func TestABacklogFromBeforeALowerLimitLeavesTheBurstToLiveBlocks(t *testing.T) {
 	if limited := n.Limited(); len(limited) > 0 {
 		t.Errorf("it blames an honest producer: %v", limited)
 	}
+}
+
+func TestAKeyThatIsRemovedWhileOverItsRateKeepsItsSavedBlocks(t *testing.T) {
+	t.Parallel()
+	w, greedy, others := greedyWorld(t, 1)
+	away := others[len(others)-1]
+	away.kill()
+	confirmed := greedy.publish(100)
+	for range 30 {
+		greedy.answer(w.body(100), 0)
+	}
+	up := others[:len(others)-1]
+	w.until(10*time.Second, "it is over its rate everywhere", func() bool {
+		return !slices.ContainsFunc(up, func(n *node) bool { return !n.limits(greedy, chain.OverRate) })
+	})
+	greedy.kill()
+	w.setNetwork(up, func(n *network.Network) { n.Producers, n.Former = []ident.Key{others[0].key}, []ident.Key{greedy.key} })
+	w.run(time.Minute)
+	away.start()
+	w.spread(confirmed)
 }

@@ -261,12 +261,6 @@ func (r *retentionRun) toggleListing(how string) {
 	key := r.nodes[1].key
 	removing := r.network.IsProducer(key)
 	r.evicted = r.evicted || slices.ContainsFunc(r.apps, func(a *application) bool { return a.full })
-	if removing && how == "evict" {
-		r.evicted = true
-		for _, n := range r.nodes[retentionSentry : retentionNodes-1] {
-			n.Store.NoteGreedy(key)
-		}
-	}
 	r.setNetwork(r.nodes, func(to *network.Network) {
 		if *to = r.listed; removing {
 			to.Producers = []ident.Key{r.nodes[0].key}
@@ -275,6 +269,14 @@ func (r *retentionRun) toggleListing(how string) {
 			to.Former = []ident.Key{key}
 		}
 	})
+	if removing && how == "evict" {
+		r.evicted = true
+		for _, n := range r.nodes[retentionSentry : retentionNodes-1] {
+			if r.up(n) && !r.apps[n.index].full { // a full one evicts by itself
+				n.evictUnlisted()
+			}
+		}
+	}
 	for _, a := range r.apps {
 		a.upset = r.clock.Now()
 	}

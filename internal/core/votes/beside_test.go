@@ -29,6 +29,7 @@ func TestBlocksAreHeldToTheVotesRateUntilTheLinkHasFoundAFarHigherLimit(t *testi
 		{measuredLink{mbit: 18, limited: true}, 2 * missMemory, true},
 		{measuredLink{mbit: 18, limited: true}, missMemory / 2, false},
 		{measuredLink{mbit: 18}, 2 * missMemory, false},
+		{measuredLink{mbit: 18}, Window, true},
 		{measuredLink{mbit: 2, limited: true}, 2 * missMemory, false},
 	} {
 		e := env.New([32]byte{}, time.Minute, epoch, nil, nil)

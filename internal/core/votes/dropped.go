@@ -42,7 +42,7 @@ func (d *dropped) find(vote *wire.Vote) dropRecord {
 
 // add notes a vote that find does not know.
 func (d *dropped) add(now env.Time, vote *wire.Vote, record dropRecord) {
-	if d.young == nil || len(d.young) >= keptDrops || now-d.since > Window+grace {
+	if d.young == nil || len(d.young) >= keptDrops || now-d.since > retention {
 		*d = dropped{young: map[uint64]dropRecord{}, old: d.young, since: now}
 	}
 	d.young[dropID(vote)] = record

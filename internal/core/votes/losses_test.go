@@ -57,13 +57,40 @@ func TestANodeCountsWhatItCannotFetchOfTheWindowBeforeItsStart(t *testing.T) {
 	n.expectCounted(cast, "drop_vote_before_start")
 }
 
+// absences are the ways in which a running node is away.
+var absences = map[string]func(n *node, away bool){
+	"paused":  func(n *node, away bool) { n.Paused = away },
+	"cut off": func(n *node, away bool) { n.reaches = func(*node) bool { return !away } },
+}
+
+func TestANodeThatIsAwayForLittleMoreThanTheWindowLosesNoVote(t *testing.T) {
+	t.Parallel()
+	for name, leave := range absences {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 4, 0)
+			n, others := w.nodes[0], w.nodes[1:]
+			cast := w.vote(others, 20, time.Second)
+			leave(n, true)
+			cast = append(cast, w.vote(others, 20, 7*time.Second)...)
+			leave(n, false)
+			n.do(func() {})
+			w.run(countingTime)
+			w.expect(w.nodes, cast, 1)
+			if lost := w.counted("drop_vote_never_came"); lost > 0 {
+				t.Errorf("%d votes are counted as lost", lost)
+			}
+			n.hear(others[0], batch(others[0].sign("stale", n.wall().Add(-Window-time.Second))))
+			w.run(time.Second)
+			w.expect(w.nodes, []string{"stale"}, 0)
+		})
+	}
+}
+
 func TestVotesThatPassWhileANodeIsAwayAreCounted(t *testing.T) {
 	t.Parallel()
-	for name, leave := range map[string]func(n *node, away bool){
-		"paused":  func(n *node, away bool) { n.Paused = away },
-		"cut off": func(n *node, away bool) { n.reaches = func(*node) bool { return !away } },
-	} {
-		for _, span := range []time.Duration{7 * time.Second, 30 * time.Second, 10 * time.Minute} {
+	for name, leave := range absences {
+		for _, span := range []time.Duration{10 * time.Second, 30 * time.Second, 10 * time.Minute} {
 			t.Run(name+","+span.String(), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, 4, 0)

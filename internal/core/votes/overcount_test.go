@@ -181,10 +181,10 @@ func TestAVoteThatIsDroppedAndThenQueuedHidesNoLoss(t *testing.T) {
 	other.Paused = true
 	twice := other.sign("twice", n.wall())
 	n.do(func() { n.intake.losses.drop(twice, "drop_vote_check_queue_full", n.window.now()) })
-	n.takes = map[env.Work]time.Duration{env.VerifyVotes: Window + grace + time.Second}
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: retention}
 	n.hear(other, batch(twice))
 	n.hear(other, &wire.VoteTally{First: twice.Time >> slotBits, Slots: []wire.SlotSum{{Count: 2}}})
-	w.run(countingTime)
+	w.run(retention + countingTime)
 	if counted := n.counted("drop_vote_never_came"); counted != 1 || len(n.got) > 0 {
 		t.Errorf("of two votes one was dropped, %d are delivered and %d never came", len(n.got), counted)
 	}

@@ -14,6 +14,8 @@ const (
 	periodLength = time.Microsecond << (periodBits + slotBits)
 	// A tally has up to pagePeriods of the past, about 4.5 minutes. More finds old losses sooner, for up to 3 bytes each.
 	pagePeriods = 64
+	// A page fits in a datagram beside slotsBesidePage slots. A longer tally has as few periods as a poll.
+	slotsBesidePage = 96
 	// A poll has the latest pollPeriods, so that the counts of a node which nobody polls spread too.
 	pollPeriods = 4
 	// keptPeriods is about 19 hours, and takes under 1 MB. Votes that a node has missed before that are not counted.

@@ -1,35 +1,93 @@
 package votes
 
-// A node that starts has three seconds to fetch the oldest of the votes that it is owed, while it also catches up on
-// blocks. Each try leaves some behind, so what counts is that answers fit the link, and that there are many tries.
-// Neither may rest on the downlink's rate, which is often still a guess. See journal/votes-restart.md.
+import (
+	"time"
 
-// firstOwed returns the first slot that the node's last run is unlikely to have had.
-func (r *recovery) firstOwed() uint64 { return before(r.window.start(), quickRestart) >> slotBits }
+	"github.com/larkcast/larkcast/internal/core/mesh/peer"
+	"github.com/larkcast/larkcast/internal/proto/wire"
+)
 
-// hasten takes what the answer to a poll shows. While owed votes from before the start are lacking, polls follow each
-// other quickly, and while many are, catch-up stops. Each answer replaces the last one's verdict, so a false one holds only until then.
-func (r *recovery) hasten(shortfalls []shortfall) {
-	now, first, last, lacking := r.env.Now(), r.firstOwed(), r.window.start()>>slotBits, 0
-	for _, short := range shortfalls {
-		if first <= short.index && short.index <= last {
-			lacking += short.lacking
+// A node that starts has its link and its processors full of handshakes and old blocks, for a time that it does not control.
+// So the votes from a quickRestart before its start until it has joined are owed to it, and do not expire with the window.
+//
+// Invariant: a node asks for an owed vote, and takes it, for as long as its peers keep it. See journal/votes-restart.md.
+
+// join extends the owed votes up to now, until the node is ready and has time for them. One that later falls behind
+// for want of CPU, as when a whole machine returns from a partition, joins again. It is then owed all that its tallies cover.
+func (w *window) join(ready bool) {
+	ran, lag := w.env.Now()-w.started, w.env.Lag()
+	if w.joined && (lag >= rejoinLag || lag > 0 && !ready) {
+		w.joined = false
+		if first, end := w.owed(); first >= end {
+			w.owedFrom = max(w.owedFrom, ran-Window-grace)
+		} else { // what is still owed stays so
+			w.owedFrom = max(w.owedFrom, ran-retention)
 		}
 	}
-	if lacking > yieldAbove {
-		r.pace.Yield(verdictHolds)
-	} else {
-		r.pace.Yield(0)
-	}
-	if lacking > 0 {
-		r.hastyUntil = now + verdictHolds
-		r.timer.Within(max(r.polled+hastyPoll-now, 0))
+	if !w.joined {
+		w.owedUntil, w.joined = min(ran, w.owedFrom+longestJoin), ready && lag == 0
 	}
 }
 
-// straggles reports whether a node that has just started lacks only the last few votes of an owed slot, and has used half
-// of their window. They are asked of every peer, whatever else the downlink awaits.
+// owed returns the slots from first up to, but without, end that are owed and may still be kept. Later there are none.
+func (w *window) owed() (first, end uint64) {
+	start, kept := w.start(), max(w.oldestKept(), min(w.evicted+1, w.oldest()))
+	return max(before(start+micros(w.owedFrom+quickRestart), quickRestart)>>slotBits, kept), (start+micros(w.owedUntil))>>slotBits + 1
+}
+
+// owes reports whether a slot is among the owed ones.
+func (w *window) owes(index uint64) bool {
+	first, end := w.owed()
+	return first <= index && index < end
+}
+
+// overdue reports whether a vote is past the window, and is owed.
+func (w *window) overdue(v *wire.Vote, now uint64) bool {
+	return v.Time < before(now, Window) && w.owes(v.Time>>slotBits)
+}
+
+// withOwed returns a slot, or the first owed one if that is earlier.
+func (w *window) withOwed(index uint64) uint64 {
+	if first, end := w.owed(); first < end {
+		return min(index, first)
+	}
+	return index
+}
+
+// followsBlocks reports whether a slot that peers will keep for a while is left to a later tally. The votes from before the start
+// are wanted later than the missed blocks. They then come a few at a time, since all at once would overflow the link beside a push.
+func (r *recovery) followsBlocks(index uint64) bool {
+	return index < r.window.start()>>slotBits && (r.pace.Pressed() || !r.window.filling() && r.pace.Backlog() > fetchOverlap/4)
+}
+
+// straggles reports whether an owed slot that is past the window lacks only its last few votes. They are asked of every peer.
 func (r *recovery) straggles(short shortfall) bool {
-	return r.window.filling() && 0 < short.lacking && short.lacking <= stragglers &&
-		r.firstOwed() <= short.index && short.index < before(r.window.now(), Window/2)>>slotBits
+	return 0 < short.lacking && short.lacking <= stragglers && short.index < r.window.oldest() && r.window.owes(short.index)
+}
+
+// hasten brings the next poll forward if votes from before the start are asked for past the window. They may have few tries left.
+func (r *recovery) hasten(short shortfall) {
+	if short.lacking > 0 && short.index < min(r.window.oldest(), r.window.start()>>slotBits) && !r.load.starved() {
+		r.timer.Within(max(r.polled+minPoll-r.env.Now(), 0))
+	}
+}
+
+// firstPostponed returns the first slot that a peer will keep for over lastTries more, if votes go on as in its tally.
+// One of an earlier release keeps none for long enough, and a starved node needs all of the time.
+func (r *recovery) firstPostponed(p *peer.Peer, tally *wire.VoteTally) uint64 {
+	w, own := r.window, wire.Own()
+	if !p.Abilities.Covers(&own) || r.load.starved() {
+		return w.now() >> slotBits
+	}
+	held := float64(min(heldSeconds*w.most, maxHeldBytes/w.meanSize()) / 2)
+	kept := time.Duration(min(retention.Seconds(), held/rateOf(tally)) * float64(time.Second))
+	return before(w.now(), max(kept-lastTries, 0))>>slotBits + 1
+}
+
+// rateOf returns the votes a second that a tally shows.
+func rateOf(tally *wire.VoteTally) (votes float64) {
+	for _, sum := range tally.Slots {
+		votes += float64(sum.Count)
+	}
+	return votes / (time.Duration(max(len(tally.Slots), 1)<<slotBits) * time.Microsecond).Seconds()
 }

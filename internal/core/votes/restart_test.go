@@ -136,13 +136,13 @@ func TestANodeThatStartsAsksFirstForTheVotesThatItsLastRunCannotHaveHad(t *testi
 // bookings is a Pace that adds up what it is told.
 type bookings struct {
 	booked, answered int
-	yield            time.Duration // the latest
+	pressed          bool
 }
 
-func (b *bookings) Book(bytes int)        { b.booked += bytes }
-func (b *bookings) Answered(bytes int)    { b.answered += bytes }
-func (b *bookings) Yield(d time.Duration) { b.yield = d }
-func (*bookings) Backlog() time.Duration  { return 0 }
+func (b *bookings) Book(bytes int)       { b.booked += bytes }
+func (b *bookings) Answered(bytes int)   { b.answered += bytes }
+func (b *bookings) Pressed() bool        { return b.pressed }
+func (*bookings) Backlog() time.Duration { return 0 }
 
 // With no vote to go by, it first takes each for one of the greatest size.
 func TestANodeThatStartsBooksItsDownlinkForAsMuchAsItsVotesTake(t *testing.T) {
@@ -166,27 +166,44 @@ func TestAnAnswerThatIsLostDoesNotKeepTheDownlinkBooked(t *testing.T) {
 		}
 		return m
 	}
-	if n.w.run(2 * Window); n.pace.booked != 0 {
+	if n.w.run(retention + time.Second); n.pace.booked != 0 {
 		t.Errorf("%d bytes are still booked", n.pace.booked)
 	}
 }
 
-func TestCatchUpYieldsOnlyWhileANodeLacksManyOfTheVotesThatItIsOwed(t *testing.T) {
+func TestVotesFromBeforeTheStartFollowMissedBlocksOnlyWhilePeersKeepThem(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		votes  int
-		age    time.Duration
-		yields bool
-	}{{2 * yieldAbove, time.Second, true}, {yieldAbove / 2, time.Second, false}, {2 * yieldAbove, quickRestart + time.Second, false}} {
-		n, holder, cast := restartUnder(t, c.votes, c.age)
-		n.Contacts = []*peer.Peer{n.view[holder]}
-		yielded := false
-		for range 150 {
-			n.w.run(10 * time.Millisecond)
-			yielded = yielded || n.pace.yield > 0
+	for _, c := range []struct{ olderPeer, catchesUp bool }{{false, true}, {false, false}, {true, false}} {
+		n, holder, cast := restartUnder(t, 100, time.Second)
+		n.Contacts, n.pace.pressed = []*peer.Peer{n.view[holder]}, true
+		if n.view[holder].Abilities = wire.Own(); c.olderPeer {
+			n.view[holder].Abilities = wire.Abilities{}
 		}
-		if n.expectEarly(cast); yielded != c.yields || n.pace.yield != 0 {
-			t.Errorf("%+v: yielded %v, and still for %v", c, yielded, n.pace.yield)
+		if n.w.run(2 * Window); (len(n.early) > 0) != c.olderPeer {
+			t.Errorf("%+v: %d votes came before the blocks", c, len(n.early))
 		}
+		if n.pace.pressed = !c.catchesUp; n.pace.pressed {
+			n.w.run(retention)
+		}
+		n.w.run(2 * time.Second)
+		n.expectEarly(cast)
 	}
+}
+
+func TestVotesThatHaveWaitedForBlocksHaveManyTriesLeft(t *testing.T) {
+	t.Parallel()
+	n, holder, cast := restartUnder(t, 100, time.Second)
+	n.Contacts, n.pace.pressed, n.view[holder].Abilities = []*peer.Peer{n.view[holder]}, true, wire.Own()
+	refused := 0
+	holder.filter = func(m wire.Message) wire.Message {
+		if b, ok := m.(*wire.VoteBatch); ok && refused < 25 {
+			if !b.More {
+				refused++
+			}
+			return &wire.VoteBatch{Answer: true, More: b.More}
+		}
+		return m
+	}
+	n.w.run(retention)
+	n.expectEarly(cast)
 }

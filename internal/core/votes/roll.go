@@ -16,9 +16,15 @@ type roll struct {
 	domain []byte
 	limit  float64     // votes a second for each
 	keys   []ident.Key // sorted
+	places directory   // of keys
 	spent  []env.Bucket
 	// hurried is the same for the limit on urgent votes.
 	hurried []env.Bucket
+	// prefetched is never read. It keeps the compiler from leaving out the reads that fill it.
+	prefetched struct {
+		key   byte
+		spent env.Bucket
+	}
 }
 
 func newRoll(n *network.Network) *roll {
@@ -30,6 +36,7 @@ func newRoll(n *network.Network) *roll {
 func (r *roll) set(n *network.Network) {
 	if r.limit = n.Limits.VotesPerSecond; !slices.Equal(n.Voters, r.keys) {
 		r.keys, r.spent = n.Voters, make([]env.Bucket, len(n.Voters))
+		r.places = newDirectory(len(r.keys), len(r.keys), func(i int) uint32 { return tagOf(&r.keys[i]) })
 		r.hurried = make([]env.Bucket, len(n.Voters))
 	}
 }
@@ -37,16 +44,37 @@ func (r *roll) set(n *network.Network) {
 // find returns the first voter whose key begins as this one does, in the part that is sent.
 func (r *roll) find(key *ident.Key) (index int, ok bool) {
 	wanted := prefixOf(key)
-	index = sort.Search(len(r.keys), func(i int) bool {
-		p := prefixOf(&r.keys[i])
+	first, end := r.places.around(tagOf(key), len(r.keys))
+	index = first + sort.Search(end-first, func(i int) bool {
+		p := prefixOf(&r.keys[first+i])
 		return p.high > wanted.high || p.high == wanted.high && p.low >= wanted.low
 	})
 	return index, index < len(r.keys) && prefixOf(&r.keys[index]) == wanted
 }
 
+// prefetch reads what find will read for some votes. No branch depends on it, so the cache misses overlap.
+func (r *roll) prefetch(votes []*wire.Vote) {
+	for _, vote := range votes {
+		if first, _ := r.places.around(tagOf(&vote.Voter), len(r.keys)); first < len(r.keys) {
+			r.prefetched.key = r.keys[first][0]
+		}
+	}
+}
+
+// prefetchLimits is prefetch for charge.
+func (r *roll) prefetchLimits(entries []entry) {
+	for i := range entries {
+		if voter := int(entries[i].voter); voter < len(r.keys) {
+			r.prefetched.key = r.keys[voter][0]
+			r.prefetched.spent = r.spent[voter]
+		}
+	}
+}
+
 // lists reports whether some voter has a tag.
 func (r *roll) lists(tag uint32) bool {
-	index := sort.Search(len(r.keys), func(i int) bool { return tagOf(&r.keys[i]) >= tag })
+	first, end := r.places.around(tag, len(r.keys))
+	index := first + sort.Search(end-first, func(i int) bool { return tagOf(&r.keys[first+i]) >= tag })
 	return index < len(r.keys) && tagOf(&r.keys[index]) == tag
 }
 

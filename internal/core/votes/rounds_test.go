@@ -84,3 +84,13 @@ func TestAllOfABurstThatNeverCameIsCounted(t *testing.T) {
 		t.Errorf("%d of %d votes are counted", counted, burst)
 	}
 }
+
+func TestAVoteThatLeftItsVoterAtTheEndOfItsWindowStillSpreads(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 0)
+	holder := w.nodes[0]
+	w.vote(w.nodes, 100, Window+time.Second)
+	holder.hear(w.nodes[1], batch(holder.sign("last moment", holder.wall().Add(time.Millisecond-Window))))
+	w.run(2 * Window)
+	w.expect(w.nodes, []string{"last moment"}, 1)
+}

@@ -247,14 +247,15 @@ func TestAValidatorCountsTheVotesThatPassedWhileItsOnlySentryWasStopped(t *testi
 	w := newWorld(t, 4, 0)
 	validator, sentry := w.nodes[0], w.nodes[1]
 	validator.hideBehind(w.nodes[1:2])
-	w.vote(w.nodes[2:], 40, time.Minute)
+	cast := w.vote(w.nodes[2:], 40, time.Minute) // the last is still on its way
 	sentry.Paused = true
-	cast := w.trickle(w.nodes[2:], 40, away)
+	cast = append(cast, w.trickle(w.nodes[2:], 40, away)...)
 	sentry.Paused = false
 	sentry.start()
 	validator.hideBehind(w.nodes[1:2])
 	w.vote(w.nodes[2:], 40, time.Minute)
-	if counted, lacking := validator.counted("drop_vote_never_came"), validator.lacks(cast); lacking == 0 || counted != lacking {
+	counted := validator.countedLost() + validator.counted("drop_vote_outside_window")
+	if lacking := validator.lacks(cast); lacking == 0 || counted != lacking {
 		t.Errorf("the validator lacks %d votes, and counts %d", lacking, counted)
 	}
 	if s := validator.Status(); s.WithoutPeers < away {

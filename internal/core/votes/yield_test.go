@@ -117,8 +117,17 @@ func TestAStuckBackgroundHoldsUpNoRelayingAndDeliversNothingTwiceOrUnjudged(t *t
 
 func TestEveryVoteThatASlowNodeLosesIsCountedOnceAndNoneIsFetched(t *testing.T) {
 	t.Parallel()
+	overloadSlowNode(t, time.Second, 2*Window+grace)
+	if overloadSlowNode(t, 4*time.Second, retention+2*Window) == 0 {
+		t.Error("the slower node regained all that it dropped")
+	}
+}
+
+// overloadSlowNode checks the counts of a node that takes some time for each batch, a while after a storm.
+// It returns how many votes that node dropped and did not regain.
+func overloadSlowNode(t *testing.T, perBatch, after time.Duration) (lost int) {
 	w, n, voter := laggard(t)
-	n.takes = map[env.Work]time.Duration{env.VerifyVotes: time.Second, env.VerifyBackground: time.Second}
+	n.takes = map[env.Work]time.Duration{env.VerifyVotes: perBatch, env.VerifyBackground: perBatch}
 	n.storm(voter, time.Second)
 	w.run(200 * time.Millisecond) // to the next slot
 	// The voter has all of these. The push misses one in ten.
@@ -137,12 +146,14 @@ func TestEveryVoteThatASlowNodeLosesIsCountedOnceAndNoneIsFetched(t *testing.T) 
 		t.Errorf("the node fetched %d votes that it had no time for", served)
 	}
 	voter.filter = mute
-	w.run(2*Window + grace)
+	w.run(after)
 	dropped := n.counted("drop_vote_check_queue_full") + n.counted("drop_vote_no_time")
 	missed := n.counted("drop_vote_never_came")
-	if dropped == 0 || missed != 2000 || len(n.got)+dropped+missed != due {
-		t.Errorf("of %d votes %d were delivered, %d dropped and %d counted as missed", due, len(n.got), dropped, missed)
+	lost = dropped - n.counted("votes_regained")
+	if dropped == 0 || missed != 2000 || len(n.got)+lost+missed != due {
+		t.Errorf("at %v a batch, of %d votes %d were delivered, %d dropped for good and %d counted as missed", perBatch, due, len(n.got), lost, missed)
 	}
+	return lost
 }
 
 func TestAVoterThatHasNoTimeToSpreadItsVotesRefusesMore(t *testing.T) {
@@ -369,5 +380,31 @@ func TestVotesKeepTheirLowPriorityAfterAPauseWhereABlockOutlastedOne(t *testing.
 	w.expect(w.nodes[:1], cast, 1)
 	if more := n.checked - n.background - usual; more != 0 {
 		t.Errorf("%d votes had the usual priority", more)
+	}
+}
+
+func TestOnlyANodeThatLagsLetsRunsOfAStormShareABatch(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{0, 60 * time.Millisecond} {
+		const runs, perRun = 40, 200
+		w, n, voter := laggard(t)
+		n.late = late
+		w.run(2 * Window)
+		n.do(func() { n.load.busy = 10 * stormRate })
+		var cast []string
+		for range runs {
+			var votes []*wire.Vote
+			for range perRun {
+				cast = append(cast, w.ballot(16))
+				votes = append(votes, voter.sign(cast[len(cast)-1], voter.wall()))
+			}
+			n.hear(voter, batch(votes...))
+			w.run(80 * time.Millisecond)
+		}
+		w.run(time.Second)
+		w.expect(w.nodes[:1], cast, 1)
+		if late == 0 && n.jobs != runs || late > 0 && n.jobs > (runs+2)/3 {
+			t.Errorf("%v late, the node verified %d runs in %d batches", late, runs, n.jobs)
+		}
 	}
 }

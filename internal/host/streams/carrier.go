@@ -60,7 +60,7 @@ func (h *Host) Deliver(from *tunnel.Path, data []byte) tunnel.Fate {
 	switch r := h.remotes[from]; {
 	case opens && !h.accepting && (r == nil || len(r.dialing) == 0):
 		return tunnel.Refused
-	case !opens && (r == nil || r.connections == 0):
+	case !opens && !h.accepting && (r == nil || r.connections == 0): // a caller is owed a stateless reset
 		return tunnel.Dropped
 	}
 	select {

@@ -15,6 +15,8 @@ const (
 	idleLimit, keepEvery = 30 * time.Second, 10 * time.Second
 	// reuseFor is how long a connection without streams is given new ones. The peer may be about to end an older one.
 	reuseFor = idleLimit - keepEvery
+	// probeAfter is how long a new stream waits to be accepted before it probes.
+	probeAfter = 250 * time.Millisecond
 	// lingerFor is how long the peer alone can keep a connection, to read what was written.
 	lingerFor = 5 * time.Minute
 )
@@ -80,9 +82,15 @@ func (c *connection) keepAlive() {
 		if unused > lingerFor {
 			return
 		} else if used {
-			_ = c.SendDatagram([]byte{0}) // if it fails, the connection has ended
+			c.probe()
 		}
 	}
+}
+
+// probe sends a packet that is long enough to draw a stateless reset. A peer that has dropped the session, as during
+// this node's pause, has no other way to say so: here the session only gets new keys.
+func (c *connection) probe() {
+	_ = c.SendDatagram(make([]byte, 24)) // if it fails, the connection has ended
 }
 
 // wrap counts a new stream.

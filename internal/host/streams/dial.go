@@ -199,6 +199,7 @@ func (c *connection) open(ctx context.Context) (*Stream, error) {
 		return nil, c.host.explain(err)
 	}
 	s := c.wrap(stream)
+	defer time.AfterFunc(probeAfter, c.probe).Stop()
 	stop := context.AfterFunc(ctx, func() { s.Abort(nil) })
 	if err = s.greet(); err == nil {
 		err = s.awaitGreeting()

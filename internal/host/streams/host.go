@@ -113,7 +113,11 @@ func (h *Host) start() error {
 	}
 	h.certificate = tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: private}
 	h.carrier.open(h)
-	h.transport = &quic.Transport{Conn: &h.carrier, ConnectionIDLength: 8, DisableVersionNegotiationPackets: true, ConnContext: h.admit}
+	var resetKey quic.StatelessResetKey
+	rand.Read(resetKey[:])
+	h.transport = &quic.Transport{
+		Conn: &h.carrier, ConnectionIDLength: 8, DisableVersionNegotiationPackets: true, ConnContext: h.admit, StatelessResetKey: &resetKey,
+	}
 	return nil
 }
 
@@ -161,6 +165,7 @@ func (h *Host) explain(err error) error {
 	reset, isReset := errors.AsType[*quic.StreamError](err)
 	closed, isClosed := errors.AsType[*quic.ApplicationError](err)
 	broken, isBroken := errors.AsType[*quic.TransportError](err)
+	_, forgotten := errors.AsType[*quic.StatelessResetError](err)
 	_, silent := errors.AsType[*quic.IdleTimeoutError](err)
 	_, slow := errors.AsType[*quic.HandshakeTimeoutError](err)
 	switch {
@@ -176,6 +181,8 @@ func (h *Host) explain(err error) error {
 		code = codeNoService
 	case isClosed || isBroken:
 		return fmt.Errorf("%w: the connection has ended: %.100q", ErrUnreachable, err.Error())
+	case forgotten:
+		return fmt.Errorf("%w: it has given the connection up", ErrUnreachable)
 	case silent || slow:
 		return fmt.Errorf("%w: it does not answer", ErrUnreachable)
 	default:

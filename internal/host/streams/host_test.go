@@ -118,6 +118,20 @@ func TestAConnectionLastsForAsLongAsEitherEndHasAStream(t *testing.T) {
 	})
 }
 
+func TestACallerThatWasPausedIsServedAgainAtOnce(t *testing.T) {
+	pair(t, func(t *testing.T, a, b *node) {
+		old, _ := a.connect(t, b, "echo")
+		time.Sleep(time.Second)
+		_ = b.config.Do(func() { b.tunnel.Closed(b.mesh.Peer(a.mesh)) }) // as when it evicts a silent peer, which only gets new keys
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		a.connect(t, b, "echo")
+		if _, err := old.Read(make([]byte, 1)); !errors.Is(err, ErrUnreachable) || time.Since(began) > time.Second {
+			t.Errorf("after %v, the old stream gives %v", time.Since(began), err)
+		}
+	})
+}
+
 func TestAPeerCannotKeepAConnectionOrItsPlaceForGood(t *testing.T) {
 	pair(t, func(t *testing.T, a, b *node) {
 		near, _ := a.connect(t, b, "clingy")

@@ -41,21 +41,26 @@ const (
 	kindBody
 	kindPassing
 	kindFailing
+	kindReceipt
 )
 
-// frame is one item on a link. Which of the last three fields it uses depends on its kind.
+// frame is one item on a link. Which of the last four fields it uses depends on its kind.
 type frame struct {
 	kind   kind
 	rank   rank
 	tags   []tag
 	wanted []bool // for each of the oldest offers that had no answer
 	body   []byte // empty if the message is gone
+	count  uint64 // of the bodies that the sender has read on the link
 }
 
 func (f frame) appendTo(b []byte) []byte {
 	payload := f.body
 	for _, t := range f.tags {
 		payload = binary.BigEndian.AppendUint64(payload, uint64(t))
+	}
+	if f.kind == kindReceipt {
+		payload = binary.AppendUvarint(nil, f.count)
 	}
 	if f.kind == kindAnswer {
 		payload = make([]byte, len(f.wanted)/8+1)
@@ -93,6 +98,11 @@ func readFrame(r *bufio.Reader) (frame, error) {
 		f.wanted, err = parseAnswers(payload)
 	case kindBody:
 		f.body = payload
+	case kindReceipt:
+		var n int
+		if f.count, n = binary.Uvarint(payload); n <= 0 {
+			err = errProtocol
+		}
 	case kindSubscribe, kindPassing, kindFailing:
 	}
 	return f, err

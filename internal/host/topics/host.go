@@ -4,6 +4,7 @@
 // Invariants:
 //   - A node offers and delivers only what its application has posted or accepted.
 //   - Only the judge's own Reject makes a node refuse a message when it is offered again.
+//   - A post stays queued until a neighbour has shown that it has read it, or is counted as dropped.
 //   - Reading a link never waits for the judge, a reader or another link.
 //   - Memory is bounded whatever peers and the application do, and a lower rank never waits for room behind a higher one.
 package topics
@@ -17,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/overlay"
@@ -79,7 +81,8 @@ type Config struct {
 
 // Host is one node's topics. It runs nothing while it has none.
 type Host struct {
-	config Config
+	config     Config
+	unreported atomic.Int64 // the posts that were given up, and that no Close has returned
 
 	mu     sync.Mutex // taken before a topic's
 	topics map[string]*Topic
@@ -202,16 +205,18 @@ func (h *Host) Fault() error {
 	return nil
 }
 
-// Close closes all topics. Call it while the streams still work.
-func (h *Host) Close() {
+// Close closes all topics, and returns the unsent posts that no topic's Close has. Call it while the streams still work.
+func (h *Host) Close() (unsent int) {
 	h.mu.Lock()
 	h.closed = true
 	h.mu.Unlock()
 	var closing sync.WaitGroup
+	var sum atomic.Int64
 	for _, t := range h.all() {
-		closing.Go(t.Close)
+		closing.Go(func() { sum.Add(int64(t.Close())) })
 	}
 	closing.Wait()
+	return int(sum.Load() + h.unreported.Swap(0))
 }
 
 // sleep reports whether ctx has outlasted d.

@@ -157,7 +157,7 @@ func (t *Topic) settle(c *candidate, verdict judge.Verdict, now time.Time) {
 		t.dismiss(c)
 		usual := &t.pulls.usual[c.lane]
 		*usual += (c.took - *usual) / 64
-		c.from.useful = now
+		c.from.useful, t.scouting.source = now, c.from
 		t.report(false, now)
 		t.accept(c.entry, now)
 	case verdict == judge.Reject:

@@ -27,6 +27,7 @@ type link struct {
 	*account
 	conn        Conn
 	dialed      bool
+	scout       bool // see scout.go
 	bit, serial uint64
 	life        context.Context
 	end         context.CancelFunc
@@ -38,9 +39,9 @@ type link struct {
 	told       bool          // this node has said so
 	progress   time.Time     // when the peer last sent a body, or owed none
 	best       time.Duration // the least that a body has taken
-	tookPost   time.Time     // when the peer was last the first to be sent a post of this node's
 	lanes      [ranks]lane
 	reports    reports
+	receipts   receipts
 }
 
 // lane is one rank of a link. Answers come in the order of the offers, and bodies in the order in which they were asked for.
@@ -97,11 +98,7 @@ func (t *Topic) handle(l *link, f frame, m Message) error {
 			return errProtocol
 		}
 		for _, wanted := range f.wanted {
-			if name := lane.offered.pop(); wanted {
-				lane.owed.push(name)
-			} else {
-				t.posts.sent(name)
-			}
+			t.onAnswer(l, lane, wanted)
 		}
 	case kindAsk:
 		lane.owed.push(f.tags...)
@@ -110,6 +107,8 @@ func (t *Topic) handle(l *link, f frame, m Message) error {
 	case kindPassing, kindFailing:
 		t.onReport(l, f.kind)
 		return nil
+	case kindReceipt:
+		return t.onReceipt(l, f.count)
 	default:
 		return nil // of a later release
 	}
@@ -206,20 +205,18 @@ func (t *Topic) compose(l *link) (b []byte) {
 	var bodies []byte
 	for r := range rank(ranks) {
 		for lane := &l.lanes[r]; len(lane.owed) > 0 && len(bodies) < fullWrite; {
-			f := frame{kind: kindBody, rank: r}
-			if e := t.store.held[lane.owed.pop()]; e != nil && e.accepted {
+			f, name := frame{kind: kindBody, rank: r}, lane.owed.pop()
+			if e := t.store.held[name]; e != nil && e.accepted {
 				f.body = e.Data
-				if t.posts.sent(e.tag) {
-					l.tookPost = time.Now()
-				}
 			}
+			t.noteWritten(l, name)
 			bodies = f.appendTo(bodies)
 		}
 		if len(bodies) < fullWrite && l.subscriber {
 			b = t.appendOffers(b, l, r)
 		}
 	}
-	return t.appendReport(append(b, bodies...), l)
+	return t.appendReport(t.appendReceipt(append(b, bodies...), l), l)
 }
 
 // expectReply is called by a link's writer.

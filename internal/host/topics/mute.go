@@ -66,7 +66,7 @@ func (t *Topic) markMute(l *link) {
 
 func (t *Topic) chaseReports() {
 	for _, l := range t.neighbours.links {
-		if lasted(l.reports.untold, longestTurn) {
+		if lasted(l.reports.untold, longestTurn) || l.receipts.due() {
 			signal(l.wake)
 		}
 		if lasted(l.reports.awaited, reportWithin) {
@@ -76,11 +76,14 @@ func (t *Topic) chaseReports() {
 	maps.DeleteFunc(t.neighbours.shunned, func(_ ident.Key, since time.Time) bool { return lasted(since, shunFor) })
 }
 
-// worthDialing is false for a neighbour. A peer that was mute lately may fill an empty place, but displaces nobody.
 func (t *Topic) worthDialing(peer ident.Key) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := &t.neighbours
+	return t.neighbours.worthDialing(peer)
+}
+
+// worthDialing is false for a neighbour. A peer that was mute lately may fill an empty place, but displaces nobody.
+func (n *neighbours) worthDialing(peer ident.Key) bool {
 	if _, shunned := n.shunned[peer]; shunned && len(n.where(func(l *link) bool { return l.dialed })) == wantDialed {
 		return false
 	}

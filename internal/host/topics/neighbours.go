@@ -54,12 +54,12 @@ func (n *neighbours) add(s *linkSet, l *link) {
 	s.bits, s.serial = s.bits|l.bit, n.serial
 }
 
-// link makes a stream a link, if there is a place for it.
-func (t *Topic) link(c Conn, dialed bool) {
+// link starts a link, of which only the stream and its kind are set, if there is a place for it.
+func (t *Topic) link(l *link) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := &t.neighbours
-	l := &link{conn: c, dialed: dialed, best: stallLimit, replied: make(chan struct{}, 1)}
+	n, c := &t.neighbours, l.conn
+	l.best, l.replied, l.receipts.posts = stallLimit, make(chan struct{}, 1), map[tag]uint64{}
 	l.account = &account{window: firstWindow, origin: c.Origin(), wake: make(chan struct{}, 1), useful: time.Now()}
 	surplus := t.displacedBy(l)
 	if surplus == l || t.leaving || t.life.Err() != nil {
@@ -67,6 +67,9 @@ func (t *Topic) link(c Conn, dialed bool) {
 		return
 	} else if surplus != nil {
 		t.unlink(surplus)
+	}
+	for _, o := range n.links {
+		o.scout = o.scout && !l.scout
 	}
 	n.serial++
 	l.bit, l.serial = 1<<bits.TrailingZeros64(^n.bits), n.serial
@@ -96,7 +99,7 @@ func (t *Topic) displacedBy(l *link) *link {
 	}
 	alike := n.where(func(o *link) bool { return o.dialed == l.dialed })
 	if l.dialed && len(alike) == wantDialed {
-		return alike[max(0, slices.IndexFunc(alike, func(o *link) bool { return o.reports.mute }))]
+		return t.replacedBy(l)
 	} else if l.dialed {
 		return nil
 	}
@@ -197,7 +200,7 @@ func (t *Topic) dialSome(count int) {
 			t.running.Go(func() {
 				c, err := t.Dial(ctx, key, service)
 				if err == nil {
-					t.link(c, true)
+					t.link(&link{conn: c, dialed: true})
 				}
 				answered <- err == nil
 			})
@@ -210,4 +213,5 @@ func (t *Topic) dialSome(count int) {
 		case <-time.After(dialStagger):
 		}
 	}
+	t.keepSpares(keys)
 }

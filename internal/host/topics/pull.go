@@ -101,7 +101,7 @@ func (t *Topic) appendRequests(b []byte, l *link, r rank) []byte {
 func (t *Topic) noteHolder(name tag, l *link, r rank) bool {
 	if e := t.store.held[name]; e != nil {
 		t.neighbours.add(&e.holders, l)
-		t.posts.sent(name)
+		t.dequeue(name)
 		return true
 	}
 	if p := t.pulls.open[name]; p != nil {
@@ -204,6 +204,7 @@ func (t *Topic) onBody(l *link, r rank, m Message) error {
 	}
 	asked := lane.awaited.pop()
 	name := asked.tag
+	l.noteRead(name, now)
 	if l.progress = now; !l.owes() {
 		signal(l.replied)
 	}

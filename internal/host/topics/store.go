@@ -89,8 +89,7 @@ func (t *Topic) unshelve(shelf *ledger[*entry], now time.Time) {
 		t.shelve(e, now)
 		return
 	} else if unsent {
-		t.posts.sent(e.tag)
-		t.Count("drop_topic_unsent", 1)
+		t.giveUp(e.tag)
 	}
 	e.fresh, e.since = false, now
 	for t.store.stale.push(e); t.store.stale.bytes > stageBytes; {

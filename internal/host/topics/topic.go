@@ -19,7 +19,7 @@ const (
 	idleFor = time.Minute
 	// CloseWait is how long closing a topic waits for its links to end, and closeLimit how long for the node's own posts to get out.
 	CloseWait, closeLimit = 2 * time.Second, 10 * time.Second
-	// A node posts postRate bytes a second, and has up to maxUnsent that no neighbour has taken, each for up to unsentFor.
+	// A node posts postRate bytes a second, and has up to maxUnsent that no neighbour is known to have, each for up to unsentFor.
 	postRate, maxUnsent, unsentFor = 4 << 20, 1 << 20, 30 * time.Second
 )
 
@@ -55,6 +55,7 @@ type Topic struct {
 	subscribed bool // changes under the host's mutex too
 	leaving    bool
 	neighbours neighbours
+	scouting   scouting
 	nextWrite  time.Time
 	pulls      pulls
 	judging    judging
@@ -69,6 +70,7 @@ type posts struct {
 	loudness loudness
 	unsent   map[tag]time.Time // since when
 	bytes    int               // of those
+	dropped  int
 }
 
 func startTopic(h *Host, name string) *Topic {
@@ -99,6 +101,7 @@ func (t *Topic) tick() {
 	t.chasePulls(now)
 	t.rejudge(now)
 	t.chaseReports()
+	t.scout(now)
 }
 
 func (t *Topic) subscribe(listener net.Listener, judge Judge) {
@@ -114,7 +117,7 @@ func (t *Topic) subscribe(listener net.Listener, judge Judge) {
 	})
 	t.running.Go(func() {
 		for c, err := listener.Accept(); err == nil; c, err = listener.Accept() {
-			t.link(c.(Conn), false)
+			t.link(&link{conn: c.(Conn)})
 		}
 	})
 }
@@ -136,16 +139,6 @@ func (t *Topic) post(m Message) bool {
 	t.Count("topic_posted", 1)
 	t.accept(&entry{Message: m, tag: name, rank: p.loudness.add(now, m.cost())}, now)
 	return true
-}
-
-// sent notes that a message, if it is a post of this node's, need wait no longer. It reports whether it was waiting.
-func (p *posts) sent(name tag) bool {
-	_, waits := p.unsent[name]
-	if waits {
-		delete(p.unsent, name)
-		p.bytes -= name.cost()
-	}
-	return waits
 }
 
 // accept is the one way in for a message that the application has posted or accepted. A repeat is only offered again.
@@ -172,30 +165,29 @@ func (t *Topic) status() Status {
 	}
 }
 
-// Close ends the topic, after a wait for the node's posts to reach a neighbour. It does not wait for the judge.
-func (t *Topic) Close() {
+// Close ends the topic, after a wait for the node's posts to reach a neighbour. It returns how many may not have, since it was opened.
+// It does not wait for the judge.
+func (t *Topic) Close() (unsent int) {
 	t.host.retire(t, false)
 	began := time.Now()
 	patience, cancel := context.WithTimeout(t.life, closeLimit)
 	defer cancel()
-	for !t.leave() && (time.Since(began) < CloseWait || t.underWay(began)) && sleep(patience, writeEvery) {
+	for !t.leave() && (time.Since(began) < CloseWait || t.status().Unsent > 0) && sleep(patience, writeEvery) {
 	}
 	t.end()
 	t.running.Wait()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.Count("drop_topic_unsent", len(t.posts.unsent))
-	clear(t.posts.unsent)
+	for name := range t.posts.unsent {
+		t.giveUp(name)
+	}
+	unsent, t.posts.dropped = t.posts.dropped, 0
+	t.host.unreported.Add(-int64(unsent))
+	return unsent
 }
 
-// underWay reports whether a post is unsent, or a neighbour may still be reading one that was written since the given time.
-func (t *Topic) underWay(since time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return len(t.posts.unsent) > 0 || slices.ContainsFunc(t.neighbours.links, func(l *link) bool { return !l.tookPost.Before(since) })
-}
-
-// leave has the links end once all posts are written, and reports whether they have. A peer ends its own only when it has read all.
+// leave has the links end once all posts are out, and reports whether those have that may still carry a post or a receipt.
+// A peer ends its own only when it has read all.
 func (t *Topic) leave() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -205,5 +197,5 @@ func (t *Topic) leave() bool {
 		}
 	}
 	postedLately := time.Since(t.posts.loudness.at) < unsentFor
-	return t.leaving && (len(t.neighbours.links) == 0 || !postedLately)
+	return t.leaving && !slices.ContainsFunc(t.neighbours.links, func(l *link) bool { return postedLately || time.Since(l.receipts.latest) < CloseWait })
 }

@@ -137,7 +137,7 @@ func (w *world) add() *node {
 		},
 	})
 	w.nodes = append(w.nodes, n)
-	w.Cleanup(n.Close)
+	w.Cleanup(func() { n.Close() })
 	return n
 }
 

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// queuePeriod is how often the host's queues are read.
-const queuePeriod = time.Second
+// queuePeriod is how often the queues of the host are read. A reading each second takes 0.7% of a node's CPU.
+const queuePeriod = 4 * time.Second
 
 // hostQueues counts what the queueing disciplines of the host's interfaces drop, of any program's packets.
 // The sender is not told when one cuts a run short, or drops a packet that it had accepted.

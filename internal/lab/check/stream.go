@@ -290,8 +290,8 @@ func (a *application) checkEnd() {
 			a.violate(Undelivered, "%v saved %v, but never delivered it", n, v)
 		case v.Seq <= at && v.Seq > a.leftOut[v.Producer] && len(a.byPlace[positionOf(v.Block)]) > 1: // else the jump is reported
 			a.violate(Undelivered, "%v saved %v, but delivered only another version of its number", n, v)
-		case a.named[v.Block] && a.passedInGap(v):
-			a.violate(Undelivered, "%v saved %v of an accepted gap and named it, but never delivered it", n, v)
+		case a.passedInGap(v):
+			a.violate(Undelivered, "%v saved %v of an accepted gap, but never delivered it", n, v)
 		}
 	}
 }

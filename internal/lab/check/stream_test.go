@@ -139,6 +139,7 @@ func TestABlockOfAnAcceptedGapThatTurnsUp(t *testing.T) {
 		{"comes after a conflict", func(w *world) { w.fillGap(31 * sec) }, nil},
 		{"and not without", func(w *world) { w.fillGap() }, breaks(check.ConflictUntold)},
 		{"the conflict alone is not enough", func(w *world) { w.fillGap(31 * sec); w.omit(5, record.Sibling) }, breaks(check.Undelivered)},
+		{"nor is silence", func(w *world) { w.fillGap(); w.omit(5, record.Sibling) }, breaks(check.Undelivered)},
 		{"none comes while the block is lost", func(w *world) { w.fillGap(26*sec, 31*sec) }, falseConflict},
 		{"nor once it was taken", func(w *world) { w.fillGap(31 * sec); tellOf(w, 4) }, falseConflict},
 		{"nor for a number outside the gap", func(w *world) { w.fillGap(31 * sec); tellOf(w, 3) }, falseConflict},

@@ -208,6 +208,14 @@ func TestVotes(t *testing.T) {
 			w.loseVotes(5, 0, 3)
 			w.nodes[5].Counters["drop_vote_never_came"]--
 		}, breaks(check.VoteUncounted)},
+		{"but one that was regained is", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].Counters["votes_regained"]++
+		}, breaks(check.VoteUncounted)},
+		{"unless that one was from before a start", func(w *world) {
+			w.loseVotes(5, 0, 3)
+			w.nodes[5].AddCounters(map[env.Counter]uint64{"votes_regained": 1, "drop_vote_before_start": 1})
+		}, nil},
 		{"though it was cast 2 s late", func(w *world) {
 			w.loseVotes(5, 0, 1)
 			clear(w.nodes[5].Counters)

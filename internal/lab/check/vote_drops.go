@@ -9,15 +9,17 @@ var ownVoteDrops = []env.Counter{
 }
 
 // uncounted returns how many of the votes that a node lost are beyond its own counts of drops, and the votes that
-// never left their voters. The counts name no votes, and include votes that came later after all.
+// never left their voters. The counts name no votes, so those that came later after all are left out, or they would hide others.
 func (n *node) uncounted(lost, notSpread int64) int64 {
 	lost -= notSpread
 	// These two are the same votes, as the node and its reader last told of them.
 	lost -= int64(max(n.Counters["drop_slow_vote_reader"], n.Counters["drop_vote_unread_by_lab"]))
+	// Some of the regained may be from before a start, and so not among the drops.
+	dropped := min(0, int64(n.Counters["drop_vote_before_start"])-int64(n.Counters["votes_regained"]))
 	for _, cause := range ownVoteDrops {
-		lost -= int64(n.Counters[cause])
+		dropped += int64(n.Counters[cause])
 	}
-	return max(lost, 0)
+	return max(lost-max(dropped, 0), 0)
 }
 
 // checkCounted holds that each vote which a node lost is counted, if the run went on for long enough to count it.

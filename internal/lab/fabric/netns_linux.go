@@ -78,7 +78,7 @@ func configure(k Kernel) error {
 		"ip link set lo up",
 		fmt.Sprintf("ip link set %s mtu %d txqueuelen 20000 up", deviceName, min(k.MTU, maxPacket)),
 		fmt.Sprintf("ip address add %s/32 dev %s", k.Address, deviceName),
-		fmt.Sprintf("ip route add 10.0.0.0/8 dev %s initcwnd %d initrwnd 100", deviceName, cmp.Or(k.InitialWindow, 10)),
+		fmt.Sprintf("ip route add 10.0.0.0/8 dev %s initcwnd %d initrwnd %d", deviceName, cmp.Or(k.InitialWindow, 10), max(k.InitialWindow, 100)),
 	}
 	if k.PaceMbit > 0 { // the burst is 4 ms at that rate
 		commands = append(commands, fmt.Sprintf("tc qdisc replace dev %s root tbf rate %.0fkbit burst %.0f limit 16mb",

@@ -21,8 +21,8 @@ var openSchedules = map[string]check.Kind{
 	"2028": check.Slow,
 	// Only a corrupt node has some blocks below the honest peers' tops. Their answers count only once those fetches have failed, after 10 s.
 	"2034": check.Slow,
-	// A corrupt producer's push brings three true shreds just after the wait for answers, and so gets 5 s of its own.
-	"99100468": check.Slow,
+	// The only fast peer does not list a producer. A greedy one's pushes fill the uplinks of the others, which refuse most Pulls.
+	"72000930f": check.Slow,
 	// A wiped producer publishes six lost blocks again, and a new one. A node on 3.6 Mbit/s cannot tell which is new, and pulls the earlier ones.
 	"72000645f": check.Slow,
 	// A downlink is slower than the chain, and the first stripes of a greedy producer's pushes fill it before Done can stop them.
@@ -31,6 +31,7 @@ var openSchedules = map[string]check.Kind{
 	"72000301f":  check.Slow,
 	"142000628f": check.Slow,
 	"3094f":      check.Slow,
+	"35044a":     check.Slow,
 	// Lost blocks are published again during a start, and overlap. One node waits for a round of them too many.
 	"61000320f": check.Slow,
 	// A producer behind hard NAT has contacts enough, but their disks are full. It takes no relayed receipts, which could be invented.
@@ -39,8 +40,6 @@ var openSchedules = map[string]check.Kind{
 	"67287": check.Slow,
 	// A partition has just cut off the producer and two relays. They push to the members beyond it before they can tell.
 	"142001459f": check.Flood,
-	// All 15 nodes have just restarted, and only two of nine delegates relay. With the producer they carry every copy.
-	"1882": check.Flood,
 }
 
 func TestSchedulesThatAreStillOpen(t *testing.T) {

@@ -15,8 +15,6 @@ import (
 // The open schedules whose blocks are streamed.
 func init() {
 	maps.Copy(openSchedules, map[string]check.Kind{
-		// Among four nodes, a corrupt delegate takes a block that had no hints. The producer then serves both others, and pushes again.
-		"25000191s": check.Flood,
 		// A producer behind NAT reaches only one node, and needs receipts from two.
 		"25000012s": check.Slow,
 		// A key has forked in a partition. When that heals, nodes with slow disks are unready while they fetch the other branch.

@@ -83,6 +83,7 @@ func (b builder) pick(d draft, members []int) []int {
 		return n.Producer == (e.Role == scenario.RoleProducer) && (n.Bootstrap || e.Role != scenario.RoleBootstrap) &&
 			e.Link.Admit(b.Classes[n.Class].Name) && e.Region.Admit(b.Regions[n.Region].Name) && within.Contains(n.Key.ID())
 	})
+	matching = slices.DeleteFunc(matching, func(i int) bool { return !e.Machines.Admit(i) })
 	of := b.s.Nodes
 	if e.Filtered() {
 		of = len(matching)

@@ -201,3 +201,13 @@ func FuzzNew(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEventHitsWholeMachines(t *testing.T) {
+	p := build(t, "machine-faults", 1000)
+	want := p.Select(func(n *plan.Node) bool { return !n.Joiner && !n.Producer })
+	want = slices.DeleteFunc(want, func(i int) bool { return i%50 < 46 })
+	cut := p.Faults[slices.IndexFunc(p.Faults, func(f plan.Fault) bool { return f.Kind == scenario.PowerLoss })]
+	if len(want) < 70 || !slices.Equal(cut.Nodes, want) {
+		t.Errorf("nodes %v lose power, want %v", cut.Nodes, want)
+	}
+}

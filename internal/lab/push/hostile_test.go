@@ -32,21 +32,30 @@ func turn(trial *faults.Trial, kind scenario.Kind, every int) map[int]bool {
 	return turned
 }
 
-// runCosted is runClean, and reports what the run cost the nodes that are not hostile.
+// mostMemory is what a node may hold after an attack.
+const mostMemory = 8e6
+
+// runCosted is runMeasured, and holds the memory to mostMemory.
 func runCosted(t *testing.T, trial *faults.Trial, hostile map[int]bool) *faults.Outcome {
 	t.Helper()
-	memory := 0
+	o, memory := runMeasured(t, trial, hostile)
+	if memory > mostMemory {
+		t.Error("that is too much memory")
+	}
+	return o
+}
+
+// runMeasured is runClean, and reports what the run cost the nodes that are not hostile.
+func runMeasured(t *testing.T, trial *faults.Trial, hostile map[int]bool) (o *faults.Outcome, memory int) {
+	t.Helper()
 	trial.Options.Inspect = func(n *sim.Node) {
 		if !hostile[n.Index()] {
 			memory = max(memory, footprint.Of(n.Core()))
 		}
 	}
-	o := runClean(t, trial)
+	o = runClean(t, trial)
 	t.Logf("p95 %.2f s, upload %.2f, most memory at the end %.2f MB, CPU %.0f ms a block", o.Latency.P95, o.Upload.Mean, float64(memory)/1e6, o.Cost.CPUMsPerNodeBlock)
-	if memory > 8e6 {
-		t.Error("that is too much memory")
-	}
-	return o
+	return o, memory
 }
 
 func TestDelegatesThatBoastAndSwallowLoseTheirWork(t *testing.T) {

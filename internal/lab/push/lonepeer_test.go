@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkcast/larkcast/internal/lab/knownbug"
 	"github.com/larkcast/larkcast/internal/lab/link"
 	"github.com/larkcast/larkcast/internal/lab/plan"
 	"github.com/larkcast/larkcast/internal/lab/scenario"
@@ -28,16 +27,17 @@ func TestAProducerWhoseOnlyPeerIsSlowIsNotThrottled(t *testing.T) {
 	}
 }
 
-// The likely cause: the peer takes the producer's uplink for its own downlink, and measures that again only once it has been full for 480 KB.
+// The seeds differ in what the peer has found of its downlink by then, and in when it would next measure that.
 func TestABlockIsPromptOnceTheUplinkToTheOnlyPeerHasRecovered(t *testing.T) {
-	knownbug.Expect(t, "after the recovery took")
 	t.Parallel()
-	l := newLoad(t, "surge", "nodes=2", "blocks.producers=1", "blocks.size=200000", "blocks.interval=5s", "blocks.surge_for=0s", "duration=41s", "drain=20s")
-	last := l.calls[len(l.calls)-1]
-	last.Size = 1_500_000
-	l.Plan.Faults = []plan.Fault{{Kind: scenario.Degrade, For: last.At, Nodes: []int{last.Producer}, Link: link.Conditions{UpMbit: 0.5}}}
-	l.run(t)
-	if took := last.everywhere(t) - last.At; took > 3*time.Second {
-		t.Fatal("the first block after the recovery took", took)
+	for _, seed := range []string{"seed=1", "seed=2", "seed=5"} {
+		l := newLoad(t, "surge", seed, "nodes=2", "blocks.producers=1", "blocks.size=200000", "blocks.interval=5s", "blocks.surge_for=0s", "duration=41s", "drain=20s")
+		last := l.calls[len(l.calls)-1]
+		last.Size = 1_500_000
+		l.Plan.Faults = []plan.Fault{{Kind: scenario.Degrade, For: last.At, Nodes: []int{last.Producer}, Link: link.Conditions{UpMbit: 0.5}}}
+		l.run(t)
+		if took := last.everywhere(t) - last.At; took > 3*time.Second {
+			t.Errorf("%s: the first block after the recovery took %v", seed, took)
+		}
 	}
 }

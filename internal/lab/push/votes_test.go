@@ -15,8 +15,30 @@ func TestVotesHandedOnWithInflatedHeightsBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	costly(t)
 	const peers = 30
-	trial := trial(t, 150, false, "votes.rate=5000", "votes.voters=0.5", "duration=6s", "drain=10s")
-	hostile := turn(trial, scenario.Corrupt, 10) // so that the checker does not count their own bytes
+	// Any node keeps votes for 20 s, so until then only what it holds beyond an honest run is due to the attack.
+	t.Run("while the votes are kept", func(t *testing.T) {
+		t.Parallel()
+		const honestShare = 3.37e6 // what an honest run takes of mostMemory besides the kept votes
+		if extra := inflateVotes(t, peers, "drain=10s") - inflateVotes(t, 0, "drain=10s"); extra > mostMemory-honestShare {
+			t.Errorf("the attack costs %d bytes of memory", extra)
+		}
+	})
+	t.Run("once they have expired", func(t *testing.T) {
+		t.Parallel()
+		if inflateVotes(t, peers, "drain=22s") > mostMemory {
+			t.Error("that is too much memory")
+		}
+	})
+}
+
+// inflateVotes has each hostile node hand its votes to so many peers, and returns the most memory that another holds at the end.
+// With no peers, no node is hostile.
+func inflateVotes(t *testing.T, peers int, drain string) int {
+	trial := trial(t, 150, false, "votes.rate=5000", "votes.voters=0.5", "duration=6s", drain)
+	var hostile map[int]bool
+	if peers > 0 {
+		hostile = turn(trial, scenario.Corrupt, 10) // so that the checker does not count their own bytes
+	}
 	nodes := make([]*core.Node, len(trial.Plan.Nodes))
 	for node := range hostile {
 		trial.Options.Calls = append(trial.Options.Calls, sim.Call{Node: node, Do: func(n *sim.Node) { nodes[node] = n.Core() }})
@@ -40,7 +62,7 @@ func TestVotesHandedOnWithInflatedHeightsBreakNoPromise(t *testing.T) {
 			seen = nil
 		}
 	}
-	o := runCosted(t, trial, hostile)
+	o, memory := runMeasured(t, trial, hostile)
 	var refused uint64
 	for _, n := range o.Record.Nodes {
 		if !hostile[n.Index] {
@@ -48,7 +70,8 @@ func TestVotesHandedOnWithInflatedHeightsBreakNoPromise(t *testing.T) {
 		}
 	}
 	t.Logf("votes: p95 %.2f s, upload %.1f, %d lost; %d of %d refusals were at honest nodes", o.Votes.P95, o.Votes.Upload, o.Votes.Lost, refused, o.Counters["votes_refused"])
-	if o.Votes.Lost > 0 || o.Counters["drop_vote_replay_limit"] == 0 {
+	if o.Votes.Lost > 0 || peers > 0 && o.Counters["drop_vote_replay_limit"] == 0 {
 		t.Error("votes were lost, or the attack had no effect")
 	}
+	return memory
 }

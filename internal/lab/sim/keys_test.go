@@ -114,6 +114,7 @@ func TestEveryKeyAndEventOfAScenarioChangesTheRun(t *testing.T) {
 		"event.region":    adds(kill, `region = "west"`),
 		"event.prefix":    adds(kill, `prefix = "1"`),
 		"event.role":      adds(kill, `role = "bootstrap"`),
+		"event.machines":  adds(kill, `machines = { first = 0, last = 0, of = 2 }`),
 		"event.disk":      adds(kill+`, for = "1s"`, `disk = "empty"`),
 		"event.one_way":   adds(`do = "partition", share = 0.3`, "one_way = true"),
 		"event.up_mbit":   does(`do = "degrade", share = 0.5, up_mbit = 1`),

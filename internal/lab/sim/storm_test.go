@@ -7,7 +7,7 @@ import "testing"
 func TestVotesThatAStormLosesForWantOfCPUAreCountedAndShown(t *testing.T) {
 	t.Parallel()
 	p := small("nodes=20", "warmup=3s", "duration=12s", "drain=20s", "blocks.interval=3s", "blocks.size=1500000", "votes.rate=5000", "votes.voters=0.5")
-	record, verdict := simulate(t, p, Options{Machines: Machines{Slowdown: 14, LibraryVerifier: true}})
+	record, verdict := simulate(t, p, Options{Machines: Machines{Slowdown: 16, LibraryVerifier: true}})
 	votes := verdict.Votes
 	t.Logf("%+v", votes)
 	if votes.Delivered > 0.99 || votes.Delivered < 0.85 {
@@ -31,6 +31,7 @@ func TestVotesThatAStormLosesForWantOfCPUAreCountedAndShown(t *testing.T) {
 			}
 		}
 		shown := int(n.Counters["drop_vote_check_queue_full"] + n.Counters["drop_vote_no_time"] + n.Counters["drop_vote_never_came"])
+		shown -= int(n.Counters["votes_regained"])
 		if lacking > cast/100 && shown < lacking/2 {
 			t.Errorf("node %d lacks %d votes, and its notes would show %d", n.Index, lacking, shown)
 		}

@@ -66,7 +66,11 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, node.Close()) }()
+	defer func() {
+		if closing := node.Close(); !errors.Is(closing, larkcast.ErrUnacknowledged) { // which the node has logged
+			err = errors.Join(err, closing)
+		}
+	}()
 	file.load = node.Reload
 	services := requests.NewServer(node)
 	defer services.Close()

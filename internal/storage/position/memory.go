@@ -1,6 +1,9 @@
 package position
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"slices"
+)
 
 // Remembered is how many blocks a Memory keeps at least, and as many versions of contested numbers besides.
 // It keeps at most twice that, in about a megabyte for each generation.
@@ -36,6 +39,17 @@ func (r *Reader) Handed(p Position) bool {
 	return r.memory.numbered.has(id) || r.memory.contested.has(id)
 }
 
+// Had reports whether the stream or its mark remembers that a block was taken, whatever has expired since.
+// A mark has only a checksum of it, so this may spare a search, and must never keep a held block or a conflict from the reader.
+func (r *Reader) Had(p Position) bool { return r.Handed(p) || slices.Contains(r.had, p.checksum()) }
+
+// KeepHad has the mark remember a block, if the stream does.
+func (r *Reader) KeepHad(p Position) {
+	if r.Had(p) {
+		r.had = putFirst(r.had, p.checksum(), maxHad)
+	}
+}
+
 // remember notes a block that is about to be taken.
 func (r *Reader) remember(p Position) {
 	if p.Seq > r.Seq {
@@ -58,5 +72,13 @@ func (r *Reader) rememberProven() {
 		if p := (Position{b.Producer, b.Seq, b.Hash}); b.by != nil && r.view.contested(b.Seq) && !r.Handed(p) {
 			r.memory.contested.add(r.id(p))
 		}
+		r.keepIfEnd(b.Block)
+	}
+}
+
+// keepIfEnd has the mark remember a taken block of the view before its record exists. A later stream may never see its header.
+func (r *Reader) keepIfEnd(b Block) {
+	if r.view.unnamedEnd(b) {
+		r.KeepHad(Position{b.Producer, b.Seq, b.Hash})
 	}
 }

@@ -49,6 +49,14 @@ func (in *input) uvarint() uint64 {
 	return n
 }
 
+// ids reads a list up to a zero or the end, and returns its first ones.
+func (in *input) ids(most int) (ids []uint32) {
+	for id := in.uint32(); id != 0; id = in.uint32() {
+		ids = append(ids, id)
+	}
+	return ids[:min(len(ids), most)]
+}
+
 func appendUvarints(b []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {
 		b = binary.AppendUvarint(b, n)
@@ -99,10 +107,10 @@ func (t *tree) packEnds() string {
 
 // packAnchors writes those of the main branch first, and the nearest first, since a cursor may cut them short.
 // Any other branch has only those above the ones that it shares with the main branch.
-// Where the reader began and what it has settled come last, since to forget those also causes only repeats.
+// Where the reader began and what it has settled and had come last, since to forget those also causes only repeats.
 func (t *tree) packAnchors() string {
 	numbers, b := anchoredNumbers(t.Seq), make([]byte, 0, 128)
-	hasTail := t.began > 0 || len(t.settled) > 0
+	hasTail := t.began > 0 || len(t.settled)+len(t.had) > 0
 	for i, end := range t.branches {
 		own := end.among(numbers)
 		for len(own) > 0 {
@@ -126,7 +134,11 @@ func (t *tree) packAnchors() string {
 	if hasTail {
 		b = appendUvarints(b, t.began)
 	}
-	for _, id := range t.settled {
+	ids := t.settled
+	if len(t.had) > 0 {
+		ids = slices.Concat(ids, []uint32{0}, t.had)
+	}
+	for _, id := range ids {
 		b = binary.BigEndian.AppendUint32(b, id)
 	}
 	return string(b)
@@ -164,9 +176,7 @@ func (m Mark) tree() tree {
 		slices.Reverse(end.anchors)
 	}
 	t.began = in.uvarint()
-	for range min(len(in.rest)/refSize, MaxSettled) {
-		t.settled = append(t.settled, in.uint32())
-	}
+	t.settled, t.had = in.ids(MaxSettled), in.ids(maxHad)
 	return t
 }
 
@@ -201,7 +211,7 @@ func (m Mark) unpackEnds() tree {
 
 // wellFormed reports whether a mark from outside is one that a tree packs to.
 func (m Mark) wellFormed() bool {
-	const maxAnchors = (1+MaxEnds)*(1+(nearAnchors+anchorLevels)*refSize) + binary.MaxVarintLen64 + MaxSettled*refSize
+	const maxAnchors = (1+MaxEnds)*(1+(nearAnchors+anchorLevels)*refSize) + binary.MaxVarintLen64 + (MaxSettled+1+maxHad)*refSize
 	switch {
 	case m.Seq == 0 || m.Seq > MaxSeq || len(m.anchors) > maxAnchors:
 		return false

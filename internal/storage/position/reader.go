@@ -148,9 +148,11 @@ func (r *Reader) namesAt(h *block.Header) (own, other bool) {
 func (r *Reader) Settled(id uint32) bool { return slices.Contains(r.settled, id) }
 
 // Settle makes Settled true of a record. Beyond MaxSettled, the one that was settled longest ago is forgotten.
-func (r *Reader) Settle(id uint32) {
-	others := slices.DeleteFunc(r.settled, func(old uint32) bool { return old == id })
-	r.settled = slices.Insert(others[:min(len(others), MaxSettled-1)], 0, id)
+func (r *Reader) Settle(id uint32) { r.settled = putFirst(r.settled, id, MaxSettled) }
+
+func putFirst(ids []uint32, id uint32, most int) []uint32 {
+	others := slices.DeleteFunc(ids, func(old uint32) bool { return old == id })
+	return slices.Insert(others[:min(len(others), most-1)], 0, id)
 }
 
 // Inherit takes over what an earlier reader of the same stream has settled.
@@ -251,6 +253,7 @@ func (r *Reader) take(b Block, network Network) {
 	}
 	if r.view != nil {
 		r.view.note(b, on)
+		r.keepIfEnd(b)
 	}
 	r.siblings++
 	if b.Seq > r.Seq {

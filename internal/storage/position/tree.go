@@ -18,6 +18,8 @@ const (
 	anchorLevels = 12
 	// MaxSettled is how many records of expired forks a mark names: as many as a node keeps of a producer.
 	MaxSettled = 17
+	// maxHad is how many of their blocks it names as taken. One record is a range, and has no block.
+	maxHad = MaxSettled - 1
 )
 
 // ref is the first bytes of a header's lineage. Zero is unknown.
@@ -143,6 +145,8 @@ type tree struct {
 	trail []uint32
 	// settled names the records of expired forks that the reader has been told of, or has had the blocks of. The latest is first.
 	settled []uint32
+	// had names blocks that the reader took, and that have such a record or will get one. The latest is first.
+	had []uint32
 }
 
 func (t *tree) main() *branch { return t.branches[0] }

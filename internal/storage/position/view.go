@@ -127,6 +127,22 @@ func (v *view) contested(seq uint64) bool {
 		v.find(seq+1, func(next *verdict) bool { return next.Prev != hash }) != nil
 }
 
+// unnamedEnd reports whether a block will count as the end of a branch when it expires, though its reader's mark may not
+// name it as one: its child has the body of another version's, or it has no child and several headers.
+func (v *view) unnamedEnd(b Block) bool {
+	if len(v.versions(b.Seq)) == 0 || !v.contested(b.Seq) {
+		return false
+	}
+	isChild := func(next *verdict) bool { return next.Prev == b.Hash }
+	meets := func(next *verdict) bool {
+		return isChild(next) && v.find(next.Seq, func(twin *verdict) bool { return twin.Hash == next.Hash && !isChild(twin) }) != nil
+	}
+	if v.find(b.Seq+1, isChild) != nil {
+		return v.find(b.Seq+1, meets) != nil
+	}
+	return v.find(b.Seq, func(twin *verdict) bool { return twin.Hash == b.Hash && twin.Lineage != b.Lineage }) != nil
+}
+
 // forked reports whether any held number up to a given one is contested.
 func (v *view) forked(last uint64) bool {
 	return slices.ContainsFunc(v.between(0, last), func(b verdict) bool { return v.contested(b.Seq) })
@@ -262,9 +278,11 @@ func (v *view) infer(at name) *block.Header {
 }
 
 // bridge returns the next held anchor of a branch below a block that the node lacks, or else the number below the
-// branch. The blocks in between are unproven. A header that contradicts the branch casts doubt on those below it, and on its descendants.
+// branch. The blocks in between are unproven. A header that contradicts the branch casts doubt on its descendants, and on
+// those below it. That ends at an anchor which the node cannot check yet, or a node that catches up would repeat its whole history.
 func (v *view) bridge(b *branch, lacking name) anchor {
-	var partedTo uint64 // the highest number that such a header can have
+	var partedTo uint64  // the highest number that such a header can have
+	var unchecked uint64 // the highest anchor below all such headers
 	if _, contradicted := v.check(lacking); contradicted {
 		partedTo = lacking.seq + 1
 	}
@@ -278,7 +296,9 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 			break
 		}
 		if _, contradicted := v.check(name{anchor: a}); contradicted {
-			partedTo = max(partedTo, a.seq+1)
+			partedTo, unchecked = max(partedTo, a.seq+1), 0
+		} else {
+			unchecked = max(unchecked, a.seq)
 		}
 	}
 	last := lacking.seq
@@ -289,7 +309,7 @@ func (v *view) bridge(b *branch, lacking name) anchor {
 	between := v.between(next.seq+1, last)
 	for i := range between {
 		held := &between[i]
-		parted := held.Seq <= partedTo ||
+		parted := unchecked < held.Seq && held.Seq <= partedTo ||
 			partedTo > 0 && v.find(held.Seq-1, func(parent *verdict) bool { return parent.parted && held.Follows(parent.Header) }) != nil
 		held.unproven, held.parted, held.beyond = true, held.parted || parted, held.beyond || beyond
 	}

@@ -16,7 +16,6 @@ func filledEvenly(t *testing.T, disk store.FS, producers int) *store.Store {
 	s.SetProducers(producers, everyKey)
 	for i := 0; save(s, next(s, keyOf(i%producers), 20_000)) == nil; i++ {
 	}
-	s.NoteGreedy(keyOf(0))
 	s.SetProducers(producers-1, func(key ident.Key) bool { return key != keyOf(0) })
 	return s
 }

@@ -112,18 +112,18 @@ func (r *retention) dropFetched(h *history, released uint64) {
 	})
 }
 
-// dropUnlisted drops before their time the blocks of keys that are no longer listed: of one that had
-// broken its limits, and, largest first, of as many as a nearly full store needs gone.
+// dropUnlisted drops before their time the blocks of keys that are no longer listed: largest first, of as many as a
+// nearly full store needs gone. They may be confirmed, so nothing else is cause enough.
 func (r *retention) dropUnlisted(unlisted []*history, keep []Position) {
 	slices.SortStableFunc(unlisted, func(a, b *history) int { return cmp.Compare(b.bytes, a.bytes) })
-	needed := r.space.capacity()/minSegments - r.space.free()
-	r.space.unlisted = 0
+	needed := r.space.shortfall()
+	r.space.unlisted, r.space.crowdedOut = 0, 0
 	for _, h := range unlisted {
 		released := r.released(h, keep)
 		// A start lists again the evicted blocks whose segments are still there. Those that were fetched since stay.
 		r.dropThrough(h, min(released, h.evicted.Seq), &h.evicted, func(e *entry) bool { return e.Saved > h.evictedAt })
 		before := h.bytes
-		if h.greedy || needed > 0 {
+		if needed > 0 {
 			r.dropThrough(h, released, &h.evicted, none)
 			needed -= before - h.bytes
 			if h.bytes < before {

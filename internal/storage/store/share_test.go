@@ -68,7 +68,13 @@ func TestOneKeyCannotFillTheDiskAndRemovingItFreesTheRoom(t *testing.T) {
 
 			wantEqual(t, "there being room to free", s.SetProducers(producers-1, func(key ident.Key) bool { return key != st.Alice }), true)
 			st.Must(t, s.Prune(time.Second))
-			if used := disk.Used(); used > room/5 {
+			wantEqual(t, "its blocks while there is room", s.Count(st.Alice), latest.Seq)
+			var added int64
+			for ; !s.MayEvict(); added += 100_000 {
+				st.Save(t, s, 0, next(s, st.Bob, 100_000))
+			}
+			st.Must(t, s.Prune(2*time.Second))
+			if used := disk.Used() - added; used > room/5 {
 				t.Fatalf("without the key the disk still holds %d bytes", used)
 			}
 			s = afterPowerLoss(t, disk, producers)
@@ -82,6 +88,23 @@ func TestOneKeyCannotFillTheDiskAndRemovingItFreesTheRoom(t *testing.T) {
 			wantEqual(t, "the count of bases", len(s.Beginning()), 0)
 		}
 	}
+}
+
+func TestARemovedKeyMakesRoomForABlockThatDoesNotFitBesideIt(t *testing.T) {
+	opts := st.Options()
+	opts.Limit = 2 << 20
+	s, err := store.Open(memfs.New(), opts)
+	st.Must(t, err)
+	st.Save(t, s, 0, next(s, st.Alice, 1<<20))
+	s.SetProducers(1, func(key ident.Key) bool { return key == st.Bob })
+	st.Must(t, s.Prune(time.Second))
+	wantErr(t, save(s, next(s, st.Bob, 3<<20)), store.ErrFull)
+	st.Must(t, s.Prune(2*time.Second))
+	wantEqual(t, "its blocks after one that can never fit", s.Count(st.Alice), 1)
+	large := next(s, st.Bob, 3<<19)
+	wantErr(t, save(s, large), store.ErrFull)
+	st.Must(t, s.Prune(3*time.Second))
+	st.Save(t, s, 0, large)
 }
 
 func TestSeveralGreedyKeysLeaveRoomForAnother(t *testing.T) {
@@ -303,9 +326,10 @@ func TestEvictedBlocksStayEvictedAfterARestart(t *testing.T) {
 	s := st.Open(t, disk)
 	st.Save(t, s, 0, chain...)
 	st.Save(t, s, 0, st.Chain(st.Bob, 1)...) // which keeps the segment
-	s.NoteGreedy(st.Alice)
 	s.SetProducers(1, onlyBob)
+	disk.SetCapacity(disk.Used())
 	st.Must(t, s.Prune(time.Second))
+	disk.SetCapacity(-1)
 	wantEqual(t, "the count after the eviction", s.Count(st.Alice), 0)
 	st.Must(t, s.Save(chain[1].Header, chain[1].Body, 0, 2*time.Second)) // for a stream that has asked
 	for range 2 {

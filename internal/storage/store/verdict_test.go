@@ -49,7 +49,6 @@ func TestAVerdictOutlastsCompaction(t *testing.T) {
 		item.Rejected = item.Header.Seq%2 == 1
 		full = s.SaveAll([]store.Item{item}, 0)[0] != nil
 	}
-	s.NoteGreedy(keyOf(0))
 	s.SetProducers(2, func(key ident.Key) bool { return key != keyOf(0) })
 	for i := range 20 {
 		_ = s.Prune(time.Duration(i+1) * time.Second)

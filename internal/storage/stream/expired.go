@@ -13,7 +13,8 @@ import (
 
 // expired is what a lane has to do about those.
 type expired struct {
-	sum    uint32             // of the store's records, when they were last looked at
+	all    store.ExpiredEnds  // the store's records, when they were last looked at
+	sum    uint32             // of those
 	ahead  []store.ExpiredEnd // to be judged once the lane has come to their numbers
 	sought []store.Position
 }
@@ -42,7 +43,7 @@ func (f *Follower) noteExpired(l *lane, first bool) {
 		}
 	}
 	slices.Reverse(ahead)
-	x.sum, x.ahead = sum, ahead
+	x.all, x.sum, x.ahead = ends, sum, ahead
 }
 
 // witnessed reports whether an open stream has had the block of a new record. The lane's number is no evidence: it may
@@ -104,7 +105,8 @@ func (f *Follower) miss(l *lane, e store.ExpiredEnd) {
 
 // seek has an end's block fetched if the reader surely lacks it: any other would be repeated each time that it expires.
 func (l *lane) seek(e store.ExpiredEnd) {
-	if _, surely := l.Missed(e.Position(), e.Header.Lineage()); surely && e.Last == 0 && !slices.Contains(l.expired.sought, e.Position()) {
+	_, surely := l.Missed(e.Position(), e.Header.Lineage())
+	if surely && e.Last == 0 && !l.Had(e.Position()) && !slices.Contains(l.expired.sought, e.Position()) {
 		l.expired.sought = append(l.expired.sought, e.Position())
 	}
 }

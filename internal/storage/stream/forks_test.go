@@ -314,6 +314,23 @@ func TestEachBlockThatAKeyPublishesBelowALostBranchComesInTime(t *testing.T) {
 	}
 }
 
+func TestANodeThatCatchesUpFromBothEndsRepeatsNothingFarBelowALostBlock(t *testing.T) {
+	other := signed(200, otherBytes(150, store.MaxSeq))
+	r := readerOf(t, signed(150)).resume(storeWith(t, other...))
+	r.want(other, 0)
+	s := storeWith(t, slices.Concat(other[:100], other[140:])...)
+	r.resume(s).want(other, 10)
+}
+
+func TestAForkBelowAnAnchorThatTheNodeLacksComesOnceItHasThat(t *testing.T) {
+	other := signed(150, otherBytes(90, store.MaxSeq))
+	s := storeWith(t, slices.Concat(other[:100], other[140:])...)
+	r := readerOf(t, signed(150)).resume(s)
+	r.want(other[140:], 89)
+	st.Save(t, s, 0, other[100:140]...)
+	r.resume(s).want(other, 89)
+}
+
 func TestANodeThatKeepsCatchingUpRepeatsNothing(t *testing.T) {
 	var now time.Duration
 	s, items := storeWith(t), signed(81)

@@ -1,8 +1,11 @@
 package stream_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	"github.com/larkcast/larkcast/internal/storage/store"
 	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
 	"github.com/larkcast/larkcast/internal/storage/stream"
 )
@@ -33,5 +36,58 @@ func TestAResumedStreamSeeksAnExpiredForkOnlyIfItsReaderMissedIt(t *testing.T) {
 				t.Errorf("a block is sought: %v", sought)
 			}
 		})
+	}
+}
+
+func TestAStreamThatOpensAfterTheExpirySeeksNothingThatItsReaderHad(t *testing.T) {
+	for name, c := range map[string]struct {
+		line, fork []store.Item
+		missed     bool
+	}{
+		"branches that meet":        {line: signed(40), fork: signed(13, otherBytes(11, 11))[10:]},
+		"and were missed":           {line: signed(40), fork: signed(13, otherBytes(11, 11))[10:], missed: true},
+		"one end under two headers": {line: signed(40), fork: slices.Concat(signed(12, otherBytes(12, 12))[11:], signed(12, otherBytes(11, 12))[10:])},
+	} {
+		t.Run(name, func(t *testing.T) {
+			line, fork, missed := c.line, c.fork, c.missed
+			s, r := storeWith(t), readerOf(t, nil)
+			st.Must(t, s.BeginAfter())
+			st.Save(t, s, 0, line...)
+			r.drain(stream.Follow(s, nil))
+			st.Save(t, s, 0, fork...)
+			if !missed {
+				r.drain(stream.Follow(s, r.place()))
+			}
+			s = storeWith(t) // whose records have the headers that came last to the first
+			st.Must(t, s.BeginAfter())
+			slices.Reverse(fork)
+			st.Save(t, s, 0, slices.Concat(line, fork)...)
+			st.Must(t, s.Prune(st.Retention))
+
+			r.drain(stream.Follow(s, r.place()))
+			if sought := len(s.Leases.Wanted()) > 0; sought != missed {
+				t.Errorf("a block is sought: %v", sought)
+			}
+		})
+	}
+}
+
+// This node never saw the rest of the branch, so its record is of a block that the position cannot name.
+func TestAPositionRemembersTheRecordedBlocksThatItsReaderHad(t *testing.T) {
+	line, fork := signed(41), signed(14, otherBytes(11, 14))[10:]
+	s, other, r := storeWith(t), storeWith(t), readerOf(t, nil)
+	st.Must(t, errors.Join(s.BeginAfter(), other.BeginAfter()))
+	st.Save(t, s, 0, append(line, fork[0])...)
+	st.Must(t, s.Prune(st.Retention))
+	st.Save(t, other, 0, slices.Concat(line[:40], fork)...)
+	r.drain(stream.Follow(other, nil))
+	ends, _ := s.ExpiredEnds(fork[0].Header.Producer)
+	other.LearnExpiredEnd(ends[0], false)
+	st.Save(t, other, 0, line[40])
+	r.drain(stream.Follow(other, r.place()))
+
+	r.drain(stream.Follow(s, r.place()))
+	if wanted := s.Leases.Wanted(); len(wanted) > 0 {
+		t.Errorf("%v is sought", wanted)
 	}
 }

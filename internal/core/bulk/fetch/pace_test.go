@@ -3,6 +3,8 @@ package fetch_test
 import (
 	"testing"
 	"time"
+
+	"github.com/larkcast/larkcast/internal/core/bulk/fetch"
 )
 
 func TestOnlyCatchUpLeavesRoomForWhatAnotherServiceHasBooked(t *testing.T) {
@@ -37,17 +39,21 @@ func TestThePaceLeavesMoreOfTheLinkFreeTheLongerAnswersWait(t *testing.T) {
 	}
 }
 
-func TestANodeIsBehindOnlyWhileOldBlocksShareItsLinkWithMuchElse(t *testing.T) {
+func TestANodeIsBehindOnlyWhileOldBlocksShareItsLinkWithABusyChain(t *testing.T) {
 	for share, want := range map[float64]bool{0.1: false, 0.7: true} {
 		r := newRig(t, 2)
 		holder, asker := r.nodes[0], r.nodes[1]
 		asker.fetcher.Cap = linkRate / 20
-		r.env.Every(10*time.Millisecond, func() { asker.received += int(share * asker.fetcher.Cap / 100) })
+		for age := range 5 { // it hears of the blocks of the last seconds, and needs none to arrive
+			asker.fetcher.Remove(asker.want(newSample(2, uint64(5-age), int(share*asker.fetcher.Cap)), time.Duration(age)*time.Second))
+		}
 		b := newSample(1, 1, 1_500_000)
 		holder.hold(b, history)
 		asker.want(b, history, holder)
-		if r.run(2 * time.Second); asker.fetcher.Behind() != want {
-			t.Errorf("with %v of its link taken, behind is not %v", share, want)
+		for _, step := range []time.Duration{200 * time.Millisecond, 1800 * time.Millisecond} {
+			if r.run(step); asker.fetcher.Behind() != want {
+				t.Errorf("with %v of its link taken, behind is not %v at %v", share, want, r.env.Now())
+			}
 		}
 		if asker.await(20*time.Second, 1); asker.fetcher.Behind() {
 			t.Error("it is behind with nothing to fetch")
@@ -55,18 +61,34 @@ func TestANodeIsBehindOnlyWhileOldBlocksShareItsLinkWithMuchElse(t *testing.T) {
 	}
 }
 
-func TestOnlyCatchUpYieldsAndGoesOnWhenItIsToldTo(t *testing.T) {
+func TestANodeIsPressedOnlyIfItsMissedBlocksCanBeInTime(t *testing.T) {
+	for missed, want := range map[int]bool{2: true, 5: false} {
+		r := newRig(t, 2)
+		holder, asker := r.nodes[0], r.nodes[1]
+		asker.fetcher.Cap = linkRate / 20
+		for i := range missed {
+			b, age := newSample(1, uint64(missed-i), 800_000), time.Duration(i)*3*time.Second+time.Second
+			holder.hold(b, age)
+			target := &fetch.Target{Header: b.Header, Ref: b.Ref(), Born: r.env.Now() - age, Missed: true}
+			asker.fetcher.Add(target)
+			target.Offer(asker.peers[holder.index], r.env)
+		}
+		if r.run(200 * time.Millisecond); !asker.fetcher.Behind() || asker.fetcher.Pressed() != want {
+			t.Errorf("with %d missed blocks, behind is %v and pressed %v", missed, asker.fetcher.Behind(), asker.fetcher.Pressed())
+		}
+	}
+}
+
+func TestANodeStaysBehindWhileLiveBlocksTakeAllOfThePace(t *testing.T) {
 	r := newRig(t, 2)
 	holder, asker := r.nodes[0], r.nodes[1]
-	missed, young := newSample(1, 1, 100_000), newSample(2, 1, 50_000)
-	asker.fetcher.Yield(time.Minute)
-	holder.hold(missed, history)
-	asker.want(missed, history, holder)
-	holder.hold(young, time.Second)
-	asker.want(young, time.Second, holder)
-	if r.run(5 * time.Second); holder.sent != int(young.Size) {
-		t.Errorf("%d bytes were pulled meanwhile", holder.sent)
+	asker.fetcher.Cap = linkRate / 20
+	for i, age := range []time.Duration{history, 0} {
+		b := newSample(byte(i), 1, 1_500_000)
+		holder.hold(b, age)
+		asker.want(b, age, holder)
 	}
-	asker.fetcher.Yield(0)
-	asker.await(400*time.Millisecond, 2)
+	if r.run(1500 * time.Millisecond); !asker.fetcher.Behind() {
+		t.Error("it is not behind")
+	}
 }

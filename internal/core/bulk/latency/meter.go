@@ -76,7 +76,12 @@ func (m *Meter) Hear(from *peer.Peer, stamp wire.Stamp, waited time.Duration, t 
 	queued = m.paths.Of(from).queued(arrived, offset)
 	sent := arrived - from.RTT/2 - queued
 	if t != nil && stamp.AgeMs != wire.NoAge {
-		t.add(report{from, sent - time.Duration(stamp.AgeMs)*time.Millisecond})
+		published := sent - time.Duration(stamp.AgeMs)*time.Millisecond
+		// A path that is as new as the block may never have been seen empty. Its queue then makes the block seem younger.
+		if m.paths.Of(from).opened >= t.Heard-margin {
+			queued += t.behindEarliest(published)
+		}
+		t.add(report{from, published})
 	}
 	return queued
 }

@@ -23,10 +23,11 @@ type path struct {
 	// The least offsets of this window and of the one before, in milliseconds that wrap around.
 	current, previous uint32
 	began             env.Time // this window
+	opened            env.Time // when the first message came
 }
 
 func newPath(arrived env.Time, offset uint32) path {
-	return path{current: offset, previous: offset, began: arrived}
+	return path{current: offset, previous: offset, began: arrived, opened: arrived}
 }
 
 // queued takes a message's offset, and returns how long the message stood in queues.

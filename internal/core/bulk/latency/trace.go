@@ -5,6 +5,7 @@ package latency
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/env"
@@ -52,6 +53,14 @@ func (t *Trace) add(r report) {
 		i++
 	}
 	t.reports = slices.Insert(t.reports, i, r)
+}
+
+// behindEarliest returns how much later a report puts the publish than the earliest one does.
+func (t *Trace) behindEarliest(published env.Time) time.Duration {
+	if len(t.reports) == 0 {
+		return 0
+	}
+	return max(0, published-t.reports[0].published)
 }
 
 // Estimate is when a block was published, on this node's clock.

@@ -80,6 +80,8 @@ type Parts struct {
 	Hints        known.Hints  // or nil
 	// Behind, if set, reports whether missed blocks are waiting for the downlink, so that any surplus delays them.
 	Behind func() bool
+	// CatchingUp reports whether missed blocks wait for the downlink, however little of it the chain takes. It may be nil.
+	CatchingUp func() bool
 	// Handed is called when this node takes on a larger subtree of a block than it had before.
 	Handed func(ref block.Ref, depth int)
 }

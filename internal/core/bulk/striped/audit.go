@@ -44,11 +44,11 @@ type followed struct {
 }
 
 // hops is how many relays a stripe passes from a cell's delegate on.
-func (f *flight) hops(c route.Cell) int {
+func (n *node) hops(c route.Cell) int {
 	if c.Last() {
 		return 1
 	}
-	return 1 + max(1, (f.Table.Depth()-int(c.Subtree.Depth)+route.Digit-2)/route.Digit)
+	return 1 + max(1, (n.Table.Depth()-int(c.Subtree.Depth)+route.Digit-2)/route.Digit)
 }
 
 // grace is how long a stripe may take through so many relays, the last hop included. Data stripes

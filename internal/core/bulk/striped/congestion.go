@@ -22,6 +22,13 @@ const (
 	// A block has met the delay that the relays of over one in queuedOneIn of its stripes show, if they are as large a
 	// part of its senders. The fullest links deliver last, so a larger part is known too late.
 	queuedOneIn = 4
+	// From earlyWitnesses such relays on, the stripes that have come so far stand for the block. More finds a queue only after
+	// it has drawn copies, and fewer takes a few relays' own modems for one.
+	earlyWitnesses = 3
+	// From a delay of saturatedQueue on, a push draws no more copies. Less saves upload, and waits for slow machines: see journal/first-block.md.
+	saturatedQueue = 200 * time.Millisecond
+	// On full links the last hop leaves in roundsPerQueue rounds for each queueing delay. Fewer save packets, and let a link run dry.
+	roundsPerQueue = 5
 	// longestBusy is the most of a downlink's past that can explain a wait.
 	longestBusy = time.Second
 )
@@ -60,9 +67,10 @@ func (f *flight) noteGap(from *peer.Peer) {
 
 // queueDelay returns the wait that much of the block has met. A peer counts by the new, verified stripes that it has brought.
 func (f *flight) queueDelay() time.Duration {
-	late, senders := make([]*member, 0, 64), 0
+	late, senders, brought := make([]*member, 0, 64), 0, 0
 	for _, p := range f.senders {
 		if m := f.members[p]; m != nil && m.brought > 0 {
+			brought += m.brought
 			if senders++; m.waited > 0 {
 				late = append(late, m)
 			}
@@ -71,7 +79,12 @@ func (f *flight) queueDelay() time.Duration {
 	slices.SortFunc(late, func(a, b *member) int { return cmp.Compare(b.waited, a.waited) })
 	stripes := 0
 	for i, m := range late {
-		if stripes += m.brought; queuedOneIn*stripes > f.wanted.DataStripes() && queuedOneIn*(i+1) > senders {
+		stripes += m.brought
+		whole := f.wanted.DataStripes()
+		if i+1 >= earlyWitnesses {
+			whole = min(whole, brought)
+		}
+		if queuedOneIn*stripes > whole && queuedOneIn*(i+1) > senders {
 			return m.waited
 		}
 	}
@@ -89,10 +102,42 @@ func (f *flight) settleQueue() {
 	}
 }
 
-// congested reports whether the links that pushes cross are full.
+// congested reports whether pushes stand in queues on their way.
 func (n *node) congested() bool { return n.NeighbourLag.QueueDelay() >= tick }
 
+// saturated reports whether more copies would only lengthen the queues. A shorter delay is mostly that of a few slow
+// machines, and the others have room for more. But in a first block, a queue is likely to be growing still.
+func (f *flight) saturated() bool {
+	return f.NeighbourLag.QueueDelay() >= saturatedQueue || f.congested() && f.leastQueue > 0
+}
+
+// untilRound puts a leaf push off to the next round, if links are full. Stripes that wait here and not in the link's queue
+// leave in fewer packets, and handoffs pass them. The first round is early, since the link is idle until then.
+func (f *flight) untilRound(wait time.Duration) time.Duration {
+	if !f.congested() {
+		return wait
+	}
+	first, round := f.first+tick/2-f.Env.Now(), f.NeighbourLag.QueueDelay()/roundsPerQueue
+	return first + (max(wait, first, 0) - first + round - 1).Truncate(round)
+}
+
+// usefulUplink is the rate at which a relay sends the most that the mean allows within the queueing delay, and infinite if there is none.
+// A faster one only loads the link that it shares more than others are loaded.
+func (f *flight) usefulUplink() float64 {
+	return max(spareUplink, float64(f.blockSizes(f.header.Beta+1))/f.NeighbourLag.QueueDelay().Seconds())
+}
+
+// initialQueue is the queueing delay that a block's waits allow for if no recent one has shown the real one: the time of one copy
+// on an ordinary link. A queue can grow faster than stamps cross it, so shorter waits end before the first word of it.
+// The few nodes of one neighbourhood do without.
+func (n *node) initialQueue(l block.Layout) time.Duration {
+	if n.Table.Depth() == 0 || !n.NeighbourLag.QueueUnknown() {
+		return 0
+	}
+	return uplink.Duration(min(l.Size, maxQueued), unknownDownlink)
+}
+
 // queues returns a multiple of the queueing delay.
-func (n *node) queues(times float64) time.Duration {
-	return time.Duration(times * float64(n.NeighbourLag.QueueDelay()))
+func (f *flight) queues(times float64) time.Duration {
+	return time.Duration(times * float64(max(f.NeighbourLag.QueueDelay(), f.leastQueue)))
 }

@@ -12,13 +12,13 @@ import (
 // and deals from it as acks come. See journal/spare-stripes.md.
 
 // oneSite reports whether every node is a member that can answer before a top-up is due.
-func (f *flight) oneSite() bool {
-	return f.Table.Depth() == 0 && 2*f.longestRoundTrip() <= topUpHorizon
+func (n *node) oneSite() bool {
+	return n.Table.Depth() == 0 && 2*n.longestRoundTrip() <= topUpHorizon
 }
 
 // longestRoundTrip is that to the furthest member, without queueing.
-func (f *flight) longestRoundTrip() (longest time.Duration) {
-	for _, p := range f.neighbours() {
+func (n *node) longestRoundTrip() (longest time.Duration) {
+	for _, p := range n.neighbours() {
 		longest = max(longest, p.LeastRTT())
 	}
 	return longest

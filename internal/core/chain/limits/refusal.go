@@ -80,16 +80,11 @@ func (lm *Limiter) Limited() (all []Limited) {
 	return all
 }
 
-// ShareDisk tells the store who shares it, and has it free what keys that have left the list took.
+// ShareDisk tells the store who shares it, and has it free what keys that have left the list took, if it needs the room.
 func (lm *Limiter) ShareDisk() {
 	n, retired := lm.node.Network, map[ident.Key]bool{}
 	for _, r := range n.Retired {
 		retired[r.Key] = true
-	}
-	for _, l := range lm.marks {
-		if lm.LimitOf(l) != "" && !n.IsProducer(l.Key) {
-			lm.node.Store.NoteGreedy(l.Key)
-		}
 	}
 	if lm.node.Store.SetProducers(len(n.Producers), func(key ident.Key) bool { return retired[key] || n.IsProducer(key) }) {
 		lm.upkeep.PruneSoon()

@@ -30,6 +30,9 @@ func (ks *Keys) NoteKeyHead(l *logs.Log, r *heads.Row, h wire.Head) {
 	}
 	if p := ks.publisher(l.Key); p != nil && r.Chosen {
 		p.peerBases.note(r, h.Base)
+		if !h.Skipped {
+			p.prunedBases.note(r, h.Base)
+		}
 	}
 }
 

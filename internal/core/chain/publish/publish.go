@@ -64,7 +64,7 @@ func New(node *local.Node, signers []signer.Signer, confirmed map[ident.Key]stor
 			p.Signer = s // such as a guard around the node's own key
 			continue
 		}
-		p := &publisher{Signer: s, peerBases: peerBases{}}
+		p := &publisher{Signer: s, peerBases: peerBases{}, prunedBases: peerBases{}}
 		ks.keys = append(ks.keys, p)
 		ks.loadHolds(p)
 		if latest := ks.node.Store.Latest(s.Key); latest != nil {
@@ -113,6 +113,7 @@ type publisher struct {
 	searched     []*peer.Peer // those that have had their turn at a repeated request
 	objections   objections
 	peerBases    peerBases
+	prunedBases  peerBases // those that expiry has raised, and no checkpoint
 }
 
 // publisher returns the publisher of a key that signs here, or nil.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larkcast/larkcast/internal/core/chain/heads"
+	"github.com/larkcast/larkcast/internal/core/chain/logs"
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
@@ -20,6 +21,21 @@ func (b peerBases) note(r *heads.Row, base uint64) {
 		maps.DeleteFunc(b, func(r *heads.Row, _ uint64) bool { return r.State == heads.Dropped })
 	}
 	b[r] = max(b[r], base) // a head's falls while its node holds expired blocks for a stream, which it does not vouch for
+}
+
+// reachedBy returns the highest number that the bases of so many respondents reach.
+func (b peerBases) reachedBy(count int, respondents heads.Respondents) uint64 {
+	var bases []uint64
+	for r, base := range b {
+		if respondents.Has(r) {
+			bases = append(bases, base)
+		}
+	}
+	if len(bases) < count {
+		return 1
+	}
+	slices.Sort(bases)
+	return bases[len(bases)-count]
 }
 
 // mayHaveExpired is false for a number that the node holds only in versions inside the window. A receipt's base just
@@ -41,29 +57,39 @@ func (ks *Keys) OverdueKeys() (names []wire.Producer) {
 
 // strandedBelow returns the number below which most peers keep none of a key's blocks, and too few to confirm one do.
 func (ks *Keys) strandedBelow(p *publisher) uint64 {
-	var bases []uint64
-	respondents := ks.heads.Respondents()
-	for r, base := range p.peerBases {
-		if respondents.Has(r) {
-			bases = append(bases, base)
-		}
-	}
-	enough := max(respondents.Count/2, respondents.Count-max(1, ks.node.Network.Confirmations)) + 1
-	if len(bases) < enough || !ks.readiness.Informed() {
+	if !ks.readiness.Informed() {
 		return 1
 	}
-	slices.Sort(bases)
-	return bases[len(bases)-enough]
+	respondents := ks.heads.Respondents()
+	return p.peerBases.reachedBy(max(respondents.Count/2, respondents.Count-max(1, ks.node.Network.Confirmations))+1, respondents)
+}
+
+// expiredBelow returns the number below which a key's blocks have expired at most peers, or later ones had before this
+// node could get them. A fresh block there has reused its number, and those peers do not take it, whoever has confirmed it.
+func (ks *Keys) expiredBelow(p *publisher, l *logs.Log) uint64 {
+	respondents := ks.heads.Respondents()
+	below := p.prunedBases.reachedBy(respondents.Count/2+1, respondents)
+	if ks.bases.HasSkip(l) {
+		if skip := ks.bases.Skipped(l); skip.First <= skip.Last {
+			return max(below, skip.First)
+		}
+	}
+	return below
 }
 
 // stranded returns the lowest block that a key has lately signed here, or still awaits, and that may not spread. It may be nil.
-func (ks *Keys) stranded(p *publisher) *block.Header {
-	below, now := ks.strandedBelow(p), ks.node.Now()
-	beforeBase := ks.node.Store.Between(p.Key, 1, min(below, ks.node.Store.Base(p.Key))-1)
-	inWindow := ks.node.Store.Between(p.Key, min(below, ks.node.Store.WindowStart(p.Key, now)), below-1)
+func (ks *Keys) stranded(p *publisher, l *logs.Log) *block.Header {
+	below, expired := ks.strandedBelow(p), ks.expiredBelow(p, l)
+	end := max(below, expired)
+	beforeBase := ks.node.Store.Between(p.Key, 1, min(end, ks.node.Store.Base(p.Key))-1)
+	inWindow := ks.node.Store.Between(p.Key, min(end, ks.node.Store.WindowStart(p.Key, ks.node.Now())), end-1)
 	for _, h := range slices.Concat(beforeBase, inWindow) {
+		if !ks.node.Store.MadeHere(h) || ks.logs.PastWindow(h) {
+			continue
+		}
 		replicated := ks.node.Network.Confirmations > 0 && h.Seq <= ks.confirmedThrough(p) && len(ks.node.Store.Versions(p.Key, h.Seq)) == 1
-		if ks.node.Store.MadeHere(h) && !ks.logs.PastWindow(h) && !replicated {
+		reused := h.Seq < expired && !h.Replaces && ks.node.Store.KnowsDowntime(h)
+		if h.Seq < below && !replicated || reused {
 			return h
 		}
 	}

@@ -46,7 +46,8 @@ func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store
 }
 
 const (
-	// fullPruneEvery is the period of pruning while the disk refuses blocks. Pruning also finds room that others have made.
+	// fullPruneEvery is the period of pruning while the disk refuses blocks, or needs a removed key's room.
+	// Pruning also finds room that others have made.
 	fullPruneEvery = 2 * time.Second
 )
 
@@ -60,6 +61,9 @@ func (kp *Keeper) PruneSoon() {
 // has to be on disk as soon as the deadline of a removed key has passed.
 func (kp *Keeper) pruneDue() bool {
 	wait := pruneEvery
+	if kp.node.Store.MayEvict() {
+		wait = fullPruneEvery
+	}
 	if at := kp.faultAt; at != nil {
 		wait = min(wait, max(firstReread, kp.pruned-*at))
 	}

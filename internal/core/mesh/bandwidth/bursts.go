@@ -14,12 +14,14 @@ type bursts struct {
 	carried int      // bytes since then
 }
 
-func (b *bursts) add(at env.Time, bytes int, rate float64) {
+// add takes a datagram, and reports whether its run has reached burstBytes.
+func (b *bursts) add(at env.Time, bytes int, rate float64) bool {
 	b.run, b.carried = b.run+bytes, b.carried+bytes
 	if at-b.began > uplink.Duration(b.run, 2*rate) {
 		b.began, b.run = at, 0
 	}
 	b.seen = b.seen || b.run >= burstBytes
+	return b.run >= burstBytes
 }
 
 // worthATrain reports whether a train may find more, or costs little. If so, it starts afresh.

@@ -63,6 +63,8 @@ const (
 	followUpGap, followUps = 40 * time.Millisecond, 5
 	// A train waits up to quietWait for blocks to pass. Longer disturbs fewer, and follows a fall later.
 	quietWait, quietPoll = time.Second, 100 * time.Millisecond
+	// It waits up to fullWait for catch-up, whose blocks it would take the place of.
+	fullWait = 10 * time.Second
 	// Whatever peers report, the trains of one direction take at most trainRate bytes a second after trainBurst.
 	trainRate, trainBurst = 4 << 10, 8 << 20
 	// trainReserve of that is kept for short trains. The long ones that find a fall could else leave none for the recovery.

@@ -32,6 +32,8 @@ type Config struct {
 type Estimator struct {
 	// Reserved, if set, reports that the uplink is needed for data that would be lost behind a train. None is sent meanwhile.
 	Reserved func() bool
+	// Full, if set, reports that catch-up fills the downlink, and knows its rate from that. A train waits for it to end.
+	Full func() bool
 
 	env    *env.Env
 	table  peer.Table
@@ -132,7 +134,9 @@ func (e *Estimator) Received(from *peer.Peer, carrier wire.Type, bytes int, wait
 	if carrier.Family() == wire.FamilyLink {
 		return // trains overflow queues on purpose
 	}
-	e.bursts.add(e.env.Now()-waited, bytes, e.down.rate)
+	if e.bursts.add(e.env.Now()-waited, bytes, e.down.rate) && e.table != nil && e.alone(from) {
+		e.DownlinkLimits() // the estimate may be of that peer's uplink, which does not say when it recovers
+	}
 	full := e.down.full.add(e.env.Now(), bytes, saturated*e.down.rate, fullFor) && e.bursts.worthATrain()
 	if e.underrated.add(e.env.Now(), bytes, gain*e.down.rate, underratedFor) || full {
 		e.onFull(&e.down, trainReserve/2)

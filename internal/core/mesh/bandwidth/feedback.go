@@ -18,6 +18,7 @@ type flow struct {
 	turns      []turn // that await a report, oldest first
 	gauge             // of what is sent to it
 	out, in    witness
+	downlink   float64 // as the peer last claimed it
 }
 
 // witness is what one direction of a flow says of the link.
@@ -153,9 +154,14 @@ func (e *Estimator) sampleArrival(from *peer.Peer, bytes int, at env.Time) {
 	s := sample{e.down.offer(at, bytes, e.down.pace(at)), 1 + lost, lost}
 	s.bytes *= s.sent
 	in.exchanged(at, s.sent)
-	if in.add(s); e.down.add(s) {
-		e.judge(&e.down)
+	if in.add(s); !e.down.add(s) {
+		return
 	}
+	// A lone peer's losses prove nothing. But a train can find what causes them, and later that it has gone.
+	if o := &e.down.overrun; o.loss() > mostChance && maxStep*o.delivered < e.down.rate*(o.lastLost-o.at).Seconds() && e.table != nil && e.alone(from) {
+		e.onCongestion(&e.down)
+	}
+	e.judge(&e.down)
 }
 
 // judge cuts a direction of the link if most peers share its overrun. Else their own paths are the cause, or they lie.
@@ -229,7 +235,17 @@ func (e *Estimator) FlowRate(to *peer.Peer) float64 {
 		rate = e.up.rate
 	}
 	if f := e.flows.Find(to); f != nil {
+		f.followClaim(to)
 		rate = min(rate, f.allowed(e.env.Now()))
 	}
 	return rate
+}
+
+// followClaim takes what a peer's own trains have found of its downlink.
+func (f *flow) followClaim(p *peer.Peer) {
+	claimed := float64(p.DownKbit) * wire.Kbit
+	if f.downlink > 0 {
+		f.followTrains(f.downlink, claimed)
+	}
+	f.downlink = claimed
 }

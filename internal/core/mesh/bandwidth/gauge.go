@@ -212,6 +212,13 @@ func (g *gauge) putDownToChance(now env.Time) bool {
 	return true
 }
 
+// followTrains takes a change of the rate that trains find. It lifts the limit if they saw the same bottleneck, and have now seen it go.
+func (g *gauge) followTrains(before, after float64) {
+	if before < tolerance*tolerance*g.found && after > tolerance*before {
+		g.until = 0
+	}
+}
+
 // set limits the gauge to a rate that is known from elsewhere.
 func (g *gauge) set(now env.Time, rate float64, hold time.Duration) {
 	*g = gauge{found: max(rate, leastLimit), until: now + hold, hold: hold, patience: mostPatience, since: now}

@@ -68,11 +68,11 @@ func (e *Estimator) carried(d *direction, bytes int) {
 }
 
 func (e *Estimator) missed(d *direction, id uint16) {
-	// A lag may have begun, or been told, since the probe left.
+	// A lag or a queue may have begun, or become known, since the probe left.
 	p := e.probes[id]
-	if schedDelay := p.to.SchedDelay(); schedDelay > 0 && !p.extended {
+	if delay := p.to.SchedDelay() + p.to.NeighbourLag.QueueDelay(); delay > 0 && !p.extended {
 		p.extended = true
-		p.overdue.Reset(4 * schedDelay)
+		p.overdue.Reset(4 * delay)
 		return
 	}
 	delete(e.probes, id)

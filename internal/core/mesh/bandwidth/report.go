@@ -18,6 +18,8 @@ type unreported struct {
 	data        bool     // some are more than a small message
 	crowded     bool
 	urgent      bool // a report waits in the scheduler
+	// overcounted is how many came after they had been given up. The next report names that many fewer, so reordering adds no loss.
+	overcounted int
 }
 
 // noteArrival adds the peer's latest datagram to what it will be told.
@@ -29,12 +31,14 @@ func (e *Estimator) noteArrival(from *peer.Peer, carrier wire.Type, bytes int) {
 	if from.Overtaken {
 		if i, found := slices.BinarySearch(u.missing, from.Counter); found {
 			u.missing = slices.Delete(u.missing, i, i+1)
+		} else if carrier != wire.TypeTrain {
+			u.overcounted = min(u.overcounted+1, maxMissing)
 		}
 		return
 	}
 	gap := from.Counter - min(from.Skipped, maxMissing)
 	if u.first == u.next || gap != u.next || now-u.since > memory || len(u.missing) > maxMissing || carrier == wire.TypeTrain {
-		*u = unreported{first: gap, since: now, urgent: u.urgent}
+		*u = unreported{first: gap, since: now, urgent: u.urgent, overcounted: u.overcounted}
 	}
 	for ; gap < from.Counter; gap++ {
 		u.missing = append(u.missing, gap)
@@ -87,11 +91,13 @@ func (u *unreported) report(room int) wire.Message {
 	if !u.data {
 		return nil
 	}
+	offset := min(u.overcounted, len(u.missing))
+	u.missing, u.overcounted = u.missing[:len(u.missing)-offset], u.overcounted-offset
 	m := &wire.Arrivals{Last: u.next - 1, Crowded: u.crowded, Runs: u.runs()}
 	if wire.Size(m) > room {
 		return nil
 	}
-	*u = unreported{first: u.next, next: u.next, urgent: u.urgent}
+	*u = unreported{first: u.next, next: u.next, urgent: u.urgent, overcounted: u.overcounted}
 	return m
 }
 

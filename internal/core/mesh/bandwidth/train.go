@@ -24,6 +24,8 @@ func (e *Estimator) linkBusy() bool { return e.busy() || e.uplink.Backlog(wire.L
 
 func (e *Estimator) reserved() bool { return e.Reserved != nil && e.Reserved() }
 
+func (e *Estimator) catchingUp(d *direction) bool { return d == &e.down && e.Full != nil && e.Full() }
+
 func (e *Estimator) lagging() bool { return e.env.Lag() > noisyLag }
 
 func (e *Estimator) onTimer(d *direction) {
@@ -35,7 +37,7 @@ func (e *Estimator) onTimer(d *direction) {
 		d.timer.Reset(quietPoll)
 		return
 	}
-	if d.waited < quietWait && e.env.Now() >= d.fullUntil && e.linkBusy() {
+	if d.waited < quietWait && e.env.Now() >= d.fullUntil && e.linkBusy() || d.waited < fullWait && e.catchingUp(d) {
 		d.waited += quietPoll
 		d.timer.Reset(quietPoll)
 		return
@@ -105,9 +107,7 @@ func (e *Estimator) measured(d *direction, via *peer.Peer, id uint16, b bounds) 
 		}
 		before := d.rate
 		e.schedule(d, d.bound(b, via))
-		if before < tolerance*tolerance*d.found && d.rate > tolerance*before {
-			d.until = 0 // trains saw the same bottleneck, and have now seen it go
-		}
+		d.followTrains(before, d.rate)
 		if d == &e.up && alike(b.upper, d.rate) {
 			e.sendFan()
 		}

@@ -267,3 +267,20 @@ func TestTheOnlyNodeWhoseFirewallKeepsNewPortsOutHasProof(t *testing.T) {
 		t.Errorf("it has no proof, and needs one answer too many: %+v", node.Status())
 	}
 }
+
+func TestARestartAsksFewOfItsRememberedPeersForDialBacks(t *testing.T) {
+	n := settledNet(t, 80)
+	node := n.firstNode(true)
+	remembered := node.Remember()
+	node.Crash()
+	n.run(time.Second)
+	node.start(remembered...)
+	most := 0
+	for range 100 {
+		n.run(20 * time.Millisecond)
+		most = max(most, len(node.reach.check.asked))
+	}
+	if most == 0 || most > maxAsked {
+		t.Errorf("it asked %d of its %d peers at once", most, len(remembered))
+	}
+}

@@ -81,3 +81,33 @@ func TestANodeThatLagsCallsTheRollSlowlyAndSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatLagsPutsOffTheProbeOfItsTable(t *testing.T) {
+	for turn, putsOff := range map[time.Duration]bool{time.Millisecond: false, 1200 * time.Millisecond: true} {
+		n := settledNet(t, 80)
+		node := n.nodes[0]
+		for range 4 {
+			node.Paused = true
+			n.run(turn)
+			node.resume()
+			n.run(500 * time.Millisecond)
+		}
+		began := node.env.Now()
+		pinged := func() (count int) {
+			for _, c := range node.roster.items {
+				if c.ping.sent >= began {
+					count++
+				}
+			}
+			return count
+		}
+		node.live.probeTable(func(*contact) bool { return true })
+		node.flush()
+		n.run(2 * time.Second)
+		soon := pinged()
+		n.run(8 * time.Second)
+		if later := pinged(); later < len(node.table.items)*9/10 || putsOff != (soon < later/4) {
+			t.Errorf("after turns of %v it pinged %d of %d contacts soon, and %d later", turn, soon, len(node.table.items), later)
+		}
+	}
+}

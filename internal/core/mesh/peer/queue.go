@@ -36,6 +36,9 @@ type queueing struct {
 	shown     env.Time
 	probes    []probe // oldest first, one for each peer
 	confirmed bool
+	nextCheck env.Time
+	// knownUntil is when the latest block that has been seen to its end is forgotten.
+	knownUntil env.Time
 }
 
 // probe is how a request fared while stamps showed a queue.
@@ -69,11 +72,34 @@ func (c *NeighbourLag) ObserveQueue(block time.Duration) {
 	if block > c.claimedQueue() {
 		q.claimed, q.seen = min(block, maxQueueDelay), now
 	}
+	if block >= lateBy && !q.confirmed && now >= q.nextCheck {
+		c.checkQueue()
+	}
+}
+
+// checkQueue pings random neighbours, since most nodes ask too few peers to have a verdict within a block.
+// The fuller the links, the later the answers, so each counts as late until it has come.
+func (c *NeighbourLag) checkQueue() {
+	neighbours, now := c.neighbours(), c.env.Now()
+	if c.Ping == nil || len(neighbours) < maxProbes {
+		return
+	}
+	c.queueing.nextCheck = now + queueMemory
+	for _, i := range c.env.Rand.Perm(len(neighbours))[:maxProbes] {
+		c.noteRequest(neighbours[i], now, true)
+		c.Ping(neighbours[i])
+	}
+}
+
+// QueueUnknown reports whether no recent block has shown how full the links get.
+func (c *NeighbourLag) QueueUnknown() bool {
+	return c != nil && c.env.Now() >= c.queueing.knownUntil
 }
 
 // SettleQueue takes the delay that much of a block has met in the end.
 func (c *NeighbourLag) SettleQueue(block time.Duration) {
 	if c != nil {
+		c.queueing.knownUntil = c.env.Now() + queueMemory
 		kept := time.Duration(queueKeep * float64(c.claimedQueue()))
 		c.queueing.claimed, c.queueing.seen = max(min(block, maxQueueDelay), kept.Truncate(time.Millisecond)), c.env.Now()
 	}

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -49,5 +50,28 @@ func TestANodeThatLagsWaitsLongerForAFinish(t *testing.T) {
 	b.receive(a.addr, finish)
 	if len(b.sessions) != 1 {
 		t.Errorf("it has no session: %v", b.env.Counts())
+	}
+}
+
+func TestARestartedNodeThatLagsInvitesItsOldPeersAFewAtATime(t *testing.T) {
+	const peers = 40
+	for stalls, atOnce := range map[int]int{0: peers, 3: 8} {
+		w, restarted, _ := newPair()
+		var old []*node
+		for i := range peers {
+			old = append(old, w.add(fmt.Sprintf("10.1.0.%d:7000", i+1), "test"))
+			old[i].dial(restarted)
+		}
+		w.run(time.Second)
+		restarted.start("test")
+		restarted.stall(stalls)
+		for round := 1; round <= peers/atOnce; round++ {
+			for _, n := range old {
+				n.emit(n.seal())
+			}
+			if w.run(1200 * time.Millisecond); len(restarted.sessions) != round*atOnce {
+				t.Fatalf("after %d stalls, round %d ended with %d sessions", stalls, round, len(restarted.sessions))
+			}
+		}
 	}
 }

@@ -25,12 +25,15 @@ type resets struct {
 }
 
 // sendReset tells the sender of a data datagram to shake hands again. It is shorter than any data.
+//
+// After a restart, hundreds of peers are waiting to be told. A node that lags tells few at a time, or their handshakes
+// would take the processor from its blocks and votes. It dials the peers that it needs by itself.
 func (l *Layer) sendReset(to netip.AddrPort, index uint32) {
 	r := &l.resets
 	if now := l.env.Now(); now >= r.until {
-		r.sent, r.until = r.sent[:0], now+resetPeriod
+		r.sent, r.until = r.sent[:0], now+resetPeriod+l.env.Lag()
 	}
-	if len(r.sent) < resetsPerPeriod && !slices.Contains(r.sent, index) && ScopeOf(to) != Unusable {
+	if len(r.sent) < l.env.Throttle(resetsPerPeriod) && !slices.Contains(r.sent, index) && ScopeOf(to) != Unusable {
 		r.sent = append(r.sent, index)
 		l.sendPacket(to, newPacket(kindReset, index, prefixSize))
 	}

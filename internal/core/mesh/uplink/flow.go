@@ -35,11 +35,14 @@ func (s *Scheduler) FlowRate(to *peer.Peer) float64 {
 	return s.Feedback.FlowRate(to)
 }
 
-// chargeFlow notes bytes that have left for a peer.
+// chargeFlow notes bytes that have left for a peer. What a flow owes ends with its limit.
 func (s *Scheduler) chargeFlow(to *peer.Peer, bytes int) {
 	if rate := s.FlowRate(to); !math.IsInf(rate, 1) {
 		f := s.flows.of.Of(to)
 		f.clearAt = min(max(f.clearAt, s.Env.Now())+Duration(bytes, rate), s.Env.Now()+longestFlowWait)
+	} else if f := s.flows.of.Find(to); f != nil && f.clearAt > s.Env.Now() {
+		f.clearAt = 0
+		s.flows.timer.Within(0)
 	}
 }
 

@@ -20,7 +20,10 @@ func check(r *record) *verdict {
 	for _, f := range r.Faults {
 		v.counts[string(f.Kind)]++
 	}
-	for _, rules := range []func(*record){v.answers, v.copies, v.retries, v.headStarts, v.streams, v.completeness, v.timeliness, v.lives, v.readiness, v.recovery, v.votes} {
+	for _, rules := range []func(*record){
+		v.answers, v.copies, v.retries, v.headStarts, v.streams, v.completeness, v.timeliness, v.lives, v.readiness, v.recovery, v.votes,
+		v.windows, v.judges, v.refusals, v.guards, v.messages, v.services,
+	} {
 		rules(r)
 	}
 	return v

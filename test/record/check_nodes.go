@@ -67,7 +67,11 @@ func (v *verdict) readiness(r *record) {
 				continue
 			}
 			for key, head := range r.headsBefore(peer, began, s.To) {
-				if owed := min(head, top[key]); s.Heads[key] < owed {
+				owed := min(head, top[key])
+				for owed > s.Heads[key] && r.rejected(node, key, owed, s.To) {
+					owed--
+				}
+				if s.Heads[key] < owed {
 					v.breach("ready_early", "node %d, back at %v, was ready at %v with key %d at %d, where node %d had %d", node, began, s.To, key, s.Heads[key], peer, owed)
 				}
 			}

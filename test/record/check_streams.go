@@ -12,7 +12,7 @@ func (v *verdict) streams(r *record) {
 		v.order(r, a)
 		for _, e := range a.Events {
 			switch e.Name {
-			case "block", "sibling":
+			case "block", "sibling", "rejected":
 				v.counts[e.Name+" events"]++
 				size, sent := sizes[block{Key: e.Key, Hash: e.Hash}]
 				if !sent || size != e.Size || e.Label != e.Hash[:8] || a.Kind != witness && e.Got != e.Hash {
@@ -51,6 +51,13 @@ func (v *verdict) order(r *record, a *reader) {
 	)
 	for _, e := range a.Events {
 		number := block{Key: e.Key, Seq: e.Seq}
+		if e.Name == "rejected" { // It stands for either. As a consumer's first it may be a block that comes again.
+			if e.Seq > highest[e.Key] || last[e.Key] > 0 && e.Seq > last[e.Key] {
+				e.Name = "block"
+			} else if a.Kind != byConsumer || last[e.Key] > 0 {
+				e.Name = "sibling"
+			}
+		}
 		switch e.Name {
 		case "open":
 			clear(last)
@@ -155,6 +162,9 @@ func (v *verdict) timeliness(r *record) {
 			continue
 		}
 		for _, c := range confirmed {
+			if opened.Node == picky && r.ruled(picky, reject, c.Named.String(), forever) {
+				continue
+			}
 			if due := c.To + reach; opened.At < c.To && due < r.Lives[i].To && r.together(c.To, due, path(c.Node, opened.Node)...) {
 				v.counts["timed"]++
 				if at, ok := taken[c.Named]; at > due || !ok && !a.Stayed {

@@ -27,7 +27,7 @@ func sound() *record {
 		r.Reads = append(r.Reads, &reader{Kind: kind, Stayed: true, Events: append([]event{{Name: "open", Node: 1}}, events...)})
 	}
 	for node := range nodeCount {
-		r.Lives = append(r.Lives, &life{Node: node, To: forever, Votes: []heardVote{{0, "a"}, {1, "b"}}})
+		r.Lives = append(r.Lives, &life{Node: node, To: forever, Votes: []heardVote{{Serial: 0, ID: "a", At: 6 * second}, {Serial: 1, ID: "b", At: 6 * second}}})
 		for _, at := range []moment{10 * second, 21 * second} {
 			r.Sights = append(r.Sights, sight{Node: node, From: at, To: at, Ready: true, Heads: heads})
 		}
@@ -37,8 +37,10 @@ func sound() *record {
 }
 
 func TestASoundRecordPasses(t *testing.T) {
-	if v := check(sound()); len(v.breaches) > 0 {
-		t.Fatal(v.breaches)
+	for _, r := range []*record{sound(), soundWithApps()} {
+		if v := check(r); len(v.breaches) > 0 {
+			t.Error(v.breaches)
+		}
 	}
 }
 
@@ -50,10 +52,7 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 		a.Events = append(a.Events, event{Name: "open"}, event{Name: "conflict", block: block{Seq: 1}}, e)
 	}
 	cutOff := func(r *record, side ...int) { r.Faults = append(r.Faults, &fault{cut, side, 0, 0, forever, forever}) }
-	for _, doctored := range []struct {
-		rule   string
-		change func(*record)
-	}{
+	catches(t, sound, []doctoring{
 		{"refused", func(r *record) { r.Jobs[0].Tries[0].Status = 500 }},
 		{"wrong_block", func(r *record) { r.Jobs[0].Tries[0].Named.Hash = r.Jobs[1].Hash }},
 		{"wrong_block", func(r *record) { r.Jobs[0].Tries[0].Asked = 7 }},
@@ -102,7 +101,18 @@ func TestDoctoredRecordsAreCaught(t *testing.T) {
 				l.Votes = l.Votes[:1]
 			}
 		}},
-	} {
+	})
+}
+
+// doctoring is a change to a sound record that breaks a rule.
+type doctoring struct {
+	rule   string
+	change func(*record)
+}
+
+func catches(t *testing.T, sound func() *record, all []doctoring) {
+	t.Helper()
+	for _, doctored := range all {
 		t.Run(doctored.rule, func(t *testing.T) {
 			r := sound()
 			doctored.change(r)

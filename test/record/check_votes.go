@@ -24,8 +24,10 @@ func (v *verdict) votes(r *record) {
 			isOwed := r.together(c.From-voteWindow, c.To+voteWindow, path(c.Node, l.Node)...)
 			for serial := c.First; serial < c.First+c.Accepted; serial++ {
 				missing := !slices.Contains(heard[serial], l)
-				owed += count(isOwed)
-				lost += count(isOwed && missing)
+				wanted := l.Old || !slices.Contains(judged, l.Node) || !junkVote(c.BySigner, serial)
+				owed += count(isOwed && wanted)
+				lost += count(isOwed && wanted && missing)
+				v.counts["votes owed, urgent"] += count(isOwed && wanted && c.Urgent)
 				known += count(missing && c.From > l.Listening+voteSlot && survivors(heard[serial]) >= 3)
 			}
 		}
@@ -69,6 +71,7 @@ func survivors(lives []*life) (n int) {
 func (v *verdict) voteStreams(r *record) map[int][]*life {
 	casts := map[int]cast{}
 	for _, c := range r.Casts {
+		v.counts["casts refused with 429"] += count(c.Status == http.StatusTooManyRequests)
 		unknown := c.Status == 0 || c.Status == http.StatusServiceUnavailable && c.Accepted == 0 && r.suffered(c.Node, down, c.From, c.To)
 		for i := range max(c.Accepted, c.Count*count(unknown)) {
 			casts[c.First+i] = c
@@ -84,6 +87,8 @@ func (v *verdict) voteStreams(r *record) map[int][]*life {
 			switch {
 			case !sent:
 				v.breach("vote_invented", "node %d streamed vote %d, which was refused or never cast", l.Node, vote.Serial)
+			case vote.Unproven:
+				v.breach("vote_unproven", "node %d streamed vote %d with a false proof", l.Node, vote.Serial)
 			case slices.Contains(heard[vote.Serial], l):
 				v.breach("vote_repeated", "node %d streamed vote %d twice", l.Node, vote.Serial)
 			case seen && id != vote.ID || !seen && taken:
@@ -111,6 +116,37 @@ func (v *verdict) waitedVotes(r *record, heard map[int][]*life) {
 		for serial := c.First; serial < c.First+c.Count && !unseen; serial++ {
 			if !slices.ContainsFunc(heard[serial], func(l *life) bool { return l.Node != c.Node }) {
 				v.breach("vote_unheld", "node %d said at %v that a peer holds vote %d, which none streamed", c.Node, c.To, serial)
+			}
+		}
+	}
+}
+
+// windows checks that a stream with window=true had each vote once that was under 5 s old, and that its node had streamed before.
+func (v *verdict) windows(r *record) {
+	castAt := map[int]moment{}
+	for _, c := range r.Casts {
+		for i := range c.Count {
+			castAt[c.First+i] = c.From
+		}
+	}
+	for _, g := range r.Glimpses {
+		got := map[int]bool{}
+		for _, serial := range g.Serials {
+			if got[serial] {
+				v.breach("vote_repeated", "the window of node %d had vote %d twice at %v", g.Node, serial, g.From)
+			}
+			got[serial] = true
+		}
+		for _, l := range r.Lives {
+			if l.Node != g.Node || l.To < g.To || r.suffered(g.Node, down, g.From, g.To) || r.suffered(g.Node, paused, g.From, g.To) {
+				continue
+			}
+			for _, vote := range l.Votes {
+				if vote.At < g.From && castAt[vote.Serial] > g.From-voteWindow {
+					if v.counts["votes owed to windows"]++; !got[vote.Serial] {
+						v.breach("window_missed", "the window of node %d at %v lacked vote %d of %v", g.Node, g.From, vote.Serial, castAt[vote.Serial])
+					}
+				}
 			}
 		}
 	}

@@ -25,16 +25,20 @@ type position struct {
 // message has the fields of all the answers and events that clients read.
 type message struct {
 	position
-	Code, Cursor, ID, Label, Voter            string
+	Code, Cursor, ID, Label, Voter, From      string
 	First, Last, Next, Earlier, Lost, Refused uint64
 	Size, Accepted, Count                     int
-	Hashes, Siblings                          []string
-	Data                                      []byte
+	Hashes, Siblings, Providers               []string
+	Data, Signed, Signature                   []byte
 	Possible, Ready                           bool
 	Heads                                     []position
 	Notes                                     []struct{ Code string }
 	Drops, Events                             map[string]int
-	Votes                                     struct {
+	Traffic                                   struct {
+		Up   float64 `json:"up_mbit"`
+		Down float64 `json:"down_mbit"`
+	}
+	Votes struct {
 		Uncounted float64 `json:"seconds_without_census"`
 	}
 }

@@ -27,6 +27,8 @@ func (w *world) inflict(kind faultKind, nodes []int, begin, during, end func()) 
 func (w *world) shake(span time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), span)
 	defer cancel()
+	w.shaking.Store(true)
+	defer w.shaking.Store(false)
 	var wg sync.WaitGroup
 	for range 1 + w.rng.IntN(4) {
 		rng := w.fork()

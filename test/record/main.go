@@ -26,6 +26,7 @@ var (
 	parallelFlag = flag.Int("parallel", 3, "how many seeds run at once")
 	portFlag     = flag.Int("port", 26000, "the first node's UDP port, inside each run's own namespace")
 	faultsFlag   = flag.Duration("faults", 45*time.Second, "how long the faults go on")
+	appsFlag     = flag.Bool("apps", true, "add judges, a failing signer, topics, requests to peers and a surge of publishes")
 	outFlag      = flag.String("out", os.TempDir(), "where the folders of failing runs are kept")
 	checkFlag    = flag.String("check", "", "check this record.json again, and run nothing")
 	insideFlag   = flag.String("inside", "", "internal: the run's folder, once in the namespaces")
@@ -67,6 +68,7 @@ func must(err error) {
 func sweep() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	must(os.MkdirAll(*outFlag, 0o700))
 	var wg sync.WaitGroup
 	slots := make(chan struct{}, *parallelFlag)
 	codes := make([]int, *countFlag)

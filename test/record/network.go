@@ -1,12 +1,7 @@
 package main
 
 import (
-	"crypto/ed25519"
-	"encoding/hex"
-	"encoding/json"
 	"fmt"
-	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -61,13 +56,17 @@ func (w *world) build() {
 		}
 		n.key = system("", n.binary(), "init", "--data", n.dir)
 		n.flags = []string{"--data", n.dir, "--network", networkFile, "--listen", endpoint(i), "--no-port-mapping"}
+		n.newFlags = []string{"--pool-mb", fmt.Sprint(poolSizes[i])}
+		if *appsFlag {
+			n.newFlags = append(n.newFlags, n.serveApplication()...)
+		}
 		w.nodes[i] = n
 	}
 	for key, nodes := range publishers {
 		w.keys[key] = w.nodes[nodes[0]].key
 	}
 	socket := filepath.Join(w.dir, "signer.sock")
-	w.keys[0] = serveSigner(socket)
+	w.keys[0] = w.serveSigner(socket)
 	for _, i := range signers {
 		n := w.nodes[i]
 		system("", n.binary(), "create-guard", n.dir+".guards", w.keys[0])
@@ -78,7 +77,7 @@ func (w *world) build() {
 		w.nodes[validator].flags = append(w.nodes[validator].flags, "--sentries", endpoint(i))
 	}
 	text := fmt.Sprintf("name = \"record\"\nconfirmations = %d\nproducers = %s\nvoters = %s\nbootstrap = %s\n", confirmations,
-		encode(w.keys), encode(each(voters, func(i int) string { return w.nodes[i].key })), encode(each(bootstraps, endpoint)))
+		encode(w.keys), encode(append(each(voters, func(i int) string { return w.nodes[i].key }), w.keys[0])), encode(each(bootstraps, endpoint)))
 	must(os.WriteFile(networkFile, []byte(text), 0o600))
 }
 
@@ -89,27 +88,14 @@ func each(nodes []int, text func(int) string) (texts []string) {
 	return texts
 }
 
-// serveSigner signs whatever it is asked to, so that its key can fork. It returns the public key.
-func serveSigner(socket string) string {
-	public, private, err := ed25519.GenerateKey(nil)
-	must(err)
-	listener, err := net.Listen("unix", socket)
-	must(err)
-	go func() {
-		must(http.Serve(listener, http.HandlerFunc(func(out http.ResponseWriter, in *http.Request) {
-			var request struct{ Messages [][]byte }
-			if err := json.NewDecoder(in.Body).Decode(&request); err != nil {
-				http.Error(out, err.Error(), http.StatusBadRequest)
-				return
-			}
-			var signatures [][]byte
-			for _, m := range request.Messages {
-				signatures = append(signatures, ed25519.Sign(private, m))
-			}
-			_, _ = out.Write(encode(map[string]any{"signatures": signatures})) // The node may have been killed.
-		})))
-	}()
-	return hex.EncodeToString(public)
+// owners returns the nodes that have a key.
+func (w *world) owners(key string) (nodes []int) {
+	for _, n := range w.nodes {
+		if n.key == key {
+			nodes = append(nodes, n.index)
+		}
+	}
+	return nodes
 }
 
 // impairments match packets of one node: its large ones, so that a header spreads without its body, one direction, or a share.

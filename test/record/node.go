@@ -22,13 +22,17 @@ type node struct {
 	index    int
 	dir, key string
 	flags    []string
+	newFlags []string // those that the earlier release lacks
 	http     *http.Client
 	old      atomic.Bool // it runs the earlier release
+
+	judgeDown atomic.Bool
 
 	busy     sync.Mutex // held by the fault that acts on the node, which alone uses the fields below
 	process  *os.Process
 	exited   context.Context
 	stopping atomic.Bool
+	watcher  sync.WaitGroup
 }
 
 func newNode(w *world, index int) *node {
@@ -48,6 +52,7 @@ func (n *node) binary() string {
 
 // start runs the node, with the clients that last as long as its process. It returns once the API answers.
 func (n *node) start() {
+	n.watcher.Wait() // Or its last request may reach the new process, and be recorded out of order.
 	w := n.w
 	logFile, err := os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
@@ -57,7 +62,7 @@ func (n *node) start() {
 	fmt.Fprintln(logFile, "== starting at", l.From)
 	cmd := exec.Command(n.binary(), append([]string{"node"}, n.flags...)...)
 	if !l.Old {
-		cmd.Args = append(cmd.Args, "--pool-mb", fmt.Sprint(poolSizes[n.index]))
+		cmd.Args = append(cmd.Args, n.newFlags...)
 	}
 	cmd.Stderr = logFile
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Or the kernel wakes a paused node when the shell ends.
@@ -77,9 +82,14 @@ func (n *node) start() {
 	}()
 	for n.status().status == 0 && w.now() < l.From+recovery && pause(alive, 10*time.Millisecond) {
 	}
-	go n.watch(alive, l)
+	n.watcher.Go(func() { n.watch(alive, l) })
 	go n.hearVotes(alive, l)
 	go n.witness(alive, l)
+	if slices.Contains(cmd.Args, "--topics") {
+		for _, topic := range topics {
+			go n.hearMessages(alive, l, topic)
+		}
+	}
 }
 
 func (n *node) status() answer { return n.call(recovery, http.MethodGet, "/v1/status", nil) }
@@ -92,14 +102,15 @@ func (n *node) watch(alive context.Context, l *life) {
 		if got.status != http.StatusOK {
 			continue
 		}
-		s.To, s.Ready = n.w.now(), got.Ready
+		s.To, s.Ready, s.Up, s.Down = n.w.now(), got.Ready, got.Traffic.Up, got.Traffic.Down
 		for _, head := range got.Heads {
 			s.Heads[slices.Index(n.w.keys[:], head.Producer)] = head.Seq
 		}
 		for _, note := range got.Notes {
 			s.Notes = append(s.Notes, note.Code)
 		}
-		lost := got.Drops["slow_vote_reader"]
+		// Some of the regained may be from before the start, and so not in the sum.
+		lost := got.Drops["slow_vote_reader"] - max(0, got.Events["votes_regained"]-got.Drops["vote_before_start"])
 		for cause, count := range got.Drops {
 			if strings.HasPrefix(cause, "vote_") && cause != "vote_request_limit" && cause != "vote_before_start" {
 				lost += count

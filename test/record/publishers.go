@@ -58,11 +58,8 @@ func (p *publisher) newBody() []byte {
 	} else if p.headStart {
 		size += p.rng.IntN(700_000)
 	}
-	var seed [32]byte
-	copy(seed[:], fmt.Sprint(p.rng.Uint64()))
-	body := make([]byte, size)
-	_, _ = rand.NewChaCha8(seed).Read(body) // It never fails.
-	return body
+	seed := fmt.Sprint(p.rng.Uint64())
+	return filled(seed, len(seed)+size)[len(seed):]
 }
 
 // work publishes one block, and makes the replacement that the answer may call for.
@@ -158,6 +155,25 @@ func (w *world) survey(t *try, b block) {
 					t.Lackers = append(t.Lackers, n.index)
 				}
 			})
+		})
+	}
+	wg.Wait()
+}
+
+// surge sends the quietest key more small blocks at once than its rate and its queue allow, in one run of three. None is retried.
+func (w *world) surge(_ context.Context, rng *rand.Rand) {
+	from := upTo(rng, 3**faultsFlag)
+	if from > *faultsFlag {
+		return
+	}
+	time.Sleep(from)
+	var wg sync.WaitGroup
+	for range 100 {
+		p := &publisher{w: w, key: keyCount - 1, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
+		wg.Go(func() {
+			for range 8 {
+				p.persist(&job{Style: hasty}, publishers[p.key][0], draft{body: filled(fmt.Sprint(p.rng.Uint64()), 100)}, 0)
+			}
 		})
 	}
 	wg.Wait()

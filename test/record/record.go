@@ -24,6 +24,8 @@ type record struct {
 	Casts  []cast
 
 	Abandoned []try // streams that broke off on purpose
+
+	applications
 }
 
 type faultKind string
@@ -34,6 +36,7 @@ const (
 	cut      faultKind = "cut"      // its nodes reach each other and nobody else
 	impaired faultKind = "impaired" // some of its packets are lost
 	diskLost faultKind = "disk lost"
+	noJudge  faultKind = "no judge"
 )
 
 // fault may have been in force From to To, and surely was from Sure to Lifted.
@@ -53,8 +56,9 @@ type life struct {
 
 	Listening moment // when its stream of votes was open
 	Votes     []heardVote
-	Counted   int     // votes that the stream or the last status reported as lost
-	Uncounted float64 // seconds for which that status said its counts may be too low
+	Messages  []heardMessage `json:",omitempty"`
+	Counted   int            // votes that the stream or the last status reported as lost
+	Uncounted float64        // seconds for which that status said its counts may be too low
 }
 
 // sight is one answer of /v1/status.
@@ -63,6 +67,7 @@ type sight struct {
 	From, To moment
 	Ready    bool
 	Heads    [keyCount]uint64
+	Up, Down float64  // the node's idea of its link, in Mbit/s, for tracing a breach
 	Notes    []string `json:",omitempty"`
 }
 
@@ -133,21 +138,26 @@ type event struct {
 	Got      string   `json:",omitempty"` // the hash of the body that was read, or the refusal
 }
 
-func (e event) delivers() bool { return e.Name == "block" || e.Name == "sibling" }
+func (e event) delivers() bool {
+	return e.Name == "block" || e.Name == "sibling" || e.Name == "rejected"
+}
 
 // cast is one request with the votes First to First+Count-1. No vote is cast twice.
 type cast struct {
 	Node             int
 	First, Count     int
-	Wait             bool
+	Wait, Urgent     bool
+	BySigner         bool
 	From, To         moment
 	Status, Accepted int
 }
 
 // heardVote has the Serial -1 if nobody cast those bytes with that key.
 type heardVote struct {
-	Serial int
-	ID     string
+	Serial   int
+	ID       string
+	At       moment
+	Unproven bool `json:",omitempty"` // its signature, signed bytes and ID do not fit
 }
 
 // any reports whether a fault that matches may have been in force in a span.

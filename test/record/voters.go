@@ -3,9 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"slices"
 	"time"
 )
 
@@ -14,38 +18,101 @@ func voteData(voter string, serial int) []byte {
 	return bytes.Repeat(fmt.Appendf(nil, "%d %.8s ", serial, voter), 1+serial%20)
 }
 
+// serialOf returns a vote's serial number, or -1 if nobody cast those bytes with that key.
+func serialOf(vote message) (serial int) {
+	if _, err := fmt.Sscan(string(vote.Data), &serial); err != nil || serial < 0 || !bytes.Equal(vote.Data, voteData(vote.Voter, serial)) {
+		return -1
+	}
+	return serial
+}
+
+// junkVote reports whether every judge rejects a vote.
+func junkVote(bySigner bool, serial int) bool { return bySigner && serial%5 == 0 }
+
 // vote casts batches of up to most votes, about ten times a second. One in four waits for a peer.
 func (n *node) vote(ctx context.Context, most int, rng *rand.Rand) {
 	for pause(ctx, upTo(rng, 200*time.Millisecond)) {
-		c := cast{Node: n.index, Count: 1 + rng.IntN(most), Wait: rng.IntN(4) == 0 && !n.old.Load()}
-		c.First = int(n.w.serial.Add(int64(c.Count))) - c.Count
-		var votes [][]byte
-		for i := range c.Count {
-			votes = append(votes, voteData(n.key, c.First+i))
-		}
-		path := "/v1/votes/batch"
-		if c.Wait {
-			path += "?wait=1s"
-		}
-		c.From = n.w.now()
-		got := n.call(3*time.Second, http.MethodPost, path, encode(map[string]any{"votes": votes}))
-		c.To, c.Status, c.Accepted = n.w.now(), got.status, got.Accepted
-		n.w.edit(func(r *record) { r.Casts = append(r.Casts, c) })
+		n.cast(cast{Count: 1 + rng.IntN(most), Wait: rng.IntN(4) == 0 && !n.old.Load()})
 	}
+}
+
+// voteWithSigner casts about 15 votes a second with the outside signer's key, most of them urgent.
+func (n *node) voteWithSigner(ctx context.Context, rng *rand.Rand) {
+	for pause(ctx, upTo(rng, 200*time.Millisecond)) {
+		n.cast(cast{Count: 1 + rng.IntN(2), Urgent: rng.IntN(4) > 0, BySigner: true})
+	}
+}
+
+// cast sends one batch, and records it.
+func (n *node) cast(c cast) {
+	c.Node, c.First = n.index, n.w.serials(c.Count)
+	voter, query := n.key, url.Values{}
+	if c.BySigner {
+		voter = n.w.keys[0]
+		query.Set("voter", voter)
+	}
+	if c.Wait {
+		query.Set("wait", "1s")
+	}
+	if c.Urgent {
+		query.Set("urgent", "true")
+	}
+	var votes [][]byte
+	for i := range c.Count {
+		votes = append(votes, voteData(voter, c.First+i))
+	}
+	c.From = n.w.now()
+	got := n.call(3*time.Second, http.MethodPost, "/v1/votes/batch?"+query.Encode(), encode(map[string]any{"votes": votes}))
+	c.To, c.Status, c.Accepted = n.w.now(), got.status, got.Accepted
+	n.w.edit(func(r *record) { r.Casts = append(r.Casts, c) })
+}
+
+// proves reports whether a vote's signature, signed bytes and ID fit its voter and data. Each proof is verified once.
+func (w *world) proves(vote message) bool {
+	const dataOffset = 57
+	key, err := hex.DecodeString(vote.Voter)
+	if err != nil || len(key) != ed25519.PublicKeySize || len(vote.Signed) != dataOffset+len(vote.Data) || !bytes.HasSuffix(vote.Signed, vote.Data) ||
+		vote.ID != digest(slices.Concat(key, vote.Signed)) {
+		return false
+	}
+	_, seen := w.proofs.LoadOrStore(vote.ID+string(vote.Signature), nil)
+	return seen || ed25519.Verify(key, vote.Signed, vote.Signature)
 }
 
 // hearVotes reads one stream of votes for a life of the node.
 func (n *node) hearVotes(alive context.Context, l *life) {
-	for name, got := range n.stream(alive, http.MethodGet, "/v1/events/votes", nil) {
+	path := "/v1/events/votes"
+	if !l.Old {
+		path += "?signed=true"
+	}
+	for name, got := range n.stream(alive, http.MethodGet, path, nil) {
 		switch name {
 		case "open":
 			n.w.edit(func(*record) { l.Listening = n.w.now() })
 		case "vote":
-			v := heardVote{ID: got.ID}
-			if _, err := fmt.Sscan(string(got.Data), &v.Serial); err != nil || v.Serial < 0 || !bytes.Equal(got.Data, voteData(got.Voter, v.Serial)) {
-				v.Serial = -1
-			}
+			v := heardVote{Serial: serialOf(got.message), ID: got.ID, At: n.w.now(), Unproven: !l.Old && !n.w.proves(got.message)}
 			n.w.edit(func(*record) { l.Votes = append(l.Votes, v) })
+		}
+	}
+}
+
+// glimpse reads one node's window of votes after another, as an application does that has just restarted.
+func (w *world) glimpse(ctx context.Context, rng *rand.Rand) {
+	for pause(ctx, upTo(rng, time.Second)) {
+		g := glimpse{Node: rng.IntN(nodeCount)}
+		short, cancel := context.WithCancel(context.Background())
+		for name, got := range w.nodes[g.Node].stream(short, http.MethodGet, "/v1/events/votes?window=true", nil) {
+			switch name {
+			case "open":
+				g.From = w.now()
+				time.AfterFunc(2*time.Second, cancel)
+			case "vote":
+				g.Serials = append(g.Serials, serialOf(got.message))
+			}
+		}
+		cancel()
+		if g.To = w.now(); g.From > 0 {
+			w.edit(func(r *record) { r.Glimpses = append(r.Glimpses, g) })
 		}
 	}
 }

@@ -25,7 +25,10 @@ type world struct {
 	rng    *rand.Rand // only to seed the others
 	nodes  [nodeCount]*node
 	keys   [keyCount]string
-	serial atomic.Int64 // the number of votes cast
+	serial atomic.Int64 // the number of votes, messages and requests
+
+	shaking atomic.Bool // faults come and go
+	proofs  sync.Map    // the votes' signatures that have been verified
 
 	mu  sync.Mutex
 	rec record
@@ -41,6 +44,18 @@ func (w *world) edit(change func(*record)) {
 
 // fork returns random numbers for another goroutine.
 func (w *world) fork() *rand.Rand { return rand.New(rand.NewPCG(w.rng.Uint64(), 0)) }
+
+// serials returns the first of some unused serial numbers.
+func (w *world) serials(count int) int { return int(w.serial.Add(int64(count))) - count }
+
+// filled returns a text, cut or filled up to a size with random bytes that depend on its beginning.
+func filled(text string, size int) []byte {
+	var seed [32]byte
+	copy(seed[:], text)
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(seed).Read(data[copy(data, text):]) // It never fails.
+	return data
+}
 
 // pause waits, and reports whether the context is still alive.
 func pause(ctx context.Context, span time.Duration) bool {
@@ -75,6 +90,9 @@ func play(dir string, seed uint64) []byte {
 		must(errors.New("-inside is only for the run's own namespaces"))
 	}
 	w := &world{dir: dir, began: time.Now(), rng: rand.New(rand.NewPCG(seed, 0)), rec: record{Seed: seed}}
+	if *appsFlag {
+		w.rec.Rulings = map[string]moment{}
+	}
 	w.build()
 	for _, n := range w.nodes {
 		w.inflict(down, []int{n.index}, func() {}, func() {}, n.start)
@@ -99,6 +117,9 @@ func play(dir string, seed uint64) []byte {
 	for rank, i := range voters {
 		rng := w.fork()
 		clients.Go(func() { w.nodes[i].vote(loaded, 64>>(2*rank), rng) })
+	}
+	if *appsFlag {
+		w.runApplications(loaded, &clients)
 	}
 
 	w.shake(*faultsFlag)

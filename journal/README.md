@@ -16,6 +16,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [lean-push](lean-push.md) † | a small surplus while all is calm, and Dones that wait |
 | [one-deadline](one-deadline.md) | which relays get the pushed stripes, and where the lean push lost its time |
 | [full-links](full-links.md) | telling a full link from a missing delegate, so that it draws no copies |
+| [first-block](first-block.md) | finding a full link before the first block draws copies, and a last hop in rounds |
 | [top-up](top-up.md) | a push that comes short, and the order of the last hop |
 | [last-tenth](last-tenth.md) | where the time above the floor goes, and why it stayed |
 | [spare-stripes](spare-stripes.md) † | where stripes that nobody asked for wait, so that repair gets past them |
@@ -35,6 +36,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [heads-table](heads-table.md) † | one table for holders, lag and readiness; quorums that failed; numbers that never fall |
 | [quorums](quorums.md) | three ways to get ready in place of nine; why not a majority of witnesses; a greedy key |
 | [crowds](crowds.md) | thousands of callers at a bootstrap node, and the pings after a mass failure |
+| [restart-of-a-machine](restart-of-a-machine.md) | the handshakes of 80 nodes that restart on eight cores |
 | [busy-starts](busy-starts.md) | why starts collapsed on full machines: addresses, stale Hellos and long turns |
 | [every-version](every-version.md) | why a key no longer chooses among the versions of a number |
 | [pending-predecessors](pending-predecessors.md) | why a replica at a checkpoint fetches unconfirmed blocks below it |
@@ -53,6 +55,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [history-links](history-links.md) † | why a header and a cursor name their whole history |
 | [pull](pull.md) | one request for repair and catch-up; interrupted pushes, loss and slow links |
 | [return-to-a-full-link](return-to-a-full-link.md) | a push without surplus and a pace that drains, for a node that catches up at full load |
+| [pace-by-arrivals](pace-by-arrivals.md) | a restarted DSL node's bytes, a rate from arrivals, and missed blocks before old votes |
 | [pull-queue](pull-queue.md) | one queue and one clock for repair and catch-up, and a holder that sends other stripes than were asked for |
 | [pull-budget](pull-budget.md) | one token bucket in place of the rations, and the only holder of a block |
 | [slow-and-lossy-links](slow-and-lossy-links.md) | estimates that stayed low, lost Pulls, and slow links full of the wrong blocks |
@@ -83,14 +86,15 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [votes-limits](votes-limits.md) | casts that wait for a peer, losses that no rule prevents, and the bound that outlasts a fall of the uplink |
 | [votes-loud-voter](votes-loud-voter.md) | a voter whose votes nearly fill its home uplink: one bound on what it owes, and casts that wait |
 | [wake-ups](wake-ups.md) | where blocks outlast the pause, votes keep their low priority |
-| [storm-cpu](storm-cpu.md) | the storm takes a tenth more CPU than in the release, in many small parts |
+| [storm-cpu](storm-cpu.md) | why a node took a tenth more CPU than in the release, and what 5,000 voters cost |
+| [votes-backlog](votes-backlog.md) | votes that wait for the processor are delivered late, and counted in time |
 | [votes-storm](votes-storm.md) | on full machines, relays pause for blocks too, and nothing is sent again |
 | [votes-give-way](votes-give-way.md) | votes pause for a block first, and take a low priority second |
 | [votes-gather](votes-gather.md) | gathering votes before spreading them |
 | [votes-urgent](votes-urgent.md) | an express for the votes that consensus waits for, and who decides which those are |
 | [votes-spot-checks](votes-spot-checks.md) | finding a mute relay, longer terms, and the nearest of a crew |
 | [votes-crew-under-lag](votes-crew-under-lag.md) | a longer tick in place of a larger crew |
-| [votes-restart](votes-restart.md) | restarting in a vote storm |
+| [votes-restart](votes-restart.md) | restarting in a vote storm, and the votes that a slow node is owed |
 | [deserted-nodes](deserted-nodes.md) | a node whose contacts are all beyond a partition |
 | [vector-verifier](vector-verifier.md) | our own batch verifier: its roofline, forgeries, AVX2, and why we believe it |
 | [vote-path](vote-path.md) | what a vote costs a node besides its signature, and why the CPU targets are missed |
@@ -122,7 +126,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [api-memory](api-memory.md) | bounding what all clients together can take |
 | [sidecar](sidecar.md) | judges that may be slow, an outside signer, and bans |
 | [cometbft](cometbft.md) | CometBFT with no other network, and against its own layer at its best |
-| [topics](topics.md) | offering and pulling messages, sends against time, and ranks for loud posters |
+| [topics](topics.md) | offering and pulling messages, sends against time, ranks for loud posters, receipts, and neighbours that withhold |
 | [streams](streams.md) | QUIC inside the sessions, rates that the receiver grants, and finding providers |
 | [retention-setting](retention-setting.md) | why retention is in the network file, and its limits |
 | [retries](retries.md) † | a repeated publish that carries no number |
@@ -139,8 +143,11 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [checker-review-2](checker-review-2.md) | a second reading: the excuses that were closed, narrowed and kept |
 | [checker-review-3](checker-review-3.md) | a third reading, and starting with both memories of peers damaged |
 | [loosened-checks](loosened-checks.md) | stated limits and loosened checks, held against the requirements |
+| [stated-limits](stated-limits.md) | the limits reread: which are beyond a fix, and three that were not |
 | [last-record](last-record.md) | the last check of what clients sent and got, and what it left unexplained |
+| [final-cases](final-cases.md) | the acceptance cases, the audit and the figures on full links at `ad5bfa0e` |
 | [record-check](record-check.md) | a check of what clients sent and got that is part of the project, and its first 117 runs |
+| [trial-on-real-nodes](trial-on-real-nodes.md) | a user's trial of the changes since `f7e2ce67` |
 | [changed-tests](changed-tests.md) | whether the fixes after `87fee5a` weakened a test |
 | [vector-verifier-review](vector-verifier-review.md) | an independent reading of the verifier: what is proved, argued and only tested |
 | [rare-failures](rare-failures.md) | the causes behind the last failures in sweeps of 36,000 |
@@ -152,12 +159,17 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [lab-readers](lab-readers.md) | why the lab lost votes on a busy machine |
 | [clocks](clocks.md) | one time and one record for many machines |
 | [real-machines](real-machines.md) | from 500 to 10,000 real processes, and where they collapsed |
+| [proof](proof.md) | the last runs on 10,000 real nodes, their targets and the causes of the misses |
+| [targets-simulated](targets-simulated.md) | each simulated target beside its result, and the causes of the misses |
+| [earlier-figures](earlier-figures.md) | what earlier commits measured |
 | [fault-suite](fault-suite.md) | what random fault schedules found, and the seeds that still fail |
 | [long-schedules](long-schedules.md) | random schedules of the chain alone, which outlast retention |
 | [late-blocks](late-blocks.md) † | what made blocks take over 6 s, and what is left of that tail |
 | [slack-in-the-schedules](slack-in-the-schedules.md) | why slow links, random loss and starts had no slack, and the three causes that are left |
+| [final-sweeps](final-sweeps.md) | fresh schedules on the final code, and the causes and rates of their failures |
 | [marginal-schedules](marginal-schedules.md) | the causes of late blocks and starts in random schedules: five fixed, and the common ones that are left |
 | [audit](audit.md) | what a check from outside found |
+| [versions](versions.md) | three versions in turn on one machine, and the head start on real processes |
 | [gossipsub](gossipsub.md) | the search for its best settings, and the comparison |
 
 ## Bugs
@@ -179,18 +191,26 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | --- | --- | --- |
 | `old-positions-claim-nothing` | `880adf0` | [claims](claims.md) |
 | `known-transactions-switches` | `94c495d8` | [known-transactions](known-transactions.md) |
+| `drop-covered-branches`, `forget-floating-branches` | `095388f5` | [expired-forks](expired-forks.md) |
 | `renewal-jitter` | `d7bc36f2` | [record-check](record-check.md) |
 | `refuse-hints-while-behind` | `beb95bf4` | [streamed-publish](streamed-publish.md) |
 | `path-in-each-shred` | `49d283e` | [striping](striping.md) |
+| `first-block-switches` | `f7e2ce67` | [first-block](first-block.md) |
+| `surplus-on-short-queues` | `0bbf99ad` | [first-block](first-block.md) |
+| `wide-push-on-short-queues` | `74d3b6cb` | [first-block](first-block.md) |
 | `own-uplink-confirms` | `2a49cb09` | [full-links](full-links.md) |
+| `punchable-acquaintances` | `41826a30` | [final-sweeps](final-sweeps.md) |
 | `refusal-of-one-block` | `b4cd4232` | [slack-in-the-schedules](slack-in-the-schedules.md) |
 | `pulls-own-limit` | `8391f452` | [return-to-a-full-link](return-to-a-full-link.md) |
 | `pace-by-arrivals` | `a705124f` | [return-to-a-full-link](return-to-a-full-link.md) |
+| `shorter-queue-switches` | `0bbf99ad` | [pace-by-arrivals](pace-by-arrivals.md) |
+| `overtime-under-lag` | `7df049c9` | [votes-restart](votes-restart.md) |
 | `catch-up-waits-for-votes` | `b4cd4232` | [votes-restart](votes-restart.md) |
 | `fixed-lean-push` | `7542aaab` | [lean-push](lean-push.md) |
 | `one-deadline-always` | `3d95c15d` | [one-deadline](one-deadline.md) |
 | `repair-weighs-as-live` | `e216ae8` | [spare-stripes](spare-stripes.md) |
 | `fetch-fastest-first` | `da67d8e` | [catch-up](catch-up.md) |
+| `loud-voter-figures` | `ad5bfa0e` | [performance](../docs/performance.md#a-loud-voter) |
 | `small-blocks-in-runs` | `fcc83d8` | [small-block-push](small-block-push.md) |
 | `small-blocks-without-redirects` | `eeb6b44` | [small-block-push](small-block-push.md) |
 | `publish-window` | `85f1bec` | [publish-window](publish-window.md) |
@@ -206,7 +226,9 @@ git -C ../try apply "$PWD/journal/alternatives/NAME.patch"
 | `votes-own-rules` | `5dc46028` | [votes-loud-voter](votes-loud-voter.md) |
 | `wake-ups-switches` | `5651531b` | [wake-ups](wake-ups.md) |
 | `starved-timer-slack` | `03415b23` | [real-machines](real-machines.md) |
+| `throttled-pings-and-roll-call` | `35a5fa8c` | [restart-of-a-machine](restart-of-a-machine.md) |
 | `starved-one-processor`, `whole-vote-writes` | `34439722` | [storm-cpu](storm-cpu.md) |
+| `five-thousand-voters` | `1ef3742d` | [storm-cpu](storm-cpu.md) |
 | `votes-storm-switches` | `015056af` | [votes-storm](votes-storm.md) |
 | `votes-always-lowest` | `68a46f5` | [votes-give-way](votes-give-way.md) |
 | `tell-a-rising-lag` | `1e9aa1f` | [lag](lag.md) |

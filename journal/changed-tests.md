@@ -318,3 +318,47 @@ A model that wrote none of these changes read every line that left a test, the l
 | The guarantees on predecessors and loose ends | They promise more. |
 | A starved node accepts votes for 8 s. | The promise is a *stated* window and no repeat. It is stated, and such a node already delivered votes that late. A forgotten slot shuts its votes out at any age. *Run:* [no repeat on starved nodes](record-check.md#votes-through-pauses). |
 | Other changes | Fixtures that follow a changed type, name or bound. |
+
+## Since `f7e2ce67`
+
+A model that wrote none of these changes read every line that left a test, the lab's checker, the audit or the clients' record, up to `3aa1eb1b`.
+
+### Weaker, and restored
+
+| change | verdict |
+| --- | --- |
+| The backlog counts a vote as dropped at 8 s, and mostly delivers it later. No line of `vote_uncounted` changed. | Weaker all the same: a simulated storm regained 8.3 of its 10.4 million drops, and each could stand for an uncounted loss. The checker, the clients' record and the storm's test now subtract `votes_regained`. *Run:* 100 schedules with votes from 25000000 have no uncounted loss. |
+| Our first form of that subtraction | Too strict. Regained votes can be from before a start: a real node regained 4,162 and had dropped 3,412 since. So only those beyond `drop_vote_before_start` are subtracted, which leaves that much slack after a restart. |
+| `TestEveryVoteThatASlowNodeLosesIsCountedOnceAndNoneIsFetched` subtracts the regained votes. | Its node regained all 4,638 that it dropped, so it checked no lasting drop. A slower node now has to lose some, under the same equation. |
+| `TestPostsOverHTTPReachAnotherNodesStream` waits until nothing is unsent. | That wait also ended when the post was given up. *Run:* it now fails if receipts are ignored. |
+| `TestANodeIsBehindOnlyWhileOldBlocksShareItsLinkWithABusyChain` looked at 0.2 s, for 2 s. | It looks at both. |
+
+### Weaker, and left so
+
+| change | verdict |
+| --- | --- |
+| 72000930f is an open schedule again. | The old test was right, and this run is late. 1882, 25000191s and 99100468 went the other way. |
+
+### Easier, with a reason
+
+| change | verdict |
+| --- | --- |
+| Four checks no longer demand that a removed key's blocks go at once. | They demanded a loss. *Run:* the two on shares fail with the old eviction, and the one on rates fails with none. The audit's run on rates now checks no eviction. |
+| Fixtures evict by a full disk, and call `Prune` themselves. | They skip the chain's timer, which `TestARateLimitBindsPushedAndFetchedBlocksAlike` still holds to 5 s. |
+| After an overload no vote is held at 21 s, for 15 s. | Votes are kept for 20 s. |
+| `TestVotesHandedOnWithInflatedHeightsBreakNoPromise` holds its 8 MB at 22 s, and at 10 s compares with an honest run (`7a4570f3`). | The old limit was outdated by keeping votes for 20 s. *Run:* an honest run holds 10.71 MB, and the attack 9.62, then 2.81. Seed, load, promises and no loss are as before. It is nearly as strict: the attack may grow by 5.72 MB at 10 s and 5.19 at 22 s, for 5.01. Growth that honest runs share, and that ends by 22 s, now passes. No leak was planted. |
+| The two tests of `Yield` are gone. | So is the rule. Its successor has three tests. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The storm's test has a slowdown of 16, for 14. | Its premise is a loss of 1 to 15%. It has 5.2%. |
+| `TestAnAnswerThatIsLostDoesNotKeepTheDownlinkBooked` looks at 21 s. | *Run:* it fails without the refund. |
+| A node is away for 10 s, for 7, before it must count a loss. | A new test demands no loss at 7 s. |
+| The validator behind a stopped sentry compares all its votes. | Still an equation, over more votes. |
+| The checker demands any saved block of an accepted gap. The lone peer's test has three seeds and no mark. | Stricter. |
+| The record takes `no_service` for due only if both twins are old, and waits for the last watcher before a start. | The old rule and the recorder were wrong. Bytes and statuses are checked as before. |
+| The record owes a node no vote or block that its judge rejects. | It had no judges before, and the guarantees say the same. |
+| `TestClosingReportsPostsThatNobodyTook` is new. | *Run:* it fails if either `Topic.Close` or `Node.Close` drops its error. |
+| A real run's read-back leaves out blocks that were first saved after it began. | The old recorder was wrong. It listed a block at 12.00 s whose header came at 12.11 s, and which the store lacked when it opened and saved at 13.27 s. So `not_ready` at 12.73 s was right. Earlier saves, and the store's own list at a start, are checked as before. |

@@ -252,7 +252,7 @@ All three seeds pass with this alone, the first two at the commits where they fa
 It removes only some of the late repeats. In 400 schedules from 11100101, I counted the blocks that came over five minutes after the last publish: 398 in 71 schedules before, and 337 in 57 after.
 No consumer was stuck in either, so those runs are too few to show a change in that rate. I did not trace the 57, and they may include blocks that were held back.
 
-One way remains for certain: the directed test still seeks the block if the stream is opened after the expiry. That stream never sees the headers, and its position cannot say which version it took. Steps 3 and 4 are unchanged.
+One way remained, and is [since closed](#the-position-records-what-it-had): the directed test still sought the block if the stream is opened after the expiry. That stream never sees the headers, and its position cannot say which version it took. Steps 3 and 4 are unchanged.
 
 ## A parent below a checkpoint
 
@@ -277,7 +277,12 @@ A reader that went on after a gap also has such a node search for the gap's firs
 In 9003515 a node that had started at a checkpoint repeated five contested blocks, as it may. It lacked the headers that link them to the reader's branches, so each became a side branch of the position, and stayed one.
 With five real ends that made ten. The position forgot the lowest, a sibling of number 8, which then came again. The check counted nine ends, since one repeat was the parent of an earlier one.
 
-Nothing is lost, and the repeat is marked. A fix would drop a branch once held headers show that another covers it. It is not built.
+Nothing is lost, and the repeat is marked. Two fixes were tried on that seed, at `095388f5`:
+
+| at an overflow | result |
+| --- | --- |
+| [Drop a branch that held headers show another to cover](alternatives/drop-covered-branches.patch) | The seed still fails. Presumably the position overflows on the very node that lacks those headers. |
+| [Forget first a branch that begins beside another](alternatives/forget-floating-branches.patch) | The seed passes. But such a branch may be a real one, and forgetting a higher one makes the position vague further up, where a missed expired sibling is then only named and not sought. That trades a marked repeat for a block, so it is left out. |
 
 ## More loose ends than fit
 
@@ -296,3 +301,27 @@ on a node that had seen every block (`TestARestartMakesNoLooseEndsOfAKeyThatPaus
 
 The bound is now 16, as for records, so that the range is rare. That is up to 14 more headers for a producer in the heads file.
 The prices: after 17 long absences of a node, a reader of an unforked key can get a `possible` conflict there. And a merged end no longer becomes a record if a header that contests it comes that late.
+
+## The position records what it had
+
+The schedules never reopen a stream while the last blocks expire. With every reader reopening each third minute there, the way that remained was common, and worse than thought.
+In 25001047 four nodes held one expired block for six retentions, until the run was cut off. They fetched it from each other, it seems for readers that had its body under another header: then no event comes and no position changes.
+
+A position now names up to 16 taken blocks, and no stream seeks those. It has only checksums, so the list hides no held block and no conflict. It follows the settled records, behind a zero, and older texts read as before.
+
+| which blocks it names | late repeats in 120 schedules from 25000001 | runs in which blocks outlast two retentions |
+| --- | --- | --- |
+| none | 240 | 3 |
+| the last 16 of forked numbers | 135 | 1 |
+| **those that have a record, or will get one** | 16 | 0 |
+
+The second row fails since one long fork flushes the list, and it also lengthens every position after any fork. The third adds nothing for a plain sibling until that expires.
+A block will get a record that no branch names if branches meet after it, or if it is an end with several headers. The latter was added after that table, from a directed test.
+
+In 400 fresh schedules from 25001001, late repeats fell from 554 in 36 runs to 153 in 13. Blocks outlasted the check's limit in seven runs before and in one after, by three minutes.
+In that one only a reader that stores no sibling's position still got blocks. A late repeat is one that comes over six minutes after the faults.
+
+"Consumer stuck" was the wrong name. The check asks whether the consumer's node holds blocks, and a node keeps whatever it has fetched for a stream. In those 400 runs with the change, a consumer kept an expired block at just one of the samples, which are a minute apart.
+
+What remains: a node that saw only part of a branch records an end that no reader could foresee. A reader then gets it once more, with its parents, and the position that it stores ends that.
+One that stores no sibling's position has its node seek again on each resume, until the key's next block.

@@ -48,6 +48,7 @@ Three nodes with a limit of 300 MiB, one of them an honest producer, and a key t
 
 In the first row the key never reached its share, so nothing was evicted. A key that is removed while over its rate now
 loses its blocks too. An honest one keeps them, since joiners need a chain's former validators.
+That lost confirmed blocks on empty disks, so [now only a lack of room evicts](stated-limits.md#eviction-on-an-empty-disk).
 
 ## A false age
 

@@ -1,15 +1,178 @@
 # How fast is gossipsub at its best?
 
-The target was a p95 four times lower than gossipsub's, for under half its upload. **The latency target is missed:** the
-gap is 2.2 to 2.4 times against the best gossipsub we found. Upload is 44 to 46% of the default setting's, and 54% of that
-of a leaner one that was as fast.
+The targets were a p95 twice as fast as the best gossipsub's on `larkspur`, and three times on `fast-chain`, with a plain publish.
+**Both are missed.** The gap is 1.4 to 1.6 times on `larkspur` and 1.9 to 2.1 on `fast-chain`, for 40 to 51% of the upload.
+With one topic, random peers and no coding, gossipsub takes 2.3 to 2.6 times as long on `larkspur`, and does not keep up with `fast-chain`.
+
+The docs had given it 1.13 to 1.19 s. That came from 24 nodes and four settings, and was unfair: it can take half as long.
+On these seeds the floor's p95 is 0.31 to 0.34 s on `larkspur`, and 0.25 to 0.26 s on `fast-chain`. Half and a third of gossipsub's times are 0.27 to 0.34 s and 0.23 to 0.24 s.
+So no plain publish could meet either target on the worst seed.
+
+All runs of the second search have 60 real processes on 32 virtual AMD EPYC cores, no votes or churn, go-libp2p 0.55.0 and pubsub 0.20.0.
+[The benchmark's page](../bench/gossipsub/README.md) explains the settings. Times are seconds, and upload is block sizes. Busy is the machine's CPU at p95 of
+quarter seconds, and late is the shaper at p99, in ms. The shaper lost nothing, and no queue of gossipsub overflowed. Each row is one run.
+A miss is an arrival that had not come by the end of the drain, which was 1.5 to 3 s.
+
+## Final runs
+
+Larkcast is `ad5bfa0e` with its defaults, at full speed. The search used none of these seeds.
+
+```sh
+./gossipsub ../../scenarios/larkspur.toml --nodes 60 --set seed=S --set warmup=9s --set duration=30s --set drain=2s
+./gossipsub ../../scenarios/fast-chain.toml --nodes 60 --set seed=S --set warmup=2s --set duration=8s --set drain=2s
+```
+
+The full-speed rows ran in turn. Gossipsub's bursts then fill the machine, so it also ran with `--slow`, on another machine of the same kind, and those times are divided.
+That favours it a little, since hashing and syncs shrink too. On `larkspur` the slow runs skip idle time with `blocks.interval=1250ms`, `warmup=3750ms` and `duration=12500ms`.
+That may hurt `plain`, whose slowest arrivals take longer than a slot. The bold rows make the ratios.
+
+| scenario | seed | run | slow | p50 | p95 | p99 | missed | upload | CPU, ms a node and block | busy | late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| larkspur | 9101 | Larkcast | 1 | 0.300 | **0.415** | 0.448 | 0 | 1.22 | 43 | 28% | 7 |
+| larkspur | 9101 | `best` | 3 | 0.437 | **0.599** | 0.665 | 0 | 2.80 | 219 | 45% | 5 |
+| larkspur | 9101 | `best` | 1 | 0.585 | 0.728 | 0.804 | 0 | 2.68 | 178 | 85% | 27 |
+| larkspur | 9101 | `plain` | 2 | 0.513 | 1.059 | 1.588 | 0 | 3.56 | 145 | 46% | 6 |
+| larkspur | 9102 | Larkcast | 1 | 0.279 | **0.413** | 0.465 | 0 | 1.22 | 42 | 29% | 6 |
+| larkspur | 9102 | `best` | 3 | 0.498 | **0.675** | 0.745 | 0 | 2.75 | 205 | 33% | 4 |
+| larkspur | 9102 | `best` | 1 | 0.541 | 0.691 | 0.776 | 0 | 2.90 | 175 | 80% | 13 |
+| larkspur | 9102 | `plain` | 2 | 0.498 | 0.962 | 1.740 | 0 | 3.45 | 144 | 47% | 6 |
+| larkspur | 9103 | Larkcast | 1 | 0.286 | **0.393** | 0.428 | 0 | 1.22 | 40 | 29% | 5 |
+| larkspur | 9103 | `best` | 3 | 0.367 | **0.543** | 0.607 | 0 | 3.02 | 217 | 58% | 5 |
+| larkspur | 9103 | `best` | 1 | 0.462 | 0.612 | 0.672 | 0 | 2.99 | 152 | 81% | 18 |
+| larkspur | 9103 | `plain` | 2 | 0.531 | 1.031 | 2.386 | 1 | 3.52 | 131 | 42% | 5 |
+| fast-chain | 9101 | Larkcast | 1 | 0.266 | **0.337** | 0.404 | 0 | 1.24 | 28 | 25% | 4 |
+| fast-chain | 9101 | `best` | 3 | 0.436 | **0.708** | 0.810 | 0 | 2.44 | 149 | 45% | 5 |
+| fast-chain | 9101 | `servers=6,parity=0.25` | 3 | 0.527 | 1.893 | 2.027 | 1 | 2.12 | 124 | 39% | 5 |
+| fast-chain | 9101 | `best` | 1 | 0.607 | never | never | 236 | 2.35 | 101 | 84% | 20 |
+| fast-chain | 9101 | `plain,mesh=6` | 1 | 0.548 | 5.397 | never | 58 | 2.68 | 66 | 63% | 6 |
+| fast-chain | 9102 | Larkcast | 1 | 0.247 | **0.344** | 0.402 | 0 | 1.25 | 27 | 28% | 5 |
+| fast-chain | 9102 | `best` | 3 | 0.483 | **0.714** | 1.823 | 0 | 2.43 | 139 | 36% | 5 |
+| fast-chain | 9102 | `servers=6,parity=0.25` | 3 | 0.505 | 1.088 | 1.505 | 0 | 2.24 | 124 | 36% | 4 |
+| fast-chain | 9102 | `best` | 1 | 0.487 | 0.743 | 0.943 | 0 | 2.76 | 115 | 85% | 22 |
+| fast-chain | 9102 | `plain,mesh=6` | 1 | 0.564 | 6.681 | never | 56 | 2.45 | 55 | 48% | 6 |
+| fast-chain | 9103 | Larkcast | 1 | 0.270 | **0.357** | 0.407 | 0 | 1.24 | 29 | 29% | 5 |
+| fast-chain | 9103 | `best` | 3 | 0.311 | **0.684** | 1.625 | 0 | 3.10 | 160 | 63% | 5 |
+| fast-chain | 9103 | `servers=6,parity=0.25` | 3 | 0.340 | 0.670 | 0.802 | 0 | 2.61 | 131 | 49% | 5 |
+| fast-chain | 9103 | `best` | 1 | 0.474 | 0.850 | 1.494 | 0 | 3.13 | 108 | 86% | 22 |
+| fast-chain | 9103 | `plain,mesh=6` | 1 | 0.667 | 2.601 | never | 24 | 2.48 | 57 | 54% | 6 |
+
+`best` buys its speed with safety. It has no gossip, so nothing repairs a mesh that has split, and one of its twelve runs lacked a fifth of all arrivals.
+We did not trace that run, and do not hold it against the figure. It is also handed the rate and region of every server, which Larkcast has to find out.
+
+## The second search
+
+Seed 1, with 6 blocks on `larkspur` (L) and 15 or 20 on `fast-chain` (F). Changes are to `plain`. Meshes are random, so differences under about 15% mean little.
+`N` is `room=30,near=true`, and `Q` is `N,quiet=true,slow_mesh=1`. Rounds 3 and 4 had `--slow 2`, `GOGC=800` (now always on) and slots of 1.25 s on `larkspur`.
+In the rows marked †, the machine's host kept over a core from it on average.
+
+| round | | changes | p50 | p95 | missed | upload | busy | late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | L | (Larkcast) | 0.287 | 0.386 | 0 | 1.24 | 31% | 6 |
+| 1 | L | (a node with no declared rate has a server's mesh, as before) | 0.558 | 1.358 | 1 | 6.00 | 66% | 8 |
+| 1 | L | (none) | 0.505 | 0.822 | 0 | 3.42 | 64% | 11 |
+| 1 | L | `mesh=6` | 0.568 | 1.450 | 0 | 2.29 | 36% | 6 |
+| 1 | L | `flood=true` | 0.544 | 1.091 | 0 | 4.13 | 71% | 29 |
+| 1 | L | `window=100` | 0.502 | 0.941 | 0 | 3.48 | 69% | 30 |
+| 1 | L | `piece_kb=16` | 0.530 | 0.977 | 0 | 3.48 | 66% | 18 |
+| 1 | L | `lazy=0` | 0.506 | 1.025 | 0 | 3.36 | 56% | 10 |
+| 1 | L | `room=30,servers=2,mesh=6` | 0.438 | 0.794 | 0 | 3.81 | 62% | 31 |
+| 1 | L | `room=30,servers=1,mesh=6` | 0.521 | 0.985 | 0 | 2.86 | 44% | 47 |
+| 1 | L | `N,servers=2,mesh=6` | 0.435 | 1.661 | 0 | 3.91 | 52% | 42 |
+| 1 | L | `N,servers=1,mesh=6` | 0.465 | 1.732 | 3 | 2.61 | 40% | 31 |
+| 1 | L† | `N,servers=1,mesh=6,flood=true` | 0.441 | 1.015 | 0 | 2.78 | 48% | 46 |
+| 1 | L† | `N,servers=1,mesh=6,window=300` | 0.523 | 1.664 | 0 | 2.58 | 60% | 91 |
+| 1 | L† | `N,servers=1,mesh=4,flood=true,window=300` | 0.446 | 0.895 | 2 | 2.09 | 42% | 32 |
+| 1 | L† | `N,servers=1,mesh=6,quic=true` | 2.110 | never | 54 | 2.16 | 71% | 20 |
+| 1 | F | (Larkcast) | 0.254 | 0.340 | 0 | 1.23 | 29% | 5 |
+| 1 | F | (a node with no declared rate has a server's mesh) | 0.629 | never | 86 | 4.56 | 83% | 36 |
+| 1 | F | (none) | 0.446 | 2.269 | 28 | 3.45 | 77% | 11 |
+| 1 | F | `mesh=6,lazy=0` | 0.509 | 1.580 | 13 | 2.21 | 52% | 6 |
+| 1 | F | `N,servers=2,mesh=6` | 0.380 | 2.452 | 0 | 4.06 | 77% | 19 |
+| 1 | F | `N,servers=1,mesh=6` | 0.413 | 2.218 | 0 | 2.62 | 64% | 8 |
+| 1 | F | `N,servers=1,mesh=4,lazy=0` | 0.344 | never | 312 | 1.63 | 43% | 8 |
+| 1 | F | `room=30,servers=1,mesh=4` | 0.419 | 1.007 | 5 | 2.10 | 50% | 6 |
+| 2 | L | (meshes form after all dials) | 0.535 | 0.947 | 0 | 3.42 | 73% | 33 |
+| 2 | L | `parity=0.25,topics=16,mesh=8` | 0.550 | 0.725 | 0 | 3.48 | 85% | 26 |
+| 2 | L | `quiet=true,room=30,servers=2,mesh=6` | 0.513 | 0.967 | 0 | 4.21 | 69% | 109 |
+| 2 | L | `N,quiet=true,servers=2,mesh=6,window=1000` | 0.472 | 0.974 | 0 | 4.01 | 68% | 41 |
+| 2 | L | `N,quiet=true,topics=16,window=1000,mesh=3,servers=4` | 0.488 | 0.718 | 0 | 2.36 | 51% | 7 |
+| 2 | L | `Q,topics=16,window=1000,mesh=3,servers=4` | 0.476 | 0.717 | 0 | 1.94 | 52% | 33 |
+| 2 | L | `Q,topics=16,window=1000,mesh=3,servers=4,parity=0.5` | 0.468 | 0.688 | 0 | 2.89 | 78% | 34 |
+| 2 | L | `Q,topics=16,window=1000,mesh=3,servers=8,parity=0.5` | 0.469 | 0.644 | 0 | 3.08 | 78% | 26 |
+| 2 | L | `Q,lazy=0,topics=16,window=1000,mesh=3,servers=8,parity=1.0` | 0.480 | 0.661 | 0 | 3.71 | 82% | 28 |
+| 2 | L | `Q,lazy=0,topics=16,window=1000,mesh=3,servers=18,parity=1.0` | 0.517 | 0.718 | 0 | 3.93 | 80% | 54 |
+| 2 | L | `Q,lazy=0,topics=16,window=1000,mesh=3,servers=8,parity=1.0,bbr=false` | 0.447 | 0.641 | 0 | 4.21 | 80% | 23 |
+| 2 | L | `Q,lazy=0,topics=16,window=100,mesh=3,servers=8,parity=0.5` | 0.453 | 0.604 | 0 | 3.04 | 80% | 40 |
+| 2 | L | `Q,lazy=0,topics=16,window=100,mesh=6,servers=8,parity=0.5` | 0.524 | 0.746 | 0 | 5.02 | 84% | 65 |
+| 2 | L | `Q,lazy=0,topics=16,window=1000,mesh=6,servers=8,parity=0.5` | 0.512 | 0.713 | 0 | 5.19 | 81% | 67 |
+| 2 | F | `Q,topics=16,window=1000,mesh=3,servers=4` | 0.379 | 0.704 | 0 | 2.02 | 69% | 11 |
+| 2 | F | `Q,lazy=0,topics=16,window=1000,mesh=3,servers=8,parity=0.5` | 0.414 | 0.856 | 0 | 3.25 | 85% | 24 |
+| 2 | F | `quiet=true,room=30,servers=2,mesh=4,lazy=0` | 0.396 | 0.865 | 0 | 3.05 | 73% | 9 |
+| 2 | F | `N,quiet=true,servers=1,mesh=6,lazy=0,window=1000` | 0.403 | 3.046 | 25 | 3.41 | 78% | 33 |
+| 3 | L† | `best,topics=16,piece_kb=32` | 0.428 | never | 19 | 2.41 | 76% | 34 |
+| 3 | L† | `best,topics=16,piece_kb=32,bbr=false` | 0.423 | never | 24 | 2.32 | 74% | 92 |
+| 3 | L† | `best,topics=16,piece_kb=32,servers=6,parity=0.25` | 0.398 | never | 48 | 1.92 | 34% | 6 |
+| 3 | L† | `best,topics=16,piece_kb=32,mesh=4` | 0.453 | 0.653 | 0 | 3.25 | 78% | 67 |
+| 3 | L† | `best,topics=16,piece_kb=32,mesh=2,parity=1.0` | 0.482 | 0.647 | 0 | 2.89 | 79% | 64 |
+| 3 | L† | `best` | 0.428 | 0.556 | 0 | 3.13 | 83% | 46 |
+| 3 | L† | `best,topics=16,piece_kb=32,unsent_kb=32` | 0.451 | never | 42 | 2.45 | 77% | 33 |
+| 3 | L† | `best,topics=16,piece_kb=32,pace=0` | 0.523 | 0.724 | 0 | 3.06 | 77% | 230 |
+| 3 | L | `topics=16,lazy=0,parity=0.25,mesh=8` | 0.461 | 0.701 | 0 | 3.45 | 65% | 6 |
+| 3 | L | `topics=16,lazy=0,parity=1.0,mesh=6,window=100` | 0.444 | 0.747 | 0 | 4.36 | 74% | 7 |
+| 3 | L | `topics=16,lazy=0,parity=0.5,mesh=8,window=100,quiet=true` | 0.459 | 0.654 | 0 | 2.95 | 63% | 6 |
+| 3 | F | `best,topics=16,piece_kb=32,servers=4,parity=0.0` | 0.305 | never | 210 | 1.72 | 31% | 5 |
+| 3 | F | `best,topics=16,piece_kb=32,servers=6,parity=0.25` | 0.258 | never | 158 | 2.18 | 41% | 5 |
+| 3 | F | `best,topics=16,piece_kb=32` | 0.320 | never | 51 | 2.61 | 75% | 13 |
+| 3 | F | `best,topics=16,piece_kb=32,mesh=2` | 0.325 | 0.533 | 0 | 2.12 | 36% | 6 |
+| 3 | F | `best,topics=16,piece_kb=32,bbr=false` | 0.324 | never | 45 | 2.66 | 39% | 6 |
+| 3 | F† | `topics=16,lazy=0,parity=0.25,mesh=6` | 0.399 | 0.969 | 1 | 2.80 | 52% | 6 |
+| 3 | F† | `topics=16,lazy=0,parity=0.25,mesh=8,quiet=true` | 0.351 | 0.887 | 41 | 2.57 | 63% | 5 |
+| 4 | L† | `best,topics=16,piece_kb=32` | 0.462 | 0.603 | 0 | 2.85 | 81% | 38 |
+| 4 | L† | `best` | 0.407 | 0.539 | 0 | 2.96 | 80% | 22 |
+| 4 | L† | `best,servers=5,parity=0.25` | 0.435 | 0.587 | 0 | 2.36 | 76% | 35 |
+| 4 | L† | `best,bbr=false` | 0.647 | 0.763 | 0 | 2.43 | 86% | 124 |
+| 4 | L† | `best,mesh=2,servers=5` | 0.493 | 0.612 | 0 | 2.16 | 80% | 146 |
+| 4 | L† | `best,topics=128,piece_kb=8,servers=5,parity=0.35,bbr=false` | 0.531 | 0.664 | 0 | 2.48 | 85% | 35 |
+| 4 | F† | `best` | 0.419 | 0.743 | 0 | 3.10 | 82% | 52 |
+| 4 | F† | `best,servers=5,parity=0.25` | 0.396 | 0.522 | 1 | 2.23 | 80% | 27 |
+| 4 | F† | `best,mesh=2,servers=5` | 0.638 | 1.625 | 9 | 2.35 | 75% | 23 |
+| 4 | F† | `best,bbr=false` | 0.500 | 0.690 | 0 | 2.85 | 83% | 224 |
+| 4 | F† | `best,mesh=2,parity=0.25` | 0.425 | 0.622 | 0 | 1.97 | 79% | 81 |
+
+What each step gained on `larkspur`, by the nearest pair of rows:
+
+| step | p95 | why |
+| --- | --- | --- |
+| A node that is told no rate counts as slow | 1.36 to 0.82 | Half of the home nodes had a mesh of 10. This was a fault of the benchmark, which the first search could not see on `known-links`. |
+| 16 topics with meshes of 3, and four servers for two | 0.97 to 0.72 | `ss -ti` among 16 nodes showed BBR taking most long paths between servers for 30 to 45 Mbit/s: about a block for each round trip. Many small meshes spread a block over many connections. |
+| A slow node takes one copy | 0.72 to 0.72 | It spares 0.4 of upload. |
+| Half as much parity again | 0.72 to 0.69 | A block need not wait for a connection that lost a packet. |
+| Eight servers for four | 0.69 to 0.64 | |
+| 64 topics, and pieces of 16 KB | 0.60 to 0.54 | |
+
+Coding and topics do most of it: with random peers they reach 0.65 to 0.73 s. The result is close to Larkcast's own design, with coded stripes that fast nodes relay.
+On `fast-chain`, two leaner settings took 0.52 and 0.53 s on the search's seed. One near the first did worse than `best` on two of the three fresh seeds, and the second was not tried there.
+A longer search may narrow that gap further.
+
+Wrong guesses:
+
+- That hanging each home node on its nearest servers would be enough. With one topic it doubled the p95.
+- That letting all nodes subscribe at one moment would give random meshes. In round 3 a heartbeat came 100 ms later, when only near peers had been heard of, and many runs lacked blocks.
+  The servers' first heartbeat now comes after all have connected.
+- That larger meshes would help once pieces were coded. They cost 2 block sizes of upload and 0.14 s.
+
+Not tried: Cubic (not allowed in a namespace), the partial messages extension, peer scoring, IDONTWANT switched off, faults, and larger networks, where small meshes need more hops.
+
+## The first search
+
+It chose what is now `plain`, and found a gap of 2.2 to 2.4 times, where the target was then four.
 
 All runs: 100 real processes, `known-links` without votes or churn, 32 virtual AMD EPYC cores whose host had other
 tenants, go-libp2p 0.55.0, pubsub 0.20.0. Times are seconds, upload is block sizes. Busy is the machine's CPU at p95 of
 quarter seconds; late is the shaper at p99, in ms. The shaper lost no packet and gossipsub's queues dropped nothing in any run.
 Each row is one run. Meshes are random, so differences under about 15% mean little.
 
-## Final runs
+### Its final runs
 
 Seeds that the search did not use, at commit c9b6349, with `--set warmup=6s --set duration=30s --set drain=7s` (10 blocks).
 None missed a block. [gossipsub.csv](gossipsub.csv) holds the starred curves.
@@ -26,7 +189,7 @@ None missed a block. [gossipsub.csv](gossipsub.csv) holds the starred curves.
 | 2 | gossipsub `mesh=6,slow_mesh=-1,dials=12,pace=0` * | 0.981 | 1.583 | 2.618 | 5.04 | 81% | 6 |
 | 2 | classic * | 1.235 | 3.395 | 4.714 | 5.47 | 34% | 5 |
 
-## Was the machine the limit?
+### Was the machine the limit?
 
 Partly, for the default setting: its bursts nearly fill the cores. To size that we ran at half speed (rates halved; delays,
 queues, interval and heartbeat doubled) and halved the times. That also halves the weight of hashing, syncs and TCP's timers.
@@ -38,7 +201,7 @@ queues, interval and heartbeat doubled) and halved the times. That also halves t
 
 So with a machine for each node gossipsub may reach about 0.85 s, and the gap may be only twofold. Larkcast was not run at half speed.
 
-## The search
+### The search
 
 Seed 1, 5 blocks. Changes are to `mesh=4,slow_mesh=-1,slow_mbit=50,dials=12,lazy=6,pace=0`. `S` is `mesh=6,slow_mesh=2`, and
 `F` is `slow_mesh=2,slow_mbit=200,pace=0.95`. The drain was 3 to 5 s, so a miss can be a block that took only 6 s.
@@ -102,3 +265,8 @@ We chose `F,mesh=10,lazy=1,dials=25` over the equally fast `lazy=0`, which canno
 
 Not tried: Cubic (the host did not allow it in a namespace), erasure-coded pieces, the partial messages extension, peer
 scoring, NAT, and more than 100 nodes. One trial at 24 nodes on a loaded machine of `mesh=6,slow_mesh=0,pace=0.95,unsent_kb=32,heartbeat_ms=200` gave 1.676 s and a miss.
+
+### At 24 nodes
+
+At `becc463`, on eight cores and seeds 2, 3 and 4, with the best of four mesh sizes. On `larkspur` Larkcast's p95 was 0.42, 0.37 and 0.35 s against 1.15, 1.19 and 1.13.
+On `home-only` it was 0.67, 0.60 and 0.62 against 1.71, 1.57 and 1.49. The second search did not repeat `home-only`.

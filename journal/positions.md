@@ -137,3 +137,8 @@ The reader stood at 30, with anchors at 16 and from 22 on. Block 17 contradicted
 
 The price, by argument: a true sibling above every contradiction, whose parent is lost, comes after that wait and not at once.
 `TestAnotherBranchCastsNoDoubtOnALaterBlockThatDoesNotDescendFromIt` failed before.
+
+The doubt had no lower end either, but for a held anchor. The audit's act `n5c3b3` showed that on real processes, in two of four runs of seed 2801. A reader at 122 had once taken a block 86 that was then lost.
+Its node lost its store, and caught up from both ends. It repeated blocks 1 to 48, as it would have a whole hour's. Now the doubt ends at the first anchor below the contradictions, held or not.
+What lies below is held back until the hole fills, like any block below a hole. The price is the same wait, for a fork that goes deeper than a hole which never fills.
+`TestANodeThatCatchesUpFromBothEndsRepeatsNothingFarBelowALostBlock` had 100 repeats before.

@@ -38,7 +38,7 @@ should stop rerouting and recovering votes, and shed them, before it delays a bl
 ## After the cure
 
 Release and [cure](starved.md) ran in turn on 28 machines, and then the cure alone on more. The figures are in
-[performance.md](../docs/performance.md#on-two-core-machines).
+[the last table](#on-two-core-machines).
 
 - **Density alone does not reproduce it.** At 18 nodes a machine the release was clean on 28 machines, at 52% of the CPU, where 566
   had been at 90%. At 30 a machine it collapsed there too. A node costs more in the large network: 142 ms a block against 115, with
@@ -139,3 +139,85 @@ All three kept promises 1 to 4 and broke promise 5. Only the release left lost v
   No real run shows that the storm's cures shorten the p95. Any run on rented machines needs the release beside it, on the same ones.
 - **Where the processors nearly suffice, today's code is slower:** by a quarter at p95, with 14 to 17% more CPU. It loses fewer votes and uploads less.
 - **The timer slack** spares an eighth of the switches, and no CPU that one run can show. It needed a signal handler in builds with cgo, so it went again: `alternatives/starved-timer-slack.patch`.
+
+## Before the proof
+
+**The questions, written before the runs.** Three parts of the proof have never run on separate machines, and one machine cannot run them.
+What does the machines' own network carry, by packet size? Do nodes and the lab come back whole when a machine really loses power, while others are cut off?
+And do rebuilt blocks gain anything at ten nodes a core, where rebuilding competes with the tunnels for processors? One run each on 25 machines, the fewest that have shown the faults of that density.
+The storm was slower than the release's on shared machines. Is plain `larkspur` too? Both run once on these same machines.
+
+**The next question, written before the runs.** The power loss broke promises 2 and 5, through [the handshakes of 80 restarts on eight cores](restart-of-a-machine.md). The simulator shows a twentieth of that.
+Which of two cures ends it? One run each, on 25 machines.
+
+**The third question, written before the runs.** Plain `larkspur` was slower than the release's. Is that the machines' noise, the allowance for queues, or the cuts of single flows?
+Each is switched off in turn, on 25 machines. The power loss is repeated there with all its cures.
+
+**The fourth question, written before the runs.** Does a larger surplus under short queues win back the release's tail? And what do the restarted nodes spend their processors on? The simulator charges nothing for their bookkeeping, so this takes a profile.
+
+**The answers,** for 101 core-hours in four sittings of 25 machines and 2,000 nodes.
+
+- **The network.** With nothing else to do, the median machine took in 3,100 Mbit/s of 10 KB packets, and the worst 1,300. Of 1,300-byte packets they took 756 and 391 Mbit/s.
+- **`mempool`** took 0.65 s at p95, with an upload of 0.55.
+- **The power loss** has [its own account](restart-of-a-machine.md).
+- **Plain `larkspur`.** The tail follows what the hosts steal, which changes from run to run. So the last column is the p95 on machines that lost under 2%, roughly.
+
+| sitting | build | p95, s | upload | live pulls | p95 without steal |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `f7e2ce67` | 0.98 | 1.45 | 12,270 | 0.59 |
+| 1 | `92772d5` | 0.71 | 1.85 | 3,249 | 0.54 |
+| 3 | `aa377f1e`, twice | 0.91, 1.00 | 1.33, 1.35 | 2,072, 3,293 | 0.79, 0.75 |
+| 3 | with no allowance for queues | 0.87 | 1.36 | 2,144 | 0.76 |
+| 3 | with no cuts of flows | 0.95 | 1.34 | 3,524 | 0.76 |
+| 3 | `92772d5` | 0.88 | 1.56 | 1,227 | 0.66 |
+| 4 | main, after `0bbf99ad` | 1.08 | 1.44 | 11,650 | 0.58 |
+| 4 | with the release's top-ups and advice under short queues | 0.84 | 1.52 | 4,087 | 0.56 |
+| 4 | and at least 145% | 0.76 | 1.67 | 3,226 | 0.56 |
+
+Neither suspect was the cause. The lean push was: congestion had stopped the advice from rising, so a node had no slack for a slow relay. We took the middle row of the fourth sitting.
+
+## The figures of earlier releases
+
+Release `92772d5`, one run each, on virtual machines of eight cores with AVX-512 and large packets between them ([many machines](../docs/contributing/lab.md#many-machines)):
+`larklab run scenarios/NAME.toml --nodes N --seed S --hosts … --host-mtu 60000 --set warmup=9s --set duration=30s --join 20s --settle 15s`.
+10,000 nodes had `--join 40s --settle 25s`.
+
+| scenario | nodes, machines | seed | p95, s | p99 | upload | vote p95, s | CPU busy, mean and p95 | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| larkspur | 10,000 on 125 | 6101 | **1.12** | 1.26 | 2.82 | 1.44 | 53%, 80% | kept |
+| larkspur | 2,000 on 25 | 6101 | **0.93** | 1.69 | 1.61 | 1.04 | 41%, 79% | kept |
+| vote-storm | 2,000 on 25 | 6103 | **4.66** | 5.26 | 1.44 | only 86% arrived | 76%, 96% | **2 and 5 broken** |
+| fast-chain | 500 on 25 | 6104 | **0.42** | 0.49 | 1.44 | 0.48 | 39%, 68% | kept |
+| fast-chain-faults | 500 on 25 | 6105 | **0.49** | 0.64 | 1.63 | 1.38 | 40%, 74% | **2 and 5 broken** |
+
+Of the 10,000 nodes, 43 had a block later than 1.5 s, and their upload is twice the simulator's. In `fast-chain-faults`, 30 arrivals were late,
+4% of the casts were refused, and two nodes missed over 1% of the votes. Its p99 on DSL is 1.55 s, so the target of 1 s for each class of link is **missed**.
+
+Later commits had one run each with the same commands. Such machines vary so much that only the last two rows, which shared theirs, can be compared by time.
+
+| scenario | commit | nodes, machines | seed | p95, s | p99 | upload | votes that arrived | broken promises |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| larkspur, with all nodes started at once | `3d95c15d` | 10,000 on 125 | 7301 | **1.12** | 1.91 | 1.43 | 99.999% | 2 and 5, on one slow machine |
+| fast-chain-faults | `3d95c15d` | 500 on 25 | 7302 | **0.49** | 0.61 | 1.60 | all | 2 |
+| vote-storm | `49e515d2` without `a4d74cc4` | 2,000 on 25 | 7304 | **1.19** | 2.41 | 1.37 | 99.3% | 5 |
+| vote-storm | `92772d5` | 2,000 on 25 | 7304 | **0.94** | 2.21 | 1.53 | 99.0% | 5 |
+
+### On two-core machines
+
+`larklab run scenarios/NAME.toml --nodes N --hosts … --host-mtu 60000 --keep-warm 10s --join 30s` ([many machines](../docs/contributing/lab.md#many-machines)), in turn with `920cbc4`.
+The 100 machines are virtual, with two AMD EPYC cores whose speeds vary by up to a factor of two, and their traffic crosses tunnels that use those cores.
+They have AVX-512 IFMA. `larkspur` ran for 30 s. Each figure is one seed.
+
+| scenario | nodes | p95, s | `920cbc4` | target |
+| --- | --- | --- | --- | --- |
+| larkspur | 1,000 | 0.50, 0.54, 0.52 | 0.73, 0.73, 0.70 | 0.52: **missed** |
+| the same with 1,500-byte packets between machines | 1,000 | 0.64 | | |
+| larkspur | 2,000 | 0.99, 0.95, 0.96 | never, 6.63, 8.24 | 1.0 |
+| the same, with the machines started about 30 s late, so that the joins bunched | 2,000 | 3.98; promises 2, 4 and 5 broken | | |
+| vote-storm | 1,000 | 0.83, 0.83, 0.72 | 6.96, 6.44, 5.60 | 0.80: **missed** |
+| its worst block | | 0.95, 0.90, 0.76 | 7.37, 7.32, 6.19 | 1.1 |
+| its votes delivered | | 100, 100, 100% | 71, 81, 77% | |
+| vote-storm with the library's verifier | 1,000 | 1.31, 1.98, 1.12; 94, 97, 95% of votes, which breaks promise 5 | | 1.5: **missed** |
+
+The machines are 30 to 35% busy with 2,000 nodes, and about half busy in the storm. With the library's verifier the storm fills them, and over 99.9% of the lost votes are counted.
+5,000 nodes on 500 machines took 0.68 s at `becc463`. 10,000 took 12.6 s there at `920cbc4`.

@@ -98,6 +98,16 @@ That was not all of it. Of seeds 3010 to 3015 (upgraded) and 3020 to 3034, with 
 It had fetched each gap in the push within about a second, but not the last one before the load ended. Our guess is that in a lull each poll draws a Reset and a handshake, and the next goes to another peer.
 [Polling that peer again](alternatives/poll-again-after-a-reset.patch) is built and left out. In 63 lulls on real nodes nothing was lost with it or without it, so it is unproven.
 
+The cause is that a peer has one session for a key. These would end the contest, and none was built:
+
+| option | why not |
+| --- | --- |
+| The first or the last run keeps all sessions | The other then gets nothing at all, and its readers and pending blocks stop. Today both get every block. |
+| Each peer stays with one twin, by a hash | Each has about half of the peers, so one lacks its quorum. With one sentry or peer, one is shut out. |
+| A session for each run | It would work, so this is not beyond a fix. But the table, referrals, introductions, dial-backs and reports of silence all name a node by 64 bits of its key, on the wire too. Receipts, quorums and bans would have to count the two as one, and peers of earlier releases would still keep only one. |
+
+So the mistake is named instead. Among three and among nine real nodes, in two runs each, both twins had the note `duplicate_key` within 1.2 s of the second's start. It is logged within about 20 s, and the shipped alerts include it.
+
 ### Confirmation below a checkpoint
 
 With three confirmations, 30 pending blocks lay on one node. Four emptied replicas and a standby began at a checkpoint above them. At the standby's first confirmation all nodes were cut off and asked for each block.
@@ -141,3 +151,62 @@ At `6a5df6e3`, seeds 3100 to 3107 ran with new nodes alone, and 3108 to 3115 upg
 | Forked numbers; lost disks | 556; 183 |
 | Deliveries held to 10 s | 92,890 |
 | Deliveries of votes that were owed; those lost | 890,298; 0 |
+
+## With judges, topics and streams
+
+Another model that did not write the product added `-apps`, from the manual alone. Its rules catch 36 more doctored records. Real nodes that were started without their judges gave 35,251 of `unjudged` and 19,222 of `message_unjudged`.
+There were 103 runs from `f7e2ce67` to `39c6d390`, 18 of them without `-apps`, on four cores of a busy machine. Twelve were flagged. One more run, of a build with `-race`, found no race.
+
+| seeds | what happened | outcome |
+| --- | --- | --- |
+| 3301, 3303, 3324, 3326 | After a pause or a short partition only the server had ended the session. The caller kept using the dead connection, so its requests timed out for 30 s. | Fixed by `4ba52c4e`. After a pause of 10 s the next request takes 0.3 s. |
+| 3326, run again for that fix | One node moved no stream data for 20 s, until its last cast. | See below. Fixed by `8a353d02`. |
+| 3309 | A twin was `alone` for a moment, and found no provider. | Open. The rule stays as it is. |
+| 3300 | Twins' requests failed. In 3301 they also lost two messages. | The manual allows both, so the new rules only count them: in later runs 1,043 requests and 66 deliveries. |
+| 3310, 3311, 3312, 3316 | The checker took an upgraded twin's right answer for the old twin's. | Corrected. The four records pass. |
+| 3323 | Two overlapping statuses were recorded in the wrong order, and looked like `forgot`. | The recorder no longer overlaps them. |
+
+Our first guess at the stall in 3326 was a low estimate of the uplink. But the node had no cut, and in small trials the estimate was back within 8 s.
+The clue was that the stall ended with the last cast. After an outage, a voter that casts in bursts counted as congested for as long as it cast, and held all its other data to twice the votes' rate.
+These are the seconds to confirm 1.5 MB among eight nodes on loopback, from 3 s after the producer lost its outgoing packets. It cast 32 votes every 0.1 s.
+
+| outage | `92772d5` | `ad3a6aff` | with `8a353d02` |
+| --- | --- | --- | --- |
+| 1 s | | 9.2, 12.0 | 2.0, then under 0.1 |
+| 7 s | 0.1 to 0.2 | 9.6, 12.9 | 0.1 at most |
+
+The rule `late` did not show that here, since the loud voter publishes few large blocks. That is a weak spot of this load.
+
+The last nine runs, seeds 3380 to 3388, were of `39c6d390`, and the last three of those upgraded from `92772d5`. All passed.
+
+| | |
+| --- | --- |
+| Confirmed blocks; forked numbers; lost disks | 4,973; 178; 59 |
+| Publishes that got 429; `signer_failed`; `rejected` events | 144; 13; 632 |
+| Deliveries of votes that were owed; those lost | 318,870; 0 |
+| Deliveries of messages that were owed; those lost, all to or from a twin | 32,840; 7 |
+| Requests to peers; those with 200; wrong answers | 5,998; 2,350; 0 |
+
+A review then found that `votes_uncounted` took regained votes for counted losses, which could hide uncounted ones. The recorder now takes `votes_regained` off. Only seeds 3390 to 3392 have run that way, and they passed.
+
+## On the final code
+
+A model that wrote neither the product nor the check repeated it at `35d24c8e`, with `-apps`. Seeds 3500 to 3517 had new nodes alone, and 3520 to 3525 were upgraded node by node from `92772d5`.
+All 24 passed, each run once. Four ran at a time, and briefly eight, on ten cores of a busy machine.
+Every run had at least 448 confirmed blocks, 17 kills or stops, three partitions, a pause, an impaired link and a lost disk.
+
+| | |
+| --- | --- |
+| Kills and stops; lost disks | 881; 184 |
+| Pauses; partitions; impaired links | 110; 92; 117 |
+| Confirmed blocks; those with spans; those streamed; replacements | 20,666; 768; 538; 21 |
+| Forked numbers; abandoned drafts | 349; 1,299 |
+| `block` events; deliveries held to 10 s | 892,167; 106,445 |
+| Publishes that got 429; `signer_failed`; `rejected` events | 1,624; 84; 2,388 |
+| Deliveries of votes that were owed; those lost | 1,237,756; 0 |
+| Votes that a last process missed through faults, and had to count | 42,178 |
+| Deliveries of messages that were owed; those lost, all to or from a twin | 79,525; 47 |
+| Deliveries of messages amid faults, which are best effort; those missed | 153,190; 31 |
+| Requests to peers; those with 200; wrong answers; twins' failures that were excused | 18,471; 7,595; 0; 247 |
+
+Only the two excuses for twins were used. Nothing here shows that the twins' open findings are gone: they were too rare for 24 runs to tell.

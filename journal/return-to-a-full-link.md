@@ -104,7 +104,7 @@ And a gigabit link fell below the promised 70%, presumably since only the limit 
 Neither alone cured `NodeOnTooSlowALink`, which failed four cases of six without a limit and one with it. It passed once a full downlink drew fewer trains and the order of its blocks had changed.
 
 **Neither is in.** With [the limit back](alternatives/pulls-own-limit.patch), 210200f, 2598 and 72000930f are 0.2, 1.8 and 6.6 s late. Ignoring a limit within 30% below the estimate cured the first,
-and made 77300016f late instead. Untried: the bound, with a limit that only raises the pace.
+and made 77300016f late instead. [Later](pace-by-arrivals.md) we built the bound so that it also raises the pace.
 
 ### What the full link still wastes
 

@@ -2,6 +2,7 @@
 
 **Problem.** On [the same 25 machines](real-machines.md#three-builds-on-the-same-machines), `vote-storm` took 179 to 184 ms of CPU for a node and block, and `92772d5` took 157.
 We looked for one cause, and found many small ones. Neither patch below closes the gap, and neither is applied.
+[Savings elsewhere](#with-five-thousand-voters) later brought the storm to within 2% of the release.
 
 **Method.** `larklab run scenarios/vote-storm.toml --nodes 20 --set warmup=6s --set duration=21s --set drain=4s`, built without cgo.
 Two builds ran at once on the same four cores of a busy host, so that both met the same noise. `perf stat` and `perf record -g` watched the nodes for 18 s.
@@ -61,6 +62,40 @@ A trace showed 7,453 writes of 12,258 bytes and 7,272 of 1,057.
 
 Calls of `write` fell by 35%, to about the release's number, and all system calls by 4 to 9%. **The CPU shows no gain:** 226, 222 and 241 ms became 230, 221 and 235.
 With 200 nodes on 32 idle cores, in turn, 361, 299 and 293 became 304, 300 and 297. The profile allows it 0.8%, which these runs cannot resolve.
+
+## With five thousand voters
+
+Ten voters hide what 5,000 cost. [`five-thousand-voters.patch`](alternatives/five-thousand-voters.patch) is for measuring only: a small real network signs each vote with one of 5,000 keys, at the scenario's skew, and casts ten times a second.
+Verifying rose from 10% of the profile to 19%. Finding a vote's voter in the roll, its limit and the census rose from about 1% to 8%.
+
+Two builds ran at once on four cores of a busy host, with 22 nodes each, `warmup=6s` and `duration=18s`. Figures are ms of CPU for a node and block, a pair for each seed. Differences under 2% are noise.
+
+| change, each alone | without | with | the lab's process, % of a core |
+| --- | --- | --- | --- |
+| A directory of tags in place of four binary searches | 191, 210 | 187, 206 | |
+| Writes of 32 KiB of votes for the first eight streams, and no short ones | 176, 209 | 180, 204 | 16.5, 18.6 became 14.1, 17.0 |
+| A node's own share waits for a batch of 1,024, here without lag too | 187, 178 | 180, 170 | 15.1, 14.2 became 14.2, 13.5 |
+| A datagram's keys and a batch's limits are read ahead | 198, 183, 177 | 194, 175, 174 | |
+| not kept: a second processor from 30% of one, not 10% | 185, 170 | 181, 169 | |
+| not kept: from 20% | 185, 165, 183 | 191, 163, 180 | |
+| `92772d5`, and all that was kept | 163, 168, 173 | 164, 171, 173 | 13.9, 14.3, 15.5 and 13.4, 13.5, 14.5 |
+| the same with 28 nodes each | 175, 174, 161 | 175, 189, 163 | |
+
+In the pair of 174 and 189 the release's blocks took 1.9 s at p95, and ours 0.6 s. The larger batch delays votes by 0.15 to 0.2 s at p95, so it is used only in a storm under lag.
+Two more changes were measured only by their share of a profile: no second look at the roll for a vote that is held, 1.1%, and netlink every 4 s, 0.5% of `larkspur`.
+
+**A wrong guess.** The profile promised 6% for the directory, and it gave 2%. Most of a search was the wait for its last line of memory, which only reading ahead overlaps.
+
+**CPU was not the only cause of the lost votes.** See [votes-backlog](votes-backlog.md).
+
+## What is still dearer
+
+**Blocks.** With no votes and 90 to 120 nodes of each build, the release took 35.0, 32.9 and 35.1 ms, and ours 38.3, 36.4 and 39.2. That was before the change to netlink.
+In percent of the release's samples, the scheduler added 2.6, the uplink 1.9, `Estimator.Received` 1.3, the address files of the first minute 1.2, `usualLag` 0.8, netlink 0.8 and the status 0.6.
+We suspected the pacer's wake-ups. But turns that only send were 2.0 a second in the release and 1.9 now, of 92 and 100 (`larkspur`, 60 nodes).
+
+**The simulator.** At 200 nodes and two seeds, the storm took 32 and 39 s in the release, and 40 and 44 s now. `larkspur` took 13.1 and 15.6 s, and 15.2 and 15.3.
+Of 5.8 s more in a profile, only `parseRoundVote` (0.8) and `peer.Slot` (0.7) had over 0.3.
 
 ## Not explained
 

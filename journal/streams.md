@@ -60,3 +60,15 @@ That search already reaches the contacts of contacts. To count archives too, its
 - Only [topics](topics.md) gather their packets. For other services each small one is a send. The trial cut a gossip's 375 sends a second to 137 by delaying its flush for 20 ms.
 - Nothing is relayed between two nodes that have no session.
 - The throughput on a fast or lossy link was not measured again, and the meter's cost not by itself.
+
+## A connection that only its server has given up
+
+After a caller was paused for 10 s, its requests to a service timed out for 30 s. The server had dropped the session and its connections. At the caller the new handshake only gave the old session new keys, so it kept the dead connection.
+
+| option | verdict |
+| --- | --- |
+| End all connections when a session gets new keys | That also happens when a NAT moves a port, and sound streams would break. Not built. |
+| Answer NotListening if the session has no connection | It fails as soon as either end opens one for another service. Not built. |
+| **QUIC's stateless reset** | Chosen. quic-go sends none for a packet of up to 42 bytes, and a stream's greeting is shorter. So the keepalive is padded, and a dial sends one after 250 ms. |
+
+On three real nodes the first request after such a pause then took 0.3 s.

@@ -121,10 +121,68 @@ The price is that a node whose posts have no subscriber takes 10 s to close.
 
 The first failure left no trace, and its nodes started faster than these, so it may have had another cause. 2,556 runs of the first version without `-race` showed none, and no Close over 0.9 s.
 
+## Receipts for posts
+
+A post counted as sent once it was written. If its only link ended before the peer had read it, a closing node lost it and counted nothing. A link that swallows one write showed that.
+
+| how a poster learns that a post was read | verdict |
+| --- | --- |
+| The peer's clean end of the link | It comes only at Close, and a peer aborts its end for any reason. Not built. |
+| Offer it again behind the body | No new frame. But it waits behind other offers for the peer's window, and shows which messages are the node's own. Not built. |
+| A report of the verdict | Junk or a slow judge would fill the poster's queue. Not built. |
+| **A count of the bodies read, piggybacked** | Chosen. It takes three to five bytes, and replaces Close's guess at who may still be reading. |
+
+Two more holes turned up while writing it. A post that went round again after 10 s could be offered ahead of its own body, and the peer's "no" would then count as having it.
+And a subscriber that closed first took its receipt with it, so the poster waited 10 s for nothing. Each has a test.
+
+`larkcast node` logs the posts that have no receipt and still exits 0, as it does for votes. The last node of a network would otherwise often fail to stop cleanly.
+A receipt does not say that the peer will live to pass the post on. Nothing that it sends could.
+
+## Neighbours that look like a quiet topic
+
+A subscriber whose neighbours reject or withhold everything receives the same bytes as one on a quiet topic. No rule about its links can tell the two apart, so it has to ask somebody else.
+That had been turned down above for its cost, which had not been measured.
+
+| option | verdict |
+| --- | --- |
+| A judge that only rejects reports Failing | One poster of junk would make all sound nodes of a quiet topic look failing, and liars would get their places. Not built. |
+| Rotate only while nothing comes | A liar stops that with a message of its own now and then. Not built. |
+| Rotate every 3 s, with a search each time | Among 10,000 subscribers, each of the eight holders would be asked 3,000 times a second. Not built. |
+| Offer messages for longer on a quiet topic | A chain of three late takers would outlast the two minutes of memory, and a message could circle for good. Not built. |
+| **One of the four links moves among spares, unless the topic is busy** | Chosen. |
+
+In virtual time, the sound subscribers posted 12 messages in each of 20 runs. The table has the share that came to the other sound ones. Links are random, and the last two columns differ by several points between runs.
+
+| sound, and others | 7, 14 liars | 8, 40 liars | 7, 14 that reject | 8, 40 that reject | 8, 200 liars | 8, 200 that reject |
+| --- | --- | --- | --- | --- | --- | --- |
+| no scout | 94.6% | 41% | 100% | 99.8% | 5% | 69% |
+| a scout | 99.6% | 90% | 100% | 99.9% | 19% | 67% |
+| which displaces a mute link before the last scout | 100% | 87% | 100% | 99.9% | 19% | 60% |
+| **the second row, with spares strictly in turn** | 99.9% | 90% | 100% | 99.9% | 16% | 62% |
+
+I had expected a gain among rejecting judges too. There is none, and perhaps a small loss: a holder finds its links mute, and already searches faster than a scout moves.
+The gain there is for a node that nobody can dial, which `TestASubscriberLooksPastNeighboursThatWithholdAll` has. That test failed once, since a replaced peer could keep an early place among the spares. With the last row it passed 200 times.
+
+| real, 24 nodes on three cores of a busy machine, two alternating runs | p95, s | upload | more sends |
+| --- | --- | --- | --- |
+| 2,000 messages a second, before | 0.71, 0.67 | 1.27, 1.26 | 102, 101 |
+| with receipts and the scout | 0.65, 0.70 | 1.27, 1.27 | 97, 97 |
+| `-rate 20`, before | 0.65, 0.61 | 3.65, 3.64 | 58, 57 |
+| with both | 0.63, 0.63 | 4.24, 4.20 | 59, 57 |
+| 40 nodes of the mix at `-rate 100`, before | 0.95, 0.99 | 1.82, 1.82 | 60, 62 |
+| with both | 0.94, 0.94 | 2.09, 2.10 | 63, 61 |
+| 12 nodes, `-rate 10 -size 1000 -loud 2`, before | 0.52, 0.51 | 1.02, 1.07 | 541, 703 |
+| with both | 0.54, 0.50 | 0.99, 0.99 | 859, 878 |
+
+At the high rate the scout rests, so that pair shows mostly the receipts. The busiest node's upload there was 8.9 and 7.6, against 6.2 and 6.8. It is a poster's, and the rise was not traced.
+I expected receipts to slow loud posters. They got 60,000 and 63,000 posts out, against 45,000 and 42,000, which is not traced either. Every measured message came.
+Twenty idle subscribers sent 10.8 KB a second each in place of 9.0, and took 0.6% of a core in place of 0.4%, in one run.
+
+**What remains.** A node that tries *k* subscribers while a message is offered cannot tell *k* withholders from a quiet topic, so it can neither get the message nor count it.
+Only a link to every subscriber would be sure, which does not fit a large topic, and keys are free. That much is beyond any fix. The odds are not: a faster scout buys better ones for more handshakes.
+
 ## Not done
 
-- A post counts as sent once it is written. If its only link ends before the peer has read it, a closing node loses it and does not count that.
-- A node with nothing to offer, whose neighbours all reject everything, waits until it is dialed or replaces a link. False reports are believed.
 - A new link is offered the last 10 s, which costs up to 160 KB each way at this load.
 - A node that falls behind does not dial more peers.
 - Each topic has its own turns, so sends add up over busy topics.

@@ -123,3 +123,9 @@ One rule now covers both: whatever came from a private peer goes back to its pos
 The price is that a sentry whose contacts have really all died gives no receipt either. It cannot tell that from a cut.
 
 The case of two sentries is not beyond a fix. Neither knows that the other is a sentry of the same validator, and telling them needs a new message.
+
+## Uncounted after a short drain
+
+Simulated runs with a short `drain` showed lost pairs that were in no counter. The checker owes every vote up to 2 s before the end, and a node counts a loss after 8 s.
+We listed the lost pairs of such runs of `fast-chain` with restarts. Those that we read were under 3 s old at the end. One run with six of them lost none with a drain of 15 s in place of 1.5, so they were on their way.
+An [owed](votes-restart.md#owed-votes-do-not-expire-with-the-window) vote can take 20 s: an overloaded `machine-faults` had 5,494 lost pairs after a drain of 12 s, and 280 after 24 s, all counted.

@@ -281,3 +281,11 @@ So none of the rules above applied, and it went on accepting votes. We did not f
 | **overdue acks that are all held up by over 500 ms are congestion too** | both pass | 0, and no lost pair |
 
 The rule holds only where no peer can relay. We did not try it for other voters.
+
+## A congestion that never ended
+
+On real nodes on loopback, a producer that also cast 320 votes a second in batches lost its outgoing packets for 3 s. Afterwards each 1.5 MB block took 9 to 13 s to confirm, for as long as it voted.
+By our reading, each batch reached the limit that the congestion itself imposed, and so renewed it. Blocks were then paced by the votes. The only way out needed a limit of the link, which an outage does not set.
+
+Other data is now free once acks have shown no congestion for 5 s, and show no queue. In one such run the first block took 2.4 s, and the next five under 0.1 s.
+In 388 simulated falls of a producer's uplink to a twentieth, only the seed that had lost two pairs before lost any. The votes' own limit still renews itself.

@@ -118,3 +118,63 @@ A loss is too rare to tune by, so we measured the *margin*: the greatest age at 
 
 Stopping at 500 or at 2,000 votes made no difference. The test now passes on seeds 14 to 37, where 2 of the 4 that we ran just before had failed.
 The last missed block comes 0.1 to 0.2 s later. We had feared that a false tally could hold catch-up. It does so only until the next answer, and never once the votes from before the start have expired.
+
+## Owed votes do not expire with the window
+
+Both rounds above made the node faster in a race that it has 3 s for, and the loss came back. All figures are simulated, unless they say otherwise.
+"Mass" is `larkspur` for 27 s with `--per-machine 20`: at 4 s, 8% of the nodes lose power for 5 s, and 8% are cut off for 15 s.
+
+At 1,000 nodes, 27 of 80 restarts lost votes. The restarted nodes that we traced lagged by 650 to 790 ms while they opened hundreds of sessions.
+The slowest got the first answer to a poll 5.4 s after its start. That answer showed 888 votes of the 2 s before the start, and the node did not ask, since they were over 5 s old.
+No order of wants can win that. The bytes are no limit: 20 s of 500 votes a second are 2 MB.
+
+So the deadline moved. Peers keep votes for 20 s, and a node fetches those that it is *owed* for as long. A poll that begins earlier asks for a longer tally, so the wire is unchanged.
+One datagram holds a tally of 20 s, and not one of 24. Old votes take at most half of the memory for votes, which is 13 s at 5,000 a second: 66,000 votes in place of 40,000, or about 8 MB more by arithmetic.
+The quick polls, the pause of catch-up and the rule for the last 16 votes were deleted.
+
+| `fast-chain`, 70 nodes, all DSL nodes away for 5 s, seeds 1 to 3 | votes that came twice at the four slowest nodes | late blocks |
+| --- | --- | --- |
+| before | 3,000 to 15,500 | 5, 9, 0 |
+| 20 s, and the three rules deleted | 3,000 to 10,400 | 0, 1, 0 |
+| **and an owed slot is asked of one peer at a time** | 500 to 2,000 | 2, 0, 0 |
+
+Mass then lost no vote of a window. Three things had to follow from the longer time:
+
+- A voter at its rate limit has more owed votes than its burst allows, so those past the window have a bucket of their own.
+- A loss is still counted after 8 s, so an owed vote can come after it was counted. It is then regained. The census has to know that too, or it raises the voter's count, and every other node counts a loss.
+- Our first version fetched again what it had itself forgotten for memory, and dropped it: 515,000 votes in one run. Runs of 17 s were too short to show that.
+
+We did not build a lease, by which a holder keeps votes only while somebody asks. The slowest nodes had reached nobody when their first votes expired.
+Nor does a node stop asking once a tally agrees: that peer may have restarted with it.
+
+### Until when
+
+Owing the first 5 s of every run changed what six tests of running nodes saw, and is no bound on a slow start. So it lasts until the node is ready.
+We first capped that at 20 s. Then a real node, one of 80 that restarted on eight cores, was ready after 23 s. The cap is now a minute, and the lag must have ended too.
+
+In a real run of 2,000 nodes after that, no restarted node lost a vote. Two of 160 that had been cut off did, while their machine was full for 10 s after the partition. Both were unready then.
+So a running node is owed votes again if it lags while it is unready, or lags by 0.5 s. We did not reproduce that loss in the simulator.
+On four seeds of an overloaded `machine-faults` at 400 nodes, the rule brought about 30,000 more votes a run, and violations of promise 2 went from 218 to 208. The votes' p95 rose by 0.3 to 0.7 s, in which those late votes count.
+Without lag it does not apply: by arithmetic, 8 s of a storm would delay a DSL node's blocks by seconds.
+
+### Running nodes
+
+What mass still lost at 400 nodes and `--slowdown 1.7` was nearly all at nodes that had not restarted. Each row is a pair of runs on five seeds.
+
+| rule | seeds that break promise 5, without and with | lost pairs in 100,000, mean | kept |
+| --- | --- | --- | --- |
+| [Any lag gives 3 s more](alternatives/overtime-under-lag.patch), to relays too | 2, 1 | 11, 68 | no: the votes' p95 also rose on four seeds, by up to 1 s |
+| A silence of all peers is added to the window, up to 3 s | 4, 1 | 19, 26 | yes |
+| A slot of which the node has half is completed for 3 s more | 2, 0 | 30, 2 | yes |
+
+The second is for the small side of a partition. A node that we traced got no answer for 6.5 s, and then saw votes of 5 to 7 s in a tally. It helps the worst node, and not the mean.
+
+The third is for a vote that leaves a slow voter near the end of its window. Without the condition, every node that returns would fetch 3 s more.
+It has a price in `vote-storm` at 100 nodes with `--per-machine 20 --slowdown 1.3`: on four seeds the blocks' p95 rose by 1 to 13%, to at most 1.06 s, while lost pairs fell four to seven times. We chose fewer losses.
+A loud voter that also produces, and whose uplink falls to a twentieth, had lost pairs in 1 run of 150: one vote, which 25 of 30 nodes held. That seed now passes, and 1 of 500 loses two pairs. We did not trace that one.
+
+### What is left
+
+With the changes to the pull and the handshakes of the same day, mass at 1,000 nodes keeps every promise on three seeds, and `fast-chain-faults` at 500 on two.
+`machine-faults` with `--per-machine 20 --slowdown 1.2 --seed 52` does not: 14 restarts lose votes from before their start, and one node 280 later ones. Blocks are late there too.
+In a smaller run of that kind, one turn of such a node took up to 5 s, going by its log.

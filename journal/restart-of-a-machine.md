@@ -1,0 +1,60 @@
+# When all the nodes of a machine restart
+
+## The problem
+
+In a rehearsal of the proof, two of 25 machines lost power for 5 s, and two others were cut off for 15 s. Each had 80 nodes on eight cores.
+318 arrivals were late, and 47 restarted nodes lost up to a third of their votes. Their machines were 99% busy for 15 s.
+
+A restarted node made about 750 handshakes, and most were not its idea. Some 500 old peers still had a session with it. Each sent something, got a Reset, and dialed.
+The [simulated crowd of failures](crowds.md#a-crowd-of-failures) had two late arrivals, because it drew its nodes from all machines, and each found idle cores beside it.
+With whole machines it has 44 or more: `larklab sim scenarios/machine-faults.toml --per-machine 20 --slowdown 0.85`.
+
+## The roofline
+
+A node has a tenth of a core. Live blocks and votes take about 40% of that, and a missed block about 0.6 s of it. So two missed blocks need 2 s, and the five of a cut-off node 5 s.
+750 handshakes, with their pings and questions, took about 0.8 s of CPU, which is 13 s of what is left. They must either wait or become cheaper.
+
+## What each change gains
+
+Simulated as above, on seed 8201. Each row includes those before it. The simulator was not run without the first.
+
+| change | late arrivals | block p95, s | votes at the worst node |
+| --- | --- | --- | --- |
+| **A node that lags sends fewer Resets** | 44 | 1.20 | 77% |
+| **It sends one routine ping in each lag** | 50 | 1.01 | 86% |
+| **A check for NAT asks eight peers,** and not each of the hundred that answer first | 29 | 0.94 | 99.5% |
+| A roll call dials 64 at a time, not 256 | 10 | 0.95 | 99.3% |
+
+The last row was not taken. With over 64 dead addresses, a start's wait for answers could end before it had called the live ones.
+
+Real, one run each on seed 8101. **Only the second and third rows shared their machines,** and the speeds of the others differed by half.
+The times are those in which the median node of each machine caught up.
+
+| build | processors | restarted, s | cut off, s | late arrivals | nodes that lost over 1% of the votes |
+| --- | --- | --- | --- | --- | --- |
+| `f7e2ce67` | the newest kind | 10.2, 10.1 | 6.4, 5.7 | 318 | 47 |
+| fewer Resets | an older kind | 7.2, 7.7 | 8.5, 8.5 | 153 | 27 |
+| and fewer pings a sweep, and fewer dials | the same machines | 8.6, 7.7 | 8.3, 9.0 | 265 | 30 |
+| the three changes, and [owed votes](votes-restart.md) | no AVX-512 | 10.8, 9.5 | 8.4, 7.3 | 387 | 2 |
+| the same | the newest kind | 11.2 (profiled), 6.0 | 7.2, 4.9 | 209 | 3 |
+
+The third row gained nothing, and made two nodes ready late: `alternatives/throttled-pings-and-roll-call.patch`.
+
+## The wrong guess
+
+We expected a start's bookkeeping, which walks a table of a thousand peers and which the simulator does not charge. The profile of the last row has all timers at 6%.
+**X25519 was 40%, and half of that was waste.** The Noise library calls `curve25519.X25519`, which now builds a private key, and so derives its public key, for every exchange.
+We should have profiled first.
+
+The exchange now comes from CIRCL, with the same bytes on the wire. `BenchmarkHandshake`, for both ends, fell from 1,037, 899 and 916 µs to 466, 419 and 453, in turn on a busy machine.
+Keeping the standard library's key objects would have removed the waste alone, but Noise passes keys as bytes, so that needs a cache of secrets. The simulator still charges the old price.
+
+## Not built
+
+Resuming a session from a stored secret would need no key exchange at all. It gives up forward secrecy across a restart, and needs a new handshake beside the old one.
+
+## The result
+
+With all of these, [ten machines of 125 lost power](proof.md#the-causes-of-the-misses). Their median nodes caught up in 4.4 to 8.5 s, and promise 5 held. The cheaper exchange had no real run by itself.
+
+Pacing routine pings by the queueing delay too might end the storm of pings on shared links with shallow queues. Its one simulation of 2,000 nodes was stopped unfinished, after 38 core-minutes, so we have no result.

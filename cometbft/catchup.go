@@ -165,6 +165,9 @@ func (n *Node) take(ctx context.Context, m consensus.Message, from p2p.ID) error
 		}
 		return nil
 	case *consensus.VoteMessage:
+		if !takesVote(n.consensus.GetRoundState(), m.Vote) {
+			return nil
+		}
 		_, err := n.consensus.AddVote(m.Vote, from)
 		return err
 	case *consensus.ProposalMessage:

@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
+	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 // maxRound bounds the work of finding a round's proposer. With CometBFT's default timeouts, a height takes days to reach it.
@@ -45,7 +46,8 @@ func (n *Node) advance() error {
 	return nil
 }
 
-// enter takes over a state, and returns the members if they have changed.
+// enter takes over a state, and returns the members if they have changed. CometBFT takes any 32 bytes for a key.
+// One that Larkcast would refuse is left out, so that the chain's data cannot end the node.
 func (c *chain) enter(s state.State) []larkcast.Key {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -55,7 +57,7 @@ func (c *chain) enter(s state.State) []larkcast.Key {
 	c.members = map[larkcast.Key]int64{}
 	for _, set := range c.sets {
 		for _, v := range set.Validators {
-			if key, ok := keyOf(v.PubKey); ok {
+			if key, ok := keyOf(v.PubKey); ok && network.CheckKey(key) == nil {
 				c.members[key] = before[key]
 			}
 		}

@@ -2,8 +2,10 @@ package cometbft
 
 import (
 	"math"
+	"slices"
 	"testing"
 
+	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
@@ -43,4 +45,15 @@ func TestProposalsAreJudgedByTurnAndByHowFarTheVotesHaveCome(t *testing.T) {
 	c.sawVote(proposerOf(sets[10]), 50)
 	want(larkcast.Accept, "51/0", 12)
 	want(larkcast.NotYet, "52/0", 12)
+}
+
+func TestValidatorKeysThatLarkcastRefusesAreLeftOut(t *testing.T) {
+	good, _ := types.RandValidatorSet(4, 10)
+	noPoint, smallOrder := [32]byte{2}, [32]byte{1}
+	set := types.NewValidatorSet(append(good.Validators,
+		types.NewValidator(ed25519.PubKey(noPoint[:]), 1), types.NewValidator(ed25519.PubKey(smallOrder[:]), 1)))
+	keys := new(chain).enter(state.State{LastValidators: good, Validators: good, NextValidators: set})
+	if len(keys) != 4 || slices.Contains(keys, noPoint) || slices.Contains(keys, smallOrder) {
+		t.Errorf("the members are %v", keys)
+	}
 }

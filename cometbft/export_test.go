@@ -3,6 +3,7 @@ package cometbft
 var (
 	StartLarkcast = &startLarkcast
 	EncodeVote    = encodeVote
+	Take          = (*Node).take
 )
 
 const (

@@ -306,11 +306,16 @@ func (in *inbox) load(p *proposal) (*types.Proposal, *types.PartSet, error) {
 	return decodeProposal(p.turn, b.Body)
 }
 
-// giveVotes includes those of the height before, whose late precommits go into the next block.
+// takesVote reports whether consensus can use a vote now. Late precommits of the last commit go into the next block.
+// The chain's first height has no such commit, and there CometBFT would panic at one.
+func takesVote(rs *cstypes.RoundState, v *types.Vote) bool {
+	return v.Height == rs.Height || v.Height == rs.Height-1 && v.Round == rs.LastCommit.GetRound()
+}
+
 func (in *inbox) giveVotes(rs *cstypes.RoundState) (err error) {
 	for key, from := range in.voters {
 		from.waiting = slices.DeleteFunc(from.waiting, func(v *types.Vote) bool {
-			if err == nil && (v.Height == rs.Height || v.Height == rs.Height-1 && v.Round == rs.LastCommit.GetRound()) {
+			if err == nil && takesVote(rs, v) {
 				in.count(&in.stats.Votes, 1)
 				_, err = in.to.AddVote(v, sourceID(key))
 			}

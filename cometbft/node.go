@@ -127,6 +127,7 @@ func Start(ctx context.Context, c Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	p2p.SwitchPeerFilters(refuseTCP)(n.comet.Switch())
 	env, err := n.comet.ConfigureRPC() // the one exported way to the consensus state
 	if err != nil {
 		return nil, err
@@ -156,6 +157,11 @@ func withoutTCP(c *config.Config) *config.Config {
 	own.P2P.RootDir, own.P2P.ListenAddress = c.P2P.RootDir, "tcp://127.0.0.1:0"
 	own.P2P.PexReactor, own.P2P.MaxNumInboundPeers, own.P2P.MaxNumOutboundPeers = false, 0, 0
 	return &own
+}
+
+// refuseTCP filters the peers that the switch itself connects, as it does for the RPC's dial_peers.
+func refuseTCP(p2p.IPeerSet, p2p.Peer) error {
+	return errors.New("this node takes peers only over Larkcast")
 }
 
 // database can be closed twice. CometBFT closes some of its databases when it stops, and none if it cannot be built.

@@ -1,6 +1,7 @@
 package cometbft
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"maps"
@@ -69,22 +70,26 @@ func (p *pool) Get(id larkcast.Hash) []byte {
 	if tx == nil {
 		return nil
 	}
-	return append(framing(tx), tx...)
+	return appendFramed(nil, tx)
 }
 
-func framing(tx types.Tx) []byte { return binary.AppendUvarint([]byte{txTag}, uint64(len(tx))) }
+func appendFramed(to []byte, tx types.Tx) []byte {
+	return append(binary.AppendUvarint(append(to, txTag), uint64(len(tx))), tx...)
+}
 
-// spans finds the mempool's transactions in a body that this node has encoded, whose block begins at an offset.
+// spans finds the mempool's transactions in a body, from an offset on. It searches for their bytes, since a block
+// that is proposed again keeps whatever encoding its first proposer chose.
 func (p *pool) spans(body []byte, offset int, txs types.Txs) (known []larkcast.Span) {
-	// A block's first field is its header, and the second holds the transactions. Each has a tag of one byte, and a length.
-	header, width := binary.Uvarint(body[offset+1:])
-	offset += 1 + width + int(header)
-	_, width = binary.Uvarint(body[offset+1:])
-	offset += 1 + width
 	public := p.view().txs
+	var framed []byte
 	for _, tx := range txs {
-		span := larkcast.Span{Offset: offset, Length: len(framing(tx)) + len(tx), ID: larkcast.Hash(tx.Key())}
-		if offset += span.Length; public[span.ID] != nil && len(known) < larkcast.MaxSpans {
+		framed = appendFramed(framed[:0], tx)
+		skipped := bytes.Index(body[offset:], framed)
+		if skipped < 0 || len(known) == larkcast.MaxSpans {
+			break
+		}
+		span := larkcast.Span{Offset: offset + skipped, Length: len(framed), ID: larkcast.Hash(tx.Key())}
+		if offset = span.Offset + span.Length; public[span.ID] != nil {
 			known = append(known, span)
 		}
 	}

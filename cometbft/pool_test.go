@@ -43,3 +43,31 @@ func TestThePoolGivesTheBytesOfEachSpan(t *testing.T) {
 		}
 	}
 }
+
+// A block that is proposed again has the encoding of its first proposer.
+func TestSpansMatchTheBytesOfAnyEncoding(t *testing.T) {
+	txs := types.Txs{[]byte("a=1"), []byte("b=2")}
+	encoded, err := types.MakeBlock(7, txs, &types.Commit{}, nil).ToProto()
+	nodetest.Must(t, err)
+	plain, err := encoded.Marshal()
+	nodetest.Must(t, err)
+	p := newPool()
+	p.mempool.Store(new(mempool.Mempool(fixedMempool{txs: txs})))
+	for name, c := range map[string]struct {
+		body  []byte
+		spans int
+	}{
+		"an unknown field": {slices.Concat([]byte("\x78\xff\xff\xff\xff\x07"), plain), 2},
+		"a padded length":  {bytes.Replace(plain, []byte("\x0a\x0a\x03a=1\x0a\x03b"), []byte("\x0b\x0a\x03a=1\x0a\x83\x00b"), 1), 1},
+	} {
+		spans := p.spans(c.body, 0, txs)
+		if len(spans) != c.spans {
+			t.Errorf("with %s there are %d spans, want %d", name, len(spans), c.spans)
+		}
+		for _, s := range spans {
+			if !bytes.Equal(p.Get(s.ID), c.body[s.Offset:][:s.Length]) {
+				t.Errorf("with %s the pool does not fill %+v", name, s)
+			}
+		}
+	}
+}

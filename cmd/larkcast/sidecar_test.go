@@ -185,3 +185,17 @@ func TestWrongSidecarSettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTheExampleSignerNeitherLeavesNorTakesAPartialSeed(t *testing.T) {
+	seed := filepath.Join(newPython(t).dir, "other")
+	if exec.Command("sh", "-c", `ulimit -f 0; python3 "$0" key "$1"`, pythonExample, seed).Run() == nil {
+		t.Fatal("a seed was written where no byte fits")
+	}
+	if _, err := os.Stat(seed); err == nil {
+		t.Error("the failed write has left a seed")
+	}
+	must(t, os.WriteFile(seed, nil, 0o600))
+	if out, err := exec.Command("python3", pythonExample, "key", seed).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("has 0 bytes")) {
+		t.Errorf("an empty seed gives %q", out)
+	}
+}

@@ -15,6 +15,7 @@ import os
 import re
 import socketserver
 import sys
+import tempfile
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import Any
@@ -26,6 +27,7 @@ ORDER = 2**252 + 27742317777372353535851937790883648493
 CURVE_D = -121665 * pow(121666, -1, PRIME) % PRIME
 BASE_X = 15112221349535400772501151409588531511454012693041857206046113283949847762202
 BASE_Y = 4 * pow(5, -1, PRIME) % PRIME
+SEED_SIZE = 32
 
 Point = tuple[int, int, int]  # x, y and their common denominator
 
@@ -57,6 +59,8 @@ def hash_to_scalar(data: bytes) -> int:
 
 class Key:
     def __init__(self, seed: bytes) -> None:
+        if len(seed) != SEED_SIZE:
+            sys.exit(f"the seed has {len(seed)} bytes, and must have {SEED_SIZE}")
         digest = hashlib.sha512(seed).digest()
         self.scalar = int.from_bytes(digest[:32], "little") & (2**254 - 8) | 2**254
         self.prefix = digest[32:]
@@ -114,13 +118,25 @@ def serve(key: Key, socket: Path) -> None:
         server.serve_forever()
 
 
+def create_seed(path: Path) -> None:
+    """Gives the file its name only once it is whole and synced, and never replaces another."""
+    with tempfile.NamedTemporaryFile(dir=path.parent) as file:
+        file.write(os.urandom(SEED_SIZE))
+        file.flush()
+        os.fsync(file.fileno())
+        os.link(file.name, path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    os.fsync(folder)
+    os.close(folder)
+
+
 def main() -> None:
     os.umask(0o077)  # whoever can open the seed or the socket can sign
     arguments = sys.argv[1:]
     if len(arguments) == 2 and arguments[0] == "key":
         seed = Path(arguments[1])
         if not seed.exists():
-            seed.write_bytes(os.urandom(32))
+            create_seed(seed)
         print(Key(seed.read_bytes()).public.hex())
     elif len(arguments) == 3 and arguments[0] == "serve":
         serve(Key(Path(arguments[1]).read_bytes()), Path(arguments[2]))

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/larkcast/larkcast"
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 	"github.com/larkcast/larkcast/internal/service/client"
+	"github.com/larkcast/larkcast/internal/service/httpapi"
 	"github.com/larkcast/larkcast/serve"
 )
 
@@ -64,5 +66,22 @@ func TestAnEmbeddedNodeServesTheAPIAndMetrics(t *testing.T) {
 	must(t, m.Close())
 	if _, err := serve.Start(m.Node, config); !errors.Is(err, larkcast.ErrClosed) {
 		t.Errorf("serving a closed node: %v", err)
+	}
+}
+
+func TestTheProfilerIsOnlyOnTheAPI(t *testing.T) {
+	if _, pattern := http.DefaultServeMux.Handler(httptest.NewRequest(http.MethodGet, "/debug/pprof/heap", nil)); pattern != "" {
+		t.Errorf("the program's default mux serves %s", pattern)
+	}
+	api := httpapi.New(nil, httpapi.Options{Pprof: true})
+	for path, want := range map[string]string{
+		"": `"heap"`, "goroutine?debug=1": t.Name(), "heap?gc=1": "\x1f\x8b", "profile?seconds=0.01": "\x1f\x8b", "trace?seconds=0.01": " trace",
+		"none": "not_found", "profile?seconds=-1": "invalid",
+	} {
+		answer := httptest.NewRecorder()
+		api.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/debug/pprof/"+path, nil))
+		if !strings.Contains(answer.Body.String(), want) {
+			t.Errorf("%q gives %.100q, without %q", path, answer.Body, want)
+		}
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larkcast/larkcast"
@@ -66,9 +68,6 @@ func readBody(r *http.Request, what string, limit int64) ([]byte, error) {
 
 // copyBody passes on a request's body as it comes. It fails unless that is whole, and holds at most limit bytes.
 func copyBody(to io.Writer, r *http.Request, what string, limit int64) error {
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return invalid("a %s is taken as it is sent: send it without the Content-Encoding %q", what, encoding)
-	}
 	switch n, err := io.Copy(to, io.LimitReader(r.Body, limit+1)); {
 	case errors.Is(err, errNoRoom) || errors.Is(err, larkcast.ErrClosed):
 		return err
@@ -76,6 +75,28 @@ func copyBody(to io.Writer, r *http.Request, what string, limit int64) error {
 		return tooLarge(what, limit)
 	case err != nil:
 		return invalid("the %s was cut short: %v", what, err)
+	}
+	return nil
+}
+
+// unencoded refuses a request whose body would have to be decoded.
+func (e endpoint) unencoded() endpoint {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := checkUnencoded(r.Header); err != nil {
+			return invalid("%v", err)
+		}
+		return e(w, r)
+	}
+}
+
+// checkUnencoded judges the header of a request, or of a part of a form.
+func checkUnencoded(header map[string][]string) error {
+	for _, name := range []string{"Content-Encoding", "Content-Transfer-Encoding"} {
+		for _, encoding := range header[name] {
+			if !slices.Contains([]string{"", "identity", "binary", "7bit", "8bit"}, strings.ToLower(encoding)) {
+				return fmt.Errorf("the bytes are taken as they are sent: send them without the %s %q", name, encoding)
+			}
+		}
 	}
 	return nil
 }

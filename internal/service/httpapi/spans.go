@@ -114,6 +114,9 @@ func readForm(form *multipart.Reader, block *bytes.Buffer) (spans []larkcast.Spa
 	wanted := map[string]bool{"spans": true, "block": true}
 	for {
 		part, err := form.NextRawPart()
+		if err == nil {
+			err = checkUnencoded(part.Header)
+		}
 		ended := err == io.EOF //nolint:errorlint // a wrapped one means that the form was cut short
 		switch {
 		case ended && len(wanted) == 0:

@@ -3,6 +3,7 @@ package larkcast
 import (
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/proto/network"
 	"github.com/larkcast/larkcast/internal/proto/wire"
 	"github.com/larkcast/larkcast/internal/storage/position"
 )
@@ -49,3 +50,6 @@ const MaxCursorProducers = 4096
 // NoCursor is the Cursor of an event that carries none. Every call refuses it, so that a program which
 // still relies on cursors fails rather than sees blocks twice. See [Node.ResumeFrom].
 const NoCursor Cursor = "none"
+
+// CheckKey returns why [Node.SetMembers] would refuse a key: nobody can sign for it, or everybody can.
+func CheckKey(key Key) error { return network.CheckKey(key) }

@@ -12,7 +12,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/larkcast/larkcast"
-	"github.com/larkcast/larkcast/internal/proto/network"
 )
 
 // maxRound bounds the work of finding a round's proposer. With CometBFT's default timeouts, a height takes days to reach it.
@@ -57,7 +56,7 @@ func (c *chain) enter(s state.State) []larkcast.Key {
 	c.members = map[larkcast.Key]int64{}
 	for _, set := range c.sets {
 		for _, v := range set.Validators {
-			if key, ok := keyOf(v.PubKey); ok && network.CheckKey(key) == nil {
+			if key, ok := keyOf(v.PubKey); ok && larkcast.CheckKey(key) == nil {
 				c.members[key] = before[key]
 			}
 		}

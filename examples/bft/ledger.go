@@ -82,8 +82,10 @@ func (l *Ledger) proposer(height, round int) larkcast.Key {
 func (l *Ledger) quorum() int { return 2*len(l.validators(l.height()))/3 + 1 }
 
 // extendedBy is the chain's rule of validity. A real one would run the transactions here.
+// A list of validators that SetMembers refuses would stop every node for good, so none is valid.
 func (l *Ledger) extendedBy(b Block) bool {
-	return b.Height == l.height() && b.Parent == l.tip() && len(b.Validators) > 0
+	return b.Height == l.height() && b.Parent == l.tip() && len(b.Validators) > 0 && len(b.Validators) <= larkcast.MaxMembers/3 &&
+		!slices.ContainsFunc(b.Validators, func(key larkcast.Key) bool { return larkcast.CheckKey(key) != nil })
 }
 
 // commits reports whether a certificate from anybody commits a block at the present height.

@@ -25,7 +25,7 @@ type publishCommand struct {
 	Label    string       `placeholder:"TEXT" help:"Up to 64 bytes that are signed with the block, such as its height."`
 	Producer larkcast.Key `placeholder:"KEY" help:"Which of the node's signing keys publishes. By default, the node's own."`
 	Replace  bool         `help:"Sign --seq a second time, for a block that is lost or that other nodes reject."`
-	Stream   bool         `help:"Send the bytes to the peers as they come from a pipe, and publish them at its end. Peers see them even if the command is killed first."`
+	Stream   bool         `help:"Send the bytes to the peers as they come from --exec, and publish them at its end. A pipe is refused. Peers see them even if the command is killed first."`
 	Exec     bool         `help:"Take the argument for a shell command, whose output is the block. Nothing is published unless it exits 0, whereas a pipe ends alike if its writer crashes."`
 	Retry    string       `placeholder:"ID" help:"Go on with a publish whose outcome is unknown, by the ID that its error gave."`
 }
@@ -41,11 +41,8 @@ func (c *publishCommand) Validate() error {
 	return nil
 }
 
-func (c *publishCommand) Run() (err error) {
+func (c *publishCommand) Run() error {
 	d := larkcast.Draft{Producer: c.Producer, Label: c.Label, Replace: c.Replace, RequestID: c.Retry, Retry: c.Retry != ""}
-	if d.Known, err = readSpans(c.Spans); err != nil {
-		return err
-	}
 	if c.Seq != nil {
 		d.Seq = *c.Seq
 	}
@@ -58,7 +55,10 @@ func (c *publishCommand) Run() (err error) {
 	if err != nil {
 		return withAdvice(err, id.BlockID)
 	}
-	return json.NewEncoder(os.Stdout).Encode(id)
+	if err := json.NewEncoder(os.Stdout).Encode(id); err != nil {
+		return fmt.Errorf("%w; block %d is confirmed all the same, with hash %s: repeat the command only with --seq %[2]d", err, id.Seq, id.Hash)
+	}
+	return nil
 }
 
 // withAdvice adds to the error of a publish how the command goes on from it.
@@ -87,6 +87,9 @@ func (c *publishCommand) publish(d larkcast.Draft, source blockSource) (id httpa
 		return node.PublishStream(context.Background(), d, source, c.Wait)
 	}
 	if d.Body, err = readBlock(source); err != nil {
+		return id, err
+	}
+	if d.Known, err = readSpans(c.Spans); err != nil { // after the block, whose builder may write them
 		return id, err
 	}
 	return node.PublishDraft(context.Background(), d, c.Wait)

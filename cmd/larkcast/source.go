@@ -16,14 +16,24 @@ type blockSource interface {
 	Name() string
 }
 
-func (c *publishCommand) open() (blockSource, error) {
-	switch {
-	case c.Exec:
+func (c *publishCommand) open() (_ blockSource, err error) {
+	if c.Exec {
 		return startBuilder(c.File)
-	case c.File == "-":
-		return os.Stdin, nil
 	}
-	return os.Open(c.File)
+	file := os.Stdin
+	if c.File != "-" {
+		if file, err = os.Open(c.File); err != nil {
+			return nil, err
+		}
+	}
+	info, err := file.Stat()
+	if err == nil && c.Stream && !info.Mode().IsRegular() {
+		err = errors.New("--stream takes no pipe, since that ends alike if its writer crashes: run the builder with --exec")
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // builder is the output of a shell command. It ends in an error unless the command succeeds.

@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -28,5 +30,45 @@ func TestABuilderThatDiesPublishesNothing(t *testing.T) {
 		if b, err := m.Fetch(larkcast.BlockID{Producer: m.Key(), Seq: uint64(i + 1)}); err != nil || string(b.Body) != whole {
 			t.Fatalf("block %d is %.20q: %v", i+1, b.Body, err)
 		}
+	}
+}
+
+func TestAPipeIsNotStreamed(t *testing.T) {
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	for _, name := range []string{"-", "/dev/stdin"} {
+		command := exec.Command("larkcast", "publish", "--data", m.Config.DataDir, "--stream", name)
+		command.Stdin = strings.NewReader("half")
+		if said, err := command.CombinedOutput(); err == nil || !strings.Contains(string(said), "--exec") {
+			t.Errorf("%s: %v: %s", name, err, said)
+		}
+	}
+	said, err := exec.Command("larkcast", "publish", "--data", m.Config.DataDir, "--stream", "source.go").CombinedOutput()
+	if err != nil || !strings.Contains(string(said), `"seq":1,`) {
+		t.Errorf("a file: %v: %s", err, said)
+	}
+}
+
+func TestABuilderCanWriteItsSpansAsWindowsDoes(t *testing.T) {
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	command := exec.Command("larkcast", "publish", "--data", m.Config.DataDir, "--spans", "spans",
+		"--exec", `printf block; printf '\357\273\2770 5\r\n' > spans`)
+	command.Dir = t.TempDir()
+	for range 2 { // first without the file, and then with it
+		if said, err := command.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, said)
+		}
+		must(t, os.WriteFile(filepath.Join(command.Dir, "spans"), []byte("\ufeff0 5\n"), 0o600))
+		command = &exec.Cmd{Path: command.Path, Args: command.Args, Dir: command.Dir}
+	}
+}
+
+func TestAPublishThatCannotPrintNamesItsConfirmedBlock(t *testing.T) {
+	m := nodetest.Running(t, 1)[0]
+	m.Serve()
+	said, err := exec.Command("sh", "-c", `larkcast publish --data "$0" source.go 1<source.go`, m.Config.DataDir).CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "block 1 is confirmed") || !strings.Contains(string(said), "--seq 1") {
+		t.Errorf("%v: %s", err, said)
 	}
 }

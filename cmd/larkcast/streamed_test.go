@@ -13,11 +13,11 @@ import (
 	"github.com/larkcast/larkcast/internal/lab/nodetest"
 )
 
-func TestAPipeIsSealedByItsEndAndAbandonedByAKill(t *testing.T) {
+func TestABuildersOutputIsSealedByItsEndAndAbandonedByAKill(t *testing.T) {
 	m, body := nodetest.Running(t, 1)[0], nodetest.Random(2_000_000) // far more than a pipe holds
 	m.Serve()
 	for _, kill := range []bool{true, false} {
-		command := exec.Command("larkcast", "publish", "--data", m.Config.DataDir, "--stream", "-")
+		command := exec.Command("larkcast", "publish", "--data", m.Config.DataDir, "--stream", "--exec", "cat")
 		pipe, err := command.StdinPipe()
 		must(t, err)
 		must(t, command.Start())
@@ -74,7 +74,7 @@ func BenchmarkSeal(b *testing.B) {
 			return pipe, func() error { return errors.Join(pipe.Close(), <-answer) }
 		})
 		measure("command", func() (io.Writer, func() error) {
-			command := exec.Command(n.program, "publish", "--data", n.Config.DataDir, "--stream", "-")
+			command := exec.Command(n.program, "publish", "--data", n.Config.DataDir, "--stream", "--exec", "cat")
 			pipe, err := command.StdinPipe()
 			must(b, errors.Join(err, command.Start()))
 			return pipe, func() error { return errors.Join(pipe.Close(), command.Wait()) }

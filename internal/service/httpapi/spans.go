@@ -45,7 +45,7 @@ func ReadSpans(text io.Reader) (spans []larkcast.Span, err error) {
 		if number > larkcast.MaxSpans {
 			return nil, fmt.Errorf("a list of spans has at most %d lines", larkcast.MaxSpans)
 		}
-		if fields := strings.Fields(lines.Text()); len(fields) > 0 {
+		if fields := strings.Fields(strings.TrimPrefix(lines.Text(), "\ufeff")); len(fields) > 0 {
 			span, ok := parseSpan(fields)
 			if !ok {
 				return nil, fmt.Errorf("line %d of the spans is %q: write OFFSET LENGTH, and perhaps an ID of 64 hex digits", number, lines.Text())

@@ -82,7 +82,7 @@ func copyBody(to io.Writer, r *http.Request, what string, limit int64) error {
 // unencoded refuses a request whose body would have to be decoded.
 func (e endpoint) unencoded() endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := checkUnencoded(r.Header); err != nil {
+		if err := checkUnencoded(r.Header); err != nil && r.ContentLength != 0 {
 			return invalid("%v", err)
 		}
 		return e(w, r)

@@ -145,6 +145,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [loosened-checks](loosened-checks.md) | stated limits and loosened checks, held against the requirements |
 | [stated-limits](stated-limits.md) | the limits reread: which are beyond a fix, and three that were not |
 | [last-record](last-record.md) | the last check of what clients sent and got, and what it left unexplained |
+| [carried-over](carried-over.md) | what was kept of the work after `f7e2ce67`, and which code its figures measured |
 | [final-cases](final-cases.md) | the acceptance cases, the audit and the figures on full links at `ad5bfa0e` |
 | [record-check](record-check.md) | a check of what clients sent and got that is part of the project, and its first 117 runs |
 | [trial-on-real-nodes](trial-on-real-nodes.md) | a user's trial of the changes since `f7e2ce67` |

@@ -52,6 +52,12 @@ func (h *Host) Dial(ctx context.Context, peer ident.Key, service string) (*Strea
 			return nil, a.err
 		}
 		s, err := a.connection.open(ctx)
+		if errors.Is(err, ErrUnreachable) { // a connection's streams fail before its context ends
+			select {
+			case <-a.connection.Context().Done():
+			case <-ctx.Done():
+			}
+		}
 		// A connection may have ended unnoticed, as when the peer has restarted.
 		if err == nil || retried || !reused || a.connection.Context().Err() == nil {
 			return s, err

@@ -154,13 +154,14 @@ func (f *flight) allot(m *member, shreds int) {
 	}
 }
 
-// reachOf returns how many stripes a top-up pushes to a member: as many for each that it needs as to this node.
+// reachOf returns how many stripes a top-up pushes to a member: as many for each that it needs as to this node, and at
+// most all that there are.
 func (f *flight) reachOf(m *member) int {
 	if f.list == nil || f.reach == 0 {
 		return f.reach
 	}
 	wide := advice{push: widePush}
-	return f.reach * wide.stripes(f.shrunk(m.needs)) / wide.stripes(f.shrunk(f.asked))
+	return min(f.layout.Stripes(), f.reach*wide.stripes(f.shrunk(m.needs))/wide.stripes(f.shrunk(f.asked)))
 }
 
 // pushedTo returns how many stripes this node expects the last hop to push to a peer.

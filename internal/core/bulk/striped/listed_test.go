@@ -134,3 +134,45 @@ func TestALateNeedDrawsNothingFromAFlightThatHasShedItsShreds(t *testing.T) {
 		t.Errorf("it is sent %v", sent[member])
 	}
 }
+
+func TestSheddingEndsWhatAFlightHadPutOff(t *testing.T) {
+	for name, putOff := range map[string]func(*rig, *peer.Peer){
+		"the copy for a private peer": func(r *rig, p *peer.Peer) { r.Guarded, r.Contacts = []*peer.Peer{p}, r.Contacts[1:] },
+		"the push to a slow member": func(r *rig, p *peer.Peer) {
+			p.DownKbit = 5000
+			r.hear(p, &wire.Done{Advice: wire.Advice{PushPercent: 150}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, sent := newListRig(2, 0)
+			s, waiting, sender := newListedSample(), r.Contacts[0], r.Contacts[1]
+			putOff(r, waiting)
+			r.hear(sender, s.handoff(40, &s.list.Outline)...)
+			f := r.flights[s.Ref()]
+			r.shed(f)
+			if r.run(900 * time.Millisecond); len(sent[waiting]) > 0 || f.promised != 0 {
+				t.Fatalf("it is sent %d stripes, and %d bytes stay promised", len(sent[waiting]), f.promised)
+			}
+			r.hear(sender, s.handoff(41, &s.list.Outline)...)
+			if r.run(time.Second); len(sent[waiting]) != 1 {
+				t.Errorf("of one later stripe it is sent %d", len(sent[waiting]))
+			}
+		})
+	}
+}
+
+// The relay needs a tenth of the block, so each stripe of its top-up is worth several to a member that needs it all.
+func TestANeedAfterATopUpReachesNoFurtherThanTheBlock(t *testing.T) {
+	r, sent := newListRig(2, 0)
+	s, member := newListedSample(), r.Contacts[0]
+	r.hear(member, &wire.Done{Advice: wire.Advice{PushPercent: 100 * barePush, BurstKB: 1500, Holds: wire.HoldsNone}})
+	r.hear(r.Contacts[1], s.handoff(0, &s.list.Outline)...)
+	f := r.flights[s.Ref()]
+	f.asked = int(s.list.Outline.Least)
+	f.topUp(s.Layout().DataStripes())
+	r.hear(member, &wire.Need{Block: s.Ref(), Shreds: 65535})
+	r.hear(r.Contacts[1], s.handoff(1, &s.list.Outline)...)
+	if r.run(100 * time.Millisecond); len(sent[member]) != 2 {
+		t.Errorf("the member has got %d stripes", len(sent[member]))
+	}
+}

@@ -2,6 +2,7 @@ package striped
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larkcast/larkcast/internal/core/bulk/assembly"
 	"github.com/larkcast/larkcast/internal/core/mesh/handoff"
@@ -43,8 +44,24 @@ func (s *strategy) charge(f *flight) {
 	}
 }
 
-// shed lets go of a flight's shreds, and keeps what it has seen and spent. A later handoff brings its own shreds.
+// whileHeld does work that needs the flight's shreds after a wait, unless they have been shed by then.
+func (f *flight) whileHeld(wait time.Duration, work func()) {
+	sheds := f.sheds
+	f.Env.After(wait, func() {
+		if f.sheds == sheds {
+			work()
+		}
+	})
+}
+
+// shed lets go of a flight's shreds and of all the work that was put off for them. It keeps what the flight has seen and
+// spent. A later handoff brings its own shreds.
 func (s *strategy) shed(f *flight) {
+	f.sheds++
+	f.promised = 0
+	if f.mirror != nil {
+		f.mirror.changed = nil
+	}
 	f.stopRelaying()
 	if f.queued > 0 {
 		s.Uplink.Withdraw(f.ref)
@@ -56,7 +73,7 @@ func (s *strategy) shed(f *flight) {
 	f.parts = held.Emptied(s.Env, s.Suite.Buffer(f.header))
 	for _, d := range f.inOrder {
 		d.served = d.served || d.covered != uncovered && 2*d.sent.Count() > held.Whole(d.number).Count()
-		d.stripe, d.leaf, d.handoffs = f.parts.Open(d.number), nil, nil
+		d.stripe, d.leaf, d.handoffs, d.paced = f.parts.Open(d.number), nil, nil, nil
 	}
 	s.bytes, f.room = s.bytes-f.room, 0
 	held.Release()

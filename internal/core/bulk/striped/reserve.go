@@ -54,7 +54,7 @@ func (f *flight) reviewReserve() {
 		wait -= f.Env.Now() - f.active
 	}
 	if wait > 0 {
-		f.Env.After(wait, f.reviewReserve)
+		f.whileHeld(wait, f.reviewReserve)
 		return
 	}
 	for len(f.reserve) > 0 {

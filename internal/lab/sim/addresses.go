@@ -88,6 +88,9 @@ func (p *process) resolveAgain() {
 	before := len(p.unresolved)
 	names := p.resolve()
 	if len(p.unresolved) < before {
-		p.do(func() { p.core.SetBootstrap(names) })
+		p.do(func() {
+			p.sentries = names
+			p.core.SetBootstrap(names)
+		})
 	}
 }

@@ -13,6 +13,15 @@ import (
 // isSentry reports whether an address is one of this node's sentries.
 func (o *Overlay) isSentry(addr netip.AddrPort) bool { return o.dialer.isBootstrap(addr) }
 
+// Passes reports whether a datagram may come from an address or go to it, or counts a drop.
+func (o *Overlay) Passes(addr netip.AddrPort) bool {
+	if o.transport.behindSentries && !o.isSentry(wire.Canonical(addr)) {
+		o.env.Count("drop_not_sentry")
+		return false
+	}
+	return true
+}
+
 // private reports whether this node is a sentry for the contact.
 func (o *Overlay) private(c *contact) bool {
 	return c.flags.Has(wire.Private) && slices.Contains(o.privateKeys, c.Key)

@@ -24,18 +24,14 @@ func (t *Trial) AddMempool() {
 	for i := range kinds {
 		kinds[i] = r.IntN(8)
 	}
-	configure := t.Options.Configure
-	t.Options.Configure = func(node int, c *core.Config) {
-		if configure != nil {
-			configure(node, c)
-		}
+	t.configure(func(node int, c *core.Config) {
 		switch kinds[node] {
 		case 0:
 			c.Pool = nil
 		case 1:
 			c.Pool = poisoned{c.Pool}
 		}
-	}
+	})
 }
 
 // poisoned is a pool in which one transaction in 256 has a wrong byte.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkcast/larkcast/internal/core"
 	"github.com/larkcast/larkcast/internal/core/mesh/peer"
 	"github.com/larkcast/larkcast/internal/lab/check"
 	"github.com/larkcast/larkcast/internal/lab/plan"
@@ -56,6 +57,17 @@ func (t *Trial) Alter(alter func(node int, to *peer.Peer, m wire.Message) wire.M
 			}
 		}
 		return alter(node, to, m)
+	}
+}
+
+// configure adds a change to each node's configuration.
+func (t *Trial) configure(change func(node int, c *core.Config)) {
+	earlier := t.Options.Configure
+	t.Options.Configure = func(node int, c *core.Config) {
+		if earlier != nil {
+			earlier(node, c)
+		}
+		change(node, c)
 	}
 }
 

@@ -1,0 +1,99 @@
+package faults
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"github.com/larkcast/larkcast/internal/core"
+	"github.com/larkcast/larkcast/internal/core/chain"
+	"github.com/larkcast/larkcast/internal/lab/link"
+	"github.com/larkcast/larkcast/internal/lab/plan"
+	"github.com/larkcast/larkcast/internal/lab/scenario"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+	"github.com/larkcast/larkcast/internal/proto/block"
+	"github.com/larkcast/larkcast/internal/proto/judge"
+)
+
+// DrawCombined returns a trial in which features meet: sentries, spans, streamed and large blocks, and judges, on links
+// that are worse than the promises allow. The checker knows nothing of judges, so only the nodes' own failures count.
+func DrawCombined(seed uint64) (*Trial, error) {
+	d := drawing{&Trial{Options: sim.Options{Workers: 1}}, rand.New(plan.Source(seed, "combined"))}
+	s := d.network(seed, Full)
+	s.Nodes, s.Blocks.Producers, s.Drain.Duration = 6+d.IntN(7), 1+d.IntN(3), calm
+	s.Duration.Duration = storm + calm
+	s.Blocks.Size = []scenario.Sizes{{Min: 300_000, Max: 2_000_000}, {Min: 5_000_000, Max: 7_000_000}}[d.IntN(2)]
+	var err error
+	if d.Plan, err = plan.New(s); err != nil {
+		return nil, err
+	}
+	for range d.IntN(6) {
+		d.Plan.Faults = append(d.Plan.Faults, d.fault(), d.badLink())
+	}
+	for _, add := range []func(){d.AddStreaming, d.AddMempool, d.sentries, d.judges} {
+		if d.IntN(4) > 0 {
+			add()
+		}
+	}
+	return d.Trial, nil
+}
+
+// badLink draws heavy loss or a slow downlink for one node.
+func (d drawing) badLink() plan.Fault {
+	loss := 0.1 + d.Float64()/4
+	conditions := []link.Conditions{{Loss: &loss, Duplicate: d.Float64() / 5, Reorder: d.Float64() / 5}, {DownMbit: 2 + 12*d.Float64()}}
+	return plan.Fault{Kind: scenario.Degrade, At: d.moment(), For: d.between(calm, longestFault), Nodes: d.victims()[:1], Link: conditions[d.IntN(2)]}
+}
+
+// sentries hides about a third of the nodes behind some of the bootstrap nodes. Half of those remember the other nodes
+// from a run in the open.
+func (d drawing) sentries() {
+	address := func(node int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(node), 0, 1}), 7400)
+	}
+	addresses := func(nodes []int) (all []netip.AddrPort) {
+		for _, node := range nodes {
+			all = append(all, address(node))
+		}
+		return all
+	}
+	sentries := d.Plan.Bootstrap()
+	sentries = sentries[:1+d.IntN(len(sentries))]
+	hidden := d.Plan.Select(func(n *plan.Node) bool { return !n.Bootstrap && d.IntN(3) == 0 })
+	d.Options.Address = address
+	d.configure(func(node int, c *core.Config) {
+		if slices.Contains(sentries, node) {
+			for _, validator := range hidden {
+				c.PrivatePeers = append(c.PrivatePeers, d.Plan.Nodes[validator].Key)
+			}
+		}
+		if nth := slices.Index(hidden, node); nth >= 0 {
+			c.BehindSentries, c.Bootstrap = true, chain.BootstrapAt(addresses(sentries)...)
+			if nth%2 == 0 {
+				c.Remembered = slices.Concat(c.Remembered, addresses(d.Plan.Initial()))
+			}
+		}
+	})
+}
+
+// judges gives half of the nodes a judge that rejects some blocks, and puts off others a few times.
+func (d drawing) judges() {
+	judging := d.Plan.Select(func(*plan.Node) bool { return d.IntN(2) == 0 })
+	d.configure(func(node int, c *core.Config) {
+		if !slices.Contains(judging, node) {
+			return
+		}
+		asked := map[block.Ref]int{}
+		c.JudgeBlock = func(h *block.Header) judge.Verdict {
+			chance := rand.New(rand.NewPCG(uint64(h.Ref()), uint64(node)))
+			asked[h.Ref()]++
+			switch {
+			case chance.IntN(12) == 0:
+				return judge.Reject
+			case chance.IntN(3) == 0 && asked[h.Ref()] <= chance.IntN(8):
+				return judge.NotYet
+			}
+			return judge.Accept
+		}
+	})
+}

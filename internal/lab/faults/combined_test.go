@@ -1,0 +1,26 @@
+package faults_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/lab/faults"
+	"github.com/larkcast/larkcast/internal/lab/sim"
+)
+
+var combined = flag.Uint64("combined", 2, "how many schedules of combined features to run")
+
+func TestNoNodeFailsWhereFeaturesMeet(t *testing.T) {
+	for seed := range *combined {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			trial := must(faults.DrawCombined(seed))
+			for node, n := range must(sim.Run(t.Context(), trial.Plan, trial.Options)).Record.Nodes {
+				if len(n.Failures) > 0 {
+					t.Errorf("node %d: %v", node, n.Failures[0])
+				}
+			}
+		})
+	}
+}

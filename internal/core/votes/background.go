@@ -35,7 +35,7 @@ func (in *intake) finishBackground() {
 	for i, e := range b.entries {
 		if e.stage == unverified {
 			if !b.genuine[i] {
-				in.forged(&e)
+				in.failed(&e)
 				continue
 			}
 			e.stage = verified

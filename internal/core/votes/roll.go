@@ -20,6 +20,8 @@ type roll struct {
 	spent  []env.Bucket
 	// hurried is the same for the limit on urgent votes.
 	hurried []env.Bucket
+	// signers has, for a prefix that several keys share, the place of the one that last signed.
+	signers map[prefix]int
 	// prefetched is never read. It keeps the compiler from leaving out the reads that fill it.
 	prefetched struct {
 		key   byte
@@ -37,12 +39,37 @@ func (r *roll) set(n *network.Network) {
 	if r.limit = n.Limits.VotesPerSecond; !slices.Equal(n.Voters, r.keys) {
 		r.keys, r.spent = n.Voters, make([]env.Bucket, len(n.Voters))
 		r.places = newDirectory(len(r.keys), len(r.keys), func(i int) uint32 { return tagOf(&r.keys[i]) })
-		r.hurried = make([]env.Bucket, len(n.Voters))
+		r.hurried, r.signers = make([]env.Bucket, len(n.Voters)), map[prefix]int{}
 	}
 }
 
-// find returns the first voter whose key begins as this one does, in the part that is sent.
+// find returns the likeliest voter whose key begins as this one does, in the part that is sent.
 func (r *roll) find(key *ident.Key) (index int, ok bool) {
+	if index, ok = r.signers[prefixOf(key)]; ok {
+		return index, true
+	}
+	return r.first(key)
+}
+
+// signed has find prefer a key to its lookalikes.
+func (r *roll) signed(key *ident.Key) {
+	if index, ok := r.place(key, 0); ok && len(r.lookalikes(key)) > 0 {
+		r.signers[prefixOf(key)] = index
+	}
+}
+
+// lookalikes returns the other voters with a key's prefix.
+func (r *roll) lookalikes(key *ident.Key) (others []ident.Key) {
+	for i, _ := r.first(key); i < len(r.keys) && prefixOf(&r.keys[i]) == prefixOf(key); i++ {
+		if r.keys[i] != *key {
+			others = append(others, r.keys[i])
+		}
+	}
+	return others
+}
+
+// first returns the first voter with a key's prefix.
+func (r *roll) first(key *ident.Key) (index int, ok bool) {
 	wanted := prefixOf(key)
 	first, end := r.places.around(tagOf(key), len(r.keys))
 	index = first + sort.Search(end-first, func(i int) bool {
@@ -93,6 +120,10 @@ func (r *roll) place(key *ident.Key, was int) (index int, ok bool) {
 	if was < len(r.keys) && r.keys[was] == *key {
 		return was, true
 	}
-	index, ok = r.find(key)
-	return index, ok && r.keys[index] == *key
+	for index, _ = r.first(key); index < len(r.keys) && prefixOf(&r.keys[index]) == prefixOf(key); index++ {
+		if r.keys[index] == *key {
+			return index, true
+		}
+	}
+	return 0, false
 }

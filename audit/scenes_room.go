@@ -67,7 +67,7 @@ func (c *cluster) greedy() {
 			c.expect(2, n.String()+" notes "+t.note, n.hasNote(t.note), true)
 		}, others...)
 
-		// A node that restarts gets ready beside it. Once the key is removed, its blocks stay until their room is needed.
+		// A node that restarts gets ready beside it. Once the key is removed, its blocks stay, even in a store that is nearly full.
 		late := c.nodes[others[3]]
 		late.kill()
 		late.start("--disk-limit-mb", fmt.Sprint(room>>20))
@@ -75,18 +75,18 @@ func (c *cluster) greedy() {
 		honest.spread("after a restart beside a greedy producer", seq, 200_000)
 		c.writeNetwork(c.smallNetwork(beta, 0)+t.limits, others...)
 		pause(c.ctx, 8000) // to read the file, and to prune
-		c.each(func(n *node) { n.holdsAll("after their key's removal", []blockID{first}) }, others...)
 		if t.limits == "" {
-			for range room * 3 / 4 / size {
+			for range room * 2 / 5 / size {
 				seq++
 				_, got := honest.offer(seq, size, "10s")
-				c.expect(2, "an honest publish into the room of a key that was removed", got, "200")
+				c.expect(2, "an honest publish beside a key that was removed", got, "200")
 				pause(c.ctx, 200)
 			}
 			c.each(func(n *node) {
-				c.eventually(2, n.String()+" saves three quarters of its room beside a key that was removed", func() any { return n.head(honest) }, seq)
+				c.eventually(2, n.String()+" fills an honest part beside a key that was removed", func() any { return n.head(honest) }, seq)
 			}, others...)
 		}
+		c.each(func(n *node) { n.holdsAll("after their key's removal", []blockID{first}) }, others...)
 		id := honest.spread("after the removal", seq+1, 200_000)
 		holders := slices.DeleteFunc([]int{1, 2, 3, glutton.index}, func(i int) bool { return c.nodes[i].holds(id) != "yes" })
 		c.expect(1, fmt.Sprintf("enough nodes hold a block at its confirmation after the removal (%v)", holders), len(holders) >= beta, true)

@@ -72,6 +72,7 @@ replaced, wholly or in part, and its first line names the successor. Older pages
 | [confirmed-siblings](confirmed-siblings.md) | confirmed versions that some streams never got |
 | [late-versions](late-versions.md) † | versions that are saved behind a stream, and lineages that remember a crossing |
 | [many-producers](many-producers.md) † | positions instead of cursors, order across producers, and forks behind a position |
+| [disk-shares](disk-shares.md) | dividing the disk without eviction |
 | [fair-shares](fair-shares.md) | one greedy key, and a false age |
 | **Votes** | |
 | [votes-push](votes-push.md) † | crews of relays, since packets cost more than bytes |

@@ -16,7 +16,7 @@ A segment is no larger than the margin, and is copied only if the disk has room 
 
 ## Test
 
-`TestRemovingOneOfSeveralEqualKeysMakesRoomOnAFullDisk`, `TestACompactionThatCannotFinishTakesNoRoom`.
+`TestTheExpiryOfOneOfSeveralEqualKeysMakesRoomOnAFullDisk`, `TestACompactionThatCannotFinishTakesNoRoom`.
 
 ## Other options, and wrong guesses
 

@@ -1,11 +1,24 @@
-# A mistyped member key silences the right one for good, though the list was corrected
+# A mistyped member key silenced the right one for good
 
-**Found by** a tester, a model, on real processes. **Open:** no fix has been tried, and it has no test yet. This is the report.
+**Found by** an independent tester (a model), on real processes.
 
-- **Severity: hang, wrong answer** (also a hole: a lookalike that was bonded once goes on silencing its victim after its removal). A11, A12, A1.
-- **Trigger, plain use:** `PUT /v1/members` with a producer's key wrong after its 8th byte, and lower than the right one. The next `PUT` corrects it, even with `"former": []`.
-- **Happened:** `GET /v1/members` has the right key under `producers` and not the wrong one. Yet each publish gets 403 `not_listed`, "not among the network's producers", with no note, also after all nodes restart. A wiped node cannot catch up on that key (by reading).
-- **Runs:** 5 of 5. Controls: a higher typo passes, and so does the same mistake in the network file.
-- **Cause:** `internal/proto/network/members.go` `With` makes the typo a former key, and nothing takes it out (`removals.go` `trim` starts at 200,000). `internal/core/chain/logs/producers.go:13` `FirstIn` gives a name to the lowest of producers, **former and retired** keys. By reading, the only way out is `DELETE /v1/members` on every node, which forgets the true former keys too.
-- **Not the known M40:** that is `votes/roll.go`, with both keys listed. Refusing a list with two lookalikes would not cure this: they are never in one list.
-- **Fix to try:** a current producer wins its name over former and retired keys; among the rest, one with a header wins. Drop a former key that has no header and shares a producer's name.
+## How it showed
+
+`PUT /v1/members` had a producer's key wrong after its 8th byte, and lower. The next corrected it, yet each publish got 403 `not_listed`, also after restarts: 5 runs of 5.
+
+## Cause
+
+Messages name a producer by 8 bytes. The name went to the lowest of the listed, former and retired keys, and the typo had become a former one.
+
+## Fix
+
+Anybody can copy a name, but signing with the copy takes 2^64 tries. So the name goes to a key that is known to sign: here, or by a header that the store has or a peer lists. Next comes a current producer, and then the lower key.
+Preferring producers alone would have left a listed copy able to silence its victim. Two keys that both sign, which their one owner can find in 2^32 tries, still share a name.
+
+## Test
+
+`TestAKeyThatCopiesAProducersFirstBytesDoesNotSilenceIt`.
+
+## Cost
+
+Beside a listed copy, a node fetches the key's first block and does not take it from the push. Nodes of earlier releases still go by the lower key.

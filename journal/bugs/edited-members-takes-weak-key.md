@@ -1,10 +1,23 @@
-# An edited `members` file takes a key that anybody can sign for
+# An edited `members` file took a key that anybody can sign for
 
-**Found by** a tester, a model, on real processes. **Open:** no fix has been tried, and it has no test yet. This is the report.
+**Found by** an independent tester (a model), on real processes.
 
-- **Severity: lesser** (a hole that needs an operator's mistake). The lead in operator.md. The changelog's third release says that such keys get an error, for the network file.
-- **Trigger:** `members` is edited as operations.md says (checksum removed), with the all-zero key as a producer.
-- **Happened:** the node is ready, and lists it. No forged block was tried.
-- **Runs:** 4 of 4. Control (the same key through the API): not listed.
-- **Cause:** `members.go` `membership.open` takes `datadir.Members` without `CheckKey`. `Network.Check` then spares the key for good, as already checked.
-- **Fix to try:** check all three lists when the file has no checksum, and refuse the start.
+## How it showed
+
+`members` was edited as the manual says, with the all-zero key as a producer. The node got ready and listed it.
+
+## Cause
+
+Only the API and the network file checked keys.
+
+## Fix
+
+A file without a checksum has all its keys checked before it gets one. A bad key stops the start, and is named.
+
+## Test
+
+`TestAnEditedMembersFileCannotListAKeyThatAnybodyHas`.
+
+## Cost
+
+None for a file that the node wrote. A file that an earlier release has already given its checksum is not checked.

@@ -16,7 +16,7 @@ Each eviction is written to `heads.log`, with its time. A pruning drops the bloc
 
 ## Test
 
-`TestEvictedBlocksStayEvictedAfterARestart`.
+It went [with the eviction](removal-evicts-confirmed-blocks.md).
 
 ## Other options, and wrong guesses
 

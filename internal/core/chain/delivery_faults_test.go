@@ -199,7 +199,7 @@ func (r *deliveryRun) beginAtCheckpoint(n *node) {
 func (r *deliveryRun) listLate(n *node) {
 	listed := r.network
 	r.note("node %d does not list the key", n.index)
-	r.noteCopies(n) // it may now evict blocks for which it has given receipts
+	r.noteCopies(n) // it may now lose blocks for which it has given receipts
 	if r.oneIn(2) {
 		r.setNetwork([]*node{n}, removing)
 	} else {

@@ -76,9 +76,12 @@ func TestARateLimitBindsPushedAndFetchedBlocksAlike(t *testing.T) {
 	}
 
 	n := others[0]
+	held := n.Store.Count(greedy.key)
 	n.disk.SetCapacity(n.disk.Used())
 	n.turn(func() { n.SetNetwork(network.New(w.network.Name, w.network.Beta, []ident.Key{n.key}, nil)) })
-	w.until(5*time.Second, "removing the key frees a full disk of its blocks", func() bool { return n.Store.Count(greedy.key) == 0 })
+	if w.run(time.Minute); n.Store.Count(greedy.key) != held {
+		t.Errorf("after its removal a full disk holds %d of the key's %d blocks", n.Store.Count(greedy.key), held)
+	}
 }
 
 func TestANodeCatchesUpAtOnceOnAProducerAtItsLimit(t *testing.T) {
@@ -97,7 +100,7 @@ func TestANodeCatchesUpAtOnceOnAProducerAtItsLimit(t *testing.T) {
 	w.until(15*time.Second, "both have every block", func() bool { return cutOff.holds(headers...) && down.holds(headers...) })
 }
 
-func TestOneKeyWithinItsRateCannotFillTheDiskAndRemovingItFreesItsShare(t *testing.T) {
+func TestOneKeyWithinItsRateCannotFillTheDiskAndItsShareIsFreeOnceItsBlocksExpire(t *testing.T) {
 	t.Parallel()
 	const capacity = 12 << 20
 	w, greedy, others := greedyWorld(t, 100)
@@ -126,9 +129,14 @@ func TestOneKeyWithinItsRateCannotFillTheDiskAndRemovingItFreesItsShare(t *testi
 		// Some have it deleted from the file, and the others removed by the application.
 		n.turn(func() { n.SetNetwork([]*network.Network{without, w.network.With(without.Members())}[i%2]) })
 	}
-	if w.run(time.Minute); slices.ContainsFunc(others, func(n *node) bool { return !n.holds(saved...) }) {
-		t.Error("its blocks went though nobody needed their room")
+	for range capacity / 3 / 100_000 {
+		w.spread(others[0].publish(100_000))
 	}
+	if w.run(time.Minute); slices.ContainsFunc(others, func(n *node) bool { return !n.holds(saved...) }) {
+		t.Error("its blocks went inside the window")
+	}
+	greedy.kill()
+	w.run(2 * window)
 	for range capacity * 3 / 4 / 100_000 {
 		w.spread(others[0].publish(100_000))
 		w.run(3 * time.Second)

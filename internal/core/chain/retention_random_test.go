@@ -46,8 +46,6 @@ type retentionRun struct {
 	confirmed map[*block.Header]env.Time
 	hashes    map[number]ident.Hash // of the first block that any node saved
 	idle      [2]bool
-	// evicted says that some nodes drop the second producer's blocks whenever it is removed.
-	evicted bool
 }
 
 type number struct {
@@ -145,7 +143,7 @@ func (r *retentionRun) publish(n *node) {
 func (r *retentionRun) step(n *node) {
 	faults := []string{
 		"kill", "lost disk", "checkpoint", "many join", "cut", "pause", "heal", "heal", "heal", "restart", "power cut", "partition", "heal all", "full disk",
-		"archive", "archive", "release", "damage", "idle", "remove", "delete", "evict", "rewind",
+		"archive", "archive", "release", "damage", "idle", "remove", "delete", "remove on full disks", "rewind",
 	}
 	fault, a := faults[r.rand.IntN(len(faults))], r.apps[n.index]
 	r.t.Logf("%v node %d: %s", r.clock.Now(), n.index, fault)
@@ -175,7 +173,6 @@ func (r *retentionRun) step(n *node) {
 		}
 	case "full disk":
 		a.full = true
-		r.evicted = r.evicted || !r.network.IsProducer(r.nodes[1].key)
 		n.disk.SetCapacity(n.disk.Used() + 1)
 	case "cut":
 		a.cut = true
@@ -193,7 +190,7 @@ func (r *retentionRun) step(n *node) {
 		r.damage(n)
 	case "idle":
 		r.idle[n.index%2] = !r.idle[n.index%2]
-	case "remove", "delete", "evict":
+	case "remove", "delete", "remove on full disks":
 		r.toggleListing(fault)
 	case "rewind":
 		clear(a.lost)
@@ -260,7 +257,6 @@ func (r *retentionRun) toggleListing(how string) {
 	}
 	key := r.nodes[1].key
 	removing := r.network.IsProducer(key)
-	r.evicted = r.evicted || slices.ContainsFunc(r.apps, func(a *application) bool { return a.full })
 	r.setNetwork(r.nodes, func(to *network.Network) {
 		if *to = r.listed; removing {
 			to.Producers = []ident.Key{r.nodes[0].key}
@@ -269,11 +265,12 @@ func (r *retentionRun) toggleListing(how string) {
 			to.Former = []ident.Key{key}
 		}
 	})
-	if removing && how == "evict" {
-		r.evicted = true
+	if removing && how == "remove on full disks" {
 		for _, n := range r.nodes[retentionSentry : retentionNodes-1] {
-			if r.up(n) && !r.apps[n.index].full { // a full one evicts by itself
-				n.evictUnlisted()
+			if r.up(n) && !r.apps[n.index].full {
+				n.disk.SetCapacity(n.disk.Used())
+				_ = n.Store.Prune(n.env.Now()) // its compaction may not fit
+				n.disk.SetCapacity(-1)
 			}
 		}
 	}
@@ -290,7 +287,7 @@ func (r *retentionRun) witnessed(h *block.Header) bool {
 
 // owed reports whether a node has to hold a block of the window.
 func (r *retentionRun) owed(n *node, h *block.Header) bool {
-	taken := r.network.IsProducer(h.Producer) || len(r.network.Former) > 0 && !r.evicted && r.witnessed(h)
+	taken := r.network.IsProducer(h.Producer) || len(r.network.Former) > 0 && r.witnessed(h)
 	return taken && h.Seq > r.apps[n.index].checkpoint.At(h.Producer).Seq
 }
 

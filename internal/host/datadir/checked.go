@@ -32,7 +32,8 @@ func writeChecked(path string, content []byte) error {
 //
 // A file with no checksum is from an earlier release or an editor, and gets one if parse accepts it.
 // A file whose first line is damaged goes that way too, so parse must refuse what it does not know.
-func readChecked(path string, parse func(content []byte) error) error {
+// Such a file must also pass each of ifEdited, which are too slow for every start.
+func readChecked(path string, parse func(content []byte) error, ifEdited ...func() error) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -49,6 +50,11 @@ func readChecked(path string, parse func(content []byte) error) error {
 		return fmt.Errorf("%s is damaged (%w)", path, err)
 	}
 	if !checked {
+		for _, check := range ifEdited {
+			if err := check(); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+		}
 		_ = writeChecked(path, content) // a node must start on a full disk, and the next start tries again
 	}
 	return nil

@@ -26,6 +26,7 @@ const (
 	PeersFile         = "peers"
 	AnswersFile       = "answers"
 	MembersFile       = "members"
+	ListedFile        = "listed"
 	RatesFile         = "rates"
 	OwedFile          = "votes.owed"
 	RunningFile       = "running"
@@ -38,15 +39,20 @@ const (
 var ErrLocked = errors.New("the data folder is in use by another node")
 
 // Lock creates dir if need be, and claims it until the result is closed or the process ends.
+// What the folder holds is on disk by then, so that the node may vouch for it.
 //
 // The lock is on the folder itself, since anybody may remove a file in it. Earlier releases know only
 // the file, so that is locked too. So is the store, which a link or a mount can put in two folders.
-func Lock(dir string) (io.Closer, error) {
+func Lock(dir string) (io.Closer, error) { return lock(dir, (*os.File).Sync) }
+
+func lock(dir string, sync func(*os.File) error) (io.Closer, error) {
 	if err := durable.MakeDir(dir); err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
+	folders := []string{dir}
 	all := locks{flock.New(dir, flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(dir, lockFile))}
 	if store := filepath.Join(dir, StoreDir); isDir(store) {
+		folders = append(folders, store)
 		all = append(all, flock.New(store, flock.SetFlag(os.O_RDONLY)))
 	}
 	for _, lock := range all {
@@ -54,6 +60,11 @@ func Lock(dir string) (io.Closer, error) {
 			return nil, errors.Join(fmt.Errorf("data folder: %w", err), all.Close())
 		} else if !got {
 			return nil, errors.Join(fmt.Errorf("%s: %w: stop that node, or choose another folder", dir, ErrLocked), all.Close())
+		}
+	}
+	for _, folder := range folders {
+		if err := durable.SyncFound(folder, sync); err != nil {
+			return nil, errors.Join(fmt.Errorf("data folder: %w", err), all.Close())
 		}
 	}
 	return all, nil

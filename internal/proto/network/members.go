@@ -62,3 +62,8 @@ func (n *Network) With(m Members) *Network {
 	})
 	return &next
 }
+
+// Unlisted returns, sorted, those of some keys that are neither producers nor former ones.
+func (n *Network) Unlisted(keys []ident.Key) []ident.Key {
+	return slices.DeleteFunc(sorted(keys), func(key ident.Key) bool { return n.IsProducer(key) || has(n.Former, key) })
+}

@@ -12,7 +12,7 @@ import (
 // A block that does not read back is set aside: it leaves the index, so that it is fetched again, but it keeps
 // its segment. The fault may pass, and this may be the only copy.
 //
-// Invariant: a block stops being aside only when it reads back, is saved again, or is released by retention or eviction.
+// Invariant: a block stops being aside only when it reads back, is saved again, or is released by retention.
 
 // retryBytes bounds the bodies that one Prune reads again, for which saves wait.
 const retryBytes = blocklog.SegmentBytes

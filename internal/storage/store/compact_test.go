@@ -20,7 +20,16 @@ func filledEvenly(t *testing.T, disk store.FS, producers int) *store.Store {
 	return s
 }
 
-func TestRemovingOneOfSeveralEqualKeysMakesRoomOnAFullDisk(t *testing.T) {
+// expireFirstKey prunes the blocks of the first of some producers, and keeps the others'.
+func expireFirstKey(s *store.Store, producers, second int) {
+	var keep []store.Position
+	for i := 1; i < producers; i++ {
+		keep = append(keep, store.Position{Producer: keyOf(i)})
+	}
+	_ = s.Prune(st.Retention+time.Duration(second)*time.Second, keep...) // its compaction may not fit
+}
+
+func TestTheExpiryOfOneOfSeveralEqualKeysMakesRoomOnAFullDisk(t *testing.T) {
 	for _, producers := range []int{3, 5, 12} {
 		disk := memfs.New()
 		disk.SetCapacity(16 << 20)
@@ -28,7 +37,7 @@ func TestRemovingOneOfSeveralEqualKeysMakesRoomOnAFullDisk(t *testing.T) {
 		removed, kept := s.Count(keyOf(0)), s.Count(keyOf(1))
 		var saved uint64
 		for i := range removed {
-			_ = s.Prune(time.Duration(i+1) * time.Second)
+			expireFirstKey(s, producers, int(i))
 			if save(s, next(s, keyOf(1+int(i)%(producers-1)), 20_000)) == nil {
 				saved++
 			}
@@ -46,7 +55,7 @@ func TestACompactionThatCannotFinishTakesNoRoom(t *testing.T) {
 	disk.SetCapacity(disk.Used() + 100_000) // as if something else had taken the rest
 	before := s.Stats().Bytes
 	for i := range 5 {
-		_ = s.Prune(time.Duration(i+1) * time.Second)
+		expireFirstKey(s, 3, i)
 	}
 	if after := s.Stats().Bytes; after > before {
 		t.Errorf("the segments have grown from %d to %d bytes", before, after)

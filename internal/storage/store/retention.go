@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -53,7 +52,6 @@ func (r *retention) outdated(h *history) (through uint64) {
 // dropExpired takes the lock for one producer at a time, so that no query waits for all.
 func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position) {
 	var (
-		unlisted   []*history
 		unverified []Unverified
 		laggards   = map[string]bool{}
 		astray     = map[string]bool{}
@@ -63,8 +61,8 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 		r.index.resolveLoose(h)
 		outdated, released := r.outdated(h), r.released(h, keep)
 		expired := max(r.expired(h), outdated)
-		r.dropThrough(h, min(outdated, released), &h.beforeBase, none)
-		r.dropThrough(h, min(expired, released), &h.beforeBase, r.young)
+		r.dropThrough(h, min(outdated, released), none)
+		r.dropThrough(h, min(expired, released), r.young)
 		r.index.ageWanted(h)
 		r.dropFetched(h, released)
 		r.expireEvicted(h)
@@ -85,16 +83,12 @@ func (r *retention) dropExpired(mu sync.Locker, all []*history, keep []Position)
 			}
 		}
 		h.windowStart(r.index.clock, r.window)
-		if h.unlisted && h.bytes > 0 {
-			unlisted = append(unlisted, h)
-		}
 		mu.Unlock()
 	}
 	mu.Lock()
 	defer mu.Unlock()
 	r.space.laggards = slices.Sorted(maps.Keys(laggards))
 	r.astray, r.unverified = slices.Sorted(maps.Keys(astray)), unverified
-	r.dropUnlisted(unlisted, keep)
 	r.index.conflicts = slices.DeleteFunc(r.index.conflicts, func(c Conflict) bool {
 		return len(r.index.of(c.Producer).versions(c.Seq)) == 0
 	})
@@ -106,34 +100,10 @@ func (r *retention) dropFetched(h *history, released uint64) {
 	if r.space.roomFor(h) >= r.space.capacity()/minSegments && !r.space.awaitsRoom(h) {
 		return
 	}
-	r.dropThrough(h, min(h.beforeBase.Seq, released), &h.beforeBase, func(e *entry) bool {
+	r.dropThrough(h, min(h.beforeBase.Seq, released), func(e *entry) bool {
 		passed := e.delivered.done() && !slices.ContainsFunc(h.leases, func(l lease) bool { return l.seq <= e.Header.Seq })
 		return !e.old || r.index.skipped(h, e.Header.Seq) || !passed && r.index.clock-e.Saved < min(r.window, shortHold)
 	})
-}
-
-// dropUnlisted drops before their time the blocks of keys that are no longer listed: largest first, of as many as a
-// nearly full store needs gone. They may be confirmed, so nothing else is cause enough.
-func (r *retention) dropUnlisted(unlisted []*history, keep []Position) {
-	slices.SortStableFunc(unlisted, func(a, b *history) int { return cmp.Compare(b.bytes, a.bytes) })
-	needed := r.space.shortfall()
-	r.space.unlisted, r.space.crowdedOut = 0, 0
-	for _, h := range unlisted {
-		released := r.released(h, keep)
-		// A start lists again the evicted blocks whose segments are still there. Those that were fetched since stay.
-		r.dropThrough(h, min(released, h.evicted.Seq), &h.evicted, func(e *entry) bool { return e.Saved > h.evictedAt })
-		before := h.bytes
-		if needed > 0 {
-			r.dropThrough(h, released, &h.evicted, none)
-			needed -= before - h.bytes
-			if h.bytes < before {
-				h.evictedAt = r.index.clock
-			}
-		} else if h.search(released+1) == len(h.entries) {
-			r.space.unlisted += h.bytes
-		}
-		r.index.storeEnds(h)
-	}
 }
 
 // expireEvicted raises a base over the evicted blocks once retention would have dropped them anyway. Until then
@@ -209,8 +179,8 @@ func (r *retention) young(e *entry) bool { return e.AgeAt(r.index.clock) < r.win
 
 func none(*entry) bool { return false }
 
-// dropThrough drops a producer's blocks up to a number, apart from those that stay, and moves a position of its history up to them.
-func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays func(*entry) bool) {
+// dropThrough drops a producer's blocks up to a number, apart from those that stay, and moves its base up to them.
+func (r *retention) dropThrough(h *history, seq uint64, stays func(*entry) bool) {
 	r.index.releaseAside(h, seq, func(a *aside) bool { return !stays(a.entry) })
 	passed := h.entries[:h.search(seq+1)]
 	dropped := slices.DeleteFunc(slices.Clone(passed), stays)
@@ -218,19 +188,16 @@ func (r *retention) dropThrough(h *history, seq uint64, moved *Position, stays f
 		return
 	}
 	r.recordEnds(h, passed)
-	if moved == &h.beforeBase { // an evicted block is wanted back if its key returns
-		h.notePruned(dropped, r.index.clock)
-		if last := dropped[len(dropped)-1]; !last.old && last.Header.Seq < h.latest.Seq && len(h.versions(last.Header.Seq+1)) == 0 {
-			h.noteLoose(last.Header)
-			r.index.markUnwritten(h)
-		}
+	h.notePruned(dropped, r.index.clock)
+	if last := dropped[len(dropped)-1]; !last.old && last.Header.Seq < h.latest.Seq && len(h.versions(last.Header.Seq+1)) == 0 {
+		h.noteLoose(last.Header)
+		r.index.markUnwritten(h)
 	}
-	if last := passed[len(passed)-1].Header; last.Seq > moved.Seq {
-		*moved = Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}
+	if last := passed[len(passed)-1].Header; last.Seq > h.beforeBase.Seq {
+		h.beforeBase, h.pruned = Position{Producer: last.Producer, Seq: last.Seq, Hash: last.Hash}, true
 		if len(h.versions(last.Seq)) > 1 {
-			moved.Hash = ident.Hash{}
+			h.beforeBase.Hash = ident.Hash{}
 		}
-		h.pruned = h.pruned || moved == &h.beforeBase
 		r.index.markUnwritten(h)
 	}
 	for _, e := range dropped {

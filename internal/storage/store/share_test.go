@@ -44,7 +44,7 @@ func fill(t *testing.T, s *store.Store, producer ident.Key, each func()) {
 	}
 }
 
-func TestOneKeyCannotFillTheDiskAndRemovingItFreesTheRoom(t *testing.T) {
+func TestOneKeyCannotFillTheDiskAndItsRoomIsFreeOnceItsBlocksExpire(t *testing.T) {
 	const room = 30 << 20
 	for _, limit := range []int64{room, 0} {
 		for _, producers := range []int{2, 100_000} {
@@ -60,51 +60,28 @@ func TestOneKeyCannotFillTheDiskAndRemovingItFreesTheRoom(t *testing.T) {
 				honest = append(honest, next(s, st.Bob, 1000))
 				st.Save(t, s, 0, honest[len(honest)-1])
 			})
-			if stats := s.Stats(); stats.Err != nil || stats.Bytes > room*52/100 || stats.Bytes < room*4/10 {
+			share := room / int64(min(producers, 3))
+			if stats := s.Stats(); stats.Err != nil || stats.Bytes > share*104/100 || stats.Bytes < share*8/10 {
 				t.Fatalf("one of %d keys left the store at %+v", producers, stats)
 			}
 			st.Save(t, s, 0, next(s, st.Bob, 2<<20))
 			latest := *s.Latest(st.Alice)
 
-			wantEqual(t, "there being room to free", s.SetProducers(producers-1, func(key ident.Key) bool { return key != st.Alice }), true)
-			st.Must(t, s.Prune(time.Second))
-			wantEqual(t, "its blocks while there is room", s.Count(st.Alice), latest.Seq)
-			var added int64
-			for ; !s.MayEvict(); added += 100_000 {
-				st.Save(t, s, 0, next(s, st.Bob, 100_000))
+			s.SetProducers(producers-1, func(key ident.Key) bool { return key != st.Alice })
+			for save(s, next(s, st.Bob, 100_000)) == nil {
 			}
-			st.Must(t, s.Prune(2*time.Second))
-			if used := disk.Used() - added; used > room/5 {
-				t.Fatalf("without the key the disk still holds %d bytes", used)
+			st.Must(t, s.Prune(store.DefaultWindow))
+			wantEqual(t, "its blocks beside a key that needs room", s.Count(st.Alice), latest.Seq)
+			before := disk.Used()
+			st.Must(t, s.Prune(st.Retention, store.Position{Producer: st.Bob}))
+			if freed := before - disk.Used(); freed < int64(latest.Seq)*100_000*3/4 {
+				t.Fatalf("its %d blocks have freed %d bytes", latest.Seq, freed)
 			}
 			s = afterPowerLoss(t, disk, producers)
 			wantHeld(t, s, honest...)
 			wantEqual(t, "the removed key's header", *s.Latest(st.Alice), latest)
-
-			// New streams start after its blocks, unless it returns: then they are owed again.
-			s.SetProducers(producers-1, func(key ident.Key) bool { return key != st.Alice })
-			wantEqual(t, "the start of its history", s.Beginning()[0].Seq, latest.Seq)
-			s.SetProducers(producers, everyKey)
-			wantEqual(t, "the count of bases", len(s.Beginning()), 0)
 		}
 	}
-}
-
-func TestARemovedKeyMakesRoomForABlockThatDoesNotFitBesideIt(t *testing.T) {
-	opts := st.Options()
-	opts.Limit = 2 << 20
-	s, err := store.Open(memfs.New(), opts)
-	st.Must(t, err)
-	st.Save(t, s, 0, next(s, st.Alice, 1<<20))
-	s.SetProducers(1, func(key ident.Key) bool { return key == st.Bob })
-	st.Must(t, s.Prune(time.Second))
-	wantErr(t, save(s, next(s, st.Bob, 3<<20)), store.ErrFull)
-	st.Must(t, s.Prune(2*time.Second))
-	wantEqual(t, "its blocks after one that can never fit", s.Count(st.Alice), 1)
-	large := next(s, st.Bob, 3<<19)
-	wantErr(t, save(s, large), store.ErrFull)
-	st.Must(t, s.Prune(3*time.Second))
-	st.Save(t, s, 0, large)
 }
 
 func TestSeveralGreedyKeysLeaveRoomForAnother(t *testing.T) {
@@ -318,28 +295,6 @@ func TestBlocksAboveTheHolesOfAllProducersLeaveRoomForAFarLargerOne(t *testing.T
 		}
 	}
 	st.Must(t, save(s, st.Block(keyOf(0), 1, ident.Hash{}, make([]byte, 200_000))))
-}
-
-func TestEvictedBlocksStayEvictedAfterARestart(t *testing.T) {
-	disk, chain := memfs.New(), st.Chain(st.Alice, 3)
-	onlyBob := func(key ident.Key) bool { return key == st.Bob }
-	s := st.Open(t, disk)
-	st.Save(t, s, 0, chain...)
-	st.Save(t, s, 0, st.Chain(st.Bob, 1)...) // which keeps the segment
-	s.SetProducers(1, onlyBob)
-	disk.SetCapacity(disk.Used())
-	st.Must(t, s.Prune(time.Second))
-	disk.SetCapacity(-1)
-	wantEqual(t, "the count after the eviction", s.Count(st.Alice), 0)
-	st.Must(t, s.Save(chain[1].Header, chain[1].Body, 0, 2*time.Second)) // for a stream that has asked
-	for range 2 {
-		st.Must(t, s.Close())
-		s = st.Open(t, disk)
-		s.SetProducers(1, onlyBob)
-		st.Must(t, s.Prune(time.Second))
-		wantEqual(t, "the count after a restart", s.Count(st.Alice), 1)
-		wantHeld(t, s, chain[1])
-	}
 }
 
 func TestLaterBlocksLeaveRoomForAConsumerThatStandsBelowTheBase(t *testing.T) {

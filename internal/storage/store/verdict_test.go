@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/proto/block"
 	"github.com/larkcast/larkcast/internal/proto/ident"
@@ -51,7 +50,7 @@ func TestAVerdictOutlastsCompaction(t *testing.T) {
 	}
 	s.SetProducers(2, func(key ident.Key) bool { return key != keyOf(0) })
 	for i := range 20 {
-		_ = s.Prune(time.Duration(i+1) * time.Second)
+		expireFirstKey(s, 3, i)
 	}
 	files, err := disk.List()
 	st.Must(t, err)

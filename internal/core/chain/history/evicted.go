@@ -9,7 +9,7 @@ import (
 	"github.com/larkcast/larkcast/internal/proto/wire"
 )
 
-// Blocks that were dropped early, because their key had left the list, show in heads as a hole. No base moves over
+// Earlier releases drop blocks early if their key has left the list. Those show in heads as a hole. No base moves over
 // them: they have not expired, so a receipt must not pass them over, and a node that is away may still have them.
 
 // NoteEviction keeps a head that shows more of a closed history than this node knows of.

@@ -26,9 +26,11 @@ type attested struct {
 // hearWitnesses raises the end of a former producer's history to the most that a witness holds.
 func (es *Endings) hearWitnesses(l *logs.Log) {
 	closed := es.closures.Of(l)
+	removed := closed.deadline - es.node.Store.Window()
+	ceiling := closed.ceiling + es.node.BlocksIn(max(0, es.node.Now()-removed))
 	for _, cl := range es.heads.Claims(l) {
-		if cl.Witnesses(l) && cl.Through > max(closed.end, l.Through) {
-			closed.end, closed.endTip = min(cl.Through, closed.ceiling), cl.Tip
+		if cl.Witnesses(l) && closed.end < ceiling && cl.Through > max(closed.end, l.Through) {
+			closed.end, closed.endTip = min(cl.Through, ceiling), cl.Tip
 		}
 	}
 }

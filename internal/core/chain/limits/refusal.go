@@ -80,15 +80,14 @@ func (lm *Limiter) Limited() (all []Limited) {
 	return all
 }
 
-// ShareDisk tells the store who shares it, and has it free what keys that have left the list took, if it needs the room.
+// ShareDisk tells the store who shares it.
 func (lm *Limiter) ShareDisk() {
-	n, retired := lm.node.Network, map[ident.Key]bool{}
-	for _, r := range n.Retired {
-		retired[r.Key] = true
+	n := lm.node.Network
+	retired := make([]ident.Key, len(n.Retired))
+	for i, r := range n.Retired {
+		retired[i] = r.Key
 	}
-	if lm.node.Store.SetProducers(len(n.Producers), func(key ident.Key) bool { return retired[key] || n.IsProducer(key) }) {
-		lm.upkeep.PruneSoon()
-	}
+	lm.node.Store.SetProducers(len(n.Producers), n.IsProducer, retired...)
 }
 
 // NoteRefused is NoteLimited for a header that has not been taken.

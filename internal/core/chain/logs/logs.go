@@ -21,9 +21,11 @@ type Set struct {
 	bases   Bases
 	endings Endings
 
-	byName    map[wire.Producer]*Log
-	published []*Log // those with a header, in order of name
-	retired   []network.Retired
+	byName      map[wire.Producer]*Log
+	published   []*Log             // those with a header, in order of name
+	retired     []network.Retired  // in order of key
+	retiredKeys []ident.Key        // likewise
+	proven      map[ident.Key]bool // the keys that have won their names by a header
 	// sums has the XOR of the logs' sums for each range of names down to cachedDepth.
 	sums     map[ident.Subtree]sums
 	unsaved  []*Log          // those with a base, a latest header or a removal that the store may lack
@@ -35,7 +37,7 @@ type Set struct {
 
 // New returns a Set with no logs. It calls opened with each that it makes, before it reads that log's blocks.
 func New(node *local.Node, opened func(*Log)) *Set {
-	ls := &Set{node: node}
+	ls := &Set{node: node, proven: map[ident.Key]bool{}}
 	ls.opened, ls.byName, ls.sums = opened, map[wire.Producer]*Log{}, map[ident.Subtree]sums{}
 	return ls
 }

@@ -46,7 +46,7 @@ func (kp *Keeper) peersRanges(respondents heads.Respondents) map[ident.Key]store
 }
 
 const (
-	// fullPruneEvery is the period of pruning while the disk refuses blocks, or needs a removed key's room.
+	// fullPruneEvery is the period of pruning while the disk refuses blocks.
 	// Pruning also finds room that others have made.
 	fullPruneEvery = 2 * time.Second
 )
@@ -61,9 +61,6 @@ func (kp *Keeper) PruneSoon() {
 // has to be on disk as soon as the deadline of a removed key has passed.
 func (kp *Keeper) pruneDue() bool {
 	wait := pruneEvery
-	if kp.node.Store.MayEvict() {
-		wait = fullPruneEvery
-	}
 	if at := kp.faultAt; at != nil {
 		wait = min(wait, max(firstReread, kp.pruned-*at))
 	}

@@ -1,0 +1,87 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkcast/larkcast/internal/lab/knownbug"
+	"github.com/larkcast/larkcast/internal/proto/ident"
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+)
+
+func onlyBob(key ident.Key) bool { return key == st.Bob }
+
+// roomFor60 opens a store that takes 60 blocks of taken.
+func roomFor60(t *testing.T, disk store.FS) *store.Store {
+	opts := st.Options()
+	opts.Limit = 6_090_000
+	s, err := store.Open(disk, opts)
+	st.Must(t, err)
+	return s
+}
+
+// taken saves a key's blocks until one is refused, and returns how many were not.
+func taken(s *store.Store, key ident.Key) (blocks int) {
+	for s.SaveAll([]store.Item{next(s, key, 100_000)}, time.Second)[0] == nil {
+		blocks++
+	}
+	return blocks
+}
+
+func TestARemovedKeysBlocksStayInAFullStore(t *testing.T) {
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(2, everyKey)
+	wantEqual(t, "the first key's blocks", taken(s, st.Alice), 30)
+	s.SetProducers(1, onlyBob)
+	wantEqual(t, "the second key's blocks", taken(s, st.Bob), 30)
+	st.Must(t, s.Prune(store.DefaultWindow))
+	wantEqual(t, "the removed key's blocks", s.Count(st.Alice), 30)
+}
+
+func TestRetiredKeysLeaveAProducerItsPart(t *testing.T) {
+	retired := []ident.Key{keyOf(0), keyOf(1)}
+	for count := 1; count <= len(retired); count++ {
+		s := roomFor60(t, memfs.New())
+		s.SetProducers(1, onlyBob, retired[:count]...)
+		for _, key := range retired[:count] {
+			taken(s, key)
+		}
+		if got := taken(s, st.Bob); got < 60/(count+1) {
+			t.Errorf("%d retired keys leave room for %d blocks", count, got)
+		}
+	}
+}
+
+func TestEachOfThreeKeysCanFillItsPart(t *testing.T) {
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(3, everyKey)
+	for i := range 3 {
+		wantEqual(t, "a key's blocks", taken(s, keyOf(i)), 20)
+	}
+}
+
+func TestWhatFormerKeysAddSharesOnePoolAcrossRestarts(t *testing.T) {
+	disk := memfs.New()
+	s := roomFor60(t, disk)
+	for i := range 10 {
+		s.SetProducers(1, onlyBob)
+		st.Must(t, s.SetRemovals(store.Removal{Producer: keyOf(i), Deadline: store.DefaultWindow, Ceiling: 1000}))
+		taken(s, keyOf(i))
+		st.Must(t, s.Close())
+		s = roomFor60(t, disk)
+	}
+	wantEqual(t, "the producer's blocks", taken(s, st.Bob), 30)
+}
+
+func TestEachOfFourKeysCanFillItsPart(t *testing.T) {
+	knownbug.Expect(t, "of its 15 blocks")
+	s := roomFor60(t, memfs.New())
+	s.SetProducers(4, everyKey)
+	for i := range 4 {
+		if got := taken(s, keyOf(i)); got < 15 {
+			t.Errorf("a key saved %d of its 15 blocks", got)
+		}
+	}
+}

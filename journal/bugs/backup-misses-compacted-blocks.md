@@ -1,11 +1,26 @@
-# A `tar` backup that runs across a compaction lacks a consumer's blocks
+# A `tar` backup that ran across a compaction lacked a consumer's blocks
 
-**Found by** a tester, a model, on real processes. **Open:** no fix has been tried, and it has no test yet. This is the report.
+**Found by** an independent tester (a model), on real processes.
 
-- **Severity: loss.** K18, D16, K15; operations.md: "tar warns of files that change meanwhile. The copy is still good".
-- **Trigger, plain use:** a node with `--disk-limit-mb 48` keeps one key's expired blocks for a consumer, which has acknowledged another key's. The manual's `tar` runs for about 10 s (a 2 MB/s target), across a pruning that compacts.
-- **Happened:** the running node had all 60 unacknowledged blocks before and after. The backup lacked 39, 39 and 26. Restored, the node was ready with no note, and the consumer got `gap 14-52`. Peers have pruned them, so they are gone.
-- **Runs:** 3 of 3. Control (the same slow backup, after the compaction): 0 lost.
-- **Cause:** `internal/storage/store/compact.go:22` `compact` copies live blocks to a new segment and deletes the old one at once (`removeEmpty`). `tar` listed the folder before the new segment existed, and finds the old one gone. The start does not notice that segments are missing.
-- **Fix to try:** compact under the same name (write `N.seg.tmp`, rename over `N.seg`; a table that does not match must be rebuilt), so that every listed name keeps its live blocks. A delay before deleting only narrows it. Also give `damaged_file` if a segment that the journal knows is missing.
-- **Elsewhere (read):** a producer's pending blocks, of which it has the only copy; an archive; rsync.
+## How it showed
+
+A node with `--disk-limit-mb 48` kept one key's expired blocks for a consumer. The manual's `tar` ran for 10 s, across a pruning. In three runs the backup lacked 39, 39 and 26 of 60 unacknowledged blocks, and the restored node gave a gap.
+
+## Cause
+
+Compaction copied live blocks to a new segment and deleted the old one. `tar` had listed the folder before the new one existed, and found the old one gone.
+
+## Fix
+
+A segment is rewritten under its own name, so every name that was listed keeps its live blocks.
+
+A backup or a crash can now pair the segment with its table from the other side of the rewrite. So a start checks that the table's last record is where it says. If it is not, and an intact record contradicts the table, the table is rebuilt.
+Comparing the file's size would save that read, but a segment that is copied while it grows can have just the size of its rewrite. A delay before the deletion would only narrow the race.
+
+## Test
+
+`TestABackupAcrossACompactionHasEveryBlockThatStayed`, `TestAPowerCutAtAnyStepOfACompactionLosesNothing`.
+
+## Cost
+
+A start reads one record of each segment. Compaction no longer merges small segments. The format is unchanged.

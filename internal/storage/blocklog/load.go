@@ -50,9 +50,16 @@ func (l *Log) loadSegment(g *Segment, files map[string]int64, found *Found) (err
 	table, tableErr := vfs.ReadFile(l.fs, files, g.file(tableSuffix))
 	records, sealed := parseTable(table)
 	_, hasTable := files[g.file(tableSuffix)]
+	tableSize := len(table)
 	trusted := hasTable && tableErr == nil && (sealed || len(table) == tableBytes(records))
 
 	r := recovery{log: l, segment: g, size: max(0, size), failed: size == vfs.UnknownSize}
+	if !r.describes(records) {
+		records, sealed, trusted, tableSize = nil, false, false, 0
+	}
+	if _, left := files[g.file(rewriteSuffix)]; left {
+		_ = l.fs.Remove(g.file(rewriteSuffix)) // it only takes room
+	}
 	refused := func(rec *Record) bool { return g.refused(rec.Offset) }
 	records = slices.DeleteFunc(records, refused)
 	if g.refused(r.size) {
@@ -63,7 +70,7 @@ func (l *Log) loadSegment(g *Segment, files map[string]int64, found *Found) (err
 		// Pruning was interrupted, or somebody removed the file. Its numbers have been used either way.
 		records = slices.DeleteFunc(l.salvageTable(table), refused)
 	case !sealed:
-		if records, err = r.recover(records, len(table)); err != nil {
+		if records, err = r.recover(records, tableSize); err != nil {
 			return err
 		}
 	}

@@ -127,10 +127,14 @@ func (l *Log) Append(r *Record, body []byte) error {
 		r.Downtime = 0
 	}
 	l.run = append(l.run, r)
-	// The body is a write of its own, so that a disk in memory can keep it by reference.
-	_, err := l.tail.Write(r.copies())
+	return r.write(l.tail, body)
+}
+
+// write makes the body a write of its own, so that a disk in memory can keep it by reference.
+func (r *Record) write(f vfs.File, body []byte) error {
+	_, err := f.Write(r.copies())
 	if err == nil {
-		_, err = l.tail.Write(body)
+		_, err = f.Write(body)
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func (l *Log) Empty() []*Segment {
 // many bytes that is. The caller holds the index's lock.
 func (l *Log) Sparse(share int64) (sparse []*Segment, dropped int64) {
 	for _, g := range l.segments {
-		if g.Live > 0 && g.Live <= g.Size*(share-1)/share && g.Aside == 0 && g.unread == nil {
+		if g.Live > 0 && g.Live <= g.Size*(share-1)/share && g.Aside == 0 && g.unread == nil && !l.taints(g) {
 			sparse = append(sparse, g)
 			dropped += g.Size - g.Live
 		}
@@ -108,7 +108,7 @@ func (l *Log) Sparse(share int64) (sparse []*Segment, dropped int64) {
 
 // Remove deletes an Empty segment, unless a failed append to it has yet to be undone.
 func (l *Log) Remove(g *Segment) error {
-	if l.tainted != nil && l.tainted.Segment == g {
+	if l.taints(g) {
 		return nil
 	}
 	if g == l.last() {

@@ -34,6 +34,8 @@ func (l *Log) abandonTail(inTable bool) {
 // Tainted reports whether a failed append has yet to be undone.
 func (l *Log) Tainted() bool { return l.tainted != nil }
 
+func (l *Log) taints(g *Segment) bool { return l.tainted != nil && l.tainted.Segment == g }
+
 // Undo returns nil once no later Load can find a block whose save has failed.
 func (l *Log) Undo() error {
 	f := l.tainted

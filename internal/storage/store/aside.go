@@ -43,6 +43,8 @@ type aside struct {
 
 // setAside takes an entry out of the index, and reports whether it was still there.
 func (s *Store) setAside(e *entry, why fault) (done bool) {
+	s.moving.RLock()
+	defer s.moving.RUnlock()
 	s.update(func() {
 		h := s.index.of(e.Header.Producer)
 		if done = h.find(e.Header) == e; !done {

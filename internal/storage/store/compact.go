@@ -17,8 +17,7 @@ const (
 	sparseShare, thinShare = 4, 32
 )
 
-// compact saves again the blocks of the emptiest segments, which leaves those with none, while dropped
-// blocks take much of the room. The copies may pass the limit until their segment is deleted.
+// compact writes the emptiest segments again without their dropped blocks, while those take much of the room.
 func (s *Store) compact() error {
 	s.mu.RLock()
 	sparse := s.space.sparseSegments(s.log)
@@ -26,34 +25,67 @@ func (s *Store) compact() error {
 	if len(sparse) == 0 {
 		return nil
 	}
-	s.log.Seal()
+	err := s.writeHeads(s.heads())
 	kept := map[*blocklog.Segment][]*entry{}
 	for _, e := range s.entriesWhere(func(e *entry) bool { return slices.Contains(sparse, e.Segment) }) {
 		kept[e.Segment] = append(kept[e.Segment], e)
 	}
 	for _, g := range sparse {
-		if !diskTakes(s.fs, kept[g]) {
-			continue // a copy of some would free nothing, and take the room that other segments need
-		}
-		var items []Item
-		for _, e := range kept[g] {
-			body, err := s.log.ReadBody(&e.Record)
-			if err != nil && !vfs.Unreadable(err) {
-				return err
-			} else if body == nil {
-				s.setAside(e, unread)
-				continue
+		if diskTakes(s.fs, kept[g]) && !s.index.hasOnlyLatest(g) {
+			if err := s.rewrite(g, kept[g]); err != nil {
+				return vfs.WriteError(err)
 			}
-			items = append(items, Item{Header: e.Header, Body: body, moved: e})
 		}
-		if err := errors.Join(s.saveAll(items)...); err != nil {
+	}
+	return err
+}
+
+// rewrite leaves only some entries in a segment, unless one of its blocks does not read back.
+func (s *Store) rewrite(g *blocklog.Segment, kept []*entry) (err error) {
+	w, err := s.log.Rewrite(g)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, w.Close()) }()
+	slices.SortFunc(kept, func(a, b *entry) int { return cmp.Compare(a.Offset, b.Offset) })
+	copies := make([]*entry, len(kept))
+	for i, e := range kept {
+		body, err := s.log.ReadBody(&e.Record)
+		if err != nil && !vfs.Unreadable(err) {
 			return err
+		} else if body == nil {
+			s.setAside(e, unread)
+			return nil
 		}
-		if err := s.removeEmpty(); err != nil {
+		copies[i] = &entry{Record: e.Record, checksum: e.checksum, old: e.old}
+		if err := w.Append(&copies[i].Record, body); err != nil {
 			return err
 		}
 	}
+	if err := w.Sync(); err != nil {
+		return err
+	}
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	if g.Aside > 0 { // by a read meanwhile
+		return nil
+	}
+	if err := w.Place(); err != nil {
+		return err
+	}
+	s.update(func() {
+		for _, e := range copies {
+			s.index.add(e)
+		}
+	})
 	return nil
+}
+
+// inPlace reports whether what has been read by an entry came from its block, which a rewrite may have moved meanwhile.
+func (s *Store) inPlace(e *entry) bool {
+	s.moving.RLock()
+	defer s.moving.RUnlock()
+	return s.lookup(e.Header) == e
 }
 
 // diskTakes reports whether the disk has room for copies of some blocks, with their records in a table.

@@ -5,7 +5,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/larkcast/larkcast/internal/storage/store"
 	"github.com/larkcast/larkcast/internal/storage/store/memfs"
@@ -70,7 +69,7 @@ func TestAReaderFollowsABlockThatACompactionMovesUnderIt(t *testing.T) {
 	st.Must(t, err)
 	disk.before = func() {
 		for i := range 20 {
-			st.Must(t, s.Prune(time.Duration(i+1)*time.Second))
+			expireFirstKey(s, 3, i)
 		}
 	}
 	_, err = io.ReadAll(r)

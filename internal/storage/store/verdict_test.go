@@ -49,12 +49,14 @@ func TestAVerdictOutlastsCompaction(t *testing.T) {
 		full = s.SaveAll([]store.Item{item}, 0)[0] != nil
 	}
 	s.SetProducers(2, func(key ident.Key) bool { return key != keyOf(0) })
+	before, err := disk.List()
+	st.Must(t, err)
 	for i := range 20 {
 		expireFirstKey(s, 3, i)
 	}
 	files, err := disk.List()
 	st.Must(t, err)
-	if _, kept := files[firstSegment]; kept {
+	if files[firstSegment] >= before[firstSegment] {
 		t.Fatal("the first segment was not compacted")
 	}
 	s = afterPowerLoss(t, disk, 1)

@@ -1,0 +1,80 @@
+package store_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/larkcast/larkcast/internal/storage/store"
+	"github.com/larkcast/larkcast/internal/storage/store/memfs"
+	st "github.com/larkcast/larkcast/internal/storage/store/storetest"
+	"github.com/larkcast/larkcast/internal/storage/vfs"
+)
+
+// A backup lists the folder once, and copies each file at some later time.
+func TestABackupAcrossACompactionHasEveryBlockThatStayed(t *testing.T) {
+	for seed := range uint64(200) {
+		r, disk, opts := rand.New(rand.NewPCG(seed, 0)), memfs.New(), st.Options()
+		opts.Limit = 100_000
+		s, err := store.Open(disk, opts)
+		st.Must(t, err)
+		add := func(blocks int) (staying []store.Item) {
+			for range blocks {
+				item := next(s, keyOf(r.IntN(2)), 1000)
+				if st.Save(t, s, 0, item); item.Header.Producer == keyOf(1) {
+					staying = append(staying, item)
+				}
+			}
+			return staying
+		}
+		staying := add(50 + r.IntN(8))
+		before := disk.Clone()
+		add(8)
+		full := s.Stats().Bytes
+		if expireFirstKey(s, 2, 0); s.Stats().Bytes > full*9/10 {
+			t.Fatalf("seed %d: nothing was compacted", seed)
+		}
+
+		backup := memfs.New()
+		listed, err := before.List()
+		st.Must(t, err)
+		for _, name := range slices.Sorted(maps.Keys(listed)) {
+			from := []*memfs.FS{before, disk}[r.IntN(2)]
+			files, err := from.List()
+			st.Must(t, err)
+			if _, found := files[name]; found {
+				content, err := vfs.ReadFile(from, files, name)
+				st.Must(t, err)
+				st.Must(t, vfs.Replace(backup, name, content))
+			}
+		}
+		for range 2 {
+			restored := st.Open(t, backup)
+			wantHeld(t, restored, staying...)
+			st.Must(t, restored.Close())
+		}
+	}
+}
+
+func TestAPowerCutAtAnyStepOfACompactionLosesNothing(t *testing.T) {
+	for step := range 200 {
+		disk, opts := memfs.New(), st.Options()
+		opts.Limit = 50_000
+		s, err := store.Open(disk, opts)
+		st.Must(t, err)
+		var staying []store.Item
+		for i := range 15 {
+			staying = append(staying, next(s, keyOf(1), 1000))
+			st.Save(t, s, 0, next(s, keyOf(0), 1000), staying[i])
+		}
+		disk.CutPowerAfter(step)
+		expireFirstKey(s, 2, 0)
+		for seed := range uint64(4) {
+			s = st.Open(t, disk.AfterPowerLoss(rand.New(rand.NewPCG(seed, 0))))
+			wantHeld(t, s, staying...)
+			wantEqual(t, "the pruned key's latest number", s.Latest(keyOf(0)).Seq, 15)
+			wantEqual(t, "the count of damaged blocks", s.Stats().DamagedBlocks, 0)
+		}
+	}
+}

@@ -66,6 +66,9 @@ func (x *index) charge(h *history, e *entry, sign int64) {
 		h.bytes += sign * blocklog.Footprint(e.Header)
 		h.late += sign * x.lateBytes(h, e)
 	})
+	if e.Header.Seq >= h.above.seq {
+		h.above.bytes += sign * blocklog.Footprint(e.Header)
+	}
 }
 
 // lateBytes returns the room that a block takes if it was saved after its key's removal, and otherwise zero.

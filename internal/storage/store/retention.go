@@ -124,6 +124,7 @@ func (r *retention) expired(h *history) uint64 {
 		minHold = min(minHold, shortHold)
 	}
 	var through, overdue uint64
+	longHeld := h.savedBy(r.index.clock - retention)
 	for i, e := range h.entries {
 		seq, held := e.Header.Seq, r.index.clock-e.Saved
 		// Time spent here carries the base over a hole. An age that a peer told counts only for
@@ -134,6 +135,9 @@ func (r *retention) expired(h *history) uint64 {
 		}
 		if held >= 2*retention {
 			overdue = seq
+		}
+		if through != seq && seq > longHeld {
+			break
 		}
 	}
 	// Blocks below the base were fetched for a stream, which needs time to read them. Only the oldest blocks

@@ -29,6 +29,15 @@ func (ls *Set) predecessor(h *block.Header) *block.Header {
 	return nil
 }
 
+// ancestor returns a held block that a header descends from, or nil if it has no predecessor. That is the predecessor
+// itself, unless the store can skip more, down to floor at most. No block that it skips has been replaced.
+func (ls *Set) ancestor(h *block.Header, floor uint64) *block.Header {
+	if lower := ls.node.Store.Descend(h, floor); lower != h {
+		return lower
+	}
+	return ls.predecessor(h)
+}
+
 // Linked returns the number down to which a held block's predecessors are held in the versions that
 // their successors name. It is zero if no named version is missing from the base on.
 func (ls *Set) Linked(l *Log, h *block.Header) uint64 { return ls.linkedFrom(h, l.Base) }
@@ -36,7 +45,7 @@ func (ls *Set) Linked(l *Log, h *block.Header) uint64 { return ls.linkedFrom(h, 
 func (ls *Set) linkedFrom(h *block.Header, first uint64) uint64 {
 	broken := ls.node.Store.Unlinked(h.Producer)
 	for len(broken) > 0 && h.Seq > max(broken[0], first) {
-		before := ls.predecessor(h)
+		before := ls.ancestor(h, max(broken[0], first))
 		if before == nil {
 			return h.Seq
 		}
@@ -48,14 +57,14 @@ func (ls *Set) linkedFrom(h *block.Header, first uint64) uint64 {
 // HoldsDownTo reports whether the node holds the very blocks that a header descends from, down to a number.
 func (ls *Set) HoldsDownTo(h *block.Header, first uint64) bool {
 	for h != nil && h.Seq > first {
-		h = ls.predecessor(h)
+		h = ls.ancestor(h, first)
 	}
 	return h != nil
 }
 
 // Root returns the lowest block to which the held predecessors of a header lead.
 func (ls *Set) Root(h *block.Header) *block.Header {
-	for before := h; before != nil; before = ls.predecessor(h) {
+	for before := h; before != nil; before = ls.ancestor(h, 0) {
 		h = before
 	}
 	return h
@@ -126,7 +135,7 @@ func (ls *Set) BranchOf(l *Log, h *block.Header) (b Branch) {
 			if h.Seq < s.First {
 				b.Replaced = append(b.Replaced, wire.Version{Block: h.Ref(), Seq: h.Seq})
 			}
-			before := ls.predecessor(h)
+			before := ls.ancestor(h, s.First)
 			if before == nil && h.Seq > first {
 				b.Orphans, before = append(b.Orphans, h), ls.grandparent(h)
 			}
@@ -161,10 +170,16 @@ func (ls *Set) unreplacedFrom(l *Log, h *block.Header, from uint64) uint64 {
 	if lowest < 0 || l.forks[lowest].seq >= h.Seq {
 		return from
 	}
-	for _, before := range slices.Backward(ls.node.Store.Between(l.Key, max(from, l.forks[lowest].seq), h.Seq-1)) {
-		beyondHole := before.Seq < h.Seq-1 // any version may be the ancestor there
-		if !beyondHole && (before.Seq == h.Seq || !h.Follows(before)) {
-			continue
+	for floor := max(from, l.forks[lowest].seq); h.Seq > floor; {
+		h = ls.node.Store.Descend(h, floor+1)
+		before := ls.node.Store.LastBelow(l.Key, h.Seq-1) // beyond a hole any version may be the ancestor
+		for _, v := range ls.node.Store.Versions(l.Key, h.Seq-1) {
+			if h.Follows(v) {
+				before = v
+			}
+		}
+		if before == nil || before.Seq < floor {
+			break
 		}
 		if h = before; ls.Replaced(h) {
 			return h.Seq + 1
